@@ -1,0 +1,3 @@
+module tallyfold.org/tallyfold
+
+go 1.26
