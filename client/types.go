@@ -1,0 +1,193 @@
+package client
+
+import "encoding/hex"
+
+// Hex is a byte string that JSON carries in hexadecimal.
+type Hex []byte
+
+// MarshalText implements [encoding.TextMarshaler].
+func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (h *Hex) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+// Standing is part of every answer, errors included.
+type Standing struct {
+	Epoch uint64 `json:"epoch" doc:"The node's epoch, which never goes backward; 0 with code 503 while it has none."`
+	Stale bool   `json:"stale" doc:"Whether the node's list may be out of date."`
+}
+
+// Failure is the body of an answer whose code is not 2xx.
+type Failure struct {
+	Standing
+	Error string `json:"error" doc:"What is wrong."`
+}
+
+// The values of [Verdict.Status].
+const (
+	Popular    = "popular"
+	NotPopular = "not_popular"
+	Stale      = "stale"
+)
+
+// The states of a report.
+const (
+	Unsampled = "unsampled" // The holder's ticket excuses it from reporting.
+	Pending   = "pending"   // No committee has given a majority of receipts yet.
+	Saved     = "saved"     // The holder has receipts from a majority of a committee.
+)
+
+// Verdict is what a node's list says of one item.
+type Verdict struct {
+	Fingerprint string `json:"fingerprint,omitempty" doc:"In hex."`
+	Scheme      string `json:"scheme,omitempty" doc:"The evidence that the verdict rests on."`
+	Status      string `json:"status,omitempty" enum:"popular,not_popular,stale"`
+	Count       int    `json:"count,omitempty" doc:"For a listed item, its number of holders."`
+	CountedIn   uint64 `json:"counted_in,omitempty" doc:"For a listed item, the epoch of the count."`
+}
+
+// Item answers GET /v1/items/{fingerprint}.
+type Item struct {
+	Standing
+	Verdict
+}
+
+// Observation tells a node that a message was delivered to it.
+type Observation struct {
+	Fingerprint string `json:"fingerprint" doc:"16 to 64 bytes, in hex."`
+	Scheme      string `json:"scheme,omitempty" doc:"Defaults to the network's first."`
+	Evidence    []byte `json:"evidence,omitempty" doc:"Proof of delivery, in base64. A claim has none."`
+}
+
+// Observations is the body of POST /v1/observations.
+type Observations struct {
+	Observations []Observation `json:"observations"`
+}
+
+// Result is the outcome of one observation or lookup of a batch: a verdict or
+// an error.
+type Result struct {
+	Verdict
+	ReportEpoch uint64 `json:"report_epoch,omitempty" doc:"For an observation, the first epoch in which it is reported."`
+	State       string `json:"state,omitempty" enum:"unsampled,pending,saved" doc:"With wait=saved, how far the report got."`
+	Error       string `json:"error,omitempty" doc:"Why this one was refused. The others are not affected."`
+}
+
+// Results answers a batch, in the order of the request.
+type Results struct {
+	Standing
+	Results []Result `json:"results"`
+}
+
+// Lookups is the body of POST /v1/lookups.
+type Lookups struct {
+	Fingerprints []string `json:"fingerprints" doc:"Each 16 to 64 bytes, in hex."`
+	Scheme       string   `json:"scheme,omitempty" doc:"Defaults to the network's first."`
+}
+
+// Entry is an entry of the popular list.
+type Entry struct {
+	Fingerprint string `json:"fingerprint" doc:"In hex."`
+	Scheme      string `json:"scheme"`
+	Count       int    `json:"count" doc:"The number of holders. Among changes, 0 means that the entry was dropped."`
+	CountedIn   uint64 `json:"counted_in" doc:"The epoch of the count."`
+}
+
+// Page answers GET /v1/popular.
+type Page struct {
+	Standing
+	Items []Entry `json:"items"`
+	Next  string  `json:"next,omitempty" doc:"If there is a further page, its value of after."`
+}
+
+// Changes answers GET /v1/changes.
+type Changes struct {
+	Standing
+	Cursor string  `json:"cursor" doc:"Where the next request goes on from."`
+	Reset  bool    `json:"reset" doc:"The cursor given was of no use: read all of /v1/popular, then go on from this one."`
+	Items  []Entry `json:"items"`
+}
+
+// Report answers GET /v1/reports/{fingerprint}.
+type Report struct {
+	Standing
+	State          string     `json:"state" enum:"unsampled,pending,saved"`
+	ReportEpoch    uint64     `json:"report_epoch"`
+	Fingerprint    string     `json:"fingerprint"`
+	Scheme         string     `json:"scheme"`
+	Holder         uint32     `json:"holder" doc:"This peer's id."`
+	Evidence       []byte     `json:"evidence"`
+	Committee      []uint32   `json:"committee" doc:"The members of the committee that gave the receipts."`
+	CommitteeIndex uint32     `json:"committee_index"`
+	Attempt        int        `json:"attempt" doc:"Above 0, the committee is a fallback."`
+	Beacon         Hex        `json:"beacon" doc:"The beacon of report_epoch, which picks the committee."`
+	Receipts       []Receipt  `json:"receipts"`
+	Inclusion      *Inclusion `json:"inclusion,omitempty"`
+}
+
+// Receipt is a member's signature on the root of a bundle that it has synced.
+type Receipt struct {
+	Member    uint32 `json:"member"`
+	Signature Hex    `json:"signature"`
+}
+
+// Inclusion proves that a report is in the bundle that the receipts sign.
+type Inclusion struct {
+	Digests []Hex `json:"digests" doc:"The digests of the holder's reports in the bundle, which make up its leaf."`
+	Index   int   `json:"index"`
+	Leaves  int   `json:"leaves"`
+	Path    []Hex `json:"path" doc:"An RFC 6962 inclusion proof."`
+	Root    Hex   `json:"root"`
+}
+
+// Tally answers GET /v1/items/{fingerprint}/tally.
+type Tally struct {
+	Standing
+	TallyEpoch uint64         `json:"tally_epoch"`
+	Count      *int           `json:"count" doc:"The median of the tallies; null unless a majority of the committee answered."`
+	Committee  []uint32       `json:"committee"`
+	Tallies    []SignedTally  `json:"tallies"`
+	Holders    []uint32       `json:"holders" doc:"The peers whose valid report any member has, in ascending order."`
+	Reports    []HolderReport `json:"reports"`
+}
+
+// SignedTally is one member's count.
+type SignedTally struct {
+	Member    uint32 `json:"member"`
+	Count     int    `json:"count"`
+	Signature Hex    `json:"signature"`
+}
+
+// HolderReport is one holder's evidence.
+type HolderReport struct {
+	Holder   uint32 `json:"holder"`
+	Evidence []byte `json:"evidence"`
+}
+
+// Status answers GET /v1/status.
+type Status struct {
+	Standing
+	Why           string            `json:"why,omitempty" doc:"Why the node is stale or has no epoch."`
+	Error         string            `json:"error,omitempty" doc:"Set with code 503, while the node has no epoch."`
+	Network       Hex               `json:"network" doc:"The network's id."`
+	Peer          uint32            `json:"peer" doc:"This peer's id."`
+	Peers         int               `json:"peers" doc:"The size of the roster."`
+	RosterVersion uint64            `json:"roster_version"`
+	Threshold     int               `json:"threshold" doc:"How many holders a listing takes."`
+	Schemes       []string          `json:"schemes"`
+	Links         int               `json:"links" doc:"Neighbours with a link that is up."`
+	Neighbours    int               `json:"neighbours"`
+	Listed        int               `json:"listed" doc:"Entries in the popular list."`
+	DiskError     string            `json:"disk_error,omitempty" doc:"Why the node takes no observations and gives no receipts."`
+	Counters      map[string]uint64 `json:"counters" doc:"The figures of /metrics."`
+}
+
+// RosterAccepted answers POST /v1/roster.
+type RosterAccepted struct {
+	Standing
+	Version   uint64 `json:"version"`
+	FromEpoch uint64 `json:"from_epoch" doc:"The epoch in which it takes effect."`
+}
