@@ -1,0 +1,19 @@
+// Package clock is time as the protocol receives it: as an input.
+package clock
+
+import "time"
+
+// Skew is how far an honest peer's wall clock is assumed to be from the truth.
+// A peer with a worse clock may be stale, but gives no wrong answer.
+const Skew = 2 * time.Second
+
+// Time is one reading of both of a machine's clocks.
+type Time struct {
+	// Wall names epochs and dates evidence. It can be wrong, and can jump.
+	Wall time.Time
+	// Mono is the time since the node started, pauses included. All timeouts use it.
+	Mono time.Duration
+}
+
+// Add returns the reading d later.
+func (t Time) Add(d time.Duration) Time { return Time{t.Wall.Add(d), t.Mono + d} }

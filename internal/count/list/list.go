@@ -1,0 +1,178 @@
+// Package list is a peer's copy of the popular list.
+//
+// The list is a union: entries can be added in any order and any number of
+// times with the same result, which is why peers need no consensus on it.
+// One goroutine may write while others read.
+package list
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+)
+
+// Entry lists an item with its number of holders over the epochs that end at CountedIn.
+type Entry struct {
+	Item      evidence.Item
+	Count     int
+	CountedIn uint64
+}
+
+// maxChanges is how far a reader of Changes may fall behind.
+const maxChanges = 1 << 13
+
+// List holds entries until they expire.
+type List struct {
+	mu sync.RWMutex
+	// An item's counts are kept by epoch, so that a lower but newer one takes
+	// over when a higher one expires.
+	epochs  []counts // ascending
+	oldest  uint64
+	items   int
+	changes []Entry // a ring
+	cursor  uint64
+}
+
+type counts struct {
+	epoch uint64
+	of    map[evidence.Item]uint32
+}
+
+// New returns an empty list.
+func New() *List { return &List{} }
+
+// Add merges entries into the list.
+func (l *List) Add(entries ...Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range entries {
+		if e.CountedIn < l.oldest || e.Count <= 0 {
+			continue
+		}
+		before, listed := l.best(e.Item, 0)
+		if of := l.countsOf(e.CountedIn); int(of[e.Item]) < e.Count {
+			of[e.Item] = uint32(e.Count)
+		}
+		if !listed {
+			l.items++
+		}
+		if after, _ := l.best(e.Item, 0); after != before {
+			l.changed(after)
+		}
+	}
+}
+
+// Expire drops the entries counted before an epoch.
+func (l *List) Expire(before uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.oldest = max(l.oldest, before)
+	for len(l.epochs) > 0 && l.epochs[0].epoch < before {
+		gone := l.epochs[0]
+		l.epochs = slices.Delete(l.epochs, 0, 1)
+		var changes []Entry
+		for item, count := range gone.of {
+			after, listed := l.best(item, 0)
+			if !listed {
+				l.items--
+			}
+			if after.Count < int(count) {
+				changes = append(changes, after)
+			}
+		}
+		slices.SortFunc(changes, byItem)
+		for _, e := range changes {
+			l.changed(e)
+		}
+	}
+}
+
+// Lookup returns the item's entry with the highest count, the newest among equals.
+func (l *List) Lookup(item evidence.Item) (Entry, bool) { return l.LookupSince(item, 0) }
+
+// LookupSince is Lookup among the entries counted in an epoch or later.
+func (l *List) LookupSince(item evidence.Item, epoch uint64) (Entry, bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.best(item, epoch)
+}
+
+// Len returns the number of listed items.
+func (l *List) Len() int {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.items
+}
+
+// Page returns the first entries whose items come after the given one ("" for the start).
+func (l *List) Page(after evidence.Item, limit int) []Entry {
+	var page []Entry
+	l.mu.RLock()
+	for _, c := range l.epochs {
+		for item := range c.of {
+			if item <= after {
+				continue
+			}
+			if e, _ := l.best(item, 0); e.CountedIn == c.epoch {
+				page = append(page, e)
+			}
+		}
+	}
+	l.mu.RUnlock()
+	slices.SortFunc(page, byItem)
+	return page[:min(limit, len(page))]
+}
+
+// Cursor returns the place after the latest change.
+func (l *List) Cursor() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.cursor
+}
+
+// Changes returns what Lookup's answers have become since a cursor, in order;
+// a Count of 0 is an item dropped. It fails if those changes are no longer kept.
+func (l *List) Changes(cursor uint64, limit int) (changes []Entry, next uint64, ok bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if cursor > l.cursor || l.cursor-cursor > maxChanges {
+		return nil, l.cursor, false
+	}
+	changes = make([]Entry, min(uint64(limit), l.cursor-cursor))
+	for i := range changes {
+		changes[i] = l.changes[cursor%maxChanges]
+		cursor++
+	}
+	return changes, cursor, true
+}
+
+func (l *List) best(item evidence.Item, since uint64) (Entry, bool) {
+	e := Entry{Item: item}
+	for _, c := range l.epochs {
+		if count, ok := c.of[item]; ok && c.epoch >= since && int(count) >= e.Count {
+			e.Count, e.CountedIn = int(count), c.epoch
+		}
+	}
+	return e, e.Count > 0
+}
+
+func (l *List) countsOf(epoch uint64) map[evidence.Item]uint32 {
+	i, found := slices.BinarySearchFunc(l.epochs, epoch, func(c counts, e uint64) int { return cmp.Compare(c.epoch, e) })
+	if !found {
+		l.epochs = slices.Insert(l.epochs, i, counts{epoch, map[evidence.Item]uint32{}})
+	}
+	return l.epochs[i].of
+}
+
+func (l *List) changed(e Entry) {
+	if len(l.changes) < maxChanges {
+		l.changes = append(l.changes, e)
+	} else {
+		l.changes[l.cursor%maxChanges] = e
+	}
+	l.cursor++
+}
+
+func byItem(a, b Entry) int { return cmp.Compare(a.Item, b.Item) }
