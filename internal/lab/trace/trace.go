@@ -1,0 +1,97 @@
+// Package trace reads and writes the lab's workloads: JSON Lines that say, in
+// order of time, which messages reach which peers, what the liars do, and
+// which faults strike. docs/lab.md describes the format.
+//
+// Both directions stream, since a trace can pass 1 GB, and both validate: a
+// Line that a Reader returns names only peers that exist, and only liars attack.
+package trace
+
+import "time"
+
+// Header is a trace's first line. The fields after Liars are optional, and
+// zero leaves the choice to the lab.
+type Header struct {
+	Nodes   int     `json:"nodes"`
+	Epoch   float64 `json:"epoch"` // Seconds.
+	Epochs  int     `json:"epochs"`
+	Popular float64 `json:"popular"` // A share of the honest peers, as is Rare.
+	Rare    float64 `json:"rare"`
+	Liars   []int   `json:"liars"`
+
+	Name    string   `json:"name,omitempty"`    // The workload that made the trace.
+	Seed    uint64   `json:"seed,omitempty"`    // Its seed.
+	Schemes []string `json:"schemes,omitempty"` // As in genesis; the first is the default.
+	Hops    int      `json:"hops,omitempty"`    // As in genesis.
+	Sample  int      `json:"sample,omitempty"`  // As in genesis.
+}
+
+// EpochLength returns Epoch as a duration.
+func (h Header) EpochLength() time.Duration { return seconds(h.Epoch) }
+
+// Length returns the time that the trace's epochs take.
+func (h Header) Length() time.Duration { return time.Duration(h.Epochs) * h.EpochLength() }
+
+// Line is one event. Exactly one of Deliver, Attack and Fault is set.
+type Line struct {
+	T float64 `json:"t"` // Seconds from the start of the trace's first epoch.
+
+	Deliver string `json:"deliver,omitempty"` // A fingerprint, in hex.
+	To      []int  `json:"to,omitzero"`
+	Scheme  string `json:"scheme,omitempty"` // Empty means the network's first.
+
+	Attack  string `json:"attack,omitempty"`
+	Item    string `json:"item,omitempty"` // A fingerprint, in hex.
+	Count   int    `json:"count,omitempty"`
+	Shared  bool   `json:"shared,omitempty"`
+	Victims []int  `json:"victims,omitzero"`
+	By      []int  `json:"by,omitzero"`
+
+	Fault string  `json:"fault,omitempty"`
+	Peers []int   `json:"peers,omitzero"`
+	Sides [][]int `json:"sides,omitzero"`
+}
+
+// At returns T as a duration.
+func (l Line) At() time.Duration { return seconds(l.T) }
+
+func seconds(s float64) time.Duration { return time.Duration(s*1e6+0.5) * time.Microsecond }
+
+// The values of Line.Attack.
+const (
+	Frame      = "frame"      // Claim Item without a delivery, and vouch for it.
+	Bury       = "bury"       // Suppress Item in every role.
+	Flood      = "flood"      // Claim Count made-up items an epoch.
+	Eclipse    = "eclipse"    // Stay connected to Victims and withhold everything.
+	Silent     = "silent"     // Send nothing.
+	Equivocate = "equivocate" // Tell different peers different things.
+	Garbage    = "garbage"    // Send malformed frames.
+	Drop       = "drop"       // Give receipts, then drop the reports.
+	Twins      = "twins"      // Run one key in two programs.
+	Replay     = "replay"     // Send old beacons and lists again.
+	Grind      = "grind"      // Aim a flood at one committee.
+	Lucky      = "lucky"      // Pick recipients for their tickets.
+	Inflate    = "inflate"    // Overstate counts.
+	Deflate    = "deflate"    // Understate counts.
+	Slow       = "slow"       // Read from links slowly.
+	Sleeper    = "sleeper"    // Behave until a committee is captured.
+)
+
+// Attacks returns every attack's name.
+func Attacks() []string {
+	return []string{Frame, Bury, Flood, Eclipse, Silent, Equivocate, Garbage,
+		Drop, Twins, Replay, Grind, Lucky, Inflate, Deflate, Slow, Sleeper}
+}
+
+// The values of Line.Fault.
+const (
+	Kill      = "kill"
+	Restart   = "restart"
+	Wipe      = "wipe" // Restart with an empty disk.
+	Pause     = "pause"
+	Resume    = "resume"
+	Partition = "partition" // Replaces any earlier one. A peer on no side reaches all.
+	Heal      = "heal"
+)
+
+// Faults returns every fault's name.
+func Faults() []string { return []string{Kill, Restart, Wipe, Pause, Resume, Partition, Heal} }
