@@ -1,0 +1,205 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// History is a whole record, in memory. A file is a series of these, each
+// holding what was added since the one before.
+type History struct {
+	Header  Header
+	Watched Time // when the watch ended and the audit began; 0 if the run was cut short
+
+	Items   []Item
+	Entries []Entry
+
+	Offers   []Offer
+	Attacks  []Attack
+	Faults   []Fault
+	Troubles []Trouble
+	Answers  []Answer
+	Posts    []Post
+	Lists    []List
+	Lookups  []Lookup
+	Statuses []Status
+	Usages   []Usage
+	Reports  []Report
+	Tallies  []Tally
+	Audits   []Audit
+}
+
+// extend appends a part whose ids are already h's.
+func (h *History) extend(part *History) {
+	h.Watched = max(h.Watched, part.Watched)
+	h.Items = append(h.Items, part.Items...)
+	h.Entries = append(h.Entries, part.Entries...)
+	h.Offers = append(h.Offers, part.Offers...)
+	h.Attacks = append(h.Attacks, part.Attacks...)
+	h.Faults = append(h.Faults, part.Faults...)
+	h.Troubles = append(h.Troubles, part.Troubles...)
+	h.Answers = append(h.Answers, part.Answers...)
+	h.Posts = append(h.Posts, part.Posts...)
+	h.Lists = append(h.Lists, part.Lists...)
+	h.Lookups = append(h.Lookups, part.Lookups...)
+	h.Statuses = append(h.Statuses, part.Statuses...)
+	h.Usages = append(h.Usages, part.Usages...)
+	h.Reports = append(h.Reports, part.Reports...)
+	h.Tallies = append(h.Tallies, part.Tallies...)
+	h.Audits = append(h.Audits, part.Audits...)
+}
+
+// EachAnswer visits every recorded request, of whatever kind, in no order.
+func (h *History) EachAnswer(visit func(*Answer)) {
+	eachAnswer(h.Answers, visit)
+	eachAnswer(h.Posts, visit)
+	eachAnswer(h.Lists, visit)
+	eachAnswer(h.Lookups, visit)
+	eachAnswer(h.Statuses, visit)
+	eachAnswer(h.Reports, visit)
+	eachAnswer(h.Tallies, visit)
+	for i := range h.Audits {
+		eachAnswer(h.Audits[i].Tallies, visit)
+	}
+}
+
+func (a *Answer) answer() *Answer { return a }
+
+func eachAnswer[R any, P interface {
+	*R
+	answer() *Answer
+}](records []R, visit func(*Answer)) {
+	for i := range records {
+		visit(P(&records[i]).answer())
+	}
+}
+
+// eachItem visits every ItemID outside Entries.
+func (h *History) eachItem(visit func(*ItemID)) {
+	for i := range h.Offers {
+		visit(&h.Offers[i].Item)
+	}
+	for _, p := range h.Posts {
+		for i := range p.Accepted {
+			visit(&p.Accepted[i])
+		}
+		for i := range p.Others {
+			visit(&p.Others[i])
+		}
+	}
+	for i := range h.Lookups {
+		visit(&h.Lookups[i].Entry.Item)
+	}
+	for i := range h.Reports {
+		visit(&h.Reports[i].Item)
+	}
+	for i := range h.Tallies {
+		visit(&h.Tallies[i].Item)
+	}
+	for i := range h.Audits {
+		a := &h.Audits[i]
+		visit(&a.Report.Item)
+		for j := range a.Tallies {
+			visit(&a.Tallies[j].Item)
+		}
+	}
+}
+
+// Merge joins the histories of one run's machines. It consumes them.
+func Merge(parts ...*History) (*History, error) {
+	if len(parts) == 0 {
+		return nil, errors.New("no history to merge")
+	}
+	if len(parts) == 1 {
+		return parts[0], nil
+	}
+	head := parts[0].Header
+	r := NewRecorder(head)
+	for i, part := range parts {
+		if part.Header.Network != head.Network || !part.Header.Zero.Equal(head.Zero) {
+			return nil, fmt.Errorf("history %d is of another run than history 1: give only one run's histories", i+1)
+		}
+		part.renumber(r)
+		r.kept.extend(part)
+	}
+	return r.History(), nil
+}
+
+// renumber replaces h's own ids and tables by r's.
+func (h *History) renumber(r *Recorder) {
+	items := make([]ItemID, len(h.Items))
+	for i, item := range h.Items {
+		items[i] = r.item(item)
+	}
+	entries := make([]EntryID, len(h.Entries))
+	for i, e := range h.Entries {
+		item := h.Items[e.Item]
+		entries[i] = r.entry(Listed{item.Fingerprint, item.Scheme, e.Count, e.CountedIn})
+	}
+	h.eachItem(func(id *ItemID) { *id = items[*id] })
+	for _, l := range h.Lists {
+		for i, id := range l.Entries {
+			l.Entries[i] = entries[id]
+		}
+	}
+	h.Items, h.Entries = nil, nil
+}
+
+// Validate reports a header that describes no network, or a record that names
+// a peer, item or entry that does not exist. What nodes said is not judged.
+func (h *History) Validate() error {
+	head := h.Header
+	if head.Nodes < 1 || len(head.Keys) != head.Nodes || head.Epoch <= 0 || head.Hold < 1 {
+		return fmt.Errorf("the header has %d nodes, %d keys, epochs of %v and hold %d", head.Nodes, len(head.Keys), head.Epoch, head.Hold)
+	}
+	var err error
+	within := func(what string, id, limit int) {
+		if id < 0 || id >= limit {
+			err = fmt.Errorf("a record names %s %d, of %d", what, id, limit)
+		}
+	}
+	h.eachPeer(func(p int) { within("peer", p, head.Nodes) })
+	h.eachItem(func(id *ItemID) { within("item", int(*id), len(h.Items)) })
+	for _, e := range h.Entries {
+		within("item", int(e.Item), len(h.Items))
+	}
+	for _, l := range h.Lists {
+		if len(l.Entries) > 0 {
+			within("entry", int(slices.Max(l.Entries)), len(h.Entries))
+		}
+	}
+	return err
+}
+
+// eachPeer visits every peer number that the recorder itself wrote.
+func (h *History) eachPeer(visit func(int)) {
+	all := func(groups ...[]int) {
+		for _, group := range groups {
+			for _, p := range group {
+				visit(p)
+			}
+		}
+	}
+	all(h.Header.Liars)
+	h.EachAnswer(func(a *Answer) { visit(a.Peer) })
+	for _, o := range h.Offers {
+		all(o.To)
+	}
+	for _, a := range h.Attacks {
+		all(a.By, a.Victims)
+	}
+	for _, f := range h.Faults {
+		all(f.Peers)
+		all(f.Sides...)
+	}
+	for _, t := range h.Troubles {
+		all(t.Peers)
+	}
+	for _, u := range h.Usages {
+		visit(u.Peer)
+	}
+	for _, a := range h.Audits {
+		visit(a.Report.Peer)
+	}
+}

@@ -1,0 +1,209 @@
+package history
+
+import "time"
+
+// Time is an instant, counted from the trace's t=0. It may be negative.
+type Time = time.Duration
+
+// Header describes the run: the trace's header and the network's genesis.
+type Header struct {
+	Name          string // the workload, for people
+	Nodes         int
+	Liars         []int
+	Epochs        int     // the length of the trace
+	Popular, Rare float64 // as the trace gives them
+
+	Network       [32]byte
+	Keys          [][32]byte // the roster's keys, by peer
+	Start         time.Time  // when epoch 1 begins
+	Epoch         time.Duration
+	Hold, Retain  int
+	CommitteeSize int
+	Links         int // genesis: the least number of neighbours, if there are that many peers
+
+	Zero time.Time // the wall time of t=0
+}
+
+// Item is a scheme's name and a fingerprint in lower-case hex.
+type Item struct{ Scheme, Fingerprint string }
+
+// ItemID is an index into History.Items. Recorder.Item gives it.
+type ItemID uint32
+
+// Entry is one line of a popular list. A count of 0 says that it was dropped.
+type Entry struct {
+	Item      ItemID
+	Count     int
+	CountedIn uint64
+}
+
+// EntryID is an index into History.Entries. Recorder.Entries gives it.
+type EntryID uint32
+
+// Listed is an entry as the HTTP API spells it.
+type Listed struct {
+	Fingerprint string `json:"fingerprint"`
+	Scheme      string `json:"scheme"`
+	Count       int    `json:"count"`
+	CountedIn   uint64 `json:"counted_in"`
+}
+
+// Offer is a deliver line of the trace, at the time the trace gives.
+type Offer struct {
+	At   Time
+	Item ItemID
+	To   []int
+}
+
+// Attack is an attack line. At is taken before the liars are told.
+type Attack struct {
+	At          Time
+	Kind        string
+	Item        Item // zero unless the line names one
+	By, Victims []int
+	Count       int
+	Shared      bool
+}
+
+// The kinds of Fault, as traces spell them.
+const (
+	Kill      = "kill"
+	Restart   = "restart"
+	Wipe      = "wipe"
+	Pause     = "pause"
+	Resume    = "resume"
+	Partition = "partition"
+	Heal      = "heal"
+)
+
+// Fault is a fault that took effect between Began and Done. Restart and Wipe
+// end the peer's process if it has one, and are done when the new one has been
+// started. A partition replaces the last; peers on no side reach everyone.
+type Fault struct {
+	Began, Done Time
+	Kind        string
+	Peers       []int
+	Sides       [][]int
+}
+
+// Trouble is a span in which peers are impaired in a way that traces cannot
+// spell: a broken disk (until the restart that mends it), a clock wrong by more
+// than the protocol assumes, a one-way cut (name the smaller side). They count
+// as unreachable for that long, and are still held to promises 2 to 4.
+type Trouble struct {
+	From, To Time
+	Kind     string // for people
+	Peers    []int
+}
+
+// Answer is what every request has in common.
+type Answer struct {
+	Peer           int
+	Sent, Received Time
+	Code           int    // the HTTP status; 0 if the request failed or timed out at Received
+	Epoch          uint64 // 0 if the answer gave none
+	Stale          bool
+}
+
+// Post is one POST /v1/observations that waits for the disk. Sent is no later
+// than the time on its stamps. An attempt that found nobody listening need not
+// be recorded.
+type Post struct {
+	Answer
+	Accepted []ItemID // those whose result has no error
+	Others   []ItemID // the rest: refused, or of unknown fate if Code is 0 or 5xx
+}
+
+// List is an answer of /v1/changes or, if Whole, all the pages of /v1/popular:
+// from the first's Sent to the last's Received, with the last's epoch.
+type List struct {
+	Answer
+	Whole   bool
+	Entries []EntryID
+}
+
+// Lookup is an answer of /v1/items/{fingerprint}.
+type Lookup struct {
+	Answer
+	Status string // popular, not_popular or stale
+	Entry  Entry  // Item is always set; the rest if it is listed
+}
+
+// Status is an answer of /v1/status.
+type Status struct {
+	Answer
+	Links      int   // links that are up
+	Neighbours []int // all its neighbours, up or not, if the answer names them
+}
+
+// Usage is what a peer has cost so far, across restarts. Zero is unmeasured.
+type Usage struct {
+	Peer              int
+	At                Time
+	CPU               time.Duration
+	RSSBytes, RxBytes int64
+}
+
+// Report is an answer of /v1/reports/{fingerprint}, from the report's sender.
+type Report struct {
+	Answer
+	Item ItemID
+	Body ReportBody
+}
+
+// ReportBody decodes from the answer's JSON. Strings other than State are hex.
+type ReportBody struct {
+	State          string    `json:"state"`
+	ReportEpoch    uint64    `json:"report_epoch"`
+	Holder         int       `json:"holder"`
+	Evidence       []byte    `json:"evidence"`
+	Committee      []int     `json:"committee"`
+	CommitteeIndex uint32    `json:"committee_index"`
+	Attempt        int       `json:"attempt"`
+	Receipts       []Receipt `json:"receipts"`
+	Inclusion      Inclusion `json:"inclusion"`
+}
+
+// Receipt is a member's signature on a bundle's root.
+type Receipt struct {
+	Member    int    `json:"member"`
+	Signature string `json:"signature"`
+}
+
+// Inclusion proves that a report lies under a bundle's root.
+type Inclusion struct {
+	Digests []string `json:"digests"`
+	Index   int      `json:"index"`
+	Leaves  int      `json:"leaves"`
+	Path    []string `json:"path"`
+	Root    string   `json:"root"`
+}
+
+// Tally is an answer of /v1/items/{fingerprint}/tally.
+type Tally struct {
+	Answer
+	Item ItemID
+	Body TallyBody
+}
+
+// TallyBody decodes from the answer's JSON.
+type TallyBody struct {
+	TallyEpoch uint64        `json:"tally_epoch"`
+	Count      int           `json:"count"` // 0 for null
+	Committee  []int         `json:"committee"`
+	Tallies    []SignedTally `json:"tallies"`
+	Holders    []int         `json:"holders"`
+}
+
+// SignedTally is one member's count, with its signature in hex.
+type SignedTally struct {
+	Member    int    `json:"member"`
+	Count     int    `json:"count"`
+	Signature string `json:"signature"`
+}
+
+// Audit is one test of promise 3. Who crashed, and when, is told by the Faults.
+type Audit struct {
+	Report  Report  // the answer that said saved, before the crash
+	Tallies []Tally // every attempt after the restart, in order; not recorded again as a Tally
+}
