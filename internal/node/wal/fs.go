@@ -1,0 +1,82 @@
+package wal
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// An FS is one flat directory. It must be safe for concurrent use.
+type FS interface {
+	// List returns the names of the files, sorted.
+	List() ([]string, error)
+	// Open opens a file, creating it if need be.
+	Open(name string) (File, error)
+	// Remove deletes a file.
+	Remove(name string) error
+	// SyncDir makes creations and removals durable. Until then a crash may
+	// undo them, even if the file's contents were synced.
+	SyncDir() error
+}
+
+// A File must allow ReadAt beside its other methods.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes writes and truncations durable. If it fails, they may be lost
+	// in a crash even though reads show them and a later Sync succeeds.
+	Sync() error
+}
+
+// OS returns the directory dir of the real file system, created at first use.
+func OS(dir string) FS { return osFS(dir) }
+
+type osFS string
+
+func (d osFS) List() ([]string, error) {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return nil, err
+	}
+	// The directory's own name has to survive a crash too.
+	if err := osFS(filepath.Join(string(d), "..")).SyncDir(); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(string(d))
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, err
+}
+
+func (d osFS) Open(name string) (File, error) {
+	f, err := os.OpenFile(filepath.Join(string(d), name), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (d osFS) Remove(name string) error { return os.Remove(filepath.Join(string(d), name)) }
+
+func (d osFS) SyncDir() error {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,145 @@
+package wal
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+)
+
+const scanBufferBytes = 64 << 10
+
+// Replay calls visit for every intact record, by epoch and then in the order
+// of appending. visit may keep the record, and may call Read. Replay must be
+// called once, before Append; all that it visits is durable when it returns.
+//
+// A record that the end of its file cuts short was never synced, and is removed.
+// Any other bad bytes may have been a synced record: Replay skips them and
+// reports damage, at this start and at each later one until their epoch is dropped.
+func (l *Log) Replay(visit func(epoch uint64, offset int64, record []byte)) (damaged bool, err error) {
+	l.disk.Lock()
+	defer l.disk.Unlock()
+	if l.failed != errNotReplayed {
+		return false, errors.New("wal: Replay must be called once, first")
+	}
+	for _, s := range l.segments {
+		bad, err := s.replay(visit)
+		if err != nil {
+			return false, l.fail(fmt.Errorf("replay %s: %w", s.name(), err))
+		}
+		damaged = damaged || bad
+	}
+	if err := l.fs.SyncDir(); err != nil {
+		return false, l.fail(err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.failed = nil
+	return damaged, nil
+}
+
+func (s *segment) replay(visit func(uint64, int64, []byte)) (damaged bool, err error) {
+	sc := scanner{segment: s, in: bufio.NewReaderSize(nil, scanBufferBytes)}
+	sc.seek(0)
+	for sc.at < s.synced {
+		start := sc.at
+		record, err := sc.next()
+		switch err {
+		case nil:
+			visit(s.epoch, start+headerBytes, record)
+		case errTorn:
+			s.synced = start
+			err = s.file.Truncate(start)
+		case errDamaged:
+			damaged = true
+			err = sc.findMarker(start + 1)
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	// A killed process leaves writes in the kernel that it never synced.
+	return damaged, s.file.Sync()
+}
+
+var (
+	errTorn    = errors.New("torn record")
+	errDamaged = errors.New("damaged record")
+)
+
+// A scanner walks through a segment's file in bounded memory.
+type scanner struct {
+	*segment
+	in *bufio.Reader
+	at int64
+}
+
+func (sc *scanner) seek(at int64) {
+	sc.at = at
+	sc.in.Reset(io.NewSectionReader(sc.file, at, sc.synced-at))
+}
+
+func (sc *scanner) next() ([]byte, error) {
+	left := sc.synced - sc.at - headerBytes
+	if left < 0 {
+		return nil, errTorn
+	}
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(sc.in, header[:]); err != nil {
+		return nil, err
+	}
+	length, sum, ok := sc.parseHeader(sc.at, header[:])
+	switch {
+	case !ok && header == [headerBytes]byte{}:
+		return nil, sc.judgeZeros()
+	case !ok:
+		return nil, errDamaged
+	case int64(length) > left:
+		return nil, errTorn
+	}
+	record := make([]byte, length)
+	if _, err := io.ReadFull(sc.in, record); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(record, castagnoli) != sum {
+		return nil, errDamaged
+	}
+	sc.at += headerBytes + int64(length)
+	return record, nil
+}
+
+// judgeZeros tells a hole from the zeros that some file systems leave when a
+// crash saves a file's new length but not its new data.
+func (sc *scanner) judgeZeros() error {
+	for {
+		switch b, err := sc.in.ReadByte(); {
+		case err == io.EOF:
+			return errTorn
+		case err != nil:
+			return err
+		case b != 0:
+			return errDamaged
+		}
+	}
+}
+
+// findMarker moves to the first marker at or after from, or else to the end.
+func (sc *scanner) findMarker(from int64) error {
+	for {
+		sc.seek(from)
+		window, err := sc.in.Peek(scanBufferBytes)
+		switch i := bytes.Index(window, []byte(sc.marker)); {
+		case i >= 0:
+			sc.seek(from + int64(i))
+			return nil
+		case err == io.EOF:
+			sc.seek(sc.synced)
+			return nil
+		case err != nil:
+			return err
+		}
+		from += scanBufferBytes - markerBytes // A marker may straddle two windows.
+	}
+}

@@ -1,0 +1,101 @@
+package wal
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"regexp"
+	"strconv"
+)
+
+// A record is marker, length, payload checksum, header checksum, payload.
+const (
+	markerBytes = 12
+	headerBytes = markerBytes + 4 + 4 + 4
+)
+
+var (
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	segmentName = regexp.MustCompile(`^([0-9]{20})-([A-Z2-7]{12})\.log$`)
+)
+
+// A segment is one epoch's file and what is on its way there.
+type segment struct {
+	epoch uint64
+	// marker starts every record, so that replay can find the next one after
+	// damage. It is random and never leaves this disk, so no payload can pose
+	// as a record; and it is kept in the file's name, out of damage's way.
+	marker  string
+	file    File   // nil until the first Sync
+	synced  int64  // bytes durable in file
+	pending []byte // the bytes after those
+}
+
+func newSegment(epoch uint64) *segment {
+	return &segment{epoch: epoch, marker: rand.Text()[:markerBytes]}
+}
+
+// parseName returns the segment that a file holds, or nil if it is not ours.
+func parseName(name string) *segment {
+	match := segmentName.FindStringSubmatch(name)
+	if match == nil {
+		return nil
+	}
+	epoch, err := strconv.ParseUint(match[1], 10, 64)
+	if err != nil {
+		return nil
+	}
+	return &segment{epoch: epoch, marker: match[2]}
+}
+
+func (s *segment) name() string { return fmt.Sprintf("%020d-%s.log", s.epoch, s.marker) }
+
+func (s *segment) size() int64 { return s.synced + int64(len(s.pending)) }
+
+// append buffers a record and returns the offset of its payload.
+func (s *segment) append(payload []byte) int64 {
+	at, length, sum := s.size(), uint32(len(payload)), crc32.Checksum(payload, castagnoli)
+	s.pending = append(s.pending, s.marker...)
+	s.pending = binary.BigEndian.AppendUint32(s.pending, length)
+	s.pending = binary.BigEndian.AppendUint32(s.pending, sum)
+	s.pending = binary.BigEndian.AppendUint32(s.pending, s.headerSum(at, length, sum))
+	s.pending = append(s.pending, payload...)
+	return at + headerBytes
+}
+
+// parseHeader checks the header that was found at offset at.
+func (s *segment) parseHeader(at int64, header []byte) (length, sum uint32, ok bool) {
+	fields := header[markerBytes:headerBytes]
+	length, sum = binary.BigEndian.Uint32(fields), binary.BigEndian.Uint32(fields[4:])
+	ok = string(header[:markerBytes]) == s.marker && length <= MaxRecordBytes &&
+		binary.BigEndian.Uint32(fields[8:]) == s.headerSum(at, length, sum)
+	return length, sum, ok
+}
+
+// headerSum covers the record's place too, which catches a misdirected write.
+func (s *segment) headerSum(at int64, length, sum uint32) uint32 {
+	var b [24]byte
+	binary.BigEndian.PutUint64(b[0:], s.epoch)
+	binary.BigEndian.PutUint64(b[8:], uint64(at))
+	binary.BigEndian.PutUint32(b[16:], length)
+	binary.BigEndian.PutUint32(b[20:], sum)
+	return crc32.Checksum(b[:], castagnoli)
+}
+
+// read fills into from the file, the buffer or both.
+func (s *segment) read(offset int64, into []byte) error {
+	if offset < 0 || offset > s.size()-int64(len(into)) {
+		return fmt.Errorf("%d bytes at %d are outside its %d", len(into), offset, s.size())
+	}
+	if n := min(int64(len(into)), s.synced-offset); n > 0 {
+		if _, err := s.file.ReadAt(into[:n], offset); err != nil {
+			return err
+		}
+		offset, into = offset+n, into[n:]
+	}
+	if len(into) > 0 {
+		copy(into, s.pending[offset-s.synced:])
+	}
+	return nil
+}

@@ -1,0 +1,241 @@
+// Package wal is a node's checksummed log: one append-only file an epoch.
+//
+// A record appended before a Sync that succeeds is replayed after any crash,
+// until its epoch is dropped. A record that is replayed is one that was
+// appended, at the same offset. If synced bytes have changed, Replay says so;
+// but a file that was cut short, zeroed to its end or removed looks like an
+// older disk, which only the network can reveal.
+//
+// A Log is safe for concurrent use, and Sync blocks no other method but Close.
+// docs/links-and-log.md gives the format.
+package wal
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+const (
+	// MaxRecordBytes is the size of the largest record.
+	MaxRecordBytes = 16 << 20
+	// MaxPendingBytes bounds what may wait in memory for a Sync.
+	MaxPendingBytes = 64 << 20
+)
+
+// ErrBacklog refuses a record because the disk has fallen MaxPendingBytes
+// behind. The log stays usable, and has room again after a Sync.
+var ErrBacklog = errors.New("wal: the disk is not keeping up")
+
+var (
+	errNotReplayed = errors.New("wal: Replay must be called first")
+	errClosed      = errors.New("wal: the log is closed")
+)
+
+// A Log is an open log.
+type Log struct {
+	fs FS
+
+	disk sync.Mutex // held while files are written or removed; taken before mu
+
+	mu       sync.Mutex // never held across a write
+	segments []*segment // by epoch
+	dropped  []*segment // awaiting removal
+	floor    uint64     // epochs below it are dropped
+	failed   error      // why nothing may be written; set under both locks
+}
+
+// Open opens the log in fs. Files with other names are left alone.
+func Open(fs FS) (*Log, error) {
+	names, err := fs.List()
+	if err != nil {
+		return nil, fmt.Errorf("wal: %w", err)
+	}
+	l := &Log{fs: fs, failed: errNotReplayed}
+	for _, name := range names {
+		if s := parseName(name); s != nil {
+			if err := l.load(s); err != nil {
+				return nil, errors.Join(fmt.Errorf("wal: open %s: %w", name, err), l.Close())
+			}
+		}
+	}
+	return l, nil
+}
+
+func (l *Log) load(s *segment) (err error) {
+	i, found := l.find(s.epoch)
+	if found {
+		return errors.New("its epoch has two files, so two logs were mixed; empty the folder and the node will catch up")
+	}
+	if s.file, err = l.fs.Open(s.name()); err != nil {
+		return err
+	}
+	l.segments = slices.Insert(l.segments, i, s)
+	s.synced, err = s.file.Size()
+	return err
+}
+
+func (l *Log) find(epoch uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(l.segments, epoch, func(s *segment, epoch uint64) int {
+		return cmp.Compare(s.epoch, epoch)
+	})
+}
+
+// Append buffers a copy of record and returns the offset of its first byte.
+// It does no I/O. It refuses an epoch that has been dropped.
+func (l *Log) Append(epoch uint64, record []byte) (offset int64, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.failed != nil:
+		return 0, l.failed
+	case len(record) > MaxRecordBytes:
+		return 0, fmt.Errorf("wal: a record of %d bytes is over the limit of %d", len(record), MaxRecordBytes)
+	case epoch < l.floor:
+		return 0, fmt.Errorf("wal: epoch %d has been dropped", epoch)
+	case l.pendingBytes()+headerBytes+len(record) > MaxPendingBytes:
+		return 0, ErrBacklog
+	}
+	i, found := l.find(epoch)
+	if !found {
+		l.segments = slices.Insert(l.segments, i, newSegment(epoch))
+	}
+	return l.segments[i].append(record), nil
+}
+
+func (l *Log) pendingBytes() (n int) {
+	for _, s := range l.segments {
+		n += len(s.pending)
+	}
+	return n
+}
+
+// Read fills into with the bytes at offset, which may be any range of a record,
+// synced or not. It checks no checksum, and goes on working after a failed Sync.
+func (l *Log) Read(epoch uint64, offset int64, into []byte) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i, found := l.find(epoch)
+	if !found {
+		return fmt.Errorf("wal: epoch %d is not in the log", epoch)
+	}
+	if err := l.segments[i].read(offset, into); err != nil {
+		return fmt.Errorf("wal: read epoch %d: %w", epoch, err)
+	}
+	return nil
+}
+
+// Sync makes durable all that was appended before the call. After one failure
+// every Append and Sync fails: the kernel may have discarded the data, and a
+// second fsync would report success.
+func (l *Log) Sync() error {
+	l.disk.Lock()
+	defer l.disk.Unlock()
+	if l.failed != nil {
+		return l.failed
+	}
+	l.mu.Lock()
+	segments := slices.Clone(l.segments)
+	l.mu.Unlock()
+	for _, s := range segments {
+		if err := l.flush(s); err != nil {
+			return l.fail(err)
+		}
+	}
+	if err := l.removeDropped(); err != nil {
+		return l.fail(err)
+	}
+	return nil
+}
+
+func (l *Log) flush(s *segment) error {
+	l.mu.Lock()
+	batch := s.pending // Append only adds to it, so these bytes hold still.
+	l.mu.Unlock()
+	if len(batch) == 0 {
+		return nil
+	}
+	if s.file == nil {
+		if err := l.create(s); err != nil {
+			return err
+		}
+	}
+	_, err := s.file.WriteAt(batch, s.synced)
+	if err == nil {
+		err = s.file.Sync()
+	}
+	if err != nil {
+		// Otherwise the next Replay could read the batch from the kernel's
+		// cache, and take for durable what will never reach the disk.
+		return errors.Join(err, s.file.Truncate(s.synced))
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s.synced += int64(len(batch))
+	s.pending = bytes.Clone(s.pending[len(batch):])
+	return nil
+}
+
+// create needs no lock on s: nobody reads its file while s.synced is zero.
+func (l *Log) create(s *segment) (err error) {
+	if s.file, err = l.fs.Open(s.name()); err != nil {
+		return err
+	}
+	return l.fs.SyncDir()
+}
+
+func (l *Log) fail(err error) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.failed = fmt.Errorf("wal: the disk failed; free some space or replace it, then restart: %w", err)
+	return l.failed
+}
+
+// Drop forgets the epochs below before and removes their files. If a Sync is
+// running it leaves the removal to that one or the next. A crash may bring a
+// dropped epoch back.
+func (l *Log) Drop(before uint64) error {
+	l.mu.Lock()
+	l.floor = max(l.floor, before)
+	n, _ := l.find(before)
+	l.dropped = append(l.dropped, l.segments[:n]...)
+	l.segments = slices.Clone(l.segments[n:])
+	l.mu.Unlock()
+	if !l.disk.TryLock() {
+		return nil
+	}
+	defer l.disk.Unlock()
+	return l.removeDropped()
+}
+
+func (l *Log) removeDropped() (err error) {
+	l.mu.Lock()
+	dropped := l.dropped
+	l.dropped = nil
+	l.mu.Unlock()
+	for _, s := range dropped {
+		if s.file != nil {
+			err = errors.Join(err, s.file.Close(), l.fs.Remove(s.name()))
+		}
+	}
+	return err
+}
+
+// Close releases the files. It does not sync.
+func (l *Log) Close() error {
+	l.disk.Lock()
+	defer l.disk.Unlock()
+	err := l.removeDropped()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments {
+		if s.file != nil {
+			err = errors.Join(err, s.file.Close())
+		}
+	}
+	l.segments, l.failed = nil, errClosed
+	return err
+}
