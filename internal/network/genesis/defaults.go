@@ -1,0 +1,66 @@
+package genesis
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	million = 1_000_000
+	// baseReports is how many reports an item that is just popular sends unasked.
+	baseReports = 32
+	// linkBudget is the most links that the default number of hops leads to.
+	linkBudget = 110
+)
+
+// Defaults returns the parameters for n peers, where an item is popular from the
+// share popular of the honest peers and rare below the share rare.
+//
+// A zero popular means 0.5%, or 5/n below 1,000 peers, which is as many holders
+// as at 1,000. A zero rare means two fifths of popular. The caller adds Start,
+// the keys, Quorum and FirstRoster.
+func Defaults(n int, popular, rare float64) *Genesis {
+	n = max(n, 1)
+	if popular == 0 {
+		popular = min(1, max(0.005, 5/float64(n)))
+	}
+	if rare == 0 {
+		rare = 0.4 * popular
+	}
+	const floatSlack = 1e-6
+	g := &Genesis{
+		Epoch: 5 * time.Minute,
+		// Rounding down would take 5/n to a threshold of 3 for most n.
+		PopularPPM:    int(math.Ceil(popular*million - floatSlack)),
+		RarePPM:       int(math.Floor(rare*million + floatSlack)),
+		Hold:          2,
+		Retain:        3,
+		CommitteeSize: min(n, max(1, int(math.Ceil(2.1*math.Log2(float64(n)))))),
+		Links:         64,
+		JurySize:      defaultJurySize(n),
+		Sample:        512,
+		Schemes:       []string{"stamp"},
+	}
+	g.Hops = defaultHops(n, g.CommitteeSize)
+	if g.BaseCutoff(n) < 1 {
+		g.Hold = 3
+	}
+	return g
+}
+
+// defaultJurySize grows with log n from 160 at 1,000 peers to 320 at 400,000.
+func defaultJurySize(n int) int {
+	growth := math.Log(float64(n)/1000) / math.Log(400)
+	return min(n, 160+int(math.Round(160*min(1, max(0, growth)))))
+}
+
+// defaultHops returns the fewest hops that keep a peer within linkBudget.
+func defaultHops(n, committeeSize int) int {
+	for hops := 1; hops < maxHops; hops++ {
+		radix := int(math.Ceil(math.Pow(float64(n/committeeSize), 1/float64(hops))))
+		if committeeSize-1+hops*(radix-1) <= linkBudget {
+			return hops
+		}
+	}
+	return maxHops
+}

@@ -1,0 +1,126 @@
+// Package roster says who the peers are, epoch by epoch.
+//
+// The roster is what bounds liars to a third. Each version names the one before
+// it and is signed by a majority of the authorities, so peers never accept two
+// different rosters of one version unless an authority signs both.
+//
+// Every peer holds the whole roster, so members stay in their encoded form, with
+// two small indexes over them.
+package roster
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/beacon"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// ID names a peer for its whole life, and is never reused. The first roster
+// numbers from 0.
+type ID uint32
+
+// Member is a peer's line in a roster.
+type Member struct {
+	ID      ID
+	Key     sig.PublicKey
+	Address string // host:port, where its neighbours reach it
+}
+
+// Header is all that a roster says besides its members.
+type Header struct {
+	Version   uint64   // from 1
+	FromEpoch uint64   // the first epoch that it governs; 1 for version 1
+	Previous  [32]byte // the digest of the version before
+	NextID    ID       // above every id ever given; New raises it to that
+
+	// Seed shuffles the peers into committees, and draws new keepers. It is the
+	// beacon of SeedEpoch, except in version 1, whose founder picks it.
+	Seed      []byte
+	SeedEpoch uint64
+
+	Keepers []ID // keeper i holds share i of Beacon
+	Beacon  beacon.Group
+}
+
+// Roster is one version of the membership. It never changes once made by New or
+// Decode, so it is safe to share; treat its Header as read-only.
+type Roster struct {
+	Header
+	body       string // the encoding without signatures
+	digest     [32]byte
+	signatures []Signature // ascending by authority
+
+	ids     []ID
+	offsets []uint32 // of each member's key in body
+	byKey   []uint32 // open addressing: a member's position + 1, or 0
+	keySeed maphash.Seed
+}
+
+// Len returns the number of members.
+func (r *Roster) Len() int { return len(r.ids) }
+
+// IDs returns the members' ids in ascending order. The caller must not change them.
+func (r *Roster) IDs() []ID { return slices.Clip(r.ids) }
+
+// Digest names the roster. It covers everything but the signatures.
+func (r *Roster) Digest() [32]byte { return r.digest }
+
+// Member returns the member with this id.
+func (r *Roster) Member(id ID) (Member, bool) {
+	i, ok := r.position(id)
+	if !ok {
+		return Member{}, false
+	}
+	return r.memberAt(i), true
+}
+
+// Members returns a copy of all members, ascending by id.
+func (r *Roster) Members() []Member {
+	members := make([]Member, r.Len())
+	for i := range members {
+		members[i] = r.memberAt(i)
+	}
+	return members
+}
+
+// Key returns the key of the member with this id.
+func (r *Roster) Key(id ID) (sig.PublicKey, bool) {
+	m, ok := r.Member(id)
+	return m.Key, ok
+}
+
+// Find returns the id of the member with this key.
+func (r *Roster) Find(key sig.PublicKey) (ID, bool) {
+	if entry := *r.slot(string(key[:])); entry != 0 {
+		return r.ids[entry-1], true
+	}
+	return 0, false
+}
+
+func (r *Roster) position(id ID) (int, bool) {
+	if uint64(id) < uint64(len(r.ids)) && r.ids[id] == id {
+		return int(id), true // Nobody before it has left.
+	}
+	return slices.BinarySearch(r.ids, id)
+}
+
+func (r *Roster) keyAt(i int) string { return r.body[r.offsets[i]:][:keySize] }
+
+func (r *Roster) memberAt(i int) Member {
+	rest := r.body[r.offsets[i]+keySize:]
+	m := Member{ID: r.ids[i], Address: rest[1:][:rest[0]]}
+	copy(m.Key[:], r.keyAt(i))
+	return m
+}
+
+// slot returns the entry of byKey that holds key, or the empty one where it
+// belongs. The hash is seeded because peers choose their keys.
+func (r *Roster) slot(key string) *uint32 {
+	for h := maphash.String(r.keySeed, key); ; h++ {
+		entry := &r.byKey[h%uint64(len(r.byKey))]
+		if *entry == 0 || r.keyAt(int(*entry-1)) == key {
+			return entry
+		}
+	}
+}

@@ -1,0 +1,58 @@
+package sig
+
+import (
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
+)
+
+// maxExpandedKeys bounds the precomputed tables, of about 1.5 kB a key. Past it
+// the least recently used is dropped.
+const maxExpandedKeys = 2048
+
+// Signed is a signature with the exact bytes that it should cover.
+type Signed struct {
+	Key                PublicKey
+	Message, Signature []byte
+}
+
+// Backend is the arithmetic behind a Network. The simulator, whose peers all
+// check the same signatures, supplies one that remembers its answers.
+type Backend interface {
+	Sign(k *PrivateKey, message []byte) []byte
+	Verify(Signed) bool
+	// VerifyAll is true exactly when Verify is true of each.
+	VerifyAll([]Signed) bool
+}
+
+// NewEd25519 returns the real Backend. It is safe for concurrent use.
+func NewEd25519() Backend {
+	return voi{cache.NewVerifier(cache.NewLRUCache(maxExpandedKeys))}
+}
+
+var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+type voi struct{ keys *cache.Verifier }
+
+func (voi) Sign(k *PrivateKey, message []byte) []byte {
+	return ed25519.Sign(k.pair[:], message)
+}
+
+func (v voi) Verify(s Signed) bool {
+	return v.keys.VerifyWithOptions(s.Key[:], s.Message, s.Signature, zip215)
+}
+
+func (v voi) VerifyAll(batch []Signed) bool {
+	switch len(batch) {
+	case 0:
+		return true
+	case 1:
+		return v.Verify(batch[0])
+	}
+	verifier := ed25519.NewBatchVerifierWithCapacity(len(batch))
+	for i := range batch {
+		s := &batch[i]
+		v.keys.AddWithOptions(verifier, s.Key[:], s.Message, s.Signature, zip215)
+	}
+	// The batch's randomness must be secret, and cannot change the answer.
+	return verifier.VerifyBatchOnly(nil)
+}

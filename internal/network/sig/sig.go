@@ -1,0 +1,80 @@
+// Package sig signs and checks every Ed25519 signature in Tallyfold.
+//
+// A signature covers "tallyfold/v1/" + domain + 0x00 + network id + body, so it
+// means nothing for another purpose or in another network. Single and batch
+// checks follow one rule set, ZIP-215, so that no crafted signature can split
+// honest peers.
+package sig
+
+// SignatureSize is the length of a signature in bytes.
+const SignatureSize = 64
+
+// Signature is an Ed25519 signature, for those who store many.
+type Signature = [SignatureSize]byte
+
+// Domain names the purpose of a signature. It holds no zero byte. Each package
+// declares its own.
+type Domain string
+
+// Claim says that Key signed Body in Domain.
+type Claim struct {
+	Key             PublicKey
+	Domain          Domain
+	Body, Signature []byte
+}
+
+// Network signs and verifies within one network. It is safe for concurrent use.
+type Network struct {
+	ID      [32]byte
+	backend Backend
+}
+
+// NewNetwork returns the signer for the network with this id.
+func NewNetwork(id [32]byte) *Network { return NewNetworkWith(id, NewEd25519()) }
+
+// NewNetworkWith is NewNetwork with the arithmetic supplied by the caller.
+func NewNetworkWith(id [32]byte, backend Backend) *Network {
+	return &Network{ID: id, backend: backend}
+}
+
+// Sign returns k's signature over body in domain d.
+func (n *Network) Sign(k *PrivateKey, d Domain, body []byte) []byte {
+	return n.backend.Sign(k, n.message(d, body))
+}
+
+// Verify reports whether signature, of any length, is k's over body in domain d.
+func (n *Network) Verify(k PublicKey, d Domain, body, signature []byte) bool {
+	return n.backend.Verify(Signed{k, n.message(d, body), signature})
+}
+
+// VerifyAll reports whether every claim holds. It is true of no claims.
+func (n *Network) VerifyAll(claims []Claim) bool {
+	return n.backend.VerifyAll(n.batch(claims))
+}
+
+// VerifyEach reports which claims hold. It is quickest when all do.
+func (n *Network) VerifyEach(claims []Claim) []bool {
+	batch := n.batch(claims)
+	all := n.backend.VerifyAll(batch)
+	valid := make([]bool, len(batch))
+	for i, s := range batch {
+		valid[i] = all || len(batch) > 1 && n.backend.Verify(s)
+	}
+	return valid
+}
+
+func (n *Network) batch(claims []Claim) []Signed {
+	batch := make([]Signed, len(claims))
+	for i, c := range claims {
+		batch[i] = Signed{c.Key, n.message(c.Domain, c.Body), c.Signature}
+	}
+	return batch
+}
+
+func (n *Network) message(d Domain, body []byte) []byte {
+	const prefix = "tallyfold/v1/"
+	m := make([]byte, 0, len(prefix)+len(d)+1+len(n.ID)+len(body))
+	m = append(append(m, prefix...), d...)
+	m = append(append(m, 0), n.ID[:]...)
+	return append(m, body...)
+}
