@@ -1,12 +1,12 @@
 module tallyfold.org/tallyfold
 
-go 1.26
+go 1.26.8
 
 require (
 	github.com/inconshreveable/mousetrap v1.1.0 // indirect
-	github.com/spf13/cobra v1.10.2 // indirect
+	github.com/spf13/cobra v1.10.2
 	github.com/spf13/pflag v1.0.9 // indirect
-go 1.26.8
+)
 
 require (
 	github.com/consensys/gnark-crypto v0.22.0
