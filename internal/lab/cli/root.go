@@ -12,7 +12,9 @@ import (
 )
 
 // commands lists the constructor of each command.
-var commands = []func() *cobra.Command{}
+var commands = []func() *cobra.Command{
+	traceCommand,
+}
 
 // Main runs the command that the process's arguments name, and returns its
 // exit code. SIGINT and SIGTERM cancel the command's context.

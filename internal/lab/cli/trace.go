@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/lab/workload"
+)
+
+func traceCommand() *cobra.Command {
+	var o workload.Options
+	var liars float64
+	cmd := &cobra.Command{
+		Use:       "trace NAME",
+		Short:     "Print a built-in workload as a trace",
+		Long:      "Print a built-in workload as a trace. All are built on the steady one.\n\n" + workloadTable(),
+		Example:   "  tallylab trace hostile --nodes 48 --seed 7 | tallylab run -",
+		ValidArgs: workload.Names(),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if len(args) != 1 {
+				return fmt.Errorf("name one workload: %s", strings.Join(workload.Names(), ", "))
+			}
+			if cmd.Flags().Changed("liars") {
+				o.Liars = &liars
+			}
+			w, err := workload.New(args[0], o)
+			if err != nil {
+				return err
+			}
+			return w.WriteTrace(interruptible{cmd.Context(), cmd.OutOrStdout()})
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&o.Nodes, "nodes", workload.DefaultNodes, "number of peers")
+	flags.DurationVar(&o.Epoch, "epoch", workload.DefaultEpoch, "length of an epoch")
+	flags.IntVar(&o.Epochs, "epochs", 0, "number of epochs (default: the workload's, 4 to 6)")
+	flags.Uint64Var(&o.Seed, "seed", 1, "the same seed gives the same trace")
+	flags.Float64Var(&o.Popular, "popular", 0, popularHelp)
+	flags.Float64Var(&o.Rare, "rare", 0, rareHelp)
+	flags.Float64Var(&o.Rate, "rate", workload.DefaultRate, "deliveries a second to the average peer")
+	flags.Float64Var(&liars, "liars", 0, "share of peers that lie, up to 0.5 (default: a third, but none in steady)")
+	flags.StringVar(&o.Scheme, "scheme", "", "the network's evidence: stamp (the default) or claim")
+	return cmd
+}
+
+const (
+	popularHelp = "share of honest peers from which an item must be listed (default 0.005; 5/N below 1,000 peers)"
+	rareHelp    = "share of honest peers below which it must not be (default two fifths of --popular)"
+)
+
+func workloadTable() string {
+	var rows []string
+	for _, name := range workload.Names() {
+		rows = append(rows, fmt.Sprintf("  %-10s %s", name, workload.About(name)))
+	}
+	return strings.Join(rows, "\n")
+}
+
+// interruptible lets Ctrl-C end a long stream of output.
+type interruptible struct {
+	ctx context.Context
+	out io.Writer
+}
+
+func (w interruptible) Write(p []byte) (int, error) {
+	if err := context.Cause(w.ctx); err != nil {
+		return 0, err
+	}
+	return w.out.Write(p)
+}

@@ -1,0 +1,85 @@
+package workload
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/trace"
+)
+
+// Random returns a small, short workload with attacks and faults drawn from
+// the seed, for the simulator's soak. Every fault ends before the trace does.
+func Random(seed uint64) *Workload {
+	rng := stream(seed, "size")
+	s := scenario{name: "random", epochs: 3 + rng.IntN(2), liars: third, script: randomScript}
+	if rng.IntN(4) == 0 {
+		s.liars *= rng.Float64()
+	}
+	w, err := s.sized(Options{
+		Nodes: 12 + rng.IntN(37), Epoch: time.Duration(10+rng.IntN(6)) * time.Second,
+		Seed: seed, Rate: between(rng, 0.1, 0.5),
+	})
+	if err != nil {
+		panic(err) // The options are ours, and in range.
+	}
+	w.Header.Hops = 1 + rng.IntN(3)
+	return w
+}
+
+func randomScript(s *script) {
+	// So little mail has few campaigns of its own. These give each promise a case.
+	for range 4 {
+		c := campaign{start: between(s.rng, 0, 0.8*s.end), length: between(s.rng, 0, 0.5*s.Epoch)}
+		c.to = pick(s.rng, s.honest, s.popular+s.rng.IntN(2))
+		s.sendBuried(c)
+		s.frameItems(between(s.rng, 0, 0.8*s.end))
+	}
+	for range s.rng.IntN(5) {
+		s.randomAttack()
+	}
+	// Faults of one kind take turns, but the two kinds overlap.
+	s.randomSpans(func(during span) {
+		pairs := [][2]string{{trace.Kill, trace.Restart}, {trace.Kill, trace.Wipe}, {trace.Pause, trace.Resume}}
+		pair := pairs[s.rng.IntN(len(pairs))]
+		s.outage(during, pair[0], pair[1], s.randomVictims())
+	})
+	s.randomSpans(func(during span) { s.cutOff(during, s.randomVictims()) })
+}
+
+func (s *script) randomAttack() {
+	attacks := trace.Attacks()
+	line := trace.Line{T: between(s.rng, 0, s.end/2), Attack: attacks[s.rng.IntN(len(attacks))], By: s.Liars}
+	if s.rng.IntN(2) == 0 {
+		line.By = s.crew(0, 2)
+	}
+	switch line.Attack {
+	case trace.Frame:
+		s.frameExpired()
+		return
+	case trace.Bury:
+		s.buried = 1
+		return
+	case trace.Flood, trace.Grind:
+		line.Count, line.Shared = 10+s.rng.IntN(200), s.rng.IntN(2) == 0
+	case trace.Eclipse:
+		line.Victims = s.fewHonest()
+	}
+	s.attack(line)
+}
+
+// randomSpans calls do with up to two stretches, one in each half of the run.
+func (s *script) randomSpans(do func(span)) {
+	for _, half := range []float64{0, 0.5} {
+		if s.rng.IntN(5) < 2 {
+			from := half + between(s.rng, 0.02, 0.2)
+			do(s.part(from, from+between(s.rng, 0.01, 0.28)))
+		}
+	}
+}
+
+// randomVictims usually leaves promise 1 in force, but can take half the network.
+func (s *script) randomVictims() []int {
+	if s.rng.IntN(3) > 0 {
+		return s.fewHonest()
+	}
+	return pick(s.rng, s.everyone, 1+s.rng.IntN(s.Nodes/2))
+}

@@ -1,0 +1,150 @@
+package workload
+
+import (
+	"math"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/lab/trace"
+)
+
+const third = 1.0 / 3
+
+// A scenario is a built-in workload before it is given a size.
+type scenario struct {
+	name, about string
+	epochs      int
+	liars       float64
+	script      func(*script)
+	tune        func(*trace.Header) // Optional.
+}
+
+var scenarios = []scenario{
+	{"steady", "uneven relays, a fifth of the mail in campaigns; no liars, no faults", 4, 0, func(*script) {}, nil},
+	{"hot", "half the network gets one item within a second, in every epoch", 4, third, hot, nil},
+	{"flood", "each liar claims 10,000 made-up items an epoch", 4, third, flood, nil},
+	{"churn", "5% of the peers restart in the middle of every epoch", 4, third, churn, nil},
+	{"frame", "liars claim rare items, with forged, borrowed and expired evidence", 4, third, frame, nil},
+	{"partition", "a few peers are cut off; later the network splits in two", 5, third, partition, nil},
+	{"eclipse", "liars withhold everything from victims, who then lose all other links", 4, third, eclipse, nil},
+	{"hostile", "every attack and every fault, in one run", 6, third, hostile, nil},
+	{"siege", "liars bury half the campaigns, and flood; no faults", 4, third, siege, nil},
+	{"silent", "all liars are silent, and 5% of the honest peers are down", 4, third, silent, nil},
+	{"sampled", "thresholds so high that reports are sampled (from about 100 nodes)", 5, third, sampled, raiseThresholds},
+}
+
+// Names lists the built-in workloads.
+func Names() []string {
+	var names []string
+	for _, s := range scenarios {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+// About describes a built-in workload in a line.
+func About(name string) string { return scenarios[slices.Index(Names(), name)].about }
+
+func hot(s *script) {
+	s.eachEpoch(func(_ int, start float64) { s.hotItem(start + s.Epoch/2) })
+}
+
+func flood(s *script) {
+	s.flood(0, floodCount)
+	s.attack(trace.Line{T: s.end / 2, Attack: trace.Grind, Count: floodCount, By: s.crew(0, 3)})
+}
+
+func churn(s *script) {
+	s.eachEpoch(func(epoch int, start float64) {
+		back := trace.Restart
+		if epoch%3 == 2 {
+			back = trace.Wipe
+		}
+		s.outage(span{start + 0.45*s.Epoch, start + 0.55*s.Epoch}, trace.Kill, back, s.churners())
+	})
+}
+
+// frame aims at many items, since each is another draw for a captured committee.
+func frame(s *script) {
+	const roundsAnEpoch = 20
+	s.eachEpoch(func(_ int, start float64) {
+		for round := range roundsAnEpoch {
+			s.frameItems(start + s.Epoch*float64(round)/roundsAnEpoch)
+		}
+	})
+	for range roundsAnEpoch {
+		s.frameExpired()
+	}
+}
+
+func partition(s *script) {
+	s.cutOff(s.part(0.1, 0.3), s.fewHonest())
+	s.cutOff(s.part(0.55, 0.7), pick(s.rng, s.everyone, s.Nodes/2))
+}
+
+func eclipse(s *script) {
+	victims := s.fewHonest()
+	s.attack(trace.Line{T: 0.1 * s.end, Attack: trace.Eclipse, Victims: victims, By: s.Liars})
+	s.cutOff(s.part(0.5, 0.7), slices.Concat(victims, s.Liars))
+}
+
+func siege(s *script) {
+	s.buried = 0.5
+	s.flood(0, floodCount)
+}
+
+func hostile(s *script) {
+	siege(s)
+	frame(s)
+	s.hotItem(0.25 * s.end)
+	s.hotItem(0.9 * s.end)
+
+	s.start(0, s.Liars, trace.Drop, trace.Lucky)
+	s.start(0, s.crew(0, 2), trace.Inflate)
+	s.start(0, s.crew(1, 2), trace.Deflate)
+	s.start(0.2*s.end, s.Liars, trace.Equivocate, trace.Replay)
+	s.attack(trace.Line{T: 0.3 * s.end, Attack: trace.Eclipse, Victims: s.fewHonest(), By: s.Liars})
+	// These take a liar away from its other work, so each has only a small crew.
+	const crews = 12
+	s.start(0, s.crew(0, crews), trace.Sleeper)
+	s.start(0.1*s.end, s.crew(1, crews), trace.Twins)
+	s.attack(trace.Line{T: 0.3 * s.end, Attack: trace.Grind, Count: floodCount, By: s.crew(2, crews)})
+	s.start(0.4*s.end, s.crew(3, crews), trace.Garbage)
+	s.start(0.5*s.end, s.crew(4, crews), trace.Slow)
+	s.start(0.6*s.end, s.crew(5, crews), trace.Silent)
+
+	s.outage(s.part(0.08, 0.11), trace.Kill, trace.Restart, s.churners())
+	s.outage(s.part(0.21, 0.29), trace.Pause, trace.Resume, s.fewHonest())
+	s.outage(s.part(0.39, 0.41), trace.Kill, trace.Wipe, s.churners())
+	s.cutOff(s.part(0.51, 0.59), s.fewHonest())
+	s.cutOff(s.part(0.70, 0.78), pick(s.rng, s.everyone, s.Nodes/2)) // The one stretch beyond 38%.
+}
+
+func silent(s *script) {
+	s.start(0, s.Liars, trace.Silent)
+	down := int(math.Round(restartShare * float64(len(s.honest))))
+	s.due.add(trace.Line{Fault: trace.Kill, Peers: pick(s.rng, s.honest, down)})
+}
+
+// raiseThresholds aims at a base cutoff of 0.4 or less, which takes 120 holders
+// at the threshold, and at a sample that a hot item outgrows.
+func raiseThresholds(h *trace.Header) {
+	if h.Popular == 0 {
+		h.Popular = min(0.6, max(0.2, math.Ceil(120_000/float64(h.Nodes))/1000))
+	}
+	h.Sample = min(512, max(128, h.Nodes*3/10))
+}
+
+func sampled(s *script) {
+	s.start(0, s.Liars, trace.Lucky)
+	s.eachEpoch(func(epoch int, start float64) {
+		if epoch%2 == 1 {
+			s.hotItem(start + s.Epoch/2)
+		}
+		if epoch == 0 {
+			return
+		}
+		for _, size := range []int{s.threshold - 1, s.popular, s.popular * 3 / 2} {
+			s.sendBuried(campaign{start: start - s.Epoch/4, length: s.Epoch / 2, to: pick(s.rng, s.honest, size)})
+		}
+	})
+}

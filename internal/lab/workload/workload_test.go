@@ -1,0 +1,163 @@
+package workload
+
+import (
+	"bytes"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/lab/trace"
+)
+
+func named(t *testing.T, name string, o Options) *Workload {
+	t.Helper()
+	w, err := New(name, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func linesOf(t *testing.T, w *Workload) (lines []trace.Line) {
+	t.Helper()
+	if err := w.Generate(func(l trace.Line) error { lines = append(lines, l); return nil }); err != nil {
+		t.Fatal(err)
+	}
+	return lines
+}
+
+// The writer validates every line, so this also shows that the traces are well formed.
+func TestEveryWorkloadRepeatsAtEverySize(t *testing.T) {
+	none, half := 0.0, 0.5
+	for _, name := range Names() {
+		for _, o := range []Options{
+			{Nodes: minNodes}, {Nodes: 12, Epochs: 1}, {Nodes: 50, Rate: 1, Liars: &none},
+			{Nodes: 200, Rate: 0.2, Liars: &half, Scheme: "claim"}, {Nodes: 1200, Rate: 0.02},
+		} {
+			var first, second, other bytes.Buffer
+			for _, out := range []*bytes.Buffer{&first, &second, &other} {
+				if out == &other {
+					o.Seed++
+				}
+				if err := named(t, name, o).WriteTrace(out); err != nil {
+					t.Fatalf("%s %+v: %v", name, o, err)
+				}
+			}
+			if !bytes.Equal(first.Bytes(), second.Bytes()) || bytes.Equal(first.Bytes(), other.Bytes()) {
+				t.Errorf("%s %+v: the trace must depend on the seed, and only on it", name, o)
+			}
+		}
+	}
+}
+
+func TestSteadyHasItsShape(t *testing.T) {
+	w := named(t, "steady", Options{Nodes: 300, Seed: 1})
+	perPeer, holders := make([]float64, 300), map[string]int{}
+	firstEpoch, crossing, total := map[string]int{}, map[string]bool{}, 0.0
+	for _, l := range linesOf(t, w) {
+		epoch := int(l.T / w.Header.Epoch)
+		if holders[l.Deliver] == 0 {
+			firstEpoch[l.Deliver] = epoch
+		} else if firstEpoch[l.Deliver] != epoch {
+			crossing[l.Deliver] = true
+		}
+		for _, peer := range l.To {
+			perPeer[peer]++
+			holders[l.Deliver]++
+			total++
+		}
+	}
+	sized := map[int]float64{}
+	for _, n := range holders {
+		sized[n]++
+	}
+	slices.Sort(perPeer)
+	for _, tc := range []struct {
+		what           string
+		got, low, high float64
+	}{
+		{"deliveries a second to a peer", total / 300 / 80, 13.7, 14.3},
+		{"share of mail in campaigns", 1 - sized[1]/total, 0.18, 0.22},
+		{"the giant over the mean", perPeer[299] / (total / 300), 25, 31},
+		{"the next largest over the smallest", perPeer[298] / perPeer[0], 40, 80},
+		{"campaigns one short of the threshold", sized[3], 500, math.Inf(1)},
+		{"campaigns just popular", sized[5], 500, math.Inf(1)},
+		{"campaigns across an epoch boundary", float64(len(crossing)), 500, math.Inf(1)},
+	} {
+		if tc.got < tc.low || tc.got > tc.high {
+			t.Errorf("%s = %.3f, want %v to %v", tc.what, tc.got, tc.low, tc.high)
+		}
+	}
+}
+
+func TestScriptsLeaveTheMailAlone(t *testing.T) {
+	share := third
+	o := Options{Nodes: 30, Rate: 2, Liars: &share}
+	deliveries := func(name string) []trace.Line {
+		return slices.DeleteFunc(linesOf(t, named(t, name, o)), func(l trace.Line) bool { return l.Deliver == "" })
+	}
+	same := func(a, b trace.Line) bool { return a.T == b.T && a.Deliver == b.Deliver && slices.Equal(a.To, b.To) }
+	if !slices.EqualFunc(deliveries("steady"), deliveries("siege"), same) {
+		t.Error("siege's mail differs from steady's")
+	}
+}
+
+func TestHostileHasEverythingAndIsMostlyChecked(t *testing.T) {
+	w := named(t, "hostile", Options{Nodes: 200, Rate: 0.5})
+	world, seen := newWorld(w.Header), map[string]bool{}
+	beyond, since, isBeyond := 0.0, 0.0, false
+	for _, l := range linesOf(t, w) {
+		seen[l.Attack+l.Fault] = true
+		if l.Fault == "" {
+			continue
+		}
+		if isBeyond {
+			beyond += l.T - since
+		}
+		lost := 0
+		if l.Fault == trace.Partition {
+			lost = len(without(l.Sides[0], world.Liars))
+		} else if l.Fault == trace.Kill || l.Fault == trace.Pause {
+			lost = len(without(l.Peers, world.Liars))
+		}
+		since, isBeyond = l.T, 100*(lost+len(world.Liars)) > checkedPercent*world.Nodes
+	}
+	for _, name := range slices.Concat(trace.Attacks(), trace.Faults()) {
+		if !seen[name] {
+			t.Errorf("there is no %s", name)
+		}
+	}
+	if beyond == 0 || beyond > world.end/10 {
+		t.Errorf("%.1f s of %.0f are beyond 38%%, want some but under a tenth", beyond, world.end)
+	}
+}
+
+func TestRandomTracesAreWellFormed(t *testing.T) {
+	for seed := range uint64(500) {
+		if err := Random(seed).WriteTrace(io.Discard); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestRefusals(t *testing.T) {
+	most := 0.9
+	for _, tc := range []struct {
+		name string
+		o    Options
+		want string
+	}{
+		{"stedy", Options{}, "choose one of steady"},
+		{"steady", Options{Nodes: 3}, "from 6"},
+		{"steady", Options{Liars: &most}, "share of liars"},
+		{"steady", Options{Rate: -1}, "rate"},
+		{"steady", Options{Popular: 0.1, Rare: 0.2}, "rare < popular"},
+		{"steady", Options{Scheme: "oath"}, "one of stamp"},
+	} {
+		if _, err := New(tc.name, tc.o); err == nil || !strings.Contains(err.Error(), tc.want) {
+			t.Errorf("%s %+v: got %v, want an error with %q", tc.name, tc.o, err, tc.want)
+		}
+	}
+}
