@@ -11,6 +11,7 @@ require (
 require (
 	github.com/consensys/gnark-crypto v0.22.0
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a
+	github.com/pelletier/go-toml/v2 v2.4.3
 )
 
 require (

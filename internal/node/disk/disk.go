@@ -1,0 +1,105 @@
+// Package disk reads and writes whole files: reads have a size limit, and a write
+// survives a power cut entirely or not at all.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Who may read a file.
+const (
+	Public fs.FileMode = 0o644
+	Secret fs.FileMode = 0o600
+)
+
+// Read returns the contents of a file of at most limit bytes.
+func Read(path string, limit int64) ([]byte, error) {
+	// Looking first also keeps a pipe, planted in a shared folder, from blocking us.
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode().IsRegular() || info.Size() > limit {
+		return nil, fmt.Errorf("%s is not a plain file of at most %d bytes", path, limit)
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	data := make([]byte, info.Size())
+	if _, err := io.ReadFull(f, data); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return data, nil
+}
+
+// Load reads a file of at most limit bytes, and decodes it.
+func Load[T any](path string, limit int64, decode func([]byte) (T, error)) (value T, err error) {
+	data, err := Read(path, limit)
+	if err != nil {
+		return value, err
+	}
+	if value, err = decode(data); err != nil {
+		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+// Write creates or replaces a file, and its folder if need be.
+func Write(path string, data []byte, mode fs.FileMode) error {
+	return put(path, data, mode, os.Rename)
+}
+
+// Create is Write, but fails with fs.ErrExist if the file exists. Of two calls at
+// once, one fails.
+func Create(path string, data []byte, mode fs.FileMode) error {
+	return put(path, data, mode, os.Link)
+}
+
+func put(path string, data []byte, mode fs.FileMode, place func(from, to string) error) error {
+	dir := filepath.Dir(path)
+	if err := MakeDir(dir); err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(dir, ".partial-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := place(f.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(dir)
+}
+
+// MakeDir durably makes a folder and those above it, if they are missing.
+func MakeDir(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || dir == filepath.Dir(dir) {
+		return err
+	}
+	if err := MakeDir(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(filepath.Dir(dir))
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

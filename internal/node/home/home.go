@@ -1,0 +1,107 @@
+// Package home reads and writes a node's folder:
+//
+//	node.toml      where it listens
+//	keys/          its private key; two while it changes keys
+//	genesis.json   the network's parameters
+//	rosters/       every version, as 1.roster, 2.roster and so on
+//	shares/        its beacon key shares, if it is a keeper
+//	data/          its log, which it can do without
+//	lock           held by the running node
+//
+// Every write is whole and durable, or does not happen.
+package home
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"tallyfold.org/tallyfold/internal/network/beacon"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
+)
+
+// Home is an open folder, which no other node is using.
+type Home struct {
+	Dir     string
+	Config  Config
+	Genesis *genesis.Genesis
+	Rosters []*roster.Roster // from version 1, as they were at Open; unchecked
+	Keys    []*sig.PrivateKey
+	Shares  []beacon.KeyShare
+
+	lock *os.File
+}
+
+// Open locks and reads the folder dir, and makes its data folder if need be.
+func Open(dir string) (*Home, error) {
+	h := &Home{Dir: dir}
+	var err error
+	if h.Genesis, err = ReadGenesis(dir); err != nil {
+		return nil, err
+	}
+	if h.lock, err = lock(dir); err != nil {
+		return nil, err
+	}
+	if err := h.read(); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	return h, nil
+}
+
+func (h *Home) read() (err error) {
+	if h.Config, err = ReadConfig(h.Dir); err != nil {
+		return err
+	}
+	if h.Rosters, err = ReadRosters(h.Dir); err != nil {
+		return err
+	}
+	if h.Keys, h.Shares, err = h.ReadSecrets(); err != nil {
+		return err
+	}
+	return disk.MakeDir(h.DataDir())
+}
+
+// ReadSecrets reads keys/ and shares/ afresh, since an operator may add to them
+// while the node runs. It leaves h as it is.
+func (h *Home) ReadSecrets() ([]*sig.PrivateKey, []beacon.KeyShare, error) {
+	keys, err := ReadKeys(h.Dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	shares, err := ReadShares(h.Dir)
+	return keys, shares, err
+}
+
+// DataDir returns the folder of the node's log.
+func (h *Home) DataDir() string { return DataDir(h.Dir) }
+
+// DataDir returns the folder of the log of the node in dir.
+func DataDir(dir string) string { return filepath.Join(dir, "data") }
+
+// SaveRoster keeps r for the next start.
+func (h *Home) SaveRoster(r *roster.Roster) error { return WriteRoster(h.Dir, r) }
+
+// Close lets another process open the folder.
+func (h *Home) Close() error { return h.lock.Close() }
+
+// lock takes a lock that the kernel drops when its process dies, so that a crash
+// leaves nothing to clean up.
+func lock(dir string) (*os.File, error) {
+	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, disk.Secret)
+	if err != nil {
+		return nil, err
+	}
+	err = syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		err = fmt.Errorf("another process is already using %s; stop it, or give this one a folder of its own", dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}

@@ -1,0 +1,93 @@
+package home
+
+import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+)
+
+var config = Config{Listen: "127.0.0.1:7400", API: DefaultAPI}
+
+func foundNode(t testing.TB) (string, *founding.Network) {
+	t.Helper()
+	params := genesis.Defaults(8, 0, 0)
+	params.Start = time.Unix(1e9, 5)
+	w, err := founding.New(rand.NewChaCha8([32]byte{}), params, 8, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	if err := FoundNode(dir, w, 3, config); err != nil {
+		t.Fatal(err)
+	}
+	return dir, w
+}
+
+func TestOpenReadsWhatWasFounded(t *testing.T) {
+	dir, w := foundNode(t)
+	h, err := Open(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if h.Config != config || h.Genesis.ID() != w.Genesis.ID() || *h.Keys[0] != *w.Keys[3] || !slices.Equal(h.Shares, w.Shares(3)) {
+		t.Errorf("opened %+v", h)
+	}
+	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "already using") {
+		t.Errorf("a second Open gave %v", err)
+	}
+
+	next, _ := w.Roster.Next(9).Roster()
+	next, _ = w.Sign(next)
+	if err := h.SaveRoster(next); err != nil {
+		t.Fatal(err)
+	}
+	h.Close()
+	if h, err = Open(dir); err != nil {
+		t.Fatal(err)
+	}
+	defer h.Close()
+	if _, chain, err := ReadChain(dir); err != nil || chain.At(9).Digest() != next.Digest() || len(h.Rosters) != 2 {
+		t.Errorf("version 2 was not kept: %v", err)
+	}
+}
+
+func TestOpenNamesTheBadFile(t *testing.T) {
+	for _, tc := range []struct{ file, contents, want string }{
+		{"node.toml", "listen = ':1'\nlisen = 2", "lisen"},
+		{"node.toml", "listen = 'nowhere'", "host and port"},
+		{"node.toml", strings.Repeat("#", maxSmallFile+1), "at most"},
+		{"genesis.json", "{}", "epoch"},
+		{"rosters/2.roster", "tallyfold", "malformed roster"},
+		{"keys/extra.key", "secret", "PEM"},
+		{"shares/extra.share", "secret", "PEM"},
+	} {
+		dir, _ := foundNode(t)
+		if err := os.WriteFile(filepath.Join(dir, tc.file), []byte(tc.contents), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), tc.want) || !strings.Contains(err.Error(), tc.file) {
+			t.Errorf("with a bad %s, got %v; want %q", tc.file, err, tc.want)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	dir, _ := foundNode(f)
+	for _, pattern := range []string{"*.toml", "keys/*", "shares/*"} {
+		paths, _ := filepath.Glob(filepath.Join(dir, pattern))
+		data, _ := os.ReadFile(paths[0])
+		f.Add(data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = decodeConfig(data)
+		_, _ = decodeKey(data)
+		_, _ = decodeShare(data)
+	})
+}

@@ -1,0 +1,108 @@
+package home
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"tallyfold.org/tallyfold/internal/network/beacon"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
+)
+
+// maxSmallFile is the most bytes in a key, a share or node.toml.
+const maxSmallFile = 64 << 10
+
+// Types of PEM block.
+const (
+	keyBlock   = "PRIVATE KEY"
+	shareBlock = "TALLYFOLD BEACON SHARE"
+)
+
+// ReadKeys reads the private keys in dir, of which there must be at least one.
+func ReadKeys(dir string) ([]*sig.PrivateKey, error) {
+	keys, err := loadAll(filepath.Join(dir, "keys"), ".key", decodeKey)
+	if err == nil && len(keys) == 0 {
+		err = fmt.Errorf("%s has no key; make one with `tallyfold keygen --dir %[1]s`", dir)
+	}
+	return keys, err
+}
+
+// KeyPath returns where dir keeps the private half of key.
+func KeyPath(dir string, key sig.PublicKey) string {
+	return filepath.Join(dir, "keys", fmt.Sprintf("%.16s.key", key))
+}
+
+// WriteKey adds a private key to dir, in PKCS #8 as OpenSSL writes it.
+func WriteKey(dir string, key *sig.PrivateKey) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key.Std())
+	if err != nil {
+		return err
+	}
+	return disk.Write(KeyPath(dir, key.Public()), pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der}), disk.Secret)
+}
+
+// ReadShares reads the beacon key shares in dir.
+func ReadShares(dir string) ([]beacon.KeyShare, error) {
+	return loadAll(filepath.Join(dir, "shares"), ".share", decodeShare)
+}
+
+// WriteShare adds a beacon key share to dir.
+func WriteShare(dir string, share beacon.KeyShare) error {
+	path := filepath.Join(dir, "shares", fmt.Sprintf("%.8x-%d.share", share.Group, share.Index))
+	return disk.Write(path, pem.EncodeToMemory(&pem.Block{Type: shareBlock, Bytes: share.Encode()}), disk.Secret)
+}
+
+func decodeKey(data []byte) (*sig.PrivateKey, error) {
+	der, err := decodePEM(data, keyBlock)
+	if err != nil {
+		return nil, err
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(der)
+	key, ok := parsed.(ed25519.PrivateKey)
+	if err != nil || !ok {
+		return nil, errors.New("not an Ed25519 key in PKCS #8")
+	}
+	return sig.FromSeed([32]byte(key.Seed())), nil
+}
+
+func decodeShare(data []byte) (beacon.KeyShare, error) {
+	encoded, err := decodePEM(data, shareBlock)
+	if err != nil {
+		return beacon.KeyShare{}, err
+	}
+	return beacon.DecodeKeyShare(encoded)
+}
+
+func decodePEM(data []byte, blockType string) ([]byte, error) {
+	block, _ := pem.Decode(data)
+	if block == nil || block.Type != blockType {
+		return nil, fmt.Errorf("not a PEM block of type %s", blockType)
+	}
+	return block.Bytes, nil
+}
+
+// loadAll decodes, in order of name, each file in dir with this extension.
+func loadAll[T any](dir, extension string, decode func([]byte) (T, error)) ([]T, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var all []T
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != extension {
+			continue
+		}
+		value, err := disk.Load(filepath.Join(dir, entry.Name()), maxSmallFile, decode)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, value)
+	}
+	return all, nil
+}
