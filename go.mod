@@ -12,10 +12,10 @@ require (
 	github.com/consensys/gnark-crypto v0.22.0
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a
 	github.com/pelletier/go-toml/v2 v2.4.3
+	golang.org/x/sys v0.48.0
 )
 
 require (
 	github.com/bits-and-blooms/bitset v1.26.0 // indirect
 	golang.org/x/crypto v0.57.0 // indirect
-	golang.org/x/sys v0.48.0 // indirect
 )

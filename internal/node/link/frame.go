@@ -1,0 +1,47 @@
+package link
+
+import "encoding/binary"
+
+// A message is a four-byte header, which is either a signal or the length of
+// the frame that follows.
+const (
+	headerBytes = 4
+
+	signalHere uint32 = 0xffff_fffe // "I am using this connection"
+	signalPing uint32 = 0xffff_ffff // asks for signalHere
+)
+
+// A decoder splits a stream into messages, however it is cut up.
+type decoder struct {
+	header [headerBytes]byte
+	filled int    // bytes of header seen
+	frame  []byte // grows as bytes come, since a header alone costs its sender nothing
+}
+
+// feed calls emit for each message that data completes. Only a signal has a nil frame.
+func (d *decoder) feed(data []byte, emit func(header uint32, frame []byte)) error {
+	for len(data) > 0 {
+		n := copy(d.header[d.filled:], data)
+		d.filled, data = d.filled+n, data[n:]
+		if d.filled < headerBytes {
+			return nil
+		}
+		header := binary.BigEndian.Uint32(d.header[:])
+		if header < signalHere {
+			if header > MaxFrameBytes {
+				return errMalformed
+			}
+			if d.frame == nil {
+				d.frame = []byte{}
+			}
+			n = min(int(header)-len(d.frame), len(data))
+			d.frame, data = append(d.frame, data[:n]...), data[n:]
+			if len(d.frame) < int(header) {
+				return nil
+			}
+		}
+		emit(header, d.frame)
+		*d = decoder{}
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package link
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// wireVersion covers the framing and what the frames hold.
+const wireVersion = 1
+
+// acceptRetry is the pause after a failure to accept, such as running out of files.
+const acceptRetry = 100 * time.Millisecond
+
+// credentials is who we are and whom we admit. It is replaced, never changed.
+type credentials struct {
+	self        roster.ID
+	certificate *tls.Certificate
+	admitted    map[sig.PublicKey]roster.ID
+}
+
+// selfSigned wraps a key for TLS. Nothing in the certificate but the key is ever looked at.
+func selfSigned(key ed25519.PrivateKey) *tls.Certificate {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)}
+	der, err := x509.CreateCertificate(nil, template, template, key.Public(), key)
+	if err != nil {
+		panic(fmt.Sprintf("link: a fixed template was refused: %v", err))
+	}
+	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
+}
+
+func protocolName(network [32]byte) string {
+	return fmt.Sprintf("tallyfold/%d/%x", wireVersion, network)
+}
+
+// tlsConfig admits the neighbours of the moment.
+func (m *Mesh) tlsConfig() *tls.Config {
+	ours := func() (*tls.Certificate, error) { return m.credentials.Load().certificate, nil }
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		NextProtos:                  []string{m.protocol},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return ours() },
+		GetClientCertificate:        func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return ours() },
+		ClientAuth:                  tls.RequireAnyClientCert,
+		// This skips the web's certificate authorities. TLS still has the other
+		// end prove that it holds its key, and the roster says whose key that is.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, _, err := m.identify(state)
+			return err
+		},
+		// Turn other networks away before any arithmetic.
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			if !slices.Contains(hello.SupportedProtos, m.protocol) {
+				return nil, errStranger
+			}
+			return nil, nil
+		},
+	}
+}
+
+func (m *Mesh) identify(state tls.ConnectionState) (id roster.ID, key sig.PublicKey, err error) {
+	if state.NegotiatedProtocol != m.protocol || len(state.PeerCertificates) != 1 {
+		return id, key, errStranger
+	}
+	public, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	if !ok {
+		return id, key, errStranger
+	}
+	key = sig.PublicKey(public)
+	if id, ok = m.credentials.Load().admitted[key]; !ok {
+		return id, key, errStranger
+	}
+	return id, key, nil
+}
+
+// handshake authenticates tcp, and takes it over. It returns nil if that fails.
+func (m *Mesh) handshake(tcp net.Conn, outgoing bool) *conn {
+	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
+	defer cancel()
+	c := newConn(tcp, m.tls, outgoing)
+	err := c.tls.HandshakeContext(ctx)
+	if err == nil {
+		c.peer, c.key, err = m.identify(c.tls.ConnectionState())
+	}
+	if err == nil {
+		err = c.start()
+	}
+	if err != nil {
+		m.drops.count(err, errHandshake)
+		c.close()
+		return nil
+	}
+	return c
+}
+
+// An arrival is what a dial or an incoming handshake leaves for Poll.
+type arrival struct {
+	conn    *conn      // nil if a dial failed
+	dialled *neighbour // nil if the other end dialled
+	silence bool       // nothing answered the dial, not even to refuse it
+}
+
+func (m *Mesh) arrive(a arrival) {
+	select {
+	case m.arrivals <- a:
+	case <-m.ctx.Done():
+		if a.conn != nil {
+			a.conn.close()
+		}
+	}
+}
+
+func (m *Mesh) dial(n *neighbour, address string) {
+	tcp, err := m.dialer.DialContext(m.ctx, "tcp", address)
+	if err != nil {
+		m.arrive(arrival{dialled: n, silence: !errors.Is(err, syscall.ECONNREFUSED)})
+		return
+	}
+	m.arrive(arrival{dialled: n, conn: m.handshake(tcp, true)})
+}
+
+func (m *Mesh) accept() {
+	slots := make(chan struct{}, maxHandshakes)
+	for m.ctx.Err() == nil {
+		tcp, err := m.listener.Accept()
+		if err != nil {
+			m.sleep(acceptRetry)
+			continue
+		}
+		select {
+		case slots <- struct{}{}:
+			m.workers.Go(func() { m.answer(tcp); <-slots })
+		default:
+			m.drops.count(nil, errBusy)
+			tcp.Close()
+		}
+	}
+}
+
+// answer takes a second at least, so that its slot caps the rate of handshakes too.
+func (m *Mesh) answer(tcp net.Conn) {
+	start := time.Now()
+	if c := m.handshake(tcp, false); c != nil {
+		m.arrive(arrival{conn: c})
+	}
+	m.sleep(time.Second - time.Since(start))
+}
+
+func (m *Mesh) sleep(d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-m.ctx.Done():
+	}
+}

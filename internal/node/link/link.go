@@ -1,0 +1,132 @@
+// Package link keeps a mutually authenticated TLS 1.3 connection to each of a
+// peer's neighbours, and to nobody else.
+//
+// Between an Up and the next Down, a neighbour's frames arrive in the order in
+// which they were sent, and none is missing: whatever would lose one resets the
+// link. A neighbour can make us hold only so much memory, and take only its
+// share of a Poll. No method waits for the network.
+//
+// The mesh is driven by its caller's tick: links come up, go down and are
+// dialled again only in Poll. It is safe for concurrent use, but the order of
+// events means most to a caller that polls and sends from one goroutine.
+// docs/links-and-log.md gives the wire format.
+package link
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+const (
+	// MaxFrameBytes is the size of the largest frame.
+	MaxFrameBytes = 4 << 20
+	// MaxQueuedBytes is how far a neighbour may fall behind before its link is reset.
+	MaxQueuedBytes = 8 << 20
+
+	// pollBudgetBytes is one link's share of one Poll. A frame costs
+	// frameCostBytes more than its length, so that tiny ones are not free.
+	pollBudgetBytes = 256 << 10
+	frameCostBytes  = 256
+
+	// maxHandshakes caps the incoming handshakes under way, and those begun in
+	// any second. A stranger who uses them all up cannot stop us from dialling.
+	maxHandshakes = 256
+)
+
+const (
+	// ackTimeout ends a link whose data goes unacknowledged. Left alone, TCP
+	// would back off for minutes, and miss the end of a partition.
+	ackTimeout = 4 * time.Second
+	// connectTimeout allows one repeated SYN, so that one goes out every second.
+	connectTimeout = 1900 * time.Millisecond
+	// handshakeTimeout is long because the other end may just be short of CPU,
+	// and starting again would make that worse.
+	handshakeTimeout = 15 * time.Second
+	// pingTimeout is how long a challenged connection has to show that it lives.
+	pingTimeout = 500 * time.Millisecond
+
+	// The wait before a dial doubles with each failure. A link that lasts for
+	// steadyAfter wipes the slate.
+	minRedial   = 200 * time.Millisecond
+	maxRedial   = 10 * time.Second
+	steadyAfter = 2 * time.Second
+)
+
+// Config is what a mesh starts from.
+type Config struct {
+	// Address is the host and port to listen on. If the host is one address,
+	// outgoing connections come from it too.
+	Address string
+	// Network is the network's id. Peers of other networks are strangers.
+	Network [32]byte
+}
+
+// A Neighbour is a peer that may have a link. It may use any of its keys, and
+// is dialled at each of its addresses in turn.
+type Neighbour struct {
+	ID        roster.ID
+	Keys      []sig.PublicKey
+	Addresses []string
+}
+
+// Kind is the type of an Event.
+type Kind int
+
+// For each neighbour, events come as Up, any number of Frame, Down, and so on.
+const (
+	Up Kind = iota + 1
+	Down
+	Frame
+)
+
+// An Event is something that happened on a link.
+type Event struct {
+	Peer  roster.ID
+	Kind  Kind
+	Frame []byte // the receiver may keep it
+}
+
+// Stats counts what has happened since Listen.
+type Stats struct {
+	Links                      int // up now
+	Dials, Handshakes          uint64
+	BytesReceived, BytesSent   uint64 // of frames, without framing, TLS or TCP
+	FramesReceived, FramesSent uint64
+	// Drops counts the connections that were ended or refused, by reason.
+	// Every reason is present.
+	Drops map[string]uint64
+}
+
+// A reason says why a connection was dropped.
+type reason int
+
+const (
+	errClosed     reason = iota // by the other end, or by the network's silence
+	errStranger                 // not a neighbour's key, or another network
+	errHandshake                // not TLS 1.3, or given up halfway
+	errBusy                     // over maxHandshakes
+	errDuplicate                // the neighbour has another connection
+	errMalformed                // a frame over MaxFrameBytes
+	errSlowReader               // over MaxQueuedBytes
+	errReset                    // by our caller
+	reasons
+)
+
+func (r reason) Error() string {
+	return [reasons]string{"closed", "stranger", "handshake", "busy", "duplicate", "malformed", "slow_reader", "reset"}[r]
+}
+
+// dropCounts is shared with the goroutines that shake hands.
+type dropCounts [reasons]atomic.Uint64
+
+// count files err under its reason, or under otherwise if it has none.
+func (d *dropCounts) count(err error, otherwise reason) {
+	if why, ok := errors.AsType[reason](err); ok {
+		otherwise = why
+	}
+	d[otherwise].Add(1)
+}

@@ -1,0 +1,229 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// A Mesh is one peer's links.
+type Mesh struct {
+	// Shared with the goroutines that dial, accept and shake hands.
+	ctx         context.Context
+	cancel      context.CancelFunc
+	workers     sync.WaitGroup
+	listener    net.Listener
+	dialer      net.Dialer
+	protocol    string
+	tls         *tls.Config
+	credentials atomic.Pointer[credentials]
+	arrivals    chan arrival
+	drops       dropCounts
+
+	mu         sync.Mutex
+	accepting  bool
+	neighbours map[roster.ID]*neighbour
+	unsettled  map[roster.ID]*neighbour // those with a dial or a challenge to see to
+	events     []Event                  // for the next Poll to deliver
+	stats      Stats
+}
+
+// Listen opens the port. Connections wait there until both SetIdentity and
+// SetNeighbours have been called.
+func Listen(cfg Config) (*Mesh, error) {
+	m := &Mesh{
+		dialer:     net.Dialer{Timeout: connectTimeout, Control: tuneSocket},
+		protocol:   protocolName(cfg.Network),
+		arrivals:   make(chan arrival, maxHandshakes),
+		neighbours: map[roster.ID]*neighbour{},
+		unsettled:  map[roster.ID]*neighbour{},
+	}
+	listen := net.ListenConfig{Control: tuneSocket}
+	listen.SetMultipathTCP(false)
+	var err error
+	if m.listener, err = listen.Listen(context.Background(), "tcp", cfg.Address); err != nil {
+		return nil, fmt.Errorf("link: %w", err)
+	}
+	if local := m.listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
+		m.dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
+	}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.tls = m.tlsConfig()
+	m.credentials.Store(&credentials{})
+	return m, nil
+}
+
+// Addr returns the address that the mesh listens on.
+func (m *Mesh) Addr() net.Addr { return m.listener.Addr() }
+
+// SetIdentity says who we are in new handshakes. Links outlast a change of
+// key for as long as the other end admits the old one.
+func (m *Mesh) SetIdentity(id roster.ID, key *sig.PrivateKey) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	next := *m.credentials.Load()
+	next.self, next.certificate = id, selfSigned(key.Std())
+	m.credentials.Store(&next)
+}
+
+// SetNeighbours replaces the list of neighbours, and ends each link whose key is no longer on it.
+func (m *Mesh) SetNeighbours(list []Neighbour) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	next := *m.credentials.Load()
+	next.admitted = map[sig.PublicKey]roster.ID{}
+	old := m.neighbours
+	m.neighbours = make(map[roster.ID]*neighbour, len(list))
+	for _, listed := range list {
+		n := old[listed.ID]
+		if n == nil {
+			n = &neighbour{id: listed.ID}
+			m.unsettled[n.id] = n
+		}
+		n.addresses = slices.Clone(listed.Addresses)
+		m.neighbours[n.id] = n
+		for _, key := range listed.Keys {
+			next.admitted[key] = n.id
+		}
+	}
+	m.credentials.Store(&next)
+	for id, n := range old {
+		if n.challenger != nil && !m.admits(n.challenger) {
+			m.dismissChallenger(n)
+		}
+		if n.conn != nil && !m.admits(n.conn) {
+			m.drop(n, errStranger)
+		}
+		if m.neighbours[id] == nil {
+			delete(m.unsettled, id)
+		}
+	}
+}
+
+func (m *Mesh) admits(c *conn) bool {
+	id, ok := m.credentials.Load().admitted[c.key]
+	return ok && id == c.peer
+}
+
+// Poll calls handle for all that has happened since the last Poll. handle may
+// call the mesh's other methods.
+func (m *Mesh) Poll(handle func(Event)) {
+	for _, event := range m.advance() {
+		handle(event)
+	}
+}
+
+func (m *Mesh) advance() []Event {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if known := m.credentials.Load(); known.certificate == nil || known.admitted == nil || m.ctx.Err() != nil {
+		return nil
+	}
+	if !m.accepting {
+		m.accepting = true
+		m.workers.Go(m.accept)
+	}
+	for _, n := range m.neighbours {
+		if n.conn != nil {
+			m.receive(n)
+		}
+	}
+	now := time.Now()
+	for range len(m.arrivals) {
+		m.welcome(<-m.arrivals, now)
+	}
+	for _, n := range m.unsettled {
+		m.settle(n, now)
+	}
+	events := m.events
+	m.events = make([]Event, 0, len(events))
+	return events
+}
+
+// receive turns what has come from n into events.
+func (m *Mesh) receive(n *neighbour) {
+	pinged := false
+	err := n.conn.receive(func(header uint32, frame []byte) {
+		m.heard(n)
+		pinged = pinged || header == signalPing
+		if frame != nil {
+			m.stats.FramesReceived++
+			m.stats.BytesReceived += uint64(len(frame))
+			m.events = append(m.events, Event{Peer: n.id, Kind: Frame, Frame: frame})
+		}
+	})
+	if err != nil {
+		m.drop(n, err)
+	} else if pinged {
+		m.send(n, signalHere, nil)
+	}
+}
+
+// Send sends a frame if the link is up, and does not keep it. A frame over
+// MaxFrameBytes, or one that overfills the queue, resets the link.
+func (m *Mesh) Send(to roster.ID, frame []byte) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch n := m.neighbours[to]; {
+	case n == nil || !n.up:
+	case len(frame) > MaxFrameBytes:
+		m.drop(n, errMalformed)
+	default:
+		m.stats.FramesSent++
+		m.stats.BytesSent += uint64(len(frame))
+		m.send(n, uint32(len(frame)), frame)
+	}
+}
+
+func (m *Mesh) send(n *neighbour, header uint32, frame []byte) {
+	if err := n.conn.send(header, frame); err != nil {
+		m.drop(n, err)
+	}
+}
+
+// Reset ends the link to a neighbour. A new one follows.
+func (m *Mesh) Reset(id roster.ID) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if n := m.neighbours[id]; n != nil && n.conn != nil {
+		m.drop(n, errReset)
+	}
+}
+
+// Stats returns the counters.
+func (m *Mesh) Stats() Stats {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	stats := m.stats
+	stats.Drops = make(map[string]uint64, reasons)
+	for why := range reasons {
+		stats.Drops[why.Error()] = m.drops[why].Load()
+	}
+	return stats
+}
+
+// Close ends every connection and goroutine. No event follows.
+func (m *Mesh) Close() error {
+	m.mu.Lock()
+	m.cancel()
+	m.mu.Unlock()
+	err := m.listener.Close()
+	m.workers.Wait()
+	m.SetNeighbours(nil)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for range len(m.arrivals) {
+		if a := <-m.arrivals; a.conn != nil {
+			a.conn.close()
+		}
+	}
+	return err
+}

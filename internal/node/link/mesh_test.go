@@ -1,0 +1,92 @@
+package link
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+func TestFramesArriveWholeAndInOrder(t *testing.T) {
+	b := &bed{T: t}
+	one, two := b.pair()
+	var want []string
+	total := 0
+	for i, size := range []int{1, 0, 1000, 16<<10 - 4, 16 << 10, MaxFrameBytes, 3, 1 << 20, 7} {
+		want, total = append(want, strings.Repeat(string(rune('a'+i)), size)), total+size
+		one.Send(2, []byte(want[i]))
+	}
+	b.until("all frames", func() bool { return len(two.frames[1]) == len(want) })
+	if !slices.Equal(two.frames[1], want) {
+		t.Errorf("got %.10q, want %.10q", two.frames[1], want)
+	}
+	sent, got := one.Stats(), two.Stats()
+	if sent.BytesSent != uint64(total) || got.BytesReceived != sent.BytesSent || got.FramesReceived != sent.FramesSent || got.Links != 1 {
+		t.Errorf("sender counted %+v and receiver %+v", sent, got)
+	}
+}
+
+func TestAllDialAtOnce(t *testing.T) {
+	b := &bed{T: t}
+	var all []Neighbour
+	for id := range roster.ID(10) {
+		all = append(all, b.start(id).entry())
+	}
+	for i, n := range b.nodes {
+		n.knows(slices.Concat(all[:i], all[i+1:])...)
+	}
+	for i, x := range b.nodes {
+		for _, y := range b.nodes[:i] {
+			b.awaitLink(x, y)
+			b.exchange(x, y)
+		}
+	}
+}
+
+func TestLinkComesBack(t *testing.T) {
+	for name, upset := range map[string]func(b *bed, x, y *node) *node{
+		"reset":           func(_ *bed, x, y *node) *node { x.Reset(y.id); return x },
+		"oversized frame": func(_ *bed, x, y *node) *node { x.Send(y.id, make([]byte, MaxFrameBytes+1)); return x },
+		"restart":         func(b *bed, x, y *node) *node { x.Close(); return b.start(x.id).knows(y.entry()) },
+		// The old connection stays open and silent, as after a power cut.
+		"replaced machine": func(b *bed, x, y *node) *node { x.paused = true; return b.start(x.id).knows(y.entry()) },
+		"new key and address": func(b *bed, x, y *node) *node {
+			x.SetIdentity(x.id, keyOf(99))
+			x.knows(at(y.id))
+			y.knows(Neighbour{x.id, []sig.PublicKey{keyOf(99).Public()}, []string{"127.0.0.1:1", x.Addr().String()}})
+			return x
+		},
+	} {
+		for side, sideName := range []string{"lower", "higher"} {
+			t.Run(name+" at the "+sideName+" id", func(t *testing.T) {
+				t.Parallel()
+				b := &bed{T: t}
+				b.pair()
+				x, y := b.nodes[side], b.nodes[1-side]
+				downs := y.downs
+				x = upset(b, x, y)
+				b.until("the old link's end", func() bool { return y.downs > downs })
+				b.awaitLink(x, y)
+				b.exchange(x, y)
+			})
+		}
+	}
+}
+
+func TestLinkLastsAsLongAsItsKeyIsListed(t *testing.T) {
+	b := &bed{T: t}
+	one, two := b.pair()
+	downs := one.downs
+	one.knows(two.entry(), at(3))
+	b.exchange(one, two)
+	if one.downs != downs {
+		t.Error("a new list reset a link that is on it")
+	}
+	one.knows(at(3))
+	b.awaitDrops(one, errStranger, 2) // The link, and then a dial from its other end.
+	if one.up[2] {
+		t.Error("a link outlived its place on the list")
+	}
+}
