@@ -170,19 +170,29 @@ type HolderReport struct {
 // Status answers GET /v1/status.
 type Status struct {
 	Standing
-	Why           string            `json:"why,omitempty" doc:"Why the node is stale or has no epoch."`
-	Error         string            `json:"error,omitempty" doc:"Set with code 503, while the node has no epoch."`
-	Network       Hex               `json:"network" doc:"The network's id."`
-	Peer          uint32            `json:"peer" doc:"This peer's id."`
-	Peers         int               `json:"peers" doc:"The size of the roster."`
-	RosterVersion uint64            `json:"roster_version"`
-	Threshold     int               `json:"threshold" doc:"How many holders a listing takes."`
-	Schemes       []string          `json:"schemes"`
-	Links         int               `json:"links" doc:"Neighbours with a link that is up."`
-	Neighbours    int               `json:"neighbours"`
-	Listed        int               `json:"listed" doc:"Entries in the popular list."`
-	DiskError     string            `json:"disk_error,omitempty" doc:"Why the node takes no observations and gives no receipts."`
-	Counters      map[string]uint64 `json:"counters" doc:"The figures of /metrics."`
+	Why            string            `json:"why,omitempty" doc:"Why the node is stale or has no epoch."`
+	Error          string            `json:"error,omitempty" doc:"Set with code 503, while the node has no epoch."`
+	Network        Hex               `json:"network" doc:"The network's id."`
+	Peer           uint32            `json:"peer" doc:"This peer's id."`
+	Peers          int               `json:"peers" doc:"The size of the roster."`
+	RosterVersion  uint64            `json:"roster_version"`
+	Threshold      int               `json:"threshold" doc:"How many holders a listing takes."`
+	Schemes        []string          `json:"schemes"`
+	BeaconEpoch    uint64            `json:"beacon_epoch" doc:"The newest epoch whose beacon the node has."`
+	Beacon         Hex               `json:"beacon"`
+	Committee      int               `json:"committee" doc:"The index of the committee on which this peer sits."`
+	Roles          []string          `json:"roles"`
+	Neighbours []uint32 `json:"neighbours" doc:"The ids of the peers with which it may have a link."`
+	Links          int               `json:"links" doc:"Neighbours that are connected."`
+	Heard          int               `json:"heard" doc:"Neighbours that are answering."`
+	Listed         int               `json:"listed" doc:"Entries in the popular list."`
+	Held           int               `json:"held" doc:"Items that this peer holds."`
+	PendingReports int               `json:"pending_reports" doc:"Its own reports that are not yet saved."`
+	TalliedReports int               `json:"tallied_reports" doc:"Others' reports that it keeps as a member."`
+	CatchingUp     bool              `json:"catching_up" doc:"As a member, it does not yet sign or answer."`
+	LogDamaged     bool              `json:"log_damaged" doc:"Its log was found damaged at the start."`
+	DiskError      string            `json:"disk_error,omitempty" doc:"Why the node takes no observations and gives no receipts."`
+	Counters       map[string]uint64 `json:"counters" doc:"Events since the node started."`
 }
 
 // RosterAccepted answers POST /v1/roster.

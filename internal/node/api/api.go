@@ -1,0 +1,161 @@
+// Package api serves a node's HTTP API.
+//
+// Every JSON answer, errors included, has the node's epoch and whether it is
+// stale; a node without an epoch answers 503. Lookups, pages and changes read
+// only the published standing and the list, so they never wait for a tick.
+//
+// The API has no authentication. It is meant for loopback.
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"path"
+	"strings"
+	"sync/atomic"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+// maxRequests bounds the requests in progress. Further ones get a 429.
+const maxRequests = 4096
+
+// Node is the running peer behind the API. It is safe for concurrent use.
+type Node interface {
+	// Standing returns the latest published standing, and the time to judge it by.
+	Standing() (peer.Standing, clock.Time)
+	List() *list.List
+	// Changed is closed after the next change of the list, the epoch or staleness.
+	Changed() <-chan struct{}
+
+	// With lends the machine out between ticks.
+	With(func(now clock.Time, m peer.Machine))
+	// AwaitDurable returns once the log is on disk up to the mark.
+	AwaitDurable(ctx context.Context, mark peer.Mark) error
+	Tally(ctx context.Context, item evidence.Item, epoch uint64) (peer.Tally, error)
+	Neighbours() []roster.ID
+	// Counters returns a new map of what the node counts outside the machine.
+	Counters() map[string]uint64
+}
+
+type server struct {
+	node    Node
+	genesis *genesis.Genesis
+	mux     *http.ServeMux
+	// A web page in the operator's browser can reach loopback too.
+	origins http.CrossOriginProtection
+	// process tells this process's cursors from an earlier one's.
+	process  string
+	requests atomic.Int64
+}
+
+// New returns the API of a node of the network that genesis describes.
+func New(g *genesis.Genesis, node Node) http.Handler {
+	s := &server{node: node, genesis: g, mux: http.NewServeMux(), process: rand.Text()[:12]}
+	methods := map[string][]string{}
+	for _, r := range routes() {
+		s.mux.Handle(r.method+" "+r.path, s.serve(r))
+		methods[r.path] = append(methods[r.path], r.method)
+	}
+	for path, allowed := range methods {
+		s.mux.HandleFunc(path, s.wrongMethod(strings.Join(allowed, ", ")))
+	}
+	s.mux.HandleFunc("/", s.wrongPath)
+	return s
+}
+
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	defer s.requests.Add(-1)
+	switch {
+	case s.requests.Add(1) > maxRequests:
+		s.fail(w, peer.ErrOverloaded)
+	case s.origins.Check(r) != nil:
+		s.fail(w, refuse(http.StatusForbidden, "a web page of another origin may not call this API"))
+	case !strings.HasPrefix(r.URL.Path, "/") || path.Clean(r.URL.Path) != r.URL.Path:
+		s.wrongPath(w, r) // The mux would redirect, in HTML.
+	default:
+		s.mux.ServeHTTP(w, r)
+	}
+}
+
+// document is an answer that is not one of the client's JSON types.
+type document struct {
+	contentType string
+	body        []byte
+}
+
+func (s *server) serve(rt route) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !rt.beforeEpoch && s.standing().Epoch == 0 {
+			s.fail(w, peer.ErrNoEpoch)
+			return
+		}
+		body, err := rt.handle(s, r)
+		if err != nil {
+			s.fail(w, err)
+			return
+		}
+		write(w, body)
+	}
+}
+
+func write(w http.ResponseWriter, body any) {
+	switch body := body.(type) {
+	case document:
+		w.Header().Set("Content-Type", body.contentType)
+		_, _ = w.Write(body.body) // A failure means that the client has left.
+	case client.Status:
+		if body.Epoch == 0 {
+			writeJSON(w, http.StatusServiceUnavailable, body)
+			return
+		}
+		writeJSON(w, http.StatusOK, body)
+	default:
+		writeJSON(w, http.StatusOK, body)
+	}
+}
+
+func writeJSON(w http.ResponseWriter, code int, body any) {
+	w.Header().Set("Content-Type", jsonType)
+	if code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(body) // A failure means that the client has left.
+}
+
+func (s *server) standing() client.Standing { return answer.Standing(s.node.Standing()) }
+
+// fail answers with an error. Epoch 0 comes only with code 503, so that a
+// client never takes it for an epoch that went backward.
+func (s *server) fail(w http.ResponseWriter, err error) {
+	standing := s.standing()
+	if standing.Epoch == 0 && !errors.Is(err, peer.ErrNoEpoch) {
+		writeJSON(w, http.StatusServiceUnavailable, client.Failure{
+			Standing: standing, Error: peer.ErrNoEpoch.Error() + "; also, " + err.Error(),
+		})
+		return
+	}
+	writeJSON(w, codeOf(err), client.Failure{Standing: standing, Error: err.Error()})
+}
+
+func (s *server) wrongPath(w http.ResponseWriter, r *http.Request) {
+	s.fail(w, refuse(http.StatusNotFound, "there is no %.100q; /v1/openapi.json lists the calls", r.URL.Path))
+}
+
+func (s *server) wrongMethod(allowed string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Allow", allowed)
+		s.fail(w, refuse(http.StatusMethodNotAllowed, "this path takes %s, not %.20s", allowed, r.Method))
+	}
+}

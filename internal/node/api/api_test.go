@@ -1,0 +1,241 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+var update = flag.Bool("update", false, "rewrite docs/openapi.json")
+
+func stale(f *fake)      { f.standing.HeardUntil = time.Second }
+func noEpoch(f *fake)    { f.standing = peer.Standing{} }
+func overloaded(f *fake) { f.observeErr = peer.ErrOverloaded }
+func diskFailed(f *fake) { f.diskErr = peer.ErrDisk }
+
+const observeA = `{"observations":[{"fingerprint":"$A","evidence":"b2s="}]}`
+
+var calls = []struct {
+	name    string
+	given   func(*fake)
+	request string
+	code    int
+	want    string // a part of the answer
+}{
+	{"listed", nil, "GET /v1/items/$A", 200, `{"epoch":7,"stale":false,"fingerprint":"$A","scheme":"stamp","status":"popular","count":9,"counted_in":6}`},
+	{"not listed", nil, "GET /v1/items/$C", 200, `"status":"not_popular"}`},
+	{"schemes are apart", nil, "GET /v1/items/$A?scheme=claim", 200, `"scheme":"claim","status":"not_popular"}`},
+	{"stale does not guess", stale, "GET /v1/items/$A", 200, `"status":"stale"}`},
+	{"no epoch", noEpoch, "GET /v1/items/$A", 503, `{"epoch":0,"stale":true,"error":"this node has no epoch yet"}`},
+	{"no epoch, no such path", noEpoch, "GET /v2", 503, "no epoch"},
+	{"not hex", nil, "GET /v1/items/xyz", 400, "not whole bytes in hex"},
+	{"too short", nil, "GET /v1/items/aabb", 400, "16 to 64 bytes, not 2"},
+	{"too long", nil, "GET /v1/items/$A$A$A$A$A", 400, "16 to 64 bytes, not 80"},
+	{"unknown scheme", nil, "GET /v1/items/$A?scheme=dkim", 400, "no scheme"},
+	{"no such path", nil, "GET /v2/items", 404, "openapi.json"},
+	{"unclean path", nil, "GET /v1//popular", 404, "openapi.json"},
+	{"wrong method", nil, "GET /v1/observations", 405, "takes POST"},
+
+	{"batch", nil, `POST /v1/lookups {"fingerprints":["zz","$B"]}`, 200, `in hex"},{"fingerprint":"$B","scheme":"stamp","status":"popular","count":4`},
+	{"batch too long", nil, `POST /v1/lookups {"fingerprints":[` + strings.Repeat(`"",`, maxBatch) + `""]}`, 413, "at most 10000"},
+	{"batch of an unknown scheme", nil, `POST /v1/lookups {"fingerprints":[],"scheme":"x"}`, 400, "no scheme"},
+
+	{"observe", nil, "POST /v1/observations " + observeA, 200, `"status":"popular","count":9,"counted_in":6,"report_epoch":7}`},
+	{"observe when stale", stale, "POST /v1/observations " + observeA, 200, `"status":"stale","report_epoch":7}`},
+	{"observe nothing", nil, `POST /v1/observations {"observations":[]}`, 200, `"results":[]`},
+	{"observe until saved", nil, "POST /v1/observations?wait=saved " + observeA, 200, `"state":"saved"`},
+	{"observe, never saved", nil, `POST /v1/observations?wait=saved {"observations":[{"fingerprint":"$C","evidence":"b2s="}]}`, 200, `"state":"pending"`},
+	{"bad ones fail alone", nil, `POST /v1/observations {"observations":[7,{"fingerprint":7},{"fingerprint":"$A","evidence":"!"},{"fingerprint":"$A"},{"fingerprint":"$C","scheme":"claim"}]}`, 200,
+		`[{"error":"the observation cannot be a JSON number"},{"error":"\"fingerprint\" cannot be a JSON number"},` +
+			`{"fingerprint":"$A","error":"the observation is malformed: illegal base64 data at input byte 0"},{"fingerprint":"$A","error":"forged"},` +
+			`{"fingerprint":"$C","scheme":"claim","status":"not_popular","report_epoch":7}]`},
+	{"not JSON", nil, "POST /v1/observations {", 400, "the body is malformed"},
+	{"no observations", nil, "POST /v1/observations {}", 400, `should be {\"observations\"`},
+	{"body too large", nil, "POST /v1/observations " + strings.Repeat(" ", maxJSONBytes+1), 413, "the body is over"},
+	{"unknown wait", nil, "POST /v1/observations?wait=soon " + observeA, 400, "none, disk or saved"},
+	{"overloaded", overloaded, "POST /v1/observations " + observeA, 429, "try again"},
+	{"disk failed", diskFailed, "POST /v1/observations " + observeA, 507, "disk"},
+	{"not waiting for the disk", diskFailed, "POST /v1/observations?wait=none " + observeA, 200, "report_epoch"},
+
+	{"first page", nil, "GET /v1/popular?limit=1", 200, `"items":[{"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6}],"next":"stamp:$A"}`},
+	{"last page", nil, "GET /v1/popular?limit=1&after=stamp:$A", 200, `"items":[{"fingerprint":"$B","scheme":"stamp","count":4,"counted_in":7}]}`},
+	{"past the end", nil, "GET /v1/popular?after=$B", 200, `"items":[]}`},
+	{"stale page", stale, "GET /v1/popular", 200, `"stale":true,"items":[{`},
+	{"bad page", nil, "GET /v1/popular?after=1", 400, "after should be"},
+	{"no cursor", nil, "GET /v1/changes?wait=1s", 200, `"reset":true,"items":[]`},
+	{"another process's cursor", nil, "GET /v1/changes?cursor=OTHER-0-7-false", 200, `"reset":true,"items":[]`},
+	{"bad wait", nil, "GET /v1/changes?wait=1", 400, "such as 1s"},
+
+	{"report", nil, "GET /v1/reports/$A", 200, `"receipts":[{"member":1,"signature":"f0"}],"inclusion":{"digests":["d1"],"index":0,"leaves":1,"path":[],"root":"01"}`},
+	{"no report", nil, "GET /v1/reports/$A?epoch=6", 404, "no report"},
+	{"bad epoch", nil, "GET /v1/reports/$A?epoch=-1", 400, "whole number"},
+	{"tally", nil, "GET /v1/items/$A/tally", 200, `"tally_epoch":7,"count":1,"committee":[1],"tallies":[{"member":1,"count":1,"signature":"f0"}],"holders":[3],"reports":[{"holder":3,"evidence":"b2s="}]`},
+	{"tally without a majority", nil, "GET /v1/items/$B/tally", 200, `"count":null`},
+	{"tally too old", nil, "GET /v1/items/$A/tally?epoch=1", 404, "not kept"},
+
+	{"no such roster", nil, "GET /v1/roster?version=9", 404, "no roster version 9"},
+	{"not a roster", nil, "POST /v1/roster x", 400, "not a roster"},
+	{"status", stale, "GET /v1/status", 200, `"why":"most neighbours are silent"`},
+	{"status without an epoch", noEpoch, "GET /v1/status", 503, `"neighbours":[1,2],"links":2`},
+	{"metrics", noEpoch, "GET /metrics", 200, "# TYPE tallyfold_convictions_total counter\ntallyfold_convictions_total 1\n"},
+}
+
+func TestCalls(t *testing.T) {
+	for _, tc := range calls {
+		t.Run(tc.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFake()
+				if tc.given != nil {
+					tc.given(f)
+				}
+				w := f.call(tc.request)
+				if want := fingerprints.Replace(tc.want); w.Code != tc.code || !strings.Contains(w.Body.String(), want) {
+					t.Errorf("got %d %s\nwant %d with %s", w.Code, w.Body, tc.code, want)
+				}
+				checkAnswer(t, w)
+			})
+		})
+	}
+}
+
+// checkAnswer checks what holds for every answer.
+func checkAnswer(t *testing.T, w *httptest.ResponseRecorder) {
+	t.Helper()
+	if w.Code == http.StatusOK && (w.Header().Get("Content-Type") == metricsType || bytes.Contains(w.Body.Bytes(), []byte(`"openapi": `))) {
+		return
+	}
+	var body struct {
+		Epoch *uint64
+		Stale *bool
+		Error string
+	}
+	if err := json.Unmarshal(w.Body.Bytes(), &body); err != nil || body.Epoch == nil || body.Stale == nil {
+		t.Fatalf("answer %d lacks its epoch or stale: %s", w.Code, w.Body)
+	}
+	if (w.Code == http.StatusOK) != (body.Error == "") || w.Code == http.StatusInternalServerError {
+		t.Fatalf("answer %d with error %q", w.Code, body.Error)
+	}
+	if w.Code == http.StatusTooManyRequests && w.Header().Get("Retry-After") == "" {
+		t.Fatal("a 429 without Retry-After")
+	}
+}
+
+func FuzzRequest(f *testing.F) {
+	for _, tc := range calls {
+		if len(tc.request) < 1000 {
+			parts := append(strings.SplitN(fingerprints.Replace(tc.request), " ", 3), "")
+			f.Add(parts[0] == http.MethodPost, parts[1], []byte(parts[2]))
+		}
+	}
+	f.Fuzz(func(t *testing.T, post bool, target string, body []byte) {
+		u, err := url.ParseRequestURI(target)
+		if err != nil {
+			return // net/http refuses it before the API sees it.
+		}
+		r := httptest.NewRequest(map[bool]string{false: http.MethodGet, true: http.MethodPost}[post], "/", bytes.NewReader(body))
+		r.URL = u
+		synctest.Test(t, func(t *testing.T) {
+			w := httptest.NewRecorder()
+			newFake().handler.ServeHTTP(w, r)
+			checkAnswer(t, w)
+		})
+	})
+}
+
+func TestFollowingChanges(t *testing.T) {
+	add := func(f *fake) { f.list.Add(list.Entry{Item: stamped(0xcc), Count: 5, CountedIn: 7}) }
+	overrun := func(f *fake) {
+		for count := range 100_000 {
+			f.list.Add(list.Entry{Item: stamped(0xcc), Count: count, CountedIn: 7})
+		}
+	}
+	for _, tc := range []struct {
+		name            string
+		before, waiting func(*fake) // between two requests, and a second into the later one
+		took            time.Duration
+		want            string
+	}{
+		{"nothing", nil, nil, 5 * time.Second, `"reset":false,"items":[]`},
+		{"an entry before", add, nil, 0, `"items":[{"fingerprint":"$C","scheme":"stamp","count":5,"counted_in":7}]`},
+		{"an entry while waiting", nil, add, time.Second, `"count":5`},
+		{"an entry dropped", func(f *fake) { f.list.Expire(7) }, nil, 0, `"fingerprint":"$A","scheme":"stamp","count":0`},
+		{"stale before", stale, nil, 0, `"stale":true`},
+		{"a new epoch before", func(f *fake) { f.standing.Epoch++ }, nil, 0, `"epoch":8`},
+		{"fallen behind", overrun, nil, 0, `"reset":true,"items":[]`},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newFake()
+				var first client.Changes
+				if err := json.Unmarshal(f.call("GET /v1/changes").Body.Bytes(), &first); err != nil {
+					t.Fatal(err)
+				}
+				if tc.before != nil {
+					tc.before(f)
+				}
+				if tc.waiting != nil {
+					time.AfterFunc(time.Second, func() { tc.waiting(f); close(f.changed) })
+				}
+				start := time.Now()
+				got := f.call("GET /v1/changes?wait=5s&cursor=" + first.Cursor).Body.String()
+				if took := time.Since(start); took != tc.took || !strings.Contains(got, fingerprints.Replace(tc.want)) {
+					t.Errorf("after %v: %s\nwant %s after %v", took, got, tc.want, tc.took)
+				}
+			})
+		})
+	}
+}
+
+func TestWebPagesCannotObserve(t *testing.T) {
+	r := httptest.NewRequest(http.MethodPost, "/v1/observations", strings.NewReader(fingerprints.Replace(observeA)))
+	r.Header.Set("Sec-Fetch-Site", "cross-site")
+	w := httptest.NewRecorder()
+	if newFake().handler.ServeHTTP(w, r); w.Code != http.StatusForbidden {
+		t.Errorf("got %d %s", w.Code, w.Body)
+	}
+}
+
+func TestOpenAPIIsCurrent(t *testing.T) {
+	const path = "../../../docs/openapi.json"
+	served := newFake().call("GET /v1/openapi.json").Body.Bytes()
+	if *update {
+		if err := os.WriteFile(path, served, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if committed, err := os.ReadFile(path); err != nil || !bytes.Equal(committed, served) {
+		t.Errorf("docs/openapi.json is out of date (%v); run: go test ./internal/node/api -update", err)
+	}
+}
+
+func BenchmarkLookups(b *testing.B) {
+	const batch = 1000
+	f := newFake()
+	var request client.Lookups
+	for i := range 50_000 {
+		fingerprint := fmt.Sprintf("%064x", i)
+		item, _ := f.handler.(*server).item(fingerprint, "")
+		f.list.Add(list.Entry{Item: item, Count: 4, CountedIn: uint64(4 + i%4)})
+		if i%(50_000/batch) == 0 {
+			request.Fingerprints = append(request.Fingerprints, fingerprint)
+		}
+	}
+	body, _ := json.Marshal(request)
+	for b.Loop() {
+		f.handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/lookups", bytes.NewReader(body)))
+	}
+	b.ReportMetric(float64(b.N*batch)/b.Elapsed().Seconds(), "lookups/s")
+}

@@ -1,0 +1,47 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+// refusal is an error with its status code.
+type refusal struct {
+	code int
+	error
+}
+
+func refuse(code int, format string, args ...any) error {
+	return refusal{code, fmt.Errorf(format, args...)}
+}
+
+func malformed(format string, args ...any) error {
+	return refuse(http.StatusBadRequest, format, args...)
+}
+
+// codeOf returns 500 for an error that it does not know.
+func codeOf(err error) int {
+	if r, ok := errors.AsType[refusal](err); ok {
+		return r.code
+	}
+	switch {
+	case errors.Is(err, peer.ErrNoEpoch), errors.Is(err, context.Canceled):
+		return http.StatusServiceUnavailable
+	case errors.Is(err, peer.ErrOverloaded):
+		return http.StatusTooManyRequests
+	case errors.Is(err, peer.ErrDisk):
+		return http.StatusInsufficientStorage
+	case errors.Is(err, peer.ErrEpochGone):
+		return http.StatusNotFound
+	}
+	return http.StatusInternalServerError
+}
+
+// nodesFault tells the node's trouble from a fault in what it was given.
+func nodesFault(err error) bool {
+	return errors.Is(err, peer.ErrNoEpoch) || errors.Is(err, peer.ErrOverloaded) || errors.Is(err, peer.ErrDisk)
+}

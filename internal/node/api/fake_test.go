@@ -1,0 +1,102 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+// fake is a node in epoch 7 that lists $A and $B, and has saved its report of $A.
+type fake struct {
+	handler  http.Handler
+	standing peer.Standing
+	list     *list.List
+	changed  chan struct{}
+	// The errors that the machine and the disk give.
+	observeErr, diskErr, rosterErr error
+}
+
+var fingerprints = strings.NewReplacer("$A", strings.Repeat("aa", 16), "$B", strings.Repeat("bb", 16), "$C", strings.Repeat("cc", 16))
+
+func stamped(b byte) evidence.Item {
+	return evidence.Item("\x01" + strings.Repeat(string([]byte{b}), 16))
+}
+
+func newFake() *fake {
+	f := &fake{
+		standing: peer.Standing{Epoch: 7, HeardUntil: time.Hour, CurrentUntil: time.Hour},
+		list:     list.New(), changed: make(chan struct{}),
+	}
+	f.list.Add(list.Entry{Item: stamped(0xaa), Count: 9, CountedIn: 6}, list.Entry{Item: stamped(0xbb), Count: 4, CountedIn: 7})
+	f.handler = New(&genesis.Genesis{Schemes: []string{"stamp", "claim"}}, f)
+	return f
+}
+
+// call takes "METHOD target body".
+func (f *fake) call(request string) *httptest.ResponseRecorder {
+	parts := append(strings.SplitN(fingerprints.Replace(request), " ", 3), "")
+	w := httptest.NewRecorder()
+	f.handler.ServeHTTP(w, httptest.NewRequest(parts[0], parts[1], strings.NewReader(parts[2])))
+	return w
+}
+
+func (f *fake) Standing() (peer.Standing, clock.Time) {
+	return f.standing, clock.Time{Mono: time.Minute}
+}
+func (f *fake) List() *list.List                              { return f.list }
+func (f *fake) Changed() <-chan struct{}                      { return f.changed }
+func (f *fake) With(use func(clock.Time, peer.Machine))       { use(clock.Time{}, machine{f: f}) }
+func (f *fake) AwaitDurable(context.Context, peer.Mark) error { return f.diskErr }
+func (f *fake) Neighbours() []roster.ID                       { return []roster.ID{1, 2} }
+func (f *fake) Counters() map[string]uint64                   { return map[string]uint64{"ticks": 12} }
+
+func (f *fake) Tally(_ context.Context, item evidence.Item, epoch uint64) (peer.Tally, error) {
+	if epoch != 7 {
+		return peer.Tally{}, peer.ErrEpochGone
+	}
+	return peer.Tally{
+		Epoch: epoch, Committee: []roster.ID{1}, Count: 1, Majority: item == stamped(0xaa),
+		Tallies: []peer.SignedTally{{Member: 1, Count: 1, Signature: []byte{0xf0}}},
+		Reports: []peer.HeldReport{{Holder: 3, Evidence: []byte("ok")}},
+	}, nil
+}
+
+type machine struct {
+	peer.Machine
+	f *fake
+}
+
+func (m machine) Appended() peer.Mark            { return 1 }
+func (m machine) Durable() (peer.Mark, error)    { return 1, m.f.diskErr }
+func (m machine) AddRoster(*roster.Roster) error { return m.f.rosterErr }
+func (m machine) Roster(uint64) *roster.Roster   { return nil }
+
+func (m machine) Status(clock.Time) peer.Status {
+	return peer.Status{Self: 3, Linked: 2, Counters: map[string]uint64{"convictions": 1}}
+}
+
+func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64, error) {
+	if item.Scheme() == evidence.Stamp && string(proof) != "ok" {
+		return 0, errors.New("forged")
+	}
+	return 7, m.f.observeErr
+}
+
+func (m machine) Report(item evidence.Item, epoch uint64) (peer.Report, bool) {
+	return peer.Report{
+		State: peer.Saved, Epoch: epoch, Item: item, Holder: 3, Evidence: []byte("ok"),
+		Beacon: []byte{0xbe}, Committee: []roster.ID{1},
+		Receipts:  []peer.Receipt{{Member: 1, Signature: []byte{0xf0}}},
+		Inclusion: peer.Inclusion{Digests: [][]byte{{0xd1}}, Leaves: 1, Root: []byte{0x01}},
+	}, item == stamped(0xaa) && epoch == 7
+}

@@ -1,0 +1,82 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/node/answer"
+)
+
+// maxPage is the most entries in a page of the popular list.
+const maxPage = 5000
+
+func (s *server) lookup(r *http.Request) (any, error) {
+	item, err := s.pathItem(r)
+	if err != nil {
+		return nil, err
+	}
+	standing := s.standing()
+	return client.Item{Standing: standing, Verdict: answer.Verdict(standing, s.node.List(), item)}, nil
+}
+
+func (s *server) lookups(r *http.Request) (any, error) {
+	var body client.Lookups
+	if err := readJSON(r, &body); err != nil {
+		return nil, err
+	}
+	if err := checkBatch("fingerprints", body.Fingerprints); err != nil {
+		return nil, err
+	}
+	if _, err := s.scheme(body.Scheme); err != nil {
+		return nil, err
+	}
+	standing := s.standing()
+	results := make([]client.Result, len(body.Fingerprints))
+	for i, fingerprint := range body.Fingerprints {
+		if item, err := s.item(fingerprint, body.Scheme); err != nil {
+			results[i] = refused(fingerprint, err)
+		} else {
+			results[i].Verdict = answer.Verdict(standing, s.node.List(), item)
+		}
+	}
+	return client.Results{Standing: standing, Results: results}, nil
+}
+
+func (s *server) popular(r *http.Request) (any, error) {
+	query := r.URL.Query()
+	after, err := s.after(query.Get("after"))
+	if err != nil {
+		return nil, err
+	}
+	asked, err := number(query, "limit", maxPage)
+	if err != nil {
+		return nil, err
+	}
+	limit := int(min(max(asked, 1), maxPage))
+	page := client.Page{Standing: s.standing()}
+	entries := s.node.List().Page(after, limit+1)
+	if len(entries) > limit {
+		entries = entries[:limit]
+		page.Next = entries[limit-1].Item.String()
+	}
+	page.Items = answer.Entries(entries)
+	return page, nil
+}
+
+// after parses a page's "next", which is scheme:fingerprint, or a bare fingerprint.
+func (s *server) after(text string) (evidence.Item, error) {
+	if text == "" {
+		return "", nil
+	}
+	scheme, fingerprint, ok := strings.Cut(text, ":")
+	if !ok {
+		scheme, fingerprint = "", text
+	}
+	item, err := s.item(fingerprint, scheme)
+	if err != nil {
+		return "", malformed(`after should be the "next" of the page before: %v`, err)
+	}
+	return item, nil
+}

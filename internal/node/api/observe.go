@@ -1,0 +1,155 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+const (
+	// observationsPerTurn keeps a large batch from holding up the ticks.
+	observationsPerTurn = 64
+	// maxWaitSaved is when ?wait=saved gives up, and answers "pending".
+	maxWaitSaved = 30 * time.Second
+	// Receipts come every few seconds, so asking each tick would be a waste.
+	checkSavedEvery = 250 * time.Millisecond
+)
+
+// sighting is one observation on its way through a request.
+type sighting struct {
+	client.Observation
+	item  evidence.Item
+	epoch uint64
+	state string
+	err   error
+}
+
+func (s *server) observe(r *http.Request) (any, error) {
+	wait := client.Wait(r.URL.Query().Get("wait"))
+	if !slices.Contains([]client.Wait{"", client.WaitNone, client.WaitDisk, client.WaitSaved}, wait) {
+		return nil, malformed("wait should be none, disk or saved, not %.20q", wait)
+	}
+	sightings, err := s.readSightings(r)
+	if err != nil {
+		return nil, err
+	}
+	mark, err := s.submit(sightings)
+	if err == nil && wait != client.WaitNone {
+		err = s.node.AwaitDurable(r.Context(), mark)
+	}
+	if err == nil && wait == client.WaitSaved {
+		err = s.awaitSaved(r.Context(), sightings)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.results(sightings), nil
+}
+
+// readSightings decodes each observation alone, so that a bad one fails only itself.
+func (s *server) readSightings(r *http.Request) ([]sighting, error) {
+	var body struct {
+		Observations []json.RawMessage `json:"observations"`
+	}
+	if err := readJSON(r, &body); err != nil {
+		return nil, err
+	}
+	if err := checkBatch("observations", body.Observations); err != nil {
+		return nil, err
+	}
+	sightings := make([]sighting, len(body.Observations))
+	for i, text := range body.Observations {
+		o := &sightings[i]
+		if o.err = decodeJSON(text, "the observation", &o.Observation); o.err == nil {
+			o.item, o.err = s.item(o.Fingerprint, o.Scheme)
+		}
+	}
+	return sightings, nil
+}
+
+// submit returns the mark at which the accepted sightings are on disk. If it
+// fails, some may have been accepted; sending those again does no harm.
+func (s *server) submit(sightings []sighting) (mark peer.Mark, err error) {
+	for turn := range slices.Chunk(sightings, observationsPerTurn) {
+		s.node.With(func(now clock.Time, m peer.Machine) {
+			for i := range turn {
+				o := &turn[i]
+				if o.err != nil {
+					continue
+				}
+				if o.epoch, o.err = m.Observe(now, o.item, o.Evidence); nodesFault(o.err) {
+					err = o.err
+					return
+				}
+			}
+			mark = m.Appended()
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	return mark, nil
+}
+
+func (s *server) awaitSaved(ctx context.Context, sightings []sighting) error {
+	giveUp := time.After(maxWaitSaved)
+	for s.updateStates(sightings) > 0 {
+		select {
+		case <-time.After(checkSavedEvery):
+		case <-giveUp:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func (s *server) updateStates(sightings []sighting) (pending int) {
+	for turn := range slices.Chunk(sightings, observationsPerTurn) {
+		s.node.With(func(_ clock.Time, m peer.Machine) {
+			for i := range turn {
+				o := &turn[i]
+				if o.err != nil || o.state == peer.Saved || o.state == peer.Unsampled {
+					continue
+				}
+				o.state = peer.Pending
+				if report, ok := m.Report(o.item, o.epoch); ok {
+					o.state = report.State
+				}
+				if o.state == peer.Pending {
+					pending++
+				}
+			}
+		})
+	}
+	return pending
+}
+
+func (s *server) results(sightings []sighting) client.Results {
+	standing := s.standing()
+	results := make([]client.Result, len(sightings))
+	for i, o := range sightings {
+		if o.err != nil {
+			results[i] = refused(o.Fingerprint, o.err)
+			continue
+		}
+		results[i] = client.Result{
+			Verdict:     answer.Verdict(standing, s.node.List(), o.item),
+			ReportEpoch: o.epoch, State: o.state,
+		}
+	}
+	return client.Results{Standing: standing, Results: results}
+}
+
+func refused(fingerprint string, err error) client.Result {
+	return client.Result{Verdict: client.Verdict{Fingerprint: fingerprint}, Error: err.Error()}
+}

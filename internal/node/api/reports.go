@@ -1,0 +1,51 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+func (s *server) report(r *http.Request) (any, error) {
+	item, epoch, err := s.itemInEpoch(r)
+	if err != nil {
+		return nil, err
+	}
+	var report peer.Report
+	var found bool
+	s.node.With(func(_ clock.Time, m peer.Machine) {
+		if report, found = m.Report(item, epoch); !found && r.URL.Query().Get("epoch") == "" {
+			// Evidence is dated by the clock, which enters an epoch before the node's answers do.
+			report, found = m.Report(item, epoch+1)
+		}
+	})
+	if !found {
+		return nil, refuse(http.StatusNotFound, "this node has no report of %v in epoch %d", item, epoch)
+	}
+	return answer.Report(s.standing(), report), nil
+}
+
+func (s *server) tally(r *http.Request) (any, error) {
+	item, epoch, err := s.itemInEpoch(r)
+	if err != nil {
+		return nil, err
+	}
+	tally, err := s.node.Tally(r.Context(), item, epoch)
+	if err != nil {
+		return nil, fmt.Errorf("asking for the tally of epoch %d: %w", epoch, err)
+	}
+	return answer.Tally(s.standing(), tally), nil
+}
+
+func (s *server) itemInEpoch(r *http.Request) (evidence.Item, uint64, error) {
+	item, err := s.pathItem(r)
+	if err != nil {
+		return "", 0, err
+	}
+	epoch, err := number(r.URL.Query(), "epoch", s.standing().Epoch)
+	return item, epoch, err
+}

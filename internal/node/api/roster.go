@@ -1,0 +1,45 @@
+package api
+
+import (
+	"errors"
+	"net/http"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+func (s *server) roster(r *http.Request) (any, error) {
+	version, err := number(r.URL.Query(), "version", 0)
+	if err != nil {
+		return nil, err
+	}
+	var found *roster.Roster
+	s.node.With(func(_ clock.Time, m peer.Machine) { found = m.Roster(version) })
+	if found == nil {
+		return nil, refuse(http.StatusNotFound, "this node has no roster version %d", version)
+	}
+	return document{binaryType, found.Encode()}, nil
+}
+
+func (s *server) addRoster(r *http.Request) (any, error) {
+	body, err := readBody(r, maxRosterBytes)
+	if err != nil {
+		return nil, err
+	}
+	next, err := roster.Decode(body)
+	if err != nil {
+		return nil, malformed("the body is not a roster: %v", err)
+	}
+	s.node.With(func(_ clock.Time, m peer.Machine) { err = m.AddRoster(next) })
+	switch {
+	case err == nil, errors.Is(err, roster.ErrKnown):
+		return client.RosterAccepted{Standing: s.standing(), Version: next.Version, FromEpoch: next.FromEpoch}, nil
+	case errors.Is(err, roster.ErrOld), errors.Is(err, roster.ErrConflict), errors.Is(err, roster.ErrGap):
+		return nil, refusal{http.StatusConflict, err}
+	case nodesFault(err):
+		return nil, err
+	}
+	return nil, refusal{http.StatusBadRequest, err}
+}

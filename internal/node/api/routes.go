@@ -1,0 +1,116 @@
+package api
+
+import (
+	"net/http"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+const (
+	jsonType    = "application/json"
+	binaryType  = "application/octet-stream"
+	metricsType = "text/plain; version=0.0.4"
+)
+
+// route is one call. Both the mux and the OpenAPI description are made from these.
+type route struct {
+	method, path string
+	handle       func(*server, *http.Request) (any, error)
+	// beforeEpoch marks what an operator needs most when a node has no epoch.
+	beforeEpoch bool
+
+	id, summary, description string
+	params                   []param
+	// request and answer are zero values of JSON types, or empty documents.
+	request, answer any
+	// refusals are the codes that mean something special here.
+	refusals map[int]string
+}
+
+type param struct{ in, name, kind, description string }
+
+var (
+	fingerprintParam = param{"path", "fingerprint", "string", "16 to 64 bytes, in hex."}
+	schemeParam      = param{"query", "scheme", "string", "Defaults to the network's first."}
+	epochParam       = param{"query", "epoch", "integer", "Defaults to the node's."}
+)
+
+func routes() []route {
+	return []route{{
+		method: http.MethodPost, path: "/v1/observations", handle: (*server).observe,
+		id: "observe", summary: "Tell the node of messages delivered to it",
+		description: "A bad observation gets an error of its own and does not fail the batch. A stale node accepts observations. " +
+			"After any failure the whole batch can be sent again: an item counts once for each holder.",
+		params: []param{{"query", "wait", "string", "When to answer. none: at once. disk (the default): when the observations are on this node's disk. " +
+			"saved: when their reports are saved, or after " + maxWaitSaved.String() + "; each result then has its state."}},
+		request: client.Observations{}, answer: client.Results{},
+		refusals: map[int]string{
+			http.StatusRequestEntityTooLarge: "The batch is too large.",
+			http.StatusTooManyRequests:       "The node is overloaded. Send the batch again after Retry-After.",
+			http.StatusInsufficientStorage:   "The node's disk has failed.",
+		},
+	}, {
+		method: http.MethodGet, path: "/v1/items/{fingerprint}", handle: (*server).lookup,
+		id: "lookup", summary: "Ask whether an item is popular",
+		params: []param{fingerprintParam, schemeParam}, answer: client.Item{},
+	}, {
+		method: http.MethodPost, path: "/v1/lookups", handle: (*server).lookups,
+		id: "lookups", summary: "Ask whether each of many items is popular",
+		request: client.Lookups{}, answer: client.Results{},
+		refusals: map[int]string{http.StatusRequestEntityTooLarge: "The batch is too large."},
+	}, {
+		method: http.MethodGet, path: "/v1/popular", handle: (*server).popular,
+		id: "popular", summary: "Read a page of the popular list",
+		description: "A stale node gives what it has, and says that it is stale.",
+		params: []param{
+			{"query", "after", "string", "The next of the page before."},
+			{"query", "limit", "integer", "Asks for a smaller page."},
+		},
+		answer: client.Page{},
+	}, {
+		method: http.MethodGet, path: "/v1/changes", handle: (*server).changes,
+		id: "changes", summary: "Follow the popular list",
+		description: "Answers as soon as the list, the epoch or staleness has changed since the cursor, or else after wait. " +
+			"With no cursor, too old a one or another process's, the answer is a reset.",
+		params: []param{
+			{"query", "cursor", "string", "The cursor of the answer before."},
+			{"query", "wait", "string", "A duration such as 1s, at most " + maxWaitChanges.String() + "."},
+		},
+		answer: client.Changes{},
+	}, {
+		method: http.MethodGet, path: "/v1/items/{fingerprint}/tally", handle: (*server).tally,
+		id: "tally", summary: "Ask an item's committee for its count",
+		description: "Takes up to 3 s. The holders include those known to fallback committees.",
+		params:      []param{fingerprintParam, schemeParam, epochParam}, answer: client.Tally{},
+		refusals: map[int]string{http.StatusNotFound: "That epoch is not kept."},
+	}, {
+		method: http.MethodGet, path: "/v1/reports/{fingerprint}", handle: (*server).report,
+		id: "report", summary: "Read this node's report of an item, with its receipts",
+		params: []param{fingerprintParam, schemeParam, epochParam}, answer: client.Report{},
+		refusals: map[int]string{http.StatusNotFound: "The node has no such report."},
+	}, {
+		method: http.MethodGet, path: "/v1/roster", handle: (*server).roster, beforeEpoch: true,
+		id: "roster", summary: "Download a roster",
+		params: []param{{"query", "version", "integer", "Defaults to the latest."}}, answer: document{contentType: binaryType},
+		refusals: map[int]string{http.StatusNotFound: "The node has no such version."},
+	}, {
+		method: http.MethodPost, path: "/v1/roster", handle: (*server).addRoster, beforeEpoch: true,
+		id: "addRoster", summary: "Give the network a new roster",
+		description: "The node checks the authorities' signatures and passes the roster on. Repeating the call does no harm.",
+		request:     document{contentType: binaryType}, answer: client.RosterAccepted{},
+		refusals: map[int]string{http.StatusConflict: "The roster is old, conflicts with a known one, or skips a version."},
+	}, {
+		method: http.MethodGet, path: "/v1/status", handle: (*server).status, beforeEpoch: true,
+		id: "status", summary: "Describe the node",
+		description: "A node with no epoch yet gives the same body, with code 503.",
+		answer:      client.Status{},
+	}, {
+		method: http.MethodGet, path: "/metrics", handle: (*server).metrics, beforeEpoch: true,
+		id: "metrics", summary: "Describe the node to Prometheus",
+		answer: document{contentType: metricsType},
+	}, {
+		method: http.MethodGet, path: "/v1/openapi.json", handle: (*server).openAPI, beforeEpoch: true,
+		id: "openAPI", summary: "Describe this API",
+		answer: document{contentType: jsonType},
+	}}
+}

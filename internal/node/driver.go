@@ -1,0 +1,190 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/link"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+// mesh is what the driver needs of a [link.Mesh].
+type mesh interface {
+	SetIdentity(roster.ID, *sig.PrivateKey)
+	SetNeighbours([]link.Neighbour)
+	Poll(func(link.Event))
+	Send(to roster.ID, frame []byte)
+	Stats() link.Stats
+}
+
+// surroundings is all that a driver touches besides its machine.
+type surroundings struct {
+	now        func() clock.Time
+	mesh       mesh
+	syncLog    func() error
+	keepRoster func(*roster.Roster)
+	log        *slog.Logger
+}
+
+// driver runs a machine on two goroutines, one that ticks and one that waits
+// for the disk, and lends it to the API in between.
+type driver struct {
+	surroundings
+	list       *list.List
+	syncWanted chan struct{}
+
+	// standing is stored only under mu, so no reader can see its epoch go back.
+	standing atomic.Pointer[peer.Standing]
+	changed  broadcast
+	synced   broadcast
+
+	mu         sync.Mutex
+	machine    peer.Machine
+	announced  news
+	questions  map[uint64]chan peer.Tally
+	neighbours []roster.ID
+	counts     counts
+}
+
+// news is what a client that follows the list is woken for.
+type news struct {
+	epoch, cursor uint64
+	whyStale      string
+}
+
+type counts struct{ ticks, lateTicks, syncs, failedSyncs, malformedFrames uint64 }
+
+func newDriver(m peer.Machine, s surroundings) *driver {
+	d := &driver{
+		surroundings: s, machine: m, list: m.List(),
+		syncWanted: make(chan struct{}, 1), questions: map[uint64]chan peer.Tally{},
+	}
+	d.standing.Store(&peer.Standing{})
+	return d
+}
+
+// run returns once ctx is done and no sync is in progress.
+func (d *driver) run(ctx context.Context) {
+	var disk sync.WaitGroup
+	defer disk.Wait()
+	defer close(d.syncWanted)
+	disk.Go(func() {
+		for range d.syncWanted {
+			d.sync()
+		}
+	})
+	ticker := time.NewTicker(peer.TickEvery)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		d.tick()
+		<-ticker.C
+	}
+}
+
+func (d *driver) tick() {
+	fx := d.step()
+	if fx.Links != nil {
+		d.relink(fx.Links)
+	}
+	for _, f := range fx.Frames {
+		d.mesh.Send(f.To, f.Bytes)
+	}
+	if fx.Sync {
+		d.syncWanted <- struct{}{}
+	}
+	for _, r := range fx.Rosters {
+		d.keepRoster(r)
+	}
+}
+
+// step is the part of a tick that needs the machine.
+func (d *driver) step() peer.Effects {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	// One reading dates the whole tick. If the process is paused halfway, what
+	// it was polling then seems older than it is, and never fresher.
+	now := d.now()
+	d.mesh.Poll(func(e link.Event) { d.deliver(now, e) })
+	fx := d.machine.Tick(now)
+	for _, t := range fx.Tallies {
+		if asker, ok := d.questions[t.Question]; ok {
+			asker <- t
+			delete(d.questions, t.Question)
+		}
+	}
+	d.counts.ticks++
+	end := d.now()
+	if end.Mono-now.Mono > peer.TickEvery {
+		d.counts.lateTicks++
+	}
+	d.publish(end)
+	return fx
+}
+
+func (d *driver) deliver(now clock.Time, e link.Event) {
+	switch e.Kind {
+	case link.Up:
+		d.machine.LinkUp(now, e.Peer)
+	case link.Down:
+		d.machine.LinkDown(now, e.Peer)
+	case link.Frame:
+		if err := d.machine.Receive(now, e.Peer, e.Frame); err != nil {
+			d.counts.malformedFrames++
+			d.log.Debug("dropped a frame", "from", e.Peer, "error", err) // Not louder: a liar could fill the disk.
+		}
+	}
+}
+
+func (d *driver) relink(links *peer.Links) {
+	neighbours := make([]link.Neighbour, len(links.Neighbours))
+	ids := make([]roster.ID, len(links.Neighbours))
+	for i, n := range links.Neighbours {
+		neighbours[i], ids[i] = link.Neighbour(n), n.ID
+	}
+	d.mesh.SetIdentity(links.Self, links.Key)
+	d.mesh.SetNeighbours(neighbours)
+	d.log.Info("linking", "self", links.Self, "neighbours", len(ids))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.neighbours = ids
+}
+
+func (d *driver) sync() {
+	err := d.syncLog()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.counts.syncs++
+	if err != nil {
+		if d.counts.failedSyncs++; d.counts.failedSyncs == 1 {
+			d.log.Error("the disk failed, so this node takes no more observations and gives no more receipts; free some space and restart it", "error", err)
+		}
+	}
+	d.machine.Synced(err)
+	d.publish(d.now())
+	d.synced.wake()
+}
+
+// publish shows the machine's standing to the API. The caller holds mu.
+func (d *driver) publish(now clock.Time) {
+	standing := d.machine.Standing()
+	d.standing.Store(&standing)
+	was, is := d.announced, news{standing.Epoch, d.list.Cursor(), standing.Stale(now)}
+	if is == was {
+		return
+	}
+	d.announced = is
+	d.changed.wake()
+	switch {
+	case is.whyStale != was.whyStale && is.whyStale != "":
+		d.log.Warn("stale", "why", is.whyStale, "epoch", is.epoch)
+	case is.whyStale == "" && (was.whyStale != "" || is.epoch != was.epoch):
+		d.log.Info("current", "epoch", is.epoch, "listed", d.list.Len())
+	}
+}

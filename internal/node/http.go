@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+)
+
+const (
+	maxHeaderBytes = 16 << 10
+	// slowClient is how long a client may take over a request, or stay idle.
+	slowClient = 2 * time.Minute
+	// drain is long enough for a tick and a sync, so that an observation in
+	// progress gets its answer. Longer waits are then cut short.
+	drain = 500 * time.Millisecond
+)
+
+var errStopping = fmt.Errorf("this node is stopping: %w", context.Canceled)
+
+// serve answers clients until ctx is done.
+func serve(ctx context.Context, clients net.Listener, handler http.Handler, log *slog.Logger) error {
+	waits, cutShort := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cutShort(errStopping)
+	server := &http.Server{
+		Handler: handler, BaseContext: func(net.Listener) context.Context { return waits },
+		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: slowClient,
+		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelError),
+	}
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(clients) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("serving the API: %w", err)
+	case <-ctx.Done():
+	}
+	defer time.AfterFunc(drain, func() { cutShort(errStopping) }).Stop()
+	patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*drain)
+	defer cancel()
+	_ = server.Shutdown(patience) // Close ends whatever is left.
+	return nil
+}
+
+func withProfiles(api http.Handler) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", api)
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return mux
+}

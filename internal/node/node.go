@@ -1,0 +1,155 @@
+// Package node is the daemon: it gives a peer its clock, disk, links and HTTP API.
+//
+// A node may be killed at any instant. Stopping it cleanly adds only one
+// thing: observations accepted with ?wait=none reach the disk.
+//
+// Many nodes may share a machine, so a node wakes as seldom as it can: for its
+// tick, for a sync, and for its clients.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/network/beacon"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/api"
+	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/link"
+	"tallyfold.org/tallyfold/internal/node/wal"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+// Options adjusts a node. The zero value is an ordinary one.
+type Options struct {
+	// Log defaults to [slog.Default].
+	Log *slog.Logger
+	// Wrap, if set, returns the machine to drive in place of the one made from cfg.
+	Wrap func(made peer.Machine, cfg peer.Config) (peer.Machine, error)
+	// Profile serves Go's profiles under /debug/pprof/, beside the API.
+	Profile bool
+}
+
+// ProfileEnv names a variable that, when not empty, sets Options.Profile.
+const ProfileEnv = "TALLYFOLD_PPROF"
+
+// node is an open folder with the peer that lives in it.
+type node struct {
+	home   *home.Home
+	log    *slog.Logger
+	driver *driver
+}
+
+// Run runs the node in dir until ctx is done. It takes the process for its
+// own: it tunes the Go runtime, and rereads keys and shares on SIGHUP.
+func Run(ctx context.Context, dir string, opts Options) error {
+	tune()
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	if opts.Log == nil {
+		opts.Log = slog.Default()
+	}
+
+	h, err := home.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer h.Close()
+	log, err := wal.Open(wal.OS(h.DataDir()))
+	if err != nil {
+		return fmt.Errorf("opening the log: %w", err)
+	}
+	defer log.Close()
+	machine, err := newMachine(h, log, opts)
+	if err != nil {
+		return err
+	}
+	mesh, err := link.Listen(link.Config{Address: h.Config.Listen, Network: h.Genesis.ID()})
+	if err != nil {
+		return fmt.Errorf("%w; free that address, or change listen in node.toml", err)
+	}
+	defer mesh.Close()
+	clients, err := net.Listen("tcp", h.Config.API)
+	if err != nil {
+		return fmt.Errorf("%w; free that address, or change api in node.toml", err)
+	}
+
+	n := &node{home: h, log: opts.Log}
+	n.driver = newDriver(machine, surroundings{now: newClock(), mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, log: n.log})
+	n.log.Info("started", "dir", dir, "listen", mesh.Addr().String(), "api", "http://"+clients.Addr().String())
+	defer n.log.Info("stopped")
+	return errors.Join(n.run(ctx, clients, hangups, opts), log.Sync())
+}
+
+// newMachine replays the log.
+func newMachine(h *home.Home, log *wal.Log, opts Options) (peer.Machine, error) {
+	cfg := peer.Config{
+		Genesis: h.Genesis, Network: sig.NewNetwork(h.Genesis.ID()), Beacon: beacon.BLS,
+		Rosters: h.Rosters, Keys: h.Keys, Shares: h.Shares, Log: log,
+	}
+	rand.Read(cfg.Seed[:])
+	machine, err := newPeer(cfg)
+	if err != nil {
+		return nil, fmt.Errorf("starting the peer in %s: %w", h.Dir, err)
+	}
+	if opts.Wrap != nil {
+		return opts.Wrap(machine, cfg)
+	}
+	return machine, nil
+}
+
+func newPeer(peer.Config) (peer.Machine, error) { return nil, errors.New("this build has no protocol") }
+
+// run returns when nothing is using the machine any more.
+func (n *node) run(ctx context.Context, clients net.Listener, hangups <-chan os.Signal, opts Options) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	// The ticks outlast the API, so that requests in progress can finish.
+	ticking, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	running.Go(func() { n.driver.run(ticking) })
+	running.Go(func() {
+		for {
+			select {
+			case <-hangups:
+				n.rereadSecrets()
+			case <-ticking.Done():
+				return
+			}
+		}
+	})
+	handler := api.New(n.home.Genesis, n.driver)
+	if opts.Profile || os.Getenv(ProfileEnv) != "" {
+		handler = withProfiles(handler)
+	}
+	return serve(ctx, clients, handler, n.log)
+}
+
+func (n *node) keepRoster(r *roster.Roster) {
+	n.log.Info("new roster", "version", r.Version, "from_epoch", r.FromEpoch, "peers", r.Len())
+	if err := n.home.SaveRoster(r); err != nil {
+		n.log.Error("could not keep the roster; after a restart it will have to come from other peers again", "error", err)
+	}
+	n.rereadSecrets() // It may name a key or a share that was put in place since the start.
+}
+
+func (n *node) rereadSecrets() {
+	keys, shares, err := n.home.ReadSecrets()
+	if err != nil {
+		n.log.Error("keeping the old keys and shares", "error", err)
+		return
+	}
+	n.driver.With(func(_ clock.Time, m peer.Machine) { m.SetSecrets(keys, shares) })
+	n.log.Info("read keys and shares", "keys", len(keys), "shares", len(shares))
+}

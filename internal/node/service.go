@@ -1,0 +1,129 @@
+package node
+
+// This file makes a driver an api.Node.
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+// maxWaitDurable is when a disk that neither syncs nor fails counts as overload.
+const maxWaitDurable = 30 * time.Second
+
+func (d *driver) Standing() (peer.Standing, clock.Time) { return *d.standing.Load(), d.now() }
+
+func (d *driver) List() *list.List { return d.list }
+
+func (d *driver) Changed() <-chan struct{} { return d.changed.next() }
+
+func (d *driver) With(use func(clock.Time, peer.Machine)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	use(d.now(), d.machine)
+}
+
+func (d *driver) AwaitDurable(ctx context.Context, mark peer.Mark) error {
+	giveUp := time.NewTimer(maxWaitDurable)
+	defer giveUp.Stop()
+	for {
+		d.mu.Lock()
+		durable, err := d.machine.Durable()
+		synced := d.synced.next()
+		d.mu.Unlock()
+		if err != nil {
+			return fmt.Errorf("%w: %v", peer.ErrDisk, err)
+		}
+		if durable >= mark {
+			return nil
+		}
+		select {
+		case <-synced:
+		case <-giveUp.C:
+			return fmt.Errorf("the disk has not synced in %v: %w", maxWaitDurable, peer.ErrOverloaded)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (d *driver) Tally(ctx context.Context, item evidence.Item, epoch uint64) (peer.Tally, error) {
+	answer := make(chan peer.Tally, 1) // The tick never waits for an asker.
+	d.mu.Lock()
+	question, err := d.machine.AskTally(d.now(), item, epoch)
+	if err == nil {
+		d.questions[question] = answer
+	}
+	d.mu.Unlock()
+	if err != nil {
+		return peer.Tally{}, err
+	}
+	select {
+	case tally := <-answer:
+		return tally, nil
+	case <-ctx.Done():
+		return peer.Tally{}, context.Cause(ctx)
+	}
+}
+
+func (d *driver) Neighbours() []roster.ID {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.neighbours
+}
+
+func (d *driver) Counters() map[string]uint64 {
+	d.mu.Lock()
+	own := d.counts
+	d.mu.Unlock()
+	links := d.mesh.Stats()
+	counters := map[string]uint64{
+		"ticks":                own.ticks,
+		"late_ticks":           own.lateTicks,
+		"syncs":                own.syncs,
+		"failed_syncs":         own.failedSyncs,
+		"malformed_frames":     own.malformedFrames,
+		"link_dials":           links.Dials,
+		"link_handshakes":      links.Handshakes,
+		"link_received_bytes":  links.BytesReceived,
+		"link_sent_bytes":      links.BytesSent,
+		"link_received_frames": links.FramesReceived,
+		"link_sent_frames":     links.FramesSent,
+	}
+	for reason, n := range links.Drops {
+		counters["link_drops_"+reason] = n
+	}
+	return counters
+}
+
+// broadcast wakes all who wait for an event. It costs nothing while nobody does.
+type broadcast struct {
+	mu      sync.Mutex
+	waiting chan struct{}
+}
+
+// next returns a channel that the next wake closes.
+func (b *broadcast) next() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waiting == nil {
+		b.waiting = make(chan struct{})
+	}
+	return b.waiting
+}
+
+func (b *broadcast) wake() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.waiting != nil {
+		close(b.waiting)
+		b.waiting = nil
+	}
+}

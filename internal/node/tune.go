@@ -1,0 +1,48 @@
+package node
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+const (
+	// The protocol is one goroutine's work. A second thread answers lookups
+	// during a tick; more would only spin, and each has its own heap caches.
+	procs = 2
+
+	// A collection costs in proportion to the live heap, and Go starts one each
+	// time that has doubled: too often for a small heap, and too much memory for
+	// a large one. A node instead lets a fixed amount of garbage gather.
+	garbageBytes = 10 << 20
+	minGCPercent = 40
+	// Go collects nothing below 4 MiB times this percentage.
+	maxGCPercent = 300
+)
+
+// tune fits the runtime to a small share of a machine. GOMAXPROCS and GOGC override it.
+func tune() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(procs, runtime.GOMAXPROCS(0)))
+	}
+	if os.Getenv("GOGC") == "" {
+		paceCollector(0)
+	}
+}
+
+// paceCollector sets the collector's percentage now, and again after each collection.
+func paceCollector(current int) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	percent := gcPercent(live[0].Value.Uint64())
+	if percent != current {
+		debug.SetGCPercent(percent)
+	}
+	runtime.AddCleanup(new(*byte), paceCollector, percent)
+}
+
+// gcPercent moves in steps of ten, since each change stops the world.
+func gcPercent(liveBytes uint64) int {
+	return int(min(max(10*garbageBytes/(liveBytes+1)*10, minGCPercent), maxGCPercent))
+}
