@@ -12,7 +12,13 @@ import (
 )
 
 // commands lists the constructor of each command.
-var commands = []func() *cobra.Command{}
+var commands = []func() *cobra.Command{
+	newRun,
+	newObserve,
+	newCheck,
+	newPopular,
+	newStatus,
+}
 
 // Main runs the command that the process's arguments name, and returns its
 // exit code. SIGINT and SIGTERM cancel the command's context.

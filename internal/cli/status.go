@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+func newStatus() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Say how a node is doing",
+		Long:  "Say how a node is doing. With --json its counters are included.",
+		Args:  cobra.NoArgs,
+	}
+	a := newAsker(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		_, err := ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Status, error) {
+			status, err := c.Status(ctx)
+			if unavailable(err) && status.Network != nil {
+				return status, nil // It has no epoch yet, and the status says so.
+			}
+			return status, err
+		}, showStatus)
+		return err
+	}
+	return cmd
+}
+
+func showStatus(w io.Writer, s client.Status) {
+	switch {
+	case s.Epoch == 0:
+		fmt.Fprintf(w, "State:\tno epoch yet (%s)\n", s.Why)
+	case s.Stale:
+		fmt.Fprintf(w, "State:\tstale in epoch %d (%s)\n", s.Epoch, s.Why)
+	default:
+		fmt.Fprintf(w, "State:\tcurrent in epoch %d\n", s.Epoch)
+	}
+	fmt.Fprintf(w, "Network:\t%x (%s)\n", []byte(s.Network), strings.Join(s.Schemes, ", "))
+	fmt.Fprintf(w, "Peer:\t%d, one of %d on roster version %d\n", s.Peer, s.Peers, s.RosterVersion)
+	fmt.Fprintf(w, "Roles:\t%s\n", strings.Join(append([]string{fmt.Sprint("committee ", s.Committee)}, s.Roles...), ", "))
+	fmt.Fprintf(w, "Neighbours:\t%d, with %d linked and %d answering\n", len(s.Neighbours), s.Links, s.Heard)
+	fmt.Fprintf(w, "Popular:\t%d listed, from %d holders up\n", s.Listed, s.Threshold)
+	fmt.Fprintf(w, "Reports:\t%d items held, %d awaiting receipts, %d kept for others\n", s.Held, s.PendingReports, s.TalliedReports)
+	if s.LogDamaged {
+		fmt.Fprintln(w, "Warning:\tits log was damaged when it started; check the disk")
+	}
+	if s.CatchingUp {
+		fmt.Fprintln(w, "Warning:\tit is catching up with its committee, and signs no tally until then")
+	}
+	if s.DiskError != "" {
+		fmt.Fprintf(w, "Error:\t%s; free some space and restart it\n", s.DiskError)
+	}
+}
