@@ -182,7 +182,7 @@ type Status struct {
 	Beacon         Hex               `json:"beacon"`
 	Committee      int               `json:"committee" doc:"The index of the committee on which this peer sits."`
 	Roles          []string          `json:"roles"`
-	Neighbours []uint32 `json:"neighbours" doc:"The ids of the peers with which it may have a link."`
+	Neighbours     []uint32          `json:"neighbours" doc:"The ids of the peers with which it may have a link."`
 	Links          int               `json:"links" doc:"Neighbours that are connected."`
 	Heard          int               `json:"heard" doc:"Neighbours that are answering."`
 	Listed         int               `json:"listed" doc:"Entries in the popular list."`
