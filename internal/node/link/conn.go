@@ -4,130 +4,86 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"net"
-	"sync"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-const readBytes = 2 << 10
+// recordBytes is the most that one TLS record holds.
+const recordBytes = 16 << 10
 
-// A conn is one TLS connection, with a goroutine to read it and one to write it.
+// buffers is scratch space that all of a mesh's connections share, so that an
+// idle one holds none.
+type buffers struct {
+	sealed, opened, outgoing [recordBytes]byte
+}
+
+// A conn carries messages over one TLS connection, and never waits.
 type conn struct {
-	tcp      net.Conn
+	socket   socket
 	tls      *tls.Conn
 	outgoing bool
 	peer     roster.ID
 	key      sig.PublicKey
 
-	mu              sync.Mutex
-	room, work      sync.Cond
-	inbox           []message
-	inboxCost       int
-	outbox          []byte
-	bytesInProgress int
-	err             error
-}
-
-type message struct {
-	header uint32
-	frame  []byte
+	decoder decoder
+	spent   int // of pollBudgetBytes; any excess is owed to later Polls
 }
 
 func newConn(tcp net.Conn, config *tls.Config, outgoing bool) *conn {
-	c := &conn{tcp: tcp, outgoing: outgoing}
-	c.room.L, c.work.L = &c.mu, &c.mu
+	c := &conn{socket: socket{Conn: tcp}, outgoing: outgoing}
 	if outgoing {
-		c.tls = tls.Client(tcp, config)
+		c.tls = tls.Client(&c.socket, config)
 	} else {
-		c.tls = tls.Server(tcp, config)
+		c.tls = tls.Server(&c.socket, config)
 	}
 	return c
 }
 
-func (c *conn) start() error {
-	go func() { c.fail(c.readLoop()) }()
-	go func() { c.fail(c.writeLoop()) }()
+// receive emits the messages that have arrived, up to one Poll's budget.
+func (c *conn) receive(b *buffers, emit func(header uint32, frame []byte)) error {
+	for c.spent = max(0, c.spent-pollBudgetBytes); c.spent < pollBudgetBytes; {
+		n, err := c.socket.fill(b.sealed[:])
+		if err != nil {
+			return err
+		}
+		c.spent += n
+		// A short read has emptied the socket; asking again would waste a system call.
+		if err := c.open(b, emit); err != nil || n < len(b.sealed) {
+			return err
+		}
+	}
 	return nil
 }
 
-func (c *conn) readLoop() error {
-	var d decoder
-	buffer := make([]byte, readBytes)
+// open decrypts all that fill fetched, so that no whole record is left inside
+// TLS where the poller cannot see it.
+func (c *conn) open(b *buffers, emit func(header uint32, frame []byte)) error {
 	for {
-		n, err := c.tls.Read(buffer)
-		if bad := d.feed(buffer[:n], c.deliver); bad != nil {
-			return bad
+		n, err := c.tls.Read(b.opened[:])
+		if err := c.decoder.feed(b.opened[:n], func(header uint32, frame []byte) {
+			c.spent += frameCostBytes
+			emit(header, frame)
+		}); err != nil {
+			return err
 		}
-		if err != nil {
+		if err == errDrained {
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}
 }
 
-func (c *conn) deliver(header uint32, frame []byte) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for c.inboxCost >= pollBudgetBytes && c.err == nil {
-		c.room.Wait()
-	}
-	c.inbox = append(c.inbox, message{header, frame})
-	c.inboxCost += len(frame) + frameCostBytes
-}
-
-func (c *conn) writeLoop() error {
-	for {
-		c.mu.Lock()
-		c.bytesInProgress = 0
-		for len(c.outbox) == 0 && c.err == nil {
-			c.work.Wait()
-		}
-		batch, err := c.outbox, c.err
-		c.outbox, c.bytesInProgress = nil, len(batch)
-		c.mu.Unlock()
-		if err != nil {
-			return err
-		}
-		if _, err := c.tls.Write(batch); err != nil {
-			return err
-		}
-	}
-}
-
-func (c *conn) receive(emit func(header uint32, frame []byte)) error {
-	c.mu.Lock()
-	inbox, err := c.inbox, c.err
-	c.inbox, c.inboxCost = nil, 0
-	c.room.Signal()
-	c.mu.Unlock()
-	for _, m := range inbox {
-		emit(m.header, m.frame)
+// send writes a message. One that fits in a record costs one system call.
+func (c *conn) send(b *buffers, header uint32, frame []byte) error {
+	binary.BigEndian.PutUint32(b.outgoing[:], header)
+	n := copy(b.outgoing[headerBytes:], frame)
+	_, err := c.tls.Write(b.outgoing[:headerBytes+n])
+	if err == nil && n < len(frame) {
+		_, err = c.tls.Write(frame[n:])
 	}
 	return err
 }
 
-func (c *conn) send(header uint32, frame []byte) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.bytesInProgress+len(c.outbox)+len(frame) > MaxQueuedBytes {
-		return errSlowReader
-	}
-	c.outbox = append(binary.BigEndian.AppendUint32(c.outbox, header), frame...)
-	c.work.Signal()
-	return nil
-}
-
-func (c *conn) fail(err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.err == nil {
-		c.err = err
-	}
-	c.room.Signal()
-	c.work.Signal()
-}
-
-func (c *conn) close() {
-	c.fail(errClosed)
-	c.tcp.Close()
-}
+func (c *conn) close() { c.socket.Close() }

@@ -98,7 +98,7 @@ func (m *Mesh) handshake(tcp net.Conn, outgoing bool) *conn {
 		c.peer, c.key, err = m.identify(c.tls.ConnectionState())
 	}
 	if err == nil {
-		err = c.start()
+		err = c.socket.detach()
 	}
 	if err != nil {
 		m.drops.count(err, errHandshake)

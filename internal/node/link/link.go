@@ -6,8 +6,9 @@
 // link. A neighbour can make us hold only so much memory, and take only its
 // share of a Poll. No method waits for the network.
 //
-// The mesh is driven by its caller's tick: links come up, go down and are
-// dialled again only in Poll. It is safe for concurrent use, but the order of
+// The mesh is driven by its caller's tick: frames are read, and links come up
+// and are dialled again, only in Poll. A link has no goroutine, and a frame that
+// arrives wakes nobody (journal/transport.md has the reason). A mesh is safe for concurrent use, but the order of
 // events means most to a caller that polls and sends from one goroutine.
 // docs/links-and-log.md gives the wire format.
 package link

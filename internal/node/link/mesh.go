@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -32,7 +33,10 @@ type Mesh struct {
 	accepting  bool
 	neighbours map[roster.ID]*neighbour
 	unsettled  map[roster.ID]*neighbour // those with a dial or a challenge to see to
-	events     []Event                  // for the next Poll to deliver
+	due        []*neighbour             // those to read and flush in the next Poll
+	poller     poller
+	buffers    buffers
+	events     []Event // for the next Poll to deliver
 	stats      Stats
 }
 
@@ -51,6 +55,9 @@ func Listen(cfg Config) (*Mesh, error) {
 	var err error
 	if m.listener, err = listen.Listen(context.Background(), "tcp", cfg.Address); err != nil {
 		return nil, fmt.Errorf("link: %w", err)
+	}
+	if err := m.poller.open(); err != nil {
+		return nil, errors.Join(fmt.Errorf("link: %w", err), m.listener.Close())
 	}
 	if local := m.listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
 		m.dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
@@ -131,11 +138,7 @@ func (m *Mesh) advance() []Event {
 		m.accepting = true
 		m.workers.Go(m.accept)
 	}
-	for _, n := range m.neighbours {
-		if n.conn != nil {
-			m.receive(n)
-		}
-	}
+	m.serveDue()
 	now := time.Now()
 	for range len(m.arrivals) {
 		m.welcome(<-m.arrivals, now)
@@ -148,10 +151,32 @@ func (m *Mesh) advance() []Event {
 	return events
 }
 
+// serveDue visits only the links that have work, so that a quiet one costs nothing.
+func (m *Mesh) serveDue() {
+	m.poller.ready(func(id roster.ID) { m.markDue(m.neighbours[id]) })
+	count := len(m.due) // Those marked from here on are for the next Poll.
+	for _, n := range m.due[:count] {
+		n.due = false
+		if n.conn != nil {
+			m.receive(n)
+		}
+		if n.conn != nil {
+			m.wrote(n, n.conn.socket.flush())
+		}
+	}
+	m.due = slices.Delete(m.due, 0, count)
+}
+
+func (m *Mesh) markDue(n *neighbour) {
+	if n != nil && !n.due {
+		n.due, m.due = true, append(m.due, n)
+	}
+}
+
 // receive turns what has come from n into events.
 func (m *Mesh) receive(n *neighbour) {
 	pinged := false
-	err := n.conn.receive(func(header uint32, frame []byte) {
+	err := n.conn.receive(&m.buffers, func(header uint32, frame []byte) {
 		m.heard(n)
 		pinged = pinged || header == signalPing
 		if frame != nil {
@@ -184,8 +209,14 @@ func (m *Mesh) Send(to roster.ID, frame []byte) {
 }
 
 func (m *Mesh) send(n *neighbour, header uint32, frame []byte) {
-	if err := n.conn.send(header, frame); err != nil {
+	m.wrote(n, n.conn.send(&m.buffers, header, frame))
+}
+
+func (m *Mesh) wrote(n *neighbour, err error) {
+	if err != nil {
 		m.drop(n, err)
+	} else if len(n.conn.socket.out) > 0 {
+		m.markDue(n)
 	}
 }
 
@@ -213,9 +244,13 @@ func (m *Mesh) Stats() Stats {
 // Close ends every connection and goroutine. No event follows.
 func (m *Mesh) Close() error {
 	m.mu.Lock()
+	closed := m.ctx.Err() != nil
 	m.cancel()
 	m.mu.Unlock()
-	err := m.listener.Close()
+	if closed {
+		return nil
+	}
+	err := errors.Join(m.listener.Close(), m.poller.close())
 	m.workers.Wait()
 	m.SetNeighbours(nil)
 	m.mu.Lock()

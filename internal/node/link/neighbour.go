@@ -21,6 +21,7 @@ type neighbour struct {
 	conn    *conn
 	up      bool
 	upSince time.Time
+	due     bool // it is in Mesh.due
 
 	challenger *conn
 	pingedAt   time.Time
@@ -89,6 +90,11 @@ func (m *Mesh) dismissChallenger(n *neighbour) {
 // Otherwise an answer to the old link's frames could go out on the new one.
 func (m *Mesh) adopt(n *neighbour, c *conn) {
 	n.conn = c
+	if err := m.poller.watch(c.socket.fd, n.id); err != nil {
+		m.drop(n, err)
+		return
+	}
+	m.markDue(n) // The handshake may have read past its own end.
 	m.send(n, signalHere, nil)
 }
 

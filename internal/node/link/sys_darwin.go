@@ -2,9 +2,12 @@ package link
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // tuneSocket prepares a socket that will dial, or listen and pass its options on.
@@ -15,3 +18,38 @@ func tuneSocket(_, _ string, raw syscall.RawConn) error {
 	})
 	return errors.Join(err, refused)
 }
+
+func readNow(fd int, p []byte) (int, error)  { return unix.Read(fd, p) }
+func writeNow(fd int, p []byte) (int, error) { return unix.Write(fd, p) }
+
+// A poller finds the sockets that have something to read. Nobody ever waits on it.
+type poller struct {
+	fds []unix.PollFd
+	ids []roster.ID
+}
+
+func (p *poller) open() error { return nil }
+
+// watch lasts until the same id has another socket. Meanwhile a closed one may be named in vain.
+func (p *poller) watch(fd int, id roster.ID) error {
+	i := slices.Index(p.ids, id)
+	if i < 0 {
+		i, p.ids, p.fds = len(p.ids), append(p.ids, id), append(p.fds, unix.PollFd{})
+	}
+	p.fds[i] = unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
+	return nil
+}
+
+// ready names the readable sockets. If the call fails, the next one names them.
+func (p *poller) ready(each func(roster.ID)) {
+	if n, _ := unix.Poll(p.fds, 0); n <= 0 {
+		return
+	}
+	for i, polled := range p.fds {
+		if polled.Revents != 0 {
+			each(p.ids[i])
+		}
+	}
+}
+
+func (p *poller) close() error { return nil }
