@@ -13,6 +13,8 @@ import (
 
 // commands lists the constructor of each command.
 var commands = []func() *cobra.Command{
+	upCommand,
+	stampCommand,
 	traceCommand,
 }
 

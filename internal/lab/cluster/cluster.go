@@ -1,0 +1,160 @@
+// Package cluster runs a Tallyfold network as real processes, on Linux, and
+// does to them what a trace asks: crashes, pauses, partitions and attacks.
+//
+// No node outlives the process that started it, even one that gets SIGKILL.
+// Any number of clusters can run on a machine at once. A Cluster's methods are
+// safe for concurrent use.
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/cut"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// Options describes a network.
+type Options struct {
+	// Header gives the size, the parameters, the liars, and the seed of every key.
+	Header trace.Header
+	// Dir receives the nodes' folders and logs. If it is empty, they go to a
+	// temporary folder that Close removes.
+	Dir string
+	// Bin holds tallyfold and tallylab. If it is empty, they are beside this program.
+	Bin string
+	// Partitions says how they are imposed.
+	Partitions Partitions
+	// Start is when epoch 1 begins. If it is zero, an epoch begins soon after
+	// the nodes should be ready.
+	Start time.Time
+
+	// Hosts lists the IPv4 addresses of the machines, if the network spans
+	// several. Each is given the same Header, Start and Hosts, and runs the
+	// nodes whose number leaves HostIndex when divided by their count.
+	Hosts     []string
+	HostIndex int
+}
+
+// Cluster is a running network, or this machine's share of one.
+type Cluster struct {
+	*Stamper
+	dir    string
+	roster *roster.Roster
+	layout *layout
+	nodes  []*node // By number; nil for another machine's.
+	den    *den
+	usage  *trafficMeter
+
+	cutMu  sync.Mutex
+	cutter cut.Cutter
+
+	closeOnce sync.Once
+	cleanups  []func() error // Close runs them in reverse.
+}
+
+// Start founds a network and starts its nodes. It returns when each has all of
+// its links and is not stale. The context bounds only that wait.
+func Start(ctx context.Context, o Options) (*Cluster, error) {
+	c := &Cluster{}
+	if err := c.start(ctx, o); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context, o Options) error {
+	if err := o.Header.Validate(); err != nil {
+		return err
+	}
+	bin, err := findPrograms(o.Bin)
+	if err != nil {
+		return err
+	}
+	if err := c.makeDir(o.Dir); err != nil {
+		return err
+	}
+	if err := c.wire(o); err != nil {
+		return err
+	}
+	if err := c.found(o); err != nil {
+		return err
+	}
+	if err := c.launch(ctx, o.Header, bin); err != nil {
+		return err
+	}
+	return c.awaitReady(ctx)
+}
+
+func (c *Cluster) makeDir(dir string) (err error) {
+	if dir == "" {
+		if dir, err = os.MkdirTemp("", "tallylab-"); err != nil {
+			return err
+		}
+		c.onClose(func() error { return os.RemoveAll(dir) })
+	}
+	if c.dir, err = filepath.Abs(dir); err != nil {
+		return err
+	}
+	if used, _ := filepath.Glob(filepath.Join(c.dir, "node-*", "genesis.json")); len(used) > 0 {
+		return fmt.Errorf("%s already holds a network; remove it, or choose another folder", dir)
+	}
+	return os.MkdirAll(filepath.Join(c.dir, logFolder), 0o755)
+}
+
+// Genesis returns the network's parameters.
+func (c *Cluster) Genesis() *genesis.Genesis { return c.genesis }
+
+// Roster returns the first roster, in which node i has id i.
+func (c *Cluster) Roster() *roster.Roster { return c.roster }
+
+// Dir returns the folder that holds the nodes' folders and logs.
+func (c *Cluster) Dir() string { return c.dir }
+
+// Local reports whether node i runs on this machine. The methods that take a
+// node's number are for those that do.
+func (c *Cluster) Local(i int) bool { return c.layout.local(i) }
+
+// API returns the URL of node i's HTTP API.
+func (c *Cluster) API(i int) string { return "http://" + c.layout.places[i].api.String() }
+
+// Deaths describes each time that a node ended without being told to, with the
+// end of its log. It returns nil if none did.
+func (c *Cluster) Deaths() error {
+	var all []error
+	for n := range c.localNodes {
+		all = append(all, n.deathsSoFar()...)
+	}
+	const shown = 3
+	if len(all) > shown {
+		all = append(all[:shown], fmt.Errorf("and %d more deaths", len(all)-shown))
+	}
+	return errors.Join(all...)
+}
+
+// Close kills the nodes, waits until they are gone, and ends any partition.
+func (c *Cluster) Close() (err error) {
+	c.closeOnce.Do(func() {
+		for i := len(c.cleanups) - 1; i >= 0; i-- {
+			err = errors.Join(err, c.cleanups[i]())
+		}
+	})
+	return err
+}
+
+func (c *Cluster) onClose(cleanup func() error) { c.cleanups = append(c.cleanups, cleanup) }
+
+func (c *Cluster) localNodes(yield func(*node) bool) {
+	for _, n := range c.nodes {
+		if n != nil && !yield(n) {
+			return
+		}
+	}
+}

@@ -1,0 +1,70 @@
+package cluster
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// folderWriters is how many folders are written at once. Each waits on syncs.
+const folderWriters = 32
+
+// parameters returns the genesis parameters that a trace's header asks for.
+func parameters(h trace.Header, start time.Time) *genesis.Genesis {
+	g := genesis.Defaults(h.Nodes, h.Popular, h.Rare)
+	g.Start, g.Epoch = start, h.EpochLength()
+	g.Hops, g.Sample = cmp.Or(h.Hops, g.Hops), cmp.Or(h.Sample, g.Sample)
+	if len(h.Schemes) > 0 {
+		g.Schemes = h.Schemes
+	}
+	return g
+}
+
+// found makes the network's keys and writes the local nodes' folders. The keys
+// come from the seed, so that machines agree on them, and are not secret.
+func (c *Cluster) found(o Options) error {
+	h, start := o.Header, o.Start
+	if start.IsZero() && len(o.Hosts) > 1 {
+		return errors.New("a network across machines needs a start time, the same on each")
+	} else if start.IsZero() {
+		start = defaultStart(h)
+	}
+	random := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab keys %d", h.Seed)))
+	w, err := founding.New(random, parameters(h, start), h.Nodes, func(i int) string { return c.layout.places[i].advertised.String() })
+	if err != nil {
+		return err
+	}
+	c.Stamper, c.roster = newStamper(w.Genesis, w.Source), w.Roster
+
+	errs := make([]error, folderWriters)
+	var writers sync.WaitGroup
+	for first := range errs {
+		writers.Go(func() {
+			for i := first; i < h.Nodes && errs[first] == nil; i += folderWriters {
+				if p := c.layout.places[i]; c.Local(i) {
+					errs[first] = home.FoundNode(home.NodeDir(c.dir, i), w, i, home.Config{Listen: p.listen.String(), API: p.api.String()})
+				}
+			}
+		})
+	}
+	writers.Wait()
+	return cmp.Or(cmp.Or(errs...), home.FoundSigners(c.dir, w))
+}
+
+// defaultStart backdates the network, so that the nodes come up near the end of
+// epoch 1. A trace begins on a boundary, and would otherwise wait a whole epoch.
+func defaultStart(h trace.Header) time.Time {
+	const fixed, coreTimePerNode = 4 * time.Second, 400 * time.Millisecond
+	startup := fixed + time.Duration(h.Nodes)*coreTimePerNode/time.Duration(runtime.NumCPU())
+	return time.Now().Add(min(0, startup-h.EpochLength())).Truncate(time.Millisecond)
+}

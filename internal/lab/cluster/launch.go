@@ -1,0 +1,122 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+const (
+	logFolder = "logs"
+
+	// Above crowdedNodes, each node runs on two threads. One for each core
+	// would use up the machine's process ids.
+	crowdedNodes = 64
+
+	pollEvery = 100 * time.Millisecond
+)
+
+// findPrograms returns the absolute path of the folder with both programs.
+func findPrograms(bin string) (string, error) {
+	if bin == "" {
+		self, err := os.Executable()
+		if err != nil {
+			return "", err
+		}
+		bin = filepath.Dir(self)
+	}
+	for _, program := range []string{"tallyfold", "tallylab"} {
+		if _, err := os.Stat(filepath.Join(bin, program)); err != nil {
+			return "", fmt.Errorf("%w; `make build` puts both programs in bin/, where they must stay together", err)
+		}
+	}
+	return filepath.Abs(bin)
+}
+
+func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err error) {
+	if c.den, err = openDen(c.dir, slices.DeleteFunc(slices.Clone(h.Liars), func(i int) bool { return !c.Local(i) })); err != nil {
+		return err
+	}
+	c.onClose(c.den.attacks.Close)
+
+	env := os.Environ()
+	if h.Nodes/c.layout.hosts > crowdedNodes && os.Getenv("GOMAXPROCS") == "" {
+		env = append(env, "GOMAXPROCS=2")
+	}
+	c.nodes = make([]*node, h.Nodes)
+	for i := range c.nodes {
+		if !c.Local(i) {
+			continue
+		}
+		dir := home.NodeDir(c.dir, i)
+		n := &node{number: i, dir: dir, log: filepath.Join(c.dir, logFolder, filepath.Base(dir)+".log"), env: env}
+		n.command = []string{filepath.Join(bin, "tallyfold"), "run", "--dir", dir}
+		if slices.Contains(h.Liars, i) {
+			n.command = []string{filepath.Join(bin, "tallylab"), "liar", "--dir", dir, "--den", c.den.dir}
+		}
+		c.nodes[i] = n
+	}
+	c.usage = newTrafficMeter(c.layout)
+	c.onClose(c.retireNodes)
+
+	for n := range c.localNodes {
+		if err := errors.Join(context.Cause(ctx), n.restart(keepDisk)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// retireNodes stops all nodes before it waits for any, so that none spends
+// time on the others' going.
+func (c *Cluster) retireNodes() error {
+	for n := range c.localNodes {
+		n.retire()
+	}
+	for n := range c.localNodes {
+		n.kill()
+	}
+	return nil
+}
+
+func (c *Cluster) awaitReady(ctx context.Context) error {
+	patience := time.Minute + 2*c.genesis.Epoch + time.Duration(len(c.nodes))*200*time.Millisecond + max(0, time.Until(c.genesis.Start))
+	deadline := time.Now().Add(patience)
+	via := &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{}}
+	defer via.CloseIdleConnections()
+
+	for n := range c.localNodes {
+		api := client.New(c.API(n.number), via)
+		for why := ready(ctx, api); why != nil; why = ready(ctx, api) {
+			if err := errors.Join(context.Cause(ctx), c.Deaths()); err != nil {
+				return err
+			}
+			if time.Now().After(deadline) {
+				return fmt.Errorf("node %d is not ready after %v: %w\n%s", n.number, patience.Round(time.Second), why, n.logTail())
+			}
+			time.Sleep(pollEvery)
+		}
+	}
+	return nil
+}
+
+// ready says why a node is not, or returns nil.
+func ready(ctx context.Context, api *client.Client) error {
+	status, err := api.Status(ctx)
+	switch {
+	case status.Stale:
+		return fmt.Errorf("it is stale: %s", status.Why)
+	case err == nil && status.Links < len(status.Neighbours):
+		return fmt.Errorf("it has %d of its %d links", status.Links, len(status.Neighbours))
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"tallyfold.org/tallyfold/internal/lab/cut"
+)
+
+// Partitions is a way of imposing them.
+type Partitions int
+
+// The ways. A network across machines has only None.
+const (
+	Auto   Partitions = iota // Filter if we may; else Relay, if the network is small; else None.
+	Filter                   // nftables, which takes root.
+	Relay                    // All links pass through this process.
+	None                     // Partition returns an error.
+)
+
+// maxRelayNodes keeps the relay within about 8,500 descriptors.
+const maxRelayNodes = 128
+
+// wire decides where the nodes listen, and what can come between them.
+func (c *Cluster) wire(o Options) error {
+	nodes := o.Header.Nodes
+	if nodes > maxLocalNodes {
+		return fmt.Errorf("the lab has addresses for %d nodes, not %d", maxLocalNodes, nodes)
+	}
+	lease, err := takeLease()
+	if err != nil {
+		return err
+	}
+	c.onClose(lease.Close)
+	if len(o.Hosts) > 0 {
+		c.layout, err = onHosts(lease, nodes, o.Hosts, o.HostIndex)
+		return err
+	}
+
+	if o.Partitions == Auto || o.Partitions == Filter {
+		filter, err := cut.NewFilter()
+		if err == nil {
+			c.useCutter(filter)
+		} else if o.Partitions == Filter {
+			return fmt.Errorf("%w; run as root with nftables installed, or use the relay", err)
+		}
+	}
+	relayed := o.Partitions == Relay || o.Partitions == Auto && c.cutter == nil && nodes <= maxRelayNodes
+	if c.layout = onLoopback(lease, nodes, relayed); relayed {
+		return c.startRelay()
+	}
+	return nil
+}
+
+func (c *Cluster) startRelay() error {
+	var routes []cut.Route
+	for _, p := range c.layout.places {
+		routes = append(routes, cut.Route{Front: p.advertised, Back: p.listen})
+	}
+	relay, err := cut.NewRelay(routes)
+	if err == nil {
+		c.useCutter(relay)
+	}
+	return err
+}
+
+func (c *Cluster) useCutter(cutter cut.Cutter) {
+	c.cutter = cutter
+	c.onClose(func() error {
+		c.cutMu.Lock()
+		defer c.cutMu.Unlock()
+		c.cutter = nil
+		return cutter.Close()
+	})
+}
+
+// Partition makes nodes on different sides lose each other's packets, silently,
+// in place of any earlier partition. Clients, and nodes on no side, reach all.
+func (c *Cluster) Partition(sides [][]int) error {
+	addresses := make([][]netip.Addr, len(sides))
+	for s, side := range sides {
+		for _, i := range side {
+			if i < 0 || i >= len(c.layout.places) {
+				return fmt.Errorf("there is no node %d", i)
+			}
+			addresses[s] = append(addresses[s], c.layout.places[i].listen.Addr())
+		}
+	}
+	c.cutMu.Lock()
+	defer c.cutMu.Unlock()
+	switch {
+	case c.cutter != nil:
+		return c.cutter.Cut(addresses)
+	case len(sides) == 0:
+		return nil
+	case c.layout.hosts > 1:
+		return errors.New("the lab cannot partition a network that spans machines; cut the links between them instead")
+	}
+	return fmt.Errorf("this network cannot be partitioned; run as root with nftables installed, or use at most %d nodes", maxRelayNodes)
+}
+
+// Heal ends the partition, if there is one.
+func (c *Cluster) Heal() error { return c.Partition(nil) }
