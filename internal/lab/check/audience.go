@@ -1,0 +1,154 @@
+package check
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+)
+
+// audience is the honest peers' view of one item, at one instant.
+type audience struct {
+	peers     []viewer
+	reachable int
+	speaking  int     // of the reachable
+	levels    []level // in order of count, highest first
+}
+
+type viewer struct {
+	out, speaking bool
+	count         int
+}
+
+// level is how many reachable peers, not stale, list the item with one count.
+type level struct{ count, peers int }
+
+func (r *run) newAudience() *audience {
+	return &audience{peers: make([]viewer, r.Header.Nodes), reachable: len(r.honest)}
+}
+
+func (a *audience) set(peer int, v viewer) {
+	a.weigh(a.peers[peer], -1)
+	a.peers[peer] = v
+	a.weigh(v, +1)
+}
+
+func (a *audience) weigh(v viewer, by int) {
+	if v.out {
+		return
+	}
+	a.reachable += by
+	if !v.speaking {
+		return
+	}
+	a.speaking += by
+	if v.count <= 0 {
+		return
+	}
+	i, found := slices.BinarySearchFunc(a.levels, v.count, func(l level, count int) int { return count - l.count })
+	if !found {
+		a.levels = slices.Insert(a.levels, i, level{count: v.count})
+	}
+	if a.levels[i].peers += by; a.levels[i].peers == 0 {
+		a.levels = slices.Delete(a.levels, i, i+1)
+	}
+}
+
+func (a *audience) take(t turn) {
+	v := a.peers[t.peer]
+	switch t.kind {
+	case leaves, returns:
+		v.out = t.kind == leaves
+	case speaks, falters:
+		v.speaking = t.kind == speaks
+	case forgets:
+		v.count = 0
+	}
+	a.set(t.peer, v)
+}
+
+// agreed is the highest count that 95% of the reachable peers list the item
+// with, or exceed. It is 0 if fewer than that list it.
+func (a *audience) agreed() int {
+	listing := 0
+	for _, l := range a.levels {
+		if listing += l.peers; listing*100 >= listingPercent*a.reachable {
+			return l.count
+		}
+	}
+	return 0
+}
+
+// replay plays an item's sightings up to a time, and calls moved after each
+// instant at which anything happened.
+func (r *run) replay(item history.ItemID, until Time, moved func(Time, *audience)) *audience {
+	a, turns, sightings := r.newAudience(), r.feed.turns, r.feed.sightings.of(item)
+	for {
+		now := forever
+		if len(turns) > 0 {
+			now = turns[0].at
+		}
+		if len(sightings) > 0 {
+			now = min(now, r.feed.lists[sightings[0].list].Received)
+		}
+		if now > until || now == forever {
+			return a
+		}
+		for ; len(turns) > 0 && turns[0].at == now; turns = turns[1:] {
+			a.take(turns[0])
+		}
+		for ; len(sightings) > 0 && r.feed.lists[sightings[0].list].Received == now; sightings = sightings[1:] {
+			peer := r.feed.lists[sightings[0].list].Peer
+			v := a.peers[peer]
+			v.count = r.Entries[sightings[0].entry].Count
+			a.set(peer, v)
+		}
+		moved(now, a)
+	}
+}
+
+// agreement is an item's agreed count over time, as its changes in order.
+type agreement []step
+
+type step struct {
+	at    Time
+	count int
+}
+
+func (r *run) agreementOn(item history.ItemID) agreement {
+	steps := agreement{{-forever, 0}}
+	r.replay(item, forever, func(now Time, a *audience) {
+		if count := a.agreed(); count != steps[len(steps)-1].count {
+			steps = append(steps, step{now, count})
+		}
+	})
+	return steps
+}
+
+// from returns the step in force at t and those after it.
+func (ag agreement) from(t Time) agreement {
+	for len(ag) > 1 && ag[1].at <= t {
+		ag = ag[1:]
+	}
+	return ag
+}
+
+// best is the highest count agreed at any instant from from to to.
+func (ag agreement) best(from, to Time) int {
+	best := 0
+	for _, s := range ag.from(from) {
+		if s.at <= to {
+			best = max(best, s.count)
+		}
+	}
+	return best
+}
+
+// listedAt is the first instant, from t on, at which the item was listed.
+func (ag agreement) listedAt(t Time) (Time, bool) {
+	for _, s := range ag.from(t) {
+		if s.count > 0 {
+			return max(s.at, t), true
+		}
+	}
+	return 0, false
+}

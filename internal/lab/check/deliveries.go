@@ -1,0 +1,93 @@
+package check
+
+import (
+	"net/http"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+)
+
+// claimScheme needs no evidence: whoever says that it holds an item, does.
+const claimScheme = "claim"
+
+// delivery is one attempt to hand an item to a peer.
+type delivery struct {
+	post     uint32 // an index into Posts
+	accepted bool
+}
+
+func indexDeliveries(h *history.History) groups[delivery] {
+	return group(len(h.Items), func(add func(history.ItemID, delivery)) {
+		for i, p := range h.Posts {
+			for _, item := range p.Accepted {
+				add(item, delivery{uint32(i), true})
+			}
+			for _, item := range p.Others {
+				add(item, delivery{uint32(i), false})
+			}
+		}
+	})
+}
+
+// acceptances returns the requests in which honest peers surely accepted an item.
+func (r *run) acceptances(item history.ItemID) []history.Answer {
+	var found []history.Answer
+	for _, d := range r.deliveries.of(item) {
+		if a := r.Posts[d.post].Answer; d.accepted && !r.liar[a.Peer] {
+			found = append(found, a)
+		}
+	}
+	return found
+}
+
+// mayHold is H + B at its largest, in order: every peer that may have taken
+// the item within a span. A liar has the evidence whatever it answered.
+func (r *run) mayHold(item history.ItemID, within Span) []int {
+	claim := r.Items[item].Scheme == claimScheme
+	var peers []int
+	for _, d := range r.deliveries.of(item) {
+		a := r.Posts[d.post].Answer
+		refused := !d.accepted && a.Code != 0 && a.Code < http.StatusInternalServerError
+		if refused && !r.liar[a.Peer] {
+			continue
+		}
+		from, to := a.Sent, a.Received
+		if claim {
+			from, to = r.claimDates(a)
+		}
+		if within.touches(from, to) {
+			peers = append(peers, a.Peer)
+		}
+	}
+	if claim {
+		peers = append(peers, r.claimants(item, within.To)...)
+	}
+	slices.Sort(peers)
+	return slices.Compact(peers)
+}
+
+// claimDates bounds the date on a claim. A stamp is dated by the client, but a
+// claim by the node's own clock, whenever it gets to the request.
+func (r *run) claimDates(a history.Answer) (from, to Time) {
+	switch {
+	case r.reach.troubled[a.Peer].touches(a.Sent, a.Received):
+		return -forever, forever
+	case a.Code == 0:
+		return a.Sent - clockBound, forever
+	}
+	return a.Sent - clockBound, a.Received + clockBound
+}
+
+// claimants returns the liars told before a time to claim an item. A flood's
+// items are made up, so they are any that the trace does not have.
+func (r *run) claimants(item history.ItemID, before Time) []int {
+	madeUp := len(r.offers.of(item)) == 0
+	var peers []int
+	for _, a := range r.Attacks {
+		named := a.Item.Fingerprint == r.Items[item].Fingerprint && a.Kind != "bury"
+		if a.At < before+clockBound && (named || madeUp && a.Kind == "flood" && a.Shared) {
+			peers = append(peers, a.By...)
+		}
+	}
+	return peers
+}

@@ -1,0 +1,149 @@
+package check
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+)
+
+// duty is promise 1 falling due: H reached the popular share at from, so by
+// two epochs later the item must be listed, with at least three quarters of H.
+type duty struct {
+	from    Time
+	holders int // H
+}
+
+// window tells how many peers took an item within one epoch's length, for
+// every such span. Taking i surely lies in the span that ends at w if it was
+// answered by w, and sent no more than an epoch before w.
+type window struct {
+	takings []history.Answer
+	edges   []edge // of the range of w, for each taking
+	inside  []int  // by peer
+}
+
+func (r *run) newWindow(takings []history.Answer) *window {
+	w := &window{takings: takings, inside: make([]int, r.Header.Nodes)}
+	for i, a := range takings {
+		if last := a.Sent + r.Header.Epoch; a.Received <= last {
+			w.edges = append(w.edges, edge{a.Received, i, +1}, edge{last + 1, i, -1})
+		}
+	}
+	sortEdges(w.edges)
+	return w
+}
+
+// slide visits each span that ends with a taking that counts, and gives the
+// number of peers with such a taking in it.
+func (w *window) slide(counts func(history.Answer) bool, visit func(end Time, peers int)) {
+	peers := 0
+	for _, e := range w.edges {
+		a := w.takings[e.of]
+		if !counts(a) {
+			continue
+		}
+		before := w.inside[a.Peer]
+		if w.inside[a.Peer] += e.step; before == 0 || w.inside[a.Peer] == 0 {
+			peers += e.step
+		}
+		if e.step > 0 {
+			visit(e.at, peers)
+		}
+	}
+}
+
+// crowded returns the ends of the spans with at least so many peers, in order.
+func (w *window) crowded(peers int) []Time {
+	var ends []Time
+	w.slide(func(history.Answer) bool { return true }, func(end Time, n int) {
+		if n >= peers {
+			ends = append(ends, end)
+		}
+	})
+	return slices.Compact(ends)
+}
+
+// deadline is when a duty that arises at t must have been met.
+func (r *run) deadline(t Time) Time { return t + listingEpochs*r.Header.Epoch }
+
+// clear reports whether nothing in a set touches a duty that arises at t. The
+// audit's own faults come after the watch, and excuse nothing.
+func (r *run) clear(ss spans, t Time) bool {
+	return !ss.touches(t, min(r.deadline(t), r.watched-1))
+}
+
+// duties returns an item's duties in order. One arises whenever an acceptance
+// ends a crowded span, and whenever a holder or the network comes back.
+func (r *run) duties(w *window, crowded []Time) []duty {
+	var duties []duty
+	add := func(t Time, holders func(*window, Time) int) {
+		if t >= r.watched || !r.clear(r.reach.unchecked, t) {
+			return
+		}
+		if n := holders(w, t); n >= r.needed {
+			duties = append(duties, duty{t, n})
+		}
+	}
+	for _, t := range crowded {
+		add(t, r.freshHolders)
+	}
+	for _, t := range r.comebacks(w.takings, crowded[0]) {
+		add(t, r.remainingHolders)
+	}
+	slices.SortStableFunc(duties, func(a, b duty) int { return int(a.from - b.from) })
+	return duties
+}
+
+// comebacks returns the times after since when one of the takers, or enough of
+// the network, became reachable while the item was held.
+func (r *run) comebacks(takings []history.Answer, since Time) []Time {
+	var times []Time
+	for _, a := range takings {
+		for _, ss := range []spans{r.reach.out[a.Peer], r.reach.unchecked} {
+			for _, s := range ss {
+				if s.To > max(since, a.Received) && s.To < r.heldUntil(a.Sent) {
+					times = append(times, s.To)
+				}
+			}
+		}
+	}
+	slices.Sort(times)
+	return slices.Compact(times)
+}
+
+// freshHolders is H for the span that ends at t.
+func (r *run) freshHolders(w *window, t Time) int {
+	holders := 0
+	for _, a := range w.takings {
+		if a.Received <= t && t <= a.Sent+r.Header.Epoch && w.inside[a.Peer] == 0 && r.stays(a, t) {
+			w.inside[a.Peer]++
+			holders++
+		}
+	}
+	clear(w.inside)
+	return holders
+}
+
+// remainingHolders is the largest H of any span before t, in deliveries that
+// are still held.
+func (r *run) remainingHolders(w *window, t Time) int {
+	holders := 0
+	w.slide(
+		func(a history.Answer) bool { return a.Received <= t && r.stays(a, t) && r.stillHeld(a, t) },
+		func(_ Time, peers int) { holders = max(holders, peers) })
+	return holders
+}
+
+// stays reports whether a taker still has its disk at t, and is reachable for
+// as long as a duty that arises then. Otherwise it is left out of H.
+func (r *run) stays(a history.Answer, t Time) bool {
+	return r.clear(r.reach.out[a.Peer], t) && !r.reach.wipes[a.Peer].touches(a.Sent, t)
+}
+
+// stillHeld reports whether a peer that is reachable at t gets to report a
+// delivery again: it is seen to have caught up while the delivery is held, or
+// has a whole epoch to do so.
+func (r *run) stillHeld(a history.Answer, t Time) bool {
+	until := r.heldUntil(a.Sent)
+	return t+r.Header.Epoch <= until || r.feed.freshAgain(a.Peer, t) < until
+}

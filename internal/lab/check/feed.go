@@ -1,0 +1,108 @@
+package check
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+)
+
+// feed is what clients knew of the honest peers' lists. A change counts from
+// when a client received it: a list that cannot be read protects nobody.
+type feed struct {
+	lists     []*history.List // those answered 200, in order of Received
+	sightings groups[sighting]
+	turns     []turn // in order
+	fresh     [][]history.Answer
+}
+
+// sighting is an entry, or its removal, in one answer.
+type sighting struct {
+	list  uint32 // an index into feed.lists
+	entry history.EntryID
+}
+
+// turn is a change in a peer that bears on every item.
+type turn struct {
+	at   Time
+	peer int
+	kind turnKind
+}
+
+type turnKind int
+
+const (
+	leaves  turnKind = iota // becomes unreachable
+	returns                 // becomes reachable
+	speaks                  // answers, and is not stale
+	falters                 // is stale, or does not answer
+	forgets                 // has none of its list until it shows it again
+)
+
+func newFeed(r *run) *feed {
+	f := &feed{fresh: make([][]history.Answer, r.Header.Nodes)}
+	var all []*history.List
+	for i := range r.Lists {
+		if !r.liar[r.Lists[i].Peer] {
+			all = append(all, &r.Lists[i])
+		}
+	}
+	slices.SortStableFunc(all, func(a, b *history.List) int { return cmp.Compare(a.Received, b.Received) })
+	f.readFaults(r)
+	f.readLists(all)
+	slices.SortStableFunc(f.turns, func(a, b turn) int { return cmp.Compare(a.at, b.at) })
+	f.sightings = group(len(r.Items), func(add func(history.ItemID, sighting)) {
+		for i, l := range f.lists {
+			for _, e := range l.Entries {
+				add(r.Entries[e].Item, sighting{uint32(i), e})
+			}
+		}
+	})
+	return f
+}
+
+func (f *feed) readFaults(r *run) {
+	for _, p := range r.honest {
+		for _, s := range r.reach.out[p] {
+			f.turns = append(f.turns, turn{s.From, p, leaves}, turn{s.To, p, returns})
+		}
+		for _, o := range r.reach.crashes[p] {
+			f.turns = append(f.turns, turn{min(o.surely.From, o.surely.To), p, forgets})
+		}
+	}
+}
+
+func (f *feed) readLists(all []*history.List) {
+	speaking := make([]bool, len(f.fresh))
+	for _, l := range all {
+		ok := l.Code == http.StatusOK
+		if ok {
+			f.lists = append(f.lists, l)
+		}
+		if ok && l.Whole {
+			f.turns = append(f.turns, turn{l.Received, l.Peer, forgets})
+		}
+		now := ok && !l.Stale
+		if now {
+			f.fresh[l.Peer] = append(f.fresh[l.Peer], l.Answer)
+		}
+		switch {
+		case now && !speaking[l.Peer]:
+			f.turns = append(f.turns, turn{l.Received, l.Peer, speaks})
+		case !now && speaking[l.Peer]:
+			f.turns = append(f.turns, turn{l.Received, l.Peer, falters})
+		}
+		speaking[l.Peer] = now
+	}
+}
+
+// freshAgain returns when a peer first answered, and was not stale, from t on.
+func (f *feed) freshAgain(peer int, t Time) Time {
+	answers := f.fresh[peer]
+	i, _ := slices.BinarySearchFunc(answers, t, func(a history.Answer, t Time) int { return cmp.Compare(a.Sent, t) })
+	if i == len(answers) {
+		return forever
+	}
+	return answers[i].Received
+}

@@ -1,0 +1,183 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+)
+
+// Load is what one honest peer cost during the watch.
+type Load struct {
+	Peer                 int
+	CPUPercent, RxKBPerS float64
+	RSSMiB, PeakRSSMiB   float64
+}
+
+// Presence is how many honest peers were reachable from a time on, and how
+// many of those were stale or gave no answer.
+type Presence struct {
+	From             Time
+	Reachable, Stale int
+}
+
+func (r *run) measure(res *Result) {
+	s := &res.Summary
+	var together, apart []float64
+	for _, f := range res.Flags {
+		if !f.Apart {
+			together = append(together, f.Took.Seconds())
+			continue
+		}
+		apart = append(apart, f.Took.Seconds())
+		if f.Listed {
+			s.Apart.Listed++
+		}
+	}
+	s.FlagS, s.Apart.FlagS, s.Apart.Items = percentiles(together), percentiles(apart), len(apart)
+	s.SavedS, s.SavedShare = r.saving()
+	s.OfferedPerS, s.AcceptedPerS = r.rates()
+	res.Presence = r.presence()
+	s.StaleShare = r.staleShare(res.Presence)
+	for _, st := range r.Statuses {
+		if !r.liar[st.Peer] {
+			s.LinksMax = max(s.LinksMax, st.Links)
+		}
+	}
+	res.Loads = r.loads()
+	s.CPUPercent = spread(res.Loads, func(l Load) float64 { return l.CPUPercent })
+	s.RxKBPerS = spread(res.Loads, func(l Load) float64 { return l.RxKBPerS })
+	s.RSSMiB.Mean = spread(res.Loads, func(l Load) float64 { return l.RSSMiB }).Mean
+	s.RSSMiB.Max = spread(res.Loads, func(l Load) float64 { return l.PeakRSSMiB }).Max
+}
+
+// saving follows each report asked after during the watch, from the request
+// that delivered its item to the first answer that said saved.
+func (r *run) saving() (took Percentiles, share float64) {
+	type report struct {
+		peer int
+		item history.ItemID
+	}
+	savedAt := map[report]Time{}
+	for _, rep := range r.Reports {
+		if r.answered(rep.Answer) && rep.Body.State != "unsampled" && rep.Sent < r.watched {
+			savedAt[report{rep.Peer, rep.Item}] = forever
+		}
+	}
+	for _, rep := range r.Reports {
+		if id := (report{rep.Peer, rep.Item}); r.saved(rep) && rep.Received < savedAt[id] {
+			savedAt[id] = rep.Received
+		}
+	}
+	var seconds []float64
+	for id, saved := range savedAt {
+		delivered := saved
+		for _, d := range r.deliveries.of(id.item) {
+			if p := r.Posts[d.post]; d.accepted && p.Peer == id.peer {
+				delivered = min(delivered, p.Sent)
+			}
+		}
+		if saved < forever {
+			seconds = append(seconds, (saved - delivered).Seconds())
+		}
+	}
+	return percentiles(seconds), ratio(float64(len(seconds)), float64(len(savedAt)))
+}
+
+// rates are the whole network's, over the trace's own length, so that a network
+// that falls behind accepts less than it is offered.
+func (r *run) rates() (offered, accepted float64) {
+	end := min(Time(r.Header.Epochs)*r.Header.Epoch, r.watched)
+	for _, o := range r.Offers {
+		if o.At <= end {
+			offered += float64(len(o.To))
+		}
+	}
+	for _, p := range r.Posts {
+		if p.Received <= end {
+			accepted += float64(len(p.Accepted))
+		}
+	}
+	return ratio(offered, end.Seconds()), ratio(accepted, end.Seconds())
+}
+
+func (r *run) presence() []Presence {
+	a := r.newAudience()
+	steps := []Presence{{-forever, a.reachable, a.reachable}}
+	for _, t := range r.feed.turns {
+		a.take(t)
+		steps = append(steps, Presence{t.at, a.reachable, a.reachable - a.speaking})
+	}
+	return steps
+}
+
+// staleShare is the part of the reachable peers' time that they spent stale.
+func (r *run) staleShare(steps []Presence) float64 {
+	var stale, reachable float64
+	until := r.watched
+	for _, p := range slices.Backward(steps) {
+		if from := max(p.From, 0); from < until {
+			stale += float64(p.Stale) * (until - from).Seconds()
+			reachable += float64(p.Reachable) * (until - from).Seconds()
+			until = from
+		}
+	}
+	return ratio(stale, reachable)
+}
+
+func (r *run) loads() []Load {
+	samples := make([][]history.Usage, r.Header.Nodes)
+	for _, u := range r.Usages {
+		if u.At >= 0 && u.At <= r.watched {
+			samples[u.Peer] = append(samples[u.Peer], u)
+		}
+	}
+	var loads []Load
+	for _, p := range r.honest {
+		if len(samples[p]) >= 2 {
+			loads = append(loads, load(samples[p]))
+		}
+	}
+	return loads
+}
+
+func load(samples []history.Usage) Load {
+	slices.SortStableFunc(samples, func(a, b history.Usage) int { return cmp.Compare(a.At, b.At) })
+	first, last := samples[0], samples[len(samples)-1]
+	seconds := (last.At - first.At).Seconds()
+	running := slices.DeleteFunc(samples, func(u history.Usage) bool { return u.RSSBytes == 0 })
+	rss := spread(running, func(u history.Usage) float64 { return float64(u.RSSBytes) / (1 << 20) })
+	return Load{
+		Peer:       first.Peer,
+		CPUPercent: ratio(100*(last.CPU-first.CPU).Seconds(), seconds),
+		RxKBPerS:   ratio(float64(last.RxBytes-first.RxBytes)/1000, seconds),
+		RSSMiB:     rss.Mean, PeakRSSMiB: rss.Max,
+	}
+}
+
+// ratio is a/b to four decimals, and 0 if there is nothing to divide by.
+func ratio(a, b float64) float64 {
+	if b == 0 {
+		return 0
+	}
+	return math.Round(a/b*1e4) / 1e4
+}
+
+// percentiles takes the nearest rank, so each figure is one that occurred.
+func percentiles(values []float64) Percentiles {
+	if len(values) == 0 {
+		return Percentiles{}
+	}
+	slices.Sort(values)
+	rank := func(percent int) float64 { return ratio(values[(len(values)*percent+99)/100-1], 1) }
+	return Percentiles{rank(50), rank(99), rank(100)}
+}
+
+func spread[T any](of []T, value func(T) float64) Spread {
+	var sum, most float64
+	for _, v := range of {
+		sum, most = sum+value(v), max(most, value(v))
+	}
+	return Spread{ratio(sum, float64(len(of))), ratio(most, 1)}
+}

@@ -1,0 +1,70 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+)
+
+// checkTallies checks that no tally counts a report twice, or one never made.
+func (r *run) checkTallies(res *Result) {
+	tallies := slices.Clone(r.Tallies)
+	for _, a := range r.Audits {
+		tallies = append(tallies, a.Tallies...)
+	}
+	tallies = slices.DeleteFunc(tallies, func(t history.Tally) bool {
+		empty := t.Body.Count == 0 && len(t.Body.Holders) == 0 && len(t.Body.Tallies) == 0
+		return !r.answered(t.Answer) || empty
+	})
+	for i, err := range each(len(tallies), func(i int) error { return r.verifyTally(tallies[i]) }) {
+		violation := ""
+		if t := tallies[i]; err != nil {
+			violation = fmt.Sprintf("%s in epoch %d, by %s: %v", r.name(t.Item), t.Body.TallyEpoch, asked(t.Answer), err)
+		}
+		res.judge(Once, violation)
+	}
+}
+
+func (r *run) verifyTally(t history.Tally) error {
+	b, covered := t.Body, r.covered(t.Body.TallyEpoch)
+	possible := r.mayHold(t.Item, Span{covered.From, min(covered.To, t.Received+1)})
+	if len(sorted(b.Holders)) != len(b.Holders) {
+		return fmt.Errorf("a holder is there twice in %s", some(b.Holders))
+	}
+	for _, p := range b.Holders {
+		if _, ok := slices.BinarySearch(possible, p); !ok {
+			return fmt.Errorf("peer %d is among the holders, but only %s were delivered it", p, some(possible))
+		}
+	}
+	// Members may count a liar's report before they check its evidence.
+	for _, a := range r.Attacks {
+		if a.At <= t.Received {
+			possible = append(possible, a.By...)
+		}
+	}
+	return r.verifyCounts(t, sorted(possible))
+}
+
+// verifyCounts holds honest members to the number of possible reporters, and
+// the median too unless liars gave half of the tallies.
+func (r *run) verifyCounts(t history.Tally, reporters []int) error {
+	var members []int
+	honest := 0
+	for _, st := range t.Body.Tallies {
+		message := tallyMessage(r.Header.Network, t.Body.TallyEpoch, st.Count, r.Items[t.Item])
+		switch {
+		case slices.Contains(members, st.Member) || !r.signed(st.Member, message, st.Signature):
+			return fmt.Errorf("member %d's tally is repeated or badly signed", st.Member)
+		case !r.liar[st.Member] && st.Count > len(reporters):
+			return fmt.Errorf("honest member %d counts %d, but only %s can have reported it", st.Member, st.Count, some(reporters))
+		case !r.liar[st.Member]:
+			honest++
+		}
+		members = append(members, st.Member)
+	}
+	if captured := len(members) > 0 && 2*honest <= len(members); !captured && t.Body.Count > len(reporters) {
+		return fmt.Errorf("the count is %d, but only %s can have reported it", t.Body.Count, some(reporters))
+	}
+	return nil
+}

@@ -1,0 +1,118 @@
+package check
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+)
+
+// The figures that the promises and their assumptions name.
+const (
+	listingPercent   = 95 // of the reachable honest peers must list a popular item
+	listingEpochs    = 2  // and within this many epochs
+	countPercent     = 25 // a count may be off by this much
+	outOfPlayPercent = 38 // promise 1 holds while liars and unreachable peers are at most this
+	keptEpochs       = 3  // members keep an epoch's reports for this many more
+	staleAfter       = 5 * time.Second
+	clockBound       = 2 * time.Second // a sound clock is wrong by at most this
+)
+
+// rounding keeps a product such as 5/24 x 24 from missing its whole number.
+const rounding = 1e-9
+
+// run is a history with the indexes that the checks share. They only read it.
+type run struct {
+	*history.History
+	liar      []bool
+	honest    []int
+	threshold int  // T: no item with fewer holders may be listed
+	needed    int  // an item with this many honest holders must be
+	watched   Time // the end of the watch
+
+	reach      *reach
+	deliveries groups[delivery]
+	offers     groups[uint32] // indexes into Offers
+	feed       *feed
+}
+
+func newRun(h *history.History) *run {
+	head := h.Header
+	r := &run{History: h, liar: make([]bool, head.Nodes), watched: h.Watched}
+	for _, p := range head.Liars {
+		r.liar[p] = true
+	}
+	for p, lies := range r.liar {
+		if !lies {
+			r.honest = append(r.honest, p)
+		}
+	}
+	// Nine tenths of the popular share of the two thirds that are surely honest.
+	r.threshold = int(head.Popular*float64(head.Nodes)*0.6+rounding) + 1
+	r.needed = max(1, int(math.Ceil(head.Popular*float64(len(r.honest))-rounding)))
+	if r.watched == 0 {
+		h.EachAnswer(func(a *history.Answer) { r.watched = max(r.watched, a.Received) })
+	}
+	r.reach = newReach(r)
+	r.deliveries = indexDeliveries(h)
+	r.offers = group(len(h.Items), func(add func(history.ItemID, uint32)) {
+		for i, o := range h.Offers {
+			add(o.Item, uint32(i))
+		}
+	})
+	r.feed = newFeed(r)
+	return r
+}
+
+// epochAt is the wall clock's epoch, 0 before the first.
+func (r *run) epochAt(t Time) uint64 {
+	since := t - r.Header.Start.Sub(r.Header.Zero)
+	if since < 0 {
+		return 0
+	}
+	return uint64(since/r.Header.Epoch) + 1
+}
+
+// endOf is the first instant after an epoch, which may be any that a node names.
+func (r *run) endOf(epoch uint64) Time {
+	if epoch > uint64(forever/r.Header.Epoch) {
+		return forever
+	}
+	return r.Header.Start.Sub(r.Header.Zero) + Time(epoch)*r.Header.Epoch
+}
+
+// covered is the span of the hold epochs that end with the given one.
+func (r *run) covered(epoch uint64) Span {
+	end := r.endOf(epoch)
+	return Span{end - Time(r.Header.Hold)*r.Header.Epoch, end}
+}
+
+// heldUntil is when a delivery accepted at t is no longer held.
+func (r *run) heldUntil(t Time) Time {
+	return r.endOf(r.epochAt(t) + uint64(r.Header.Hold) - 1)
+}
+
+// answered reports whether an honest peer gave an answer to judge.
+func (r *run) answered(a history.Answer) bool { return !r.liar[a.Peer] && a.Code == http.StatusOK }
+
+func (r *run) name(id history.ItemID) string {
+	return r.Items[id].Scheme + ":" + r.Items[id].Fingerprint
+}
+
+func at(t Time) string { return fmt.Sprintf("t=%.3fs", t.Seconds()) }
+
+// asked names a request in a violation.
+func asked(a history.Answer) string {
+	return fmt.Sprintf("peer %d (asked %s, answered %s)", a.Peer, at(a.Sent), at(a.Received))
+}
+
+// some spells a list of peers, cut short if it is long.
+func some(peers []int) string {
+	const most = 24
+	if len(peers) > most {
+		return fmt.Sprintf("%v and %d more", peers[:most], len(peers)-most)
+	}
+	return fmt.Sprint(peers)
+}

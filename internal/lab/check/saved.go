@@ -1,0 +1,128 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+)
+
+func (r *run) saved(rep history.Report) bool {
+	return r.answered(rep.Answer) && rep.Body.State == "saved"
+}
+
+// checkReceipts checks the first half of promise 3: that "saved" means signed
+// receipts, for this very report, from a majority of a committee.
+func (r *run) checkReceipts(res *Result) {
+	var reports []history.Report
+	type request struct {
+		history.Answer
+		item history.ItemID
+	}
+	seen := map[request]bool{}
+	add := func(rep history.Report) {
+		if id := (request{rep.Answer, rep.Item}); r.saved(rep) && !seen[id] {
+			seen[id] = true
+			reports = append(reports, rep)
+		}
+	}
+	for _, rep := range r.Reports {
+		add(rep)
+	}
+	for _, a := range r.Audits {
+		add(a.Report)
+	}
+	for i, err := range each(len(reports), func(i int) error { return r.verifyReport(reports[i]) }) {
+		violation := ""
+		if rep := reports[i]; err != nil {
+			violation = fmt.Sprintf("%s was called saved for epoch %d by %s, but %v", r.name(rep.Item), rep.Body.ReportEpoch, asked(rep.Answer), err)
+		}
+		res.judge(Saved, violation)
+	}
+}
+
+func (r *run) verifyReport(rep history.Report) error {
+	b := rep.Body
+	if len(sorted(b.Committee)) != len(b.Committee) || len(b.Committee) < min(r.Header.CommitteeSize, r.Header.Nodes) {
+		return fmt.Errorf("%v is not a committee of %d peers", b.Committee, r.Header.CommitteeSize)
+	}
+	if err := verifyInclusion(rep.Peer, reportDigest(rep.Peer, r.Items[rep.Item], b.Evidence), b.Inclusion); err != nil {
+		return err
+	}
+	message := receiptMessage(r.Header.Network, b)
+	var signers []int
+	for _, rc := range b.Receipts {
+		if slices.Contains(b.Committee, rc.Member) && !slices.Contains(signers, rc.Member) && r.signed(rc.Member, message, rc.Signature) {
+			signers = append(signers, rc.Member)
+		}
+		if 2*len(signers) > len(b.Committee) {
+			return nil
+		}
+	}
+	return fmt.Errorf("only %v of its committee %v gave valid receipts", signers, b.Committee)
+}
+
+// sorted returns peers in order, each once.
+func sorted(peers []int) []int { return slices.Compact(slices.Sorted(slices.Values(peers))) }
+
+// checkAudits checks the second half: that a saved report survives.
+func (r *run) checkAudits(res *Result) {
+	for _, a := range r.Audits {
+		if !r.saved(a.Report) || len(a.Tallies) == 0 {
+			continue
+		}
+		rep, last := a.Report, a.Tallies[len(a.Tallies)-1]
+		found := r.answered(last.Answer) && last.Body.TallyEpoch == rep.Body.ReportEpoch && slices.Contains(last.Body.Holders, rep.Peer)
+		keepers := r.keepers(rep, last.Answer)
+		if !found && len(keepers) == 0 {
+			continue
+		}
+		crashed := r.crashed(rep, last.Answer)
+		if _, down := r.reach.gone[rep.Peer].around(last.Sent, last.Received); down && len(crashed) >= len(rep.Body.Committee)/3 {
+			res.Summary.Audits++
+		}
+		violation := ""
+		switch {
+		case !found:
+			violation = fmt.Sprintf("%s was saved for epoch %d at %s; after %v of its committee %v crashed, %s gave code %d and holders %s without the sender, though %v had it and were reachable",
+				r.name(rep.Item), rep.Body.ReportEpoch, asked(rep.Answer), crashed, rep.Body.Committee, asked(last.Answer), last.Code, some(last.Body.Holders), keepers)
+		case rep.Body.Attempt == 0 && !slices.Equal(sorted(rep.Body.Committee), sorted(last.Body.Committee)):
+			violation = fmt.Sprintf("%s has committee %v in epoch %d by %s, and %v by %s",
+				r.name(rep.Item), rep.Body.Committee, rep.Body.ReportEpoch, asked(rep.Answer), last.Body.Committee, asked(last.Answer))
+		}
+		res.judge(Saved, violation)
+	}
+}
+
+// keepers returns the honest peers that owe a tally this report: the sender
+// and the members that signed for it, unless they lost their disks or are out
+// of reach. Nobody owes it once its epoch has been dropped.
+func (r *run) keepers(rep history.Report, tally history.Answer) []int {
+	inReach := func(p int) bool { return !r.reach.out[p].touches(tally.Sent, tally.Received) }
+	if r.liar[tally.Peer] || !inReach(tally.Peer) || tally.Received >= r.endOf(rep.Body.ReportEpoch+keptEpochs) {
+		return nil
+	}
+	var peers []int
+	if tally.Received < r.endOf(rep.Body.ReportEpoch) {
+		peers = append(peers, rep.Peer)
+	}
+	for _, rc := range rep.Body.Receipts {
+		peers = append(peers, rc.Member)
+	}
+	// A receipt may be as old as the report's epoch.
+	since := r.endOf(rep.Body.ReportEpoch) - r.Header.Epoch - clockBound
+	return slices.DeleteFunc(sorted(peers), func(p int) bool {
+		return p < 0 || p >= r.Header.Nodes || r.liar[p] || !inReach(p) || r.reach.wipes[p].touches(since, tally.Received)
+	})
+}
+
+// crashed returns the members that went down after the report was seen saved,
+// and were restarted before the tally was answered. A sender that is a member
+// stays down.
+func (r *run) crashed(rep history.Report, tally history.Answer) []int {
+	return slices.DeleteFunc(sorted(rep.Body.Committee), func(p int) bool {
+		return p < 0 || p >= r.Header.Nodes || !slices.ContainsFunc(r.reach.crashes[p], func(o outage) bool {
+			return o.maybe.From >= rep.Received && (o.maybe.To <= tally.Received || p == rep.Peer)
+		})
+	})
+}
