@@ -47,8 +47,7 @@ func (r *run) mayHold(item history.ItemID, within Span) []int {
 	var peers []int
 	for _, d := range r.deliveries.of(item) {
 		a := r.Posts[d.post].Answer
-		refused := !d.accepted && a.Code != 0 && a.Code < http.StatusInternalServerError
-		if refused && !r.liar[a.Peer] {
+		if !d.accepted && !inDoubt(a.Code) && !r.liar[a.Peer] {
 			continue
 		}
 		from, to := a.Sent, a.Received
@@ -64,6 +63,11 @@ func (r *run) mayHold(item history.ItemID, within Span) []int {
 	}
 	slices.Sort(peers)
 	return slices.Compact(peers)
+}
+
+// inDoubt reports whether a failed request may have had its effect all the same.
+func inDoubt(code int) bool {
+	return code == 0 || code == http.StatusTooManyRequests || code >= http.StatusInternalServerError
 }
 
 // claimDates bounds the date on a claim. A stamp is dated by the client, but a

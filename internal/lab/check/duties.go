@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
@@ -90,7 +91,7 @@ func (r *run) duties(w *window, crowded []Time) []duty {
 	for _, t := range r.comebacks(w.takings, crowded[0]) {
 		add(t, r.remainingHolders)
 	}
-	slices.SortStableFunc(duties, func(a, b duty) int { return int(a.from - b.from) })
+	slices.SortStableFunc(duties, func(a, b duty) int { return cmp.Compare(a.from, b.from) })
 	return duties
 }
 

@@ -16,6 +16,7 @@ var commands = []func() *cobra.Command{
 	upCommand,
 	stampCommand,
 	traceCommand,
+	checkCommand,
 }
 
 // Main runs the command that the process's arguments name, and returns its

@@ -121,9 +121,26 @@ func Merge(parts ...*History) (*History, error) {
 			return nil, fmt.Errorf("history %d is of another run than history 1: give only one run's histories", i+1)
 		}
 		part.renumber(r)
+		part.Faults = joinFaults(r.kept.Faults, part.Faults)
 		r.kept.extend(part)
 	}
 	return r.History(), nil
+}
+
+// joinFaults widens each partition or heal in known by another machine's record
+// of it, and returns that machine's other faults.
+func joinFaults(known, faults []Fault) []Fault {
+	return slices.DeleteFunc(faults, func(f Fault) bool {
+		i := slices.IndexFunc(known, func(k Fault) bool {
+			return len(f.Peers) == 0 && k.Kind == f.Kind && slices.EqualFunc(k.Sides, f.Sides, slices.Equal)
+		})
+		if i < 0 {
+			return false
+		}
+		known[i].Began, known[i].Done = min(known[i].Began, f.Began), max(known[i].Done, f.Done)
+		known = known[i+1:]
+		return true
+	})
 }
 
 // renumber replaces h's own ids and tables by r's.

@@ -78,6 +78,24 @@ func TestMergeEqualsOneRecorder(t *testing.T) {
 	}
 }
 
+func TestMergeJoinsPartitions(t *testing.T) {
+	machine := func(late Time) *History {
+		return &History{Header: header, Faults: []Fault{
+			{10 + late, 11 + late, Partition, nil, [][]int{{0}, {1}}},
+			{20 + late, 21 + late, Heal, nil, nil},
+			{30 + late, 31 + late, Heal, nil, nil},
+		}}
+	}
+	got, err := Merge(machine(0), machine(3))
+	want := machine(0).Faults
+	for i := range want {
+		want[i].Done += 3
+	}
+	if err != nil || !reflect.DeepEqual(got.Faults, want) {
+		t.Fatalf("merged %+v, %v; want %+v", got.Faults, err, want)
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	file, _, _ := twoFrames(f)
 	f.Add(file)

@@ -111,7 +111,7 @@ type Answer struct {
 type Post struct {
 	Answer
 	Accepted []ItemID // those whose result has no error
-	Others   []ItemID // the rest: refused, or of unknown fate if Code is 0 or 5xx
+	Others   []ItemID // the rest: refused, or of unknown fate if Code is 0, 429 or 5xx
 }
 
 // List is an answer of /v1/changes or, if Whole, all the pages of /v1/popular:

@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/lab/check"
+	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/report"
+)
+
+func checkCommand() *cobra.Command {
+	var reportPath string
+	cmd := &cobra.Command{
+		Use:   "check HISTORY...",
+		Short: "Check the promises against a saved history",
+		Long: `Check the promises against the history that a run saved. Give one file for each
+machine that took part. The last line is the run's summary, in JSON. The exit
+code is 0 only if every promise was checked and none was broken.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			h, err := history.ReadFiles(paths...)
+			if err != nil {
+				return err
+			}
+			return judge(cmd.OutOrStdout(), h, reportPath)
+		},
+	}
+	cmd.Flags().StringVar(&reportPath, "report", "", "also write an HTML report to this `file`")
+	return cmd
+}
+
+// judge checks a history, prints the verdict, and writes the report unless its
+// path is empty. It fails unless every promise was checked and kept.
+func judge(out io.Writer, h *history.History, reportPath string) error {
+	res := check.Run(h)
+	return errors.Join(res.Print(out), res.Err(), writeReport(reportPath, h, res))
+}
+
+func writeReport(path string, h *history.History, res *check.Result) error {
+	if path == "" {
+		return nil
+	}
+	var page bytes.Buffer
+	if err := report.Write(&page, h, res); err != nil {
+		return err
+	}
+	return os.WriteFile(path, page.Bytes(), 0o644)
+}
