@@ -13,6 +13,7 @@ import (
 
 // commands lists the constructor of each command.
 var commands = []func() *cobra.Command{
+	demoCommand,
 	upCommand,
 	stampCommand,
 	traceCommand,

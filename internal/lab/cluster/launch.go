@@ -17,11 +17,6 @@ import (
 
 const (
 	logFolder = "logs"
-
-	// Above crowdedNodes, each node runs on two threads. One for each core
-	// would use up the machine's process ids.
-	crowdedNodes = 64
-
 	pollEvery = 100 * time.Millisecond
 )
 
@@ -48,17 +43,13 @@ func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err e
 	}
 	c.onClose(c.den.attacks.Close)
 
-	env := os.Environ()
-	if h.Nodes/c.layout.hosts > crowdedNodes && os.Getenv("GOMAXPROCS") == "" {
-		env = append(env, "GOMAXPROCS=2")
-	}
 	c.nodes = make([]*node, h.Nodes)
 	for i := range c.nodes {
 		if !c.Local(i) {
 			continue
 		}
 		dir := home.NodeDir(c.dir, i)
-		n := &node{number: i, dir: dir, log: filepath.Join(c.dir, logFolder, filepath.Base(dir)+".log"), env: env}
+		n := &node{number: i, dir: dir, log: filepath.Join(c.dir, logFolder, filepath.Base(dir)+".log")}
 		n.command = []string{filepath.Join(bin, "tallyfold"), "run", "--dir", dir}
 		if slices.Contains(h.Liars, i) {
 			n.command = []string{filepath.Join(bin, "tallylab"), "liar", "--dir", dir, "--den", c.den.dir}

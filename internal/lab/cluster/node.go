@@ -17,9 +17,9 @@ import (
 
 // node is a peer's folder and the processes that run it, one after another.
 type node struct {
-	number       int
-	dir, log     string
-	command, env []string
+	number   int
+	dir, log string
+	command  []string
 
 	turn sync.Mutex // Held through a whole kill or restart; taken before mu.
 
@@ -62,7 +62,7 @@ func (n *node) restart(disk diskFate) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(n.command[0], n.command[1:]...)
-	cmd.Env, cmd.Stdout, cmd.Stderr = n.env, log, log
+	cmd.Stdout, cmd.Stderr = log, log
 	if err := startTethered(cmd); err != nil {
 		return fmt.Errorf("starting node %d: %w", n.number, err)
 	}

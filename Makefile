@@ -1,0 +1,54 @@
+# Everything here needs only Go and make. Tools are pinned in tools/go.mod.
+
+TOOL := go tool -modfile=tools/go.mod
+
+# make soak SOAK=1h; make fuzz FUZZ=5m; make bench WORKLOAD=hostile NODES=200 SEED=7
+SOAK     ?= 10m
+FUZZ     ?= 20s
+WORKLOAD ?= siege
+SEED     ?= 1
+NODES    ?= $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) * 8)); echo $$((n < 24 ? 24 : n > 1000 ? 1000 : n)))
+
+.PHONY: build demo test race lint ci generate soak fuzz bench clean help
+
+build: ## Put tallyfold and tallylab in bin/
+	go build -o bin/ ./cmd/...
+
+demo: build ## Watch a few dozen real nodes flag a spam campaign
+	@bin/tallylab demo
+
+test: ## Run every test, those on real processes included
+	go test -timeout 20m ./...
+
+race: ## Run the short tests under the race detector
+	go test -race -short -timeout 20m ./...
+
+lint: ## Check formatting, go.mod, vet and staticcheck
+	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go mod tidy -diff
+	go vet ./...
+	$(TOOL) staticcheck ./...
+
+ci: lint test race ## All that CI checks
+
+generate: ## Regenerate the wire code and docs/openapi.json
+	go generate ./...
+	go test ./internal/node/api -update
+
+soak: build ## Simulate random traces for $SOAK; a failure prints its replay command
+	bin/tallylab sim --soak $(SOAK)
+
+fuzz: ## Fuzz each decoder for $FUZZ
+	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z0-9_]*' . | while IFS=': ' read -r file _ name; do \
+		echo "$$name in $$(dirname $$file)"; \
+		go test "$$(dirname $$file)" -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZ) </dev/null || exit 1; \
+	done
+
+bench: build ## Play $WORKLOAD on eight real nodes a core, and print the summary
+	bin/tallylab trace $(WORKLOAD) --nodes $(NODES) --seed $(SEED) | bin/tallylab run -
+
+clean: ## Remove what was built
+	rm -rf bin out
+
+help: ## List these targets
+	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "%-9s %s\n", $$1, $$2 }' Makefile
