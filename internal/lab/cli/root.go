@@ -17,6 +17,7 @@ var commands = []func() *cobra.Command{
 	upCommand,
 	stampCommand,
 	traceCommand,
+	runCommand,
 	checkCommand,
 }
 

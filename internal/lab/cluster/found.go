@@ -12,23 +12,11 @@ import (
 
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/founding"
-	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 // folderWriters is how many folders are written at once. Each waits on syncs.
 const folderWriters = 32
-
-// parameters returns the genesis parameters that a trace's header asks for.
-func parameters(h trace.Header, start time.Time) *genesis.Genesis {
-	g := genesis.Defaults(h.Nodes, h.Popular, h.Rare)
-	g.Start, g.Epoch = start, h.EpochLength()
-	g.Hops, g.Sample = cmp.Or(h.Hops, g.Hops), cmp.Or(h.Sample, g.Sample)
-	if len(h.Schemes) > 0 {
-		g.Schemes = h.Schemes
-	}
-	return g
-}
 
 // found makes the network's keys and writes the local nodes' folders. The keys
 // come from the seed, so that machines agree on them, and are not secret.
@@ -40,7 +28,7 @@ func (c *Cluster) found(o Options) error {
 		start = defaultStart(h)
 	}
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab keys %d", h.Seed)))
-	w, err := founding.New(random, parameters(h, start), h.Nodes, func(i int) string { return c.layout.places[i].advertised.String() })
+	w, err := founding.New(random, h.Genesis(start), h.Nodes, func(i int) string { return c.layout.places[i].advertised.String() })
 	if err != nil {
 		return err
 	}

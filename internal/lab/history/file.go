@@ -40,6 +40,9 @@ func (r *Recorder) Flush(w io.Writer) error {
 	return nil
 }
 
+// Write writes a whole history, as Read reads it.
+func Write(w io.Writer, h *History) error { return (&Recorder{kept: *h}).Flush(w) }
+
 // since returns what h has gained over an earlier state of itself.
 func (h *History) since(old *History) *History {
 	part := &History{

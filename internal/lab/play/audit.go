@@ -1,0 +1,216 @@
+package play
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+)
+
+const (
+	keptEpochs = 3 // members keep an epoch's reports until this many more have ended
+
+	catchUpLimit = 20 * time.Second // for peers that have been restarted
+	savingLimit  = 30 * time.Second // for the first of the audit's own reports
+	searchLimit  = 20 * time.Second // for a sender among the holders
+	cutOffFor    = 7 * time.Second
+
+	// auditLimit is how long a bystander keeps its peers up for the machine that audits.
+	auditLimit = 2 * time.Minute
+
+	ownReports = 8 // new reports that a round of the audit starts with
+)
+
+// runAudit gives every promise cases, whatever the trace held. It returns
+// false if the network was shut down meanwhile.
+func (p *player) runAudit() bool {
+	p.mend()
+	if p.Bystander || len(p.honest) == 0 {
+		return p.net.Sleep(auditLimit)
+	}
+	p.auditSaved(trace.Restart)
+	if !p.auditSaved(trace.Wipe) {
+		peer := []int{p.anyHonest()}
+		p.fault(trace.Line{Fault: trace.Wipe, Peers: peer})
+		p.awaitFresh(peer, p.net.Now()+catchUpLimit)
+	}
+	p.auditStale(p.anyHonest())
+	return p.net.Sleep(0)
+}
+
+func (p *player) anyHonest() int { return p.honest[p.draw(len(p.honest))] }
+
+// mend undoes what the trace left broken.
+func (p *player) mend() {
+	var repairs []trace.Line
+	deadline := p.net.Now() + catchUpLimit
+	p.await(deadline, func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		repairs = p.damage.repairs()
+		return len(p.events) == 0
+	})
+	for _, line := range repairs {
+		p.fault(line)
+	}
+	if len(repairs) > 0 {
+		p.awaitFresh(p.honest, deadline)
+	}
+}
+
+// awaitFresh waits until peers have an epoch and are not stale. An eclipsed
+// peer stays stale, so one that has given an epoch for a while will do.
+func (p *player) awaitFresh(peers []int, deadline history.Time) {
+	const patience = 8 // answers
+	p.inParallel(len(peers), func(i int) {
+		answers := 0
+		p.await(deadline, func() bool {
+			a := p.status(peers[i])
+			if a.Code == http.StatusOK {
+				answers++
+			}
+			return a.Code == http.StatusOK && !a.Stale || answers > patience
+		})
+	})
+}
+
+// auditSaved tests promise 3 on members that come back by a restart or a wipe.
+// It returns false if no member could be crashed.
+func (p *player) auditSaved(comeback string) bool {
+	c := p.planCrash(append(p.savedByTrace(), p.savedAnew(comeback)...), comeback == trace.Wipe)
+	if len(c.reports) == 0 {
+		return false
+	}
+	p.fault(trace.Line{Fault: trace.Kill, Peers: slices.Concat(c.senders, c.members)})
+	p.fault(trace.Line{Fault: comeback, Peers: c.members})
+
+	// The members that crashed should have their say in the tally, but the
+	// search must not lose all its time to them.
+	now, left := p.net.Now(), searchLimit
+	for _, r := range c.reports {
+		left = min(left, p.keptUntil(r.epoch)-now)
+	}
+	p.awaitFresh(c.members, now+left/2)
+
+	askers := slices.DeleteFunc(slices.Clone(p.honest), c.crashed)
+	p.inParallel(len(c.reports), func(i int) { p.search(c.reports[i], askers) })
+
+	p.fault(trace.Line{Fault: trace.Restart, Peers: c.senders})
+	p.awaitFresh(slices.Concat(c.senders, c.members), p.net.Now()+catchUpLimit)
+	return len(c.members) > 0
+}
+
+func (p *player) keptUntil(epoch uint64) history.Time { return p.epochStart(epoch + keptEpochs + 1) }
+
+// saved is a report, and the answer that said that it is saved.
+type saved struct {
+	holding
+	answer history.Report
+}
+
+// savedByTrace returns some of the trace's own reports, in the last epoch of
+// their holding, if members will keep them for the whole search.
+func (p *player) savedByTrace() []saved {
+	p.mu.Lock()
+	recent := slices.Clone(p.subjects.saved.kept)
+	p.mu.Unlock()
+	return p.gather(min(len(recent), ownReports), func(i int, _ func() bool) saved {
+		h := recent[i]
+		h.epoch += uint64(p.head.Hold - 1)
+		if p.keptUntil(h.epoch) < p.net.Now()+searchLimit || p.epochStart(h.epoch) > p.net.Now() {
+			return saved{}
+		}
+		return saved{h, p.report(h)}
+	})
+}
+
+// savedAnew delivers new items until some of their reports are saved.
+func (p *player) savedAnew(label string) []saved {
+	deadline := p.net.Now() + savingLimit
+	return p.gather(ownReports, func(i int, enough func() bool) (s saved) {
+		attempt := 0
+		p.await(deadline, func() bool {
+			if s.epoch == 0 || s.answer.Body.State == client.Unsampled || p.net.Now() > p.epochStart(s.epoch+2) {
+				attempt++
+				s = saved{holding: p.deliverNew(fmt.Sprint(label, i, attempt))}
+			}
+			if s.epoch != 0 {
+				s.answer = p.report(s.holding)
+			}
+			return s.answer.Body.State == client.Saved || enough()
+		})
+		return s
+	})
+}
+
+// gather runs n attempts side by side, and returns those that found a saved
+// report. An attempt can ask whether the others have found enough.
+func (p *player) gather(n int, attempt func(i int, enough func() bool) saved) (found []saved) {
+	const grace = time.Second // after the first find, so that it does not grow old
+	var mu sync.Mutex
+	enough := func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return len(found) > 0 && p.net.Now() > found[0].answer.Received+grace
+	}
+	p.inParallel(n, func(i int) {
+		if s := attempt(i, enough); s.answer.Body.State == client.Saved {
+			mu.Lock()
+			defer mu.Unlock()
+			found = append(found, s)
+		}
+	})
+	mu.Lock()
+	defer mu.Unlock()
+	return slices.Clone(found)
+}
+
+// deliverNew delivers an item that no trace has to a random honest peer. The
+// result's epoch is 0 if the peer did not accept it.
+func (p *player) deliverNew(label string) holding {
+	fingerprint := sha256.Sum256(fmt.Appendf(p.head.Network[:], "audit %s", label))
+	h := holding{subject: p.subject("", hex.EncodeToString(fingerprint[:])), peer: p.anyHonest()}
+	p.rec.Offer(history.Offer{At: p.net.Now(), Item: h.id, To: []int{h.peer}})
+	h.epoch = p.deliver(h.peer, []letter{{subject: h.subject}})[0]
+	return h
+}
+
+// search asks for a report's tally until its sender is among the holders.
+func (p *player) search(s saved, askers []int) {
+	audit := history.Audit{Report: s.answer}
+	deadline := min(p.net.Now()+searchLimit, p.keptUntil(s.epoch))
+	p.await(deadline, func() bool {
+		t := p.tally(askers[p.draw(len(askers))], s.subject, s.epoch)
+		audit.Tallies = append(audit.Tallies, t)
+		return slices.Contains(t.Body.Holders, s.peer)
+	})
+	p.rec.Audit(audit)
+}
+
+// auditStale cuts one peer off, and keeps asking it.
+func (p *player) auditStale(peer int) {
+	var others []int
+	for other := range p.head.Nodes {
+		if other != peer {
+			others = append(others, other)
+		}
+	}
+	probe := p.subject("", hex.EncodeToString(p.head.Network[:]))
+	if err := p.impose(trace.Line{Fault: trace.Partition, Sides: [][]int{{peer}, others}}); err != nil {
+		p.announce("no peer can be cut off, so the audit does not test stale: " + err.Error())
+		return
+	}
+	p.await(p.net.Now()+cutOffFor, func() bool {
+		p.lookup(peer, probe)
+		p.status(peer)
+		return false
+	})
+	p.fault(trace.Line{Fault: trace.Heal})
+}

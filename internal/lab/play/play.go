@@ -1,0 +1,195 @@
+// Package play plays a trace on a network, and records what its clients see.
+//
+// It does what package history asks of a recorder: it delivers the mail,
+// imposes the faults, watches every honest peer, and ends with the audit. The
+// load is open-loop: nothing that a node does delays the trace. The same code
+// drives real processes and the simulator, through the Network interface.
+package play
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+)
+
+// watchEpochs is how long the watch goes on after the trace's last epoch.
+const watchEpochs = 2
+
+// errStopped is returned when the network is shut down before the run's end.
+var errStopped = errors.New("the run was interrupted")
+
+// Options says what to play.
+type Options struct {
+	// Next returns the trace's lines, and then io.EOF.
+	Next func() (trace.Line, error)
+	// Scheme is the network's first.
+	Scheme string
+	// Seed picks the samples.
+	Seed uint64
+	// Bystander leaves the audit to another machine of the same network.
+	Bystander bool
+	// Progress, if set, is told of each stage of the run.
+	Progress func(stage string)
+}
+
+type player struct {
+	Options
+	net    Network
+	rec    *history.Recorder
+	head   history.Header
+	liar   []bool
+	honest []int      // those on this machine
+	mail   []*mailbox // by peer; nil for one on another machine
+
+	audit atomic.Bool // set when the watch has ended
+
+	mu       sync.Mutex
+	random   *rand.Rand
+	events   []trace.Line // faults and attacks that are due, the first being under way
+	damage   damage
+	subjects subjects
+	err      error
+}
+
+// Run plays a trace from t=0, which should still lie ahead. Its tasks go on
+// watching after it has returned, until the network is shut down.
+func Run(net Network, rec *history.Recorder, opts Options) error {
+	p := newPlayer(net, rec, opts)
+	for _, peer := range p.honest {
+		net.Go(func() { p.watchList(peer) })
+		net.Go(func() { p.watchStatus(peer) })
+	}
+	net.Go(p.sampleUsage)
+	net.Go(p.sampleLookups)
+	net.Go(p.sampleTallies)
+
+	p.announce("playing the trace")
+	if err := p.playLines(); err != nil {
+		return err
+	}
+	end := max(time.Duration(p.head.Epochs)*p.head.Epoch, net.Now())
+	p.sleepUntil(end)
+	p.announce("watching two more epochs")
+	if !p.sleepUntil(end + watchEpochs*p.head.Epoch) {
+		return errStopped
+	}
+	p.recordUsage()
+	rec.Watched(net.Now())
+	p.audit.Store(true)
+
+	p.announce("auditing")
+	if !p.runAudit() {
+		return errStopped
+	}
+	return p.failure()
+}
+
+func newPlayer(net Network, rec *history.Recorder, opts Options) *player {
+	head := rec.History().Header
+	p := &player{
+		Options: opts, net: net, rec: rec, head: head,
+		liar:   make([]bool, head.Nodes),
+		mail:   make([]*mailbox, head.Nodes),
+		random: rand.New(rand.NewPCG(opts.Seed, 0)),
+		damage: damage{killed: make([]bool, head.Nodes), paused: make([]bool, head.Nodes)},
+	}
+	for _, peer := range head.Liars {
+		p.liar[peer] = true
+	}
+	for peer := range head.Nodes {
+		if net.Node(peer) == nil {
+			continue
+		}
+		p.mail[peer] = &mailbox{peer: peer}
+		if !p.liar[peer] {
+			p.honest = append(p.honest, peer)
+		}
+	}
+	return p
+}
+
+func (p *player) playLines() error {
+	for {
+		line, err := p.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if !p.sleepUntil(line.At()) {
+			return errStopped
+		}
+		if line.Deliver != "" {
+			p.offer(line)
+		} else {
+			p.schedule(line)
+		}
+		if err := p.failure(); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *player) announce(stage string) {
+	if p.Progress != nil {
+		p.Progress(stage)
+	}
+}
+
+// fail keeps the lab's first failure: a run that left out a fault proves nothing.
+func (p *player) fail(err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.err == nil {
+		p.err = err
+	}
+}
+
+func (p *player) failure() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.err
+}
+
+func (p *player) sleepUntil(t history.Time) bool { return p.net.Sleep(t - p.net.Now()) }
+
+// await polls until done returns true, and says whether it did so by the deadline.
+func (p *player) await(deadline history.Time, done func() bool) bool {
+	for !done() {
+		if p.net.Now() >= deadline || !p.net.Sleep(pollEvery) {
+			return false
+		}
+	}
+	return true
+}
+
+// inParallel runs task(0) to task(n-1) side by side, and waits for them all.
+func (p *player) inParallel(n int, task func(i int)) {
+	var finished atomic.Int64
+	for i := range n {
+		p.net.Go(func() {
+			task(i)
+			finished.Add(1)
+		})
+	}
+	for finished.Load() < int64(n) && p.net.Sleep(postEvery) {
+	}
+}
+
+// draw returns a random number below n.
+func (p *player) draw(n int) int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.random.IntN(n)
+}
+
+// epochStart returns when an epoch begins.
+func (p *player) epochStart(epoch uint64) history.Time {
+	return p.head.Start.Sub(p.head.Zero) + time.Duration(epoch-1)*p.head.Epoch
+}
