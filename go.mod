@@ -11,12 +11,15 @@ require (
 require (
 	github.com/consensys/gnark-crypto v0.22.0
 	github.com/danielgtaylor/huma/v2 v2.40.0
+	github.com/drand/kyber v1.3.3
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a
 	github.com/pelletier/go-toml/v2 v2.4.3
+	github.com/rogpeppe/go-internal v1.16.0
+	golang.org/x/crypto v0.58.0
 	golang.org/x/sys v0.49.0
 )
 
 require (
 	github.com/bits-and-blooms/bitset v1.26.0 // indirect
-	golang.org/x/crypto v0.58.0 // indirect
+	golang.org/x/tools v0.50.0 // indirect
 )

@@ -32,11 +32,19 @@ type asker struct {
 
 func newAsker(cmd *cobra.Command) *asker {
 	a := &asker{}
-	cmd.Flags().StringVar(&a.api, "api", cmp.Or(os.Getenv("TALLYFOLD_API"), home.DefaultAPI), "the `address` of the node's API (or set TALLYFOLD_API)")
+	apiFlag(cmd, &a.api)
 	cmd.Flags().StringVar(&a.dir, "dir", "", "ask the node that runs in this `folder`")
 	cmd.Flags().BoolVar(&a.json, "json", false, "print the answer as JSON")
 	cmd.MarkFlagsMutuallyExclusive("api", "dir")
 	return a
+}
+
+func apiFlag(cmd *cobra.Command, api *string) {
+	cmd.Flags().StringVar(api, "api", cmp.Or(os.Getenv("TALLYFOLD_API"), home.DefaultAPI), "the `address` of the node's API (or set TALLYFOLD_API)")
+}
+
+func connect(address string) *client.Client {
+	return client.New(address, &http.Client{Timeout: askTimeout})
 }
 
 // ask makes a call and prints its answer. In show, a tab starts a column.
@@ -49,7 +57,7 @@ func ask[T any](cmd *cobra.Command, a *asker, call func(context.Context, *client
 		}
 		address = config.API
 	}
-	if answer, err = call(cmd.Context(), client.New(address, &http.Client{Timeout: askTimeout})); err != nil {
+	if answer, err = call(cmd.Context(), connect(address)); err != nil {
 		return answer, advise(err, address)
 	}
 	if a.json {

@@ -13,11 +13,16 @@ import (
 
 // commands lists the constructor of each command.
 var commands = []func() *cobra.Command{
+	newKeygen,
+	newInit,
+	newInstall,
 	newRun,
 	newObserve,
 	newCheck,
 	newPopular,
 	newStatus,
+	newRoster,
+	newCeremony,
 }
 
 // Main runs the command that the process's arguments name, and returns its

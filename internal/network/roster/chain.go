@@ -70,7 +70,10 @@ func (c *Chain) Check(r *Roster) error {
 	case r.Version <= latest:
 		return fmt.Errorf("%w: got version %d, and the latest is %d", ErrOld, r.Version, latest)
 	}
-	if len(r.Keepers) == 0 || len(r.Keepers) != r.Beacon.Keepers() {
+	if r.Beacon.Keepers() == 0 {
+		return fmt.Errorf("roster %d has no beacon key; its keepers must first hold their ceremony", r.Version)
+	}
+	if len(r.Keepers) != r.Beacon.Keepers() {
 		return fmt.Errorf("roster %d names %d keepers, but its beacon key has %d shares", r.Version, len(r.Keepers), r.Beacon.Keepers())
 	}
 	if err := c.genesis.Validate(r.Len()); err != nil {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"tallyfold.org/tallyfold/internal/network/beacon"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
@@ -49,6 +51,16 @@ func (d *Draft) Move(id ID, address string) error {
 // Rekey gives a peer a new key.
 func (d *Draft) Rekey(id ID, key sig.PublicKey) error {
 	return d.edit(id, func(i int) { d.members[i].Key = key })
+}
+
+// DrawKeepers replaces the keepers with those that Seed draws from the members as
+// they now are. The draft has no beacon key until their ceremony makes one.
+func (d *Draft) DrawKeepers(g *genesis.Genesis) {
+	ids := make([]ID, len(d.members))
+	for i, m := range d.members {
+		ids[i] = m.ID
+	}
+	d.Keepers, d.Beacon = DrawKeepers(d.Seed, ids, g.Keepers(len(ids))), beacon.Group{}
 }
 
 func (d *Draft) edit(id ID, change func(position int)) error {

@@ -8,7 +8,8 @@
 //	data/          its log, which it can do without
 //	lock           held by the running node
 //
-// Every write is whole and durable, or does not happen.
+// An authority has keys/, genesis.json and rosters/ too, and signed/, its record of
+// what it has signed. Every write is whole and durable, or does not happen.
 package home
 
 import (

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/network/beacon"
+	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+func newInstall() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "install --dir DIR NETWORK",
+		Short: "Check a network's genesis and rosters, and copy them into one's own folder",
+		Long: `Install makes a folder from keygen part of a network. NETWORK is what init wrote, once
+signed, or a copy of genesis.json and rosters/ from anyone in the network. A first
+keeper's beacon share is unsealed on the way.
+
+Compare the id that it prints with one that you got from someone you trust.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return install(cmd.OutOrStdout(), dir, args[0]) },
+	}
+	requireString(cmd, &dir, "dir", "your folder, made by keygen")
+	return cmd
+}
+
+func install(out io.Writer, dir, from string) error {
+	keys, err := home.ReadKeys(dir)
+	if err != nil {
+		return err
+	}
+	g, chain, err := home.ReadChain(from)
+	if err != nil {
+		return err
+	}
+	if held, err := home.ReadGenesis(dir); err == nil && held.ID() != g.ID() {
+		return fmt.Errorf("%s belongs to network %.8x; use a new folder for %.8x", dir, held.ID(), g.ID())
+	}
+	held, _ := home.ReadRosters(dir) // A new folder has none.
+	for _, r := range held {
+		if offered := chain.Version(r.Version); offered != nil && offered.Digest() != r.Digest() {
+			return fmt.Errorf("%w: %s has another version %d; tell the authorities, who signed both", roster.ErrConflict, dir, r.Version)
+		}
+	}
+	for _, key := range keys {
+		if err := unsealShare(dir, from, chain, key); err != nil {
+			return err
+		}
+	}
+	for version := uint64(len(held)) + 1; version <= chain.Latest().Version; version++ {
+		if err := home.WriteRoster(dir, chain.Version(version)); err != nil {
+			return err
+		}
+	}
+	if err := home.WriteGenesis(dir, g); err != nil {
+		return err
+	}
+	describeNetwork(out, g, chain.Latest())
+	for _, key := range keys {
+		if id, ok := chain.Latest().Find(key.Public()); ok {
+			fmt.Fprintf(out, "\nThis is peer %d. Next: tallyfold run --dir %s\n", id, dir)
+			return nil
+		}
+	}
+	fmt.Fprintf(out, "\nNo key in %s is a peer's in roster %d.\n", dir, chain.Latest().Version)
+	return nil
+}
+
+// unsealShare stores the share that init dealt to key, if it is a first keeper's and
+// the first keepers have not been replaced.
+func unsealShare(dir, from string, chain *roster.Chain, key *sig.PrivateKey) error {
+	first := chain.Version(1)
+	id, ok := first.Find(key.Public())
+	if !ok || !slices.Contains(first.Keepers, id) || chain.Latest().Beacon != first.Beacon {
+		return nil
+	}
+	share, err := disk.Load(sealedPath(from, id), founding.MaxSealedSize, func(sealed []byte) (beacon.KeyShare, error) {
+		return founding.Unseal(sealed, key)
+	})
+	if err != nil {
+		return fmt.Errorf("peer %d keeps the beacon, and needs the share that init sealed for it: %w", id, err)
+	}
+	if !share.Fits(first.Beacon) || first.Keepers[share.Index] != id {
+		return fmt.Errorf("%s is not peer %d's share of this network's beacon; tell the founder", sealedPath(from, id), id)
+	}
+	return home.WriteShare(dir, share)
+}

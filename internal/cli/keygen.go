@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+type keygenOptions struct {
+	dir, role, address string
+	config             home.Config
+	rotate             bool
+}
+
+func newKeygen() *cobra.Command {
+	var o keygenOptions
+	cmd := &cobra.Command{
+		Use:   "keygen --dir DIR [--address HOST:PORT | --role authority | --role source]",
+		Short: "Make a private key, and the public card that introduces it",
+		Long: `Keygen makes a private key in DIR/keys, where it stays, and a public card in
+DIR/card.json. Send the card to whoever founds the network or drafts its next
+roster. For a new peer it also writes DIR/node.toml.`,
+		Example: "  tallyfold keygen --dir node --address mx.example.org:7400",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd.OutOrStdout()) },
+	}
+	requireString(cmd, &o.dir, "dir", "the folder to keep the key in")
+	flags := cmd.Flags()
+	flags.StringVar(&o.role, "role", string(card.Peer), "what the key is for: peer, authority (signs rosters) or source (signs stamps)")
+	flags.StringVar(&o.address, "address", "", "where other peers reach this one")
+	flags.StringVar(&o.config.Listen, "listen", "", "where the node accepts links (default: the address's port, on every interface)")
+	flags.StringVar(&o.config.API, "api", home.DefaultAPI, "where the node serves its HTTP API")
+	flags.BoolVar(&o.rotate, "rotate", false, "add a key beside a peer's present one, for a later roster to change to")
+	return cmd
+}
+
+func (o keygenOptions) run(out io.Writer) error {
+	role := card.Role(o.role)
+	switch _, err := home.ReadKeys(o.dir); {
+	case o.rotate && role != card.Peer:
+		return errors.New("only a peer can change its key; genesis fixes the others")
+	case o.rotate && err != nil:
+		return err
+	case !o.rotate && err == nil:
+		return fmt.Errorf("%s already has a key; use --rotate to add a new one", o.dir)
+	case role == card.Peer && o.address == "":
+		return errors.New("a peer needs --address, the host and port where other peers reach it")
+	}
+	key, err := sig.Generate(rand.Reader)
+	if err != nil {
+		return err
+	}
+	c, err := card.New(key, role, o.address)
+	if err != nil {
+		return err
+	}
+	if role == card.Peer && !o.rotate {
+		_, port, _ := net.SplitHostPort(o.address)
+		o.config.Listen = cmp.Or(o.config.Listen, ":"+port)
+		if err := home.WriteConfig(o.dir, o.config); err != nil {
+			return err
+		}
+	}
+	if err := home.WriteKey(o.dir, key); err != nil {
+		return err
+	}
+	path := filepath.Join(o.dir, "card.json")
+	if err := disk.Write(path, c.Encode(), disk.Public); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Made %s key %v.\nKeep %s secret, and send %s.\n", role, c.Key, home.KeyPath(o.dir, c.Key), path)
+	return nil
+}
+
+// requireString adds a flag that must be given.
+func requireString(cmd *cobra.Command, value *string, name, usage string) {
+	cmd.Flags().StringVar(value, name, "", usage)
+	cobra.CheckErr(cmd.MarkFlagRequired(name))
+}

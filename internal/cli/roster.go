@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/disk"
+)
+
+func newRoster() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "roster",
+		Short: "Change who the peers are, while the network runs",
+		Long: `Anyone drafts the next version of the roster, a quorum of the authorities sign it, and
+anyone submits it to one node, which spreads it. docs/roster.md has the steps.`,
+	}
+	cmd.AddCommand(newRosterDraft(), newRosterShow(), newRosterSign(), newRosterMerge(), newRosterSubmit(), newRosterFetch())
+	return cmd
+}
+
+func readRoster(path string) (*roster.Roster, error) {
+	return disk.Load(path, roster.MaxSize, roster.Decode)
+}
+
+// withinFlag adds the flag from which a new version's first epoch follows.
+func withinFlag(cmd *cobra.Command, within *time.Duration) {
+	cmd.Flags().DurationVar(within, "within", time.Hour, "how long signing and submitting may take; the version takes effect 3 epochs after that")
+}
+
+// firstEpoch returns when a version that follows latest can start, if it is
+// submitted within that long from now.
+func firstEpoch(g *genesis.Genesis, latest *roster.Roster, within time.Duration) uint64 {
+	return max(g.EpochAt(time.Now().Add(within))+roster.Notice, latest.FromEpoch+1)
+}
+
+// describeChanges prints what an authority must see before signing r.
+func describeChanges(out io.Writer, g *genesis.Genesis, previous, r *roster.Roster) {
+	fmt.Fprintf(out, "Roster %d (%.8x): %d peers; a listing takes %d holders\n", r.Version, r.Digest(), r.Len(), g.Threshold(r.Len()))
+	fmt.Fprintf(out, "  takes effect in epoch %d, at %s; submit it before %s\n", r.FromEpoch,
+		g.StartOf(r.FromEpoch).UTC().Format(time.RFC3339), g.StartOf(r.FromEpoch+1-roster.Notice).UTC().Format(time.RFC3339))
+	for _, id := range previous.IDs() {
+		if _, stays := r.Member(id); !stays {
+			fmt.Fprintf(out, "  peer %d leaves\n", id)
+		}
+	}
+	for _, m := range r.Members() {
+		before, was := previous.Member(m.ID)
+		if !was {
+			fmt.Fprintf(out, "  peer %d joins at %q with key %v\n", m.ID, m.Address, m.Key)
+		}
+		if was && before.Address != m.Address {
+			fmt.Fprintf(out, "  peer %d moves to %q\n", m.ID, m.Address)
+		}
+		if was && before.Key != m.Key {
+			fmt.Fprintf(out, "  peer %d changes to key %v\n", m.ID, m.Key)
+		}
+	}
+	if r.Beacon != previous.Beacon || !slices.Equal(r.Keepers, previous.Keepers) {
+		fmt.Fprintf(out, "  new keepers: %v\n", r.Keepers)
+	}
+}

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+func newRosterSubmit() *cobra.Command {
+	var api string
+	cmd := &cobra.Command{
+		Use:   "submit FILE",
+		Short: "Give a signed roster to a running node, which spreads it",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			r, err := readRoster(args[0])
+			if err != nil {
+				return err
+			}
+			accepted, err := connect(api).AddRoster(cmd.Context(), r.Encode())
+			if err != nil {
+				return advise(err, api)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Roster %d was accepted, and takes effect in epoch %d.\n", accepted.Version, accepted.FromEpoch)
+			return nil
+		},
+	}
+	apiFlag(cmd, &api)
+	return cmd
+}
+
+func newRosterFetch() *cobra.Command {
+	var dir, api string
+	cmd := &cobra.Command{
+		Use:   "fetch --dir DIR",
+		Short: "Bring a folder's rosters up to date from a running node",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, chain, err := fetchRosters(cmd.Context(), api, dir)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "The latest is %s.\n", home.RosterPath(dir, chain.Latest().Version))
+			return nil
+		},
+	}
+	requireString(cmd, &dir, "dir", "any folder of the network: a node's or an authority's")
+	apiFlag(cmd, &api)
+	return cmd
+}
+
+// fetchRosters checks and stores the versions that the node at api has and dir lacks.
+func fetchRosters(ctx context.Context, api, dir string) (*genesis.Genesis, *roster.Chain, error) {
+	g, chain, err := home.ReadChain(dir)
+	for err == nil {
+		err = fetchNextRoster(ctx, connect(api), dir, chain)
+	}
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusNotFound {
+		return g, chain, nil
+	}
+	return nil, nil, advise(err, api)
+}
+
+func fetchNextRoster(ctx context.Context, node *client.Client, dir string, chain *roster.Chain) error {
+	data, err := node.Roster(ctx, chain.Latest().Version+1)
+	if err != nil {
+		return err
+	}
+	r, err := roster.Decode(data)
+	if err != nil {
+		return err
+	}
+	if err := chain.Add(r); err != nil {
+		return err
+	}
+	return home.WriteRoster(dir, r)
+}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/network/beacon"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){"tallyfold": func() { os.Exit(Main()) }})
+}
+
+func TestScripts(t *testing.T) {
+	testscript.Run(t, testscript.Params{
+		Dir:                 "testdata",
+		RequireExplicitExec: true,
+		Cmds:                map[string]func(*testscript.TestScript, bool, []string){"stubnode": stubNode},
+	})
+}
+
+// stubNode, given the folder from `init --local`, sets $API to a server that has
+// as much of a node as the roster commands use. Package e2e tries the real one.
+func stubNode(ts *testscript.TestScript, _ bool, args []string) {
+	dir := ts.MkAbs(args[0])
+	g, chain, err := home.ReadChain(home.NodeDir(dir, 0))
+	ts.Check(err)
+	epoch, signed := g.EpochAt(time.Now()), map[int][]byte{}
+	for _, id := range chain.Latest().Keepers {
+		shares, err := home.ReadShares(home.NodeDir(dir, int(id)))
+		ts.Check(err)
+		signed[shares[0].Index] = beacon.BLS.Sign(shares[0], g.ID(), epoch)
+	}
+	value, err := beacon.BLS.Combine(chain.Latest().Beacon, signed)
+	ts.Check(err)
+
+	var mu sync.Mutex
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		version, _ := strconv.ParseUint(req.FormValue("version"), 10, 64)
+		switch {
+		case req.URL.Path == "/v1/status":
+			json.NewEncoder(w).Encode(client.Status{BeaconEpoch: epoch, Beacon: value})
+		case req.Method == http.MethodPost:
+			stubSubmit(w, req, chain)
+		case chain.Version(version) != nil:
+			w.Write(chain.Version(version).Encode())
+		default:
+			http.NotFound(w, req)
+		}
+	}))
+	ts.Defer(server.Close)
+	ts.Setenv("API", server.URL)
+}
+
+func stubSubmit(w http.ResponseWriter, req *http.Request, chain *roster.Chain) {
+	body, _ := io.ReadAll(req.Body)
+	r, err := roster.Decode(body)
+	if err == nil {
+		err = chain.Add(r)
+	}
+	if err != nil {
+		w.WriteHeader(http.StatusConflict)
+		json.NewEncoder(w).Encode(client.Failure{Error: err.Error()})
+		return
+	}
+	json.NewEncoder(w).Encode(client.RosterAccepted{Version: r.Version, FromEpoch: r.FromEpoch})
+}

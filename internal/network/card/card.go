@@ -1,0 +1,93 @@
+// Package card is how people who share no secret introduce their keys: a card is
+// public, says what its key is for, and proves that its maker holds that key.
+//
+// A card does not say who its maker is. Whoever enrols it must find that out.
+package card
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// MaxSize is the most bytes in an encoded card.
+const MaxSize = 4 << 10
+
+const domain sig.Domain = "card"
+
+// anyNetwork has the id zero, since cards are made before their network is.
+var anyNetwork = sig.NewNetwork([32]byte{})
+
+// Role is what a key is for.
+type Role string
+
+// The roles.
+const (
+	Peer      Role = "peer"
+	Authority Role = "authority" // signs rosters
+	Source    Role = "source"    // signs stamps
+)
+
+// Card introduces a key.
+type Card struct {
+	Role    Role          `json:"role"`
+	Key     sig.PublicKey `json:"key"`
+	Address string        `json:"address,omitempty"` // a peer's
+	Proof   []byte        `json:"proof"`
+}
+
+// New returns key's card. Only a peer has an address.
+func New(key *sig.PrivateKey, role Role, address string) (Card, error) {
+	c := Card{Role: role, Key: key.Public(), Address: address}
+	c.Proof = anyNetwork.Sign(key, domain, c.body())
+	return c, c.validate()
+}
+
+// Encode returns the card as a line of JSON.
+func (c Card) Encode() []byte {
+	data, _ := json.Marshal(c) // Strings and bytes always encode.
+	return append(data, '\n')
+}
+
+// Decode reads a card and checks its proof.
+func Decode(data []byte) (c Card, err error) {
+	if len(data) > MaxSize {
+		return c, fmt.Errorf("%d bytes is too long for a card", len(data))
+	}
+	if err := json.Unmarshal(data, &c); err != nil {
+		return c, fmt.Errorf("not a card made by `tallyfold keygen`: %w", err)
+	}
+	if !anyNetwork.Verify(c.Key, domain, c.body(), c.Proof) {
+		return c, errors.New("the card is not as its key signed it; ask its owner for a fresh copy")
+	}
+	return c, c.validate()
+}
+
+func (c Card) body() []byte { return []byte(string(c.Role) + "\x00" + c.Address) }
+
+func (c Card) validate() error {
+	switch {
+	case c.Role == Peer:
+		return CheckAddress(c.Address)
+	case c.Role != Authority && c.Role != Source:
+		return fmt.Errorf("unknown role %q; choose %s, %s or %s", c.Role, Peer, Authority, Source)
+	case c.Address != "":
+		return fmt.Errorf("only a peer has an address; the role is %s", c.Role)
+	}
+	return nil
+}
+
+// CheckAddress reports why other peers could not dial address, if its form shows it.
+func CheckAddress(address string) error {
+	host, port, _ := net.SplitHostPort(address)
+	number, err := strconv.ParseUint(port, 10, 16)
+	if err != nil || number == 0 || host == "" || net.ParseIP(host).IsUnspecified() || len(address) > roster.MaxAddress {
+		return fmt.Errorf("address %.80q is not a host and port that other peers can dial, such as mx.example.org:7400", address)
+	}
+	return nil
+}

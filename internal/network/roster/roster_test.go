@@ -1,0 +1,120 @@
+package roster_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+func TestDraftChangesMembers(t *testing.T) {
+	first := found(t).Roster
+	d := first.Next(9)
+	joined := d.Join(sig.PublicKey{1}, "new:1")
+	for _, err := range []error{d.Leave(0), d.Move(3, "moved:1"), d.Rekey(4, sig.PublicKey{2})} {
+		check(t, err)
+	}
+	if d.Leave(0) == nil {
+		t.Error("a peer left twice")
+	}
+	r, err := d.Roster()
+	check(t, err)
+
+	want := append(first.Members()[1:], roster.Member{ID: 12, Key: sig.PublicKey{1}, Address: "new:1"})
+	want[2].Address, want[3].Key = "moved:1", sig.PublicKey{2}
+	if !slices.Equal(r.Members(), want) || joined != 12 {
+		t.Errorf("members are %v, want %v", r.Members(), want)
+	}
+	for _, id := range []roster.ID{0, 4} {
+		old, _ := first.Key(id)
+		if _, ok := r.Find(old); ok {
+			t.Errorf("peer %d's old key is still found", id)
+		}
+	}
+}
+
+func TestNewRefuses(t *testing.T) {
+	a, b := roster.Member{ID: 0, Key: sig.PublicKey{1}}, roster.Member{ID: 1, Key: sig.PublicKey{2}}
+	for name, tc := range map[string]struct {
+		keepers []roster.ID
+		members []roster.Member
+	}{
+		"nobody":            {},
+		"an id twice":       {members: []roster.Member{a, {ID: a.ID, Key: b.Key}}},
+		"a key twice":       {members: []roster.Member{a, {ID: b.ID, Key: a.Key}}},
+		"a long address":    {members: []roster.Member{{Address: string(make([]byte, 256))}}},
+		"a keeper twice":    {[]roster.ID{1, 1}, []roster.Member{a, b}},
+		"an unknown keeper": {[]roster.ID{2}, []roster.Member{a, b}},
+	} {
+		if _, err := roster.New(roster.Header{Keepers: tc.keepers}, tc.members); err == nil {
+			t.Errorf("accepted %s", name)
+		}
+	}
+}
+
+func TestEveryTruncationIsRefused(t *testing.T) {
+	data := found(t).Roster.Encode()
+	for size := range data {
+		if _, err := roster.Decode(data[:size]); err == nil {
+			t.Fatalf("accepted the first %d of %d bytes", size, len(data))
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(found(f).Roster.Encode())
+	f.Add(large(f, 2))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r, err := roster.Decode(data)
+		if err != nil {
+			return
+		}
+		again, err := roster.New(r.Header, r.Members())
+		if err != nil || !bytes.Equal(again.With(r.Signatures()...).Encode(), data) {
+			t.Errorf("a roster has two encodings (%v)", err)
+		}
+		for _, m := range r.Members() {
+			id, _ := r.Find(m.Key)
+			if found, _ := r.Member(id); found != m {
+				t.Errorf("looked up %v, and found %v", m, found)
+			}
+		}
+	})
+}
+
+func large(t testing.TB, n int) []byte {
+	members := make([]roster.Member, n)
+	for i := range members {
+		members[i] = roster.Member{ID: roster.ID(i), Address: fmt.Sprintf("10.%d.%d.%d:7400", i>>16, i>>8&255, i&255)}
+		binary.BigEndian.PutUint32(members[i].Key[:], uint32(i))
+	}
+	r, err := roster.New(roster.Header{}, members)
+	check(t, err)
+	return r.Encode()
+}
+
+func TestLargeRosterFitsIn32MiB(t *testing.T) {
+	data := large(t, 400_000)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := roster.Decode(data)
+	runtime.ReadMemStats(&after)
+	if used := after.TotalAlloc - before.TotalAlloc; err != nil || used > 32<<20 {
+		t.Errorf("400,000 members took %d bytes (%v)", used, err)
+	}
+}
+
+func BenchmarkDecode400000(b *testing.B) {
+	data := large(b, 400_000)
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := roster.Decode(data)
+		check(b, err)
+	}
+	b.ReportMetric(float64(len(data)), "encoded-B")
+}
