@@ -28,6 +28,7 @@ var (
 	size    = flag.Int("size", 500, "bytes in a frame")
 	warmup  = flag.Duration("warmup", 4*time.Second, "time for the links to come up")
 	measure = flag.Duration("measure", 6*time.Second, "time measured")
+	port    = flag.Int("port", 7411, "port to listen on; runs side by side need one each")
 	index   = flag.Int("index", -1, "set in the copies: which this is")
 	begin   = flag.Int64("begin", 0, "set in the copies: when to start measuring, in Unix nanoseconds")
 )
@@ -86,7 +87,7 @@ func runAll() error {
 	return nil
 }
 
-func address(i int) string { return fmt.Sprintf("127.201.%d.%d:7411", i/250, 1+i%250) }
+func address(i int) string { return fmt.Sprintf("127.201.%d.%d:%d", i/250, 1+i%250, *port) }
 
 func key(i int) *sig.PrivateKey {
 	k, _ := sig.Generate(rand.NewChaCha8([32]byte{byte(i), byte(i >> 8)})) // This reader never fails.
