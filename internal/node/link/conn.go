@@ -3,6 +3,7 @@ package link
 import (
 	"crypto/tls"
 	"encoding/binary"
+	"io"
 	"net"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -67,10 +68,14 @@ func (c *conn) open(b *buffers, emit func(header uint32, frame []byte)) error {
 		}); err != nil {
 			return err
 		}
-		if err == errDrained {
+		switch err {
+		case nil:
+		case errDrained:
 			return nil
-		} else if err != nil {
-			return err
+		case io.EOF:
+			return errClosed
+		default:
+			return errMalformed
 		}
 	}
 }

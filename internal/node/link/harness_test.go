@@ -127,13 +127,17 @@ func (b *bed) exchange(x, y *node) {
 	b.until("an exchange", func() bool { return len(x.frames[y.id]) == 1 && len(y.frames[x.id]) == 1 })
 }
 
-// intrude dials a node by hand as peer id, with a configuration that change may spoil.
-func (b *bed) intrude(target *node, id roster.ID, change func(*tls.Config)) *tls.Conn {
-	config := &tls.Config{
+func clientConfig(target *node, id roster.ID) *tls.Config {
+	return &tls.Config{
 		InsecureSkipVerify: true,
 		NextProtos:         []string{target.protocol},
 		Certificates:       []tls.Certificate{*selfSigned(keyOf(id).Std())},
 	}
+}
+
+// intrude dials a node by hand as peer id, with a configuration that change may spoil.
+func (b *bed) intrude(target *node, id roster.ID, change func(*tls.Config)) *tls.Conn {
+	config := clientConfig(target, id)
 	change(config)
 	b.poll(target)
 	c := tls.Client(b.connect(target), config)

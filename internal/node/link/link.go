@@ -111,7 +111,7 @@ const (
 	errHandshake                // not TLS 1.3, or given up halfway
 	errBusy                     // over maxHandshakes
 	errDuplicate                // the neighbour has another connection
-	errMalformed                // a frame over MaxFrameBytes
+	errMalformed                // a frame over MaxFrameBytes, or a bad TLS record
 	errSlowReader               // over MaxQueuedBytes
 	errReset                    // by our caller
 	reasons

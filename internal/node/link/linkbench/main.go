@@ -4,6 +4,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -18,12 +19,13 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/link"
+	"tallyfold.org/tallyfold/internal/node/tick"
 )
 
 var (
 	nodes   = flag.Int("nodes", 200, "processes")
 	links   = flag.Int("links", 66, "links of each, an even number below -nodes")
-	tick    = flag.Duration("tick", 100*time.Millisecond, "time between polls")
+	period  = flag.Duration("tick", 100*time.Millisecond, "time between polls")
 	rate    = flag.Float64("rate", 132, "frames that each sends a second")
 	size    = flag.Int("size", 500, "bytes in a frame")
 	warmup  = flag.Duration("warmup", 4*time.Second, "time for the links to come up")
@@ -110,20 +112,22 @@ func runOne() error {
 	mesh.SetIdentity(roster.ID(*index), key(*index))
 	mesh.SetNeighbours(neighbours)
 
-	ticker, frame, sent, owed := time.NewTicker(*tick), make([]byte, *size), 0, 0.0
+	frame, sent, owed := make([]byte, *size), 0, 0.0
 	runUntil := func(end time.Time) (ticks, frames int64) {
-		for ; time.Now().Before(end); ticks++ {
-			<-ticker.C
+		ctx, cancel := context.WithDeadline(context.Background(), end)
+		defer cancel()
+		tick.Every(ctx, *period, func() {
+			ticks++
 			mesh.Poll(func(e link.Event) {
 				if e.Kind == link.Frame {
 					frames++
 				}
 			})
-			for owed += *rate * tick.Seconds(); owed >= 1; owed-- {
+			for owed += *rate * period.Seconds(); owed >= 1; owed-- {
 				mesh.Send(neighbours[sent%len(neighbours)].ID, frame)
 				sent++
 			}
-		}
+		})
 		return ticks, frames
 	}
 	start := time.Unix(0, *begin)
@@ -133,7 +137,7 @@ func runOne() error {
 	total, rss := usage()
 	stats := mesh.Stats()
 	fmt.Println(int64(total-setup), int64(setup), ticks, frames, stats.Handshakes, rss, stats.Links)
-	runUntil(time.Now().Add(5 * *tick)) // Let the others finish before their links go.
+	runUntil(time.Now().Add(5 * *period)) // Let the others finish before their links go.
 	return nil
 }
 

@@ -1,0 +1,13 @@
+//go:build !linux
+
+package tick
+
+import (
+	"context"
+	"time"
+)
+
+// Every calls do at once and then each period, until ctx is done.
+func Every(ctx context.Context, period time.Duration, do func()) {
+	withGoTimer(ctx, period, do)
+}
