@@ -32,7 +32,7 @@ type conn struct {
 }
 
 func newConn(tcp net.Conn, config *tls.Config, outgoing bool) *conn {
-	c := &conn{socket: socket{Conn: tcp}, outgoing: outgoing}
+	c := &conn{socket: socket{Conn: tcp, handshake: io.LimitedReader{R: tcp, N: maxHandshakeBytes}}, outgoing: outgoing}
 	if outgoing {
 		c.tls = tls.Client(&c.socket, config)
 	} else {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"net"
+	"slices"
 	"testing"
 	"time"
 )
@@ -27,6 +28,9 @@ func TestOutsidersAreDroppedAndCounted(t *testing.T) {
 		{"no network", func(c *tls.Config) { c.NextProtos = nil }, errStranger},
 		{"borrowed certificate", func(c *tls.Config) { c.Certificates[0].PrivateKey = keyOf(4).Std() }, errHandshake},
 		{"no certificate", func(c *tls.Config) { c.Certificates = nil }, errHandshake},
+		{"huge chain", func(c *tls.Config) {
+			c.Certificates[0].Certificate = slices.Repeat(c.Certificates[0].Certificate, 100)
+		}, errHandshake},
 		{"TLS 1.2", func(c *tls.Config) { c.MaxVersion = tls.VersionTLS12 }, errHandshake},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
@@ -137,17 +141,20 @@ func TestStalledHandshakesAreCappedAndCannotCutUsOff(t *testing.T) {
 }
 
 func TestOneKeyInTwoProgramsDoesNotFlap(t *testing.T) {
-	for side := range 2 {
-		b := &bed{T: t}
-		b.pair()
-		first, other := b.nodes[side], b.nodes[1-side]
-		twin := b.start(first.id).knows(other.entry())
-		downs := other.downs
-		b.until("the twin's tries", func() bool { return twin.Stats().Dials+first.Stats().Dials >= 5 })
-		// The lower id's dial may oust the higher's, once.
-		if other.downs > downs+1 {
-			t.Errorf("the link went down %d times", other.downs-downs)
-		}
+	for side, name := range []string{"lower id", "higher id"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := &bed{T: t}
+			b.pair()
+			first, other := b.nodes[side], b.nodes[1-side]
+			twin := b.start(first.id).knows(other.entry())
+			downs := other.downs
+			b.until("the twin's tries", func() bool { return twin.Stats().Dials+first.Stats().Dials >= 5 })
+			// The lower id's dial may oust the higher's, once.
+			if other.downs > downs+1 {
+				t.Errorf("the link went down %d times", other.downs-downs)
+			}
+		})
 	}
 }
 

@@ -36,6 +36,8 @@ const (
 	// maxHandshakes caps the incoming handshakes under way, and those begun in
 	// any second. A stranger who uses them all up cannot stop us from dialling.
 	maxHandshakes = 256
+	// maxHandshakeBytes caps what is read from a stranger. An honest one needs under 1 KiB.
+	maxHandshakeBytes = 8 << 10
 )
 
 const (

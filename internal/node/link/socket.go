@@ -13,10 +13,11 @@ import (
 // gives what fill fetched, and Write queues what the kernel will not take.
 type socket struct {
 	net.Conn
-	detached bool
-	fd       int
-	in       []byte // borrowed from fill's caller
-	out      []byte
+	handshake io.LimitedReader // reads Conn until detached
+	detached  bool
+	fd        int
+	in        []byte // borrowed from fill's caller
+	out       []byte
 }
 
 // detach takes the socket away from the Go runtime, which would wake a thread
@@ -56,7 +57,7 @@ var errDrained error = unix.EAGAIN
 
 func (s *socket) Read(p []byte) (int, error) {
 	if !s.detached {
-		return s.Conn.Read(p)
+		return s.handshake.Read(p)
 	}
 	if len(s.in) == 0 {
 		return 0, errDrained
