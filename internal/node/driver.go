@@ -27,6 +27,7 @@ type mesh interface {
 // surroundings is all that a driver touches besides its machine.
 type surroundings struct {
 	now        func() clock.Time
+	every      func(ctx context.Context, period time.Duration, do func())
 	mesh       mesh
 	syncLog    func() error
 	keepRoster func(*roster.Roster)
@@ -80,12 +81,7 @@ func (d *driver) run(ctx context.Context) {
 			d.sync()
 		}
 	})
-	ticker := time.NewTicker(peer.TickEvery)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		d.tick()
-		<-ticker.C
-	}
+	d.every(ctx, peer.TickEvery, d.tick)
 }
 
 func (d *driver) tick() {

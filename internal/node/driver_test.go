@@ -17,6 +17,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/link"
+	"tallyfold.org/tallyfold/internal/node/tick"
 	"tallyfold.org/tallyfold/internal/peer"
 )
 
@@ -43,8 +44,8 @@ func withRig(t *testing.T, test func(*testing.T, *rig)) {
 		r := &rig{list: list.New(), disk: make(chan error)}
 		start := time.Now()
 		r.driver = newDriver(r, surroundings{
-			now:  func() clock.Time { return clock.Time{Wall: time.Now(), Mono: time.Since(start)} },
-			mesh: r, syncLog: func() error { return <-r.disk }, log: slog.New(slog.DiscardHandler),
+			now:   func() clock.Time { return clock.Time{Wall: time.Now(), Mono: time.Since(start)} },
+			every: tick.Portable, mesh: r, syncLog: func() error { return <-r.disk }, log: slog.New(slog.DiscardHandler),
 			keepRoster: func(*roster.Roster) { r.note("keep roster") },
 		})
 		ctx, stop := context.WithCancel(t.Context())

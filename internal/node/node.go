@@ -26,6 +26,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/api"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/link"
+	"tallyfold.org/tallyfold/internal/node/tick"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/peer"
 )
@@ -86,7 +87,7 @@ func Run(ctx context.Context, dir string, opts Options) error {
 	}
 
 	n := &node{home: h, log: opts.Log}
-	n.driver = newDriver(machine, surroundings{now: newClock(), mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, log: n.log})
+	n.driver = newDriver(machine, surroundings{now: newClock(), every: tick.Every, mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, log: n.log})
 	n.log.Info("started", "dir", dir, "listen", mesh.Addr().String(), "api", "http://"+clients.Addr().String())
 	defer n.log.Info("stopped")
 	return errors.Join(n.run(ctx, clients, hangups, opts), log.Sync())

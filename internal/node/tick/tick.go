@@ -11,7 +11,8 @@ import (
 	"time"
 )
 
-func withGoTimer(ctx context.Context, period time.Duration, do func()) {
+// Portable is Every on a Go timer, which also works under a fake clock.
+func Portable(ctx context.Context, period time.Duration, do func()) {
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for ctx.Err() == nil {

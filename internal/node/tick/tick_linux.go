@@ -12,7 +12,7 @@ import (
 // Every calls do at once and then each period, until ctx is done.
 func Every(ctx context.Context, period time.Duration, do func()) {
 	if withKernelTimer(ctx, period, do) != nil {
-		withGoTimer(ctx, period, do)
+		Portable(ctx, period, do)
 	}
 }
 

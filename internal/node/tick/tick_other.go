@@ -9,5 +9,5 @@ import (
 
 // Every calls do at once and then each period, until ctx is done.
 func Every(ctx context.Context, period time.Duration, do func()) {
-	withGoTimer(ctx, period, do)
+	Portable(ctx, period, do)
 }

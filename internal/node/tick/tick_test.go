@@ -8,7 +8,7 @@ import (
 
 func TestTicksArePacedAndStop(t *testing.T) {
 	const period, want = 5 * time.Millisecond, 10
-	for name, every := range map[string]func(context.Context, time.Duration, func()){"Every": Every, "Go timer": withGoTimer} {
+	for name, every := range map[string]func(context.Context, time.Duration, func()){"Every": Every, "Go timer": Portable} {
 		ctx, cancel := context.WithCancel(t.Context())
 		start, ticks := time.Now(), 0
 		every(ctx, period, func() {
