@@ -72,7 +72,8 @@ func Run(ctx context.Context, dir string, opts Options) error {
 		return fmt.Errorf("opening the log: %w", err)
 	}
 	defer log.Close()
-	machine, err := newMachine(h, log, opts)
+	now := newClock()
+	machine, err := newMachine(h, log, now(), opts)
 	if err != nil {
 		return err
 	}
@@ -87,20 +88,20 @@ func Run(ctx context.Context, dir string, opts Options) error {
 	}
 
 	n := &node{home: h, log: opts.Log}
-	n.driver = newDriver(machine, surroundings{now: newClock(), every: tick.Every, mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, log: n.log})
+	n.driver = newDriver(machine, surroundings{now: now, every: tick.Every, mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, log: n.log})
 	n.log.Info("started", "dir", dir, "listen", mesh.Addr().String(), "api", "http://"+clients.Addr().String())
 	defer n.log.Info("stopped")
 	return errors.Join(n.run(ctx, clients, hangups, opts), log.Sync())
 }
 
 // newMachine replays the log.
-func newMachine(h *home.Home, log *wal.Log, opts Options) (peer.Machine, error) {
+func newMachine(h *home.Home, log *wal.Log, now clock.Time, opts Options) (peer.Machine, error) {
 	cfg := peer.Config{
 		Genesis: h.Genesis, Network: sig.NewNetwork(h.Genesis.ID()), Beacon: beacon.BLS,
 		Rosters: h.Rosters, Keys: h.Keys, Shares: h.Shares, Log: log,
 	}
 	rand.Read(cfg.Seed[:])
-	machine, err := newPeer(cfg)
+	machine, err := peer.New(cfg, now)
 	if err != nil {
 		return nil, fmt.Errorf("starting the peer in %s: %w", h.Dir, err)
 	}
@@ -109,8 +110,6 @@ func newMachine(h *home.Home, log *wal.Log, opts Options) (peer.Machine, error) 
 	}
 	return machine, nil
 }
-
-func newPeer(peer.Config) (peer.Machine, error) { return nil, errors.New("this build has no protocol") }
 
 // run returns when nothing is using the machine any more.
 func (n *node) run(ctx context.Context, clients net.Listener, hangups <-chan os.Signal, opts Options) error {

@@ -11,7 +11,10 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/holder"
+	"tallyfold.org/tallyfold/internal/count/inquiry"
 	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -56,13 +59,13 @@ type Machine interface {
 }
 
 // TallyTimeout bounds the wait for a committee's tallies.
-const TallyTimeout = 2500 * time.Millisecond
+const TallyTimeout = inquiry.Timeout
 
 // Errors that a client can do something about. Observe's others mean a bad observation.
 var (
 	ErrNoEpoch    = errors.New("this node has no epoch yet")
-	ErrOverloaded = errors.New("this node has more than it can take; try again shortly")
-	ErrDisk       = errors.New("this node's disk has failed")
+	ErrOverloaded = holder.ErrOverloaded
+	ErrDisk       = holder.ErrDisk
 	ErrEpochGone  = errors.New("that epoch is not kept")
 )
 
@@ -82,13 +85,12 @@ type Config struct {
 // Log is the peer's disk. Nothing appended is safe until the driver has synced it.
 type Log interface {
 	Replay(each func(epoch uint64, offset int64, record []byte)) (damaged bool, err error)
-	Append(epoch uint64, record []byte) (offset int64, err error)
-	Read(epoch uint64, offset int64, into []byte) error
+	role.Log
 	Drop(before uint64) error
 }
 
 // Mark is a place in the order of appends.
-type Mark uint64
+type Mark = role.Mark
 
 // Effects is the work that a tick leaves to the driver.
 type Effects struct {

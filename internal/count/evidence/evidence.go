@@ -25,8 +25,9 @@ const (
 // Evidence is a source's index (0 in a claim), a date in Unix milliseconds and a signature.
 const (
 	headerBytes = 1 + 6
+	minBytes    = headerBytes + sig.SignatureSize
 	// MaxBytes bounds the evidence of any scheme.
-	MaxBytes = headerBytes + 64
+	MaxBytes = minBytes
 )
 
 // Report is a holder's word that it holds an item, with its evidence.

@@ -1,0 +1,85 @@
+package evidence
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Digest names a report with its evidence. Receipts are for digests.
+func (r Report) Digest() [32]byte {
+	b := append(make([]byte, 0, 192), "tallyfold/v1/report\x00"...)
+	b = binary.BigEndian.AppendUint32(b, uint32(r.Holder))
+	b = append(append(b, byte(len(r.Item))), r.Item...)
+	return sha256.Sum256(append(b, r.Evidence...))
+}
+
+// Short is how a digest or root is named where the reader already has the whole.
+func Short(digest [32]byte) uint64 { return binary.BigEndian.Uint64(digest[:]) }
+
+// Pack appends the report's wire form.
+func (r Report) Pack(b []byte) []byte {
+	return r.PackHolder(r.Item.Pack(b))
+}
+
+// PackHolder appends the report without its item, for a list that is all of one item.
+func (r Report) PackHolder(b []byte) []byte {
+	return wire.Append(wire.AppendUint32(b, uint32(r.Holder)), r.Evidence)
+}
+
+// Pack appends the item's wire form.
+func (i Item) Pack(b []byte) []byte { return append(append(b, byte(len(i))), i...) }
+
+var errMalformed = errors.New("malformed report")
+
+// ReadItem is the inverse of Item.Pack.
+func ReadItem(r *wire.Reader) (Item, error) {
+	item := r.Sized()
+	if !WellFormed(item) {
+		return "", errMalformed
+	}
+	return Item(item), nil
+}
+
+// ReadHolder is the inverse of PackHolder. The evidence points into the input.
+func ReadHolder(r *wire.Reader, item Item) (Report, error) {
+	report := Report{item, roster.ID(r.Uint32()), r.Sized()}
+	if r.Err() != nil || len(report.Evidence) < minBytes || len(report.Evidence) > MaxBytes {
+		return Report{}, errMalformed
+	}
+	return report, nil
+}
+
+// Read is the inverse of Report.Pack.
+func Read(r *wire.Reader) (Report, error) {
+	item, err := ReadItem(r)
+	if err != nil {
+		return Report{}, err
+	}
+	return ReadHolder(r, item)
+}
+
+// Unpack reads a run of packed reports.
+func Unpack(b []byte) ([]Report, error) {
+	reports := make([]Report, 0, len(b)/100+1)
+	for r := wire.NewReader(b); r.More(); {
+		report, err := Read(r)
+		if err != nil {
+			return nil, err
+		}
+		reports = append(reports, report)
+	}
+	return reports, nil
+}
+
+// PackAll is the inverse of Unpack.
+func PackAll(reports []Report) []byte {
+	b := make([]byte, 0, 112*len(reports))
+	for _, r := range reports {
+		b = r.Pack(b)
+	}
+	return b
+}

@@ -1,0 +1,148 @@
+// Package holder is a peer's work for its own mail: it keeps what the relay has
+// seen, reports each item once in every epoch for which it holds it, and goes on
+// until a committee has saved the report.
+//
+// A majority of receipts can be all liars', so it does not stop there: it also
+// asks down every lane whether the bundle really came, and sends the report again
+// to whoever says no.
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// maxHeldPerSecond, times an epoch's length, bounds the items first seen in one
+// epoch. It is 70 times an average relay's mail, and within members' quotas.
+const maxHeldPerSecond = 1000
+
+// Observe's errors that are not the observation's fault.
+var (
+	ErrOverloaded = errors.New("this node has more than it can take; try again shortly")
+	ErrDisk       = errors.New("this node's disk has failed")
+)
+
+// Holder has a peer's sightings, and an Outbox for each epoch.
+type Holder struct {
+	*role.Kit
+	held     map[uint64]*sightings // by the epoch of their evidence
+	outboxes map[uint64]*Outbox
+	routes   map[routeKey]*route
+}
+
+type sightings struct {
+	evidence map[evidence.Item][]byte
+	order    []evidence.Item
+}
+
+// New returns a holder that holds nothing.
+func New(k *role.Kit) *Holder {
+	return &Holder{Kit: k, held: map[uint64]*sightings{}, outboxes: map[uint64]*Outbox{}, routes: map[routeKey]*route{}}
+}
+
+// Observe checks and logs a sighting made in the given epoch, and returns the
+// epoch of its evidence. A repeat changes nothing.
+func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint64, error) {
+	r := evidence.Report{Item: item, Holder: h.Self, Evidence: slices.Clone(proof)}
+	if key := h.KeyAt(h.Genesis.EpochAt(h.Now.Wall)); item.Scheme() == evidence.Claim && key != nil {
+		r.Evidence = evidence.NewClaim(h.Network, key, item.Fingerprint(), h.Self, h.Now.Wall)
+	}
+	date := evidence.Date(r.Evidence)
+	dated := h.Genesis.EpochAt(date)
+	if ahead := date.Sub(h.Now.Wall); ahead > 2*clock.Skew && len(r.Evidence) == evidence.MaxBytes {
+		return 0, fmt.Errorf("the evidence is dated %v ahead of this node's clock", ahead)
+	}
+	rules := evidence.Rules{Genesis: h.Genesis, Network: h.Network, Rosters: h.Rosters, Epoch: max(dated, current)}
+	if err := rules.Check(r); err != nil {
+		return 0, err
+	}
+	if s := h.held[dated]; s == nil || s.evidence[item] == nil {
+		if s != nil && len(s.order) >= int(maxHeldPerSecond*h.Genesis.Epoch.Seconds()) {
+			return 0, ErrOverloaded
+		}
+		if _, ok := h.Disk.Append(dated, &wire.Record_Sighting{Sighting: r.Pack(nil)}); !ok {
+			return 0, ErrDisk
+		}
+		h.hold(dated, r)
+	}
+	h.Disk.Want(h.Disk.Appended())
+	return dated, nil
+}
+
+// Replay holds a sighting that is in the log.
+func (h *Holder) Replay(dated uint64, packed []byte) {
+	if r, err := evidence.Read(wire.NewReader(slices.Clone(packed))); err == nil && r.Holder == h.Self {
+		h.hold(dated, r)
+	}
+}
+
+func (h *Holder) hold(dated uint64, r evidence.Report) {
+	s := h.held[dated]
+	if s == nil {
+		s = &sightings{evidence: map[evidence.Item][]byte{}}
+		h.held[dated] = s
+	}
+	s.evidence[r.Item], s.order = r.Evidence, append(s.order, r.Item)
+	for epoch := dated; epoch < dated+uint64(h.Genesis.Hold); epoch++ {
+		if o := h.outboxes[epoch]; o != nil {
+			o.add(r, &o.fresh)
+		}
+	}
+}
+
+// firstHeld returns the oldest epoch whose sightings are reported in this one.
+func (h *Holder) firstHeld(epoch uint64) uint64 { return epoch - min(epoch, uint64(h.Genesis.Hold-1)) }
+
+// Open starts reporting in an epoch. Where an item was seen more than once, the
+// oldest evidence is used, since only evidence older than the beacon can be sampled.
+func (h *Holder) Open(v *role.View) *Outbox {
+	o := newOutbox(h, v)
+	for dated := h.firstHeld(v.Epoch); dated <= v.Epoch; dated++ {
+		if s := h.held[dated]; s != nil {
+			for _, item := range s.order {
+				o.add(evidence.Report{Item: item, Holder: h.Self, Evidence: s.evidence[item]}, &o.backlog)
+			}
+		}
+	}
+	o.pace = max(minPerSecond, float64(len(o.backlog))/(h.Genesis.Epoch/backlogShare).Seconds())
+	h.outboxes[v.Epoch] = o
+	return o
+}
+
+// Close ends an epoch's reporting.
+func (h *Holder) Close(epoch uint64) { delete(h.outboxes, epoch) }
+
+// Expire forgets what no epoch from this one on needs, and returns the oldest epoch that it keeps.
+func (h *Holder) Expire(oldest uint64) uint64 {
+	kept := h.firstHeld(oldest)
+	maps.DeleteFunc(h.held, func(dated uint64, _ *sightings) bool { return dated < kept })
+	maps.DeleteFunc(h.routes, func(k routeKey, _ *route) bool { return k.version < h.Rosters.At(oldest).Version })
+	return kept
+}
+
+// Evidence returns what this peer would report an item with in an epoch, or nil.
+func (h *Holder) Evidence(item evidence.Item, epoch uint64) []byte {
+	for dated := h.firstHeld(epoch); dated <= epoch; dated++ {
+		if s := h.held[dated]; s != nil && s.evidence[item] != nil {
+			return s.evidence[item]
+		}
+	}
+	return nil
+}
+
+// Held returns the number of sightings that count in an epoch.
+func (h *Holder) Held(epoch uint64) (n int) {
+	for dated := h.firstHeld(epoch); dated <= epoch; dated++ {
+		if s := h.held[dated]; s != nil {
+			n += len(s.order)
+		}
+	}
+	return n
+}

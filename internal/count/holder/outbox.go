@@ -1,0 +1,225 @@
+package holder
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+const (
+	// backlogShare spreads the reports that an epoch starts with over this part of it.
+	backlogShare = 4
+	// minPerSecond is the least pace of those, and of retries.
+	minPerSecond = 40
+	// parcelBytes ends a parcel of reports.
+	parcelBytes = 64 << 10
+	// startPatience is how long a peer that has just started waits for its links.
+	startPatience = 3 * time.Second
+)
+
+// Outbox is this peer's reports for one epoch.
+type Outbox struct {
+	*role.View
+	holder   *Holder
+	byItem   map[evidence.Item]*report
+	byDigest map[uint64]*report
+	pending  int
+
+	fresh   []*report // sent at once
+	backlog []*report // sent at a pace, newest first: those are the campaigns still running
+	retries []*report // at a pace too, or an overloaded network would be sent ever more
+	waiting []timer
+	pace    float64
+	credit  struct{ backlog, retries float64 }
+	ticked  time.Duration
+	inTouch bool
+
+	parcels    map[parcelKey][]byte
+	placements placements
+}
+
+type report struct {
+	item     evidence.Item
+	evidence []byte
+	receipts role.Extent // 0 until it is saved
+	sampled  bool
+	queued   bool
+	tries    uint8
+	// placed has a bit for each attempt whose committee has named a bundle with the report in it.
+	placed uint8
+	// changes is each attempt's route's, plus one, when the report last went that way; else 0.
+	changes [role.Attempts]uint8
+}
+
+// done needs the item's own committee even if a fallback gave the receipts:
+// only there are all of the item's holders counted together.
+func (r *report) done() bool { return r.receipts != 0 && r.placed&1 != 0 }
+
+type timer struct {
+	*report
+	due   time.Duration
+	tries uint8
+}
+
+type parcelKey struct {
+	committee, lane int
+	saved           bool
+}
+
+func newOutbox(h *Holder, v *role.View) *Outbox {
+	return &Outbox{
+		View: v, holder: h, ticked: v.Now.Mono,
+		byItem: map[evidence.Item]*report{}, byDigest: map[uint64]*report{}, parcels: map[parcelKey][]byte{},
+		placements: placements{byRoot: map[uint64]*placement{}, byCommittee: map[int]*probing{}},
+	}
+}
+
+func (o *Outbox) whole(r *report) evidence.Report {
+	return evidence.Report{Item: r.item, Holder: o.Self, Evidence: r.evidence}
+}
+
+func (o *Outbox) add(e evidence.Report, queue *[]*report) {
+	if o.byItem[e.Item] != nil {
+		return
+	}
+	r := &report{item: e.Item, evidence: e.Evidence}
+	o.byItem[e.Item], o.byDigest[evidence.Short(e.Digest())] = r, r
+	if o.BaseCutoff == role.AllTickets || o.Ticket(o.Committee(e.Item, 0), o.Self) <= o.BaseCutoff {
+		o.sample(r, queue)
+	}
+}
+
+func (o *Outbox) sample(r *report, queue *[]*report) {
+	r.sampled, r.queued, *queue = true, true, append(*queue, r)
+	o.pending++
+}
+
+// Pending returns the number of reports that are sampled and not saved.
+func (o *Outbox) Pending() int { return o.pending }
+
+// Tick sends what is due. Once the epoch is over for all its evidence, only saved reports are looked after.
+func (o *Outbox) Tick(current uint64) {
+	elapsed := min(o.Now.Mono-o.ticked, time.Second).Seconds()
+	o.ticked = o.Now.Mono
+	if !o.InTouch && o.Now.Mono < startPatience {
+		return
+	}
+	if current < o.Epoch+uint64(o.Genesis.Hold) {
+		o.expire()
+		o.sendQueues(elapsed)
+	}
+	o.probe()
+	if len(o.parcels) > 0 {
+		for _, key := range slices.SortedFunc(maps.Keys(o.parcels), func(a, b parcelKey) int { return cmp.Compare(a.rank(), b.rank()) }) {
+			o.ship(key)
+		}
+	}
+}
+
+func (k parcelKey) rank() int {
+	rank := k.committee<<16 | k.lane<<1
+	if k.saved {
+		rank++
+	}
+	return rank
+}
+
+func (o *Outbox) sendQueues(elapsed float64) {
+	for _, r := range o.fresh {
+		o.send(r)
+	}
+	o.fresh = nil
+	o.credit.backlog = min(o.credit.backlog+elapsed*o.pace, o.pace)
+	for ; len(o.backlog) > 0 && o.credit.backlog > 0; o.backlog = o.backlog[:len(o.backlog)-1] {
+		o.credit.backlog -= float64(min(1, o.send(o.backlog[len(o.backlog)-1])))
+	}
+	pace := minPerSecond + float64(backlogShare*len(o.byItem))/o.Genesis.Epoch.Seconds()
+	o.credit.retries = min(o.credit.retries+elapsed*pace, 2*pace)
+	for ; len(o.retries) > 0 && o.credit.retries > 0; o.retries = o.retries[1:] {
+		o.credit.retries -= float64(o.send(o.retries[0]))
+	}
+}
+
+// timeout covers a lazy journey each way, and a bundle's gathering and sealing.
+func (o *Outbox) timeout() time.Duration {
+	return o.BundleEvery() + 2*time.Second + time.Duration(2*o.Genesis.Hops+1)*time.Duration(post.Lazy)
+}
+
+// expire queues the reports that have waited too long, and gives up the lanes that failed them.
+func (o *Outbox) expire() {
+	back := o.InTouch && !o.inTouch // What was sent while cut off is lost, and no lane is to blame.
+	o.inTouch = o.InTouch
+	for ; len(o.waiting) > 0 && (back || o.waiting[0].due <= o.Now.Mono); o.waiting = o.waiting[1:] {
+		t := o.waiting[0]
+		if t.done() || t.queued || t.tries != t.report.tries {
+			continue
+		}
+		if t.receipts == 0 && t.placed == 1<<role.Attempts-1 {
+			t.placed = 0 // No committee had a majority, or liars said so. Start again.
+		}
+		for attempt, changes := range t.changes {
+			if committee := o.Committee(t.item, attempt); changes != 0 && t.placed&(1<<attempt) == 0 && !back {
+				if r := o.route(committee); r.changes+1 == changes {
+					o.reroute(committee, r, min(len(r.lanes)+2, 6))
+				}
+			}
+		}
+		o.retry(t.report)
+	}
+}
+
+func (o *Outbox) retry(r *report) {
+	if !r.queued {
+		r.queued, o.retries = true, append(o.retries, r)
+	}
+}
+
+// send starts a report toward each committee that it still needs, and returns the number of copies.
+func (o *Outbox) send(r *report) (copies int) {
+	if r.queued = false; r.done() {
+		return 0
+	}
+	r.changes = [role.Attempts]uint8{}
+	for attempt := range role.Attempts {
+		placed := r.placed&(1<<attempt) != 0
+		if attempt > 0 && r.receipts != 0 {
+			break
+		}
+		if placed {
+			continue
+		}
+		committee := o.Committee(r.item, attempt)
+		way := o.route(committee)
+		for _, lane := range way.lanes {
+			o.pack(parcelKey{committee, lane, false}, r)
+		}
+		r.changes[attempt], copies = way.changes+1, copies+len(way.lanes)
+		if !way.short && int(r.tries) < 2+attempt {
+			break
+		}
+	}
+	if r.tries++; r.tries == 255 {
+		r.tries = 128
+	}
+	o.waiting = append(o.waiting, timer{r, o.Now.Mono + o.timeout(), r.tries})
+	o.Counters["reports_sent"] += uint64(copies)
+	return copies
+}
+
+func (o *Outbox) pack(key parcelKey, r *report) {
+	if o.parcels[key] = o.whole(r).Pack(o.parcels[key]); len(o.parcels[key]) >= parcelBytes {
+		o.ship(key)
+	}
+}
+
+func (o *Outbox) ship(key parcelKey) {
+	reports := &wire.Reports{Epoch: o.Epoch, Saved: key.saved, Reports: o.parcels[key]}
+	o.Router.Send(post.ToLane(key.committee), &wire.Message_Reports{Reports: reports}, post.Lazy, key.lane)
+	delete(o.parcels, key)
+}

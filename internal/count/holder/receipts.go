@@ -1,0 +1,158 @@
+package holder
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/count/bundle"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// opened is a Receipts matched to this peer's reports.
+type opened struct {
+	committee  int
+	reports    []*report
+	digests    [][32]byte
+	root       [32]byte
+	signatures []role.Signature
+}
+
+var errNotOurs = errors.New("receipts for a report that this peer does not have")
+
+// open checks everything but the signatures' arithmetic.
+func (o *Outbox) open(w *wire.Receipts) (opened, error) {
+	p := opened{committee: int(w.Committee)}
+	if p.committee >= o.Layout.Committees() || len(w.Reports) == 0 || len(w.Reports)%8 != 0 || len(w.Reports) > 8*bundle.MaxReports {
+		return p, errors.New("malformed receipts")
+	}
+	for short := range slices.Chunk(w.Reports, 8) {
+		r := o.byDigest[binary.BigEndian.Uint64(short)]
+		if r == nil {
+			return p, errNotOurs // As after an empty disk.
+		}
+		p.reports, p.digests = append(p.reports, r), append(p.digests, o.whole(r).Digest())
+	}
+	var err error
+	if p.root, err = bundle.RootOf(bundle.Leaf(o.Self, p.digests), w); err != nil {
+		return p, err
+	}
+	if p.signatures, err = role.UnpackSignatures(w.Signatures); err != nil {
+		return p, err
+	}
+	stranger := slices.ContainsFunc(p.signatures, func(s role.Signature) bool {
+		place, ok := o.Layout.Place(s.Signer)
+		return !ok || place.Committee != p.committee
+	})
+	if n := len(p.signatures); stranger || n != 0 && n < o.Layout.Majority(p.committee) {
+		return p, errors.New("receipts that are not from a majority of the committee")
+	}
+	return p, nil
+}
+
+func (o *Outbox) signed(p opened) bool {
+	return o.Network.VerifyAll(o.Claims(bundle.ReceiptDomain, bundle.ReceiptBody(o.Epoch, p.committee, p.root), p.signatures))
+}
+
+// TakeReceipts takes a committee's answer to some reports.
+func (o *Outbox) TakeReceipts(f post.Flow, w *wire.Receipts) {
+	p, err := o.open(w)
+	if errors.Is(err, errNotOurs) {
+		return
+	}
+	if err != nil || o.Layout.At(p.committee, f.Lane) != f.Origin {
+		o.Router.Close(f)
+		return
+	}
+	var at role.Extent
+	if len(p.signatures) > 0 && slices.ContainsFunc(p.reports, func(r *report) bool { return r.receipts == 0 }) {
+		if !o.signed(p) {
+			o.Router.Close(f)
+			return
+		}
+		at, _ = o.Disk.Append(o.Epoch, &wire.Record_Receipts{Receipts: w})
+	}
+	if !o.place(p, at) {
+		return
+	}
+	if way := o.route(p.committee); !way.proven || way.short && len(p.signatures) > 0 || slices.Contains(way.lanes, f.Lane) {
+		way.lanes, way.proven, way.short = []int{f.Lane}, true, len(p.signatures) == 0
+	}
+}
+
+// ReplayReceipts takes receipts that are in the log.
+func (o *Outbox) ReplayReceipts(w *wire.Receipts, at role.Extent) {
+	if p, err := o.open(w); err == nil {
+		o.place(p, at)
+	}
+}
+
+// place notes that reports are in a bundle, which is saved if its receipts are
+// in the log. It says whether that is news.
+func (o *Outbox) place(p opened, receipts role.Extent) (news bool) {
+	for _, r := range p.reports {
+		attempt, ours := o.Attempt(r.item, p.committee)
+		if !ours {
+			continue
+		}
+		if receipts != 0 && r.receipts == 0 {
+			r.receipts, news = receipts, true
+			if r.sampled {
+				o.pending--
+			}
+			r.sampled = true
+			o.Counters["reports_saved"]++
+		}
+		if r.sampled && r.placed&(1<<attempt) == 0 {
+			r.placed, news = r.placed|1<<attempt, true
+			if next := attempt + 1; r.receipts == 0 && next < role.Attempts && r.changes[next] == 0 {
+				o.retry(r)
+			}
+		}
+	}
+	if news {
+		o.placements.add(o, p)
+	}
+	return news
+}
+
+// State is all that is known of one report.
+type State struct {
+	Evidence           []byte
+	Sampled, Saved     bool
+	Attempt, Committee int
+	Members            []roster.ID
+
+	Signatures []role.Signature
+	Digests    [][32]byte
+	Inclusion  *wire.Receipts
+	Root       [32]byte
+}
+
+// State returns this peer's report of an item. Receipts are checked again, as the disk may have spoiled them.
+func (o *Outbox) State(item evidence.Item) (State, bool) {
+	r := o.byItem[item]
+	if r == nil {
+		return State{}, false
+	}
+	s := State{Evidence: r.evidence, Sampled: r.sampled, Committee: o.Committee(item, 0)}
+	if r.receipts != 0 {
+		if w, ok := o.Disk.Record(o.Epoch, r.receipts).(*wire.Record_Receipts); ok {
+			if p, err := o.open(w.Receipts); err == nil && len(p.signatures) > 0 && slices.Contains(p.reports, r) && o.signed(p) {
+				s.Saved, s.Committee, s.Signatures, s.Digests, s.Inclusion, s.Root = true, p.committee, p.signatures, p.digests, w.Receipts, p.root
+			}
+		}
+		if !s.Saved {
+			r.receipts, r.placed = 0, 0
+			o.pending++
+			o.retry(r)
+		}
+	}
+	s.Attempt, _ = o.Attempt(item, s.Committee)
+	s.Members = o.Layout.Members(s.Committee)
+	return s, true
+}

@@ -1,0 +1,43 @@
+package holder
+
+import "slices"
+
+type routeKey struct {
+	version   uint64
+	committee int
+}
+
+// route is what a holder has learnt of the way to one committee. Each extra
+// lane has the whole committee store the report again, so once one lane has
+// brought receipts it is used alone.
+type route struct {
+	lanes  []int
+	proven bool
+	// changes tells a report whether the lanes that failed it have been given up already.
+	changes uint8
+	// short is set while the committee has been giving no majority.
+	short bool
+}
+
+func (o *Outbox) route(committee int) *route {
+	key := routeKey{o.Layout.Roster.Version, committee}
+	r := o.holder.routes[key]
+	if r == nil {
+		r = &route{lanes: []int{o.Router.Home.Seat}}
+		o.holder.routes[key] = r
+	}
+	if !slices.ContainsFunc(r.lanes, func(lane int) bool { return o.Router.Open(committee, lane) }) {
+		o.reroute(committee, r, 2)
+	}
+	return r
+}
+
+// reroute gives up a route's lanes for others, if there are any.
+func (o *Outbox) reroute(committee int, r *route, width int) {
+	open := o.Router.Pick(o.Random, committee, width+len(r.lanes))
+	if untried := slices.DeleteFunc(slices.Clone(open), func(lane int) bool { return slices.Contains(r.lanes, lane) }); len(untried) > 0 {
+		open = untried
+	}
+	r.lanes, r.proven = open[:min(width, len(open))], false
+	r.changes++
+}

@@ -1,0 +1,103 @@
+package member
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/count/bundle"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/pull"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+func short(id pull.ID) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+func (m *Member) has(id pull.ID) bool {
+	_, ok := m.bundles[short(id)]
+	return ok
+}
+
+func (m *Member) load(id pull.ID) []byte {
+	s, ok := m.bundles[short(id)]
+	if !ok {
+		return nil
+	}
+	if r, ok := m.Disk.Record(m.Epoch, s.at).(*wire.Record_Bundle); ok {
+		if b, err := bundle.Parse(r.Bundle.Reports); err == nil && pull.ID(b.Root[:]) == s.id {
+			return wire.Encode(&wire.Message_Bundle{Bundle: &wire.Bundle{Epoch: m.Epoch, Asked: true, Reports: b.Packed}})
+		}
+	}
+	m.Damaged(s.at)
+	return nil
+}
+
+// Greet tells a mate of every bundle here. Whatever either missed, a link was down for.
+func (m *Member) Greet(id roster.ID) {
+	if m.Router.IsMate(id) {
+		m.Office.Send(id, m.pull.Offering(m.order, true), post.Soon)
+	}
+}
+
+// TakeOffer notes the bundles that a mate has.
+func (m *Member) TakeOffer(from roster.ID, o *wire.Offer) {
+	if place, _ := m.Layout.Place(from); m.Router.IsMate(from) && !m.mates[place.Seat].convicted {
+		m.mates[place.Seat].offeredAll = true
+		m.pull.Offered(from, o)
+	}
+}
+
+// TakeAsk notes the bundles that a mate wants.
+func (m *Member) TakeAsk(from roster.ID, o *wire.Offer) {
+	if m.Router.IsMate(from) {
+		m.pull.Owe(from, o)
+	}
+}
+
+// behind says whether there is a mate still to hear from, or a bundle still to fetch.
+func (m *Member) behind() bool {
+	for seat, id := range m.Layout.Members(m.Router.Home.Committee) {
+		if id != m.Self && !m.mates[seat].offeredAll {
+			return true
+		}
+	}
+	return m.pull.Backlog()
+}
+
+// Damaged forgets the bundle that the disk has spoiled, and catches up again.
+func (m *Member) Damaged(at role.Extent) {
+	m.Counters["damaged_reads"]++
+	i := slices.IndexFunc(m.order, func(id pull.ID) bool {
+		b := m.bundles[short(id)].at
+		return b.Offset() <= at.Offset() && at.Offset() < b.Offset()+int64(b.Len())
+	})
+	if i < 0 {
+		return
+	}
+	m.Tally.Forget(m.bundles[short(m.order[i])].at)
+	delete(m.bundles, short(m.order[i]))
+	m.order = slices.Delete(m.order, i, i+1)
+	m.recovery = pull.Recovery{}
+	m.recovery.Progress(m.Now.Mono)
+	for seat := range m.mates {
+		m.mates[seat].offeredAll = false
+	}
+	for _, id := range m.Router.Mates {
+		m.Office.Send(id, m.pull.Asking(), post.Now)
+	}
+}
+
+// TakeProbe tells a holder which of the bundles that it has receipts for never came here.
+func (m *Member) TakeProbe(f post.Flow, p *wire.Roots) {
+	if _, err := m.Disk.Durable(); err != nil || !m.Ready() {
+		return
+	}
+	missing := slices.DeleteFunc(p.Roots, func(root uint64) bool {
+		_, ok := m.bundles[root]
+		return ok
+	})
+	if len(missing) > 0 {
+		m.Router.Reply(f, &wire.Message_Missing{Missing: &wire.Roots{Epoch: m.Epoch, Roots: missing}}, post.Lazy)
+	}
+}

@@ -1,0 +1,181 @@
+package member
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/count/bundle"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/count/tally"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+const (
+	// checkBatch is how many reports may wait unchecked. Batches halve the cost of checking.
+	checkBatch = 128
+	// SealTimeout is how long a bundle waits for a majority before its holders hear that there is none.
+	SealTimeout = 2500 * time.Millisecond
+)
+
+// lane is the reports that have come to this member first.
+type lane struct {
+	arrived []arrival // unchecked
+	open    []arrival // checked, for the next bundle
+	due     time.Duration
+	sealing []*sealing
+}
+
+type arrival struct {
+	evidence.Report
+	flow  post.Flow
+	saved bool
+}
+
+// sealing is a bundle that is gathering receipts.
+type sealing struct {
+	bundle   *bundle.Bundle
+	ballot   role.Ballot
+	lanes    map[roster.ID]int // of the holders that want them
+	deadline time.Duration
+	sealed   []roster.ID
+}
+
+// TakeReports takes a holder's reports from the end of a lane.
+func (m *Member) TakeReports(f post.Flow, w *wire.Reports) {
+	if _, err := m.Disk.Durable(); err != nil {
+		return
+	}
+	reports, err := evidence.Unpack(w.Reports)
+	if err != nil {
+		m.closeFlow(f)
+		return
+	}
+	// A flood of forgeries should cost one check, not a failed batch.
+	if len(reports) > 8 && m.quota.room(f.Origin) && m.Rules.Check(reports[m.Random.IntN(len(reports))]) != nil {
+		m.closeFlow(f)
+	}
+	for _, r := range reports {
+		if _, ours := m.Attempt(r.Item, m.Router.Home.Committee); !ours || r.Holder != f.Origin {
+			m.closeFlow(f)
+		}
+		switch {
+		case m.Router.Closed(f):
+			return
+		case w.Saved && m.Tally.Has(r):
+			continue
+		case !m.quota.room(r.Holder):
+			m.Counters["reports_over_quota"]++
+			continue
+		}
+		if len(m.lane.arrived)+len(m.lane.open) == 0 {
+			m.lane.due = m.Now.Mono + m.BundleEvery()
+		}
+		if m.lane.arrived = append(m.lane.arrived, arrival{r, f, w.Saved}); len(m.lane.arrived) == checkBatch {
+			m.checkArrivals()
+		}
+	}
+}
+
+func (m *Member) closeFlow(f post.Flow) {
+	if !m.Router.Closed(f) {
+		m.Router.Close(f)
+		m.Counters["flows_closed"]++
+	}
+}
+
+func (m *Member) checkArrivals() {
+	arrived := slices.DeleteFunc(m.lane.arrived, func(a arrival) bool { return m.Router.Closed(a.flow) })
+	reports := make([]evidence.Report, len(arrived))
+	for i, a := range arrived {
+		reports[i] = a.Report
+	}
+	for i, ok := range m.Rules.CheckEach(reports) {
+		switch a := arrived[i]; {
+		case !ok:
+			m.closeFlow(a.flow)
+		case m.quota.room(a.Holder):
+			m.quota.charge(a.Holder)
+			m.lane.open = append(m.lane.open, a)
+		}
+	}
+	m.lane.arrived = nil
+	if len(m.lane.open) > bundle.MaxReports-checkBatch {
+		m.bundleUp()
+	}
+}
+
+func (m *Member) tickLane() {
+	if m.lane.due <= m.Now.Mono && len(m.lane.arrived)+len(m.lane.open) > 0 {
+		m.checkArrivals()
+		m.bundleUp()
+	}
+	m.lane.sealing = slices.DeleteFunc(m.lane.sealing, func(s *sealing) bool {
+		signatures := s.ballot.Count(m.View, func(forged role.Signature) {
+			place, _ := m.Layout.Place(forged.Signer)
+			m.Forged(tally.Source(place.Seat))
+		})
+		done := signatures != nil || s.deadline <= m.Now.Mono
+		if done {
+			m.sendReceipts(s, signatures)
+		}
+		return done
+	})
+}
+
+// bundleUp gives the open reports to the committee.
+func (m *Member) bundleUp() {
+	open := m.lane.open
+	if m.lane.open = nil; len(open) == 0 {
+		return
+	}
+	slices.SortStableFunc(open, func(a, b arrival) int { return cmp.Compare(a.Holder, b.Holder) })
+	s := &sealing{lanes: map[roster.ID]int{}, deadline: m.Now.Mono + SealTimeout}
+	packed := make([]byte, 0, 112*len(open))
+	for _, a := range open {
+		if packed = a.Pack(packed); !a.saved {
+			s.lanes[a.Holder] = a.flow.Lane
+		}
+	}
+	b, err := bundle.Parse(packed)
+	if err != nil {
+		panic(err) // Each report was read from this form, and they are few enough and in order.
+	}
+	m.Router.Tell(&wire.Message_Bundle{Bundle: &wire.Bundle{Epoch: m.Epoch, Reports: packed}}, post.Soon)
+	if m.keep(b, tally.Checked, m.Self) {
+		m.unsigned = append(m.unsigned, unsigned{b.Root, m.Disk.Appended(), m.Self, m.Now.Mono})
+	}
+	committee := m.Router.Home.Committee
+	s.bundle, s.ballot = b, role.Ballot{
+		Domain: bundle.ReceiptDomain, Body: bundle.ReceiptBody(m.Epoch, committee, b.Root), Enough: m.Layout.Majority(committee),
+	}
+	m.lane.sealing = append(m.lane.sealing, s)
+}
+
+// TakeSeal takes a member's receipt for one of our bundles.
+func (m *Member) TakeSeal(from roster.ID, w *wire.Seal) {
+	place, ok := m.Layout.Place(from)
+	if !ok || place.Committee != m.Router.Home.Committee || m.mates[place.Seat].convicted || len(w.Signature) == 0 {
+		return
+	}
+	for _, s := range m.lane.sealing {
+		if string(s.bundle.Root[:]) == string(w.Root) && !slices.Contains(s.sealed, from) {
+			s.sealed = append(s.sealed, from)
+			s.ballot.Add(role.Signature{Signer: from, Bytes: w.Signature})
+		}
+	}
+}
+
+func (m *Member) sendReceipts(s *sealing, signatures []role.Signature) {
+	packed := role.PackSignatures(signatures)
+	for leaf, r := range s.bundle.Inclusions() {
+		holder := s.bundle.Holder(leaf)
+		if lane, wanted := s.lanes[holder]; wanted {
+			r.Epoch, r.Committee, r.Signatures = m.Epoch, uint32(m.Router.Home.Committee), packed
+			m.Router.Reply(post.Flow{Origin: holder, Lane: lane}, &wire.Message_Receipts{Receipts: r}, post.Lazy)
+		}
+	}
+}

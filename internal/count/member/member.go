@@ -1,0 +1,208 @@
+// Package member is a peer's work in its committee for one epoch.
+//
+// It gathers the reports that come down its lane into bundles for its mates,
+// keeps theirs, and signs a bundle only once it is synced. A member checks all
+// that it bundles, so a false report convicts the mate that bundled it, and the
+// others need only check a few. After a start it fetches the bundles that it
+// lacks before it signs or answers anything.
+package member
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/count/bundle"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/pull"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/count/tally"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+const (
+	// spotCheckEvery is how many of a mate's reports go by for each one that is checked.
+	spotCheckEvery = 64
+	// syncPatience lets a bundle share a sync that something else asks for.
+	syncPatience = 300 * time.Millisecond
+)
+
+// Member holds a committee's reports for an epoch.
+type Member struct {
+	*role.View
+	Tally *tally.Tally
+	// Grew is told of each item that gains a holder, with how many it may have.
+	Grew func(item evidence.Item, holders int)
+
+	lane     lane
+	quota    quota
+	bundles  map[uint64]stored // by short root
+	order    []pull.ID
+	unsigned []unsigned
+	mates    []mate // by seat
+	pull     *pull.Queue
+	recovery pull.Recovery
+}
+
+type stored struct {
+	id pull.ID
+	at role.Extent
+}
+
+// unsigned is a bundle that waits for the disk.
+type unsigned struct {
+	root  [32]byte
+	mark  role.Mark
+	by    roster.ID
+	since time.Duration
+}
+
+type mate struct {
+	vouched, fetched int // reports taken from it
+	convicted        bool
+	offeredAll       bool
+}
+
+// New starts an epoch's work. A peer that was there when it began has missed nothing.
+func New(v *role.View, wasThere bool) *Member {
+	m := &Member{
+		View: v, Grew: func(evidence.Item, int) {}, quota: newQuota(v),
+		bundles: map[uint64]stored{}, mates: make([]mate, v.Layout.Lanes()),
+	}
+	m.Tally = tally.New(v, m)
+	m.pull = pull.New(v, pull.Config{Topic: wire.Topic_TOPIC_BUNDLES, Timeout: time.Second, Has: m.has, Load: m.load})
+	if wasThere {
+		m.recovery = pull.Done()
+	}
+	return m
+}
+
+// Ready says whether the member has caught up, and may sign and answer.
+func (m *Member) Ready() bool { return m.recovery.Finished() }
+
+// Tick does what is due.
+func (m *Member) Tick() {
+	m.pull.Tick()
+	m.recovery.Step(m.Kit, m.behind)
+	if m.Ready() {
+		m.sign()
+	}
+	m.tickLane()
+}
+
+// TakeBundle keeps a bundle from a mate.
+func (m *Member) TakeBundle(from roster.ID, w *wire.Bundle) error {
+	if !m.Router.IsMate(from) {
+		return nil
+	}
+	place, _ := m.Layout.Place(from)
+	sender := &m.mates[place.Seat]
+	if sender.convicted {
+		return nil
+	}
+	b, err := bundle.Parse(w.Reports)
+	if err != nil {
+		m.Forged(tally.Source(place.Seat))
+		return err
+	}
+	source, taken, limit := tally.Source(place.Seat), &sender.vouched, m.quota.lane
+	if w.Asked {
+		if !m.pull.Asked(pull.ID(b.Root[:]), from) {
+			return nil
+		}
+		source, taken, limit = tally.Unvouched, &sender.fetched, m.quota.fetched
+	}
+	if *taken += len(b.Reports); *taken > limit {
+		m.Counters["bundles_over_quota"]++
+		return nil
+	}
+	if !m.spotCheck(b) {
+		m.Forged(source)
+		return nil
+	}
+	if m.keep(b, source, from) && !w.Asked {
+		m.unsigned = append(m.unsigned, unsigned{b.Root, m.Disk.Appended(), from, m.Now.Mono})
+	}
+	return nil
+}
+
+// spotCheck picks in secret, so that a forger is caught after a handful.
+func (m *Member) spotCheck(b *bundle.Bundle) bool {
+	var sample []evidence.Report
+	for i := m.Random.IntN(spotCheckEvery); i < len(b.Reports); i += 1 + m.Random.IntN(2*spotCheckEvery) {
+		sample = append(sample, b.Reports[i])
+	}
+	return !slices.Contains(m.Rules.CheckEach(sample), false)
+}
+
+// keep logs and counts a bundle, and says whether it is in the log.
+func (m *Member) keep(b *bundle.Bundle, source tally.Source, from roster.ID) bool {
+	id := pull.ID(b.Root[:])
+	if wanted, _ := m.pull.Got(id, from); wanted {
+		m.recovery.Progress(m.Now.Mono)
+	}
+	if have, ok := m.bundles[evidence.Short(b.Root)]; ok {
+		return have.id == id
+	}
+	at, ok := m.Disk.Append(m.Epoch, &wire.Record_Bundle{Bundle: &wire.Bundle{Reports: b.Packed}})
+	if ok {
+		m.index(b, at, source)
+	}
+	return ok
+}
+
+// Replay counts a bundle that is in the log.
+func (m *Member) Replay(w *wire.Bundle, at role.Extent) {
+	if b, err := bundle.Parse(w.Reports); err == nil {
+		m.index(b, at, tally.Unvouched)
+	}
+}
+
+func (m *Member) index(b *bundle.Bundle, at role.Extent, source tally.Source) {
+	id := pull.ID(b.Root[:])
+	m.bundles[evidence.Short(b.Root)], m.order = stored{id, at}, append(m.order, id)
+	base, start := at.Offset()+int64(at.Len()-len(b.Packed)), 0
+	for i, r := range b.Reports {
+		if holders := m.Tally.Add(r, b.Digests[i], role.NewExtent(base+int64(start), b.Ends[i]-start), source); holders > 0 {
+			m.Grew(r.Item, holders)
+		}
+		start = b.Ends[i]
+	}
+}
+
+// sign gives receipts for the bundles that have become durable.
+func (m *Member) sign() {
+	for len(m.unsigned) > 0 {
+		u := m.unsigned[0]
+		durable, err := m.Disk.Durable()
+		if err != nil {
+			m.unsigned = nil
+			return
+		}
+		if durable < u.mark {
+			if m.Now.Mono-u.since >= syncPatience {
+				m.Disk.Want(u.mark)
+			}
+			return
+		}
+		m.unsigned = m.unsigned[1:]
+		seal := &wire.Seal{Epoch: m.Epoch, Root: u.root[:]}
+		seal.Signature = m.Sign(bundle.ReceiptDomain, bundle.ReceiptBody(m.Epoch, m.Router.Home.Committee, u.root))
+		m.Counters["receipts_signed"]++
+		if u.by == m.Self {
+			m.TakeSeal(m.Self, seal)
+		} else {
+			m.Office.Send(u.by, wire.Encode(&wire.Message_Seal{Seal: seal}), post.Soon)
+		}
+	}
+}
+
+// Forged stops listening to a mate that vouched for a false report.
+func (m *Member) Forged(by tally.Source) {
+	m.Counters["forged_reports"]++
+	if int(by) < len(m.mates) && !m.mates[by].convicted {
+		m.mates[by].convicted = true
+		m.Counters["mates_convicted"]++
+	}
+}

@@ -1,0 +1,136 @@
+// Package post gets messages to neighbours in batches, and to everyone else down lanes.
+//
+// A frame costs far more than the bytes in it, so each link has one outgoing
+// frame, which leaves when the most urgent message in it is due.
+package post
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Haste is the longest that a message may wait for company on one link.
+type Haste time.Duration
+
+// The degrees of haste.
+const (
+	Now  = Haste(0)
+	Soon = Haste(300 * time.Millisecond)
+	// Lazy is also how often an idle link has a pulse.
+	Lazy = Haste(time.Second)
+)
+
+// SilenceLimit is for how long a neighbour counts as heard. Promise 4 allows five seconds.
+const SilenceLimit = 4500 * time.Millisecond
+
+// fullFrameBytes ends a frame, so that with one more message it is within a link's limit.
+const fullFrameBytes = 1 << 20
+
+// Office holds what is waiting to leave on each link that is up.
+type Office struct {
+	now   time.Duration
+	links map[roster.ID]*link
+	up    []roster.ID // ascending
+}
+
+type link struct {
+	full   [][]byte
+	frame  []byte
+	due    time.Duration
+	echoMS uint64
+	// heardUntil is reckoned from when we sent the pulse that was echoed, so
+	// frames that waited out a pause in a buffer prove nothing.
+	heardUntil time.Duration
+}
+
+// NewOffice returns an office with no links.
+func NewOffice() *Office { return &Office{links: map[roster.ID]*link{}} }
+
+// Advance sets the monotonic time.
+func (o *Office) Advance(now time.Duration) { o.now = now }
+
+// LinkUp starts a link afresh.
+func (o *Office) LinkUp(id roster.ID) {
+	o.links[id] = &link{due: o.now, heardUntil: -1}
+	if i, found := slices.BinarySearch(o.up, id); !found {
+		o.up = slices.Insert(o.up, i, id)
+	}
+}
+
+// LinkDown forgets a link, and what was waiting on it.
+func (o *Office) LinkDown(id roster.ID) {
+	delete(o.links, id)
+	if i, found := slices.BinarySearch(o.up, id); found {
+		o.up = slices.Delete(o.up, i, i+1)
+	}
+}
+
+// Up returns the neighbours whose links are up, until one goes up or down.
+func (o *Office) Up() []roster.ID { return o.up }
+
+// IsUp says whether there is a link to the peer.
+func (o *Office) IsUp(id roster.ID) bool { return o.links[id] != nil }
+
+// Send queues an encoded message, or drops it if the link is down.
+func (o *Office) Send(to roster.ID, message []byte, h Haste) {
+	l := o.links[to]
+	if l == nil {
+		return
+	}
+	if l.frame == nil {
+		l.frame = make([]byte, 0, max(512, len(message)+64))
+	}
+	l.frame, l.due = wire.Append(l.frame, message), min(l.due, o.now+time.Duration(h))
+	if len(l.frame) >= fullFrameBytes {
+		l.full, l.frame, l.due = append(l.full, l.frame), nil, o.now
+	}
+}
+
+// Hear takes a neighbour's pulse.
+func (o *Office) Hear(from roster.ID, p *wire.Pulse) {
+	l := o.links[from]
+	if l == nil {
+		return
+	}
+	if l.echoMS == 0 && p.SentMs != 0 {
+		l.due = o.now // The neighbour may be waiting for this to start answering.
+	}
+	l.echoMS = p.SentMs
+	if p.EchoMs != 0 && p.EchoMs <= o.nowMS() {
+		l.heardUntil = max(l.heardUntil, time.Duration(p.EchoMs-1)*time.Millisecond+SilenceLimit)
+	}
+}
+
+func (o *Office) nowMS() uint64 { return uint64(o.now.Milliseconds()) + 1 }
+
+// HeardUntil returns when a neighbour will have been silent for too long.
+func (o *Office) HeardUntil(id roster.ID) time.Duration {
+	if l := o.links[id]; l != nil {
+		return l.heardUntil
+	}
+	return -1
+}
+
+// Heard says whether a neighbour has lately echoed a pulse.
+func (o *Office) Heard(id roster.ID) bool { return o.now <= o.HeardUntil(id) }
+
+// Flush sends the frames that are due, each ending with a pulse made from p.
+func (o *Office) Flush(p *wire.Pulse, send func(to roster.ID, frame []byte)) {
+	p.SentMs = o.nowMS()
+	pulse := &wire.Message_Pulse{Pulse: p}
+	for _, id := range o.up {
+		l := o.links[id]
+		if l.due > o.now {
+			continue
+		}
+		for _, frame := range l.full {
+			send(id, frame)
+		}
+		p.EchoMs = l.echoMS
+		send(id, wire.Append(l.frame, wire.Encode(pulse)))
+		l.full, l.frame, l.due = nil, nil, o.now+time.Duration(Lazy)
+	}
+}

@@ -1,0 +1,205 @@
+package post
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/overlay"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Flow is all that one origin sends down one lane. It has only one way to any
+// peer, and each hop checks the one before. So either a flow is really its
+// origin's, or there is a liar on it and nothing is lost by closing it.
+type Flow struct {
+	Origin roster.ID
+	Lane   int
+}
+
+// flowBytesPerSecond is many times what the largest honest relay sends down a lane.
+const flowBytesPerSecond = 1 << 20
+
+// Address is where in a committee a parcel ends.
+type Address struct {
+	committee int
+	to        uint32
+}
+
+const (
+	toLane = iota
+	toAll
+	toSeat
+)
+
+// ToLane is the member of a committee that serves the parcel's lane.
+func ToLane(committee int) Address { return Address{committee, toLane} }
+
+// ToAll is every member of a committee.
+func ToAll(committee int) Address { return Address{committee, toAll} }
+
+// ToPeer is the peer in a place.
+func ToPeer(p overlay.Place) Address { return Address{p.Committee, toSeat + uint32(p.Seat)} }
+
+// Delivery is a message that has come to the end of its lane.
+type Delivery struct {
+	Flow    Flow
+	Message []byte
+}
+
+// Router moves parcels along the lanes of one layout, for a peer that is in it.
+type Router struct {
+	*overlay.Layout
+	Self roster.ID
+	Home overlay.Place
+	// Mates are the other members of this peer's committee.
+	Mates []roster.ID
+
+	office    *Office
+	closed    map[Flow]bool
+	meter     Meter[Flow]
+	delivered []Delivery
+}
+
+// NewRouter returns nil if the peer is not in the layout.
+func NewRouter(o *Office, l *overlay.Layout, self roster.ID) *Router {
+	home, ok := l.Place(self)
+	if !ok {
+		return nil
+	}
+	return &Router{
+		Layout: l, Self: self, Home: home, Mates: slices.Delete(l.Members(home.Committee), home.Seat, home.Seat+1),
+		office: o, closed: map[Flow]bool{}, meter: Meter[Flow]{PerSecond: flowBytesPerSecond},
+	}
+}
+
+// IsMate says whether a peer is another member of this peer's committee.
+func (r *Router) IsMate(id roster.ID) bool {
+	p, ok := r.Place(id)
+	return ok && id != r.Self && p.Committee == r.Home.Committee
+}
+
+// Tell sends a message to every mate.
+func (r *Router) Tell(k wire.Kind, h Haste) {
+	message := wire.Encode(k)
+	for _, mate := range r.Mates {
+		r.office.Send(mate, message, h)
+	}
+}
+
+// Send starts a message down each of the lanes.
+func (r *Router) Send(to Address, k wire.Kind, h Haste, lanes ...int) {
+	p := &wire.Parcel{
+		RosterVersion: r.Roster.Version, Origin: uint32(r.Self),
+		Committee: uint32(to.committee), To: to.to, Urgent: h == Now, Message: wire.Encode(k),
+	}
+	for _, lane := range lanes {
+		p.Lane = uint32(lane)
+		message := wire.Encode(&wire.Message_Parcel{Parcel: p})
+		if first := r.At(r.Home.Committee, lane); first != r.Self {
+			r.office.Send(first, message, h)
+		} else {
+			r.pass(p, message)
+		}
+	}
+}
+
+// Reply sends a message back to a flow's origin, down the same lane.
+func (r *Router) Reply(f Flow, k wire.Kind, h Haste) {
+	if origin, ok := r.Place(f.Origin); ok {
+		r.Send(ToPeer(origin), k, h, f.Lane)
+	}
+}
+
+// Admit returns a parcel's flow, and whether it came the right way and within its allowance.
+func (r *Router) Admit(from roster.ID, p *wire.Parcel) (Flow, bool) {
+	f := Flow{roster.ID(p.Origin), int(p.Lane)}
+	origin, ok := r.Place(f.Origin)
+	if !ok || p.Lane >= uint32(r.Lanes()) || p.Committee >= uint32(r.Committees()) || r.closed[f] {
+		return f, false
+	}
+	previous := r.At(r.Home.Committee, f.Lane)
+	switch {
+	case previous != r.Self:
+		ok = int(p.Committee) == r.Home.Committee && (p.To == toAll || p.To == toSeat+uint32(r.Home.Seat))
+	case origin.Committee == r.Home.Committee:
+		previous = f.Origin
+	default:
+		previous = r.At(r.Before(origin.Committee, r.Home.Committee), f.Lane)
+	}
+	return f, ok && from == previous && r.meter.Allow(r.office.now, f, len(p.Message)+64)
+}
+
+// Carry takes an admitted parcel one step further.
+func (r *Router) Carry(p *wire.Parcel, encoded []byte) {
+	if r.At(r.Home.Committee, int(p.Lane)) == r.Self {
+		r.pass(p, encoded)
+	} else {
+		r.deliver(p)
+	}
+}
+
+// pass is what the member that serves the parcel's lane does with it.
+func (r *Router) pass(p *wire.Parcel, encoded []byte) {
+	h := Lazy
+	if p.Urgent {
+		h = Now
+	}
+	home := r.Home.Committee
+	switch seat := int(p.To) - toSeat; {
+	case int(p.Committee) != home:
+		r.office.Send(r.At(r.Toward(home, int(p.Committee)), int(p.Lane)), encoded, h)
+	case p.To == toAll:
+		for _, mate := range r.Mates {
+			r.office.Send(mate, encoded, h)
+		}
+		r.deliver(p)
+	case p.To == toLane || seat == r.Home.Seat:
+		r.deliver(p)
+	case seat >= 0 && seat < r.Size(home):
+		r.office.Send(r.At(home, seat), encoded, h)
+	}
+}
+
+func (r *Router) deliver(p *wire.Parcel) {
+	r.delivered = append(r.delivered, Delivery{Flow{roster.ID(p.Origin), int(p.Lane)}, p.Message})
+}
+
+// Drain hands over the messages that have ended here, this peer's own included.
+func (r *Router) Drain(take func(Delivery)) {
+	for i := 0; i < len(r.delivered); i++ { // take may add to them.
+		take(r.delivered[i])
+	}
+	clear(r.delivered)
+	r.delivered = r.delivered[:0]
+}
+
+// Close refuses a flow from now on: it carried what no honest peer sends.
+func (r *Router) Close(f Flow) { r.closed[f] = true }
+
+// Closed says whether a flow is refused.
+func (r *Router) Closed(f Flow) bool { return r.closed[f] }
+
+// Open says whether the first step of a lane toward a committee is answering.
+func (r *Router) Open(committee, lane int) bool {
+	first := r.At(r.Home.Committee, lane)
+	if first == r.Self {
+		first = r.At(r.Toward(r.Home.Committee, committee), lane)
+	}
+	return first == r.Self || r.office.Heard(first)
+}
+
+// Pick returns up to n open lanes toward a committee: this peer's own first, as
+// it has one peer fewer on it, and the rest at random, so liars cannot know them.
+func (r *Router) Pick(random *rand.Rand, committee, n int) []int {
+	lanes := random.Perm(r.Lanes())
+	own := slices.Index(lanes, r.Home.Seat)
+	lanes[0], lanes[own] = lanes[own], lanes[0]
+	picked := lanes[:0]
+	for _, lane := range lanes {
+		if len(picked) < n && r.Open(committee, lane) {
+			picked = append(picked, lane)
+		}
+	}
+	return picked
+}

@@ -1,0 +1,237 @@
+// Package pull fetches what neighbours have offered, from one at a time.
+//
+// Links lose nothing silently, so each source is asked once. One that is slow
+// to answer is asked last and for less, but never shut out: an honest one may
+// only be busy, and it will not offer again.
+package pull
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// ID names a bundle or a notice by the start of its hash.
+type ID [16]byte
+
+const (
+	// maxOffers bounds what one source can have us want; more is ignored.
+	maxOffers = 1 << 13
+	// maxAsked bounds what one source is asked for at once.
+	maxAsked = 32
+	// maxOwed bounds what one neighbour can be waiting for; more is ignored.
+	maxOwed = 1 << 10
+	// serveBytesPerTick is one neighbour's share of our uplink.
+	serveBytesPerTick = 128 << 10
+	// unreliable is how many asks in a row a source must fail to be treated as a liar.
+	unreliable = 3
+)
+
+// Config says what is being pulled.
+type Config struct {
+	Topic wire.Topic
+	// Timeout is how long a source has before the next is asked.
+	Timeout time.Duration
+	Has     func(ID) bool
+	// Load returns the encoded message that answers an ask, or nil.
+	Load func(ID) []byte
+}
+
+// Queue is the wants and debts of one topic in one epoch.
+type Queue struct {
+	Config
+	view    *role.View
+	wants   map[ID]*want
+	order   []*want
+	sources map[roster.ID]*source
+	owed    map[roster.ID][]ID
+}
+
+type want struct {
+	id       ID
+	untried  []roster.ID
+	tried    []roster.ID // the last is being waited for, if asked is set
+	asked    bool
+	backlog  bool
+	since    time.Duration
+	deadline time.Duration
+}
+
+type source struct{ offers, asked, failures int }
+
+// New returns an empty queue.
+func New(v *role.View, c Config) *Queue {
+	return &Queue{Config: c, view: v, wants: map[ID]*want{}, sources: map[roster.ID]*source{}, owed: map[roster.ID][]ID{}}
+}
+
+// Offering returns the message that offers ids; all says that we have no others.
+func (q *Queue) Offering(ids []ID, all bool) []byte {
+	return wire.Encode(&wire.Message_Offer{Offer: q.message(ids, all)})
+}
+
+// Asking returns the message that has a neighbour offer everything again.
+func (q *Queue) Asking() []byte { return wire.Encode(&wire.Message_Ask{Ask: q.message(nil, true)}) }
+
+func (q *Queue) message(ids []ID, all bool) *wire.Offer {
+	o := &wire.Offer{Epoch: q.view.Epoch, Topic: q.Topic, All: all, Ids: make([]byte, 0, len(ids)*len(ID{}))}
+	for _, id := range ids {
+		o.Ids = append(o.Ids, id[:]...)
+	}
+	return o
+}
+
+// Offered takes a neighbour's offer.
+func (q *Queue) Offered(from roster.ID, o *wire.Offer) {
+	s := q.sources[from]
+	if s == nil {
+		s = &source{}
+		q.sources[from] = s
+	}
+	now := q.view.Now.Mono
+	for ids := o.Ids; len(ids) >= len(ID{}) && s.offers < maxOffers; ids = ids[len(ID{}):] {
+		id := ID(ids)
+		if q.Has(id) {
+			continue
+		}
+		w := q.wants[id]
+		if w == nil {
+			w = &want{id: id, since: now, deadline: now}
+			q.wants[id], q.order = w, append(q.order, w)
+		}
+		w.backlog = w.backlog || o.All
+		if !slices.Contains(w.untried, from) && (o.All || !slices.Contains(w.tried, from)) {
+			w.untried = append(w.untried, from)
+			s.offers++
+		}
+	}
+}
+
+// Got says that a thing has come. It returns whether it was wanted, and
+// whether as part of all that a neighbour had.
+func (q *Queue) Got(id ID, from roster.ID) (wanted, backlog bool) {
+	w := q.wants[id]
+	if w == nil {
+		return false, false
+	}
+	if slices.Contains(w.tried, from) {
+		q.sources[from].failures = 0
+	}
+	q.forget(w)
+	return true, w.backlog
+}
+
+// Asked says whether a thing was asked of a neighbour, and has not come.
+func (q *Queue) Asked(id ID, of roster.ID) bool {
+	w := q.wants[id]
+	return w != nil && slices.Contains(w.tried, of)
+}
+
+// Sources returns the neighbours that have offered a thing that has not come.
+func (q *Queue) Sources(id ID) []roster.ID {
+	if w := q.wants[id]; w != nil {
+		return slices.Concat(w.untried, w.tried)
+	}
+	return nil
+}
+
+func (q *Queue) forget(w *want) {
+	if w.asked {
+		q.sources[w.tried[len(w.tried)-1]].asked--
+	}
+	for _, id := range w.untried {
+		q.sources[id].offers--
+	}
+	delete(q.wants, w.id)
+}
+
+// Owe takes a neighbour's ask.
+func (q *Queue) Owe(to roster.ID, o *wire.Offer) {
+	for ids := o.Ids; len(ids) >= len(ID{}) && len(q.owed[to]) < maxOwed; ids = ids[len(ID{}):] {
+		q.owed[to] = append(q.owed[to], ID(ids))
+	}
+}
+
+// Tick asks for what is due, and answers asks.
+func (q *Queue) Tick() {
+	if len(q.order) == 0 && len(q.owed) == 0 {
+		return
+	}
+	asks := map[roster.ID][]ID{}
+	q.order = slices.DeleteFunc(q.order, func(w *want) bool {
+		if q.wants[w.id] == w && w.deadline <= q.view.Now.Mono {
+			q.advance(w, asks)
+		}
+		return q.wants[w.id] != w
+	})
+	for _, id := range q.view.Office.Up() {
+		if ids := asks[id]; ids != nil {
+			q.view.Office.Send(id, wire.Encode(&wire.Message_Ask{Ask: q.message(ids, false)}), post.Now)
+		}
+		q.serve(id)
+	}
+	for id, ids := range q.owed {
+		if len(ids) == 0 || !q.view.Office.IsUp(id) {
+			delete(q.owed, id)
+		}
+	}
+}
+
+// advance gives up on a want's source, and picks the next if one has room.
+func (q *Queue) advance(w *want, asks map[roster.ID][]ID) {
+	if w.asked {
+		s := q.sources[w.tried[len(w.tried)-1]]
+		s.asked, s.failures, w.asked = s.asked-1, s.failures+1, false
+	}
+	best, least := -1, 0
+	w.untried = slices.DeleteFunc(w.untried, func(id roster.ID) bool {
+		gone := !q.view.Office.IsUp(id) // It will offer again when it is back.
+		if gone {
+			q.sources[id].offers--
+		}
+		return gone
+	})
+	for i, id := range w.untried {
+		s := q.sources[id]
+		room := s.asked < maxAsked && (s.failures < unreliable || s.asked < maxAsked/8)
+		if cost := s.failures*maxAsked + s.asked; room && (best < 0 || cost < least) {
+			best, least = i, cost
+		}
+	}
+	if len(w.untried) == 0 {
+		q.forget(w)
+	}
+	if best < 0 {
+		return
+	}
+	id := w.untried[best]
+	w.untried, w.tried = slices.Delete(w.untried, best, best+1), append(w.tried, id)
+	w.asked, w.deadline = true, q.view.Now.Mono+q.Timeout
+	q.sources[id].offers--
+	q.sources[id].asked++
+	asks[id] = append(asks[id], w.id)
+}
+
+func (q *Queue) serve(to roster.ID) {
+	for sent := 0; len(q.owed[to]) > 0 && sent < serveBytesPerTick; q.owed[to] = q.owed[to][1:] {
+		if message := q.Load(q.owed[to][0]); message != nil {
+			q.view.Office.Send(to, message, post.Now)
+			sent += len(message)
+		}
+	}
+}
+
+// Backlog says whether anything is still wanted from all that a neighbour had.
+func (q *Queue) Backlog() bool {
+	return slices.ContainsFunc(q.order, func(w *want) bool { return w.backlog && q.wants[w.id] == w })
+}
+
+// Lacks says whether more than so many neighbours have offered something that has been wanted for that long.
+func (q *Queue) Lacks(neighbours int, longer time.Duration) bool {
+	return slices.ContainsFunc(q.order, func(w *want) bool {
+		return len(w.untried)+len(w.tried) > neighbours && q.view.Now.Mono-w.since > longer && q.wants[w.id] == w
+	})
+}

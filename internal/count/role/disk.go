@@ -1,0 +1,101 @@
+package role
+
+import (
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Log is where a Disk's records go. Nothing appended is safe until it is synced.
+type Log interface {
+	Append(epoch uint64, record []byte) (offset int64, err error)
+	Read(epoch uint64, offset int64, into []byte) error
+}
+
+// Mark is a place in the order of appends.
+type Mark uint64
+
+// Extent is where some bytes are in an epoch's log: an offset, and a length under 4 MiB.
+type Extent uint64
+
+// NewExtent packs an offset and a length.
+func NewExtent(offset int64, length int) Extent { return Extent(offset)<<22 | Extent(length) }
+
+// Len returns the number of bytes.
+func (e Extent) Len() int { return int(e & (1<<22 - 1)) }
+
+// Offset returns where they start.
+func (e Extent) Offset() int64 { return int64(e >> 22) }
+
+// Disk keeps track of which records are safe. After one failure no more become
+// so, since a sync that failed may have lost anything.
+type Disk struct {
+	log                        Log
+	appended, syncing, durable Mark
+	wanted                     Mark
+	busy                       bool
+	err                        error
+}
+
+// NewDisk writes to a log that is all durable.
+func NewDisk(log Log) *Disk { return &Disk{log: log} }
+
+// Append adds a record to an epoch's log. It returns false if the disk has failed.
+func (d *Disk) Append(epoch uint64, k wire.RecordKind) (Extent, bool) {
+	if d.err != nil {
+		return 0, false
+	}
+	record := wire.EncodeRecord(k)
+	offset, err := d.log.Append(epoch, record)
+	if err != nil {
+		d.err = err
+		return 0, false
+	}
+	d.appended++
+	return NewExtent(offset, len(record)), true
+}
+
+// Read returns bytes of an epoch's log, unchecked, or nil.
+func (d *Disk) Read(epoch uint64, at Extent) []byte {
+	b := make([]byte, at.Len())
+	if d.log.Read(epoch, at.Offset(), b) != nil {
+		return nil
+	}
+	return b
+}
+
+// Record is Read for a whole record. It returns nil if there is none.
+func (d *Disk) Record(epoch uint64, at Extent) wire.RecordKind {
+	k, _ := wire.DecodeRecord(d.Read(epoch, at))
+	return k
+}
+
+// Appended returns the mark that covers every record so far.
+func (d *Disk) Appended() Mark { return d.appended }
+
+// Durable returns the mark up to which records are safe, and the disk's failure if it has failed.
+func (d *Disk) Durable() (Mark, error) { return d.durable, d.err }
+
+// Want asks for a sync that covers a mark, and says whether there has been one.
+func (d *Disk) Want(m Mark) bool {
+	d.wanted = max(d.wanted, m)
+	return m <= d.durable
+}
+
+// StartSync says whether the driver should sync now. If so, EndSync must follow.
+func (d *Disk) StartSync() bool {
+	if d.busy || d.err != nil || d.wanted <= d.durable {
+		return false
+	}
+	d.busy, d.syncing = true, d.appended
+	return true
+}
+
+// EndSync takes the result of a sync.
+func (d *Disk) EndSync(err error) {
+	d.busy = false
+	if d.err == nil {
+		d.err = err
+	}
+	if d.err == nil {
+		d.durable = d.syncing
+	}
+}

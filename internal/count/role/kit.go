@@ -1,0 +1,53 @@
+// Package role is what each of a peer's roles (holder, member, keeper and the
+// rest) is given to work with: a Kit for the peer's life, and a View of an epoch.
+package role
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// Kit is what all of one peer's roles share.
+type Kit struct {
+	Now     clock.Time
+	Self    roster.ID
+	Keys    []*sig.PrivateKey
+	Genesis *genesis.Genesis
+	Network *sig.Network
+	Rosters *roster.Chain
+	Random  *rand.Rand
+	Office  *post.Office
+	Disk    *Disk
+	List    *list.List
+	// InTouch is set while most neighbours are heard.
+	InTouch bool
+	// Counters are for operators; nothing depends on them.
+	Counters map[string]uint64
+}
+
+// KeyAt returns the key that an epoch's roster names for this peer, or nil if it has none.
+func (k *Kit) KeyAt(epoch uint64) *sig.PrivateKey {
+	public, _ := k.Rosters.At(epoch).Key(k.Self)
+	for _, key := range k.Keys {
+		if key.Public() == public {
+			return key
+		}
+	}
+	return nil
+}
+
+// BundleEvery is how long a member gathers reports. It sets the pace of all that
+// is durable: longer costs fewer signatures, and makes `saved` later.
+func (k *Kit) BundleEvery() time.Duration {
+	return min(max(k.Genesis.Epoch/8, 500*time.Millisecond), 4*time.Second)
+}
+
+// BeaconLead is how long before its epoch a beacon is made, so that nothing waits for it.
+func (k *Kit) BeaconLead() time.Duration { return min(k.Genesis.Epoch/4, 3*time.Second) }

@@ -1,0 +1,120 @@
+package role
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/network/overlay"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// Attempts is how many committees an item has in an epoch: its own and two fallbacks.
+const Attempts = 3
+
+// Ticket is a holder's draw. Those with the lowest report first.
+type Ticket uint32
+
+// AllTickets is the cutoff at which every holder reports.
+const AllTickets = Ticket(math.MaxUint32)
+
+// Share returns the part of all holders whose tickets are no higher.
+func (t Ticket) Share() float64 { return (float64(t) + 1) / (1 << 32) }
+
+// Cutoff is the inverse of Share.
+func Cutoff(share float64) Ticket { return Ticket(min(max(share*(1<<32)-1, 0), math.MaxUint32)) }
+
+// View is one epoch as its beacon fixes it.
+type View struct {
+	*Kit
+	Epoch  uint64
+	Beacon []byte
+	Layout *overlay.Layout
+	// Router is nil if this peer is not on the epoch's roster.
+	Router     *post.Router
+	Rules      evidence.Rules
+	Threshold  int
+	BaseCutoff Ticket
+
+	seed [32]byte
+}
+
+// NewView takes a beacon that has been checked.
+func NewView(k *Kit, epoch uint64, beacon []byte, l *overlay.Layout, r *post.Router) *View {
+	return &View{
+		Kit: k, Epoch: epoch, Beacon: beacon, Layout: l, Router: r,
+		Rules:     evidence.Rules{Genesis: k.Genesis, Network: k.Network, Rosters: k.Rosters, Epoch: epoch},
+		Threshold: k.Genesis.Threshold(l.Roster.Len()), BaseCutoff: Cutoff(k.Genesis.BaseCutoff(l.Roster.Len())),
+		seed: sha256.Sum256(append([]byte("tallyfold/v1/draw\x00"), beacon...)),
+	}
+}
+
+// Draw returns a number that nobody could know before the beacon. The purpose keeps draws apart.
+func (v *View) Draw(purpose byte, number uint64, name string) uint64 {
+	b := append(append(make([]byte, 0, 112), v.seed[:]...), purpose)
+	return evidence.Short(sha256.Sum256(append(binary.BigEndian.AppendUint64(b, number), name...)))
+}
+
+// Committee returns an item's committee for attempt 0, and its fallbacks for
+// the others. They all differ, if there are that many.
+func (v *View) Committee(item evidence.Item, attempt int) int {
+	n := uint64(v.Layout.Committees())
+	first := v.Draw('c', 0, string(item)) % n
+	if attempt == 0 || n == 1 {
+		return int(first)
+	}
+	return int((first + 1 + (v.Draw('c', 1, string(item))%(n-1)+uint64(attempt-1))%(n-1)) % n)
+}
+
+// Attempt is the inverse of Committee. It fails if the committee is not one of the item's.
+func (v *View) Attempt(item evidence.Item, committee int) (int, bool) {
+	for attempt := range Attempts {
+		if v.Committee(item, attempt) == committee {
+			return attempt, true
+		}
+	}
+	return 0, false
+}
+
+// Ticket returns a holder's ticket for the items whose own committee this is.
+// The item is left out, so that liars cannot grind fakes until they may all report.
+func (v *View) Ticket(committee int, holder roster.ID) Ticket {
+	return Ticket(v.Draw('t', uint64(committee)<<32|uint64(holder), "") >> 32)
+}
+
+// Start returns when the epoch begins.
+func (v *View) Start() time.Time { return v.Genesis.StartOf(v.Epoch) }
+
+// Blind says whether evidence is older than the beacon, so that its recipient
+// cannot have been picked for a ticket.
+func (v *View) Blind(proof []byte) bool {
+	return evidence.Date(proof).Before(v.Start().Add(-v.BeaconLead() - clock.Skew))
+}
+
+// Sign signs as this peer. It returns nil if the peer lacks the epoch's key.
+func (v *View) Sign(d sig.Domain, body []byte) []byte {
+	if key := v.KeyAt(v.Epoch); key != nil {
+		return v.Network.Sign(key, d, body)
+	}
+	return nil
+}
+
+// Claim says that a peer of this epoch signed a body.
+func (v *View) Claim(signer roster.ID, d sig.Domain, body, signature []byte) sig.Claim {
+	key, ok := v.Layout.Roster.Key(signer)
+	if !ok {
+		signature = nil // The zero key has small order, so under ZIP-215 anyone can sign for it.
+	}
+	return sig.Claim{Key: key, Domain: d, Body: body, Signature: signature}
+}
+
+// Verify checks one Claim.
+func (v *View) Verify(signer roster.ID, d sig.Domain, body, signature []byte) bool {
+	c := v.Claim(signer, d, body, signature)
+	return v.Network.Verify(c.Key, c.Domain, c.Body, c.Signature)
+}

@@ -1,0 +1,192 @@
+// Package tally is a member's set of (item, holder) for one epoch.
+//
+// Reports stay on disk; memory has only an index. Most items are seen once, so
+// evidence is checked only when an item's holders are asked for. Until then it
+// is unchecked, and nothing unchecked can displace a true report.
+package tally
+
+import (
+	"cmp"
+	"hash/maphash"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Source is the seat of the mate that vouched for a report, or one of these.
+type Source uint8
+
+const (
+	// Checked is a report whose evidence is known to hold.
+	Checked Source = 255 - iota
+	// Unvouched is a report that nobody answers for.
+	Unvouched
+	void // found false or damaged; the place can be used again
+)
+
+// Faults is told what checking a report brings to light.
+type Faults interface {
+	Forged(by Source)
+	Damaged(at role.Extent)
+}
+
+// Tally indexes one epoch's reports.
+type Tally struct {
+	view   *role.View
+	faults Faults
+	// Items are known by a secret 64-bit hash. Should two collide, Holders tells them apart.
+	seed   maphash.Seed
+	items  map[uint64]chain
+	blocks [][]slot // so that growing copies nothing
+	slots  uint32
+}
+
+const blockSlots = 1 << 10
+
+type chain struct{ first, length uint32 }
+
+type slot struct {
+	digest uint64
+	at     uint64 // a role.Extent, then a Source in the low byte
+	holder roster.ID
+	next   uint32
+}
+
+func (s *slot) source() Source       { return Source(s.at) }
+func (s *slot) extent() role.Extent  { return role.Extent(s.at >> 8) }
+func (s *slot) setSource(src Source) { s.at = s.at&^0xff | uint64(src) }
+
+// New returns an empty tally.
+func New(v *role.View, f Faults) *Tally {
+	return &Tally{view: v, faults: f, seed: maphash.MakeSeed(), items: map[uint64]chain{}}
+}
+
+// Len returns the number of (item, holder) pairs.
+func (t *Tally) Len() int { return int(t.slots) }
+
+func (t *Tally) key(item evidence.Item) uint64 { return maphash.String(t.seed, string(item)) }
+
+func (t *Tally) each(c chain, yield func(*slot) bool) {
+	for i, n := c.first, c.length; n > 0; n-- {
+		s := &t.blocks[i/blockSlots][i%blockSlots]
+		if !yield(s) {
+			return
+		}
+		i = s.next
+	}
+}
+
+func (t *Tally) find(c chain, holder roster.ID) (found *slot) {
+	t.each(c, func(s *slot) bool {
+		if s.holder == holder {
+			found = s
+		}
+		return found == nil
+	})
+	return found
+}
+
+// Has says whether this very report is in the tally.
+func (t *Tally) Has(r evidence.Report) bool {
+	s := t.find(t.items[t.key(r.Item)], r.Holder)
+	return s != nil && s.source() != void && s.digest == evidence.Short(r.Digest())
+}
+
+// Add indexes a report that is in the log. If its holder is new to the item, it
+// returns how many the item may now have; otherwise 0.
+func (t *Tally) Add(r evidence.Report, digest [32]byte, at role.Extent, from Source) int {
+	key := t.key(r.Item)
+	c := t.items[key]
+	added := slot{evidence.Short(digest), uint64(at)<<8 | uint64(from), r.Holder, c.first}
+	if s := t.find(c, r.Holder); s != nil {
+		if s.source() != void && s.digest != added.digest {
+			t.check(r.Item, []*slot{s}) // The one that came first may be a forgery, made to keep this one out.
+		}
+		if s.source() != void {
+			return 0
+		}
+		added.next = s.next
+		*s = added
+		return int(c.length)
+	}
+	if t.slots%blockSlots == 0 {
+		t.blocks = append(t.blocks, make([]slot, blockSlots))
+	}
+	t.blocks[t.slots/blockSlots][t.slots%blockSlots] = added
+	t.items[key] = chain{t.slots, c.length + 1}
+	t.slots++
+	return int(c.length + 1)
+}
+
+// Claimed returns the peers that may hold an item, without reading or checking anything.
+func (t *Tally) Claimed(item evidence.Item) []roster.ID {
+	var holders []roster.ID
+	t.each(t.items[t.key(item)], func(s *slot) bool {
+		if s.source() != void {
+			holders = append(holders, s.holder)
+		}
+		return true
+	})
+	return holders
+}
+
+// Holders returns an item's reports whose evidence holds, in the order of their holders.
+func (t *Tally) Holders(item evidence.Item) []evidence.Report {
+	return t.Among(item, func(roster.ID) bool { return true })
+}
+
+// Among is Holders for only some peers, so that the rest cost nothing.
+func (t *Tally) Among(item evidence.Item, wanted func(roster.ID) bool) []evidence.Report {
+	var slots []*slot
+	t.each(t.items[t.key(item)], func(s *slot) bool {
+		if s.source() != void && wanted(s.holder) {
+			slots = append(slots, s)
+		}
+		return true
+	})
+	reports := t.check(item, slots)
+	slices.SortFunc(reports, func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
+	return reports
+}
+
+// check reads reports back, and returns the item's true ones.
+func (t *Tally) check(item evidence.Item, slots []*slot) []evidence.Report {
+	var valid, doubted []evidence.Report
+	var unchecked []*slot
+	for _, s := range slots {
+		r, err := evidence.Read(wire.NewReader(t.view.Disk.Read(t.view.Epoch, s.extent())))
+		switch {
+		case err != nil || evidence.Short(r.Digest()) != s.digest:
+			s.setSource(void)
+			t.faults.Damaged(s.extent())
+		case r.Item != item:
+		case s.source() == Checked:
+			valid = append(valid, r)
+		default:
+			doubted, unchecked = append(doubted, r), append(unchecked, s)
+		}
+	}
+	for i, ok := range t.view.Rules.CheckEach(doubted) {
+		if s := unchecked[i]; ok {
+			s.setSource(Checked)
+			valid = append(valid, doubted[i])
+		} else {
+			t.faults.Forged(s.source())
+			s.setSource(void)
+		}
+	}
+	return valid
+}
+
+// Forget voids the reports in a part of the log, so that other copies can take their places.
+func (t *Tally) Forget(within role.Extent) {
+	for i := range t.slots {
+		s := &t.blocks[i/blockSlots][i%blockSlots]
+		if at := s.extent().Offset() - within.Offset(); at >= 0 && at < int64(within.Len()) {
+			s.setSource(void)
+		}
+	}
+}

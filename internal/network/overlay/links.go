@@ -1,0 +1,87 @@
+package overlay
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// leastRing is the fewest ring neighbours on each side. The ring's order is the
+// same in every roster version, so a peer that slept through a change still has
+// someone to learn it from.
+const leastRing = 3
+
+// Toward returns the next committee on the way from one to another. Committees
+// are numbers of `hops` digits, and a step corrects one. Digits that go down are
+// corrected first, so that the way never passes a number that has no committee.
+func (l *Layout) Toward(from, to int) int {
+	for _, down := range []bool{true, false} {
+		for unit, i := 1, 0; i < l.hops; unit, i = unit*l.radix, i+1 {
+			if have, want := from/unit%l.radix, to/unit%l.radix; have != want && want < have == down {
+				return from + (want-have)*unit
+			}
+		}
+	}
+	return to
+}
+
+// Before returns the last committee but one on the way from one to another.
+func (l *Layout) Before(from, to int) int {
+	for next := l.Toward(from, to); next != to; next = l.Toward(from, to) {
+		from = next
+	}
+	return from
+}
+
+// Adjacent returns the committees that are one step from this one.
+func (l *Layout) Adjacent(committee int) []int {
+	var adjacent []int
+	for unit, i := 1, 0; i < l.hops; unit, i = unit*l.radix, i+1 {
+		for digit := range l.radix {
+			if c := committee + (digit-committee/unit%l.radix)*unit; c != committee && c < l.committees {
+				adjacent = append(adjacent, c)
+			}
+		}
+	}
+	return adjacent
+}
+
+// Neighbours returns, in ascending order, the peers that one links to: its
+// committee, its lanes' members in adjacent committees, and its part of the ring.
+func (l *Layout) Neighbours(id roster.ID) []roster.ID {
+	place, ok := l.Place(id)
+	if !ok {
+		return nil
+	}
+	neighbours := append(l.Members(place.Committee), l.ring(id)...)
+	for lane := range l.Lanes() {
+		if l.At(place.Committee, lane) == id {
+			for _, c := range l.Adjacent(place.Committee) {
+				neighbours = append(neighbours, l.At(c, lane))
+			}
+		}
+	}
+	slices.Sort(neighbours)
+	return slices.DeleteFunc(slices.Compact(neighbours), func(n roster.ID) bool { return n == id })
+}
+
+// ring tops a small network's links up to genesis's least: with fewer, silent
+// liars would be most of too many peers' neighbours.
+func (l *Layout) ring(id roster.ID) []roster.ID {
+	n := len(l.order)
+	if n-1 <= l.leastLinks {
+		return l.order
+	}
+	reach := leastRing
+	if have := l.Lanes() - 1 + len(l.Adjacent(0)); have < l.leastLinks {
+		// Some ring neighbours will be neighbours already.
+		reach = max(reach, ((l.leastLinks-have)*(n-1)/(n-1-have)+1)/2)
+	}
+	ring := shuffle(append([]byte("tallyfold/v1/ring\x00"), l.network[:]...), l.Roster.IDs())
+	at := slices.Index(ring, id)
+	near := make([]roster.ID, 0, 2*reach)
+	for d := 1; d <= reach; d++ {
+		near = append(near, ring[(at+d)%n], ring[(at+n-d%n)%n])
+	}
+	return near
+}

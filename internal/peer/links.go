@@ -1,0 +1,161 @@
+package peer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/network/overlay"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// seat is this peer's place under one roster version.
+type seat struct {
+	layout     *overlay.Layout
+	router     *post.Router // nil if the peer is not on that roster
+	neighbours []roster.ID
+}
+
+// links is what the driver was last told, and why.
+type links struct {
+	epoch, oldest uint64
+	stale         bool
+	told          bool
+	// missed has the neighbours that spoke of an epoch before this peer had its beacon.
+	missed map[roster.ID]bool
+}
+
+func (p *Peer) seatAt(epoch uint64) *seat {
+	r := p.kit.Rosters.At(epoch)
+	if s := p.seatOf(r.Version); s != nil {
+		return s
+	}
+	l := overlay.New(p.kit.Genesis, p.kit.Network.ID, r)
+	s := &seat{l, post.NewRouter(p.kit.Office, l, p.kit.Self), l.Neighbours(p.kit.Self)}
+	p.seats = append(p.seats, s)
+	slices.SortFunc(p.seats, func(a, b *seat) int { return cmp.Compare(a.layout.Roster.Version, b.layout.Roster.Version) })
+	return s
+}
+
+func (p *Peer) seatOf(version uint64) *seat {
+	for _, s := range p.seats {
+		if s.layout.Roster.Version == version {
+			return s
+		}
+	}
+	return nil
+}
+
+// linkEpoch is the epoch that links are chosen for. It goes by the clock too, since beacons come down links.
+func (p *Peer) linkEpoch() uint64 {
+	return max(1, p.current(), p.kit.Genesis.EpochAt(p.kit.Now.Wall))
+}
+
+// relink keeps links for every epoch that is kept, and opens the next epoch's early.
+func (p *Peer) relink() {
+	epoch, oldest := p.linkEpoch(), p.oldest()
+	if l := &p.links; l.told && !l.stale && l.epoch == epoch && l.oldest == oldest {
+		return
+	}
+	p.links.epoch, p.links.oldest, p.links.stale, p.links.told = epoch, oldest, false, true
+	p.expire()
+
+	first := max(1, epoch-min(epoch, uint64(p.kit.Genesis.Retain)))
+	ids := map[roster.ID]bool{}
+	for e := first; e <= epoch+1; e++ {
+		for _, id := range p.seatAt(e).neighbours {
+			ids[id] = true
+		}
+	}
+	links := &Links{Self: p.kit.Self, Key: cmp.Or(p.kit.KeyAt(epoch), p.kit.KeyAt(epoch+1), p.kit.KeyAt(first), p.kit.Keys[0])}
+	for _, id := range slices.Sorted(maps.Keys(ids)) {
+		links.Neighbours = append(links.Neighbours, p.neighbour(id, first, epoch))
+	}
+	p.effects.Links = links
+	inUse := p.kit.Rosters.At(min(first, max(1, oldest))).Version
+	p.seats = slices.DeleteFunc(p.seats, func(s *seat) bool { return s.layout.Roster.Version < inUse })
+}
+
+// neighbour accepts a changed key or address from an epoch early to an epoch late, as clocks differ.
+func (p *Peer) neighbour(id roster.ID, first, epoch uint64) Neighbour {
+	n := Neighbour{ID: id}
+	for e := epoch + 1; e >= first && (e+1 >= epoch || n.Keys == nil); e-- {
+		m, ok := p.kit.Rosters.At(e).Member(id)
+		if ok && !slices.Contains(n.Keys, m.Key) {
+			n.Keys = append(n.Keys, m.Key)
+		}
+		if ok && !slices.Contains(n.Addresses, m.Address) {
+			n.Addresses = append(n.Addresses, m.Address)
+		}
+	}
+	return n
+}
+
+// LinkUp tells a neighbour all that it may have missed.
+func (p *Peer) LinkUp(now clock.Time, id roster.ID) {
+	p.advance(now)
+	p.kit.Office.LinkUp(id)
+	delete(p.links.missed, id)
+	p.sendBeacons(id)
+	for _, t := range p.terms {
+		t.greet(id)
+	}
+}
+
+// sendBeacons starts with the newest, which lets the neighbour skip those that have expired.
+func (p *Peer) sendBeacons(to roster.ID) {
+	for _, t := range slices.Backward(p.terms) {
+		p.kit.Office.Send(to, t.beacon, post.Now)
+	}
+}
+
+// LinkDown forgets what was waiting for a neighbour.
+func (p *Peer) LinkDown(now clock.Time, id roster.ID) {
+	p.advance(now)
+	p.kit.Office.LinkDown(id)
+}
+
+// takePulse helps a neighbour that is behind.
+func (p *Peer) takePulse(from roster.ID, pulse *wire.Pulse) {
+	p.kit.Office.Hear(from, pulse)
+	next := p.kit.Rosters.Version(pulse.RosterVersion + 1)
+	if next == nil && pulse.BeaconEpoch >= p.current() || !p.chores.Allow(p.kit.Now.Mono, from, choresPerSecond/2) {
+		return
+	}
+	if next != nil {
+		p.kit.Office.Send(from, wire.Encode(&wire.Message_Roster{Roster: next.Encode()}), post.Soon)
+	}
+	p.sendBeacons(from)
+}
+
+// AddRoster takes a new version. Neighbours get it when their pulses show that they lack it.
+func (p *Peer) AddRoster(r *roster.Roster) error {
+	if err := p.kit.Rosters.Add(r); err != nil {
+		return err
+	}
+	p.effects.Rosters, p.links.stale = append(p.effects.Rosters, r), true
+	p.close(func(t *term) bool { return t.Epoch >= r.FromEpoch }) // They were laid out by the version before.
+	return nil
+}
+
+// Roster returns a version, the latest for 0, or nil.
+func (p *Peer) Roster(version uint64) *roster.Roster {
+	if version == 0 {
+		return p.kit.Rosters.Latest()
+	}
+	return p.kit.Rosters.Version(version)
+}
+
+func (p *Peer) takeRoster(from roster.ID, encoded []byte) error {
+	if !p.chores.Allow(p.kit.Now.Mono, from, choresPerSecond/4) {
+		return nil
+	}
+	r, err := roster.Decode(encoded)
+	if err == nil && p.AddRoster(r) != nil && r.Version > p.kit.Rosters.Latest().Version {
+		p.kit.Counters["rosters_refused"]++
+	}
+	return err
+}

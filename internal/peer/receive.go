@@ -1,0 +1,182 @@
+package peer
+
+import (
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+const (
+	// choresPerSecond is each neighbour's allowance, in checks of a beacon or things as costly.
+	choresPerSecond = 16
+	// inspectEveryBytes is how many bytes of reports are forwarded for each one that is checked.
+	inspectEveryBytes = 16 << 10
+)
+
+// Receive takes a frame from a neighbour.
+func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) error {
+	p.advance(now)
+	err := wire.Each(frame, func(k wire.Kind, encoded []byte) error { return p.take(from, k, encoded) })
+	p.drain()
+	return err
+}
+
+func (p *Peer) take(from roster.ID, k wire.Kind, encoded []byte) error {
+	switch m := k.(type) {
+	case *wire.Message_Pulse:
+		p.takePulse(from, m.Pulse)
+	case *wire.Message_Parcel:
+		p.takeParcel(from, m.Parcel, encoded)
+	case *wire.Message_Beacon:
+		p.takeBeacon(from, m.Beacon)
+	case *wire.Message_Roster:
+		return p.takeRoster(from, m.Roster)
+	case *wire.Message_Offer:
+		if t := p.termFor(from, m.Offer.Epoch); t != nil {
+			t.takeOffer(from, m.Offer)
+		}
+	case *wire.Message_Ask:
+		if t := p.term(m.Ask.Epoch); t != nil && (!m.Ask.All || p.chores.Allow(p.kit.Now.Mono, from, 1)) {
+			t.takeAsk(from, m.Ask)
+		}
+	case *wire.Message_Notice:
+		if t := p.termFor(from, m.Notice.Epoch); t != nil {
+			t.takeNotice(from, m.Notice)
+		}
+	case *wire.Message_Bundle:
+		if t := p.termFor(from, m.Bundle.Epoch); t.seated() {
+			return t.member.TakeBundle(from, m.Bundle)
+		}
+	case *wire.Message_Seal:
+		if t := p.term(m.Seal.Epoch); t.seated() {
+			t.member.TakeSeal(from, m.Seal)
+		}
+	case *wire.Message_Tallies:
+		if t := p.term(m.Tallies.Epoch); t.seated() {
+			return t.voter.TakeTallies(from, m.Tallies)
+		}
+	}
+	return nil
+}
+
+// termFor is term, for a message that the neighbour must be asked to repeat if the beacon comes later.
+func (p *Peer) termFor(from roster.ID, epoch uint64) *term {
+	t := p.term(epoch)
+	if t == nil && epoch >= p.oldest() {
+		p.links.missed[from] = true
+	}
+	return t
+}
+
+// seated says whether there is a term, and this peer is on its roster.
+func (t *term) seated() bool { return t != nil && t.Router != nil }
+
+func (t *term) takeOffer(from roster.ID, o *wire.Offer) {
+	switch {
+	case o.Topic == wire.Topic_TOPIC_EDITIONS:
+		t.editions.Spread.TakeOffer(from, o)
+	case o.Topic == wire.Topic_TOPIC_BUNDLES && t.seated():
+		t.member.TakeOffer(from, o)
+	}
+}
+
+func (t *term) takeAsk(from roster.ID, o *wire.Offer) {
+	switch {
+	case o.All:
+		t.greet(from)
+	case o.Topic == wire.Topic_TOPIC_EDITIONS:
+		t.editions.Spread.Pull.Owe(from, o)
+	case o.Topic == wire.Topic_TOPIC_BUNDLES && t.seated():
+		t.member.TakeAsk(from, o)
+	}
+}
+
+func (t *term) takeNotice(from roster.ID, n *wire.Notice) {
+	if n.Topic == wire.Topic_TOPIC_EDITIONS {
+		t.editions.Spread.Take(from, n)
+	}
+}
+
+func (p *Peer) takeParcel(from roster.ID, parcel *wire.Parcel, encoded []byte) {
+	s := p.seatOf(parcel.RosterVersion)
+	if s == nil || s.router == nil {
+		return
+	}
+	flow, ok := s.router.Admit(from, parcel)
+	if ok && p.kit.Random.IntN(inspectEveryBytes) < len(parcel.Message) && p.forged(s.router, parcel.Message) {
+		s.router.Close(flow)
+		p.kit.Counters["flows_closed"]++
+		ok = false
+	}
+	if !ok {
+		p.kit.Counters["parcels_refused"]++
+		return
+	}
+	s.router.Carry(parcel, encoded)
+}
+
+// forged checks one of a parcel's reports, so that a flood of fakes ends at the first honest peer.
+func (p *Peer) forged(router *post.Router, message []byte) bool {
+	k, _ := wire.Decode(message)
+	m, ok := k.(*wire.Message_Reports)
+	if !ok {
+		return false
+	}
+	t := p.termOn(router, m.Reports.Epoch)
+	reports, err := evidence.Unpack(m.Reports.Reports)
+	return err != nil || t != nil && len(reports) > 0 && t.Rules.Check(reports[p.kit.Random.IntN(len(reports))]) != nil
+}
+
+// termOn is term, for a message that came by a router: it must be the epoch's own.
+func (p *Peer) termOn(router *post.Router, epoch uint64) *term {
+	if t := p.term(epoch); t != nil && t.Router == router {
+		return t
+	}
+	return nil
+}
+
+// drain takes the parcels that have ended at this peer.
+func (p *Peer) drain() {
+	for _, s := range p.seats {
+		if s.router != nil {
+			s.router.Drain(func(d post.Delivery) { p.takeDelivery(s.router, d) })
+		}
+	}
+}
+
+func (p *Peer) takeDelivery(router *post.Router, d post.Delivery) {
+	k, err := wire.Decode(d.Message)
+	if err != nil {
+		router.Close(d.Flow)
+	}
+	switch m := k.(type) {
+	case *wire.Message_Share:
+		p.keeper.TakeShare(router, d.Flow, m.Share)
+	case *wire.Message_Reports:
+		if t := p.termOn(router, m.Reports.Epoch); t != nil {
+			t.member.TakeReports(d.Flow, m.Reports)
+		}
+	case *wire.Message_Receipts:
+		if t := p.termOn(router, m.Receipts.Epoch); t != nil {
+			t.outbox.TakeReceipts(d.Flow, m.Receipts)
+		}
+	case *wire.Message_Probe:
+		if t := p.termOn(router, m.Probe.Epoch); t != nil {
+			t.member.TakeProbe(d.Flow, m.Probe)
+		}
+	case *wire.Message_Missing:
+		if t := p.termOn(router, m.Missing.Epoch); t != nil {
+			t.outbox.TakeMissing(d.Flow, m.Missing)
+		}
+	case *wire.Message_Question:
+		if t := p.termOn(router, m.Question.Epoch); t != nil {
+			t.inquiries.TakeQuestion(d.Flow, m.Question)
+		}
+	case *wire.Message_Answer:
+		if t := p.termOn(router, m.Answer.Epoch); t != nil {
+			t.inquiries.TakeAnswer(d.Flow, m.Answer)
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package peer
+
+import (
+	"maps"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/bundle"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+)
+
+// Observe takes a sighting, and returns the first epoch in which it is reported.
+func (p *Peer) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64, error) {
+	p.advance(now)
+	if p.standing.Epoch == 0 {
+		return 0, ErrNoEpoch
+	}
+	return p.holder.Observe(p.current(), item, proof)
+}
+
+// Report returns this peer's report of an item in an epoch.
+func (p *Peer) Report(item evidence.Item, epoch uint64) (Report, bool) {
+	r := Report{State: Pending, Epoch: epoch, Item: item, Holder: p.kit.Self}
+	t := p.term(epoch)
+	if !t.seated() {
+		r.Evidence = p.holder.Evidence(item, epoch)
+		return r, r.Evidence != nil && epoch >= p.oldest()
+	}
+	s, ok := t.outbox.State(item)
+	r.Evidence, r.Beacon, r.Attempt, r.CommitteeIndex, r.Committee = s.Evidence, t.Beacon, s.Attempt, s.Committee, s.Members
+	switch {
+	case !s.Sampled:
+		r.State = Unsampled
+	case s.Saved:
+		r.State = Saved
+		r.Inclusion = Inclusion{Index: int(s.Inclusion.Index), Leaves: int(s.Inclusion.Leaves), Path: bundle.Path(s.Inclusion), Root: s.Root[:]}
+		for _, d := range s.Digests {
+			r.Inclusion.Digests = append(r.Inclusion.Digests, d[:])
+		}
+		for _, signature := range s.Signatures {
+			r.Receipts = append(r.Receipts, Receipt{signature.Signer, signature.Bytes})
+		}
+	}
+	return r, ok
+}
+
+// AskTally asks an item's committees what they have.
+func (p *Peer) AskTally(now clock.Time, item evidence.Item, epoch uint64) (uint64, error) {
+	p.advance(now)
+	t := p.term(epoch)
+	switch {
+	case p.standing.Epoch == 0:
+		return 0, ErrNoEpoch
+	case !t.seated():
+		return 0, ErrEpochGone
+	}
+	question, ok := t.inquiries.Ask(item)
+	if !ok {
+		return 0, ErrOverloaded
+	}
+	return question, nil
+}
+
+// Status describes the peer to its operator.
+func (p *Peer) Status(now clock.Time) Status {
+	p.advance(now)
+	k, seat := p.kit, p.seatAt(p.linkEpoch())
+	r := seat.layout.Roster
+	s := Status{
+		Self: k.Self, RosterVersion: r.Version, Peers: r.Len(), Threshold: k.Genesis.Threshold(r.Len()),
+		Neighbours: len(seat.neighbours), Listed: k.List.Len(), Held: p.holder.Held(p.current()),
+		LogDamaged: p.damaged, Counters: maps.Clone(k.Counters),
+	}
+	for _, id := range seat.neighbours {
+		if k.Office.IsUp(id) {
+			s.Linked++
+		}
+		if k.Office.Heard(id) {
+			s.Heard++
+		}
+	}
+	if seat.router != nil {
+		s.Committee, s.Roles = seat.router.Home.Committee, []string{"member"}
+	}
+	if slices.Contains(r.Keepers, k.Self) {
+		s.Roles = append(s.Roles, "keeper")
+	}
+	for _, t := range p.terms {
+		s.BeaconEpoch, s.Beacon = t.Epoch, t.Beacon
+		if t.seated() {
+			s.PendingReports += t.outbox.Pending()
+			s.TalliedReports += t.member.Tally.Len()
+			s.CatchingUp = s.CatchingUp || !t.member.Ready()
+		}
+	}
+	return s
+}

@@ -1,0 +1,176 @@
+package peer
+
+import (
+	"cmp"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/count/holder"
+	"tallyfold.org/tallyfold/internal/count/inquiry"
+	"tallyfold.org/tallyfold/internal/count/member"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/count/verdict"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// term is all of a peer's roles in one epoch. Dropping it drops the epoch.
+type term struct {
+	*role.View
+	beacon   []byte // the encoded message
+	editions *verdict.Editions
+
+	// These are nil if the peer is not on the epoch's roster.
+	outbox    *holder.Outbox
+	member    *member.Member
+	inquiries *inquiry.Inquiries
+	voter     *verdict.Voter
+}
+
+func (t *term) tick(p *Peer) {
+	if t.Router != nil {
+		t.outbox.Tick(p.current())
+		t.member.Tick()
+		t.inquiries.Tick(false, p.finish)
+		t.voter.Tick()
+	}
+	t.editions.Spread.Pull.Tick()
+}
+
+// greet tells a neighbour all that this peer has of the epoch.
+func (t *term) greet(id roster.ID) {
+	t.editions.Spread.Greet(id)
+	if t.Router != nil {
+		t.member.Greet(id)
+		t.voter.Greet(id)
+	}
+}
+
+func (p *Peer) term(epoch uint64) *term {
+	for _, t := range p.terms {
+		if t.Epoch == epoch {
+			return t
+		}
+	}
+	return nil
+}
+
+// newest returns the latest epoch that has a beacon, which may be about to begin.
+func (p *Peer) newest() uint64 {
+	if len(p.terms) == 0 {
+		return 0
+	}
+	return p.terms[len(p.terms)-1].Epoch
+}
+
+// current returns the epoch that has begun. A wrong clock can put it out by one at most.
+func (p *Peer) current() uint64 {
+	newest := p.newest()
+	if newest > 0 && p.kit.Genesis.EpochAt(p.kit.Now.Wall) < newest {
+		return newest - 1
+	}
+	return newest
+}
+
+// oldest returns the first epoch that is kept.
+func (p *Peer) oldest() uint64 {
+	current := p.current()
+	return current - min(current, uint64(p.kit.Genesis.Retain))
+}
+
+// takeBeacon checks a beacon from a neighbour.
+func (p *Peer) takeBeacon(from roster.ID, b *wire.Beacon) {
+	r := p.kit.Rosters.At(b.Epoch)
+	if b.Epoch == 0 || b.Epoch < p.oldest() || p.term(b.Epoch) != nil || b.RosterVersion != r.Version {
+		return
+	}
+	if !p.chores.Allow(p.kit.Now.Mono, from, 1) {
+		return
+	}
+	if p.keeper.Suite.Verify(r.Beacon, p.kit.Network.ID, b.Epoch, b.Value) {
+		p.learn(b)
+	} else {
+		p.chores.Allow(p.kit.Now.Mono, from, choresPerSecond)
+	}
+}
+
+// learn opens the term of a true beacon. The beacon goes down each link before anything that needs it.
+func (p *Peer) learn(b *wire.Beacon) {
+	p.kit.Disk.Append(b.Epoch, &wire.Record_Beacon{Beacon: b})
+	t := p.open(b)
+	for _, id := range p.kit.Office.Up() {
+		p.kit.Office.Send(id, t.beacon, post.Soon)
+		t.greet(id)
+		if p.links.missed[id] {
+			p.kit.Office.Send(id, wire.Encode(&wire.Message_Ask{Ask: &wire.Offer{Epoch: b.Epoch, All: true}}), post.Now)
+		}
+	}
+}
+
+func (p *Peer) open(b *wire.Beacon) *term {
+	s := p.seatAt(b.Epoch)
+	v := role.NewView(p.kit, b.Epoch, slices.Clone(b.Value), s.layout, s.router)
+	t := &term{View: v, beacon: wire.Encode(&wire.Message_Beacon{Beacon: b}), editions: verdict.NewEditions(v)}
+	t.editions.Spread.Recovered = func() { p.standing.recovery.Progress(p.kit.Now.Mono) }
+	if v.Router != nil {
+		wasThere := p.standing.Epoch != 0 && p.kit.InTouch && b.Epoch == p.standing.Epoch+1
+		t.outbox, t.member = p.holder.Open(v), member.New(v, wasThere)
+		t.inquiries, t.voter = inquiry.New(t.member), verdict.NewVoter(t.member, t.editions)
+	}
+	p.terms = append(p.terms, t)
+	slices.SortFunc(p.terms, func(a, b *term) int { return cmp.Compare(a.Epoch, b.Epoch) })
+	p.keeper.Learn(b.Epoch)
+	return t
+}
+
+// close drops the terms that `gone` picks.
+func (p *Peer) close(gone func(*term) bool) {
+	p.terms = slices.DeleteFunc(p.terms, func(t *term) bool {
+		if !gone(t) {
+			return false
+		}
+		if t.Router != nil {
+			t.inquiries.Tick(true, p.finish)
+			p.holder.Close(t.Epoch)
+		}
+		return true
+	})
+}
+
+// expire drops old epochs from memory and disk.
+func (p *Peer) expire() {
+	oldest := p.oldest()
+	p.close(func(t *term) bool { return t.Epoch < oldest })
+	// The record of the last epoch answered with must outlast a gap of any length.
+	if err := p.log.Drop(min(p.holder.Expire(oldest), p.standing.logged)); err != nil {
+		p.kit.Counters["drops_failed"]++
+	}
+}
+
+// replay takes one record of the log. An epoch whose beacon is lost is fetched again whole.
+func (p *Peer) replay(epoch uint64, offset int64, record []byte) {
+	k, _ := wire.DecodeRecord(record)
+	t, at := p.term(epoch), role.NewExtent(offset, len(record))
+	switch r := k.(type) {
+	case *wire.Record_AnsweredEpoch:
+		p.standing.replay(r.AnsweredEpoch)
+	case *wire.Record_Sighting:
+		p.holder.Replay(epoch, r.Sighting)
+	case *wire.Record_Beacon:
+		if t == nil && r.Beacon.RosterVersion == p.kit.Rosters.At(epoch).Version {
+			p.open(r.Beacon)
+		}
+	case *wire.Record_Edition:
+		if t != nil {
+			t.editions.Replay(r.Edition, at)
+		}
+	case *wire.Record_Bundle:
+		if t != nil && t.Router != nil {
+			t.member.Replay(r.Bundle, at)
+		}
+	case *wire.Record_Receipts:
+		if t != nil && t.Router != nil {
+			t.outbox.ReplayReceipts(r.Receipts, at)
+		}
+	}
+}
