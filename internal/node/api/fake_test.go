@@ -22,6 +22,7 @@ type fake struct {
 	standing peer.Standing
 	list     *list.List
 	changed  chan struct{}
+	roster   *roster.Roster
 	// The errors that the machine and the disk give.
 	observeErr, diskErr, rosterErr error
 }
@@ -79,7 +80,7 @@ type machine struct {
 func (m machine) Appended() peer.Mark            { return 1 }
 func (m machine) Durable() (peer.Mark, error)    { return 1, m.f.diskErr }
 func (m machine) AddRoster(*roster.Roster) error { return m.f.rosterErr }
-func (m machine) Roster(uint64) *roster.Roster   { return nil }
+func (m machine) Roster(uint64) *roster.Roster   { return m.f.roster }
 
 func (m machine) Status(clock.Time) peer.Status {
 	return peer.Status{Self: 3, Linked: 2, Counters: map[string]uint64{"convictions": 1}}
