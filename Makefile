@@ -36,7 +36,7 @@ generate: ## Regenerate the wire code and docs/openapi.json
 	go test ./internal/node/api -update
 
 soak: build ## Simulate random traces for $SOAK; a failure prints its replay command
-	bin/tallylab sim --soak $(SOAK)
+	bin/tallylab soak --for $(SOAK)
 
 fuzz: ## Fuzz each decoder for $FUZZ
 	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z0-9_]*' . | while IFS=': ' read -r file _ name; do \

@@ -18,11 +18,11 @@ import (
 )
 
 const (
-	epoch = 10 * time.Second
+	epoch = 20 * time.Second
 
 	frameEvery    = 100 * time.Millisecond
 	campaignStart = 3 * time.Second
-	campaignLasts = 18 * time.Second
+	campaignLasts = 18 * time.Second                        // Within an epoch, so that one count takes in all of it.
 	patience      = campaignStart + campaignLasts + 2*epoch // Promise 1 allows two epochs.
 )
 

@@ -70,9 +70,10 @@ func (s *story) tell(ctx context.Context) error {
 	}
 	s.event("A club's newsletter reaches %d relays, one short of a listing.", s.threshold-1)
 
-	for len(s.targets) > 0 || s.flagged.IsZero() {
+	for len(s.targets) > 0 || s.flagged.IsZero() || 4*s.spam.count < 3*len(s.nodes) {
 		if time.Since(s.began) > patience {
-			return fmt.Errorf("only %d of %d relays flagged the campaign in time; is this machine overloaded?", howMany(s.spam.listed), len(s.nodes))
+			return fmt.Errorf("time is up with the campaign flagged by %d of %d relays, and counted as %d; is this machine overloaded?",
+				howMany(s.spam.listed), len(s.nodes), s.spam.count)
 		}
 		if err := errors.Join(s.spread(ctx), s.watch(ctx), sleepUntil(ctx, time.Now().Add(frameEvery))); err != nil {
 			return err
@@ -104,7 +105,7 @@ func (s *story) spread(ctx context.Context) error {
 		}
 		if sent+1 == s.threshold {
 			s.crossed = time.Now()
-			s.event("It reaches its holder number %d. No relay has seen more than one copy.", s.threshold)
+			s.event("It has reached %d relays. Each has seen one copy, and could not tell alone.", s.threshold)
 		}
 		verdict, err := s.send(ctx, s.spam, s.targets[0])
 		if err != nil {
