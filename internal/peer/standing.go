@@ -18,7 +18,7 @@ type standing struct {
 	Standing
 	// floor is an epoch that no answer before this start can have passed: no
 	// beacon is made ahead of the keepers' clocks. So an empty or old disk
-	// cannot take the epoch back, unless this clock is slow too.
+	// cannot take the epoch back.
 	floor    uint64
 	logged   uint64
 	mark     role.Mark // of the record of `logged`
@@ -65,7 +65,8 @@ func (p *Peer) judge() {
 	})
 
 	epoch := p.current()
-	if s.Epoch == 0 && (s.Gaps || epoch < s.floor) || p.term(epoch) == nil {
+	// A slow clock lowers both the floor and the current epoch, so the first answer also waits for the newest beacon's epoch.
+	if s.Epoch == 0 && (s.Gaps || epoch < max(s.floor, p.newest())) || p.term(epoch) == nil {
 		return
 	}
 	if epoch > s.logged {
