@@ -52,7 +52,7 @@ func (c *Cluster) found(o Options) error {
 // defaultStart backdates the network, so that the nodes come up near the end of
 // epoch 1. A trace begins on a boundary, and would otherwise wait a whole epoch.
 func defaultStart(h trace.Header) time.Time {
-	const fixed, coreTimePerNode = 4 * time.Second, 400 * time.Millisecond
+	const fixed, coreTimePerNode = 4 * time.Second, 500 * time.Millisecond
 	startup := fixed + time.Duration(h.Nodes)*coreTimePerNode/time.Duration(runtime.NumCPU())
 	return time.Now().Add(min(0, startup-h.EpochLength())).Truncate(time.Millisecond)
 }
