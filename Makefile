@@ -35,7 +35,7 @@ generate: ## Regenerate the wire code and docs/openapi.json
 	go generate ./...
 	go test ./internal/node/api -update
 
-soak: build ## Simulate random traces for $SOAK; a failure prints its replay command
+soak: build ## Simulate 10,000 random traces, for $SOAK at most; a failure prints its replay command
 	bin/tallylab soak --for $(SOAK)
 
 fuzz: ## Fuzz each decoder for $FUZZ

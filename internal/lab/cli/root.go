@@ -18,6 +18,8 @@ var commands = []func() *cobra.Command{
 	stampCommand,
 	traceCommand,
 	runCommand,
+	simCommand,
+	soakCommand,
 	checkCommand,
 }
 

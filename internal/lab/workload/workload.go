@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"iter"
 	"math"
 	"strings"
 	"time"
@@ -107,6 +108,25 @@ func (w *Workload) Generate(emit func(trace.Line) error) error {
 	s := &script{world: world, rng: stream(w.Header.Seed, "script"), due: due}
 	w.script(s)
 	return newMail(world, w.rate, s.buried, due).run(emit)
+}
+
+// Lines is Generate for a caller that pulls: next is like a trace.Reader's, and
+// stop must be called when done.
+func (w *Workload) Lines() (next func() (trace.Line, error), stop func()) {
+	pull, stop := iter.Pull(func(yield func(trace.Line) bool) {
+		_ = w.Generate(func(line trace.Line) error { // Its only error is this one.
+			if !yield(line) {
+				return io.EOF
+			}
+			return nil
+		})
+	})
+	return func() (trace.Line, error) {
+		if line, ok := pull(); ok {
+			return line, nil
+		}
+		return trace.Line{}, io.EOF
+	}, stop
 }
 
 // WriteTrace writes the header and every line.

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/lab/check"
+	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/sim"
+)
+
+// soakGCPercent trades memory for speed: each run is small, and makes much garbage.
+const soakGCPercent = 400
+
+func soakCommand() *cobra.Command {
+	var from, seeds, replay uint64
+	var limit time.Duration
+	var out string
+	cmd := &cobra.Command{
+		Use:   "soak",
+		Short: "Simulate many random traces, and print the replay command of any failure",
+		Long: `Simulate a random small trace for each seed, with liars, faults and mishaps, on
+every core. A seed fails if it breaks a promise or a peer panics. One seed need
+not test every promise, but together they must.`,
+		Example: "  tallylab soak --seeds 200\n  tallylab soak --replay 137 --out seed-137",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			ctx := cmd.Context()
+			if cmd.Flags().Changed("replay") {
+				return simulate(cmd, out, func() (*history.History, error) { return sim.RunSeed(ctx, replay) })
+			}
+			if limit > 0 {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, limit)
+				defer cancel()
+			}
+			debug.SetGCPercent(soakGCPercent)
+			totals := &soakTotals{out: cmd.OutOrStdout(), began: time.Now(), checked: map[check.Key]int{}, violations: map[check.Key]int{}}
+			sim.Soak(ctx, from, seeds, totals.add)
+			return errors.Join(totals.conclude(), context.Cause(cmd.Context()))
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&from, "from", 1, "the first `seed`")
+	flags.Uint64Var(&seeds, "seeds", 10000, "how many seeds to run")
+	flags.DurationVar(&limit, "for", 0, "stop after this long, even with seeds left")
+	flags.Uint64Var(&replay, "replay", 0, "run this one `seed`, and write its history and report")
+	flags.StringVar(&out, "out", "", "with --replay, the "+outHelp)
+	return cmd
+}
+
+type soakTotals struct {
+	out   io.Writer
+	began time.Time
+
+	mu                  sync.Mutex
+	runs, failed        int
+	checked, violations map[check.Key]int
+}
+
+func (t *soakTotals) add(seed uint64, h *history.History, err error) {
+	const announceEvery = 500 // seeds
+	res := new(check.Result)
+	if err == nil {
+		if res = check.Run(h); len(res.Violations) > 0 {
+			err = fmt.Errorf("%s: %s", res.Violations[0].Key, res.Violations[0].Text)
+		}
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, k := range check.Keys {
+		t.checked[k] += res.Summary.Checked.Of(k)
+		t.violations[k] += res.Summary.Violations.Of(k)
+	}
+	if err != nil {
+		t.failed++
+		fmt.Fprintf(t.out, "FAILED %v\n  replay%s: tallylab soak --replay %d\n", err, atCommit(), seed)
+	}
+	if t.runs++; t.runs%announceEvery == 0 {
+		fmt.Fprintln(t.out, t.progress())
+	}
+}
+
+func (t *soakTotals) progress() string {
+	return fmt.Sprintf("%d seeds in %v, %d failed", t.runs, time.Since(t.began).Round(time.Second), t.failed)
+}
+
+func (t *soakTotals) conclude() (err error) {
+	for _, k := range check.Keys {
+		fmt.Fprintf(t.out, "%-10s %12d cases %6d violations  %s\n", k, t.checked[k], t.violations[k], k.Claim())
+		if t.checked[k] == 0 {
+			err = fmt.Errorf("no seed tested %s; run more of them", k)
+		}
+	}
+	fmt.Fprintln(t.out, t.progress())
+	if t.failed > 0 {
+		return fmt.Errorf("%d of %d seeds failed", t.failed, t.runs)
+	}
+	return err
+}
+
+// atCommit names this program's commit, if it knows it: a seed replays only there.
+func atCommit() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range info.Settings {
+			if s.Key == "vcs.revision" {
+				return fmt.Sprintf(" at commit %.7s", s.Value)
+			}
+		}
+	}
+	return ""
+}

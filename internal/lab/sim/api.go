@@ -1,0 +1,209 @@
+package sim
+
+// This file makes a node a play.Node, which answers as package api does.
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/play"
+	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+// errNoAnswer is a request that timed out, or whose process died.
+var errNoAnswer = errors.New("no answer")
+
+// call is a request that a process has taken.
+type call struct {
+	*process
+	deadline time.Duration
+}
+
+// accept returns when the node's process takes a request.
+func (n *node) accept() (call, error) {
+	if n.process == nil {
+		return call{}, play.ErrNotListening
+	}
+	c := call{n.process, n.world.now + play.RequestTimeout}
+	return c, c.await(func() bool { return true })
+}
+
+// acceptInEpoch is accept for the calls that a node without an epoch refuses.
+func (n *node) acceptInEpoch() (call, error) {
+	c, err := n.accept()
+	if err == nil && c.standing().Epoch == 0 {
+		err = c.refuse(peer.ErrNoEpoch)
+	}
+	return c, err
+}
+
+// await waits until the process is awake and ready.
+func (c call) await(ready func() bool) error {
+	for n := c.node; n.process == c.process; {
+		if !n.paused && ready() {
+			return nil
+		}
+		if c.world.now >= c.deadline || !c.world.wait(&n.changed) {
+			break
+		}
+	}
+	return errNoAnswer
+}
+
+func (c call) standing() client.Standing { return answer.Standing(c.machine.Standing(), c.now()) }
+
+// refuse gives an error the code that it has over HTTP.
+func (c call) refuse(err error) error {
+	code := http.StatusNotFound
+	switch {
+	case errors.Is(err, peer.ErrNoEpoch):
+		code = http.StatusServiceUnavailable
+	case errors.Is(err, peer.ErrOverloaded):
+		code = http.StatusTooManyRequests
+	case errors.Is(err, peer.ErrDisk):
+		code = http.StatusInsufficientStorage
+	}
+	return &client.Error{Standing: c.standing(), Code: code, Message: err.Error()}
+}
+
+// parse relies on the trace's reader, which has checked every item.
+func parse(item history.Item) evidence.Item {
+	scheme, _ := evidence.ParseScheme(item.Scheme)
+	fingerprint, _ := hex.DecodeString(item.Fingerprint)
+	parsed, err := evidence.NewItem(scheme, fingerprint)
+	if err != nil {
+		panic(err)
+	}
+	return parsed
+}
+
+func (n *node) Deliver(items []history.Item) (client.Results, error) {
+	w, sent := n.world, n.world.wall()
+	c, err := n.acceptInEpoch()
+	if err != nil {
+		return client.Results{}, err
+	}
+	results := make([]client.Result, len(items))
+	for i, name := range items {
+		item, proof := parse(name), []byte(nil)
+		if item.Scheme() == evidence.Stamp {
+			proof = evidence.NewStamp(w.signer, 0, w.founded.Source, item.Fingerprint(), n.id, sent)
+		}
+		results[i].ReportEpoch, err = c.machine.Observe(c.now(), item, proof)
+		if errors.Is(err, peer.ErrNoEpoch) || errors.Is(err, peer.ErrOverloaded) || errors.Is(err, peer.ErrDisk) {
+			return client.Results{}, c.refuse(err)
+		} else if err != nil {
+			results[i].Error = err.Error()
+		}
+	}
+	if err := c.awaitDurable(); err != nil {
+		return client.Results{}, err
+	}
+	return client.Results{Standing: c.standing(), Results: results}, nil
+}
+
+func (c call) awaitDurable() error {
+	mark := c.machine.Appended()
+	var failure error
+	err := c.await(func() bool {
+		var durable peer.Mark
+		durable, failure = c.machine.Durable()
+		return failure != nil || durable >= mark
+	})
+	if failure != nil {
+		return c.refuse(fmt.Errorf("%w: %v", peer.ErrDisk, failure))
+	}
+	return err
+}
+
+// Changes has cursors that name the process and a place among its list's changes.
+func (n *node) Changes(cursor string, wait time.Duration) (client.Changes, error) {
+	c, err := n.acceptInEpoch()
+	if err != nil {
+		return client.Changes{}, err
+	}
+	list, prefix := c.machine.List(), strconv.Itoa(c.number)+"-"
+	digits, ours := strings.CutPrefix(cursor, prefix)
+	place, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil || !ours {
+		place = math.MaxUint64
+	}
+	before, until := c.standing(), c.world.now+wait
+	if err := c.await(func() bool { return list.Cursor() != place || c.standing() != before || c.world.now >= until }); err != nil {
+		return client.Changes{}, err
+	}
+	entries, next, ok := list.Changes(place, math.MaxInt)
+	return client.Changes{
+		Standing: c.standing(), Cursor: prefix + strconv.FormatUint(next, 10), Reset: !ok, Items: answer.Entries(entries),
+	}, nil
+}
+
+func (n *node) AllPopular() (client.Page, error) {
+	c, err := n.acceptInEpoch()
+	if err != nil {
+		return client.Page{}, err
+	}
+	return client.Page{Standing: c.standing(), Items: answer.Entries(c.machine.List().Page("", math.MaxInt))}, nil
+}
+
+func (n *node) Lookup(item history.Item) (client.Item, error) {
+	c, err := n.acceptInEpoch()
+	if err != nil {
+		return client.Item{}, err
+	}
+	return client.Item{Standing: c.standing(), Verdict: answer.Verdict(c.standing(), c.machine.List(), parse(item))}, nil
+}
+
+func (n *node) Report(item history.Item, epoch uint64) (client.Report, error) {
+	c, err := n.acceptInEpoch()
+	if err != nil {
+		return client.Report{}, err
+	}
+	report, found := c.machine.Report(parse(item), epoch)
+	if !found {
+		return client.Report{}, c.refuse(errors.New("no such report"))
+	}
+	return answer.Report(c.standing(), report), nil
+}
+
+func (n *node) Tally(item history.Item, epoch uint64) (client.Tally, error) {
+	c, err := n.acceptInEpoch()
+	if err != nil {
+		return client.Tally{}, err
+	}
+	if epoch == 0 {
+		epoch = c.standing().Epoch
+	}
+	question, err := c.machine.AskTally(c.now(), parse(item), epoch)
+	if err != nil {
+		return client.Tally{}, c.refuse(err)
+	}
+	c.tallies[question] = nil
+	defer delete(c.tallies, question)
+	if err := c.await(func() bool { return c.tallies[question] != nil }); err != nil {
+		return client.Tally{}, err
+	}
+	return answer.Tally(c.standing(), *c.tallies[question]), nil
+}
+
+func (n *node) Status() (client.Status, error) {
+	c, err := n.accept()
+	if err != nil {
+		return client.Status{}, err
+	}
+	status := answer.Status(c.standing(), c.machine.Status(c.now()), c.neighbours)
+	if status.Epoch == 0 {
+		err = c.refuse(peer.ErrNoEpoch)
+	}
+	return status, err
+}

@@ -1,0 +1,143 @@
+// Package sim plays a trace on a simulated clock, network and disks.
+//
+// The peers are the real peer.Machine on the real log, the liars are the real
+// liars, and package play records the history as it does for real processes.
+// One thing happens at a time, and all chance comes from one seed: the same
+// trace and seed give the same history, on any machine.
+//
+// Computing takes no simulated time, so the simulator says nothing about
+// overload, and of the costs it measures only the bytes received.
+package sim
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/play"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/wal/memfs"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+const (
+	// MaxNodes bounds a simulation, whose memory grows with the square of its size.
+	MaxNodes = 5000
+
+	startLimit = time.Minute // for a new network to become current
+	leadTime   = time.Second // lets every peer's list be read before t=0
+)
+
+// Options says what to simulate.
+type Options struct {
+	Header trace.Header
+	// Next returns the trace's lines, and then io.EOF.
+	Next func() (trace.Line, error)
+	// Seed decides the keys, the weather and everything else that is left to chance.
+	Seed uint64
+	// Mishaps adds a few faults that traces cannot spell: one-way cuts, wrong
+	// clocks, and disks that fail, fill up, are damaged or are old.
+	Mishaps bool
+	// Progress, if set, is told of each stage of the run.
+	Progress func(stage string)
+}
+
+// Run simulates a trace. Once the trace has begun there is a history, even
+// along with an error. A panic in a peer is an error.
+func Run(ctx context.Context, o Options) (*history.History, error) {
+	w, err := newWorld(o)
+	if err != nil {
+		return nil, err
+	}
+	done := false
+	w.Go(func() {
+		w.fail(w.play(o))
+		done = true
+	})
+	w.runUntil(func() bool { return done || w.err != nil || ctx.Err() != nil })
+	w.fail(context.Cause(ctx))
+
+	// The history is taken first, since stopping makes the open requests fail.
+	var h *history.History
+	if w.record != nil {
+		h = w.record.History()
+	}
+	err = w.err
+	for w.stopped = true; len(w.due) > 0; {
+		w.runUntil(func() bool { return false })
+	}
+	return h, err
+}
+
+func (w *world) runUntil(enough func() bool) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.fail(fmt.Errorf("panic at t=%.1f: %v\n%s", w.Now().Seconds(), cause, debug.Stack()))
+		}
+	}()
+	for len(w.due) > 0 && !enough() {
+		w.step()
+	}
+}
+
+func newWorld(o Options) (*world, error) {
+	h := o.Header
+	if h.Nodes > MaxNodes {
+		return nil, fmt.Errorf("the simulator takes at most %d nodes, not %d", MaxNodes, h.Nodes)
+	}
+	keys := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab sim %d", o.Seed)))
+	founded, err := founding.New(keys, h.Genesis(dawn), h.Nodes, nil)
+	if err != nil {
+		return nil, err
+	}
+	w := &world{
+		random: rand.New(rand.NewPCG(o.Seed, 1)), founded: founded, beacons: newBeacons(),
+		signer: sig.NewNetworkWith(founded.Genesis.ID(), newSignatures()),
+	}
+	for i := range h.Nodes {
+		w.nodes = append(w.nodes, &node{world: w, id: roster.ID(i), liar: slices.Contains(h.Liars, i), disk: memfs.New()})
+	}
+	w.drawWeather()
+	return w, nil
+}
+
+// play starts the network, and plays the trace from the next epoch after every peer is current.
+func (w *world) play(o Options) error {
+	for _, n := range w.nodes {
+		if err := n.start(); err != nil {
+			return err
+		}
+		w.after(w.between(0, peer.TickEvery), n.run)
+	}
+	if err := w.awaitCurrent(); err != nil {
+		return err
+	}
+	g := w.founded.Genesis
+	zero := g.StartOf(g.EpochAt(w.wall().Add(leadTime)) + 1)
+	w.zero = zero.Sub(dawn)
+	w.record = history.NewRecorder(play.Describe(o.Header, g, w.founded.Roster, zero))
+	if o.Mishaps {
+		w.planMishaps(o.Header.Length())
+	}
+	return play.Run(w, w.record, play.Options{Next: o.Next, Scheme: g.Schemes[0], Seed: o.Seed, Progress: o.Progress})
+}
+
+func (w *world) awaitCurrent() error {
+	for _, n := range w.nodes {
+		why := func() string { return n.process.machine.Standing().Stale(n.process.now()) }
+		for why() != "" {
+			if w.now > startLimit || !w.Sleep(peer.TickEvery) {
+				return fmt.Errorf("peer %d is still stale %v after the network started: %s", n.id, startLimit, why())
+			}
+		}
+	}
+	return nil
+}

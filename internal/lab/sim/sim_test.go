@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/check"
+	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/workload"
+)
+
+// size picks the smaller number under -short, which is how the race detector runs.
+func size(short, full uint64) uint64 {
+	if testing.Short() {
+		return short
+	}
+	return full
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range size(1, 6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var runs [2]*history.History
+			for i := range runs {
+				var err error
+				if runs[i], err = RunSeed(t.Context(), seed); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if !reflect.DeepEqual(runs[0], runs[1]) {
+				t.Error("two runs gave different histories: look for a map's order, the real clock or global randomness")
+			}
+		})
+	}
+}
+
+// regressions are seeds that once broke a promise.
+var regressions = []struct {
+	seed uint64
+	what string
+}{
+	{56, "a slow clock and an empty disk took the epoch back"},
+}
+
+func TestFixedSeedsKeepEveryPromise(t *testing.T) {
+	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
+}
+
+func TestRegressions(t *testing.T) {
+	for _, tc := range regressions[:size(1, uint64(len(regressions)))] {
+		t.Run(tc.what, func(t *testing.T) {
+			t.Parallel()
+			h, err := RunSeed(t.Context(), tc.seed)
+			judge(t, tc.seed, h, err)
+		})
+	}
+}
+
+func judge(t *testing.T, seed uint64, h *history.History, err error) {
+	if err != nil {
+		t.Errorf("tallylab soak --replay %d: %v", seed, err)
+	} else if violations := check.Run(h).Violations; len(violations) > 0 {
+		t.Errorf("tallylab soak --replay %d: %v", seed, violations[0])
+	}
+}
+
+func TestWorkloadsKeepEveryPromise(t *testing.T) {
+	none := new(0.0)
+	cases := []struct {
+		name  string
+		nodes int
+		liars *float64 // nil for the workload's own share
+	}{
+		{"churn", 12, none},
+		{"steady", 6, none},
+		{"partition", 40, none},
+		{"hostile", 70, none},
+	}
+	for _, tc := range cases[:size(1, uint64(len(cases)))] {
+		t.Run(fmt.Sprint(tc.name, tc.nodes), func(t *testing.T) {
+			t.Parallel()
+			w, err := workload.New(tc.name, workload.Options{Nodes: tc.nodes, Liars: tc.liars, Epoch: 10 * time.Second, Rate: 1, Seed: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			next, stop := w.Lines()
+			defer stop()
+			h, err := Run(t.Context(), Options{Header: w.Header, Next: next, Seed: 1})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if res := check.Run(h); res.Err() != nil {
+				t.Errorf("%v\n%v", res.Err(), res.Violations)
+			}
+		})
+	}
+}

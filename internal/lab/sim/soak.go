@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/workload"
+)
+
+// RunSeed simulates one seed of the soak: a random workload, with mishaps.
+func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
+	w := workload.Random(seed)
+	next, stop := w.Lines()
+	defer stop()
+	return Run(ctx, Options{Header: w.Header, Next: next, Seed: seed, Mishaps: true})
+}
+
+// Soak runs count seeds from first on, one on each core, until the context
+// ends. It gives each finished run to judge, which must be safe for concurrent use.
+func Soak(ctx context.Context, first, count uint64, judge func(seed uint64, h *history.History, err error)) {
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := taken.Add(1) - 1; i < count; i = taken.Add(1) - 1 {
+				h, err := RunSeed(ctx, first+i)
+				if ctx.Err() != nil {
+					return
+				}
+				judge(first+i, h, err)
+			}
+		})
+	}
+	workers.Wait()
+}

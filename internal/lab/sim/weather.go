@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+)
+
+// weather is the background of one run: trouble that the protocol is meant to
+// shrug off, and that therefore excuses no peer from any promise.
+type weather struct {
+	jitter    time.Duration // the most that is added to a frame's delay
+	loss      float64       // of frames, each of which stalls its link
+	resets    float64       // of frames, each of which ends its link
+	sync      time.Duration // the longest usual sync
+	slowSyncs float64       // of syncs, which take up to slowSync
+}
+
+const slowSync = time.Second
+
+// drawWeather makes runs differ in kind, and not only in detail: each sort of
+// trouble is absent from some, so that it cannot hide what the others would show.
+func (w *world) drawWeather() {
+	const ms = time.Millisecond
+	w.weather = weather{
+		jitter:    oneOf(w, ms, 10*ms, 80*ms),
+		loss:      oneOf(w, 0, 0.001, 0.02),
+		resets:    oneOf(w, 0, 0.0001, 0.001),
+		sync:      oneOf(w, ms, 20*ms, 150*ms),
+		slowSyncs: oneOf(w, 0, 0.005),
+	}
+	reach, skew := oneOf(w, ms, 20*ms, 75*ms), oneOf(w, 0, clock.Skew/10, clock.Skew)
+	for _, n := range w.nodes {
+		n.distance, n.clockError = w.between(0, reach), w.between(-skew, skew)
+	}
+}
+
+func (w *world) latency(from, to *node) time.Duration {
+	return from.distance + to.distance + w.between(0, w.weather.jitter)
+}
+
+func (w *world) syncDelay() time.Duration {
+	if w.chance(w.weather.slowSyncs) {
+		return w.between(0, slowSync)
+	}
+	return w.between(0, w.weather.sync)
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.random.Float64() < p }
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.random.Int64N(int64(most-least)+1))
+}
+
+func oneOf[T any](w *world, choices ...T) T { return choices[w.random.IntN(len(choices))] }
