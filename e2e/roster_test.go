@@ -18,9 +18,14 @@ func TestAPostedRosterReachesEveryDisk(t *testing.T) {
 	n.must(err)
 	rival, err := n.Roster().Next(from + 1).Roster()
 	n.must(err)
+	late, err := n.Roster().Next(n.current(0).Epoch + roster.Notice - 1).Roster()
+	n.must(err)
 
 	if _, err := n.client(0).AddRoster(t.Context(), next.Encode()); codeOf(err) != http.StatusBadRequest {
 		t.Errorf("an unsigned roster: %v", err)
+	}
+	if _, err := n.client(0).AddRoster(t.Context(), n.signed(late).Encode()); codeOf(err) != http.StatusConflict {
+		t.Errorf("a late roster: %v", err)
 	}
 	_, err = n.client(0).AddRoster(t.Context(), n.signed(next).Encode())
 	n.must(err)

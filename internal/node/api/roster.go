@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 
 	"tallyfold.org/tallyfold/client"
@@ -32,14 +33,30 @@ func (s *server) addRoster(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, malformed("the body is not a roster: %v", err)
 	}
-	s.node.With(func(_ clock.Time, m peer.Machine) { err = m.AddRoster(next) })
+	standing := s.standing()
+	s.node.With(func(_ clock.Time, m peer.Machine) {
+		if err = inTime(next, m.Roster(0), standing); err == nil {
+			err = m.AddRoster(next)
+		}
+	})
 	switch {
 	case err == nil, errors.Is(err, roster.ErrKnown):
 		return client.RosterAccepted{Standing: s.standing(), Version: next.Version, FromEpoch: next.FromEpoch}, nil
-	case errors.Is(err, roster.ErrOld), errors.Is(err, roster.ErrConflict), errors.Is(err, roster.ErrGap):
+	case errors.Is(err, errLate), errors.Is(err, roster.ErrOld), errors.Is(err, roster.ErrConflict), errors.Is(err, roster.ErrGap):
 		return nil, refusal{http.StatusConflict, err}
 	case nodesFault(err):
 		return nil, err
 	}
 	return nil, refusal{http.StatusBadRequest, err}
+}
+
+var errLate = errors.New("roster comes too late")
+
+// inTime refuses a new version that would take effect before all peers have
+// it. A stale node may be stale for want of it, and takes it however late.
+func inTime(next, latest *roster.Roster, s client.Standing) error {
+	if s.Stale || next.Version <= latest.Version || next.FromEpoch >= s.Epoch+roster.Notice {
+		return nil
+	}
+	return fmt.Errorf("%w: it starts in epoch %d, this is epoch %d, and peers need %d epochs' notice", errLate, next.FromEpoch, s.Epoch, roster.Notice)
 }

@@ -98,7 +98,7 @@ func routes() []route {
 		id: "addRoster", summary: "Give the network a new roster",
 		description: "The node checks the authorities' signatures and passes the roster on. Repeating the call does no harm.",
 		request:     document{contentType: binaryType}, answer: client.RosterAccepted{},
-		refusals: map[int]string{http.StatusConflict: "The roster is old, conflicts with a known one, or skips a version."},
+		refusals: map[int]string{http.StatusConflict: "The roster is old, comes too late, conflicts with a known one, or skips a version."},
 	}, {
 		method: http.MethodGet, path: "/v1/status", handle: (*server).status, beforeEpoch: true,
 		id: "status", summary: "Describe the node",
