@@ -44,6 +44,9 @@ func TestSaved(t *testing.T) {
 		{"the honest signer was wiped", Untested, func(s *story) { s.audit(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
 		{"lost in the last epoch that keeps it", Broken, func(s *story) { s.audit(s.saved(majority...), third, 39.999) }},
 		{"after that", Untested, func(s *story) { s.audit(s.saved(majority...), third, 40) }},
+		{"sought before and after", Broken, func(s *story) {
+			s.Audit(history.Audit{Report: s.saved(majority...), Tallies: []history.Tally{s.tally(39, 0, nil), s.tally(40, 0, nil)}})
+		}},
 		{"receipts alone", Untested, spoilt(func(*history.ReportBody) {})},
 		{"one receipt short", Broken, func(s *story) { s.Report(s.saved(1, 2, 3, 4)) }},
 		{"one twice", Broken, func(s *story) { s.Report(s.saved(1, 2, 3, 4, 4)) }},

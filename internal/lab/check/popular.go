@@ -132,6 +132,6 @@ func (r *run) missed(item history.ItemID, takings []history.Answer, d duty, leas
 		}
 	}
 	return fmt.Sprintf("%s had H = %d at %s (epoch %d; held by %s), and %s at %d%% of peers by %s: of %d reachable then, %d lacked it %s and %d were stale or silent %s",
-		r.name(item), d.holders, at(d.from), r.epochAt(d.from), some(holders), what, listingPercent, at(deadline),
+		r.name(item), d.holders, at(d.from), r.epochAt(d.from), some(sorted(holders)), what, listingPercent, at(deadline),
 		a.reachable, len(lacking), some(lacking), len(stale), some(stale))
 }

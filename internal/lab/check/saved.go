@@ -68,30 +68,44 @@ func sorted(peers []int) []int { return slices.Compact(slices.Sorted(slices.Valu
 // checkAudits checks the second half: that a saved report survives.
 func (r *run) checkAudits(res *Result) {
 	for _, a := range r.Audits {
-		if !r.saved(a.Report) || len(a.Tallies) == 0 {
+		t, ok := r.decisive(a)
+		if !ok || !r.saved(a.Report) {
 			continue
 		}
-		rep, last := a.Report, a.Tallies[len(a.Tallies)-1]
-		found := r.answered(last.Answer) && last.Body.TallyEpoch == rep.Body.ReportEpoch && slices.Contains(last.Body.Holders, rep.Peer)
-		keepers := r.keepers(rep, last.Answer)
-		if !found && len(keepers) == 0 {
-			continue
-		}
-		crashed := r.crashed(rep, last.Answer)
-		if _, down := r.reach.gone[rep.Peer].around(last.Sent, last.Received); down && len(crashed) >= len(rep.Body.Committee)/3 {
+		rep, crashed := a.Report, r.crashed(a.Report, t.Answer)
+		if _, down := r.reach.gone[rep.Peer].around(t.Sent, t.Received); down && len(crashed) >= len(rep.Body.Committee)/3 {
 			res.Summary.Audits++
 		}
 		violation := ""
 		switch {
-		case !found:
+		case !r.shows(t, rep):
 			violation = fmt.Sprintf("%s was saved for epoch %d at %s; after %v of its committee %v crashed, %s gave code %d and holders %s without the sender, though %v had it and were reachable",
-				r.name(rep.Item), rep.Body.ReportEpoch, asked(rep.Answer), crashed, rep.Body.Committee, asked(last.Answer), last.Code, some(last.Body.Holders), keepers)
-		case rep.Body.Attempt == 0 && !slices.Equal(sorted(rep.Body.Committee), sorted(last.Body.Committee)):
+				r.name(rep.Item), rep.Body.ReportEpoch, asked(rep.Answer), crashed, rep.Body.Committee,
+				asked(t.Answer), t.Code, some(t.Body.Holders), r.keepers(rep, t.Answer))
+		case rep.Body.Attempt == 0 && !slices.Equal(sorted(rep.Body.Committee), sorted(t.Body.Committee)):
 			violation = fmt.Sprintf("%s has committee %v in epoch %d by %s, and %v by %s",
-				r.name(rep.Item), rep.Body.Committee, rep.Body.ReportEpoch, asked(rep.Answer), last.Body.Committee, asked(last.Answer))
+				r.name(rep.Item), rep.Body.Committee, rep.Body.ReportEpoch, asked(rep.Answer), t.Body.Committee, asked(t.Answer))
 		}
 		res.judge(Saved, violation)
 	}
+}
+
+func (r *run) shows(t history.Tally, rep history.Report) bool {
+	return r.answered(t.Answer) && t.Body.TallyEpoch == rep.Body.ReportEpoch && slices.Contains(t.Body.Holders, rep.Peer)
+}
+
+// decisive returns a tally that shows the report, or else the last that should
+// have: a search for a lost report may go on until nobody need have it.
+func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
+	for _, t := range a.Tallies {
+		if r.shows(t, a.Report) {
+			return t, true
+		}
+		if len(r.keepers(a.Report, t.Answer)) > 0 {
+			last, ok = t, true
+		}
+	}
+	return last, ok
 }
 
 // keepers returns the honest peers that owe a tally this report: the sender

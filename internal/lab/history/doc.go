@@ -42,7 +42,8 @@
 //     members that gave receipts first). Reports may share a crash. Restart
 //     the members but not the sender. Ask honest peers that stayed up for the
 //     tally of the report's epoch until the sender is among the holders, for
-//     20 s at most. Record it all as an Audit.
+//     20 s at most. Record it all as an Audit. Then, with the sender still
+//     down, do the same to all of the committee's honest members at once.
 //  3. Partition one honest peer from all others for 7 s, with a Lookup and a
 //     Status there several times a second. This may go on beside step 2, at a
 //     peer that has no part in it.

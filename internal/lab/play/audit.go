@@ -88,6 +88,20 @@ func (p *player) auditSaved(comeback string) bool {
 	if len(c.reports) == 0 {
 		return false
 	}
+	p.survive(c, comeback)
+	if comeback == trace.Restart {
+		// Receipts come from a majority, so a member that stayed up can hide
+		// what the others' disks lost. Now none stays up.
+		c.members = p.wholeCommittees(c)
+		p.survive(c, comeback)
+	}
+	p.fault(trace.Line{Fault: trace.Restart, Peers: c.senders})
+	p.awaitFresh(slices.Concat(c.senders, c.members), p.net.Now()+catchUpLimit)
+	return len(c.members) > 0
+}
+
+// survive crashes senders and members, brings the members back, and looks for the reports.
+func (p *player) survive(c crash, comeback string) {
 	p.fault(trace.Line{Fault: trace.Kill, Peers: slices.Concat(c.senders, c.members)})
 	p.fault(trace.Line{Fault: comeback, Peers: c.members})
 
@@ -100,11 +114,10 @@ func (p *player) auditSaved(comeback string) bool {
 	p.awaitFresh(c.members, now+left/2)
 
 	askers := slices.DeleteFunc(slices.Clone(p.honest), c.crashed)
+	if len(askers) == 0 {
+		askers = c.members
+	}
 	p.inParallel(len(c.reports), func(i int) { p.search(c.reports[i], askers) })
-
-	p.fault(trace.Line{Fault: trace.Restart, Peers: c.senders})
-	p.awaitFresh(slices.Concat(c.senders, c.members), p.net.Now()+catchUpLimit)
-	return len(c.members) > 0
 }
 
 func (p *player) keptUntil(epoch uint64) history.Time { return p.epochStart(epoch + keptEpochs + 1) }

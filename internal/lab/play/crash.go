@@ -44,6 +44,14 @@ func (c crash) touches(s saved) bool {
 	})
 }
 
+// wholeCommittees returns every honest member of the reports' committees, but for the senders.
+func (p *player) wholeCommittees(c crash) []int {
+	return slices.DeleteFunc(slices.Clone(p.honest), func(peer int) bool {
+		seated := func(s saved) bool { return slices.Contains(s.answer.Body.Committee, peer) }
+		return slices.Contains(c.senders, peer) || !slices.ContainsFunc(c.reports, seated)
+	})
+}
+
 // victims picks a third of a committee: honest members that gave receipts, and
 // then other honest ones. When disks are wiped, one that gave a receipt is
 // spared, as no report can outlive every copy of it.

@@ -1,0 +1,148 @@
+package planted
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"tallyfold.org/tallyfold/internal/lab/check"
+	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
+	"tallyfold.org/tallyfold/internal/lab/live"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+)
+
+const root = "../../.."
+
+type bug struct {
+	Name, Says        string
+	Breaks            check.Key
+	Package, Old, New string
+}
+
+func readBugs(t *testing.T) []bug {
+	var file struct{ Bug []bug }
+	text, err := os.ReadFile("testdata/bugs.toml")
+	if err = errors.Join(err, toml.Unmarshal(text, &file)); err != nil {
+		t.Fatal(err)
+	}
+	return file.Bug
+}
+
+func TestEveryKeyHasABug(t *testing.T) {
+	bugs := readBugs(t)
+	for _, key := range check.Keys {
+		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.Breaks == key }) {
+			t.Errorf("no planted bug breaks %s", key)
+		}
+	}
+}
+
+func TestCheckerCatchesPlantedBugs(t *testing.T) {
+	sound, bugs := clustertest.Bin(t), readBugs(t)
+	// All are built first, so that no compiler competes with a network.
+	bins := make([]string, len(bugs))
+	for i, b := range bugs {
+		bins[i] = t.TempDir()
+		if err := b.build(bins[i], sound); err != nil {
+			t.Fatalf("planting %q: %v", b.Name, err)
+		}
+	}
+	// The networks mostly wait, so they all run at once, whatever -parallel says.
+	var runs sync.WaitGroup
+	defer runs.Wait()
+	run := func(name string, test func(*testing.T)) { runs.Go(func() { t.Run(name, test) }) }
+
+	run("no bug", func(t *testing.T) {
+		if res := play(t, sound); res.Err() != nil {
+			t.Errorf("%v\n%v", res.Err(), res.Violations)
+		}
+	})
+	for i, b := range bugs {
+		run(b.Name, func(t *testing.T) {
+			res := play(t, bins[i])
+			found := slices.IndexFunc(res.Violations, func(v check.Violation) bool {
+				return v.Key == b.Breaks && strings.Contains(v.Text, b.Says)
+			})
+			if found < 0 || res.Err() == nil {
+				t.Fatalf("no violation of %s says %q; the verdict is %v\n%v", b.Breaks, b.Says, res.Err(), res.Violations)
+			}
+			t.Log(res.Violations[found])
+		})
+	}
+}
+
+// play runs testdata/trace.jsonl on the programs in bin, and checks the record.
+func play(t *testing.T, bin string) *check.Result {
+	file, err := os.Open("testdata/trace.jsonl")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	lines, err := trace.NewReader(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h, err := live.Run(t.Context(), live.Options{
+		Cluster: cluster.Options{Header: lines.Header, Bin: bin}, Next: lines.Next, History: io.Discard,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return check.Run(h)
+}
+
+// build puts a tallyfold that has the bug into dir, beside a sound tallylab.
+func (b bug) build(dir, sound string) error {
+	path, source, err := b.find()
+	if err != nil {
+		return err
+	}
+	planted, overlayPath := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: planted}})
+	if err = errors.Join(err,
+		os.WriteFile(planted, []byte(strings.Replace(source, b.Old, b.New, 1)), 0o600),
+		os.WriteFile(overlayPath, overlay, 0o600),
+		os.Symlink(filepath.Join(sound, "tallylab"), filepath.Join(dir, "tallylab")),
+	); err != nil {
+		return err
+	}
+	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", dir, root+"/cmd/tallyfold")
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("%w\n%s", err, output)
+	}
+	return nil
+}
+
+// find returns the file that has the text to replace, and its contents.
+func (b bug) find() (path, source string, err error) {
+	files, err := filepath.Glob(filepath.Join(root, b.Package, "*.go"))
+	if err != nil {
+		return "", "", err
+	}
+	found := 0
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			return "", "", err
+		}
+		if n := strings.Count(string(text), b.Old); n > 0 && !strings.HasSuffix(file, "_test.go") {
+			path, source, found = file, string(text), found+n
+		}
+	}
+	if found != 1 {
+		return "", "", fmt.Errorf("%s has %q %d times, not once: move the bug in testdata/bugs.toml along with the code", b.Package, b.Old, found)
+	}
+	path, err = filepath.Abs(path)
+	return path, source, err
+}
