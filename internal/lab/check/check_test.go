@@ -32,21 +32,32 @@ func judgeStories(t *testing.T, key Key, scheme string, scenes []scene) {
 
 func TestSaved(t *testing.T) {
 	third, majority := []int{1, 2, 3}, []int{1, 80, 81, 82, 83}
+	sought := func(members []int, times ...float64) func(*story) {
+		return func(s *story) {
+			a := history.Audit{Report: s.saved(majority...)}
+			for _, t := range times {
+				a.Tallies = append(a.Tallies, s.tally(t, 0, members))
+			}
+			s.Audit(a)
+		}
+	}
 	spoilt := func(spoil func(*history.ReportBody)) func(*story) {
 		return func(s *story) { rep := s.saved(majority...); spoil(&rep.Body); s.Report(rep) }
 	}
 	judgeStories(t, Saved, "stamp", []scene{
 		{"it survives", Kept, func(s *story) { s.audit(s.saved(majority...), third, 8, 0) }},
 		{"it is lost", Broken, func(s *story) { s.audit(s.saved(majority...), third, 8) }},
+		{"its keeper has not caught up", Untested, func(s *story) { s.audit(s.saved(majority...), third, 7.499) }},
 		{"under a third crashed", Untested, func(s *story) { s.audit(s.saved(majority...), third[:2], 8, 0) }},
 		{"the sender came back", Untested, func(s *story) { s.audit(s.saved(majority...), third, 8, 0); s.fault(7, history.Restart, 0) }},
 		{"liars gave every receipt", Untested, func(s *story) { s.audit(s.saved(80, 81, 82, 83, 84), third, 8) }},
 		{"the honest signer was wiped", Untested, func(s *story) { s.audit(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
-		{"lost in the last epoch that keeps it", Broken, func(s *story) { s.audit(s.saved(majority...), third, 39.999) }},
-		{"after that", Untested, func(s *story) { s.audit(s.saved(majority...), third, 40) }},
-		{"sought before and after", Broken, func(s *story) {
-			s.Audit(history.Audit{Report: s.saved(majority...), Tallies: []history.Tally{s.tally(39, 0, nil), s.tally(40, 0, nil)}})
-		}},
+		{"lost in the last epoch that keeps it", Broken, func(s *story) { s.audit(s.saved(majority...), third, 37.999) }},
+		{"after that", Untested, func(s *story) { s.audit(s.saved(majority...), third, 38) }},
+		{"a keeper denies it, and then time runs out", Broken, sought(committee, 37, 40)},
+		{"nobody answers, to the search's end", Broken, sought(nil, 37)},
+		{"or for a whole epoch", Broken, sought(nil, 27, 37, 40)},
+		{"for less", Untested, sought(nil, 27.001, 37, 40)},
 		{"receipts alone", Untested, spoilt(func(*history.ReportBody) {})},
 		{"one receipt short", Broken, func(s *story) { s.Report(s.saved(1, 2, 3, 4)) }},
 		{"one twice", Broken, func(s *story) { s.Report(s.saved(1, 2, 3, 4, 4)) }},

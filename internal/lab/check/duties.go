@@ -135,10 +135,12 @@ func (r *run) remainingHolders(w *window, t Time) int {
 	return holders
 }
 
-// stays reports whether a taker still has its disk at t, and is reachable for
-// as long as a duty that arises then. Otherwise it is left out of H.
+// stays reports whether a taker is in H for a duty that arises at t: it still
+// has its disk, has an unbroken epoch in which to report, and is reachable at
+// the deadline. An outage between those leaves it out for just that long.
 func (r *run) stays(a history.Answer, t Time) bool {
-	return r.clear(r.reach.out[a.Peer], t) && !r.reach.wipes[a.Peer].touches(a.Sent, t)
+	out, last := r.reach.out[a.Peer], min(r.deadline(t), r.watched-1)
+	return !out.touches(t, min(t+r.Header.Epoch, last)) && !out.touches(last, last) && !r.reach.wipes[a.Peer].touches(a.Sent, t)
 }
 
 // stillHeld reports whether a peer that is reachable at t gets to report a

@@ -19,6 +19,9 @@ func TestListed(t *testing.T) {
 	paused := func(n int) func(*story) {
 		return func(s *story) { run(s); s.fault(2, history.Pause, peers(80-n, 80)...) }
 	}
+	away := func(from, to float64) func(*story) {
+		return func(s *story) { run(s); s.fault(from, history.Kill, 0); s.fault(to, history.Restart, 0) }
+	}
 	back := func(t float64, kind string, fresh float64) func(*story) {
 		return func(s *story) {
 			run(s)
@@ -59,6 +62,9 @@ func TestListed(t *testing.T) {
 		{"39%", Untested, paused(19)},
 		{"after a worse period", Broken, func(s *story) { paused(19)(s); s.fault(10, history.Resume, peers(61, 80)...) }},
 		{"a holder stays down", Untested, func(s *story) { run(s); s.fault(2, history.Kill, 0) }},
+		{"down only after a whole epoch", Broken, away(11.001, 21)},
+		{"sooner", Untested, away(11, 21)},
+		{"and at the deadline", Untested, away(11.001, 21.001)},
 		{"or in trouble", Untested, func(s *story) { run(s); s.Trouble(history.Trouble{From: sec(2), To: sec(50), Peers: []int{0}}) }},
 		{"it is back with an epoch to spare", Broken, back(10, history.Restart, 50)},
 		{"it catches up while it still holds", Broken, back(18, history.Restart, 19.999)},

@@ -95,13 +95,22 @@ func (r *run) shows(t history.Tally, rep history.Report) bool {
 }
 
 // decisive returns a tally that shows the report, or else the last that should
-// have: a search for a lost report may go on until nobody need have it.
+// have: a search for a lost report may go on until nobody need have it. A tally
+// that no keeper answered may be a lost question, so it decides only if it ends
+// the search, or a whole epoch of searching.
 func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
-	for _, t := range a.Tallies {
+	since := forever
+	for i, t := range a.Tallies {
 		if r.shows(t, a.Report) {
 			return t, true
 		}
-		if len(r.keepers(a.Report, t.Answer)) > 0 {
+		keepers := r.keepers(a.Report, t.Answer)
+		if len(keepers) == 0 {
+			continue
+		}
+		since = min(since, t.Sent)
+		denied := slices.ContainsFunc(t.Body.Tallies, func(st history.SignedTally) bool { return slices.Contains(keepers, st.Member) })
+		if denied || i == len(a.Tallies)-1 || t.Received-since >= r.Header.Epoch {
 			last, ok = t, true
 		}
 	}
@@ -110,10 +119,10 @@ func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
 
 // keepers returns the honest peers that owe a tally this report: the sender
 // and the members that signed for it, unless they lost their disks or are out
-// of reach. Nobody owes it once its epoch has been dropped.
+// of reach. Nobody owes it once a sound clock may say that its epoch is dropped.
 func (r *run) keepers(rep history.Report, tally history.Answer) []int {
-	inReach := func(p int) bool { return !r.reach.out[p].touches(tally.Sent, tally.Received) }
-	if r.liar[tally.Peer] || !inReach(tally.Peer) || tally.Received >= r.endOf(rep.Body.ReportEpoch+keptEpochs) {
+	inReach := func(p int) bool { return r.caughtUp(p, tally.Sent, tally.Received) }
+	if r.liar[tally.Peer] || !inReach(tally.Peer) || tally.Received+clockBound >= r.endOf(rep.Body.ReportEpoch+keptEpochs) {
 		return nil
 	}
 	var peers []int
@@ -128,6 +137,18 @@ func (r *run) keepers(rep history.Report, tally history.Answer) []int {
 	return slices.DeleteFunc(sorted(peers), func(p int) bool {
 		return p < 0 || p >= r.Header.Nodes || r.liar[p] || !inReach(p) || r.reach.wipes[p].touches(since, tally.Received)
 	})
+}
+
+// caughtUp reports whether a peer was reachable from from to to, and had been
+// seen not stale since it last was not. Promise 3 sets no time for a restart.
+func (r *run) caughtUp(peer int, from, to Time) bool {
+	back := -forever
+	for _, s := range r.reach.out[peer] {
+		if s.From <= to {
+			back = s.To
+		}
+	}
+	return r.feed.freshAgain(peer, back) <= from
 }
 
 // crashed returns the members that went down after the report was seen saved,

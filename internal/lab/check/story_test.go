@@ -153,5 +153,6 @@ func (s *story) audit(rep history.Report, restarted []int, t float64, holders ..
 	s.deliver(1, 0)
 	s.fault(6, history.Kill, append([]int{0}, restarted...)...)
 	s.fault(7, history.Restart, restarted...)
+	s.poll(7.5, false, restarted...)
 	s.Audit(history.Audit{Report: rep, Tallies: []history.Tally{s.tally(t, len(holders), committee, holders...)}})
 }

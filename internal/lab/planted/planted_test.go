@@ -50,6 +50,9 @@ func TestEveryKeyHasABug(t *testing.T) {
 
 func TestCheckerCatchesPlantedBugs(t *testing.T) {
 	sound, bugs := clustertest.Bin(t), readBugs(t)
+	if testing.Short() {
+		bugs = bugs[:1] // Enough for the race detector to see the lab at work.
+	}
 	// All are built first, so that no compiler competes with a network.
 	bins := make([]string, len(bugs))
 	for i, b := range bugs {

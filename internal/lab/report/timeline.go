@@ -17,7 +17,11 @@ type clock struct {
 
 func newClock(h *history.History, res *check.Result) clock {
 	c := clock{end: h.Watched, watched: h.Watched, unchecked: res.Unchecked}
-	h.EachAnswer(func(a *history.Answer) { c.end = max(c.end, a.Received) })
+	h.EachAnswer(func(a *history.Answer) {
+		if a.Code != 0 { // The lab's own shutdown fails every open request.
+			c.end = max(c.end, a.Received)
+		}
+	})
 	return c
 }
 
@@ -132,7 +136,7 @@ func presence(c clock, steps []check.Presence) *plot {
 		if i+1 < len(steps) {
 			to = steps[i+1].From
 		}
-		if to <= max(s.From, 0) || s.From > c.end {
+		if to <= max(s.From, 0) || s.From >= c.end {
 			continue
 		}
 		most = max(most, honest-s.Reachable, s.Stale)
