@@ -55,11 +55,21 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 	}
 	// All are built first, so that no compiler competes with a network.
 	bins := make([]string, len(bugs))
-	for i, b := range bugs {
+	for i := range bins {
 		bins[i] = t.TempDir()
-		if err := b.build(bins[i], sound); err != nil {
-			t.Fatalf("planting %q: %v", b.Name, err)
+	}
+	t.Run("plant", func(t *testing.T) {
+		for i, b := range bugs {
+			t.Run(b.Name, func(t *testing.T) {
+				t.Parallel()
+				if err := b.build(bins[i], sound); err != nil {
+					t.Error(err)
+				}
+			})
 		}
+	})
+	if t.Failed() {
+		return
 	}
 	// The networks mostly wait, so they all run at once, whatever -parallel says.
 	var runs sync.WaitGroup
