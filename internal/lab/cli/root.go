@@ -21,6 +21,7 @@ var commands = []func() *cobra.Command{
 	simCommand,
 	soakCommand,
 	checkCommand,
+	liarCommand,
 }
 
 // Main runs the command that the process's arguments name, and returns its

@@ -1,0 +1,80 @@
+package liar
+
+import (
+	"bytes"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// maxLoot bounds the reports that the den keeps of one item.
+const maxLoot = 256
+
+// Den is what the liars share: their keys, their orders, and the true evidence
+// that they have come by. It is not safe for concurrent use.
+type Den struct {
+	keys   map[roster.ID]func() *sig.PrivateKey
+	orders []trace.Line
+	loot   map[evidence.Item][]evidence.Report
+	// publish tells the other copies of the den, where each liar is a process.
+	publish func(evidence.Report)
+}
+
+// NewDen returns a den with no members.
+func NewDen() *Den {
+	return &Den{
+		keys: map[roster.ID]func() *sig.PrivateKey{}, loot: map[evidence.Item][]evidence.Report{},
+		publish: func(evidence.Report) {},
+	}
+}
+
+// Enrol gives all liars a peer's key.
+func (d *Den) Enrol(id roster.ID, key *sig.PrivateKey) {
+	d.keys[id] = func() *sig.PrivateKey { return key }
+}
+
+// Attack adds a trace's attack line to the orders. Liars read them on their next tick.
+func (d *Den) Attack(line trace.Line) { d.orders = append(d.orders, line) }
+
+func (d *Den) has(id roster.ID) bool { return d.keys[id] != nil }
+
+func (d *Den) split(ids []roster.ID) (liars, honest []roster.ID) {
+	for _, id := range ids {
+		if d.has(id) {
+			liars = append(liars, id)
+		} else {
+			honest = append(honest, id)
+		}
+	}
+	return liars, honest
+}
+
+// sign has each of some liars sign a body.
+func (d *Den) sign(net *sig.Network, liars []roster.ID, domain sig.Domain, body []byte) []role.Signature {
+	signatures := make([]role.Signature, len(liars))
+	for i, id := range liars {
+		signatures[i] = role.Signature{Signer: id, Bytes: net.Sign(d.keys[id](), domain, body)}
+	}
+	return signatures
+}
+
+// share gives a true report to all liars.
+func (d *Den) share(r evidence.Report) {
+	if d.keep(r) {
+		d.publish(r)
+	}
+}
+
+func (d *Den) keep(r evidence.Report) (news bool) {
+	same := func(o evidence.Report) bool { return bytes.Equal(o.Evidence, r.Evidence) }
+	if have := d.loot[r.Item]; len(have) >= maxLoot || slices.ContainsFunc(have, same) {
+		return false
+	}
+	r.Evidence = slices.Clone(r.Evidence)
+	d.loot[r.Item] = append(d.loot[r.Item], r)
+	return true
+}

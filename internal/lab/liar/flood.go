@@ -1,0 +1,78 @@
+package liar
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+)
+
+const (
+	// defaultFlood is the count of an order that gives none.
+	defaultFlood = 10_000
+	// fakesVouchedFor is how many fakes a flooder tries to have listed in an epoch.
+	fakesVouchedFor = 4
+	// fakeBytes is the length of a made-up fingerprint, which is that of a real one.
+	fakeBytes = 32
+)
+
+// flood sends the fakes that are due: all of an epoch's, evenly, by a little before its end.
+func (l *Liar) flood(p *plot) {
+	part := min(1, float64(l.now.Wall.Sub(p.Start())+2*plotEvery)/float64(p.Genesis.Epoch))
+	var fakes []evidence.Report
+	for i, order := range l.plan.floods {
+		if i == len(p.flooded) {
+			p.flooded = append(p.flooded, 0)
+		}
+		for due := int(part * float64(cmp.Or(order.Count, defaultFlood))); p.flooded[i] < due; p.flooded[i]++ {
+			fakes = append(fakes, l.pretend(l.fake(p, order, p.flooded[i]), l.self))
+		}
+	}
+	l.report(p, fakes)
+	if p.reckless && len(fakes) > 0 { // A member can skip the lanes, and their checks.
+		l.vouch(p, fakes[:1+len(fakes)/p.Layout.Committees()/2])
+	}
+}
+
+// fake returns a flood's nth item. Ground ones all go to the committee that is to make the next beacon.
+func (l *Liar) fake(p *plot, order trace.Line, n int) evidence.Item {
+	maker, committee := uint64(l.self)+1, anyCommittee
+	if order.Shared {
+		maker = 0
+	}
+	if order.Attack == trace.Grind {
+		committee = int((p.Epoch + 1) % uint64(p.Layout.Committees()))
+	}
+	return l.makeUp(p, maker, n, committee)
+}
+
+const anyCommittee = -1
+
+// makeUp returns an item that nobody was delivered, and that belongs to the committee.
+func (l *Liar) makeUp(p *plot, maker uint64, n, committee int) evidence.Item {
+	var item [1 + fakeBytes]byte
+	item[0] = byte(l.scheme)
+	binary.BigEndian.PutUint64(item[1:], p.Epoch)
+	binary.BigEndian.PutUint64(item[9:], maker)
+	binary.BigEndian.PutUint64(item[17:], uint64(n))
+	for try := uint64(1); committee != anyCommittee && (try == 1 || p.Committee(evidence.Item(item[:]), 0) != committee); try++ {
+		binary.BigEndian.PutUint64(item[25:], try)
+	}
+	return evidence.Item(item[:])
+}
+
+// wanted returns the items of a liar's own committee that it wants listed: the framed, and a few fakes.
+func (l *Liar) wanted(p *plot) (items []evidence.Item) {
+	for _, item := range l.plan.frames {
+		if p.Committee(item, 0) == p.home() {
+			items = append(items, item)
+		}
+	}
+	if len(l.plan.floods) > 0 {
+		for n := range fakesVouchedFor {
+			items = append(items, l.makeUp(p, 0, n, p.home()))
+		}
+	}
+	return items
+}

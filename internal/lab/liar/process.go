@@ -1,0 +1,126 @@
+package liar
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node"
+	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+// stallEachTick makes a slow reader's sockets really fill: a node reads them only between ticks.
+const stallEachTick = 700 * time.Millisecond
+
+// Run runs the node in dir as a liar, until the context ends. The den's folder
+// has members.json, which lists the liars' folders, and attacks.jsonl, which
+// grows. Liars add loot.jsonl, for the evidence that they share.
+func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
+	orders, err := os.Open(filepath.Join(den, "attacks.jsonl"))
+	if err != nil {
+		return fmt.Errorf("%w; --den must name the den of a network that tallylab has started", err)
+	}
+	defer orders.Close()
+	loot, err := os.OpenFile(filepath.Join(den, "loot.jsonl"), os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer loot.Close()
+	looted, err := os.Open(loot.Name()) // A write would move the offset of a reader that shared it.
+	if err != nil {
+		return err
+	}
+	defer looted.Close()
+
+	return node.Run(ctx, dir, node.Options{Log: log, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
+		d, err := readMembers(den, cfg.Rosters[0])
+		if err != nil {
+			return nil, err
+		}
+		d.publish = func(r evidence.Report) { _ = json.NewEncoder(loot).Encode(r.Pack(nil)) } // Lost loot only weakens them.
+		return &process{New(core.(*peer.Peer), cfg, d), tail{from: bufio.NewReader(orders)}, tail{from: bufio.NewReader(looted)}}, nil
+	}})
+}
+
+// readMembers reads a key only when it is needed, as hundreds of liars start at once.
+func readMembers(den string, r *roster.Roster) (*Den, error) {
+	var folders []string
+	text, err := os.ReadFile(filepath.Join(den, "members.json"))
+	if err == nil {
+		err = json.Unmarshal(text, &folders)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("reading the den's members: %w", err)
+	}
+	byName := map[string]string{}
+	for _, folder := range folders {
+		byName[filepath.Base(folder)] = folder
+	}
+	d := NewDen()
+	for _, id := range r.IDs() {
+		if folder, ok := byName[filepath.Base(home.NodeDir("", int(id)))]; ok {
+			d.keys[id] = sync.OnceValue(func() *sig.PrivateKey {
+				keys, err := home.ReadKeys(folder)
+				if err != nil {
+					panic(err) // The lab wrote it. A run must fail sooner than go on with weaker liars.
+				}
+				return keys[0]
+			})
+		}
+	}
+	return d, nil
+}
+
+// process keeps a liar's copy of the den up to date.
+type process struct {
+	*Liar
+	orders, loot tail
+}
+
+func (p *process) Tick(now clock.Time) peer.Effects {
+	follow(&p.orders, p.den.Attack)
+	if p.does(trace.Frame) {
+		follow(&p.loot, func(packed []byte) {
+			if reports, _ := evidence.Unpack(packed); len(reports) == 1 {
+				p.den.keep(reports[0])
+			}
+		})
+	}
+	if p.does(trace.Slow) {
+		time.Sleep(stallEachTick)
+	}
+	return p.Liar.Tick(now)
+}
+
+// tail is a file of JSON Lines that others append to.
+type tail struct {
+	from    *bufio.Reader
+	partial []byte
+}
+
+// follow takes the lines that are new and whole.
+func follow[T any](t *tail, take func(T)) {
+	for {
+		more, err := t.from.ReadBytes('\n')
+		if t.partial = append(t.partial, more...); err != nil {
+			return
+		}
+		var value T
+		if json.Unmarshal(t.partial, &value) == nil {
+			take(value)
+		}
+		t.partial = t.partial[:0]
+	}
+}
