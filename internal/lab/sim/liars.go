@@ -2,13 +2,29 @@ package sim
 
 import (
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/peer"
 )
 
-func (w *world) newMachine(_ *node, config peer.Config, now clock.Time) (peer.Machine, error) {
-	return peer.New(config, now)
+func (w *world) gatherLiars() {
+	w.den = liar.NewDen()
+	for _, n := range w.nodes {
+		if n.liar {
+			w.den.Enrol(n.id, w.founded.Keys[n.id])
+		}
+	}
 }
 
-// Attack has no effect yet: simulated liars follow the protocol.
-func (w *world) Attack(trace.Line) error { return nil }
+func (w *world) newMachine(n *node, config peer.Config, now clock.Time) (peer.Machine, error) {
+	honest, err := peer.New(config, now)
+	if err != nil || !n.liar {
+		return honest, err
+	}
+	return liar.New(honest, config, w.den), nil
+}
+
+func (w *world) Attack(line trace.Line) error {
+	w.den.Attack(line)
+	return nil
+}

@@ -105,6 +105,7 @@ func newWorld(o Options) (*world, error) {
 	for i := range h.Nodes {
 		w.nodes = append(w.nodes, &node{world: w, id: roster.ID(i), liar: slices.Contains(h.Liars, i), disk: memfs.New()})
 	}
+	w.gatherLiars()
 	w.drawWeather()
 	return w, nil
 }

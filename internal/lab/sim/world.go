@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/play"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/founding"
@@ -26,6 +27,7 @@ type world struct {
 	signer  *sig.Network
 	beacons *beacons
 	nodes   []*node
+	den     *liar.Den
 }
 
 // dawn is the wall time at which every simulation begins.
