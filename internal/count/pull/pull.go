@@ -232,6 +232,12 @@ func (q *Queue) Backlog() bool {
 // Lacks says whether more than so many neighbours have offered something that has been wanted for that long.
 func (q *Queue) Lacks(neighbours int, longer time.Duration) bool {
 	return slices.ContainsFunc(q.order, func(w *want) bool {
-		return len(w.untried)+len(w.tried) > neighbours && q.view.Now.Mono-w.since > longer && q.wants[w.id] == w
+		return q.view.Now.Mono-w.since > longer && q.wants[w.id] == w && w.offeredByOver(neighbours)
 	})
+}
+
+// offeredByOver counts a neighbour once, however often it has offered.
+func (w *want) offeredByOver(neighbours int) bool {
+	return len(w.untried)+len(w.tried) > neighbours &&
+		len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.untried, w.tried))))) > neighbours
 }
