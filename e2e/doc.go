@@ -1,5 +1,4 @@
 // Package e2e tests small networks of real tallyfold processes against bad
-// input, crashes and bad disks. It has only tests.
-//
-// The promises under load and with liars are tallylab's to check.
+// input, crashes and bad disks, and has tallylab check the promises under
+// load, faults and liars. It has only tests.
 package e2e

@@ -56,6 +56,7 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 
 	ctx, stop := context.WithCancel(ctx)
 	net := newNetwork(ctx, c, zero)
+	net.Go(net.keepPriority)
 	var flushErr error
 	net.Go(func() {
 		for flushErr == nil && net.Sleep(flushEvery) {

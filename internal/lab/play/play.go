@@ -8,6 +8,7 @@ package play
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"sync"
@@ -18,8 +19,10 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
 
-// watchEpochs is how long the watch goes on after the trace's last epoch.
-const watchEpochs = 2
+const (
+	watchEpochs = 2           // after the trace's last
+	maxLag      = time.Second // behind the trace, before the player says so
+)
 
 // errStopped is returned when the network is shut down before the run's end.
 var errStopped = errors.New("the run was interrupted")
@@ -115,9 +118,13 @@ func newPlayer(net Network, rec *history.Recorder, opts Options) *player {
 }
 
 func (p *player) playLines() error {
+	var lag time.Duration
 	for {
 		line, err := p.Next()
 		if errors.Is(err, io.EOF) {
+			if lag > maxLag {
+				p.announce(fmt.Sprintf("the lab fell up to %.1f s behind the trace, which counts in the times to flag; the machine is overloaded", lag.Seconds()))
+			}
 			return nil
 		} else if err != nil {
 			return err
@@ -125,6 +132,7 @@ func (p *player) playLines() error {
 		if !p.sleepUntil(line.At()) {
 			return errStopped
 		}
+		lag = max(lag, p.net.Now()-line.At())
 		if line.Deliver != "" {
 			p.offer(line)
 		} else {

@@ -1,0 +1,28 @@
+package live
+
+import (
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// labNice gives a thread of the lab nine times the weight of a node's.
+const labNice = -10
+
+// keepPriority puts the lab ahead of its nodes, where it has the right to.
+// Otherwise a thousand busy nodes slow the trace down, as real mail would not.
+// Linux sets priority by thread, and neither nodes nor new threads inherit this one.
+func (n *network) keepPriority() {
+	attr := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Flags: unix.SCHED_FLAG_RESET_ON_FORK, Nice: labNice}
+	for pause := time.Duration(0); n.Sleep(pause); pause = 500 * time.Millisecond {
+		threads, _ := os.ReadDir("/proc/self/task")
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			if err := unix.SchedSetAttr(id, &attr, 0); err != nil && err != unix.ESRCH {
+				return // The player says so if the trace then falls behind.
+			}
+		}
+	}
+}
