@@ -5,7 +5,9 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/list"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Standing is what every answer rests on: the epoch, and for how long the list can be believed.
@@ -101,6 +103,15 @@ type SignedTally struct {
 type HeldReport struct {
 	Holder   roster.ID
 	Evidence []byte
+}
+
+// Certificate shows to anyone with genesis and the roster that a jury listed an entry.
+type Certificate struct {
+	Entry         list.Entry
+	RosterVersion uint64
+	// Beacon is that of the edition's epoch, and draws the jury.
+	Beacon  []byte
+	Edition *wire.Notice
 }
 
 // Status is for operators.

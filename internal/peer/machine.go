@@ -47,6 +47,7 @@ type Machine interface {
 	// List always returns the same list, which is safe for concurrent readers.
 	List() *list.List
 	Report(item evidence.Item, epoch uint64) (Report, bool)
+	Certificate(item evidence.Item) (Certificate, bool)
 	// AskTally starts a question that a later Effects.Tallies answers, within TallyTimeout.
 	AskTally(now clock.Time, item evidence.Item, epoch uint64) (question uint64, err error)
 	Status(now clock.Time) Status

@@ -3,6 +3,7 @@ package peer
 import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/gossip"
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -53,9 +54,9 @@ func (p *Peer) take(from roster.ID, k wire.Kind, encoded []byte) error {
 		if t := p.term(m.Seal.Epoch); t.seated() {
 			t.member.TakeSeal(from, m.Seal)
 		}
-	case *wire.Message_Tallies:
-		if t := p.term(m.Tallies.Epoch); t.seated() {
-			return t.voter.TakeTallies(from, m.Tallies)
+	case *wire.Message_Proofs:
+		if e := p.term(m.Proofs.Epoch).editor(); e != nil {
+			e.TakeShared(from, m.Proofs)
 		}
 	}
 	return nil
@@ -73,29 +74,39 @@ func (p *Peer) termFor(from roster.ID, epoch uint64) *term {
 // seated says whether there is a term, and this peer is on its roster.
 func (t *term) seated() bool { return t != nil && t.Router != nil }
 
-func (t *term) takeOffer(from roster.ID, o *wire.Offer) {
+// spread returns a topic's gossip, or nil if this peer has no part in it.
+func (t *term) spread(topic wire.Topic) *gossip.Spread {
 	switch {
-	case o.Topic == wire.Topic_TOPIC_EDITIONS:
-		t.editions.Spread.TakeOffer(from, o)
-	case o.Topic == wire.Topic_TOPIC_BUNDLES && t.seated():
+	case topic == wire.Topic_TOPIC_EDITIONS:
+		return t.editions.Spread
+	case topic == wire.Topic_TOPIC_PROPOSALS && t.juror != nil:
+		return t.juror.Proposals
+	}
+	return nil
+}
+
+func (t *term) takeOffer(from roster.ID, o *wire.Offer) {
+	if s := t.spread(o.Topic); s != nil {
+		s.TakeOffer(from, o)
+	} else if o.Topic == wire.Topic_TOPIC_BUNDLES && t.seated() {
 		t.member.TakeOffer(from, o)
 	}
 }
 
 func (t *term) takeAsk(from roster.ID, o *wire.Offer) {
-	switch {
+	switch s := t.spread(o.Topic); {
 	case o.All:
 		t.greet(from)
-	case o.Topic == wire.Topic_TOPIC_EDITIONS:
-		t.editions.Spread.Pull.Owe(from, o)
+	case s != nil:
+		s.Pull.Owe(from, o)
 	case o.Topic == wire.Topic_TOPIC_BUNDLES && t.seated():
 		t.member.TakeAsk(from, o)
 	}
 }
 
 func (t *term) takeNotice(from roster.ID, n *wire.Notice) {
-	if n.Topic == wire.Topic_TOPIC_EDITIONS {
-		t.editions.Spread.Take(from, n)
+	if s := t.spread(n.Topic); s != nil {
+		s.Take(from, n)
 	}
 }
 
@@ -169,6 +180,14 @@ func (p *Peer) takeDelivery(router *post.Router, d post.Delivery) {
 	case *wire.Message_Missing:
 		if t := p.termOn(router, m.Missing.Epoch); t != nil {
 			t.outbox.TakeMissing(d.Flow, m.Missing)
+		}
+	case *wire.Message_Proofs:
+		if e := p.termOn(router, m.Proofs.Epoch).editor(); e != nil {
+			e.TakeProofs(d.Flow, m.Proofs)
+		}
+	case *wire.Message_Vote:
+		if e := p.termOn(router, m.Vote.Epoch).editor(); e != nil {
+			e.TakeVote(d.Flow, m.Vote)
 		}
 	case *wire.Message_Question:
 		if t := p.termOn(router, m.Question.Epoch); t != nil {

@@ -61,6 +61,20 @@ func (p *Peer) AskTally(now clock.Time, item evidence.Item, epoch uint64) (uint6
 	return question, nil
 }
 
+// Certificate returns what shows that an item is listed as it is.
+func (p *Peer) Certificate(item evidence.Item) (Certificate, bool) {
+	entry, listed := p.kit.List.Lookup(item)
+	for _, t := range p.terms {
+		if !listed || !t.Hears(entry.CountedIn) {
+			continue
+		}
+		if n := t.editions.Find(item, entry.CountedIn, entry.Count); n != nil {
+			return Certificate{Entry: entry, RosterVersion: t.Layout.Roster.Version, Beacon: t.Beacon, Edition: n}, true
+		}
+	}
+	return Certificate{}, false
+}
+
 // Status describes the peer to its operator.
 func (p *Peer) Status(now clock.Time) Status {
 	p.advance(now)
@@ -84,6 +98,11 @@ func (p *Peer) Status(now clock.Time) Status {
 	}
 	if slices.Contains(r.Keepers, k.Self) {
 		s.Roles = append(s.Roles, "keeper")
+	}
+	if t := p.term(p.current()); t != nil && t.juror != nil {
+		if s.Roles = append(s.Roles, "juror"); t.editor() != nil {
+			s.Roles = append(s.Roles, "editor")
+		}
 	}
 	for _, t := range p.terms {
 		s.BeaconEpoch, s.Beacon = t.Epoch, t.Beacon

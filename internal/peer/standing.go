@@ -10,8 +10,12 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// gapPatience is how long fetching may take before the list is said to have gaps.
-const gapPatience = 2 * time.Second
+const (
+	// gapPatience is how long fetching may take before the list is said to have gaps.
+	gapPatience = 2 * time.Second
+	// editionLife is for how long an edition shows the list to be current. It allows for a long run of silent editors.
+	editionLife = 9 * time.Second
+)
 
 // standing works out the Standing.
 type standing struct {
@@ -64,19 +68,34 @@ func (p *Peer) judge() {
 		return t.editions.Spread.Pull.Lacks(len(s.heard)/2, gapPatience)
 	})
 
-	epoch := p.current()
-	// A slow clock lowers both the floor and the current epoch, so the first answer also waits for the newest beacon's epoch.
-	if s.Epoch == 0 && (s.Gaps || epoch < max(s.floor, p.newest())) || p.term(epoch) == nil {
-		return
-	}
-	if epoch > s.logged {
-		if _, ok := k.Disk.Append(epoch, &wire.Record_AnsweredEpoch{AnsweredEpoch: epoch}); ok {
-			s.logged, s.mark = epoch, k.Disk.Appended()
+	if t := p.certified(); t != nil && t.Epoch > s.logged && (s.Epoch != 0 || p.caughtUp(t)) {
+		if _, ok := k.Disk.Append(t.Epoch, &wire.Record_AnsweredEpoch{AnsweredEpoch: t.Epoch}); ok {
+			s.logged, s.mark = t.Epoch, k.Disk.Appended()
 		}
 	}
-	if k.Disk.Want(s.mark) && s.logged > s.Epoch {
-		s.Epoch = s.logged
+	if t := p.term(s.logged); t != nil && k.Disk.Want(s.mark) && t.Epoch > s.Epoch && (s.Epoch != 0 || p.caughtUp(t)) {
+		s.Epoch = t.Epoch
 		k.List.Expire(s.Epoch - min(s.Epoch, uint64(k.Genesis.Retain)))
 	}
-	s.CurrentUntil = k.Now.Mono + k.Genesis.StartOf(s.Epoch+1).Add(clock.Skew).Sub(k.Now.Wall)
+	if t := p.term(s.Epoch); t != nil {
+		// Both clocks must find the edition recent: one may be slow, and a liar can deliver an old edition late.
+		s.CurrentUntil = min(t.latest.came, k.Now.Mono-k.Now.Wall.Sub(t.latest.made)) + editionLife
+	}
+}
+
+// certified returns the latest term that has begun and has an edition, or nil.
+func (p *Peer) certified() *term {
+	for _, t := range slices.Backward(p.terms) {
+		if t.Epoch <= p.current() && !t.latest.made.IsZero() {
+			return t
+		}
+	}
+	return nil
+}
+
+// caughtUp says whether a peer that has just started may answer with a term's epoch.
+// A slow clock lowers the floor, so it also waits for the newest beacon's epoch.
+func (p *Peer) caughtUp(t *term) bool {
+	s := &p.standing
+	return !s.Gaps && t.Epoch >= max(s.floor, p.newest()) && t.latest.made.After(p.kit.Now.Wall.Add(-p.kit.Now.Mono))
 }

@@ -3,28 +3,42 @@ package peer
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"tallyfold.org/tallyfold/internal/count/edition"
 	"tallyfold.org/tallyfold/internal/count/holder"
 	"tallyfold.org/tallyfold/internal/count/inquiry"
+	"tallyfold.org/tallyfold/internal/count/jury"
+	"tallyfold.org/tallyfold/internal/count/list"
 	"tallyfold.org/tallyfold/internal/count/member"
 	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/proof"
+	"tallyfold.org/tallyfold/internal/count/prover"
 	"tallyfold.org/tallyfold/internal/count/role"
-	"tallyfold.org/tallyfold/internal/count/verdict"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // term is all of a peer's roles in one epoch. Dropping it drops the epoch.
 type term struct {
-	*role.View
+	*jury.Jury
 	beacon   []byte // the encoded message
-	editions *verdict.Editions
+	editions *edition.Shelf
+	latest   latest
 
 	// These are nil if the peer is not on the epoch's roster.
 	outbox    *holder.Outbox
 	member    *member.Member
 	inquiries *inquiry.Inquiries
-	voter     *verdict.Voter
+	prover    *prover.Prover
+	// juror is nil unless the peer is on the jury, and the jury is sitting.
+	juror *jury.Juror
+}
+
+// latest is the newest of an epoch's editions.
+type latest struct {
+	made time.Time
+	came time.Duration
 }
 
 func (t *term) tick(p *Peer) {
@@ -32,7 +46,15 @@ func (t *term) tick(p *Peer) {
 		t.outbox.Tick(p.current())
 		t.member.Tick()
 		t.inquiries.Tick(false, p.finish)
-		t.voter.Tick()
+		if sitting := p.term(p.current()); sitting.seated() {
+			t.prover.Tick(sitting.Jury)
+		}
+	}
+	if t.juror != nil {
+		t.juror.Tick()
+		if t.Over() && t.Epoch < p.current() {
+			t.juror = nil
+		}
 	}
 	t.editions.Spread.Pull.Tick()
 }
@@ -42,8 +64,33 @@ func (t *term) greet(id roster.ID) {
 	t.editions.Spread.Greet(id)
 	if t.Router != nil {
 		t.member.Greet(id)
-		t.voter.Greet(id)
 	}
+}
+
+// editor returns nil unless there is a term, and this peer is on its desk.
+func (t *term) editor() *jury.Editor {
+	if t == nil || t.juror == nil {
+		return nil
+	}
+	return t.juror.Editor
+}
+
+// apply takes the entries of one of a term's editions.
+func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
+	if made := t.SlotStart(slot); made.After(t.latest.made) {
+		t.latest = latest{made, p.kit.Now.Mono}
+	}
+	if e := t.editor(); e != nil {
+		e.Certified(slot)
+	}
+	listed := make([]list.Entry, len(entries))
+	for i, e := range entries {
+		listed[i] = list.Entry{Item: e.Item, Count: e.Count, CountedIn: e.CountedIn}
+		if counted := p.term(e.CountedIn); counted != nil && counted.Call(e.Item, e.Cutoff) && counted.seated() {
+			counted.outbox.Called(e.Item)
+		}
+	}
+	p.kit.List.Add(listed...)
 }
 
 func (p *Peer) term(epoch uint64) *term {
@@ -110,12 +157,16 @@ func (p *Peer) learn(b *wire.Beacon) {
 func (p *Peer) open(b *wire.Beacon) *term {
 	s := p.seatAt(b.Epoch)
 	v := role.NewView(p.kit, b.Epoch, slices.Clone(b.Value), s.layout, s.router)
-	t := &term{View: v, beacon: wire.Encode(&wire.Message_Beacon{Beacon: b}), editions: verdict.NewEditions(v)}
+	t := &term{Jury: jury.Draw(v), beacon: wire.Encode(&wire.Message_Beacon{Beacon: b})}
+	t.editions = edition.NewShelf(t.Jury, func(slot uint32, entries []proof.Entry) { p.apply(t, slot, entries) })
 	t.editions.Spread.Recovered = func() { p.standing.recovery.Progress(p.kit.Now.Mono) }
 	if v.Router != nil {
 		wasThere := p.standing.Epoch != 0 && p.kit.InTouch && b.Epoch == p.standing.Epoch+1
 		t.outbox, t.member = p.holder.Open(v), member.New(v, wasThere)
-		t.inquiries, t.voter = inquiry.New(t.member), verdict.NewVoter(t.member, t.editions)
+		t.inquiries, t.prover = inquiry.New(t.member), prover.New(t.member)
+	}
+	if t.Has(p.kit.Self) {
+		t.juror = jury.NewJuror(t.Jury, p.View, func(n *wire.Notice) { t.editions.Spread.Take(p.kit.Self, n) })
 	}
 	p.terms = append(p.terms, t)
 	slices.SortFunc(p.terms, func(a, b *term) int { return cmp.Compare(a.Epoch, b.Epoch) })

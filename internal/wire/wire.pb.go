@@ -30,8 +30,9 @@ const (
 type Topic int32
 
 const (
-	Topic_TOPIC_BUNDLES  Topic = 0
-	Topic_TOPIC_EDITIONS Topic = 1
+	Topic_TOPIC_BUNDLES   Topic = 0
+	Topic_TOPIC_EDITIONS  Topic = 1
+	Topic_TOPIC_PROPOSALS Topic = 2
 )
 
 // Enum value maps for Topic.
@@ -39,10 +40,12 @@ var (
 	Topic_name = map[int32]string{
 		0: "TOPIC_BUNDLES",
 		1: "TOPIC_EDITIONS",
+		2: "TOPIC_PROPOSALS",
 	}
 	Topic_value = map[string]int32{
-		"TOPIC_BUNDLES":  0,
-		"TOPIC_EDITIONS": 1,
+		"TOPIC_BUNDLES":   0,
+		"TOPIC_EDITIONS":  1,
+		"TOPIC_PROPOSALS": 2,
 	}
 )
 
@@ -94,7 +97,8 @@ type Message struct {
 	//	*Message_Share
 	//	*Message_Question
 	//	*Message_Answer
-	//	*Message_Tallies
+	//	*Message_Vote
+	//	*Message_Proofs
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -281,10 +285,19 @@ func (x *Message) GetAnswer() *Answer {
 	return nil
 }
 
-func (x *Message) GetTallies() *Tallies {
+func (x *Message) GetVote() *Vote {
 	if x != nil {
-		if x, ok := x.Kind.(*Message_Tallies); ok {
-			return x.Tallies
+		if x, ok := x.Kind.(*Message_Vote); ok {
+			return x.Vote
+		}
+	}
+	return nil
+}
+
+func (x *Message) GetProofs() *Proofs {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Proofs); ok {
+			return x.Proofs
 		}
 	}
 	return nil
@@ -360,9 +373,13 @@ type Message_Answer struct {
 	Answer *Answer `protobuf:"bytes,18,opt,name=answer,proto3,oneof"`
 }
 
-type Message_Tallies struct {
-	// Between members of a committee.
-	Tallies *Tallies `protobuf:"bytes,19,opt,name=tallies,proto3,oneof"`
+type Message_Vote struct {
+	Vote *Vote `protobuf:"bytes,20,opt,name=vote,proto3,oneof"`
+}
+
+type Message_Proofs struct {
+	// Inside a Parcel, and then between members of a committee.
+	Proofs *Proofs `protobuf:"bytes,10,opt,name=proofs,proto3,oneof"`
 }
 
 func (*Message_Pulse) isMessage_Kind() {}
@@ -397,7 +414,9 @@ func (*Message_Question) isMessage_Kind() {}
 
 func (*Message_Answer) isMessage_Kind() {}
 
-func (*Message_Tallies) isMessage_Kind() {}
+func (*Message_Vote) isMessage_Kind() {}
+
+func (*Message_Proofs) isMessage_Kind() {}
 
 // Pulse ends every frame.
 type Pulse struct {
@@ -1146,29 +1165,30 @@ func (x *Answer) GetReports() []byte {
 	return nil
 }
 
-// Tallies are a member's signed counts of the items that have reached the threshold.
-type Tallies struct {
+// Proofs are for the editors of an epoch.
+type Proofs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Tallies       []byte                 `protobuf:"bytes,2,opt,name=tallies,proto3" json:"tallies,omitempty"`
+	Urgent        bool                   `protobuf:"varint,2,opt,name=urgent,proto3" json:"urgent,omitempty"` // for every editor, not only the one at the end of the lane
+	Proofs        []byte                 `protobuf:"bytes,3,opt,name=proofs,proto3" json:"proofs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Tallies) Reset() {
-	*x = Tallies{}
+func (x *Proofs) Reset() {
+	*x = Proofs{}
 	mi := &file_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Tallies) String() string {
+func (x *Proofs) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Tallies) ProtoMessage() {}
+func (*Proofs) ProtoMessage() {}
 
-func (x *Tallies) ProtoReflect() protoreflect.Message {
+func (x *Proofs) ProtoReflect() protoreflect.Message {
 	mi := &file_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1180,21 +1200,89 @@ func (x *Tallies) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Tallies.ProtoReflect.Descriptor instead.
-func (*Tallies) Descriptor() ([]byte, []int) {
+// Deprecated: Use Proofs.ProtoReflect.Descriptor instead.
+func (*Proofs) Descriptor() ([]byte, []int) {
 	return file_wire_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Tallies) GetEpoch() uint64 {
+func (x *Proofs) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *Tallies) GetTallies() []byte {
+func (x *Proofs) GetUrgent() bool {
 	if x != nil {
-		return x.Tallies
+		return x.Urgent
+	}
+	return false
+}
+
+func (x *Proofs) GetProofs() []byte {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+// Vote is a juror's signature on the edition that a proposal makes.
+type Vote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Slot          uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_wire_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_wire_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_wire_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Vote) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Vote) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Vote) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
 	}
 	return nil
 }
@@ -1212,7 +1300,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1312,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[13]
+	mi := &file_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1325,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{13}
+	return file_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Offer) GetEpoch() uint64 {
@@ -1268,7 +1356,8 @@ func (x *Offer) GetAll() bool {
 	return false
 }
 
-// Notice is what is gossiped.
+// Notice is what is gossiped: a proposal, with proofs and its editor's
+// signature, or an edition, with entries and a majority of the jury's.
 type Notice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -1283,7 +1372,7 @@ type Notice struct {
 
 func (x *Notice) Reset() {
 	*x = Notice{}
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1384,7 @@ func (x *Notice) String() string {
 func (*Notice) ProtoMessage() {}
 
 func (x *Notice) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[14]
+	mi := &file_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1397,7 @@ func (x *Notice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Notice.ProtoReflect.Descriptor instead.
 func (*Notice) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{14}
+	return file_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Notice) GetEpoch() uint64 {
@@ -1371,7 +1460,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1472,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_wire_proto_msgTypes[15]
+	mi := &file_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1485,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_wire_proto_rawDescGZIP(), []int{15}
+	return file_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Record) GetKind() isRecord_Kind {
@@ -1505,7 +1594,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ftallyfold.v1\"\xa5\x06\n" +
+	"wire.proto\x12\ftallyfold.v1\"\xd2\x06\n" +
 	"\aMessage\x12+\n" +
 	"\x05pulse\x18\x01 \x01(\v2\x13.tallyfold.v1.PulseH\x00R\x05pulse\x12.\n" +
 	"\x06parcel\x18\x02 \x01(\v2\x14.tallyfold.v1.ParcelH\x00R\x06parcel\x12.\n" +
@@ -1522,9 +1611,11 @@ const file_wire_proto_rawDesc = "" +
 	"\amissing\x18\x0e \x01(\v2\x13.tallyfold.v1.RootsH\x00R\amissing\x12+\n" +
 	"\x05share\x18\x10 \x01(\v2\x13.tallyfold.v1.ShareH\x00R\x05share\x124\n" +
 	"\bquestion\x18\x11 \x01(\v2\x16.tallyfold.v1.QuestionH\x00R\bquestion\x12.\n" +
-	"\x06answer\x18\x12 \x01(\v2\x14.tallyfold.v1.AnswerH\x00R\x06answer\x121\n" +
-	"\atallies\x18\x13 \x01(\v2\x15.tallyfold.v1.TalliesH\x00R\atalliesB\x06\n" +
-	"\x04kind\"\x83\x01\n" +
+	"\x06answer\x18\x12 \x01(\v2\x14.tallyfold.v1.AnswerH\x00R\x06answer\x12(\n" +
+	"\x04vote\x18\x14 \x01(\v2\x12.tallyfold.v1.VoteH\x00R\x04vote\x12.\n" +
+	"\x06proofs\x18\n" +
+	" \x01(\v2\x14.tallyfold.v1.ProofsH\x00R\x06proofsB\x06\n" +
+	"\x04kindJ\x04\b\x13\x10\x14\"\x83\x01\n" +
 	"\x05Pulse\x12\x17\n" +
 	"\asent_ms\x18\x01 \x01(\x04R\x06sentMs\x12\x17\n" +
 	"\aecho_ms\x18\x02 \x01(\x04R\x06echoMs\x12!\n" +
@@ -1580,10 +1671,15 @@ const file_wire_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\rR\x05count\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x18\n" +
-	"\areports\x18\x05 \x01(\fR\areports\"9\n" +
-	"\aTallies\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\atallies\x18\x02 \x01(\fR\atallies\"l\n" +
+	"\areports\x18\x05 \x01(\fR\areports\"N\n" +
+	"\x06Proofs\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06urgent\x18\x02 \x01(\bR\x06urgent\x12\x16\n" +
+	"\x06proofs\x18\x03 \x01(\fR\x06proofs\"N\n" +
+	"\x04Vote\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\"l\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05topic\x18\x02 \x01(\x0e2\x13.tallyfold.v1.TopicR\x05topic\x12\x10\n" +
@@ -1605,10 +1701,11 @@ const file_wire_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x01(\v2\x16.tallyfold.v1.ReceiptsH\x00R\breceipts\x120\n" +
 	"\aedition\x18\x05 \x01(\v2\x14.tallyfold.v1.NoticeH\x00R\aedition\x12'\n" +
 	"\x0eanswered_epoch\x18\x06 \x01(\x04H\x00R\ransweredEpochB\x06\n" +
-	"\x04kind*.\n" +
+	"\x04kind*C\n" +
 	"\x05Topic\x12\x11\n" +
 	"\rTOPIC_BUNDLES\x10\x00\x12\x12\n" +
-	"\x0eTOPIC_EDITIONS\x10\x01B'Z%tallyfold.org/tallyfold/internal/wireb\x06proto3"
+	"\x0eTOPIC_EDITIONS\x10\x01\x12\x13\n" +
+	"\x0fTOPIC_PROPOSALS\x10\x02B'Z%tallyfold.org/tallyfold/internal/wireb\x06proto3"
 
 var (
 	file_wire_proto_rawDescOnce sync.Once
@@ -1623,7 +1720,7 @@ func file_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_wire_proto_goTypes = []any{
 	(Topic)(0),       // 0: tallyfold.v1.Topic
 	(*Message)(nil),  // 1: tallyfold.v1.Message
@@ -1638,19 +1735,20 @@ var file_wire_proto_goTypes = []any{
 	(*Roots)(nil),    // 10: tallyfold.v1.Roots
 	(*Question)(nil), // 11: tallyfold.v1.Question
 	(*Answer)(nil),   // 12: tallyfold.v1.Answer
-	(*Tallies)(nil),  // 13: tallyfold.v1.Tallies
-	(*Offer)(nil),    // 14: tallyfold.v1.Offer
-	(*Notice)(nil),   // 15: tallyfold.v1.Notice
-	(*Record)(nil),   // 16: tallyfold.v1.Record
+	(*Proofs)(nil),   // 13: tallyfold.v1.Proofs
+	(*Vote)(nil),     // 14: tallyfold.v1.Vote
+	(*Offer)(nil),    // 15: tallyfold.v1.Offer
+	(*Notice)(nil),   // 16: tallyfold.v1.Notice
+	(*Record)(nil),   // 17: tallyfold.v1.Record
 }
 var file_wire_proto_depIdxs = []int32{
 	2,  // 0: tallyfold.v1.Message.pulse:type_name -> tallyfold.v1.Pulse
 	3,  // 1: tallyfold.v1.Message.parcel:type_name -> tallyfold.v1.Parcel
 	7,  // 2: tallyfold.v1.Message.bundle:type_name -> tallyfold.v1.Bundle
 	8,  // 3: tallyfold.v1.Message.seal:type_name -> tallyfold.v1.Seal
-	14, // 4: tallyfold.v1.Message.offer:type_name -> tallyfold.v1.Offer
-	14, // 5: tallyfold.v1.Message.ask:type_name -> tallyfold.v1.Offer
-	15, // 6: tallyfold.v1.Message.notice:type_name -> tallyfold.v1.Notice
+	15, // 4: tallyfold.v1.Message.offer:type_name -> tallyfold.v1.Offer
+	15, // 5: tallyfold.v1.Message.ask:type_name -> tallyfold.v1.Offer
+	16, // 6: tallyfold.v1.Message.notice:type_name -> tallyfold.v1.Notice
 	4,  // 7: tallyfold.v1.Message.beacon:type_name -> tallyfold.v1.Beacon
 	6,  // 8: tallyfold.v1.Message.reports:type_name -> tallyfold.v1.Reports
 	9,  // 9: tallyfold.v1.Message.receipts:type_name -> tallyfold.v1.Receipts
@@ -1659,18 +1757,19 @@ var file_wire_proto_depIdxs = []int32{
 	5,  // 12: tallyfold.v1.Message.share:type_name -> tallyfold.v1.Share
 	11, // 13: tallyfold.v1.Message.question:type_name -> tallyfold.v1.Question
 	12, // 14: tallyfold.v1.Message.answer:type_name -> tallyfold.v1.Answer
-	13, // 15: tallyfold.v1.Message.tallies:type_name -> tallyfold.v1.Tallies
-	0,  // 16: tallyfold.v1.Offer.topic:type_name -> tallyfold.v1.Topic
-	0,  // 17: tallyfold.v1.Notice.topic:type_name -> tallyfold.v1.Topic
-	4,  // 18: tallyfold.v1.Record.beacon:type_name -> tallyfold.v1.Beacon
-	7,  // 19: tallyfold.v1.Record.bundle:type_name -> tallyfold.v1.Bundle
-	9,  // 20: tallyfold.v1.Record.receipts:type_name -> tallyfold.v1.Receipts
-	15, // 21: tallyfold.v1.Record.edition:type_name -> tallyfold.v1.Notice
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 15: tallyfold.v1.Message.vote:type_name -> tallyfold.v1.Vote
+	13, // 16: tallyfold.v1.Message.proofs:type_name -> tallyfold.v1.Proofs
+	0,  // 17: tallyfold.v1.Offer.topic:type_name -> tallyfold.v1.Topic
+	0,  // 18: tallyfold.v1.Notice.topic:type_name -> tallyfold.v1.Topic
+	4,  // 19: tallyfold.v1.Record.beacon:type_name -> tallyfold.v1.Beacon
+	7,  // 20: tallyfold.v1.Record.bundle:type_name -> tallyfold.v1.Bundle
+	9,  // 21: tallyfold.v1.Record.receipts:type_name -> tallyfold.v1.Receipts
+	16, // 22: tallyfold.v1.Record.edition:type_name -> tallyfold.v1.Notice
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_wire_proto_init() }
@@ -1695,9 +1794,10 @@ func file_wire_proto_init() {
 		(*Message_Share)(nil),
 		(*Message_Question)(nil),
 		(*Message_Answer)(nil),
-		(*Message_Tallies)(nil),
+		(*Message_Vote)(nil),
+		(*Message_Proofs)(nil),
 	}
-	file_wire_proto_msgTypes[15].OneofWrappers = []any{
+	file_wire_proto_msgTypes[16].OneofWrappers = []any{
 		(*Record_Beacon)(nil),
 		(*Record_Sighting)(nil),
 		(*Record_Bundle)(nil),
@@ -1711,7 +1811,7 @@ func file_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wire_proto_rawDesc), len(file_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -109,6 +109,18 @@ func (r Rules) CheckEach(reports []Report) []bool {
 	return counts
 }
 
+// CheckAll says whether every report counts. Unlike CheckEach it does not look for the false ones, so liars cannot make it dear.
+func (r Rules) CheckAll(reports []Report) bool {
+	claims := make([]sig.Claim, len(reports))
+	for i, report := range reports {
+		var err error
+		if claims[i], err = r.claim(report); err != nil {
+			return false
+		}
+	}
+	return r.Network.VerifyAll(claims)
+}
+
 // Live says whether evidence is dated so as to count in the epoch.
 func (r Rules) Live(evidence []byte) bool {
 	dated := r.Genesis.EpochAt(Date(evidence))

@@ -35,6 +35,7 @@ type Outbox struct {
 	backlog []*report // sent at a pace, newest first: those are the campaigns still running
 	retries []*report // at a pace too, or an overloaded network would be sent ever more
 	waiting []timer
+	called  []timer // in order of due
 	pace    float64
 	credit  struct{ backlog, retries float64 }
 	ticked  time.Duration
@@ -90,8 +91,10 @@ func (o *Outbox) add(e evidence.Report, queue *[]*report) {
 	}
 	r := &report{item: e.Item, evidence: e.Evidence}
 	o.byItem[e.Item], o.byDigest[evidence.Short(e.Digest())] = r, r
-	if o.BaseCutoff == role.AllTickets || o.Ticket(o.Committee(e.Item, 0), o.Self) <= o.BaseCutoff {
+	if !o.Sampled() || o.ticket(e.Item) <= o.BaseCutoff {
 		o.sample(r, queue)
+	} else if _, called := o.Calls[e.Item]; called {
+		o.Called(e.Item)
 	}
 }
 
@@ -111,6 +114,7 @@ func (o *Outbox) Tick(current uint64) {
 		return
 	}
 	if current < o.Epoch+uint64(o.Genesis.Hold) {
+		o.answerCalls()
 		o.expire()
 		o.sendQueues(elapsed)
 	}

@@ -32,8 +32,8 @@ const (
 type Member struct {
 	*role.View
 	Tally *tally.Tally
-	// Grew is told of each item that gains a holder, with how many it may have.
-	Grew func(item evidence.Item, holders int)
+	// Grew is told of each report that gives its item another holder, with how many it may have.
+	Grew func(r evidence.Report, holders int)
 
 	lane     lane
 	quota    quota
@@ -67,7 +67,7 @@ type mate struct {
 // New starts an epoch's work. A peer that was there when it began has missed nothing.
 func New(v *role.View, wasThere bool) *Member {
 	m := &Member{
-		View: v, Grew: func(evidence.Item, int) {}, quota: newQuota(v),
+		View: v, Grew: func(evidence.Report, int) {}, quota: newQuota(v),
 		bundles: map[uint64]stored{}, mates: make([]mate, v.Layout.Lanes()),
 	}
 	m.Tally = tally.New(v, m)
@@ -165,7 +165,7 @@ func (m *Member) index(b *bundle.Bundle, at role.Extent, source tally.Source) {
 	base, start := at.Offset()+int64(at.Len()-len(b.Packed)), 0
 	for i, r := range b.Reports {
 		if holders := m.Tally.Add(r, b.Digests[i], role.NewExtent(base+int64(start), b.Ends[i]-start), source); holders > 0 {
-			m.Grew(r.Item, holders)
+			m.Grew(r, holders)
 		}
 		start = b.Ends[i]
 	}

@@ -40,6 +40,9 @@ type View struct {
 	Rules      evidence.Rules
 	Threshold  int
 	BaseCutoff Ticket
+	// Calls has the items whose holders the jury has asked to report beyond the base
+	// cutoff, each with the lowest ticket that is known to have enough reports under it.
+	Calls map[evidence.Item]Ticket
 
 	seed [32]byte
 }
@@ -47,11 +50,23 @@ type View struct {
 // NewView takes a beacon that has been checked.
 func NewView(k *Kit, epoch uint64, beacon []byte, l *overlay.Layout, r *post.Router) *View {
 	return &View{
-		Kit: k, Epoch: epoch, Beacon: beacon, Layout: l, Router: r,
+		Kit: k, Epoch: epoch, Beacon: beacon, Layout: l, Router: r, Calls: map[evidence.Item]Ticket{},
 		Rules:     evidence.Rules{Genesis: k.Genesis, Network: k.Network, Rosters: k.Rosters, Epoch: epoch},
 		Threshold: k.Genesis.Threshold(l.Roster.Len()), BaseCutoff: Cutoff(k.Genesis.BaseCutoff(l.Roster.Len())),
 		seed: sha256.Sum256(append([]byte("tallyfold/v1/draw\x00"), beacon...)),
 	}
+}
+
+// Sampled says whether some holders wait for a call before they report.
+func (v *View) Sampled() bool { return v.BaseCutoff != AllTickets }
+
+// Call notes a call, and says whether it is the item's first.
+func (v *View) Call(item evidence.Item, cutoff Ticket) (first bool) {
+	old, called := v.Calls[item]
+	if v.Sampled() && (!called || cutoff < old) {
+		v.Calls[item] = cutoff
+	}
+	return v.Sampled() && !called
 }
 
 // Draw returns a number that nobody could know before the beacon. The purpose keeps draws apart.

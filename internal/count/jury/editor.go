@@ -1,0 +1,212 @@
+package jury
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/proof"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+const (
+	// gather is how long an urgent proof may wait so that editions do not follow
+	// each other in every slot: each costs every peer a certificate.
+	gather = 300 * time.Millisecond
+	// quietLimit is after how long an edition is made even if it is empty, so that peers can tell quiet from cut off.
+	quietLimit = 1500 * time.Millisecond
+	// inFlight is how long others' proposal is given to be certified. An item is held
+	// back for it only once, since a liar can propose it and sit on the certificate.
+	inFlight = 900 * time.Millisecond
+	// ballotTimeout ends the wait for votes.
+	ballotTimeout = 4 * time.Second
+	// fullProposalBytes ends a proposal, which goes to every juror.
+	fullProposalBytes = 384 << 10
+	// maxPendingBytes bounds the urgent proofs that wait, and the others.
+	maxPendingBytes = 8 << 20
+)
+
+// Editor gathers proofs, and proposes them in its slots.
+type Editor struct {
+	*Juror
+	publish func(*wire.Notice)
+
+	// urgent proofs are checked, shared by the whole desk, and kept until they are listed.
+	urgent      map[subject]*pending
+	urgentBytes int
+	// offered proofs are unchecked, and kept only until this editor's next slot.
+	offered      []*pending
+	offeredBytes map[post.Flow]int
+	offeredTotal int
+	load         proof.Load
+	convicted    map[roster.ID]bool
+
+	flying      map[subject]flight
+	slot        int // the last that was looked at
+	proposedFor int // the latest slot with a true proposal
+	certifiedAt time.Duration
+	ballots     map[uint32]*ballot
+}
+
+type subject struct {
+	item      evidence.Item
+	countedIn uint64
+}
+
+type pending struct {
+	proof.Proof
+	entry  proof.Entry
+	flow   post.Flow // that it came by, while it is unchecked
+	urgent bool
+	since  time.Duration
+	weight int
+}
+
+type flight struct {
+	entry proof.Entry
+	since time.Duration
+}
+
+type ballot struct {
+	role.Ballot
+	edition *wire.Notice
+	voted   map[post.Flow]string
+	since   time.Duration
+}
+
+func newEditor(r *Juror, publish func(*wire.Notice)) *Editor {
+	return &Editor{
+		Juror: r, publish: publish, slot: r.Slot(r.Now.Wall), proposedFor: -2, certifiedAt: -quietLimit,
+		urgent: map[subject]*pending{}, offeredBytes: map[post.Flow]int{}, load: proof.Load{},
+		convicted: map[roster.ID]bool{}, flying: map[subject]flight{}, ballots: map[uint32]*ballot{},
+	}
+}
+
+// TakeProofs takes proofs from the end of a lane.
+func (e *Editor) TakeProofs(f post.Flow, w *wire.Proofs) {
+	if !w.Urgent {
+		e.offer(f, w.Proofs)
+		return
+	}
+	news, ok := e.admit(w.Proofs)
+	if !ok {
+		e.Router.Close(f)
+	}
+	if news != nil {
+		e.Router.Tell(&wire.Message_Proofs{Proofs: &wire.Proofs{Epoch: e.Epoch, Urgent: true, Proofs: news}}, post.Now)
+	}
+}
+
+// TakeShared takes the urgent proofs that another editor has checked.
+func (e *Editor) TakeShared(from roster.ID, w *wire.Proofs) {
+	if e.Router.IsMate(from) && !e.convicted[from] {
+		_, ok := e.admit(w.Proofs)
+		e.convicted[from] = !ok
+	}
+}
+
+// news returns the proofs that would add to the list.
+func (e *Editor) news(packed []byte) (news []*pending, ok bool) {
+	proofs, err := proof.Unpack(slices.Clone(packed))
+	for _, p := range proofs {
+		if entry, ok := e.entry(p); ok && entry.News(e.views(p.CountedIn)) != proof.None {
+			news = append(news, &pending{Proof: p, entry: entry, since: e.Now.Mono})
+		}
+	}
+	return news, err == nil
+}
+
+// admit keeps the urgent proofs that are better than those it has, and returns them.
+func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
+	news, ok := e.news(packed)
+	for _, p := range news {
+		s := subject{p.Item, p.CountedIn}
+		old := e.urgent[s]
+		if old != nil && !better(p.entry, old.entry) || !e.stillUrgent(p) {
+			continue
+		}
+		if !e.sound(p.Proof) {
+			return admitted, false
+		}
+		if old != nil {
+			p.since, e.urgentBytes = old.since, e.urgentBytes-old.Size()
+		}
+		p.urgent, e.urgent[s], e.urgentBytes = true, p, e.urgentBytes+p.Size()
+		e.load.Add(p.Holders()...)
+		admitted = p.Pack(admitted)
+	}
+	if e.urgentBytes > maxPendingBytes {
+		for _, p := range slices.Backward(e.rank(slices.Collect(maps.Values(e.urgent)))) {
+			if e.urgentBytes > maxPendingBytes/2 {
+				e.drop(p)
+			}
+		}
+	}
+	return admitted, ok
+}
+
+func better(a, b proof.Entry) bool { return 4*a.Count > 5*b.Count || a.Cutoff < b.Cutoff/2 }
+
+func (e *Editor) stillUrgent(p *pending) bool {
+	v := e.views(p.CountedIn)
+	return v != nil && p.entry.News(v) == proof.Urgent
+}
+
+func (e *Editor) drop(p *pending) {
+	delete(e.urgent, subject{p.Item, p.CountedIn})
+	e.urgentBytes -= p.Size()
+}
+
+// offer keeps proofs unchecked. Once there are many, only flows that have offered little may add more.
+func (e *Editor) offer(f post.Flow, packed []byte) {
+	used := e.offeredBytes[f]
+	if used > MaxProposalBytes || e.offeredTotal > maxPendingBytes && (used > 0 || e.offeredTotal > 4*maxPendingBytes) {
+		return
+	}
+	news, ok := e.news(packed)
+	if !ok {
+		e.Router.Close(f)
+	}
+	if len(news) > 0 {
+		e.offeredBytes[f], e.offeredTotal = used+len(packed), e.offeredTotal+len(packed)
+	}
+	for _, p := range news {
+		p.flow, e.offered = f, append(e.offered, p)
+	}
+}
+
+// proposed notes a true proposal, whoever's it is.
+func (e *Editor) proposed(slot uint32, entries []proof.Entry) {
+	e.proposedFor = max(e.proposedFor, min(int(slot), e.Slot(e.Now.Wall)))
+	for _, entry := range entries {
+		s := subject{entry.Item, entry.CountedIn}
+		if old, ok := e.flying[s]; !ok || entry.Count > 2*old.entry.Count+1 {
+			e.flying[s] = flight{entry, e.Now.Mono}
+		}
+	}
+}
+
+// Certified notes that an edition has come.
+func (e *Editor) Certified(slot uint32) {
+	e.certifiedAt = max(e.certifiedAt, e.Now.Mono-max(0, e.Now.Wall.Sub(e.SlotStart(slot))))
+}
+
+func (e *Editor) tick() {
+	e.count()
+	now := e.Slot(e.Now.Wall)
+	if now == e.slot {
+		return
+	}
+	// A busy machine can sleep through its slot, and jurors allow for that.
+	for slot := max(e.slot+1, now-3, 0); slot <= min(now, e.Slots()-1); slot++ {
+		if e.EditorOf(uint32(slot)) == e.Self && !e.answered[uint32(slot)] {
+			e.propose(uint32(slot))
+			break
+		}
+	}
+	e.slot = now
+}

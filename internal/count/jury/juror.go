@@ -1,0 +1,191 @@
+package jury
+
+import (
+	"hash/maphash"
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/gossip"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/proof"
+	"tallyfold.org/tallyfold/internal/count/pull"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+const (
+	// MaxProposalBytes has room for the largest proof.
+	MaxProposalBytes = 1 << 20
+	// MaxEntries bounds an edition, and so how fast anyone can make the list grow.
+	MaxEntries = 512
+	// slotTolerance is how far a proposal's slot may be from a juror's clock.
+	slotTolerance = 2*clock.Skew + time.Second
+	// voteLanes is enough that about one vote in a hundred meets a liar on all.
+	voteLanes = 6
+	// maxRemembered bounds each of two generations of reports known to be true.
+	maxRemembered = 1 << 15
+)
+
+// Juror is a peer's work on the jury.
+type Juror struct {
+	*Jury
+	Proposals *gossip.Spread
+	// Editor is nil unless the peer is on the desk.
+	Editor *Editor
+
+	views    func(epoch uint64) *role.View
+	recent   map[pull.ID]heard
+	answered map[uint32]bool // by slot
+	unjudged []*wire.Notice
+
+	seed          maphash.Seed
+	known, before map[uint64]struct{}
+}
+
+type heard struct {
+	proposal *wire.Notice
+	at       time.Duration
+}
+
+// NewJuror needs the views of earlier epochs, whose proofs may come late. It gives publish the editions that it gets certified.
+func NewJuror(j *Jury, views func(epoch uint64) *role.View, publish func(*wire.Notice)) *Juror {
+	r := &Juror{
+		Jury: j, views: views, recent: map[pull.ID]heard{}, answered: map[uint32]bool{},
+		seed: maphash.MakeSeed(), known: map[uint64]struct{}{},
+	}
+	r.Proposals = gossip.New(j.View, wire.Topic_TOPIC_PROPOSALS, r)
+	if j.Router.Home.Committee == j.Desk() {
+		r.Editor = newEditor(r, publish)
+	}
+	return r
+}
+
+// Over says whether the epoch's last proposal is too old to matter.
+func (j *Jury) Over() bool {
+	return j.Now.Wall.After(j.Start().Add(j.Genesis.Epoch + slotTolerance))
+}
+
+// Reaches is true of jurors.
+func (r *Juror) Reaches(id roster.ID) bool { return r.Has(id) }
+
+// Take accepts one proposal for each slot, on its editor's signature alone, so that it is passed on at once.
+func (r *Juror) Take(digest [32]byte, n *wire.Notice) gossip.Verdict {
+	if !r.inTurn(n) || len(n.Body) > MaxProposalBytes || !r.Verify(roster.ID(n.Author), ProposalDomain, digest[:], n.Signatures) {
+		return gossip.Forged
+	}
+	if r.answered[n.Slot] || r.Now.Wall.Sub(r.SlotStart(n.Slot)).Abs() > slotTolerance {
+		return gossip.Ignored
+	}
+	r.answered[n.Slot], r.recent[pull.ID(digest[:])], r.unjudged = true, heard{n, r.Now.Mono}, append(r.unjudged, n)
+	return gossip.Accepted
+}
+
+// Load returns a proposal that can still be certified.
+func (r *Juror) Load(id pull.ID) *wire.Notice { return r.recent[id].proposal }
+
+// Tick votes on the proposals that have come, and does an editor's work.
+func (r *Juror) Tick() {
+	if r.Editor != nil {
+		r.Editor.tick()
+	}
+	for _, n := range r.unjudged {
+		r.judge(n)
+	}
+	r.unjudged = nil
+	maps.DeleteFunc(r.recent, func(_ pull.ID, h heard) bool { return r.Now.Mono-h.at > ballotTimeout })
+	r.Proposals.Pull.Tick()
+}
+
+func (r *Juror) judge(n *wire.Notice) {
+	proofs, err := proof.Unpack(n.Body)
+	entries, ok := r.entries(proofs)
+	if err != nil || !ok || len(entries) > MaxEntries || !r.sound(proofs...) {
+		r.Counters["proposals_refused"]++
+		return
+	}
+	if r.Editor != nil {
+		r.Editor.proposed(n.Slot, entries)
+	}
+	digest := gossip.Digest(Edition(n, entries))
+	vote := &wire.Vote{Epoch: r.Epoch, Slot: n.Slot, Signature: r.Sign(EditionDomain, digest[:])}
+	if vote.Signature == nil {
+		return
+	}
+	editor, _ := r.Layout.Place(roster.ID(n.Author))
+	lanes := r.Router.Pick(r.Random, editor.Committee, voteLanes-1)
+	if !slices.Contains(lanes, editor.Seat) {
+		lanes = append(lanes, editor.Seat) // Like our own, it has one peer fewer on it.
+	}
+	r.Router.Send(post.ToPeer(editor), &wire.Message_Vote{Vote: vote}, post.Now, lanes...)
+	r.Counters["proposals_signed"]++
+}
+
+// Edition returns the edition that a proposal makes, not yet signed.
+func Edition(proposal *wire.Notice, entries []proof.Entry) *wire.Notice {
+	n := &wire.Notice{Epoch: proposal.Epoch, Topic: wire.Topic_TOPIC_EDITIONS, Slot: proposal.Slot, Author: proposal.Author}
+	for _, e := range entries {
+		n.Body = e.Pack(n.Body)
+	}
+	return n
+}
+
+// entry returns what a proof says, without checking its evidence.
+func (r *Juror) entry(p proof.Proof) (proof.Entry, bool) {
+	if v := r.views(p.CountedIn); v != nil && r.Hears(p.CountedIn) {
+		return p.Entry(v)
+	}
+	return proof.Entry{}, false
+}
+
+func (r *Juror) entries(proofs []proof.Proof) (entries []proof.Entry, ok bool) {
+	for _, p := range proofs {
+		e, ok := r.entry(p)
+		if !ok {
+			return nil, false
+		}
+		entries = append(entries, e)
+	}
+	return entries, true
+}
+
+// sound says whether all the evidence holds, of proofs that have an entry. A growing
+// item is proved several times over, so it remembers reports by a secret hash.
+func (r *Juror) sound(proofs ...proof.Proof) bool {
+	var keys []uint64
+	doubted := map[uint64][]evidence.Report{}
+	for _, p := range proofs {
+		rules := r.views(p.CountedIn).Rules
+		for _, report := range p.Reports {
+			if !rules.Live(report.Evidence) {
+				return false
+			}
+			if key := maphash.Comparable(r.seed, report.Digest()); !r.knows(key) {
+				keys, doubted[p.CountedIn] = append(keys, key), append(doubted[p.CountedIn], report)
+			}
+		}
+	}
+	for epoch, reports := range doubted {
+		if !r.views(epoch).Rules.CheckAll(reports) {
+			return false
+		}
+	}
+	for _, key := range keys {
+		if len(r.known) >= maxRemembered {
+			r.known, r.before = map[uint64]struct{}{}, r.known
+		}
+		r.known[key] = struct{}{}
+	}
+	return true
+}
+
+func (r *Juror) knows(key uint64) bool {
+	_, ok := r.known[key]
+	if !ok {
+		_, ok = r.before[key]
+	}
+	return ok
+}

@@ -1,0 +1,124 @@
+package jury
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/count/gossip"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/proof"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// rank orders proofs: urgent ones first, then those of the quietest holders, then the highest counts.
+func (e *Editor) rank(proofs []*pending) []*pending {
+	for _, p := range proofs {
+		p.weight = e.load.Weight(p.Holders())
+	}
+	late := func(p *pending) int {
+		if p.urgent {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(proofs, func(a, b *pending) int {
+		return cmp.Or(late(a)-late(b), a.weight-b.weight, b.entry.Count-a.entry.Count, cmp.Compare(a.Item, b.Item), cmp.Compare(a.CountedIn, b.CountedIn))
+	})
+	return proofs
+}
+
+// due returns the proofs that are still news and are not on their way to being certified.
+func (e *Editor) due() (due []*pending, overdue bool) {
+	for _, p := range e.urgent {
+		if !e.stillUrgent(p) {
+			e.drop(p)
+		}
+	}
+	maps.DeleteFunc(e.flying, func(_ subject, f flight) bool { return e.Now.Mono-f.since > 8*ballotTimeout })
+	for _, p := range slices.AppendSeq(e.offered, maps.Values(e.urgent)) {
+		f, flying := e.flying[subject{p.Item, p.CountedIn}]
+		if flying && e.Now.Mono-f.since < inFlight && !better(p.entry, f.entry) {
+			continue
+		}
+		if v := e.views(p.CountedIn); v != nil && p.entry.News(v) != proof.None {
+			due, overdue = append(due, p), overdue || e.Now.Mono-p.since >= gather
+		}
+	}
+	return due, overdue
+}
+
+func (e *Editor) propose(slot uint32) {
+	due, overdue := e.due()
+	e.offered, e.offeredTotal = nil, 0
+	clear(e.offeredBytes)
+	follows := e.proposedFor == int(slot)-1
+	if wanted := overdue || len(due) > 0 && !follows; !wanted && e.Now.Mono-e.certifiedAt < quietLimit {
+		return
+	}
+	proposal := &wire.Notice{Epoch: e.Epoch, Topic: wire.Topic_TOPIC_PROPOSALS, Slot: slot, Author: uint32(e.Self)}
+	var entries []proof.Entry
+	chosen := map[subject]proof.Entry{}
+	for _, p := range e.rank(due) {
+		s := subject{p.Item, p.CountedIn}
+		if len(proposal.Body) >= fullProposalBytes || len(entries) == MaxEntries {
+			break
+		}
+		if old, ok := chosen[s]; ok && !better(p.entry, old) || len(proposal.Body)+p.Size() > MaxProposalBytes {
+			continue
+		}
+		if !p.urgent {
+			if e.Router.Closed(p.flow) || !e.sound(p.Proof) {
+				e.Router.Close(p.flow)
+				continue
+			}
+			e.load.Add(p.Holders()...)
+		}
+		proposal.Body, entries, chosen[s] = p.Pack(proposal.Body), append(entries, p.entry), p.entry
+	}
+	digest := gossip.Digest(proposal)
+	if proposal.Signatures = e.Sign(ProposalDomain, digest[:]); proposal.Signatures == nil {
+		return
+	}
+	edition := Edition(proposal, entries)
+	signed := gossip.Digest(edition)
+	e.ballots[slot] = &ballot{
+		Ballot:  role.Ballot{Domain: EditionDomain, Body: signed[:], Enough: e.Majority()},
+		edition: edition, voted: map[post.Flow]string{}, since: e.Now.Mono,
+	}
+	e.Counters["proposals_made"]++
+	e.Proposals.Take(e.Self, proposal)
+}
+
+// TakeVote takes a juror's vote on one of this editor's proposals, one from each flow.
+func (e *Editor) TakeVote(f post.Flow, v *wire.Vote) {
+	if b := e.ballots[v.Slot]; b != nil && e.Has(f.Origin) && b.voted[f] == "" && len(v.Signature) > 0 {
+		b.voted[f] = string(v.Signature)
+		b.Add(role.Signature{Signer: f.Origin, Bytes: v.Signature})
+	}
+}
+
+// count publishes the editions that have a majority.
+func (e *Editor) count() {
+	for _, slot := range slices.Sorted(maps.Keys(e.ballots)) {
+		b := e.ballots[slot]
+		signatures := b.Count(e.View, func(forged role.Signature) {
+			for lane := range e.Layout.Lanes() {
+				if f := (post.Flow{Origin: forged.Signer, Lane: lane}); b.voted[f] == string(forged.Bytes) {
+					e.Router.Close(f)
+				}
+			}
+		})
+		switch {
+		case signatures != nil:
+			b.edition.Signatures = role.PackSignatures(signatures)
+			e.publish(b.edition)
+		case e.Now.Mono-b.since < ballotTimeout:
+			continue
+		default:
+			e.Counters["proposals_lapsed"]++
+		}
+		delete(e.ballots, slot)
+	}
+}

@@ -1,0 +1,135 @@
+// Package proof says what it takes to list an item, and at what count.
+//
+// A listing always takes the threshold's number of distinct holders with true
+// evidence; it never rests on an estimate. A proof's entry follows from the proof
+// alone, so whoever sends one can leave reports out, which lowers the count, but
+// cannot raise it.
+package proof
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+const (
+	// MaxReports bounds a proof.
+	MaxReports = 1 << 13
+	// Rising is how many reports under the base cutoff earn an item a call. One at the threshold sends about 32.
+	Rising = 10
+)
+
+// Proof is an item's reports in one epoch, in the order of their holders.
+type Proof struct {
+	Item      evidence.Item
+	CountedIn uint64
+	Reports   []evidence.Report
+}
+
+// Pack appends the proof's wire form.
+func (p Proof) Pack(b []byte) []byte {
+	b = wire.AppendUint32(wire.AppendUint32(p.Item.Pack(b), uint32(p.CountedIn)), uint32(len(p.Reports)))
+	for _, r := range p.Reports {
+		b = r.PackHolder(b)
+	}
+	return b
+}
+
+// Size returns about how long the wire form is.
+func (p Proof) Size() int { return len(p.Item) + 8 + len(p.Reports)*(len(p.Reports[0].Evidence)+4) }
+
+// Holders returns the peers that the proof has reports of.
+func (p Proof) Holders() []roster.ID {
+	holders := make([]roster.ID, len(p.Reports))
+	for i, r := range p.Reports {
+		holders[i] = r.Holder
+	}
+	return holders
+}
+
+var errMalformed = errors.New("malformed proof")
+
+// Unpack reads a run of proofs. None has a holder twice.
+func Unpack(b []byte) (proofs []Proof, err error) {
+	for r := wire.NewReader(b); r.More(); {
+		var p Proof
+		if p.Item, err = evidence.ReadItem(r); err != nil {
+			return nil, err
+		}
+		p.CountedIn = uint64(r.Uint32())
+		n := int(r.Uint32())
+		if n == 0 || n > min(MaxReports, r.Left()/64) {
+			return nil, errMalformed
+		}
+		p.Reports = make([]evidence.Report, n)
+		for i := range p.Reports {
+			if p.Reports[i], err = evidence.ReadHolder(r, p.Item); err != nil || i > 0 && p.Reports[i].Holder <= p.Reports[i-1].Holder {
+				return nil, errMalformed
+			}
+		}
+		proofs = append(proofs, p)
+	}
+	return proofs, nil
+}
+
+// Enough returns how many reports settle both an item's listing and its count.
+func Enough(v *role.View) int { return max(v.Threshold, v.Genesis.Sample) }
+
+// Entry returns what the proof says if its evidence holds, or false if it says
+// nothing. The view is of the epoch that it is counted in.
+func (p Proof) Entry(v *role.View) (Entry, bool) {
+	return Reckon(v, p.Item, p.Holders(), func(i int) bool { return v.Blind(p.Reports[i].Evidence) })
+}
+
+// Reckon is Entry for holders whose evidence is not at hand. blind says whether the i'th's is older than the beacon.
+func Reckon(v *role.View, item evidence.Item, holders []roster.ID, blind func(i int) bool) (Entry, bool) {
+	e := Entry{Item: item, CountedIn: v.Epoch, Cutoff: role.AllTickets}
+	if len(holders) >= v.Threshold {
+		e.Count = len(holders)
+	}
+	if !v.Sampled() || len(holders) < Rising {
+		return e, e.Count > 0
+	}
+	var all, unpicked []role.Ticket
+	committee := v.Committee(item, 0)
+	for i, holder := range holders {
+		if all = append(all, v.Ticket(committee, holder)); blind(i) {
+			unpicked = append(unpicked, all[i])
+		}
+	}
+	slices.Sort(all)
+	slices.Sort(unpicked)
+	if e.Count == 0 {
+		return e, all[Rising-1] <= v.BaseCutoff
+	}
+	if enough := Enough(v); len(all) >= enough {
+		e.Cutoff = all[enough-1]
+	}
+	if k := v.Genesis.Sample; len(unpicked) >= k {
+		estimate := min(float64(k-1)/unpicked[k-1].Share(), float64(v.Layout.Roster.Len()))
+		e.Count = max(e.Count, int(math.Round(estimate)))
+	}
+	return e, true
+}
+
+// Choose returns the holders whose reports make the best proof: those with the lowest tickets.
+func Choose(v *role.View, item evidence.Item, holders []roster.ID, most int) []roster.ID {
+	if len(holders) <= most {
+		return holders
+	}
+	committee, ranked := v.Committee(item, 0), make([]uint64, len(holders))
+	for i, holder := range holders {
+		ranked[i] = uint64(v.Ticket(committee, holder))<<32 | uint64(holder)
+	}
+	slices.Sort(ranked)
+	chosen := make([]roster.ID, most)
+	for i := range chosen {
+		chosen[i] = roster.ID(ranked[i])
+	}
+	return chosen
+}

@@ -1,0 +1,163 @@
+// Package prover takes what a member's tally shows to the jury.
+//
+// Any one honest member is enough: each goes on sending an item's proof until it
+// sees the entry on its own list. Members take turns by seat, just ahead of the
+// editor that their own lane leads to, so that usually only one has to.
+package prover
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/jury"
+	"tallyfold.org/tallyfold/internal/count/member"
+	"tallyfold.org/tallyfold/internal/count/proof"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+const (
+	// leadSlots is how far ahead of its editor's slot a member's turn is.
+	leadSlots = 1
+	// turnBytes bounds what a member proves in one turn; the rest waits for the next.
+	turnBytes = 128 << 10
+	// urgentReports bounds a first listing's proof, which every editor gets. The count can follow.
+	urgentReports = 16
+	// urgentLanes and againLanes are for what is urgent, and for what one lane did not get through.
+	urgentLanes, againLanes = 3, 4
+)
+
+// Prover watches one epoch's tally.
+type Prover struct {
+	*member.Member
+	watched map[evidence.Item]*watch
+	load    proof.Load
+	turnAt  time.Time
+}
+
+type watch struct {
+	since, grew time.Duration
+	sent        bool
+}
+
+// New starts watching.
+func New(m *member.Member) *Prover {
+	p := &Prover{Member: m, watched: map[evidence.Item]*watch{}, load: proof.Load{}, turnAt: m.Now.Wall}
+	least := m.Threshold
+	if m.Sampled() {
+		least = min(least, proof.Rising)
+	}
+	m.Grew = func(r evidence.Report, holders int) {
+		if holders < least {
+			return
+		}
+		w := p.watched[r.Item]
+		if w == nil {
+			w = &watch{since: p.Now.Mono}
+			p.watched[r.Item] = w
+		}
+		w.grew = p.Now.Mono
+		p.load.Add(r.Holder)
+	}
+	return p
+}
+
+// Tick sends proofs to the sitting jury, if this member's turn has come since the last tick.
+func (p *Prover) Tick(j *jury.Jury) {
+	if !j.Hears(p.Epoch) {
+		if j.Epoch > p.Epoch {
+			clear(p.watched)
+		}
+		return
+	}
+	from, to := j.Slot(p.turnAt), j.Slot(p.Now.Wall)
+	p.turnAt = p.Now.Wall
+	editors := j.Layout.Size(j.Desk())
+	for slot := max(from+1, to-editors+1); slot <= to && len(p.watched) > 0 && p.Ready(); slot++ {
+		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 {
+			p.turn(j)
+		}
+	}
+}
+
+type candidate struct {
+	item    evidence.Item
+	holders []roster.ID
+	news    proof.News
+	weight  int
+}
+
+// candidates returns what may be worth proving, without checking any evidence.
+func (p *Prover) candidates() (all []candidate) {
+	for item, w := range p.watched {
+		c := candidate{item: item, holders: p.Tally.Claimed(item)}
+		if best, ok := proof.Reckon(p.View, item, c.holders, func(int) bool { return true }); ok {
+			c.news = best.News(p.View)
+		}
+		// A count that is still climbing would only have to be proved again.
+		settled := p.Now.Mono-w.grew > p.BundleEvery()*3/2 || p.Now.Mono-w.since > p.Genesis.Epoch/3
+		switch {
+		case c.news == proof.None:
+			delete(p.watched, item)
+		case c.news == proof.Urgent || settled:
+			c.weight = p.load.Weight(c.holders)
+			all = append(all, c)
+		}
+	}
+	slices.SortFunc(all, func(a, b candidate) int {
+		return cmp.Or(int(b.news-a.news), a.weight-b.weight, cmp.Compare(a.item, b.item))
+	})
+	return all
+}
+
+func (p *Prover) turn(j *jury.Jury) {
+	var urgent, first, again []byte
+	for _, c := range p.candidates() {
+		if len(urgent)+len(first)+againLanes*len(again) >= turnBytes {
+			break
+		}
+		made, w := p.prove(c), p.watched[c.item]
+		news := proof.None
+		if entry, ok := made.Entry(p.View); ok {
+			news = entry.News(p.View)
+		}
+		switch {
+		case news == proof.None:
+			delete(p.watched, c.item)
+		case news == proof.Urgent:
+			urgent = made.Pack(urgent)
+		case w.sent:
+			again = made.Pack(again)
+		default:
+			first, w.sent = made.Pack(first), true
+		}
+	}
+	j.Submit(urgent, true, j.Router.Pick(p.Random, j.Desk(), urgentLanes)...)
+	j.Submit(first, false, j.Router.Pick(p.Random, j.Desk(), 1)...)
+	j.Submit(again, false, j.Router.Pick(p.Random, j.Desk(), againLanes)...)
+}
+
+// prove checks only as many reports as the proof needs. False ones leave the
+// tally, so it chooses again until all that it chose are true.
+func (p *Prover) prove(c candidate) proof.Proof {
+	most := proof.MaxReports
+	switch {
+	case p.Sampled():
+		most = min(most, 2*proof.Enough(p.View))
+	case c.news == proof.Urgent:
+		most = max(p.Threshold, urgentReports)
+	}
+	for holders := c.holders; ; {
+		chosen := slices.Sorted(slices.Values(proof.Choose(p.View, c.item, holders, most)))
+		reports := p.Tally.Among(c.item, func(id roster.ID) bool {
+			_, found := slices.BinarySearch(chosen, id)
+			return found
+		})
+		if left := p.Tally.Claimed(c.item); len(reports) < len(chosen) && len(left) < len(holders) {
+			holders = left
+			continue
+		}
+		return proof.Proof{Item: c.item, CountedIn: p.Epoch, Reports: reports}
+	}
+}
