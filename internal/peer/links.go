@@ -6,7 +6,10 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/jury"
 	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/tip"
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -16,6 +19,7 @@ import (
 type seat struct {
 	layout     *overlay.Layout
 	router     *post.Router // nil if the peer is not on that roster
+	spotter    *tip.Spotter // nil then too, and where reports are sampled
 	neighbours []roster.ID
 }
 
@@ -34,7 +38,8 @@ func (p *Peer) seatAt(epoch uint64) *seat {
 		return s
 	}
 	l := overlay.New(p.kit.Genesis, p.kit.Network.ID, r)
-	s := &seat{l, post.NewRouter(p.kit.Office, l, p.kit.Self), l.Neighbours(p.kit.Self)}
+	router := post.NewRouter(p.kit.Office, l, p.kit.Self)
+	s := &seat{l, router, tip.New(p.kit, router), l.Neighbours(p.kit.Self)}
 	p.seats = append(p.seats, s)
 	slices.SortFunc(p.seats, func(a, b *seat) int { return cmp.Compare(a.layout.Roster.Version, b.layout.Roster.Version) })
 	return s
@@ -47,6 +52,26 @@ func (p *Peer) seatOf(version uint64) *seat {
 		}
 	}
 	return nil
+}
+
+func (p *Peer) tipOff(r evidence.Report) {
+	if s := p.seatAt(p.current()); s.spotter != nil {
+		s.spotter.Tip(r)
+	}
+}
+
+func (p *Peer) spot() {
+	var juries [2]*jury.Jury
+	for i := range juries {
+		if t := p.term(p.current() + uint64(i)); t != nil {
+			juries[i] = t.Jury
+		}
+	}
+	for _, s := range p.seats {
+		if s.spotter != nil {
+			s.spotter.Tick(juries[0], juries[1])
+		}
+	}
 }
 
 // linkEpoch is the epoch that links are chosen for. It goes by the clock too, since beacons come down links.

@@ -54,10 +54,11 @@ func New(cfg Config, now clock.Time) (*Peer, error) {
 		List: list.New(), Counters: map[string]uint64{},
 	}
 	p := &Peer{
-		kit: kit, log: cfg.Log, holder: holder.New(kit), keeper: keeper.New(kit, cfg.Beacon, cfg.Shares),
+		kit: kit, log: cfg.Log, keeper: keeper.New(kit, cfg.Beacon, cfg.Shares),
 		standing: newStanding(kit), links: links{missed: map[roster.ID]bool{}},
 		chores: post.Meter[roster.ID]{PerSecond: choresPerSecond},
 	}
+	p.holder = holder.New(kit, p.tipOff)
 	if p.damaged, err = cfg.Log.Replay(p.replay); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
@@ -95,6 +96,7 @@ func (p *Peer) Tick(now clock.Time) Effects {
 	for _, t := range p.terms {
 		t.tick(p)
 	}
+	p.spot()
 	p.drain()
 	p.judge()
 

@@ -58,6 +58,10 @@ func (p *Peer) take(from roster.ID, k wire.Kind, encoded []byte) error {
 		if e := p.term(m.Proofs.Epoch).editor(); e != nil {
 			e.TakeShared(from, m.Proofs)
 		}
+	case *wire.Message_Tips:
+		if s := p.seatAt(p.current()); s.spotter != nil {
+			s.spotter.TakeShared(from, m.Tips)
+		}
 	}
 	return nil
 }
@@ -116,7 +120,7 @@ func (p *Peer) takeParcel(from roster.ID, parcel *wire.Parcel, encoded []byte) {
 		return
 	}
 	flow, ok := s.router.Admit(from, parcel)
-	if ok && p.kit.Random.IntN(inspectEveryBytes) < len(parcel.Message) && p.forged(s.router, parcel.Message) {
+	if ok && p.kit.Random.IntN(inspectEveryBytes) < len(parcel.Message) && p.forged(s, parcel.Message) {
 		s.router.Close(flow)
 		p.kit.Counters["flows_closed"]++
 		ok = false
@@ -129,15 +133,21 @@ func (p *Peer) takeParcel(from roster.ID, parcel *wire.Parcel, encoded []byte) {
 }
 
 // forged checks one of a parcel's reports, so that a flood of fakes ends at the first honest peer.
-func (p *Peer) forged(router *post.Router, message []byte) bool {
-	k, _ := wire.Decode(message)
-	m, ok := k.(*wire.Message_Reports)
-	if !ok {
-		return false
+func (p *Peer) forged(s *seat, message []byte) bool {
+	switch m, _ := wire.Decode(message); m := m.(type) {
+	case *wire.Message_Reports:
+		t := p.termOn(s.router, m.Reports.Epoch)
+		return t != nil && p.anyOne(m.Reports.Reports, func(r evidence.Report) bool { return t.Rules.Check(r) != nil })
+	case *wire.Message_Tips:
+		return s.spotter != nil && p.anyOne(m.Tips, s.spotter.Forged)
 	}
-	t := p.termOn(router, m.Reports.Epoch)
-	reports, err := evidence.Unpack(m.Reports.Reports)
-	return err != nil || t != nil && len(reports) > 0 && t.Rules.Check(reports[p.kit.Random.IntN(len(reports))]) != nil
+	return false
+}
+
+// anyOne says whether packed reports are malformed, or one picked at random is bad.
+func (p *Peer) anyOne(packed []byte, bad func(evidence.Report) bool) bool {
+	reports, err := evidence.Unpack(packed)
+	return err != nil || len(reports) > 0 && bad(reports[p.kit.Random.IntN(len(reports))])
 }
 
 // termOn is term, for a message that came by a router: it must be the epoch's own.
@@ -152,17 +162,22 @@ func (p *Peer) termOn(router *post.Router, epoch uint64) *term {
 func (p *Peer) drain() {
 	for _, s := range p.seats {
 		if s.router != nil {
-			s.router.Drain(func(d post.Delivery) { p.takeDelivery(s.router, d) })
+			s.router.Drain(func(d post.Delivery) { p.takeDelivery(s, d) })
 		}
 	}
 }
 
-func (p *Peer) takeDelivery(router *post.Router, d post.Delivery) {
+func (p *Peer) takeDelivery(s *seat, d post.Delivery) {
+	router := s.router
 	k, err := wire.Decode(d.Message)
 	if err != nil {
 		router.Close(d.Flow)
 	}
 	switch m := k.(type) {
+	case *wire.Message_Tips:
+		if s.spotter != nil {
+			s.spotter.TakeTips(d.Flow, m.Tips)
+		}
 	case *wire.Message_Share:
 		p.keeper.TakeShare(router, d.Flow, m.Share)
 	case *wire.Message_Reports:

@@ -99,6 +99,7 @@ type Message struct {
 	//	*Message_Answer
 	//	*Message_Vote
 	//	*Message_Proofs
+	//	*Message_Tips
 	Kind          isMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -303,6 +304,15 @@ func (x *Message) GetProofs() *Proofs {
 	return nil
 }
 
+func (x *Message) GetTips() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Message_Tips); ok {
+			return x.Tips
+		}
+	}
+	return nil
+}
+
 type isMessage_Kind interface {
 	isMessage_Kind()
 }
@@ -382,6 +392,10 @@ type Message_Proofs struct {
 	Proofs *Proofs `protobuf:"bytes,10,opt,name=proofs,proto3,oneof"`
 }
 
+type Message_Tips struct {
+	Tips []byte `protobuf:"bytes,15,opt,name=tips,proto3,oneof"` // reports
+}
+
 func (*Message_Pulse) isMessage_Kind() {}
 
 func (*Message_Parcel) isMessage_Kind() {}
@@ -417,6 +431,8 @@ func (*Message_Answer) isMessage_Kind() {}
 func (*Message_Vote) isMessage_Kind() {}
 
 func (*Message_Proofs) isMessage_Kind() {}
+
+func (*Message_Tips) isMessage_Kind() {}
 
 // Pulse ends every frame.
 type Pulse struct {
@@ -1594,7 +1610,7 @@ var File_wire_proto protoreflect.FileDescriptor
 const file_wire_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"wire.proto\x12\ftallyfold.v1\"\xd2\x06\n" +
+	"wire.proto\x12\ftallyfold.v1\"\xe8\x06\n" +
 	"\aMessage\x12+\n" +
 	"\x05pulse\x18\x01 \x01(\v2\x13.tallyfold.v1.PulseH\x00R\x05pulse\x12.\n" +
 	"\x06parcel\x18\x02 \x01(\v2\x14.tallyfold.v1.ParcelH\x00R\x06parcel\x12.\n" +
@@ -1614,7 +1630,8 @@ const file_wire_proto_rawDesc = "" +
 	"\x06answer\x18\x12 \x01(\v2\x14.tallyfold.v1.AnswerH\x00R\x06answer\x12(\n" +
 	"\x04vote\x18\x14 \x01(\v2\x12.tallyfold.v1.VoteH\x00R\x04vote\x12.\n" +
 	"\x06proofs\x18\n" +
-	" \x01(\v2\x14.tallyfold.v1.ProofsH\x00R\x06proofsB\x06\n" +
+	" \x01(\v2\x14.tallyfold.v1.ProofsH\x00R\x06proofs\x12\x14\n" +
+	"\x04tips\x18\x0f \x01(\fH\x00R\x04tipsB\x06\n" +
 	"\x04kindJ\x04\b\x13\x10\x14\"\x83\x01\n" +
 	"\x05Pulse\x12\x17\n" +
 	"\asent_ms\x18\x01 \x01(\x04R\x06sentMs\x12\x17\n" +
@@ -1796,6 +1813,7 @@ func file_wire_proto_init() {
 		(*Message_Answer)(nil),
 		(*Message_Vote)(nil),
 		(*Message_Proofs)(nil),
+		(*Message_Tips)(nil),
 	}
 	file_wire_proto_msgTypes[16].OneofWrappers = []any{
 		(*Record_Beacon)(nil),

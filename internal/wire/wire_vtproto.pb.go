@@ -322,6 +322,20 @@ func (m *Message_Missing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Message_Tips) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Message_Tips) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.Tips)
+	copy(dAtA[i:], m.Tips)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tips)))
+	i--
+	dAtA[i] = 0x7a
+	return len(dAtA) - i, nil
+}
 func (m *Message_Share) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -1588,6 +1602,16 @@ func (m *Message_Missing) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Message_Tips) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Tips)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Message_Share) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2655,6 +2679,38 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Kind = &Message_Missing{Missing: v}
 			}
+			iNdEx = postIndex
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tips", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := dAtA[iNdEx:postIndex]
+			m.Kind = &Message_Tips{Tips: v}
 			iNdEx = postIndex
 		case 16:
 			if wireType != 2 {

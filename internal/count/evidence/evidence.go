@@ -79,7 +79,8 @@ type Rules struct {
 	Genesis *genesis.Genesis
 	Network *sig.Network
 	Rosters *roster.Chain
-	Epoch   uint64
+	// Epoch is 0 to judge each report in the epoch of its own date.
+	Epoch uint64
 }
 
 // Check returns why the report does not count in the epoch, or nil.
@@ -124,7 +125,7 @@ func (r Rules) CheckAll(reports []Report) bool {
 // Live says whether evidence is dated so as to count in the epoch.
 func (r Rules) Live(evidence []byte) bool {
 	dated := r.Genesis.EpochAt(Date(evidence))
-	return dated != 0 && dated <= r.Epoch && r.Epoch < dated+uint64(r.Genesis.Hold)
+	return dated != 0 && (r.Epoch == 0 || dated <= r.Epoch && r.Epoch < dated+uint64(r.Genesis.Hold))
 }
 
 // claim does every cheap check, and returns the signature that is left to check.

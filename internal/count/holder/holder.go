@@ -15,13 +15,10 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/quota"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/wire"
 )
-
-// maxHeldPerSecond, times an epoch's length, bounds the items first seen in one
-// epoch. It is 70 times an average relay's mail, and within members' quotas.
-const maxHeldPerSecond = 1000
 
 // Observe's errors that are not the observation's fault.
 var (
@@ -32,6 +29,7 @@ var (
 // Holder has a peer's sightings, and an Outbox for each epoch.
 type Holder struct {
 	*role.Kit
+	sighted  func(evidence.Report)
 	held     map[uint64]*sightings // by the epoch of their evidence
 	outboxes map[uint64]*Outbox
 	routes   map[routeKey]*route
@@ -42,9 +40,9 @@ type sightings struct {
 	order    []evidence.Item
 }
 
-// New returns a holder that holds nothing.
-func New(k *role.Kit) *Holder {
-	return &Holder{Kit: k, held: map[uint64]*sightings{}, outboxes: map[uint64]*Outbox{}, routes: map[routeKey]*route{}}
+// New returns a holder that holds nothing, and tells sighted of each new sighting.
+func New(k *role.Kit, sighted func(evidence.Report)) *Holder {
+	return &Holder{Kit: k, sighted: sighted, held: map[uint64]*sightings{}, outboxes: map[uint64]*Outbox{}, routes: map[routeKey]*route{}}
 }
 
 // Observe checks and logs a sighting made in the given epoch, and returns the
@@ -64,13 +62,14 @@ func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint
 		return 0, err
 	}
 	if s := h.held[dated]; s == nil || s.evidence[item] == nil {
-		if s != nil && len(s.order) >= int(maxHeldPerSecond*h.Genesis.Epoch.Seconds()) {
+		if s != nil && len(s.order) >= int(quota.LargestPerSecond*h.Genesis.Epoch.Seconds()) {
 			return 0, ErrOverloaded
 		}
 		if _, ok := h.Disk.Append(dated, &wire.Record_Sighting{Sighting: r.Pack(nil)}); !ok {
 			return 0, ErrDisk
 		}
 		h.hold(dated, r)
+		h.sighted(r)
 	}
 	h.Disk.Want(h.Disk.Appended())
 	return dated, nil

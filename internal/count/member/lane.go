@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/bundle"
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/quota"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/count/tally"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -44,6 +45,16 @@ type sealing struct {
 	sealed   []roster.ID
 }
 
+// laneQuota bounds what one member bundles in an epoch, and so what its mates take
+// from it. Only reports with true evidence are charged, so nobody can use up another's share.
+func laneQuota(v *role.View) *quota.Quota {
+	held := v.Genesis.Epoch.Seconds() * float64(v.Genesis.Hold)
+	most := int(quota.LargestPerSecond*held)/v.Layout.Committees() + 256
+	// There are as many lanes' ends as peers, so the mean lane carries the mean relay's sample.
+	mean := int(quota.MeanPerSecond * held * v.BaseCutoff.Share())
+	return quota.New(2*most+4*mean+1<<15, most, v.Layout.Roster.Len())
+}
+
 // TakeReports takes a holder's reports from the end of a lane.
 func (m *Member) TakeReports(f post.Flow, w *wire.Reports) {
 	if _, err := m.Disk.Durable(); err != nil {
@@ -55,7 +66,7 @@ func (m *Member) TakeReports(f post.Flow, w *wire.Reports) {
 		return
 	}
 	// A flood of forgeries should cost one check, not a failed batch.
-	if len(reports) > 8 && m.quota.room(f.Origin) && m.Rules.Check(reports[m.Random.IntN(len(reports))]) != nil {
+	if len(reports) > 8 && m.quota.Room(f.Origin) && m.Rules.Check(reports[m.Random.IntN(len(reports))]) != nil {
 		m.closeFlow(f)
 	}
 	for _, r := range reports {
@@ -67,7 +78,7 @@ func (m *Member) TakeReports(f post.Flow, w *wire.Reports) {
 			return
 		case w.Saved && m.Tally.Has(r):
 			continue
-		case !m.quota.room(r.Holder):
+		case !m.quota.Room(r.Holder):
 			m.Counters["reports_over_quota"]++
 			continue
 		}
@@ -97,8 +108,7 @@ func (m *Member) checkArrivals() {
 		switch a := arrived[i]; {
 		case !ok:
 			m.closeFlow(a.flow)
-		case m.quota.room(a.Holder):
-			m.quota.charge(a.Holder)
+		case m.quota.Take(a.Holder):
 			m.lane.open = append(m.lane.open, a)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/pull"
+	"tallyfold.org/tallyfold/internal/count/quota"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/count/tally"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -24,6 +25,8 @@ import (
 const (
 	// spotCheckEvery is how many of a mate's reports go by for each one that is checked.
 	spotCheckEvery = 64
+	// fetchedLanes is how many lanes' quotas one mate can supply while we catch up.
+	fetchedLanes = 4
 	// syncPatience lets a bundle share a sync that something else asks for.
 	syncPatience = 300 * time.Millisecond
 )
@@ -36,7 +39,7 @@ type Member struct {
 	Grew func(r evidence.Report, holders int)
 
 	lane     lane
-	quota    quota
+	quota    *quota.Quota
 	bundles  map[uint64]stored // by short root
 	order    []pull.ID
 	unsigned []unsigned
@@ -67,7 +70,7 @@ type mate struct {
 // New starts an epoch's work. A peer that was there when it began has missed nothing.
 func New(v *role.View, wasThere bool) *Member {
 	m := &Member{
-		View: v, Grew: func(evidence.Report, int) {}, quota: newQuota(v),
+		View: v, Grew: func(evidence.Report, int) {}, quota: laneQuota(v),
 		bundles: map[uint64]stored{}, mates: make([]mate, v.Layout.Lanes()),
 	}
 	m.Tally = tally.New(v, m)
@@ -106,12 +109,12 @@ func (m *Member) TakeBundle(from roster.ID, w *wire.Bundle) error {
 		m.Forged(tally.Source(place.Seat))
 		return err
 	}
-	source, taken, limit := tally.Source(place.Seat), &sender.vouched, m.quota.lane
+	source, taken, limit := tally.Source(place.Seat), &sender.vouched, m.quota.Total()
 	if w.Asked {
 		if !m.pull.Asked(pull.ID(b.Root[:]), from) {
 			return nil
 		}
-		source, taken, limit = tally.Unvouched, &sender.fetched, m.quota.fetched
+		source, taken, limit = tally.Unvouched, &sender.fetched, fetchedLanes*m.quota.Total()
 	}
 	if *taken += len(b.Reports); *taken > limit {
 		m.Counters["bundles_over_quota"]++
