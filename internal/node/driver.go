@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -146,7 +147,9 @@ func (d *driver) relink(links *peer.Links) {
 	}
 	d.mesh.SetIdentity(links.Self, links.Key)
 	d.mesh.SetNeighbours(neighbours)
-	d.log.Info("linking", "self", links.Self, "neighbours", len(ids))
+	if !slices.Equal(ids, d.Neighbours()) {
+		d.log.Info("linking", "self", links.Self, "neighbours", len(ids))
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.neighbours = ids
