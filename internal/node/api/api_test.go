@@ -62,6 +62,7 @@ var calls = []struct {
 		`[{"error":"the observation cannot be a JSON number"},{"error":"\"fingerprint\" cannot be a JSON number"},` +
 			`{"fingerprint":"$A","error":"the observation is malformed: illegal base64 data at input byte 0"},{"fingerprint":"$A","error":"forged"},` +
 			`{"fingerprint":"$C","scheme":"claim","status":"not_popular","report_epoch":7}]`},
+	{"all refused", nil, `POST /v1/observations {"observations":[{"fingerprint":"$A"}]}`, 200, "forged"},
 	{"not JSON", nil, "POST /v1/observations {", 400, "the body is malformed"},
 	{"no observations", nil, "POST /v1/observations {}", 400, `should be {\"observations\"`},
 	{"body too large", nil, "POST /v1/observations " + strings.Repeat(" ", maxJSONBytes+1), 413, "the body is over"},

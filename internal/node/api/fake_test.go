@@ -23,6 +23,7 @@ type fake struct {
 	list     *list.List
 	changed  chan struct{}
 	roster   *roster.Roster
+	accepted bool
 	// The errors that the machine and the disk give.
 	observeErr, diskErr, rosterErr error
 }
@@ -54,12 +55,19 @@ func (f *fake) call(request string) *httptest.ResponseRecorder {
 func (f *fake) Standing() (peer.Standing, clock.Time) {
 	return f.standing, clock.Time{Mono: time.Minute}
 }
-func (f *fake) List() *list.List                              { return f.list }
-func (f *fake) Changed() <-chan struct{}                      { return f.changed }
-func (f *fake) With(use func(clock.Time, peer.Machine))       { use(clock.Time{}, machine{f: f}) }
-func (f *fake) AwaitDurable(context.Context, peer.Mark) error { return f.diskErr }
-func (f *fake) Neighbours() []roster.ID                       { return []roster.ID{1, 2} }
-func (f *fake) Counters() map[string]uint64                   { return map[string]uint64{"ticks": 12} }
+func (f *fake) List() *list.List                        { return f.list }
+func (f *fake) Changed() <-chan struct{}                { return f.changed }
+func (f *fake) With(use func(clock.Time, peer.Machine)) { use(clock.Time{}, machine{f: f}) }
+func (f *fake) Neighbours() []roster.ID                 { return []roster.ID{1, 2} }
+func (f *fake) Counters() map[string]uint64             { return map[string]uint64{"ticks": 12} }
+
+// AwaitDurable knows of a sync only if an observation was accepted.
+func (f *fake) AwaitDurable(_ context.Context, mark peer.Mark) error {
+	if mark > 0 && !f.accepted {
+		return errors.New("waiting for a sync that nobody asked for")
+	}
+	return f.diskErr
+}
 
 func (f *fake) Tally(_ context.Context, item evidence.Item, epoch uint64) (peer.Tally, error) {
 	if epoch != 7 {
@@ -90,6 +98,7 @@ func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64
 	if item.Scheme() == evidence.Stamp && string(proof) != "ok" {
 		return 0, errors.New("forged")
 	}
+	m.f.accepted = true
 	return 7, m.f.observeErr
 }
 

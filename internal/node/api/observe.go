@@ -89,8 +89,10 @@ func (s *server) submit(sightings []sighting) (mark peer.Mark, err error) {
 					err = o.err
 					return
 				}
+				if o.err == nil { // The peer syncs for what it accepts; a later mark might wait long.
+					mark = m.Appended()
+				}
 			}
-			mark = m.Appended()
 		})
 		if err != nil {
 			return 0, err
