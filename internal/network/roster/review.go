@@ -20,13 +20,21 @@ func (c *Chain) Review(r *Roster, epoch uint64) error {
 	if err := c.Check(r); err != nil {
 		return err
 	}
-	if r.FromEpoch < epoch+Notice {
-		return fmt.Errorf("it is too late for a roster that starts in epoch %d: this is epoch %d, and peers need %d epochs' notice; draft it again", r.FromEpoch, epoch, Notice)
+	if err := r.CheckNotice(epoch); err != nil {
+		return err
 	}
 	if r.SeedEpoch+maxSeedAge < epoch || !beacon.BLS.Verify(c.At(r.SeedEpoch).Beacon, c.net.ID, r.SeedEpoch, r.Seed) {
 		return fmt.Errorf("the seed of roster %d is not the beacon of one of the last %d epochs; draft it again", r.Version, maxSeedAge)
 	}
 	return c.CheckKeepers(r)
+}
+
+// CheckNotice reports whether r, if submitted in this epoch, has time to spread.
+func (r *Roster) CheckNotice(epoch uint64) error {
+	if r.FromEpoch < epoch+Notice {
+		return fmt.Errorf("it is too late for a roster that starts in epoch %d: this is epoch %d, and peers need %d epochs' notice; draft it again", r.FromEpoch, epoch, Notice)
+	}
+	return nil
 }
 
 // NewKeepers reports whether r has other keepers, or another key, than the latest version.

@@ -1,0 +1,220 @@
+package rosterchange
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+const (
+	messageEvery = 100 * time.Millisecond
+	watchEvery   = 200 * time.Millisecond
+	maxHolders   = 7
+	// A wave is more than this share of the serving peers stale at once.
+	wave = 0.05
+	// maxComplaints keeps one fault from burying the log.
+	maxComplaints = 30
+)
+
+// traffic delivers mail all along, follows each message until it expires, and
+// watches every peer's standing.
+type traffic struct {
+	*network
+	ctx       context.Context
+	cancel    context.CancelFunc
+	finishing chan struct{}
+	running   sync.WaitGroup
+
+	countsMu   sync.Mutex
+	checked    map[string]int
+	reportsIn  map[uint64]int // by epoch, the reports found exactly once
+	complaints int
+}
+
+// message is one fingerprint, and the first epoch in which each holder reports it.
+type message struct {
+	fingerprint string
+	holders     map[int]uint64
+	// unsure has the peers that were killed before they said whether they took it.
+	unsure map[int]bool
+}
+
+func startTraffic(n *network) *traffic {
+	tr := &traffic{network: n, finishing: make(chan struct{}), checked: map[string]int{}, reportsIn: map[uint64]int{}}
+	tr.ctx, tr.cancel = context.WithCancel(n.t.Context())
+	random := rand.New(rand.NewPCG(1, 1))
+	tr.every(messageEvery, func() {
+		fingerprint, peers := sha256.Sum256(fmt.Append(nil, random.Uint64())), tr.serving(tr.epoch())
+		random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+		to := peers[:1+random.IntN(maxHolders)]
+		tr.running.Go(func() { tr.follow(tr.deliver(fingerprint[:], to)) })
+	})
+	lastEpoch := map[int]uint64{}
+	tr.every(watchEvery, func() { tr.watch(lastEpoch) })
+	return tr
+}
+
+func (tr *traffic) every(period time.Duration, do func()) {
+	tr.running.Go(func() {
+		for tick := time.Tick(period); ; {
+			select {
+			case <-tick:
+				do()
+			case <-tr.finishing:
+				return
+			case <-tr.ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+func (tr *traffic) stop() {
+	tr.cancel()
+	tr.running.Wait()
+}
+
+// finish follows the last messages to their end, and makes sure that reports were
+// checked on both sides of each change.
+func (tr *traffic) finish(changes ...uint64) {
+	close(tr.finishing)
+	tr.running.Wait()
+	tr.t.Logf("checked %v; reports by epoch %v; %d complaints", tr.checked, tr.reportsIn, tr.complaints)
+	for _, epoch := range changes {
+		if tr.reportsIn[epoch-1] == 0 || tr.reportsIn[epoch] == 0 {
+			tr.t.Errorf("no report was checked around the change in epoch %d", epoch)
+		}
+	}
+}
+
+// expect counts a check of what peer p said, unless the test itself got in its way.
+func (tr *traffic) expect(what string, p peer, ok bool, format string, args ...any) {
+	if tr.ctx.Err() != nil || !ok && tr.disturbed(p) {
+		return
+	}
+	tr.countsMu.Lock()
+	defer tr.countsMu.Unlock()
+	tr.checked[what]++
+	if ok {
+		return
+	}
+	if tr.complaints++; tr.complaints <= maxComplaints {
+		now := 1 + float64(time.Since(tr.Genesis().Start))/float64(epochLength)
+		tr.t.Errorf("epoch %.2f, %s, peer %d: %s", now, what, p.id, fmt.Sprintf(format, args...))
+	}
+}
+
+func (tr *traffic) waitUntil(epoch uint64, part float64) {
+	select {
+	case <-time.After(time.Until(tr.at(epoch, part))):
+	case <-tr.ctx.Done():
+	}
+}
+
+func (tr *traffic) deliver(fingerprint []byte, to []peer) message {
+	m := message{hex.EncodeToString(fingerprint), map[int]uint64{}, map[int]bool{}}
+	for _, p := range to {
+		now := time.Now()
+		if !p.member(tr.Genesis().EpochAt(now)) {
+			continue
+		}
+		observation := client.Observation{Fingerprint: m.fingerprint, Evidence: tr.Stamp(p.id, fingerprint, now)}
+		answer, err := p.api.Observe(tr.ctx, []client.Observation{observation}, client.WaitDisk)
+		accepted := err == nil && answer.Results[0].Error == ""
+		tr.expect("accepted", p, accepted, "%+v, %v", answer, err)
+		if accepted {
+			m.holders[p.id] = answer.Results[0].ReportEpoch
+		} else {
+			m.unsure[p.id] = true
+		}
+	}
+	return m
+}
+
+// follow audits each epoch in which m is held, in the middle of the next.
+func (tr *traffic) follow(m message) {
+	if len(m.holders) == 0 {
+		return
+	}
+	epochs := slices.Sorted(maps.Values(m.holders))
+	for epoch := epochs[0]; epoch < epochs[len(epochs)-1]+uint64(tr.Genesis().Hold); epoch++ {
+		tr.waitUntil(epoch+1, 0.5+0.4*rand.Float64())
+		tr.audit(m, epoch)
+	}
+}
+
+func (tr *traffic) audit(m message, epoch uint64) {
+	// A holder must have been counted unless it was killed, perhaps before it sent.
+	var must, may []uint32
+	for id, first := range m.holders {
+		p := tr.peer(id)
+		if epoch < first || epoch >= first+uint64(tr.Genesis().Hold) || !p.member(epoch) {
+			continue
+		}
+		may = append(may, uint32(id))
+		if !p.down {
+			must = append(must, uint32(id))
+			report, err := p.api.Report(tr.ctx, m.fingerprint, "", epoch)
+			tr.expect("saved", p, report.State == client.Saved, "%.8s of epoch %d is %q (%v)", m.fingerprint, epoch, report.State, err)
+		}
+	}
+	for id := range m.unsure {
+		may = append(may, uint32(id))
+	}
+
+	askers := slices.DeleteFunc(tr.serving(epoch), func(p peer) bool { return !p.member(epoch + 1) })
+	p := askers[rand.IntN(len(askers))]
+	tally, err := p.api.Tally(tr.ctx, m.fingerprint, "", epoch)
+	count := -1
+	if tally.Count != nil {
+		count = *tally.Count
+	}
+	whole := err == nil && within(must, tally.Holders) && count >= len(must)
+	once := within(tally.Holders, may) && len(slices.Compact(slices.Clone(tally.Holders))) == len(tally.Holders) && count <= len(tally.Holders)
+	tr.expect("tally", p, whole && once, "%.8s in epoch %d has count %d and holders %v; it must have %v, and may have %v (%v)",
+		m.fingerprint, epoch, count, tally.Holders, must, may, err)
+	tr.countsMu.Lock()
+	tr.reportsIn[epoch] += len(must)
+	tr.countsMu.Unlock()
+
+	threshold := tr.Genesis().Threshold(tr.Roster().Len())
+	item, err := p.api.Lookup(tr.ctx, m.fingerprint, "")
+	switch most := len(m.holders) + len(m.unsure); {
+	case len(must) >= threshold:
+		tr.expect("listed", p, item.Status == client.Popular && 4*item.Count >= 3*len(must) && item.Count <= most, "%d holders in epoch %d gave %+v (%v)", len(must), epoch, item, err)
+	case most < threshold:
+		tr.expect("not listed", p, err == nil && item.Status != client.Popular, "%d holders gave %+v (%v)", most, item, err)
+	}
+}
+
+func within(some, all []uint32) bool {
+	return !slices.ContainsFunc(some, func(id uint32) bool { return !slices.Contains(all, id) })
+}
+
+// watch asks every serving peer for its standing once.
+func (tr *traffic) watch(lastEpoch map[int]uint64) {
+	peers := tr.serving(tr.epoch())
+	var stale []string
+	for _, p := range peers {
+		// Clocks may be 2 s apart, so a peer may be that late with an epoch.
+		due := tr.Genesis().EpochAt(time.Now().Add(-2 * time.Second))
+		status, err := p.api.Status(tr.ctx)
+		if tr.disturbed(p) || !p.member(tr.epoch()) {
+			continue
+		}
+		if err != nil || status.Stale {
+			stale = append(stale, fmt.Sprintf("%d: %s (%v)", p.id, status.Why, err))
+		}
+		due, lastEpoch[p.id] = max(due, lastEpoch[p.id]), status.Epoch
+		tr.expect("epoch", p, status.Epoch >= due, "it is in epoch %d, and should be in %d (%v)", status.Epoch, due, err)
+	}
+	tr.expect("stale", tr.peer(steady), float64(len(stale)) <= max(1, wave*float64(len(peers))), "%d of %d are stale, such as %q", len(stale), len(peers), stale[:min(3, len(stale))])
+}
