@@ -173,8 +173,9 @@ func (n *network) run(args ...string) (string, error) {
 func (n *network) tallyfold(args ...string) {
 	n.t.Helper()
 	output, err := n.run(args...)
-	n.t.Logf("epoch %d: tallyfold %s %s\n%s", n.epoch(), args[0], args[1], output)
-	n.check(err)
+	if err != nil {
+		n.t.Fatalf("in epoch %d, tallyfold %v: %v\n%s", n.epoch(), args, err, output)
+	}
 }
 
 func (n *network) refused(why string, args ...string) {
@@ -199,6 +200,7 @@ func (n *network) enact(file string, signFlags ...string) *roster.Roster {
 	n.tallyfold("roster", "fetch", "--dir", n.authority(0))
 	r, err := disk.Load(file, roster.MaxSize, roster.Decode)
 	n.check(err)
+	n.t.Logf("version %d was submitted in epoch %d, for epoch %d", r.Version, n.epoch(), r.FromEpoch)
 	return r
 }
 

@@ -162,8 +162,7 @@ func (tr *traffic) audit(m message, epoch uint64) {
 		may = append(may, uint32(id))
 		if !p.down {
 			must = append(must, uint32(id))
-			report, err := p.api.Report(tr.ctx, m.fingerprint, "", epoch)
-			tr.expect("saved", p, report.State == client.Saved, "%.8s of epoch %d is %q (%v)", m.fingerprint, epoch, report.State, err)
+			tr.running.Go(func() { tr.awaitSaved(p, m.fingerprint, epoch) })
 		}
 	}
 	for id := range m.unsure {
@@ -193,6 +192,22 @@ func (tr *traffic) audit(m message, epoch uint64) {
 	case most < threshold:
 		tr.expect("not listed", p, err == nil && item.Status != client.Popular, "%d holders gave %+v (%v)", most, item, err)
 	}
+}
+
+// awaitSaved checks that a report is saved while its holder still sends it, by a
+// majority of a committee of that epoch's own roster.
+func (tr *traffic) awaitSaved(p peer, fingerprint string, epoch uint64) {
+	deadline := tr.at(epoch+uint64(tr.Genesis().Hold), 0.5)
+	report, err := p.api.Report(tr.ctx, fingerprint, "", epoch)
+	for report.State == client.Pending && time.Now().Before(deadline) {
+		time.Sleep(watchEvery)
+		report, err = p.api.Report(tr.ctx, fingerprint, "", epoch)
+	}
+	stranger := slices.ContainsFunc(report.Receipts, func(r client.Receipt) bool {
+		return !slices.Contains(report.Committee, r.Member) || !tr.peer(int(r.Member)).member(epoch)
+	})
+	saved := report.State == client.Saved && 2*len(report.Receipts) > len(report.Committee) && !stranger
+	tr.expect("saved", p, saved, "%.8s of epoch %d is %q with %d receipts (%v)", fingerprint, epoch, report.State, len(report.Receipts), err)
 }
 
 func within(some, all []uint32) bool {

@@ -12,8 +12,12 @@ import (
 	"tallyfold.org/tallyfold/internal/count/tip"
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/wire"
 )
+
+// formerVersions is how many roster versions a peer can sleep through, and still be let in.
+const formerVersions = 2
 
 // seat is this peer's place under one roster version.
 type seat struct {
@@ -30,6 +34,9 @@ type links struct {
 	told          bool
 	// missed has the neighbours that spoke of an epoch before this peer had its beacon.
 	missed map[roster.ID]bool
+	// former has the neighbours of the versions just before formerTo.
+	former   []roster.ID
+	formerTo uint64
 }
 
 func (p *Peer) seatAt(epoch uint64) *seat {
@@ -79,6 +86,15 @@ func (p *Peer) linkEpoch() uint64 {
 	return max(1, p.current(), p.kit.Genesis.EpochAt(p.kit.Now.Wall))
 }
 
+// ownSeat is the seat whose neighbours this peer must hear. A newcomer takes its
+// seat an epoch early, so that it has caught up when it starts to count.
+func (p *Peer) ownSeat() *seat {
+	if s := p.seatAt(p.linkEpoch()); s.router != nil {
+		return s
+	}
+	return p.seatAt(p.linkEpoch() + 1)
+}
+
 // relink keeps links for every epoch that is kept, and opens the next epoch's early.
 func (p *Peer) relink() {
 	epoch, oldest := p.linkEpoch(), p.oldest()
@@ -99,9 +115,28 @@ func (p *Peer) relink() {
 	for _, id := range slices.Sorted(maps.Keys(ids)) {
 		links.Neighbours = append(links.Neighbours, p.neighbour(id, first, epoch))
 	}
+	// A peer that was down while the roster changed knows only its old neighbours.
+	// They do not dial it, but let it in, and so it gets the new version.
+	for _, id := range p.formerNeighbours(p.kit.Rosters.At(first).Version) {
+		if key, stays := p.kit.Rosters.At(epoch).Key(id); stays && !ids[id] {
+			links.Neighbours = append(links.Neighbours, Neighbour{ID: id, Keys: []sig.PublicKey{key}})
+		}
+	}
 	p.effects.Links = links
 	inUse := p.kit.Rosters.At(min(first, max(1, oldest))).Version
 	p.seats = slices.DeleteFunc(p.seats, func(s *seat) bool { return s.layout.Roster.Version < inUse })
+}
+
+func (p *Peer) formerNeighbours(version uint64) []roster.ID {
+	if l := &p.links; l.formerTo != version {
+		l.former, l.formerTo = nil, version
+		for v := version - min(version-1, formerVersions); v < version; v++ {
+			l.former = append(l.former, overlay.New(p.kit.Genesis, p.kit.Network.ID, p.kit.Rosters.Version(v)).Neighbours(p.kit.Self)...)
+		}
+		slices.Sort(l.former)
+		l.former = slices.Compact(l.former)
+	}
+	return p.links.former
 }
 
 // neighbour accepts a changed key or address from an epoch early to an epoch late, as clocks differ.

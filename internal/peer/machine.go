@@ -119,6 +119,7 @@ type Links struct {
 }
 
 // Neighbour has several keys or addresses only while a roster version changes them.
+// One without an address is not dialled, and has a link only while it asks for one.
 type Neighbour struct {
 	ID        roster.ID
 	Keys      []sig.PublicKey

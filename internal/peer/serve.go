@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -14,6 +15,9 @@ func (p *Peer) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64
 	p.advance(now)
 	if p.standing.Epoch == 0 {
 		return 0, ErrNoEpoch
+	}
+	if p.ownSeat().router == nil {
+		return 0, errors.New("this peer is no longer on the roster, so it reports nothing")
 	}
 	return p.holder.Observe(p.current(), item, proof)
 }
@@ -78,7 +82,7 @@ func (p *Peer) Certificate(item evidence.Item) (Certificate, bool) {
 // Status describes the peer to its operator.
 func (p *Peer) Status(now clock.Time) Status {
 	p.advance(now)
-	k, seat := p.kit, p.seatAt(p.linkEpoch())
+	k, seat := p.kit, p.ownSeat()
 	r := seat.layout.Roster
 	s := Status{
 		Self: k.Self, RosterVersion: r.Version, Peers: r.Len(), Threshold: k.Genesis.Threshold(r.Len()),

@@ -45,7 +45,7 @@ func (p *Peer) Standing() Standing { return p.standing.Standing }
 func (p *Peer) listen() {
 	s := &p.standing
 	s.heard = s.heard[:0]
-	for _, id := range p.seatAt(p.linkEpoch()).neighbours {
+	for _, id := range p.ownSeat().neighbours {
 		s.heard = append(s.heard, p.kit.Office.HeardUntil(id))
 	}
 	slices.Sort(s.heard)

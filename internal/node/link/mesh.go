@@ -106,8 +106,12 @@ func (m *Mesh) SetNeighbours(list []Neighbour) {
 		if n.challenger != nil && !m.admits(n.challenger) {
 			m.dismissChallenger(n)
 		}
-		if n.conn != nil && !m.admits(n.conn) {
+		switch {
+		case n.conn == nil:
+		case !m.admits(n.conn):
 			m.drop(n, errStranger)
+		case n.conn.outgoing && len(n.addresses) == 0:
+			m.drop(n, errClosed) // It may still dial us, but we no longer want it.
 		}
 		if m.neighbours[id] == nil {
 			delete(m.unsettled, id)
