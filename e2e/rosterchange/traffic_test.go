@@ -44,7 +44,8 @@ type message struct {
 	fingerprint string
 	holders     map[int]uint64
 	// unsure has the peers that were killed before they said whether they took it.
-	unsure map[int]bool
+	unsure    map[int]bool
+	delivered float64
 }
 
 func startTraffic(n *network) *traffic {
@@ -107,9 +108,13 @@ func (tr *traffic) expect(what string, p peer, ok bool, format string, args ...a
 		return
 	}
 	if tr.complaints++; tr.complaints <= maxComplaints {
-		now := 1 + float64(time.Since(tr.Genesis().Start))/float64(epochLength)
-		tr.t.Errorf("epoch %.2f, %s, peer %d: %s", now, what, p.id, fmt.Sprintf(format, args...))
+		tr.t.Errorf("epoch %.2f, %s, peer %d: %s", tr.now(), what, p.id, fmt.Sprintf(format, args...))
 	}
+}
+
+// now returns the epoch, and the part of it that has passed.
+func (tr *traffic) now() float64 {
+	return 1 + float64(time.Since(tr.Genesis().Start))/float64(epochLength)
 }
 
 func (tr *traffic) waitUntil(epoch uint64, part float64) {
@@ -120,7 +125,7 @@ func (tr *traffic) waitUntil(epoch uint64, part float64) {
 }
 
 func (tr *traffic) deliver(fingerprint []byte, to []peer) message {
-	m := message{hex.EncodeToString(fingerprint), map[int]uint64{}, map[int]bool{}}
+	m := message{fingerprint: hex.EncodeToString(fingerprint), holders: map[int]uint64{}, unsure: map[int]bool{}}
 	for _, p := range to {
 		now := time.Now()
 		if !p.member(tr.Genesis().EpochAt(now)) {
@@ -136,6 +141,7 @@ func (tr *traffic) deliver(fingerprint []byte, to []peer) message {
 			m.unsure[p.id] = true
 		}
 	}
+	m.delivered = tr.now()
 	return m
 }
 
@@ -169,8 +175,10 @@ func (tr *traffic) audit(m message, epoch uint64) {
 		may = append(may, uint32(id))
 	}
 
-	askers := slices.DeleteFunc(tr.serving(epoch), func(p peer) bool { return !p.member(epoch + 1) })
+	// The answers may come in the epoch after next, and a peer that has left by then is rightly stale.
+	askers := slices.DeleteFunc(tr.serving(epoch), func(p peer) bool { return !p.member(epoch + 2) })
 	p := askers[rand.IntN(len(askers))]
+	asked := tr.now()
 	tally, err := p.api.Tally(tr.ctx, m.fingerprint, "", epoch)
 	count := -1
 	if tally.Count != nil {
@@ -178,8 +186,8 @@ func (tr *traffic) audit(m message, epoch uint64) {
 	}
 	whole := err == nil && within(must, tally.Holders) && count >= len(must)
 	once := within(tally.Holders, may) && len(slices.Compact(slices.Clone(tally.Holders))) == len(tally.Holders) && count <= len(tally.Holders)
-	tr.expect("tally", p, whole && once, "%.8s in epoch %d has count %d and holders %v; it must have %v, and may have %v (%v)",
-		m.fingerprint, epoch, count, tally.Holders, must, may, err)
+	tr.expect("tally", p, whole && once, "%.8s, delivered by %.2f and asked for at %.2f, in epoch %d has count %d and holders %v; it must have %v, and may have %v (%v)",
+		m.fingerprint, m.delivered, asked, epoch, count, tally.Holders, must, may, err)
 	tr.countsMu.Lock()
 	tr.reportsIn[epoch] += len(must)
 	tr.countsMu.Unlock()

@@ -172,10 +172,15 @@ func (p *Peer) sendBeacons(to roster.ID) {
 	}
 }
 
-// LinkDown forgets what was waiting for a neighbour.
+// LinkDown forgets what was waiting for a neighbour, and sends reports round it.
 func (p *Peer) LinkDown(now clock.Time, id roster.ID) {
 	p.advance(now)
 	p.kit.Office.LinkDown(id)
+	for _, t := range p.terms {
+		if t.seated() {
+			t.outbox.LinkDown()
+		}
+	}
 }
 
 // takePulse helps a neighbour that is behind.

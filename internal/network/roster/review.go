@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,9 @@ import (
 // maxSeedAge, in epochs, bounds the beacons that a drafter can choose among, while
 // leaving time for a ceremony and for the signing.
 const maxSeedAge = 288
+
+// ErrLate marks a roster that could take effect before every peer has it.
+var ErrLate = errors.New("roster comes too late")
 
 // Review reports why, in this epoch, an authority should not sign r as the next
 // version. It goes beyond Check to what peers take on the authorities' word: that
@@ -32,7 +36,7 @@ func (c *Chain) Review(r *Roster, epoch uint64) error {
 // CheckNotice reports whether r, if submitted in this epoch, has time to spread.
 func (r *Roster) CheckNotice(epoch uint64) error {
 	if r.FromEpoch < epoch+Notice {
-		return fmt.Errorf("it is too late for a roster that starts in epoch %d: this is epoch %d, and peers need %d epochs' notice; draft it again", r.FromEpoch, epoch, Notice)
+		return fmt.Errorf("%w: it starts in epoch %d, this is epoch %d, and peers need %d epochs' notice", ErrLate, r.FromEpoch, epoch, Notice)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 
 	"tallyfold.org/tallyfold/client"
@@ -42,7 +41,7 @@ func (s *server) addRoster(r *http.Request) (any, error) {
 	switch {
 	case err == nil, errors.Is(err, roster.ErrKnown):
 		return client.RosterAccepted{Standing: s.standing(), Version: next.Version, FromEpoch: next.FromEpoch}, nil
-	case errors.Is(err, errLate), errors.Is(err, roster.ErrOld), errors.Is(err, roster.ErrConflict), errors.Is(err, roster.ErrGap):
+	case errors.Is(err, roster.ErrLate), errors.Is(err, roster.ErrOld), errors.Is(err, roster.ErrConflict), errors.Is(err, roster.ErrGap):
 		return nil, refusal{http.StatusConflict, err}
 	case nodesFault(err):
 		return nil, err
@@ -50,13 +49,11 @@ func (s *server) addRoster(r *http.Request) (any, error) {
 	return nil, refusal{http.StatusBadRequest, err}
 }
 
-var errLate = errors.New("roster comes too late")
-
 // inTime refuses a new version that would take effect before all peers have
 // it. A stale node may be stale for want of it, and takes it however late.
 func inTime(next, latest *roster.Roster, s client.Standing) error {
-	if s.Stale || next.Version <= latest.Version || next.FromEpoch >= s.Epoch+roster.Notice {
+	if s.Stale || next.Version <= latest.Version {
 		return nil
 	}
-	return fmt.Errorf("%w: it starts in epoch %d, this is epoch %d, and peers need %d epochs' notice", errLate, next.FromEpoch, s.Epoch, roster.Notice)
+	return next.CheckNotice(s.Epoch)
 }

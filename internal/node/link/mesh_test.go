@@ -90,3 +90,16 @@ func TestLinkLastsAsLongAsItsKeyIsListed(t *testing.T) {
 		t.Error("a link outlived its place on the list")
 	}
 }
+
+func TestALinkEndsWhenNeitherEndWouldDial(t *testing.T) {
+	b := &bed{T: t}
+	one, two := b.pair()
+	one.knows(at(2))
+	two.knows(at(1))
+	b.until("the link to end", func() bool { return !one.up[2] && !two.up[1] })
+
+	two.knows(one.entry())
+	b.awaitLink(one, two)
+	one.knows(at(2))
+	b.exchange(one, two)
+}

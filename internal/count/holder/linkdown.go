@@ -1,0 +1,27 @@
+package holder
+
+import "slices"
+
+// LinkDown sends again the reports whose lanes have all just closed. The peer at
+// the other end may have died with them, and a timeout would take seconds to tell.
+func (o *Outbox) LinkDown() {
+	for _, t := range o.waiting {
+		if t.tries == t.report.tries && !t.done() && o.stranded(t.report) {
+			o.retry(t.report)
+		}
+	}
+}
+
+func (o *Outbox) stranded(r *report) bool {
+	for attempt, changes := range r.changes {
+		if changes == 0 || r.placed&(1<<attempt) != 0 {
+			continue
+		}
+		committee := o.Committee(r.item, attempt)
+		way := o.holder.routes[routeKey{o.Layout.Roster.Version, committee}]
+		if way != nil && way.changes+1 == changes && !slices.ContainsFunc(way.lanes, func(lane int) bool { return o.Router.Open(committee, lane) }) {
+			return true
+		}
+	}
+	return false
+}

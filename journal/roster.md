@@ -1,0 +1,34 @@
+# The roster, and changing it under load
+
+## Holding 400,000 members
+
+Every peer holds the whole roster. We keep the members as the bytes that were signed, with an array of
+ids, one of offsets, and an open-addressed table by key. For 400,000 members with IPv4 addresses we
+measured 21 MB encoded, 26.4 MiB in six allocations, and 85 to 148 ms to decode and hash
+(`go test ./internal/network/roster -bench .`). Each version is whole, and peers keep them all. At that
+size a version should be sent and kept as a difference; that is not built, and a roster over a
+link's frame limit of 4 MiB (about 75,000 peers) has to be installed from a file.
+
+Genesis names the first roster's digest, and signatures cover the network's id, which is a hash of
+genesis. The circle is broken by leaving the id out of the digest: only the signatures bring it in.
+
+## What the test on real processes found
+
+`e2e/rosterchange` has two peers join, and one each leave, move and change keys, and then replaces the
+keepers by a ceremony, all with the real commands. Meanwhile it delivers ten messages a second, checks
+each one's tally, receipts and listing in every epoch that holds it, and watches every peer's epoch.
+
+- **A newcomer answered 503 as its first epoch began.** It had links an epoch early, but judged
+  whether it was in touch by the neighbours of a roster that it was not on. It now takes its seat early.
+- **At 100 peers, one tally lacked two of its five reports** half an epoch after the epoch's end,
+  soon after a peer was killed. Both were saved later. We did not prove the cause, but a report whose
+  lane had died waited almost 6 s for its timeout. It is now sent again as soon as the link goes down.
+- **A peer that is down through a change could be locked out**, as we saw from reading, not from the
+  test. All committees are shuffled, so at 1,000 peers it keeps about 4 of its 66 neighbours, and at
+  400,000 usually none. Keeping the old links open would double them. Instead old neighbours stop
+  dialling each other, but still accept a call, and the caller gets the new version.
+- **A peer that had left went on accepting observations** that it would never report. It refuses them.
+
+The test was wrong twice. It first wanted every report `saved` 3 s after its epoch's end, which nothing
+promises and which is about the usual delay; it now wants that before the holder stops sending, and
+checks who signed. And it could ask the leaver for a listing just after it had left.
