@@ -82,16 +82,26 @@ func (r *run) claimDates(a history.Answer) (from, to Time) {
 	return a.Sent - clockBound, a.Received + clockBound
 }
 
-// claimants returns the liars told before a time to claim an item. A flood's
-// items are made up, so they are any that the trace does not have.
+// claimants returns the liars told before a time to claim an item.
 func (r *run) claimants(item history.ItemID, before Time) []int {
-	madeUp := len(r.offers.of(item)) == 0
 	var peers []int
 	for _, a := range r.Attacks {
-		named := a.Item.Fingerprint == r.Items[item].Fingerprint && a.Kind != "bury"
-		if a.At < before+clockBound && (named || madeUp && a.Kind == "flood" && a.Shared) {
+		if a.At < before+clockBound && r.claims(a, item) {
 			peers = append(peers, a.By...)
 		}
 	}
 	return peers
+}
+
+func (r *run) claims(a history.Attack, item history.ItemID) bool {
+	madeUp := len(r.offers.of(item)) == 0
+	switch a.Kind {
+	case "frame":
+		return a.Item.Fingerprint == r.Items[item].Fingerprint
+	case "flood", "grind":
+		return madeUp && a.Shared
+	case "inflate", "sleeper": // They pick their own items.
+		return true
+	}
+	return false
 }

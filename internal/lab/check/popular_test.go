@@ -127,6 +127,7 @@ func TestNotListed(t *testing.T) {
 	}
 	judgeStories(t, NotListed, "claim", []scene{
 		{"a liar's claim counts", Kept, framed},
+		{"inflating claims any item", Kept, fourth(func(s *story) { s.Attack(history.Attack{Kind: "inflate", By: []int{81}}) })},
 		{"burying is no claim", Broken, fourth(func(s *story) { s.attack(1, "bury", 81) })},
 		{"T liars flood", Kept, flood(80, 81, 82, 83)},
 		{"one fewer", Broken, flood(80, 81, 82)},
