@@ -43,7 +43,7 @@ func (l *Liar) answer(parcel *wire.Parcel, whole *wire.Message_Question) wire.Ki
 	a := &wire.Answer{Epoch: q.Epoch, Nonce: q.Nonce, Count: uint32(count)}
 	a.Signature = p.Sign(tally.Domain, tally.Body(q.Epoch, item, count))
 	if count > 0 && p.reckless {
-		for _, r := range l.padded(p, item) {
+		for _, r := range l.padded(p, item, maxPadding) {
 			a.Reports = r.PackHolder(a.Reports)
 		}
 	}

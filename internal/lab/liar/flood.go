@@ -11,8 +11,8 @@ import (
 const (
 	// defaultFlood is the count of an order that gives none.
 	defaultFlood = 10_000
-	// fakesVouchedFor is how many fakes a flooder tries to have listed in an epoch.
-	fakesVouchedFor = 4
+	// vouchedFor is how many items of each kind a liar tries to prove at a time.
+	vouchedFor = 4
 	// fakeBytes is the length of a made-up fingerprint, which is that of a real one.
 	fakeBytes = 32
 )
@@ -30,6 +30,7 @@ func (l *Liar) flood(p *plot) {
 		}
 	}
 	l.report(p, fakes)
+	l.tip(p, fakes)
 	if p.reckless && len(fakes) > 0 { // A member can skip the lanes, and their checks.
 		l.vouch(p, fakes[:1+len(fakes)/p.Layout.Committees()/2])
 	}
@@ -62,17 +63,18 @@ func (l *Liar) makeUp(p *plot, maker uint64, n, committee int) evidence.Item {
 	return evidence.Item(item[:])
 }
 
-// wanted returns the items of a liar's own committee that it wants listed: the framed, and a few fakes.
+// wanted draws a few items that a liar wants listed, or listed higher: framed ones, fakes, and those it inflates.
 func (l *Liar) wanted(p *plot) (items []evidence.Item) {
-	for _, item := range l.plan.frames {
-		if p.Committee(item, 0) == p.home() {
-			items = append(items, item)
+	for n := range vouchedFor {
+		if frames := l.plan.frames; len(frames) > 0 {
+			items = append(items, frames[l.random.IntN(len(frames))])
+		}
+		if len(l.plan.floods) > 0 {
+			items = append(items, l.makeUp(p, 0, n, anyCommittee))
 		}
 	}
-	if len(l.plan.floods) > 0 {
-		for n := range fakesVouchedFor {
-			items = append(items, l.makeUp(p, 0, n, p.home()))
-		}
+	if l.does(trace.Inflate) {
+		items = append(items, l.listed(vouchedFor)...)
 	}
 	return items
 }

@@ -56,10 +56,11 @@ func (l *Liar) frame(p *plot) {
 		item := l.plan.frames[p.framed]
 		claims = append(claims, l.pretend(item, l.self))
 		if p.reckless && p.Committee(item, 0) == p.home() {
-			l.vouch(p, l.padded(p, item))
+			l.vouch(p, l.padded(p, item, maxPadding))
 		}
 	}
 	l.report(p, claims)
+	l.tip(p, claims)
 }
 
 // inflate adds false holders to the listed items of a liar's committee.
@@ -67,22 +68,22 @@ func (l *Liar) inflate(p *plot) {
 	if !l.does(trace.Inflate) || !p.reckless {
 		return
 	}
-	for _, item := range l.listedHere(p) {
-		if !p.inflated[item] && len(p.inflated) < maxInflated {
+	for _, item := range l.listed(maxInflated) {
+		if p.Committee(item, 0) == p.home() && !p.inflated[item] && len(p.inflated) < maxInflated {
 			p.inflated[item] = true
-			l.vouch(p, l.padded(p, item))
+			l.vouch(p, l.padded(p, item, maxPadding))
 		}
 	}
 }
 
-// listedHere returns some of the listed items whose committee is the liar's, other than those it suppresses.
-func (l *Liar) listedHere(p *plot) (items []evidence.Item) {
+// listed returns some listed items, other than those that a liar suppresses.
+func (l *Liar) listed(most int) (items []evidence.Item) {
 	after, _ := evidence.NewItem(l.scheme, l.junk(evidence.MinFingerprintBytes))
-	if l.List().Len() <= maxLoot {
+	if l.List().Len() <= most {
 		after = ""
 	}
-	for _, e := range l.List().Page(after, maxLoot) {
-		if p.Committee(e.Item, 0) == p.home() && !l.suppresses(e.Item) {
+	for _, e := range l.List().Page(after, most) {
+		if !l.suppresses(e.Item) {
 			items = append(items, e.Item)
 		}
 	}
@@ -123,16 +124,24 @@ func (l *Liar) counterfeit(date time.Time) []byte {
 	return b
 }
 
+func (l *Liar) counterfeitReport(item evidence.Item, holder roster.ID) evidence.Report {
+	return evidence.Report{Item: item, Holder: holder, Evidence: l.counterfeit(l.now.Wall)}
+}
+
 // padded returns all the true reports of an item that liars have, in date or
 // not, one of them twice, and false ones to pass the threshold.
-func (l *Liar) padded(p *plot, item evidence.Item) []evidence.Report {
+func (l *Liar) padded(p *plot, item evidence.Item, most int) []evidence.Report {
 	reports := slices.Clone(l.den.loot[item])
 	if len(reports) > 0 {
 		reports = append(reports, reports[0])
 	}
 	ids := p.Layout.Roster.IDs()
-	for range min(p.Threshold, maxPadding) {
-		reports = append(reports, l.pretend(item, ids[l.random.IntN(len(ids))]))
+	if l.oneIn(2) {
+		ids = l.everyLiar(p)
+	}
+	first := l.random.IntN(len(ids))
+	for i := range min(p.Threshold, most) {
+		reports = append(reports, l.pretend(item, ids[(first+i)%len(ids)]))
 	}
 	return reports
 }

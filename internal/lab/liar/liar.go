@@ -15,7 +15,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
-	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/count/jury"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/peer"
@@ -94,8 +94,7 @@ func (l *Liar) Tick(now clock.Time) peer.Effects {
 		return l.Peer.Tick(now)
 	}
 	l.hearLate()
-	if p := l.plot(l.epoch()); p != nil && now.Mono >= l.plotAt && !l.does(trace.Silent) {
-		l.plotAt = now.Mono + plotEvery
+	if p := l.plot(l.epoch()); p != nil && !l.does(trace.Silent) {
 		l.act(p)
 	}
 	effects := l.Peer.Tick(now)
@@ -105,11 +104,15 @@ func (l *Liar) Tick(now clock.Time) peer.Effects {
 
 // act is all that a liar does unprompted.
 func (l *Liar) act(p *plot) {
+	if l.edit(p); l.now.Mono < l.plotAt {
+		return
+	}
+	l.plotAt = l.now.Mono + plotEvery
 	l.wake(p)
 	l.frame(p)
 	l.flood(p)
 	l.inflate(p)
-	l.misrule(p)
+	l.prove(p)
 	l.pester(p)
 }
 
@@ -140,7 +143,7 @@ func (l *Liar) junk(n int) []byte {
 
 // plot is a liar's state in one epoch.
 type plot struct {
-	*role.View
+	*jury.Jury
 	// crew and honest are the members of its committee, in the order of seats.
 	crew, honest []roster.ID
 	// reckless liars vouch for forgeries, which gets them convicted for the
@@ -152,7 +155,7 @@ type plot struct {
 	inflated map[evidence.Item]bool
 	answered map[uint64]bool    // by nonce
 	snubbed  map[roster.ID]bool // mates whose next seal is withheld
-	rule     rule
+	desk     desk
 }
 
 // plot returns nil if the core has no seat in the epoch, or no beacon for it.
@@ -170,9 +173,10 @@ func (l *Liar) plot(epoch uint64) *plot {
 		}
 	}
 	p := &plot{
-		View: v, reckless: l.oneIn(3),
+		Jury: jury.Draw(v), reckless: l.oneIn(3),
 		inflated: map[evidence.Item]bool{}, answered: map[uint64]bool{}, snubbed: map[roster.ID]bool{},
 	}
+	p.desk.slot = -1
 	p.crew, p.honest = l.den.split(v.Layout.Members(p.home()))
 	l.plots[epoch] = p
 	return p

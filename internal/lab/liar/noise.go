@@ -136,6 +136,9 @@ func (l *Liar) nonsense(p *plot) wire.Kind {
 		&wire.Message_Receipts{Receipts: &wire.Receipts{Epoch: epoch, Committee: number(), Reports: junk, Index: number(), Leaves: number()}},
 		&wire.Message_Missing{Missing: &wire.Roots{Epoch: epoch, Roots: []uint64{epoch}}},
 		&wire.Message_Share{Share: &wire.Share{Epoch: epoch + 1, Share: junk, Signature: junk}},
+		&wire.Message_Proofs{Proofs: &wire.Proofs{Epoch: epoch, Urgent: l.oneIn(2), Proofs: junk}},
+		&wire.Message_Vote{Vote: &wire.Vote{Epoch: epoch, Slot: number(), Signature: junk}},
+		&wire.Message_Tips{Tips: junk},
 		&wire.Message_Question{Question: &wire.Question{Epoch: epoch, Item: junk}},
 		&wire.Message_Answer{Answer: &wire.Answer{Epoch: epoch, Count: number(), Reports: junk}},
 	}
@@ -183,8 +186,7 @@ func (l *Liar) giveShare(whole *wire.Message_Parcel, s *wire.Share) wire.Kind {
 	case own && (l.does(trace.Equivocate) || l.does(trace.Garbage)):
 		s.Share = l.cfg.Beacon.Sign(l.cfg.Shares[0], l.cfg.Network.ID, s.Epoch-1)
 		s.Signature = l.cfg.Network.Sign(l.cfg.Keys[0], keeper.Domain, keeper.Body(s.Epoch, s.Share))
-		parcel.Message = wire.Encode(&wire.Message_Share{Share: s})
-		return &wire.Message_Parcel{Parcel: parcel}
+		return refill(whole, &wire.Message_Share{Share: s})
 	case l.does(trace.Drop) && (own || !l.den.has(roster.ID(parcel.Origin))):
 		return nil
 	}

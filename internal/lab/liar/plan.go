@@ -67,5 +67,5 @@ func (l *Liar) wake(p *plot) {
 	for _, attack := range []string{trace.Drop, trace.Deflate} {
 		l.obey(trace.Line{Attack: attack})
 	}
-	l.obey(trace.Line{Attack: trace.Flood, Count: fakesVouchedFor, Shared: true})
+	l.obey(trace.Line{Attack: trace.Flood, Shared: true})
 }

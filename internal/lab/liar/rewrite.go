@@ -54,9 +54,12 @@ func (l *Liar) incoming(from roster.ID, k wire.Kind) wire.Kind {
 		return l.openParcel(m)
 	case *wire.Message_Bundle:
 		l.readBundle(from, m.Bundle)
-		return k
+	case *wire.Message_Proofs:
+		return l.siftProofs(m)
+	case *wire.Message_Tips:
+		return l.siftTips(m)
 	}
-	return l.incomingRule(from, k)
+	return k
 }
 
 // openParcel tampers with what a liar should forward or take. No hop can tell
@@ -73,17 +76,30 @@ func (l *Liar) openParcel(whole *wire.Message_Parcel) wire.Kind {
 		k = l.siftReports(parcel, m)
 	case *wire.Message_Question:
 		k = l.answer(parcel, m)
-	default:
-		k = l.parcelRule(parcel, k)
+	case *wire.Message_Proofs:
+		k = l.siftProofs(m)
+	case *wire.Message_Tips:
+		k = l.siftTips(m)
+	case *wire.Message_Vote:
+		l.takeVote(parcel, m.Vote)
 	}
+	return repack(whole, old, k)
+}
+
+// repack returns a parcel whose message has been through a filter.
+func repack(whole *wire.Message_Parcel, old, k wire.Kind) wire.Kind {
 	switch k {
 	case old:
 		return whole
 	case nil:
 		return nil
 	}
-	parcel.Message = wire.Encode(k)
-	return &wire.Message_Parcel{Parcel: parcel}
+	return refill(whole, k)
+}
+
+func refill(whole *wire.Message_Parcel, k wire.Kind) wire.Kind {
+	whole.Parcel.Message = wire.Encode(k)
+	return &wire.Message_Parcel{Parcel: whole.Parcel}
 }
 
 // say turns the cores' frames into the liar's.
@@ -117,8 +133,10 @@ func (l *Liar) outgoing(to roster.ID, k wire.Kind) wire.Kind {
 		return l.giveBundle(to, m)
 	case *wire.Message_Seal:
 		return l.giveSeal(to, m)
+	case *wire.Message_Notice:
+		return l.giveNotice(to, m)
 	}
-	return l.outgoingRule(to, k)
+	return k
 }
 
 func (l *Liar) sendParcel(whole *wire.Message_Parcel) wire.Kind {
@@ -126,9 +144,15 @@ func (l *Liar) sendParcel(whole *wire.Message_Parcel) wire.Kind {
 	switch m := k.(type) {
 	case *wire.Message_Share:
 		return l.giveShare(whole, m.Share)
+	case *wire.Message_Vote:
+		return l.giveVote(whole, m.Vote)
+	case *wire.Message_Proofs:
+		if roster.ID(whole.Parcel.Origin) == l.self { // Others' were sifted on the way in.
+			return repack(whole, k, l.siftProofs(m))
+		}
 	case *wire.Message_Missing:
 		// No holder is to hear, from this member or any other, that its bundle never came.
-		if l.does(trace.Bury) || l.does(trace.Drop) || l.does(trace.Deflate) {
+		if l.obstructs() {
 			return nil
 		}
 	}
