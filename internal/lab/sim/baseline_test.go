@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
-// baselineBreak is a run in which liars break listing by a committee's majority.
+// baselineBreak is a run in which liars broke the baseline, which listed by a committee's majority.
 type baselineBreak struct {
 	Workload string // empty for a seed of the soak
 	Nodes    int
@@ -45,8 +44,7 @@ func (b baselineBreak) run(t *testing.T) (*history.History, error) {
 	return Run(t.Context(), Options{Header: w.Header, Next: next, Seed: b.Seed})
 }
 
-// If the liars cannot break the baseline, they are too weak.
-func TestLiarsBreakTheBaseline(t *testing.T) {
+func TestWhatBrokeTheBaselineKeepsEveryPromise(t *testing.T) {
 	breaks := baselineBreaks(t)
 	for _, b := range breaks[:size(1, uint64(len(breaks)))] {
 		t.Run(fmt.Sprint(b.Workload, b.Seed), func(t *testing.T) {
@@ -55,9 +53,8 @@ func TestLiarsBreakTheBaseline(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			violations := check.Run(h).Violations
-			if !slices.ContainsFunc(violations, func(v check.Violation) bool { return fmt.Sprint(v.Key) == b.Broke }) {
-				t.Errorf("%q was kept; violations: %v", b.Broke, violations)
+			if violations := check.Run(h).Violations; len(violations) > 0 {
+				t.Errorf("this run broke %q in the baseline, and now: %v", b.Broke, violations[0])
 			}
 		})
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
@@ -47,12 +46,7 @@ var regressions = []struct {
 }
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
-	breaks := baselineBreaks(t) // These join this test when a jury replaces the committee's majority.
-	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) {
-		if !slices.ContainsFunc(breaks, func(b baselineBreak) bool { return b.Workload == "" && b.Seed == seed }) {
-			judge(t, seed, h, err)
-		}
-	})
+	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
 }
 
 func TestRegressions(t *testing.T) {
