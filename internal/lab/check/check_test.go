@@ -85,6 +85,10 @@ func TestOnce(t *testing.T) {
 		{"a forged tally", Broken, func(s *story) { t := s.tally(8, 0, committee); t.Body.Tallies[0].Member = 9; s.Tally(t) }},
 		{"no answer", Untested, tally(0, nil)},
 	})
+	judgeStories(t, Once, "claim", []scene{
+		{"a liar's word", Kept, tally(3, committee, 0, 5, 91)},
+		{"an honest peer that never claimed it", Broken, tally(3, committee, 0, 5, 6)},
+	})
 }
 
 func TestEpoch(t *testing.T) {

@@ -100,7 +100,9 @@ func (r *run) claims(a history.Attack, item history.ItemID) bool {
 		return a.Item.Fingerprint == r.Items[item].Fingerprint
 	case "flood", "grind":
 		return madeUp && a.Shared
-	case "inflate", "sleeper": // They pick their own items.
+	case "sleeper": // It floods when it wakes.
+		return madeUp
+	case "inflate":
 		return true
 	}
 	return false
