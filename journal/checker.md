@@ -41,3 +41,4 @@ that to 16, on the same history, with no violation. The summary counts those as 
 `tallylab trace hot --nodes 120 --popular 0.5 --rare 0.2 --rate 2 --epoch 10s | tallylab sim -` broke
 promise 2 fourteen times on the first protocol, with no attack: reports are sampled at those
 thresholds, and items with 36 holders were listed with counts of 38 to 41, where T is 37.
+The same trace passes since listings rest on proofs.
