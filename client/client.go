@@ -100,6 +100,11 @@ func (c *Client) Changes(ctx context.Context, cursor string, wait time.Duration)
 	return get[Changes](ctx, c, "/v1/changes"+query("cursor", cursor, "wait", wait.String()))
 }
 
+// Certificate returns what shows that an item is listed.
+func (c *Client) Certificate(ctx context.Context, fingerprint, scheme string) (Certificate, error) {
+	return get[Certificate](ctx, c, "/v1/items/"+url.PathEscape(fingerprint)+"/certificate"+query("scheme", scheme))
+}
+
 // Report returns the node's own report of an item, with its receipts.
 func (c *Client) Report(ctx context.Context, fingerprint, scheme string, epoch uint64) (Report, error) {
 	return get[Report](ctx, c, "/v1/reports/"+url.PathEscape(fingerprint)+query("scheme", scheme, "epoch", number(epoch)))

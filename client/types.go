@@ -111,6 +111,33 @@ type Changes struct {
 	Items  []Entry `json:"items"`
 }
 
+// Certificate answers GET /v1/items/{fingerprint}/certificate. It shows to
+// anyone with genesis and the rosters that a jury listed the entry.
+type Certificate struct {
+	Standing
+	Entry
+	Network       Hex     `json:"network" doc:"The network's id."`
+	RosterVersion uint64  `json:"roster_version" doc:"The roster that governs the edition's epoch."`
+	Beacon        Hex     `json:"beacon" doc:"The beacon of the edition's epoch, which draws the jury."`
+	Jurors        int     `json:"jurors" doc:"The size of that jury."`
+	Edition       Edition `json:"edition"`
+}
+
+// Edition is some entries of the list, signed by a majority of an epoch's jury.
+type Edition struct {
+	Epoch   uint64 `json:"epoch"`
+	Slot    uint32 `json:"slot"`
+	Editor  uint32 `json:"editor" doc:"The peer that proposed it."`
+	Entries []byte `json:"entries" doc:"All of its entries, packed as they were signed."`
+	Votes   []Vote `json:"votes"`
+}
+
+// Vote is a juror's signature on an edition.
+type Vote struct {
+	Juror     uint32 `json:"juror"`
+	Signature Hex    `json:"signature"`
+}
+
 // Report answers GET /v1/reports/{fingerprint}.
 type Report struct {
 	Standing

@@ -20,6 +20,8 @@ var commands = []func() *cobra.Command{
 	newObserve,
 	newCheck,
 	newPopular,
+	newExplain,
+	newVerify,
 	newStatus,
 	newRoster,
 	newCeremony,

@@ -111,6 +111,7 @@ type Certificate struct {
 	RosterVersion uint64
 	// Beacon is that of the edition's epoch, and draws the jury.
 	Beacon  []byte
+	Jurors  int
 	Edition *wire.Notice
 }
 

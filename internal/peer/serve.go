@@ -73,7 +73,7 @@ func (p *Peer) Certificate(item evidence.Item) (Certificate, bool) {
 			continue
 		}
 		if n := t.editions.Find(item, entry.CountedIn, entry.Count); n != nil {
-			return Certificate{Entry: entry, RosterVersion: t.Layout.Roster.Version, Beacon: t.Beacon, Edition: n}, true
+			return Certificate{Entry: entry, RosterVersion: t.Layout.Roster.Version, Beacon: t.Beacon, Jurors: t.Size, Edition: n}, true
 		}
 	}
 	return Certificate{}, false

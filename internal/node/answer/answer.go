@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/peer"
 )
@@ -40,6 +41,22 @@ func Entries(entries []list.Entry) []client.Entry {
 			Count: e.Count, CountedIn: e.CountedIn,
 		}
 	})
+}
+
+// Certificate converts what shows that an entry is listed.
+func Certificate(s client.Standing, network [32]byte, c peer.Certificate) client.Certificate {
+	n := c.Edition
+	signatures, _ := role.UnpackSignatures(n.Signatures) // The peer has just checked them.
+	return client.Certificate{
+		Standing: s, Entry: Entries([]list.Entry{c.Entry})[0],
+		Network: network[:], RosterVersion: c.RosterVersion, Beacon: c.Beacon, Jurors: c.Jurors,
+		Edition: client.Edition{
+			Epoch: n.Epoch, Slot: n.Slot, Editor: n.Author, Entries: n.Body,
+			Votes: each(signatures, func(s role.Signature) client.Vote {
+				return client.Vote{Juror: uint32(s.Signer), Signature: s.Bytes}
+			}),
+		},
+	}
 }
 
 // Report converts a peer's own report.

@@ -49,6 +49,10 @@ var calls = []struct {
 	{"unclean path", nil, "GET /v1//popular", 404, "openapi.json"},
 	{"wrong method", nil, "GET /v1/observations", 405, "takes POST"},
 
+	{"certificate", stale, "GET /v1/items/$A/certificate", 200, `"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6,"network"`},
+	{"certificate, lost", nil, "GET /v1/items/$B/certificate", 404, "ask another node"},
+	{"certificate, not listed", nil, "GET /v1/items/$C/certificate", 404, "not on this node's list"},
+
 	{"batch", nil, `POST /v1/lookups {"fingerprints":["zz","$B"]}`, 200, `in hex"},{"fingerprint":"$B","scheme":"stamp","status":"popular","count":4`},
 	{"batch too long", nil, `POST /v1/lookups {"fingerprints":[` + strings.Repeat(`"",`, maxBatch) + `""]}`, 413, "at most 10000"},
 	{"batch of an unknown scheme", nil, `POST /v1/lookups {"fingerprints":[],"scheme":"x"}`, 400, "no scheme"},

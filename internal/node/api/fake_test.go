@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/peer"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // fake is a node in epoch 7 that lists $A and $B, and has saved its report of $A.
@@ -100,6 +101,11 @@ func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64
 	}
 	m.f.accepted = true
 	return 7, m.f.observeErr
+}
+
+func (m machine) Certificate(item evidence.Item) (peer.Certificate, bool) {
+	entry, _ := m.f.list.Lookup(item)
+	return peer.Certificate{Entry: entry, Jurors: 1, Edition: &wire.Notice{Epoch: 6, Signatures: make([]byte, 65)}}, item == stamped(0xaa)
 }
 
 func (m machine) Report(item evidence.Item, epoch uint64) (peer.Report, bool) {

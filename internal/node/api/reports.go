@@ -29,6 +29,23 @@ func (s *server) report(r *http.Request) (any, error) {
 	return answer.Report(s.standing(), report), nil
 }
 
+func (s *server) certificate(r *http.Request) (any, error) {
+	item, err := s.pathItem(r)
+	if err != nil {
+		return nil, err
+	}
+	var certificate peer.Certificate
+	var found bool
+	s.node.With(func(_ clock.Time, m peer.Machine) { certificate, found = m.Certificate(item) })
+	if found {
+		return answer.Certificate(s.standing(), s.genesis.ID(), certificate), nil
+	}
+	if _, listed := s.node.List().Lookup(item); listed {
+		return nil, refuse(http.StatusNotFound, "this node lists %v, but its log no longer has the edition; ask another node", item)
+	}
+	return nil, refuse(http.StatusNotFound, "%v is not on this node's list", item)
+}
+
 func (s *server) tally(r *http.Request) (any, error) {
 	item, epoch, err := s.itemInEpoch(r)
 	if err != nil {

@@ -54,6 +54,12 @@ func routes() []route {
 		id: "lookup", summary: "Ask whether an item is popular",
 		params: []param{fingerprintParam, schemeParam}, answer: client.Item{},
 	}, {
+		method: http.MethodGet, path: "/v1/items/{fingerprint}/certificate", handle: (*server).certificate,
+		id: "certificate", summary: "Read the jury's certificate of a listed item",
+		description: "tallyfold verify checks the answer offline. A stale node gives what it has.",
+		params:      []param{fingerprintParam, schemeParam}, answer: client.Certificate{},
+		refusals: map[int]string{http.StatusNotFound: "The node does not list the item, or has lost the edition that does."},
+	}, {
 		method: http.MethodPost, path: "/v1/lookups", handle: (*server).lookups,
 		id: "lookups", summary: "Ask whether each of many items is popular",
 		request: client.Lookups{}, answer: client.Results{},

@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+func TestExportedFilesAreVerifiedOffline(t *testing.T) {
+	t.Parallel()
+	n := start(t, usualEpoch)
+	spam, files := newMessage("spam"), t.TempDir()
+	epoch := n.deliver(spam, client.WaitSaved, 1, 2, 3, 4)
+	n.awaitListed(0, spam, threshold)
+
+	expect := func(want string, fails bool, args ...string) {
+		t.Helper()
+		output, err := n.tallyfold("", append(args, "--dir", n.node(0).Dir)...)
+		if (err != nil) != fails || !regexp.MustCompile(want).MatchString(output) {
+			t.Errorf("tallyfold %v: %v\n%swant %s", args, err, output, want)
+		}
+	}
+	path := filepath.Join(files, "certificate.json")
+	expect(`Scheme: +stamp(?s:.*)4 holders, counted in epoch(?s:.*)4 of that epoch's 7 jurors`, false, "explain", spam.fingerprint, "--out", path)
+	expect(`not on this node's list`, true, "explain", newMessage("letter").fingerprint)
+	certificate, err := os.ReadFile(path)
+	n.must(err)
+	report := n.download(fmt.Sprintf("%s/v1/reports/%s?epoch=%d", n.API(1), spam.fingerprint, epoch))
+	n.each(n.Kill, 0, 1, 2, 3, 4, 5, 6)
+
+	for _, tc := range []struct {
+		file           []byte
+		old, new, want string
+	}{
+		{certificate, "", "", `^Valid: stamp:` + spam.fingerprint + ` was listed with 4 holders`},
+		{certificate, `"count": 4`, `"count": 40`, `not valid: the edition does not list`},
+		{certificate, `"entries": "`, `"entries": "AAAA`, `not valid: the signature of peer \d is not for this edition`},
+		{report, "", "", `^Valid: peer 1 held stamp:` + spam.fingerprint},
+		{report, `"holder":1`, `"holder":2`, `not valid: the evidence is not signed`},
+		{report, `"root":"`, `"root":"00`, `not valid: the Merkle path`},
+	} {
+		n.must(os.WriteFile(path, []byte(strings.Replace(string(tc.file), tc.old, tc.new, 1)), 0o600))
+		expect(tc.want, tc.old != "", "verify", path)
+	}
+}
+
+func (n network) download(url string) []byte {
+	n.t.Helper()
+	response, err := http.Get(url)
+	n.must(err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	n.must(err)
+	return body
+}

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/node/disk"
+)
+
+// schemeMeanings says how far a listing under each scheme can be believed.
+var schemeMeanings = map[string]string{
+	"stamp": "a source that genesis trusts signed each delivery",
+	"claim": "the holders' word alone, so enough liars can list anything",
+}
+
+func newExplain() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "explain FINGERPRINT",
+		Short: "Ask a node why an item is listed, and export the certificate",
+		Args:  cobra.ExactArgs(1),
+	}
+	a := newAsker(cmd)
+	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: the network's first)")
+	out := cmd.Flags().String("out", "", "write the certificate to this `file`, which tallyfold verify can check")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		certificate, err := ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Certificate, error) {
+			return c.Certificate(ctx, args[0], *scheme)
+		}, showCertificate)
+		if err != nil || *out == "" {
+			return err
+		}
+		text, err := json.MarshalIndent(certificate, "", "  ")
+		if err != nil {
+			return err
+		}
+		return disk.Write(*out, append(text, '\n'), disk.Public)
+	}
+	return cmd
+}
+
+func showCertificate(w io.Writer, c client.Certificate) {
+	jurors := make([]string, len(c.Edition.Votes))
+	for i, vote := range c.Edition.Votes {
+		jurors[i] = fmt.Sprint(vote.Juror)
+	}
+	fmt.Fprintf(w, "Item:\t%s\n", c.Fingerprint)
+	fmt.Fprintf(w, "Scheme:\t%s: %s\n", c.Scheme, schemeMeanings[c.Scheme])
+	fmt.Fprintf(w, "Count:\t%d holders, counted in epoch %d\n", c.Count, c.CountedIn)
+	fmt.Fprintf(w, "Proposed by:\tpeer %d, in slot %d of epoch %d\n", c.Edition.Editor, c.Edition.Slot, c.Edition.Epoch)
+	fmt.Fprintf(w, "Certified by:\t%d of that epoch's %d jurors, under roster %d\n", len(jurors), c.Jurors, c.RosterVersion)
+	fmt.Fprintf(w, "Signers:\t%s\n", strings.Join(jurors, " "))
+	fmt.Fprintln(w, describeStanding(c.Standing))
+}

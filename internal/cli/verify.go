@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/verify"
+)
+
+func newVerify() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "verify FILE --dir DIR",
+		Short: "Check a certificate, or a saved report's receipts, without asking any node",
+		Long:  "FILE is from `tallyfold explain --out`, or is an answer of GET /v1/reports/{fingerprint}.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			g, chain, err := home.ReadChain(dir)
+			if err != nil {
+				return err
+			}
+			data, err := disk.Read(args[0], verify.MaxFileBytes)
+			if err != nil {
+				return err
+			}
+			shown, err := verify.New(g, chain).File(data)
+			if err != nil {
+				return fmt.Errorf("%s is not valid: %w", args[0], err)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Valid: %s.\n", shown)
+			return nil
+		},
+	}
+	requireString(cmd, &dir, "dir", "any folder with the network's genesis.json and rosters/")
+	return cmd
+}
