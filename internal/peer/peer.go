@@ -55,7 +55,7 @@ func New(cfg Config, now clock.Time) (*Peer, error) {
 	}
 	p := &Peer{
 		kit: kit, log: cfg.Log, keeper: keeper.New(kit, cfg.Beacon, cfg.Shares),
-		standing: newStanding(kit), links: links{missed: map[roster.ID]bool{}},
+		links:  links{missed: map[roster.ID]bool{}},
 		chores: post.Meter[roster.ID]{PerSecond: choresPerSecond},
 	}
 	p.holder = holder.New(kit, p.tipOff)

@@ -20,23 +20,13 @@ const (
 // standing works out the Standing.
 type standing struct {
 	Standing
-	// floor is an epoch that no answer before this start can have passed: no
-	// beacon is made ahead of the keepers' clocks. So an empty or old disk
-	// cannot take the epoch back.
-	floor    uint64
 	logged   uint64
 	mark     role.Mark // of the record of `logged`
 	recovery pull.Recovery
 	heard    []time.Duration
 }
 
-func newStanding(k *role.Kit) standing {
-	return standing{floor: k.Genesis.EpochAt(k.Now.Wall.Add(clock.Skew))}
-}
-
-func (s *standing) replay(answered uint64) {
-	s.floor, s.logged = max(s.floor, answered), max(s.logged, answered)
-}
+func (s *standing) replay(answered uint64) { s.logged = max(s.logged, answered) }
 
 // Standing returns the peer's epoch, and what tells whether it is stale.
 func (p *Peer) Standing() Standing { return p.standing.Standing }
@@ -94,8 +84,13 @@ func (p *Peer) certified() *term {
 }
 
 // caughtUp says whether a peer that has just started may answer with a term's epoch.
-// A slow clock lowers the floor, so it also waits for the newest beacon's epoch.
 func (p *Peer) caughtUp(t *term) bool {
-	s := &p.standing
-	return !s.Gaps && t.Epoch >= max(s.floor, p.newest()) && t.latest.made.After(p.kit.Now.Wall.Add(-p.kit.Now.Mono))
+	s, k := &p.standing, p.kit
+	// The start is dated by the clock as it is now, so that putting a fast one right takes effect.
+	started := k.Now.Wall.Add(-k.Now.Mono)
+	// No answer before the start can have passed the floor, as no beacon is made ahead
+	// of the keepers' clocks. So an empty or old disk cannot take the epoch back.
+	// The newest beacon stands in for a clock that is slow.
+	floor := max(s.logged, k.Genesis.EpochAt(started.Add(clock.Skew)), p.newest())
+	return !s.Gaps && t.Epoch >= floor && t.latest.made.After(started)
 }

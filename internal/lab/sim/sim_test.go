@@ -42,7 +42,7 @@ var regressions = []struct {
 	seed uint64
 	what string
 }{
-	{56, "a slow clock and an empty disk took the epoch back"},
+	{56, "a slow clock and an empty disk took the epoch back; a fast one at a start kept the peer out after it was put right"},
 }
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
