@@ -42,7 +42,21 @@ func Decode(b []byte) (Kind, error) {
 	if err := m.UnmarshalVTUnsafe(b); err != nil {
 		return nil, fmt.Errorf("decoding a message: %w", err)
 	}
+	dropUnknown(m.Kind)
 	return m.Kind, nil
+}
+
+// dropUnknown strips the messages that are logged or passed on as they came.
+// No signature covers an unknown field, so a liar could pad them to the limit.
+func dropUnknown(k Kind) {
+	switch m := k.(type) {
+	case *Message_Beacon:
+		m.Beacon.unknownFields = nil
+	case *Message_Notice:
+		m.Notice.unknownFields = nil
+	case *Message_Receipts:
+		m.Receipts.unknownFields = nil
+	}
 }
 
 // DecodeRecord is the inverse of EncodeRecord.
