@@ -167,11 +167,24 @@ func (p *Peer) drain() {
 	}
 }
 
+// forLaneEnd is true of messages that spend a share of their origin's. Were they
+// taken off other members' lanes, one lying mate could spend it at every member.
+func forLaneEnd(k wire.Kind) bool {
+	switch k.(type) {
+	case *wire.Message_Reports, *wire.Message_Tips, *wire.Message_Proofs:
+		return true
+	}
+	return false
+}
+
 func (p *Peer) takeDelivery(s *seat, d post.Delivery) {
 	router := s.router
 	k, err := wire.Decode(d.Message)
 	if err != nil {
 		router.Close(d.Flow)
+	}
+	if forLaneEnd(k) && router.At(router.Home.Committee, d.Flow.Lane) != router.Self {
+		return
 	}
 	switch m := k.(type) {
 	case *wire.Message_Tips:

@@ -72,7 +72,7 @@ func (s *Spotter) share(items []evidence.Item) {
 	for i, ok := range s.check(reports) {
 		if !ok {
 			slots[i].state = void
-			s.router.Close(post.Flow{Origin: reports[i].Holder, Lane: s.router.Home.Seat})
+			s.router.Close(post.Flow{Origin: reports[i].Holder, Lane: int(slots[i].lane)})
 			continue
 		}
 		slots[i].state = checked

@@ -25,6 +25,7 @@ type slot struct {
 	next     uint32
 	holder   roster.ID
 	state    state
+	lane     uint8 // that it came down, if it is unchecked: a stand-in serves two
 	evidence [evidence.MaxBytes]byte
 }
 
@@ -36,11 +37,11 @@ const (
 	void
 )
 
-func (t *table) add(key uint64, r evidence.Report, st state) {
+func (t *table) add(key uint64, r evidence.Report, st state, lane int) {
 	if t.slots%blockSlots == 0 {
 		t.blocks = append(t.blocks, make([]slot, blockSlots))
 	}
-	t.blocks[t.slots/blockSlots][t.slots%blockSlots] = slot{t.first[key], r.Holder, st, [evidence.MaxBytes]byte(r.Evidence)}
+	t.blocks[t.slots/blockSlots][t.slots%blockSlots] = slot{t.first[key], r.Holder, st, uint8(lane), [evidence.MaxBytes]byte(r.Evidence)}
 	t.slots++
 	t.first[key] = t.slots
 }

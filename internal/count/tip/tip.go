@@ -123,7 +123,7 @@ func (s *Spotter) TakeTips(f post.Flow, packed []byte) {
 		}
 		if tips, wanted := s.wants(report); wanted && from(tips, report.Holder) == nil {
 			if t := s.tables[len(s.tables)-1]; t.holders.Take(report.Holder) {
-				s.keep(t, report, unchecked, len(tips))
+				s.keep(t, report, unchecked, f.Lane, len(tips))
 			}
 		}
 	}
@@ -151,7 +151,7 @@ func (s *Spotter) TakeShared(mate roster.ID, packed []byte) {
 			return
 		}
 		t.mates.Take(mate)
-		s.keep(t, report, checked, s.threshold) // The mate has half of the threshold, so what is here matters.
+		s.keep(t, report, checked, 0, s.threshold) // The mate has half of the threshold, so what is here matters.
 	}
 }
 
@@ -163,8 +163,8 @@ func (s *Spotter) wants(r evidence.Report) (tips []*slot, wanted bool) {
 	return tips, len(tips) == 0 || len(tips) < 4*s.threshold && !s.listed(r.Item)
 }
 
-func (s *Spotter) keep(t *table, r evidence.Report, st state, others int) {
-	if t.add(s.key(r.Item), r, st); 2*(others+1) >= s.threshold {
+func (s *Spotter) keep(t *table, r evidence.Report, st state, lane, others int) {
+	if t.add(s.key(r.Item), r, st, lane); 2*(others+1) >= s.threshold {
 		s.stirred = append(s.stirred, r.Item)
 	}
 }
