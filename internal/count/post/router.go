@@ -17,8 +17,17 @@ type Flow struct {
 	Lane   int
 }
 
-// flowBytesPerSecond is many times what the largest honest relay sends down a lane.
-const flowBytesPerSecond = 1 << 20
+const (
+	// flowBytesPerSecond is many times what the largest honest relay sends down a lane.
+	flowBytesPerSecond = 1 << 20
+	// linkBytesPerSecond bounds the parcels put on one link, which would be reset if it could not carry them.
+	// It is under half of what a link reads, since two seconds' allowance can be spent back to back.
+	linkBytesPerSecond = 1152 << 10
+	// trickleBytesPerSecond is what each flow may still put on a full link: enough for votes, shares and a first proof.
+	trickleBytesPerSecond = 2 << 10
+	// maxToAllBytes bounds a parcel that is copied to every member. It has room for a share or a question.
+	maxToAllBytes = 512
+)
 
 // Address is where in a committee a parcel ends.
 type Address struct {
@@ -58,6 +67,8 @@ type Router struct {
 	office    *Office
 	closed    map[Flow]bool
 	meter     Meter[Flow]
+	carried   Meter[roster.ID]
+	trickled  Meter[Flow]
 	delivered []Delivery
 }
 
@@ -70,6 +81,7 @@ func NewRouter(o *Office, l *overlay.Layout, self roster.ID) *Router {
 	return &Router{
 		Layout: l, Self: self, Home: home, Mates: slices.Delete(l.Members(home.Committee), home.Seat, home.Seat+1),
 		office: o, closed: map[Flow]bool{}, meter: Meter[Flow]{PerSecond: flowBytesPerSecond},
+		carried: Meter[roster.ID]{PerSecond: linkBytesPerSecond}, trickled: Meter[Flow]{PerSecond: trickleBytesPerSecond},
 	}
 }
 
@@ -141,23 +153,31 @@ func (r *Router) Carry(p *wire.Parcel, encoded []byte) {
 
 // pass is what the member that serves the parcel's lane does with it.
 func (r *Router) pass(p *wire.Parcel, encoded []byte) {
-	h := Lazy
-	if p.Urgent {
-		h = Now
-	}
 	home := r.Home.Committee
 	switch seat := int(p.To) - toSeat; {
 	case int(p.Committee) != home:
-		r.office.Send(r.At(r.Toward(home, int(p.Committee)), int(p.Lane)), encoded, h)
-	case p.To == toAll:
+		r.forward(r.At(r.Toward(home, int(p.Committee)), int(p.Lane)), p, encoded)
+	case p.To == toAll && len(encoded) <= maxToAllBytes:
 		for _, mate := range r.Mates {
-			r.office.Send(mate, encoded, h)
+			r.forward(mate, p, encoded)
 		}
 		r.deliver(p)
 	case p.To == toLane || seat == r.Home.Seat:
 		r.deliver(p)
 	case seat >= 0 && seat < r.Size(home):
-		r.office.Send(r.At(home, seat), encoded, h)
+		r.forward(r.At(home, seat), p, encoded)
+	}
+}
+
+// forward puts a parcel on a link, or drops it if there is no room.
+func (r *Router) forward(to roster.ID, p *wire.Parcel, encoded []byte) {
+	h, size := Lazy, len(encoded)
+	if p.Urgent {
+		h = Now
+	}
+	if r.carried.Allow(r.office.now, to, size) ||
+		size <= trickleBytesPerSecond && r.trickled.Allow(r.office.now, Flow{roster.ID(p.Origin), int(p.Lane)}, size) {
+		r.office.Send(to, encoded, h)
 	}
 }
 
