@@ -77,7 +77,7 @@ func newOutbox(h *Holder, v *role.View) *Outbox {
 	return &Outbox{
 		View: v, holder: h, ticked: v.Now.Mono,
 		byItem: map[evidence.Item]*report{}, byDigest: map[uint64]*report{}, parcels: map[parcelKey][]byte{},
-		placements: placements{byRoot: map[uint64]*placement{}, byCommittee: map[int]*probing{}},
+		placements: placements{byRoot: map[rootIn]*placement{}, byCommittee: map[int]*probing{}},
 	}
 }
 

@@ -20,15 +20,20 @@ const (
 
 // placements are the bundles that are said to have this peer's reports.
 type placements struct {
-	byRoot      map[uint64]*placement
+	byRoot      map[rootIn]*placement
 	byCommittee map[int]*probing
 	committees  []*probing
 	due         time.Duration // the soonest of theirs
 }
 
-type placement struct {
+// rootIn names a bundle. The same reports make the same root in any committee.
+type rootIn struct {
 	committee int
-	reports   []*report
+	root      uint64
+}
+
+type placement struct {
+	reports []*report
 	// asked has a bit for each lane that may yet say that it is missing, so
 	// that a liar gets no more than one copy for each probe.
 	asked   uint64
@@ -43,12 +48,14 @@ type probing struct {
 	lane         int // where the next reprobe starts
 }
 
-func (ps *placements) add(o *Outbox, p opened) {
+// add has a root probed for some of its reports. It may be known already: a liar's tree can have several leaves for one holder.
+func (ps *placements) add(o *Outbox, p opened, reports []*report) {
 	root := evidence.Short(p.root)
-	if ps.byRoot[root] != nil {
-		return
+	key := rootIn{p.committee, root}
+	if ps.byRoot[key] == nil {
+		ps.byRoot[key] = &placement{}
 	}
-	ps.byRoot[root] = &placement{committee: p.committee, reports: p.reports}
+	ps.byRoot[key].reports = append(ps.byRoot[key].reports, reports...)
 	c := ps.byCommittee[p.committee]
 	if c == nil {
 		c = &probing{committee: p.committee, lane: o.Random.IntN(o.Layout.Lanes()), reprobe: o.Now.Mono + o.Genesis.Epoch}
@@ -91,7 +98,7 @@ func (o *Outbox) ask(c *probing, roots []uint64, width int) {
 		mask |= 1 << (lanes[i] % 64)
 	}
 	for _, root := range roots {
-		o.placements.byRoot[root].asked |= mask
+		o.placements.byRoot[rootIn{c.committee, root}].asked |= mask
 	}
 	o.Router.Send(post.ToLane(c.committee), &wire.Message_Probe{Probe: &wire.Roots{Epoch: o.Epoch, Roots: roots}}, post.Lazy, lanes...)
 }
@@ -99,18 +106,19 @@ func (o *Outbox) ask(c *probing, roots []uint64, width int) {
 // TakeMissing sends reports again to a member that does not have their bundle.
 func (o *Outbox) TakeMissing(f post.Flow, w *wire.Roots) {
 	bit := uint64(1) << (f.Lane % 64)
+	member, _ := o.Layout.Place(f.Origin)
 	for _, root := range w.Roots {
-		p := o.placements.byRoot[root]
-		if p == nil || p.asked&bit == 0 || o.Layout.At(p.committee, f.Lane) != f.Origin {
+		p := o.placements.byRoot[rootIn{member.Committee, root}]
+		if p == nil || p.asked&bit == 0 || o.Layout.At(member.Committee, f.Lane) != f.Origin {
 			continue
 		}
 		p.asked &^= bit
 		for _, r := range p.reports {
-			o.pack(parcelKey{p.committee, f.Lane, true}, r)
+			o.pack(parcelKey{member.Committee, f.Lane, true}, r)
 		}
 		o.Counters["reports_resent"] += uint64(len(p.reports))
 		if p.missing++; p.missing == o.Layout.Lanes()/3+1 {
-			o.reroute(p.committee, o.route(p.committee), 2) // Its lane ends at a member that keeps bundles from the honest.
+			o.reroute(member.Committee, o.route(member.Committee), 2) // Its lane ends at a member that keeps bundles from the honest.
 		}
 	}
 }

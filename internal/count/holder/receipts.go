@@ -93,8 +93,10 @@ func (o *Outbox) ReplayReceipts(w *wire.Receipts, at role.Extent) {
 
 // place notes that reports are in a bundle, which is saved if its receipts are
 // in the log. It says whether that is news.
-func (o *Outbox) place(p opened, receipts role.Extent) (news bool) {
+func (o *Outbox) place(p opened, receipts role.Extent) bool {
+	var placed []*report // once each, however often a liar names them
 	for _, r := range p.reports {
+		news := false
 		attempt, ours := o.Attempt(r.item, p.committee)
 		if !ours {
 			continue
@@ -113,11 +115,14 @@ func (o *Outbox) place(p opened, receipts role.Extent) (news bool) {
 				o.retry(r)
 			}
 		}
+		if news {
+			placed = append(placed, r)
+		}
 	}
-	if news {
-		o.placements.add(o, p)
+	if placed != nil {
+		o.placements.add(o, p, placed)
 	}
-	return news
+	return placed != nil
 }
 
 // State is all that is known of one report.
