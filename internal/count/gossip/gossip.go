@@ -51,6 +51,8 @@ type Store interface {
 	Load(id pull.ID) *wire.Notice
 	// Reaches says whether the topic is for a peer.
 	Reaches(roster.ID) bool
+	// Slots returns how many notices the epoch has room for.
+	Slots() int
 }
 
 const (
@@ -83,7 +85,7 @@ func New(v *role.View, topic wire.Topic, store Store) *Spread {
 		View: v, Recovered: func() {}, store: store,
 		have: map[pull.ID]bool{}, ignored: map[pull.ID]bool{}, convicted: map[roster.ID]bool{},
 	}
-	s.Pull = pull.New(v, pull.Config{Topic: topic, Timeout: askTimeout, Has: s.has, Load: s.load})
+	s.Pull = pull.New(v, pull.Config{Topic: topic, Timeout: askTimeout, MaxOffers: store.Slots(), Has: s.has, Load: s.load})
 	return s
 }
 

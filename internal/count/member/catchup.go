@@ -78,8 +78,7 @@ func (m *Member) Damaged(at role.Extent) {
 	m.Tally.Forget(m.bundles[short(m.order[i])].at)
 	delete(m.bundles, short(m.order[i]))
 	m.order = slices.Delete(m.order, i, i+1)
-	m.recovery = pull.Recovery{}
-	m.recovery.Progress(m.Now.Mono)
+	m.recovery = pull.Begin(m.Now.Mono)
 	for seat := range m.mates {
 		m.mates[seat].offeredAll = false
 	}

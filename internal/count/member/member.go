@@ -62,9 +62,19 @@ type unsigned struct {
 }
 
 type mate struct {
-	vouched, fetched int // reports taken from it
+	vouched, fetched intake
 	convicted        bool
 	offeredAll       bool
+}
+
+// intake is what has been taken from a mate. Bundles are counted too: each
+// costs a signature, and a place in what is offered to a mate that catches up.
+type intake struct{ reports, bundles int }
+
+// laneBundles bounds the bundles that an honest member makes for one epoch, in all the time that it keeps it.
+func (m *Member) laneBundles() int {
+	kept := time.Duration(m.Genesis.Retain+2) * m.Genesis.Epoch
+	return int(kept/m.BundleEvery()) + m.quota.Total()/(bundle.MaxReports-checkBatch)
 }
 
 // New starts an epoch's work. A peer that was there when it began has missed nothing.
@@ -74,8 +84,11 @@ func New(v *role.View, wasThere bool) *Member {
 		bundles: map[uint64]stored{}, mates: make([]mate, v.Layout.Lanes()),
 	}
 	m.Tally = tally.New(v, m)
-	m.pull = pull.New(v, pull.Config{Topic: wire.Topic_TOPIC_BUNDLES, Timeout: time.Second, Has: m.has, Load: m.load})
-	if wasThere {
+	m.pull = pull.New(v, pull.Config{
+		Topic: wire.Topic_TOPIC_BUNDLES, Timeout: time.Second, Has: m.has, Load: m.load,
+		MaxOffers: (1 + fetchedLanes/3) * v.Layout.Lanes() * m.laneBundles(), // A third may have fed it junk.
+	})
+	if m.recovery = pull.Begin(v.Now.Mono); wasThere {
 		m.recovery = pull.Done()
 	}
 	return m
@@ -87,7 +100,9 @@ func (m *Member) Ready() bool { return m.recovery.Finished() }
 // Tick does what is due.
 func (m *Member) Tick() {
 	m.pull.Tick()
-	m.recovery.Step(m.Kit, m.behind)
+	if !m.Ready() && !m.pull.Lacks(len(m.Router.Mates)/2, 0) {
+		m.recovery.Step(m.Kit, m.behind)
+	}
 	if m.Ready() {
 		m.sign()
 	}
@@ -109,14 +124,15 @@ func (m *Member) TakeBundle(from roster.ID, w *wire.Bundle) error {
 		m.Forged(tally.Source(place.Seat))
 		return err
 	}
-	source, taken, limit := tally.Source(place.Seat), &sender.vouched, m.quota.Total()
+	source, taken, lanes := tally.Source(place.Seat), &sender.vouched, 1
 	if w.Asked {
 		if !m.pull.Asked(pull.ID(b.Root[:]), from) {
 			return nil
 		}
-		source, taken, limit = tally.Unvouched, &sender.fetched, fetchedLanes*m.quota.Total()
+		source, taken, lanes = tally.Unvouched, &sender.fetched, fetchedLanes
 	}
-	if *taken += len(b.Reports); *taken > limit {
+	taken.reports, taken.bundles = taken.reports+len(b.Reports), taken.bundles+1
+	if taken.reports > lanes*m.quota.Total() || taken.bundles > lanes*m.laneBundles() {
 		m.Counters["bundles_over_quota"]++
 		return nil
 	}

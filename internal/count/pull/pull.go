@@ -19,14 +19,14 @@ import (
 type ID [16]byte
 
 const (
-	// maxOffers bounds what one source can have us want; more is ignored.
-	maxOffers = 1 << 13
 	// maxAsked bounds what one source is asked for at once.
 	maxAsked = 32
 	// maxOwed bounds what one neighbour can be waiting for; more is ignored.
 	maxOwed = 1 << 10
 	// serveBytesPerTick is one neighbour's share of our uplink.
 	serveBytesPerTick = 128 << 10
+	// repeatBytesPerSecond is its share for what it has had before, as an honest one seldom has.
+	repeatBytesPerSecond = 32 << 10
 	// unreliable is how many asks in a row a source must fail to be treated as a liar.
 	unreliable = 3
 )
@@ -36,7 +36,9 @@ type Config struct {
 	Topic wire.Topic
 	// Timeout is how long a source has before the next is asked.
 	Timeout time.Duration
-	Has     func(ID) bool
+	// MaxOffers is as much as an honest source can have. More is ignored.
+	MaxOffers int
+	Has       func(ID) bool
 	// Load returns the encoded message that answers an ask, or nil.
 	Load func(ID) []byte
 }
@@ -49,6 +51,13 @@ type Queue struct {
 	order   []*want
 	sources map[roster.ID]*source
 	owed    map[roster.ID][]ID
+	served  map[serving]bool
+	repeats post.Meter[roster.ID]
+}
+
+type serving struct {
+	to roster.ID
+	id ID
 }
 
 type want struct {
@@ -57,15 +66,23 @@ type want struct {
 	tried    []roster.ID // the last is being waited for, if asked is set
 	asked    bool
 	backlog  bool
-	since    time.Duration
+	offers   []offer // each neighbour's first
 	deadline time.Duration
+}
+
+type offer struct {
+	by roster.ID
+	at time.Duration
 }
 
 type source struct{ offers, asked, failures int }
 
 // New returns an empty queue.
 func New(v *role.View, c Config) *Queue {
-	return &Queue{Config: c, view: v, wants: map[ID]*want{}, sources: map[roster.ID]*source{}, owed: map[roster.ID][]ID{}}
+	return &Queue{
+		Config: c, view: v, wants: map[ID]*want{}, sources: map[roster.ID]*source{}, owed: map[roster.ID][]ID{},
+		served: map[serving]bool{}, repeats: post.Meter[roster.ID]{PerSecond: repeatBytesPerSecond},
+	}
 }
 
 // Offering returns the message that offers ids; all says that we have no others.
@@ -92,17 +109,20 @@ func (q *Queue) Offered(from roster.ID, o *wire.Offer) {
 		q.sources[from] = s
 	}
 	now := q.view.Now.Mono
-	for ids := o.Ids; len(ids) >= len(ID{}) && s.offers < maxOffers; ids = ids[len(ID{}):] {
+	for ids := o.Ids; len(ids) >= len(ID{}) && s.offers < q.MaxOffers; ids = ids[len(ID{}):] {
 		id := ID(ids)
 		if q.Has(id) {
 			continue
 		}
 		w := q.wants[id]
 		if w == nil {
-			w = &want{id: id, since: now, deadline: now}
+			w = &want{id: id, deadline: now}
 			q.wants[id], q.order = w, append(q.order, w)
 		}
 		w.backlog = w.backlog || o.All
+		if !slices.ContainsFunc(w.offers, func(o offer) bool { return o.by == from }) {
+			w.offers = append(w.offers, offer{from, now})
+		}
 		if !slices.Contains(w.untried, from) && (o.All || !slices.Contains(w.tried, from)) {
 			w.untried = append(w.untried, from)
 			s.offers++
@@ -197,7 +217,8 @@ func (q *Queue) advance(w *want, asks map[roster.ID][]ID) {
 	for i, id := range w.untried {
 		s := q.sources[id]
 		room := s.asked < maxAsked && (s.failures < unreliable || s.asked < maxAsked/8)
-		if cost := s.failures*maxAsked + s.asked; room && (best < 0 || cost < least) {
+		// Equals are drawn by lot: liars can always be the first to offer.
+		if cost := (s.failures*maxAsked+s.asked)<<8 | q.view.Random.IntN(1<<8); room && (best < 0 || cost < least) {
 			best, least = i, cost
 		}
 	}
@@ -217,9 +238,16 @@ func (q *Queue) advance(w *want, asks map[roster.ID][]ID) {
 
 func (q *Queue) serve(to roster.ID) {
 	for sent := 0; len(q.owed[to]) > 0 && sent < serveBytesPerTick; q.owed[to] = q.owed[to][1:] {
-		if message := q.Load(q.owed[to][0]); message != nil {
+		s := serving{to, q.owed[to][0]}
+		if q.served[s] && !q.repeats.Allow(q.view.Now.Mono, to, 0) {
+			return
+		}
+		if message := q.Load(s.id); message != nil {
+			if q.served[s] {
+				q.repeats.Allow(q.view.Now.Mono, to, len(message))
+			}
 			q.view.Office.Send(to, message, post.Now)
-			sent += len(message)
+			q.served[s], sent = true, sent+len(message)
 		}
 	}
 }
@@ -229,15 +257,10 @@ func (q *Queue) Backlog() bool {
 	return slices.ContainsFunc(q.order, func(w *want) bool { return w.backlog && q.wants[w.id] == w })
 }
 
-// Lacks says whether more than so many neighbours have offered something that has been wanted for that long.
+// Lacks says whether something has not come that more than so many neighbours
+// offered that long ago. The first offer says nothing: it may be a liar's, made before there was anything to fetch.
 func (q *Queue) Lacks(neighbours int, longer time.Duration) bool {
 	return slices.ContainsFunc(q.order, func(w *want) bool {
-		return q.view.Now.Mono-w.since > longer && q.wants[w.id] == w && w.offeredByOver(neighbours)
+		return len(w.offers) > neighbours && q.view.Now.Mono-w.offers[neighbours].at >= longer && q.wants[w.id] == w
 	})
-}
-
-// offeredByOver counts a neighbour once, however often it has offered.
-func (w *want) offeredByOver(neighbours int) bool {
-	return len(w.untried)+len(w.tried) > neighbours &&
-		len(slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.untried, w.tried))))) > neighbours
 }

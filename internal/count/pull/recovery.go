@@ -8,12 +8,20 @@ import (
 
 // Recovery follows a peer's fetching of what it missed while it was down or cut off.
 type Recovery struct {
-	done     bool
-	progress time.Duration
+	done            bool
+	began, progress time.Duration
 }
 
-// recoveryStall is for how long offers that nobody honours can hold a recovery up.
-const recoveryStall = 2 * time.Second
+const (
+	// recoveryStall is for how long offers that nobody honours can hold a recovery up.
+	recoveryStall = 2 * time.Second
+	// recoveryLimit is for how long any can, since one liar can always have a little more.
+	// After that only what most neighbours offer is waited for: see Queue.Lacks.
+	recoveryLimit = 5 * time.Second
+)
+
+// Begin returns a recovery that starts now.
+func Begin(now time.Duration) Recovery { return Recovery{began: now, progress: now} }
 
 // Done returns a recovery that has nothing to do.
 func Done() Recovery { return Recovery{done: true} }
@@ -26,9 +34,9 @@ func (r *Recovery) Step(k *role.Kit, waiting func() bool) {
 	switch {
 	case r.done:
 	case !k.InTouch:
-		r.progress = k.Now.Mono
+		*r = Begin(k.Now.Mono)
 	default:
-		r.done = !waiting() || k.Now.Mono-r.progress > recoveryStall
+		r.done = !waiting() || k.Now.Mono-r.progress > recoveryStall || k.Now.Mono-r.began > recoveryLimit
 	}
 }
 
