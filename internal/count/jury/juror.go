@@ -41,6 +41,8 @@ type Juror struct {
 	recent   map[pull.ID]heard
 	answered map[uint32]bool // by slot
 	unjudged []*wire.Notice
+	// forgers are the editors that have proposed false evidence. Checking it is dear, so each gets to do it once.
+	forgers map[uint32]bool
 
 	seed          maphash.Seed
 	known, before map[uint64]struct{}
@@ -54,7 +56,7 @@ type heard struct {
 // NewJuror needs the views of earlier epochs, whose proofs may come late. It gives publish the editions that it gets certified.
 func NewJuror(j *Jury, views func(epoch uint64) *role.View, publish func(*wire.Notice)) *Juror {
 	r := &Juror{
-		Jury: j, views: views, recent: map[pull.ID]heard{}, answered: map[uint32]bool{},
+		Jury: j, views: views, recent: map[pull.ID]heard{}, answered: map[uint32]bool{}, forgers: map[uint32]bool{},
 		seed: maphash.MakeSeed(), known: map[uint64]struct{}{},
 	}
 	r.Proposals = gossip.New(j.View, wire.Topic_TOPIC_PROPOSALS, r)
@@ -77,7 +79,7 @@ func (r *Juror) Take(digest [32]byte, n *wire.Notice) gossip.Verdict {
 	if !r.inTurn(n) || len(n.Body) > MaxProposalBytes || !r.Verify(roster.ID(n.Author), ProposalDomain, digest[:], n.Signatures) {
 		return gossip.Forged
 	}
-	if r.answered[n.Slot] || r.Now.Wall.Sub(r.SlotStart(n.Slot)).Abs() > slotTolerance {
+	if r.answered[n.Slot] || r.forgers[n.Author] || r.Now.Wall.Sub(r.SlotStart(n.Slot)).Abs() > slotTolerance {
 		return gossip.Ignored
 	}
 	r.answered[n.Slot], r.recent[pull.ID(digest[:])], r.unjudged = true, heard{n, r.Now.Mono}, append(r.unjudged, n)
@@ -103,7 +105,11 @@ func (r *Juror) Tick() {
 func (r *Juror) judge(n *wire.Notice) {
 	proofs, err := proof.Unpack(n.Body)
 	entries, ok := r.entries(proofs)
-	if err != nil || !ok || len(entries) > MaxEntries || !r.sound(proofs...) {
+	ok = ok && err == nil && len(entries) <= MaxEntries
+	if ok && !r.sound(proofs...) {
+		ok, r.forgers[n.Author] = false, true
+	}
+	if !ok {
 		r.Counters["proposals_refused"]++
 		return
 	}
