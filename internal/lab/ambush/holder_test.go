@@ -1,0 +1,63 @@
+package ambush
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/count/bundle"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+
+	"github.com/transparency-dev/merkle/rfc6962"
+)
+
+// swallowed starts a network in which the liar at the end of a holder's lane to committee 0 keeps its reports.
+func swallowed(t *testing.T) (n *network, liar, holder roster.ID) {
+	n = start(t)
+	layout := n.view(0).Layout
+	liar, holder = layout.At(0, 0), layout.At(1, 0)
+	n.tap = func(from, to roster.ID, k wire.Kind, _ int) bool {
+		_, parcel := k.(*wire.Message_Parcel)
+		return from != holder || to != liar || !parcel
+	}
+	return n, liar, holder
+}
+
+// leafOf returns the hash of a holder's leaf, and how receipts name its reports.
+func leafOf(reports ...evidence.Report) (hash, named []byte) {
+	var digests [][32]byte
+	for _, r := range reports {
+		d := r.Digest()
+		digests, named = append(digests, d), append(named, d[:8]...)
+	}
+	return rfc6962.DefaultHasher.HashLeaf(bundle.Leaf(reports[0].Holder, digests)), named
+}
+
+// A liar's tree can have two leaves for one holder, so one root does not mean one set of reports.
+func TestEveryReportUnderAFalseRootIsSentAgain(t *testing.T) {
+	n, liar, holder := swallowed(t)
+	var hashes, names [2][]byte
+	for i := range 2 {
+		hashes[i], names[i] = leafOf(n.deliver(n.item(evidence.Stamp, 0), holder))
+	}
+	n.tick()
+	for i := range uint32(2) {
+		receipts := &wire.Receipts{Epoch: epoch, Reports: names[i], Index: i, Leaves: 2, Path: hashes[1-i]}
+		n.say(liar, holder, n.parcel(liar, 0, holder, &wire.Message_Receipts{Receipts: receipts}))
+	}
+	n.awaitTallied(n.mates(liar)[0], 2, 26*time.Second)
+}
+
+func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
+	n, liar, holder := swallowed(t)
+	_, named := leafOf(slices.Repeat([]evidence.Report{n.deliver(n.item(evidence.Stamp, 0), holder)}, bundle.MaxReports)...)
+	n.tick()
+	n.say(liar, holder, n.parcel(liar, 0, holder, &wire.Message_Receipts{Receipts: &wire.Receipts{Epoch: epoch, Reports: named, Leaves: 1}}))
+	counters := n.view(holder).Counters
+	n.await("the report to be sent again", 26*time.Second, func() bool { return counters["reports_resent"] > 0 })
+	if resent := counters["reports_resent"]; resent > uint64(len(n.mates(liar))) {
+		t.Errorf("one report was sent again %d times", resent)
+	}
+}
