@@ -116,7 +116,7 @@ func (t *term) takeNotice(from roster.ID, n *wire.Notice) {
 
 func (p *Peer) takeParcel(from roster.ID, parcel *wire.Parcel, encoded []byte) {
 	s := p.seatOf(parcel.RosterVersion)
-	if s == nil || s.router == nil {
+	if s == nil || s.router == nil || len(encoded) > len(parcel.Message)+post.WrappingBytes {
 		return
 	}
 	flow, ok := s.router.Admit(from, parcel)

@@ -79,11 +79,9 @@ func (w *World) Now() clock.Time {
 
 // View returns Epoch as a peer sees it, with an empty log and a link up to each neighbour.
 func (w *World) View(self roster.ID) *role.View {
-	log := Log()
-	Must(log.Replay(func(uint64, int64, []byte) {}))
 	k := &role.Kit{
 		Self: self, Keys: w.Keys[self : self+1], Genesis: w.Genesis, Network: w.Net, Rosters: w.Chain,
-		Random: rand.New(rand.NewPCG(1, uint64(self))), Office: post.NewOffice(), Disk: role.NewDisk(log),
+		Random: rand.New(rand.NewPCG(1, uint64(self))), Office: post.NewOffice(), Disk: role.NewDisk(replayed(Log())),
 		List: list.New(), Now: w.Now(), InTouch: true, Counters: map[string]uint64{},
 	}
 	Pass(k, 0)
@@ -94,8 +92,21 @@ func (w *World) View(self roster.ID) *role.View {
 	return role.NewView(k, Epoch, w.Beacon(Epoch), w.Layout, post.NewRouter(k.Office, w.Layout, self))
 }
 
-// Log returns an empty log in memory.
-func Log() *wal.Log { return Must(wal.Open(memfs.New())) }
+// Log returns a log in memory, not yet replayed, that has these records in Epoch.
+func Log(records ...[]byte) *wal.Log {
+	fs := memfs.New()
+	log := replayed(Must(wal.Open(fs)))
+	for _, record := range records {
+		Must(log.Append(Epoch, record))
+	}
+	Must(0, log.Sync())
+	return Must(wal.Open(fs))
+}
+
+func replayed(log *wal.Log) *wal.Log {
+	Must(log.Replay(func(uint64, int64, []byte) {}))
+	return log
+}
 
 // Pass moves both of a peer's clocks on.
 func Pass(k *role.Kit, d time.Duration) {

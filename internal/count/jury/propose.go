@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -93,7 +94,7 @@ func (e *Editor) propose(slot uint32) {
 
 // TakeVote takes a juror's vote on one of this editor's proposals, one from each flow.
 func (e *Editor) TakeVote(f post.Flow, v *wire.Vote) {
-	if b := e.ballots[v.Slot]; b != nil && e.Has(f.Origin) && b.voted[f] == "" && len(v.Signature) > 0 {
+	if b := e.ballots[v.Slot]; b != nil && e.Has(f.Origin) && b.voted[f] == "" && len(v.Signature) == sig.SignatureSize {
 		b.voted[f] = string(v.Signature)
 		b.Add(role.Signature{Signer: f.Origin, Bytes: v.Signature})
 	}

@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/count/tally"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -168,7 +169,7 @@ func (m *Member) bundleUp() {
 // TakeSeal takes a member's receipt for one of our bundles.
 func (m *Member) TakeSeal(from roster.ID, w *wire.Seal) {
 	place, ok := m.Layout.Place(from)
-	if !ok || place.Committee != m.Router.Home.Committee || m.mates[place.Seat].convicted || len(w.Signature) == 0 {
+	if !ok || place.Committee != m.Router.Home.Committee || m.mates[place.Seat].convicted || len(w.Signature) != sig.SignatureSize {
 		return
 	}
 	for _, s := range m.lane.sealing {

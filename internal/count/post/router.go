@@ -29,6 +29,9 @@ const (
 	maxToAllBytes = 512
 )
 
+// WrappingBytes bounds all of a parcel but its message. It is passed on as it came, so padding would escape the flow's allowance.
+const WrappingBytes = 64
+
 // Address is where in a committee a parcel ends.
 type Address struct {
 	committee int
@@ -139,7 +142,7 @@ func (r *Router) Admit(from roster.ID, p *wire.Parcel) (Flow, bool) {
 	default:
 		previous = r.At(r.Before(origin.Committee, r.Home.Committee), f.Lane)
 	}
-	return f, ok && from == previous && r.meter.Allow(r.office.now, f, len(p.Message)+64)
+	return f, ok && from == previous && r.meter.Allow(r.office.now, f, len(p.Message)+WrappingBytes)
 }
 
 // Carry takes an admitted parcel one step further.

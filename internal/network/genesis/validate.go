@@ -13,6 +13,8 @@ const (
 	MaxSources     = 255
 	MaxJurySize    = 1024
 	maxHops        = 6
+	// A committee can be nearly twice its least size, and a tally keeps a seat in a byte.
+	maxCommitteeSize = 127
 )
 
 var knownSchemes = []string{"stamp", "claim"}
@@ -60,7 +62,7 @@ func (g *Genesis) validateForm() error {
 		{"rare_ppm", g.RarePPM, 0, million},
 		{"hold", g.Hold, 2, 3},
 		{"retain", g.Retain, 1, 1000},
-		{"committee_size", g.CommitteeSize, 1, 256},
+		{"committee_size", g.CommitteeSize, 1, maxCommitteeSize},
 		{"hops", g.Hops, 1, maxHops},
 		{"links", g.Links, 1, 1024},
 		{"jury_size", g.JurySize, 1, MaxJurySize},

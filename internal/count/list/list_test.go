@@ -1,0 +1,78 @@
+package list_test
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/count/counttest"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/list"
+)
+
+func entry(item, count int, epoch uint64) list.Entry {
+	return list.Entry{Item: counttest.Item(item), Count: count, CountedIn: epoch}
+}
+
+var entries = []list.Entry{
+	entry(1, 9, 1), entry(1, 4, 1), entry(1, 5, 2), entry(1, 5, 3),
+	entry(2, 4, 1), entry(2, 7, 2),
+	entry(3, 4, 1),
+	entry(4, 0, 3), // a call
+}
+
+func TestOrderMakesNoDifference(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for expired, want := range map[uint64][]list.Entry{
+		1: {entry(1, 9, 1), entry(2, 7, 2), entry(3, 4, 1)},
+		2: {entry(1, 5, 3), entry(2, 7, 2)},
+		3: {entry(1, 5, 3)},
+		4: nil,
+	} {
+		for range 100 {
+			l, twice := list.New(), slices.Repeat(entries, 2)
+			random.Shuffle(len(twice), reflect.Swapper(twice))
+			cut := random.IntN(len(twice))
+			l.Add(twice[:cut]...)
+			l.Expire(expired)
+			l.Add(twice[cut:]...)
+			if got := l.Page("", 9); !slices.Equal(got, want) || l.Len() != len(want) || !slices.Equal(follow(l), want) {
+				t.Fatalf("%v, expired before %d after %d: %v, by changes %v; want %v", twice, expired, cut, got, follow(l), want)
+			}
+		}
+	}
+}
+
+// follow rebuilds a list from its changes, a few at a time.
+func follow(l *list.List) []list.Entry {
+	copied := map[evidence.Item]list.Entry{}
+	for cursor := uint64(0); cursor < l.Cursor(); {
+		var changes []list.Entry
+		changes, cursor, _ = l.Changes(cursor, 2)
+		for _, e := range changes {
+			if copied[e.Item] = e; e.Count == 0 {
+				delete(copied, e.Item)
+			}
+		}
+	}
+	return slices.SortedFunc(maps.Values(copied), func(a, b list.Entry) int { return cmp.Compare(a.Item, b.Item) })
+}
+
+func TestPagesAndLostChanges(t *testing.T) {
+	const items = 20_000
+	l := list.New()
+	for i := range items {
+		l.Add(entry(i, 4, 1))
+	}
+	if got := l.Page(counttest.Item(6), 2); !slices.Equal(got, []list.Entry{entry(7, 4, 1), entry(8, 4, 1)}) {
+		t.Errorf("the page after item 6 is %v", got)
+	}
+	for cursor, kept := range map[uint64]bool{0: false, items - 1: true, items + 1: false} {
+		if got, next, ok := l.Changes(cursor, 9); ok != kept || next != items || ok && got[0] != entry(items-1, 4, 1) {
+			t.Errorf("changes since %d: %v, %d, %v", cursor, got, next, ok)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package role_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/count/counttest"
+	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+func TestBallot(t *testing.T) {
+	w, body := counttest.New(t, 10), []byte("body")
+	// In a script, a digit is that peer's signature, and "a" to "c" are forgeries of 0's to 2's.
+	for _, tc := range []struct {
+		name, script string
+		enough       bool
+		forged       int
+	}{
+		{"one short", "01", false, 0},
+		{"enough", "012", true, 0},
+		{"more than enough", "01234", true, 0},
+		{"a repeat counts once", "0101", false, 0},
+		{"a forgery does not count", "01c", false, 1},
+		{"nor keep the true one out", "abc012", true, 3},
+		{"nor spoil one that is counted", "01a2", true, 1},
+	} {
+		b, v, forged := role.Ballot{Domain: "test", Body: body, Enough: 3}, w.View(0), 0
+		var got []role.Signature
+		for _, c := range tc.script {
+			s := w.Signatures("test", body, roster.ID(strings.IndexRune("01234abc", c)%5))[0]
+			if c >= 'a' {
+				s.Bytes = counttest.Spoil(s.Bytes)
+			}
+			b.Add(s)
+			got = b.Count(v, func(role.Signature) { forged++ })
+		}
+		if (got != nil) != tc.enough || forged != tc.forged || got != nil && (len(got) != 3 || !w.Net.VerifyAll(v.Claims("test", body, got))) {
+			t.Errorf("%s: %d signatures and %d forgeries", tc.name, len(got), forged)
+		}
+	}
+}
+
+// Under ZIP-215 this signature holds for the zero key, which is what a missing peer's would be.
+func TestNobodySignsForAStranger(t *testing.T) {
+	w, signature := counttest.New(t, 10), make([]byte, sig.SignatureSize)
+	if !w.Net.Verify(sig.PublicKey{}, "test", nil, signature) || w.View(0).Verify(10, "test", nil, signature) {
+		t.Error("the zero key's signature should hold, but not as a peer's")
+	}
+}
+
+func TestAnItemsCommitteesDiffer(t *testing.T) {
+	for committees := 1; committees <= 5; committees++ {
+		v := counttest.New(t, 5*committees+1).View(0)
+		for n := range 50 {
+			drawn := map[int]bool{}
+			for attempt := range role.Attempts {
+				drawn[v.Committee(counttest.Item(n), attempt)] = true
+			}
+			if len(drawn) != min(committees, role.Attempts) {
+				t.Fatalf("among %d committees, item %d has %v", committees, n, drawn)
+			}
+		}
+	}
+}
+
+func TestNothingIsDurableAfterAFailedSync(t *testing.T) {
+	d := counttest.New(t, 10).View(0).Disk
+	for _, result := range []error{nil, errors.New("lost")} {
+		d.Append(1, &wire.Record_AnsweredEpoch{AnsweredEpoch: 1})
+		if d.Want(d.Appended()) || !d.StartSync() || d.StartSync() {
+			t.Fatal("a new record should take exactly one sync")
+		}
+		d.Append(1, &wire.Record_AnsweredEpoch{AnsweredEpoch: 2}) // Too late for that sync.
+		d.EndSync(result)
+		if mark, err := d.Durable(); mark != 1 || err != result {
+			t.Fatalf("durable up to %d, %v; want 1, %v", mark, err, result)
+		}
+	}
+	if _, ok := d.Append(1, &wire.Record_AnsweredEpoch{AnsweredEpoch: 3}); ok || d.StartSync() {
+		t.Error("a failed disk is still used")
+	}
+}
+
+func FuzzUnpackSignatures(f *testing.F) {
+	w := counttest.New(f, 10)
+	f.Add(role.PackSignatures(w.Signatures("test", nil, 3, 1)))
+	f.Add(role.PackSignatures(w.Signatures("test", nil, 1, 1)))
+	f.Fuzz(func(t *testing.T, packed []byte) {
+		signatures, _ := role.UnpackSignatures(packed)
+		for i, s := range signatures {
+			if len(s.Bytes) != sig.SignatureSize || i > 0 && s.Signer <= signatures[i-1].Signer {
+				t.Fatalf("signature %d of %v", i, signatures)
+			}
+		}
+	})
+}
