@@ -17,7 +17,7 @@ import (
 // and "t" one after the timeout; "g" is the thing's coming; "d" takes 1's link down.
 func play(t *testing.T, script string) (asked string, q *pull.Queue) {
 	v, id, has := counttest.New(t, 10).View(0), pull.ID{1}, false
-	q = pull.New(v, pull.Config{Timeout: time.Second, Has: func(pull.ID) bool { return has }})
+	q = pull.New(v, pull.Config{Timeout: time.Second, MaxOffers: 99, Has: func(pull.ID) bool { return has }})
 	for _, step := range script {
 		switch step {
 		case 't':
@@ -47,10 +47,11 @@ func TestWhoIsAsked(t *testing.T) {
 		name, script, asked string
 		backlog, lacks      bool
 	}{
-		{name: "one at a time", script: "123..", asked: "1"},
-		{name: "the next after a timeout", script: "123.t", asked: "12", lacks: true},
-		{name: "each once", script: "12.t1ttt", asked: "12"},
-		{name: "nobody once it has come", script: "12.g3tt", asked: "1"},
+		{name: "one at a time", script: "1.23..", asked: "1"},
+		{name: "the next after a timeout", script: "1.2t", asked: "12"},
+		{name: "most have it, and it has not come", script: "1.2t3t", asked: "123", lacks: true},
+		{name: "each once", script: "1.2t1ttt", asked: "12"},
+		{name: "nobody once it has come", script: "1.2g3tt", asked: "1"},
 		{name: "not one that has gone", script: "12d.t", asked: "2"},
 		{name: "again if it offers all", script: "1.at", asked: "11", backlog: true},
 		{name: "one neighbour is never many", script: "a.atatat", asked: "1111", backlog: true},
@@ -64,7 +65,7 @@ func TestWhoIsAsked(t *testing.T) {
 
 func TestAFloodOfOffersDelaysNobodyElse(t *testing.T) {
 	v, real := counttest.New(t, 10).View(0), pull.ID{1}
-	q := pull.New(v, pull.Config{Timeout: time.Second, Has: func(pull.ID) bool { return false }})
+	q := pull.New(v, pull.Config{Timeout: time.Second, MaxOffers: 99, Has: func(pull.ID) bool { return false }})
 	fakes := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(fakes)
 	q.Offered(1, &wire.Offer{Ids: fakes})
