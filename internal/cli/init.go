@@ -56,6 +56,7 @@ run on this machine.`,
 	flags.IntVar(&o.hops, "hops", 0, "the steps between two committees (default: the fewest that keep links near 100)")
 	flags.IntVar(&o.local, "local", 0, "make a trial network of this many nodes on loopback")
 	flags.IntVar(&o.port, "port", 7400, "with --local, the first port; each node takes two")
+	cmd.MarkFlagsMutuallyExclusive("local", "quorum")
 	return cmd
 }
 
