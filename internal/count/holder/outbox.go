@@ -54,6 +54,8 @@ type report struct {
 	tries    uint8
 	// placed has a bit for each attempt whose committee has named a bundle with the report in it.
 	placed uint8
+	// missed has a bit for each attempt that has let the report time out.
+	missed uint8
 	// changes is each attempt's route's, plus one, when the report last went that way; else 0.
 	changes [role.Attempts]uint8
 }
@@ -169,6 +171,7 @@ func (o *Outbox) expire() {
 		}
 		for attempt, changes := range t.changes {
 			if committee := o.Committee(t.item, attempt); changes != 0 && t.placed&(1<<attempt) == 0 && !back {
+				t.missed |= 1 << attempt
 				if r := o.route(committee); r.changes+1 == changes {
 					o.reroute(committee, r, min(len(r.lanes)+2, 6))
 				}
@@ -200,10 +203,14 @@ func (o *Outbox) send(r *report) (copies int) {
 		}
 		committee := o.Committee(r.item, attempt)
 		way := o.route(committee)
-		for _, lane := range way.lanes {
+		lanes := way.lanes
+		if r.missed&(1<<attempt) != 0 {
+			lanes = o.widen(committee, lanes)
+		}
+		for _, lane := range lanes {
 			o.pack(parcelKey{committee, lane, false}, r)
 		}
-		r.changes[attempt], copies = way.changes+1, copies+len(way.lanes)
+		r.changes[attempt], copies = way.changes+1, copies+len(lanes)
 		if !way.short && int(r.tries) < 2+attempt {
 			break
 		}

@@ -41,3 +41,18 @@ func (o *Outbox) reroute(committee int, r *route, width int) {
 	r.lanes, r.proven = open[:min(width, len(open))], false
 	r.changes++
 }
+
+// retryLanes is the fewest lanes for a report that has timed out.
+const retryLanes = 3
+
+// widen adds random lanes to a route's. A liar that drops only the items it
+// buries keeps its lane proven with the receipts for all the others.
+func (o *Outbox) widen(committee int, lanes []int) []int {
+	lanes = slices.Clone(lanes)
+	for _, lane := range slices.Backward(o.Router.Pick(o.Random, committee, retryLanes+1)) {
+		if len(lanes) < retryLanes && !slices.Contains(lanes, lane) {
+			lanes = append(lanes, lane)
+		}
+	}
+	return lanes
+}
