@@ -18,6 +18,8 @@ import (
 var scenarios = []struct{ name, workload string }{
 	{"restarts and empty disks in mid-epoch", "churn --liars 0 --epoch 10s --epochs 3"},
 	{"kills, pauses, wipes and partitions", "hostile --liars 0 --epoch 10s"},
+	{"a third silent, and more peers down", "silent --epoch 10s --epochs 3"},
+	{"a third lying in every way, and every fault", "hostile --epoch 10s"},
 }
 
 // coresPerNetwork leaves room for the other packages' tests, which run meanwhile.
@@ -42,6 +44,7 @@ func TestScenarios(t *testing.T) {
 			t.Logf("tallylab %s | tallylab run -", workload)
 			trace, out := run(t, tallylab, nil, strings.Fields(workload)...), t.ArtifactDir()
 			played := summary(t, run(t, tallylab, trace, "run", "-", "--out", out))
+			t.Logf("%+v", played)
 			if played.Nodes != nodes || played.Audits == 0 {
 				t.Errorf("the summary has %d of %d nodes, and %d audits", played.Nodes, nodes, played.Audits)
 			}
