@@ -2,8 +2,11 @@ package peer_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tallyfold.org/tallyfold/internal/count/counttest"
 	"tallyfold.org/tallyfold/internal/count/evidence"
@@ -42,8 +45,15 @@ func (r *recording) seed(f *testing.F) map[string]int {
 	seen := map[string]int{}
 	add := func(at frame, lane uint32, how uint8, message []byte) {
 		kind := fmt.Sprintf("%T", counttest.Must(wire.Decode(message)))
-		if seen[kind]++; slices.Contains([]int{1, 5, 25, 125, 625}, seen[kind]) {
-			f.Add(uint8(at.tick), uint8(at.from), uint8(at.to), uint8(lane), how, message)
+		var seeds [][]byte
+		switch seen[kind]++; seen[kind] {
+		case 1, 25:
+			seeds = append(extremes(message), message)
+		case 5, 125, 625:
+			seeds = [][]byte{message}
+		}
+		for _, seed := range seeds {
+			f.Add(uint8(at.tick), uint8(at.from), uint8(at.to), uint8(lane), how, seed)
 		}
 	}
 	for _, at := range r.frames {
@@ -64,6 +74,37 @@ func (r *recording) seed(f *testing.F) map[string]int {
 	add(frame{60, 1, 0, nil}, 0, asMessage, wire.Encode(&wire.Message_Ask{Ask: &wire.Offer{Epoch: counttest.Epoch, All: true}}))
 	f.Add(uint8(60), uint8(1), uint8(0), uint8(0), uint8(asFrame), r.frames[0].bytes)
 	return seen
+}
+
+// extremes returns a message with each field in turn missing, a little off, and far off.
+func extremes(encoded []byte) (variants [][]byte) {
+	message := &wire.Message{Kind: counttest.Must(wire.Decode(encoded))}
+	outer := message.ProtoReflect()
+	kind := outer.WhichOneof(outer.Descriptor().Oneofs().Get(0))
+	if kind.Message() == nil {
+		return [][]byte{encoded[:len(encoded)-1]}
+	}
+	for i := range kind.Message().Fields().Len() {
+		m, field := outer.Get(kind).Message(), kind.Message().Fields().Get(i)
+		if field.IsList() {
+			continue
+		}
+		was, values := m.Get(field), []any{field.Default().Interface()}
+		switch v := was.Interface().(type) {
+		case uint32:
+			values = append(values, v+1, uint32(math.MaxUint32))
+		case uint64:
+			values = append(values, v+1, uint64(math.MaxUint64))
+		case []byte:
+			values = append(values, v[:len(v)/2], slices.Concat(v, v))
+		}
+		for _, value := range values {
+			m.Set(field, protoreflect.ValueOf(value))
+			variants = append(variants, wire.Encode(message.Kind))
+		}
+		m.Set(field, was)
+	}
+	return variants
 }
 
 // ends says whether a parcel is delivered at a peer that it comes to.
