@@ -25,12 +25,16 @@ func (e Extent) Len() int { return int(e & (1<<22 - 1)) }
 // Offset returns where they start.
 func (e Extent) Offset() int64 { return int64(e >> 22) }
 
+// maxUnsyncedBytes asks for a sync though nothing waits for one: a log refuses records long after.
+const maxUnsyncedBytes = 4 << 20
+
 // Disk keeps track of which records are safe. After one failure no more become
 // so, since a sync that failed may have lost anything.
 type Disk struct {
 	log                        Log
 	appended, syncing, durable Mark
 	wanted                     Mark
+	unsyncedBytes              int
 	busy                       bool
 	err                        error
 }
@@ -50,6 +54,9 @@ func (d *Disk) Append(epoch uint64, k wire.RecordKind) (Extent, bool) {
 		return 0, false
 	}
 	d.appended++
+	if d.unsyncedBytes += len(record); d.unsyncedBytes > maxUnsyncedBytes {
+		d.Want(d.appended)
+	}
 	return NewExtent(offset, len(record)), true
 }
 
@@ -85,7 +92,7 @@ func (d *Disk) StartSync() bool {
 	if d.busy || d.err != nil || d.wanted <= d.durable {
 		return false
 	}
-	d.busy, d.syncing = true, d.appended
+	d.busy, d.syncing, d.unsyncedBytes = true, d.appended, 0
 	return true
 }
 

@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -97,4 +98,20 @@ func FuzzUnpackSignatures(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A member that is catching up signs nothing, so nothing else asks for a sync, and a log holds only so much unsynced.
+func TestDiskSyncsBeforeTheLogOverflows(t *testing.T) {
+	log := counttest.Log()
+	counttest.Must(log.Replay(func(uint64, int64, []byte) {}))
+	d, record := role.NewDisk(log), &wire.Record_Sighting{Sighting: make([]byte, 1<<19)}
+	for range 1 + wal.MaxPendingBytes>>19 {
+		d.Append(1, record)
+		if d.StartSync() {
+			d.EndSync(log.Sync())
+		}
+	}
+	if _, err := d.Durable(); err != nil {
+		t.Error(err)
+	}
 }
