@@ -42,6 +42,7 @@ type Editor struct {
 	offered      []*pending
 	offeredBytes map[post.Flow]int
 	offeredTotal int
+	vetted       map[subject]proof.Entry
 	load         proof.Load
 	convicted    map[roster.ID]bool
 
@@ -81,7 +82,7 @@ type ballot struct {
 func newEditor(r *Juror, publish func(*wire.Notice)) *Editor {
 	return &Editor{
 		Juror: r, publish: publish, slot: r.Slot(r.Now.Wall), proposedFor: -2, certifiedAt: -quietLimit,
-		urgent: map[subject]*pending{}, offeredBytes: map[post.Flow]int{}, load: proof.Load{},
+		urgent: map[subject]*pending{}, offeredBytes: map[post.Flow]int{}, vetted: map[subject]proof.Entry{}, load: proof.Load{},
 		convicted: map[roster.ID]bool{}, flying: map[subject]flight{}, ballots: map[uint32]*ballot{},
 	}
 }
@@ -111,10 +112,10 @@ func (e *Editor) TakeShared(from roster.ID, w *wire.Proofs) {
 
 // news returns the proofs that would add to the list.
 func (e *Editor) news(packed []byte) (news []*pending, ok bool) {
-	proofs, err := proof.Unpack(slices.Clone(packed))
+	proofs, err := proof.Unpack(packed)
 	for _, p := range proofs {
 		if entry, ok := e.entry(p); ok && entry.News(e.views(p.CountedIn)) != proof.None {
-			news = append(news, &pending{Proof: p, entry: entry, since: e.Now.Mono})
+			news = append(news, &pending{Proof: p.Clone(), entry: entry, since: e.Now.Mono})
 		}
 	}
 	return news, err == nil
@@ -126,7 +127,7 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 	for _, p := range news {
 		s := subject{p.Item, p.CountedIn}
 		old := e.urgent[s]
-		if old != nil && !better(p.entry, old.entry) || !e.stillUrgent(p) {
+		if p.urgent = true; old != nil && !e.replaces(p, old) || !e.stillUrgent(p) {
 			continue
 		}
 		if !e.sound(p.Proof) {
@@ -135,7 +136,7 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 		if old != nil {
 			p.since, e.urgentBytes = old.since, e.urgentBytes-old.Size()
 		}
-		p.urgent, e.urgent[s], e.urgentBytes = true, p, e.urgentBytes+p.Size()
+		e.urgent[s], e.urgentBytes = p, e.urgentBytes+p.Size()
 		e.load.Add(p.Holders()...)
 		admitted = p.Pack(admitted)
 	}
@@ -147,6 +148,13 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 		}
 	}
 	return admitted, ok
+}
+
+// replaces prefers a much lighter proof to a better one: loud liars may prove a real item so that it ranks last.
+func (e *Editor) replaces(p, old *pending) bool {
+	const slack = 8
+	weight, was := e.weigh(p), e.weigh(old)
+	return was > 2*weight+slack || weight <= 2*was+slack && better(p.entry, old.entry)
 }
 
 func better(a, b proof.Entry) bool { return 4*a.Count > 5*b.Count || a.Cutoff < b.Cutoff/2 }
@@ -161,21 +169,29 @@ func (e *Editor) drop(p *pending) {
 	e.urgentBytes -= p.Size()
 }
 
-// offer keeps proofs unchecked. Once there are many, only flows that have offered little may add more.
+// offer keeps proofs unchecked. Once there are many it checks them as they come,
+// and keeps only the best of each subject, so that junk and copies crowd nothing out.
 func (e *Editor) offer(f post.Flow, packed []byte) {
-	used := e.offeredBytes[f]
-	if used > MaxProposalBytes || e.offeredTotal > maxPendingBytes && (used > 0 || e.offeredTotal > 4*maxPendingBytes) {
+	if e.offeredBytes[f] > MaxProposalBytes || e.offeredTotal > 4*maxPendingBytes {
 		return
 	}
 	news, ok := e.news(packed)
 	if !ok {
 		e.Router.Close(f)
 	}
-	if len(news) > 0 {
-		e.offeredBytes[f], e.offeredTotal = used+len(packed), e.offeredTotal+len(packed)
-	}
 	for _, p := range news {
+		if s := (subject{p.Item, p.CountedIn}); e.offeredTotal > maxPendingBytes {
+			if old, ok := e.vetted[s]; ok && !better(p.entry, old) {
+				continue
+			}
+			if !e.sound(p.Proof) {
+				e.Router.Close(f)
+				return
+			}
+			e.vetted[s] = p.entry
+		}
 		p.flow, e.offered = f, append(e.offered, p)
+		e.offeredBytes[f], e.offeredTotal = e.offeredBytes[f]+p.Size(), e.offeredTotal+p.Size()
 	}
 }
 

@@ -13,19 +13,15 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// rank orders proofs: urgent ones first, then those of the quietest holders, then the highest counts.
+func (e *Editor) weigh(p *pending) int { return e.load.Weight(p.Holders(), e.Threshold, p.urgent) }
+
+// rank orders proofs: the lightest first, then the highest counts.
 func (e *Editor) rank(proofs []*pending) []*pending {
 	for _, p := range proofs {
-		p.weight = e.load.Weight(p.Holders())
-	}
-	late := func(p *pending) int {
-		if p.urgent {
-			return 0
-		}
-		return 1
+		p.weight = e.weigh(p)
 	}
 	slices.SortStableFunc(proofs, func(a, b *pending) int {
-		return cmp.Or(late(a)-late(b), a.weight-b.weight, b.entry.Count-a.entry.Count, cmp.Compare(a.Item, b.Item), cmp.Compare(a.CountedIn, b.CountedIn))
+		return cmp.Or(a.weight-b.weight, b.entry.Count-a.entry.Count, cmp.Compare(a.Item, b.Item), cmp.Compare(a.CountedIn, b.CountedIn))
 	})
 	return proofs
 }
@@ -54,6 +50,7 @@ func (e *Editor) propose(slot uint32) {
 	due, overdue := e.due()
 	e.offered, e.offeredTotal = nil, 0
 	clear(e.offeredBytes)
+	clear(e.vetted)
 	follows := e.proposedFor == int(slot)-1
 	if wanted := overdue || len(due) > 0 && !follows; !wanted && e.Now.Mono-e.certifiedAt < quietLimit {
 		return

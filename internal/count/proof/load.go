@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -18,15 +19,24 @@ func (l Load) Add(holders ...roster.ID) {
 	}
 }
 
-// Weight returns the load of the median holder. The lightest proof goes first.
-func (l Load) Weight(holders []roster.ID) int {
-	if len(holders) == 0 {
-		return 0
+// Quietest returns the n holders with the least load, or all of them, the quietest first.
+func (l Load) Quietest(holders []roster.ID, n int) []roster.ID {
+	holders = slices.Clone(holders)
+	slices.SortFunc(holders, func(a, b roster.ID) int { return cmp.Or(l[a]-l[b], cmp.Compare(a, b)) })
+	return holders[:min(n, len(holders))]
+}
+
+// growthWeight puts growth behind what is urgent, but not behind a flood of it.
+const growthWeight = 64
+
+// Weight says which proof goes first: the lightest. It goes by the quietest holders
+// that are enough for a listing, so liars cannot weigh an item down by claiming it too.
+func (l Load) Weight(holders []roster.ID, threshold int, urgent bool) (weight int) {
+	if quiet := l.Quietest(holders, threshold); len(quiet) > 0 {
+		weight = l[quiet[len(quiet)-1]]
 	}
-	loads := make([]int, len(holders))
-	for i, h := range holders {
-		loads[i] = l[h]
+	if !urgent {
+		weight += growthWeight
 	}
-	slices.Sort(loads)
-	return loads[(len(loads)-1)/2]
+	return weight
 }

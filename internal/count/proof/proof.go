@@ -43,6 +43,15 @@ func (p Proof) Pack(b []byte) []byte {
 // Size returns about how long the wire form is.
 func (p Proof) Size() int { return len(p.Item) + 8 + len(p.Reports)*(len(p.Reports[0].Evidence)+4) }
 
+// Clone returns a proof that does not keep the message that it came in alive.
+func (p Proof) Clone() Proof {
+	p.Reports = slices.Clone(p.Reports)
+	for i := range p.Reports {
+		p.Reports[i].Evidence = slices.Clone(p.Reports[i].Evidence)
+	}
+	return p
+}
+
 // Holders returns the peers that the proof has reports of.
 func (p Proof) Holders() []roster.ID {
 	holders := make([]roster.ID, len(p.Reports))

@@ -101,12 +101,12 @@ func (p *Prover) candidates() (all []candidate) {
 		case c.news == proof.None:
 			delete(p.watched, item)
 		case c.news == proof.Urgent || settled:
-			c.weight = p.load.Weight(c.holders)
+			c.weight = p.load.Weight(c.holders, p.Threshold, c.news == proof.Urgent)
 			all = append(all, c)
 		}
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
-		return cmp.Or(int(b.news-a.news), a.weight-b.weight, cmp.Compare(a.item, b.item))
+		return cmp.Or(a.weight-b.weight, cmp.Compare(a.item, b.item))
 	})
 	return all
 }
@@ -141,15 +141,8 @@ func (p *Prover) turn(j *jury.Jury) {
 // prove checks only as many reports as the proof needs. False ones leave the
 // tally, so it chooses again until all that it chose are true.
 func (p *Prover) prove(c candidate) proof.Proof {
-	most := proof.MaxReports
-	switch {
-	case p.Sampled():
-		most = min(most, 2*proof.Enough(p.View))
-	case c.news == proof.Urgent:
-		most = max(p.Threshold, urgentReports)
-	}
 	for holders := c.holders; ; {
-		chosen := slices.Sorted(slices.Values(proof.Choose(p.View, c.item, holders, most)))
+		chosen := slices.Sorted(slices.Values(p.choose(c, holders)))
 		reports := p.Tally.Among(c.item, func(id roster.ID) bool {
 			_, found := slices.BinarySearch(chosen, id)
 			return found
@@ -160,4 +153,14 @@ func (p *Prover) prove(c candidate) proof.Proof {
 		}
 		return proof.Proof{Item: c.item, CountedIn: p.Epoch, Reports: reports}
 	}
+}
+
+func (p *Prover) choose(c candidate, holders []roster.ID) []roster.ID {
+	switch {
+	case p.Sampled():
+		return proof.Choose(p.View, c.item, holders, min(proof.MaxReports, 2*proof.Enough(p.View)))
+	case c.news == proof.Urgent: // Any of them would do, and the desk ranks a proof by how quiet they are.
+		return p.load.Quietest(holders, max(p.Threshold, urgentReports))
+	}
+	return proof.Choose(p.View, c.item, holders, proof.MaxReports)
 }

@@ -55,7 +55,12 @@ func start(t *testing.T) *network {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &network{T: t, founded: founded, signer: sig.NewNetwork(founded.Genesis.ID()), nodes: make([]*node, peers)}
+	n := &network{T: t, founded: founded, signer: sig.NewNetworkWith(founded.Genesis.ID(), forgeable{}), nodes: make([]*node, peers)}
+	for _, key := range founded.Authorities[:founded.Genesis.Quorum] {
+		if founded.Roster, err = founded.Roster.Sign(founded.Genesis, n.signer, key); err != nil {
+			t.Fatal(err)
+		}
+	}
 	n.tap = func(roster.ID, roster.ID, wire.Kind, int) bool { return true }
 	for id := range roster.ID(peers) {
 		n.boot(id)
