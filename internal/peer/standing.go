@@ -33,6 +33,7 @@ func (p *Peer) Standing() Standing { return p.standing.Standing }
 
 // listen works out until when most neighbours will have been heard.
 func (p *Peer) listen() {
+	p.kit.MeasureStrain()
 	s := &p.standing
 	s.heard = s.heard[:0]
 	for _, id := range p.ownSeat().neighbours {
@@ -55,7 +56,7 @@ func (p *Peer) judge() {
 		return slices.ContainsFunc(p.terms, func(t *term) bool { return t.editions.Spread.Pull.Backlog() })
 	})
 	s.Gaps = !s.recovery.Finished() || slices.ContainsFunc(p.terms, func(t *term) bool {
-		return t.editions.Spread.Pull.Lacks(len(s.heard)/2, gapPatience)
+		return t.editions.Spread.Pull.Lacks(len(s.heard)/2, k.Stretch(gapPatience, 2))
 	})
 
 	if t := p.certified(); t != nil && t.Epoch > s.logged && (s.Epoch != 0 || p.caughtUp(t)) {

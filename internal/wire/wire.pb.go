@@ -441,6 +441,7 @@ type Pulse struct {
 	EchoMs        uint64                 `protobuf:"varint,2,opt,name=echo_ms,json=echoMs,proto3" json:"echo_ms,omitempty"`                      // the last sent_ms that it received on this link
 	BeaconEpoch   uint64                 `protobuf:"varint,3,opt,name=beacon_epoch,json=beaconEpoch,proto3" json:"beacon_epoch,omitempty"`       // its newest beacon
 	RosterVersion uint64                 `protobuf:"varint,4,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"` // its latest roster
+	HeldMs        uint32                 `protobuf:"varint,5,opt,name=held_ms,json=heldMs,proto3" json:"held_ms,omitempty"`                      // how long ago echo_ms came
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -503,6 +504,13 @@ func (x *Pulse) GetRosterVersion() uint64 {
 	return 0
 }
 
+func (x *Pulse) GetHeldMs() uint32 {
+	if x != nil {
+		return x.HeldMs
+	}
+	return 0
+}
+
 // Parcel carries a Message down a lane.
 type Parcel struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -510,8 +518,8 @@ type Parcel struct {
 	Origin        uint32                 `protobuf:"varint,2,opt,name=origin,proto3" json:"origin,omitempty"`
 	Lane          uint32                 `protobuf:"varint,3,opt,name=lane,proto3" json:"lane,omitempty"`
 	Committee     uint32                 `protobuf:"varint,4,opt,name=committee,proto3" json:"committee,omitempty"`
-	To            uint32                 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"` // 0: the lane's member of the committee; 1: all members; else seat + 2
-	Urgent        bool                   `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	To            uint32                 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`       // 0: the lane's member of the committee; 1: all members; else seat + 2
+	Haste         uint32                 `protobuf:"varint,6,opt,name=haste,proto3" json:"haste,omitempty"` // for each link, 0: within a second; 1: within 200 ms; 2: at once
 	Message       []byte                 `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -582,11 +590,11 @@ func (x *Parcel) GetTo() uint32 {
 	return 0
 }
 
-func (x *Parcel) GetUrgent() bool {
+func (x *Parcel) GetHaste() uint32 {
 	if x != nil {
-		return x.Urgent
+		return x.Haste
 	}
-	return false
+	return 0
 }
 
 func (x *Parcel) GetMessage() []byte {
@@ -1632,19 +1640,20 @@ const file_wire_proto_rawDesc = "" +
 	"\x06proofs\x18\n" +
 	" \x01(\v2\x14.tallyfold.v1.ProofsH\x00R\x06proofs\x12\x14\n" +
 	"\x04tips\x18\x0f \x01(\fH\x00R\x04tipsB\x06\n" +
-	"\x04kindJ\x04\b\x13\x10\x14\"\x83\x01\n" +
+	"\x04kindJ\x04\b\x13\x10\x14\"\x9c\x01\n" +
 	"\x05Pulse\x12\x17\n" +
 	"\asent_ms\x18\x01 \x01(\x04R\x06sentMs\x12\x17\n" +
 	"\aecho_ms\x18\x02 \x01(\x04R\x06echoMs\x12!\n" +
 	"\fbeacon_epoch\x18\x03 \x01(\x04R\vbeaconEpoch\x12%\n" +
-	"\x0eroster_version\x18\x04 \x01(\x04R\rrosterVersion\"\xbb\x01\n" +
+	"\x0eroster_version\x18\x04 \x01(\x04R\rrosterVersion\x12\x17\n" +
+	"\aheld_ms\x18\x05 \x01(\rR\x06heldMs\"\xb9\x01\n" +
 	"\x06Parcel\x12%\n" +
 	"\x0eroster_version\x18\x01 \x01(\x04R\rrosterVersion\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\rR\x06origin\x12\x12\n" +
 	"\x04lane\x18\x03 \x01(\rR\x04lane\x12\x1c\n" +
 	"\tcommittee\x18\x04 \x01(\rR\tcommittee\x12\x0e\n" +
-	"\x02to\x18\x05 \x01(\rR\x02to\x12\x16\n" +
-	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12\x18\n" +
+	"\x02to\x18\x05 \x01(\rR\x02to\x12\x14\n" +
+	"\x05haste\x18\x06 \x01(\rR\x05haste\x12\x18\n" +
 	"\amessage\x18\a \x01(\fR\amessage\"[\n" +
 	"\x06Beacon\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -450,6 +450,11 @@ func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeldMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldMs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RosterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RosterVersion))
 		i--
@@ -510,13 +515,8 @@ func (m *Parcel) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x3a
 	}
-	if m.Urgent {
-		i--
-		if m.Urgent {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Haste != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Haste))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -1678,6 +1678,9 @@ func (m *Pulse) SizeVT() (n int) {
 	if m.RosterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RosterVersion))
 	}
+	if m.HeldMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1703,8 +1706,8 @@ func (m *Parcel) SizeVT() (n int) {
 	if m.To != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.To))
 	}
-	if m.Urgent {
-		n += 2
+	if m.Haste != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Haste))
 	}
 	l = len(m.Message)
 	if l > 0 {
@@ -3003,6 +3006,25 @@ func (m *Pulse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldMs", wireType)
+			}
+			m.HeldMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3151,9 +3173,9 @@ func (m *Parcel) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Urgent", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Haste", wireType)
 			}
-			var v int
+			m.Haste = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3163,12 +3185,11 @@ func (m *Parcel) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.Haste |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Urgent = bool(v != 0)
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Message", wireType)

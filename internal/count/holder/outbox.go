@@ -14,7 +14,7 @@ import (
 
 const (
 	// backlogShare spreads the reports that an epoch starts with over this part of it.
-	backlogShare = 4
+	backlogShare = 3
 	// minPerSecond is the least pace of those, and of retries.
 	minPerSecond = 40
 	// parcelBytes ends a parcel of reports.
@@ -161,7 +161,7 @@ func (o *Outbox) timeout() time.Duration {
 func (o *Outbox) expire() {
 	back := o.InTouch && !o.inTouch // What was sent while cut off is lost, and no lane is to blame.
 	o.inTouch = o.InTouch
-	for ; len(o.waiting) > 0 && (back || o.waiting[0].due <= o.Now.Mono); o.waiting = o.waiting[1:] {
+	for ; len(o.waiting) > 0 && (back || o.Stretch(o.waiting[0].due, 8) <= o.Now.Mono); o.waiting = o.waiting[1:] {
 		t := o.waiting[0]
 		if t.done() || t.queued || t.tries != t.report.tries {
 			continue

@@ -24,8 +24,6 @@ const (
 	inFlight = 900 * time.Millisecond
 	// ballotTimeout ends the wait for votes.
 	ballotTimeout = 4 * time.Second
-	// fullProposalBytes ends a proposal, which goes to every juror.
-	fullProposalBytes = 384 << 10
 	// maxPendingBytes bounds the urgent proofs that wait, and the others.
 	maxPendingBytes = 8 << 20
 )

@@ -20,6 +20,10 @@ import (
 const (
 	// MaxProposalBytes has room for the largest proof.
 	MaxProposalBytes = 1 << 20
+	// FullProposalBytes bounds a proposal of more than one proof.
+	FullProposalBytes = 256 << 10
+	// wasteBytes of a proposal, or half of it, may be proofs that add nothing: editors do race each other.
+	wasteBytes = 24 << 10
 	// MaxEntries bounds an edition, and so how fast anyone can make the list grow.
 	MaxEntries = 512
 	// slotTolerance is how far a proposal's slot may be from a juror's clock.
@@ -40,7 +44,7 @@ type Juror struct {
 	views    func(epoch uint64) *role.View
 	recent   map[pull.ID]heard
 	answered map[uint32]bool // by slot
-	unjudged []*wire.Notice
+	unjudged []hearing
 	// forgers are the editors that have proposed false evidence. Checking it is dear, so each gets to do it once.
 	forgers map[uint32]bool
 
@@ -74,7 +78,7 @@ func (j *Jury) Over() bool {
 // Reaches is true of jurors.
 func (r *Juror) Reaches(id roster.ID) bool { return r.Has(id) }
 
-// Take accepts one proposal for each slot, on its editor's signature alone, so that it is passed on at once.
+// Take accepts one proposal for each slot, after cheap checks only, so that it is passed on at once.
 func (r *Juror) Take(digest [32]byte, n *wire.Notice) gossip.Verdict {
 	if !r.inTurn(n) || len(n.Body) > MaxProposalBytes || !r.Verify(roster.ID(n.Author), ProposalDomain, digest[:], n.Signatures) {
 		return gossip.Forged
@@ -82,8 +86,47 @@ func (r *Juror) Take(digest [32]byte, n *wire.Notice) gossip.Verdict {
 	if r.answered[n.Slot] || r.forgers[n.Author] || r.Now.Wall.Sub(r.SlotStart(n.Slot)).Abs() > slotTolerance {
 		return gossip.Ignored
 	}
-	r.answered[n.Slot], r.recent[pull.ID(digest[:])], r.unjudged = true, heard{n, r.Now.Mono}, append(r.unjudged, n)
+	r.answered[n.Slot] = true
+	h, ok := r.read(n)
+	if !ok {
+		r.Counters["proposals_refused"]++
+		return gossip.Ignored
+	}
+	r.recent[pull.ID(digest[:])], r.unjudged = heard{n, r.Now.Mono}, append(r.unjudged, h)
 	return gossip.Accepted
+}
+
+// hearing is a proposal whose evidence has yet to be checked.
+type hearing struct {
+	proposal *wire.Notice
+	proofs   []proof.Proof
+	entries  []proof.Entry
+}
+
+// read stops, at the first honest juror, a proposal that is only there to make work.
+func (r *Juror) read(n *wire.Notice) (hearing, bool) {
+	proofs, err := proof.Unpack(n.Body)
+	if err != nil || len(proofs) > MaxEntries || len(proofs) > 1 && len(n.Body) > FullProposalBytes {
+		return hearing{}, false
+	}
+	h, seen, waste := hearing{proposal: n, proofs: proofs}, map[subject]bool{}, 0
+	for _, p := range proofs {
+		e, ok := r.entry(p)
+		if !ok || seen[subject{p.Item, p.CountedIn}] {
+			return h, false
+		}
+		if e.News(r.views(p.CountedIn)) == proof.None {
+			waste += p.Size()
+		}
+		h.entries, seen[subject{p.Item, p.CountedIn}] = append(h.entries, e), true
+	}
+	if len(n.Body) > wasteBytes {
+		p := proofs[r.Random.IntN(len(proofs))]
+		if r.views(p.CountedIn).Rules.Check(p.Reports[r.Random.IntN(len(p.Reports))]) != nil {
+			r.forgers[n.Author] = true
+		}
+	}
+	return h, !r.forgers[n.Author] && waste <= max(wasteBytes, len(n.Body)/2)
 }
 
 // Load returns a proposal that can still be certified.
@@ -94,22 +137,18 @@ func (r *Juror) Tick() {
 	if r.Editor != nil {
 		r.Editor.tick()
 	}
-	for _, n := range r.unjudged {
-		r.judge(n)
+	for _, h := range r.unjudged {
+		r.judge(h)
 	}
 	r.unjudged = nil
-	maps.DeleteFunc(r.recent, func(_ pull.ID, h heard) bool { return r.Now.Mono-h.at > ballotTimeout })
+	maps.DeleteFunc(r.recent, func(_ pull.ID, h heard) bool { return r.Now.Mono-h.at > r.Stretch(ballotTimeout, 4) })
 	r.Proposals.Pull.Tick()
 }
 
-func (r *Juror) judge(n *wire.Notice) {
-	proofs, err := proof.Unpack(n.Body)
-	entries, ok := r.entries(proofs)
-	ok = ok && err == nil && len(entries) <= MaxEntries
-	if ok && !r.sound(proofs...) {
-		ok, r.forgers[n.Author] = false, true
-	}
-	if !ok {
+func (r *Juror) judge(h hearing) {
+	n, entries := h.proposal, h.entries
+	if !r.sound(h.proofs...) {
+		r.forgers[n.Author] = true
 		r.Counters["proposals_refused"]++
 		return
 	}
@@ -147,24 +186,17 @@ func (r *Juror) entry(p proof.Proof) (proof.Entry, bool) {
 	return proof.Entry{}, false
 }
 
-func (r *Juror) entries(proofs []proof.Proof) (entries []proof.Entry, ok bool) {
-	for _, p := range proofs {
-		e, ok := r.entry(p)
-		if !ok {
-			return nil, false
-		}
-		entries = append(entries, e)
-	}
-	return entries, true
-}
-
 // sound says whether all the evidence holds, of proofs that have an entry. A growing
 // item is proved several times over, so it remembers reports by a secret hash.
 func (r *Juror) sound(proofs ...proof.Proof) bool {
 	var keys []uint64
 	doubted := map[uint64][]evidence.Report{}
 	for _, p := range proofs {
-		rules := r.views(p.CountedIn).Rules
+		v := r.views(p.CountedIn)
+		if v == nil {
+			return false // A roster version has come since the proof did.
+		}
+		rules := v.Rules
 		for _, report := range p.Reports {
 			if !rules.Live(report.Evidence) {
 				return false

@@ -36,7 +36,7 @@ func (e *Editor) due() (due []*pending, overdue bool) {
 	maps.DeleteFunc(e.flying, func(_ subject, f flight) bool { return e.Now.Mono-f.since > 8*ballotTimeout })
 	for _, p := range slices.AppendSeq(e.offered, maps.Values(e.urgent)) {
 		f, flying := e.flying[subject{p.Item, p.CountedIn}]
-		if flying && e.Now.Mono-f.since < inFlight && !better(p.entry, f.entry) {
+		if flying && e.Now.Mono-f.since < e.Stretch(inFlight, 4) && !better(p.entry, f.entry) {
 			continue
 		}
 		if v := e.views(p.CountedIn); v != nil && p.entry.News(v) != proof.None {
@@ -57,13 +57,13 @@ func (e *Editor) propose(slot uint32) {
 	}
 	proposal := &wire.Notice{Epoch: e.Epoch, Topic: wire.Topic_TOPIC_PROPOSALS, Slot: slot, Author: uint32(e.Self)}
 	var entries []proof.Entry
-	chosen := map[subject]proof.Entry{}
+	chosen := map[subject]bool{}
 	for _, p := range e.rank(due) {
 		s := subject{p.Item, p.CountedIn}
-		if len(proposal.Body) >= fullProposalBytes || len(entries) == MaxEntries {
+		if len(entries) == MaxEntries {
 			break
 		}
-		if old, ok := chosen[s]; ok && !better(p.entry, old) || len(proposal.Body)+p.Size() > MaxProposalBytes {
+		if chosen[s] || len(entries) > 0 && len(proposal.Body)+p.Size() > FullProposalBytes {
 			continue
 		}
 		if !p.urgent {
@@ -73,7 +73,7 @@ func (e *Editor) propose(slot uint32) {
 			}
 			e.load.Add(p.Holders()...)
 		}
-		proposal.Body, entries, chosen[s] = p.Pack(proposal.Body), append(entries, p.entry), p.entry
+		proposal.Body, entries, chosen[s] = p.Pack(proposal.Body), append(entries, p.entry), true
 	}
 	digest := gossip.Digest(proposal)
 	if proposal.Signatures = e.Sign(ProposalDomain, digest[:]); proposal.Signatures == nil {
@@ -112,7 +112,7 @@ func (e *Editor) count() {
 		case signatures != nil:
 			b.edition.Signatures = role.PackSignatures(signatures)
 			e.publish(b.edition)
-		case e.Now.Mono-b.since < ballotTimeout:
+		case e.Now.Mono-b.since < e.Stretch(ballotTimeout, 4):
 			continue
 		default:
 			e.Counters["proposals_lapsed"]++

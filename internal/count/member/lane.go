@@ -144,7 +144,7 @@ func (m *Member) bundleUp() {
 		return
 	}
 	slices.SortStableFunc(open, func(a, b arrival) int { return cmp.Compare(a.Holder, b.Holder) })
-	s := &sealing{lanes: map[roster.ID]int{}, deadline: m.Now.Mono + SealTimeout}
+	s := &sealing{lanes: map[roster.ID]int{}, deadline: m.Now.Mono + m.Stretch(SealTimeout, 4)}
 	packed := make([]byte, 0, 112*len(open))
 	for _, a := range open {
 		if packed = a.Pack(packed); !a.saved {

@@ -28,7 +28,7 @@ const (
 	// fetchedLanes is how many lanes' quotas one mate can supply while we catch up.
 	fetchedLanes = 4
 	// syncPatience lets a bundle share a sync that something else asks for.
-	syncPatience = 300 * time.Millisecond
+	syncPatience = 500 * time.Millisecond
 )
 
 // Member holds a committee's reports for an epoch.

@@ -18,10 +18,13 @@ type Haste time.Duration
 // The degrees of haste.
 const (
 	Now  = Haste(0)
-	Soon = Haste(300 * time.Millisecond)
+	Soon = Haste(200 * time.Millisecond)
 	// Lazy is also how often an idle link has a pulse.
 	Lazy = Haste(time.Second)
 )
+
+// hastes are in the order of their numbers on the wire.
+var hastes = []Haste{Lazy, Soon, Now}
 
 // SilenceLimit is for how long a neighbour counts as heard. Promise 4 allows five seconds.
 const SilenceLimit = 4500 * time.Millisecond
@@ -34,6 +37,7 @@ type Office struct {
 	now   time.Duration
 	links map[roster.ID]*link
 	up    []roster.ID // ascending
+	trips []time.Duration
 }
 
 type link struct {
@@ -41,6 +45,9 @@ type link struct {
 	frame  []byte
 	due    time.Duration
 	echoMS uint64
+	echoAt time.Duration
+	// trips are the last two round trips. The lower counts, so that one pause is not taken for congestion.
+	trips [2]time.Duration
 	// heardUntil is reckoned from when we sent the pulse that was echoed, so
 	// frames that waited out a pause in a buffer prove nothing.
 	heardUntil time.Duration
@@ -98,10 +105,28 @@ func (o *Office) Hear(from roster.ID, p *wire.Pulse) {
 	if l.echoMS == 0 && p.SentMs != 0 {
 		l.due = o.now // The neighbour may be waiting for this to start answering.
 	}
-	l.echoMS = p.SentMs
+	l.echoMS, l.echoAt = p.SentMs, o.now
 	if p.EchoMs != 0 && p.EchoMs <= o.nowMS() {
-		l.heardUntil = max(l.heardUntil, time.Duration(p.EchoMs-1)*time.Millisecond+SilenceLimit)
+		sent := time.Duration(p.EchoMs-1) * time.Millisecond
+		l.heardUntil = max(l.heardUntil, sent+SilenceLimit)
+		l.trips = [2]time.Duration{l.trips[1], max(0, o.now-sent-time.Duration(p.HeldMs)*time.Millisecond)}
 	}
+}
+
+// Lag returns the round trip that a third of the links beat. Overload, here or
+// all around, slows every link; liars can slow only their own.
+func (o *Office) Lag() time.Duration {
+	o.trips = o.trips[:0]
+	for _, l := range o.links {
+		if l.heardUntil >= 0 {
+			o.trips = append(o.trips, min(l.trips[0], l.trips[1]))
+		}
+	}
+	if len(o.trips) == 0 {
+		return 0
+	}
+	slices.Sort(o.trips)
+	return o.trips[len(o.trips)/3]
 }
 
 func (o *Office) nowMS() uint64 { return uint64(o.now.Milliseconds()) + 1 }
@@ -129,7 +154,7 @@ func (o *Office) Flush(p *wire.Pulse, send func(to roster.ID, frame []byte)) {
 		for _, frame := range l.full {
 			send(id, frame)
 		}
-		p.EchoMs = l.echoMS
+		p.EchoMs, p.HeldMs = l.echoMS, uint32((o.now - l.echoAt).Milliseconds())
 		send(id, wire.Append(l.frame, wire.Encode(pulse)))
 		l.full, l.frame, l.due = nil, nil, o.now+time.Duration(Lazy)
 	}

@@ -106,7 +106,7 @@ func (r *Router) Tell(k wire.Kind, h Haste) {
 func (r *Router) Send(to Address, k wire.Kind, h Haste, lanes ...int) {
 	p := &wire.Parcel{
 		RosterVersion: r.Roster.Version, Origin: uint32(r.Self),
-		Committee: uint32(to.committee), To: to.to, Urgent: h == Now, Message: wire.Encode(k),
+		Committee: uint32(to.committee), To: to.to, Haste: uint32(slices.Index(hastes, h)), Message: wire.Encode(k),
 	}
 	for _, lane := range lanes {
 		p.Lane = uint32(lane)
@@ -174,10 +174,7 @@ func (r *Router) pass(p *wire.Parcel, encoded []byte) {
 
 // forward puts a parcel on a link, or drops it if there is no room.
 func (r *Router) forward(to roster.ID, p *wire.Parcel, encoded []byte) {
-	h, size := Lazy, len(encoded)
-	if p.Urgent {
-		h = Now
-	}
+	h, size := hastes[min(p.Haste, uint32(len(hastes)-1))], len(encoded)
 	if r.carried.Allow(r.office.now, to, size) ||
 		size <= trickleBytesPerSecond && r.trickled.Allow(r.office.now, Flow{roster.ID(p.Origin), int(p.Lane)}, size) {
 		r.office.Send(to, encoded, h)

@@ -40,8 +40,8 @@ func (p Proof) Pack(b []byte) []byte {
 	return b
 }
 
-// Size returns about how long the wire form is.
-func (p Proof) Size() int { return len(p.Item) + 8 + len(p.Reports)*(len(p.Reports[0].Evidence)+4) }
+// Size returns a bound on the length of the wire form.
+func (p Proof) Size() int { return len(p.Item) + 8 + len(p.Reports)*(evidence.MaxBytes+6) }
 
 // Clone returns a proof that does not keep the message that it came in alive.
 func (p Proof) Clone() Proof {

@@ -75,7 +75,8 @@ func (p *Prover) Tick(j *jury.Jury) {
 	p.turnAt = p.Now.Wall
 	editors := j.Layout.Size(j.Desk())
 	for slot := max(from+1, to-editors+1); slot <= to && len(p.watched) > 0 && p.Ready(); slot++ {
-		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 {
+		// The slower a listing comes back, the more members would send the same proof meanwhile.
+		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 && p.Random.Int64N(int64(p.Stretch(jury.SlotLength, 1))) < int64(jury.SlotLength) {
 			p.turn(j)
 		}
 	}

@@ -230,7 +230,7 @@ func (q *Queue) advance(w *want, asks map[roster.ID][]ID) {
 	}
 	id := w.untried[best]
 	w.untried, w.tried = slices.Delete(w.untried, best, best+1), append(w.tried, id)
-	w.asked, w.deadline = true, q.view.Now.Mono+q.Timeout
+	w.asked, w.deadline = true, q.view.Now.Mono+q.view.Stretch(q.Timeout, 3)
 	q.sources[id].offers--
 	q.sources[id].asked++
 	asks[id] = append(asks[id], w.id)

@@ -1,6 +1,8 @@
 package role
 
 import (
+	"time"
+
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -28,6 +30,9 @@ func (e Extent) Offset() int64 { return int64(e >> 22) }
 // maxUnsyncedBytes asks for a sync though nothing waits for one: a log refuses records long after.
 const maxUnsyncedBytes = 4 << 20
 
+// syncGap is the least time between syncs, each of which costs as much as a dozen frames.
+const syncGap = 250 * time.Millisecond
+
 // Disk keeps track of which records are safe. After one failure no more become
 // so, since a sync that failed may have lost anything.
 type Disk struct {
@@ -35,6 +40,7 @@ type Disk struct {
 	appended, syncing, durable Mark
 	wanted                     Mark
 	unsyncedBytes              int
+	restUntil                  time.Duration
 	busy                       bool
 	err                        error
 }
@@ -88,11 +94,12 @@ func (d *Disk) Want(m Mark) bool {
 }
 
 // StartSync says whether the driver should sync now. If so, EndSync must follow.
-func (d *Disk) StartSync() bool {
-	if d.busy || d.err != nil || d.wanted <= d.durable {
+func (d *Disk) StartSync(now time.Duration) bool {
+	if d.busy || d.err != nil || d.wanted <= d.durable || now < d.restUntil {
 		return false
 	}
-	d.busy, d.syncing, d.unsyncedBytes = true, d.appended, 0
+
+	d.busy, d.syncing, d.unsyncedBytes, d.restUntil = true, d.appended, 0, now+syncGap
 	return true
 }
 

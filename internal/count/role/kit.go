@@ -28,6 +28,9 @@ type Kit struct {
 	List    *list.List
 	// InTouch is set while most neighbours are heard.
 	InTouch bool
+	// Strain is by how much links are slower than distance explains. Timeouts
+	// stretch with it: sending again into an overloaded network only deepens the overload.
+	Strain time.Duration
 	// Counters are for operators; nothing depends on them.
 	Counters map[string]uint64
 }
@@ -46,7 +49,18 @@ func (k *Kit) KeyAt(epoch uint64) *sig.PrivateKey {
 // BundleEvery is how long a member gathers reports. It sets the pace of all that
 // is durable: longer costs fewer signatures, and makes `saved` later.
 func (k *Kit) BundleEvery() time.Duration {
-	return min(max(k.Genesis.Epoch/8, 500*time.Millisecond), 4*time.Second)
+	return min(max(k.Genesis.Epoch/6, 500*time.Millisecond), 4*time.Second)
+}
+
+// farLag is a round trip across the world, with a tick at each end.
+const farLag = 400 * time.Millisecond
+
+// MeasureStrain sets Strain.
+func (k *Kit) MeasureStrain() { k.Strain = max(0, k.Office.Lag()-farLag) }
+
+// Stretch returns a timeout that allows for the strain on so many round trips.
+func (k *Kit) Stretch(timeout time.Duration, trips int) time.Duration {
+	return timeout + time.Duration(trips)*k.Strain
 }
 
 // BeaconLead is how long before its epoch a beacon is made, so that nothing waits for it.

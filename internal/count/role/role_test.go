@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/count/counttest"
 	"tallyfold.org/tallyfold/internal/count/role"
@@ -70,9 +71,10 @@ func TestAnItemsCommitteesDiffer(t *testing.T) {
 
 func TestNothingIsDurableAfterAFailedSync(t *testing.T) {
 	d := counttest.New(t, 10).View(0).Disk
-	for _, result := range []error{nil, errors.New("lost")} {
+	for i, result := range []error{nil, errors.New("lost")} {
+		now := time.Duration(i) * time.Second
 		d.Append(1, &wire.Record_AnsweredEpoch{AnsweredEpoch: 1})
-		if d.Want(d.Appended()) || !d.StartSync() || d.StartSync() {
+		if d.Want(d.Appended()) || !d.StartSync(now) || d.StartSync(now+time.Second) {
 			t.Fatal("a new record should take exactly one sync")
 		}
 		d.Append(1, &wire.Record_AnsweredEpoch{AnsweredEpoch: 2}) // Too late for that sync.
@@ -81,7 +83,7 @@ func TestNothingIsDurableAfterAFailedSync(t *testing.T) {
 			t.Fatalf("durable up to %d, %v; want 1, %v", mark, err, result)
 		}
 	}
-	if _, ok := d.Append(1, &wire.Record_AnsweredEpoch{AnsweredEpoch: 3}); ok || d.StartSync() {
+	if _, ok := d.Append(1, &wire.Record_AnsweredEpoch{AnsweredEpoch: 3}); ok || d.StartSync(time.Hour) {
 		t.Error("a failed disk is still used")
 	}
 }

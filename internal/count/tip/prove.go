@@ -102,6 +102,6 @@ func (s *Spotter) prove(p *proving, juries []*jury.Jury) (sent bool) {
 			sent = true
 		}
 	}
-	p.sends, p.due = p.sends+1, s.Now.Mono+resendAfter
+	p.sends, p.due = p.sends+1, s.Now.Mono+s.Stretch(resendAfter, 6)
 	return sent
 }

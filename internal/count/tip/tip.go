@@ -27,6 +27,8 @@ import (
 const (
 	// spotters is how many an item has. With a third lying, about 3 tips in 1,000 meet a liar on every lane.
 	spotters = 10
+	// maxStrain is where tips stop: they are the first load to shed.
+	maxStrain = 600 * time.Millisecond
 	// generations of half an epoch each keep a tip for the whole span of promise 1.
 	generations = 3
 )
@@ -107,9 +109,9 @@ func (s *Spotter) listed(item evidence.Item) bool {
 
 // Tip tells an item's spotters of this peer's report.
 func (s *Spotter) Tip(r evidence.Report) {
-	if !s.listed(r.Item) {
+	if s.Strain <= maxStrain && !s.listed(r.Item) {
 		committee, lanes := Spotters(s.router.Layout, r.Item)
-		s.router.Send(post.ToLane(committee), &wire.Message_Tips{Tips: r.Pack(nil)}, post.Now, lanes...)
+		s.router.Send(post.ToLane(committee), &wire.Message_Tips{Tips: r.Pack(nil)}, post.Soon, lanes...)
 	}
 }
 

@@ -1,6 +1,8 @@
 package sig
 
 import (
+	"sync"
+
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 )
@@ -31,6 +33,11 @@ func NewEd25519() Backend {
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
+// maxBatch bounds the memory of a check, and what one false signature wastes. Larger batches are hardly cheaper.
+const maxBatch = 256
+
+var verifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
+
 type voi struct{ keys *cache.Verifier }
 
 func (voi) Sign(k *PrivateKey, message []byte) []byte {
@@ -48,7 +55,11 @@ func (v voi) VerifyAll(batch []Signed) bool {
 	case 1:
 		return v.Verify(batch[0])
 	}
-	verifier := ed25519.NewBatchVerifierWithCapacity(len(batch))
+	if len(batch) > maxBatch {
+		return v.VerifyAll(batch[:maxBatch]) && v.VerifyAll(batch[maxBatch:])
+	}
+	verifier := verifiers.Get().(*ed25519.BatchVerifier)
+	defer func() { verifiers.Put(verifier.Reset()) }()
 	for i := range batch {
 		s := &batch[i]
 		v.keys.AddWithOptions(verifier, s.Key[:], s.Message, s.Signature, zip215)
