@@ -19,7 +19,7 @@ const (
 	// Two committees, both on the jury.
 	peers = 10
 	// Enough for reports to be saved, listed, asked about and probed for, and for the next beacon.
-	ticks = 100
+	ticks = 140
 )
 
 var campaign, holders = counttest.Item(1), []roster.ID{1, 2, 3, 4, 5}

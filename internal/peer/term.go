@@ -78,7 +78,7 @@ func (t *term) editor() *jury.Editor {
 // apply takes the entries of one of a term's editions.
 func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
 	if made := t.SlotStart(slot); made.After(t.latest.made) {
-		t.latest = latest{made, p.kit.Now.Mono}
+		t.latest, p.kit.EditedAt = latest{made, p.kit.Now.Mono}, p.kit.Now.Mono
 	}
 	if e := t.editor(); e != nil {
 		e.Certified(slot)

@@ -63,7 +63,7 @@ func (e *Editor) propose(slot uint32) {
 		if len(entries) == MaxEntries {
 			break
 		}
-		if chosen[s] || len(entries) > 0 && len(proposal.Body)+p.Size() > FullProposalBytes {
+		if chosen[s] || len(entries) > 0 && len(proposal.Body)+p.Size() > e.Ration(FullProposalBytes) {
 			continue
 		}
 		if !p.urgent {

@@ -115,7 +115,7 @@ func (p *Prover) candidates() (all []candidate) {
 func (p *Prover) turn(j *jury.Jury) {
 	var urgent, first, again []byte
 	for _, c := range p.candidates() {
-		if len(urgent)+len(first)+againLanes*len(again) >= turnBytes {
+		if len(urgent)+len(first)+againLanes*len(again) >= p.Ration(turnBytes) {
 			break
 		}
 		made, w := p.prove(c), p.watched[c.item]

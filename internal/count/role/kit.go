@@ -31,6 +31,8 @@ type Kit struct {
 	// Strain is by how much links are slower than distance explains. Timeouts
 	// stretch with it: sending again into an overloaded network only deepens the overload.
 	Strain time.Duration
+	// EditedAt is when the newest edition came.
+	EditedAt time.Duration
 	// Counters are for operators; nothing depends on them.
 	Counters map[string]uint64
 }
@@ -61,6 +63,16 @@ func (k *Kit) MeasureStrain() { k.Strain = max(0, k.Office.Lag()-farLag) }
 // Stretch returns a timeout that allows for the strain on so many round trips.
 func (k *Kit) Stretch(timeout time.Duration, trips int) time.Duration {
 	return timeout + time.Duration(trips)*k.Strain
+}
+
+// Ration returns how many of so many bytes may go toward the jury. If the jury is
+// behind, more proofs only put it further behind, while a few get it going again.
+func (k *Kit) Ration(bytes int) int {
+	const stalledAfter, step, least = 2500 * time.Millisecond, 100 * time.Millisecond, 16
+	if k.Now.Mono-k.EditedAt > stalledAfter {
+		return bytes / least
+	}
+	return bytes / min(least, int(1+k.Strain/step))
 }
 
 // BeaconLead is how long before its epoch a beacon is made, so that nothing waits for it.

@@ -9,11 +9,11 @@ import (
 	"net/netip"
 )
 
-// Ports lie below 32768, where Linux starts picking them for outgoing connections.
+// Ports lie below 16384, where some machines start picking them for outgoing connections.
 const (
-	leasePort = 19999
-	firstPort = 20000
-	portRange = 12000
+	leasePort = 9999
+	firstPort = 10000
+	portRange = 6000
 )
 
 // maxLocalNodes is what a lease has addresses for.
