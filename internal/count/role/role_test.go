@@ -109,7 +109,7 @@ func TestDiskSyncsBeforeTheLogOverflows(t *testing.T) {
 	d, record := role.NewDisk(log), &wire.Record_Sighting{Sighting: make([]byte, 1<<19)}
 	for range 1 + wal.MaxPendingBytes>>19 {
 		d.Append(1, record)
-		if d.StartSync() {
+		if d.StartSync(0) {
 			d.EndSync(log.Sync())
 		}
 	}
