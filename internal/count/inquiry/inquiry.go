@@ -25,8 +25,11 @@ const (
 	Timeout = 2500 * time.Millisecond
 	// MaxOpen bounds the questions that one peer has open in an epoch.
 	MaxOpen = 64
-	// laneBytesPerSecond bounds the answers that one lane can ask for.
-	laneBytesPerSecond = 2 << 20
+	// laneBytesPerSecond bounds the answers that one lane can ask for. Questions come
+	// down every lane and answers leave by every lane, so it is also what they can put on one link.
+	laneBytesPerSecond = 256 << 10
+	// messageBytes is about the length of a question, and of an answer without its reports.
+	messageBytes = 128
 	// longAnswerLanes is on how many lanes an answer goes if it is over longAnswerBytes; others go on all.
 	longAnswerLanes, longAnswerBytes = 8, 4 << 10
 	// maxAnswerReports keeps an answer within a message.
@@ -114,7 +117,7 @@ func (in *Inquiries) Ask(item evidence.Item) (uint64, bool) {
 
 // TakeQuestion answers, once however many lanes the question comes down.
 func (in *Inquiries) TakeQuestion(f post.Flow, w *wire.Question) {
-	if !evidence.WellFormed(w.Item) || !in.member.Ready() || !in.lanes.Allow(in.Now.Mono, f.Lane, 1<<10) {
+	if !evidence.WellFormed(w.Item) || !in.member.Ready() || !in.lanes.Allow(in.Now.Mono, f.Lane, messageBytes) {
 		return
 	}
 	item := evidence.Item(w.Item)
@@ -135,7 +138,7 @@ func (in *Inquiries) TakeQuestion(f post.Flow, w *wire.Question) {
 		width = longAnswerLanes
 	}
 	asker, _ := in.Layout.Place(f.Origin)
-	in.lanes.Allow(in.Now.Mono, f.Lane, width*(len(a.Reports)+1<<10))
+	in.lanes.Allow(in.Now.Mono, f.Lane, width*(len(a.Reports)+messageBytes))
 	in.Router.Send(post.ToPeer(asker), &wire.Message_Answer{Answer: a}, post.Now, in.Router.Pick(in.Random, asker.Committee, width)...)
 }
 

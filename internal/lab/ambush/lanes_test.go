@@ -117,3 +117,30 @@ func TestLiarsCannotFillALinkBetweenHonestPeers(t *testing.T) {
 		t.Errorf("a second of junk put %d bytes on the link", carried)
 	}
 }
+
+// A question is a few bytes, and every member answers it on every lane.
+func TestQuestionsCannotFillTheLinksOfACommittee(t *testing.T) {
+	n := start(t)
+	layout, item := n.view(0).Layout, n.item(evidence.Stamp, 0)
+	for holder := range roster.ID(peers) {
+		n.deliver(item, holder)
+	}
+	member, mate, liar := layout.At(0, 0), layout.At(0, 1), layout.At(1, 0)
+	n.awaitTallied(member, peers, 10*time.Second)
+	carried := 0
+	n.tap = func(from, to roster.ID, _ wire.Kind, size int) bool {
+		if from == member && to == mate {
+			carried += size
+		}
+		return true
+	}
+	for nonce := range uint64(1000) {
+		lane := 1 + int(nonce)%(layout.Lanes()-1)
+		question := &wire.Question{Epoch: epoch, Nonce: nonce, Item: []byte(item)}
+		n.say(layout.At(0, lane), member, n.parcel(liar, lane, member, &wire.Message_Question{Question: question}))
+	}
+	n.tick()
+	if carried == 0 || carried > 512<<10 {
+		t.Errorf("the answers put %d bytes on one link", carried)
+	}
+}
