@@ -86,7 +86,8 @@ func TestOnce(t *testing.T) {
 		{"no answer", Untested, tally(0, nil)},
 	})
 	judgeStories(t, Once, "claim", []scene{
-		{"a liar's word", Kept, tally(3, committee, 0, 5, 91)},
+		{"a liar's word", Kept, func(s *story) { tally(3, committee, 0, 5, 91)(s); s.attack(2, "equivocate", 80) }},
+		{"a liar that has not begun to lie", Broken, tally(3, committee, 0, 5, 91)},
 		{"an honest peer that never claimed it", Broken, tally(3, committee, 0, 5, 6)},
 	})
 }

@@ -29,7 +29,8 @@ func (r *run) checkTallies(res *Result) {
 func (r *run) verifyTally(t history.Tally) error {
 	b, covered := t.Body, r.covered(t.Body.TallyEpoch)
 	possible := r.mayHold(t.Item, Span{covered.From, min(covered.To, t.Received+1)})
-	if r.Items[t.Item].Scheme == claimScheme {
+	attacked := slices.ContainsFunc(r.Attacks, func(a history.Attack) bool { return a.At <= t.Received })
+	if attacked && r.Items[t.Item].Scheme == claimScheme {
 		// A liar that is asked can make a claim there and then, with any liar's key.
 		possible = sorted(append(possible, r.Header.Liars...))
 	}
