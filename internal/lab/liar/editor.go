@@ -56,9 +56,9 @@ func (l *Liar) moves(p *plot) (moves []func(*plot, uint32)) {
 		move func(*plot, uint32)
 	}{
 		{len(p.desk.bait) > 0 || l.does(trace.Drop), l.proposeBait},
-		{l.does(trace.Frame) || l.does(trace.Inflate) || len(l.plan.floods) > 0, l.proposeFalse},
+		{p.reckless && (l.does(trace.Frame) || l.does(trace.Inflate) || len(l.plan.floods) > 0), l.proposeFalse},
 		{l.does(trace.Deflate) || l.does(trace.Inflate) || l.does(trace.Lucky), l.proposeStolen},
-		{len(l.plan.floods) > 0, l.proposeBulk},
+		{len(l.plan.floods) > 0 && (p.reckless || len(p.desk.stolen) > 0), l.proposeBulk},
 		{l.does(trace.Equivocate), l.proposeTwo},
 		{l.does(trace.Replay), l.proposeOutOfTime},
 	} {
@@ -71,22 +71,25 @@ func (l *Liar) moves(p *plot) (moves []func(*plot, uint32)) {
 
 // proposeBait proposes what honest editors are about to, so that they wait for an edition that never comes.
 func (l *Liar) proposeBait(p *plot, slot uint32) {
-	l.spread(l.proposal(p, slot, packProofs(slices.Concat(p.desk.bait, p.desk.stolen))))
+	l.show(p, l.proposal(p, slot, packProofs(distinct(p.desk.bait, p.desk.stolen))))
 }
 
 // proposeFalse hides false proofs behind true ones.
 func (l *Liar) proposeFalse(p *plot, slot uint32) {
-	l.propose(p, slot, slices.Concat(p.desk.stolen, l.falseProofs(p)), 0)
+	l.propose(p, slot, distinct(p.desk.stolen, l.falseProofs(p)), 0)
 }
 
 // proposeStolen certifies true proofs whether or not they are news: thinned ones, or every draw of an estimate.
-func (l *Liar) proposeStolen(p *plot, slot uint32) { l.propose(p, slot, p.desk.stolen, 0) }
+func (l *Liar) proposeStolen(p *plot, slot uint32) { l.propose(p, slot, distinct(p.desk.stolen), 0) }
 
 // proposeBulk makes every juror take and check the largest proposal that there can be: of true
 // proofs over and over, which every peer must then download the entries of, or of counterfeits.
 func (l *Liar) proposeBulk(p *plot, slot uint32) {
 	var proofs []proof.Proof
-	repeat := len(p.desk.stolen) > 0 && l.oneIn(2)
+	repeat, limit := len(p.desk.stolen) > 0 && !p.reckless, jury.FullProposalBytes
+	if l.oneIn(4) {
+		limit = jury.MaxProposalBytes
+	}
 	for size := 0; len(proofs) < jury.MaxEntries; {
 		var pr proof.Proof
 		if repeat {
@@ -94,7 +97,7 @@ func (l *Liar) proposeBulk(p *plot, slot uint32) {
 		} else {
 			pr = l.bulkyProof(p, len(proofs))
 		}
-		if size += pr.Size(); size > jury.MaxProposalBytes {
+		if size += pr.Size(); size > limit {
 			break
 		}
 		proofs = append(proofs, pr)
@@ -113,12 +116,8 @@ func (l *Liar) bulkyProof(p *plot, n int) proof.Proof {
 
 // proposeTwo shows some jurors one proposal and the rest another.
 func (l *Liar) proposeTwo(p *plot, slot uint32) {
-	other := &wire.Message_Notice{Notice: l.proposal(p, slot, packProofs(l.falseProofs(p)))}
-	for _, id := range p.Office.Up() {
-		if p.Has(id) && l.oneIn(2) {
-			l.forge(other, id)
-		}
-	}
+	other := l.proposal(p, slot, packProofs(distinct(p.desk.bait)))
+	l.rush(other, func(id roster.ID) bool { return p.Has(id) && l.oneIn(2) })
 	l.proposeStolen(p, slot)
 }
 
@@ -127,7 +126,7 @@ func (l *Liar) proposeOutOfTime(p *plot, slot uint32) {
 	if next := int(slot) + p.Layout.Size(p.Desk()); next < p.Slots() && l.oneIn(2) {
 		l.propose(p, uint32(next), nil, 0)
 	}
-	l.propose(p, slot, p.desk.stolen, sitOnFor)
+	l.propose(p, slot, distinct(p.desk.stolen), sitOnFor)
 }
 
 func (l *Liar) proposal(p *plot, slot uint32, body []byte) *wire.Notice {
@@ -137,7 +136,14 @@ func (l *Liar) proposal(p *plot, slot uint32, body []byte) *wire.Notice {
 	return n
 }
 
-// spread has the core pass a notice on as its own. It will not then propose in that slot.
+// show gives a proposal straight to the jurors next door, since the core would stop a bad
+// one. The core sees it too, and so does not propose in that slot.
+func (l *Liar) show(p *plot, proposal *wire.Notice) {
+	l.rush(proposal, p.Has)
+	l.spread(proposal)
+}
+
+// spread has the core pass a notice on as its own.
 func (l *Liar) spread(n *wire.Notice) {
 	_ = l.Peer.Receive(l.now, l.self, wire.Append(nil, wire.Encode(&wire.Message_Notice{Notice: n}))) // It is well formed.
 }
@@ -162,7 +168,7 @@ func (l *Liar) propose(p *plot, slot uint32, proofs []proof.Proof, sit time.Dura
 		b.Add(s)
 	}
 	p.desk.ballots = append(p.desk.ballots, b)
-	l.spread(proposal)
+	l.show(p, proposal)
 }
 
 // takeVote keeps an honest juror's vote on one of a liar's own proposals.

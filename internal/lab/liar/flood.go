@@ -3,6 +3,7 @@ package liar
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/lab/trace"
@@ -65,11 +66,13 @@ func (l *Liar) makeUp(p *plot, maker uint64, n, committee int) evidence.Item {
 
 // wanted draws a few items that a liar wants listed, or listed higher: framed ones, fakes, and those it inflates.
 func (l *Liar) wanted(p *plot) (items []evidence.Item) {
+	// Other liars' claims are theirs to give only for a flood that they share.
+	fakes := slices.ContainsFunc(l.plan.floods, func(o trace.Line) bool { return o.Shared || l.scheme != evidence.Claim })
 	for n := range vouchedFor {
 		if frames := l.plan.frames; len(frames) > 0 {
 			items = append(items, frames[l.random.IntN(len(frames))])
 		}
-		if len(l.plan.floods) > 0 {
+		if fakes {
 			items = append(items, l.makeUp(p, 0, n, anyCommittee))
 		}
 	}

@@ -41,6 +41,7 @@ type Liar struct {
 	stamps map[evidence.Item][]byte // delivered to this liar
 	// links has what it has forged for each neighbour that is up.
 	links  map[roster.ID][]byte
+	rushed []peer.Frame
 	late   []lateFrame
 	echoes []echo
 	twin   *twin

@@ -78,6 +78,19 @@ func (l *Liar) falseProofs(p *plot) (proofs []proof.Proof) {
 	return proofs
 }
 
+// distinct keeps the last proof of each item, as jurors refuse a proposal that has one twice.
+func distinct(lists ...[]proof.Proof) []proof.Proof {
+	proofs, seen := slices.Concat(lists...), map[evidence.Item]bool{}
+	slices.Reverse(proofs)
+	proofs = slices.DeleteFunc(proofs, func(pr proof.Proof) bool {
+		repeat := seen[pr.Item]
+		seen[pr.Item] = true
+		return repeat
+	})
+	slices.Reverse(proofs)
+	return proofs
+}
+
 func packProofs(proofs []proof.Proof) (packed []byte) {
 	for _, pr := range proofs {
 		packed = pr.Pack(packed)

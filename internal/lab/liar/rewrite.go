@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"maps"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/lab/trace"
@@ -115,7 +116,8 @@ func (l *Liar) say(frames []peer.Frame) []peer.Frame {
 		frames[i] = f
 	}
 	frames = slices.DeleteFunc(frames, func(f peer.Frame) bool { return len(f.Bytes) == 0 })
-	return append(frames, l.garble(frames)...)
+	frames, l.rushed = slices.Concat(l.rushed, frames, l.garble(frames)), nil
+	return frames
 }
 
 func (l *Liar) outgoing(to roster.ID, k wire.Kind) wire.Kind {
@@ -159,13 +161,25 @@ func (l *Liar) sendParcel(whole *wire.Message_Parcel) wire.Kind {
 	return whole
 }
 
-// forge sends a message with a link's next frame, unfiltered. Other liars are
-// spared, since their cores would convict this one.
+// forge sends a message with a link's next frame, unfiltered.
 func (l *Liar) forge(k wire.Kind, to ...roster.ID) {
 	message := wire.Encode(k)
 	for _, id := range to {
-		if waiting, up := l.links[id]; up && !l.den.has(id) && !l.plan.victims[id] && len(waiting) < maxForgedBytes {
+		if waiting, up := l.links[id]; up && l.deceives(id) && len(waiting) < maxForgedBytes {
 			l.links[id] = wire.Append(waiting, message)
 		}
 	}
 }
+
+// rush is forge for a notice that cannot wait.
+func (l *Liar) rush(n *wire.Notice, to func(roster.ID) bool) {
+	frame := wire.Append(nil, wire.Encode(&wire.Message_Notice{Notice: n}))
+	for _, id := range slices.Sorted(maps.Keys(l.links)) {
+		if l.deceives(id) && to(id) {
+			l.rushed = append(l.rushed, peer.Frame{To: id, Bytes: frame})
+		}
+	}
+}
+
+// deceives spares other liars, whose cores would convict this one, and victims, who get nothing.
+func (l *Liar) deceives(id roster.ID) bool { return !l.den.has(id) && !l.plan.victims[id] }
