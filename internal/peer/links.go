@@ -44,7 +44,7 @@ func (p *Peer) seatAt(epoch uint64) *seat {
 	if s := p.seatOf(r.Version); s != nil {
 		return s
 	}
-	l := overlay.New(p.kit.Genesis, p.kit.Network.ID, r)
+	l := p.layOut(p.kit.Genesis, p.kit.Network.ID, r)
 	router := post.NewRouter(p.kit.Office, l, p.kit.Self)
 	s := &seat{l, router, tip.New(p.kit, router), l.Neighbours(p.kit.Self)}
 	p.seats = append(p.seats, s)

@@ -17,6 +17,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
@@ -81,6 +82,8 @@ type Config struct {
 	Log     Log
 	// Seed is the peer's only randomness. It is secret, and new at each start.
 	Seed [32]byte
+	// Layout, if set, replaces overlay.New, so that many peers in one process can share layouts.
+	Layout func(*genesis.Genesis, [32]byte, *roster.Roster) *overlay.Layout
 }
 
 // Log is the peer's disk. Nothing appended is safe until the driver has synced it.

@@ -13,7 +13,9 @@ import (
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/beacon"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/keeper"
+	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -23,6 +25,7 @@ import (
 type Peer struct {
 	kit    *role.Kit
 	log    Log
+	layOut func(*genesis.Genesis, [32]byte, *roster.Roster) *overlay.Layout
 	holder *holder.Holder
 	keeper *keeper.Keeper
 	terms  []*term // ascending by epoch
@@ -57,6 +60,9 @@ func New(cfg Config, now clock.Time) (*Peer, error) {
 		kit: kit, log: cfg.Log, keeper: keeper.New(kit, cfg.Beacon, cfg.Shares),
 		links:  links{missed: map[roster.ID]bool{}},
 		chores: post.Meter[roster.ID]{PerSecond: choresPerSecond},
+	}
+	if p.layOut = cfg.Layout; p.layOut == nil {
+		p.layOut = overlay.New
 	}
 	p.holder = holder.New(kit, p.tipOff)
 	if p.damaged, err = cfg.Log.Replay(p.replay); err != nil {

@@ -59,6 +59,9 @@ func NewOffice() *Office { return &Office{links: map[roster.ID]*link{}} }
 // Advance sets the monotonic time.
 func (o *Office) Advance(now time.Duration) { o.now = now }
 
+// Now returns the monotonic time.
+func (o *Office) Now() time.Duration { return o.now }
+
 // LinkUp starts a link afresh.
 func (o *Office) LinkUp(id roster.ID) {
 	o.links[id] = &link{due: o.now, heardUntil: -1}

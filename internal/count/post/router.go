@@ -3,6 +3,7 @@ package post
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -59,6 +60,13 @@ type Delivery struct {
 	Message []byte
 }
 
+// Links is what a Router needs of an Office.
+type Links interface {
+	Send(to roster.ID, message []byte, h Haste)
+	Heard(roster.ID) bool
+	Now() time.Duration
+}
+
 // Router moves parcels along the lanes of one layout, for a peer that is in it.
 type Router struct {
 	*overlay.Layout
@@ -67,7 +75,7 @@ type Router struct {
 	// Mates are the other members of this peer's committee.
 	Mates []roster.ID
 
-	office    *Office
+	office    Links
 	closed    map[Flow]bool
 	meter     Meter[Flow]
 	carried   Meter[roster.ID]
@@ -76,7 +84,7 @@ type Router struct {
 }
 
 // NewRouter returns nil if the peer is not in the layout.
-func NewRouter(o *Office, l *overlay.Layout, self roster.ID) *Router {
+func NewRouter(o Links, l *overlay.Layout, self roster.ID) *Router {
 	home, ok := l.Place(self)
 	if !ok {
 		return nil
@@ -142,7 +150,7 @@ func (r *Router) Admit(from roster.ID, p *wire.Parcel) (Flow, bool) {
 	default:
 		previous = r.At(r.Before(origin.Committee, r.Home.Committee), f.Lane)
 	}
-	return f, ok && from == previous && r.meter.Allow(r.office.now, f, len(p.Message)+WrappingBytes)
+	return f, ok && from == previous && r.meter.Allow(r.office.Now(), f, len(p.Message)+WrappingBytes)
 }
 
 // Carry takes an admitted parcel one step further.
@@ -175,8 +183,8 @@ func (r *Router) pass(p *wire.Parcel, encoded []byte) {
 // forward puts a parcel on a link, or drops it if there is no room.
 func (r *Router) forward(to roster.ID, p *wire.Parcel, encoded []byte) {
 	h, size := hastes[min(p.Haste, uint32(len(hastes)-1))], len(encoded)
-	if r.carried.Allow(r.office.now, to, size) ||
-		size <= trickleBytesPerSecond && r.trickled.Allow(r.office.now, Flow{roster.ID(p.Origin), int(p.Lane)}, size) {
+	if r.carried.Allow(r.office.Now(), to, size) ||
+		size <= trickleBytesPerSecond && r.trickled.Allow(r.office.Now(), Flow{roster.ID(p.Origin), int(p.Lane)}, size) {
 		r.office.Send(to, encoded, h)
 	}
 }

@@ -78,12 +78,12 @@ func (v *View) Draw(purpose byte, number uint64, name string) uint64 {
 // Committee returns an item's committee for attempt 0, and its fallbacks for
 // the others. They all differ, if there are that many.
 func (v *View) Committee(item evidence.Item, attempt int) int {
-	n := uint64(v.Layout.Committees())
+	n := uint64(v.Layout.Counting())
 	first := v.Draw('c', 0, string(item)) % n
 	if attempt == 0 || n == 1 {
-		return int(first)
+		return v.Layout.Counter(int(first))
 	}
-	return int((first + 1 + (v.Draw('c', 1, string(item))%(n-1)+uint64(attempt-1))%(n-1)) % n)
+	return v.Layout.Counter(int((first + 1 + (v.Draw('c', 1, string(item))%(n-1)+uint64(attempt-1))%(n-1)) % n))
 }
 
 // Attempt is the inverse of Committee. It fails if the committee is not one of the item's.

@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -27,8 +28,9 @@ type Layout struct {
 	committees int
 	hops       int
 	radix      int
-	network    [32]byte
 	leastLinks int
+	circle     func() []roster.ID // the ring's order
+	counting   []int              // nil for all
 }
 
 // New lays out a roster.
@@ -37,8 +39,11 @@ func New(g *genesis.Genesis, network [32]byte, r *roster.Roster) *Layout {
 		Roster: r, order: shuffle(append([]byte("tallyfold/v1/layout\x00"), r.Seed...), r.IDs()),
 		position:   slices.Repeat([]int32{-1}, int(r.NextID)),
 		committees: max(1, r.Len()/g.CommitteeSize), hops: g.Hops, radix: 1,
-		network: network, leastLinks: g.Links,
+		leastLinks: g.Links,
 	}
+	l.circle = sync.OnceValue(func() []roster.ID {
+		return shuffle(append([]byte("tallyfold/v1/ring\x00"), network[:]...), r.IDs())
+	})
 	for p, id := range l.order {
 		l.position[id] = int32(p)
 	}
@@ -79,6 +84,24 @@ func pow(base, exponent int) int {
 
 // Committees returns how many there are.
 func (l *Layout) Committees() int { return l.committees }
+
+// Narrow returns the same layout with items drawn among only some committees.
+// It is how a slice of a large network is simulated; no node uses it.
+func (l Layout) Narrow(committees []int) *Layout {
+	l.counting = committees
+	return &l
+}
+
+// Counting returns how many committees items are drawn among.
+func (l *Layout) Counting() int { return cmp.Or(len(l.counting), l.committees) }
+
+// Counter returns the i'th of those.
+func (l *Layout) Counter(i int) int {
+	if l.counting != nil {
+		return l.counting[i]
+	}
+	return i
+}
 
 // Lanes returns how many join any two committees: the size of the largest.
 func (l *Layout) Lanes() int { return l.Size(0) }

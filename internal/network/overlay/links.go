@@ -77,7 +77,7 @@ func (l *Layout) ring(id roster.ID) []roster.ID {
 		// Some ring neighbours will be neighbours already.
 		reach = max(reach, ((l.leastLinks-have)*(n-1)/(n-1-have)+1)/2)
 	}
-	ring := shuffle(append([]byte("tallyfold/v1/ring\x00"), l.network[:]...), l.Roster.IDs())
+	ring := l.circle()
 	at := slices.Index(ring, id)
 	near := make([]roster.ID, 0, 2*reach)
 	for d := 1; d <= reach; d++ {
