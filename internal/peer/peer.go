@@ -34,9 +34,10 @@ type Peer struct {
 	standing standing
 	links    links
 	// chores bounds the costly things that one neighbour can make this peer do.
-	chores  post.Meter[roster.ID]
-	effects Effects
-	damaged bool
+	chores   post.Meter[roster.ID]
+	effects  Effects
+	damaged  bool
+	received wire.Traffic
 }
 
 var _ Machine = (*Peer)(nil)

@@ -25,6 +25,11 @@ func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) error {
 }
 
 func (p *Peer) take(from roster.ID, k wire.Kind, encoded []byte) error {
+	if m, ok := k.(*wire.Message_Parcel); ok {
+		p.received.Add(m.Parcel.GetMessage(), len(encoded))
+	} else {
+		p.received.Add(encoded, len(encoded))
+	}
 	switch m := k.(type) {
 	case *wire.Message_Pulse:
 		p.takePulse(from, m.Pulse)

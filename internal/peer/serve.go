@@ -97,6 +97,7 @@ func (p *Peer) Status(now clock.Time) Status {
 		Neighbours: len(seat.neighbours), Listed: k.List.Len(), Held: p.holder.Held(p.current()),
 		LogDamaged: p.damaged, Counters: maps.Clone(k.Counters),
 	}
+	p.received.Each(func(kind string, bytes uint64) { s.Counters["received_"+kind+"_bytes"] = bytes })
 	for _, id := range seat.neighbours {
 		if k.Office.IsUp(id) {
 			s.Linked++
