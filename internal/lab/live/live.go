@@ -55,7 +55,7 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 	rec := history.NewRecorder(play.Describe(o.Cluster.Header, c.Genesis(), c.Roster(), zero))
 
 	ctx, stop := context.WithCancel(ctx)
-	net := newNetwork(ctx, c, zero)
+	net := newNetwork(ctx, c, zero, len(o.Cluster.Hosts) > 1)
 	net.Go(net.keepPriority)
 	var flushErr error
 	net.Go(func() {
@@ -63,10 +63,11 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 			flushErr = rec.Flush(o.History)
 		}
 	})
-	err = play.Run(net, rec, play.Options{
-		Next: o.Next, Scheme: c.Genesis().Schemes[0], Seed: o.Cluster.Header.Seed,
-		Bystander: o.Cluster.HostIndex > 0, Progress: o.Progress,
-	})
+	options := play.Options{Next: o.Next, Scheme: c.Genesis().Schemes[0], Seed: o.Cluster.Header.Seed, Progress: o.Progress}
+	if o.Cluster.HostIndex > 0 {
+		options.AuditOver = func() bool { return firstHostGone(c.Roster(), len(o.Cluster.Hosts)) }
+	}
+	err = play.Run(net, rec, options)
 	stop()
 	net.tasks.Wait()
 	return rec.History(), errors.Join(err, c.Deaths(), flushErr, rec.Flush(o.History))
@@ -90,13 +91,14 @@ type network struct {
 	ctx     context.Context
 	cluster *cluster.Cluster
 	zero    time.Time
-	nodes   []play.Node
+	shared  bool // with other machines
+	nodes   []*node
 	tasks   sync.WaitGroup
 }
 
-func newNetwork(ctx context.Context, c *cluster.Cluster, zero time.Time) *network {
+func newNetwork(ctx context.Context, c *cluster.Cluster, zero time.Time, shared bool) *network {
 	now := time.Now() // Its monotonic reading keeps the record in order if the clock is set.
-	n := &network{ctx: ctx, cluster: c, zero: now.Add(zero.Sub(now)), nodes: make([]play.Node, c.Roster().Len())}
+	n := &network{ctx: ctx, cluster: c, zero: now.Add(zero.Sub(now)), shared: shared, nodes: make([]*node, c.Roster().Len())}
 	entries := new(entryCache)
 	for peer := range n.nodes {
 		if c.Local(peer) {
@@ -121,7 +123,12 @@ func (n *network) Sleep(d time.Duration) bool {
 
 func (n *network) Go(task func()) { n.tasks.Go(task) }
 
-func (n *network) Node(peer int) play.Node { return n.nodes[peer] }
+func (n *network) Node(peer int) play.Node {
+	if n.nodes[peer] == nil {
+		return nil
+	}
+	return n.nodes[peer]
+}
 
 func (n *network) Attack(line trace.Line) error { return n.cluster.Attack(line) }
 
@@ -148,5 +155,8 @@ func (n *network) Fault(line trace.Line) error {
 
 func (n *network) Usage(peer int) (history.Usage, bool) {
 	u := n.cluster.Usage(peer)
+	if n.shared { // The kernel's count is not to be had.
+		u.Received = n.nodes[peer].received.total()
+	}
 	return history.Usage{CPU: u.CPU, RSSBytes: int64(u.RSS), RxBytes: int64(u.Received)}, u.Running
 }

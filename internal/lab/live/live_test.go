@@ -13,6 +13,7 @@ import (
 )
 
 // TestRun keeps the player in this process, where the race detector sees it.
+// It does without partitions, as a large network must when the lab is not root.
 func TestRun(t *testing.T) {
 	w, err := workload.New("churn", workload.Options{Nodes: 8, Epoch: 8 * time.Second, Epochs: 1, Seed: 1, Liars: new(0.0)})
 	if err != nil {
@@ -21,7 +22,8 @@ func TestRun(t *testing.T) {
 	next, stop := w.Lines()
 	defer stop()
 	var file bytes.Buffer
-	if _, err := Run(t.Context(), Options{Cluster: cluster.Options{Header: w.Header, Bin: clustertest.Bin(t)}, Next: next, History: &file}); err != nil {
+	network := cluster.Options{Header: w.Header, Bin: clustertest.Bin(t), Partitions: cluster.None}
+	if _, err := Run(t.Context(), Options{Cluster: network, Next: next, History: &file}); err != nil {
 		t.Fatal(err)
 	}
 	h, err := history.Read(&file)

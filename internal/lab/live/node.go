@@ -24,11 +24,12 @@ type node struct {
 	client    *client.Client
 	stamp     func(fingerprint []byte) []byte
 	entries   *entryCache
+	received  odometer
 }
 
 func newNode(ctx context.Context, url string, stamp func([]byte) []byte, entries *entryCache) *node {
 	t := newTransport(ctx)
-	return &node{ctx, url, t, client.New(url, &http.Client{Transport: t}), stamp, entries}
+	return &node{ctx: ctx, url: url, transport: t, client: client.New(url, &http.Client{Transport: t}), stamp: stamp, entries: entries}
 }
 
 func (n *node) Deliver(items []history.Item) (client.Results, error) {
@@ -79,4 +80,10 @@ func (n *node) Tally(item history.Item, epoch uint64) (client.Tally, error) {
 	return n.client.Tally(n.ctx, item.Fingerprint, item.Scheme, epoch)
 }
 
-func (n *node) Status() (client.Status, error) { return n.client.Status(n.ctx) }
+func (n *node) Status() (client.Status, error) {
+	status, err := n.client.Status(n.ctx)
+	if bytes, ok := status.Counters["link_received_bytes"]; ok {
+		n.received.read(bytes)
+	}
+	return status, err
+}

@@ -21,16 +21,16 @@ func (p *player) answer(peer int, sent history.Time, s client.Standing, err erro
 }
 
 // status asks for a peer's status, and records it.
-func (p *player) status(peer int) history.Answer {
+func (p *player) status(peer int) history.Status {
 	sent := p.net.Now()
 	got, err := p.net.Node(peer).Status()
-	a := p.answer(peer, sent, got.Standing, err)
-	if a.Code == 0 {
-		p.rec.Answer(a)
+	s := history.Status{Answer: p.answer(peer, sent, got.Standing, err), Links: got.Links, Neighbours: peers(got.Neighbours)}
+	if s.Code == 0 {
+		p.rec.Answer(s.Answer)
 	} else {
-		p.rec.Status(history.Status{Answer: a, Links: got.Links, Neighbours: peers(got.Neighbours)})
+		p.rec.Status(s)
 	}
-	return a
+	return s
 }
 
 // lookup looks an item up, and records the answer.

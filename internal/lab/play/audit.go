@@ -20,10 +20,9 @@ const (
 	catchUpLimit = 20 * time.Second // for peers that have been restarted
 	savingLimit  = 30 * time.Second // for the first of the audit's own reports
 	searchLimit  = 20 * time.Second // for a sender among the holders
-	cutOffFor    = 7 * time.Second
 
-	// auditLimit is how long a bystander keeps its peers up for the machine that audits.
-	auditLimit = 2 * time.Minute
+	// auditLimit is the longest that a bystander keeps its peers up for the machine that audits.
+	auditLimit = 4 * time.Minute
 
 	ownReports = 8 // new reports that a round of the audit starts with
 )
@@ -31,9 +30,16 @@ const (
 // runAudit gives every promise cases, whatever the trace held. It returns
 // false if the network was shut down meanwhile.
 func (p *player) runAudit() bool {
+	shared := slices.Contains(p.mail, nil)
+	if shared {
+		p.auditStaleTogether()
+	}
 	p.mend()
-	if p.Bystander || len(p.honest) == 0 {
-		return p.net.Sleep(auditLimit)
+	if p.AuditOver != nil {
+		p.await(p.net.Now()+auditLimit, p.AuditOver)
+	}
+	if p.AuditOver != nil || len(p.honest) == 0 {
+		return p.net.Sleep(0)
 	}
 	p.auditSaved(trace.Restart)
 	if !p.auditSaved(trace.Wipe) {
@@ -41,7 +47,9 @@ func (p *player) runAudit() bool {
 		p.fault(trace.Line{Fault: trace.Wipe, Peers: peer})
 		p.awaitFresh(peer, p.net.Now()+catchUpLimit)
 	}
-	p.auditStale(p.anyHonest())
+	if !shared {
+		p.auditStale(p.anyHonest())
+	}
 	return p.net.Sleep(0)
 }
 
@@ -205,25 +213,4 @@ func (p *player) search(s saved, askers []int) {
 		return slices.Contains(t.Body.Holders, s.peer)
 	})
 	p.rec.Audit(audit)
-}
-
-// auditStale cuts one peer off, and keeps asking it.
-func (p *player) auditStale(peer int) {
-	var others []int
-	for other := range p.head.Nodes {
-		if other != peer {
-			others = append(others, other)
-		}
-	}
-	probe := p.subject("", hex.EncodeToString(p.head.Network[:]))
-	if err := p.impose(trace.Line{Fault: trace.Partition, Sides: [][]int{{peer}, others}}); err != nil {
-		p.announce("no peer can be cut off, so the audit does not test stale: " + err.Error())
-		return
-	}
-	p.await(p.net.Now()+cutOffFor, func() bool {
-		p.lookup(peer, probe)
-		p.status(peer)
-		return false
-	})
-	p.fault(trace.Line{Fault: trace.Heal})
 }

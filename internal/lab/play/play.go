@@ -35,8 +35,9 @@ type Options struct {
 	Scheme string
 	// Seed picks the samples.
 	Seed uint64
-	// Bystander leaves the audit to another machine of the same network.
-	Bystander bool
+	// AuditOver, if set, leaves the audit of saved reports to another machine of
+	// the same network, and says whether that one has finished.
+	AuditOver func() bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 }

@@ -1,0 +1,50 @@
+package live
+
+// This file holds what only a network across machines needs.
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// firstHostGone says whether machine 0 has ended its run. Its audit always
+// leaves some node running, so it has once they all refuse connections.
+func firstHostGone(r *roster.Roster, hosts int) bool {
+	for id := 0; id < r.Len(); id += hosts {
+		member, _ := r.Member(roster.ID(id))
+		conn, err := net.DialTimeout("tcp", member.Address, time.Second)
+		if err == nil {
+			conn.Close()
+		}
+		if !errors.Is(err, syscall.ECONNREFUSED) {
+			return false
+		}
+	}
+	return true
+}
+
+// odometer adds up a node's own counter, which starts again at each restart.
+type odometer struct {
+	mu           sync.Mutex
+	before, last uint64
+}
+
+func (o *odometer) read(counter uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if counter < o.last/2 { // Not just an answer that another has overtaken.
+		o.before, o.last = o.before+o.last, 0
+	}
+	o.last = max(o.last, counter)
+}
+
+func (o *odometer) total() uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.before + o.last
+}
