@@ -85,9 +85,15 @@ func (r *run) claimDates(a history.Answer) (from, to Time) {
 // claimants returns the liars told before a time to claim an item.
 func (r *run) claimants(item history.ItemID, before Time) []int {
 	var peers []int
+	told := make([]bool, r.Header.Nodes)
 	for _, a := range r.Attacks {
-		if a.At < before+clockBound && r.claims(a, item) {
-			peers = append(peers, a.By...)
+		if a.At >= before+clockBound || !r.claims(a, item) {
+			continue
+		}
+		for _, p := range a.By {
+			if !told[p] {
+				told[p], peers = true, append(peers, p)
+			}
 		}
 	}
 	return peers

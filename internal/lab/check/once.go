@@ -43,9 +43,9 @@ func (r *run) verifyTally(t history.Tally) error {
 		}
 	}
 	// Members may count a liar's report before they check its evidence.
-	for _, a := range r.Attacks {
-		if a.At <= t.Received {
-			possible = append(possible, a.By...)
+	for p, since := range r.attacking {
+		if since <= t.Received {
+			possible = append(possible, p)
 		}
 	}
 	return r.verifyCounts(t, sorted(possible))

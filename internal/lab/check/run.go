@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
@@ -36,6 +37,7 @@ type run struct {
 	deliveries groups[delivery]
 	offers     groups[uint32] // indexes into Offers
 	feed       *feed
+	attacking  []Time // when each peer was first told to attack
 }
 
 func newRun(h *history.History) *run {
@@ -63,7 +65,18 @@ func newRun(h *history.History) *run {
 		}
 	})
 	r.feed = newFeed(r)
+	r.attacking = firstAttacks(h)
 	return r
+}
+
+func firstAttacks(h *history.History) []Time {
+	first := slices.Repeat([]Time{forever}, h.Header.Nodes)
+	for _, a := range h.Attacks {
+		for _, p := range a.By {
+			first[p] = min(first[p], a.At)
+		}
+	}
+	return first
 }
 
 // epochAt is the wall clock's epoch, 0 before the first.
