@@ -30,6 +30,8 @@ const (
 	slotTolerance = 2*clock.Skew + time.Second
 	// voteLanes is enough that about one vote in a hundred meets a liar on all.
 	voteLanes = 6
+	// checkedReports is how many of a long proof's reports each juror checks.
+	checkedReports = 24
 	// maxRemembered bounds each of two generations of reports known to be true.
 	maxRemembered = 1 << 15
 )
@@ -147,7 +149,7 @@ func (r *Juror) Tick() {
 
 func (r *Juror) judge(h hearing) {
 	n, entries := h.proposal, h.entries
-	if !r.sound(h.proofs...) {
+	if !r.sound(r.sample(h.proofs)...) {
 		r.forgers[n.Author] = true
 		r.Counters["proposals_refused"]++
 		return
@@ -184,6 +186,20 @@ func (r *Juror) entry(p proof.Proof) (proof.Entry, bool) {
 		return p.Entry(v)
 	}
 	return proof.Entry{}, false
+}
+
+// sample thins each proof to the reports that this juror checks, picked in secret.
+// They are never fewer than the threshold, so a listing is certain. A count with a
+// fifth of its reports false gets past one honest juror in 200, and needs dozens.
+// An estimate can hang on a few tickets, so where there are any all are checked.
+func (r *Juror) sample(proofs []proof.Proof) []proof.Proof {
+	for i, p := range proofs {
+		if v := r.views(p.CountedIn); v != nil && !v.Sampled() && len(p.Reports) > max(checkedReports, v.Threshold) {
+			r.Random.Shuffle(len(p.Reports), func(a, b int) { p.Reports[a], p.Reports[b] = p.Reports[b], p.Reports[a] })
+			proofs[i].Reports = p.Reports[:max(checkedReports, v.Threshold)]
+		}
+	}
+	return proofs
 }
 
 // sound says whether all the evidence holds, of proofs that have an entry. A growing

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/count/gossip"
 	"tallyfold.org/tallyfold/internal/count/post"
@@ -26,8 +27,11 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 	return proofs
 }
 
-// due returns the proofs that are still news and are not on their way to being certified.
-func (e *Editor) due() (due []*pending, overdue bool) {
+// due returns the proofs that are still news, and for how long the oldest of them has
+// waited, or -1. Those on their way to being certified do not count as waiting. The
+// urgent ones among them still ride along, since their editor may be lying.
+func (e *Editor) due() (due []*pending, waited time.Duration) {
+	waited = -1
 	for _, p := range e.urgent {
 		if !e.stillUrgent(p) {
 			e.drop(p)
@@ -36,23 +40,25 @@ func (e *Editor) due() (due []*pending, overdue bool) {
 	maps.DeleteFunc(e.flying, func(_ subject, f flight) bool { return e.Now.Mono-f.since > 8*ballotTimeout })
 	for _, p := range slices.AppendSeq(e.offered, maps.Values(e.urgent)) {
 		f, flying := e.flying[subject{p.Item, p.CountedIn}]
-		if flying && e.Now.Mono-f.since < e.Stretch(inFlight, 4) && !better(p.entry, f.entry) {
-			continue
-		}
-		if v := e.views(p.CountedIn); v != nil && p.entry.News(v) != proof.None {
-			due, overdue = append(due, p), overdue || e.Now.Mono-p.since >= gather
+		flying = flying && e.Now.Mono-f.since < e.Stretch(inFlight, 4) && !better(p.entry, f.entry)
+		switch v := e.views(p.CountedIn); {
+		case v == nil || p.entry.News(v) == proof.None:
+		case !flying:
+			due, waited = append(due, p), max(waited, e.Now.Mono-p.since)
+		case p.urgent && !v.Sampled() && e.Strain == 0:
+			due = append(due, p)
 		}
 	}
-	return due, overdue
+	return due, waited
 }
 
 func (e *Editor) propose(slot uint32) {
-	due, overdue := e.due()
+	due, waited := e.due()
 	e.offered, e.offeredTotal = nil, 0
 	clear(e.offeredBytes)
 	clear(e.vetted)
 	follows := e.proposedFor == int(slot)-1
-	if wanted := overdue || len(due) > 0 && !follows; !wanted && e.Now.Mono-e.certifiedAt < quietLimit {
+	if wanted := waited >= gather || waited >= 0 && !follows; !wanted && e.Now.Mono-e.certifiedAt < quietLimit {
 		return
 	}
 	proposal := &wire.Notice{Epoch: e.Epoch, Topic: wire.Topic_TOPIC_PROPOSALS, Slot: slot, Author: uint32(e.Self)}

@@ -25,8 +25,9 @@ const (
 
 // lane is the reports that have come to this member first.
 type lane struct {
-	arrived []arrival // unchecked
-	open    []arrival // checked, for the next bundle
+	arrived []arrival       // unchecked
+	open    []arrival       // checked, for the next bundle
+	waiting map[uint64]bool // both, by short digest: whether the holder has its receipts
 	due     time.Duration
 	sealing []*sealing
 }
@@ -46,14 +47,15 @@ type sealing struct {
 	sealed   []roster.ID
 }
 
-// laneQuota bounds what one member bundles in an epoch, and so what its mates take
+// laneQuotas bound what one member bundles in an epoch, and so what its mates take
 // from it. Only reports with true evidence are charged, so nobody can use up another's share.
-func laneQuota(v *role.View) *quota.Quota {
+func laneQuotas(v *role.View) (first, repeats *quota.Quota) {
 	held := v.Genesis.Epoch.Seconds() * float64(v.Genesis.Hold)
 	most := int(quota.LargestPerSecond*held)/v.Layout.Committees() + 256
 	// There are as many lanes' ends as peers, so the mean lane carries the mean relay's sample.
 	mean := int(quota.MeanPerSecond * held * v.BaseCutoff.Share())
-	return quota.New(2*most+4*mean+1<<15, most, v.Layout.Roster.Len())
+	peers := v.Layout.Roster.Len()
+	return quota.New(2*most+4*mean+1<<15, most, peers), quota.New(2*most+2*mean+1<<13, most, peers)
 }
 
 // TakeReports takes a holder's reports from the end of a lane.
@@ -74,22 +76,38 @@ func (m *Member) TakeReports(f post.Flow, w *wire.Reports) {
 		if _, ours := m.Attempt(r.Item, m.Router.Home.Committee); !ours || r.Holder != f.Origin {
 			m.closeFlow(f)
 		}
-		switch {
-		case m.Router.Closed(f):
+		if m.Router.Closed(f) {
 			return
-		case w.Saved && m.Tally.Has(r):
-			continue
-		case !m.quota.Room(r.Holder):
-			m.Counters["reports_over_quota"]++
+		}
+		a, digest := arrival{r, f, w.Saved}, evidence.Short(r.Digest())
+		if saved, waiting := m.lane.waiting[digest]; waiting && (!saved || a.saved) || m.quotaFor(a) == nil {
 			continue
 		}
+		m.lane.waiting[digest] = a.saved
 		if len(m.lane.arrived)+len(m.lane.open) == 0 {
 			m.lane.due = m.Now.Mono + m.BundleEvery()
 		}
-		if m.lane.arrived = append(m.lane.arrived, arrival{r, f, w.Saved}); len(m.lane.arrived) == checkBatch {
+		if m.lane.arrived = append(m.lane.arrived, a); len(m.lane.arrived) == checkBatch {
 			m.checkArrivals()
 		}
 	}
+}
+
+// quotaFor returns the quota that a report would be charged to, or nil if it is
+// not to be bundled. Repeats have their own: liars have few true reports, but can
+// send each any number of times.
+func (m *Member) quotaFor(a arrival) *quota.Quota {
+	q := m.quota
+	if m.Tally.Has(a.Report) {
+		if q = m.repeats; a.saved {
+			return nil
+		}
+	}
+	if !q.Room(a.Holder) {
+		m.Counters["reports_over_quota"]++
+		return nil
+	}
+	return q
 }
 
 func (m *Member) closeFlow(f post.Flow) {
@@ -106,11 +124,10 @@ func (m *Member) checkArrivals() {
 		reports[i] = a.Report
 	}
 	for i, ok := range m.Rules.CheckEach(reports) {
-		switch a := arrived[i]; {
-		case !ok:
-			m.closeFlow(a.flow)
-		case m.quota.Take(a.Holder):
-			m.lane.open = append(m.lane.open, a)
+		if ok {
+			m.lane.open = append(m.lane.open, arrived[i])
+		} else {
+			m.closeFlow(arrived[i].flow)
 		}
 	}
 	m.lane.arrived = nil
@@ -139,7 +156,12 @@ func (m *Member) tickLane() {
 
 // bundleUp gives the open reports to the committee.
 func (m *Member) bundleUp() {
-	open := m.lane.open
+	// Another lane's end may have bundled a report while it waited here.
+	open := slices.DeleteFunc(m.lane.open, func(a arrival) bool {
+		q := m.quotaFor(a)
+		return q == nil || !q.Take(a.Holder)
+	})
+	clear(m.lane.waiting)
 	if m.lane.open = nil; len(open) == 0 {
 		return
 	}

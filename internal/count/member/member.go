@@ -40,6 +40,7 @@ type Member struct {
 
 	lane     lane
 	quota    *quota.Quota
+	repeats  *quota.Quota
 	bundles  map[uint64]stored // by short root
 	order    []pull.ID
 	unsigned []unsigned
@@ -71,18 +72,22 @@ type mate struct {
 // costs a signature, and a place in what is offered to a mate that catches up.
 type intake struct{ reports, bundles int }
 
+// laneReports returns the most that an honest member bundles in an epoch.
+func (m *Member) laneReports() int { return m.quota.Total() + m.repeats.Total() }
+
 // laneBundles bounds the bundles that an honest member makes for one epoch, in all the time that it keeps it.
 func (m *Member) laneBundles() int {
 	kept := time.Duration(m.Genesis.Retain+2) * m.Genesis.Epoch
-	return int(kept/m.BundleEvery()) + m.quota.Total()/(bundle.MaxReports-checkBatch)
+	return int(kept/m.BundleEvery()) + m.laneReports()/(bundle.MaxReports-checkBatch)
 }
 
 // New starts an epoch's work. A peer that was there when it began has missed nothing.
 func New(v *role.View, wasThere bool) *Member {
 	m := &Member{
-		View: v, Grew: func(evidence.Report, int) {}, quota: laneQuota(v),
+		View: v, Grew: func(evidence.Report, int) {}, lane: lane{waiting: map[uint64]bool{}},
 		bundles: map[uint64]stored{}, mates: make([]mate, v.Layout.Lanes()),
 	}
+	m.quota, m.repeats = laneQuotas(v)
 	m.Tally = tally.New(v, m)
 	m.pull = pull.New(v, pull.Config{
 		Topic: wire.Topic_TOPIC_BUNDLES, Timeout: time.Second, Has: m.has, Load: m.load,
@@ -132,7 +137,7 @@ func (m *Member) TakeBundle(from roster.ID, w *wire.Bundle) error {
 		source, taken, lanes = tally.Unvouched, &sender.fetched, fetchedLanes
 	}
 	taken.reports, taken.bundles = taken.reports+len(b.Reports), taken.bundles+1
-	if taken.reports > lanes*m.quota.Total() || taken.bundles > lanes*m.laneBundles() {
+	if taken.reports > lanes*m.laneReports() || taken.bundles > lanes*m.laneBundles() {
 		m.Counters["bundles_over_quota"]++
 		return nil
 	}

@@ -95,7 +95,11 @@ func (p *player) sampleTallies() {
 			p.rec.Answer(t.Answer)
 		}
 	}
-	p.sample(tallyEvery, ask, &p.subjects.wide, &p.subjects.narrow, &p.subjects.attacked, &p.subjects.saved)
+	every := tallyEvery
+	if p.Bystander {
+		every *= 10 // A question is put to three whole committees, and many machines are asking.
+	}
+	p.sample(every, ask, &p.subjects.wide, &p.subjects.narrow, &p.subjects.attacked, &p.subjects.saved)
 }
 
 // follow asks after a report until it is saved or excused, or its holding ends.
