@@ -134,6 +134,8 @@ type Status struct {
 	Answer
 	Links      int   // links that are up
 	Neighbours []int // all its neighbours, up or not, if the answer names them
+	// Frames and Bytes are what its links have received since it started.
+	Frames, Bytes uint64
 }
 
 // Usage is what a peer has cost so far, across restarts. Zero is unmeasured.
