@@ -1,0 +1,158 @@
+package scale
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/scale/props"
+)
+
+// countTolerance is promise 1's.
+const countTolerance = 0.25
+
+// Result is what a run found. Times are in seconds.
+type Result struct {
+	Peers, Liars, Threshold          int
+	Committees, CommitteeSize, Slice int
+	Hops, Links, Hold                int
+	Epoch                            float64
+	// Crowding is how many times its own share of the popular items the slice had.
+	Crowding float64
+	Prices   props.Prices
+	Spread   Spread
+	Outcomes map[Kind]*Outcome
+	// Loads is by epoch, from the first.
+	Loads []Loads
+	// Saved is the reports that got their receipts, and Unsaved those of finished epochs that have not.
+	Saved, Unsaved int
+}
+
+// Outcome is what became of the items of one kind.
+type Outcome struct {
+	// Due had to be listed, and Missed of them were not: within two epochs, and by the end of the run.
+	Due, Missed int
+	// Barred could not be listed, and Framed of them were.
+	Barred, Framed int
+	// Counted had their counts judged, and Miscounted of them were out by over a quarter.
+	Counted, Miscounted int
+	// Flag is from the delivery that makes an item popular until 95% of the honest peers list it.
+	Flag Quantiles
+	// Error is the highest count's, as a share of the true one.
+	Error Quantiles
+
+	flags, errors []float64
+}
+
+// Quantiles are figures that occurred, by nearest rank.
+type Quantiles struct{ Min, P1, P10, P50, P90, P99, Max float64 }
+
+// QuantilesOf sorts its argument.
+func QuantilesOf(v []float64) Quantiles {
+	if slices.Sort(v); len(v) == 0 {
+		return Quantiles{}
+	}
+	return Quantiles{v[0], rank(v, 0.01), rank(v, 0.1), rank(v, 0.5), rank(v, 0.9), rank(v, 0.99), v[len(v)-1]}
+}
+
+func rank[T any](sorted []T, share float64) T {
+	return sorted[int(math.Ceil(share*float64(len(sorted))))-1]
+}
+
+// Err says which promises the run broke.
+func (r *Result) Err() (err error) {
+	for _, kind := range slices.Sorted(maps.Keys(r.Outcomes)) {
+		if o := r.Outcomes[kind]; o.Missed+o.Framed+o.Miscounted > 0 {
+			err = errors.Join(err, fmt.Errorf("of the %s items, %d were missed, %d wrongly listed and %d miscounted", kind, o.Missed, o.Framed, o.Miscounted))
+		}
+	}
+	return err
+}
+
+func (w *world) result() *Result {
+	g := w.genesis
+	r := &Result{
+		Peers: len(w.peers), Liars: len(w.peers) - w.honest, Threshold: w.juries[1].Threshold,
+		Committees: w.layout.Committees(), CommitteeSize: g.CommitteeSize, Slice: len(w.slice),
+		Hops: g.Hops, Links: len(w.layout.Neighbours(0)), Hold: g.Hold, Epoch: g.Epoch.Seconds(),
+		Crowding: w.crowding, Prices: w.prices, Spread: w.spread, Outcomes: map[Kind]*Outcome{},
+	}
+	r.Spread.delays = nil
+	for _, it := range w.items {
+		r.Outcomes[it.kind] = cmp.Or(r.Outcomes[it.kind], new(Outcome))
+		w.judge(it, r.Outcomes[it.kind])
+	}
+	for _, o := range r.Outcomes {
+		o.Flag, o.Error, o.flags, o.errors = QuantilesOf(o.flags), QuantilesOf(o.errors), nil, nil
+	}
+	for epoch := uint64(1); epoch <= w.epochs(); epoch++ {
+		r.Loads = append(r.Loads, w.loads(epoch))
+	}
+	r.Saved, r.Unsaved = w.receipts()
+	return r
+}
+
+// judge holds an item to promises 1 and 2. One that comes too near the end of the run is left out.
+func (w *world) judge(it *item, o *Outcome) {
+	slices.Sort(it.honest)
+	needed, epoch, holders := w.holdersAt(w.genesis.PopularPPM), w.genesis.Epoch, len(it.honest)
+	if holders+it.liars < w.juries[1].Threshold {
+		o.Barred++
+		if w.countAt(it, math.MaxInt64) > 0 {
+			o.Framed++
+		}
+	}
+	if holders < needed || it.honest[needed-1] > w.end-epoch/3 {
+		return
+	}
+	o.Due++
+	popularAt, last := it.honest[needed-1], it.honest[holders-1]
+	first := slices.IndexFunc(it.entries, func(e printed) bool { return e.Count > 0 })
+	if first < 0 || w.known(it.entries[first]) > popularAt+2*epoch {
+		o.Missed, o.flags = o.Missed+1, append(o.flags, (w.end-popularAt).Seconds())
+		return
+	}
+	o.flags = append(o.flags, max(0, w.known(it.entries[first])-popularAt).Seconds())
+	if holders == needed || last <= w.end-epoch {
+		count := float64(w.countAt(it, last+2*epoch))
+		o.Counted, o.errors = o.Counted+1, append(o.errors, count/float64(holders)-1)
+		if count < (1-countTolerance)*float64(holders) || float64(w.countAt(it, math.MaxInt64)) > (1+countTolerance)*float64(holders+it.liars) {
+			o.Miscounted++
+		}
+	}
+}
+
+// known returns when enough of the honest peers have an entry.
+func (w *world) known(e printed) time.Duration {
+	return e.edition.at + rank(w.spread.delays, listingShare)
+}
+
+func (w *world) countAt(it *item, t time.Duration) (count int) {
+	for _, e := range it.entries {
+		if w.known(e) <= t {
+			count = max(count, e.Count)
+		}
+	}
+	return count
+}
+
+func (w *world) receipts() (saved, unsaved int) {
+	for _, s := range w.shards {
+		saved += int(s.kit.Counters["reports_saved"])
+	}
+	for _, p := range w.peers {
+		if p.reporter == nil || p.liar {
+			continue
+		}
+		for _, o := range p.reporter.outboxes {
+			if o.Epoch < w.epochs() {
+				unsaved += o.Pending()
+			}
+		}
+	}
+	return saved, unsaved
+}
