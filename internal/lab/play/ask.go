@@ -25,6 +25,7 @@ func (p *player) status(peer int) history.Status {
 	sent := p.net.Now()
 	got, err := p.net.Node(peer).Status()
 	s := history.Status{Answer: p.answer(peer, sent, got.Standing, err), Links: got.Links, Neighbours: peers(got.Neighbours)}
+	s.Frames, s.Bytes = got.Counters["link_received_frames"], got.Counters["link_received_bytes"]
 	if s.Code == 0 {
 		p.rec.Answer(s.Answer)
 	} else {
