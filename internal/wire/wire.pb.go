@@ -1477,6 +1477,7 @@ type Record struct {
 	//	*Record_Receipts
 	//	*Record_Edition
 	//	*Record_AnsweredEpoch
+	//	*Record_Index
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1573,6 +1574,15 @@ func (x *Record) GetAnsweredEpoch() uint64 {
 	return 0
 }
 
+func (x *Record) GetIndex() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Index); ok {
+			return x.Index
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -1601,6 +1611,10 @@ type Record_AnsweredEpoch struct {
 	AnsweredEpoch uint64 `protobuf:"varint,6,opt,name=answered_epoch,json=answeredEpoch,proto3,oneof"`
 }
 
+type Record_Index struct {
+	Index []byte `protobuf:"bytes,7,opt,name=index,proto3,oneof"` // scratch space for one run of the node; not replayed
+}
+
 func (*Record_Beacon) isRecord_Kind() {}
 
 func (*Record_Sighting) isRecord_Kind() {}
@@ -1612,6 +1626,8 @@ func (*Record_Receipts) isRecord_Kind() {}
 func (*Record_Edition) isRecord_Kind() {}
 
 func (*Record_AnsweredEpoch) isRecord_Kind() {}
+
+func (*Record_Index) isRecord_Kind() {}
 
 var File_wire_proto protoreflect.FileDescriptor
 
@@ -1719,14 +1735,15 @@ const file_wire_proto_rawDesc = "" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x06 \x01(\fR\n" +
-	"signatures\"\x9f\x02\n" +
+	"signatures\"\xb7\x02\n" +
 	"\x06Record\x12.\n" +
 	"\x06beacon\x18\x01 \x01(\v2\x14.tallyfold.v1.BeaconH\x00R\x06beacon\x12\x1c\n" +
 	"\bsighting\x18\x02 \x01(\fH\x00R\bsighting\x12.\n" +
 	"\x06bundle\x18\x03 \x01(\v2\x14.tallyfold.v1.BundleH\x00R\x06bundle\x124\n" +
 	"\breceipts\x18\x04 \x01(\v2\x16.tallyfold.v1.ReceiptsH\x00R\breceipts\x120\n" +
 	"\aedition\x18\x05 \x01(\v2\x14.tallyfold.v1.NoticeH\x00R\aedition\x12'\n" +
-	"\x0eanswered_epoch\x18\x06 \x01(\x04H\x00R\ransweredEpochB\x06\n" +
+	"\x0eanswered_epoch\x18\x06 \x01(\x04H\x00R\ransweredEpoch\x12\x16\n" +
+	"\x05index\x18\a \x01(\fH\x00R\x05indexB\x06\n" +
 	"\x04kind*C\n" +
 	"\x05Topic\x12\x11\n" +
 	"\rTOPIC_BUNDLES\x10\x00\x12\x12\n" +
@@ -1831,6 +1848,7 @@ func file_wire_proto_init() {
 		(*Record_Receipts)(nil),
 		(*Record_Edition)(nil),
 		(*Record_AnsweredEpoch)(nil),
+		(*Record_Index)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

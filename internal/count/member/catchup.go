@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/pull"
 	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/count/tally"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -20,17 +21,35 @@ func (m *Member) has(id pull.ID) bool {
 }
 
 func (m *Member) load(id pull.ID) []byte {
+	if b := m.read(id); b != nil {
+		return wire.Encode(&wire.Message_Bundle{Bundle: &wire.Bundle{Epoch: m.Epoch, Asked: true, Reports: b.Packed}})
+	}
+	return nil
+}
+
+// read returns a bundle from the log, or nil.
+func (m *Member) read(id pull.ID) *bundle.Bundle {
 	s, ok := m.bundles[short(id)]
 	if !ok {
 		return nil
 	}
 	if r, ok := m.Disk.Record(m.Epoch, s.at).(*wire.Record_Bundle); ok {
 		if b, err := bundle.Parse(r.Bundle.Reports); err == nil && pull.ID(b.Root[:]) == s.id {
-			return wire.Encode(&wire.Message_Bundle{Bundle: &wire.Bundle{Epoch: m.Epoch, Asked: true, Reports: b.Packed}})
+			return b
 		}
 	}
 	m.Damaged(s.at)
 	return nil
+}
+
+// recount makes the tally anew from the log.
+func (m *Member) recount() {
+	m.Tally = tally.New(m.View, m)
+	for _, id := range slices.Clone(m.order) {
+		if b := m.read(id); b != nil {
+			m.count(b, m.bundles[short(id)].at, tally.Unvouched)
+		}
+	}
 }
 
 // Greet tells a mate of every bundle here. Whatever either missed, a link was down for.

@@ -100,10 +100,17 @@ func New(v *role.View, wasThere bool) *Member {
 }
 
 // Ready says whether the member has caught up, and may sign and answer.
-func (m *Member) Ready() bool { return m.recovery.Finished() }
+func (m *Member) Ready() bool { return m.recovery.Finished() && !m.Tally.Spoiled() }
 
 // Tick does what is due.
 func (m *Member) Tick() {
+	if m.Tally.Spoiled() {
+		m.recount()
+	}
+	// By now the epoch's last reports have come, and their counts have been proved.
+	if m.Ready() && m.Now.Wall.Sub(m.Start()) > m.Genesis.Epoch+4*m.BundleEvery() {
+		m.Tally.Freeze()
+	}
 	m.pull.Tick()
 	if !m.Ready() && !m.pull.Lacks(len(m.Router.Mates)/2, 0) {
 		m.recovery.Step(m.Kit, m.behind)
@@ -186,6 +193,10 @@ func (m *Member) Replay(w *wire.Bundle, at role.Extent) {
 func (m *Member) index(b *bundle.Bundle, at role.Extent, source tally.Source) {
 	id := pull.ID(b.Root[:])
 	m.bundles[evidence.Short(b.Root)], m.order = stored{id, at}, append(m.order, id)
+	m.count(b, at, source)
+}
+
+func (m *Member) count(b *bundle.Bundle, at role.Extent, source tally.Source) {
 	base, start := at.Offset()+int64(at.Len()-len(b.Packed)), 0
 	for i, r := range b.Reports {
 		if holders := m.Tally.Add(r, b.Digests[i], role.NewExtent(base+int64(start), b.Ends[i]-start), source); holders > 0 {

@@ -42,6 +42,10 @@ type Tally struct {
 	items  map[uint64]chain
 	blocks [][]slot // so that growing copies nothing
 	slots  uint32
+	pairs  int
+
+	frozen  []bucket
+	spoiled bool
 }
 
 const blockSlots = 1 << 10
@@ -65,7 +69,7 @@ func New(v *role.View, f Faults) *Tally {
 }
 
 // Len returns the number of (item, holder) pairs.
-func (t *Tally) Len() int { return int(t.slots) }
+func (t *Tally) Len() int { return t.pairs }
 
 func (t *Tally) key(item evidence.Item) uint64 { return maphash.String(t.seed, string(item)) }
 
@@ -91,7 +95,7 @@ func (t *Tally) find(c chain, holder roster.ID) (found *slot) {
 
 // Has says whether this very report is in the tally.
 func (t *Tally) Has(r evidence.Report) bool {
-	s := t.find(t.items[t.key(r.Item)], r.Holder)
+	s := t.find(t.chain(t.key(r.Item)), r.Holder)
 	return s != nil && s.source() != void && s.digest == evidence.Short(r.Digest())
 }
 
@@ -99,8 +103,8 @@ func (t *Tally) Has(r evidence.Report) bool {
 // returns how many the item may now have; otherwise 0.
 func (t *Tally) Add(r evidence.Report, digest [32]byte, at role.Extent, from Source) int {
 	key := t.key(r.Item)
-	c := t.items[key]
-	added := slot{evidence.Short(digest), uint64(at)<<8 | uint64(from), r.Holder, c.first}
+	c := t.chain(key)
+	added := slot{digest: evidence.Short(digest), at: uint64(at)<<8 | uint64(from), holder: r.Holder}
 	if s := t.find(c, r.Holder); s != nil {
 		if s.source() != void && s.digest != added.digest {
 			t.check(r.Item, []*slot{s}) // The one that came first may be a forgery, made to keep this one out.
@@ -112,19 +116,25 @@ func (t *Tally) Add(r evidence.Report, digest [32]byte, at role.Extent, from Sou
 		*s = added
 		return int(c.length)
 	}
+	t.pairs++
+	return int(t.link(key, c, added).length)
+}
+
+// link puts a slot at the head of a key's chain.
+func (t *Tally) link(key uint64, c chain, s slot) chain {
 	if t.slots%blockSlots == 0 {
 		t.blocks = append(t.blocks, make([]slot, blockSlots))
 	}
-	t.blocks[t.slots/blockSlots][t.slots%blockSlots] = added
-	t.items[key] = chain{t.slots, c.length + 1}
+	s.next, c = c.first, chain{t.slots, c.length + 1}
+	t.blocks[t.slots/blockSlots][t.slots%blockSlots], t.items[key] = s, c
 	t.slots++
-	return int(c.length + 1)
+	return c
 }
 
 // Claimed returns the peers that may hold an item, without reading or checking anything.
 func (t *Tally) Claimed(item evidence.Item) []roster.ID {
 	var holders []roster.ID
-	t.each(t.items[t.key(item)], func(s *slot) bool {
+	t.each(t.chain(t.key(item)), func(s *slot) bool {
 		if s.source() != void {
 			holders = append(holders, s.holder)
 		}
@@ -141,7 +151,7 @@ func (t *Tally) Holders(item evidence.Item) []evidence.Report {
 // Among is Holders for only some peers, so that the rest cost nothing.
 func (t *Tally) Among(item evidence.Item, wanted func(roster.ID) bool) []evidence.Report {
 	var slots []*slot
-	t.each(t.items[t.key(item)], func(s *slot) bool {
+	t.each(t.chain(t.key(item)), func(s *slot) bool {
 		if s.source() != void && wanted(s.holder) {
 			slots = append(slots, s)
 		}
@@ -183,6 +193,7 @@ func (t *Tally) check(item evidence.Item, slots []*slot) []evidence.Report {
 
 // Forget voids the reports in a part of the log, so that other copies can take their places.
 func (t *Tally) Forget(within role.Extent) {
+	t.spoiled = t.spoiled || t.frozen != nil
 	for i := range t.slots {
 		s := &t.blocks[i/blockSlots][i%blockSlots]
 		if at := s.extent().Offset() - within.Offset(); at >= 0 && at < int64(within.Len()) {

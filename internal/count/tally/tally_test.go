@@ -78,3 +78,33 @@ func TestNoCommitteeHasASeatThatPassesForChecked(t *testing.T) {
 		}
 	}
 }
+
+func TestAFrozenTallyAnswersAsBefore(t *testing.T) {
+	w := counttest.New(t, 10)
+	v := w.View(0)
+	kept := tally.New(v, &faults{})
+	const items = 300 // Several buckets.
+	for n := range items {
+		for _, r := range w.Reports(counttest.Item(n), counttest.Epoch, 1, 2)[:1+n%2] {
+			add(v, kept, r, r, tally.Unvouched)
+		}
+	}
+	kept.Freeze()
+	for n := range items + 1 {
+		item := counttest.Item(n)
+		want := w.Reports(item, counttest.Epoch, 1, 2)[:min(1+n%2, 2*(items-n))]
+		if got := kept.Holders(item); len(got) != len(want) {
+			t.Fatalf("item %d has %d holders, not %d", n, len(got), len(want))
+		}
+	}
+	kept.Freeze()
+	for _, r := range w.Reports(counttest.Item(0), counttest.Epoch, 1, 3) {
+		add(v, kept, r, r, tally.Unvouched)
+	}
+	if got := len(kept.Holders(counttest.Item(0))); got != 2 || kept.Len() != items*3/2+1 || kept.Spoiled() {
+		t.Errorf("after a repeat and a new report: %d holders, %d pairs, spoiled %v", got, kept.Len(), kept.Spoiled())
+	}
+	if kept.Forget(0); !kept.Spoiled() {
+		t.Error("a frozen index cannot forget, and should say that it is spoiled")
+	}
+}
