@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +19,9 @@ import (
 // folderWriters is how many folders are written at once. Each waits on syncs.
 const folderWriters = 32
 
-// found makes the network's keys and writes the local nodes' folders. The keys
-// come from the seed, so that machines agree on them, and are not secret.
+// found makes the network's keys and writes the folders of the local nodes,
+// and of all liars, who share their keys wherever they run. The keys come from
+// the seed, so that machines agree on them, and are not secret.
 func (c *Cluster) found(o Options) error {
 	h, start := o.Header, o.Start
 	if start.IsZero() && len(o.Hosts) > 1 {
@@ -39,7 +41,7 @@ func (c *Cluster) found(o Options) error {
 	for first := range errs {
 		writers.Go(func() {
 			for i := first; i < h.Nodes && errs[first] == nil; i += folderWriters {
-				if p := c.layout.places[i]; c.Local(i) {
+				if p := c.layout.places[i]; c.Local(i) || slices.Contains(h.Liars, i) {
 					errs[first] = home.FoundNode(home.NodeDir(c.dir, i), w, i, home.Config{Listen: p.listen.String(), API: p.api.String()})
 				}
 			}

@@ -38,7 +38,7 @@ func findPrograms(bin string) (string, error) {
 }
 
 func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err error) {
-	if c.den, err = openDen(c.dir, slices.DeleteFunc(slices.Clone(h.Liars), func(i int) bool { return !c.Local(i) })); err != nil {
+	if c.den, err = openDen(c.dir, h.Liars); err != nil {
 		return err
 	}
 	c.onClose(c.den.attacks.Close)
