@@ -1,0 +1,31 @@
+# Journal
+
+One file for each decision: the problem, the options with their numbers, the choice, and what went
+wrong. In the order in which they came up:
+
+| The first network | |
+|---|---|
+| [evidence](evidence.md) | what a report carries, and who checks it |
+| [committees-and-overlay](committees-and-overlay.md) | lanes, stand-ins, the ring, and what it means to hear a neighbour |
+| [receipts](receipts.md) | one root that a whole committee signs |
+| [beacon](beacon.md), [roster](roster.md) | one value an epoch; changing who is in |
+| [transport](transport.md), [storage](storage.md), [daemon](daemon.md) | links, the log, and the process around the protocol |
+| [baseline](baseline.md) | the version that all others are measured against |
+
+| Checking it | |
+|---|---|
+| [lab](lab.md), [checker](checker.md), [simulator](simulator.md) | workloads, faults, and judging a run from outside |
+| [baseline-under-attack](baseline-under-attack.md) | what liars do to a committee's majority |
+| [review](review.md) | reading the protocol in order to break it |
+
+| A third lying | |
+|---|---|
+| [listing](listing.md) | majority, larger committees, proofs for all, or a jury |
+| [editors](editors.md) | how a jury gets its work, and what a lying editor can do |
+
+| Speed and cost | |
+|---|---|
+| [tips](tips.md) | a quick way to the first listing |
+| [overload](overload.md) | why the network stayed down after a peak |
+| [checking-less](checking-less.md) | the jury's CPU |
+| [memory](memory.md) | five-minute epochs |
