@@ -3,7 +3,7 @@
 ## The problem
 
 Promise 2 cannot be kept on a peer's word: 0.4% of the peers lying about an item look exactly like
-0.4% holding it (the design's argument, which we tried and failed to get around). So a report
+0.4% holding it (the design has the argument). So a report
 carries evidence of delivery. Two questions were left to us: how a member knows whom a report is
 from, when it came through forwarders who may lie, and who pays for checking.
 
