@@ -38,6 +38,7 @@ func (r *run) measure(res *Result) {
 	s.FlagS, s.Apart.FlagS, s.Apart.Items = percentiles(together), percentiles(apart), len(apart)
 	s.SavedS, s.SavedShare = r.saving()
 	s.OfferedPerS, s.AcceptedPerS = r.rates()
+	s.LookupMS = r.lookupTimes()
 	res.Presence = r.presence()
 	s.StaleShare = r.staleShare(res.Presence)
 	for _, st := range r.Statuses {
@@ -83,6 +84,16 @@ func (r *run) saving() (took Percentiles, share float64) {
 		}
 	}
 	return percentiles(seconds), ratio(float64(len(seconds)), float64(len(savedAt)))
+}
+
+func (r *run) lookupTimes() Percentiles {
+	var milliseconds []float64
+	for _, l := range r.Lookups {
+		if r.answered(l.Answer) && l.Sent >= 0 && l.Sent < Time(r.Header.Epochs)*r.Header.Epoch {
+			milliseconds = append(milliseconds, (l.Received-l.Sent).Seconds()*1000)
+		}
+	}
+	return percentiles(milliseconds)
 }
 
 // rates are the whole network's, over the trace's own length, so that a network

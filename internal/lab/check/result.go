@@ -72,7 +72,7 @@ func (c *Counts) field(k Key) *int {
 	panic("check: no such key: " + k)
 }
 
-// Percentiles describes durations, in seconds.
+// Percentiles describes durations.
 type Percentiles struct {
 	P50 float64 `json:"p50"`
 	P99 float64 `json:"p99"`
@@ -105,6 +105,8 @@ type Summary struct {
 	// Audits is how many of the saved cases crashed a third of a committee and
 	// kept the sender down.
 	Audits int `json:"audits"`
+	// LookupMS is how long honest peers took over a lookup while the trace played, as the lab saw it.
+	LookupMS Percentiles `json:"lookup_ms"`
 	// Lapsed is how many items became popular but were never due: their holders
 	// went out of reach, or the watch ended first.
 	Lapsed int `json:"lapsed"`
