@@ -20,12 +20,12 @@ import (
 )
 
 type initOptions struct {
-	out                         string
-	local, port                 int
-	epoch                       time.Duration
-	popular, rare               float64
-	schemes                     []string
-	quorum, hops, committeeSize int
+	out                                 string
+	local, port                         int
+	epoch                               time.Duration
+	popular, rare                       float64
+	schemes                             []string
+	quorum, hops, panels, committeeSize int
 }
 
 func newInit() *cobra.Command {
@@ -54,6 +54,7 @@ run on this machine.`,
 	flags.IntVar(&o.quorum, "quorum", 0, "how many authorities must sign a roster (default: a majority)")
 	flags.IntVar(&o.committeeSize, "committee-size", 0, "the members of a committee (default: about 2 log2 N)")
 	flags.IntVar(&o.hops, "hops", 0, "the steps between two committees (default: the fewest that keep links near 100)")
+	flags.IntVar(&o.panels, "panels", 0, "the lower juries that share the proofs (default: one for every 16 holders that a listing takes, in a large network)")
 	flags.IntVar(&o.local, "local", 0, "make a trial network of this many nodes on loopback")
 	flags.IntVar(&o.port, "port", 7400, "with --local, the first port; each node takes two")
 	cmd.MarkFlagsMutuallyExclusive("local", "quorum")
@@ -76,6 +77,9 @@ func (o initOptions) run(out io.Writer, cards []string) error {
 func (o initOptions) params(peers int) *genesis.Genesis {
 	g := genesis.Defaults(peers, o.popular, o.rare)
 	g.Start, g.Epoch, g.Schemes = time.Now().Truncate(time.Second), o.epoch, o.schemes
+	if o.panels != 0 {
+		g.Panels = o.panels
+	}
 	if o.hops != 0 {
 		g.Hops = o.hops
 	}

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -34,6 +35,8 @@ type links struct {
 	told          bool
 	// missed has the neighbours that spoke of an epoch before this peer had its beacon.
 	missed map[roster.ID]bool
+	// misled has the version for which a neighbour sent a false difference. Finding that out is dear, so it gets one try.
+	misled map[roster.ID]uint64
 	// former has the neighbours of the versions just before formerTo.
 	former   []roster.ID
 	formerTo uint64
@@ -186,12 +189,12 @@ func (p *Peer) LinkDown(now clock.Time, id roster.ID) {
 // takePulse helps a neighbour that is behind.
 func (p *Peer) takePulse(from roster.ID, pulse *wire.Pulse) {
 	p.kit.Office.Hear(from, pulse)
-	next := p.kit.Rosters.Version(pulse.RosterVersion + 1)
+	next := p.kit.Rosters.Difference(pulse.RosterVersion + 1)
 	if next == nil && pulse.BeaconEpoch >= p.current() || !p.chores.Allow(p.kit.Now.Mono, from, choresPerSecond/2) {
 		return
 	}
 	if next != nil {
-		p.kit.Office.Send(from, wire.Encode(&wire.Message_Roster{Roster: next.Encode()}), post.Soon)
+		p.kit.Office.Send(from, wire.Encode(&wire.Message_Roster{Roster: next}), post.Soon)
 	}
 	p.sendBeacons(from)
 }
@@ -214,12 +217,17 @@ func (p *Peer) Roster(version uint64) *roster.Roster {
 	return p.kit.Rosters.Version(version)
 }
 
-func (p *Peer) takeRoster(from roster.ID, encoded []byte) error {
-	if !p.chores.Allow(p.kit.Now.Mono, from, choresPerSecond/4) {
+func (p *Peer) takeRoster(from roster.ID, difference []byte) error {
+	wanted := p.kit.Rosters.Latest().Version + 1
+	if p.links.misled[from] == wanted || !p.chores.Allow(p.kit.Now.Mono, from, choresPerSecond/4) {
 		return nil
 	}
-	r, err := roster.Decode(encoded)
-	if err == nil && p.AddRoster(r) != nil && r.Version > p.kit.Rosters.Latest().Version {
+	r, err := p.kit.Rosters.Rebuild(difference)
+	if errors.Is(err, roster.ErrOld) || errors.Is(err, roster.ErrGap) {
+		return nil
+	}
+	if err != nil || p.AddRoster(r) != nil {
+		p.links.misled[from] = wanted
 		p.kit.Counters["rosters_refused"]++
 	}
 	return err

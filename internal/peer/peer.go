@@ -59,7 +59,7 @@ func New(cfg Config, now clock.Time) (*Peer, error) {
 	}
 	p := &Peer{
 		kit: kit, log: cfg.Log, keeper: keeper.New(kit, cfg.Beacon, cfg.Shares),
-		links:  links{missed: map[roster.ID]bool{}},
+		links:  links{missed: map[roster.ID]bool{}, misled: map[roster.ID]uint64{}},
 		chores: post.Meter[roster.ID]{PerSecond: choresPerSecond},
 	}
 	if p.layOut = cfg.Layout; p.layOut == nil {

@@ -4,6 +4,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/gossip"
+	"tallyfold.org/tallyfold/internal/count/jury"
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -60,7 +61,7 @@ func (p *Peer) take(from roster.ID, k wire.Kind, encoded []byte) error {
 			t.member.TakeSeal(from, m.Seal)
 		}
 	case *wire.Message_Proofs:
-		if e := p.term(m.Proofs.Epoch).editor(); e != nil {
+		if e := p.term(m.Proofs.Epoch).editor(int(m.Proofs.Panel)); e != nil {
 			e.TakeShared(from, m.Proofs)
 		}
 	case *wire.Message_Tips:
@@ -85,11 +86,13 @@ func (t *term) seated() bool { return t != nil && t.Router != nil }
 
 // spread returns a topic's gossip, or nil if this peer has no part in it.
 func (t *term) spread(topic wire.Topic) *gossip.Spread {
-	switch {
+	switch j := t.juror(jury.PanelOf(topic)); {
 	case topic == wire.Topic_TOPIC_EDITIONS:
 		return t.editions.Spread
-	case topic == wire.Topic_TOPIC_PROPOSALS && t.juror != nil:
-		return t.juror.Proposals
+	case j != nil && topic == j.ProposalTopic():
+		return j.Proposals
+	case jury.IsFinding(topic) && t.findings() != nil:
+		return t.findings().Spread
 	}
 	return nil
 }
@@ -116,6 +119,9 @@ func (t *term) takeAsk(from roster.ID, o *wire.Offer) {
 func (t *term) takeNotice(from roster.ID, n *wire.Notice) {
 	if s := t.spread(n.Topic); s != nil {
 		s.Take(from, n)
+	}
+	if e := t.editor(jury.PanelOf(n.Topic)); e != nil && jury.IsFinding(n.Topic) {
+		e.TakeReferred(from, n)
 	}
 }
 
@@ -176,7 +182,7 @@ func (p *Peer) drain() {
 // taken off other members' lanes, one lying mate could spend it at every member.
 func forLaneEnd(k wire.Kind) bool {
 	switch k.(type) {
-	case *wire.Message_Reports, *wire.Message_Tips, *wire.Message_Proofs:
+	case *wire.Message_Reports, *wire.Message_Tips, *wire.Message_Proofs, *wire.Message_Notice:
 		return true
 	}
 	return false
@@ -215,11 +221,15 @@ func (p *Peer) takeDelivery(s *seat, d post.Delivery) {
 			t.outbox.TakeMissing(d.Flow, m.Missing)
 		}
 	case *wire.Message_Proofs:
-		if e := p.termOn(router, m.Proofs.Epoch).editor(); e != nil {
+		if e := p.termOn(router, m.Proofs.Epoch).editor(int(m.Proofs.Panel)); e != nil {
 			e.TakeProofs(d.Flow, m.Proofs)
 		}
+	case *wire.Message_Notice:
+		if f := p.termOn(router, m.Notice.Epoch).findings(); f != nil {
+			f.TakeSent(d.Flow, m.Notice)
+		}
 	case *wire.Message_Vote:
-		if e := p.termOn(router, m.Vote.Epoch).editor(); e != nil {
+		if e := p.termOn(router, m.Vote.Epoch).editor(int(m.Vote.Panel)); e != nil {
 			e.TakeVote(d.Flow, m.Vote)
 		}
 	case *wire.Message_Question:

@@ -70,7 +70,7 @@ func (r *recording) seed(f *testing.F) map[string]int {
 		})
 	}
 	second := counttest.Must(r.Sign(counttest.Must(r.Roster.Next(counttest.Epoch).Roster())))
-	add(frame{60, 1, 0, nil}, 0, asMessage, wire.Encode(&wire.Message_Roster{Roster: second.Encode()}))
+	add(frame{60, 1, 0, nil}, 0, asMessage, wire.Encode(&wire.Message_Roster{Roster: second.Difference(r.Roster)}))
 	add(frame{60, 1, 0, nil}, 0, asMessage, wire.Encode(&wire.Message_Ask{Ask: &wire.Offer{Epoch: counttest.Epoch, All: true}}))
 	f.Add(uint8(60), uint8(1), uint8(0), uint8(0), uint8(asFrame), r.frames[0].bytes)
 	return seen

@@ -112,10 +112,8 @@ func (p *Peer) Status(now clock.Time) Status {
 	if slices.Contains(r.Keepers, k.Self) {
 		s.Roles = append(s.Roles, "keeper")
 	}
-	if t := p.term(p.current()); t != nil && t.juror != nil {
-		if s.Roles = append(s.Roles, "juror"); t.editor() != nil {
-			s.Roles = append(s.Roles, "editor")
-		}
+	if t := p.term(p.current()); t != nil {
+		s.Roles = append(s.Roles, t.roles()...)
 	}
 	for _, t := range p.terms {
 		s.BeaconEpoch, s.Beacon = t.Epoch, t.Beacon
@@ -126,4 +124,21 @@ func (p *Peer) Status(now clock.Time) Status {
 		}
 	}
 	return s
+}
+
+// roles names this peer's parts in the jury and its panels.
+func (t *term) roles() (roles []string) {
+	for _, j := range t.jurors {
+		juror, editor := "juror", "editor"
+		if j.Panel > 0 {
+			juror, editor = "panel juror", "panel editor"
+		}
+		if !slices.Contains(roles, juror) {
+			roles = append(roles, juror)
+		}
+		if j.Editor != nil && !slices.Contains(roles, editor) {
+			roles = append(roles, editor)
+		}
+	}
+	return roles
 }

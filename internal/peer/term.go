@@ -31,8 +31,8 @@ type term struct {
 	member    *member.Member
 	inquiries *inquiry.Inquiries
 	prover    *prover.Prover
-	// juror is nil unless the peer is on the jury, and the jury is sitting.
-	juror *jury.Juror
+	// jurors has the peer's work on the jury and on its panels, while they are sitting.
+	jurors []*jury.Juror
 }
 
 // latest is the newest of an epoch's editions.
@@ -50,11 +50,11 @@ func (t *term) tick(p *Peer) {
 			t.prover.Tick(sitting.Jury)
 		}
 	}
-	if t.juror != nil {
-		t.juror.Tick()
-		if t.Over() && t.Epoch < p.current() {
-			t.juror = nil
-		}
+	for _, j := range t.jurors {
+		j.Tick()
+	}
+	if t.jurors != nil && t.Over() && t.Epoch < p.current() {
+		t.jurors = nil
 	}
 	t.editions.Spread.Pull.Tick()
 }
@@ -67,12 +67,32 @@ func (t *term) greet(id roster.ID) {
 	}
 }
 
-// editor returns nil unless there is a term, and this peer is on its desk.
-func (t *term) editor() *jury.Editor {
-	if t == nil || t.juror == nil {
-		return nil
+// juror returns nil unless there is a term, and this peer sits on the panel, or for 0 on the jury.
+func (t *term) juror(panel int) *jury.Juror {
+	if t != nil {
+		for _, j := range t.jurors {
+			if j.Panel == panel {
+				return j
+			}
+		}
 	}
-	return t.juror.Editor
+	return nil
+}
+
+// editor is juror, for a peer that is on the desk.
+func (t *term) editor(panel int) *jury.Editor {
+	if j := t.juror(panel); j != nil {
+		return j.Editor
+	}
+	return nil
+}
+
+// findings returns nil unless there is a term, and this peer is on a jury that has panels.
+func (t *term) findings() *jury.Findings {
+	if j := t.juror(0); j != nil {
+		return j.Findings
+	}
+	return nil
 }
 
 // apply takes the entries of one of a term's editions.
@@ -80,14 +100,14 @@ func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
 	if made := t.SlotStart(slot); made.After(t.latest.made) {
 		t.latest, p.kit.EditedAt = latest{made, p.kit.Now.Mono}, p.kit.Now.Mono
 	}
-	if e := t.editor(); e != nil {
+	if e := t.editor(0); e != nil {
 		e.Certified(slot)
 	}
 	listed := make([]list.Entry, len(entries))
 	for i, e := range entries {
 		listed[i] = list.Entry{Item: e.Item, Count: e.Count, CountedIn: e.CountedIn}
 		if counted := p.term(e.CountedIn); counted != nil && counted.Call(e.Item, e.Cutoff) && counted.seated() {
-			counted.outbox.Called(e.Item)
+			counted.outbox.TakeCall(e.Item)
 		}
 	}
 	p.kit.List.Add(listed...)
@@ -163,10 +183,15 @@ func (p *Peer) open(b *wire.Beacon) *term {
 	if v.Router != nil {
 		wasThere := p.standing.Epoch != 0 && p.kit.InTouch && b.Epoch == p.standing.Epoch+1
 		t.outbox, t.member = p.holder.Open(v), member.New(v, wasThere)
-		t.inquiries, t.prover = inquiry.New(t.member), prover.New(t.member)
+		t.inquiries, t.prover = inquiry.New(t.member), prover.New(t.member, p.View)
 	}
 	if t.Has(p.kit.Self) {
-		t.juror = jury.NewJuror(t.Jury, p.View, func(n *wire.Notice) { t.editions.Spread.Take(p.kit.Self, n) })
+		t.jurors = append(t.jurors, jury.NewJuror(t.Jury, p.View, func(n *wire.Notice) { t.editions.Spread.Take(p.kit.Self, n) }))
+	}
+	for _, panel := range t.Panels {
+		if panel.Has(p.kit.Self) {
+			t.jurors = append(t.jurors, jury.NewJuror(panel, p.View, func(n *wire.Notice) { t.editor(panel.Panel).Refer(n) }))
+		}
 	}
 	p.terms = append(p.terms, t)
 	slices.SortFunc(p.terms, func(a, b *term) int { return cmp.Compare(a.Epoch, b.Epoch) })

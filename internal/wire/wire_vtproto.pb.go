@@ -680,6 +680,16 @@ func (m *Reports) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Spare {
+		i--
+		if m.Spare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Reports) > 0 {
 		i -= len(m.Reports)
 		copy(dAtA[i:], m.Reports)
@@ -1077,6 +1087,11 @@ func (m *Proofs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Panel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Panel))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Proofs) > 0 {
 		i -= len(m.Proofs)
 		copy(dAtA[i:], m.Proofs)
@@ -1131,6 +1146,11 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Panel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Panel))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Signature) > 0 {
 		i -= len(m.Signature)
@@ -1788,6 +1808,9 @@ func (m *Reports) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Spare {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1946,6 +1969,9 @@ func (m *Proofs) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Panel != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Panel))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1965,6 +1991,9 @@ func (m *Vote) SizeVT() (n int) {
 	l = len(m.Signature)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Panel != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Panel))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3618,6 +3647,26 @@ func (m *Reports) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Reports = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Spare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4606,6 +4655,25 @@ func (m *Proofs) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Proofs = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Panel", wireType)
+			}
+			m.Panel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Panel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4726,6 +4794,25 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Signature = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Panel", wireType)
+			}
+			m.Panel = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Panel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

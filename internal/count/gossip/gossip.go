@@ -71,6 +71,8 @@ type Spread struct {
 	Pull *pull.Queue
 	// Recovered is called for each notice fetched from all that a neighbour had.
 	Recovered func()
+	// Rootless is set if notices come in at many peers, so that there is no tree: they are only offered, and at once.
+	Rootless bool
 
 	store     Store
 	have      map[pull.ID]bool
@@ -116,17 +118,18 @@ func (s *Spread) TakeOffer(from roster.ID, o *wire.Offer) {
 }
 
 // Take judges a notice from a neighbour, or from this peer itself, and passes it on.
-func (s *Spread) Take(from roster.ID, n *wire.Notice) {
+func (s *Spread) Take(from roster.ID, n *wire.Notice) Verdict {
 	if s.convicted[from] {
-		return
+		return Ignored
 	}
 	digest := Digest(n)
 	id := pull.ID(digest[:])
 	if s.has(id) {
 		s.Counters["notices_repeated"]++
-		return
+		return Ignored
 	}
-	switch s.store.Take(digest, n) {
+	verdict := s.store.Take(digest, n)
+	switch verdict {
 	case Forged:
 		s.convicted[from] = from != s.Self
 		s.Counters["notices_forged"]++
@@ -145,13 +148,14 @@ func (s *Spread) Take(from roster.ID, n *wire.Notice) {
 		}
 		s.pass(id, n, holders, asked, backlog)
 	}
+	return verdict
 }
 
 // pass pushes a notice to this peer's branches of the tree, and offers it to other neighbours that may lack it.
 func (s *Spread) pass(id pull.ID, n *wire.Notice, holders []roster.ID, asked, old bool) {
 	var branches []roster.ID
 	var message []byte
-	if !asked {
+	if !asked && !s.Rootless {
 		if branches = s.branches(roster.ID(n.Author)); len(branches) > 0 {
 			message = wire.Encode(&wire.Message_Notice{Notice: n})
 		}
@@ -164,6 +168,8 @@ func (s *Spread) pass(id pull.ID, n *wire.Notice, holders []roster.ID, asked, ol
 		case slices.Contains(holders, to) || !s.store.Reaches(to):
 		case slices.Contains(branches, to):
 			s.Office.Send(to, message, post.Now)
+		case s.Rootless:
+			s.Office.Send(to, offer, post.Now)
 		case !old && mate && asked: // The push missed this peer, so it may have missed the committee.
 			s.Office.Send(to, offer, post.Now)
 		case !old && !mate && !asked && prompt > 0:

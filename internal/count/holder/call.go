@@ -10,30 +10,35 @@ import (
 	"tallyfold.org/tallyfold/internal/count/role"
 )
 
-// callMargin widens a call's cutoff, since some of the reports under it may be too fresh to estimate from.
-const callMargin = 1.5
+// rampBundles is how many bundles' time each doubling of a call takes: 8 s in all at 400,000 peers.
+const rampBundles = 0.375
 
 func (o *Outbox) ticket(item evidence.Item) role.Ticket {
 	return o.Ticket(o.Committee(item, 0), o.Self)
 }
 
-// Called gives this peer's report of an item its turn. Turns go by ticket, the
+// asked says whether this peer's report of an item is wanted, as far as it has heard.
+func (o *Outbox) asked(item evidence.Item) bool {
+	return !o.Sampled() || o.ticket(item).Share() <= o.Asked(item)
+}
+
+// TakeCall gives this peer's report of an item its turn. Turns go by ticket, the
 // share of holders doubling at each step, so that if the item is hot the
-// committee has enough, and the jury says so, long before most holders' turn.
-func (o *Outbox) Called(item evidence.Item) {
+// committee has the reports that it needs before it has to turn the others away.
+func (o *Outbox) TakeCall(item evidence.Item) {
 	r := o.byItem[item]
 	if r == nil || r.sampled {
 		return
 	}
 	steps := math.Log2(o.ticket(item).Share() / o.BaseCutoff.Share())
-	t := timer{report: r, due: o.Now.Mono + time.Duration(steps*0.75*float64(o.BundleEvery()))}
+	t := timer{report: r, due: o.Now.Mono + time.Duration(steps*rampBundles*float64(o.BundleEvery()))}
 	i, _ := slices.BinarySearchFunc(o.called, t.due, func(t timer, due time.Duration) int { return cmp.Compare(t.due, due) })
 	o.called = slices.Insert(o.called, i, t)
 }
 
 func (o *Outbox) answerCalls() {
 	for ; len(o.called) > 0 && o.called[0].due <= o.Now.Mono; o.called = o.called[1:] {
-		if r := o.called[0].report; !r.sampled && o.ticket(r.item).Share() <= callMargin*o.Calls[r.item].Share() {
+		if r := o.called[0].report; !r.sampled && o.asked(r.item) {
 			o.sample(r, &o.fresh)
 			o.Counters["reports_called"]++
 		}

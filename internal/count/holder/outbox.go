@@ -72,8 +72,17 @@ type timer struct {
 
 type parcelKey struct {
 	committee, lane int
-	saved           bool
+	kind            parcelKind
 }
+
+type parcelKind int
+
+const (
+	plain       parcelKind = iota
+	saved                  // the holder has its receipts
+	spare                  // one of several copies
+	spareCalled            // and a listing waits for it
+)
 
 func newOutbox(h *Holder, v *role.View) *Outbox {
 	return &Outbox{
@@ -95,8 +104,8 @@ func (o *Outbox) add(e evidence.Report, queue *[]*report) {
 	o.byItem[e.Item], o.byDigest[evidence.Short(e.Digest())] = r, r
 	if !o.Sampled() || o.ticket(e.Item) <= o.BaseCutoff {
 		o.sample(r, queue)
-	} else if _, called := o.Calls[e.Item]; called {
-		o.Called(e.Item)
+	} else if _, called := o.Called(e.Item); called {
+		o.TakeCall(e.Item)
 	}
 }
 
@@ -129,11 +138,7 @@ func (o *Outbox) Tick(current uint64) {
 }
 
 func (k parcelKey) rank() int {
-	rank := k.committee<<16 | k.lane<<1
-	if k.saved {
-		rank++
-	}
-	return rank
+	return k.committee<<16 | k.lane<<2 | int(k.kind)
 }
 
 func (o *Outbox) sendQueues(elapsed float64) {
@@ -192,6 +197,13 @@ func (o *Outbox) send(r *report) (copies int) {
 	if r.queued = false; r.done() {
 		return 0
 	}
+	if !o.asked(r.item) { // The item has enough without it, and members would turn it away.
+		if r.receipts == 0 && r.sampled {
+			r.sampled = false
+			o.pending--
+		}
+		return 0
+	}
 	r.changes = [role.Attempts]uint8{}
 	for attempt := range role.Attempts {
 		placed := r.placed&(1<<attempt) != 0
@@ -203,12 +215,9 @@ func (o *Outbox) send(r *report) (copies int) {
 		}
 		committee := o.Committee(r.item, attempt)
 		way := o.route(committee)
-		lanes := way.lanes
-		if r.missed&(1<<attempt) != 0 {
-			lanes = o.widen(committee, lanes)
-		}
+		lanes, kind := o.lanes(r, attempt, committee, way)
 		for _, lane := range lanes {
-			o.pack(parcelKey{committee, lane, false}, r)
+			o.pack(parcelKey{committee, lane, kind}, r)
 		}
 		r.changes[attempt], copies = way.changes+1, copies+len(lanes)
 		if !way.short && int(r.tries) < 2+attempt {
@@ -230,7 +239,11 @@ func (o *Outbox) pack(key parcelKey, r *report) {
 }
 
 func (o *Outbox) ship(key parcelKey) {
-	reports := &wire.Reports{Epoch: o.Epoch, Saved: key.saved, Reports: o.parcels[key]}
-	o.Router.Send(post.ToLane(key.committee), &wire.Message_Reports{Reports: reports}, post.Lazy, key.lane)
+	reports := &wire.Reports{Epoch: o.Epoch, Saved: key.kind == saved, Spare: key.kind >= spare, Reports: o.parcels[key]}
+	haste := post.Lazy
+	if key.kind == spareCalled {
+		haste = post.Soon
+	}
+	o.Router.Send(post.ToLane(key.committee), &wire.Message_Reports{Reports: reports}, haste, key.lane)
 	delete(o.parcels, key)
 }

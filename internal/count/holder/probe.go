@@ -78,13 +78,21 @@ func (o *Outbox) probe() {
 				c.reprobe, c.lane = now+o.Genesis.Epoch/2, c.lane+reprobeLanes
 				o.ask(c, c.roots[:c.probed], min(reprobeLanes, o.Layout.Lanes()))
 			}
-			o.ask(c, c.roots[c.probed:], o.Layout.Lanes())
+			o.ask(c, c.roots[c.probed:], o.probeLanes())
 			if o.InTouch { // Otherwise the probe may be lost, and is made again.
 				c.probed = len(c.roots)
 			}
 		}
 		ps.due = min(ps.due, c.due)
 	}
+}
+
+// probeLanes is all of them, except where members pass bundles on: there it is enough to reach one that is honest.
+func (o *Outbox) probeLanes() int {
+	if o.Wide() {
+		return o.Router.Width(calledLoss)
+	}
+	return o.Layout.Lanes()
 }
 
 func (o *Outbox) ask(c *probing, roots []uint64, width int) {
@@ -114,7 +122,7 @@ func (o *Outbox) TakeMissing(f post.Flow, w *wire.Roots) {
 		}
 		p.asked &^= bit
 		for _, r := range p.reports {
-			o.pack(parcelKey{member.Committee, f.Lane, true}, r)
+			o.pack(parcelKey{member.Committee, f.Lane, saved}, r)
 		}
 		o.Counters["reports_resent"] += uint64(len(p.reports))
 		if p.missing++; p.missing == o.Layout.Lanes()/3+1 {

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// gather is how long an urgent proof may wait so that editions do not follow
+	// leastGather is how long an urgent proof may wait so that editions do not follow
 	// each other in every slot: each costs every peer a certificate.
-	gather = 300 * time.Millisecond
+	leastGather = 300 * time.Millisecond
 	// quietLimit is after how long an edition is made even if it is empty, so that peers can tell quiet from cut off.
 	quietLimit = 1500 * time.Millisecond
 	// inFlight is how long others' proposal is given to be certified. An item is held
@@ -49,6 +49,7 @@ type Editor struct {
 	proposedFor int // the latest slot with a true proposal
 	certifiedAt time.Duration
 	ballots     map[uint32]*ballot
+	referred    map[uint32]bool // by slot
 }
 
 type subject struct {
@@ -61,6 +62,7 @@ type pending struct {
 	entry  proof.Entry
 	flow   post.Flow // that it came by, while it is unchecked
 	urgent bool
+	growth bool
 	since  time.Duration
 	weight int
 }
@@ -68,6 +70,8 @@ type pending struct {
 type flight struct {
 	entry proof.Entry
 	since time.Duration
+	// referred is set once a panel has certified the entry, and it waits for the jury.
+	referred bool
 }
 
 type ballot struct {
@@ -81,13 +85,16 @@ func newEditor(r *Juror, publish func(*wire.Notice)) *Editor {
 	return &Editor{
 		Juror: r, publish: publish, slot: r.Slot(r.Now.Wall), proposedFor: -2, certifiedAt: -quietLimit,
 		urgent: map[subject]*pending{}, offeredBytes: map[post.Flow]int{}, vetted: map[subject]proof.Entry{}, load: proof.Load{},
-		convicted: map[roster.ID]bool{}, flying: map[subject]flight{}, ballots: map[uint32]*ballot{},
+		convicted: map[roster.ID]bool{}, flying: map[subject]flight{}, ballots: map[uint32]*ballot{}, referred: map[uint32]bool{},
 	}
 }
 
 // TakeProofs takes proofs from the end of a lane.
 func (e *Editor) TakeProofs(f post.Flow, w *wire.Proofs) {
-	if !w.Urgent {
+	if e.Findings != nil {
+		return
+	}
+	if !w.Urgent && e.Panel == 0 { // A panel proposes too seldom for one editor to keep a proof to itself.
 		e.offer(f, w.Proofs)
 		return
 	}
@@ -96,13 +103,13 @@ func (e *Editor) TakeProofs(f post.Flow, w *wire.Proofs) {
 		e.Router.Close(f)
 	}
 	if news != nil {
-		e.Router.Tell(&wire.Message_Proofs{Proofs: &wire.Proofs{Epoch: e.Epoch, Urgent: true, Proofs: news}}, post.Now)
+		e.Router.Tell(e.message(news, true), post.Now)
 	}
 }
 
 // TakeShared takes the urgent proofs that another editor has checked.
 func (e *Editor) TakeShared(from roster.ID, w *wire.Proofs) {
-	if e.Router.IsMate(from) && !e.convicted[from] {
+	if e.Findings == nil && e.Router.IsMate(from) && !e.convicted[from] {
 		_, ok := e.admit(w.Proofs)
 		e.convicted[from] = !ok
 	}
@@ -125,7 +132,7 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 	for _, p := range news {
 		s := subject{p.Item, p.CountedIn}
 		old := e.urgent[s]
-		if p.urgent = true; old != nil && !e.replaces(p, old) || !e.stillUrgent(p) {
+		if p.urgent = true; !e.stillUrgent(p) || old != nil && !e.replaces(p, old) {
 			continue
 		}
 		if !e.sound(p.Proof) {
@@ -157,9 +164,18 @@ func (e *Editor) replaces(p, old *pending) bool {
 
 func better(a, b proof.Entry) bool { return 4*a.Count > 5*b.Count || a.Cutoff < b.Cutoff/2 }
 
+// stillUrgent says whether the whole desk should keep a proof. On a panel, growth is kept too.
 func (e *Editor) stillUrgent(p *pending) bool {
-	v := e.views(p.CountedIn)
-	return v != nil && p.entry.News(v) == proof.Urgent
+	news := newsOf(e.views, p.entry)
+	p.growth = news == proof.Growth
+	return news == proof.Urgent || p.growth && e.Panel > 0
+}
+
+func newsOf(views func(epoch uint64) *role.View, e proof.Entry) proof.News {
+	if v := views(e.CountedIn); v != nil {
+		return e.News(v)
+	}
+	return proof.None
 }
 
 func (e *Editor) drop(p *pending) {
@@ -199,7 +215,7 @@ func (e *Editor) proposed(slot uint32, entries []proof.Entry) {
 	for _, entry := range entries {
 		s := subject{entry.Item, entry.CountedIn}
 		if old, ok := e.flying[s]; !ok || entry.Count > 2*old.entry.Count+1 {
-			e.flying[s] = flight{entry, e.Now.Mono}
+			e.flying[s] = flight{entry: entry, since: e.Now.Mono}
 		}
 	}
 }

@@ -42,6 +42,8 @@ type Juror struct {
 	Proposals *gossip.Spread
 	// Editor is nil unless the peer is on the desk.
 	Editor *Editor
+	// Findings is nil unless this is a jury with panels.
+	Findings *Findings
 
 	views    func(epoch uint64) *role.View
 	recent   map[pull.ID]heard
@@ -65,7 +67,10 @@ func NewJuror(j *Jury, views func(epoch uint64) *role.View, publish func(*wire.N
 		Jury: j, views: views, recent: map[pull.ID]heard{}, answered: map[uint32]bool{}, forgers: map[uint32]bool{},
 		seed: maphash.MakeSeed(), known: map[uint64]struct{}{},
 	}
-	r.Proposals = gossip.New(j.View, wire.Topic_TOPIC_PROPOSALS, r)
+	r.Proposals = gossip.New(j.View, j.ProposalTopic(), r)
+	if len(j.Panels) > 0 {
+		r.Findings = newFindings(j, views)
+	}
 	if j.Router.Home.Committee == j.Desk() {
 		r.Editor = newEditor(r, publish)
 	}
@@ -103,12 +108,16 @@ type hearing struct {
 	proposal *wire.Notice
 	proofs   []proof.Proof
 	entries  []proof.Entry
+	findings []pull.ID // in place of proofs, whose entries are known once they have come
 }
 
 // read stops, at the first honest juror, a proposal that is only there to make work.
 func (r *Juror) read(n *wire.Notice) (hearing, bool) {
+	if r.Findings != nil {
+		return readNames(n)
+	}
 	proofs, err := proof.Unpack(n.Body)
-	if err != nil || len(proofs) > MaxEntries || len(proofs) > 1 && len(n.Body) > FullProposalBytes {
+	if err != nil || len(proofs) > MaxEntries || len(proofs) > 1 && len(n.Body) > r.fullBytes() {
 		return hearing{}, false
 	}
 	h, seen, waste := hearing{proposal: n, proofs: proofs}, map[subject]bool{}, 0
@@ -139,26 +148,36 @@ func (r *Juror) Tick() {
 	if r.Editor != nil {
 		r.Editor.tick()
 	}
-	for _, h := range r.unjudged {
-		r.judge(h)
+	if r.Findings != nil {
+		r.Findings.tick()
 	}
-	r.unjudged = nil
+	r.unjudged = slices.DeleteFunc(r.unjudged, r.judge)
 	maps.DeleteFunc(r.recent, func(_ pull.ID, h heard) bool { return r.Now.Mono-h.at > r.Stretch(ballotTimeout, 4) })
 	r.Proposals.Pull.Tick()
 }
 
-func (r *Juror) judge(h hearing) {
-	n, entries := h.proposal, h.entries
-	if !r.sound(r.sample(h.proofs)...) {
-		r.forgers[n.Author] = true
-		r.Counters["proposals_refused"]++
-		return
+// judge says whether it has finished with a proposal. One may come ahead of the findings that it names.
+func (r *Juror) judge(h hearing) (done bool) {
+	if r.Findings != nil {
+		if h.entries, done = r.Findings.entries(h.findings); !done {
+			return r.Now.Wall.Sub(r.SlotStart(h.proposal.Slot)) > slotTolerance
+		}
 	}
+	if r.sound(r.sample(h.proofs)...) && len(h.entries) <= maxFoundEntries {
+		r.vote(h.proposal, h.entries)
+	} else {
+		r.forgers[h.proposal.Author] = true
+		r.Counters["proposals_refused"]++
+	}
+	return true
+}
+
+func (r *Juror) vote(n *wire.Notice, entries []proof.Entry) {
 	if r.Editor != nil {
 		r.Editor.proposed(n.Slot, entries)
 	}
 	digest := gossip.Digest(Edition(n, entries))
-	vote := &wire.Vote{Epoch: r.Epoch, Slot: n.Slot, Signature: r.Sign(EditionDomain, digest[:])}
+	vote := &wire.Vote{Epoch: r.Epoch, Panel: uint32(r.Panel), Slot: n.Slot, Signature: r.Sign(EditionDomain, digest[:])}
 	if vote.Signature == nil {
 		return
 	}
@@ -173,7 +192,7 @@ func (r *Juror) judge(h hearing) {
 
 // Edition returns the edition that a proposal makes, not yet signed.
 func Edition(proposal *wire.Notice, entries []proof.Entry) *wire.Notice {
-	n := &wire.Notice{Epoch: proposal.Epoch, Topic: wire.Topic_TOPIC_EDITIONS, Slot: proposal.Slot, Author: proposal.Author}
+	n := &wire.Notice{Epoch: proposal.Epoch, Topic: editionTopic(PanelOf(proposal.Topic)), Slot: proposal.Slot, Author: proposal.Author}
 	for _, e := range entries {
 		n.Body = e.Pack(n.Body)
 	}

@@ -6,6 +6,10 @@
 // the edition that they make; a majority certifies it. Jurors need not agree on
 // anything else, since the list is the union of editions: a lying editor can
 // only waste its own slot.
+//
+// Where proofs are too long for one jury, items are shared among panels, which are
+// drawn as it is and work as it does. A panel's edition, a finding, goes only to
+// the jury, which checks that certificate in place of the proofs.
 package jury
 
 import (
@@ -29,27 +33,43 @@ const (
 // SlotLength is how long each editor's turn is.
 const SlotLength = 250 * time.Millisecond
 
-// Jury is one epoch's.
+// Jury is one epoch's, or one of its panels.
 type Jury struct {
 	*role.View
 	// Committees starts with the desk.
 	Committees []int
 	Size       int
+	// Panel is a panel's number, from 1; 0 for the jury.
+	Panel int
+	// Panels are the jury's, if it has any.
+	Panels []*Jury
+
+	above *Jury // a panel's jury
 }
 
-// Draw picks committees, each adjacent to one picked before, so that jurors can
-// gossip among themselves. The desk's own neighbours come first.
+// Draw returns the epoch's jury.
 func Draw(v *role.View) *Jury {
-	l := v.Layout
-	desk := int(v.Draw('j', 0, "") % uint64(l.Committees()))
-	j := &Jury{View: v, Committees: []int{desk}, Size: l.Size(desk)}
+	j := draw(v, 0)
+	for i := range v.Genesis.Panels {
+		panel := draw(v, i+1)
+		panel.above, j.Panels = j, append(j.Panels, panel)
+	}
+	return j
+}
+
+// draw picks committees, each adjacent to one picked before, so that jurors can
+// gossip among themselves. The desk's own neighbours come first.
+func draw(v *role.View, panel int) *Jury {
+	l, first := v.Layout, uint64(panel)<<32
+	desk := int(v.Draw('j', first, "") % uint64(l.Committees()))
+	j := &Jury{View: v, Committees: []int{desk}, Size: l.Size(desk), Panel: panel}
 	for from := 0; j.Size < v.Genesis.JurySize && from < len(j.Committees); {
 		next := slices.DeleteFunc(l.Adjacent(j.Committees[from]), func(c int) bool { return slices.Contains(j.Committees, c) })
 		if len(next) == 0 {
 			from++
 			continue
 		}
-		c := next[v.Draw('j', uint64(len(j.Committees)), "")%uint64(len(next))]
+		c := next[v.Draw('j', first+uint64(len(j.Committees)), "")%uint64(len(next))]
 		j.Committees, j.Size = append(j.Committees, c), j.Size+l.Size(c)
 	}
 	return j
@@ -97,7 +117,7 @@ func (j *Jury) inTurn(n *wire.Notice) bool {
 // Certifies says whether a majority of the jury has signed an edition.
 func (j *Jury) Certifies(edition *wire.Notice) bool {
 	signatures, err := role.UnpackSignatures(edition.Signatures)
-	if err != nil || len(signatures) < j.Majority() || edition.Topic != wire.Topic_TOPIC_EDITIONS || !j.inTurn(edition) {
+	if err != nil || len(signatures) < j.Majority() || edition.Topic != j.EditionTopic() || !j.inTurn(edition) {
 		return false
 	}
 	if slices.ContainsFunc(signatures, func(s role.Signature) bool { return !j.Has(s.Signer) }) {
@@ -115,6 +135,10 @@ func (j *Jury) Hears(countedIn uint64) bool {
 // Submit sends packed proofs to the desk, on some lanes.
 func (j *Jury) Submit(proofs []byte, urgent bool, lanes ...int) {
 	if len(proofs) > 0 {
-		j.Router.Send(post.ToLane(j.Desk()), &wire.Message_Proofs{Proofs: &wire.Proofs{Epoch: j.Epoch, Urgent: urgent, Proofs: proofs}}, post.Now, lanes...)
+		j.Router.Send(post.ToLane(j.Desk()), j.message(proofs, urgent), post.Now, lanes...)
 	}
+}
+
+func (j *Jury) message(proofs []byte, urgent bool) wire.Kind {
+	return &wire.Message_Proofs{Proofs: &wire.Proofs{Epoch: j.Epoch, Panel: uint32(j.Panel), Urgent: urgent, Proofs: proofs}}
 }

@@ -14,7 +14,9 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-func (e *Editor) weigh(p *pending) int { return e.load.Weight(p.Holders(), e.Threshold, p.urgent) }
+func (e *Editor) weigh(p *pending) int {
+	return e.load.Weight(p.Holders(), e.Threshold, p.urgent && !p.growth)
+}
 
 // rank orders proofs: the lightest first, then the highest counts.
 func (e *Editor) rank(proofs []*pending) []*pending {
@@ -27,6 +29,22 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 	return proofs
 }
 
+// awaited says whether an entry is on its way to the list.
+func (e *Editor) awaited(entry proof.Entry) bool {
+	f, flying := e.flying[subject{entry.Item, entry.CountedIn}]
+	patience := inFlight
+	if f.referred {
+		patience = referralTime
+	} else if e.Genesis.Panels > 0 {
+		patience = 2 * inFlight // There is more to check, or to fetch.
+	}
+	return flying && e.Now.Mono-f.since < e.Stretch(patience, 4) && !better(entry, f.entry)
+}
+
+func (e *Editor) wants(entry proof.Entry) bool {
+	return !e.awaited(entry) && newsOf(e.views, entry) != proof.None
+}
+
 // due returns the proofs that are still news, and for how long the oldest of them has
 // waited, or -1. Those on their way to being certified do not count as waiting. The
 // urgent ones among them still ride along, since their editor may be lying.
@@ -37,31 +55,39 @@ func (e *Editor) due() (due []*pending, waited time.Duration) {
 			e.drop(p)
 		}
 	}
-	maps.DeleteFunc(e.flying, func(_ subject, f flight) bool { return e.Now.Mono-f.since > 8*ballotTimeout })
 	for _, p := range slices.AppendSeq(e.offered, maps.Values(e.urgent)) {
-		f, flying := e.flying[subject{p.Item, p.CountedIn}]
-		flying = flying && e.Now.Mono-f.since < e.Stretch(inFlight, 4) && !better(p.entry, f.entry)
-		switch v := e.views(p.CountedIn); {
-		case v == nil || p.entry.News(v) == proof.None:
-		case !flying:
+		switch {
+		case newsOf(e.views, p.entry) == proof.None:
+		case !e.awaited(p.entry):
 			due, waited = append(due, p), max(waited, e.Now.Mono-p.since)
-		case p.urgent && !v.Sampled() && e.Strain == 0:
+		case p.urgent && !e.Sampled() && e.Strain == 0:
 			due = append(due, p)
 		}
 	}
 	return due, waited
 }
 
+// worth says whether to use a slot, given for how long news has waited, or -1. Only the jury makes empty editions.
+func (e *Editor) worth(slot uint32, waited time.Duration) bool {
+	gap := int(slot) - e.proposedFor
+	follows := gap > 0 && gap <= int(e.gather()/SlotLength)
+	return waited >= e.gather() || waited >= 0 && !follows || e.Panel == 0 && e.Now.Mono-e.certifiedAt >= quietLimit
+}
+
 func (e *Editor) propose(slot uint32) {
+	maps.DeleteFunc(e.flying, func(_ subject, f flight) bool { return e.Now.Mono-f.since > 8*ballotTimeout })
+	if e.Findings != nil {
+		e.proposeFindings(slot)
+		return
+	}
 	due, waited := e.due()
 	e.offered, e.offeredTotal = nil, 0
 	clear(e.offeredBytes)
 	clear(e.vetted)
-	follows := e.proposedFor == int(slot)-1
-	if wanted := waited >= gather || waited >= 0 && !follows; !wanted && e.Now.Mono-e.certifiedAt < quietLimit {
+	if !e.worth(slot, waited) {
 		return
 	}
-	proposal := &wire.Notice{Epoch: e.Epoch, Topic: wire.Topic_TOPIC_PROPOSALS, Slot: slot, Author: uint32(e.Self)}
+	var body []byte
 	var entries []proof.Entry
 	chosen := map[subject]bool{}
 	for _, p := range e.rank(due) {
@@ -69,7 +95,7 @@ func (e *Editor) propose(slot uint32) {
 		if len(entries) == MaxEntries {
 			break
 		}
-		if chosen[s] || len(entries) > 0 && len(proposal.Body)+p.Size() > e.Ration(FullProposalBytes) {
+		if chosen[s] || len(entries) > 0 && len(body)+p.Size() > e.Ration(e.fullBytes()) {
 			continue
 		}
 		if !p.urgent {
@@ -79,8 +105,14 @@ func (e *Editor) propose(slot uint32) {
 			}
 			e.load.Add(p.Holders()...)
 		}
-		proposal.Body, entries, chosen[s] = p.Pack(proposal.Body), append(entries, p.entry), true
+		body, entries, chosen[s] = p.Pack(body), append(entries, p.entry), true
 	}
+	e.open(slot, body, entries)
+}
+
+// open starts the ballot on a proposal.
+func (e *Editor) open(slot uint32, body []byte, entries []proof.Entry) {
+	proposal := &wire.Notice{Epoch: e.Epoch, Topic: e.ProposalTopic(), Slot: slot, Author: uint32(e.Self), Body: body}
 	digest := gossip.Digest(proposal)
 	if proposal.Signatures = e.Sign(ProposalDomain, digest[:]); proposal.Signatures == nil {
 		return

@@ -59,10 +59,23 @@ func (m *Member) Greet(id roster.ID) {
 	}
 }
 
+// passOnTo is enough mates that a bundle which one honest member has reaches nearly all.
+const passOnTo = 6
+
+// passOn offers a mate's bundle to a few others, where a holder's probes would reach too few of them.
+func (m *Member) passOn(id pull.ID, from roster.ID) {
+	if mates := m.Router.Mates; m.Wide() && from != m.Self {
+		offer := m.pull.Offering([]pull.ID{id}, false)
+		for range passOnTo {
+			m.Office.Send(mates[m.Random.IntN(len(mates))], offer, post.Lazy)
+		}
+	}
+}
+
 // TakeOffer notes the bundles that a mate has.
 func (m *Member) TakeOffer(from roster.ID, o *wire.Offer) {
 	if place, _ := m.Layout.Place(from); m.Router.IsMate(from) && !m.mates[place.Seat].convicted {
-		m.mates[place.Seat].offeredAll = true
+		m.mates[place.Seat].offeredAll = m.mates[place.Seat].offeredAll || o.All
 		m.pull.Offered(from, o)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/bundle"
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/count/quota"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/count/tally"
@@ -34,8 +35,8 @@ type lane struct {
 
 type arrival struct {
 	evidence.Report
-	flow  post.Flow
-	saved bool
+	flow         post.Flow
+	saved, spare bool
 }
 
 // sealing is a bundle that is gathering receipts.
@@ -79,7 +80,7 @@ func (m *Member) TakeReports(f post.Flow, w *wire.Reports) {
 		if m.Router.Closed(f) {
 			return
 		}
-		a, digest := arrival{r, f, w.Saved}, evidence.Short(r.Digest())
+		a, digest := arrival{r, f, w.Saved, w.Spare}, evidence.Short(r.Digest())
 		if saved, waiting := m.lane.waiting[digest]; waiting && (!saved || a.saved) || m.quotaFor(a) == nil {
 			continue
 		}
@@ -99,7 +100,7 @@ func (m *Member) TakeReports(f post.Flow, w *wire.Reports) {
 func (m *Member) quotaFor(a arrival) *quota.Quota {
 	q := m.quota
 	if m.Tally.Has(a.Report) {
-		if q = m.repeats; a.saved {
+		if q = m.repeats; a.saved || a.spare {
 			return nil
 		}
 	}
@@ -117,8 +118,32 @@ func (m *Member) closeFlow(f post.Flow) {
 	}
 }
 
+// surplus is how many times enough reports of an item a member keeps, before it wants only lower tickets.
+const surplus = 4
+
+// needs says whether a report is within the sample or a call. It is asked as
+// late as can be, so that the call has reached this member too.
+func (m *Member) needs(a arrival) bool {
+	if !m.Sampled() {
+		return true
+	}
+	if _, called := m.Called(a.Item); called && a.saved {
+		return true
+	}
+	// An item may turn hot after its call, and the jury takes seconds to say so.
+	enough := float64(surplus*proof.Enough(m.View)) / float64(1+m.Tally.Claims(a.Item))
+	ticket := m.Ticket(m.Committee(a.Item, 0), a.Holder)
+	if ticket > m.BaseCutoff && ticket.Share() > min(m.Asked(a.Item), enough) {
+		m.Counters["reports_unasked"]++
+		return false
+	}
+	return true
+}
+
 func (m *Member) checkArrivals() {
-	arrived := slices.DeleteFunc(m.lane.arrived, func(a arrival) bool { return m.Router.Closed(a.flow) })
+	arrived := slices.DeleteFunc(m.lane.arrived, func(a arrival) bool {
+		return m.Router.Closed(a.flow) || !m.needs(a) || a.spare && m.Tally.Has(a.Report)
+	})
 	reports := make([]evidence.Report, len(arrived))
 	for i, a := range arrived {
 		reports[i] = a.Report

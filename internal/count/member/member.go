@@ -179,6 +179,7 @@ func (m *Member) keep(b *bundle.Bundle, source tally.Source, from roster.ID) boo
 	at, ok := m.Disk.Append(m.Epoch, &wire.Record_Bundle{Bundle: &wire.Bundle{Reports: b.Packed}})
 	if ok {
 		m.index(b, at, source)
+		m.passOn(id, from)
 	}
 	return ok
 }

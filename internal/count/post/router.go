@@ -1,6 +1,7 @@
 package post
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -215,6 +216,14 @@ func (r *Router) Open(committee, lane int) bool {
 		first = r.At(r.Toward(r.Home.Committee, committee), lane)
 	}
 	return first == r.Self || r.office.Heard(first)
+}
+
+// Width returns on how many lanes a message must go to have at most the given
+// chance of meeting a liar on all. Of lanes of three hops, four in five have one.
+func (r *Router) Width(loss float64) int {
+	const honest = 2.0 / 3
+	blocked := 1 - math.Pow(honest, float64(r.Hops()+1))
+	return min(r.Lanes(), int(math.Ceil(math.Log(loss)/math.Log(blocked))))
 }
 
 // Pick returns up to n open lanes toward a committee: this peer's own first, as

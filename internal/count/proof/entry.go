@@ -56,7 +56,7 @@ const (
 // the truth, and the work of proving it within a few times that of proving it once.
 func (e Entry) News(v *role.View) News {
 	if v.Sampled() {
-		cutoff, called := v.Calls[e.Item]
+		cutoff, called := v.Called(e.Item)
 		if !called || e.Cutoff < cutoff/2 {
 			return Urgent
 		}

@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/jury"
 	"tallyfold.org/tallyfold/internal/count/member"
 	"tallyfold.org/tallyfold/internal/count/proof"
+	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -26,11 +27,14 @@ const (
 	urgentReports = 16
 	// urgentLanes and againLanes are for what is urgent, and for what one lane did not get through.
 	urgentLanes, againLanes = 3, 4
+	// shortProofBytes has room for a call.
+	shortProofBytes = 4 << 10
 )
 
 // Prover watches one epoch's tally.
 type Prover struct {
 	*member.Member
+	views   func(epoch uint64) *role.View
 	watched map[evidence.Item]*watch
 	load    proof.Load
 	turnAt  time.Time
@@ -41,9 +45,9 @@ type watch struct {
 	sent        bool
 }
 
-// New starts watching.
-func New(m *member.Member) *Prover {
-	p := &Prover{Member: m, watched: map[evidence.Item]*watch{}, load: proof.Load{}, turnAt: m.Now.Wall}
+// New starts watching. It needs the views of earlier epochs, which may have counted an item already.
+func New(m *member.Member, views func(epoch uint64) *role.View) *Prover {
+	p := &Prover{Member: m, views: views, watched: map[evidence.Item]*watch{}, load: proof.Load{}, turnAt: m.Now.Wall}
 	least := m.Threshold
 	if m.Sampled() {
 		least = min(least, proof.Rising)
@@ -99,7 +103,7 @@ func (p *Prover) candidates() (all []candidate) {
 		// A count that is still climbing would only have to be proved again.
 		settled := p.Now.Mono-w.grew > p.BundleEvery()*3/2 || p.Now.Mono-w.since > p.Genesis.Epoch/3
 		switch {
-		case c.news == proof.None:
+		case c.news == proof.None || p.counted(item):
 			delete(p.watched, item)
 		case c.news == proof.Urgent || settled:
 			c.weight = p.load.Weight(c.holders, p.Threshold, c.news == proof.Urgent)
@@ -114,8 +118,9 @@ func (p *Prover) candidates() (all []candidate) {
 
 func (p *Prover) turn(j *jury.Jury) {
 	var urgent, first, again []byte
+	referred := 0
 	for _, c := range p.candidates() {
-		if len(urgent)+len(first)+againLanes*len(again) >= p.Ration(turnBytes) {
+		if referred+len(urgent)+len(first)+againLanes*len(again) >= p.Ration(turnBytes) {
 			break
 		}
 		made, w := p.prove(c), p.watched[c.item]
@@ -126,6 +131,8 @@ func (p *Prover) turn(j *jury.Jury) {
 		switch {
 		case news == proof.None:
 			delete(p.watched, c.item)
+		case len(j.Panels) > 0:
+			referred, w.sent = referred+p.toPanel(j.For(c.item), made, w.sent), true
 		case news == proof.Urgent:
 			urgent = made.Pack(urgent)
 		case w.sent:
@@ -137,6 +144,17 @@ func (p *Prover) turn(j *jury.Jury) {
 	j.Submit(urgent, true, j.Router.Pick(p.Random, j.Desk(), urgentLanes)...)
 	j.Submit(first, false, j.Router.Pick(p.Random, j.Desk(), 1)...)
 	j.Submit(again, false, j.Router.Pick(p.Random, j.Desk(), againLanes)...)
+}
+
+// toPanel sends a proof to a panel, and returns the bytes sent. A long one goes on
+// one lane at first: the next member's turn is only a slot away, and each copy goes to the whole desk.
+func (p *Prover) toPanel(panel *jury.Jury, made proof.Proof, again bool) int {
+	width := 1
+	if again || made.Size() <= shortProofBytes {
+		width = againLanes
+	}
+	panel.Submit(made.Pack(nil), true, panel.Router.Pick(p.Random, panel.Desk(), width)...)
+	return width * made.Size()
 }
 
 // prove checks only as many reports as the proof needs. False ones leave the
@@ -158,6 +176,8 @@ func (p *Prover) prove(c candidate) proof.Proof {
 
 func (p *Prover) choose(c candidate, holders []roster.ID) []roster.ID {
 	switch {
+	case p.Sampled() && len(holders) < p.Threshold:
+		return proof.Choose(p.View, c.item, holders, proof.Rising)
 	case p.Sampled():
 		return proof.Choose(p.View, c.item, holders, min(proof.MaxReports, 2*proof.Enough(p.View)))
 	case c.news == proof.Urgent: // Any of them would do, and the desk ranks a proof by how quiet they are.

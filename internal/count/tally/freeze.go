@@ -54,6 +54,7 @@ func (t *Tally) Freeze() {
 		}
 	}
 	t.frozen, t.items, t.blocks, t.slots = buckets, map[uint64]chain{}, nil, 0
+	t.direct = map[pair]*slot{}
 }
 
 // Spoiled says whether the disk has damaged the frozen index. The tally may then lack anything, and must be made anew.

@@ -42,11 +42,20 @@ type Tally struct {
 	items  map[uint64]chain
 	blocks [][]slot // so that growing copies nothing
 	slots  uint32
+	// direct finds the slots of long chains without a walk.
+	direct map[pair]*slot
 	pairs  int
 
 	frozen  []bucket
 	spoiled bool
 }
+
+type pair struct {
+	key    uint64
+	holder roster.ID
+}
+
+const longChain = 256
 
 const blockSlots = 1 << 10
 
@@ -65,7 +74,7 @@ func (s *slot) setSource(src Source) { s.at = s.at&^0xff | uint64(src) }
 
 // New returns an empty tally.
 func New(v *role.View, f Faults) *Tally {
-	return &Tally{view: v, faults: f, seed: maphash.MakeSeed(), items: map[uint64]chain{}}
+	return &Tally{view: v, faults: f, seed: maphash.MakeSeed(), items: map[uint64]chain{}, direct: map[pair]*slot{}}
 }
 
 // Len returns the number of (item, holder) pairs.
@@ -83,7 +92,11 @@ func (t *Tally) each(c chain, yield func(*slot) bool) {
 	}
 }
 
-func (t *Tally) find(c chain, holder roster.ID) (found *slot) {
+func (t *Tally) find(key uint64, holder roster.ID) (found *slot) {
+	c := t.chain(key)
+	if c.length >= longChain {
+		return t.direct[pair{key, holder}]
+	}
 	t.each(c, func(s *slot) bool {
 		if s.holder == holder {
 			found = s
@@ -95,7 +108,7 @@ func (t *Tally) find(c chain, holder roster.ID) (found *slot) {
 
 // Has says whether this very report is in the tally.
 func (t *Tally) Has(r evidence.Report) bool {
-	s := t.find(t.chain(t.key(r.Item)), r.Holder)
+	s := t.find(t.key(r.Item), r.Holder)
 	return s != nil && s.source() != void && s.digest == evidence.Short(r.Digest())
 }
 
@@ -105,7 +118,7 @@ func (t *Tally) Add(r evidence.Report, digest [32]byte, at role.Extent, from Sou
 	key := t.key(r.Item)
 	c := t.chain(key)
 	added := slot{digest: evidence.Short(digest), at: uint64(at)<<8 | uint64(from), holder: r.Holder}
-	if s := t.find(c, r.Holder); s != nil {
+	if s := t.find(key, r.Holder); s != nil {
 		if s.source() != void && s.digest != added.digest {
 			t.check(r.Item, []*slot{s}) // The one that came first may be a forgery, made to keep this one out.
 		}
@@ -128,8 +141,22 @@ func (t *Tally) link(key uint64, c chain, s slot) chain {
 	s.next, c = c.first, chain{t.slots, c.length + 1}
 	t.blocks[t.slots/blockSlots][t.slots%blockSlots], t.items[key] = s, c
 	t.slots++
+	t.index(key)
 	return c
 }
+
+// index puts a long chain's newest slot in direct, or all of them when it has just become long.
+func (t *Tally) index(key uint64) {
+	if c := t.items[key]; c.length >= longChain {
+		t.each(c, func(s *slot) bool {
+			t.direct[pair{key, s.holder}] = s
+			return c.length == longChain
+		})
+	}
+}
+
+// Claims returns how many peers have been said to hold an item.
+func (t *Tally) Claims(item evidence.Item) int { return int(t.chain(t.key(item)).length) }
 
 // Claimed returns the peers that may hold an item, without reading or checking anything.
 func (t *Tally) Claimed(item evidence.Item) []roster.ID {

@@ -98,7 +98,8 @@ func (s *Spotter) prove(p *proving, juries []*jury.Jury) (sent bool) {
 		}
 		if len(made.Reports) >= j.Threshold {
 			slices.SortFunc(made.Reports, func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
-			j.Submit(made.Pack(nil), true, j.Router.Pick(s.Random, j.Desk(), 1+2*p.sends)...)
+			to := j.For(p.item)
+			to.Submit(made.Pack(nil), true, j.Router.Pick(s.Random, to.Desk(), 1+2*p.sends)...)
 			sent = true
 		}
 	}

@@ -27,6 +27,7 @@ type desk struct {
 	bait    []proof.Proof // of buried items
 	stolen  []proof.Proof // of others
 	ballots []*ballot
+	names   []byte // of the findings that have come down its lane
 }
 
 type ballot struct {
@@ -59,6 +60,7 @@ func (l *Liar) moves(p *plot) (moves []func(*plot, uint32)) {
 		{p.reckless && (l.does(trace.Frame) || l.does(trace.Inflate) || len(l.plan.floods) > 0), l.proposeFalse},
 		{l.does(trace.Deflate) || l.does(trace.Inflate) || l.does(trace.Lucky), l.proposeStolen},
 		{len(l.plan.floods) > 0 && (p.reckless || len(p.desk.stolen) > 0), l.proposeBulk},
+		{len(p.Panels) > 0 && (l.obstructs() || l.does(trace.Frame)), l.proposeNames},
 		{l.does(trace.Equivocate), l.proposeTwo},
 		{l.does(trace.Replay), l.proposeOutOfTime},
 	} {
@@ -130,7 +132,7 @@ func (l *Liar) proposeOutOfTime(p *plot, slot uint32) {
 }
 
 func (l *Liar) proposal(p *plot, slot uint32, body []byte) *wire.Notice {
-	n := &wire.Notice{Epoch: p.Epoch, Topic: wire.Topic_TOPIC_PROPOSALS, Slot: slot, Author: uint32(l.self), Body: body}
+	n := &wire.Notice{Epoch: p.Epoch, Topic: p.ProposalTopic(), Slot: slot, Author: uint32(l.self), Body: body}
 	digest := gossip.Digest(n)
 	n.Signatures = p.Sign(jury.ProposalDomain, digest[:])
 	return n
@@ -173,7 +175,7 @@ func (l *Liar) propose(p *plot, slot uint32, proofs []proof.Proof, sit time.Dura
 
 // takeVote keeps an honest juror's vote on one of a liar's own proposals.
 func (l *Liar) takeVote(parcel *wire.Parcel, v *wire.Vote) {
-	p, juror := l.plot(v.Epoch), roster.ID(parcel.Origin)
+	p, juror := l.bench(v.Epoch, int(v.Panel)), roster.ID(parcel.Origin)
 	if p == nil || l.den.has(juror) {
 		return
 	}
@@ -191,7 +193,7 @@ func (l *Liar) settle(p *plot, b *ballot) bool {
 	}
 	if signatures := b.Count(p.View, func(role.Signature) {}); signatures != nil {
 		b.edition.Signatures = role.PackSignatures(signatures)
-		l.spread(b.edition)
+		l.publish(p, b.edition)
 		return true
 	}
 	if l.now.Mono >= b.lapse && p.reckless {

@@ -3,6 +3,7 @@ package liar
 import (
 	"slices"
 
+	"tallyfold.org/tallyfold/internal/count/jury"
 	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -17,7 +18,7 @@ func (l *Liar) obstructs() bool {
 
 // giveVote loses or spoils the votes for honest editors: a liar's own, and those that it forwards.
 func (l *Liar) giveVote(whole *wire.Message_Parcel, v *wire.Vote) wire.Kind {
-	p := l.plot(v.Epoch)
+	p := l.bench(v.Epoch, int(v.Panel))
 	switch {
 	case p == nil || l.den.has(p.EditorOf(v.Slot)):
 	case l.does(trace.Equivocate) || l.does(trace.Garbage):
@@ -32,12 +33,12 @@ func (l *Liar) giveVote(whole *wire.Message_Parcel, v *wire.Vote) wire.Kind {
 // giveNotice decides whether a neighbour gets a proposal or an edition. Offers
 // still go out, so it asks this liar first and waits.
 func (l *Liar) giveNotice(to roster.ID, whole *wire.Message_Notice) wire.Kind {
-	n, p := whole.Notice, l.plot(whole.Notice.Epoch)
+	n, p := whole.Notice, l.bench(whole.Notice.Epoch, jury.PanelOf(whole.Notice.Topic))
 	if p == nil {
 		return whole
 	}
 	ours := l.den.has(roster.ID(n.Author))
-	if n.Topic == wire.Topic_TOPIC_PROPOSALS {
+	if n.Topic == p.ProposalTopic() {
 		if !ours && l.obstructs() {
 			return nil
 		}

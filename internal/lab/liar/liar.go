@@ -105,6 +105,9 @@ func (l *Liar) Tick(now clock.Time) peer.Effects {
 
 // act is all that a liar does unprompted.
 func (l *Liar) act(p *plot) {
+	for _, panel := range p.panels {
+		l.edit(panel)
+	}
 	if l.edit(p); l.now.Mono < l.plotAt {
 		return
 	}
@@ -157,6 +160,7 @@ type plot struct {
 	answered map[uint64]bool    // by nonce
 	snubbed  map[roster.ID]bool // mates whose next seal is withheld
 	desk     desk
+	panels   []*plot // each with its own Jury and desk
 }
 
 // plot returns nil if the core has no seat in the epoch, or no beacon for it.
@@ -179,8 +183,23 @@ func (l *Liar) plot(epoch uint64) *plot {
 	}
 	p.desk.slot = -1
 	p.crew, p.honest = l.den.split(v.Layout.Members(p.home()))
+	for _, panel := range p.Panels {
+		p.panels = append(p.panels, &plot{Jury: panel, crew: p.crew, honest: p.honest, reckless: p.reckless, desk: p.desk})
+	}
 	l.plots[epoch] = p
 	return p
+}
+
+// bench is plot, for one of the epoch's panels, or with 0 for its jury.
+func (l *Liar) bench(epoch uint64, panel int) *plot {
+	p := l.plot(epoch)
+	if p == nil || panel == 0 {
+		return p
+	}
+	if panel > len(p.panels) {
+		return nil
+	}
+	return p.panels[panel-1]
 }
 
 func (p *plot) home() int { return p.Router.Home.Committee }

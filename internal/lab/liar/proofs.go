@@ -22,7 +22,7 @@ const (
 
 // siftProofs loses the proofs of buried items, and thins the rest. An editor keeps some for its own slot.
 func (l *Liar) siftProofs(whole *wire.Message_Proofs) wire.Kind {
-	w, p := whole.Proofs, l.plot(whole.Proofs.Epoch)
+	w, p := whole.Proofs, l.bench(whole.Proofs.Epoch, int(whole.Proofs.Panel))
 	proofs, err := proof.Unpack(w.Proofs)
 	if p == nil || err != nil {
 		return nil
@@ -41,7 +41,7 @@ func (l *Liar) siftProofs(whole *wire.Message_Proofs) wire.Kind {
 	if packed == nil || l.does(trace.Drop) {
 		return nil
 	}
-	return &wire.Message_Proofs{Proofs: &wire.Proofs{Epoch: w.Epoch, Urgent: w.Urgent, Proofs: packed}}
+	return &wire.Message_Proofs{Proofs: &wire.Proofs{Epoch: w.Epoch, Panel: w.Panel, Urgent: w.Urgent, Proofs: packed}}
 }
 
 func (p *plot) steal(have []proof.Proof, pr proof.Proof) []proof.Proof {
@@ -103,10 +103,14 @@ func (l *Liar) prove(p *plot) {
 	if !l.oneIn(proveOneIn) {
 		return
 	}
+	if len(p.panels) > 0 {
+		p = p.panels[l.random.IntN(len(p.panels))]
+		l.forgeFinding(p)
+	}
 	packed := packProofs(l.falseProofs(p))
 	p.Submit(packed, l.oneIn(2), l.honestLane(p, p.Desk()))
 	if packed != nil && p.reckless && p.home() == p.Desk() {
-		l.forge(&wire.Message_Proofs{Proofs: &wire.Proofs{Epoch: p.Epoch, Urgent: true, Proofs: packed}}, p.honest...)
+		l.forge(&wire.Message_Proofs{Proofs: &wire.Proofs{Epoch: p.Epoch, Panel: uint32(p.Panel), Urgent: true, Proofs: packed}}, p.honest...)
 	}
 }
 

@@ -81,6 +81,8 @@ func (l *Liar) openParcel(whole *wire.Message_Parcel) wire.Kind {
 		k = l.siftProofs(m)
 	case *wire.Message_Tips:
 		k = l.siftTips(m)
+	case *wire.Message_Notice:
+		k = l.siftFinding(m)
 	case *wire.Message_Vote:
 		l.takeVote(parcel, m.Vote)
 	}
@@ -151,6 +153,10 @@ func (l *Liar) sendParcel(whole *wire.Message_Parcel) wire.Kind {
 	case *wire.Message_Proofs:
 		if roster.ID(whole.Parcel.Origin) == l.self { // Others' were sifted on the way in.
 			return repack(whole, k, l.siftProofs(m))
+		}
+	case *wire.Message_Notice:
+		if l.listsBuried(m.Notice) {
+			return nil
 		}
 	case *wire.Message_Missing:
 		// No holder is to hear, from this member or any other, that its bundle never came.

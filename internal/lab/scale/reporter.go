@@ -118,7 +118,7 @@ func (r *reporter) catchUp(it *item) {
 func (r *reporter) takeEntry(e proof.Entry) {
 	r.advance()
 	if o := r.outbox(e.CountedIn); o != nil && o.Call(e.Item, e.Cutoff) {
-		o.Called(e.Item)
+		o.TakeCall(e.Item)
 		r.brisk = r.now() + briskFor
 		r.wake(r.now())
 	}

@@ -11,7 +11,7 @@ import (
 func (h Header) Genesis(start time.Time) *genesis.Genesis {
 	g := genesis.Defaults(h.Nodes, h.Popular, h.Rare)
 	g.Start, g.Epoch = start, h.EpochLength()
-	g.Hops, g.Sample = cmp.Or(h.Hops, g.Hops), cmp.Or(h.Sample, g.Sample)
+	g.Hops, g.Sample, g.Panels = cmp.Or(h.Hops, g.Hops), cmp.Or(h.Sample, g.Sample), cmp.Or(h.Panels, g.Panels)
 	if len(h.Schemes) > 0 {
 		g.Schemes = h.Schemes
 	}

@@ -38,6 +38,7 @@ type Options struct {
 	Rate          float64  // Deliveries a second to the average peer.
 	Liars         *float64 // A share of all peers.
 	Scheme        string
+	Hops, Panels  int // As in genesis.
 }
 
 // Workload is a trace that has yet to be generated.
@@ -84,7 +85,7 @@ func (s scenario) sized(o Options) (*Workload, error) {
 	}
 	h := trace.Header{
 		Nodes: nodes, Epoch: cmp.Or(o.Epoch, DefaultEpoch).Seconds(), Epochs: cmp.Or(o.Epochs, s.epochs),
-		Popular: o.Popular, Name: s.name, Seed: o.Seed,
+		Popular: o.Popular, Name: s.name, Seed: o.Seed, Hops: o.Hops, Panels: o.Panels,
 		Liars: pick(stream(o.Seed, "liars"), upTo(nodes), int(share*float64(nodes)+1e-9)),
 	}
 	if o.Scheme != "" {

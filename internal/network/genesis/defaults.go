@@ -11,6 +11,8 @@ const (
 	baseReports = 32
 	// linkBudget is the most links that the default number of hops leads to.
 	linkBudget = 110
+	// holdersPerPanel is how much of the threshold there is for each panel.
+	holdersPerPanel = 16
 )
 
 // Defaults returns the parameters for n peers, where an item is popular from the
@@ -41,7 +43,7 @@ func Defaults(n int, popular, rare float64) *Genesis {
 		Sample:        512,
 		Schemes:       []string{"stamp"},
 	}
-	g.Hops = defaultHops(n, g.CommitteeSize)
+	g.Hops, g.Panels = defaultHops(n, g.CommitteeSize), defaultPanels(n, g.Threshold(n), g.JurySize)
 	if g.BaseCutoff(n) < 1 {
 		g.Hold = 3
 	}
@@ -52,6 +54,15 @@ func Defaults(n int, popular, rare float64) *Genesis {
 func defaultJurySize(n int) int {
 	growth := math.Log(float64(n)/1000) / math.Log(400)
 	return min(n, 160+int(math.Round(160*min(1, max(0, growth)))))
+}
+
+// defaultPanels keeps a panel's work the same as proofs get longer. Panels save
+// nothing unless there are several, and most peers are on none.
+func defaultPanels(n, threshold, jurySize int) int {
+	if panels := min((threshold+holdersPerPanel-1)/holdersPerPanel, n/(4*jurySize), maxPanels); panels >= 2 {
+		return panels
+	}
+	return 0
 }
 
 // defaultHops returns the fewest hops that keep a peer within linkBudget.

@@ -28,6 +28,7 @@ type file struct {
 	Hops          int             `json:"hops"`
 	Links         int             `json:"links"`
 	JurySize      int             `json:"jury_size"`
+	Panels        int             `json:"panels"`
 	Sample        int             `json:"sample"`
 	Schemes       []string        `json:"schemes"`
 	Sources       []sig.PublicKey `json:"sources"`
@@ -42,7 +43,7 @@ func (g Genesis) MarshalJSON() ([]byte, error) {
 	return json.Marshal(file{
 		Network: hex.EncodeToString(id[:]), Start: g.Start.UTC(), Epoch: g.Epoch.String(),
 		PopularPPM: g.PopularPPM, RarePPM: g.RarePPM, Hold: g.Hold, Retain: g.Retain,
-		CommitteeSize: g.CommitteeSize, Hops: g.Hops, Links: g.Links, JurySize: g.JurySize, Sample: g.Sample,
+		CommitteeSize: g.CommitteeSize, Hops: g.Hops, Links: g.Links, JurySize: g.JurySize, Panels: g.Panels, Sample: g.Sample,
 		Schemes: g.Schemes, Sources: g.Sources, Authorities: g.Authorities, Quorum: g.Quorum,
 		FirstRoster: hex.EncodeToString(g.FirstRoster[:]),
 	})
@@ -67,7 +68,7 @@ func (g *Genesis) UnmarshalJSON(data []byte) error {
 	*g = Genesis{
 		Start: f.Start, Epoch: epoch,
 		PopularPPM: f.PopularPPM, RarePPM: f.RarePPM, Hold: f.Hold, Retain: f.Retain,
-		CommitteeSize: f.CommitteeSize, Hops: f.Hops, Links: f.Links, JurySize: f.JurySize, Sample: f.Sample,
+		CommitteeSize: f.CommitteeSize, Hops: f.Hops, Links: f.Links, JurySize: f.JurySize, Panels: f.Panels, Sample: f.Sample,
 		Schemes: f.Schemes, Sources: f.Sources, Authorities: f.Authorities, Quorum: f.Quorum,
 		FirstRoster: [32]byte(first),
 	}

@@ -28,6 +28,7 @@ type Genesis struct {
 	Hops          int // steps of a lane from one committee to another
 	Links         int // least links of a peer, where there are that many peers
 	JurySize      int // jurors of an epoch, and keepers of the beacon; all peers if fewer
+	Panels        int // lower juries, which check proofs for the jury; 0 if it checks them itself
 	Sample        int // tickets behind an estimated count
 
 	Schemes     []string        // accepted evidence; the first is the default
@@ -43,7 +44,7 @@ func (g *Genesis) ID() [32]byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(g.Start.UnixNano()))
 	b = binary.BigEndian.AppendUint64(b, uint64(g.Epoch))
 	b = appendInts(b, g.PopularPPM, g.RarePPM, g.Hold, g.Retain,
-		g.CommitteeSize, g.Hops, g.Links, g.JurySize, g.Sample, g.Quorum)
+		g.CommitteeSize, g.Hops, g.Links, g.JurySize, g.Panels, g.Sample, g.Quorum)
 	b = appendInts(b, len(g.Schemes))
 	for _, scheme := range g.Schemes {
 		b = append(appendInts(b, len(scheme)), scheme...)

@@ -64,7 +64,7 @@ func TestValidateRefuses(t *testing.T) {
 
 func TestIDAndFileCoverEveryField(t *testing.T) {
 	original := example(1000)
-	original.FirstRoster[0] = 1
+	original.FirstRoster[0], original.Panels = 1, 2
 	if decoded, err := Decode(original.Encode()); err != nil || !reflect.DeepEqual(decoded, original) {
 		t.Errorf("decoded %+v, %v", decoded, err)
 	}

@@ -12,6 +12,7 @@ const (
 	MaxAuthorities = 64
 	MaxSources     = 255
 	MaxJurySize    = 1024
+	maxPanels      = 256
 	maxHops        = 6
 	// A committee can be nearly twice its least size, and a tally keeps a seat in a byte.
 	maxCommitteeSize = 127
@@ -66,6 +67,7 @@ func (g *Genesis) validateForm() error {
 		{"hops", g.Hops, 1, maxHops},
 		{"links", g.Links, 1, 1024},
 		{"jury_size", g.JurySize, 1, MaxJurySize},
+		{"panels", g.Panels, 0, maxPanels},
 		{"sample", g.Sample, 1, 1 << 16},
 		{"the number of sources", len(g.Sources), 0, MaxSources},
 		{"the number of authorities", len(g.Authorities), 1, MaxAuthorities},

@@ -29,6 +29,8 @@ func Body(epoch uint64, share []byte) []byte {
 }
 
 const (
+	// shareLoss is the chance that a share may meet a liar on every lane. Long lanes need more than shareLanes for it.
+	shareLoss   = 0.05
 	shareLanes  = 6
 	resendEvery = time.Second
 	// checksPerTick keeps a tick short when liars' shares must be sorted out.
@@ -92,7 +94,8 @@ func (k *Keeper) Share(router *post.Router) {
 	}
 	if k.sentAt = k.Now.Mono; k.own.Signature != nil {
 		committee := int(epoch % uint64(router.Committees()))
-		router.Send(post.ToAll(committee), &wire.Message_Share{Share: k.own}, post.Now, router.Pick(k.Random, committee, shareLanes)...)
+		lanes := router.Pick(k.Random, committee, max(shareLanes, router.Width(shareLoss)))
+		router.Send(post.ToAll(committee), &wire.Message_Share{Share: k.own}, post.Now, lanes...)
 	}
 }
 

@@ -103,6 +103,9 @@ func (l *Layout) Counter(i int) int {
 	return i
 }
 
+// Hops returns the most steps from one committee to another.
+func (l *Layout) Hops() int { return l.hops }
+
 // Lanes returns how many join any two committees: the size of the largest.
 func (l *Layout) Lanes() int { return l.Size(0) }
 

@@ -24,9 +24,10 @@ var (
 // Chain is every accepted version, from the first. Add must not run beside any
 // other method.
 type Chain struct {
-	genesis  *genesis.Genesis
-	net      *sig.Network
-	versions []*Roster
+	genesis     *genesis.Genesis
+	net         *sig.Network
+	versions    []*Roster
+	differences [][]byte // of each version from the one before
 }
 
 // NewChain checks rosters, which are versions 1, 2 and so on, and returns their chain.
@@ -53,7 +54,11 @@ func (c *Chain) Add(r *Roster) error {
 	if err := c.Check(r); err != nil {
 		return err
 	}
-	c.versions = append(c.versions, r)
+	var difference []byte
+	if r.Version > 1 {
+		difference = r.Difference(c.Latest())
+	}
+	c.versions, c.differences = append(c.versions, r), append(c.differences, difference)
 	return nil
 }
 
@@ -102,6 +107,9 @@ func (r *Roster) checkFollows(previous *Roster) error {
 			return fmt.Errorf("roster %d reuses id %d; a peer that returns joins under a new id", r.Version, id)
 		}
 	}
+	if size := len(r.Difference(previous)); size > MaxDifference {
+		return fmt.Errorf("roster %d differs from its predecessor by %d bytes, and at most %d can travel; spread the changes over several versions", r.Version, size, MaxDifference)
+	}
 	return nil
 }
 
@@ -124,4 +132,31 @@ func (c *Chain) Version(v uint64) *Roster {
 		return nil
 	}
 	return c.versions[v-1]
+}
+
+// Difference returns version v as it travels, or nil if the chain lacks it or it is the first.
+func (c *Chain) Difference(v uint64) []byte {
+	if c.Version(v) == nil {
+		return nil
+	}
+	return c.differences[v-1]
+}
+
+// Rebuild returns the version after the latest from its difference, for Add.
+// That takes as long as to hash a roster, so the signatures are checked first.
+func (c *Chain) Rebuild(difference []byte) (*Roster, error) {
+	d, err := decodeDifference(difference)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.changed.CheckSignatures(c.genesis, c.net); err != nil {
+		return nil, err
+	}
+	switch version, next := d.changed.Version, c.Latest().Version+1; {
+	case version < next:
+		return nil, fmt.Errorf("%w: got version %d, and the latest is %d", ErrOld, version, next-1)
+	case version > next:
+		return nil, fmt.Errorf("%w: got version %d, and %d must come first", ErrGap, version, next)
+	}
+	return d.apply(c.Latest())
 }

@@ -23,7 +23,8 @@ const (
 const (
 	magic         = "tallyfold/v1/roster\x00"
 	keySize       = 32
-	minMemberSize = 4 + keySize + 1
+	idSize        = 4
+	minMemberSize = idSize + keySize + 1
 )
 
 var errTruncated = errors.New("it ends too soon")
@@ -74,8 +75,17 @@ func appendSignatures(b []byte, signatures []Signature) []byte {
 
 // Encode returns the roster's one encoding, which docs/roster.md describes.
 func (r *Roster) Encode() []byte {
-	b := make([]byte, 0, len(r.body)+1+len(r.signatures)*(1+sig.SignatureSize))
-	return appendSignatures(append(b, r.body...), r.signatures)
+	head := r.head()
+	b := append(make([]byte, 0, len(head)+len(r.shared)+len(r.own)+1+len(r.signatures)*(1+sig.SignatureSize)), head...)
+	for i := range r.ids {
+		b = append(b, r.recordAt(i)...)
+	}
+	return appendSignatures(b, r.signatures)
+}
+
+// head returns the encoding up to the first member.
+func (r *Roster) head() []byte {
+	return binary.BigEndian.AppendUint32(r.appendTo([]byte(magic)), uint32(r.Len()))
 }
 
 // Decode reads a roster, and keeps no reference to data. It checks the form
@@ -85,17 +95,14 @@ func Decode(data []byte) (*Roster, error) {
 		return nil, fmt.Errorf("roster: %d bytes is over the limit of %d", len(data), MaxSize)
 	}
 	r, in := new(Roster), &reader{data: data}
-	for _, step := range []func(*reader) error{r.readHeader, r.readMembers, r.readSignatures} {
-		if err := step(in); in.short || err != nil {
-			if in.short {
-				err = errTruncated
-			}
-			return nil, fmt.Errorf("malformed roster: %w", err)
-		}
-	}
-	if err := cmp.Or(r.indexKeys(), r.checkKeepers()); err != nil {
+	if err := in.read(r.readHeader, r.readMembers, r.readDigest, r.readSignatures); err != nil {
 		return nil, fmt.Errorf("malformed roster: %w", err)
 	}
+	index, err := r.indexKeys()
+	if err := cmp.Or(err, r.checkKeepers()); err != nil {
+		return nil, fmt.Errorf("malformed roster: %w", err)
+	}
+	r.byKey = func() keyIndex { return index }
 	return r, nil
 }
 
@@ -123,19 +130,29 @@ func (r *Roster) readHeader(in *reader) (err error) {
 
 func (r *Roster) readMembers(in *reader) error {
 	n := in.number(4)
-	if n == 0 || n > in.left()/minMemberSize {
+	if n > in.left()/minMemberSize {
 		return fmt.Errorf("it claims %d members in %d bytes", n, in.left())
 	}
 	r.ids, r.offsets = make([]ID, n), make([]uint32, n)
+	start := in.at
 	for i := range r.ids {
-		r.ids[i], r.offsets[i] = ID(in.number(4)), uint32(in.at)
+		r.offsets[i] = uint32(in.at - start)
+		r.ids[i] = ID(in.number(idSize))
 		in.take(keySize)
 		in.take(in.number(1))
 		if r.ids[i] >= r.NextID || i > 0 && r.ids[i] <= r.ids[i-1] {
 			return fmt.Errorf("id %d is repeated, out of order or not yet given", r.ids[i])
 		}
 	}
-	r.body, r.digest = string(in.data[:in.at]), sha256.Sum256(in.data[:in.at])
+	r.shared = string(in.data[start:in.at])
+	return nil
+}
+
+func (r *Roster) readDigest(in *reader) error {
+	if r.Len() == 0 {
+		return errors.New("it has no members")
+	}
+	r.digest = sha256.Sum256(in.data[:in.at])
 	return nil
 }
 
@@ -154,16 +171,16 @@ func (r *Roster) readSignatures(in *reader) error {
 	return nil
 }
 
-func (r *Roster) indexKeys() error {
-	r.byKey, r.keySeed = make([]uint32, 2*r.Len()), maphash.MakeSeed()
+func (r *Roster) indexKeys() (keyIndex, error) {
+	index := keyIndex{make([]uint32, 2*r.Len()), maphash.MakeSeed()}
 	for i, id := range r.ids {
-		entry := r.slot(r.keyAt(i))
+		entry := r.slot(index, r.keyAt(i))
 		if *entry != 0 {
-			return fmt.Errorf("peers %d and %d have the same key", r.ids[*entry-1], id)
+			return index, fmt.Errorf("peers %d and %d have the same key", r.ids[*entry-1], id)
 		}
 		*entry = uint32(i) + 1
 	}
-	return nil
+	return index, nil
 }
 
 func (r *Roster) checkKeepers() error {
@@ -181,6 +198,18 @@ type reader struct {
 	data  []byte
 	at    uint64
 	short bool
+}
+
+// read takes the steps in turn, up to the first that fails.
+func (in *reader) read(steps ...func(*reader) error) error {
+	for _, step := range steps {
+		if err := step(in); in.short {
+			return errTruncated
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (in *reader) left() uint64 { return uint64(len(in.data)) - in.at }

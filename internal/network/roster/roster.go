@@ -5,7 +5,8 @@
 // different rosters of one version unless an authority signs both.
 //
 // Every peer holds the whole roster, so members stay in their encoded form, with
-// two small indexes over them.
+// two small indexes over them. A version travels as its Difference from the one
+// before, and shares with it the memory of the members that have not changed.
 package roster
 
 import (
@@ -47,14 +48,20 @@ type Header struct {
 // Decode, so it is safe to share; treat its Header as read-only.
 type Roster struct {
 	Header
-	body       string // the encoding without signatures
-	digest     [32]byte
-	signatures []Signature // ascending by authority
+	// Members' records are in shared, which earlier versions may use too, and then in own.
+	shared, own string
+	digest      [32]byte
+	signatures  []Signature // ascending by authority
 
 	ids     []ID
-	offsets []uint32 // of each member's key in body
-	byKey   []uint32 // open addressing: a member's position + 1, or 0
-	keySeed maphash.Seed
+	offsets []uint32 // of each member's record in shared followed by own
+	byKey   func() keyIndex
+}
+
+// keyIndex is by open addressing. Its hash is seeded because peers choose their keys.
+type keyIndex struct {
+	slots []uint32 // a member's position + 1, or 0
+	seed  maphash.Seed
 }
 
 // Len returns the number of members.
@@ -92,7 +99,7 @@ func (r *Roster) Key(id ID) (sig.PublicKey, bool) {
 
 // Find returns the id of the member with this key.
 func (r *Roster) Find(key sig.PublicKey) (ID, bool) {
-	if entry := *r.slot(string(key[:])); entry != 0 {
+	if entry := *r.slot(r.byKey(), string(key[:])); entry != 0 {
 		return r.ids[entry-1], true
 	}
 	return 0, false
@@ -105,20 +112,28 @@ func (r *Roster) position(id ID) (int, bool) {
 	return slices.BinarySearch(r.ids, id)
 }
 
-func (r *Roster) keyAt(i int) string { return r.body[r.offsets[i]:][:keySize] }
+// recordAt returns a member's encoding: its id, its key, and its address after its length.
+func (r *Roster) recordAt(i int) string {
+	from, at := r.shared, int(r.offsets[i])
+	if at >= len(from) {
+		from, at = r.own, at-len(from)
+	}
+	return from[at:][:minMemberSize+int(from[at+minMemberSize-1])]
+}
+
+func (r *Roster) keyAt(i int) string { return r.recordAt(i)[idSize:][:keySize] }
 
 func (r *Roster) memberAt(i int) Member {
-	rest := r.body[r.offsets[i]+keySize:]
-	m := Member{ID: r.ids[i], Address: rest[1:][:rest[0]]}
-	copy(m.Key[:], r.keyAt(i))
+	record := r.recordAt(i)
+	m := Member{ID: r.ids[i], Address: record[minMemberSize:]}
+	copy(m.Key[:], record[idSize:])
 	return m
 }
 
-// slot returns the entry of byKey that holds key, or the empty one where it
-// belongs. The hash is seeded because peers choose their keys.
-func (r *Roster) slot(key string) *uint32 {
-	for h := maphash.String(r.keySeed, key); ; h++ {
-		entry := &r.byKey[h%uint64(len(r.byKey))]
+// slot returns the entry of an index that holds key, or the empty one where it belongs.
+func (r *Roster) slot(index keyIndex, key string) *uint32 {
+	for h := maphash.String(index.seed, key); ; h++ {
+		entry := &index.slots[h%uint64(len(index.slots))]
 		if *entry == 0 || r.keyAt(int(*entry-1)) == key {
 			return entry
 		}

@@ -35,7 +35,7 @@ func (s *server) addRoster(r *http.Request) (any, error) {
 	standing := s.standing()
 	s.node.With(func(_ clock.Time, m peer.Machine) {
 		if err = inTime(next, m.Roster(0), standing); err == nil {
-			err = m.AddRoster(next)
+			err = m.AddRoster(next.Sharing(m.Roster(0)))
 		}
 	})
 	switch {

@@ -45,6 +45,9 @@ func ReadRosters(dir string) ([]*roster.Roster, error) {
 		if err != nil {
 			return nil, err
 		}
+		if version > 1 {
+			r = r.Sharing(rosters[version-2])
+		}
 		rosters = append(rosters, r)
 	}
 }

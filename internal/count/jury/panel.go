@@ -1,0 +1,101 @@
+package jury
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/post"
+	"tallyfold.org/tallyfold/internal/count/proof"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+const (
+	// referralTime is how long a finding is given to come back as an edition.
+	referralTime = 6 * time.Second
+	// referralLoss is the chance that liars keep an editor's own copies of a finding from the jury.
+	referralLoss = 0.2
+	// seconders is one in how many of its mates send a finding too, since an editor may only say that it has.
+	seconders = 3
+)
+
+// For returns who checks an item's proofs: its committee's panel, or the jury if there are none.
+func (j *Jury) For(item evidence.Item) *Jury {
+	if len(j.Panels) == 0 {
+		return j
+	}
+	return j.Panels[j.Committee(item, 0)%len(j.Panels)]
+}
+
+// EditionTopic returns the topic of what this jury or panel certifies.
+func (j *Jury) EditionTopic() wire.Topic { return editionTopic(j.Panel) }
+
+// ProposalTopic returns the topic of its proposals.
+func (j *Jury) ProposalTopic() wire.Topic { return wire.Topic_TOPIC_PROPOSALS + wire.Topic(2*j.Panel) }
+
+func editionTopic(panel int) wire.Topic { return wire.Topic_TOPIC_EDITIONS + wire.Topic(2*panel) }
+
+// PanelOf returns the panel that a topic would be of; 0 for the jury.
+func PanelOf(t wire.Topic) int { return max(0, int(t)-1) / 2 }
+
+// IsFinding says whether a topic is that of some panel's editions.
+func IsFinding(t wire.Topic) bool { return PanelOf(t) > 0 && t == editionTopic(PanelOf(t)) }
+
+// gather returns how long news may wait for company. With panels there is always
+// news, and each finding costs every juror a certificate, as each edition does every peer.
+func (j *Jury) gather() time.Duration {
+	switch {
+	case j.Panel > 0:
+		return max(leastGather, j.BundleEvery()/2)
+	case len(j.Panels) > 0:
+		return max(leastGather, j.BundleEvery()/4)
+	}
+	return leastGather
+}
+
+// fullBytes bounds a proposal of more than one proof.
+func (j *Jury) fullBytes() int {
+	if j.Panel > 0 {
+		return MaxProposalBytes
+	}
+	return FullProposalBytes
+}
+
+// SendUp sends a panel's finding to the jury's desk, on some lanes.
+func (j *Jury) SendUp(finding *wire.Notice, lanes ...int) {
+	j.Router.Send(post.ToLane(j.above.Desk()), &wire.Message_Notice{Notice: finding}, post.Now, lanes...)
+}
+
+// Refer sends this editor's finding to the jury, and tells the desk that it has.
+func (e *Editor) Refer(finding *wire.Notice) {
+	e.noteReferred(finding)
+	e.SendUp(finding, e.Router.Pick(e.Random, e.above.Desk(), e.Router.Width(referralLoss))...)
+	e.Router.Tell(&wire.Message_Notice{Notice: finding}, post.Now)
+	e.Counters["findings_made"]++
+}
+
+// TakeReferred takes another editor's finding, so that its proofs are not proposed again while the jury has it.
+func (e *Editor) TakeReferred(from roster.ID, finding *wire.Notice) {
+	if !e.Router.IsMate(from) || e.convicted[from] || e.referred[finding.Slot] {
+		return
+	}
+	if e.convicted[from] = !e.Certifies(finding); e.convicted[from] {
+		return
+	}
+	e.noteReferred(finding)
+	if seat := e.Router.Home.Seat; (seat+int(finding.Slot))%seconders == 0 {
+		e.SendUp(finding, seat)
+	}
+}
+
+// noteReferred holds an entry back only once, since a liar can have it certified too late for the jury.
+func (e *Editor) noteReferred(finding *wire.Notice) {
+	e.referred[finding.Slot] = true
+	entries, _ := proof.UnpackEntries(finding.Body)
+	for _, entry := range entries {
+		s := subject{entry.Item, entry.CountedIn}
+		if old, ok := e.flying[s]; !ok || !old.referred || better(entry, old.entry) {
+			e.flying[s] = flight{entry, e.Now.Mono, true}
+		}
+	}
+}

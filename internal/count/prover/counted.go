@@ -1,0 +1,45 @@
+package prover
+
+import (
+	"math"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/role"
+)
+
+// quietShare is the last part of an epoch in which a campaign must have been quiet
+// to be taken as over. The sample could miss a short tail in the next.
+const quietShare = 10
+
+// counted says whether an earlier epoch's call has counted all that the sample shows
+// of a listed item. Calling it in each epoch that it is held would triple what it costs everyone.
+func (p *Prover) counted(item evidence.Item) bool {
+	listed, ok := p.List.Lookup(item)
+	if _, called := p.Called(item); !p.Sampled() || called || !ok {
+		return false
+	}
+	sample := p.Tally.Holders(item)
+	expected := float64(listed.Count) * p.BaseCutoff.Share()
+	if len(sample) == 0 || float64(len(sample)) > 1.25*expected+math.Sqrt(expected) {
+		return false
+	}
+	newest := slices.MaxFunc(sample, func(a, b evidence.Report) int {
+		return evidence.Date(a.Evidence).Compare(evidence.Date(b.Evidence))
+	}).Evidence
+	for epoch := listed.CountedIn; epoch < p.Epoch; epoch++ {
+		if v := p.views(epoch); v != nil && covers(v, item, newest) {
+			return p.Genesis.EpochAt(evidence.Date(newest)) <= listed.CountedIn
+		}
+	}
+	return false
+}
+
+// covers says whether an epoch's count took in evidence as new as this: by an estimate, or because every holder was asked.
+func covers(v *role.View, item evidence.Item, proof []byte) bool {
+	if _, called := v.Called(item); !called {
+		return false
+	}
+	quiet := v.Start().Add(v.Genesis.Epoch - v.Genesis.Epoch/quietShare)
+	return v.Blind(proof) || v.Asked(item) >= 1 && evidence.Date(proof).Before(quiet)
+}
