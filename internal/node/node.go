@@ -16,6 +16,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"sync"
 	"syscall"
 
@@ -77,6 +78,7 @@ func Run(ctx context.Context, dir string, opts Options) error {
 	if err != nil {
 		return err
 	}
+	debug.FreeOSMemory() // Reading a large roster leaves as much garbage again.
 	mesh, err := link.Listen(link.Config{Address: h.Config.Listen, Network: h.Genesis.ID()})
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change listen in node.toml", err)

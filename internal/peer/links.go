@@ -229,6 +229,8 @@ func (p *Peer) takeRoster(from roster.ID, difference []byte) error {
 	if err != nil || p.AddRoster(r) != nil {
 		p.links.misled[from] = wanted
 		p.kit.Counters["rosters_refused"]++
+		return err
 	}
-	return err
+	p.kit.Counters["rosters_rebuilt"]++
+	return nil
 }
