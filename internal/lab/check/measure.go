@@ -157,14 +157,24 @@ func load(samples []history.Usage) Load {
 	slices.SortStableFunc(samples, func(a, b history.Usage) int { return cmp.Compare(a.At, b.At) })
 	first, last := samples[0], samples[len(samples)-1]
 	seconds := (last.At - first.At).Seconds()
+	cpu := growth(samples, func(u history.Usage) float64 { return u.CPU.Seconds() })
+	received := growth(samples, func(u history.Usage) float64 { return float64(u.RxBytes) })
 	running := slices.DeleteFunc(samples, func(u history.Usage) bool { return u.RSSBytes == 0 })
 	rss := spread(running, func(u history.Usage) float64 { return float64(u.RSSBytes) / (1 << 20) })
 	return Load{
 		Peer:       first.Peer,
-		CPUPercent: ratio(100*(last.CPU-first.CPU).Seconds(), seconds),
-		RxKBPerS:   ratio(float64(last.RxBytes-first.RxBytes)/1000, seconds),
+		CPUPercent: ratio(100*cpu, seconds),
+		RxKBPerS:   ratio(received/1000, seconds),
 		RSSMiB:     rss.Mean, PeakRSSMiB: rss.Max,
 	}
+}
+
+// growth is how far a counter rose. It starts again when a lab is resumed.
+func growth(samples []history.Usage, counter func(history.Usage) float64) (sum float64) {
+	for i := range len(samples) - 1 {
+		sum += max(0, counter(samples[i+1])-counter(samples[i]))
+	}
+	return sum
 }
 
 // ratio is a/b to four decimals, and 0 if there is nothing to divide by.

@@ -14,7 +14,7 @@ import (
 )
 
 func checkCommand() *cobra.Command {
-	var reportPath string
+	var reportPath, faultsPath string
 	cmd := &cobra.Command{
 		Use:   "check HISTORY...",
 		Short: "Check the promises against a saved history",
@@ -27,11 +27,27 @@ code is 0 only if every promise was checked and none was broken.`,
 			if err != nil {
 				return err
 			}
+			if err := addFaults(h, faultsPath); err != nil {
+				return err
+			}
 			return judge(cmd.OutOrStdout(), h, reportPath)
 		},
 	}
 	cmd.Flags().StringVar(&reportPath, "report", "", "also write an HTML report to this `file`")
+	cmd.Flags().StringVar(&faultsPath, "faults", "", "a `file` of faults that the lab did not impose itself; see docs/lab.md")
 	return cmd
+}
+
+func addFaults(h *history.History, path string) error {
+	if path == "" {
+		return nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return h.AddFaults(file)
 }
 
 // judge checks a history, prints the verdict, and writes the report unless its

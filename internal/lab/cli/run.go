@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/live"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
@@ -14,6 +17,7 @@ import (
 func runCommand() *cobra.Command {
 	var o cluster.Options
 	var out string
+	var resume bool
 	cmd := &cobra.Command{
 		Use:   "run TRACE",
 		Short: "Play a trace on real processes, and check the promises",
@@ -26,7 +30,7 @@ checks nothing: give all the machines' histories to ` + "`tallylab check`.",
 		Example: "  tallylab trace churn --nodes 48 | tallylab run - --out churn",
 		Args:    oneTrace,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return withTrace(cmd, args[0], func(lines *trace.Reader) error { return runLive(cmd, lines, o, out) })
+			return withTrace(cmd, args[0], func(lines *trace.Reader) error { return runLive(cmd, lines, o, out, resume) })
 		},
 	}
 	flags := cmd.Flags()
@@ -35,13 +39,31 @@ checks nothing: give all the machines' histories to ` + "`tallylab check`.",
 	flags.StringSliceVar(&o.Hosts, "hosts", nil, "IPv4 `addresses` of the machines that share the network")
 	flags.IntVar(&o.HostIndex, "host-index", 0, "this machine's place among --hosts, from 0")
 	flags.TimeVar(&o.Start, "start", time.Time{}, []string{time.RFC3339}, "when epoch 1 begins, in RFC 3339; the same on every machine")
+	flags.BoolVar(&resume, "resume", false, "take up this machine's share again after a crash; give the same trace and flags")
 	return cmd
 }
 
-func runLive(cmd *cobra.Command, lines *trace.Reader, o cluster.Options, out string) error {
+// earlierHistory reads what a machine recorded before it died, and names its next file.
+func earlierHistory(o cluster.Options, out, name string) (_ *history.History, next string, err error) {
+	if len(o.Hosts) <= 1 || o.Dir == "" || out == "" {
+		return nil, "", errors.New("--resume needs the --hosts, --dir and --out of the run that died")
+	}
+	first := filepath.Join(out, name)
+	resumed, _ := filepath.Glob(first + ".*")
+	h, err := history.ReadFiles(append([]string{first}, resumed...)...)
+	return h, fmt.Sprintf("%s.%d", name, len(resumed)+1), err
+}
+
+func runLive(cmd *cobra.Command, lines *trace.Reader, o cluster.Options, out string, resume bool) (err error) {
 	name, shared := "history", len(o.Hosts) > 1
 	if shared {
 		name = fmt.Sprintf("history-%d", o.HostIndex)
+	}
+	var earlier *history.History
+	if resume {
+		if earlier, name, err = earlierHistory(o, out, name); err != nil {
+			return err
+		}
 	}
 	file, err := createHistory(out, name)
 	if err != nil {
@@ -52,7 +74,7 @@ func runLive(cmd *cobra.Command, lines *trace.Reader, o cluster.Options, out str
 	o.Header = lines.Header
 	announce := progress(cmd)
 	announce(fmt.Sprintf("starting a network of %d nodes", o.Header.Nodes))
-	h, err := live.Run(cmd.Context(), live.Options{Cluster: o, Next: lines.Next, History: file, Progress: announce})
+	h, err := live.Run(cmd.Context(), live.Options{Cluster: o, Next: lines.Next, History: file, Earlier: earlier, Progress: announce})
 	if shared && h != nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s is this machine's history; give every machine's to `tallylab check`\n", file.Name())
 		return err

@@ -41,6 +41,9 @@ type Options struct {
 	// nodes whose number leaves HostIndex when divided by their count.
 	Hosts     []string
 	HostIndex int
+	// Resume starts the nodes that an earlier cluster, with these same Options,
+	// left in Dir. Start then does not wait until they are ready.
+	Resume bool
 }
 
 // Cluster is a running network, or this machine's share of one.
@@ -78,7 +81,7 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	if err := c.makeDir(o.Dir); err != nil {
+	if err := c.makeDir(o.Dir, o.Resume); err != nil {
 		return err
 	}
 	if err := c.wire(o); err != nil {
@@ -87,13 +90,13 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 	if err := c.found(o); err != nil {
 		return err
 	}
-	if err := c.launch(ctx, o.Header, bin); err != nil {
+	if err := c.launch(ctx, o.Header, bin); err != nil || o.Resume {
 		return err
 	}
 	return c.awaitReady(ctx)
 }
 
-func (c *Cluster) makeDir(dir string) (err error) {
+func (c *Cluster) makeDir(dir string, resume bool) (err error) {
 	if dir == "" {
 		if dir, err = os.MkdirTemp("", "tallylab-"); err != nil {
 			return err
@@ -103,7 +106,7 @@ func (c *Cluster) makeDir(dir string) (err error) {
 	if c.dir, err = filepath.Abs(dir); err != nil {
 		return err
 	}
-	if used, _ := filepath.Glob(filepath.Join(c.dir, "node-*", "genesis.json")); len(used) > 0 {
+	if used, _ := filepath.Glob(filepath.Join(c.dir, "node-*", "genesis.json")); len(used) > 0 && !resume {
 		return fmt.Errorf("%s already holds a network; remove it, or choose another folder", dir)
 	}
 	return os.MkdirAll(filepath.Join(c.dir, logFolder), 0o755)

@@ -35,20 +35,41 @@ func (c *Cluster) found(o Options) error {
 		return err
 	}
 	c.Stamper, c.roster = newStamper(w.Genesis, w.Source), w.Roster
+	if o.Resume {
+		return c.reconfigure()
+	}
 
 	errs := make([]error, folderWriters)
 	var writers sync.WaitGroup
 	for first := range errs {
 		writers.Go(func() {
 			for i := first; i < h.Nodes && errs[first] == nil; i += folderWriters {
-				if p := c.layout.places[i]; c.Local(i) || slices.Contains(h.Liars, i) {
-					errs[first] = home.FoundNode(home.NodeDir(c.dir, i), w, i, home.Config{Listen: p.listen.String(), API: p.api.String()})
+				if c.Local(i) || slices.Contains(h.Liars, i) {
+					errs[first] = home.FoundNode(home.NodeDir(c.dir, i), w, i, c.config(i))
 				}
 			}
 		})
 	}
 	writers.Wait()
 	return cmp.Or(cmp.Or(errs...), home.FoundSigners(c.dir, w))
+}
+
+func (c *Cluster) config(i int) home.Config {
+	p := c.layout.places[i]
+	return home.Config{Listen: p.listen.String(), API: p.api.String()}
+}
+
+// reconfigure moves the APIs of an earlier cluster's nodes to this one's lease.
+func (c *Cluster) reconfigure() error {
+	for i := range c.layout.places {
+		if !c.Local(i) {
+			continue
+		}
+		if err := home.WriteConfig(home.NodeDir(c.dir, i), c.config(i)); err != nil {
+			return fmt.Errorf("%w; resume with the folder and the flags of the run that died", err)
+		}
+	}
+	return nil
 }
 
 // defaultStart backdates the network, so that the nodes come up near the end of

@@ -4,7 +4,9 @@ package live
 
 import (
 	"errors"
+	"io"
 	"net"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -26,6 +28,14 @@ func firstHostGone(r *roster.Roster, hosts int) bool {
 		}
 	}
 	return true
+}
+
+// persist syncs a history that is a file, so that it outlasts its machine's power.
+func persist(w io.Writer) error {
+	if file, ok := w.(*os.File); ok {
+		return file.Sync()
+	}
+	return nil
 }
 
 // odometer adds up a node's own counter, which starts again at each restart.

@@ -35,6 +35,8 @@ type Options struct {
 	Next func() (trace.Line, error)
 	// History receives the record as it grows.
 	History io.Writer
+	// Earlier, if set, is this machine's history of a run that died. That run is resumed.
+	Earlier *history.History
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 }
@@ -43,12 +45,14 @@ type Options struct {
 // begun there is a history, even along with an error. A node that dies
 // unasked is an error.
 func Run(ctx context.Context, o Options) (_ *history.History, err error) {
+	began := time.Now()
+	o.Cluster.Resume = o.Earlier != nil
 	c, err := cluster.Start(ctx, o.Cluster)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, c.Close()) }()
-	zero, err := firstInstant(c, len(o.Cluster.Hosts) > 1)
+	zero, err := firstInstant(c, o)
 	if err != nil {
 		return nil, err
 	}
@@ -60,12 +64,15 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 	var flushErr error
 	net.Go(func() {
 		for flushErr == nil && net.Sleep(flushEvery) {
-			flushErr = rec.Flush(o.History)
+			flushErr = errors.Join(rec.Flush(o.History), persist(o.History))
 		}
 	})
 	options := play.Options{Next: o.Next, Scheme: c.Genesis().Schemes[0], Seed: o.Cluster.Header.Seed, Progress: o.Progress}
 	if o.Cluster.HostIndex > 0 {
 		options.AuditOver = func() bool { return firstHostGone(c.Roster(), len(o.Cluster.Hosts)) }
+	}
+	if o.Earlier != nil {
+		options.Resume = &play.Resumption{Earlier: o.Earlier, Restarted: began.Sub(zero)}
 	}
 	err = play.Run(net, rec, options)
 	stop()
@@ -74,9 +81,12 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 }
 
 // firstInstant returns the trace's t=0, which is the start of an epoch.
-func firstInstant(c *cluster.Cluster, shared bool) (time.Time, error) {
+func firstInstant(c *cluster.Cluster, o Options) (time.Time, error) {
+	if o.Earlier != nil {
+		return o.Earlier.Header.Zero, nil
+	}
 	g, ready := c.Genesis(), time.Now().Add(leadTime)
-	if !shared {
+	if len(o.Cluster.Hosts) <= 1 {
 		return g.StartOf(g.EpochAt(ready) + 1), nil
 	}
 	zero := g.StartOf(g.EpochAt(g.Start.Add(sharedLeadTime)) + 1)

@@ -2,7 +2,6 @@ package play
 
 import (
 	"fmt"
-	"slices"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
@@ -105,7 +104,7 @@ func (p *player) fault(line trace.Line) {
 
 func (p *player) impose(line trace.Line) error {
 	if line.Fault != trace.Partition && line.Fault != trace.Heal {
-		line.Peers = slices.DeleteFunc(slices.Clone(line.Peers), func(peer int) bool { return p.mail[peer] == nil })
+		line.Peers = p.local(line.Peers)
 		if len(line.Peers) == 0 {
 			return nil
 		}

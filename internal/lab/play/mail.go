@@ -49,9 +49,14 @@ type mailbox struct {
 	nextPost history.Time
 }
 
+// local returns those of the peers that run here.
+func (p *player) local(peers []int) []int {
+	return slices.DeleteFunc(slices.Clone(peers), func(peer int) bool { return p.mail[peer] == nil })
+}
+
 // offer queues a deliver line for those of its peers that run here.
 func (p *player) offer(line trace.Line) {
-	to := slices.DeleteFunc(slices.Clone(line.To), func(peer int) bool { return p.mail[peer] == nil })
+	to := p.local(line.To)
 	if len(to) == 0 {
 		return
 	}

@@ -38,6 +38,8 @@ type Options struct {
 	// AuditOver, if set, leaves the audit of saved reports to another machine of
 	// the same network, and says whether that one has finished.
 	AuditOver func() bool
+	// Resume, if set, joins a trace that is under way.
+	Resume *Resumption
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 }
@@ -50,6 +52,7 @@ type player struct {
 	liar   []bool
 	honest []int      // those on this machine
 	mail   []*mailbox // by peer; nil for one on another machine
+	past   past
 
 	audit atomic.Bool // set when the watch has ended
 
@@ -65,6 +68,9 @@ type player struct {
 // watching after it has returned, until the network is shut down.
 func Run(net Network, rec *history.Recorder, opts Options) error {
 	p := newPlayer(net, rec, opts)
+	if opts.Resume != nil {
+		p.resume(opts.Resume)
+	}
 	for _, peer := range p.honest {
 		net.Go(func() { p.watchList(peer) })
 		net.Go(func() { p.watchStatus(peer) })
@@ -129,6 +135,10 @@ func (p *player) playLines() error {
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if line.At() < p.past.until {
+			p.replay(line)
+			continue
 		}
 		if !p.sleepUntil(line.At()) {
 			return errStopped

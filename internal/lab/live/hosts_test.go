@@ -1,0 +1,87 @@
+package live
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/check"
+	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
+	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/workload"
+)
+
+// TestResume runs three machines' shares on loopback. One dies in the middle of
+// the trace, losing the end of its history, and is resumed.
+func TestResume(t *testing.T) {
+	const epoch = 8 * time.Second
+	w, err := workload.New("steady", workload.Options{Nodes: 12, Epoch: epoch, Epochs: 2, Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	network := cluster.Options{Header: w.Header, Bin: clustertest.Bin(t), Start: time.Now().Truncate(time.Second)}
+	for host, block := 1, rand.IntN(250); host <= 3; host++ {
+		network.Hosts = append(network.Hosts, fmt.Sprintf("127.253.%d.%d", block, host))
+	}
+	death := network.Start.Add(2*epoch + flushEvery + 3*time.Second)
+
+	// share returns what a machine had flushed by the time that it ended.
+	share := func(ctx context.Context, o cluster.Options, earlier *history.History) *history.History {
+		next, stop := w.Lines()
+		defer stop()
+		file := &mortalFile{ctx: ctx}
+		if _, err := Run(ctx, Options{Cluster: o, Next: next, History: file, Earlier: earlier}); err != nil && ctx.Err() == nil {
+			t.Error(err)
+		}
+		h, err := history.Read(&file.written)
+		if err != nil {
+			t.Error(err)
+		}
+		return h
+	}
+	parts := make([]*history.History, len(network.Hosts)+1)
+	var machines sync.WaitGroup
+	for i := range network.Hosts {
+		o := network
+		o.HostIndex, o.Dir = i, t.TempDir()
+		machines.Go(func() {
+			var earlier *history.History
+			if i == len(network.Hosts)-1 {
+				ctx, cancel := context.WithDeadline(t.Context(), death)
+				defer cancel()
+				earlier = share(ctx, o, nil)
+				parts[i+1] = earlier
+			}
+			parts[i] = share(t.Context(), o, earlier)
+		})
+	}
+	if machines.Wait(); t.Failed() {
+		return
+	}
+	h, err := history.Merge(parts...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	res := check.Run(h)
+	if s := res.Summary; len(res.Violations) > 0 || s.Checked.Listed == 0 || s.Checked.NotListed == 0 {
+		t.Errorf("checked %+v, and found %v", s.Checked, res.Violations)
+	}
+}
+
+// mortalFile takes no more once its context has ended.
+type mortalFile struct {
+	ctx     context.Context
+	written bytes.Buffer
+}
+
+func (f *mortalFile) Write(p []byte) (int, error) {
+	if err := f.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return f.written.Write(p)
+}
