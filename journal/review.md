@@ -72,4 +72,3 @@ These come from reading and arithmetic. We have not played them.
    through a change can be held on the old layout until an honest neighbour tells it, and believes a
    majority of the old keepers and jurors. A keeper that signs a share with the old key in that state
    can be taken for a cheat. A signed roster that surfaces late reopens the epochs that it covers.
-9. **A roster over 2 MiB does not fit a message**, so at 400,000 peers it must travel some other way.

@@ -5,9 +5,19 @@
 Every peer holds the whole roster. We keep the members as the bytes that were signed, with an array of
 ids, one of offsets, and an open-addressed table by key. For 400,000 members with IPv4 addresses we
 measured 21 MB encoded, 26.4 MiB in six allocations, and 85 to 148 ms to decode and hash
-(`go test ./internal/network/roster -bench .`). Each version is whole, and peers keep them all. At that
-size a version should be sent and kept as a difference; that is not built, and a roster over a
-link's frame limit of 4 MiB (about 75,000 peers) has to be installed from a file.
+(`go test ./internal/network/roster -bench .`).
+
+At first each version was sent and kept whole, so one over 2 MiB could not travel, and two took half
+of a node's memory. Now a version travels as its difference: with 4,000 members leaving and 4,000
+joining we measured 264 kB against 21.6 MB. We could have sent the whole in pieces, but every link
+would carry it to a peer that has 99% of it. The difference names the digest that was signed, so that
+junk costs a signature check and not a rebuild. The rebuilt version points into its predecessor's
+bytes, and costs 8 bytes a member (3.2 MB, by arithmetic). Versions are still never dropped, and are
+whole on disk.
+
+Two real nodes with such a roster (`go test ./e2e -run Largest -v`) answered 0.5 and 0.6 s after
+they were started, with 106 neighbours and 57 MiB resident each; 72 MiB just after rebuilding a second version. They had no epoch,
+and so no list: the other 399,998 were down. One leaver moves nearly everyone's seat, so while two versions are in use a node has 191 neighbours.
 
 Genesis names the first roster's digest, and signatures cover the network's id, which is a hash of
 genesis. The circle is broken by leaving the id out of the digest: only the signatures bring it in.
