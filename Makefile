@@ -9,7 +9,7 @@ WORKLOAD ?= siege
 SEED     ?= 1
 NODES    ?= $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) * 8)); echo $$((n < 24 ? 24 : n > 1000 ? 1000 : n)))
 
-.PHONY: build demo test race lint ci generate soak fuzz bench clean help
+.PHONY: build demo test race lint ci generate soak fuzz bench scale clean help
 
 build: ## Put tallyfold and tallylab in bin/
 	go build -o bin/ ./cmd/...
@@ -46,6 +46,18 @@ fuzz: ## Fuzz each decoder for $FUZZ
 
 bench: build ## Play $WORKLOAD on eight real nodes a core, and print the summary
 	bin/tallylab trace $(WORKLOAD) --nodes $(NODES) --seed $(SEED) | bin/tallylab run -
+
+# A run is named by its peers and its focus: make scale SCALE=10000-whole
+SCALE ?= 10000-whole 10000-courts 10000-margins 400000-whole 400000-courts 400000-margins
+scale-whole   := --slice 6
+scale-courts  := --slice 16 --epochs 2 --epoch 60s --items 10000
+scale-margins := --slice 16 --epochs 2
+
+scale: build ## Simulate up to 400,000 peers, and redraw docs/scale/: about an hour on 8 cores, in 24 GiB
+	$(foreach run,$(SCALE),$(call simulate,$(run),$(subst -, ,$(run))) || broken=1;) \
+	bin/tallylab sim plot docs/scale docs/scale/*.json && test -z "$$broken"
+
+simulate = bin/tallylab sim large --peers $(firstword $2) --focus $(lastword $2) $(scale-$(lastword $2)) > docs/scale/$1.json
 
 clean: ## Remove what was built
 	rm -rf bin out

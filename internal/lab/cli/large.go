@@ -12,8 +12,8 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
 
-// largeMemory makes the collector work harder before a large simulation nears 24 GiB.
-const largeMemory = 20 << 30
+// A large simulation collects its garbage seldom, until it nears 24 GiB.
+const largeGCPercent, largeMemory = 400, 20 << 30
 
 func largeCommand() *cobra.Command {
 	var story scale.Story
@@ -27,6 +27,7 @@ plays the story of docs/scale.md, in which a third of the peers lie.`,
 		Example: "  tallylab sim large --peers 10000 > 10000.json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			debug.SetGCPercent(largeGCPercent)
 			debug.SetMemoryLimit(largeMemory)
 			o.Progress = progress(cmd)
 			show := func(r *scale.Result, err error) error {
@@ -46,7 +47,7 @@ plays the story of docs/scale.md, in which a third of the peers lie.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.IntVar(&o.Slice, "slice", 10, "how many committees to play")
+	flags.IntVar(&o.Slice, "slice", 8, "how many committees to play")
 	flags.DurationVar(&o.Reach, "reach", scale.WideArea, "half the longest delay between two peers")
 	flags.Uint64Var(&o.Seed, "seed", 1, "decides all that is left to chance")
 	flags.IntVar(&story.Peers, "peers", 400_000, "the size of the network")
@@ -54,6 +55,6 @@ plays the story of docs/scale.md, in which a third of the peers lie.`,
 	flags.IntVar(&story.Epochs, "epochs", 3, "how many epochs to play")
 	flags.IntVar(&story.Items, "items", 50_000, "popular items an epoch, in the whole network")
 	flags.IntVar(&story.Fakes, "fakes", 10_000, "made-up items that each liar claims in an epoch")
-	flags.IntVar(&story.Margins, "margins", 0, "play only so many just popular items an epoch, and as many just rare ones")
+	flags.StringVar((*string)(&story.Focus), "focus", string(scale.Whole), "whole, courts (a panel's and the jury's full load) or margins (items near the thresholds)")
 	return cmd
 }

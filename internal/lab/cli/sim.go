@@ -28,7 +28,7 @@ same trace and seed replay exactly.`,
 			})
 		},
 	}
-	cmd.AddCommand(largeCommand())
+	cmd.AddCommand(largeCommand(), plotCommand(), calibrateCommand())
 	flags := cmd.Flags()
 	flags.StringVar(&out, "out", "", outHelp)
 	flags.Uint64Var(&o.Seed, "seed", 1, "decides all that the trace leaves to chance")

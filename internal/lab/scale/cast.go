@@ -24,7 +24,9 @@ func (w *world) planCast() {
 }
 
 // courts returns the committees that judge the slice's items in an epoch.
-func (w *world) courts(epoch uint64) []int { return w.juries[epoch].Committees }
+func (w *world) courts(epoch uint64) []int {
+	return slices.Concat(w.juries[epoch].Committees, w.panel(epoch).Committees)
+}
 
 // cast makes nodes of some committees' honest members.
 func (w *world) cast(committees []int) {

@@ -92,7 +92,7 @@ func (s *shard) sendFake(f *flooder, lane int, names ...evidence.Item) {
 func (s *shard) counterfeit(liar roster.ID, lane int, names []evidence.Item) *wire.Parcel {
 	w, epoch := s.w, s.w.epochAt(s.now())
 	stamp := evidence.NewStamp(s.source, 0, w.founded.Keys[liar], names[0].Fingerprint(), liar, dawn.Add(s.now()))
-	packed := make([]byte, 0, reportBytes*len(names))
+	packed := make([]byte, 0, ReportBytes*len(names))
 	for _, name := range names {
 		packed = evidence.Report{Item: name, Holder: liar, Evidence: stamp}.Pack(packed)
 	}

@@ -26,13 +26,15 @@ const (
 	missing
 )
 
-// cargoes is by a message's first byte, which names its kind.
+// tagOf returns the first byte of every message of a kind.
+func tagOf(k wire.Kind) byte { return wire.Encode(k)[0] }
+
 var cargoes = func() (byTag [256]cargo) {
 	for c, k := range map[cargo]wire.Kind{
 		reports: &wire.Message_Reports{Reports: &wire.Reports{}}, receipts: &wire.Message_Receipts{Receipts: &wire.Receipts{}},
 		probes: &wire.Message_Probe{Probe: &wire.Roots{}}, missing: &wire.Message_Missing{Missing: &wire.Roots{}},
 	} {
-		byTag[wire.Encode(k)[0]] = c
+		byTag[tagOf(k)] = c
 	}
 	return byTag
 }()

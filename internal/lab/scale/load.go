@@ -14,8 +14,8 @@ const (
 	frameBytes = 18 + FrameOverhead
 	// FrameOverhead is what a link adds to each frame.
 	FrameOverhead = 4 + 22
-	// reportBytes is a packed report with a fingerprint of 32 bytes.
-	reportBytes = 109
+	// ReportBytes is a packed report with a fingerprint of 32 bytes.
+	ReportBytes = 109
 )
 
 // Role is the part that sets a peer's load.
@@ -35,13 +35,22 @@ const (
 // Roles lists them.
 var Roles = []Role{Ordinary, Relay, HotMember, Panellist, PanelEditor, Juror, Editor}
 
+// Judges says whether the role is on a panel or the jury.
+func (r Role) Judges() bool { return r != Ordinary && r != Relay && r != HotMember }
+
 // Load is a peer's mean over an epoch. KB is thousands of bytes received, a second.
 type Load struct {
 	KB, Frames, CPUPercent float64
 }
 
-func (l Load) plus(o Load, times float64) Load {
+// Plus adds so many times another load.
+func (l Load) Plus(o Load, times float64) Load {
 	return Load{l.KB + o.KB*times, l.Frames + o.Frames*times, l.CPUPercent + o.CPUPercent*times}
+}
+
+// Most returns the greater of two loads, in each respect.
+func (l Load) Most(o Load) Load {
+	return Load{max(l.KB, o.KB), max(l.Frames, o.Frames), max(l.CPUPercent, o.CPUPercent)}
 }
 
 // Loads is one epoch's, scaled back to the whole network.
@@ -51,6 +60,7 @@ type Loads struct {
 	// OrdinaryKB splits the ordinary peer's bytes by purpose.
 	OrdinaryKB map[string]float64
 	StaleShare float64
+	Editions   int
 }
 
 // hotCommittees returns those whose load in an epoch is not typical of the rest of the network.
@@ -70,6 +80,10 @@ func (w *world) roleOf(committee int, epoch uint64, hot []int) Role {
 		return Editor
 	case slices.Contains(j.Committees, committee):
 		return Juror
+	case committee == w.panel(epoch).Desk():
+		return PanelEditor
+	case slices.Contains(w.panel(epoch).Committees, committee):
+		return Panellist
 	case slices.Contains(hot, committee):
 		return HotMember
 	case slices.Contains(w.slice, committee):
@@ -81,29 +95,33 @@ func (w *world) roleOf(committee int, epoch uint64, hot []int) Role {
 func (w *world) loads(epoch uint64) Loads {
 	b, hot := w.books[epoch], w.hotCommittees(epoch)
 	l := Loads{ByRole: map[Role]Load{}, OrdinaryKB: map[string]float64{}}
+	for _, e := range w.editions {
+		if w.epochAt(e.at) == epoch {
+			l.Editions++
+		}
+	}
 	common := w.commonLoad(epoch, hot, l.OrdinaryKB)
 	var ordinary []account
 	for _, a := range b.accounts {
-		own, most := w.ownLoad(a).plus(common, 1), Load{}
+		own := w.ownLoad(a).Plus(common, 1)
 		own.KB += w.kb(a.bytes[parcelBytes] + a.carried)
-		switch role := w.roleOf(a.committee, epoch, hot); role {
-		case Ordinary:
+		switch role := w.roleOf(a.committee, epoch, hot); {
+		case role == Ordinary:
 			ordinary = append(ordinary, a)
-		case "":
+		case role == "" || w.crowding != 1 && slices.Contains(w.slice, a.committee): // A crowded member's load is nobody's.
 		default:
-			most = l.ByRole[role]
-			l.ByRole[role] = Load{max(most.KB, own.KB), max(most.Frames, own.Frames), max(most.CPUPercent, own.CPUPercent)}
+			l.ByRole[role] = l.ByRole[role].Most(own)
 		}
 	}
 	mean, each := common, 1/float64(len(ordinary))
 	for _, a := range ordinary {
-		mean = mean.plus(w.ownLoad(a), each)
+		mean = mean.Plus(w.ownLoad(a), each)
 		l.OrdinaryKB["editions and offers"] += each * w.kb(a.bytes[editionBytes])
 		l.OrdinaryKB["bundles and seals"] += each * w.kb(a.bytes[bundleBytes])
 		l.OrdinaryKB["pulses and framing"] += each * w.kb(int64(a.frames)*frameBytes)
 		l.StaleShare += each * float64(a.staleTicks) / float64(max(1, a.ticks))
 	}
-	l.ByRole[Ordinary], l.ByRole[Relay] = mean, mean.plus(Load{KB: w.kb(b.busiestExtra)}, 1)
+	l.ByRole[Ordinary], l.ByRole[Relay] = mean, mean.Plus(Load{KB: w.kb(b.busiestExtra)}, 1)
 	return l
 }
 
@@ -139,8 +157,10 @@ func (w *world) commonLoad(epoch uint64, hot []int, byPurpose map[string]float64
 		l.CPUPercent = w.percent(float64(b.receiptChecks) * float64(w.prices.Strange) * whole / played / float64(w.honest))
 	}
 	l.CPUPercent += w.percent(w.mailRate() * w.genesis.Epoch.Seconds() * float64(w.prices.Check))
-	unplayed := w.kb(w.entryBytes(epoch)) * (1/(w.share*w.crowding) - 1)
-	l.KB, byPurpose["entries not played"] = l.KB+unplayed, unplayed
+	if w.echoed == nil {
+		unplayed := w.kb(w.entryBytes(epoch)) * (1/(w.share*w.crowding) - 1)
+		l.KB, byPurpose["entries not played"] = l.KB+unplayed, unplayed
+	}
 	return l
 }
 

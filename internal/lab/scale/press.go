@@ -29,9 +29,17 @@ type slot struct {
 	number uint32
 }
 
-// notice takes note of an edition that a node sends, if it is the first to.
+// isNew says whether a notice is an edition that extras lack, or a finding that other panels have yet to echo.
+func (w *world) isNew(n *wire.Notice) bool {
+	if n.Topic == wire.Topic_TOPIC_EDITIONS {
+		return w.bySlot[slot{n.Epoch, n.Slot}] == nil
+	}
+	return w.echoed != nil && n.Topic == w.panel(n.Epoch).EditionTopic() && !w.echoed[slot{n.Epoch, n.Slot}]
+}
+
+// notice takes note of a notice that a node sends, if it is the first to.
 func (s *shard) notice(n *wire.Notice) {
-	if n.Topic == wire.Topic_TOPIC_EDITIONS && s.w.bySlot[slot{n.Epoch, n.Slot}] == nil {
+	if s.w.isNew(n) {
 		s.seen = append(s.seen, n)
 	}
 }
@@ -39,7 +47,12 @@ func (s *shard) notice(n *wire.Notice) {
 // publish starts the editions that a shard has seen on their way to everyone.
 func (w *world) publish(s *shard) {
 	for _, n := range s.seen {
-		if w.bySlot[slot{n.Epoch, n.Slot}] != nil {
+		if !w.isNew(n) {
+			continue
+		}
+		if n.Topic != wire.Topic_TOPIC_EDITIONS {
+			w.echoed[slot{n.Epoch, n.Slot}] = true
+			w.echo(n)
 			continue
 		}
 		digest := gossip.Digest(n)
@@ -62,6 +75,9 @@ func (w *world) enter(e *edition, n *wire.Notice) {
 	entries, _ := proof.UnpackEntries(n.Body) // The node has read them.
 	for _, entry := range entries {
 		it := w.items[entry.Item]
+		if it == nil && entry.Count == 0 {
+			continue // An echo.
+		}
 		if it == nil {
 			it = w.follow(entry.Item, Stray)
 		}

@@ -19,7 +19,7 @@ import (
 // ticks when something comes, then briskly while a timer may be running, and seldom otherwise.
 const (
 	briskTick, briskFor = 300 * time.Millisecond, 20 * time.Second
-	slowTick            = 4 * time.Second
+	slowTick            = 8 * time.Second
 )
 
 // reporter is a peer's holder and router, which it gives the post.Links that they need.
@@ -164,7 +164,7 @@ func (r *reporter) tick() {
 	r.router.Drain(r.handOver)
 	if r.alarm = 0; r.now() < r.brisk {
 		r.wake(r.now() + briskTick)
-	} else {
+	} else if r.brisk > 0 { // Otherwise it has never had a report to send.
 		r.wake(r.now() + slowTick)
 	}
 }

@@ -17,9 +17,10 @@ const countTolerance = 0.25
 
 // Result is what a run found. Times are in seconds.
 type Result struct {
+	Focus                            Focus
 	Peers, Liars, Threshold          int
 	Committees, CommitteeSize, Slice int
-	Hops, Links, Hold                int
+	Hops, Links, Hold, Panels        int
 	Epoch                            float64
 	// Crowding is how many times its own share of the popular items the slice had.
 	Crowding float64
@@ -28,18 +29,22 @@ type Result struct {
 	Outcomes map[Kind]*Outcome
 	// Loads is by epoch, from the first.
 	Loads []Loads
+	// HeapMiB is an ordinary peer's, by part, if the focus was Whole.
+	HeapMiB map[string]float64
 	// Saved is the reports that got their receipts, and Unsaved those of finished epochs that have not.
 	Saved, Unsaved int
 }
 
 // Outcome is what became of the items of one kind.
 type Outcome struct {
-	// Due had to be listed, and Missed of them were not: within two epochs, and by the end of the run.
-	Due, Missed int
+	// Due had to be listed, and Missed of them were not within two epochs. Open were still
+	// waiting when the run ended, with time left; Flag has them as if they were listed then.
+	Due, Missed, Open int
 	// Barred could not be listed, and Framed of them were.
 	Barred, Framed int
 	// Counted had their counts judged, and Miscounted of them were out by over a quarter.
-	Counted, Miscounted int
+	// Low were too low when the run ended, with time left.
+	Counted, Miscounted, Low int
 	// Flag is from the delivery that makes an item popular until 95% of the honest peers list it.
 	Flag Quantiles
 	// Error is the highest count's, as a share of the true one.
@@ -78,7 +83,7 @@ func (w *world) result() *Result {
 	r := &Result{
 		Peers: len(w.peers), Liars: len(w.peers) - w.honest, Threshold: w.juries[1].Threshold,
 		Committees: w.layout.Committees(), CommitteeSize: g.CommitteeSize, Slice: len(w.slice),
-		Hops: g.Hops, Links: len(w.layout.Neighbours(0)), Hold: g.Hold, Epoch: g.Epoch.Seconds(),
+		Hops: g.Hops, Links: len(w.layout.Neighbours(0)), Hold: g.Hold, Panels: g.Panels, Focus: w.focus, Epoch: g.Epoch.Seconds(),
 		Crowding: w.crowding, Prices: w.prices, Spread: w.spread, Outcomes: map[Kind]*Outcome{},
 	}
 	r.Spread.delays = nil
@@ -112,17 +117,29 @@ func (w *world) judge(it *item, o *Outcome) {
 	o.Due++
 	popularAt, last := it.honest[needed-1], it.honest[holders-1]
 	first := slices.IndexFunc(it.entries, func(e printed) bool { return e.Count > 0 })
-	if first < 0 || w.known(it.entries[first]) > popularAt+2*epoch {
-		o.Missed, o.flags = o.Missed+1, append(o.flags, (w.end-popularAt).Seconds())
-		return
+	listedAt := w.end
+	if first >= 0 {
+		listedAt = w.known(it.entries[first])
 	}
-	o.flags = append(o.flags, max(0, w.known(it.entries[first])-popularAt).Seconds())
-	if holders == needed || last <= w.end-epoch {
-		count := float64(w.countAt(it, last+2*epoch))
-		o.Counted, o.errors = o.Counted+1, append(o.errors, count/float64(holders)-1)
-		if count < (1-countTolerance)*float64(holders) || float64(w.countAt(it, math.MaxInt64)) > (1+countTolerance)*float64(holders+it.liars) {
-			o.Miscounted++
-		}
+	o.flags = append(o.flags, max(0, listedAt-popularAt).Seconds())
+	switch {
+	case listedAt > popularAt+2*epoch:
+		o.Missed++
+	case first < 0:
+		o.Open++
+	case holders == needed || last <= w.end-epoch:
+		w.judgeCount(it, last+2*epoch, o)
+	}
+}
+
+func (w *world) judgeCount(it *item, deadline time.Duration, o *Outcome) {
+	off := float64(w.countAt(it, deadline))/float64(len(it.honest)) - 1
+	o.Counted, o.errors = o.Counted+1, append(o.errors, off)
+	switch high := float64(w.countAt(it, math.MaxInt64)) > (1+countTolerance)*float64(len(it.honest)+it.liars); {
+	case high || off < -countTolerance && deadline <= w.end:
+		o.Miscounted++
+	case off < -countTolerance:
+		o.Low++
 	}
 }
 

@@ -25,7 +25,7 @@ import (
 
 // Options is what every simulation needs.
 type Options struct {
-	// Slice is how many committees are played; all of them, if there are fewer.
+	// Slice is how many committees are played; all of one panel's, if there are fewer.
 	Slice int
 	// Reach is the longest delay from a peer to the middle of the network.
 	Reach time.Duration

@@ -77,12 +77,17 @@ func (s *shard) step(due []event) {
 	}
 	s.deliverSingles()
 	s.sendFakes()
-	const phases = int(peer.TickEvery / lockstep.Step)
 	for _, n := range s.nodes {
-		if !s.w.peers[n.id].down && int(n.id)/lockstep.Shards%phases == int(s.now()/lockstep.Step)%phases {
+		if !s.w.peers[n.id].down && ticksAt(n.id, s.now()) {
 			n.tick()
 		}
 	}
+}
+
+// ticksAt says whether a step is one in which a peer ticks.
+func ticksAt(id roster.ID, now time.Duration) bool {
+	const phases = int(peer.TickEvery / lockstep.Step)
+	return int(id)/lockstep.Shards%phases == int(now/lockstep.Step)%phases
 }
 
 func (s *shard) happen(e event) {

@@ -15,22 +15,34 @@ import (
 
 // Story is a scenario for a network of which a third lies. Its numbers are the whole network's.
 type Story struct {
+	Focus  Focus
 	Peers  int
 	Epoch  time.Duration
 	Epochs int
 	// Items is how many become popular in an epoch.
 	Items int
-	// Margins, if set, replaces all other mail with so many items an epoch at exactly the popular
-	// share, and as many just under the rare one. All are played, however much that crowds the slice.
-	Margins int
 	// Fakes is how many each liar claims in an epoch.
 	Fakes int
 }
+
+// Focus is what a run is for, since no one run has room for everything.
+type Focus string
+
+const (
+	// Whole gives the slice its true share of all the mail, and plays every failure.
+	Whole Focus = "whole"
+	// Courts crowds all of one panel's popular items into the slice, and has the other panels echo its findings.
+	Courts Focus = "courts"
+	// Margins crowds in as many items at exactly the popular share, and as many again just under the rare one.
+	Margins Focus = "margins"
+)
 
 const (
 	leastPeers   = 1000
 	singleShare  = 0.8 // of the mail; the rest is campaigns
 	restartShare = 0.05
+	// maxMargins bounds each sort of marginal item in an epoch, where a panel has more.
+	maxMargins = 1000
 	// evasiveItems is how many the spammer sends across the first boundary.
 	evasiveItems = 8
 )
@@ -45,19 +57,31 @@ func Run(ctx context.Context, s Story, o Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.Margins > 0 {
-		w.crowding = float64(2*s.Margins) / (float64(s.Items) * w.share)
-		w.campaigns(float64(s.Margins), w.marginal)
-		w.campaigns(float64(s.Margins), w.rare)
-	} else {
+	own, panels := float64(s.Items)*w.share, float64(s.Items)/float64(max(1, w.genesis.Panels))
+	switch w.focus = s.Focus; s.Focus {
+	case Whole:
 		w.singles = singleShare * quota.MeanPerSecond * float64(s.Peers) * w.share
-		w.campaigns(float64(s.Items)*w.share, w.popular)
+		w.campaigns(own, w.popular)
 		w.failures(s.Fakes)
+	case Courts:
+		w.crowding, w.echoed = panels/own, map[slot]bool{}
+		w.campaigns(panels, w.popular)
+	case Margins:
+		each := min(panels, maxMargins)
+		w.crowding = 2 * each / own
+		w.campaigns(each, w.marginal)
+		w.campaigns(each, w.rare)
+	default:
+		return nil, fmt.Errorf("there is no focus %q; choose %s, %s or %s", s.Focus, Whole, Courts, Margins)
 	}
 	for epoch := uint64(2); epoch <= w.epochs(); epoch++ {
 		w.restart(w.startOf(epoch)+s.Epoch/2, w.pickHonest(int(restartShare*float64(s.Peers))))
 	}
-	return w.run(ctx)
+	r, err := w.run(ctx)
+	if err == nil && s.Focus == Whole {
+		r.HeapMiB = w.weigh(s.Items)
+	}
+	return r, err
 }
 
 // failures aims epoch 2's flood at the committee of an item that half the network gets as the restarts come.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -54,6 +55,7 @@ type world struct {
 	// changes counts the starts and stops of all peers, so that nodes know when to look at their links.
 	changes int
 
+	focus    Focus
 	items    map[evidence.Item]*item
 	singles  float64 // deliveries a second, in the slice, of items that one peer gets
 	flood    flood
@@ -61,6 +63,8 @@ type world struct {
 	editions []*edition
 	bySlot   map[slot]*edition
 	byID     map[pull.ID]*edition
+	// echoed has the findings of the played panel, if the others are to make the like; else it is nil.
+	echoed map[slot]bool
 
 	// share is the part of all mail that is played, and crowding how many times its own part the slice gets.
 	share, crowding float64
@@ -125,9 +129,10 @@ func (w *world) found(h trace.Header) (err error) {
 	return err
 }
 
-// cut picks the slice's committees.
+// cut picks the slice among the committees whose proofs go to the first panel.
 func (w *world) cut(committees int) []int {
-	return w.random.Perm(committees)[:min(w.Slice, committees)]
+	slice := slices.DeleteFunc(w.random.Perm(committees), func(c int) bool { return c%max(1, w.genesis.Panels) != 0 })
+	return slice[:min(w.Slice, len(slice))]
 }
 
 // drawJuries makes the real beacons, which no peer is shown before their time.

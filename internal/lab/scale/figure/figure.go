@@ -1,0 +1,180 @@
+// Package figure turns the results of large simulations into the tables and plots of docs/scale.md.
+package figure
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"tallyfold.org/tallyfold/internal/count/quota"
+	"tallyfold.org/tallyfold/internal/lab/scale"
+)
+
+// Files returns the figures by their files' names. Two or more of the results must be of the whole story.
+func Files(results []*scale.Result) (map[string]string, error) {
+	results = slices.Clone(results)
+	slices.SortStableFunc(results, func(a, b *scale.Result) int { return a.Peers - b.Peers })
+	var sizes []size
+	for _, r := range results {
+		if r.Focus == scale.Whole {
+			sizes = append(sizes, sizeOf(r, results))
+		}
+	}
+	if len(sizes) < 2 {
+		return nil, fmt.Errorf("%d of the results are of the whole story; give at least two, of different sizes", len(sizes))
+	}
+	var t tables
+	t.WriteString("# Simulated results\n\n`make scale` writes this file. [scale.md](../scale.md) says what was simulated, and what was scaled back.\n")
+	t.runs(results)
+	t.outcomes(results)
+	t.loads(sizes)
+	t.parts("An ordinary peer's bytes", "kB/s in the last epoch.", sizes, func(s size) map[string]float64 { return s.Loads[len(s.Loads)-1].OrdinaryKB })
+	t.parts("An ordinary peer's live heap", "MiB, with each part weighed apart.", sizes, func(s size) map[string]float64 { return s.HeapMiB })
+	return map[string]string{
+		"results.md": t.String(),
+		"bytes.svg":  plot("Received, kB/s", append(byRole(sizes, kb), everyReport(sizes)...)),
+		"cpu.svg":    plot("CPU, % of a core (modelled from counted work)", byRole(sizes, cpu)),
+	}, nil
+}
+
+// size is the loads at one size of network.
+type size struct {
+	*scale.Result
+	loads map[scale.Role]scale.Load
+}
+
+// sizeOf takes each role's heaviest epoch. Only a run that is focused on the courts gives them their full load.
+func sizeOf(r *scale.Result, all []*scale.Result) size {
+	s := size{r, map[scale.Role]scale.Load{}}
+	for _, run := range all {
+		for _, epoch := range run.Loads {
+			for role, l := range epoch.ByRole {
+				if run == r || run.Peers == r.Peers && run.Focus == scale.Courts && role.Judges() {
+					s.loads[role] = s.loads[role].Most(l)
+				}
+			}
+		}
+	}
+	return s
+}
+
+func kb(l scale.Load) float64  { return l.KB }
+func cpu(l scale.Load) float64 { return l.CPUPercent }
+
+func byRole(sizes []size, of func(scale.Load) float64) (lines []line) {
+	for _, role := range scale.Roles {
+		l := line{name: string(role)}
+		for _, s := range sizes {
+			if load, ok := s.loads[role]; ok {
+				l.points = append(l.points, point{float64(s.Peers), of(load)})
+			}
+		}
+		if l.points != nil {
+			lines = append(lines, l)
+		}
+	}
+	return lines
+}
+
+// everyReport is arithmetic, and a floor: each report once down a lane and once to each member, with no
+// receipts or retries; and for the hot item's committee, those of half the network in ten seconds.
+func everyReport(sizes []size) []line {
+	const burstSeconds = 10
+	ordinary, hot := line{name: "every report: ordinary", formula: true}, line{name: "every report: hot, 10 s", formula: true}
+	for _, s := range sizes {
+		n, each := float64(s.Peers), float64(quota.MeanPerSecond*s.Hold*(s.CommitteeSize+s.Hops)*scale.ReportBytes)/1000
+		ordinary.points = append(ordinary.points, point{n, each})
+		hot.points = append(hot.points, point{n, each + n/2*scale.ReportBytes/1000/burstSeconds})
+	}
+	return []line{ordinary, hot}
+}
+
+type tables struct{ strings.Builder }
+
+func (t *tables) table(title, note string, columns ...string) {
+	fmt.Fprintf(t, "\n## %s\n\n%s\n\n| %s |\n|%s\n", title, note, strings.Join(columns, " | "), strings.Repeat("---|", len(columns)))
+}
+
+func (t *tables) row(format string, cells ...any) { fmt.Fprintf(t, "| "+format+" |\n", cells...) }
+
+func name(r *scale.Result) string {
+	return thousands(r.Peers) + ", " + string(r.Focus)
+}
+
+func thousands(n int) string {
+	if n < 1000 {
+		return fmt.Sprint(n)
+	}
+	return fmt.Sprintf("%s,%03d", thousands(n/1000), n%1000)
+}
+
+func (t *tables) runs(results []*scale.Result) {
+	t.table("The runs", "An edition's spread is the time until 50%, 95% and 99% of all honest peers have it. Unsaved reports are of the epochs before the last.",
+		"peers", "T", "committees played", "crowding", "panels", "hops", "links", "epochs", "spread, s", "reached", "reports saved", "unsaved")
+	for _, r := range results {
+		t.row("%s | %d | %d of %s | %.1f | %d | %d | %d | %d of %g s | %.2f, %.2f, %.2f | %.3f%% | %s | %s", name(r), r.Threshold, r.Slice, thousands(r.Committees),
+			r.Crowding, r.Panels, r.Hops, r.Links, len(r.Loads), r.Epoch, r.Spread.P50, r.Spread.P95, r.Spread.P99, 100*r.Spread.Reached, thousands(r.Saved), thousands(r.Unsaved))
+	}
+}
+
+func (t *tables) outcomes(results []*scale.Result) {
+	t.table("Promises and time to flag", "Times are p50, p90, p99 and the longest. Count errors are the lowest, p10, p50, p90 and the highest. "+
+		"Open items were unlisted, or their counts too low, when the run ended before their two epochs had.",
+		"peers", "items", "missed", "wrongly listed", "miscounted", "open", "time to flag, s", "count error, %")
+	for _, r := range results {
+		for _, kind := range slices.Sorted(maps.Keys(r.Outcomes)) {
+			o := r.Outcomes[kind]
+			if f, e := o.Flag, o.Error; o.Due > 0 {
+				t.row("%s | %s | %d of %d | | %d of %d | %d unlisted, %d low | %.1f, %.1f, %.1f, %.1f | %+.1f, %+.1f, %+.1f, %+.1f, %+.1f", name(r), kind, o.Missed, o.Due,
+					o.Miscounted, o.Counted, o.Open, o.Low, f.P50, f.P90, f.P99, f.Max, 100*e.Min, 100*e.P10, 100*e.P50, 100*e.P90, 100*e.Max)
+			} else {
+				t.row("%s | %s | | %d of %d | | | |", name(r), kind, o.Framed, o.Barred)
+			}
+		}
+	}
+}
+
+func (t *tables) loads(sizes []size) {
+	first, last := sizes[0], sizes[len(sizes)-1]
+	allowed := math.Pow(math.Log(float64(last.Peers))/math.Log(float64(first.Peers)), 2)
+	columns := []string{"role"}
+	for _, s := range sizes {
+		columns = append(columns, thousands(s.Peers))
+	}
+	t.table("Load by role", fmt.Sprintf("kB/s received, and %% of a core, over the heaviest epoch. Growth is in each, from the first size to the last; log² n grows %.2f times.", allowed),
+		append(columns, "growth")...)
+	for _, role := range scale.Roles {
+		cells, growth := []string{string(role)}, ""
+		for _, s := range sizes {
+			cell := ""
+			if l, ok := s.loads[role]; ok {
+				cell = fmt.Sprintf("%.0f kB/s, %.1f%%", l.KB, l.CPUPercent)
+			}
+			cells = append(cells, cell)
+		}
+		if a, b := first.loads[role], last.loads[role]; a.KB > 0 && b.KB > 0 {
+			growth = fmt.Sprintf("%.2f, %.2f", b.KB/a.KB, b.CPUPercent/a.CPUPercent)
+		}
+		t.row("%s | %s", strings.Join(cells, " | "), growth)
+	}
+}
+
+// parts splits a figure of the ordinary peer's, the largest part first.
+func (t *tables) parts(title, note string, sizes []size, of func(size) map[string]float64) {
+	columns, largest := []string{"for"}, of(sizes[len(sizes)-1])
+	for _, s := range sizes {
+		columns = append(columns, thousands(s.Peers))
+	}
+	t.table(title, note, columns...)
+	order := func(a, b string) int { return cmp.Or(cmp.Compare(largest[b], largest[a]), cmp.Compare(a, b)) }
+	for _, part := range slices.SortedFunc(maps.Keys(largest), order) {
+		cells := []string{part}
+		for _, s := range sizes {
+			cells = append(cells, fmt.Sprintf("%.1f", of(s)[part]))
+		}
+		t.row("%s", strings.Join(cells, " | "))
+	}
+}
