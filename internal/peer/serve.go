@@ -12,7 +12,7 @@ import (
 )
 
 // maxStrain is where a peer pushes back on its relay. Much beyond it neighbours seem silent, and everyone goes stale.
-const maxStrain = time.Second
+const maxStrain = 800 * time.Millisecond
 
 // Observe takes a sighting, and returns the first epoch in which it is reported.
 func (p *Peer) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64, error) {

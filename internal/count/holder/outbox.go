@@ -17,6 +17,9 @@ const (
 	backlogShare = 3
 	// minPerSecond is the least pace of those, and of retries.
 	minPerSecond = 40
+	// patientTrips stretches retries and probes far more than strain alone explains. Nearly
+	// all that is late then is only queued, and a retry costs a committee three times the original.
+	patientTrips = 40
 	// parcelBytes ends a parcel of reports.
 	parcelBytes = 64 << 10
 	// startPatience is how long a peer that has just started waits for its links.
@@ -146,6 +149,7 @@ func (o *Outbox) sendQueues(elapsed float64) {
 		o.send(r)
 	}
 	o.fresh = nil
+	elapsed /= 1 + 4*o.Strain.Seconds()
 	o.credit.backlog = min(o.credit.backlog+elapsed*o.pace, o.pace)
 	for ; len(o.backlog) > 0 && o.credit.backlog > 0; o.backlog = o.backlog[:len(o.backlog)-1] {
 		o.credit.backlog -= float64(min(1, o.send(o.backlog[len(o.backlog)-1])))
@@ -164,9 +168,9 @@ func (o *Outbox) timeout() time.Duration {
 
 // expire queues the reports that have waited too long, and gives up the lanes that failed them.
 func (o *Outbox) expire() {
-	back := o.InTouch && !o.inTouch // What was sent while cut off is lost, and no lane is to blame.
+	back := o.InTouch && !o.inTouch && !o.Strained() // What was sent while cut off is lost, and no lane is to blame.
 	o.inTouch = o.InTouch
-	for ; len(o.waiting) > 0 && (back || o.Stretch(o.waiting[0].due, 8) <= o.Now.Mono); o.waiting = o.waiting[1:] {
+	for ; len(o.waiting) > 0 && (back || o.Stretch(o.waiting[0].due, patientTrips) <= o.Now.Mono); o.waiting = o.waiting[1:] {
 		t := o.waiting[0]
 		if t.done() || t.queued || t.tries != t.report.tries {
 			continue

@@ -67,7 +67,7 @@ func (ps *placements) add(o *Outbox, p opened, reports []*report) {
 
 func (o *Outbox) probe() {
 	ps, now := &o.placements, o.Now.Mono
-	if now < ps.due {
+	if now < o.Stretch(ps.due, patientTrips) {
 		return
 	}
 	ps.due = now + probeBundles*o.BundleEvery()

@@ -26,7 +26,7 @@ func (o *Outbox) route(committee int) *route {
 		r = &route{lanes: []int{o.Router.Home.Seat}}
 		o.holder.routes[key] = r
 	}
-	if !slices.ContainsFunc(r.lanes, func(lane int) bool { return o.Router.Open(committee, lane) }) {
+	if (len(r.lanes) == 0 || !o.Strained()) && !slices.ContainsFunc(r.lanes, func(lane int) bool { return o.Router.Open(committee, lane) }) {
 		o.reroute(committee, r, 2)
 	}
 	return r

@@ -42,6 +42,7 @@ type Editor struct {
 	offeredTotal int
 	vetted       map[subject]proof.Entry
 	load         proof.Load
+	intake       post.Meter[bool] // by urgency
 	convicted    map[roster.ID]bool
 
 	flying      map[subject]flight
@@ -91,7 +92,7 @@ func newEditor(r *Juror, publish func(*wire.Notice)) *Editor {
 
 // TakeProofs takes proofs from the end of a lane.
 func (e *Editor) TakeProofs(f post.Flow, w *wire.Proofs) {
-	if e.Findings != nil {
+	if e.Findings != nil || e.swamped(w) {
 		return
 	}
 	if !w.Urgent && e.Panel == 0 { // A panel proposes too seldom for one editor to keep a proof to itself.
@@ -109,10 +110,18 @@ func (e *Editor) TakeProofs(f post.Flow, w *wire.Proofs) {
 
 // TakeShared takes the urgent proofs that another editor has checked.
 func (e *Editor) TakeShared(from roster.ID, w *wire.Proofs) {
-	if e.Findings == nil && e.Router.IsMate(from) && !e.convicted[from] {
+	if e.Findings == nil && e.Router.IsMate(from) && !e.convicted[from] && !e.swamped(w) {
 		_, ok := e.admit(w.Proofs)
 		e.convicted[from] = !ok
 	}
+}
+
+// swamped turns proofs away unread once a jury that is behind has more than it can
+// certify. Everything unlisted is then urgent, and reading it all would leave the
+// desk no time to propose. Their senders try again.
+func (e *Editor) swamped(w *wire.Proofs) bool {
+	e.intake.PerSecond = 2 * e.Ration(e.fullBytes())
+	return (e.Stalled() || e.Strained()) && !e.intake.Allow(e.Now.Mono, w.Urgent, len(w.Proofs))
 }
 
 // news returns the proofs that would add to the list.
@@ -234,7 +243,9 @@ func (e *Editor) tick() {
 	// A busy machine can sleep through its slot, and jurors allow for that.
 	for slot := max(e.slot+1, now-3, 0); slot <= min(now, e.Slots()-1); slot++ {
 		if e.EditorOf(uint32(slot)) == e.Self && !e.answered[uint32(slot)] {
-			e.propose(uint32(slot))
+			if e.Stalled() || !e.Spares(2*SlotLength) {
+				e.propose(uint32(slot))
+			}
 			break
 		}
 	}

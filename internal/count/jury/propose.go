@@ -60,7 +60,7 @@ func (e *Editor) due() (due []*pending, waited time.Duration) {
 		case newsOf(e.views, p.entry) == proof.None:
 		case !e.awaited(p.entry):
 			due, waited = append(due, p), max(waited, e.Now.Mono-p.since)
-		case p.urgent && !e.Sampled() && e.Strain == 0:
+		case p.urgent && !e.Sampled() && !e.Strained():
 			due = append(due, p)
 		}
 	}

@@ -171,7 +171,7 @@ func (m *Member) tickLane() {
 			place, _ := m.Layout.Place(forged.Signer)
 			m.Forged(tally.Source(place.Seat))
 		})
-		done := signatures != nil || s.deadline <= m.Now.Mono
+		done := signatures != nil || m.Stretch(s.deadline, 16) <= m.Now.Mono
 		if done {
 			m.sendReceipts(s, signatures)
 		}
@@ -191,7 +191,7 @@ func (m *Member) bundleUp() {
 		return
 	}
 	slices.SortStableFunc(open, func(a, b arrival) int { return cmp.Compare(a.Holder, b.Holder) })
-	s := &sealing{lanes: map[roster.ID]int{}, deadline: m.Now.Mono + m.Stretch(SealTimeout, 4)}
+	s := &sealing{lanes: map[roster.ID]int{}, deadline: m.Now.Mono + SealTimeout}
 	packed := make([]byte, 0, 112*len(open))
 	for _, a := range open {
 		if packed = a.Pack(packed); !a.saved {

@@ -29,15 +29,18 @@ var hastes = []Haste{Lazy, Soon, Now}
 // SilenceLimit is for how long a neighbour counts as heard. Promise 4 allows five seconds.
 const SilenceLimit = 4500 * time.Millisecond
 
+// pauseGap is a gap between ticks so long that it is a pause, and says nothing of the links.
+const pauseGap = 3 * time.Second
+
 // fullFrameBytes ends a frame, so that with one more message it is within a link's limit.
 const fullFrameBytes = 1 << 20
 
 // Office holds what is waiting to leave on each link that is up.
 type Office struct {
-	now   time.Duration
-	links map[roster.ID]*link
-	up    []roster.ID // ascending
-	trips []time.Duration
+	now, woke time.Duration
+	links     map[roster.ID]*link
+	up        []roster.ID // ascending
+	trips     []time.Duration
 }
 
 type link struct {
@@ -57,7 +60,12 @@ type link struct {
 func NewOffice() *Office { return &Office{links: map[roster.ID]*link{}} }
 
 // Advance sets the monotonic time.
-func (o *Office) Advance(now time.Duration) { o.now = now }
+func (o *Office) Advance(now time.Duration) {
+	if now-o.now > pauseGap {
+		o.woke = now
+	}
+	o.now = now
+}
 
 // Now returns the monotonic time.
 func (o *Office) Now() time.Duration { return o.now }
@@ -112,7 +120,9 @@ func (o *Office) Hear(from roster.ID, p *wire.Pulse) {
 	if p.EchoMs != 0 && p.EchoMs <= o.nowMS() {
 		sent := time.Duration(p.EchoMs-1) * time.Millisecond
 		l.heardUntil = max(l.heardUntil, sent+SilenceLimit)
-		l.trips = [2]time.Duration{l.trips[1], max(0, o.now-sent-time.Duration(p.HeldMs)*time.Millisecond)}
+		if sent+time.Millisecond >= o.woke {
+			l.trips = [2]time.Duration{l.trips[1], max(0, o.now-sent-time.Duration(p.HeldMs)*time.Millisecond)}
+		}
 	}
 }
 

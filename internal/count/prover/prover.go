@@ -23,6 +23,8 @@ const (
 	leadSlots = 1
 	// turnBytes bounds what a member proves in one turn; the rest waits for the next.
 	turnBytes = 128 << 10
+	// stalledShare cuts a turn further while no editions come, since then every member has everything to prove.
+	stalledShare = 8
 	// urgentReports bounds a first listing's proof, which every editor gets. The count can follow.
 	urgentReports = 16
 	// urgentLanes and againLanes are for what is urgent, and for what one lane did not get through.
@@ -79,8 +81,7 @@ func (p *Prover) Tick(j *jury.Jury) {
 	p.turnAt = p.Now.Wall
 	editors := j.Layout.Size(j.Desk())
 	for slot := max(from+1, to-editors+1); slot <= to && len(p.watched) > 0 && p.Ready(); slot++ {
-		// The slower a listing comes back, the more members would send the same proof meanwhile.
-		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 && p.Random.Int64N(int64(p.Stretch(jury.SlotLength, 1))) < int64(jury.SlotLength) {
+		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 && !p.Spares(jury.SlotLength) {
 			p.turn(j)
 		}
 	}
@@ -118,9 +119,12 @@ func (p *Prover) candidates() (all []candidate) {
 
 func (p *Prover) turn(j *jury.Jury) {
 	var urgent, first, again []byte
-	referred := 0
+	referred, budget := 0, p.Ration(turnBytes)
+	if p.Stalled() {
+		budget /= stalledShare
+	}
 	for _, c := range p.candidates() {
-		if referred+len(urgent)+len(first)+againLanes*len(again) >= p.Ration(turnBytes) {
+		if referred+len(urgent)+len(first)+againLanes*len(again) >= budget {
 			break
 		}
 		made, w := p.prove(c), p.watched[c.item]

@@ -3,6 +3,7 @@
 package role
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -35,6 +36,8 @@ type Kit struct {
 	EditedAt time.Duration
 	// Counters are for operators; nothing depends on them.
 	Counters map[string]uint64
+
+	measuredAt time.Duration
 }
 
 // KeyAt returns the key that an epoch's roster names for this peer, or nil if it has none.
@@ -57,19 +60,37 @@ func (k *Kit) BundleEvery() time.Duration {
 // farLag is a round trip across the world, with a tick at each end.
 const farLag = 400 * time.Millisecond
 
+// Strain rises at once, up to mostStrain, but falls slowly: queues drain after the links that fed them.
+const mostStrain, strainHalfLife = 2500 * time.Millisecond, 2 * time.Second
+
 // MeasureStrain sets Strain.
-func (k *Kit) MeasureStrain() { k.Strain = max(0, k.Office.Lag()-farLag) }
+func (k *Kit) MeasureStrain() {
+	faded := float64(k.Strain) * math.Exp2(-float64(k.Now.Mono-k.measuredAt)/float64(strainHalfLife))
+	k.Strain, k.measuredAt = min(max(time.Duration(faded).Truncate(time.Millisecond), k.Office.Lag()-farLag), mostStrain), k.Now.Mono
+}
+
+// Strained says whether silence is more likely to be overload than a liar or a fault.
+func (k *Kit) Strained() bool { return k.Strain > farLag/2 }
+
+// Spares says whether to pass up a turn that others also have. The slower the
+// network, the more of them would do the same work before the first result is back.
+func (k *Kit) Spares(turn time.Duration) bool {
+	return k.Strain > 0 && k.Random.Int64N(int64(turn+k.Strain)) >= int64(turn)
+}
 
 // Stretch returns a timeout that allows for the strain on so many round trips.
 func (k *Kit) Stretch(timeout time.Duration, trips int) time.Duration {
 	return timeout + time.Duration(trips)*k.Strain
 }
 
+// Stalled says whether editions have stopped coming.
+func (k *Kit) Stalled() bool { return k.Now.Mono-k.EditedAt > 3*time.Second }
+
 // Ration returns how many of so many bytes may go toward the jury. If the jury is
 // behind, more proofs only put it further behind, while a few get it going again.
 func (k *Kit) Ration(bytes int) int {
-	const stalledAfter, step, least = 2500 * time.Millisecond, 100 * time.Millisecond, 16
-	if k.Now.Mono-k.EditedAt > stalledAfter {
+	const step, least = 100 * time.Millisecond, 16
+	if k.Stalled() {
 		return bytes / least
 	}
 	return bytes / min(least, int(1+k.Strain/step))

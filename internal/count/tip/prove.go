@@ -54,6 +54,9 @@ func (s *Spotter) Tick(sitting, next *jury.Jury) {
 		if p.sends == maxSends || s.listed(p.item) {
 			return true
 		}
+		if s.Stalled() && (p.sends > 0 || s.Strained()) {
+			return false
+		}
 		return !s.prove(p, juries)
 	})
 }

@@ -28,7 +28,7 @@ const (
 	// spotters is how many an item has. With a third lying, about 3 tips in 1,000 meet a liar on every lane.
 	spotters = 10
 	// maxStrain is where tips stop: they are the first load to shed.
-	maxStrain = 600 * time.Millisecond
+	maxStrain = 500 * time.Millisecond
 	// generations of half an epoch each keep a tip for the whole span of promise 1.
 	generations = 3
 )
