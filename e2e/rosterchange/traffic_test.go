@@ -211,10 +211,12 @@ func (tr *traffic) awaitSaved(p peer, fingerprint string, epoch uint64) {
 		time.Sleep(watchEvery)
 		report, err = p.api.Report(tr.ctx, fingerprint, "", epoch)
 	}
+	signers := map[uint32]bool{}
 	stranger := slices.ContainsFunc(report.Receipts, func(r client.Receipt) bool {
+		signers[r.Member] = true
 		return !slices.Contains(report.Committee, r.Member) || !tr.peer(int(r.Member)).member(epoch)
 	})
-	saved := report.State == client.Saved && 2*len(report.Receipts) > len(report.Committee) && !stranger
+	saved := report.State == client.Saved && 2*len(signers) > len(report.Committee) && !stranger
 	tr.expect("saved", p, saved, "%.8s of epoch %d is %q with %d receipts (%v)", fingerprint, epoch, report.State, len(report.Receipts), err)
 }
 

@@ -33,6 +33,8 @@ func Run(h *history.History) *Result {
 	r.checkTallies(res)
 	r.checkEpochs(res)
 	r.checkStale(res)
+	r.checkWithheld(res)
+	r.checkHeals(res)
 	r.measure(res)
 	return res
 }

@@ -41,6 +41,14 @@ func TestSaved(t *testing.T) {
 			s.Audit(a)
 		}
 	}
+	slowKeeper := func(asked float64, stale bool) func(*story) {
+		return func(s *story) {
+			s.fault(6, history.Kill, 0, 1)
+			s.fault(7, history.Restart, 1)
+			sought(nil, 8)(s)
+			s.poll(asked, stale, 1)
+		}
+	}
 	spoilt := func(spoil func(*history.ReportBody)) func(*story) {
 		return func(s *story) { rep := s.saved(majority...); spoil(&rep.Body); s.Report(rep) }
 	}
@@ -48,6 +56,9 @@ func TestSaved(t *testing.T) {
 		{"it survives", Kept, func(s *story) { s.audit(s.saved(majority...), third, 8, 0) }},
 		{"it is lost", Broken, func(s *story) { s.audit(s.saved(majority...), third, 8) }},
 		{"its keeper has not caught up", Untested, func(s *story) { s.audit(s.saved(majority...), third, 7.499) }},
+		{"it catches up in time", Untested, slowKeeper(17, false)},
+		{"too late", Broken, slowKeeper(17.001, false)},
+		{"never", Broken, slowKeeper(30, true)},
 		{"under a third crashed", Untested, func(s *story) { s.audit(s.saved(majority...), third[:2], 8, 0) }},
 		{"the sender came back", Untested, func(s *story) { s.audit(s.saved(majority...), third, 8, 0); s.fault(7, history.Restart, 0) }},
 		{"liars gave every receipt", Untested, func(s *story) { s.audit(s.saved(80, 81, 82, 83, 84), third, 8) }},

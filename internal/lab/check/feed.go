@@ -15,6 +15,7 @@ type feed struct {
 	sightings groups[sighting]
 	turns     []turn // in order
 	fresh     [][]history.Answer
+	lastAsked []Time // by peer
 }
 
 // sighting is an entry, or its removal, in one answer.
@@ -41,7 +42,7 @@ const (
 )
 
 func newFeed(r *run) *feed {
-	f := &feed{fresh: make([][]history.Answer, r.Header.Nodes)}
+	f := &feed{fresh: make([][]history.Answer, r.Header.Nodes), lastAsked: make([]Time, r.Header.Nodes)}
 	var all []*history.List
 	for i := range r.Lists {
 		if !r.liar[r.Lists[i].Peer] {
@@ -76,6 +77,7 @@ func (f *feed) readFaults(r *run) {
 func (f *feed) readLists(all []*history.List) {
 	speaking := make([]bool, len(f.fresh))
 	for _, l := range all {
+		f.lastAsked[l.Peer] = max(f.lastAsked[l.Peer], l.Sent)
 		ok := l.Code == http.StatusOK
 		if ok {
 			f.lists = append(f.lists, l)

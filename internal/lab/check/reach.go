@@ -49,7 +49,10 @@ func (os outages) end(f history.Fault) {
 type split struct {
 	outage
 	side []int
+	main int // the side with most honest peers
 }
+
+func (s split) cutsOff(peer int) bool { return s.side[peer] != 0 && s.side[peer] != s.main }
 
 func (s split) parts(a, b int) bool {
 	return s.side[a] != 0 && s.side[b] != 0 && s.side[a] != s.side[b]
@@ -122,7 +125,7 @@ func (re *reach) readSplits(faults []history.Fault, liar []bool) {
 		}
 	}
 	for i, o := range times {
-		s := split{o, make([]int, len(liar))}
+		s := split{outage: o, side: make([]int, len(liar))}
 		honest := make([]int, len(sides[i])+1)
 		for j, peers := range sides[i] {
 			for _, p := range peers {
@@ -132,9 +135,9 @@ func (re *reach) readSplits(faults []history.Fault, liar []bool) {
 				}
 			}
 		}
-		main := slices.Index(honest, slices.Max(honest))
-		for p, side := range s.side {
-			if side != 0 && side != main {
+		s.main = slices.Index(honest, slices.Max(honest))
+		for p := range s.side {
+			if s.cutsOff(p) {
 				re.out[p] = append(re.out[p], o.maybe)
 			}
 		}

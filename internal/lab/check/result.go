@@ -107,6 +107,10 @@ type Summary struct {
 	Audits int `json:"audits"`
 	// LookupMS is how long honest peers took over a lookup while the trace played, as the lab saw it.
 	LookupMS Percentiles `json:"lookup_ms"`
+	// Heals is how many times a peer that had been cut off was held to the full list.
+	Heals int `json:"heals"`
+	// Withheld is how many answers came from peers whose neighbours all withheld.
+	Withheld int `json:"withheld"`
 	// Lapsed is how many items became popular but were never due: their holders
 	// went out of reach, or the watch ended first.
 	Lapsed int `json:"lapsed"`

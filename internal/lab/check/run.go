@@ -18,7 +18,9 @@ const (
 	outOfPlayPercent = 38 // promise 1 holds while liars and unreachable peers are at most this
 	keptEpochs       = 3  // members keep an epoch's reports for this many more
 	staleAfter       = 5 * time.Second
-	clockBound       = 2 * time.Second // a sound clock is wrong by at most this
+	starvedAfter     = 10 * time.Second // a peer whose neighbours all withhold says stale by then
+	catchUpWithin    = 10 * time.Second // a peer that comes back has the full list by then
+	clockBound       = 2 * time.Second  // a sound clock is wrong by at most this
 )
 
 // rounding keeps a product such as 5/24 x 24 from missing its whole number.
@@ -37,7 +39,8 @@ type run struct {
 	deliveries groups[delivery]
 	offers     groups[uint32] // indexes into Offers
 	feed       *feed
-	attacking  []Time // when each peer was first told to attack
+	attacking  []Time  // when each peer was first told to attack
+	neighbours [][]int // as each peer last named them
 }
 
 func newRun(h *history.History) *run {
@@ -65,8 +68,21 @@ func newRun(h *history.History) *run {
 		}
 	})
 	r.feed = newFeed(r)
-	r.attacking = firstAttacks(h)
+	r.attacking, r.neighbours = firstAttacks(h), namedNeighbours(h)
 	return r
+}
+
+func namedNeighbours(h *history.History) [][]int {
+	neighbours := make([][]int, h.Header.Nodes)
+	for _, s := range h.Statuses {
+		if len(s.Neighbours) > 0 {
+			neighbours[s.Peer] = s.Neighbours
+		}
+	}
+	for p, named := range neighbours {
+		neighbours[p] = slices.DeleteFunc(slices.Clone(named), func(q int) bool { return q < 0 || q >= h.Header.Nodes })
+	}
+	return neighbours
 }
 
 func firstAttacks(h *history.History) []Time {

@@ -140,7 +140,8 @@ func (r *run) keepers(rep history.Report, tally history.Answer) []int {
 }
 
 // caughtUp reports whether a peer was reachable from from to to, and had been
-// seen not stale since it last was not. Promise 3 sets no time for a restart.
+// seen not stale since it last was not. Promise 3 sets no time for a restart,
+// but being stale excuses only a peer that does catch up, or is kept from it.
 func (r *run) caughtUp(peer int, from, to Time) bool {
 	back := -forever
 	for _, s := range r.reach.out[peer] {
@@ -148,7 +149,7 @@ func (r *run) caughtUp(peer int, from, to Time) bool {
 			back = s.To
 		}
 	}
-	return r.feed.freshAgain(peer, back) <= from
+	return r.feed.freshAgain(peer, back) <= from || back <= from && r.stuck(comeback{peer, max(back, 0)})
 }
 
 // crashed returns the members that went down after the report was seen saved,

@@ -36,18 +36,12 @@ func (r *run) checkStale(res *Result) {
 
 // cuts returns, for each honest peer, when it had surely lost most neighbours.
 func (r *run) cuts() []spans {
-	neighbours := make([][]int, r.Header.Nodes)
-	for _, s := range r.Statuses {
-		if len(s.Neighbours) > 0 {
-			neighbours[s.Peer] = s.Neighbours
-		}
-	}
 	cuts := make([]spans, r.Header.Nodes)
 	times := r.reach.turningPoints()
 	for i, from := range times[:len(times)-1] {
 		net := r.reach.at(from)
 		for _, p := range r.honest {
-			if net.lostMost(p, neighbours[p], min(r.Header.Links, r.Header.Nodes-1)) {
+			if net.lostMost(p, r.neighbours[p], min(r.Header.Links, r.Header.Nodes-1)) {
 				cuts[p] = append(cuts[p], Span{from, times[i+1]})
 			}
 		}
@@ -107,7 +101,7 @@ func (n network) lostMost(p int, neighbours []int, leastLinks int) bool {
 	}
 	lost := 0
 	for _, q := range neighbours {
-		if q >= 0 && q < len(n.gone) && (n.gone[q] || n.parts(p, q)) {
+		if n.gone[q] || n.parts(p, q) {
 			lost++
 		}
 	}

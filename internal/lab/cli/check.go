@@ -19,8 +19,8 @@ func checkCommand() *cobra.Command {
 		Use:   "check HISTORY...",
 		Short: "Check the promises against a saved history",
 		Long: `Check the promises against the history that a run saved. Give one file for each
-machine that took part. The last line is the run's summary, in JSON. The exit
-code is 0 only if every promise was checked and none was broken.`,
+machine that took part; fewer are refused. The last line is the run's summary, in
+JSON. The exit code is 0 only if every promise was checked and none was broken.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			h, err := history.ReadFiles(paths...)

@@ -108,7 +108,7 @@ func readFrame(r io.Reader) (*History, error) {
 	return part, nil
 }
 
-// ReadFiles reads and merges the histories of one run.
+// ReadFiles reads and merges the histories of one run, which must all be given.
 func ReadFiles(paths ...string) (*History, error) {
 	parts := make([]*History, len(paths))
 	for i, path := range paths {
@@ -121,6 +121,9 @@ func ReadFiles(paths ...string) (*History, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
+	}
+	if err := requireWhole(paths, parts); err != nil {
+		return nil, err
 	}
 	return Merge(parts...)
 }

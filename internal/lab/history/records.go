@@ -22,6 +22,8 @@ type Header struct {
 	Links         int // genesis: the least number of neighbours, if there are that many peers
 
 	Zero time.Time // the wall time of t=0
+
+	Machine, Machines int // this recorder's place, from 0, among those of a run that spans machines
 }
 
 // Item is a scheme's name and a fingerprint in lower-case hex.

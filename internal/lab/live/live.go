@@ -56,7 +56,9 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 	if err != nil {
 		return nil, err
 	}
-	rec := history.NewRecorder(play.Describe(o.Cluster.Header, c.Genesis(), c.Roster(), zero))
+	head := play.Describe(o.Cluster.Header, c.Genesis(), c.Roster(), zero)
+	head.Machine, head.Machines = o.Cluster.HostIndex, len(o.Cluster.Hosts)
+	rec := history.NewRecorder(head)
 
 	ctx, stop := context.WithCancel(ctx)
 	net := newNetwork(ctx, c, zero, len(o.Cluster.Hosts) > 1)

@@ -25,14 +25,14 @@ import (
 const root = "../../.."
 
 type bug struct {
-	Name, Says        string
+	Name, Says, Test  string
 	Breaks            check.Key
 	Package, Old, New string
 }
 
-func readBugs(t *testing.T) []bug {
+func readBugs(t *testing.T, name string) []bug {
 	var file struct{ Bug []bug }
-	text, err := os.ReadFile("testdata/bugs.toml")
+	text, err := os.ReadFile(filepath.Join("testdata", name))
 	if err = errors.Join(err, toml.Unmarshal(text, &file)); err != nil {
 		t.Fatal(err)
 	}
@@ -40,7 +40,7 @@ func readBugs(t *testing.T) []bug {
 }
 
 func TestEveryKeyHasABug(t *testing.T) {
-	bugs := readBugs(t)
+	bugs := readBugs(t, "bugs.toml")
 	for _, key := range check.Keys {
 		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.Breaks == key }) {
 			t.Errorf("no planted bug breaks %s", key)
@@ -49,7 +49,7 @@ func TestEveryKeyHasABug(t *testing.T) {
 }
 
 func TestCheckerCatchesPlantedBugs(t *testing.T) {
-	sound, bugs := clustertest.Bin(t), readBugs(t)
+	sound, bugs := clustertest.Bin(t), readBugs(t, "bugs.toml")
 	if testing.Short() {
 		bugs = bugs[:1] // Enough for the race detector to see the lab at work.
 	}
@@ -115,19 +115,24 @@ func play(t *testing.T, bin string) *check.Result {
 	return check.Run(h)
 }
 
-// build puts a tallyfold that has the bug into dir, beside a sound tallylab.
-func (b bug) build(dir, sound string) error {
+// plant writes into dir an overlay that gives the go command the bug, and returns its path.
+func (b bug) plant(dir string) (string, error) {
 	path, source, err := b.find()
 	if err != nil {
-		return err
+		return "", err
 	}
 	planted, overlayPath := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
 	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: planted}})
-	if err = errors.Join(err,
+	return overlayPath, errors.Join(err,
 		os.WriteFile(planted, []byte(strings.Replace(source, b.Old, b.New, 1)), 0o600),
 		os.WriteFile(overlayPath, overlay, 0o600),
-		os.Symlink(filepath.Join(sound, "tallylab"), filepath.Join(dir, "tallylab")),
-	); err != nil {
+	)
+}
+
+// build puts a tallyfold that has the bug into dir, beside a sound tallylab.
+func (b bug) build(dir, sound string) error {
+	overlayPath, err := b.plant(dir)
+	if err = errors.Join(err, os.Symlink(filepath.Join(sound, "tallylab"), filepath.Join(dir, "tallylab"))); err != nil {
 		return err
 	}
 	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", dir, root+"/cmd/tallyfold")
@@ -154,7 +159,7 @@ func (b bug) find() (path, source string, err error) {
 		}
 	}
 	if found != 1 {
-		return "", "", fmt.Errorf("%s has %q %d times, not once: move the bug in testdata/bugs.toml along with the code", b.Package, b.Old, found)
+		return "", "", fmt.Errorf("%s has %q %d times, not once: move the bug in testdata along with the code", b.Package, b.Old, found)
 	}
 	path, err = filepath.Abs(path)
 	return path, source, err

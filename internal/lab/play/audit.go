@@ -212,5 +212,7 @@ func (p *player) search(s saved, askers []int) {
 		audit.Tallies = append(audit.Tallies, t)
 		return slices.Contains(t.Body.Holders, s.peer)
 	})
-	p.rec.Audit(audit)
+	if p.net.Sleep(0) { // A search that the lab's own shutdown ended has lost nothing.
+		p.rec.Audit(audit)
+	}
 }

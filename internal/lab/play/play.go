@@ -40,6 +40,9 @@ type Options struct {
 	AuditOver func() bool
 	// Resume, if set, joins a trace that is under way.
 	Resume *Resumption
+	// Pursue, if set, picks followed reports that were saved. Each is sought in
+	// its tally once its holding has ended, and recorded as an audit with no crash.
+	Pursue func(history.Report) bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 }

@@ -107,9 +107,12 @@ func (p *player) follow(h holding) {
 	end := p.epochStart(h.epoch + uint64(p.head.Hold))
 	// The first wait is random, so that times to saved are not all rounded alike.
 	for pause := time.Duration(p.draw(int(reportEvery))); p.net.Sleep(pause) && p.net.Now() < end; pause = reportEvery {
-		switch p.report(h).Body.State {
+		switch answer := p.report(h); answer.Body.State {
 		case client.Saved:
 			p.remember(&p.subjects.saved, h)
+			if p.Pursue != nil && p.Pursue(answer) && p.sleepUntil(end) {
+				p.search(saved{h, answer}, p.honest)
+			}
 			return
 		case client.Unsampled:
 			return

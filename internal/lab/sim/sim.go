@@ -46,6 +46,8 @@ type Options struct {
 	// Mishaps adds a few faults that traces cannot spell: one-way cuts, wrong
 	// clocks, and disks that fail, fill up, are damaged or are old.
 	Mishaps bool
+	// Pursue is as in play.Options.
+	Pursue func(history.Report) bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 }
@@ -128,7 +130,7 @@ func (w *world) play(o Options) error {
 	if o.Mishaps {
 		w.planMishaps(o.Header.Length())
 	}
-	return play.Run(w, w.record, play.Options{Next: o.Next, Scheme: g.Schemes[0], Seed: o.Seed, Progress: o.Progress})
+	return play.Run(w, w.record, play.Options{Next: o.Next, Scheme: g.Schemes[0], Seed: o.Seed, Pursue: o.Pursue, Progress: o.Progress})
 }
 
 func (w *world) awaitCurrent() error {

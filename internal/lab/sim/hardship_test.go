@@ -1,0 +1,229 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/check"
+	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/lab/workload"
+)
+
+// These tests set up hardships that the built-in workloads meet only by luck,
+// and judge them by the history alone. Package planted shows that each can fail.
+
+// hardship is a trace that a test can add to.
+type hardship struct {
+	header trace.Header
+	lines  []trace.Line
+	pursue func(history.Report) bool
+}
+
+func newHardship(t *testing.T, name string, o workload.Options) *hardship {
+	o.Epoch, o.Seed = cmp.Or(o.Epoch, 10*time.Second), 1
+	w, err := workload.New(name, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	hs := &hardship{header: w.Header}
+	if err := w.Generate(func(l trace.Line) error { hs.add(l); return nil }); err != nil {
+		t.Fatal(err)
+	}
+	return hs
+}
+
+func (hs *hardship) add(lines ...trace.Line) { hs.lines = append(hs.lines, lines...) }
+
+func (hs *hardship) lies(peer int) bool { return slices.Contains(hs.header.Liars, peer) }
+
+// run simulates the trace, which must break no promise that the checker knows.
+func (hs *hardship) run(t *testing.T) (*history.History, check.Summary) {
+	slices.SortStableFunc(hs.lines, func(a, b trace.Line) int { return cmp.Compare(a.T, b.T) })
+	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: 1, Pursue: hs.pursue})
+	if err != nil {
+		t.Fatal(err)
+	}
+	res := check.Run(h)
+	for _, v := range res.Violations {
+		t.Error(v)
+	}
+	return h, res.Summary
+}
+
+// needCases fails a test that met too little of its hardship to mean anything.
+func needCases(t *testing.T, what string, cases, least int) {
+	t.Logf("%d %s", cases, what)
+	if cases < least {
+		t.Errorf("only %d %s; the test needs %d", cases, what, least)
+	}
+}
+
+func TestACutOffPeerCatchesUp(t *testing.T) {
+	t.Parallel()
+	_, summary := newHardship(t, "partition", workload.Options{Nodes: int(size(12, 48)), Rate: 2}).run(t)
+	needCases(t, "heals", summary.Heals, 1)
+}
+
+// Every other peer of a small network is a neighbour, and goes on sending pulses.
+func TestAStarvedPeerSaysStale(t *testing.T) {
+	t.Parallel()
+	others := []int{1, 2, 3, 4, 5, 6, 7}
+	hs := &hardship{header: trace.Header{Nodes: 8, Epoch: 10, Epochs: 1, Popular: 0.625, Rare: 0.25, Liars: others}}
+	hs.add(trace.Line{T: 3, Attack: trace.Eclipse, Victims: []int{0}, By: others})
+	h, summary := hs.run(t)
+	needCases(t, "answers of a starved peer", summary.Withheld, 10)
+	for _, s := range h.Statuses {
+		if s.Received < h.Watched && 2*s.Links <= len(others) {
+			t.Errorf("it had only %d links at %v, so this was a cut", s.Links, s.Received)
+		}
+	}
+}
+
+func TestReportsAreSavedWhileLiarsAreSilent(t *testing.T) {
+	t.Parallel()
+	h, summary := newHardship(t, "silent", workload.Options{Nodes: int(size(30, 120)), Epochs: 3, Rate: 1}).run(t)
+	needCases(t, "followed reports", len(followed(h)), 100)
+	if t.Log(summary.SavedShare, "saved"); summary.SavedShare < 0.99 {
+		t.Errorf("only %v of reports were saved", summary.SavedShare)
+	}
+}
+
+// holding names a holder's report.
+type holding struct {
+	peer int
+	item history.ItemID
+}
+
+// followed says of each report asked after during the watch whether it was seen saved.
+func followed(h *history.History) map[holding]bool {
+	saved := map[holding]bool{}
+	for _, r := range h.Reports {
+		if id := (holding{r.Peer, r.Item}); r.Code == http.StatusOK && r.Sent < h.Watched {
+			saved[id] = saved[id] || r.Body.State == "saved"
+		}
+	}
+	return saved
+}
+
+// honestSigners returns the honest members among a report's receipts.
+func (hs *hardship) honestSigners(r history.Report) (signers []int) {
+	for _, receipt := range r.Body.Receipts {
+		if !hs.lies(receipt.Member) {
+			signers = append(signers, receipt.Member)
+		}
+	}
+	return signers
+}
+
+// pursued requires every pursued report to be in its tally, and returns them.
+func pursued(t *testing.T, h *history.History) (reports []history.Report) {
+	for _, a := range h.Audits {
+		if r := a.Report; r.Received < h.Watched {
+			reports = append(reports, r)
+			if last := a.Tallies[len(a.Tallies)-1]; !slices.Contains(last.Body.Holders, r.Peer) {
+				t.Errorf("peer %d's report of %v, saved at %v, was not counted by %v", r.Peer, h.Items[r.Item], r.Received, last.Received)
+			}
+		}
+	}
+	return reports
+}
+
+// dropping has liars give receipts and keep the reports from honest members.
+func (hs *hardship) dropping() { hs.add(trace.Line{Attack: trace.Drop, By: hs.header.Liars}) }
+
+// A first run shows who is on a committee. In the second, a third of all peers lie, and all sit there.
+func TestAReportThatOnlyLiarsSignedIsCounted(t *testing.T) {
+	t.Parallel()
+	hs := newHardship(t, "steady", workload.Options{Nodes: 45, Epochs: 2, Rate: 1})
+	h, _ := hs.run(t)
+	committee := h.Audits[0].Report.Body.Committee
+	hs.header.Liars = slices.Sorted(slices.Values(committee))[:min(len(committee)-1, hs.header.Nodes/3)]
+	hs.dropping()
+	hs.pursue = func(r history.Report) bool { return len(hs.honestSigners(r)) == 0 }
+	h, _ = hs.run(t)
+	needCases(t, "reports with liars' receipts alone", len(pursued(t, h)), 5)
+}
+
+// A first run finds the report that the fewest honest members signed. The
+// second is the same until it is saved, and then wipes them all, with others up to a third.
+func TestAReportOutlivesItsSignersDisks(t *testing.T) {
+	t.Parallel()
+	hs := newHardship(t, "steady", workload.Options{Nodes: 24, Epochs: 2, Rate: 1, Liars: new(1.0 / 3)})
+	hs.dropping()
+	h, _ := hs.run(t)
+	saved := slices.DeleteFunc(slices.Clone(h.Reports), func(r history.Report) bool {
+		return len(hs.honestSigners(r)) == 0 || r.Body.State != "saved" || r.Received > hs.header.Length() || slices.Contains(r.Body.Committee, r.Peer)
+	})
+	needCases(t, "saved reports to choose from", len(saved), 1)
+	target := slices.MinFunc(saved, func(a, b history.Report) int { return len(hs.honestSigners(a)) - len(hs.honestSigners(b)) })
+	wiped, third := hs.honestSigners(target), len(target.Body.Committee)/3
+	for _, member := range target.Body.Committee {
+		if len(wiped) < third && !hs.lies(member) && !slices.Contains(wiped, member) {
+			wiped = append(wiped, member)
+		}
+	}
+	if len(wiped) != third {
+		t.Fatalf("%v are not a third of %v", wiped, target.Body.Committee)
+	}
+	hs.add(trace.Line{T: (target.Received + time.Millisecond).Seconds(), Fault: trace.Wipe, Peers: wiped})
+	hs.pursue = func(r history.Report) bool { return r.Received <= target.Received && !slices.Contains(wiped, r.Peer) }
+	h, _ = hs.run(t)
+	reports := pursued(t, h)
+	needCases(t, "reports saved before the wipe", len(reports), 1)
+	if !slices.ContainsFunc(reports, func(r history.Report) bool { return r.Answer == target.Answer }) {
+		t.Error("the second run did not save the report as the first did")
+	}
+}
+
+// Liars flood with shared, distinct and aimed fakes, and bury half the
+// campaigns, while one relay gets 30 times the average relay's mail.
+func TestFloodsTakeNothingFromRealMail(t *testing.T) {
+	t.Parallel()
+	// True claims cost two signatures' work each, so that network is small, and all its liars share a flood.
+	for _, tc := range []struct {
+		scheme string
+		nodes  uint64
+	}{{"stamp", size(12, 30)}, {"claim", 12}}[:size(1, 2)] {
+		t.Run(tc.scheme, func(t *testing.T) {
+			t.Parallel()
+			hs := newHardship(t, "siege", workload.Options{Nodes: int(tc.nodes), Epochs: 2, Rate: 2, Scheme: tc.scheme})
+			flood := trace.Line{Attack: trace.Grind, Count: 10_000, By: hs.header.Liars[:len(hs.header.Liars)/3]}
+			if tc.scheme == "claim" {
+				hs.lines = slices.DeleteFunc(hs.lines, func(l trace.Line) bool { return l.Attack == trace.Flood })
+				flood.Attack, flood.Shared, flood.By = trace.Flood, true, hs.header.Liars
+			}
+			hs.add(flood)
+			giant := 0
+			for hs.lies(giant) {
+				giant++
+			}
+			const perSecond = 30 * workload.DefaultRate
+			random := rand.New(rand.NewPCG(1, 1))
+			for i := range int(hs.header.Length().Seconds()) * perSecond {
+				hs.add(trace.Line{T: float64(i) / perSecond, Deliver: fmt.Sprintf("%016x%016x", random.Uint64(), i), To: []int{giant}})
+			}
+			hs.pursue = func(r history.Report) bool { return r.Peer == giant }
+
+			h, summary := hs.run(t)
+			needCases(t, "popular items", summary.Checked.Listed, 5)
+			t.Log(len(h.Entries), "entries were listed")
+			needCases(t, "of the large relay's reports", len(pursued(t, h)), 25)
+			for id, saved := range followed(h) {
+				if id.peer == giant && !saved {
+					t.Errorf("the large relay's report of %v was never saved", h.Items[id.item])
+				}
+			}
+			for _, p := range h.Posts {
+				if p.Peer == giant && len(p.Others) > 0 {
+					t.Errorf("the large relay refused %d deliveries at %v, with code %d", len(p.Others), p.Received, p.Code)
+				}
+			}
+		})
+	}
+}
