@@ -42,3 +42,53 @@ that to 16, on the same history, with no violation. The summary counts those as 
 promise 2 fourteen times on the first protocol, with no attack: reports are sampled at those
 thresholds, and items with 36 holders were listed with counts of 38 to 41, where T is 37.
 The same trace passes since listings rest on proofs.
+
+## A check that took 33 processor-minutes
+
+On a real run of 1,000 peers on 21 machines, `check.Run` took 127 s. Every machine records every attack,
+and for each tally we gathered and sorted the 333 liars of each such record. Noting once when each liar
+first attacked brought it to 0.9 s. The whole result is byte for byte the same, on that history and on
+one with 254 violations. The benchmark had not shown it.
+
+Eleven of those 21 files, checked alone, gave 7,696 false violations, since deliveries to the other
+machines were missing. `tallylab check` now refuses such a set. The whole set gave 14 violations of
+`saved`, from searches that were open when the lab was interrupted; it no longer records those.
+
+## Changed fault tests, read by someone who did not change them
+
+| change | finding |
+|---|---|
+| The planted bugs' epochs went from 4 s to 6 s after a failure | That was looser, and nothing showed the test wrong. They are 4 s again: in three runs of three, on a busy machine, the sound network passed and all nine bugs were caught |
+| An audit owed nothing from a member until it was seen fresh | Looser: a member that never caught up was excused for good. Now staleness excuses only a member that is fresh within 10 s of its restart, or is hindered from it. Any other owes the report from its restart on, as at first |
+| The roster test waits for `saved` until half an epoch after the holder stops sending; it had asked once, 3 to 5.4 s after the epoch | The test was wrong: no promise sets that time, and a holder is meant to go on for `hold` epochs. Every report must still be saved, and be in the tally by the old deadline. Its new check of receipts counted a member twice; we made it count members |
+| The roster test does not ask for a tally at a peer that leaves two epochs later | The test was wrong: asked at 0.5 to 0.9 of a 6 s epoch, a tally of up to 3 s ends after that peer has left. The same tallies are asked of others, and the leaver's standing is still watched. Nothing tests a leaver's tallies in its last epoch |
+| The fuzzer's recording went from 100 ticks to 140 | As strict. It is a fixture, with no fault and no deadline: a probe waits for up to four bundles' time, and bundles had been made slower on purpose. The demand that every kind of message has a seed is unchanged, the one bound on bytes now covers more ticks, and the fuzzer's one byte still reaches every tick |
+
+## Hardships
+
+Heals and withholding are judged in every run. No promise gives a time for withholding; we took 10 s,
+which is the protocol's 9 s and a second for the liars to hear their orders. With these rules 96 seeds
+of the soak had no violation. The other promises need a set-up, and have simulator tests:
+
+| test | cases | result |
+|---|---|---|
+| `partition`, 48 peers | 14 heals | all had the full list in time |
+| all neighbours withhold | 2,301 answers | all stale |
+| `silent`, 120 peers | 383 followed reports | 99.74% saved |
+| only liars signed | 29 reports | all counted |
+| every honest signer wiped | that report, and 6 others saved before the wipe | all counted |
+| 420 messages a second at one relay, under floods of 10,000 | 75 followed reports on `stamp` (30 peers), 32 on `claim` (12 peers) | all saved and counted; 29 and 7 popular items, all listed |
+
+Liars placed at random, 38% of 60 peers, gave no report that only liars had signed. So that test seats
+them on one committee.
+
+The flood test passed once on `claim` at 30 peers too, in 93 s, which is too slow to keep. With 150 peers,
+50 liars each aiming 10,000 claims an epoch at one committee, and the same relay, `saved_share` was 1.
+
+What these tests do not show:
+
+- The large relay's reports are sampled, so a loss of under a few percent could go unseen.
+- Our liars send each fake down one lane. Liars that repeat true reports on every lane, to use up the
+  quotas, are not played, nor is a network large enough for an even share of a quota to be small.
+- At 12 peers the order of proofs does not decide the result: with it reversed the test still passed,
+  also with 40,000 shared claims an epoch. The bug that it does catch is a list that fills up.
