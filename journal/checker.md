@@ -48,7 +48,7 @@ The same trace passes since listings rest on proofs.
 On a real run of 1,000 peers on 21 machines, `check.Run` took 127 s. Every machine records every attack,
 and for each tally we gathered and sorted the 333 liars of each such record. Noting once when each liar
 first attacked brought it to 0.9 s. The whole result is byte for byte the same, on that history and on
-one with 254 violations. The benchmark had not shown it.
+one with 254 violations. The benchmark has no attacks, and so had not shown it.
 
 Eleven of those 21 files, checked alone, gave 7,696 false violations, since deliveries to the other
 machines were missing. `tallylab check` now refuses such a set. The whole set gave 14 violations of

@@ -23,7 +23,7 @@ machine that took part; fewer are refused. The last line is the run's summary, i
 JSON. The exit code is 0 only if every promise was checked and none was broken.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			h, err := history.ReadFiles(paths...)
+			h, err := history.ReadRun(paths...)
 			if err != nil {
 				return err
 			}

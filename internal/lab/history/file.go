@@ -108,8 +108,16 @@ func readFrame(r io.Reader) (*History, error) {
 	return part, nil
 }
 
-// ReadFiles reads and merges the histories of one run, which must all be given.
+// ReadFiles reads and merges the histories of one run.
 func ReadFiles(paths ...string) (*History, error) {
+	parts, err := readParts(paths)
+	if err != nil {
+		return nil, err
+	}
+	return Merge(parts...)
+}
+
+func readParts(paths []string) ([]*History, error) {
 	parts := make([]*History, len(paths))
 	for i, path := range paths {
 		f, err := os.Open(path)
@@ -122,8 +130,5 @@ func ReadFiles(paths ...string) (*History, error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	if err := requireWhole(paths, parts); err != nil {
-		return nil, err
-	}
-	return Merge(parts...)
+	return parts, nil
 }

@@ -23,7 +23,8 @@ type Header struct {
 
 	Zero time.Time // the wall time of t=0
 
-	Machine, Machines int // this recorder's place, from 0, among those of a run that spans machines
+	Machine, Machines int  // this recorder's place, from 0, among those of a run that spans machines
+	Resumed           bool // it took over from an earlier recorder of its machine
 }
 
 // Item is a scheme's name and a fingerprint in lower-case hex.

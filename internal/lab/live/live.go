@@ -57,7 +57,7 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 		return nil, err
 	}
 	head := play.Describe(o.Cluster.Header, c.Genesis(), c.Roster(), zero)
-	head.Machine, head.Machines = o.Cluster.HostIndex, len(o.Cluster.Hosts)
+	head.Machine, head.Machines, head.Resumed = o.Cluster.HostIndex, len(o.Cluster.Hosts), o.Earlier != nil
 	rec := history.NewRecorder(head)
 
 	ctx, stop := context.WithCancel(ctx)
