@@ -74,7 +74,7 @@ of the soak had no violation. The other promises need a set-up, and have simulat
 |---|---|---|
 | `partition`, 48 peers | 14 heals | all had the full list in time |
 | all neighbours withhold | 2,301 answers | all stale |
-| `silent`, 120 peers | 383 followed reports | 99.74% saved |
+| `silent`, 120 peers | 383 followed reports | 99.74% saved, and 99.48% after a later change to the protocol |
 | only liars signed | 29 reports | all counted |
 | every honest signer wiped | that report, and 6 others saved before the wipe | all counted |
 | 420 messages a second at one relay, under floods of 10,000 | 75 followed reports on `stamp` (30 peers), 32 on `claim` (12 peers) | all saved and counted; 29 and 7 popular items, all listed |
