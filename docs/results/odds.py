@@ -1,0 +1,87 @@
+#!/usr/bin/env python3
+"""Prints the chances in docs/security.md and journal/listing.md. No dependencies."""
+from math import ceil, exp, lgamma
+
+EPOCHS_A_YEAR = 365 * 288
+# Peers, committee, jury, keepers, panels, hops and links, as genesis.Defaults and the overlay give them.
+# A jury is whole committees, so it is a little larger than its 160 keepers at 1,000.
+NETWORKS = ((1000, 21, 168, 160, 0, 1, 66), (400_000, 40, 320, 320, 76, 3, 102))
+VOTES_LOST = 0.02  # on six lanes of one hop, with 37% of peers absent
+CHECKED = 24  # reports of a long proof that each juror checks
+
+
+def choose(n, k):
+    return lgamma(n + 1) - lgamma(k + 1) - lgamma(n - k + 1)
+
+
+def exactly(k, drawn, marked, n):
+    if k > marked or drawn - k > n - marked:
+        return 0
+    return exp(choose(marked, k) + choose(n - marked, drawn - k) - choose(n, drawn))
+
+
+def at_least(k, drawn, marked, n):
+    return sum(exactly(i, drawn, marked, n) for i in range(k, drawn + 1))
+
+
+def binomial(k, tries, p):
+    return sum(exp(choose(tries, i)) * p**i * (1 - p) ** (tries - i) for i in range(k, tries + 1))
+
+
+def captured(size, n, share=1 / 3):
+    return at_least(size // 2 + 1, size, int(n * share), n)
+
+
+def absent(n):
+    """A third silent, and 5% of the rest down."""
+    return n // 3 + (n - n // 3) // 20
+
+
+def stalled(size, n):
+    return at_least(size - size // 2, size, absent(n), n)
+
+
+def stalled_with_loss(size, n):
+    """As stalled, when each vote also has to get past the liars on its lanes."""
+    return sum(
+        exactly(gone, size, absent(n), n) * binomial(max(0, size - size // 2 - gone), size - gone, VOTES_LOST)
+        for gone in range(size + 1)
+    )
+
+
+def padded(jury, n, false_share):
+    """A proof with that share of false reports gets a majority."""
+    majority, slips = jury // 2 + 1, (1 - false_share) ** CHECKED
+    return sum(
+        exactly(liars, jury, n // 3, n) * binomial(max(0, majority - liars), jury - liars, slips)
+        for liars in range(jury + 1)
+    )
+
+
+def show(name, chance, draws=EPOCHS_A_YEAR):
+    print(f"  {name:<44}{chance:>9.1e}{chance * draws:>10.1e}")
+
+
+for n, committee, jury, keepers, panels, hops, links in NETWORKS:
+    print(f"{n:,} peers{'once':>46} {'a year':>9}")
+    show("jury or a panel captured", captured(jury, n) * (1 + panels))
+    for share in (0.2, 0.25, 0.3, 0.38, 0.42):
+        show(f"  with {share:.0%} lying", captured(jury, n, share) * (1 + panels))
+    for share in (0.05, 0.1, 0.2) if not panels else ():
+        show(f"proof {share:.0%} false certified", padded(jury, n, share))
+    show("jury stalled", stalled(jury, n))
+    show("  if 2% of votes are lost too", stalled_with_loss(jury, n))
+    if panels:
+        show("some panel stalled", stalled(jury, n) * panels)
+    show("no live honest editor", at_least(committee, committee, absent(n), n))
+    show("keepers captured (a roster)", captured(keepers, n), 1)
+    show("keepers stalled (a roster)", stalled(keepers, n), 1)
+    show("a committee captured", captured(committee, n), 1)
+    show("a committee stalled", stalled(committee, n), 1)
+    show("all three committees stalled", stalled(committee, n) ** 3, 1)
+    show("a committee with nobody honest", at_least(committee, committee, absent(n), n), 1)
+    show("every lane of a holder fails", (1 - (1 - absent(n) / n) ** (hops + 1)) ** committee, 1)
+    show("a peer hears half its links or fewer", at_least(ceil(links / 2), links, absent(n), n), 1)
+    print("  committees of other sizes: captured, stalled, and captured ones in the network")
+    for size in sorted({committee, 40, 80, 160, 240, 320}):
+        print(f"  {size:>8}{captured(size, n):>10.1e}{stalled(size, n):>10.1e}{captured(size, n) * (n // size):>10.1e}")
