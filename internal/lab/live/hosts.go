@@ -7,10 +7,12 @@ import (
 	"io"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -28,6 +30,32 @@ func firstHostGone(r *roster.Roster, hosts int) bool {
 		}
 	}
 	return true
+}
+
+// readAhead reads a resumed trace up to the present. That takes seconds, which
+// would otherwise hold back the mail of nodes that are running again.
+func readAhead(o Options) func() (trace.Line, error) {
+	local := func(peer int) bool { return peer%len(o.Cluster.Hosts) == o.Cluster.HostIndex }
+	var read []trace.Line
+	line, err := o.Next()
+	for ; err == nil && line.At() < time.Since(o.Earlier.Header.Zero); line, err = o.Next() {
+		if line.Deliver == "" || slices.ContainsFunc(line.To, local) {
+			read = append(read, line)
+		}
+	}
+	if err == nil {
+		read = append(read, line)
+	}
+	return func() (trace.Line, error) {
+		switch {
+		case len(read) > 0:
+			line, read = read[0], read[1:]
+			return line, nil
+		case err != nil:
+			return trace.Line{}, err
+		}
+		return o.Next()
+	}
 }
 
 // persist syncs a history that is a file, so that it outlasts its machine's power.

@@ -45,8 +45,10 @@ type Options struct {
 // begun there is a history, even along with an error. A node that dies
 // unasked is an error.
 func Run(ctx context.Context, o Options) (_ *history.History, err error) {
+	if o.Earlier != nil {
+		o.Cluster.Resume, o.Next = true, readAhead(o)
+	}
 	began := time.Now()
-	o.Cluster.Resume = o.Earlier != nil
 	c, err := cluster.Start(ctx, o.Cluster)
 	if err != nil {
 		return nil, err
