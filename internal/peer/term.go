@@ -106,7 +106,7 @@ func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
 	listed := make([]list.Entry, len(entries))
 	for i, e := range entries {
 		listed[i] = list.Entry{Item: e.Item, Count: e.Count, CountedIn: e.CountedIn}
-		if counted := p.term(e.CountedIn); counted != nil && counted.Call(e.Item, e.Cutoff) && counted.seated() {
+		if counted := p.term(e.CountedIn); counted != nil && counted.Call(e.Item, e.Count, e.Cutoff) && counted.seated() {
 			counted.outbox.TakeCall(e.Item)
 		}
 	}

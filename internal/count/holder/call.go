@@ -10,8 +10,13 @@ import (
 	"tallyfold.org/tallyfold/internal/count/role"
 )
 
-// rampBundles is how many bundles' time each doubling of a call takes: 8 s in all at 400,000 peers.
-const rampBundles = 0.375
+// These are in bundles' time, which is 4 s at 400,000 peers. There a call has five doublings.
+const (
+	// heldStep is for each doubling among those that hold an item when it is called, and laterStep among those that get it afterwards.
+	heldStep, laterStep = 0.125, 0.375
+	// guessPatience is how long those beyond a call's guess wait for a listing to say that they are not needed.
+	guessPatience = 5
+)
 
 func (o *Outbox) ticket(item evidence.Item) role.Ticket {
 	return o.Ticket(o.Committee(item, 0), o.Self)
@@ -26,12 +31,24 @@ func (o *Outbox) asked(item evidence.Item) bool {
 // share of holders doubling at each step, so that if the item is hot the
 // committee has the reports that it needs before it has to turn the others away.
 func (o *Outbox) TakeCall(item evidence.Item) {
+	if o.Wide() {
+		o.takeTurn(item, heldStep)
+	} else {
+		o.takeTurn(item, laterStep)
+	}
+}
+
+func (o *Outbox) takeTurn(item evidence.Item, step float64) {
 	r := o.byItem[item]
 	if r == nil || r.sampled {
 		return
 	}
-	steps := math.Log2(o.ticket(item).Share() / o.BaseCutoff.Share())
-	t := timer{report: r, due: o.Now.Mono + time.Duration(steps*rampBundles*float64(o.BundleEvery()))}
+	ticket := o.ticket(item)
+	wait := step * math.Log2(ticket.Share()/o.BaseCutoff.Share())
+	if o.Wide() && ticket > o.Guess(item) {
+		wait += guessPatience
+	}
+	t := timer{report: r, due: o.Now.Mono + time.Duration(wait*float64(o.BundleEvery()))}
 	i, _ := slices.BinarySearchFunc(o.called, t.due, func(t timer, due time.Duration) int { return cmp.Compare(t.due, due) })
 	o.called = slices.Insert(o.called, i, t)
 }

@@ -110,7 +110,7 @@ func (h *Holder) Open(v *role.View) *Outbox {
 			}
 		}
 	}
-	o.pace = max(minPerSecond, float64(len(o.backlog))/(h.Genesis.Epoch/backlogShare).Seconds())
+	o.pace = max(minPerSecond, float64(len(o.backlog))/(h.Genesis.Epoch/BacklogShare).Seconds())
 	h.outboxes[v.Epoch] = o
 	return o
 }

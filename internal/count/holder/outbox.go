@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// backlogShare spreads the reports that an epoch starts with over this part of it.
-	backlogShare = 3
+	// BacklogShare spreads the reports that an epoch starts with over this part of it.
+	BacklogShare = 3
 	// minPerSecond is the least pace of those, and of retries.
 	minPerSecond = 40
 	// patientTrips stretches retries and probes far more than strain alone explains. Nearly
@@ -108,7 +108,7 @@ func (o *Outbox) add(e evidence.Report, queue *[]*report) {
 	if !o.Sampled() || o.ticket(e.Item) <= o.BaseCutoff {
 		o.sample(r, queue)
 	} else if _, called := o.Called(e.Item); called {
-		o.TakeCall(e.Item)
+		o.takeTurn(e.Item, laterStep)
 	}
 }
 
@@ -154,7 +154,7 @@ func (o *Outbox) sendQueues(elapsed float64) {
 	for ; len(o.backlog) > 0 && o.credit.backlog > 0; o.backlog = o.backlog[:len(o.backlog)-1] {
 		o.credit.backlog -= float64(min(1, o.send(o.backlog[len(o.backlog)-1])))
 	}
-	pace := minPerSecond + float64(backlogShare*len(o.byItem))/o.Genesis.Epoch.Seconds()
+	pace := minPerSecond + float64(BacklogShare*len(o.byItem))/o.Genesis.Epoch.Seconds()
 	o.credit.retries = min(o.credit.retries+elapsed*pace, 2*pace)
 	for ; len(o.retries) > 0 && o.credit.retries > 0; o.retries = o.retries[1:] {
 		o.credit.retries -= float64(o.send(o.retries[0]))

@@ -14,6 +14,8 @@ const (
 	// reprobeLanes is on how many lanes old bundles are asked about again, twice
 	// an epoch, in case every honest member that had one has lost its disk.
 	reprobeLanes = 3
+	// probeLoss is the chance that a probe reaches no honest member, where it does not go on every lane.
+	probeLoss = 0.08
 	// maxProbe bounds the roots in one message.
 	maxProbe = 1 << 12
 )
@@ -90,7 +92,7 @@ func (o *Outbox) probe() {
 // probeLanes is all of them, except where members pass bundles on: there it is enough to reach one that is honest.
 func (o *Outbox) probeLanes() int {
 	if o.Wide() {
-		return o.Router.Width(calledLoss)
+		return o.Router.Width(probeLoss)
 	}
 	return o.Layout.Lanes()
 }

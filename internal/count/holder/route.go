@@ -44,7 +44,7 @@ func (o *Outbox) reroute(committee int, r *route, width int) {
 
 // The chances of meeting a liar on every lane that are allowed, where reports start on several.
 // A call takes 10 of about 32 reports, but a listing nine tenths of all.
-const baseLoss, calledLoss = 0.4, 0.08
+const baseLoss, calledLoss = 0.4, 0.04
 
 // lanes returns those that a report takes to the committee of an attempt. Only a first
 // try's copies are spare: a liar may have bundled one, and kept the receipts.

@@ -223,7 +223,7 @@ func (e *Editor) proposed(slot uint32, entries []proof.Entry) {
 	e.proposedFor = max(e.proposedFor, min(int(slot), e.Slot(e.Now.Wall)))
 	for _, entry := range entries {
 		s := subject{entry.Item, entry.CountedIn}
-		if old, ok := e.flying[s]; !ok || entry.Count > 2*old.entry.Count+1 {
+		if old, ok := e.flying[s]; !ok || entry.Count > 2*old.entry.Count+1 || e.Genesis.Panels > 0 && better(entry, old.entry) {
 			e.flying[s] = flight{entry: entry, since: e.Now.Mono}
 		}
 	}

@@ -136,9 +136,14 @@ func (e *Editor) proposeFindings(slot uint32) {
 	var names []byte
 	var entries []proof.Entry
 	named, waited := 0, time.Duration(-1)
+	taken := map[proof.Entry]bool{} // Editors of a panel can race each other.
+	fresh := func(entry proof.Entry) bool { return !taken[entry] && e.wants(entry) }
 	for _, found := range e.Findings.order {
 		room := named < maxNamed && len(entries)+len(found.entries) <= maxFoundEntries
-		if room && e.Findings.age(found.slot) <= proposableFor && slices.ContainsFunc(found.entries, e.wants) {
+		if room && e.Findings.age(found.slot) <= proposableFor && slices.ContainsFunc(found.entries, fresh) {
+			for _, entry := range found.entries {
+				taken[entry] = true
+			}
 			names, entries, named = append(names, found.id[:]...), append(entries, found.entries...), named+1
 			waited = max(waited, e.Now.Mono-found.came)
 		}

@@ -12,7 +12,7 @@ type Entry struct {
 	CountedIn uint64
 	// Count is 0 in a call: the item is rising, and its holders should report.
 	Count int
-	// Cutoff is a ticket under which there are Enough reports, so that others need not be sent.
+	// Cutoff is a ticket under which there are Enough reports, so that others need not be sent. A call's is a guess.
 	Cutoff role.Ticket
 }
 
@@ -57,7 +57,7 @@ const (
 func (e Entry) News(v *role.View) News {
 	if v.Sampled() {
 		cutoff, called := v.Called(e.Item)
-		if !called || e.Cutoff < cutoff/2 {
+		if !called || e.Count > 0 && e.Cutoff < cutoff/2 {
 			return Urgent
 		}
 	}

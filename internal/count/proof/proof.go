@@ -10,6 +10,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sort"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/role"
@@ -114,6 +115,9 @@ func Reckon(v *role.View, item evidence.Item, holders []roster.ID, blind func(i 
 	slices.Sort(all)
 	slices.Sort(unpicked)
 	if e.Count == 0 {
+		if v.Wide() {
+			e.Cutoff = guess(v, all)
+		}
 		return e, all[Rising-1] <= v.BaseCutoff
 	}
 	if enough := Enough(v); len(all) >= enough {
@@ -124,6 +128,17 @@ func Reckon(v *role.View, item evidence.Item, holders []roster.ID, blind func(i 
 		e.Count = max(e.Count, int(math.Round(estimate)))
 	}
 	return e, true
+}
+
+// guess returns the cutoff that has enough holders under it, unless the sample
+// is two and a half standard deviations too large. The tickets are ascending.
+func guess(v *role.View, tickets []role.Ticket) role.Ticket {
+	k := sort.Search(len(tickets), func(i int) bool { return tickets[i] > v.BaseCutoff })
+	if k < Rising {
+		return role.AllTickets
+	}
+	least := k - int(math.Sqrt(float64(6*k)))
+	return role.Ticket(min(uint64(tickets[k-1])*uint64(Enough(v))/uint64(least), uint64(role.AllTickets)))
 }
 
 // Choose returns the holders whose reports make the best proof: those with the lowest tickets.

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/holder"
+	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/count/role"
 )
 
@@ -36,10 +38,32 @@ func (p *Prover) counted(item evidence.Item) bool {
 }
 
 // covers says whether an epoch's count took in evidence as new as this: by an estimate, or because every holder was asked.
-func covers(v *role.View, item evidence.Item, proof []byte) bool {
+func covers(v *role.View, item evidence.Item, newest []byte) bool {
 	if _, called := v.Called(item); !called {
 		return false
 	}
 	quiet := v.Start().Add(v.Genesis.Epoch - v.Genesis.Epoch/quietShare)
-	return v.Blind(proof) || v.Asked(item) >= 1 && evidence.Date(proof).Before(quiet)
+	return v.Blind(newest) || v.Asked(item) >= 1 && evidence.Date(newest).Before(quiet)
+}
+
+// early says whether a proof would only have to be made again, at the cost of an entry to every peer.
+func (p *Prover) early(item evidence.Item, w *watch, holders int, settled bool) bool {
+	_, called := p.Called(item)
+	listed, ok := p.List.LookupSince(item, p.Epoch-min(p.Epoch, 2))
+	switch {
+	case !ok || listed.CountedIn >= p.Epoch:
+		// Half a bundle's time gives a call most of a burst to guess from.
+		return !called && holders < p.Threshold && p.Now.Mono-w.since < p.BundleEvery()/2
+	case called:
+		return !settled
+	}
+	// It stays listed, and its sample comes in over the part of the epoch that holders spread it over.
+	return p.Now.Wall.Before(p.Start().Add(p.Genesis.Epoch/holder.BacklogShare + p.BundleEvery()))
+}
+
+// cutShort says whether a proof's count is only that of the holders who were asked. The next epoch will estimate it.
+func (p *Prover) cutShort(made proof.Proof) bool {
+	entry, _ := made.Entry(p.View)
+	listed, _ := p.List.LookupSince(made.Item, p.Epoch)
+	return listed.Count > 0 && entry.Count == len(made.Reports) && p.Asked(made.Item) < 1
 }

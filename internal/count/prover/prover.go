@@ -29,8 +29,8 @@ const (
 	urgentReports = 16
 	// urgentLanes and againLanes are for what is urgent, and for what one lane did not get through.
 	urgentLanes, againLanes = 3, 4
-	// shortProofBytes has room for a call.
-	shortProofBytes = 4 << 10
+	// callReports bounds a call's proof, and shortProofBytes has room for that.
+	callReports, shortProofBytes = 128, 12 << 10
 )
 
 // Prover watches one epoch's tally.
@@ -104,7 +104,10 @@ func (p *Prover) candidates() (all []candidate) {
 		// A count that is still climbing would only have to be proved again.
 		settled := p.Now.Mono-w.grew > p.BundleEvery()*3/2 || p.Now.Mono-w.since > p.Genesis.Epoch/3
 		switch {
-		case c.news == proof.None || p.counted(item):
+		case c.news == proof.None:
+			delete(p.watched, item)
+		case p.Wide() && p.early(item, w, len(c.holders), settled):
+		case p.counted(item):
 			delete(p.watched, item)
 		case c.news == proof.Urgent || settled:
 			c.weight = p.load.Weight(c.holders, p.Threshold, c.news == proof.Urgent)
@@ -133,7 +136,7 @@ func (p *Prover) turn(j *jury.Jury) {
 			news = entry.News(p.View)
 		}
 		switch {
-		case news == proof.None:
+		case news == proof.None || p.Wide() && news == proof.Growth && p.cutShort(made):
 			delete(p.watched, c.item)
 		case len(j.Panels) > 0:
 			referred, w.sent = referred+p.toPanel(j.For(c.item), made, w.sent), true
@@ -181,7 +184,7 @@ func (p *Prover) prove(c candidate) proof.Proof {
 func (p *Prover) choose(c candidate, holders []roster.ID) []roster.ID {
 	switch {
 	case p.Sampled() && len(holders) < p.Threshold:
-		return proof.Choose(p.View, c.item, holders, proof.Rising)
+		return proof.Choose(p.View, c.item, holders, callReports)
 	case p.Sampled():
 		return proof.Choose(p.View, c.item, holders, min(proof.MaxReports, 2*proof.Enough(p.View)))
 	case c.news == proof.Urgent: // Any of them would do, and the desk ranks a proof by how quiet they are.

@@ -44,14 +44,14 @@ type View struct {
 
 	seed [32]byte
 	// calls is by a secret hash of the item, which takes a quarter of the memory.
-	calls    map[uint64]Ticket
+	calls    map[uint64]call
 	callSeed maphash.Seed
 }
 
 // NewView takes a beacon that has been checked.
 func NewView(k *Kit, epoch uint64, beacon []byte, l *overlay.Layout, r *post.Router) *View {
 	return &View{
-		Kit: k, Epoch: epoch, Beacon: beacon, Layout: l, Router: r, calls: map[uint64]Ticket{}, callSeed: maphash.MakeSeed(),
+		Kit: k, Epoch: epoch, Beacon: beacon, Layout: l, Router: r, calls: map[uint64]call{}, callSeed: maphash.MakeSeed(),
 		Rules:     evidence.Rules{Genesis: k.Genesis, Network: k.Network, Rosters: k.Rosters, Epoch: epoch},
 		Threshold: k.Genesis.Threshold(l.Roster.Len()), BaseCutoff: Cutoff(k.Genesis.BaseCutoff(l.Roster.Len())),
 		seed: sha256.Sum256(append([]byte("tallyfold/v1/draw\x00"), beacon...)),
@@ -60,36 +60,6 @@ func NewView(k *Kit, epoch uint64, beacon []byte, l *overlay.Layout, r *post.Rou
 
 // Sampled says whether some holders wait for a call before they report.
 func (v *View) Sampled() bool { return v.BaseCutoff != AllTickets }
-
-// Call notes a call, and says whether it is the item's first.
-func (v *View) Call(item evidence.Item, cutoff Ticket) (first bool) {
-	old, called := v.Called(item)
-	if v.Sampled() && (!called || cutoff < old) {
-		v.calls[maphash.String(v.callSeed, string(item))] = cutoff
-	}
-	return v.Sampled() && !called
-}
-
-// Called says whether the jury has asked an item's holders to report beyond the base
-// cutoff. If so it returns the lowest ticket that is known to have enough reports under it.
-func (v *View) Called(item evidence.Item) (Ticket, bool) {
-	if len(v.calls) == 0 {
-		return 0, false
-	}
-	cutoff, called := v.calls[maphash.String(v.callSeed, string(item))]
-	return cutoff, called
-}
-
-// callMargin widens a call's cutoff, since some of the reports under it may be too fresh to estimate from.
-const callMargin = 1.5
-
-// Asked returns the share of an item's holders that should report it.
-func (v *View) Asked(item evidence.Item) float64 {
-	if cutoff, called := v.Called(item); called {
-		return max(v.BaseCutoff.Share(), callMargin*cutoff.Share())
-	}
-	return v.BaseCutoff.Share()
-}
 
 // Wide says whether reports start on several lanes. With several hops most lanes have a
 // liar on them, and with a sample a holder uses a committee too seldom to learn which.

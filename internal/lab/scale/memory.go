@@ -56,7 +56,7 @@ func (w *world) fullList(items int) any {
 		v := role.NewView(&kit, epoch+1, nil, w.layout, nil)
 		for range items {
 			name := makeUp(w.random)
-			v.Call(name, role.AllTickets)
+			v.Call(name, v.Threshold, role.AllTickets)
 			v.List.Add(list.Entry{Item: name, Count: v.Threshold, CountedIn: v.Epoch})
 		}
 		views = append(views, v)

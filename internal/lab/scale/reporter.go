@@ -117,7 +117,7 @@ func (r *reporter) catchUp(it *item) {
 // takeEntry does what a peer does with an entry of an edition.
 func (r *reporter) takeEntry(e proof.Entry) {
 	r.advance()
-	if o := r.outbox(e.CountedIn); o != nil && o.Call(e.Item, e.Cutoff) {
+	if o := r.outbox(e.CountedIn); o != nil && o.Call(e.Item, e.Count, e.Cutoff) {
 		o.TakeCall(e.Item)
 		r.brisk = r.now() + briskFor
 		r.wake(r.now())
