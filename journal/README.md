@@ -29,3 +29,9 @@ wrong. In the order in which they came up:
 | [overload](overload.md) | why the network stayed down after a peak |
 | [checking-less](checking-less.md) | the jury's CPU |
 | [memory](memory.md) | five-minute epochs |
+
+| 400,000 peers | |
+|---|---|
+| [proofs](proofs.md) | succinct proofs, shares, or panels under the jury |
+| [sampling](sampling.md) | one rate or two, and what a call costs |
+| [long-lanes](long-lanes.md) | getting a report across three hops |

@@ -168,10 +168,13 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 func (e *Editor) replaces(p, old *pending) bool {
 	const slack = 8
 	weight, was := e.weigh(p), e.weigh(old)
-	return was > 2*weight+slack || weight <= 2*was+slack && better(p.entry, old.entry)
+	return was > 2*weight+slack || weight <= 2*was+slack && e.better(p.entry, old.entry)
 }
 
-func better(a, b proof.Entry) bool { return 4*a.Count > 5*b.Count || a.Cutoff < b.Cutoff/2 }
+// better has an estimate's finer step where there are panels: a finding that is news, but not better, would be made over and over.
+func (e *Editor) better(a, b proof.Entry) bool {
+	return 4*a.Count > 5*b.Count || a.Cutoff < b.Cutoff/2 || e.Genesis.Panels > 0 && 8*a.Count > 9*b.Count
+}
 
 // stillUrgent says whether the whole desk should keep a proof. On a panel, growth is kept too.
 func (e *Editor) stillUrgent(p *pending) bool {
@@ -204,7 +207,7 @@ func (e *Editor) offer(f post.Flow, packed []byte) {
 	}
 	for _, p := range news {
 		if s := (subject{p.Item, p.CountedIn}); e.offeredTotal > maxPendingBytes {
-			if old, ok := e.vetted[s]; ok && !better(p.entry, old) {
+			if old, ok := e.vetted[s]; ok && !e.better(p.entry, old) {
 				continue
 			}
 			if !e.sound(p.Proof) {
@@ -223,7 +226,7 @@ func (e *Editor) proposed(slot uint32, entries []proof.Entry) {
 	e.proposedFor = max(e.proposedFor, min(int(slot), e.Slot(e.Now.Wall)))
 	for _, entry := range entries {
 		s := subject{entry.Item, entry.CountedIn}
-		if old, ok := e.flying[s]; !ok || entry.Count > 2*old.entry.Count+1 || e.Genesis.Panels > 0 && better(entry, old.entry) {
+		if old, ok := e.flying[s]; !ok || entry.Count > 2*old.entry.Count+1 || e.Genesis.Panels > 0 && e.better(entry, old.entry) {
 			e.flying[s] = flight{entry: entry, since: e.Now.Mono}
 		}
 	}

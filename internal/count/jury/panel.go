@@ -94,7 +94,7 @@ func (e *Editor) noteReferred(finding *wire.Notice) {
 	entries, _ := proof.UnpackEntries(finding.Body)
 	for _, entry := range entries {
 		s := subject{entry.Item, entry.CountedIn}
-		if old, ok := e.flying[s]; !ok || !old.referred || better(entry, old.entry) {
+		if old, ok := e.flying[s]; !ok || !old.referred || e.better(entry, old.entry) {
 			e.flying[s] = flight{entry, e.Now.Mono, true}
 		}
 	}

@@ -38,7 +38,7 @@ func (e *Editor) awaited(entry proof.Entry) bool {
 	} else if e.Genesis.Panels > 0 {
 		patience = 2 * inFlight // There is more to check, or to fetch.
 	}
-	return flying && e.Now.Mono-f.since < e.Stretch(patience, 4) && !better(entry, f.entry)
+	return flying && e.Now.Mono-f.since < e.Stretch(patience, 4) && !e.better(entry, f.entry)
 }
 
 func (e *Editor) wants(entry proof.Entry) bool {
