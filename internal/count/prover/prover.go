@@ -23,6 +23,8 @@ const (
 	leadSlots = 1
 	// turnBytes bounds what a member proves in one turn; the rest waits for the next.
 	turnBytes = 128 << 10
+	// slotBytes bounds what all committees together prove in a slot: a few times what one proposal holds.
+	slotBytes = 4 * jury.FullProposalBytes
 	// stalledShare cuts a turn further while no editions come, since then every member has everything to prove.
 	stalledShare = 8
 	// urgentReports bounds a first listing's proof, which every editor gets. The count can follow.
@@ -120,9 +122,18 @@ func (p *Prover) candidates() (all []candidate) {
 	return all
 }
 
+// allowance is a committee's share of what the desk can use. After an outage every member has
+// a full turn to send; that much would choke the editors' links, and they would propose less.
+func allowance(j *jury.Jury) int {
+	if len(j.Panels) > 0 {
+		return turnBytes
+	}
+	return min(turnBytes, slotBytes/j.Layout.Committees())
+}
+
 func (p *Prover) turn(j *jury.Jury) {
 	var urgent, first, again []byte
-	referred, budget := 0, p.Ration(turnBytes)
+	referred, budget := 0, p.Ration(allowance(j))
 	if p.Stalled() {
 		budget /= stalledShare
 	}
