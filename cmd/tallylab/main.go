@@ -6,6 +6,12 @@ import (
 	"os"
 
 	"tallyfold.org/tallyfold/internal/lab/cli"
+	"tallyfold.org/tallyfold/internal/node"
 )
 
-func main() { os.Exit(cli.Main()) }
+func main() {
+	if len(os.Args) > 1 && os.Args[1] == "liar" {
+		node.Relax()
+	}
+	os.Exit(cli.Main())
+}

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// The protocol is one goroutine's work. A second thread answers lookups
-	// during a tick; more would only spin, and each has its own heap caches.
-	procs = 2
+	// The protocol is one goroutine's work. A second thread would spend more
+	// on looking for work than it saved the lookups that come during a tick.
+	procs = 1
 
 	// A collection costs in proportion to the live heap, and Go starts one each
 	// time that has doubled: too often for a small heap, and too much memory for
@@ -23,6 +23,9 @@ const (
 
 // tune fits the runtime to a small share of a machine. GOMAXPROCS and GOGC override it.
 func tune() {
+	if os.Getenv(ProfileEnv) == "" {
+		runtime.MemProfileRate = 0
+	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(procs, runtime.GOMAXPROCS(0)))
 	}

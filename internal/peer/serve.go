@@ -4,15 +4,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/bundle"
 	"tallyfold.org/tallyfold/internal/count/evidence"
 )
-
-// maxStrain is where a peer pushes back on its relay. Much beyond it neighbours seem silent, and everyone goes stale.
-const maxStrain = 800 * time.Millisecond
 
 // Observe takes a sighting, and returns the first epoch in which it is reported.
 func (p *Peer) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64, error) {
@@ -23,7 +19,7 @@ func (p *Peer) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64
 	if p.ownSeat().router == nil {
 		return 0, errors.New("this peer is no longer on the roster, so it reports nothing")
 	}
-	if p.kit.Strain > maxStrain {
+	if p.kit.Overloaded() {
 		p.kit.Counters["observations_refused"]++
 		return 0, ErrOverloaded
 	}

@@ -170,7 +170,7 @@ func (o *Outbox) timeout() time.Duration {
 func (o *Outbox) expire() {
 	back := o.InTouch && !o.inTouch && !o.Strained() // What was sent while cut off is lost, and no lane is to blame.
 	o.inTouch = o.InTouch
-	for ; len(o.waiting) > 0 && (back || o.Stretch(o.waiting[0].due, patientTrips) <= o.Now.Mono); o.waiting = o.waiting[1:] {
+	for ; len(o.waiting) > 0 && (back || o.AwaitSyncs(o.waiting[0].due, patientTrips) <= o.Now.Mono); o.waiting = o.waiting[1:] {
 		t := o.waiting[0]
 		if t.done() || t.queued || t.tries != t.report.tries {
 			continue

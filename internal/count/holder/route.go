@@ -59,6 +59,8 @@ func (o *Outbox) lanes(r *report, attempt, committee int, way *route) ([]int, pa
 		return o.Router.Pick(o.Random, committee, o.Router.Width(baseLoss)), plain
 	case r.missed&(1<<attempt) != 0:
 		return o.widen(committee, way.lanes), plain
+	case r.tries == 0 && len(way.lanes) > 1:
+		return way.lanes, spare
 	}
 	return way.lanes, plain
 }

@@ -18,7 +18,7 @@ type Haste time.Duration
 // The degrees of haste.
 const (
 	Now  = Haste(0)
-	Soon = Haste(200 * time.Millisecond)
+	Soon = Haste(300 * time.Millisecond)
 	// Lazy is also how often an idle link has a pulse.
 	Lazy = Haste(time.Second)
 )
@@ -37,6 +37,7 @@ const fullFrameBytes = 1 << 20
 
 // Office holds what is waiting to leave on each link that is up.
 type Office struct {
+	linger    time.Duration
 	now, woke time.Duration
 	links     map[roster.ID]*link
 	up        []roster.ID // ascending
@@ -70,6 +71,9 @@ func (o *Office) Advance(now time.Duration) {
 // Now returns the monotonic time.
 func (o *Office) Now() time.Duration { return o.now }
 
+// Linger lets every message wait a little longer, so that a machine that is short of CPU sends fewer frames.
+func (o *Office) Linger(d time.Duration) { o.linger = min(d, time.Duration(Soon)) }
+
 // LinkUp starts a link afresh.
 func (o *Office) LinkUp(id roster.ID) {
 	o.links[id] = &link{due: o.now, heardUntil: -1}
@@ -101,7 +105,7 @@ func (o *Office) Send(to roster.ID, message []byte, h Haste) {
 	if l.frame == nil {
 		l.frame = make([]byte, 0, max(512, len(message)+64))
 	}
-	l.frame, l.due = wire.Append(l.frame, message), min(l.due, o.now+time.Duration(h))
+	l.frame, l.due = wire.Append(l.frame, message), min(l.due, o.now+time.Duration(h)+o.linger)
 	if len(l.frame) >= fullFrameBytes {
 		l.full, l.frame, l.due = append(l.full, l.frame), nil, o.now
 	}

@@ -27,6 +27,11 @@ const (
 	slotBytes = 4 * jury.FullProposalBytes
 	// stalledShare cuts a turn further while no editions come, since then every member has everything to prove.
 	stalledShare = 8
+	// firstTurns has only one member in so many prove an item at its first chance. A listing takes
+	// several turns to come back, and everyone whose turn fell meanwhile would check the same reports.
+	firstTurns = 4
+	// behindAt is how many proofs, sent a whole round of turns ago and still not listed, show that the jury is behind.
+	behindAt = 3
 	// urgentReports bounds a first listing's proof, which every editor gets. The count can follow.
 	urgentReports = 16
 	// urgentLanes and againLanes are for what is urgent, and for what one lane did not get through.
@@ -46,6 +51,7 @@ type Prover struct {
 
 type watch struct {
 	since, grew time.Duration
+	passed      bool // this member has let one turn go by
 	sent        bool
 }
 
@@ -98,6 +104,7 @@ type candidate struct {
 
 // candidates returns what may be worth proving, without checking any evidence.
 func (p *Prover) candidates() (all []candidate) {
+	unanswered := 0
 	for item, w := range p.watched {
 		c := candidate{item: item, holders: p.Tally.Claimed(item)}
 		if best, ok := proof.Reckon(p.View, item, c.holders, func(int) bool { return true }); ok {
@@ -111,10 +118,19 @@ func (p *Prover) candidates() (all []candidate) {
 		case p.Wide() && p.early(item, w, len(c.holders), settled):
 		case p.counted(item):
 			delete(p.watched, item)
-		case c.news == proof.Urgent || settled:
+		case c.news != proof.Urgent && !settled:
+		case !p.Sampled() && !w.passed && p.Random.IntN(firstTurns) != 0:
+			w.passed = true
+		default:
 			c.weight = p.load.Weight(c.holders, p.Threshold, c.news == proof.Urgent)
 			all = append(all, c)
+			if w.sent {
+				unanswered++
+			}
 		}
+	}
+	if unanswered >= behindAt {
+		p.BehindUntil = p.Now.Mono + time.Duration(p.Layout.Lanes()+1)*jury.SlotLength // The next turn will tell.
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
 		return cmp.Or(a.weight-b.weight, cmp.Compare(a.item, b.item))

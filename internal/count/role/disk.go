@@ -40,6 +40,7 @@ type Disk struct {
 	appended, syncing, durable Mark
 	wanted                     Mark
 	unsyncedBytes              int
+	took, taking               time.Duration
 	restUntil                  time.Duration
 	busy                       bool
 	err                        error
@@ -103,9 +104,17 @@ func (d *Disk) StartSync(now time.Duration) bool {
 	return true
 }
 
+// Lag returns how long the last sync took, or the one in progress if that is longer. Call it at each tick.
+func (d *Disk) Lag(now time.Duration) time.Duration {
+	if d.busy {
+		d.taking = now - (d.restUntil - syncGap)
+	}
+	return max(d.took, d.taking)
+}
+
 // EndSync takes the result of a sync.
 func (d *Disk) EndSync(err error) {
-	d.busy = false
+	d.busy, d.took, d.taking = false, d.taking, 0
 	if d.err == nil {
 		d.err = err
 	}

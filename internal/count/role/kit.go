@@ -34,10 +34,12 @@ type Kit struct {
 	Strain time.Duration
 	// EditedAt is when the newest edition came.
 	EditedAt time.Duration
+	// BehindUntil is until when the jury is taken to have more proofs than it can certify.
+	BehindUntil time.Duration
 	// Counters are for operators; nothing depends on them.
 	Counters map[string]uint64
 
-	measuredAt time.Duration
+	measuredAt, diskLag time.Duration
 }
 
 // KeyAt returns the key that an epoch's roster names for this peer, or nil if it has none.
@@ -54,7 +56,7 @@ func (k *Kit) KeyAt(epoch uint64) *sig.PrivateKey {
 // BundleEvery is how long a member gathers reports. It sets the pace of all that
 // is durable: longer costs fewer signatures, and makes `saved` later.
 func (k *Kit) BundleEvery() time.Duration {
-	return min(max(k.Genesis.Epoch/6, 500*time.Millisecond), 4*time.Second)
+	return min(max(k.Genesis.Epoch/5, 500*time.Millisecond), 4*time.Second)
 }
 
 // farLag is a round trip across the world, with a tick at each end.
@@ -67,6 +69,8 @@ const mostStrain, strainHalfLife = 2500 * time.Millisecond, 2 * time.Second
 func (k *Kit) MeasureStrain() {
 	faded := float64(k.Strain) * math.Exp2(-float64(k.Now.Mono-k.measuredAt)/float64(strainHalfLife))
 	k.Strain, k.measuredAt = min(max(time.Duration(faded).Truncate(time.Millisecond), k.Office.Lag()-farLag), mostStrain), k.Now.Mono
+	k.Office.Linger(k.Strain / 2)
+	k.diskLag = min(max(0, k.Disk.Lag(k.Now.Mono)-farLag), 4*mostStrain)
 }
 
 // Strained says whether silence is more likely to be overload than a liar or a fault.
@@ -83,13 +87,26 @@ func (k *Kit) Stretch(timeout time.Duration, trips int) time.Duration {
 	return timeout + time.Duration(trips)*k.Strain
 }
 
+// AwaitSyncs is Stretch for what also waits for others' disks. When this peer's
+// own is slow, others on the same machine or storage are likely to be too.
+func (k *Kit) AwaitSyncs(timeout time.Duration, trips int) time.Duration {
+	return k.Stretch(timeout, trips) + 4*k.diskLag
+}
+
+// Overloaded says whether the peer should push back on its relay. Slow links are one
+// sign. But on a busy machine the jurors run short first, while most links are still
+// nearly well, so proofs that go unanswered are another.
+func (k *Kit) Overloaded() bool {
+	return k.Strain > 2*farLag || k.Strain > 0 && k.Now.Mono < k.BehindUntil
+}
+
 // Stalled says whether editions have stopped coming.
 func (k *Kit) Stalled() bool { return k.Now.Mono-k.EditedAt > 3*time.Second }
 
 // Ration returns how many of so many bytes may go toward the jury. If the jury is
 // behind, more proofs only put it further behind, while a few get it going again.
 func (k *Kit) Ration(bytes int) int {
-	const step, least = 100 * time.Millisecond, 16
+	const step, least = 400 * time.Millisecond, 16
 	if k.Stalled() {
 		return bytes / least
 	}

@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// spotters is how many an item has. With a third lying, about 3 tips in 1,000 meet a liar on every lane.
-	spotters = 10
+	// spotters is how many an item has. With a third lying, about one tip in 100 meets a liar on every lane.
+	spotters = 8
 	// maxStrain is where tips stop: they are the first load to shed.
 	maxStrain = 500 * time.Millisecond
 	// generations of half an epoch each keep a tip for the whole span of promise 1.

@@ -5,6 +5,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -34,12 +35,34 @@ func withTrace(cmd *cobra.Command, path string, use func(*trace.Reader) error) e
 		}
 		defer file.Close()
 		in = file
+	} else {
+		spool, err := spool(in)
+		if err != nil {
+			return fmt.Errorf("keeping the trace in a temporary file: %w", err)
+		}
+		defer spool.Close()
+		in = spool
 	}
 	lines, err := trace.NewReader(in)
 	if err != nil {
 		return err
 	}
 	return use(lines)
+}
+
+// spool copies a pipe to a file that goes when it is closed. Among a thousand busy
+// nodes, the program that writes the trace would get too little CPU to keep up.
+func spool(in io.Reader) (*os.File, error) {
+	file, err := os.CreateTemp("", "tallylab-trace-")
+	if err != nil {
+		return nil, err
+	}
+	_, err = io.Copy(file, in)
+	_, seekErr := file.Seek(0, io.SeekStart)
+	if err = errors.Join(err, seekErr, os.Remove(file.Name())); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // progress returns a function that prints each stage of a run, with the time taken so far.

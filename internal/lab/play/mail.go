@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	postEvery     = 100 * time.Millisecond // a node syncs no more often
+	postEvery     = 200 * time.Millisecond // a node syncs no more often
 	retryAfter    = 300 * time.Millisecond
 	maxPostItems  = 500
 	maxOpenPosts  = 8 // to one node; beyond that its mail waits for an answer

@@ -151,6 +151,9 @@ func (l *Log) Sync() error {
 	return nil
 }
 
+// keptBufferBytes is the largest buffer that is used again after a sync.
+const keptBufferBytes = 128 << 10
+
 func (l *Log) flush(s *segment) error {
 	l.mu.Lock()
 	batch := s.pending // Append only adds to it, so these bytes hold still.
@@ -175,7 +178,11 @@ func (l *Log) flush(s *segment) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s.synced += int64(len(batch))
-	s.pending = bytes.Clone(s.pending[len(batch):])
+	if rest := s.pending[len(batch):]; cap(s.pending) <= keptBufferBytes {
+		s.pending = s.pending[:copy(s.pending, rest)]
+	} else {
+		s.pending = bytes.Clone(rest)
+	}
 	return nil
 }
 
