@@ -120,14 +120,14 @@ func (o *Outbox) sample(r *report, queue *[]*report) {
 // Pending returns the number of reports that are sampled and not saved.
 func (o *Outbox) Pending() int { return o.pending }
 
-// Tick sends what is due. Once the epoch is over for all its evidence, only saved reports are looked after.
+// Tick sends what is due. Once no jury would hear of the epoch, only saved reports are looked after.
 func (o *Outbox) Tick(current uint64) {
 	elapsed := min(o.Now.Mono-o.ticked, time.Second).Seconds()
 	o.ticked = o.Now.Mono
 	if !o.InTouch && o.Now.Mono < startPatience {
 		return
 	}
-	if current < o.Epoch+uint64(o.Genesis.Hold) {
+	if current <= o.Epoch+uint64(o.Genesis.Hold) {
 		o.answerCalls()
 		o.expire()
 		o.sendQueues(elapsed)
@@ -222,6 +222,15 @@ func (o *Outbox) send(r *report) (copies int) {
 		lanes, kind := o.lanes(r, attempt, committee, way)
 		for _, lane := range lanes {
 			o.pack(parcelKey{committee, lane, kind}, r)
+		}
+		if attempt == 0 && r.missed&1 != 0 && r.tries > 1 {
+			// Its time is running out. Spare copies cost the committee nothing once one has come.
+			for _, lane := range o.Router.Pick(o.Random, committee, retryLanes*int(r.tries)) {
+				if !slices.Contains(lanes, lane) {
+					o.pack(parcelKey{committee, lane, spare}, r)
+					copies++
+				}
+			}
 		}
 		r.changes[attempt], copies = way.changes+1, copies+len(lanes)
 		if !way.short && int(r.tries) < 2+attempt {

@@ -16,7 +16,7 @@ import (
 const (
 	// leastGather is how long an urgent proof may wait so that editions do not follow
 	// each other in every slot: each costs every peer a certificate.
-	leastGather = 500 * time.Millisecond
+	leastGather = 300 * time.Millisecond
 	// quietLimit is after how long an edition is made even if it is empty, so that peers can tell quiet from cut off.
 	quietLimit = 1500 * time.Millisecond
 	// inFlight is how long others' proposal is given to be certified. An item is held

@@ -55,7 +55,7 @@ func (e *Editor) due() (due []*pending, waited time.Duration) {
 			e.drop(p)
 		}
 	}
-	for _, p := range slices.AppendSeq(e.offered, maps.Values(e.urgent)) {
+	for _, p := range slices.AppendSeq(slices.Clone(e.offered), maps.Values(e.urgent)) {
 		switch {
 		case newsOf(e.views, p.entry) == proof.None:
 		case !e.awaited(p.entry):
@@ -81,10 +81,13 @@ func (e *Editor) propose(slot uint32) {
 		return
 	}
 	due, waited := e.due()
-	e.offered, e.offeredTotal = nil, 0
-	clear(e.offeredBytes)
-	clear(e.vetted)
-	if !e.worth(slot, waited) {
+	worth := e.worth(slot, waited)
+	if worth || waited < 0 { // Otherwise they wait for this editor's next slot: no other has them.
+		e.offered, e.offeredTotal = nil, 0
+		clear(e.offeredBytes)
+		clear(e.vetted)
+	}
+	if !worth {
 		return
 	}
 	var body []byte

@@ -29,7 +29,7 @@ const (
 	stalledShare = 8
 	// firstTurns has only one member in so many prove an item at its first chance. A listing takes
 	// several turns to come back, and everyone whose turn fell meanwhile would check the same reports.
-	firstTurns = 4
+	firstTurns = 3
 	// behindAt is how many proofs, sent a whole round of turns ago and still not listed, show that the jury is behind.
 	behindAt = 3
 	// urgentReports bounds a first listing's proof, which every editor gets. The count can follow.
