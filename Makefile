@@ -48,12 +48,12 @@ bench: build ## Play $WORKLOAD on eight real nodes a core, and print the summary
 	bin/tallylab trace $(WORKLOAD) --nodes $(NODES) --seed $(SEED) | bin/tallylab run -
 
 # A run is named by its peers and its focus: make scale SCALE=10000-whole
-SCALE ?= 10000-whole 10000-courts 10000-margins 400000-whole 400000-courts 400000-margins
+SCALE ?= 10000-whole 10000-courts 400000-whole 400000-courts 400000-margins
 scale-whole   := --slice 6
 scale-courts  := --slice 16 --epochs 2 --epoch 60s --items 10000
-scale-margins := --slice 16 --epochs 2
+scale-margins := --slice 16 --epochs 2 --epoch 150s --items 25000
 
-scale: build ## Simulate up to 400,000 peers, and redraw docs/scale/: about an hour on 8 cores, in 24 GiB
+scale: build ## Simulate up to 400,000 peers, and redraw docs/scale/: about 40 minutes on 8 cores, in 24 GiB
 	$(foreach run,$(SCALE),$(call simulate,$(run),$(subst -, ,$(run))) || broken=1;) \
 	bin/tallylab sim plot docs/scale docs/scale/*.json && test -z "$$broken"
 

@@ -52,7 +52,7 @@ func sizeOf(r *scale.Result, all []*scale.Result) size {
 	for _, run := range all {
 		for _, epoch := range run.Loads {
 			for role, l := range epoch.ByRole {
-				if run == r || run.Peers == r.Peers && run.Focus == scale.Courts && role.Judges() {
+				if run == r && !role.Judges() || run.Peers == r.Peers && run.Focus == scale.Courts && role.Judges() {
 					s.loads[role] = s.loads[role].Most(l)
 				}
 			}
