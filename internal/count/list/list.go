@@ -107,16 +107,24 @@ func (l *List) Len() int {
 }
 
 // Page returns the first entries whose items come after the given one ("" for the start).
+//
+// It scans the whole list, but gathers little more than a page: once it has two
+// pages' worth, nothing beyond the first of them can matter.
 func (l *List) Page(after evidence.Item, limit int) []Entry {
 	var page []Entry
+	var last evidence.Item // "" until a page's worth is known
 	l.mu.RLock()
 	for _, c := range l.epochs {
 		for item := range c.of {
-			if item <= after {
+			if item <= after || last != "" && item > last {
 				continue
 			}
 			if e, _ := l.best(item, 0); e.CountedIn == c.epoch {
 				page = append(page, e)
+			}
+			if len(page)/2 > limit {
+				slices.SortFunc(page, byItem)
+				page, last = page[:limit], page[limit].Item
 			}
 		}
 	}

@@ -76,3 +76,17 @@ func TestPagesAndLostChanges(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkAllPages reads a list of four 5-minute epochs at 1,000 peers.
+func BenchmarkAllPages(b *testing.B) {
+	const items, pageSize = 160_000, 5_000
+	l := list.New()
+	for i := range items {
+		l.Add(entry(i, 4, uint64(1+i%4)))
+	}
+	for b.Loop() {
+		for page := l.Page("", pageSize); len(page) > 0; {
+			page = l.Page(page[len(page)-1].Item, pageSize)
+		}
+	}
+}
