@@ -43,7 +43,7 @@ the other differences are the machine's noise.
 gnark-crypto does not multiply in constant time. A keeper signs once an epoch and sends on its next
 tick, which leaves little to time, but it is a weakness on a machine shared with an attacker.
 
-## The protocol (`internal/network/keeper`)
+## The protocol (`internal/count/keeper`)
 
 - A keeper signs epoch e a quarter of an epoch before it begins, or 3 s if that is less, so that
   nothing waits for the value. It does so only if its monotonic clock agrees that the time has

@@ -24,6 +24,8 @@ const (
 	inFlight = 900 * time.Millisecond
 	// ballotTimeout ends the wait for votes.
 	ballotTimeout = 4 * time.Second
+	// loudBytes bounds the loud proofs in a proposal, and those that an editor takes in a second.
+	loudBytes = 8 << 10
 	// maxPendingBytes bounds the urgent proofs that wait, and the others.
 	maxPendingBytes = 8 << 20
 )
@@ -42,7 +44,8 @@ type Editor struct {
 	offeredTotal int
 	vetted       map[subject]proof.Entry
 	load         proof.Load
-	intake       post.Meter[bool] // by urgency
+	trickle      post.Meter[struct{}] // of loud proofs
+	intake       post.Meter[bool]     // by urgency
 	convicted    map[roster.ID]bool
 
 	flying      map[subject]flight
@@ -86,6 +89,7 @@ func newEditor(r *Juror, publish func(*wire.Notice)) *Editor {
 	return &Editor{
 		Juror: r, publish: publish, slot: r.Slot(r.Now.Wall), proposedFor: -2, certifiedAt: -quietLimit,
 		urgent: map[subject]*pending{}, offeredBytes: map[post.Flow]int{}, vetted: map[subject]proof.Entry{}, load: proof.Load{},
+		trickle:   post.Meter[struct{}]{PerSecond: loudBytes},
 		convicted: map[roster.ID]bool{}, flying: map[subject]flight{}, ballots: map[uint32]*ballot{}, referred: map[uint32]bool{},
 	}
 }
@@ -142,6 +146,9 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 		s := subject{p.Item, p.CountedIn}
 		old := e.urgent[s]
 		if p.urgent = true; !e.stillUrgent(p) || old != nil && !e.replaces(p, old) {
+			continue
+		}
+		if e.loud(p) && !e.trickle.Allow(e.Now.Mono, struct{}{}, p.Size()) {
 			continue
 		}
 		if !e.sound(p.Proof) {

@@ -48,6 +48,7 @@ type Juror struct {
 	views    func(epoch uint64) *role.View
 	recent   map[pull.ID]heard
 	answered map[uint32]bool // by slot
+	judged   proof.Load      // of the claims that this juror has checked
 	unjudged []hearing
 	// forgers are the editors that have proposed false evidence. Checking it is dear, so each gets to do it once.
 	forgers map[uint32]bool
@@ -65,7 +66,7 @@ type heard struct {
 func NewJuror(j *Jury, views func(epoch uint64) *role.View, publish func(*wire.Notice)) *Juror {
 	r := &Juror{
 		Jury: j, views: views, recent: map[pull.ID]heard{}, answered: map[uint32]bool{}, forgers: map[uint32]bool{},
-		seed: maphash.MakeSeed(), known: map[uint64]struct{}{},
+		judged: proof.Load{}, seed: maphash.MakeSeed(), known: map[uint64]struct{}{},
 	}
 	r.Proposals = gossip.New(j.View, j.ProposalTopic(), r)
 	if len(j.Panels) > 0 {
@@ -120,7 +121,7 @@ func (r *Juror) read(n *wire.Notice) (hearing, bool) {
 	if err != nil || len(proofs) > MaxEntries || len(proofs) > 1 && len(n.Body) > r.fullBytes() {
 		return hearing{}, false
 	}
-	h, seen, waste := hearing{proposal: n, proofs: proofs}, map[subject]bool{}, 0
+	h, seen, waste, loud := hearing{proposal: n, proofs: proofs}, map[subject]bool{}, 0, 0
 	for _, p := range proofs {
 		e, ok := r.entry(p)
 		if !ok || seen[subject{p.Item, p.CountedIn}] {
@@ -128,6 +129,9 @@ func (r *Juror) read(n *wire.Notice) (hearing, bool) {
 		}
 		if e.News(r.views(p.CountedIn)) == proof.None {
 			waste += p.Size()
+		}
+		if r.judged.Loud(p.Item, p.Holders(), proof.LoudAt(r.Genesis.Epoch)) {
+			loud += p.Size()
 		}
 		h.entries, seen[subject{p.Item, p.CountedIn}] = append(h.entries, e), true
 	}
@@ -137,7 +141,7 @@ func (r *Juror) read(n *wire.Notice) (hearing, bool) {
 			r.forgers[n.Author] = true
 		}
 	}
-	return h, !r.forgers[n.Author] && waste <= max(wasteBytes, len(n.Body)/2)
+	return h, !r.forgers[n.Author] && waste <= max(wasteBytes, len(n.Body)/2) && (loud <= wasteBytes || len(proofs) == 1)
 }
 
 // Load returns a proposal that can still be certified.
@@ -165,6 +169,11 @@ func (r *Juror) judge(h hearing) (done bool) {
 	}
 	if r.sound(r.sample(h.proofs)...) && len(h.entries) <= maxFoundEntries {
 		r.vote(h.proposal, h.entries)
+		for _, p := range h.proofs {
+			if p.Item.Scheme() == evidence.Claim {
+				r.judged.Add(p.Holders()...)
+			}
+		}
 	} else {
 		r.forgers[h.proposal.Author] = true
 		r.Counters["proposals_refused"]++

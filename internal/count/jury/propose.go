@@ -45,6 +45,12 @@ func (e *Editor) wants(entry proof.Entry) bool {
 	return !e.awaited(entry) && newsOf(e.views, entry) != proof.None
 }
 
+// loud is stricter than jurors are, who have not all seen the same proposals.
+func (e *Editor) loud(p *pending) bool {
+	holders, limit := p.Holders(), proof.LoudAt(e.Genesis.Epoch)
+	return e.judged.Loud(p.Item, holders, limit/2) || e.load.Loud(p.Item, holders, 2*limit)
+}
+
 // due returns the proofs that are still news, and for how long the oldest of them has
 // waited, or -1. Those on their way to being certified do not count as waiting. The
 // urgent ones among them still ride along, since their editor may be lying.
@@ -92,7 +98,7 @@ func (e *Editor) propose(slot uint32) {
 	}
 	var body []byte
 	var entries []proof.Entry
-	chosen := map[subject]bool{}
+	chosen, loud := map[subject]bool{}, 0
 	for _, p := range e.rank(due) {
 		s := subject{p.Item, p.CountedIn}
 		if len(entries) == MaxEntries {
@@ -100,6 +106,11 @@ func (e *Editor) propose(slot uint32) {
 		}
 		if chosen[s] || len(entries) > 0 && len(body)+p.Size() > e.Ration(e.fullBytes()) {
 			continue
+		}
+		if e.loud(p) {
+			if loud += p.Size(); loud > loudBytes && len(entries) > 0 {
+				continue
+			}
 		}
 		if !p.urgent {
 			if e.Router.Closed(p.flow) || !e.sound(p.Proof) {

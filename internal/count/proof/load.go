@@ -3,7 +3,9 @@ package proof
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -24,6 +26,18 @@ func (l Load) Quietest(holders []roster.ID, n int) []roster.ID {
 	holders = slices.Clone(holders)
 	slices.SortFunc(holders, func(a, b roster.ID) int { return cmp.Or(l[a]-l[b], cmp.Compare(a, b)) })
 	return holders[:min(n, len(holders))]
+}
+
+// loudPerSecond is about ten times as often as an average relay is in a proof.
+const loudPerSecond = 15
+
+// LoudAt returns the load in one epoch, over all committees, from which a holder is loud.
+func LoudAt(epoch time.Duration) int { return int(loudPerSecond * epoch.Seconds()) }
+
+// Loud says whether an item rests only on the word of holders whose load is over a limit.
+// Such items get a trickle of everyone's time, since liars can make as many as they like.
+func (l Load) Loud(item evidence.Item, holders []roster.ID, limit int) bool {
+	return item.Scheme() == evidence.Claim && !slices.ContainsFunc(holders, func(h roster.ID) bool { return l[h] <= limit })
 }
 
 // growthWeight puts growth behind what is urgent, but not behind a flood of it.

@@ -32,6 +32,8 @@ const (
 	firstTurns = 3
 	// behindAt is how many proofs, sent a whole round of turns ago and still not listed, show that the jury is behind.
 	behindAt = 3
+	// loudPerTurn bounds the loud items that a member proves in one turn.
+	loudPerTurn = 2
 	// urgentReports bounds a first listing's proof, which every editor gets. The count can follow.
 	urgentReports = 16
 	// urgentLanes and againLanes are for what is urgent, and for what one lane did not get through.
@@ -147,15 +149,25 @@ func allowance(j *jury.Jury) int {
 	return min(turnBytes, slotBytes/j.Layout.Committees())
 }
 
+// loud allows for chance, since a committee sees only a part of each holder's items.
+func (p *Prover) loud(c candidate) bool {
+	return p.load.Loud(c.item, c.holders, 4*proof.LoudAt(p.Genesis.Epoch)/p.Layout.Committees()+8)
+}
+
 func (p *Prover) turn(j *jury.Jury) {
 	var urgent, first, again []byte
-	referred, budget := 0, p.Ration(allowance(j))
+	referred, loud, budget := 0, 0, p.Ration(allowance(j))
 	if p.Stalled() {
 		budget /= stalledShare
 	}
 	for _, c := range p.candidates() {
 		if referred+len(urgent)+len(first)+againLanes*len(again) >= budget {
 			break
+		}
+		if p.loud(c) {
+			if loud++; loud > loudPerTurn {
+				continue
+			}
 		}
 		made, w := p.prove(c), p.watched[c.item]
 		news := proof.None

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/count/keeper"
 	"tallyfold.org/tallyfold/internal/count/pull"
 	"tallyfold.org/tallyfold/internal/lab/trace"
-	"tallyfold.org/tallyfold/internal/network/keeper"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/peer"
 	"tallyfold.org/tallyfold/internal/wire"

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/count/counttest"
+	"tallyfold.org/tallyfold/internal/count/keeper"
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/network/beacon"
-	"tallyfold.org/tallyfold/internal/network/keeper"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
