@@ -39,12 +39,12 @@ once. A liar could use that to scatter an item's holders over three committees, 
 So a report is not finished when it is saved, but when its *own* committee has also named a bundle
 for it, and that bundle is probed like any other.
 
-## What we did not take
+## Checking all eleven
 
-Checking three of the eleven signatures, and the rest only when a client asks, would save about
-1 ms/s of 20. A liar could then keep a few reports unsaved until someone looked. We kept the full check.
+We first refused to check only some of the signatures, since by arithmetic it saved 1 ms/s of 20. On a
+full machine they were 9% of a node's CPU, and we changed our minds: see [checking-less](checking-less.md).
 
 ## What it costs
 
-Time. A bundle gathers for a sixth of an epoch, at most 4 s, and each hop may wait a second for
+Time. A bundle gathers for a fifth of an epoch, at most 4 s, and each hop may wait a second for
 company. That is fine for `saved`, whose target is 30 s, and it was most of the baseline's time to flag.
