@@ -42,7 +42,8 @@ is live. We did not use a memory limit: a large relay that outgrew it would spen
 One thread is 9% cheaper than two, but then a lookup waits for any tick in progress. Ticks took about
 2% of the time in a profile, so we expect that to show at the 99th percentile. **We could not measure
 it**: on that busy machine every setting had a median of 0.5 ms and a p99 of 4 to 5.5 ms at the client.
-We kept two threads. `GOMAXPROCS=1` is there for whoever is shorter of CPU than of patience.
+We kept two threads at first, and went to one when 1,000 nodes did not fit a machine
+([checking-less](checking-less.md)). `GOMAXPROCS=2` is there for whoever is shorter of patience than of CPU.
 
 In the same profile (117 samples) the API took 15% of a node's CPU, the check of each stamp included,
 and syncing the log, five times a second, 12%.
