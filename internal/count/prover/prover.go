@@ -121,7 +121,7 @@ func (p *Prover) candidates() (all []candidate) {
 		case p.counted(item):
 			delete(p.watched, item)
 		case c.news != proof.Urgent && !settled:
-		case !p.Sampled() && !w.passed && p.Random.IntN(firstTurns) != 0:
+		case !p.Sampled() && !w.passed && p.Draw('p', uint64(p.Self), string(item))%firstTurns != 0:
 			w.passed = true
 		default:
 			c.weight = p.load.Weight(c.holders, p.Threshold, c.news == proof.Urgent)
