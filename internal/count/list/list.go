@@ -20,7 +20,8 @@ type Entry struct {
 	CountedIn uint64
 }
 
-// maxChanges is how far a reader of Changes may fall behind.
+// maxChanges is how far a reader of Changes may fall behind, not counting an expiry:
+// that drops a whole epoch's entries at once, and would send every reader back to the start.
 const maxChanges = 1 << 13
 
 // List holds entries until they expire.
@@ -31,8 +32,10 @@ type List struct {
 	epochs  []counts // ascending
 	oldest  uint64
 	items   int
-	changes []Entry // a ring
+	changes []Entry // the last is just before cursor
 	cursor  uint64
+	// expired is how many changes the last expiry made, and expiredAt the cursor after them.
+	expired, expiredAt uint64
 }
 
 type counts struct {
@@ -83,9 +86,12 @@ func (l *List) Expire(before uint64) {
 			}
 		}
 		slices.SortFunc(changes, byItem)
-		for _, e := range changes {
-			l.changed(e)
+		l.changes, l.cursor = append(l.changes, changes...), l.cursor+uint64(len(changes))
+		if l.cursor-uint64(len(changes)) != l.expiredAt {
+			l.expired = 0
 		}
+		l.expired, l.expiredAt = l.expired+uint64(len(changes)), l.cursor
+		l.trim()
 	}
 }
 
@@ -145,15 +151,12 @@ func (l *List) Cursor() uint64 {
 func (l *List) Changes(cursor uint64, limit int) (changes []Entry, next uint64, ok bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	if cursor > l.cursor || l.cursor-cursor > maxChanges {
+	if cursor > l.cursor || l.cursor-cursor > l.kept() {
 		return nil, l.cursor, false
 	}
-	changes = make([]Entry, min(uint64(limit), l.cursor-cursor))
-	for i := range changes {
-		changes[i] = l.changes[cursor%maxChanges]
-		cursor++
-	}
-	return changes, cursor, true
+	changes = l.changes[uint64(len(l.changes))-(l.cursor-cursor):]
+	changes = slices.Clone(changes[:min(limit, len(changes))])
+	return changes, cursor + uint64(len(changes)), true
 }
 
 func (l *List) best(item evidence.Item, since uint64) (Entry, bool) {
@@ -175,12 +178,24 @@ func (l *List) countsOf(epoch uint64) map[evidence.Item]uint32 {
 }
 
 func (l *List) changed(e Entry) {
-	if len(l.changes) < maxChanges {
-		l.changes = append(l.changes, e)
-	} else {
-		l.changes[l.cursor%maxChanges] = e
-	}
+	l.changes = append(l.changes, e)
 	l.cursor++
+	l.trim()
+}
+
+// kept returns how many of the latest changes can be read.
+func (l *List) kept() uint64 {
+	limit := uint64(maxChanges)
+	if l.cursor-l.expiredAt < maxChanges/2 {
+		limit += l.expired
+	}
+	return min(limit, uint64(len(l.changes)))
+}
+
+func (l *List) trim() {
+	if old := uint64(len(l.changes)) - l.kept(); old > maxChanges/8 {
+		l.changes = append(make([]Entry, 0, l.kept()+maxChanges/8+1), l.changes[old:]...)
+	}
 }
 
 func byItem(a, b Entry) int { return cmp.Compare(a.Item, b.Item) }

@@ -90,3 +90,17 @@ func BenchmarkAllPages(b *testing.B) {
 		}
 	}
 }
+
+func TestAReaderFollowsAnExpiryOfAnySize(t *testing.T) {
+	const items = 30_000
+	l := list.New()
+	for n := range items {
+		l.Add(list.Entry{Item: counttest.Item(n), Count: 4, CountedIn: 1})
+	}
+	cursor := l.Cursor() - 10
+	l.Expire(2)
+	l.Add(list.Entry{Item: counttest.Item(0), Count: 4, CountedIn: 2})
+	if changes, next, ok := l.Changes(cursor, 2*items); !ok || len(changes) != 10+items+1 || next != l.Cursor() {
+		t.Fatalf("%d changes up to %d of %d; kept: %v", len(changes), next, l.Cursor(), ok)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -31,6 +32,8 @@ type Mesh struct {
 
 	mu         sync.Mutex
 	accepting  bool
+	key        sig.PublicKey
+	renewing   []roster.ID // those whose links may still rest on our former key
 	neighbours map[roster.ID]*neighbour
 	unsettled  map[roster.ID]*neighbour // those with a dial or a challenge to see to
 	due        []*neighbour             // those to read and flush in the next Poll
@@ -77,6 +80,10 @@ func (m *Mesh) SetIdentity(id roster.ID, key *sig.PrivateKey) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	next := *m.credentials.Load()
+	if next.certificate != nil && m.key != key.Public() {
+		m.renewing = slices.Collect(maps.Keys(m.neighbours))
+	}
+	m.key = key.Public()
 	next.self, next.certificate = id, selfSigned(key.Std())
 	m.credentials.Store(&next)
 }
@@ -132,6 +139,18 @@ func (m *Mesh) Poll(handle func(Event)) {
 	}
 }
 
+// renewOne ends one link that was made with our former key. Neighbours will stop accepting
+// that key, all at the same moment, and a node with no links is stale.
+func (m *Mesh) renewOne() {
+	if len(m.renewing) == 0 {
+		return
+	}
+	if n := m.neighbours[m.renewing[0]]; n != nil && n.conn != nil {
+		m.drop(n, errReset)
+	}
+	m.renewing = m.renewing[1:]
+}
+
 func (m *Mesh) advance() []Event {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -143,6 +162,7 @@ func (m *Mesh) advance() []Event {
 		m.workers.Go(m.accept)
 	}
 	m.serveDue()
+	m.renewOne()
 	now := time.Now()
 	for range len(m.arrivals) {
 		m.welcome(<-m.arrivals, now)
