@@ -29,6 +29,13 @@ wrong. In the order in which they came up:
 | [overload](overload.md) | why the network stayed down after a peak |
 | [checking-less](checking-less.md) | the jury's CPU |
 | [memory](memory.md) | five-minute epochs |
+| [many-machines](many-machines.md) | three sites, cuts and power loss |
+
+| 400,000 peers | |
+|---|---|
+| [proofs](proofs.md) | panels, and why not succinct proofs |
+| [sampling](sampling.md) | one rate or two |
+| [long-lanes](long-lanes.md) | routes of three hops |
 | [many-machines](many-machines.md) | three sites, lost power, and the backlog after a cut |
 
 | 400,000 peers | |
