@@ -63,6 +63,10 @@ machines were missing. `tallylab check` now refuses such a set. The whole set ga
 | The roster test waits for `saved` until half an epoch after the holder stops sending; it had asked once, 3 to 5.4 s after the epoch | The test was wrong: no promise sets that time, and a holder is meant to go on for `hold` epochs. Every report must still be saved, and be in the tally by the old deadline. Its new check of receipts counted a member twice; we made it count members |
 | The roster test does not ask for a tally at a peer that leaves two epochs later | The test was wrong: asked at 0.5 to 0.9 of a 6 s epoch, a tally of up to 3 s ends after that peer has left. The same tallies are asked of others, and the leaver's standing is still watched. Nothing tests a leaver's tallies in its last epoch |
 | The fuzzer's recording went from 100 ticks to 140 | As strict. It is a fixture, with no fault and no deadline: a probe waits for up to four bundles' time, and bundles had been made slower on purpose. The demand that every kind of message has a seed is unchanged, the one bound on bytes now covers more ticks, and the fuzzer's one byte still reaches every tick |
+| A resumed lab reads the trace up to the present before it starts its nodes (`9d75c81`) | As strict. It leaves out only deliveries to other machines, which the player ignored anyway; times still run from the trace's offers. The seconds of reading now lengthen the recorded outage, and no longer hold back running nodes' mail. The first run's miss stays on record |
+| A piped trace is copied to a temporary file first (`dcfeca3`) | As strict: the same bytes, and a slow writer can no longer thin the load. It needs the trace's size in the temporary folder, and nothing plays until the pipe closes |
+| A mail queue posts every 200 ms; it was 100 (`dcfeca3`) | As strict for the promises: the same deliveries, which fall due when accepted. Not neutral for costs. A busy node gets half as many requests, so **some of that commit's saving in CPU is the lab's**, and commits on either side of it do not compare like for like. The extra wait, up to 0.1 s, counts in `flag_s` and not in `saved_s` |
+| Every machine but the first asks for a tenth as many tallies (`8f364dd`) | Each answer is judged as before, and a run on one machine is unchanged. But it is less: 21 machines ask 3 times a second, not 21, so `once` has about a seventh of the sampled cases and committees an easier time. We accept it, since that is still three times what one machine asks of the same network. No run shows that 21 a second can be borne |
 
 ## Hardships
 
@@ -92,3 +96,18 @@ What these tests do not show:
   quotas, are not played, nor is a network large enough for an even share of a quota to be small.
 - At 12 peers the order of proofs does not decide the result: with it reversed the test still passed,
   also with 40,000 shared claims an epoch. The bug that it does catch is a list that fills up.
+
+### Two planted bugs got away
+
+After later changes to the protocol, two of these tests passed with their bugs planted. Both times the test was at fault.
+
+**The wiped signers.** It wiped the signers of one report. A holder's first report may go on several lanes, and
+the one that the test now chose was counted with no resend at all. We wiped for each of 11 candidates in turn:
+with the bug, 4 were lost, all among the 6 that one honest member had signed. The test now makes a run for each
+of the 8 with the fewest honest signers. The old choice is the first of them.
+
+**The full list.** Since loud holders' claims get only a trickle of the jury's time, a list of 1,000 filled so late
+that expiry made room within every real item's two epochs. Four epochs in place of two did not help, for the same
+reason. We kept the bug's cap, since a lower one is easier to catch. A third run, on `claim`, has 20 s epochs. All three have a
+further bare-threshold campaign every 2 s, and the new one fails unless 1,200 fakes are listed before the last of them. It had 1,398, and
+28 popular items, all listed. The run with 10 s epochs stays, for its faster flood and nearer deadline.

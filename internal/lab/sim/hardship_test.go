@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -150,18 +151,30 @@ func TestAReportThatOnlyLiarsSignedIsCounted(t *testing.T) {
 	needCases(t, "reports with liars' receipts alone", len(pursued(t, h)), 5)
 }
 
-// A first run finds the report that the fewest honest members signed. The
-// second is the same until it is saved, and then wipes them all, with others up to a third.
+// A first run finds the reports that the fewest honest members signed. One of them
+// alone would show little: another copy of it may have reached the rest by luck.
 func TestAReportOutlivesItsSignersDisks(t *testing.T) {
 	t.Parallel()
 	hs := newHardship(t, "steady", workload.Options{Nodes: 24, Epochs: 2, Rate: 1, Liars: new(1.0 / 3)})
 	hs.dropping()
 	h, _ := hs.run(t)
 	saved := slices.DeleteFunc(slices.Clone(h.Reports), func(r history.Report) bool {
-		return len(hs.honestSigners(r)) == 0 || r.Body.State != "saved" || r.Received > hs.header.Length() || slices.Contains(r.Body.Committee, r.Peer)
+		signers := len(hs.honestSigners(r))
+		return signers == 0 || signers > len(r.Body.Committee)/3 ||
+			r.Body.State != "saved" || r.Received > hs.header.Length() || slices.Contains(r.Body.Committee, r.Peer)
 	})
-	needCases(t, "saved reports to choose from", len(saved), 1)
-	target := slices.MinFunc(saved, func(a, b history.Report) int { return len(hs.honestSigners(a)) - len(hs.honestSigners(b)) })
+	needCases(t, "saved reports to choose from", len(saved), int(size(1, 4)))
+	slices.SortStableFunc(saved, func(a, b history.Report) int { return len(hs.honestSigners(a)) - len(hs.honestSigners(b)) })
+	for _, target := range saved[:min(len(saved), int(size(1, 8)))] {
+		t.Run(fmt.Sprint(target.Received), func(t *testing.T) {
+			t.Parallel()
+			(&hardship{header: hs.header, lines: slices.Clone(hs.lines)}).wipeSigners(t, target)
+		})
+	}
+}
+
+// wipeSigners runs as before until a report is saved, and then wipes its honest signers, with others up to a third.
+func (hs *hardship) wipeSigners(t *testing.T, target history.Report) {
 	wiped, third := hs.honestSigners(target), len(target.Body.Committee)/3
 	for _, member := range target.Body.Committee {
 		if len(wiped) < third && !hs.lies(member) && !slices.Contains(wiped, member) {
@@ -173,7 +186,7 @@ func TestAReportOutlivesItsSignersDisks(t *testing.T) {
 	}
 	hs.add(trace.Line{T: (target.Received + time.Millisecond).Seconds(), Fault: trace.Wipe, Peers: wiped})
 	hs.pursue = func(r history.Report) bool { return r.Received <= target.Received && !slices.Contains(wiped, r.Peer) }
-	h, _ = hs.run(t)
+	h, _ := hs.run(t)
 	reports := pursued(t, h)
 	needCases(t, "reports saved before the wipe", len(reports), 1)
 	if !slices.ContainsFunc(reports, func(r history.Report) bool { return r.Answer == target.Answer }) {
@@ -181,18 +194,51 @@ func TestAReportOutlivesItsSignersDisks(t *testing.T) {
 	}
 }
 
+// campaigns adds an item that only just has to be listed every other second, to the trace's end.
+func (hs *hardship) campaigns(random *rand.Rand) (added int) {
+	for at := 1.0; at < hs.header.Length().Seconds(); at, added = at+2, added+1 {
+		honest := slices.DeleteFunc(random.Perm(hs.header.Nodes), hs.lies)
+		popular := int(math.Ceil(hs.header.Popular * float64(len(honest))))
+		hs.add(trace.Line{T: at, Deliver: fmt.Sprintf("%032x", added), To: honest[:popular]})
+	}
+	return added
+}
+
+// listedFakes counts the items delivered to nobody that were listed while the trace still had campaigns to come.
+func (hs *hardship) listedFakes(h *history.History) int {
+	fakes := map[history.ItemID]bool{}
+	for _, l := range h.Lists {
+		for _, id := range l.Entries {
+			if l.Received < hs.header.Length()-2*time.Second {
+				fakes[h.Entries[id].Item] = true
+			}
+		}
+	}
+	for _, o := range h.Offers {
+		delete(fakes, o.Item)
+	}
+	return len(fakes)
+}
+
 // Liars flood with shared, distinct and aimed fakes, and bury half the
 // campaigns, while one relay gets 30 times the average relay's mail.
 func TestFloodsTakeNothingFromRealMail(t *testing.T) {
 	t.Parallel()
 	// True claims cost two signatures' work each, so that network is small, and all its liars share a flood.
+	// Their fakes are listed at a trickle, so it takes longer epochs for many to pile up well before any expires.
 	for _, tc := range []struct {
-		scheme string
-		nodes  uint64
-	}{{"stamp", size(12, 30)}, {"claim", 12}}[:size(1, 2)] {
-		t.Run(tc.scheme, func(t *testing.T) {
+		name, scheme string
+		nodes        uint64
+		epoch        time.Duration
+		fakes        int
+	}{
+		{"stamp", "stamp", size(12, 30), 10 * time.Second, 0},
+		{"claim", "claim", 12, 10 * time.Second, 1},
+		{"pile-up", "claim", 12, 20 * time.Second, 1200},
+	}[:size(1, 3)] {
+		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
-			hs := newHardship(t, "siege", workload.Options{Nodes: int(tc.nodes), Epochs: 2, Rate: 2, Scheme: tc.scheme})
+			hs := newHardship(t, "siege", workload.Options{Nodes: int(tc.nodes), Epoch: tc.epoch, Epochs: 2, Rate: 2, Scheme: tc.scheme})
 			flood := trace.Line{Attack: trace.Grind, Count: 10_000, By: hs.header.Liars[:len(hs.header.Liars)/3]}
 			if tc.scheme == "claim" {
 				hs.lines = slices.DeleteFunc(hs.lines, func(l trace.Line) bool { return l.Attack == trace.Flood })
@@ -208,11 +254,12 @@ func TestFloodsTakeNothingFromRealMail(t *testing.T) {
 			for i := range int(hs.header.Length().Seconds()) * perSecond {
 				hs.add(trace.Line{T: float64(i) / perSecond, Deliver: fmt.Sprintf("%016x%016x", random.Uint64(), i), To: []int{giant}})
 			}
+			campaigns := hs.campaigns(random)
 			hs.pursue = func(r history.Report) bool { return r.Peer == giant }
 
 			h, summary := hs.run(t)
-			needCases(t, "popular items", summary.Checked.Listed, 5)
-			t.Log(len(h.Entries), "entries were listed")
+			needCases(t, "popular items", summary.Checked.Listed, campaigns+5)
+			needCases(t, "listed fakes", hs.listedFakes(h), tc.fakes)
 			needCases(t, "of the large relay's reports", len(pursued(t, h)), 25)
 			for id, saved := range followed(h) {
 				if id.peer == giant && !saved {
