@@ -43,6 +43,13 @@ third of an epoch.
   before the machines ran short of CPU; we did not separate bait from the liars' other effects).
   Now such an item is no reason to propose, but rides along with any proposal that is made anyway.
 
+## Skipping bad editors did nothing
+
+A flood raises the time to flag by a few tenths of a second, and we took the cause to be lying editors'
+wasted slots. So we let an editor use its slot up to four early, when those before it had been silent
+or refused. In the simulator (`flood` and `silent`, 64 peers, three seeds each) p99 under `flood` was 2.84, 2.83 and 2.89 s
+without, and 2.74, 2.83 and 3.03 s with; `silent` was as flat, and bytes rose by up to 6%. We threw it away, uncommitted.
+
 ## The end of an epoch
 
 A new jury sits every epoch. Had the beacon come at the boundary, everything would have waited for
