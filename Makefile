@@ -51,7 +51,7 @@ bench: build ## Play $WORKLOAD on eight real nodes a core, and print the summary
 SCALE ?= 10000-whole 10000-courts 400000-whole 400000-courts 400000-margins
 scale-whole   := --slice 6
 scale-courts  := --slice 16 --epochs 2 --epoch 60s --items 10000
-scale-margins := --slice 16 --epochs 2 --epoch 150s --items 25000
+scale-margins := --slice 16 --epochs 2 --epoch 75s --items 12500
 
 scale: build ## Simulate up to 400,000 peers, and redraw docs/scale/: about 40 minutes on 8 cores, in 24 GiB
 	$(foreach run,$(SCALE),$(call simulate,$(run),$(subst -, ,$(run))) || broken=1;) \
