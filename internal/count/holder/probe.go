@@ -43,9 +43,11 @@ type placement struct {
 }
 
 type probing struct {
-	committee    int
-	roots        []uint64
-	probed       int // how many have been asked about on every lane
+	committee int
+	roots     []uint64
+	// once and twice are how many have been asked about on every lane so often. Nothing
+	// answers a probe that is lost, and there may be only one honest member to hear it.
+	once, twice  int
 	due, reprobe time.Duration
 	lane         int // where the next reprobe starts
 }
@@ -78,11 +80,11 @@ func (o *Outbox) probe() {
 			c.due = now + probeBundles*o.BundleEvery()
 			if c.reprobe <= now {
 				c.reprobe, c.lane = now+o.Genesis.Epoch/2, c.lane+reprobeLanes
-				o.ask(c, c.roots[:c.probed], min(reprobeLanes, o.Layout.Lanes()))
+				o.ask(c, c.roots[:c.twice], min(reprobeLanes, o.Layout.Lanes()))
 			}
-			o.ask(c, c.roots[c.probed:], o.probeLanes())
+			o.ask(c, c.roots[c.twice:], o.probeLanes())
 			if o.InTouch { // Otherwise the probe may be lost, and is made again.
-				c.probed = len(c.roots)
+				c.twice, c.once = c.once, len(c.roots)
 			}
 		}
 		ps.due = min(ps.due, c.due)
