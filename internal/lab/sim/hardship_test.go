@@ -88,7 +88,7 @@ func TestAStarvedPeerSaysStale(t *testing.T) {
 
 func TestReportsAreSavedWhileLiarsAreSilent(t *testing.T) {
 	t.Parallel()
-	h, summary := newHardship(t, "silent", workload.Options{Nodes: int(size(30, 120)), Epochs: 3, Rate: 1}).run(t)
+	h, summary := newHardship(t, "silent", workload.Options{Nodes: int(size(30, 120)), Epochs: int(size(5, 3)), Rate: 1}).run(t)
 	needCases(t, "followed reports", len(followed(h)), 100)
 	if t.Log(summary.SavedShare, "saved"); summary.SavedShare < 0.99 {
 		t.Errorf("only %v of reports were saved", summary.SavedShare)
