@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/pull"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -24,6 +25,7 @@ type standing struct {
 	mark     role.Mark // of the record of `logged`
 	recovery pull.Recovery
 	heard    []time.Duration
+	together time.Duration // when most neighbours were last heard at once
 }
 
 func (s *standing) replay(answered uint64) { s.logged = max(s.logged, answered) }
@@ -47,6 +49,8 @@ func (p *Peer) listen() {
 	if p.kit.InTouch = p.kit.Now.Mono <= s.HeardUntil; !p.kit.InTouch {
 		s.recovery = pull.Recovery{}
 	}
+	s.together = p.kit.Office.Together(p.ownSeat().neighbours, s.together)
+	s.HeardUntil = min(s.HeardUntil, s.together+post.SilenceLimit)
 }
 
 // judge moves the epoch on when it may, and says how long the list is good for.

@@ -29,6 +29,9 @@ var hastes = []Haste{Lazy, Soon, Now}
 // SilenceLimit is for how long a neighbour counts as heard. Promise 4 allows five seconds.
 const SilenceLimit = 4500 * time.Millisecond
 
+// breakGap is a gap between pulses so long that the link was broken meanwhile.
+const breakGap = 1600 * time.Millisecond
+
 // pauseGap is a gap between ticks so long that it is a pause, and says nothing of the links.
 const pauseGap = 3 * time.Second
 
@@ -37,11 +40,11 @@ const fullFrameBytes = 1 << 20
 
 // Office holds what is waiting to leave on each link that is up.
 type Office struct {
-	linger    time.Duration
+	slowness  time.Duration
 	now, woke time.Duration
 	links     map[roster.ID]*link
-	up        []roster.ID // ascending
-	trips     []time.Duration
+	up        []roster.ID     // ascending
+	times     []time.Duration // scratch space
 }
 
 type link struct {
@@ -50,6 +53,8 @@ type link struct {
 	due    time.Duration
 	echoMS uint64
 	echoAt time.Duration
+	// unbrokenFrom is since when pulses have kept coming, up to echoAt.
+	unbrokenFrom time.Duration
 	// trips are the last two round trips. The lower counts, so that one pause is not taken for congestion.
 	trips [2]time.Duration
 	// heardUntil is reckoned from when we sent the pulse that was echoed, so
@@ -72,7 +77,7 @@ func (o *Office) Advance(now time.Duration) {
 func (o *Office) Now() time.Duration { return o.now }
 
 // Linger lets every message wait a little longer, so that a machine that is short of CPU sends fewer frames.
-func (o *Office) Linger(d time.Duration) { o.linger = min(d, time.Duration(Soon)) }
+func (o *Office) Linger(d time.Duration) { o.slowness = d }
 
 // LinkUp starts a link afresh.
 func (o *Office) LinkUp(id roster.ID) {
@@ -105,7 +110,7 @@ func (o *Office) Send(to roster.ID, message []byte, h Haste) {
 	if l.frame == nil {
 		l.frame = make([]byte, 0, max(512, len(message)+64))
 	}
-	l.frame, l.due = wire.Append(l.frame, message), min(l.due, o.now+time.Duration(h)+o.linger)
+	l.frame, l.due = wire.Append(l.frame, message), min(l.due, o.now+time.Duration(h)+min(o.slowness, time.Duration(Soon)))
 	if len(l.frame) >= fullFrameBytes {
 		l.full, l.frame, l.due = append(l.full, l.frame), nil, o.now
 	}
@@ -120,6 +125,9 @@ func (o *Office) Hear(from roster.ID, p *wire.Pulse) {
 	if l.echoMS == 0 && p.SentMs != 0 {
 		l.due = o.now // The neighbour may be waiting for this to start answering.
 	}
+	if l.echoMS == 0 || o.now-l.echoAt > breakGap+4*o.slowness {
+		l.unbrokenFrom = o.now
+	}
 	l.echoMS, l.echoAt = p.SentMs, o.now
 	if p.EchoMs != 0 && p.EchoMs <= o.nowMS() {
 		sent := time.Duration(p.EchoMs-1) * time.Millisecond
@@ -133,17 +141,17 @@ func (o *Office) Hear(from roster.ID, p *wire.Pulse) {
 // Lag returns the round trip that a third of the links beat. Overload, here or
 // all around, slows every link; liars can slow only their own.
 func (o *Office) Lag() time.Duration {
-	o.trips = o.trips[:0]
+	o.times = o.times[:0]
 	for _, l := range o.links {
 		if l.heardUntil >= 0 {
-			o.trips = append(o.trips, min(l.trips[0], l.trips[1]))
+			o.times = append(o.times, min(l.trips[0], l.trips[1]))
 		}
 	}
-	if len(o.trips) == 0 {
+	if len(o.times) == 0 {
 		return 0
 	}
-	slices.Sort(o.trips)
-	return o.trips[len(o.trips)/3]
+	slices.Sort(o.times)
+	return o.times[len(o.times)/3]
 }
 
 func (o *Office) nowMS() uint64 { return uint64(o.now.Milliseconds()) + 1 }
@@ -154,6 +162,31 @@ func (o *Office) HeardUntil(id roster.ID) time.Duration {
 		return l.heardUntil
 	}
 	return -1
+}
+
+// Together returns the latest moment, after the given one, at which pulses were coming from most of
+// the neighbours at once; or else the given one. Two minorities heard in turn are not a majority.
+func (o *Office) Together(neighbours []roster.ID, after time.Duration) time.Duration {
+	o.times = o.times[:0]
+	links := make([]*link, 0, len(neighbours))
+	for _, id := range neighbours {
+		if l := o.links[id]; l != nil && l.echoMS != 0 && l.echoAt > after {
+			links, o.times = append(links, l), append(o.times, l.echoAt)
+		}
+	}
+	slices.Sort(o.times)
+	for _, moment := range slices.Backward(o.times[:max(0, len(links)-len(neighbours)/2)]) {
+		together := 0
+		for _, l := range links {
+			if l.unbrokenFrom <= moment && moment <= l.echoAt {
+				together++
+			}
+		}
+		if 2*together > len(neighbours) {
+			return moment
+		}
+	}
+	return after
 }
 
 // Heard says whether a neighbour has lately echoed a pulse.

@@ -43,6 +43,8 @@ var regressions = []struct {
 	what string
 }{
 	{56, "a slow clock and an empty disk took the epoch back; a fast one at a start kept the peer out after it was put right"},
+	{102783, "a peer that heard one minority and then another took them for a majority"},
+	{109106, "the same, when a partition gave way to a kill"},
 }
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
