@@ -21,6 +21,7 @@ wrong. In the order in which they came up:
 | A third lying | |
 |---|---|
 | [listing](listing.md) | majority, larger committees, proofs for all, or a jury |
+| [long-soak](long-soak.md) | what 13,680 seeds found, and what is still open |
 | [editors](editors.md) | how a jury gets its work, and what a lying editor can do |
 
 | Speed and cost | |
