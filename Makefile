@@ -9,8 +9,8 @@ WORKLOAD ?= siege
 SEED     ?= 1
 NODES    ?= $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) * 8)); echo $$((n < 24 ? 24 : n > 1000 ? 1000 : n)))
 
-# On a small machine tests take their smaller sizes, and take turns: simulations would starve real nodes.
-SMALL := $(shell test "$$(nproc)" -ge 8 || echo -short -p 1)
+# On a small machine packages take turns: simulations would starve real nodes.
+SMALL := $(shell test "$$(nproc)" -ge 8 || echo -p 1)
 
 .PHONY: build demo test race lint ci generate soak fuzz bench scale clean help
 
@@ -21,7 +21,7 @@ demo: build ## Watch a few dozen real nodes flag a spam campaign
 	@bin/tallylab demo
 
 test: ## Run every test, those on real processes included
-	go test $(SMALL) -timeout 20m ./...
+	go test $(SMALL) -timeout 60m ./...
 
 race: ## Run the short tests under the race detector
 	go test -race -short -timeout 20m ./...
