@@ -111,3 +111,14 @@ that expiry made room within every real item's two epochs. Four epochs in place 
 reason. We kept the bug's cap, since a lower one is easier to catch. A third run, on `claim`, has 20 s epochs. All three have a
 further bare-threshold campaign every 2 s, and the new one fails unless 1,200 fakes are listed before the last of them. It had 1,398, and
 28 popular items, all listed. The run with 10 s epochs stays, for its faster flood and nearer deadline.
+
+## A second reading of the last changes to tests
+
+By someone who wrote none of them.
+
+- **Three hardship tests** (`0dc5a8b`, `6f09120`): the tests were wrong, and their replacements are as strict or stricter.
+- **`make test` with `-short` on a small machine** (`1b80625`): refused, as it silently dropped most fault scenarios and seeds.
+  Small machines now run everything, one package at a time.
+- **The large simulator's "open" items** (`60f3c1a`): calling an item missed before its deadline was wrong, but the replacement is
+  **looser**, since an item still unlisted when the run ends passes unjudged. We tried failing on those: `TestStories` then fails, with one
+  such item in each of its two stories. The stories must run until every deadline has passed. That is not done.
