@@ -122,3 +122,9 @@ By someone who wrote none of them.
 - **The large simulator's "open" items** (`60f3c1a`): calling an item missed before its deadline was wrong, but the replacement is
   **looser**, since an item still unlisted when the run ends passes unjudged. We tried failing on those: `TestStories` then fails, with one
   such item in each of its two stories. The stories must run until every deadline has passed. That is not done.
+
+## Open: a planted bug went uncaught on two cores
+
+Pinned to two cores, in the one full run that we made there, "a restart forgets the log" gave no violation; the other eight were caught. On 32 cores all
+nine have been caught in every run since the test was last changed. The test plays its ten networks at once whatever the machine, and we suspect that a starved
+audit loses its case, but have not shown it. We did not change the test, or run it again.
