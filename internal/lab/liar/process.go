@@ -2,12 +2,14 @@ package liar
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,7 +52,7 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 			return nil, err
 		}
 		d.publish = func(r evidence.Report) { _ = json.NewEncoder(loot).Encode(r.Pack(nil)) } // Lost loot only weakens them.
-		return &process{New(core.(*peer.Peer), cfg, d), tail{from: bufio.NewReader(orders)}, tail{from: bufio.NewReader(looted)}}, nil
+		return &process{Liar: New(core.(*peer.Peer), cfg, d), orders: tail{from: bufio.NewReader(orders)}, loot: tail{from: bufio.NewReader(looted)}}, nil
 	}})
 }
 
@@ -87,12 +89,21 @@ func readMembers(den string, r *roster.Roster) (*Den, error) {
 type process struct {
 	*Liar
 	orders, loot tail
+	parser       orderParser
 }
 
 func (p *process) Tick(now clock.Time) peer.Effects {
-	follow(&p.orders, p.den.Attack)
+	p.orders.follow(func(text []byte) {
+		if line, err := p.parser.parse(text); err == nil {
+			p.den.Attack(line)
+		}
+	})
 	if p.does(trace.Frame) {
-		follow(&p.loot, func(packed []byte) {
+		p.loot.follow(func(text []byte) {
+			var packed []byte
+			if json.Unmarshal(text, &packed) != nil {
+				return
+			}
 			if reports, _ := evidence.Unpack(packed); len(reports) == 1 {
 				p.den.keep(reports[0])
 			}
@@ -111,16 +122,35 @@ type tail struct {
 }
 
 // follow takes the lines that are new and whole.
-func follow[T any](t *tail, take func(T)) {
+func (t *tail) follow(take func(line []byte)) {
 	for {
 		more, err := t.from.ReadBytes('\n')
 		if t.partial = append(t.partial, more...); err != nil {
 			return
 		}
-		var value T
-		if json.Unmarshal(t.partial, &value) == nil {
-			take(value)
-		}
+		take(t.partial)
 		t.partial = t.partial[:0]
 	}
+}
+
+// orderParser reads attack lines. Nearly all end with the same hundreds of liars,
+// and parsing those in each line was a seventh of a liar's CPU.
+type orderParser struct {
+	ending []byte // of the last line, from "by" on
+	by     []int
+}
+
+func (o *orderParser) parse(text []byte) (line trace.Line, err error) {
+	if start, same := bytes.CutSuffix(text, o.ending); same && o.ending != nil {
+		err = json.Unmarshal(slices.Concat(start, []byte("}")), &line)
+		line.By = o.by
+		return line, err
+	}
+	if err := json.Unmarshal(text, &line); err != nil {
+		return line, err
+	}
+	if i := bytes.LastIndex(text, []byte(`,"by":`)); i >= 0 && bytes.Count(text[i:], []byte(":")) == 1 {
+		o.ending, o.by = bytes.Clone(text[i:]), line.By
+	}
+	return line, nil
 }
