@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,6 +66,11 @@ func TestANodeOfTheLargestNetwork(t *testing.T) {
 	if !slices.Equal(got, second.Encode()) {
 		t.Error("version 2 came out otherwise")
 	}
+
+	nodes[0].await("the next version's links", func(s client.Status) bool { return len(s.Neighbours) > 115 })
+	nodes[0].stop("taking version 2 whole")
+	nodes[1].stop("rebuilding and serving it")
+	runLarge(t, nodes[0].dir, configs[0].API).stop("starting with both")
 }
 
 // foundLarge has real keys only for peer 0 and one of its mates.
@@ -121,7 +128,8 @@ func must(t *testing.T, err error) {
 type largeNode struct {
 	*client.Client
 	t   *testing.T
-	pid int
+	cmd *exec.Cmd
+	dir string
 }
 
 func runLarge(t *testing.T, dir, api string) largeNode {
@@ -129,17 +137,31 @@ func runLarge(t *testing.T, dir, api string) largeNode {
 	started := time.Now()
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // It is killed with the context.
-	n := largeNode{client.New(api, nil), t, cmd.Process.Pid}
+	n := largeNode{client.New(api, nil), t, cmd, dir}
 	n.await("a status", func(s client.Status) bool { return len(s.Neighbours) > 0 })
 	t.Logf("it answered %v after it was started", time.Since(started))
 	return n
+}
+
+// stop ends a node, and fails if it was ever over its memory budget, even between polls.
+func (n largeNode) stop(after string) {
+	status := counttest.Must(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.cmd.Process.Pid)))
+	_, line, _ := strings.Cut(string(status), "VmHWM:")
+	var peakKiB int
+	counttest.Must(fmt.Sscan(line, &peakKiB))
+	n.t.Logf("%s: %d MiB resident at the peak", after, peakKiB>>10)
+	if peakKiB<<10 > memoryBudget {
+		n.t.Error("that is over the budget")
+	}
+	must(n.t, n.cmd.Process.Signal(os.Interrupt))
+	must(n.t, n.cmd.Wait())
 }
 
 // await polls a node's status, and fails if the node is ever seen over its memory budget.
 func (n largeNode) await(what string, done func(client.Status) bool) client.Status {
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		s, _ := n.Status(n.t.Context()) // It has no epoch, or is not up yet.
-		cpu, resident, err := meter.Process(n.pid)
+		cpu, resident, err := meter.Process(n.cmd.Process.Pid)
 		if must(n.t, err); resident > memoryBudget {
 			n.t.Fatalf("%d MiB resident while waiting for %s", resident>>20, what)
 		}

@@ -16,8 +16,21 @@ bytes, and costs 8 bytes a member (3.2 MB, by arithmetic). Versions are still ne
 whole on disk.
 
 Two real nodes with such a roster (`go test ./e2e -run Largest -v`) answered 0.5 and 0.6 s after
-they were started, with 106 neighbours and 57 MiB resident each; 72 MiB just after rebuilding a second version. They had no epoch,
+they were started, with 106 neighbours and 52 MiB resident each. They had no epoch,
 and so no list: the other 399,998 were down. One leaver moves nearly everyone's seat, so while two versions are in use a node has 191 neighbours.
+
+That test once saw 98 MiB, against a budget of 96, where we had measured 72. A node gathered the whole
+encoding to write a new version to disk, and whether a poll saw those 21 MB depended on the collector.
+Reading and serving a version made such copies too. Now the encoding is only ever streamed: `roster.Read`
+keeps just the records that the version before lacks, and a layout's shuffle needs half the scratch space.
+We did not map the file: mapped pages are resident too, and a failing disk would then crash the node.
+The test now also reads the kernel's high-water mark, which no poll can miss:
+
+| peak resident, MiB | three runs | with the collector off |
+|---|---|---|
+| taking version 2 whole, through the API | 65 to 67 | 79 |
+| rebuilding it from the difference, and serving it | 65 to 66 | 78 |
+| starting with both on disk | 61 | 67 |
 
 Genesis names the first roster's digest, and signatures cover the network's id, which is a hash of
 genesis. The circle is broken by leaving the id out of the digest: only the signatures bring it in.

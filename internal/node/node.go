@@ -78,7 +78,7 @@ func Run(ctx context.Context, dir string, opts Options) error {
 	if err != nil {
 		return err
 	}
-	debug.FreeOSMemory() // Reading a large roster leaves as much garbage again.
+	debug.FreeOSMemory() // Checking and laying out a large roster leaves much garbage.
 	mesh, err := link.Listen(link.Config{Address: h.Config.Listen, Network: h.Genesis.ID()})
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change listen in node.toml", err)

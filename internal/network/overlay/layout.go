@@ -55,18 +55,27 @@ func New(g *genesis.Genesis, network [32]byte, r *roster.Roster) *Layout {
 
 // shuffle orders ids by their hashes under a seed.
 func shuffle(seed []byte, ids []roster.ID) []roster.ID {
+	input := append(slices.Clip(seed), 0, 0, 0, 0)
+	rank := func(id roster.ID) uint64 {
+		binary.BigEndian.PutUint32(input[len(seed):], uint32(id))
+		sum := sha256.Sum256(input)
+		return binary.BigEndian.Uint64(sum[:])
+	}
+	// Whole ranks would take twice the memory, and halves seldom tie.
 	type ranked struct {
-		rank uint64
+		half uint32
 		id   roster.ID
 	}
 	ranks := make([]ranked, len(ids))
-	input := append(slices.Clip(seed), 0, 0, 0, 0)
 	for i, id := range ids {
-		binary.BigEndian.PutUint32(input[len(seed):], uint32(id))
-		sum := sha256.Sum256(input)
-		ranks[i] = ranked{binary.BigEndian.Uint64(sum[:]), id}
+		ranks[i] = ranked{uint32(rank(id) >> 32), id}
 	}
-	slices.SortFunc(ranks, func(a, b ranked) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id)) })
+	slices.SortFunc(ranks, func(a, b ranked) int {
+		if a.half != b.half {
+			return cmp.Compare(a.half, b.half)
+		}
+		return cmp.Or(cmp.Compare(rank(a.id), rank(b.id)), cmp.Compare(a.id, b.id))
+	})
 	order := make([]roster.ID, len(ids))
 	for i, r := range ranks {
 		order[i] = r.id

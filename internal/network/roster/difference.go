@@ -1,13 +1,12 @@
 package roster
 
 import (
-	"cmp"
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 )
 
 // MaxDifference keeps a version within one message. It has room for about 30,000 new members.
@@ -52,30 +51,21 @@ func (r *Roster) compare(from *Roster) (changed []int, left []ID) {
 	return changed, append(left, from.ids[old:]...)
 }
 
-// Sharing returns the same roster, in the memory of another version as far as they agree.
-func (r *Roster) Sharing(other *Roster) *Roster {
-	if d, err := decodeDifference(r.Difference(other)); err == nil {
-		if shared, err := d.apply(other); err == nil {
-			return shared
-		}
-	}
-	return r // They differ too much.
-}
-
 func decodeDifference(data []byte) (difference, error) {
 	if len(data) > MaxDifference {
 		return difference{}, fmt.Errorf("roster: a difference of %d bytes is over the limit of %d", len(data), MaxDifference)
 	}
-	r, in := new(Roster), &reader{data: data}
+	r, in := new(Roster), newReader(bytes.NewReader(data), int64(len(data)))
 	d := difference{changed: r}
-	if err := in.read(r.readHeader, r.readMembers, d.readRest, r.readSignatures); err != nil {
+	members := func(in *reader) error { return r.readMembers(in, nil) }
+	if err := in.read(r.readHeader, members, d.readRest, r.readSignatures); err != nil {
 		return d, fmt.Errorf("malformed roster difference: %w", err)
 	}
 	return d, nil
 }
 
 func (d *difference) readRest(in *reader) error {
-	for n := in.number(4); n > 0 && !in.short; n-- {
+	for n := in.number(4); n > 0 && in.err == nil; n-- {
 		d.left = append(d.left, ID(in.number(idSize)))
 	}
 	copy(d.changed.digest[:], in.take(sha256.Size))
@@ -85,21 +75,12 @@ func (d *difference) readRest(in *reader) error {
 // apply returns the version that the difference makes of another, if that has the digest that it names.
 func (d difference) apply(from *Roster) (*Roster, error) {
 	r := d.merge(from)
-	if r.Len() == 0 || r.hash() != r.digest {
+	if r.hash() != r.digest {
 		return nil, errors.New("a roster difference does not lead to the roster that was signed")
 	}
-	_, err := r.indexKeys()
-	if last := r.ids[r.Len()-1]; last >= r.NextID {
-		err = fmt.Errorf("id %d is not yet given", last)
-	}
-	if err := cmp.Or(err, r.checkKeepers()); err != nil {
+	if err := r.seal(); err != nil {
 		return nil, fmt.Errorf("malformed roster: %w", err)
 	}
-	// Most versions are never searched by key, and the index is half of what one costs.
-	r.byKey = sync.OnceValue(func() keyIndex {
-		index, _ := r.indexKeys()
-		return index
-	})
 	return r, nil
 }
 
@@ -137,19 +118,4 @@ func (d difference) merge(from *Roster) *Roster {
 	}
 	r.own = own.String()
 	return r
-}
-
-// hash works out the digest without holding the whole encoding.
-func (r *Roster) hash() (digest [32]byte) {
-	const chunk = 64 << 10
-	h, b := sha256.New(), r.head()
-	for i := range r.ids {
-		if b = append(b, r.recordAt(i)...); len(b) >= chunk {
-			h.Write(b)
-			b = b[:0]
-		}
-	}
-	h.Write(b)
-	h.Sum(digest[:0])
-	return digest
 }

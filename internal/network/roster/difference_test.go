@@ -26,7 +26,9 @@ func TestEachVersionIsRebuiltFromItsDifference(t *testing.T) {
 		got, err := receiver.Rebuild(sender.Difference(want.Version))
 		check(t, err)
 		check(t, receiver.Add(got))
-		if !bytes.Equal(got.Encode(), want.Encode()) || !bytes.Equal(want.Sharing(w.Roster).Encode(), want.Encode()) {
+		read, err := roster.Read(bytes.NewReader(want.Encode()), roster.MaxSize, receiver.Version(want.Version-1))
+		check(t, err)
+		if !bytes.Equal(got.Encode(), want.Encode()) || !bytes.Equal(read.Encode(), want.Encode()) || read.Digest() != want.Digest() {
 			t.Fatalf("version %d came out otherwise", want.Version)
 		}
 		for _, m := range want.Members() {

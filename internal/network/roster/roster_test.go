@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"runtime"
 	"slices"
 	"testing"
 
+	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
@@ -58,11 +60,18 @@ func TestNewRefuses(t *testing.T) {
 }
 
 func TestEveryTruncationIsRefused(t *testing.T) {
-	data := found(t).Roster.Encode()
+	whole := found(t).Roster
+	data := whole.Encode()
 	for size := range data {
 		if _, err := roster.Decode(data[:size]); err == nil {
 			t.Fatalf("accepted the first %d of %d bytes", size, len(data))
 		}
+		if _, err := roster.Read(bytes.NewReader(data[:size]), roster.MaxSize, whole); err == nil {
+			t.Fatalf("accepted a stream of the first %d of %d bytes", size, len(data))
+		}
+	}
+	if _, err := roster.Decode(append(data, 0)); err == nil {
+		t.Error("accepted a byte too many")
 	}
 }
 
@@ -98,15 +107,34 @@ func large(t testing.TB, n int) []byte {
 	return r.Encode()
 }
 
-func TestLargeRosterFitsIn32MiB(t *testing.T) {
+func TestALargeRosterIsNeverCopied(t *testing.T) {
 	data := large(t, 400_000)
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	_, err := roster.Decode(data)
-	runtime.ReadMemStats(&after)
-	if used := after.TotalAlloc - before.TotalAlloc; err != nil || used > 32<<20 {
-		t.Errorf("400,000 members took %d bytes (%v)", used, err)
+	var first *roster.Roster
+	for _, step := range []struct {
+		name string
+		most uint64
+		do   func() error
+	}{
+		{"decoding it", 32 << 20, func() (err error) { first, err = roster.Decode(data); return err }},
+		{"writing it", 1 << 20, func() error { _, err := first.WriteTo(io.Discard); return err }},
+		{"reading a like one", 8 << 20, func() error { _, err := roster.Read(bytes.NewReader(data), roster.MaxSize, first); return err }},
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		check(t, step.do())
+		runtime.ReadMemStats(&after)
+		if used := after.TotalAlloc - before.TotalAlloc; used > step.most {
+			t.Errorf("with 400,000 members, %s took %d bytes", step.name, used)
+		}
 	}
+}
+
+func TestTheLargestBeaconKeyIsRead(t *testing.T) {
+	const keySize = 96
+	group, err := beacon.DecodeGroup(make([]byte, (beacon.MaxKeepers+1)*keySize))
+	check(t, err)
+	_, err = roster.New(roster.Header{Beacon: group}, []roster.Member{{}})
+	check(t, err)
 }
 
 func BenchmarkDecode400000(b *testing.B) {

@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/http"
 	"path"
 	"strings"
@@ -91,7 +92,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // document is an answer that is not one of the client's JSON types.
 type document struct {
 	contentType string
-	body        []byte
+	body        io.WriterTo
 }
 
 func (s *server) serve(rt route) http.HandlerFunc {
@@ -113,7 +114,7 @@ func write(w http.ResponseWriter, body any) {
 	switch body := body.(type) {
 	case document:
 		w.Header().Set("Content-Type", body.contentType)
-		_, _ = w.Write(body.body) // A failure means that the client has left.
+		_, _ = body.body.WriteTo(w) // A failure means that the client has left.
 	case client.Status:
 		if body.Epoch == 0 {
 			writeJSON(w, http.StatusServiceUnavailable, body)

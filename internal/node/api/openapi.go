@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"reflect"
@@ -29,7 +30,7 @@ func (*server) openAPI(*http.Request) (any, error) {
 		schema.AdditionalProperties = nil // Later versions may add fields.
 	}
 	text, err := json.MarshalIndent(spec, "", "  ")
-	return document{jsonType, append(text, '\n')}, err
+	return document{jsonType, bytes.NewReader(append(text, '\n'))}, err
 }
 
 func (r route) operation(schemas huma.Registry) *huma.Operation {

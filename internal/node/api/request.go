@@ -15,26 +15,21 @@ import (
 
 // The limits on a request. One beyond them gets a 413.
 const (
-	maxBatch       = 10_000
-	maxJSONBytes   = 4 << 20
-	maxRosterBytes = 64 << 20
+	maxBatch     = 10_000
+	maxJSONBytes = 4 << 20
 )
 
-func readBody(r *http.Request, limit int64) ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(r.Body, limit+1))
-	if err != nil {
-		return nil, malformed("reading the body: %v", err)
-	}
-	if int64(len(body)) > limit {
-		return nil, refuse(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
-	}
-	return body, nil
+func tooLarge(limit int64) error {
+	return refuse(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
 }
 
 func readJSON(r *http.Request, into any) error {
-	body, err := readBody(r, maxJSONBytes)
+	body, err := io.ReadAll(io.LimitReader(r.Body, maxJSONBytes+1))
 	if err != nil {
-		return err
+		return malformed("reading the body: %v", err)
+	}
+	if len(body) > maxJSONBytes {
+		return tooLarge(maxJSONBytes)
 	}
 	return decodeJSON(body, "the body", into)
 }

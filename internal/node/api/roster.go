@@ -20,22 +20,23 @@ func (s *server) roster(r *http.Request) (any, error) {
 	if found == nil {
 		return nil, refuse(http.StatusNotFound, "this node has no roster version %d", version)
 	}
-	return document{binaryType, found.Encode()}, nil
+	return document{binaryType, found}, nil
 }
 
 func (s *server) addRoster(r *http.Request) (any, error) {
-	body, err := readBody(r, maxRosterBytes)
-	if err != nil {
-		return nil, err
+	if r.ContentLength > roster.MaxSize {
+		return nil, tooLarge(roster.MaxSize)
 	}
-	next, err := roster.Decode(body)
+	var latest *roster.Roster
+	s.node.With(func(_ clock.Time, m peer.Machine) { latest = m.Roster(0) })
+	next, err := roster.Read(r.Body, roster.MaxSize, latest)
 	if err != nil {
 		return nil, malformed("the body is not a roster: %v", err)
 	}
 	standing := s.standing()
 	s.node.With(func(_ clock.Time, m peer.Machine) {
 		if err = inTime(next, m.Roster(0), standing); err == nil {
-			err = m.AddRoster(next.Sharing(m.Roster(0)))
+			err = m.AddRoster(next)
 		}
 	})
 	switch {

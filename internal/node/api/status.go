@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"net/http"
@@ -63,7 +64,7 @@ func (s *server) metrics(*http.Request) (any, error) {
 	for _, name := range slices.Sorted(maps.Keys(status.Counters)) {
 		add("counter", name+"_total", "Since the node started.", status.Counters[name])
 	}
-	return document{metricsType, text}, nil
+	return document{metricsType, bytes.NewReader(text)}, nil
 }
 
 func bit(b bool) int {

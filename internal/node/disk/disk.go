@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -17,22 +18,28 @@ const (
 	Secret fs.FileMode = 0o600
 )
 
-// Read returns the contents of a file of at most limit bytes.
-func Read(path string, limit int64) ([]byte, error) {
+// Open opens a plain file of at most limit bytes, and returns its size.
+func Open(path string, limit int64) (*os.File, int64, error) {
 	// Looking first also keeps a pipe, planted in a shared folder, from blocking us.
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if !info.Mode().IsRegular() || info.Size() > limit {
-		return nil, fmt.Errorf("%s is not a plain file of at most %d bytes", path, limit)
+		return nil, 0, fmt.Errorf("%s is not a plain file of at most %d bytes", path, limit)
 	}
 	f, err := os.Open(path)
+	return f, info.Size(), err
+}
+
+// Read returns the contents of a file of at most limit bytes.
+func Read(path string, limit int64) ([]byte, error) {
+	f, size, err := Open(path, limit)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	data := make([]byte, info.Size())
+	data := make([]byte, size)
 	if _, err := io.ReadFull(f, data); err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
@@ -53,16 +60,21 @@ func Load[T any](path string, limit int64, decode func([]byte) (T, error)) (valu
 
 // Write creates or replaces a file, and its folder if need be.
 func Write(path string, data []byte, mode fs.FileMode) error {
-	return put(path, data, mode, os.Rename)
+	return Stream(path, bytes.NewReader(data), mode)
+}
+
+// Stream is Write for contents too large to gather first.
+func Stream(path string, contents io.WriterTo, mode fs.FileMode) error {
+	return put(path, contents, mode, os.Rename)
 }
 
 // Create is Write, but fails with fs.ErrExist if the file exists. Of two calls at
 // once, one fails.
 func Create(path string, data []byte, mode fs.FileMode) error {
-	return put(path, data, mode, os.Link)
+	return put(path, bytes.NewReader(data), mode, os.Link)
 }
 
-func put(path string, data []byte, mode fs.FileMode, place func(from, to string) error) error {
+func put(path string, contents io.WriterTo, mode fs.FileMode, place func(from, to string) error) error {
 	dir := filepath.Dir(path)
 	if err := MakeDir(dir); err != nil {
 		return err
@@ -72,7 +84,7 @@ func put(path string, data []byte, mode fs.FileMode, place func(from, to string)
 		return err
 	}
 	defer os.Remove(f.Name())
-	_, err = f.Write(data)
+	_, err = contents.WriteTo(f)
 	if err := errors.Join(err, f.Chmod(mode), f.Sync(), f.Close()); err != nil {
 		return err
 	}

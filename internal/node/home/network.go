@@ -37,24 +37,35 @@ func RosterPath(dir string, version uint64) string {
 // It does not check their signatures.
 func ReadRosters(dir string) ([]*roster.Roster, error) {
 	var rosters []*roster.Roster
+	var previous *roster.Roster
 	for version := uint64(1); ; version++ {
-		r, err := disk.Load(RosterPath(dir, version), roster.MaxSize, roster.Decode)
+		r, err := readRoster(RosterPath(dir, version), previous)
 		if errors.Is(err, fs.ErrNotExist) && version > 1 {
 			return rosters, nil
 		}
 		if err != nil {
 			return nil, err
 		}
-		if version > 1 {
-			r = r.Sharing(rosters[version-2])
-		}
-		rosters = append(rosters, r)
+		rosters, previous = append(rosters, r), r
 	}
+}
+
+func readRoster(path string, previous *roster.Roster) (*roster.Roster, error) {
+	f, size, err := disk.Open(path, roster.MaxSize)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	r, err := roster.Read(f, size, previous)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
 }
 
 // WriteRoster keeps r in dir.
 func WriteRoster(dir string, r *roster.Roster) error {
-	return disk.Write(RosterPath(dir, r.Version), r.Encode(), disk.Public)
+	return disk.Stream(RosterPath(dir, r.Version), r, disk.Public)
 }
 
 // ReadChain reads and checks the genesis and rosters in dir. It takes no lock, so

@@ -1,0 +1,165 @@
+package roster
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"tallyfold.org/tallyfold/internal/network/beacon"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// Decode reads a roster, and keeps no reference to data. It checks the form
+// only: Chain.Add decides whether to believe it.
+func Decode(data []byte) (*Roster, error) {
+	return Read(bytes.NewReader(data), int64(len(data)), nil)
+}
+
+// Read is Decode for a stream of at most size bytes, which it never holds whole.
+// The result is in the memory of base, another version, as far as they agree.
+// With a nil base it sets size bytes aside, so size should then be exact.
+func Read(from io.Reader, size int64, base *Roster) (*Roster, error) {
+	if size > MaxSize {
+		return nil, fmt.Errorf("roster: %d bytes is over the limit of %d", size, MaxSize)
+	}
+	r, in := new(Roster), newReader(from, size)
+	members := func(in *reader) error { return r.readMembers(in, base) }
+	if err := in.read(r.readHeader, members, r.readSignatures); err != nil {
+		return nil, fmt.Errorf("malformed roster: %w", err)
+	}
+	r.digest = r.hash()
+	if err := r.seal(); err != nil {
+		return nil, fmt.Errorf("malformed roster: %w", err)
+	}
+	return r, nil
+}
+
+// seal checks what is true only of all the members together, and lets them be found by key.
+func (r *Roster) seal() error {
+	if r.Len() == 0 {
+		return errors.New("it has no members")
+	}
+	if last := r.ids[r.Len()-1]; last >= r.NextID {
+		return fmt.Errorf("id %d is not yet given", last)
+	}
+	// Most versions are never searched by key, and the index is half of what one costs.
+	r.byKey = sync.OnceValue(func() keyIndex {
+		index, _ := r.indexKeys()
+		return index
+	})
+	_, err := r.indexKeys()
+	return cmp.Or(err, r.checkKeepers())
+}
+
+func (r *Roster) readHeader(in *reader) (err error) {
+	if string(in.take(uint64(len(magic)))) != magic {
+		return errors.New("it does not begin as a roster does")
+	}
+	r.Version, r.FromEpoch = in.number(8), in.number(8)
+	copy(r.Previous[:], in.take(32))
+	r.NextID, r.SeedEpoch = ID(in.number(4)), in.number(8)
+	r.Seed = slices.Clone(in.take(in.number(1)))
+	keepers := in.number(4)
+	if keepers > beacon.MaxKeepers {
+		return fmt.Errorf("%d keepers is over the limit of %d", keepers, beacon.MaxKeepers)
+	}
+	for range keepers {
+		r.Keepers = append(r.Keepers, ID(in.number(4)))
+	}
+	// A draft whose keepers have yet to make their key has none.
+	if group := in.take(in.number(4)); len(group) > 0 {
+		r.Beacon, err = beacon.DecodeGroup(group)
+	}
+	return err
+}
+
+func (r *Roster) readMembers(in *reader, base *Roster) error {
+	n := in.number(4)
+	if n > in.left/minMemberSize {
+		return fmt.Errorf("it claims %d members in %d bytes", n, in.left)
+	}
+	r.ids, r.offsets = make([]ID, n), make([]uint32, n)
+	var own strings.Builder
+	if base == nil {
+		own.Grow(int(in.left))
+	} else {
+		r.shared = base.shared
+	}
+	var record []byte
+	for i := range r.ids {
+		record = append(record[:0], in.take(minMemberSize)...)
+		if in.err != nil {
+			return in.err
+		}
+		record = append(record, in.take(uint64(record[minMemberSize-1]))...)
+		r.ids[i] = ID(binary.BigEndian.Uint32(record))
+		if i > 0 && r.ids[i] <= r.ids[i-1] {
+			return fmt.Errorf("id %d is repeated or out of order", r.ids[i])
+		}
+		offset, shared := base.shares(r.ids[i], record)
+		if !shared {
+			offset = uint32(len(r.shared) + own.Len())
+			own.Write(record)
+		}
+		r.offsets[i] = offset
+	}
+	if base == nil {
+		r.shared = own.String()
+	} else {
+		r.own = own.String()
+	}
+	return nil
+}
+
+// shares returns where a member's record is in r.shared, if it is there. r may be nil.
+func (r *Roster) shares(id ID, record []byte) (offset uint32, ok bool) {
+	if r == nil {
+		return 0, false
+	}
+	i, ok := r.position(id)
+	if !ok || int(r.offsets[i]) >= len(r.shared) || r.recordAt(i) != string(record) {
+		return 0, false
+	}
+	return r.offsets[i], true
+}
+
+func (r *Roster) readSignatures(in *reader) error {
+	for i := range in.number(1) {
+		s := Signature{Authority: int(in.number(1))}
+		copy(s.Bytes[:], in.take(sig.SignatureSize))
+		if i > 0 && s.Authority <= r.signatures[i-1].Authority {
+			return fmt.Errorf("the signature of authority %d is repeated or out of order", s.Authority)
+		}
+		r.signatures = append(r.signatures, s)
+	}
+	return in.end()
+}
+
+func (r *Roster) indexKeys() (keyIndex, error) {
+	index := keyIndex{make([]uint32, 2*r.Len()), maphash.MakeSeed()}
+	for i, id := range r.ids {
+		entry := r.slot(index, r.keyAt(i))
+		if *entry != 0 {
+			return index, fmt.Errorf("peers %d and %d have the same key", r.ids[*entry-1], id)
+		}
+		*entry = uint32(i) + 1
+	}
+	return index, nil
+}
+
+func (r *Roster) checkKeepers() error {
+	for i, id := range r.Keepers {
+		// A keeper who has left stays named, so that the others keep their places.
+		if id >= r.NextID || slices.Contains(r.Keepers[:i], id) {
+			return fmt.Errorf("keeper %d is repeated or was never a peer", id)
+		}
+	}
+	return nil
+}
