@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -41,6 +42,13 @@ func TestSaved(t *testing.T) {
 			s.Audit(a)
 		}
 	}
+	notKept := func(asked float64, stale bool) func(*story) {
+		return func(s *story) {
+			refusal := s.tally(asked, 0, nil)
+			refusal.Code, refusal.Stale = http.StatusNotFound, stale
+			s.Audit(history.Audit{Report: s.saved(majority...), Tallies: []history.Tally{refusal, s.tally(40, 0, nil)}})
+		}
+	}
 	slowKeeper := func(asked float64, stale bool) func(*story) {
 		return func(s *story) {
 			s.fault(6, history.Kill, 0, 1)
@@ -66,6 +74,9 @@ func TestSaved(t *testing.T) {
 		{"lost in the last epoch that keeps it", Broken, func(s *story) { s.audit(s.saved(majority...), third, 37.999) }},
 		{"after that", Untested, func(s *story) { s.audit(s.saved(majority...), third, 38) }},
 		{"a keeper denies it, and then time runs out", Broken, sought(committee, 37, 40)},
+		{"its epoch is said not to be kept", Broken, notKept(37, false)},
+		{"by a stale peer", Untested, notKept(37, true)},
+		{"by a fast clock", Untested, notKept(38, false)},
 		{"nobody answers, to the search's end", Broken, sought(nil, 37)},
 		{"or for a whole epoch", Broken, sought(nil, 27, 37, 40)},
 		{"for less", Untested, sought(nil, 27.001, 37, 40)},

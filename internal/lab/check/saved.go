@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
@@ -97,7 +98,8 @@ func (r *run) shows(t history.Tally, rep history.Report) bool {
 // decisive returns a tally that shows the report, or else the last that should
 // have: a search for a lost report may go on until nobody need have it. A tally
 // that no keeper answered may be a lost question, so it decides only if it ends
-// the search, or a whole epoch of searching.
+// the search, or a whole epoch of searching. To say that the epoch is not kept,
+// and not be stale, is an answer.
 func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
 	since := forever
 	for i, t := range a.Tallies {
@@ -110,7 +112,8 @@ func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
 		}
 		since = min(since, t.Sent)
 		denied := slices.ContainsFunc(t.Body.Tallies, func(st history.SignedTally) bool { return slices.Contains(keepers, st.Member) })
-		if denied || i == len(a.Tallies)-1 || t.Received-since >= r.Header.Epoch {
+		forgotten := t.Code == http.StatusNotFound && !t.Stale
+		if denied || forgotten || i == len(a.Tallies)-1 || t.Received-since >= r.Header.Epoch {
 			last, ok = t, true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
@@ -24,7 +25,8 @@ const (
 	// auditLimit is the longest that a bystander keeps its peers up for the machine that audits.
 	auditLimit = 4 * time.Minute
 
-	ownReports = 8 // new reports that a round of the audit starts with
+	ownReports  = 8 // new reports that a round of the audit starts with
+	wholeRounds = 3 // the most crashes of whole committees, while searches are cut short
 )
 
 // runAudit gives every promise cases, whatever the trace held. It returns
@@ -98,18 +100,40 @@ func (p *player) auditSaved(comeback string) bool {
 	}
 	p.survive(c, comeback)
 	if comeback == trace.Restart {
-		// Receipts come from a majority, so a member that stayed up can hide
-		// what the others' disks lost. Now none stays up.
-		c.members = p.wholeCommittees(c)
-		p.survive(c, comeback)
+		p.auditWholeCommittees(c)
+	} else {
+		p.revive(c)
 	}
-	p.fault(trace.Line{Fault: trace.Restart, Peers: c.senders})
-	p.awaitFresh(slices.Concat(c.senders, c.members), p.net.Now()+catchUpLimit)
 	return len(c.members) > 0
 }
 
+// auditWholeCommittees goes on with a crash, and now no member stays up.
+// Receipts come from a majority, so one that did could hide what the others' disks lost.
+func (p *player) auditWholeCommittees(c crash) {
+	for round := 1; ; round++ {
+		c.members = p.wholeCommittees(c)
+		settled := p.survive(c, trace.Restart)
+		p.revive(c)
+		if settled || round == wholeRounds {
+			return
+		}
+		// Epochs are short, or the machine slow. A report from the start of an epoch is kept longest.
+		p.sleepUntil(p.epochStart(p.epochNow() + 1))
+		if c = p.planCrash(p.savedAnew(fmt.Sprint("round ", round)), false); len(c.reports) == 0 {
+			return
+		}
+	}
+}
+
+// revive brings a crash's senders back.
+func (p *player) revive(c crash) {
+	p.fault(trace.Line{Fault: trace.Restart, Peers: c.senders})
+	p.awaitFresh(slices.Concat(c.senders, c.members), p.net.Now()+catchUpLimit)
+}
+
 // survive crashes senders and members, brings the members back, and looks for the reports.
-func (p *player) survive(c crash, comeback string) {
+// It returns false if every search was cut short.
+func (p *player) survive(c crash, comeback string) bool {
 	p.fault(trace.Line{Fault: trace.Kill, Peers: slices.Concat(c.senders, c.members)})
 	p.fault(trace.Line{Fault: comeback, Peers: c.members})
 
@@ -125,7 +149,13 @@ func (p *player) survive(c crash, comeback string) {
 	if len(askers) == 0 {
 		askers = c.members
 	}
-	p.inParallel(len(c.reports), func(i int) { p.search(c.reports[i], askers) })
+	var settled atomic.Bool
+	p.inParallel(len(c.reports), func(i int) {
+		if p.search(c.reports[i], askers) {
+			settled.Store(true)
+		}
+	})
+	return settled.Load()
 }
 
 func (p *player) keptUntil(epoch uint64) history.Time { return p.epochStart(epoch + keptEpochs + 1) }
@@ -203,11 +233,13 @@ func (p *player) deliverNew(label string) holding {
 	return h
 }
 
-// search asks for a report's tally until its sender is among the holders.
-func (p *player) search(s saved, askers []int) {
+// search asks for a report's tally until its sender is among the holders. It
+// returns false if the report's epoch was dropped too soon to call it lost.
+func (p *player) search(s saved, askers []int) bool {
 	audit := history.Audit{Report: s.answer}
+	ample := p.keptUntil(s.epoch)-p.net.Now() >= min(searchLimit, 2*p.head.Epoch)
 	deadline := min(p.net.Now()+searchLimit, p.keptUntil(s.epoch))
-	p.await(deadline, func() bool {
+	found := p.await(deadline, func() bool {
 		t := p.tally(askers[p.draw(len(askers))], s.subject, s.epoch)
 		audit.Tallies = append(audit.Tallies, t)
 		return slices.Contains(t.Body.Holders, s.peer)
@@ -215,4 +247,5 @@ func (p *player) search(s saved, askers []int) {
 	if p.net.Sleep(0) { // A search that the lab's own shutdown ended has lost nothing.
 		p.rec.Audit(audit)
 	}
+	return found || ample
 }

@@ -215,3 +215,5 @@ func (p *player) draw(n int) int {
 func (p *player) epochStart(epoch uint64) history.Time {
 	return p.head.Start.Sub(p.head.Zero) + time.Duration(epoch-1)*p.head.Epoch
 }
+
+func (p *player) epochNow() uint64 { return uint64((p.net.Now()-p.epochStart(1))/p.head.Epoch) + 1 }
