@@ -1,0 +1,32 @@
+// Package program is what tallyfold and tallylab have in common as processes:
+// how they take signals, report an error and exit.
+package program
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Run runs the command that the process's arguments name, and returns its
+// exit code. SIGINT and SIGTERM cancel the command's context.
+func Run(name, purpose string, commands ...*cobra.Command) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+
+	root := &cobra.Command{Use: name, Short: purpose, SilenceUsage: true, SilenceErrors: true}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
+	root.AddCommand(commands...)
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
+		return 1
+	}
+	return 0
+}
