@@ -123,8 +123,19 @@ By someone who wrote none of them.
   **looser**, since an item still unlisted when the run ends passes unjudged. We tried failing on those: `TestStories` then fails, with one
   such item in each of its two stories. The stories must run until every deadline has passed. That is not done.
 
-## Open: a planted bug went uncaught on two cores
+## A planted bug went uncaught on two cores
 
-Pinned to two cores, in the one full run that we made there, "a restart forgets the log" gave no violation; the other eight were caught. On 32 cores all
-nine have been caught in every run since the test was last changed. The test plays its ten networks at once whatever the machine, and we suspect that a starved
-audit loses its case, but have not shown it. We did not change the test, or run it again.
+Pinned to two cores, "a restart forgets the log" once gave no violation. We suspected a starved audit, and
+played that bug on 20 networks at once on two cores, twice: **it got away 40 times in 40**. The histories
+showed that nobody had refilled the log. The report was lost, and the loss was not judged, for two reasons.
+
+- **The checker took a denial for silence.** A network that forgets its logs forgets past epochs' beacons too,
+  so it answers 404, "that epoch is not kept". No member's tally is in such an answer, and silence must last a
+  whole epoch to count. A 404 from a peer that is not stale is now a denial.
+- **The audit ran out of time, and passed.** It crashed the whole committee second, for a report that was by
+  then over an epoch old. With 4 s epochs, the members were back about 3 s or less before nobody owed the report.
+  A search that is cut short like that is now made again, for a report from the start of an epoch; the members
+  were then back with 9 s to spare. A search that finds its report is not repeated, so sound runs are unchanged.
+
+With both changes the same experiment caught it 40 times in 40, each at least twice. Fewer networks at once would have
+hidden the gap and not closed it, so the test itself is unchanged.
