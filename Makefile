@@ -9,8 +9,11 @@ WORKLOAD ?= siege
 SEED     ?= 1
 NODES    ?= $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) * 8)); echo $$((n < 24 ? 24 : n > 1000 ? 1000 : n)))
 
-# On a small machine packages take turns: simulations would starve real nodes.
-SMALL := $(shell test "$$(nproc)" -ge 8 || echo -p 1)
+# Simulations take every core, and would starve the tests that live by the wall
+# clock. So those run afterwards, and on a small machine one package at a time.
+TIMED    = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/clustertest/ || $$1 ~ /node\/(link|tick)$$/ { print $$1 }')
+SMALL    = $(shell test "$$(nproc)" -ge 8 || echo -p 1)
+in-turn  = go test $1 $(SMALL) $(filter-out $(TIMED),$(shell go list ./...)); first=$$?; go test $1 $(SMALL) $(TIMED) && exit $$first
 
 .PHONY: build demo test race lint ci generate soak fuzz bench scale clean help
 
@@ -21,10 +24,10 @@ demo: build ## Watch a few dozen real nodes flag a spam campaign
 	@bin/tallylab demo
 
 test: ## Run every test, those on real processes included
-	go test $(SMALL) -timeout 60m ./...
+	@$(call in-turn,-timeout 60m)
 
 race: ## Run the short tests under the race detector
-	go test -race -short -timeout 20m ./...
+	@$(call in-turn,-race -short -timeout 20m)
 
 lint: ## Check formatting, go.mod, vet and staticcheck
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }

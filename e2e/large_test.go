@@ -112,8 +112,9 @@ func madeUpKey(i int) (key sig.PublicKey) {
 	return key
 }
 
+// freeAddress is in 127.252/16, which no cluster leases.
 func freeAddress(t *testing.T) string {
-	l := counttest.Must(net.Listen("tcp", fmt.Sprintf("127.101.%d.%d:0", rand.IntN(256), 1+rand.IntN(254))))
+	l := counttest.Must(net.Listen("tcp", fmt.Sprintf("127.252.%d.%d:0", rand.IntN(256), 1+rand.IntN(254))))
 	must(t, l.Close())
 	return l.Addr().String()
 }

@@ -1,7 +1,6 @@
 package planted
 
 import (
-	"os/exec"
 	"strings"
 	"testing"
 )
@@ -18,7 +17,7 @@ func TestHardshipsCatchPlantedBugs(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-run", b.Test, root+"/internal/lab/sim")
+			test := goCommand(t.Context(), "test", "-vet=off", "-overlay", overlay, "-run", b.Test, root+"/internal/lab/sim")
 			if output, err := test.CombinedOutput(); err == nil || !strings.Contains(string(output), b.Says) {
 				t.Errorf("%s did not fail saying %q:\n%.2000s", b.Test, b.Says, output)
 			}

@@ -1,6 +1,7 @@
 package planted
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -62,7 +63,7 @@ func TestCheckerCatchesPlantedBugs(t *testing.T) {
 		for i, b := range bugs {
 			t.Run(b.Name, func(t *testing.T) {
 				t.Parallel()
-				if err := b.build(bins[i], sound); err != nil {
+				if err := b.build(t.Context(), bins[i], sound); err != nil {
 					t.Error(err)
 				}
 			})
@@ -130,16 +131,21 @@ func (b bug) plant(dir string) (string, error) {
 }
 
 // build puts a tallyfold that has the bug into dir, beside a sound tallylab.
-func (b bug) build(dir, sound string) error {
+func (b bug) build(ctx context.Context, dir, sound string) error {
 	overlayPath, err := b.plant(dir)
 	if err = errors.Join(err, os.Symlink(filepath.Join(sound, "tallylab"), filepath.Join(dir, "tallylab"))); err != nil {
 		return err
 	}
-	build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", dir, root+"/cmd/tallyfold")
+	build := goCommand(ctx, "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", dir, root+"/cmd/tallyfold")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w\n%s", err, output)
 	}
 	return nil
+}
+
+// goCommand yields the processor to other packages' nodes, which run meanwhile.
+func goCommand(ctx context.Context, args ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, "nice", append([]string{"-n", "19", "go"}, args...)...)
 }
 
 // find returns the file that has the text to replace, and its contents.
