@@ -29,18 +29,13 @@ type List struct {
 	mu sync.RWMutex
 	// An item's counts are kept by epoch, so that a lower but newer one takes
 	// over when a higher one expires.
-	epochs  []counts // ascending
+	epochs  []*table // ascending
 	oldest  uint64
 	items   int
 	changes []Entry // the last is just before cursor
 	cursor  uint64
 	// expired is how many changes the last expiry made, and expiredAt the cursor after them.
 	expired, expiredAt uint64
-}
-
-type counts struct {
-	epoch uint64
-	of    map[evidence.Item]uint32
 }
 
 // New returns an empty list.
@@ -54,14 +49,13 @@ func (l *List) Add(entries ...Entry) {
 		if e.CountedIn < l.oldest || e.Count <= 0 {
 			continue
 		}
-		before, listed := l.best(e.Item, 0)
-		if of := l.countsOf(e.CountedIn); int(of[e.Item]) < e.Count {
-			of[e.Item] = uint32(e.Count)
-		}
+		k := keyOf(e.Item)
+		before, listed := l.best(k, 0)
+		k.item = l.tableOf(e.CountedIn).raise(k, e.Count) // The feed need not keep a second copy.
 		if !listed {
 			l.items++
 		}
-		if after, _ := l.best(e.Item, 0); after != before {
+		if after, _ := l.best(k, 0); after != before {
 			l.changed(after)
 		}
 	}
@@ -75,22 +69,21 @@ func (l *List) Expire(before uint64) {
 	for len(l.epochs) > 0 && l.epochs[0].epoch < before {
 		gone := l.epochs[0]
 		l.epochs = slices.Delete(l.epochs, 0, 1)
-		var changes []Entry
-		for item, count := range gone.of {
-			after, listed := l.best(item, 0)
+		if l.cursor != l.expiredAt {
+			l.expired = 0
+		}
+		l.changes = slices.Grow(l.changes, gone.used)
+		for item := range gone.items {
+			k := keyOf(item)
+			after, listed := l.best(k, 0)
 			if !listed {
 				l.items--
 			}
-			if after.Count < int(count) {
-				changes = append(changes, after)
+			if after.Count < gone.find(k).count() {
+				l.changes, l.cursor, l.expired = append(l.changes, after), l.cursor+1, l.expired+1
 			}
 		}
-		slices.SortFunc(changes, byItem)
-		l.changes, l.cursor = append(l.changes, changes...), l.cursor+uint64(len(changes))
-		if l.cursor-uint64(len(changes)) != l.expiredAt {
-			l.expired = 0
-		}
-		l.expired, l.expiredAt = l.expired+uint64(len(changes)), l.cursor
+		l.expiredAt = l.cursor
 		l.trim()
 	}
 }
@@ -102,7 +95,7 @@ func (l *List) Lookup(item evidence.Item) (Entry, bool) { return l.LookupSince(i
 func (l *List) LookupSince(item evidence.Item, epoch uint64) (Entry, bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return l.best(item, epoch)
+	return l.best(keyOf(item), epoch)
 }
 
 // Len returns the number of listed items.
@@ -117,26 +110,32 @@ func (l *List) Len() int {
 // It scans the whole list, but gathers little more than a page: once it has two
 // pages' worth, nothing beyond the first of them can matter.
 func (l *List) Page(after evidence.Item, limit int) []Entry {
-	var page []Entry
+	var items []evidence.Item
 	var last evidence.Item // "" until a page's worth is known
+	cut := func() {
+		slices.Sort(items)
+		if items = slices.Compact(items); len(items) > limit {
+			items, last = items[:limit], items[limit]
+		}
+	}
 	l.mu.RLock()
-	for _, c := range l.epochs {
-		for item := range c.of {
-			if item <= after || last != "" && item > last {
+	defer l.mu.RUnlock()
+	for _, t := range l.epochs {
+		for item := range t.items {
+			if item <= after || last != "" && item >= last {
 				continue
 			}
-			if e, _ := l.best(item, 0); e.CountedIn == c.epoch {
-				page = append(page, e)
-			}
-			if len(page)/2 > limit {
-				slices.SortFunc(page, byItem)
-				page, last = page[:limit], page[limit].Item
+			if items = append(items, item); len(items)/2 > limit {
+				cut()
 			}
 		}
 	}
-	l.mu.RUnlock()
-	slices.SortFunc(page, byItem)
-	return page[:min(limit, len(page))]
+	cut()
+	page := make([]Entry, len(items))
+	for i, item := range items {
+		page[i], _ = l.best(keyOf(item), 0)
+	}
+	return page
 }
 
 // Cursor returns the place after the latest change.
@@ -159,22 +158,25 @@ func (l *List) Changes(cursor uint64, limit int) (changes []Entry, next uint64, 
 	return changes, cursor + uint64(len(changes)), true
 }
 
-func (l *List) best(item evidence.Item, since uint64) (Entry, bool) {
-	e := Entry{Item: item}
-	for _, c := range l.epochs {
-		if count, ok := c.of[item]; ok && c.epoch >= since && int(count) >= e.Count {
-			e.Count, e.CountedIn = int(count), c.epoch
+func (l *List) best(k key, since uint64) (Entry, bool) {
+	e := Entry{Item: k.item}
+	for _, t := range l.epochs {
+		if t.epoch < since {
+			continue
+		}
+		if count := t.find(k).count(); count >= max(e.Count, 1) {
+			e.Count, e.CountedIn = count, t.epoch
 		}
 	}
 	return e, e.Count > 0
 }
 
-func (l *List) countsOf(epoch uint64) map[evidence.Item]uint32 {
-	i, found := slices.BinarySearchFunc(l.epochs, epoch, func(c counts, e uint64) int { return cmp.Compare(c.epoch, e) })
+func (l *List) tableOf(epoch uint64) *table {
+	i, found := slices.BinarySearchFunc(l.epochs, epoch, func(t *table, e uint64) int { return cmp.Compare(t.epoch, e) })
 	if !found {
-		l.epochs = slices.Insert(l.epochs, i, counts{epoch, map[evidence.Item]uint32{}})
+		l.epochs = slices.Insert(l.epochs, i, newTable(epoch))
 	}
-	return l.epochs[i].of
+	return l.epochs[i]
 }
 
 func (l *List) changed(e Entry) {
@@ -197,5 +199,3 @@ func (l *List) trim() {
 		l.changes = append(make([]Entry, 0, l.kept()+maxChanges/8+1), l.changes[old:]...)
 	}
 }
-
-func byItem(a, b Entry) int { return cmp.Compare(a.Item, b.Item) }

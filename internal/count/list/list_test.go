@@ -2,9 +2,11 @@ package list_test
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -102,5 +104,47 @@ func TestAReaderFollowsAnExpiryOfAnySize(t *testing.T) {
 	l.Add(list.Entry{Item: counttest.Item(0), Count: 4, CountedIn: 2})
 	if changes, next, ok := l.Changes(cursor, 2*items); !ok || len(changes) != 10+items+1 || next != l.Cursor() {
 		t.Fatalf("%d changes up to %d of %d; kept: %v", len(changes), next, l.Cursor(), ok)
+	}
+}
+
+// BenchmarkFill reports what a list costs in memory, the names that it keeps included.
+func BenchmarkFill(b *testing.B) {
+	const items = 50_000
+	live := func() float64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc)
+	}
+	var l *list.List
+	before := live()
+	for b.Loop() {
+		l = list.New()
+		for i := range items {
+			fingerprint := sha256.Sum256([]byte(counttest.Item(i)))
+			l.Add(list.Entry{Item: counttest.Must(evidence.NewItem(evidence.Stamp, fingerprint[:])), Count: 4, CountedIn: uint64(1 + i%4)})
+		}
+	}
+	b.ReportMetric((live()-before)/float64(l.Len()), "B/item")
+}
+
+func TestItemsOfEveryLengthAreKeptApart(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	l, want := list.New(), map[evidence.Item]list.Entry{}
+	for range 20_000 {
+		fingerprint := make([]byte, evidence.MinFingerprintBytes+random.IntN(49))
+		fingerprint[random.IntN(len(fingerprint))] = byte(random.IntN(4))
+		e := list.Entry{Item: counttest.Must(evidence.NewItem(evidence.Stamp, fingerprint)), Count: 1 + random.IntN(9), CountedIn: random.Uint64N(3)}
+		l.Add(e)
+		if old := want[e.Item]; cmp.Or(cmp.Compare(e.Count, old.Count), cmp.Compare(e.CountedIn, old.CountedIn)) > 0 {
+			want[e.Item] = e
+		}
+	}
+	var got []list.Entry
+	for page := l.Page("", 99); len(page) > 0; page = l.Page(page[len(page)-1].Item, 99) {
+		got = append(got, page...)
+	}
+	if sorted := slices.SortedFunc(maps.Values(want), func(a, b list.Entry) int { return cmp.Compare(a.Item, b.Item) }); !slices.Equal(got, sorted) || l.Len() != len(want) {
+		t.Errorf("the pages have %d entries and the list %d, which are not the %d added", len(got), l.Len(), len(want))
 	}
 }
