@@ -27,6 +27,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/api"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/link"
+	"tallyfold.org/tallyfold/internal/node/quiet"
 	"tallyfold.org/tallyfold/internal/node/tick"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/peer"
@@ -135,7 +136,7 @@ func (n *node) run(ctx context.Context, clients net.Listener, hangups <-chan os.
 	if opts.Profile || os.Getenv(ProfileEnv) != "" {
 		handler = withProfiles(handler)
 	}
-	return serve(ctx, clients, handler, n.log)
+	return serve(ctx, quiet.Listener(clients), handler, n.log)
 }
 
 func (n *node) keepRoster(r *roster.Roster) {

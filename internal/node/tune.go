@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+
+	"tallyfold.org/tallyfold/internal/node/hugepage"
 )
 
 const (
@@ -30,19 +32,27 @@ func tune() {
 		runtime.GOMAXPROCS(min(procs, runtime.GOMAXPROCS(0)))
 	}
 	if os.Getenv("GOGC") == "" {
-		paceCollector(0)
+		afterEachCollection(collectorPacer())
 	}
+	afterEachCollection(hugepage.New().Gather)
 }
 
-// paceCollector sets the collector's percentage now, and again after each collection.
-func paceCollector(current int) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	percent := gcPercent(live[0].Value.Uint64())
-	if percent != current {
-		debug.SetGCPercent(percent)
+// afterEachCollection calls do now, and again whenever the garbage has been collected.
+func afterEachCollection(do func()) {
+	do()
+	runtime.AddCleanup(new(*byte), afterEachCollection, do)
+}
+
+// collectorPacer returns what fits the collector's percentage to the live heap.
+func collectorPacer() func() {
+	live, current := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
+	return func() {
+		metrics.Read(live)
+		if percent := gcPercent(live[0].Value.Uint64()); percent != current {
+			debug.SetGCPercent(percent)
+			current = percent
+		}
 	}
-	runtime.AddCleanup(new(*byte), paceCollector, percent)
 }
 
 // gcPercent moves in steps of ten, since each change stops the world.

@@ -1,0 +1,25 @@
+package hugepage
+
+import (
+	"testing"
+	"unsafe"
+)
+
+var kept []byte
+
+func TestTheHeapIsFoundAndSurvives(t *testing.T) {
+	kept = make([]byte, 4*pageBytes)
+	for i := range kept {
+		kept[i] = byte(i)
+	}
+	New().Gather()
+	first := uintptr(unsafe.Pointer(&kept[0]))
+	if start, end := mappingAt(first); start == 0 || start > first || end <= first {
+		t.Errorf("%x is said to lie in %x-%x", first, start, end)
+	}
+	for i, b := range kept {
+		if b != byte(i) {
+			t.Fatalf("byte %d has changed", i)
+		}
+	}
+}
