@@ -28,7 +28,9 @@ func soakCommand() *cobra.Command {
 		Short: "Simulate many random traces, and print the replay command of any failure",
 		Long: `Simulate a random small trace for each seed, with liars, faults and mishaps, on
 every core. A seed fails if it breaks a promise or a peer panics. One seed need
-not test every promise, but together they must.`,
+not test every promise, but together they must.
+
+Seeds from 1000000000 on have sampled networks, half of them with panels.`,
 		Example: "  tallylab soak --seeds 200\n  tallylab soak --replay 137 --out seed-137",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

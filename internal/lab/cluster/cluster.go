@@ -17,6 +17,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/lab/cut"
 	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
@@ -49,12 +50,12 @@ type Options struct {
 // Cluster is a running network, or this machine's share of one.
 type Cluster struct {
 	*Stamper
-	dir    string
-	roster *roster.Roster
-	layout *layout
-	nodes  []*node // By number; nil for another machine's.
-	den    *den
-	usage  *trafficMeter
+	dir     string
+	founded *founding.Network
+	layout  *layout
+	nodes   []*node // By number; nil for another machine's.
+	den     *den
+	usage   *trafficMeter
 
 	cutMu  sync.Mutex
 	cutter cut.Cutter
@@ -116,7 +117,7 @@ func (c *Cluster) makeDir(dir string, resume bool) (err error) {
 func (c *Cluster) Genesis() *genesis.Genesis { return c.genesis }
 
 // Roster returns the first roster, in which node i has id i.
-func (c *Cluster) Roster() *roster.Roster { return c.roster }
+func (c *Cluster) Roster() *roster.Roster { return c.founded.Roster }
 
 // Dir returns the folder that holds the nodes' folders and logs.
 func (c *Cluster) Dir() string { return c.dir }
@@ -132,7 +133,7 @@ func (c *Cluster) API(i int) string { return "http://" + c.layout.places[i].api.
 // end of its log. It returns nil if none did.
 func (c *Cluster) Deaths() error {
 	var all []error
-	for n := range c.localNodes {
+	for n := range c.programs {
 		all = append(all, n.deathsSoFar()...)
 	}
 	const shown = 3

@@ -31,7 +31,13 @@ func openDen(root string, liars []int) (*den, error) {
 	return d, err
 }
 
-// Attack tells the liars of a trace's attack line.
+// Attack tells the liars of a trace's attack line, and starts the twins that it asks for.
 func (c *Cluster) Attack(line trace.Line) error {
-	return json.NewEncoder(c.den.attacks).Encode(line) // One write, so lines never mix.
+	err := json.NewEncoder(c.den.attacks).Encode(line) // One write, so lines never mix.
+	for _, i := range line.By {
+		if line.Attack == trace.Twins && c.Local(i) {
+			err = errors.Join(err, c.startTwin(c.nodes[i]))
+		}
+	}
+	return err
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 )
@@ -34,9 +35,14 @@ func (c *Cluster) Resume(i int) error {
 	return c.onNode(i, func(n *node) error { return n.signal(syscall.SIGCONT) })
 }
 
+// onNode does the same to a node and to its twin.
 func (c *Cluster) onNode(i int, do func(*node) error) error {
 	if !c.Local(i) {
 		return fmt.Errorf("there is no node %d on this machine", i)
 	}
-	return do(c.nodes[i])
+	n := c.nodes[i]
+	if n.twinned.Load() {
+		return errors.Join(do(n), do(n.twin))
+	}
+	return do(n)
 }

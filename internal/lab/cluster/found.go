@@ -34,7 +34,7 @@ func (c *Cluster) found(o Options) error {
 	if err != nil {
 		return err
 	}
-	c.Stamper, c.roster = newStamper(w.Genesis, w.Source), w.Roster
+	c.Stamper, c.founded = newStamper(w.Genesis, w.Source), w
 	if o.Resume {
 		return c.reconfigure()
 	}

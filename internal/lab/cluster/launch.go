@@ -48,13 +48,13 @@ func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err e
 		if !c.Local(i) {
 			continue
 		}
-		dir := home.NodeDir(c.dir, i)
-		n := &node{number: i, dir: dir, log: filepath.Join(c.dir, logFolder, filepath.Base(dir)+".log")}
-		n.command = []string{filepath.Join(bin, "tallyfold"), "run", "--dir", dir}
-		if slices.Contains(h.Liars, i) {
-			n.command = []string{filepath.Join(bin, "tallylab"), "liar", "--dir", dir, "--den", c.den.dir}
+		if dir := home.NodeDir(c.dir, i); slices.Contains(h.Liars, i) {
+			liar := []string{filepath.Join(bin, "tallylab"), "liar", "--den", c.den.dir}
+			c.nodes[i] = c.newNode(i, dir, liar...)
+			c.nodes[i].twin = c.newNode(i, c.twinDir(i), liar...)
+		} else {
+			c.nodes[i] = c.newNode(i, dir, filepath.Join(bin, "tallyfold"), "run")
 		}
-		c.nodes[i] = n
 	}
 	c.usage = newTrafficMeter(c.layout)
 	c.onClose(c.retireNodes)
@@ -67,13 +67,20 @@ func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err e
 	return nil
 }
 
+func (c *Cluster) newNode(i int, dir string, command ...string) *node {
+	return &node{
+		number: i, dir: dir, log: filepath.Join(c.dir, logFolder, filepath.Base(dir)+".log"),
+		command: slices.Concat(command, []string{"--dir", dir}),
+	}
+}
+
 // retireNodes stops all nodes before it waits for any, so that none spends
 // time on the others' going.
 func (c *Cluster) retireNodes() error {
-	for n := range c.localNodes {
+	for n := range c.programs {
 		n.retire()
 	}
-	for n := range c.localNodes {
+	for n := range c.programs {
 		n.kill()
 	}
 	return nil

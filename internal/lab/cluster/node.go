@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +21,10 @@ type node struct {
 	number   int
 	dir, log string
 	command  []string
+
+	// A liar has a twin, which runs once twinned is set.
+	twin    *node
+	twinned atomic.Bool
 
 	turn sync.Mutex // Held through a whole kill or restart; taken before mu.
 

@@ -20,7 +20,7 @@ const (
 
 // flood sends the fakes that are due: all of an epoch's, evenly, by a little before its end.
 func (l *Liar) flood(p *plot) {
-	part := min(1, float64(l.now.Wall.Sub(p.Start())+2*plotEvery)/float64(p.Genesis.Epoch))
+	part := l.elapsed(p)
 	var fakes []evidence.Report
 	for i, order := range l.plan.floods {
 		if i == len(p.flooded) {
@@ -35,6 +35,11 @@ func (l *Liar) flood(p *plot) {
 	if p.reckless && len(fakes) > 0 { // A member can skip the lanes, and their checks.
 		l.vouch(p, fakes[:1+len(fakes)/p.Layout.Committees()/2])
 	}
+}
+
+// elapsed returns the part of an epoch's work that is due.
+func (l *Liar) elapsed(p *plot) float64 {
+	return min(1, float64(l.now.Wall.Sub(p.Start())+2*plotEvery)/float64(p.Genesis.Epoch))
 }
 
 // fake returns a flood's nth item. Ground ones all go to the committee that is to make the next beacon.

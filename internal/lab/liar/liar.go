@@ -115,6 +115,7 @@ func (l *Liar) act(p *plot) {
 	l.wake(p)
 	l.frame(p)
 	l.flood(p)
+	l.repeat(p)
 	l.inflate(p)
 	l.prove(p)
 	l.pester(p)
@@ -156,6 +157,7 @@ type plot struct {
 
 	framed   int // how many of the plan's items it has claimed
 	flooded  []int
+	repeats  repertoire
 	inflated map[evidence.Item]bool
 	answered map[uint64]bool    // by nonce
 	snubbed  map[roster.ID]bool // mates whose next seal is withheld
@@ -178,7 +180,7 @@ func (l *Liar) plot(epoch uint64) *plot {
 		}
 	}
 	p := &plot{
-		Jury: jury.Draw(v), reckless: l.oneIn(3),
+		Jury: jury.Draw(v), reckless: l.oneIn(3), repeats: repertoire{known: map[uint64]bool{}},
 		inflated: map[evidence.Item]bool{}, answered: map[uint64]bool{}, snubbed: map[roster.ID]bool{},
 	}
 	p.desk.slot = -1

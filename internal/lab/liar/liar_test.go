@@ -50,6 +50,7 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 		{"garbage", just(trace.Garbage), []string{"parcels_refused", "notices_forged"}, func(s *stage) bool {
 			return slices.ContainsFunc(s.said, func(m message) bool { return m.kind == nil })
 		}},
+		{"repeat", just(trace.Repeat), nil, func(s *stage) bool { return s.mostRepeated() > 10 && s.counted("flows_closed") == 0 }},
 		{"sleeper", just(trace.Sleeper), nil, func(s *stage) bool { return len(s.fakes()) > 0 }},
 		{"silent", just(trace.Silent), nil, func(s *stage) bool { return len(s.said) == 0 }},
 		{"eclipse", []trace.Line{{Attack: trace.Eclipse, Victims: everyone()}}, nil, func(s *stage) bool {
@@ -116,6 +117,19 @@ func (s *stage) trueReports() (n int) {
 		}
 	}
 	return n
+}
+
+// mostRepeated returns how often liars sent the honest holder's report that they sent most.
+func (s *stage) mostRepeated() (most int) {
+	times := map[[32]byte]int{}
+	for _, m := range saying[*wire.Message_Reports](s) {
+		for _, r := range counttest.Must(evidence.Unpack(m.Reports.Reports)) {
+			if times[r.Digest()]++; !s.lies(r.Holder) {
+				most = max(most, times[r.Digest()])
+			}
+		}
+	}
+	return most
 }
 
 func (s *stage) summary() string {

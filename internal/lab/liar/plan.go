@@ -18,6 +18,7 @@ type plan struct {
 	frames  []evidence.Item // in the order given
 	victims map[roster.ID]bool
 	floods  []trace.Line
+	repeats trace.Line // the latest such order
 }
 
 func newPlan() plan {
@@ -51,6 +52,8 @@ func (l *Liar) obey(line trace.Line) {
 		l.startFraming(item)
 	case trace.Flood, trace.Grind:
 		p.floods = append(p.floods, line)
+	case trace.Repeat:
+		p.repeats = line
 	case trace.Eclipse:
 		for _, victim := range line.Victims {
 			p.victims[roster.ID(victim)] = true

@@ -23,8 +23,13 @@ import (
 	"tallyfold.org/tallyfold/internal/peer"
 )
 
-// stallEachTick makes a slow reader's sockets really fill: a node reads them only between ticks.
-const stallEachTick = 700 * time.Millisecond
+const (
+	// stallEachTick makes a slow reader's sockets really fill: a node reads them only between ticks.
+	stallEachTick = 700 * time.Millisecond
+	// A neighbour keeps the connection that it has, for as long as that answers. So each
+	// of two programs with one key naps now and then, and loses links to the other.
+	twinNap, twinNapOneIn = 1500 * time.Millisecond, 40 // ticks
+)
 
 // Run runs the node in dir as a liar, until the context ends. The den's folder
 // has members.json, which lists the liars' folders, and attacks.jsonl, which
@@ -111,6 +116,9 @@ func (p *process) Tick(now clock.Time) peer.Effects {
 	}
 	if p.does(trace.Slow) {
 		time.Sleep(stallEachTick)
+	}
+	if p.does(trace.Twins) && p.oneIn(twinNapOneIn) {
+		time.Sleep(twinNap)
 	}
 	return p.Liar.Tick(now)
 }

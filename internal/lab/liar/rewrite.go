@@ -80,6 +80,7 @@ func (l *Liar) openParcel(whole *wire.Message_Parcel) wire.Kind {
 	case *wire.Message_Proofs:
 		k = l.siftProofs(m)
 	case *wire.Message_Tips:
+		l.learn(l.epoch(), m.Tips)
 		k = l.siftTips(m)
 	case *wire.Message_Notice:
 		k = l.siftFinding(m)
@@ -146,6 +147,10 @@ func (l *Liar) outgoing(to roster.ID, k wire.Kind) wire.Kind {
 func (l *Liar) sendParcel(whole *wire.Message_Parcel) wire.Kind {
 	k, _ := wire.Decode(whole.Parcel.Message)
 	switch m := k.(type) {
+	case *wire.Message_Reports:
+		l.learn(m.Reports.Epoch, m.Reports.Reports)
+	case *wire.Message_Tips:
+		l.learn(l.epoch(), m.Tips)
 	case *wire.Message_Share:
 		return l.giveShare(whole, m.Share)
 	case *wire.Message_Vote:

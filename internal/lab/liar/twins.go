@@ -11,7 +11,8 @@ import (
 )
 
 // twin is a second core with the same key and an empty disk. Both hear
-// everything and both speak, so each contradicts the other in good faith.
+// everything and both speak, so each contradicts the other in good faith. Two
+// processes, which the lab runs as well, never have the same link at once.
 type twin struct {
 	*peer.Peer
 	log *wal.Log

@@ -27,7 +27,7 @@ type subject struct {
 
 func (p *player) subject(scheme, fingerprint string) subject {
 	if scheme == "" {
-		scheme = p.Scheme
+		scheme = p.Genesis.Schemes[0]
 	}
 	return subject{history.Item{Scheme: scheme, Fingerprint: fingerprint}, p.rec.Item(scheme, fingerprint)}
 }

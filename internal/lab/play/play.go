@@ -17,6 +17,8 @@ import (
 
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 const (
@@ -31,8 +33,9 @@ var errStopped = errors.New("the run was interrupted")
 type Options struct {
 	// Next returns the trace's lines, and then io.EOF.
 	Next func() (trace.Line, error)
-	// Scheme is the network's first.
-	Scheme string
+	// Genesis and Roster are the network's.
+	Genesis *genesis.Genesis
+	Roster  *roster.Roster
 	// Seed picks the samples.
 	Seed uint64
 	// AuditOver, if set, leaves the audit of saved reports to another machine of
@@ -147,9 +150,12 @@ func (p *player) playLines() error {
 			return errStopped
 		}
 		lag = max(lag, p.net.Now()-line.At())
-		if line.Deliver != "" {
+		switch {
+		case line.Picks():
+			p.net.Go(func() { p.pick(line) })
+		case line.Deliver != "":
 			p.offer(line)
-		} else {
+		default:
 			p.schedule(line)
 		}
 		if err := p.failure(); err != nil {

@@ -245,15 +245,8 @@ func TestFloodsTakeNothingFromRealMail(t *testing.T) {
 				flood.Attack, flood.Shared, flood.By = trace.Flood, true, hs.header.Liars
 			}
 			hs.add(flood)
-			giant := 0
-			for hs.lies(giant) {
-				giant++
-			}
-			const perSecond = 30 * workload.DefaultRate
-			random := rand.New(rand.NewPCG(1, 1))
-			for i := range int(hs.header.Length().Seconds()) * perSecond {
-				hs.add(trace.Line{T: float64(i) / perSecond, Deliver: fmt.Sprintf("%016x%016x", random.Uint64(), i), To: []int{giant}})
-			}
+			giant, random := hs.firstHonest(), rand.New(rand.NewPCG(1, 1))
+			hs.relay(giant, 30*workload.DefaultRate, random)
 			campaigns := hs.campaigns(random)
 			hs.pursue = func(r history.Report) bool { return r.Peer == giant }
 
@@ -272,5 +265,19 @@ func TestFloodsTakeNothingFromRealMail(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func (hs *hardship) firstHonest() (peer int) {
+	for hs.lies(peer) {
+		peer++
+	}
+	return peer
+}
+
+// relay gives a peer so many messages of its own a second, to the trace's end.
+func (hs *hardship) relay(peer, perSecond int, random *rand.Rand) {
+	for i := range int(hs.header.Length().Seconds()) * perSecond {
+		hs.add(trace.Line{T: float64(i) / float64(perSecond), Deliver: fmt.Sprintf("%016x%016x", random.Uint64(), i), To: []int{peer}})
 	}
 }

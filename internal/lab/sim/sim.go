@@ -130,7 +130,9 @@ func (w *world) play(o Options) error {
 	if o.Mishaps {
 		w.planMishaps(o.Header.Length())
 	}
-	return play.Run(w, w.record, play.Options{Next: o.Next, Scheme: g.Schemes[0], Seed: o.Seed, Pursue: o.Pursue, Progress: o.Progress})
+	return play.Run(w, w.record, play.Options{
+		Next: o.Next, Genesis: g, Roster: w.founded.Roster, Seed: o.Seed, Pursue: o.Pursue, Progress: o.Progress,
+	})
 }
 
 func (w *world) awaitCurrent() error {

@@ -39,6 +39,10 @@ type Line struct {
 	Deliver string `json:"deliver,omitempty"` // A fingerprint, in hex.
 	To      []int  `json:"to,omitzero"`
 	Scheme  string `json:"scheme,omitempty"` // Empty means the network's first.
+	// Lowest and Highest, if either is set, make To the candidates: only so many
+	// of them get the message, picked for their tickets once the beacon is out.
+	Lowest  int `json:"lowest,omitempty"`
+	Highest int `json:"highest,omitempty"`
 
 	Attack  string `json:"attack,omitempty"`
 	Item    string `json:"item,omitempty"` // A fingerprint, in hex.
@@ -55,6 +59,9 @@ type Line struct {
 // At returns T as a duration.
 func (l Line) At() time.Duration { return seconds(l.T) }
 
+// Picks says whether a delivery's recipients are picked for their tickets.
+func (l Line) Picks() bool { return l.Lowest != 0 || l.Highest != 0 }
+
 func seconds(s float64) time.Duration { return time.Duration(s*1e6+0.5) * time.Microsecond }
 
 // The values of Line.Attack.
@@ -70,17 +77,18 @@ const (
 	Twins      = "twins"      // Run one key in two programs.
 	Replay     = "replay"     // Send old beacons and lists again.
 	Grind      = "grind"      // Aim a flood at one committee.
-	Lucky      = "lucky"      // Pick recipients for their tickets.
+	Lucky      = "lucky"      // Report whatever the ticket, and certify every estimate.
 	Inflate    = "inflate"    // Overstate counts.
 	Deflate    = "deflate"    // Understate counts.
 	Slow       = "slow"       // Read from links slowly.
 	Sleeper    = "sleeper"    // Behave until a committee is captured.
+	Repeat     = "repeat"     // Send Count true reports again in each epoch, to use up quotas.
 )
 
 // Attacks returns every attack's name.
 func Attacks() []string {
 	return []string{Frame, Bury, Flood, Eclipse, Silent, Equivocate, Garbage,
-		Drop, Twins, Replay, Grind, Lucky, Inflate, Deflate, Slow, Sleeper}
+		Drop, Twins, Replay, Grind, Lucky, Inflate, Deflate, Slow, Sleeper, Repeat}
 }
 
 // The values of Line.Fault.

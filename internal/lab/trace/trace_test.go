@@ -66,6 +66,7 @@ func TestRefusals(t *testing.T) {
 		{header + `{"t": 1, "deliver": ` + item + `}`, `"to" is missing`},
 		{header + `{"t": 1, "deliver": ` + item + `, "to": [6]}`, "from 0 to 5"},
 		{header + `{"t": 1, "deliver": ` + item + `, "to": [1], "scheme": "claim"}`, "one of stamp"},
+		{header + `{"t": 1, "deliver": ` + item + `, "to": [1, 2], "lowest": 2, "highest": 1}`, "to the 2 peers"},
 		{header + `{"t": 1, "attack": "sulk", "by": [4]}`, "one of frame"},
 		{header + `{"t": 1, "attack": "silent", "by": [3]}`, "not among"},
 		{header + `{"t": 1, "attack": "bury", "by": [4]}`, `"item"`},

@@ -67,7 +67,7 @@ func (v *validator) check(l Line) error {
 	}
 	v.last = l.T
 
-	delivery := l.Deliver != "" || l.To != nil || l.Scheme != ""
+	delivery := l.Deliver != "" || l.To != nil || l.Scheme != "" || l.Picks()
 	attack := l.Attack != "" || l.Item != "" || l.Count != 0 || l.Shared || l.Victims != nil || l.By != nil
 	fault := l.Fault != "" || l.Peers != nil || l.Sides != nil
 	switch {
@@ -89,6 +89,9 @@ func (v *validator) checkDelivery(l Line) error {
 		if err := oneOf("scheme", l.Scheme, v.schemes); err != nil {
 			return err
 		}
+	}
+	if l.Lowest < 0 || l.Highest < 0 || l.Lowest > len(l.To)-l.Highest {
+		return fmt.Errorf(`"lowest" is %d and "highest" %d; together they must be from 0 to the %d peers in "to"`, l.Lowest, l.Highest, len(l.To))
 	}
 	return requiredPeers("to", l.To, v.nodes)
 }

@@ -1,14 +1,22 @@
 package workload
 
 import (
+	"math"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
 
+// FirstSampledSeed is where Random turns to sampled networks, which are larger and take longer.
+const FirstSampledSeed = 1_000_000_000
+
 // Random returns a small, short workload with attacks and faults drawn from
 // the seed, for the simulator's soak. Every fault ends before the trace does.
 func Random(seed uint64) *Workload {
+	if seed >= FirstSampledSeed {
+		return randomSampled(seed)
+	}
 	rng := stream(seed, "size")
 	s := scenario{name: "random", epochs: 3 + rng.IntN(2), liars: third, script: randomScript}
 	if rng.IntN(4) == 0 {
@@ -23,6 +31,39 @@ func Random(seed uint64) *Workload {
 	}
 	w.Header.Hops = 1 + rng.IntN(3)
 	return w
+}
+
+// randomSampled draws one of the smallest networks that sample, half of them with panels.
+func randomSampled(seed uint64) *Workload {
+	rng := stream(seed, "size")
+	s := scenario{name: "random", epochs: 3, liars: third, script: randomSampledScript}
+	if rng.IntN(4) == 0 {
+		s.liars *= rng.Float64()
+	}
+	nodes := 56 + rng.IntN(25)
+	const sampledFrom = 50 // peers in the popular share of all
+	w, err := s.sized(Options{
+		Nodes: nodes, Epoch: time.Duration(20+rng.IntN(6)) * time.Second, Seed: seed, Rate: between(rng, 0.02, 0.1),
+		Popular: math.Ceil(1000*between(rng, sampledFrom/float64(nodes), 0.95)) / 1000,
+		Hops:    1 + rng.IntN(3), Panels: []int{0, 0, 2, 3}[rng.IntN(4)],
+	})
+	if err != nil {
+		panic(err) // The options are ours, and in range.
+	}
+	// A smaller sample would be a quarter off by chance alone. With a larger one, no estimate could be.
+	w.Header.Sample = nodes * 3 / 4
+	return w
+}
+
+func randomSampledScript(s *script) {
+	randomScript(s)
+	s.pickRecipients(between(s.rng, 0, 0.8*s.end))
+	s.hotItem(between(s.rng, 0, 0.8*s.end))
+	for _, attack := range []string{trace.Lucky, trace.Repeat} {
+		if s.rng.IntN(2) == 0 {
+			s.start(0, s.Liars, attack)
+		}
+	}
 }
 
 func randomScript(s *script) {
@@ -47,6 +88,7 @@ func randomScript(s *script) {
 
 func (s *script) randomAttack() {
 	attacks := trace.Attacks()
+	attacks = attacks[:slices.Index(attacks, trace.Repeat)] // One more would change what every known seed draws.
 	line := trace.Line{T: between(s.rng, 0, s.end/2), Attack: attacks[s.rng.IntN(len(attacks))], By: s.Liars}
 	if s.rng.IntN(2) == 0 {
 		line.By = s.crew(0, 2)

@@ -111,6 +111,7 @@ func hostile(s *script) {
 	s.start(0.4*s.end, s.crew(3, crews), trace.Garbage)
 	s.start(0.5*s.end, s.crew(4, crews), trace.Slow)
 	s.start(0.6*s.end, s.crew(5, crews), trace.Silent)
+	s.start(0, s.crew(6, crews), trace.Repeat)
 
 	s.outage(s.part(0.08, 0.11), trace.Kill, trace.Restart, s.churners())
 	s.outage(s.part(0.21, 0.29), trace.Pause, trace.Resume, s.fewHonest())
@@ -147,4 +148,9 @@ func sampled(s *script) {
 			s.sendBuried(campaign{start: start - s.Epoch/4, length: s.Epoch / 2, to: pick(s.rng, s.honest, size)})
 		}
 	})
+	// These come last, so that they leave the draws above as they were.
+	for epoch := 1; epoch < s.Epochs; epoch++ {
+		// In odd epochs the mail leaves the moment that the beacon is out, which is before the epoch begins.
+		s.pickRecipients((float64(epoch) + []float64{0.2, -0.45}[epoch%2]) * s.Epoch)
+	}
 }

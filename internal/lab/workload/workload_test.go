@@ -2,11 +2,15 @@ package workload
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
@@ -136,9 +140,26 @@ func TestHostileHasEverythingAndIsMostlyChecked(t *testing.T) {
 
 func TestRandomTracesAreWellFormed(t *testing.T) {
 	for seed := range uint64(500) {
-		if err := Random(seed).WriteTrace(io.Discard); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
+		w := Random(FirstSampledSeed + seed)
+		if err := errors.Join(Random(seed).WriteTrace(io.Discard), w.WriteTrace(io.Discard)); err != nil {
+			t.Fatalf("seed %d, or its sampled one: %v", seed, err)
 		}
+		if h := w.Header; h.Genesis(time.Now()).BaseCutoff(h.Nodes) >= 1 {
+			t.Errorf("seed %d is not sampled", h.Seed)
+		}
+	}
+}
+
+// Regression tests and the journal name seeds, which mean nothing once their traces change.
+func TestKnownSeedsKeepTheirTraces(t *testing.T) {
+	sum := sha256.New()
+	for seed := range uint64(200) {
+		if err := Random(seed).WriteTrace(sum); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := fmt.Sprintf("%.8x", sum.Sum(nil)); got != "4c5db6cea41ef827" {
+		t.Errorf("the traces hash to %s; give what is new a range of seeds of its own", got)
 	}
 }
 
