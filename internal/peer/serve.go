@@ -26,13 +26,21 @@ func (p *Peer) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64
 	return p.holder.Observe(p.current(), item, proof)
 }
 
-// Report returns this peer's report of an item in an epoch.
+// Report returns this peer's report of an item in an epoch, which may be one inherited from the epoch before.
 func (p *Peer) Report(item evidence.Item, epoch uint64) (Report, bool) {
+	r, ok := p.sent(item, epoch)
+	if !ok && p.holder.Bequeather(item, epoch) != nil {
+		return p.sent(item, epoch-1)
+	}
+	return r, ok
+}
+
+func (p *Peer) sent(item evidence.Item, epoch uint64) (Report, bool) {
 	r := Report{State: Pending, Epoch: epoch, Item: item, Holder: p.kit.Self}
 	t := p.term(epoch)
 	if !t.seated() {
 		r.Evidence = p.holder.Evidence(item, epoch)
-		return r, r.Evidence != nil && epoch >= p.oldest()
+		return r, r.Evidence != nil && epoch >= p.retained()
 	}
 	s, ok := t.outbox.State(item)
 	r.Evidence, r.Beacon, r.Attempt, r.CommitteeIndex, r.Committee = s.Evidence, t.Beacon, s.Attempt, s.Committee, s.Members
@@ -59,7 +67,7 @@ func (p *Peer) AskTally(now clock.Time, item evidence.Item, epoch uint64) (uint6
 	switch {
 	case p.standing.Epoch == 0:
 		return 0, ErrNoEpoch
-	case !t.seated():
+	case !t.seated() || epoch < p.retained():
 		return 0, ErrEpochGone
 	}
 	question, ok := t.inquiries.Ask(item)

@@ -139,10 +139,19 @@ func (p *Peer) current() uint64 {
 	return newest
 }
 
-// oldest returns the first epoch that is kept.
-func (p *Peer) oldest() uint64 {
+// retained returns the first epoch that can be asked about.
+func (p *Peer) retained() uint64 {
 	current := p.current()
 	return current - min(current, uint64(p.kit.Genesis.Retain))
+}
+
+// oldest returns the first epoch that is kept: that one, or the one that it inherits from.
+func (p *Peer) oldest() uint64 {
+	first := p.retained()
+	if p.kit.Inherits(first) {
+		return first - 1
+	}
+	return first
 }
 
 // takeBeacon checks a beacon from a neighbour.
@@ -196,7 +205,16 @@ func (p *Peer) open(b *wire.Beacon) *term {
 	p.terms = append(p.terms, t)
 	slices.SortFunc(p.terms, func(a, b *term) int { return cmp.Compare(a.Epoch, b.Epoch) })
 	p.keeper.Learn(b.Epoch)
+	p.bequeath(p.term(b.Epoch-1), t)
+	p.bequeath(t, p.term(b.Epoch+1))
 	return t
+}
+
+// bequeath joins two epochs' tallies, whichever beacon came first.
+func (p *Peer) bequeath(from, to *term) {
+	if from.seated() && to.seated() && p.kit.Inherits(to.Epoch) {
+		to.member.Inherit(from.member)
+	}
 }
 
 // close drops the terms that `gone` picks.
@@ -208,6 +226,7 @@ func (p *Peer) close(gone func(*term) bool) {
 		if t.Router != nil {
 			t.inquiries.Tick(true, p.finish)
 			p.holder.Close(t.Epoch)
+			t.member.Close()
 		}
 		return true
 	})
@@ -218,7 +237,7 @@ func (p *Peer) expire() {
 	oldest := p.oldest()
 	p.close(func(t *term) bool { return t.Epoch < oldest })
 	// The record of the last epoch answered with must outlast a gap of any length.
-	if err := p.log.Drop(min(p.holder.Expire(oldest), p.standing.logged)); err != nil {
+	if err := p.log.Drop(min(p.holder.Expire(p.retained()), p.standing.logged)); err != nil {
 		p.kit.Counters["drops_failed"]++
 	}
 }

@@ -1,6 +1,6 @@
 // Package holder is a peer's work for its own mail: it keeps what the relay has
-// seen, reports each item once in every epoch for which it holds it, and goes on
-// until a committee has saved the report.
+// seen, reports each item so that it counts in every epoch for which it holds it,
+// and goes on until a committee has saved the report.
 //
 // A majority of receipts can be all liars', so it does not stop there: it also
 // asks down every lane whether the bundle really came, and sends the report again
@@ -90,10 +90,25 @@ func (h *Holder) hold(dated uint64, r evidence.Report) {
 	}
 	s.evidence[r.Item], s.order = r.Evidence, append(s.order, r.Item)
 	for epoch := dated; epoch < dated+uint64(h.Genesis.Hold); epoch++ {
-		if o := h.outboxes[epoch]; o != nil {
+		if o := h.outboxes[epoch]; o != nil && !h.inherited(r.Item, epoch, dated) {
 			o.add(r, &o.fresh)
 		}
 	}
+}
+
+// inherited says whether a sighting counts in an epoch by its report in the one before.
+func (h *Holder) inherited(item evidence.Item, epoch, dated uint64) bool {
+	return dated < epoch && h.Bequeather(item, epoch) != nil
+}
+
+// Bequeather returns the outbox of the epoch before, if this one inherits its report of an item; or else nil.
+func (h *Holder) Bequeather(item evidence.Item, epoch uint64) *Outbox {
+	if o := h.outboxes[epoch-1]; o != nil && h.Inherits(epoch) {
+		if r := o.byItem[item]; r != nil && o.Bequeaths(r.evidence) {
+			return o
+		}
+	}
+	return nil
 }
 
 // firstHeld returns the oldest epoch whose sightings are reported in this one.
@@ -106,7 +121,9 @@ func (h *Holder) Open(v *role.View) *Outbox {
 	for dated := h.firstHeld(v.Epoch); dated <= v.Epoch; dated++ {
 		if s := h.held[dated]; s != nil {
 			for _, item := range s.order {
-				o.add(evidence.Report{Item: item, Holder: h.Self, Evidence: s.evidence[item]}, &o.backlog)
+				if !h.inherited(item, v.Epoch, dated) {
+					o.add(evidence.Report{Item: item, Holder: h.Self, Evidence: s.evidence[item]}, &o.backlog)
+				}
 			}
 		}
 	}

@@ -117,7 +117,7 @@ func (in *Inquiries) Ask(item evidence.Item) (uint64, bool) {
 
 // TakeQuestion answers, once however many lanes the question comes down.
 func (in *Inquiries) TakeQuestion(f post.Flow, w *wire.Question) {
-	if !evidence.WellFormed(w.Item) || !in.member.Ready() || !in.lanes.Allow(in.Now.Mono, f.Lane, messageBytes) {
+	if !evidence.WellFormed(w.Item) || !in.member.Whole() || !in.lanes.Allow(in.Now.Mono, f.Lane, messageBytes) {
 		return
 	}
 	item := evidence.Item(w.Item)
@@ -125,7 +125,7 @@ func (in *Inquiries) TakeQuestion(f post.Flow, w *wire.Question) {
 		return
 	}
 	reports := in.member.Tally.Holders(item)
-	if !in.member.Ready() {
+	if !in.member.Whole() {
 		return // Reading them showed the disk to be damaged.
 	}
 	a := &wire.Answer{Epoch: in.Epoch, Nonce: w.Nonce, Count: uint32(len(reports))}

@@ -44,7 +44,7 @@ func (m *Member) read(id pull.ID) *bundle.Bundle {
 
 // recount makes the tally anew from the log.
 func (m *Member) recount() {
-	m.Tally = tally.New(m.View, m)
+	m.Tally.Reset()
 	for _, id := range slices.Clone(m.order) {
 		if b := m.read(id); b != nil {
 			m.count(b, m.bundles[short(id)].at, tally.Unvouched)

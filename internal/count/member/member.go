@@ -24,7 +24,7 @@ import (
 
 const (
 	// spotCheckEvery is how many of a mate's reports go by for each one that is checked.
-	spotCheckEvery = 64
+	spotCheckEvery = 256
 	// fetchedLanes is how many lanes' quotas one mate can supply while we catch up.
 	fetchedLanes = 4
 	// syncPatience lets a bundle share a sync that something else asks for.
@@ -37,6 +37,9 @@ type Member struct {
 	Tally *tally.Tally
 	// Grew is told of each report that gives its item another holder, with how many it may have.
 	Grew func(r evidence.Report, holders int)
+
+	// before is the epoch's that this one inherits from, and after the one's that inherits from this.
+	before, after *Member
 
 	lane     lane
 	quota    *quota.Quota
@@ -99,16 +102,44 @@ func New(v *role.View, wasThere bool) *Member {
 	return m
 }
 
-// Ready says whether the member has caught up, and may sign and answer.
+// Inherit counts here the reports that the epoch before bequeaths, those still to come included.
+func (m *Member) Inherit(before *Member) {
+	m.before, before.after = before, m
+	m.Tally.Inherit(before.Tally)
+}
+
+// Close lets go of the epochs on either side.
+func (m *Member) Close() {
+	if m.before != nil {
+		m.before.after = nil
+	}
+	if m.after != nil {
+		m.after.before = nil
+		m.after.Tally.Inherit(nil)
+	}
+}
+
+// Ready says whether the member has caught up with its own epoch, and may sign.
 func (m *Member) Ready() bool { return m.recovery.Finished() && !m.Tally.Spoiled() }
+
+// Whole says whether it has caught up with all that counts in the epoch, and may answer.
+func (m *Member) Whole() bool { return m.Ready() && (m.before == nil || m.before.Ready()) }
+
+// quietAt is when the last reports have come that are looked up here, and their counts have been proved.
+func (m *Member) quietAt() time.Time {
+	end := m.Start().Add(m.Genesis.Epoch + 4*m.BundleEvery())
+	if m.after != nil {
+		return end.Add(m.Genesis.Epoch)
+	}
+	return end
+}
 
 // Tick does what is due.
 func (m *Member) Tick() {
 	if m.Tally.Spoiled() {
 		m.recount()
 	}
-	// By now the epoch's last reports have come, and their counts have been proved.
-	if m.Ready() && m.Now.Wall.Sub(m.Start()) > m.Genesis.Epoch+4*m.BundleEvery() {
+	if m.Ready() && m.Now.Wall.After(m.quietAt()) {
 		m.Tally.Freeze()
 	}
 	m.pull.Tick()
@@ -202,6 +233,9 @@ func (m *Member) count(b *bundle.Bundle, at role.Extent, source tally.Source) {
 	for i, r := range b.Reports {
 		if holders := m.Tally.Add(r, b.Digests[i], role.NewExtent(base+int64(start), b.Ends[i]-start), source); holders > 0 {
 			m.Grew(r, holders)
+			if m.after != nil && m.Bequeaths(r.Evidence) && m.after.Tally.Names(r.Item) {
+				m.after.Grew(r, m.after.Tally.Claims(r.Item))
+			}
 		}
 		start = b.Ends[i]
 	}

@@ -53,6 +53,12 @@ func (k *Kit) KeyAt(epoch uint64) *sig.PrivateKey {
 	return nil
 }
 
+// Inherits says whether an epoch counts the reports that were sent in the one before, in place of having them sent again.
+func (k *Kit) Inherits(epoch uint64) bool {
+	r := k.Rosters.At(epoch)
+	return epoch > max(1, r.FromEpoch) && k.Genesis.Settled(r.Len())
+}
+
 // BundleEvery is how long a member gathers reports. It sets the pace of all that
 // is durable: longer costs fewer signatures, and makes `saved` later.
 func (k *Kit) BundleEvery() time.Duration {

@@ -42,7 +42,9 @@ type View struct {
 	Threshold  int
 	BaseCutoff Ticket
 
-	seed [32]byte
+	// seed is the beacon's, and placing the one that items' committees are drawn from.
+	seed, placing [32]byte
+	start         time.Time
 	// calls is by a secret hash of the item, which takes a quarter of the memory.
 	calls    map[uint64]call
 	callSeed maphash.Seed
@@ -50,12 +52,21 @@ type View struct {
 
 // NewView takes a beacon that has been checked.
 func NewView(k *Kit, epoch uint64, beacon []byte, l *overlay.Layout, r *post.Router) *View {
-	return &View{
+	v := &View{
 		Kit: k, Epoch: epoch, Beacon: beacon, Layout: l, Router: r, calls: map[uint64]call{}, callSeed: maphash.MakeSeed(),
 		Rules:     evidence.Rules{Genesis: k.Genesis, Network: k.Network, Rosters: k.Rosters, Epoch: epoch},
 		Threshold: k.Genesis.Threshold(l.Roster.Len()), BaseCutoff: Cutoff(k.Genesis.BaseCutoff(l.Roster.Len())),
-		seed: sha256.Sum256(append([]byte("tallyfold/v1/draw\x00"), beacon...)),
+		start: k.Genesis.StartOf(epoch), seed: sha256.Sum256(append([]byte("tallyfold/v1/draw\x00"), beacon...)),
 	}
+	if v.placing = v.seed; k.Genesis.Settled(l.Roster.Len()) {
+		v.placing = sha256.Sum256(append([]byte("tallyfold/v1/settled\x00"), l.Roster.Seed...))
+	}
+	return v
+}
+
+// Bequeaths says whether the next epoch may inherit a report with this evidence.
+func (v *View) Bequeaths(proof []byte) bool {
+	return v.placing != v.seed && !evidence.Date(proof).Before(v.start) && evidence.Date(proof).Before(v.start.Add(v.Genesis.Epoch))
 }
 
 // Sampled says whether some holders wait for a call before they report.
@@ -67,7 +78,11 @@ func (v *View) Wide() bool { return v.Sampled() && v.Layout.Hops() > 1 }
 
 // Draw returns a number that nobody could know before the beacon. The purpose keeps draws apart.
 func (v *View) Draw(purpose byte, number uint64, name string) uint64 {
-	b := append(append(make([]byte, 0, 112), v.seed[:]...), purpose)
+	return draw(v.seed, purpose, number, name)
+}
+
+func draw(seed [32]byte, purpose byte, number uint64, name string) uint64 {
+	b := append(append(make([]byte, 0, 112), seed[:]...), purpose)
 	return evidence.Short(sha256.Sum256(append(binary.BigEndian.AppendUint64(b, number), name...)))
 }
 
@@ -75,11 +90,11 @@ func (v *View) Draw(purpose byte, number uint64, name string) uint64 {
 // the others. They all differ, if there are that many.
 func (v *View) Committee(item evidence.Item, attempt int) int {
 	n := uint64(v.Layout.Counting())
-	first := v.Draw('c', 0, string(item)) % n
+	first := draw(v.placing, 'c', 0, string(item)) % n
 	if attempt == 0 || n == 1 {
 		return v.Layout.Counter(int(first))
 	}
-	return v.Layout.Counter(int((first + 1 + (v.Draw('c', 1, string(item))%(n-1)+uint64(attempt-1))%(n-1)) % n))
+	return v.Layout.Counter(int((first + 1 + (draw(v.placing, 'c', 1, string(item))%(n-1)+uint64(attempt-1))%(n-1)) % n))
 }
 
 // Attempt is the inverse of Committee. It fails if the committee is not one of the item's.
@@ -99,7 +114,7 @@ func (v *View) Ticket(committee int, holder roster.ID) Ticket {
 }
 
 // Start returns when the epoch begins.
-func (v *View) Start() time.Time { return v.Genesis.StartOf(v.Epoch) }
+func (v *View) Start() time.Time { return v.start }
 
 // Blind says whether evidence is older than the beacon, so that its recipient
 // cannot have been picked for a ticket.

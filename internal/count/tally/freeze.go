@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/count/role"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -36,7 +35,7 @@ func (t *Tally) Freeze() {
 			for _, field := range [...]uint64{key, s.digest, s.at} {
 				*b = binary.BigEndian.AppendUint64(*b, field)
 			}
-			*b = binary.BigEndian.AppendUint32(*b, uint32(s.holder))
+			*b = binary.BigEndian.AppendUint32(*b, uint32(s.who))
 			return true
 		})
 	}
@@ -74,7 +73,7 @@ func (t *Tally) chain(key uint64) chain {
 	}
 	for p := range slices.Chunk(packed, frozenBytes) {
 		if binary.BigEndian.Uint64(p) == key {
-			c = t.link(key, c, slot{digest: binary.BigEndian.Uint64(p[8:]), at: binary.BigEndian.Uint64(p[16:]), holder: roster.ID(binary.BigEndian.Uint32(p[24:]))})
+			c = t.link(key, c, slot{digest: binary.BigEndian.Uint64(p[8:]), at: binary.BigEndian.Uint64(p[16:]), who: who(binary.BigEndian.Uint32(p[24:]))})
 		}
 	}
 	return c

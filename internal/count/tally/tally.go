@@ -3,6 +3,8 @@
 // Reports stay on disk; memory has only an index. Most items are seen once, so
 // evidence is checked only when an item's holders are asked for. Until then it
 // is unchecked, and nothing unchecked can displace a true report.
+//
+// Where a report is sent only once, a tally also counts those that it inherits from the epoch before.
 package tally
 
 import (
@@ -37,6 +39,7 @@ type Faults interface {
 type Tally struct {
 	view   *role.View
 	faults Faults
+	before *Tally // that it inherits from, or nil
 	// Items are known by a secret 64-bit hash. Should two collide, Holders tells them apart.
 	seed   maphash.Seed
 	items  map[uint64]chain
@@ -51,8 +54,24 @@ type Tally struct {
 }
 
 type pair struct {
-	key    uint64
-	holder roster.ID
+	key uint64
+	who
+}
+
+// who is a holder, and in its top bit whether the next epoch inherits the report. A holder can have
+// one of each kind, or a liar could replay an older report to keep out the one that counts for longer.
+type who uint32
+
+const bequeathed = who(1 << 31)
+
+func (w who) holder() roster.ID { return roster.ID(w &^ bequeathed) }
+
+func (t *Tally) who(r evidence.Report) who {
+	w := who(r.Holder) &^ bequeathed
+	if t.view.Bequeaths(r.Evidence) {
+		w |= bequeathed
+	}
+	return w
 }
 
 const longChain = 256
@@ -64,8 +83,8 @@ type chain struct{ first, length uint32 }
 type slot struct {
 	digest uint64
 	at     uint64 // a role.Extent, then a Source in the low byte
-	holder roster.ID
-	next   uint32
+	who
+	next uint32
 }
 
 func (s *slot) source() Source       { return Source(s.at) }
@@ -76,6 +95,16 @@ func (s *slot) setSource(src Source) { s.at = s.at&^0xff | uint64(src) }
 func New(v *role.View, f Faults) *Tally {
 	return &Tally{view: v, faults: f, seed: maphash.MakeSeed(), items: map[uint64]chain{}, direct: map[pair]*slot{}}
 }
+
+// Reset empties the tally.
+func (t *Tally) Reset() {
+	before := t.before
+	*t = *New(t.view, t.faults)
+	t.before = before
+}
+
+// Inherit counts here what another tally bequeaths, or with nil stops doing so.
+func (t *Tally) Inherit(before *Tally) { t.before = before }
 
 // Len returns the number of (item, holder) pairs.
 func (t *Tally) Len() int { return t.pairs }
@@ -92,13 +121,12 @@ func (t *Tally) each(c chain, yield func(*slot) bool) {
 	}
 }
 
-func (t *Tally) find(key uint64, holder roster.ID) (found *slot) {
-	c := t.chain(key)
+func (t *Tally) find(key uint64, c chain, w who) (found *slot) {
 	if c.length >= longChain {
-		return t.direct[pair{key, holder}]
+		return t.direct[pair{key, w}]
 	}
 	t.each(c, func(s *slot) bool {
-		if s.holder == holder {
+		if s.who == w {
 			found = s
 		}
 		return found == nil
@@ -108,7 +136,8 @@ func (t *Tally) find(key uint64, holder roster.ID) (found *slot) {
 
 // Has says whether this very report is in the tally.
 func (t *Tally) Has(r evidence.Report) bool {
-	s := t.find(t.key(r.Item), r.Holder)
+	key := t.key(r.Item)
+	s := t.find(key, t.chain(key), t.who(r))
 	return s != nil && s.source() != void && s.digest == evidence.Short(r.Digest())
 }
 
@@ -117,8 +146,8 @@ func (t *Tally) Has(r evidence.Report) bool {
 func (t *Tally) Add(r evidence.Report, digest [32]byte, at role.Extent, from Source) int {
 	key := t.key(r.Item)
 	c := t.chain(key)
-	added := slot{digest: evidence.Short(digest), at: uint64(at)<<8 | uint64(from), holder: r.Holder}
-	if s := t.find(key, r.Holder); s != nil {
+	added := slot{digest: evidence.Short(digest), at: uint64(at)<<8 | uint64(from), who: t.who(r)}
+	if s := t.find(key, c, added.who); s != nil {
 		if s.source() != void && s.digest != added.digest {
 			t.check(r.Item, []*slot{s}) // The one that came first may be a forgery, made to keep this one out.
 		}
@@ -127,10 +156,10 @@ func (t *Tally) Add(r evidence.Report, digest [32]byte, at role.Extent, from Sou
 		}
 		added.next = s.next
 		*s = added
-		return int(c.length)
+		return int(c.length + t.inherited(r.Item).length)
 	}
 	t.pairs++
-	return int(t.link(key, c, added).length)
+	return int(t.link(key, c, added).length + t.inherited(r.Item).length)
 }
 
 // link puts a slot at the head of a key's chain.
@@ -149,44 +178,72 @@ func (t *Tally) link(key uint64, c chain, s slot) chain {
 func (t *Tally) index(key uint64) {
 	if c := t.items[key]; c.length >= longChain {
 		t.each(c, func(s *slot) bool {
-			t.direct[pair{key, s.holder}] = s
+			t.direct[pair{key, s.who}] = s
 			return c.length == longChain
 		})
 	}
 }
 
-// Claims returns how many peers have been said to hold an item.
-func (t *Tally) Claims(item evidence.Item) int { return int(t.chain(t.key(item)).length) }
+// inherited returns an item's chain in the tally before, of which only some slots may count here.
+func (t *Tally) inherited(item evidence.Item) chain {
+	if t.before == nil {
+		return chain{}
+	}
+	return t.before.chain(t.before.key(item))
+}
 
-// Claimed returns the peers that may hold an item, without reading or checking anything.
-func (t *Tally) Claimed(item evidence.Item) []roster.ID {
-	var holders []roster.ID
+// Names says whether any report of an item was sent in this epoch.
+func (t *Tally) Names(item evidence.Item) bool { return t.chain(t.key(item)).length > 0 }
+
+// Claims returns a bound on how many peers have been said to hold an item.
+func (t *Tally) Claims(item evidence.Item) int {
+	return int(t.chain(t.key(item)).length + t.inherited(item).length)
+}
+
+// counted returns the slots that count for an item: this epoch's, and those that it inherits.
+func (t *Tally) counted(item evidence.Item) (own, inherited []*slot) {
 	t.each(t.chain(t.key(item)), func(s *slot) bool {
 		if s.source() != void {
-			holders = append(holders, s.holder)
+			own = append(own, s)
 		}
 		return true
 	})
-	return holders
+	t.before.each(t.inherited(item), func(s *slot) bool {
+		if s.source() != void && s.who&bequeathed != 0 {
+			inherited = append(inherited, s)
+		}
+		return true
+	})
+	return own, inherited
 }
 
-// Holders returns an item's reports whose evidence holds, in the order of their holders.
+// Claimed returns, in order, the peers that may hold an item, without reading or checking anything.
+func (t *Tally) Claimed(item evidence.Item) []roster.ID {
+	own, inherited := t.counted(item)
+	holders := make([]roster.ID, 0, len(own)+len(inherited))
+	for _, s := range append(own, inherited...) {
+		holders = append(holders, s.holder())
+	}
+	slices.Sort(holders)
+	return slices.Compact(holders)
+}
+
+// Holders returns an item's reports whose evidence holds, one for each holder, in their order.
 func (t *Tally) Holders(item evidence.Item) []evidence.Report {
 	return t.Among(item, func(roster.ID) bool { return true })
 }
 
 // Among is Holders for only some peers, so that the rest cost nothing.
 func (t *Tally) Among(item evidence.Item, wanted func(roster.ID) bool) []evidence.Report {
-	var slots []*slot
-	t.each(t.chain(t.key(item)), func(s *slot) bool {
-		if s.source() != void && wanted(s.holder) {
-			slots = append(slots, s)
-		}
-		return true
-	})
-	reports := t.check(item, slots)
-	slices.SortFunc(reports, func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
-	return reports
+	own, inherited := t.counted(item)
+	unwanted := func(s *slot) bool { return !wanted(s.holder()) }
+	slices.Reverse(own) // The first to come is a holder's report.
+	reports := t.check(item, slices.DeleteFunc(own, unwanted))
+	if inherited = slices.DeleteFunc(inherited, unwanted); len(inherited) > 0 {
+		reports = append(reports, t.before.check(item, inherited)...)
+	}
+	slices.SortStableFunc(reports, func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
+	return slices.CompactFunc(reports, func(a, b evidence.Report) bool { return a.Holder == b.Holder })
 }
 
 // check reads reports back, and returns the item's true ones.

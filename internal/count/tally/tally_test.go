@@ -7,8 +7,10 @@ import (
 
 	"tallyfold.org/tallyfold/internal/count/counttest"
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/count/tally"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -106,5 +108,30 @@ func TestAFrozenTallyAnswersAsBefore(t *testing.T) {
 	}
 	if kept.Forget(0); !kept.Spoiled() {
 		t.Error("a frozen index cannot forget, and should say that it is spoiled")
+	}
+}
+
+func TestATallyInheritsOnlyWhatStillCounts(t *testing.T) {
+	w, item := counttest.New(t, 10), counttest.Item(1)
+	first := w.View(0)
+	second := role.NewView(first.Kit, counttest.Epoch+1, w.Beacon(counttest.Epoch+1), first.Layout, first.Router)
+	before, after := tally.New(first, &faults{}), tally.New(second, &faults{})
+	after.Inherit(before)
+	// Holder 1's evidence expires with the first epoch. So does that of holder 2 which a liar got in first.
+	for _, r := range slices.Concat(w.Reports(item, counttest.Epoch-1, 1, 2), w.Reports(item, counttest.Epoch, 2, 3)) {
+		add(first, before, r, r, tally.Unvouched)
+	}
+	for _, r := range w.Reports(item, counttest.Epoch+1, 3, 4) {
+		add(second, after, r, r, tally.Unvouched)
+	}
+	for _, frozen := range []bool{false, true} {
+		if frozen {
+			before.Freeze()
+		}
+		for kept, want := range map[*tally.Tally][]roster.ID{before: {1, 2, 3}, after: {2, 3, 4}} {
+			if got := (proof.Proof{Reports: kept.Holders(item)}).Holders(); !slices.Equal(got, want) || !slices.Equal(kept.Claimed(item), want) {
+				t.Errorf("frozen %v: holders %v and claims %v, not %v", frozen, got, kept.Claimed(item), want)
+			}
+		}
 	}
 }

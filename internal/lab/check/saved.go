@@ -79,10 +79,10 @@ func (r *run) checkAudits(res *Result) {
 		}
 		violation := ""
 		switch {
-		case !r.shows(t, rep):
+		case !r.shows(t, a):
 			violation = fmt.Sprintf("%s was saved for epoch %d at %s; after %v of its committee %v crashed, %s gave code %d and holders %s without the sender, though %v had it and were reachable",
-				r.name(rep.Item), rep.Body.ReportEpoch, asked(rep.Answer), crashed, rep.Body.Committee,
-				asked(t.Answer), t.Code, some(t.Body.Holders), r.keepers(rep, t.Answer))
+				r.name(rep.Item), audited(a), asked(rep.Answer), crashed, rep.Body.Committee,
+				asked(t.Answer), t.Code, some(t.Body.Holders), r.keepers(a, t.Answer))
 		case rep.Body.Attempt == 0 && !slices.Equal(sorted(rep.Body.Committee), sorted(t.Body.Committee)):
 			violation = fmt.Sprintf("%s has committee %v in epoch %d by %s, and %v by %s",
 				r.name(rep.Item), rep.Body.Committee, rep.Body.ReportEpoch, asked(rep.Answer), t.Body.Committee, asked(t.Answer))
@@ -91,8 +91,12 @@ func (r *run) checkAudits(res *Result) {
 	}
 }
 
-func (r *run) shows(t history.Tally, rep history.Report) bool {
-	return r.answered(t.Answer) && t.Body.TallyEpoch == rep.Body.ReportEpoch && slices.Contains(t.Body.Holders, rep.Peer)
+// audited returns the epoch in which a report must be counted: the one that it was called
+// saved for, though its receipts may be from an earlier one.
+func audited(a history.Audit) uint64 { return max(a.Epoch, a.Report.Body.ReportEpoch) }
+
+func (r *run) shows(t history.Tally, a history.Audit) bool {
+	return r.answered(t.Answer) && t.Body.TallyEpoch == audited(a) && slices.Contains(t.Body.Holders, a.Report.Peer)
 }
 
 // decisive returns a tally that shows the report, or else the last that should
@@ -103,10 +107,10 @@ func (r *run) shows(t history.Tally, rep history.Report) bool {
 func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
 	since := forever
 	for i, t := range a.Tallies {
-		if r.shows(t, a.Report) {
+		if r.shows(t, a) {
 			return t, true
 		}
-		keepers := r.keepers(a.Report, t.Answer)
+		keepers := r.keepers(a, t.Answer)
 		if len(keepers) == 0 {
 			continue
 		}
@@ -123,13 +127,14 @@ func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
 // keepers returns the honest peers that owe a tally this report: the sender
 // and the members that signed for it, unless they lost their disks or are out
 // of reach. Nobody owes it once a sound clock may say that its epoch is dropped.
-func (r *run) keepers(rep history.Report, tally history.Answer) []int {
+func (r *run) keepers(a history.Audit, tally history.Answer) []int {
+	rep := a.Report
 	inReach := func(p int) bool { return r.caughtUp(p, tally.Sent, tally.Received) }
-	if r.liar[tally.Peer] || !inReach(tally.Peer) || tally.Received+clockBound >= r.endOf(rep.Body.ReportEpoch+keptEpochs) {
+	if r.liar[tally.Peer] || !inReach(tally.Peer) || tally.Received+clockBound >= r.endOf(audited(a)+keptEpochs) {
 		return nil
 	}
 	var peers []int
-	if tally.Received < r.endOf(rep.Body.ReportEpoch) {
+	if tally.Received < r.endOf(audited(a)) {
 		peers = append(peers, rep.Peer)
 	}
 	for _, rc := range rep.Body.Receipts {

@@ -24,7 +24,7 @@ func record(r *Recorder, peer int, fingerprint string) {
 	r.Usage(Usage{Peer: peer, CPU: 1})
 	r.Report(Report{Answer: a, Item: item})
 	r.Tally(Tally{Answer: a, Item: item})
-	r.Audit(Audit{Report{Answer: a, Item: item}, []Tally{{Answer: a, Item: item}}})
+	r.Audit(Audit{Report{Answer: a, Item: item}, []Tally{{Answer: a, Item: item}}, 2})
 	r.Watched(9)
 }
 

@@ -211,4 +211,5 @@ type SignedTally struct {
 type Audit struct {
 	Report  Report  // the answer that said saved, before the crash
 	Tallies []Tally // every attempt after the restart, in order; not recorded again as a Tally
+	Epoch   uint64  // that both were asked about; a report counts in every epoch of its holding
 }

@@ -236,7 +236,7 @@ func (p *player) deliverNew(label string) holding {
 // search asks for a report's tally until its sender is among the holders. It
 // returns false if the report's epoch was dropped too soon to call it lost.
 func (p *player) search(s saved, askers []int) bool {
-	audit := history.Audit{Report: s.answer}
+	audit := history.Audit{Report: s.answer, Epoch: s.epoch}
 	ample := p.keptUntil(s.epoch)-p.net.Now() >= min(searchLimit, 2*p.head.Epoch)
 	deadline := min(p.net.Now()+searchLimit, p.keptUntil(s.epoch))
 	found := p.await(deadline, func() bool {

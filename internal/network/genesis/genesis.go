@@ -90,5 +90,9 @@ func (g *Genesis) BaseCutoff(n int) float64 {
 	return min(1, baseReports/float64(mustList))
 }
 
+// Settled says whether, among n peers, an item keeps its committees from epoch to epoch, so
+// that each report is sent once. A sample needs a fresh draw, and so do long lanes, which fail often.
+func (g *Genesis) Settled(n int) bool { return g.BaseCutoff(n) == 1 && g.Hops == 1 && g.Hold == 2 }
+
 // Keepers returns how many of n peers keep the beacon.
 func (g *Genesis) Keepers(n int) int { return min(n, g.JurySize) }
