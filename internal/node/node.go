@@ -39,6 +39,8 @@ type Options struct {
 	Log *slog.Logger
 	// Wrap, if set, returns the machine to drive in place of the one made from cfg.
 	Wrap func(made peer.Machine, cfg peer.Config) (peer.Machine, error)
+	// Signatures, if set, does the arithmetic of signing and checking.
+	Signatures sig.Backend
 	// Profile serves Go's profiles under /debug/pprof/, beside the API.
 	Profile bool
 }
@@ -99,8 +101,11 @@ func Run(ctx context.Context, dir string, opts Options) error {
 
 // newMachine replays the log.
 func newMachine(h *home.Home, log *wal.Log, now clock.Time, opts Options) (peer.Machine, error) {
+	if opts.Signatures == nil {
+		opts.Signatures = sig.NewEd25519()
+	}
 	cfg := peer.Config{
-		Genesis: h.Genesis, Network: sig.NewNetwork(h.Genesis.ID()), Beacon: beacon.BLS,
+		Genesis: h.Genesis, Network: sig.NewNetworkWith(h.Genesis.ID(), opts.Signatures), Beacon: beacon.BLS,
 		Rosters: h.Rosters, Keys: h.Keys, Shares: h.Shares, Log: log,
 	}
 	rand.Read(cfg.Seed[:])

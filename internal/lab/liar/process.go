@@ -33,7 +33,7 @@ const (
 
 // Run runs the node in dir as a liar, until the context ends. The den's folder
 // has members.json, which lists the liars' folders, and attacks.jsonl, which
-// grows. Liars add loot.jsonl, for the evidence that they share.
+// grows. Liars add loot.jsonl, for the evidence that they share, and a ledger of true signatures.
 func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 	orders, err := os.Open(filepath.Join(den, "attacks.jsonl"))
 	if err != nil {
@@ -50,8 +50,12 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 		return err
 	}
 	defer looted.Close()
+	signatures, err := openLedger(filepath.Join(den, "ledger"))
+	if err != nil {
+		return err
+	}
 
-	return node.Run(ctx, dir, node.Options{Log: log, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
+	return node.Run(ctx, dir, node.Options{Log: log, Signatures: signatures, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
 		d, err := readMembers(den, cfg.Rosters[0])
 		if err != nil {
 			return nil, err
