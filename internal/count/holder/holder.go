@@ -40,7 +40,7 @@ type sightings struct {
 	order    []evidence.Item
 }
 
-// New returns a holder that holds nothing, and tells sighted of each new sighting.
+// New returns a holder that holds nothing, and tells sighted of each new sighting, and again of one that may have been lost.
 func New(k *role.Kit, sighted func(evidence.Report)) *Holder {
 	return &Holder{Kit: k, sighted: sighted, held: map[uint64]*sightings{}, outboxes: map[uint64]*Outbox{}, routes: map[routeKey]*route{}}
 }

@@ -175,6 +175,9 @@ func (o *Outbox) expire() {
 		if t.done() || t.queued || t.tries != t.report.tries {
 			continue
 		}
+		if t.receipts == 0 && (back || t.tries == 1 && o.InTouch) {
+			o.holder.sighted(o.whole(t.report)) // Its tips may have been lost too.
+		}
 		if t.receipts == 0 && t.placed == 1<<role.Attempts-1 {
 			t.placed = 0 // No committee had a majority, or liars said so. Start again.
 		}
@@ -223,9 +226,8 @@ func (o *Outbox) send(r *report) (copies int) {
 		for _, lane := range lanes {
 			o.pack(parcelKey{committee, lane, kind}, r)
 		}
-		if attempt == 0 && r.missed&1 != 0 && r.tries > 1 {
-			// Its time is running out. Spare copies cost the committee nothing once one has come.
-			for _, lane := range o.Router.Pick(o.Random, committee, retryLanes*int(r.tries)) {
+		if spares := o.spares(r, attempt); spares > 0 {
+			for _, lane := range o.Router.Pick(o.Random, committee, spares) {
 				if !slices.Contains(lanes, lane) {
 					o.pack(parcelKey{committee, lane, spare}, r)
 					copies++

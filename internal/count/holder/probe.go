@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// probeBundles is how many bundles' time goes by between probes of one committee.
-	probeBundles = 4
+	// mostProbeGap bounds the time between probes of one committee.
+	mostProbeGap = 16 * time.Second
 	// reprobeLanes is on how many lanes old bundles are asked about again, twice
 	// an epoch, in case every honest member that had one has lost its disk.
 	reprobeLanes = 3
@@ -63,21 +63,28 @@ func (ps *placements) add(o *Outbox, p opened, reports []*report) {
 	c := ps.byCommittee[p.committee]
 	if c == nil {
 		c = &probing{committee: p.committee, lane: o.Random.IntN(o.Layout.Lanes()), reprobe: o.Now.Mono + o.Genesis.Epoch}
-		c.due = o.Now.Mono + time.Duration(o.Random.Int64N(int64(probeBundles*o.BundleEvery())))
+		c.due = o.Now.Mono + time.Duration(o.Random.Int64N(int64(o.probeGap())))
 		ps.byCommittee[p.committee], ps.committees, ps.due = c, append(ps.committees, c), min(ps.due, c.due)
 	}
 	c.roots = append(c.roots, root)
+	if len(p.signatures) == 0 { // Any one liar can say this much.
+		c.due = min(c.due, o.Now.Mono+o.BundleEvery()/2)
+		ps.due = min(ps.due, c.due)
+	}
 }
+
+// probeGap leaves time, within promise 1's two epochs, to send again and prove what a probe finds missing.
+func (o *Outbox) probeGap() time.Duration { return min(2*o.Genesis.Epoch/5, mostProbeGap) }
 
 func (o *Outbox) probe() {
 	ps, now := &o.placements, o.Now.Mono
 	if now < o.Stretch(ps.due, patientTrips) {
 		return
 	}
-	ps.due = now + probeBundles*o.BundleEvery()
+	ps.due = now + o.probeGap()
 	for _, c := range ps.committees {
 		if c.due <= now {
-			c.due = now + probeBundles*o.BundleEvery()
+			c.due = now + o.probeGap()
 			if c.reprobe <= now {
 				c.reprobe, c.lane = now+o.Genesis.Epoch/2, c.lane+reprobeLanes
 				o.ask(c, c.roots[:c.twice], min(reprobeLanes, o.Layout.Lanes()))

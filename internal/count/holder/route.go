@@ -65,6 +65,22 @@ func (o *Outbox) lanes(r *report, attempt, committee int, way *route) ([]int, pa
 	return way.lanes, plain
 }
 
+// longLaneLoss is for a network that has several hops and no sample: there every holder's report may be needed.
+const longLaneLoss = 0.05
+
+// spares returns on how many more lanes a report goes. Spare copies cost the committee nothing once one has come.
+func (o *Outbox) spares(r *report, attempt int) int {
+	switch {
+	case attempt != 0:
+		return 0
+	case o.Layout.Hops() > 1 && !o.Sampled(): // Most long lanes have a liar, and a timeout takes most of a short epoch.
+		return o.Router.Width(longLaneLoss)
+	case r.missed&1 != 0: // Its time is running out.
+		return 2 * retryLanes * int(r.tries)
+	}
+	return 0
+}
+
 // retryLanes is the fewest lanes for a report that has timed out.
 const retryLanes = 3
 

@@ -3,6 +3,7 @@ package member
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/count/bundle"
 	"tallyfold.org/tallyfold/internal/count/post"
@@ -59,15 +60,30 @@ func (m *Member) Greet(id roster.ID) {
 	}
 }
 
-// passOnTo is enough mates that a bundle which one honest member has reaches nearly all.
-const passOnTo = 6
+const (
+	// passOnTo is enough mates that a bundle which one honest member has reaches nearly all.
+	passOnTo = 6
+	// passOnAfter lets the bundler's own copies arrive first.
+	passOnAfter = time.Second
+)
 
-// passOn offers a mate's bundle to a few others, where a holder's probes would reach too few of them.
-func (m *Member) passOn(id pull.ID, from roster.ID) {
-	if mates := m.Router.Mates; m.Wide() && from != m.Self {
-		offer := m.pull.Offering([]pull.ID{id}, false)
-		for range passOnTo {
-			m.Office.Send(mates[m.Random.IntN(len(mates))], offer, post.Lazy)
+// passing is a bundle that is yet to be offered on.
+type passing struct {
+	id    pull.ID
+	since time.Duration
+}
+
+// passOn offers mates' bundles to a few others. A liar may give each of an item's
+// reports to a different honest member, and a proof takes one that has them all.
+func (m *Member) passOn() {
+	var due []pull.ID
+	for ; len(m.passing) > 0 && m.Now.Mono-m.passing[0].since >= m.Stretch(passOnAfter, 8); m.passing = m.passing[1:] {
+		due = append(due, m.passing[0].id)
+	}
+	if mates := m.Router.Mates; due != nil {
+		offer := m.pull.Offering(due, false)
+		for _, i := range m.Random.Perm(len(mates))[:min(passOnTo, len(mates))] {
+			m.Office.Send(mates[i], offer, post.Lazy)
 		}
 	}
 }

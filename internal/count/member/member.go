@@ -47,6 +47,7 @@ type Member struct {
 	bundles  map[uint64]stored // by short root
 	order    []pull.ID
 	unsigned []unsigned
+	passing  []passing
 	mates    []mate // by seat
 	pull     *pull.Queue
 	recovery pull.Recovery
@@ -143,6 +144,7 @@ func (m *Member) Tick() {
 		m.Tally.Freeze()
 	}
 	m.pull.Tick()
+	m.passOn()
 	if !m.Ready() && !m.pull.Lacks(len(m.Router.Mates)/2, 0) {
 		m.recovery.Step(m.Kit, m.behind)
 	}
@@ -201,16 +203,17 @@ func (m *Member) spotCheck(b *bundle.Bundle) bool {
 // keep logs and counts a bundle, and says whether it is in the log.
 func (m *Member) keep(b *bundle.Bundle, source tally.Source, from roster.ID) bool {
 	id := pull.ID(b.Root[:])
-	if wanted, _ := m.pull.Got(id, from); wanted {
+	wanted, backlog := m.pull.Got(id, from)
+	if wanted {
 		m.recovery.Progress(m.Now.Mono)
 	}
 	if have, ok := m.bundles[evidence.Short(b.Root)]; ok {
 		return have.id == id
 	}
 	at, ok := m.Disk.Append(m.Epoch, &wire.Record_Bundle{Bundle: &wire.Bundle{Reports: b.Packed}})
-	if ok {
-		m.index(b, at, source)
-		m.passOn(id, from)
+	// One that adds nothing goes no further, or liars could make each of theirs in many versions.
+	if ok && m.index(b, at, source) && from != m.Self && !backlog {
+		m.passing = append(m.passing, passing{id, m.Now.Mono})
 	}
 	return ok
 }
@@ -222,16 +225,18 @@ func (m *Member) Replay(w *wire.Bundle, at role.Extent) {
 	}
 }
 
-func (m *Member) index(b *bundle.Bundle, at role.Extent, source tally.Source) {
+// index says whether the bundle has a report that is new here.
+func (m *Member) index(b *bundle.Bundle, at role.Extent, source tally.Source) bool {
 	id := pull.ID(b.Root[:])
 	m.bundles[evidence.Short(b.Root)], m.order = stored{id, at}, append(m.order, id)
-	m.count(b, at, source)
+	return m.count(b, at, source)
 }
 
-func (m *Member) count(b *bundle.Bundle, at role.Extent, source tally.Source) {
+func (m *Member) count(b *bundle.Bundle, at role.Extent, source tally.Source) (news bool) {
 	base, start := at.Offset()+int64(at.Len()-len(b.Packed)), 0
 	for i, r := range b.Reports {
 		if holders := m.Tally.Add(r, b.Digests[i], role.NewExtent(base+int64(start), b.Ends[i]-start), source); holders > 0 {
+			news = true
 			m.Grew(r, holders)
 			if m.after != nil && m.Bequeaths(r.Evidence) && m.after.Tally.Names(r.Item) {
 				m.after.Grew(r, m.after.Tally.Claims(r.Item))
@@ -239,6 +244,7 @@ func (m *Member) count(b *bundle.Bundle, at role.Extent, source tally.Source) {
 		}
 		start = b.Ends[i]
 	}
+	return news
 }
 
 // sign gives receipts for the bundles that have become durable.
