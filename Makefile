@@ -4,6 +4,8 @@ TOOL := go tool -modfile=tools/go.mod
 
 # make soak SOAK=1h; make fuzz FUZZ=5m; make bench WORKLOAD=hostile NODES=200 SEED=7
 SOAK     ?= 10m
+# From 1000000000 on, the seeds have sampled networks.
+FROM     ?= 1
 FUZZ     ?= 20s
 WORKLOAD ?= siege
 SEED     ?= 1
@@ -42,7 +44,7 @@ generate: ## Regenerate the wire code and docs/openapi.json
 	go test ./internal/node/api -update
 
 soak: build ## Simulate 10,000 random traces, for $SOAK at most; a failure prints its replay command
-	bin/tallylab soak --for $(SOAK)
+	bin/tallylab soak --for $(SOAK) --from $(FROM)
 
 fuzz: ## Fuzz each decoder for $FUZZ
 	@grep -rHo --include='*_test.go' '^func Fuzz[A-Za-z0-9_]*' . | while IFS=': ' read -r file _ name; do \

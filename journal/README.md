@@ -17,6 +17,7 @@ wrong. In the order in which they came up:
 | [lab](lab.md), [checker](checker.md), [simulator](simulator.md) | workloads, faults, and judging a run from outside |
 | [baseline-under-attack](baseline-under-attack.md) | what liars do to a committee's majority |
 | [review](review.md) | reading the protocol in order to break it |
+| [finishing-attacks](finishing-attacks.md) | picked recipients, twins as two processes, repeats, and a soak of sampled networks |
 
 | A third lying | |
 |---|---|
@@ -37,10 +38,3 @@ wrong. In the order in which they came up:
 | [proofs](proofs.md) | panels, and why not succinct proofs |
 | [sampling](sampling.md) | one rate or two |
 | [long-lanes](long-lanes.md) | routes of three hops |
-| [many-machines](many-machines.md) | three sites, lost power, and the backlog after a cut |
-
-| 400,000 peers | |
-|---|---|
-| [proofs](proofs.md) | succinct proofs, shares, or panels under the jury |
-| [sampling](sampling.md) | one rate or two, and what a call costs |
-| [long-lanes](long-lanes.md) | getting a report across three hops |

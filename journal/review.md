@@ -47,7 +47,7 @@ With all these fixes, `tallylab soak --from 20000 --seeds 150` broke no promise.
 
 ## What is not stopped
 
-These come from reading and arithmetic. We have not played them.
+These come from reading and arithmetic. Only the first has [since been played](finishing-attacks.md#repeats).
 
 1. **Liars can take the first half of a member's quota** with their own true reports, repeated and sent
    down every lane. Each holder is then left its even share at each lane's end: at 1,000 peers about 18

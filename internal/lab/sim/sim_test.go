@@ -51,6 +51,10 @@ func TestFixedSeedsKeepEveryPromise(t *testing.T) {
 	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
 }
 
+func TestSampledSeedsKeepEveryPromise(t *testing.T) {
+	Soak(t.Context(), workload.FirstSampledSeed, size(0, 2), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
+}
+
 func TestRegressions(t *testing.T) {
 	for _, tc := range regressions[:size(1, uint64(len(regressions)))] {
 		t.Run(tc.what, func(t *testing.T) {
