@@ -3,19 +3,24 @@ package history
 import (
 	"bufio"
 	"bytes"
+	"compress/gzip"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// A file is a series of frames: magic, a big-endian uint32 length, and a gob of
-// the History added since the frame before. Only the first has the Header.
+// A file is a series of frames: magic, a big-endian uint32 length, and a gzipped gob
+// of the History added since the frame before. Only the first has the Header.
 const (
-	magic         = "tallyfold history 1\n"
-	maxFrameBytes = 1 << 30
+	magic         = "tallyfold history 2\n"
+	maxFrameBytes = 1 << 30 // before compression, and after
 )
 
 // Flush appends to w all that was recorded since the last Flush. Call it every
@@ -25,19 +30,53 @@ func (r *Recorder) Flush(w io.Writer) error {
 	r.flushing.Lock()
 	defer r.flushing.Unlock()
 	now := r.History()
-	var body bytes.Buffer
-	if err := gob.NewEncoder(&body).Encode(now.since(&r.flushed)); err != nil {
+	body, err := encode(now.since(&r.flushed))
+	if err != nil {
 		return fmt.Errorf("encoding the history: %w", err)
 	}
-	if body.Len() > maxFrameBytes {
-		return fmt.Errorf("%d bytes of history at once, over the limit of %d: flush more often", body.Len(), maxFrameBytes)
-	}
 	head := binary.BigEndian.AppendUint32([]byte(magic), uint32(body.Len()))
-	if _, err := io.Copy(w, io.MultiReader(bytes.NewReader(head), &body)); err != nil {
+	if _, err := io.Copy(w, io.MultiReader(bytes.NewReader(head), body)); err != nil {
 		return fmt.Errorf("writing the history: %w", err)
 	}
 	r.flushed = *now
 	return nil
+}
+
+// encode compresses, since every peer's list shows the same entries and every attack names the same liars.
+func encode(part *History) (*bytes.Buffer, error) {
+	var plain, packed bytes.Buffer
+	if err := gob.NewEncoder(&plain).Encode(part); err != nil {
+		return nil, err
+	}
+	if plain.Len() > maxFrameBytes {
+		return nil, fmt.Errorf("%d bytes at once, over the limit of %d: flush more often", plain.Len(), maxFrameBytes)
+	}
+	packer := gzip.NewWriter(&packed)
+	_, err := plain.WriteTo(packer)
+	return &packed, errors.Join(err, packer.Close())
+}
+
+func decode(packed io.Reader) (*History, error) {
+	plain, err := gzip.NewReader(packed)
+	if err != nil {
+		return nil, err
+	}
+	part, limited := new(History), io.LimitReader(plain, maxFrameBytes)
+	if err := gob.NewDecoder(limited).Decode(part); err != nil {
+		return nil, err
+	}
+	part.shareLiars()
+	_, err = io.Copy(io.Discard, limited) // The checksum is at the end.
+	return part, err
+}
+
+// shareLiars keeps one copy of a list that one attack after another repeats.
+func (h *History) shareLiars() {
+	for i := 1; i < len(h.Attacks); i++ {
+		if before := h.Attacks[i-1].By; slices.Equal(h.Attacks[i].By, before) {
+			h.Attacks[i].By = before
+		}
+	}
 }
 
 // Write writes a whole history, as Read reads it.
@@ -71,19 +110,17 @@ func (h *History) since(old *History) *History {
 
 // Read reads and validates a history. A torn last frame is left out.
 func Read(r io.Reader) (*History, error) {
-	h := new(History)
-	for first := true; ; first = false {
+	var parts []*History
+	for {
 		part, err := readFrame(r)
-		if !first && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) {
+		if parts != nil && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) {
+			h := concat(parts)
 			return h, h.Validate()
 		}
 		if err != nil {
 			return nil, fmt.Errorf("not a history that this tallylab can read: %w", err)
 		}
-		if first {
-			h.Header = part.Header
-		}
-		h.extend(part)
+		parts = append(parts, part)
 	}
 }
 
@@ -100,8 +137,8 @@ func readFrame(r io.Reader) (*History, error) {
 	if _, err := io.CopyN(&body, r, int64(size)); err != nil {
 		return nil, err
 	}
-	part := new(History)
-	if err := gob.NewDecoder(&body).Decode(part); err != nil {
+	part, err := decode(&body)
+	if err != nil {
 		// Not wrapped: a whole frame that ends early is damage, not a torn tail.
 		return nil, errors.New("a damaged frame: " + err.Error())
 	}
@@ -119,16 +156,20 @@ func ReadFiles(paths ...string) (*History, error) {
 
 func readParts(paths []string) ([]*History, error) {
 	parts := make([]*History, len(paths))
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
 	for i, path := range paths {
-		f, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		parts[i], err = Read(bufio.NewReader(f))
-		f.Close()
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
+		readers.Go(func() error {
+			f, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			defer f.Close()
+			if parts[i], err = Read(bufio.NewReader(f)); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
+			return nil
+		})
 	}
-	return parts, nil
+	return parts, readers.Wait()
 }

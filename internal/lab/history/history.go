@@ -30,24 +30,37 @@ type History struct {
 	Audits   []Audit
 }
 
-// extend appends a part whose ids are already h's.
-func (h *History) extend(part *History) {
-	h.Watched = max(h.Watched, part.Watched)
-	h.Items = append(h.Items, part.Items...)
-	h.Entries = append(h.Entries, part.Entries...)
-	h.Offers = append(h.Offers, part.Offers...)
-	h.Attacks = append(h.Attacks, part.Attacks...)
-	h.Faults = append(h.Faults, part.Faults...)
-	h.Troubles = append(h.Troubles, part.Troubles...)
-	h.Answers = append(h.Answers, part.Answers...)
-	h.Posts = append(h.Posts, part.Posts...)
-	h.Lists = append(h.Lists, part.Lists...)
-	h.Lookups = append(h.Lookups, part.Lookups...)
-	h.Statuses = append(h.Statuses, part.Statuses...)
-	h.Usages = append(h.Usages, part.Usages...)
-	h.Reports = append(h.Reports, part.Reports...)
-	h.Tallies = append(h.Tallies, part.Tallies...)
-	h.Audits = append(h.Audits, part.Audits...)
+// concat joins parts that share their ids, under the first's header. It consumes them.
+func concat(parts []*History) *History {
+	h := &History{Header: parts[0].Header}
+	for _, part := range parts {
+		h.Watched = max(h.Watched, part.Watched)
+	}
+	h.Items = gather(parts, func(p *History) *[]Item { return &p.Items })
+	h.Entries = gather(parts, func(p *History) *[]Entry { return &p.Entries })
+	h.Offers = gather(parts, func(p *History) *[]Offer { return &p.Offers })
+	h.Attacks = gather(parts, func(p *History) *[]Attack { return &p.Attacks })
+	h.Faults = gather(parts, func(p *History) *[]Fault { return &p.Faults })
+	h.Troubles = gather(parts, func(p *History) *[]Trouble { return &p.Troubles })
+	h.Answers = gather(parts, func(p *History) *[]Answer { return &p.Answers })
+	h.Posts = gather(parts, func(p *History) *[]Post { return &p.Posts })
+	h.Lists = gather(parts, func(p *History) *[]List { return &p.Lists })
+	h.Lookups = gather(parts, func(p *History) *[]Lookup { return &p.Lookups })
+	h.Statuses = gather(parts, func(p *History) *[]Status { return &p.Statuses })
+	h.Usages = gather(parts, func(p *History) *[]Usage { return &p.Usages })
+	h.Reports = gather(parts, func(p *History) *[]Report { return &p.Reports })
+	h.Tallies = gather(parts, func(p *History) *[]Tally { return &p.Tallies })
+	h.Audits = gather(parts, func(p *History) *[]Audit { return &p.Audits })
+	return h
+}
+
+// gather moves one kind of record out of the parts, copying each only once: there may be gigabytes.
+func gather[R any](parts []*History, kind func(*History) *[]R) []R {
+	all := make([][]R, len(parts))
+	for i, part := range parts {
+		all[i], *kind(part) = *kind(part), nil
+	}
+	return slices.Concat(all...)
 }
 
 // EachAnswer visits every recorded request, of whatever kind, in no order.
@@ -115,16 +128,19 @@ func Merge(parts ...*History) (*History, error) {
 		return parts[0], nil
 	}
 	head := parts[0].Header
-	r := NewRecorder(head)
+	r, items := NewRecorder(head), 0
+	for _, part := range parts {
+		items += len(part.Items)
+	}
+	r.items, r.kept.Items = make(map[Item]ItemID, items), make([]Item, 0, items)
 	for i, part := range parts {
 		if part.Header.Network != head.Network || !part.Header.Zero.Equal(head.Zero) {
 			return nil, fmt.Errorf("history %d is of another run than history 1: give only one run's histories", i+1)
 		}
 		part.renumber(r)
-		part.Faults = joinFaults(r.kept.Faults, part.Faults)
-		r.kept.extend(part)
+		r.kept.Faults, part.Faults = append(r.kept.Faults, joinFaults(r.kept.Faults, part.Faults)...), nil
 	}
-	return r.History(), nil
+	return concat(append([]*History{r.History()}, parts...)), nil
 }
 
 // joinFaults widens each partition or heal in known by another machine's record
