@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
@@ -78,10 +79,33 @@ func (a *audience) agreed() int {
 	return 0
 }
 
-// replay plays an item's sightings up to a time, and calls moved after each
-// instant at which anything happened.
-func (r *run) replay(item history.ItemID, until Time, moved func(Time, *audience)) *audience {
-	a, turns, sightings := r.newAudience(), r.feed.turns, r.feed.sightings.of(item)
+// audiencesBetween returns the audience of an item that nobody lists, before
+// every so many turns. A replay starts from one of these, not from the run's start.
+func (r *run) audiencesBetween() []*audience {
+	a := r.newAudience()
+	kept := []*audience{a.clone()}
+	for i, t := range r.feed.turns {
+		if a.take(t); (i+1)%r.Header.Nodes == 0 {
+			kept = append(kept, a.clone())
+		}
+	}
+	return kept
+}
+
+func (a *audience) clone() *audience {
+	return &audience{slices.Clone(a.peers), a.reachable, a.speaking, slices.Clone(a.levels)}
+}
+
+// replay plays an item's sightings up to a time. From the first sighting on, or
+// sooner, it calls moved after each instant at which anything happened, until that returns false.
+func (r *run) replay(item history.ItemID, until Time, moved func(Time, *audience) bool) *audience {
+	sightings, first := r.feed.sightings.of(item), until
+	if len(sightings) > 0 {
+		first = min(first, r.feed.lists[sightings[0].list].Received)
+	}
+	earlier, _ := slices.BinarySearchFunc(r.feed.turns, first, func(t turn, at Time) int { return cmp.Compare(t.at, at) })
+	skipped := earlier / r.Header.Nodes
+	a, turns := r.unlisted[skipped].clone(), r.feed.turns[skipped*r.Header.Nodes:]
 	for {
 		now := forever
 		if len(turns) > 0 {
@@ -102,7 +126,9 @@ func (r *run) replay(item history.ItemID, until Time, moved func(Time, *audience
 			v.count = r.Entries[sightings[0].entry].Count
 			a.set(peer, v)
 		}
-		moved(now, a)
+		if !moved(now, a) {
+			return a
+		}
 	}
 }
 
@@ -114,12 +140,15 @@ type step struct {
 	count int
 }
 
-func (r *run) agreementOn(item history.ItemID) agreement {
+// agreementOn ends as soon as the count is enough at or after a time: nothing later can bear on a duty.
+func (r *run) agreementOn(item history.ItemID, after Time, enough int) agreement {
 	steps := agreement{{-forever, 0}}
-	r.replay(item, forever, func(now Time, a *audience) {
-		if count := a.agreed(); count != steps[len(steps)-1].count {
+	r.replay(item, forever, func(now Time, a *audience) bool {
+		count := a.agreed()
+		if count != steps[len(steps)-1].count {
 			steps = append(steps, step{now, count})
 		}
+		return now < after || count < enough
 	})
 	return steps
 }

@@ -14,6 +14,9 @@ type duty struct {
 	holders int // H
 }
 
+// least is the lowest count that meets the duty.
+func (d duty) least() int { return (d.holders*(100-countPercent) + 99) / 100 }
+
 // window tells how many peers took an item within one epoch's length, for
 // every such span. Taking i surely lies in the span that ends at w if it was
 // answered by w, and sent no more than an epoch before w.

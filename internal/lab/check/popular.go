@@ -53,12 +53,16 @@ func (r *run) follow(item history.ItemID) outcome {
 	if len(crowded) == 0 || crowded[0] >= r.watched {
 		return outcome{}
 	}
-	agreed := r.agreementOn(item)
 	o := outcome{popular: true}
 	duties := r.duties(w, crowded)
+	last, most := crowded[0], 1
+	for _, d := range duties {
+		last, most = max(last, d.from), max(most, d.least())
+	}
+	agreed := r.agreementOn(item, last, most)
 	for _, d := range duties {
 		best := agreed.best(d.from, r.deadline(d.from))
-		enough := best*100 >= d.holders*(100-countPercent)
+		enough := best >= d.least()
 		if !enough && r.deadline(d.from) > r.watched {
 			continue // The watch ended first.
 		}
@@ -67,8 +71,7 @@ func (r *run) follow(item history.ItemID) outcome {
 		case best == 0 && o.listed == "":
 			o.listed = r.missed(item, w.takings, d, 1, "it was not listed")
 		case !enough && o.count == "":
-			least := (d.holders*(100-countPercent) + 99) / 100
-			o.count = r.missed(item, w.takings, d, least, fmt.Sprintf("its count reached %d, not %d,", best, least))
+			o.count = r.missed(item, w.takings, d, d.least(), fmt.Sprintf("its count reached %d, not %d,", best, d.least()))
 		}
 	}
 	from := crowded[0]
@@ -121,7 +124,7 @@ func (r *run) missed(item history.ItemID, takings []history.Answer, d duty, leas
 		}
 	}
 	deadline := r.deadline(d.from)
-	a := r.replay(item, deadline, func(Time, *audience) {})
+	a := r.replay(item, deadline, func(Time, *audience) bool { return true })
 	for _, p := range r.honest {
 		switch v := a.peers[p]; {
 		case v.out:

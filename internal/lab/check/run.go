@@ -39,8 +39,9 @@ type run struct {
 	deliveries groups[delivery]
 	offers     groups[uint32] // indexes into Offers
 	feed       *feed
-	attacking  []Time  // when each peer was first told to attack
-	neighbours [][]int // as each peer last named them
+	unlisted   []*audience // one for each Nodes of the feed's turns
+	attacking  []Time      // when each peer was first told to attack
+	neighbours [][]int     // as each peer last named them
 }
 
 func newRun(h *history.History) *run {
@@ -68,6 +69,7 @@ func newRun(h *history.History) *run {
 		}
 	})
 	r.feed = newFeed(r)
+	r.unlisted = r.audiencesBetween()
 	r.attacking, r.neighbours = firstAttacks(h), namedNeighbours(h)
 	return r
 }
