@@ -115,6 +115,8 @@ func write(w http.ResponseWriter, body any) {
 	case document:
 		w.Header().Set("Content-Type", body.contentType)
 		_, _ = body.body.WriteTo(w) // A failure means that the client has left.
+	case listing:
+		body.write(w)
 	case client.Status:
 		if body.Epoch == 0 {
 			writeJSON(w, http.StatusServiceUnavailable, body)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/node/answer"
 )
 
 // maxWaitChanges cuts a longer ?wait= short.
@@ -26,13 +25,14 @@ func (s *server) changes(r *http.Request) (any, error) {
 	defer timeout.Stop()
 	for {
 		changed := s.node.Changed() // Taken first, so that no change slips between.
-		if changes := s.changesSince(cursor); changes.Cursor != cursor {
+		if changes, news := s.changesSince(cursor); news {
 			return changes, nil
 		}
 		select {
 		case <-changed:
 		case <-timeout.C:
-			return s.changesSince(cursor), nil
+			changes, _ := s.changesSince(cursor)
+			return changes, nil
 		case <-r.Context().Done():
 			return nil, context.Cause(r.Context())
 		}
@@ -50,15 +50,12 @@ func parseWait(text string) (time.Duration, error) {
 	return min(wait, maxWaitChanges), nil
 }
 
-// changesSince returns the same cursor if there is nothing new to say.
-func (s *server) changesSince(cursor string) client.Changes {
+func (s *server) changesSince(cursor string) (_ listing, news bool) {
 	standing := s.standing()
 	// All changes come at once: "stale": false would be untrue of a part of them.
 	entries, next, ok := s.node.List().Changes(s.place(cursor), math.MaxInt)
-	return client.Changes{
-		Standing: standing, Cursor: s.cursor(next, standing),
-		Reset: !ok, Items: answer.Entries(entries),
-	}
+	changes := client.Changes{Standing: standing, Cursor: s.cursor(next, standing), Reset: !ok}
+	return listing{changes, entries}, changes.Cursor != cursor
 }
 
 // cursor includes the standing, so that a change of it between two requests is news too.

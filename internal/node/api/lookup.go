@@ -61,8 +61,7 @@ func (s *server) popular(r *http.Request) (any, error) {
 		entries = entries[:limit]
 		page.Next = entries[limit-1].Item.String()
 	}
-	page.Items = answer.Entries(entries)
-	return page, nil
+	return listing{page, entries}, nil
 }
 
 // after parses a page's "next", which is scheme:fingerprint, or a bare fingerprint.

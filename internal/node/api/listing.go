@@ -1,0 +1,56 @@
+package api
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"sync"
+
+	"tallyfold.org/tallyfold/internal/count/list"
+)
+
+// listingPieceBytes is how much of a listing is in memory at once.
+const listingPieceBytes = 32 << 10
+
+var listingPieces = sync.Pool{New: func() any { return new([listingPieceBytes]byte) }}
+
+// A listing is an answer with many entries. They are written a piece at a time:
+// an expiry is megabytes of JSON, and several times that as Go values.
+type listing struct {
+	rest    any // a client type whose Items is nil
+	entries []list.Entry
+}
+
+func (l listing) write(w http.ResponseWriter) {
+	const roomForOne = 256
+	rest, _ := json.Marshal(l.rest) // It has only strings and numbers.
+	before, after, _ := bytes.Cut(rest, []byte(`"items":null`))
+	buffer := listingPieces.Get().(*[listingPieceBytes]byte)
+	defer listingPieces.Put(buffer)
+
+	w.Header().Set("Content-Type", jsonType)
+	piece := append(append(buffer[:0], before...), `"items":[`...)
+	for i, e := range l.entries {
+		if i > 0 {
+			piece = append(piece, ',')
+		}
+		if piece = appendEntry(piece, e); len(piece) > listingPieceBytes-roomForOne {
+			if _, err := w.Write(piece); err != nil {
+				return // The client has left.
+			}
+			piece = piece[:0]
+		}
+	}
+	_, _ = w.Write(append(append(append(piece, ']'), after...), '\n'))
+}
+
+// appendEntry writes what encoding/json would make of a client.Entry.
+func appendEntry(b []byte, e list.Entry) []byte {
+	b = hex.AppendEncode(append(b, `{"fingerprint":"`...), e.Item.Fingerprint())
+	b = append(append(b, `","scheme":"`...), e.Item.Scheme().String()...)
+	b = strconv.AppendInt(append(b, `","count":`...), int64(e.Count), 10)
+	b = strconv.AppendUint(append(b, `,"counted_in":`...), e.CountedIn, 10)
+	return append(b, '}')
+}

@@ -1,0 +1,27 @@
+package api
+
+import (
+	"encoding/json"
+	"math"
+	"net/http/httptest"
+	"testing"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/node/answer"
+)
+
+func TestAListingIsTheJSONOfItsClientType(t *testing.T) {
+	for _, size := range []int{0, 1, 2000} {
+		entries := make([]list.Entry, size)
+		for i := range entries {
+			entries[i] = list.Entry{Item: stamped(byte(i)), Count: i, CountedIn: math.MaxUint64 >> (i % 65)}
+		}
+		got, want, page := httptest.NewRecorder(), httptest.NewRecorder(), client.Page{Next: "stamp:aa"}
+		listing{page, entries}.write(got)
+		page.Items = answer.Entries(entries)
+		if err := json.NewEncoder(want).Encode(page); err != nil || got.Body.String() != want.Body.String() {
+			t.Errorf("%d entries: got %.300s\nwant %.300s, %v", size, got.Body, want.Body, err)
+		}
+	}
+}
