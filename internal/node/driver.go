@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/link"
+	"tallyfold.org/tallyfold/internal/node/tick"
 	"tallyfold.org/tallyfold/internal/peer"
 )
 
@@ -41,6 +42,7 @@ type driver struct {
 	surroundings
 	list       *list.List
 	syncWanted chan struct{}
+	turn       tick.Turn
 
 	// standing is stored only under mu, so no reader can see its epoch go back.
 	standing atomic.Pointer[peer.Standing]
@@ -86,11 +88,13 @@ func (d *driver) run(ctx context.Context) {
 }
 
 func (d *driver) tick() {
+	d.turn.Begin()
 	fx := d.step()
 	if fx.Links != nil {
 		d.relink(fx.Links)
 	}
 	for _, f := range fx.Frames {
+		d.turn.Offer()
 		d.mesh.Send(f.To, f.Bytes)
 	}
 	if fx.Sync {
@@ -108,7 +112,10 @@ func (d *driver) step() peer.Effects {
 	// One reading dates the whole tick. If the process is paused halfway, what
 	// it was polling then seems older than it is, and never fresher.
 	now := d.now()
-	d.mesh.Poll(func(e link.Event) { d.deliver(now, e) })
+	d.mesh.Poll(func(e link.Event) {
+		d.deliver(now, e)
+		d.turn.Offer()
+	})
 	fx := d.machine.Tick(now)
 	for _, t := range fx.Tallies {
 		if asker, ok := d.questions[t.Question]; ok {

@@ -4,6 +4,7 @@ package tick
 
 import (
 	"context"
+	"runtime"
 	"time"
 )
 
@@ -11,3 +12,5 @@ import (
 func Every(ctx context.Context, period time.Duration, do func()) {
 	Portable(ctx, period, do)
 }
+
+func stepAside() { runtime.Gosched() }
