@@ -38,6 +38,7 @@ type Peer struct {
 	effects  Effects
 	damaged  bool
 	received wire.Traffic
+	decoder  wire.Decoder
 }
 
 var _ Machine = (*Peer)(nil)

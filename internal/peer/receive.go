@@ -20,7 +20,7 @@ const (
 // Receive takes a frame from a neighbour.
 func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) error {
 	p.advance(now)
-	err := wire.Each(frame, func(k wire.Kind, encoded []byte) error { return p.take(from, k, encoded) })
+	err := p.decoder.Each(frame, func(k wire.Kind, encoded []byte) error { return p.take(from, k, encoded) })
 	p.drain()
 	return err
 }

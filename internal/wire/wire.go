@@ -34,11 +34,14 @@ func must(b []byte, err error) []byte {
 }
 
 // Decode is the inverse of Encode. A message from a later version has a nil Kind.
-func Decode(b []byte) (Kind, error) {
+func Decode(b []byte) (Kind, error) { return decodeInto(nil, b) }
+
+// decodeInto uses an empty message of the right kind, if it is given one.
+func decodeInto(empty Kind, b []byte) (Kind, error) {
 	if len(b) > MaxMessageBytes {
 		return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", len(b), MaxMessageBytes)
 	}
-	var m Message
+	m := Message{Kind: empty}
 	if err := m.UnmarshalVTUnsafe(b); err != nil {
 		return nil, fmt.Errorf("decoding a message: %w", err)
 	}
@@ -73,14 +76,53 @@ func Append(frame, message []byte) []byte {
 	return append(binary.AppendUvarint(frame, uint64(len(message))), message...)
 }
 
+// Decoder reads frames. The commonest kinds of message are decoded into the same
+// memory each time, so a parcel, a pulse or an offer is good only until the next.
+type Decoder struct {
+	parcel Message_Parcel
+	pulse  Message_Pulse
+	offer  Message_Offer
+	bodies struct {
+		parcel Parcel
+		pulse  Pulse
+		offer  Offer
+	}
+}
+
+// The first bytes of those kinds: a field's number, and the type of one that has a length.
+const pulseTag, parcelTag, offerTag = 1<<3 | 2, 2<<3 | 2, 5<<3 | 2
+
+func (d *Decoder) empty(encoded []byte) Kind {
+	switch b := &d.bodies; {
+	case len(encoded) == 0:
+	case encoded[0] == parcelTag:
+		b.parcel, d.parcel.Parcel = Parcel{}, &b.parcel
+		return &d.parcel
+	case encoded[0] == pulseTag:
+		b.pulse, d.pulse.Pulse = Pulse{}, &b.pulse
+		return &d.pulse
+	case encoded[0] == offerTag:
+		b.offer, d.offer.Offer = Offer{}, &b.offer
+		return &d.offer
+	}
+	return nil
+}
+
 // Each calls do with the messages of a frame, decoded and as they came, until one fails.
-func Each(frame []byte, do func(k Kind, encoded []byte) error) error {
+func Each(frame []byte, do func(k Kind, encoded []byte) error) error { return each(frame, Decode, do) }
+
+// Each is the package's Each, for a caller that keeps none of the commonest messages.
+func (d *Decoder) Each(frame []byte, do func(k Kind, encoded []byte) error) error {
+	return each(frame, func(b []byte) (Kind, error) { return decodeInto(d.empty(b), b) }, do)
+}
+
+func each(frame []byte, decode func([]byte) (Kind, error), do func(k Kind, encoded []byte) error) error {
 	for r := NewReader(frame); r.More(); {
 		encoded := r.Sized()
 		if r.Err() != nil {
 			return r.Err()
 		}
-		k, err := Decode(encoded)
+		k, err := decode(encoded)
 		if err == nil {
 			err = do(k, encoded)
 		}

@@ -16,6 +16,8 @@ const (
 	reprobeLanes = 3
 	// probeLoss is the chance that a probe reaches no honest member, where it does not go on every lane.
 	probeLoss = 0.08
+	// leastProbeLanes has a small committee probed on all of its lanes each time.
+	leastProbeLanes = 11
 	// maxProbe bounds the roots in one message.
 	maxProbe = 1 << 12
 )
@@ -45,11 +47,11 @@ type placement struct {
 type probing struct {
 	committee int
 	roots     []uint64
-	// once and twice are how many have been asked about on every lane so often. Nothing
+	// once and twice are how many have been asked about so often. Nothing
 	// answers a probe that is lost, and there may be only one honest member to hear it.
 	once, twice  int
 	due, reprobe time.Duration
-	lane         int // where the next reprobe starts
+	lane         int // where the next probe starts
 }
 
 // add has a root probed for some of its reports. It may be known already: a liar's tree can have several leaves for one holder.
@@ -86,10 +88,11 @@ func (o *Outbox) probe() {
 		if c.due <= now {
 			c.due = now + o.probeGap()
 			if c.reprobe <= now {
-				c.reprobe, c.lane = now+o.Genesis.Epoch/2, c.lane+reprobeLanes
+				c.reprobe = now + o.Genesis.Epoch/2
 				o.ask(c, c.roots[:c.twice], min(reprobeLanes, o.Layout.Lanes()))
 			}
 			o.ask(c, c.roots[c.twice:], o.probeLanes())
+			c.lane += o.probeLanes()
 			if o.InTouch { // Otherwise the probe may be lost, and is made again.
 				c.twice, c.once = c.once, len(c.roots)
 			}
@@ -98,12 +101,12 @@ func (o *Outbox) probe() {
 	}
 }
 
-// probeLanes is all of them, except where members pass bundles on: there it is enough to reach one that is honest.
+// probeLanes is enough to reach one honest member, which passes the bundle on. A root's two probes go on all between them.
 func (o *Outbox) probeLanes() int {
 	if o.Wide() {
 		return o.Router.Width(probeLoss)
 	}
-	return o.Layout.Lanes()
+	return min(o.Layout.Lanes(), max(leastProbeLanes, (o.Layout.Lanes()+1)/2))
 }
 
 func (o *Outbox) ask(c *probing, roots []uint64, width int) {

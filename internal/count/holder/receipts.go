@@ -58,13 +58,16 @@ func (o *Outbox) signed(p opened) bool {
 	return o.Network.VerifyAll(o.Claims(bundle.ReceiptDomain, bundle.ReceiptBody(o.Epoch, p.committee, p.root), p.signatures))
 }
 
-// checkedReceipts is how many of a majority's signatures are checked as they come.
-const checkedReceipts = 4
+// As they come, checkedReceipts of a majority's signatures are checked; down a lane that has proved itself, one time in checkedOneIn.
+const checkedReceipts, checkedOneIn = 4, 4
 
 // seemsSigned checks a few signatures, picked in secret, which is enough to stop
 // sending: a forger is caught within a few bundles, and probes look after the
 // reports either way. Nobody is told that a report is saved until all are checked.
-func (o *Outbox) seemsSigned(p opened) bool {
+func (o *Outbox) seemsSigned(p opened, lane int) bool {
+	if way := o.route(p.committee); way.proven && way.lanes[0] == lane && o.Random.IntN(checkedOneIn) != 0 {
+		return true
+	}
 	p.signatures = slices.Clone(p.signatures)
 	o.Random.Shuffle(len(p.signatures), func(a, b int) { p.signatures[a], p.signatures[b] = p.signatures[b], p.signatures[a] })
 	p.signatures = p.signatures[:min(len(p.signatures), checkedReceipts)]
@@ -83,7 +86,7 @@ func (o *Outbox) TakeReceipts(f post.Flow, w *wire.Receipts) {
 	}
 	var at role.Extent
 	if len(p.signatures) > 0 && slices.ContainsFunc(p.reports, func(r *report) bool { return r.receipts == 0 }) {
-		if !o.seemsSigned(p) {
+		if !o.seemsSigned(p, f.Lane) {
 			o.Router.Close(f)
 			return
 		}

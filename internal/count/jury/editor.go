@@ -17,6 +17,8 @@ const (
 	// leastGather is how long an urgent proof may wait so that editions do not follow
 	// each other in every slot: each costs every peer a certificate.
 	leastGather = 300 * time.Millisecond
+	// crowdedGather lengthens that on a machine that is short of CPU: certificates are the largest cost that can give.
+	crowdedGather = 20
 	// quietLimit is after how long an edition is made even if it is empty, so that peers can tell quiet from cut off.
 	quietLimit = 1500 * time.Millisecond
 	// inFlight is how long others' proposal is given to be certified. An item is held

@@ -50,7 +50,7 @@ func (j *Jury) gather() time.Duration {
 	case len(j.Panels) > 0:
 		return max(leastGather, j.BundleEvery()/4)
 	}
-	return leastGather
+	return leastGather + crowdedGather*j.Crowding
 }
 
 // fullBytes bounds a proposal of more than one proof.

@@ -15,9 +15,10 @@ func (m *Meter[K]) Allow(now time.Duration, key K, cost int) bool {
 	if second := now / time.Second; second != m.second || m.used == nil {
 		m.second, m.used = second, make(map[K]int, len(m.used))
 	}
-	if m.used[key] >= m.PerSecond {
+	used := m.used[key]
+	if used >= m.PerSecond {
 		return false
 	}
-	m.used[key] += cost
+	m.used[key] = used + cost
 	return true
 }

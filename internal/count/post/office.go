@@ -38,9 +38,13 @@ const pauseGap = 3 * time.Second
 // fullFrameBytes ends a frame, so that with one more message it is within a link's limit.
 const fullFrameBytes = 1 << 20
 
+// A new frame starts with room for the last and a little more, within a bound.
+const usualSlack, maxUsual = 256, 2 << 10
+
 // Office holds what is waiting to leave on each link that is up.
 type Office struct {
 	slowness  time.Duration
+	leisure   time.Duration
 	now, woke time.Duration
 	links     map[roster.ID]*link
 	up        []roster.ID     // ascending
@@ -50,6 +54,7 @@ type Office struct {
 type link struct {
 	full   [][]byte
 	frame  []byte
+	usual  int // room for a frame like the last
 	due    time.Duration
 	echoMS uint64
 	echoAt time.Duration
@@ -76,8 +81,11 @@ func (o *Office) Advance(now time.Duration) {
 // Now returns the monotonic time.
 func (o *Office) Now() time.Duration { return o.now }
 
-// Linger lets every message wait a little longer, so that a machine that is short of CPU sends fewer frames.
-func (o *Office) Linger(d time.Duration) { o.slowness = d }
+// Linger lets every message wait a little longer, and those that are not due now
+// perhaps longer still, so that a machine that is short of CPU sends fewer frames.
+func (o *Office) Linger(all, unhurried time.Duration) {
+	o.slowness, o.leisure = all, max(all, unhurried)
+}
 
 // LinkUp starts a link afresh.
 func (o *Office) LinkUp(id roster.ID) {
@@ -108,9 +116,13 @@ func (o *Office) Send(to roster.ID, message []byte, h Haste) {
 		return
 	}
 	if l.frame == nil {
-		l.frame = make([]byte, 0, max(512, len(message)+64))
+		l.frame = make([]byte, 0, max(l.usual, len(message)+64))
 	}
-	l.frame, l.due = wire.Append(l.frame, message), min(l.due, o.now+time.Duration(h)+min(o.slowness, time.Duration(Soon)))
+	linger := o.leisure
+	if h == Now {
+		linger = o.slowness
+	}
+	l.frame, l.due = wire.Append(l.frame, message), min(l.due, o.now+time.Duration(h)+min(linger, time.Duration(Soon)))
 	if len(l.frame) >= fullFrameBytes {
 		l.full, l.frame, l.due = append(l.full, l.frame), nil, o.now
 	}
@@ -206,6 +218,7 @@ func (o *Office) Flush(p *wire.Pulse, send func(to roster.ID, frame []byte)) {
 		}
 		p.EchoMs, p.HeldMs = l.echoMS, uint32((o.now - l.echoAt).Milliseconds())
 		send(id, wire.Append(l.frame, wire.Encode(pulse)))
+		l.usual = min(len(l.frame)+usualSlack, maxUsual)
 		l.full, l.frame, l.due = nil, nil, o.now+time.Duration(Lazy)
 	}
 }

@@ -32,6 +32,9 @@ type Kit struct {
 	// Strain is by how much links are slower than distance explains. Timeouts
 	// stretch with it: sending again into an overloaded network only deepens the overload.
 	Strain time.Duration
+	// Crowding is how far off its beat this peer's tick has lately been. It shows that the
+	// machine is short of CPU long before links do, while there is still time to do less.
+	Crowding time.Duration
 	// EditedAt is when the newest edition came.
 	EditedAt time.Duration
 	// BehindUntil is until when the jury is taken to have more proofs than it can certify.
@@ -71,11 +74,15 @@ const farLag = 400 * time.Millisecond
 // Strain rises at once, up to mostStrain, but falls slowly: queues drain after the links that fed them.
 const mostStrain, strainHalfLife = 2500 * time.Millisecond, 2 * time.Second
 
-// MeasureStrain sets Strain.
-func (k *Kit) MeasureStrain() {
+// mostCrowding bounds Crowding, so that a pause is soon forgotten.
+const mostCrowding = 60 * time.Millisecond
+
+// MeasureStrain sets Strain and Crowding. Call it once in each beat.
+func (k *Kit) MeasureStrain(beat time.Duration) {
+	k.Crowding += (min((k.Now.Mono-k.measuredAt-beat).Abs(), mostCrowding) - k.Crowding) / 16
 	faded := float64(k.Strain) * math.Exp2(-float64(k.Now.Mono-k.measuredAt)/float64(strainHalfLife))
 	k.Strain, k.measuredAt = min(max(time.Duration(faded).Truncate(time.Millisecond), k.Office.Lag()-farLag), mostStrain), k.Now.Mono
-	k.Office.Linger(k.Strain / 2)
+	k.Office.Linger(k.Strain/2, 8*k.Crowding)
 	k.diskLag = min(max(0, k.Disk.Lag(k.Now.Mono)-farLag), 4*mostStrain)
 }
 

@@ -66,7 +66,11 @@ func (s *Spotter) share(items []evidence.Item) {
 	var reports []evidence.Report
 	var slots []*slot
 	for _, item := range items {
-		for _, tip := range s.tips(item) {
+		tips := s.tips(item)
+		if s.enough(tips) {
+			continue
+		}
+		for _, tip := range tips {
 			if tip.state == unchecked {
 				reports, slots = append(reports, evidence.Report{Item: item, Holder: tip.holder, Evidence: tip.evidence[:]}), append(slots, tip)
 			}

@@ -145,7 +145,7 @@ func (s *Spotter) TakeShared(mate roster.ID, packed []byte) {
 		}
 		tips, wanted := s.wants(report)
 		old := from(tips, report.Holder)
-		if !wanted || old != nil && (old.state == checked || string(old.evidence[:]) == string(report.Evidence)) {
+		if !wanted || s.enough(tips) || old != nil && (old.state == checked || string(old.evidence[:]) == string(report.Evidence)) {
 			continue
 		}
 		if s.Forged(report) {
@@ -163,6 +163,17 @@ func (s *Spotter) wants(r evidence.Report) (tips []*slot, wanted bool) {
 	}
 	tips = s.tips(r.Item)
 	return tips, len(tips) == 0 || len(tips) < 4*s.threshold && !s.listed(r.Item)
+}
+
+// enough says whether tips make a proof in this epoch without any more being checked.
+func (s *Spotter) enough(tips []*slot) bool {
+	sound := 0
+	for _, tip := range tips {
+		if tip.state == checked && s.Genesis.EpochAt(evidence.Date(tip.evidence[:])) <= s.epoch {
+			sound++
+		}
+	}
+	return sound >= s.threshold
 }
 
 func (s *Spotter) keep(t *table, r evidence.Report, st state, lane, others int) {
