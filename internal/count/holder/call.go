@@ -55,9 +55,14 @@ func (o *Outbox) takeTurn(item evidence.Item, step float64) {
 
 func (o *Outbox) answerCalls() {
 	for ; len(o.called) > 0 && o.called[0].due <= o.Now.Mono; o.called = o.called[1:] {
-		if r := o.called[0].report; !r.sampled && o.asked(r.item) {
+		r := o.called[0].report
+		if r.sampled || !o.asked(r.item) {
+			continue
+		}
+		if o.Counters["reports_called"]++; o.Wide() {
+			o.testify(r)
+		} else {
 			o.sample(r, &o.fresh)
-			o.Counters["reports_called"]++
 		}
 	}
 }

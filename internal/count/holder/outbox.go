@@ -44,6 +44,10 @@ type Outbox struct {
 	ticked  time.Duration
 	inTouch bool
 
+	// testified has the called reports that may still be on their way, and troubled is set if the way may be cut.
+	testified []timer
+	troubled  bool
+
 	parcels    map[parcelKey][]byte
 	placements placements
 }
@@ -81,10 +85,10 @@ type parcelKey struct {
 type parcelKind int
 
 const (
-	plain       parcelKind = iota
-	saved                  // the holder has its receipts
-	spare                  // one of several copies
-	spareCalled            // and a listing waits for it
+	plain     parcelKind = iota
+	saved                // the holder has its receipts
+	spare                // one of several copies
+	spareSoon            // and a call or a listing waits for it
 )
 
 func newOutbox(h *Holder, v *role.View) *Outbox {
@@ -128,6 +132,7 @@ func (o *Outbox) Tick(current uint64) {
 		return
 	}
 	if current <= o.Epoch+uint64(o.Genesis.Hold) {
+		o.testifyAgain()
 		o.answerCalls()
 		o.expire()
 		o.sendQueues(elapsed)
@@ -256,7 +261,7 @@ func (o *Outbox) pack(key parcelKey, r *report) {
 func (o *Outbox) ship(key parcelKey) {
 	reports := &wire.Reports{Epoch: o.Epoch, Saved: key.kind == saved, Spare: key.kind >= spare, Reports: o.parcels[key]}
 	haste := post.Lazy
-	if key.kind == spareCalled {
+	if key.kind == spareSoon {
 		haste = post.Soon
 	}
 	o.Router.Send(post.ToLane(key.committee), &wire.Message_Reports{Reports: reports}, haste, key.lane)

@@ -1,6 +1,10 @@
 package holder
 
-import "slices"
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+)
 
 type routeKey struct {
 	version   uint64
@@ -42,17 +46,16 @@ func (o *Outbox) reroute(committee int, r *route, width int) {
 	r.changes++
 }
 
-// The chances of meeting a liar on every lane that are allowed, where reports start on several.
-// A call takes 10 of about 32 reports, but a listing nine tenths of all.
-const baseLoss, calledLoss = 0.4, 0.04
+// baseLoss is the chance of meeting a liar on every lane, where reports start on several. A call takes 10 of about 32.
+const baseLoss = 0.4
 
 // lanes returns those that a report takes to the committee of an attempt. Only a first
 // try's copies are spare: a liar may have bundled one, and kept the receipts.
 func (o *Outbox) lanes(r *report, attempt, committee int, way *route) ([]int, parcelKind) {
 	first := r.tries == 0 && attempt == 0
 	switch {
-	case o.Wide() && first && o.ticket(r.item) > o.BaseCutoff:
-		return o.Router.Pick(o.Random, committee, o.Router.Width(calledLoss)), spareCalled
+	case o.Wide() && first && !evidence.Date(r.evidence).Before(o.Start()):
+		return o.Router.Pick(o.Random, committee, o.Router.Width(baseLoss)), spareSoon
 	case o.Wide() && first:
 		return o.Router.Pick(o.Random, committee, o.Router.Width(baseLoss)), spare
 	case o.Wide():

@@ -157,7 +157,10 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 			return admitted, false
 		}
 		if old != nil {
-			p.since, e.urgentBytes = old.since, e.urgentBytes-old.Size()
+			e.urgentBytes -= old.Size()
+			if _, proposed := e.flying[s]; e.Panel == 0 || !proposed {
+				p.since = old.since
+			}
 		}
 		e.urgent[s], e.urgentBytes = p, e.urgentBytes+p.Size()
 		e.load.Add(p.Holders()...)

@@ -100,6 +100,9 @@ func (r *Juror) Take(digest [32]byte, n *wire.Notice) gossip.Verdict {
 		r.Counters["proposals_refused"]++
 		return gossip.Ignored
 	}
+	if r.Editor != nil && r.Genesis.Panels > 0 {
+		r.Editor.heard(h)
+	}
 	r.recent[pull.ID(digest[:])], r.unjudged = heard{n, r.Now.Mono}, append(r.unjudged, h)
 	return gossip.Accepted
 }

@@ -99,3 +99,20 @@ func (e *Editor) noteReferred(finding *wire.Notice) {
 		}
 	}
 }
+
+// heard notes a proposal as soon as it comes. Checking its proofs, or fetching its
+// findings, can take longer than a slot, and the next editor would propose the same.
+func (e *Editor) heard(h hearing) {
+	e.proposed(h.proposal.Slot, h.entries)
+	for _, id := range h.findings {
+		if found := e.Findings.byID[id]; found != nil {
+			e.proposed(h.proposal.Slot, found.entries)
+		}
+	}
+}
+
+// overdue says whether to propose hard upon another, where there are panels. Some news always came
+// just too late for the last proposal, so it takes a long wait: that editor may be sitting on its certificate.
+func (e *Editor) overdue(waited time.Duration) bool {
+	return waited >= 2*e.gather() || e.Panel == 0 && e.Now.Mono-e.EditedAt >= quietLimit*3/2
+}

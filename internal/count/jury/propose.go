@@ -77,6 +77,9 @@ func (e *Editor) due() (due []*pending, waited time.Duration) {
 func (e *Editor) worth(slot uint32, waited time.Duration) bool {
 	gap := int(slot) - e.proposedFor
 	follows := gap > 0 && gap <= int(e.gather()/SlotLength)
+	if follows && e.Genesis.Panels > 0 {
+		return e.overdue(waited)
+	}
 	return waited >= e.gather() || waited >= 0 && !follows || e.Panel == 0 && e.Now.Mono-e.certifiedAt >= quietLimit
 }
 

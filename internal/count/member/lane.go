@@ -194,7 +194,7 @@ func (m *Member) bundleUp() {
 	s := &sealing{lanes: map[roster.ID]int{}, deadline: m.Now.Mono + SealTimeout}
 	packed := make([]byte, 0, 112*len(open))
 	for _, a := range open {
-		if packed = a.Pack(packed); !a.saved {
+		if packed = a.Pack(packed); !a.saved && m.Receipted(a.Report) {
 			s.lanes[a.Holder] = a.flow.Lane
 		}
 	}
@@ -202,7 +202,11 @@ func (m *Member) bundleUp() {
 	if err != nil {
 		panic(err) // Each report was read from this form, and they are few enough and in order.
 	}
-	m.Router.Tell(&wire.Message_Bundle{Bundle: &wire.Bundle{Epoch: m.Epoch, Reports: packed}}, post.Soon)
+	haste := post.Soon
+	if m.Wide() {
+		haste = post.Now // Until mates have it, they may bundle their own copies.
+	}
+	m.Router.Tell(&wire.Message_Bundle{Bundle: &wire.Bundle{Epoch: m.Epoch, Reports: packed}}, haste)
 	if m.keep(b, tally.Checked, m.Self) {
 		m.unsigned = append(m.unsigned, unsigned{b.Root, m.Disk.Appended(), m.Self, m.Now.Mono})
 	}

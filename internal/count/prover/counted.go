@@ -67,3 +67,22 @@ func (p *Prover) cutShort(made proof.Proof) bool {
 	listed, _ := p.List.LookupSince(made.Item, p.Epoch)
 	return listed.Count > 0 && entry.Count == len(made.Reports) && p.Asked(made.Item) < 1
 }
+
+// trim cuts a wide network's proof to the lowest tickets where the rest add nothing: its count is an
+// estimate that those give too, or is far short of the truth anyway, or would soon be proved again.
+func (p *Prover) trim(made proof.Proof, climbing bool) proof.Proof {
+	enough := proof.Enough(p.View)
+	if !p.Wide() || 8*len(made.Reports) <= 9*enough {
+		return made
+	}
+	whole, _ := made.Entry(p.View)
+	committee, short := p.Committee(made.Item, 0), made
+	short.Reports = slices.DeleteFunc(slices.Clone(made.Reports), func(r evidence.Report) bool {
+		return p.Ticket(committee, r.Holder) > whole.Cutoff
+	})
+	entry, _ := short.Entry(p.View)
+	if entry == whole || whole.Count == len(made.Reports) && (climbing || whole.Cutoff < role.AllTickets/2) {
+		return short
+	}
+	return made
+}

@@ -38,6 +38,8 @@ const (
 	urgentReports = 16
 	// urgentLanes and againLanes are for what is urgent, and for what one lane did not get through.
 	urgentLanes, againLanes = 3, 4
+	// longLanes is for a long proof on its way to a panel, and panelTurnBytes has room for four of those.
+	longLanes, panelTurnBytes = 2, 320 << 10
 	// callReports bounds a call's proof, and shortProofBytes has room for that.
 	callReports, shortProofBytes = 128, 12 << 10
 )
@@ -102,6 +104,8 @@ type candidate struct {
 	holders []roster.ID
 	news    proof.News
 	weight  int
+	// climbing is set while more reports are coming.
+	climbing bool
 }
 
 // candidates returns what may be worth proving, without checking any evidence.
@@ -114,7 +118,7 @@ func (p *Prover) candidates() (all []candidate) {
 		}
 		// A count that is still climbing would only have to be proved again.
 		settled := p.Now.Mono-w.grew > p.BundleEvery()*3/2 || p.Now.Mono-w.since > p.Genesis.Epoch/3
-		switch {
+		switch c.climbing = !settled; {
 		case c.news == proof.None:
 			delete(p.watched, item)
 		case p.Wide() && p.early(item, w, len(c.holders), settled):
@@ -144,7 +148,7 @@ func (p *Prover) candidates() (all []candidate) {
 // a full turn to send; that much would choke the editors' links, and they would propose less.
 func allowance(j *jury.Jury) int {
 	if len(j.Panels) > 0 {
-		return turnBytes
+		return panelTurnBytes
 	}
 	return min(turnBytes, slotBytes/j.Layout.Committees())
 }
@@ -169,7 +173,7 @@ func (p *Prover) turn(j *jury.Jury) {
 				continue
 			}
 		}
-		made, w := p.prove(c), p.watched[c.item]
+		made, w := p.trim(p.prove(c), c.climbing), p.watched[c.item]
 		news := proof.None
 		if entry, ok := made.Entry(p.View); ok {
 			news = entry.News(p.View)
@@ -178,7 +182,7 @@ func (p *Prover) turn(j *jury.Jury) {
 		case news == proof.None || p.Wide() && news == proof.Growth && p.cutShort(made):
 			delete(p.watched, c.item)
 		case len(j.Panels) > 0:
-			referred, w.sent = referred+p.toPanel(j.For(c.item), made, w.sent), true
+			referred, w.sent = referred+p.toPanel(j.For(c.item), made), true
 		case news == proof.Urgent:
 			urgent = made.Pack(urgent)
 		case w.sent:
@@ -192,15 +196,15 @@ func (p *Prover) turn(j *jury.Jury) {
 	j.Submit(again, false, j.Router.Pick(p.Random, j.Desk(), againLanes)...)
 }
 
-// toPanel sends a proof to a panel, and returns the bytes sent. A long one goes on
-// one lane at first: the next member's turn is only a slot away, and each copy goes to the whole desk.
-func (p *Prover) toPanel(panel *jury.Jury, made proof.Proof, again bool) int {
-	width := 1
-	if again || made.Size() <= shortProofBytes {
+// toPanel sends a proof to a panel, and returns the most that it put on one lane. A long one takes
+// few lanes: the next member's turn is only a slot away, and each copy goes to the whole desk.
+func (p *Prover) toPanel(panel *jury.Jury, made proof.Proof) int {
+	width := longLanes
+	if made.Size() <= shortProofBytes {
 		width = againLanes
 	}
 	panel.Submit(made.Pack(nil), true, panel.Router.Pick(p.Random, panel.Desk(), width)...)
-	return width * made.Size()
+	return made.Size()
 }
 
 // prove checks only as many reports as the proof needs. False ones leave the

@@ -51,3 +51,8 @@ func (v *View) Asked(item evidence.Item) float64 {
 	}
 	return v.BaseCutoff.Share()
 }
+
+// Receipted says whether a report is given receipts. In a wide network only the base sample is.
+func (v *View) Receipted(r evidence.Report) bool {
+	return !v.Wide() || v.Ticket(v.Committee(r.Item, 0), r.Holder) <= v.BaseCutoff
+}

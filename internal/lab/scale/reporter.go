@@ -67,7 +67,9 @@ func (r *reporter) advance() {
 			r.holder.Replay(w.genesis.EpochAt(evidence.Date(s.Evidence)), s.Pack(nil))
 		}
 	}
-	r.own.Now = w.timeSince(0)
+	if r.own.Now = w.timeSince(0); len(w.editions) > 0 {
+		r.own.EditedAt = w.editions[len(w.editions)-1].at
+	}
 	next := max(1, w.epochAt(r.now()))
 	if n := len(r.outboxes); n > 0 {
 		next = r.outboxes[n-1].Epoch + 1
@@ -117,6 +119,7 @@ func (r *reporter) catchUp(it *item) {
 // takeEntry does what a peer does with an entry of an edition.
 func (r *reporter) takeEntry(e proof.Entry) {
 	r.advance()
+	r.own.List.Add(list.Entry{Item: e.Item, Count: e.Count, CountedIn: e.CountedIn})
 	if o := r.outbox(e.CountedIn); o != nil && o.Call(e.Item, e.Count, e.Cutoff) {
 		o.TakeCall(e.Item)
 		r.brisk = r.now() + briskFor

@@ -59,8 +59,11 @@ func defaultJurySize(n int) int {
 // defaultPanels keeps a panel's work the same as proofs get longer. Panels save
 // nothing unless there are several, and most peers are on none.
 func defaultPanels(n, threshold, jurySize int) int {
-	if panels := min((threshold+holdersPerPanel-1)/holdersPerPanel, n/(4*jurySize), maxPanels); panels >= 2 {
-		return panels
+	// However low the threshold, a large item's proof has a whole sample of reports.
+	const least = 12
+	wanted, room := (threshold+holdersPerPanel-1)/holdersPerPanel, min(n/(4*jurySize), maxPanels)
+	if min(wanted, room) >= 2 {
+		return min(max(wanted, least), room)
 	}
 	return 0
 }

@@ -14,15 +14,19 @@ const leastRing = 3
 // Toward returns the next committee on the way from one to another. Committees
 // are numbers of `hops` digits, and a step corrects one. Digits that go down are
 // corrected first, so that the way never passes a number that has no committee.
+// Those that go up are corrected in the opposite order, so that the way back is the
+// same: a reply meets no liar that the message did not.
 func (l *Layout) Toward(from, to int) int {
-	for _, down := range []bool{true, false} {
-		for unit, i := 1, 0; i < l.hops; unit, i = unit*l.radix, i+1 {
-			if have, want := from/unit%l.radix, to/unit%l.radix; have != want && want < have == down {
-				return from + (want-have)*unit
-			}
+	next := to
+	for unit, i := 1, 0; i < l.hops; unit, i = unit*l.radix, i+1 {
+		switch have, want := from/unit%l.radix, to/unit%l.radix; {
+		case want < have:
+			return from + (want-have)*unit
+		case want > have:
+			next = from + (want-have)*unit
 		}
 	}
-	return to
+	return next
 }
 
 // Before returns the last committee but one on the way from one to another.

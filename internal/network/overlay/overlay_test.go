@@ -79,6 +79,9 @@ func TestLanesAreShortLinkedAndDisjoint(t *testing.T) {
 				if hops > g.Hops || next < 0 || next >= l.Committees() || l.Before(from, next) != at {
 					t.Fatalf("from %d to %d, hop %d is from %d to %d", from, to, hops, at, next)
 				}
+				if back := l.Toward(next, from); back != at {
+					t.Fatalf("from %d to %d goes from %d to %d, but the way back from there is by %d", from, to, at, next, back)
+				}
 				used := map[roster.ID]bool{}
 				for lane := range l.Lanes() {
 					if used[l.At(next, lane)] = true; !slices.Contains(links[l.At(at, lane)], l.At(next, lane)) {
