@@ -109,7 +109,9 @@ func (e *Editor) TakeProofs(f post.Flow, w *wire.Proofs) {
 	if !ok {
 		e.Router.Close(f)
 	}
-	if news != nil {
+	if news != nil && e.Panel > 0 {
+		e.shareAhead(news)
+	} else if news != nil {
 		e.Router.Tell(e.message(news, true), post.Now)
 	}
 }
@@ -141,7 +143,7 @@ func (e *Editor) news(packed []byte) (news []*pending, ok bool) {
 	return news, err == nil
 }
 
-// admit keeps the urgent proofs that are better than those it has, and returns them.
+// admit keeps the urgent proofs that are better than those it has, and returns those that are worth sharing.
 func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 	news, ok := e.news(packed)
 	for _, p := range news {
@@ -164,7 +166,9 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 		}
 		e.urgent[s], e.urgentBytes = p, e.urgentBytes+p.Size()
 		e.load.Add(p.Holders()...)
-		admitted = p.Pack(admitted)
+		if e.Panel == 0 || !e.awaited(p.entry) {
+			admitted = p.Pack(admitted)
+		}
 	}
 	if e.urgentBytes > maxPendingBytes {
 		for _, p := range slices.Backward(e.rank(slices.Collect(maps.Values(e.urgent)))) {

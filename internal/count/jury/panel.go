@@ -17,6 +17,8 @@ const (
 	referralLoss = 0.2
 	// seconders is one in how many of its mates send a finding too, since an editor may only say that it has.
 	seconders = 3
+	// spareSlots is how many editors after the one that is due get a proof, since that one may be a liar.
+	spareSlots = 5
 )
 
 // For returns who checks an item's proofs: its committee's panel, or the jury if there are none.
@@ -96,6 +98,17 @@ func (e *Editor) noteReferred(finding *wire.Notice) {
 		s := subject{entry.Item, entry.CountedIn}
 		if old, ok := e.flying[s]; !ok || !old.referred || e.better(entry, old.entry) {
 			e.flying[s] = flight{entry, e.Now.Mono, true}
+		}
+	}
+}
+
+// shareAhead gives proofs only to the editors who may make a panel's next proposal. The
+// whole desk would get each twice. Members go on sending it, should all of those be liars.
+func (e *Editor) shareAhead(proofs []byte) {
+	message, now := wire.Encode(e.message(proofs, true)), max(0, e.Slot(e.Now.Wall))
+	for i := range min(int(e.gather()/SlotLength)+spareSlots, e.Layout.Size(e.Desk())) {
+		if to := e.EditorOf(uint32(now + 1 + i)); to != e.Self {
+			e.Office.Send(to, message, post.Now)
 		}
 	}
 }
