@@ -13,10 +13,6 @@ import (
 const (
 	// referralTime is how long a finding is given to come back as an edition.
 	referralTime = 6 * time.Second
-	// referralLoss is the chance that liars keep an editor's own copies of a finding from the jury.
-	referralLoss = 0.2
-	// seconders is one in how many of its mates send a finding too, since an editor may only say that it has.
-	seconders = 3
 	// spareSlots is how many editors after the one that is due get a proof, since that one may be a liar.
 	spareSlots = 5
 )
@@ -63,15 +59,16 @@ func (j *Jury) fullBytes() int {
 	return FullProposalBytes
 }
 
-// SendUp sends a panel's finding to the jury's desk, on some lanes.
-func (j *Jury) SendUp(finding *wire.Notice, lanes ...int) {
-	j.Router.Send(post.ToLane(j.above.Desk()), &wire.Message_Notice{Notice: finding}, post.Now, lanes...)
+// SendUp sends a panel's finding to the jury's desk. Every editor does, on its own lane:
+// the two desks are the same all epoch, and only a few lanes between them may be honest.
+func (j *Jury) SendUp(finding *wire.Notice, lane int) {
+	j.Router.Send(post.ToLane(j.above.Desk()), &wire.Message_Notice{Notice: finding}, post.Now, lane)
 }
 
 // Refer sends this editor's finding to the jury, and tells the desk that it has.
 func (e *Editor) Refer(finding *wire.Notice) {
 	e.noteReferred(finding)
-	e.SendUp(finding, e.Router.Pick(e.Random, e.above.Desk(), e.Router.Width(referralLoss))...)
+	e.SendUp(finding, e.Router.Home.Seat)
 	e.Router.Tell(&wire.Message_Notice{Notice: finding}, post.Now)
 	e.Counters["findings_made"]++
 }
@@ -85,9 +82,7 @@ func (e *Editor) TakeReferred(from roster.ID, finding *wire.Notice) {
 		return
 	}
 	e.noteReferred(finding)
-	if seat := e.Router.Home.Seat; (seat+int(finding.Slot))%seconders == 0 {
-		e.SendUp(finding, seat)
-	}
+	e.SendUp(finding, e.Router.Home.Seat)
 }
 
 // noteReferred holds an entry back only once, since a liar can have it certified too late for the jury.

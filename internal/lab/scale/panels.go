@@ -13,12 +13,8 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-const (
-	// echoSpread is within how long of the played panel's finding each other panel makes one.
-	echoSpread = 4 * time.Second
-	// referralLoss and seconders say, as in package jury, on how many lanes a finding goes up.
-	referralLoss, seconders = 0.2, 3
-)
+// echoSpread is within how long of the played panel's finding each other panel makes one.
+const echoSpread = 4 * time.Second
 
 // panel returns who checks the slice's proofs: the first panel, or the jury if there are none.
 func (w *world) panel(epoch uint64) *jury.Jury {
@@ -50,14 +46,11 @@ func (w *world) refer(j *jury.Jury, index int, like []proof.Entry) {
 	}
 	n.Signatures = w.certify(panel, n)
 	for seat, id := range w.layout.Members(panel.Desk()) {
-		if !w.serves(id) || id != editor && (seat+int(slot))%seconders != 0 {
-			continue
+		if w.serves(id) {
+			r := w.shards[shardOf(id)].reporter(id)
+			r.advance()
+			r.router.Send(post.ToLane(j.Desk()), &wire.Message_Notice{Notice: n}, post.Now, seat)
 		}
-		r, lanes := w.shards[shardOf(id)].reporter(id), []int{seat}
-		if r.advance(); id == editor {
-			lanes = r.router.Pick(w.random, j.Desk(), r.router.Width(referralLoss))
-		}
-		r.router.Send(post.ToLane(j.Desk()), &wire.Message_Notice{Notice: n}, post.Now, lanes...)
 	}
 }
 
