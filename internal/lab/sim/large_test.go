@@ -40,6 +40,7 @@ func TestALargeNetworksPartsKeepEveryPromise(t *testing.T) {
 	}{
 		{"hostile", 60, 2, 2},
 		{"sampled", 120, 3, 3},
+		{"partition", 120, 2, 0},
 	}
 	for _, tc := range cases[:size(0, uint64(len(cases)))] {
 		t.Run(tc.workload, func(t *testing.T) {
