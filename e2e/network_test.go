@@ -34,10 +34,10 @@ const (
 // network is a running cluster whose methods fail the test.
 type network struct {
 	*cluster.Cluster
-	t *testing.T
+	t testing.TB
 }
 
-func start(t *testing.T, epoch time.Duration) network {
+func start(t testing.TB, epoch time.Duration) network {
 	t.Helper()
 	c, err := cluster.Start(t.Context(), cluster.Options{
 		Header: trace.Header{
