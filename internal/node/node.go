@@ -26,6 +26,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/api"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/hugepage"
 	"tallyfold.org/tallyfold/internal/node/link"
 	"tallyfold.org/tallyfold/internal/node/quiet"
 	"tallyfold.org/tallyfold/internal/node/tick"
@@ -82,6 +83,7 @@ func Run(ctx context.Context, dir string, opts Options) error {
 		return err
 	}
 	debug.FreeOSMemory() // Checking and laying out a large roster leaves much garbage.
+	hugepage.Gather(hugeHeapBytes)
 	mesh, err := link.Listen(link.Config{Address: h.Config.Listen, Network: h.Genesis.ID()})
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change listen in node.toml", err)

@@ -5,8 +5,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-
-	"tallyfold.org/tallyfold/internal/node/hugepage"
 )
 
 const (
@@ -21,6 +19,9 @@ const (
 	minGCPercent = 40
 	// Go collects nothing below 4 MiB times this percentage.
 	maxGCPercent = 300
+
+	// hugeHeapBytes is as far as even an idle node's heap grows.
+	hugeHeapBytes = 12 << 20
 )
 
 // tune fits the runtime to a small share of a machine. GOMAXPROCS and GOGC override it.
@@ -32,27 +33,19 @@ func tune() {
 		runtime.GOMAXPROCS(min(procs, runtime.GOMAXPROCS(0)))
 	}
 	if os.Getenv("GOGC") == "" {
-		afterEachCollection(collectorPacer())
+		paceCollector(0)
 	}
-	afterEachCollection(hugepage.New().Gather)
 }
 
-// afterEachCollection calls do now, and again whenever the garbage has been collected.
-func afterEachCollection(do func()) {
-	do()
-	runtime.AddCleanup(new(*byte), afterEachCollection, do)
-}
-
-// collectorPacer returns what fits the collector's percentage to the live heap.
-func collectorPacer() func() {
-	live, current := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
-	return func() {
-		metrics.Read(live)
-		if percent := gcPercent(live[0].Value.Uint64()); percent != current {
-			debug.SetGCPercent(percent)
-			current = percent
-		}
+// paceCollector sets the collector's percentage now, and again after each collection.
+func paceCollector(current int) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	percent := gcPercent(live[0].Value.Uint64())
+	if percent != current {
+		debug.SetGCPercent(percent)
 	}
+	runtime.AddCleanup(new(*byte), paceCollector, percent)
 }
 
 // gcPercent moves in steps of ten, since each change stops the world.

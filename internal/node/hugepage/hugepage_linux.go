@@ -4,56 +4,40 @@ import (
 	"bytes"
 	"os"
 	"reflect"
-	"runtime/metrics"
+	"runtime/debug"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	pageBytes = 2 << 20
-	// slackBytes allows for stacks, and for the random gap with which Go starts its heap.
-	slackBytes = 3 * pageBytes
-	// minFaults is how many small pages must have been touched since the last
-	// gathering. Even one that finds nothing to do interrupts other processors.
-	minFaults = 128
-)
+// gapBytes is the mean of the random gap with which Go starts its heap.
+const gapBytes = 2 << 20
 
-// A Gatherer is for one goroutine at a time.
-type Gatherer struct {
-	heap   uintptr // where it starts; 0 if huge pages are not to be used
-	faults int64   // the process's, at the last gathering
-}
-
-// New gathers the program's code, unless the machine's operator has turned huge
-// pages off. It must be called early, while the heap is small.
-func New() *Gatherer {
-	g := new(Gatherer)
-	if setting, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled"); err == nil && !bytes.Contains(setting, []byte("[never]")) {
-		collapse(mappingAt(reflect.ValueOf(New).Pointer()))
-		g.heap, _ = mappingAt(reflect.ValueOf(&setting[0]).Pointer())
-	}
-	return g
-}
-
-// Gather is best called after each collection. Go fills its heap from the bottom,
-// so what lies above the next collection's goal is left for it to give back.
-func (g *Gatherer) Gather() {
-	var usage unix.Rusage
-	if g.heap == 0 || unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil || int64(usage.Minflt)-g.faults < minFaults {
+// Gather puts the program's code, and the first heapBytes of its heap, on huge pages, unless the
+// machine's operator has turned those off. Go fills its heap from the bottom, and gives back from the top.
+//
+// Call it once, before the work begins: a huge page can take milliseconds to come by.
+func Gather(heapBytes int) {
+	setting, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
+	if err != nil || bytes.Contains(setting, []byte("[never]")) {
 		return
 	}
-	g.faults = int64(usage.Minflt)
-	goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
-	metrics.Read(goal)
-	collapse(g.heap, g.heap+pageBytes) // Apart, since the gap may leave it unused, and that ends the call.
-	collapse(g.heap+pageBytes, g.heap+(uintptr(goal[0].Value.Uint64())+slackBytes)&^(pageBytes-1))
+	code, end := mappingAt(reflect.ValueOf(Gather).Pointer())
+	advise(code, end-code, unix.MADV_COLLAPSE)
+
+	room := make([]byte, heapBytes) // It makes Go map that much.
+	heap, _ := mappingAt(reflect.ValueOf(&room[0]).Pointer())
+	debug.FreeOSMemory() // Go counts the room as given back, so it will not do that again before it has used it.
+	if heap == 0 {
+		return
+	}
+	advise(heap+gapBytes, uintptr(heapBytes), unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE, unix.MADV_COLLAPSE)
 }
 
-func collapse(start, end uintptr) {
-	for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, end-start, advice)
+func advise(start, size uintptr, advice ...uintptr) {
+	for _, a := range advice {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, start, size, a)
 	}
 }
 
