@@ -31,7 +31,8 @@ func (e Extent) Offset() int64 { return int64(e >> 22) }
 const maxUnsyncedBytes = 4 << 20
 
 // syncGap is the least time between syncs, each of which costs as much as a dozen frames.
-const syncGap = 250 * time.Millisecond
+// It grows, up to mostSyncGap, when syncs are slow: a disk that many share is quick again once its queue has drained.
+const syncGap, mostSyncGap = 250 * time.Millisecond, 1500 * time.Millisecond
 
 // Disk keeps track of which records are safe. After one failure no more become
 // so, since a sync that failed may have lost anything.
@@ -41,13 +42,13 @@ type Disk struct {
 	wanted                     Mark
 	unsyncedBytes              int
 	took, taking               time.Duration
-	restUntil                  time.Duration
+	startedAt                  time.Duration
 	busy                       bool
 	err                        error
 }
 
 // NewDisk writes to a log that is all durable.
-func NewDisk(log Log) *Disk { return &Disk{log: log} }
+func NewDisk(log Log) *Disk { return &Disk{log: log, startedAt: -mostSyncGap} }
 
 // Append adds a record to an epoch's log. It returns false if the disk has failed.
 func (d *Disk) Append(epoch uint64, k wire.RecordKind) (Extent, bool) {
@@ -95,19 +96,19 @@ func (d *Disk) Want(m Mark) bool {
 }
 
 // StartSync says whether the driver should sync now. If so, EndSync must follow.
-func (d *Disk) StartSync(now time.Duration) bool {
-	if d.busy || d.err != nil || d.wanted <= d.durable || now < d.restUntil {
+// A machine that is crowded rests longer between them.
+func (d *Disk) StartSync(now, crowding time.Duration) bool {
+	if d.busy || d.err != nil || d.wanted <= d.durable || now-d.startedAt < min(syncGap+3*d.took+32*crowding, mostSyncGap) {
 		return false
 	}
-
-	d.busy, d.syncing, d.unsyncedBytes, d.restUntil = true, d.appended, 0, now+syncGap
+	d.busy, d.syncing, d.unsyncedBytes, d.startedAt = true, d.appended, 0, now
 	return true
 }
 
 // Lag returns how long the last sync took, or the one in progress if that is longer. Call it at each tick.
 func (d *Disk) Lag(now time.Duration) time.Duration {
 	if d.busy {
-		d.taking = now - (d.restUntil - syncGap)
+		d.taking = now - d.startedAt
 	}
 	return max(d.took, d.taking)
 }
