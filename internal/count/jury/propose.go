@@ -15,7 +15,7 @@ import (
 )
 
 func (e *Editor) weigh(p *pending) int {
-	return e.load.Weight(p.Holders(), e.Threshold, p.urgent && !p.growth)
+	return e.load.Weight(p.Item, p.Holders(), e.Threshold, p.urgent && !p.growth)
 }
 
 // rank orders proofs: the lightest first, then the highest counts.

@@ -45,8 +45,10 @@ const growthWeight = 64
 
 // Weight says which proof goes first: the lightest. It goes by the quietest holders
 // that are enough for a listing, so liars cannot weigh an item down by claiming it too.
-func (l Load) Weight(holders []roster.ID, threshold int, urgent bool) (weight int) {
-	if quiet := l.Quietest(holders, threshold); len(quiet) > 0 {
+// Stamps cannot be made up, so there a busy holder is only a large relay, and weighs nothing.
+func (l Load) Weight(item evidence.Item, holders []roster.ID, threshold int, urgent bool) (weight int) {
+	if item.Scheme() != evidence.Stamp && len(holders) > 0 {
+		quiet := l.Quietest(holders, threshold)
 		weight = l[quiet[len(quiet)-1]]
 	}
 	if !urgent {

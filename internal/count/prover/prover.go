@@ -128,7 +128,7 @@ func (p *Prover) candidates() (all []candidate) {
 		case !p.Sampled() && !w.passed && p.Draw('p', uint64(p.Self), string(item))%firstTurns != 0:
 			w.passed = true
 		default:
-			c.weight = p.load.Weight(c.holders, p.Threshold, c.news == proof.Urgent)
+			c.weight = p.load.Weight(item, c.holders, p.Threshold, c.news == proof.Urgent)
 			all = append(all, c)
 			if w.sent {
 				unanswered++
@@ -230,6 +230,8 @@ func (p *Prover) choose(c candidate, holders []roster.ID) []roster.ID {
 		return proof.Choose(p.View, c.item, holders, callReports)
 	case p.Sampled():
 		return proof.Choose(p.View, c.item, holders, min(proof.MaxReports, 2*proof.Enough(p.View)))
+	case c.news == proof.Urgent && (p.Strained() || p.Crowded()):
+		return p.load.Quietest(holders, p.Threshold)
 	case c.news == proof.Urgent: // Any of them would do, and the desk ranks a proof by how quiet they are.
 		return p.load.Quietest(holders, max(p.Threshold, urgentReports))
 	}

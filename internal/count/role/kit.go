@@ -89,6 +89,9 @@ func (k *Kit) MeasureStrain(beat time.Duration) {
 // Strained says whether silence is more likely to be overload than a liar or a fault.
 func (k *Kit) Strained() bool { return k.Strain > farLag/2 }
 
+// Crowded says whether this peer waits its turn for a core.
+func (k *Kit) Crowded() bool { return k.Crowding > mostCrowding/4 }
+
 // Spares says whether to pass up a turn that others also have. The slower the
 // network, the more of them would do the same work before the first result is back.
 func (k *Kit) Spares(turn time.Duration) bool {

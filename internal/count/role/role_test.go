@@ -74,7 +74,7 @@ func TestNothingIsDurableAfterAFailedSync(t *testing.T) {
 	for i, result := range []error{nil, errors.New("lost")} {
 		now := time.Duration(i) * time.Second
 		d.Append(1, &wire.Record_AnsweredEpoch{AnsweredEpoch: 1})
-		if d.Want(d.Appended()) || !d.StartSync(now) || d.StartSync(now+time.Second) {
+		if d.Want(d.Appended()) || !d.StartSync(now, 0) || d.StartSync(now+time.Second, 0) {
 			t.Fatal("a new record should take exactly one sync")
 		}
 		d.Append(1, &wire.Record_AnsweredEpoch{AnsweredEpoch: 2}) // Too late for that sync.
@@ -83,7 +83,7 @@ func TestNothingIsDurableAfterAFailedSync(t *testing.T) {
 			t.Fatalf("durable up to %d, %v; want 1, %v", mark, err, result)
 		}
 	}
-	if _, ok := d.Append(1, &wire.Record_AnsweredEpoch{AnsweredEpoch: 3}); ok || d.StartSync(time.Hour) {
+	if _, ok := d.Append(1, &wire.Record_AnsweredEpoch{AnsweredEpoch: 3}); ok || d.StartSync(time.Hour, 0) {
 		t.Error("a failed disk is still used")
 	}
 }
@@ -109,7 +109,7 @@ func TestDiskSyncsBeforeTheLogOverflows(t *testing.T) {
 	d, record := role.NewDisk(log), &wire.Record_Sighting{Sighting: make([]byte, 1<<19)}
 	for range 1 + wal.MaxPendingBytes>>19 {
 		d.Append(1, record)
-		if d.StartSync(0) {
+		if d.StartSync(0, 0) {
 			d.EndSync(log.Sync())
 		}
 	}
