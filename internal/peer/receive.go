@@ -131,6 +131,9 @@ func (p *Peer) takeParcel(from roster.ID, parcel *wire.Parcel, encoded []byte) {
 		return
 	}
 	flow, ok := s.router.Admit(from, parcel)
+	if !ok && s.router.TakeDirect(from, parcel) {
+		return
+	}
 	if ok && p.kit.Random.IntN(inspectEveryBytes) < len(parcel.Message) && p.forged(s, parcel.Message) {
 		s.router.Close(flow)
 		p.kit.Counters["flows_closed"]++
@@ -188,13 +191,22 @@ func forLaneEnd(k wire.Kind) bool {
 	return false
 }
 
+// forLanesOnly is true of messages that are charged to their lane, or answered down it.
+func forLanesOnly(k wire.Kind) bool {
+	switch k.(type) {
+	case *wire.Message_Notice, *wire.Message_Question, *wire.Message_Answer:
+		return true
+	}
+	return false
+}
+
 func (p *Peer) takeDelivery(s *seat, d post.Delivery) {
 	router := s.router
 	k, err := wire.Decode(d.Message)
 	if err != nil {
 		router.Close(d.Flow)
 	}
-	if forLaneEnd(k) && router.At(router.Home.Committee, d.Flow.Lane) != router.Self {
+	if forLaneEnd(k) && router.At(router.Home.Committee, d.Flow.Lane) != router.Self || d.Flow.Direct && forLanesOnly(k) {
 		return
 	}
 	switch m := k.(type) {

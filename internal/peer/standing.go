@@ -35,7 +35,7 @@ func (p *Peer) Standing() Standing { return p.standing.Standing }
 
 // listen works out until when most neighbours will have been heard.
 func (p *Peer) listen() {
-	p.kit.MeasureStrain(TickEvery)
+	p.kit.MeasureStrain(TickEvery, len(p.ownSeat().neighbours))
 	s := &p.standing
 	s.heard = s.heard[:0]
 	for _, id := range p.ownSeat().neighbours {

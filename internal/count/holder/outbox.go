@@ -80,6 +80,7 @@ type timer struct {
 type parcelKey struct {
 	committee, lane int
 	kind            parcelKind
+	direct          bool // if the lane's end is a neighbour
 }
 
 type parcelKind int
@@ -146,7 +147,11 @@ func (o *Outbox) Tick(current uint64) {
 }
 
 func (k parcelKey) rank() int {
-	return k.committee<<16 | k.lane<<2 | int(k.kind)
+	rank := k.committee<<16 | k.lane<<3 | int(k.kind)<<1
+	if k.direct {
+		rank++
+	}
+	return rank
 }
 
 func (o *Outbox) sendQueues(elapsed float64) {
@@ -229,14 +234,12 @@ func (o *Outbox) send(r *report) (copies int) {
 		way := o.route(committee)
 		lanes, kind := o.lanes(r, attempt, committee, way)
 		for _, lane := range lanes {
-			o.pack(parcelKey{committee, lane, kind}, r)
+			o.pack(parcelKey{committee, lane, kind, r.tries > 0}, r)
 		}
-		if spares := o.spares(r, attempt); spares > 0 {
-			for _, lane := range o.Router.Pick(o.Random, committee, spares) {
-				if !slices.Contains(lanes, lane) {
-					o.pack(parcelKey{committee, lane, spare}, r)
-					copies++
-				}
+		for _, lane := range o.spareLanes(r, attempt, committee) {
+			if !slices.Contains(lanes, lane) {
+				o.pack(parcelKey{committee, lane, spare, true}, r)
+				copies++
 			}
 		}
 		r.changes[attempt], copies = way.changes+1, copies+len(lanes)
@@ -264,6 +267,10 @@ func (o *Outbox) ship(key parcelKey) {
 	if key.kind == spareSoon {
 		haste = post.Soon
 	}
-	o.Router.Send(post.ToLane(key.committee), &wire.Message_Reports{Reports: reports}, haste, key.lane)
+	send := o.Router.Send
+	if key.direct {
+		send = o.Router.SendDirect
+	}
+	send(post.ToLane(key.committee), &wire.Message_Reports{Reports: reports}, haste, key.lane)
 	delete(o.parcels, key)
 }

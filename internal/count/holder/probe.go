@@ -122,7 +122,7 @@ func (o *Outbox) ask(c *probing, roots []uint64, width int) {
 	for _, root := range roots {
 		o.placements.byRoot[rootIn{c.committee, root}].asked |= mask
 	}
-	o.Router.Send(post.ToLane(c.committee), &wire.Message_Probe{Probe: &wire.Roots{Epoch: o.Epoch, Roots: roots}}, post.Lazy, lanes...)
+	o.Router.SendDirect(post.ToLane(c.committee), &wire.Message_Probe{Probe: &wire.Roots{Epoch: o.Epoch, Roots: roots}}, post.Lazy, lanes...)
 }
 
 // TakeMissing sends reports again to a member that does not have their bundle.
@@ -136,7 +136,7 @@ func (o *Outbox) TakeMissing(f post.Flow, w *wire.Roots) {
 		}
 		p.asked &^= bit
 		for _, r := range p.reports {
-			o.pack(parcelKey{member.Committee, f.Lane, saved}, r)
+			o.pack(parcelKey{member.Committee, f.Lane, saved, f.Direct}, r)
 		}
 		o.Counters["reports_resent"] += uint64(len(p.reports))
 		if p.missing++; p.missing == o.Layout.Lanes()/3+1 {

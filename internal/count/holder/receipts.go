@@ -92,7 +92,7 @@ func (o *Outbox) TakeReceipts(f post.Flow, w *wire.Receipts) {
 		}
 		at, _ = o.Disk.Append(o.Epoch, &wire.Record_Receipts{Receipts: w})
 	}
-	if !o.place(p, at) {
+	if !o.place(p, at) || f.Direct { // That says nothing of the lane.
 		return
 	}
 	if way := o.route(p.committee); !way.proven || way.short && len(p.signatures) > 0 || slices.Contains(way.lanes, f.Lane) {

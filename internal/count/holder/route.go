@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/post"
 )
 
 type routeKey struct {
@@ -70,6 +71,26 @@ func (o *Outbox) lanes(r *report, attempt, committee int, way *route) ([]int, pa
 
 // longLaneLoss is for a network that has several hops and no sample: there every holder's report may be needed.
 const longLaneLoss = 0.05
+
+// nearSpares is enough first copies that go straight to a member: only that one can lose each.
+const nearSpares = 5
+
+// spareLanes returns the lanes for a report's spare copies.
+func (o *Outbox) spareLanes(r *report, attempt, committee int) []int {
+	spares := o.spares(r, attempt)
+	if spares == 0 {
+		return nil
+	}
+	lanes, near := o.Router.Pick(o.Random, committee, spares), 0
+	for i, lane := range lanes {
+		if r.tries == 0 && o.Router.Near(post.ToLane(committee), lane) {
+			if near++; near == nearSpares {
+				return lanes[:i+1]
+			}
+		}
+	}
+	return lanes
+}
 
 // spares returns on how many more lanes a report goes. Spare copies cost the committee nothing once one has come.
 func (o *Outbox) spares(r *report, attempt int) int {

@@ -16,7 +16,7 @@ func (o *Outbox) testify(r *report) {
 		width = o.Layout.Lanes() // The last epoch's committee may have had too few honest lanes.
 	}
 	for _, lane := range o.Router.Pick(o.Random, committee, width) {
-		o.pack(parcelKey{committee, lane, spareSoon}, r)
+		o.pack(parcelKey{committee, lane, spareSoon, false}, r)
 		o.Counters["reports_sent"]++
 	}
 	o.testified = append(o.testified, timer{report: r, due: o.Now.Mono + o.timeout()})

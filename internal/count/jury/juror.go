@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/count/pull"
 	"tallyfold.org/tallyfold/internal/count/role"
+	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -194,12 +195,20 @@ func (r *Juror) vote(n *wire.Notice, entries []proof.Entry) {
 		return
 	}
 	editor, _ := r.Layout.Place(roster.ID(n.Author))
+	r.Router.SendDirect(post.ToPeer(editor), &wire.Message_Vote{Vote: vote}, post.Now, r.lanesTo(editor)...)
+	r.Counters["proposals_signed"]++
+}
+
+// lanesTo returns those that a vote takes. An editor that is a neighbour needs only one copy.
+func (r *Juror) lanesTo(editor overlay.Place) []int {
+	if r.Router.Near(post.ToPeer(editor), editor.Seat) {
+		return []int{editor.Seat}
+	}
 	lanes := r.Router.Pick(r.Random, editor.Committee, voteLanes-1)
 	if !slices.Contains(lanes, editor.Seat) {
 		lanes = append(lanes, editor.Seat) // Like our own, it has one peer fewer on it.
 	}
-	r.Router.Send(post.ToPeer(editor), &wire.Message_Vote{Vote: vote}, post.Now, lanes...)
-	r.Counters["proposals_signed"]++
+	return lanes
 }
 
 // Edition returns the edition that a proposal makes, not yet signed.

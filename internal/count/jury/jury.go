@@ -135,7 +135,7 @@ func (j *Jury) Hears(countedIn uint64) bool {
 // Submit sends packed proofs to the desk, on some lanes.
 func (j *Jury) Submit(proofs []byte, urgent bool, lanes ...int) {
 	if len(proofs) > 0 {
-		j.Router.Send(post.ToLane(j.Desk()), j.message(proofs, urgent), post.Now, lanes...)
+		j.Router.SendDirect(post.ToLane(j.Desk()), j.message(proofs, urgent), post.Now, lanes...)
 	}
 }
 

@@ -158,8 +158,10 @@ func (e *Editor) count() {
 		b := e.ballots[slot]
 		signatures := b.Count(e.View, func(forged role.Signature) {
 			for lane := range e.Layout.Lanes() {
-				if f := (post.Flow{Origin: forged.Signer, Lane: lane}); b.voted[f] == string(forged.Bytes) {
-					e.Router.Close(f)
+				for _, direct := range []bool{false, true} {
+					if f := (post.Flow{Origin: forged.Signer, Lane: lane, Direct: direct}); b.voted[f] == string(forged.Bytes) {
+						e.Router.Close(f)
+					}
 				}
 			}
 		})

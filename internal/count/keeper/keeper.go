@@ -89,13 +89,26 @@ func (k *Keeper) Share(router *post.Router) {
 	if epoch <= k.newest || k.own.GetEpoch() == epoch && k.Now.Mono-k.sentAt < resendEvery {
 		return
 	}
-	if k.own.GetEpoch() != epoch || k.own.Signature == nil { // The key share may have come since.
+	again := k.own.GetEpoch() == epoch
+	if !again || k.own.Signature == nil { // The key share may have come since.
 		k.own = k.sign(epoch, router.Roster)
 	}
 	if k.sentAt = k.Now.Mono; k.own.Signature != nil {
 		committee := int(epoch % uint64(router.Committees()))
 		lanes := router.Pick(k.Random, committee, max(shareLanes, router.Width(shareLoss)))
 		router.Send(post.ToAll(committee), &wire.Message_Share{Share: k.own}, post.Now, lanes...)
+		if again {
+			k.shareDirect(router, post.ToLane(committee))
+		}
+	}
+}
+
+// shareDirect gives the share to the members that are neighbours, in case every lane has a liar on it.
+func (k *Keeper) shareDirect(router *post.Router, to post.Address) {
+	for lane := range router.Lanes() {
+		if router.Near(to, lane) {
+			router.SendDirect(to, &wire.Message_Share{Share: k.own}, post.Now, lane)
+		}
 	}
 }
 

@@ -43,7 +43,7 @@ type arrival struct {
 type sealing struct {
 	bundle   *bundle.Bundle
 	ballot   role.Ballot
-	lanes    map[roster.ID]int // of the holders that want them
+	flows    map[roster.ID]post.Flow // of the holders that want them
 	deadline time.Duration
 	sealed   []roster.ID
 }
@@ -191,11 +191,11 @@ func (m *Member) bundleUp() {
 		return
 	}
 	slices.SortStableFunc(open, func(a, b arrival) int { return cmp.Compare(a.Holder, b.Holder) })
-	s := &sealing{lanes: map[roster.ID]int{}, deadline: m.Now.Mono + SealTimeout}
+	s := &sealing{flows: map[roster.ID]post.Flow{}, deadline: m.Now.Mono + SealTimeout}
 	packed := make([]byte, 0, 112*len(open))
 	for _, a := range open {
 		if packed = a.Pack(packed); !a.saved && m.Receipted(a.Report) {
-			s.lanes[a.Holder] = a.flow.Lane
+			s.flows[a.Holder] = a.flow
 		}
 	}
 	b, err := bundle.Parse(packed)
@@ -235,9 +235,9 @@ func (m *Member) sendReceipts(s *sealing, signatures []role.Signature) {
 	packed := role.PackSignatures(signatures)
 	for leaf, r := range s.bundle.Inclusions() {
 		holder := s.bundle.Holder(leaf)
-		if lane, wanted := s.lanes[holder]; wanted {
+		if flow, wanted := s.flows[holder]; wanted {
 			r.Epoch, r.Committee, r.Signatures = m.Epoch, uint32(m.Router.Home.Committee), packed
-			m.Router.Reply(post.Flow{Origin: holder, Lane: lane}, &wire.Message_Receipts{Receipts: r}, post.Lazy)
+			m.Router.Reply(flow, &wire.Message_Receipts{Receipts: r}, post.Lazy)
 		}
 	}
 }

@@ -151,15 +151,16 @@ func (o *Office) Hear(from roster.ID, p *wire.Pulse) {
 }
 
 // Lag returns the round trip that a third of the links beat. Overload, here or
-// all around, slows every link; liars can slow only their own.
-func (o *Office) Lag() time.Duration {
+// all around, slows every link; liars can slow only their own. But they may be most of
+// what a partition leaves, so it is 0 unless most of so many neighbours have a link.
+func (o *Office) Lag(neighbours int) time.Duration {
 	o.times = o.times[:0]
 	for _, l := range o.links {
 		if l.heardUntil >= 0 {
 			o.times = append(o.times, min(l.trips[0], l.trips[1]))
 		}
 	}
-	if len(o.times) == 0 {
+	if len(o.times) <= neighbours/2 {
 		return 0
 	}
 	slices.Sort(o.times)

@@ -115,3 +115,41 @@ func TestAFlowCanBeClosedOrUsedUp(t *testing.T) {
 		t.Errorf("closed, large, after the large one, another's: %v", got)
 	}
 }
+
+func TestADirectParcelIsOnlyItsOriginsAndOutlivesItsLane(t *testing.T) {
+	w := counttest.New(t, 38)
+	origin := w.View(0)
+	c, lane := (origin.Router.Home.Committee+1)%w.Layout.Committees(), (origin.Router.Home.Seat+1)%w.Layout.Lanes()
+	origin.Router.SendDirect(post.ToLane(c), message, post.Now, lane)
+	sent := counttest.Flush(origin.Office)
+	if len(sent) != 1 || sent[0].To != w.Layout.At(c, lane) {
+		t.Fatalf("sent %v, want one parcel to the lane's end", sent)
+	}
+	parcel, end := sent[0].Kind.(*wire.Message_Parcel).Parcel, w.View(sent[0].To).Router
+	end.Close(post.Flow{Origin: 0, Lane: lane})
+	for _, id := range w.Roster.IDs() {
+		if end.TakeDirect(id, parcel) != (id == 0) || id != end.Self && w.View(id).Router.TakeDirect(0, parcel) {
+			t.Errorf("peer %d was mistaken for the origin or the end, or the origin was refused", id)
+		}
+	}
+	if end.Drain(func(d post.Delivery) { end.Close(d.Flow) }); end.TakeDirect(0, parcel) {
+		t.Error("a closed direct flow was taken")
+	}
+}
+
+func TestSlowLinksAreNoSignOfOverloadWhileMostAreDown(t *testing.T) {
+	const now, trip, links = time.Minute, 3 * time.Second, 4
+	o := post.NewOffice()
+	for at := time.Duration(0); at <= now; at += time.Second {
+		o.Advance(at)
+	}
+	for id := range roster.ID(links) {
+		o.LinkUp(id)
+		for range 2 {
+			o.Hear(id, &wire.Pulse{SentMs: 9, EchoMs: uint64((now - trip).Milliseconds()) + 1})
+		}
+	}
+	if most, few := o.Lag(links+1), o.Lag(10*links); most != trip || few != 0 {
+		t.Errorf("the lag is %v with most links up, and %v with few", most, few)
+	}
+}

@@ -17,6 +17,8 @@ import (
 type Flow struct {
 	Origin roster.ID
 	Lane   int
+	// Direct is set if it comes straight from its origin, past the peers on the lane. They cannot have it closed.
+	Direct bool
 }
 
 const (
@@ -113,31 +115,41 @@ func (r *Router) Tell(k wire.Kind, h Haste) {
 
 // Send starts a message down each of the lanes.
 func (r *Router) Send(to Address, k wire.Kind, h Haste, lanes ...int) {
-	p := &wire.Parcel{
-		RosterVersion: r.Roster.Version, Origin: uint32(r.Self),
-		Committee: uint32(to.committee), To: to.to, Haste: uint32(slices.Index(hastes, h)), Message: wire.Encode(k),
-	}
+	p := r.wrap(to, k, h)
 	for _, lane := range lanes {
 		p.Lane = uint32(lane)
-		message := wire.Encode(&wire.Message_Parcel{Parcel: p})
-		if first := r.At(r.Home.Committee, lane); first != r.Self {
-			r.office.Send(first, message, h)
-		} else {
-			r.pass(p, message)
-		}
+		r.start(p, h)
 	}
 }
 
-// Reply sends a message back to a flow's origin, down the same lane.
+func (r *Router) wrap(to Address, k wire.Kind, h Haste) *wire.Parcel {
+	return &wire.Parcel{
+		RosterVersion: r.Roster.Version, Origin: uint32(r.Self),
+		Committee: uint32(to.committee), To: to.to, Haste: uint32(slices.Index(hastes, h)), Message: wire.Encode(k),
+	}
+}
+
+func (r *Router) start(p *wire.Parcel, h Haste) {
+	message := wire.Encode(&wire.Message_Parcel{Parcel: p})
+	if first := r.At(r.Home.Committee, int(p.Lane)); first != r.Self {
+		r.office.Send(first, message, h)
+	} else {
+		r.pass(p, message)
+	}
+}
+
+// Reply sends a message back to a flow's origin, the way that it came.
 func (r *Router) Reply(f Flow, k wire.Kind, h Haste) {
-	if origin, ok := r.Place(f.Origin); ok {
+	if origin, ok := r.Place(f.Origin); ok && f.Direct {
+		r.SendDirect(ToPeer(origin), k, h, f.Lane)
+	} else if ok {
 		r.Send(ToPeer(origin), k, h, f.Lane)
 	}
 }
 
 // Admit returns a parcel's flow, and whether it came the right way and within its allowance.
 func (r *Router) Admit(from roster.ID, p *wire.Parcel) (Flow, bool) {
-	f := Flow{roster.ID(p.Origin), int(p.Lane)}
+	f := Flow{Origin: roster.ID(p.Origin), Lane: int(p.Lane)}
 	origin, ok := r.Place(f.Origin)
 	if !ok || p.Lane >= uint32(r.Lanes()) || p.Committee >= uint32(r.Committees()) || r.closed[f] {
 		return f, false
@@ -185,13 +197,13 @@ func (r *Router) pass(p *wire.Parcel, encoded []byte) {
 func (r *Router) forward(to roster.ID, p *wire.Parcel, encoded []byte) {
 	h, size := hastes[min(p.Haste, uint32(len(hastes)-1))], len(encoded)
 	if r.carried.Allow(r.office.Now(), to, size) ||
-		size <= trickleBytesPerSecond && r.trickled.Allow(r.office.Now(), Flow{roster.ID(p.Origin), int(p.Lane)}, size) {
+		size <= trickleBytesPerSecond && r.trickled.Allow(r.office.Now(), Flow{Origin: roster.ID(p.Origin), Lane: int(p.Lane)}, size) {
 		r.office.Send(to, encoded, h)
 	}
 }
 
 func (r *Router) deliver(p *wire.Parcel) {
-	r.delivered = append(r.delivered, Delivery{Flow{roster.ID(p.Origin), int(p.Lane)}, p.Message})
+	r.delivered = append(r.delivered, Delivery{Flow{Origin: roster.ID(p.Origin), Lane: int(p.Lane)}, p.Message})
 }
 
 // Drain hands over the messages that have ended here, this peer's own included.

@@ -61,13 +61,13 @@ type serving struct {
 }
 
 type want struct {
-	id       ID
-	untried  []roster.ID
-	tried    []roster.ID // the last is being waited for, if asked is set
-	asked    bool
-	backlog  bool
-	offers   []offer // each neighbour's first
-	deadline time.Duration
+	id      ID
+	untried []roster.ID
+	tried   []roster.ID // the last is being waited for, if asked is set
+	asked   bool
+	backlog bool
+	offers  []offer // each neighbour's first
+	askedAt time.Duration
 }
 
 type offer struct {
@@ -116,7 +116,7 @@ func (q *Queue) Offered(from roster.ID, o *wire.Offer) {
 		}
 		w := q.wants[id]
 		if w == nil {
-			w = &want{id: id, deadline: now}
+			w = &want{id: id}
 			q.wants[id], q.order = w, append(q.order, w)
 		}
 		w.backlog = w.backlog || o.All
@@ -181,8 +181,9 @@ func (q *Queue) Tick() {
 		return
 	}
 	asks := map[roster.ID][]ID{}
+	timeout := q.view.Stretch(q.Timeout, 3) // By the strain as it is now: that of the moment of asking may have passed.
 	q.order = slices.DeleteFunc(q.order, func(w *want) bool {
-		if q.wants[w.id] == w && w.deadline <= q.view.Now.Mono {
+		if q.wants[w.id] == w && (!w.asked || q.view.Now.Mono-w.askedAt >= timeout) {
 			q.advance(w, asks)
 		}
 		return q.wants[w.id] != w
@@ -230,7 +231,7 @@ func (q *Queue) advance(w *want, asks map[roster.ID][]ID) {
 	}
 	id := w.untried[best]
 	w.untried, w.tried = slices.Delete(w.untried, best, best+1), append(w.tried, id)
-	w.asked, w.deadline = true, q.view.Now.Mono+q.view.Stretch(q.Timeout, 3)
+	w.asked, w.askedAt = true, q.view.Now.Mono
 	q.sources[id].offers--
 	q.sources[id].asked++
 	asks[id] = append(asks[id], w.id)

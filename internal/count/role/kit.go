@@ -77,11 +77,11 @@ const mostStrain, strainHalfLife = 2500 * time.Millisecond, 2 * time.Second
 // mostCrowding bounds Crowding, so that a pause is soon forgotten.
 const mostCrowding = 60 * time.Millisecond
 
-// MeasureStrain sets Strain and Crowding. Call it once in each beat.
-func (k *Kit) MeasureStrain(beat time.Duration) {
+// MeasureStrain sets Strain and Crowding, for a peer with so many neighbours. Call it once in each beat.
+func (k *Kit) MeasureStrain(beat time.Duration, neighbours int) {
 	k.Crowding += (min((k.Now.Mono-k.measuredAt-beat).Abs(), mostCrowding) - k.Crowding) / 16
 	faded := float64(k.Strain) * math.Exp2(-float64(k.Now.Mono-k.measuredAt)/float64(strainHalfLife))
-	k.Strain, k.measuredAt = min(max(time.Duration(faded).Truncate(time.Millisecond), k.Office.Lag()-farLag), mostStrain), k.Now.Mono
+	k.Strain, k.measuredAt = min(max(time.Duration(faded).Truncate(time.Millisecond), k.Office.Lag(neighbours)-farLag), mostStrain), k.Now.Mono
 	k.Office.Linger(k.Strain/2, 8*k.Crowding)
 	k.diskLag = min(max(0, k.Disk.Lag(k.Now.Mono)-farLag), 4*mostStrain)
 }

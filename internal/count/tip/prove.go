@@ -79,7 +79,7 @@ func (s *Spotter) share(items []evidence.Item) {
 	for i, ok := range s.check(reports) {
 		if !ok {
 			slots[i].state = void
-			s.router.Close(post.Flow{Origin: reports[i].Holder, Lane: int(slots[i].lane)})
+			s.router.Close(post.Flow{Origin: reports[i].Holder, Lane: int(slots[i].lane), Direct: slots[i].direct})
 			continue
 		}
 		slots[i].state = checked

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/quota"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
@@ -26,6 +27,7 @@ type slot struct {
 	holder   roster.ID
 	state    state
 	lane     uint8 // that it came down, if it is unchecked: a stand-in serves two
+	direct   bool
 	evidence [evidence.MaxBytes]byte
 }
 
@@ -37,11 +39,11 @@ const (
 	void
 )
 
-func (t *table) add(key uint64, r evidence.Report, st state, lane int) {
+func (t *table) add(key uint64, r evidence.Report, st state, f post.Flow) {
 	if t.slots%blockSlots == 0 {
 		t.blocks = append(t.blocks, make([]slot, blockSlots))
 	}
-	t.blocks[t.slots/blockSlots][t.slots%blockSlots] = slot{t.first[key], r.Holder, st, uint8(lane), [evidence.MaxBytes]byte(r.Evidence)}
+	t.blocks[t.slots/blockSlots][t.slots%blockSlots] = slot{t.first[key], r.Holder, st, uint8(f.Lane), f.Direct, [evidence.MaxBytes]byte(r.Evidence)}
 	t.slots++
 	t.first[key] = t.slots
 }

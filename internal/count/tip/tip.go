@@ -27,6 +27,9 @@ import (
 const (
 	// spotters is how many an item has. With a third lying, about one tip in 100 meets a liar on every lane.
 	spotters = 8
+	// promptTips leave ahead of the answer to the relay, where a network is small enough to spare
+	// the frames. Until the report is in an honest bundle, they are all that would outlive this peer's disk.
+	promptTips = 3
 	// maxStrain is where tips stop: they are the first load to shed.
 	maxStrain = 500 * time.Millisecond
 	// generations of half an epoch each keep a tip for the whole span of promise 1.
@@ -111,7 +114,13 @@ func (s *Spotter) listed(item evidence.Item) bool {
 func (s *Spotter) Tip(r evidence.Report) {
 	if s.Strain <= maxStrain && !s.listed(r.Item) {
 		committee, lanes := Spotters(s.router.Layout, r.Item)
-		s.router.Send(post.ToLane(committee), &wire.Message_Tips{Tips: r.Pack(nil)}, post.Soon, lanes...)
+		to, tip := post.ToLane(committee), &wire.Message_Tips{Tips: r.Pack(nil)}
+		if s.router.Meshed() {
+			prompt := min(promptTips, len(lanes))
+			s.router.SendDirect(to, tip, post.Now, lanes[:prompt]...)
+			lanes = lanes[prompt:]
+		}
+		s.router.SendDirect(to, tip, post.Soon, lanes...)
 	}
 }
 
@@ -125,7 +134,7 @@ func (s *Spotter) TakeTips(f post.Flow, packed []byte) {
 		}
 		if tips, wanted := s.wants(report); wanted && from(tips, report.Holder) == nil {
 			if t := s.tables[len(s.tables)-1]; t.holders.Take(report.Holder) {
-				s.keep(t, report, unchecked, f.Lane, len(tips))
+				s.keep(t, report, unchecked, f, len(tips))
 			}
 		}
 	}
@@ -153,7 +162,7 @@ func (s *Spotter) TakeShared(mate roster.ID, packed []byte) {
 			return
 		}
 		t.mates.Take(mate)
-		s.keep(t, report, checked, 0, s.threshold) // The mate has half of the threshold, so what is here matters.
+		s.keep(t, report, checked, post.Flow{}, s.threshold) // The mate has half of the threshold, so what is here matters.
 	}
 }
 
@@ -176,8 +185,8 @@ func (s *Spotter) enough(tips []*slot) bool {
 	return sound >= s.threshold
 }
 
-func (s *Spotter) keep(t *table, r evidence.Report, st state, lane, others int) {
-	if t.add(s.key(r.Item), r, st, lane); 2*(others+1) >= s.threshold {
+func (s *Spotter) keep(t *table, r evidence.Report, st state, f post.Flow, others int) {
+	if t.add(s.key(r.Item), r, st, f); 2*(others+1) >= s.threshold {
 		s.stirred = append(s.stirred, r.Item)
 	}
 }

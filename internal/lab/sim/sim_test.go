@@ -45,6 +45,10 @@ var regressions = []struct {
 	{56, "a slow clock and an empty disk took the epoch back; a fast one at a start kept the peer out after it was put right"},
 	{102783, "a peer that heard one minority and then another took them for a majority"},
 	{109106, "the same, when a partition gave way to a kill"},
+	{105651, "no honest lane brought a committee's votes to the desk, and editions stopped"},
+	{105039, "no honest lane brought four holders' reports to the item's committee"},
+	{103001, "slow liars in a partition made a peer wait 8 s for one of them after the heal"},
+	{111324, "a holder lost its disk after a liar swallowed its report, and another's tips were lost"},
 }
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {

@@ -69,11 +69,14 @@ func (l *Layout) Neighbours(id roster.ID) []roster.ID {
 	return slices.DeleteFunc(slices.Compact(neighbours), func(n roster.ID) bool { return n == id })
 }
 
+// Meshed says whether the network is so small that every peer links to every other.
+func (l *Layout) Meshed() bool { return len(l.order)-1 <= l.leastLinks }
+
 // ring tops a small network's links up to genesis's least: with fewer, silent
 // liars would be most of too many peers' neighbours.
 func (l *Layout) ring(id roster.ID) []roster.ID {
 	n := len(l.order)
-	if n-1 <= l.leastLinks {
+	if l.Meshed() {
 		return l.order
 	}
 	reach := leastRing
