@@ -10,13 +10,22 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// recordBytes is the most that one TLS record holds.
-const recordBytes = 16 << 10
+const (
+	// recordBytes is the most that one TLS record holds.
+	recordBytes = 16 << 10
+	// sentRecordBytes is the most that we put in one. The other end keeps, for
+	// each of its links, a buffer of twice the largest record that it has had.
+	sentRecordBytes = 4 << 10
+	// writeBytes is how much is sealed before it is written.
+	writeBytes = 32 << 10
+)
 
 // buffers is scratch space that all of a mesh's connections share, so that an
 // idle one holds none.
 type buffers struct {
-	sealed, opened, outgoing [recordBytes]byte
+	sealed, opened [recordBytes]byte
+	outgoing       [sentRecordBytes]byte
+	gathered       []byte
 }
 
 // A conn carries messages over one TLS connection, and never waits.
@@ -80,15 +89,26 @@ func (c *conn) open(b *buffers, emit func(header uint32, frame []byte)) error {
 	}
 }
 
-// send writes a message. One that fits in a record costs one system call.
+// send writes a message, with one system call for each writeBytes.
 func (c *conn) send(b *buffers, header uint32, frame []byte) error {
 	binary.BigEndian.PutUint32(b.outgoing[:], header)
 	n := copy(b.outgoing[headerBytes:], frame)
-	_, err := c.tls.Write(b.outgoing[:headerBytes+n])
-	if err == nil && n < len(frame) {
-		_, err = c.tls.Write(frame[n:])
+	record, rest := b.outgoing[:headerBytes+n], frame[n:]
+	for len(record) > 0 {
+		b.gathered, c.socket.gather = b.gathered[:0], &b.gathered
+		for len(record) > 0 && len(b.gathered) < writeBytes {
+			if _, err := c.tls.Write(record); err != nil {
+				return err
+			}
+			n = min(len(rest), sentRecordBytes)
+			record, rest = rest[:n], rest[n:]
+		}
+		c.socket.gather = nil
+		if _, err := c.socket.Write(b.gathered); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (c *conn) close() { c.socket.Close() }

@@ -18,6 +18,7 @@ type socket struct {
 	fd        int
 	in        []byte // borrowed from fill's caller
 	out       []byte
+	gather    *[]byte // if set, Write only adds to it
 }
 
 // detach takes the socket away from the Go runtime, which would wake a thread
@@ -70,6 +71,10 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) Write(p []byte) (n int, err error) {
 	if !s.detached {
 		return s.Conn.Write(p)
+	}
+	if s.gather != nil {
+		*s.gather = append(*s.gather, p...)
+		return len(p), nil
 	}
 	if len(s.out) == 0 {
 		if n, err = s.offer(p); err != nil {
