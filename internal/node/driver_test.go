@@ -208,7 +208,7 @@ func TestTallyReachesItsAsker(t *testing.T) {
 }
 
 func TestGCPercent(t *testing.T) {
-	for liveMiB, want := range map[uint64]int{0: maxGCPercent, 4: 240, 15: 60, 500: minGCPercent} {
+	for liveMiB, want := range map[uint64]int{0: maxGCPercent, 4: 245, 15: 65, 19: 35, 500: minGCPercent} {
 		if got := gcPercent(liveMiB << 20); got != want {
 			t.Errorf("with %d MiB live: got %d, want %d", liveMiB, got, want)
 		}

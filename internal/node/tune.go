@@ -16,12 +16,14 @@ const (
 	// time that has doubled: too often for a small heap, and too much memory for
 	// a large one. A node instead lets a fixed amount of garbage gather.
 	garbageBytes = 10 << 20
-	minGCPercent = 40
+	// It lets less gather as its heap nears heapBytes, with which it is about 48 MiB in all.
+	heapBytes    = 26 << 20
+	minGCPercent = 25
 	// Go collects nothing below 4 MiB times this percentage.
 	maxGCPercent = 300
 
-	// hugeHeapBytes is as far as even an idle node's heap grows.
-	hugeHeapBytes = 12 << 20
+	// hugeHeapBytes is about what the heap of a node with any mail at all grows to.
+	hugeHeapBytes = 16 << 20
 )
 
 // tune fits the runtime to a small share of a machine. GOMAXPROCS and GOGC override it.
@@ -48,7 +50,8 @@ func paceCollector(current int) {
 	runtime.AddCleanup(new(*byte), paceCollector, percent)
 }
 
-// gcPercent moves in steps of ten, since each change stops the world.
+// gcPercent moves in steps of five, since each change stops the world.
 func gcPercent(liveBytes uint64) int {
-	return int(min(max(10*garbageBytes/(liveBytes+1)*10, minGCPercent), maxGCPercent))
+	garbage := min(garbageBytes, heapBytes-min(heapBytes, liveBytes))
+	return int(min(max(20*garbage/(liveBytes+1)*5, minGCPercent), maxGCPercent))
 }
