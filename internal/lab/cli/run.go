@@ -74,7 +74,9 @@ func runLive(cmd *cobra.Command, lines *trace.Reader, o cluster.Options, out str
 	o.Header = lines.Header
 	announce := progress(cmd)
 	announce(fmt.Sprintf("starting a network of %d nodes", o.Header.Nodes))
+	undo := live.HoldBack(o.Header.Nodes / max(1, len(o.Hosts)))
 	h, err := live.Run(cmd.Context(), live.Options{Cluster: o, Next: lines.Next, History: file, Earlier: earlier, Progress: announce})
+	undo()
 	if shared && h != nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s is this machine's history; give every machine's to `tallylab check`\n", file.Name())
 		return err

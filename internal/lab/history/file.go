@@ -51,7 +51,7 @@ func encode(part *History) (*bytes.Buffer, error) {
 	if plain.Len() > maxFrameBytes {
 		return nil, fmt.Errorf("%d bytes at once, over the limit of %d: flush more often", plain.Len(), maxFrameBytes)
 	}
-	packer := gzip.NewWriter(&packed)
+	packer, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // The level is a valid one.
 	_, err := plain.WriteTo(packer)
 	return &packed, errors.Join(err, packer.Close())
 }

@@ -2,6 +2,7 @@ package live
 
 import (
 	"os"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -24,5 +25,25 @@ func (n *network) keepPriority() {
 				return // The player says so if the trace then falls behind.
 			}
 		}
+	}
+}
+
+const (
+	// The lab needs under a tenth of a full machine. Threads beyond that look for
+	// work at each answer, and push nodes off their cores to do so.
+	coresPerThread = 4
+	minThreads     = 4
+	// ballastPerNode is never touched. It only puts off collections while the history is short.
+	ballastPerNode = 256 << 10
+)
+
+// HoldBack fits the whole process to playing beside so many nodes, until undo is called.
+func HoldBack(nodes int) (undo func()) {
+	threads := runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(min(threads, max(minThreads, runtime.NumCPU()/coresPerThread)))
+	ballast := make([]byte, nodes*ballastPerNode)
+	return func() {
+		runtime.KeepAlive(ballast)
+		runtime.GOMAXPROCS(threads)
 	}
 }
