@@ -70,7 +70,7 @@ func (c *conn) receive(b *buffers, emit func(header uint32, frame []byte)) error
 // TLS where the poller cannot see it.
 func (c *conn) open(b *buffers, emit func(header uint32, frame []byte)) error {
 	for {
-		n, err := c.tls.Read(b.opened[:])
+		n, err := c.read(b.opened[:])
 		if err := c.decoder.feed(b.opened[:n], func(header uint32, frame []byte) {
 			c.spent += frameCostBytes
 			emit(header, frame)
@@ -87,6 +87,16 @@ func (c *conn) open(b *buffers, emit func(header uint32, frame []byte)) error {
 			return errMalformed
 		}
 	}
+}
+
+// read joins records, so that most frames reach the decoder whole, and are allocated once.
+func (c *conn) read(into []byte) (n int, err error) {
+	for n < len(into) && err == nil {
+		var more int
+		more, err = c.tls.Read(into[n:])
+		n += more
+	}
+	return n, err
 }
 
 // send writes a message, with one system call for each writeBytes.
