@@ -30,6 +30,7 @@ wrong. In the order in which they came up:
 | [tips](tips.md) | a quick way to the first listing |
 | [overload](overload.md) | why the network stayed down after a peak |
 | [checking-less](checking-less.md) | the jury's CPU |
+| [around-the-protocol](around-the-protocol.md) | huge pages, a jam at the disk, lookups, and large histories |
 | [memory](memory.md) | five-minute epochs |
 | [many-machines](many-machines.md) | three sites, cuts and power loss |
 

@@ -37,13 +37,13 @@ was the first version, which lists by committee majority. These are two runs of 
 
 The paced collector lets about 10 MiB of garbage gather, but at least 40% of the live heap. It buys a
 little CPU with memory while the heap is small, and by its arithmetic saves memory once more than 10 MiB
-is live. We did not use a memory limit: a large relay that outgrew it would spend its time collecting.
+is live; [memory](memory.md) has a later change. We did not use a memory limit: a large relay that outgrew it would spend its time collecting.
 
 One thread is 9% cheaper than two, but then a lookup waits for any tick in progress. Ticks took about
 2% of the time in a profile, so we expect that to show at the 99th percentile. **We could not measure
 it**: on that busy machine every setting had a median of 0.5 ms and a p99 of 4 to 5.5 ms at the client.
 We kept two threads at first, and went to one when 1,000 nodes did not fit a machine
-([checking-less](checking-less.md)). `GOMAXPROCS=2` is there for whoever is shorter of patience than of CPU.
+([checking-less](checking-less.md)). A second thread turned out not to help lookups; [something else did](around-the-protocol.md).
 
 In the same profile (117 samples) the API took 15% of a node's CPU, the check of each stamp included,
 and syncing the log, five times a second, 12%.
