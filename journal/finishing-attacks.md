@@ -70,4 +70,6 @@ The sample is three quarters of the network. By arithmetic, a smaller one would 
 alone, and with more than four fifths no estimate could be too high. Epochs are 20 to 25 s, as in `sampled`, since
 a call and its answer take about 10 s. Shorter ones are not tried.
 
-A first run of 58 seeds broke no promise.
+167 seeds broke no promise, with 978 cases of `listed`, 3,728 of `count` and 44,092 of `not_listed`: 58 from
+1,000,000,000 as this was written, and 109 from 1,000,001,000 on the protocol of `366392c`. That is few. A seed
+takes half a minute of a core, and the failures of [the long soak](long-soak.md) came about once in a thousand.
