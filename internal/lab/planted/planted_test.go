@@ -49,6 +49,15 @@ func TestEveryKeyHasABug(t *testing.T) {
 	}
 }
 
+// This takes no time, so it can be run after any change: go test -run StillFits ./internal/lab/planted
+func TestEveryBugStillFitsTheCode(t *testing.T) {
+	for _, b := range slices.Concat(readBugs(t, "bugs.toml"), readBugs(t, "hardships.toml")) {
+		if _, _, err := b.find(); err != nil {
+			t.Errorf("%s: %v", b.Name, err)
+		}
+	}
+}
+
 func TestCheckerCatchesPlantedBugs(t *testing.T) {
 	sound, bugs := clustertest.Bin(t), readBugs(t, "bugs.toml")
 	if testing.Short() {
