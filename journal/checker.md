@@ -139,3 +139,13 @@ showed that nobody had refilled the log. The report was lost, and the loss was n
 
 With both changes the same experiment caught it 40 times in 40, each at least twice. Fewer networks at once would have
 hidden the gap and not closed it, so the test itself is unchanged.
+
+## The whole suite on two cores
+
+At `ebeea3c`, `make test` took 30 minutes on two cores: `e2e` and the simulator's tests 9 each, the large simulator's 4.
+One test failed. `TestScenarios`, with a third lying, left one item unlisted, while a benchmark of ours had taken the whole
+machine, those two cores included. The same trace then kept every promise in three real runs and 64 simulated ones, where the
+slowest listing took 10.8 s of the 20 allowed. The failed run's history was not kept, so contention is a likely cause and not a proven one.
+
+Each package sizes itself to the whole machine, and the simulators take every core. So `make test` now runs them first, and the
+tests that live by the wall clock afterwards.
