@@ -52,7 +52,7 @@ plays the story of docs/scale.md, in which a third of the peers lie.`,
 	flags.Uint64Var(&o.Seed, "seed", 1, "decides all that is left to chance")
 	flags.IntVar(&story.Peers, "peers", 400_000, "the size of the network")
 	flags.DurationVar(&story.Epoch, "epoch", 5*time.Minute, "the length of an epoch")
-	flags.IntVar(&story.Epochs, "epochs", 3, "how many epochs to play")
+	flags.IntVar(&story.Epochs, "epochs", 3, "how many epochs have mail; two more are watched")
 	flags.IntVar(&story.Items, "items", 50_000, "popular items an epoch, in the whole network")
 	flags.IntVar(&story.Fakes, "fakes", 10_000, "made-up items that each liar claims in an epoch")
 	flags.StringVar((*string)(&story.Focus), "focus", string(scale.Whole), "whole, courts (a panel's and the jury's full load) or margins (items near the thresholds)")

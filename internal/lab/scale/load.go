@@ -172,7 +172,7 @@ func (w *world) mailRate() float64 {
 			played += len(it.honest)
 		}
 	}
-	campaigns := float64(played) / (w.end - warmUp).Seconds() / float64(w.honest)
+	campaigns := float64(played) / (w.mailEnd - warmUp).Seconds() / float64(w.honest)
 	return (campaigns + w.singles/float64(len(w.peers))) / (w.share * w.crowding)
 }
 

@@ -58,8 +58,11 @@ func (w *world) follow(name evidence.Item, kind Kind) *item {
 	return w.items[name]
 }
 
-// deliver plans a delivery. No peer may get an item twice.
+// deliver plans a delivery. No peer may get an item twice. A campaign that would outlast the mail is cut short.
 func (w *world) deliver(it *item, to roster.ID, at time.Duration) {
+	if at > w.mailEnd {
+		return
+	}
 	if w.peers[to].liar {
 		it.liars++
 	} else {
@@ -87,7 +90,7 @@ func (w *world) pickHonest(n int) []roster.ID {
 // its holder would never report, which costs a check and nothing on the network.
 func (s *shard) deliverSingles() {
 	w, epoch := s.w, s.w.epochAt(s.now())
-	if epoch == 0 {
+	if epoch == 0 || epoch > w.mailEpochs() {
 		return
 	}
 	juries := w.juries[epoch:min(epoch+uint64(w.genesis.Hold), w.epochs()+1)]

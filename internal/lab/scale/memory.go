@@ -14,15 +14,15 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
-// weigh returns the live heap of an ordinary peer's parts, in MiB. No peer of a run has them
-// all, so the list and the mail are made here at full size. It ends the nodes that it weighs.
-func (w *world) weigh(items int) map[string]float64 {
-	return map[string]float64{
-		"roster and layout":  heapOf(w.ownRoster),
-		"list and calls":     heapOf(func() any { return w.fullList(items) }),
-		"own mail":           heapOf(w.fullHolder),
-		"committee and rest": w.heapOfMember(),
+// weigh notes the live heap of an ordinary peer's parts. No peer of a run has them
+// all, so the list and the mail are made here at full size. The rest is weighed when the mail ends.
+func (w *world) weigh(items int) {
+	w.heapMiB = map[string]float64{
+		"roster and layout": heapOf(w.ownRoster),
+		"list and calls":    heapOf(func() any { return w.fullList(items) }),
+		"own mail":          heapOf(w.fullHolder),
 	}
+	w.cue(w.mailEnd, func() { w.heapMiB["committee and rest"] = w.heapOfMember() })
 }
 
 func liveMiB() float64 {
@@ -82,18 +82,19 @@ func (w *world) fullHolder() any {
 	return h
 }
 
+// heapOfMember crashes a few ordinary nodes to see what that frees. They start again at their next tick.
 func (w *world) heapOfMember() float64 {
+	const weighed = 12
 	with, ended := liveMiB(), 0
-	hot := slices.Concat(w.hotCommittees(w.epochs()-1), w.hotCommittees(w.epochs()))
+	hot := slices.Concat(w.hotCommittees(w.mailEpochs()-1), w.hotCommittees(w.mailEpochs()))
 	for _, s := range w.shards {
 		for _, n := range s.nodes {
-			if w.roleOf(n.committee, w.epochs(), hot) == Ordinary {
+			if ended < weighed && w.roleOf(n.committee, w.mailEpochs(), hot) == Ordinary {
 				n.crash()
+				w.changed(n.id)
 				ended++
 			}
 		}
 	}
-	without := liveMiB()
-	runtime.KeepAlive(w)
-	return (with - without) / float64(max(1, ended))
+	return (with - liveMiB()) / float64(max(1, ended))
 }

@@ -27,7 +27,7 @@ type Result struct {
 	Prices   props.Prices
 	Spread   Spread
 	Outcomes map[Kind]*Outcome
-	// Loads is by epoch, from the first.
+	// Loads is for each epoch that had mail.
 	Loads []Loads
 	// HeapMiB is an ordinary peer's, by part, if the focus was Whole.
 	HeapMiB map[string]float64
@@ -37,20 +37,20 @@ type Result struct {
 
 // Outcome is what became of the items of one kind.
 type Outcome struct {
-	// Due had to be listed, and Missed of them were not within two epochs. Open were still
-	// waiting when the run ended, with time left; Flag has them as if they were listed then.
-	Due, Missed, Open int
+	// Due had to be listed. Missed of them were not within two epochs, and Miscounted
+	// were more than a quarter too low two epochs after their last delivery, or ever that much too high.
+	Due, Missed, Miscounted int
 	// Barred could not be listed, and Framed of them were.
 	Barred, Framed int
-	// Counted had their counts judged, and Miscounted of them were out by over a quarter.
-	// Low were too low when the run ended, with time left.
-	Counted, Miscounted, Low int
+	// Entries is how many the editions had for them all.
+	Entries int
 	// Flag is from the delivery that makes an item popular until 95% of the honest peers list it.
-	Flag Quantiles
+	// Call is the part of that until they have its first entry.
+	Flag, Call Quantiles
 	// Error is the highest count's, as a share of the true one.
 	Error Quantiles
 
-	flags, errors []float64
+	flags, calls, errors []float64
 }
 
 // Quantiles are figures that occurred, by nearest rank.
@@ -84,7 +84,7 @@ func (w *world) result() *Result {
 		Peers: len(w.peers), Liars: len(w.peers) - w.honest, Threshold: w.juries[1].Threshold,
 		Committees: w.layout.Committees(), CommitteeSize: g.CommitteeSize, Slice: len(w.slice),
 		Hops: g.Hops, Links: len(w.layout.Neighbours(0)), Hold: g.Hold, Panels: g.Panels, Focus: w.focus, Epoch: g.Epoch.Seconds(),
-		Crowding: w.crowding, Prices: w.prices, Spread: w.spread, Outcomes: map[Kind]*Outcome{},
+		Crowding: w.crowding, Prices: w.prices, Spread: w.spread, HeapMiB: w.heapMiB, Outcomes: map[Kind]*Outcome{},
 	}
 	r.Spread.delays = nil
 	for _, it := range w.items {
@@ -92,54 +92,46 @@ func (w *world) result() *Result {
 		w.judge(it, r.Outcomes[it.kind])
 	}
 	for _, o := range r.Outcomes {
-		o.Flag, o.Error, o.flags, o.errors = QuantilesOf(o.flags), QuantilesOf(o.errors), nil, nil
+		o.Flag, o.Call, o.Error = QuantilesOf(o.flags), QuantilesOf(o.calls), QuantilesOf(o.errors)
+		o.flags, o.calls, o.errors = nil, nil, nil
 	}
-	for epoch := uint64(1); epoch <= w.epochs(); epoch++ {
+	for epoch := uint64(1); epoch <= w.mailEpochs(); epoch++ {
 		r.Loads = append(r.Loads, w.loads(epoch))
 	}
 	r.Saved, r.Unsaved = w.receipts()
 	return r
 }
 
-// judge holds an item to promises 1 and 2. One that comes too near the end of the run is left out.
+// judge holds an item to promises 1 and 2. Every deadline has passed by the end of a run.
 func (w *world) judge(it *item, o *Outcome) {
 	slices.Sort(it.honest)
-	needed, epoch, holders := w.holdersAt(w.genesis.PopularPPM), w.genesis.Epoch, len(it.honest)
+	needed, holders := w.holdersAt(w.genesis.PopularPPM), len(it.honest)
+	o.Entries += len(it.entries)
 	if holders+it.liars < w.juries[1].Threshold {
 		o.Barred++
 		if w.countAt(it, math.MaxInt64) > 0 {
 			o.Framed++
 		}
 	}
-	if holders < needed || it.honest[needed-1] > w.end-epoch/3 {
+	if holders < needed {
 		return
 	}
 	o.Due++
-	popularAt, last := it.honest[needed-1], it.honest[holders-1]
+	popularAt, allowed := it.honest[needed-1], watchEpochs*w.genesis.Epoch
 	first := slices.IndexFunc(it.entries, func(e printed) bool { return e.Count > 0 })
-	listedAt := w.end
-	if first >= 0 {
-		listedAt = w.known(it.entries[first])
+	if first < 0 {
+		o.Missed, o.flags = o.Missed+1, append(o.flags, (w.end-popularAt).Seconds())
+		return
 	}
-	o.flags = append(o.flags, max(0, listedAt-popularAt).Seconds())
-	switch {
-	case listedAt > popularAt+2*epoch:
+	took := max(0, w.known(it.entries[first])-popularAt)
+	o.flags, o.calls = append(o.flags, took.Seconds()), append(o.calls, max(0, w.known(it.entries[0])-popularAt).Seconds())
+	if took > allowed {
 		o.Missed++
-	case first < 0:
-		o.Open++
-	case holders == needed || last <= w.end-epoch:
-		w.judgeCount(it, last+2*epoch, o)
 	}
-}
-
-func (w *world) judgeCount(it *item, deadline time.Duration, o *Outcome) {
-	off := float64(w.countAt(it, deadline))/float64(len(it.honest)) - 1
-	o.Counted, o.errors = o.Counted+1, append(o.errors, off)
-	switch high := float64(w.countAt(it, math.MaxInt64)) > (1+countTolerance)*float64(len(it.honest)+it.liars); {
-	case high || off < -countTolerance && deadline <= w.end:
+	off := float64(w.countAt(it, it.honest[holders-1]+allowed))/float64(holders) - 1
+	o.errors = append(o.errors, off)
+	if off < -countTolerance || float64(w.countAt(it, math.MaxInt64)) > (1+countTolerance)*float64(holders+it.liars) {
 		o.Miscounted++
-	case off < -countTolerance:
-		o.Low++
 	}
 }
 

@@ -33,7 +33,7 @@ func TestStories(t *testing.T) {
 				t.Error(err)
 			}
 			for _, kind := range tc.due {
-				if o := r.Outcomes[kind]; o == nil || o.Counted == 0 {
+				if o := r.Outcomes[kind]; o == nil || o.Due == 0 {
 					t.Errorf("no %s item was judged: %+v", kind, o)
 				}
 			}

@@ -15,9 +15,10 @@ import (
 
 // Story is a scenario for a network of which a third lies. Its numbers are the whole network's.
 type Story struct {
-	Focus  Focus
-	Peers  int
-	Epoch  time.Duration
+	Focus Focus
+	Peers int
+	Epoch time.Duration
+	// Epochs is how many have mail. The run watches for two more.
 	Epochs int
 	// Items is how many become popular in an epoch.
 	Items int
@@ -63,6 +64,7 @@ func Run(ctx context.Context, s Story, o Options) (*Result, error) {
 		w.singles = singleShare * quota.MeanPerSecond * float64(s.Peers) * w.share
 		w.campaigns(own, w.popular)
 		w.failures(s.Fakes)
+		w.weigh(s.Items)
 	case Courts:
 		w.crowding, w.echoed = panels/own, map[slot]bool{}
 		w.campaigns(panels, w.popular)
@@ -77,11 +79,7 @@ func Run(ctx context.Context, s Story, o Options) (*Result, error) {
 	for epoch := uint64(2); epoch <= w.epochs(); epoch++ {
 		w.restart(w.startOf(epoch)+s.Epoch/2, w.pickHonest(int(restartShare*float64(s.Peers))))
 	}
-	r, err := w.run(ctx)
-	if err == nil && s.Focus == Whole {
-		r.HeapMiB = w.weigh(s.Items)
-	}
-	return r, err
+	return w.run(ctx)
 }
 
 // failures aims epoch 2's flood at the committee of an item that half the network gets as the restarts come.
@@ -99,7 +97,7 @@ func (w *world) failures(fakes int) {
 // campaigns starts so many an epoch, evenly.
 func (w *world) campaigns(perEpoch float64, start func()) {
 	gap := time.Duration(float64(w.genesis.Epoch) / perEpoch)
-	for at := w.startOf(1) + upTo(w.random, gap); at < w.end; at += gap {
+	for at := w.startOf(1) + upTo(w.random, gap); at < w.mailEnd; at += gap {
 		w.cue(at, start)
 	}
 }

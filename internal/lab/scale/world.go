@@ -28,6 +28,9 @@ import (
 // warmUp is how long before it is needed a node starts. So epoch 1 begins that far into the run.
 const warmUp = 15 * time.Second
 
+// watchEpochs is how long a run goes on after its last mail: to the last deadline of promise 1.
+const watchEpochs = 2
+
 var dawn = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // world is what shards share. During a step they only read it, but for their own peers' parts.
@@ -50,8 +53,9 @@ type world struct {
 	clock  *lockstep.Clock[event]
 	shards [lockstep.Shards]*shard
 	cues   map[time.Duration][]func()
-	end    time.Duration
-	newest uint64 // the latest epoch whose beacon is out
+	// mailEnd is when the last mail has come, and end when the last deadline has passed.
+	mailEnd, end time.Duration
+	newest       uint64 // the latest epoch whose beacon is out
 	// changes counts the starts and stops of all peers, so that nodes know when to look at their links.
 	changes int
 
@@ -69,6 +73,7 @@ type world struct {
 	// share is the part of all mail that is played, and crowding how many times its own part the slice gets.
 	share, crowding float64
 	prices          props.Prices
+	heapMiB         map[string]float64
 	books           []book // by epoch, from 0
 }
 
@@ -86,7 +91,8 @@ func newWorld(h trace.Header, o Options) (*world, error) {
 		return nil, fmt.Errorf("a slice of %d committees has no room for fallbacks; take %d or more", o.Slice, role.Attempts)
 	}
 	w := &world{
-		Options: o, random: rand.New(rand.NewPCG(o.Seed, 0)), end: warmUp + h.Length(), crowding: 1,
+		Options: o, random: rand.New(rand.NewPCG(o.Seed, 0)), crowding: 1,
+		mailEnd: warmUp + h.Length(), end: warmUp + h.Length() + watchEpochs*time.Duration(h.Epoch*float64(time.Second)),
 		peers: make([]presence, h.Nodes), carried: make([]atomic.Int64, h.Nodes), honest: h.Nodes - len(h.Liars),
 		cues: map[time.Duration][]func(){}, items: map[evidence.Item]*item{}, bySlot: map[slot]*edition{}, byID: map[pull.ID]*edition{},
 	}
@@ -94,7 +100,7 @@ func newWorld(h trace.Header, o Options) (*world, error) {
 	if err := w.found(h); err != nil {
 		return nil, err
 	}
-	if err := w.drawJuries(h.Epochs); err != nil {
+	if err := w.drawJuries(h.Epochs + watchEpochs); err != nil {
 		return nil, err
 	}
 	for i := range w.peers {
@@ -154,6 +160,9 @@ func (w *world) drawJuries(epochs int) error {
 }
 
 func (w *world) epochs() uint64 { return uint64(len(w.juries) - 1) }
+
+// mailEpochs returns how many have mail, and so a load worth telling.
+func (w *world) mailEpochs() uint64 { return w.epochs() - watchEpochs }
 
 func (w *world) startOf(epoch uint64) time.Duration { return w.genesis.StartOf(epoch).Sub(dawn) }
 

@@ -121,20 +121,23 @@ func (t *tables) runs(results []*scale.Result) {
 }
 
 func (t *tables) outcomes(results []*scale.Result) {
-	t.table("Promises and time to flag", "Times are p50, p90, p99 and the longest. Count errors are the lowest, p10, p50, p90 and the highest. "+
-		"Open items were unlisted, or their counts too low, when the run ended before their two epochs had.",
-		"peers", "items", "missed", "wrongly listed", "miscounted", "open", "time to flag, s", "count error, %")
+	t.table("Promises and time to flag", "Times are p50, p90, p99 and the longest. Count errors are the lowest, p1, p10, p50, p90, p99 and the highest.",
+		"peers", "items", "missed", "wrongly listed", "miscounted", "time to call, s", "time to flag, s", "count error, %")
 	for _, r := range results {
 		for _, kind := range slices.Sorted(maps.Keys(r.Outcomes)) {
 			o := r.Outcomes[kind]
-			if f, e := o.Flag, o.Error; o.Due > 0 {
-				t.row("%s | %s | %d of %d | | %d of %d | %d unlisted, %d low | %.1f, %.1f, %.1f, %.1f | %+.1f, %+.1f, %+.1f, %+.1f, %+.1f", name(r), kind, o.Missed, o.Due,
-					o.Miscounted, o.Counted, o.Open, o.Low, f.P50, f.P90, f.P99, f.Max, 100*e.Min, 100*e.P10, 100*e.P50, 100*e.P90, 100*e.Max)
+			if e := o.Error; o.Due > 0 {
+				t.row("%s | %s | %d of %d | | %d | %s | %s | %+.1f, %+.1f, %+.1f, %+.1f, %+.1f, %+.1f, %+.1f", name(r), kind, o.Missed, o.Due, o.Miscounted,
+					times(o.Call), times(o.Flag), 100*e.Min, 100*e.P1, 100*e.P10, 100*e.P50, 100*e.P90, 100*e.P99, 100*e.Max)
 			} else {
 				t.row("%s | %s | | %d of %d | | | |", name(r), kind, o.Framed, o.Barred)
 			}
 		}
 	}
+}
+
+func times(q scale.Quantiles) string {
+	return fmt.Sprintf("%.1f, %.1f, %.1f, %.1f", q.P50, q.P90, q.P99, q.Max)
 }
 
 func (t *tables) loads(sizes []size) {
