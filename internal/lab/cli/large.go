@@ -34,9 +34,7 @@ plays the story of docs/scale.md, in which a third of the peers lie.`,
 				if err != nil {
 					return err
 				}
-				out := json.NewEncoder(cmd.OutOrStdout())
-				out.SetIndent("", " ")
-				return errors.Join(out.Encode(r), r.Err())
+				return errors.Join(json.NewEncoder(cmd.OutOrStdout()).Encode(r), r.Err())
 			}
 			if len(args) == 0 {
 				return show(scale.Run(cmd.Context(), story, o))

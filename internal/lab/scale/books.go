@@ -13,6 +13,7 @@ type account struct {
 	// bytes are those received. Pulses are left out, as extras send fewer frames than peers would.
 	bytes             [ledgers]int64
 	carried           int64 // replies, which go round the node
+	fakes             int64 // the part of the parcels that lying neighbours flooded it with
 	frames            int   // sent
 	syncs             int
 	ticks, staleTicks int

@@ -73,7 +73,7 @@ func (s *shard) sendFake(f *flooder, lane int, names ...evidence.Item) {
 	for hop := 0; ; hop++ {
 		next, onward := w.next(to, parcel)
 		if at += w.latency(from, to); !onward {
-			s.post(at, event{what: frameComes, to: to, from: from, bytes: frame})
+			s.post(at, event{what: fakesCome, to: to, from: from, bytes: frame})
 			return
 		}
 		if !w.peers[to].liar {

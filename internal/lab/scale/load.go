@@ -41,16 +41,18 @@ func (r Role) Judges() bool { return r != Ordinary && r != Relay && r != HotMemb
 // Load is a peer's mean over an epoch. KB is thousands of bytes received, a second.
 type Load struct {
 	KB, Frames, CPUPercent float64
+	// HonestKB leaves out the fakes that came straight from lying neighbours, whom no protocol binds.
+	HonestKB float64
 }
 
 // Plus adds so many times another load.
 func (l Load) Plus(o Load, times float64) Load {
-	return Load{l.KB + o.KB*times, l.Frames + o.Frames*times, l.CPUPercent + o.CPUPercent*times}
+	return Load{l.KB + o.KB*times, l.Frames + o.Frames*times, l.CPUPercent + o.CPUPercent*times, l.HonestKB + o.HonestKB*times}
 }
 
 // Most returns the greater of two loads, in each respect.
 func (l Load) Most(o Load) Load {
-	return Load{max(l.KB, o.KB), max(l.Frames, o.Frames), max(l.CPUPercent, o.CPUPercent)}
+	return Load{max(l.KB, o.KB), max(l.Frames, o.Frames), max(l.CPUPercent, o.CPUPercent), max(l.HonestKB, o.HonestKB)}
 }
 
 // Loads is one epoch's, scaled back to the whole network.
@@ -66,7 +68,7 @@ type Loads struct {
 // hotCommittees returns those whose load in an epoch is not typical of the rest of the network.
 func (w *world) hotCommittees(epoch uint64) (hot []int) {
 	for _, it := range w.items {
-		if (it.kind == Hot || it.kind == Turning) && epoch > 1 {
+		if it.isHot() && epoch > 1 {
 			hot = append(hot, w.juries[epoch].Committee(it.name, 0))
 		}
 	}
@@ -105,6 +107,7 @@ func (w *world) loads(epoch uint64) Loads {
 	for _, a := range b.accounts {
 		own := w.ownLoad(a).Plus(common, 1)
 		own.KB += w.kb(a.bytes[parcelBytes] + a.carried)
+		own.HonestKB = own.KB - w.kb(a.fakes)
 		switch role := w.roleOf(a.committee, epoch, hot); {
 		case role == Ordinary:
 			ordinary = append(ordinary, a)
@@ -168,7 +171,7 @@ func (w *world) commonLoad(epoch uint64, hot []int, byPurpose map[string]float64
 func (w *world) mailRate() float64 {
 	var played int
 	for _, it := range w.items {
-		if it.kind != Hot && it.kind != Turning {
+		if !it.isHot() {
 			played += len(it.honest)
 		}
 	}
@@ -176,11 +179,11 @@ func (w *world) mailRate() float64 {
 	return (campaigns + w.singles/float64(len(w.peers))) / (w.share * w.crowding)
 }
 
-// entryBytes returns the size of the entries that an epoch's editions had for the items played.
+// entryBytes returns the size of the entries that an epoch's editions had for the items played. Hot ones stand for no others.
 func (w *world) entryBytes(epoch uint64) (bytes int64) {
 	for _, e := range w.editions {
 		for _, entry := range e.entries {
-			if w.epochAt(e.at) == epoch {
+			if w.epochAt(e.at) == epoch && !entry.isHot() {
 				bytes += int64(len(entry.entries[entry.index].Pack(nil)))
 			}
 		}

@@ -39,6 +39,8 @@ type item struct {
 	onCall  func()
 }
 
+func (it *item) isHot() bool { return it.kind == Hot || it.kind == Turning }
+
 type printed struct {
 	proof.Entry
 	edition *edition

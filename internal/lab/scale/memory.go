@@ -14,15 +14,14 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
-// weigh notes the live heap of an ordinary peer's parts. No peer of a run has them
-// all, so the list and the mail are made here at full size. The rest is weighed when the mail ends.
-func (w *world) weigh(items int) {
-	w.heapMiB = map[string]float64{
+// weighShared returns the live heap of the parts that every peer has. No peer
+// of a run has them all, so the list and the mail are made here at full size.
+func (w *world) weighShared(items int) map[string]float64 {
+	return map[string]float64{
 		"roster and layout": heapOf(w.ownRoster),
 		"list and calls":    heapOf(func() any { return w.fullList(items) }),
 		"own mail":          heapOf(w.fullHolder),
 	}
-	w.cue(w.mailEnd, func() { w.heapMiB["committee and rest"] = w.heapOfMember() })
 }
 
 func liveMiB() float64 {
@@ -82,19 +81,28 @@ func (w *world) fullHolder() any {
 	return h
 }
 
-// heapOfMember crashes a few ordinary nodes to see what that frees. They start again at their next tick.
-func (w *world) heapOfMember() float64 {
-	const weighed = 12
-	with, ended := liveMiB(), 0
-	hot := slices.Concat(w.hotCommittees(w.mailEpochs()-1), w.hotCommittees(w.mailEpochs()))
+// weighRoles crashes a few nodes of each role to see what that frees. They start again at their next tick.
+func (w *world) weighRoles() {
+	const weighed = 3
+	epoch, byRole := w.mailEpochs(), map[Role][]*node{}
+	hot := slices.Concat(w.hotCommittees(epoch-1), w.hotCommittees(epoch))
 	for _, s := range w.shards {
 		for _, n := range s.nodes {
-			if ended < weighed && w.roleOf(n.committee, w.mailEpochs(), hot) == Ordinary {
-				n.crash()
-				w.changed(n.id)
-				ended++
+			if r := w.roleOf(n.committee, epoch, hot); n.peer != nil && len(byRole[r]) < weighed {
+				byRole[r] = append(byRole[r], n)
 			}
 		}
 	}
-	return (with - liveMiB()) / float64(max(1, ended))
+	w.roleMiB = map[Role]float64{}
+	with := liveMiB()
+	for _, r := range Roles {
+		if nodes := byRole[r]; nodes != nil {
+			for _, n := range nodes {
+				n.crash()
+				w.changed(n.id)
+			}
+			without := liveMiB()
+			w.roleMiB[r], with = (with-without)/float64(len(nodes)), without
+		}
+	}
 }

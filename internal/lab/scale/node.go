@@ -66,7 +66,9 @@ func (n *node) tick() {
 	}
 	n.giveBeacons()
 	for _, e := range n.inbox {
-		n.countReceived(e.bytes)
+		if n.countReceived(e.bytes); e.what == fakesCome && n.w.peers[e.from].liar {
+			n.account.fakes += int64(len(e.bytes))
+		}
 	}
 	began := props.ThreadTime()
 	effects := n.work()

@@ -17,6 +17,7 @@ const countTolerance = 0.25
 
 // Result is what a run found. Times are in seconds.
 type Result struct {
+	Seed                             uint64
 	Focus                            Focus
 	Peers, Liars, Threshold          int
 	Committees, CommitteeSize, Slice int
@@ -29,8 +30,9 @@ type Result struct {
 	Outcomes map[Kind]*Outcome
 	// Loads is for each epoch that had mail.
 	Loads []Loads
-	// HeapMiB is an ordinary peer's, by part, if the focus was Whole.
-	HeapMiB map[string]float64
+	// SharedMiB is the live heap that every peer has, by part, if the focus was Whole. RoleMiB is what each role adds.
+	SharedMiB map[string]float64
+	RoleMiB   map[Role]float64
 	// Saved is the reports that got their receipts, and Unsaved those of finished epochs that have not.
 	Saved, Unsaved int
 }
@@ -42,15 +44,20 @@ type Outcome struct {
 	Due, Missed, Miscounted int
 	// Barred could not be listed, and Framed of them were.
 	Barred, Framed int
-	// Entries is how many the editions had for them all.
+	// Entries is how many the editions had for those that were due.
 	Entries int
-	// Flag is from the delivery that makes an item popular until 95% of the honest peers list it.
-	// Call is the part of that until they have its first entry.
-	Flag, Call Quantiles
-	// Error is the highest count's, as a share of the true one.
-	Error Quantiles
+	// Flags are the times from the delivery that makes an item popular until 95% of the
+	// honest peers list it, and Calls until they have its first entry.
+	Flags, Calls []float64
+	// Errors are those of the highest counts, as shares of the true ones.
+	Errors []float64
+}
 
-	flags, calls, errors []float64
+// Add pools another run's outcome with this one.
+func (o *Outcome) Add(p *Outcome) {
+	o.Due, o.Missed, o.Miscounted = o.Due+p.Due, o.Missed+p.Missed, o.Miscounted+p.Miscounted
+	o.Barred, o.Framed, o.Entries = o.Barred+p.Barred, o.Framed+p.Framed, o.Entries+p.Entries
+	o.Flags, o.Calls, o.Errors = append(o.Flags, p.Flags...), append(o.Calls, p.Calls...), append(o.Errors, p.Errors...)
 }
 
 // Quantiles are figures that occurred, by nearest rank.
@@ -83,8 +90,8 @@ func (w *world) result() *Result {
 	r := &Result{
 		Peers: len(w.peers), Liars: len(w.peers) - w.honest, Threshold: w.juries[1].Threshold,
 		Committees: w.layout.Committees(), CommitteeSize: g.CommitteeSize, Slice: len(w.slice),
-		Hops: g.Hops, Links: len(w.layout.Neighbours(0)), Hold: g.Hold, Panels: g.Panels, Focus: w.focus, Epoch: g.Epoch.Seconds(),
-		Crowding: w.crowding, Prices: w.prices, Spread: w.spread, HeapMiB: w.heapMiB, Outcomes: map[Kind]*Outcome{},
+		Hops: g.Hops, Links: len(w.layout.Neighbours(0)), Hold: g.Hold, Panels: g.Panels, Focus: w.focus, Seed: w.Seed, Epoch: g.Epoch.Seconds(),
+		Crowding: w.crowding, Prices: w.prices, Spread: w.spread, SharedMiB: w.sharedMiB, RoleMiB: w.roleMiB, Outcomes: map[Kind]*Outcome{},
 	}
 	r.Spread.delays = nil
 	for _, it := range w.items {
@@ -92,8 +99,12 @@ func (w *world) result() *Result {
 		w.judge(it, r.Outcomes[it.kind])
 	}
 	for _, o := range r.Outcomes {
-		o.Flag, o.Call, o.Error = QuantilesOf(o.flags), QuantilesOf(o.calls), QuantilesOf(o.errors)
-		o.flags, o.calls, o.errors = nil, nil, nil
+		for _, figures := range [][]float64{o.Flags, o.Calls, o.Errors} {
+			for i, f := range figures {
+				figures[i] = math.Round(1000*f) / 1000
+			}
+			slices.Sort(figures)
+		}
 	}
 	for epoch := uint64(1); epoch <= w.mailEpochs(); epoch++ {
 		r.Loads = append(r.Loads, w.loads(epoch))
@@ -106,7 +117,6 @@ func (w *world) result() *Result {
 func (w *world) judge(it *item, o *Outcome) {
 	slices.Sort(it.honest)
 	needed, holders := w.holdersAt(w.genesis.PopularPPM), len(it.honest)
-	o.Entries += len(it.entries)
 	if holders+it.liars < w.juries[1].Threshold {
 		o.Barred++
 		if w.countAt(it, math.MaxInt64) > 0 {
@@ -116,20 +126,20 @@ func (w *world) judge(it *item, o *Outcome) {
 	if holders < needed {
 		return
 	}
-	o.Due++
+	o.Due, o.Entries = o.Due+1, o.Entries+len(it.entries)
 	popularAt, allowed := it.honest[needed-1], watchEpochs*w.genesis.Epoch
 	first := slices.IndexFunc(it.entries, func(e printed) bool { return e.Count > 0 })
 	if first < 0 {
-		o.Missed, o.flags = o.Missed+1, append(o.flags, (w.end-popularAt).Seconds())
+		o.Missed, o.Flags = o.Missed+1, append(o.Flags, (w.end-popularAt).Seconds())
 		return
 	}
 	took := max(0, w.known(it.entries[first])-popularAt)
-	o.flags, o.calls = append(o.flags, took.Seconds()), append(o.calls, max(0, w.known(it.entries[0])-popularAt).Seconds())
+	o.Flags, o.Calls = append(o.Flags, took.Seconds()), append(o.Calls, max(0, w.known(it.entries[0])-popularAt).Seconds())
 	if took > allowed {
 		o.Missed++
 	}
 	off := float64(w.countAt(it, it.honest[holders-1]+allowed))/float64(holders) - 1
-	o.errors = append(o.errors, off)
+	o.Errors = append(o.Errors, off)
 	if off < -countTolerance || float64(w.countAt(it, math.MaxInt64)) > (1+countTolerance)*float64(holders+it.liars) {
 		o.Miscounted++
 	}

@@ -27,6 +27,7 @@ type happening uint8
 
 const (
 	frameComes happening = iota // to a node
+	fakesCome                   // the same, of a flood
 	replyComes                  // a parcel, to a reporter
 	mailComes
 	entryComes
@@ -95,7 +96,7 @@ func (s *shard) happen(e event) {
 	case p.down && (e.what == mailComes || e.what == alarmRings):
 		s.post(s.now()+time.Second, e) // A relay keeps its mail until the node is back.
 	case p.down:
-	case e.what == frameComes && p.node != nil:
+	case (e.what == frameComes || e.what == fakesCome) && p.node != nil:
 		p.node.inbox = append(p.node.inbox, e)
 	case e.what == mailComes:
 		e.item.holders[s.index] = append(e.item.holders[s.index], e.to)

@@ -64,7 +64,7 @@ func Run(ctx context.Context, s Story, o Options) (*Result, error) {
 		w.singles = singleShare * quota.MeanPerSecond * float64(s.Peers) * w.share
 		w.campaigns(own, w.popular)
 		w.failures(s.Fakes)
-		w.weigh(s.Items)
+		w.sharedMiB = w.weighShared(s.Items)
 	case Courts:
 		w.crowding, w.echoed = panels/own, map[slot]bool{}
 		w.campaigns(panels, w.popular)
@@ -79,6 +79,7 @@ func Run(ctx context.Context, s Story, o Options) (*Result, error) {
 	for epoch := uint64(2); epoch <= w.epochs(); epoch++ {
 		w.restart(w.startOf(epoch)+s.Epoch/2, w.pickHonest(int(restartShare*float64(s.Peers))))
 	}
+	w.cue(w.mailEnd-time.Second, w.weighRoles)
 	return w.run(ctx)
 }
 

@@ -73,7 +73,8 @@ type world struct {
 	// share is the part of all mail that is played, and crowding how many times its own part the slice gets.
 	share, crowding float64
 	prices          props.Prices
-	heapMiB         map[string]float64
+	sharedMiB       map[string]float64
+	roleMiB         map[Role]float64
 	books           []book // by epoch, from 0
 }
 

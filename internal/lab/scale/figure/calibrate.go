@@ -30,7 +30,7 @@ func Calibrate(simulated *scale.Result, real *history.History) (string, error) {
 	for _, f := range check.Run(real).Flags {
 		took = append(took, max(0, f.Took.Seconds()))
 	}
-	flag := scale.QuantilesOf(took)
+	flag, replayedFlag := scale.QuantilesOf(took), scale.QuantilesOf(o.Flags)
 
 	var t tables
 	var err error
@@ -45,9 +45,9 @@ func Calibrate(simulated *scale.Result, real *history.History) (string, error) {
 	}
 	compare("frames a second", measured.Frames, replayed.Frames)
 	compare("kB/s received", measured.KB, replayed.KB)
-	compare("time to flag, p50", flag.P50, o.Flag.P50)
-	compare("time to flag, p90", flag.P90, o.Flag.P90)
-	compare("time to flag, p99", flag.P99, o.Flag.P99)
+	compare("time to flag, p50", flag.P50, replayedFlag.P50)
+	compare("time to flag, p90", flag.P90, replayedFlag.P90)
+	compare("time to flag, p99", flag.P99, replayedFlag.P99)
 	return t.String(), err
 }
 

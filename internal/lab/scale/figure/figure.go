@@ -16,7 +16,9 @@ import (
 // Files returns the figures by their files' names. Two or more of the results must be of the whole story.
 func Files(results []*scale.Result) (map[string]string, error) {
 	results = slices.Clone(results)
-	slices.SortStableFunc(results, func(a, b *scale.Result) int { return a.Peers - b.Peers })
+	slices.SortStableFunc(results, func(a, b *scale.Result) int {
+		return cmp.Or(a.Peers-b.Peers, cmp.Compare(b.Focus, a.Focus), cmp.Compare(a.Seed, b.Seed))
+	})
 	var sizes []size
 	for _, r := range results {
 		if r.Focus == scale.Whole {
@@ -32,7 +34,8 @@ func Files(results []*scale.Result) (map[string]string, error) {
 	t.outcomes(results)
 	t.loads(sizes)
 	t.parts("An ordinary peer's bytes", "kB/s in the last epoch.", sizes, func(s size) map[string]float64 { return s.Loads[len(s.Loads)-1].OrdinaryKB })
-	t.parts("An ordinary peer's live heap", "MiB, with each part weighed apart.", sizes, func(s size) map[string]float64 { return s.HeapMiB })
+	t.parts("Live heap that every peer has", "MiB, with each part weighed apart.", sizes, func(s size) map[string]float64 { return s.SharedMiB })
+	t.parts("Live heap by role", "MiB, with what every peer has.", sizes, func(s size) map[string]float64 { return s.heaps })
 	return map[string]string{
 		"results.md": t.String(),
 		"bytes.svg":  plot("Received, kB/s", append(byRole(sizes, kb), everyReport(sizes)...)),
@@ -44,17 +47,28 @@ func Files(results []*scale.Result) (map[string]string, error) {
 type size struct {
 	*scale.Result
 	loads map[scale.Role]scale.Load
+	heaps map[string]float64
 }
 
 // sizeOf takes each role's heaviest epoch. Only a run that is focused on the courts gives them their full load.
 func sizeOf(r *scale.Result, all []*scale.Result) size {
-	s := size{r, map[scale.Role]scale.Load{}}
+	s := size{r, map[scale.Role]scale.Load{}, map[string]float64{}}
+	var shared float64
+	for _, mib := range r.SharedMiB {
+		shared += mib
+	}
 	for _, run := range all {
-		for _, epoch := range run.Loads {
-			for role, l := range epoch.ByRole {
-				if run == r && !role.Judges() || run.Peers == r.Peers && run.Focus == scale.Courts && role.Judges() {
+		for _, role := range scale.Roles {
+			if role.Judges() && (run.Peers != r.Peers || run.Focus != scale.Courts) || !role.Judges() && run != r {
+				continue
+			}
+			for _, epoch := range run.Loads {
+				if l, ok := epoch.ByRole[role]; ok {
 					s.loads[role] = s.loads[role].Most(l)
 				}
+			}
+			if mib, ok := run.RoleMiB[role]; ok {
+				s.heaps[string(role)] = max(s.heaps[string(role)], shared+mib)
 			}
 		}
 	}
@@ -112,31 +126,46 @@ func thousands(n int) string {
 }
 
 func (t *tables) runs(results []*scale.Result) {
-	t.table("The runs", "An edition's spread is the time until 50%, 95% and 99% of all honest peers have it. Unsaved reports are of the epochs before the last.",
-		"peers", "T", "committees played", "crowding", "panels", "hops", "links", "epochs", "spread, s", "reached", "reports saved", "unsaved")
+	t.table("The runs", "An edition's spread is the time until 50%, 95% and 99% of all honest peers have it. Unsaved reports are of the epochs before the last that was watched.",
+		"peers", "seed", "T", "committees played", "crowding", "panels", "hops", "links", "epochs of mail", "spread, s", "reached", "reports saved", "unsaved")
 	for _, r := range results {
-		t.row("%s | %d | %d of %s | %.1f | %d | %d | %d | %d of %g s | %.2f, %.2f, %.2f | %.3f%% | %s | %s", name(r), r.Threshold, r.Slice, thousands(r.Committees),
+		t.row("%s | %d | %d | %d of %s | %.1f | %d | %d | %d | %d of %g s | %.2f, %.2f, %.2f | %.3f%% | %s | %s", name(r), r.Seed, r.Threshold, r.Slice, thousands(r.Committees),
 			r.Crowding, r.Panels, r.Hops, r.Links, len(r.Loads), r.Epoch, r.Spread.P50, r.Spread.P95, r.Spread.P99, 100*r.Spread.Reached, thousands(r.Saved), thousands(r.Unsaved))
 	}
 }
 
 func (t *tables) outcomes(results []*scale.Result) {
-	t.table("Promises and time to flag", "Times are p50, p90, p99 and the longest. Count errors are the lowest, p1, p10, p50, p90, p99 and the highest.",
-		"peers", "items", "missed", "wrongly listed", "miscounted", "time to call, s", "time to flag, s", "count error, %")
-	for _, r := range results {
-		for _, kind := range slices.Sorted(maps.Keys(r.Outcomes)) {
-			o := r.Outcomes[kind]
-			if e := o.Error; o.Due > 0 {
-				t.row("%s | %s | %d of %d | | %d | %s | %s | %+.1f, %+.1f, %+.1f, %+.1f, %+.1f, %+.1f, %+.1f", name(r), kind, o.Missed, o.Due, o.Miscounted,
-					times(o.Call), times(o.Flag), 100*e.Min, 100*e.P1, 100*e.P10, 100*e.P50, 100*e.P90, 100*e.P99, 100*e.Max)
-			} else {
-				t.row("%s | %s | | %d of %d | | | |", name(r), kind, o.Framed, o.Barred)
-			}
+	t.table("Promises and time to flag", "Seeds are pooled. Times are p50, p90, p99 and the longest. Count errors are the lowest, p1, p10, p50, p90, p99 and the highest.",
+		"peers", "items", "missed", "wrongly listed", "miscounted", "entries each", "time to call, s", "time to flag, s", "count error, %")
+	pool := map[scale.Kind]*scale.Outcome{}
+	for i, r := range results {
+		for kind, o := range r.Outcomes {
+			pool[kind] = cmp.Or(pool[kind], new(scale.Outcome))
+			pool[kind].Add(o)
 		}
+		if i+1 < len(results) && name(results[i+1]) == name(r) {
+			continue
+		}
+		for _, kind := range slices.Sorted(maps.Keys(pool)) {
+			t.outcome(name(r), kind, pool[kind])
+		}
+		clear(pool)
 	}
 }
 
-func times(q scale.Quantiles) string {
+func (t *tables) outcome(run string, kind scale.Kind, o *scale.Outcome) {
+	if o.Due == 0 {
+		t.row("%s | %s | | %d of %d | | | | |", run, kind, o.Framed, o.Barred)
+		return
+	}
+	e := scale.QuantilesOf(o.Errors)
+	t.row("%s | %s | %d of %d | %d of %d | %d | %.1f | %s | %s | %+.1f, %+.1f, %+.1f, %+.1f, %+.1f, %+.1f, %+.1f",
+		run, kind, o.Missed, o.Due, o.Framed, o.Barred, o.Miscounted, float64(o.Entries)/float64(o.Due), times(o.Calls), times(o.Flags),
+		100*e.Min, 100*e.P1, 100*e.P10, 100*e.P50, 100*e.P90, 100*e.P99, 100*e.Max)
+}
+
+func times(seconds []float64) string {
+	q := scale.QuantilesOf(seconds)
 	return fmt.Sprintf("%.1f, %.1f, %.1f, %.1f", q.P50, q.P90, q.P99, q.Max)
 }
 
@@ -150,19 +179,36 @@ func (t *tables) loads(sizes []size) {
 	t.table("Load by role", fmt.Sprintf("kB/s received, and %% of a core, over the heaviest epoch. Growth is in each, from the first size to the last; log² n grows %.2f times.", allowed),
 		append(columns, "growth")...)
 	for _, role := range scale.Roles {
-		cells, growth := []string{string(role)}, ""
-		for _, s := range sizes {
-			cell := ""
-			if l, ok := s.loads[role]; ok {
-				cell = fmt.Sprintf("%.0f kB/s, %.1f%%", l.KB, l.CPUPercent)
-			}
-			cells = append(cells, cell)
-		}
-		if a, b := first.loads[role], last.loads[role]; a.KB > 0 && b.KB > 0 {
-			growth = fmt.Sprintf("%.2f, %.2f", b.KB/a.KB, b.CPUPercent/a.CPUPercent)
-		}
-		t.row("%s | %s", strings.Join(cells, " | "), growth)
+		t.growth(string(role), sizes, func(s size) scale.Load { return s.loads[role] })
 	}
+	t.growth("the busiest of all", sizes, size.busiest)
+	t.growth("hot item's committee, without lying neighbours' fakes", sizes, func(s size) scale.Load {
+		l := s.loads[scale.HotMember]
+		l.KB = l.HonestKB
+		return l
+	})
+}
+
+func (s size) busiest() (most scale.Load) {
+	for _, l := range s.loads {
+		most = most.Most(l)
+	}
+	return most
+}
+
+func (t *tables) growth(name string, sizes []size, of func(size) scale.Load) {
+	cells, growth := []string{name}, ""
+	for _, s := range sizes {
+		cell := ""
+		if l := of(s); l.KB > 0 {
+			cell = fmt.Sprintf("%.0f kB/s, %.1f%%", l.KB, l.CPUPercent)
+		}
+		cells = append(cells, cell)
+	}
+	if a, b := of(sizes[0]), of(sizes[len(sizes)-1]); a.KB > 0 && b.KB > 0 {
+		growth = fmt.Sprintf("%.2f, %.2f", b.KB/a.KB, b.CPUPercent/a.CPUPercent)
+	}
+	t.row("%s | %s", strings.Join(cells, " | "), growth)
 }
 
 // parts splits a figure of the ordinary peer's, the largest part first.
