@@ -66,8 +66,8 @@ func (e Entry) News(v *role.View) News {
 	}
 	// An entry from the epoch before still outlasts promise 1's two epochs.
 	if recent, ok := v.List.LookupSince(e.Item, e.CountedIn-1); ok {
-		// An estimate has its own error, and so has a count of reports that were mostly sent only once. They are kept closer.
-		rough := v.Sampled() && e.Count > v.Genesis.Sample || v.Wide() && v.BaseCutoff < role.AllTickets/2
+		// An estimate has its own error, and a wide network loses a few called reports. Those are kept closer.
+		rough := v.Sampled() && e.Count > v.Genesis.Sample || v.Wide()
 		if 8*e.Count < 9*recent.Count || !rough && 4*e.Count < 5*recent.Count {
 			return None
 		}
