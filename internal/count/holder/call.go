@@ -13,7 +13,7 @@ import (
 // These are in bundles' time, which is 4 s at 400,000 peers. There a call has five doublings.
 const (
 	// heldStep is for each doubling among those that hold an item when it is called, and laterStep among those that get it afterwards.
-	heldStep, laterStep = 0.125, 0.375
+	heldStep, laterStep = 0.0625, 0.375
 	// guessPatience is how long those beyond a call's guess wait for a listing to say that they are not needed.
 	guessPatience = 5
 )

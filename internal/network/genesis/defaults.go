@@ -12,7 +12,7 @@ const (
 	// linkBudget is the most links that the default number of hops leads to.
 	linkBudget = 110
 	// holdersPerPanel is how much of the threshold there is for each panel.
-	holdersPerPanel = 16
+	holdersPerPanel = 14
 )
 
 // Defaults returns the parameters for n peers, where an item is popular from the
