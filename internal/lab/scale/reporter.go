@@ -132,7 +132,7 @@ func (r *reporter) takeReply(from roster.ID, encoded []byte) {
 	k, _ := wire.Decode(encoded) // It was read on the way.
 	parcel := k.(*wire.Message_Parcel).Parcel
 	flow, admitted := r.router.Admit(from, parcel)
-	if !admitted {
+	if flow.Direct = !admitted; flow.Direct && from != flow.Origin {
 		return
 	}
 	switch k, _ := wire.Decode(parcel.Message); m := k.(type) {
@@ -188,8 +188,14 @@ func (r *reporter) Send(to roster.ID, encoded []byte, h post.Haste) {
 	r.carry(r.now()+upTo(r.random, time.Duration(h)), r.id, to, parcel, encoded)
 }
 
-// Heard is true of liars too.
-func (r *reporter) Heard(id roster.ID) bool { return !r.w.peers[id].down }
+// Heard is true of liars too, but only of neighbours: its mates, and its seat's in adjacent committees.
+func (r *reporter) Heard(id roster.ID) bool {
+	l, home := r.w.layout, r.router.Home
+	other, _ := l.Place(id)
+	linked := other.Committee == home.Committee ||
+		l.Toward(home.Committee, other.Committee) == other.Committee && l.At(other.Committee, home.Seat) == id
+	return linked && !r.w.peers[id].down
+}
 
 // Now returns the monotonic time.
 func (r *reporter) Now() time.Duration { return r.now() }
