@@ -101,6 +101,8 @@ func (o *Outbox) spares(r *report, attempt int) int {
 		return o.Router.Width(longLaneLoss)
 	case r.missed&1 != 0: // Its time is running out.
 		return 2 * retryLanes * int(r.tries)
+	case r.tries > 0 && o.Layout.Meshed() && !o.Sampled(): // It was lost in a cut. A large network could not bear so many after a heal.
+		return 2 * retryLanes
 	}
 	return 0
 }

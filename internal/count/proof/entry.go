@@ -54,6 +54,7 @@ const (
 //
 // A count is raised only by a quarter or more. That keeps it within a fifth of
 // the truth, and the work of proving it within a few times that of proving it once.
+// The quarter is rounded down, or a count of 5 in 7 would wait for the very last report.
 func (e Entry) News(v *role.View) News {
 	if v.Sampled() {
 		cutoff, called := v.Called(e.Item)
@@ -68,7 +69,7 @@ func (e Entry) News(v *role.View) News {
 	if recent, ok := v.List.LookupSince(e.Item, e.CountedIn-1); ok {
 		// An estimate has its own error, and a wide network loses a few called reports. Those are kept closer.
 		rough := v.Sampled() && e.Count > v.Genesis.Sample || v.Wide()
-		if 8*e.Count < 9*recent.Count || !rough && 4*e.Count < 5*recent.Count {
+		if 8*e.Count < 9*recent.Count || !rough && e.Count < recent.Count+recent.Count/4 {
 			return None
 		}
 		return Growth

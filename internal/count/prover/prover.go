@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/jury"
 	"tallyfold.org/tallyfold/internal/count/member"
+	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -75,10 +76,22 @@ func New(m *member.Member, views func(epoch uint64) *role.View) *Prover {
 			w = &watch{since: p.Now.Mono}
 			p.watched[r.Item] = w
 		}
-		w.grew = p.Now.Mono
+		if p.late(r) {
+			w.passed = true
+		} else {
+			w.grew = p.Now.Mono
+		}
 		p.load.Add(r.Holder)
 	}
 	return p
+}
+
+// late says whether a report is older than any first try. It is no sign that a count
+// is still climbing, and has used up too much of promise 1's two epochs to be kept waiting.
+func (p *Prover) late(r evidence.Report) bool {
+	dated := evidence.Date(r.Evidence)
+	firstTry := p.BundleEvery() + time.Duration(p.Layout.Hops()+3)*time.Duration(post.Lazy)
+	return !p.Sampled() && !dated.Before(p.Start()) && p.Now.Wall.Sub(dated) > p.Stretch(firstTry, 16)
 }
 
 // Tick sends proofs to the sitting jury, if this member's turn has come since the last tick.
@@ -192,8 +205,16 @@ func (p *Prover) turn(j *jury.Jury) {
 		}
 	}
 	j.Submit(urgent, true, j.Router.Pick(p.Random, j.Desk(), urgentLanes)...)
-	j.Submit(first, false, j.Router.Pick(p.Random, j.Desk(), 1)...)
+	j.Submit(first, false, j.Router.Pick(p.Random, j.Desk(), p.firstLanes())...)
 	j.Submit(again, false, j.Router.Pick(p.Random, j.Desk(), againLanes)...)
+}
+
+// firstLanes is for a proof of growth. A small committee's turns come seldom, so it cannot afford to waste them.
+func (p *Prover) firstLanes() int {
+	if p.Layout.Meshed() && !p.Sampled() {
+		return 2
+	}
+	return 1
 }
 
 // toPanel sends a proof to a panel, and returns the most that it put on one lane. A long one takes
