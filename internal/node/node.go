@@ -83,7 +83,7 @@ func Run(ctx context.Context, dir string, opts Options) error {
 		return err
 	}
 	debug.FreeOSMemory() // Checking and laying out a large roster leaves much garbage.
-	hugepage.Gather(hugeHeapBytes)
+	hugepage.Gather(ctx, hugeHeapBytes)
 	mesh, err := link.Listen(link.Config{Address: h.Config.Listen, Network: h.Genesis.ID()})
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change listen in node.toml", err)

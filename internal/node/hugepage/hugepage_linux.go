@@ -2,23 +2,31 @@ package hugepage
 
 import (
 	"bytes"
+	"context"
+	"math/rand/v2"
 	"os"
 	"reflect"
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// gapBytes is the mean of the random gap with which Go starts its heap.
-const gapBytes = 2 << 20
+const (
+	// gapBytes is the mean of the random gap with which Go starts its heap.
+	gapBytes = 2 << 20
+	// mendEvery is the least time between repairs of the pages that Go has split, by giving a part back.
+	mendEvery = time.Minute
+)
 
 // Gather puts the program's code, and the first heapBytes of its heap, on huge pages, unless the
 // machine's operator has turned those off. Go fills its heap from the bottom, and gives back from the top.
 //
 // Call it once, before the work begins: a huge page can take milliseconds to come by.
-func Gather(heapBytes int) {
+// It keeps them whole until ctx is done.
+func Gather(ctx context.Context, heapBytes int) {
 	setting, err := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
 	if err != nil || bytes.Contains(setting, []byte("[never]")) {
 		return
@@ -33,6 +41,18 @@ func Gather(heapBytes int) {
 		return
 	}
 	advise(heap+gapBytes, uintptr(heapBytes), unix.MADV_HUGEPAGE, unix.MADV_POPULATE_WRITE, unix.MADV_COLLAPSE)
+	go mend(ctx, heap+gapBytes, uintptr(heapBytes))
+}
+
+func mend(ctx context.Context, start, size uintptr) {
+	for {
+		select {
+		case <-time.After(mendEvery + rand.N(mendEvery)): // Nodes that started together must not mend together.
+			advise(start, size, unix.MADV_COLLAPSE)
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 func advise(start, size uintptr, advice ...uintptr) {

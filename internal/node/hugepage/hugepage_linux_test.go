@@ -12,7 +12,7 @@ func TestTheHeapIsFoundAndSurvives(t *testing.T) {
 	for i := range kept {
 		kept[i] = byte(i)
 	}
-	Gather(len(kept))
+	Gather(t.Context(), len(kept))
 	first := uintptr(unsafe.Pointer(&kept[0]))
 	if start, end := mappingAt(first); start == 0 || start > first || end <= first {
 		t.Errorf("%x is said to lie in %x-%x", first, start, end)

@@ -2,5 +2,7 @@
 
 package hugepage
 
+import "context"
+
 // Gather does nothing on this system.
-func Gather(heapBytes int) {}
+func Gather(ctx context.Context, heapBytes int) {}
