@@ -25,8 +25,9 @@ The code's share was lost in the noise: the median fell by 4%, and the mean not 
 
 **The first version did harm at full size.** When mail began, a thousand heaps grew into fresh huge pages at once, which this machine
 must get from its host: half of all CPU was the kernel's for some seconds, and left a backlog. Go then gave back a little of a page,
-which split it, and we collapsed it again. Now a node takes 16 MiB at its start, and never again. Go counts those pages as already given back,
-so it splits them only after a peak; what is split stays so.
+which split it, and we collapsed it again. Now a node takes 16 MiB at its start. Go counts those pages as already given back,
+so it splits them only after a peak. We thought that rare, until ten minutes of `siege` left most nodes with 2 to 10 MiB whole. So a node
+mends them every minute or two; we have not measured what that gains.
 
 ## A jam at the disk
 
