@@ -68,3 +68,10 @@ that any duty took. On `hostile` with epochs of 10 s, the first few seeds gave 7
 - After a heal, reports went again on one or two lanes, met liars, and waited out a second timeout. A fully linked network now adds six.
 
 The worst of the next 30 seeds took 70%, and 6 s of that was two wiped peers waiting to be sure of the epoch.
+
+## The unsaved tail
+
+With liars silent and 5% down, 99% of reports must be saved while they are held. At 120 peers and epochs of 10 s, six seeds gave
+98.7% to 99.7%. We did not trace the lost ones, but by the timers a committee without a majority takes 6 s to say so, and each blind choice of a lane risks 7 s more.
+A member that hears too few mates now says so as it bundles, and a holder starts on several lanes to a fallback: 99.5% to 100%.
+It also replaces a closed route with four lanes, not two: 99.75% for one seed, and 100% for five. None of this acts unless a link or a majority is missing.

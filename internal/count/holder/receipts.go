@@ -92,10 +92,12 @@ func (o *Outbox) TakeReceipts(f post.Flow, w *wire.Receipts) {
 		}
 		at, _ = o.Disk.Append(o.Epoch, &wire.Record_Receipts{Receipts: w})
 	}
-	if !o.place(p, at) || f.Direct { // That says nothing of the lane.
+	if !o.place(p, at) {
 		return
 	}
-	if way := o.route(p.committee); !way.proven || way.short && len(p.signatures) > 0 || slices.Contains(way.lanes, f.Lane) {
+	if way := o.route(p.committee); f.Direct { // That says nothing of the lane.
+		way.short = len(p.signatures) == 0
+	} else if !way.proven || way.short && len(p.signatures) > 0 || slices.Contains(way.lanes, f.Lane) {
 		way.lanes, way.proven, way.short = []int{f.Lane}, true, len(p.signatures) == 0
 	}
 }

@@ -24,6 +24,9 @@ type route struct {
 	short bool
 }
 
+// unknownLanes replace a route that has closed. Nothing is known of their ends, and a third may be silent.
+const unknownLanes = 4
+
 func (o *Outbox) route(committee int) *route {
 	key := routeKey{o.Layout.Roster.Version, committee}
 	r := o.holder.routes[key]
@@ -32,7 +35,7 @@ func (o *Outbox) route(committee int) *route {
 		o.holder.routes[key] = r
 	}
 	if (len(r.lanes) == 0 || !o.Strained()) && !slices.ContainsFunc(r.lanes, func(lane int) bool { return o.Router.Open(committee, lane) }) {
-		o.reroute(committee, r, 2)
+		o.reroute(committee, r, unknownLanes)
 	}
 	return r
 }
@@ -77,7 +80,7 @@ const nearSpares = 5
 
 // spareLanes returns the lanes for a report's spare copies.
 func (o *Outbox) spareLanes(r *report, attempt, committee int) []int {
-	spares := o.spares(r, attempt)
+	spares := o.spares(r, attempt, committee)
 	if spares == 0 {
 		return nil
 	}
@@ -93,8 +96,10 @@ func (o *Outbox) spareLanes(r *report, attempt, committee int) []int {
 }
 
 // spares returns on how many more lanes a report goes. Spare copies cost the committee nothing once one has come.
-func (o *Outbox) spares(r *report, attempt int) int {
+func (o *Outbox) spares(r *report, attempt, committee int) int {
 	switch {
+	case attempt != 0 && !o.Wide() && !o.Strained() && !o.route(committee).proven: // Its own committee has used up the time for a timeout.
+		return 2 * retryLanes
 	case attempt != 0:
 		return 0
 	case o.Layout.Hops() > 1 && !o.Sampled(): // Most long lanes have a liar, and a timeout takes most of a short epoch.

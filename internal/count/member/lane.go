@@ -191,7 +191,7 @@ func (m *Member) bundleUp() {
 		return
 	}
 	slices.SortStableFunc(open, func(a, b arrival) int { return cmp.Compare(a.Holder, b.Holder) })
-	s := &sealing{flows: map[roster.ID]post.Flow{}, deadline: m.Now.Mono + SealTimeout}
+	s := &sealing{flows: map[roster.ID]post.Flow{}, deadline: m.Now.Mono + m.sealTimeout()}
 	packed := make([]byte, 0, 112*len(open))
 	for _, a := range open {
 		if packed = a.Pack(packed); !a.saved && m.Receipted(a.Report) {
@@ -215,6 +215,20 @@ func (m *Member) bundleUp() {
 		Domain: bundle.ReceiptDomain, Body: bundle.ReceiptBody(m.Epoch, committee, b.Root), Enough: m.Layout.Majority(committee),
 	}
 	m.lane.sealing = append(m.lane.sealing, s)
+}
+
+// sealTimeout is 0 if too few mates are answering, so that holders turn to a fallback the sooner.
+func (m *Member) sealTimeout() time.Duration {
+	heard := 1
+	for _, mate := range m.Router.Mates {
+		if m.Office.Heard(mate) {
+			heard++
+		}
+	}
+	if heard < m.Layout.Majority(m.Router.Home.Committee) && m.InTouch && !m.Strained() {
+		return 0
+	}
+	return SealTimeout
 }
 
 // TakeSeal takes a member's receipt for one of our bundles.
