@@ -51,7 +51,8 @@ type probing struct {
 	// answers a probe that is lost, and there may be only one honest member to hear it.
 	once, twice  int
 	due, reprobe time.Duration
-	lane         int // where the next probe starts
+	// lane and relane are where the next of each starts. With one for both, reprobes could keep to the same few lanes.
+	lane, relane int
 }
 
 // add has a root probed for some of its reports. It may be known already: a liar's tree can have several leaves for one holder.
@@ -65,6 +66,7 @@ func (ps *placements) add(o *Outbox, p opened, reports []*report) {
 	c := ps.byCommittee[p.committee]
 	if c == nil {
 		c = &probing{committee: p.committee, lane: o.Random.IntN(o.Layout.Lanes()), reprobe: o.Now.Mono + o.Genesis.Epoch}
+		c.relane = c.lane
 		c.due = o.Now.Mono + time.Duration(o.Random.Int64N(int64(o.probeGap())))
 		ps.byCommittee[p.committee], ps.committees, ps.due = c, append(ps.committees, c), min(ps.due, c.due)
 	}
@@ -89,9 +91,10 @@ func (o *Outbox) probe() {
 			c.due = now + o.probeGap()
 			if c.reprobe <= now {
 				c.reprobe = now + o.Genesis.Epoch/2
-				o.ask(c, c.roots[:c.twice], min(reprobeLanes, o.Layout.Lanes()))
+				o.ask(c, c.roots[:c.twice], c.relane, min(reprobeLanes, o.Layout.Lanes()))
+				c.relane += reprobeLanes
 			}
-			o.ask(c, c.roots[c.twice:], o.probeLanes())
+			o.ask(c, c.roots[c.twice:], c.lane, o.probeLanes())
 			c.lane += o.probeLanes()
 			if o.InTouch { // Otherwise the probe may be lost, and is made again.
 				c.twice, c.once = c.once, len(c.roots)
@@ -106,17 +109,20 @@ func (o *Outbox) probeLanes() int {
 	if o.Wide() {
 		return o.Router.Width(probeLoss)
 	}
+	if o.Layout.Meshed() { // Probes go direct, and are cheap. There may be one honest member, and one probe may be lost.
+		return o.Layout.Lanes()
+	}
 	return min(o.Layout.Lanes(), max(leastProbeLanes, (o.Layout.Lanes()+1)/2))
 }
 
-func (o *Outbox) ask(c *probing, roots []uint64, width int) {
+func (o *Outbox) ask(c *probing, roots []uint64, first, width int) {
 	if len(roots) == 0 {
 		return
 	}
 	roots = roots[max(0, len(roots)-maxProbe):]
 	lanes, mask := make([]int, width), uint64(0)
 	for i := range lanes {
-		lanes[i] = (c.lane + i) % o.Layout.Lanes()
+		lanes[i] = (first + i) % o.Layout.Lanes()
 		mask |= 1 << (lanes[i] % 64)
 	}
 	for _, root := range roots {
