@@ -75,3 +75,15 @@ With liars silent and 5% down, 99% of reports must be saved while they are held.
 98.7% to 99.7%. We did not trace the lost ones, but by the timers a committee without a majority takes 6 s to say so, and each blind choice of a lane risks 7 s more.
 A member that hears too few mates now says so as it bundles, and a holder starts on several lanes to a fallback: 99.5% to 100%.
 It also replaces a closed route with four lanes, not two: 99.75% for one seed, and 100% for five. None of this acts unless a link or a majority is missing.
+
+## One probe is not enough
+
+To save frames, a probe had come to go on half of the lanes, so that a member might hear of a bundle only once. In
+`TestAReportThatOnlyLiarsSignedIsCounted` a link was reset as the one probe went to the one honest member, and the next reached it 34 s later.
+Reprobes shared their place among the lanes with probes, and with 22 lanes could have kept to the same three. They now
+have their own, and a fully linked network probes every lane twice.
+
+## Where that left us
+
+While these changes landed, 630 new seeds broke nothing, and the slowest duty took 52% of its time. Nor did 218 more in which
+we wiped an item's last holder within 3 s of its delivery. That is too few to show a rate of one in 10,000; the slack is the better evidence.
