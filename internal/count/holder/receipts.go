@@ -96,9 +96,10 @@ func (o *Outbox) TakeReceipts(f post.Flow, w *wire.Receipts) {
 		return
 	}
 	if way := o.route(p.committee); f.Direct { // That says nothing of the lane.
-		way.short = len(p.signatures) == 0
+		way.answered(len(p.signatures) > 0)
 	} else if !way.proven || way.short && len(p.signatures) > 0 || slices.Contains(way.lanes, f.Lane) {
-		way.lanes, way.proven, way.short = []int{f.Lane}, true, len(p.signatures) == 0
+		way.lanes, way.proven = []int{f.Lane}, true
+		way.answered(len(p.signatures) > 0)
 	}
 }
 

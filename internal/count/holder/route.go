@@ -20,9 +20,12 @@ type route struct {
 	proven bool
 	// changes tells a report whether the lanes that failed it have been given up already.
 	changes uint8
-	// short is set while the committee has been giving no majority.
-	short bool
+	// refused is set if the committee last gave no majority, and short if that was twice
+	// running. Once may be a liar's word on the one item that it buries.
+	refused, short bool
 }
+
+func (r *route) answered(signed bool) { r.short, r.refused = !signed && r.refused, !signed }
 
 // unknownLanes replace a route that has closed. Nothing is known of their ends, and a third may be silent.
 const unknownLanes = 4

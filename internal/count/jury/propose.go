@@ -66,7 +66,7 @@ func (e *Editor) due() (due []*pending, waited time.Duration) {
 		case newsOf(e.views, p.entry) == proof.None:
 		case !e.awaited(p.entry):
 			due, waited = append(due, p), max(waited, e.Now.Mono-p.since)
-		case p.urgent && !e.Sampled() && !e.Strained():
+		case p.urgent && !e.Sampled() && !e.Strained() && !e.Crowded():
 			due = append(due, p)
 		}
 	}
