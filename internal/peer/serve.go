@@ -19,10 +19,6 @@ func (p *Peer) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64
 	if p.ownSeat().router == nil {
 		return 0, errors.New("this peer is no longer on the roster, so it reports nothing")
 	}
-	if p.kit.Overloaded() {
-		p.kit.Counters["observations_refused"]++
-		return 0, ErrOverloaded
-	}
 	return p.holder.Observe(p.current(), item, proof)
 }
 

@@ -98,7 +98,8 @@ func (t *term) findings() *jury.Findings {
 // apply takes the entries of one of a term's editions.
 func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
 	if made := t.SlotStart(slot); made.After(t.latest.made) {
-		t.latest, p.kit.EditedAt = latest{made, p.kit.Now.Mono}, p.kit.Now.Mono
+		t.latest = latest{made, p.kit.Now.Mono}
+		p.kit.Edited()
 	}
 	if e := t.editor(0); e != nil {
 		e.Certified(slot)

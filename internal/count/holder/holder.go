@@ -33,6 +33,7 @@ type Holder struct {
 	held     map[uint64]*sightings // by the epoch of their evidence
 	outboxes map[uint64]*Outbox
 	routes   map[routeKey]*route
+	gate     gate
 }
 
 type sightings struct {
@@ -48,6 +49,10 @@ func New(k *role.Kit, sighted func(evidence.Report)) *Holder {
 // Observe checks and logs a sighting made in the given epoch, and returns the
 // epoch of its evidence. A repeat changes nothing.
 func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint64, error) {
+	if h.gate.shut {
+		h.Counters["observations_refused"]++
+		return 0, ErrOverloaded
+	}
 	r := evidence.Report{Item: item, Holder: h.Self, Evidence: slices.Clone(proof)}
 	if key := h.KeyAt(h.Genesis.EpochAt(h.Now.Wall)); item.Scheme() == evidence.Claim && key != nil {
 		r.Evidence = evidence.NewClaim(h.Network, key, item.Fingerprint(), h.Self, h.Now.Wall)
@@ -68,6 +73,7 @@ func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint
 		if _, ok := h.Disk.Append(dated, &wire.Record_Sighting{Sighting: r.Pack(nil)}); !ok {
 			return 0, ErrDisk
 		}
+		h.gate.taken++
 		h.hold(dated, r)
 		h.sighted(r)
 	}

@@ -31,8 +31,10 @@ const (
 	// firstTurns has only one member in so many prove an item at its first chance. A listing takes
 	// several turns to come back, and everyone whose turn fell meanwhile would check the same reports.
 	firstTurns = 3
-	// behindAt is how many proofs, sent a whole round of turns ago and still not listed, show that the jury is behind.
+	// behindAt is how many overdue items show that the jury is behind.
 	behindAt = 3
+	// overdueAfter is two rounds of turns, in which every member has proved an item.
+	overdueAfter = 10 * time.Second
 	// loudPerTurn bounds the loud items that a member proves in one turn.
 	loudPerTurn = 2
 	// urgentReports bounds a first listing's proof, which every editor gets. The count can follow.
@@ -56,7 +58,8 @@ type Prover struct {
 
 type watch struct {
 	since, grew time.Duration
-	passed      bool // this member has let one turn go by
+	ripe        time.Duration // when it was first worth proving, or 0
+	passed      bool          // this member has let one turn go by
 	sent        bool
 }
 
@@ -77,7 +80,7 @@ func New(m *member.Member, views func(epoch uint64) *role.View) *Prover {
 			p.watched[r.Item] = w
 		}
 		if p.late(r) {
-			w.passed = true
+			w.passed, w.ripe = true, p.Now.Mono
 		} else {
 			w.grew = p.Now.Mono
 		}
@@ -123,7 +126,7 @@ type candidate struct {
 
 // candidates returns what may be worth proving, without checking any evidence.
 func (p *Prover) candidates() (all []candidate) {
-	unanswered := 0
+	overdue := 0
 	for item, w := range p.watched {
 		c := candidate{item: item, holders: p.Tally.Claimed(item)}
 		if best, ok := proof.Reckon(p.View, item, c.holders, func(int) bool { return true }); ok {
@@ -139,22 +142,31 @@ func (p *Prover) candidates() (all []candidate) {
 			delete(p.watched, item)
 		case c.news != proof.Urgent && !settled:
 		case !p.Sampled() && !w.passed && p.Draw('p', uint64(p.Self), string(item))%firstTurns != 0:
-			w.passed = true
+			w.passed, w.ripe = true, p.Now.Mono
 		default:
 			c.weight = p.load.Weight(item, c.holders, p.Threshold, c.news == proof.Urgent)
 			all = append(all, c)
-			if w.sent {
-				unanswered++
+			if w.ripe = cmp.Or(w.ripe, p.Now.Mono); item.Scheme() == evidence.Stamp && p.overdue(w) {
+				overdue++
 			}
 		}
 	}
-	if unanswered >= behindAt {
+	if overdue >= behindAt {
 		p.BehindUntil = p.Now.Mono + time.Duration(p.Layout.Lanes()+1)*jury.SlotLength // The next turn will tell.
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
 		return cmp.Or(a.weight-b.weight, cmp.Compare(a.item, b.item))
 	})
 	return all
+}
+
+// overdue says whether an item has waited for a jury that has too much to do, and not for an outage
+// to end. Only stamped items are asked about, or liars could slow every relay by making up claims.
+func (p *Prover) overdue(w *watch) bool {
+	if p.Crowded() {
+		return p.Now.Mono-w.ripe > overdueAfter/3 && p.InTouch
+	}
+	return !p.Stalled() && p.Now.Mono-max(w.ripe, p.ResumedAt) > overdueAfter && !p.Sampled()
 }
 
 // allowance is a committee's share of what the desk can use. After an outage every member has

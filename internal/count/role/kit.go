@@ -35,8 +35,8 @@ type Kit struct {
 	// Crowding is how far off its beat this peer's tick has lately been. It shows that the
 	// machine is short of CPU long before links do, while there is still time to do less.
 	Crowding time.Duration
-	// EditedAt is when the newest edition came.
-	EditedAt time.Duration
+	// EditedAt is when the newest edition came, and ResumedAt since when they have kept coming.
+	EditedAt, ResumedAt time.Duration
 	// BehindUntil is until when the jury is taken to have more proofs than it can certify.
 	BehindUntil time.Duration
 	// Counters are for operators; nothing depends on them.
@@ -110,10 +110,18 @@ func (k *Kit) AwaitSyncs(timeout time.Duration, trips int) time.Duration {
 }
 
 // Overloaded says whether the peer should push back on its relay. Slow links are one
-// sign. But on a busy machine the jurors run short first, while most links are still
-// nearly well, so proofs that go unanswered are another.
+// sign. But the jurors run short first, while most links are still nearly well, so proofs
+// that go unanswered are another. An outage is not: mail that is taken then is counted later.
 func (k *Kit) Overloaded() bool {
-	return k.Strain > 2*farLag || k.Strain > 0 && k.Now.Mono < k.BehindUntil
+	return k.Strain > farLag || k.Now.Mono < k.BehindUntil || k.Stalled() && k.Crowded() && k.InTouch
+}
+
+// Edited notes that an edition has come.
+func (k *Kit) Edited() {
+	if k.Stalled() {
+		k.ResumedAt = k.Now.Mono
+	}
+	k.EditedAt = k.Now.Mono
 }
 
 // Stalled says whether editions have stopped coming.

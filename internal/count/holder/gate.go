@@ -1,0 +1,53 @@
+package holder
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// Each second a gate's rate is cut by this much while the network is overloaded, and otherwise grows by that much.
+	gateCut, gateGrowth = 0.75, 1.1
+	// leastPerSecond keeps a rate from falling so far that it would take minutes to grow back.
+	leastPerSecond = 0.2
+	// paceSeconds is about how far back a relay's usual rate is reckoned.
+	paceSeconds = 10
+	// slack is how many times the usual rate a limit must reach to be lifted.
+	slack = 4
+)
+
+// gate slows a relay down while the network is overloaded. Promise 1 is owed for all
+// that is accepted, so it is better to refuse early. Every relay is slowed in proportion
+// to its own rate, and let back up by degrees, or their queues would overload it again.
+type gate struct {
+	limit  float64 // a second; 0 for none
+	credit float64 // a batch may overdraw it
+	shut   bool
+	pace   float64
+	taken  int // since the last tick
+	ticked time.Duration
+}
+
+func (g *gate) tick(now time.Duration, overloaded bool) {
+	elapsed, taken := min(now-g.ticked, time.Second).Seconds(), float64(g.taken)
+	g.pace += (taken - g.pace*elapsed) / paceSeconds
+	g.ticked, g.taken = now, 0
+	switch {
+	case overloaded && g.limit == 0:
+		g.limit, g.credit = max(g.pace, leastPerSecond), taken
+	case overloaded:
+		g.limit = max(min(g.limit, g.pace)*math.Pow(gateCut, elapsed), leastPerSecond)
+	case g.credit >= 0 && g.limit > slack*g.pace:
+		g.limit = 0
+	default:
+		g.limit *= math.Pow(gateGrowth, elapsed)
+	}
+	g.credit = min(g.credit+g.limit*elapsed-taken, g.limit)
+	if g.limit == 0 {
+		g.credit = 0
+	}
+	g.shut = g.credit < 0
+}
+
+// Tick decides whether to take sightings until the next tick.
+func (h *Holder) Tick() { h.gate.tick(h.Now.Mono, h.Overloaded()) }
