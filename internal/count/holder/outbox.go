@@ -264,7 +264,7 @@ func (o *Outbox) pack(key parcelKey, r *report) {
 func (o *Outbox) ship(key parcelKey) {
 	reports := &wire.Reports{Epoch: o.Epoch, Saved: key.kind == saved, Spare: key.kind >= spare, Reports: o.parcels[key]}
 	haste := post.Lazy
-	if key.kind == spareSoon {
+	if key.kind == spareSoon || o.Hurried() {
 		haste = post.Soon
 	}
 	send := o.Router.Send

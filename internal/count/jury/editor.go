@@ -24,6 +24,8 @@ const (
 	// inFlight is how long others' proposal is given to be certified. An item is held
 	// back for it only once, since a liar can propose it and sit on the certificate.
 	inFlight = 900 * time.Millisecond
+	// timedFlights is how many proposals tell an editor that the jury is slower than that. Liars can slow only their own.
+	timedFlights = 7
 	// ballotTimeout ends the wait for votes.
 	ballotTimeout = 4 * time.Second
 	// loudBytes bounds the loud proofs in a proposal, and those that an editor takes in a second.
@@ -54,6 +56,10 @@ type Editor struct {
 	slot        int // the last that was looked at
 	proposedFor int // the latest slot with a true proposal
 	certifiedAt time.Duration
+	// usualFlight is the median of flights, the times that the last few proposals took to be certified.
+	usualFlight time.Duration
+	flights     []time.Duration
+	proposedAt  map[uint32]time.Duration // by slot
 	ballots     map[uint32]*ballot
 	referred    map[uint32]bool // by slot
 }
@@ -93,6 +99,7 @@ func newEditor(r *Juror, publish func(*wire.Notice)) *Editor {
 		urgent: map[subject]*pending{}, offeredBytes: map[post.Flow]int{}, vetted: map[subject]proof.Entry{}, load: proof.Load{},
 		trickle:   post.Meter[struct{}]{PerSecond: loudBytes},
 		convicted: map[roster.ID]bool{}, flying: map[subject]flight{}, ballots: map[uint32]*ballot{}, referred: map[uint32]bool{},
+		proposedAt: map[uint32]time.Duration{},
 	}
 }
 
@@ -239,6 +246,7 @@ func (e *Editor) offer(f post.Flow, packed []byte) {
 
 // proposed notes a true proposal, whoever's it is.
 func (e *Editor) proposed(slot uint32, entries []proof.Entry) {
+	e.proposedAt[slot] = e.Now.Mono
 	e.proposedFor = max(e.proposedFor, min(int(slot), e.Slot(e.Now.Wall)))
 	for _, entry := range entries {
 		s := subject{entry.Item, entry.CountedIn}
@@ -251,6 +259,11 @@ func (e *Editor) proposed(slot uint32, entries []proof.Entry) {
 // Certified notes that an edition has come.
 func (e *Editor) Certified(slot uint32) {
 	e.certifiedAt = max(e.certifiedAt, e.Now.Mono-max(0, e.Now.Wall.Sub(e.SlotStart(slot))))
+	if at, ok := e.proposedAt[slot]; ok {
+		delete(e.proposedAt, slot)
+		e.flights = append(e.flights[max(0, len(e.flights)-timedFlights+1):], e.Now.Mono-at)
+		e.usualFlight = min(slices.Sorted(slices.Values(e.flights))[(len(e.flights)-1)/2], ballotTimeout)
+	}
 }
 
 func (e *Editor) tick() {
@@ -262,7 +275,7 @@ func (e *Editor) tick() {
 	// A busy machine can sleep through its slot, and jurors allow for that.
 	for slot := max(e.slot+1, now-3, 0); slot <= min(now, e.Slots()-1); slot++ {
 		if e.EditorOf(uint32(slot)) == e.Self && !e.answered[uint32(slot)] {
-			if e.Stalled() || !e.Spares(2*SlotLength) {
+			if e.Stalled() || !e.Spares(2*SlotLength, e.Strain) {
 				e.propose(uint32(slot))
 			}
 			break

@@ -32,7 +32,7 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 // awaited says whether an entry is on its way to the list.
 func (e *Editor) awaited(entry proof.Entry) bool {
 	f, flying := e.flying[subject{entry.Item, entry.CountedIn}]
-	patience := inFlight
+	patience := max(inFlight, e.usualFlight*3/2)
 	if f.referred {
 		patience = referralTime
 	} else if e.Genesis.Panels > 0 {
@@ -66,7 +66,7 @@ func (e *Editor) due() (due []*pending, waited time.Duration) {
 		case newsOf(e.views, p.entry) == proof.None:
 		case !e.awaited(p.entry):
 			due, waited = append(due, p), max(waited, e.Now.Mono-p.since)
-		case p.urgent && !e.Sampled() && !e.Strained() && !e.Crowded():
+		case p.urgent && !e.Sampled() && !e.Strained():
 			due = append(due, p)
 		}
 	}
@@ -91,6 +91,12 @@ func (e *Editor) propose(slot uint32) {
 	}
 	due, waited := e.due()
 	worth := e.worth(slot, waited)
+	switch growth := slices.ContainsFunc(due, func(p *pending) bool { return !p.urgent }); {
+	case e.Sweeps(int(slot)):
+		worth = worth || growth || e.Crowded() && waited >= 0
+	case e.Crowded() && !e.Sampled(): // Certificates are the largest cost that can give, so only a liar's sweep is made up for.
+		worth = worth && e.Now.Mono-e.EditedAt > sweepEvery*SlotLength+e.Queueing()
+	}
 	if worth || waited < 0 { // Otherwise they wait for this editor's next slot: no other has them.
 		e.offered, e.offeredTotal = nil, 0
 		clear(e.offeredBytes)

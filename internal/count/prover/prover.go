@@ -28,9 +28,6 @@ const (
 	slotBytes = 4 * jury.FullProposalBytes
 	// stalledShare cuts a turn further while no editions come, since then every member has everything to prove.
 	stalledShare = 8
-	// firstTurns has only one member in so many prove an item at its first chance. A listing takes
-	// several turns to come back, and everyone whose turn fell meanwhile would check the same reports.
-	firstTurns = 3
 	// behindAt is how many overdue items show that the jury is behind.
 	behindAt = 3
 	// overdueAfter is two rounds of turns, in which every member has proved an item.
@@ -79,9 +76,7 @@ func New(m *member.Member, views func(epoch uint64) *role.View) *Prover {
 			w = &watch{since: p.Now.Mono}
 			p.watched[r.Item] = w
 		}
-		if p.late(r) {
-			w.passed, w.ripe = true, p.Now.Mono
-		} else {
+		if !p.late(r) {
 			w.grew = p.Now.Mono
 		}
 		p.load.Add(r.Holder)
@@ -109,8 +104,8 @@ func (p *Prover) Tick(j *jury.Jury) {
 	p.turnAt = p.Now.Wall
 	editors := j.Layout.Size(j.Desk())
 	for slot := max(from+1, to-editors+1); slot <= to && len(p.watched) > 0 && p.Ready(); slot++ {
-		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 && !p.Spares(jury.SlotLength) {
-			p.turn(j)
+		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 && !p.Spares(jury.SlotLength, p.Strain+p.Queueing()) {
+			p.turn(j, p.Sampled() || j.Sweeps(slot+leadSlots))
 		}
 	}
 }
@@ -125,7 +120,8 @@ type candidate struct {
 }
 
 // candidates returns what may be worth proving, without checking any evidence.
-func (p *Prover) candidates() (all []candidate) {
+// Unless the turn is a sweep, that is only what has been passed over before.
+func (p *Prover) candidates(sweep bool) (all []candidate) {
 	overdue := 0
 	for item, w := range p.watched {
 		c := candidate{item: item, holders: p.Tally.Claimed(item)}
@@ -133,7 +129,7 @@ func (p *Prover) candidates() (all []candidate) {
 			c.news = best.News(p.View)
 		}
 		// A count that is still climbing would only have to be proved again.
-		settled := p.Now.Mono-w.grew > p.BundleEvery()*3/2 || p.Now.Mono-w.since > p.Genesis.Epoch/3
+		settled := p.Now.Mono-w.grew > p.lull() || p.Now.Mono-w.since > p.Genesis.Epoch/3
 		switch c.climbing = !settled; {
 		case c.news == proof.None:
 			delete(p.watched, item)
@@ -141,7 +137,7 @@ func (p *Prover) candidates() (all []candidate) {
 		case p.counted(item):
 			delete(p.watched, item)
 		case c.news != proof.Urgent && !settled:
-		case !p.Sampled() && !w.passed && p.Draw('p', uint64(p.Self), string(item))%firstTurns != 0:
+		case !sweep && !w.passed:
 			w.passed, w.ripe = true, p.Now.Mono
 		default:
 			c.weight = p.load.Weight(item, c.holders, p.Threshold, c.news == proof.Urgent)
@@ -160,11 +156,19 @@ func (p *Prover) candidates() (all []candidate) {
 	return all
 }
 
+// lull is for how long a count must stand still. A burst's reports all come within a bundle's time; short epochs can spare no more.
+func (p *Prover) lull() time.Duration {
+	if p.Hurried() {
+		return p.BundleEvery()
+	}
+	return p.BundleEvery() * 3 / 2
+}
+
 // overdue says whether an item has waited for a jury that has too much to do, and not for an outage
 // to end. Only stamped items are asked about, or liars could slow every relay by making up claims.
 func (p *Prover) overdue(w *watch) bool {
 	if p.Crowded() {
-		return p.Now.Mono-w.ripe > overdueAfter/3 && p.InTouch
+		return p.Now.Mono-w.ripe > overdueAfter && p.InTouch
 	}
 	return !p.Stalled() && p.Now.Mono-max(w.ripe, p.ResumedAt) > overdueAfter && !p.Sampled()
 }
@@ -183,13 +187,13 @@ func (p *Prover) loud(c candidate) bool {
 	return p.load.Loud(c.item, c.holders, 4*proof.LoudAt(p.Genesis.Epoch)/p.Layout.Committees()+8)
 }
 
-func (p *Prover) turn(j *jury.Jury) {
+func (p *Prover) turn(j *jury.Jury, sweep bool) {
 	var urgent, first, again []byte
 	referred, loud, budget := 0, 0, p.Ration(allowance(j))
 	if p.Stalled() {
 		budget /= stalledShare
 	}
-	for _, c := range p.candidates() {
+	for _, c := range p.candidates(sweep) {
 		if referred+len(urgent)+len(first)+againLanes*len(again) >= budget {
 			break
 		}

@@ -66,8 +66,8 @@ type want struct {
 	tried   []roster.ID // the last is being waited for, if asked is set
 	asked   bool
 	backlog bool
-	offers  []offer // each neighbour's first
-	askedAt time.Duration
+	offers  []offer       // each neighbour's first
+	askedAt time.Duration // or first offered
 }
 
 type offer struct {
@@ -116,7 +116,7 @@ func (q *Queue) Offered(from roster.ID, o *wire.Offer) {
 		}
 		w := q.wants[id]
 		if w == nil {
-			w = &want{id: id}
+			w = &want{id: id, askedAt: now}
 			q.wants[id], q.order = w, append(q.order, w)
 		}
 		w.backlog = w.backlog || o.All
@@ -183,7 +183,7 @@ func (q *Queue) Tick() {
 	asks := map[roster.ID][]ID{}
 	timeout := q.view.Stretch(q.Timeout, 3) // By the strain as it is now: that of the moment of asking may have passed.
 	q.order = slices.DeleteFunc(q.order, func(w *want) bool {
-		if q.wants[w.id] == w && (!w.asked || q.view.Now.Mono-w.askedAt >= timeout) {
+		if q.wants[w.id] == w && q.view.Now.Mono-w.askedAt >= q.patience(w, timeout) {
 			q.advance(w, asks)
 		}
 		return q.wants[w.id] != w
@@ -199,6 +199,18 @@ func (q *Queue) Tick() {
 			delete(q.owed, id)
 		}
 	}
+}
+
+// patience is for how long a want is left alone. Before the first ask that is while a copy
+// that was pushed may still be queued: on a crowded machine an offer often overtakes it.
+func (q *Queue) patience(w *want, timeout time.Duration) time.Duration {
+	switch {
+	case w.asked:
+		return timeout
+	case len(w.tried) == 0:
+		return q.view.Queueing()
+	}
+	return 0
 }
 
 // advance gives up on a want's source, and picks the next if one has room.

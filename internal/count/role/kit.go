@@ -68,6 +68,9 @@ func (k *Kit) BundleEvery() time.Duration {
 	return min(max(k.Genesis.Epoch/5, 500*time.Millisecond), 4*time.Second)
 }
 
+// Hurried says whether epochs are so short that lazy journeys would use up much of promise 1's two.
+func (k *Kit) Hurried() bool { return k.BundleEvery() < 2*time.Duration(post.Lazy) }
+
 // farLag is a round trip across the world, with a tick at each end.
 const farLag = 400 * time.Millisecond
 
@@ -94,13 +97,24 @@ func (k *Kit) Crowded() bool { return k.Crowding > mostCrowding/4 }
 
 // Spares says whether to pass up a turn that others also have. The slower the
 // network, the more of them would do the same work before the first result is back.
-func (k *Kit) Spares(turn time.Duration) bool {
-	return k.Strain > 0 && k.Random.Int64N(int64(turn+k.Strain)) >= int64(turn)
+func (k *Kit) Spares(turn, slowness time.Duration) bool {
+	return slowness > 0 && k.Random.Int64N(int64(turn+slowness)) >= int64(turn)
 }
+
+// Queueing is about what waiting for cores adds to a round trip, below the level at which that is strain.
+func (k *Kit) Queueing() time.Duration {
+	if !k.Crowded() {
+		return 0
+	}
+	return 6 * k.Crowding
+}
+
+// crowdedTrips bounds what it adds to the timeouts that are patient far beyond their round trips.
+const crowdedTrips = 8
 
 // Stretch returns a timeout that allows for the strain on so many round trips.
 func (k *Kit) Stretch(timeout time.Duration, trips int) time.Duration {
-	return timeout + time.Duration(trips)*k.Strain
+	return timeout + time.Duration(trips)*k.Strain + time.Duration(min(trips, crowdedTrips))*k.Queueing()
 }
 
 // AwaitSyncs is Stretch for what also waits for others' disks. When this peer's
