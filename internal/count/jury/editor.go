@@ -275,7 +275,7 @@ func (e *Editor) tick() {
 	// A busy machine can sleep through its slot, and jurors allow for that.
 	for slot := max(e.slot+1, now-3, 0); slot <= min(now, e.Slots()-1); slot++ {
 		if e.EditorOf(uint32(slot)) == e.Self && !e.answered[uint32(slot)] {
-			if e.Stalled() || !e.Spares(2*SlotLength, e.Strain) {
+			if e.Stalled() || !e.Spares(2*SlotLength) {
 				e.propose(uint32(slot))
 			}
 			break

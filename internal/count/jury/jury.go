@@ -109,15 +109,6 @@ func (j *Jury) EditorOf(slot uint32) roster.ID {
 	return j.Layout.At(j.Desk(), int(slot)%j.Layout.Size(j.Desk()))
 }
 
-// sweepEvery is how many slots there are to each sweep. A listing takes about as long to come back.
-const sweepEvery = 3
-
-// Sweeps says whether a slot is one for which members send all that they have to prove. If each chose
-// its own turns, every slot would have a little growth, and cost every peer a certificate. A small network can afford that.
-func (j *Jury) Sweeps(slot int) bool {
-	return !j.Sampled() && (j.Layout.Meshed() || j.Draw('s', uint64(slot/sweepEvery), "")%sweepEvery == uint64(slot%sweepEvery))
-}
-
 // inTurn says whether a notice is from the editor of a slot of this epoch.
 func (j *Jury) inTurn(n *wire.Notice) bool {
 	return n.Epoch == j.Epoch && int64(n.Slot) < int64(j.Slots()) && roster.ID(n.Author) == j.EditorOf(n.Slot)

@@ -91,11 +91,8 @@ func (e *Editor) propose(slot uint32) {
 	}
 	due, waited := e.due()
 	worth := e.worth(slot, waited)
-	switch growth := slices.ContainsFunc(due, func(p *pending) bool { return !p.urgent }); {
-	case e.Sweeps(int(slot)):
-		worth = worth || growth || e.Crowded() && waited >= 0
-	case e.Crowded() && !e.Sampled(): // Certificates are the largest cost that can give, so only a liar's sweep is made up for.
-		worth = worth && e.Now.Mono-e.EditedAt > sweepEvery*SlotLength+e.Queueing()
+	if !worth && !e.Sampled() && !e.Crowded() { // Growth would wait a whole round for this editor's next slot.
+		worth = e.Layout.Meshed() && slices.ContainsFunc(due, func(p *pending) bool { return !p.urgent })
 	}
 	if worth || waited < 0 { // Otherwise they wait for this editor's next slot: no other has them.
 		e.offered, e.offeredTotal = nil, 0

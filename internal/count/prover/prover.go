@@ -28,6 +28,10 @@ const (
 	slotBytes = 4 * jury.FullProposalBytes
 	// stalledShare cuts a turn further while no editions come, since then every member has everything to prove.
 	stalledShare = 8
+	// firstTurns has only one member in so many prove an item at its first chance. A listing takes
+	// several turns to come back, and everyone whose turn fell meanwhile would check the same reports.
+	// A small network can afford that, and has few turns to spare.
+	firstTurns = 3
 	// behindAt is how many overdue items show that the jury is behind.
 	behindAt = 3
 	// overdueAfter is two rounds of turns, in which every member has proved an item.
@@ -104,8 +108,8 @@ func (p *Prover) Tick(j *jury.Jury) {
 	p.turnAt = p.Now.Wall
 	editors := j.Layout.Size(j.Desk())
 	for slot := max(from+1, to-editors+1); slot <= to && len(p.watched) > 0 && p.Ready(); slot++ {
-		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 && !p.Spares(jury.SlotLength, p.Strain+p.Queueing()) {
-			p.turn(j, p.Sampled() || j.Sweeps(slot+leadSlots))
+		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 && !p.Spares(jury.SlotLength) {
+			p.turn(j)
 		}
 	}
 }
@@ -120,8 +124,7 @@ type candidate struct {
 }
 
 // candidates returns what may be worth proving, without checking any evidence.
-// Unless the turn is a sweep, that is only what has been passed over before.
-func (p *Prover) candidates(sweep bool) (all []candidate) {
+func (p *Prover) candidates() (all []candidate) {
 	overdue := 0
 	for item, w := range p.watched {
 		c := candidate{item: item, holders: p.Tally.Claimed(item)}
@@ -137,7 +140,7 @@ func (p *Prover) candidates(sweep bool) (all []candidate) {
 		case p.counted(item):
 			delete(p.watched, item)
 		case c.news != proof.Urgent && !settled:
-		case !sweep && !w.passed:
+		case !p.Sampled() && !p.Layout.Meshed() && !w.passed && p.Draw('p', uint64(p.Self), string(item))%firstTurns != 0:
 			w.passed, w.ripe = true, p.Now.Mono
 		default:
 			c.weight = p.load.Weight(item, c.holders, p.Threshold, c.news == proof.Urgent)
@@ -187,13 +190,13 @@ func (p *Prover) loud(c candidate) bool {
 	return p.load.Loud(c.item, c.holders, 4*proof.LoudAt(p.Genesis.Epoch)/p.Layout.Committees()+8)
 }
 
-func (p *Prover) turn(j *jury.Jury, sweep bool) {
+func (p *Prover) turn(j *jury.Jury) {
 	var urgent, first, again []byte
 	referred, loud, budget := 0, 0, p.Ration(allowance(j))
 	if p.Stalled() {
 		budget /= stalledShare
 	}
-	for _, c := range p.candidates(sweep) {
+	for _, c := range p.candidates() {
 		if referred+len(urgent)+len(first)+againLanes*len(again) >= budget {
 			break
 		}

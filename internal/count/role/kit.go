@@ -97,8 +97,8 @@ func (k *Kit) Crowded() bool { return k.Crowding > mostCrowding/4 }
 
 // Spares says whether to pass up a turn that others also have. The slower the
 // network, the more of them would do the same work before the first result is back.
-func (k *Kit) Spares(turn, slowness time.Duration) bool {
-	return slowness > 0 && k.Random.Int64N(int64(turn+slowness)) >= int64(turn)
+func (k *Kit) Spares(turn time.Duration) bool {
+	return k.Strain > 0 && k.Random.Int64N(int64(turn+k.Strain)) >= int64(turn)
 }
 
 // Queueing is about what waiting for cores adds to a round trip, below the level at which that is strain.
