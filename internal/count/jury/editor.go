@@ -77,6 +77,7 @@ type pending struct {
 	growth bool
 	since  time.Duration
 	weight int
+	began  int64
 }
 
 type flight struct {

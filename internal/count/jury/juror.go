@@ -22,7 +22,7 @@ const (
 	// MaxProposalBytes has room for the largest proof.
 	MaxProposalBytes = 1 << 20
 	// FullProposalBytes bounds a proposal of more than one proof.
-	FullProposalBytes = 256 << 10
+	FullProposalBytes = 512 << 10
 	// wasteBytes of a proposal, or half of it, may be proofs that add nothing: editors do race each other.
 	wasteBytes = 24 << 10
 	// MaxEntries bounds an edition, and so how fast anyone can make the list grow.

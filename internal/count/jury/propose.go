@@ -18,13 +18,15 @@ func (e *Editor) weigh(p *pending) int {
 	return e.load.Weight(p.Item, p.Holders(), e.Threshold, p.urgent && !p.growth)
 }
 
-// rank orders proofs: the lightest first, then the highest counts.
+// rank orders proofs: the lightest first, then those whose promise falls due first, then the highest counts.
 func (e *Editor) rank(proofs []*pending) []*pending {
 	for _, p := range proofs {
-		p.weight = e.weigh(p)
+		if p.weight = e.weigh(p); !e.Sampled() {
+			p.began = p.Began()
+		}
 	}
 	slices.SortStableFunc(proofs, func(a, b *pending) int {
-		return cmp.Or(a.weight-b.weight, b.entry.Count-a.entry.Count, cmp.Compare(a.Item, b.Item), cmp.Compare(a.CountedIn, b.CountedIn))
+		return cmp.Or(a.weight-b.weight, cmp.Compare(a.began, b.began), b.entry.Count-a.entry.Count, cmp.Compare(a.Item, b.Item), cmp.Compare(a.CountedIn, b.CountedIn))
 	})
 	return proofs
 }

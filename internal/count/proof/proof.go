@@ -62,6 +62,15 @@ func (p Proof) Holders() []roster.ID {
 	return holders
 }
 
+// Began returns the date of the oldest evidence, in Unix seconds.
+func (p Proof) Began() int64 {
+	began := int64(math.MaxInt64)
+	for _, r := range p.Reports {
+		began = min(began, evidence.Date(r.Evidence).Unix())
+	}
+	return began
+}
+
 var errMalformed = errors.New("malformed proof")
 
 // Unpack reads a run of proofs. None has a holder twice.

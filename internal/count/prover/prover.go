@@ -25,7 +25,7 @@ const (
 	// turnBytes bounds what a member proves in one turn; the rest waits for the next.
 	turnBytes = 128 << 10
 	// slotBytes bounds what all committees together prove in a slot: a few times what one proposal holds.
-	slotBytes = 4 * jury.FullProposalBytes
+	slotBytes = 2 * jury.FullProposalBytes
 	// stalledShare cuts a turn further while no editions come, since then every member has everything to prove.
 	stalledShare = 8
 	// firstTurns has only one member in so many prove an item at its first chance. A listing takes
@@ -59,8 +59,9 @@ type Prover struct {
 
 type watch struct {
 	since, grew time.Duration
-	ripe        time.Duration // when it was first worth proving, or 0
-	passed      bool          // this member has let one turn go by
+	ripe        time.Duration // since when it has been worth proving, and its listed count has stood still; or 0
+	listed      int
+	passed      bool // this member has let one turn go by
 	sent        bool
 }
 
@@ -131,6 +132,9 @@ func (p *Prover) candidates() (all []candidate) {
 		if best, ok := proof.Reckon(p.View, item, c.holders, func(int) bool { return true }); ok {
 			c.news = best.News(p.View)
 		}
+		if entry, _ := p.List.Lookup(item); entry.Count != w.listed {
+			w.listed, w.ripe = entry.Count, 0
+		}
 		// A count that is still climbing would only have to be proved again.
 		settled := p.Now.Mono-w.grew > p.lull() || p.Now.Mono-w.since > p.Genesis.Epoch/3
 		switch c.climbing = !settled; {
@@ -141,7 +145,7 @@ func (p *Prover) candidates() (all []candidate) {
 			delete(p.watched, item)
 		case c.news != proof.Urgent && !settled:
 		case !p.Sampled() && !p.Layout.Meshed() && !w.passed && p.Draw('p', uint64(p.Self), string(item))%firstTurns != 0:
-			w.passed, w.ripe = true, p.Now.Mono
+			w.passed, w.ripe = true, cmp.Or(w.ripe, p.Now.Mono)
 		default:
 			c.weight = p.load.Weight(item, c.holders, p.Threshold, c.news == proof.Urgent)
 			all = append(all, c)
@@ -151,10 +155,11 @@ func (p *Prover) candidates() (all []candidate) {
 		}
 	}
 	if overdue >= behindAt {
+		p.Counters["turns_behind"]++
 		p.BehindUntil = p.Now.Mono + time.Duration(p.Layout.Lanes()+1)*jury.SlotLength // The next turn will tell.
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
-		return cmp.Or(a.weight-b.weight, cmp.Compare(a.item, b.item))
+		return cmp.Or(a.weight-b.weight, cmp.Compare(p.watched[a.item].since, p.watched[b.item].since), cmp.Compare(a.item, b.item))
 	})
 	return all
 }
