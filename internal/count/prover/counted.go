@@ -22,8 +22,7 @@ func (p *Prover) counted(item evidence.Item) bool {
 		return false
 	}
 	sample := p.Tally.Holders(item)
-	expected := float64(listed.Count) * p.BaseCutoff.Share()
-	if len(sample) == 0 || float64(len(sample)) > 1.25*expected+math.Sqrt(expected) {
+	if len(sample) == 0 || p.outgrows(len(sample), listed.Count) {
 		return false
 	}
 	newest := slices.MaxFunc(sample, func(a, b evidence.Report) int {
@@ -37,6 +36,12 @@ func (p *Prover) counted(item evidence.Item) bool {
 	return false
 }
 
+// outgrows says whether a base sample is too large for an item with a count.
+func (p *Prover) outgrows(sample, count int) bool {
+	expected := float64(count) * p.BaseCutoff.Share()
+	return float64(sample) > 1.25*expected+math.Sqrt(expected)
+}
+
 // covers says whether an epoch's count took in evidence as new as this: by an estimate, or because every holder was asked.
 func covers(v *role.View, item evidence.Item, newest []byte) bool {
 	if _, called := v.Called(item); !called {
@@ -46,19 +51,27 @@ func covers(v *role.View, item evidence.Item, newest []byte) bool {
 	return v.Blind(newest) || v.Asked(item) >= 1 && evidence.Date(newest).Before(quiet)
 }
 
+// callAhead is how many bundles' time before the end of its sample an item is called again, if its count
+// is plainly too low. Mail from an epoch's last seconds is estimated only in the last epoch before its deadline.
+const callAhead = 4
+
 // early says whether a proof would only have to be made again, at the cost of an entry to every peer.
 func (p *Prover) early(item evidence.Item, w *watch, holders int, settled bool) bool {
 	_, called := p.Called(item)
 	listed, ok := p.List.LookupSince(item, p.Epoch-min(p.Epoch, 2))
+	// A listed item's sample comes in over the part of the epoch that holders spread it over.
+	left := p.Start().Add(p.Genesis.Epoch/holder.BacklogShare + p.BundleEvery()).Sub(p.Now.Wall)
+	ahead := left > 0 && left <= callAhead*p.BundleEvery()
 	switch {
 	case !ok || listed.CountedIn >= p.Epoch:
 		// Half a bundle's time gives a call most of a burst to guess from.
 		return !called && holders < p.Threshold && p.Now.Mono-w.since < p.BundleEvery()/2
 	case called:
-		return !settled
+		return !settled || ahead
+	case ahead:
+		return p.Now.Mono-w.since < p.BundleEvery() || !p.outgrows(holders, listed.Count)
 	}
-	// It stays listed, and its sample comes in over the part of the epoch that holders spread it over.
-	return p.Now.Wall.Before(p.Start().Add(p.Genesis.Epoch/holder.BacklogShare + p.BundleEvery()))
+	return left > 0
 }
 
 // cutShort says whether a proof's count is only that of the holders who were asked. The next epoch will estimate it.
