@@ -39,3 +39,4 @@ wrong. In the order in which they came up:
 | [proofs](proofs.md) | panels, and why not succinct proofs |
 | [sampling](sampling.md) | one rate or two |
 | [long-lanes](long-lanes.md) | routes of three hops |
+| [wide-networks](wide-networks.md) | where the bytes and seconds went |

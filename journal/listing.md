@@ -9,9 +9,9 @@ The chances are arithmetic ([odds.py](../docs/results/odds.py)), with exactly a 
 
 | | majority alone | larger committees | every peer checks proofs | jury |
 |---|---|---|---|---|
-| size, at 1,000 and 400,000 peers | 21; 40 | 160; 320 | 21; 40 | 168; 320, with 76 panels |
+| size, at 1,000 and 400,000 peers | 21; 40 | 160; 320 | 21; 40 | 168; 320, with 86 panels |
 | false listing, 1,000 peers | 2.5 of 47 committees can, always | 3.4e-6 a roster | never | 2.7e-7 an epoch, 0.028 a year |
-| false listing, 400,000 | 95 of 10,000 can, always | 3.5e-7 a roster | never | 2.1e-8 an epoch, 0.0022 a year |
+| false listing, 400,000 | 95 of 10,000 can, always | 3.5e-7 a roster | never | 2.4e-8 an epoch, 0.0025 a year |
 | an item is held up for an epoch, 1,000 | 0.10 | 1.1e-4 | 4.7e-10 | 6.8e-5 |
 | the same, 400,000 | 0.058 | 7.6e-7 | 3.7e-18 | 1.5e-6 |
 | copies of each report | 21; 40 | 160; 320 | 21; 40 | 21; 40 |

@@ -38,7 +38,7 @@ different moments, so most are dropped. A liar can bundle a report first and kee
 - **Quotas.** Liars have 170,000 true reports for each committee, enough to use up its members' quotas. Members
   now check tickets, which leaves them 2.4% of those. Claims cost nothing to make, so with that scheme they still can.
 
-## What is left
+## Since then
 
-Receipts are the largest part of a report's cost: 21 signatures, 1.5 kB, over four links. One aggregate signature
-would be a sixth of that, or called reports could go without. We have built neither.
+Receipts were the largest part of a report's cost: 21 signatures, 1.5 kB, over four links. Called reports
+[now go without](wide-networks.md), once, on 21 lanes.

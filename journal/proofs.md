@@ -43,6 +43,7 @@ We took the last. It needs no new cryptography, a panel is the jury's own code, 
 `tallyfold verify` do not change. It costs a second ballot on the way to each call and each listing.
 There is a panel for every 16 holders of T, so a panel's work does not grow with the network. The
 jury's does, by a certificate for each panel every 2 s, up to the limit of 256 panels. At 1,000 peers there are none.
+(We [later](wide-networks.md) made it one for every 14, and at least 12: so 86 where this file has 76.)
 
 A finding could have travelled inside the jury's proposals. Then an editor would get it from its lane,
 from its mates and in the proposal. Jurors fetch it once instead, and proposals name it.

@@ -25,7 +25,7 @@ holder sends a report, which costs the network about 30 kB if no hop drops it ([
 
 - **The ramp.** Called holders report in the order of their tickets. At 3 s for each doubling a just popular
   item waited 16 s for its last holders, over half of the 30 s allowed. A ramp protects a committee only if it
-  is slower than the way round through the jury, which we measured at about 10 s, so no ramp can do both. It is now 2.7 s for those
+  is slower than the way round through the jury, which we measured at about 10 s, so no ramp can do both. It is now 1.3 s for those
   who hold the item, and 8 s for those who get it later. The protection moved to the committee: a member
   that has four times enough reports keeps only ever lower tickets, and turns away any that nobody asked for.
 - **The guess.** A call says which cutoff its sample suggests. The sample may have been picked, so the guess
@@ -53,3 +53,4 @@ In the slow cases of the last row the call took 20 s, where it mostly takes 10; 
 
 That is still well over the 50 kB/s of the target. Two entries an item and the certificates come to 31 kB/s
 before any report is sent, and a large item takes four entries and two rounds of reports.
+[wide-networks.md](wide-networks.md) has what we did next.

@@ -5,7 +5,7 @@ from math import ceil, exp, lgamma
 EPOCHS_A_YEAR = 365 * 288
 # Peers, committee, jury, keepers, panels, hops and links, as genesis.Defaults and the overlay give them.
 # A jury is whole committees, so it is a little larger than its 160 keepers at 1,000.
-NETWORKS = ((1000, 21, 168, 160, 0, 1, 66), (400_000, 40, 320, 320, 76, 3, 102))
+NETWORKS = ((1000, 21, 168, 160, 0, 1, 66), (400_000, 40, 320, 320, 86, 3, 102))
 VOTES_LOST = 0.02  # on six lanes of one hop, with 37% of peers absent
 CHECKED = 24  # reports of a long proof that each juror checks
 
