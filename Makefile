@@ -61,7 +61,7 @@ scale-whole   := --slice 6
 scale-courts  := --slice 16 --epochs 2 --epoch 60s --items 10000
 scale-margins := --slice 16 --epochs 2 --epoch 75s --items 12500
 
-scale: build ## Simulate up to 400,000 peers, and redraw docs/scale/: about two hours on 8 cores, in 24 GiB
+scale: build ## Simulate up to 400,000 peers, and redraw docs/scale/: about 90 minutes on 8 cores, in 24 GiB
 	$(foreach run,$(SCALE),$(call simulate,$(run),$(subst -, ,$(run))) || broken=1;) \
 	bin/tallylab sim plot docs/scale docs/scale/*.json && test -z "$$broken"
 

@@ -27,7 +27,7 @@ The base sample keeps its receipts. A listing needs nine reports in ten, which 2
 about one in 100,000. With 38% lying or down it is one in 100 (both arithmetic). So the next epoch's try takes every lane.
 Counts are now raised by an eighth, not a quarter: with the coarser step we saw one 23% low at 10,000 peers, and with the finer 12%.
 
-**Editors raced.** Most entries were in two editions, and a panel made 1.5 findings a second where we meant 0.5. An editor
+**Editors raced.** Many entries were in two editions, and a panel made 1.5 findings a second where we meant 0.5. An editor
 noted a proposal only when it voted, a slot or more after it came. And a ballot on findings takes a second, so
 the rule against 1.5 s of quiet fired while one was open. Editors now note a proposal when it comes, and follow
 one closely only if news has waited twice as long. A juror went from 1,420 to 620 kB/s, and editions from 1.4 to 0.65 a second.
@@ -42,9 +42,12 @@ A lost one cost 6 s, and then every editor proposed it again. Now it takes all.
 the busiest from 1,330 to 1,050 kB/s, and 86 panels in place of 76 to under 1,000. That makes a captured panel 13% likelier.
 
 **Two panels were too few at 10,000.** We had sized them by T, but a large item's proof has 512 reports however low T is.
-At full load they missed 1,315 of 9,140 items; that run had never been made. There are now 12, if the network has room.
+At full load they missed 1,315 of 9,140 items, with starved provers too; that run had never been made. There are now 12, if the network has room.
 
-RECOUNT
+**A count came late.** Once every run went on to its last deadline, `courts` failed: two of 207 counts came 0.4 and 5 s late, with
+epochs of 60 s. A large item is estimated only in a later epoch. There we waited a third of the epoch for its sample, then called it, and
+a guess that was too low or a restart added 20 s more. Members now call 16 s sooner if the sample is already too large for the
+listed count. The same command then passed, but its second epoch has other items, and we did not measure the slack that is left.
 
 | an ordinary peer, kB/s in the third epoch | 10,000 | 400,000 |
 |---|---|---|
