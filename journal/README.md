@@ -30,6 +30,8 @@ wrong. In the order in which they came up:
 | [tips](tips.md) | a quick way to the first listing |
 | [overload](overload.md) | why the network stayed down after a peak |
 | [checking-less](checking-less.md) | the jury's CPU |
+| [sending-once](sending-once.md) | an item keeps its committee, and an epoch inherits reports |
+| [crowding](crowding.md) | fitting 1,000 nodes on one machine, sweeps, and pushing back |
 | [around-the-protocol](around-the-protocol.md) | huge pages, a jam at the disk, lookups, and large histories |
 | [memory](memory.md) | five-minute epochs |
 | [many-machines](many-machines.md) | three sites, cuts and power loss |

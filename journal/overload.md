@@ -59,7 +59,7 @@ spent its share reading proofs. An editor of a jury that is behind now turns pro
 - **Too much patience.** With all this a regression seed failed: a report, buried on one lane and then
   lost twice in a partition, ran out of tries. Later tries now go on ever more lanes.
 
-## Where it stands
+## Where that left it
 
 An overloaded network no longer multiplies its own traffic without end, and nodes do answer 429.
 It is not cured. On a machine that stays full the jury gets less than its share, counts come late, and
@@ -75,6 +75,4 @@ Under `siege` at 1,000 nodes on one 32-core machine, with 20 s epochs, one run e
 
 The seeds differ, and in the first run the lab was behind too.
 
-What we would try next is to send each report once, not once in each epoch that it is held: that is
-half of the bundles, receipts and syncs. It means keeping an item at one committee for longer than an
-epoch, which gives up the fresh draw, and changes what a receipt says.
+What came next is in [sending-once](sending-once.md) and [crowding](crowding.md).
