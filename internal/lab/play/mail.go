@@ -47,8 +47,6 @@ type mailbox struct {
 	open     int  // posts without an answer yet
 	tended   bool // a task is emptying it
 	nextPost history.Time
-	// refusing is set after a post of which nothing was accepted. The next has one letter, as stamping a whole backlog is dear.
-	refusing bool
 }
 
 // local returns those of the peers that run here.
@@ -108,12 +106,9 @@ func (box *mailbox) take(now history.Time) (batch []letter, wait time.Duration) 
 		return nil, postEvery
 	}
 	n := min(len(box.waiting), maxPostItems)
-	if box.refusing {
-		n, box.nextPost = 1, now+retryAfter
-	}
 	batch, box.waiting = box.waiting[:n:n], box.waiting[n:]
 	box.open++
-	if len(box.waiting) == 0 && !box.refusing { // A backlog goes out without a pause.
+	if len(box.waiting) == 0 { // A backlog goes out without a pause.
 		box.nextPost = now + postEvery
 	}
 	return batch, 0
@@ -134,7 +129,7 @@ func (p *player) post(box *mailbox, batch []letter) {
 	}
 	box.mu.Lock()
 	box.open--
-	if box.refusing = len(refused) == len(batch); box.refusing {
+	if len(refused) == len(batch) {
 		box.nextPost = p.net.Now() + retryAfter
 	}
 	box.mu.Unlock()
