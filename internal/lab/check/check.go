@@ -29,6 +29,7 @@ func Run(h *history.History) *Result {
 	r.checkEntries(res)
 	r.checkLookups(res)
 	r.checkReceipts(res)
+	r.checkDisowned(res)
 	r.checkAudits(res)
 	r.checkTallies(res)
 	r.checkEpochs(res)

@@ -17,6 +17,7 @@ type Flag struct {
 
 // outcome is what became of one item.
 type outcome struct {
+	shed          bool // only push-back kept it from being popular
 	popular       bool
 	flag          Flag
 	judged        bool
@@ -27,7 +28,7 @@ type outcome struct {
 func (r *run) checkPopular(res *Result) {
 	var items []history.ItemID
 	for item := range history.ItemID(len(r.Items)) {
-		if len(r.deliveries.of(item)) >= r.needed {
+		if len(r.deliveries.of(item)) >= r.needed || r.pushedBack(item) {
 			items = append(items, item)
 		}
 	}
@@ -39,6 +40,9 @@ func (r *run) checkPopular(res *Result) {
 			res.judge(Count, o.count)
 		}
 		switch {
+		case o.shed:
+			res.Summary.Shed++
+			res.Flags = append(res.Flags, o.flag)
 		case o.judged || o.flag.Apart:
 			res.Flags = append(res.Flags, o.flag)
 		case o.popular:
@@ -51,7 +55,7 @@ func (r *run) follow(item history.ItemID) outcome {
 	w := r.newWindow(r.acceptances(item))
 	crowded := w.crowded(r.needed)
 	if len(crowded) == 0 || crowded[0] >= r.watched {
-		return outcome{}
+		return r.followShed(item)
 	}
 	o := outcome{popular: true}
 	duties := r.duties(w, crowded)

@@ -114,6 +114,9 @@ type Summary struct {
 	// Lapsed is how many items became popular but were never due: their holders
 	// went out of reach, or the watch ended first.
 	Lapsed int `json:"lapsed"`
+	// Shed is how many items the trace made popular and the network did not, since
+	// peers pushed back. Their times are in FlagS all the same.
+	Shed int `json:"shed"`
 	// Apart is the popular items that overlap an unchecked period.
 	Apart struct {
 		Items  int         `json:"items"`

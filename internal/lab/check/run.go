@@ -41,6 +41,7 @@ type run struct {
 	feed       *feed
 	unlisted   []*audience // one for each Nodes of the feed's turns
 	attacking  []Time      // when each peer was first told to attack
+	refused    []Time      // when each last pushed back
 	neighbours [][]int     // as each peer last named them
 }
 
@@ -70,7 +71,7 @@ func newRun(h *history.History) *run {
 	})
 	r.feed = newFeed(r)
 	r.unlisted = r.audiencesBetween()
-	r.attacking, r.neighbours = firstAttacks(h), namedNeighbours(h)
+	r.attacking, r.refused, r.neighbours = firstAttacks(h), lastRefusals(h), namedNeighbours(h)
 	return r
 }
 

@@ -18,11 +18,12 @@ func (r *run) checkReceipts(res *Result) {
 	var reports []history.Report
 	type request struct {
 		history.Answer
-		item history.ItemID
+		item  history.ItemID
+		about uint64
 	}
 	seen := map[request]bool{}
 	add := func(rep history.Report) {
-		if id := (request{rep.Answer, rep.Item}); r.saved(rep) && !seen[id] {
+		if id := (request{rep.Answer, rep.Item, rep.About}); r.saved(rep) && !seen[id] {
 			seen[id] = true
 			reports = append(reports, rep)
 		}
@@ -57,10 +58,25 @@ func (r *run) verifyReport(rep history.Report) error {
 			signers = append(signers, rc.Member)
 		}
 		if 2*len(signers) > len(b.Committee) {
-			return nil
+			return r.verifyAge(rep)
 		}
 	}
 	return fmt.Errorf("only %v of its committee %v gave valid receipts", signers, b.Committee)
+}
+
+// verifyAge checks that receipts are for the epoch that was asked about. On a settled
+// network the one before will do, for a delivery that is held in both.
+func (r *run) verifyAge(rep history.Report) error {
+	signed, about := rep.Body.ReportEpoch, rep.About
+	switch {
+	case about == 0 || signed == about:
+		return nil
+	case signed+1 != about || !r.Header.Settled:
+		return fmt.Errorf("the question was about epoch %d", about)
+	case !slices.Contains(r.mayHold(rep.Item, Span{r.covered(about).From, r.endOf(signed)}), rep.Peer):
+		return fmt.Errorf("its evidence had expired by epoch %d, which the question was about", about)
+	}
+	return nil
 }
 
 // sorted returns peers in order, each once.

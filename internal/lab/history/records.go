@@ -19,7 +19,8 @@ type Header struct {
 	Epoch         time.Duration
 	Hold, Retain  int
 	CommitteeSize int
-	Links         int // genesis: the least number of neighbours, if there are that many peers
+	Links         int  // genesis: the least number of neighbours, if there are that many peers
+	Settled       bool // a report is sent once, and the next epoch inherits it
 
 	Zero time.Time // the wall time of t=0
 
@@ -152,8 +153,9 @@ type Usage struct {
 // Report is an answer of /v1/reports/{fingerprint}, from the report's sender.
 type Report struct {
 	Answer
-	Item ItemID
-	Body ReportBody
+	Item  ItemID
+	Body  ReportBody
+	About uint64 // the epoch that was asked about; 0 if that was not recorded
 }
 
 // ReportBody decodes from the answer's JSON. Strings other than State are hex.

@@ -58,8 +58,8 @@ type holding struct {
 func (p *player) report(h holding) history.Report {
 	sent := p.net.Now()
 	got, err := p.net.Node(h.peer).Report(h.Item, h.epoch)
-	r := history.Report{Answer: p.answer(h.peer, sent, got.Standing, err), Item: h.id}
-	if err != nil {
+	r := history.Report{Answer: p.answer(h.peer, sent, got.Standing, err), Item: h.id, About: h.epoch}
+	if err != nil && r.Code != http.StatusNotFound {
 		p.rec.Answer(r.Answer)
 		return r
 	}

@@ -55,7 +55,7 @@ func Describe(t trace.Header, g *genesis.Genesis, r *roster.Roster, zero time.Ti
 	h := history.Header{
 		Name: t.Name, Nodes: t.Nodes, Liars: t.Liars, Epochs: t.Epochs, Popular: t.Popular, Rare: t.Rare,
 		Network: g.ID(), Start: g.Start, Epoch: g.Epoch, Hold: g.Hold, Retain: g.Retain,
-		CommitteeSize: g.CommitteeSize, Links: g.Links, Zero: zero,
+		CommitteeSize: g.CommitteeSize, Links: g.Links, Settled: g.Settled(t.Nodes), Zero: zero,
 	}
 	for _, id := range r.IDs() {
 		key, _ := r.Key(id)

@@ -46,6 +46,8 @@ type Options struct {
 	// Pursue, if set, picks followed reports that were saved. Each is sought in
 	// its tally once its holding has ended, and recorded as an audit with no crash.
 	Pursue func(history.Report) bool
+	// Revisit has each pursued report sought again, in every epoch that can be asked about, for as long as it can.
+	Revisit bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 }

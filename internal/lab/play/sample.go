@@ -112,10 +112,35 @@ func (p *player) follow(h holding) {
 			p.remember(&p.subjects.saved, h)
 			if p.Pursue != nil && p.Pursue(answer) && p.sleepUntil(end) {
 				p.search(saved{h, answer}, p.honest)
+				p.revisit(h)
 			}
 			return
 		case client.Unsampled:
 			return
 		}
+	}
+}
+
+// revisit asks, once in every epoch to come, about each kept epoch of a holding and about the first after it.
+func (p *player) revisit(first holding) {
+	expired := first.epoch + uint64(p.head.Hold)
+	for now := expired; p.Revisit && now <= expired+keptEpochs; now++ {
+		if !p.sleepUntil(p.epochStart(now)+p.head.Epoch/4) || p.audit.Load() {
+			return
+		}
+		for h := first; h.epoch <= expired; h.epoch++ {
+			if h.epoch+keptEpochs >= now {
+				p.net.Go(func() { p.seek(h) })
+			}
+		}
+	}
+}
+
+// seek audits a report in an epoch for which it is called saved, and otherwise records that epoch's tally.
+func (p *player) seek(h holding) {
+	if answer := p.report(h); answer.Body.State == client.Saved {
+		p.search(saved{h, answer}, p.honest)
+	} else {
+		p.rec.Tally(p.tally(p.anyHonest(), h.subject, h.epoch))
 	}
 }

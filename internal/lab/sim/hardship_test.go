@@ -21,9 +21,10 @@ import (
 
 // hardship is a trace that a test can add to.
 type hardship struct {
-	header trace.Header
-	lines  []trace.Line
-	pursue func(history.Report) bool
+	header  trace.Header
+	lines   []trace.Line
+	pursue  func(history.Report) bool
+	revisit bool
 }
 
 func newHardship(t *testing.T, name string, o workload.Options) *hardship {
@@ -46,7 +47,7 @@ func (hs *hardship) lies(peer int) bool { return slices.Contains(hs.header.Liars
 // run simulates the trace, which must break no promise that the checker knows.
 func (hs *hardship) run(t *testing.T) (*history.History, check.Summary) {
 	slices.SortStableFunc(hs.lines, func(a, b trace.Line) int { return cmp.Compare(a.T, b.T) })
-	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: 1, Pursue: hs.pursue})
+	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: 1, Pursue: hs.pursue, Revisit: hs.revisit})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -46,8 +46,9 @@ type Options struct {
 	// Mishaps adds a few faults that traces cannot spell: one-way cuts, wrong
 	// clocks, and disks that fail, fill up, are damaged or are old.
 	Mishaps bool
-	// Pursue is as in play.Options.
-	Pursue func(history.Report) bool
+	// Pursue and Revisit are as in play.Options.
+	Pursue  func(history.Report) bool
+	Revisit bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 }
@@ -131,7 +132,7 @@ func (w *world) play(o Options) error {
 		w.planMishaps(o.Header.Length())
 	}
 	return play.Run(w, w.record, play.Options{
-		Next: o.Next, Genesis: g, Roster: w.founded.Roster, Seed: o.Seed, Pursue: o.Pursue, Progress: o.Progress,
+		Next: o.Next, Genesis: g, Roster: w.founded.Roster, Seed: o.Seed, Pursue: o.Pursue, Revisit: o.Revisit, Progress: o.Progress,
 	})
 }
 
