@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -35,8 +36,9 @@ type network struct {
 	via     *http.Client
 	spares  uint16
 
-	mu    sync.Mutex
-	peers []peer // by id
+	mu      sync.Mutex
+	peers   []peer   // by id
+	changes []uint64 // the first epochs of the rosters that were enacted
 }
 
 type peer struct {
@@ -201,7 +203,16 @@ func (n *network) enact(file string, signFlags ...string) *roster.Roster {
 	r, err := disk.Load(file, roster.MaxSize, roster.Decode)
 	n.check(err)
 	n.t.Logf("version %d was submitted in epoch %d, for epoch %d", r.Version, n.epoch(), r.FromEpoch)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.changes = append(n.changes, r.FromEpoch)
 	return r
+}
+
+func (n *network) changesIn(epoch uint64) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return slices.Contains(n.changes, epoch)
 }
 
 // forge signs what `roster sign` would not, as authorities who broke the rules could.

@@ -145,13 +145,15 @@ func (tr *traffic) deliver(fingerprint []byte, to []peer) message {
 	return m
 }
 
-// follow audits each epoch in which m is held, in the middle of the next.
+// follow audits each epoch in which m is held, in the middle of the next. A report is sent anew
+// to a new roster, and the epoch after must not inherit that one if it has expired; so that is audited too.
 func (tr *traffic) follow(m message) {
 	if len(m.holders) == 0 {
 		return
 	}
 	epochs := slices.Sorted(maps.Values(m.holders))
-	for epoch := epochs[0]; epoch < epochs[len(epochs)-1]+uint64(tr.Genesis().Hold); epoch++ {
+	expired := epochs[len(epochs)-1] + uint64(tr.Genesis().Hold)
+	for epoch := epochs[0]; epoch < expired || epoch == expired && tr.changesIn(epoch-1); epoch++ {
 		tr.waitUntil(epoch+1, 0.5+0.4*rand.Float64())
 		tr.audit(m, epoch)
 	}
@@ -203,7 +205,7 @@ func (tr *traffic) audit(m message, epoch uint64) {
 }
 
 // awaitSaved checks that a report is saved while its holder still sends it, by a
-// majority of a committee of that epoch's own roster.
+// majority of a committee of that epoch's own roster, in that epoch or the one that it inherits from.
 func (tr *traffic) awaitSaved(p peer, fingerprint string, epoch uint64) {
 	deadline := tr.at(epoch+uint64(tr.Genesis().Hold), 0.5)
 	report, err := p.api.Report(tr.ctx, fingerprint, "", epoch)
@@ -216,8 +218,10 @@ func (tr *traffic) awaitSaved(p peer, fingerprint string, epoch uint64) {
 		signers[r.Member] = true
 		return !slices.Contains(report.Committee, r.Member) || !tr.peer(int(r.Member)).member(epoch)
 	})
-	saved := report.State == client.Saved && 2*len(signers) > len(report.Committee) && !stranger
-	tr.expect("saved", p, saved, "%.8s of epoch %d is %q with %d receipts (%v)", fingerprint, epoch, report.State, len(report.Receipts), err)
+	timely := report.ReportEpoch == epoch || report.ReportEpoch == epoch-1 && !tr.changesIn(epoch)
+	saved := report.State == client.Saved && 2*len(signers) > len(report.Committee) && !stranger && timely
+	tr.expect("saved", p, saved, "%.8s of epoch %d is %q with %d receipts of epoch %d (%v)",
+		fingerprint, epoch, report.State, len(report.Receipts), report.ReportEpoch, err)
 }
 
 func within(some, all []uint32) bool {
