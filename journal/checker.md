@@ -149,3 +149,42 @@ slowest listing took 10.8 s of the 20 allowed. The failed run's history was not 
 
 Each package sizes itself to the whole machine, and the simulators take every core. So `make test` now runs them first, and the
 tests that live by the wall clock afterwards.
+
+## The changes since `ebeea3c`, by a reader who wrote none of it
+
+| change | finding |
+|---|---|
+| After a wholly refused post, the lab posted one letter (`d353fb4`) | **Looser, and undone.** An overloaded node was spared the backlog that a mail queue sends again, and a gate that had just opened met one letter in place of 500. It came in the same commit as the gate that it tests. Overloaded runs made with it flatter the nodes' CPU. We did not play the 1,000 peers again; the burst below fails either way |
+| The audit wants the sender in the tally of the epoch asked about (`ac96584`) | Right for inherited reports, but **looser**: the old rule had also tied the receipts to that epoch, and now any older ones passed. Each report now records the epoch asked about, and its receipts are held to it |
+| The gate refuses mail (`d353fb4`) | **It flattered `flag_s`** with no change to the checker: an item that too few accepted within an epoch dropped out of every figure. Such items are now `shed`, and are timed from their offers. They are no violation, since promise 1 runs from acceptance |
+| The large simulator's judge (`9bd2753`) | Stricter: no item is open, or too near the end. This settles the finding above. The two watched epochs have no mail, so the last items finish in a quiet network, as in `tallylab run` |
+| Its hot items' entries are left out of the list's bytes; a row leaves out lying neighbours' fakes | Fair: the entries had been scaled up as if they stood for others, and the row with the fakes is still there. A holder that hears only its neighbours, and the crashes that weigh roles, make the story harder |
+| Liars share a ledger of true signatures (`b1ba3bd`), and parse a list of liars once (`007caf7`) | As strict: the same answers and orders, and no honest node uses either. Not neutral: on a full machine the honest get more of the cores, so **some of the gain in times since is the lab's** |
+| The lab's fewer threads, ballast and compressed histories | As strict, and the same caution. Times run from the trace's offers, so the lab's queueing counts against the nodes |
+| `hostile` gained `repeat`, `sampled` picked recipients, and twins a second process | Additions; nothing was taken out. A real twin now naps for 1.5 s in one tick of 40, which slows its other attacks; twins are a twelfth of the liars. Traces from before and after are not the same |
+| `FullProposalBytes` doubled (`fcf1bd6`) | As strict: the liars' bulky proposals follow it, so they are still the largest that a juror takes |
+| The checker starts an item's replay at a snapshot, and stops early (`9dafc9e`) | The same verdicts: it stops only at or after the last duty's start, with a count that meets the largest |
+| A 404 is a denial, and a search cut short is made again (`61c87b1`); peak memory (`795e545`) | Stricter |
+| `make test` runs the tests that live by the clock last, and planted bugs build under `nice` (`6d92a3c`) | The same tests and limits, and a failure in either half fails it. They meet less stray load, which was no part of any test |
+| Two planted bugs moved; `TestGCPercent`'s figures | They follow the code, and are as tight |
+
+### What the checker could not see
+
+- **Inheritance was hardly asked about.** An audit reaches an inherited epoch only if 20 s of its keeping are left, and nothing asked about
+  the oldest. A new test asks about both epochs of a holding and the next, in every epoch until they are dropped: 156 tallies
+  that had to have the sender, 78 of them by inheritance, and 127 empty ones.
+- **A node could accept mail and drop it.** Its 404 for the report was not kept, and so the report left `saved_share` too. That is now a violation.
+- **A node could refuse mail for ever.** A new test overloads one relay: 224 refusals, and all of its mail accepted in the end.
+- **The roster test never asked after a holding's end**, though a change of roster is where a report is sent anew in its last epoch. It does now, there.
+
+Six planted bugs show that the two tests can fail: a tally that forgets what it inherits, or only in the oldest epoch; one that counts expired
+reports; receipts shown too late; a node that stays full; one that says yes and drops the mail. The fourth at first got past the rule on receipts,
+because the checker took three questions asked at one instant for one. With the new rules, the soak's first 52 seeds had no violation.
+
+### Push-back comes too late for a burst
+
+Our first overload test was of a whole network: 8 simulated peers, no liars, 10 s epochs, `steady` at 2 messages a second, and a burst of campaigns, each
+to 5 peers. With 12,000 in 8 s, nobody pushed back and every promise held. **With 32,000 in 4 s, 14,311 items were not listed in time**, and the
+slowest waited out the watch. There were 425 refusals, yet every item had been accepted soon enough to fall due. With the lab's single letter it was 14,725.
+The likely cause is that the gate waits for proofs that are 10 s overdue, and until then only a node's own limit for the epoch holds mail back.
+Each peer got some 350 times the average relay's rate, all of it popular. **This is open**, and that test is not in the suite; the one that is overloads a single node, and shows nothing of the gate.
