@@ -176,6 +176,8 @@ tests that live by the wall clock afterwards.
 - **A node could accept mail and drop it.** Its 404 for the report was not kept, and so the report left `saved_share` too. That is now a violation.
 - **A node could refuse mail for ever.** A new test overloads one relay: 224 refusals, and all of its mail accepted in the end.
 - **The roster test never asked after a holding's end**, though a change of roster is where a report is sent anew in its last epoch. It does now, there.
+  We ran it twice, and both runs failed while a benchmark of ours had taken the whole machine. In the second, all 27 complaints were of 429s after
+  the benchmark began, and the new checks had none. No planted bug has tried those checks.
 
 Six planted bugs show that the two tests can fail: a tally that forgets what it inherits, or only in the oldest epoch; one that counts expired
 reports; receipts shown too late; a node that stays full; one that says yes and drops the mail. The fourth at first got past the rule on receipts,
