@@ -45,6 +45,29 @@ What we did find is in the machinery that shares things out: flows, quotas, queu
 
 With all these fixes, `tallylab soak --from 20000 --seeds 150` broke no promise.
 
+## A second review
+
+Another of us later read what had been added for speed: inheritance, settled committees, passing bundles on, direct parcels, the gate, and
+ranking by age. Again each finding was first a failing test in `internal/lab/ambush`, and the figures are what it printed.
+
+| attack | seen | fix |
+|---|---|---|
+| One lying mate made a node refuse its relay's mail. It forged growth of listed items in fetched bundles, which convict nobody, let the member pass up its first turn, and kept them growing. They then counted as overdue at the jury, though never sent or checked. It takes epochs of a minute or so, and a network that is not fully linked: the defaults at 1,000 peers. | sightings refused, for 36 forged reports | An item that is growing again is not waiting for the jury. |
+| A `missing` reply is as long as its probe, and spends the member's own flow. Two liars' probes used it up, so that all else it sent down that lane, votes too, was dropped for the second. This is older than the rest. | 17 of the member's parcels refused, and an honest probe unanswered | Such replies get a quarter of a lane's allowance, and after that a trickle for each flow. |
+| One new report, even a forged one, had a whole bundle passed on. Liars can give each member different ones. | 10 bundles of 501 reports made the members send each other 5.0 MB | Half of a bundle must be new, and 8 reports of a fetched one are checked first. Probes look after what is not passed on. |
+| A liar that got an item first proved the least that was news, with its older stamp, and the editor took that for the item. | a count of 4 proposed, with a proof of 30 at hand | All proofs of an item rank by the oldest date among them. |
+| Liars on the lanes answered direct probes in the members' names. That used up the one resend, and drew it down their lane. | the report had not reached its committee after 26 s | The resend goes directly whenever it can. |
+
+We found no fault in inheritance, by reading it against late and missing beacons, replay, frozen and spoiled tallies, roster changes and the oldest
+epoch. Nothing keeps a message that the decoder reuses. The gate cannot stick: its limit grows geometrically past any overdraft. Receipts that
+go unchecked are still probed, and are checked before a client hears `saved`. One guess was wrong: we expected expired tips to pass for enough,
+but the test passed, since they are filtered out earlier.
+
+Left open, and in [security.md](../docs/security.md#6-what-is-not-stopped): editors' flight times, which liars can raise by releasing several certificates
+at once. Leaving out those that were overtaken would stop it, but would also leave out the slow ones that the measure is for. Repeats are still bundled
+again, too. A cap for each report would still leave liars all their reports times every lane, and would refuse a holder whose receipts were lost that often.
+What settled committees cost is [worked out there](../docs/security.md#what-keeping-an-items-committees-costs) as well.
+
 ## What is not stopped
 
 These come from reading and arithmetic. Only the first has [since been played](finishing-attacks.md#repeats).

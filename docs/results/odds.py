@@ -85,3 +85,28 @@ for n, committee, jury, keepers, panels, hops, links in NETWORKS:
     print("  committees of other sizes: captured, stalled, and captured ones in the network")
     for size in sorted({committee, 40, 80, 160, 240, 320}):
         print(f"  {size:>8}{captured(size, n):>10.1e}{stalled(size, n):>10.1e}{captured(size, n) * (n // size):>10.1e}")
+
+
+def cut_off(size, n, gone):
+    """Each lane between two committees has an absent peer at one end or both."""
+    return sum(exactly(k, size, gone, n) * exactly(size - k, size - k, gone - k, n - size) for k in range(size + 1))
+
+
+def some(chance, draws):
+    """Takes the draws as independent, which overstates it a little."""
+    return 1 - (1 - chance) ** draws
+
+
+n, committee = NETWORKS[0][:2]
+committees = n // committee
+pairs = committees * (committees - 1) // 2
+print(f"{n:,} peers, where an item keeps its committees: one, and some in a roster version")
+for name, chance, draws in (
+    ("a committee captured", captured(committee, n), committees),
+    ("a committee stalled", stalled(committee, n), committees),
+    ("two neighbouring committees stalled", stalled(committee, n) ** 2, committees),
+    ("a committee with nobody honest", at_least(committee, committee, absent(n), n), committees),
+    ("a pair with no honest lane", cut_off(committee, n, n // 3), pairs),
+    ("  if 5% of the honest are down too", cut_off(committee, n, absent(n)), pairs),
+):
+    print(f"  {name:<44}{chance:>9.1e}{some(chance, draws):>10.1e}")

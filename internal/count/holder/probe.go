@@ -141,8 +141,8 @@ func (o *Outbox) TakeMissing(f post.Flow, w *wire.Roots) {
 			continue
 		}
 		p.asked &^= bit
-		for _, r := range p.reports {
-			o.pack(parcelKey{member.Committee, f.Lane, saved, f.Direct}, r)
+		for _, r := range p.reports { // Directly if it can be: a liar on the lane may have said this, to have them sent its way.
+			o.pack(parcelKey{member.Committee, f.Lane, saved, true}, r)
 		}
 		o.Counters["reports_resent"] += uint64(len(p.reports))
 		if p.missing++; p.missing == o.Layout.Lanes()/3+1 {

@@ -3,6 +3,7 @@ package jury
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -20,10 +21,14 @@ func (e *Editor) weigh(p *pending) int {
 
 // rank orders proofs: the lightest first, then those whose promise falls due first, then the highest counts.
 func (e *Editor) rank(proofs []*pending) []*pending {
+	began := map[subject]int64{} // One date for all of a subject's, or a liar's older evidence would put its low count first.
 	for _, p := range proofs {
-		if p.weight = e.weigh(p); !e.Sampled() {
-			p.began = p.Began()
+		if s := (subject{p.Item, p.CountedIn}); !e.Sampled() {
+			began[s] = min(cmp.Or(began[s], math.MaxInt64), p.Began())
 		}
+	}
+	for _, p := range proofs {
+		p.weight, p.began = e.weigh(p), began[subject{p.Item, p.CountedIn}]
 	}
 	slices.SortStableFunc(proofs, func(a, b *pending) int {
 		return cmp.Or(a.weight-b.weight, cmp.Compare(a.began, b.began), b.entry.Count-a.entry.Count, cmp.Compare(a.Item, b.Item), cmp.Compare(a.CountedIn, b.CountedIn))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/count/bundle"
+	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/pull"
 	"tallyfold.org/tallyfold/internal/count/role"
@@ -65,12 +66,27 @@ const (
 	passOnTo = 6
 	// passOnAfter lets the bundler's own copies arrive first.
 	passOnAfter = time.Second
+	// passOnChecks is how many reports of a fetched bundle are checked before it goes further.
+	passOnChecks = 8
 )
 
 // passing is a bundle that is yet to be offered on.
 type passing struct {
 	id    pull.ID
 	since time.Duration
+}
+
+// worthPassing says whether a bundle is mostly new, and true. Liars can give each member
+// different junk, and all would store it all; nobody is even convicted for what was fetched.
+func (m *Member) worthPassing(b *bundle.Bundle, news int, source tally.Source) bool {
+	if enough := 2*news >= len(b.Reports); !enough || source != tally.Unvouched {
+		return enough
+	}
+	var sample []evidence.Report
+	for _, i := range m.Random.Perm(len(b.Reports))[:min(passOnChecks, len(b.Reports))] {
+		sample = append(sample, b.Reports[i])
+	}
+	return m.Rules.CheckAll(sample)
 }
 
 // passOn offers mates' bundles to a few others. A liar may give each of an item's
@@ -144,6 +160,10 @@ func (m *Member) TakeProbe(f post.Flow, p *wire.Roots) {
 		_, ok := m.bundles[root]
 		return ok
 	})
+	if len(missing) > 0 {
+		const rootBytes = 8
+		missing = missing[:m.Router.Affords(f, rootBytes*len(missing))/rootBytes]
+	}
 	if len(missing) > 0 {
 		m.Router.Reply(f, &wire.Message_Missing{Missing: &wire.Roots{Epoch: m.Epoch, Roots: missing}}, post.Lazy)
 	}

@@ -211,11 +211,13 @@ func (m *Member) keep(b *bundle.Bundle, source tally.Source, from roster.ID) boo
 		return have.id == id
 	}
 	at, ok := m.Disk.Append(m.Epoch, &wire.Record_Bundle{Bundle: &wire.Bundle{Reports: b.Packed}})
-	// One that adds nothing goes no further, or liars could make each of theirs in many versions.
-	if ok && m.index(b, at, source) && from != m.Self && !backlog {
+	if !ok {
+		return false
+	}
+	if news := m.index(b, at, source); from != m.Self && !backlog && m.worthPassing(b, news, source) {
 		m.passing = append(m.passing, passing{id, m.Now.Mono})
 	}
-	return ok
+	return true
 }
 
 // Replay counts a bundle that is in the log.
@@ -225,18 +227,18 @@ func (m *Member) Replay(w *wire.Bundle, at role.Extent) {
 	}
 }
 
-// index says whether the bundle has a report that is new here.
-func (m *Member) index(b *bundle.Bundle, at role.Extent, source tally.Source) bool {
+// index returns how many of the bundle's reports are new here.
+func (m *Member) index(b *bundle.Bundle, at role.Extent, source tally.Source) int {
 	id := pull.ID(b.Root[:])
 	m.bundles[evidence.Short(b.Root)], m.order = stored{id, at}, append(m.order, id)
 	return m.count(b, at, source)
 }
 
-func (m *Member) count(b *bundle.Bundle, at role.Extent, source tally.Source) (news bool) {
+func (m *Member) count(b *bundle.Bundle, at role.Extent, source tally.Source) (news int) {
 	base, start := at.Offset()+int64(at.Len()-len(b.Packed)), 0
 	for i, r := range b.Reports {
 		if holders := m.Tally.Add(r, b.Digests[i], role.NewExtent(base+int64(start), b.Ends[i]-start), source); holders > 0 {
-			news = true
+			news++
 			m.Grew(r, holders)
 			if m.after != nil && m.Bequeaths(r.Evidence) && m.after.Tally.Names(r.Item) {
 				m.after.Grew(r, m.after.Tally.Claims(r.Item))

@@ -29,6 +29,8 @@ const (
 	linkBytesPerSecond = 1152 << 10
 	// trickleBytesPerSecond is what each flow may still put on a full link: enough for votes, shares and a first proof.
 	trickleBytesPerSecond = 2 << 10
+	// echoBytesPerSecond bounds the replies that others can draw down one lane, and leastEchoBytes is what each flow may draw after that.
+	echoBytesPerSecond, leastEchoBytes = flowBytesPerSecond / 4, 512
 	// maxToAllBytes bounds a parcel that is copied to every member. It has room for a share or a question.
 	maxToAllBytes = 512
 )
@@ -83,6 +85,8 @@ type Router struct {
 	meter     Meter[Flow]
 	carried   Meter[roster.ID]
 	trickled  Meter[Flow]
+	echoed    Meter[int] // by lane
+	echoedTo  Meter[Flow]
 	delivered []Delivery
 }
 
@@ -96,6 +100,7 @@ func NewRouter(o Links, l *overlay.Layout, self roster.ID) *Router {
 		Layout: l, Self: self, Home: home, Mates: slices.Delete(l.Members(home.Committee), home.Seat, home.Seat+1),
 		office: o, closed: map[Flow]bool{}, meter: Meter[Flow]{PerSecond: flowBytesPerSecond},
 		carried: Meter[roster.ID]{PerSecond: linkBytesPerSecond}, trickled: Meter[Flow]{PerSecond: trickleBytesPerSecond},
+		echoed: Meter[int]{PerSecond: echoBytesPerSecond}, echoedTo: Meter[Flow]{PerSecond: leastEchoBytes},
 	}
 }
 
@@ -145,6 +150,19 @@ func (r *Router) Reply(f Flow, k wire.Kind, h Haste) {
 	} else if ok {
 		r.Send(ToPeer(origin), k, h, f.Lane)
 	}
+}
+
+// Affords charges for a reply whose length a flow's origin chose, and returns how many of its bytes may go.
+// Replies spend this peer's own flow, which also has its votes and reports to carry.
+func (r *Router) Affords(f Flow, bytes int) int {
+	const mostAtOnce = echoBytesPerSecond / 8
+	if bytes = min(bytes, mostAtOnce); r.echoed.Allow(r.office.Now(), f.Lane, bytes+2*WrappingBytes) {
+		return bytes
+	}
+	if bytes = min(bytes, leastEchoBytes/2); r.echoedTo.Allow(r.office.Now(), f, bytes+2*WrappingBytes) {
+		return bytes
+	}
+	return 0
 }
 
 // Admit returns a parcel's flow, and whether it came the right way and within its allowance.

@@ -144,6 +144,7 @@ func (p *Prover) candidates() (all []candidate) {
 		case p.counted(item):
 			delete(p.watched, item)
 		case c.news != proof.Urgent && !settled:
+			w.ripe = 0 // It is not waiting for the jury, and its reports may all be forged.
 		case !p.Sampled() && !p.Layout.Meshed() && !w.passed && p.Draw('p', uint64(p.Self), string(item))%firstTurns != 0:
 			w.passed, w.ripe = true, cmp.Or(w.ripe, p.Now.Mono)
 		default:

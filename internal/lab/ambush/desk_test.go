@@ -96,3 +96,19 @@ func TestCopiesOfAProofDoNotFillTheDesk(t *testing.T) {
 	n.submit(peers-1, editor, false, n.prove(item, span(20, 30)))
 	n.await("the honest proof to be listed", 5*time.Second, func() bool { return n.count(item) > 0 })
 }
+
+// A liar that got the item first keeps its stamp to itself, and proves the least that is news.
+func TestOlderEvidenceDoesNotHoldACountDown(t *testing.T) {
+	n := start(t)
+	item := n.item(evidence.Stamp, 0)
+	least := n.prove(item, span(0, 4))
+	n.run(2 * time.Second)
+	j := jury.Draw(n.view(0))
+	editor := j.EditorOf(uint32(j.Slot(n.wall()) + 2))
+	n.submit(n.mates(editor)[0], editor, false, least)
+	n.submit(n.mates(editor)[1], editor, false, n.prove(item, span(4, peers)))
+	n.await("a listing", 10*time.Second, func() bool { return n.count(item) > 0 })
+	if count := n.count(item); count != peers-4 {
+		t.Errorf("the editor proposed a count of %d, and had a proof of %d", count, peers-4)
+	}
+}

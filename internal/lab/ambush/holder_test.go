@@ -61,3 +61,28 @@ func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
 		t.Errorf("one report was sent again %d times", resent)
 	}
 }
+
+// Liars on the lanes say `missing` in the members' names, ahead of them, and drop what is sent again.
+func TestAForgedMissingDoesNotUseUpADirectProbe(t *testing.T) {
+	n, liar, holder := swallowed(t)
+	layout := n.view(0).Layout
+	hash, named := leafOf(n.deliver(n.item(evidence.Stamp, 0), holder))
+	missing := &wire.Message_Missing{Missing: &wire.Roots{Epoch: epoch, Roots: []uint64{evidence.Short([32]byte(hash))}}}
+	n.tap = func(from, to roster.ID, k wire.Kind, _ int) bool {
+		m, ok := k.(*wire.Message_Parcel)
+		if !ok || from != holder {
+			return true
+		}
+		lane := int(m.Parcel.Lane)
+		switch inner, _ := wire.Decode(m.Parcel.Message); inner := inner.(type) {
+		case *wire.Message_Probe:
+			n.say(layout.At(1, lane), holder, n.parcel(layout.At(0, lane), lane, holder, missing))
+		case *wire.Message_Reports: // Only what a probe brings is let through, so that no retry hides its loss.
+			return inner.Reports.Saved && to != liar && to == layout.At(0, lane)
+		}
+		return true
+	}
+	n.tick()
+	n.say(liar, holder, n.parcel(liar, 0, holder, &wire.Message_Receipts{Receipts: &wire.Receipts{Epoch: epoch, Reports: named, Leaves: 1}}))
+	n.awaitTallied(n.mates(liar)[0], 1, 26*time.Second)
+}

@@ -144,3 +144,33 @@ func TestQuestionsCannotFillTheLinksOfACommittee(t *testing.T) {
 		t.Errorf("the answers put %d bytes on one link", carried)
 	}
 }
+
+// A reply is as long as its probe, and spends the flow that also carries the member's own votes and reports.
+func TestProbesCannotSpendAMembersFlow(t *testing.T) {
+	n := start(t)
+	layout := n.view(0).Layout
+	forwarder, member := layout.At(0, 0), layout.At(0, 1)
+	probe := &wire.Roots{Epoch: epoch}
+	for root := range uint64(4096) {
+		probe.Roots = append(probe.Roots, ^root)
+	}
+	for _, liar := range []roster.ID{layout.At(1, 0), layout.At(2, 0)} {
+		for range 24 {
+			n.say(forwarder, member, n.parcel(liar, 0, member, &wire.Message_Probe{Probe: probe}))
+		}
+	}
+	holder, answered := layout.At(1, 1), false
+	n.say(forwarder, member, n.parcel(holder, 0, member, &wire.Message_Probe{Probe: &wire.Roots{Epoch: epoch, Roots: []uint64{1}}}))
+	n.tap = func(_, to roster.ID, k wire.Kind, _ int) bool {
+		if m, ok := k.(*wire.Message_Parcel); ok && to == holder && roster.ID(m.Parcel.Origin) == member {
+			inner, _ := wire.Decode(m.Parcel.Message)
+			_, missing := inner.(*wire.Message_Missing)
+			answered = answered || missing
+		}
+		return true
+	}
+	n.run(5 * time.Second)
+	if refused := n.view(forwarder).Counters["parcels_refused"]; refused > 0 || !answered {
+		t.Errorf("%d of the member's parcels were refused; an honest probe was answered: %v", refused, answered)
+	}
+}

@@ -47,10 +47,14 @@ type node struct {
 }
 
 // start returns once every peer is current.
-func start(t *testing.T) *network {
+func start(t *testing.T) *network { return startWith(t, func(*genesis.Genesis) {}) }
+
+// startWith is start, with other parameters.
+func startWith(t *testing.T, change func(*genesis.Genesis)) *network {
 	t.Parallel()
 	g := genesis.Defaults(peers, 0, 0)
 	g.Start, g.Epoch, g.Schemes = time.Unix(1_800_000_000, 0), 32*time.Second, []string{"stamp", "claim"}
+	change(g)
 	founded, err := founding.New(rand.NewChaCha8([32]byte{}), g, peers, nil)
 	if err != nil {
 		t.Fatal(err)
