@@ -3,6 +3,8 @@ package holder
 import (
 	"math"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/count/quota"
 )
 
 const (
@@ -14,13 +16,15 @@ const (
 	paceSeconds = 10
 	// slack is how many times the usual rate a limit must reach to be lifted.
 	slack = 4
+	// burstSeconds is how much of the largest relay's mail may come at once.
+	burstSeconds = 3
 )
 
 // gate slows a relay down while the network is overloaded. Promise 1 is owed for all
 // that is accepted, so it is better to refuse early. Every relay is slowed in proportion
 // to its own rate, and let back up by degrees, or their queues would overload it again.
 type gate struct {
-	limit  float64 // a second; 0 for none
+	limit  float64 // a second; 0 for the largest relay's rate
 	credit float64 // a batch may overdraw it
 	shut   bool
 	pace   float64
@@ -42,10 +46,11 @@ func (g *gate) tick(now time.Duration, overloaded bool) {
 	default:
 		g.limit *= math.Pow(gateGrowth, elapsed)
 	}
-	g.credit = min(g.credit+g.limit*elapsed-taken, g.limit)
-	if g.limit == 0 {
-		g.credit = 0
+	rate, burst := g.limit, g.limit
+	if g.limit == 0 { // The jury's troubles take seconds to show, so there is always some limit.
+		rate, burst = quota.LargestPerSecond, burstSeconds*quota.LargestPerSecond
 	}
+	g.credit = min(g.credit+rate*elapsed-taken, burst)
 	g.shut = g.credit < 0
 }
 

@@ -17,7 +17,7 @@ const (
 	BacklogShare = 3
 	// minPerSecond is the least pace of those, and of retries.
 	minPerSecond = 40
-	// patientTrips stretches retries and probes far more than strain alone explains. Nearly
+	// patientTrips stretches retries far more than strain alone explains. Nearly
 	// all that is late then is only queued, and a retry costs a committee three times the original.
 	patientTrips = 40
 	// parcelBytes ends a parcel of reports.
@@ -176,11 +176,18 @@ func (o *Outbox) timeout() time.Duration {
 	return o.BundleEvery() + 2*time.Second + time.Duration(2*o.Genesis.Hops+1)*time.Duration(post.Lazy)
 }
 
+// patience is what an overload adds to a timeout. It has a bound, as a report
+// that a liar has dropped needs a second try and perhaps a third within two epochs.
+func (o *Outbox) patience() time.Duration {
+	return min(o.AwaitSyncs(0, patientTrips), o.Genesis.Epoch/5)
+}
+
 // expire queues the reports that have waited too long, and gives up the lanes that failed them.
 func (o *Outbox) expire() {
 	back := o.InTouch && !o.inTouch && !o.Strained() // What was sent while cut off is lost, and no lane is to blame.
 	o.inTouch = o.InTouch
-	for ; len(o.waiting) > 0 && (back || o.AwaitSyncs(o.waiting[0].due, patientTrips) <= o.Now.Mono); o.waiting = o.waiting[1:] {
+	patience := o.patience()
+	for ; len(o.waiting) > 0 && (back || o.waiting[0].due+patience <= o.Now.Mono); o.waiting = o.waiting[1:] {
 		t := o.waiting[0]
 		if t.done() || t.queued || t.tries != t.report.tries {
 			continue

@@ -82,7 +82,7 @@ func (o *Outbox) probeGap() time.Duration { return min(2*o.Genesis.Epoch/5, most
 
 func (o *Outbox) probe() {
 	ps, now := &o.placements, o.Now.Mono
-	if now < o.Stretch(ps.due, patientTrips) {
+	if now < ps.due+o.patience()/2 {
 		return
 	}
 	ps.due = now + o.probeGap()

@@ -112,7 +112,7 @@ func (e *Editor) propose(slot uint32) {
 	var body []byte
 	var entries []proof.Entry
 	chosen, loud := map[subject]bool{}, 0
-	for _, p := range e.rank(due) {
+	for _, p := range e.checkShared(e.rank(due)) {
 		s := subject{p.Item, p.CountedIn}
 		if len(entries) == MaxEntries {
 			break
@@ -135,6 +135,28 @@ func (e *Editor) propose(slot uint32) {
 		body, entries, chosen[s] = p.Pack(body), append(entries, p.entry), true
 	}
 	e.open(slot, body, entries)
+}
+
+// checkShared checks, in one batch, the proofs that were taken on trust and may be proposed. It returns the ranked ones that are not in doubt.
+func (e *Editor) checkShared(ranked []*pending) []*pending {
+	var doubted []*pending
+	var proofs []proof.Proof
+	for _, p := range ranked {
+		if p.sharer != nil && len(doubted) < MaxEntries {
+			doubted, proofs = append(doubted, p), append(proofs, p.Proof)
+		}
+	}
+	all := e.sound(proofs...)
+	for _, p := range doubted {
+		switch {
+		case e.convicted[*p.sharer]:
+		case all || e.sound(p.Proof):
+			p.sharer = nil
+		default:
+			e.convict(*p.sharer)
+		}
+	}
+	return slices.DeleteFunc(ranked, func(p *pending) bool { return p.sharer != nil })
 }
 
 // open starts the ballot on a proposal.
