@@ -111,30 +111,57 @@ func (e *Editor) propose(slot uint32) {
 	}
 	var body []byte
 	var entries []proof.Entry
-	chosen, loud := map[subject]bool{}, 0
-	for _, p := range e.checkShared(e.rank(due)) {
+	for _, p := range e.checkOffered(e.choose(e.checkShared(e.rank(due)))) {
+		body, entries = p.Pack(body), append(entries, p.entry)
+	}
+	e.open(slot, body, entries)
+}
+
+// choose returns as many of the ranked proofs as a proposal has room for, with each subject's others behind its first.
+func (e *Editor) choose(ranked []*pending) (chosen [][]*pending) {
+	places, size, loud := map[subject]int{}, 0, 0
+	for _, p := range ranked {
 		s := subject{p.Item, p.CountedIn}
-		if len(entries) == MaxEntries {
-			break
+		if i, ok := places[s]; ok {
+			if p.Size() <= chosen[i][0].Size() {
+				chosen[i] = append(chosen[i], p)
+			}
+			continue
 		}
-		if chosen[s] || len(entries) > 0 && len(body)+p.Size() > e.Ration(e.fullBytes()) {
+		if len(chosen) == MaxEntries || len(chosen) > 0 && size+p.Size() > e.Ration(e.fullBytes()) || !p.urgent && e.Router.Closed(p.flow) {
 			continue
 		}
 		if e.loud(p) {
-			if loud += p.Size(); loud > loudBytes && len(entries) > 0 {
+			if loud += p.Size(); loud > loudBytes && len(chosen) > 0 {
 				continue
 			}
 		}
-		if !p.urgent {
-			if e.Router.Closed(p.flow) || !e.sound(p.Proof) {
-				e.Router.Close(p.flow)
-				continue
-			}
-			e.load.Add(p.Holders()...)
-		}
-		body, entries, chosen[s] = p.Pack(body), append(entries, p.entry), true
+		places[s], chosen, size = len(chosen), append(chosen, []*pending{p}), size+p.Size()
 	}
-	e.open(slot, body, entries)
+	return chosen
+}
+
+// checkOffered returns each subject's first true proof. It tries them all in one batch first.
+func (e *Editor) checkOffered(chosen [][]*pending) (sound []*pending) {
+	var proofs []proof.Proof
+	for _, c := range chosen {
+		if !c[0].urgent {
+			proofs = append(proofs, c[0].Proof)
+		}
+	}
+	all := e.sound(proofs...)
+	for _, c := range chosen {
+		for _, p := range c {
+			if p.urgent || all || !e.Router.Closed(p.flow) && e.sound(p.Proof) {
+				if sound = append(sound, p); !p.urgent {
+					e.load.Add(p.Holders()...)
+				}
+				break
+			}
+			e.Router.Close(p.flow)
+		}
+	}
+	return sound
 }
 
 // checkShared checks, in one batch, the proofs that were taken on trust and may be proposed. It returns the ranked ones that are not in doubt.
