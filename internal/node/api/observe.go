@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -19,6 +20,9 @@ const (
 	observationsPerTurn = 64
 	// maxWaitSaved is when ?wait=saved gives up, and answers "pending".
 	maxWaitSaved = 30 * time.Second
+	// holdOverloaded is how long a batch waits for its second chance. Refused at once, a client
+	// that does not rest would send its whole backlog over and over to a node that has no time to read it.
+	holdOverloaded = 3 * time.Second
 	// Receipts come every few seconds, so asking each tick would be a waste.
 	checkSavedEvery = 250 * time.Millisecond
 )
@@ -42,6 +46,13 @@ func (s *server) observe(r *http.Request) (any, error) {
 		return nil, err
 	}
 	mark, err := s.submit(sightings)
+	if errors.Is(err, peer.ErrOverloaded) && wait != client.WaitNone {
+		select {
+		case <-time.After(holdOverloaded):
+			mark, err = s.submit(sightings)
+		case <-r.Context().Done():
+		}
+	}
 	if err == nil && wait != client.WaitNone {
 		err = s.node.AwaitDurable(r.Context(), mark)
 	}
