@@ -104,7 +104,7 @@ func Run(ctx context.Context, dir string, opts Options) error {
 // newMachine replays the log.
 func newMachine(h *home.Home, log *wal.Log, now clock.Time, opts Options) (peer.Machine, error) {
 	if opts.Signatures == nil {
-		opts.Signatures = newSignatures()
+		opts.Signatures = sig.NewEd25519()
 	}
 	cfg := peer.Config{
 		Genesis: h.Genesis, Network: sig.NewNetworkWith(h.Genesis.ID(), opts.Signatures), Beacon: beacon.BLS,

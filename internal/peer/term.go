@@ -101,8 +101,8 @@ func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
 		t.latest = latest{made, p.kit.Now.Mono}
 		p.kit.Edited()
 	}
-	if j := t.juror(0); j != nil {
-		j.Certified(slot)
+	if e := t.editor(0); e != nil {
+		e.Certified(slot)
 	}
 	listed := make([]list.Entry, len(entries))
 	for i, e := range entries {

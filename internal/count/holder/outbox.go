@@ -177,9 +177,9 @@ func (o *Outbox) timeout() time.Duration {
 }
 
 // patience is what an overload adds to a timeout. It has a bound, as a report
-// that a liar has dropped needs a second try and perhaps a third within two epochs.
+// that a liar has dropped needs a second try within two epochs.
 func (o *Outbox) patience() time.Duration {
-	return min(o.AwaitSyncs(0, patientTrips), o.Genesis.Epoch/5)
+	return min(o.AwaitSyncs(0, patientTrips), o.Genesis.Epoch/2)
 }
 
 // expire queues the reports that have waited too long, and gives up the lanes that failed them.

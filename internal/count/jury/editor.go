@@ -28,8 +28,6 @@ const (
 	timedFlights = 7
 	// ballotTimeout ends the wait for votes.
 	ballotTimeout = 4 * time.Second
-	// trustedFor is how many shared proofs a crowded editor takes for each that it checks at once.
-	trustedFor = 8
 	// loudBytes bounds the loud proofs in a proposal, and those that an editor takes in a second.
 	loudBytes = 8 << 10
 	// maxPendingBytes bounds the urgent proofs that wait, and the others.
@@ -73,10 +71,8 @@ type subject struct {
 
 type pending struct {
 	proof.Proof
-	entry proof.Entry
-	flow  post.Flow // that it came by, while it is unchecked
-	// sharer is the mate whose word it rests on, while it is urgent and unchecked.
-	sharer *roster.ID
+	entry  proof.Entry
+	flow   post.Flow // that it came by, while it is unchecked
 	urgent bool
 	growth bool
 	since  time.Duration
@@ -117,7 +113,7 @@ func (e *Editor) TakeProofs(f post.Flow, w *wire.Proofs) {
 		e.offer(f, w.Proofs)
 		return
 	}
-	news, ok := e.admit(w.Proofs, nil)
+	news, ok := e.admit(w.Proofs)
 	if !ok {
 		e.Router.Close(f)
 	}
@@ -131,26 +127,9 @@ func (e *Editor) TakeProofs(f post.Flow, w *wire.Proofs) {
 // TakeShared takes the urgent proofs that another editor has checked.
 func (e *Editor) TakeShared(from roster.ID, w *wire.Proofs) {
 	if e.Findings == nil && e.Router.IsMate(from) && !e.convicted[from] && !e.swamped(w) {
-		if _, ok := e.admit(w.Proofs, &from); !ok {
-			e.convict(from)
-		}
+		_, ok := e.admit(w.Proofs)
+		e.convicted[from] = !ok
 	}
-}
-
-// convict ignores a mate from now on, and drops what rests on its word.
-func (e *Editor) convict(mate roster.ID) {
-	e.convicted[mate] = true
-	for _, p := range e.urgent {
-		if p.sharer != nil && *p.sharer == mate {
-			e.drop(p)
-		}
-	}
-}
-
-// trusts says whether to put off checking a shared proof until it is to be proposed here, as few
-// ever are. A desk that is short of CPU holds up everybody. Some are checked at once, to catch a liar early.
-func (e *Editor) trusts(p *pending) bool {
-	return e.Crowded() && !e.Sampled() && p.Item.Scheme() == evidence.Stamp && e.Random.IntN(trustedFor) != 0
 }
 
 // swamped turns proofs away unread once a jury that is behind has more than it can
@@ -173,7 +152,7 @@ func (e *Editor) news(packed []byte) (news []*pending, ok bool) {
 }
 
 // admit keeps the urgent proofs that are better than those it has, and returns those that are worth sharing.
-func (e *Editor) admit(packed []byte, sharer *roster.ID) (admitted []byte, honest bool) {
+func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 	news, ok := e.news(packed)
 	for _, p := range news {
 		s := subject{p.Item, p.CountedIn}
@@ -184,9 +163,7 @@ func (e *Editor) admit(packed []byte, sharer *roster.ID) (admitted []byte, hones
 		if e.loud(p) && !e.trickle.Allow(e.Now.Mono, struct{}{}, p.Size()) {
 			continue
 		}
-		if sharer != nil && old == nil && e.trusts(p) {
-			p.sharer = sharer
-		} else if !e.sound(p.Proof) {
+		if !e.sound(p.Proof) {
 			return admitted, false
 		}
 		if old != nil {
@@ -270,9 +247,7 @@ func (e *Editor) offer(f post.Flow, packed []byte) {
 
 // proposed notes a true proposal, whoever's it is.
 func (e *Editor) proposed(slot uint32, entries []proof.Entry) {
-	if _, seen := e.proposedAt[slot]; !seen {
-		e.proposedAt[slot] = e.Now.Mono
-	}
+	e.proposedAt[slot] = e.Now.Mono
 	e.proposedFor = max(e.proposedFor, min(int(slot), e.Slot(e.Now.Wall)))
 	for _, entry := range entries {
 		s := subject{entry.Item, entry.CountedIn}
@@ -282,20 +257,8 @@ func (e *Editor) proposed(slot uint32, entries []proof.Entry) {
 	}
 }
 
-// holdsBack says whether to leave another's proposal to the rest of the jury for now, which is usually a majority without the desk.
-func (e *Editor) holdsBack(h hearing) bool {
-	at, seen := e.proposedAt[h.proposal.Slot]
-	if roster.ID(h.proposal.Author) == e.Self || e.Size < 4*e.Layout.Lanes() {
-		return false
-	}
-	if !seen {
-		e.proposed(h.proposal.Slot, h.entries)
-	}
-	return !seen || e.Now.Mono-at < 2*inFlight
-}
-
-// timeFlight notes that an edition has come.
-func (e *Editor) timeFlight(slot uint32) {
+// Certified notes that an edition has come.
+func (e *Editor) Certified(slot uint32) {
 	e.certifiedAt = max(e.certifiedAt, e.Now.Mono-max(0, e.Now.Wall.Sub(e.SlotStart(slot))))
 	if at, ok := e.proposedAt[slot]; ok {
 		delete(e.proposedAt, slot)

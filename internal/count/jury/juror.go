@@ -46,12 +46,11 @@ type Juror struct {
 	// Findings is nil unless this is a jury with panels.
 	Findings *Findings
 
-	views     func(epoch uint64) *role.View
-	recent    map[pull.ID]heard
-	answered  map[uint32]bool // by slot
-	certified map[uint32]bool // likewise
-	judged    proof.Load      // of the claims that this juror has checked
-	unjudged  []hearing
+	views    func(epoch uint64) *role.View
+	recent   map[pull.ID]heard
+	answered map[uint32]bool // by slot
+	judged   proof.Load      // of the claims that this juror has checked
+	unjudged []hearing
 	// forgers are the editors that have proposed false evidence. Checking it is dear, so each gets to do it once.
 	forgers map[uint32]bool
 
@@ -67,7 +66,7 @@ type heard struct {
 // NewJuror needs the views of earlier epochs, whose proofs may come late. It gives publish the editions that it gets certified.
 func NewJuror(j *Jury, views func(epoch uint64) *role.View, publish func(*wire.Notice)) *Juror {
 	r := &Juror{
-		Jury: j, views: views, recent: map[pull.ID]heard{}, answered: map[uint32]bool{}, certified: map[uint32]bool{}, forgers: map[uint32]bool{},
+		Jury: j, views: views, recent: map[pull.ID]heard{}, answered: map[uint32]bool{}, forgers: map[uint32]bool{},
 		judged: proof.Load{}, seed: maphash.MakeSeed(), known: map[uint64]struct{}{},
 	}
 	r.Proposals = gossip.New(j.View, j.ProposalTopic(), r)
@@ -165,24 +164,8 @@ func (r *Juror) Tick() {
 	r.Proposals.Pull.Tick()
 }
 
-// Certified notes that a slot's edition has come.
-func (r *Juror) Certified(slot uint32) {
-	r.certified[slot] = true
-	if r.Editor != nil {
-		r.Editor.timeFlight(slot)
-	}
-}
-
 // judge says whether it has finished with a proposal. One may come ahead of the findings that it names.
 func (r *Juror) judge(h hearing) (done bool) {
-	if r.Crowded() && !r.Sampled() {
-		if r.certified[h.proposal.Slot] {
-			return true // So a juror that is behind can catch up.
-		}
-		if r.Editor != nil && r.Editor.holdsBack(h) {
-			return false
-		}
-	}
 	if r.Findings != nil {
 		if h.entries, done = r.Findings.entries(h.findings); !done {
 			return r.Now.Wall.Sub(r.SlotStart(h.proposal.Slot)) > slotTolerance

@@ -111,79 +111,30 @@ func (e *Editor) propose(slot uint32) {
 	}
 	var body []byte
 	var entries []proof.Entry
-	for _, p := range e.checkOffered(e.choose(e.checkShared(e.rank(due)))) {
-		body, entries = p.Pack(body), append(entries, p.entry)
-	}
-	e.open(slot, body, entries)
-}
-
-// choose returns as many of the ranked proofs as a proposal has room for, with each subject's others behind its first.
-func (e *Editor) choose(ranked []*pending) (chosen [][]*pending) {
-	places, size, loud := map[subject]int{}, 0, 0
-	for _, p := range ranked {
+	chosen, loud := map[subject]bool{}, 0
+	for _, p := range e.rank(due) {
 		s := subject{p.Item, p.CountedIn}
-		if i, ok := places[s]; ok {
-			if p.Size() <= chosen[i][0].Size() {
-				chosen[i] = append(chosen[i], p)
-			}
-			continue
+		if len(entries) == MaxEntries {
+			break
 		}
-		if len(chosen) == MaxEntries || len(chosen) > 0 && size+p.Size() > e.Ration(e.fullBytes()) || !p.urgent && e.Router.Closed(p.flow) {
+		if chosen[s] || len(entries) > 0 && len(body)+p.Size() > e.Ration(e.fullBytes()) {
 			continue
 		}
 		if e.loud(p) {
-			if loud += p.Size(); loud > loudBytes && len(chosen) > 0 {
+			if loud += p.Size(); loud > loudBytes && len(entries) > 0 {
 				continue
 			}
 		}
-		places[s], chosen, size = len(chosen), append(chosen, []*pending{p}), size+p.Size()
-	}
-	return chosen
-}
-
-// checkOffered returns each subject's first true proof. It tries them all in one batch first.
-func (e *Editor) checkOffered(chosen [][]*pending) (sound []*pending) {
-	var proofs []proof.Proof
-	for _, c := range chosen {
-		if !c[0].urgent {
-			proofs = append(proofs, c[0].Proof)
-		}
-	}
-	all := e.sound(proofs...)
-	for _, c := range chosen {
-		for _, p := range c {
-			if p.urgent || all || !e.Router.Closed(p.flow) && e.sound(p.Proof) {
-				if sound = append(sound, p); !p.urgent {
-					e.load.Add(p.Holders()...)
-				}
-				break
+		if !p.urgent {
+			if e.Router.Closed(p.flow) || !e.sound(p.Proof) {
+				e.Router.Close(p.flow)
+				continue
 			}
-			e.Router.Close(p.flow)
+			e.load.Add(p.Holders()...)
 		}
+		body, entries, chosen[s] = p.Pack(body), append(entries, p.entry), true
 	}
-	return sound
-}
-
-// checkShared checks, in one batch, the proofs that were taken on trust and may be proposed. It returns the ranked ones that are not in doubt.
-func (e *Editor) checkShared(ranked []*pending) []*pending {
-	var doubted []*pending
-	var proofs []proof.Proof
-	for _, p := range ranked {
-		if p.sharer != nil && len(doubted) < MaxEntries {
-			doubted, proofs = append(doubted, p), append(proofs, p.Proof)
-		}
-	}
-	all := e.sound(proofs...)
-	for _, p := range doubted {
-		switch {
-		case e.convicted[*p.sharer]:
-		case all || e.sound(p.Proof):
-			p.sharer = nil
-		default:
-			e.convict(*p.sharer)
-		}
-	}
-	return slices.DeleteFunc(ranked, func(p *pending) bool { return p.sharer != nil })
+	e.open(slot, body, entries)
 }
 
 // open starts the ballot on a proposal.
