@@ -9,7 +9,7 @@ import (
 
 const (
 	// Each second a gate's rate is cut by this much while the network is overloaded, and otherwise grows by that much.
-	gateCut, gateGrowth = 0.75, 1.1
+	gateCut, gateGrowth = 0.75, 1.15
 	// leastPerSecond keeps a rate from falling so far that it would take minutes to grow back.
 	leastPerSecond = 0.2
 	// paceSeconds is about how far back a relay's usual rate is reckoned.
@@ -17,7 +17,9 @@ const (
 	// slack is how many times the usual rate a limit must reach to be lifted.
 	slack = 4
 	// burstSeconds is how much of the largest relay's mail may come at once.
-	burstSeconds = 3
+	burstSeconds = 2
+	// mostOverdraft lets a batch that has begun be taken whole. A larger one gets through in parts, since repeats are free.
+	mostOverdraft = 512
 )
 
 // gate slows a relay down while the network is overloaded. Promise 1 is owed for all
@@ -45,6 +47,9 @@ func (g *gate) tick(now time.Duration, overloaded bool) {
 		g.limit = 0
 	default:
 		g.limit *= math.Pow(gateGrowth, elapsed)
+		if g.credit < 0 && g.limit > 0 { // At a limit that has been cut, one batch could take minutes to pay for.
+			g.credit *= math.Pow(gateCut, elapsed)
+		}
 	}
 	rate, burst := g.limit, g.limit
 	if g.limit == 0 { // The jury's troubles take seconds to show, so there is always some limit.
@@ -53,6 +58,8 @@ func (g *gate) tick(now time.Duration, overloaded bool) {
 	g.credit = min(g.credit+rate*elapsed-taken, burst)
 	g.shut = g.credit < 0
 }
+
+func (g *gate) refuses() bool { return g.shut || float64(g.taken) >= g.credit+mostOverdraft }
 
 // Tick decides whether to take sightings until the next tick.
 func (h *Holder) Tick() { h.gate.tick(h.Now.Mono, h.Overloaded()) }

@@ -17,7 +17,7 @@ func (r *relay) run(seconds int, overloaded bool) (taken, most int) {
 	for range 10 * seconds {
 		r.now += 100 * time.Millisecond
 		r.tick(r.now, overloaded)
-		if r.queued += 2; !r.shut {
+		if r.queued += 2; !r.refuses() {
 			r.taken = min(r.queued, 50)
 			r.queued, taken, most = r.queued-r.taken, taken+r.taken, max(most, r.taken)
 		}

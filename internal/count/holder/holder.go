@@ -49,7 +49,7 @@ func New(k *role.Kit, sighted func(evidence.Report)) *Holder {
 // Observe checks and logs a sighting made in the given epoch, and returns the
 // epoch of its evidence. A repeat changes nothing.
 func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint64, error) {
-	if h.gate.shut {
+	if h.gate.refuses() {
 		h.Counters["observations_refused"]++
 		return 0, ErrOverloaded
 	}

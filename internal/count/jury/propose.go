@@ -19,6 +19,9 @@ func (e *Editor) weigh(p *pending) int {
 	return e.load.Weight(p.Item, p.Holders(), e.Threshold, p.urgent && !p.growth)
 }
 
+// riderWeight puts a proof that only rides along behind those that nobody has proposed, or a backlog's oldest would fill every proposal.
+const riderWeight = 32
+
 // rank orders proofs: the lightest first, then those whose promise falls due first, then the highest counts.
 func (e *Editor) rank(proofs []*pending) []*pending {
 	began := map[subject]int64{} // One date for all of a subject's, or a liar's older evidence would put its low count first.
@@ -29,6 +32,9 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 	}
 	for _, p := range proofs {
 		p.weight, p.began = e.weigh(p), began[subject{p.Item, p.CountedIn}]
+		if !e.Sampled() && e.awaited(p.entry) {
+			p.weight += riderWeight
+		}
 	}
 	slices.SortStableFunc(proofs, func(a, b *pending) int {
 		return cmp.Or(a.weight-b.weight, cmp.Compare(a.began, b.began), b.entry.Count-a.entry.Count, cmp.Compare(a.Item, b.Item), cmp.Compare(a.CountedIn, b.CountedIn))

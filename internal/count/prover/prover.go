@@ -156,8 +156,7 @@ func (p *Prover) candidates() (all []candidate) {
 		}
 	}
 	if overdue >= behindAt {
-		p.Counters["turns_behind"]++
-		p.BehindUntil = p.Now.Mono + time.Duration(p.Layout.Lanes()+1)*jury.SlotLength // The next turn will tell.
+		p.fallBehind()
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
 		return cmp.Or(a.weight-b.weight, cmp.Compare(p.watched[a.item].since, p.watched[b.item].since), cmp.Compare(a.item, b.item))
@@ -171,6 +170,18 @@ func (p *Prover) lull() time.Duration {
 		return p.BundleEvery()
 	}
 	return p.BundleEvery() * 3 / 2
+}
+
+// fallBehind has the peer push back on its relay until its next turn, which will tell.
+func (p *Prover) fallBehind() {
+	p.Counters["turns_behind"]++
+	p.BehindUntil = p.Now.Mono + time.Duration(p.Layout.Lanes()+1)*jury.SlotLength
+}
+
+// swamped says whether every committee having so many items left, after a whole turn of
+// true first proofs, would take the jury a good part of an epoch. A burst cannot wait to be overdue.
+func (p *Prover) swamped(left int) bool {
+	return !p.Sampled() && float64(left*p.Layout.Committees()) > jury.MaxEntries*p.Genesis.Epoch.Seconds()/4
 }
 
 // overdue says whether an item has waited for a jury that has too much to do, and not for an outage
@@ -202,8 +213,12 @@ func (p *Prover) turn(j *jury.Jury) {
 	if p.Stalled() {
 		budget /= stalledShare
 	}
-	for _, c := range p.candidates() {
+	candidates := p.candidates()
+	for i, c := range candidates {
 		if referred+len(urgent)+len(first)+againLanes*len(again) >= budget {
+			if len(urgent) >= allowance(j) && c.item.Scheme() == evidence.Stamp && p.swamped(len(candidates)-i) {
+				p.fallBehind()
+			}
 			break
 		}
 		if p.loud(c) {

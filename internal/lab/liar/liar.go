@@ -95,8 +95,11 @@ func (l *Liar) Tick(now clock.Time) peer.Effects {
 		return l.Peer.Tick(now)
 	}
 	l.hearLate()
-	if p := l.plot(l.epoch()); p != nil && !l.does(trace.Silent) {
-		l.act(p)
+	if p := l.plot(l.epoch()); p != nil {
+		p.BehindUntil = 0 // It drops its core's proofs, and must not refuse its mail for want of their answers.
+		if !l.does(trace.Silent) {
+			l.act(p)
+		}
 	}
 	effects := l.Peer.Tick(now)
 	effects.Frames = l.say(append(effects.Frames, l.tickTwin()...))

@@ -2,8 +2,8 @@ package api
 
 import (
 	"context"
-	"errors"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -97,7 +97,7 @@ func (s *server) submit(sightings []sighting) (mark peer.Mark, err error) {
 					continue
 				}
 				if o.epoch, o.err = m.Observe(now, o.item, o.Evidence); nodesFault(o.err) {
-					err = o.err
+					err, o.err = o.err, nil
 					return
 				}
 				if o.err == nil { // The peer syncs for what it accepts; a later mark might wait long.
