@@ -3,7 +3,8 @@
 ## How we knew
 
 They did not fit: [overload](overload.md) ends with promise 1 broken. Every run here is `siege` at 1,000 nodes on one 32-core machine, once,
-with other work on it at a low priority (3 to 5% of the samples). Seeds and lengths differ, so only large steps mean anything.
+with other work on it at a low priority (3 to 5% of the samples). Seeds and lengths differ, and the machine's own speed drifts, so only large steps mean anything.
+It is the slower of our two; "another machine" had nothing else on it.
 
 | After | Commit | Epochs | Flag p50, p99 (s) | Promise 1's violations | Accepted of 14,000/s |
 |---|---|--:|--:|--:|--:|
@@ -17,7 +18,12 @@ with other work on it at a low priority (3 to 5% of the samples). Seeds and leng
 | sweeps, and a gate | `ffc72a6` | 3 | 3.8, 34 | 76 | 11,988 |
 | no sweeps | `d02ef00` | 3 | 3.9, 35 | 4 | 12,167 |
 | oldest first, in larger proposals | | 3 | 4.7, 31 | 0 | 11,700 |
-| a gate that is not shut by mistake | `fcf1bd6` | 3 | 4.3, 15 | 0 | 13,401 |
+| a gate that is not shut by mistake | `fcf1bd6` | 3 | 4.3, 15* | 0 | 13,401 |
+| the same nodes on another machine, twice | `df4c7d0` | 3 | 2.6, **4.9**; 2.2, **4.8** | 0 | 13,852; 13,883 |
+| the last changes, on the slower machine | `f0d0734` | 3 | 6.6, 62 | 86 | 11,948 |
+
+\* Flattered, as are the three rows above it. For those four runs the lab offered a refusing node one letter and not its backlog, and items that refusals kept
+from becoming popular were left out of the time to flag. A second reader had both undone ([checker](checker.md)).
 
 Two epochs flatter: the machine is about 90% busy in the first, and full from the second.
 
@@ -34,7 +40,8 @@ by really making the peer work. A crowded peer sends fewer frames, syncs less of
   one large relay in it went last. Stamps cannot be made up, and now have no such weight.
 - **The same proof, again and again.** An editor gave another's proposal 900 ms. On a full machine one takes seconds. With the mail all but shut off,
   jurors were still receiving 1.3 MB/s. Editors now wait for as long as proposals have really been taking.
-- **Small counts starved.** Among equals the highest count went first, and all the late counts that we looked at were 4 for 6. Now the oldest does.
+- **Small counts starved.** Among equals the highest count went first, and the late counts were nearly all 4 for 6. Now the oldest does.
+  That was at most part of it: in later runs 38 of 40 late counts were of buried items, and we have not found which step loses them.
 - **The disk's queue.** A thousand threads sat in the kernel's write throttle, at 200 syncs a second, on a disk that did 3,300
   when cores were free. We first took that for a slow disk. See also [around-the-protocol](around-the-protocol.md).
 - **Liars checked every signature, each for itself.** They now share a ledger of true ones. Their answers are the same, and honest nodes share nothing;
@@ -46,6 +53,11 @@ by really making the peer work. A crowded peer sends fewer frames, syncs less of
 |---|---|
 | A tick of 200 ms (`steady`, same seed) | CPU 2.46% against 2.51%, and flag p99 8.2 s against 7.5 s. Waking is not the cost |
 | **Sweeps:** all members send growth for the same slot in three, so that fewer slots need a certificate (`ffc72a6`) | editions fell from 1.6 to 1.1 a second, but a liar's slot wasted a whole sweep, growth fell behind, and 76 counts were late against 4 |
+| Editors put off checking shared proofs, and vote only if they are needed (`13d3460`) | no gain seen: 438 and 400 late counts. We had guessed that the desk was the queue |
+| Jurors check large batches on four threads, since a full machine shares itself by thread (`8776772`) | 181 and 455 late counts. The others then starve instead |
+| Gathering for half as long when crowded | editions did not rise (0.9 a second), and 93 counts were late |
+
+The last three were each one or two runs on the slower machine, which was over its limit in all of them; they might do better at its edge.
 
 | Not built | Why, by arithmetic |
 |---|---|
@@ -58,12 +70,25 @@ by really making the peer work. A crowded peer sends fewer frames, syncs less of
 
 The old rule refused everything or nothing, and hardly ever fired: in a run of `hostile` that broke promise 1 6,926 times, 93% of the mail was accepted.
 What matters is whether the jury keeps up, and every member can see that: its own proofs go unanswered. A **gate** then slows
-each relay in proportion to its rate, and lets it back up by a tenth a second, so that the queued mail does not bring the overload back.
+each relay in proportion to its rate, and lets it back up by 15% a second, so that the queued mail does not bring the overload back.
 
-Our first gate took a campaign that was still growing for one that was overdue, and cost 15 s at p99. The time that mail waits at a gate counts in the time to flag.
+Three gates were wrong before this one:
+
+- The first took a campaign that was still growing for one that was overdue. One liar could also shut it, with forged growth ([review](review.md)).
+- The second waited for proofs to be 10 s late. A simulated burst of 32,000 campaigns in 4 s was all accepted by then, and 14,311 were not listed in time. A member that fills
+  a whole turn with first listings, and has many left, now pushes back at once, and no relay may go far over the largest's rate.
+- The third let one tick overdraw without bound, and then had it paid for at a limit that had been cut to nearly nothing: the gates stayed shut for a minute.
+
+A node also holds a refused batch for 3 s. Our own lab does not heed `Retry-After`, and stamping its backlogs again took 8% of the machine.
+
+The gate is dear. Mail that waits at it counts in the time to flag, and relays' gates open at different times, so an item's deliveries
+may be spread over more than an epoch and never fall due. The summary counts those as `shed`.
 
 ## Where it stands
 
-The promises hold under `siege`, and the target of 5 s is missed. With all cores busy a signature takes about 30 µs to check, and they are a third of an honest
-node's CPU: certificates 14%, the jury's evidence 17%. Links are 15%, allocation and collection 12%, and HTTP 8%; the liars and the lab are a third of the machine.
-We know of no one step that would free the fifth of the machine that it lacks.
+It fits one of our two machines, with little to spare: [performance.md](../docs/performance.md). On the other it lacks perhaps a fifth, and there the gate does
+not always keep promise 1, since much of the load (the liars' floods, pulses, certificates, the backlog) does not fall with the mail.
+
+With all cores busy a signature takes about 30 µs to check, and they are a third of an honest node's CPU: certificates 14%, the jury's evidence 17%.
+Links are 15%, allocation and collection 12%, and HTTP 8%; the liars and the lab are a third of the machine. Jurors still hear each proof of growth about three times,
+counting liars' proposals. That is what we would go after next.

@@ -38,3 +38,6 @@ Two fault tests then failed: a count stuck at 4 of 6, and an item not listed aft
 but the repairs that it left were too slow for short epochs. Bundles are now passed on among mates, so reports
 that liars scatter over different members meet within seconds; probes come every 0.4 of an epoch, not 0.8; and a
 holder tips again when it is back in touch. [long-soak](long-soak.md) has the rest.
+
+Across machines, `hostile` then left one count in 45,683 at 11 of 15, for an item buried just before the network was split. Our reading, not proved, is that
+both probes of its reports were spent during the split, by holders that still heard most of their neighbours. Probes are now made again when editions resume.
