@@ -6,7 +6,10 @@ from pathlib import Path
 
 HERE = Path(__file__).parent
 WIDTH, HEIGHT, LEFT, TOP, GAP = 230, 160, 44, 30, 52
-BASELINE, BEFORE_TUNING = "9e44b6b", ("9336349", "de8ab7e")
+RED, GREY, BLUE = "#c0392b", "#999", "#2471a3"
+# The commits that are drawn: the baseline, two on the way, and the latest.
+COLOURS = {"9e44b6b": RED, "ebeea3c": GREY, "704889a": GREY, "6550d91": BLUE, "df4c7d0": BLUE, "f0d0734": BLUE}
+FIRST_RUN = 23  # The lines before this one are an earlier series.
 # A title, the ticks of a logarithmic axis, the target, and the figure.
 PANELS = (
     ("time to flag, p99 (s)", (1, 10, 100), 5, lambda s: s["flag_s"]["p99"]),
@@ -34,17 +37,17 @@ def panel(left, title, ticks, target, value, runs):
         yield label(x(nodes), TOP + HEIGHT + 16, nodes)
     for run in runs:
         s = run["summary"]
-        colour = "#c0392b" if run["commit"] == BASELINE else "#2471a3"
+        colour = COLOURS[run["commit"]]
         fill = "white" if any(s["violations"].values()) else colour
         yield f'<circle cx="{x(s["nodes"]):.0f}" cy="{y(value(s)):.0f}" r="3.5" stroke="{colour}" fill="{fill}"/>'
 
 
-runs = [json.loads(line) for line in (HERE / "one-machine.jsonl").read_text().splitlines()]
-runs = [r for r in runs if "siege" in r["trace"] and "--rate" not in r["trace"] and r["commit"] not in BEFORE_TUNING]
+runs = [json.loads(line) for line in (HERE / "one-machine.jsonl").read_text().splitlines()[FIRST_RUN:]]
+runs = [r for r in runs if "siege" in r["trace"] and "--rate" not in r["trace"] and r["commit"] in COLOURS]
 parts = [
     '<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 860 240" font-family="sans-serif" font-size="12">',
     '<rect width="860" height="240" fill="white"/>',
-    label(430, 230, "nodes on one 32-core machine, under siege. Red: the baseline. Hollow: a promise was broken. Dashed: the target."),
+    label(430, 230, "nodes on one 32-core machine, under siege. Red: the baseline. Grey: earlier commits. Hollow: a promise broken. Dashed: the target."),
 ]
 for i, spec in enumerate(PANELS):
     parts += panel(LEFT + i * (WIDTH + GAP), *spec, runs)
