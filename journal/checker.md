@@ -194,3 +194,6 @@ Each peer got some 350 times the average relay's rate, all of it popular. We [ch
 After that the test had no violation, but still failed: it wanted 16,000 items to fall due, and 6,832 did. That demand was wrong, since a node may refuse
 mail, and deliveries spread over more than an epoch oblige nobody. Its purpose was to rule out passing by refusing everything. With the same burst and seed, the test now wants 16,000
 to be *listed* by every peer (19,649 are), every item to be due or `shed`, and a tenth to be due; we chose that last floor knowing the figure. It fails if the gate never shuts.
+
+A further reader checked the burst test as it landed. It is as strict on the promises and on pushing back, and its old demand was wrong; but it is weaker on how much
+is listed in time, since a floor of 16,000 items that fall due became 3,200, chosen with the result of 6,832 known. A change that halved timely listings there could pass.

@@ -4,7 +4,7 @@
 
 They did not fit: [overload](overload.md) ends with promise 1 broken. Every run here is `siege` at 1,000 nodes on one 32-core machine, once,
 with other work on it at a low priority (3 to 5% of the samples). Seeds and lengths differ, and the machine's own speed drifts, so only large steps mean anything.
-It is the slower of our two; "another machine" had nothing else on it.
+It is the slowest that we have; "another machine" had nothing else on it.
 
 | After | Commit | Epochs | Flag p50, p99 (s) | Promise 1's violations | Accepted of 14,000/s |
 |---|---|--:|--:|--:|--:|
@@ -20,6 +20,7 @@ It is the slower of our two; "another machine" had nothing else on it.
 | oldest first, in larger proposals | | 3 | 4.7, 31 | 0 | 11,700 |
 | a gate that is not shut by mistake | `fcf1bd6` | 3 | 4.3, 15* | 0 | 13,401 |
 | the same nodes on another machine, twice | `df4c7d0` | 3 | 2.6, **4.9**; 2.2, **4.8** | 0 | 13,852; 13,883 |
+| the last changes, on a third host, three times | `f0d0734` | 3 | 2.0, **3.1**; 5.3, 12.5; 8.8, 16.6 | 0 | 13,813; 12,761; 11,993 |
 | the last changes, on the slower machine | `f0d0734` | 3 | 6.6, 62 | 86 | 11,948 |
 
 \* Flattered, as are the three rows above it. For those four runs the lab offered a refusing node one letter and not its backlog, and items that refusals kept
@@ -86,7 +87,7 @@ may be spread over more than an epoch and never fall due. The summary counts tho
 
 ## Where it stands
 
-It fits one of our two machines, with little to spare: [performance.md](../docs/performance.md). On the other it lacks perhaps a fifth, and there the gate does
+It fits an idle machine while the host is quiet, with little to spare, and `hostile` fits none: [performance.md](../docs/performance.md). On the slower it lacks perhaps a fifth, and there the gate does
 not always keep promise 1, since much of the load (the liars' floods, pulses, certificates, the backlog) does not fall with the mail.
 
 With all cores busy a signature takes about 30 µs to check, and they are a third of an honest node's CPU: certificates 14%, the jury's evidence 17%.
