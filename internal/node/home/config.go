@@ -1,16 +1,17 @@
 package home
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"net"
+	"io/fs"
 	"path/filepath"
-	"strconv"
 
 	"github.com/pelletier/go-toml/v2"
 
+	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/settings"
 )
 
 // DefaultAPI is where a node serves its HTTP API unless told otherwise.
@@ -18,7 +19,13 @@ const DefaultAPI = "127.0.0.1:7401"
 
 const configFile = "node.toml"
 
-// Config is the part of a node's settings that its operator chooses.
+const configPreamble = `# A Tallyfold node's settings. After a change, run "tallyfold doctor" and restart the node.
+# What all peers must agree on, such as the thresholds, is in genesis.json and is not for editing.
+
+`
+
+// Config is the part of a node's settings that its operator chooses. Its tags
+// are the comments of node.toml.
 type Config struct {
 	Listen string `toml:"listen" comment:"Where this node accepts links. Other peers dial its address in the roster,\nwhich differs from this behind a NAT or a proxy."`
 	API    string `toml:"api" comment:"Where it serves its HTTP API. The API asks for no password, so keep it on loopback."`
@@ -26,7 +33,11 @@ type Config struct {
 
 // ReadConfig reads the node.toml in dir.
 func ReadConfig(dir string) (Config, error) {
-	return disk.Load(filepath.Join(dir, configFile), maxSmallFile, decodeConfig)
+	c, err := disk.Load(filepath.Join(dir, configFile), maxSmallFile, decodeConfig)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s is not a node's folder; name one with --dir, or make one with `tallyfold keygen` (%w)", dir, err)
+	}
+	return c, err
 }
 
 // WriteConfig writes the node.toml in dir.
@@ -38,27 +49,19 @@ func WriteConfig(dir string, c Config) error {
 	if err != nil {
 		return err
 	}
-	return disk.Write(filepath.Join(dir, configFile), data, disk.Public)
+	return disk.Write(filepath.Join(dir, configFile), append([]byte(configPreamble), data...), disk.Public)
 }
 
 func decodeConfig(data []byte) (Config, error) {
 	c := Config{API: DefaultAPI}
-	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(&c)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return c, fmt.Errorf("unknown setting:\n%s", unknown.String())
-	}
-	if err != nil {
-		return c, err
-	}
-	return c, c.validate()
+	err := settings.Decode(data, &c, Config.validate)
+	return c, err
 }
 
+// validate returns the first mistake.
 func (c Config) validate() error {
-	for _, setting := range [][2]string{{"listen", c.Listen}, {"api", c.API}} {
-		_, port, _ := net.SplitHostPort(setting[1])
-		if _, err := strconv.ParseUint(port, 10, 16); err != nil {
-			return fmt.Errorf("%s is %q; it must be a host and port, such as 127.0.0.1:7400", setting[0], setting[1])
-		}
-	}
-	return nil
+	return cmp.Or(
+		settings.Blame("listen", access.CheckAddress(c.Listen)),
+		settings.Blame("api", access.CheckAddress(c.API)),
+	)
 }

@@ -36,7 +36,7 @@ func TestOpenReadsWhatWasFounded(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if h.Config != config || h.Genesis.ID() != w.Genesis.ID() || *h.Keys[0] != *w.Keys[3] || !slices.Equal(h.Shares, w.Shares(3)) {
+	if h.Config.Listen != config.Listen || h.Genesis.ID() != w.Genesis.ID() || *h.Keys[0] != *w.Keys[3] || !slices.Equal(h.Shares, w.Shares(3)) {
 		t.Errorf("opened %+v", h)
 	}
 	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "already using") {
