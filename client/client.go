@@ -23,8 +23,9 @@ const maxAnswerBytes = 256 << 20
 
 // Client calls one node. It is safe for concurrent use.
 type Client struct {
-	base string
-	http *http.Client
+	base  string
+	token string
+	http  *http.Client
 }
 
 // New returns a client of the node at address, which is a URL or host:port.
@@ -39,7 +40,13 @@ func New(address string, via *http.Client) *Client {
 	return &Client{base: strings.TrimSuffix(address, "/"), http: via}
 }
 
-// Error is a node's refusal. Like any answer it has the node's [Standing].
+// WithToken returns a client that shows the node its API's token.
+func (c *Client) WithToken(token string) *Client {
+	return &Client{base: c.base, token: token, http: c.http}
+}
+
+// Error is a node's refusal. Like any answer it has the node's [Standing],
+// unless the client was not let in at all.
 type Error struct {
 	Standing
 	Code    int // The HTTP status code.
@@ -126,6 +133,12 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return status, err
 }
 
+// Ready returns nil if the node is current and takes observations, or else why not.
+func (c *Client) Ready(ctx context.Context) error {
+	_, err := get[Standing](ctx, c, "/v1/ready")
+	return err
+}
+
 // Roster returns an encoded roster. Version 0 means the node's latest.
 func (c *Client) Roster(ctx context.Context, version uint64) ([]byte, error) {
 	body, err := c.do(ctx, http.MethodGet, "/v1/roster"+query("version", number(version)), "", nil)
@@ -171,6 +184,9 @@ func (c *Client) do(ctx context.Context, method, path, contentType string, reque
 	}
 	if contentType != "" {
 		req.Header.Set("Content-Type", contentType)
+	}
+	if c.token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	resp, err := c.http.Do(req)
 	if err != nil {

@@ -11,9 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,13 +19,11 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
-// askTimeout is longer than any wait of a node's own.
-const askTimeout = 90 * time.Second
-
 // asker holds the flags that say which node to ask, and how to show its answer.
 type asker struct {
-	api, dir string
-	json     bool
+	api  endpoint
+	dir  string
+	json bool
 }
 
 func newAsker(cmd *cobra.Command) *asker {
@@ -39,26 +35,25 @@ func newAsker(cmd *cobra.Command) *asker {
 	return a
 }
 
-func apiFlag(cmd *cobra.Command, api *string) {
-	cmd.Flags().StringVar(api, "api", cmp.Or(os.Getenv("TALLYFOLD_API"), home.DefaultAPI), "the `address` of the node's API (or set TALLYFOLD_API)")
-}
-
-func connect(address string) *client.Client {
-	return client.New(address, &http.Client{Timeout: askTimeout})
+func (a *asker) connect() (*client.Client, error) {
+	if a.dir != "" {
+		config, err := home.ReadConfig(a.dir)
+		if err != nil {
+			return nil, err
+		}
+		a.api = endpoint{config.API, cmp.Or(a.api.tokenFile, config.TokenPath(a.dir))}
+	}
+	return a.api.connect(nil)
 }
 
 // ask makes a call and prints its answer. In show, a tab starts a column.
 func ask[T any](cmd *cobra.Command, a *asker, call func(context.Context, *client.Client) (T, error), show func(io.Writer, T)) (answer T, err error) {
-	address := a.api
-	if a.dir != "" {
-		config, err := home.ReadConfig(a.dir)
-		if err != nil {
-			return answer, err
-		}
-		address = config.API
+	node, err := a.connect()
+	if err != nil {
+		return answer, err
 	}
-	if answer, err = call(cmd.Context(), connect(address)); err != nil {
-		return answer, advise(err, address)
+	if answer, err = call(cmd.Context(), node); err != nil {
+		return answer, advise(err, a.api.address)
 	}
 	if a.json {
 		return answer, json.NewEncoder(cmd.OutOrStdout()).Encode(answer)

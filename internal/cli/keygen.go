@@ -42,6 +42,7 @@ roster. For a new peer it also writes DIR/node.toml.`,
 	flags.StringVar(&o.config.Listen, "listen", "", "where the node accepts links (default: the address's port, on every interface)")
 	flags.StringVar(&o.config.API, "api", home.DefaultAPI, "where the node serves its HTTP API")
 	flags.BoolVar(&o.rotate, "rotate", false, "add a key beside a peer's present one, for a later roster to change to")
+	completeWith(cmd, "role", string(card.Peer), string(card.Authority), string(card.Source))
 	return cmd
 }
 

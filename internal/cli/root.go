@@ -1,11 +1,15 @@
 // Package cli holds tallyfold's commands, one in each file.
 package cli
 
-import "tallyfold.org/tallyfold/internal/program"
+import (
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/program"
+)
 
 // Main runs tallyfold, and returns its exit code.
 func Main() int {
-	return program.Run("tallyfold", "A peer-to-peer network that tells which items are widespread, though a third of its peers lie",
+	commands := []*cobra.Command{
 		newKeygen(),
 		newInit(),
 		newInstall(),
@@ -18,5 +22,7 @@ func Main() int {
 		newStatus(),
 		newRoster(),
 		newCeremony(),
-	)
+	}
+	completeFolders(commands)
+	return program.Run("tallyfold", "A peer-to-peer network that tells which items are widespread, though a third of its peers lie", commands...)
 }

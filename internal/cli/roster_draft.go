@@ -17,7 +17,8 @@ import (
 )
 
 type draftOptions struct {
-	dir, api, out            string
+	api                      endpoint
+	dir, out                 string
 	join, leave, move, rekey []string
 	newKeepers               bool
 	within                   time.Duration
@@ -52,12 +53,16 @@ func (o draftOptions) run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	status, err := connect(o.api).Status(ctx)
+	node, err := o.api.connect(nil)
 	if err != nil {
-		return advise(err, o.api)
+		return err
+	}
+	status, err := node.Status(ctx)
+	if err != nil {
+		return advise(err, o.api.address)
 	}
 	if !beacon.BLS.Verify(chain.At(status.BeaconEpoch).Beacon, g.ID(), status.BeaconEpoch, status.Beacon) {
-		return fmt.Errorf("%s has no true beacon for epoch %d; ask another node", o.api, status.BeaconEpoch)
+		return fmt.Errorf("%s has no true beacon for epoch %d; ask another node", o.api.address, status.BeaconEpoch)
 	}
 	d := chain.Latest().Next(firstEpoch(g, chain.Latest(), o.within))
 	d.Seed, d.SeedEpoch = status.Beacon, status.BeaconEpoch

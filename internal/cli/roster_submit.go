@@ -15,7 +15,7 @@ import (
 )
 
 func newRosterSubmit() *cobra.Command {
-	var api string
+	var api endpoint
 	cmd := &cobra.Command{
 		Use:   "submit FILE",
 		Short: "Give a signed roster to a running node, which spreads it",
@@ -25,9 +25,13 @@ func newRosterSubmit() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			accepted, err := connect(api).AddRoster(cmd.Context(), r.Encode())
+			node, err := api.connect(nil)
 			if err != nil {
-				return advise(err, api)
+				return err
+			}
+			accepted, err := node.AddRoster(cmd.Context(), r.Encode())
+			if err != nil {
+				return advise(err, api.address)
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Roster %d was accepted, and takes effect in epoch %d.\n", accepted.Version, accepted.FromEpoch)
 			return nil
@@ -38,7 +42,8 @@ func newRosterSubmit() *cobra.Command {
 }
 
 func newRosterFetch() *cobra.Command {
-	var dir, api string
+	var dir string
+	var api endpoint
 	cmd := &cobra.Command{
 		Use:   "fetch --dir DIR",
 		Short: "Bring a folder's rosters up to date from a running node",
@@ -58,15 +63,19 @@ func newRosterFetch() *cobra.Command {
 }
 
 // fetchRosters checks and stores the versions that the node at api has and dir lacks.
-func fetchRosters(ctx context.Context, api, dir string) (*genesis.Genesis, *roster.Chain, error) {
+func fetchRosters(ctx context.Context, api endpoint, dir string) (*genesis.Genesis, *roster.Chain, error) {
+	node, err := api.connect(nil)
+	if err != nil {
+		return nil, nil, err
+	}
 	g, chain, err := home.ReadChain(dir)
 	for err == nil {
-		err = fetchNextRoster(ctx, connect(api), dir, chain)
+		err = fetchNextRoster(ctx, node, dir, chain)
 	}
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusNotFound {
 		return g, chain, nil
 	}
-	return nil, nil, advise(err, api)
+	return nil, nil, advise(err, api.address)
 }
 
 func fetchNextRoster(ctx context.Context, node *client.Client, dir string, chain *roster.Chain) error {

@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"log/slog"
-
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/internal/node"
@@ -10,9 +8,8 @@ import (
 
 func newRun() *cobra.Command {
 	var (
-		dir   string
-		level slog.Level
-		opts  node.Options
+		dir  string
+		opts node.Options
 	)
 	cmd := &cobra.Command{
 		Use:   "run",
@@ -21,13 +18,13 @@ func newRun() *cobra.Command {
 
 SIGHUP makes it read its keys/ and shares/ again.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			opts.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-			return node.Run(cmd.Context(), dir, opts)
-		},
+	}
+	log := newLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		opts.Log = log.logger(cmd.ErrOrStderr())
+		return node.Run(cmd.Context(), dir, opts)
 	}
 	cmd.Flags().StringVar(&dir, "dir", ".", "the node's folder")
-	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	cmd.Flags().BoolVar(&opts.Profile, "pprof", false, "serve profiles under /debug/pprof/, beside the API (or set "+node.ProfileEnv+")")
 	return cmd
 }

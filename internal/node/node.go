@@ -32,6 +32,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/tick"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/peer"
+	"tallyfold.org/tallyfold/internal/program"
 )
 
 // Options adjusts a node. The zero value is an ordinary one.
@@ -96,8 +97,11 @@ func Run(ctx context.Context, dir string, opts Options) error {
 
 	n := &node{home: h, log: opts.Log}
 	n.driver = newDriver(machine, surroundings{now: now, every: tick.Every, mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, log: n.log})
-	n.log.Info("started", "dir", dir, "listen", mesh.Addr().String(), "api", "http://"+clients.Addr().String())
+	n.log.Info("started", "version", program.Version(), "dir", dir, "listen", mesh.Addr().String(), "api", "http://"+clients.Addr().String())
 	defer n.log.Info("stopped")
+	// To systemd, ready means listening: an epoch may be long in coming, and mail must not wait for it.
+	n.notify("READY=1")
+	defer context.AfterFunc(ctx, func() { n.notify("STOPPING=1") })()
 	return errors.Join(n.run(ctx, clients, hangups, opts), log.Sync())
 }
 
@@ -143,7 +147,7 @@ func (n *node) run(ctx context.Context, clients net.Listener, hangups <-chan os.
 	if opts.Profile || os.Getenv(ProfileEnv) != "" {
 		handler = withProfiles(handler)
 	}
-	return serve(ctx, quiet.Listener(clients), handler, n.log)
+	return serve(ctx, quiet.Listener(clients), n.home.Gate.Wrap(handler), n.log)
 }
 
 func (n *node) keepRoster(r *roster.Roster) {

@@ -124,8 +124,10 @@ type Status struct {
 	// Beacon is the value for BeaconEpoch, the newest that the peer has.
 	BeaconEpoch uint64
 	Beacon      []byte
-	Committee   int
-	Roles       []string
+	// EditionLag is how long after its slot began the newest edition came, by this peer's clock.
+	EditionLag time.Duration
+	Committee  int
+	Roles      []string
 
 	// Neighbours counts those of this epoch; of them, Linked are connected and Heard are answering.
 	Neighbours, Linked, Heard int

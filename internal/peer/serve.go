@@ -117,6 +117,9 @@ func (p *Peer) Status(now clock.Time) Status {
 	}
 	for _, t := range p.terms {
 		s.BeaconEpoch, s.Beacon = t.Epoch, t.Beacon
+		if !t.latest.made.IsZero() {
+			s.EditionLag = now.Wall.Sub(t.latest.made) - (now.Mono - t.latest.came)
+		}
 		if t.seated() {
 			s.PendingReports += t.outbox.Pending()
 			s.TalliedReports += t.member.Tally.Len()

@@ -19,7 +19,7 @@ func Run(name, purpose string, commands ...*cobra.Command) int {
 	defer stop()
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
 
-	root := &cobra.Command{Use: name, Short: purpose, SilenceUsage: true, SilenceErrors: true}
+	root := &cobra.Command{Use: name, Short: purpose, Version: Version(), SilenceUsage: true, SilenceErrors: true}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})

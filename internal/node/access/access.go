@@ -1,8 +1,8 @@
 // Package access decides which clients may use a port.
 //
 // Promise: a port that other machines can reach serves only those that the
-// operator has named, by network or by giving them a token. Loopback is always
-// on the list, since whoever can use it is on the node's machine already.
+// operator has named, by network or by giving them a token. Loopback is on
+// the list of a port without a token, since whoever can use it is on the machine already.
 //
 // Links between peers are not its concern: the roster's keys guard those.
 package access
@@ -37,8 +37,12 @@ func ParseNetworks(entries []string) (Networks, error) {
 
 // Admits reports whether addr is loopback or on the list. It does not allocate.
 func (n Networks) Admits(addr netip.Addr) bool {
+	return addr.Unmap().IsLoopback() || n.names(addr)
+}
+
+func (n Networks) names(addr netip.Addr) bool {
 	addr = addr.Unmap().WithZone("")
-	return addr.IsLoopback() || slices.ContainsFunc(n, func(network netip.Prefix) bool { return network.Contains(addr) })
+	return slices.ContainsFunc(n, func(network netip.Prefix) bool { return network.Contains(addr) })
 }
 
 // Listener closes, unread, each TCP connection from a client that is not admitted.

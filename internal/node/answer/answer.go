@@ -103,7 +103,7 @@ func Tally(s client.Standing, t peer.Tally) client.Tally {
 func Status(s client.Standing, p peer.Status, neighbours []roster.ID) client.Status {
 	return client.Status{
 		Standing: s, Peer: uint32(p.Self), Peers: p.Peers, RosterVersion: p.RosterVersion,
-		Threshold: p.Threshold, BeaconEpoch: p.BeaconEpoch, Beacon: p.Beacon,
+		Threshold: p.Threshold, BeaconEpoch: p.BeaconEpoch, Beacon: p.Beacon, EditionLagMS: p.EditionLag.Milliseconds(),
 		Committee: p.Committee, Roles: append([]string{}, p.Roles...),
 		Neighbours: ids(neighbours), Links: p.Linked, Heard: p.Heard,
 		Listed: p.Listed, Held: p.Held, PendingReports: p.PendingReports, TalliedReports: p.TalliedReports,

@@ -4,7 +4,7 @@
 // stale; a node without an epoch answers 503. Lookups, pages and changes read
 // only the published standing and the list, so they never wait for a tick.
 //
-// The API has no authentication. It is meant for loopback.
+// Who may call it is for package access to decide.
 package api
 
 import (
@@ -17,6 +17,7 @@ import (
 	"path"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
@@ -57,12 +58,13 @@ type server struct {
 	origins http.CrossOriginProtection
 	// process tells this process's cursors from an earlier one's.
 	process  string
+	started  time.Time
 	requests atomic.Int64
 }
 
 // New returns the API of a node of the network that genesis describes.
 func New(g *genesis.Genesis, node Node) http.Handler {
-	s := &server{node: node, genesis: g, mux: http.NewServeMux(), process: rand.Text()[:12]}
+	s := &server{node: node, genesis: g, mux: http.NewServeMux(), process: rand.Text()[:12], started: time.Now()}
 	methods := map[string][]string{}
 	for _, r := range routes() {
 		s.mux.Handle(r.method+" "+r.path, s.serve(r))

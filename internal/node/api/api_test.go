@@ -95,6 +95,11 @@ var calls = []struct {
 	{"not a roster", nil, "POST /v1/roster x", 400, "not a roster"},
 	{"status", stale, "GET /v1/status", 200, `"why":"most neighbours are silent"`},
 	{"status without an epoch", noEpoch, "GET /v1/status", 503, `"neighbours":[1,2],"links":2`},
+	{"ready", nil, "GET /v1/ready", 200, `{"epoch":7,"stale":false}`},
+	{"not ready yet", noEpoch, "GET /v1/ready", 503, "no epoch yet"},
+	{"not ready when stale", stale, "GET /v1/ready", 503, "most neighbours are silent"},
+	{"not ready without a disk", diskFailed, "GET /v1/ready", 503, "disk has failed"},
+	{"counters start at 0", nil, "GET /metrics", 200, "\ntallyfold_observations_refused_total 0\n"},
 	{"metrics", noEpoch, "GET /metrics", 200, "# TYPE tallyfold_convictions_total counter\ntallyfold_convictions_total 1\n"},
 }
 
@@ -243,4 +248,15 @@ func BenchmarkLookups(b *testing.B) {
 		f.handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/v1/lookups", bytes.NewReader(body)))
 	}
 	b.ReportMetric(float64(b.N*batch)/b.Elapsed().Seconds(), "lookups/s")
+}
+
+func TestWebPagesCannotPost(t *testing.T) {
+	for header, value := range map[string]string{"Origin": "https://evil.example", "Sec-Fetch-Site": "cross-site"} {
+		f, w := newFake(), httptest.NewRecorder()
+		r := httptest.NewRequest("POST", "http://127.0.0.1:7401/v1/observations", strings.NewReader(fingerprints.Replace(observeA)))
+		r.Header.Set(header, value)
+		if f.handler.ServeHTTP(w, r); w.Code != http.StatusForbidden || f.accepted {
+			t.Errorf("with %s, got %d %s", header, w.Code, w.Body)
+		}
+	}
 }

@@ -111,6 +111,11 @@ func routes() []route {
 		description: "A node with no epoch yet gives the same body, with code 503.",
 		answer:      client.Status{},
 	}, {
+		method: http.MethodGet, path: "/v1/ready", handle: (*server).ready, beforeEpoch: true,
+		id: "ready", summary: "Ask whether the node is fit to be used",
+		answer:   client.Standing{},
+		refusals: map[int]string{http.StatusServiceUnavailable: "It has no epoch yet, is stale, or its disk has failed. The error says which."},
+	}, {
 		method: http.MethodGet, path: "/metrics", handle: (*server).metrics, beforeEpoch: true,
 		id: "metrics", summary: "Describe the node to Prometheus",
 		answer: document{contentType: metricsType},

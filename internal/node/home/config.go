@@ -27,8 +27,10 @@ const configPreamble = `# A Tallyfold node's settings. After a change, run "tall
 // Config is the part of a node's settings that its operator chooses. Its tags
 // are the comments of node.toml.
 type Config struct {
-	Listen string `toml:"listen" comment:"Where this node accepts links. Other peers dial its address in the roster,\nwhich differs from this behind a NAT or a proxy."`
-	API    string `toml:"api" comment:"Where it serves its HTTP API. The API asks for no password, so keep it on loopback."`
+	Listen       string   `toml:"listen" comment:"Where this node accepts links. Other peers dial its address in the roster,\nwhich differs from this behind a NAT or a proxy."`
+	API          string   `toml:"api" comment:"\nWhere it serves its HTTP API, status page and metrics.\nAn address beyond loopback needs one of the next two settings."`
+	APITokenFile string   `toml:"api_token_file" comment:"\nA file, such as 'api.token' in this folder, with a token that clients must show,\neven those on loopback. Make it with: (umask 077; head -c 24 /dev/urandom | base64 > api.token)"`
+	APIAllowFrom []string `toml:"api_allow_from" comment:"\nClients that need no token, such as ['192.0.2.7', '2001:db8::/32']."`
 }
 
 // ReadConfig reads the node.toml in dir.
@@ -60,8 +62,37 @@ func decodeConfig(data []byte) (Config, error) {
 
 // validate returns the first mistake.
 func (c Config) validate() error {
+	_, badNetwork := access.ParseNetworks(c.APIAllowFrom)
 	return cmp.Or(
 		settings.Blame("listen", access.CheckAddress(c.Listen)),
-		settings.Blame("api", access.CheckAddress(c.API)),
+		settings.Blame("api", c.checkAPI()),
+		settings.Blame("api_allow_from", badNetwork),
 	)
+}
+
+func (c Config) checkAPI() error {
+	if err := access.CheckAddress(c.API); err != nil {
+		return err
+	}
+	if access.Exposed(c.API) && c.APITokenFile == "" && len(c.APIAllowFrom) == 0 {
+		return fmt.Errorf("%q is beyond loopback, where anyone could report in this node's name; set api_token_file or api_allow_from, or use '%s'", c.API, DefaultAPI)
+	}
+	return nil
+}
+
+// TokenPath returns the API's token file for the node in dir, or "" if it has none.
+func (c Config) TokenPath(dir string) string {
+	if c.APITokenFile == "" || filepath.IsAbs(c.APITokenFile) {
+		return c.APITokenFile
+	}
+	return filepath.Join(dir, c.APITokenFile)
+}
+
+// Gate returns the guard of the API of the node in dir.
+func (c Config) Gate(dir string) (gate access.Gate, err error) {
+	gate.Address = c.API
+	if gate.Allowed, err = access.ParseNetworks(c.APIAllowFrom); err == nil && c.APITokenFile != "" {
+		gate.Token, err = access.ReadToken(c.TokenPath(dir))
+	}
+	return gate, err
 }

@@ -1,6 +1,6 @@
 // Package home reads and writes a node's folder:
 //
-//	node.toml      where it listens
+//	node.toml      where it listens, and for whom
 //	keys/          its private key; two while it changes keys
 //	genesis.json   the network's parameters
 //	rosters/       every version, as 1.roster, 2.roster and so on
@@ -23,6 +23,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
@@ -30,6 +31,7 @@ import (
 type Home struct {
 	Dir     string
 	Config  Config
+	Gate    access.Gate
 	Genesis *genesis.Genesis
 	Rosters []*roster.Roster // from version 1, as they were at Open; unchecked
 	Keys    []*sig.PrivateKey
@@ -56,6 +58,9 @@ func Open(dir string) (*Home, error) {
 
 func (h *Home) read() (err error) {
 	if h.Config, err = ReadConfig(h.Dir); err != nil {
+		return err
+	}
+	if h.Gate, err = h.Config.Gate(h.Dir); err != nil {
 		return err
 	}
 	if h.Rosters, err = ReadRosters(h.Dir); err != nil {

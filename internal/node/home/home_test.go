@@ -62,6 +62,8 @@ func TestOpenNamesTheBadFile(t *testing.T) {
 	for _, tc := range []struct{ file, contents, want string }{
 		{"node.toml", "listen = ':1'\nlisen = 2", "lisen"},
 		{"node.toml", "listen = 'nowhere'", "host and port"},
+		{"node.toml", "listen = ':1'\napi = ':2'", "line 2: api: \":2\" is beyond loopback"},
+		{"node.toml", "listen = ':1'\napi_allow_from = ['office']", "line 2: api_allow_from"},
 		{"node.toml", strings.Repeat("#", maxSmallFile+1), "at most"},
 		{"genesis.json", "{}", "epoch"},
 		{"rosters/2.roster", "tallyfold", "malformed roster"},

@@ -1,0 +1,27 @@
+package node
+
+import (
+	"net"
+	"os"
+	"time"
+)
+
+// notifyTimeout keeps a service manager that has stopped reading from holding the node up.
+const notifyTimeout = time.Second
+
+// notify tells systemd how the service is doing, if systemd started it. See sd_notify(3).
+func (n *node) notify(state string) {
+	socket := os.Getenv("NOTIFY_SOCKET")
+	if socket == "" {
+		return
+	}
+	conn, err := net.Dial("unixgram", socket)
+	if err == nil {
+		defer conn.Close()
+		_ = conn.SetDeadline(time.Now().Add(notifyTimeout)) // It fails only once closed.
+		_, err = conn.Write([]byte(state))
+	}
+	if err != nil {
+		n.log.Warn("could not notify systemd", "error", err)
+	}
+}
