@@ -1,4 +1,4 @@
-# Everything here needs only Go and make. Tools are pinned in tools/go.mod.
+# All but test-mail need only Go and make. Tools are pinned in tools/go.mod.
 
 TOOL := go tool -modfile=tools/go.mod
 
@@ -17,7 +17,10 @@ TIMED    = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}
 SMALL    = $(shell test "$$(nproc)" -ge 8 || echo -p 1)
 in-turn  = go test $1 $(SMALL) $(filter-out $(TIMED),$(shell go list ./...)); first=$$?; go test $1 $(SMALL) $(TIMED) && exit $$first
 
-.PHONY: build demo test race lint ci generate soak fuzz bench scale clean help
+# The packages that have tests behind the build tag `mail`.
+MAIL     = $(sort $(dir $(shell grep -rl '^//go:build mail' ./e2e)))
+
+.PHONY: build demo test race test-mail lint ci generate soak fuzz bench scale clean help
 
 build: ## Put tallyfold and tallylab in bin/
 	go build -o bin/ ./cmd/...
@@ -31,13 +34,17 @@ test: ## Run every test, those on real processes included
 race: ## Run the short tests under the race detector
 	@$(call in-turn,-race -short -timeout 20m)
 
+test-mail: ## Install Debian's mail software and Chromium, and test against them; needs root
+	.ci/install $$(sed 's/#.*//' e2e/packages.txt)
+	go test -tags mail -p 1 -timeout 30m $(MAIL)
+
 lint: ## Check formatting, go.mod, vet and staticcheck
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go mod tidy -diff
-	go vet ./...
-	$(TOOL) staticcheck ./...
+	go vet -tags mail ./...
+	$(TOOL) staticcheck -tags mail ./...
 
-ci: lint test race ## All that CI checks
+ci: lint test race ## All that CI checks, but for test-mail
 
 generate: ## Regenerate the wire code and docs/openapi.json
 	go generate ./...

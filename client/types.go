@@ -47,6 +47,7 @@ type Verdict struct {
 	Status      string `json:"status,omitempty" enum:"popular,not_popular,stale"`
 	Count       int    `json:"count,omitempty" doc:"For a listed item, its number of holders."`
 	CountedIn   uint64 `json:"counted_in,omitempty" doc:"For a listed item, the epoch of the count."`
+	Allowed     bool   `json:"allowed,omitempty" doc:"The network lists the item, and this node's allow list overrides that."`
 }
 
 // Item answers GET /v1/items/{fingerprint}.

@@ -96,6 +96,9 @@ func describeResult(r client.Result) string {
 		text = fmt.Sprintf("popular: %d holders by %s, counted in epoch %d", r.Count, r.Scheme, r.CountedIn)
 	case client.NotPopular:
 		text = "not popular"
+		if r.Allowed {
+			text = "listed, but on this node's allow list"
+		}
 	default:
 		text = r.Status
 	}

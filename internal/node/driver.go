@@ -10,6 +10,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/link"
@@ -33,6 +34,7 @@ type surroundings struct {
 	mesh       mesh
 	syncLog    func() error
 	keepRoster func(*roster.Roster)
+	allowed    *allow.File
 	log        *slog.Logger
 }
 

@@ -16,11 +16,13 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime/debug"
 	"sync"
 	"syscall"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -73,6 +75,10 @@ func Run(ctx context.Context, dir string, opts Options) error {
 		return err
 	}
 	defer h.Close()
+	allowed, err := allow.Open(filepath.Join(dir, allow.FileName), opts.Log)
+	if err != nil {
+		return err
+	}
 	log, err := wal.Open(wal.OS(h.DataDir()))
 	if err != nil {
 		return fmt.Errorf("opening the log: %w", err)
@@ -96,7 +102,7 @@ func Run(ctx context.Context, dir string, opts Options) error {
 	}
 
 	n := &node{home: h, log: opts.Log}
-	n.driver = newDriver(machine, surroundings{now: now, every: tick.Every, mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, log: n.log})
+	n.driver = newDriver(machine, surroundings{now: now, every: tick.Every, mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, allowed: allowed, log: n.log})
 	n.log.Info("started", "version", program.Version(), "dir", dir, "listen", mesh.Addr().String(), "api", "http://"+clients.Addr().String())
 	defer n.log.Info("stopped")
 	// To systemd, ready means listening: an epoch may be long in coming, and mail must not wait for it.

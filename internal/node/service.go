@@ -22,6 +22,8 @@ func (d *driver) Standing() (peer.Standing, clock.Time) { return *d.standing.Loa
 
 func (d *driver) List() *list.List { return d.list }
 
+func (d *driver) Allowed(fingerprint []byte) bool { return d.allowed.List().Fingerprint(fingerprint) }
+
 func (d *driver) Changed() <-chan struct{} { return d.changed.next() }
 
 func (d *driver) With(use func(clock.Time, peer.Machine)) {

@@ -37,6 +37,8 @@ type Node interface {
 	// Standing returns the latest published standing, and the time to judge it by.
 	Standing() (peer.Standing, clock.Time)
 	List() *list.List
+	// Allowed says whether the operator's allow list has the fingerprint.
+	Allowed(fingerprint []byte) bool
 	// Changed is closed after the next change of the list, the epoch or staleness.
 	Changed() <-chan struct{}
 

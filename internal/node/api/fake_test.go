@@ -57,6 +57,7 @@ func (f *fake) Standing() (peer.Standing, clock.Time) {
 	return f.standing, clock.Time{Mono: time.Minute}
 }
 func (f *fake) List() *list.List                        { return f.list }
+func (f *fake) Allowed([]byte) bool                     { return false }
 func (f *fake) Changed() <-chan struct{}                { return f.changed }
 func (f *fake) With(use func(clock.Time, peer.Machine)) { use(clock.Time{}, machine{f: f}) }
 func (f *fake) Neighbours() []roster.ID                 { return []roster.ID{1, 2} }

@@ -12,13 +12,22 @@ import (
 // maxPage is the most entries in a page of the popular list.
 const maxPage = 5000
 
+// verdict looks an item up, and gives the allow list the last word.
+func (s *server) verdict(standing client.Standing, item evidence.Item) client.Verdict {
+	v := answer.Verdict(standing, s.node.List(), item)
+	if v.Status == client.Popular && s.node.Allowed(item.Fingerprint()) {
+		return client.Verdict{Fingerprint: v.Fingerprint, Scheme: v.Scheme, Status: client.NotPopular, Allowed: true}
+	}
+	return v
+}
+
 func (s *server) lookup(r *http.Request) (any, error) {
 	item, err := s.pathItem(r)
 	if err != nil {
 		return nil, err
 	}
 	standing := s.standing()
-	return client.Item{Standing: standing, Verdict: answer.Verdict(standing, s.node.List(), item)}, nil
+	return client.Item{Standing: standing, Verdict: s.verdict(standing, item)}, nil
 }
 
 func (s *server) lookups(r *http.Request) (any, error) {
@@ -38,7 +47,7 @@ func (s *server) lookups(r *http.Request) (any, error) {
 		if item, err := s.item(fingerprint, body.Scheme); err != nil {
 			results[i] = refused(fingerprint, err)
 		} else {
-			results[i].Verdict = answer.Verdict(standing, s.node.List(), item)
+			results[i].Verdict = s.verdict(standing, item)
 		}
 	}
 	return client.Results{Standing: standing, Results: results}, nil

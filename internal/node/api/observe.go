@@ -11,7 +11,6 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
-	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/peer"
 )
 
@@ -156,7 +155,7 @@ func (s *server) results(sightings []sighting) client.Results {
 			continue
 		}
 		results[i] = client.Result{
-			Verdict:     answer.Verdict(standing, s.node.List(), o.item),
+			Verdict:     s.verdict(standing, o.item),
 			ReportEpoch: o.epoch, State: o.state,
 		}
 	}

@@ -1,0 +1,99 @@
+//go:build mail
+
+package mail
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+const (
+	peers     = 7
+	threshold = 4
+	// epochSeconds is long enough that a slow machine delivers a whole campaign
+	// while its first copy is held. A listing does not wait for an epoch to end.
+	epochSeconds = 120
+)
+
+// network is a running cluster whose methods fail the test.
+type network struct {
+	*cluster.Cluster
+	t testing.TB
+}
+
+// start runs a network of seven peers that accepts these schemes.
+func start(t testing.TB, schemes ...string) network {
+	t.Helper()
+	return startWith(t, cluster.Options{Header: header(schemes...)})
+}
+
+func header(schemes ...string) trace.Header {
+	return trace.Header{Nodes: peers, Epoch: epochSeconds, Epochs: 1, Popular: 5.0 / peers, Rare: 2.0 / peers, Schemes: schemes}
+}
+
+func startWith(t testing.TB, o cluster.Options) network {
+	t.Helper()
+	o.Bin, o.Partitions = clustertest.Bin(t), cluster.None
+	c, err := cluster.Start(t.Context(), o)
+	must(t, err)
+	t.Cleanup(func() {
+		if err := errors.Join(c.Deaths(), c.Close()); err != nil {
+			t.Error(err)
+		}
+	})
+	return network{c, t}
+}
+
+func (n network) client(i int) *client.Client { return client.New(n.API(i), nil) }
+
+func (n network) nodeDir(i int) string { return home.NodeDir(n.Dir(), i) }
+
+// reconfigure restarts node i with a changed node.toml, and waits until it is current.
+func (n network) reconfigure(i int, change func(*home.Config)) {
+	n.t.Helper()
+	config, err := home.ReadConfig(n.nodeDir(i))
+	must(n.t, err)
+	change(&config)
+	must(n.t, home.WriteConfig(n.nodeDir(i), config))
+	must(n.t, n.Restart(i))
+	n.awaitCurrent(i)
+}
+
+// allow replaces node i's allow list. The node notices within a second.
+func (n network) allow(i int, list string) {
+	n.t.Helper()
+	must(n.t, os.WriteFile(filepath.Join(n.nodeDir(i), allow.FileName), []byte(list), 0o644))
+}
+
+func (n network) awaitCurrent(i int) {
+	n.t.Helper()
+	eventually(n.t, func() error {
+		status, err := n.client(i).Status(n.t.Context())
+		if err == nil && status.Stale {
+			err = fmt.Errorf("node %d is stale: %s", i, status.Why)
+		}
+		return err
+	})
+}
+
+// awaitStatus waits until node i says that of an item, such as client.Popular.
+func (n network) awaitStatus(i int, scheme, fingerprint, status string) {
+	n.t.Helper()
+	eventually(n.t, func() error {
+		got, err := n.client(i).Lookup(n.t.Context(), fingerprint, scheme)
+		if err == nil && got.Status != status {
+			err = fmt.Errorf("node %d says %+v, want %s", i, got, status)
+		}
+		return err
+	})
+}
