@@ -50,7 +50,7 @@ run on this machine.`,
 	flags.DurationVar(&o.epoch, "epoch", 5*time.Minute, "the length of an epoch")
 	flags.Float64Var(&o.popular, "popular", 0, "the share of honest peers from which an item must be listed (default 0.005, or 5/N below 1,000 peers)")
 	flags.Float64Var(&o.rare, "rare", 0, "the share below which it must not be (default: two fifths of --popular)")
-	flags.StringSliceVar(&o.schemes, "schemes", []string{"stamp"}, "the evidence to accept, the default first: stamp, claim")
+	flags.StringSliceVar(&o.schemes, "schemes", []string{"stamp"}, "the evidence to accept, the default first: stamp, claim, dkim")
 	flags.IntVar(&o.quorum, "quorum", 0, "how many authorities must sign a roster (default: a majority)")
 	flags.IntVar(&o.committeeSize, "committee-size", 0, "the members of a committee (default: about 2 log2 N)")
 	flags.IntVar(&o.hops, "hops", 0, "the steps between two committees (default: the fewest that keep links near 100)")

@@ -13,7 +13,7 @@ import (
 
 func pack(holders ...roster.ID) (packed []byte) {
 	for i, id := range holders {
-		packed = evidence.Report{Item: counttest.Item(i), Holder: id, Evidence: make([]byte, evidence.MaxBytes)}.Pack(packed)
+		packed = evidence.Report{Item: counttest.Item(i), Holder: id, Evidence: make([]byte, evidence.SignedBytes)}.Pack(packed)
 	}
 	return packed
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/count/excerpt"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -22,13 +23,18 @@ const (
 	claimDomain sig.Domain = "claim"
 )
 
-// Evidence is a source's index (0 in a claim), a date in Unix milliseconds and a signature.
+// Evidence is a source's index (0 but in a stamp), a date in Unix milliseconds and a signature.
+// In the dkim scheme an excerpt follows.
 const (
 	headerBytes = 1 + 6
-	minBytes    = headerBytes + sig.SignatureSize
-	// MaxBytes bounds the evidence of any scheme.
-	MaxBytes = minBytes
+	// SignedBytes is the length of all but the excerpt.
+	SignedBytes = headerBytes + sig.SignatureSize
 )
+
+// fits says whether a scheme's evidence can have this length.
+func (s Scheme) fits(evidence []byte) bool {
+	return len(evidence) == SignedBytes || s == DKIM && len(evidence) > SignedBytes && len(evidence) <= SignedBytes+excerpt.MaxBytes
+}
 
 // Report is a holder's word that it holds an item, with its evidence.
 type Report struct {
@@ -50,7 +56,7 @@ func NewClaim(net *sig.Network, key *sig.PrivateKey, fingerprint []byte, holder 
 }
 
 func header(source int, at time.Time) []byte {
-	b := binary.BigEndian.AppendUint64(make([]byte, 0, MaxBytes+1), uint64(at.UnixMilli()))[1:]
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, SignedBytes+1), uint64(at.UnixMilli()))[1:]
 	b[0] = byte(source)
 	return b
 }
@@ -128,14 +134,14 @@ func (r Rules) Live(evidence []byte) bool {
 	return dated != 0 && (r.Epoch == 0 || dated <= r.Epoch && r.Epoch < dated+uint64(r.Genesis.Hold))
 }
 
-// claim does every cheap check, and returns the signature that is left to check.
+// claim checks all but the signature of the source or holder, which it returns: those can be checked in batches.
 func (r Rules) claim(report Report) (sig.Claim, error) {
 	scheme, ev := report.Item.Scheme(), report.Evidence
 	if !slices.Contains(r.Genesis.Schemes, scheme.String()) {
 		return sig.Claim{}, fmt.Errorf("this network does not accept %v; it accepts %v", scheme, r.Genesis.Schemes)
 	}
-	if len(ev) != MaxBytes {
-		return sig.Claim{}, fmt.Errorf("evidence for a %v is %d bytes, not %d", scheme, MaxBytes, len(ev))
+	if !scheme.fits(ev) {
+		return sig.Claim{}, fmt.Errorf("evidence for a %v cannot be %d bytes", scheme, len(ev))
 	}
 	if !r.Live(ev) {
 		return sig.Claim{}, fmt.Errorf("evidence dated %v does not count in epoch %d", Date(ev).UTC(), r.Epoch)
@@ -147,9 +153,13 @@ func (r Rules) claim(report Report) (sig.Claim, error) {
 	c := sig.Claim{
 		Key: key, Domain: claimDomain,
 		Body:      signed(ev[:headerBytes], report.Holder, string(report.Item[1:])),
-		Signature: ev[headerBytes:],
+		Signature: ev[headerBytes:SignedBytes],
 	}
-	if scheme == Stamp {
+	switch scheme {
+	case DKIM:
+		c.Domain, c.Body = dkimDomain, append(c.Body, ev[SignedBytes:]...)
+		return c, checkExcerpt(report)
+	case Stamp:
 		if int(ev[0]) >= len(r.Genesis.Sources) {
 			return sig.Claim{}, fmt.Errorf("genesis has no source %d", ev[0])
 		}

@@ -15,9 +15,11 @@ const (
 	Stamp Scheme = 1
 	// Claim is the holder's own word. Any T liars can list any claim.
 	Claim Scheme = 2
+	// DKIM is the sender's own signature on one copy of a mail. Each copy counts once, whoever reports it.
+	DKIM Scheme = 3
 )
 
-var schemeNames = [...]string{Stamp: "stamp", Claim: "claim"}
+var schemeNames = [...]string{Stamp: "stamp", Claim: "claim", DKIM: "dkim"}
 
 func (s Scheme) known() bool { return s != 0 && int(s) < len(schemeNames) }
 

@@ -4,7 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"slices"
 
+	"tallyfold.org/tallyfold/internal/count/excerpt"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -30,6 +33,15 @@ func (r Report) PackHolder(b []byte) []byte {
 	return wire.Append(wire.AppendUint32(b, uint32(r.Holder)), r.Evidence)
 }
 
+// LongestReport bounds the wire form of a report that is true in a network.
+func LongestReport(g *genesis.Genesis) int {
+	const plain = 2 + MaxFingerprintBytes + binary.MaxVarintLen32 + 2 + SignedBytes
+	if slices.Contains(g.Schemes, DKIM.String()) {
+		return plain + excerpt.MaxBytes
+	}
+	return plain
+}
+
 // Pack appends the item's wire form.
 func (i Item) Pack(b []byte) []byte { return append(append(b, byte(len(i))), i...) }
 
@@ -47,7 +59,7 @@ func ReadItem(r *wire.Reader) (Item, error) {
 // ReadHolder is the inverse of PackHolder. The evidence points into the input.
 func ReadHolder(r *wire.Reader, item Item) (Report, error) {
 	report := Report{item, roster.ID(r.Uint32()), r.Sized()}
-	if r.Err() != nil || len(report.Evidence) < minBytes || len(report.Evidence) > MaxBytes {
+	if r.Err() != nil || !item.Scheme().fits(report.Evidence) {
 		return Report{}, errMalformed
 	}
 	return report, nil

@@ -53,13 +53,10 @@ func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint
 		h.Counters["observations_refused"]++
 		return 0, ErrOverloaded
 	}
-	r := evidence.Report{Item: item, Holder: h.Self, Evidence: slices.Clone(proof)}
-	if key := h.KeyAt(h.Genesis.EpochAt(h.Now.Wall)); item.Scheme() == evidence.Claim && key != nil {
-		r.Evidence = evidence.NewClaim(h.Network, key, item.Fingerprint(), h.Self, h.Now.Wall)
-	}
+	r := evidence.Report{Item: item, Holder: h.Self, Evidence: h.attest(item, proof)}
 	date := evidence.Date(r.Evidence)
 	dated := h.Genesis.EpochAt(date)
-	if ahead := date.Sub(h.Now.Wall); ahead > 2*clock.Skew && len(r.Evidence) == evidence.MaxBytes {
+	if ahead := date.Sub(h.Now.Wall); ahead > 2*clock.Skew && len(r.Evidence) == evidence.SignedBytes {
 		return 0, fmt.Errorf("the evidence is dated %v ahead of this node's clock", ahead)
 	}
 	rules := evidence.Rules{Genesis: h.Genesis, Network: h.Network, Rosters: h.Rosters, Epoch: max(dated, current)}
@@ -79,6 +76,17 @@ func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint
 	}
 	h.Disk.Want(h.Disk.Appended())
 	return dated, nil
+}
+
+// attest returns the evidence for what a relay has shown. Unless that is a stamp, it takes this peer's signature.
+func (h *Holder) attest(item evidence.Item, shown []byte) []byte {
+	switch key := h.KeyAt(h.Genesis.EpochAt(h.Now.Wall)); {
+	case key != nil && item.Scheme() == evidence.Claim:
+		return evidence.NewClaim(h.Network, key, item.Fingerprint(), h.Self, h.Now.Wall)
+	case key != nil && item.Scheme() == evidence.DKIM:
+		return evidence.NewDKIM(h.Network, key, item.Fingerprint(), shown, h.Self, h.Now.Wall)
+	}
+	return slices.Clone(shown)
 }
 
 // Replay holds a sighting that is in the log.

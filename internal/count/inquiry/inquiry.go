@@ -32,8 +32,8 @@ const (
 	messageBytes = 128
 	// longAnswerLanes is on how many lanes an answer goes if it is over longAnswerBytes; others go on all.
 	longAnswerLanes, longAnswerBytes = 8, 4 << 10
-	// maxAnswerReports keeps an answer within a message.
-	maxAnswerReports = 1 << 14
+	// maxAnswerBytes keeps an answer within a message. It has room for 16,384 stamps.
+	maxAnswerBytes = 1200 << 10
 )
 
 // Result is what came back.
@@ -128,10 +128,13 @@ func (in *Inquiries) TakeQuestion(f post.Flow, w *wire.Question) {
 	if !in.member.Whole() {
 		return // Reading them showed the disk to be damaged.
 	}
-	a := &wire.Answer{Epoch: in.Epoch, Nonce: w.Nonce, Count: uint32(len(reports))}
-	a.Signature = in.Sign(tally.Domain, tally.Body(in.Epoch, item, len(reports)))
-	for _, r := range reports[:min(len(reports), maxAnswerReports)] {
-		a.Reports = r.PackHolder(a.Reports)
+	count := len(evidence.OnePerCopy(reports))
+	a := &wire.Answer{Epoch: in.Epoch, Nonce: w.Nonce, Count: uint32(count)}
+	a.Signature = in.Sign(tally.Domain, tally.Body(in.Epoch, item, count))
+	for _, r := range reports {
+		if len(a.Reports) < maxAnswerBytes {
+			a.Reports = r.PackHolder(a.Reports)
+		}
 	}
 	width := in.Layout.Lanes()
 	if len(a.Reports) > longAnswerBytes {

@@ -20,7 +20,7 @@ import (
 
 const (
 	// MaxProposalBytes has room for the largest proof.
-	MaxProposalBytes = 1 << 20
+	MaxProposalBytes = proof.MaxBytes
 	// FullProposalBytes bounds a proposal of more than one proof.
 	FullProposalBytes = 512 << 10
 	// wasteBytes of a proposal, or half of it, may be proofs that add nothing: editors do race each other.
@@ -49,7 +49,7 @@ type Juror struct {
 	views    func(epoch uint64) *role.View
 	recent   map[pull.ID]heard
 	answered map[uint32]bool // by slot
-	judged   proof.Load      // of the claims that this juror has checked
+	judged   proof.Load      // of the unstamped reports that this juror has checked
 	unjudged []hearing
 	// forgers are the editors that have proposed false evidence. Checking it is dear, so each gets to do it once.
 	forgers map[uint32]bool
@@ -174,7 +174,7 @@ func (r *Juror) judge(h hearing) (done bool) {
 	if r.sound(r.sample(h.proofs)...) && len(h.entries) <= maxFoundEntries {
 		r.vote(h.proposal, h.entries)
 		for _, p := range h.proofs {
-			if p.Item.Scheme() == evidence.Claim {
+			if p.Item.Scheme() != evidence.Stamp {
 				r.judged.Add(p.Holders()...)
 			}
 		}

@@ -20,6 +20,8 @@ import (
 const (
 	// checkBatch is how many reports may wait unchecked. Batches halve the cost of checking.
 	checkBatch = 128
+	// fullBytes ends a bundle early, so that one more batch leaves it within a frame. Only excerpts get it that far.
+	fullBytes = 640 << 10
 	// SealTimeout is how long a bundle waits for a majority before its holders hear that there is none.
 	SealTimeout = 2500 * time.Millisecond
 )
@@ -28,6 +30,7 @@ const (
 type lane struct {
 	arrived []arrival       // unchecked
 	open    []arrival       // checked, for the next bundle
+	bytes   int             // of their evidence
 	waiting map[uint64]bool // both, by short digest: whether the holder has its receipts
 	due     time.Duration
 	sealing []*sealing
@@ -132,6 +135,9 @@ func (m *Member) needs(a arrival) bool {
 	}
 	// An item may turn hot after its call, and the jury takes seconds to say so.
 	enough := float64(surplus*proof.Enough(m.View)) / float64(1+m.Tally.Claims(a.Item))
+	if a.Item.Scheme() == evidence.DKIM {
+		enough = 1 // Its holders so far may all have borrowed one copy, to keep out the rest.
+	}
 	ticket := m.Ticket(m.Committee(a.Item, 0), a.Holder)
 	if ticket > m.BaseCutoff && ticket.Share() > min(m.Asked(a.Item), enough) {
 		m.Counters["reports_unasked"]++
@@ -151,12 +157,13 @@ func (m *Member) checkArrivals() {
 	for i, ok := range m.Rules.CheckEach(reports) {
 		if ok {
 			m.lane.open = append(m.lane.open, arrived[i])
+			m.lane.bytes += len(arrived[i].Evidence)
 		} else {
 			m.closeFlow(arrived[i].flow)
 		}
 	}
 	m.lane.arrived = nil
-	if len(m.lane.open) > bundle.MaxReports-checkBatch {
+	if len(m.lane.open) > bundle.MaxReports-checkBatch || m.lane.bytes > fullBytes {
 		m.bundleUp()
 	}
 }
@@ -187,7 +194,7 @@ func (m *Member) bundleUp() {
 		return q == nil || !q.Take(a.Holder)
 	})
 	clear(m.lane.waiting)
-	if m.lane.open = nil; len(open) == 0 {
+	if m.lane.open, m.lane.bytes = nil, 0; len(open) == 0 {
 		return
 	}
 	slices.SortStableFunc(open, func(a, b arrival) int { return cmp.Compare(a.Holder, b.Holder) })

@@ -82,7 +82,7 @@ func (m *Member) laneReports() int { return m.quota.Total() + m.repeats.Total() 
 // laneBundles bounds the bundles that an honest member makes for one epoch, in all the time that it keeps it.
 func (m *Member) laneBundles() int {
 	kept := time.Duration(m.Genesis.Retain+2) * m.Genesis.Epoch
-	return int(kept/m.BundleEvery()) + m.laneReports()/(bundle.MaxReports-checkBatch)
+	return int(kept/m.BundleEvery()) + m.laneReports()/min(bundle.MaxReports-checkBatch, fullBytes/evidence.LongestReport(m.Genesis))
 }
 
 // New starts an epoch's work. A peer that was there when it began has missed nothing.
@@ -176,7 +176,9 @@ func (m *Member) TakeBundle(from roster.ID, w *wire.Bundle) error {
 		}
 		source, taken, lanes = tally.Unvouched, &sender.fetched, fetchedLanes
 	}
-	taken.reports, taken.bundles = taken.reports+len(b.Reports), taken.bundles+1
+	// Reports that are longer than any true one are charged for their bytes.
+	taken.reports += max(len(b.Reports), len(b.Packed)/evidence.LongestReport(m.Genesis))
+	taken.bundles++
 	if taken.reports > lanes*m.laneReports() || taken.bundles > lanes*m.laneBundles() {
 		m.Counters["bundles_over_quota"]++
 		return nil

@@ -35,9 +35,10 @@ const loudPerSecond = 15
 func LoudAt(epoch time.Duration) int { return int(loudPerSecond * epoch.Seconds()) }
 
 // Loud says whether an item rests only on the word of holders whose load is over a limit.
-// Such items get a trickle of everyone's time, since liars can make as many as they like.
+// Such items get a trickle of everyone's time, since liars can make as many as they like:
+// claims, and mail that they sign themselves.
 func (l Load) Loud(item evidence.Item, holders []roster.ID, limit int) bool {
-	return item.Scheme() == evidence.Claim && !slices.ContainsFunc(holders, func(h roster.ID) bool { return l[h] <= limit })
+	return item.Scheme() != evidence.Stamp && !slices.ContainsFunc(holders, func(h roster.ID) bool { return l[h] <= limit })
 }
 
 // growthWeight puts growth behind what is urgent, but not behind a flood of it.

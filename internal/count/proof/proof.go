@@ -21,6 +21,8 @@ import (
 const (
 	// MaxReports bounds a proof.
 	MaxReports = 1 << 13
+	// MaxBytes bounds it sooner if its evidence has excerpts.
+	MaxBytes = 1 << 20
 	// Rising is how many reports under the base cutoff earn an item a call. One at the threshold sends about 32.
 	Rising = 10
 )
@@ -42,7 +44,33 @@ func (p Proof) Pack(b []byte) []byte {
 }
 
 // Size returns a bound on the length of the wire form.
-func (p Proof) Size() int { return len(p.Item) + 8 + len(p.Reports)*(evidence.MaxBytes+6) }
+func (p Proof) Size() int {
+	size := len(p.Item) + 8 + len(p.Reports)*(evidence.SignedBytes+6)
+	if p.Item.Scheme() == evidence.DKIM {
+		for _, r := range p.Reports {
+			size += len(r.Evidence) - evidence.SignedBytes + 1
+		}
+	}
+	return size
+}
+
+// Fit returns the proof with as many of its lowest tickets as MaxBytes has room for.
+func (p Proof) Fit(v *role.View) Proof {
+	for p.Size() > MaxBytes {
+		p = p.Only(Choose(v, p.Item, p.Holders(), len(p.Reports)*MaxBytes/p.Size()))
+	}
+	return p
+}
+
+// Only returns the proof with just these holders' reports.
+func (p Proof) Only(holders []roster.ID) Proof {
+	kept := slices.Sorted(slices.Values(holders))
+	p.Reports = slices.DeleteFunc(slices.Clone(p.Reports), func(r evidence.Report) bool {
+		_, found := slices.BinarySearch(kept, r.Holder)
+		return !found
+	})
+	return p
+}
 
 // Clone returns a proof that does not keep the message that it came in alive.
 func (p Proof) Clone() Proof {
@@ -73,7 +101,7 @@ func (p Proof) Began() int64 {
 
 var errMalformed = errors.New("malformed proof")
 
-// Unpack reads a run of proofs. None has a holder twice.
+// Unpack reads a run of proofs. None has a holder twice, or a signed copy.
 func Unpack(b []byte) (proofs []Proof, err error) {
 	for r := wire.NewReader(b); r.More(); {
 		var p Proof
@@ -90,6 +118,9 @@ func Unpack(b []byte) (proofs []Proof, err error) {
 			if p.Reports[i], err = evidence.ReadHolder(r, p.Item); err != nil || i > 0 && p.Reports[i].Holder <= p.Reports[i-1].Holder {
 				return nil, errMalformed
 			}
+		}
+		if len(evidence.OnePerCopy(p.Reports)) < n || p.Size() > MaxBytes {
+			return nil, errMalformed
 		}
 		proofs = append(proofs, p)
 	}
@@ -132,7 +163,8 @@ func Reckon(v *role.View, item evidence.Item, holders []roster.ID, blind func(i 
 	if enough := Enough(v); len(all) >= enough {
 		e.Cutoff = all[enough-1]
 	}
-	if k := v.Genesis.Sample; len(unpicked) >= k {
+	// Signed copies can be handed to the liars with the lowest tickets, so there tickets say nothing of how many there are.
+	if k := v.Genesis.Sample; len(unpicked) >= k && item.Scheme() != evidence.DKIM {
 		estimate := min(float64(k-1)/unpicked[k-1].Share(), float64(v.Layout.Roster.Len()))
 		e.Count = max(e.Count, int(math.Round(estimate)))
 	}

@@ -271,6 +271,9 @@ func (p *Prover) toPanel(panel *jury.Jury, made proof.Proof) int {
 // prove checks only as many reports as the proof needs. False ones leave the
 // tally, so it chooses again until all that it chose are true.
 func (p *Prover) prove(c candidate) proof.Proof {
+	if c.item.Scheme() == evidence.DKIM {
+		return p.proveCopies(c)
+	}
 	for holders := c.holders; ; {
 		chosen := slices.Sorted(slices.Values(p.choose(c, holders)))
 		reports := p.Tally.Among(c.item, func(id roster.ID) bool {

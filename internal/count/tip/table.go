@@ -28,7 +28,7 @@ type slot struct {
 	state    state
 	lane     uint8 // that it came down, if it is unchecked: a stand-in serves two
 	direct   bool
-	evidence [evidence.MaxBytes]byte
+	evidence [evidence.SignedBytes]byte
 }
 
 type state uint8
@@ -43,7 +43,7 @@ func (t *table) add(key uint64, r evidence.Report, st state, f post.Flow) {
 	if t.slots%blockSlots == 0 {
 		t.blocks = append(t.blocks, make([]slot, blockSlots))
 	}
-	t.blocks[t.slots/blockSlots][t.slots%blockSlots] = slot{t.first[key], r.Holder, st, uint8(f.Lane), f.Direct, [evidence.MaxBytes]byte(r.Evidence)}
+	t.blocks[t.slots/blockSlots][t.slots%blockSlots] = slot{t.first[key], r.Holder, st, uint8(f.Lane), f.Direct, [evidence.SignedBytes]byte(r.Evidence)}
 	t.slots++
 	t.first[key] = t.slots
 }

@@ -110,9 +110,9 @@ func (s *Spotter) listed(item evidence.Item) bool {
 	return ok
 }
 
-// Tip tells an item's spotters of this peer's report.
+// Tip tells an item's spotters of this peer's report, unless it has an excerpt: that would make a tip ten times as long.
 func (s *Spotter) Tip(r evidence.Report) {
-	if s.Strain <= maxStrain && !s.listed(r.Item) {
+	if len(r.Evidence) == evidence.SignedBytes && s.Strain <= maxStrain && !s.listed(r.Item) {
 		committee, lanes := Spotters(s.router.Layout, r.Item)
 		to, tip := post.ToLane(committee), &wire.Message_Tips{Tips: r.Pack(nil)}
 		if s.router.Meshed() {
@@ -167,7 +167,7 @@ func (s *Spotter) TakeShared(mate roster.ID, packed []byte) {
 }
 
 func (s *Spotter) wants(r evidence.Report) (tips []*slot, wanted bool) {
-	if len(r.Evidence) != evidence.MaxBytes || !s.timely(r.Evidence) {
+	if len(r.Evidence) != evidence.SignedBytes || !s.timely(r.Evidence) {
 		return nil, false
 	}
 	tips = s.tips(r.Item)

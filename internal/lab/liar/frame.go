@@ -113,14 +113,14 @@ func (l *Liar) pretend(item evidence.Item, holder roster.ID) evidence.Report {
 }
 
 // dateBytes is the length of what comes before the signature in evidence.
-const dateBytes = evidence.MaxBytes - sig.SignatureSize
+const dateBytes = evidence.SignedBytes - sig.SignatureSize
 
 // counterfeit returns evidence that passes every check but the last. It costs
 // nothing to make, and a whole verification to refuse: R is a point, and S is in range.
 func (l *Liar) counterfeit(date time.Time) []byte {
-	b := binary.BigEndian.AppendUint64(make([]byte, 0, evidence.MaxBytes+1), uint64(date.UnixMilli()))[1:]
-	b = append(b, l.cfg.Genesis.Authorities[0][:]...)[:evidence.MaxBytes]
-	_, _ = l.bytes.Read(b[evidence.MaxBytes-sig.SignatureSize/2 : evidence.MaxBytes-1])
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, evidence.SignedBytes+1), uint64(date.UnixMilli()))[1:]
+	b = append(b, l.cfg.Genesis.Authorities[0][:]...)[:evidence.SignedBytes]
+	_, _ = l.bytes.Read(b[evidence.SignedBytes-sig.SignatureSize/2 : evidence.SignedBytes-1])
 	return b
 }
 

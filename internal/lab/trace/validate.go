@@ -32,7 +32,7 @@ func (h Header) Validate() error {
 		return fmt.Errorf(`"hops" is %d, "sample" %d and "panels" %d; none may be negative`, h.Hops, h.Sample, h.Panels)
 	}
 	for _, scheme := range h.Schemes {
-		if err := oneOf("schemes", scheme, []string{"stamp", "claim"}); err != nil {
+		if err := oneOf("schemes", scheme, []string{"stamp", "claim", "dkim"}); err != nil {
 			return err
 		}
 	}

@@ -18,7 +18,7 @@ const (
 	maxCommitteeSize = 127
 )
 
-var knownSchemes = []string{"stamp", "claim"}
+var knownSchemes = []string{"stamp", "claim", "dkim"}
 
 // Validate reports the first reason why a network of n peers could not keep its
 // promises with these parameters.
