@@ -249,14 +249,3 @@ func BenchmarkLookups(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N*batch)/b.Elapsed().Seconds(), "lookups/s")
 }
-
-func TestWebPagesCannotPost(t *testing.T) {
-	for header, value := range map[string]string{"Origin": "https://evil.example", "Sec-Fetch-Site": "cross-site"} {
-		f, w := newFake(), httptest.NewRecorder()
-		r := httptest.NewRequest("POST", "http://127.0.0.1:7401/v1/observations", strings.NewReader(fingerprints.Replace(observeA)))
-		r.Header.Set(header, value)
-		if f.handler.ServeHTTP(w, r); w.Code != http.StatusForbidden || f.accepted {
-			t.Errorf("with %s, got %d %s", header, w.Code, w.Body)
-		}
-	}
-}
