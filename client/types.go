@@ -208,7 +208,7 @@ type Status struct {
 	Schemes        []string          `json:"schemes"`
 	BeaconEpoch    uint64            `json:"beacon_epoch" doc:"The newest epoch whose beacon the node has."`
 	Beacon         Hex               `json:"beacon"`
-	EditionLagMS   int64             `json:"edition_lag_ms" doc:"By the node's clock, how long after its slot began the newest edition came. Negative if that clock is slow; 0 if none has come."`
+	EditionLagMS   int64             `json:"edition_lag_ms" doc:"By the node's clock, how long after their slots began the last editions came, as a median. Negative if that clock is slow; 0 until a few have come."`
 	Committee      int               `json:"committee" doc:"The index of the committee on which this peer sits."`
 	Roles          []string          `json:"roles"`
 	Neighbours     []uint32          `json:"neighbours" doc:"The ids of the peers with which it may have a link."`

@@ -41,7 +41,7 @@ func (a *asker) connect() (*client.Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		a.api = endpoint{config.API, cmp.Or(a.api.tokenFile, config.TokenPath(a.dir))}
+		a.api = endpoint{config.LocalAPI(), cmp.Or(a.api.tokenFile, config.TokenPath(a.dir))}
 	}
 	return a.api.connect(nil)
 }

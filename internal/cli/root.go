@@ -20,6 +20,7 @@ func Main() int {
 		newExplain(),
 		newVerify(),
 		newStatus(),
+		newDoctor(),
 		newRoster(),
 		newCeremony(),
 	}

@@ -124,7 +124,7 @@ type Status struct {
 	// Beacon is the value for BeaconEpoch, the newest that the peer has.
 	BeaconEpoch uint64
 	Beacon      []byte
-	// EditionLag is how long after its slot began the newest edition came, by this peer's clock.
+	// EditionLag is how long after their slots began the last editions came, by this peer's clock.
 	EditionLag time.Duration
 	Committee  int
 	Roles      []string

@@ -95,7 +95,7 @@ func (p *Peer) Status(now clock.Time) Status {
 	s := Status{
 		Self: k.Self, RosterVersion: r.Version, Peers: r.Len(), Threshold: k.Genesis.Threshold(r.Len()),
 		Neighbours: len(seat.neighbours), Listed: k.List.Len(), Held: p.holder.Held(p.current()),
-		LogDamaged: p.damaged, Counters: maps.Clone(k.Counters),
+		LogDamaged: p.damaged, Counters: maps.Clone(k.Counters), EditionLag: p.standing.lags.median(),
 	}
 	p.received.Each(func(kind string, bytes uint64) { s.Counters["received_"+kind+"_bytes"] = bytes })
 	for _, id := range seat.neighbours {
@@ -117,9 +117,6 @@ func (p *Peer) Status(now clock.Time) Status {
 	}
 	for _, t := range p.terms {
 		s.BeaconEpoch, s.Beacon = t.Epoch, t.Beacon
-		if !t.latest.made.IsZero() {
-			s.EditionLag = now.Wall.Sub(t.latest.made) - (now.Mono - t.latest.came)
-		}
 		if t.seated() {
 			s.PendingReports += t.outbox.Pending()
 			s.TalliedReports += t.member.Tally.Len()

@@ -24,6 +24,7 @@ type standing struct {
 	logged   uint64
 	mark     role.Mark // of the record of `logged`
 	recovery pull.Recovery
+	lags     lags
 	heard    []time.Duration
 	together time.Duration // when most neighbours were last heard at once
 }

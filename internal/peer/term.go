@@ -97,6 +97,9 @@ func (t *term) findings() *jury.Findings {
 
 // apply takes the entries of one of a term's editions.
 func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
+	if p.standing.recovery.Finished() { // Before that, old editions come too.
+		p.standing.lags.add(p.kit.Now.Wall.Sub(t.SlotStart(slot)))
+	}
 	if made := t.SlotStart(slot); made.After(t.latest.made) {
 		t.latest = latest{made, p.kit.Now.Mono}
 		p.kit.Edited()

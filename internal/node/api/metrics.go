@@ -40,7 +40,7 @@ func (s *server) metrics(*http.Request) (any, error) {
 	add("gauge", "catching_up", "1 while, as a member, it does not sign or answer.", bit(status.CatchingUp))
 	add("gauge", "log_damaged", "1 if its log was found damaged at the start.", bit(status.LogDamaged))
 	add("gauge", "disk_failed", "1 if its disk has failed.", bit(status.DiskError != ""))
-	add("gauge", "edition_lag_seconds", "How late the newest edition came by this node's clock; negative if that is slow.", float64(status.EditionLagMS)/1000)
+	add("gauge", "edition_lag_seconds", "How late the last editions came by this node's clock; negative if that is slow.", float64(status.EditionLagMS)/1000)
 	for _, name := range watched {
 		status.Counters[name] += 0
 	}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"path/filepath"
+	"regexp"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -28,9 +30,9 @@ const configPreamble = `# A Tallyfold node's settings. After a change, run "tall
 // are the comments of node.toml.
 type Config struct {
 	Listen       string   `toml:"listen" comment:"Where this node accepts links. Other peers dial its address in the roster,\nwhich differs from this behind a NAT or a proxy."`
-	API          string   `toml:"api" comment:"\nWhere it serves its HTTP API, status page and metrics.\nAn address beyond loopback needs one of the next two settings."`
-	APITokenFile string   `toml:"api_token_file" comment:"\nA file, such as 'api.token' in this folder, with a token that clients must show,\neven those on loopback. Make it with: (umask 077; head -c 24 /dev/urandom | base64 > api.token)"`
-	APIAllowFrom []string `toml:"api_allow_from" comment:"\nClients that need no token, such as ['192.0.2.7', '2001:db8::/32']."`
+	API          string   `toml:"api" comment:"Where it serves its HTTP API, status page and metrics.\nAn address beyond loopback needs one of the next two settings."`
+	APITokenFile string   `toml:"api_token_file" comment:"A file, such as 'api.token' in this folder, with a token that clients must show,\neven those on loopback. Make it with: (umask 077; head -c 24 /dev/urandom | base64 > api.token)"`
+	APIAllowFrom []string `toml:"api_allow_from" comment:"Clients that need no token, such as ['192.0.2.7', '2001:db8::/32']."`
 }
 
 // ReadConfig reads the node.toml in dir.
@@ -51,6 +53,7 @@ func WriteConfig(dir string, c Config) error {
 	if err != nil {
 		return err
 	}
+	data = regexp.MustCompile(`(?m)^(\w.*\n)#`).ReplaceAll(data, []byte("$1\n#")) // A blank line between settings.
 	return disk.Write(filepath.Join(dir, configFile), append([]byte(configPreamble), data...), disk.Public)
 }
 
@@ -95,4 +98,20 @@ func (c Config) Gate(dir string) (gate access.Gate, err error) {
 		gate.Token, err = access.ReadToken(c.TokenPath(dir))
 	}
 	return gate, err
+}
+
+// LocalAPI returns where a client on the node's own machine finds the API.
+func (c Config) LocalAPI() string {
+	if host, port, _ := net.SplitHostPort(c.API); host == "" || net.ParseIP(host).IsUnspecified() {
+		return net.JoinHostPort("127.0.0.1", port)
+	}
+	return c.API
+}
+
+// Port is a socket that a node opens, with the setting that places it.
+type Port struct{ Setting, Network, Address string }
+
+// Ports lists them all.
+func (c Config) Ports() []Port {
+	return []Port{{"listen", "tcp", c.Listen}, {"api", "tcp", c.API}}
 }

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/node/doctor"
+)
+
+// packagedDir is the node's folder in contrib/systemd/tallyfold.service.
+const packagedDir = "/var/lib/tallyfold/node"
+
+func newDoctor() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "doctor",
+		Short: "Check a node's settings, roster, keys, disk, clock, ports and neighbours",
+		Long: `Doctor says what is wrong with a node, running or not, and how to put it right. It
+changes nothing. It exits with 1 if a check fails, but not for a warning.`,
+		Args: cobra.NoArgs,
+	}
+	dir := cmd.Flags().String("dir", "", "the node's folder (default: this one if it has a node.toml, or else "+packagedDir+")")
+	asJSON := cmd.Flags().Bool("json", false, "print the findings as JSON")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		findings := doctor.Examine(cmd.Context(), likelyDir(*dir))
+		if !*asJSON {
+			showFindings(cmd.OutOrStdout(), findings)
+		} else if err := json.NewEncoder(cmd.OutOrStdout()).Encode(findings); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(findings, func(f doctor.Finding) bool { return f.Verdict == doctor.Failure }) {
+			return errors.New("a check failed; begin with the first, which may be the cause of the others")
+		}
+		return nil
+	}
+	return cmd
+}
+
+func likelyDir(given string) string {
+	if given != "" {
+		return given
+	}
+	if _, err := os.Stat("node.toml"); err == nil {
+		return "."
+	}
+	return packagedDir
+}
+
+func showFindings(w io.Writer, findings []doctor.Finding) {
+	const indent = "\n                  "
+	for _, f := range findings {
+		text := f.Found
+		if f.Fix != "" {
+			text += "\nFix: " + f.Fix
+		}
+		fmt.Fprintf(w, "%-5s %-11s %s\n", f.Verdict, f.Check, strings.ReplaceAll(text, "\n", indent))
+	}
+}

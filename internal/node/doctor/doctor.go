@@ -1,0 +1,139 @@
+// Package doctor finds what keeps a node from working, and says how to put it right.
+//
+// It leaves the node's folder as it was and takes no lock, so it is safe beside
+// a running node. It learns more from a running one, but needs none.
+package doctor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// patience bounds each wait for a port or a node.
+const patience = 5 * time.Second
+
+// Verdict is how a check came out.
+type Verdict string
+
+// The verdicts, from best to worst.
+const (
+	Good    Verdict = "ok"
+	Doubt   Verdict = "warn" // The node can work, but someone should look.
+	Failure Verdict = "FAIL"
+)
+
+// Finding is the outcome of one check. Unless it is good, it has a fix.
+type Finding struct {
+	Check   string  `json:"check"`
+	Verdict Verdict `json:"verdict"`
+	Found   string  `json:"found"`
+	Fix     string  `json:"fix,omitempty"`
+}
+
+func good(format string, args ...any) Finding {
+	return Finding{Verdict: Good, Found: fmt.Sprintf(format, args...)}
+}
+
+func doubt(fix, format string, args ...any) Finding {
+	return Finding{Verdict: Doubt, Found: fmt.Sprintf(format, args...), Fix: fix}
+}
+
+func failure(fix, format string, args ...any) Finding {
+	return Finding{Verdict: Failure, Found: fmt.Sprintf(format, args...), Fix: fix}
+}
+
+// patient is what the checks have learned of a node so far.
+type patient struct {
+	dir string
+	machine
+
+	config  home.Config
+	token   string
+	genesis *genesis.Genesis
+	// roster is the version in effect, or for a newcomer the one that it waits for.
+	roster *roster.Roster
+	self   roster.Member
+	// status is nil unless the node is running, and refusal is then why it gave none.
+	status  *client.Status
+	refusal error
+}
+
+// Examine checks the node whose folder is dir. It stops early only if the
+// remaining checks would have nothing to go on.
+func Examine(ctx context.Context, dir string) []Finding {
+	return (&patient{dir: dir, machine: thisMachine()}).examine(ctx)
+}
+
+func (p *patient) examine(ctx context.Context) (findings []Finding) {
+	note := func(check string, f Finding) bool {
+		f.Check = check
+		findings = append(findings, f)
+		return f.Verdict != Failure
+	}
+	if !note("settings", p.checkSettings()) || !note("roster", p.checkRoster()) {
+		return findings
+	}
+	p.ask(ctx)
+	note("keys", p.checkKeys())
+	note("disk", p.checkDisk())
+	note("clock", p.checkClock())
+	note("ports", p.checkPorts(ctx))
+	note("neighbours", p.checkNeighbours(ctx))
+	note("node", p.checkNode())
+	return findings
+}
+
+func (p *patient) checkSettings() Finding {
+	var err error
+	if p.config, err = home.ReadConfig(p.dir); err != nil {
+		return failure("put that right, and run doctor again", "%v", err)
+	}
+	gate, err := p.config.Gate(p.dir)
+	if err != nil {
+		return failure("make the token, or empty api_token_file in node.toml", "%v", err)
+	}
+	p.token = gate.Token
+	return good("node.toml is in order")
+}
+
+// ask takes the status of whatever serves at the API's address, if it is this node.
+func (p *patient) ask(ctx context.Context) {
+	via := &http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}
+	status, err := client.New(p.config.LocalAPI(), via).WithToken(p.token).Status(ctx)
+	network := p.genesis.ID()
+	if string(status.Network) == string(network[:]) && roster.ID(status.Peer) == p.self.ID {
+		p.status = &status
+	} else {
+		p.refusal = err
+	}
+}
+
+// wantsToken reports whether a node answered, but did not take the token in its file.
+func (p *patient) wantsToken() bool {
+	refusal, ok := errors.AsType[*client.Error](p.refusal)
+	return ok && refusal.Code == http.StatusUnauthorized
+}
+
+func (p *patient) checkNode() Finding {
+	const fix = "see to the other findings; if there are none, wait a minute, and ask other operators whether their nodes are current"
+	switch s := p.status; {
+	case p.wantsToken():
+		return doubt("restart the node, which has not read the present token", "it runs, but does not let doctor in")
+	case s == nil:
+		return doubt("systemctl start tallyfold, or tallyfold run --dir "+p.dir, "it is not running, so some checks could not be made")
+	case s.Epoch == 0:
+		return failure(fix, "it has no epoch yet")
+	case s.Stale:
+		return failure(fix, "it is stale: %s", s.Why)
+	default:
+		return good("current in epoch %d, with %d items listed", s.Epoch, s.Listed)
+	}
+}

@@ -1,0 +1,159 @@
+package doctor
+
+import (
+	"encoding/json"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// nowhere refuses connections. Unlike a port that was just closed, no other test can take it.
+const nowhere = "127.0.0.1:1"
+
+// ward is peer 0 of seven, with stand-ins for its process and its neighbours.
+type ward struct {
+	*testing.T
+	patient
+	network  *founding.Network
+	settings home.Config
+	answer   client.Status
+}
+
+// newWard gives the peers that are down an address at which nothing listens.
+func newWard(t *testing.T, down []int) *ward {
+	w := &ward{T: t, patient: patient{dir: t.TempDir(), machine: thisMachine()}}
+	server := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, _ *http.Request) { json.NewEncoder(out).Encode(w.answer) }))
+	t.Cleanup(server.Close)
+	addresses := make([]string, 7)
+	for i := range addresses {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		w.must(err)
+		t.Cleanup(func() { l.Close() })
+		addresses[i] = l.Addr().String()
+	}
+	for _, i := range down {
+		addresses[i] = nowhere
+	}
+	params := genesis.Defaults(len(addresses), 0, 0)
+	params.Start = time.Now()
+	var err error
+	w.network, err = founding.New(rand.NewChaCha8([32]byte{}), params, len(addresses), func(i int) string { return addresses[i] })
+	w.must(err)
+	w.settings = home.Config{Listen: addresses[0], API: server.Listener.Addr().String()}
+	w.must(home.FoundNode(w.dir, w.network, 0, w.settings))
+
+	id := w.network.Genesis.ID()
+	w.answer = client.Status{Standing: client.Standing{Epoch: 1}, Network: id[:], Neighbours: make([]uint32, 6), Heard: 6, EditionLagMS: 200}
+	w.clockKept = func() bool { return true }
+	w.freeBytes = func(string) (uint64, error) { return 5 << 30, nil }
+	w.timeSync = func(string) (time.Duration, error) { return time.Millisecond, nil }
+	return w
+}
+
+func (w *ward) must(err error) {
+	w.Helper()
+	if err != nil {
+		w.Fatal(err)
+	}
+}
+
+func (w *ward) write(name, text string) {
+	w.must(os.WriteFile(filepath.Join(w.dir, name), []byte(text), 0o600))
+}
+func (w *ward) remove(name string) { w.must(os.RemoveAll(filepath.Join(w.dir, name))) }
+func (w *ward) configure()         { w.must(home.WriteConfig(w.dir, w.settings)) }
+
+func stopped(w *ward) {
+	w.settings.Listen, w.settings.API = "127.0.0.1:0", "127.0.0.1:0"
+	w.configure()
+}
+
+var ailments = []struct {
+	name  string
+	down  []int
+	given func(*ward)
+	// want is the start of a finding, and fix a part of its fix.
+	want, fix string
+}{
+	{"typo", nil, func(w *ward) { w.write("node.toml", "\nlisen = ':1'") }, "FAIL settings", "again"},
+	{"no token", nil, func(w *ward) { w.settings.APITokenFile = "api.token"; w.configure() }, "FAIL settings reading the token", "make the token"},
+
+	{"no key", nil, func(w *ward) { w.remove("keys") }, "FAIL roster", "restore"},
+	{"not installed", nil, func(w *ward) { w.remove("genesis.json") }, "FAIL roster", "tallyfold install"},
+	{"damaged roster", nil, func(w *ward) { w.write("rosters/1.roster", "x") }, "FAIL roster", "tallyfold install"},
+	{"not enrolled", nil, func(w *ward) { w.remove("keys"); w.must(home.WriteKey(w.dir, sig.FromSeed([32]byte{1}))) }, "FAIL roster no key", "card.json"},
+	{"key on show", nil, func(w *ward) { w.must(os.Chmod(home.KeyPath(w.dir, w.network.Keys[0].Public()), 0o644)) }, "FAIL keys every user", "chmod"},
+	{"share lost", nil, func(w *ward) { w.remove("shares") }, "warn keys this peer is a keeper", "new keepers"},
+
+	{"disk full", nil, func(w *ward) { w.freeBytes = func(string) (uint64, error) { return 9 << 20, nil } }, "FAIL disk only 9 MiB", "free some"},
+	{"disk filling", nil, func(w *ward) { w.freeBytes = func(string) (uint64, error) { return 500 << 20, nil } }, "warn disk only 500 MiB", "free some"},
+	{"disk read-only", nil, func(w *ward) { w.timeSync = func(string) (time.Duration, error) { return 0, fs.ErrPermission } }, "FAIL disk permission", "read-only"},
+	{"disk slow", nil, func(w *ward) { w.timeSync = func(string) (time.Duration, error) { return time.Minute, nil } }, "warn disk a sync took 1m", "faster"},
+	{"disk failed", nil, func(w *ward) { w.answer.DiskError = "no space" }, "FAIL disk the node cannot write", "restart"},
+
+	{"clock slow", nil, func(w *ward) { w.answer.EditionLagMS = -4000 }, "FAIL clock it is about 4s behind", "chrony"},
+	{"clock fast", nil, func(w *ward) { w.answer.EditionLagMS = 60000 }, "FAIL clock it is up to 1m0s ahead", "chrony"},
+	{"clock in 1970", nil, func(w *ward) { stopped(w); w.now = func() time.Time { return time.Unix(0, 0) } }, "FAIL clock by this clock", "chrony"},
+	{"clock adrift", nil, func(w *ward) { w.clockKept = func() bool { return false } }, "warn clock no time service", "chrony"},
+
+	{"link port taken", nil, func(w *ward) { w.settings.API = "127.0.0.1:0"; w.configure() }, "FAIL ports listen tcp", "change listen"},
+	{"another node at the API", nil, func(w *ward) { w.answer.Peer, w.settings.Listen = 5, "127.0.0.1:0"; w.configure() }, "FAIL ports listen tcp", "change api"},
+	{"wrong port", nil, stopped, "warn ports the node would listen on port 0", "let TCP port"},
+	{"firewalled", []int{0}, func(*ward) {}, "warn ports peers dial " + nowhere, "let TCP port 1 "},
+
+	{"two are down", []int{1, 2}, stopped, "ok neighbours 4 of 6", ""},
+	{"half are down", []int{1, 2, 3}, stopped, "FAIL neighbours a node needs more than half, but 3 of 6 can be reached; not " + nowhere, "outgoing"},
+	{"shunned", nil, func(w *ward) { w.answer.Heard = 3 }, "FAIL neighbours 6 of 6 can be reached, but only 3", "rosters"},
+
+	{"not running", nil, stopped, "warn node it is not running", "tallyfold run"},
+	{"stale", nil, func(w *ward) { w.answer.Stale, w.answer.Why = true, "the list is old" }, "FAIL node it is stale: the list is old", "other findings"},
+}
+
+func TestEachAilmentIsFoundWithItsFix(t *testing.T) {
+	for _, tc := range ailments {
+		t.Run(tc.name, func(t *testing.T) {
+			w := newWard(t, tc.down)
+			tc.given(w)
+			findings := w.examine(t.Context())
+			for _, f := range findings {
+				if strings.HasPrefix(string(f.Verdict)+" "+f.Check+" "+f.Found, tc.want) && strings.Contains(f.Fix, tc.fix) {
+					return
+				}
+			}
+			t.Errorf("want %q, fixed by %q, among %q", tc.want, tc.fix, findings)
+		})
+	}
+}
+
+func TestAHealthyNodeHasNoFindings(t *testing.T) {
+	findings := newWard(t, nil).examine(t.Context())
+	for _, f := range findings {
+		if f.Verdict != Good || len(findings) != 8 {
+			t.Errorf("%+v, one of %d", f, len(findings))
+		}
+	}
+}
+
+func TestMeasuringTheDiskLeavesNothingOnIt(t *testing.T) {
+	dir := t.TempDir()
+	free, err := freeBytes(dir)
+	if _, failed := timeSync(dir); err != nil || failed != nil || free == 0 {
+		t.Errorf("%d bytes free, %v, %v", free, err, failed)
+	}
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("it left %v", left)
+	}
+}

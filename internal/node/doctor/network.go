@@ -1,0 +1,114 @@
+package doctor
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallyfold.org/tallyfold/internal/network/overlay"
+)
+
+const (
+	// maxDials bounds the calls under way at once; a peer has about 100 neighbours.
+	maxDials = 128
+	// maxNamed is how many unreachable neighbours a finding names.
+	maxNamed = 3
+)
+
+func (p *patient) checkPorts(ctx context.Context) Finding {
+	if p.status == nil && !p.wantsToken() {
+		for _, port := range p.config.Ports() {
+			if err := tryListen(port.Network, port.Address); err != nil {
+				_, number, _ := net.SplitHostPort(port.Address)
+				return failure(fmt.Sprintf("change %s in node.toml, or stop what has the port: ss -lntup 'sport = :%s' names it", port.Setting, number), "%v", err)
+			}
+		}
+	}
+	_, listening, _ := net.SplitHostPort(p.config.Listen)
+	_, advertised, _ := net.SplitHostPort(p.self.Address)
+	fix := fmt.Sprintf("let TCP port %s through to listen = '%s'; if the roster's address is wrong, ask the authorities to move it", advertised, p.config.Listen)
+	switch {
+	case p.status == nil && listening != advertised:
+		return doubt(fix, "the node would listen on port %s, but peers dial %s", listening, p.self.Address)
+	case p.status == nil:
+		return good("nothing else has them")
+	}
+	// Only a doubt, since some NATs do not let a machine call its own public address.
+	if err := tryDial(ctx, p.self.Address); err != nil {
+		return doubt(fix, "peers dial %s, which cannot be reached from here: %v", p.self.Address, err)
+	}
+	return good("links at %s, API at %s", p.self.Address, p.config.API)
+}
+
+// checkNeighbours goes by the node's word if it is running. If not, or if many
+// are silent, it dials them, to tell a closed way from a refused link.
+func (p *patient) checkNeighbours(ctx context.Context) Finding {
+	if s := p.status; s != nil && 3*s.Heard >= 2*len(s.Neighbours) && s.Heard > 0 {
+		return good("%d of %d are answering", s.Heard, len(s.Neighbours))
+	}
+	all, unreached := p.dialNeighbours(ctx)
+	reached := all - len(unreached)
+	const fix = "let outgoing TCP through to them, and check DNS; if they are down, tell their operators"
+	found := fmt.Sprintf("%d of %d can be reached", reached, all)
+	if len(unreached) > 0 {
+		found += "; not " + strings.Join(unreached[:min(maxNamed, len(unreached))], ", ")
+	}
+	switch s := p.status; {
+	case 2*reached <= all:
+		return failure(fix, "a node needs more than half, but %s", found)
+	case s != nil && 2*s.Heard <= len(s.Neighbours):
+		return failure("wait a few seconds; then tallyfold install a fresh copy of the rosters, in case this node missed some", "%s, but only %d are answering", found, s.Heard)
+	case s != nil || 3*reached < 2*all:
+		return doubt(fix, "%s; the node is stale unless more than half answer", found)
+	default:
+		return good("%s", found)
+	}
+}
+
+func (p *patient) dialNeighbours(ctx context.Context) (all int, unreached []string) {
+	ids := overlay.New(p.genesis, p.genesis.ID(), p.roster).Neighbours(p.self.ID)
+	failed := make([]string, len(ids))
+	var dials errgroup.Group
+	dials.SetLimit(maxDials)
+	for i, id := range ids {
+		dials.Go(func() error {
+			if m, _ := p.roster.Member(id); tryDial(ctx, m.Address) != nil {
+				failed[i] = m.Address
+			}
+			return nil
+		})
+	}
+	_ = dials.Wait() // None returns an error.
+	for _, address := range failed {
+		if address != "" {
+			unreached = append(unreached, address)
+		}
+	}
+	return len(ids), unreached
+}
+
+func tryDial(ctx context.Context, address string) error {
+	conn, err := (&net.Dialer{Timeout: patience}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
+func tryListen(network, address string) error {
+	if network == "udp" {
+		conn, err := net.ListenPacket(network, address)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	}
+	l, err := net.Listen(network, address)
+	if err != nil {
+		return err
+	}
+	return l.Close()
+}
