@@ -214,6 +214,9 @@ type Status struct {
 	Neighbours     []uint32          `json:"neighbours" doc:"The ids of the peers with which it may have a link."`
 	Links          int               `json:"links" doc:"Neighbours that are connected."`
 	Heard          int               `json:"heard" doc:"Neighbours that are answering."`
+	Silent         []uint32          `json:"silent,omitempty" doc:"The ids of the neighbours that are not."`
+	EpochSeconds   float64           `json:"epoch_s" doc:"The length of an epoch."`
+	ListAgeSeconds float64           `json:"list_age_s" doc:"The age of the list's newest edition; 0 while the node has no epoch."`
 	Listed         int               `json:"listed" doc:"Entries in the popular list."`
 	Held           int               `json:"held" doc:"Items that this peer holds."`
 	PendingReports int               `json:"pending_reports" doc:"Its own reports that are not yet saved."`

@@ -57,6 +57,7 @@ type driver struct {
 	questions  map[uint64]chan peer.Tally
 	neighbours []roster.ID
 	counts     counts
+	load       loadRecord
 }
 
 // news is what a client that follows the list is woken for.
@@ -131,6 +132,7 @@ func (d *driver) step() peer.Effects {
 		d.counts.lateTicks++
 	}
 	d.publish(end)
+	d.sampleLoad(end)
 	return fx
 }
 

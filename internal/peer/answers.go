@@ -38,6 +38,14 @@ func (s Standing) Stale(now clock.Time) string {
 	return ""
 }
 
+// ListAge returns how old the newest edition is, or 0 while the peer has no epoch.
+func (s Standing) ListAge(now clock.Time) time.Duration {
+	if s.Epoch == 0 {
+		return 0
+	}
+	return max(0, now.Mono-(s.CurrentUntil-editionLife))
+}
+
 // The states of a report.
 const (
 	Unsampled = "unsampled"
@@ -131,6 +139,7 @@ type Status struct {
 
 	// Neighbours counts those of this epoch; of them, Linked are connected and Heard are answering.
 	Neighbours, Linked, Heard int
+	Silent                    []roster.ID // those that are not answering
 
 	Listed         int
 	Held           int // items that this peer holds

@@ -104,6 +104,8 @@ func (p *Peer) Status(now clock.Time) Status {
 		}
 		if k.Office.Heard(id) {
 			s.Heard++
+		} else {
+			s.Silent = append(s.Silent, id)
 		}
 	}
 	if seat.router != nil {

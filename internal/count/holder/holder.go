@@ -71,6 +71,7 @@ func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint
 			return 0, ErrDisk
 		}
 		h.gate.taken++
+		h.Counters["observations_taken"]++
 		h.hold(dated, r)
 		h.sighted(r)
 	}

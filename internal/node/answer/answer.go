@@ -105,7 +105,7 @@ func Status(s client.Standing, p peer.Status, neighbours []roster.ID) client.Sta
 		Standing: s, Peer: uint32(p.Self), Peers: p.Peers, RosterVersion: p.RosterVersion,
 		Threshold: p.Threshold, BeaconEpoch: p.BeaconEpoch, Beacon: p.Beacon, EditionLagMS: p.EditionLag.Milliseconds(),
 		Committee: p.Committee, Roles: append([]string{}, p.Roles...),
-		Neighbours: ids(neighbours), Links: p.Linked, Heard: p.Heard,
+		Neighbours: ids(neighbours), Links: p.Linked, Heard: p.Heard, Silent: ids(p.Silent),
 		Listed: p.Listed, Held: p.Held, PendingReports: p.PendingReports, TalliedReports: p.TalliedReports,
 		CatchingUp: p.CatchingUp, LogDamaged: p.LogDamaged, Counters: p.Counters,
 	}

@@ -26,6 +26,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/node/page"
 	"tallyfold.org/tallyfold/internal/peer"
 )
 
@@ -50,6 +51,8 @@ type Node interface {
 	Neighbours() []roster.ID
 	// Counters returns a new map of what the node counts outside the machine.
 	Counters() map[string]uint64
+	// Load returns a copy of its recent samples, oldest first.
+	Load() []client.Sample
 }
 
 type server struct {
@@ -75,6 +78,8 @@ func New(g *genesis.Genesis, node Node) http.Handler {
 	for path, allowed := range methods {
 		s.mux.HandleFunc(path, s.wrongMethod(strings.Join(allowed, ", ")))
 	}
+	s.mux.Handle(page.Index, page.Status())
+	s.mux.Handle(page.Assets, page.Status())
 	s.mux.HandleFunc("/", s.wrongPath)
 	return s
 }

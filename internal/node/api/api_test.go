@@ -80,6 +80,11 @@ var calls = []struct {
 	{"past the end", nil, "GET /v1/popular?after=$B", 200, `"items":[]}`},
 	{"stale page", stale, "GET /v1/popular", 200, `"stale":true,"items":[{`},
 	{"bad page", nil, "GET /v1/popular?after=1", 400, "after should be"},
+	{"search", nil, "GET /v1/search?limit=1", 200, `"items":[{"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6}],"matches":2}`},
+	{"search for digits", stale, "GET /v1/search?q=BBb", 200, `"stale":true,"items":[{"fingerprint":"$B","scheme":"stamp","count":4,"counted_in":7}],"matches":1}`},
+	{"search in a scheme", nil, "GET /v1/search?scheme=claim", 200, `"items":[],"matches":0}`},
+	{"search for words", nil, "GET /v1/search?q=a+cab", 400, "in hex"},
+	{"load", nil, "GET /v1/load", 200, `"samples":[{"uptime_s":5,`},
 	{"no cursor", nil, "GET /v1/changes?wait=1s", 200, `"reset":true,"items":[]`},
 	{"another process's cursor", nil, "GET /v1/changes?cursor=OTHER-0-7-false", 200, `"reset":true,"items":[]`},
 	{"bad wait", nil, "GET /v1/changes?wait=1", 400, "such as 1s"},
@@ -154,6 +159,9 @@ func FuzzRequest(f *testing.F) {
 		u, err := url.ParseRequestURI(target)
 		if err != nil {
 			return // net/http refuses it before the API sees it.
+		}
+		if u.Path == "/" || strings.HasPrefix(u.Path, "/page/") {
+			return // The status page is not JSON.
 		}
 		r := httptest.NewRequest(map[bool]string{false: http.MethodGet, true: http.MethodPost}[post], "/", bytes.NewReader(body))
 		r.URL = u

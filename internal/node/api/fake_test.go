@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/list"
@@ -62,6 +63,7 @@ func (f *fake) Changed() <-chan struct{}                { return f.changed }
 func (f *fake) With(use func(clock.Time, peer.Machine)) { use(clock.Time{}, machine{f: f}) }
 func (f *fake) Neighbours() []roster.ID                 { return []roster.ID{1, 2} }
 func (f *fake) Counters() map[string]uint64             { return map[string]uint64{"ticks": 12} }
+func (f *fake) Load() []client.Sample                   { return []client.Sample{{UptimeSeconds: 5}} }
 
 // AwaitDurable knows of a sync only if an observation was accepted.
 func (f *fake) AwaitDurable(_ context.Context, mark peer.Mark) error {

@@ -74,6 +74,16 @@ func routes() []route {
 		},
 		answer: client.Page{},
 	}, {
+		method: http.MethodGet, path: "/v1/search", handle: (*server).search,
+		id: "search", summary: "Find the most popular items, by a part of the fingerprint",
+		description: "A stale node gives what it has, and says that it is stale.",
+		params: []param{
+			{"query", "q", "string", "Hex digits from anywhere in the fingerprint. Without them, every entry matches."},
+			{"query", "scheme", "string", "Defaults to all."},
+			{"query", "limit", "integer", "25 by default, and 500 at most."},
+		},
+		answer: client.Matches{},
+	}, {
 		method: http.MethodGet, path: "/v1/changes", handle: (*server).changes,
 		id: "changes", summary: "Follow the popular list",
 		description: "Answers as soon as the list, the epoch or staleness has changed since the cursor, or else after wait. " +
@@ -115,6 +125,10 @@ func routes() []route {
 		id: "ready", summary: "Ask whether the node is fit to be used",
 		answer:   client.Standing{},
 		refusals: map[int]string{http.StatusServiceUnavailable: "It has no epoch yet, is stale, or its disk has failed. The error says which."},
+	}, {
+		method: http.MethodGet, path: "/v1/load", handle: (*server).load,
+		id: "load", summary: "Read the node's load over the last hour",
+		answer: client.Load{},
 	}, {
 		method: http.MethodGet, path: "/metrics", handle: (*server).metrics, beforeEpoch: true,
 		id: "metrics", summary: "Describe the node to Prometheus",

@@ -13,6 +13,10 @@ import (
 
 func (s *server) status(*http.Request) (any, error) { return s.describe(), nil }
 
+func (s *server) load(*http.Request) (any, error) {
+	return client.Load{Standing: s.standing(), Samples: s.node.Load()}, nil
+}
+
 func (s *server) describe() client.Status {
 	counters := s.node.Counters()
 	var own peer.Status
@@ -27,6 +31,7 @@ func (s *server) describe() client.Status {
 	network := s.genesis.ID()
 	status.Why, status.Counters = standing.Stale(now), counters
 	status.Network, status.Schemes = network[:], s.genesis.Schemes
+	status.EpochSeconds, status.ListAgeSeconds = s.genesis.Epoch.Seconds(), standing.ListAge(now).Seconds()
 	if disk != nil {
 		status.DiskError = disk.Error()
 	}
