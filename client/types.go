@@ -60,7 +60,7 @@ type Item struct {
 type Observation struct {
 	Fingerprint string `json:"fingerprint" doc:"16 to 64 bytes, in hex."`
 	Scheme      string `json:"scheme,omitempty" doc:"Defaults to the network's first."`
-	Evidence    []byte `json:"evidence,omitempty" doc:"Proof of delivery, in base64. A claim has none."`
+	Evidence    []byte `json:"evidence,omitempty" doc:"Proof of delivery, in base64. A claim has none. For dkim it is the excerpt of a signed copy, which the node dates and signs."`
 }
 
 // Observations is the body of POST /v1/observations.

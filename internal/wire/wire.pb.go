@@ -523,7 +523,7 @@ type Parcel struct {
 	Lane          uint32                 `protobuf:"varint,3,opt,name=lane,proto3" json:"lane,omitempty"`
 	Committee     uint32                 `protobuf:"varint,4,opt,name=committee,proto3" json:"committee,omitempty"`
 	To            uint32                 `protobuf:"varint,5,opt,name=to,proto3" json:"to,omitempty"`       // 0: the lane's member of the committee; 1: all members; else seat + 2
-	Haste         uint32                 `protobuf:"varint,6,opt,name=haste,proto3" json:"haste,omitempty"` // for each link, 0: within a second; 1: within 200 ms; 2: at once
+	Haste         uint32                 `protobuf:"varint,6,opt,name=haste,proto3" json:"haste,omitempty"` // for each link, 0: within a second; 1: within 300 ms; 2: at once
 	Message       []byte                 `protobuf:"bytes,7,opt,name=message,proto3" json:"message,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -43,7 +43,7 @@ type World struct {
 func New(t testing.TB, peers int, tune ...func(*genesis.Genesis)) *World {
 	t.Helper()
 	g := genesis.Defaults(peers, 0, 0)
-	g.Start, g.Epoch, g.Schemes = time.Unix(1_800_000_000, 0), 20*time.Second, []string{"stamp", "claim"}
+	g.Start, g.Epoch, g.Schemes = time.Unix(1_800_000_000, 0), 20*time.Second, []string{"stamp", "claim", "dkim"}
 	g.CommitteeSize, g.JurySize = 5, min(peers, 15)
 	for _, change := range tune {
 		change(g)

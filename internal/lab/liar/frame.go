@@ -90,14 +90,16 @@ func (l *Liar) listed(most int) (items []evidence.Item) {
 	return items
 }
 
-// pretend makes up a report. A liar can sign another's claim; any other
-// evidence is forged, borrowed, expired or given a new date.
+// pretend makes up a report. A liar can sign another's claim, or its word that
+// it has a signed copy; any other evidence is forged, borrowed, expired or given a new date.
 func (l *Liar) pretend(item evidence.Item, holder roster.ID) evidence.Report {
 	r := evidence.Report{Item: item, Holder: holder}
 	loot := l.den.loot[item]
 	switch {
 	case item.Scheme() == evidence.Claim && l.den.has(holder):
 		r.Evidence = evidence.NewClaim(l.cfg.Network, l.den.keys[holder](), item.Fingerprint(), holder, l.now.Wall)
+	case item.Scheme() == evidence.DKIM && l.den.has(holder) && len(loot) > 0:
+		r.Evidence = l.adopt(item, l.disguise(loot[l.random.IntN(len(loot))].Evidence[evidence.SignedBytes:]), holder)
 	case len(loot) == 0 || l.oneIn(4):
 		r.Evidence = l.counterfeit(l.now.Wall)
 	default:

@@ -133,6 +133,8 @@ func (l *Liar) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64
 	epoch, err := l.Peer.Observe(now, item, proof)
 	if err == nil && item.Scheme() == evidence.Stamp {
 		l.hoard(item, proof)
+	} else if err == nil && item.Scheme() == evidence.DKIM {
+		l.hoard(item, l.adopt(item, proof, l.self))
 	}
 	return epoch, err
 }

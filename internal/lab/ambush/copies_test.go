@@ -1,0 +1,107 @@
+package ambush
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/count/counttest"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/gossip"
+	"tallyfold.org/tallyfold/internal/count/jury"
+	"tallyfold.org/tallyfold/internal/count/proof"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+func startDKIM(t *testing.T) *network {
+	return startWith(t, func(g *genesis.Genesis) { g.Schemes = []string{"dkim"} })
+}
+
+// show has a peer report a subscriber's copy, whether or not that is its own.
+func (n *network) show(m counttest.Mailing, subscriber int, holder roster.ID) {
+	if _, err := n.nodes[holder].Observe(n.now(holder), m.Item, m.Excerpt(subscriber, n.founded.Genesis.Start)); err != nil {
+		n.Fatal(err)
+	}
+}
+
+func (n *network) assertNobodyBlamed() {
+	n.Helper()
+	for id := range roster.ID(peers) {
+		for _, counter := range []string{"mates_convicted", "flows_closed", "proposals_refused"} {
+			if got := n.view(id).Counters[counter]; got > 0 {
+				n.Errorf("peer %d has %s = %d", id, counter, got)
+			}
+		}
+	}
+}
+
+func TestBorrowedCopiesNeitherRaiseNorLowerACount(t *testing.T) {
+	n, m := startDKIM(t), counttest.NewMailing(1)
+	short := n.view(0).Threshold - 1
+	for _, borrower := range span(0, peers-8) { // More than a first proof has room for.
+		n.show(m, int(borrower)%short, borrower)
+	}
+	n.run(time.Second)
+	for subscriber := range short {
+		n.show(m, subscriber, roster.ID(peers-1-subscriber))
+	}
+	if n.run(16 * time.Second); n.count(m.Item) != 0 {
+		t.Fatalf("%d copies are listed with a count of %d", short, n.count(m.Item))
+	}
+	n.show(m, short, roster.ID(peers-1-short))
+	n.await("the listing", 16*time.Second, func() bool { return n.count(m.Item) > 0 })
+	if n.run(8 * time.Second); n.count(m.Item) != short+1 {
+		t.Errorf("%d copies have a count of %d", short+1, n.count(m.Item))
+	}
+	n.assertNobodyBlamed()
+}
+
+// A juror checks the signatures of only a sample, in which a repeat may well not be.
+func TestJurorsRefuseOneRepeatedCopyInALongProof(t *testing.T) {
+	n, m := startDKIM(t), counttest.NewMailing(1)
+	j := jury.Draw(n.view(0))
+	propose := func(copies int) {
+		p := proof.Proof{Item: m.Item, CountedIn: epoch}
+		for holder := range roster.ID(peers) {
+			cut := m.Excerpt(int(holder)%copies, n.founded.Genesis.Start)
+			signed := evidence.NewDKIM(n.signer, n.founded.Keys[holder], m.Item.Fingerprint(), cut, holder, n.wall())
+			p.Reports = append(p.Reports, evidence.Report{Item: m.Item, Holder: holder, Evidence: signed})
+		}
+		slot := uint32(j.Slot(n.wall()) + 4)
+		liar := j.EditorOf(slot)
+		proposal := &wire.Notice{Epoch: epoch, Topic: wire.Topic_TOPIC_PROPOSALS, Slot: slot, Author: uint32(liar), Body: p.Pack(nil)}
+		digest := gossip.Digest(proposal)
+		proposal.Signatures = n.view(liar).Sign(jury.ProposalDomain, digest[:])
+		for _, juror := range slices.DeleteFunc(span(0, peers), func(id roster.ID) bool { return id == liar }) {
+			counters := n.view(juror).Counters
+			before := counters["proposals_refused"]
+			n.say(liar, juror, &wire.Message_Notice{Notice: proposal})
+			if refused := counters["proposals_refused"] > before; refused != (copies < peers) {
+				t.Fatalf("%d copies among %d holders: juror %d refused = %v", copies, peers, juror, refused)
+			}
+		}
+	}
+	propose(peers - 1)
+	n.run(time.Second)
+	propose(peers)
+}
+
+// 4,096 such reports are more than a message holds.
+func TestLongExcerptsAreBundledWithinAMessage(t *testing.T) {
+	const reports = 2000
+	n := startDKIM(t)
+	holder, member := n.view(0).Layout.At(1, 0), n.view(0).Layout.At(0, 1)
+	for i, shown := 0, 0; shown < reports; i++ {
+		if m := counttest.NewMailing(i); n.view(0).Committee(m.Item, 0) == 0 {
+			m.Padding = 860
+			if n.show(m, 0, holder); shown%50 == 0 {
+				n.tick()
+			}
+			shown++
+		}
+	}
+	n.awaitTallied(member, reports, 10*time.Second)
+	n.assertNobodyBlamed()
+}
