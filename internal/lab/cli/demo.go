@@ -18,6 +18,9 @@ func demoCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			o.Out, o.Live = os.Stdout, isTerminal(os.Stdout)
+			if !cmd.Flags().Changed("stay") {
+				o.Stay = o.Live
+			}
 			err := demo.Run(cmd.Context(), o)
 			if cmd.Context().Err() != nil {
 				fmt.Println("\nStopped, and so are all the nodes.")
@@ -27,6 +30,8 @@ func demoCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().IntVar(&o.Nodes, "nodes", 36, "number of nodes")
+	cmd.Flags().StringVar(&o.Listen, "listen", "", "the live view's `address`, on loopback (default: a free port)")
+	cmd.Flags().BoolVar(&o.Stay, "stay", false, "keep the network running for the live view until Ctrl-C (default: on a terminal)")
 	return cmd
 }
 

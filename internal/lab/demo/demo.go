@@ -1,7 +1,9 @@
-// Package demo shows a spam campaign being flagged, live, on real nodes.
+// Package demo shows a spam campaign being flagged, live, on real nodes: as a
+// story in the terminal, and in a browser, which can also attack the network.
 //
 // It sees the network as a mail relay would, through each node's HTTP API, and
-// fails if the campaign is not flagged everywhere or the newsletter is anywhere.
+// the story fails if the campaign is not flagged everywhere or the
+// newsletter is anywhere.
 package demo
 
 import (
@@ -10,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/cluster"
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	epoch = 20 * time.Second
+	epoch     = 20 * time.Second
+	mailLasts = 30 * 24 * time.Hour
 
 	frameEvery    = 100 * time.Millisecond
 	campaignStart = 3 * time.Second
@@ -28,40 +30,74 @@ const (
 
 // Options describes a demonstration.
 type Options struct {
-	Nodes int
-	Bin   string // As in cluster.Options.
-	Out   io.Writer
-	Live  bool // Out is a terminal, on which a panel can be redrawn.
+	Nodes  int
+	Bin    string // As in cluster.Options.
+	Out    io.Writer
+	Live   bool   // Out is a terminal, on which a panel can be redrawn.
+	Listen string // The live view's address, on loopback. If it is empty, a free port is taken.
+	// Stay keeps the network running after the story, until the context ends.
+	// Otherwise it runs for only as long as a browser shows it.
+	Stay bool
 }
 
 // Run plays the demonstration, and leaves no process or file behind.
 func Run(ctx context.Context, o Options) (err error) {
-	mail, err := workload.New("steady", workload.Options{Nodes: o.Nodes, Epoch: epoch, Epochs: int(patience/epoch) + 1, Seed: rand.Uint64()})
+	third := 1.0 / 3
+	mail, err := workload.New("steady", workload.Options{Nodes: o.Nodes, Epoch: epoch, Epochs: int(mailLasts / epoch), Seed: rand.Uint64(), Liars: &third})
 	if err != nil {
 		return err
 	}
+	browsers, err := listen(o.Listen)
+	if err != nil {
+		return err
+	}
+	defer browsers.Close()
+
 	out := &screen{out: o.Out, live: o.Live}
 	out.say("%s\n", out.paint(bold, "Tallyfold: mail relays that find bulk spam together, without trusting each other"))
 	out.say("Starting %d nodes, each a process with its own key, log and TLS links...", o.Nodes)
 	began := time.Now()
-	c, err := cluster.Start(ctx, cluster.Options{Header: mail.Header, Bin: o.Bin, Partitions: cluster.None})
+	c, err := cluster.Start(ctx, cluster.Options{Header: mail.Header, Bin: o.Bin})
 	if err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(c.Deaths(), err, c.Close()) }()
 
-	threshold := c.Genesis().Threshold(o.Nodes)
-	out.say("Ready in %.1f s. Each relay now gets ordinary mail, %d messages a second on average.\n", time.Since(began).Seconds(), workload.DefaultRate)
-	out.say("The thresholds are raised for so small a network: popular means %.0f%% of the relays,", 100*mail.Header.Popular)
-	out.say("not 0.5%%. A listing takes %d holders, as it does among 1,000 relays.\n", threshold)
-
-	relays := newRelays(c, o.Nodes)
 	ctx, stop := context.WithCancel(ctx)
-	var background sync.WaitGroup
-	defer background.Wait()
+	s := newStage(ctx, c, mail.Header)
+	defer s.tasks.Wait()
 	defer stop()
-	background.Go(func() { relays.play(ctx, mail) })
-	return newStory(relays, out, threshold).tell(ctx)
+	s.tasks.Go(func() { s.play(ctx, mail) })
+	s.tasks.Go(s.watch)
+	v := newView(s, browsers)
+	s.tasks.Go(v.serve)
+
+	out.say("Ready in %.1f s. Each relay now gets ordinary mail, %d messages a second on average.", time.Since(began).Seconds(), workload.DefaultRate)
+	out.say("Watch them live, and take the controls, at %s\n", out.paint(bold, v.url()))
+	out.say("The thresholds are raised for so small a network: popular means %.0f%% of the relays,", 100*mail.Header.Popular)
+	out.say("not 0.5%%. A listing takes %d holders, as it does among 1,000 relays.\n", s.threshold)
+
+	if err := (&story{stage: s, screen: out}).tell(v.untouched); v.touched() {
+		out.say("The browser has taken over, so the story ends here.")
+	} else if err != nil {
+		return err
+	}
+	return linger(ctx, v, out, o.Stay)
+}
+
+// linger leaves the network to whoever is at the live view.
+func linger(ctx context.Context, v *view, out *screen, stay bool) error {
+	if stay || v.watched() {
+		out.say("\nThe network runs on. Start a campaign, turn a third into liars, or cut it in two:\n\n  %s\n\nCtrl-C stops it.", out.paint(bold, v.url()))
+	}
+	for stay || v.watched() {
+		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
+			return err
+		}
+	}
+	out.say("\nStopping the nodes; `bin/tallylab demo --stay` keeps them for the live view. Next, with a third of them lying:\n")
+	out.say("  bin/tallylab trace hostile --nodes 36 | bin/tallylab run -")
+	return nil
 }
 
 // sleepUntil returns early, with an error, if the context ends.

@@ -76,20 +76,12 @@ func (r *relays) play(ctx context.Context, mail *workload.Workload) {
 	})
 }
 
-// ask returns each node's verdict on each item: by item, then by node. A node
-// that does not answer gets the zero verdict.
-func (r *relays) ask(ctx context.Context, fingerprints ...string) [][]client.Verdict {
-	verdicts := make([][]client.Verdict, len(fingerprints))
-	for i := range verdicts {
-		verdicts[i] = make([]client.Verdict, len(r.nodes))
-	}
-	r.each(func(node int) {
-		answer, _ := r.nodes[node].Lookups(ctx, fingerprints, "")
-		for i, result := range answer.Results {
-			verdicts[i][node] = result.Verdict
-		}
-	})
-	return verdicts
+// ask returns each node's verdicts on some items. A node that does not answer
+// gets the zero answer.
+func (r *relays) ask(ctx context.Context, fingerprints []string) []client.Results {
+	answers := make([]client.Results, len(r.nodes))
+	r.each(func(node int) { answers[node], _ = r.nodes[node].Lookups(ctx, fingerprints, "") })
+	return answers
 }
 
 func (r *relays) each(do func(node int)) {

@@ -45,7 +45,7 @@ async function search() {
 function showItems(items, summary, ifEmpty, matches = 0) {
   say($("matches"), summary);
   say($("no-items"), items.length ? "" : ifEmpty);
-  $("table").hidden = items.length === 0;
+  $("table").hidden = $("below").hidden = items.length === 0;
   $("more").hidden = items.length >= Math.min(matches, maxRows);
   showList($("items"), items, {
     key: (item) => `${item.scheme}:${item.fingerprint}`,
@@ -82,7 +82,7 @@ function troubleWith(certificate, lookup) {
   if (!certificate) return "The node is not answering.";
   if (certificate.code !== 200) return `There is no certificate: ${certificate.body.error}.`;
   if (lookup.body.stale) return "The node is stale, so for now it gives no verdict on this item.";
-  if (lookup.body.status === "not_popular") return "The network lists this item, but this node's allow list overrides that.";
+  if (lookup.body.allowed) return "The network lists this item, but this node's allow list overrides that.";
   return "";
 }
 

@@ -72,6 +72,7 @@ function showTiles(s) {
 function showNeighbours(s) {
   const silent = new Set(s.silent);
   say($("silent"), silent.size ? `${silent.size} silent (dashed)` : "all answering");
+  $("neighbours").style.setProperty("--digits", String(Math.max(10, ...s.neighbours)).length);
   showList($("neighbours"), s.neighbours.toSorted((a, b) => a - b), {
     key: String,
     make: () => document.createElement("li"),
