@@ -1,4 +1,4 @@
-# All but test-mail need only Go and make. Tools are pinned in tools/go.mod.
+# All but test-mail and dist need only Go and make. Tools are pinned in tools/go.mod.
 
 TOOL := go tool -modfile=tools/go.mod
 
@@ -20,7 +20,7 @@ in-turn  = go test $1 $(SMALL) $(filter-out $(TIMED),$(shell go list ./...)); fi
 # The packages that have tests behind the build tag `mail`.
 MAIL     = $(sort $(dir $(shell grep -rl '^//go:build mail' ./e2e)))
 
-.PHONY: build demo test race test-mail lint ci generate soak fuzz bench scale clean help
+.PHONY: build demo test race test-mail lint ci dist generate soak fuzz bench scale clean help
 
 build: ## Put tallyfold and tallylab in bin/
 	go build -o bin/ ./cmd/...
@@ -45,6 +45,12 @@ lint: ## Check formatting, go.mod, vet and staticcheck
 	$(TOOL) staticcheck -tags mail ./...
 
 ci: lint test race ## All that CI checks, but for test-mail
+
+# make dist ARCHES=amd64 VERSION=1.0.0
+ARCHES ?= amd64 arm64
+
+dist: ## Put static binaries for Linux, as tarballs and Debian packages, in dist/; needs dpkg-deb
+	contrib/dist.sh dist $(ARCHES)
 
 generate: ## Regenerate the wire code and docs/openapi.json
 	go generate ./...
@@ -75,7 +81,7 @@ scale: build ## Simulate up to 400,000 peers, and redraw docs/scale/: about 90 m
 simulate = bin/tallylab sim large --peers $(word 1,$2) --focus $(word 2,$2) --seed $(word 3,$2) $(scale-$(word 2,$2)) > docs/scale/$1.json
 
 clean: ## Remove what was built
-	rm -rf bin out
+	rm -rf bin dist out
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "%-9s %s\n", $$1, $$2 }' Makefile

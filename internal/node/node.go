@@ -106,8 +106,7 @@ func Run(ctx context.Context, dir string, opts Options) error {
 	n.log.Info("started", "version", program.Version(), "dir", dir, "listen", mesh.Addr().String(), "api", "http://"+clients.Addr().String())
 	defer n.log.Info("stopped")
 	// To systemd, ready means listening: an epoch may be long in coming, and mail must not wait for it.
-	n.notify("READY=1")
-	defer context.AfterFunc(ctx, func() { n.notify("STOPPING=1") })()
+	n.notifyReady()
 	return errors.Join(n.run(ctx, clients, hangups, opts), log.Sync())
 }
 

@@ -9,8 +9,8 @@ import (
 // notifyTimeout keeps a service manager that has stopped reading from holding the node up.
 const notifyTimeout = time.Second
 
-// notify tells systemd how the service is doing, if systemd started it. See sd_notify(3).
-func (n *node) notify(state string) {
+// notifyReady tells systemd that the service is up, if systemd started it. See sd_notify(3).
+func (n *node) notifyReady() {
 	socket := os.Getenv("NOTIFY_SOCKET")
 	if socket == "" {
 		return
@@ -19,7 +19,7 @@ func (n *node) notify(state string) {
 	if err == nil {
 		defer conn.Close()
 		_ = conn.SetDeadline(time.Now().Add(notifyTimeout)) // It fails only once closed.
-		_, err = conn.Write([]byte(state))
+		_, err = conn.Write([]byte("READY=1"))
 	}
 	if err != nil {
 		n.log.Warn("could not notify systemd", "error", err)

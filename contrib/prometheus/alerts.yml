@@ -1,0 +1,59 @@
+# Example alerts. None means that mail is held up: without its node a relay
+# delivers everything. "critical" means that it is not filtering, or not counting.
+groups:
+  - name: tallyfold
+    rules:
+      - alert: TallyfoldDown
+        expr: up{job="tallyfold"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The node does not answer. See journalctl -u tallyfold.
+
+      - alert: TallyfoldStale
+        # An average, so that a node which keeps going in and out is noticed too.
+        expr: avg_over_time(tallyfold_stale[5m]) > 0.5
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The node is stale, so bulk mail passes. Run tallyfold doctor.
+
+      - alert: TallyfoldDiskFailed
+        expr: tallyfold_disk_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: The node cannot write its log. Free some space and restart it.
+
+      - alert: TallyfoldFewNeighbours
+        expr: tallyfold_heard / tallyfold_neighbours < 0.6
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Few neighbours answer, and at half the node goes stale. Run tallyfold doctor.
+
+      - alert: TallyfoldClockOff
+        expr: tallyfold_edition_lag_seconds < -2 or tallyfold_edition_lag_seconds > 5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock is out of step with the network's. Check the time service.
+
+      - alert: TallyfoldShortOfCPU
+        expr: rate(tallyfold_late_ticks_total[5m]) / rate(tallyfold_ticks_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The node cannot keep up with its tick. Give it more CPU.
+
+      - alert: TallyfoldReportsNotSaved
+        expr: min_over_time(tallyfold_pending_reports[15m]) > 0 and increase(tallyfold_reports_saved_total[15m]) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No committee gives this node receipts. Run tallyfold doctor.
+
+      - alert: TallyfoldRestarting
+        expr: changes(process_start_time_seconds{job="tallyfold"}[30m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: The node keeps restarting. See journalctl -u tallyfold.
