@@ -57,7 +57,7 @@ func (p *Peer) listen() {
 // judge moves the epoch on when it may, and says how long the list is good for.
 func (p *Peer) judge() {
 	s, k := &p.standing, p.kit
-	s.recovery.Step(k, func() bool {
+	s.recovery.Step(k.Now.Mono, k.InTouch, func() bool {
 		return slices.ContainsFunc(p.terms, func(t *term) bool { return t.editions.Spread.Pull.Backlog() })
 	})
 	s.Gaps = !s.recovery.Finished() || slices.ContainsFunc(p.terms, func(t *term) bool {

@@ -65,7 +65,7 @@ func included(report evidence.Report, in *client.Inclusion) (root [32]byte, err 
 }
 
 func receipted(v *role.View, item evidence.Item, root [32]byte, r client.Report) error {
-	if r.Attempt < 0 || r.Attempt >= role.Attempts {
+	if r.Attempt < 0 || r.Attempt >= v.Attempts() {
 		return fmt.Errorf("an item has no attempt %d", r.Attempt)
 	}
 	committee := v.Committee(item, r.Attempt)

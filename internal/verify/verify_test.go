@@ -119,7 +119,7 @@ func TestReports(t *testing.T) {
 		{"index", func(r *file) { r.Inclusion.Index-- }, "Merkle path"},
 		{"index out of range", func(r *file) { r.Inclusion.Index = -1 }, "no bundle has"},
 		{"attempt", func(r *file) { r.Attempt = 0 }, "not the committee"},
-		{"attempt out of range", func(r *file) { r.Attempt = 3 }, "no attempt"},
+		{"attempt out of range", func(r *file) { r.Attempt = role.MaxAttempts }, "no attempt"},
 		{"committee", func(r *file) { r.Committee = r.Committee[:3] }, "not the committee"},
 		{"signature", func(r *file) { r.Receipts[2].Signature[40]++ }, "not for this receipt"},
 		{"one receipt short", func(r *file) { r.Receipts = r.Receipts[1:] }, "2 signatures, and a majority of the committee is 3"},

@@ -14,11 +14,11 @@ func (o *Outbox) LinkDown() {
 
 func (o *Outbox) stranded(r *report) bool {
 	for attempt, changes := range r.changes {
-		if changes == 0 || r.placed&(1<<attempt) != 0 {
+		if !r.awaits(attempt) {
 			continue
 		}
 		committee := o.Committee(r.item, attempt)
-		way := o.holder.routes[routeKey{o.Layout.Roster.Version, committee}]
+		way := o.known(committee)
 		if way != nil && way.changes+1 == changes && !slices.ContainsFunc(way.lanes, func(lane int) bool { return o.Router.Open(committee, lane) }) {
 			return true
 		}

@@ -64,12 +64,17 @@ type report struct {
 	// missed has a bit for each attempt that has let the report time out.
 	missed uint8
 	// changes is each attempt's route's, plus one, when the report last went that way; else 0.
-	changes [role.Attempts]uint8
+	changes [role.MaxAttempts]uint8
 }
 
 // done needs the item's own committee even if a fallback gave the receipts:
 // only there are all of the item's holders counted together.
 func (r *report) done() bool { return r.receipts != 0 && r.placed&1 != 0 }
+
+// awaits says whether the report's last try went to an attempt's committee, and has had no answer.
+func (r *report) awaits(attempt int) bool {
+	return r.changes[attempt] != 0 && r.placed&(1<<attempt) == 0
+}
 
 type timer struct {
 	*report
@@ -195,13 +200,14 @@ func (o *Outbox) expire() {
 		if t.receipts == 0 && (back || t.tries == 1 && o.InTouch) {
 			o.holder.sighted(o.whole(t.report)) // Its tips may have been lost too.
 		}
-		if t.receipts == 0 && t.placed == 1<<role.Attempts-1 {
-			t.placed = 0 // No committee had a majority, or liars said so. Start again.
+		if t.receipts == 0 && t.placed|t.missed == 1<<o.Attempts()-1 {
+			t.placed, t.missed = 0, t.missed&1 // No committee had a majority, or liars said so. Start again.
 		}
-		for attempt, changes := range t.changes {
-			if committee := o.Committee(t.item, attempt); changes != 0 && t.placed&(1<<attempt) == 0 && !back {
+		for attempt := range o.Attempts() {
+			if t.awaits(attempt) && !back {
 				t.missed |= 1 << attempt
-				if r := o.route(committee); r.changes+1 == changes {
+				committee := o.Committee(t.item, attempt)
+				if r := o.route(committee); r.changes+1 == t.changes[attempt] {
 					o.reroute(committee, r, min(len(r.lanes)+2, 6))
 				}
 			}
@@ -228,31 +234,12 @@ func (o *Outbox) send(r *report) (copies int) {
 		}
 		return 0
 	}
-	r.changes = [role.Attempts]uint8{}
-	for attempt := range role.Attempts {
-		placed := r.placed&(1<<attempt) != 0
-		if attempt > 0 && r.receipts != 0 {
-			break
-		}
-		if placed {
-			continue
-		}
-		committee := o.Committee(r.item, attempt)
-		way := o.route(committee)
-		lanes, kind := o.lanes(r, attempt, committee, way)
-		for _, lane := range lanes {
-			o.pack(parcelKey{committee, lane, kind, r.tries > 0}, r)
-		}
-		for _, lane := range o.spareLanes(r, attempt, committee) {
-			if !slices.Contains(lanes, lane) {
-				o.pack(parcelKey{committee, lane, spare, true}, r)
-				copies++
-			}
-		}
-		r.changes[attempt], copies = way.changes+1, copies+len(lanes)
-		if !way.short && int(r.tries) < 2+attempt {
-			break
-		}
+	r.changes = [role.MaxAttempts]uint8{}
+	if r.placed&1 == 0 {
+		copies = o.sendTo(r, 0)
+	}
+	for _, attempt := range o.fallbacks(r) {
+		copies += o.sendTo(r, attempt)
 	}
 	if r.tries++; r.tries == 255 {
 		r.tries = 128
@@ -260,6 +247,23 @@ func (o *Outbox) send(r *report) (copies int) {
 	o.waiting = append(o.waiting, timer{r, o.Now.Mono + o.timeout(), r.tries})
 	o.Counters["reports_sent"] += uint64(copies)
 	return copies
+}
+
+func (o *Outbox) sendTo(r *report, attempt int) (copies int) {
+	committee := o.Committee(r.item, attempt)
+	way := o.route(committee)
+	lanes, kind := o.lanes(r, attempt, committee, way)
+	for _, lane := range lanes {
+		o.pack(parcelKey{committee, lane, kind, r.tries > 0}, r)
+	}
+	for _, lane := range o.spareLanes(r, attempt, committee) {
+		if !slices.Contains(lanes, lane) {
+			o.pack(parcelKey{committee, lane, spare, true}, r)
+			copies++
+		}
+	}
+	r.changes[attempt] = way.changes + 1
+	return copies + len(lanes)
 }
 
 func (o *Outbox) pack(key parcelKey, r *report) {

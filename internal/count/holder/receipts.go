@@ -130,7 +130,7 @@ func (o *Outbox) place(p opened, receipts role.Extent) bool {
 		}
 		if r.sampled && r.placed&(1<<attempt) == 0 {
 			r.placed, news = r.placed|1<<attempt, true
-			if next := attempt + 1; r.receipts == 0 && next < role.Attempts && r.changes[next] == 0 {
+			if r.receipts == 0 && o.movesOn(r) {
 				o.retry(r)
 			}
 		}

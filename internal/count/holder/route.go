@@ -30,12 +30,16 @@ func (r *route) answered(signed bool) { r.short, r.refused = !signed && r.refuse
 // unknownLanes replace a route that has closed. Nothing is known of their ends, and a third may be silent.
 const unknownLanes = 4
 
+// known returns a committee's route as it is, or nil if nothing has gone that way.
+func (o *Outbox) known(committee int) *route {
+	return o.holder.routes[routeKey{o.Layout.Roster.Version, committee}]
+}
+
 func (o *Outbox) route(committee int) *route {
-	key := routeKey{o.Layout.Roster.Version, committee}
-	r := o.holder.routes[key]
+	r := o.known(committee)
 	if r == nil {
 		r = &route{lanes: []int{o.Router.Home.Seat}}
-		o.holder.routes[key] = r
+		o.holder.routes[routeKey{o.Layout.Roster.Version, committee}] = r
 	}
 	if (len(r.lanes) == 0 || !o.Strained()) && !slices.ContainsFunc(r.lanes, func(lane int) bool { return o.Router.Open(committee, lane) }) {
 		o.reroute(committee, r, unknownLanes)

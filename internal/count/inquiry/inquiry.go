@@ -105,11 +105,10 @@ func (in *Inquiries) Ask(item evidence.Item) (uint64, bool) {
 		tallies: map[roster.ID]Tally{}, reports: map[roster.ID]evidence.Report{},
 	}
 	message := &wire.Message_Question{Question: &wire.Question{Epoch: in.Epoch, Nonce: q.nonce, Item: []byte(item)}}
-	for attempt := range role.Attempts {
-		if c := in.Committee(item, attempt); !slices.Contains(q.committees, c) {
-			q.committees = append(q.committees, c)
-			in.Router.Send(post.ToAll(c), message, post.Now, in.Router.Pick(in.Random, c, in.Layout.Lanes())...)
-		}
+	for attempt := range in.Attempts() {
+		c := in.Committee(item, attempt)
+		q.committees = append(q.committees, c)
+		in.Router.Send(post.ToAll(c), message, post.Now, in.Router.Pick(in.Random, c, in.Layout.Lanes())...)
 	}
 	in.open = append(in.open, q)
 	return q.nonce, true
@@ -127,6 +126,9 @@ func (in *Inquiries) TakeQuestion(f post.Flow, w *wire.Question) {
 	reports := in.member.Tally.Holders(item)
 	if !in.member.Whole() {
 		return // Reading them showed the disk to be damaged.
+	}
+	if len(reports) == 0 && in.Committee(item, 0) != in.Router.Home.Committee {
+		return // Only the item's own committee gives a count.
 	}
 	count := len(evidence.OnePerCopy(reports))
 	a := &wire.Answer{Epoch: in.Epoch, Nonce: w.Nonce, Count: uint32(count)}

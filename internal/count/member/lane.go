@@ -226,16 +226,21 @@ func (m *Member) bundleUp() {
 
 // sealTimeout is 0 if too few mates are answering, so that holders turn to a fallback the sooner.
 func (m *Member) sealTimeout() time.Duration {
+	if !m.hearsMajority() && m.InTouch && !m.Strained() {
+		return 0
+	}
+	return SealTimeout
+}
+
+// hearsMajority says whether this member and the mates that are answering make one.
+func (m *Member) hearsMajority() bool {
 	heard := 1
 	for _, mate := range m.Router.Mates {
 		if m.Office.Heard(mate) {
 			heard++
 		}
 	}
-	if heard < m.Layout.Majority(m.Router.Home.Committee) && m.InTouch && !m.Strained() {
-		return 0
-	}
-	return SealTimeout
+	return heard >= m.Layout.Majority(m.Router.Home.Committee)
 }
 
 // TakeSeal takes a member's receipt for one of our bundles.

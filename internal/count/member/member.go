@@ -146,7 +146,8 @@ func (m *Member) Tick() {
 	m.pull.Tick()
 	m.passOn()
 	if !m.Ready() && !m.pull.Lacks(len(m.Router.Mates)/2, 0) {
-		m.recovery.Step(m.Kit, m.behind)
+		// Mates are all that it catches up with. Its seal may be needed though most of its other neighbours are silent.
+		m.recovery.Step(m.Now.Mono, m.InTouch || m.hearsMajority(), m.behind)
 	}
 	if m.Ready() {
 		m.sign()

@@ -1,10 +1,6 @@
 package pull
 
-import (
-	"time"
-
-	"tallyfold.org/tallyfold/internal/count/role"
-)
+import "time"
 
 // Recovery follows a peer's fetching of what it missed while it was down or cut off.
 type Recovery struct {
@@ -30,13 +26,13 @@ func Done() Recovery { return Recovery{done: true} }
 func (r *Recovery) Progress(now time.Duration) { r.progress = now }
 
 // Step ends the recovery once the peer is in touch and waits for nothing, or waits in vain.
-func (r *Recovery) Step(k *role.Kit, waiting func() bool) {
+func (r *Recovery) Step(now time.Duration, inTouch bool, waiting func() bool) {
 	switch {
 	case r.done:
-	case !k.InTouch:
-		*r = Begin(k.Now.Mono)
+	case !inTouch:
+		*r = Begin(now)
 	default:
-		r.done = !waiting() || k.Now.Mono-r.progress > recoveryStall || k.Now.Mono-r.began > recoveryLimit
+		r.done = !waiting() || now-r.progress > recoveryStall || now-r.began > recoveryLimit
 	}
 }
 

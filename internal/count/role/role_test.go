@@ -55,16 +55,31 @@ func TestNobodySignsForAStranger(t *testing.T) {
 }
 
 func TestAnItemsCommitteesDiffer(t *testing.T) {
-	for committees := 1; committees <= 5; committees++ {
+	for committees := 1; committees <= 8; committees++ {
 		v := counttest.New(t, 5*committees+1).View(0)
 		for n := range 50 {
 			drawn := map[int]bool{}
-			for attempt := range role.Attempts {
+			for attempt := range v.Attempts() {
 				drawn[v.Committee(counttest.Item(n), attempt)] = true
 			}
-			if len(drawn) != min(committees, role.Attempts) {
+			if len(drawn) != min(committees, role.MaxAttempts) {
 				t.Fatalf("among %d committees, item %d has %v", committees, n, drawn)
 			}
+		}
+	}
+}
+
+// If one fallback decided the next, a few weak committees could be all that many items have.
+func TestAnyCommitteeCanFollowAnyOther(t *testing.T) {
+	const committees = 7
+	v := counttest.New(t, 5*committees).View(0)
+	for attempt := 1; attempt < v.Attempts(); attempt++ {
+		pairs := map[[2]int]bool{}
+		for n := range 1000 {
+			pairs[[2]int{v.Committee(counttest.Item(n), attempt-1), v.Committee(counttest.Item(n), attempt)}] = true
+		}
+		if len(pairs) != committees*(committees-1) {
+			t.Errorf("attempt %d and the one before make only %d pairs", attempt, len(pairs))
 		}
 	}
 }

@@ -15,8 +15,9 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// Attempts is how many committees an item has in an epoch: its own and two fallbacks.
-const Attempts = 3
+// MaxAttempts bounds an item's committees in an epoch: its own, and its fallbacks. With liars
+// silent up to 4 of a small network's 11 give no majority, and a settled one never draws again.
+const MaxAttempts = 6
 
 // Ticket is a holder's draw. Those with the lowest report first.
 type Ticket uint32
@@ -86,20 +87,31 @@ func draw(seed [32]byte, purpose byte, number uint64, name string) uint64 {
 	return evidence.Short(sha256.Sum256(append(binary.BigEndian.AppendUint64(b, number), name...)))
 }
 
-// Committee returns an item's committee for attempt 0, and its fallbacks for
-// the others. They all differ, if there are that many.
+// Attempts returns how many committees an item has.
+func (v *View) Attempts() int { return min(MaxAttempts, v.Layout.Counting()) }
+
+// Committee returns an item's own committee for attempt 0, and a fallback for the others below Attempts.
+// Each is drawn among all that are left, so that a run of weak committees is no worse than as many apart.
 func (v *View) Committee(item evidence.Item, attempt int) int {
-	n := uint64(v.Layout.Counting())
-	first := draw(v.placing, 'c', 0, string(item)) % n
-	if attempt == 0 || n == 1 {
-		return v.Layout.Counter(int(first))
+	n := v.Layout.Counting()
+	own := int(draw(v.placing, 'c', 0, string(item)) % uint64(n))
+	var taken [MaxAttempts]int // how far each is past its own, ascending
+	past := 0
+	for a := 1; a <= attempt; a++ {
+		past = int(draw(v.placing, 'c', uint64(a), string(item)) % uint64(n-a))
+		i := 0
+		for ; i < a && taken[i] <= past; i++ {
+			past++
+		}
+		copy(taken[i+1:], taken[i:a])
+		taken[i] = past
 	}
-	return v.Layout.Counter(int((first + 1 + (draw(v.placing, 'c', 1, string(item))%(n-1)+uint64(attempt-1))%(n-1)) % n))
+	return v.Layout.Counter((own + past) % n)
 }
 
 // Attempt is the inverse of Committee. It fails if the committee is not one of the item's.
 func (v *View) Attempt(item evidence.Item, committee int) (int, bool) {
-	for attempt := range Attempts {
+	for attempt := range v.Attempts() {
 		if v.Committee(item, attempt) == committee {
 			return attempt, true
 		}

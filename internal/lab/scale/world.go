@@ -88,8 +88,9 @@ type presence struct {
 }
 
 func newWorld(h trace.Header, o Options) (*world, error) {
-	if o.Slice < role.Attempts {
-		return nil, fmt.Errorf("a slice of %d committees has no room for fallbacks; take %d or more", o.Slice, role.Attempts)
+	const leastSlice = 3
+	if o.Slice < leastSlice {
+		return nil, fmt.Errorf("a slice of %d committees has no room for fallbacks; take %d or more", o.Slice, leastSlice)
 	}
 	w := &world{
 		Options: o, random: rand.New(rand.NewPCG(o.Seed, 0)), crowding: 1,
