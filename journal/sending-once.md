@@ -42,4 +42,4 @@ holder tips again when it is back in touch. [long-soak](long-soak.md) has the re
 Across machines, two runs at `7ea02a1` then each lost one buried item's reports in a cut: a count stayed at 11 of 15, and an item with four holders was never listed.
 Both of a bundle's probes had been spent during the cut, by holders that still heard most of their neighbours; the second epoch's report used to cover for that.
 We made it happen in the simulator, with 150 peers, 500 such items, and a third cut off for 20 s: 14 were lost in 12 seeds. Probes are now made again when editions
-resume, and none was lost in 38 seeds. `TestBuriedItemsOutlastACut` keeps a seed that fails without that. The random soak could not have found it, as its networks are too small to need lanes.
+resume, and none was lost in 38 seeds. `TestBuriedItemsOutlastACut` kept a seed that failed without that, until the next change to the protocol moved its draws; `TestProbesAreMadeAgainAfterAnOutage` now stages it, with no luck needed. The random soak could not have found it, as its networks are too small to need lanes.

@@ -86,3 +86,24 @@ func TestAForgedMissingDoesNotUseUpADirectProbe(t *testing.T) {
 	n.say(liar, holder, n.parcel(liar, 0, holder, &wire.Message_Receipts{Receipts: &wire.Receipts{Epoch: epoch, Reports: named, Leaves: 1}}))
 	n.awaitTallied(n.mates(liar)[0], 1, 26*time.Second)
 }
+
+// Nothing answers a probe that is lost. The holder stays in touch, and knows of the outage only because editions stop.
+func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) {
+	n, liar, holder := swallowed(t)
+	_, named := leafOf(n.deliver(n.item(evidence.Stamp, 0), holder))
+	swallow, outage := n.tap, true
+	n.tap = func(from, to roster.ID, k wire.Kind, size int) bool {
+		lost := to == holder && editionID(k) != nil
+		if m, ok := k.(*wire.Message_Parcel); ok {
+			inner, _ := wire.Decode(m.Parcel.Message)
+			_, lost = inner.(*wire.Message_Probe)
+		}
+		return !(lost && outage) && swallow(from, to, k, size)
+	}
+	n.tick()
+	n.say(liar, holder, n.parcel(liar, 0, holder, &wire.Message_Receipts{Receipts: &wire.Receipts{Epoch: epoch, Reports: named, Leaves: 1}}))
+	n.run(18 * time.Second) // Both of a root's probes.
+	outage = false
+	counters := n.view(holder).Counters
+	n.await("the report to be sent again", 14*time.Second, func() bool { return counters["reports_resent"] > 0 })
+}

@@ -26,9 +26,9 @@ import (
 const root = "../../.."
 
 type bug struct {
-	Name, Says, Test  string
-	Breaks            check.Key
-	Package, Old, New string
+	Name, Says, Test, In string
+	Breaks               check.Key
+	Package, Old, New    string
 }
 
 func readBugs(t *testing.T, name string) []bug {
