@@ -45,6 +45,8 @@ type driver struct {
 	list       *list.List
 	syncWanted chan struct{}
 	turn       tick.Turn
+	// portCounters is nil unless a port for mail filters is open.
+	portCounters func() map[string]uint64
 
 	// standing is stored only under mu, so no reader can see its epoch go back.
 	standing atomic.Pointer[peer.Standing]

@@ -57,6 +57,7 @@ type node struct {
 	home   *home.Home
 	log    *slog.Logger
 	driver *driver
+	ports  *ports
 }
 
 // Run runs the node in dir until ctx is done. It takes the process for its
@@ -103,6 +104,9 @@ func Run(ctx context.Context, dir string, opts Options) error {
 
 	n := &node{home: h, log: opts.Log}
 	n.driver = newDriver(machine, surroundings{now: now, every: tick.Every, mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, allowed: allowed, log: n.log})
+	if n.ports, err = openPorts(h, n.driver); err != nil {
+		return errors.Join(err, clients.Close())
+	}
 	n.log.Info("started", "version", program.Version(), "dir", dir, "listen", mesh.Addr().String(), "api", "http://"+clients.Addr().String())
 	defer n.log.Info("stopped")
 	// To systemd, ready means listening: an epoch may be long in coming, and mail must not wait for it.
@@ -138,6 +142,7 @@ func (n *node) run(ctx context.Context, clients net.Listener, hangups <-chan os.
 	ticking, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	running.Go(func() { n.driver.run(ticking) })
+	n.ports.start(ticking, &running, n.log)
 	running.Go(func() {
 		for {
 			select {

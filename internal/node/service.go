@@ -5,6 +5,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -101,6 +102,9 @@ func (d *driver) Counters() map[string]uint64 {
 	}
 	for reason, n := range links.Drops {
 		counters["link_drops_"+reason] = n
+	}
+	if d.portCounters != nil {
+		maps.Copy(counters, d.portCounters())
 	}
 	return counters
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -33,6 +34,9 @@ type Config struct {
 	API          string   `toml:"api" comment:"Where it serves its HTTP API, status page and metrics.\nAn address beyond loopback needs one of the next two settings."`
 	APITokenFile string   `toml:"api_token_file" comment:"A file, such as 'api.token' in this folder, with a token that clients must show,\neven those on loopback. Make it with: (umask 077; head -c 24 /dev/urandom | base64 > api.token)"`
 	APIAllowFrom []string `toml:"api_allow_from" comment:"Clients that need no token, such as ['192.0.2.7', '2001:db8::/32']."`
+
+	Pyzor MailPort `toml:"pyzor" comment:"A port for Pyzor's clients, such as SpamAssassin: usually listen = '127.0.0.1:24441'."`
+	DNS   DNS      `toml:"dns" comment:"The popular list as a DNS list, for Rspamd and others: usually listen = '127.0.0.1:7453'."`
 }
 
 // ReadConfig reads the node.toml in dir.
@@ -70,6 +74,8 @@ func (c Config) validate() error {
 		settings.Blame("listen", access.CheckAddress(c.Listen)),
 		settings.Blame("api", c.checkAPI()),
 		settings.Blame("api_allow_from", badNetwork),
+		c.Pyzor.validate("pyzor"),
+		c.DNS.validate(),
 	)
 }
 
@@ -113,5 +119,6 @@ type Port struct{ Setting, Network, Address string }
 
 // Ports lists them all.
 func (c Config) Ports() []Port {
-	return []Port{{"listen", "tcp", c.Listen}, {"api", "tcp", c.API}}
+	all := []Port{{"listen", "tcp", c.Listen}, {"api", "tcp", c.API}, {"pyzor.listen", "udp", c.Pyzor.Listen}, {"dns.listen", "udp", c.DNS.Listen}}
+	return slices.DeleteFunc(all, func(p Port) bool { return p.Address == "" })
 }

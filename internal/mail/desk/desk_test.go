@@ -1,0 +1,134 @@
+package desk
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/peer"
+)
+
+// fakeNode is both the node and its machine.
+type fakeNode struct {
+	peer.Machine
+	list *list.List
+
+	mu       sync.Mutex
+	standing peer.Standing
+	now      clock.Time
+	refusal  error
+	observed []evidence.Item
+}
+
+type machine struct{ *fakeNode }
+
+func (m machine) Standing() peer.Standing { return m.standing }
+
+func (m machine) Observe(_ clock.Time, item evidence.Item, _ []byte) (uint64, error) {
+	if m.refusal == nil {
+		m.observed = append(m.observed, item)
+	}
+	return 0, m.refusal
+}
+
+func (n *fakeNode) Standing() (peer.Standing, clock.Time) { return n.standing, n.now }
+func (n *fakeNode) List() *list.List                      { return n.list }
+
+func (n *fakeNode) With(use func(clock.Time, peer.Machine)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	use(n.now, machine{n})
+}
+
+func item(i int) evidence.Item {
+	item, _ := evidence.NewItem(evidence.Claim, binary.BigEndian.AppendUint64(make([]byte, 12), uint64(i)))
+	return item
+}
+
+func (n *fakeNode) Allowed(fingerprint []byte) bool {
+	return slices.Equal(fingerprint, item(2).Fingerprint())
+}
+
+func newDesk() (*Desk, *fakeNode) {
+	g := &genesis.Genesis{Start: time.Unix(1e9, 0), Epoch: time.Minute}
+	n := &fakeNode{list: list.New(), now: clock.Time{Wall: g.Start}, standing: peer.Standing{Epoch: 7}}
+	return New(g, n), n
+}
+
+func TestVerdicts(t *testing.T) {
+	d, n := newDesk()
+	n.list.Add(list.Entry{Item: item(1), Count: 9, CountedIn: 6}, list.Entry{Item: item(2), Count: 9, CountedIn: 6})
+	for i, want := range []Verdict{{Epoch: 7}, {Epoch: 7, Count: 9, CountedIn: 6}, {Epoch: 7, Allowed: true}} {
+		if got := d.Look(item(i)); got != want {
+			t.Errorf("item %d: %+v, want %+v", i, got, want)
+		}
+	}
+	n.now.Mono = time.Second
+	if got := d.Look(item(1)); got.Stale == "" || got.Count != 0 {
+		t.Errorf("a stale node said %+v", got)
+	}
+}
+
+func TestASightingIsPassedOnOnceAnEpoch(t *testing.T) {
+	d, n := newDesk()
+	for _, i := range []int{1, 1, 2, 1} {
+		d.Sight(item(i))
+		d.handOver()
+	}
+	n.now.Wall = n.now.Wall.Add(time.Minute)
+	d.Sight(item(1))
+	d.handOver()
+	if want := []evidence.Item{item(1), item(2), item(1)}; !slices.Equal(n.observed, want) {
+		t.Errorf("observed %v, want %v", n.observed, want)
+	}
+}
+
+func TestSightingsWaitForThePeerAndTheExcessIsCounted(t *testing.T) {
+	for _, refusal := range []error{peer.ErrOverloaded, peer.ErrNoEpoch} {
+		synctest.Test(t, func(t *testing.T) {
+			d, n := newDesk()
+			n.refusal = refusal
+			go d.Run(t.Context())
+			for i := range maxQueued + 3 {
+				if room := d.Sight(item(i)); room != (i < maxQueued) {
+					t.Fatalf("sighting %d: room is %v", i, room)
+				}
+			}
+			time.Sleep(time.Second)
+			n.With(func(clock.Time, peer.Machine) { n.refusal = nil })
+			time.Sleep(time.Second)
+			d.Sight(item(maxQueued)) // It was dropped, so this is no repeat.
+			synctest.Wait()
+			if c := d.Counters(); c["port_sightings"] != maxQueued+1 || c["port_sightings_dropped"] != 3 {
+				t.Errorf("after %v: %v", refusal, c)
+			}
+		})
+	}
+}
+
+func TestAFailedDiskDropsSightings(t *testing.T) {
+	d, n := newDesk()
+	n.refusal = peer.ErrDisk
+	d.Sight(item(1))
+	if !d.handOver() || d.Counters()["port_sightings_dropped"] != 1 {
+		t.Errorf("counters: %v", d.Counters())
+	}
+}
+
+func TestStoppingEmptiesTheQueue(t *testing.T) {
+	d, n := newDesk()
+	d.Sight(item(1))
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	if d.Run(stopped); len(n.observed) != 1 {
+		t.Errorf("observed %v", n.observed)
+	}
+}

@@ -1,0 +1,159 @@
+// Package dnslist answers for the popular list as a DNS list (RFC 5782).
+//
+//	FINGERPRINT.ZONE         a lookup under the network's first scheme
+//	FINGERPRINT.SCHEME.ZONE  a lookup under that scheme
+//	FINGERPRINT.seen.ZONE    a sighting of a claim, and its lookup
+//
+// A fingerprint is in hex, and dots may cut it anywhere, since a label holds only 63
+// characters. A listed item has the address 127.0.0.2 and a TXT record; any other is
+// NXDOMAIN. Clients take any address for a hit, so a stale node answers SERVFAIL.
+// Nothing may be cached: a cache would hide sightings, listings and staleness.
+//
+// The package performs no I/O, and is safe for concurrent use.
+package dnslist
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+
+	dns "golang.org/x/net/dns/dnsmessage"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/mail/desk"
+)
+
+const (
+	// maxQueryBytes leaves room for options, which are ignored.
+	maxQueryBytes = 1232
+	// maxZoneBytes leaves room in a name for the longest fingerprint and a scheme.
+	maxZoneBytes = 100
+	maxLabel     = 63
+)
+
+// Desk is what the server needs of a [desk.Desk].
+type Desk interface {
+	Look(evidence.Item) desk.Verdict
+	Sight(evidence.Item) bool
+	Standing() desk.Verdict
+}
+
+// Server is the authority for one zone.
+type Server struct {
+	desk    Desk
+	zone    string // in lower case, between dots
+	apex    dns.Name
+	first   evidence.Scheme
+	schemes map[string]evidence.Scheme // by label
+}
+
+// CheckZone says what is wrong with a zone's name, if anything.
+func CheckZone(zone string) error {
+	for label := range strings.SplitSeq(strings.TrimSuffix(strings.ToLower(zone), "."), ".") {
+		if len(zone) > maxZoneBytes || label == "" || len(label) > maxLabel || strings.Trim(label, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
+			return fmt.Errorf("it must be a domain name of at most %d characters, such as tallyfold.internal", maxZoneBytes)
+		}
+	}
+	return nil
+}
+
+// New returns a server for a network with those schemes, the default one first.
+func New(d Desk, zone string, schemes []string) (*Server, error) {
+	if err := CheckZone(zone); err != nil {
+		return nil, fmt.Errorf("the zone is %q; %w", zone, err)
+	}
+	zone = strings.TrimSuffix(strings.ToLower(zone), ".") + "."
+	s := &Server{desk: d, zone: "." + zone, apex: dns.MustNewName(zone), schemes: map[string]evidence.Scheme{}}
+	for _, name := range schemes {
+		scheme, err := evidence.ParseScheme(name)
+		if err != nil {
+			return nil, err
+		}
+		s.schemes[name], s.first = scheme, cmp.Or(s.first, scheme)
+		if scheme == evidence.Claim {
+			s.schemes[seenLabel] = scheme
+		}
+	}
+	return s, nil
+}
+
+// Answer appends the response to a datagram, or nothing if that is not a query.
+func (s *Server) Answer(reply, datagram []byte) []byte {
+	var query dns.Parser
+	h, err := query.Start(datagram)
+	if err != nil || h.Response || len(datagram) > maxQueryBytes {
+		return reply
+	}
+	m := dns.Message{Header: dns.Header{ID: h.ID, Response: true, OpCode: h.OpCode, RecursionDesired: h.RecursionDesired}}
+	q, err := query.Question()
+	_, more := query.Question()
+	switch {
+	case h.OpCode != 0:
+		m.RCode = dns.RCodeNotImplemented
+	case err != nil || more != dns.ErrSectionDone:
+		m.RCode = dns.RCodeFormatError
+	default:
+		m.Questions = []dns.Question{q}
+		s.resolve(&m, q)
+	}
+	packed, err := m.AppendPack(reply)
+	if err != nil {
+		return reply
+	}
+	return packed
+}
+
+func (s *Server) resolve(m *dns.Message, q dns.Question) {
+	labels, ours := strings.CutSuffix("."+strings.ToLower(q.Name.String()), s.zone)
+	if !ours || q.Class != dns.ClassINET {
+		m.RCode = dns.RCodeRefused
+		return
+	}
+	subject := s.read(strings.TrimPrefix(labels, "."))
+	v := s.judge(subject)
+	// A branch is there even while the node is stale, so that sightings still get through a resolver.
+	if v.Stale != "" && !subject.branch {
+		m.RCode = dns.RCodeServerFailure
+		return
+	}
+	m.Authoritative = true
+	listed := v.Count > 0 || subject.test
+	switch {
+	case listed && q.Type == dns.TypeA:
+		m.Answers = record(q.Name, &dns.AResource{A: [4]byte{127, 0, 0, 2}})
+	case listed && q.Type == dns.TypeTXT:
+		m.Answers = record(q.Name, &dns.TXTResource{TXT: []string{reason(subject, v)}})
+	case labels == "" && q.Type == dns.TypeSOA:
+		m.Answers = s.authority(v.Epoch)
+	case listed || subject.branch:
+		m.Authorities = s.authority(v.Epoch)
+	default:
+		m.RCode, m.Authorities = dns.RCodeNameError, s.authority(v.Epoch)
+	}
+}
+
+func (s *Server) judge(subject subject) desk.Verdict {
+	if subject.item == "" {
+		return s.desk.Standing()
+	}
+	if subject.seen {
+		s.desk.Sight(subject.item) // If there is no room for it, the list is still as good as ever.
+	}
+	return s.desk.Look(subject.item)
+}
+
+func reason(subject subject, v desk.Verdict) string {
+	if subject.test {
+		return fmt.Sprintf("test epoch=%d", v.Epoch)
+	}
+	return fmt.Sprintf("count=%d scheme=%v counted_in=%d epoch=%d", v.Count, subject.item.Scheme(), v.CountedIn, v.Epoch)
+}
+
+// authority has the epoch as its serial number.
+func (s *Server) authority(epoch uint64) []dns.Resource {
+	return record(s.apex, &dns.SOAResource{NS: s.apex, MBox: s.apex, Serial: uint32(epoch)})
+}
+
+func record(name dns.Name, body dns.ResourceBody) []dns.Resource {
+	return []dns.Resource{{Header: dns.ResourceHeader{Name: name, Class: dns.ClassINET}, Body: body}}
+}

@@ -1,0 +1,152 @@
+package dnslist
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+
+	dns "golang.org/x/net/dns/dnsmessage"
+
+	"tallyfold.org/tallyfold/internal/mail/desk"
+	"tallyfold.org/tallyfold/internal/mail/desk/desktest"
+)
+
+var stamped, claimed, longest = strings.Repeat("a", 40), strings.Repeat("b", 64), strings.Repeat("c", 128)
+
+func newServer(t testing.TB, schemes ...string) (*Server, *desktest.Desk) {
+	listed := desk.Verdict{Count: 9, CountedIn: 6}
+	d := &desktest.Desk{Verdicts: map[string]desk.Verdict{"stamp:" + stamped: listed, "claim:" + claimed: listed, "stamp:" + longest: listed}}
+	s, err := New(d, "Bulk.Example.", schemes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s, d
+}
+
+// cut makes labels as docs/operating.md advises.
+func cut(digits string) string {
+	if len(digits) <= maxLabel {
+		return digits
+	}
+	return digits[:maxLabel] + "." + cut(digits[maxLabel:])
+}
+
+func query(t testing.TB, name string, kind dns.Type) []byte {
+	m := dns.Message{Header: dns.Header{ID: 4711}, Questions: []dns.Question{{Name: dns.MustNewName(name), Type: kind, Class: dns.ClassINET}}}
+	packed, err := m.Pack()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return packed
+}
+
+// resolve returns the response's code and records, in a few words.
+func resolve(t *testing.T, s *Server, name string, kind dns.Type) string {
+	var m dns.Message
+	if err := m.Unpack(s.Answer(nil, query(t, name, kind))); err != nil || m.ID != 4711 || m.Questions[0].Name.String() != name {
+		t.Fatalf("%s: %v, %v", name, m, err)
+	}
+	words := strings.TrimPrefix(m.RCode.String(), "RCode")
+	for _, r := range append(m.Answers, m.Authorities...) {
+		switch body := r.Body.(type) {
+		case *dns.AResource:
+			words += " " + netip.AddrFrom4(body.A).String()
+		case *dns.TXTResource:
+			words += " " + body.TXT[0]
+		case *dns.SOAResource:
+			words += fmt.Sprint(" serial ", body.Serial)
+		}
+		if r.Header.TTL != 0 {
+			t.Errorf("%s may be cached", name)
+		}
+	}
+	return words
+}
+
+func TestAnswers(t *testing.T) {
+	const hit, miss, noData, failure = "Success 127.0.0.2", "NameError serial 7", "Success serial 7", "ServerFailure"
+	for _, tc := range []struct {
+		labels        string
+		kind          dns.Type
+		want, ifStale string
+		sighting      bool
+	}{
+		{stamped + ".", dns.TypeA, hit, failure, false},
+		{strings.ToUpper(stamped) + ".STAMP.", dns.TypeA, hit, failure, false},
+		{stamped + ".", dns.TypeTXT, "Success count=9 scheme=stamp counted_in=6 epoch=7", failure, false},
+		{stamped + ".", dns.TypeAAAA, noData, failure, false},
+		{stamped + ".claim.", dns.TypeA, miss, failure, false},
+		{stamped + ".seen.", dns.TypeA, miss, failure, true},
+		{cut(claimed) + ".", dns.TypeA, miss, failure, false},
+		{cut(claimed) + ".seen.", dns.TypeA, hit, failure, true},
+		{claimed[:32] + "." + claimed[32:] + ".claim.", dns.TypeA, hit, failure, false},
+		{cut(longest) + ".", dns.TypeA, hit, failure, false},
+		{cut(longest+"cc") + ".", dns.TypeA, miss, failure, false},
+		{"test.", dns.TypeA, hit, failure, false},
+		{"invalid.", dns.TypeA, miss, failure, false},
+		{"1.0.0.127.", dns.TypeA, miss, failure, false},
+		{"", dns.TypeSOA, noData, noData, false},
+		{"seen.", dns.TypeA, noData, noData, false},
+	} {
+		s, d := newServer(t, "stamp", "claim")
+		for _, want := range []string{tc.want, tc.ifStale} {
+			d.Sighted = nil
+			if got := resolve(t, s, tc.labels+"bulk.EXAMPLE.", tc.kind); got != want || (d.Sighted != nil) != tc.sighting {
+				t.Errorf("%s %v, stale %q: %s, want %s; sighted %v", tc.labels, tc.kind, d.Stale, got, want, d.Sighted)
+			}
+			d.Stale = "the list is old"
+		}
+	}
+}
+
+func TestAResolverMayAskOneLabelAtATime(t *testing.T) {
+	s, d := newServer(t, "claim")
+	for digits := 32; digits <= len(longest); digits += 2 {
+		name := cut(longest[:digits]) + ".seen.bulk.example."
+		for _, name, _ = strings.Cut(name, "."); name != "example."; _, name, _ = strings.Cut(name, ".") {
+			if got := resolve(t, s, name, dns.TypeA); !strings.HasPrefix(got, "Success") || d.Sighted != nil {
+				t.Fatalf("%s: %s; sighted %v", name, got, d.Sighted)
+			}
+		}
+	}
+}
+
+func TestOnlyItsZoneAndSchemesAreServed(t *testing.T) {
+	s, d := newServer(t, "stamp")
+	for name, want := range map[string]string{
+		stamped + ".notbulk.example.":   "Refused",
+		"example.":                      "Refused",
+		stamped + ".seen.bulk.example.": "NameError serial 7",
+	} {
+		if got := resolve(t, s, name, dns.TypeA); got != want || d.Sighted != nil {
+			t.Errorf("%s: %s, want %s; sighted %v", name, got, want, d.Sighted)
+		}
+	}
+	for _, zone := range []string{"", "a..b", "a b.c", strings.Repeat("a", 64), strings.Repeat("a.", 51)} {
+		if CheckZone(zone) == nil {
+			t.Errorf("the zone %q was taken", zone)
+		}
+	}
+}
+
+func FuzzAnswer(f *testing.F) {
+	for _, name := range []string{".", "bulk.example.", cut(claimed) + ".seen.bulk.example.", stamped + ".bulk.example."} {
+		f.Add(query(f, name, dns.TypeA))
+		f.Add(query(f, name, dns.TypeTXT)[:14])
+	}
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		s, d := newServer(t, "stamp", "claim")
+		reply := s.Answer(nil, datagram)
+		if len(reply) == 0 {
+			return
+		}
+		var m dns.Message
+		if err := m.Unpack(reply); err != nil || len(reply) > 512 || len(d.Sighted) > 1 {
+			t.Errorf("answered %x (%v), and sighted %v", reply, err, d.Sighted)
+		}
+		if echo := s.Answer(nil, reply); len(echo) > 0 {
+			t.Errorf("answered its own answer with %x", echo)
+		}
+	})
+}

@@ -1,0 +1,137 @@
+// Package pyzor answers Pyzor's clients, in version 2 of their protocol.
+//
+// Filters check every message and report almost none, so a check is a sighting.
+// A digest comes with no evidence, so it is counted as a claim. Clients take
+// any count for a hit: it is 0 unless the item is listed. A stale node answers
+// with an error, which clients take for no hit.
+//
+// The package performs no I/O and is not safe for concurrent use.
+package pyzor
+
+import (
+	"bytes"
+	"crypto/sha1"
+	"math"
+	"strconv"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/mail/desk"
+)
+
+// SpamAssassin scores a count from leastHit to mostHit. A listing may take
+// fewer holders than that, so a check's count is moved into the range.
+const (
+	leastHit = 5
+	mostHit  = 999_999
+)
+
+// Desk is what the server needs of a [desk.Desk].
+type Desk interface {
+	Look(evidence.Item) desk.Verdict
+	Sight(evidence.Item) bool
+}
+
+// Server answers one request at a time.
+type Server struct {
+	desk Desk
+	// empty is the digest of all mail that has no line long enough for Pyzor to hash.
+	empty   evidence.Item
+	request request
+}
+
+// New returns a server for a network that accepts claims.
+func New(d Desk) *Server {
+	digest := sha1.Sum(nil)
+	empty, _ := evidence.NewItem(evidence.Claim, digest[:]) // The length is right.
+	return &Server{desk: d, empty: empty}
+}
+
+// response has a code as in HTTP. SpamAssassin's own client cuts a diag at any ": ".
+type response struct {
+	code           int
+	diag           string
+	count, allowed int64
+	epoch          uint64
+}
+
+func ok() response { return response{code: 200, diag: "OK"} }
+
+// Answer appends the response to a datagram, or nothing if that is not a request.
+func (s *Server) Answer(reply, datagram []byte) []byte {
+	if !s.request.parse(datagram) {
+		return reply
+	}
+	r := s.perform(&s.request)
+	reply = strconv.AppendInt(append(reply, "Code: "...), int64(r.code), 10)
+	reply = append(append(reply, "\nDiag: "...), r.diag...)
+	reply = strconv.AppendUint(append(reply, "\nPV: 2.1\nThread: "...), uint64(s.request.thread), 10)
+	// The counts go with errors too, since SpamAssassin's client reads them whatever the code.
+	reply = strconv.AppendInt(append(reply, "\nCount: "...), r.count, 10)
+	reply = strconv.AppendInt(append(reply, "\nWL-Count: "...), r.allowed, 10)
+	if r.epoch != 0 {
+		reply = strconv.AppendUint(append(reply, "\nEpoch: "...), r.epoch, 10)
+	}
+	return append(reply, "\n\n"...)
+}
+
+func (s *Server) perform(r *request) response {
+	major, _, _ := bytes.Cut(r.version, []byte("."))
+	switch op := string(r.op); {
+	case string(major) != "2":
+		return response{code: 505, diag: "Only version 2 is supported"}
+	case r.malformed != "":
+		return response{code: 400, diag: "Bad request, " + r.malformed}
+	case op == "ping":
+		return ok()
+	case op == "pong":
+		return response{code: 200, diag: "OK", count: math.MaxInt64}
+	case op == "whitelist":
+		return response{code: 403, diag: "Add the digest to the allow list of this node"}
+	case op != "check" && op != "info" && op != "report":
+		return response{code: 501, diag: "Not implemented"}
+	case len(r.digests) == 0:
+		return response{code: 400, diag: "Bad request, no digest"}
+	case op == "check":
+		return s.check(r.digests[0])
+	case op == "info":
+		return s.info(r.digests[0])
+	default:
+		return s.report(r.digests)
+	}
+}
+
+// check answers even if there is no room for the sighting: the list is as good as ever.
+func (s *Server) check(item evidence.Item) response {
+	s.sight(item)
+	r := s.info(item)
+	if r.count > 0 {
+		r.count = min(max(r.count, leastHit), mostHit)
+	}
+	return r
+}
+
+// info is no sighting, and gives the count as it is listed.
+func (s *Server) info(item evidence.Item) response {
+	r, v := ok(), s.desk.Look(item)
+	r.epoch = v.Epoch
+	switch {
+	case v.Stale != "":
+		r.code, r.diag = 503, "Stale, "+v.Stale
+	case v.Allowed:
+		r.allowed = 1
+	case item != s.empty: // Liars can list that one too.
+		r.count = int64(v.Count)
+	}
+	return r
+}
+
+func (s *Server) report(items []evidence.Item) response {
+	for _, item := range items {
+		if !s.sight(item) {
+			return response{code: 429, diag: "Overloaded, try again shortly"}
+		}
+	}
+	return ok()
+}
+
+func (s *Server) sight(item evidence.Item) bool { return item == s.empty || s.desk.Sight(item) }

@@ -1,0 +1,101 @@
+package pyzor
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/mail/desk"
+	"tallyfold.org/tallyfold/internal/mail/desk/desktest"
+)
+
+const empty = "da39a3ee5e6b4b0d3255bfef95601890afd80709"
+
+var rare, few, many, huge, allowed = digest("0"), digest("1"), digest("2"), digest("3"), digest("a")
+
+func digest(digit string) string { return strings.Repeat(digit, 40) }
+
+func newDesk() *desktest.Desk {
+	return &desktest.Desk{Verdicts: map[string]desk.Verdict{
+		"claim:" + few: {Count: 4}, "claim:" + many: {Count: 77}, "claim:" + huge: {Count: 2e6},
+		"claim:" + allowed: {Allowed: true}, "claim:" + empty: {Count: 500},
+	}}
+}
+
+// ask makes a request as the stock client does.
+func ask(op string, digests ...string) string {
+	text := "Op: " + op + "\n"
+	for _, d := range digests {
+		text += "Op-Digest: " + d + "\n"
+	}
+	return text + "Thread: 4711\nPV: 2.1\nUser: anonymous\nTime: 1799097600\nSig: " + rare + "\n\n"
+}
+
+func TestAnswers(t *testing.T) {
+	for _, tc := range []struct {
+		name, request string
+		stale         string
+		full          bool
+		code          int
+		count, wl     int64
+		sighted       []string
+	}{
+		{name: "ping", request: ask("ping"), code: 200},
+		{name: "pong", request: ask("pong", rare), code: 200, count: 1<<63 - 1},
+		{name: "a check is a sighting", request: ask("check", rare), code: 200, sighted: []string{rare}},
+		{name: "listed", request: ask("check", many), code: 200, count: 77, sighted: []string{many}},
+		{name: "too few for SpamAssassin", request: ask("check", few), code: 200, count: 5, sighted: []string{few}},
+		{name: "too many for SpamAssassin", request: ask("check", huge), code: 200, count: 999_999, sighted: []string{huge}},
+		{name: "info is exact and no sighting", request: ask("info", few), code: 200, count: 4},
+		{name: "allowed", request: ask("check", strings.ToUpper(allowed)), code: 200, wl: 1, sighted: []string{allowed}},
+		{name: "empty mail, though listed", request: ask("check", empty), code: 200},
+		{name: "a batch", request: ask("report", rare, empty, few), code: 200, sighted: []string{rare, few}},
+		{name: "stale", request: ask("check", many), stale: "the list is old", code: 503, sighted: []string{many}},
+		{name: "a check with no room", request: ask("check", many), full: true, code: 200, count: 77},
+		{name: "a report with no room", request: ask("report", many), full: true, code: 429},
+		{name: "CRLF", request: strings.ReplaceAll(ask("info", many), "\n", "\r\n"), code: 200, count: 77},
+		{name: "whitelist", request: ask("whitelist", many), code: 403},
+		{name: "unknown", request: ask("shutdown"), code: 501},
+		{name: "no digest", request: ask("check"), code: 400},
+		{name: "a long digest", request: ask("report", rare, rare+"00"), code: 400},
+		{name: "too many digests", request: ask("report", slices.Repeat([]string{rare}, maxDigests+1)...), code: 400},
+		{name: "version 3", request: strings.Replace(ask("check", rare), "2.1", "3.0", 1), code: 505},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			d := newDesk()
+			d.Stale, d.Full = tc.stale, tc.full
+			got := string(New(d).Answer(nil, []byte(tc.request)))
+			if !strings.HasPrefix(got, fmt.Sprintf("Code: %d\n", tc.code)) || !strings.HasSuffix(got, "\n\n") ||
+				!strings.Contains(got, fmt.Sprintf("\nPV: 2.1\nThread: 4711\nCount: %d\nWL-Count: %d\n", tc.count, tc.wl)) {
+				t.Errorf("answered:\n%s", got)
+			}
+			if !slices.EqualFunc(d.Sighted, tc.sighted, func(item, digest string) bool { return item == "claim:"+digest }) {
+				t.Errorf("sighted %v, want %v", d.Sighted, tc.sighted)
+			}
+		})
+	}
+}
+
+func FuzzAnswer(f *testing.F) {
+	for _, seed := range []string{
+		"", "Op:x\nThread:0", "Op: check\nThread: 65536", ask("check", many), ask("report", rare, empty), ask("info", "xyz"),
+	} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		d := newDesk()
+		s := New(d)
+		reply := s.Answer(nil, datagram)
+		if len(reply) > 160 || len(reply) > 0 && !bytes.HasSuffix(reply, []byte("\n\n")) {
+			t.Errorf("answered %q", reply)
+		}
+		if len(d.Sighted) > maxDigests || slices.Contains(d.Sighted, "claim:"+empty) {
+			t.Errorf("sighted %v", d.Sighted)
+		}
+		if echo := s.Answer(nil, reply); len(echo) > 0 {
+			t.Errorf("answered its own answer with %q", echo)
+		}
+	})
+}

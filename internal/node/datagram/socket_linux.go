@@ -1,0 +1,104 @@
+package datagram
+
+import (
+	"net"
+	"net/netip"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// message is the kernel's struct mmsghdr.
+type message struct {
+	unix.Msghdr
+	bytes uint32
+}
+
+// slot holds one question and its answer.
+type slot struct {
+	from            unix.RawSockaddrInet6 // or Inet4, which is shorter
+	question        [MaxBytes]byte
+	reply           []byte
+	asked, answered unix.Iovec
+}
+
+// socket reads and writes in batches. Its calls never block, so like those of
+// package quiet they are made behind the scheduler's back.
+type socket struct {
+	raw     syscall.RawConn
+	slots   [batch]slot
+	in, out [batch]message
+}
+
+func newSocket(conn *net.UDPConn) (*socket, error) {
+	raw, err := conn.SyscallConn()
+	s := &socket{raw: raw}
+	for i := range s.slots {
+		slot := &s.slots[i]
+		slot.asked = unix.Iovec{Base: &slot.question[0], Len: MaxBytes}
+		s.in[i].Msghdr = unix.Msghdr{Name: (*byte)(unsafe.Pointer(&slot.from)), Iov: &slot.asked, Iovlen: 1}
+	}
+	return s, err
+}
+
+// exchange answers one batch of questions, and says whether it had to wait for them.
+func (s *socket) exchange(handle Handler) (waited bool, err error) {
+	for i := range s.in {
+		s.in[i].Namelen = unix.SizeofSockaddrInet6
+	}
+	var n int
+	var errno syscall.Errno
+	err = s.raw.Read(func(fd uintptr) (done bool) {
+		n, errno = call(unix.SYS_RECVMMSG, fd, s.in[:])
+		waited = waited || errno == unix.EAGAIN
+		return errno != unix.EAGAIN
+	})
+	switch {
+	case err != nil || errno == unix.ENOMEM:
+		return waited, err
+	case errno != 0:
+		return waited, os.NewSyscallError("recvmmsg", errno)
+	}
+	out := s.answer(n, handle)
+	// Unlike Write, Control lets several threads send at once, which is most of the work.
+	return waited, s.raw.Control(func(fd uintptr) { send(fd, out) })
+}
+
+func (s *socket) answer(n int, handle Handler) []message {
+	out := s.out[:0]
+	for i, in := range s.in[:n] {
+		if in.Flags&unix.MSG_TRUNC != 0 {
+			continue
+		}
+		slot := &s.slots[i]
+		if slot.reply = handle(slot.reply[:0], slot.question[:in.bytes], slot.sender()); len(slot.reply) == 0 {
+			continue
+		}
+		slot.answered.Base = &slot.reply[0]
+		slot.answered.SetLen(len(slot.reply))
+		out = append(out, message{Msghdr: unix.Msghdr{Name: in.Name, Namelen: in.Namelen, Iov: &slot.answered, Iovlen: 1}})
+	}
+	return out
+}
+
+func (s *slot) sender() netip.Addr {
+	if s.from.Family == unix.AF_INET {
+		return netip.AddrFrom4((*unix.RawSockaddrInet4)(unsafe.Pointer(&s.from)).Addr)
+	}
+	return netip.AddrFrom16(s.from.Addr).Unmap()
+}
+
+// send passes over an answer that the kernel refuses, so that one client cannot hold up the others'.
+func send(fd uintptr, out []message) {
+	for len(out) > 0 {
+		n, _ := call(unix.SYS_SENDMMSG, fd, out)
+		out = out[max(n, 1):]
+	}
+}
+
+func call(number, fd uintptr, messages []message) (int, syscall.Errno) {
+	n, _, errno := unix.RawSyscall6(number, fd, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
+	return int(n), errno
+}

@@ -1,0 +1,25 @@
+//go:build !linux
+
+package datagram
+
+import "net"
+
+type socket struct {
+	conn     *net.UDPConn
+	question [MaxBytes + 1]byte
+	reply    []byte
+}
+
+func newSocket(conn *net.UDPConn) (*socket, error) { return &socket{conn: conn}, nil }
+
+// exchange answers one question. Ordinary system calls already let others run.
+func (s *socket) exchange(handle Handler) (waited bool, err error) {
+	n, from, err := s.conn.ReadFromUDPAddrPort(s.question[:])
+	if err != nil || n > MaxBytes {
+		return true, err
+	}
+	if s.reply = handle(s.reply[:0], s.question[:n], from.Addr().Unmap().WithZone("")); len(s.reply) > 0 {
+		_, _ = s.conn.WriteToUDPAddrPort(s.reply, from) // The client will ask again.
+	}
+	return true, nil
+}

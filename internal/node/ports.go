@@ -1,0 +1,104 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/mail/desk"
+	"tallyfold.org/tallyfold/internal/mail/dnslist"
+	"tallyfold.org/tallyfold/internal/mail/pyzor"
+	"tallyfold.org/tallyfold/internal/node/access"
+	"tallyfold.org/tallyfold/internal/node/datagram"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// ports are the UDP ports for mail filters. With none open, they cost nothing.
+type ports struct {
+	desk *desk.Desk
+	open []port
+}
+
+type port struct {
+	table      string // in node.toml
+	conn       *net.UDPConn
+	newHandler func() datagram.Handler
+}
+
+// answerer is a protocol's server.
+type answerer interface {
+	Answer(reply, question []byte) []byte
+}
+
+// openPorts opens those that node.toml asks for.
+func openPorts(h *home.Home, n *driver) (*ports, error) {
+	if h.Config.Pyzor.Listen == "" && h.Config.DNS.Listen == "" {
+		return &ports{}, nil
+	}
+	d := desk.New(h.Genesis, n)
+	p := &ports{desk: d}
+	n.portCounters = d.Counters
+	if h.Config.Pyzor.Listen != "" && !slices.Contains(h.Genesis.Schemes, evidence.Claim.String()) {
+		return nil, errors.New("this network does not accept claims, and Pyzor's protocol carries no other evidence; empty pyzor.listen in node.toml, and use the milter")
+	}
+	list, err := dnslist.New(d, h.Config.DNS.Domain(), h.Genesis.Schemes)
+	if err == nil {
+		err = errors.Join(
+			p.listen("pyzor", h.Config.Pyzor, func() answerer { return pyzor.New(d) }),
+			p.listen("dns", h.Config.DNS.MailPort, func() answerer { return list }),
+		)
+	}
+	if err != nil {
+		for _, port := range p.open {
+			port.conn.Close()
+		}
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *ports) listen(table string, config home.MailPort, newAnswerer func() answerer) error {
+	if config.Listen == "" {
+		return nil
+	}
+	clients, err := config.Clients()
+	if err != nil {
+		return err
+	}
+	conn, err := datagram.Listen(config.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; free that address, or change %s.listen in node.toml", err, table)
+	}
+	p.open = append(p.open, port{table, conn, func() datagram.Handler { return guard(clients, newAnswerer()) }})
+	return nil
+}
+
+func guard(clients access.Networks, a answerer) datagram.Handler {
+	return func(reply, question []byte, from netip.Addr) []byte {
+		if !clients.Admits(from) {
+			return reply // Not even a refusal: the address may be a victim's.
+		}
+		return a.Answer(reply, question)
+	}
+}
+
+// start serves until ctx is done, and then closes the ports.
+func (p *ports) start(ctx context.Context, running *sync.WaitGroup, log *slog.Logger) {
+	if len(p.open) > 0 {
+		running.Go(func() { p.desk.Run(ctx) })
+	}
+	for _, port := range p.open {
+		log.Info("serving mail filters", "port", port.table, "listen", port.conn.LocalAddr().String())
+		running.Go(func() {
+			if err := datagram.Serve(ctx, port.conn, port.newHandler); err != nil {
+				log.Error("the port has failed; restart the node", "port", port.table, "error", err)
+			}
+		})
+	}
+}
