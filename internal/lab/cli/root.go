@@ -14,6 +14,7 @@ func Main() int {
 		simCommand(),
 		soakCommand(),
 		checkCommand(),
+		compareCommand(),
 		liarCommand(),
 	)
 }

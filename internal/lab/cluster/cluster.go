@@ -20,6 +20,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 // Options describes a network.
@@ -36,6 +37,10 @@ type Options struct {
 	// Start is when epoch 1 begins. If it is zero, an epoch begins soon after
 	// the nodes should be ready.
 	Start time.Time
+	// Configure, if set, adds to each node's settings.
+	Configure func(*home.Config)
+	// Env adds to each node's environment.
+	Env []string
 
 	// Hosts lists the IPv4 addresses of the machines, if the network spans
 	// several. Each is given the same Header, Start and Hosts, and runs the
@@ -51,6 +56,7 @@ type Options struct {
 type Cluster struct {
 	*Stamper
 	dir     string
+	env     []string
 	founded *founding.Network
 	layout  *layout
 	nodes   []*node // By number; nil for another machine's.
@@ -67,7 +73,7 @@ type Cluster struct {
 // Start founds a network and starts its nodes. It returns when each has all of
 // its links and is not stale. The context bounds only that wait.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
-	c := &Cluster{}
+	c := &Cluster{env: o.Env}
 	if err := c.start(ctx, o); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -128,6 +134,9 @@ func (c *Cluster) Local(i int) bool { return c.layout.local(i) }
 
 // API returns the URL of node i's HTTP API.
 func (c *Cluster) API(i int) string { return "http://" + c.layout.places[i].api.String() }
+
+// PID returns the process id of node i.
+func (c *Cluster) PID(i int) int { return c.nodes[i].pid() }
 
 // Deaths describes each time that a node ended without being told to, with the
 // end of its log. It returns nil if none did.

@@ -36,7 +36,7 @@ func (c *Cluster) found(o Options) error {
 	}
 	c.Stamper, c.founded = newStamper(w.Genesis, w.Source), w
 	if o.Resume {
-		return c.reconfigure()
+		return c.reconfigure(o)
 	}
 
 	errs := make([]error, folderWriters)
@@ -45,7 +45,7 @@ func (c *Cluster) found(o Options) error {
 		writers.Go(func() {
 			for i := first; i < h.Nodes && errs[first] == nil; i += folderWriters {
 				if c.Local(i) || slices.Contains(h.Liars, i) {
-					errs[first] = home.FoundNode(home.NodeDir(c.dir, i), w, i, c.config(i))
+					errs[first] = home.FoundNode(home.NodeDir(c.dir, i), w, i, c.config(o, i))
 				}
 			}
 		})
@@ -54,18 +54,22 @@ func (c *Cluster) found(o Options) error {
 	return cmp.Or(cmp.Or(errs...), home.FoundSigners(c.dir, w))
 }
 
-func (c *Cluster) config(i int) home.Config {
+func (c *Cluster) config(o Options, i int) home.Config {
 	p := c.layout.places[i]
-	return home.Config{Listen: p.listen.String(), API: p.api.String()}
+	config := home.Config{Listen: p.listen.String(), API: p.api.String()}
+	if o.Configure != nil {
+		o.Configure(&config)
+	}
+	return config
 }
 
 // reconfigure moves the APIs of an earlier cluster's nodes to this one's lease.
-func (c *Cluster) reconfigure() error {
+func (c *Cluster) reconfigure(o Options) error {
 	for i := range c.layout.places {
 		if !c.Local(i) {
 			continue
 		}
-		if err := home.WriteConfig(home.NodeDir(c.dir, i), c.config(i)); err != nil {
+		if err := home.WriteConfig(home.NodeDir(c.dir, i), c.config(o, i)); err != nil {
 			return fmt.Errorf("%w; resume with the folder and the flags of the run that died", err)
 		}
 	}

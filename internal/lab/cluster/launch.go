@@ -70,7 +70,7 @@ func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err e
 func (c *Cluster) newNode(i int, dir string, command ...string) *node {
 	return &node{
 		number: i, dir: dir, log: filepath.Join(c.dir, logFolder, filepath.Base(dir)+".log"),
-		command: slices.Concat(command, []string{"--dir", dir}),
+		command: slices.Concat(command, []string{"--dir", dir}), env: c.env,
 	}
 }
 

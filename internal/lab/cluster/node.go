@@ -21,6 +21,7 @@ type node struct {
 	number   int
 	dir, log string
 	command  []string
+	env      []string
 
 	// A liar has a twin, which runs once twinned is set.
 	twin    *node
@@ -67,7 +68,7 @@ func (n *node) restart(disk diskFate) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(n.command[0], n.command[1:]...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), n.env...)
 	if err := startTethered(cmd); err != nil {
 		return fmt.Errorf("starting node %d: %w", n.number, err)
 	}
