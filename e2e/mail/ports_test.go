@@ -1,0 +1,104 @@
+//go:build mail
+
+package mail
+
+// This file has what the tests of the Pyzor port and the DNS list share.
+
+import (
+	"crypto/rand"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// startWithPorts runs a network of claims in which every node has both ports open.
+func startWithPorts(t *testing.T) network {
+	t.Helper()
+	return startWith(t, cluster.Options{Header: header("claim"), Configure: func(c *home.Config) {
+		c.Pyzor.Listen, c.DNS.Listen = freeAddress(t), freeAddress(t)
+	}})
+}
+
+func (n network) settings(i int) home.Config {
+	n.t.Helper()
+	config, err := home.ReadConfig(n.nodeDir(i))
+	must(n.t, err)
+	return config
+}
+
+// strand kills every node but one, which soon finds itself stale.
+func (n network) strand(survivor int) {
+	n.t.Helper()
+	for i := range peers {
+		if i != survivor {
+			must(n.t, n.Kill(i))
+		}
+	}
+}
+
+// awaitOutput runs a program until it prints what is wanted. Even a
+// healthy node may be stale for a moment on a busy machine.
+func awaitOutput(t testing.TB, want, stdin, name string, args ...string) (output string) {
+	t.Helper()
+	eventually(t, func() error {
+		var err error
+		if output, err = run(t, stdin, name, args...); !strings.Contains(output, want) {
+			return fmt.Errorf("%s %s printed no %q (%v):\n%s", name, strings.Join(args, " "), want, err, output)
+		}
+		return nil
+	})
+	return output
+}
+
+// installContrib copies files of contrib/ into dir, with each old string replaced by the new one after it.
+func installContrib(t testing.TB, pattern, dir string, oldNew ...string) {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join("../../contrib", pattern))
+	if len(paths) == 0 {
+		t.Fatalf("contrib has no %s (%v)", pattern, err)
+	}
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		must(t, err)
+		putFile(t, dir, filepath.Base(path), strings.NewReplacer(oldNew...).Replace(string(text)))
+	}
+}
+
+func putFile(t testing.TB, dir, name, text string) (path string) {
+	t.Helper()
+	path = filepath.Join(dir, name)
+	must(t, os.WriteFile(path, []byte(text), 0o644))
+	return path
+}
+
+const bulkHeader = "From: shop@example.com\nTo: reader@example.org\nSubject: An offer\nMessage-ID: <1@example.com>\nMIME-Version: 1.0\n"
+
+// bulkMail returns a message that differs from any with another word, which must be under ten letters.
+func bulkMail(word string) string {
+	return bulkHeader + "\n" + strings.Repeat("Buy our fine "+word+" today, while the last few are still in stock.\n", 6)
+}
+
+func TestJunkDatagramsDoNoHarm(t *testing.T) {
+	t.Parallel()
+	n := startWithPorts(t)
+	for _, address := range []string{n.settings(0).Pyzor.Listen, n.settings(0).DNS.Listen} {
+		conn, err := net.Dial("udp", address)
+		must(t, err)
+		defer conn.Close()
+		for i := range 2000 {
+			junk := make([]byte, []int{0, 1, 12, 40, 500, 5000, 65000}[i%7])
+			rand.Read(junk)
+			copy(junk, []string{"", "Op: report\nThread: 1\nPV: 2\nOp-Digest: ", "\x00\x01\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00"}[i%3])
+			_, err := conn.Write(junk)
+			must(t, err)
+		}
+	}
+	n.pyzor(0, "(200, 'OK')", "", "ping")
+	n.dig(0, "127.0.0.2", "test", "A")
+}
