@@ -15,12 +15,12 @@ func (l *Liar) adopt(item evidence.Item, cut []byte, holder roster.ID) []byte {
 // disguise tries to pass an excerpt off as that of another copy.
 func (l *Liar) disguise(cut []byte) []byte {
 	cut = slices.Clone(cut)
-	switch l.random.IntN(4) {
-	case 0: // The key's length in a longer varint: other bytes, and still true.
-		end := slices.IndexFunc(cut, func(b byte) bool { return b < 0x80 })
+	end := slices.IndexFunc(cut, func(b byte) bool { return b < 0x80 })
+	switch trick := l.random.IntN(4); {
+	case trick == 0 && end >= 0: // The key's length in a longer varint: other bytes, and still true.
 		cut[end] |= 0x80
 		return slices.Insert(cut, end+1, 0)
-	case 1: // Another tag, for another signed hash.
+	case trick == 1: // Another tag, for another signed hash.
 		return append(cut, ';', byte('A'+l.random.IntN(26)), '=')
 	}
 	return cut

@@ -1,0 +1,56 @@
+//go:build mail
+
+package mail
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// opendkimSigner signs a domain's mail with Debian's settings, and a key of its own.
+type opendkimSigner struct {
+	t           testing.TB
+	dir, domain string
+	// record is what the domain publishes at mail._domainkey.
+	record string
+}
+
+func newOpendkim(t testing.TB, domain string) opendkimSigner {
+	t.Helper()
+	s := opendkimSigner{t: t, dir: t.TempDir(), domain: domain}
+	if output, err := run(t, "", "opendkim-genkey", "-D", s.dir, "-d", domain, "-s", "mail"); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	zone, err := os.ReadFile(filepath.Join(s.dir, "mail.txt"))
+	must(t, err)
+	for _, quoted := range regexp.MustCompile(`"(.*)"`).FindAllStringSubmatch(string(zone), -1) {
+		s.record += quoted[1]
+	}
+	config := fmt.Sprintf("Mode s\nDomain %s\nSelector mail\nKeyFile %s/mail.private\nRequireSafeKeys no\n"+
+		"Canonicalization relaxed/simple\nOversignHeaders From\n", domain, s.dir)
+	must(t, os.WriteFile(filepath.Join(s.dir, "opendkim.conf"), []byte(config), 0o644))
+	return s
+}
+
+// sign passes a mail, whose lines end in LF, through opendkim's filter, and adds the field that it asks for.
+func (s opendkimSigner) sign(mail string) string {
+	s.t.Helper()
+	output, err := run(s.t, mail, "opendkim", "-x", filepath.Join(s.dir, "opendkim.conf"), "-t", "-", "-vv")
+	field := regexp.MustCompile(`hname='DKIM-Signature' hvalue='([^']*)'`).FindStringSubmatch(output)
+	if err != nil || field == nil {
+		s.t.Fatalf("opendkim signed nothing: %v\n%s", err, output)
+	}
+	return "DKIM-Signature: " + strings.TrimSpace(field[1]) + "\n" + mail
+}
+
+func (s opendkimSigner) lookupTXT(_ context.Context, name string) ([]string, error) {
+	if name != "mail._domainkey."+s.domain {
+		return nil, fmt.Errorf("no record at %s", name)
+	}
+	return []string{s.record}, nil
+}
