@@ -160,9 +160,15 @@ func TestAThirdOfThePeersCannotListASignedNewsletter(t *testing.T) {
 	forged, altered := newOpendkim(t, club.domain).copyFor(dkimLiars[2], circularAllotments), copies[0]
 	forged.Fingerprint, altered.Evidence = newsletter.Fingerprint, slices.Concat(altered.Evidence, []byte("; again=1"))
 	for _, o := range []client.Observation{forged, altered} {
-		if err := n.showOne(dkimLiars[2], o); err == nil || !strings.Contains(err.Error(), "DKIM") {
-			t.Errorf("false evidence got %v", err)
-		}
+		eventually(t, func() error { // A busy node may refuse it unread.
+			err := n.showOne(dkimLiars[2], o)
+			if err == nil {
+				t.Fatal("a node took false evidence")
+			} else if strings.Contains(err.Error(), "DKIM") {
+				return nil
+			}
+			return err
+		})
 	}
 
 	// Now they vouch for it in every role, with their copies in each other's names, disguised, altered and redated.

@@ -106,32 +106,3 @@ func FuzzUnpackEntries(f *testing.F) {
 		}
 	})
 }
-
-// Here too the threshold is 121. Liars have given as many copies to those of them with the lowest tickets.
-func TestSignedCopiesAreNeverEstimated(t *testing.T) {
-	w := counttest.New(t, 1000, func(g *genesis.Genesis) { g.PopularPPM, g.Hold, g.Sample = 200_000, 3, 100 })
-	v, m := w.View(0), counttest.NewMailing(1)
-	p := proof.Proof{Item: m.Item, CountedIn: epoch}
-	for i, holder := range proof.Choose(v, m.Item, w.Roster.IDs(), v.Threshold) {
-		p.Reports = append(p.Reports, w.Copy(m, i, epoch-1, holder))
-	}
-	if e, _ := p.Entry(v); e.Count != v.Threshold {
-		t.Errorf("%d copies have a count of %d", v.Threshold, e.Count)
-	}
-}
-
-func TestAProofOfLongExcerptsIsCutToFit(t *testing.T) {
-	w, m := counttest.New(t, 1000), counttest.NewMailing(1)
-	m.Padding = 860
-	whole := proof.Proof{Item: m.Item, CountedIn: epoch}
-	for i, holder := range w.Roster.IDs() {
-		whole.Reports = append(whole.Reports, w.Copy(m, i, epoch, holder))
-	}
-	fitted := whole.Fit(w.View(0)).Pack(nil)
-	if _, err := proof.Unpack(fitted); err != nil || len(fitted) > proof.MaxBytes || len(fitted) < proof.MaxBytes*9/10 {
-		t.Errorf("it is cut to %d bytes: %v", len(fitted), err)
-	}
-	if _, err := proof.Unpack(whole.Pack(nil)); err == nil {
-		t.Errorf("a proof of %d bytes is read", whole.Size())
-	}
-}

@@ -21,7 +21,7 @@ func (p *Prover) counted(item evidence.Item) bool {
 	if _, called := p.Called(item); !p.Sampled() || called || !ok {
 		return false
 	}
-	sample := p.Tally.Counted(item)
+	sample := evidence.OnePerCopy(p.Tally.Holders(item))
 	if len(sample) == 0 || p.outgrows(len(sample), listed.Count) {
 		return false
 	}

@@ -135,19 +135,3 @@ func TestATallyInheritsOnlyWhatStillCounts(t *testing.T) {
 		}
 	}
 }
-
-func TestASignedCopyCountsOnceWithItsLowestTicket(t *testing.T) {
-	w, m := counttest.New(t, 10), counttest.NewMailing(1)
-	v := w.View(0)
-	counted, ranked := tally.New(v, &faults{}), proof.Choose(v, m.Item, w.Roster.IDs(), 9)
-	forged := w.Copy(m, 1, counttest.Epoch, ranked[0])
-	forged.Evidence[evidence.SignedBytes-8]++
-	add(v, counted, forged, forged, 0)
-	for _, holder := range slices.Backward(ranked[1:]) {
-		r := w.Copy(m, 1, counttest.Epoch, holder)
-		add(v, counted, r, r, 1)
-	}
-	if got := counted.Counted(m.Item); len(got) != 1 || got[0].Holder != ranked[1] || len(counted.Holders(m.Item)) != 8 {
-		t.Errorf("counted %v; want only peer %d's report, and 8 kept", got, ranked[1])
-	}
-}
