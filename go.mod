@@ -10,6 +10,7 @@ require (
 
 require (
 	github.com/consensys/gnark-crypto v0.22.0
+	github.com/d--j/go-milter v0.10.1
 	github.com/danielgtaylor/huma/v2 v2.40.0
 	github.com/drand/kyber v1.3.3
 	github.com/emersion/go-message v0.18.2

@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 // asker holds the flags that say which node to ask, and how to show its answer.
@@ -35,16 +34,7 @@ func newAsker(cmd *cobra.Command) *asker {
 	return a
 }
 
-func (a *asker) connect() (*client.Client, error) {
-	if a.dir != "" {
-		config, err := home.ReadConfig(a.dir)
-		if err != nil {
-			return nil, err
-		}
-		a.api = endpoint{config.LocalAPI(), cmp.Or(a.api.tokenFile, config.TokenPath(a.dir))}
-	}
-	return a.api.connect(nil)
-}
+func (a *asker) connect() (*client.Client, error) { return a.api.connectIn(a.dir, nil) }
 
 // ask makes a call and prints its answer. In show, a tab starts a column.
 func ask[T any](cmd *cobra.Command, a *asker, call func(context.Context, *client.Client) (T, error), show func(io.Writer, T)) (answer T, err error) {

@@ -33,3 +33,15 @@ func (e endpoint) connect(via *http.Client) (*client.Client, error) {
 	token, err := access.ReadToken(e.tokenFile)
 	return c.WithToken(token), err
 }
+
+// connectIn is connect, once e is pointed at the node that runs in dir, if that is not empty.
+func (e *endpoint) connectIn(dir string, via *http.Client) (*client.Client, error) {
+	if dir != "" {
+		config, err := home.ReadConfig(dir)
+		if err != nil {
+			return nil, err
+		}
+		*e = endpoint{config.LocalAPI(), cmp.Or(e.tokenFile, config.TokenPath(dir))}
+	}
+	return e.connect(via)
+}

@@ -14,6 +14,8 @@ func Main() int {
 		newInit(),
 		newInstall(),
 		newRun(),
+		newMilter(),
+		newFingerprint(),
 		newObserve(),
 		newCheck(),
 		newPopular(),

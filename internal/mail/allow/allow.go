@@ -15,10 +15,10 @@ import (
 
 // The kinds of entry. Each line of a list is a kind and a value.
 const (
-	kindFingerprint = "fingerprint"      // Of any scheme.
-	kindSigner      = "signer"           // A domain whose DKIM signature holds.
-	kindSender      = "sender"           // A From address, signed by its own domain.
-	kindSpoofable   = "spoofable-sender" // A From address, taken on trust.
+	KindFingerprint = "fingerprint"      // Of any scheme.
+	KindSigner      = "signer"           // A domain whose DKIM signature holds.
+	KindSender      = "sender"           // A From address, signed by its own domain.
+	KindSpoofable   = "spoofable-sender" // A From address, taken on trust.
 )
 
 type entry struct{ kind, value string }
@@ -61,22 +61,22 @@ func parseEntry(words []string) (entry, error) {
 	}
 	e := entry{words[0], words[1]}
 	switch e.kind {
-	case kindFingerprint:
+	case KindFingerprint:
 		raw, err := hex.DecodeString(e.value)
 		if err != nil || len(raw) < evidence.MinFingerprintBytes || len(raw) > evidence.MaxFingerprintBytes {
 			return e, fmt.Errorf("%.80q is not a fingerprint; copy one from a message's X-Tallyfold header", e.value)
 		}
 		e.value = string(raw)
-	case kindSigner:
+	case KindSigner:
 		if !isDomain(e.value) {
 			return e, fmt.Errorf("%.80q is not a domain; copy the d= of the message's DKIM-Signature", e.value)
 		}
-	case kindSender, kindSpoofable:
+	case KindSender, KindSpoofable:
 		if local, domain, _ := strings.Cut(e.value, "@"); local == "" || !isDomain(domain) {
 			return e, fmt.Errorf("%.80q is not an address such as news@example.org; for a whole domain, use signer", e.value)
 		}
 	default:
-		return e, fmt.Errorf("%.40q is no kind of entry; use %s, %s, %s or %s", e.kind, kindFingerprint, kindSigner, kindSender, kindSpoofable)
+		return e, fmt.Errorf("%.40q is no kind of entry; use %s, %s, %s or %s", e.kind, KindFingerprint, KindSigner, KindSender, KindSpoofable)
 	}
 	return e, nil
 }
@@ -87,27 +87,33 @@ func isDomain(name string) bool {
 
 // Fingerprint says whether the list has this one.
 func (l List) Fingerprint(fingerprint []byte) bool {
-	return l[entry{kindFingerprint, string(fingerprint)}]
+	return l[entry{KindFingerprint, string(fingerprint)}]
 }
 
 // Match returns the kind of an entry that allows the message, if one does.
 func (l List) Match(m Mail) (kind string, ok bool) {
 	if slices.ContainsFunc(m.Fingerprints, l.Fingerprint) {
-		return kindFingerprint, true
+		return KindFingerprint, true
 	}
 	from := strings.ToLower(m.From)
 	for _, signer := range m.Signers {
 		signer = strings.ToLower(signer)
-		if l[entry{kindSigner, signer}] {
-			return kindSigner, true
+		if l[entry{KindSigner, signer}] {
+			return KindSigner, true
 		}
-		// A domain speaks for those below it, but not for those above.
-		if l[entry{kindSender, from}] && (strings.HasSuffix(from, "@"+signer) || strings.HasSuffix(from, "."+signer)) {
-			return kindSender, true
+		if l[entry{KindSender, from}] && SpeaksFor(signer, from) {
+			return KindSender, true
 		}
 	}
-	if l[entry{kindSpoofable, from}] {
-		return kindSpoofable, true
+	if l[entry{KindSpoofable, from}] {
+		return KindSpoofable, true
 	}
 	return "", false
+}
+
+// SpeaksFor says whether a domain's signature vouches for an address: one of
+// its own, or of a domain below it.
+func SpeaksFor(domain, address string) bool {
+	host := address[strings.LastIndexByte(address, '@')+1:]
+	return strings.HasSuffix(strings.ToLower("."+host), strings.ToLower("."+domain))
 }

@@ -28,17 +28,17 @@ func TestMatch(t *testing.T) {
 		want string
 	}{
 		"nothing known":           {Mail{}, ""},
-		"one of its fingerprints": {Mail{Fingerprints: [][]byte{[]byte("another"), []byte("0123456789abcdef")}}, kindFingerprint},
-		"a signer":                {Mail{Signers: []string{"relay.example", "SHOP.example"}}, kindSigner},
+		"one of its fingerprints": {Mail{Fingerprints: [][]byte{[]byte("another"), []byte("0123456789abcdef")}}, KindFingerprint},
+		"a signer":                {Mail{Signers: []string{"relay.example", "SHOP.example"}}, KindSigner},
 		"below a signer":          {Mail{Signers: []string{"tenant.shop.example"}}, ""},
 		"a signer's address":      {Mail{From: "sales@shop.example"}, ""},
-		"a sender, signed":        {Mail{From: news, Signers: []string{"mail.club.example"}}, kindSender},
-		"signed from above":       {Mail{From: news, Signers: []string{"club.example"}}, kindSender},
+		"a sender, signed":        {Mail{From: news, Signers: []string{"mail.club.example"}}, KindSender},
+		"signed from above":       {Mail{From: news, Signers: []string{"club.example"}}, KindSender},
 		"signed from below":       {Mail{From: news, Signers: []string{"x.mail.club.example"}}, ""},
 		"signed by a lookalike":   {Mail{From: news, Signers: []string{"lub.example"}}, ""},
 		"a sender, unsigned":      {Mail{From: news}, ""},
 		"a sender's colleague":    {Mail{From: "ads@mail.club.example", Signers: []string{"club.example"}}, ""},
-		"a spoofable sender":      {Mail{From: "Cron@old.example"}, kindSpoofable},
+		"a spoofable sender":      {Mail{From: "Cron@old.example"}, KindSpoofable},
 	} {
 		if got, ok := list.Match(tc.mail); got != tc.want || ok != (got != "") {
 			t.Errorf("%s: matched %q, %v; want %q", name, got, ok, tc.want)

@@ -35,6 +35,8 @@ type Sighting struct {
 	Domain string
 	// Fingerprint is the same for each copy of this body that the domain signs with this key.
 	Fingerprint []byte
+	// Addressed says that the copy was signed to one of the recipients.
+	Addressed bool
 	// Evidence is nil if the item may be looked up, but this copy may not be counted.
 	Evidence []byte
 }
@@ -56,7 +58,7 @@ func Sightings(ctx context.Context, raw []byte, recipients []string, lookupTXT L
 			continue
 		}
 		seen := Sighting{Domain: s.domain, Fingerprint: excerpt.Fingerprint(s.domain, key, s.bodyHash)}
-		if signed.addresses(recipients) {
+		if seen.Addressed = signed.addresses(recipients); seen.Addressed {
 			seen.Evidence = signed.evidence(key, s.signature, seen.Fingerprint, now)
 		}
 		sightings = append(sightings, seen)

@@ -1,0 +1,35 @@
+package milter
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// Gateway stamps deliveries, with the key of a source that genesis trusts.
+type Gateway struct {
+	network *sig.Network
+	source  int
+	key     *sig.PrivateKey
+}
+
+// NewGateway refuses a key whose stamps would count for nothing.
+func NewGateway(g *genesis.Genesis, key *sig.PrivateKey) (*Gateway, error) {
+	if !slices.Contains(g.Schemes, schemeStamp) {
+		return nil, fmt.Errorf("this network accepts %v and no stamps; run the milter without a source", g.Schemes)
+	}
+	source := slices.Index(g.Sources, key.Public())
+	if source < 0 {
+		return nil, fmt.Errorf("key %v is not among the sources in genesis; use one whose card was given to `tallyfold init`", key.Public())
+	}
+	return &Gateway{sig.NewNetwork(g.ID()), source, key}, nil
+}
+
+func (g *Gateway) stamp(fingerprint []byte, recipient uint32) []byte {
+	return evidence.NewStamp(g.network, g.source, g.key, fingerprint, roster.ID(recipient), time.Now())
+}

@@ -1,0 +1,109 @@
+package milter
+
+// This file stands between the network and the protocol library, which trusts
+// its client: it allocates whatever size a packet announces, and panics on some short ones.
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// maxConnections is five times the sessions that Postfix runs by default. Further ones are closed.
+	maxConnections = 500
+	// maxPacketBytes is the largest that the protocol can agree on.
+	maxPacketBytes = 1 << 20
+	// maxIdle is long, since a connection is silent while a slow client sends its message.
+	maxIdle     = 2 * time.Hour
+	lengthBytes = 4
+)
+
+// guard is a listener whose connections yield only packets that are safe to parse.
+type guard struct {
+	net.Listener
+	open *semaphore.Weighted
+	log  *slog.Logger
+}
+
+func newGuard(l net.Listener, log *slog.Logger) guard {
+	return guard{l, semaphore.NewWeighted(maxConnections), log}
+}
+
+func (g guard) Accept() (net.Conn, error) {
+	for {
+		conn, err := g.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if g.open.TryAcquire(1) {
+			return &guarded{Conn: conn, in: bufio.NewReader(conn), release: sync.OnceFunc(func() { g.open.Release(1) })}, nil
+		}
+		g.log.Warn("too many connections; closing one", "most", maxConnections)
+		conn.Close()
+	}
+}
+
+type guarded struct {
+	net.Conn
+	in      *bufio.Reader
+	checked []byte // What is still unread of the last packet.
+	release func()
+}
+
+func (c *guarded) Read(p []byte) (n int, err error) {
+	if len(c.checked) == 0 {
+		// This also replaces the one second that the library allows for a first packet.
+		_ = c.SetReadDeadline(time.Now().Add(maxIdle)) // If it fails, so does the read.
+		if c.checked, err = readPacket(c.in); err != nil {
+			return 0, err
+		}
+	}
+	n = copy(p, c.checked)
+	c.checked = c.checked[n:]
+	return n, nil
+}
+
+func (c *guarded) Close() error {
+	c.release()
+	return c.Conn.Close()
+}
+
+// readPacket returns a packet with its length.
+func readPacket(in *bufio.Reader) ([]byte, error) {
+	head, err := in.Peek(lengthBytes)
+	if err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(head)
+	if length == 0 || length > maxPacketBytes {
+		return nil, fmt.Errorf("a packet of %d bytes is not the milter protocol", length)
+	}
+	packet := make([]byte, lengthBytes+length)
+	if _, err := io.ReadFull(in, packet); err != nil {
+		return nil, err
+	}
+	if command := packet[lengthBytes]; !complete(command, packet[lengthBytes+1:]) {
+		return nil, fmt.Errorf("the command %q is cut short", command)
+	}
+	return packet, nil
+}
+
+func complete(command byte, data []byte) bool {
+	_, rest, ended := bytes.Cut(data, []byte{0})
+	switch command {
+	case 'C': // A host's name, and its family of addresses.
+		return len(rest) > 0
+	case 'M', 'R': // An address.
+		return ended
+	}
+	return true
+}
