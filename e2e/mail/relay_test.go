@@ -3,11 +3,9 @@
 package mail
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"net/mail"
 	"os"
 	"os/user"
 	"path/filepath"
@@ -19,7 +17,7 @@ import (
 )
 
 // postfixMain delivers all mail for the relay's domain to one maildir. Its last
-// two settings are those of docs/operating.md, but that a test says how long to wait.
+// setting is that of docs/operating.md, except for how long it waits.
 const postfixMain = `compatibility_level = 3.6
 queue_directory = $DIR/queue
 data_directory = $DIR/data
@@ -115,10 +113,10 @@ func (r *relay) makeDir(name string, uid int) {
 // replyToData finds, in what swaks prints, the server's answer to the end of a message.
 var replyToData = regexp.MustCompile(`(?m)^ -> \d+ lines sent\n<(?:-|\*\*) +(\d{3} .*)$`)
 
-// send has swaks offer a message for a user of the relay, and returns Postfix's answer.
+// send has swaks offer a message, whose lines end in LF, to a user of the relay. It returns Postfix's answer.
 func (r *relay) send(user, message string) (reply string) {
 	r.t.Helper()
-	output, err := run(r.t, message, "swaks", "--server", r.smtp, "--helo", "client.example", "--timeout", "90",
+	output, err := run(r.t, strings.ReplaceAll(message, "\n", "\r\n")+".", "swaks", "--server", r.smtp, "--helo", "client.example", "--timeout", "90",
 		"--from", "bounces@sender.example", "--to", user+"@"+r.domain, "--no-data-fixup", "--suppress-data", "--data", "-")
 	found := replyToData.FindStringSubmatch(output)
 	if found == nil {
@@ -127,12 +125,9 @@ func (r *relay) send(user, message string) (reply string) {
 	return found[1]
 }
 
-// deliver sends a message that must be accepted, and returns it as it reached the mailbox.
-func (r *relay) deliver(user, message string) *mail.Message {
+// collect takes the next message out of the mailbox.
+func (r *relay) collect() string {
 	r.t.Helper()
-	if reply := r.send(user, message); !strings.HasPrefix(reply, "250 ") {
-		r.t.Fatalf("%s did not accept a message: %s", r.domain, reply)
-	}
 	var arrived []string
 	eventually(r.t, func() error {
 		if arrived, _ = filepath.Glob(filepath.Join(r.dir, "data/inbox/new/*")); len(arrived) != 1 {
@@ -142,24 +137,56 @@ func (r *relay) deliver(user, message string) *mail.Message {
 	})
 	text, err := os.ReadFile(arrived[0])
 	must(r.t, errors.Join(err, os.Remove(arrived[0])))
-	m, err := mail.ReadMessage(bytes.NewReader(text))
-	must(r.t, err)
-	return m
+	return string(text)
 }
 
-// expectHeader delivers a message, and returns the one X-Tallyfold header that it arrives with.
-func (r *relay) expectHeader(user, message, prefix string) string {
+var ourHeader = regexp.MustCompile(`(?mi)^X-Tallyfold\s*: ?(.*)$`)
+
+// fate sends a message. It returns Postfix's refusal, or else what X-Tallyfold
+// headers the message has in the mailbox, where its body must be as it was sent.
+func (r *relay) fate(user, message string) string {
 	r.t.Helper()
-	got := r.deliver(user, message).Header["X-Tallyfold"]
-	if len(got) != 1 || !strings.HasPrefix(got[0], prefix) {
-		r.t.Fatalf("at %s, the message has the headers %q; want one, beginning %q", r.domain, got, prefix)
+	if reply := r.send(user, message); !strings.HasPrefix(reply, "250 ") {
+		return reply
 	}
-	return got[0]
+	_, sent, _ := strings.Cut(message, "\n\n")
+	header, body, _ := strings.Cut(r.collect(), "\n\n")
+	if body != sent {
+		r.t.Fatalf("sent %.200q, and %.200q arrived", sent, body)
+	}
+	values := []string{}
+	for _, found := range ourHeader.FindAllStringSubmatch(header, -1) {
+		values = append(values, found[1])
+	}
+	return fmt.Sprint("delivered ", values)
 }
 
-func (r *relay) expectRefusal(user, message, code string) {
+// expect sends a message whose fate must match a pattern, and returns the pattern's last group.
+// A node is right to be stale while the machine stalls; then the message is sent again.
+func (r *relay) expect(user, message, pattern string) string {
 	r.t.Helper()
-	if reply := r.send(user, message); !strings.HasPrefix(reply, code+" ") {
-		r.t.Fatalf("%s answered %q, want %s", r.domain, reply, code)
-	}
+	var found []string
+	eventually(r.t, func() error {
+		got := r.fate(user, message)
+		if found = regexp.MustCompile("^" + pattern).FindStringSubmatch(got); found != nil {
+			return nil
+		}
+		err := fmt.Errorf("at %s, a message's fate is %q; want %q", r.domain, got, pattern)
+		if !strings.HasPrefix(got, "delivered [stale") {
+			r.t.Fatal(err)
+		}
+		return err
+	})
+	return found[len(found)-1]
+}
+
+// await sends a message until its fate begins as wanted.
+func (r *relay) await(user, message, prefix string) {
+	r.t.Helper()
+	eventually(r.t, func() error {
+		if got := r.fate(user, message); !strings.HasPrefix(got, prefix) {
+			return fmt.Errorf("at %s, a message's fate is %q; want %q", r.domain, got, prefix)
+		}
+		return nil
+	})
 }

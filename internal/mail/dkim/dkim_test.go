@@ -203,7 +203,7 @@ func FuzzSightings(f *testing.F) {
 		readRecord(record, "rsa")
 		for _, got := range (signer{record: record}).sightings(t, mail) {
 			if !strings.Contains(mail, "allotments") || bytes.Contains(got.Evidence, []byte("relay.example")) {
-				t.Fatalf("%q gives %q", mail, got)
+				t.Fatalf("%q gives %v", mail, got)
 			}
 		}
 	})

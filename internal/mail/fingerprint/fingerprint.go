@@ -36,12 +36,13 @@ const (
 // that is empty or nearly so has none, and must not be counted: many people
 // send the same one. Any input is safe, and costs time in proportion to its size.
 func Of(raw []byte) (fingerprint []byte, ok bool) {
-	top, err := message.Read(bytes.NewReader(raw))
-	if top == nil {
+	in := &source{raw: bytes.NewReader(raw), framingLeft: maxFramingBytes}
+	top, err := in.frame(func() (*message.Entity, error) { return message.Read(in) })
+	if err != nil {
 		return ofMalformed(raw)
 	}
 	d := newDigest(top.Header)
-	if !readable(err) || d.entity(top, 0) != nil {
+	if d.entity(in, top, 0) != nil {
 		return ofMalformed(raw)
 	}
 	return d.sum()

@@ -16,20 +16,47 @@ import (
 )
 
 const (
-	// A message that is nested deeper, or has more parts, is taken as malformed.
-	maxDepth = 12
-	maxParts = 500
+	// A message that is nested deeper, has more parts, or has more in all its headers, is taken as malformed.
+	maxDepth        = 12
+	maxParts        = 500
+	maxFramingBytes = 256 << 10
 	// maxTextBytes is how much of a message is read as words. The rest must match exactly.
 	maxTextBytes = 1 << 20
 )
 
-var errTooIntricate = errors.New("too many parts, or nested too deep")
+var errTooIntricate = errors.New("too many parts or headers, or nested too deep")
 
-// readable says whether go-message has handed out a usable body despite err.
-// It leaves character sets to us, unless told otherwise for the whole process.
-func readable(err error) bool { return err == nil || message.IsUnknownCharset(err) }
+// source is a message's bytes. It limits those that go to headers, which go-message
+// does not do for a part's, and which take a hundred times their size in memory.
+type source struct {
+	raw         io.Reader
+	framing     bool
+	framingLeft int
+}
 
-func (d *digest) entity(e *message.Entity, depth int) error {
+func (s *source) Read(p []byte) (int, error) {
+	n, err := s.raw.Read(p)
+	if s.framing {
+		s.framingLeft -= n
+	}
+	if s.framingLeft < 0 {
+		return 0, errTooIntricate
+	}
+	return n, err
+}
+
+// frame has next read up to the beginning of a body.
+func (s *source) frame(next func() (*message.Entity, error)) (*message.Entity, error) {
+	s.framing = true
+	e, err := next()
+	s.framing = false
+	if message.IsUnknownCharset(err) { // They all are, unless set for the whole process. We convert them ourselves.
+		return e, nil
+	}
+	return e, err
+}
+
+func (d *digest) entity(in *source, e *message.Entity, depth int) error {
 	if d.partsLeft--; d.partsLeft < 0 || depth > maxDepth {
 		return errTooIntricate
 	}
@@ -38,14 +65,14 @@ func (d *digest) entity(e *message.Entity, depth int) error {
 		return d.leaf(e)
 	}
 	for {
-		part, err := parts.NextPart()
+		part, err := in.frame(parts.NextPart)
 		if err == io.EOF { // A wrapped one means that the last boundary is missing.
 			return nil
 		}
-		if !readable(err) {
+		if err != nil {
 			return err
 		}
-		if err := d.entity(part, depth+1); err != nil {
+		if err := d.entity(in, part, depth+1); err != nil {
 			return err
 		}
 	}

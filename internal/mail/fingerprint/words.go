@@ -31,14 +31,15 @@ var greetings = []string{
 // personalStems mark a message whose links may open one person's account or
 // documents. Links are mostly in English, whatever the language of the text.
 var personalStems = []string{
-	"passw", "reset", "verif", "confirm", "activat", "login", "signin", "sign-in", "token=", "invit", "invoice", "receipt",
+	"passw", "reset", "verif", "confirm", "activat", "login", "signin", "sign-in", " sign in", " log in", "token=",
+	"invit", "invoice", "receipt", "download", "parcel", "shipment", "your order",
 	"kennwort", "bestätig", "contraseña", "vérif", "senha", "wachtwoord", "парол", "密码", "パスワード",
 }
 
 // words adds a text's letters and digits to the digest. Spaces and punctuation
 // are left out, since wrapping, quoting styles and character sets change them.
 func (d *digest) words(text string) {
-	text = strings.Map(visible, norm.NFKC.String(text))
+	text = strings.Map(visible, norm.NFC.String(text))
 	d.personal = d.personal || isPersonal(strings.ToLower(text))
 	var greeting greeting
 	letterBytes, inSignature := 0, false
@@ -70,10 +71,8 @@ func (d *digest) kept(word string, g *greeting) string {
 }
 
 func isPersonal(lowerText string) bool {
-	// Words that a line break can come between.
-	joined := strings.Join(strings.Fields(lowerText), " ")
-	has := func(stem string) bool { return strings.Contains(joined, stem) }
-	return slices.ContainsFunc(personalStems, has) || has(" sign in") || has(" log in")
+	unwrapped := strings.Join(strings.Fields(lowerText), " ")
+	return slices.ContainsFunc(personalStems, func(stem string) bool { return strings.Contains(unwrapped, stem) })
 }
 
 func visible(r rune) rune {
@@ -117,7 +116,7 @@ func (g *greeting) names(word, lower string) bool {
 	switch {
 	case g.nameWords > 0:
 		g.nameWords--
-	case !g.found && g.words <= greetingWithinWords && slices.Contains(greetings, lower):
+	case !g.found && g.words <= greetingWithinWords && slices.Contains(greetings, lower) && (g.words == 1 || word != strings.ToLower(word)):
 		g.found, g.nameWords = true, maxNameWords
 	}
 	if strings.ContainsAny(word, ",!:") {
@@ -140,7 +139,7 @@ func recipientNames(h message.Header) map[string]bool {
 		return nil
 	}
 	names := map[string]bool{}
-	for word := range strings.FieldsSeq(norm.NFKC.String(address.Name)) {
+	for word := range strings.FieldsSeq(norm.NFC.String(address.Name)) {
 		if name := alphanumeric(word); len(name) > 1 && name != strings.ToLower(name) {
 			names[name] = true
 		}
@@ -161,12 +160,16 @@ func cutLink(word string) (before, link string) {
 	return word, ""
 }
 
-// link adds a link in two forms: whole, and as its host and the words of its path.
+// link adds a link in two forms: whole but for addresses, and as its host and the words of its path.
 func (d *digest) link(link string) {
 	if link == "" {
 		return
 	}
-	io.WriteString(d.withTokens, alphanumeric(link))
+	for piece := range strings.FieldsFuncSeq(link, func(r rune) bool { return strings.ContainsRune("/?#&=", r) }) {
+		if !isAddress(strings.ReplaceAll(piece, "%40", "@")) {
+			io.WriteString(d.withTokens, alphanumeric(piece))
+		}
+	}
 	if query := strings.IndexAny(link, "?#"); query >= 0 {
 		link = link[:query]
 	}

@@ -21,6 +21,19 @@ type judge struct {
 	// node has the peer's id and the network's schemes. It is forgotten whenever
 	// the node fails or refuses evidence, as another may have taken its place.
 	node atomic.Pointer[client.Status]
+	// parsers has a token for each message that is being parsed.
+	parsers chan struct{}
+}
+
+// maxParsers bounds the memory that parsing takes: tens of MiB for a hostile message.
+const maxParsers = 4
+
+func newJudge(c Config) *judge { return &judge{Config: c, parsers: make(chan struct{}, maxParsers)} }
+
+func (j *judge) fingerprint(m message) ([]byte, bool) {
+	j.parsers <- struct{}{}
+	defer func() { <-j.parsers }()
+	return fingerprint.Of(m.raw)
 }
 
 func (j *judge) decide(log *slog.Logger, m message) (o outcome) {
@@ -31,7 +44,7 @@ func (j *judge) decide(log *slog.Logger, m message) (o outcome) {
 			o = uncounted(reasonFault)
 		}
 	}()
-	text, ok := fingerprint.Of(m.raw)
+	text, ok := j.fingerprint(m)
 	if !ok {
 		return uncounted(reasonEmpty)
 	}

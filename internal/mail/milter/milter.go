@@ -76,7 +76,7 @@ type Config struct {
 
 // Serve answers mail servers until ctx is done.
 func Serve(ctx context.Context, l net.Listener, c Config) error {
-	j, room := &judge{Config: c}, semaphore.NewWeighted(maxHeldBytes)
+	j, room := newJudge(c), semaphore.NewWeighted(maxHeldBytes)
 	server := protocol.NewServer(
 		protocol.WithMilter(func() protocol.Milter { return &session{judge: j, text: buffer{room: room}} }),
 		protocol.WithActions(protocol.OptAddHeader|protocol.OptChangeHeader),

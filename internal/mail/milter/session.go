@@ -17,6 +17,8 @@ const (
 	// maxIncomingHeaders is twice the hops that Postfix lets a message make. Each
 	// removal has it read all the headers again, so a message with more is rejected.
 	maxIncomingHeaders = 100
+	// A message with more headers than this, of any name, is too large: each costs memory to parse.
+	maxHeaders = 1000
 	// Recipients beyond these many, and addresses beyond this size, are taken to be in no signature.
 	maxRecipients   = 1000
 	maxAddressBytes = 512
@@ -31,7 +33,8 @@ type session struct {
 	recipients      []string
 	authors         int    // From headers.
 	author          string // The value of the last.
-	incomingHeaders int
+	headers         int
+	incomingHeaders int // Those named like ours.
 }
 
 func (s *session) reset() {
@@ -57,6 +60,9 @@ func (s *session) Header(name, value string, _ protocol.Modifier) (*protocol.Res
 		s.incomingHeaders++
 	case strings.EqualFold(name, "From"):
 		s.authors, s.author = s.authors+1, value
+	}
+	if s.headers++; s.headers > maxHeaders {
+		s.text.drop(reasonTooLarge)
 	}
 	s.text.add([]byte(name + ":" + value + "\r\n"))
 	return protocol.RespContinue, nil

@@ -1,0 +1,138 @@
+//go:build mail
+
+package mail
+
+import (
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+const (
+	pitch = "Our warehouse must be empty by Friday, so every watch in it is\nyours for a tenth of its price, with free delivery to your door.\n"
+	news  = "The choir meets on Thursday as usual, and the tenors are asked to\ncome half an hour early to go through the second movement.\n"
+
+	rejected = `550 5\.7\.1 .*Tallyfold `
+	deferred = `451 4\.7\.1 .*Tallyfold `
+)
+
+var customers = []string{"Ada", "Bram", "Chloé", "Dev", "Eun-ji", "Farid", "Greta"}
+
+// marked is the fate of a message that arrives with one header, and captures its fingerprint.
+func marked(status, scheme string) string {
+	return `delivered \[` + status + `;( reason=\S+)? scheme=` + scheme + `;( \w+=\S+;)* fingerprint=([0-9a-f]+)\]$`
+}
+
+// letter is a message from a domain to the user "reader" of node i's relay.
+func letter(domain string, i int, body string) string {
+	return fmt.Sprintf("From: Office <office@%s>\nTo: reader@relay%d.example\nSubject:  For you\nDate: Mon, 4 Jan 2027 21:00:00 +0000\n\n%s", domain, i, body)
+}
+
+// personalised is a copy of the pitch with its own greeting, link, address and encoding.
+func personalised(i int) string {
+	body := fmt.Sprintf("Dear %s,\n\n%s\nhttps://watches.example/c/%x?u=%[4]d\nSent to reader@relay%[4]d.example\n", customers[i], pitch, 977*(i+1), i)
+	if i%2 == 1 {
+		return "Content-Transfer-Encoding: base64\n" + letter("watches.example", i, base64.StdEncoding.EncodeToString([]byte(body))+"\n")
+	}
+	return letter("watches.example", i, body)
+}
+
+func (n network) relays(count int, flags ...string) (relays []*relay) {
+	for i := range count {
+		relays = append(relays, n.relay(i, relayOptions{flags: flags}))
+	}
+	return relays
+}
+
+// campaign mails the first relays, just enough to be listed, and waits until every node lists it.
+func (n network) campaign(relays []*relay, scheme string, copyFor func(i int) string) (fingerprint string) {
+	n.t.Helper()
+	for i, r := range relays[:threshold-1] {
+		got := r.expect("reader", copyFor(i), marked(client.NotPopular, scheme))
+		if i > 0 && got != fingerprint {
+			n.t.Fatalf("copy %d has the fingerprint %s, and the one before %s", i, got, fingerprint)
+		}
+		fingerprint = got
+	}
+	relays[threshold-1].fate("reader", copyFor(threshold-1)) // This copy may be listed before it is answered.
+	for i := range peers {
+		n.awaitStatus(i, scheme, fingerprint, client.Popular)
+	}
+	return fingerprint
+}
+
+func TestAClaimedCampaignIsRefusedOnlyWhereTheOperatorChooses(t *testing.T) {
+	t.Parallel()
+	n := start(t, "claim")
+	relays := n.relays(threshold+1, "--action", "reject")
+	deferring := n.relay(5, relayOptions{flags: []string{"--claim-action", "defer"}})
+	rejecting := n.relay(6, relayOptions{flags: []string{"--claim-action", "reject"}})
+	for i, r := range relays {
+		r.expect("reader", letter("phone.example", i, "Sent from my phone\n"), `delivered \[uncounted; reason=empty\]`)
+	}
+	fingerprint := n.campaign(relays, "claim", personalised)
+
+	rejecting.expect("reader", personalised(6), rejected+"claim "+fingerprint)
+	deferring.expect("reader", personalised(5), deferred+"claim "+fingerprint)
+	relays[4].expect("reader", personalised(4), marked(client.Popular, "claim"))
+	rejecting.expect("reader", letter("choir.example", 6, news), marked(client.NotPopular, "claim"))
+	if got, err := run(t, personalised(3), "tallyfold", "fingerprint"); err != nil || got != fingerprint+"\n" {
+		t.Errorf("tallyfold fingerprint prints %q, %v; want %s", got, err, fingerprint)
+	}
+	listed, err := n.client(0).AllPopular(t.Context())
+	if err != nil || len(listed.Items) != 1 {
+		t.Errorf("the list is %+v, %v; want the campaign alone", listed, err)
+	}
+	n.allow(6, "fingerprint "+fingerprint)
+	rejecting.await("reader", personalised(6), "delivered [allowed; reason=fingerprint")
+}
+
+func TestAStampedCampaignIsRejectedAndASignedNewsletterCannotBeFramed(t *testing.T) {
+	t.Parallel()
+	n := start(t, "stamp")
+	choir, watches := newOpendkim(t, "choir.example"), newOpendkim(t, "watches.example")
+	flags := []string{"--action", "reject", "--resolver", serveKeys(t, choir, watches)}
+	gateways := n.relays(threshold+1, slices.Concat(flags, []string{"--source", home.SourceDir(n.Dir())})...)
+	fresh, keyless := gateways[threshold], n.relay(5, relayOptions{flags: flags})
+
+	// Somebody with one signed copy of the newsletter sends it to every gateway. Then they send its text.
+	stolen := choir.sign(letter(choir.domain, 6, news))
+	for _, r := range gateways {
+		r.expect("reader", stolen, marked(client.NotPopular, "stamp"))
+	}
+	n.campaign(gateways, "stamp", func(i int) string { return letter(choir.domain, i, news) })
+	fresh.expect("reader", letter(choir.domain, 4, news), rejected+"stamp")
+
+	signedCopy := func(i int) string { return watches.sign(personalised(i)) }
+	fingerprint := n.campaign(gateways, "stamp", signedCopy)
+	fresh.expect("reader", signedCopy(4), rejected+"stamp "+fingerprint)
+	keyless.expect("reader", signedCopy(5), rejected+"stamp "+fingerprint)
+	fresh.expect("reader", choir.sign(letter(choir.domain, 4, news)), marked(client.NotPopular, "stamp"))
+}
+
+func TestASignedCampaignIsRejectedAndAnUnsignedOneMarked(t *testing.T) {
+	t.Parallel()
+	n := start(t, "dkim", "claim")
+	watches, lost := newOpendkim(t, "watches.example"), newOpendkim(t, "lost.example")
+	relays := n.relays(threshold+1, "--action", "reject", "--resolver", serveKeys(t, watches))
+	fresh := relays[threshold]
+	signedCopy := func(i int) string { return watches.sign(letter(watches.domain, i, pitch)) }
+
+	fingerprint := n.campaign(relays, "dkim", signedCopy)
+	fresh.expect("reader", signedCopy(4), rejected+"dkim "+fingerprint)
+	fresh.expect("colleague", signedCopy(4), rejected+"dkim "+fingerprint)
+	fresh.expect("reader", strings.Replace(signedCopy(4), "For you", "Forged", 1), marked(client.NotPopular, "claim"))
+	fresh.expect("reader", lost.sign(letter(lost.domain, 4, news)), marked(client.NotPopular, "claim"))
+
+	n.campaign(relays, "claim", personalised)
+	fresh.expect("reader", personalised(4), marked(client.Popular, "claim"))
+
+	n.allow(4, "sender office@watches.example")
+	fresh.await("reader", signedCopy(4), "delivered [allowed; reason=sender")
+	fresh.expect("reader", personalised(4), marked(client.Popular, "claim")) // From the same address, but unsigned.
+}
