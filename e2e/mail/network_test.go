@@ -58,32 +58,10 @@ func (n network) client(i int) *client.Client { return client.New(n.API(i), nil)
 
 func (n network) nodeDir(i int) string { return home.NodeDir(n.Dir(), i) }
 
-// reconfigure restarts node i with a changed node.toml, and waits until it is current.
-func (n network) reconfigure(i int, change func(*home.Config)) {
-	n.t.Helper()
-	config, err := home.ReadConfig(n.nodeDir(i))
-	must(n.t, err)
-	change(&config)
-	must(n.t, home.WriteConfig(n.nodeDir(i), config))
-	must(n.t, n.Restart(i))
-	n.awaitCurrent(i)
-}
-
 // allow replaces node i's allow list. The node notices within a second.
 func (n network) allow(i int, list string) {
 	n.t.Helper()
 	must(n.t, os.WriteFile(filepath.Join(n.nodeDir(i), allow.FileName), []byte(list), 0o644))
-}
-
-func (n network) awaitCurrent(i int) {
-	n.t.Helper()
-	eventually(n.t, func() error {
-		status, err := n.client(i).Status(n.t.Context())
-		if err == nil && status.Stale {
-			err = fmt.Errorf("node %d is stale: %s", i, status.Why)
-		}
-		return err
-	})
 }
 
 // awaitStatus waits until node i says that of an item, such as client.Popular.
