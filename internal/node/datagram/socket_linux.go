@@ -44,17 +44,26 @@ func newSocket(conn *net.UDPConn) (*socket, error) {
 }
 
 // exchange answers one batch of questions, and says whether it had to wait for them.
+// It uses Control where it can, since Read and Write admit one thread at a time.
 func (s *socket) exchange(handle Handler) (waited bool, err error) {
 	for i := range s.in {
 		s.in[i].Namelen = unix.SizeofSockaddrInet6
 	}
 	var n int
 	var errno syscall.Errno
-	err = s.raw.Read(func(fd uintptr) (done bool) {
+	receive := func(fd uintptr) (done bool) {
 		n, errno = call(unix.SYS_RECVMMSG, fd, s.in[:])
-		waited = waited || errno == unix.EAGAIN
 		return errno != unix.EAGAIN
-	})
+	}
+	err = s.raw.Control(func(fd uintptr) { receive(fd) })
+	if errno == unix.EAGAIN {
+		tries := 0
+		err = s.raw.Read(func(fd uintptr) bool {
+			tries++
+			return receive(fd)
+		})
+		waited = tries > 1
+	}
 	switch {
 	case err != nil || errno == unix.ENOMEM:
 		return waited, err
@@ -62,7 +71,6 @@ func (s *socket) exchange(handle Handler) (waited bool, err error) {
 		return waited, os.NewSyscallError("recvmmsg", errno)
 	}
 	out := s.answer(n, handle)
-	// Unlike Write, Control lets several threads send at once, which is most of the work.
 	return waited, s.raw.Control(func(fd uintptr) { send(fd, out) })
 }
 

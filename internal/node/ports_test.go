@@ -1,0 +1,32 @@
+package node
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/node/access"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+type echo struct{}
+
+func (echo) Answer(reply, question []byte) []byte { return append(reply, question...) }
+
+func TestAPortAnswersOnlyItsClients(t *testing.T) {
+	handle := guard(access.Networks{netip.MustParsePrefix("192.0.2.0/24")}, echo{})
+	for from, want := range map[string]string{"127.0.0.1": "hello", "192.0.2.7": "hello", "198.51.100.7": ""} {
+		if got := handle(nil, []byte("hello"), netip.MustParseAddr(from)); string(got) != want {
+			t.Errorf("%s got %q, want %q", from, got, want)
+		}
+	}
+}
+
+func TestPyzorNeedsANetworkOfClaims(t *testing.T) {
+	h := &home.Home{Genesis: &genesis.Genesis{Schemes: []string{"stamp"}}}
+	h.Config.Pyzor.Listen = "127.0.0.1:0"
+	if _, err := openPorts(h, &driver{}); err == nil || !strings.Contains(err.Error(), "does not accept claims") {
+		t.Errorf("got %v", err)
+	}
+}
