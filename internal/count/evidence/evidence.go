@@ -98,6 +98,12 @@ func (r Rules) Check(report Report) error {
 	return err
 }
 
+// CheckOwn is Check for a report whose signature the caller has just made, with its key in the roster.
+func (r Rules) CheckOwn(report Report) error {
+	_, err := r.claim(report)
+	return err
+}
+
 // CheckEach says which reports count. It costs half of what Check does for each.
 func (r Rules) CheckEach(reports []Report) []bool {
 	counts := make([]bool, len(reports))

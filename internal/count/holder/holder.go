@@ -53,14 +53,19 @@ func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint
 		h.Counters["observations_refused"]++
 		return 0, ErrOverloaded
 	}
-	r := evidence.Report{Item: item, Holder: h.Self, Evidence: h.attest(item, proof)}
+	attested, own := h.attest(item, proof)
+	r := evidence.Report{Item: item, Holder: h.Self, Evidence: attested}
 	date := evidence.Date(r.Evidence)
 	dated := h.Genesis.EpochAt(date)
 	if ahead := date.Sub(h.Now.Wall); ahead > 2*clock.Skew && len(r.Evidence) == evidence.SignedBytes {
 		return 0, fmt.Errorf("the evidence is dated %v ahead of this node's clock", ahead)
 	}
 	rules := evidence.Rules{Genesis: h.Genesis, Network: h.Network, Rosters: h.Rosters, Epoch: max(dated, current)}
-	if err := rules.Check(r); err != nil {
+	check := rules.Check
+	if own {
+		check = rules.CheckOwn
+	}
+	if err := check(r); err != nil {
 		return 0, err
 	}
 	if s := h.held[dated]; s == nil || s.evidence[item] == nil {
@@ -79,15 +84,15 @@ func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint
 	return dated, nil
 }
 
-// attest returns the evidence for what a relay has shown. Unless that is a stamp, it takes this peer's signature.
-func (h *Holder) attest(item evidence.Item, shown []byte) []byte {
+// attest returns the evidence for what a relay has shown. Unless that is a stamp, it takes this peer's own signature.
+func (h *Holder) attest(item evidence.Item, shown []byte) (attested []byte, own bool) {
 	switch key := h.KeyAt(h.Genesis.EpochAt(h.Now.Wall)); {
 	case key != nil && item.Scheme() == evidence.Claim:
-		return evidence.NewClaim(h.Network, key, item.Fingerprint(), h.Self, h.Now.Wall)
+		return evidence.NewClaim(h.Network, key, item.Fingerprint(), h.Self, h.Now.Wall), true
 	case key != nil && item.Scheme() == evidence.DKIM:
-		return evidence.NewDKIM(h.Network, key, item.Fingerprint(), shown, h.Self, h.Now.Wall)
+		return evidence.NewDKIM(h.Network, key, item.Fingerprint(), shown, h.Self, h.Now.Wall), true
 	}
-	return slices.Clone(shown)
+	return slices.Clone(shown), false
 }
 
 // Replay holds a sighting that is in the log.
