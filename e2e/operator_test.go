@@ -54,7 +54,7 @@ func TestATokenGuardsEveryPath(t *testing.T) {
 	}
 	n.expect(`wants its token: give --token-file`, "status", "--api", n.API(0))
 	n.expect(`Peer: +0`, "status", "--api", n.API(0), "--token-file", config.TokenPath(dir))
-	n.expect(`Peer: +0`, "status", "--dir", dir)
+	n.expect(`State: +current`, "status", "--dir", dir, "--wait", "1m")
 	n.expect(`ok +node +current`, "doctor", "--dir", dir)
 }
 
@@ -65,6 +65,7 @@ func TestDoctorBesideARealNode(t *testing.T) {
 	n.expect(`ok +roster +peer 0 of 7(?s:.*)ok +ports.*\nok +neighbours +6 of 6.*\nok +node +current`, "doctor", "--dir", dir)
 	n.each(n.Kill, 1, 2, 3)
 	n.expect(`FAIL +neighbours .* 3 of 6 .*\n +Fix: .*\nFAIL +node +it is stale(?s:.*)a check failed`, "doctor", "--dir", dir)
+	n.expect(`State: +stale(?s:.*)not ready within 1s`, "status", "--dir", dir, "--wait", "1s")
 	if err := n.client(0).Ready(t.Context()); codeOf(err) != http.StatusServiceUnavailable {
 		t.Errorf("cut off, and asked if ready, it said %v", err)
 	}

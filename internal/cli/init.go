@@ -19,6 +19,9 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
+// portsApart leaves each node of a trial network room for its milter and its other ports.
+const portsApart = 10
+
 type initOptions struct {
 	out                                 string
 	local, port                         int
@@ -56,7 +59,7 @@ run on this machine.`,
 	flags.IntVar(&o.hops, "hops", 0, "the steps between two committees (default: the fewest that keep links near 100)")
 	flags.IntVar(&o.panels, "panels", 0, "the lower juries that share the proofs (default: one for every 16 holders that a listing takes, in a large network)")
 	flags.IntVar(&o.local, "local", 0, "make a trial network of this many nodes on loopback")
-	flags.IntVar(&o.port, "port", 7400, "with --local, the first port; each node takes two")
+	flags.IntVar(&o.port, "port", 7400, "with --local, the first port; nodes are ten apart")
 	cmd.MarkFlagsMutuallyExclusive("local", "quorum")
 	return cmd
 }
@@ -90,11 +93,11 @@ func (o initOptions) params(peers int) *genesis.Genesis {
 }
 
 func (o initOptions) foundLocal(out io.Writer) error {
-	if o.port < 1 || o.port+2*o.local > 1<<16 {
+	if o.port < 1 || o.port+portsApart*o.local > 1<<16 {
 		return fmt.Errorf("%d nodes from --port %d run out of ports", o.local, o.port)
 	}
 	config := func(i int) home.Config {
-		return home.Config{Listen: fmt.Sprintf("127.0.0.1:%d", o.port+2*i), API: fmt.Sprintf("127.0.0.1:%d", o.port+2*i+1)}
+		return home.Config{Listen: fmt.Sprintf("127.0.0.1:%d", o.port+portsApart*i), API: fmt.Sprintf("127.0.0.1:%d", o.port+portsApart*i+1)}
 	}
 	w, err := founding.New(rand.Reader, o.params(o.local), o.local, func(i int) string { return config(i).Listen })
 	if err != nil {
@@ -104,7 +107,7 @@ func (o initOptions) foundLocal(out io.Writer) error {
 		return err
 	}
 	describeNetwork(out, w.Genesis, w.Roster)
-	fmt.Fprintf(out, "\nNext, for each node: tallyfold run --dir %s\n", home.NodeDir(o.out, 0))
+	fmt.Fprintf(out, "\nNext: for node in %s; do tallyfold run --dir $node 2>$node/log & done\n", filepath.Join(o.out, "node-*"))
 	return nil
 }
 

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,17 +21,35 @@ func newStatus() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	a := newAsker(cmd)
+	wait := cmd.Flags().Duration("wait", 0, "first wait this long for the node to be ready, and fail if it is not")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var unready error
 		_, err := ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Status, error) {
+			if *wait > 0 {
+				unready = awaitReady(ctx, c, *wait)
+			}
 			status, err := c.Status(ctx)
 			if unavailable(err) && status.Network != nil {
 				return status, nil // It has no epoch yet, and the status says so.
 			}
 			return status, err
 		}, showStatus)
-		return err
+		return cmp.Or(err, unready)
 	}
 	return cmd
+}
+
+func awaitReady(ctx context.Context, c *client.Client, wait time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	for c.Ready(ctx) != nil {
+		select {
+		case <-time.After(200 * time.Millisecond):
+		case <-ctx.Done():
+			return fmt.Errorf("the node was not ready within %v; `tallyfold doctor` looks for the cause", wait)
+		}
+	}
+	return nil
 }
 
 func showStatus(w io.Writer, s client.Status) {

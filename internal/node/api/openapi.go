@@ -19,7 +19,8 @@ func (*server) openAPI(*http.Request) (any, error) {
 		OpenAPI: "3.1.0",
 		Info: &huma.Info{
 			Title: "Tallyfold node", Version: "1",
-			Description: "Every JSON answer, errors included, has the node's epoch and whether it is stale. A node that has no epoch yet answers 503.",
+			Description: "Every JSON answer, errors included, has the node's epoch and whether it is stale. A node that has no epoch yet answers 503. " +
+				"One that has a token wants it as Authorization: Bearer TOKEN, and tells others only an error, with code 401.",
 		},
 		Components: &huma.Components{Schemas: schemas},
 	}
