@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -66,12 +67,19 @@ func install(out io.Writer, dir, from string) error {
 	describeNetwork(out, g, chain.Latest())
 	for _, key := range keys {
 		if id, ok := chain.Latest().Find(key.Public()); ok {
-			fmt.Fprintf(out, "\nThis is peer %d. Next: tallyfold run --dir %s\n", id, dir)
+			fmt.Fprintf(out, "\nThis is peer %d. Next: %s\n", id, howToStart(dir))
 			return nil
 		}
 	}
 	fmt.Fprintf(out, "\nNo key in %s is a peer's in roster %d.\n", dir, chain.Latest().Version)
 	return nil
+}
+
+func howToStart(dir string) string {
+	if filepath.Clean(dir) == packagedDir {
+		return "systemctl enable --now tallyfold"
+	}
+	return "tallyfold run --dir " + dir
 }
 
 // unsealShare stores the share that init dealt to key, if it is a first keeper's and

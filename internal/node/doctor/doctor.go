@@ -61,6 +61,8 @@ type patient struct {
 	// roster is the version in effect, or for a newcomer the one that it waits for.
 	roster *roster.Roster
 	self   roster.Member
+	// early is set for a newcomer whose neighbours do not let it in yet.
+	early bool
 	// status is nil unless the node is running, and refusal is then why it gave none.
 	status  *client.Status
 	refusal error
@@ -129,6 +131,8 @@ func (p *patient) checkNode() Finding {
 		return doubt("restart the node, which has not read the present token", "it runs, but does not let doctor in")
 	case s == nil:
 		return doubt("systemctl start tallyfold, or tallyfold run --dir "+p.dir, "it is not running, so some checks could not be made")
+	case p.early:
+		return good("waiting for its version of the roster to begin")
 	case s.Epoch == 0:
 		return failure(fix, "it has no epoch yet")
 	case s.Stale:

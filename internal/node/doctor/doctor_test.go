@@ -2,6 +2,7 @@ package doctor
 
 import (
 	"encoding/json"
+	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"net"
@@ -81,6 +82,19 @@ func stopped(w *ward) {
 	w.configure()
 }
 
+// newcomer makes the node peer 7, which joins in epoch 9.
+func newcomer(w *ward) {
+	key, draft := sig.FromSeed([32]byte{7}), w.network.Roster.Next(9)
+	draft.Join(key.Public(), nowhere)
+	next, err := draft.Roster()
+	w.must(err)
+	next, err = w.network.Sign(next)
+	w.must(err)
+	w.remove("keys")
+	w.must(errors.Join(home.WriteRoster(w.dir, next), home.WriteKey(w.dir, key)))
+	w.answer.Peer, w.answer.Epoch, w.answer.Heard = 7, 0, 0
+}
+
 var ailments = []struct {
 	name  string
 	down  []int
@@ -118,6 +132,9 @@ var ailments = []struct {
 	{"half are down", []int{1, 2, 3}, stopped, "FAIL neighbours a node needs more than half, but 3 of 6 can be reached; not " + nowhere, "outgoing"},
 	{"shunned", nil, func(w *ward) { w.answer.Heard = 3 }, "FAIL neighbours 6 of 6 can be reached, but only 3", "rosters"},
 
+	{"newcomer", nil, newcomer, "ok roster peer 7 joins with version 2", ""},
+	{"newcomer, not yet let in", nil, newcomer, "ok neighbours 7 of 7 can be reached", ""},
+	{"newcomer, with no epoch", nil, newcomer, "ok node waiting", ""},
 	{"not running", nil, stopped, "warn node it is not running", "tallyfold run"},
 	{"stale", nil, func(w *ward) { w.answer.Stale, w.answer.Why = true, "the list is old" }, "FAIL node it is stale: the list is old", "other findings"},
 }

@@ -46,7 +46,11 @@ func (p *patient) checkPorts(ctx context.Context) Finding {
 // checkNeighbours goes by the node's word if it is running. If not, or if many
 // are silent, it dials them, to tell a closed way from a refused link.
 func (p *patient) checkNeighbours(ctx context.Context) Finding {
-	if s := p.status; s != nil && 3*s.Heard >= 2*len(s.Neighbours) && s.Heard > 0 {
+	s := p.status
+	if p.early {
+		s = nil
+	}
+	if s != nil && 3*s.Heard >= 2*len(s.Neighbours) && s.Heard > 0 {
 		return good("%d of %d are answering", s.Heard, len(s.Neighbours))
 	}
 	all, unreached := p.dialNeighbours(ctx)
@@ -56,7 +60,7 @@ func (p *patient) checkNeighbours(ctx context.Context) Finding {
 	if len(unreached) > 0 {
 		found += "; not " + strings.Join(unreached[:min(maxNamed, len(unreached))], ", ")
 	}
-	switch s := p.status; {
+	switch {
 	case 2*reached <= all:
 		return failure(fix, "a node needs more than half, but %s", found)
 	case s != nil && 2*s.Heard <= len(s.Neighbours):

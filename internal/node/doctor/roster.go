@@ -36,9 +36,9 @@ func (p *patient) checkRoster() Finding {
 	if !stays {
 		return failure("send "+filepath.Join(p.dir, "card.json")+" to the authorities; once they have signed, "+install, "no key of this node is on version %d", latest.Version)
 	}
-	p.roster = latest
+	p.roster, p.early = latest, g.EpochAt(p.now())+1 < latest.FromEpoch
 	p.self, _ = find(latest, keys)
-	return doubt("start the node now, and leave it running", "peer %d joins with version %d, in %v", p.self.ID, latest.Version, g.StartOf(latest.FromEpoch).Sub(p.now()).Round(time.Second))
+	return good("peer %d joins with version %d, in %v", p.self.ID, latest.Version, g.StartOf(latest.FromEpoch).Sub(p.now()).Round(time.Second))
 }
 
 func find(r *roster.Roster, keys []*sig.PrivateKey) (roster.Member, bool) {
