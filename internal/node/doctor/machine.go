@@ -49,9 +49,9 @@ func (p *patient) checkClock() Finding {
 	case !p.clockKept():
 		return doubt(fix, "no time service keeps it right")
 	case lag != 0:
-		return good("kept by a time service, and in step with the network's")
+		return good("in step with the network's")
 	default:
-		return good("kept by a time service")
+		return good("not yet compared with the network's")
 	}
 }
 
