@@ -3,6 +3,9 @@
 package ops
 
 import (
+	"errors"
+	"net"
+	"net/url"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -10,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/d--j/go-milter"
 
 	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -22,7 +27,31 @@ func TestTheUnitsAllowTheSystemCallsThatAreMade(t *testing.T) {
 	dir := home.NodeDir(c.Dir(), 0)
 	stopNode := startTraced(t, "run", "--dir", dir)
 	listSomething(t, c)
+	// The node's address is its cluster's alone, so any port there is free.
+	api, err := url.Parse(c.API(0))
+	must(t, err)
+	address := net.JoinHostPort(api.Hostname(), "7402")
+	stopMilter := startTraced(t, "milter", "--dir", dir, "--listen", address)
+	eventually(t, func() error { return offerMail(address) })
+	checkCalls(t, "tallyfold-milter.service", stopMilter())
 	checkCalls(t, "tallyfold.service", stopNode())
+}
+
+// offerMail does as Postfix would.
+func offerMail(address string) error {
+	session, err := milter.NewClient("tcp", address).Session(nil)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	failed := func(_ *milter.Action, err error) error { return err }
+	err = errors.Join(
+		failed(session.Conn("mx.example.org", milter.FamilyInet, 25, "192.0.2.1")), failed(session.Helo("mx.example.org")),
+		failed(session.Mail("<a@example.org>", "")), failed(session.Rcpt("<b@example.net>", "")), failed(session.DataStart()),
+		failed(session.HeaderField("Subject", "Offer", nil)), failed(session.HeaderEnd()),
+	)
+	_, _, refused := session.BodyReadFrom(strings.NewReader(strings.Repeat("Our watches are cheap this week.\r\n", 20)))
+	return errors.Join(err, refused)
 }
 
 // startTraced runs tallyfold under strace. Stop ends it as systemd would, and returns the trace.

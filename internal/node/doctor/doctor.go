@@ -8,10 +8,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -103,6 +106,9 @@ func (p *patient) checkSettings() Finding {
 		return failure("make the token, or empty api_token_file in node.toml", "%v", err)
 	}
 	p.token = gate.Token
+	if _, err := allow.Open(filepath.Join(p.dir, allow.FileName), slog.New(slog.DiscardHandler)); err != nil {
+		return failure("put that right; a running node keeps to the last good list, but none will start", "%v", err)
+	}
 	return good("node.toml is in order")
 }
 

@@ -104,6 +104,7 @@ var ailments = []struct {
 }{
 	{"typo", nil, func(w *ward) { w.write("node.toml", "\nlisen = ':1'") }, "FAIL settings", "again"},
 	{"no token", nil, func(w *ward) { w.settings.APITokenFile = "api.token"; w.configure() }, "FAIL settings reading the token", "make the token"},
+	{"bad allow list", nil, func(w *ward) { w.write("allow.txt", "? ? ?") }, "FAIL settings", "none will start"},
 
 	{"no key", nil, func(w *ward) { w.remove("keys") }, "FAIL roster", "restore"},
 	{"not installed", nil, func(w *ward) { w.remove("genesis.json") }, "FAIL roster", "tallyfold install"},
