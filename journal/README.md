@@ -7,6 +7,7 @@ wrong. In the order in which they came up:
 |---|---|
 | [evidence](evidence.md) | what a report carries, and who checks it |
 | [dkim](dkim.md) | the sender's own signature as evidence, added later |
+| [fingerprints](fingerprints.md), [milter](milter.md) | one name for a mailing and not for receipts; never holding mail up |
 | [operating](operating.md) | judging a clock, guarding the API, and trying the guide |
 | [committees-and-overlay](committees-and-overlay.md) | lanes, stand-ins, the ring, and what it means to hear a neighbour |
 | [receipts](receipts.md) | one root that a whole committee signs |

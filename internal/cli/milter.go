@@ -3,7 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"net/http"
@@ -134,6 +136,9 @@ func (o milterOptions) openGateway() (*milter.Gateway, error) {
 	}
 	keys, err := home.ReadKeys(o.source)
 	if err != nil {
+		if _, missing := os.Stat(filepath.Join(o.source, "keys")); errors.Is(missing, fs.ErrNotExist) {
+			err = fmt.Errorf("%s has no key; name a folder that `tallyfold keygen --dir %[1]s --role source` has made", o.source)
+		}
 		return nil, fmt.Errorf("--source: %w", err)
 	}
 	g, err := home.ReadGenesis(cmp.Or(o.dir, o.source))
