@@ -2,7 +2,7 @@
 
 import { $, say, showList, svg } from "./common.js";
 
-const radius = 250;
+const radius = 245;
 const apart = 44;
 // The lines suggest who can reach whom. Drawing every link would fill the ring.
 const strides = [1 / 18, 1 / 9, 1 / 6, 1 / 4];
@@ -53,7 +53,7 @@ function links(placed) {
 
 export function showRing(peers, message) {
   const placed = place(peers);
-  const scale = Math.min(1, 48 / peers.length);
+  const scale = Math.min(1.3, 40 / peers.length);
   showList($("links"), links(placed), { key: String, make: (d) => svg("path", { d }) });
   showList($("peers"), placed, {
     key: (peer) => peer.id,

@@ -107,8 +107,3 @@ $("more").addEventListener("click", () => {
   limit = Math.min(4 * limit, maxRows);
   search();
 });
-document.addEventListener("keydown", (event) => {
-  if (event.key !== "/" || event.target === $("query")) return;
-  event.preventDefault();
-  $("query").focus();
-});
