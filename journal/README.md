@@ -45,3 +45,7 @@ wrong. In the order in which they came up:
 | [sampling](sampling.md) | one rate or two |
 | [long-lanes](long-lanes.md) | routes of three hops |
 | [wide-networks](wide-networks.md) | where the bytes and seconds went |
+
+| Mail and operators | |
+|---|---|
+| [pages](pages.md) | the status page, and the demo's live view |
