@@ -5,9 +5,13 @@ package mail
 import (
 	"encoding/base64"
 	"fmt"
+	"net/smtp"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallyfold.org/tallyfold/client"
 )
@@ -56,6 +60,37 @@ func TestListedMailIsDeliveredWhileTheNodeOrTheMilterFails(t *testing.T) {
 		fault.undo()
 	}
 	r.await("reader", spam, "550 ")
+}
+
+func TestNoMailIsLostWhenTheMilterAndTheNodeCrashUnderLoad(t *testing.T) {
+	t.Parallel()
+	const senders, messages, messagesPerFault = 8, 600, 50
+	n := start(t, "claim")
+	r := n.relay(0, relayOptions{flags: []string{"--claim-action", "reject", "--timeout", "2s"}})
+	var sending errgroup.Group
+	sending.SetLimit(senders)
+	faults := []func(){
+		func() { r.milter.stop() }, r.startMilter, func() { must(t, n.Kill(0)) },
+		func() { must(t, r.milter.signal(syscall.SIGTERM)) }, func() { must(t, n.Restart(0)) }, func() { r.milter.stop(); r.startMilter() },
+	}
+	for i := range messages {
+		sending.Go(func() error {
+			text := forgedHeader + letter("choir.example", 0, fmt.Sprintf("%sNumber %d.\n", news, i))
+			return smtp.SendMail(r.smtp, nil, "office@choir.example", []string{"reader@" + r.domain}, []byte(text))
+		})
+		if i%messagesPerFault == messagesPerFault/2 {
+			faults[i/messagesPerFault%len(faults)]()
+		}
+	}
+	must(t, sending.Wait())
+
+	numbers, last := map[string]bool{}, regexp.MustCompile(`Number \d+\.\n$`)
+	for _, text := range r.collect(messages) {
+		numbers[last.FindString(text)] = true
+	}
+	if len(numbers) != messages || numbers[""] {
+		t.Errorf("%d different messages arrived, of %d; one cut short: %v", len(numbers), messages, numbers[""])
+	}
 }
 
 func TestHostileMailIsDeliveredWholeWithOnlyOurHeader(t *testing.T) {

@@ -125,19 +125,22 @@ func (r *relay) send(user, message string) (reply string) {
 	return found[1]
 }
 
-// collect takes the next message out of the mailbox.
-func (r *relay) collect() string {
+// collect takes the next messages out of the mailbox, which must get no more.
+func (r *relay) collect(count int) (messages []string) {
 	r.t.Helper()
 	var arrived []string
 	eventually(r.t, func() error {
-		if arrived, _ = filepath.Glob(filepath.Join(r.dir, "data/inbox/new/*")); len(arrived) != 1 {
-			return fmt.Errorf("the mailbox at %s has %d new messages, want 1", r.domain, len(arrived))
+		if arrived, _ = filepath.Glob(filepath.Join(r.dir, "data/inbox/new/*")); len(arrived) != count {
+			return fmt.Errorf("the mailbox at %s has %d new messages, want %d", r.domain, len(arrived), count)
 		}
 		return nil
 	})
-	text, err := os.ReadFile(arrived[0])
-	must(r.t, errors.Join(err, os.Remove(arrived[0])))
-	return string(text)
+	for _, path := range arrived {
+		text, err := os.ReadFile(path)
+		must(r.t, errors.Join(err, os.Remove(path)))
+		messages = append(messages, string(text))
+	}
+	return messages
 }
 
 var ourHeader = regexp.MustCompile(`(?mi)^X-Tallyfold\s*: ?(.*)$`)
@@ -150,7 +153,7 @@ func (r *relay) fate(user, message string) string {
 		return reply
 	}
 	_, sent, _ := strings.Cut(message, "\n\n")
-	header, body, _ := strings.Cut(r.collect(), "\n\n")
+	header, body, _ := strings.Cut(r.collect(1)[0], "\n\n")
 	if body != sent {
 		r.t.Fatalf("sent %.200q, and %.200q arrived", sent, body)
 	}
