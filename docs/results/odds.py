@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Prints the chances in docs/security.md and journal/listing.md. No dependencies."""
-from math import ceil, exp, lgamma
+from math import ceil, comb, exp, lgamma
 
 EPOCHS_A_YEAR = 365 * 288
 # Peers, committee, jury, keepers, panels, hops and links, as genesis.Defaults and the overlay give them.
@@ -78,7 +78,7 @@ for n, committee, jury, keepers, panels, hops, links in NETWORKS:
     show("keepers stalled (a roster)", stalled(keepers, n), 1)
     show("a committee captured", captured(committee, n), 1)
     show("a committee stalled", stalled(committee, n), 1)
-    show("all three committees stalled", stalled(committee, n) ** 3, 1)
+    show("all six committees stalled", stalled(committee, n) ** 6, 1)
     show("a committee with nobody honest", at_least(committee, committee, absent(n), n), 1)
     show("every lane of a holder fails", (1 - (1 - absent(n) / n) ** (hops + 1)) ** committee, 1)
     show("a peer hears half its links or fewer", at_least(ceil(links / 2), links, absent(n), n), 1)
@@ -104,9 +104,32 @@ print(f"{n:,} peers, where an item keeps its committees: one, and some in a rost
 for name, chance, draws in (
     ("a committee captured", captured(committee, n), committees),
     ("a committee stalled", stalled(committee, n), committees),
-    ("two neighbouring committees stalled", stalled(committee, n) ** 2, committees),
     ("a committee with nobody honest", at_least(committee, committee, absent(n), n), committees),
     ("a pair with no honest lane", cut_off(committee, n, n // 3), pairs),
     ("  if 5% of the honest are down too", cut_off(committee, n, absent(n)), pairs),
 ):
     print(f"  {name:<44}{chance:>9.1e}{some(chance, draws):>10.1e}")
+
+print(f"  {'six committees or more stalled':<53}{binomial(6, committees, stalled(committee, n)):>10.1e}")
+
+
+def stalled_counts(n, size):
+    """The exact chance of each number of stalled committees in a layout."""
+    count, ways = n // size, {(0, 0): 1}
+    for c in range(count):
+        seats, more = (n - c + count - 1) // count, {}
+        for (gone, k), w in ways.items():
+            for g in range(min(seats, absent(n) - gone) + 1):
+                key = (gone + g, k + (seats - g <= seats // 2))
+                more[key] = more.get(key, 0) + w * comb(seats, g)
+        ways = more
+    return count, {k: w / comb(n, gone) for (gone, k), w in ways.items() if gone == absent(n)}
+
+
+print("layouts in which over 1% of items, and over 0.1%, have only stalled committees, by attempts")
+for n, size in ((48, 12), (100, 14), (200, 17), (400, 19), (1000, 21)):
+    count, chances = stalled_counts(n, size)
+    for attempts in (3, 4, 6):
+        a = min(attempts, count)
+        over = [sum(p for k, p in chances.items() if comb(k, a) > share * comb(count, a)) for share in (0.01, 0.001)]
+        print(f"  {n:>5} peers, {attempts}{over[0]:>10.1e}{over[1]:>10.1e}")

@@ -34,7 +34,18 @@ type lane struct {
 	waiting map[uint64]bool // both, by short digest: whether the holder has its receipts
 	due     time.Duration
 	sealing []*sealing
+	// answered has the repeats that have had a majority's receipts. The repeats' quota bounds it.
+	answered map[repeat]bool
 }
+
+// repeat is a report that came down a flow when the tally already had it. Each flow has its own
+// answer, or a liar on a lane could use up the one that the holder then asks for directly.
+type repeat struct {
+	digest uint64
+	flow   post.Flow
+}
+
+func (a arrival) repeat() repeat { return repeat{evidence.Short(a.Digest()), a.flow} }
 
 type arrival struct {
 	evidence.Report
@@ -49,6 +60,7 @@ type sealing struct {
 	flows    map[roster.ID]post.Flow // of the holders that want them
 	deadline time.Duration
 	sealed   []roster.ID
+	repeats  []repeat
 }
 
 // laneQuotas bound what one member bundles in an epoch, and so what its mates take
@@ -99,11 +111,11 @@ func (m *Member) TakeReports(f post.Flow, w *wire.Reports) {
 
 // quotaFor returns the quota that a report would be charged to, or nil if it is
 // not to be bundled. Repeats have their own: liars have few true reports, but can
-// send each any number of times.
+// send each any number of times. A holder whose receipts are lost twice has other lanes.
 func (m *Member) quotaFor(a arrival) *quota.Quota {
 	q := m.quota
 	if m.Tally.Has(a.Report) {
-		if q = m.repeats; a.saved || a.spare {
+		if q = m.repeats; a.saved || a.spare || m.lane.answered[a.repeat()] {
 			return nil
 		}
 	}
@@ -189,8 +201,12 @@ func (m *Member) tickLane() {
 // bundleUp gives the open reports to the committee.
 func (m *Member) bundleUp() {
 	// Another lane's end may have bundled a report while it waited here.
+	var repeats []repeat
 	open := slices.DeleteFunc(m.lane.open, func(a arrival) bool {
 		q := m.quotaFor(a)
+		if q == m.repeats {
+			repeats = append(repeats, a.repeat())
+		}
 		return q == nil || !q.Take(a.Holder)
 	})
 	clear(m.lane.waiting)
@@ -198,7 +214,7 @@ func (m *Member) bundleUp() {
 		return
 	}
 	slices.SortStableFunc(open, func(a, b arrival) int { return cmp.Compare(a.Holder, b.Holder) })
-	s := &sealing{flows: map[roster.ID]post.Flow{}, deadline: m.Now.Mono + m.sealTimeout()}
+	s := &sealing{flows: map[roster.ID]post.Flow{}, deadline: m.Now.Mono + m.sealTimeout(), repeats: repeats}
 	packed := make([]byte, 0, 112*len(open))
 	for _, a := range open {
 		if packed = a.Pack(packed); !a.saved && m.Receipted(a.Report) {
@@ -258,6 +274,11 @@ func (m *Member) TakeSeal(from roster.ID, w *wire.Seal) {
 }
 
 func (m *Member) sendReceipts(s *sealing, signatures []role.Signature) {
+	if signatures != nil {
+		for _, r := range s.repeats {
+			m.lane.answered[r] = true
+		}
+	}
 	packed := role.PackSignatures(signatures)
 	for leaf, r := range s.bundle.Inclusions() {
 		holder := s.bundle.Holder(leaf)

@@ -88,7 +88,7 @@ func (m *Member) laneBundles() int {
 // New starts an epoch's work. A peer that was there when it began has missed nothing.
 func New(v *role.View, wasThere bool) *Member {
 	m := &Member{
-		View: v, Grew: func(evidence.Report, int) {}, lane: lane{waiting: map[uint64]bool{}},
+		View: v, Grew: func(evidence.Report, int) {}, lane: lane{waiting: map[uint64]bool{}, answered: map[repeat]bool{}},
 		bundles: map[uint64]stored{}, mates: make([]mate, v.Layout.Lanes()),
 	}
 	m.quota, m.repeats = laneQuotas(v)

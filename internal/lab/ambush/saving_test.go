@@ -60,3 +60,28 @@ func TestAHolderLeavesALaneThatFailsIt(t *testing.T) {
 	n.save(holder, 0, 1, 17*time.Second)
 	n.save(holder, 0, 1, 8*time.Second)
 }
+
+// A repeat is bundled for the sake of its receipts, which has every mate store it again.
+func TestARepeatIsBundledOnceForEachFlow(t *testing.T) {
+	n := start(t)
+	layout := n.view(0).Layout
+	member, liar, holder := layout.At(0, 0), layout.At(1, 0), layout.At(1, 1)
+	reports := &wire.Message_Reports{Reports: &wire.Reports{Epoch: epoch, Reports: n.report(n.item(evidence.Stamp, 0), holder).Pack(nil)}}
+	parcel := &wire.Message_Parcel{Parcel: &wire.Parcel{RosterVersion: 1, Origin: uint32(holder), Message: wire.Encode(reports)}}
+	bundles := 0
+	n.tap = func(from, to roster.ID, k wire.Kind, _ int) bool {
+		if _, ok := k.(*wire.Message_Bundle); ok && from == member && to == layout.At(0, 1) {
+			bundles++
+		}
+		return true
+	}
+	for range 20 {
+		n.say(liar, member, parcel)
+		n.run(time.Second)
+	}
+	if bundles != 2 {
+		t.Fatalf("a report and its repeats made %d bundles, want 2", bundles)
+	}
+	n.say(holder, member, parcel)
+	n.await("the holder's own repeat to be bundled", 6*time.Second, func() bool { return bundles == 3 })
+}

@@ -22,6 +22,7 @@ type Header struct {
 	Seed    uint64   `json:"seed,omitempty"`    // Its seed.
 	Schemes []string `json:"schemes,omitempty"` // As in genesis; the first is the default.
 	Hops    int      `json:"hops,omitempty"`    // As in genesis.
+	Links   int      `json:"links,omitempty"`   // As in genesis.
 	Panels  int      `json:"panels,omitempty"`  // As in genesis.
 	Sample  int      `json:"sample,omitempty"`  // As in genesis.
 }

@@ -29,8 +29,8 @@ func (h Header) Validate() error {
 		return fmt.Errorf(`"epochs" is %d; there must be at least one, and a year of them at most`, h.Epochs)
 	case !(0 < h.Rare && h.Rare < h.Popular && h.Popular <= 1):
 		return fmt.Errorf(`"rare" is %v and "popular" %v; they must satisfy 0 < rare < popular <= 1`, h.Rare, h.Popular)
-	case h.Hops < 0 || h.Sample < 0 || h.Panels < 0:
-		return fmt.Errorf(`"hops" is %d, "sample" %d and "panels" %d; none may be negative`, h.Hops, h.Sample, h.Panels)
+	case h.Hops < 0 || h.Links < 0 || h.Sample < 0 || h.Panels < 0:
+		return fmt.Errorf(`"hops" is %d, "links" %d, "sample" %d and "panels" %d; none may be negative`, h.Hops, h.Links, h.Sample, h.Panels)
 	}
 	for _, scheme := range h.Schemes {
 		if err := oneOf("schemes", scheme, []string{"stamp", "claim", "dkim"}); err != nil {

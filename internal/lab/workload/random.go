@@ -8,14 +8,21 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
 
-// FirstSampledSeed is where Random turns to sampled networks, which are larger and take longer.
-const FirstSampledSeed = 1_000_000_000
+const (
+	// FirstSparseSeed is where Random turns to networks in which most peers are not neighbours, so that lanes are needed.
+	FirstSparseSeed = 500_000_000
+	// FirstSampledSeed is where it turns to sampled networks, which are larger and take longer.
+	FirstSampledSeed = 1_000_000_000
+)
 
 // Random returns a small, short workload with attacks and faults drawn from
 // the seed, for the simulator's soak. Every fault ends before the trace does.
 func Random(seed uint64) *Workload {
 	if seed >= FirstSampledSeed {
 		return randomSampled(seed)
+	}
+	if seed >= FirstSparseSeed {
+		return randomSparse(seed)
 	}
 	rng := stream(seed, "size")
 	s := scenario{name: "random", epochs: 3 + rng.IntN(2), liars: third, script: randomScript}
@@ -30,6 +37,24 @@ func Random(seed uint64) *Workload {
 		panic(err) // The options are ours, and in range.
 	}
 	w.Header.Hops = 1 + rng.IntN(3)
+	return w
+}
+
+// randomSparse draws a network with one hop, as one of 1,000 has, whose peers link to under half of the others.
+func randomSparse(seed uint64) *Workload {
+	rng := stream(seed, "size")
+	s := scenario{name: "random", epochs: 3, liars: third, script: randomScript}
+	if rng.IntN(4) == 0 {
+		s.liars *= rng.Float64()
+	}
+	nodes := 64 + rng.IntN(33)
+	w, err := s.sized(Options{
+		Nodes: nodes, Epoch: time.Duration(15+rng.IntN(6)) * time.Second, Seed: seed, Rate: between(rng, 0.05, 0.2),
+	})
+	if err != nil {
+		panic(err) // The options are ours, and in range.
+	}
+	w.Header.Links = nodes/3 + rng.IntN(nodes/8)
 	return w
 }
 

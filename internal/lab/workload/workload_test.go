@@ -147,6 +147,10 @@ func TestRandomTracesAreWellFormed(t *testing.T) {
 		if h := w.Header; h.Genesis(time.Now()).BaseCutoff(h.Nodes) >= 1 {
 			t.Errorf("seed %d is not sampled", h.Seed)
 		}
+		w = Random(FirstSparseSeed + seed)
+		if h, err := w.Header, w.WriteTrace(io.Discard); err != nil || 2*h.Genesis(time.Now()).Links > h.Nodes {
+			t.Errorf("seed %d has %d links among %d peers: %v", h.Seed, h.Links, h.Nodes, err)
+		}
 	}
 }
 
