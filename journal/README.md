@@ -25,6 +25,7 @@ wrong. In the order in which they came up:
 |---|---|
 | [listing](listing.md) | majority, larger committees, proofs for all, or a jury |
 | [long-soak](long-soak.md) | what 13,680 seeds found, and what is still open |
+| [fallbacks](fallbacks.md) | saving reports when many committees have no majority |
 | [editors](editors.md) | how a jury gets its work, and what a lying editor can do |
 
 | Speed and cost | |

@@ -60,6 +60,16 @@ who could as well drop them. The liars do it, and we saw no harm from it.
 all lanes. That took what an honest peer receives from 0.23 to 1.6 MB/s, because a member bundles a repeat for all its mates in order to
 give a receipt for it. Answering repeats from the receipts that exist would end that. It is not built.
 
+Later we took the smaller step: once a repeat has had a majority's receipts, a member does not bundle it again for that flow. It has to be
+for each flow, or a liar on a lane could use up the answer that the holder then asks for directly. Simulated, one run each, in kB/s for the mean honest peer:
+
+| | no attack | before | after |
+|---|--:|--:|--:|
+| 9 peers with 200 messages a second each, 200,000 repeats a liar in 10 s | 295 | 883 | 629 |
+| 48 peers with 14 a second, 20,000 in 20 s | 64 | 164 | 125 |
+
+That removes two fifths of the extra. What is left is the attack's own bytes, and one copy of each of the liars' reports for every lane.
+
 ## Sampled networks in the soak
 
 The soak's networks had at most 48 peers, and sampling starts where the popular share is 49. Seeds from 1,000,000,000 on

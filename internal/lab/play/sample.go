@@ -97,7 +97,7 @@ func (p *player) sampleTallies() {
 	}
 	every := tallyEvery
 	if p.AuditOver != nil {
-		every *= 10 // A question is put to three whole committees, and many machines are asking.
+		every *= 10 // A question is put to several whole committees, and many machines are asking.
 	}
 	p.sample(every, ask, &p.subjects.wide, &p.subjects.narrow, &p.subjects.attacked, &p.subjects.saved)
 }
