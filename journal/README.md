@@ -48,5 +48,6 @@ wrong. In the order in which they came up:
 
 | Mail and operators | |
 |---|---|
+| [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
 | [pages](pages.md) | the status page, and the demo's live view |
 | [operating](operating.md) | judging a clock, guarding the API, and trying the guide |

@@ -1,0 +1,58 @@
+# The Pyzor port and the DNS list
+
+We wanted SpamAssassin and Rspamd to count with no code of the postmaster's, and to be no slower than the servers that they ask today.
+What their clients do we read in Debian's copies, and then tested against them.
+
+## A check is a sighting, but cannot wait for one
+
+Filters check every message and report almost none, so checks are what there is to count. But the peer is locked during a tick, a sighting
+costs a signature, and a relay may make only 1,050 a second.
+
+| option | |
+|---|---|
+| observe, then answer, as the API does | a check would wait for the tick and the disk, and fail when the node pushes back, though the list is good |
+| answer, and drop what the peer refuses | loses every sighting of a burst, or of a start |
+| answer, and queue; drop and count beyond 4,096 | **chosen**. A crash loses the queue, which the guide says |
+
+The queue remembers up to 32,768 digests of this epoch, so a campaign's thousandth copy takes no room in it and no signature.
+
+A stale node could have answered 0, which SpamAssassin cannot tell from an error. We answer 503, because "not listed" would be a guess. Its Perl
+client reads the counts whatever the code, so errors carry them too. A listing takes 4 holders in any network of up to 1,000 and SpamAssassin
+scores from 5: with the true count, a campaign that had only just been listed would have passed. So `check` raises it, and `info` does not.
+
+## Names
+
+A resolver may ask for one label at a time. If a fingerprint of 64 digits is cut in halves, the second half is itself a fingerprint: it would be
+counted, and its NXDOMAIN would end the search. Cut after 63 digits, what is left is always odd or short, so it names nothing, and gets an empty answer.
+A test tries every length, and another goes through Unbound set to be strict. Plain lookups count nothing, so that `dig` is harmless.
+We parse with `x/net/dns/dnsmessage`, which is only a codec, and whose module we already had.
+
+## What Rspamd should hash
+
+| option | |
+|---|---|
+| its own digest of the body | needs no code, but changes with any personalisation, and makes a third population that must reach T alone |
+| the milter's fingerprint | some 500 lines and Unicode tables, to be kept equal in Lua |
+| its Pyzor module | needs a service that starts Python for each message, and with Redis caches a clean answer for two hours |
+| Pyzor's digest, in Lua | **chosen**: 90 lines, and it counts with SpamAssassin's relays |
+
+The test holds it to Pyzor's own digest on six messages: plain, short, base64, quoted-printable, HTML and multipart. We have not tried it on real mail.
+Rspamd's check of a list's health had to go, or a stale spell would have stopped the counting.
+
+Trying the guide, we found that SpamAssassin did not use the `~/.pyzor/servers` of the shell that ran it. The guide names the folder.
+
+## Speed
+
+All figures are measured; [performance.md](../docs/performance.md#beside-pyzord-and-rspamd) has the tables. We expected Rspamd to be at its best with Redis,
+which is its default and what the design had measured. With SQLite it was 1.6 times as fast, so both run.
+
+We read and write in batches of 32 from the start, and step aside for the tick as it does for clients. In the first profile, flat out on one core,
+57% was the kernel's. The largest part of our own was *verifying* signatures: the holder checked each claim that it had just signed. Without that, a check at 2,000 a
+second went from 115 to 76 µs, in one run each on a shared machine.
+
+One thread could not keep up with several of Rspamd's workers, so a port has as many as `GOMAXPROCS` allows, on one socket. **That did not scale**: four cores gave
+1.6 times one, and were less than half used. We suspected the batches, and tried 4, 8 and 32 on two cores of a busy machine. Runs of one size ranged from
+89,000 to 168,000 a second, more than the sizes differed, so we learned nothing and kept 32. A socket for each thread is the next thing to try. We stopped
+because one core already answers fifty times the checks whose digests a relay may count.
+
+Flat out for 30 s on one thread, the node gave 2.8 million answers, none of them stale, and took 34,400 sightings. No node of the twelve passed 73 MiB.
