@@ -37,7 +37,7 @@ We parse with `x/net/dns/dnsmessage`, which is only a codec, and whose module we
 | Pyzor's digest, in Lua | **chosen**: 90 lines, and it counts with SpamAssassin's relays |
 
 The test holds it to Pyzor's own digest on six messages: plain, short, base64, quoted-printable, HTML and multipart. We have not tried it on real mail.
-Rspamd's check of a list's health had to go, or a stale spell would have stopped the counting.
+We turn off Rspamd's check of a list's health, since we expect that a stale spell would make it stop asking, and so counting.
 
 Trying the guide, we found that SpamAssassin did not use the `~/.pyzor/servers` of the shell that ran it. The guide names the folder.
 
@@ -47,7 +47,7 @@ All figures are measured; [performance.md](../docs/performance.md#beside-pyzord-
 which is its default and what the design had measured. With SQLite it was 1.6 times as fast, so both run.
 
 We read and write in batches of 32 from the start, and step aside for the tick as it does for clients. In the first profile, flat out on one core,
-57% was the kernel's. The largest part of our own was *verifying* signatures: the holder checked each claim that it had just signed. Without that, a check at 2,000 a
+57% was the kernel's. The largest part of our own was curve arithmetic, and the holder turned out to verify each claim that it had just signed. Without that, a check at 2,000 a
 second went from 115 to 76 µs, in one run each on a shared machine.
 
 One thread could not keep up with several of Rspamd's workers, so a port has as many as `GOMAXPROCS` allows, on one socket. **That did not scale**: four cores gave
