@@ -53,3 +53,6 @@ Bytes received were 2% to 8% lower in every row that has the same layouts. The o
 
 On real processes, on one machine, seed 7008 had the same three committees without a majority, and saved 100%, with a p99 of 13 s. Its stale peer was in another
 committee that time, so only a staged test (`internal/lab/ambush/saving_test.go`) shows the second fix.
+
+After the change no soak seed failed: 654 plain ones (from 600,000), 35 sampled, and 244 of a new band (from 500,000,000) whose peers
+link to under half of each other. The plain seeds' networks are fully linked, and hardly need lanes.
