@@ -100,12 +100,16 @@ func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
 	if p.standing.recovery.Finished() { // Before that, old editions come too.
 		p.standing.lags.add(p.kit.Now.Wall.Sub(t.SlotStart(slot)))
 	}
-	if made := t.SlotStart(slot); made.After(t.latest.made) {
-		t.latest = latest{made, p.kit.Now.Mono}
+	// A liar can have a slot certified ahead of its time. The editions that then seem older still show the jury at work.
+	made := t.SlotStart(slot)
+	if made.After(t.latest.made) || t.Lately(slot) {
 		p.kit.Edited()
 	}
-	if e := t.editor(0); e != nil {
-		e.Certified(slot)
+	if made.After(t.latest.made) {
+		t.latest = latest{made, p.kit.Now.Mono}
+	}
+	if j := t.juror(0); j != nil {
+		j.Certified(slot, len(entries))
 	}
 	listed := make([]list.Entry, len(entries))
 	for i, e := range entries {

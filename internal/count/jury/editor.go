@@ -24,6 +24,8 @@ const (
 	// inFlight is how long others' proposal is given to be certified. An item is held
 	// back for it only once, since a liar can propose it and sit on the certificate.
 	inFlight = 900 * time.Millisecond
+	// mostHolds is how many times more it is held back while the jury is slow.
+	mostHolds = 3
 	// timedFlights is how many proposals tell an editor that the jury is slower than that. Liars can slow only their own.
 	timedFlights = 7
 	// ballotTimeout ends the wait for votes.
@@ -83,6 +85,8 @@ type pending struct {
 type flight struct {
 	entry proof.Entry
 	since time.Duration
+	// again is how many more proposals have had it.
+	again int
 	// referred is set once a panel has certified the entry, and it waits for the jury.
 	referred bool
 }
@@ -253,12 +257,16 @@ func (e *Editor) proposed(slot uint32, entries []proof.Entry) {
 		s := subject{entry.Item, entry.CountedIn}
 		if old, ok := e.flying[s]; !ok || entry.Count > 2*old.entry.Count+1 || e.Genesis.Panels > 0 && e.better(entry, old.entry) {
 			e.flying[s] = flight{entry: entry, since: e.Now.Mono}
+		} else if e.slow() && old.again < mostHolds && 8*entry.Count >= 7*old.entry.Count {
+			e.flying[s] = flight{entry: entry, since: e.Now.Mono, again: old.again + 1}
 		}
 	}
 }
 
-// Certified notes that an edition has come.
-func (e *Editor) Certified(slot uint32) {
+// slow says whether proposals overlap so far that repeating them would only make them slower.
+func (e *Editor) slow() bool { return e.usualFlight > inFlight && !e.Sampled() }
+
+func (e *Editor) certified(slot uint32) {
 	e.certifiedAt = max(e.certifiedAt, e.Now.Mono-max(0, e.Now.Wall.Sub(e.SlotStart(slot))))
 	if at, ok := e.proposedAt[slot]; ok {
 		delete(e.proposedAt, slot)

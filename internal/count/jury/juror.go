@@ -53,6 +53,8 @@ type Juror struct {
 	unjudged []hearing
 	// forgers are the editors that have proposed false evidence. Checking it is dear, so each gets to do it once.
 	forgers map[uint32]bool
+	// busyUntil is until when editions are coming anyway, so that one with no news would only cost every peer a certificate.
+	busyUntil time.Duration
 
 	seed          maphash.Seed
 	known, before map[uint64]struct{}
@@ -125,19 +127,22 @@ func (r *Juror) read(n *wire.Notice) (hearing, bool) {
 	if err != nil || len(proofs) > MaxEntries || len(proofs) > 1 && len(n.Body) > r.fullBytes() {
 		return hearing{}, false
 	}
-	h, seen, waste, loud := hearing{proposal: n, proofs: proofs}, map[subject]bool{}, 0, 0
+	h, seen, size, waste, loud := hearing{proposal: n, proofs: proofs}, map[subject]bool{}, 0, 0, 0
 	for _, p := range proofs {
 		e, ok := r.entry(p)
 		if !ok || seen[subject{p.Item, p.CountedIn}] {
 			return h, false
 		}
-		if e.News(r.views(p.CountedIn)) == proof.None {
+		if size += p.Size(); e.News(r.views(p.CountedIn)) == proof.None {
 			waste += p.Size()
 		}
 		if r.judged.Loud(p.Item, p.Holders(), proof.LoudAt(r.Genesis.Epoch)) {
 			loud += p.Size()
 		}
 		h.entries, seen[subject{p.Item, p.CountedIn}] = append(h.entries, e), true
+	}
+	if waste == size && r.Now.Mono < r.busyUntil {
+		return h, false
 	}
 	if len(n.Body) > wasteBytes {
 		p := proofs[r.Random.IntN(len(proofs))]
@@ -151,9 +156,20 @@ func (r *Juror) read(n *wire.Notice) (hearing, bool) {
 // Load returns a proposal that can still be certified.
 func (r *Juror) Load(id pull.ID) *wire.Notice { return r.recent[id].proposal }
 
+// Certified notes that an edition has come, with so many entries.
+func (r *Juror) Certified(slot uint32, entries int) {
+	if entries > 0 && r.Lately(slot) {
+		r.busyUntil = r.Now.Mono + quietLimit
+	}
+	if r.Editor != nil {
+		r.Editor.certified(slot)
+	}
+}
+
 // Tick votes on the proposals that have come, and does an editor's work.
 func (r *Juror) Tick() {
 	if r.Editor != nil {
+		r.unjudged = slices.DeleteFunc(r.unjudged, r.judge) // First, so as not to propose what has just come.
 		r.Editor.tick()
 	}
 	if r.Findings != nil {

@@ -104,6 +104,9 @@ func (j *Jury) SlotStart(slot uint32) time.Time {
 	return j.Start().Add(time.Duration(slot) * SlotLength)
 }
 
+// Lately says whether a slot is so recent that its ballot could still be open.
+func (j *Jury) Lately(slot uint32) bool { return j.Now.Wall.Sub(j.SlotStart(slot)) < ballotTimeout }
+
 // EditorOf returns whose slot it is.
 func (j *Jury) EditorOf(slot uint32) roster.ID {
 	return j.Layout.At(j.Desk(), int(slot)%j.Layout.Size(j.Desk()))

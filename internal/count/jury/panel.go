@@ -92,7 +92,7 @@ func (e *Editor) noteReferred(finding *wire.Notice) {
 	for _, entry := range entries {
 		s := subject{entry.Item, entry.CountedIn}
 		if old, ok := e.flying[s]; !ok || !old.referred || e.better(entry, old.entry) {
-			e.flying[s] = flight{entry, e.Now.Mono, true}
+			e.flying[s] = flight{entry: entry, since: e.Now.Mono, referred: true}
 		}
 	}
 }

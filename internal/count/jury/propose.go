@@ -79,11 +79,23 @@ func (e *Editor) due() (due []*pending, waited time.Duration) {
 		case newsOf(e.views, p.entry) == proof.None:
 		case !e.awaited(p.entry):
 			due, waited = append(due, p), max(waited, e.Now.Mono-p.since)
-		case p.urgent && !e.Sampled() && !e.Strained():
+		case p.urgent && e.rides(p):
 			due = append(due, p)
 		}
 	}
 	return due, waited
+}
+
+// rides says whether to repeat an urgent proof that is on its way. A slow jury can afford that only once.
+func (e *Editor) rides(p *pending) bool {
+	return !e.Sampled() && !e.Strained() && (!e.slow() || e.flying[subject{p.Item, p.CountedIn}].again == 0)
+}
+
+// quiet says whether an edition is due, news or none. A slow jury's are old when they
+// come; if that counted, every editor would propose, and make it slower still.
+func (e *Editor) quiet() bool {
+	age := e.Now.Mono - e.certifiedAt
+	return e.Panel == 0 && age >= quietLimit && (e.Sampled() || e.Now.Mono-e.EditedAt >= quietLimit/2 || age >= ballotTimeout)
 }
 
 // worth says whether to use a slot, given for how long news has waited, or -1. Only the jury makes empty editions.
@@ -93,7 +105,7 @@ func (e *Editor) worth(slot uint32, waited time.Duration) bool {
 	if follows && e.Genesis.Panels > 0 {
 		return e.overdue(waited)
 	}
-	return waited >= e.gather() || waited >= 0 && !follows || e.Panel == 0 && e.Now.Mono-e.certifiedAt >= quietLimit
+	return waited >= e.gather() || waited >= 0 && !follows || e.quiet()
 }
 
 func (e *Editor) propose(slot uint32) {

@@ -28,10 +28,10 @@ const (
 	slotBytes = 2 * jury.FullProposalBytes
 	// stalledShare cuts a turn further while no editions come, since then every member has everything to prove.
 	stalledShare = 8
-	// firstTurns has only one member in so many prove an item at its first chance. A listing takes
-	// several turns to come back, and everyone whose turn fell meanwhile would check the same reports.
+	// stride has only one turn in so many prove an item at first. A listing takes several turns
+	// to come back, and everyone whose turn fell meanwhile would check and send the same reports.
 	// A small network can afford that, and has few turns to spare.
-	firstTurns = 3
+	stride = 4
 	// behindAt is how many overdue items show that the jury is behind.
 	behindAt = 3
 	// overdueAfter is two rounds of turns, in which every member has proved an item.
@@ -61,7 +61,7 @@ type watch struct {
 	since, grew time.Duration
 	ripe        time.Duration // since when it has been worth proving, and its listed count has stood still; or 0
 	listed      int
-	passed      bool // this member has let one turn go by
+	passed      int // turns that this member has let go by
 	sent        bool
 }
 
@@ -110,7 +110,7 @@ func (p *Prover) Tick(j *jury.Jury) {
 	editors := j.Layout.Size(j.Desk())
 	for slot := max(from+1, to-editors+1); slot <= to && len(p.watched) > 0 && p.Ready(); slot++ {
 		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 && !p.Spares(jury.SlotLength) {
-			p.turn(j)
+			p.turn(j, slot)
 		}
 	}
 }
@@ -125,7 +125,7 @@ type candidate struct {
 }
 
 // candidates returns what may be worth proving, without checking any evidence.
-func (p *Prover) candidates() (all []candidate) {
+func (p *Prover) candidates(slot int) (all []candidate) {
 	overdue := 0
 	for item, w := range p.watched {
 		c := candidate{item: item, holders: p.Tally.Claimed(item)}
@@ -145,8 +145,10 @@ func (p *Prover) candidates() (all []candidate) {
 			delete(p.watched, item)
 		case c.news != proof.Urgent && !settled:
 			w.ripe = 0 // It is not waiting for the jury, and its reports may all be forged.
-		case !p.Sampled() && !p.Layout.Meshed() && !w.passed && p.Draw('p', uint64(p.Self), string(item))%firstTurns != 0:
-			w.passed, w.ripe = true, cmp.Or(w.ripe, p.Now.Mono)
+		case p.passes(c, w, slot):
+			if w.passed++; c.news == proof.Urgent {
+				w.ripe = cmp.Or(w.ripe, p.Now.Mono)
+			}
 		default:
 			c.weight = p.load.Weight(item, c.holders, p.Threshold, c.news == proof.Urgent)
 			all = append(all, c)
@@ -162,6 +164,19 @@ func (p *Prover) candidates() (all []candidate) {
 		return cmp.Or(a.weight-b.weight, cmp.Compare(p.watched[a.item].since, p.watched[b.item].since), cmp.Compare(a.item, b.item))
 	})
 	return all
+}
+
+// passes says whether to leave an item to other members' turns. Each does so only a few times, as it may be the one that is honest.
+func (p *Prover) passes(c candidate, w *watch, slot int) bool {
+	most := 1
+	if c.news == proof.Growth && p.Genesis.Epoch >= 2*overdueAfter {
+		most = 2
+	}
+	if p.Sampled() || p.Layout.Meshed() || w.passed >= most {
+		return false
+	}
+	round := uint64(slot / p.Layout.Lanes())
+	return (p.Draw('p', round, string(c.item))+uint64(slot))%stride != 0
 }
 
 // lull is for how long a count must stand still. A burst's reports all come within a bundle's time; short epochs can spare no more.
@@ -207,13 +222,13 @@ func (p *Prover) loud(c candidate) bool {
 	return p.load.Loud(c.item, c.holders, 4*proof.LoudAt(p.Genesis.Epoch)/p.Layout.Committees()+8)
 }
 
-func (p *Prover) turn(j *jury.Jury) {
+func (p *Prover) turn(j *jury.Jury, slot int) {
 	var urgent, first, again []byte
 	referred, loud, budget := 0, 0, p.Ration(allowance(j))
 	if p.Stalled() {
 		budget /= stalledShare
 	}
-	candidates := p.candidates()
+	candidates := p.candidates(slot)
 	for i, c := range candidates {
 		if referred+len(urgent)+len(first)+againLanes*len(again) >= budget {
 			if len(urgent) >= allowance(j) && c.item.Scheme() == evidence.Stamp && p.swamped(len(candidates)-i) {

@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"slices"
@@ -124,6 +125,11 @@ func (l *Liar) counterfeit(date time.Time) []byte {
 	b = append(b, l.cfg.Genesis.Authorities[0][:]...)[:evidence.SignedBytes]
 	_, _ = l.bytes.Read(b[evidence.SignedBytes-sig.SignatureSize/2 : evidence.SignedBytes-1])
 	return b
+}
+
+// isCounterfeit spares liars the checking of their own forgeries.
+func (l *Liar) isCounterfeit(proof []byte) bool {
+	return bytes.HasPrefix(proof[dateBytes:], l.cfg.Genesis.Authorities[0][:])
 }
 
 func (l *Liar) counterfeitReport(item evidence.Item, holder roster.ID) evidence.Report {

@@ -44,7 +44,7 @@ func (l *Liar) learn(epoch uint64, packed []byte) {
 			return
 		}
 		committee, digest := p.Committee(r.Item, 0), evidence.Short(r.Digest())
-		if p.repeats.known[digest] || !l.speaksFor(p, r.Holder, committee) {
+		if p.repeats.known[digest] || l.isCounterfeit(r.Evidence) || !l.speaksFor(p, r.Holder, committee) {
 			continue
 		}
 		if p.repeats.known[digest] = true; p.Rules.Check(r) == nil { // A forgery would close the flow.
