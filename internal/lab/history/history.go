@@ -163,7 +163,7 @@ func joinFaults(known, faults []Fault) []Fault {
 func (h *History) renumber(r *Recorder) {
 	items := make([]ItemID, len(h.Items))
 	for i, item := range h.Items {
-		items[i] = r.item(item)
+		items[i] = r.Item(item.Scheme, item.Fingerprint)
 	}
 	entries := make([]EntryID, len(h.Entries))
 	for i, e := range h.Entries {

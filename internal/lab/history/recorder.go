@@ -6,7 +6,11 @@ import "sync"
 // It is safe for concurrent use. It keeps the slices in the records that it is
 // given, so callers must not reuse them.
 type Recorder struct {
-	mu      sync.Mutex
+	// Each edition wakes a thousand watchers at once. With one lock, the trace would queue behind them
+	// for every line. So listing guards the entries, offering the items and offers, and mu the rest; in that order.
+	listing      sync.RWMutex
+	offering, mu sync.Mutex
+
 	kept    History
 	items   map[Item]ItemID
 	entries map[Listed]EntryID
@@ -22,6 +26,10 @@ func NewRecorder(h Header) *Recorder {
 
 // History returns what has been recorded so far.
 func (r *Recorder) History() *History {
+	r.listing.RLock()
+	defer r.listing.RUnlock()
+	r.offering.Lock()
+	defer r.offering.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	h := r.kept
@@ -30,24 +38,9 @@ func (r *Recorder) History() *History {
 
 // Item interns an item, given its scheme's name and its fingerprint in hex.
 func (r *Recorder) Item(scheme, fingerprint string) ItemID {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.item(Item{scheme, fingerprint})
-}
-
-// Entries interns the items of a list. Every peer shows the same entries, so
-// each sighting then costs four bytes.
-func (r *Recorder) Entries(listed []Listed) []EntryID {
-	ids := make([]EntryID, len(listed))
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for i, l := range listed {
-		ids[i] = r.entry(l)
-	}
-	return ids
-}
-
-func (r *Recorder) item(item Item) ItemID {
+	r.offering.Lock()
+	defer r.offering.Unlock()
+	item := Item{scheme, fingerprint}
 	id, ok := r.items[item]
 	if !ok {
 		id = ItemID(len(r.kept.Items))
@@ -57,14 +50,44 @@ func (r *Recorder) item(item Item) ItemID {
 	return id
 }
 
+// Entries interns the items of a list. Every peer shows the same entries, so
+// each sighting then costs four bytes.
+func (r *Recorder) Entries(listed []Listed) []EntryID {
+	ids := r.known(listed)
+	if len(ids) == len(listed) {
+		return ids
+	}
+	r.listing.Lock()
+	defer r.listing.Unlock()
+	for _, l := range listed[len(ids):] {
+		ids = append(ids, r.entry(l))
+	}
+	return ids
+}
+
 func (r *Recorder) entry(l Listed) EntryID {
 	id, ok := r.entries[l]
 	if !ok {
 		id = EntryID(len(r.kept.Entries))
 		r.entries[l] = id
-		r.kept.Entries = append(r.kept.Entries, Entry{r.item(Item{l.Scheme, l.Fingerprint}), l.Count, l.CountedIn})
+		r.kept.Entries = append(r.kept.Entries, Entry{r.Item(l.Scheme, l.Fingerprint), l.Count, l.CountedIn})
 	}
 	return id
+}
+
+// known returns the numbers of entries, up to the first that has none.
+func (r *Recorder) known(listed []Listed) []EntryID {
+	ids := make([]EntryID, 0, len(listed))
+	r.listing.RLock()
+	defer r.listing.RUnlock()
+	for _, l := range listed {
+		id, ok := r.entries[l]
+		if !ok {
+			break
+		}
+		ids = append(ids, id)
+	}
+	return ids
 }
 
 // Watched marks the end of the watch and the start of the audit.
@@ -81,7 +104,11 @@ func add[R any](r *Recorder, to *[]R, record R) {
 }
 
 // Offer records a deliver line.
-func (r *Recorder) Offer(v Offer) { add(r, &r.kept.Offers, v) }
+func (r *Recorder) Offer(v Offer) {
+	r.offering.Lock()
+	defer r.offering.Unlock()
+	r.kept.Offers = append(r.kept.Offers, v)
+}
 
 // Attack records an attack line.
 func (r *Recorder) Attack(v Attack) { add(r, &r.kept.Attacks, v) }

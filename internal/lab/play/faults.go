@@ -51,12 +51,6 @@ func marked(marks []bool) (peers []int) {
 	return peers
 }
 
-func (p *player) killed(peer int) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.damage.killed[peer]
-}
-
 // schedule queues a fault or an attack. They take effect in order, on a task
 // of their own, so that a slow one does not hold back the mail.
 func (p *player) schedule(line trace.Line) {
@@ -117,5 +111,8 @@ func (p *player) impose(line trace.Line) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.damage.note(line)
+	for _, peer := range line.Peers {
+		p.mail[peer].killed.Store(p.damage.killed[peer])
+	}
 	return nil
 }

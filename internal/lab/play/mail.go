@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
@@ -41,6 +42,8 @@ type letter struct {
 // mailbox is the mail that one node has yet to accept.
 type mailbox struct {
 	peer int
+	// killed is here so that thousands of posts a second need not take the lock that the trace does.
+	killed atomic.Bool
 
 	mu       sync.Mutex
 	waiting  []letter
@@ -116,7 +119,7 @@ func (box *mailbox) take(now history.Time) (batch []letter, wait time.Duration) 
 
 func (p *player) post(box *mailbox, batch []letter) {
 	epochs := make([]uint64, len(batch))
-	if !p.killed(box.peer) {
+	if !box.killed.Load() {
 		epochs = p.deliver(box.peer, batch)
 	}
 	var refused []letter
