@@ -45,6 +45,8 @@ type Options struct {
 	Wrap func(made peer.Machine, cfg peer.Config) (peer.Machine, error)
 	// Signatures, if set, does the arithmetic of signing and checking.
 	Signatures sig.Backend
+	// Disk, if set, stands in for the folder that holds the log.
+	Disk func(dir string) wal.FS
 	// Profile serves Go's profiles under /debug/pprof/, beside the API.
 	Profile bool
 }
@@ -80,7 +82,10 @@ func Run(ctx context.Context, dir string, opts Options) error {
 	if err != nil {
 		return err
 	}
-	log, err := wal.Open(wal.OS(h.DataDir()))
+	if opts.Disk == nil {
+		opts.Disk = wal.OS
+	}
+	log, err := wal.Open(opts.Disk(h.DataDir()))
 	if err != nil {
 		return fmt.Errorf("opening the log: %w", err)
 	}

@@ -55,7 +55,7 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 		return err
 	}
 
-	return node.Run(ctx, dir, node.Options{Log: log, Signatures: signatures, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
+	return node.Run(ctx, dir, node.Options{Log: log, Signatures: signatures, Disk: newCarelessDisk, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
 		d, err := readMembers(den, cfg.Rosters[0])
 		if err != nil {
 			return nil, err
