@@ -1,7 +1,6 @@
 package jury
 
 import (
-	"hash/maphash"
 	"maps"
 	"slices"
 	"time"
@@ -31,10 +30,6 @@ const (
 	slotTolerance = 2*clock.Skew + time.Second
 	// voteLanes is enough that about one vote in a hundred meets a liar on all.
 	voteLanes = 6
-	// checkedReports is how many of a long proof's reports each juror checks.
-	checkedReports = 24
-	// maxRemembered bounds each of two generations of reports known to be true.
-	maxRemembered = 1 << 15
 )
 
 // Juror is a peer's work on the jury.
@@ -56,8 +51,7 @@ type Juror struct {
 	// busyUntil is until when editions are coming anyway, so that one with no news would only cost every peer a certificate.
 	busyUntil time.Duration
 
-	seed          maphash.Seed
-	known, before map[uint64]struct{}
+	checker
 }
 
 type heard struct {
@@ -69,7 +63,7 @@ type heard struct {
 func NewJuror(j *Jury, views func(epoch uint64) *role.View, publish func(*wire.Notice)) *Juror {
 	r := &Juror{
 		Jury: j, views: views, recent: map[pull.ID]heard{}, answered: map[uint32]bool{}, forgers: map[uint32]bool{},
-		judged: proof.Load{}, seed: maphash.MakeSeed(), known: map[uint64]struct{}{},
+		judged: proof.Load{}, checker: newChecker(j.Random),
 	}
 	r.Proposals = gossip.New(j.View, j.ProposalTopic(), r)
 	if len(j.Panels) > 0 {
@@ -242,60 +236,4 @@ func (r *Juror) entry(p proof.Proof) (proof.Entry, bool) {
 		return p.Entry(v)
 	}
 	return proof.Entry{}, false
-}
-
-// sample thins each proof to the reports that this juror checks, picked in secret.
-// They are never fewer than the threshold, so a listing is certain. A count with a
-// fifth of its reports false gets past one honest juror in 200, and needs dozens.
-// An estimate can hang on a few tickets, so where there are any all are checked.
-func (r *Juror) sample(proofs []proof.Proof) []proof.Proof {
-	for i, p := range proofs {
-		if v := r.views(p.CountedIn); v != nil && !v.Sampled() && len(p.Reports) > max(checkedReports, v.Threshold) {
-			r.Random.Shuffle(len(p.Reports), func(a, b int) { p.Reports[a], p.Reports[b] = p.Reports[b], p.Reports[a] })
-			proofs[i].Reports = p.Reports[:max(checkedReports, v.Threshold)]
-		}
-	}
-	return proofs
-}
-
-// sound says whether all the evidence holds, of proofs that have an entry. A growing
-// item is proved several times over, so it remembers reports by a secret hash.
-func (r *Juror) sound(proofs ...proof.Proof) bool {
-	var keys []uint64
-	doubted := map[uint64][]evidence.Report{}
-	for _, p := range proofs {
-		v := r.views(p.CountedIn)
-		if v == nil {
-			return false // A roster version has come since the proof did.
-		}
-		rules := v.Rules
-		for _, report := range p.Reports {
-			if !rules.Live(report.Evidence) {
-				return false
-			}
-			if key := maphash.Comparable(r.seed, report.Digest()); !r.knows(key) {
-				keys, doubted[p.CountedIn] = append(keys, key), append(doubted[p.CountedIn], report)
-			}
-		}
-	}
-	for epoch, reports := range doubted {
-		if !r.views(epoch).Rules.CheckAll(reports) {
-			return false
-		}
-	}
-	for _, key := range keys {
-		if len(r.known) >= maxRemembered {
-			r.known, r.before = map[uint64]struct{}{}, r.known
-		}
-		r.known[key] = struct{}{}
-	}
-	return true
-}
-
-func (r *Juror) knows(key uint64) bool {
-	_, ok := r.known[key]
-	if !ok {
-		_, ok = r.before[key]
-	}
-	return ok
 }

@@ -104,6 +104,13 @@ func (j *Jury) SlotStart(slot uint32) time.Time {
 	return j.Start().Add(time.Duration(slot) * SlotLength)
 }
 
+// Leads is true of every other slot, and of each editor's in every other round. Growth is sent for
+// these, so that an editor that has some need not let its slot go by; and a slow jury uses no others.
+func (j *Jury) Leads(slot int) bool {
+	editors := j.Layout.Size(j.Desk())
+	return (slot%editors+slot/editors)%2 == 0
+}
+
 // Lately says whether a slot is so recent that its ballot could still be open.
 func (j *Jury) Lately(slot uint32) bool { return j.Now.Wall.Sub(j.SlotStart(slot)) < ballotTimeout }
 

@@ -108,6 +108,14 @@ func (e *Editor) worth(slot uint32, waited time.Duration) bool {
 	return waited >= e.gather() || waited >= 0 && !follows || e.quiet()
 }
 
+// eager says whether growth alone is worth a slot. It would wait a whole round for this editor's next.
+func (e *Editor) eager(slot uint32) bool {
+	if e.Layout.Meshed() {
+		return !e.Sampled() && !e.Crowded()
+	}
+	return !e.Sampled() && e.Leads(int(slot))
+}
+
 func (e *Editor) propose(slot uint32) {
 	maps.DeleteFunc(e.flying, func(_ subject, f flight) bool { return e.Now.Mono-f.since > 8*ballotTimeout })
 	if e.Findings != nil {
@@ -115,10 +123,7 @@ func (e *Editor) propose(slot uint32) {
 		return
 	}
 	due, waited := e.due()
-	worth := e.worth(slot, waited)
-	if !worth && !e.Sampled() && !e.Crowded() { // Growth would wait a whole round for this editor's next slot.
-		worth = e.Layout.Meshed() && slices.ContainsFunc(due, func(p *pending) bool { return !p.urgent })
-	}
+	worth := e.worth(slot, waited) || e.eager(slot) && slices.ContainsFunc(due, func(p *pending) bool { return !p.urgent })
 	if worth || waited < 0 { // Otherwise they wait for this editor's next slot: no other has them.
 		e.offered, e.offeredTotal = nil, 0
 		clear(e.offeredBytes)

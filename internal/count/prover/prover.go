@@ -28,10 +28,6 @@ const (
 	slotBytes = 2 * jury.FullProposalBytes
 	// stalledShare cuts a turn further while no editions come, since then every member has everything to prove.
 	stalledShare = 8
-	// stride has only one turn in so many prove an item at first. A listing takes several turns
-	// to come back, and everyone whose turn fell meanwhile would check and send the same reports.
-	// A small network can afford that, and has few turns to spare.
-	stride = 4
 	// behindAt is how many overdue items show that the jury is behind.
 	behindAt = 3
 	// overdueAfter is two rounds of turns, in which every member has proved an item.
@@ -125,7 +121,7 @@ type candidate struct {
 }
 
 // candidates returns what may be worth proving, without checking any evidence.
-func (p *Prover) candidates(slot int) (all []candidate) {
+func (p *Prover) candidates(leading bool, slot int) (all []candidate) {
 	overdue := 0
 	for item, w := range p.watched {
 		c := candidate{item: item, holders: p.Tally.Claimed(item)}
@@ -145,7 +141,7 @@ func (p *Prover) candidates(slot int) (all []candidate) {
 			delete(p.watched, item)
 		case c.news != proof.Urgent && !settled:
 			w.ripe = 0 // It is not waiting for the jury, and its reports may all be forged.
-		case p.passes(c, w, slot):
+		case p.passes(c, w, leading, slot):
 			if w.passed++; c.news == proof.Urgent {
 				w.ripe = cmp.Or(w.ripe, p.Now.Mono)
 			}
@@ -166,8 +162,10 @@ func (p *Prover) candidates(slot int) (all []candidate) {
 	return all
 }
 
-// passes says whether to leave an item to other members' turns. Each does so only a few times, as it may be the one that is honest.
-func (p *Prover) passes(c candidate, w *watch, slot int) bool {
+// passes leaves an item to other members in three turns of four. A listing takes several turns to come back,
+// and everyone whose turn fell meanwhile would check and send the same reports. A member passes only
+// once or twice, as it may be the one that is honest. A small network has few turns to spare.
+func (p *Prover) passes(c candidate, w *watch, leading bool, slot int) bool {
 	most := 1
 	if c.news == proof.Growth && p.Genesis.Epoch >= 2*overdueAfter {
 		most = 2
@@ -176,7 +174,7 @@ func (p *Prover) passes(c candidate, w *watch, slot int) bool {
 		return false
 	}
 	round := uint64(slot / p.Layout.Lanes())
-	return (p.Draw('p', round, string(c.item))+uint64(slot))%stride != 0
+	return !leading || (p.Draw('p', round, string(c.item))+uint64(slot/2))%2 != 0
 }
 
 // lull is for how long a count must stand still. A burst's reports all come within a bundle's time; short epochs can spare no more.
@@ -228,7 +226,7 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 	if p.Stalled() {
 		budget /= stalledShare
 	}
-	candidates := p.candidates(slot)
+	candidates := p.candidates(j.Leads(slot+leadSlots), slot)
 	for i, c := range candidates {
 		if referred+len(urgent)+len(first)+againLanes*len(again) >= budget {
 			if len(urgent) >= allowance(j) && c.item.Scheme() == evidence.Stamp && p.swamped(len(candidates)-i) {

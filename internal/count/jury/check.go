@@ -1,0 +1,96 @@
+package jury
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math/rand/v2"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/proof"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+const (
+	// overlooked is the chance that one honest juror passes a count that is over a quarter too high. A certificate takes dozens.
+	overlooked = 1.0 / 200
+	// maxRemembered bounds each of two generations of reports known to be true.
+	maxRemembered = 1 << 15
+)
+
+// checker is what a juror needs to check evidence cheaply.
+type checker struct {
+	secret        uint64 // orders the holders
+	seed          maphash.Seed
+	known, before map[uint64]struct{}
+}
+
+func newChecker(random *rand.Rand) checker {
+	return checker{secret: random.Uint64(), seed: maphash.MakeSeed(), known: map[uint64]struct{}{}}
+}
+
+// checks returns how many of a proof's reports a juror checks: never over 24, unless the threshold is.
+// They are no fewer than that, so a listing is certain.
+func checks(reports, threshold int) (n int) {
+	padding := reports/5 + 1
+	for missed := 1.0; missed > overlooked; n++ {
+		missed *= float64(reports-padding-n) / float64(reports-n)
+	}
+	return min(max(n, threshold), reports)
+}
+
+// sample thins each proof to the reports that this juror checks. It prefers the same holders
+// each time, in secret, so that a proof that comes again costs nothing and one that has grown little.
+// An estimate can hang on a few tickets, so where there are any all are checked.
+func (r *Juror) sample(proofs []proof.Proof) []proof.Proof {
+	rank := func(holder roster.ID) uint64 { return rand.NewPCG(r.secret, uint64(holder)).Uint64() }
+	for i, p := range proofs {
+		if v := r.views(p.CountedIn); v != nil && !v.Sampled() && len(p.Reports) > v.Threshold {
+			slices.SortFunc(p.Reports, func(a, b evidence.Report) int { return cmp.Compare(rank(a.Holder), rank(b.Holder)) })
+			proofs[i].Reports = p.Reports[:checks(len(p.Reports), v.Threshold)]
+		}
+	}
+	return proofs
+}
+
+// sound says whether all the evidence holds, of proofs that have an entry. A growing
+// item is proved several times over, so it remembers reports by a secret hash.
+func (r *Juror) sound(proofs ...proof.Proof) bool {
+	var keys []uint64
+	doubted := map[uint64][]evidence.Report{}
+	for _, p := range proofs {
+		v := r.views(p.CountedIn)
+		if v == nil {
+			return false // A roster version has come since the proof did.
+		}
+		rules := v.Rules
+		for _, report := range p.Reports {
+			if !rules.Live(report.Evidence) {
+				return false
+			}
+			if key := maphash.Comparable(r.seed, report.Digest()); !r.knows(key) {
+				keys, doubted[p.CountedIn] = append(keys, key), append(doubted[p.CountedIn], report)
+			}
+		}
+	}
+	for epoch, reports := range doubted {
+		if !r.views(epoch).Rules.CheckAll(reports) {
+			return false
+		}
+	}
+	for _, key := range keys {
+		if len(r.known) >= maxRemembered {
+			r.known, r.before = map[uint64]struct{}{}, r.known
+		}
+		r.known[key] = struct{}{}
+	}
+	return true
+}
+
+func (r *Juror) knows(key uint64) bool {
+	_, ok := r.known[key]
+	if !ok {
+		_, ok = r.before[key]
+	}
+	return ok
+}
