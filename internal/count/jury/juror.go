@@ -97,6 +97,10 @@ func (r *Juror) Take(digest [32]byte, n *wire.Notice) gossip.Verdict {
 		r.Counters["proposals_refused"]++
 		return gossip.Ignored
 	}
+	if !h.news && r.busy() {
+		r.Counters["proposals_needless"]++
+		return gossip.Ignored
+	}
 	if r.Editor != nil && r.Genesis.Panels > 0 {
 		r.Editor.heard(h)
 	}
@@ -104,11 +108,14 @@ func (r *Juror) Take(digest [32]byte, n *wire.Notice) gossip.Verdict {
 	return gossip.Accepted
 }
 
+func (r *Juror) busy() bool { return r.Now.Mono < r.busyUntil }
+
 // hearing is a proposal whose evidence has yet to be checked.
 type hearing struct {
 	proposal *wire.Notice
 	proofs   []proof.Proof
 	entries  []proof.Entry
+	news     bool
 	findings []pull.ID // in place of proofs, whose entries are known once they have come
 }
 
@@ -121,22 +128,21 @@ func (r *Juror) read(n *wire.Notice) (hearing, bool) {
 	if err != nil || len(proofs) > MaxEntries || len(proofs) > 1 && len(n.Body) > r.fullBytes() {
 		return hearing{}, false
 	}
-	h, seen, size, waste, loud := hearing{proposal: n, proofs: proofs}, map[subject]bool{}, 0, 0, 0
+	h, seen, waste, loud := hearing{proposal: n, proofs: proofs}, map[subject]bool{}, 0, 0
 	for _, p := range proofs {
 		e, ok := r.entry(p)
 		if !ok || seen[subject{p.Item, p.CountedIn}] {
 			return h, false
 		}
-		if size += p.Size(); e.News(r.views(p.CountedIn)) == proof.None {
+		if e.News(r.views(p.CountedIn)) == proof.None {
 			waste += p.Size()
+		} else {
+			h.news = true
 		}
 		if r.judged.Loud(p.Item, p.Holders(), proof.LoudAt(r.Genesis.Epoch)) {
 			loud += p.Size()
 		}
 		h.entries, seen[subject{p.Item, p.CountedIn}] = append(h.entries, e), true
-	}
-	if waste == size && r.Now.Mono < r.busyUntil {
-		return h, false
 	}
 	if len(n.Body) > wasteBytes {
 		p := proofs[r.Random.IntN(len(proofs))]
@@ -152,7 +158,7 @@ func (r *Juror) Load(id pull.ID) *wire.Notice { return r.recent[id].proposal }
 
 // Certified notes that an edition has come, with so many entries.
 func (r *Juror) Certified(slot uint32, entries int) {
-	if entries > 0 && r.Lately(slot) {
+	if entries > 0 && r.Lately(slot) && r.Findings == nil {
 		r.busyUntil = r.Now.Mono + quietLimit
 	}
 	if r.Editor != nil {

@@ -95,7 +95,7 @@ func (e *Editor) rides(p *pending) bool {
 // come; if that counted, every editor would propose, and make it slower still.
 func (e *Editor) quiet() bool {
 	age := e.Now.Mono - e.certifiedAt
-	return e.Panel == 0 && age >= quietLimit && (e.Sampled() || e.Now.Mono-e.EditedAt >= quietLimit/2 || age >= ballotTimeout)
+	return e.Panel == 0 && age >= quietLimit && !e.busy() && (e.Sampled() || e.Now.Mono-e.EditedAt >= quietLimit/2 || age >= ballotTimeout)
 }
 
 // worth says whether to use a slot, given for how long news has waited, or -1. Only the jury makes empty editions.

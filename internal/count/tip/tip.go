@@ -25,8 +25,9 @@ import (
 )
 
 const (
-	// spotters is how many an item has. With a third lying, about one tip in 100 meets a liar on every lane.
-	spotters = 8
+	// spotters is how many an item has. With a third lying, one tip in 350 meets a liar on every lane. An item
+	// at the threshold needs all of its tips, and those that lose one are what sets the p99 of time to flag.
+	spotters = 10
 	// promptTips leave ahead of the answer to the relay, where a network is small enough to spare
 	// the frames. Until the report is in an honest bundle, they are all that would outlive this peer's disk.
 	promptTips = 3
