@@ -10,6 +10,8 @@ import (
 const (
 	// Each second a gate's rate is cut by this much while the network is overloaded, and otherwise grows by that much.
 	gateCut, gateGrowth = 0.75, 1.15
+	// Relief takes seconds to show, so a rate is cut much too far. It comes back faster, up to a part of the rate at which the trouble began.
+	gateRebound, safePart = 1.5, 0.75
 	// leastPerSecond keeps a rate from falling so far that it would take minutes to grow back.
 	leastPerSecond = 0.2
 	// paceSeconds is about how far back a relay's usual rate is reckoned.
@@ -29,6 +31,8 @@ type gate struct {
 	limit  float64 // a second; 0 for the largest relay's rate
 	credit float64 // a batch may overdraw it
 	shut   bool
+	easing bool    // the last tick saw no overload
+	safe   float64 // the rate that it comes back to quickly
 	pace   float64
 	taken  int // since the last tick
 	ticked time.Duration
@@ -38,7 +42,10 @@ func (g *gate) tick(now time.Duration, overloaded bool) {
 	elapsed, taken := min(now-g.ticked, time.Second).Seconds(), float64(g.taken)
 	g.pace += (taken - g.pace*elapsed) / paceSeconds
 	g.ticked, g.taken = now, 0
-	switch {
+	if overloaded && g.easing {
+		g.safe = safePart * g.pace
+	}
+	switch g.easing = !overloaded; {
 	case overloaded && g.limit == 0:
 		g.limit, g.credit = max(g.pace, leastPerSecond), taken
 	case overloaded:
@@ -46,7 +53,7 @@ func (g *gate) tick(now time.Duration, overloaded bool) {
 	case g.credit >= 0 && g.limit > slack*g.pace:
 		g.limit = 0
 	default:
-		g.limit *= math.Pow(gateGrowth, elapsed)
+		g.limit = max(g.limit*math.Pow(gateGrowth, elapsed), min(g.limit*math.Pow(gateRebound, elapsed), g.safe))
 		if g.credit < 0 && g.limit > 0 { // At a limit that has been cut, one batch could take minutes to pay for.
 			g.credit *= math.Pow(gateCut, elapsed)
 		}
