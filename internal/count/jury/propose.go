@@ -20,7 +20,7 @@ func (e *Editor) weigh(p *pending) int {
 }
 
 // riderWeight puts a proof that only rides along behind those that nobody has proposed, or a backlog's oldest would fill every proposal.
-const riderWeight = 32
+const riderWeight = 128
 
 // rank orders proofs: the lightest first, then those whose promise falls due first, then the highest counts.
 func (e *Editor) rank(proofs []*pending) []*pending {

@@ -28,6 +28,8 @@ const (
 	slotBytes = 2 * jury.FullProposalBytes
 	// stalledShare cuts a turn further while no editions come, since then every member has everything to prove.
 	stalledShare = 8
+	// shifts is about how many turns go by before a proof is seen to be listed.
+	shifts = 4
 	// behindAt is how many overdue items show that the jury is behind.
 	behindAt = 3
 	// overdueAfter is two rounds of turns, in which every member has proved an item.
@@ -116,6 +118,8 @@ type candidate struct {
 	holders []roster.ID
 	news    proof.News
 	weight  int
+	// shift has turns that follow each other start on different parts of a backlog.
+	shift int
 	// climbing is set while more reports are coming.
 	climbing bool
 }
@@ -147,6 +151,9 @@ func (p *Prover) candidates(leading bool, slot int) (all []candidate) {
 			}
 		default:
 			c.weight = p.load.Weight(item, c.holders, p.Threshold, c.news == proof.Urgent)
+			if !p.Sampled() {
+				c.shift = int((p.Draw('p', uint64(slot/p.Layout.Lanes()), string(c.item))>>32 + uint64(slot)) % shifts)
+			}
 			all = append(all, c)
 			if w.ripe = cmp.Or(w.ripe, p.Now.Mono); item.Scheme() == evidence.Stamp && p.overdue(w) {
 				overdue++
@@ -157,7 +164,7 @@ func (p *Prover) candidates(leading bool, slot int) (all []candidate) {
 		p.fallBehind()
 	}
 	slices.SortFunc(all, func(a, b candidate) int {
-		return cmp.Or(a.weight-b.weight, cmp.Compare(p.watched[a.item].since, p.watched[b.item].since), cmp.Compare(a.item, b.item))
+		return cmp.Or(a.weight-b.weight, a.shift-b.shift, cmp.Compare(p.watched[a.item].since, p.watched[b.item].since), cmp.Compare(a.item, b.item))
 	})
 	return all
 }
