@@ -112,6 +112,10 @@ func TestOnce(t *testing.T) {
 		{"a liar that has not begun to lie", Broken, tally(3, committee, 0, 5, 91)},
 		{"an honest peer that never claimed it", Broken, tally(3, committee, 0, 5, 6)},
 	})
+	judgeStories(t, Once, "dkim", []scene{
+		{"a borrower is a holder", Kept, func(s *story) { tally(3, committee, 0, 5, 90, 91)(s); s.attack(2, "frame", 91) }},
+		{"but is not counted", Broken, func(s *story) { tally(4, committee, 0, 5, 90, 91)(s); s.attack(2, "frame", 91) }},
+	})
 }
 
 func TestEpoch(t *testing.T) {

@@ -3,12 +3,19 @@ package check
 import (
 	"net/http"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
 )
 
-// claimScheme needs no evidence: whoever says that it holds an item, does.
-const claimScheme = "claim"
+const (
+	stampScheme = "stamp"
+	// claimScheme needs no evidence: whoever says that it holds an item, does.
+	claimScheme = "claim"
+	// dkimScheme counts signed copies, whoever reports them, for signedFor.
+	dkimScheme = "dkim"
+	signedFor  = time.Hour
+)
 
 // delivery is one attempt to hand an item to a peer.
 type delivery struct {
@@ -43,26 +50,42 @@ func (r *run) acceptances(item history.ItemID) []history.Answer {
 // mayHold is H + B at its largest, in order: every peer that may have taken
 // the item within a span. A liar has the evidence whatever it answered.
 func (r *run) mayHold(item history.ItemID, within Span) []int {
-	claim := r.Items[item].Scheme == claimScheme
+	scheme := r.Items[item].Scheme
 	var peers []int
+	switch {
+	case scheme == claimScheme || scheme == dkimScheme && r.signedByLiars(item):
+		peers = r.claimants(item, within.To)
+	case scheme == dkimScheme && r.borrowed(item, within.To):
+		within.From -= signedFor
+	}
 	for _, d := range r.deliveries.of(item) {
 		a := r.Posts[d.post].Answer
 		if !d.accepted && !inDoubt(a.Code) && !r.liar[a.Peer] {
 			continue
 		}
 		from, to := a.Sent, a.Received
-		if claim {
+		if scheme != stampScheme {
 			from, to = r.claimDates(a)
 		}
 		if within.touches(from, to) {
 			peers = append(peers, a.Peer)
 		}
 	}
-	if claim {
-		peers = append(peers, r.claimants(item, within.To)...)
-	}
 	slices.Sort(peers)
 	return slices.Compact(peers)
+}
+
+// signedByLiars reports whether a dkim item can be the liars' own mail: all that the trace names is an outsider's.
+func (r *run) signedByLiars(item history.ItemID) bool {
+	named := func(a history.Attack) bool { return a.Item == r.Items[item] }
+	return len(r.offers.of(item)) == 0 && !slices.ContainsFunc(r.Attacks, named)
+}
+
+// borrowed reports whether liars were told, before a time, to do what has them report others' copies of an item.
+func (r *run) borrowed(item history.ItemID, before Time) bool {
+	return slices.ContainsFunc(r.Attacks, func(a history.Attack) bool {
+		return a.At < before+clockBound && (a.Item == r.Items[item] || a.Kind == "deflate" || a.Kind == "sleeper")
+	})
 }
 
 // inDoubt reports whether a failed request may have had its effect all the same.
@@ -71,7 +94,7 @@ func inDoubt(code int) bool {
 }
 
 // claimDates bounds the date on a claim. A stamp is dated by the client, but a
-// claim by the node's own clock, whenever it gets to the request.
+// claim or a signed copy by the node's own clock, whenever it gets to the request.
 func (r *run) claimDates(a history.Answer) (from, to Time) {
 	switch {
 	case r.reach.troubled[a.Peer].touches(a.Sent, a.Received):

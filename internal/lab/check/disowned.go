@@ -27,7 +27,7 @@ func (r *run) checkDisowned(res *Result) {
 
 func (r *run) owesReport(accepted history.Answer, rep history.Report) bool {
 	from, to := accepted.Sent, accepted.Received
-	if r.Items[rep.Item].Scheme == claimScheme {
+	if r.Items[rep.Item].Scheme != stampScheme {
 		from, to = r.claimDates(accepted)
 	}
 	held := r.covered(rep.About)

@@ -30,8 +30,9 @@ func (r *run) verifyTally(t history.Tally) error {
 	b, covered := t.Body, r.covered(t.Body.TallyEpoch)
 	possible := r.mayHold(t.Item, Span{covered.From, min(covered.To, t.Received+1)})
 	attacked := slices.ContainsFunc(r.Attacks, func(a history.Attack) bool { return a.At <= t.Received })
-	if attacked && r.Items[t.Item].Scheme == claimScheme {
-		// A liar that is asked can make a claim there and then, with any liar's key.
+	scheme, copies := r.Items[t.Item].Scheme, slices.Clone(possible)
+	if attacked && scheme != stampScheme {
+		// A liar that is asked can make a claim, or report a copy that it has seen, there and then, with any liar's key.
 		possible = sorted(append(possible, r.Header.Liars...))
 	}
 	if len(sorted(b.Holders)) != len(b.Holders) {
@@ -41,6 +42,9 @@ func (r *run) verifyTally(t history.Tally) error {
 		if _, ok := slices.BinarySearch(possible, p); !ok {
 			return fmt.Errorf("peer %d is among the holders, but only %s were delivered it", p, some(possible))
 		}
+	}
+	if scheme == dkimScheme && !r.signedByLiars(t.Item) {
+		return r.verifyCounts(t, copies)
 	}
 	// Members may count a liar's report before they check its evidence.
 	for p, since := range r.attacking {

@@ -15,7 +15,7 @@ import (
 
 // This file is a second implementation of the signed formats of the HTTP API.
 
-var schemeBytes = map[string]byte{"stamp": 1, claimScheme: 2}
+var schemeBytes = map[string]byte{stampScheme: 1, claimScheme: 2, dkimScheme: 3}
 
 func u32(v int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(v)) }
 

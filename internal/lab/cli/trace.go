@@ -45,7 +45,7 @@ func traceCommand() *cobra.Command {
 	flags.Float64Var(&liars, "liars", 0, "share of peers that lie, up to 0.5 (default: a third, but none in steady)")
 	flags.IntVar(&o.Hops, "hops", 0, "hops between committees (default: the fewest that the size allows)")
 	flags.IntVar(&o.Panels, "panels", 0, "lower juries that share the proofs (default: none below about 8,000 peers)")
-	flags.StringVar(&o.Scheme, "scheme", "", "the network's evidence: stamp (the default) or claim")
+	flags.StringVar(&o.Scheme, "scheme", "", "the network's evidence: stamp (the default), claim or dkim")
 	return cmd
 }
 

@@ -36,6 +36,7 @@ func (l *Liar) sift(packed []byte) (lost, rest []evidence.Report) {
 		if !l.suppresses(r.Item) {
 			return false
 		}
+		l.borrow(r)
 		lost = append(lost, r)
 		return true
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/lab/mailing"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
 
@@ -63,16 +64,24 @@ func (l *Liar) makeUp(p *plot, maker uint64, n, committee int) evidence.Item {
 	binary.BigEndian.PutUint64(item[1:], p.Epoch)
 	binary.BigEndian.PutUint64(item[9:], maker)
 	binary.BigEndian.PutUint64(item[17:], uint64(n))
-	for try := uint64(1); committee != anyCommittee && (try == 1 || p.Committee(evidence.Item(item[:]), 0) != committee); try++ {
+	named := func() evidence.Item { return evidence.Item(item[:]) }
+	if l.scheme == evidence.DKIM {
+		named = func() evidence.Item { return mailing.MadeUp(item[:]).Item }
+	}
+	for try := uint64(1); committee != anyCommittee && (try == 1 || p.Committee(named(), 0) != committee); try++ {
 		binary.BigEndian.PutUint64(item[25:], try)
 	}
-	return evidence.Item(item[:])
+	if l.scheme == evidence.DKIM {
+		m := mailing.MadeUp(item[:])
+		l.mailings[m.Item] = ownMailing{m, n%2 == 1}
+	}
+	return named()
 }
 
 // wanted draws a few items that a liar wants listed, or listed higher: framed ones, fakes, and those it inflates.
 func (l *Liar) wanted(p *plot) (items []evidence.Item) {
 	// Other liars' claims are theirs to give only for a flood that they share.
-	fakes := slices.ContainsFunc(l.plan.floods, func(o trace.Line) bool { return o.Shared || l.scheme != evidence.Claim })
+	fakes := slices.ContainsFunc(l.plan.floods, func(o trace.Line) bool { return o.Shared || l.scheme == evidence.Stamp })
 	for n := range vouchedFor {
 		if frames := l.plan.frames; len(frames) > 0 {
 			items = append(items, frames[l.random.IntN(len(frames))])

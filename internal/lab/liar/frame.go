@@ -96,7 +96,9 @@ func (l *Liar) listed(most int) (items []evidence.Item) {
 func (l *Liar) pretend(item evidence.Item, holder roster.ID) evidence.Report {
 	r := evidence.Report{Item: item, Holder: holder}
 	loot := l.den.loot[item]
-	switch {
+	switch m, madeUp := l.mailings[item]; {
+	case madeUp && l.den.has(holder):
+		r.Evidence = l.adopt(item, l.sign(m, holder), holder)
 	case item.Scheme() == evidence.Claim && l.den.has(holder):
 		r.Evidence = evidence.NewClaim(l.cfg.Network, l.den.keys[holder](), item.Fingerprint(), holder, l.now.Wall)
 	case item.Scheme() == evidence.DKIM && l.den.has(holder) && len(loot) > 0:

@@ -39,6 +39,8 @@ type Liar struct {
 	plots  map[uint64]*plot // by epoch
 	plotAt time.Duration
 	stamps map[evidence.Item][]byte // delivered to this liar
+	// mailings are the dkim items that it has made up in this tick.
+	mailings map[evidence.Item]ownMailing
 	// links has what it has forged for each neighbour that is up.
 	links  map[roster.ID][]byte
 	rushed []peer.Frame
@@ -58,6 +60,7 @@ func New(core *peer.Peer, cfg peer.Config, den *Den) *Liar {
 	return &Liar{
 		Peer: core, cfg: cfg, den: den, self: self, scheme: scheme, bytes: bytes, random: rand.New(bytes),
 		plan: newPlan(), plots: map[uint64]*plot{}, stamps: map[evidence.Item][]byte{}, links: map[roster.ID][]byte{},
+		mailings: map[evidence.Item]ownMailing{},
 	}
 }
 
@@ -108,6 +111,7 @@ func (l *Liar) Tick(now clock.Time) peer.Effects {
 
 // act is all that a liar does unprompted.
 func (l *Liar) act(p *plot) {
+	clear(l.mailings)
 	for _, panel := range p.panels {
 		l.edit(panel)
 	}
@@ -164,6 +168,7 @@ type plot struct {
 	flooded  []int
 	repeats  repertoire
 	inflated map[evidence.Item]bool
+	borrowed map[evidence.Item]bool
 	answered map[uint64]bool    // by nonce
 	snubbed  map[roster.ID]bool // mates whose next seal is withheld
 	desk     desk
@@ -186,7 +191,8 @@ func (l *Liar) plot(epoch uint64) *plot {
 	}
 	p := &plot{
 		Jury: jury.Draw(v), reckless: l.oneIn(3), repeats: repertoire{known: map[uint64]bool{}},
-		inflated: map[evidence.Item]bool{}, answered: map[uint64]bool{}, snubbed: map[roster.ID]bool{},
+		inflated: map[evidence.Item]bool{}, borrowed: map[evidence.Item]bool{},
+		answered: map[uint64]bool{}, snubbed: map[roster.ID]bool{},
 	}
 	p.desk.slot = -1
 	p.crew, p.honest = l.den.split(v.Layout.Members(p.home()))

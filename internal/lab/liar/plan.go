@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/lab/mailing"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
@@ -45,6 +46,9 @@ func (l *Liar) obey(line trace.Line) {
 	p.attacks[line.Attack] = true
 	fingerprint, _ := hex.DecodeString(line.Item)
 	item, _ := evidence.NewItem(l.scheme, fingerprint) // A valid trace has one wherever it is needed.
+	if l.scheme == evidence.DKIM {
+		item = mailing.New(fingerprint).Item
+	}
 	switch line.Attack {
 	case trace.Bury:
 		p.buried[item] = true

@@ -116,8 +116,7 @@ func newNetwork(ctx context.Context, c *cluster.Cluster, zero time.Time, shared 
 	entries := new(entryCache)
 	for peer := range n.nodes {
 		if c.Local(peer) {
-			stamp := func(fingerprint []byte) []byte { return c.Stamp(peer, fingerprint, time.Now()) }
-			n.nodes[peer] = newNode(ctx, c.API(peer), stamp, entries)
+			n.nodes[peer] = newNode(ctx, c.API(peer), func(m play.Mail) []byte { return attest(c, peer, m) }, entries)
 		}
 	}
 	return n

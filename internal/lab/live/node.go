@@ -12,6 +12,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/play"
 )
@@ -22,24 +23,32 @@ type node struct {
 	url       string
 	transport *transport
 	client    *client.Client
-	stamp     func(fingerprint []byte) []byte
+	attest    func(play.Mail) []byte
 	entries   *entryCache
 	received  odometer
 }
 
-func newNode(ctx context.Context, url string, stamp func([]byte) []byte, entries *entryCache) *node {
+func newNode(ctx context.Context, url string, attest func(play.Mail) []byte, entries *entryCache) *node {
 	t := newTransport(ctx)
-	return &node{ctx: ctx, url: url, transport: t, client: client.New(url, &http.Client{Transport: t}), stamp: stamp, entries: entries}
+	return &node{ctx: ctx, url: url, transport: t, client: client.New(url, &http.Client{Transport: t}), attest: attest, entries: entries}
 }
 
-func (n *node) Deliver(items []history.Item) (client.Results, error) {
-	observations := make([]client.Observation, len(items))
-	for i, item := range items {
-		observations[i] = client.Observation{Fingerprint: item.Fingerprint, Scheme: item.Scheme}
-		if item.Scheme == evidence.Stamp.String() {
-			fingerprint, _ := hex.DecodeString(item.Fingerprint) // The trace's reader has checked it.
-			observations[i].Evidence = n.stamp(fingerprint)
-		}
+// attest returns the evidence that a peer's relay shows of a message.
+func attest(c *cluster.Cluster, peer int, m play.Mail) []byte {
+	switch m.Scheme {
+	case evidence.Stamp.String():
+		fingerprint, _ := hex.DecodeString(m.Fingerprint) // The trace's reader has checked it.
+		return c.Stamp(peer, fingerprint, time.Now())
+	case evidence.DKIM.String():
+		return m.Signed().Delivered(peer, c.Genesis().Start, time.Now())
+	}
+	return nil
+}
+
+func (n *node) Deliver(mail []play.Mail) (client.Results, error) {
+	observations := make([]client.Observation, len(mail))
+	for i, m := range mail {
+		observations[i] = client.Observation{Fingerprint: m.Fingerprint, Scheme: m.Scheme, Evidence: n.attest(m)}
 	}
 	results, err := n.client.Observe(n.ctx, observations, "")
 	if errors.Is(err, syscall.ECONNREFUSED) {

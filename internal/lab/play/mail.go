@@ -1,12 +1,14 @@
 package play
 
 import (
+	"encoding/hex"
 	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
@@ -24,13 +26,19 @@ const (
 type subject struct {
 	history.Item
 	id history.ItemID
+	// name is the trace's, which is the fingerprint unless the mail is signed.
+	name string
 }
 
-func (p *player) subject(scheme, fingerprint string) subject {
+func (p *player) subject(scheme, name string) subject {
 	if scheme == "" {
 		scheme = p.Genesis.Schemes[0]
 	}
-	return subject{history.Item{Scheme: scheme, Fingerprint: fingerprint}, p.rec.Item(scheme, fingerprint)}
+	fingerprint := name
+	if scheme == evidence.DKIM.String() {
+		fingerprint = hex.EncodeToString(Mail{name: name}.Signed().Item.Fingerprint())
+	}
+	return subject{history.Item{Scheme: scheme, Fingerprint: fingerprint}, p.rec.Item(scheme, fingerprint), name}
 }
 
 // letter is one delivery to one peer.
@@ -144,9 +152,9 @@ func (p *player) post(box *mailbox, batch []letter) {
 // deliver makes one attempt. It returns each letter's first epoch of
 // reporting, or 0 for one that the node did not accept.
 func (p *player) deliver(peer int, batch []letter) []uint64 {
-	items := make([]history.Item, len(batch))
+	items := make([]Mail, len(batch))
 	for i, l := range batch {
-		items[i] = l.Item
+		items[i] = Mail{l.Item, l.name}
 	}
 	epochs := make([]uint64, len(batch))
 	sent := p.net.Now()

@@ -1,11 +1,13 @@
 package play
 
 import (
+	"encoding/hex"
 	"errors"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/mailing"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -34,14 +36,26 @@ type Network interface {
 
 // Node is one node's API, as in package client. A refusal is a *client.Error.
 type Node interface {
-	// Deliver stamps the items now, observes them, and waits for the disk.
-	Deliver(items []history.Item) (client.Results, error)
+	// Deliver stamps or signs the mail now, observes it, and waits for the disk.
+	Deliver(mail []Mail) (client.Results, error)
 	Changes(cursor string, wait time.Duration) (client.Changes, error)
 	AllPopular() (client.Page, error)
 	Lookup(item history.Item) (client.Item, error)
 	Report(item history.Item, epoch uint64) (client.Report, error)
 	Tally(item history.Item, epoch uint64) (client.Tally, error)
 	Status() (client.Status, error)
+}
+
+// Mail is a message for a node.
+type Mail struct {
+	history.Item
+	name string
+}
+
+// Signed returns the mailing that a dkim message is a copy of.
+func (m Mail) Signed() mailing.Mailing {
+	name, _ := hex.DecodeString(m.name) // The trace's reader has checked it.
+	return mailing.New(name)
 }
 
 // ErrNotListening is the error of a delivery that certainly reached no node.

@@ -87,17 +87,20 @@ func parse(item history.Item) evidence.Item {
 	return parsed
 }
 
-func (n *node) Deliver(items []history.Item) (client.Results, error) {
+func (n *node) Deliver(mail []play.Mail) (client.Results, error) {
 	w, sent := n.world, n.world.wall()
 	c, err := n.acceptInEpoch()
 	if err != nil {
 		return client.Results{}, err
 	}
-	results := make([]client.Result, len(items))
-	for i, name := range items {
-		item, proof := parse(name), []byte(nil)
-		if item.Scheme() == evidence.Stamp {
+	results := make([]client.Result, len(mail))
+	for i, m := range mail {
+		item, proof := parse(m.Item), []byte(nil)
+		switch item.Scheme() {
+		case evidence.Stamp:
 			proof = evidence.NewStamp(w.signer, 0, w.founded.Source, item.Fingerprint(), n.id, sent)
+		case evidence.DKIM:
+			proof = m.Signed().Delivered(int(n.id), w.founded.Genesis.Start, sent)
 		}
 		results[i].ReportEpoch, err = c.machine.Observe(c.now(), item, proof)
 		if errors.Is(err, peer.ErrNoEpoch) || errors.Is(err, peer.ErrOverloaded) || errors.Is(err, peer.ErrDisk) {

@@ -59,6 +59,10 @@ func TestSampledSeedsKeepEveryPromise(t *testing.T) {
 	Soak(t.Context(), workload.FirstSampledSeed, size(0, 2), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
 }
 
+func TestSignedSeedsKeepEveryPromise(t *testing.T) {
+	Soak(t.Context(), workload.FirstSignedSeed+1, size(1, 8), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
+}
+
 func TestRegressions(t *testing.T) {
 	for _, tc := range regressions[:size(1, uint64(len(regressions)))] {
 		t.Run(tc.what, func(t *testing.T) {

@@ -37,7 +37,7 @@ func (h Header) Length() time.Duration { return time.Duration(h.Epochs) * h.Epoc
 type Line struct {
 	T float64 `json:"t"` // Seconds from the start of the trace's first epoch.
 
-	Deliver string `json:"deliver,omitempty"` // A fingerprint, in hex.
+	Deliver string `json:"deliver,omitempty"` // A fingerprint, in hex. For dkim it names the body, from which the fingerprint follows.
 	To      []int  `json:"to,omitzero"`
 	Scheme  string `json:"scheme,omitempty"` // Empty means the network's first.
 	// Lowest and Highest, if either is set, make To the candidates: only so many

@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -90,9 +89,6 @@ func (v *validator) checkDelivery(l Line) error {
 		if err := oneOf("scheme", l.Scheme, v.schemes); err != nil {
 			return err
 		}
-	}
-	if cmp.Or(l.Scheme, v.schemes[0]) == "dkim" {
-		return errors.New(`a trace has no signed mail to deliver; give the line another "scheme" than dkim`)
 	}
 	if l.Lowest < 0 || l.Highest < 0 || l.Lowest > len(l.To)-l.Highest {
 		return fmt.Errorf(`"lowest" is %d and "highest" %d; together they must be from 0 to the %d peers in "to"`, l.Lowest, l.Highest, len(l.To))

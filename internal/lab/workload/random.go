@@ -13,11 +13,18 @@ const (
 	FirstSparseSeed = 500_000_000
 	// FirstSampledSeed is where it turns to sampled networks, which are larger and take longer.
 	FirstSampledSeed = 1_000_000_000
+	// FirstSignedSeed is where the seeds below FirstSampledSeed come again, with dkim for their evidence.
+	FirstSignedSeed = 2_000_000_000
 )
 
 // Random returns a small, short workload with attacks and faults drawn from
 // the seed, for the simulator's soak. Every fault ends before the trace does.
 func Random(seed uint64) *Workload {
+	if seed >= FirstSignedSeed && seed < FirstSignedSeed+FirstSampledSeed {
+		w := Random(seed - FirstSignedSeed)
+		w.Header.Schemes = []string{"dkim"}
+		return w
+	}
 	if seed >= FirstSampledSeed {
 		return randomSampled(seed)
 	}
