@@ -27,17 +27,19 @@ func checkExcerpt(r Report) error {
 	return e.Check(r.Item.Fingerprint(), Date(r.Evidence))
 }
 
-// OnePerCopy returns the first report of each signed copy, among those of one item. Anybody who has
-// seen an excerpt can report it as well, and that is no forgery; but it adds nothing. No signature is checked.
+// OnePerCopy returns, of one item's reports, each whose signed copy and holder no earlier one that it returns has. Anybody
+// who has seen an excerpt can report it as well, and that is no forgery; but it adds nothing. No signature is checked.
 func OnePerCopy(reports []Report) []Report {
 	if len(reports) == 0 || reports[0].Item.Scheme() != DKIM {
 		return reports
 	}
-	seen := map[[sha256.Size]byte]bool{}
+	copies, holders := map[[sha256.Size]byte]bool{}, map[roster.ID]bool{}
 	return slices.DeleteFunc(slices.Clone(reports), func(r Report) bool {
-		e, err := excerpt.Parse(r.Evidence[SignedBytes:])
-		repeat := seen[e.Copy]
-		seen[e.Copy] = true
-		return repeat || err != nil
+		signed, err := excerpt.CopyOf(r.Evidence[SignedBytes:])
+		if err != nil || copies[signed] || holders[r.Holder] {
+			return true
+		}
+		copies[signed], holders[r.Holder] = true, true
+		return false
 	})
 }

@@ -60,13 +60,9 @@ var errMalformed = errors.New("the DKIM excerpt is malformed")
 
 // Parse reads an excerpt, and checks nothing but its form.
 func Parse(b []byte) (Excerpt, error) {
-	r := wire.NewReader(b)
-	e := Excerpt{key: r.Sized()}
-	e.signature = r.Bytes(e.key.signatureBytes())
-	state, blocks := r.Bytes(sha256.Size), r.Uint32()
-	tail := r.Bytes(r.Left())
-	if r.Err() != nil || !e.key.usable() || len(tail) > maxTailBytes {
-		return Excerpt{}, errMalformed
+	e, tail, err := split(b)
+	if err != nil {
+		return Excerpt{}, err
 	}
 	said, anchor, err := readTail(tail)
 	if err != nil {
@@ -75,8 +71,27 @@ func Parse(b []byte) (Excerpt, error) {
 	if anchor >= sha256.BlockSize { // Or a liar could pad a proof with what came before.
 		return Excerpt{}, errors.New("the DKIM excerpt shows more than it needs to")
 	}
-	e.statement, e.Copy = said, resume(state, blocks, tail)
+	e.statement = said
 	return e, nil
+}
+
+// CopyOf returns an excerpt's Copy. It does not read the tags, which liars can make dear.
+func CopyOf(b []byte) ([sha256.Size]byte, error) {
+	e, _, err := split(b)
+	return e.Copy, err
+}
+
+func split(b []byte) (e Excerpt, tail []byte, err error) {
+	r := wire.NewReader(b)
+	e.key = r.Sized()
+	e.signature = r.Bytes(e.key.signatureBytes())
+	state, blocks := r.Bytes(sha256.Size), r.Uint32()
+	tail = r.Bytes(r.Left())
+	if r.Err() != nil || !e.key.usable() || len(tail) > maxTailBytes {
+		return Excerpt{}, nil, errMalformed
+	}
+	e.Copy = resume(state, blocks, tail)
+	return e, tail, nil
 }
 
 // Check says why the excerpt is not of a mail with this fingerprint, freshly signed at that time.

@@ -53,6 +53,7 @@ type Prover struct {
 	watched map[evidence.Item]*watch
 	load    proof.Load
 	turnAt  time.Time
+	read    int // bytes of signed copies, in this turn
 }
 
 type watch struct {
@@ -234,7 +235,11 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 		budget /= stalledShare
 	}
 	candidates := p.candidates(j.Leads(slot+leadSlots), slot)
+	p.read = 0
 	for i, c := range candidates {
+		if p.read >= readBytes && c.item.Scheme() == evidence.DKIM {
+			continue
+		}
 		if referred+len(urgent)+len(first)+againLanes*len(again) >= budget {
 			if len(urgent) >= allowance(j) && c.item.Scheme() == evidence.Stamp && p.swamped(len(candidates)-i) {
 				p.fallBehind()

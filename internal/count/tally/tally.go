@@ -15,7 +15,6 @@ import (
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Source is the seat of the mate that vouched for a report, or one of these.
@@ -244,35 +243,6 @@ func (t *Tally) Among(item evidence.Item, wanted func(roster.ID) bool) []evidenc
 	}
 	slices.SortStableFunc(reports, func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
 	return slices.CompactFunc(reports, func(a, b evidence.Report) bool { return a.Holder == b.Holder })
-}
-
-// check reads reports back, and returns the item's true ones.
-func (t *Tally) check(item evidence.Item, slots []*slot) []evidence.Report {
-	var valid, doubted []evidence.Report
-	var unchecked []*slot
-	for _, s := range slots {
-		r, err := evidence.Read(wire.NewReader(t.view.Disk.Read(t.view.Epoch, s.extent())))
-		switch {
-		case err != nil || evidence.Short(r.Digest()) != s.digest:
-			s.setSource(void)
-			t.faults.Damaged(s.extent())
-		case r.Item != item:
-		case s.source() == Checked:
-			valid = append(valid, r)
-		default:
-			doubted, unchecked = append(doubted, r), append(unchecked, s)
-		}
-	}
-	for i, ok := range t.view.Rules.CheckEach(doubted) {
-		if s := unchecked[i]; ok {
-			s.setSource(Checked)
-			valid = append(valid, doubted[i])
-		} else {
-			t.faults.Forged(s.source())
-			s.setSource(void)
-		}
-	}
-	return valid
 }
 
 // Forget voids the reports in a part of the log, so that other copies can take their places.

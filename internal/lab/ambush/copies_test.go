@@ -1,6 +1,7 @@
 package ambush
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -104,4 +105,51 @@ func TestLongExcerptsAreBundledWithinAMessage(t *testing.T) {
 	}
 	n.awaitTallied(member, reports, 10*time.Second)
 	n.assertNobodyBlamed()
+}
+
+// Such an item looks widely held and has no proof, so it takes nothing of the bytes that bound a member's turn.
+func TestOneCopyUnderManyNamesIsNotChecked(t *testing.T) {
+	const fakes, liars = 300, peers / 3
+	n := startDKIM(t)
+	liar := n.view(0).Layout.At(0, 0)
+	var reports []evidence.Report
+	for i := 0; len(reports) < fakes*liars; i++ {
+		if m := counttest.NewMailing(i); n.view(0).Committee(m.Item, 0) == 0 {
+			cut := m.Excerpt(0, n.wall())
+			for holder := range roster.ID(liars) {
+				signed := evidence.NewDKIM(n.signer, n.founded.Keys[holder], m.Item.Fingerprint(), cut, holder, n.wall())
+				reports = append(reports, evidence.Report{Item: m.Item, Holder: holder, Evidence: signed})
+			}
+		}
+	}
+	slices.SortStableFunc(reports, func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
+	for part := range slices.Chunk(reports, len(reports)/2) {
+		for _, mate := range n.mates(liar) {
+			n.say(liar, mate, &wire.Message_Bundle{Bundle: &wire.Bundle{Epoch: epoch, Reports: evidence.PackAll(part)}})
+		}
+	}
+	n.awaitTallied(n.mates(liar)[0], len(reports), time.Second)
+	if n.run(12 * time.Second); n.excerptsChecked > len(reports)/4 {
+		t.Errorf("%d reports that prove nothing cost %d checks", len(reports), n.excerptsChecked)
+	}
+	n.assertNobodyBlamed()
+}
+
+// A member checks one report of each copy. The liars' come first, and are forged.
+func TestForgedReportsOfACopyDoNotHideTheTrueOne(t *testing.T) {
+	n, m := startDKIM(t), counttest.NewMailing(1)
+	copies := n.view(0).Threshold + 2
+	liar := n.view(0).Layout.At(n.view(0).Committee(m.Item, 0), 0)
+	var forged []evidence.Report
+	for i := range copies {
+		holder, cut := roster.ID(i), m.Excerpt(i, n.founded.Genesis.Start)
+		signed := evidence.NewDKIM(n.signer, n.founded.Keys[holder+1], m.Item.Fingerprint(), cut, holder, n.wall())
+		forged = append(forged, evidence.Report{Item: m.Item, Holder: holder, Evidence: signed})
+		n.show(m, i, peers-1-holder)
+	}
+	for _, mate := range n.mates(liar) {
+		n.say(liar, mate, &wire.Message_Bundle{Bundle: &wire.Bundle{Epoch: epoch, Reports: evidence.PackAll(forged)}})
+	}
+	n.tap = func(from, _ roster.ID, _ wire.Kind, _ int) bool { return from != liar }
+	n.await("the whole count", 24*time.Second, func() bool { return n.count(m.Item) == copies })
 }

@@ -1,6 +1,7 @@
 package ambush
 
 import (
+	"bytes"
 	"crypto/sha512"
 	"slices"
 
@@ -8,7 +9,10 @@ import (
 )
 
 // forgeable is a quick stand-in for Ed25519, so that floods can be played. No test forges with it.
-type forgeable struct{}
+type forgeable struct {
+	// excerpts counts the checks of dkim evidence, by all peers.
+	excerpts *int
+}
 
 func mark(key sig.PublicKey, message []byte) []byte {
 	sum := sha512.Sum512(append(key[:], message...))
@@ -17,7 +21,10 @@ func mark(key sig.PublicKey, message []byte) []byte {
 
 func (forgeable) Sign(k *sig.PrivateKey, message []byte) []byte { return mark(k.Public(), message) }
 
-func (forgeable) Verify(s sig.Signed) bool {
+func (f forgeable) Verify(s sig.Signed) bool {
+	if bytes.HasPrefix(s.Message, []byte("tallyfold/v1/dkim")) {
+		*f.excerpts++
+	}
 	return slices.Equal(mark(s.Key, s.Message), s.Signature[:])
 }
 

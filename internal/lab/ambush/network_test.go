@@ -31,11 +31,12 @@ const (
 // network runs honest machines. A test makes liars of some by speaking for them, and by dropping what they say.
 type network struct {
 	*testing.T
-	founded *founding.Network
-	signer  *sig.Network
-	nodes   []*node
-	elapsed time.Duration
-	items   uint64
+	founded         *founding.Network
+	signer          *sig.Network
+	nodes           []*node
+	elapsed         time.Duration
+	items           uint64
+	excerptsChecked int
 	// tap sees each message on its way, and says whether it arrives.
 	tap func(from, to roster.ID, k wire.Kind, size int) bool
 }
@@ -59,7 +60,8 @@ func startWith(t *testing.T, change func(*genesis.Genesis)) *network {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &network{T: t, founded: founded, signer: sig.NewNetworkWith(founded.Genesis.ID(), forgeable{}), nodes: make([]*node, peers)}
+	n := &network{T: t, founded: founded, nodes: make([]*node, peers)}
+	n.signer = sig.NewNetworkWith(founded.Genesis.ID(), forgeable{&n.excerptsChecked})
 	for _, key := range founded.Authorities[:founded.Genesis.Quorum] {
 		if founded.Roster, err = founded.Roster.Sign(founded.Genesis, n.signer, key); err != nil {
 			t.Fatal(err)
