@@ -69,14 +69,16 @@ func Sightings(ctx context.Context, raw []byte, recipients []string, lookupTXT L
 // addresses says whether the copy was signed to one of these recipients. One
 // that was not may be at any number of relays, and would count once for them all.
 func (s signed) addresses(recipients []string) bool {
+	ours := map[string]bool{} // A sender chooses the length of both lists.
+	for _, r := range recipients {
+		ours[strings.ToLower(strings.Trim(r, "<>"))] = true
+	}
 	return slices.ContainsFunc(s.fields, func(f field) bool {
 		if f.name != "to" && f.name != "cc" {
 			return false
 		}
 		named, _ := addressParser.ParseList(relax(f.value()))
-		return slices.ContainsFunc(named, func(a *mail.Address) bool {
-			return slices.ContainsFunc(recipients, func(r string) bool { return strings.EqualFold(strings.Trim(r, "<>"), a.Address) })
-		})
+		return slices.ContainsFunc(named, func(a *mail.Address) bool { return ours[strings.ToLower(a.Address)] })
 	})
 }
 

@@ -36,6 +36,21 @@ const (
 // that is empty or nearly so has none, and must not be counted: many people
 // send the same one. Any input is safe, and costs time in proportion to its size.
 func Of(raw []byte) (fingerprint []byte, ok bool) {
+	t := Read(raw)
+	return t.Fingerprint, t.Fingerprint != nil
+}
+
+// Text is what a message's words show.
+type Text struct {
+	// Fingerprint is nil if the message has none.
+	Fingerprint []byte
+	// HasCode says that it seems to bring a one-time code. Then no hash of it may be shown
+	// to other peers: whoever knows the rest of the text could try every code in a second.
+	HasCode bool
+}
+
+// Read is Of, for a caller that is to report the message.
+func Read(raw []byte) Text {
 	in := &source{raw: bytes.NewReader(raw), framingLeft: maxFramingBytes}
 	top, err := in.frame(func() (*message.Entity, error) { return message.Read(in) })
 	if err != nil {
@@ -50,7 +65,7 @@ func Of(raw []byte) (fingerprint []byte, ok bool) {
 
 // ofMalformed takes the whole body as text. To stop where the parser did would
 // merge all the messages that begin alike.
-func ofMalformed(raw []byte) ([]byte, bool) {
+func ofMalformed(raw []byte) Text {
 	for line := range bytes.Lines(raw) {
 		if raw = raw[len(line):]; len(bytes.TrimRight(line, "\r\n")) == 0 {
 			break
@@ -75,6 +90,7 @@ type digest struct {
 	personal bool
 	// substantial says that there is enough to tell it from other messages.
 	substantial bool
+	hasCode     bool
 
 	recipientNames map[string]bool
 	partsLeft      int
@@ -97,12 +113,12 @@ func (d *digest) write(b []byte) {
 	d.withoutTokens.Write(b)
 }
 
-func (d *digest) sum() ([]byte, bool) {
+func (d *digest) sum() Text {
 	switch {
 	case !d.substantial:
-		return nil, false
+		return Text{}
 	case d.personal:
-		return d.withTokens.Sum(nil)[:Size], true
+		return Text{d.withTokens.Sum(nil)[:Size], d.hasCode}
 	}
-	return d.withoutTokens.Sum(nil)[:Size], true
+	return Text{d.withoutTokens.Sum(nil)[:Size], d.hasCode}
 }

@@ -40,7 +40,8 @@ var personalStems = []string{
 // are left out, since wrapping, quoting styles and character sets change them.
 func (d *digest) words(text string) {
 	text = strings.Map(visible, norm.NFC.String(text))
-	d.personal = d.personal || isPersonal(strings.ToLower(text))
+	unwrapped := strings.Join(strings.Fields(strings.ToLower(text)), " ")
+	d.personal, d.hasCode = d.personal || isPersonal(unwrapped), d.hasCode || hasCode(unwrapped)
 	var greeting greeting
 	letterBytes, inSignature := 0, false
 	for line := range strings.Lines(text) {
@@ -70,8 +71,7 @@ func (d *digest) kept(word string, g *greeting) string {
 	return lower
 }
 
-func isPersonal(lowerText string) bool {
-	unwrapped := strings.Join(strings.Fields(lowerText), " ")
+func isPersonal(unwrapped string) bool {
 	return slices.ContainsFunc(personalStems, func(stem string) bool { return strings.Contains(unwrapped, stem) })
 }
 

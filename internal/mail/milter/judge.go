@@ -30,10 +30,10 @@ const maxParsers = 4
 
 func newJudge(c Config) *judge { return &judge{Config: c, parsers: make(chan struct{}, maxParsers)} }
 
-func (j *judge) fingerprint(m message) ([]byte, bool) {
+func (j *judge) fingerprint(m message) fingerprint.Text {
 	j.parsers <- struct{}{}
 	defer func() { <-j.parsers }()
-	return fingerprint.Of(m.raw)
+	return fingerprint.Read(m.raw)
 }
 
 func (j *judge) decide(log *slog.Logger, m message) (o outcome) {
@@ -44,11 +44,12 @@ func (j *judge) decide(log *slog.Logger, m message) (o outcome) {
 			o = uncounted(reasonFault)
 		}
 	}()
-	text, ok := j.fingerprint(m)
-	if !ok {
+	read := j.fingerprint(m)
+	text := read.Fingerprint
+	if text == nil {
 		return uncounted(reasonEmpty)
 	}
-	h := hearing{judge: j, log: log, timeLeft: j.Timeout}
+	h := hearing{judge: j, log: log, timeLeft: j.Timeout, secret: read.HasCode}
 	node, err := h.describeNode()
 	if err != nil {
 		return h.unavailable(err)
@@ -100,6 +101,8 @@ type hearing struct {
 	log *slog.Logger
 	// timeLeft does not run while the DNS is asked, or a sender with a slow server could use it up.
 	timeLeft time.Duration
+	// secret keeps the message from being reported. A lookup does not leave the node.
+	secret bool
 }
 
 func timed[T any](h *hearing, call func(context.Context) (T, error)) (T, error) {
@@ -142,7 +145,7 @@ func (h *hearing) askAll(items []item) (gravest outcome, anyCounts bool) {
 // counting if the node finds fault with its evidence, but not if the node is only overloaded.
 func (h *hearing) ask(it item) (o outcome, counts bool) {
 	name := hex.EncodeToString(it.fingerprint)
-	if it.counts {
+	if it.counts && !h.secret {
 		observations := []client.Observation{{Fingerprint: name, Scheme: it.scheme, Evidence: it.evidence}}
 		got, err := timed(h, func(ctx context.Context) (client.Results, error) {
 			return h.Node.Observe(ctx, observations, client.WaitNone) // One sighting is not worth delaying mail for a disk.
