@@ -89,13 +89,20 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case s.requests.Add(1) > maxRequests:
 		s.fail(w, peer.ErrOverloaded)
-	case s.origins.Check(r) != nil:
+	case s.origins.Check(r) != nil || embedded(r):
 		s.fail(w, refuse(http.StatusForbidden, "a web page of another origin may not call this API"))
 	case !strings.HasPrefix(r.URL.Path, "/") || path.Clean(r.URL.Path) != r.URL.Path:
 		s.wrongPath(w, r) // The mux would redirect, in HTML.
 	default:
 		s.mux.ServeHTTP(w, r)
 	}
+}
+
+// embedded says whether a browser asks for another site's page, and not because a link was followed.
+// Such a page could learn what this relay has seen from which requests fail, or set the node asking its peers.
+func embedded(r *http.Request) bool {
+	site := r.Header.Get("Sec-Fetch-Site")
+	return (site == "cross-site" || site == "same-site") && r.Header.Get("Sec-Fetch-Dest") != "document"
 }
 
 // document is an answer that is not one of the client's JSON types.

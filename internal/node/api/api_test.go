@@ -226,6 +226,25 @@ func TestWebPagesCannotObserve(t *testing.T) {
 	}
 }
 
+// It cannot read the answer, but can tell a 200 from a 404, and so whether this relay has had a message.
+func TestWebPagesCannotProbe(t *testing.T) {
+	for _, tc := range []struct {
+		site, dest string
+		refused    bool
+	}{
+		{"cross-site", "script", true}, {"same-site", "object", true}, {"cross-site", "iframe", true},
+		{"cross-site", "document", false}, {"same-origin", "empty", false}, {"", "", false},
+	} {
+		r := httptest.NewRequest(http.MethodGet, "/v1/reports/"+strings.Repeat("ab", 16), nil)
+		r.Header.Set("Sec-Fetch-Site", tc.site)
+		r.Header.Set("Sec-Fetch-Dest", tc.dest)
+		w := httptest.NewRecorder()
+		if newFake().handler.ServeHTTP(w, r); (w.Code == http.StatusForbidden) != tc.refused {
+			t.Errorf("%+v: got %d %s", tc, w.Code, w.Body)
+		}
+	}
+}
+
 func TestOpenAPIIsCurrent(t *testing.T) {
 	const path = "../../../docs/openapi.json"
 	served := newFake().call("GET /v1/openapi.json").Body.Bytes()
