@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -26,8 +25,8 @@ type ports struct {
 }
 
 type port struct {
+	*datagram.Port
 	table      string // in node.toml
-	conn       *net.UDPConn
 	newHandler func() datagram.Handler
 }
 
@@ -56,7 +55,7 @@ func openPorts(h *home.Home, n *driver) (*ports, error) {
 	}
 	if err != nil {
 		for _, port := range p.open {
-			port.conn.Close()
+			port.Close()
 		}
 		return nil, err
 	}
@@ -71,11 +70,11 @@ func (p *ports) listen(table string, config home.MailPort, newAnswerer func() an
 	if err != nil {
 		return err
 	}
-	conn, err := datagram.Listen(config.Listen)
+	udp, err := datagram.Listen(config.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change %s.listen in node.toml", err, table)
 	}
-	p.open = append(p.open, port{table, conn, func() datagram.Handler { return guard(clients, newAnswerer()) }})
+	p.open = append(p.open, port{udp, table, func() datagram.Handler { return guard(clients, newAnswerer()) }})
 	return nil
 }
 
@@ -94,9 +93,9 @@ func (p *ports) start(ctx context.Context, running *sync.WaitGroup, log *slog.Lo
 		running.Go(func() { p.desk.Run(ctx) })
 	}
 	for _, port := range p.open {
-		log.Info("serving mail filters", "port", port.table, "listen", port.conn.LocalAddr().String())
+		log.Info("serving mail filters", "port", port.table, "listen", port.Addr().String())
 		running.Go(func() {
-			if err := datagram.Serve(ctx, port.conn, port.newHandler); err != nil {
+			if err := port.Serve(ctx, port.newHandler); err != nil {
 				log.Error("the port has failed; restart the node", "port", port.table, "error", err)
 			}
 		})

@@ -29,24 +29,46 @@ const (
 // It is called from one goroutine, and must neither block nor keep its arguments.
 type Handler func(reply, question []byte, from netip.Addr) []byte
 
-// Listen opens a socket for Serve.
-func Listen(address string) (*net.UDPConn, error) {
-	conn, err := net.ListenPacket("udp", address)
+// Port is an address with a socket for each thread that Go is allowed. Go lets
+// only one goroutine wait for a socket, so threads that shared one would take turns to wake.
+type Port struct{ conns []*net.UDPConn }
+
+// Listen opens a port for Serve. It fails if the address is in use, even by another Port.
+func Listen(address string) (*Port, error) {
+	first, err := net.ListenPacket("udp", address)
 	if err != nil {
 		return nil, err
 	}
-	udp := conn.(*net.UDPConn)
-	_ = udp.SetReadBuffer(bufferBytes) // The default does, except in bursts.
-	return udp, nil
+	p := &Port{conns: []*net.UDPConn{first.(*net.UDPConn)}}
+	for range runtime.GOMAXPROCS(0) - 1 {
+		conn, err := listenBeside(p.conns[0])
+		if err != nil {
+			break // With fewer sockets it is only slower.
+		}
+		p.conns = append(p.conns, conn)
+	}
+	for _, conn := range p.conns {
+		_ = conn.SetReadBuffer(bufferBytes) // The default does, except in bursts.
+	}
+	return p, nil
 }
 
-// Serve answers until ctx is done or the socket fails, and then closes it. It uses
-// as many threads as Go is allowed, and makes a handler for each.
-func Serve(ctx context.Context, conn *net.UDPConn, newHandler func() Handler) error {
-	defer conn.Close()
+// Addr returns the address that the port listens at.
+func (p *Port) Addr() net.Addr { return p.conns[0].LocalAddr() }
+
+// Close frees the address.
+func (p *Port) Close() {
+	for _, conn := range p.conns {
+		conn.Close()
+	}
+}
+
+// Serve answers until ctx is done or a socket fails, and then closes the port. It makes a handler for each socket.
+func (p *Port) Serve(ctx context.Context, newHandler func() Handler) error {
+	defer p.Close()
 	workers, ended := errgroup.WithContext(ctx)
-	defer context.AfterFunc(ended, func() { conn.Close() })()
-	for range runtime.GOMAXPROCS(0) {
+	defer context.AfterFunc(ended, p.Close)()
+	for _, conn := range p.conns {
 		handle := newHandler()
 		workers.Go(func() error { return work(conn, handle) })
 	}

@@ -19,14 +19,14 @@ func greet(reply, question []byte, from netip.Addr) []byte {
 }
 
 func TestEachClientGetsItsOwnAnswers(t *testing.T) {
-	conn, err := Listen("127.0.0.1:0")
+	port, err := Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	// All is sent before the server starts, so that batches mix clients, silences and oversized questions.
 	clients := make([]net.Conn, batch/2)
 	for i := range clients {
-		if clients[i], err = net.Dial("udp", conn.LocalAddr().String()); err != nil {
+		if clients[i], err = net.Dial("udp", port.Addr().String()); err != nil {
 			t.Fatal(err)
 		}
 		defer clients[i].Close()
@@ -38,7 +38,7 @@ func TestEachClientGetsItsOwnAnswers(t *testing.T) {
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	stopped := make(chan error, 1)
-	go func() { stopped <- Serve(ctx, conn, func() Handler { return greet }) }()
+	go func() { stopped <- port.Serve(ctx, func() Handler { return greet }) }()
 	for i, client := range clients {
 		client.SetDeadline(time.Now().Add(time.Minute))
 		reply := make([]byte, 100)
@@ -49,5 +49,17 @@ func TestEachClientGetsItsOwnAnswers(t *testing.T) {
 	stop()
 	if err := <-stopped; err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAnAddressHasOnePort(t *testing.T) {
+	port, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer port.Close()
+	if second, err := Listen(port.Addr().String()); err == nil {
+		second.Close()
+		t.Error("a second node could take a share of the first one's clients")
 	}
 }

@@ -1,6 +1,8 @@
 package datagram
 
 import (
+	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"os"
@@ -43,27 +45,39 @@ func newSocket(conn *net.UDPConn) (*socket, error) {
 	return s, err
 }
 
+// listenBeside opens a socket that takes a share of first's clients. The first
+// allows that only once it is bound, so it can never have joined another program's.
+func listenBeside(first *net.UDPConn) (*net.UDPConn, error) {
+	share := func(_, _ string, raw syscall.RawConn) (refused error) {
+		err := raw.Control(func(fd uintptr) { refused = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+		return errors.Join(err, refused)
+	}
+	raw, err := first.SyscallConn()
+	if err == nil {
+		err = share("", "", raw)
+	}
+	if err != nil {
+		return nil, err
+	}
+	conn, err := (&net.ListenConfig{Control: share}).ListenPacket(context.Background(), "udp", first.LocalAddr().String())
+	if err != nil {
+		return nil, err
+	}
+	return conn.(*net.UDPConn), nil
+}
+
 // exchange answers one batch of questions, and says whether it had to wait for them.
-// It uses Control where it can, since Read and Write admit one thread at a time.
 func (s *socket) exchange(handle Handler) (waited bool, err error) {
 	for i := range s.in {
 		s.in[i].Namelen = unix.SizeofSockaddrInet6
 	}
 	var n int
 	var errno syscall.Errno
-	receive := func(fd uintptr) (done bool) {
+	err = s.raw.Read(func(fd uintptr) (done bool) {
 		n, errno = call(unix.SYS_RECVMMSG, fd, s.in[:])
+		waited = waited || errno == unix.EAGAIN
 		return errno != unix.EAGAIN
-	}
-	err = s.raw.Control(func(fd uintptr) { receive(fd) })
-	if errno == unix.EAGAIN {
-		tries := 0
-		err = s.raw.Read(func(fd uintptr) bool {
-			tries++
-			return receive(fd)
-		})
-		waited = tries > 1
-	}
+	})
 	switch {
 	case err != nil || errno == unix.ENOMEM:
 		return waited, err

@@ -2,7 +2,10 @@
 
 package datagram
 
-import "net"
+import (
+	"errors"
+	"net"
+)
 
 type socket struct {
 	conn     *net.UDPConn
@@ -11,6 +14,9 @@ type socket struct {
 }
 
 func newSocket(conn *net.UDPConn) (*socket, error) { return &socket{conn: conn}, nil }
+
+// listenBeside fails, since only Linux spreads clients over sockets.
+func listenBeside(*net.UDPConn) (*net.UDPConn, error) { return nil, errors.ErrUnsupported }
 
 // exchange answers one question. Ordinary system calls already let others run.
 func (s *socket) exchange(handle Handler) (waited bool, err error) {
