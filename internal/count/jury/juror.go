@@ -176,8 +176,16 @@ func (r *Juror) Tick() {
 		r.Findings.tick()
 	}
 	r.unjudged = slices.DeleteFunc(r.unjudged, r.judge)
-	maps.DeleteFunc(r.recent, func(_ pull.ID, h heard) bool { return r.Now.Mono-h.at > r.Stretch(ballotTimeout, 4) })
+	maps.DeleteFunc(r.recent, func(_ pull.ID, h heard) bool { return r.Now.Mono-h.at > r.ballotLife() })
 	r.Proposals.Pull.Tick()
+}
+
+// ballotLife is for how long votes are waited for. Jurors that are short of CPU are slower than the links show, and a ballot that lapses wastes their work.
+func (r *Juror) ballotLife() time.Duration {
+	if r.Crowded() || r.Editor != nil && r.Editor.slow() {
+		return r.Stretch(2*ballotTimeout, 4)
+	}
+	return r.Stretch(ballotTimeout, 4)
 }
 
 // judge says whether it has finished with a proposal. One may come ahead of the findings that it names.

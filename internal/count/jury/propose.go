@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/gossip"
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/proof"
@@ -32,6 +33,9 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 	}
 	for _, p := range proofs {
 		p.weight, p.began = e.weigh(p), began[subject{p.Item, p.CountedIn}]
+		if e.pressing(p) {
+			p.weight = 0
+		}
 		if !e.Sampled() && e.awaited(p.entry) {
 			p.weight += riderWeight
 		}
@@ -40,6 +44,12 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 		return cmp.Or(a.weight-b.weight, cmp.Compare(a.began, b.began), b.entry.Count-a.entry.Count, cmp.Compare(a.Item, b.Item), cmp.Compare(a.CountedIn, b.CountedIn))
 	})
 	return proofs
+}
+
+// pressing says whether a count has used up most of promise 1's two epochs. It then goes ahead of first listings,
+// which have time; but not in the little room that a stalled jury has, as a missed listing is worse.
+func (e *Editor) pressing(p *pending) bool {
+	return !e.Sampled() && !e.Stalled() && p.Item.Scheme() == evidence.Stamp && e.Now.Wall.Sub(time.Unix(p.began, 0)) > e.Genesis.Epoch*5/4
 }
 
 // awaited says whether an entry is on its way to the list.
@@ -202,7 +212,7 @@ func (e *Editor) count() {
 		case signatures != nil:
 			b.edition.Signatures = role.PackSignatures(signatures)
 			e.publish(b.edition)
-		case e.Now.Mono-b.since < e.Stretch(ballotTimeout, 4):
+		case e.Now.Mono-b.since < e.ballotLife():
 			continue
 		default:
 			e.Counters["proposals_lapsed"]++

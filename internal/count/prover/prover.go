@@ -151,7 +151,7 @@ func (p *Prover) candidates(leading bool, slot int) (all []candidate) {
 				w.ripe = cmp.Or(w.ripe, p.Now.Mono)
 			}
 		default:
-			c.weight = p.load.Weight(item, c.holders, p.Threshold, c.news == proof.Urgent)
+			c.weight = p.load.Weight(item, c.holders, p.Threshold, c.news == proof.Urgent || p.pressing(item, w))
 			if !p.Sampled() {
 				c.shift = int((p.Draw('p', uint64(slot/p.Layout.Lanes()), string(c.item))>>32 + uint64(slot)) % shifts)
 			}
@@ -183,6 +183,11 @@ func (p *Prover) passes(c candidate, w *watch, leading bool, slot int) bool {
 	}
 	round := uint64(slot / p.Layout.Lanes())
 	return !leading || (p.Draw('p', round, string(c.item))+uint64(slot/2))%2 != 0
+}
+
+// pressing says whether a count has waited so long that it must not queue behind first listings.
+func (p *Prover) pressing(item evidence.Item, w *watch) bool {
+	return !p.Sampled() && !p.Stalled() && item.Scheme() == evidence.Stamp && p.Now.Mono-w.since > p.Genesis.Epoch*3/4
 }
 
 // lull is for how long a count must stand still. A burst's reports all come within a bundle's time; short epochs can spare no more.
