@@ -68,6 +68,21 @@ at once. Leaving out those that were overtaken would stop it, but would also lea
 again, too ([since capped](finishing-attacks.md#repeats)). A cap for each report would still leave liars all their reports times every lane, and would refuse a holder whose receipts were lost that often.
 What settled committees cost is [worked out there](../docs/security.md#what-keeping-an-items-committees-costs) as well.
 
+## A review of the jury's economies
+
+Someone who had not written them then read the changes that let a jury do less: smaller samples, rests, renewed holds and needless proposals.
+Each attack was staged first, in `internal/lab/ambush/timing_test.go`, with 34 peers and a third of the editors or fewer.
+
+| the attack | before | the fix |
+|---|---|---|
+| Liars had a slot certified 5 s ahead, so that no other edition was the newest. Three more, let out 1.4 s apart, kept the jury too busy for an empty one. | in a quiet network an honest peer was stale | Any edition whose slot is under 4 s old counts as having come. A jury is busy only while that slot stays so young. |
+| Liars let editions out late, so that the jury seemed slow, and proposed an item anew whenever its hold ran out. | listed after 16.7 s; after 4.7 s with the fix | A hold and its renewals last 4 s at most, or a quarter of a short epoch. That does not bind an editor that is itself strained or crowded, as renewals are what keeps a real overload from feeding itself. |
+| A juror always checked the same four of five holders, and only checked reports add to a load. So the fifth never grew loud. | 1,600 fake claims by five liars, and no proposal refused | If a sample's holders are all loud, the quietest other is checked too. Charging unchecked holders would let liars make honest ones loud. |
+
+By reading alone we found no way to a false listing or a count that is a quarter too high: a sample has T reports, and an editor learns a juror's order
+only by risking its one false proposal. A member that catches up while it hears only its mates may be missing what the rest of them have, but so may any
+member after a cut, and it fetches that when their links come up. We did not make the measure of slowness proof against liars: in a quiet network most flights can be theirs.
+
 ## What is not stopped
 
 These come from reading and arithmetic. Only the first has [since been played](finishing-attacks.md#repeats).

@@ -35,7 +35,7 @@ type term struct {
 	jurors []*jury.Juror
 }
 
-// latest is the newest of an epoch's editions.
+// latest is when the newest of an epoch's editions was made, and when that or another recent one last came.
 type latest struct {
 	made time.Time
 	came time.Duration
@@ -103,10 +103,11 @@ func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
 	// A liar can have a slot certified ahead of its time. The editions that then seem older still show the jury at work.
 	made := t.SlotStart(slot)
 	if made.After(t.latest.made) || t.Lately(slot) {
+		t.latest.came = p.kit.Now.Mono
 		p.kit.Edited()
 	}
 	if made.After(t.latest.made) {
-		t.latest = latest{made, p.kit.Now.Mono}
+		t.latest.made = made
 	}
 	if j := t.juror(0); j != nil {
 		j.Certified(slot, len(entries))

@@ -48,9 +48,19 @@ func (r *Juror) sample(proofs []proof.Proof) []proof.Proof {
 		if v := r.views(p.CountedIn); v != nil && !v.Sampled() && len(p.Reports) > v.Threshold {
 			slices.SortFunc(p.Reports, func(a, b evidence.Report) int { return cmp.Compare(rank(a.Holder), rank(b.Holder)) })
 			proofs[i].Reports = p.Reports[:checks(len(p.Reports), v.Threshold)]
+			r.addQuietest(&proofs[i], p.Reports[len(proofs[i].Reports):])
 		}
 	}
 	return proofs
+}
+
+// addQuietest adds one of the rest to a sample of loud holders. Only a report that is checked
+// adds to its holder's load, so one who is never in the sample could keep any number of fakes quiet.
+func (r *Juror) addQuietest(sample *proof.Proof, rest []evidence.Report) {
+	if len(rest) > 0 && sample.Item.Scheme() != evidence.Stamp && r.judged.Loud(sample.Item, sample.Holders(), proof.LoudAt(r.Genesis.Epoch)/2) {
+		quietest := slices.MinFunc(rest, func(a, b evidence.Report) int { return r.judged[a.Holder] - r.judged[b.Holder] })
+		sample.Reports = append(sample.Reports, quietest)
+	}
 }
 
 // sound says whether all the evidence holds, of proofs that have an entry. A growing

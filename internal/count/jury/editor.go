@@ -26,7 +26,7 @@ const (
 	inFlight = 900 * time.Millisecond
 	// mostHolds is how many times more it is held back while the jury is slow.
 	mostHolds = 3
-	// timedFlights is how many proposals tell an editor that the jury is slower than that. Liars can slow only their own.
+	// timedFlights is how many proposals tell an editor that the jury is slower than that. Liars can slow their own, which may be most.
 	timedFlights = 7
 	// ballotTimeout ends the wait for votes.
 	ballotTimeout = 4 * time.Second
@@ -84,7 +84,8 @@ type pending struct {
 
 type flight struct {
 	entry proof.Entry
-	since time.Duration
+	// since is when the hold was last renewed, and first when it began.
+	since, first time.Duration
 	// again is how many more proposals have had it.
 	again int
 	// referred is set once a panel has certified the entry, and it waits for the jury.
@@ -256,9 +257,9 @@ func (e *Editor) proposed(slot uint32, entries []proof.Entry) {
 	for _, entry := range entries {
 		s := subject{entry.Item, entry.CountedIn}
 		if old, ok := e.flying[s]; !ok || entry.Count > 2*old.entry.Count+1 || e.Genesis.Panels > 0 && e.better(entry, old.entry) {
-			e.flying[s] = flight{entry: entry, since: e.Now.Mono}
+			e.flying[s] = flight{entry: entry, since: e.Now.Mono, first: e.Now.Mono}
 		} else if e.slow() && old.again < mostHolds && 8*entry.Count >= 7*old.entry.Count {
-			e.flying[s] = flight{entry: entry, since: e.Now.Mono, again: old.again + 1}
+			e.flying[s] = flight{entry: entry, since: e.Now.Mono, first: old.first, again: old.again + 1}
 		}
 	}
 }

@@ -158,8 +158,8 @@ func (r *Juror) Load(id pull.ID) *wire.Notice { return r.recent[id].proposal }
 
 // Certified notes that an edition has come, with so many entries.
 func (r *Juror) Certified(slot uint32, entries int) {
-	if entries > 0 && r.Lately(slot) && r.Findings == nil {
-		r.busyUntil = r.Now.Mono + quietLimit
+	if entries > 0 && r.Findings == nil { // One that a liar has kept back must not keep a fresh one from being made.
+		r.busyUntil = max(r.busyUntil, r.Now.Mono+min(quietLimit, ballotTimeout-r.Now.Wall.Sub(r.SlotStart(slot))))
 	}
 	if r.Editor != nil {
 		r.Editor.certified(slot)

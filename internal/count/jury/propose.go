@@ -60,8 +60,16 @@ func (e *Editor) awaited(entry proof.Entry) bool {
 		patience = referralTime
 	} else if e.Genesis.Panels > 0 {
 		patience = 2 * inFlight // There is more to check, or to fetch.
+	} else if e.overheld(f) {
+		return false
 	}
 	return flying && e.Now.Mono-f.since < e.Stretch(patience, 4) && !e.better(entry, f.entry)
+}
+
+// overheld bounds a hold with all of its renewals, unless this peer feels the overload itself: liars can make the jury seem slow.
+func (e *Editor) overheld(f flight) bool {
+	longest := e.Stretch(min(max(inFlight, e.Genesis.Epoch/4), ballotTimeout), 4)
+	return e.Now.Mono-f.first >= longest && !e.Sampled() && !e.Strained() && !e.Crowded()
 }
 
 func (e *Editor) wants(entry proof.Entry) bool {
