@@ -30,12 +30,12 @@ func TestClientCommands(t *testing.T) {
 		command, stdin, want string
 		fails                bool
 	}{
-		{command: "observe --dir DIR --evidence STAMP LETTER", want: `^LETTER +accepted for epoch \d+; not popular\nEpoch \d+`},
+		{command: "observe --dir DIR --evidence STAMP LETTER", want: `^LETTER +accepted for epoch \d+; not popular by stamp\nEpoch \d+`},
 		{command: "observe --dir DIR --wait saved", stdin: string(body), want: `^LETTER +saved for epoch`},
 		{command: "observe --dir DIR --scheme claim --json LETTER", want: `"scheme":"claim","status":"not_popular"`},
 		{command: "observe --dir DIR SPAM", want: `refused: .*evidence(?s:.*)refused 1 of 1`, fails: true},
 		{command: "observe --dir DIR", stdin: "SPAM", want: `give fingerprints as arguments`, fails: true},
-		{command: "check --api API SPAM LETTER", want: `^SPAM +popular: 4 holders by stamp, counted in epoch \d+\nLETTER +not popular\n`},
+		{command: "check --api API SPAM LETTER", want: `^SPAM +popular: 4 holders by stamp, counted in epoch \d+\nLETTER +not popular by stamp\n`},
 		{command: "check --api API abcd", want: `16 to 64 bytes`, fails: true},
 		{command: "popular --dir DIR", want: `HOLDERS +COUNTED IN\nSPAM +stamp +4 `},
 		{command: "popular --dir DIR --json --top 1", want: `"items":\[{"fingerprint":"SPAM","scheme":"stamp","count":4,`},

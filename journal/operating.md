@@ -42,5 +42,9 @@ compares the system calls of a traced node and milter with their units. Writing 
 - `doctor` failed a newcomer who had done everything right, and whose roster had not yet begun.
 - Our example of spam was too short to be counted.
 
+Then one of us who had written none of it followed the whole guide in another such container, through to a rejection under `stamp` and under `dkim`.
+The programs worked; the text did not always. In the trial's `dkim,claim` network, `check` and `dig` denied a listed claim, since they look under the first scheme:
+the guide now names the scheme, and so does `check`'s answer. Several commands lacked `sudo`, or named a folder or a message that the reader did not have.
+
 We build the package with `dpkg-deb` and a script, not a packaging tool. It is not fit for Debian's archive: it is
 static, and has no changelog or manual page.

@@ -85,7 +85,7 @@ func describeResult(r client.Result) string {
 	case client.Popular:
 		text = fmt.Sprintf("popular: %d holders by %s, counted in epoch %d", r.Count, r.Scheme, r.CountedIn)
 	case client.NotPopular:
-		text = "not popular"
+		text = "not popular by " + r.Scheme // It may be under another.
 		if r.Allowed {
 			text = "listed, but on this node's allow list"
 		}

@@ -144,6 +144,6 @@ func (p *patient) checkNode() Finding {
 	case s.Stale:
 		return failure(fix, "it is stale: %s", s.Why)
 	default:
-		return good("current in epoch %d, with %d items listed", s.Epoch, s.Listed)
+		return good("current in epoch %d, with %d on its list", s.Epoch, s.Listed)
 	}
 }
