@@ -37,7 +37,7 @@ func circular(domain string, relay int, body string) string {
 func (s opendkimSigner) copyFor(relay int, body string) client.Observation {
 	s.t.Helper()
 	mail := s.sign(circular(s.domain, relay, body))
-	seen := dkim.Sightings(s.t.Context(), []byte(mail), []string{subscriberAt(relay)}, s.lookupTXT)
+	seen := dkim.Verify(s.t.Context(), []byte(mail), []string{subscriberAt(relay)}, s.lookupTXT)
 	if len(seen) != 1 || seen[0].Evidence == nil {
 		s.t.Fatalf("got %v of:\n%s", seen, mail)
 	}

@@ -29,8 +29,8 @@ const (
 // LookupTXT is as net.Resolver's method of that name. It must give up when its context ends.
 type LookupTXT = func(ctx context.Context, name string) ([]string, error)
 
-// Sighting is a signature that holds.
-type Sighting struct {
+// Verified is a signature that holds.
+type Verified struct {
 	// Domain is the signer's, in lower case.
 	Domain string
 	// Fingerprint is the same for each copy of this body that the domain signs with this key.
@@ -41,9 +41,9 @@ type Sighting struct {
 	Evidence []byte
 }
 
-// Sightings returns the signatures of a mail that hold, whatever is wrong with the others.
+// Verify returns the signatures of a mail that hold, whatever is wrong with the others.
 // The recipients are the envelope's. Lines may end in CRLF or LF.
-func Sightings(ctx context.Context, raw []byte, recipients []string, lookupTXT LookupTXT) (sightings []Sighting) {
+func Verify(ctx context.Context, raw []byte, recipients []string, lookupTXT LookupTXT) (held []Verified) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	m, now := split(raw), time.Now()
@@ -57,13 +57,13 @@ func Sightings(ctx context.Context, raw []byte, recipients []string, lookupTXT L
 		if !ok || !key.Verify(sha256.Sum256(signed.bytes), s.signature) {
 			continue
 		}
-		seen := Sighting{Domain: s.domain, Fingerprint: excerpt.Fingerprint(s.domain, key, s.bodyHash)}
-		if seen.Addressed = signed.addresses(recipients); seen.Addressed {
-			seen.Evidence = signed.evidence(key, s.signature, seen.Fingerprint, now)
+		v := Verified{Domain: s.domain, Fingerprint: excerpt.Fingerprint(s.domain, key, s.bodyHash)}
+		if v.Addressed = signed.addresses(recipients); v.Addressed {
+			v.Evidence = signed.evidence(key, s.signature, v.Fingerprint, now)
 		}
-		sightings = append(sightings, seen)
+		held = append(held, v)
 	}
-	return sightings
+	return held
 }
 
 // addresses says whether the copy was signed to one of these recipients. One

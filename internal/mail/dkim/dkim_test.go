@@ -66,8 +66,8 @@ func (s signer) lookup(_ context.Context, name string) ([]string, error) {
 	return []string{"v=spf1 -all", s.record}, nil
 }
 
-func (s signer) sightings(t testing.TB, mail string) []Sighting {
-	return Sightings(t.Context(), []byte(mail), ann, s.lookup)
+func (s signer) verify(t testing.TB, mail string) []Verified {
+	return Verify(t.Context(), []byte(mail), ann, s.lookup)
 }
 
 func TestEachKeyAndCanonicalForm(t *testing.T) {
@@ -77,7 +77,7 @@ func TestEachKeyAndCanonicalForm(t *testing.T) {
 		for i := range 4 {
 			s.HeaderCanonicalization, s.BodyCanonicalization = forms[i/2], forms[i%2]
 			first, second := s.sign(t, letter), s.sign(t, strings.Replace(letter, "bob", "cy", 1))
-			a, b := s.sightings(t, first), s.sightings(t, strings.ReplaceAll(second, "\r\n", "\n"))
+			a, b := s.verify(t, first), s.verify(t, strings.ReplaceAll(second, "\r\n", "\n"))
 			if len(a) != 1 || len(b) != 1 || a[0].Domain != "news.example" || !bytes.Equal(a[0].Fingerprint, b[0].Fingerprint) {
 				t.Fatalf("%d bits, form %d: two copies give %v and %v", bits, i, a, b)
 			}
@@ -132,8 +132,8 @@ func TestWhatIsSeenAndWhatIsCounted(t *testing.T) {
 			mail = tc.after(mail)
 		}
 		got := unseen
-		for _, sighting := range s.sightings(t, mail) {
-			if got = seen; sighting.Evidence != nil {
+		for _, v := range s.verify(t, mail) {
+			if got = seen; v.Evidence != nil {
 				got = counted
 			}
 		}
@@ -163,7 +163,7 @@ func TestEvidenceShowsNothingPrivateAtAnyAlignment(t *testing.T) {
 		counted := 0
 		for shift := range 64 {
 			mail := fmt.Sprintf("X-Shift: x%s\r\nCc: ann@relay.example\r\n%s", strings.Repeat("x", shift), letter)
-			evidence := s.sightings(t, s.sign(t, mail))[0].Evidence
+			evidence := s.verify(t, s.sign(t, mail))[0].Evidence
 			if evidence == nil {
 				continue
 			}
@@ -186,13 +186,13 @@ func TestSilentDNSHoldsAMailUpOnce(t *testing.T) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
-		if got := Sightings(t.Context(), []byte(s.sign(t, s.sign(t, letter))), ann, silent); got != nil || time.Since(start) != lookupTimeout {
+		if got := Verify(t.Context(), []byte(s.sign(t, s.sign(t, letter))), ann, silent); got != nil || time.Since(start) != lookupTimeout {
 			t.Errorf("got %v after %v", got, time.Since(start))
 		}
 	})
 }
 
-func FuzzSightings(f *testing.F) {
+func FuzzVerify(f *testing.F) {
 	s := newSigner(f, 0)
 	for _, form := range []reference.Canonicalization{reference.CanonicalizationSimple, reference.CanonicalizationRelaxed} {
 		s.HeaderCanonicalization = form
@@ -201,7 +201,7 @@ func FuzzSightings(f *testing.F) {
 	f.Add(" \n:\nDKIM-Signature\n\n", newSigner(f, 1024).record)
 	f.Fuzz(func(t *testing.T, mail, record string) {
 		readRecord(record, "rsa")
-		for _, got := range (signer{record: record}).sightings(t, mail) {
+		for _, got := range (signer{record: record}).verify(t, mail) {
 			if !strings.Contains(mail, "allotments") || bytes.Contains(got.Evidence, []byte("relay.example")) {
 				t.Fatalf("%q gives %v", mail, got)
 			}

@@ -36,8 +36,8 @@ type item struct {
 }
 
 // signatures returns those that hold. It is unsure if the DNS kept one from being checked.
-func (j *judge) signatures(m message) (held []dkim.Sighting, unsure bool) {
-	held = dkim.Sightings(context.Background(), m.raw, m.recipients, func(ctx context.Context, name string) ([]string, error) {
+func (j *judge) signatures(m message) (held []dkim.Verified, unsure bool) {
+	held = dkim.Verify(context.Background(), m.raw, m.recipients, func(ctx context.Context, name string) ([]string, error) {
 		// Without the last dot, the resolver would try the name under our own domain too.
 		records, err := j.LookupTXT(ctx, name+".")
 		dnsErr, ok := errors.AsType[*net.DNSError](err)
@@ -49,8 +49,8 @@ func (j *judge) signatures(m message) (held []dkim.Sighting, unsure bool) {
 
 // senders prefers the author's own signatures. A mailing service adds one as well,
 // but does so for any customer, who could get another's text listed under it.
-func senders(signatures []dkim.Sighting, from string) []dkim.Sighting {
-	own := slices.DeleteFunc(slices.Clone(signatures), func(s dkim.Sighting) bool { return !allow.SpeaksFor(s.Domain, from) })
+func senders(signatures []dkim.Verified, from string) []dkim.Verified {
+	own := slices.DeleteFunc(slices.Clone(signatures), func(s dkim.Verified) bool { return !allow.SpeaksFor(s.Domain, from) })
 	if len(own) > 0 {
 		return own
 	}
@@ -58,7 +58,7 @@ func senders(signatures []dkim.Sighting, from string) []dkim.Sighting {
 }
 
 // evidenced returns a message's items under the schemes that take evidence.
-func (j *judge) evidenced(node *client.Status, text []byte, senders []dkim.Sighting) (items []item) {
+func (j *judge) evidenced(node *client.Status, text []byte, senders []dkim.Verified) (items []item) {
 	if slices.Contains(node.Schemes, schemeDKIM) {
 		for _, s := range senders {
 			items = append(items, item{schemeDKIM, s.Fingerprint, s.Domain, s.Evidence != nil, s.Evidence})

@@ -55,7 +55,7 @@ func (j *judge) decide(log *slog.Logger, m message) (o outcome) {
 		return h.unavailable(err)
 	}
 	allowed := j.Allowed()
-	var signatures []dkim.Sighting
+	var signatures []dkim.Verified
 	var unsure bool
 	if len(allowed) > 0 || slices.ContainsFunc(node.Schemes, func(s string) bool { return s != schemeClaim }) {
 		signatures, unsure = j.signatures(m)
@@ -76,7 +76,7 @@ func (j *judge) decide(log *slog.Logger, m message) (o outcome) {
 	return o
 }
 
-func known(m message, text []byte, items []item, signatures []dkim.Sighting) allow.Mail {
+func known(m message, text []byte, items []item, signatures []dkim.Verified) allow.Mail {
 	known := allow.Mail{Fingerprints: [][]byte{text}, From: m.from}
 	for _, it := range items {
 		known.Fingerprints = append(known.Fingerprints, it.fingerprint)

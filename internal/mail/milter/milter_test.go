@@ -128,11 +128,11 @@ func TestSlownessIsBounded(t *testing.T) {
 }
 
 func TestAMailingServicesSignatureCountsOnlyAlone(t *testing.T) {
-	service, own := dkim.Sighting{Domain: "service.example"}, dkim.Sighting{Domain: "club.example"}
-	if got := senders([]dkim.Sighting{service, own}, "news@club.example"); len(got) != 1 || got[0].Domain != own.Domain {
+	service, own := dkim.Verified{Domain: "service.example"}, dkim.Verified{Domain: "club.example"}
+	if got := senders([]dkim.Verified{service, own}, "news@club.example"); len(got) != 1 || got[0].Domain != own.Domain {
 		t.Errorf("with the author's signature: %v", got)
 	}
-	if got := senders([]dkim.Sighting{service}, "news@club.example"); len(got) != 1 {
+	if got := senders([]dkim.Verified{service}, "news@club.example"); len(got) != 1 {
 		t.Errorf("without: %v", got)
 	}
 }

@@ -51,7 +51,7 @@ func (g Gate) Wrap(next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 		case g.Token != "":
 			w.Header().Set("WWW-Authenticate", `Basic realm="tallyfold"`) // So that a browser asks.
-			refuse(w, http.StatusUnauthorized, "this node wants its token: give --token-file, or the header Authorization: Bearer TOKEN")
+			refuse(w, http.StatusUnauthorized, "this node wants its token: give --token-file or its --dir, or the header Authorization: Bearer TOKEN")
 		case admitted:
 			refuse(w, http.StatusForbidden, fmt.Sprintf("this node does not go by the name %.100q; use its IP address, or give it an api_token_file", r.Host))
 		default:
