@@ -49,8 +49,12 @@ type Outcome struct {
 	// Flags are the times from the delivery that makes an item popular until 95% of the
 	// honest peers list it, and Calls until they have its first entry.
 	Flags, Calls []float64
+	// Counts are the times from an item's last delivery until they have a count that is high enough. Two epochs are allowed.
+	Counts []float64
 	// Errors are those of the highest counts, as shares of the true ones.
 	Errors []float64
+	// Broken has the story of each item for which a promise was.
+	Broken []string `json:",omitempty"`
 }
 
 // Add pools another run's outcome with this one.
@@ -58,7 +62,10 @@ func (o *Outcome) Add(p *Outcome) {
 	o.Due, o.Missed, o.Miscounted = o.Due+p.Due, o.Missed+p.Missed, o.Miscounted+p.Miscounted
 	o.Barred, o.Framed, o.Entries = o.Barred+p.Barred, o.Framed+p.Framed, o.Entries+p.Entries
 	o.Flags, o.Calls, o.Errors = append(o.Flags, p.Flags...), append(o.Calls, p.Calls...), append(o.Errors, p.Errors...)
+	o.Counts = append(o.Counts, p.Counts...)
 }
+
+func (o *Outcome) broken() int { return o.Missed + o.Framed + o.Miscounted }
 
 // Quantiles are figures that occurred, by nearest rank.
 type Quantiles struct{ Min, P1, P10, P50, P90, P99, Max float64 }
@@ -78,8 +85,11 @@ func rank[T any](sorted []T, share float64) T {
 // Err says which promises the run broke.
 func (r *Result) Err() (err error) {
 	for _, kind := range slices.Sorted(maps.Keys(r.Outcomes)) {
-		if o := r.Outcomes[kind]; o.Missed+o.Framed+o.Miscounted > 0 {
+		if o := r.Outcomes[kind]; o.broken() > 0 {
 			err = errors.Join(err, fmt.Errorf("of the %s items, %d were missed, %d wrongly listed and %d miscounted", kind, o.Missed, o.Framed, o.Miscounted))
+			for _, story := range o.Broken {
+				err = errors.Join(err, errors.New(story))
+			}
 		}
 	}
 	return err
@@ -95,11 +105,16 @@ func (w *world) result() *Result {
 	}
 	r.Spread.delays = nil
 	for _, it := range w.items {
-		r.Outcomes[it.kind] = cmp.Or(r.Outcomes[it.kind], new(Outcome))
-		w.judge(it, r.Outcomes[it.kind])
+		o := cmp.Or(r.Outcomes[it.kind], new(Outcome))
+		r.Outcomes[it.kind] = o
+		before := o.broken()
+		if w.judge(it, o); o.broken() > before {
+			o.Broken = append(o.Broken, w.storyOf(it))
+		}
 	}
 	for _, o := range r.Outcomes {
-		for _, figures := range [][]float64{o.Flags, o.Calls, o.Errors} {
+		slices.Sort(o.Broken)
+		for _, figures := range [][]float64{o.Flags, o.Calls, o.Counts, o.Errors} {
 			for i, f := range figures {
 				figures[i] = math.Round(1000*f) / 1000
 			}
@@ -140,9 +155,32 @@ func (w *world) judge(it *item, o *Outcome) {
 	}
 	off := float64(w.countAt(it, it.honest[holders-1]+allowed))/float64(holders) - 1
 	o.Errors = append(o.Errors, off)
+	o.Counts = append(o.Counts, max(0, w.countedAt(it)-it.honest[holders-1]).Seconds())
 	if off < -countTolerance || float64(w.countAt(it, math.MaxInt64)) > (1+countTolerance)*float64(holders+it.liars) {
 		o.Miscounted++
 	}
+}
+
+// countedAt returns when an item's count came within the tolerance, or else the end of the run.
+func (w *world) countedAt(it *item) time.Duration {
+	for _, e := range it.entries {
+		if float64(e.Count) >= (1-countTolerance)*float64(len(it.honest)) {
+			return w.known(e)
+		}
+	}
+	return w.end
+}
+
+// storyOf tells of an item's deliveries and entries.
+func (w *world) storyOf(it *item) string {
+	story := fmt.Sprintf("%x had %d honest holders and %d lying", it.name.Fingerprint(), len(it.honest), it.liars)
+	if n := len(it.honest); n > 0 {
+		story += fmt.Sprintf(", from %.1f to %.1f s", (it.honest[0] - warmUp).Seconds(), (it.honest[n-1] - warmUp).Seconds())
+	}
+	for _, e := range it.entries {
+		story += fmt.Sprintf("\n  at %.1f s: a count of %d in epoch %d, with a cutoff of %.3f", (w.known(e) - warmUp).Seconds(), e.Count, e.CountedIn, e.Cutoff.Share())
+	}
+	return story
 }
 
 // known returns when enough of the honest peers have an entry.

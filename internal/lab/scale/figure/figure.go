@@ -135,8 +135,8 @@ func (t *tables) runs(results []*scale.Result) {
 }
 
 func (t *tables) outcomes(results []*scale.Result) {
-	t.table("Promises and time to flag", "Seeds are pooled. Times are p50, p90, p99 and the longest. Count errors are the lowest, p1, p10, p50, p90, p99 and the highest.",
-		"peers", "items", "missed", "wrongly listed", "miscounted", "entries each", "time to call, s", "time to flag, s", "count error, %")
+	t.table("Promises and time to flag", "Seeds are pooled. Times are p50, p90, p99 and the longest. The time to count runs from the last delivery until the count is within a quarter. Count errors are the lowest, p1, p10, p50, p90, p99 and the highest.",
+		"peers", "items", "missed", "wrongly listed", "miscounted", "entries each", "time to call, s", "time to flag, s", "time to count, s", "count error, %")
 	pool := map[scale.Kind]*scale.Outcome{}
 	for i, r := range results {
 		for kind, o := range r.Outcomes {
@@ -155,12 +155,12 @@ func (t *tables) outcomes(results []*scale.Result) {
 
 func (t *tables) outcome(run string, kind scale.Kind, o *scale.Outcome) {
 	if o.Due == 0 {
-		t.row("%s | %s | | %d of %d | | | | |", run, kind, o.Framed, o.Barred)
+		t.row("%s | %s | | %d of %d | | | | | |", run, kind, o.Framed, o.Barred)
 		return
 	}
 	e := scale.QuantilesOf(o.Errors)
-	t.row("%s | %s | %d of %d | %d of %d | %d | %.1f | %s | %s | %+.1f, %+.1f, %+.1f, %+.1f, %+.1f, %+.1f, %+.1f",
-		run, kind, o.Missed, o.Due, o.Framed, o.Barred, o.Miscounted, float64(o.Entries)/float64(o.Due), times(o.Calls), times(o.Flags),
+	t.row("%s | %s | %d of %d | %d of %d | %d | %.1f | %s | %s | %s | %+.1f, %+.1f, %+.1f, %+.1f, %+.1f, %+.1f, %+.1f",
+		run, kind, o.Missed, o.Due, o.Framed, o.Barred, o.Miscounted, float64(o.Entries)/float64(o.Due), times(o.Calls), times(o.Flags), times(o.Counts),
 		100*e.Min, 100*e.P1, 100*e.P10, 100*e.P50, 100*e.P90, 100*e.P99, 100*e.Max)
 }
 
