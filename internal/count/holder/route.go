@@ -57,8 +57,9 @@ func (o *Outbox) reroute(committee int, r *route, width int) {
 	r.changes++
 }
 
-// baseLoss is the chance of meeting a liar on every lane, where reports start on several. A call takes 10 of about 32.
-const baseLoss = 0.4
+// baseLoss and retryLoss are the chances of meeting a liar on every lane, where reports start on several. A call takes
+// 10 of about 32 first tries, even in a committee with many liars; and the fewer that come, the more holders it asks.
+const baseLoss, retryLoss = 0.1, 0.4
 
 // lanes returns those that a report takes to the committee of an attempt. Only a first
 // try's copies are spare: a liar may have bundled one, and kept the receipts.
@@ -70,7 +71,7 @@ func (o *Outbox) lanes(r *report, attempt, committee int, way *route) ([]int, pa
 	case o.Wide() && first:
 		return o.Router.Pick(o.Random, committee, o.Router.Width(baseLoss)), spare
 	case o.Wide():
-		return o.Router.Pick(o.Random, committee, o.Router.Width(baseLoss)), plain
+		return o.Router.Pick(o.Random, committee, o.Router.Width(retryLoss)), plain
 	case r.missed&(1<<attempt) != 0:
 		return o.widen(committee, way.lanes), plain
 	case r.tries == 0 && len(way.lanes) > 1:

@@ -12,6 +12,8 @@ func (o *Outbox) testify(r *report) {
 	switch _, listed := o.List.Lookup(r.item); {
 	case listed && o.Now.Wall.Sub(o.Start()) > o.Genesis.Epoch+o.timeout():
 		return // A peer that restarts hears old calls again.
+	case o.superfluous(r):
+		return
 	case !listed && evidence.Date(r.evidence).Before(o.Start()):
 		width = o.Layout.Lanes() // The last epoch's committee may have had too few honest lanes.
 	}
@@ -20,6 +22,13 @@ func (o *Outbox) testify(r *report) {
 		o.Counters["reports_sent"]++
 	}
 	o.testified = append(o.testified, timer{report: r, due: o.Now.Mono + o.timeout()})
+}
+
+// superfluous says whether an item is listed in this epoch with too low a cutoff for all its holders to be
+// counted. Then only an estimate can raise its count, and that takes blind evidence from under the cutoff.
+func (o *Outbox) superfluous(r *report) bool {
+	cutoff, _ := o.Called(r.item)
+	return o.Asked(r.item) < 1 && (!o.Blind(r.evidence) || o.ticket(r.item) > cutoff)
 }
 
 // testifyAgain waits out a cut or a stalled jury, and then repeats what may have been lost in it.

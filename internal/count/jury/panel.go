@@ -124,3 +124,17 @@ func (e *Editor) heard(h hearing) {
 func (e *Editor) overdue(waited time.Duration) bool {
 	return waited >= 2*e.gather() || e.Panel == 0 && e.Now.Mono-e.EditedAt >= quietLimit*3/2
 }
+
+// backlogged says whether a panel's editor has most of a proposal's worth, so that waiting for company would save nothing.
+func (e *Editor) backlogged(due []*pending) bool {
+	if e.Panel == 0 {
+		return false
+	}
+	size := 0
+	for _, p := range due {
+		if !e.loud(p) {
+			size += p.Size()
+		}
+	}
+	return size > 3*MaxProposalBytes/4
+}

@@ -29,6 +29,8 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 	for _, p := range proofs {
 		if s := (subject{p.Item, p.CountedIn}); !e.Sampled() {
 			began[s] = min(cmp.Or(began[s], math.MaxInt64), p.Began())
+		} else if e.Panel > 0 {
+			began[s] = int64(p.since)
 		}
 	}
 	for _, p := range proofs {
@@ -141,7 +143,7 @@ func (e *Editor) propose(slot uint32) {
 		return
 	}
 	due, waited := e.due()
-	worth := e.worth(slot, waited) || e.eager(slot) && slices.ContainsFunc(due, func(p *pending) bool { return !p.urgent })
+	worth := e.worth(slot, waited) || e.backlogged(due) || e.eager(slot) && slices.ContainsFunc(due, func(p *pending) bool { return !p.urgent })
 	if worth || waited < 0 { // Otherwise they wait for this editor's next slot: no other has them.
 		e.offered, e.offeredTotal = nil, 0
 		clear(e.offeredBytes)

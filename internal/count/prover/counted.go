@@ -3,6 +3,7 @@ package prover
 import (
 	"math"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/holder"
@@ -36,6 +37,15 @@ func (p *Prover) counted(item evidence.Item) bool {
 	return false
 }
 
+// lapsed says whether all of an item's evidence is so old that its listing has had time to expire.
+// A member that restarts watches old tallies again, and would have every such item called anew.
+func (p *Prover) lapsed(item evidence.Item) bool {
+	current, kept := p.Genesis.EpochAt(p.Now.Wall), uint64(max(p.Genesis.Retain, p.Genesis.Hold))
+	return current > p.Epoch+1 && !slices.ContainsFunc(p.Tally.Holders(item), func(r evidence.Report) bool {
+		return p.Genesis.EpochAt(evidence.Date(r.Evidence))+kept >= current
+	})
+}
+
 // outgrows says whether a base sample is too large for an item with a count.
 func (p *Prover) outgrows(sample, count int) bool {
 	expected := float64(count) * p.BaseCutoff.Share()
@@ -51,27 +61,26 @@ func covers(v *role.View, item evidence.Item, newest []byte) bool {
 	return v.Blind(newest) || v.Asked(item) >= 1 && evidence.Date(newest).Before(quiet)
 }
 
-// callAhead is how many bundles' time before the end of its sample an item is called again, if its count
-// is plainly too low. Mail from an epoch's last seconds is estimated only in the last epoch before its deadline.
-const callAhead = 4
-
 // early says whether a proof would only have to be made again, at the cost of an entry to every peer.
 func (p *Prover) early(item evidence.Item, w *watch, holders int, settled bool) bool {
 	_, called := p.Called(item)
 	listed, ok := p.List.LookupSince(item, p.Epoch-min(p.Epoch, 2))
+	// Half a bundle's time gives a call most of a burst to guess from.
+	rising := !called && holders < p.Threshold && p.Now.Mono-w.since < p.BundleEvery()/2
 	// A listed item's sample comes in over the part of the epoch that holders spread it over.
-	left := p.Start().Add(p.Genesis.Epoch/holder.BacklogShare + p.BundleEvery()).Sub(p.Now.Wall)
-	ahead := left > 0 && left <= callAhead*p.BundleEvery()
-	switch {
+	spread := p.Genesis.Epoch / holder.BacklogShare
+	switch into := p.Now.Wall.Sub(p.Start()); {
 	case !ok || listed.CountedIn >= p.Epoch:
-		// Half a bundle's time gives a call most of a burst to guess from.
-		return !called && holders < p.Threshold && p.Now.Mono-w.since < p.BundleEvery()/2
+		return rising
 	case called:
-		return !settled || ahead
-	case ahead:
-		return p.Now.Mono-w.since < p.BundleEvery() || !p.outgrows(holders, listed.Count)
+		return !settled
+	case holders >= p.Threshold:
+		return into < spread+p.BundleEvery()
+	default:
+		// A call needs only most of the sample. Mail from an epoch's last seconds is estimated in the last
+		// epoch before its deadline, so there is no time to lose; and a panel could not take all items at once.
+		return rising || into < spread/4+time.Duration(p.Draw('r', 0, string(item))%uint64(spread/2))
 	}
-	return left > 0
 }
 
 // cutShort says whether a proof's count is only that of the holders who were asked. The next epoch will estimate it.

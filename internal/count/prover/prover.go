@@ -40,8 +40,12 @@ const (
 	urgentReports = 16
 	// urgentLanes and againLanes are for what is urgent, and for what one lane did not get through.
 	urgentLanes, againLanes = 3, 4
-	// longLanes is for a long proof on its way to a panel, and panelTurnBytes has room for four of those.
-	longLanes, panelTurnBytes = 2, 320 << 10
+	// panelTurnBytes has room for eight long proofs, and is within what a lane carries in a second.
+	panelTurnBytes = 704 << 10
+	// referralTime is how long a long proof is given to come back from a panel as an entry.
+	referralTime = 8 * time.Second
+	// trickleShare is the part by which a wide network's count must rise to be still climbing. Of thousands, a few are always late.
+	trickleShare = 32
 	// callReports bounds a call's proof, and shortProofBytes has room for that.
 	callReports, shortProofBytes = 128, 12 << 10
 )
@@ -59,9 +63,13 @@ type Prover struct {
 type watch struct {
 	since, grew time.Duration
 	ripe        time.Duration // since when it has been worth proving, and its listed count has stood still; or 0
+	grown       int           // to how many holders it last grew
 	listed      int
 	passed      int // turns that this member has let go by
 	sent        bool
+	// referredTo is the epoch whose panel was last sent a long proof, and referredAt when.
+	referredTo uint64
+	referredAt time.Duration
 }
 
 // New starts watching. It needs the views of earlier epochs, which may have counted an item already.
@@ -80,8 +88,8 @@ func New(m *member.Member, views func(epoch uint64) *role.View) *Prover {
 			w = &watch{since: p.Now.Mono}
 			p.watched[r.Item] = w
 		}
-		if !p.late(r) {
-			w.grew = p.Now.Mono
+		if !p.late(r) && (!p.Wide() || holders > w.grown+w.grown/trickleShare) {
+			w.grew, w.grown = p.Now.Mono, holders
 		}
 		p.load.Add(r.Holder)
 	}
@@ -107,6 +115,9 @@ func (p *Prover) Tick(j *jury.Jury) {
 	from, to := j.Slot(p.turnAt), j.Slot(p.Now.Wall)
 	p.turnAt = p.Now.Wall
 	editors := j.Layout.Size(j.Desk())
+	if len(j.Panels) > 0 { // Two members have a turn in each slot, as each uses one lane.
+		editors = (editors + 1) / 2
+	}
 	for slot := max(from+1, to-editors+1); slot <= to && len(p.watched) > 0 && p.Ready(); slot++ {
 		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 && !p.Spares(jury.SlotLength) {
 			p.turn(j, slot)
@@ -142,7 +153,7 @@ func (p *Prover) candidates(leading bool, slot int) (all []candidate) {
 		case c.news == proof.None:
 			delete(p.watched, item)
 		case p.Wide() && p.early(item, w, len(c.holders), settled):
-		case p.counted(item):
+		case p.counted(item) || p.Wide() && p.lapsed(item):
 			delete(p.watched, item)
 		case c.news != proof.Urgent && !settled:
 			w.ripe = 0 // It is not waiting for the jury, and its reports may all be forged.
@@ -251,6 +262,9 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 			}
 			break
 		}
+		if w := p.watched[c.item]; w.referredTo == j.Epoch && p.Now.Mono-w.referredAt < referralTime {
+			continue
+		}
 		if p.loud(c) {
 			if loud++; loud > loudPerTurn {
 				continue
@@ -265,7 +279,7 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 		case news == proof.None || p.Wide() && news == proof.Growth && p.cutShort(made):
 			delete(p.watched, c.item)
 		case len(j.Panels) > 0:
-			referred, w.sent = referred+p.toPanel(j.For(c.item), made), true
+			referred += p.toPanel(j.For(c.item), made, w)
 		case news == proof.Urgent:
 			urgent = made.Pack(urgent)
 		case w.sent:
@@ -287,12 +301,12 @@ func (p *Prover) firstLanes() int {
 	return 1
 }
 
-// toPanel sends a proof to a panel, and returns the most that it put on one lane. A long one takes
-// few lanes: the next member's turn is only a slot away, and each copy goes to the whole desk.
-func (p *Prover) toPanel(panel *jury.Jury, made proof.Proof) int {
-	width := longLanes
-	if made.Size() <= shortProofBytes {
-		width = againLanes
+// toPanel sends a proof to a panel, and returns the most that it put on one lane. A long one takes only this
+// member's own. A committee may have a single honest lane to the desk all epoch, and lanes picked at random would miss it.
+func (p *Prover) toPanel(panel *jury.Jury, made proof.Proof, w *watch) int {
+	width := urgentLanes
+	if made.Size() > shortProofBytes {
+		width, w.referredTo, w.referredAt = 1, panel.Epoch, p.Now.Mono
 	}
 	panel.Submit(made.Pack(nil), true, panel.Router.Pick(p.Random, panel.Desk(), width)...)
 	return made.Size()
