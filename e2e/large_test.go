@@ -131,6 +131,8 @@ type largeNode struct {
 	t   *testing.T
 	cmd *exec.Cmd
 	dir string
+	// budget bounds its resident bytes.
+	budget int
 }
 
 func runLarge(t *testing.T, dir, api string) largeNode {
@@ -138,7 +140,7 @@ func runLarge(t *testing.T, dir, api string) largeNode {
 	started := time.Now()
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // It is killed with the context.
-	n := largeNode{client.New(api, nil), t, cmd, dir}
+	n := largeNode{client.New(api, nil), t, cmd, dir, memoryBudget}
 	n.await("a status", func(s client.Status) bool { return len(s.Neighbours) > 0 })
 	t.Logf("it answered %v after it was started", time.Since(started))
 	return n
@@ -151,7 +153,7 @@ func (n largeNode) stop(after string) {
 	var peakKiB int
 	counttest.Must(fmt.Sscan(line, &peakKiB))
 	n.t.Logf("%s: %d MiB resident at the peak", after, peakKiB>>10)
-	if peakKiB<<10 > memoryBudget {
+	if peakKiB<<10 > n.budget {
 		n.t.Error("that is over the budget")
 	}
 	must(n.t, n.cmd.Process.Signal(os.Interrupt))
@@ -163,7 +165,7 @@ func (n largeNode) await(what string, done func(client.Status) bool) client.Stat
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
 		s, _ := n.Status(n.t.Context()) // It has no epoch, or is not up yet.
 		cpu, resident, err := meter.Process(n.cmd.Process.Pid)
-		if must(n.t, err); resident > memoryBudget {
+		if must(n.t, err); int(resident) > n.budget {
 			n.t.Fatalf("%d MiB resident while waiting for %s", resident>>20, what)
 		}
 		if done(s) {

@@ -19,6 +19,8 @@ const (
 	// It lets less gather as its heap nears heapBytes, with which it is about 48 MiB in all.
 	heapBytes    = 26 << 20
 	minGCPercent = 25
+	// A heap of bulkyBytes is mostly a large roster and list. The collector does not read those, so it can come more often.
+	bulkyBytes, bulkyGCPercent = 40 << 20, 10
 	// Go collects nothing below 4 MiB times this percentage.
 	maxGCPercent = 300
 
@@ -41,9 +43,13 @@ func tune() {
 
 // paceCollector sets the collector's percentage now, and again after each collection.
 func paceCollector(current int) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	percent := gcPercent(live[0].Value.Uint64())
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(heap)
+	live, scanned := heap[0].Value.Uint64(), heap[1].Value.Uint64()
+	percent := gcPercent(live)
+	if live > bulkyBytes && scanned < live/4 {
+		percent = bulkyGCPercent
+	}
 	if percent != current {
 		debug.SetGCPercent(percent)
 	}

@@ -52,10 +52,13 @@ func New(t testing.TB, peers int, tune ...func(*genesis.Genesis)) *World {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return Of(founded)
+}
+
+// Of returns the world of a network that a test has founded itself.
+func Of(founded *founding.Network) *World {
 	w := &World{Network: founded, Net: sig.NewNetwork(founded.Genesis.ID()), beacons: map[uint64][]byte{}}
-	if w.Chain, err = roster.NewChain(w.Genesis, w.Net, w.Roster); err != nil {
-		t.Fatal(err)
-	}
+	w.Chain = Must(roster.NewChain(w.Genesis, w.Net, w.Roster))
 	w.Layout = overlay.New(w.Genesis, w.Net.ID, w.Roster)
 	return w
 }

@@ -39,7 +39,7 @@ func (o *Outbox) TakeCall(item evidence.Item) {
 }
 
 func (o *Outbox) takeTurn(item evidence.Item, step float64) {
-	r := o.byItem[item]
+	r := o.find(item)
 	if r == nil || r.sampled {
 		return
 	}

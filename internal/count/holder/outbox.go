@@ -113,13 +113,30 @@ func (o *Outbox) add(e evidence.Report, queue *[]*report) {
 	if o.byItem[e.Item] != nil {
 		return
 	}
-	r := &report{item: e.Item, evidence: e.Evidence}
-	o.byItem[e.Item], o.byDigest[evidence.Short(e.Digest())] = r, r
 	if !o.Sampled() || o.ticket(e.Item) <= o.BaseCutoff {
-		o.sample(r, queue)
+		o.sample(o.keep(e.Item, e.Evidence), queue)
 	} else if _, called := o.Called(e.Item); called {
 		o.takeTurn(e.Item, laterStep)
+	} else if !o.Wide() {
+		o.keep(e.Item, e.Evidence)
 	}
+}
+
+func (o *Outbox) keep(item evidence.Item, proof []byte) *report {
+	r := &report{item: item, evidence: proof}
+	o.byItem[item], o.byDigest[evidence.Short(o.whole(r).Digest())] = r, r
+	return r
+}
+
+// find returns nil if the item is not held. A wide network never asks for most reports, so they are made only when needed.
+func (o *Outbox) find(item evidence.Item) *report {
+	if r := o.byItem[item]; r != nil || !o.Sampled() {
+		return r
+	}
+	if proof := o.holder.Evidence(item, o.Epoch); proof != nil {
+		return o.keep(item, proof)
+	}
+	return nil
 }
 
 func (o *Outbox) sample(r *report, queue *[]*report) {

@@ -159,7 +159,7 @@ type State struct {
 
 // State returns this peer's report of an item. Its receipts are read back and all checked; if one fails, it is sent again.
 func (o *Outbox) State(item evidence.Item) (State, bool) {
-	r := o.byItem[item]
+	r := o.find(item)
 	if r == nil {
 		return State{}, false
 	}

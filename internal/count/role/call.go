@@ -23,26 +23,29 @@ func (v *View) Call(item evidence.Item, count int, cutoff Ticket) (first bool) {
 	if !v.Sampled() {
 		return false
 	}
-	c, called := v.calls[v.callKey(item)]
+	c, called := v.calls.get(v.callKey(item))
 	if !called {
 		c = call{AllTickets, cutoff}
 	}
 	if count > 0 {
 		c.cutoff = min(c.cutoff, cutoff)
 	}
-	v.calls[v.callKey(item)] = c
+	v.calls.put(v.callKey(item), c)
 	return !called
 }
 
 // Called says whether the jury has asked an item's holders to report beyond the base
 // cutoff. If so it returns the lowest ticket that is known to have enough reports under it.
 func (v *View) Called(item evidence.Item) (Ticket, bool) {
-	c, called := v.calls[v.callKey(item)]
+	c, called := v.calls.get(v.callKey(item))
 	return c.cutoff, called
 }
 
 // Guess returns the cutoff that a called item's first entry expected.
-func (v *View) Guess(item evidence.Item) Ticket { return v.calls[v.callKey(item)].guess }
+func (v *View) Guess(item evidence.Item) Ticket {
+	c, _ := v.calls.get(v.callKey(item))
+	return c.guess
+}
 
 // Asked returns the share of an item's holders that should report it.
 func (v *View) Asked(item evidence.Item) float64 {

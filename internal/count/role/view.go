@@ -47,14 +47,14 @@ type View struct {
 	seed, placing [32]byte
 	start         time.Time
 	// calls is by a secret hash of the item, which takes a quarter of the memory.
-	calls    map[uint64]call
+	calls    callTable
 	callSeed maphash.Seed
 }
 
 // NewView takes a beacon that has been checked.
 func NewView(k *Kit, epoch uint64, beacon []byte, l *overlay.Layout, r *post.Router) *View {
 	v := &View{
-		Kit: k, Epoch: epoch, Beacon: beacon, Layout: l, Router: r, calls: map[uint64]call{}, callSeed: maphash.MakeSeed(),
+		Kit: k, Epoch: epoch, Beacon: beacon, Layout: l, Router: r, callSeed: maphash.MakeSeed(),
 		Rules:     evidence.Rules{Genesis: k.Genesis, Network: k.Network, Rosters: k.Rosters, Epoch: epoch},
 		Threshold: k.Genesis.Threshold(l.Roster.Len()), BaseCutoff: Cutoff(k.Genesis.BaseCutoff(l.Roster.Len())),
 		start: k.Genesis.StartOf(epoch), seed: sha256.Sum256(append([]byte("tallyfold/v1/draw\x00"), beacon...)),

@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"weak"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -41,7 +42,7 @@ func New(g *genesis.Genesis, network [32]byte, r *roster.Roster) *Layout {
 		committees: max(1, r.Len()/g.CommitteeSize), hops: g.Hops, radix: 1,
 		leastLinks: g.Links,
 	}
-	l.circle = sync.OnceValue(func() []roster.ID {
+	l.circle = untilCollected(func() []roster.ID {
 		return shuffle(append([]byte("tallyfold/v1/ring\x00"), network[:]...), r.IDs())
 	})
 	for p, id := range l.order {
@@ -51,6 +52,22 @@ func New(g *genesis.Genesis, network [32]byte, r *roster.Roster) *Layout {
 		l.radix++
 	}
 	return l
+}
+
+// untilCollected remembers a result until the next collection. A node needs the ring once, and a simulator for each peer.
+func untilCollected(build func() []roster.ID) func() []roster.ID {
+	var mu sync.Mutex
+	var kept weak.Pointer[[]roster.ID]
+	return func() []roster.ID {
+		mu.Lock()
+		defer mu.Unlock()
+		ids := kept.Value()
+		if ids == nil {
+			ids = new(build())
+			kept = weak.Make(ids)
+		}
+		return *ids
+	}
 }
 
 // shuffle orders ids by their hashes under a seed.

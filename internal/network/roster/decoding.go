@@ -10,7 +10,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 
 	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -41,7 +40,7 @@ func Read(from io.Reader, size int64, base *Roster) (*Roster, error) {
 	return r, nil
 }
 
-// seal checks what is true only of all the members together, and lets them be found by key.
+// seal checks what is true only of all the members together.
 func (r *Roster) seal() error {
 	if r.Len() == 0 {
 		return errors.New("it has no members")
@@ -49,13 +48,7 @@ func (r *Roster) seal() error {
 	if last := r.ids[r.Len()-1]; last >= r.NextID {
 		return fmt.Errorf("id %d is not yet given", last)
 	}
-	// Most versions are never searched by key, and the index is half of what one costs.
-	r.byKey = sync.OnceValue(func() keyIndex {
-		index, _ := r.indexKeys()
-		return index
-	})
-	_, err := r.indexKeys()
-	return cmp.Or(err, r.checkKeepers())
+	return cmp.Or(r.checkKeys(), r.checkKeepers())
 }
 
 func (r *Roster) readHeader(in *reader) (err error) {
@@ -142,16 +135,16 @@ func (r *Roster) readSignatures(in *reader) error {
 	return in.end()
 }
 
-func (r *Roster) indexKeys() (keyIndex, error) {
+func (r *Roster) checkKeys() error {
 	index := keyIndex{make([]uint32, 2*r.Len()), maphash.MakeSeed()}
 	for i, id := range r.ids {
 		entry := r.slot(index, r.keyAt(i))
 		if *entry != 0 {
-			return index, fmt.Errorf("peers %d and %d have the same key", r.ids[*entry-1], id)
+			return fmt.Errorf("peers %d and %d have the same key", r.ids[*entry-1], id)
 		}
 		*entry = uint32(i) + 1
 	}
-	return index, nil
+	return nil
 }
 
 func (r *Roster) checkKeepers() error {

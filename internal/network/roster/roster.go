@@ -55,7 +55,6 @@ type Roster struct {
 
 	ids     []ID
 	offsets []uint32 // of each member's record in shared followed by own
-	byKey   func() keyIndex
 }
 
 // keyIndex is by open addressing. Its hash is seeded because peers choose their keys.
@@ -97,10 +96,12 @@ func (r *Roster) Key(id ID) (sig.PublicKey, bool) {
 	return m.Key, ok
 }
 
-// Find returns the id of the member with this key.
+// Find returns the id of the member with this key. It reads them all: a node asks once, and an index would stay in its memory.
 func (r *Roster) Find(key sig.PublicKey) (ID, bool) {
-	if entry := *r.slot(r.byKey(), string(key[:])); entry != 0 {
-		return r.ids[entry-1], true
+	for i, id := range r.ids {
+		if r.keyAt(i) == string(key[:]) {
+			return id, true
+		}
 	}
 	return 0, false
 }
