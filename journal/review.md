@@ -81,7 +81,8 @@ Each attack was staged first, in `internal/lab/ambush/timing_test.go`, with 34 p
 
 By reading alone we found no way to a false listing or a count that is a quarter too high: a sample has T reports, and an editor learns a juror's order
 only by risking its one false proposal. A member that catches up while it hears only its mates may be missing what the rest of them have, but so may any
-member after a cut, and it fetches that when their links come up. We did not make the measure of slowness proof against liars: in a quiet network most flights can be theirs.
+member after a cut, and it fetches that when their links come up. With one, two or four honest members in a committee, liars that deflate, 72 peers with 26 links, and epochs of 10 s and 20 s, the simulator broke no
+promise in about 300 campaigns a run, although members now pass turns. We did not make the measure of slowness proof against liars: in a quiet network most flights can be theirs.
 
 ## What is not stopped
 
