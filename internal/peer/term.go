@@ -108,6 +108,9 @@ func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
 	}
 	if made.After(t.latest.made) {
 		t.latest.made = made
+		if t.Epoch >= p.current() {
+			p.kit.EditionAge = p.kit.Now.Wall.Sub(made)
+		}
 	}
 	if j := t.juror(0); j != nil {
 		j.Certified(slot, len(entries))

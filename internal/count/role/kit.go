@@ -37,6 +37,8 @@ type Kit struct {
 	Crowding time.Duration
 	// EditedAt is when the newest edition came, and ResumedAt since when they have kept coming.
 	EditedAt, ResumedAt time.Duration
+	// EditionAge is how old the newest edition was when it came.
+	EditionAge time.Duration
 	// BehindUntil is until when the jury is taken to have more proofs than it can certify.
 	BehindUntil time.Duration
 	// Counters are for operators; nothing depends on them.
@@ -125,9 +127,10 @@ func (k *Kit) AwaitSyncs(timeout time.Duration, trips int) time.Duration {
 
 // Overloaded says whether the peer should push back on its relay. Slow links are one
 // sign. But the jurors run short first, while most links are still nearly well, so proofs
-// that go unanswered are another. An outage is not: mail that is taken then is counted later.
+// that go unanswered are another, as are editions that come late to a crowded machine.
+// An outage is not: mail that is taken then is counted later.
 func (k *Kit) Overloaded() bool {
-	return k.Strain > farLag || k.Now.Mono < k.BehindUntil || k.Stalled() && k.Crowded() && k.InTouch
+	return k.Strain > farLag || k.Now.Mono < k.BehindUntil || (k.Stalled() || k.EditionAge > stallAfter) && k.Crowded() && k.InTouch
 }
 
 // Edited notes that an edition has come.
@@ -138,8 +141,10 @@ func (k *Kit) Edited() {
 	k.EditedAt = k.Now.Mono
 }
 
+const stallAfter = 3 * time.Second
+
 // Stalled says whether editions have stopped coming.
-func (k *Kit) Stalled() bool { return k.Now.Mono-k.EditedAt > 3*time.Second }
+func (k *Kit) Stalled() bool { return k.Now.Mono-k.EditedAt > stallAfter }
 
 // Ration returns how many of so many bytes may go toward the jury. If the jury is
 // behind, more proofs only put it further behind, while a few get it going again.
