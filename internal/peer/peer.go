@@ -94,7 +94,7 @@ func (p *Peer) Tick(now clock.Time) Effects {
 	p.advance(now)
 	p.relink()
 	p.listen()
-	p.holder.Tick()
+	p.holder.Tick(p.current())
 	p.drain()
 	if s := p.seatAt(p.keeper.Due()); s.router != nil {
 		p.keeper.Share(s.router)

@@ -68,5 +68,8 @@ func (g *gate) tick(now time.Duration, overloaded bool) {
 
 func (g *gate) refuses() bool { return g.shut || float64(g.taken) >= g.credit+mostOverdraft }
 
-// Tick decides whether to take sightings until the next tick.
-func (h *Holder) Tick() { h.gate.tick(h.Now.Mono, h.Overloaded()) }
+// Tick decides whether to take sightings until the next tick, and mends the dates of those that a wrong clock took.
+func (h *Holder) Tick(current uint64) {
+	h.gate.tick(h.Now.Mono, h.Overloaded())
+	h.redate(current)
+}

@@ -39,6 +39,9 @@ type Holder struct {
 type sightings struct {
 	evidence map[evidence.Item][]byte
 	order    []evidence.Item
+	// reached is set once their epoch has come. Until then, redated is how many have been given an earlier date too.
+	reached bool
+	redated int
 }
 
 // New returns a holder that holds nothing, and tells sighted of each new sighting, and again of one that may have been lost.

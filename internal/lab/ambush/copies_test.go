@@ -153,3 +153,21 @@ func TestForgedReportsOfACopyDoNotHideTheTrueOne(t *testing.T) {
 	n.tap = func(from, _ roster.ID, _ wire.Kind, _ int) bool { return from != liar }
 	n.await("the whole count", 24*time.Second, func() bool { return n.count(m.Item) == copies })
 }
+
+// A holder dates these itself, and has said that it took them.
+func TestWhatAFastClockDatedCountsOnceTheClockIsRight(t *testing.T) {
+	n, m := startWith(t, func(g *genesis.Genesis) { g.Schemes = []string{"dkim", "claim"} }), counttest.NewMailing(1)
+	items := []evidence.Item{m.Item, n.item(evidence.Claim, 0)}
+	for holder := range roster.ID(n.view(0).Threshold) {
+		now := n.now(holder)
+		if holder == 0 {
+			now.Wall = now.Wall.Add(3 * n.founded.Genesis.Epoch)
+		}
+		for _, item := range items {
+			if _, err := n.nodes[holder].Observe(now, item, m.Excerpt(int(holder), n.wall())); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	n.await("both listings", 24*time.Second, func() bool { return n.count(items[0]) > 0 && n.count(items[1]) > 0 })
+}

@@ -93,7 +93,7 @@ func (r *reporter) outbox(epoch uint64) *holder.Outbox {
 
 func (r *reporter) observe(name evidence.Item, followed *item) {
 	r.advance()
-	r.holder.Tick()
+	r.holder.Tick(0) // Its clock is right, so it has nothing to date anew.
 	stamp := evidence.NewStamp(r.source, 0, r.w.founded.Source, name.Fingerprint(), r.id, r.own.Now.Wall)
 	if _, err := r.holder.Observe(r.w.epochAt(r.now()), name, stamp); err != nil {
 		r.err = fmt.Errorf("peer %d refused a delivery: %w", r.id, err)
