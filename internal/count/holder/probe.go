@@ -51,7 +51,7 @@ type probing struct {
 	// answers a probe that is lost, and there may be only one honest member to hear it.
 	once, twice  int
 	due, reprobe time.Duration
-	resumed      time.Duration // the peer's ResumedAt, at the last probe
+	restored     time.Duration // the peer's RestoredAt, at the last probe
 	// lane and relane are where the next of each starts. With one for both, reprobes could keep to the same few lanes.
 	lane, relane int
 }
@@ -89,10 +89,10 @@ func (o *Outbox) probe() {
 	ps.due = now + o.probeGap()
 	for _, c := range ps.committees {
 		if c.due <= now {
-			if c.resumed != o.ResumedAt && !o.Crowded() { // There was an outage, and a peer can be in touch while most lanes are cut.
+			if c.restored != o.RestoredAt { // A peer can be in touch while most lanes are cut.
 				c.once, c.twice = 0, 0
 			}
-			c.due, c.resumed = now+o.probeGap(), o.ResumedAt
+			c.due, c.restored = now+o.probeGap(), o.RestoredAt
 			if c.reprobe <= now {
 				c.reprobe = now + o.Genesis.Epoch/2
 				o.ask(c, c.roots[:c.twice], c.relane, min(reprobeLanes, o.Layout.Lanes()))

@@ -37,6 +37,8 @@ type Kit struct {
 	Crowding time.Duration
 	// EditedAt is when the newest edition came, and ResumedAt since when they have kept coming.
 	EditedAt, ResumedAt time.Duration
+	// RestoredAt is when the last outage ended. To a crowded peer a short stall is none, but overload.
+	RestoredAt time.Duration
 	// EditionAge is how old the newest edition was when it came.
 	EditionAge time.Duration
 	// BehindUntil is until when the jury is taken to have more proofs than it can certify.
@@ -137,6 +139,9 @@ func (k *Kit) Overloaded() bool {
 func (k *Kit) Edited() {
 	if k.Stalled() {
 		k.ResumedAt = k.Now.Mono
+		if !k.Crowded() || k.Now.Mono-k.EditedAt > 2*stallAfter {
+			k.RestoredAt = k.Now.Mono
+		}
 	}
 	k.EditedAt = k.Now.Mono
 }

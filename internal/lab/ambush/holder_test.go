@@ -88,15 +88,25 @@ func TestAForgedMissingDoesNotUseUpADirectProbe(t *testing.T) {
 }
 
 // Nothing answers a probe that is lost. The holder stays in touch, and knows of the outage only because editions stop.
-func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) {
+func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) { loseProbesInAnOutage(t, 0) }
+
+// A crowded peer takes a short stall for overload, but a long one is an outage all the same.
+func TestACrowdedHolderProbesAgainAfterALongOutage(t *testing.T) {
+	loseProbesInAnOutage(t, 20*time.Millisecond)
+}
+
+func loseProbesInAnOutage(t *testing.T, crowding time.Duration) {
 	n, liar, holder := swallowed(t)
 	_, named := leafOf(n.deliver(n.item(evidence.Stamp, 0), holder))
 	swallow, outage := n.tap, true
 	n.tap = func(from, to roster.ID, k wire.Kind, size int) bool {
+		n.view(holder).Crowding = crowding
 		lost := to == holder && editionID(k) != nil
 		if m, ok := k.(*wire.Message_Parcel); ok {
 			inner, _ := wire.Decode(m.Parcel.Message)
-			_, lost = inner.(*wire.Message_Probe)
+			_, probe := inner.(*wire.Message_Probe)
+			_, vote := inner.(*wire.Message_Vote)
+			lost = probe || vote && crowding > 0 // The holder is an editor, and its own editions would keep the stall short.
 		}
 		return !(lost && outage) && swallow(from, to, k, size)
 	}
