@@ -35,6 +35,7 @@ wrong. In the order in which they came up:
 | [checking-less](checking-less.md) | the jury's CPU |
 | [sending-once](sending-once.md) | an item keeps its committee, and an epoch inherits reports |
 | [crowding](crowding.md) | fitting 1,000 nodes on one machine, sweeps, and pushing back |
+| [slow-jury](slow-jury.md) | why counts came late, resting editors, and ten spotters |
 | [around-the-protocol](around-the-protocol.md) | huge pages, a jam at the disk, lookups, and large histories |
 | [memory](memory.md) | five-minute epochs |
 | [many-machines](many-machines.md) | three sites, cuts and power loss |

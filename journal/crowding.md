@@ -92,4 +92,4 @@ not always keep promise 1, since much of the load (the liars' floods, pulses, ce
 
 With all cores busy a signature takes about 30 µs to check, and they are a third of an honest node's CPU: certificates 14%, the jury's evidence 17%.
 Links are 15%, allocation and collection 12%, and HTTP 8%; the liars and the lab are a third of the machine. Jurors still hear each proof of growth about three times,
-counting liars' proposals. That is what we would go after next.
+counting liars' proposals. [slow-jury](slow-jury.md) goes on from there.
