@@ -50,9 +50,26 @@ We read and write in batches of 32 from the start, and step aside for the tick a
 57% was the kernel's. The largest part of our own was curve arithmetic, and the holder turned out to verify each claim that it had just signed. Without that, a check at 2,000 a
 second went from 115 to 76 µs, in one run each on a shared machine.
 
-One thread could not keep up with several of Rspamd's workers, so a port has as many as `GOMAXPROCS` allows, on one socket. **That did not scale**: four cores gave
-1.6 times one, and were less than half used. We suspected the batches, and tried 4, 8 and 32 on two cores of a busy machine. Runs of one size ranged from
-89,000 to 168,000 a second, more than the sizes differed, so we learned nothing and kept 32. A socket for each thread is the next thing to try. We stopped
-because one core already answers fifty times the checks whose digests a relay may count.
-
 Flat out for 30 s on one thread, the node gave 2.8 million answers, none of them stale, and took 34,400 sightings. No node of the twelve passed 73 MiB.
+
+## Four cores
+
+One thread could not keep up with several of Rspamd's workers, so a port has as many as `GOMAXPROCS` allows. On one socket **that did not scale**: four cores gave
+170,000 a second to Rspamd's 212,000, and were less than half used. We suspected the batches, and tried 4, 8 and 32 on two cores of a busy machine. Runs of one size ranged from
+89,000 to 168,000, more than the sizes differed, so we learned nothing and kept 32.
+
+The cause was in how threads wake. Go lets one goroutine wait for a socket, and each wakes the next. The woken one is queued behind its waker, and an idle thread
+sleeps 3 µs before it takes that one over. But a node gives its timers 2 ms of slack to save CPU, which that sleep gets too. We read this in Go's scheduler, and
+then measured each remedy on an idle machine, in three turns of 5 s:
+
+| four cores, 64 clients | checks a second (range) | cores busy |
+|---|--:|--:|
+| one socket, slack | 180,000 (164,000 to 186,000) | 1.8 |
+| one socket, no slack | 241,000 (221,000 to 248,000) | 2.8 |
+| a socket for each thread, slack | 261,000 (255,000 to 277,000) | 2.9 |
+| **a socket for each thread, no slack** | 267,000 (249,000 to 279,000) | 3.1 |
+
+With its own sockets the port hardly minds the slack, so the last two cannot be told apart. We drop it all the same where there are several threads, since any other
+hand-over between them would meet it. With 256 clients the node answered 342,000 and Rspamd 224,000. There is a price: at 2,000 a second on four threads a check takes 116 µs of CPU, and took 87 in the earlier run.
+
+`SO_REUSEPORT` would let a second node share the address unawares. So the first socket is bound without it, and sets it afterwards.
