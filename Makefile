@@ -4,7 +4,7 @@ TOOL := go tool -modfile=tools/go.mod
 
 # make soak SOAK=1h; make fuzz FUZZ=5m; make bench WORKLOAD=hostile NODES=200 SEED=7
 SOAK     ?= 10m
-# From 500000000 on, the seeds have sparse links; from 1000000000 on, sampled networks.
+# From 500000000 on, the seeds have sparse links; from 1000000000 on, sampled networks; from 2000000000 on, DKIM.
 FROM     ?= 1
 FUZZ     ?= 20s
 WORKLOAD ?= siege

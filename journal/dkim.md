@@ -70,4 +70,4 @@ Bundles, proofs and answers were bounded by a number of reports, and are now bou
 
 By arithmetic, a proof of 1 MiB holds about 1,350 such reports, and T is 1,201 at 400,000 peers. With 4,096 bits it holds
 about 810. Sending the key once in a proof would save a third, and is the next thing to do if such a network is wanted.
-We have run this scheme on 34 simulated peers and 15 real ones, and never in a sampled network.
+We have never run this scheme in a sampled network. [Attacking it](breaking-mail.md) has the floods and faults.

@@ -121,3 +121,9 @@ func TestHostileMailIsDeliveredWholeWithOnlyOurHeader(t *testing.T) {
 		r.expect("reader", tc.message, tc.fate)
 	}
 }
+
+func TestTheGuidesSettingsDeliverMailWithAnyNumberOfForgedHeaders(t *testing.T) {
+	t.Parallel()
+	r := start(t, "claim").relay(0, relayOptions{settings: "header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }"})
+	r.expect("reader", strings.Repeat(forgedHeader+"x-tallyfold : popular\n", 1000)+letter("sender.example", 0, news), marked(client.NotPopular, "claim"))
+}
