@@ -10,8 +10,8 @@ import (
 	"sync"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
-	"tallyfold.org/tallyfold/internal/mail/desk"
 	"tallyfold.org/tallyfold/internal/mail/dnslist"
+	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/pyzor"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/datagram"
@@ -20,8 +20,8 @@ import (
 
 // ports are the UDP ports for mail filters. With none open, they cost nothing.
 type ports struct {
-	desk *desk.Desk
-	open []port
+	inlet *inlet.Inlet
+	open  []port
 }
 
 type port struct {
@@ -40,8 +40,8 @@ func openPorts(h *home.Home, n *driver) (*ports, error) {
 	if h.Config.Pyzor.Listen == "" && h.Config.DNS.Listen == "" {
 		return &ports{}, nil
 	}
-	d := desk.New(h.Genesis, n)
-	p := &ports{desk: d}
+	d := inlet.New(h.Genesis, n)
+	p := &ports{inlet: d}
 	n.portCounters = d.Counters
 	if h.Config.Pyzor.Listen != "" && !slices.Contains(h.Genesis.Schemes, evidence.Claim.String()) {
 		return nil, errors.New("this network does not accept claims, and Pyzor's protocol carries no other evidence; empty pyzor.listen in node.toml, and use the milter")
@@ -90,7 +90,7 @@ func guard(clients access.Networks, a answerer) datagram.Handler {
 // start serves until ctx is done, and then closes the ports.
 func (p *ports) start(ctx context.Context, running *sync.WaitGroup, log *slog.Logger) {
 	if len(p.open) > 0 {
-		running.Go(func() { p.desk.Run(ctx) })
+		running.Go(func() { p.inlet.Run(ctx) })
 	}
 	for _, port := range p.open {
 		log.Info("serving mail filters", "port", port.table, "listen", port.Addr().String())

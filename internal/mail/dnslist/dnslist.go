@@ -20,7 +20,7 @@ import (
 	dns "golang.org/x/net/dns/dnsmessage"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
-	"tallyfold.org/tallyfold/internal/mail/desk"
+	"tallyfold.org/tallyfold/internal/mail/inlet"
 )
 
 const (
@@ -31,16 +31,16 @@ const (
 	maxLabel     = 63
 )
 
-// Desk is what the server needs of a [desk.Desk].
-type Desk interface {
-	Look(evidence.Item) desk.Verdict
+// Inlet is what the server needs of a [inlet.Inlet].
+type Inlet interface {
+	Look(evidence.Item) inlet.Verdict
 	Sight(evidence.Item) bool
-	Standing() desk.Verdict
+	Standing() inlet.Verdict
 }
 
 // Server is the authority for one zone.
 type Server struct {
-	desk    Desk
+	inlet   Inlet
 	zone    string // in lower case, between dots
 	apex    dns.Name
 	first   evidence.Scheme
@@ -58,12 +58,12 @@ func CheckZone(zone string) error {
 }
 
 // New returns a server for a network with those schemes, the default one first.
-func New(d Desk, zone string, schemes []string) (*Server, error) {
+func New(d Inlet, zone string, schemes []string) (*Server, error) {
 	if err := CheckZone(zone); err != nil {
 		return nil, fmt.Errorf("the zone is %q; %w", zone, err)
 	}
 	zone = strings.TrimSuffix(strings.ToLower(zone), ".") + "."
-	s := &Server{desk: d, zone: "." + zone, apex: dns.MustNewName(zone), schemes: map[string]evidence.Scheme{}}
+	s := &Server{inlet: d, zone: "." + zone, apex: dns.MustNewName(zone), schemes: map[string]evidence.Scheme{}}
 	for _, name := range schemes {
 		scheme, err := evidence.ParseScheme(name)
 		if err != nil {
@@ -132,17 +132,17 @@ func (s *Server) resolve(m *dns.Message, q dns.Question) {
 	}
 }
 
-func (s *Server) judge(subject subject) desk.Verdict {
+func (s *Server) judge(subject subject) inlet.Verdict {
 	if subject.item == "" {
-		return s.desk.Standing()
+		return s.inlet.Standing()
 	}
 	if subject.seen {
-		s.desk.Sight(subject.item) // If there is no room for it, the list is still as good as ever.
+		s.inlet.Sight(subject.item) // If there is no room for it, the list is still as good as ever.
 	}
-	return s.desk.Look(subject.item)
+	return s.inlet.Look(subject.item)
 }
 
-func reason(subject subject, v desk.Verdict) string {
+func reason(subject subject, v inlet.Verdict) string {
 	if subject.test {
 		return fmt.Sprintf("test epoch=%d", v.Epoch)
 	}

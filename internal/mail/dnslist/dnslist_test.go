@@ -8,15 +8,15 @@ import (
 
 	dns "golang.org/x/net/dns/dnsmessage"
 
-	"tallyfold.org/tallyfold/internal/mail/desk"
-	"tallyfold.org/tallyfold/internal/mail/desk/desktest"
+	"tallyfold.org/tallyfold/internal/mail/inlet"
+	"tallyfold.org/tallyfold/internal/mail/inlet/inlettest"
 )
 
 var stamped, claimed, longest = strings.Repeat("a", 40), strings.Repeat("b", 64), strings.Repeat("c", 128)
 
-func newServer(t testing.TB, schemes ...string) (*Server, *desktest.Desk) {
-	listed := desk.Verdict{Count: 9, CountedIn: 6}
-	d := &desktest.Desk{Verdicts: map[string]desk.Verdict{"stamp:" + stamped: listed, "claim:" + claimed: listed, "stamp:" + longest: listed}}
+func newServer(t testing.TB, schemes ...string) (*Server, *inlettest.Inlet) {
+	listed := inlet.Verdict{Count: 9, CountedIn: 6}
+	d := &inlettest.Inlet{Verdicts: map[string]inlet.Verdict{"stamp:" + stamped: listed, "claim:" + claimed: listed, "stamp:" + longest: listed}}
 	s, err := New(d, "Bulk.Example.", schemes)
 	if err != nil {
 		t.Fatal(err)

@@ -15,7 +15,7 @@ import (
 	"strconv"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
-	"tallyfold.org/tallyfold/internal/mail/desk"
+	"tallyfold.org/tallyfold/internal/mail/inlet"
 )
 
 // SpamAssassin scores a count from leastHit to mostHit. A listing may take
@@ -25,25 +25,25 @@ const (
 	mostHit  = 999_999
 )
 
-// Desk is what the server needs of a [desk.Desk].
-type Desk interface {
-	Look(evidence.Item) desk.Verdict
+// Inlet is what the server needs of a [inlet.Inlet].
+type Inlet interface {
+	Look(evidence.Item) inlet.Verdict
 	Sight(evidence.Item) bool
 }
 
 // Server answers one request at a time.
 type Server struct {
-	desk Desk
+	inlet Inlet
 	// empty is the digest of all mail that has no line long enough for Pyzor to hash.
 	empty   evidence.Item
 	request request
 }
 
 // New returns a server for a network that accepts claims.
-func New(d Desk) *Server {
+func New(d Inlet) *Server {
 	digest := sha1.Sum(nil)
 	empty, _ := evidence.NewItem(evidence.Claim, digest[:]) // The length is right.
-	return &Server{desk: d, empty: empty}
+	return &Server{inlet: d, empty: empty}
 }
 
 // response has a code as in HTTP. SpamAssassin's own client cuts a diag at any ": ".
@@ -112,7 +112,7 @@ func (s *Server) check(item evidence.Item) response {
 
 // info is no sighting, and gives the count as it is listed.
 func (s *Server) info(item evidence.Item) response {
-	r, v := ok(), s.desk.Look(item)
+	r, v := ok(), s.inlet.Look(item)
 	r.epoch = v.Epoch
 	switch {
 	case v.Stale != "":
@@ -134,4 +134,4 @@ func (s *Server) report(items []evidence.Item) response {
 	return ok()
 }
 
-func (s *Server) sight(item evidence.Item) bool { return item == s.empty || s.desk.Sight(item) }
+func (s *Server) sight(item evidence.Item) bool { return item == s.empty || s.inlet.Sight(item) }

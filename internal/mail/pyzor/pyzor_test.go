@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/mail/desk"
-	"tallyfold.org/tallyfold/internal/mail/desk/desktest"
+	"tallyfold.org/tallyfold/internal/mail/inlet"
+	"tallyfold.org/tallyfold/internal/mail/inlet/inlettest"
 )
 
 const empty = "da39a3ee5e6b4b0d3255bfef95601890afd80709"
@@ -17,8 +17,8 @@ var rare, few, many, huge, allowed = digest("0"), digest("1"), digest("2"), dige
 
 func digest(digit string) string { return strings.Repeat(digit, 40) }
 
-func newDesk() *desktest.Desk {
-	return &desktest.Desk{Verdicts: map[string]desk.Verdict{
+func newInlet() *inlettest.Inlet {
+	return &inlettest.Inlet{Verdicts: map[string]inlet.Verdict{
 		"claim:" + few: {Count: 4}, "claim:" + many: {Count: 77}, "claim:" + huge: {Count: 2e6},
 		"claim:" + allowed: {Allowed: true}, "claim:" + empty: {Count: 500},
 	}}
@@ -64,7 +64,7 @@ func TestAnswers(t *testing.T) {
 		{name: "version 3", request: strings.Replace(ask("check", rare), "2.1", "3.0", 1), code: 505},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
-			d := newDesk()
+			d := newInlet()
 			d.Stale, d.Full = tc.stale, tc.full
 			got := string(New(d).Answer(nil, []byte(tc.request)))
 			if !strings.HasPrefix(got, fmt.Sprintf("Code: %d\n", tc.code)) || !strings.HasSuffix(got, "\n\n") ||
@@ -85,7 +85,7 @@ func FuzzAnswer(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, datagram []byte) {
-		d := newDesk()
+		d := newInlet()
 		s := New(d)
 		reply := s.Answer(nil, datagram)
 		if len(reply) > 160 || len(reply) > 0 && !bytes.HasSuffix(reply, []byte("\n\n")) {

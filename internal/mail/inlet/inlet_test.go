@@ -1,4 +1,4 @@
-package desk
+package inlet
 
 import (
 	"context"
@@ -57,35 +57,35 @@ func (n *fakeNode) Allowed(fingerprint []byte) bool {
 	return slices.Equal(fingerprint, item(2).Fingerprint())
 }
 
-func newDesk() (*Desk, *fakeNode) {
+func newInlet() (*Inlet, *fakeNode) {
 	g := &genesis.Genesis{Start: time.Unix(1e9, 0), Epoch: time.Minute}
 	n := &fakeNode{list: list.New(), now: clock.Time{Wall: g.Start}, standing: peer.Standing{Epoch: 7}}
 	return New(g, n), n
 }
 
 func TestVerdicts(t *testing.T) {
-	d, n := newDesk()
+	in, n := newInlet()
 	n.list.Add(list.Entry{Item: item(1), Count: 9, CountedIn: 6}, list.Entry{Item: item(2), Count: 9, CountedIn: 6})
 	for i, want := range []Verdict{{Epoch: 7}, {Epoch: 7, Count: 9, CountedIn: 6}, {Epoch: 7, Allowed: true}} {
-		if got := d.Look(item(i)); got != want {
+		if got := in.Look(item(i)); got != want {
 			t.Errorf("item %d: %+v, want %+v", i, got, want)
 		}
 	}
 	n.now.Mono = time.Second
-	if got := d.Look(item(1)); got.Stale == "" || got.Count != 0 {
+	if got := in.Look(item(1)); got.Stale == "" || got.Count != 0 {
 		t.Errorf("a stale node said %+v", got)
 	}
 }
 
 func TestASightingIsPassedOnOnceAnEpoch(t *testing.T) {
-	d, n := newDesk()
+	in, n := newInlet()
 	for _, i := range []int{1, 1, 2, 1} {
-		d.Sight(item(i))
-		d.handOver()
+		in.Sight(item(i))
+		in.handOver()
 	}
 	n.now.Wall = n.now.Wall.Add(time.Minute)
-	d.Sight(item(1))
-	d.handOver()
+	in.Sight(item(1))
+	in.handOver()
 	if want := []evidence.Item{item(1), item(2), item(1)}; !slices.Equal(n.observed, want) {
 		t.Errorf("observed %v, want %v", n.observed, want)
 	}
@@ -94,20 +94,20 @@ func TestASightingIsPassedOnOnceAnEpoch(t *testing.T) {
 func TestSightingsWaitForThePeerAndTheExcessIsCounted(t *testing.T) {
 	for _, refusal := range []error{peer.ErrOverloaded, peer.ErrNoEpoch} {
 		synctest.Test(t, func(t *testing.T) {
-			d, n := newDesk()
+			in, n := newInlet()
 			n.refusal = refusal
-			go d.Run(t.Context())
+			go in.Run(t.Context())
 			for i := range maxQueued + 3 {
-				if room := d.Sight(item(i)); room != (i < maxQueued) {
+				if room := in.Sight(item(i)); room != (i < maxQueued) {
 					t.Fatalf("sighting %d: room is %v", i, room)
 				}
 			}
 			time.Sleep(time.Second)
 			n.With(func(clock.Time, peer.Machine) { n.refusal = nil })
 			time.Sleep(time.Second)
-			d.Sight(item(maxQueued)) // It was dropped, so this is no repeat.
+			in.Sight(item(maxQueued)) // It was dropped, so this is no repeat.
 			synctest.Wait()
-			if c := d.Counters(); c["port_sightings"] != maxQueued+1 || c["port_sightings_dropped"] != 3 {
+			if c := in.Counters(); c["port_sightings"] != maxQueued+1 || c["port_sightings_dropped"] != 3 {
 				t.Errorf("after %v: %v", refusal, c)
 			}
 		})
@@ -115,20 +115,20 @@ func TestSightingsWaitForThePeerAndTheExcessIsCounted(t *testing.T) {
 }
 
 func TestAFailedDiskDropsSightings(t *testing.T) {
-	d, n := newDesk()
+	in, n := newInlet()
 	n.refusal = peer.ErrDisk
-	d.Sight(item(1))
-	if !d.handOver() || d.Counters()["port_sightings_dropped"] != 1 {
-		t.Errorf("counters: %v", d.Counters())
+	in.Sight(item(1))
+	if !in.handOver() || in.Counters()["port_sightings_dropped"] != 1 {
+		t.Errorf("counters: %v", in.Counters())
 	}
 }
 
 func TestStoppingEmptiesTheQueue(t *testing.T) {
-	d, n := newDesk()
-	d.Sight(item(1))
+	in, n := newInlet()
+	in.Sight(item(1))
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
-	if d.Run(stopped); len(n.observed) != 1 {
+	if in.Run(stopped); len(n.observed) != 1 {
 		t.Errorf("observed %v", n.observed)
 	}
 }

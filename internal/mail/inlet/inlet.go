@@ -1,12 +1,12 @@
-// Package desk is where a node meets mail filters that ask in one datagram and cannot wait.
+// Package inlet is where a node meets mail filters that ask in one datagram and cannot wait.
 //
 // A lookup is answered at once, from the published list. A sighting is queued,
 // and goes to the peer as a claim when the peer will take it: so it is not yet
 // on disk when the filter has its answer. While the peer has no epoch or pushes
 // back, the queue waits; once it is full, further sightings are dropped and counted.
 //
-// A Desk is safe for concurrent use.
-package desk
+// An Inlet is safe for concurrent use.
+package inlet
 
 import (
 	"context"
@@ -30,7 +30,7 @@ const (
 	maxRemembered = 1 << 15
 )
 
-// Node is the running peer behind a desk.
+// Node is the running peer behind an inlet.
 type Node interface {
 	Standing() (peer.Standing, clock.Time)
 	List() *list.List
@@ -50,8 +50,8 @@ type Verdict struct {
 	CountedIn uint64
 }
 
-// Desk looks items up and passes sightings on.
-type Desk struct {
+// Inlet looks items up and passes sightings on.
+type Inlet struct {
 	genesis *genesis.Genesis
 	node    Node
 	wanted  chan struct{}
@@ -63,71 +63,71 @@ type Desk struct {
 	counts struct{ lookups, stale, taken, repeated, dropped uint64 }
 }
 
-// New returns a desk, whose sightings wait until Run.
-func New(g *genesis.Genesis, node Node) *Desk {
-	return &Desk{genesis: g, node: node, wanted: make(chan struct{}, 1), seen: map[evidence.Item]struct{}{}}
+// New returns an inlet, whose sightings wait until Run.
+func New(g *genesis.Genesis, node Node) *Inlet {
+	return &Inlet{genesis: g, node: node, wanted: make(chan struct{}, 1), seen: map[evidence.Item]struct{}{}}
 }
 
 // Standing is the part of a verdict that is the same for every item.
-func (d *Desk) Standing() Verdict {
-	standing, now := d.node.Standing()
+func (in *Inlet) Standing() Verdict {
+	standing, now := in.node.Standing()
 	return Verdict{Epoch: standing.Epoch, Stale: standing.Stale(now)}
 }
 
 // Look says whether an item is listed.
-func (d *Desk) Look(item evidence.Item) Verdict {
-	v := d.Standing() // Before the list, or it could vouch for one that was incomplete.
-	d.mu.Lock()
-	d.counts.lookups++
+func (in *Inlet) Look(item evidence.Item) Verdict {
+	v := in.Standing() // Before the list, or it could vouch for one that was incomplete.
+	in.mu.Lock()
+	in.counts.lookups++
 	if v.Stale != "" {
-		d.counts.stale++
+		in.counts.stale++
 	}
-	d.mu.Unlock()
+	in.mu.Unlock()
 	if v.Stale != "" {
 		return v
 	}
-	e, listed := d.node.List().Lookup(item)
-	if v.Allowed = listed && d.node.Allowed(item.Fingerprint()); !v.Allowed {
+	e, listed := in.node.List().Lookup(item)
+	if v.Allowed = listed && in.node.Allowed(item.Fingerprint()); !v.Allowed {
 		v.Count, v.CountedIn = e.Count, e.CountedIn
 	}
 	return v
 }
 
 // Sight notes that the relay has received an item, whose scheme is claim. It returns false if there was no room.
-func (d *Desk) Sight(item evidence.Item) bool {
-	_, now := d.node.Standing()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if epoch := d.genesis.EpochAt(now.Wall); epoch != d.seenIn || len(d.seen) >= maxRemembered {
-		d.seenIn = epoch
-		clear(d.seen)
+func (in *Inlet) Sight(item evidence.Item) bool {
+	_, now := in.node.Standing()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if epoch := in.genesis.EpochAt(now.Wall); epoch != in.seenIn || len(in.seen) >= maxRemembered {
+		in.seenIn = epoch
+		clear(in.seen)
 	}
-	if _, repeated := d.seen[item]; repeated {
-		d.counts.repeated++
+	if _, repeated := in.seen[item]; repeated {
+		in.counts.repeated++
 		return true
 	}
-	if len(d.queue) >= maxQueued {
-		d.counts.dropped++
+	if len(in.queue) >= maxQueued {
+		in.counts.dropped++
 		return false
 	}
-	d.queue, d.seen[item] = append(d.queue, item), struct{}{}
+	in.queue, in.seen[item] = append(in.queue, item), struct{}{}
 	select {
-	case d.wanted <- struct{}{}:
+	case in.wanted <- struct{}{}:
 	default:
 	}
 	return true
 }
 
 // Run hands sightings to the peer until ctx is done, and then once more.
-func (d *Desk) Run(ctx context.Context) {
-	defer d.handOver()
+func (in *Inlet) Run(ctx context.Context) {
+	defer in.handOver()
 	for {
 		select {
-		case <-d.wanted:
+		case <-in.wanted:
 		case <-ctx.Done():
 			return
 		}
-		for !d.handOver() {
+		for !in.handOver() {
 			select {
 			case <-time.After(peer.TickEvery): // The peer changes its mind no sooner.
 			case <-ctx.Done():
@@ -138,55 +138,55 @@ func (d *Desk) Run(ctx context.Context) {
 }
 
 // handOver returns false if the peer wants the rest of the queue later.
-func (d *Desk) handOver() bool {
+func (in *Inlet) handOver() bool {
 	var turn tick.Turn
 	turn.Begin()
 	for {
-		item, ok := d.first()
+		item, ok := in.first()
 		if !ok {
 			return true
 		}
 		var err error
-		d.node.With(func(now clock.Time, m peer.Machine) { _, err = m.Observe(now, item, nil) })
+		in.node.With(func(now clock.Time, m peer.Machine) { _, err = m.Observe(now, item, nil) })
 		if errors.Is(err, peer.ErrOverloaded) || errors.Is(err, peer.ErrNoEpoch) {
 			return false
 		}
-		d.done(err == nil)
+		in.done(err == nil)
 		turn.Offer()
 	}
 }
 
-func (d *Desk) first() (evidence.Item, bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if len(d.queue) == 0 {
+func (in *Inlet) first() (evidence.Item, bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if len(in.queue) == 0 {
 		return "", false
 	}
-	return d.queue[0], true
+	return in.queue[0], true
 }
 
 // done takes the first sighting off the queue.
-func (d *Desk) done(taken bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+func (in *Inlet) done(taken bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	if taken {
-		d.counts.taken++
+		in.counts.taken++
 	} else { // The disk has failed, or the peer has left the roster. The node says so elsewhere.
-		d.counts.dropped++
-		delete(d.seen, d.queue[0])
+		in.counts.dropped++
+		delete(in.seen, in.queue[0])
 	}
-	d.queue = d.queue[1:]
+	in.queue = in.queue[1:]
 }
 
-// Counters returns what the desk has done since it was made.
-func (d *Desk) Counters() map[string]uint64 {
-	d.mu.Lock()
-	defer d.mu.Unlock()
+// Counters returns what the inlet has done since it was made.
+func (in *Inlet) Counters() map[string]uint64 {
+	in.mu.Lock()
+	defer in.mu.Unlock()
 	return map[string]uint64{
-		"port_lookups":            d.counts.lookups,
-		"port_stale_answers":      d.counts.stale,
-		"port_sightings":          d.counts.taken,
-		"port_sightings_repeated": d.counts.repeated,
-		"port_sightings_dropped":  d.counts.dropped,
+		"port_lookups":            in.counts.lookups,
+		"port_stale_answers":      in.counts.stale,
+		"port_sightings":          in.counts.taken,
+		"port_sightings_repeated": in.counts.repeated,
+		"port_sightings_dropped":  in.counts.dropped,
 	}
 }

@@ -1,0 +1,40 @@
+// Package inlettest stands in for an inlet, in the tests of the protocols that use one.
+package inlettest
+
+import (
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/mail/inlet"
+)
+
+// Epoch is that of every verdict.
+const Epoch = 7
+
+// Inlet gives the verdicts that it was told to.
+type Inlet struct {
+	// Verdicts is by the item's String.
+	Verdicts map[string]inlet.Verdict
+	Stale    string
+	Full     bool
+	// Sighted has the String of each sighting that there was room for.
+	Sighted []string
+}
+
+// Standing is as [inlet.Inlet.Standing].
+func (in *Inlet) Standing() inlet.Verdict { return inlet.Verdict{Epoch: Epoch, Stale: in.Stale} }
+
+// Look is as [inlet.Inlet.Look].
+func (in *Inlet) Look(item evidence.Item) inlet.Verdict {
+	if v, ok := in.Verdicts[item.String()]; ok && in.Stale == "" {
+		v.Epoch = Epoch
+		return v
+	}
+	return in.Standing()
+}
+
+// Sight is as [inlet.Inlet.Sight].
+func (in *Inlet) Sight(item evidence.Item) bool {
+	if !in.Full {
+		in.Sighted = append(in.Sighted, item.String())
+	}
+	return !in.Full
+}
