@@ -49,3 +49,9 @@ tells its sender; with the guide's `header_checks`, Postfix delivers one that ha
 | the soak, 204 seeds from 2,000,000,001 | `16af890` | **2 failed**, both by a fast clock; each passes there with only that mended |
 | the same seeds | `c9b4981` | none failed |
 | 54 seeds with sparse links, from 2,500,000,001 | the one that mended the clock | none failed |
+
+## A slow clock, afterwards
+
+The last check then broke promise 1 in 3 of 400 `dkim` seeds, all with one cause: a holder whose clock was an epoch or two slow accepted a copy, and dated it so that it expired
+early. Refusing such mail would have been simpler, but a relay with a wrong clock would then count nothing. No beacon is made early, so the newest gives a floor for the time, and
+the holder now dates by that when its clock is behind it. Claims had the same hole.

@@ -34,6 +34,7 @@ type Holder struct {
 	outboxes map[uint64]*Outbox
 	routes   map[routeKey]*route
 	gate     gate
+	beacon   beaconTime
 }
 
 type sightings struct {
@@ -60,7 +61,7 @@ func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint
 	r := evidence.Report{Item: item, Holder: h.Self, Evidence: attested}
 	date := evidence.Date(r.Evidence)
 	dated := h.Genesis.EpochAt(date)
-	if ahead := date.Sub(h.Now.Wall); ahead > 2*clock.Skew && len(r.Evidence) == evidence.SignedBytes {
+	if ahead := date.Sub(h.Now.Wall); ahead > 2*clock.Skew && !own && len(r.Evidence) == evidence.SignedBytes {
 		return 0, fmt.Errorf("the evidence is dated %v ahead of this node's clock", ahead)
 	}
 	rules := evidence.Rules{Genesis: h.Genesis, Network: h.Network, Rosters: h.Rosters, Epoch: max(dated, current)}
@@ -89,11 +90,12 @@ func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint
 
 // attest returns the evidence for what a relay has shown. Unless that is a stamp, it takes this peer's own signature.
 func (h *Holder) attest(item evidence.Item, shown []byte) (attested []byte, own bool) {
-	switch key := h.KeyAt(h.Genesis.EpochAt(h.Now.Wall)); {
+	now := h.today()
+	switch key := h.KeyAt(h.Genesis.EpochAt(now)); {
 	case key != nil && item.Scheme() == evidence.Claim:
-		return evidence.NewClaim(h.Network, key, item.Fingerprint(), h.Self, h.Now.Wall), true
+		return evidence.NewClaim(h.Network, key, item.Fingerprint(), h.Self, now), true
 	case key != nil && item.Scheme() == evidence.DKIM:
-		return evidence.NewDKIM(h.Network, key, item.Fingerprint(), shown, h.Self, h.Now.Wall), true
+		return evidence.NewDKIM(h.Network, key, item.Fingerprint(), shown, h.Self, now), true
 	}
 	return slices.Clone(shown), false
 }
@@ -141,6 +143,7 @@ func (h *Holder) firstHeld(epoch uint64) uint64 { return epoch - min(epoch, uint
 // oldest evidence is used, since only evidence older than the beacon can be sampled.
 func (h *Holder) Open(v *role.View) *Outbox {
 	o := newOutbox(h, v)
+	h.noteBeacon(v)
 	for dated := h.firstHeld(v.Epoch); dated <= v.Epoch; dated++ {
 		if s := h.held[dated]; s != nil {
 			for _, item := range s.order {

@@ -171,3 +171,14 @@ func TestWhatAFastClockDatedCountsOnceTheClockIsRight(t *testing.T) {
 	}
 	n.await("both listings", 24*time.Second, func() bool { return n.count(items[0]) > 0 && n.count(items[1]) > 0 })
 }
+
+// Dated by that clock, a claim would have expired, or would do so early.
+func TestWhatASlowClockTakesIsDatedByTheBeacon(t *testing.T) {
+	n := start(t)
+	n.run(10 * time.Second)
+	now := n.now(0)
+	now.Wall = now.Wall.Add(-n.founded.Genesis.Epoch)
+	if dated, err := n.nodes[0].Observe(now, n.item(evidence.Claim, 0), nil); err != nil || dated != epoch {
+		t.Errorf("dated in epoch %d: %v", dated, err)
+	}
+}

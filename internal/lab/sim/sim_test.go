@@ -49,6 +49,7 @@ var regressions = []struct {
 	{105039, "no honest lane brought four holders' reports to the item's committee"},
 	{103001, "slow liars in a partition made a peer wait 8 s for one of them after the heal"},
 	{111324, "a holder lost its disk after a liar swallowed its report, and another's tips were lost"},
+	{2000100331, "a holder with a slow clock dated its signed copy so that it expired early"},
 }
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
