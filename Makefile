@@ -69,12 +69,12 @@ bench: build ## Play $WORKLOAD on eight real nodes a core, and print the summary
 	bin/tallylab trace $(WORKLOAD) --nodes $(NODES) --seed $(SEED) | bin/tallylab run -
 
 # A run is named by its peers, its focus and its seed: make scale SCALE=10000-whole-1
-SCALE ?= $(foreach peers,10000 400000,$(peers)-whole-1 $(peers)-courts-1) $(addprefix 400000-margins-,1 2 3 4 5 6 7 8 9 10)
+SCALE ?= $(foreach peers,10000 400000,$(peers)-whole-1 $(peers)-courts-1) 400000-courts-2 $(addprefix 400000-margins-,1 2 3 4 5 6 7 8 9 10)
 scale-whole   := --slice 6
 scale-courts  := --slice 16 --epochs 2 --epoch 60s --items 10000
 scale-margins := --slice 16 --epochs 2 --epoch 75s --items 12500
 
-scale: build ## Simulate up to 400,000 peers, and redraw docs/scale/: about 90 minutes on 8 cores, in 24 GiB
+scale: build ## Simulate up to 400,000 peers, and redraw docs/scale/: about two hours on 8 cores, in 24 GiB
 	$(foreach run,$(SCALE),$(call simulate,$(run),$(subst -, ,$(run))) || broken=1;) \
 	bin/tallylab sim plot docs/scale docs/scale/*.json && test -z "$$broken"
 

@@ -24,7 +24,8 @@ about once in two hours, a try takes 13 s to time out, and a listing needs nine 
 | flooding from committee to committee | all | each hop goes to 40 members, who do not link to the next committee's other seats |
 | **several lanes, one bundle** | 71% on 5 lanes; 97% on 15 | that many parcels, and one or two bundles |
 
-A sample needs only 10 of its 32 reports, so it takes 5 lanes, and a called report 15. The copies are
+A sample needs only 10 of its 32 reports, so it took 5 lanes, and a called report 15 ([now 11 and 21](wide-networks.md)).
+The copies are
 marked spare: a lane's end drops one that a mate has bundled meanwhile, and members' bundles are due at
 different moments, so most are dropped. A liar can bundle a report first and keep the receipts, so a second try is not spare.
 
