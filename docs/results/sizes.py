@@ -7,8 +7,14 @@ from pathlib import Path
 HERE = Path(__file__).parent
 WIDTH, HEIGHT, LEFT, TOP, GAP = 230, 160, 44, 30, 52
 RED, GREY, BLUE = "#c0392b", "#999", "#2471a3"
-# The commits that are drawn: the baseline, two on the way, and the latest.
-COLOURS = {"9e44b6b": RED, "ebeea3c": GREY, "704889a": GREY, "6550d91": BLUE, "df4c7d0": BLUE, "f0d0734": BLUE}
+# The commits that are drawn: the baseline, those on the way, and the latest at each size.
+COLOURS = {
+    "9e44b6b": RED,
+    "ebeea3c": GREY, "704889a": GREY, "25d49b9": GREY, "595e95d": GREY,
+    "6550d91": BLUE, "df4c7d0": BLUE, "f0d0734": BLUE, "c9b4981": BLUE,
+}
+# The commits and sizes that a later commit has run again.
+SUPERSEDED = {("df4c7d0", 1000), ("f0d0734", 1000)}
 FIRST_RUN = 23  # The lines before this one are an earlier series.
 # A title, the ticks of a logarithmic axis, the target, and the figure.
 PANELS = (
@@ -37,7 +43,7 @@ def panel(left, title, ticks, target, value, runs):
         yield label(x(nodes), TOP + HEIGHT + 16, nodes)
     for run in runs:
         s = run["summary"]
-        colour = COLOURS[run["commit"]]
+        colour = GREY if (run["commit"], s["nodes"]) in SUPERSEDED else COLOURS[run["commit"]]
         fill = "white" if any(s["violations"].values()) else colour
         yield f'<circle cx="{x(s["nodes"]):.0f}" cy="{y(value(s)):.0f}" r="3.5" stroke="{colour}" fill="{fill}"/>'
 
@@ -47,7 +53,7 @@ runs = [r for r in runs if "siege" in r["trace"] and "--rate" not in r["trace"] 
 parts = [
     '<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 860 240" font-family="sans-serif" font-size="12">',
     '<rect width="860" height="240" fill="white"/>',
-    label(430, 230, "nodes on one 32-core machine, under siege. Red: the baseline. Grey: earlier commits. Hollow: a promise broken. Dashed: the target."),
+    label(430, 230, "nodes on one 32-core machine, under siege. Red: baseline. Blue: latest at that size. Grey: earlier. Hollow: promise broken. Dashed: target."),
 ]
 for i, spec in enumerate(PANELS):
     parts += panel(LEFT + i * (WIDTH + GAP), *spec, runs)
