@@ -80,5 +80,10 @@ Bytes already miss their target, but time to flag comes first.
 
 ## Where it ends
 
-With four such machines, two of them slow, cutting the mail to under half left them 97% busy: what liars send does not fall with it. Promise 1 was then broken 2,970 times.
-No gate helps there. [performance.md](../docs/performance.md) has the runs on one machine.
+With four such machines, two of them slow, cutting the mail to under half left them 97% busy: what liars send does not fall with it. Promise 1 was then broken 2,970 times (with late counts put first even in a stalled jury, which we undid).
+No gate helps there.
+
+One machine of 32 cores is just past the edge: `hostile` still [breaks promise 1](../docs/performance.md#1000-nodes) in two runs of three, after its cuts heal. We found one cause, that a crowded holder did not probe
+again after an outage, and fixed it (`5adaf9e`); the next three runs were no better. We would look next at how a healed peer catches up, since it checks every certificate that it missed while it fetches bundles too.
+
+A run of liars at the desk also sets the p99 under a flood, we think, as each wastes its slot. An editor whose slot is near could propose early when news has waited and nobody has proposed it. That is not built.
