@@ -55,3 +55,16 @@ tells its sender; with the guide's `header_checks`, Postfix delivers one that ha
 The last check then broke promise 1 in 3 of 400 `dkim` seeds, all with one cause: a holder whose clock was an epoch or two slow accepted a copy, and dated it so that it expired
 early. Refusing such mail would have been simpler, but a relay with a wrong clock would then count nothing. No beacon is made early, so the newest gives a floor for the time, and
 the holder now dates by that when its clock is behind it. Claims had the same hole.
+
+## A jury that is full
+
+`hostile` with `dkim` broke promise 1 at 200 nodes, on machines with CPU to spare. Our first guess was the largest relay's backlog of retries. We played the same trace
+on one machine with each step logged (63 items and 89 counts late), and it was not that: in the one lost item that we could follow, the relay's report reached the committee in 2 s, and members
+then proved the item for a minute. No honest editor proposed it.
+
+A signed copy is about 15 times a stamp's size. Every proposal that we read was full, at 512 KiB and some 80 entries, with 300 more waiting. Unstamped proofs go by the load of their
+holders, to keep liars' own floods last; so an item that needs the largest relay goes behind them all, and under a steady backlog never goes. Nor do nodes push back, since only stamped items
+may count as overdue, or liars could shut every gate.
+
+**This is not mended.** By arithmetic it needs no liars at 1,000 peers: at the full rate the proofs would be 2.6 MB/s, and a jury takes 2 at most. So `dkim` serves smaller or quieter networks.
+We would next shrink the proofs, as copies of one item repeat its key and most of their header; and let a proof's weight fall as it waits.
