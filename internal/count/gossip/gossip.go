@@ -87,7 +87,7 @@ func New(v *role.View, topic wire.Topic, store Store) *Spread {
 		View: v, Recovered: func() {}, store: store,
 		have: map[pull.ID]bool{}, ignored: map[pull.ID]bool{}, convicted: map[roster.ID]bool{},
 	}
-	s.Pull = pull.New(v, pull.Config{Topic: topic, Timeout: askTimeout, MaxOffers: store.Slots(), Has: s.has, Load: s.load})
+	s.Pull = pull.New(v, pull.Config{Topic: topic, Timeout: askTimeout, Brisk: !v.Sampled(), MaxOffers: store.Slots(), Has: s.has, Load: s.load})
 	return s
 }
 

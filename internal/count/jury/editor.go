@@ -55,8 +55,9 @@ type Editor struct {
 	convicted    map[roster.ID]bool
 
 	flying      map[subject]flight
-	slot        int // the last that was looked at
-	proposedFor int // the latest slot with a true proposal
+	slot        int           // the last that was looked at
+	proposedFor int           // the latest slot with a true proposal
+	heardAt     time.Duration // when the last of those came
 	certifiedAt time.Duration
 	// usualFlight is the median of flights, the times that the last few proposals took to be certified.
 	usualFlight time.Duration
@@ -252,7 +253,7 @@ func (e *Editor) offer(f post.Flow, packed []byte) {
 
 // proposed notes a true proposal, whoever's it is.
 func (e *Editor) proposed(slot uint32, entries []proof.Entry) {
-	e.proposedAt[slot] = e.Now.Mono
+	e.proposedAt[slot], e.heardAt = e.Now.Mono, e.Now.Mono
 	e.proposedFor = max(e.proposedFor, min(int(slot), e.Slot(e.Now.Wall)))
 	for _, entry := range entries {
 		s := subject{entry.Item, entry.CountedIn}
@@ -284,10 +285,14 @@ func (e *Editor) rests(slot int) bool {
 
 func (e *Editor) tick() {
 	e.count()
-	now := e.Slot(e.Now.Wall)
-	if now == e.slot {
-		return
+	if now := e.Slot(e.Now.Wall); now != e.slot {
+		e.takeTurn(now)
+		e.slot = now
 	}
+	e.standIn()
+}
+
+func (e *Editor) takeTurn(now int) {
 	// A busy machine can sleep through its slot, and jurors allow for that.
 	for slot := max(e.slot+1, now-3, 0); slot <= min(now, e.Slots()-1); slot++ {
 		if e.EditorOf(uint32(slot)) == e.Self && !e.answered[uint32(slot)] {
@@ -297,5 +302,4 @@ func (e *Editor) tick() {
 			break
 		}
 	}
-	e.slot = now
 }

@@ -167,6 +167,14 @@ func (o *Office) Lag(neighbours int) time.Duration {
 	return o.times[len(o.times)/3]
 }
 
+// Trip returns the longer of a link's last two round trips, or 0 if it has none.
+func (o *Office) Trip(id roster.ID) time.Duration {
+	if l := o.links[id]; l != nil {
+		return max(l.trips[0], l.trips[1])
+	}
+	return 0
+}
+
 func (o *Office) nowMS() uint64 { return uint64(o.now.Milliseconds()) + 1 }
 
 // HeardUntil returns when a neighbour will have been silent for too long.

@@ -6,6 +6,7 @@
 package pull
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -29,6 +30,8 @@ const (
 	repeatBytesPerSecond = 32 << 10
 	// unreliable is how many asks in a row a source must fail to be treated as a liar.
 	unreliable = 3
+	// briskAsks bounds the copies that come of taking slow sources for liars.
+	briskAsks = 4
 )
 
 // Config says what is being pulled.
@@ -36,6 +39,8 @@ type Config struct {
 	Topic wire.Topic
 	// Timeout is how long a source has before the next is asked.
 	Timeout time.Duration
+	// Brisk gives the first sources of a new thing only a round trip each. It is for what is small and urgent.
+	Brisk bool
 	// MaxOffers is as much as an honest source can have. More is ignored.
 	MaxOffers int
 	Has       func(ID) bool
@@ -205,6 +210,8 @@ func (q *Queue) Tick() {
 // that was pushed may still be queued: on a crowded machine an offer often overtakes it.
 func (q *Queue) patience(w *want, timeout time.Duration) time.Duration {
 	switch {
+	case w.asked && q.Brisk && !w.backlog && len(w.untried) > 0 && len(w.tried) <= briskAsks:
+		return min(cmp.Or(q.view.AnswerTime(w.tried[len(w.tried)-1]), timeout), timeout)
 	case w.asked:
 		return timeout
 	case len(w.tried) == 0:

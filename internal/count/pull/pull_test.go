@@ -63,6 +63,46 @@ func TestWhoIsAsked(t *testing.T) {
 	}
 }
 
+func TestASilentSourceIsGivenOneRoundTrip(t *testing.T) {
+	const tick = 100 * time.Millisecond
+	for _, tc := range []struct {
+		name           string
+		trip, crowding time.Duration // the trip is that of the first source; the others' is a tick
+		backlog        bool
+		ticks          int
+	}{
+		{name: "as quick as the rest", trip: tick, ticks: 1},
+		{name: "it makes itself seem slow", trip: 9 * tick, ticks: 2},
+		{name: "a backlog takes time to serve", trip: tick, backlog: true, ticks: 5},
+		{name: "a crowded peer allows for the queues", trip: tick, crowding: 16 * time.Millisecond, ticks: 4},
+	} {
+		v, id := counttest.New(t, 10).View(0), pull.ID{1}
+		counttest.Pass(v.Kit, time.Second)
+		for _, from := range v.Office.Up() {
+			trip := tick
+			if from == 1 {
+				trip = tc.trip
+			}
+			for range 2 {
+				v.Office.Hear(from, &wire.Pulse{EchoMs: uint64((v.Now.Mono - trip).Milliseconds()) + 1})
+			}
+		}
+		v.MeasureStrain(tick, len(v.Office.Up()))
+		q := pull.New(v, pull.Config{Timeout: 5 * tick, Brisk: true, MaxOffers: 9, Has: func(pull.ID) bool { return false }})
+		q.Offered(1, &wire.Offer{Ids: id[:], All: tc.backlog})
+		q.Tick()
+		q.Offered(2, &wire.Offer{Ids: id[:]})
+		ticks := 0
+		for v.Crowding = tc.crowding; !q.Asked(id, 2) && ticks < 20; ticks++ {
+			counttest.Pass(v.Kit, tick)
+			q.Tick()
+		}
+		if ticks != tc.ticks {
+			t.Errorf("%s: the next was asked after %d ticks, want %d", tc.name, ticks, tc.ticks)
+		}
+	}
+}
+
 func TestAFloodOfOffersDelaysNobodyElse(t *testing.T) {
 	v, real := counttest.New(t, 10).View(0), pull.ID{1}
 	q := pull.New(v, pull.Config{Timeout: time.Second, MaxOffers: 99, Has: func(pull.ID) bool { return false }})

@@ -43,10 +43,12 @@ type Kit struct {
 	EditionAge time.Duration
 	// BehindUntil is until when the jury is taken to have more proofs than it can certify.
 	BehindUntil time.Duration
+	// Punctual keeps this peer, as an editor, from proposing ahead of its slot. No promise rests on that favour, and a liar does not do it.
+	Punctual bool
 	// Counters are for operators; nothing depends on them.
 	Counters map[string]uint64
 
-	measuredAt, diskLag time.Duration
+	measuredAt, beat, linkLag, diskLag time.Duration
 }
 
 // KeyAt returns the key that an epoch's roster names for this peer, or nil if it has none.
@@ -88,9 +90,19 @@ const mostCrowding = 60 * time.Millisecond
 func (k *Kit) MeasureStrain(beat time.Duration, neighbours int) {
 	k.Crowding += (min((k.Now.Mono-k.measuredAt-beat).Abs(), mostCrowding) - k.Crowding) / 16
 	faded := float64(k.Strain) * math.Exp2(-float64(k.Now.Mono-k.measuredAt)/float64(strainHalfLife))
-	k.Strain, k.measuredAt = min(max(time.Duration(faded).Truncate(time.Millisecond), k.Office.Lag(neighbours)-farLag), mostStrain), k.Now.Mono
+	k.beat, k.linkLag = beat, k.Office.Lag(neighbours)
+	k.Strain, k.measuredAt = min(max(time.Duration(faded).Truncate(time.Millisecond), k.linkLag-farLag), mostStrain), k.Now.Mono
 	k.Office.Linger(k.Strain/2, 8*k.Crowding)
 	k.diskLag = min(max(0, k.Disk.Lag(k.Now.Mono)-farLag), 4*mostStrain)
+}
+
+// AnswerTime returns by when a neighbour's prompt answer should have come, to the nearest tick; or 0
+// if that cannot be told. A liar can make its own link seem slow, but only twice as slow as the quick ones.
+func (k *Kit) AnswerTime(id roster.ID) time.Duration {
+	if k.Strain > 0 || k.linkLag == 0 {
+		return 0
+	}
+	return max(0, min(k.Office.Trip(id), 2*k.linkLag)-k.beat/2) + 3*k.Queueing()
 }
 
 // Strained says whether silence is more likely to be overload than a liar or a fault.

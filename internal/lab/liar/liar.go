@@ -99,6 +99,7 @@ func (l *Liar) Tick(now clock.Time) peer.Effects {
 	}
 	l.hearLate()
 	if p := l.plot(l.epoch()); p != nil {
+		p.Punctual = true // Or its core would put its slot to honest use before it came.
 		p.BehindUntil = 0 // It drops its core's proofs, and must not refuse its mail for want of their answers.
 		if !l.does(trace.Silent) {
 			l.act(p)
