@@ -3,6 +3,7 @@ package holder
 import (
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
@@ -31,26 +32,45 @@ func (h *Holder) today() time.Time {
 	return h.Now.Wall
 }
 
-// redate signs anew what this peer dated while its clock ran ahead, once that has been put
-// right. It has accepted those sightings, and they would not count until their epoch came.
+// dating is when this peer put its own date on a sighting, by the clock that is never set.
+type dating struct {
+	item evidence.Item
+	at   time.Duration
+}
+
+// redate signs anew what this peer dated in too late an epoch, once its clock has been set back. It has
+// accepted those sightings, and they would not be counted together with others of their real time.
 func (h *Holder) redate(current uint64) {
+	if current == 0 {
+		return
+	}
 	var ahead []uint64
 	for dated, s := range h.held {
-		s.reached = s.reached || dated <= current
-		if current > 0 && !s.reached && s.redated < len(s.order) && h.Genesis.StartOf(dated).Sub(h.today()) > 2*clock.Skew {
+		if h.misdated(dated, s) {
 			ahead = append(ahead, dated)
 		}
 	}
 	slices.Sort(ahead)
 	for _, dated := range ahead {
-		for s := h.held[dated]; s.redated < len(s.order); s.redated++ {
-			item := s.order[s.redated]
-			if item.Scheme() == evidence.Stamp {
-				continue
-			}
-			if _, err := h.Observe(current, item, s.evidence[item][evidence.SignedBytes:]); errors.Is(err, ErrOverloaded) {
+		for s := h.held[dated]; h.misdated(dated, s); s.datings = s.datings[1:] {
+			first := s.datings[0]
+			if _, err := h.observe(current, first.item, s.evidence[first.item][evidence.SignedBytes:], first.at); errors.Is(err, ErrOverloaded) {
 				return // The next tick goes on.
 			}
 		}
 	}
+}
+
+// misdated says whether the oldest of an epoch's sightings now seems to have come before it.
+func (h *Holder) misdated(dated uint64, s *sightings) bool {
+	return len(s.datings) > 0 && h.dateOf(s.datings[0].at).Before(h.Genesis.StartOf(dated))
+}
+
+// dateOf returns the date of a past moment, as this peer would reckon it now.
+func (h *Holder) dateOf(at time.Duration) time.Time { return h.today().Add(at - h.Now.Mono) }
+
+// note keeps the datings in order of time. Only one that has been mended can be out of it.
+func (s *sightings) note(d dating) {
+	after := sort.Search(len(s.datings), func(i int) bool { return s.datings[i].at > d.at })
+	s.datings = slices.Insert(s.datings, after, d)
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
@@ -40,9 +41,8 @@ type Holder struct {
 type sightings struct {
 	evidence map[evidence.Item][]byte
 	order    []evidence.Item
-	// reached is set once their epoch has come. Until then, redated is how many have been given an earlier date too.
-	reached bool
-	redated int
+	// datings has those that are not stamped, and have not been given an earlier date too.
+	datings []dating
 }
 
 // New returns a holder that holds nothing, and tells sighted of each new sighting, and again of one that may have been lost.
@@ -53,11 +53,15 @@ func New(k *role.Kit, sighted func(evidence.Report)) *Holder {
 // Observe checks and logs a sighting made in the given epoch, and returns the
 // epoch of its evidence. A repeat changes nothing.
 func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint64, error) {
+	return h.observe(current, item, proof, h.Now.Mono)
+}
+
+func (h *Holder) observe(current uint64, item evidence.Item, proof []byte, at time.Duration) (uint64, error) {
 	if h.gate.refuses() {
 		h.Counters["observations_refused"]++
 		return 0, ErrOverloaded
 	}
-	attested, own := h.attest(item, proof)
+	attested, own := h.attest(item, proof, h.dateOf(at))
 	r := evidence.Report{Item: item, Holder: h.Self, Evidence: attested}
 	date := evidence.Date(r.Evidence)
 	dated := h.Genesis.EpochAt(date)
@@ -81,7 +85,7 @@ func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint
 		}
 		h.gate.taken++
 		h.Counters["observations_taken"]++
-		h.hold(dated, r)
+		h.hold(dated, r, at)
 		h.sighted(r)
 	}
 	h.Disk.Want(h.Disk.Appended())
@@ -89,13 +93,12 @@ func (h *Holder) Observe(current uint64, item evidence.Item, proof []byte) (uint
 }
 
 // attest returns the evidence for what a relay has shown. Unless that is a stamp, it takes this peer's own signature.
-func (h *Holder) attest(item evidence.Item, shown []byte) (attested []byte, own bool) {
-	now := h.today()
-	switch key := h.KeyAt(h.Genesis.EpochAt(now)); {
+func (h *Holder) attest(item evidence.Item, shown []byte, date time.Time) (attested []byte, own bool) {
+	switch key := h.KeyAt(h.Genesis.EpochAt(date)); {
 	case key != nil && item.Scheme() == evidence.Claim:
-		return evidence.NewClaim(h.Network, key, item.Fingerprint(), h.Self, now), true
+		return evidence.NewClaim(h.Network, key, item.Fingerprint(), h.Self, date), true
 	case key != nil && item.Scheme() == evidence.DKIM:
-		return evidence.NewDKIM(h.Network, key, item.Fingerprint(), shown, h.Self, now), true
+		return evidence.NewDKIM(h.Network, key, item.Fingerprint(), shown, h.Self, date), true
 	}
 	return slices.Clone(shown), false
 }
@@ -103,17 +106,20 @@ func (h *Holder) attest(item evidence.Item, shown []byte) (attested []byte, own 
 // Replay holds a sighting that is in the log.
 func (h *Holder) Replay(dated uint64, packed []byte) {
 	if r, err := evidence.Read(wire.NewReader(slices.Clone(packed))); err == nil && r.Holder == h.Self {
-		h.hold(dated, r)
+		h.hold(dated, r, h.Now.Mono)
 	}
 }
 
-func (h *Holder) hold(dated uint64, r evidence.Report) {
+func (h *Holder) hold(dated uint64, r evidence.Report, at time.Duration) {
 	s := h.held[dated]
 	if s == nil {
 		s = &sightings{evidence: map[evidence.Item][]byte{}}
 		h.held[dated] = s
 	}
 	s.evidence[r.Item], s.order = r.Evidence, append(s.order, r.Item)
+	if r.Item.Scheme() != evidence.Stamp {
+		s.note(dating{r.Item, at})
+	}
 	for epoch := dated; epoch < dated+uint64(h.Genesis.Hold); epoch++ {
 		if o := h.outboxes[epoch]; o != nil && !h.inherited(r.Item, epoch, dated) {
 			o.add(r, &o.fresh)
