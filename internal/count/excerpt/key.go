@@ -6,6 +6,8 @@ import (
 	"crypto/rsa"
 	"crypto/sha256"
 	"math/big"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
 // RSA keys are those of RFC 8301, from 1,024 to 4,096 bits. With the usual exponent alone, that bounds the cost of a check.
@@ -45,10 +47,13 @@ func (k Key) signatureBytes() int {
 	return len(k)
 }
 
+// asStandard accepts just what crypto/ed25519 does, which takes twice as long.
+var asStandard = &voi.Options{Verify: voi.VerifyOptionsStdLib}
+
 // Verify checks a signature by ed25519-sha256 (RFC 8463) or rsa-sha256, whichever the key is for.
 func (k Key) Verify(hash [sha256.Size]byte, signature []byte) bool {
 	if k.isEd25519() {
-		return ed25519.Verify(ed25519.PublicKey(k), hash[:], signature)
+		return voi.VerifyWithOptions(voi.PublicKey(k), hash[:], signature, asStandard)
 	}
 	public := &rsa.PublicKey{N: new(big.Int).SetBytes(k), E: exponent}
 	return rsa.VerifyPKCS1v15(public, crypto.SHA256, hash[:], signature) == nil

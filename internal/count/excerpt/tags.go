@@ -15,7 +15,13 @@ const FieldName = "dkim-signature"
 
 const whitespace = " \t\r\n"
 
-var unspaced = strings.NewReplacer(" ", "", "\t", "", "\r", "", "\n", "")
+// unspaced drops whitespace. Most values have none, and then it is quick.
+func unspaced(value string) string {
+	for i := range len(whitespace) {
+		value = strings.ReplaceAll(value, whitespace[i:i+1], "")
+	}
+	return value
+}
 
 // Tag is one name=value of a tag list.
 type Tag struct {
@@ -38,7 +44,7 @@ func Tags(list string) (map[string]Tag, error) {
 		if _, twice := tags[name]; !ok || name == "" || twice {
 			return nil, fmt.Errorf("the DKIM tag %.20q is malformed or repeated", name)
 		}
-		tags[name], start = Tag{unspaced.Replace(value), start, end}, end+1
+		tags[name], start = Tag{unspaced(value), start, end}, end+1
 	}
 	return tags, nil
 }
@@ -89,8 +95,8 @@ func readTail(tail []byte) (s statement, anchor int, err error) {
 // Whoever wrote a subject could put tags in it, so only the last field is read: that
 // is the signer's own. No value there has a semicolon, so whatever follows one is a tag.
 func findTags(tail string) (opening, start int, err error) {
-	for i := len(tail) - 1; i >= 0; i-- {
-		if rest := tail[i+1:]; tail[i] == '\n' && !strings.HasPrefix(rest, " ") && !strings.HasPrefix(rest, "\t") {
+	for i := strings.LastIndex(tail, "\n"); i >= 0; i = strings.LastIndex(tail[:i], "\n") {
+		if rest := tail[i+1:]; !strings.HasPrefix(rest, " ") && !strings.HasPrefix(rest, "\t") {
 			name, _, ok := strings.Cut(rest, ":")
 			if !ok || Lower(strings.TrimRight(name, " \t")) != FieldName {
 				return 0, 0, errors.New("the DKIM excerpt does not end in a signature's field")
