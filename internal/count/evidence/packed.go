@@ -33,9 +33,15 @@ func (r Report) PackHolder(b []byte) []byte {
 	return wire.Append(wire.AppendUint32(b, uint32(r.Holder)), r.Evidence)
 }
 
+// framingBytes bounds a report's holder, and the lengths of its item and evidence.
+const framingBytes = 1 + binary.MaxVarintLen32 + 2
+
+// Size returns a bound on the length of the wire form.
+func (r Report) Size() int { return framingBytes + len(r.Item) + len(r.Evidence) }
+
 // LongestReport bounds the wire form of a report that is true in a network.
 func LongestReport(g *genesis.Genesis) int {
-	const plain = 2 + MaxFingerprintBytes + binary.MaxVarintLen32 + 2 + SignedBytes
+	const plain = framingBytes + 1 + MaxFingerprintBytes + SignedBytes
 	if slices.Contains(g.Schemes, DKIM.String()) {
 		return plain + excerpt.MaxBytes
 	}
@@ -58,11 +64,15 @@ func ReadItem(r *wire.Reader) (Item, error) {
 
 // ReadHolder is the inverse of PackHolder. The evidence points into the input.
 func ReadHolder(r *wire.Reader, item Item) (Report, error) {
-	report := Report{item, roster.ID(r.Uint32()), r.Sized()}
-	if r.Err() != nil || !item.Scheme().fits(report.Evidence) {
+	return NewReport(item, roster.ID(r.Uint32()), r.Sized()) // A reader that fails gives no evidence.
+}
+
+// NewReport refuses evidence of a length that the item's scheme cannot have.
+func NewReport(item Item, holder roster.ID, evidence []byte) (Report, error) {
+	if !item.Scheme().fits(evidence) {
 		return Report{}, errMalformed
 	}
-	return report, nil
+	return Report{item, holder, evidence}, nil
 }
 
 // Read is the inverse of Report.Pack.

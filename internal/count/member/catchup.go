@@ -2,6 +2,7 @@ package member
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -23,22 +24,20 @@ func (m *Member) has(id pull.ID) bool {
 }
 
 func (m *Member) load(id pull.ID) []byte {
-	if b := m.read(id); b != nil {
-		return wire.Encode(&wire.Message_Bundle{Bundle: &wire.Bundle{Epoch: m.Epoch, Asked: true, Reports: b.Packed}})
+	if packed := m.read(id); packed != nil {
+		return wire.Encode(&wire.Message_Bundle{Bundle: &wire.Bundle{Epoch: m.Epoch, Asked: true, Reports: packed}})
 	}
 	return nil
 }
 
-// read returns a bundle from the log, or nil.
-func (m *Member) read(id pull.ID) *bundle.Bundle {
+// read returns a bundle's packed reports from the log, or nil.
+func (m *Member) read(id pull.ID) []byte {
 	s, ok := m.bundles[short(id)]
 	if !ok {
 		return nil
 	}
-	if r, ok := m.Disk.Record(m.Epoch, s.at).(*wire.Record_Bundle); ok {
-		if b, err := bundle.Parse(r.Bundle.Reports); err == nil && pull.ID(b.Root[:]) == s.id {
-			return b
-		}
+	if r, ok := m.Disk.Record(m.Epoch, s.at).(*wire.Record_Bundle); ok && maphash.Bytes(m.seed, r.Bundle.Reports) == s.sum {
+		return r.Bundle.Reports
 	}
 	m.Damaged(s.at)
 	return nil
@@ -48,7 +47,7 @@ func (m *Member) read(id pull.ID) *bundle.Bundle {
 func (m *Member) recount() {
 	m.Tally.Reset()
 	for _, id := range slices.Clone(m.order) {
-		if b := m.read(id); b != nil {
+		if b, err := bundle.Parse(m.read(id)); err == nil {
 			m.count(b, m.bundles[short(id)].at, tally.Unvouched)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/quota"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/count/tally"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -63,15 +64,24 @@ type sealing struct {
 	repeats  []repeat
 }
 
-// laneQuotas bound what one member bundles in an epoch, and so what its mates take
+// usualReportBytes is the least that a report is charged where some have excerpts. A relay with
+// 30 times the mean mail then has room for it all, though every copy be signed with 4,096 bits.
+const usualReportBytes = 576
+
+// leastCharge returns the bytes that a quota allows for each report, and takes for a short one.
+func leastCharge(g *genesis.Genesis) int { return min(usualReportBytes, evidence.LongestReport(g)) }
+
+func (m *Member) charge(r evidence.Report) int { return max(m.leastCharge, r.Size()) }
+
+// laneQuotas bound the bytes of what one member bundles in an epoch, and so what its mates take
 // from it. Only reports with true evidence are charged, so nobody can use up another's share.
 func laneQuotas(v *role.View) (first, repeats *quota.Quota) {
 	held := v.Genesis.Epoch.Seconds() * float64(v.Genesis.Hold)
 	most := int(quota.LargestPerSecond*held)/v.Layout.Committees() + 256
 	// There are as many lanes' ends as peers, so the mean lane carries the mean relay's sample.
 	mean := int(quota.MeanPerSecond * held * v.BaseCutoff.Share())
-	peers := v.Layout.Roster.Len()
-	return quota.New(2*most+4*mean+1<<15, most, peers), quota.New(2*most+2*mean+1<<13, most, peers)
+	peers, each := v.Layout.Roster.Len(), leastCharge(v.Genesis)
+	return quota.New((2*most+4*mean+1<<15)*each, most*each, peers), quota.New((2*most+2*mean+1<<13)*each, most*each, peers)
 }
 
 // TakeReports takes a holder's reports from the end of a lane.
@@ -207,7 +217,7 @@ func (m *Member) bundleUp() {
 		if q == m.repeats {
 			repeats = append(repeats, a.repeat())
 		}
-		return q == nil || !q.Take(a.Holder)
+		return q == nil || !q.Charge(a.Holder, m.charge(a.Report))
 	})
 	clear(m.lane.waiting)
 	if m.lane.open, m.lane.bytes = nil, 0; len(open) == 0 {

@@ -8,6 +8,7 @@
 package member
 
 import (
+	"hash/maphash"
 	"slices"
 	"time"
 
@@ -45,17 +46,22 @@ type Member struct {
 	quota    *quota.Quota
 	repeats  *quota.Quota
 	bundles  map[uint64]stored // by short root
+	seed     maphash.Seed      // of their sums
 	order    []pull.ID
 	unsigned []unsigned
 	passing  []passing
 	mates    []mate // by seat
 	pull     *pull.Queue
 	recovery pull.Recovery
+
+	leastCharge int
 }
 
 type stored struct {
 	id pull.ID
 	at role.Extent
+	// sum shows damage, for far less than working out the root again.
+	sum uint64
 }
 
 // unsigned is a bundle that waits for the disk.
@@ -74,22 +80,24 @@ type mate struct {
 
 // intake is what has been taken from a mate. Bundles are counted too: each
 // costs a signature, and a place in what is offered to a mate that catches up.
-type intake struct{ reports, bundles int }
+type intake struct{ bytes, bundles int }
 
-// laneReports returns the most that an honest member bundles in an epoch.
-func (m *Member) laneReports() int { return m.quota.Total() + m.repeats.Total() }
+// laneBytes returns the most that an honest member bundles in an epoch, as it is charged. Each quota's last report may overdraw it.
+func (m *Member) laneBytes() int {
+	return m.quota.Total() + m.repeats.Total() + 2*(evidence.LongestReport(m.Genesis)-m.leastCharge)
+}
 
 // laneBundles bounds the bundles that an honest member makes for one epoch, in all the time that it keeps it.
 func (m *Member) laneBundles() int {
 	kept := time.Duration(m.Genesis.Retain+2) * m.Genesis.Epoch
-	return int(kept/m.BundleEvery()) + m.laneReports()/min(bundle.MaxReports-checkBatch, fullBytes/evidence.LongestReport(m.Genesis))
+	return int(kept/m.BundleEvery()) + m.laneBytes()/min((bundle.MaxReports-checkBatch)*m.leastCharge, fullBytes)
 }
 
 // New starts an epoch's work. A peer that was there when it began has missed nothing.
 func New(v *role.View, wasThere bool) *Member {
 	m := &Member{
-		View: v, Grew: func(evidence.Report, int) {}, lane: lane{waiting: map[uint64]bool{}, answered: map[repeat]bool{}},
-		bundles: map[uint64]stored{}, mates: make([]mate, v.Layout.Lanes()),
+		View: v, seed: maphash.MakeSeed(), Grew: func(evidence.Report, int) {}, lane: lane{waiting: map[uint64]bool{}, answered: map[repeat]bool{}},
+		bundles: map[uint64]stored{}, mates: make([]mate, v.Layout.Lanes()), leastCharge: leastCharge(v.Genesis),
 	}
 	m.quota, m.repeats = laneQuotas(v)
 	m.Tally = tally.New(v, m)
@@ -177,10 +185,9 @@ func (m *Member) TakeBundle(from roster.ID, w *wire.Bundle) error {
 		}
 		source, taken, lanes = tally.Unvouched, &sender.fetched, fetchedLanes
 	}
-	// Reports that are longer than any true one are charged for their bytes.
-	taken.reports += max(len(b.Reports), len(b.Packed)/evidence.LongestReport(m.Genesis))
+	taken.bytes += m.chargeAll(b)
 	taken.bundles++
-	if taken.reports > lanes*m.laneReports() || taken.bundles > lanes*m.laneBundles() {
+	if taken.bytes > lanes*m.laneBytes() || taken.bundles > lanes*m.laneBundles() {
 		m.Counters["bundles_over_quota"]++
 		return nil
 	}
@@ -192,6 +199,14 @@ func (m *Member) TakeBundle(from roster.ID, w *wire.Bundle) error {
 		m.unsigned = append(m.unsigned, unsigned{b.Root, m.Disk.Appended(), from, m.Now.Mono})
 	}
 	return nil
+}
+
+// chargeAll allows for a liar that pads a bundle's numbers.
+func (m *Member) chargeAll(b *bundle.Bundle) (bytes int) {
+	for _, r := range b.Reports {
+		bytes += m.charge(r)
+	}
+	return max(bytes, len(b.Packed))
 }
 
 // spotCheck picks in secret, so that a forger is caught after a handful.
@@ -233,7 +248,7 @@ func (m *Member) Replay(w *wire.Bundle, at role.Extent) {
 // index returns how many of the bundle's reports are new here.
 func (m *Member) index(b *bundle.Bundle, at role.Extent, source tally.Source) int {
 	id := pull.ID(b.Root[:])
-	m.bundles[evidence.Short(b.Root)], m.order = stored{id, at}, append(m.order, id)
+	m.bundles[evidence.Short(b.Root)], m.order = stored{id, at, maphash.Bytes(m.seed, b.Packed)}, append(m.order, id)
 	return m.count(b, at, source)
 }
 

@@ -33,11 +33,14 @@ func (q *Quota) Room(id roster.ID) bool {
 }
 
 // Take charges a peer for one more, if there is Room.
-func (q *Quota) Take(id roster.ID) bool {
+func (q *Quota) Take(id roster.ID) bool { return q.Charge(id, 1) }
+
+// Charge is Take for several, which may overdraw the room.
+func (q *Quota) Charge(id roster.ID, n int) bool {
 	if !q.Room(id) {
 		return false
 	}
-	q.used++
-	q.by[id]++
+	q.used += n
+	q.by[id] += n
 	return true
 }
