@@ -23,10 +23,12 @@ type checker struct {
 	secret        uint64 // orders the holders
 	seed          maphash.Seed
 	known, before map[uint64]struct{}
+	// counted has the unstamped reports that are in judged. Once it is full, others count each time.
+	counted map[uint64]bool
 }
 
 func newChecker(random *rand.Rand) checker {
-	return checker{secret: random.Uint64(), seed: maphash.MakeSeed(), known: map[uint64]struct{}{}}
+	return checker{secret: random.Uint64(), seed: maphash.MakeSeed(), known: map[uint64]struct{}{}, counted: map[uint64]bool{}}
 }
 
 // checks returns how many of a proof's reports a juror checks: never over 24, unless the threshold is.
@@ -95,6 +97,28 @@ func (r *Juror) sound(proofs ...proof.Proof) bool {
 		r.known[key] = struct{}{}
 	}
 	return true
+}
+
+// countChecked adds a true proposal's checked reports to their holders' loads, once each.
+// An item is proposed several times over, and large relays' real mail would seem loud.
+func (r *Juror) countChecked(proofs []proof.Proof) {
+	for _, p := range proofs {
+		if p.Item.Scheme() == evidence.Stamp {
+			continue
+		}
+		for _, report := range p.Reports {
+			if key := maphash.Comparable(r.seed, counting{p.Item, report.Holder}); !r.counted[key] {
+				if r.judged.Count(report); len(r.counted) < 4*maxRemembered {
+					r.counted[key] = true
+				}
+			}
+		}
+	}
+}
+
+type counting struct {
+	item   evidence.Item
+	holder roster.ID
 }
 
 func (r *Juror) knows(key uint64) bool {

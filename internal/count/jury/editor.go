@@ -49,7 +49,8 @@ type Editor struct {
 	offeredBytes map[post.Flow]int
 	offeredTotal int
 	vetted       map[subject]proof.Entry
-	load         proof.Load
+	load         proof.Load // of the urgent proofs that it has kept
+	bills        proof.Bills
 	trickle      post.Meter[struct{}] // of loud proofs
 	intake       post.Meter[bool]     // by urgency
 	convicted    map[roster.ID]bool
@@ -79,6 +80,7 @@ type pending struct {
 	urgent bool
 	growth bool
 	since  time.Duration
+	level  int
 	weight int
 	began  int64
 }
@@ -103,8 +105,8 @@ type ballot struct {
 func newEditor(r *Juror, publish func(*wire.Notice)) *Editor {
 	return &Editor{
 		Juror: r, publish: publish, slot: r.Slot(r.Now.Wall), proposedFor: -2, certifiedAt: -quietLimit,
-		urgent: map[subject]*pending{}, offeredBytes: map[post.Flow]int{}, vetted: map[subject]proof.Entry{}, load: proof.Load{},
-		trickle:   post.Meter[struct{}]{PerSecond: loudBytes},
+		urgent: map[subject]*pending{}, offeredBytes: map[post.Flow]int{}, vetted: map[subject]proof.Entry{},
+		load: proof.Load{}, bills: proof.NewBills(r.Threshold), trickle: post.Meter[struct{}]{PerSecond: loudBytes},
 		convicted: map[roster.ID]bool{}, flying: map[subject]flight{}, ballots: map[uint32]*ballot{}, referred: map[uint32]bool{},
 		proposedAt: map[uint32]time.Duration{},
 	}
@@ -163,10 +165,13 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 	for _, p := range news {
 		s := subject{p.Item, p.CountedIn}
 		old := e.urgent[s]
-		if p.urgent = true; !e.stillUrgent(p) || old != nil && !e.replaces(p, old) {
+		if p.urgent = true; !e.stillUrgent(p) {
 			continue
 		}
-		if e.loud(p) && !e.trickle.Allow(e.Now.Mono, struct{}{}, p.Size()) {
+		if e.quote(p); old != nil && !e.replaces(p, old) {
+			continue
+		}
+		if e.flooding(p) && !e.trickle.Allow(e.Now.Mono, struct{}{}, p.Size()) {
 			continue
 		}
 		if !e.sound(p.Proof) {
@@ -179,7 +184,8 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 			}
 		}
 		e.urgent[s], e.urgentBytes = p, e.urgentBytes+p.Size()
-		e.load.Add(p.Holders()...)
+		e.load.Count(p.Reports...)
+		e.bills.Pay(p.Holders(), p.Cost())
 		if e.Panel == 0 || !e.awaited(p.entry) {
 			admitted = p.Pack(admitted)
 		}

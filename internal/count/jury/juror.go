@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/gossip"
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/proof"
@@ -44,7 +43,7 @@ type Juror struct {
 	views    func(epoch uint64) *role.View
 	recent   map[pull.ID]heard
 	answered map[uint32]bool // by slot
-	judged   proof.Load      // of the unstamped reports that this juror has checked
+	judged   proof.Load      // of the unstamped reports that this juror has checked, once each
 	unjudged []hearing
 	// forgers are the editors that have proposed false evidence. Checking it is dear, so each gets to do it once.
 	forgers map[uint32]bool
@@ -115,6 +114,7 @@ type hearing struct {
 	proposal *wire.Notice
 	proofs   []proof.Proof
 	entries  []proof.Entry
+	costs    []int // of the proofs, which judging thins
 	news     bool
 	findings []pull.ID // in place of proofs, whose entries are known once they have come
 }
@@ -142,7 +142,7 @@ func (r *Juror) read(n *wire.Notice) (hearing, bool) {
 		if r.judged.Loud(p.Item, p.Holders(), proof.LoudAt(r.Genesis.Epoch)) {
 			loud += p.Size()
 		}
-		h.entries, seen[subject{p.Item, p.CountedIn}] = append(h.entries, e), true
+		h.entries, h.costs, seen[subject{p.Item, p.CountedIn}] = append(h.entries, e), append(h.costs, p.Cost()), true
 	}
 	if len(n.Body) > wasteBytes {
 		p := proofs[r.Random.IntN(len(proofs))]
@@ -196,12 +196,11 @@ func (r *Juror) judge(h hearing) (done bool) {
 		}
 	}
 	if r.sound(r.sample(h.proofs)...) && len(h.entries) <= maxFoundEntries {
-		r.vote(h.proposal, h.entries)
-		for _, p := range h.proofs {
-			if p.Item.Scheme() != evidence.Stamp {
-				r.judged.Add(p.Holders()...)
-			}
+		if r.Editor != nil {
+			r.Editor.bill(h)
 		}
+		r.vote(h.proposal, h.entries)
+		r.countChecked(h.proofs)
 	} else {
 		r.forgers[h.proposal.Author] = true
 		r.Counters["proposals_refused"]++

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/gossip"
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/proof"
@@ -15,10 +14,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/wire"
 )
-
-func (e *Editor) weigh(p *pending) int {
-	return e.load.Weight(p.Item, p.Holders(), e.Threshold, p.urgent && !p.growth)
-}
 
 // riderWeight puts a proof that only rides along behind those that nobody has proposed, or a backlog's oldest would fill every proposal.
 const riderWeight = 128
@@ -34,9 +29,12 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 		}
 	}
 	for _, p := range proofs {
+		if !p.urgent {
+			e.quote(p)
+		}
 		p.weight, p.began = e.weigh(p), began[subject{p.Item, p.CountedIn}]
 		if e.pressing(p) {
-			p.weight = 0
+			p.weight = p.level
 		}
 		if !e.Sampled() && e.awaited(p.entry) {
 			p.weight += riderWeight
@@ -51,7 +49,7 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 // pressing says whether a count has used up most of promise 1's two epochs. It then goes ahead of first listings,
 // which have time; but not in the little room that a stalled jury has, as a missed listing is worse.
 func (e *Editor) pressing(p *pending) bool {
-	return !e.Sampled() && !e.Stalled() && p.Item.Scheme() == evidence.Stamp && e.Now.Wall.Sub(time.Unix(p.began, 0)) > e.Genesis.Epoch*5/4
+	return !e.Sampled() && !e.Stalled() && e.Now.Wall.Sub(time.Unix(p.began, 0)) > e.Genesis.Epoch*5/4
 }
 
 // awaited says whether an entry is on its way to the list.
@@ -80,8 +78,7 @@ func (e *Editor) wants(entry proof.Entry) bool {
 
 // loud is stricter than jurors are, who have not all seen the same proposals.
 func (e *Editor) loud(p *pending) bool {
-	holders, limit := p.Holders(), proof.LoudAt(e.Genesis.Epoch)
-	return e.judged.Loud(p.Item, holders, limit/2) || e.load.Loud(p.Item, holders, 2*limit)
+	return e.judged.Loud(p.Item, p.Holders(), proof.LoudAt(e.Genesis.Epoch)/2)
 }
 
 // due returns the proofs that are still news, and for how long the oldest of them has
@@ -154,7 +151,7 @@ func (e *Editor) propose(slot uint32) {
 	}
 	var body []byte
 	var entries []proof.Entry
-	chosen, loud := map[subject]bool{}, 0
+	chosen, loud, heavy, heavyAbove := map[subject]bool{}, 0, 0, e.heavyAbove()
 	for _, p := range e.rank(due) {
 		s := subject{p.Item, p.CountedIn}
 		if len(entries) == MaxEntries {
@@ -168,12 +165,15 @@ func (e *Editor) propose(slot uint32) {
 				continue
 			}
 		}
-		if !p.urgent {
-			if e.Router.Closed(p.flow) || !e.sound(p.Proof) {
-				e.Router.Close(p.flow)
+		if p.level > heavyAbove {
+			if heavy >= heavyBytes {
 				continue
 			}
-			e.load.Add(p.Holders()...)
+			heavy += p.Size()
+		}
+		if !p.urgent && (e.Router.Closed(p.flow) || !e.sound(p.Proof)) {
+			e.Router.Close(p.flow)
+			continue
 		}
 		body, entries, chosen[s] = p.Pack(body), append(entries, p.entry), true
 	}

@@ -1,13 +1,17 @@
 package proof_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/count/counttest"
+	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/proof"
+	"tallyfold.org/tallyfold/internal/lab/mailing"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // sampled has a threshold of 121, and a base cutoff of 24%.
@@ -61,11 +65,57 @@ func TestAProofOfLongExcerptsIsCutToFit(t *testing.T) {
 	for i, holder := range w.Roster.IDs() {
 		whole.Reports = append(whole.Reports, w.Copy(m, i, epoch, holder))
 	}
-	fitted := whole.Fit(w.View(0)).Pack(nil)
-	if _, err := proof.Unpack(fitted); err != nil || len(fitted) > proof.MaxBytes || len(fitted) < proof.MaxBytes*9/10 {
-		t.Errorf("it is cut to %d bytes: %v", len(fitted), err)
+	fitted := whole.Fit(w.View(0))
+	if _, err := proof.Unpack(fitted.Pack(nil)); err != nil || fitted.WholeSize() > proof.MaxBytes || fitted.WholeSize() < proof.MaxBytes*9/10 {
+		t.Errorf("it is cut to %d bytes: %v", fitted.WholeSize(), err)
 	}
 	if _, err := proof.Unpack(whole.Pack(nil)); err == nil {
-		t.Errorf("a proof of %d bytes is read", whole.Size())
+		t.Errorf("a proof of %d bytes is read", whole.WholeSize())
+	}
+}
+
+func TestAProofLeavesOutWhatCopiesHaveInCommon(t *testing.T) {
+	w := counttest.New(t, 100)
+	for _, tc := range []struct {
+		name        string
+		mailing     mailing.Mailing
+		least, most int // percent of the whole
+	}{
+		{"usual copies", mailing.New(nil), 45, 55},
+		{"copies that end differently", mailing.MadeUp(nil), 90, 100},
+	} {
+		p := proof.Proof{Item: tc.mailing.Item, CountedIn: epoch}
+		for i, holder := range w.Roster.IDs() {
+			p.Reports = append(p.Reports, w.Copy(tc.mailing, i, epoch, holder))
+		}
+		packed := p.Pack(nil)
+		if read, err := proof.Unpack(packed); err != nil || !reflect.DeepEqual(read, []proof.Proof{p}) {
+			t.Errorf("%s are not read back: %v", tc.name, err)
+		}
+		if part := 100 * len(packed) / p.WholeSize(); part < tc.least || part > tc.most || len(packed) > p.Size() {
+			t.Errorf("%s take %d bytes of %d, and are reckoned as %d", tc.name, len(packed), p.WholeSize(), p.Size())
+		}
+	}
+}
+
+// The second excerpt is the first with another hash's state, so next to nothing of it would have to be sent.
+func TestAShortMessageCannotBeReadAsALongOne(t *testing.T) {
+	w, m := counttest.New(t, 100), mailing.MadeUp(nil)
+	first := w.Copy(m, 0, epoch, 0)
+	second := evidence.Report{Item: m.Item, Holder: 1, Evidence: slices.Clone(first.Evidence)}
+	const differs = 100 // bytes into the excerpt
+	second.Evidence[evidence.SignedBytes+differs]++
+	honest := proof.Proof{Item: m.Item, CountedIn: epoch, Reports: []evidence.Report{first, second}}.Pack(nil)
+	if _, err := proof.Unpack(honest); err != nil {
+		t.Fatal(err)
+	}
+	short := proof.Proof{Item: m.Item, CountedIn: epoch, Reports: []evidence.Report{first}}.Pack(nil)
+	short[len(m.Item)+2]++ // the number of reports
+	for _, n := range []int{int(second.Holder), differs, len(first.Evidence) - evidence.SignedBytes - differs - 1} {
+		short = wire.AppendUint32(short, uint32(n))
+	}
+	short = wire.Append(short, append(second.Evidence[:evidence.SignedBytes:evidence.SignedBytes], second.Evidence[evidence.SignedBytes+differs]))
+	if _, err := proof.Unpack(short); err == nil {
+		t.Errorf("%d bytes are read as what takes %d", len(short), len(honest))
 	}
 }

@@ -21,6 +21,16 @@ func (l Load) Add(holders ...roster.ID) {
 	}
 }
 
+// longEvidence is more than usual for a copy that is signed with 2,048 bits.
+const longEvidence = 1 << 10
+
+// Count adds some reports' holders: more than once if their evidence is long, as liars would make theirs.
+func (l Load) Count(reports ...evidence.Report) {
+	for _, r := range reports {
+		l[r.Holder] += 1 + len(r.Evidence)/longEvidence
+	}
+}
+
 // Quietest returns the n holders with the least load, or all of them, the quietest first.
 func (l Load) Quietest(holders []roster.ID, n int) []roster.ID {
 	holders = slices.Clone(holders)
@@ -41,19 +51,18 @@ func (l Load) Loud(item evidence.Item, holders []roster.ID, limit int) bool {
 	return item.Scheme() != evidence.Stamp && !slices.ContainsFunc(holders, func(h roster.ID) bool { return l[h] <= limit })
 }
 
-// growthWeight puts growth behind what is urgent, but not behind a flood of it.
-const growthWeight = 64
+// GrowthWeight puts growth behind what is urgent, but not behind a flood of it.
+const GrowthWeight = 64
 
-// Weight says which proof goes first: the lightest. It goes by the quietest holders
-// that are enough for a listing, so liars cannot weigh an item down by claiming it too.
-// Stamps cannot be made up, so there a busy holder is only a large relay, and weighs nothing.
-func (l Load) Weight(item evidence.Item, holders []roster.ID, threshold int, urgent bool) (weight int) {
-	if item.Scheme() != evidence.Stamp && len(holders) > 0 {
-		quiet := l.Quietest(holders, threshold)
-		weight = l[quiet[len(quiet)-1]]
+// Mean returns the mean load of the quietest holders that are enough for a listing, so liars cannot weigh an
+// item down by claiming it too. Stamps cannot be made up, so there a busy holder is only a large relay, and weighs nothing.
+func (l Load) Mean(item evidence.Item, holders []roster.ID, threshold int) (load int) {
+	if item.Scheme() == evidence.Stamp || len(holders) == 0 {
+		return 0
 	}
-	if !urgent {
-		weight += growthWeight
+	quiet := l.Quietest(holders, threshold)
+	for _, holder := range quiet {
+		load += l[holder]
 	}
-	return weight
+	return load / len(quiet)
 }

@@ -21,7 +21,7 @@ import (
 const (
 	// MaxReports bounds a proof.
 	MaxReports = 1 << 13
-	// MaxBytes bounds it sooner if its evidence has excerpts.
+	// MaxBytes bounds its WholeSize, and so bounds it sooner if its evidence has excerpts.
 	MaxBytes = 1 << 20
 	// Rising is how many reports under the base cutoff earn an item a call. One at the threshold sends about 32.
 	Rising = 10
@@ -37,18 +37,34 @@ type Proof struct {
 // Pack appends the proof's wire form.
 func (p Proof) Pack(b []byte) []byte {
 	b = wire.AppendUint32(wire.AppendUint32(p.Item.Pack(b), uint32(p.CountedIn)), uint32(len(p.Reports)))
-	for _, r := range p.Reports {
-		b = r.PackHolder(b)
+	for i, r := range p.Reports {
+		if p.abridged() {
+			b = p.abridge(i).pack(b, r)
+		} else {
+			b = r.PackHolder(b)
+		}
 	}
 	return b
 }
 
+func (p Proof) abridged() bool { return p.Item.Scheme() == evidence.DKIM }
+
 // Size returns a bound on the length of the wire form.
 func (p Proof) Size() int {
+	size := p.WholeSize()
+	for i := 1; i < len(p.Reports) && p.abridged(); i++ {
+		common := p.abridge(i)
+		size -= common.start + common.end
+	}
+	return size
+}
+
+// WholeSize is what Size would be if no excerpt were abridged.
+func (p Proof) WholeSize() int {
 	size := len(p.Item) + 8 + len(p.Reports)*(evidence.SignedBytes+6)
-	if p.Item.Scheme() == evidence.DKIM {
+	if p.abridged() {
 		for _, r := range p.Reports {
-			size += len(r.Evidence) - evidence.SignedBytes + 1
+			size += len(r.Evidence) - evidence.SignedBytes + 1 + abridgementBytes
 		}
 	}
 	return size
@@ -56,8 +72,8 @@ func (p Proof) Size() int {
 
 // Fit returns the proof with as many of its lowest tickets as MaxBytes has room for.
 func (p Proof) Fit(v *role.View) Proof {
-	for p.Size() > MaxBytes {
-		p = p.Only(Choose(v, p.Item, p.Holders(), len(p.Reports)*MaxBytes/p.Size()))
+	for p.WholeSize() > MaxBytes {
+		p = p.Only(Choose(v, p.Item, p.Holders(), len(p.Reports)*MaxBytes/p.WholeSize()))
 	}
 	return p
 }
@@ -113,18 +129,27 @@ func Unpack(b []byte) (proofs []Proof, err error) {
 		if n == 0 || n > min(MaxReports, r.Left()/64) {
 			return nil, errMalformed
 		}
-		p.Reports = make([]evidence.Report, n)
-		for i := range p.Reports {
-			if p.Reports[i], err = evidence.ReadHolder(r, p.Item); err != nil || i > 0 && p.Reports[i].Holder <= p.Reports[i-1].Holder {
+		p.Reports = make([]evidence.Report, 0, n)
+		for i := range n {
+			report, err := p.readNext(r)
+			if err != nil || i > 0 && report.Holder <= p.Reports[i-1].Holder {
 				return nil, errMalformed
 			}
+			p.Reports = append(p.Reports, report)
 		}
-		if len(evidence.OnePerCopy(p.Reports)) < n || p.Size() > MaxBytes {
+		if len(evidence.OnePerCopy(p.Reports)) < n || p.WholeSize() > MaxBytes {
 			return nil, errMalformed
 		}
 		proofs = append(proofs, p)
 	}
 	return proofs, nil
+}
+
+func (p Proof) readNext(r *wire.Reader) (evidence.Report, error) {
+	if p.abridged() {
+		return p.readAbridged(r)
+	}
+	return evidence.ReadHolder(r, p.Item)
 }
 
 // Enough returns how many reports settle both an item's listing and its count.

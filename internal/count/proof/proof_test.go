@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/count/counttest"
+	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/list"
 	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -81,6 +82,8 @@ func FuzzUnpack(f *testing.F) {
 	for _, holders := range [][]roster.ID{w.Roster.IDs()[:v.Threshold], {1, 2}, {1, 1}, {2, 1}, {}} {
 		f.Add(proof.Proof{Item: item, CountedIn: epoch, Reports: w.Reports(item, epoch-1, holders...)}.Pack(nil))
 	}
+	m := counttest.NewMailing(1)
+	f.Add(proof.Proof{Item: m.Item, CountedIn: epoch, Reports: []evidence.Report{w.Copy(m, 1, epoch, 1), w.Copy(m, 2, epoch, 2)}}.Pack(nil))
 	f.Fuzz(func(t *testing.T, packed []byte) {
 		proofs, _ := proof.Unpack(packed)
 		for _, p := range proofs {

@@ -67,6 +67,9 @@ type watch struct {
 	listed      int
 	passed      int // turns that this member has let go by
 	sent        bool
+	// proved has the holders in the last proof of an unstamped item, until another comes; and spent is the cost of all its proofs.
+	proved []roster.ID
+	spent  int
 	// referredTo is the epoch whose panel was last sent a long proof, and referredAt when.
 	referredTo uint64
 	referredAt time.Duration
@@ -91,6 +94,7 @@ func New(m *member.Member, views func(epoch uint64) *role.View) *Prover {
 		if !p.late(r) && (!p.Wide() || holders > w.grown+w.grown/trickleShare) {
 			w.grew, w.grown = p.Now.Mono, holders
 		}
+		w.proved = nil
 		p.load.Add(r.Holder)
 	}
 	return p
@@ -162,7 +166,7 @@ func (p *Prover) candidates(leading bool, slot int) (all []candidate) {
 				w.ripe = cmp.Or(w.ripe, p.Now.Mono)
 			}
 		default:
-			c.weight = p.load.Weight(item, c.holders, p.Threshold, c.news == proof.Urgent || p.pressing(item, w))
+			c.weight = p.weigh(c, w)
 			if !p.Sampled() {
 				c.shift = int((p.Draw('p', uint64(slot/p.Layout.Lanes()), string(c.item))>>32 + uint64(slot)) % shifts)
 			}
@@ -197,8 +201,8 @@ func (p *Prover) passes(c candidate, w *watch, leading bool, slot int) bool {
 }
 
 // pressing says whether a count has waited so long that it must not queue behind first listings.
-func (p *Prover) pressing(item evidence.Item, w *watch) bool {
-	return !p.Sampled() && !p.Stalled() && item.Scheme() == evidence.Stamp && p.Now.Mono-w.since > p.Genesis.Epoch*3/4
+func (p *Prover) pressing(w *watch) bool {
+	return !p.Sampled() && !p.Stalled() && p.Now.Mono-w.since > p.Genesis.Epoch*3/4
 }
 
 // lull is for how long a count must stand still. A burst's reports all come within a bundle's time; short epochs can spare no more.
@@ -239,11 +243,6 @@ func allowance(j *jury.Jury) int {
 	return min(turnBytes, slotBytes/j.Layout.Committees())
 }
 
-// loud allows for chance, since a committee sees only a part of each holder's items.
-func (p *Prover) loud(c candidate) bool {
-	return p.load.Loud(c.item, c.holders, 4*proof.LoudAt(p.Genesis.Epoch)/p.Layout.Committees()+8)
-}
-
 func (p *Prover) turn(j *jury.Jury, slot int) {
 	var urgent, first, again []byte
 	referred, loud, budget := 0, 0, p.Ration(allowance(j))
@@ -265,12 +264,16 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 		if w := p.watched[c.item]; w.referredTo == j.Epoch && p.Now.Mono-w.referredAt < referralTime {
 			continue
 		}
-		if p.loud(c) {
+		wasLoud := p.loud(c)
+		if wasLoud {
 			if loud++; loud > loudPerTurn {
 				continue
 			}
 		}
 		made, w := p.trim(p.prove(c), c.climbing), p.watched[c.item]
+		if w.note(made); !wasLoud && p.loud(c) {
+			continue // It only seemed quiet, and has no claim to this place in the turn.
+		}
 		news := proof.None
 		if entry, ok := made.Entry(p.View); ok {
 			news = entry.News(p.View)
@@ -282,7 +285,7 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 			referred += p.toPanel(j.For(c.item), made, w)
 		case news == proof.Urgent:
 			urgent = made.Pack(urgent)
-		case w.sent:
+		case w.sent && !bulky(made):
 			again = made.Pack(again)
 		default:
 			first, w.sent = made.Pack(first), true
@@ -338,7 +341,7 @@ func (p *Prover) choose(c candidate, holders []roster.ID) []roster.ID {
 		return proof.Choose(p.View, c.item, holders, callReports)
 	case p.Sampled():
 		return proof.Choose(p.View, c.item, holders, min(proof.MaxReports, 2*proof.Enough(p.View)))
-	case c.news == proof.Urgent && (p.Strained() || p.Crowded()):
+	case c.news == proof.Urgent && (p.Strained() || p.Crowded() || p.loud(c)):
 		return p.load.Quietest(holders, p.Threshold)
 	case c.news == proof.Urgent: // Any of them would do, and the desk ranks a proof by how quiet they are.
 		return p.load.Quietest(holders, max(p.Threshold, urgentReports))

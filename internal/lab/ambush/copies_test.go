@@ -2,6 +2,7 @@ package ambush
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -170,6 +171,30 @@ func TestWhatAFastClockDatedCountsOnceTheClockIsRight(t *testing.T) {
 		}
 	}
 	n.await("both listings", 24*time.Second, func() bool { return n.count(items[0]) > 0 && n.count(items[1]) > 0 })
+}
+
+func (n *network) holds(holder roster.ID, item evidence.Item) bool {
+	_, ok := n.nodes[holder].Report(item, epoch)
+	return ok
+}
+
+// It does not matter by how little the clock was ahead, or that the epoch it named has begun when it is put right.
+func TestWhatAFastClockDatedCountsInItsOwnEpoch(t *testing.T) {
+	const early = 2 * time.Second
+	for _, tc := range []struct{ ahead, lasting time.Duration }{{3 * time.Second, time.Second}, {3 * time.Second, 5 * time.Second}, {24 * time.Hour, 5 * time.Second}} {
+		t.Run(fmt.Sprint(tc), func(t *testing.T) {
+			n := start(t)
+			item := n.item(evidence.Claim, 0)
+			n.run(n.founded.Genesis.Epoch - early - n.elapsed)
+			n.nodes[0].ahead = tc.ahead
+			n.deliver(item, 0)
+			n.run(tc.lasting)
+			n.nodes[0].ahead = 0
+			if n.tick(); !n.holds(0, item) {
+				t.Error("there is no report in the epoch of its delivery")
+			}
+		})
+	}
 }
 
 // Dated by that clock, a claim would have expired, or would do so early.

@@ -112,3 +112,26 @@ func TestOlderEvidenceDoesNotHoldACountDown(t *testing.T) {
 		t.Errorf("the editor proposed a count of %d, and had a proof of %d", count, peers-4)
 	}
 }
+
+// The liars stay quieter than a large relay. An item that needs it must not wait for all of their fakes.
+func TestALargeRelayDoesNotWeighAnItemDown(t *testing.T) {
+	const giant, liars = peers - 1, 11
+	n := start(t)
+	j := jury.Draw(n.view(0))
+	editor := j.EditorOf(uint32(j.Slot(n.wall()) + 1))
+	liar, honest := n.mates(editor)[0], n.mates(editor)[1]
+	for i := range roster.ID(jury.MaxEntries) {
+		first := liars + i%7*3
+		n.submit(honest, editor, true, n.prove(n.item(evidence.Claim, 2), append(span(first, first+3), giant)))
+	}
+	for i := range roster.ID(2 * jury.MaxEntries) {
+		first := i % (liars - 3)
+		n.submit(liar, editor, true, n.prove(n.item(evidence.Claim, 1), span(first, first+4)))
+	}
+	item := n.item(evidence.Claim, 0)
+	n.submit(honest, editor, true, n.prove(item, []roster.ID{liars, liars + 3, giant - 1, giant}))
+	n.await("an edition", 2*time.Second, func() bool { return n.nodes[peers-1].List().Len() > 0 })
+	if n.count(item) == 0 {
+		t.Error("the edition lacks it")
+	}
+}

@@ -45,6 +45,7 @@ type node struct {
 	*peer.Peer
 	log     *wal.Log
 	started time.Duration
+	ahead   time.Duration // its clock
 }
 
 // start returns once every peer is current.
@@ -100,7 +101,7 @@ func (n *network) boot(id roster.ID) {
 func (n *network) wall() time.Time { return n.founded.Genesis.Start.Add(n.elapsed) }
 
 func (n *network) now(id roster.ID) clock.Time {
-	return clock.Time{Wall: n.wall(), Mono: n.elapsed - n.nodes[id].started}
+	return clock.Time{Wall: n.wall().Add(n.nodes[id].ahead), Mono: n.elapsed - n.nodes[id].started}
 }
 
 func (n *network) stale(id roster.ID) bool { return n.nodes[id].Standing().Stale(n.now(id)) != "" }

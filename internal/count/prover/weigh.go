@@ -1,0 +1,52 @@
+package prover
+
+import (
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/proof"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// Liars can make an unstamped item that no editor will take. Nothing else ends a member's
+// tries, so these rules keep such an item from being the first of every turn, and filling it.
+
+// note remembers a proof that this member has made.
+func (w *watch) note(made proof.Proof) {
+	if cost := made.Cost(); cost > 0 {
+		w.proved, w.spent = made.Holders(), w.spent+cost
+	}
+}
+
+// backers returns the holders that an item is judged by. Until it has been proved they are unchecked,
+// and quiet names may have been forged; a signed copy that is in no proof is never checked.
+func (w *watch) backers(c candidate) []roster.ID {
+	if w.proved != nil {
+		return w.proved
+	}
+	return c.holders
+}
+
+// grades is into how many steps the loads up to a loud one are cut. Most real items are on the first, and
+// take turns by age: were they ranked finely, every member would prove the same few, and none the last.
+const grades = 4
+
+// weigh says which item goes first: the lightest. Each proof of one puts it back, as if a listing's holders had borne the cost.
+func (p *Prover) weigh(c candidate, w *watch) int {
+	load, step := p.load.Mean(c.item, w.backers(c), p.Threshold), p.loudAt()/grades
+	weight := load/step*step + w.spent/p.Threshold
+	if c.news != proof.Urgent && !p.pressing(w) {
+		weight += proof.GrowthWeight
+	}
+	return weight
+}
+
+func (p *Prover) loud(c candidate) bool {
+	return p.load.Loud(c.item, p.watched[c.item].backers(c), p.loudAt())
+}
+
+// loudAt allows for chance, since a committee sees only a part of each holder's items.
+func (p *Prover) loudAt() int { return 4*proof.LoudAt(p.Genesis.Epoch)/p.Layout.Committees() + 8 }
+
+// bulky says whether a proof would take most of a turn if it were repeated on several lanes.
+func bulky(made proof.Proof) bool {
+	return made.Item.Scheme() == evidence.DKIM && made.Size() > shortProofBytes
+}
