@@ -2,25 +2,21 @@ package jury
 
 import "tallyfold.org/tallyfold/internal/count/proof"
 
-const (
-	// heavyBytes bounds the heavy proofs in a proposal. Liars would otherwise use all the room that is left, and every juror's time.
-	heavyBytes = 32 << 10
-	// heavyTimes is well above what holders of real mail pay, compared with the median peer.
-	heavyTimes = 3
-)
+// heavyBytes bounds the heavy proofs in a proposal. Liars would otherwise use all the room that is left, and every juror's time.
+const heavyBytes = 16 << 10
 
-// heavyAbove returns the level past which a proof is heavy.
-func (e *Editor) heavyAbove() int {
-	return max(e.leastHeavy(), heavyTimes*e.bills.Median(e.Layout.Roster.Len()))
+// heavy says whether a proof's level is well above that of real mail, given the median peer's bill.
+// One sign is not enough: liars can add to a relay's load by claiming its mail, and to its bill by padding a proof.
+func (e *Editor) heavy(p *pending, median int) bool {
+	return p.level > max(e.halfLoud(), 3*median) || p.level > 2*median && e.load.Loud(p.Item, p.Holders(), e.halfLoud())
 }
 
-func (e *Editor) leastHeavy() int { return proof.LoudAt(e.Genesis.Epoch) / 2 }
-
-// flooding says whether an urgent proof is to get only a trickle of an editor's checks. It takes both
-// signs: liars can add to a relay's load by claiming its mail, and to its bill by padding a proof.
+// flooding says whether an urgent proof is to get only a trickle of an editor's checks.
 func (e *Editor) flooding(p *pending) bool {
-	return p.level > e.leastHeavy() && e.load.Loud(p.Item, p.Holders(), proof.LoudAt(e.Genesis.Epoch)/2)
+	return p.level > e.halfLoud() && e.load.Loud(p.Item, p.Holders(), e.halfLoud())
 }
+
+func (e *Editor) halfLoud() int { return proof.LoudAt(e.Genesis.Epoch) / 2 }
 
 // quote sets the level that a proof ranks by. An urgent one keeps that of its coming, so that
 // what comes later cannot keep it waiting for ever; others are unchecked, and have not paid.

@@ -78,7 +78,7 @@ func (e *Editor) wants(entry proof.Entry) bool {
 
 // loud is stricter than jurors are, who have not all seen the same proposals.
 func (e *Editor) loud(p *pending) bool {
-	return e.judged.Loud(p.Item, p.Holders(), proof.LoudAt(e.Genesis.Epoch)/2)
+	return e.judged.Loud(p.Item, p.Holders(), e.halfLoud())
 }
 
 // due returns the proofs that are still news, and for how long the oldest of them has
@@ -151,7 +151,7 @@ func (e *Editor) propose(slot uint32) {
 	}
 	var body []byte
 	var entries []proof.Entry
-	chosen, loud, heavy, heavyAbove := map[subject]bool{}, 0, 0, e.heavyAbove()
+	chosen, loud, heavy, median := map[subject]bool{}, 0, 0, e.bills.Median(e.Layout.Roster.Len())
 	for _, p := range e.rank(due) {
 		s := subject{p.Item, p.CountedIn}
 		if len(entries) == MaxEntries {
@@ -165,7 +165,7 @@ func (e *Editor) propose(slot uint32) {
 				continue
 			}
 		}
-		if p.level > heavyAbove {
+		if e.heavy(p, median) {
 			if heavy >= heavyBytes {
 				continue
 			}
