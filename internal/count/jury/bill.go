@@ -5,10 +5,14 @@ import "tallyfold.org/tallyfold/internal/count/proof"
 // heavyBytes bounds the heavy proofs in a proposal. Liars would otherwise use all the room that is left, and every juror's time.
 const heavyBytes = 16 << 10
 
-// heavy says whether a proof's level is well above that of real mail, given the median peer's bill.
-// One sign is not enough: liars can add to a relay's load by claiming its mail, and to its bill by padding a proof.
+// heavy says whether a proof is loud but for a few holders, and its level well above the median peer's bill. One sign
+// is not enough: liars can add to a relay's load by claiming its mail, and where most relays are idle the median is 0.
 func (e *Editor) heavy(p *pending, median int) bool {
-	return p.level > max(e.halfLoud(), 3*median) || p.level > 2*median && e.load.Loud(p.Item, p.Holders(), e.halfLoud())
+	if p.level <= 2*median {
+		return false
+	}
+	holders := e.load.Quietest(p.Holders(), len(p.Reports))
+	return e.load.Loud(p.Item, holders[min(proof.Spared(e.Threshold), len(holders)-1):], e.halfLoud())
 }
 
 // flooding says whether an urgent proof is to get only a trickle of an editor's checks.

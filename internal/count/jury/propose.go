@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/gossip"
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/proof"
@@ -49,7 +50,11 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 // pressing says whether a count has used up most of promise 1's two epochs. It then goes ahead of first listings,
 // which have time; but not in the little room that a stalled jury has, as a missed listing is worse.
 func (e *Editor) pressing(p *pending) bool {
-	return !e.Sampled() && !e.Stalled() && e.Now.Wall.Sub(time.Unix(p.began, 0)) > e.Genesis.Epoch*5/4
+	age := e.Genesis.Epoch * 5 / 4
+	if p.Item.Scheme() != evidence.Stamp {
+		age = e.Genesis.Epoch * 3 / 4 // It only draws level with first listings, and gates do not close for it.
+	}
+	return !e.Sampled() && !e.Stalled() && e.Now.Wall.Sub(time.Unix(p.began, 0)) > age
 }
 
 // awaited says whether an entry is on its way to the list.

@@ -23,8 +23,8 @@ func (p Proof) Cost() int {
 // Bills shares a jury fairly among holders. A proof's cost is paid by those of its holders who have paid
 // least, as water fills the lowest places first, and the proofs that leave the lowest level go first.
 //
-// So all that liars can put ahead of a proof costs no more than its level times their number, however
-// they pad it or share their names out. And a large relay is no burden to an item, since its other holders pay.
+// So liars can put only so much ahead of a proof, however they pad theirs or share their names
+// out. And a large relay is no burden to an item, since its other holders pay.
 type Bills struct {
 	paid map[roster.ID]int
 	// spared is how many of the lowest pay nothing. Or liars could claim each relay's private mail, at its expense.
@@ -32,9 +32,12 @@ type Bills struct {
 }
 
 // NewBills is for one epoch, with its threshold.
-func NewBills(threshold int) Bills { return Bills{map[roster.ID]int{}, (threshold + 2) / 4} }
+func NewBills(threshold int) Bills { return Bills{map[roster.ID]int{}, Spared(threshold)} }
 
-// Level returns the most that any of those who paid a cost would then have paid in all.
+// Spared returns how many of a proof's holders pay nothing: about a quarter of a listing's.
+func Spared(threshold int) int { return (threshold + 2) / 4 }
+
+// Level returns the most that any of the payers would have paid in all, once they had paid the whole of a cost.
 func (b Bills) Level(holders []roster.ID, cost int) int {
 	payers, sum := b.payers(holders, cost)
 	if len(payers) == 0 {
@@ -43,11 +46,14 @@ func (b Bills) Level(holders []roster.ID, cost int) int {
 	return (sum + len(payers) - 1) / len(payers)
 }
 
+// mostShares bounds what one holder pays of a proof, in even shares. Or liars could run up a relay's bill by padding proofs of its mail.
+const mostShares = 2
+
 // Pay has some of the holders pay a cost.
 func (b Bills) Pay(holders []roster.ID, cost int) {
 	payers, sum := b.payers(holders, cost)
 	for i, payer := range payers {
-		b.paid[payer] = (sum + i) / len(payers)
+		b.paid[payer] = min((sum+i)/len(payers), b.paid[payer]+mostShares*cost/len(holders))
 	}
 }
 

@@ -15,8 +15,8 @@ func TestThoseWhoHavePaidLeastPay(t *testing.T) {
 		cost, level   int
 	}{
 		{"equals share", []int{0, 0, 0, 0}, []int{0, 1, 2, 2}, 5, 2},
-		{"a large relay weighs nothing", []int{900, 3, 4, 6}, []int{900, 3, 7, 7}, 4, 7},
-		{"quiet liars pay for all their padding", []int{900, 0, 0, 900}, []int{900, 0, 40, 900}, 40, 40},
+		{"a large relay weighs nothing", []int{900, 3, 4, 6}, []int{900, 3, 6, 7}, 4, 7},
+		{"padding ranks in full, and is paid in part", []int{900, 0, 0, 900}, []int{900, 0, 20, 900}, 40, 40},
 		{"liars pay for claiming what one relay has", []int{900, 900, 0, 900}, []int{901, 901, 0, 902}, 4, 902},
 		{"stamps are free", []int{7, 7, 7, 7}, []int{7, 7, 7, 7}, 0, 0},
 	} {
