@@ -34,8 +34,8 @@ const (
 	behindAt = 3
 	// overdueAfter is two rounds of turns, in which every member has proved an item.
 	overdueAfter = 10 * time.Second
-	// loudPerTurn bounds the loud items that a member proves in one turn.
-	loudPerTurn = 2
+	// loudPerTurn bounds the loud items that a member proves in one turn, and loudBytes their length, over several.
+	loudPerTurn, loudBytes = 2, 4 << 10
 	// urgentReports bounds a first listing's proof, which every editor gets. The count can follow.
 	urgentReports = 16
 	// urgentLanes and againLanes are for what is urgent, and for what one lane did not get through.
@@ -58,6 +58,7 @@ type Prover struct {
 	load    proof.Load
 	turnAt  time.Time
 	read    int // bytes of signed copies, in this turn
+	owed    int // bytes of loud proofs, which later turns make up for
 }
 
 type watch struct {
@@ -250,7 +251,7 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 		budget /= stalledShare
 	}
 	candidates := p.candidates(j.Leads(slot+leadSlots), slot)
-	p.read = 0
+	p.read, p.owed = 0, max(0, p.owed-loudBytes)
 	for i, c := range candidates {
 		if p.read >= readBytes && c.item.Scheme() == evidence.DKIM {
 			continue
@@ -266,12 +267,14 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 		}
 		wasLoud := p.loud(c)
 		if wasLoud {
-			if loud++; loud > loudPerTurn {
+			if loud++; loud > loudPerTurn || p.owed >= loudBytes {
 				continue
 			}
 		}
 		made, w := p.trim(p.prove(c), c.climbing), p.watched[c.item]
-		if w.note(made); !wasLoud && p.loud(c) {
+		if w.note(made); wasLoud {
+			p.owed += made.Size()
+		} else if p.loud(c) {
 			continue // It only seemed quiet, and has no claim to this place in the turn.
 		}
 		news := proof.None
