@@ -265,7 +265,7 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 		if w := p.watched[c.item]; w.referredTo == j.Epoch && p.Now.Mono-w.referredAt < referralTime {
 			continue
 		}
-		wasLoud := p.loud(c)
+		wasLoud, was := p.loud(c), p.grade(c, p.watched[c.item])
 		if wasLoud {
 			if loud++; loud > loudPerTurn || p.owed >= loudBytes {
 				continue
@@ -274,7 +274,7 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 		made, w := p.trim(p.prove(c), c.climbing), p.watched[c.item]
 		if w.note(made); wasLoud {
 			p.owed += made.Size()
-		} else if p.loud(c) {
+		} else if p.loud(c) || p.grade(c, w) > was {
 			continue // It only seemed quiet, and has no claim to this place in the turn.
 		}
 		news := proof.None

@@ -29,10 +29,14 @@ func (w *watch) backers(c candidate) []roster.ID {
 // take turns by age: were they ranked finely, every member would prove the same few, and none the last.
 const grades = 4
 
+func (p *Prover) grade(c candidate, w *watch) int {
+	step := p.loudAt() / grades
+	return p.load.Mean(c.item, w.backers(c), p.Threshold) / step * step
+}
+
 // weigh says which item goes first: the lightest. Each proof of one puts it back, as if a listing's holders had borne the cost.
 func (p *Prover) weigh(c candidate, w *watch) int {
-	load, step := p.load.Mean(c.item, w.backers(c), p.Threshold), p.loudAt()/grades
-	weight := load/step*step + w.spent/p.Threshold
+	weight := p.grade(c, w) + w.spent/p.Threshold
 	if c.news != proof.Urgent && !p.pressing(w) {
 		weight += proof.GrowthWeight
 	}
