@@ -116,6 +116,8 @@ func (o *Outbox) spares(r *report, attempt, committee int) int {
 		return 2 * retryLanes * int(r.tries)
 	case r.tries > 0 && o.Layout.Meshed() && !o.Sampled(): // It was lost in a cut. A large network could not bear so many after a heal.
 		return 2 * retryLanes
+	case r.item.Scheme() == evidence.DKIM && o.Layout.Meshed() && !o.Sampled(): // It has no tips to outlive this peer's disk.
+		return 2 * retryLanes
 	}
 	return 0
 }

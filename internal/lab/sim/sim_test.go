@@ -50,7 +50,8 @@ var regressions = []struct {
 	{103001, "slow liars in a partition made a peer wait 8 s for one of them after the heal"},
 	{111324, "a holder lost its disk after a liar swallowed its report, and another's tips were lost"},
 	{2000100331, "a holder with a slow clock dated its signed copy so that it expired early"},
-	{2000200288, "a fast clock was put right just before the epoch in which it had dated a signed copy"},
+	{2000200288, "a fast clock was put right only after the epoch in which it had dated a signed copy began"},
+	{2000302048, "a holder lost its disk after a liar swallowed its report of a signed copy, which has no tips"},
 }
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
