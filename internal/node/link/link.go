@@ -49,6 +49,8 @@ const (
 	// handshakeTimeout is long because the other end may just be short of CPU,
 	// and starting again would make that worse.
 	handshakeTimeout = 15 * time.Second
+	// livelyFor is for how long a message shows that its link works: an idle one has a frame each second.
+	livelyFor = 1400 * time.Millisecond
 	// pingTimeout is how long a challenged connection has to show that it lives.
 	pingTimeout = 500 * time.Millisecond
 
@@ -57,6 +59,8 @@ const (
 	minRedial   = 200 * time.Millisecond
 	maxRedial   = 10 * time.Second
 	steadyAfter = 2 * time.Second
+	// deferRedial is the least for which the higher id leaves a silent link to the lower, who may be unable to dial it.
+	deferRedial = 3 * time.Second
 )
 
 // Config is what a mesh starts from.

@@ -2,6 +2,7 @@ package link
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -22,6 +23,7 @@ type neighbour struct {
 	up      bool
 	upSince time.Time
 	due     bool // it is in Mesh.due
+	lively  atomic.Pointer[time.Time]
 
 	challenger *conn
 	pingedAt   time.Time
@@ -37,10 +39,13 @@ func (m *Mesh) welcome(a arrival, now time.Time) {
 	if n := a.dialled; n != nil {
 		n.dialling = false
 		// Silence may be a partition, whose end neither side would be told of;
-		// so dial again a second after the last try began. Any other failure
-		// came from a machine that will dial us when it is well.
+		// so the lower id dials again a second after its last try began. If both
+		// did, a heal would cost two handshakes a link. Any other failure came
+		// from a machine that will dial us when it is well.
 		if !a.silence {
 			n.backOff(now)
+		} else if m.credentials.Load().self > n.id {
+			n.dialAt = now.Add(rand.N(deferRedial) + deferRedial)
 		}
 	}
 	c := a.conn
@@ -101,6 +106,7 @@ func (m *Mesh) adopt(n *neighbour, c *conn) {
 // heard notes a message on n's connection.
 func (m *Mesh) heard(n *neighbour) {
 	m.dismissChallenger(n)
+	n.lively.Store(m.livelyUntil)
 	if !n.up {
 		n.up, n.upSince = true, time.Now()
 		m.stats.Links++
@@ -112,6 +118,7 @@ func (m *Mesh) heard(n *neighbour) {
 func (m *Mesh) drop(n *neighbour, why error) {
 	m.drops.count(why, errClosed)
 	n.conn.close()
+	n.lively.Store(nil)
 	now := time.Now()
 	if n.up {
 		m.stats.Links--
