@@ -6,6 +6,7 @@
 package bundle
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -71,16 +72,31 @@ func Parse(packed []byte) (*Bundle, error) {
 	return b, nil
 }
 
-var (
-	hasher = rfc6962.DefaultHasher
-	ranges = compact.RangeFactory{Hash: hasher.HashChildren}
-)
+var hasher = rfc6962.DefaultHasher
+
+// sums gives hasher's hashes with one allocation for all: each of its own makes three, and they were half the cost of a bundle.
+type sums struct{ made, input []byte }
+
+func (s *sums) of(input []byte) []byte {
+	sum := sha256.Sum256(input)
+	s.made, s.input = append(s.made, sum[:]...), input[:0]
+	return slices.Clip(s.made[len(s.made)-len(sum):])
+}
+
+func (s *sums) leaf(holder roster.ID, digests [][32]byte) []byte {
+	return s.of(appendLeaf(append(s.input, rfc6962.RFC6962LeafHashPrefix), holder, digests))
+}
+
+func (s *sums) children(left, right []byte) []byte {
+	return s.of(append(append(append(s.input, rfc6962.RFC6962NodeHashPrefix), left...), right...))
+}
 
 // hash works out the root, and shows visit every node under it.
 func (b *Bundle) hash(visit compact.VisitFn) [32]byte {
-	tree := ranges.NewEmptyRange(0)
+	s := sums{made: make([]byte, 0, 2*sha256.Size*len(b.Leaves)), input: make([]byte, 0, 256)}
+	tree := (&compact.RangeFactory{Hash: s.children}).NewEmptyRange(0)
 	for leaf := range b.Leaves {
-		check(tree.Append(hasher.HashLeaf(Leaf(b.Holder(leaf), b.digestsOf(leaf))), visit))
+		check(tree.Append(s.leaf(b.Holder(leaf), b.digestsOf(leaf)), visit))
 	}
 	root, err := tree.GetRootHash(nil)
 	check(err)
@@ -106,7 +122,11 @@ func (b *Bundle) digestsOf(leaf int) [][32]byte {
 
 // Leaf returns the bytes of a holder's leaf.
 func Leaf(holder roster.ID, digests [][32]byte) []byte {
-	leaf := binary.BigEndian.AppendUint32(make([]byte, 0, 4+32*len(digests)), uint32(holder))
+	return appendLeaf(make([]byte, 0, 4+32*len(digests)), holder, digests)
+}
+
+func appendLeaf(leaf []byte, holder roster.ID, digests [][32]byte) []byte {
+	leaf = binary.BigEndian.AppendUint32(leaf, uint32(holder))
 	for _, d := range digests {
 		leaf = append(leaf, d[:]...)
 	}
