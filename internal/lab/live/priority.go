@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// labNice gives a thread of the lab nine times the weight of a node's.
-const labNice = -10
+// labNice gives a thread of the lab 87 times the weight of a node's. Twenty of those may be waiting for each core.
+const labNice = -20
 
 // keepPriority puts the lab ahead of its nodes, where it has the right to.
 // Otherwise a thousand busy nodes slow the trace down, as real mail would not.

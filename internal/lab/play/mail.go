@@ -1,6 +1,7 @@
 package play
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"slices"
@@ -17,7 +18,9 @@ const (
 	postEvery     = 200 * time.Millisecond // a node syncs no more often
 	retryAfter    = 300 * time.Millisecond
 	maxPostItems  = 500
-	maxOpenPosts  = 8 // to one node; beyond that its mail waits for an answer
+	minPostItems  = 16 // after a refusal: stamping a whole backlog for each try would take a tenth of the machine
+	slowPostGaps  = 2  // a node that is slow to answer gets fuller posts
+	maxOpenPosts  = 8  // to one node; beyond that its mail waits for an answer
 	minFollowGap  = 50 * time.Millisecond
 	followPerPeer = 5 * time.Second // in a small network, about one report a peer in this time
 )
@@ -56,6 +59,7 @@ type mailbox struct {
 	mu       sync.Mutex
 	waiting  []letter
 	open     int  // posts without an answer yet
+	wary     int  // if not 0, the most letters in a post; it doubles with each that is accepted
 	tended   bool // a task is emptying it
 	nextPost history.Time
 }
@@ -113,14 +117,14 @@ func (box *mailbox) take(now history.Time) (batch []letter, wait time.Duration) 
 		return nil, 0
 	case now < box.nextPost:
 		return nil, box.nextPost - now
-	case box.open >= maxOpenPosts:
+	case box.open >= maxOpenPosts || box.open > 0 && box.wary == minPostItems:
 		return nil, postEvery
 	}
-	n := min(len(box.waiting), maxPostItems)
+	n := min(len(box.waiting), cmp.Or(box.wary, maxPostItems))
 	batch, box.waiting = box.waiting[:n:n], box.waiting[n:]
 	box.open++
 	if len(box.waiting) == 0 { // A backlog goes out without a pause.
-		box.nextPost = now + postEvery
+		box.nextPost = now + postEvery*time.Duration(min(box.open, slowPostGaps))
 	}
 	return batch, 0
 }
@@ -141,7 +145,9 @@ func (p *player) post(box *mailbox, batch []letter) {
 	box.mu.Lock()
 	box.open--
 	if len(refused) == len(batch) {
-		box.nextPost = p.net.Now() + retryAfter
+		box.nextPost, box.wary = p.net.Now()+retryAfter, minPostItems
+	} else if box.wary *= 2; box.wary >= maxPostItems {
+		box.wary = 0
 	}
 	box.mu.Unlock()
 	if len(refused) > 0 {
