@@ -47,6 +47,8 @@ type Options struct {
 	Signatures sig.Backend
 	// Disk, if set, stands in for the folder that holds the log.
 	Disk func(dir string) wal.FS
+	// GCPercent, if set, paces the collector in place of the rule that keeps a node small.
+	GCPercent int
 	// Profile serves Go's profiles under /debug/pprof/, beside the API.
 	Profile bool
 }
@@ -65,7 +67,7 @@ type node struct {
 // Run runs the node in dir until ctx is done. It takes the process for its
 // own: it tunes the Go runtime, and rereads keys and shares on SIGHUP.
 func Run(ctx context.Context, dir string, opts Options) error {
-	tune()
+	tune(opts.GCPercent)
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)

@@ -29,14 +29,18 @@ const (
 )
 
 // tune fits the runtime to a small share of a machine. GOMAXPROCS and GOGC override it.
-func tune() {
+func tune(percent int) {
 	if os.Getenv(ProfileEnv) == "" {
 		runtime.MemProfileRate = 0
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(procs, runtime.GOMAXPROCS(0)))
 	}
-	if os.Getenv("GOGC") == "" {
+	switch {
+	case os.Getenv("GOGC") != "":
+	case percent != 0:
+		debug.SetGCPercent(percent)
+	default:
 		paceCollector(0)
 	}
 }

@@ -113,8 +113,11 @@ func Each(frame []byte, do func(k Kind, encoded []byte) error) error { return ea
 
 // Each is the package's Each, for a caller that keeps none of the commonest messages.
 func (d *Decoder) Each(frame []byte, do func(k Kind, encoded []byte) error) error {
-	return each(frame, func(b []byte) (Kind, error) { return decodeInto(d.empty(b), b) }, do)
+	return each(frame, d.Decode, do)
 }
+
+// Decode is the package's Decode, for such a caller.
+func (d *Decoder) Decode(b []byte) (Kind, error) { return decodeInto(d.empty(b), b) }
 
 func each(frame []byte, decode func([]byte) (Kind, error), do func(k Kind, encoded []byte) error) error {
 	for r := NewReader(frame); r.More(); {

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -15,6 +17,21 @@ import (
 type den struct {
 	dir     string
 	attacks *os.File
+
+	mu sync.Mutex
+	by []int // of the last line
+}
+
+// order leaves out who is to obey if they are the last line's. Nearly all lines name the same hundreds, and each of those reads them.
+func (d *den) order(line trace.Line) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if slices.Equal(line.By, d.by) {
+		line.By = nil
+	} else {
+		d.by, line.By = line.By, append([]int{}, line.By...) // Nobody must not be taken for the same again.
+	}
+	return json.NewEncoder(d.attacks).Encode(line)
 }
 
 func openDen(root string, liars []int) (*den, error) {
@@ -33,7 +50,7 @@ func openDen(root string, liars []int) (*den, error) {
 
 // Attack tells the liars of a trace's attack line, and starts the twins that it asks for.
 func (c *Cluster) Attack(line trace.Line) error {
-	err := json.NewEncoder(c.den.attacks).Encode(line) // One write, so lines never mix.
+	err := c.den.order(line)
 	for _, i := range line.By {
 		if line.Attack == trace.Twins && c.Local(i) {
 			err = errors.Join(err, c.startTwin(c.nodes[i]))

@@ -19,6 +19,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/peer"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // plotEvery is how often a liar starts things of its own. Rewriting goes on all the time.
@@ -47,6 +48,8 @@ type Liar struct {
 	late   []lateFrame
 	echoes []echo
 	twin   *twin
+
+	decoder wire.Decoder
 }
 
 // New makes a liar of an honest peer, which was made from cfg.

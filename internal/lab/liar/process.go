@@ -2,19 +2,18 @@ package liar
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/lab/ledger"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -24,6 +23,8 @@ import (
 )
 
 const (
+	// gcPercent spends memory, which is measured only of the honest, to leave them more of a shared machine.
+	gcPercent = 250
 	// stallEachTick makes a slow reader's sockets really fill: a node reads them only between ticks.
 	stallEachTick = 700 * time.Millisecond
 	// A neighbour keeps the connection that it has, for as long as that answers. So each
@@ -33,7 +34,7 @@ const (
 
 // Run runs the node in dir as a liar, until the context ends. The den's folder
 // has members.json, which lists the liars' folders, and attacks.jsonl, which
-// grows. Liars add loot.jsonl, for the evidence that they share, and a ledger of true signatures.
+// grows; a line with no "by" is for those of the line before. Liars add loot.jsonl, for the evidence that they share, and a ledger of true signatures.
 func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 	orders, err := os.Open(filepath.Join(den, "attacks.jsonl"))
 	if err != nil {
@@ -50,12 +51,12 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 		return err
 	}
 	defer looted.Close()
-	signatures, err := openLedger(filepath.Join(den, "ledger"))
+	signatures, err := ledger.Open(den)
 	if err != nil {
 		return err
 	}
 
-	return node.Run(ctx, dir, node.Options{Log: log, Signatures: signatures, Disk: newCarelessDisk, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
+	return node.Run(ctx, dir, node.Options{Log: log, GCPercent: gcPercent, Signatures: signatures, Disk: newCarelessDisk, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
 		d, err := readMembers(den, cfg.Rosters[0])
 		if err != nil {
 			return nil, err
@@ -98,12 +99,16 @@ func readMembers(den string, r *roster.Roster) (*Den, error) {
 type process struct {
 	*Liar
 	orders, loot tail
-	parser       orderParser
+	by           []int // of the last order that named any
 }
 
 func (p *process) Tick(now clock.Time) peer.Effects {
 	p.orders.follow(func(text []byte) {
-		if line, err := p.parser.parse(text); err == nil {
+		if line := (trace.Line{}); json.Unmarshal(text, &line) == nil {
+			if line.By == nil {
+				line.By = p.by
+			}
+			p.by = line.By
 			p.den.Attack(line)
 		}
 	})
@@ -143,26 +148,4 @@ func (t *tail) follow(take func(line []byte)) {
 		take(t.partial)
 		t.partial = t.partial[:0]
 	}
-}
-
-// orderParser reads attack lines. Nearly all end with the same hundreds of liars,
-// and parsing those in each line was a seventh of a liar's CPU.
-type orderParser struct {
-	ending []byte // of the last line, from "by" on
-	by     []int
-}
-
-func (o *orderParser) parse(text []byte) (line trace.Line, err error) {
-	if start, same := bytes.CutSuffix(text, o.ending); same && o.ending != nil {
-		err = json.Unmarshal(slices.Concat(start, []byte("}")), &line)
-		line.By = o.by
-		return line, err
-	}
-	if err := json.Unmarshal(text, &line); err != nil {
-		return line, err
-	}
-	if i := bytes.LastIndex(text, []byte(`,"by":`)); i >= 0 && bytes.Count(text[i:], []byte(":")) == 1 {
-		o.ending, o.by = bytes.Clone(text[i:]), line.By
-	}
-	return line, nil
 }

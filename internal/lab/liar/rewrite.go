@@ -15,13 +15,13 @@ const maxForgedBytes = 1 << 20
 
 // rewrite passes a frame's messages through a filter, which returns the same
 // message, another, or nil to drop it. A frame is copied only if it changes.
-func rewrite(frame []byte, filter func(wire.Kind) wire.Kind) []byte {
+func (l *Liar) rewrite(frame []byte, filter func(wire.Kind) wire.Kind) []byte {
 	var out []byte
 	changed := false
 	for r := wire.NewReader(frame); r.More(); {
 		start := len(frame) - r.Left()
 		encoded := r.Sized()
-		old, _ := wire.Decode(encoded)
+		old, _ := l.decoder.Decode(encoded)
 		k := filter(old)
 		if !changed && k != old {
 			changed, out = true, append(make([]byte, 0, len(frame)), frame[:start]...)
@@ -42,7 +42,7 @@ func rewrite(frame []byte, filter func(wire.Kind) wire.Kind) []byte {
 
 // hear gives the cores what is left of a frame.
 func (l *Liar) hear(from roster.ID, frame []byte) {
-	frame = rewrite(frame, func(k wire.Kind) wire.Kind { return l.incoming(from, k) })
+	frame = l.rewrite(frame, func(k wire.Kind) wire.Kind { return l.incoming(from, k) })
 	l.eachCore(func(p *peer.Peer) { _ = p.Receive(l.now, from, frame) }) // A liar has nobody to complain to.
 }
 
@@ -112,7 +112,7 @@ func (l *Liar) say(frames []peer.Frame) []peer.Frame {
 		return nil
 	}
 	for i, f := range frames {
-		f.Bytes = rewrite(f.Bytes, func(k wire.Kind) wire.Kind { return l.outgoing(f.To, k) })
+		f.Bytes = l.rewrite(f.Bytes, func(k wire.Kind) wire.Kind { return l.outgoing(f.To, k) })
 		if forged := l.links[f.To]; forged != nil {
 			f.Bytes, l.links[f.To] = append(forged, f.Bytes...), nil
 		}

@@ -1,8 +1,7 @@
-package liar
+package ledger
 
 import (
 	"crypto/rand"
-	"path/filepath"
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/count/counttest"
@@ -21,12 +20,12 @@ func (t *tallied) VerifyAll(batch []sig.Signed) bool {
 }
 
 func TestLiarsCheckASignatureOnceBetweenThem(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "ledger")
-	first, second := counttest.Must(openLedger(path)), counttest.Must(openLedger(path))
+	path := t.TempDir()
+	first, second := counttest.Must(Open(path)), counttest.Must(Open(path))
 	sums := &tallied{Backend: second.Backend}
 	second.Backend = sums
 	key := counttest.Must(sig.Generate(rand.Reader))
-	signed := sig.Signed{Key: key.Public(), Message: []byte("true"), Signature: first.Sign(key, []byte("true"))}
+	signed := sig.Signed{Key: key.Public(), Message: []byte("true"), Signature: first.Backend.Sign(key, []byte("true"))}
 	forged := sig.Signed{Key: key.Public(), Message: []byte("false"), Signature: signed.Signature}
 	if first.VerifyAll([]sig.Signed{signed, forged}) || !first.Verify(signed) {
 		t.Fatal("the first liar misjudged")
