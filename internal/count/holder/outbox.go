@@ -151,7 +151,7 @@ func (o *Outbox) Pending() int { return o.pending }
 func (o *Outbox) Tick(current uint64) {
 	elapsed := min(o.Now.Mono-o.ticked, time.Second).Seconds()
 	o.ticked = o.Now.Mono
-	if !o.InTouch && o.Now.Mono < startPatience {
+	if !o.InTouch && o.Now.Mono < startPatience || o.Mending() {
 		return
 	}
 	if current <= o.Epoch+uint64(o.Genesis.Hold) {
@@ -181,7 +181,7 @@ func (o *Outbox) sendQueues(elapsed float64) {
 		o.send(r)
 	}
 	o.fresh = nil
-	elapsed /= 1 + 4*o.Strain.Seconds()
+	elapsed /= 1 + 4*(o.Strain+o.Queueing()).Seconds()
 	o.credit.backlog = min(o.credit.backlog+elapsed*o.pace, o.pace)
 	for ; len(o.backlog) > 0 && o.credit.backlog > 0; o.backlog = o.backlog[:len(o.backlog)-1] {
 		o.credit.backlog -= float64(min(1, o.send(o.backlog[len(o.backlog)-1])))

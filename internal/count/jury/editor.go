@@ -285,8 +285,8 @@ func (e *Editor) certified(slot uint32) {
 
 // rests says whether to let a slot go by. Each edition costs every peer a certificate, which is the largest cost that can give.
 func (e *Editor) rests(slot int) bool {
-	halved := (e.slow() || e.Crowded()) && !e.Sampled() && !e.Layout.Meshed()
-	return halved && !e.Leads(slot) || e.Spares(2*SlotLength)
+	halved := (e.slow() || e.Short()) && !e.Sampled() && !e.Layout.Meshed()
+	return halved && !e.Leads(slot) || !e.Stalled() && e.Spares(2*SlotLength)
 }
 
 func (e *Editor) tick() {
@@ -302,7 +302,7 @@ func (e *Editor) takeTurn(now int) {
 	// A busy machine can sleep through its slot, and jurors allow for that.
 	for slot := max(e.slot+1, now-3, 0); slot <= min(now, e.Slots()-1); slot++ {
 		if e.EditorOf(uint32(slot)) == e.Self && !e.answered[uint32(slot)] {
-			if e.Stalled() || !e.rests(slot) {
+			if e.Stalled() && !e.Short() || !e.rests(slot) {
 				e.propose(uint32(slot))
 			}
 			break

@@ -161,6 +161,10 @@ func (r *Juror) Certified(slot uint32, entries int) {
 	if entries > 0 && r.Findings == nil { // One that a liar has kept back must not keep a fresh one from being made.
 		r.busyUntil = max(r.busyUntil, r.Now.Mono+min(quietLimit, ballotTimeout-r.Now.Wall.Sub(r.SlotStart(slot))))
 	}
+	if r.Crowded() { // A quarter of the honest are not needed for a majority, and those are the ones with least time.
+		r.answered[slot] = true
+		r.unjudged = slices.DeleteFunc(r.unjudged, func(h hearing) bool { return h.proposal.Slot == slot })
+	}
 	if r.Editor != nil {
 		r.Editor.certified(slot)
 	}

@@ -210,6 +210,13 @@ func (e *Editor) TakeVote(f post.Flow, v *wire.Vote) {
 	}
 }
 
+// overtaken says whether a later edition has come, and this one would add nothing. After a cut there may be a dozen such.
+func (e *Editor) overtaken(edition *wire.Notice) bool {
+	entries, _ := proof.UnpackEntries(edition.Body)
+	return e.Panel == 0 && e.Now.Mono-e.certifiedAt < e.Now.Wall.Sub(e.SlotStart(edition.Slot)) &&
+		!slices.ContainsFunc(entries, func(entry proof.Entry) bool { return newsOf(e.views, entry) != proof.None })
+}
+
 // count publishes the editions that have a majority.
 func (e *Editor) count() {
 	for _, slot := range slices.Sorted(maps.Keys(e.ballots)) {
@@ -224,6 +231,8 @@ func (e *Editor) count() {
 			}
 		})
 		switch {
+		case signatures != nil && e.Crowded() && e.overtaken(b.edition):
+			e.Counters["proposals_overtaken"]++
 		case signatures != nil:
 			b.edition.Signatures = role.PackSignatures(signatures)
 			e.publish(b.edition)

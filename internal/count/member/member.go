@@ -151,7 +151,9 @@ func (m *Member) Tick() {
 	if m.Ready() && m.Now.Wall.After(m.quietAt()) {
 		m.Tally.Freeze()
 	}
-	m.pull.Tick()
+	if !m.Ready() || !m.Mending() {
+		m.pull.Tick()
+	}
 	m.passOn()
 	if !m.Ready() && !m.pull.Lacks(len(m.Router.Mates)/2, 0) {
 		// Mates are all that it catches up with. Its seal may be needed though most of its other neighbours are silent.

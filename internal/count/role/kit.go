@@ -49,6 +49,7 @@ type Kit struct {
 	Counters map[string]uint64
 
 	measuredAt, beat, linkLag, diskLag time.Duration
+	hadNoRoom                          bool // when the last edition came
 }
 
 // KeyAt returns the key that an epoch's roster names for this peer, or nil if it has none.
@@ -86,6 +87,8 @@ const mostStrain, strainHalfLife = 2500 * time.Millisecond, 2 * time.Second
 // mostCrowding bounds Crowding, so that a pause is soon forgotten.
 const mostCrowding = 60 * time.Millisecond
 
+const crowdedAt = mostCrowding / 4
+
 // MeasureStrain sets Strain and Crowding, for a peer with so many neighbours. Call it once in each beat.
 func (k *Kit) MeasureStrain(beat time.Duration, neighbours int) {
 	k.Crowding += (min((k.Now.Mono-k.measuredAt-beat).Abs(), mostCrowding) - k.Crowding) / 16
@@ -109,7 +112,7 @@ func (k *Kit) AnswerTime(id roster.ID) time.Duration {
 func (k *Kit) Strained() bool { return k.Strain > farLag/2 }
 
 // Crowded says whether this peer waits its turn for a core.
-func (k *Kit) Crowded() bool { return k.Crowding > mostCrowding/4 }
+func (k *Kit) Crowded() bool { return k.Crowding > crowdedAt }
 
 // Spares says whether to pass up a turn that others also have. The slower the
 // network, the more of them would do the same work before the first result is back.
@@ -142,9 +145,15 @@ func (k *Kit) AwaitSyncs(timeout time.Duration, trips int) time.Duration {
 // Overloaded says whether the peer should push back on its relay. Slow links are one
 // sign. But the jurors run short first, while most links are still nearly well, so proofs
 // that go unanswered are another, as are editions that come late to a crowded machine.
-// An outage is not: mail that is taken then is counted later.
+// An outage is not, as mail that is taken then is counted later; unless the machine had no CPU to spare for that.
 func (k *Kit) Overloaded() bool {
-	return k.Strain > farLag || k.Now.Mono < k.BehindUntil || (k.Stalled() || k.EditionAge > stallAfter) && k.Crowded() && k.InTouch
+	if k.Strain > farLag || k.Now.Mono < k.BehindUntil {
+		return true
+	}
+	if k.Stalled() {
+		return k.hadNoRoom || k.Crowded() && k.InTouch
+	}
+	return k.EditionAge > stallAfter && k.Crowded()
 }
 
 // Edited notes that an edition has come.
@@ -155,13 +164,24 @@ func (k *Kit) Edited() {
 			k.RestoredAt = k.Now.Mono
 		}
 	}
-	k.EditedAt = k.Now.Mono
+	k.EditedAt, k.hadNoRoom = k.Now.Mono, k.Crowding > crowdedAt*2/3
 }
 
 const stallAfter = 3 * time.Second
 
 // Stalled says whether editions have stopped coming.
 func (k *Kit) Stalled() bool { return k.Now.Mono-k.EditedAt > stallAfter }
+
+// Short says whether this peer is crowded, or was nearly so until an outage left it idle.
+func (k *Kit) Short() bool { return k.Crowded() || k.hadNoRoom && k.Stalled() }
+
+// Mending says whether to put off all that can wait. When a cut heals, a machine that is short of CPU
+// has enough to do with links and editions, and its peers are stale until it has done that.
+func (k *Kit) Mending() bool {
+	const outage, longest, after = 2 * stallAfter, 10 * stallAfter, 4 * time.Second
+	quiet := k.Now.Mono - k.EditedAt
+	return k.Short() && (outage < quiet && quiet < longest || k.Now.Mono-k.RestoredAt < after)
+}
 
 // Ration returns how many of so many bytes may go toward the jury. If the jury is
 // behind, more proofs only put it further behind, while a few get it going again.

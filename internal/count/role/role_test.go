@@ -132,3 +132,36 @@ func TestDiskSyncsBeforeTheLogOverflows(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestOnlyAMachineWithNoRoomIsHeldBackByAnOutage(t *testing.T) {
+	for _, crowding := range []time.Duration{0, 12 * time.Millisecond} {
+		k, full := counttest.New(t, 4).View(0).Kit, crowding > 0
+		counttest.Pass(k, time.Minute)
+		k.Crowding, k.InTouch = crowding, true
+		k.Edited()
+		k.Crowding = 0 // The cut leaves it idle.
+		for _, step := range []struct {
+			after               time.Duration
+			overloaded, mending bool
+		}{
+			{2 * time.Second, false, false},
+			{2 * time.Second, full, false},
+			{3 * time.Second, full, full},
+			{30 * time.Second, full, false},
+		} {
+			if counttest.Pass(k, step.after); k.Overloaded() != step.overloaded || k.Mending() != step.mending {
+				t.Errorf("crowded by %v, %v into an outage: overloaded %v, mending %v", crowding, k.Now.Mono-k.EditedAt, k.Overloaded(), k.Mending())
+			}
+		}
+		k.Crowding = 2 * crowding
+		k.Edited()
+		if k.Mending() != full {
+			t.Errorf("crowded by %v, as editions resume: mending %v", k.Crowding, k.Mending())
+		}
+		counttest.Pass(k, 2*time.Second)
+		k.Edited()
+		if counttest.Pass(k, 2*time.Second); k.Mending() {
+			t.Errorf("crowded by %v, it is still mending 4 s later", k.Crowding)
+		}
+	}
+}

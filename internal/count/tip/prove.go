@@ -76,6 +76,10 @@ func (s *Spotter) share(items []evidence.Item) {
 			}
 		}
 	}
+	haste := post.Now
+	if s.Crowded() { // These make a third of a peer's frames.
+		haste = post.Soon
+	}
 	for i, ok := range s.check(reports) {
 		if !ok {
 			slots[i].state = void
@@ -86,7 +90,7 @@ func (s *Spotter) share(items []evidence.Item) {
 		message := wire.Encode(&wire.Message_Tips{Tips: reports[i].Pack(nil)})
 		_, lanes := Spotters(s.router.Layout, reports[i].Item)
 		for _, lane := range lanes {
-			s.Office.Send(s.router.At(s.router.Home.Committee, lane), message, post.Now)
+			s.Office.Send(s.router.At(s.router.Home.Committee, lane), message, haste)
 		}
 	}
 }
