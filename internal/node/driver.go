@@ -34,7 +34,6 @@ type surroundings struct {
 	mesh       mesh
 	syncLog    func() error
 	keepRoster func(*roster.Roster)
-	press      func(pressed bool)
 	allowed    *allow.File
 	log        *slog.Logger
 }
@@ -45,7 +44,6 @@ type driver struct {
 	surroundings
 	list       *list.List
 	syncWanted chan struct{}
-	syncing    atomic.Bool
 	turn       tick.Turn
 	// portCounters is nil unless a port for mail filters is open.
 	portCounters func() map[string]uint64
@@ -104,11 +102,7 @@ func (d *driver) tick() {
 		d.turn.Offer()
 		d.mesh.Send(f.To, f.Bytes)
 	}
-	if !d.syncing.Load() { // A sync gives its thread back the priority that it found.
-		d.press(fx.Pressed)
-	}
 	if fx.Sync {
-		d.syncing.Store(true)
 		d.syncWanted <- struct{}{}
 	}
 	for _, r := range fx.Rosters {
@@ -176,7 +170,6 @@ func (d *driver) relink(links *peer.Links) {
 
 func (d *driver) sync() {
 	err := d.syncLog()
-	d.syncing.Store(false)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.counts.syncs++

@@ -45,7 +45,7 @@ func withRig(t *testing.T, test func(*testing.T, *rig)) {
 		start := time.Now()
 		r.driver = newDriver(r, surroundings{
 			now:   func() clock.Time { return clock.Time{Wall: time.Now(), Mono: time.Since(start)} },
-			every: tick.Portable, press: func(bool) {}, mesh: r, syncLog: func() error { return <-r.disk }, log: slog.New(slog.DiscardHandler),
+			every: tick.Portable, mesh: r, syncLog: func() error { return <-r.disk }, log: slog.New(slog.DiscardHandler),
 			keepRoster: func(*roster.Roster) { r.note("keep roster") },
 		})
 		ctx, stop := context.WithCancel(t.Context())

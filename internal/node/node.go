@@ -30,7 +30,6 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/hugepage"
 	"tallyfold.org/tallyfold/internal/node/link"
-	"tallyfold.org/tallyfold/internal/node/priority"
 	"tallyfold.org/tallyfold/internal/node/quiet"
 	"tallyfold.org/tallyfold/internal/node/tick"
 	"tallyfold.org/tallyfold/internal/node/wal"
@@ -111,10 +110,7 @@ func Run(ctx context.Context, dir string, opts Options) error {
 	}
 
 	n := &node{home: h, log: opts.Log}
-	n.driver = newDriver(machine, surroundings{
-		now: now, every: tick.Every, mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, press: priority.Follower(n.log),
-		allowed: allowed, log: n.log,
-	})
+	n.driver = newDriver(machine, surroundings{now: now, every: tick.Every, mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, allowed: allowed, log: n.log})
 	if n.ports, err = openPorts(h, n.driver); err != nil {
 		return errors.Join(err, clients.Close())
 	}

@@ -106,8 +106,6 @@ type Effects struct {
 	// Rosters are new versions, to be kept for the next start.
 	Rosters []*roster.Roster
 	Tallies []Tally
-	// Pressed is set while others are kept waiting for this peer: it is stale, or on a jury that is late.
-	Pressed bool
 }
 
 // Frame is one message for a neighbour. A link delivers frames in order, or goes down.

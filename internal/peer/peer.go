@@ -112,7 +112,6 @@ func (p *Peer) Tick(now clock.Time) Effects {
 	pulse := &wire.Pulse{BeaconEpoch: p.newest(), RosterVersion: p.kit.Rosters.Latest().Version}
 	p.kit.Office.Flush(pulse, func(to roster.ID, frame []byte) { p.effects.Frames = append(p.effects.Frames, Frame{to, frame}) })
 	effects := p.effects
-	effects.Pressed = p.standing.Stale(now) != "" || p.kit.Late() && slices.ContainsFunc(p.terms, func(t *term) bool { return t.jurors != nil })
 	effects.Sync, p.effects = p.kit.Disk.StartSync(now.Mono, p.kit.Crowding), Effects{}
 	return effects
 }

@@ -172,9 +172,6 @@ const stallAfter = 3 * time.Second
 // Stalled says whether editions have stopped coming.
 func (k *Kit) Stalled() bool { return k.Now.Mono-k.EditedAt > stallAfter }
 
-// Late says whether they have, or are old when they come.
-func (k *Kit) Late() bool { return k.Stalled() || k.EditionAge > stallAfter*2/3 }
-
 // Short says whether this peer is crowded, or was nearly so until an outage left it idle.
 func (k *Kit) Short() bool { return k.Crowded() || k.hadNoRoom && k.Stalled() }
 
