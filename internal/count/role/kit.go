@@ -49,7 +49,8 @@ type Kit struct {
 	Counters map[string]uint64
 
 	measuredAt, beat, linkLag, diskLag time.Duration
-	hadNoRoom                          bool // when the last edition came
+	usualCrowding                      time.Duration // over ten seconds or so
+	hadNoRoom                          bool          // when the last edition came
 }
 
 // KeyAt returns the key that an epoch's roster names for this peer, or nil if it has none.
@@ -92,6 +93,7 @@ const crowdedAt = mostCrowding / 4
 // MeasureStrain sets Strain and Crowding, for a peer with so many neighbours. Call it once in each beat.
 func (k *Kit) MeasureStrain(beat time.Duration, neighbours int) {
 	k.Crowding += (min((k.Now.Mono-k.measuredAt-beat).Abs(), mostCrowding) - k.Crowding) / 16
+	k.usualCrowding += (k.Crowding - k.usualCrowding) / 128
 	faded := float64(k.Strain) * math.Exp2(-float64(k.Now.Mono-k.measuredAt)/float64(strainHalfLife))
 	k.beat, k.linkLag = beat, k.Office.Lag(neighbours)
 	k.Strain, k.measuredAt = min(max(time.Duration(faded).Truncate(time.Millisecond), k.linkLag-farLag), mostStrain), k.Now.Mono
@@ -164,7 +166,7 @@ func (k *Kit) Edited() {
 			k.RestoredAt = k.Now.Mono
 		}
 	}
-	k.EditedAt, k.hadNoRoom = k.Now.Mono, k.Crowding > crowdedAt*2/3
+	k.EditedAt, k.hadNoRoom = k.Now.Mono, k.usualCrowding > crowdedAt/2
 }
 
 const stallAfter = 3 * time.Second

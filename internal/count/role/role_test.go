@@ -134,10 +134,14 @@ func TestDiskSyncsBeforeTheLogOverflows(t *testing.T) {
 }
 
 func TestOnlyAMachineWithNoRoomIsHeldBackByAnOutage(t *testing.T) {
+	const beat = 100 * time.Millisecond
 	for _, crowding := range []time.Duration{0, 12 * time.Millisecond} {
-		k, full := counttest.New(t, 4).View(0).Kit, crowding > 0
-		counttest.Pass(k, time.Minute)
-		k.Crowding, k.InTouch = crowding, true
+		k, full := counttest.New(t, 10).View(0).Kit, crowding > 0
+		for range 600 {
+			counttest.Pass(k, beat+crowding)
+			k.MeasureStrain(beat, 0)
+		}
+		k.InTouch = true
 		k.Edited()
 		k.Crowding = 0 // The cut leaves it idle.
 		for _, step := range []struct {
