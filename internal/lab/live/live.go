@@ -71,7 +71,7 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 			flushErr = errors.Join(rec.Flush(o.History), persist(o.History))
 		}
 	})
-	options := play.Options{Next: o.Next, Genesis: c.Genesis(), Roster: c.Roster(), Seed: o.Cluster.Header.Seed, Progress: o.Progress}
+	options := play.Options{Next: o.Next, Genesis: c.Genesis(), Roster: c.Roster(), Seed: o.Cluster.Header.Seed, Sparing: true, Progress: o.Progress}
 	if o.Cluster.HostIndex > 0 {
 		options.AuditOver = func() bool { return firstHostGone(c.Roster(), len(o.Cluster.Hosts)) }
 	}

@@ -19,7 +19,6 @@ const (
 	retryAfter    = 300 * time.Millisecond
 	maxPostItems  = 500
 	minPostItems  = 16 // after a refusal: stamping a whole backlog for each try would take a tenth of the machine
-	slowPostGaps  = 2  // a node that is slow to answer gets fuller posts
 	maxOpenPosts  = 8  // to one node; beyond that its mail waits for an answer
 	minFollowGap  = 50 * time.Millisecond
 	followPerPeer = 5 * time.Second // in a small network, about one report a peer in this time
@@ -52,7 +51,8 @@ type letter struct {
 
 // mailbox is the mail that one node has yet to accept.
 type mailbox struct {
-	peer int
+	peer    int
+	sparing bool
 	// killed is here so that thousands of posts a second need not take the lock that the trace does.
 	killed atomic.Bool
 
@@ -124,7 +124,10 @@ func (box *mailbox) take(now history.Time) (batch []letter, wait time.Duration) 
 	batch, box.waiting = box.waiting[:n:n], box.waiting[n:]
 	box.open++
 	if len(box.waiting) == 0 { // A backlog goes out without a pause.
-		box.nextPost = now + postEvery*time.Duration(min(box.open, slowPostGaps))
+		box.nextPost = now + postEvery
+		if box.sparing && box.open > 1 {
+			box.nextPost += postEvery
+		}
 	}
 	return batch, 0
 }
@@ -145,7 +148,9 @@ func (p *player) post(box *mailbox, batch []letter) {
 	box.mu.Lock()
 	box.open--
 	if len(refused) == len(batch) {
-		box.nextPost, box.wary = p.net.Now()+retryAfter, minPostItems
+		if box.nextPost = p.net.Now() + retryAfter; box.sparing {
+			box.wary = minPostItems
+		}
 	} else if box.wary *= 2; box.wary >= maxPostItems {
 		box.wary = 0
 	}

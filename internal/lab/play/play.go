@@ -48,6 +48,8 @@ type Options struct {
 	Pursue func(history.Report) bool
 	// Revisit has each pursued report sought again, in every epoch that can be asked about, for as long as it can.
 	Revisit bool
+	// Sparing is for a player that takes CPU from the nodes. It tries one that has refused with small posts, and gives a slow one fuller ones.
+	Sparing bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)
 }
@@ -124,7 +126,7 @@ func newPlayer(net Network, rec *history.Recorder, opts Options) *player {
 		if net.Node(peer) == nil {
 			continue
 		}
-		p.mail[peer] = &mailbox{peer: peer}
+		p.mail[peer] = &mailbox{peer: peer, sparing: opts.Sparing}
 		if !p.liar[peer] {
 			p.honest = append(p.honest, peer)
 		}
