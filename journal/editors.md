@@ -48,7 +48,7 @@ third of an epoch.
 A flood raises the time to flag by a few tenths of a second, and we took the cause to be lying editors'
 wasted slots. So we let an editor use its slot up to four early, when those before it had been silent
 or refused. In the simulator (`flood` and `silent`, 64 peers, three seeds each) p99 under `flood` was 2.84, 2.83 and 2.89 s
-without, and 2.74, 2.83 and 3.03 s with; `silent` was as flat, and bytes rose by up to 6%. We threw it away, uncommitted.
+without, and 2.74, 2.83 and 3.03 s with; `silent` was as flat, and bytes rose by up to 6%. We threw it away, uncommitted, and [came back to it](standing-in.md).
 
 ## The end of an epoch
 
