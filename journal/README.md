@@ -51,6 +51,7 @@ wrong. In the order in which they came up:
 | Mail and operators | |
 |---|---|
 | [breaking-mail](breaking-mail.md) | a review of all this: floods of signed mail, guessed codes, hostile pages |
+| [full-jury](full-jury.md) | shorter proofs of signed mail, and who goes first when liars fill the jury |
 | [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
 | [pages](pages.md) | the status page, and the demo's live view |
 | [operating](operating.md) | judging a clock, guarding the API, and trying the guide |

@@ -30,7 +30,7 @@ spread over receiving, copying, logging and collecting garbage. So only taking f
 
 | Option | Why not |
 |---|---|
-| Charge a lane's quota in bytes | It must still have room for the largest relay's 2,048-bit excerpts, so by arithmetic the worst case falls by under three times, and this flood not at all. |
+| Charge a lane's quota in bytes | It must still have room for the largest relay's 2,048-bit excerpts, so by arithmetic the worst case falls by under three times, and this flood not at all. We [did it later](full-jury.md#quotas). |
 | A share for each holder over the whole committee | It would have to count mates' bundles, which are unchecked. A lying mate could spend an honest holder's share, and bury its mail. |
 | A lower limit on a relay's signed mail | It would work, and break the promise to large relays. That is for a network's founders to choose, and genesis has no such setting. |
 
@@ -66,5 +66,4 @@ A signed copy is about 15 times a stamp's size. Every proposal that we read was 
 holders, to keep liars' own floods last; so an item that needs the largest relay goes behind them all, and under a steady backlog never goes. Nor do nodes push back, since only stamped items
 may count as overdue, or liars could shut every gate.
 
-**This is not mended.** By arithmetic it needs no liars at 1,000 peers: at the full rate the proofs would be 2.6 MB/s, and a jury takes 2 at most. So `dkim` serves smaller or quieter networks.
-We would next shrink the proofs, as copies of one item repeat its key and most of their header; and let a proof's weight fall as it waits.
+By arithmetic it needed no liars at 1,000 peers: at the full rate the proofs would have been 2.6 MB/s, and a jury takes 2 at most. [What we did about it](full-jury.md) showed that this was half of the cause.
