@@ -209,7 +209,10 @@ func (o *Outbox) expire() {
 	back := o.InTouch && !o.inTouch && !o.Strained() // What was sent while cut off is lost, and no lane is to blame.
 	o.inTouch = o.InTouch
 	patience := o.patience()
-	for ; len(o.waiting) > 0 && (back || o.waiting[0].due+patience <= o.Now.Mono); o.waiting = o.waiting[1:] {
+	expired := func(t timer) bool { // What was sent in an outage is more likely lost than queued.
+		return t.due+patience <= o.Now.Mono || t.due <= o.Now.Mono && t.due-o.timeout() < o.RestoredAt && o.Crowded()
+	}
+	for ; len(o.waiting) > 0 && (back || expired(o.waiting[0])); o.waiting = o.waiting[1:] {
 		t := o.waiting[0]
 		if t.done() || t.queued || t.tries != t.report.tries {
 			continue

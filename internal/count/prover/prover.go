@@ -92,6 +92,9 @@ func New(m *member.Member, views func(epoch uint64) *role.View) *Prover {
 			w = &watch{since: p.Now.Mono}
 			p.watched[r.Item] = w
 		}
+		if p.late(r) && r.Item.Scheme() == evidence.Stamp { // It has spent on its way here the time that it could have queued.
+			w.since = min(w.since, p.Now.Mono-p.Now.Wall.Sub(evidence.Date(r.Evidence))+p.Genesis.Epoch/2)
+		}
 		if !p.late(r) && (!p.Wide() || holders > w.grown+w.grown/trickleShare) {
 			w.grew, w.grown = p.Now.Mono, holders
 		}
