@@ -85,5 +85,6 @@ No gate helps there.
 
 One machine of 32 cores is just past the edge: `hostile` still [breaks promise 1](../docs/performance.md#1000-nodes) in two runs of three, after its cuts heal. We found one cause, that a crowded holder did not probe
 again after an outage, and fixed it (`5adaf9e`); the next three runs were no better. We would look next at how a healed peer catches up, since it checks every certificate that it missed while it fetches bundles too.
+[That was not it](full-machine.md).
 
 A run of liars at the desk also sets the p99 under a flood, we think, as each wastes its slot. [Standing in](standing-in.md) goes on from there.
