@@ -151,7 +151,9 @@ func (m *Member) Tick() {
 	if m.Ready() && m.Now.Wall.After(m.quietAt()) {
 		m.Tally.Freeze()
 	}
-	if !m.Ready() || !m.Mending() {
+	if m.Ready() && m.Mending() {
+		m.pull.Serve() // A mate that catches up asks only once, and would then answer without what was saved.
+	} else {
 		m.pull.Tick()
 	}
 	m.passOn()

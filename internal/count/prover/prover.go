@@ -71,6 +71,8 @@ type watch struct {
 	// proved has the holders in the last proof of an unstamped item, until another comes; and spent is the cost of all its proofs.
 	proved []roster.ID
 	spent  int
+	// putOff is set if the last proof was not sent. The next is, since liars can make a real item seem quiet before each turn.
+	putOff bool
 	// referredTo is the epoch whose panel was last sent a long proof, and referredAt when.
 	referredTo uint64
 	referredAt time.Duration
@@ -277,7 +279,7 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 		made, w := p.trim(p.prove(c), c.climbing), p.watched[c.item]
 		if w.note(made); wasLoud {
 			p.owed += made.Size()
-		} else if p.loud(c) || p.grade(c, w) > was {
+		} else if w.putOff = !w.putOff && (p.loud(c) || p.grade(c, w) > was); w.putOff {
 			continue // It only seemed quiet, and has no claim to this place in the turn.
 		}
 		news := proof.None

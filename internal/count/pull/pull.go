@@ -197,6 +197,13 @@ func (q *Queue) Tick() {
 		if ids := asks[id]; ids != nil {
 			q.view.Office.Send(id, wire.Encode(&wire.Message_Ask{Ask: q.message(ids, false)}), post.Now)
 		}
+	}
+	q.Serve()
+}
+
+// Serve is the part of Tick that answers asks.
+func (q *Queue) Serve() {
+	for _, id := range q.view.Office.Up() {
 		q.serve(id)
 	}
 	for id, ids := range q.owed {
