@@ -33,7 +33,7 @@ collecting and allocating 15%, and the liars and the lab together 35%. To have r
 |---|---|---|
 | the lab enters its stamps in the liars' ledger; liars collect less often | liars 29 to 27% | kept |
 | a bundle's tree is hashed with one allocation | 1.4 to 0.3% | kept |
-| a twin is turned away before the handshake's arithmetic | handshakes were 2.3 to 3.3%; not measured after | kept |
+| a twin is turned away before the handshake's arithmetic | handshakes were 2.3 to 3.3%; not measured after | undone: it stopped only twins that name themselves, as ours did, and so weakened the liars. The last three runs above had it |
 | a crowded node that is no juror ticks half as often | no change that we could see; frames fell by 5% | dropped, since it slows every hop |
 | profile-guided builds | no change that we could see | dropped |
 | checking 40 of a certificate's 81 signatures | would save 3%; but by arithmetic some peer would be fooled in one epoch of a hundred | not built |
@@ -59,6 +59,8 @@ An earlier gate also kept the counts on time, but refused half of the mail on a 
 
 **The lab's queue mattered too.** It had stamped a node's whole backlog afresh for each try, 100,000 refusals a second and nearly a tenth of the machine. It now tries a refusing node with 16 messages.
 That made the simulator's burst test fail, since a large backlog then drains more slowly; the simulator's queue, which takes nobody's CPU, is as it was.
+
+**Mending could lose a saved report.** At first a mending member did not serve bundles either. A reviewer showed that a wiped mate, which asks each source once, then called itself caught up without them. It now serves.
 
 ## Where it ends
 

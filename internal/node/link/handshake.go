@@ -10,7 +10,6 @@ import (
 	"math/big"
 	"net"
 	"slices"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,20 +28,6 @@ type credentials struct {
 	self        roster.ID
 	certificate *tls.Certificate
 	admitted    map[sig.PublicKey]roster.ID
-	// lively has, by each neighbour's name, until when its link is known to work.
-	lively map[string]*atomic.Pointer[time.Time]
-}
-
-// name is what a peer that dials says that it is, where TLS has the server's name. Nothing vouches for it.
-func name(id roster.ID) string { return fmt.Sprintf("peer-%d", id) }
-
-// linked says whether the peer of that name has no need to dial.
-func (c *credentials) linked(name string) bool {
-	if lively := c.lively[name]; lively != nil {
-		until := lively.Load()
-		return until != nil && time.Now().Before(*until)
-	}
-	return false
 }
 
 // selfSigned wraps a key for TLS. Nothing in the certificate but the key is ever looked at.
@@ -78,13 +63,10 @@ func (m *Mesh) tlsConfig() *tls.Config {
 			_, _, err := m.identify(state)
 			return err
 		},
-		// Turn other networks away, and second programs with a neighbour's key, before any arithmetic.
+		// Turn other networks away before any arithmetic.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			if !slices.Contains(hello.SupportedProtos, m.protocol) {
 				return nil, errStranger
-			}
-			if m.credentials.Load().linked(hello.ServerName) {
-				return nil, errDuplicate
 			}
 			return nil, nil
 		},
@@ -110,12 +92,7 @@ func (m *Mesh) identify(state tls.ConnectionState) (id roster.ID, key sig.Public
 func (m *Mesh) handshake(tcp net.Conn, outgoing bool) *conn {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
 	defer cancel()
-	config := m.tls
-	if outgoing {
-		config = config.Clone()
-		config.ServerName = name(m.credentials.Load().self)
-	}
-	c := newConn(tcp, config, outgoing)
+	c := newConn(tcp, m.tls, outgoing)
 	err := c.tls.HandshakeContext(ctx)
 	if err == nil {
 		c.peer, c.key, err = m.identify(c.tls.ConnectionState())

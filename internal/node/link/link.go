@@ -49,8 +49,6 @@ const (
 	// handshakeTimeout is long because the other end may just be short of CPU,
 	// and starting again would make that worse.
 	handshakeTimeout = 15 * time.Second
-	// livelyFor is for how long a message shows that its link works: an idle one has a frame each second.
-	livelyFor = 1400 * time.Millisecond
 	// pingTimeout is how long a challenged connection has to show that it lives.
 	pingTimeout = 500 * time.Millisecond
 

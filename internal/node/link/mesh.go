@@ -41,8 +41,6 @@ type Mesh struct {
 	buffers    buffers
 	events     []Event // for the next Poll to deliver
 	stats      Stats
-	// livelyUntil is for the links that are heard in this Poll.
-	livelyUntil *time.Time
 }
 
 // Listen opens the port. Connections wait there until both SetIdentity and
@@ -95,7 +93,7 @@ func (m *Mesh) SetNeighbours(list []Neighbour) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	next := *m.credentials.Load()
-	next.admitted, next.lively = map[sig.PublicKey]roster.ID{}, map[string]*atomic.Pointer[time.Time]{}
+	next.admitted = map[sig.PublicKey]roster.ID{}
 	old := m.neighbours
 	m.neighbours = make(map[roster.ID]*neighbour, len(list))
 	for _, listed := range list {
@@ -105,7 +103,7 @@ func (m *Mesh) SetNeighbours(list []Neighbour) {
 			m.unsettled[n.id] = n
 		}
 		n.addresses = slices.Clone(listed.Addresses)
-		m.neighbours[n.id], next.lively[name(n.id)] = n, &n.lively
+		m.neighbours[n.id] = n
 		for _, key := range listed.Keys {
 			next.admitted[key] = n.id
 		}
@@ -163,7 +161,6 @@ func (m *Mesh) advance() []Event {
 		m.accepting = true
 		m.workers.Go(m.accept)
 	}
-	m.livelyUntil = new(time.Now().Add(livelyFor))
 	m.serveDue()
 	m.renewOne()
 	now := time.Now()

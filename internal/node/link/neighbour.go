@@ -2,7 +2,6 @@ package link
 
 import (
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -23,7 +22,6 @@ type neighbour struct {
 	up      bool
 	upSince time.Time
 	due     bool // it is in Mesh.due
-	lively  atomic.Pointer[time.Time]
 
 	challenger *conn
 	pingedAt   time.Time
@@ -106,7 +104,6 @@ func (m *Mesh) adopt(n *neighbour, c *conn) {
 // heard notes a message on n's connection.
 func (m *Mesh) heard(n *neighbour) {
 	m.dismissChallenger(n)
-	n.lively.Store(m.livelyUntil)
 	if !n.up {
 		n.up, n.upSince = true, time.Now()
 		m.stats.Links++
@@ -118,7 +115,6 @@ func (m *Mesh) heard(n *neighbour) {
 func (m *Mesh) drop(n *neighbour, why error) {
 	m.drops.count(why, errClosed)
 	n.conn.close()
-	n.lively.Store(nil)
 	now := time.Now()
 	if n.up {
 		m.stats.Links--
