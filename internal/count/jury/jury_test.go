@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/count/counttest"
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/gossip"
 	"tallyfold.org/tallyfold/internal/count/jury"
+	"tallyfold.org/tallyfold/internal/count/list"
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/count/role"
@@ -134,5 +136,42 @@ func TestAnEditorPublishesWithAMajorityAndNoSooner(t *testing.T) {
 	}
 	if published == nil || !j.Certifies(published) {
 		t.Errorf("a majority's votes gave %v", published)
+	}
+}
+
+func TestACrowdedEditorDropsOnlyAnEditionThatAddsNothing(t *testing.T) {
+	w, item := counttest.New(t, 40), counttest.Item(1)
+	j := jury.Draw(w.View(0))
+	made := proof.Proof{Item: item, CountedIn: epoch, Reports: w.Reports(item, epoch, 1, 2, 3, 4)}
+	entry, _ := made.Entry(j.View)
+	for _, tc := range []struct {
+		name            string
+		crowding        time.Duration
+		listed          bool
+		other           uint32 // the slot of the edition that has come
+		wantedPublished bool
+	}{
+		{"overtaken", time.Second, true, 3, false},
+		{"with CPU to spare", 0, true, 3, true},
+		{"still news", time.Second, false, 3, true},
+		{"the newest", time.Second, true, 0, true},
+	} {
+		published := false
+		e := seat(w, j.EditorOf(1), func(*wire.Notice) { published = true })
+		e.Editor.TakeProofs(post.Flow{}, &wire.Proofs{Urgent: true, Proofs: made.Pack(nil)})
+		counttest.Pass(e.Kit, jury.SlotLength)
+		e.Tick()
+		counttest.Pass(e.Kit, 3*jury.SlotLength)
+		if e.Crowding = tc.crowding; tc.listed {
+			e.List.Add(list.Entry{Item: item, Count: entry.Count, CountedIn: epoch})
+		}
+		e.Certified(tc.other, 1)
+		digest := gossip.Digest(jury.Edition(&wire.Notice{Epoch: epoch, Slot: 1, Author: uint32(e.Self)}, []proof.Entry{entry}))
+		for _, s := range w.Signatures(jury.EditionDomain, digest[:], w.Members(j.Committees...)...) {
+			e.Editor.TakeVote(post.Flow{Origin: s.Signer}, &wire.Vote{Slot: 1, Signature: s.Bytes})
+		}
+		if e.Tick(); published != tc.wantedPublished {
+			t.Errorf("%s: published is %v", tc.name, published)
+		}
 	}
 }

@@ -2,6 +2,7 @@ package prover
 
 import (
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/count/counttest"
 	"tallyfold.org/tallyfold/internal/count/member"
@@ -33,6 +34,22 @@ func TestAnItemThatIsNeverListedDoesNotStayFirst(t *testing.T) {
 		}
 		if fake.note(made); weigh(fake, claimed...) <= weigh(&watch{}, honest...) {
 			t.Errorf("%s: it is still ahead, once proved", tc.name)
+		}
+	}
+}
+
+func TestALateReportKeepsItsAge(t *testing.T) {
+	w, item := counttest.New(t, 40), counttest.Item(1)
+	report := w.Reports(item, counttest.Epoch, 1)[0]
+	for _, tc := range []struct {
+		age      time.Duration
+		pressing bool
+	}{{0, false}, {w.Genesis.Epoch, false}, {w.Genesis.Epoch * 3 / 2, true}} {
+		p := New(member.New(w.View(0), true), nil)
+		counttest.Pass(p.Kit, tc.age)
+		p.Edited()
+		if p.Grew(report, p.Threshold); p.pressing(p.watched[item]) != tc.pressing {
+			t.Errorf("a report that came %v after its mail: pressing is %v", tc.age, !tc.pressing)
 		}
 	}
 }
