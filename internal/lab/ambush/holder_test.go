@@ -88,31 +88,39 @@ func TestAForgedMissingDoesNotUseUpADirectProbe(t *testing.T) {
 }
 
 // Nothing answers a probe that is lost. The holder stays in touch, and knows of the outage only because editions stop.
-func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) { loseProbesInAnOutage(t, 0) }
+func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) { loseProbesInAnOutage(t, 0, 0) }
 
 // A crowded peer takes a short stall for overload, but a long one is an outage all the same.
 func TestACrowdedHolderProbesAgainAfterALongOutage(t *testing.T) {
-	loseProbesInAnOutage(t, 20*time.Millisecond)
+	loseProbesInAnOutage(t, 20*time.Millisecond, 0)
 }
 
-func loseProbesInAnOutage(t *testing.T, crowding time.Duration) {
+// It keeps its probes back while it is mending, which is no help to those that were lost before editions stopped.
+func TestACrowdedHolderMakesAgainTheProbesFromBeforeAStall(t *testing.T) {
+	loseProbesInAnOutage(t, 20*time.Millisecond, 7*time.Second)
+}
+
+// loseProbesInAnOutage stops editions with the probes; or, if given a stall, for that long after them.
+func loseProbesInAnOutage(t *testing.T, crowding, stall time.Duration) {
 	n, liar, holder := swallowed(t)
 	_, named := leafOf(n.deliver(n.item(evidence.Stamp, 0), holder))
-	swallow, outage := n.tap, true
+	swallow, outage, stalled := n.tap, true, stall == 0
 	n.tap = func(from, to roster.ID, k wire.Kind, size int) bool {
 		n.view(holder).Crowding = crowding
-		lost := to == holder && editionID(k) != nil
+		lost := stalled && to == holder && editionID(k) != nil
 		if m, ok := k.(*wire.Message_Parcel); ok {
 			inner, _ := wire.Decode(m.Parcel.Message)
 			_, probe := inner.(*wire.Message_Probe)
 			_, vote := inner.(*wire.Message_Vote)
-			lost = probe || vote && crowding > 0 // The holder is an editor, and its own editions would keep the stall short.
+			lost = probe || stalled && vote && crowding > 0 // The holder is an editor, and its own editions would keep the stall short.
 		}
 		return !(lost && outage) && swallow(from, to, k, size)
 	}
 	n.tick()
 	n.say(liar, holder, n.parcel(liar, 0, holder, &wire.Message_Receipts{Receipts: &wire.Receipts{Epoch: epoch, Reports: named, Leaves: 1}}))
 	n.run(18 * time.Second) // Both of a root's probes.
+	stalled = true
+	n.run(stall)
 	outage = false
 	counters := n.view(holder).Counters
 	n.await("the report to be sent again", 14*time.Second, func() bool { return counters["reports_resent"] > 0 })
