@@ -167,6 +167,28 @@ tests that live by the wall clock afterwards.
 | A 404 is a denial, and a search cut short is made again (`61c87b1`); peak memory (`795e545`) | Stricter |
 | `make test` runs the tests that live by the clock last, and planted bugs build under `nice` (`6d92a3c`) | The same tests and limits, and a failure in either half fails it. They meet less stray load, which was no part of any test |
 | Two planted bugs moved; `TestGCPercent`'s figures | They follow the code, and are as tight |
+| From here on, the changes since `e984d4d`, by another such reader: a dialler gave its name in the handshake (`8772eb8`) | **Weakened a liar, and undone** (`9721848`). It turned away only twins that gave their names, as the lab's did. `TestTwinsCompeteForLinks` failed once in 17 runs with it, at its two minutes; without, 16 runs took 27 s at most |
+| On real processes, posts of 16 after a refusal, doubling, and 200 ms more between posts to a slow node (`7abe84b`) | **Looser in overload**, as the single letter above was, though less: a gate that has just opened meets 16 letters, and its overdraft of 512 is not tried at once. No letter is dropped, and the wait counts against the nodes. It was kept so that the lab stays [on time](full-machine.md). The simulator's queue is as it was |
+| The lab at nice -20 (`7abe84b`) | Stricter: faults and mail come when the trace says |
+| The lab enters its stamps in the liars' ledger; liars collect less often, and reuse a decoder; an order leaves out a repeated `by` (`1c5a539`) | The same answers and orders, and no honest node opens the ledger. **Again some of the gain on a full machine is the lab's.** The old parser's test went and none came; the writing of orders has one now |
+| A liar's core does not stand in (`046417e`) | Right: it would have helped the honest. No liar of the lab baits editors into standing in |
+| Signed copies differ in 12 bytes of padding (`5521731`) | Fair: the same length. Abridging halves real mail's proofs and hardly touches the liars'. How much real copies share is reckoned from OpenDKIM's layout; the test measures only the lab's |
+| A proof is cut to fit by its whole size (`1b46e0e`) | Follows the rule, and is as tight |
+| Thirteen new unit and ambush tests, with those of `96d490a`, `437ec72` and `5adaf9e` | We broke the rule behind each, and twelve failed. **The crowded holder's no longer could**: mending keeps its probes back until the outage is over. A new case loses them before the stall, and does fail |
+| Three regression seeds of signed copies | 2000302048 fails without its fix. **2000100331 and 2000200288 now pass without theirs**; ambush tests hold both rules |
+| Only the lower id redials at once (`8772eb8`); a late report keeps its age (`b4f386b`) | They came with no test. We read them and found no attack |
+
+### Two attacks on the changes since `e984d4d`
+
+The same reader tried to break the protocol's changes. Two ambush tests failed, and both faults are mended (`3473035`).
+
+- **Mending members served no bundles.** A member that had lost its disk asked each mate once, gave up, and called itself caught up without a saved report.
+- **A proof that turned out heavier than it seemed was held back in every turn**, if one more quiet liar borrowed a copy in each round. An item that needed two large relays stayed unlisted for 25 s, until the 11 liars had all been used.
+
+Two tries did little. With 34 peers, a liar that fed editors proofs of its own to draw them into standing in changed neither listings (0.8 s) nor counts (14.3 s); we did not try a larger desk.
+And 11 MB of abridged junk made an editor hold 31 MiB: its caps count abridged bytes, so in memory they are up to four times as large.
+
+The soak's seeds 2000820010 and 2000820025 need over 6 GB. That is the simulator's: of 3 GB live in each, its disks were 66% and 84%, and its table of signatures 26% and 8%.
 
 ### What the checker could not see
 
