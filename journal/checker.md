@@ -176,7 +176,7 @@ tests that live by the wall clock afterwards.
 | A proof is cut to fit by its whole size (`1b46e0e`) | Follows the rule, and is as tight |
 | Thirteen new unit and ambush tests, with those of `96d490a`, `437ec72` and `5adaf9e` | We broke the rule behind each, and twelve failed. **The crowded holder's no longer could**: mending keeps its probes back until the outage is over. A new case loses them before the stall, and does fail |
 | Three regression seeds of signed copies | 2000302048 fails without its fix. **2000100331 and 2000200288 now pass without theirs**; ambush tests hold both rules |
-| Only the lower id redials at once (`8772eb8`); a late report keeps its age (`b4f386b`) | They came with no test. We read them and found no attack |
+| Only the lower id redials at once (`8772eb8`); a late report keeps its age (`b4f386b`) | We read them and found no attack. The redial has no test. The tests of the second and of overtaken editions (`9872841`) fail when their rules are broken |
 
 ### Two attacks on the changes since `e984d4d`
 
