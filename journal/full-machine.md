@@ -21,8 +21,9 @@ the cut of half against half, which should last 9.6 s, lasted 3.2. With the lab 
 | that, with priority only while late or stale (`e9e4b79`) | 122 | 8.7, 66 | 78% |
 | **seed 9502:** no priority | 21 | 3.3, 67 | 81% |
 | and a late report keeps its age (`b4f386b`) | **0** | 4.6, 63 | 88% |
+| **seed 9503:** after review (`0a38643`), no logging | 14 | 4.5, 59 | 88% |
 
-The last run also had the host at its quickest.
+The run with none also had the host at its quickest.
 
 ## Our first guess: less CPU
 
@@ -33,7 +34,7 @@ collecting and allocating 15%, and the liars and the lab together 35%. To have r
 |---|---|---|
 | the lab enters its stamps in the liars' ledger; liars collect less often | liars 29 to 27% | kept |
 | a bundle's tree is hashed with one allocation | 1.4 to 0.3% | kept |
-| a twin is turned away before the handshake's arithmetic | handshakes were 2.3 to 3.3%; not measured after | undone: it stopped only twins that name themselves, as ours did, and so weakened the liars. The last three runs above had it |
+| a twin is turned away before the handshake's arithmetic | handshakes were 2.3 to 3.3%; not measured after | undone: it stopped only twins that name themselves, as ours did, and so weakened the liars. The runs with 122, 21 and no violations had it |
 | a crowded node that is no juror ticks half as often | no change that we could see; frames fell by 5% | dropped, since it slows every hop |
 | profile-guided builds | no change that we could see | dropped |
 | checking 40 of a certificate's 81 signatures | would save 3%; but by arithmetic some peer would be fooled in one epoch of a hundred | not built |
@@ -50,7 +51,7 @@ The violations came from the ten seconds of the cut, not from the load before it
 a network that could not count. All of that was then done again, on a machine with no room, along with 18,000 handshakes.
 
 - **A node that had no room before an outage pushes back during it.** One that had room still takes everything.
-- **Links and editions come first.** For 4 s after the heal such a node sends no reports or probes and fetches no bundles. Peers that were still stale 10 s after it went from 20 to 4, and then none.
+- **Links and editions come first.** For 4 s after the heal such a node sends no reports or probes and fetches no bundles. Peers that were still stale 10 s after it went from 20 to 4; later runs had none, and 12.
 - **One handshake a link.** Both ends had dialled into the cut each second, so both got through.
 - **Fewer useless certificates.** A stalled jury proposed the same 95 entries in every slot, and a dozen of those were certified after the heal. Now it rests every other slot, and an editor drops an edition that has been overtaken.
 - **A late report keeps its age.** We traced one of the 21: its fifth report came 29 s after its mail, and then waited 15 s more, because members put a count first only once *they* had watched it that long.
@@ -65,4 +66,6 @@ That made the simulator's burst test fail, since a large backlog then drains mor
 ## Where it ends
 
 The p99 is a minute, and that is the price: mail that is refused in the cut and for 30 s after it counts from when it was offered. The machine is about a sixth too small for this workload,
-and on a slower one we expect promise 1 to break again.
+and **promise 1 still breaks on it**. In the last run twelve peers were stale for 10 to 15 s after the heal, most of that time waiting to hear their neighbours, and two items were late.
+Nodes went on taking mail through most of that cut, so few can have counted as short of CPU or seen the jury stall. We would next have a crowded peer mend whenever it is out of touch, whatever the jury does;
+and keep a link's keys through a short cut, so that a heal needs no handshakes at all.
