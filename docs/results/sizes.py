@@ -10,8 +10,8 @@ RED, GREY, BLUE = "#c0392b", "#999", "#2471a3"
 # The commits that are drawn: the baseline, those on the way, and the latest at each size.
 COLOURS = {
     "9e44b6b": RED,
-    "ebeea3c": GREY, "704889a": GREY, "25d49b9": GREY, "595e95d": GREY,
-    "6550d91": BLUE, "df4c7d0": BLUE, "f0d0734": BLUE, "c9b4981": BLUE,
+    "ebeea3c": GREY, "704889a": GREY, "25d49b9": GREY, "595e95d": GREY, "c9b4981": GREY, "e984d4d": GREY,
+    "6550d91": BLUE, "df4c7d0": BLUE, "f0d0734": BLUE, "b4f386b": BLUE,
 }
 # The commits and sizes that a later commit has run again.
 SUPERSEDED = {("df4c7d0", 1000), ("f0d0734", 1000)}
