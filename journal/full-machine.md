@@ -22,6 +22,8 @@ the cut of half against half, which should last 9.6 s, lasted 3.2. With the lab 
 | **seed 9502:** no priority | 21 | 3.3, 67 | 81% |
 | and a late report keeps its age (`b4f386b`) | **0** | 4.6, 63 | 88% |
 | **seed 9503:** after review (`0a38643`), no logging | 14 | 4.5, 59 | 88% |
+| **seed 9103:** the same, logged | 34 | 5.7, 67 | 83% |
+| and a retry pays for three copies at most | **1** | 5.0, 67 | 81% |
 
 The run with none also had the host at its quickest.
 
@@ -56,6 +58,10 @@ a network that could not count. All of that was then done again, on a machine wi
 - **Fewer useless certificates.** A stalled jury proposed the same 95 entries in every slot, and a dozen of those were certified after the heal. Now it rests every other slot, and an editor drops an edition that has been overtaken.
 - **A late report keeps its age.** We traced one of the 21: its fifth report came 29 s after its mail, and then waited 15 s more, because members put a count first only once *they* had watched it that long.
 
+**Then the retries themselves.** Items with just four holders were still late, even on a quicker machine. Tracing showed a report's second try leaving 41 s after its first. Retries are paced by the copy,
+and one that has timed out goes on up to 19 lanes, so a holder got through about six a second of the 200 that a cut had lost. We had just slowed that pace, too. Charging three copies at most, as the rest are spares that
+a member drops, took the p99 of the second try from 37 s to 26, and the last listing of an item from the cut from 45 s after the heal to 29. That is one run each, of a quarter of the items.
+
 An earlier gate also kept the counts on time, but refused half of the mail on a machine that could nearly carry it, and would have done the same to `siege` on a slow day.
 
 **The lab's queue mattered too.** It had stamped a node's whole backlog afresh for each try, 100,000 refusals a second and nearly a tenth of the machine. It now tries a refusing node with 16 messages.
@@ -66,6 +72,6 @@ That made the simulator's burst test fail, since a large backlog then drains mor
 ## Where it ends
 
 The p99 is a minute, and that is the price: mail that is refused in the cut and for 30 s after it counts from when it was offered. The machine is about a sixth too small for this workload,
-and **promise 1 still breaks on it**. In the last run twelve peers were stale for 10 to 15 s after the heal, most of that time waiting to hear their neighbours, and two items were late.
+and **promise 1 still breaks on it**. With seed 9503 twelve peers were stale for 10 to 15 s after the heal, most of that time waiting to hear their neighbours, and two items were late.
 Nodes went on taking mail through most of that cut, so few can have counted as short of CPU or seen the jury stall. We would next have a crowded peer mend whenever it is out of touch, whatever the jury does;
 and keep a link's keys through a short cut, so that a heal needs no handshakes at all.
