@@ -61,6 +61,8 @@ a network that could not count. All of that was then done again, on a machine wi
 **Then the retries themselves.** Items with just four holders were still late, even on a quicker machine. Tracing showed a report's second try leaving 41 s after its first. Retries are paced by the copy,
 and one that has timed out goes on up to 19 lanes, so a holder got through about six a second of the 200 that a cut had lost. We had just slowed that pace, too. Charging three copies at most, as the rest are spares that
 a member drops, took the p99 of the second try from 37 s to 26, and the last listing of an item from the cut from 45 s after the heal to 29. That is one run each, of a quarter of the items.
+That run (`0dcc02e`) did so at every peer. But quicker retries also get round a quota that is far too small, so one of our planted bugs went unnoticed. It now applies only to a peer that has been crowded for a while,
+as they were in that run. We have not run the narrower rule at 1,000, and whether peers with room should retry faster too is open.
 
 An earlier gate also kept the counts on time, but refused half of the mail on a machine that could nearly carry it, and would have done the same to `siege` on a slow day.
 

@@ -189,8 +189,11 @@ func (o *Outbox) sendQueues(elapsed float64) {
 	pace := minPerSecond + float64(BacklogShare*len(o.byItem))/o.Genesis.Epoch.Seconds()
 	o.credit.retries = min(o.credit.retries+elapsed*pace, 2*pace)
 	for ; len(o.retries) > 0 && o.credit.retries > 0; o.retries = o.retries[1:] {
-		// Copies past these are spare, and cheap. Were they charged, what a cut has lost would queue here for two epochs.
-		o.credit.retries -= float64(min(retryLanes, o.send(o.retries[0])))
+		copies := o.send(o.retries[0])
+		if o.Cramped() { // The pace is slower then. Were spare copies charged, what a cut has lost would queue for two epochs.
+			copies = min(copies, retryLanes)
+		}
+		o.credit.retries -= float64(copies)
 	}
 }
 

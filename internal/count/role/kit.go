@@ -116,6 +116,9 @@ func (k *Kit) Strained() bool { return k.Strain > farLag/2 }
 // Crowded says whether this peer waits its turn for a core.
 func (k *Kit) Crowded() bool { return k.Crowding > crowdedAt }
 
+// Cramped says whether it has been nearly so, or worse, for some time.
+func (k *Kit) Cramped() bool { return k.usualCrowding > crowdedAt/2 }
+
 // Spares says whether to pass up a turn that others also have. The slower the
 // network, the more of them would do the same work before the first result is back.
 func (k *Kit) Spares(turn time.Duration) bool {
@@ -166,7 +169,7 @@ func (k *Kit) Edited() {
 			k.RestoredAt = k.Now.Mono
 		}
 	}
-	k.EditedAt, k.hadNoRoom = k.Now.Mono, k.usualCrowding > crowdedAt/2
+	k.EditedAt, k.hadNoRoom = k.Now.Mono, k.Cramped()
 }
 
 const stallAfter = 3 * time.Second
