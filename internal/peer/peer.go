@@ -94,6 +94,9 @@ func (p *Peer) Tick(now clock.Time) Effects {
 	p.advance(now)
 	p.relink()
 	p.listen()
+	if v := p.View(p.current()); v != nil {
+		v.ReviewFlood()
+	}
 	p.holder.Tick(p.current())
 	p.drain()
 	if s := p.seatAt(p.keeper.Due()); s.router != nil {

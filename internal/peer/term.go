@@ -98,7 +98,9 @@ func (t *term) findings() *jury.Findings {
 // apply takes the entries of one of a term's editions.
 func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
 	if p.standing.recovery.Finished() { // Before that, old editions come too.
-		p.standing.lags.add(p.kit.Now.Wall.Sub(t.SlotStart(slot)))
+		age := p.kit.Now.Wall.Sub(t.SlotStart(slot))
+		p.standing.lags.add(age)
+		p.kit.Timed(age, len(entries))
 	}
 	// A liar can have a slot certified ahead of its time. The editions that then seem older still show the jury at work.
 	made := t.SlotStart(slot)
@@ -108,9 +110,6 @@ func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
 	}
 	if made.After(t.latest.made) {
 		t.latest.made = made
-		if t.Epoch >= p.current() {
-			p.kit.EditionAge = p.kit.Now.Wall.Sub(made)
-		}
 	}
 	if j := t.juror(0); j != nil {
 		j.Certified(slot, len(entries))

@@ -8,10 +8,14 @@ import (
 )
 
 const (
-	// Each second a gate's rate is cut by this much while the network is overloaded, and otherwise grows by that much.
+	// Each second a gate's rate is cut by up to this much under pressure, and otherwise grows by up to that much.
 	gateCut, gateGrowth = 0.75, 1.15
-	// Relief takes seconds to show, so a rate is cut much too far. It comes back faster, up to a part of the rate at which the trouble began.
-	gateRebound, safePart = 1.5, 0.75
+	// Relief takes seconds to show, so a rate is cut much too far. It comes back in a few, up to a part of the rate at which the trouble began.
+	reboundSeconds, safePart = 4, 0.75
+	// safeHalfLife is in seconds. Trouble that comes back while a gate is still nearly shut says little of what is safe.
+	safeHalfLife = 30
+	// dammedPerSecond is about what gets through of a large relay's mail, while it is taken for part of a flood.
+	dammedPerSecond = 4 * quota.MeanPerSecond
 	// leastPerSecond keeps a rate from falling so far that it would take minutes to grow back.
 	leastPerSecond = 0.2
 	// paceSeconds is about how far back a relay's usual rate is reckoned.
@@ -38,23 +42,24 @@ type gate struct {
 	ticked time.Duration
 }
 
-func (g *gate) tick(now time.Duration, overloaded bool) {
+func (g *gate) tick(now time.Duration, pressure float64) {
 	elapsed, taken := min(now-g.ticked, time.Second).Seconds(), float64(g.taken)
 	g.pace += (taken - g.pace*elapsed) / paceSeconds
 	g.ticked, g.taken = now, 0
-	if overloaded && g.easing {
-		g.safe = safePart * g.pace
+	overloaded, step := pressure > 0, elapsed*math.Abs(pressure)
+	if g.safe *= math.Exp2(-elapsed / safeHalfLife); overloaded && g.easing {
+		g.safe = max(g.safe, safePart*g.pace)
 	}
 	switch g.easing = !overloaded; {
 	case overloaded && g.limit == 0:
 		g.limit, g.credit = max(g.pace, leastPerSecond), taken
 	case overloaded:
-		g.limit = max(min(g.limit, g.pace)*math.Pow(gateCut, elapsed), leastPerSecond)
+		g.limit = max(min(g.limit, g.pace)*math.Pow(gateCut, step), leastPerSecond)
 	case g.credit >= 0 && g.limit > slack*g.pace:
 		g.limit = 0
-	default:
-		g.limit = max(g.limit*math.Pow(gateGrowth, elapsed), min(g.limit*math.Pow(gateRebound, elapsed), g.safe))
-		if g.credit < 0 && g.limit > 0 { // At a limit that has been cut, one batch could take minutes to pay for.
+	case g.limit > 0:
+		g.limit = max(g.limit*math.Pow(gateGrowth, step), min(g.limit+g.safe*step/reboundSeconds, g.safe))
+		if g.credit < 0 { // At a limit that has been cut, one batch could take minutes to pay for.
 			g.credit *= math.Pow(gateCut, elapsed)
 		}
 	}
@@ -70,6 +75,9 @@ func (g *gate) refuses() bool { return g.shut || float64(g.taken) >= g.credit+mo
 
 // Tick decides whether to take sightings until the next tick, and mends the dates of those that a wrong clock took.
 func (h *Holder) Tick(current uint64) {
-	h.gate.tick(h.Now.Mono, h.Overloaded())
+	if g := &h.gate; h.Flood.Blames(h.Self) && (g.limit == 0 && g.pace > dammedPerSecond/2 || g.limit > dammedPerSecond) {
+		g.limit = dammedPerSecond // Members would put off the rest, and its part in real campaigns would queue behind that.
+	}
+	h.gate.tick(h.Now.Mono, h.Pressure())
 	h.redate(current)
 }

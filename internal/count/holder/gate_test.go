@@ -13,10 +13,10 @@ type relay struct {
 }
 
 // run returns how many were taken in so many seconds, and the most in any one tick.
-func (r *relay) run(seconds int, overloaded bool) (taken, most int) {
+func (r *relay) run(seconds int, pressure float64) (taken, most int) {
 	for range 10 * seconds {
 		r.now += 100 * time.Millisecond
-		r.tick(r.now, overloaded)
+		r.tick(r.now, pressure)
 		if r.queued += 2; !r.refuses() {
 			r.taken = min(r.queued, 50)
 			r.queued, taken, most = r.queued-r.taken, taken+r.taken, max(most, r.taken)
@@ -27,17 +27,17 @@ func (r *relay) run(seconds int, overloaded bool) (taken, most int) {
 
 func TestAGateSlowsARelayAndLetsItCatchUp(t *testing.T) {
 	var r relay
-	if taken, _ := r.run(30, false); taken != 600 {
+	if taken, _ := r.run(30, -1); taken != 600 {
 		t.Fatalf("a well network took %d of 600", taken)
 	}
-	r.run(10, true)
-	if taken, _ := r.run(10, true); taken > 50 {
+	r.run(10, 1)
+	if taken, _ := r.run(10, 1); taken > 50 {
 		t.Errorf("an overloaded network took %d of 200", taken)
 	}
-	if taken, _ := r.run(5, false); taken > 100 {
+	if taken, _ := r.run(5, -1); taken > 100 {
 		t.Errorf("%d came in the first 5 s after the overload, which is more than the usual rate", taken)
 	}
-	if r.run(120, false); r.queued != 0 || r.limit != 0 {
+	if r.run(120, -1); r.queued != 0 || r.limit != 0 {
 		t.Errorf("two minutes later %d are waiting, under a limit of %v", r.queued, r.limit)
 	}
 }

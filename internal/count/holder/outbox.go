@@ -43,6 +43,8 @@ type Outbox struct {
 	credit  struct{ backlog, retries float64 }
 	ticked  time.Duration
 	inTouch bool
+	// unanswered counts the reports that time out for a second time.
+	unanswered post.Meter[struct{}]
 
 	// testified has the called reports that may still be on their way, and troubled is set if the way may be cut.
 	testified []timer
@@ -99,7 +101,7 @@ const (
 
 func newOutbox(h *Holder, v *role.View) *Outbox {
 	return &Outbox{
-		View: v, holder: h, ticked: v.Now.Mono,
+		View: v, holder: h, ticked: v.Now.Mono, unanswered: post.Meter[struct{}]{PerSecond: dammedPerSecond / 2},
 		byItem: map[evidence.Item]*report{}, byDigest: map[uint64]*report{}, parcels: map[parcelKey][]byte{},
 		placements: placements{byRoot: map[rootIn]*placement{}, byCommittee: map[int]*probing{}},
 	}
@@ -220,6 +222,9 @@ func (o *Outbox) expire() {
 		t := o.waiting[0]
 		if t.done() || t.queued || t.tries != t.report.tries {
 			continue
+		}
+		if t.missed&1 != 0 && t.awaits(0) && !back && !o.unanswered.Allow(o.Now.Mono, struct{}{}, 1) {
+			o.NoteShortage() // They went on too many lanes for liars to have dropped them.
 		}
 		if t.receipts == 0 && (back || t.tries == 1 && o.InTouch) {
 			o.holder.sighted(o.whole(t.report)) // Its tips may have been lost too.

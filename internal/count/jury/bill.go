@@ -17,7 +17,11 @@ func (e *Editor) heavy(p *pending, median int) bool {
 
 // flooding says whether an urgent proof is to get only a trickle of an editor's checks.
 func (e *Editor) flooding(p *pending) bool {
-	return p.level > e.halfLoud() && e.load.Loud(p.Item, p.Holders(), e.halfLoud())
+	return e.suspect(p) || p.level > e.halfLoud() && e.load.Loud(p.Item, p.Holders(), e.halfLoud())
+}
+
+func (e *Editor) suspect(p *pending) bool {
+	return e.Flood.Flooded() && e.Floods(p.Item, p.Holders()...)
 }
 
 func (e *Editor) halfLoud() int { return proof.LoudAt(e.Genesis.Epoch) / 2 }

@@ -145,7 +145,7 @@ func (e *Editor) TakeShared(from roster.ID, w *wire.Proofs) {
 // desk no time to propose. Their senders try again.
 func (e *Editor) swamped(w *wire.Proofs) bool {
 	e.intake.PerSecond = 2 * e.Ration(e.fullBytes())
-	return (e.Stalled() || e.Strained()) && !e.intake.Allow(e.Now.Mono, w.Urgent, len(w.Proofs))
+	return (e.Stalled() || e.Strained() || e.Torn()) && !e.intake.Allow(e.Now.Mono, w.Urgent, len(w.Proofs))
 }
 
 // news returns the proofs that would add to the list.

@@ -27,6 +27,8 @@ const (
 	MaxEntries = 512
 	// slotTolerance is how far a proposal's slot may be from a juror's clock.
 	slotTolerance = 2*clock.Skew + time.Second
+	// tickBytes is a proposal so long that a crowded juror checks only one in a tick.
+	tickBytes = 64 << 10
 	// voteLanes is enough that about one vote in a hundred meets a liar on all.
 	voteLanes = 6
 )
@@ -45,6 +47,8 @@ type Juror struct {
 	answered map[uint32]bool // by slot
 	judged   proof.Load      // of the unstamped reports that this juror has checked, once each
 	unjudged []hearing
+	// judgedBytes is of the long proposals in this tick.
+	judgedBytes int
 	// forgers are the editors that have proposed false evidence. Checking it is dear, so each gets to do it once.
 	forgers map[uint32]bool
 	// busyUntil is until when editions are coming anyway, so that one with no news would only cost every peer a certificate.
@@ -172,16 +176,31 @@ func (r *Juror) Certified(slot uint32, entries int) {
 
 // Tick votes on the proposals that have come, and does an editor's work.
 func (r *Juror) Tick() {
+	r.judgedBytes = 0
 	if r.Editor != nil {
-		r.unjudged = slices.DeleteFunc(r.unjudged, r.judge) // First, so as not to propose what has just come.
+		r.judgeSome() // First, so as not to propose what has just come.
 		r.Editor.tick()
 	}
 	if r.Findings != nil {
 		r.Findings.tick()
 	}
-	r.unjudged = slices.DeleteFunc(r.unjudged, r.judge)
+	r.judgeSome()
 	maps.DeleteFunc(r.recent, func(_ pull.ID, h heard) bool { return r.Now.Mono-h.at > r.ballotLife() })
 	r.Proposals.Pull.Tick()
+}
+
+// judgeSome leaves proposals for the next tick if it is short of CPU. A full one then takes a second or more,
+// and nothing leaves until the tick ends: neither the votes on the others, nor the pulses that keep neighbours from being stale.
+func (r *Juror) judgeSome() {
+	r.unjudged = slices.DeleteFunc(r.unjudged, func(h hearing) bool {
+		if size := len(h.proposal.Body); r.Crowded() && size > tickBytes {
+			if r.judgedBytes > 0 {
+				return r.Now.Wall.Sub(r.SlotStart(h.proposal.Slot)) > r.ballotLife()
+			}
+			r.judgedBytes += size
+		}
+		return r.judge(h)
+	})
 }
 
 // ballotLife is for how long votes are waited for. Jurors that are short of CPU are slower than the links show, and a ballot that lapses wastes their work.

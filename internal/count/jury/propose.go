@@ -37,6 +37,9 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 		if e.pressing(p) {
 			p.weight = p.level
 		}
+		if e.suspect(p) {
+			p.weight += proof.LoudAt(e.Genesis.Epoch)
+		}
 		if !e.Sampled() && e.awaited(p.entry) {
 			p.weight += riderWeight
 		}
@@ -83,7 +86,7 @@ func (e *Editor) wants(entry proof.Entry) bool {
 
 // loud is stricter than jurors are, who have not all seen the same proposals.
 func (e *Editor) loud(p *pending) bool {
-	return e.judged.Loud(p.Item, p.Holders(), e.halfLoud())
+	return e.suspect(p) || e.judged.Loud(p.Item, p.Holders(), e.halfLoud())
 }
 
 // due returns the proofs that are still news, and for how long the oldest of them has

@@ -106,7 +106,7 @@ func (m *Member) TakeReports(f post.Flow, w *wire.Reports) {
 			return
 		}
 		a, digest := arrival{r, f, w.Saved, w.Spare}, evidence.Short(r.Digest())
-		if saved, waiting := m.lane.waiting[digest]; waiting && (!saved || a.saved) || m.quotaFor(a) == nil {
+		if saved, waiting := m.lane.waiting[digest]; waiting && (!saved || a.saved) || m.quotaFor(a) == nil || m.putsOff(a) {
 			continue
 		}
 		m.lane.waiting[digest] = a.saved

@@ -43,6 +43,7 @@ type Member struct {
 	before, after *Member
 
 	lane     lane
+	dam      dam
 	quota    *quota.Quota
 	repeats  *quota.Quota
 	bundles  map[uint64]stored // by short root
@@ -97,7 +98,7 @@ func (m *Member) laneBundles() int {
 func New(v *role.View, wasThere bool) *Member {
 	m := &Member{
 		View: v, seed: maphash.MakeSeed(), Grew: func(evidence.Report, int) {}, lane: lane{waiting: map[uint64]bool{}, answered: map[repeat]bool{}},
-		bundles: map[uint64]stored{}, mates: make([]mate, v.Layout.Lanes()), leastCharge: leastCharge(v.Genesis),
+		bundles: map[uint64]stored{}, mates: make([]mate, v.Layout.Lanes()), leastCharge: leastCharge(v.Genesis), dam: newDam(),
 	}
 	m.quota, m.repeats = laneQuotas(v)
 	m.Tally = tally.New(v, m)
@@ -261,6 +262,7 @@ func (m *Member) count(b *bundle.Bundle, at role.Extent, source tally.Source) (n
 	for i, r := range b.Reports {
 		if holders := m.Tally.Add(r, b.Digests[i], role.NewExtent(base+int64(start), b.Ends[i]-start), source); holders > 0 {
 			news++
+			m.gauge(r, source)
 			m.Grew(r, holders)
 			if m.after != nil && m.Bequeaths(r.Evidence) && m.after.Tally.Names(r.Item) {
 				m.after.Grew(r, m.after.Tally.Claims(r.Item))

@@ -167,6 +167,16 @@ func (o *Office) Lag(neighbours int) time.Duration {
 	return o.times[len(o.times)/3]
 }
 
+// Pulsing returns how many links have had a pulse lately. It shows a cut two seconds before Heard does.
+func (o *Office) Pulsing() (links int) {
+	for _, l := range o.links {
+		if l.echoMS != 0 && o.now-l.echoAt <= breakGap+time.Duration(Lazy) {
+			links++
+		}
+	}
+	return links
+}
+
 // Trip returns the longer of a link's last two round trips, or 0 if it has none.
 func (o *Office) Trip(id roster.ID) time.Duration {
 	if l := o.links[id]; l != nil {

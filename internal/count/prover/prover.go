@@ -22,6 +22,8 @@ import (
 const (
 	// leadSlots is how far ahead of its editor's slot a member's turn is.
 	leadSlots = 1
+	// crampedLead is that on a machine that is short of CPU, where a third of proofs would miss the slot, and wait two rounds.
+	crampedLead = 4
 	// turnBytes bounds what a member proves in one turn; the rest waits for the next.
 	turnBytes = 128 << 10
 	// slotBytes bounds what all committees together prove in a slot: a few times what one proposal holds.
@@ -36,6 +38,8 @@ const (
 	overdueAfter = 10 * time.Second
 	// loudPerTurn bounds the loud items that a member proves in one turn, and loudBytes their length, over several.
 	loudPerTurn, loudBytes = 2, 4 << 10
+	// floodedTurns is in how many turns it proves one, while it holds back a flood.
+	floodedTurns = 8
 	// urgentReports bounds a first listing's proof, which every editor gets. The count can follow.
 	urgentReports = 16
 	// urgentLanes and againLanes are for what is urgent, and for what one lane did not get through.
@@ -68,6 +72,8 @@ type watch struct {
 	listed      int
 	passed      int // turns that this member has let go by
 	sent        bool
+	// claimed has the item's holders as the tally last gave them, or is nil. A flood has thousands of items wait here, turn after turn.
+	claimed []roster.ID
 	// proved has the holders in the last proof of an unstamped item, until another comes; and spent is the cost of all its proofs.
 	proved []roster.ID
 	spent  int
@@ -100,7 +106,7 @@ func New(m *member.Member, views func(epoch uint64) *role.View) *Prover {
 		if !p.late(r) && (!p.Wide() || holders > w.grown+w.grown/trickleShare) {
 			w.grew, w.grown = p.Now.Mono, holders
 		}
-		w.proved = nil
+		w.proved, w.claimed = nil, nil
 		p.load.Add(r.Holder)
 	}
 	return p
@@ -129,10 +135,17 @@ func (p *Prover) Tick(j *jury.Jury) {
 		editors = (editors + 1) / 2
 	}
 	for slot := max(from+1, to-editors+1); slot <= to && len(p.watched) > 0 && p.Ready(); slot++ {
-		if (slot+leadSlots-j.Router.Home.Seat)%editors == 0 && !p.Spares(jury.SlotLength) {
+		if (slot+p.lead()-j.Router.Home.Seat)%editors == 0 && !p.Spares(jury.SlotLength) {
 			p.turn(j, slot)
 		}
 	}
+}
+
+func (p *Prover) lead() int {
+	if p.Cramped() {
+		return crampedLead
+	}
+	return leadSlots
 }
 
 type candidate struct {
@@ -150,7 +163,10 @@ type candidate struct {
 func (p *Prover) candidates(leading bool, slot int) (all []candidate) {
 	overdue := 0
 	for item, w := range p.watched {
-		c := candidate{item: item, holders: p.Tally.Claimed(item)}
+		if w.claimed == nil {
+			w.claimed = p.Tally.Claimed(item)
+		}
+		c := candidate{item: item, holders: w.claimed}
 		if best, ok := proof.Reckon(p.View, item, c.holders, func(int) bool { return true }); ok {
 			c.news = best.News(p.View)
 		}
@@ -251,11 +267,11 @@ func allowance(j *jury.Jury) int {
 
 func (p *Prover) turn(j *jury.Jury, slot int) {
 	var urgent, first, again []byte
-	referred, loud, budget := 0, 0, p.Ration(allowance(j))
+	referred, loud, budget := 0, p.mostLoud(), p.Ration(allowance(j))
 	if p.Stalled() {
 		budget /= stalledShare
 	}
-	candidates := p.candidates(j.Leads(slot+leadSlots), slot)
+	candidates := p.candidates(j.Leads(slot+p.lead()), slot)
 	p.read, p.owed = 0, max(0, p.owed-loudBytes)
 	for i, c := range candidates {
 		if p.read >= readBytes && c.item.Scheme() == evidence.DKIM {
@@ -272,11 +288,12 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 		}
 		wasLoud, was := p.loud(c), p.grade(c, p.watched[c.item])
 		if wasLoud {
-			if loud++; loud > loudPerTurn || p.owed >= loudBytes {
+			if loud--; loud < 0 || p.owed >= loudBytes {
 				continue
 			}
 		}
 		made, w := p.trim(p.prove(c), c.climbing), p.watched[c.item]
+		w.claimed = nil // Some may have been found false.
 		if w.note(made); wasLoud {
 			p.owed += made.Size()
 		} else if w.putOff = !w.putOff && (p.loud(c) || p.grade(c, w) > was); w.putOff {

@@ -30,6 +30,9 @@ func (w *watch) backers(c candidate) []roster.ID {
 const grades = 4
 
 func (p *Prover) grade(c candidate, w *watch) int {
+	if p.Floods(c.item, w.backers(c)...) {
+		return 2 * p.loudAt()
+	}
 	step := p.loudAt() / grades
 	return p.load.Mean(c.item, w.backers(c), p.Threshold) / step * step
 }
@@ -44,7 +47,19 @@ func (p *Prover) weigh(c candidate, w *watch) int {
 }
 
 func (p *Prover) loud(c candidate) bool {
-	return p.load.Loud(c.item, p.watched[c.item].backers(c), p.loudAt())
+	w := p.watched[c.item]
+	return p.Floods(c.item, w.backers(c)...) || p.load.Loud(c.item, w.backers(c), p.loudAt())
+}
+
+// mostLoud returns how many loud items a turn may have. Every member's trickle together would be more than a short jury can check.
+func (p *Prover) mostLoud() int {
+	if !p.Flood.Flooded() {
+		return loudPerTurn
+	}
+	if p.Random.IntN(floodedTurns) == 0 {
+		return 1
+	}
+	return 0
 }
 
 // loudAt allows for chance, since a committee sees only a part of each holder's items.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/flood"
 	"tallyfold.org/tallyfold/internal/count/list"
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -27,6 +28,7 @@ type Kit struct {
 	Office  *post.Office
 	Disk    *Disk
 	List    *list.List
+	Flood   flood.Gauge
 	// InTouch is set while most neighbours are heard.
 	InTouch bool
 	// Strain is by how much links are slower than distance explains. Timeouts
@@ -39,8 +41,6 @@ type Kit struct {
 	EditedAt, ResumedAt time.Duration
 	// RestoredAt is when the last outage ended. To a crowded peer a short stall is none, but overload.
 	RestoredAt time.Duration
-	// EditionAge is how old the newest edition was when it came.
-	EditionAge time.Duration
 	// BehindUntil is until when the jury is taken to have more proofs than it can certify.
 	BehindUntil time.Duration
 	// Punctual keeps this peer, as an editor, from proposing ahead of its slot. No promise rests on that favour, and a liar does not do it.
@@ -48,9 +48,12 @@ type Kit struct {
 	// Counters are for operators; nothing depends on them.
 	Counters map[string]uint64
 
+	reviewAt, shortUntil               time.Duration
 	measuredAt, beat, linkLag, diskLag time.Duration
 	usualCrowding                      time.Duration // over ten seconds or so
-	hadNoRoom                          bool          // when the last edition came
+	lateness                           time.Duration // how old entries have lately been when they came
+	hadNoRoom                          bool          // when the last edition came, outside a cut
+	cutFrom, healedAt                  time.Duration // of the last cut that left it about half of its links, or fewer
 }
 
 // KeyAt returns the key that an epoch's roster names for this peer, or nil if it has none.
@@ -97,6 +100,12 @@ func (k *Kit) MeasureStrain(beat time.Duration, neighbours int) {
 	faded := float64(k.Strain) * math.Exp2(-float64(k.Now.Mono-k.measuredAt)/float64(strainHalfLife))
 	k.beat, k.linkLag = beat, k.Office.Lag(neighbours)
 	k.Strain, k.measuredAt = min(max(time.Duration(faded).Truncate(time.Millisecond), k.linkLag-farLag), mostStrain), k.Now.Mono
+	if 7*k.Office.Pulsing() < 4*neighbours { // Liars are seldom enough of them to feign this.
+		if k.Now.Mono >= k.healedAt {
+			k.cutFrom = k.Now.Mono
+		}
+		k.healedAt = k.Now.Mono + mendFor
+	}
 	k.Office.Linger(k.Strain/2, 8*k.Crowding)
 	k.diskLag = min(max(0, k.Disk.Lag(k.Now.Mono)-farLag), 4*mostStrain)
 }
@@ -149,16 +158,36 @@ func (k *Kit) AwaitSyncs(timeout time.Duration, trips int) time.Duration {
 
 // Overloaded says whether the peer should push back on its relay. Slow links are one
 // sign. But the jurors run short first, while most links are still nearly well, so proofs
-// that go unanswered are another, as are editions that come late to a crowded machine.
+// that go unanswered are another.
 // An outage is not, as mail that is taken then is counted later; unless the machine had no CPU to spare for that.
 func (k *Kit) Overloaded() bool {
-	if k.Strain > farLag || k.Now.Mono < k.BehindUntil {
+	if k.Strain > farLag || k.Now.Mono < k.BehindUntil || k.Torn() {
 		return true
 	}
-	if k.Stalled() {
-		return k.hadNoRoom || k.Crowded() && k.InTouch
+	return k.Stalled() && (k.hadNoRoom || k.Crowded() && k.InTouch)
+}
+
+// A machine that is short of CPU aims for entries to come this late, and does all that it can at that much more or less.
+const bearableLateness, latenessRange = 2250 * time.Millisecond, 1500 * time.Millisecond
+
+// Pressure says how fast a relay should be slowed, up to 1; or let back up, down to -1. A full machine
+// starves its jurors first, so late editions show it early. Doing all or nothing then would swing between idle and swamped.
+func (k *Kit) Pressure() float64 {
+	switch {
+	case k.Overloaded():
+		return 1
+	case k.Crowded() || k.Cramped():
+		return min(max(float64(k.lateness-bearableLateness)/float64(latenessRange), -1), 1)
 	}
-	return k.EditionAge > stallAfter && k.Crowded()
+	return -1
+}
+
+// Timed notes how old an edition was when it came. It counts by its entries, as liars' short ones overtake the rest.
+func (k *Kit) Timed(age time.Duration, entries int) {
+	const least, whole = 64, 1024
+	if age < 4*bearableLateness { // Older ones were kept back, or missed.
+		k.lateness += (min(age, 2*bearableLateness) - k.lateness) * time.Duration(min(max(entries, least), whole/2)) / whole
+	}
 }
 
 // Edited notes that an edition has come.
@@ -169,7 +198,9 @@ func (k *Kit) Edited() {
 			k.RestoredAt = k.Now.Mono
 		}
 	}
-	k.EditedAt, k.hadNoRoom = k.Now.Mono, k.Cramped()
+	if k.EditedAt = k.Now.Mono; !k.Torn() {
+		k.hadNoRoom = k.Cramped()
+	}
 }
 
 const stallAfter = 3 * time.Second
@@ -177,22 +208,31 @@ const stallAfter = 3 * time.Second
 // Stalled says whether editions have stopped coming.
 func (k *Kit) Stalled() bool { return k.Now.Mono-k.EditedAt > stallAfter }
 
+// mendFor is how long links and editions are given after an outage, and longestTear bounds a cut that is waited out.
+const mendFor, longestTear = 4 * time.Second, 18 * time.Second
+
+// Torn says whether a peer that had no CPU to spare is in a wide cut, or just out of one. The jury
+// need not stall for that: liars on the larger side certify their own editions, and may hand them out later.
+func (k *Kit) Torn() bool {
+	return k.hadNoRoom && k.Now.Mono < min(k.healedAt, k.cutFrom+longestTear)
+}
+
 // Short says whether this peer is crowded, or was nearly so until an outage left it idle.
-func (k *Kit) Short() bool { return k.Crowded() || k.hadNoRoom && k.Stalled() }
+func (k *Kit) Short() bool { return k.Crowded() || k.hadNoRoom && k.Stalled() || k.Torn() }
 
 // Mending says whether to put off all that can wait. When a cut heals, a machine that is short of CPU
 // has enough to do with links and editions, and its peers are stale until it has done that.
 func (k *Kit) Mending() bool {
-	const outage, longest, after = 2 * stallAfter, 10 * stallAfter, 4 * time.Second
+	const outage, longest = 2 * stallAfter, 10 * stallAfter
 	quiet := k.Now.Mono - k.EditedAt
-	return k.Short() && (outage < quiet && quiet < longest || k.Now.Mono-k.RestoredAt < after)
+	return k.Torn() || k.Short() && (outage < quiet && quiet < longest || k.Now.Mono-k.RestoredAt < mendFor)
 }
 
 // Ration returns how many of so many bytes may go toward the jury. If the jury is
 // behind, more proofs only put it further behind, while a few get it going again.
 func (k *Kit) Ration(bytes int) int {
 	const step, least = 400 * time.Millisecond, 16
-	if k.Stalled() {
+	if k.Stalled() || k.Torn() {
 		return bytes / least
 	}
 	return bytes / min(least, int(1+k.Strain/step))

@@ -2,6 +2,7 @@ package role_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -167,5 +168,68 @@ func TestOnlyAMachineWithNoRoomIsHeldBackByAnOutage(t *testing.T) {
 		if counttest.Pass(k, 2*time.Second); k.Mending() {
 			t.Errorf("crowded by %v, it is still mending 4 s later", k.Crowding)
 		}
+	}
+}
+
+// Half of its neighbours go quiet for ten seconds, while editions keep coming.
+func TestOnlyAMachineWithNoRoomWaitsOutAWideCut(t *testing.T) {
+	const beat = 100 * time.Millisecond
+	for _, tc := range []struct {
+		name     string
+		crowding time.Duration
+		quiet    float64
+		torn     bool
+	}{
+		{"with room", 0, 0.5, false},
+		{"with none", 20 * time.Millisecond, 0.5, true},
+		{"with none, and only liars silent", 20 * time.Millisecond, 0.38, false},
+	} {
+		k := counttest.New(t, 50).View(0).Kit
+		neighbours := slices.Clone(k.Office.Up())
+		run := func(d, crowding time.Duration, quiet float64) {
+			for range d / beat {
+				counttest.Pass(k, beat+crowding)
+				for _, id := range neighbours[int(quiet*float64(len(neighbours))):] {
+					k.Office.Hear(id, &wire.Pulse{SentMs: 1})
+				}
+				k.MeasureStrain(beat, len(neighbours))
+				k.Edited()
+			}
+		}
+		expect := func(when string, torn bool) {
+			if k.Mending() != torn || k.Overloaded() != torn || k.Ration(16) < 16 != torn {
+				t.Errorf("%s, %s: mending %v, overloaded %v, a ration of %d in 16", tc.name, when, k.Mending(), k.Overloaded(), k.Ration(16))
+			}
+		}
+		run(30*time.Second, tc.crowding, 0)
+		expect("before the cut", false)
+		run(14*time.Second, 0, tc.quiet)
+		expect("in the cut", tc.torn)
+		run(2*time.Second, 0, 0)
+		expect("as it heals", tc.torn)
+		run(3*time.Second, 0, 0)
+		expect("after it", false)
+		run(30*time.Second, tc.crowding, 0)
+		run(25*time.Second, tc.crowding, tc.quiet)
+		expect("in a cut that does not end", false)
+	}
+}
+
+func TestPressureFollowsTheEditionsThatHaveTheEntries(t *testing.T) {
+	k := counttest.New(t, 10).View(0).Kit
+	k.Edited()
+	after := func(age time.Duration) float64 {
+		for range 20 {
+			k.Timed(age, 400)
+			k.Timed(300*time.Millisecond, 0) // A liar's.
+		}
+		return k.Pressure()
+	}
+	if p := after(4 * time.Second); p != -1 {
+		t.Errorf("with CPU to spare the pressure is %v", p)
+	}
+	k.Crowding = 20 * time.Millisecond
+	if quick, slow, slower := after(time.Second), after(3*time.Second), after(5*time.Second); quick >= 0 || slow <= 0 || slow > 0.6 || slower < 0.8 {
+		t.Errorf("after editions that are 1, 3 and 5 s old the pressure is %v, %v and %v", quick, slow, slower)
 	}
 }
