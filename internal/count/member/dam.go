@@ -33,11 +33,21 @@ func (m *Member) gauge(r evidence.Report, source tally.Source) {
 	if _, listed := m.Layout.Place(r.Holder); !listed { // A liar may make up any number of holders.
 		return
 	}
+	if m.replayable(r) {
+		return
+	}
 	every := m.Flood.Add(m.Epoch, r.Holder, m.bulk(r))
 	if every > 0 && source != tally.Checked && m.Random.IntN(every) == 0 && m.Rules.Check(r) != nil {
 		m.Flood.Acquit(r.Holder)
 		m.Forged(source)
 	}
+}
+
+// replayable says whether to leave out a report that liars may have taken from another committee or epoch. They sit on all, and could
+// bundle a relay's whole mail for one. A flood can be sent to fallbacks too, so all of those together count as much as an item's own.
+func (m *Member) replayable(r evidence.Report) bool {
+	attempt, ours := m.Attempt(r.Item, m.Router.Home.Committee)
+	return !ours || attempt > 0 && m.Random.IntN(m.Attempts()-1) > 0 || m.before != nil && m.before.Tally.Has(r)
 }
 
 // putsOff says whether to drop a report, for its holder to send again. A large relay's part in a real campaign is taken.
