@@ -16,7 +16,7 @@ func (p *Prover) proveCopies(c candidate) proof.Proof {
 	made.Reports = p.Tally.Picked(c.item, func(reports []evidence.Report) []evidence.Report {
 		all := proof.Proof{Item: c.item, CountedIn: p.Epoch, Reports: reports}
 		p.read += all.WholeSize()
-		all = p.load.Distinct(p.View, all)
+		all = p.loads(c.item, all.Holders()).Distinct(p.View, all)
 		best := all.Only(p.choose(c, all.Holders())).Fit(p.View)
 		if _, ok := best.Entry(p.View); !ok {
 			return nil

@@ -367,9 +367,9 @@ func (p *Prover) choose(c candidate, holders []roster.ID) []roster.ID {
 	case p.Sampled():
 		return proof.Choose(p.View, c.item, holders, min(proof.MaxReports, 2*proof.Enough(p.View)))
 	case c.news == proof.Urgent && (p.Strained() || p.Crowded() || p.loud(c)):
-		return p.load.Quietest(holders, p.Threshold)
+		return p.loads(c.item, holders).Quietest(holders, p.Threshold)
 	case c.news == proof.Urgent: // Any of them would do, and the desk ranks a proof by how quiet they are.
-		return p.load.Quietest(holders, max(p.Threshold, urgentReports))
+		return p.loads(c.item, holders).Quietest(holders, max(p.Threshold, urgentReports))
 	}
 	return proof.Choose(p.View, c.item, holders, proof.MaxReports)
 }

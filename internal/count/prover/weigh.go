@@ -1,6 +1,8 @@
 package prover
 
 import (
+	"math"
+
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -23,6 +25,21 @@ func (w *watch) backers(c candidate) []roster.ID {
 		return w.proved
 	}
 	return c.holders
+}
+
+// loads returns what an item's holders are chosen by. Suspects come last, however
+// few items they share: a real campaign that was proved by their names would pass for part of their flood.
+func (p *Prover) loads(item evidence.Item, holders []roster.ID) proof.Load {
+	if !p.Flood.Flooded() {
+		return p.load
+	}
+	loads := make(proof.Load, len(holders))
+	for _, id := range holders {
+		if loads[id] = p.load[id]; p.Floods(item, id) {
+			loads[id] += math.MaxInt / 2
+		}
+	}
+	return loads
 }
 
 // grades is into how many steps the loads up to a loud one are cut. Most real items are on the first, and
