@@ -203,6 +203,9 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 // replaces prefers a much lighter proof to a better one: loud liars may prove a real item so that it ranks last.
 func (e *Editor) replaces(p, old *pending) bool {
 	const slack = 8
+	if suspect := e.suspect(old); suspect != e.suspect(p) {
+		return suspect
+	}
 	weight, was := e.weigh(p), e.weigh(old)
 	return was > 2*weight+slack || weight <= 2*was+slack && e.better(p.entry, old.entry)
 }
