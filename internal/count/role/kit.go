@@ -102,7 +102,7 @@ func (k *Kit) MeasureStrain(beat time.Duration, neighbours int) {
 	k.Strain, k.measuredAt = min(max(time.Duration(faded).Truncate(time.Millisecond), k.linkLag-farLag), mostStrain), k.Now.Mono
 	if 7*k.Office.Pulsing() < 4*neighbours { // Liars are seldom enough of them to feign this.
 		if k.Now.Mono >= k.healedAt {
-			k.cutFrom = k.Now.Mono
+			k.cutFrom = k.Now.Mono - k.tearOwed()
 		}
 		k.healedAt = k.Now.Mono + mendFor
 	}
@@ -210,6 +210,14 @@ func (k *Kit) Stalled() bool { return k.Now.Mono-k.EditedAt > stallAfter }
 
 // mendFor is how long links and editions are given after an outage, and longestTear bounds a cut that is waited out.
 const mendFor, longestTear = 4 * time.Second, 18 * time.Second
+
+// tearOwed is how much of the last cut still counts against the next. Liars who are enough of a peer's neighbours could feign one after another.
+func (k *Kit) tearOwed() time.Duration {
+	if !k.hadNoRoom {
+		return 0
+	}
+	return max(0, min(k.healedAt-k.cutFrom, longestTear)-(k.Now.Mono-k.healedAt)/2)
+}
 
 // Torn says whether a peer that had no CPU to spare is in a wide cut, or just out of one. The jury
 // need not stall for that: liars on the larger side certify their own editions, and may hand them out later.
