@@ -1,7 +1,7 @@
 // Package flood tells, from what a peer's committee is sent, whether liars are flooding it with true claims, and who.
 //
-// A flooder looks just like a very large relay. So nobody is held back for being suspect,
-// unless many are, they bring several times what the network is sized for, and CPU is short.
+// A flooder looks just like a very large relay. So nobody is blamed for being suspect
+// unless many are, and they bring several times what the network is sized for.
 package flood
 
 import (
@@ -25,7 +25,7 @@ type Gauge struct {
 	epoch          uint64
 	latest, before map[roster.ID]int
 	limit          int
-	// suspects has the most that each has had in an epoch. What is held back is not seen, and must not end the flood.
+	// suspects has the most that each has had in an epoch.
 	suspects map[roster.ID]int
 	flooded  bool
 }
@@ -59,8 +59,9 @@ func (g *Gauge) Acquit(holder roster.ID) {
 }
 
 // Review decides who is suspect, and whether there is a flood. It is given how many
-// reports a mean relay has for one committee in an epoch, and how many holders make a listing.
-func (g *Gauge) Review(peers []roster.ID, mean, threshold int, short bool) {
+// reports a mean relay has for one committee in an epoch, how many holders make a listing,
+// and whether reports are being held back. Those are not counted, so suspects then stay so.
+func (g *Gauge) Review(peers []roster.ID, mean, threshold int, heldBack bool) {
 	volumes := make([]int, len(peers))
 	for i, id := range peers {
 		volumes[i] = max(g.latest[id], g.before[id])
@@ -68,18 +69,18 @@ func (g *Gauge) Review(peers []roster.ID, mean, threshold int, short bool) {
 	g.limit = max(suspectRelays*mean, suspectTimes*slices.Sorted(slices.Values(volumes))[len(peers)/3])
 	suspects, sum := map[roster.ID]int{}, 0
 	for i, id := range peers {
-		if volumes[i] > g.limit || g.flooded && g.suspects[id] > 0 && volumes[i] > mean {
+		if volumes[i] > g.limit || heldBack && g.suspects[id] > 0 {
 			suspects[id] = max(g.suspects[id], volumes[i])
 			sum += suspects[id]
 		}
 	}
-	g.suspects, g.flooded = suspects, short && len(suspects) >= threshold && sum > floodTimes*mean*len(peers)
+	g.suspects, g.flooded = suspects, len(suspects) >= threshold && sum > floodTimes*mean*len(peers)
 }
 
-// Flooded says whether suspects are to be held back.
+// Flooded says whether there is one.
 func (g *Gauge) Flooded() bool { return g.flooded }
 
-// Blames says whether they are, and all of some holders are suspect.
+// Blames says whether there is a flood, and all of some holders are suspect.
 func (g *Gauge) Blames(holders ...roster.ID) bool {
 	return g.flooded && !slices.ContainsFunc(holders, func(id roster.ID) bool { return g.suspects[id] == 0 })
 }

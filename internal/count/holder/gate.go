@@ -75,7 +75,7 @@ func (g *gate) refuses() bool { return g.shut || float64(g.taken) >= g.credit+mo
 
 // Tick decides whether to take sightings until the next tick, and mends the dates of those that a wrong clock took.
 func (h *Holder) Tick(current uint64) {
-	if g := &h.gate; h.Flood.Blames(h.Self) && (g.limit == 0 && g.pace > dammedPerSecond/2 || g.limit > dammedPerSecond) {
+	if g := &h.gate; h.Damming() && h.Flood.Blames(h.Self) && (g.limit == 0 && g.pace > dammedPerSecond/2 || g.limit > dammedPerSecond) {
 		g.limit = dammedPerSecond // Members would put off the rest, and its part in real campaigns would queue behind that.
 	}
 	h.gate.tick(h.Now.Mono, h.Pressure())

@@ -52,7 +52,7 @@ func (m *Member) replayable(r evidence.Report) bool {
 
 // putsOff says whether to drop a report, for its holder to send again. A large relay's part in a real campaign is taken.
 func (m *Member) putsOff(a arrival) bool {
-	if !m.Floods(a.Item, a.Holder) || !m.Floods(a.Item, m.Tally.Claimed(a.Item)...) {
+	if !m.Damming() || !m.Floods(a.Item, a.Holder) || !m.Floods(a.Item, m.Tally.Claimed(a.Item)...) {
 		return false
 	}
 	if m.dam.trickled[a.flow] < m.MeanReports()/trickleShare {
@@ -62,6 +62,6 @@ func (m *Member) putsOff(a arrival) bool {
 	if m.dam.shared.Allow(m.Now.Mono, struct{}{}, m.bulk(a.Report)) {
 		return false
 	}
-	m.Counters["reports_put_off"]++
+	m.NotePutOff()
 	return true
 }

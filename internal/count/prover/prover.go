@@ -38,7 +38,7 @@ const (
 	overdueAfter = 10 * time.Second
 	// loudPerTurn bounds the loud items that a member proves in one turn, and loudBytes their length, over several.
 	loudPerTurn, loudBytes = 2, 4 << 10
-	// floodedTurns is in how many turns it proves one, while it holds back a flood.
+	// floodedTurns is in how many turns it proves one, in a flood.
 	floodedTurns = 8
 	// urgentReports bounds a first listing's proof, which every editor gets. The count can follow.
 	urgentReports = 16

@@ -47,11 +47,12 @@ func (p *Prover) loads(item evidence.Item, holders []roster.ID) proof.Load {
 const grades = 4
 
 func (p *Prover) grade(c candidate, w *watch) int {
-	if p.Floods(c.item, w.backers(c)...) {
-		return 2 * p.loudAt()
-	}
 	step := p.loudAt() / grades
-	return p.load.Mean(c.item, w.backers(c), p.Threshold) / step * step
+	grade := p.load.Mean(c.item, w.backers(c), p.Threshold) / step * step
+	if p.Floods(c.item, w.backers(c)...) {
+		grade += p.loudAt()
+	}
+	return grade
 }
 
 // weigh says which item goes first: the lightest. Each proof of one puts it back, as if a listing's holders had borne the cost.
@@ -68,7 +69,7 @@ func (p *Prover) loud(c candidate) bool {
 	return p.Floods(c.item, w.backers(c)...) || p.load.Loud(c.item, w.backers(c), p.loudAt())
 }
 
-// mostLoud returns how many loud items a turn may have. Every member's trickle together would be more than a short jury can check.
+// mostLoud returns how many loud items a turn may have. Every member's trickle together would be more than the jury can spare in a flood.
 func (p *Prover) mostLoud() int {
 	if !p.Flood.Flooded() {
 		return loudPerTurn

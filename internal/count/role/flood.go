@@ -23,6 +23,15 @@ func (v *View) MeanReports() int {
 // NoteShortage says that there is too little CPU, here or at the members that this peer reports to.
 func (k *Kit) NoteShortage() { k.shortUntil = k.Now.Mono + shortMemory }
 
+// Damming says whether there is a flood, and lately such a shortage: suspects' reports are then put off.
+func (k *Kit) Damming() bool { return k.Flood.Flooded() && k.Now.Mono < k.shortUntil }
+
+// NotePutOff says that one has been.
+func (k *Kit) NotePutOff() {
+	k.Counters["reports_put_off"]++
+	k.heldUntil = k.Now.Mono + k.Genesis.Epoch
+}
+
 // ReviewFlood brings Flood up to date, once a second. Call it with the current epoch's view.
 func (v *View) ReviewFlood() {
 	if v.Now.Mono < v.reviewAt || v.Sampled() {
@@ -31,7 +40,7 @@ func (v *View) ReviewFlood() {
 	if v.reviewAt = v.Now.Mono + time.Second; v.Crowded() || v.Cramped() || v.Strained() {
 		v.NoteShortage()
 	}
-	v.Flood.Review(v.Layout.Roster.IDs(), v.MeanReports(), v.Threshold, v.Now.Mono < v.shortUntil)
+	v.Flood.Review(v.Layout.Roster.IDs(), v.MeanReports(), v.Threshold, v.Now.Mono < v.heldUntil)
 }
 
 // Floods says whether an item seems to be part of a flood, by the holders that it rests on.

@@ -48,7 +48,7 @@ type Kit struct {
 	// Counters are for operators; nothing depends on them.
 	Counters map[string]uint64
 
-	reviewAt, shortUntil               time.Duration
+	reviewAt, shortUntil, heldUntil    time.Duration
 	measuredAt, beat, linkLag, diskLag time.Duration
 	usualCrowding                      time.Duration // over ten seconds or so
 	lateness                           time.Duration // how old entries have lately been when they came
