@@ -30,15 +30,20 @@ type Gauge struct {
 	flooded  bool
 }
 
-// Add counts some reports, if theirs is one of the last two epochs that have had any.
-// It returns n if one such report in n should be checked, or 0 if none need be.
-func (g *Gauge) Add(epoch uint64, holder roster.ID, reports int) (checkEvery int) {
+// Begin forgets all but the epoch before, if this one is new.
+func (g *Gauge) Begin(epoch uint64) {
 	if epoch > g.epoch {
 		if epoch > g.epoch+1 || g.latest == nil {
 			g.latest = map[roster.ID]int{}
 		}
 		g.epoch, g.latest, g.before = epoch, map[roster.ID]int{}, g.latest
 	}
+}
+
+// Add counts some reports, if theirs is one of the last two epochs.
+// It returns n if one such report in n should be checked, or 0 if none need be.
+func (g *Gauge) Add(epoch uint64, holder roster.ID, reports int) (checkEvery int) {
+	g.Begin(epoch)
 	volumes := g.latest
 	if epoch != g.epoch {
 		if volumes = g.before; epoch != g.epoch-1 {

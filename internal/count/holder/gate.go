@@ -18,6 +18,8 @@ const (
 	dammedPerSecond = 4 * quota.MeanPerSecond
 	// leastPerSecond keeps a rate from falling so far that it would take minutes to grow back.
 	leastPerSecond = 0.2
+	// latePerSecond is the least for late editions alone. Liars can keep theirs back, and a fast clock makes all seem late.
+	latePerSecond = quota.MeanPerSecond / 2
 	// paceSeconds is about how far back a relay's usual rate is reckoned.
 	paceSeconds = 10
 	// slack is how many times the usual rate a limit must reach to be lifted.
@@ -42,7 +44,7 @@ type gate struct {
 	ticked time.Duration
 }
 
-func (g *gate) tick(now time.Duration, pressure float64) {
+func (g *gate) tick(now time.Duration, pressure, least float64) {
 	elapsed, taken := min(now-g.ticked, time.Second).Seconds(), float64(g.taken)
 	g.pace += (taken - g.pace*elapsed) / paceSeconds
 	g.ticked, g.taken = now, 0
@@ -52,9 +54,9 @@ func (g *gate) tick(now time.Duration, pressure float64) {
 	}
 	switch g.easing = !overloaded; {
 	case overloaded && g.limit == 0:
-		g.limit, g.credit = max(g.pace, leastPerSecond), taken
+		g.limit, g.credit = max(g.pace, least), taken
 	case overloaded:
-		g.limit = max(min(g.limit, g.pace)*math.Pow(gateCut, step), leastPerSecond)
+		g.limit = max(min(g.limit, g.pace)*math.Pow(gateCut, step), min(g.limit, least))
 	case g.credit >= 0 && g.limit > slack*g.pace:
 		g.limit = 0
 	case g.limit > 0:
@@ -78,6 +80,10 @@ func (h *Holder) Tick(current uint64) {
 	if g := &h.gate; h.Damming() && h.Flood.Blames(h.Self) && (g.limit == 0 && g.pace > dammedPerSecond/2 || g.limit > dammedPerSecond) {
 		g.limit = dammedPerSecond // Members would put off the rest, and its part in real campaigns would queue behind that.
 	}
-	h.gate.tick(h.Now.Mono, h.Pressure())
+	least := float64(latePerSecond)
+	if h.Overloaded() {
+		least = leastPerSecond
+	}
+	h.gate.tick(h.Now.Mono, h.Pressure(), least)
 	h.redate(current)
 }

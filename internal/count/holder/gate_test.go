@@ -16,7 +16,7 @@ type relay struct {
 func (r *relay) run(seconds int, pressure float64) (taken, most int) {
 	for range 10 * seconds {
 		r.now += 100 * time.Millisecond
-		r.tick(r.now, pressure)
+		r.tick(r.now, pressure, leastPerSecond)
 		if r.queued += 2; !r.refuses() {
 			r.taken = min(r.queued, 50)
 			r.queued, taken, most = r.queued-r.taken, taken+r.taken, max(most, r.taken)

@@ -26,14 +26,12 @@ func newDam() dam {
 func (m *Member) bulk(r evidence.Report) int { return m.charge(r) / m.leastCharge }
 
 // gauge counts a report that is new to the tally. A sampled network's may not be sent again, so are never held back.
+// What was fetched or replayed is left out: it may be several epochs' worth, and nobody would be convicted of forging it.
 func (m *Member) gauge(r evidence.Report, source tally.Source) {
-	if r.Item.Scheme() == evidence.Stamp || m.Sampled() {
+	if r.Item.Scheme() == evidence.Stamp || m.Sampled() || source == tally.Unvouched {
 		return
 	}
-	if _, listed := m.Layout.Place(r.Holder); !listed { // A liar may make up any number of holders.
-		return
-	}
-	if m.replayable(r) {
+	if _, listed := m.Layout.Place(r.Holder); !listed || m.replayable(r) { // A liar may make up any number of holders.
 		return
 	}
 	every := m.Flood.Add(m.Epoch, r.Holder, m.bulk(r))

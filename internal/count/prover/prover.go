@@ -366,6 +366,8 @@ func (p *Prover) choose(c candidate, holders []roster.ID) []roster.ID {
 		return proof.Choose(p.View, c.item, holders, callReports)
 	case p.Sampled():
 		return proof.Choose(p.View, c.item, holders, min(proof.MaxReports, 2*proof.Enough(p.View)))
+	case p.watched[c.item].spent > 0 && !p.loud(c) && !p.Stalled() && !p.Strained():
+		// The last did not get through. Those who are quietest here may be liars that the desk knows to be loud.
 	case c.news == proof.Urgent && (p.Strained() || p.Crowded() || p.loud(c)):
 		return p.loads(c.item, holders).Quietest(holders, p.Threshold)
 	case c.news == proof.Urgent: // Any of them would do, and the desk ranks a proof by how quiet they are.

@@ -40,6 +40,7 @@ func (v *View) ReviewFlood() {
 	if v.reviewAt = v.Now.Mono + time.Second; v.Crowded() || v.Cramped() || v.Strained() {
 		v.NoteShortage()
 	}
+	v.Flood.Begin(v.Epoch)
 	v.Flood.Review(v.Layout.Roster.IDs(), v.MeanReports(), v.Threshold, v.Now.Mono < v.heldUntil)
 }
 

@@ -186,7 +186,7 @@ func (k *Kit) Pressure() float64 {
 func (k *Kit) Timed(age time.Duration, entries int) {
 	const least, whole = 64, 1024
 	if age < 4*bearableLateness { // Older ones were kept back, or missed.
-		k.lateness += (min(age, 2*bearableLateness) - k.lateness) * time.Duration(min(max(entries, least), whole/2)) / whole
+		k.lateness += (min(max(age, 0), 2*bearableLateness) - k.lateness) * time.Duration(min(max(entries, least), whole/2)) / whole
 	}
 }
 

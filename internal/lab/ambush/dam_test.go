@@ -61,13 +61,7 @@ func TestOnlyAMemberThatIsShortOfCPUHoldsBackAFlood(t *testing.T) {
 func TestLargeRelaysAreCountedBehindADam(t *testing.T) {
 	const crowding = 20 * time.Millisecond
 	n, large := start(t), span(peers-4, peers)
-	n.tap = func(_, _ roster.ID, k wire.Kind, _ int) bool { // Tips would list them with no committee's help.
-		if m, ok := k.(*wire.Message_Parcel); ok {
-			k, _ = wire.Decode(m.Parcel.Message)
-		}
-		_, tips := k.(*wire.Message_Tips)
-		return !tips
-	}
+	n.dropTips()
 	mail := func() {
 		for _, relay := range large {
 			for range 25 {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/peer"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -96,5 +97,34 @@ func TestOtherCommitteesReportsMakeNobodySuspect(t *testing.T) {
 	n.crowd(2*time.Second, func() {})
 	if n.view(member).Flood.Blames(honest...) {
 		t.Error("honest relays are taken for a flood")
+	}
+}
+
+// Liars that have flooded only the desk are the quietest at the item's committee, and what they alone prove gets nowhere.
+func TestASecondProofHasHoldersThatTheDeskMayHear(t *testing.T) {
+	n, honest := start(t), span(peers-4, peers)
+	n.dropTips()
+	noTips, item := n.tap, n.item(evidence.Claim, 0)
+	n.tap = func(from, to roster.ID, k wire.Kind, size int) bool {
+		inner := k
+		if m, ok := k.(*wire.Message_Parcel); ok {
+			inner, _ = wire.Decode(m.Parcel.Message)
+		}
+		if m, ok := inner.(*wire.Message_Proofs); ok {
+			proofs, _ := proof.Unpack(m.Proofs.Proofs)
+			return len(proofs) > 0 && slices.Max(proofs[0].Holders()) >= flooders
+		}
+		return noTips(from, to, k, size)
+	}
+	for _, liar := range span(0, 4) {
+		n.claim(liar, 0, item)
+	}
+	n.crowd(time.Second, func() {})
+	for _, holder := range honest {
+		n.deliver(item, holder)
+	}
+	n.crowd(n.founded.Genesis.Epoch/2, func() {})
+	if n.count(item) < len(honest) {
+		t.Errorf("its count is %d", n.count(item))
 	}
 }
