@@ -226,21 +226,23 @@ func (hs *hardship) listedFakes(h *history.History) int {
 func TestFloodsTakeNothingFromRealMail(t *testing.T) {
 	t.Parallel()
 	// True claims cost two signatures' work each, so that network is small, and all its liars share a flood.
-	// Their fakes are listed at a trickle, so it takes longer epochs for many to pile up well before any expires.
+	// Their fakes are listed at a trickle, so it takes longer epochs for many to pile up well before any expires;
+	// and a flood just too small to be blamed, as a larger one gets less of the jury.
 	for _, tc := range []struct {
-		name, scheme string
-		nodes        uint64
-		epoch        time.Duration
-		fakes        int
+		name, scheme  string
+		nodes         uint64
+		epoch         time.Duration
+		claims, fakes int
 	}{
-		{"stamp", "stamp", size(12, 30), 10 * time.Second, 0},
-		{"claim", "claim", 12, 10 * time.Second, 1},
-		{"pile-up", "claim", 12, 20 * time.Second, 1200},
-	}[:size(1, 3)] {
+		{"stamp", "stamp", size(12, 30), 10 * time.Second, 10_000, 0},
+		{"claim", "claim", 12, 10 * time.Second, 10_000, 1},
+		{"long", "claim", 12, 20 * time.Second, 10_000, 1},
+		{"pile-up", "claim", 12, 20 * time.Second, 3000, 1200},
+	}[:size(1, 4)] {
 		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
 			hs := newHardship(t, "siege", workload.Options{Nodes: int(tc.nodes), Epoch: tc.epoch, Epochs: 2, Rate: 2, Scheme: tc.scheme})
-			flood := trace.Line{Attack: trace.Grind, Count: 10_000, By: hs.header.Liars[:len(hs.header.Liars)/3]}
+			flood := trace.Line{Attack: trace.Grind, Count: tc.claims, By: hs.header.Liars[:len(hs.header.Liars)/3]}
 			if tc.scheme == "claim" {
 				hs.lines = slices.DeleteFunc(hs.lines, func(l trace.Line) bool { return l.Attack == trace.Flood })
 				flood.Attack, flood.Shared, flood.By = trace.Flood, true, hs.header.Liars
