@@ -22,7 +22,7 @@ The promise allows 40 s. [Performance](../docs/performance.md#1000-nodes) has ol
 **It was not the handshakes.** Half of the nodes had their links back in 2.5 s. Then no edition was certified for six more, and every list went old.
 
 Our rules for an outage all waited for the jury to *stall*, and it never seemed to. Liars on the larger side certified their own small editions, and each of those reset the clock. So nodes took mail all through the cut,
-and as it healed three editors each sent a full proposal. One takes a juror over 100 ms to check, which is seconds when it gets a thirtieth of a core.
+and as it healed three editors each sent a full proposal. By arithmetic one takes a juror over 100 ms to check, which is seconds when it gets a thirtieth of a core.
 
 A peer can see a cut for itself: half of its neighbours stop pulsing. One that had no CPU to spare is then *torn*. It refuses mail, sends no reports and proposes little, until 4 s after they are back. Every node then had its links
 and a fresh edition 3 s after the heal. We had planned to keep connections alive through a cut, and did not need to.
@@ -31,13 +31,13 @@ Liars who are 43% of a peer's neighbours can feign this, and a reviewer kept a p
 
 ## The late counts
 
-**The gate went by the newest edition's age, and the newest is often a liar's**, since theirs are short and overtake the rest. Gates flickered, 95% of mail got in, and the jury ran 3 to 5 s behind.
+**The gate went by the newest edition's age**, and short editions, such as liars', overtake the rest. Gates flickered, nine tenths of the mail got in, and the jury ran 3 to 5 s behind.
 Lateness is now a mean that is weighted by entries. An earlier gate had once [refused half of the mail](full-machine.md#what-worked), by cutting a quarter a second on a signal that lags by five. This one cuts in proportion.
 
 Liars can raise that mean by keeping true editions back, and a fast clock raises it too. A median among editors would stop the first, but would let them hide an overload, which is the worse mistake.
 So lateness counts only on a machine that is cramped, and by itself never takes a relay under 7 a second.
 
-**Proofs of growth missed their slot.** A member sends one 250 ms ahead of its editor's turn. On a full machine about a third came just too late, and a resting editor's next turn is 10 s away. A cramped member now sends a second ahead, and about a tenth miss.
+**Proofs of growth missed their slot.** A member sends one 250 ms ahead of its editor's turn. In the traces that we read about a third came just too late, and a resting editor's next turn is 10 s away. A cramped member now sends a second ahead, and about a tenth miss.
 
 ## What it costs
 

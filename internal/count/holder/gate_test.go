@@ -41,3 +41,15 @@ func TestAGateSlowsARelayAndLetsItCatchUp(t *testing.T) {
 		t.Errorf("two minutes later %d are waiting, under a limit of %v", r.queued, r.limit)
 	}
 }
+
+func TestLateEditionsAloneDoNotShutAGate(t *testing.T) {
+	var r relay
+	r.run(30, -1)
+	for range 1200 {
+		r.now += 100 * time.Millisecond
+		r.tick(r.now, 1, latePerSecond)
+	}
+	if r.limit != latePerSecond {
+		t.Errorf("after two minutes the limit is %v a second", r.limit)
+	}
+}

@@ -119,3 +119,24 @@ func TestAHolderOutsideAJurorsSampleGrowsLoudToo(t *testing.T) {
 		t.Errorf("five liars claimed %d items, and a juror refused %d of their %d proposals", proposals*each, refused, proposals)
 	}
 }
+
+// Its votes leave only when a tick ends, and a long proposal takes a starved juror seconds.
+func TestACrowdedJurorVotesOnOneLongProposalBeforeItChecksTheNext(t *testing.T) {
+	n := start(t)
+	j := jury.Draw(n.view(0))
+	for ahead := range 2 {
+		var proofs []byte
+		for range 300 {
+			proofs = append(proofs, n.prove(n.item(evidence.Stamp, 0), span(0, 4))...)
+		}
+		n.propose(j, j.Slot(n.wall())+4+ahead, proofs)
+	}
+	counters := n.view(0).Counters
+	before := counters["proposals_signed"]
+	for want := uint64(1); want <= 2; want++ {
+		n.view(0).Crowding = 20 * time.Millisecond
+		if n.tick(); counters["proposals_signed"]-before != want {
+			t.Errorf("it has signed %d after %d ticks", counters["proposals_signed"]-before, want)
+		}
+	}
+}
