@@ -34,15 +34,16 @@ type Outbox struct {
 	byDigest map[uint64]*report
 	pending  int
 
-	fresh   []*report // sent at once
-	backlog []*report // sent at a pace, newest first: those are the campaigns still running
-	retries []*report // at a pace too, or an overloaded network would be sent ever more
-	waiting []timer
-	called  []timer // in order of due
-	pace    float64
-	credit  struct{ backlog, retries float64 }
-	ticked  time.Duration
-	inTouch bool
+	fresh          []*report // sent at once
+	backlog        []*report // sent at a pace, newest first: those are the campaigns still running
+	retries        []*report // at a pace too, or an overloaded network would be sent ever more
+	held           []*report // through a cut; at a pace of their own, oldest first
+	waiting        []timer
+	called         []timer // in order of due
+	pace, heldPace float64
+	credit         struct{ backlog, retries, held float64 }
+	ticked         time.Duration
+	inTouch        bool
 	// unanswered counts the reports that time out for a second time.
 	unanswered post.Meter[struct{}]
 
@@ -153,6 +154,10 @@ func (o *Outbox) Pending() int { return o.pending }
 func (o *Outbox) Tick(current uint64) {
 	elapsed := min(o.Now.Mono-o.ticked, time.Second).Seconds()
 	o.ticked = o.Now.Mono
+	if o.Suspended() {
+		o.held, o.fresh = append(o.held, o.fresh...), nil
+		o.heldPace = float64(len(o.held)) / (o.BundleEvery() * 3 / 2).Seconds()
+	}
 	if !o.InTouch && o.Now.Mono < startPatience || o.Mending() {
 		return
 	}
@@ -183,6 +188,10 @@ func (o *Outbox) sendQueues(elapsed float64) {
 		o.send(r)
 	}
 	o.fresh = nil
+	o.credit.held = min(o.credit.held+elapsed*o.heldPace, float64(len(o.held)))
+	for ; o.credit.held > 0; o.credit.held, o.held = o.credit.held-1, o.held[1:] {
+		o.send(o.held[0])
+	}
 	elapsed /= 1 + 4*(o.Strain+o.Queueing()).Seconds()
 	o.credit.backlog = min(o.credit.backlog+elapsed*o.pace, o.pace)
 	for ; len(o.backlog) > 0 && o.credit.backlog > 0; o.backlog = o.backlog[:len(o.backlog)-1] {
@@ -212,6 +221,10 @@ func (o *Outbox) patience() time.Duration {
 
 // expire queues the reports that have waited too long, and gives up the lanes that failed them.
 func (o *Outbox) expire() {
+	if o.HeldUp(o.timeout()) {
+		o.inTouch = o.InTouch
+		return
+	}
 	back := o.InTouch && !o.inTouch && !o.Strained() // What was sent while cut off is lost, and no lane is to blame.
 	o.inTouch = o.InTouch
 	patience := o.patience()

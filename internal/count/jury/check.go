@@ -25,6 +25,8 @@ type checker struct {
 	known, before map[uint64]struct{}
 	// counted has the unstamped reports that are in judged. Once it is full, others count each time.
 	counted map[uint64]bool
+	// checked is how many reports it has checked since the last tick.
+	checked int
 }
 
 func newChecker(random *rand.Rand) checker {
@@ -85,6 +87,7 @@ func (r *Juror) sound(proofs ...proof.Proof) bool {
 			}
 		}
 	}
+	r.checked += len(keys)
 	for epoch, reports := range doubted {
 		if !r.views(epoch).Rules.CheckAll(reports) {
 			return false

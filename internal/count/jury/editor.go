@@ -53,6 +53,8 @@ type Editor struct {
 	bills        proof.Bills
 	trickle      post.Meter[struct{}] // of loud proofs
 	intake       post.Meter[bool]     // by urgency
+	unread       []unread
+	unreadBytes  int
 	convicted    map[roster.ID]bool
 
 	flying      map[subject]flight
@@ -110,42 +112,6 @@ func newEditor(r *Juror, publish func(*wire.Notice)) *Editor {
 		convicted: map[roster.ID]bool{}, flying: map[subject]flight{}, ballots: map[uint32]*ballot{}, referred: map[uint32]bool{},
 		proposedAt: map[uint32]time.Duration{},
 	}
-}
-
-// TakeProofs takes proofs from the end of a lane.
-func (e *Editor) TakeProofs(f post.Flow, w *wire.Proofs) {
-	if e.Findings != nil || e.swamped(w) {
-		return
-	}
-	if !w.Urgent && e.Panel == 0 { // A panel proposes too seldom for one editor to keep a proof to itself.
-		e.offer(f, w.Proofs)
-		return
-	}
-	news, ok := e.admit(w.Proofs)
-	if !ok {
-		e.Router.Close(f)
-	}
-	if news != nil && e.Panel > 0 {
-		e.shareAhead(news)
-	} else if news != nil {
-		e.Router.Tell(e.message(news, true), post.Now)
-	}
-}
-
-// TakeShared takes the urgent proofs that another editor has checked.
-func (e *Editor) TakeShared(from roster.ID, w *wire.Proofs) {
-	if e.Findings == nil && e.Router.IsMate(from) && !e.convicted[from] && !e.swamped(w) {
-		_, ok := e.admit(w.Proofs)
-		e.convicted[from] = !ok
-	}
-}
-
-// swamped turns proofs away unread once a jury that is behind has more than it can
-// certify. Everything unlisted is then urgent, and reading it all would leave the
-// desk no time to propose. Their senders try again.
-func (e *Editor) swamped(w *wire.Proofs) bool {
-	e.intake.PerSecond = 2 * e.Ration(e.fullBytes())
-	return (e.Stalled() || e.Strained() || e.Torn()) && !e.intake.Allow(e.Now.Mono, w.Urgent, len(w.Proofs))
 }
 
 // news returns the proofs that would add to the list.

@@ -27,8 +27,10 @@ const (
 	MaxEntries = 512
 	// slotTolerance is how far a proposal's slot may be from a juror's clock.
 	slotTolerance = 2*clock.Skew + time.Second
-	// tickBytes is a proposal so long that a crowded juror checks only one in a tick.
-	tickBytes = 64 << 10
+	// tickChecks is about how many reports a pinched juror checks in a tick: 20 ms of work.
+	tickChecks = 1024
+	// partProofs is how many proofs are checked together.
+	partProofs = 64
 	// voteLanes is enough that about one vote in a hundred meets a liar on all.
 	voteLanes = 6
 )
@@ -46,9 +48,7 @@ type Juror struct {
 	recent   map[pull.ID]heard
 	answered map[uint32]bool // by slot
 	judged   proof.Load      // of the unstamped reports that this juror has checked, once each
-	unjudged []hearing
-	// judgedBytes is of the long proposals in this tick.
-	judgedBytes int
+	unjudged []*hearing
 	// forgers are the editors that have proposed false evidence. Checking it is dear, so each gets to do it once.
 	forgers map[uint32]bool
 	// busyUntil is until when editions are coming anyway, so that one with no news would only cost every peer a certificate.
@@ -107,7 +107,7 @@ func (r *Juror) Take(digest [32]byte, n *wire.Notice) gossip.Verdict {
 	if r.Editor != nil && r.Genesis.Panels > 0 {
 		r.Editor.heard(h)
 	}
-	r.recent[pull.ID(digest[:])], r.unjudged = heard{n, r.Now.Mono}, append(r.unjudged, h)
+	r.recent[pull.ID(digest[:])], r.unjudged = heard{n, r.Now.Mono}, append(r.unjudged, &h)
 	return gossip.Accepted
 }
 
@@ -120,6 +120,7 @@ type hearing struct {
 	entries  []proof.Entry
 	costs    []int // of the proofs, which judging thins
 	news     bool
+	judged   int       // of the proofs, so far
 	findings []pull.ID // in place of proofs, whose entries are known once they have come
 }
 
@@ -167,7 +168,7 @@ func (r *Juror) Certified(slot uint32, entries int) {
 	}
 	if r.Crowded() { // A quarter of the honest are not needed for a majority, and those are the ones with least time.
 		r.answered[slot] = true
-		r.unjudged = slices.DeleteFunc(r.unjudged, func(h hearing) bool { return h.proposal.Slot == slot })
+		r.unjudged = slices.DeleteFunc(r.unjudged, func(h *hearing) bool { return h.proposal.Slot == slot })
 	}
 	if r.Editor != nil {
 		r.Editor.certified(slot)
@@ -176,7 +177,6 @@ func (r *Juror) Certified(slot uint32, entries int) {
 
 // Tick votes on the proposals that have come, and does an editor's work.
 func (r *Juror) Tick() {
-	r.judgedBytes = 0
 	if r.Editor != nil {
 		r.judgeSome() // First, so as not to propose what has just come.
 		r.Editor.tick()
@@ -187,20 +187,17 @@ func (r *Juror) Tick() {
 	r.judgeSome()
 	maps.DeleteFunc(r.recent, func(_ pull.ID, h heard) bool { return r.Now.Mono-h.at > r.ballotLife() })
 	r.Proposals.Pull.Tick()
+	if r.checked = 0; r.Editor != nil {
+		r.Editor.readOn()
+	}
 }
 
-// judgeSome leaves proposals for the next tick if it is short of CPU. A full one then takes a second or more,
-// and nothing leaves until the tick ends: neither the votes on the others, nor the pulses that keep neighbours from being stale.
+// spent says whether to leave the rest for the next tick. On a full machine a long proposal takes seconds,
+// and nothing leaves until the tick ends: neither the votes on others, nor the pulses that keep this peer from being stale.
+func (r *Juror) spent(checks int) bool { return r.checked >= checks && r.Pinched() }
+
 func (r *Juror) judgeSome() {
-	r.unjudged = slices.DeleteFunc(r.unjudged, func(h hearing) bool {
-		if size := len(h.proposal.Body); r.Crowded() && size > tickBytes {
-			if r.judgedBytes > 0 {
-				return r.Now.Wall.Sub(r.SlotStart(h.proposal.Slot)) > r.ballotLife()
-			}
-			r.judgedBytes += size
-		}
-		return r.judge(h)
-	})
+	r.unjudged = slices.DeleteFunc(r.unjudged, r.judge)
 }
 
 // ballotLife is for how long votes are waited for. Jurors that are short of CPU are slower than the links show, and a ballot that lapses wastes their work.
@@ -212,15 +209,23 @@ func (r *Juror) ballotLife() time.Duration {
 }
 
 // judge says whether it has finished with a proposal. One may come ahead of the findings that it names.
-func (r *Juror) judge(h hearing) (done bool) {
+func (r *Juror) judge(h *hearing) (done bool) {
 	if r.Findings != nil {
 		if h.entries, done = r.Findings.entries(h.findings); !done {
 			return r.Now.Wall.Sub(r.SlotStart(h.proposal.Slot)) > slotTolerance
 		}
 	}
-	if r.sound(r.sample(h.proofs)...) && len(h.entries) <= maxFoundEntries {
+	sound := len(h.entries) <= maxFoundEntries
+	for sound && h.judged < len(h.proofs) {
+		if r.spent(tickChecks) {
+			return r.Now.Wall.Sub(r.SlotStart(h.proposal.Slot)) > r.ballotLife()
+		}
+		part := h.proofs[h.judged:min(h.judged+partProofs, len(h.proofs))]
+		sound, h.judged = r.sound(r.sample(part)...), h.judged+len(part)
+	}
+	if sound {
 		if r.Editor != nil {
-			r.Editor.bill(h)
+			r.Editor.bill(*h)
 		}
 		r.vote(h.proposal, h.entries)
 		r.countChecked(h.proofs)

@@ -200,7 +200,7 @@ func (m *Member) tickLane() {
 			place, _ := m.Layout.Place(forged.Signer)
 			m.Forged(tally.Source(place.Seat))
 		})
-		done := signatures != nil || m.AwaitSyncs(s.deadline, 16) <= m.Now.Mono
+		done := signatures != nil || m.AwaitSyncs(s.deadline, 16) <= m.Now.Mono && !m.HeldUp(m.AwaitSyncs(SealTimeout, 16))
 		if done {
 			m.sendReceipts(s, signatures)
 		}

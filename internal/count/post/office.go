@@ -52,6 +52,7 @@ type Office struct {
 }
 
 type link struct {
+	upAt   time.Duration
 	full   [][]byte
 	frame  []byte
 	usual  int // room for a frame like the last
@@ -89,7 +90,7 @@ func (o *Office) Linger(all, unhurried time.Duration) {
 
 // LinkUp starts a link afresh.
 func (o *Office) LinkUp(id roster.ID) {
-	o.links[id] = &link{due: o.now, heardUntil: -1}
+	o.links[id] = &link{upAt: o.now, due: o.now, heardUntil: -1}
 	if i, found := slices.BinarySearch(o.up, id); !found {
 		o.up = slices.Insert(o.up, i, id)
 	}
@@ -171,6 +172,16 @@ func (o *Office) Lag(neighbours int) time.Duration {
 func (o *Office) Pulsing() (links int) {
 	for _, l := range o.links {
 		if l.echoMS != 0 && o.now-l.echoAt <= breakGap+time.Duration(Lazy) {
+			links++
+		}
+	}
+	return links
+}
+
+// Lasting returns how many links have been up since before a moment.
+func (o *Office) Lasting(since time.Duration) (links int) {
+	for _, l := range o.links {
+		if l.upAt < since {
 			links++
 		}
 	}

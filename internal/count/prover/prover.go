@@ -134,7 +134,7 @@ func (p *Prover) Tick(j *jury.Jury) {
 	if len(j.Panels) > 0 { // Two members have a turn in each slot, as each uses one lane.
 		editors = (editors + 1) / 2
 	}
-	for slot := max(from+1, to-editors+1); slot <= to && len(p.watched) > 0 && p.Ready(); slot++ {
+	for slot := max(from+1, to-editors+1); slot <= to && len(p.watched) > 0 && p.Ready() && !p.Suspended(); slot++ {
 		if (slot+p.lead()-j.Router.Home.Seat)%editors == 0 && !p.Spares(jury.SlotLength) {
 			p.turn(j, slot)
 		}
@@ -250,6 +250,9 @@ func (p *Prover) swamped(left int) bool {
 // overdue says whether an item has waited for a jury that has too much to do, and not for an outage
 // to end. Only stamped items are asked about, or liars could slow every relay by making up claims.
 func (p *Prover) overdue(w *watch) bool {
+	if p.HeldUp(3 * overdueAfter / 2) { // Its turns were put off, and then every count of the cut is proved at once.
+		return false
+	}
 	if p.Crowded() {
 		return p.Now.Mono-w.ripe > overdueAfter && p.InTouch
 	}

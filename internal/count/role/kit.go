@@ -53,6 +53,8 @@ type Kit struct {
 	lateness                           time.Duration // how old entries have lately been when they came
 	hadNoRoom                          bool          // when the last edition came, outside a cut
 	cutFrom, healedAt                  time.Duration // of the last cut that left it about half of its links, or fewer
+	overran                            bool          // the last tick took two beats
+	suspense                           suspense
 }
 
 // KeyAt returns the key that an epoch's roster names for this peer, or nil if it has none.

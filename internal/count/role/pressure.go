@@ -79,7 +79,7 @@ func (k *Kit) Short() bool { return k.Crowded() || k.hadNoRoom && k.Stalled() ||
 func (k *Kit) Mending() bool {
 	const outage, longest = 2 * stallAfter, 10 * stallAfter
 	quiet := k.Now.Mono - k.EditedAt
-	return k.Torn() || k.Short() && (outage < quiet && quiet < longest || k.Now.Mono-k.RestoredAt < mendFor)
+	return k.Torn() || k.Suspended() || k.Short() && (outage < quiet && quiet < longest || k.Now.Mono-k.RestoredAt < mendFor)
 }
 
 // Ration returns how many of so many bytes may go toward the jury. If the jury is

@@ -20,20 +20,25 @@ const crowdedAt = mostCrowding / 4
 
 // MeasureStrain sets Strain and Crowding, for a peer with so many neighbours. Call it once in each beat.
 func (k *Kit) MeasureStrain(beat time.Duration, neighbours int) {
+	k.overran = k.Now.Mono-k.measuredAt > 2*beat
 	k.Crowding += (min((k.Now.Mono-k.measuredAt-beat).Abs(), mostCrowding) - k.Crowding) / 16
 	k.usualCrowding += (k.Crowding - k.usualCrowding) / 128
 	faded := float64(k.Strain) * math.Exp2(-float64(k.Now.Mono-k.measuredAt)/float64(strainHalfLife))
 	k.beat, k.linkLag = beat, k.Office.Lag(neighbours)
 	k.Strain, k.measuredAt = min(max(time.Duration(faded).Truncate(time.Millisecond), k.linkLag-farLag), mostStrain), k.Now.Mono
-	if 7*k.Office.Pulsing() < 4*neighbours { // Liars are seldom enough of them to feign this.
+	if !most(k.Office.Pulsing(), neighbours) {
 		if k.Now.Mono >= k.healedAt {
 			k.cutFrom = k.Now.Mono - k.tearOwed()
 		}
 		k.healedAt = k.Now.Mono + mendFor
 	}
+	k.watchLinks(neighbours)
 	k.Office.Linger(k.Strain/2, 8*k.Crowding)
 	k.diskLag = min(max(0, k.Disk.Lag(k.Now.Mono)-farLag), 4*mostStrain)
 }
+
+// most says whether so many links are well over half. Liars are seldom enough of a peer's neighbours to take them below that.
+func most(links, neighbours int) bool { return 7*links >= 4*neighbours }
 
 // AnswerTime returns by when a neighbour's prompt answer should have come, to the nearest tick; or 0
 // if that cannot be told. A liar can make its own link seem slow, but only twice as slow as the quick ones.
@@ -52,6 +57,12 @@ func (k *Kit) Crowded() bool { return k.Crowding > crowdedAt }
 
 // Cramped says whether it has been nearly so, or worse, for some time.
 func (k *Kit) Cramped() bool { return k.usualCrowding > crowdedAt/2 }
+
+// Pinched says whether work that can be done in parts should be. Crowding takes several ticks to show, and these may take seconds each.
+// An outage's end brings such ticks with no warning at all.
+func (k *Kit) Pinched() bool {
+	return k.Crowded() || k.overran || k.Stalled() || k.Now.Mono-k.ResumedAt < mendFor
+}
 
 // Spares says whether to pass up a turn that others also have. The slower the
 // network, the more of them would do the same work before the first result is back.

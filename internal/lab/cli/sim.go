@@ -33,6 +33,7 @@ same trace and seed replay exactly.`,
 	flags.StringVar(&out, "out", "", outHelp)
 	flags.Uint64Var(&o.Seed, "seed", 1, "decides all that the trace leaves to chance")
 	flags.BoolVar(&o.Mishaps, "mishaps", false, "add a few one-way cuts, wrong clocks, and failing, damaged or old disks")
+	flags.Float64Var(&o.Patient, "patient", 0, "the share of nodes whose links outlast a cut of 20 s, as on Linux 6.15")
 	return cmd
 }
 

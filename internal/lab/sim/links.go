@@ -16,6 +16,8 @@ const (
 	retransmitAfter = 200 * time.Millisecond
 	ackTimeout      = 4 * time.Second
 	redialEvery     = time.Second
+	// A patient kernel tries again at least each resendEvery, and for longer.
+	patientAckTimeout, resendEvery = 20 * time.Second, time.Second
 )
 
 // end is one end of a connection.
@@ -186,6 +188,10 @@ func (e *end) transmit(kind link.Kind, frame []byte) {
 // retransmit tries held frames again, backing off, until it gives the link up.
 func (e *end) retransmit() {
 	now := e.owner.world.now
+	timeout, backoff := ackTimeout, now-e.heldSince
+	if e.owner.node.patient {
+		timeout, backoff = patientAckTimeout, min(backoff, resendEvery)
+	}
 	switch {
 	case len(e.held) == 0 || e.closed:
 	case now >= e.retryAt && e.clear():
@@ -193,10 +199,10 @@ func (e *end) retransmit() {
 			e.transmit(link.Frame, frame)
 		}
 		e.held = nil
-	case now-e.heldSince > ackTimeout:
+	case now-e.heldSince > timeout:
 		e.close()
 	case now >= e.retryAt:
-		e.retryAt += now - e.heldSince
+		e.retryAt += backoff
 	}
 }
 

@@ -20,6 +20,7 @@ type node struct {
 	liar  bool
 	disk  *memfs.FS
 
+	patient    bool          // its links outlast a short cut
 	distance   time.Duration // to the middle of the network
 	clockError time.Duration
 	side       int  // of the partition; 0 reaches all

@@ -46,6 +46,8 @@ type Options struct {
 	// Mishaps adds a few faults that traces cannot spell: one-way cuts, wrong
 	// clocks, and disks that fail, fill up, are damaged or are old.
 	Mishaps bool
+	// Patient is the share of nodes whose kernels let a link outlast a short cut.
+	Patient float64
 	// Pursue and Revisit are as in play.Options.
 	Pursue  func(history.Report) bool
 	Revisit bool
@@ -107,6 +109,10 @@ func newWorld(o Options) (*world, error) {
 	}
 	for i := range h.Nodes {
 		w.nodes = append(w.nodes, &node{world: w, id: roster.ID(i), liar: slices.Contains(h.Liars, i), disk: memfs.New()})
+	}
+	kernels := rand.New(rand.NewPCG(o.Seed, 2))
+	for _, n := range w.nodes {
+		n.patient = kernels.Float64() < o.Patient
 	}
 	w.gatherLiars()
 	w.drawWeather()

@@ -58,6 +58,12 @@ func TestFixedSeedsKeepEveryPromise(t *testing.T) {
 	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
 }
 
+func TestPatientSeedsKeepEveryPromise(t *testing.T) {
+	for _, first := range []uint64{FirstPatientSeed, FirstMixedSeed} {
+		Soak(t.Context(), first+1, size(1, 24), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
+	}
+}
+
 func TestSampledSeedsKeepEveryPromise(t *testing.T) {
 	Soak(t.Context(), workload.FirstSampledSeed, size(0, 2), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
 }

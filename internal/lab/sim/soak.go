@@ -10,12 +10,22 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
+// The seeds below FirstPatientSeed come again from there with links that outlast a short cut, and from FirstMixedSeed with some that do.
+const FirstPatientSeed, FirstMixedSeed = 3_000_000_000, 2 * 3_000_000_000
+
 // RunSeed simulates one seed of the soak: a random workload, with mishaps.
 func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
+	patient := 0.0
+	if seed >= FirstMixedSeed {
+		patient = 0.6 + float64(seed%4)/10
+	} else if seed >= FirstPatientSeed {
+		patient = 1
+	}
+	seed %= FirstPatientSeed
 	w := workload.Random(seed)
 	next, stop := w.Lines()
 	defer stop()
-	return Run(ctx, Options{Header: w.Header, Next: next, Seed: seed, Mishaps: true})
+	return Run(ctx, Options{Header: w.Header, Next: next, Seed: seed, Mishaps: true, Patient: patient})
 }
 
 // Soak runs count seeds from first on, one on each core, until the context

@@ -40,11 +40,12 @@ type node struct {
 // A bed polls its nodes from the test's goroutine, and checks the order of their events.
 type bed struct {
 	*testing.T
-	nodes []*node
+	nodes     []*node
+	impatient bool
 }
 
 func (b *bed) start(id roster.ID) *node {
-	mesh, err := Listen(Config{Address: "127.0.0.1:0"})
+	mesh, err := Listen(Config{Address: "127.0.0.1:0", impatient: b.impatient})
 	must(b, err)
 	b.Cleanup(func() { mesh.Close() })
 	mesh.SetIdentity(id, keyOf(id))

@@ -44,6 +44,9 @@ const (
 	// ackTimeout ends a link whose data goes unacknowledged. Left alone, TCP
 	// would back off for minutes, and miss the end of a partition.
 	ackTimeout = 4 * time.Second
+	// patientAckTimeout replaces it where TCP can be made to try again each resendEvery. A link then
+	// outlasts a short cut, whose end costs no handshakes and loses nothing.
+	patientAckTimeout, resendEvery = 20 * time.Second, time.Second
 	// connectTimeout allows one repeated SYN, so that one goes out every second.
 	connectTimeout = 1900 * time.Millisecond
 	// handshakeTimeout is long because the other end may just be short of CPU,
@@ -68,6 +71,8 @@ type Config struct {
 	Address string
 	// Network is the network's id. Peers of other networks are strangers.
 	Network [32]byte
+
+	impatient bool // whatever the kernel can do, so that tests cover the older ones
 }
 
 // A Neighbour is a peer that may have a link. It may use any of its keys, and

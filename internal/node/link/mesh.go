@@ -47,13 +47,13 @@ type Mesh struct {
 // SetNeighbours have been called.
 func Listen(cfg Config) (*Mesh, error) {
 	m := &Mesh{
-		dialer:     net.Dialer{Timeout: connectTimeout, Control: tuneSocket},
+		dialer:     net.Dialer{Timeout: connectTimeout, Control: cfg.tuneSocket},
 		protocol:   protocolName(cfg.Network),
 		arrivals:   make(chan arrival, maxHandshakes),
 		neighbours: map[roster.ID]*neighbour{},
 		unsettled:  map[roster.ID]*neighbour{},
 	}
-	listen := net.ListenConfig{Control: tuneSocket}
+	listen := net.ListenConfig{Control: cfg.tuneSocket}
 	listen.SetMultipathTCP(false)
 	var err error
 	if m.listener, err = listen.Listen(context.Background(), "tcp", cfg.Address); err != nil {

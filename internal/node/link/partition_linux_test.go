@@ -3,13 +3,14 @@ package link
 import (
 	"net"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // deafen has the kernel drop all packets for n's port and links, which needs no
-// privilege. heal reopens the port.
-func (b *bed) deafen(n *node) (heal func()) {
+// privilege. heal reopens the port, and the links too if asked.
+func (b *bed) deafen(n *node) (heal func(links bool)) {
 	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	filter := func(fd uintptr) {
 		must(b, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll))
@@ -20,8 +21,14 @@ func (b *bed) deafen(n *node) (heal func()) {
 	for _, neighbour := range n.neighbours {
 		filter(uintptr(neighbour.conn.socket.fd))
 	}
-	return func() {
-		port.Control(func(fd uintptr) { must(b, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)) })
+	return func(links bool) {
+		reopen := func(fd uintptr) { must(b, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)) }
+		port.Control(reopen)
+		for _, neighbour := range n.neighbours {
+			if neighbour.conn != nil && links {
+				reopen(uintptr(neighbour.conn.socket.fd))
+			}
+		}
 	}
 }
 
@@ -30,7 +37,7 @@ func TestSilentPartition(t *testing.T) {
 	for name, talkers := range map[string][]int{"both talk": {0, 1}, "lower talks": {0}, "higher talks": {1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			b := &bed{T: t}
+			b := &bed{T: t, impatient: true}
 			one, two := b.pair()
 			healOne, healTwo := b.deafen(one), b.deafen(two)
 			for _, i := range talkers {
@@ -40,11 +47,32 @@ func TestSilentPartition(t *testing.T) {
 				waiting := b.nodes[i].neighbours[b.nodes[1-i].id]
 				b.until("a reset and a dial", func() bool { return !waiting.up && waiting.dialling })
 			}
-			healOne()
-			healTwo()
+			healOne(false)
+			healTwo(false)
 			b.awaitLink(one, two)
 			b.exchange(one, two)
 		})
+	}
+}
+
+func TestALinkOutlastsAShortCut(t *testing.T) {
+	t.Parallel()
+	b := &bed{T: t}
+	one, two := b.pair()
+	if _, err := unix.GetsockoptInt(one.neighbours[two.id].conn.socket.fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); err != nil {
+		t.Skip("this kernel cannot bound TCP's waits:", err)
+	}
+	downs := one.downs + two.downs
+	healOne, healTwo := b.deafen(one), b.deafen(two)
+	one.Send(two.id, []byte("held"))
+	two.Send(one.id, []byte("held"))
+	cutAt := time.Now()
+	b.until("the cut to end", func() bool { return time.Since(cutAt) > 2*ackTimeout })
+	healOne(true)
+	healTwo(true)
+	b.until("what was held", func() bool { return len(one.frames[two.id]) == 1 && len(two.frames[one.id]) == 1 })
+	if one.downs+two.downs != downs {
+		t.Error("the link went down")
 	}
 }
 

@@ -3,6 +3,7 @@ package link
 import (
 	"errors"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,10 +12,17 @@ import (
 )
 
 // tuneSocket prepares a socket that will dial, or listen and pass its options on.
-func tuneSocket(_, _ string, raw syscall.RawConn) error {
+func (c Config) tuneSocket(_, _ string, raw syscall.RawConn) error {
 	var refused error
 	err := raw.Control(func(fd uintptr) {
-		refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(ackTimeout.Milliseconds()))
+		set := func(option int, d time.Duration) error {
+			return unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, int(d.Milliseconds()))
+		}
+		timeout := patientAckTimeout
+		if c.impatient || set(unix.TCP_RTO_MAX_MS, resendEvery) != nil { // It takes Linux 6.15.
+			timeout = ackTimeout
+		}
+		refused = set(unix.TCP_USER_TIMEOUT, timeout)
 	})
 	return errors.Join(err, refused)
 }
