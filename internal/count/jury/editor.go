@@ -131,7 +131,6 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 	for _, p := range news {
 		s := subject{p.Item, p.CountedIn}
 		old := e.urgent[s]
-		e.shorten(p)
 		if p.urgent = true; !e.stillUrgent(p) {
 			continue
 		}
@@ -165,14 +164,6 @@ func (e *Editor) admit(packed []byte) (admitted []byte, honest bool) {
 		}
 	}
 	return admitted, ok
-}
-
-// shorten cuts a stamped proof to the threshold while an outage's items are being listed, as every juror checks each report.
-func (e *Editor) shorten(p *pending) {
-	if v := e.views(p.CountedIn); e.Clearing() && !v.Sampled() && p.Item.Scheme() == evidence.Stamp && len(p.Reports) > v.Threshold {
-		p.Reports = p.Reports[:v.Threshold]
-		p.entry, _ = p.Entry(v)
-	}
 }
 
 // replaces prefers a much lighter proof to a better one: loud liars may prove a real item so that it ranks last.

@@ -57,7 +57,7 @@ func (e *Editor) TakeShared(from roster.ID, w *wire.Proofs) {
 // desk no time to propose. Their senders try again. What a cut has held up comes only once.
 func (e *Editor) swamped(w *wire.Proofs) bool {
 	e.intake.PerSecond = 2 * e.Ration(e.fullBytes())
-	return (e.Stalled() && e.Short() && !e.Suspended() || e.Strained() || e.Torn()) && !e.intake.Allow(e.Now.Mono, w.Urgent, len(w.Proofs))
+	return (e.Stalled() && !e.Suspended() || e.Strained() || e.Torn()) && !e.intake.Allow(e.Now.Mono, w.Urgent, len(w.Proofs))
 }
 
 // schedule reads proofs now, unless that has already taken its half of the tick.

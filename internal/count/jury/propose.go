@@ -19,9 +19,6 @@ import (
 // riderWeight puts a proof that only rides along behind those that nobody has proposed, or a backlog's oldest would fill every proposal.
 const riderWeight = 128
 
-// goldenStep is the part of a circle that keeps any few multiples far apart.
-const goldenStep = 0x9E3779B9
-
 // rank orders proofs: the lightest first, then those whose promise falls due first, then the highest counts.
 func (e *Editor) rank(proofs []*pending) []*pending {
 	began := map[subject]int64{} // One date for all of a subject's, or a liar's older evidence would put its low count first.
@@ -37,9 +34,6 @@ func (e *Editor) rank(proofs []*pending) []*pending {
 			e.quote(p)
 		}
 		p.weight, p.began = e.weigh(p), began[subject{p.Item, p.CountedIn}]
-		if e.Clearing() && !e.Sampled() { // Editors have not yet seen each other's proposals, so each starts at another place.
-			p.began = int64(uint32(e.Draw('e', 0, string(p.Item))) - uint32(e.slot)*goldenStep)
-		}
 		if e.pressing(p) {
 			p.weight = p.level
 		}
@@ -63,7 +57,7 @@ func (e *Editor) pressing(p *pending) bool {
 	if p.Item.Scheme() != evidence.Stamp {
 		age = e.Genesis.Epoch * 3 / 4 // It only draws level with first listings, and gates do not close for it.
 	}
-	return !e.Sampled() && !e.Stalled() && !e.Clearing() && e.Now.Wall.Sub(time.Unix(p.began, 0)) > age
+	return !e.Sampled() && !e.Stalled() && e.Now.Wall.Sub(time.Unix(p.began, 0)) > age
 }
 
 // awaited says whether an entry is on its way to the list.

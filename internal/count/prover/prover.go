@@ -181,7 +181,7 @@ func (p *Prover) candidates(leading bool, slot int) (all []candidate) {
 		case p.Wide() && p.early(item, w, len(c.holders), settled):
 		case p.counted(item) || p.Wide() && p.lapsed(item):
 			delete(p.watched, item)
-		case c.news != proof.Urgent && (!settled || p.Clearing() && !p.Sampled()):
+		case c.news != proof.Urgent && !settled:
 			w.ripe = 0 // It is not waiting for the jury, and its reports may all be forged.
 		case p.passes(c, w, leading, slot):
 			if w.passed++; c.news == proof.Urgent {

@@ -54,11 +54,6 @@ const stallAfter = 3 * time.Second
 // Stalled says whether editions have stopped coming.
 func (k *Kit) Stalled() bool { return k.Now.Mono-k.EditedAt > stallAfter }
 
-// Clearing says whether the jury is in an outage, or has yet to list all that came in one. Counts can wait for that.
-func (k *Kit) Clearing() bool {
-	return k.Now.Mono-k.EditedAt > 2*stallAfter || k.Suspended() || k.RestoredAt > 0 && k.Now.Mono-k.RestoredAt < 3*mendFor/2
-}
-
 // mendFor is how long links and editions are given after an outage, and longestTear bounds a cut that is waited out.
 const mendFor, longestTear = 4 * time.Second, 18 * time.Second
 

@@ -108,6 +108,9 @@ func (s *Spotter) prove(p *proving, juries []*jury.Jury) (sent bool) {
 			}
 		}
 		if len(made.Reports) >= j.Threshold {
+			if s.Suspended() { // The jury has all of a cut's items to list at once. Their counts can follow.
+				made.Reports = made.Reports[:j.Threshold]
+			}
 			slices.SortFunc(made.Reports, func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
 			to := j.For(p.item)
 			to.Submit(made.Pack(nil), true, j.Router.Pick(s.Random, to.Desk(), 1+2*p.sends)...)
