@@ -188,7 +188,13 @@ func (p *Peer) LinkDown(now clock.Time, id roster.ID) {
 
 // takePulse helps a neighbour that is behind.
 func (p *Peer) takePulse(from roster.ID, pulse *wire.Pulse) {
-	p.kit.Office.Hear(from, pulse)
+	if p.kit.Office.Hear(from, pulse) {
+		for _, t := range p.terms {
+			if t.seated() {
+				t.member.Rejoin(from)
+			}
+		}
+	}
 	next := p.kit.Rosters.Difference(pulse.RosterVersion + 1)
 	if next == nil && pulse.BeaconEpoch >= p.current() || !p.chores.Allow(p.kit.Now.Mono, from, choresPerSecond/2) {
 		return

@@ -58,7 +58,9 @@ func (p *Peer) listen() {
 func (p *Peer) judge() {
 	s, k := &p.standing, p.kit
 	s.recovery.Step(k.Now.Mono, k.InTouch, func() bool {
-		return slices.ContainsFunc(p.terms, func(t *term) bool { return t.editions.Spread.Pull.Backlog() })
+		return slices.ContainsFunc(p.terms, func(t *term) bool { // Links that outlast a cut bring no new offers of all.
+			return t.editions.Spread.Pull.Backlog() || t.editions.Spread.Pull.Lacks(len(s.heard)/2, 0)
+		})
 	})
 	s.Gaps = !s.recovery.Finished() || slices.ContainsFunc(p.terms, func(t *term) bool {
 		return t.editions.Spread.Pull.Lacks(len(s.heard)/2, k.Stretch(gapPatience, 2))

@@ -25,7 +25,7 @@ type checker struct {
 	known, before map[uint64]struct{}
 	// counted has the unstamped reports that are in judged. Once it is full, others count each time.
 	counted map[uint64]bool
-	// checked is how many reports it has checked since the last tick.
+	// checked is how many reports it has checked.
 	checked int
 }
 
@@ -100,6 +100,13 @@ func (r *Juror) sound(proofs ...proof.Proof) bool {
 		r.known[key] = struct{}{}
 	}
 	return true
+}
+
+// meter adds to a sum the reports that some work checks.
+func (c *checker) meter(sum *int, work func()) {
+	before := c.checked
+	work()
+	*sum += c.checked - before
 }
 
 // countChecked adds a true proposal's checked reports to their holders' loads, once each.

@@ -53,8 +53,7 @@ type Editor struct {
 	bills        proof.Bills
 	trickle      post.Meter[struct{}] // of loud proofs
 	intake       post.Meter[bool]     // by urgency
-	unread       []unread
-	unreadBytes  int
+	unread       unread
 	convicted    map[roster.ID]bool
 
 	flying      map[subject]flight
@@ -260,6 +259,7 @@ func (e *Editor) rests(slot int) bool {
 
 func (e *Editor) tick() {
 	e.count()
+	e.readOn()
 	if now := e.Slot(e.Now.Wall); now != e.slot {
 		e.takeTurn(now)
 		e.slot = now

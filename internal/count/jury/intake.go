@@ -1,6 +1,9 @@
 package jury
 
 import (
+	"bytes"
+	"slices"
+
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -9,9 +12,19 @@ import (
 // maxUnreadBytes bounds the urgent proofs that wait for a later tick. Past it they are read as they come, so that liars crowd none out.
 const maxUnreadBytes = 2 << 20
 
+// unread is a fair queue: each sender's proofs take turns with others', byte for byte.
 type unread struct {
-	bytes int
-	read  func()
+	waiting []deferred
+	bytes   int
+	turn    int               // of the last that was read
+	turns   map[roster.ID]int // of each sender's last
+	checks  int               // of reports that were read as they came, in this tick
+}
+
+type deferred struct {
+	packed []byte
+	read   func(packed []byte)
+	turn   int
 }
 
 // TakeProofs takes proofs from the end of a lane.
@@ -23,11 +36,11 @@ func (e *Editor) TakeProofs(f post.Flow, w *wire.Proofs) {
 		e.offer(f, w.Proofs)
 		return
 	}
-	e.schedule(len(w.Proofs), func() {
+	e.schedule(f.Origin, w.Proofs, func(packed []byte) {
 		if e.Router.Closed(f) {
 			return
 		}
-		news, ok := e.admit(w.Proofs)
+		news, ok := e.admit(packed)
 		if !ok {
 			e.Router.Close(f)
 		}
@@ -44,9 +57,9 @@ func (e *Editor) TakeShared(from roster.ID, w *wire.Proofs) {
 	if e.Findings != nil || !e.Router.IsMate(from) || e.convicted[from] || e.swamped(w) {
 		return
 	}
-	e.schedule(len(w.Proofs), func() {
+	e.schedule(from, w.Proofs, func(packed []byte) {
 		if !e.convicted[from] {
-			_, ok := e.admit(w.Proofs)
+			_, ok := e.admit(packed)
 			e.convicted[from] = !ok
 		}
 	})
@@ -60,20 +73,28 @@ func (e *Editor) swamped(w *wire.Proofs) bool {
 	return (e.Stalled() && !e.Suspended() || e.Strained() || e.Torn()) && !e.intake.Allow(e.Now.Mono, w.Urgent, len(w.Proofs))
 }
 
-// schedule reads proofs now, unless that has already taken its half of the tick.
-func (e *Editor) schedule(bytes int, read func()) {
-	if len(e.unread) == 0 && !e.spent(tickChecks/2) || e.unreadBytes+bytes > maxUnreadBytes {
-		read()
+// schedule reads proofs now, unless that has taken its share of this tick.
+func (e *Editor) schedule(from roster.ID, packed []byte, read func([]byte)) {
+	q, size := &e.unread, len(packed)+post.WrappingBytes
+	if len(q.waiting) == 0 && !e.spent(2*q.checks) || q.bytes+size > maxUnreadBytes {
+		e.meter(&q.checks, func() { read(packed) })
 		return
 	}
-	bytes += post.WrappingBytes
-	e.unread, e.unreadBytes = append(e.unread, unread{bytes, read}), e.unreadBytes+bytes
+	if len(q.waiting) == 0 {
+		q.turns = map[roster.ID]int{}
+	}
+	q.turns[from], q.bytes = max(q.turns[from], q.turn)+size, q.bytes+size
+	q.waiting = append(q.waiting, deferred{bytes.Clone(packed), read, q.turns[from]}) // It is part of a frame.
 }
 
+// readOn reads a tick's share of what waits. That is apart from the juror's, or junk could keep an editor from voting.
 func (e *Editor) readOn() {
-	for len(e.unread) > 0 && !e.spent(tickChecks/2) {
-		next := e.unread[0]
-		e.unread[0], e.unread, e.unreadBytes = unread{}, e.unread[1:], e.unreadBytes-next.bytes
-		next.read()
+	q, checks := &e.unread, 0
+	slices.SortStableFunc(q.waiting, func(a, b deferred) int { return a.turn - b.turn })
+	for q.checks = 0; len(q.waiting) > 0 && !e.spent(2*checks); {
+		next := q.waiting[0]
+		q.waiting[0], q.waiting = deferred{}, q.waiting[1:]
+		q.turn, q.bytes = next.turn, q.bytes-len(next.packed)-post.WrappingBytes
+		e.meter(&checks, func() { next.read(next.packed) })
 	}
 }

@@ -27,8 +27,8 @@ const (
 	MaxEntries = 512
 	// slotTolerance is how far a proposal's slot may be from a juror's clock.
 	slotTolerance = 2*clock.Skew + time.Second
-	// tickChecks is about how many reports a pinched juror checks in a tick: 20 ms of work.
-	tickChecks = 1024
+	// tickChecks is about how many reports a pinched juror checks in a tick: 25 ms of work.
+	tickChecks = 1280
 	// partProofs is how many proofs are checked together.
 	partProofs = 64
 	// voteLanes is enough that about one vote in a hundred meets a liar on all.
@@ -49,6 +49,8 @@ type Juror struct {
 	answered map[uint32]bool // by slot
 	judged   proof.Load      // of the unstamped reports that this juror has checked, once each
 	unjudged []*hearing
+	// judgedChecks is how many of proposals' reports it has checked in this tick.
+	judgedChecks int
 	// forgers are the editors that have proposed false evidence. Checking it is dear, so each gets to do it once.
 	forgers map[uint32]bool
 	// busyUntil is until when editions are coming anyway, so that one with no news would only cost every peer a certificate.
@@ -177,6 +179,7 @@ func (r *Juror) Certified(slot uint32, entries int) {
 
 // Tick votes on the proposals that have come, and does an editor's work.
 func (r *Juror) Tick() {
+	r.judgedChecks = 0
 	if r.Editor != nil {
 		r.judgeSome() // First, so as not to propose what has just come.
 		r.Editor.tick()
@@ -187,14 +190,11 @@ func (r *Juror) Tick() {
 	r.judgeSome()
 	maps.DeleteFunc(r.recent, func(_ pull.ID, h heard) bool { return r.Now.Mono-h.at > r.ballotLife() })
 	r.Proposals.Pull.Tick()
-	if r.checked = 0; r.Editor != nil {
-		r.Editor.readOn()
-	}
 }
 
 // spent says whether to leave the rest for the next tick. On a full machine a long proposal takes seconds,
 // and nothing leaves until the tick ends: neither the votes on others, nor the pulses that keep this peer from being stale.
-func (r *Juror) spent(checks int) bool { return r.checked >= checks && r.Pinched() }
+func (r *Juror) spent(checks int) bool { return checks >= tickChecks && r.Pinched() }
 
 func (r *Juror) judgeSome() {
 	r.unjudged = slices.DeleteFunc(r.unjudged, r.judge)
@@ -217,11 +217,12 @@ func (r *Juror) judge(h *hearing) (done bool) {
 	}
 	sound := len(h.entries) <= maxFoundEntries
 	for sound && h.judged < len(h.proofs) {
-		if r.spent(tickChecks) {
+		if r.spent(r.judgedChecks) {
 			return r.Now.Wall.Sub(r.SlotStart(h.proposal.Slot)) > r.ballotLife()
 		}
 		part := h.proofs[h.judged:min(h.judged+partProofs, len(h.proofs))]
-		sound, h.judged = r.sound(r.sample(part)...), h.judged+len(part)
+		r.meter(&r.judgedChecks, func() { sound = r.sound(r.sample(part)...) })
+		h.judged += len(part)
 	}
 	if sound {
 		if r.Editor != nil {

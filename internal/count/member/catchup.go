@@ -60,6 +60,14 @@ func (m *Member) Greet(id roster.ID) {
 	}
 }
 
+// Rejoin greets a mate that is heard again. What either asked of the other meanwhile was given up, and will not be taken now.
+func (m *Member) Rejoin(id roster.ID) {
+	if place, _ := m.Layout.Place(id); m.Router.IsMate(id) {
+		m.mates[place.Seat].offeredAll = false
+		m.Greet(id)
+	}
+}
+
 const (
 	// passOnTo is enough mates that a bundle which one honest member has reaches nearly all.
 	passOnTo = 6
@@ -121,7 +129,7 @@ func (m *Member) TakeAsk(from roster.ID, o *wire.Offer) {
 // behind says whether there is a mate still to hear from, or a bundle still to fetch.
 func (m *Member) behind() bool {
 	for seat, id := range m.Layout.Members(m.Router.Home.Committee) {
-		if id != m.Self && !m.mates[seat].offeredAll {
+		if id != m.Self && !(m.mates[seat].offeredAll && m.Office.Heard(id)) {
 			return true
 		}
 	}

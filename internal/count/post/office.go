@@ -129,11 +129,11 @@ func (o *Office) Send(to roster.ID, message []byte, h Haste) {
 	}
 }
 
-// Hear takes a neighbour's pulse.
-func (o *Office) Hear(from roster.ID, p *wire.Pulse) {
+// Hear takes a neighbour's pulse, and says whether it is heard again after a silence that its link outlasted.
+func (o *Office) Hear(from roster.ID, p *wire.Pulse) (back bool) {
 	l := o.links[from]
 	if l == nil {
-		return
+		return false
 	}
 	if l.echoMS == 0 && p.SentMs != 0 {
 		l.due = o.now // The neighbour may be waiting for this to start answering.
@@ -144,11 +144,13 @@ func (o *Office) Hear(from roster.ID, p *wire.Pulse) {
 	l.echoMS, l.echoAt = p.SentMs, o.now
 	if p.EchoMs != 0 && p.EchoMs <= o.nowMS() {
 		sent := time.Duration(p.EchoMs-1) * time.Millisecond
+		back = 0 <= l.heardUntil && l.heardUntil < o.now && o.now <= sent+SilenceLimit
 		l.heardUntil = max(l.heardUntil, sent+SilenceLimit)
 		if sent+time.Millisecond >= o.woke {
 			l.trips = [2]time.Duration{l.trips[1], max(0, o.now-sent-time.Duration(p.HeldMs)*time.Millisecond)}
 		}
 	}
+	return back
 }
 
 // Lag returns the round trip that a third of the links beat. Overload, here or

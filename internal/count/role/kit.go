@@ -53,7 +53,7 @@ type Kit struct {
 	lateness                           time.Duration // how old entries have lately been when they came
 	hadNoRoom                          bool          // when the last edition came, outside a cut
 	cutFrom, healedAt                  time.Duration // of the last cut that left it about half of its links, or fewer
-	overran                            bool          // the last tick took two beats
+	pinchedUntil                       time.Duration // after a tick that took two beats
 	suspense                           suspense
 }
 

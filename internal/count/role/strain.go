@@ -20,7 +20,10 @@ const crowdedAt = mostCrowding / 4
 
 // MeasureStrain sets Strain and Crowding, for a peer with so many neighbours. Call it once in each beat.
 func (k *Kit) MeasureStrain(beat time.Duration, neighbours int) {
-	k.overran = k.Now.Mono-k.measuredAt > 2*beat
+	k.watchLinks(k.Now.Mono-k.measuredAt, neighbours)
+	if k.Now.Mono-k.measuredAt > 2*beat {
+		k.pinchedUntil = k.Now.Mono + strainHalfLife
+	}
 	k.Crowding += (min((k.Now.Mono-k.measuredAt-beat).Abs(), mostCrowding) - k.Crowding) / 16
 	k.usualCrowding += (k.Crowding - k.usualCrowding) / 128
 	faded := float64(k.Strain) * math.Exp2(-float64(k.Now.Mono-k.measuredAt)/float64(strainHalfLife))
@@ -32,7 +35,6 @@ func (k *Kit) MeasureStrain(beat time.Duration, neighbours int) {
 		}
 		k.healedAt = k.Now.Mono + mendFor
 	}
-	k.watchLinks(neighbours)
 	k.Office.Linger(k.Strain/2, 8*k.Crowding)
 	k.diskLag = min(max(0, k.Disk.Lag(k.Now.Mono)-farLag), 4*mostStrain)
 }
@@ -59,10 +61,8 @@ func (k *Kit) Crowded() bool { return k.Crowding > crowdedAt }
 func (k *Kit) Cramped() bool { return k.usualCrowding > crowdedAt/2 }
 
 // Pinched says whether work that can be done in parts should be. Crowding takes several ticks to show, and these may take seconds each.
-// An outage's end brings such ticks with no warning at all.
-func (k *Kit) Pinched() bool {
-	return k.Crowded() || k.overran || k.Stalled() || k.Now.Mono-k.ResumedAt < mendFor
-}
+// The end of a suspense brings them with no warning at all.
+func (k *Kit) Pinched() bool { return k.Crowded() || k.Now.Mono < k.pinchedUntil || k.Suspended() }
 
 // Spares says whether to pass up a turn that others also have. The slower the
 // network, the more of them would do the same work before the first result is back.

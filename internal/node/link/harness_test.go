@@ -41,11 +41,11 @@ type node struct {
 type bed struct {
 	*testing.T
 	nodes     []*node
-	impatient bool
+	impatient int // so many of the first nodes
 }
 
 func (b *bed) start(id roster.ID) *node {
-	mesh, err := Listen(Config{Address: "127.0.0.1:0", impatient: b.impatient})
+	mesh, err := Listen(Config{Address: "127.0.0.1:0", impatient: len(b.nodes) < b.impatient})
 	must(b, err)
 	b.Cleanup(func() { mesh.Close() })
 	mesh.SetIdentity(id, keyOf(id))

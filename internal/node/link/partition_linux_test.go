@@ -1,6 +1,7 @@
 package link
 
 import (
+	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -35,23 +36,25 @@ func (b *bed) deafen(n *node) (heal func(links bool)) {
 func TestSilentPartition(t *testing.T) {
 	// A quiet end never learns of the partition, and keeps the dead connection.
 	for name, talkers := range map[string][]int{"both talk": {0, 1}, "lower talks": {0}, "higher talks": {1}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			b := &bed{T: t, impatient: true}
-			one, two := b.pair()
-			healOne, healTwo := b.deafen(one), b.deafen(two)
-			for _, i := range talkers {
-				b.nodes[i].Send(b.nodes[1-i].id, []byte("lost"))
-			}
-			for _, i := range talkers {
-				waiting := b.nodes[i].neighbours[b.nodes[1-i].id]
-				b.until("a reset and a dial", func() bool { return !waiting.up && waiting.dialling })
-			}
-			healOne(false)
-			healTwo(false)
-			b.awaitLink(one, two)
-			b.exchange(one, two)
-		})
+		for _, impatient := range []int{0, 1, 2} {
+			t.Run(fmt.Sprintf("%s, %d on an older kernel", name, impatient), func(t *testing.T) {
+				t.Parallel()
+				b := &bed{T: t, impatient: impatient}
+				one, two := b.pair()
+				healOne, healTwo := b.deafen(one), b.deafen(two)
+				for _, i := range talkers {
+					b.nodes[i].Send(b.nodes[1-i].id, []byte("lost"))
+				}
+				for _, i := range talkers {
+					waiting := b.nodes[i].neighbours[b.nodes[1-i].id]
+					b.until("a reset and a dial", func() bool { return !waiting.up && waiting.dialling })
+				}
+				healOne(false)
+				healTwo(false)
+				b.awaitLink(one, two)
+				b.exchange(one, two)
+			})
+		}
 	}
 }
 
@@ -59,8 +62,12 @@ func TestALinkOutlastsAShortCut(t *testing.T) {
 	t.Parallel()
 	b := &bed{T: t}
 	one, two := b.pair()
-	if _, err := unix.GetsockoptInt(one.neighbours[two.id].conn.socket.fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); err != nil {
-		t.Skip("this kernel cannot bound TCP's waits:", err)
+	for _, c := range []*conn{one.neighbours[two.id].conn, two.neighbours[one.id].conn} {
+		if ms, err := unix.GetsockoptInt(c.socket.fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); err != nil {
+			t.Skip("this kernel cannot bound TCP's waits:", err)
+		} else if ms > 1000 {
+			t.Errorf("TCP may wait %d ms to try again, and miss the end of a cut", ms)
+		}
 	}
 	downs := one.downs + two.downs
 	healOne, healTwo := b.deafen(one), b.deafen(two)

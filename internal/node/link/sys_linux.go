@@ -18,8 +18,11 @@ func (c Config) tuneSocket(_, _ string, raw syscall.RawConn) error {
 		set := func(option int, d time.Duration) error {
 			return unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, int(d.Milliseconds()))
 		}
-		timeout := patientAckTimeout
-		if c.impatient || set(unix.TCP_RTO_MAX_MS, resendEvery) != nil { // It takes Linux 6.15.
+		timeout, option := patientAckTimeout, unix.TCP_RTO_MAX_MS // It takes Linux 6.15.
+		if c.impatient {
+			option = -1
+		}
+		if set(option, resendEvery) != nil {
 			timeout = ackTimeout
 		}
 		refused = set(unix.TCP_USER_TIMEOUT, timeout)
