@@ -39,6 +39,7 @@ wrong. In the order in which they came up:
 | [standing-in](standing-in.md) | the tail of time to flag: runs of lying editors, and liars that offer and withhold |
 | [full-machine](full-machine.md) | what a healed cut costs with no CPU to spare, and why jurors do not go first |
 | [torn](torn.md) | a cut that the jury hides, and pushing back by degrees |
+| [suspense](suspense.md) | links that outlast a cut, and doing its work once |
 | [damming](damming.md) | a flood of true claims on a full machine |
 | [around-the-protocol](around-the-protocol.md) | huge pages, a jam at the disk, lookups, and large histories |
 | [memory](memory.md) | five-minute epochs |

@@ -76,4 +76,4 @@ That made the simulator's burst test fail, since a large backlog then drains mor
 The p99 is a minute, and that is the price: mail that is refused in the cut and for 30 s after it counts from when it was offered. The machine is about a sixth too small for this workload,
 and **promise 1 still breaks on it**. With seed 9503 twelve peers were stale for 10 to 15 s after the heal, most of that time waiting to hear their neighbours, and two items were late.
 Nodes went on taking mail through most of that cut, so few can have counted as short of CPU or seen the jury stall. We would next have a crowded peer mend whenever it is out of touch, whatever the jury does;
-and keep a link's keys through a short cut, so that a heal needs no handshakes at all. ([We did the first](torn.md), and did not need the second.)
+and keep a link's keys through a short cut, so that a heal needs no handshakes at all. (We did [the first](torn.md), and later [the second](suspense.md).)

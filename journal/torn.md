@@ -25,7 +25,7 @@ Our rules for an outage all waited for the jury to *stall*, and it never seemed 
 and as it healed three editors each sent a full proposal. By arithmetic one takes a juror over 100 ms to check, which is seconds when it gets a thirtieth of a core.
 
 A peer can see a cut for itself: half of its neighbours stop pulsing. One that had no CPU to spare is then *torn*. It refuses mail, sends no reports and proposes little, until 4 s after they are back. Every node then had its links
-and a fresh edition 3 s after the heal. We had planned to keep connections alive through a cut, and did not need to.
+and a fresh edition 3 s after the heal. We had planned to keep connections alive through a cut, and thought that we did not need to.
 
 Liars who are 43% of a peer's neighbours can feign this, and a reviewer kept a peer torn 99% of the time. Each tear now counts against the next.
 
@@ -42,4 +42,4 @@ So lateness counts only on a machine that is cramped, and by itself never takes 
 ## What it costs
 
 More mail is refused, so time to flag under `hostile` is no better on one machine, and on a slow day it is worse. We chose that: refused mail is offered again, and a late count is a broken promise.
-A machine that can carry the load is not touched by any of this.
+We thought that a machine that can carry the load was safe. One that is two thirds busy is not cramped, and [a heal fills it all the same](suspense.md).

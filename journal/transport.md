@@ -68,7 +68,7 @@ but we have not run it there.
 If only the lower id dialled, it would have to keep trying a dead neighbour quickly, so both dial. If
 the newest connection always won, two programs with one key would oust each other for ever, so a new
 one waits while the old is pinged. TCP's own backoff would sleep through the end of a partition, so data
-unacknowledged for 4 s resets the link. A stopped process's kernel still acknowledges and accepts, so
+unacknowledged for 4 s resets the link ([later 20 s](suspense.md), where the kernel can bound that backoff). A stopped process's kernel still acknowledges and accepts, so
 it keeps its links until its buffers fill, and a dial to it waits 15 s and then backs off.
 
 Time until frames flow both ways, for two meshes on a 100 ms tick; ten trials each, and for each length
