@@ -55,3 +55,6 @@ each one's tally, receipts and listing in every epoch that holds it, and watches
 The test was wrong twice. It first wanted every report `saved` 3 s after its epoch's end, which nothing
 promises and which is about the usual delay; it now wants that before the holder stops sending, and
 checks who signed. And it could ask the leaver for a listing just after it had left.
+
+**A rare failure of that test.** Once, a report that was sent as a peer was killed was still not in its tally an epoch later; thirteen more runs did not show it again. A holder sent again at once only if its lane's *first* hop had died. One that had
+learnt a lane through a mate did not notice the far end dying, and waited out a timeout longer than the test's 6 s epoch. We could reproduce that, though not show that it was this run's cause. Where all peers are neighbours, a holder now watches both.

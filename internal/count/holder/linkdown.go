@@ -1,7 +1,5 @@
 package holder
 
-import "slices"
-
 // LinkDown sends again the reports whose lanes have all just closed. The peer at
 // the other end may have died with them, and a timeout would take seconds to tell.
 func (o *Outbox) LinkDown() {
@@ -19,7 +17,7 @@ func (o *Outbox) stranded(r *report) bool {
 		}
 		committee := o.Committee(r.item, attempt)
 		way := o.known(committee)
-		if way != nil && way.changes+1 == changes && !slices.ContainsFunc(way.lanes, func(lane int) bool { return o.Router.Open(committee, lane) }) {
+		if way != nil && way.changes+1 == changes && o.closed(committee, way) {
 			return true
 		}
 	}

@@ -41,10 +41,18 @@ func (o *Outbox) route(committee int) *route {
 		r = &route{lanes: []int{o.Router.Home.Seat}}
 		o.holder.routes[routeKey{o.Layout.Roster.Version, committee}] = r
 	}
-	if (len(r.lanes) == 0 || !o.Strained()) && !slices.ContainsFunc(r.lanes, func(lane int) bool { return o.Router.Open(committee, lane) }) {
+	if (len(r.lanes) == 0 || !o.Strained()) && o.closed(committee, r) {
 		o.reroute(committee, r, unknownLanes)
 	}
 	return r
+}
+
+// closed says whether none of a route's lanes is open. Where all peers are neighbours, a holder can also see that a lane's far end is gone.
+func (o *Outbox) closed(committee int, r *route) bool {
+	return !slices.ContainsFunc(r.lanes, func(lane int) bool {
+		end := o.Router.At(committee, lane)
+		return o.Router.Open(committee, lane) && (!o.Layout.Meshed() || end == o.Self || o.Office.IsUp(end))
+	})
 }
 
 // reroute gives up a route's lanes for others, if there are any.

@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/peer"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -84,4 +85,41 @@ func TestAMemberCutOffWhileCatchingUpGetsEverything(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The holder's own lane is down, so it has learnt one that goes through a mate. Then the member at the end of that dies.
+func TestAReportIsSentAgainWhenTheFarEndOfItsLaneDies(t *testing.T) {
+	n := start(t)
+	layout := n.view(0).Layout
+	holder, dead := layout.At(1, 2), map[roster.ID]bool{}
+	kill := func(victim roster.ID) {
+		dead[victim] = true
+		for id := range roster.ID(peers) {
+			n.nodes[id].LinkDown(n.now(id), victim)
+			n.nodes[victim].LinkDown(n.now(victim), id)
+		}
+	}
+	var ends []roster.ID
+	n.tap = func(from, to roster.ID, k wire.Kind, _ int) bool {
+		if p, ok := k.(*wire.Message_Parcel); ok && roster.ID(p.Parcel.Origin) == holder && to == layout.At(0, int(p.Parcel.Lane)) {
+			if m, _ := wire.Decode(p.Parcel.Message); m != nil && !dead[to] {
+				if _, ok := m.(*wire.Message_Reports); ok {
+					ends = append(ends, to)
+				}
+			}
+		}
+		return !dead[from] && !dead[to]
+	}
+	kill(layout.At(0, 2))
+	first := n.item(evidence.Stamp, 0)
+	n.deliver(first, holder)
+	n.await("receipts", 10*time.Second, func() bool {
+		r, _ := n.nodes[holder].Report(first, epoch)
+		return r.State == peer.Saved
+	})
+	ends = nil
+	n.deliver(n.item(evidence.Stamp, 0), holder)
+	n.await("the next report", 3*time.Second, func() bool { return len(ends) == 1 })
+	kill(ends[0])
+	n.await("another try", 3*time.Second, func() bool { return len(ends) > 1 })
 }
