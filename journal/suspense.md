@@ -31,6 +31,7 @@ Unlike [a torn peer](torn.md), it needs no shortage of CPU: these machines had r
 
 **The late peer.** In the run with 8.9 s, the three slowest had the traffic of jurors or editors, and were getting 2% of a core. At that share 120 ms of signatures is a tick of six seconds, in which no pulse leaves.
 Our rule for this waited for the peer to be crowded, a running mean that takes five ticks to move. Now one slow tick, or a suspense, is enough, and the work is cut by signatures and not by proposals. We think that this was the check's late peer too, but no longer had its history.
+The old code later had three such peers in one run here; the new has had none, though one took 9.3 s.
 
 ## What review found
 
