@@ -2,7 +2,7 @@
 
 ## How we knew
 
-[The last check](../docs/promises.md#8-the-last-check) had one peer in 1,000 catch up late after a cut, and `hostile` flag in 17.6 s at p99, on machines that were two thirds busy. We found one machine that was about as busy under that workload, and it gave 17.5 s.
+The check at `8a6ec72` had one peer in 1,000 catch up late after a cut, and `hostile` flag in 17.6 s at p99, on machines that were two thirds busy. We found one machine that was about as busy under that workload, and it gave 17.5 s.
 
 Plotted against time, the whole tail was one event. Until the cut of half against half, the p99 was mostly 2 to 6 s. After it the machine was 90% busy for 15 s, and nodes refused mail for 30.
 The cut had spared about 280 kB of bundles a peer, and the heal cost 1,070 more than usual. **We were doing the cut's work nearly four times.** Reports timed out, gave up good lanes for unknown ones, and went to fallback committees, which all stored them again.
@@ -46,6 +46,9 @@ With a third of the peers cut off for 20 s, the larger side does not wait: it lo
 
 We had editors cut proofs to four reports after an outage, start at different places in the backlog, and put all counts off (`69a65f3`, undone). Items due just after the heal took 2.7 s at the median, not 6.7. But the p99 was 9.9 s, and with the other cut 4.1 against 3.8.
 Every item then needed a second proof, and nodes pushed back 20 s later. Counts are the part of promise 1 that has been breaking, so we did not spend their slack on that.
+
+**That may have been the wrong choice.** [Across machines](../docs/performance.md#across-machines) the same kind of cut then gave 21.5 s, where the old code, with another seed, had 11.3. The first long editions after the heal were nearly all old counts, which is what `69a65f3` put off.
+We have not run either commit on that seed, and cannot rule out that bounding a juror's tick slowed the jury too. `hostile` across machines went from 17.6 s to 7.3, with no late peer.
 
 ## What it costs
 
