@@ -51,11 +51,11 @@ func (s opendkimSigner) copyFor(relay int, body string) client.Observation {
 
 func circularClaim(t testing.TB, body string) client.Observation {
 	t.Helper()
-	named, ok := fingerprint.Of([]byte(circular("anywhere.example", 0, body)))
-	if !ok {
+	named := fingerprint.Read([]byte(circular("anywhere.example", 0, body))).Keys(fingerprint.Sender{}).Report
+	if len(named) == 0 {
 		t.Fatalf("%q has no fingerprint", body)
 	}
-	return client.Observation{Scheme: "claim", Fingerprint: hex.EncodeToString(named)}
+	return client.Observation{Scheme: "claim", Fingerprint: hex.EncodeToString(named[0])}
 }
 
 // dkimMail is what each relay has to show.

@@ -29,15 +29,16 @@ The message, with its header, is read from FILE or from standard input.`,
 		if err != nil {
 			return err
 		}
-		name, ok := fingerprint.Of(raw)
-		if !ok {
+		keys := fingerprint.Read(raw).Keys(fingerprint.Sender{Domain: *signer}).Report
+		if len(keys) == 0 {
 			return errors.New("this message is empty or nearly so, and is never counted; was its header left out?")
 		}
-		if *signer != "" {
-			name = fingerprint.WithSender(name, *signer)
+		for _, key := range keys {
+			if _, err := fmt.Fprintf(cmd.OutOrStdout(), "%x\n", key); err != nil {
+				return err
+			}
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%x\n", name)
-		return err
+		return nil
 	}
 	return cmd
 }

@@ -32,25 +32,11 @@ const (
 	minAttachmentBytes = 1 << 10
 )
 
-// Of returns the fingerprint of a message, given with its header. A message
-// that is empty or nearly so has none, and must not be counted: many people
-// send the same one. Any input is safe, and costs time in proportion to its size.
-func Of(raw []byte) (fingerprint []byte, ok bool) {
-	t := Read(raw)
-	return t.Fingerprint, t.Fingerprint != nil
-}
+// Sketch is what a message's keys are made from. The zero value gives none.
+type Sketch struct{ marks [][]byte }
 
-// Text is what a message's words show.
-type Text struct {
-	// Fingerprint is nil if the message has none.
-	Fingerprint []byte
-	// HasCode says that it seems to bring a one-time code. Then no hash of it may be shown
-	// to other peers: whoever knows the rest of the text could try every code in a second.
-	HasCode bool
-}
-
-// Read is Of, for a caller that is to report the message.
-func Read(raw []byte) Text {
+// Read sketches a message, given with its header. Any input is safe.
+func Read(raw []byte) Sketch {
 	in := &source{raw: bytes.NewReader(raw), framingLeft: maxFramingBytes}
 	top, err := in.frame(func() (*message.Entity, error) { return message.Read(in) })
 	if err != nil {
@@ -65,7 +51,7 @@ func Read(raw []byte) Text {
 
 // ofMalformed takes the whole body as text. To stop where the parser did would
 // merge all the messages that begin alike.
-func ofMalformed(raw []byte) Text {
+func ofMalformed(raw []byte) Sketch {
 	for line := range bytes.Lines(raw) {
 		if raw = raw[len(line):]; len(bytes.TrimRight(line, "\r\n")) == 0 {
 			break
@@ -76,13 +62,6 @@ func ofMalformed(raw []byte) Text {
 	return d.sum()
 }
 
-// WithSender returns the name of the same text from one authenticated sender,
-// so that nobody can get a newsletter listed by mailing out its text.
-func WithSender(fingerprint []byte, sender string) []byte {
-	sum := sha256.Sum256([]byte(version + " from " + strings.ToLower(sender) + "\x00" + string(fingerprint)))
-	return sum[:Size]
-}
-
 // digest sums a message in two ways, since only its end shows which one applies.
 type digest struct {
 	withTokens, withoutTokens hash.Hash
@@ -90,7 +69,6 @@ type digest struct {
 	personal bool
 	// substantial says that there is enough to tell it from other messages.
 	substantial bool
-	hasCode     bool
 
 	recipientNames map[string]bool
 	partsLeft      int
@@ -113,12 +91,12 @@ func (d *digest) write(b []byte) {
 	d.withoutTokens.Write(b)
 }
 
-func (d *digest) sum() Text {
+func (d *digest) sum() Sketch {
 	switch {
 	case !d.substantial:
-		return Text{}
+		return Sketch{}
 	case d.personal:
-		return Text{d.withTokens.Sum(nil)[:Size], d.hasCode}
+		return Sketch{[][]byte{d.withTokens.Sum(nil)}}
 	}
-	return Text{d.withoutTokens.Sum(nil)[:Size], d.hasCode}
+	return Sketch{[][]byte{d.withoutTokens.Sum(nil)}}
 }

@@ -41,7 +41,7 @@ var personalStems = []string{
 func (d *digest) words(text string) {
 	text = strings.Map(visible, norm.NFC.String(text))
 	unwrapped := strings.Join(strings.Fields(strings.ToLower(text)), " ")
-	d.personal, d.hasCode = d.personal || isPersonal(unwrapped), d.hasCode || hasCode(unwrapped)
+	d.personal = d.personal || isPersonal(unwrapped)
 	var greeting greeting
 	letterBytes, inSignature := 0, false
 	for line := range strings.Lines(text) {

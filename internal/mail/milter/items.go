@@ -58,7 +58,7 @@ func senders(signatures []dkim.Verified, from string) []dkim.Verified {
 }
 
 // evidenced returns a message's items under the schemes that take evidence.
-func (j *judge) evidenced(node *client.Status, text []byte, senders []dkim.Verified) (items []item) {
+func (j *judge) evidenced(node *client.Status, text fingerprint.Sketch, senders []dkim.Verified) (items []item) {
 	if slices.Contains(node.Schemes, schemeDKIM) {
 		for _, s := range senders {
 			items = append(items, item{schemeDKIM, s.Fingerprint, s.Domain, s.Evidence != nil, s.Evidence})
@@ -68,11 +68,11 @@ func (j *judge) evidenced(node *client.Status, text []byte, senders []dkim.Verif
 		return items
 	}
 	if len(senders) == 0 {
-		return append(items, j.stamped(node, text, "", true))
+		return append(items, j.stamped(node, text.Keys(fingerprint.Sender{}).Report[0], "", true))
 	}
 	for _, s := range senders {
 		// Anyone with one signed copy can send it on to every gateway, but not change whom it is to.
-		items = append(items, j.stamped(node, fingerprint.WithSender(text, s.Domain), s.Domain, s.Addressed))
+		items = append(items, j.stamped(node, text.Keys(fingerprint.Sender{Domain: s.Domain}).Report[0], s.Domain, s.Addressed))
 	}
 	return items
 }

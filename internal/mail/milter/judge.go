@@ -30,7 +30,7 @@ const maxParsers = 4
 
 func newJudge(c Config) *judge { return &judge{Config: c, parsers: make(chan struct{}, maxParsers)} }
 
-func (j *judge) fingerprint(m message) fingerprint.Text {
+func (j *judge) fingerprint(m message) fingerprint.Sketch {
 	j.parsers <- struct{}{}
 	defer func() { <-j.parsers }()
 	return fingerprint.Read(m.raw)
@@ -45,11 +45,12 @@ func (j *judge) decide(log *slog.Logger, m message) (o outcome) {
 		}
 	}()
 	read := j.fingerprint(m)
-	text := read.Fingerprint
-	if text == nil {
+	open := read.Keys(fingerprint.Sender{}).Report
+	if len(open) == 0 {
 		return uncounted(reasonEmpty)
 	}
-	h := hearing{judge: j, log: log, timeLeft: j.Timeout, secret: read.HasCode}
+	text := open[0]
+	h := hearing{judge: j, log: log, timeLeft: j.Timeout}
 	node, err := h.describeNode()
 	if err != nil {
 		return h.unavailable(err)
@@ -61,7 +62,7 @@ func (j *judge) decide(log *slog.Logger, m message) (o outcome) {
 		signatures, unsure = j.signatures(m)
 	}
 
-	items := j.evidenced(node, text, senders(signatures, m.from))
+	items := j.evidenced(node, read, senders(signatures, m.from))
 	o, counted := h.askAll(items)
 	if !counted && slices.Contains(node.Schemes, schemeClaim) {
 		claimed, _ := h.ask(item{scheme: schemeClaim, fingerprint: text, counts: true})
@@ -101,8 +102,6 @@ type hearing struct {
 	log *slog.Logger
 	// timeLeft does not run while the DNS is asked, or a sender with a slow server could use it up.
 	timeLeft time.Duration
-	// secret keeps the message from being reported. A lookup does not leave the node.
-	secret bool
 }
 
 func timed[T any](h *hearing, call func(context.Context) (T, error)) (T, error) {
@@ -145,7 +144,7 @@ func (h *hearing) askAll(items []item) (gravest outcome, anyCounts bool) {
 // counting if the node finds fault with its evidence, but not if the node is only overloaded.
 func (h *hearing) ask(it item) (o outcome, counts bool) {
 	name := hex.EncodeToString(it.fingerprint)
-	if it.counts && !h.secret {
+	if it.counts {
 		observations := []client.Observation{{Fingerprint: name, Scheme: it.scheme, Evidence: it.evidence}}
 		got, err := timed(h, func(ctx context.Context) (client.Results, error) {
 			return h.Node.Observe(ctx, observations, client.WaitNone) // One sighting is not worth delaying mail for a disk.

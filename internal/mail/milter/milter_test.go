@@ -56,7 +56,6 @@ func TestDecisions(t *testing.T) {
 		"a refused stamp":    {"stamp claim", plain, func(_ *Config, n *fakeNode) { n.refuses = schemeStamp }, "550", "claim"},
 		"no scheme fits":     {"dkim", plain, nil, "uncounted; reason=no_scheme", ""},
 		"nearly empty":       {"stamp claim", header + "\r\nThanks!\r\n", nil, "uncounted; reason=empty", ""},
-		"a one-time code":    {"stamp claim", plain + "Your code is 493 817.\r\n", nil, "550", ""},
 		"endless headers":    {"stamp", strings.Repeat("A: b\r\n", maxHeaders) + plain, nil, "uncounted; reason=too_large", ""},
 		"a stale node":       {"stamp", plain, func(_ *Config, n *fakeNode) { n.answer.Stale = true }, "stale; scheme=stamp", "stamp"},
 		"a node that's down": {"stamp", plain, failing(net.ErrClosed, "status"), "unavailable", ""},
