@@ -1,0 +1,83 @@
+package mailbox
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestWalk(t *testing.T) {
+	const separator = "From ada@one.example Mon Jan  4 21:00:00 2027\n"
+	long := strings.Repeat("x", 4096) + separator
+	dir := t.TempDir()
+	for name, contents := range map[string]string{
+		"box":             separator + "Subject: 1\n\nFrom here on\n>From there\n\n" + separator + "Subject: 2\n\n" + long,
+		"maildir/cur/a":   "Subject: 3\n\n" + separator,
+		"maildir/tmp/b":   "Subject: half written",
+		"maildir/uidlist": "3 V1275660208 N25022\n",
+	} {
+		path := filepath.Join(dir, name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			t.Fatal(err)
+		}
+		if err := os.WriteFile(path, []byte(contents), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var got []string
+	err := Walk(dir, func(m Message) error {
+		got = append(got, filepath.Base(m.Name), string(m.Raw))
+		return nil
+	})
+	want := []string{"box", "Subject: 1\n\nFrom here on\nFrom there\n\n", "box#2", "Subject: 2\n\n" + long, "a", "Subject: 3\n\n" + separator}
+	if err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestAlignment(t *testing.T) {
+	const header = "Authentication-Results: "
+	for results, aligned := range map[string]bool{
+		"mx.example; dkim=pass header.d=shop.example":                                           true,
+		"mx.example;\r\n dkim=pass header.i=@mail.shop.example header.s=a":                      true,
+		"spf=none; dkim=pass (signature was verified)\r\n header.d=Shop.example;dmarc=pass":     true,
+		"mx.example; dkim=pass header.d=service.example; dkim=pass header.d=shop.example":       true,
+		"mx.example; dkim=pass header.d=service.example; dkim=fail header.d=shop.example":       false,
+		"mx.example; dkim=pass header.d=example":                                                false,
+		"mx.example; dkim=pass header.d=myshop.example":                                         false,
+		"mx.example; spf=pass; dmarc=pass header.from=news.shop.example":                        false,
+		"mx.example; spf=pass (x; dkim=pass header.d=shop.example )":                            false,
+		"mx.example; dkim=none\r\n" + header + "mx.example; dkim=pass header.d=shop.example":    false,
+		"mx.example; dkim=pass header.d=shop.example\r\nFrom: <another@elsewhere.shop.example>": false,
+	} {
+		e := Describe([]byte(header + results + "\r\nFrom: Shop <Sale@news.shop.example>\r\n\r\n"))
+		if (e.Aligned != "") != aligned || aligned && e.Aligned != "news.shop.example" {
+			t.Errorf("%q: got %q", results, e.Aligned)
+		}
+	}
+}
+
+func TestArrivalIsByTheReceiversClock(t *testing.T) {
+	e := Describe([]byte("Received: by mx.example;\r\n Mon, 4 Jan 2027 21:00:00 +0000 (UTC)\r\nDate: 1 Jan 2001 00:00:00 +0000\r\n" +
+		"Subject: =?iso-8859-15?q?caf=E9?=\r\n\r\n"))
+	if e.Arrived.Year() != 2027 || e.Subject != "café" {
+		t.Errorf("got %+v", e)
+	}
+}
+
+func FuzzSplit(f *testing.F) {
+	f.Add("From a Mon Jan  4 21:00:00 2027\nFrom: a@b.example\nAuthentication-Results: x; dkim=pass header.d=b.example\n\n>From\n")
+	f.Fuzz(func(t *testing.T, box string) {
+		size := 0
+		err := Split(strings.NewReader(box), "", func(m Message) error {
+			Describe(m.Raw)
+			size += len(m.Raw)
+			return nil
+		})
+		if err != nil || size > len(box) {
+			t.Errorf("read %d bytes of %d: %v", size, len(box), err)
+		}
+	})
+}
