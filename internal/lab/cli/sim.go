@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/spf13/cobra"
@@ -13,17 +14,26 @@ import (
 func simCommand() *cobra.Command {
 	var o sim.Options
 	var out string
+	var limits trace.Limits
+	var perMachine int
 	cmd := &cobra.Command{
 		Use:   "sim TRACE",
 		Short: "Play a trace in the simulator, and check the promises",
 		Long: `Do what run does, with the same peers, liars and checker, on a simulated clock,
 network and disks. The seed draws the delays, losses and clock errors, and the
-same trace and seed replay exactly.`,
-		Example: "  tallylab trace hostile --nodes 48 --rate 1 | tallylab sim - --seed 7",
+same trace and seed replay exactly.
+
+Nodes are charged CPU time for what they do. With --cores or --speed that work
+takes simulated time, so a node with too much of it runs late. Limits given here
+replace all those of the trace's header.`,
+		Example: `  tallylab trace hostile --nodes 48 --rate 1 | tallylab sim - --seed 7
+  tallylab trace steady --nodes 48 | tallylab sim - --per-machine 48 --cores 2 --speed 0.1 --relief 40s`,
 		Args:    oneTrace,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return withTrace(cmd, args[0], func(lines *trace.Reader) error {
 				o.Header, o.Next, o.Progress = lines.Header, lines.Next, progress(cmd)
+				o.Header.PerMachine = cmp.Or(perMachine, o.Header.PerMachine)
+				o.Header.Limits = cmp.Or(limits, o.Header.Limits)
 				return simulate(cmd, out, func() (*history.History, error) { return sim.Run(cmd.Context(), o) })
 			})
 		},
@@ -34,6 +44,14 @@ same trace and seed replay exactly.`,
 	flags.Uint64Var(&o.Seed, "seed", 1, "decides all that the trace leaves to chance")
 	flags.BoolVar(&o.Mishaps, "mishaps", false, "add a few one-way cuts, wrong clocks, and failing, damaged or old disks")
 	flags.Float64Var(&o.Patient, "patient", 0, "the share of nodes whose links outlast a cut of 20 s, as on Linux 6.15")
+	flags.IntVar(&perMachine, "per-machine", 0, "nodes that share one machine's cores and disk (default: the trace's, or 1)")
+	flags.IntVar(&limits.Cores, "cores", 0, "cores of a machine")
+	flags.Float64Var(&limits.Speed, "speed", 0, "of a core, where 1 is the core on which costs were measured")
+	flags.Float64Var(&limits.SyncsPerS, "syncs", 0, "syncs a second that a machine's disk can do")
+	flags.Float64Var(&limits.DiskMiBPerS, "disk-mib", 0, "MiB a second that a machine's disk can write")
+	flags.Float64Var(&limits.MbitPerS, "mbit", 0, "Mbit a second of each node, each way")
+	flags.DurationVar(&o.Relief, "relief", 0, "lift all limits this long after the trace begins")
+	flags.BoolVar(&o.Calm, "calm", false, "no loss, no wrong clocks and hardly any delay, as among processes on one machine")
 	return cmd
 }
 

@@ -153,6 +153,8 @@ func (n *network) Fault(line trace.Line) error {
 		return c.Partition(line.Sides)
 	case trace.Heal:
 		return c.Heal()
+	case trace.Limit:
+		return errors.New("only the simulator can limit a node's hardware; play this trace with `tallylab sim`")
 	}
 	strike := map[string]func(int) error{
 		trace.Kill: c.Kill, trace.Restart: c.Restart, trace.Wipe: c.Wipe, trace.Pause: c.Pause, trace.Resume: c.Resume,

@@ -35,7 +35,24 @@ func (n *node) accept() (call, error) {
 		return call{}, play.ErrNotListening
 	}
 	c := call{n.process, n.world.now + play.RequestTimeout}
-	return c, c.await(func() bool { return true })
+	if err := c.await(func() bool { return true }); err != nil {
+		return c, err
+	}
+	return c, c.spend(priceCall)
+}
+
+// spend waits until the process has spent some CPU time on the request, after the work that was there first.
+func (c call) spend(cost time.Duration) error {
+	work := c.bill(cost)
+	if c.thread.immediate() {
+		return nil
+	}
+	spent := false
+	c.thread.do(work, func() {
+		spent = true
+		c.node.changed.wake()
+	})
+	return c.await(func() bool { return spent })
 }
 
 // acceptInEpoch is accept for the calls that a node without an epoch refuses.
@@ -93,6 +110,9 @@ func (n *node) Deliver(mail []play.Mail) (client.Results, error) {
 	if err != nil {
 		return client.Results{}, err
 	}
+	if err := c.spend(times(len(mail), priceObservation)); err != nil {
+		return client.Results{}, err
+	}
 	results := make([]client.Result, len(mail))
 	for i, m := range mail {
 		item, proof := parse(m.Item), []byte(nil)
@@ -146,9 +166,10 @@ func (n *node) Changes(cursor string, wait time.Duration) (client.Changes, error
 		return client.Changes{}, err
 	}
 	entries, next, ok := list.Changes(place, math.MaxInt)
-	return client.Changes{
+	changes := client.Changes{
 		Standing: c.standing(), Cursor: prefix + strconv.FormatUint(next, 10), Reset: !ok, Items: answer.Entries(entries),
-	}, nil
+	}
+	return changes, c.spend(times(len(entries), priceEntry))
 }
 
 func (n *node) AllPopular() (client.Page, error) {
@@ -156,7 +177,8 @@ func (n *node) AllPopular() (client.Page, error) {
 	if err != nil {
 		return client.Page{}, err
 	}
-	return client.Page{Standing: c.standing(), Items: answer.Entries(c.machine.List().Page("", math.MaxInt))}, nil
+	page := client.Page{Standing: c.standing(), Items: answer.Entries(c.machine.List().Page("", math.MaxInt))}
+	return page, c.spend(times(len(page.Items), priceEntry))
 }
 
 func (n *node) Lookup(item history.Item) (client.Item, error) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	retransmitAfter = 200 * time.Millisecond
 	ackTimeout      = 4 * time.Second
 	redialEvery     = time.Second
+	// One tick takes only so much from a link, and a frame counts for a little more than its length.
+	pollBudgetBytes, frameCostBytes = 256 << 10, 256
 	// A patient kernel tries again at least each resendEvery, and for longer.
 	patientAckTimeout, resendEvery = 20 * time.Second, time.Second
 )
@@ -27,8 +30,13 @@ type end struct {
 	other  *end
 	closed bool
 
+	// What it sends takes turns with other links' frames: leaving its node, and entering the other's.
+	leaving, entering user
+
 	lastArrival time.Duration // of what it has sent
 	unread      int           // bytes that it has sent, and the other end has not taken
+	polledAt    time.Duration // when it last took a frame,
+	polled      int           // and how much of its budget it used then
 
 	held      [][]byte // sent into a cut
 	heldSince time.Duration
@@ -37,7 +45,6 @@ type end struct {
 
 // arrival is something on its way to an end.
 type arrival struct {
-	at    time.Duration
 	to    *end
 	kind  link.Kind
 	frame []byte
@@ -46,9 +53,11 @@ type arrival struct {
 // links is one process's side of the network.
 type links struct {
 	neighbours []roster.ID
-	toward     []linkState // by peer
-	open       []*end      // those whose Up the machine has seen
-	inbox      []arrival   // in the order of sending
+	toward     map[roster.ID]*linkState // for every peer that has ever been a neighbour
+	open       []*end                   // those whose Up the machine has seen
+	inbox      agenda[arrival]
+	// unsettled is set while a link may need dialling, resending or reporting as down.
+	unsettled bool
 }
 
 type linkState struct {
@@ -65,39 +74,73 @@ func (p *process) setNeighbours(neighbours []peer.Neighbour) {
 	p.neighbours = nil
 	for _, n := range neighbours {
 		p.neighbours = append(p.neighbours, n.ID)
-		p.toward[n.ID].allowed = true
+		remember(p.toward, n.ID, func() *linkState { return new(linkState) }).allowed = true
 	}
-	for _, l := range p.toward {
-		if l.newest != nil && !l.allowed {
+	p.closeLinks(func(l *linkState) bool { return !l.allowed })
+	p.unsettled = true
+}
+
+// closeLinks closes the chosen ones, in the order of their peers.
+func (p *process) closeLinks(chosen func(*linkState) bool) {
+	for _, id := range slices.Sorted(maps.Keys(p.toward)) {
+		if l := p.toward[id]; l.newest != nil && chosen(l) {
 			l.newest.close()
 		}
 	}
 }
 
-// poll gives the machine what has arrived, and looks after its connections.
+// poll gives the machine what has arrived, in the order of sending, and looks after its connections.
 func (p *process) poll(now clock.Time) {
-	waiting := p.inbox[:0]
-	for _, a := range p.inbox {
-		if a.at > p.world.now {
-			waiting = append(waiting, a)
-		} else if !a.to.closed {
-			p.take(now, a)
+	w := p.world
+	w.arrived = p.inbox.takeDue(w.now, w.arrived[:0])
+	for _, a := range w.arrived {
+		switch {
+		case a.what.to.closed:
+		case !p.node.hardware.cores.limited() || a.what.to.hasBudgetFor(a.what.frame):
+			p.take(now, a.what)
+		default:
+			p.inbox.push(a)
 		}
 	}
-	clear(p.inbox[len(waiting):])
-	p.inbox = waiting
+	clear(w.arrived)
+	if p.unsettled {
+		p.settle(now)
+	}
+}
 
+// hasBudgetFor spends some of this tick's budget for the link, if any is left.
+// It keeps one neighbour from taking all of a node's CPU.
+func (e *end) hasBudgetFor(frame []byte) bool {
+	if now := e.owner.world.now; now != e.polledAt {
+		e.polledAt, e.polled = now, max(0, e.polled-pollBudgetBytes)
+	}
+	if e.polled >= pollBudgetBytes {
+		return false
+	}
+	e.polled += len(frame) + frameCostBytes
+	return true
+}
+
+// settle resends what a cut has held up, reports the links that are gone, and dials those that are missing.
+func (p *process) settle(now clock.Time) {
+	w := p.world
+	p.unsettled = false
 	p.open = slices.DeleteFunc(p.open, func(e *end) bool {
 		e.retransmit()
 		if e.closed {
 			p.down(now, e)
 		}
+		p.unsettled = p.unsettled || len(e.held) > 0
 		return e.closed
 	})
 	for _, id := range p.neighbours {
-		if l := &p.toward[id]; (l.newest == nil || l.newest.closed) && p.world.now >= l.dialAt {
-			l.dialAt = p.world.now + p.world.between(retransmitAfter, redialEvery)
-			p.dial(p.world.nodes[id])
+		l := p.toward[id]
+		if l.newest != nil && !l.newest.closed {
+			continue
+		}
+		if p.unsettled = true; w.now >= l.dialAt {
+			l.dialAt = w.now + w.between(retransmitAfter, redialEvery)
+			p.dial(w.nodes[id])
 		}
 	}
 }
@@ -108,12 +151,14 @@ func (p *process) take(now clock.Time, a arrival) {
 		p.down(now, p.toward[e.peer].current)
 		p.toward[e.peer].current = e
 		p.open = append(p.open, e)
+		p.meter.charge(priceHandshake)
 		p.machine.LinkUp(now, e.peer)
 	case link.Down:
-		e.closed = true
+		e.drop()
 	case link.Frame:
 		e.other.unread -= len(a.frame)
 		p.node.received += int64(len(a.frame))
+		p.meter.charge(priceFrameReceived + times(len(a.frame), priceByteReceived))
 		if err := p.machine.Receive(now, e.peer, a.frame); err != nil {
 			p.world.malformed(e.other.owner.node, p.node, err)
 		}
@@ -130,32 +175,53 @@ func (p *process) down(now clock.Time, e *end) {
 
 func (p *process) dial(to *node) {
 	from, q := p.node, to.process
-	if q == nil || to.paused || !q.toward[from.id].allowed || !p.world.reaches(from, to) || !p.world.reaches(to, from) {
+	if q == nil || to.paused || !p.world.reaches(from, to) || !p.world.reaches(to, from) {
 		return
 	}
-	if old := q.toward[from.id].newest; old != nil {
-		old.closed = true
+	back := q.toward[from.id]
+	if back == nil || !back.allowed {
+		return
 	}
-	near, far := &end{owner: p, peer: to.id}, &end{owner: q, peer: from.id}
+	if back.newest != nil {
+		back.newest.drop()
+	}
+	near, far := newEnd(p, to), newEnd(q, from)
 	near.other, far.other = far, near
-	p.toward[to.id].newest, q.toward[from.id].newest = near, far
+	p.toward[to.id].newest, back.newest = near, far
 	handshake := p.world.now + 3*p.world.latency(from, to)
 	near.lastArrival, far.lastArrival = handshake, handshake
 	near.transmit(link.Up, nil)
 	far.transmit(link.Up, nil)
 }
 
+func newEnd(owner *process, toward *node) *end {
+	return &end{owner: owner, peer: toward.id, leaving: user{resource: &owner.node.upload}, entering: user{resource: &toward.download}}
+}
+
 func (p *process) send(f peer.Frame) {
-	e := p.toward[f.To].current
-	if e == nil || e.closed {
+	l := p.toward[f.To]
+	if l == nil || l.current == nil || l.current.closed {
 		return
 	}
-	w := p.world
+	w, e := p.world, l.current
 	if e.unread += len(f.Bytes); len(f.Bytes) > link.MaxFrameBytes || e.unread > link.MaxQueuedBytes || w.chance(w.weather.resets) {
 		e.close()
 		return
 	}
 	frame := slices.Clone(f.Bytes) // The receiver may keep it, and one frame can go to many.
+	if e.leaving.immediate() && e.entering.immediate() {
+		e.offer(frame)
+		return
+	}
+	size := int64(len(frame) + packetOverhead)
+	e.leaving.do(size, func() {
+		e.entering.do(size, func() { e.offer(frame) })
+	})
+}
+
+// offer transmits a frame that has had its share of bandwidth, or holds it for the length of a cut.
+func (e *end) offer(frame []byte) {
+	w := e.owner.world
 	if len(e.held) == 0 && e.clear() {
 		e.transmit(link.Frame, frame)
 		return
@@ -163,7 +229,7 @@ func (p *process) send(f peer.Frame) {
 	if len(e.held) == 0 {
 		e.heldSince, e.retryAt = w.now, w.now+retransmitAfter
 	}
-	e.held = append(e.held, frame)
+	e.held, e.owner.unsettled = append(e.held, frame), true
 }
 
 // clear says whether packets get through to the other end's machine.
@@ -173,7 +239,7 @@ func (e *end) transmit(kind link.Kind, frame []byte) {
 	w, to := e.owner.world, e.other.owner
 	if e.other.closed { // It answers with a reset, which a one-way cut can swallow.
 		if kind == link.Frame && e.other.clear() {
-			e.owner.inbox = append(e.owner.inbox, arrival{at: max(w.now, e.other.lastArrival), to: e, kind: link.Down})
+			e.owner.inbox.add(max(w.now, e.other.lastArrival), arrival{to: e, kind: link.Down})
 		}
 		return
 	}
@@ -182,7 +248,7 @@ func (e *end) transmit(kind link.Kind, frame []byte) {
 		at += wait
 	}
 	e.lastArrival = max(e.lastArrival, at)
-	to.inbox = append(to.inbox, arrival{e.lastArrival, e.other, kind, frame})
+	to.inbox.add(e.lastArrival, arrival{e.other, kind, frame})
 }
 
 // retransmit tries held frames again, backing off, until it gives the link up.
@@ -211,5 +277,12 @@ func (e *end) close() {
 	if !e.closed && e.clear() {
 		e.transmit(link.Down, nil)
 	}
-	e.closed, e.held = true, nil
+	e.drop()
+}
+
+// drop ends the connection here, and tells nobody.
+func (e *end) drop() {
+	e.closed, e.held, e.owner.unsettled = true, nil, true
+	e.leaving.abandon()
+	e.entering.abandon()
 }

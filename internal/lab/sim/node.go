@@ -13,12 +13,15 @@ import (
 	"tallyfold.org/tallyfold/internal/peer"
 )
 
-// node is one peer's computer. It outlives its processes.
+// node is one peer's files, and its place on a machine. It outlives its processes.
 type node struct {
 	world *world
 	id    roster.ID
 	liar  bool
 	disk  *memfs.FS
+
+	hardware         *hardware
+	upload, download resource // in bytes
 
 	patient    bool          // its links outlast a short cut
 	distance   time.Duration // to the middle of the network
@@ -30,24 +33,34 @@ type node struct {
 	process  *process // nil while it is down
 	starts   int
 	paused   bool
-	received int64
+	received int64 // bytes
+	cpuTime  time.Duration
 
 	// changed wakes its clients after each tick, and whenever else it may have an answer.
 	changed signal
 }
 
 // process is one run of a node's program: what the daemon's driver is to a real node.
+//
+// It has one thread. A piece of work is done in an instant when its turn comes,
+// and nothing leaves the process until the thread has spent the time that it costs.
 type process struct {
 	world   *world
 	node    *node
 	machine peer.Machine
-	log     *wal.Log
+	log     *meteredLog
 	started time.Duration
 	number  int // tells its cursors from an earlier process's
 	links
 
+	meter   *meter
+	thread  user // of the machine's cores
+	writer  user // of the machine's disk
+	ticking bool // a tick is waiting for the thread, or under way
+	overdue bool // the next one fell due meanwhile
+
 	syncing bool
-	syncAt  time.Duration
+	written bool                   // the disk has finished, and the peer is yet to hear of it
 	tallies map[uint64]*peer.Tally // by question; nil until answered
 }
 
@@ -61,9 +74,13 @@ func (n *node) start() error {
 	if err != nil {
 		return fmt.Errorf("starting peer %d: %w", n.id, err)
 	}
+	costs := new(meter)
+	metered := &meteredLog{meter: costs, Log: log}
 	config := peer.Config{
-		Genesis: w.founded.Genesis, Network: w.signer, Beacon: w.beacons, Rosters: []*roster.Roster{w.founded.Roster},
-		Keys: []*sig.PrivateKey{w.founded.Keys[n.id]}, Shares: w.founded.Shares(n.id), Log: log,
+		Genesis: w.founded.Genesis, Rosters: []*roster.Roster{w.founded.Roster}, Layout: w.layout,
+		Keys: []*sig.PrivateKey{w.founded.Keys[n.id]}, Shares: w.founded.Shares(n.id), Log: metered,
+		Network: sig.NewNetworkWith(w.signer.ID, meteredSignatures{costs, w.signatures}),
+		Beacon:  meteredBeacons{costs, w.beacons},
 	}
 	for i := 0; i < len(config.Seed); i += 8 {
 		binary.BigEndian.PutUint64(config.Seed[i:], w.random.Uint64())
@@ -75,8 +92,9 @@ func (n *node) start() error {
 	n.starts++
 	n.dark = false
 	n.process = &process{
-		world: w, node: n, machine: machine, log: log, started: w.now, number: n.starts,
-		links:   links{toward: make([]linkState, len(w.nodes))},
+		world: w, node: n, machine: machine, log: metered, started: w.now, number: n.starts,
+		meter: costs, thread: user{resource: &n.hardware.cores}, writer: user{resource: &n.hardware.disk},
+		links:   links{toward: map[roster.ID]*linkState{}},
 		tallies: map[uint64]*peer.Tally{},
 	}
 	return nil
@@ -98,31 +116,72 @@ func (n *node) kill() {
 	if n.dark {
 		n.disk.Crash(w.random)
 	}
-	for _, l := range p.toward {
-		if l.newest != nil {
-			l.newest.close()
-		}
-	}
-	p.links = links{}
+	p.thread.abandon()
+	p.writer.abandon()
+	p.closeLinks(func(*linkState) bool { return true })
+	// Its neighbours' ends of those links still point here, and must not keep the peer in memory.
+	p.links, p.machine, p.log = links{}, nil, nil
 }
 
-// run ticks for good, a little unevenly, whether or not the node has a process.
-func (n *node) run() {
-	w := n.world
-	if !w.stopped {
-		w.after(peer.TickEvery+w.between(-time.Millisecond, time.Millisecond), n.run)
-		if n.process != nil && !n.paused {
-			n.process.tick()
-		}
+func (n *node) pause() {
+	if n.process != nil {
+		n.paused = true
+		n.process.thread.stop()
 	}
-	n.changed.wake()
+}
+
+func (n *node) resume() {
+	n.paused = false
+	if n.process != nil {
+		n.process.thread.proceed()
+	}
+	n.world.after(0, n.changed.wake) // Waiting clients get their answers before its first tick.
+}
+
+// keepTicking sets a timer that fires for good, a little unevenly, whether or not the node has a process.
+func (n *node) keepTicking() {
+	w := n.world
+	var fire func()
+	fire = func() {
+		if !w.stopped {
+			w.after(peer.TickEvery+w.between(-time.Millisecond, time.Millisecond), fire)
+			if n.process != nil && !n.paused {
+				n.process.wantTick()
+			}
+		}
+		n.changed.wake()
+	}
+	w.after(w.between(0, peer.TickEvery), fire)
+}
+
+// wantTick queues a tick. As in the daemon, all that fall due during one tick make one more.
+func (p *process) wantTick() {
+	if p.ticking {
+		p.overdue = true
+		return
+	}
+	p.ticking = true
+	p.thread.do(p.bill(priceWake), p.tick)
 }
 
 func (p *process) tick() {
+	p.overdue = false
+	if p.world.stopped {
+		return
+	}
 	p.finishSync()
 	now := p.now()
 	p.poll(now)
 	fx := p.machine.Tick(now)
+	cost := priceTick
+	for _, f := range fx.Frames {
+		cost += priceFrameSent + times(len(f.Bytes), priceByteSent)
+	}
+	p.thread.doNext(p.bill(cost), func() { p.perform(fx) })
+}
+
+// perform ends a tick.
+func (p *process) perform(fx peer.Effects) {
 	if fx.Links != nil {
 		p.setNeighbours(fx.Links.Neighbours)
 	}
@@ -137,24 +196,36 @@ func (p *process) tick() {
 	if fx.Sync {
 		p.beginSync()
 	}
+	if p.ticking = false; p.overdue {
+		p.wantTick()
+	}
+	if !p.thread.immediate() { // Otherwise the timer does this next.
+		p.node.changed.wake()
+	}
 }
 
-// beginSync syncs at the end of the disk's delay, so that a kill meanwhile loses the data.
+// beginSync waits for a turn at the disk, and then for the weather's delay.
+// The data is written only at the end, so that a kill meanwhile loses it.
 func (p *process) beginSync() {
-	w := p.world
-	delay := w.syncDelay()
-	p.syncing, p.syncAt = true, w.now+delay
-	w.after(delay, func() {
-		if p.node.process == p && !p.node.paused && !w.stopped {
-			p.finishSync()
-			p.node.changed.wake()
-		}
+	w, takes := p.world, p.node.hardware.syncTime(p.log.unsynced)
+	p.syncing, p.log.unsynced = true, 0
+	p.writer.do(int64(takes), func() { w.after(w.syncDelay(), p.syncReturns) })
+}
+
+func (p *process) syncReturns() {
+	p.written = true
+	if p.node.process != p || p.node.paused || p.world.stopped {
+		return
+	}
+	p.thread.do(p.bill(priceSync), func() {
+		p.finishSync()
+		p.node.changed.wake()
 	})
 }
 
 func (p *process) finishSync() {
-	if p.syncing && p.world.now >= p.syncAt {
-		p.syncing = false
+	if p.written {
+		p.syncing, p.written = false, false
 		p.machine.Synced(p.log.Sync())
 	}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"container/heap"
 	"fmt"
 	"iter"
 	"runtime/debug"
@@ -12,34 +11,29 @@ import (
 // which each is due, and then in the order in which they were scheduled.
 type scheduler struct {
 	now     time.Duration // since the simulation began
-	due     agenda
-	count   uint64
+	due     agenda[func()]
 	running *task
-	stopped bool // makes every wait fail, which ends the tasks
-}
-
-type event struct {
-	at    time.Duration
-	order uint64
-	do    func()
+	idle    []*task // have finished their bodies, and can be given others
+	stopped bool    // makes every wait fail, which ends the tasks
 }
 
 // task is a coroutine, so that clients can be written as if they blocked.
 type task struct {
+	body    func()
 	resume  func()
+	end     func()
 	suspend func(struct{}) bool
 }
 
 func (s *scheduler) after(d time.Duration, do func()) {
-	s.count++
-	heap.Push(&s.due, &event{s.now + max(d, 0), s.count, do})
+	s.due.add(s.now+max(d, 0), do)
 }
 
 // step runs the next event.
 func (s *scheduler) step() {
-	e := heap.Pop(&s.due).(*event)
+	e := s.due.pop()
 	s.now = e.at
-	e.do()
+	e.what()
 }
 
 // Go starts a task.
@@ -48,18 +42,41 @@ func (s *scheduler) Go(body func()) {
 		if s.stopped {
 			return
 		}
-		t := new(task)
-		next, _ := iter.Pull(func(suspend func(struct{}) bool) {
-			defer keepStack()
-			t.suspend = suspend
-			body()
-		})
-		t.resume = func() {
-			s.running = t
-			next()
-		}
+		t := s.idleTask()
+		t.body = body
 		t.resume()
 	})
+}
+
+// idleTask returns a task that has no body. Tasks are used again, since a new one must grow its stack.
+func (s *scheduler) idleTask() *task {
+	if last := len(s.idle) - 1; last >= 0 {
+		t := s.idle[last]
+		s.idle = s.idle[:last]
+		return t
+	}
+	t := new(task)
+	next, end := iter.Pull(func(suspend func(struct{}) bool) {
+		defer keepStack()
+		t.suspend = suspend
+		for more := true; more; more = suspend(struct{}{}) {
+			t.body()
+			t.body, s.idle = nil, append(s.idle, t)
+		}
+	})
+	t.end, t.resume = end, func() {
+		s.running = t
+		next()
+	}
+	return t
+}
+
+// endIdleTasks frees their goroutines.
+func (s *scheduler) endIdleTasks() {
+	for _, t := range s.idle {
+		t.end()
+	}
+	s.idle = nil
 }
 
 // Sleep suspends the running task.
@@ -97,21 +114,4 @@ func keepStack() {
 	if cause := recover(); cause != nil {
 		panic(fmt.Sprintf("%v\n%s", cause, debug.Stack()))
 	}
-}
-
-// agenda is a heap of events.
-type agenda []*event
-
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(e any)   { *a = append(*a, e.(*event)) }
-
-func (a agenda) Less(i, j int) bool {
-	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
-}
-
-func (a *agenda) Pop() any {
-	last := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
-	return last
 }

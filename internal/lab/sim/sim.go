@@ -5,8 +5,9 @@
 // One thing happens at a time, and all chance comes from one seed: the same
 // trace and seed give the same history, on any machine.
 //
-// Computing takes no simulated time, so the simulator says nothing about
-// overload, and of the costs it measures only the bytes received.
+// A node is charged CPU time for what it does, from the list in prices.go. Under
+// trace.Limits that work takes simulated time, as do syncs and bytes, so a node
+// with too much to do ticks late and answers late. Without limits it takes none.
 package sim
 
 import (
@@ -15,13 +16,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
-	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/play"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
@@ -29,9 +30,6 @@ import (
 )
 
 const (
-	// MaxNodes bounds a simulation, whose memory grows with the square of its size.
-	MaxNodes = 5000
-
 	startLimit = time.Minute // for a new network to become current
 	leadTime   = time.Second // lets every peer's list be read before t=0
 )
@@ -48,6 +46,10 @@ type Options struct {
 	Mishaps bool
 	// Patient is the share of nodes whose kernels let a link outlast a short cut.
 	Patient float64
+	// Calm replaces the weather with that of processes on one machine.
+	Calm bool
+	// Relief, if set, is the time in the trace at which all limits are lifted.
+	Relief time.Duration
 	// Pursue and Revisit are as in play.Options.
 	Pursue  func(history.Report) bool
 	Revisit bool
@@ -76,9 +78,10 @@ func Run(ctx context.Context, o Options) (*history.History, error) {
 		h = w.record.History()
 	}
 	err = w.err
-	for w.stopped = true; len(w.due) > 0; {
+	for w.stopped = true; w.due.len() > 0; {
 		w.runUntil(func() bool { return false })
 	}
+	w.endIdleTasks()
 	return h, err
 }
 
@@ -88,15 +91,15 @@ func (w *world) runUntil(enough func() bool) {
 			w.fail(fmt.Errorf("panic at t=%.1f: %v\n%s", w.Now().Seconds(), cause, debug.Stack()))
 		}
 	}()
-	for len(w.due) > 0 && !enough() {
+	for w.due.len() > 0 && !enough() {
 		w.step()
 	}
 }
 
 func newWorld(o Options) (*world, error) {
 	h := o.Header
-	if h.Nodes > MaxNodes {
-		return nil, fmt.Errorf("the simulator takes at most %d nodes, not %d", MaxNodes, h.Nodes)
+	if err := h.Validate(); err != nil {
+		return nil, err
 	}
 	keys := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab sim %d", o.Seed)))
 	founded, err := founding.New(keys, h.Genesis(dawn), h.Nodes, nil)
@@ -105,17 +108,26 @@ func newWorld(o Options) (*world, error) {
 	}
 	w := &world{
 		random: rand.New(rand.NewPCG(o.Seed, 1)), founded: founded, beacons: newBeacons(),
-		signer: sig.NewNetworkWith(founded.Genesis.ID(), newSignatures()),
+		signatures: newSignatures(), layouts: map[*roster.Roster]*overlay.Layout{},
 	}
+	w.signer = sig.NewNetworkWith(founded.Genesis.ID(), w.signatures)
 	for i := range h.Nodes {
-		w.nodes = append(w.nodes, &node{world: w, id: roster.ID(i), liar: slices.Contains(h.Liars, i), disk: memfs.New()})
+		w.nodes = append(w.nodes, &node{world: w, id: roster.ID(i), disk: memfs.New()})
 	}
+	for _, i := range h.Liars {
+		w.nodes[i].liar = true
+	}
+	w.buildMachines(h.PerMachine)
 	kernels := rand.New(rand.NewPCG(o.Seed, 2))
 	for _, n := range w.nodes {
 		n.patient = kernels.Float64() < o.Patient
 	}
 	w.gatherLiars()
-	w.drawWeather()
+	if o.Calm {
+		w.weather = calm
+	} else {
+		w.drawWeather()
+	}
 	return w, nil
 }
 
@@ -125,7 +137,7 @@ func (w *world) play(o Options) error {
 		if err := n.start(); err != nil {
 			return err
 		}
-		w.after(w.between(0, peer.TickEvery), n.run)
+		n.keepTicking()
 	}
 	if err := w.awaitCurrent(); err != nil {
 		return err
@@ -134,6 +146,10 @@ func (w *world) play(o Options) error {
 	zero := g.StartOf(g.EpochAt(w.wall().Add(leadTime)) + 1)
 	w.zero = zero.Sub(dawn)
 	w.record = history.NewRecorder(play.Describe(o.Header, g, w.founded.Roster, zero))
+	w.after(-w.Now(), func() { w.limitAll(o.Header.Limits) })
+	if o.Relief > 0 {
+		w.after(o.Relief-w.Now(), func() { w.limitAll(trace.Limits{}) })
+	}
 	if o.Mishaps {
 		w.planMishaps(o.Header.Length())
 	}

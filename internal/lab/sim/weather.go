@@ -18,6 +18,8 @@ type weather struct {
 
 const slowSync = time.Second
 
+var calm = weather{jitter: 100 * time.Microsecond, sync: 2 * time.Millisecond}
+
 // drawWeather makes runs differ in kind, and not only in detail: each sort of
 // trouble is absent from some, so that it cannot hide what the others would show.
 func (w *world) drawWeather() {

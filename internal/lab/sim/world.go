@@ -10,6 +10,9 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/play"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/overlay"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
 )
@@ -23,11 +26,15 @@ type world struct {
 	record  *history.Recorder
 	err     error
 
-	founded *founding.Network
-	signer  *sig.Network
-	beacons *beacons
-	nodes   []*node
-	den     *liar.Den
+	founded    *founding.Network
+	signatures *signatures
+	signer     *sig.Network // for the lab's own signatures, which cost no node anything
+	layouts    map[*roster.Roster]*overlay.Layout
+	beacons    *beacons
+	nodes      []*node
+	den        *liar.Den
+
+	arrived []entry[arrival] // scratch space for poll
 }
 
 // dawn is the wall time at which every simulation begins.
@@ -59,9 +66,15 @@ func (w *world) Now() history.Time { return w.now - w.zero }
 
 func (w *world) Node(peer int) play.Node { return w.nodes[peer] }
 
-// Usage knows only the bytes of the frames received.
+// layout is overlay.New, done once for all the peers.
+func (w *world) layout(g *genesis.Genesis, network [32]byte, r *roster.Roster) *overlay.Layout {
+	return remember(w.layouts, r, func() *overlay.Layout { return overlay.New(g, network, r) })
+}
+
+// Usage knows the CPU time charged and the bytes of the frames received, but not memory.
 func (w *world) Usage(peer int) (history.Usage, bool) {
-	return history.Usage{RxBytes: w.nodes[peer].received}, true
+	n := w.nodes[peer]
+	return history.Usage{CPU: n.cpuTime, RxBytes: n.received}, true
 }
 
 func (w *world) Fault(line trace.Line) error {
@@ -69,7 +82,7 @@ func (w *world) Fault(line trace.Line) error {
 		w.partition(line.Sides)
 	}
 	for _, peer := range line.Peers {
-		if err := w.nodes[peer].suffer(line.Fault); err != nil {
+		if err := w.nodes[peer].suffer(line); err != nil {
 			return err
 		}
 	}
@@ -87,19 +100,20 @@ func (w *world) partition(sides [][]int) {
 	}
 }
 
-func (n *node) suffer(fault string) error {
-	switch fault {
+func (n *node) suffer(line trace.Line) error {
+	switch line.Fault {
+	case trace.Limit:
+		n.limit(line.Limits)
 	case trace.Kill:
 		n.kill()
 	case trace.Pause:
-		n.paused = n.process != nil
+		n.pause()
 	case trace.Resume:
-		n.paused = false
-		n.world.after(0, n.changed.wake) // Waiting clients get their answers before its first tick.
+		n.resume()
 	case trace.Restart, trace.Wipe:
 		n.kill()
 		n.healDisk()
-		if fault == trace.Wipe {
+		if line.Fault == trace.Wipe {
 			n.disk.Restore(memfs.New())
 		}
 		return n.start()

@@ -25,6 +25,10 @@ type Header struct {
 	Links   int      `json:"links,omitempty"`   // As in genesis.
 	Panels  int      `json:"panels,omitempty"`  // As in genesis.
 	Sample  int      `json:"sample,omitempty"`  // As in genesis.
+
+	// These describe the simulator's hardware from t=0. Real processes have what their machines have.
+	PerMachine int    `json:"per_machine,omitempty"` // Peers with consecutive numbers that share a machine; 0 means 1.
+	Limits     Limits `json:"limits,omitzero"`
 }
 
 // EpochLength returns Epoch as a duration.
@@ -55,6 +59,8 @@ type Line struct {
 	Fault string  `json:"fault,omitempty"`
 	Peers []int   `json:"peers,omitzero"`
 	Sides [][]int `json:"sides,omitzero"`
+
+	Limits Limits `json:"limits,omitzero"` // For the fault Limit.
 }
 
 // At returns T as a duration.

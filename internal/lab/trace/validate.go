@@ -30,6 +30,11 @@ func (h Header) Validate() error {
 		return fmt.Errorf(`"rare" is %v and "popular" %v; they must satisfy 0 < rare < popular <= 1`, h.Rare, h.Popular)
 	case h.Hops < 0 || h.Links < 0 || h.Sample < 0 || h.Panels < 0:
 		return fmt.Errorf(`"hops" is %d, "links" %d, "sample" %d and "panels" %d; none may be negative`, h.Hops, h.Links, h.Sample, h.Panels)
+	case h.PerMachine < 0:
+		return fmt.Errorf(`"per_machine" is %d; it may not be negative`, h.PerMachine)
+	}
+	if err := h.Limits.Validate(); err != nil {
+		return err
 	}
 	for _, scheme := range h.Schemes {
 		if err := oneOf("schemes", scheme, []string{"stamp", "claim", "dkim"}); err != nil {
@@ -71,6 +76,8 @@ func (v *validator) check(l Line) error {
 	attack := l.Attack != "" || l.Item != "" || l.Count != 0 || l.Shared || l.Victims != nil || l.By != nil
 	fault := l.Fault != "" || l.Peers != nil || l.Sides != nil
 	switch {
+	case l.Fault != Limit && l.Limits != Limits{}:
+		return errors.New(`only a line with "fault": "limit" takes "limits"`)
 	case delivery && !attack && !fault:
 		return v.checkDelivery(l)
 	case attack && !delivery && !fault:
@@ -122,6 +129,9 @@ func (v *validator) checkAttack(l Line) error {
 }
 
 func (v *validator) checkFault(l Line) error {
+	if l.Fault == Limit {
+		return v.checkLimit(l)
+	}
 	if err := oneOf("fault", l.Fault, Faults()); err != nil {
 		return err
 	}

@@ -1,0 +1,47 @@
+package sim
+
+import "time"
+
+// The price list: the CPU time that a node is charged for each thing that it
+// does. journal/limits.md says how each was measured, and on what.
+//
+// Work is counted only where it crosses the edge of peer.Machine. What the
+// protocol does between those places (decoding, hashing, tables, garbage) is
+// part of the prices of a tick, a frame and a byte. So an algorithm that is
+// slow in itself costs nothing extra here, and only real processes show it.
+const (
+	us = time.Microsecond
+
+	// Ed25519.
+	priceSign        = 20 * us
+	priceVerify      = 45 * us
+	priceBatch       = 30 * us // a check of several signatures at once,
+	priceBatchedItem = 20 * us // and each signature in it
+
+	// BLS12-381, with signatures in G1.
+	priceBLSSign      = 200 * us
+	priceBLSCheck     = 900 * us // a pairing check, of one signature or of an aggregate
+	priceBLSAggregate = 70 * us  // decoding one signature, and adding it to an aggregate
+	priceBLSKey       = 1 * us   // adding one signer's key to those that an aggregate is checked by
+
+	// The driver and its links.
+	priceWake          = 40 * us // before a tick: the timer, the scheduler and polling the sockets
+	priceTick          = 60 * us
+	priceFrameSent     = 20 * us
+	priceFrameReceived = 10 * us
+	priceByteSent      = 5 * time.Nanosecond
+	priceByteReceived  = 30 * time.Nanosecond
+	priceHandshake     = 400 * us // at each end of a new link
+
+	// The log.
+	priceSync       = 150 * us
+	priceByteLogged = 2 * time.Nanosecond
+
+	// The HTTP API.
+	priceCall        = 80 * us
+	priceObservation = 10 * us // each in a request, apart from checking its evidence
+	priceEntry       = 1 * us  // each entry of the list in an answer
+)
+
+// times returns the price of n things.
+func times(n int, price time.Duration) time.Duration { return time.Duration(n) * price }
