@@ -13,33 +13,33 @@ const (
 	us = time.Microsecond
 
 	// Ed25519.
-	priceSign        = 20 * us
-	priceVerify      = 45 * us
-	priceBatch       = 30 * us // a check of several signatures at once,
-	priceBatchedItem = 20 * us // and each signature in it
+	priceSign        = 13 * us
+	priceVerify      = 28 * us
+	priceBatch       = 25 * us // a check of several signatures at once,
+	priceBatchedItem = 15 * us // and each signature in it
 
 	// BLS12-381, with signatures in G1.
-	priceBLSSign      = 200 * us
-	priceBLSCheck     = 900 * us // a pairing check, of one signature or of an aggregate
-	priceBLSAggregate = 70 * us  // decoding one signature, and adding it to an aggregate
-	priceBLSKey       = 1 * us   // adding one signer's key to those that an aggregate is checked by
+	priceBLSSign      = 170 * us
+	priceBLSCheck     = 1000 * us // a pairing check, of one signature or of an aggregate
+	priceBLSAggregate = 60 * us   // decoding one signature, and adding it to an aggregate
+	priceBLSKey       = 1 * us    // adding one signer's key to those that an aggregate is checked by
 
 	// The driver and its links.
-	priceWake          = 40 * us // before a tick: the timer, the scheduler and polling the sockets
-	priceTick          = 60 * us
-	priceFrameSent     = 20 * us
-	priceFrameReceived = 10 * us
-	priceByteSent      = 5 * time.Nanosecond
-	priceByteReceived  = 30 * time.Nanosecond
+	priceWake          = 35 * us // before a tick: the timer, the scheduler and polling the sockets
+	priceTick          = 70 * us
+	priceFrameSent     = 13 * us
+	priceFrameReceived = 4 * us
+	priceByteSent      = 3 * time.Nanosecond
+	priceByteReceived  = 14 * time.Nanosecond
 	priceHandshake     = 400 * us // at each end of a new link
 
 	// The log.
-	priceSync       = 150 * us
+	priceSync       = 380 * us
 	priceByteLogged = 2 * time.Nanosecond
 
 	// The HTTP API.
-	priceCall        = 80 * us
-	priceObservation = 10 * us // each in a request, apart from checking its evidence
+	priceCall        = 290 * us
+	priceObservation = 55 * us // each in a request, apart from checking its evidence
 	priceEntry       = 1 * us  // each entry of the list in an answer
 )
 
