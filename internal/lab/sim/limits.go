@@ -67,14 +67,19 @@ func (h *hardware) syncTime(bytes int) time.Duration {
 	return time.Duration(seconds * float64(time.Second))
 }
 
-// bill adds a cost to what the process has been charged, and returns the sum as
-// work for a core. The node's CPU time grows by as long as that work takes.
+// bill adds a cost to what the process has been charged, and returns the sum as work for a core.
 func (p *process) bill(cost time.Duration) (work int64) {
 	cost, p.meter.charged = cost+p.meter.charged, 0
-	if cores := &p.node.hardware.cores; cores.limited() {
-		p.node.cpuTime += cores.timeFor(int64(cost))
-	} else {
-		p.node.cpuTime += cost
+	if !p.node.hardware.cores.limited() {
+		p.thread.served += cost // The time that it would have taken.
 	}
 	return int64(cost)
+}
+
+// cpuTime returns what all of the node's processes have used.
+func (n *node) cpuTime() time.Duration {
+	if n.process == nil {
+		return n.earlierCPU
+	}
+	return n.earlierCPU + n.process.thread.served
 }

@@ -25,13 +25,11 @@ const (
 
 // end is one end of a connection.
 type end struct {
-	owner  *process
-	peer   roster.ID
-	other  *end
-	closed bool
-
-	// What it sends takes turns with other links' frames: leaving its node, and entering the other's.
-	leaving, entering user
+	owner     *process
+	near, far *node
+	other     *end
+	closed    bool
+	pipe      *pipe // nil until bandwidth has been limited
 
 	lastArrival time.Duration // of what it has sent
 	unread      int           // bytes that it has sent, and the other end has not taken
@@ -42,6 +40,10 @@ type end struct {
 	heldSince time.Duration
 	retryAt   time.Duration
 }
+
+// pipe holds the frames of one end while they take turns with other links'
+// frames: first to leave their node, and then to enter the other.
+type pipe struct{ leaving, entering user }
 
 // arrival is something on its way to an end.
 type arrival struct {
@@ -148,28 +150,28 @@ func (p *process) settle(now clock.Time) {
 func (p *process) take(now clock.Time, a arrival) {
 	switch e := a.to; a.kind {
 	case link.Up:
-		p.down(now, p.toward[e.peer].current)
-		p.toward[e.peer].current = e
+		p.down(now, p.toward[e.far.id].current)
+		p.toward[e.far.id].current = e
 		p.open = append(p.open, e)
 		p.meter.charge(priceHandshake)
-		p.machine.LinkUp(now, e.peer)
+		p.machine.LinkUp(now, e.far.id)
 	case link.Down:
 		e.drop()
 	case link.Frame:
 		e.other.unread -= len(a.frame)
 		p.node.received += int64(len(a.frame))
 		p.meter.charge(priceFrameReceived + times(len(a.frame), priceByteReceived))
-		if err := p.machine.Receive(now, e.peer, a.frame); err != nil {
-			p.world.malformed(e.other.owner.node, p.node, err)
+		if err := p.machine.Receive(now, e.far.id, a.frame); err != nil {
+			p.world.malformed(e.far, p.node, err)
 		}
 	}
 }
 
 // down tells the machine that a link is gone, if it knew of that link.
 func (p *process) down(now clock.Time, e *end) {
-	if e != nil && p.toward[e.peer].current == e {
-		p.toward[e.peer].current = nil
-		p.machine.LinkDown(now, e.peer)
+	if e != nil && p.toward[e.far.id].current == e {
+		p.toward[e.far.id].current = nil
+		p.machine.LinkDown(now, e.far.id)
 	}
 }
 
@@ -185,17 +187,14 @@ func (p *process) dial(to *node) {
 	if back.newest != nil {
 		back.newest.drop()
 	}
-	near, far := newEnd(p, to), newEnd(q, from)
+	both := &[2]end{{owner: p, near: from, far: to}, {owner: q, near: to, far: from}} // Side by side, for the processor's cache.
+	near, far := &both[0], &both[1]
 	near.other, far.other = far, near
 	p.toward[to.id].newest, back.newest = near, far
 	handshake := p.world.now + 3*p.world.latency(from, to)
 	near.lastArrival, far.lastArrival = handshake, handshake
 	near.transmit(link.Up, nil)
 	far.transmit(link.Up, nil)
-}
-
-func newEnd(owner *process, toward *node) *end {
-	return &end{owner: owner, peer: toward.id, leaving: user{resource: &owner.node.upload}, entering: user{resource: &toward.download}}
 }
 
 func (p *process) send(f peer.Frame) {
@@ -209,13 +208,16 @@ func (p *process) send(f peer.Frame) {
 		return
 	}
 	frame := slices.Clone(f.Bytes) // The receiver may keep it, and one frame can go to many.
-	if e.leaving.immediate() && e.entering.immediate() {
+	if e.pipe == nil && !e.near.upload.limited() && !e.far.download.limited() {
 		e.offer(frame)
 		return
 	}
+	if e.pipe == nil {
+		e.pipe = &pipe{user{resource: &e.near.upload}, user{resource: &e.far.download}}
+	}
 	size := int64(len(frame) + packetOverhead)
-	e.leaving.do(size, func() {
-		e.entering.do(size, func() { e.offer(frame) })
+	e.pipe.leaving.do(size, func() {
+		e.pipe.entering.do(size, func() { e.offer(frame) })
 	})
 }
 
@@ -233,29 +235,29 @@ func (e *end) offer(frame []byte) {
 }
 
 // clear says whether packets get through to the other end's machine.
-func (e *end) clear() bool { return e.owner.world.reaches(e.owner.node, e.other.owner.node) }
+func (e *end) clear() bool { return e.owner.world.reaches(e.near, e.far) }
 
 func (e *end) transmit(kind link.Kind, frame []byte) {
-	w, to := e.owner.world, e.other.owner
+	w := e.owner.world
 	if e.other.closed { // It answers with a reset, which a one-way cut can swallow.
 		if kind == link.Frame && e.other.clear() {
 			e.owner.inbox.add(max(w.now, e.other.lastArrival), arrival{to: e, kind: link.Down})
 		}
 		return
 	}
-	at := w.now + w.latency(e.owner.node, to.node)
+	at := w.now + w.latency(e.near, e.far)
 	for wait := retransmitAfter; wait < ackTimeout && w.chance(w.weather.loss); wait *= 2 {
 		at += wait
 	}
 	e.lastArrival = max(e.lastArrival, at)
-	to.inbox.add(e.lastArrival, arrival{e.other, kind, frame})
+	e.other.owner.inbox.add(e.lastArrival, arrival{e.other, kind, frame})
 }
 
 // retransmit tries held frames again, backing off, until it gives the link up.
 func (e *end) retransmit() {
 	now := e.owner.world.now
 	timeout, backoff := ackTimeout, now-e.heldSince
-	if e.owner.node.patient {
+	if e.near.patient {
 		timeout, backoff = patientAckTimeout, min(backoff, resendEvery)
 	}
 	switch {
@@ -283,6 +285,8 @@ func (e *end) close() {
 // drop ends the connection here, and tells nobody.
 func (e *end) drop() {
 	e.closed, e.held, e.owner.unsettled = true, nil, true
-	e.leaving.abandon()
-	e.entering.abandon()
+	if e.pipe != nil {
+		e.pipe.leaving.abandon()
+		e.pipe.entering.abandon()
+	}
 }

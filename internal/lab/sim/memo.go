@@ -11,9 +11,13 @@ import (
 // signatures is a sig.Backend that does no sum twice. It gives the real one's
 // answers: what it signed itself is valid, and the rest is really checked, once.
 type signatures struct {
-	real  sig.Backend
-	known map[signature]verdict
+	real sig.Backend
+	// known becomes older when it is full, and what was older is forgotten.
+	known, older map[signature]verdict
 }
+
+// maxKnown keeps the memory of signatures to about half a gigabyte.
+const maxKnown = 1 << 20
 
 type signature struct {
 	key   sig.PublicKey
@@ -26,12 +30,19 @@ type verdict struct {
 }
 
 func newSignatures() *signatures {
-	return &signatures{sig.NewEd25519(), map[signature]verdict{}}
+	return &signatures{real: sig.NewEd25519(), known: map[signature]verdict{}}
+}
+
+func (m *signatures) note(name signature, v verdict) {
+	if len(m.known) >= maxKnown {
+		m.older, m.known = m.known, map[signature]verdict{}
+	}
+	m.known[name] = v
 }
 
 func (m *signatures) Sign(k *sig.PrivateKey, message []byte) []byte {
 	bytes := m.real.Sign(k, message)
-	m.known[signature{k.Public(), sig.Signature(bytes)}] = verdict{string(message), true}
+	m.note(signature{k.Public(), sig.Signature(bytes)}, verdict{string(message), true})
 	return bytes
 }
 
@@ -41,12 +52,15 @@ func (m *signatures) Verify(s sig.Signed) bool {
 	}
 	name := signature{s.Key, sig.Signature(s.Signature)}
 	known, ok := m.known[name]
+	if !ok {
+		known, ok = m.older[name]
+	}
 	if ok && known.message == string(s.Message) {
 		return known.valid
 	}
 	valid := m.real.Verify(s)
 	if !known.valid {
-		m.known[name] = verdict{string(s.Message), valid}
+		m.note(name, verdict{string(s.Message), valid})
 	}
 	return valid
 }

@@ -30,11 +30,11 @@ type node struct {
 	deaf, mute bool // a one-way cut
 	dark       bool // without power, so that not even a reset leaves it
 
-	process  *process // nil while it is down
-	starts   int
-	paused   bool
-	received int64 // bytes
-	cpuTime  time.Duration
+	process    *process // nil while it is down
+	starts     int
+	paused     bool
+	received   int64         // bytes
+	earlierCPU time.Duration // of the processes that have ended
 
 	// changed wakes its clients after each tick, and whenever else it may have an answer.
 	changed signal
@@ -116,6 +116,7 @@ func (n *node) kill() {
 	if n.dark {
 		n.disk.Crash(w.random)
 	}
+	n.earlierCPU += p.thread.served
 	p.thread.abandon()
 	p.writer.abandon()
 	p.closeLinks(func(*linkState) bool { return true })

@@ -25,6 +25,7 @@ type user struct {
 	jobs     fifo[job]
 	entered  bool // it is waiting or being served
 	stopped  bool // its jobs wait until proceed
+	served   time.Duration
 }
 
 type job struct {
@@ -60,20 +61,16 @@ func (r *resource) serve(u *user, turn time.Duration) {
 	work, takes := first.work, time.Duration(0)
 	if r.limited() && !r.clock.stopped {
 		work = min(work, 1+int64(r.rate*turn.Seconds()))
-		takes = r.timeFor(work)
+		takes = time.Duration(float64(work) * float64(time.Second) / r.rate)
 	}
 	first.work -= work
+	u.served += takes
 	r.clock.after(takes, func() {
 		if u.jobs.len() > 0 && u.jobs.first().work == 0 && !u.stopped {
 			u.jobs.pop().done()
 		}
 		r.serve(u, turn-takes)
 	})
-}
-
-// timeFor returns how long one server of a limited resource takes over some work.
-func (r *resource) timeFor(work int64) time.Duration {
-	return time.Duration(float64(work) * float64(time.Second) / r.rate)
 }
 
 // immediate says whether a job would be done at once, in no time.

@@ -20,7 +20,8 @@ func size(short, full uint64) uint64 {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := range size(1, 6) {
+	seeds := []uint64{0, FirstSlowSeed + 1, 1, 2, 3, 4, 5, FirstSlowSeed + 2}
+	for _, seed := range seeds[:size(2, uint64(len(seeds)))] {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var runs [2]*history.History

@@ -13,8 +13,13 @@ import (
 // The seeds below FirstPatientSeed come again from there with links that outlast a short cut, and from FirstMixedSeed with some that do.
 const FirstPatientSeed, FirstMixedSeed = 3_000_000_000, 2 * 3_000_000_000
 
+// FirstSlowSeed is where all those seeds come again, with slow cores, disks and links at the honest peers.
+const FirstSlowSeed = 10_000_000_000
+
 // RunSeed simulates one seed of the soak: a random workload, with mishaps.
 func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
+	slow := seed >= FirstSlowSeed
+	seed %= FirstSlowSeed
 	patient := 0.0
 	if seed >= FirstMixedSeed {
 		patient = 0.6 + float64(seed%4)/10
@@ -25,7 +30,11 @@ func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
 	w := workload.Random(seed)
 	next, stop := w.Lines()
 	defer stop()
-	return Run(ctx, Options{Header: w.Header, Next: next, Seed: seed, Mishaps: true, Patient: patient})
+	o := Options{Header: w.Header, Next: next, Seed: seed, Mishaps: true, Patient: patient}
+	if slow {
+		slowDown(&o)
+	}
+	return Run(ctx, o)
 }
 
 // Soak runs count seeds from first on, one on each core, until the context

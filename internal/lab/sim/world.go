@@ -74,7 +74,7 @@ func (w *world) layout(g *genesis.Genesis, network [32]byte, r *roster.Roster) *
 // Usage knows the CPU time charged and the bytes of the frames received, but not memory.
 func (w *world) Usage(peer int) (history.Usage, bool) {
 	n := w.nodes[peer]
-	return history.Usage{CPU: n.cpuTime, RxBytes: n.received}, true
+	return history.Usage{CPU: n.cpuTime(), RxBytes: n.received}, true
 }
 
 func (w *world) Fault(line trace.Line) error {

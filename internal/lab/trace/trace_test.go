@@ -73,6 +73,8 @@ func TestRefusals(t *testing.T) {
 		{header + `{"t": 1, "attack": "flood", "by": [4]}`, `"count"`},
 		{header + `{"t": 1, "attack": "eclipse", "by": [4]}`, `"victims"`},
 		{header + `{"t": 1, "fault": "kill"}`, `"peers"`},
+		{header + `{"t": 1, "fault": "kill", "peers": [1], "limits": {"cores": 1}}`, `takes "limits"`},
+		{header + `{"t": 1, "fault": "limit", "peers": [1], "limits": {"speed": -1}}`, "the value -1"},
 		{header + `{"t": 1, "fault": "partition", "sides": [[1]]}`, "two or more"},
 		{header + `{"t": 1, "fault": "partition", "sides": [[1], [1]]}`, "twice"},
 		{header + strings.Repeat(" ", maxLineBytes+1), "line 2"},
