@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -38,12 +39,18 @@ type Card struct {
 	Role    Role          `json:"role"`
 	Key     sig.PublicKey `json:"key"`
 	Address string        `json:"address,omitempty"` // a peer's
-	Proof   []byte        `json:"proof"`
+	// VoteKey is a peer's, and Possession proves that its secret is known.
+	VoteKey    sig.VoteKey `json:"vote_key,omitzero"`
+	Possession []byte      `json:"possession,omitempty"`
+	Proof      []byte      `json:"proof"` // Key's signature over the role, vote key and address
 }
 
-// New returns key's card. Only a peer has an address.
+// New returns key's card. Only a peer has an address and a vote key.
 func New(key *sig.PrivateKey, role Role, address string) (Card, error) {
 	c := Card{Role: role, Key: key.Public(), Address: address}
+	if role == Peer {
+		c.VoteKey, c.Possession = key.VoteKey(), key.ProvePossession()
+	}
 	c.Proof = anyNetwork.Sign(key, domain, c.body())
 	return c, c.validate()
 }
@@ -54,7 +61,7 @@ func (c Card) Encode() []byte {
 	return append(data, '\n')
 }
 
-// Decode reads a card and checks its proof.
+// Decode reads a card and checks its proofs.
 func Decode(data []byte) (c Card, err error) {
 	if len(data) > MaxSize {
 		return c, fmt.Errorf("%d bytes is too long for a card", len(data))
@@ -65,10 +72,20 @@ func Decode(data []byte) (c Card, err error) {
 	if !anyNetwork.Verify(c.Key, domain, c.body(), c.Proof) {
 		return c, errors.New("the card is not as its key signed it; ask its owner for a fresh copy")
 	}
+	if c.Role == Peer && !c.VoteKey.VerifyPossession(c.Possession) {
+		return c, errors.New("the card does not prove possession of its vote key; do not enrol it")
+	}
 	return c, c.validate()
 }
 
-func (c Card) body() []byte { return []byte(string(c.Role) + "\x00" + c.Address) }
+// Member returns a peer's card as a line of a roster.
+func (c Card) Member(id roster.ID) roster.Member {
+	return roster.Member{ID: id, Key: c.Key, VoteKey: c.VoteKey, Address: c.Address}
+}
+
+func (c Card) body() []byte {
+	return slices.Concat([]byte(c.Role), []byte{0}, c.VoteKey[:], []byte(c.Address))
+}
 
 func (c Card) validate() error {
 	switch {
@@ -76,8 +93,8 @@ func (c Card) validate() error {
 		return CheckAddress(c.Address)
 	case c.Role != Authority && c.Role != Source:
 		return fmt.Errorf("unknown role %q; choose %s, %s or %s", c.Role, Peer, Authority, Source)
-	case c.Address != "":
-		return fmt.Errorf("only a peer has an address; the role is %s", c.Role)
+	case c.Address != "", c.VoteKey != sig.VoteKey{}, len(c.Possession) > 0:
+		return fmt.Errorf("only a peer has an address and a vote key; the role is %s", c.Role)
 	}
 	return nil
 }

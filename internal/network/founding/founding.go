@@ -1,4 +1,4 @@
-// Package founding makes a new network: its genesis, first roster and first beacon key.
+// Package founding makes a new network: its genesis and its first roster.
 //
 // It performs no I/O, and the same random bytes give the same network.
 package founding
@@ -6,8 +6,9 @@ package founding
 import (
 	"fmt"
 	"io"
+	"runtime"
+	"sync"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -20,73 +21,57 @@ const localAuthorities = 3
 type Charter struct {
 	Genesis *genesis.Genesis
 	Roster  *roster.Roster
-	dealt   map[roster.ID]beacon.KeyShare
-}
-
-// Shares returns the beacon shares dealt to a peer: one if it is a keeper.
-func (c *Charter) Shares(id roster.ID) []beacon.KeyShare {
-	if share, ok := c.dealt[id]; ok {
-		return []beacon.KeyShare{share}
-	}
-	return nil
 }
 
 // Draft founds a network of members under params, which must lack only
-// FirstRoster. The authorities have yet to sign the roster that it returns.
-func Draft(rand io.Reader, params genesis.Genesis, members []roster.Member) (*Charter, error) {
-	if err := params.Validate(len(members)); err != nil {
+// FirstRoster. The authorities have yet to seed and sign the roster that it returns.
+func Draft(params genesis.Genesis, sizes roster.Sizes, members []roster.Member) (*Charter, error) {
+	if err := params.Validate(); err != nil {
 		return nil, err
 	}
-	h := roster.Header{Version: 1, FromEpoch: 1, Seed: make([]byte, beacon.Size)}
-	if _, err := io.ReadFull(rand, h.Seed); err != nil {
-		return nil, fmt.Errorf("draw the first seed: %w", err)
+	if err := sizes.Validate(len(members)); err != nil {
+		return nil, err
 	}
-	ids := make([]roster.ID, len(members))
-	for i, m := range members {
-		ids[i] = m.ID
-	}
-	h.Keepers = roster.DrawKeepers(h.Seed, ids, params.Keepers(len(ids)))
-	group, shares, err := beacon.Deal(rand, len(h.Keepers))
+	first, err := roster.New(roster.Header{Version: 1, FromEpoch: 1, Sizes: sizes}, members)
 	if err != nil {
 		return nil, err
 	}
-	h.Beacon = group
-	first, err := roster.New(h, members)
-	if err != nil {
-		return nil, err
-	}
-	params.FirstRoster = first.Digest()
-	c := &Charter{Genesis: &params, Roster: first, dealt: map[roster.ID]beacon.KeyShare{}}
-	for i, id := range h.Keepers {
-		c.dealt[id] = shares[i]
-	}
-	return c, nil
+	params.FirstRoster = first.ListDigest()
+	return &Charter{Genesis: &params, Roster: first}, nil
 }
 
 // Network is a network with all of its secrets in one place, which suits tests,
 // the simulator and trials on one machine.
 type Network struct {
 	Charter
-	Keys        []*sig.PrivateKey // by peer id
-	Source      *sig.PrivateKey   // source 0 of genesis
-	Authorities []*sig.PrivateKey
+	Keys         []*sig.PrivateKey // by peer id
+	Source       *sig.PrivateKey   // source 0 of genesis
+	TicketSecret [32]byte          // shared by the sources, who put tickets in stamps with it
+	Authorities  []*sig.PrivateKey
+
+	net *sig.Network
 }
 
 // New founds a network of n peers under params, usually genesis.Defaults with a
-// Start. It makes up every key, and signs the roster. With a nil address the
-// peers get names that cannot be dialled.
-func New(rand io.Reader, params *genesis.Genesis, n int, address func(i int) string) (*Network, error) {
+// Start, and sizes, usually roster.DefaultSizes. It makes up every key, and signs
+// the roster. With a nil address the peers get names that cannot be dialled.
+func New(rand io.Reader, params *genesis.Genesis, sizes roster.Sizes, n int, address func(i int) string) (*Network, error) {
+	return NewWith(sig.NewEd25519(), rand, params, sizes, n, address)
+}
+
+// NewWith is New for peers that will all use this backend, such as sigtest's.
+func NewWith(backend sig.Backend, rand io.Reader, params *genesis.Genesis, sizes roster.Sizes, n int, address func(i int) string) (*Network, error) {
 	if address == nil {
 		address = func(i int) string { return fmt.Sprintf("peer-%d.invalid:7400", i) }
 	}
-	keys := make([]*sig.PrivateKey, max(n, 0)+1+localAuthorities)
-	for i := range keys {
-		var err error
-		if keys[i], err = sig.Generate(rand); err != nil {
-			return nil, err
-		}
+	keys, err := generate(rand, 1+localAuthorities+max(n, 0))
+	if err != nil {
+		return nil, err
 	}
 	w := &Network{Source: keys[0], Authorities: keys[1 : 1+localAuthorities : 1+localAuthorities], Keys: keys[1+localAuthorities:]}
+	if _, err := io.ReadFull(rand, w.TicketSecret[:]); err != nil {
+		return nil, fmt.Errorf("generate the ticket secret: %w", err)
+	}
 
 	g := *params
 	g.Sources, g.Authorities, g.Quorum = []sig.PublicKey{w.Source.Public()}, nil, localAuthorities/2+1
@@ -97,22 +82,68 @@ func New(rand io.Reader, params *genesis.Genesis, n int, address func(i int) str
 	for i, key := range w.Keys {
 		members[i] = roster.Member{ID: roster.ID(i), Key: key.Public(), Address: address(i)}
 	}
-	charter, err := Draft(rand, g, members)
+	inParallel(len(members), func(i int) { members[i].VoteKey = backend.VoteKey(w.Keys[i]) })
+	charter, err := Draft(g, sizes, members)
 	if err != nil {
 		return nil, err
 	}
-	w.Charter = *charter
+	w.Charter, w.net = *charter, sig.NewNetworkWith(charter.Genesis.ID(), backend)
 	w.Roster, err = w.Sign(w.Roster)
 	return w, err
 }
 
-// Sign returns r signed by a quorum of the authorities.
+func generate(rand io.Reader, n int) ([]*sig.PrivateKey, error) {
+	seeds := make([][32]byte, n)
+	for i := range seeds {
+		if _, err := io.ReadFull(rand, seeds[i][:]); err != nil {
+			return nil, fmt.Errorf("generate a key: %w", err)
+		}
+	}
+	keys := make([]*sig.PrivateKey, n)
+	inParallel(n, func(i int) { keys[i] = sig.FromSeed(seeds[i]) })
+	return keys, nil
+}
+
+// inParallel calls do for each number below n.
+func inParallel(n int, do func(i int)) {
+	var workers sync.WaitGroup
+	stride := runtime.GOMAXPROCS(0)
+	for first := range min(stride, n) {
+		workers.Go(func() {
+			for i := first; i < n; i += stride {
+				do(i)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// Sign returns r seeded and signed by a quorum of the authorities.
 func (w *Network) Sign(r *roster.Roster) (_ *roster.Roster, err error) {
-	net := sig.NewNetwork(w.Genesis.ID())
-	for _, key := range w.Authorities[:w.Genesis.Quorum] {
-		if r, err = r.Sign(w.Genesis, net, key); err != nil {
+	quorum := w.Authorities[:w.Genesis.Quorum]
+	for _, key := range quorum {
+		if r, err = r.Draw(w.Genesis, w.net, key); err != nil {
+			return nil, err
+		}
+	}
+	for _, key := range quorum {
+		if r, err = r.Sign(w.Genesis, w.net, key); err != nil {
 			return nil, err
 		}
 	}
 	return r, nil
+}
+
+// Next returns the signed version after previous, to govern from that epoch. It has
+// a new seed, and whatever changes are made to its draft: see roster.Draft.
+func (w *Network) Next(previous *roster.Roster, fromEpoch uint64, changes ...func(*roster.Draft)) (*roster.Roster, error) {
+	d := previous.Next(fromEpoch)
+	for _, change := range changes {
+		change(d)
+	}
+	r, err := d.Roster()
+	if err != nil {
+		return nil, err
+	}
+	return w.Sign(r)
 }

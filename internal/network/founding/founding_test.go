@@ -8,12 +8,15 @@ import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
 )
 
-func found(t testing.TB, seed byte) *Network {
-	params := genesis.Defaults(12, 0, 0)
-	params.Start, params.JurySize = time.Unix(1e9, 0), 7
-	w, err := New(rand.NewChaCha8([32]byte{seed}), params, 12, nil)
+var backends = map[string]sig.Backend{"real": sig.NewEd25519(), "sigtest": sigtest.Backend{}}
+
+func found(t testing.TB, backend sig.Backend, seed byte, n int) *Network {
+	params := genesis.Defaults()
+	params.Start = time.Unix(1e9, 0)
+	w, err := NewWith(backend, rand.NewChaCha8([32]byte{seed}), params, roster.DefaultSizes(n, 0, 0), n, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -21,32 +24,32 @@ func found(t testing.TB, seed byte) *Network {
 }
 
 func TestNew(t *testing.T) {
-	w := found(t, 1)
-	if id := w.Genesis.ID(); id != found(t, 1).Genesis.ID() || id == found(t, 2).Genesis.ID() {
-		t.Error("the network does not follow from the random bytes")
-	}
-	if _, err := roster.NewChain(w.Genesis, sig.NewNetwork(w.Genesis.ID()), w.Roster); err != nil {
-		t.Error(err)
-	}
-	for index, id := range w.Roster.Keepers {
-		if share := w.Shares(id)[0]; share.Index != index || !share.Fits(w.Roster.Beacon) {
-			t.Errorf("keeper %d has the wrong share", index)
+	for name, backend := range backends {
+		w, same, other := found(t, backend, 1, 12), found(t, backend, 1, 12), found(t, backend, 2, 12)
+		if w.Roster.Digest() != same.Roster.Digest() || w.Genesis.ID() == other.Genesis.ID() || w.TicketSecret == other.TicketSecret {
+			t.Errorf("%s: the network does not follow from the random bytes", name)
+		}
+		next, err := w.Next(w.Roster, 10)
+		if err != nil {
+			t.Fatal(err)
+		}
+		net := sig.NewNetworkWith(w.Genesis.ID(), backend)
+		if _, err := roster.NewChain(w.Genesis, net, w.Roster, next); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		key, _ := next.VoteKey(7)
+		if !net.VerifyVotes([]sig.VoteKey{key}, "test", nil, net.Vote(w.Keys[7], "test", nil)) {
+			t.Errorf("%s: the roster's vote key does not check its owner's vote", name)
 		}
 	}
 }
 
-func FuzzUnseal(f *testing.F) {
-	w := found(f, 1)
-	keeper := w.Roster.Keepers[0]
-	share := w.Shares(keeper)[0]
-	sealed, err := Seal(rand.NewChaCha8([32]byte{}), share, w.Keys[keeper].Public())
-	if opened, _ := Unseal(sealed, w.Keys[keeper]); err != nil || opened != share {
-		f.Fatalf("the keeper cannot open its share: %v", err)
+func BenchmarkNew10000(b *testing.B) {
+	for name, backend := range backends {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				found(b, backend, 1, 10_000)
+			}
+		})
 	}
-	f.Add(sealed)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		if _, err := Unseal(data, w.Source); err == nil {
-			t.Error("a stranger opened the share")
-		}
-	})
 }

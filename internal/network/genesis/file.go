@@ -17,24 +17,14 @@ const MaxSize = 64 << 10
 // file is the layout of genesis.json.
 type file struct {
 	// Network repeats the id, for people to compare and to catch an edited file.
-	Network       string          `json:"network"`
-	Start         time.Time       `json:"start"`
-	Epoch         string          `json:"epoch"`
-	PopularPPM    int             `json:"popular_ppm"`
-	RarePPM       int             `json:"rare_ppm"`
-	Hold          int             `json:"hold"`
-	Retain        int             `json:"retain"`
-	CommitteeSize int             `json:"committee_size"`
-	Hops          int             `json:"hops"`
-	Links         int             `json:"links"`
-	JurySize      int             `json:"jury_size"`
-	Panels        int             `json:"panels"`
-	Sample        int             `json:"sample"`
-	Schemes       []string        `json:"schemes"`
-	Sources       []sig.PublicKey `json:"sources"`
-	Authorities   []sig.PublicKey `json:"authorities"`
-	Quorum        int             `json:"quorum"`
-	FirstRoster   string          `json:"first_roster"`
+	Network     string          `json:"network"`
+	Start       time.Time       `json:"start"`
+	Epoch       string          `json:"epoch"`
+	Schemes     []string        `json:"schemes"`
+	Sources     []sig.PublicKey `json:"sources"`
+	Authorities []sig.PublicKey `json:"authorities"`
+	Quorum      int             `json:"quorum"`
+	FirstRoster string          `json:"first_roster"`
 }
 
 // MarshalJSON writes genesis.json.
@@ -42,8 +32,6 @@ func (g Genesis) MarshalJSON() ([]byte, error) {
 	id := g.ID()
 	return json.Marshal(file{
 		Network: hex.EncodeToString(id[:]), Start: g.Start.UTC(), Epoch: g.Epoch.String(),
-		PopularPPM: g.PopularPPM, RarePPM: g.RarePPM, Hold: g.Hold, Retain: g.Retain,
-		CommitteeSize: g.CommitteeSize, Hops: g.Hops, Links: g.Links, JurySize: g.JurySize, Panels: g.Panels, Sample: g.Sample,
 		Schemes: g.Schemes, Sources: g.Sources, Authorities: g.Authorities, Quorum: g.Quorum,
 		FirstRoster: hex.EncodeToString(g.FirstRoster[:]),
 	})
@@ -67,15 +55,13 @@ func (g *Genesis) UnmarshalJSON(data []byte) error {
 	}
 	*g = Genesis{
 		Start: f.Start, Epoch: epoch,
-		PopularPPM: f.PopularPPM, RarePPM: f.RarePPM, Hold: f.Hold, Retain: f.Retain,
-		CommitteeSize: f.CommitteeSize, Hops: f.Hops, Links: f.Links, JurySize: f.JurySize, Panels: f.Panels, Sample: f.Sample,
 		Schemes: f.Schemes, Sources: f.Sources, Authorities: f.Authorities, Quorum: f.Quorum,
 		FirstRoster: [32]byte(first),
 	}
 	if id := g.ID(); f.Network != hex.EncodeToString(id[:]) {
 		return errors.New("the parameters do not hash to the network's id; genesis cannot be edited, so fetch a fresh copy")
 	}
-	return g.validateForm()
+	return g.Validate()
 }
 
 // Encode returns the contents of genesis.json. g must be valid.

@@ -11,44 +11,12 @@ import (
 const (
 	MaxAuthorities = 64
 	MaxSources     = 255
-	MaxJurySize    = 1024
-	maxPanels      = 256
-	maxHops        = 6
-	// A committee can be nearly twice its least size, and a tally keeps a seat in a byte.
-	maxCommitteeSize = 127
 )
 
-var knownSchemes = []string{"stamp", "claim", "dkim"}
+var knownSchemes = []string{"stamp", "claim"}
 
-// Validate reports the first reason why a network of n peers could not keep its
-// promises with these parameters.
-func (g *Genesis) Validate(n int) error {
-	if err := g.validateForm(); err != nil {
-		return err
-	}
-	if n < g.CommitteeSize {
-		return fmt.Errorf("%d peers cannot fill a committee of %d: enrol more peers", n, g.CommitteeSize)
-	}
-	return g.validateSeparation(n)
-}
-
-// validateSeparation follows section 3 of the design: a rare item stays under the
-// threshold even if the liars, a third, are delivered twice their share of it.
-func (g *Genesis) validateSeparation(n int) error {
-	t := g.Threshold(n)
-	if t < 2 {
-		return fmt.Errorf("cannot separate popular from rare: among %d peers, popular = %g would list an item with one holder; raise it to %.3g or more",
-			n, share(g.PopularPPM), 5/float64(n))
-	}
-	if g.RarePPM >= g.PopularPPM || 4*int64(n)*int64(g.RarePPM) > 3*million*int64(t) {
-		return fmt.Errorf("cannot separate popular from rare: among %d peers a listing takes %d holders, which an item under rare = %g can have; lower it to %.3g or less",
-			n, t, share(g.RarePPM), 0.4*share(g.PopularPPM))
-	}
-	return nil
-}
-
-// validateForm checks all that does not depend on the number of peers.
-func (g *Genesis) validateForm() error {
+// Validate reports the first reason why no network could have these parameters.
+func (g *Genesis) Validate() error {
 	if year := g.Start.Year(); year < 1970 || year > 2200 {
 		return fmt.Errorf("start is in the year %d; it must be from 1970 to 2200", year)
 	}
@@ -59,16 +27,6 @@ func (g *Genesis) validateForm() error {
 		name             string
 		value, low, high int
 	}{
-		{"popular_ppm", g.PopularPPM, 1, million},
-		{"rare_ppm", g.RarePPM, 0, million},
-		{"hold", g.Hold, 2, 3},
-		{"retain", g.Retain, 1, 1000},
-		{"committee_size", g.CommitteeSize, 1, maxCommitteeSize},
-		{"hops", g.Hops, 1, maxHops},
-		{"links", g.Links, 1, 1024},
-		{"jury_size", g.JurySize, 1, MaxJurySize},
-		{"panels", g.Panels, 0, maxPanels},
-		{"sample", g.Sample, 1, 1 << 16},
 		{"the number of sources", len(g.Sources), 0, MaxSources},
 		{"the number of authorities", len(g.Authorities), 1, MaxAuthorities},
 		// Any two quorums share an authority, who signs one roster of a version.
@@ -98,8 +56,6 @@ func (g *Genesis) validateSchemes() error {
 	}
 	return nil
 }
-
-func share(ppm int) float64 { return float64(ppm) / million }
 
 func repeats[T comparable](values []T) bool {
 	for i, v := range values {

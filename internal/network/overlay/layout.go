@@ -1,8 +1,8 @@
 // Package overlay works out, from a roster alone, who sits in which committee,
-// who links to whom, and which way a lane runs.
+// who links to whom, and which way a path runs.
 //
-// Nobody picks a place or a neighbour. Between two committees there is a lane
-// for each seat, and lanes share no peer except where a committee is one short.
+// Nobody picks a place or a neighbour. Between two committees there is a path
+// for each seat, and paths share no peer except where a committee is one short.
 package overlay
 
 import (
@@ -11,9 +11,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
-	"weak"
 
-	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -31,18 +29,17 @@ type Layout struct {
 	radix      int
 	leastLinks int
 	circle     func() []roster.ID // the ring's order
-	counting   []int              // nil for all
 }
 
-// New lays out a roster.
-func New(g *genesis.Genesis, network [32]byte, r *roster.Roster) *Layout {
+// New lays out a roster whose Sizes are valid.
+func New(network [32]byte, r *roster.Roster) *Layout {
 	l := &Layout{
 		Roster: r, order: shuffle(append([]byte("tallyfold/v1/layout\x00"), r.Seed...), r.IDs()),
 		position:   slices.Repeat([]int32{-1}, int(r.NextID)),
-		committees: max(1, r.Len()/g.CommitteeSize), hops: g.Hops, radix: 1,
-		leastLinks: g.Links,
+		committees: max(1, r.Len()/r.Sizes.CommitteeSize), hops: r.Sizes.Hops, radix: 1,
+		leastLinks: r.Sizes.Links,
 	}
-	l.circle = untilCollected(func() []roster.ID {
+	l.circle = sync.OnceValue(func() []roster.ID {
 		return shuffle(append([]byte("tallyfold/v1/ring\x00"), network[:]...), r.IDs())
 	})
 	for p, id := range l.order {
@@ -52,22 +49,6 @@ func New(g *genesis.Genesis, network [32]byte, r *roster.Roster) *Layout {
 		l.radix++
 	}
 	return l
-}
-
-// untilCollected remembers a result until the next collection. A node needs the ring once, and a simulator for each peer.
-func untilCollected(build func() []roster.ID) func() []roster.ID {
-	var mu sync.Mutex
-	var kept weak.Pointer[[]roster.ID]
-	return func() []roster.ID {
-		mu.Lock()
-		defer mu.Unlock()
-		ids := kept.Value()
-		if ids == nil {
-			ids = new(build())
-			kept = weak.Make(ids)
-		}
-		return *ids
-	}
 }
 
 // shuffle orders ids by their hashes under a seed.
@@ -111,29 +92,11 @@ func pow(base, exponent int) int {
 // Committees returns how many there are.
 func (l *Layout) Committees() int { return l.committees }
 
-// Narrow returns the same layout with items drawn among only some committees.
-// It is how a slice of a large network is simulated; no node uses it.
-func (l Layout) Narrow(committees []int) *Layout {
-	l.counting = committees
-	return &l
-}
-
-// Counting returns how many committees items are drawn among.
-func (l *Layout) Counting() int { return cmp.Or(len(l.counting), l.committees) }
-
-// Counter returns the i'th of those.
-func (l *Layout) Counter(i int) int {
-	if l.counting != nil {
-		return l.counting[i]
-	}
-	return i
-}
-
 // Hops returns the most steps from one committee to another.
 func (l *Layout) Hops() int { return l.hops }
 
-// Lanes returns how many join any two committees: the size of the largest.
-func (l *Layout) Lanes() int { return l.Size(0) }
+// Paths returns how many join any two committees: the size of the largest.
+func (l *Layout) Paths() int { return l.Size(0) }
 
 // Size returns a committee's number of members. Sizes differ by one at most.
 func (l *Layout) Size(committee int) int {
@@ -152,13 +115,13 @@ func (l *Layout) Members(committee int) []roster.ID {
 	return members
 }
 
-// At returns the member of a committee that serves a lane: the one in that
+// At returns the member of a committee that serves a path: the one in that
 // seat, or a stand-in if the committee is a seat short.
-func (l *Layout) At(committee, lane int) roster.ID {
-	if size := l.Size(committee); lane >= size {
-		lane = committee % size
+func (l *Layout) At(committee, path int) roster.ID {
+	if size := l.Size(committee); path >= size {
+		path = committee % size
 	}
-	return l.order[lane*l.committees+committee]
+	return l.order[path*l.committees+committee]
 }
 
 // Place returns where a peer sits, if it is on the roster.

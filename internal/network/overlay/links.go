@@ -51,17 +51,17 @@ func (l *Layout) Adjacent(committee int) []int {
 }
 
 // Neighbours returns, in ascending order, the peers that one links to: its
-// committee, its lanes' members in adjacent committees, and its part of the ring.
+// committee, its paths' members in adjacent committees, and its part of the ring.
 func (l *Layout) Neighbours(id roster.ID) []roster.ID {
 	place, ok := l.Place(id)
 	if !ok {
 		return nil
 	}
 	neighbours := append(l.Members(place.Committee), l.ring(id)...)
-	for lane := range l.Lanes() {
-		if l.At(place.Committee, lane) == id {
+	for path := range l.Paths() {
+		if l.At(place.Committee, path) == id {
 			for _, c := range l.Adjacent(place.Committee) {
-				neighbours = append(neighbours, l.At(c, lane))
+				neighbours = append(neighbours, l.At(c, path))
 			}
 		}
 	}
@@ -72,7 +72,7 @@ func (l *Layout) Neighbours(id roster.ID) []roster.ID {
 // Meshed says whether the network is so small that every peer links to every other.
 func (l *Layout) Meshed() bool { return len(l.order)-1 <= l.leastLinks }
 
-// ring tops a small network's links up to genesis's least: with fewer, silent
+// ring tops a small network's links up to the roster's least: with fewer, silent
 // liars would be most of too many peers' neighbours.
 func (l *Layout) ring(id roster.ID) []roster.ID {
 	n := len(l.order)
@@ -80,7 +80,7 @@ func (l *Layout) ring(id roster.ID) []roster.ID {
 		return l.order
 	}
 	reach := leastRing
-	if have := l.Lanes() - 1 + len(l.Adjacent(0)); have < l.leastLinks {
+	if have := l.Paths() - 1 + len(l.Adjacent(0)); have < l.leastLinks {
 		// Some ring neighbours will be neighbours already.
 		reach = max(reach, ((l.leastLinks-have)*(n-1)/(n-1-have)+1)/2)
 	}

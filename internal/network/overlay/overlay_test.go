@@ -5,30 +5,37 @@ import (
 	"slices"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/count/counttest"
-	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // each runs a test on layouts with full and short committees, and with and without numbers that have no committee.
-func each(t *testing.T, test func(*testing.T, *overlay.Layout, *genesis.Genesis)) {
+func each(t *testing.T, test func(*testing.T, *overlay.Layout, roster.Sizes)) {
 	for _, tc := range []struct{ peers, hops, links int }{
 		{7, 1, 64}, {40, 1, 4}, {43, 1, 30}, {45, 2, 4}, {58, 2, 20}, {135, 3, 4}, {147, 3, 64},
 	} {
 		t.Run(fmt.Sprintf("%+v", tc), func(t *testing.T) {
-			w := counttest.New(t, tc.peers, func(g *genesis.Genesis) { g.Hops, g.Links = tc.hops, tc.links })
-			test(t, w.Layout, w.Genesis)
+			sizes := roster.DefaultSizes(tc.peers, 0, 0)
+			sizes.CommitteeSize, sizes.Hops, sizes.Links = 5, tc.hops, tc.links
+			members := make([]roster.Member, tc.peers)
+			for i := range members {
+				members[i].ID, members[i].Key[0] = roster.ID(i), byte(i)
+			}
+			r, err := roster.New(roster.Header{Sizes: sizes, Seed: []byte("seed")}, members)
+			if err != nil {
+				t.Fatal(err)
+			}
+			test(t, overlay.New([32]byte{}, r), sizes)
 		})
 	}
 }
 
 func TestEveryPeerHasOnePlace(t *testing.T) {
-	each(t, func(t *testing.T, l *overlay.Layout, g *genesis.Genesis) {
+	each(t, func(t *testing.T, l *overlay.Layout, sizes roster.Sizes) {
 		seated := 0
 		for c := range l.Committees() {
-			if size := l.Size(c); size < g.CommitteeSize || size < l.Lanes()-1 || size > l.Lanes() {
-				t.Errorf("committee %d has %d members for %d lanes", c, size, l.Lanes())
+			if size := l.Size(c); size < sizes.CommitteeSize || size < l.Paths()-1 || size > l.Paths() {
+				t.Errorf("committee %d has %d members for %d paths", c, size, l.Paths())
 			}
 			for seat, id := range l.Members(c) {
 				if seated++; !hasPlace(l, id, overlay.Place{Committee: c, Seat: seat}) {
@@ -48,7 +55,7 @@ func hasPlace(l *overlay.Layout, id roster.ID, want overlay.Place) bool {
 }
 
 func TestLinksAreMutual(t *testing.T) {
-	each(t, func(t *testing.T, l *overlay.Layout, _ *genesis.Genesis) {
+	each(t, func(t *testing.T, l *overlay.Layout, _ roster.Sizes) {
 		links := neighbours(l)
 		for a, of := range links {
 			for _, b := range of {
@@ -68,28 +75,28 @@ func neighbours(l *overlay.Layout) map[roster.ID][]roster.ID {
 	return links
 }
 
-func TestLanesAreShortLinkedAndDisjoint(t *testing.T) {
-	each(t, func(t *testing.T, l *overlay.Layout, g *genesis.Genesis) {
+func TestPathsAreShortLinkedAndDisjoint(t *testing.T) {
+	each(t, func(t *testing.T, l *overlay.Layout, sizes roster.Sizes) {
 		links := neighbours(l)
 		for pair := range l.Committees() * l.Committees() {
 			from, to := pair/l.Committees(), pair%l.Committees()
 			for at, hops := from, 1; at != to; hops++ {
 				next := l.Toward(at, to)
 				// A hop knows only the origin, and must be able to tell from it who comes before.
-				if hops > g.Hops || next < 0 || next >= l.Committees() || l.Before(from, next) != at {
+				if hops > sizes.Hops || next < 0 || next >= l.Committees() || l.Before(from, next) != at {
 					t.Fatalf("from %d to %d, hop %d is from %d to %d", from, to, hops, at, next)
 				}
 				if back := l.Toward(next, from); back != at {
 					t.Fatalf("from %d to %d goes from %d to %d, but the way back from there is by %d", from, to, at, next, back)
 				}
 				used := map[roster.ID]bool{}
-				for lane := range l.Lanes() {
-					if used[l.At(next, lane)] = true; !slices.Contains(links[l.At(at, lane)], l.At(next, lane)) {
-						t.Fatalf("lane %d has no link from committee %d to %d", lane, at, next)
+				for path := range l.Paths() {
+					if used[l.At(next, path)] = true; !slices.Contains(links[l.At(at, path)], l.At(next, path)) {
+						t.Fatalf("path %d has no link from committee %d to %d", path, at, next)
 					}
 				}
 				if len(used) != l.Size(next) {
-					t.Fatalf("the lanes use %d of committee %d's %d members", len(used), next, l.Size(next))
+					t.Fatalf("the paths use %d of committee %d's %d members", len(used), next, l.Size(next))
 				}
 				at = next
 			}

@@ -13,7 +13,7 @@ import (
 // take effect at the soonest: time for it to spread and for its links to open.
 const Notice = 3
 
-// Reasons why Chain.Add refuses a roster, besides ErrUnsigned.
+// Reasons why Chain.Add refuses a roster, besides ErrUnsigned and ErrSeed.
 var (
 	ErrKnown    = errors.New("roster is already the latest")
 	ErrOld      = errors.New("roster is old")
@@ -64,6 +64,14 @@ func (c *Chain) Add(r *Roster) error {
 
 // Check reports why Add would refuse r even with its signatures, if it would.
 func (c *Chain) Check(r *Roster) error {
+	if err := c.checkDraft(r); err != nil {
+		return err
+	}
+	return r.checkSeeded(c.genesis)
+}
+
+// checkDraft is Check for a roster that may still lack some draws.
+func (c *Chain) checkDraft(r *Roster) error {
 	latest := uint64(len(c.versions))
 	switch held := c.Version(r.Version); {
 	case r.Version > latest+1:
@@ -75,20 +83,20 @@ func (c *Chain) Check(r *Roster) error {
 	case r.Version <= latest:
 		return fmt.Errorf("%w: got version %d, and the latest is %d", ErrOld, r.Version, latest)
 	}
-	if r.Beacon.Keepers() == 0 {
-		return fmt.Errorf("roster %d has no beacon key; its keepers must first hold their ceremony", r.Version)
+	if err := r.CheckDraws(c.genesis, c.net); err != nil {
+		return err
 	}
-	if len(r.Keepers) != r.Beacon.Keepers() {
-		return fmt.Errorf("roster %d names %d keepers, but its beacon key has %d shares", r.Version, len(r.Keepers), r.Beacon.Keepers())
-	}
-	if err := c.genesis.Validate(r.Len()); err != nil {
+	if err := r.Sizes.Validate(r.Len()); err != nil {
 		return fmt.Errorf("roster %d: %w", r.Version, err)
 	}
 	if latest > 0 {
 		return r.checkFollows(c.Latest())
 	}
-	if r.digest != c.genesis.FirstRoster {
-		return fmt.Errorf("%w: genesis names %.8x as version 1, not %.8x", ErrConflict, c.genesis.FirstRoster, r.digest)
+	if r.listDigest != c.genesis.FirstRoster {
+		return fmt.Errorf("%w: genesis names %.8x as the members of version 1, not %.8x", ErrConflict, c.genesis.FirstRoster, r.listDigest)
+	}
+	if r.FromEpoch != 1 {
+		return fmt.Errorf("roster 1 starts in epoch %d; it must start in epoch 1", r.FromEpoch)
 	}
 	return nil
 }

@@ -3,12 +3,10 @@ package roster_test
 import (
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -21,11 +19,13 @@ type network struct {
 	net *sig.Network
 }
 
-// found returns a network of 12 peers, of whom 7 are keepers.
-func found(t testing.TB) network {
-	params := genesis.Defaults(12, 0, 0)
-	params.Start, params.JurySize = time.Unix(1e9, 0), 7
-	w, err := founding.New(rand.NewChaCha8([32]byte{}), params, 12, nil)
+// found returns a network of 12 peers.
+func found(t testing.TB) network { return foundOf(t, roster.DefaultSizes(12, 0, 0), 12) }
+
+func foundOf(t testing.TB, sizes roster.Sizes, n int) network {
+	params := genesis.Defaults()
+	params.Start = time.Unix(1e9, 0)
+	w, err := founding.New(rand.NewChaCha8([32]byte{}), params, sizes, n, nil)
 	check(t, err)
 	return network{w, t, sig.NewNetwork(w.Genesis.ID())}
 }
@@ -49,16 +49,6 @@ func (w network) chain(later ...*roster.Roster) *roster.Chain {
 	c, err := roster.NewChain(w.Genesis, w.net, append([]*roster.Roster{w.Roster}, later...)...)
 	check(w.t, err)
 	return c
-}
-
-func (w network) beacon(epoch uint64) []byte {
-	shares := map[int][]byte{}
-	for index, id := range w.Roster.Keepers {
-		shares[index] = beacon.BLS.Sign(w.Shares(id)[0], w.net.ID, epoch)
-	}
-	value, err := beacon.BLS.Combine(w.Roster.Beacon, shares)
-	check(w.t, err)
-	return value
 }
 
 func leave(ids ...roster.ID) func(*roster.Draft) {
@@ -92,11 +82,11 @@ func TestAdd(t *testing.T) {
 		{name: "a stranger's signature", roster: third.With(roster.Signature{Authority: 3}), is: roster.ErrUnsigned},
 		{name: "another's signatures", roster: third.With(second.Signatures()...), is: roster.ErrUnsigned},
 		{name: "no later start", roster: w.signed(second.Next(10)), says: "must start after"},
-		{name: "too few peers", roster: w.signed(second.Next(20), leave(0, 1, 2, 3)), says: "cannot fill a committee"},
-		{name: "no beacon key", roster: w.signed(second.Next(20), func(d *roster.Draft) { d.DrawKeepers(w.Genesis) }), says: "no beacon key"},
+		{name: "too few peers", roster: w.signed(second.Next(20), leave(0, 1, 2, 3, 4, 5, 6, 7, 8, 9)), says: "cannot separate"},
+		{name: "sizes that do not fit", roster: w.signed(second.Next(20), func(d *roster.Draft) { d.Sizes = w.Roster.Sizes }), says: "cannot fill the juries"},
 		{name: "a reused id", says: "reuses id 11", roster: w.signed(second.Next(20), func(d *roster.Draft) {
 			d.NextID = 11
-			d.Join(sig.PublicKey{1}, "back:1")
+			d.Join(sig.PublicKey{1}, sig.VoteKey{}, "back:1")
 		})},
 	} {
 		c := w.chain(second)
@@ -108,7 +98,7 @@ func TestAdd(t *testing.T) {
 			t.Errorf("%s: got %v, and the latest is %d", tc.name, err, c.Latest().Version)
 		}
 	}
-	if _, err := roster.NewChain(w.Genesis, w.net, w.signed(w.Roster.Amend(), leave(11))); !errors.Is(err, roster.ErrConflict) {
+	if _, err := roster.NewChain(w.Genesis, w.net, w.signed(w.Roster.Amend(), join(1))); !errors.Is(err, roster.ErrConflict) {
 		t.Errorf("a first roster that genesis does not name gave %v", err)
 	}
 }
@@ -124,28 +114,43 @@ func TestAt(t *testing.T) {
 }
 
 func TestReview(t *testing.T) {
-	const now = 500
+	const now = 500_000 // However long the network has been silent.
 	w := found(t)
-	fresh, _, err := beacon.Deal(rand.NewChaCha8([32]byte{1}), 7)
-	check(t, err)
+	check(t, w.chain().Review(w.unsigned(w.Roster.Next(now+roster.Notice)), now))
+	if err := w.chain().Review(w.unsigned(w.Roster.Next(now+roster.Notice-1)), now); !errors.Is(err, roster.ErrLate) {
+		t.Errorf("short notice gave %v", err)
+	}
+	check(t, roster.ReviewFirst(w.Genesis, w.net, w.unsigned(w.Roster.Amend())))
+	if roster.ReviewFirst(w.Genesis, w.net, w.unsigned(w.Roster.Amend(), func(d *roster.Draft) { d.FromEpoch++ })) == nil {
+		t.Error("a first roster may start after epoch 1")
+	}
+}
+
+func join(n int) func(*roster.Draft) {
+	return func(d *roster.Draft) {
+		for i := range n {
+			d.Join(sig.PublicKey{byte(i), byte(i >> 8)}, sig.VoteKey{}, "new.invalid:1")
+		}
+	}
+}
+
+func TestSizesFollowTheRoster(t *testing.T) {
 	for _, tc := range []struct {
-		name, want string
-		change     func(*roster.Draft)
+		name          string
+		from, to      int
+		popular, rare float64
+		change        func(*roster.Draft)
 	}{
-		{"one keeper leaves", "", leave(w.Roster.Keepers[0])},
-		{"drawn keepers", "", func(d *roster.Draft) { d.DrawKeepers(w.Genesis); d.Beacon = fresh }},
-		{"two keepers leave", "at risk", leave(w.Roster.Keepers[:2]...)},
-		{"picked keepers", "not those that its seed draws", func(d *roster.Draft) { slices.Reverse(d.Keepers) }},
-		{"old keepers with a new key", "not those that its seed draws", func(d *roster.Draft) { d.Beacon = fresh }},
-		{"short notice", "too late", func(d *roster.Draft) { d.FromEpoch-- }},
-		{"a picked seed", "not the beacon", func(d *roster.Draft) { d.Seed = w.beacon(now - 1) }},
-		{"an old seed", "not the beacon", func(d *roster.Draft) { d.Seed, d.SeedEpoch = w.beacon(1), 1 }},
+		{name: "growth", from: 5, to: 1000, change: join(995)},
+		{name: "two leave", from: 8, to: 6, change: leave(0, 1)},
+		{name: "three leave", from: 8, to: 5, change: leave(0, 1, 2)},
+		{name: "a chosen popular stays", from: 20, to: 1000, popular: 0.3, change: join(980)},
+		{name: "a chosen rare stays", from: 20, to: 21, popular: 0.3, rare: 0.05, change: join(1)},
 	} {
-		d := w.Roster.Next(now + roster.Notice)
-		d.Seed, d.SeedEpoch = w.beacon(now), now
-		err := w.chain().Review(w.unsigned(d, tc.change), now)
-		if (err == nil) != (tc.want == "") || err != nil && !strings.Contains(err.Error(), tc.want) {
-			t.Errorf("%s: got %v, want %q", tc.name, err, tc.want)
+		w := foundOf(t, roster.DefaultSizes(tc.from, tc.popular, tc.rare), tc.from)
+		got := w.chain(w.signed(w.Roster.Next(10), tc.change)).Latest().Sizes
+		if want := roster.DefaultSizes(tc.to, tc.popular, tc.rare); got != want {
+			t.Errorf("%s: got %+v, want %+v", tc.name, got, want)
 		}
 	}
 }

@@ -2,16 +2,13 @@ package roster
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"io"
-	"slices"
 	"strings"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
@@ -30,10 +27,11 @@ func Read(from io.Reader, size int64, base *Roster) (*Roster, error) {
 	}
 	r, in := new(Roster), newReader(from, size)
 	members := func(in *reader) error { return r.readMembers(in, base) }
-	if err := in.read(r.readHeader, members, r.readSignatures); err != nil {
+	if err := in.read(r.readHeader, members, r.readSeed, r.readSignatures); err != nil {
 		return nil, fmt.Errorf("malformed roster: %w", err)
 	}
-	r.digest = r.hash()
+	r.listDigest = r.hashList()
+	r.digest = r.hashWhole()
 	if err := r.seal(); err != nil {
 		return nil, fmt.Errorf("malformed roster: %w", err)
 	}
@@ -48,29 +46,20 @@ func (r *Roster) seal() error {
 	if last := r.ids[r.Len()-1]; last >= r.NextID {
 		return fmt.Errorf("id %d is not yet given", last)
 	}
-	return cmp.Or(r.checkKeys(), r.checkKeepers())
+	return r.checkKeys()
 }
 
-func (r *Roster) readHeader(in *reader) (err error) {
+func (r *Roster) readHeader(in *reader) error {
 	if string(in.take(uint64(len(magic)))) != magic {
 		return errors.New("it does not begin as a roster does")
 	}
-	r.Version, r.FromEpoch = in.number(8), in.number(8)
+	r.Version = in.number(8)
 	copy(r.Previous[:], in.take(32))
-	r.NextID, r.SeedEpoch = ID(in.number(4)), in.number(8)
-	r.Seed = slices.Clone(in.take(in.number(1)))
-	keepers := in.number(4)
-	if keepers > beacon.MaxKeepers {
-		return fmt.Errorf("%d keepers is over the limit of %d", keepers, beacon.MaxKeepers)
+	r.NextID = ID(in.number(4))
+	for _, f := range r.Sizes.Fields() {
+		*f.Value = int(in.number(4))
 	}
-	for range keepers {
-		r.Keepers = append(r.Keepers, ID(in.number(4)))
-	}
-	// A draft whose keepers have yet to make their key has none.
-	if group := in.take(in.number(4)); len(group) > 0 {
-		r.Beacon, err = beacon.DecodeGroup(group)
-	}
-	return err
+	return nil
 }
 
 func (r *Roster) readMembers(in *reader, base *Roster) error {
@@ -123,6 +112,20 @@ func (r *Roster) shares(id ID, record []byte) (offset uint32, ok bool) {
 	return r.offsets[i], true
 }
 
+func (r *Roster) readSeed(in *reader) error {
+	r.FromEpoch = in.number(8)
+	r.Seed = append([]byte(nil), in.take(in.number(1))...)
+	for i := range in.number(1) {
+		d := Draw{Authority: int(in.number(1))}
+		copy(d.Proof[:], in.take(sig.DrawSize))
+		if i > 0 && d.Authority <= r.draws[i-1].Authority {
+			return fmt.Errorf("the draw of authority %d is repeated or out of order", d.Authority)
+		}
+		r.draws = append(r.draws, d)
+	}
+	return nil
+}
+
 func (r *Roster) readSignatures(in *reader) error {
 	for i := range in.number(1) {
 		s := Signature{Authority: int(in.number(1))}
@@ -143,16 +146,6 @@ func (r *Roster) checkKeys() error {
 			return fmt.Errorf("peers %d and %d have the same key", r.ids[*entry-1], id)
 		}
 		*entry = uint32(i) + 1
-	}
-	return nil
-}
-
-func (r *Roster) checkKeepers() error {
-	for i, id := range r.Keepers {
-		// A keeper who has left stays named, so that the others keep their places.
-		if id >= r.NextID || slices.Contains(r.Keepers[:i], id) {
-			return fmt.Errorf("keeper %d is repeated or was never a peer", id)
-		}
 	}
 	return nil
 }

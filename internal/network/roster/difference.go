@@ -9,12 +9,12 @@ import (
 	"strings"
 )
 
-// MaxDifference keeps a version within one message. It has room for about 30,000 new members.
+// MaxDifference keeps a version within one message. It has room for about 13,000 new members.
 const MaxDifference = 2<<20 - 1<<10
 
 // difference is a decoded Difference.
 type difference struct {
-	// changed has the new version's header, digest and signatures, but only its new and changed members.
+	// changed has the new version's header, digests, draws and signatures, but only its new and changed members.
 	changed *Roster
 	left    []ID // ascending
 }
@@ -30,7 +30,7 @@ func (r *Roster) Difference(from *Roster) []byte {
 	for _, id := range left {
 		b = binary.BigEndian.AppendUint32(b, uint32(id))
 	}
-	return appendSignatures(append(b, r.digest[:]...), r.signatures)
+	return r.appendTail(append(b, r.listDigest[:]...))
 }
 
 // compare returns the positions of r's members that another version lacks or has otherwise, and the ids that r lacks.
@@ -58,9 +58,10 @@ func decodeDifference(data []byte) (difference, error) {
 	r, in := new(Roster), newReader(bytes.NewReader(data), int64(len(data)))
 	d := difference{changed: r}
 	members := func(in *reader) error { return r.readMembers(in, nil) }
-	if err := in.read(r.readHeader, members, d.readRest, r.readSignatures); err != nil {
+	if err := in.read(r.readHeader, members, d.readRest, r.readSeed, r.readSignatures); err != nil {
 		return d, fmt.Errorf("malformed roster difference: %w", err)
 	}
+	r.digest = r.hashWhole()
 	return d, nil
 }
 
@@ -68,14 +69,14 @@ func (d *difference) readRest(in *reader) error {
 	for n := in.number(4); n > 0 && in.err == nil; n-- {
 		d.left = append(d.left, ID(in.number(idSize)))
 	}
-	copy(d.changed.digest[:], in.take(sha256.Size))
+	copy(d.changed.listDigest[:], in.take(sha256.Size))
 	return nil
 }
 
 // apply returns the version that the difference makes of another, if that has the digest that it names.
 func (d difference) apply(from *Roster) (*Roster, error) {
 	r := d.merge(from)
-	if r.hash() != r.digest {
+	if r.hashList() != r.listDigest {
 		return nil, errors.New("a roster difference does not lead to the roster that was signed")
 	}
 	if err := r.seal(); err != nil {
@@ -88,7 +89,8 @@ func (d difference) merge(from *Roster) *Roster {
 	changed, left := d.changed, d.left
 	most := from.Len() + changed.Len()
 	r := &Roster{
-		Header: changed.Header, digest: changed.digest, signatures: changed.signatures,
+		Header: changed.Header, listDigest: changed.listDigest, digest: changed.digest,
+		draws: changed.draws, signatures: changed.signatures,
 		shared: from.shared, ids: make([]ID, 0, most), offsets: make([]uint32, 0, most),
 	}
 	var own strings.Builder

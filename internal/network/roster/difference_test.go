@@ -16,9 +16,11 @@ func TestEachVersionIsRebuiltFromItsDifference(t *testing.T) {
 	sender, receiver := w.chain(), w.chain()
 	for i, change := range []func(*roster.Draft){
 		func(*roster.Draft) {},
-		func(d *roster.Draft) { d.Join(sig.PublicKey{1}, "new.invalid:1") },
-		func(d *roster.Draft) { check(t, errors.Join(d.Move(0, ""), d.Rekey(5, sig.PublicKey{2}), d.Leave(6))) },
-		func(d *roster.Draft) { d.Join(sig.PublicKey{3}, "newer.invalid:1"); leave(0, 12)(d) },
+		func(d *roster.Draft) { d.Join(sig.PublicKey{1}, sig.VoteKey{}, "new.invalid:1") },
+		func(d *roster.Draft) {
+			check(t, errors.Join(d.Move(0, ""), d.Rekey(5, sig.PublicKey{2}, sig.VoteKey{2}), d.Leave(6)))
+		},
+		func(d *roster.Draft) { d.Join(sig.PublicKey{3}, sig.VoteKey{}, "newer.invalid:1"); leave(0, 12)(d) },
 		leave(13),
 	} {
 		want := w.signed(sender.Latest().Next(uint64(10+i)), change)
@@ -41,7 +43,7 @@ func TestEachVersionIsRebuiltFromItsDifference(t *testing.T) {
 
 func TestRebuildRefuses(t *testing.T) {
 	w := found(t)
-	second := w.signed(w.Roster.Next(10), func(d *roster.Draft) { d.Join(sig.PublicKey{1}, "honest.invalid:1") })
+	second := w.signed(w.Roster.Next(10), func(d *roster.Draft) { d.Join(sig.PublicKey{1}, sig.VoteKey{}, "honest.invalid:1") })
 	for want, difference := range map[string][]byte{
 		"not signed":      w.unsigned(w.Roster.Next(10)).Difference(w.Roster),
 		"does not lead":   bytes.Replace(second.Difference(w.Roster), []byte("honest"), []byte("forged"), 1),
@@ -59,7 +61,7 @@ func TestAVersionThatCannotTravelIsRefused(t *testing.T) {
 	w := found(t)
 	huge := w.signed(w.Roster.Next(10), func(d *roster.Draft) {
 		for i := range roster.MaxDifference / roster.MaxAddress {
-			d.Join(sig.PublicKey{byte(i), byte(i >> 8), 1}, fmt.Sprintf("%0*d", roster.MaxAddress, i))
+			d.Join(sig.PublicKey{byte(i), byte(i >> 8), 1}, sig.VoteKey{}, fmt.Sprintf("%0*d", roster.MaxAddress, i))
 		}
 	})
 	if err := w.chain().Add(huge); err == nil || !strings.Contains(err.Error(), "spread the changes") {
@@ -69,7 +71,7 @@ func TestAVersionThatCannotTravelIsRefused(t *testing.T) {
 
 func FuzzRebuild(f *testing.F) {
 	w := found(f)
-	second := w.signed(w.Roster.Next(10), leave(3), func(d *roster.Draft) { d.Join(sig.PublicKey{1}, "new.invalid:1") })
+	second := w.signed(w.Roster.Next(10), leave(3), func(d *roster.Draft) { d.Join(sig.PublicKey{1}, sig.VoteKey{}, "new.invalid:1") })
 	f.Add(second.Difference(w.Roster))
 	chain := w.chain()
 	f.Fuzz(func(t *testing.T, difference []byte) {

@@ -5,40 +5,49 @@ import (
 	"fmt"
 	"slices"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
-	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// Draft is a version in the making.
+// Draft is a version in the making. While its Sizes are zero, they follow from its
+// number of members and its thresholds.
 type Draft struct {
 	Header
-	members []Member // ascending by id
+	Popular, Rare float64  // as for DefaultSizes
+	members       []Member // ascending by id
 }
 
 // Next returns a draft of the version after r, to govern from that epoch. It has
-// r's members, seed and keepers until they are changed.
+// r's members until they are changed, and r's thresholds if they are not the defaults.
 func (r *Roster) Next(fromEpoch uint64) *Draft {
 	d := r.Amend()
-	d.Version, d.FromEpoch, d.Previous = r.Version+1, fromEpoch, r.digest
+	d.Version, d.FromEpoch, d.Previous, d.Sizes = r.Version+1, fromEpoch, r.digest, Sizes{}
+	if r.Sizes.PopularPPM != DefaultSizes(r.Len(), 0, 0).PopularPPM {
+		d.Popular = share(r.Sizes.PopularPPM)
+	}
+	if r.Sizes.RarePPM != DefaultSizes(r.Len(), d.Popular, 0).RarePPM {
+		d.Rare = share(r.Sizes.RarePPM)
+	}
 	return d
 }
 
-// Amend returns a draft to take r's place, for use before anyone has signed r.
+// Amend returns a draft to take r's place, for use before anyone has drawn for r.
 func (r *Roster) Amend() *Draft {
 	d := &Draft{Header: r.Header, members: r.Members()}
-	d.Seed, d.Keepers = slices.Clone(r.Seed), slices.Clone(r.Keepers)
+	d.Seed = nil
 	return d
 }
 
+// Len returns the number of members.
+func (d *Draft) Len() int { return len(d.members) }
+
 // Join adds a peer, and returns its id.
-func (d *Draft) Join(key sig.PublicKey, address string) ID {
-	d.members = append(d.members, Member{d.NextID, key, address})
+func (d *Draft) Join(key sig.PublicKey, voteKey sig.VoteKey, address string) ID {
+	d.members = append(d.members, Member{d.NextID, key, voteKey, address})
 	d.NextID++
 	return d.NextID - 1
 }
 
-// Leave removes a peer. A keeper stays among Keepers, as one that never signs.
+// Leave removes a peer.
 func (d *Draft) Leave(id ID) error {
 	return d.edit(id, func(i int) { d.members = slices.Delete(d.members, i, i+1) })
 }
@@ -48,19 +57,9 @@ func (d *Draft) Move(id ID, address string) error {
 	return d.edit(id, func(i int) { d.members[i].Address = address })
 }
 
-// Rekey gives a peer a new key.
-func (d *Draft) Rekey(id ID, key sig.PublicKey) error {
-	return d.edit(id, func(i int) { d.members[i].Key = key })
-}
-
-// DrawKeepers replaces the keepers with those that Seed draws from the members as
-// they now are. The draft has no beacon key until their ceremony makes one.
-func (d *Draft) DrawKeepers(g *genesis.Genesis) {
-	ids := make([]ID, len(d.members))
-	for i, m := range d.members {
-		ids[i] = m.ID
-	}
-	d.Keepers, d.Beacon = DrawKeepers(d.Seed, ids, g.Keepers(len(ids))), beacon.Group{}
+// Rekey gives a peer new keys.
+func (d *Draft) Rekey(id ID, key sig.PublicKey, voteKey sig.VoteKey) error {
+	return d.edit(id, func(i int) { d.members[i].Key, d.members[i].VoteKey = key, voteKey })
 }
 
 func (d *Draft) edit(id ID, change func(position int)) error {
@@ -72,5 +71,11 @@ func (d *Draft) edit(id ID, change func(position int)) error {
 	return nil
 }
 
-// Roster returns the draft as an unsigned roster.
-func (d *Draft) Roster() (*Roster, error) { return New(d.Header, d.members) }
+// Roster returns the draft as a roster, which the authorities have yet to seed and sign.
+func (d *Draft) Roster() (*Roster, error) {
+	h := d.Header
+	if h.Sizes == (Sizes{}) {
+		h.Sizes = DefaultSizes(d.Len(), d.Popular, d.Rare)
+	}
+	return New(h, d.members)
+}

@@ -8,27 +8,26 @@ import (
 	"fmt"
 	"io"
 	"slices"
-
-	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
 // Limits on a roster.
 const (
-	MaxSize    = 64 << 20 // bytes, encoded
-	MaxAddress = 255      // bytes
-	maxSeed    = 255      // bytes
+	MaxSize    = 128 << 20 // bytes, encoded
+	MaxAddress = 255       // bytes
+	maxSeed    = 255       // bytes
 )
 
 const (
 	magic         = "tallyfold/v1/roster\x00"
 	keySize       = 32
+	voteKeySize   = 96
 	idSize        = 4
-	minMemberSize = idSize + keySize + 1
+	minMemberSize = idSize + keySize + voteKeySize + 1
 	// chunkSize is how much of an encoding is written at a time.
 	chunkSize = 64 << 10
 )
 
-// New returns an unsigned roster. The members may be in any order.
+// New returns a roster without draws or signatures. The members may be in any order.
 func New(h Header, members []Member) (*Roster, error) {
 	if len(h.Seed) > maxSeed {
 		return nil, fmt.Errorf("roster: a seed of %d bytes is over the limit of %d", len(h.Seed), maxSeed)
@@ -44,48 +43,62 @@ func New(h Header, members []Member) (*Roster, error) {
 			return nil, fmt.Errorf("roster: the address of peer %d is over %d bytes", m.ID, MaxAddress)
 		}
 		b = append(binary.BigEndian.AppendUint32(b, uint32(m.ID)), m.Key[:]...)
+		b = append(b, m.VoteKey[:]...)
 		b = append(append(b, byte(len(m.Address))), m.Address...)
 	}
-	return Decode(appendSignatures(b, nil))
+	return Decode((&Roster{Header: h}).appendTail(b))
 }
 
+// appendTo appends the part of the header that goes before the members.
 func (h Header) appendTo(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, h.Version)
-	b = binary.BigEndian.AppendUint64(b, h.FromEpoch)
 	b = append(b, h.Previous[:]...)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.NextID))
-	b = binary.BigEndian.AppendUint64(b, h.SeedEpoch)
-	b = append(append(b, byte(len(h.Seed))), h.Seed...)
-	b = binary.BigEndian.AppendUint32(b, uint32(len(h.Keepers)))
-	for _, id := range h.Keepers {
-		b = binary.BigEndian.AppendUint32(b, uint32(id))
+	for _, f := range h.Sizes.Fields() {
+		b = binary.BigEndian.AppendUint32(b, uint32(*f.Value))
 	}
-	group := h.Beacon.Encode()
-	return append(binary.BigEndian.AppendUint32(b, uint32(len(group))), group...)
+	return b
 }
 
-func appendSignatures(b []byte, signatures []Signature) []byte {
-	b = append(b, byte(len(signatures)))
-	for _, s := range signatures {
+// appendTail appends all that follows the members.
+func (r *Roster) appendTail(b []byte) []byte {
+	b = append(r.appendSeed(b), byte(len(r.signatures)))
+	for _, s := range r.signatures {
 		b = append(append(b, byte(s.Authority)), s.Bytes[:]...)
+	}
+	return b
+}
+
+// appendSeed appends the seed, with the epoch from which it serves and the draws that make it.
+func (r *Roster) appendSeed(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(b, r.FromEpoch)
+	b = append(append(b, byte(len(r.Seed))), r.Seed...)
+	b = append(b, byte(len(r.draws)))
+	for _, d := range r.draws {
+		b = append(append(b, byte(d.Authority)), d.Proof[:]...)
 	}
 	return b
 }
 
 // Encode returns the roster's one encoding, which docs/roster.md describes.
 func (r *Roster) Encode() []byte {
-	b := bytes.NewBuffer(make([]byte, 0, len(r.head())+len(r.shared)+len(r.own)+1+len(r.signatures)*(1+sig.SignatureSize)))
+	b := bytes.NewBuffer(make([]byte, 0, len(r.head())+len(r.shared)+len(r.own)+len(r.appendTail(nil))))
 	_, _ = r.WriteTo(b) // A buffer takes everything.
 	return b.Bytes()
 }
 
 // WriteTo writes what Encode returns, without holding it all.
 func (r *Roster) WriteTo(w io.Writer) (int64, error) {
-	return r.write(w, appendSignatures(nil, r.signatures))
+	return r.write(w, r.appendTail(nil))
 }
 
-// hash works out the digest.
-func (r *Roster) hash() (digest [32]byte) {
+// hashWhole works out the digest from the list digest.
+func (r *Roster) hashWhole() [32]byte {
+	return sha256.Sum256(r.appendSeed(append([]byte("tallyfold/v1/version\x00"), r.listDigest[:]...)))
+}
+
+// hashList works out the list digest.
+func (r *Roster) hashList() (digest [32]byte) {
 	h := sha256.New()
 	_, _ = r.write(h, nil) // A hash takes everything.
 	h.Sum(digest[:0])

@@ -8,8 +8,8 @@ import (
 
 var errTruncated = errors.New("it ends too soon")
 
-// maxField bytes hold the longest field, which is the beacon's keys.
-const maxField = 128 << 10
+// bufferSize bytes are read at a time. No field is longer.
+const bufferSize = 64 << 10
 
 // reader yields nothing once it has failed, so callers check only at the end.
 type reader struct {
@@ -19,7 +19,7 @@ type reader struct {
 }
 
 func newReader(from io.Reader, size int64) *reader {
-	return &reader{from: bufio.NewReaderSize(from, int(min(size, maxField))), left: uint64(size)}
+	return &reader{from: bufio.NewReaderSize(from, int(min(size, bufferSize))), left: uint64(size)}
 }
 
 // read takes the steps in turn, up to the first that fails.
@@ -36,7 +36,7 @@ func (in *reader) read(steps ...func(*reader) error) error {
 
 // take returns bytes that last until the next call.
 func (in *reader) take(n uint64) []byte {
-	if in.err == nil && n > min(in.left, maxField) {
+	if in.err == nil && n > min(in.left, bufferSize) {
 		in.err = errTruncated
 	}
 	if in.err != nil {

@@ -13,7 +13,6 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
@@ -25,6 +24,7 @@ type ID uint32
 type Member struct {
 	ID      ID
 	Key     sig.PublicKey
+	VoteKey sig.VoteKey
 	Address string // host:port, where its neighbours reach it
 }
 
@@ -35,13 +35,11 @@ type Header struct {
 	Previous  [32]byte // the digest of the version before
 	NextID    ID       // above every id ever given; New raises it to that
 
-	// Seed shuffles the peers into committees, and draws new keepers. It is the
-	// beacon of SeedEpoch, except in version 1, whose founder picks it.
-	Seed      []byte
-	SeedEpoch uint64
+	Sizes Sizes
 
-	Keepers []ID // keeper i holds share i of Beacon
-	Beacon  beacon.Group
+	// Seed shuffles the peers into committees and juries. The authorities' draws make
+	// it once the members are fixed, so a draft has none.
+	Seed []byte
 }
 
 // Roster is one version of the membership. It never changes once made by New or
@@ -50,7 +48,9 @@ type Roster struct {
 	Header
 	// Members' records are in shared, which earlier versions may use too, and then in own.
 	shared, own string
+	listDigest  [32]byte
 	digest      [32]byte
+	draws       []Draw      // ascending by authority
 	signatures  []Signature // ascending by authority
 
 	ids     []ID
@@ -72,6 +72,10 @@ func (r *Roster) IDs() []ID { return slices.Clip(r.ids) }
 // Digest names the roster. It covers everything but the signatures.
 func (r *Roster) Digest() [32]byte { return r.digest }
 
+// ListDigest names the member list with its version, predecessor and sizes: all
+// that must be fixed before anyone learns the seed.
+func (r *Roster) ListDigest() [32]byte { return r.listDigest }
+
 // Member returns the member with this id.
 func (r *Roster) Member(id ID) (Member, bool) {
 	i, ok := r.position(id)
@@ -92,8 +96,17 @@ func (r *Roster) Members() []Member {
 
 // Key returns the key of the member with this id.
 func (r *Roster) Key(id ID) (sig.PublicKey, bool) {
+	i, ok := r.position(id)
+	if !ok {
+		return sig.PublicKey{}, false
+	}
+	return sig.PublicKey([]byte(r.keyAt(i))), true
+}
+
+// VoteKey returns the vote key of the member with this id.
+func (r *Roster) VoteKey(id ID) (sig.VoteKey, bool) {
 	m, ok := r.Member(id)
-	return m.Key, ok
+	return m.VoteKey, ok
 }
 
 // Find returns the id of the member with this key. It reads them all: a node asks once, and an index would stay in its memory.
@@ -113,7 +126,7 @@ func (r *Roster) position(id ID) (int, bool) {
 	return slices.BinarySearch(r.ids, id)
 }
 
-// recordAt returns a member's encoding: its id, its key, and its address after its length.
+// recordAt returns a member's encoding: its id, its two keys, and its address after its length.
 func (r *Roster) recordAt(i int) string {
 	from, at := r.shared, int(r.offsets[i])
 	if at >= len(from) {
@@ -128,6 +141,7 @@ func (r *Roster) memberAt(i int) Member {
 	record := r.recordAt(i)
 	m := Member{ID: r.ids[i], Address: record[minMemberSize:]}
 	copy(m.Key[:], record[idSize:])
+	copy(m.VoteKey[:], record[idSize+keySize:])
 	return m
 }
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
@@ -17,8 +16,8 @@ import (
 func TestDraftChangesMembers(t *testing.T) {
 	first := found(t).Roster
 	d := first.Next(9)
-	joined := d.Join(sig.PublicKey{1}, "new:1")
-	for _, err := range []error{d.Leave(0), d.Move(3, "moved:1"), d.Rekey(4, sig.PublicKey{2})} {
+	joined := d.Join(sig.PublicKey{1}, sig.VoteKey{3}, "new:1")
+	for _, err := range []error{d.Leave(0), d.Move(3, "moved:1"), d.Rekey(4, sig.PublicKey{2}, sig.VoteKey{4})} {
 		check(t, err)
 	}
 	if d.Leave(0) == nil {
@@ -27,8 +26,8 @@ func TestDraftChangesMembers(t *testing.T) {
 	r, err := d.Roster()
 	check(t, err)
 
-	want := append(first.Members()[1:], roster.Member{ID: 12, Key: sig.PublicKey{1}, Address: "new:1"})
-	want[2].Address, want[3].Key = "moved:1", sig.PublicKey{2}
+	want := append(first.Members()[1:], roster.Member{ID: 12, Key: sig.PublicKey{1}, VoteKey: sig.VoteKey{3}, Address: "new:1"})
+	want[2].Address, want[3].Key, want[3].VoteKey = "moved:1", sig.PublicKey{2}, sig.VoteKey{4}
 	if !slices.Equal(r.Members(), want) || joined != 12 {
 		t.Errorf("members are %v, want %v", r.Members(), want)
 	}
@@ -42,18 +41,13 @@ func TestDraftChangesMembers(t *testing.T) {
 
 func TestNewRefuses(t *testing.T) {
 	a, b := roster.Member{ID: 0, Key: sig.PublicKey{1}}, roster.Member{ID: 1, Key: sig.PublicKey{2}}
-	for name, tc := range map[string]struct {
-		keepers []roster.ID
-		members []roster.Member
-	}{
-		"nobody":            {},
-		"an id twice":       {members: []roster.Member{a, {ID: a.ID, Key: b.Key}}},
-		"a key twice":       {members: []roster.Member{a, {ID: b.ID, Key: a.Key}}},
-		"a long address":    {members: []roster.Member{{Address: string(make([]byte, 256))}}},
-		"a keeper twice":    {[]roster.ID{1, 1}, []roster.Member{a, b}},
-		"an unknown keeper": {[]roster.ID{2}, []roster.Member{a, b}},
+	for name, members := range map[string][]roster.Member{
+		"nobody":         nil,
+		"an id twice":    {a, {ID: a.ID, Key: b.Key}},
+		"a key twice":    {a, {ID: b.ID, Key: a.Key}},
+		"a long address": {{Address: string(make([]byte, 256))}},
 	} {
-		if _, err := roster.New(roster.Header{Keepers: tc.keepers}, tc.members); err == nil {
+		if _, err := roster.New(roster.Header{}, members); err == nil {
 			t.Errorf("accepted %s", name)
 		}
 	}
@@ -84,7 +78,7 @@ func FuzzDecode(f *testing.F) {
 			return
 		}
 		again, err := roster.New(r.Header, r.Members())
-		if err != nil || !bytes.Equal(again.With(r.Signatures()...).Encode(), data) {
+		if err != nil || again.ListDigest() != r.ListDigest() || !bytes.Equal(r.Encode(), data) {
 			t.Errorf("a roster has two encodings (%v)", err)
 		}
 		for _, m := range r.Members() {
@@ -115,7 +109,7 @@ func TestALargeRosterIsNeverCopied(t *testing.T) {
 		most uint64
 		do   func() error
 	}{
-		{"decoding it", 32 << 20, func() (err error) { first, err = roster.Decode(data); return err }},
+		{"decoding it", 72 << 20, func() (err error) { first, err = roster.Decode(data); return err }},
 		{"writing it", 1 << 20, func() error { _, err := first.WriteTo(io.Discard); return err }},
 		{"reading a like one", 8 << 20, func() error { _, err := roster.Read(bytes.NewReader(data), roster.MaxSize, first); return err }},
 	} {
@@ -127,14 +121,6 @@ func TestALargeRosterIsNeverCopied(t *testing.T) {
 			t.Errorf("with 400,000 members, %s took %d bytes", step.name, used)
 		}
 	}
-}
-
-func TestTheLargestBeaconKeyIsRead(t *testing.T) {
-	const keySize = 96
-	group, err := beacon.DecodeGroup(make([]byte, (beacon.MaxKeepers+1)*keySize))
-	check(t, err)
-	_, err = roster.New(roster.Header{Beacon: group}, []roster.Member{{}})
-	check(t, err)
 }
 
 func BenchmarkDecode400000(b *testing.B) {

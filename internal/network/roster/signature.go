@@ -24,14 +24,25 @@ type Signature struct {
 // Signatures returns the signatures that r carries, unchecked.
 func (r *Roster) Signatures() []Signature { return slices.Clone(r.signatures) }
 
-// Sign returns r with the signature of the authority that holds key added. The
-// caller must never sign two different rosters of one version.
+// Sign returns r, which must have its seed, with the signature of the authority that
+// holds key added. The caller must never sign two different rosters of one version.
 func (r *Roster) Sign(g *genesis.Genesis, net *sig.Network, key *sig.PrivateKey) (*Roster, error) {
-	authority := slices.Index(g.Authorities, key.Public())
-	if authority < 0 {
-		return nil, fmt.Errorf("key %v is not one of the authorities in genesis", key.Public())
+	authority, err := authorityOf(g, key)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.checkSeeded(g); err != nil {
+		return nil, err
 	}
 	return r.With(Signature{authority, sig.Signature(net.Sign(key, domain, r.digest[:]))}), nil
+}
+
+func authorityOf(g *genesis.Genesis, key *sig.PrivateKey) (int, error) {
+	authority := slices.Index(g.Authorities, key.Public())
+	if authority < 0 {
+		return 0, fmt.Errorf("key %v is not one of the authorities in genesis", key.Public())
+	}
+	return authority, nil
 }
 
 // With returns r with these signatures added, in place of any by the same authorities.

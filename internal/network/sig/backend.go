@@ -17,18 +17,27 @@ type Signed struct {
 	Message, Signature []byte
 }
 
-// Backend is the arithmetic behind a Network. The simulator, whose peers all
-// check the same signatures, supplies one that remembers its answers.
+// Backend is the arithmetic behind a Network, whose methods say what each of these
+// does. The simulator supplies one that is quicker, and that charges for its work.
 type Backend interface {
 	Sign(k *PrivateKey, message []byte) []byte
 	Verify(Signed) bool
 	// VerifyAll is true exactly when Verify is true of each.
 	VerifyAll([]Signed) bool
+
+	// VoteKey must be safe for concurrent use.
+	VoteKey(k *PrivateKey) VoteKey
+	Vote(k *PrivateKey, message []byte) []byte
+	Aggregate(votes [][]byte) ([]byte, bool)
+	VerifyVotes(keys []VoteKey, message, aggregate []byte) bool
 }
 
-// NewEd25519 returns the real Backend. It is safe for concurrent use.
+// NewEd25519 returns the real Backend: Ed25519, and BLS for votes. It is safe for concurrent use.
 func NewEd25519() Backend {
-	return voi{cache.NewVerifier(cache.NewLRUCache(maxExpandedKeys))}
+	return struct {
+		voi
+		*blsVotes
+	}{voi{cache.NewVerifier(cache.NewLRUCache(maxExpandedKeys))}, new(blsVotes)}
 }
 
 var zip215 = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
@@ -38,6 +47,7 @@ const maxBatch = 256
 
 var verifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
+// voi is the half of the real Backend that deals with Ed25519.
 type voi struct{ keys *cache.Verifier }
 
 func (voi) Sign(k *PrivateKey, message []byte) []byte {

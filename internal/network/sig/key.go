@@ -5,7 +5,9 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"math/big"
 	"slices"
+	"sync"
 )
 
 // PublicKey is an Ed25519 public key. Its text form is hex.
@@ -26,8 +28,14 @@ func (k *PublicKey) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// PrivateKey is an Ed25519 private key.
-type PrivateKey struct{ pair [ed25519.PrivateKeySize]byte }
+// PrivateKey is an Ed25519 private key, and the BLS key that follows from the same
+// seed. It is safe for concurrent use.
+type PrivateKey struct {
+	pair [ed25519.PrivateKeySize]byte
+	// The BLS key is costly to derive, and many keys never vote.
+	voteSecret func() *big.Int
+	voteKey    func() VoteKey
+}
 
 // Generate makes a key from the next 32 bytes of rand.
 func Generate(rand io.Reader) (*PrivateKey, error) {
@@ -40,7 +48,10 @@ func Generate(rand io.Reader) (*PrivateKey, error) {
 
 // FromSeed returns the key with this RFC 8032 seed.
 func FromSeed(seed [32]byte) *PrivateKey {
-	return &PrivateKey{[ed25519.PrivateKeySize]byte(ed25519.NewKeyFromSeed(seed[:]))}
+	k := &PrivateKey{pair: [ed25519.PrivateKeySize]byte(ed25519.NewKeyFromSeed(seed[:]))}
+	k.voteSecret = sync.OnceValue(func() *big.Int { return keyGen(seed[:]) })
+	k.voteKey = sync.OnceValue(func() VoteKey { return voteKeyOf(k.voteSecret()) })
+	return k
 }
 
 // Seed returns the secret from which FromSeed makes the key again.

@@ -1,8 +1,10 @@
-// Package sig signs and checks every Ed25519 signature in Tallyfold.
+// Package sig signs and checks every signature in Tallyfold. There are three kinds:
+// Ed25519 signatures; votes, which are BLS signatures that add up to one; and draws,
+// which are random values that their maker cannot choose.
 //
-// A signature covers "tallyfold/v1/" + domain + 0x00 + network id + body, so it
-// means nothing for another purpose or in another network. Single and batch
-// checks follow one rule set, ZIP-215, so that no crafted signature can split
+// Each covers "tallyfold/v1/" + domain + 0x00 + network id + body, so it means
+// nothing for another purpose or in another network. Single and batch checks of
+// Ed25519 follow one rule set, ZIP-215, so that no crafted signature can split
 // honest peers.
 package sig
 
@@ -61,6 +63,25 @@ func (n *Network) VerifyEach(claims []Claim) []bool {
 		valid[i] = all || len(batch) > 1 && n.backend.Verify(s)
 	}
 	return valid
+}
+
+// VoteKey returns the key that checks k's votes. It is k.VoteKey() except in simulations.
+func (n *Network) VoteKey(k *PrivateKey) VoteKey { return n.backend.VoteKey(k) }
+
+// Vote returns k's vote for body in domain d.
+func (n *Network) Vote(k *PrivateKey, d Domain, body []byte) []byte {
+	return n.backend.Vote(k, n.message(d, body))
+}
+
+// Aggregate adds up votes for one body. It fails if there are none, or one is
+// malformed. A vote that is well formed but false gives a false aggregate.
+func (n *Network) Aggregate(votes [][]byte) ([]byte, bool) { return n.backend.Aggregate(votes) }
+
+// VerifyVotes reports whether aggregate, of any length, is the sum of one vote by each
+// of the keys for body in domain d. It is false of no keys. The keys must come from a
+// roster, whose authorities have checked their proofs of possession.
+func (n *Network) VerifyVotes(keys []VoteKey, d Domain, body, aggregate []byte) bool {
+	return len(keys) > 0 && n.backend.VerifyVotes(keys, n.message(d, body), aggregate)
 }
 
 func (n *Network) batch(claims []Claim) []Signed {

@@ -1,0 +1,106 @@
+package roster_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+func TestDefaultSizes(t *testing.T) {
+	for n, want := range map[int]string{
+		5:       "committee 5, hops 1, paths 5, 1 of 5, rate 1000000, need 4, sample 5, threshold 4",
+		1000:    "committee 21, hops 1, paths 12, 1 of 160, rate 1000000, need 4, sample 1000, threshold 4",
+		10_000:  "committee 28, hops 2, paths 12, 3 of 221, rate 1000000, need 31, sample 384, threshold 31",
+		100_000: "committee 35, hops 3, paths 16, 6 of 283, rate 500000, need 128, sample 384, threshold 256",
+		400_000: "committee 40, hops 3, paths 16, 8 of 320, rate 200000, need 206, sample 384, threshold 1030",
+	} {
+		s := roster.DefaultSizes(n, 0, 0)
+		got := fmt.Sprintf("committee %d, hops %d, paths %d, %d of %d, rate %d, need %d, sample %d, threshold %d",
+			s.CommitteeSize, s.Hops, s.Paths, s.Juries, s.JurySize, s.RatePPM, s.Need, s.Sample, s.Threshold())
+		if got != want {
+			t.Errorf("%d peers:\n got %s\nwant %s", n, got, want)
+		}
+	}
+}
+
+func TestDefaultsAreSoundAtEverySize(t *testing.T) {
+	for n := 5; n <= 1_000_000; n += 1 + n/200 {
+		for _, popular := range []float64{0, min(1, max(0.3, 5/float64(n))), 1} {
+			if popular != 0 && n > 10_000 {
+				continue
+			}
+			s := roster.DefaultSizes(n, popular, 0)
+			odds := s.Odds(n)
+			if err := s.Validate(n); err != nil || odds.MissPopular > 1e-5 || odds.ListRare > 1e-15 || odds.ListRareWithLiars > 1e-3 {
+				t.Fatalf("%d peers: %+v: %+v: %v", n, s, odds, err)
+			}
+			if s.Juries > 1 && 4*s.Juries*s.JurySize > n {
+				t.Fatalf("%d peers have %d juries of %d", n, s.Juries, s.JurySize)
+			}
+			if popular == 0 && n <= 1000 && (s.Threshold() != 4 || odds != roster.Odds{}) {
+				t.Fatalf("%d peers: threshold %d, %+v", n, s.Threshold(), odds)
+			}
+		}
+	}
+}
+
+func TestHighThresholdsMakeASmallNetworkSample(t *testing.T) {
+	small, large := roster.DefaultSizes(1000, 0.5, 0), roster.DefaultSizes(100_000, 0, 0)
+	if small.RatePPM != large.RatePPM || small.Need != large.Need || small.Sample != large.Sample {
+		t.Errorf("as many holders gave %+v and %+v", small, large)
+	}
+	fifth := roster.DefaultSizes(1000, 1, 0.2).WithRate(1000, 200_000)
+	if err := fifth.Validate(1000); err != nil || fifth.Odds(1000).MissPopular > 1e-5 {
+		t.Errorf("%+v: %v", fifth, err)
+	}
+}
+
+func TestThePublishedOdds(t *testing.T) {
+	s := roster.DefaultSizes(400_000, 0, 0)
+	odds := s.Odds(400_000)
+	got := fmt.Sprintf("%.0e %.0e %.0e %.0e %.1f", odds.MissPopular, 1-s.ChanceListed(1468), odds.ListRare, odds.ListRareWithLiars, s.ChanceListed(1030))
+	if want := "8e-06 1e-09 3e-23 5e-05 0.5"; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestChanceListedAgreesWithDrawingTickets(t *testing.T) {
+	const holders, trials = 980, 4000
+	s, random, listed := roster.DefaultSizes(400_000, 0, 0), rand.New(rand.NewPCG(1, 2)), 0.0
+	for range trials {
+		reports := 0
+		for range holders {
+			if random.IntN(roster.Million) < s.RatePPM {
+				reports++
+			}
+		}
+		if reports >= s.Need {
+			listed++
+		}
+	}
+	if gap := listed/trials - s.ChanceListed(holders); gap < -0.02 || gap > 0.02 {
+		t.Errorf("%v were listed, against odds of %v", listed/trials, s.ChanceListed(holders))
+	}
+}
+
+func TestValidateRefuses(t *testing.T) {
+	for want, change := range map[string]func(*roster.Sizes){
+		"one report":    func(s *roster.Sizes) { *s = roster.DefaultSizes(100, 0.01, 0) },
+		"lower it":      func(s *roster.Sizes) { s.RarePPM = 40_000 },
+		"lower need":    func(s *roster.Sizes) { s.Need++ },
+		"only 4;":       func(s *roster.Sizes) { s.RatePPM-- },
+		"raise sample":  func(s *roster.Sizes) { s.Sample = 3 },
+		"a committee":   func(s *roster.Sizes) { s.CommitteeSize = 101 },
+		"the juries":    func(s *roster.Sizes) { s.Juries = 2 },
+		"rate_ppm is 0": func(s *roster.Sizes) { s.RatePPM = 0 },
+	} {
+		s := roster.DefaultSizes(100, 0, 0)
+		change(&s)
+		if err := s.Validate(100); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package sig
+
+import (
+	"bytes"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"math/big"
+	"sync"
+
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+)
+
+// VoteSize is the length in bytes of a vote, and of an aggregate of any number of votes.
+const VoteSize = 48
+
+// The ciphersuite of draft-irtf-cfrg-bls-signature: minimal signature size, with proofs of possession.
+const (
+	voteSuite       = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+	possessionSuite = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+)
+
+// keysPerGeneration is half the bound on decoded vote keys, which take about 350
+// bytes each. It holds all of an epoch's jurors at 400,000 peers.
+const keysPerGeneration = 4096
+
+// VoteKey is a BLS12-381 public key: a compressed point of G2. Its text form is hex.
+type VoteKey [96]byte
+
+func (k VoteKey) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText writes the key in hex.
+func (k VoteKey) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText reads a key in hex.
+func (k *VoteKey) UnmarshalText(text []byte) error {
+	b, err := hex.AppendDecode(nil, text)
+	if err != nil || len(b) != len(k) {
+		return fmt.Errorf("vote key %.80q is not 192 hex digits", text)
+	}
+	*k = VoteKey(b)
+	return nil
+}
+
+// VoteKey returns the public key that checks k's votes.
+func (k *PrivateKey) VoteKey() VoteKey { return k.voteKey() }
+
+// ProvePossession shows that k's owner knows the secret of its vote key.
+func (k *PrivateKey) ProvePossession() []byte {
+	key := k.VoteKey()
+	return signPoint(k, hashToPoint(key[:], possessionSuite))
+}
+
+// VerifyPossession reports whether proof shows that someone knows the key's secret.
+// A key without one may be made from other peers' keys, so as to forge their votes.
+func (k VoteKey) VerifyPossession(proof []byte) bool {
+	var key bls.G2Affine
+	return decodePoint(k[:], &key) && verifyPoint(&key, hashToPoint(k[:], possessionSuite), proof)
+}
+
+// keyGen is the standard's KeyGen, with an empty key_info.
+func keyGen(seed []byte) *big.Int {
+	const length = 48
+	salt, secret := []byte("BLS-SIG-KEYGEN-SALT-"), new(big.Int)
+	material := append(bytes.Clone(seed), 0)
+	for secret.Sign() == 0 {
+		hashed := sha256.Sum256(salt)
+		salt = hashed[:]
+		expanded, err := hkdf.Key(sha256.New, material, salt, string([]byte{0, length}), length)
+		if err != nil {
+			panic(fmt.Sprintf("sig: HKDF refused a constant length: %v", err))
+		}
+		secret.Mod(secret.SetBytes(expanded), fr.Modulus())
+	}
+	return secret
+}
+
+func voteKeyOf(secret *big.Int) VoteKey {
+	return new(bls.G2Affine).ScalarMultiplicationBase(secret).Bytes()
+}
+
+// blsVotes is the half of the real Backend that deals with votes.
+type blsVotes struct {
+	mu sync.Mutex
+	// A key is kept while it is used once in each generation.
+	young, old map[VoteKey]*bls.G2Affine
+}
+
+func (*blsVotes) VoteKey(k *PrivateKey) VoteKey { return k.VoteKey() }
+
+func (*blsVotes) Vote(k *PrivateKey, message []byte) []byte {
+	return signPoint(k, hashToPoint(message, voteSuite))
+}
+
+func (*blsVotes) Aggregate(votes [][]byte) ([]byte, bool) {
+	if len(votes) == 0 {
+		return nil, false
+	}
+	var sum bls.G1Jac
+	for _, vote := range votes {
+		var point bls.G1Affine
+		if len(vote) != VoteSize || !decodePoint(vote, &point) {
+			return nil, false
+		}
+		sum.AddMixed(&point)
+	}
+	aggregate := new(bls.G1Affine).FromJacobian(&sum).Bytes()
+	return aggregate[:], true
+}
+
+func (b *blsVotes) VerifyVotes(keys []VoteKey, message, aggregate []byte) bool {
+	var sum bls.G2Jac
+	for i := range keys {
+		point, ok := b.decodeKey(&keys[i])
+		if !ok {
+			return false
+		}
+		sum.AddMixed(point)
+	}
+	return verifyPoint(new(bls.G2Affine).FromJacobian(&sum), hashToPoint(message, voteSuite), aggregate)
+}
+
+func (b *blsVotes) decodeKey(key *VoteKey) (*bls.G2Affine, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if point, ok := b.young[*key]; ok {
+		return point, true
+	}
+	point, ok := b.old[*key]
+	if !ok {
+		point = new(bls.G2Affine)
+		if !decodePoint(key[:], point) || point.IsInfinity() {
+			return nil, false
+		}
+	}
+	if b.young == nil || len(b.young) == keysPerGeneration {
+		b.old, b.young = b.young, map[VoteKey]*bls.G2Affine{}
+	}
+	b.young[*key] = point
+	return point, true
+}
+
+// decodePoint reads a compressed point on the curve. It leaves the costly check of
+// the subgroup to verifyPoint, which makes it once, on the sum.
+func decodePoint[P bls.G1Affine | bls.G2Affine](data []byte, point *P) bool {
+	return bls.NewDecoder(bytes.NewReader(data), bls.NoSubgroupChecks()).Decode(point) == nil
+}
+
+func hashToPoint(message []byte, suite string) bls.G1Affine {
+	point, err := bls.HashToG1(message, []byte(suite))
+	if err != nil {
+		panic(fmt.Sprintf("sig: the constant hash-to-curve suite was refused: %v", err))
+	}
+	return point
+}
+
+func signPoint(k *PrivateKey, message bls.G1Affine) []byte {
+	signature := message.ScalarMultiplication(&message, k.voteSecret()).Bytes()
+	return signature[:]
+}
+
+// verifyPoint is the standard's CoreVerify.
+func verifyPoint(key *bls.G2Affine, message bls.G1Affine, signature []byte) bool {
+	var point bls.G1Affine
+	if len(signature) != VoteSize || !decodePoint(signature, &point) || !point.IsInSubGroup() {
+		return false
+	}
+	if key.IsInfinity() || !key.IsInSubGroup() {
+		return false
+	}
+	_, _, _, generator := bls.Generators()
+	ok, err := bls.PairingCheck([]bls.G1Affine{*point.Neg(&point), message}, []bls.G2Affine{generator, *key})
+	return ok && err == nil
+}
