@@ -14,7 +14,6 @@ require (
 	github.com/consensys/gnark-crypto v0.22.0
 	github.com/d--j/go-milter v0.10.1
 	github.com/danielgtaylor/huma/v2 v2.40.0
-	github.com/drand/kyber v1.3.3
 	github.com/emersion/go-message v0.18.2
 	github.com/emersion/go-msgauth v0.7.1
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a

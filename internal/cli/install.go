@@ -4,15 +4,10 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 
 	"github.com/spf13/cobra"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
-	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/network/sig"
-	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -22,8 +17,7 @@ func newInstall() *cobra.Command {
 		Use:   "install --dir DIR NETWORK",
 		Short: "Check a network's genesis and rosters, and copy them into one's own folder",
 		Long: `Install makes a folder from keygen part of a network. NETWORK is what init wrote, once
-signed, or a copy of genesis.json and rosters/ from anyone in the network. A first
-keeper's beacon share is unsealed on the way.
+signed, or a copy of genesis.json and rosters/ from anyone in the network.
 
 Compare the id that it prints with one that you got from someone you trust.`,
 		Args: cobra.ExactArgs(1),
@@ -51,11 +45,6 @@ func install(out io.Writer, dir, from string) error {
 			return fmt.Errorf("%w: %s has another version %d; tell the authorities, who signed both", roster.ErrConflict, dir, r.Version)
 		}
 	}
-	for _, key := range keys {
-		if err := unsealShare(dir, from, chain, key); err != nil {
-			return err
-		}
-	}
 	for version := uint64(len(held)) + 1; version <= chain.Latest().Version; version++ {
 		if err := home.WriteRoster(dir, chain.Version(version)); err != nil {
 			return err
@@ -80,24 +69,4 @@ func howToStart(dir string) string {
 		return "systemctl enable --now tallyfold"
 	}
 	return "tallyfold run --dir " + dir
-}
-
-// unsealShare stores the share that init dealt to key, if it is a first keeper's and
-// the first keepers have not been replaced.
-func unsealShare(dir, from string, chain *roster.Chain, key *sig.PrivateKey) error {
-	first := chain.Version(1)
-	id, ok := first.Find(key.Public())
-	if !ok || !slices.Contains(first.Keepers, id) || chain.Latest().Beacon != first.Beacon {
-		return nil
-	}
-	share, err := disk.Load(sealedPath(from, id), founding.MaxSealedSize, func(sealed []byte) (beacon.KeyShare, error) {
-		return founding.Unseal(sealed, key)
-	})
-	if err != nil {
-		return fmt.Errorf("peer %d keeps the beacon, and needs the share that init sealed for it: %w", id, err)
-	}
-	if !share.Fits(first.Beacon) || first.Keepers[share.Index] != id {
-		return fmt.Errorf("%s is not peer %d's share of this network's beacon; tell the founder", sealedPath(from, id), id)
-	}
-	return home.WriteShare(dir, share)
 }

@@ -18,9 +18,9 @@ import (
 )
 
 type keygenOptions struct {
-	dir, role, address string
-	config             home.Config
-	rotate             bool
+	dir, role, address, ticketSecret string
+	config                           home.Config
+	rotate                           bool
 }
 
 func newKeygen() *cobra.Command {
@@ -30,7 +30,10 @@ func newKeygen() *cobra.Command {
 		Short: "Make a private key, and the public card that introduces it",
 		Long: `Keygen makes a private key in DIR/keys, where it stays, and a public card in
 DIR/card.json. Send the card to whoever founds the network or drafts its next
-roster. For a new peer it also writes DIR/node.toml.`,
+roster. For a new peer it also writes DIR/node.toml.
+
+A source also gets DIR/ticket.secret, which all of a network's sources must share. The
+first makes it, and passes it in private to the others, who name it with --ticket-secret.`,
 		Example: "  tallyfold keygen --dir node --address mx.example.org:7400",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd.OutOrStdout()) },
@@ -42,6 +45,7 @@ roster. For a new peer it also writes DIR/node.toml.`,
 	flags.StringVar(&o.config.Listen, "listen", "", "where the node accepts links (default: the address's port, on every interface)")
 	flags.StringVar(&o.config.API, "api", home.DefaultAPI, "where the node serves its HTTP API")
 	flags.BoolVar(&o.rotate, "rotate", false, "add a key beside a peer's present one, for a later roster to change to")
+	flags.StringVar(&o.ticketSecret, "ticket-secret", "", "for a source, the ticket.secret `file` of another (default: make a new one)")
 	completeWith(cmd, "role", string(card.Peer), string(card.Authority), string(card.Source))
 	return cmd
 }
@@ -55,6 +59,8 @@ func (o keygenOptions) run(out io.Writer) error {
 		return err
 	case !o.rotate && err == nil:
 		return fmt.Errorf("%s already has a key; use --rotate to add a new one", o.dir)
+	case o.ticketSecret != "" && role != card.Source:
+		return errors.New("only a source has a ticket secret; add --role source")
 	case role == card.Peer && o.address == "":
 		return errors.New("a peer needs --address, the host and port where other peers reach it")
 	}
@@ -73,6 +79,13 @@ func (o keygenOptions) run(out io.Writer) error {
 			return err
 		}
 	}
+	if role == card.Source {
+		secret, err := o.keepTicketSecret()
+		if err != nil {
+			return err
+		}
+		c = card.NewSource(key, secret)
+	}
 	if err := home.WriteKey(o.dir, key); err != nil {
 		return err
 	}
@@ -81,7 +94,23 @@ func (o keygenOptions) run(out io.Writer) error {
 		return err
 	}
 	fmt.Fprintf(out, "Made %s key %v.\nKeep %s secret, and send %s.\n", role, c.Key, home.KeyPath(o.dir, c.Key), path)
+	if role == card.Source {
+		fmt.Fprintf(out, "Show %s to the network's other sources, and to nobody else.\n", home.TicketSecretPath(o.dir))
+	}
 	return nil
+}
+
+// keepTicketSecret gives a new source the secret that it was named, or else a new one.
+func (o keygenOptions) keepTicketSecret() (secret [32]byte, err error) {
+	if o.ticketSecret == "" {
+		_, err = rand.Read(secret[:])
+	} else {
+		secret, err = home.LoadTicketSecret(o.ticketSecret)
+	}
+	if err != nil {
+		return secret, err
+	}
+	return secret, home.WriteTicketSecret(o.dir, secret)
 }
 
 // requireString adds a flag that must be given.

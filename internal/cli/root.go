@@ -24,7 +24,6 @@ func Main() int {
 		newStatus(),
 		newDoctor(),
 		newRoster(),
-		newCeremony(),
 	}
 	completeFolders(commands)
 	return program.Run("tallyfold", "A peer-to-peer network that tells which items are widespread, though a third of its peers lie", commands...)

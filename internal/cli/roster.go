@@ -3,11 +3,11 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/disk"
@@ -16,7 +16,7 @@ import (
 func newRoster() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "roster",
-		Short: "Change who the peers are, while the network runs",
+		Short: "Change who the peers are, or give the network a new seed",
 		Long: `Anyone drafts the next version of the roster, a quorum of the authorities sign it, and
 anyone submits it to one node, which spreads it. docs/roster.md has the steps.`,
 	}
@@ -26,6 +26,25 @@ anyone submits it to one node, which spreads it. docs/roster.md has the steps.`,
 
 func readRoster(path string) (*roster.Roster, error) {
 	return disk.Load(path, roster.MaxSize, roster.Decode)
+}
+
+// maxCardsSize has room for a card from each of 400,000 founders.
+const maxCardsSize = 512 << 20
+
+// cardsPath returns where a draft's cards are: those of its new peers and new keys.
+func cardsPath(draft string) string { return draft + ".cards" }
+
+// writeDraft writes r, and beside it the cards that the authorities will ask for.
+func writeDraft(path string, r, previous *roster.Roster, cards []card.Card) error {
+	if err := card.CheckRoster(r, previous, cards); err != nil {
+		return err
+	}
+	if len(cards) > 0 {
+		if err := disk.Write(cardsPath(path), card.EncodeAll(cards), disk.Public); err != nil {
+			return err
+		}
+	}
+	return disk.Write(path, r.Encode(), disk.Public)
 }
 
 // withinFlag adds the flag from which a new version's first epoch follows.
@@ -41,7 +60,8 @@ func firstEpoch(g *genesis.Genesis, latest *roster.Roster, within time.Duration)
 
 // describeChanges prints what an authority must see before signing r.
 func describeChanges(out io.Writer, g *genesis.Genesis, previous, r *roster.Roster) {
-	fmt.Fprintf(out, "Roster %d (%.8x): %d peers; a listing takes %d holders\n", r.Version, r.Digest(), r.Len(), g.Threshold(r.Len()))
+	fmt.Fprintf(out, "Roster %d (%.8x)\n", r.Version, r.ListDigest())
+	describeSizes(out, r)
 	fmt.Fprintf(out, "  takes effect in epoch %d, at %s; submit it before %s\n", r.FromEpoch,
 		g.StartOf(r.FromEpoch).UTC().Format(time.RFC3339), g.StartOf(r.FromEpoch+1-roster.Notice).UTC().Format(time.RFC3339))
 	for _, id := range previous.IDs() {
@@ -57,11 +77,8 @@ func describeChanges(out io.Writer, g *genesis.Genesis, previous, r *roster.Rost
 		if was && before.Address != m.Address {
 			fmt.Fprintf(out, "  peer %d moves to %q\n", m.ID, m.Address)
 		}
-		if was && before.Key != m.Key {
+		if was && (before.Key != m.Key || before.VoteKey != m.VoteKey) {
 			fmt.Fprintf(out, "  peer %d changes to key %v\n", m.ID, m.Key)
 		}
-	}
-	if r.Beacon != previous.Beacon || !slices.Equal(r.Keepers, previous.Keepers) {
-		fmt.Fprintf(out, "  new keepers: %v\n", r.Keepers)
 	}
 }

@@ -2,26 +2,28 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 type draftOptions struct {
 	api                      endpoint
 	dir, out                 string
 	join, leave, move, rekey []string
-	newKeepers               bool
-	within                   time.Duration
+	sizeOptions
+	within time.Duration
 }
 
 func newRosterDraft() *cobra.Command {
@@ -29,11 +31,17 @@ func newRosterDraft() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "draft --dir DIR --out FILE",
 		Short: "Draft the next version",
-		Long: `Draft fetches the latest roster and beacon from a running node, and writes the next
-version, unsigned. Each of --join, --leave, --move and --rekey may be repeated.`,
+		Long: `Draft writes the version after the latest, for the authorities to seed and sign, and
+beside it FILE.cards, the cards of any new keys. Each of --join, --leave, --move and
+--rekey may be repeated. With none, the version only brings a new seed.
+
+Its sizes follow from its number of peers. So do its thresholds, unless an earlier
+version chose its own; --popular 0 goes back to the default.
+
+Draft first asks a node for versions that DIR lacks, but works when none is running.`,
 		Example: "  tallyfold roster draft --dir authority --out 2.roster --join card.json --leave 17 --move 4=mx2.example.org:7400",
 		Args:    cobra.NoArgs,
-		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd.Context(), cmd.OutOrStdout()) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	requireString(cmd, &o.dir, "dir", "any folder of the network: a node's or an authority's")
 	requireString(cmd, &o.out, "out", "the file to write")
@@ -43,60 +51,70 @@ version, unsigned. Each of --join, --leave, --move and --rekey may be repeated.`
 	flags.StringArrayVar(&o.leave, "leave", nil, "remove the peer with this `ID`")
 	flags.StringArrayVar(&o.move, "move", nil, "give a peer a new address, as `ID=HOST:PORT`")
 	flags.StringArrayVar(&o.rekey, "rekey", nil, "give a peer the key and address on a new card, as `ID=CARD`")
-	flags.BoolVar(&o.newKeepers, "new-keepers", false, "draw new keepers of the beacon, who must then hold a ceremony")
+	sizeFlags(cmd, &o.sizeOptions)
 	withinFlag(cmd, &o.within)
 	return cmd
 }
 
-func (o draftOptions) run(ctx context.Context, out io.Writer) error {
-	g, chain, err := fetchRosters(ctx, o.api, o.dir)
+// draft is a version in the making, with the cards that its changes have taken.
+type draft struct {
+	*roster.Draft
+	cards []card.Card
+}
+
+func (o draftOptions) run(cmd *cobra.Command) error {
+	out := cmd.OutOrStdout()
+	if err := o.catchUp(cmd.Context(), out); err != nil {
+		return err
+	}
+	g, chain, err := home.ReadChain(o.dir)
 	if err != nil {
 		return err
 	}
-	node, err := o.api.connect(nil)
-	if err != nil {
-		return err
-	}
-	status, err := node.Status(ctx)
-	if err != nil {
-		return advise(err, o.api.address)
-	}
-	if !beacon.BLS.Verify(chain.At(status.BeaconEpoch).Beacon, g.ID(), status.BeaconEpoch, status.Beacon) {
-		return fmt.Errorf("%s has no true beacon for epoch %d; ask another node", o.api.address, status.BeaconEpoch)
-	}
-	d := chain.Latest().Next(firstEpoch(g, chain.Latest(), o.within))
-	d.Seed, d.SeedEpoch = status.Beacon, status.BeaconEpoch
+	latest := chain.Latest()
+	d := &draft{Draft: latest.Next(firstEpoch(g, latest, o.within))}
 	if err := o.edit(d); err != nil {
 		return err
 	}
-	next := "tallyfold roster sign --dir AUTHORITY " + o.out
-	if o.newKeepers {
-		d.DrawKeepers(g)
-		next = "tallyfold ceremony convene --dir AUTHORITY --board BOARD " + o.out
+	if !cmd.Flags().Changed("popular") {
+		o.popular = d.Popular
+		if !cmd.Flags().Changed("rare") {
+			o.rare = d.Rare
+		}
+	}
+	if d.Sizes, err = o.sizes(d.Len()); err != nil {
+		return err
 	}
 	r, err := d.Roster()
 	if err != nil {
 		return err
 	}
-	if err := g.Validate(r.Len()); err != nil {
+	if err := chain.Review(r, g.EpochAt(time.Now())); err != nil {
 		return err
 	}
-	if err := chain.CheckKeepers(r); err != nil {
+	if err := writeDraft(o.out, r, latest, d.cards); err != nil {
 		return err
 	}
-	if err := disk.Write(o.out, r.Encode(), disk.Public); err != nil {
-		return err
-	}
-	describeChanges(out, g, chain.Latest(), r)
-	fmt.Fprintf(out, "\nNext: %s\n", next)
+	describeChanges(out, g, latest, r)
+	fmt.Fprintf(out, "\nNext, %d of the authorities, until it is signed: tallyfold roster sign --dir AUTHORITY %s\n", g.Quorum, o.out)
 	return nil
 }
 
-func (o draftOptions) edit(d *roster.Draft) error {
+// catchUp fetches the versions that the folder lacks, if a node is there to ask.
+func (o draftOptions) catchUp(ctx context.Context, out io.Writer) error {
+	_, err := fetchRosters(ctx, o.api, o.dir)
+	if _, unreachable := errors.AsType[*net.OpError](err); unreachable {
+		fmt.Fprintf(out, "No node answers at %s, so this follows the latest version in %s.\n\n", o.api.address, o.dir)
+		return nil
+	}
+	return advise(err, o.api.address)
+}
+
+func (o draftOptions) edit(d *draft) error {
 	for _, change := range []struct {
 		flag  string
 		args  []string
-		apply func(*roster.Draft, string) error
+		apply func(*draft, string) error
 	}{{"leave", o.leave, applyLeave}, {"move", o.move, applyMove}, {"rekey", o.rekey, applyRekey}, {"join", o.join, applyJoin}} {
 		for _, arg := range change.args {
 			if err := change.apply(d, arg); err != nil {
@@ -107,15 +125,15 @@ func (o draftOptions) edit(d *roster.Draft) error {
 	return nil
 }
 
-func applyJoin(d *roster.Draft, path string) error {
-	c, err := readPeerCard(path)
+func applyJoin(d *draft, path string) error {
+	c, err := d.takeCard(path)
 	if err == nil {
-		d.Join(c.Key, c.Address)
+		d.Join(c.Key, c.VoteKey, c.Address)
 	}
 	return err
 }
 
-func applyLeave(d *roster.Draft, arg string) error {
+func applyLeave(d *draft, arg string) error {
 	id, err := parsePeerID(arg)
 	if err != nil {
 		return err
@@ -123,7 +141,7 @@ func applyLeave(d *roster.Draft, arg string) error {
 	return d.Leave(id)
 }
 
-func applyMove(d *roster.Draft, arg string) error {
+func applyMove(d *draft, arg string) error {
 	peer, address, _ := strings.Cut(arg, "=")
 	id, err := parsePeerID(peer)
 	if err != nil {
@@ -135,17 +153,17 @@ func applyMove(d *roster.Draft, arg string) error {
 	return d.Move(id, address)
 }
 
-func applyRekey(d *roster.Draft, arg string) error {
+func applyRekey(d *draft, arg string) error {
 	peer, path, _ := strings.Cut(arg, "=")
 	id, err := parsePeerID(peer)
 	if err != nil {
 		return err
 	}
-	c, err := readPeerCard(path)
+	c, err := d.takeCard(path)
 	if err != nil {
 		return err
 	}
-	if err := d.Rekey(id, c.Key); err != nil {
+	if err := d.Rekey(id, c.Key, c.VoteKey); err != nil {
 		return err
 	}
 	return d.Move(id, c.Address)
@@ -159,10 +177,11 @@ func parsePeerID(text string) (roster.ID, error) {
 	return roster.ID(id), nil
 }
 
-func readPeerCard(path string) (card.Card, error) {
+func (d *draft) takeCard(path string) (card.Card, error) {
 	c, err := disk.Load(path, card.MaxSize, card.Decode)
 	if err == nil && c.Role != card.Peer {
 		err = fmt.Errorf("the card's role is %s, not %s", c.Role, card.Peer)
 	}
+	d.cards = append(d.cards, c)
 	return c, err
 }

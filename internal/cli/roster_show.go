@@ -3,7 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -43,11 +42,13 @@ func newRosterShow() *cobra.Command {
 }
 
 func listMembers(out io.Writer, r *roster.Roster) error {
-	fmt.Fprintf(out, "Roster %d (%.8x): %d peers, from epoch %d; signatures: %d\n\n", r.Version, r.Digest(), r.Len(), r.FromEpoch, len(r.Signatures()))
+	fmt.Fprintf(out, "Roster %d (%.8x), from epoch %d; draws: %d; signatures: %d\n", r.Version, r.ListDigest(), r.FromEpoch, len(r.Draws()), len(r.Signatures()))
+	describeSizes(out, r)
+	fmt.Fprintln(out)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "PEER\tKEEPER\tKEY\tADDRESS")
+	fmt.Fprintln(table, "PEER\tKEY\tADDRESS")
 	for _, m := range r.Members() {
-		fmt.Fprintf(table, "%d\t%t\t%v\t%q\n", m.ID, slices.Contains(r.Keepers, m.ID), m.Key, m.Address)
+		fmt.Fprintf(table, "%d\t%v\t%q\n", m.ID, m.Key, m.Address)
 	}
 	return table.Flush()
 }

@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"tallyfold.org/tallyfold/internal/network/ceremony/board"
+	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -18,24 +19,28 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
-type signOptions struct{ dir, network, board string }
+type signOptions struct{ dir, network, cards string }
 
 func newRosterSign() *cobra.Command {
 	var o signOptions
 	cmd := &cobra.Command{
 		Use:   "sign --dir AUTHORITY FILE",
-		Short: "Check a roster, and add an authority's signature to it",
-		Long: `Sign checks that FILE follows the latest roster, comes in time, and has a seed and
-keepers that nobody picked. Whether its peers deserve a place is for you to judge:
-read it first with "tallyfold roster show".
+		Short: "Check a roster, and add an authority's draw and signature to it",
+		Long: `Sign checks that FILE follows the latest roster and comes in time, and that a card
+proves each new key. Whether its peers deserve a place is for you to judge: read it
+first with "tallyfold roster show".
 
-It never signs two different rosters of one version, and needs no running node.`,
+FILE goes round twice. First each authority adds a draw, until a quorum of draws make
+the seed. Then each adds a signature. The last to draw does both at once.
+
+It never draws for two member lists of one version, or signs two rosters of one
+version. It needs no running node.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return o.run(cmd.OutOrStdout(), args[0]) },
 	}
 	requireString(cmd, &o.dir, "dir", "the authority's folder")
 	cmd.Flags().StringVar(&o.network, "network", "", "for the first roster, the folder that init wrote")
-	cmd.Flags().StringVar(&o.board, "board", "", "for new keepers, the folder of their ceremony")
+	cmd.Flags().StringVar(&o.cards, "cards", "", "the `file` with the cards of the new keys (default: FILE.cards)")
 	return cmd
 }
 
@@ -52,66 +57,84 @@ func (o signOptions) run(out io.Writer, path string) error {
 	if err != nil {
 		return err
 	}
-	if err := o.review(out, g, r); err != nil {
+	previous, err := o.review(g, r)
+	if err != nil {
 		return err
 	}
-	if err := home.Pledge(o.dir, g.ID(), r); err != nil {
+	if err := checkCards(cmp.Or(o.cards, cardsPath(path)), r, previous); err != nil {
 		return err
 	}
-	if r, err = r.Sign(g, sig.NewNetwork(g.ID()), key); err != nil {
+	if r, err = o.endorse(g, r, key); err != nil {
 		return err
 	}
 	if err := disk.Write(path, r.Encode(), disk.Public); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "\nSigned. Signatures on %s: %d, of the %d that it needs.\n", path, len(r.Signatures()), g.Quorum)
+	if previous == nil {
+		describeNetwork(out, g, r)
+	} else {
+		describeChanges(out, g, previous, r)
+	}
+	fmt.Fprintln(out)
+	describeProgress(out, g, r, path)
 	return nil
 }
 
-func (o signOptions) review(out io.Writer, g *genesis.Genesis, r *roster.Roster) error {
+// review returns the version that r soundly follows, which is nil for the first.
+func (o signOptions) review(g *genesis.Genesis, r *roster.Roster) (*roster.Roster, error) {
 	if r.Version == 1 {
-		if r.Digest() != g.FirstRoster {
-			return errors.New("this is not the first roster that genesis names")
-		}
-		describeNetwork(out, g, r)
-		return g.Validate(r.Len())
+		return nil, roster.ReviewFirst(g, sig.NewNetwork(g.ID()), r)
 	}
 	_, chain, err := home.ReadChain(cmp.Or(o.network, o.dir))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	err = chain.Review(r, g.EpochAt(time.Now()))
 	if errors.Is(err, roster.ErrGap) {
-		return fmt.Errorf("%w; get it with `tallyfold roster fetch --dir %s`", err, o.dir)
+		err = fmt.Errorf("%w; get it with `tallyfold roster fetch --dir %s`, or `tallyfold install` a newer copy", err, o.dir)
 	}
-	if err != nil {
+	return chain.Latest(), err
+}
+
+func checkCards(path string, r, previous *roster.Roster) error {
+	cards, err := disk.Load(path, maxCardsSize, card.DecodeAll)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // A version with no new keys has no cards.
 		return err
 	}
-	describeChanges(out, g, chain.Latest(), r)
-	if chain.NewKeepers(r) {
-		return o.reviewCeremony(out, g, r)
+	if err := card.CheckRoster(r, previous, cards); err != nil {
+		return fmt.Errorf("%w; ask the drafter for %s, or name it with --cards", err, path)
 	}
 	return nil
 }
 
-// reviewCeremony makes sure that r's beacon key is not one that its drafter knows.
-func (o signOptions) reviewCeremony(out io.Writer, g *genesis.Genesis, r *roster.Roster) error {
-	if o.board == "" {
-		return errors.New("this roster has new keepers; name the folder of their ceremony with --board")
+// endorse adds the authority's draw if r has no seed, and its signature if r then has one.
+func (o signOptions) endorse(g *genesis.Genesis, r *roster.Roster, key *sig.PrivateKey) (*roster.Roster, error) {
+	net := sig.NewNetwork(g.ID())
+	if r.Seed == nil {
+		if err := home.PledgeDraw(o.dir, net.ID, r); err != nil {
+			return nil, err
+		}
+		drawn, err := r.Draw(g, net, key)
+		if err != nil || drawn.Seed == nil {
+			return drawn, err
+		}
+		r = drawn
 	}
-	transcript, err := board.New(o.board, g, out).Read()
-	if err != nil {
-		return err
+	if err := home.Pledge(o.dir, net.ID, r); err != nil {
+		return nil, err
 	}
-	made, err := transcript.Roster(r.FromEpoch)
-	if err != nil {
-		return err
+	return r.Sign(g, net, key)
+}
+
+func describeProgress(out io.Writer, g *genesis.Genesis, r *roster.Roster, path string) {
+	switch signatures := len(r.Signatures()); {
+	case r.Seed == nil:
+		fmt.Fprintf(out, "Draws on %s: %d of %d. Pass it on to another authority; it will come back for signatures.\n", path, len(r.Draws()), g.Quorum)
+	case signatures < g.Quorum:
+		fmt.Fprintf(out, "Signatures on %s: %d of %d. It has its seed; pass it on to an authority that has not signed.\n", path, signatures, g.Quorum)
+	default:
+		fmt.Fprintf(out, "Signatures on %s: %d of %d. It is signed.\n", path, signatures, g.Quorum)
 	}
-	if made.Digest() != r.Digest() {
-		return fmt.Errorf("the ceremony in %s was for another roster, or made another key", o.board)
-	}
-	describeOutcome(out, transcript)
-	return nil
 }
 
 func authorityKey(g *genesis.Genesis, dir string) (*sig.PrivateKey, error) {
@@ -131,6 +154,7 @@ func newRosterMerge() *cobra.Command {
 	return &cobra.Command{
 		Use:   "merge FILE COPY...",
 		Short: "Add to FILE the signatures on copies that authorities signed apart",
+		Long:  "Merge adds to FILE the signatures on copies of it. The copies must have been made after\nFILE had its seed: until then it goes from one authority to the next.",
 		Args:  cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			r, err := readRoster(paths[0])
@@ -143,7 +167,7 @@ func newRosterMerge() *cobra.Command {
 					return err
 				}
 				if other.Digest() != r.Digest() {
-					return fmt.Errorf("%s is not a copy of %s", path, paths[0])
+					return fmt.Errorf("%s is not a copy of %s with the same seed", path, paths[0])
 				}
 				r = r.With(other.Signatures()...)
 			}

@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -49,9 +48,9 @@ func newRosterFetch() *cobra.Command {
 		Short: "Bring a folder's rosters up to date from a running node",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, chain, err := fetchRosters(cmd.Context(), api, dir)
+			chain, err := fetchRosters(cmd.Context(), api, dir)
 			if err != nil {
-				return err
+				return advise(err, api.address)
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "The latest is %s.\n", home.RosterPath(dir, chain.Latest().Version))
 			return nil
@@ -63,19 +62,19 @@ func newRosterFetch() *cobra.Command {
 }
 
 // fetchRosters checks and stores the versions that the node at api has and dir lacks.
-func fetchRosters(ctx context.Context, api endpoint, dir string) (*genesis.Genesis, *roster.Chain, error) {
+func fetchRosters(ctx context.Context, api endpoint, dir string) (*roster.Chain, error) {
 	node, err := api.connect(nil)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	g, chain, err := home.ReadChain(dir)
+	_, chain, err := home.ReadChain(dir)
 	for err == nil {
 		err = fetchNextRoster(ctx, node, dir, chain)
 	}
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusNotFound {
-		return g, chain, nil
+		return chain, nil
 	}
-	return nil, nil, advise(err, api.address)
+	return nil, err
 }
 
 func fetchNextRoster(ctx context.Context, node *client.Client, dir string, chain *roster.Chain) error {

@@ -9,12 +9,10 @@ import (
 	"strconv"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -35,15 +33,7 @@ func TestScripts(t *testing.T) {
 // as much of a node as the roster commands use. Package e2e tries the real one.
 func stubNode(ts *testscript.TestScript, _ bool, args []string) {
 	dir := ts.MkAbs(args[0])
-	g, chain, err := home.ReadChain(home.NodeDir(dir, 0))
-	ts.Check(err)
-	epoch, signed := g.EpochAt(time.Now()), map[int][]byte{}
-	for _, id := range chain.Latest().Keepers {
-		shares, err := home.ReadShares(home.NodeDir(dir, int(id)))
-		ts.Check(err)
-		signed[shares[0].Index] = beacon.BLS.Sign(shares[0], g.ID(), epoch)
-	}
-	value, err := beacon.BLS.Combine(chain.Latest().Beacon, signed)
+	_, chain, err := home.ReadChain(home.NodeDir(dir, 0))
 	ts.Check(err)
 
 	var mu sync.Mutex
@@ -52,8 +42,6 @@ func stubNode(ts *testscript.TestScript, _ bool, args []string) {
 		defer mu.Unlock()
 		version, _ := strconv.ParseUint(req.FormValue("version"), 10, 64)
 		switch {
-		case req.URL.Path == "/v1/status":
-			json.NewEncoder(w).Encode(client.Status{BeaconEpoch: epoch, Beacon: value})
 		case req.Method == http.MethodPost:
 			stubSubmit(w, req, chain)
 		case chain.Version(version) != nil:

@@ -5,6 +5,7 @@
 package card
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -42,7 +43,9 @@ type Card struct {
 	// VoteKey is a peer's, and Possession proves that its secret is known.
 	VoteKey    sig.VoteKey `json:"vote_key,omitzero"`
 	Possession []byte      `json:"possession,omitempty"`
-	Proof      []byte      `json:"proof"` // Key's signature over the role, vote key and address
+	// Tickets is a hash of a source's ticket secret, to show that all have the same.
+	Tickets []byte `json:"tickets,omitempty"`
+	Proof   []byte `json:"proof"` // Key's signature over all but Possession
 }
 
 // New returns key's card. Only a peer has an address and a vote key.
@@ -53,6 +56,14 @@ func New(key *sig.PrivateKey, role Role, address string) (Card, error) {
 	}
 	c.Proof = anyNetwork.Sign(key, domain, c.body())
 	return c, c.validate()
+}
+
+// NewSource returns the card of a source that holds this ticket secret.
+func NewSource(key *sig.PrivateKey, ticketSecret [32]byte) Card {
+	hash := sha256.Sum256(append([]byte("tallyfold/v1/ticket-secret\x00"), ticketSecret[:]...))
+	c := Card{Role: Source, Key: key.Public(), Tickets: hash[:]}
+	c.Proof = anyNetwork.Sign(key, domain, c.body())
+	return c
 }
 
 // Encode returns the card as a line of JSON.
@@ -84,11 +95,13 @@ func (c Card) Member(id roster.ID) roster.Member {
 }
 
 func (c Card) body() []byte {
-	return slices.Concat([]byte(c.Role), []byte{0}, c.VoteKey[:], []byte(c.Address))
+	return slices.Concat([]byte(c.Role), []byte{0}, c.VoteKey[:], []byte(c.Address), c.Tickets)
 }
 
 func (c Card) validate() error {
 	switch {
+	case c.Role != Source && len(c.Tickets) > 0:
+		return fmt.Errorf("only a source has a ticket secret; the role is %s", c.Role)
 	case c.Role == Peer:
 		return CheckAddress(c.Address)
 	case c.Role != Authority && c.Role != Source:

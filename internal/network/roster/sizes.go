@@ -177,7 +177,7 @@ func (s Sizes) popularHolders(n int) int {
 
 // rareHolders returns the most holders of a rare item, if liars receive as large a share as honest peers.
 func (s Sizes) rareHolders(n int) int {
-	return ceilDiv(int64(n)*int64(s.RarePPM), Million)
+	return int(int64(n) * int64(s.RarePPM) / Million)
 }
 
 // Validate reports the first reason why n peers could not keep their promises with

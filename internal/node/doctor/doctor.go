@@ -63,6 +63,7 @@ type patient struct {
 	genesis *genesis.Genesis
 	// roster is the version in effect, or for a newcomer the one that it waits for.
 	roster *roster.Roster
+	latest *roster.Roster
 	self   roster.Member
 	// early is set for a newcomer whose neighbours do not let it in yet.
 	early bool
@@ -87,10 +88,12 @@ func (p *patient) examine(ctx context.Context) (findings []Finding) {
 		return findings
 	}
 	p.ask(ctx)
+	note("seed", p.checkSeed())
 	note("keys", p.checkKeys())
 	note("disk", p.checkDisk())
 	note("clock", p.checkClock())
 	note("ports", p.checkPorts(ctx))
+	note("juries", p.checkJuries(ctx))
 	note("neighbours", p.checkNeighbours(ctx))
 	note("node", p.checkNode())
 	return findings

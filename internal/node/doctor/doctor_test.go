@@ -17,6 +17,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -48,10 +49,10 @@ func newWard(t *testing.T, down []int) *ward {
 	for _, i := range down {
 		addresses[i] = nowhere
 	}
-	params := genesis.Defaults(len(addresses), 0, 0)
+	params := genesis.Defaults()
 	params.Start = time.Now()
 	var err error
-	w.network, err = founding.New(rand.NewChaCha8([32]byte{}), params, len(addresses), func(i int) string { return addresses[i] })
+	w.network, err = founding.New(rand.NewChaCha8([32]byte{}), params, roster.DefaultSizes(len(addresses), 0, 0), len(addresses), func(i int) string { return addresses[i] })
 	w.must(err)
 	w.settings = home.Config{Listen: addresses[0], API: server.Listener.Addr().String()}
 	w.must(home.FoundNode(w.dir, w.network, 0, w.settings))
@@ -82,10 +83,22 @@ func stopped(w *ward) {
 	w.configure()
 }
 
+func stale(w *ward) { w.answer.Stale, w.answer.Why = true, "the list is old" }
+
+func daysPass(days time.Duration) func(*ward) {
+	return func(w *ward) { w.now = func() time.Time { return time.Now().Add(days * day) } }
+}
+
+func reseed(w *ward) {
+	next, err := w.network.Next(w.network.Roster, w.network.Genesis.EpochAt(w.now()))
+	w.must(err)
+	w.must(home.WriteRoster(w.dir, next))
+}
+
 // newcomer makes the node peer 7, which joins in epoch 9.
 func newcomer(w *ward) {
 	key, draft := sig.FromSeed([32]byte{7}), w.network.Roster.Next(9)
-	draft.Join(key.Public(), nowhere)
+	draft.Join(key.Public(), key.VoteKey(), nowhere)
 	next, err := draft.Roster()
 	w.must(err)
 	next, err = w.network.Sign(next)
@@ -111,7 +124,9 @@ var ailments = []struct {
 	{"damaged roster", nil, func(w *ward) { w.write("rosters/1.roster", "x") }, "FAIL roster", "tallyfold install"},
 	{"not enrolled", nil, func(w *ward) { w.remove("keys"); w.must(home.WriteKey(w.dir, sig.FromSeed([32]byte{1}))) }, "FAIL roster no key", "card.json"},
 	{"key on show", nil, func(w *ward) { w.must(os.Chmod(home.KeyPath(w.dir, w.network.Keys[0].Public()), 0o644)) }, "FAIL keys every user", "chmod"},
-	{"share lost", nil, func(w *ward) { w.remove("shares") }, "warn keys this peer is a keeper", "new keepers"},
+	{"old seed", nil, daysPass(8), "warn seed the seed of version 1 is 8 days old", "new version"},
+	{"young seed", nil, daysPass(6), "ok seed", ""},
+	{"reseeded", nil, func(w *ward) { daysPass(8)(w); reseed(w) }, "ok seed", ""},
 
 	{"disk full", nil, func(w *ward) { w.freeBytes = func(string) (uint64, error) { return 9 << 20, nil } }, "FAIL disk only 9 MiB", "free some"},
 	{"disk filling", nil, func(w *ward) { w.freeBytes = func(string) (uint64, error) { return 500 << 20, nil } }, "warn disk only 500 MiB", "free some"},
@@ -131,13 +146,16 @@ var ailments = []struct {
 
 	{"two are down", []int{1, 2}, stopped, "ok neighbours 4 of 6", ""},
 	{"half are down", []int{1, 2, 3}, stopped, "FAIL neighbours a node needs more than half, but 3 of 6 can be reached; not " + nowhere, "outgoing"},
+	{"an exodus", []int{1, 2, 3, 4}, stale, "FAIL juries only 3 of 7 peers tried are there: unless this machine is cut off, so many are gone that no jury has a majority", "--leave"},
+	{"a bare majority", []int{1, 2, 3}, stale, "warn juries only 4 of 7", "--leave"},
+	{"stale for another reason", []int{1, 2}, stale, "ok juries 5 of 7", ""},
 	{"shunned", nil, func(w *ward) { w.answer.Heard = 3 }, "FAIL neighbours 6 of 6 can be reached, but only 3", "rosters"},
 
 	{"newcomer", nil, newcomer, "ok roster peer 7 joins with version 2", ""},
 	{"newcomer, not yet let in", nil, newcomer, "ok neighbours 7 of 7 can be reached", ""},
 	{"newcomer, with no epoch", nil, newcomer, "ok node waiting", ""},
 	{"not running", nil, stopped, "warn node it is not running", "tallyfold run"},
-	{"stale", nil, func(w *ward) { w.answer.Stale, w.answer.Why = true, "the list is old" }, "FAIL node it is stale: the list is old", "other findings"},
+	{"stale", nil, stale, "FAIL node it is stale: the list is old", "other findings"},
 }
 
 func TestEachAilmentIsFoundWithItsFix(t *testing.T) {
@@ -159,7 +177,7 @@ func TestEachAilmentIsFoundWithItsFix(t *testing.T) {
 func TestAHealthyNodeHasNoFindings(t *testing.T) {
 	findings := newWard(t, nil).examine(t.Context())
 	for _, f := range findings {
-		if f.Verdict != Good || len(findings) != 8 {
+		if f.Verdict != Good || len(findings) != 10 {
 			t.Errorf("%+v, one of %d", f, len(findings))
 		}
 	}

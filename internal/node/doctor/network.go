@@ -3,12 +3,15 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"tallyfold.org/tallyfold/internal/network/overlay"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 const (
@@ -43,6 +46,29 @@ func (p *patient) checkPorts(ctx context.Context) Finding {
 	return good("links at %s, API at %s", p.self.Address, p.config.API)
 }
 
+// checkJuries asks whether enough of the roster is left for a jury to have a majority.
+// Juries are drawn at random, so a random sample of the peers stands for any of them.
+func (p *patient) checkJuries(ctx context.Context) Finding {
+	if s := p.status; s != nil && s.Epoch > 0 && !s.Stale {
+		return good("their editions are arriving")
+	}
+	others := slices.DeleteFunc(slices.Clone(p.roster.IDs()), func(id roster.ID) bool { return id == p.self.ID })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others = others[:min(len(others), maxDials)]
+	tried := len(others) + 1 // This peer counts as there.
+	there := tried - len(p.dial(ctx, others))
+	found := fmt.Sprintf("%d of %d peers tried are there", there, tried)
+	const fix = "if other operators see the same, and the rest are gone for good, ask the authorities for a roster without them (roster draft --leave); that takes no running node"
+	switch {
+	case 2*there <= tried:
+		return failure(fix, "only %s: unless this machine is cut off, so many are gone that no jury has a majority", found)
+	case 3*there < 2*tried:
+		return doubt(fix, "only %s, so a jury may lack a majority", found)
+	default:
+		return good("%s", found)
+	}
+}
+
 // checkNeighbours goes by the node's word if it is running. If not, or if many
 // are silent, it dials them, to tell a closed way from a refused link.
 func (p *patient) checkNeighbours(ctx context.Context) Finding {
@@ -53,7 +79,8 @@ func (p *patient) checkNeighbours(ctx context.Context) Finding {
 	if s != nil && 3*s.Heard >= 2*len(s.Neighbours) && s.Heard > 0 {
 		return good("%d of %d are answering", s.Heard, len(s.Neighbours))
 	}
-	all, unreached := p.dialNeighbours(ctx)
+	neighbours := overlay.New(p.genesis.ID(), p.roster).Neighbours(p.self.ID)
+	all, unreached := len(neighbours), p.dial(ctx, neighbours)
 	reached := all - len(unreached)
 	const fix = "let outgoing TCP through to them, and check DNS; if they are down, tell their operators"
 	found := fmt.Sprintf("%d of %d can be reached", reached, all)
@@ -72,8 +99,8 @@ func (p *patient) checkNeighbours(ctx context.Context) Finding {
 	}
 }
 
-func (p *patient) dialNeighbours(ctx context.Context) (all int, unreached []string) {
-	ids := overlay.New(p.genesis, p.genesis.ID(), p.roster).Neighbours(p.self.ID)
+// dial returns the addresses of those peers that cannot be reached.
+func (p *patient) dial(ctx context.Context, ids []roster.ID) (unreached []string) {
 	failed := make([]string, len(ids))
 	var dials errgroup.Group
 	dials.SetLimit(maxDials)
@@ -91,7 +118,7 @@ func (p *patient) dialNeighbours(ctx context.Context) (all int, unreached []stri
 			unreached = append(unreached, address)
 		}
 	}
-	return len(ids), unreached
+	return unreached
 }
 
 func tryDial(ctx context.Context, address string) error {

@@ -4,10 +4,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -23,7 +21,7 @@ func (p *patient) checkRoster() Finding {
 	if err != nil {
 		return failure("remove the file if it is damaged; then "+install, "%v", err)
 	}
-	p.genesis = g
+	p.genesis, p.latest = g, chain.Latest()
 	present, latest := chain.At(max(1, g.EpochAt(p.now()))), chain.Latest()
 	_, stays := find(latest, keys)
 	if self, ok := find(present, keys); ok {
@@ -50,34 +48,37 @@ func find(r *roster.Roster, keys []*sig.PrivateKey) (roster.Member, bool) {
 	return roster.Member{}, false
 }
 
-func (p *patient) checkKeys() Finding {
-	shares, err := home.ReadShares(p.dir)
-	if err != nil {
-		return failure("restore that file from a backup, or remove it", "%v", err)
+// maxSeedAge is how long a seed should serve. The longer it does, the more juries
+// an attacker has to choose from: see docs/security.md.
+const maxSeedAge = 7 * day
+
+const day = 24 * time.Hour
+
+func (p *patient) checkSeed() Finding {
+	age := p.now().Sub(p.genesis.StartOf(p.latest.FromEpoch))
+	if age > maxSeedAge {
+		return doubt("ask the authorities for a new version of the roster, even with no changes; the network works meanwhile",
+			"the seed of version %d is %d days old, and its juries have been known in advance for as long", p.latest.Version, age/day)
 	}
+	return good("under a week old")
+}
+
+func (p *patient) checkKeys() Finding {
 	for _, path := range p.secrets() {
 		if info, err := os.Stat(path); err == nil && info.Mode()&readableByAll != 0 {
 			return failure("chmod o-rwx "+path, "every user of this machine can read %s", path)
 		}
 	}
-	if !slices.Contains(p.roster.Keepers, p.self.ID) {
-		return good("private")
-	}
-	if !slices.ContainsFunc(shares, func(s beacon.KeyShare) bool { return s.Fits(p.roster.Beacon) }) {
-		return doubt("restore shares/ from a backup, or ask the authorities to draw new keepers", "this peer is a keeper, but has no share of the beacon")
-	}
-	return good("private, with a keeper's share of the beacon")
+	return good("private")
 }
 
 const readableByAll fs.FileMode = 0o004
 
 func (p *patient) secrets() []string {
 	var paths []string
-	for _, folder := range []string{"keys", "shares"} {
-		entries, _ := os.ReadDir(filepath.Join(p.dir, folder)) // Both have been read already.
-		for _, entry := range entries {
-			paths = append(paths, filepath.Join(p.dir, folder, entry.Name()))
-		}
+	entries, _ := os.ReadDir(filepath.Join(p.dir, "keys")) // It has been read already.
+	for _, entry := range entries {
+		paths = append(paths, filepath.Join(p.dir, "keys", entry.Name()))
 	}
 	if token := p.config.TokenPath(p.dir); token != "" {
 		paths = append(paths, token)

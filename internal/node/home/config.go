@@ -23,7 +23,7 @@ const DefaultAPI = "127.0.0.1:7401"
 const configFile = "node.toml"
 
 const configPreamble = `# A Tallyfold node's settings. After a change, run "tallyfold doctor" and restart the node.
-# What all peers must agree on, such as the thresholds, is in genesis.json and is not for editing.
+# What all peers must agree on, such as the thresholds, is in genesis.json and rosters/, and is not for editing.
 
 `
 

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 
 	"tallyfold.org/tallyfold/internal/network/founding"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
@@ -27,6 +26,9 @@ func Found(dir string, w *founding.Network, config func(i int) Config) error {
 // FoundSigners writes the folders of w's authorities and source under dir.
 func FoundSigners(dir string, w *founding.Network) error {
 	err := writeIdentity(SourceDir(dir), w, w.Source)
+	if err == nil {
+		err = WriteTicketSecret(SourceDir(dir), w.TicketSecret)
+	}
 	for i, key := range w.Authorities {
 		err = errors.Join(err, writeIdentity(AuthorityDir(dir, i), w, key))
 	}
@@ -37,11 +39,6 @@ func FoundSigners(dir string, w *founding.Network) error {
 func FoundNode(dir string, w *founding.Network, i int, config Config) error {
 	if err := writeIdentity(dir, w, w.Keys[i]); err != nil {
 		return err
-	}
-	for _, share := range w.Shares(roster.ID(i)) {
-		if err := WriteShare(dir, share); err != nil {
-			return err
-		}
 	}
 	return WriteConfig(dir, config)
 }
@@ -61,5 +58,6 @@ func AuthorityDir(dir string, i int) string {
 	return filepath.Join(dir, fmt.Sprintf("authority-%d", i))
 }
 
-// SourceDir returns where Found puts the source of stamps. ReadKeys gives its key.
+// SourceDir returns where Found puts the source of stamps. ReadKeys gives its key,
+// and ReadTicketSecret its secret.
 func SourceDir(dir string) string { return filepath.Join(dir, "source") }

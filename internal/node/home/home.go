@@ -2,14 +2,14 @@
 //
 //	node.toml      where it listens, and for whom
 //	keys/          its private key; two while it changes keys
-//	genesis.json   the network's parameters
+//	genesis.json   what the network never changes
 //	rosters/       every version, as 1.roster, 2.roster and so on
-//	shares/        its beacon key shares, if it is a keeper
 //	data/          its log, which it can do without
 //	lock           held by the running node
 //
 // An authority has keys/, genesis.json and rosters/ too, and signed/, its record of
-// what it has signed. Every write is whole and durable, or does not happen.
+// what it has signed. A source of stamps has ticket.secret beside its keys/. Every
+// write is whole and durable, or does not happen.
 package home
 
 import (
@@ -19,7 +19,6 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -35,7 +34,6 @@ type Home struct {
 	Genesis *genesis.Genesis
 	Rosters []*roster.Roster // from version 1, as they were at Open; unchecked
 	Keys    []*sig.PrivateKey
-	Shares  []beacon.KeyShare
 
 	lock *os.File
 }
@@ -66,21 +64,10 @@ func (h *Home) read() (err error) {
 	if h.Rosters, err = ReadRosters(h.Dir); err != nil {
 		return err
 	}
-	if h.Keys, h.Shares, err = h.ReadSecrets(); err != nil {
+	if h.Keys, err = ReadKeys(h.Dir); err != nil {
 		return err
 	}
 	return disk.MakeDir(h.DataDir())
-}
-
-// ReadSecrets reads keys/ and shares/ afresh, since an operator may add to them
-// while the node runs. It leaves h as it is.
-func (h *Home) ReadSecrets() ([]*sig.PrivateKey, []beacon.KeyShare, error) {
-	keys, err := ReadKeys(h.Dir)
-	if err != nil {
-		return nil, nil, err
-	}
-	shares, err := ReadShares(h.Dir)
-	return keys, shares, err
 }
 
 // DataDir returns the folder of the node's log.

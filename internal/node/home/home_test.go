@@ -4,22 +4,22 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 var config = Config{Listen: "127.0.0.1:7400", API: DefaultAPI}
 
 func foundNode(t testing.TB) (string, *founding.Network) {
 	t.Helper()
-	params := genesis.Defaults(8, 0, 0)
+	params := genesis.Defaults()
 	params.Start = time.Unix(1e9, 5)
-	w, err := founding.New(rand.NewChaCha8([32]byte{}), params, 8, nil)
+	w, err := founding.New(rand.NewChaCha8([32]byte{}), params, roster.DefaultSizes(8, 0, 0), 8, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,15 +36,14 @@ func TestOpenReadsWhatWasFounded(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if h.Config.Listen != config.Listen || h.Genesis.ID() != w.Genesis.ID() || *h.Keys[0] != *w.Keys[3] || !slices.Equal(h.Shares, w.Shares(3)) {
+	if h.Config.Listen != config.Listen || h.Genesis.ID() != w.Genesis.ID() || h.Keys[0].Seed() != w.Keys[3].Seed() {
 		t.Errorf("opened %+v", h)
 	}
 	if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "already using") {
 		t.Errorf("a second Open gave %v", err)
 	}
 
-	next, _ := w.Roster.Next(9).Roster()
-	next, _ = w.Sign(next)
+	next, _ := w.Next(w.Roster, 9)
 	if err := h.SaveRoster(next); err != nil {
 		t.Fatal(err)
 	}
@@ -68,7 +67,6 @@ func TestOpenNamesTheBadFile(t *testing.T) {
 		{"genesis.json", "{}", "epoch"},
 		{"rosters/2.roster", "tallyfold", "malformed roster"},
 		{"keys/extra.key", "secret", "PEM"},
-		{"shares/extra.share", "secret", "PEM"},
 	} {
 		dir, _ := foundNode(t)
 		if err := os.WriteFile(filepath.Join(dir, tc.file), []byte(tc.contents), 0o600); err != nil {
@@ -80,9 +78,22 @@ func TestOpenNamesTheBadFile(t *testing.T) {
 	}
 }
 
+func TestTheSourceGetsTheTicketSecret(t *testing.T) {
+	dir, w := foundNode(t)
+	if err := FoundSigners(dir, w); err != nil {
+		t.Fatal(err)
+	}
+	if secret, err := ReadTicketSecret(SourceDir(dir)); err != nil || secret != w.TicketSecret {
+		t.Errorf("read another secret: %v", err)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
-	dir, _ := foundNode(f)
-	for _, pattern := range []string{"*.toml", "keys/*", "shares/*"} {
+	dir, w := foundNode(f)
+	if err := WriteTicketSecret(dir, w.TicketSecret); err != nil {
+		f.Fatal(err)
+	}
+	for _, pattern := range []string{"*.toml", "keys/*", "*.secret"} {
 		paths, _ := filepath.Glob(filepath.Join(dir, pattern))
 		data, _ := os.ReadFile(paths[0])
 		f.Add(data)
@@ -90,6 +101,6 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = decodeConfig(data)
 		_, _ = decodeKey(data)
-		_, _ = decodeShare(data)
+		_, _ = decodeTicketSecret(data)
 	})
 }

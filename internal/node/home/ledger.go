@@ -14,16 +14,37 @@ import (
 // the authority has ever pledged another roster of that version. Call it before
 // signing, so that no crash can leave a signature without its record.
 func Pledge(dir string, network [32]byte, r *roster.Roster) error {
-	path := filepath.Join(dir, "signed", fmt.Sprintf("%.8x-%d", network, r.Version))
-	digest := fmt.Sprintf("%x\n", r.Digest())
-	err := disk.Create(path, []byte(digest), disk.Public)
-	if !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	earlier, err := disk.Read(path, maxSmallFile)
-	if err == nil && string(earlier) != digest {
-		return fmt.Errorf("this authority has already signed a different version %d (%.16s, recorded in %s), and a second could split the network; submit that one, and make this change in version %d",
-			r.Version, earlier, path, r.Version+1)
+	path := pledgePath(dir, network, r)
+	same, err := recordOnce(path, r.Digest())
+	if err == nil && !same {
+		return fmt.Errorf("this authority has already signed a different version %d (recorded in %s), and a second could split the network; submit that one, and make this change in version %d",
+			r.Version, path, r.Version+1)
 	}
 	return err
+}
+
+// PledgeDraw is Pledge for a draw, which an authority makes for one member list of a version.
+func PledgeDraw(dir string, network [32]byte, r *roster.Roster) error {
+	path := pledgePath(dir, network, r) + "-draw"
+	same, err := recordOnce(path, r.ListDigest())
+	if err == nil && !same {
+		return fmt.Errorf("this authority has already drawn for a version %d with other members or sizes (recorded in %s), and a second draw would let the drafter choose between seeds; finish that one, and make this change in version %d",
+			r.Version, path, r.Version+1)
+	}
+	return err
+}
+
+func pledgePath(dir string, network [32]byte, r *roster.Roster) string {
+	return filepath.Join(dir, "signed", fmt.Sprintf("%.8x-%d", network, r.Version))
+}
+
+// recordOnce writes digest to path unless that exists, and reports whether path now holds it.
+func recordOnce(path string, digest [32]byte) (bool, error) {
+	text := fmt.Sprintf("%x\n", digest)
+	err := disk.Create(path, []byte(text), disk.Public)
+	if !errors.Is(err, fs.ErrExist) {
+		return err == nil, err
+	}
+	earlier, err := disk.Read(path, maxSmallFile)
+	return string(earlier) == text, err
 }

@@ -10,18 +10,17 @@ import (
 	"os"
 	"path/filepath"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
-// maxSmallFile is the most bytes in a key, a share or node.toml.
+// maxSmallFile is the most bytes in a key, a secret or node.toml.
 const maxSmallFile = 64 << 10
 
 // Types of PEM block.
 const (
-	keyBlock   = "PRIVATE KEY"
-	shareBlock = "TALLYFOLD BEACON SHARE"
+	keyBlock    = "PRIVATE KEY"
+	ticketBlock = "TALLYFOLD TICKET SECRET"
 )
 
 // ReadKeys reads the private keys in dir, of which there must be at least one.
@@ -47,15 +46,20 @@ func WriteKey(dir string, key *sig.PrivateKey) error {
 	return disk.Write(KeyPath(dir, key.Public()), pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der}), disk.Secret)
 }
 
-// ReadShares reads the beacon key shares in dir.
-func ReadShares(dir string) ([]beacon.KeyShare, error) {
-	return loadAll(filepath.Join(dir, "shares"), ".share", decodeShare)
+// TicketSecretPath returns where a source's folder keeps the secret that all sources share.
+func TicketSecretPath(dir string) string { return filepath.Join(dir, "ticket.secret") }
+
+// ReadTicketSecret reads the ticket secret of the source in dir.
+func ReadTicketSecret(dir string) ([32]byte, error) { return LoadTicketSecret(TicketSecretPath(dir)) }
+
+// LoadTicketSecret reads a ticket secret from a file of any name.
+func LoadTicketSecret(path string) ([32]byte, error) {
+	return disk.Load(path, maxSmallFile, decodeTicketSecret)
 }
 
-// WriteShare adds a beacon key share to dir.
-func WriteShare(dir string, share beacon.KeyShare) error {
-	path := filepath.Join(dir, "shares", fmt.Sprintf("%.8x-%d.share", share.Group, share.Index))
-	return disk.Write(path, pem.EncodeToMemory(&pem.Block{Type: shareBlock, Bytes: share.Encode()}), disk.Secret)
+// WriteTicketSecret gives the source in dir its ticket secret.
+func WriteTicketSecret(dir string, secret [32]byte) error {
+	return disk.Write(TicketSecretPath(dir), pem.EncodeToMemory(&pem.Block{Type: ticketBlock, Bytes: secret[:]}), disk.Secret)
 }
 
 func decodeKey(data []byte) (*sig.PrivateKey, error) {
@@ -71,12 +75,15 @@ func decodeKey(data []byte) (*sig.PrivateKey, error) {
 	return sig.FromSeed([32]byte(key.Seed())), nil
 }
 
-func decodeShare(data []byte) (beacon.KeyShare, error) {
-	encoded, err := decodePEM(data, shareBlock)
+func decodeTicketSecret(data []byte) (secret [32]byte, err error) {
+	contents, err := decodePEM(data, ticketBlock)
 	if err != nil {
-		return beacon.KeyShare{}, err
+		return secret, err
 	}
-	return beacon.DecodeKeyShare(encoded)
+	if len(contents) != len(secret) {
+		return secret, fmt.Errorf("a ticket secret has %d bytes, not %d", len(secret), len(contents))
+	}
+	return [32]byte(contents), nil
 }
 
 func decodePEM(data []byte, blockType string) ([]byte, error) {

@@ -1,0 +1,124 @@
+package sig
+
+import (
+	"encoding/hex"
+	"math/big"
+	"slices"
+	"sync"
+	"testing"
+
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+)
+
+// The vector is the second of EIP-2333, whose master key is the standard's KeyGen.
+func TestKeyGenMatchesAPublishedVector(t *testing.T) {
+	seed, _ := hex.DecodeString("3141592653589793238462643383279502884197169399375105820974944592")
+	const want = "29757020647961307431480504535336562678282505419141012933316116377660817309383"
+	if got := FromSeed([32]byte(seed)).voteSecret().String(); got != want {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestPossession(t *testing.T) {
+	key := alice.VoteKey()
+	if !key.VerifyPossession(alice.ProvePossession()) || key.VerifyPossession(bob.ProvePossession()) {
+		t.Error("a proof does not tell its key from another")
+	}
+	if key.VerifyPossession(new(blsVotes).Vote(alice, key[:])) {
+		t.Error("a vote passes for a proof")
+	}
+	zero := new(bls.G1Affine).Bytes()
+	if VoteKey(new(bls.G2Affine).Bytes()).VerifyPossession(zero[:]) {
+		t.Error("the zero key has a proof")
+	}
+}
+
+// A rogue key is the attacker's own less the victim's. It shows what proofs of possession are for.
+func TestARogueKeyForgesButHasNoProof(t *testing.T) {
+	var own, victim bls.G2Affine
+	ownKey, victimKey := bob.VoteKey(), alice.VoteKey()
+	if !decodePoint(ownKey[:], &own) || !decodePoint(victimKey[:], &victim) {
+		t.Fatal("true keys do not decode")
+	}
+	rogue := VoteKey(own.Sub(&own, &victim).Bytes())
+	if !net.VerifyVotes([]VoteKey{victimKey, rogue}, "test", body, net.Vote(bob, "test", body)) {
+		t.Error("the forgery fails")
+	}
+	if rogue.VerifyPossession(signPoint(bob, hashToPoint(rogue[:], possessionSuite))) {
+		t.Error("the rogue key has a proof")
+	}
+}
+
+// The pairing ignores a point's part outside the subgroup, so only the subgroup check refuses this.
+func TestAVoteOutsideTheSubgroupIsRefused(t *testing.T) {
+	var vote bls.G1Affine
+	if !decodePoint(net.Vote(alice, "test", body), &vote) {
+		t.Fatal("a true vote does not decode")
+	}
+	outside := bls.GeneratePointNotInG1(fp.NewElement(7))
+	altered := vote.FromJacobian(outside.AddMixed(&vote)).Bytes()
+	if net.VerifyVotes([]VoteKey{alice.VoteKey()}, "test", body, altered[:]) {
+		t.Error("accepted")
+	}
+}
+
+func TestKeysThatCancelVerifyNothing(t *testing.T) {
+	opposite := voteKeyOf(new(big.Int).Neg(alice.voteSecret()))
+	zero := new(bls.G1Affine).Bytes()
+	if net.VerifyVotes([]VoteKey{alice.VoteKey(), opposite}, "test", body, zero[:]) {
+		t.Error("accepted")
+	}
+}
+
+func TestDecodedKeysAreBounded(t *testing.T) {
+	_, _, _, generator := bls.Generators()
+	votes, point := new(blsVotes), generator
+	for range 2*keysPerGeneration + 1 {
+		key := VoteKey(point.Add(&point, &generator).Bytes())
+		if got, ok := votes.decodeKey(&key); !ok || !got.Equal(&point) {
+			t.Fatal("a key decoded wrongly")
+		}
+	}
+	if held := len(votes.young) + len(votes.old); held > 2*keysPerGeneration {
+		t.Errorf("%d keys are held", held)
+	}
+}
+
+func TestVotingIsSafeForConcurrentUse(t *testing.T) {
+	key := FromSeed([32]byte{'c'})
+	var voters sync.WaitGroup
+	for range 4 {
+		voters.Go(func() {
+			if !net.VerifyVotes([]VoteKey{key.VoteKey()}, "test", body, net.Vote(key, "test", body)) {
+				t.Error("a true vote was refused")
+			}
+		})
+	}
+	voters.Wait()
+}
+
+func TestDraws(t *testing.T) {
+	draw := net.Draw(alice, "test", body)
+	if !net.VerifyDraw(alice.Public(), "test", body, draw) {
+		t.Error("a true draw was refused")
+	}
+	if net.VerifyDraw(bob.Public(), "test", body, draw) || net.VerifyDraw(alice.Public(), "test", nil, draw) {
+		t.Error("a draw passes for another key's, or another body's")
+	}
+	if slices.Equal(draw.Value(), net.Draw(bob, "test", body).Value()) {
+		t.Error("two keys drew the same")
+	}
+}
+
+func FuzzVerifyVotes(f *testing.F) {
+	key, vote := alice.VoteKey(), net.Vote(alice, "test", body)
+	f.Add(vote)
+	f.Add(make([]byte, VoteSize))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _ = net.Aggregate([][]byte{data, vote})
+		if net.VerifyVotes([]VoteKey{key}, "test", body, data) != slices.Equal(data, vote) {
+			t.Error("a key has more or fewer votes than one")
+		}
+	})
+}
