@@ -11,6 +11,7 @@ wrong. In the order in which they came up:
 | [committees-and-overlay](committees-and-overlay.md) | lanes, stand-ins, the ring, and what it means to hear a neighbour |
 | [receipts](receipts.md) | one root that a whole committee signs |
 | [beacon](beacon.md), [roster](roster.md) | one value an epoch; changing who is in |
+| [seed](seed.md), [bls](bls.md) | later: dropping the beacon, and sizes that follow the roster; signatures that add up |
 | [transport](transport.md), [storage](storage.md), [daemon](daemon.md) | links, the log, and the process around the protocol |
 | [baseline](baseline.md) | the version that all others are measured against |
 
