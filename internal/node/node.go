@@ -33,7 +33,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/quiet"
 	"tallyfold.org/tallyfold/internal/node/tick"
 	"tallyfold.org/tallyfold/internal/node/wal"
-	"tallyfold.org/tallyfold/internal/peer"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/program"
 )
 

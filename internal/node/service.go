@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/count/evidence"
-	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/peer"
+	"tallyfold.org/tallyfold/internal/core/peer"
 )
 
 // maxWaitDurable is when a disk that neither syncs nor fails counts as overload.

@@ -1,186 +1,164 @@
-// Package wire is the schema of peers' messages and log records, and their framing.
+// Package wire is how messages are written on a link and in the log.
 //
-// Decoded messages point into their input: copy what must outlive it.
+// A message is a short header and a body. Bodies are made of varints and byte
+// strings, and the package that gives a body its meaning packs and reads it.
+// docs/protocol.md, section 3, gives the formats.
+//
+// A decoded message points into its input.
 package wire
-
-//go:generate go tool -modfile=../../tools/go.mod buf generate
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
-// MaxMessageBytes bounds one message.
-const MaxMessageBytes = 2 << 20
+// MaxBodyBytes bounds the body of a message.
+const MaxBodyBytes = 1 << 20
 
-// Kind is any one of the things that a Message can be.
-type Kind = isMessage_Kind
+// Kind says what a message's body holds. The numbers are on the wire.
+type Kind byte
 
-// RecordKind is any one of the things that a Record can be.
-type RecordKind = isRecord_Kind
+// The kinds, in the order in which a fingerprint meets them.
+const (
+	Observation Kind = iota + 1 // a peer's own report; only in its log
+	Reports                     // reports on their first way to a committee
+	Retries                     // reports whose holder has had no receipt
+	Copies                      // reports that need no haste: their holder has a receipt
+	Share                       // reports that a member shows its mates ahead of any batch
+	Batch                       // reports for every member to store and sign
+	Signature                   // a member's signature on a batch
+	Receipt                     // a majority of those, for one holder
+	Proof                       // as many reports of one item as a listing takes
+	Recount                     // more reports of one item than that
+	Proposal                    // entries for a jury to vote on
+	Vote                        // a juror's signature on a proposal
+	Update                      // a proposal with a majority's votes
 
-// Encode returns a message's bytes.
-func Encode(k Kind) []byte { return must((&Message{Kind: k}).MarshalVT()) }
+	Announce  // names of things that the sender has
+	Fetch     // names of things that it wants
+	Summary   // checksums of what it has; asks for an Inventory
+	Inventory // ends the announcements that answer a Summary
+	Question  // asks a member for its count of an item
+	Answer    // that count, and perhaps the reports
+	Heartbeat // shows that a link works both ways
+	Roster    // a roster version, as its difference from the one before; empty, it asks for one
 
-// EncodeRecord returns a record's bytes.
-func EncodeRecord(k RecordKind) []byte { return must((&Record{Kind: k}).MarshalVT()) }
+	// Kinds is one more than the last kind.
+	Kinds
+)
 
-func must(b []byte, err error) []byte {
-	if err != nil {
-		panic(err) // Only invalid UTF-8 can fail, and the schema has no strings.
+var kindNames = [Kinds]string{
+	"", "observation", "reports", "retries", "copies", "share", "batch", "signature", "receipt",
+	"proof", "recount", "proposal", "vote", "update", "announce", "fetch", "summary", "inventory",
+	"question", "answer", "heartbeat", "roster",
+}
+
+func (k Kind) String() string {
+	if k == 0 || k >= Kinds {
+		return fmt.Sprintf("kind_%d", byte(k))
+	}
+	return kindNames[k]
+}
+
+// Period is an epoch under one roster version. Every message is about one.
+type Period struct{ Version, Epoch uint64 }
+
+// Message is one message, with where it is going.
+type Message struct {
+	Kind Kind
+	Period
+	Body []byte
+
+	// To is the peer that the message is for.
+	To roster.ID
+	// Routed says that it travels from Origin along a Path. Otherwise it
+	// crosses one link, and To is not on the wire.
+	Routed bool
+	Origin roster.ID
+	Path   int
+	// Lazy lets it wait for the link's next frame. It is not on the wire.
+	Lazy bool
+}
+
+// For addresses the message to a neighbour.
+func (m Message) For(to roster.ID) Message {
+	m.To, m.Routed = to, false
+	return m
+}
+
+// Along addresses the message to any peer, by way of a path.
+func (m Message) Along(path int, origin, to roster.ID) Message {
+	m.To, m.Routed, m.Origin, m.Path = to, true, origin, path
+	return m
+}
+
+// ForEach returns a copy of the message for each of some neighbours.
+func (m Message) ForEach(to []roster.ID) []Message {
+	copies := make([]Message, len(to))
+	for i, id := range to {
+		copies[i] = m.For(id)
+	}
+	return copies
+}
+
+const routedBit = 0x80
+
+// maxHeaderBytes is a kind and five varints.
+const maxHeaderBytes = 1 + 5*binary.MaxVarintLen64
+
+func (m Message) appendHeader(b []byte) []byte {
+	kind := byte(m.Kind)
+	if m.Routed {
+		kind |= routedBit
+	}
+	b = binary.AppendUvarint(append(b, kind), m.Version)
+	b = binary.AppendUvarint(b, m.Epoch)
+	if m.Routed {
+		b = AppendPeer(AppendPeer(AppendInt(b, m.Path), m.Origin), m.To)
 	}
 	return b
 }
 
-// Decode is the inverse of Encode. A message from a later version has a nil Kind.
-func Decode(b []byte) (Kind, error) { return decodeInto(nil, b) }
+// Encode returns the message's bytes. The body comes last.
+func (m Message) Encode() []byte {
+	return append(m.appendHeader(make([]byte, 0, 16+len(m.Body))), m.Body...)
+}
 
-// decodeInto uses an empty message of the right kind, if it is given one.
-func decodeInto(empty Kind, b []byte) (Kind, error) {
-	if len(b) > MaxMessageBytes {
-		return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", len(b), MaxMessageBytes)
+// AppendTo adds the message to a frame, which is a run of messages, each after its length.
+func (m Message) AppendTo(frame []byte) []byte {
+	var space [maxHeaderBytes]byte
+	header := m.appendHeader(space[:0])
+	frame = AppendInt(frame, len(header)+len(m.Body))
+	return append(append(frame, header...), m.Body...)
+}
+
+// Decode is the inverse of Encode. It does not refuse an unknown kind, which may be a later protocol's.
+func Decode(encoded []byte) (Message, error) {
+	r := NewReader(encoded)
+	kind := r.Byte()
+	m := Message{Kind: Kind(kind &^ routedBit), Routed: kind&routedBit != 0}
+	m.Version, m.Epoch = r.Uint64(), r.Uint64()
+	if m.Routed {
+		m.Path, m.Origin, m.To = r.Int(), r.Peer(), r.Peer()
 	}
-	m := Message{Kind: empty}
-	if err := m.UnmarshalVTUnsafe(b); err != nil {
-		return nil, fmt.Errorf("decoding a message: %w", err)
+	m.Body = r.Rest()
+	if len(m.Body) > MaxBodyBytes {
+		return Message{}, fmt.Errorf("a body of %d bytes is over the limit of %d", len(m.Body), MaxBodyBytes)
 	}
-	dropUnknown(m.Kind)
-	return m.Kind, nil
+	return m, r.Err()
 }
 
-// dropUnknown strips the messages that are logged or passed on as they came.
-// No signature covers an unknown field, so a liar could pad them to the limit.
-func dropUnknown(k Kind) {
-	switch m := k.(type) {
-	case *Message_Beacon:
-		m.Beacon.unknownFields = nil
-	case *Message_Notice:
-		m.Notice.unknownFields = nil
-	case *Message_Receipts:
-		m.Receipts.unknownFields = nil
-	}
-}
-
-// DecodeRecord is the inverse of EncodeRecord.
-func DecodeRecord(b []byte) (RecordKind, error) {
-	var r Record
-	if err := r.UnmarshalVTUnsafe(b); err != nil {
-		return nil, fmt.Errorf("decoding a record: %w", err)
-	}
-	return r.Kind, nil
-}
-
-// Append adds an encoded message to a frame.
-func Append(frame, message []byte) []byte {
-	return append(binary.AppendUvarint(frame, uint64(len(message))), message...)
-}
-
-// Decoder reads frames. The commonest kinds of message are decoded into the same
-// memory each time, so a parcel, a pulse or an offer is good only until the next.
-type Decoder struct {
-	parcel Message_Parcel
-	pulse  Message_Pulse
-	offer  Message_Offer
-	bodies struct {
-		parcel Parcel
-		pulse  Pulse
-		offer  Offer
-	}
-}
-
-// The first bytes of those kinds: a field's number, and the type of one that has a length.
-const pulseTag, parcelTag, offerTag = 1<<3 | 2, 2<<3 | 2, 5<<3 | 2
-
-func (d *Decoder) empty(encoded []byte) Kind {
-	switch b := &d.bodies; {
-	case len(encoded) == 0:
-	case encoded[0] == parcelTag:
-		b.parcel, d.parcel.Parcel = Parcel{}, &b.parcel
-		return &d.parcel
-	case encoded[0] == pulseTag:
-		b.pulse, d.pulse.Pulse = Pulse{}, &b.pulse
-		return &d.pulse
-	case encoded[0] == offerTag:
-		b.offer, d.offer.Offer = Offer{}, &b.offer
-		return &d.offer
-	}
-	return nil
-}
-
-// Each calls do with the messages of a frame, decoded and as they came, until one fails.
-func Each(frame []byte, do func(k Kind, encoded []byte) error) error { return each(frame, Decode, do) }
-
-// Each is the package's Each, for a caller that keeps none of the commonest messages.
-func (d *Decoder) Each(frame []byte, do func(k Kind, encoded []byte) error) error {
-	return each(frame, d.Decode, do)
-}
-
-// Decode is the package's Decode, for such a caller.
-func (d *Decoder) Decode(b []byte) (Kind, error) { return decodeInto(d.empty(b), b) }
-
-func each(frame []byte, decode func([]byte) (Kind, error), do func(k Kind, encoded []byte) error) error {
+// Each calls do with the messages of a frame, up to the first that is malformed.
+func Each(frame []byte, do func(Message)) error {
 	for r := NewReader(frame); r.More(); {
-		encoded := r.Sized()
-		if r.Err() != nil {
-			return r.Err()
-		}
-		k, err := decode(encoded)
-		if err == nil {
-			err = do(k, encoded)
-		}
+		m, err := Decode(r.Sized())
 		if err != nil {
-			return err
+			return errors.Join(r.Err(), err)
 		}
+		do(m)
 	}
 	return nil
 }
-
-var errShort = errors.New("packed bytes are cut short, or hold a number out of range")
-
-// Reader takes apart the lists that messages pack into bytes. After a failure
-// it returns zeros, so a caller checks Err once for each element.
-type Reader struct {
-	rest []byte
-	err  error
-}
-
-// NewReader reads b.
-func NewReader(b []byte) *Reader { return &Reader{rest: b} }
-
-// More says whether there is more to read.
-func (r *Reader) More() bool { return len(r.rest) > 0 }
-
-// Left returns the number of bytes not yet read.
-func (r *Reader) Left() int { return len(r.rest) }
-
-// Err returns the first failure.
-func (r *Reader) Err() error { return r.err }
-
-// Uint32 reads a varint.
-func (r *Reader) Uint32() uint32 {
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 || v>>32 != 0 {
-		r.rest, r.err = nil, errShort
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return uint32(v)
-}
-
-// Bytes reads n bytes.
-func (r *Reader) Bytes(n int) []byte {
-	if n < 0 || n > len(r.rest) {
-		r.rest, r.err = nil, errShort
-		return nil
-	}
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
-}
-
-// Sized reads what Append wrote.
-func (r *Reader) Sized() []byte { return r.Bytes(int(r.Uint32())) }
-
-// AppendUint32 writes what Reader.Uint32 reads.
-func AppendUint32(b []byte, v uint32) []byte { return binary.AppendUvarint(b, uint64(v)) }

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/count/counttest"
-	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/wire"
 )

@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/lab/ledger"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node"
 	"tallyfold.org/tallyfold/internal/node/home"
-	"tallyfold.org/tallyfold/internal/peer"
+	"tallyfold.org/tallyfold/internal/core/peer"
 )
 
 const (

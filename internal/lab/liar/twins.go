@@ -7,7 +7,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
-	"tallyfold.org/tallyfold/internal/peer"
+	"tallyfold.org/tallyfold/internal/core/peer"
 )
 
 // twin is a second core with the same key and an empty disk. Both hear

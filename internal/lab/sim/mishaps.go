@@ -5,7 +5,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
-	"tallyfold.org/tallyfold/internal/peer"
+	"tallyfold.org/tallyfold/internal/core/peer"
 )
 
 // maxMishaps is few enough to leave promise 1 in force for most of a run.

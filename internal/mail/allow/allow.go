@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // The kinds of entry. Each line of a list is a kind and a value.

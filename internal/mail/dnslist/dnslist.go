@@ -19,7 +19,7 @@ import (
 
 	dns "golang.org/x/net/dns/dnsmessage"
 
-	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 )
 

@@ -4,7 +4,7 @@ import (
 	"encoding/hex"
 	"strings"
 
-	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 const (

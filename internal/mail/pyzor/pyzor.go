@@ -14,7 +14,7 @@ import (
 	"math"
 	"strconv"
 
-	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 )
 

@@ -6,7 +6,7 @@ import (
 	"encoding/hex"
 	"strconv"
 
-	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"tallyfold.org/tallyfold/internal/peer"
+	"tallyfold.org/tallyfold/internal/core/peer"
 )
 
 // refusal is an error with its status code.

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"sync"
 
-	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/core/list"
 )
 
 // listingPieceBytes is how much of a listing is in memory at once.

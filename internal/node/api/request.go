@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strconv"
 
-	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // The limits on a request. One beyond them gets a 413.

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 const defaultMatches, maxMatches = 25, 500

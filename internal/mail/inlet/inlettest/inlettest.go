@@ -2,7 +2,7 @@
 package inlettest
 
 import (
-	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 )
 

@@ -1,0 +1,94 @@
+package flow
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Scheduler decides which waiting message a peer deals with next. It has a Fair
+// queue for each of params.Classes, and shares work among those by their weights.
+// This is all that a peer does about overload.
+type Scheduler[T any] struct {
+	classes []*class[T]
+	byKind  [wire.Kinds]*class[T]
+	floor   params.Work
+}
+
+type class[T any] struct {
+	params.Class
+	queue     *Fair[T]
+	allowance Bucket
+	served    params.Work // over its weight
+}
+
+// NewScheduler returns one with empty queues.
+func NewScheduler[T any]() *Scheduler[T] {
+	s := &Scheduler[T]{}
+	for _, p := range params.Classes {
+		c := &class[T]{Class: p, queue: NewFair[T](p.QueueBytes), allowance: NewBucket(float64(p.PerSecond), float64(2*p.PerSecond))}
+		s.classes = append(s.classes, c)
+		for _, kind := range p.Kinds {
+			s.byKind[kind] = c
+		}
+	}
+	return s
+}
+
+// Push queues a message, and returns those that were dropped to make room. It ignores a kind that has no class.
+func (s *Scheduler[T]) Push(kind wire.Kind, from Sender, message T, bytes int) (dropped []T) {
+	if kind >= wire.Kinds || s.byKind[kind] == nil {
+		return nil
+	}
+	c := s.byKind[kind]
+	if c.queue.Len() == 0 {
+		c.served = max(c.served, s.floor)
+	}
+	return c.queue.Push(from, message, bytes)
+}
+
+// Serve hands out messages until they have cost the budget. handle returns the cost of each.
+func (s *Scheduler[T]) Serve(now time.Duration, budget params.Work, handle func(T) params.Work) (spent params.Work) {
+	for spent < budget {
+		c := s.next(now)
+		if c == nil {
+			break
+		}
+		s.floor = c.served
+		cost := handle(c.queue.Pop())
+		c.queue.Charge(int64(cost))
+		c.allowance.Spend(now, float64(cost))
+		c.served += cost / params.Work(c.Weight)
+		spent += cost
+	}
+	return spent
+}
+
+func (s *Scheduler[T]) next(now time.Duration) (next *class[T]) {
+	for _, c := range s.classes {
+		if c.queue.Len() == 0 || c.allowance.Tokens(now) <= 0 {
+			continue
+		}
+		if next == nil || c.served < next.served {
+			next = c
+		}
+	}
+	return next
+}
+
+// Queue is the state of one queue, for operators.
+type Queue struct {
+	Name           string
+	Waiting, Bytes int
+	Dropped        uint64
+}
+
+// Queues returns the state of each class.
+func (s *Scheduler[T]) Queues() []Queue {
+	queues := make([]Queue, len(s.classes))
+	for i, c := range s.classes {
+		queues[i] = Queue{c.Name, c.queue.Len(), c.queue.Bytes(), c.queue.Dropped()}
+	}
+	return queues
+}

@@ -1,0 +1,213 @@
+// Package gossip mends what pushing misses. A peer announces the names of what it
+// has, and its neighbours fetch what they lack. Proofs, batches and updates all
+// spread so, and catching up after a cut or a restart is the same thing in bulk.
+package gossip
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Topic says what a gossip message is about. It is the first byte of the body.
+type Topic byte
+
+// The topics.
+const (
+	Updates Topic = iota + 1
+	Batches
+	Proofs
+)
+
+// ID names one thing. The last four bytes of a proof's are its count, so things
+// are told apart by the first twelve while they are being fetched.
+type ID [16]byte
+
+type stem [12]byte
+
+func (id ID) stem() stem { return stem(id[:]) }
+
+// Names returns an Announce or a Fetch.
+func Names(kind wire.Kind, topic Topic, period wire.Period, ids []ID) wire.Message {
+	b := append(make([]byte, 0, 1+len(ID{})*len(ids)), byte(topic))
+	for _, id := range ids {
+		b = append(b, id[:]...)
+	}
+	return wire.Message{Kind: kind, Period: period, Body: b}
+}
+
+// TopicOf returns the topic of a gossip message, or 0.
+func TopicOf(m wire.Message) Topic { return Topic(wire.NewReader(m.Body).Byte()) }
+
+// IDs is the inverse of Names. Of a Fetch it gives no more than an honest peer asks for.
+func IDs(m wire.Message) []ID {
+	var ids []ID
+	for rest := m.Body[min(1, len(m.Body)):]; len(rest) >= len(ID{}); rest = rest[len(ID{}):] {
+		if m.Kind == wire.Fetch && len(ids) == params.FetchWindow {
+			break
+		}
+		ids = append(ids, ID(rest))
+	}
+	return ids
+}
+
+// Some returns params.Fanout of the mates, at random.
+func Some(random *rand.Rand, mates []roster.ID) []roster.ID {
+	some := slices.Clone(mates)
+	random.Shuffle(len(some), func(i, j int) { some[i], some[j] = some[j], some[i] })
+	return some[:min(params.Fanout, len(some))]
+}
+
+// Offer is something that a neighbour has said that it has.
+type Offer struct {
+	wire.Period
+	ID ID
+	// Since is when it may first be asked for.
+	Since time.Duration
+}
+
+// Fetcher asks neighbours for what they have offered.
+//
+// Invariant: each thing is asked of one trusted neighbour at a time. A neighbour that
+// does not serve in time is distrusted: it is asked for one thing at a time, and only for what
+// no trusted one has brought. So offers of things that do not exist cost next to nothing.
+type Fetcher struct {
+	topic   Topic
+	sources []*source // ascending by peer
+	asked   map[stem]bool
+	turn    int
+}
+
+type source struct {
+	peer          roster.ID
+	offers        []Offer // oldest first
+	asks          []ask
+	distrustUntil time.Duration
+}
+
+type ask struct {
+	stem      stem
+	deadline  time.Duration
+	exclusive bool
+}
+
+// lookAhead is how many of a neighbour's oldest offers one tick looks at.
+const lookAhead = 8 * params.FetchWindow
+
+// NewFetcher returns one that has had no offers.
+func NewFetcher(topic Topic) *Fetcher { return &Fetcher{topic: topic, asked: map[stem]bool{}} }
+
+func (f *Fetcher) source(peer roster.ID) *source {
+	i, found := slices.BinarySearchFunc(f.sources, peer, func(s *source, id roster.ID) int { return int(s.peer) - int(id) })
+	if !found {
+		f.sources = slices.Insert(f.sources, i, &source{peer: peer})
+	}
+	return f.sources[i]
+}
+
+// Offered notes an offer. It returns false if the neighbour has too many already.
+func (f *Fetcher) Offered(from roster.ID, o Offer) bool {
+	s := f.source(from)
+	if len(s.offers) >= params.MaxOffers {
+		return false
+	}
+	s.offers = append(s.offers, o)
+	return true
+}
+
+// Got notes that a neighbour has sent something, and says whether it was being asked for it.
+func (f *Fetcher) Got(from roster.ID, id ID) bool {
+	s := f.source(from)
+	i := slices.IndexFunc(s.asks, func(a ask) bool { return a.stem == id.stem() })
+	if i < 0 {
+		return false
+	}
+	f.release(s.asks[i])
+	s.asks, s.distrustUntil = slices.Delete(s.asks, i, i+1), 0
+	s.trim(func(o Offer) bool { return o.ID.stem() != id.stem() })
+	return true
+}
+
+func (f *Fetcher) release(a ask) {
+	if a.exclusive {
+		delete(f.asked, a.stem)
+	}
+}
+
+// Forget drops a neighbour's offers, but not what is known of its conduct.
+func (f *Fetcher) Forget(peer roster.ID) {
+	s := f.source(peer)
+	for _, a := range s.asks {
+		f.release(a)
+	}
+	s.offers, s.asks = nil, nil
+}
+
+// trim drops those of the oldest offers that are no longer wanted.
+func (s *source) trim(wanted func(Offer) bool) {
+	looked := min(lookAhead, len(s.offers))
+	keep := looked
+	for _, o := range slices.Backward(s.offers[:looked]) {
+		if wanted(o) {
+			keep--
+			s.offers[keep] = o
+		}
+	}
+	if s.offers = s.offers[keep:]; len(s.offers) == 0 {
+		s.offers = nil
+	}
+}
+
+// Tick returns the Fetch messages to send.
+func (f *Fetcher) Tick(now, roundTrip time.Duration, wanted func(Offer) bool) (out []wire.Message) {
+	timeout := 2 * roundTrip
+	for _, s := range f.sources {
+		for len(s.asks) > 0 && s.asks[0].deadline < now {
+			f.release(s.asks[0])
+			s.asks, s.distrustUntil = s.asks[1:], now+params.Distrust
+		}
+	}
+	f.turn++
+	for i := range f.sources {
+		s := f.sources[(i+f.turn)%len(f.sources)]
+		out = f.ask(out, s, now, timeout, wanted)
+	}
+	return out
+}
+
+func (f *Fetcher) ask(out []wire.Message, s *source, now, timeout time.Duration, wanted func(Offer) bool) []wire.Message {
+	trusted, window, ripe := true, params.FetchWindow, now
+	if now < s.distrustUntil {
+		trusted, window, ripe = false, 1, now-timeout
+	}
+	if len(s.offers) == 0 || len(s.asks) >= window {
+		return out
+	}
+	s.trim(wanted)
+	var ids []ID
+	var period wire.Period
+	for _, o := range s.offers[:min(lookAhead, len(s.offers))] {
+		samePeriod := len(ids) == 0 || o.Period == period
+		if len(s.asks) == window {
+			break
+		}
+		if o.Since > ripe || f.asked[o.ID.stem()] {
+			continue
+		}
+		if samePeriod && wanted(o) {
+			ids, period = append(ids, o.ID), o.Period
+			s.asks = append(s.asks, ask{o.ID.stem(), now + timeout, trusted})
+			if trusted {
+				f.asked[o.ID.stem()] = true
+			}
+		}
+	}
+	if len(ids) == 0 {
+		return out
+	}
+	return append(out, Names(wire.Fetch, f.topic, period, ids).For(s.peer))
+}

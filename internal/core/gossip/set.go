@@ -1,0 +1,311 @@
+package gossip
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/subtle"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Set is a set of logged messages that a peer keeps equal with its partners':
+// updates with its neighbours, or batches with its mates.
+//
+// When a link comes up, each end sends a Summary, with a checksum for each period.
+// The other announces all that it has of the periods that differ, ends with an
+// Inventory, and from then on announces whatever it adds. A link loses nothing while
+// it is up, so once a peer has fetched all that, it has all that its partner has.
+type Set struct {
+	// Complete is the owner's word that it has caught up itself. Inventories pass it on.
+	Complete bool
+
+	topic   Topic
+	kind    wire.Kind
+	version uint64 // in the header of a Summary or an Inventory
+	disk    *store.Disk
+	// wants says whether things of a period are of any use.
+	wants func(wire.Period) bool
+
+	shelves  map[wire.Period]*shelf
+	fetcher  *Fetcher
+	partners []*partner // ascending by peer
+
+	announceAt, compareAt time.Duration
+	compareTurn           int
+}
+
+// A shelf is what a set has of one period.
+type shelf struct {
+	things   map[ID]store.Ref
+	checksum ID
+	news     []ID // not yet announced
+}
+
+// A partner is a neighbour whose link is up. Either end may have an interest in the other's set, or both.
+type partner struct {
+	peer      roster.ID
+	following bool // it has sent a Summary, so it is told of news
+	followed  bool // this peer wants what it has
+
+	comparing bool          // a Summary is out
+	askedAt   time.Duration // when that went
+	doubtedAt time.Duration // answers to earlier summaries do not count
+	listed    bool          // an Inventory has come
+	vouches   bool          // it was Complete then
+	listedAt  time.Duration // when the first such came
+}
+
+// NewSet returns an empty set of messages of one kind.
+func NewSet(topic Topic, kind wire.Kind, version uint64, disk *store.Disk, wants func(wire.Period) bool) *Set {
+	return &Set{
+		topic: topic, kind: kind, version: version, disk: disk, wants: wants,
+		shelves: map[wire.Period]*shelf{}, fetcher: NewFetcher(topic),
+	}
+}
+
+// Has says whether a thing is in the set.
+func (s *Set) Has(p wire.Period, id ID) bool {
+	if shelf := s.shelves[p]; shelf != nil {
+		_, has := shelf.things[id]
+		return has
+	}
+	return false
+}
+
+// Add puts a logged message in the set. Partners are told within a heartbeat or two.
+func (s *Set) Add(p wire.Period, id ID, body store.Ref) {
+	if s.shelves[p] == nil {
+		s.shelves[p] = &shelf{things: map[ID]store.Ref{}}
+	}
+	shelf := s.shelves[p]
+	if !s.Has(p, id) {
+		subtle.XORBytes(shelf.checksum[:], shelf.checksum[:], id[:])
+		shelf.news = append(shelf.news, id)
+	}
+	shelf.things[id] = body
+}
+
+// Read returns a message of the set. One that the disk has damaged leaves the set, and so is fetched again.
+func (s *Set) Read(p wire.Period, id ID) (wire.Message, bool) {
+	if !s.Has(p, id) {
+		return wire.Message{}, false
+	}
+	shelf := s.shelves[p]
+	body, intact := s.disk.Read(p.Epoch, shelf.things[id])
+	if !intact {
+		delete(shelf.things, id)
+		subtle.XORBytes(shelf.checksum[:], shelf.checksum[:], id[:])
+	}
+	return wire.Message{Kind: s.kind, Period: p, Body: body}, intact
+}
+
+// Periods returns those of which the set has anything, in order.
+func (s *Set) Periods() []wire.Period {
+	return slices.SortedFunc(maps.Keys(s.shelves), func(a, b wire.Period) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Version, b.Version))
+	})
+}
+
+// IDs returns the names of what the set has of a period, in order.
+func (s *Set) IDs(p wire.Period) []ID {
+	return slices.SortedFunc(maps.Keys(s.shelves[p].things), func(a, b ID) int { return bytes.Compare(a[:], b[:]) })
+}
+
+// Expire forgets the epochs before one.
+func (s *Set) Expire(before uint64) {
+	maps.DeleteFunc(s.shelves, func(p wire.Period, _ *shelf) bool { return p.Epoch < before })
+}
+
+// Got is Fetcher.Got.
+func (s *Set) Got(from roster.ID, id ID) bool { return s.fetcher.Got(from, id) }
+
+func (s *Set) find(peer roster.ID) (int, bool) {
+	return slices.BinarySearchFunc(s.partners, peer, func(p *partner, id roster.ID) int { return int(p.peer) - int(id) })
+}
+
+func (s *Set) partner(peer roster.ID) *partner {
+	i, found := s.find(peer)
+	if !found {
+		s.partners = slices.Insert(s.partners, i, &partner{peer: peer})
+	}
+	return s.partners[i]
+}
+
+// Follow starts to fetch what a neighbour has, if that has not been done since its link came up.
+func (s *Set) Follow(peer roster.ID) { s.partner(peer).followed = true }
+
+// LinkDown forgets a partner.
+func (s *Set) LinkDown(peer roster.ID) {
+	if i, found := s.find(peer); found {
+		s.partners = slices.Delete(s.partners, i, i+1)
+		s.fetcher.Forget(peer)
+	}
+}
+
+// Doubt compares with a partner anew, and until then is not level with it. It is
+// for when something that it announced has been dropped.
+func (s *Set) Doubt(now time.Duration, peer roster.ID) {
+	if i, found := s.find(peer); found {
+		p := s.partners[i]
+		p.comparing, p.listed, p.vouches, p.doubtedAt = false, false, false, now
+	}
+}
+
+// Handle takes a gossip message of the set's topic, and returns the replies.
+func (s *Set) Handle(now time.Duration, from roster.ID, m wire.Message) (out []wire.Message) {
+	switch p := s.partner(from); m.Kind {
+	case wire.Announce:
+		s.takeAnnouncement(now, p, m)
+	case wire.Fetch:
+		for _, id := range IDs(m) {
+			if thing, has := s.Read(m.Period, id); has {
+				out = append(out, thing.For(from))
+			}
+		}
+	case wire.Summary:
+		p.following = true
+		return s.inventory(from, m)
+	case wire.Inventory:
+		s.takeInventory(now, p, m)
+	}
+	return out
+}
+
+func (s *Set) wanted(o Offer) bool { return s.wants(o.Period) && !s.Has(o.Period, o.ID) }
+
+func (s *Set) takeAnnouncement(now time.Duration, from *partner, m wire.Message) {
+	for _, id := range IDs(m) {
+		o := Offer{m.Period, id, now}
+		if s.wanted(o) && !s.fetcher.Offered(from.peer, o) {
+			s.Doubt(now, from.peer)
+			return
+		}
+	}
+}
+
+// summary names the moment of its sending, which the Inventory echoes.
+func (s *Set) summary(now time.Duration) wire.Message {
+	b := binary.AppendUvarint([]byte{byte(s.topic)}, uint64(now))
+	for _, p := range s.Periods() {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, p.Version), p.Epoch)
+		b = append(b, s.shelves[p].checksum[:]...)
+	}
+	return wire.Message{Kind: wire.Summary, Period: wire.Period{Version: s.version}, Body: b}
+}
+
+func (s *Set) inventory(to roster.ID, summary wire.Message) (out []wire.Message) {
+	in := wire.NewReader(summary.Body[1:])
+	echo, same := in.Uint64(), map[wire.Period]bool{}
+	for in.More() {
+		p := wire.Period{Version: in.Uint64(), Epoch: in.Uint64()}
+		checksum := in.Bytes(len(ID{}))
+		if shelf := s.shelves[p]; shelf != nil && bytes.Equal(checksum, shelf.checksum[:]) {
+			same[p] = true
+		}
+	}
+	for _, p := range s.Periods() {
+		if same[p] {
+			continue
+		}
+		for ids := range slices.Chunk(s.IDs(p), params.MaxOffers) {
+			out = append(out, Names(wire.Announce, s.topic, p, ids).For(to))
+		}
+	}
+	end := wire.Message{Kind: wire.Inventory, Period: summary.Period, Body: binary.AppendUvarint([]byte{byte(s.topic), 0}, echo)}
+	if s.Complete {
+		end.Body[1] = 1
+	}
+	return append(out, end.For(to))
+}
+
+func (s *Set) takeInventory(now time.Duration, from *partner, m wire.Message) {
+	in := wire.NewReader(m.Body[1:])
+	complete, echo := in.Byte() == 1, time.Duration(in.Uint64())
+	if !from.comparing || echo < from.doubtedAt {
+		return
+	}
+	// What it offered before, and still has, it has just offered again.
+	source := s.fetcher.source(from.peer)
+	source.offers = slices.DeleteFunc(source.offers, func(o Offer) bool { return o.Since < echo })
+	if !from.listed || complete != from.vouches {
+		from.listedAt = now
+	}
+	from.comparing, from.listed, from.vouches = false, true, complete
+}
+
+// Tick returns the summaries, announcements and fetches that are due.
+func (s *Set) Tick(now, roundTrip time.Duration) []wire.Message {
+	out := s.fetcher.Tick(now, roundTrip, s.wanted)
+	routine := -1
+	if now >= s.compareAt && len(s.partners) > 0 {
+		s.compareAt, s.compareTurn = now+params.CompareEvery, s.compareTurn+1
+		routine = s.compareTurn % len(s.partners)
+	}
+	for i, p := range s.partners {
+		due := !p.comparing && (!p.listed || i == routine)
+		// While this peer is catching up, it asks again of those that were too.
+		unsatisfied := p.comparing || !(s.Complete || p.vouches)
+		again := unsatisfied && now-p.askedAt > params.Lag+2*roundTrip
+		if p.followed && (due || again) {
+			p.comparing, p.askedAt = true, now
+			out = append(out, s.summary(now).For(p.peer))
+		}
+	}
+	if now >= s.announceAt {
+		s.announceAt = now + params.Heartbeat
+		out = append(out, s.announce()...)
+	}
+	return out
+}
+
+// announce tells followers, lazily, of all that has been added since they were last told.
+func (s *Set) announce() (out []wire.Message) {
+	for _, period := range s.Periods() {
+		shelf := s.shelves[period]
+		for ids := range slices.Chunk(shelf.news, params.MaxOffers) {
+			m := Names(wire.Announce, s.topic, period, ids)
+			m.Lazy = true
+			for _, p := range s.partners {
+				if p.following {
+					out = append(out, m.For(p.peer))
+				}
+			}
+		}
+		shelf.news = nil
+	}
+	return out
+}
+
+// Level says whether this peer has all that a partner had when their link came up,
+// and all that it has announced since, but for the last params.Lag.
+func (s *Set) Level(now time.Duration, peer roster.ID) bool {
+	i, found := s.find(peer)
+	if !found || !s.partners[i].listed {
+		return false
+	}
+	offers := s.fetcher.source(peer).offers
+	return len(offers) == 0 || offers[0].Since > max(s.partners[i].listedAt, now-params.Lag)
+}
+
+// Vouches says whether a partner had caught up itself when it last gave an Inventory.
+func (s *Set) Vouches(peer roster.ID) bool {
+	i, found := s.find(peer)
+	return found && s.partners[i].vouches
+}
+
+// Awaited says whether a partner that the peer is not level with may yet bring it
+// level: it has not failed to answer in time.
+func (s *Set) Awaited(now time.Duration, peer roster.ID) bool {
+	i, found := s.find(peer)
+	if !found || s.Level(now, peer) {
+		return false
+	}
+	return s.partners[i].listed && now >= s.fetcher.source(peer).distrustUntil
+}

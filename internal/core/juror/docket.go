@@ -1,0 +1,292 @@
+package juror
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// docket is what a juror knows of each item and epoch. A proof goes through these states:
+//
+//	candidate  it has come, and waits unverified. The quietest holders' go first, and
+//	           a loud one stays here unless a proposal demands it
+//	case       it is verified, announced to mates, and waits to be listed
+//	closed     an update has listed it; only its count is kept
+type docket struct {
+	// intakes has one for first proofs, and one for recounts, so that neither crowds the other out.
+	intakes    [2]intake
+	candidates map[key]*candidate // the best of those that wait
+	cases      map[key]*openCase
+	order      []*openCase // oldest first; closed ones are swept out
+	closed     map[key]closedCase
+	demanded   map[key]bool // by a proposal that waits
+	fetcher    *gossip.Fetcher
+}
+
+type intake struct {
+	ration *flow.Ration
+	queue  *flow.Ranked[*candidate]
+}
+
+// A key names an item and the epoch of its count. With that count it makes a proof's name in gossip.
+type key [12]byte
+
+type candidate struct {
+	key     key
+	proof   rules.Proof
+	count   int
+	holders []roster.ID
+	from    Liar // if the proof turns out false
+	intake  intake
+	bytes   int
+	taken   bool
+}
+
+type openCase struct {
+	key     key
+	proof   rules.VerifiedProof
+	holders []roster.ID
+	ration  *flow.Ration
+	closed  bool
+	waiting
+}
+
+type closedCase struct {
+	count int
+	// certified is check(entry) if this jury certified the count. It is 0 if the list had it from another.
+	certified uint64
+}
+
+func newDocket(seat role.Seat) docket {
+	d := docket{
+		candidates: map[key]*candidate{}, cases: map[key]*openCase{}, closed: map[key]closedCase{},
+		demanded: map[key]bool{}, fetcher: gossip.NewFetcher(gossip.Proofs),
+	}
+	sizes := seat.Sizes()
+	for i, reports := range []int{sizes.Need, min(sizes.Sample, params.RecountFactor*sizes.Need)} {
+		perSecond := float64(sizes.PlannedListings*reports) / float64(sizes.Juries)
+		d.intakes[i] = intake{
+			flow.NewRation(perSecond, seat.Rules.Roster.Len(), sizes.Need, seat.EpochLength()),
+			flow.NewRanked[*candidate](params.WaitingBytes),
+		}
+	}
+	return d
+}
+
+// NameOf returns the name under which a proof of an entry is announced to the jury of an epoch.
+func NameOf(juryEpoch uint64, e rules.Entry) (id gossip.ID) {
+	input := binary.BigEndian.AppendUint64(make([]byte, 0, 96), juryEpoch)
+	sum := sha256.Sum256(append(binary.BigEndian.AppendUint64(input, e.CountedIn), e.Item...))
+	copy(id[:], sum[:])
+	binary.BigEndian.PutUint32(id[len(key{}):], uint32(e.Count))
+	return id
+}
+
+func keyIn(id gossip.ID) key   { return key(id[:]) }
+func countOf(id gossip.ID) int { return int(binary.BigEndian.Uint32(id[len(key{}):])) }
+
+// check tells apart two entries whose keys a liar has made to collide.
+func check(e rules.Entry) uint64 { return (store.Key(e.Item)^e.CountedIn<<1) | 1 }
+
+// known returns the highest count that is verified or listed.
+func (d *docket) known(k key) int {
+	if c := d.cases[k]; c != nil {
+		return max(c.proof.Entry().Count, d.closed[k].count)
+	}
+	return d.closed[k].count
+}
+
+// supports says whether the juror may sign an entry.
+func (d *docket) supports(k key, e rules.Entry) bool {
+	if closed := d.closed[k]; closed.certified == check(e) && closed.count >= e.Count {
+		return true
+	}
+	c := d.cases[k]
+	if c == nil {
+		return false
+	}
+	proved := c.proof.Entry()
+	return proved.Item == e.Item && proved.CountedIn == e.CountedIn && proved.Count >= e.Count
+}
+
+// TakeProof takes a proof whose form has been checked, from a path or from another juror.
+func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof rules.Proof) {
+	entry := j.seat.Rules.EntryOf(proof)
+	id := NameOf(j.jury.Epoch, entry)
+	k := keyIn(id)
+	if !m.Routed {
+		j.fetcher.Got(from, id)
+	}
+	if j.seat.Rules.Assign(proof.Item).Jury != j.jury.Index {
+		return
+	}
+	if !j.demanded[k] && !j.isNews(k, entry) {
+		return
+	}
+	c := &candidate{key: k, proof: proof, count: entry.Count, holders: proof.Holders(), from: Liar{from, m.Kind}, bytes: 256 + 2*len(m.Body)}
+	if c.intake = j.intakes[0]; m.Kind == wire.Recount {
+		c.intake = j.intakes[1]
+	}
+	j.queue(now, c)
+}
+
+// isNews says whether an entry would add to the list, and to the docket.
+func (j *Juror) isNews(k key, e rules.Entry) bool {
+	if j.known(k) >= e.Count {
+		return false
+	}
+	if listed := j.list.Covered(e.Item, e.CountedIn); listed >= e.Count {
+		j.closed[k] = closedCase{count: listed} // So that it is not fetched again.
+		return false
+	}
+	return true
+}
+
+func (c *candidate) price(now role.Moment) float64 { return c.intake.ration.Price(now.Mono, c.holders) }
+
+func (j *Juror) queue(now role.Moment, c *candidate) {
+	price, best := c.price(now), j.candidates[c.key]
+	switch {
+	case best == nil, c.count > best.count:
+		j.candidates[c.key] = c
+	case c.count == best.count && price < best.price(now):
+		j.candidates[c.key] = c
+	}
+	for _, dropped := range c.intake.queue.Push(price, c, c.bytes) {
+		j.withdraw(dropped)
+	}
+}
+
+func (j *Juror) withdraw(c *candidate) {
+	if c.taken = true; j.candidates[c.key] == c {
+		delete(j.candidates, c.key)
+	}
+}
+
+// wants says whether an announced proof is worth fetching. A voter has no need of a
+// second loud proof. A proposer has: a liar may have named a real item's loudest holders.
+func (j *Juror) wants(now role.Moment, o gossip.Offer) bool {
+	k, count := keyIn(o.ID), countOf(o.ID)
+	switch c := j.candidates[k]; {
+	case now.Mono-o.Since > params.BallotLife:
+		return false
+	case j.demanded[k]:
+		return j.cases[k] == nil || j.cases[k].proof.Entry().Count < count
+	case j.known(k) >= count:
+		return false
+	default:
+		return j.linked || c == nil || c.count < count
+	}
+}
+
+// verify checks as many candidates as a tick allows: those that proposals demand, and then the cheapest.
+func (j *Juror) verify(now role.Moment, demanded []*candidate) {
+	var chosen, putOff []*candidate
+	keys, room := map[key]bool{}, params.TickReports
+	choose := func(c *candidate) {
+		j.withdraw(c)
+		chosen, keys[c.key], room = append(chosen, c), true, room-len(c.holders)
+	}
+	for _, c := range demanded {
+		if room > 0 && !keys[c.key] && c.intake.ration.Tolerates(now.Mono, c.price(now)) {
+			choose(c)
+		}
+	}
+	for i, in := range j.intakes {
+		// First proofs leave a quarter of the room, so that recounts never starve.
+		reserved := (1 - i) * params.TickReports / 4
+		in.queue.Serve(params.TickReports, func(c *candidate) float64 { return c.price(now) }, func(c *candidate, price float64) bool {
+			switch {
+			case c.taken || j.known(c.key) >= c.count:
+				j.withdraw(c)
+			case room <= reserved || !in.ration.Admits(now.Mono, price):
+				return false
+			case keys[c.key]: // The one that was chosen may yet be false.
+				putOff = append(putOff, c)
+			default:
+				choose(c)
+			}
+			return true
+		})
+	}
+	j.open(now, chosen)
+	for _, c := range putOff {
+		j.queue(now, c)
+	}
+}
+
+// open verifies candidates, makes cases of the true ones, and tells some mates.
+func (j *Juror) open(now role.Moment, chosen []*candidate) {
+	if len(chosen) == 0 {
+		return
+	}
+	proofs := make([]rules.Proof, len(chosen))
+	for i, c := range chosen {
+		proofs[i] = c.proof
+	}
+	var names []gossip.ID
+	for i, proof := range j.seat.Rules.VerifyProofs(proofs...) {
+		from := chosen[i]
+		if !proof.Valid() {
+			j.convict(from.from)
+			continue
+		}
+		from.intake.ration.Charge(now.Mono, from.holders)
+		c := j.cases[from.key]
+		if c == nil {
+			c = &openCase{key: from.key, waiting: waiting{since: now.Mono}}
+			j.cases[c.key], j.order = c, append(j.order, c)
+		}
+		if proof.Entry().Count > c.proof.Entry().Count {
+			c.proof, c.holders, c.ration = proof, from.holders, from.intake.ration
+			j.classify(now, c)
+			names = append(names, NameOf(j.jury.Epoch, proof.Entry()))
+		}
+	}
+	if len(names) > 0 {
+		j.send(gossip.Names(wire.Announce, gossip.Proofs, j.jury.Period, names).ForEach(gossip.Some(j.random, j.seat.Router.Mates))...)
+	}
+}
+
+// convict drops all else that a liar has sent, so that a queue of forgeries costs one tick.
+func (j *Juror) convict(liar Liar) {
+	if slices.Contains(j.out.Liars, liar) {
+		return
+	}
+	j.out.Liars = append(j.out.Liars, liar)
+	for _, in := range j.intakes {
+		for c := range in.queue.All {
+			if c.from == liar {
+				j.withdraw(c)
+			}
+		}
+	}
+}
+
+func (j *Juror) noteCertified(now role.Moment, e rules.Entry) {
+	k := keyIn(NameOf(j.jury.Epoch, e))
+	if closed := j.closed[k]; closed.certified == 0 || e.Count > closed.count {
+		j.closed[k] = closedCase{e.Count, check(e)}
+	}
+	switch c := j.cases[k]; {
+	case c == nil:
+	case c.proof.Entry().Count <= e.Count:
+		j.close(c)
+	case c.class != recount:
+		c.waiting = waiting{class: recount, since: now.Mono}
+	}
+}
+
+func (j *Juror) close(c *openCase) {
+	c.closed = true
+	delete(j.cases, c.key)
+}

@@ -1,0 +1,133 @@
+// Package juror is the last role on a fingerprint's way: a seat on one epoch's jury.
+//
+// A juror keeps a docket of the proofs that it has verified. As a voter it signs any
+// proposal whose entries are all on its docket. As a proposer it proposes the entries that
+// have waited too long, and adds a majority's votes into an update. The first in rank waits
+// least, so the others act only if it is slow, down, or lying.
+//
+// Invariant: an honest juror signs an entry only if it has verified a proof of at least
+// that count, or its jury has certified one. So a false entry takes a lying majority.
+// Jurors need agree on nothing else, since the list is a union.
+package juror
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Juror is the role on one jury.
+type Juror struct {
+	seat   role.Seat
+	jury   *rules.Jury
+	rank   int
+	list   role.List
+	random *rand.Rand
+
+	docket
+	voter
+	proposer
+	out Output
+}
+
+// Output is what a tick gives.
+type Output struct {
+	Messages []wire.Message
+	// Certified has the updates that this juror has made, for every juror and for its own list.
+	Certified []rules.VerifiedUpdate
+	// Liars has the neighbours that have sent something false.
+	Liars []Liar
+}
+
+// Liar is a neighbour, and the kind of message in which it lied.
+type Liar struct {
+	Peer roster.ID
+	Kind wire.Kind
+}
+
+// New returns nil if the peer is not on the jury.
+func New(seat role.Seat, jury *rules.Jury, list role.List, random *rand.Rand, now role.Moment) *Juror {
+	rank, sits := jury.Rank(seat.Self)
+	if !sits {
+		return nil
+	}
+	j := &Juror{seat: seat, jury: jury, rank: rank, list: list, random: random, docket: newDocket(seat)}
+	j.voter = voter{allowances: map[int]*flow.Bucket{}}
+	j.proposer = proposer{linked: rank < params.Proposers, allowance: j.pace(rank, 2, 3), lastUpdate: now.Mono - params.Idle}
+	return j
+}
+
+// Jury returns the jury that it sits on.
+func (j *Juror) Jury() *rules.Jury { return j.jury }
+
+// Linked says whether it needs a link to every juror, so as to propose.
+func (j *Juror) Linked() bool { return j.linked }
+
+// wait is how long a rank lets something wait before it proposes. Each rank leaves
+// the one before it a step's time to have its proposal seen.
+func (j *Juror) wait(rank int, step time.Duration) time.Duration {
+	return j.gap() + time.Duration(rank)*step + time.Duration(rank/params.Proposers)*params.Standby
+}
+
+func (j *Juror) gap() time.Duration { return params.Gap * time.Duration(j.seat.Sizes().Juries) }
+
+// pace returns a bucket for a rank's proposals: so many for each of its shortest waits.
+func (j *Juror) pace(rank int, perWait, burst float64) flow.Bucket {
+	return flow.NewBucket(perWait/j.wait(rank, params.Tick).Seconds(), burst)
+}
+
+// TakeGossip takes an Announce or a Fetch of proofs from another juror, and returns the replies.
+func (j *Juror) TakeGossip(now role.Moment, from roster.ID, m wire.Message) (out []wire.Message) {
+	if _, sits := j.jury.Rank(from); !sits {
+		return nil
+	}
+	for _, id := range gossip.IDs(m) {
+		offer := gossip.Offer{Period: j.jury.Period, ID: id, Since: now.Mono}
+		if countOf(id) > j.seat.Sizes().Threshold() {
+			offer.Since += now.RoundTrip // A recount is long and in no hurry, and may be on its way.
+		}
+		if c := j.cases[keyIn(id)]; c != nil && m.Kind == wire.Fetch {
+			out = append(out, j.seat.Rules.Message(c.proof.Proof(), j.jury.Epoch).For(from))
+		} else if m.Kind == wire.Announce && j.wants(now, offer) {
+			j.fetcher.Offered(from, offer)
+		}
+	}
+	return out
+}
+
+// TakeUpdate takes an update of this jury.
+func (j *Juror) TakeUpdate(now role.Moment, u rules.VerifiedUpdate) {
+	j.lastUpdate, j.idle = now.Mono, waiting{}
+	for _, e := range u.Update().Entries {
+		j.noteCertified(now, e)
+	}
+}
+
+// Tick does what is due. up says whether there is a link to a peer.
+func (j *Juror) Tick(now role.Moment, up func(roster.ID) bool) Output {
+	j.verify(now, j.demands(now))
+	j.vote(now)
+	j.propose(now, up)
+	j.count(now)
+	j.send(j.fetcher.Tick(now.Mono, now.RoundTrip, func(o gossip.Offer) bool { return j.wants(now, o) })...)
+	out := j.out
+	j.out = Output{}
+	return out
+}
+
+func (j *Juror) send(messages ...wire.Message) { j.out.Messages = append(j.out.Messages, messages...) }
+
+// Queues describes the proofs that wait to be verified, and to be listed.
+func (j *Juror) Queues() []flow.Queue {
+	return []flow.Queue{
+		j.intakes[0].queue.State("to_verify"), j.intakes[1].queue.State("recounts_to_verify"),
+		{Name: "to_propose", Waiting: len(j.cases)},
+	}
+}

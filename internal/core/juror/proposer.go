@@ -1,0 +1,235 @@
+package juror
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// proposer is this juror's own proposals. Every juror is one, but only the first
+// params.Proposers link to the whole jury before they have had to propose.
+type proposer struct {
+	linked     bool
+	allowance  flow.Bucket
+	ballots    []*ballot
+	lastUpdate time.Duration
+	// idle is the wait to show that the jury is at work, though it has nothing to list.
+	idle waiting
+}
+
+// A class is entries that are proposed together. One entry that jurors will not
+// sign sinks its proposal, so those that might be junk are kept apart.
+type class int
+
+const (
+	listing class = iota // an item that is not listed
+	loud                 // the same, but with loud holders
+	recount
+)
+
+// waiting is how long something has waited to be proposed.
+type waiting struct {
+	class class
+	since time.Duration
+	// heldUntil is set while a proposal that names it may yet be certified.
+	heldUntil time.Duration
+	// coveredBy has a bit for each rank that has had it held. Each can do so once, so
+	// a liar that proposes and then sits on the votes gains one ballot's time.
+	coveredBy uint64
+	proposed  bool
+}
+
+// ballotNameBytes is how much of a proposal's digest a vote names it by.
+const ballotNameBytes = 8
+
+type ballot struct {
+	rules.Proposal
+	digest  [32]byte
+	keys    []key
+	votes   map[int][]byte // by rank
+	expires time.Duration
+}
+
+func (j *Juror) classify(now role.Moment, c *openCase) {
+	e := c.proof.Entry()
+	switch {
+	case j.closed[c.key].count > 0 || j.list.Covered(e.Item, e.CountedIn) > 0:
+		c.class = recount
+	case c.ration.Quiet(now.Mono, c.ration.Price(now.Mono, c.holders)):
+		c.class = listing
+	default:
+		c.class = loud
+	}
+}
+
+// due returns when this juror should propose something.
+func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
+	wait := j.wait(j.rank, now.RoundTrip)
+	if w.class != listing {
+		wait += (params.SlowGaps-1)*j.gap() + time.Duration(j.rank)*2*now.RoundTrip
+	}
+	return max(w.since+wait, w.heldUntil)
+}
+
+// cover leaves an earlier rank's proposal the time for a ballot.
+func (j *Juror) cover(now role.Moment, h *hearing) {
+	if h.rank >= j.rank {
+		return
+	}
+	until := now.Mono + 4*now.RoundTrip + j.wait(j.rank, now.RoundTrip) - j.wait(h.rank, now.RoundTrip)
+	hold := func(w *waiting) {
+		if bit := uint64(1) << (h.rank % 64); w.coveredBy&bit == 0 {
+			w.coveredBy, w.heldUntil = w.coveredBy|bit, max(w.heldUntil, until)
+		}
+	}
+	hold(&j.idle)
+	for _, k := range h.keys {
+		if c := j.cases[k]; c != nil {
+			hold(&c.waiting)
+		}
+	}
+}
+
+// Restart begins every wait again. After a stall all ranks are overdue, and would all propose the same entries.
+func (j *Juror) Restart(now role.Moment) {
+	for _, c := range j.order {
+		c.waiting = waiting{class: c.class, since: now.Mono}
+	}
+}
+
+// propose makes a proposal of the class that has been due longest, if any is.
+func (j *Juror) propose(now role.Moment, up func(roster.ID) bool) {
+	j.order = slices.DeleteFunc(j.order, func(c *openCase) bool { return c.closed })
+	j.ballots = slices.DeleteFunc(j.ballots, func(b *ballot) bool { return b.expires < now.Mono })
+	start, end := j.term()
+	if now.Wall.Before(start) || !now.Connected {
+		j.lastUpdate, j.idle = now.Mono-params.Idle, waiting{}
+		j.Restart(now)
+		return
+	}
+	j.idle.since = j.lastUpdate + params.Idle
+	next, isDue := j.overdue(now)
+	idle := j.due(now, &j.idle) <= now.Mono && now.Wall.Before(end)
+	if !isDue && !idle || !j.timely(now, now.Wall) {
+		return
+	}
+	j.linked = true
+	if len(j.ballots) == maxBallots || !j.reachesMajority(up) || !j.allowance.Take(now.Mono) {
+		return
+	}
+	b := &ballot{votes: map[int][]byte{}, expires: now.Mono + params.BallotLife}
+	b.Proposal = rules.Proposal{Period: j.jury.Period, Jury: j.jury.Index, Time: now.Wall.Truncate(time.Millisecond)}
+	again := now.Mono + max(params.Idle, 8*now.RoundTrip)
+	for _, c := range j.order {
+		if len(b.Entries) == rules.MaxEntries {
+			break
+		}
+		if free := !c.closed && c.heldUntil <= now.Mono; free && c.class == next {
+			c.heldUntil, c.proposed = again, true
+			b.Entries, b.keys = append(b.Entries, c.proof.Entry()), append(b.keys, c.key)
+		}
+	}
+	j.idle.heldUntil, b.digest = again, b.Digest()
+	j.ballots = append(j.ballots, b)
+	j.send(wire.Message{Kind: wire.Proposal, Period: b.Period, Body: b.Pack()}.ForEach(j.jury.Jurors)...)
+}
+
+// overdue returns the class of the case that has been due longest. It looks again at
+// the cases that are due, and drops those that this juror should not propose after all.
+func (j *Juror) overdue(now role.Moment) (next class, found bool) {
+	earliest, looks := now.Mono, rules.MaxEntries
+	for _, c := range j.order {
+		if j.due(now, &c.waiting) > earliest {
+			continue
+		}
+		if looks--; looks < 0 {
+			break
+		}
+		if c.class == listing {
+			j.classify(now, c)
+		}
+		e := c.proof.Entry()
+		// Only a plain listing is worth linking to the whole jury for, or proposing twice. Members send the rest again.
+		notWorth := c.class != listing && (!j.linked || c.proposed)
+		if notWorth || j.list.Covered(e.Item, e.CountedIn) >= e.Count {
+			j.close(c)
+		} else if due := j.due(now, &c.waiting); due <= earliest {
+			next, found, earliest = c.class, true, due
+		}
+	}
+	return next, found
+}
+
+func (j *Juror) reachesMajority(up func(roster.ID) bool) bool {
+	reached := 0
+	for _, id := range j.jury.Jurors {
+		if id == j.seat.Self || up(id) {
+			reached++
+		}
+	}
+	return reached >= j.jury.Majority()
+}
+
+// TakeVote takes a juror's vote. It is not checked until there is a majority, and then all at once.
+func (j *Juror) TakeVote(from roster.ID, body []byte) {
+	in := wire.NewReader(body)
+	name, signature := in.Bytes(ballotNameBytes), in.Bytes(sig.VoteSize)
+	rank, sits := j.jury.Rank(from)
+	if !sits || in.End() != nil {
+		return
+	}
+	for _, b := range j.ballots {
+		if string(b.digest[:ballotNameBytes]) == string(name) {
+			b.votes[rank] = signature
+		}
+	}
+}
+
+// count makes an update of each ballot that has a majority of true votes.
+func (j *Juror) count(now role.Moment) {
+	j.ballots = slices.DeleteFunc(j.ballots, func(b *ballot) bool {
+		for len(b.votes) >= j.jury.Majority() {
+			if !j.worthwhile(now, b.Entries, b.keys) {
+				return true
+			}
+			certificate, _ := j.seat.Rules.Certify(j.jury, b.votes)
+			u, err := j.seat.Rules.VerifyUpdate(j.jury, rules.Update{Proposal: b.Proposal, Certificate: certificate})
+			if err == nil {
+				j.out.Certified = append(j.out.Certified, u)
+				return true
+			}
+			if !j.dropFalse(b, slices.Sorted(maps.Keys(b.votes))) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// dropFalse finds the false votes among those of some ranks by halving, and says whether there were any.
+func (j *Juror) dropFalse(b *ballot, ranks []int) bool {
+	votes := map[int][]byte{}
+	for _, rank := range ranks {
+		votes[rank] = b.votes[rank]
+	}
+	if c, ok := j.seat.Rules.Certify(j.jury, votes); ok && j.seat.Rules.VotesHold(j.jury, c, b.digest) {
+		return false
+	}
+	if len(ranks) > 1 {
+		left, right := j.dropFalse(b, ranks[:len(ranks)/2]), j.dropFalse(b, ranks[len(ranks)/2:])
+		return left || right
+	}
+	j.out.Liars = append(j.out.Liars, Liar{j.jury.Jurors[ranks[0]], wire.Vote})
+	for _, other := range j.ballots {
+		delete(other.votes, ranks[0])
+	}
+	return true
+}

@@ -1,0 +1,138 @@
+package juror
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// maxBallots is how many of one proposer's proposals may be open at once.
+const maxBallots = 8
+
+// voter is the proposals that wait for this juror's proofs.
+type voter struct {
+	heard      []*hearing
+	allowances map[int]*flow.Bucket // by rank
+}
+
+type hearing struct {
+	rules.Proposal
+	proposer roster.ID
+	rank     int
+	keys     []key
+	missing  []int // the entries that the docket does not support
+	expires  time.Duration
+}
+
+// TakeProposal takes another juror's proposal, or its own.
+func (j *Juror) TakeProposal(now role.Moment, from roster.ID, p rules.Proposal) {
+	rank, sits := j.jury.Rank(from)
+	if !sits || p.Jury != j.jury.Index || !j.timely(now, p.Time) {
+		return
+	}
+	// Every update costs every peer, so a proposer gets no more votes than an honest one asks for.
+	if j.allowances[rank] == nil {
+		j.allowances[rank] = new(j.pace(rank, 2.5, maxBallots))
+	}
+	if !j.allowances[rank].Take(now.Mono) {
+		return
+	}
+	h := &hearing{Proposal: p, proposer: from, rank: rank, expires: now.Mono + params.BallotLife}
+	for i, e := range p.Entries {
+		id := NameOf(j.jury.Epoch, e)
+		h.keys = append(h.keys, keyIn(id))
+		if !j.supports(keyIn(id), e) {
+			h.missing = append(h.missing, i)
+			// The proposer has the proof. It is asked last, since it cannot serve the whole jury.
+			j.fetcher.Offered(from, gossip.Offer{Period: p.Period, ID: id, Since: now.Mono + now.RoundTrip})
+		}
+	}
+	j.cover(now, h)
+	j.hear(h)
+}
+
+// timely keeps a liar from having an update certified that would look fresh later.
+func (j *Juror) timely(now role.Moment, t time.Time) bool {
+	start, end := j.term()
+	inTerm := !t.Before(start.Truncate(time.Millisecond)) && t.Before(end.Add(params.JuryLead))
+	return inTerm && t.After(now.Wall.Add(-2*clock.Skew-params.BallotLife)) && t.Before(now.Wall.Add(2*clock.Skew))
+}
+
+func (j *Juror) term() (start, end time.Time) {
+	g := j.seat.Rules.Genesis
+	return g.StartOf(j.jury.Epoch), g.StartOf(j.jury.Epoch + 1)
+}
+
+func (j *Juror) hear(h *hearing) {
+	open := 0
+	for i, earlier := range slices.Backward(j.heard) {
+		if earlier.rank != h.rank {
+			continue
+		}
+		if open++; open == maxBallots {
+			j.heard = slices.Delete(j.heard, i, i+1)
+			break
+		}
+	}
+	j.heard = append(j.heard, h)
+}
+
+// demands notes which proofs the waiting proposals lack, and returns the candidates for them.
+func (j *Juror) demands(now role.Moment) (candidates []*candidate) {
+	clear(j.demanded)
+	j.heard = slices.DeleteFunc(j.heard, func(h *hearing) bool { return h.expires < now.Mono })
+	for _, h := range j.heard {
+		for _, i := range h.missing {
+			k, e := h.keys[i], h.Entries[i]
+			if j.supports(k, e) {
+				continue
+			}
+			j.demanded[k] = true
+			if c := j.candidates[k]; c != nil && c.count >= e.Count {
+				candidates = append(candidates, c)
+			}
+		}
+	}
+	return candidates
+}
+
+// vote signs the proposals that the docket supports.
+func (j *Juror) vote(now role.Moment) {
+	j.heard = slices.DeleteFunc(j.heard, func(h *hearing) bool {
+		h.missing = slices.DeleteFunc(h.missing, func(i int) bool { return j.supports(h.keys[i], h.Entries[i]) })
+		if len(h.missing) > 0 {
+			return false
+		}
+		if j.worthwhile(now, h.Entries, h.keys) {
+			j.cover(now, h) // Again, for the cases that were opened meanwhile.
+			digest := h.Digest()
+			signature := j.seat.Rules.Network.Vote(j.seat.Key, rules.VoteDomain, digest[:])
+			j.send(wire.Message{Kind: wire.Vote, Period: h.Period, Body: append(digest[:ballotNameBytes], signature...)}.For(h.proposer))
+		}
+		return true
+	})
+}
+
+// worthwhile says whether an update would be worth what it costs every peer: it is
+// not mostly padding, and has news or shows an idle jury to be at work.
+func (j *Juror) worthwhile(now role.Moment, entries []rules.Entry, keys []key) bool {
+	const tolerated = 64 // Two honest proposals can overlap.
+	old := 0
+	for i, e := range entries {
+		if closed := j.closed[keys[i]]; closed.certified != 0 && closed.count >= e.Count {
+			old++
+		}
+	}
+	if old == len(entries) && now.Mono-j.lastUpdate < params.Idle/2 {
+		return false
+	}
+	return old <= max(tolerated, len(entries)*3/4)
+}

@@ -1,0 +1,206 @@
+// Package list is a peer's copy of the popular list.
+//
+// The list is a union: entries can be added in any order and any number of
+// times with the same result, which is why peers need no consensus on it.
+// One goroutine may write while others read.
+package list
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Entry is an entry of the list.
+type Entry = rules.Entry
+
+// maxChanges is how far a reader of Changes may fall behind, not counting an expiry:
+// that drops a whole epoch's entries at once, and would send every reader back to the start.
+const maxChanges = 1 << 13
+
+// List holds entries until they expire.
+type List struct {
+	mu sync.RWMutex
+	// An item's counts are kept by epoch, so that a lower but newer one takes
+	// over when a higher one expires.
+	epochs  []*table // ascending
+	oldest  uint64
+	items   int
+	changes []Entry // the last is just before cursor
+	cursor  uint64
+	// expired is how many changes the last expiry made, and expiredAt the cursor after them.
+	expired, expiredAt uint64
+}
+
+// New returns an empty list.
+func New() *List { return &List{} }
+
+// Add merges entries into the list.
+func (l *List) Add(entries ...Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, e := range entries {
+		if e.CountedIn < l.oldest || e.Count <= 0 {
+			continue
+		}
+		k := keyOf(e.Item)
+		before, listed := l.best(k, 0)
+		k.item = l.tableOf(e.CountedIn).raise(k, e.Count) // The feed need not keep a second copy.
+		if !listed {
+			l.items++
+		}
+		if after, _ := l.best(k, 0); after != before {
+			l.changed(after)
+		}
+	}
+}
+
+// Expire drops the entries counted before an epoch.
+func (l *List) Expire(before uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.oldest = max(l.oldest, before)
+	for len(l.epochs) > 0 && l.epochs[0].epoch < before {
+		gone := l.epochs[0]
+		l.epochs = slices.Delete(l.epochs, 0, 1)
+		if l.cursor != l.expiredAt {
+			l.expired = 0
+		}
+		l.changes = slices.Grow(l.changes, gone.used)
+		for item := range gone.items {
+			k := keyOf(item)
+			after, listed := l.best(k, 0)
+			if !listed {
+				l.items--
+			}
+			if after.Count < gone.find(k).count() {
+				l.changes, l.cursor, l.expired = append(l.changes, after), l.cursor+1, l.expired+1
+			}
+		}
+		l.expiredAt = l.cursor
+		l.trim()
+	}
+}
+
+// Lookup returns the item's entry with the highest count, the newest among equals.
+func (l *List) Lookup(item evidence.Item) (Entry, bool) { return l.LookupSince(item, 0) }
+
+// LookupSince is Lookup among the entries counted in an epoch or later.
+func (l *List) LookupSince(item evidence.Item, epoch uint64) (Entry, bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.best(keyOf(item), epoch)
+}
+
+// Covered returns the highest count that makes another for the same item and epoch
+// needless, or 0. An entry of the epoch before will do: it stays listed for as long as
+// promise 1 asks of any item that is counted in this one.
+func (l *List) Covered(item evidence.Item, countedIn uint64) int {
+	e, _ := l.LookupSince(item, rules.Before(countedIn, rules.Retain-rules.Window))
+	return e.Count
+}
+
+// Len returns the number of listed items.
+func (l *List) Len() int {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.items
+}
+
+// Page returns the first entries whose items come after the given one ("" for the start).
+//
+// It scans the whole list, but gathers little more than a page: once it has two
+// pages' worth, nothing beyond the first of them can matter.
+func (l *List) Page(after evidence.Item, limit int) []Entry {
+	var items []evidence.Item
+	var last evidence.Item // "" until a page's worth is known
+	cut := func() {
+		slices.Sort(items)
+		if items = slices.Compact(items); len(items) > limit {
+			items, last = items[:limit], items[limit]
+		}
+	}
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, t := range l.epochs {
+		for item := range t.items {
+			if item <= after || last != "" && item >= last {
+				continue
+			}
+			if items = append(items, item); len(items)/2 > limit {
+				cut()
+			}
+		}
+	}
+	cut()
+	page := make([]Entry, len(items))
+	for i, item := range items {
+		page[i], _ = l.best(keyOf(item), 0)
+	}
+	return page
+}
+
+// Cursor returns the place after the latest change.
+func (l *List) Cursor() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.cursor
+}
+
+// Changes returns what Lookup's answers have become since a cursor, in order;
+// a Count of 0 is an item dropped. It fails if those changes are no longer kept.
+func (l *List) Changes(cursor uint64, limit int) (changes []Entry, next uint64, ok bool) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if cursor > l.cursor || l.cursor-cursor > l.kept() {
+		return nil, l.cursor, false
+	}
+	changes = l.changes[uint64(len(l.changes))-(l.cursor-cursor):]
+	changes = slices.Clone(changes[:min(limit, len(changes))])
+	return changes, cursor + uint64(len(changes)), true
+}
+
+func (l *List) best(k key, since uint64) (Entry, bool) {
+	e := Entry{Item: k.item}
+	for _, t := range l.epochs {
+		if t.epoch < since {
+			continue
+		}
+		if count := t.find(k).count(); count >= max(e.Count, 1) {
+			e.Count, e.CountedIn = count, t.epoch
+		}
+	}
+	return e, e.Count > 0
+}
+
+func (l *List) tableOf(epoch uint64) *table {
+	i, found := slices.BinarySearchFunc(l.epochs, epoch, func(t *table, e uint64) int { return cmp.Compare(t.epoch, e) })
+	if !found {
+		l.epochs = slices.Insert(l.epochs, i, newTable(epoch))
+	}
+	return l.epochs[i]
+}
+
+func (l *List) changed(e Entry) {
+	l.changes = append(l.changes, e)
+	l.cursor++
+	l.trim()
+}
+
+// kept returns how many of the latest changes can be read.
+func (l *List) kept() uint64 {
+	limit := uint64(maxChanges)
+	if l.cursor-l.expiredAt < maxChanges/2 {
+		limit += l.expired
+	}
+	return min(limit, uint64(len(l.changes)))
+}
+
+func (l *List) trim() {
+	if old := uint64(len(l.changes)) - l.kept(); old > maxChanges/8 {
+		l.changes = append(make([]Entry, 0, l.kept()+maxChanges/8+1), l.changes[old:]...)
+	}
+}

@@ -1,0 +1,120 @@
+package list
+
+import (
+	"hash/maphash"
+	"strings"
+
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+const (
+	chunkBytes = 4 << 10
+	minSlots   = 16
+	// maxCount is far more holders than a roster has peers.
+	maxCount = 1<<24 - 1
+)
+
+// seed keeps those who choose fingerprints from choosing slots. Nothing that
+// leaves this package depends on it.
+var seed = maphash.MakeSeed()
+
+// A key is an item with its hash, which serves for every table.
+type key struct {
+	item evidence.Item
+	hash uint64
+}
+
+func keyOf(item evidence.Item) key { return key{item, maphash.String(seed, string(item))} }
+
+// A table is one epoch's counts. It takes half the memory of a map, and has
+// next to nothing in it for the collector to follow. It only grows.
+type table struct {
+	epoch uint64
+	// chunks have the items, each after its length, in the order of their coming.
+	chunks []string
+	last   strings.Builder // of the last chunk
+	slots  []slot          // open-addressed, and at most four fifths full
+	used   int
+}
+
+// A slot has 32 bits of an item's place in the chunks, 8 of its hash, and 24 of its count. An empty one is 0.
+type slot uint64
+
+func (s slot) place() uint32 { return uint32(s >> 32) }
+func (s slot) tag() byte     { return byte(s >> 24) }
+func (s slot) count() int    { return int(s & maxCount) }
+
+func newSlot(place uint32, k key, count int) slot {
+	return slot(place)<<32 | slot(byte(k.hash))<<24 | slot(min(count, maxCount))
+}
+
+func newTable(epoch uint64) *table { return &table{epoch: epoch, slots: make([]slot, minSlots)} }
+
+// find returns the item's slot, or the empty one where it belongs.
+func (t *table) find(k key) *slot {
+	for i := int(k.hash >> 32 * uint64(len(t.slots)) >> 32); ; i++ {
+		if i == len(t.slots) {
+			i = 0
+		}
+		if s := t.slots[i]; s == 0 || s.tag() == byte(k.hash) && t.itemAt(s.place()) == k.item {
+			return &t.slots[i]
+		}
+	}
+}
+
+// raise makes an item's count at least the given one, which is positive. It
+// returns the table's own copy of the item.
+func (t *table) raise(k key, count int) evidence.Item {
+	if 5*t.used >= 4*len(t.slots) {
+		t.grow()
+	}
+	s := t.find(k)
+	if *s == 0 {
+		*s = newSlot(t.store(k.item), k, count)
+	} else {
+		*s = newSlot(s.place(), k, max(count, s.count()))
+	}
+	return t.itemAt(s.place())
+}
+
+func (t *table) grow() {
+	old := t.slots
+	t.slots = make([]slot, len(old)*3/2)
+	for _, s := range old {
+		if s != 0 {
+			*t.find(keyOf(t.itemAt(s.place()))) = s
+		}
+	}
+}
+
+func (t *table) store(item evidence.Item) (place uint32) {
+	if t.last.Len() == 0 || t.last.Len()+1+len(item) > chunkBytes {
+		t.last.Reset()
+		t.last.Grow(chunkBytes)
+		t.chunks = append(t.chunks, "")
+	}
+	place = uint32((len(t.chunks)-1)*chunkBytes + t.last.Len())
+	t.last.WriteByte(byte(len(item)))
+	t.last.WriteString(string(item))
+	t.chunks[len(t.chunks)-1] = t.last.String()
+	t.used++
+	return place
+}
+
+func (t *table) itemAt(place uint32) evidence.Item {
+	return firstItem(t.chunks[place/chunkBytes][place%chunkBytes:])
+}
+
+func firstItem(text string) evidence.Item { return evidence.Item(text[1 : 1+int(text[0])]) }
+
+// items yields in the order of their coming.
+func (t *table) items(yield func(evidence.Item) bool) {
+	for _, rest := range t.chunks {
+		for rest != "" {
+			item := firstItem(rest)
+			if rest = rest[1+len(item):]; !yield(item) {
+				return
+			}
+		}
+	}
+}

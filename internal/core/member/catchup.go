@@ -1,0 +1,58 @@
+package member
+
+import (
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// catchUp is whether a member's counts can be believed. After a start it cannot know
+// that its disk is current, and after a cut it has missed batches.
+type catchUp struct {
+	// behindIn is the last epoch of which it may have missed anything.
+	behindIn uint64
+}
+
+func (m *Member) fallBehind(now role.Moment) {
+	m.Batches.Complete = false
+	m.behindIn = max(m.behindIn, m.seat.Rules.Genesis.EpochAt(now.Wall.Add(2*clock.Skew)))
+}
+
+// judgeCatchUp finds that the member has caught up once it is level with so many mates
+// that every majority includes one of them that has kept its disk. It never gives up
+// waiting. A mate that is catching up itself may have lost its disk too, but together
+// with this member no more than a third of the committee can have.
+func (m *Member) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
+	if m.Batches.Complete && now.Connected {
+		return
+	}
+	vouching, unsure, awaited := 0, 0, false
+	for _, mate := range m.seat.Router.Mates {
+		switch {
+		case !heard(mate):
+		case !m.Batches.Level(now.Mono, mate):
+			awaited = awaited || m.Batches.Awaited(now.Mono, mate)
+		case m.Batches.Vouches(mate):
+			vouching++
+		default:
+			unsure++
+		}
+	}
+	size := len(m.seat.Router.Mates) + 1
+	sound := vouching + max(0, unsure-max(0, size/3-1))
+	enough := min(size-1, size-m.seat.Rules.Layout.Majority(m.seat.Committee())+1)
+	switch {
+	case sound >= enough && !awaited, m.CaughtUp(rules.Before(now.Epoch, rules.Retain)) && now.Connected:
+		m.Batches.Complete = true
+	case !now.Connected:
+		m.fallBehind(now)
+	}
+}
+
+// CaughtUp says whether the member has all that counts in an epoch. It has nothing
+// to catch up on if it has been connected since before any of that was sent.
+func (m *Member) CaughtUp(epoch uint64) bool {
+	firstSent := max(rules.Before(epoch, rules.Hold-1), m.seat.Rules.Roster.FromEpoch)
+	return m.Batches.Complete || firstSent > m.behindIn
+}

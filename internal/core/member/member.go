@@ -1,0 +1,280 @@
+// Package member is the second role on a fingerprint's way: a seat on a committee.
+//
+// A member takes the reports that its path brings, and they go on in two ways.
+// The quick way promises nothing: if an item might be near a listing, the member
+// shares its reports with its mates at once. The durable way is a batch: every few
+// seconds it sends its mates the reports that nobody has batched, they sync them and sign,
+// and it gives each holder a receipt.
+//
+// Invariants: every stored report has been verified. A member signs only what is
+// synced. It signs a count only when it has caught up, so a count is never below what it
+// has signed for, even after it has lost its disk.
+package member
+
+import (
+	"maps"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Member is the role under one roster version.
+type Member struct {
+	seat role.Seat
+	disk *store.Disk
+	list role.List
+	// Batches is what the member has stored, and is kept level with its mates'.
+	Batches *gossip.Set
+
+	indexes map[uint64]*index // by the epoch of the reports' dates
+	// perSecond is how many reports a member may batch in a second, and how many it may share.
+	perSecond float64
+	sharing   *flow.Fair[share]
+	shares    flow.Bucket
+	batcher
+	catchUp
+
+	out Output
+}
+
+// Output is what a tick gives.
+type Output struct {
+	Messages []wire.Message
+	// Grown has the items that have gained a holder, and may have enough for a proof.
+	Grown []Growth
+}
+
+// Growth is an item that has gained a report with a date in an epoch.
+type Growth struct {
+	Item  evidence.Item
+	Epoch uint64
+}
+
+type share struct {
+	Growth
+	ref store.Ref
+}
+
+// waitingBytes is about what a report takes while it waits in a queue.
+const waitingBytes = 256
+
+// New returns a member that has stored nothing, and has not caught up. keeps says which epochs are worth fetching.
+func New(seat role.Seat, disk *store.Disk, list role.List, keeps func(epoch uint64) bool, now role.Moment) *Member {
+	version, sizes := seat.Rules.Roster.Version, seat.Sizes()
+	// The honest two thirds of a committee share its load, which is a peer's mail for each seat.
+	perSecond := params.FloodFactor * float64(sizes.PlannedMail) * seat.Rules.Rate() * 3 / 2
+	// In a network of very few, one relay at the documented rate is more than that.
+	perSecond = max(perSecond, 3*params.MailPerSecond*seat.Rules.Rate()/float64(seat.Rules.Roster.Len()))
+	burst := perSecond * max(seat.EpochLength()/2, 2*params.BatchEvery(seat.EpochLength())).Seconds()
+	m := &Member{
+		seat: seat, disk: disk, list: list, indexes: map[uint64]*index{}, perSecond: perSecond,
+		sharing: flow.NewFair[share](params.WaitingBytes / 4), shares: flow.NewBucket(perSecond, burst),
+		batcher: newBatcher(flow.NewBucket(perSecond, burst)),
+		Batches: gossip.NewSet(gossip.Batches, wire.Batch, version, disk, func(p wire.Period) bool {
+			return p.Version == version && keeps(p.Epoch)
+		}),
+	}
+	m.fallBehind(now)
+	return m
+}
+
+// Knows says whether the member has stored these very bytes, so that they need not be verified again.
+func (m *Member) Knows(epoch uint64, r evidence.Report) bool {
+	_, known := m.exact(epoch, r)
+	return known
+}
+
+func (m *Member) exact(epoch uint64, r evidence.Report) (slot, bool) {
+	s, found := m.indexes[epoch].get(store.Key(r.Item), r.Holder)
+	var space [evidence.MaxReportBytes]byte
+	return s, found && s.ref.Holds(r.Pack(space[:0]))
+}
+
+// change alters the slot of exactly this report, if there is one.
+func (m *Member) change(epoch uint64, r evidence.Report, alter func(*slot)) {
+	if s, known := m.exact(epoch, r); known {
+		alter(&s)
+		m.indexes[epoch].put(store.Key(r.Item), s)
+	}
+}
+
+// TakeReports takes what a path has brought, in a message of the kind Reports, Retries or Copies.
+func (m *Member) TakeReports(from flow.Sender, came wire.Message, f rules.VerifiedFiling) {
+	epoch := f.Epoch()
+	for _, r := range m.store(epoch, f.Reports()) {
+		m.change(epoch, r, func(s *slot) { s.unshared = true })
+		m.grew(from, Growth{r.Item, epoch})
+		m.passHome(epoch, r)
+	}
+	for _, r := range f.Reports() {
+		m.enqueue(from, arrival{
+			report: r, epoch: epoch, path: came.Path,
+			fromHolder: came.Origin == r.Holder, retry: came.Kind == wire.Retries,
+		})
+	}
+}
+
+// passHome sends a report for which this committee is a fallback to its home,
+// where the other holders' are. Its holder may have no honest path there.
+func (m *Member) passHome(epoch uint64, r evidence.Report) {
+	if home := m.seat.Rules.Assign(r.Item).Home; home != m.seat.Committee() {
+		path := m.seat.Router.Place.Seat
+		copies := wire.Message{Kind: wire.Copies, Period: m.seat.Rules.Period(epoch), Body: r.Pack(nil), Lazy: true}
+		m.send(copies.Along(path, m.seat.Self, m.seat.Rules.Layout.At(home, path)))
+	}
+}
+
+// TakeShare takes reports that a mate has shared.
+func (m *Member) TakeShare(from flow.Sender, f rules.VerifiedFiling) {
+	for _, r := range m.store(f.Epoch(), f.Reports()) {
+		m.grew(from, Growth{r.Item, f.Epoch()})
+	}
+}
+
+// store logs and indexes those reports whose holders are new to their items, and returns them.
+func (m *Member) store(epoch uint64, reports []evidence.Report) (added []evidence.Report) {
+	for _, r := range reports {
+		if _, found := m.indexes[epoch].get(store.Key(r.Item), r.Holder); !found {
+			added = append(added, r)
+		}
+	}
+	if len(added) == 0 {
+		return nil
+	}
+	body, ok := m.disk.Append(wire.Message{Kind: wire.Share, Period: m.seat.Rules.Period(epoch), Body: evidence.PackAll(added)})
+	if !ok {
+		return nil
+	}
+	return m.index(epoch, added, body, false)
+}
+
+// index notes where logged reports are, and returns those whose holders are new to their items.
+// A holder's second, different report of an item counts for nothing more, and gets no slot.
+func (m *Member) index(epoch uint64, reports []evidence.Report, body store.Ref, batched bool) (added []evidence.Report) {
+	if m.indexes[epoch] == nil {
+		m.indexes[epoch] = newIndex()
+	}
+	x, at := m.indexes[epoch], 0
+	var space [evidence.MaxReportBytes]byte
+	for _, r := range reports {
+		item, packed := store.Key(r.Item), r.Pack(space[:0])
+		s, found := x.get(item, r.Holder)
+		if !found {
+			s, added = slot{holder: r.Holder, ticket: r.Ticket()}, append(added, r)
+		}
+		if !found || s.ref.Holds(packed) {
+			s.ref, s.batched, s.unshared = body.Part(at, packed), s.batched || batched, s.unshared && !batched
+			x.put(item, s)
+		}
+		at += len(packed)
+	}
+	return added
+}
+
+// grew tells the prover of an item that may have enough holders, and shares its reports if that might give it enough.
+func (m *Member) grew(from flow.Sender, g Growth) {
+	item, need := store.Key(g.Item), m.seat.Sizes().Need
+	known := m.indexes[g.Epoch].size(item) + max(m.indexes[g.Epoch-1].size(item), m.indexes[g.Epoch+1].size(item))
+	if known >= need {
+		m.out.Grown = append(m.out.Grown, g)
+	}
+	// Most mail has one holder. With twice the need, the mates have enough too.
+	if known < 2 || known >= 2*need || m.list.Covered(g.Item, g.Epoch) > 0 {
+		return
+	}
+	var unshared []slot
+	for _, s := range m.indexes[g.Epoch].slots(item) {
+		if s.unshared {
+			unshared = append(unshared, s)
+		}
+	}
+	if known+params.ShareFactor*len(unshared) >= need {
+		for _, s := range unshared {
+			s.unshared = false
+			m.indexes[g.Epoch].put(item, s)
+			m.sharing.Push(from, share{g, s.ref}, waitingBytes)
+		}
+	}
+}
+
+func (m *Member) share(now role.Moment) {
+	var shares []wire.Message // one for each epoch
+	for sent := 0; m.sharing.Len() > 0 && sent < params.TickReports && m.shares.Take(now.Mono); sent++ {
+		s := m.sharing.Pop()
+		m.sharing.Charge(1)
+		packed, intact := m.disk.Read(s.Epoch, s.ref)
+		if !intact {
+			continue
+		}
+		if last := len(shares) - 1; last >= 0 && shares[last].Epoch == s.Epoch {
+			shares[last].Body = append(shares[last].Body, packed...)
+		} else {
+			shares = append(shares, wire.Message{Kind: wire.Share, Period: m.seat.Rules.Period(s.Epoch), Body: packed})
+		}
+	}
+	for _, s := range shares {
+		m.send(s.ForEach(m.seat.Router.Mates)...)
+	}
+}
+
+func (m *Member) send(messages ...wire.Message) { m.out.Messages = append(m.out.Messages, messages...) }
+
+// Tick does what is due. heard says whether a mate is answering.
+func (m *Member) Tick(now role.Moment, heard func(roster.ID) bool) Output {
+	m.share(now)
+	m.batch(now)
+	m.signSynced()
+	m.judgeCatchUp(now, heard)
+	m.send(m.Batches.Tick(now.Mono, now.RoundTrip)...)
+	out := m.out
+	m.out = Output{}
+	return out
+}
+
+// Replay takes a Share or a Batch from the log.
+func (m *Member) Replay(logged wire.Message, body store.Ref) {
+	reports, err := evidence.Unpack(logged.Body)
+	if err != nil {
+		return
+	}
+	if logged.Kind == wire.Batch {
+		b, err := rules.NewBatch(reports)
+		if err != nil {
+			return
+		}
+		m.Batches.Add(logged.Period, NameOf(b), body)
+	}
+	for _, r := range m.index(logged.Epoch, reports, body, logged.Kind == wire.Batch) {
+		m.grew(flow.Sender{}, Growth{r.Item, logged.Epoch})
+	}
+}
+
+// Expire forgets the epochs before one.
+func (m *Member) Expire(before uint64) {
+	maps.DeleteFunc(m.indexes, func(epoch uint64, _ *index) bool { return epoch < before })
+	maps.DeleteFunc(m.taken, func(q quota, _ int) bool { return q.epoch < before })
+	m.Batches.Expire(before)
+}
+
+// Stored returns how many reports the member has.
+func (m *Member) Stored() (reports int) {
+	for _, x := range m.indexes {
+		reports += x.reports
+	}
+	return reports
+}
+
+// Queues describes the reports that wait.
+func (m *Member) Queues() []flow.Queue {
+	return []flow.Queue{
+		{Name: "to_share", Waiting: m.sharing.Len(), Bytes: m.sharing.Bytes(), Dropped: m.sharing.Dropped()},
+		{Name: "to_batch", Waiting: m.arrivals.Len(), Bytes: m.arrivals.Bytes(), Dropped: m.arrivals.Dropped()},
+	}
+}

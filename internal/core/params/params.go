@@ -1,0 +1,175 @@
+// Package params holds every tunable of the core, each with its reason.
+//
+// None of them decides what is valid: that is package rules. Another
+// implementation could choose others and still be understood. Whatever depends on
+// the size of a network is in its roster, as roster.Sizes.
+package params
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Links.
+const (
+	// Tick is how often a peer reads its links and acts. A listing takes about a dozen
+	// hops, and each waits half a tick; a shorter tick means more frames, which are the largest cost.
+	Tick = 50 * time.Millisecond
+	// Heartbeat is the longest that a link is idle, and that a lazy message waits.
+	Heartbeat = time.Second
+	// Silence is for how long a neighbour counts as heard. Promise 4 allows five seconds.
+	Silence = 4500 * time.Millisecond
+	// MaxRoundTrip bounds the measured round trip from which timeouts are worked out.
+	MaxRoundTrip = 2 * time.Second
+	// Ban is for how long a neighbour that broke a rule is ignored for that kind of message.
+	// It is not for good, since an honest machine can flip a bit.
+	Ban = time.Minute
+)
+
+// Work is processor time on the machine where the prices below were measured. A
+// peer never measures its own speed. On a slower machine its ticks take longer, so
+// it does the same things in the same proportions, and the rest waits or is dropped.
+type Work = time.Duration
+
+// Prices, and the budgets of one tick.
+const (
+	// SignatureWork is for one Ed25519 signature, checked among others.
+	SignatureWork Work = 22 * time.Microsecond
+	// PairingWork is for one BLS signature, however many have signed it.
+	PairingWork Work = 1200 * time.Microsecond
+	// MessageWork and ByteWork are for reading or sending a message.
+	MessageWork Work = 2 * time.Microsecond
+	ByteWork    Work = 20 * time.Nanosecond
+
+	// TickWork is what a tick may spend on messages: half of a core.
+	TickWork Work = Tick / 2
+	// TickReports is how many reports a tick may handle as each of reporter, prover and juror.
+	// A juror among 400,000 peers needs three quarters of it.
+	TickReports = 1024
+)
+
+// Class is a kind of work with a queue of its own. While several have messages
+// waiting, they share a tick's work by their weights, so none starves.
+type Class struct {
+	Name   string
+	Kinds  []wire.Kind
+	Weight int
+	// PerSecond bounds its work even on an idle peer, and so what liars can make it cost.
+	PerSecond Work
+	// QueueBytes is what may wait. Beyond that, whoever has most waiting loses a message.
+	QueueBytes int
+}
+
+// Classes has every kind of message that waits its turn. Those on the way to a first listing weigh most.
+var Classes = []Class{
+	{"ballots", []wire.Kind{wire.Proposal, wire.Vote, wire.Update}, 8, 400 * time.Millisecond, 4 << 20},
+	{"gossip", []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory, wire.Roster}, 4, 100 * time.Millisecond, 4 << 20},
+	{"listings", []wire.Kind{wire.Share, wire.Proof}, 4, 200 * time.Millisecond, 2 << 20},
+	{"reports", []wire.Kind{wire.Reports}, 4, 200 * time.Millisecond, 1 << 20},
+	{"saving", []wire.Kind{wire.Batch, wire.Signature, wire.Receipt}, 3, 300 * time.Millisecond, 4 << 20},
+	{"repeats", []wire.Kind{wire.Retries, wire.Copies, wire.Recount}, 2, 100 * time.Millisecond, 2 << 20},
+	{"questions", []wire.Kind{wire.Question, wire.Answer}, 1, 100 * time.Millisecond, 2 << 20},
+}
+
+// The log.
+const (
+	// SyncGap is the least time between syncs, each of which costs as much as a dozen frames.
+	// An entry is shown only once it is synced, so this is part of the time to flag.
+	SyncGap = 100 * time.Millisecond
+)
+
+// Reporting.
+const (
+	// MailPerSecond and MailBurst bound what a node takes from its relay, whatever the network's state.
+	MailPerSecond = 1050
+	MailBurst     = 10 * MailPerSecond
+	// RetryBurst is how many retries a reporter can save up. It earns one with each
+	// first try, so that an overloaded network gets at most twice its load.
+	RetryBurst = 4096
+)
+
+// BatchEvery is how often a member makes a batch. Each costs every mate a signature, and each holder a wait.
+func BatchEvery(epoch time.Duration) time.Duration { return min(epoch/5, 4*time.Second) }
+
+// Retry returns how long to wait for a receipt or a listing after so many tries: time for a batch and
+// for the way there and back, doubled with each try, but never so long that promise 1 has few tries left.
+func Retry(epoch time.Duration, hops int, roundTrip time.Duration, tries int) time.Duration {
+	first := BatchEvery(epoch)*5/4 + time.Duration(hops+3)*roundTrip
+	return max(first, min(first<<min(tries-1, 3), max(2*BatchEvery(epoch), epoch/8)))
+}
+
+// Committees.
+const (
+	// FloodFactor is how many times the planned mail a committee stores. With liars at
+	// any rate, equal shares of that leave room for a relay with 30 times the mean.
+	FloodFactor = 11
+	// ShareFactor is how many reports of an item a member supposes that its committee has
+	// for each that its own path brought. It shares them if that might make a listing.
+	ShareFactor = 8
+	// WaitingBytes bounds the reports that wait for a batch or a share, and the proofs that wait for a juror.
+	WaitingBytes = 4 << 20
+)
+
+// RecountEvery is the least time between a member's recounts of an item. Recounts are
+// most of a juror's bytes, and promise 1 gives a count two epochs.
+func RecountEvery(epoch time.Duration) time.Duration { return epoch / 2 }
+
+// Fairness among listings: see flow.Ration.
+const (
+	// RationFactor is how many times the planned rate is let through without asking whose it is.
+	RationFactor = 2
+	// LoudFactor is how many times the planned level makes holders too loud to be heard beyond that.
+	LoudFactor = 4
+	// LevelDecay is the least time over which a holder's level is remembered.
+	LevelDecay = 10 * time.Second
+	// RecountFactor is the planned size of a recount, over that of a first proof.
+	RecountFactor = 8
+)
+
+// Juries.
+const (
+	// Gap, times the number of juries, is how long entries gather for a proposal. So
+	// every peer checks about five certificates a second, whatever the network's size.
+	Gap = 200 * time.Millisecond
+	// SlowGaps is how many gaps a recount, or a loud item, gathers for.
+	SlowGaps = 5
+	// Proposers is how many ranks link to their whole jury from the start. All
+	// twelve are liars in two epochs of a million.
+	Proposers = 12
+	// Standby is how much longer each further twelve ranks wait before they link and propose.
+	Standby = 3 * time.Second
+	// Idle is after how long a jury with nothing to list says so.
+	Idle = 2 * time.Second
+	// Fresh is for how long an update shows the list to be current: past Idle, one Standby and clock error.
+	Fresh = 9 * time.Second
+	// BallotLife is for how long a proposal waits for proofs and votes.
+	BallotLife = 5 * time.Second
+	// JuryLead is how long before its epoch a jury links up, and for how long after it finishes its ballots.
+	JuryLead = 4 * time.Second
+)
+
+// Gossip.
+const (
+	// Fanout is how many mates are told at once of a new proof or update. Each that fetches it tells as many more.
+	Fanout = 8
+	// FetchWindow is how many things one neighbour is asked for at a time.
+	FetchWindow = 16
+	// Distrust is for how long a neighbour that did not serve what it announced is asked last.
+	Distrust = 10 * time.Second
+	// Lag is how long something that a neighbour announced may be missing before the peer is behind that neighbour.
+	Lag = 3 * time.Second
+	// CompareEvery is how often checksums are compared with one more neighbour, which mends whatever else was lost.
+	CompareEvery = 10 * time.Second
+	// MaxOffers bounds what is remembered of one neighbour's announcements.
+	MaxOffers = 1 << 14
+)
+
+// Tally questions.
+const (
+	// QuestionLife bounds the wait for a committee's answers.
+	QuestionLife = 2500 * time.Millisecond
+	// MaxQuestions is how many may be open, and MaxAnswerReports how many reports an answer holds.
+	MaxQuestions     = 64
+	MaxAnswerReports = 8192
+)

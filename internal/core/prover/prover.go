@@ -1,0 +1,263 @@
+// Package prover is the third role on a fingerprint's way. It turns the reports
+// that a member has into proofs, and sends them down the member's own path to the jury.
+//
+// An item that has enough holders, and is not listed, gets a proof at once, with
+// no more reports than a listing takes. One that is listed with less than the member can
+// prove gets a recount, now and then.
+//
+// Invariant: a prover goes on until the list has what it can prove, or the epoch has
+// closed. So one honest member with an honest path is enough.
+package prover
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/member"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Tally is what a prover reads of its member's reports.
+type Tally interface {
+	Dated(item evidence.Item, epoch uint64) bool
+	Holders(item evidence.Item, countedIn uint64) []member.Holder
+	Reports(item evidence.Item, holders []member.Holder) []evidence.Report
+}
+
+// Prover is the role under one roster version.
+type Prover struct {
+	seat  role.Seat
+	tally Tally
+	list  role.List
+
+	watches map[evidence.Item]*watch
+	reviews flow.Timers[review]
+	ration  *flow.Ration
+	// firsts are never held back: only a jury sees enough items to tell junk from mail. repeats are rationed.
+	firsts, repeats *flow.Ranked[*watch]
+}
+
+// A watch is an item that has had enough holders for a proof.
+type watch struct {
+	item   evidence.Item
+	newest uint64 // the epoch of its latest report
+
+	reviewAt  time.Duration // 0 if no review is set
+	queued    []roster.ID   // the holders that it is priced by, while it is in a queue
+	sent      rules.Entry   // what was last proved
+	tries     int           // of that, while the list lacks it
+	recountAt time.Duration // when it may next be recounted
+}
+
+type review struct {
+	*watch
+	at time.Duration
+}
+
+// A plan is a proof that would be news.
+type plan struct {
+	entry   rules.Entry
+	holders []member.Holder
+	first   bool // the item is not listed
+}
+
+// New returns a prover that watches nothing.
+func New(seat role.Seat, tally Tally, list role.List) *Prover {
+	sizes, v := seat.Sizes(), seat.Rules
+	planned := float64(sizes.PlannedListings*min(sizes.Sample, params.RecountFactor*sizes.Need)) / float64(v.Layout.Committees())
+	return &Prover{
+		seat: seat, tally: tally, list: list, watches: map[evidence.Item]*watch{},
+		ration: flow.NewRation(planned, v.Roster.Len(), sizes.Need, seat.EpochLength()),
+		firsts: flow.NewRanked[*watch](params.WaitingBytes), repeats: flow.NewRanked[*watch](params.WaitingBytes),
+	}
+}
+
+// TakeGrowth takes an item that has gained a holder.
+func (p *Prover) TakeGrowth(now role.Moment, g member.Growth) {
+	if !now.Open(g.Epoch + rules.Hold - 1) {
+		return
+	}
+	w := p.watches[g.Item]
+	if w == nil {
+		w = &watch{item: g.Item, recountAt: now.Mono + p.firstRecount()}
+		p.watches[g.Item] = w
+	}
+	w.newest = max(w.newest, g.Epoch)
+	p.noteListing(w)
+	switch {
+	case w.tries > 0: // Its retry is set.
+	case p.list.Covered(g.Item, w.newest) == 0:
+		p.set(w, now.Mono)
+	default:
+		p.set(w, max(now.Mono, w.recountAt))
+	}
+}
+
+// firstRecount leaves time for the batches of a burst to come.
+func (p *Prover) firstRecount() time.Duration { return 2 * params.BatchEvery(p.seat.EpochLength()) }
+
+func (p *Prover) noteListing(w *watch) {
+	if w.tries > 0 && p.list.Covered(w.item, w.sent.CountedIn) >= w.sent.Count {
+		w.tries = 0
+	}
+}
+
+// set has an item reviewed by a time.
+func (p *Prover) set(w *watch, at time.Duration) {
+	at = max(at, 1)
+	if w.queued == nil && (w.reviewAt == 0 || at < w.reviewAt) {
+		w.reviewAt = at
+		p.reviews.Set(at, review{w, at})
+	}
+}
+
+// Resend stops waiting for listings, because what was sent has probably been lost.
+func (p *Prover) Resend(now role.Moment) {
+	for _, item := range slices.Sorted(maps.Keys(p.watches)) {
+		if w := p.watches[item]; w.tries > 0 {
+			w.tries, w.recountAt = 0, min(w.recountAt, now.Mono+p.firstRecount()/2)
+			p.set(w, now.Mono)
+		}
+	}
+}
+
+// Tick returns the proofs that are due. juries gives those of an epoch, or nil if this version's have retired.
+func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) (out []wire.Message) {
+	if !now.Connected {
+		return nil
+	}
+	for work := 0; p.reviews.Due(now.Mono) && work < 4*params.TickReports; work++ {
+		if r := p.reviews.Pop(); r.reviewAt == r.at {
+			work += p.review(now, r.watch)
+		}
+	}
+	room := params.TickReports
+	price := func(w *watch) float64 { return p.ration.Price(now.Mono, w.queued) }
+	send := func(w *watch, _ float64) bool {
+		if room <= 0 {
+			return false
+		}
+		w.queued = nil
+		if plan, ok := p.plan(now, w); ok {
+			room -= len(plan.holders)
+			out = append(out, p.prove(now, w, plan, juries)...)
+		}
+		return true
+	}
+	p.firsts.Serve(params.TickReports, price, send)
+	p.repeats.Serve(params.TickReports, price, func(w *watch, price float64) bool {
+		return p.ration.Admits(now.Mono, price) && send(w, price)
+	})
+	return out
+}
+
+// review queues an item if a proof of it is due. It returns how many holders it looked at.
+func (p *Prover) review(now role.Moment, w *watch) int {
+	w.reviewAt = 0
+	p.noteListing(w)
+	plan, news := p.plan(now, w)
+	if !news {
+		w.tries = 0
+		return p.seat.Sizes().Need
+	}
+	if !plan.first && w.tries == 0 && now.Mono < w.recountAt {
+		p.set(w, w.recountAt)
+		return len(plan.holders)
+	}
+	queue := p.repeats
+	if plan.first && w.tries == 0 {
+		queue = p.firsts
+	}
+	w.queued = ids(plan.holders)
+	for _, dropped := range queue.Push(p.ration.Price(now.Mono, w.queued), w, 128+4*len(w.queued)) {
+		dropped.queued = nil
+		p.set(dropped, now.Mono+params.RecountEvery(p.seat.EpochLength()))
+	}
+	return len(plan.holders)
+}
+
+func ids(holders []member.Holder) []roster.ID {
+	ids := make([]roster.ID, len(holders))
+	for i, h := range holders {
+		ids[i] = h.ID
+	}
+	return ids
+}
+
+// plan finds the most useful proof of an item: a listing for the latest epoch that lacks one, or else the highest new count.
+func (p *Prover) plan(now role.Moment, w *watch) (best plan, news bool) {
+	sizes := p.seat.Sizes()
+	for epoch := w.newest; epoch > 0 && now.Open(epoch+rules.Hold-1); epoch-- {
+		if !p.tally.Dated(w.item, epoch) {
+			continue
+		}
+		// Reports of an epoch that has closed still count in the next.
+		countedIn := max(epoch, rules.Before(now.Epoch, rules.Window))
+		holders := p.tally.Holders(w.item, countedIn)
+		if len(holders) < sizes.Need {
+			continue
+		}
+		listed := p.list.Covered(w.item, countedIn)
+		if listed == 0 {
+			slices.SortFunc(holders, func(a, b member.Holder) int { return cmp.Or(p.ration.Quieter(a.ID, b.ID), byTicket(a, b)) })
+			return plan{rules.Entry{Item: w.item, Count: 1, CountedIn: countedIn}, holders[:sizes.Need], true}, true
+		}
+		slices.SortFunc(holders, byTicket)
+		holders = holders[:min(len(holders), sizes.Sample)]
+		count, enough := p.seat.Rules.Count(len(holders), holders[len(holders)-1].Ticket)
+		if count > max(listed, best.entry.Count) {
+			best, news = plan{rules.Entry{Item: w.item, Count: count, CountedIn: countedIn}, holders[:enough], false}, true
+		}
+	}
+	return best, news
+}
+
+func byTicket(a, b member.Holder) int {
+	return cmp.Or(cmp.Compare(a.Ticket, b.Ticket), cmp.Compare(a.ID, b.ID))
+}
+
+// prove returns a proof for each committee of the item's jury, on each path that this member serves.
+func (p *Prover) prove(now role.Moment, w *watch, plan plan, juries func(uint64) []*rules.Jury) (out []wire.Message) {
+	w.sent, w.tries = plan.entry, w.tries+1
+	w.recountAt = now.Mono + params.RecountEvery(p.seat.EpochLength())
+	if plan.first {
+		w.recountAt = now.Mono + p.firstRecount()
+	}
+	p.set(w, now.Mono+p.seat.Retry(now, w.tries))
+
+	v := p.seat.Rules
+	proof := rules.Proof{Item: w.item, CountedIn: plan.entry.CountedIn, Reports: p.tally.Reports(w.item, plan.holders)}
+	sitting := juries(max(now.Epoch, proof.CountedIn, v.Roster.FromEpoch))
+	if len(proof.Reports) < p.seat.Sizes().Need || sitting == nil {
+		return nil
+	}
+	p.ration.Charge(now.Mono, proof.Holders())
+	jury := sitting[v.Assign(w.item).Jury]
+	m := v.Message(proof, jury.Epoch)
+	for _, committee := range jury.Committees {
+		for _, path := range p.seat.Router.Serves {
+			if path < v.Layout.Size(committee) {
+				out = append(out, m.Along(path, p.seat.Self, v.Layout.At(committee, path)))
+			}
+		}
+	}
+	return out
+}
+
+// Expire stops watching the items whose reports count in no open epoch.
+func (p *Prover) Expire(now role.Moment) {
+	maps.DeleteFunc(p.watches, func(_ evidence.Item, w *watch) bool { return !now.Open(w.newest + rules.Hold - 1) })
+}
+
+// Queues describes the items that wait for a proof.
+func (p *Prover) Queues() []flow.Queue {
+	return []flow.Queue{p.firsts.State("to_prove"), p.repeats.State("to_prove_again")}
+}

@@ -1,0 +1,248 @@
+// Package reporter is the first role on a fingerprint's way. It logs the peer's own
+// reports, sends them to their committees, and keeps their receipts.
+//
+// A report goes through these states:
+//
+//	unsampled  its ticket is too high; it is logged, and that is all
+//	pending    it goes on some paths to its home committee. Without a receipt in time it
+//	           goes again on the next paths, and to a fallback committee too
+//	saved      a majority of one of those committees has signed for it
+//
+// Invariant: a report is sent until its home has signed for it or its epoch has closed,
+// and by then has gone on every path. The signers may all be liars, and one honest member
+// that has the report is enough to count it. A report is called saved only once its receipt is synced.
+package reporter
+
+import (
+	"maps"
+	"math/rand/v2"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Reporter is the role under one roster version.
+type Reporter struct {
+	seat   role.Seat
+	disk   *store.Disk
+	list   role.List
+	random *rand.Rand
+
+	books map[uint64]*book // by the epoch of the reports' dates
+
+	pending  map[[32]byte]*attempt // by digest
+	ready    flow.FIFO[*attempt]   // to go as soon as the peer is connected
+	waiting  flow.Timers[*attempt] // for a receipt
+	copies   flow.FIFO[*attempt]   // to go on the paths that they have not taken
+	retries  flow.Bucket
+	timeouts map[int]int // by committee, since its last receipt
+	unsynced flow.FIFO[unsyncedReceipt]
+}
+
+// A book is one epoch's reports. They stay on the disk, which is the spool.
+type book struct {
+	records []record
+	byItem  map[uint64]int32
+}
+
+type record struct {
+	report, receipt store.Ref
+	unsampled       bool
+}
+
+// An attempt is a report that its home has not signed for.
+type attempt struct {
+	epoch  uint64
+	record int32
+	digest [32]byte
+
+	tries    int
+	fallback int // the last choice that was tried
+	// The last try went on the paths from firstPath on, round in a circle, up to before nextPath.
+	firstPath, nextPath int
+	saved               bool // by any committee
+}
+
+type unsyncedReceipt struct {
+	mark    store.Mark
+	of      *attempt
+	receipt store.Ref
+}
+
+// New returns a reporter with no reports.
+func New(seat role.Seat, disk *store.Disk, list role.List, random *rand.Rand) *Reporter {
+	return &Reporter{
+		seat: seat, disk: disk, list: list, random: random,
+		books: map[uint64]*book{}, pending: map[[32]byte]*attempt{}, timeouts: map[int]int{},
+		retries: flow.NewBucket(float64(seat.Sizes().PlannedMail), params.RetryBurst),
+	}
+}
+
+func (r *Reporter) find(item evidence.Item, epoch uint64) *record {
+	if b := r.books[epoch]; b != nil {
+		if i, found := b.byItem[store.Key(item)]; found {
+			return &b.records[i]
+		}
+	}
+	return nil
+}
+
+// Has says whether there is a report of an item with a date in an epoch. One is all that counts.
+func (r *Reporter) Has(item evidence.Item, epoch uint64) bool { return r.find(item, epoch) != nil }
+
+// TakeOwn logs a true report of the peer's own. It returns false if the disk would not take it.
+func (r *Reporter) TakeOwn(report evidence.Report) bool {
+	epoch := r.seat.Rules.EpochOf(report)
+	if r.Has(report.Item, epoch) {
+		return true
+	}
+	ref, ok := r.disk.Append(wire.Message{Kind: wire.Observation, Period: r.seat.Rules.Period(epoch), Body: report.Pack(nil)})
+	if ok {
+		r.add(report, epoch, ref)
+	}
+	return ok
+}
+
+func (r *Reporter) add(report evidence.Report, epoch uint64, ref store.Ref) {
+	if r.books[epoch] == nil {
+		r.books[epoch] = &book{byItem: map[uint64]int32{}}
+	}
+	b, sampled := r.books[epoch], r.seat.Rules.Sampled(report)
+	index := int32(len(b.records))
+	b.byItem[store.Key(report.Item)] = index
+	b.records = append(b.records, record{report: ref, unsampled: !sampled})
+	if sampled {
+		a := &attempt{epoch: epoch, record: index, digest: report.Digest()}
+		r.pending[a.digest] = a
+		r.ready.Push(a)
+	}
+}
+
+// Awaits says whether a receipt names any report that is pending, and so is worth checking.
+func (r *Reporter) Awaits(receipt rules.Receipt) bool {
+	for _, digest := range receipt.Digests {
+		if a := r.pending[digest]; a != nil && a.epoch == receipt.Epoch {
+			return receipt.Holder == r.seat.Self
+		}
+	}
+	return false
+}
+
+// TakeReceipt logs a receipt that Awaits has passed.
+func (r *Reporter) TakeReceipt(verified rules.VerifiedReceipt) {
+	receipt := verified.Receipt()
+	delete(r.timeouts, receipt.Committee)
+	m := wire.Message{Kind: wire.Receipt, Period: r.seat.Rules.Period(receipt.Epoch), Body: receipt.Pack()}
+	if ref, ok := r.disk.Append(m); ok {
+		r.settle(receipt, ref)
+	}
+}
+
+func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
+	for _, digest := range receipt.Digests {
+		a := r.pending[digest]
+		if a == nil || a.epoch != receipt.Epoch {
+			continue
+		}
+		report, intact := r.read(a.epoch, a.record)
+		if !intact {
+			continue
+		}
+		choice, belongs := r.seat.Rules.Assign(report.Item).Choice(receipt.Committee)
+		if belongs && !a.saved {
+			a.saved = true
+			r.unsynced.Push(unsyncedReceipt{r.disk.Appended(), a, ref})
+		}
+		if belongs && choice == 0 {
+			delete(r.pending, digest)
+			r.copies.Push(a)
+		}
+	}
+}
+
+// Replay takes an Observation or a Receipt from the log.
+func (r *Reporter) Replay(m wire.Message, ref store.Ref) {
+	if m.Kind == wire.Observation {
+		if reports, err := evidence.Unpack(m.Body); err == nil && len(reports) == 1 {
+			r.add(reports[0], m.Epoch, ref)
+		}
+	} else if receipt, err := rules.ReadReceipt(m.Epoch, m.Body); err == nil {
+		r.settle(receipt, ref)
+		r.Synced()
+	}
+}
+
+// Synced calls reports saved whose receipts have reached the disk.
+func (r *Reporter) Synced() {
+	for r.unsynced.Len() > 0 && r.disk.Safe(r.unsynced.Front().mark) {
+		u := r.unsynced.Pop()
+		if b := r.books[u.of.epoch]; b != nil {
+			b.records[u.of.record].receipt = u.receipt
+		}
+	}
+}
+
+func (r *Reporter) read(epoch uint64, record int32) (evidence.Report, bool) {
+	if b := r.books[epoch]; b != nil {
+		return r.readRef(epoch, b.records[record].report)
+	}
+	return evidence.Report{}, false
+}
+
+func (r *Reporter) readRef(epoch uint64, ref store.Ref) (evidence.Report, bool) {
+	packed, intact := r.disk.Read(epoch, ref)
+	if !intact {
+		return evidence.Report{}, false
+	}
+	reports, _ := evidence.Unpack(packed) // These are the bytes that add was given.
+	return reports[0], true
+}
+
+// Own returns the i'th report of an epoch, if there is one and the disk gives it back.
+func (r *Reporter) Own(epoch uint64, i int) (evidence.Report, bool) { return r.read(epoch, int32(i)) }
+
+// Held returns how many reports there are with dates in an epoch.
+func (r *Reporter) Held(epoch uint64) int {
+	if b := r.books[epoch]; b != nil {
+		return len(b.records)
+	}
+	return 0
+}
+
+// Pending returns how many reports their homes have not signed for.
+func (r *Reporter) Pending() int { return len(r.pending) }
+
+// State is how far one report has got.
+type State struct {
+	Report    evidence.Report
+	Unsampled bool
+	// Receipt is nil unless the report is saved.
+	Receipt *rules.Receipt
+}
+
+// State returns that of the report of an item with a date in an epoch.
+func (r *Reporter) State(item evidence.Item, epoch uint64) (State, bool) {
+	record := r.find(item, epoch)
+	if record == nil {
+		return State{}, false
+	}
+	report, intact := r.readRef(epoch, record.report)
+	s := State{Report: report, Unsampled: record.unsampled}
+	if record.receipt.Len() > 0 {
+		if body, intact := r.disk.Read(epoch, record.receipt); intact {
+			receipt, _ := rules.ReadReceipt(epoch, body) // These are the bytes that settle was given.
+			s.Receipt = &receipt
+		}
+	}
+	return s, intact
+}
+
+// Expire forgets the epochs before one.
+func (r *Reporter) Expire(before uint64) {
+	maps.DeleteFunc(r.books, func(epoch uint64, _ *book) bool { return epoch < before })
+}

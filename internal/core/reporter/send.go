@@ -1,0 +1,208 @@
+package reporter
+
+import (
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// failedAfter is how many timeouts in a row show a committee to have no majority. One shows only that a liar kept a receipt.
+const failedAfter = 3
+
+// A dispatch is one tick's messages. Reports for one path to one committee share a message.
+type dispatch struct {
+	*Reporter
+	now role.Moment
+	// open says whether a routed message's first hop is heard.
+	open func(wire.Message) bool
+	// firstPath is the same for all first tries of a tick, so that they share frames.
+	firstPath int
+	messages  []wire.Message
+	places    map[address]int
+	sent      int
+}
+
+type address struct {
+	kind  wire.Kind
+	epoch uint64
+	to    roster.ID
+	path  int
+}
+
+// Tick returns the reports that are due. While the peer is not connected they stay in the spool.
+func (r *Reporter) Tick(now role.Moment, open func(wire.Message) bool) []wire.Message {
+	for r.ready.Len() > 0 && !r.isPending(now, r.ready.Front()) {
+		r.ready.Pop()
+	}
+	if !now.Connected {
+		r.Resend()
+		return nil
+	}
+	d := dispatch{Reporter: r, now: now, open: open, firstPath: r.random.IntN(r.seat.Rules.Layout.Paths())}
+	for r.ready.Len() > 0 && d.hasRoom() {
+		r.retries.Spend(now.Mono, -1)
+		d.try(r.ready.Pop())
+	}
+	for r.copies.Len() > 0 && d.hasRoom() {
+		d.copy(r.copies.Pop())
+	}
+	for r.waiting.Due(now.Mono) && d.hasRoom() && r.retries.Tokens(now.Mono) >= 1 {
+		if a := r.waiting.Pop(); r.isPending(now, a) {
+			r.retries.Spend(now.Mono, 1)
+			d.retry(a)
+		}
+	}
+	return d.messages
+}
+
+// Resend stops waiting for receipts, because what was sent has probably been lost.
+func (r *Reporter) Resend() {
+	for r.waiting.Len() > 0 {
+		if a := r.waiting.Pop(); r.pending[a.digest] == a {
+			a.tries = 0
+			r.ready.Push(a)
+		}
+	}
+}
+
+// isPending says whether a report is still to be sent, and gives it up if its epoch has closed.
+func (r *Reporter) isPending(now role.Moment, a *attempt) bool {
+	if !now.Open(a.epoch) {
+		delete(r.pending, a.digest)
+	}
+	return r.pending[a.digest] == a
+}
+
+func (d *dispatch) hasRoom() bool { return d.sent < params.TickReports }
+
+// load reads a pending report back, or gives it up if the disk has lost it.
+func (d *dispatch) load(a *attempt) (evidence.Report, bool) {
+	if !d.isPending(d.now, a) {
+		return evidence.Report{}, false
+	}
+	report, intact := d.read(a.epoch, a.record)
+	if !intact {
+		delete(d.pending, a.digest)
+	}
+	return report, intact
+}
+
+// try sends a report as if for the first time.
+func (d *dispatch) try(a *attempt) {
+	report, ok := d.load(a)
+	if !ok {
+		return
+	}
+	wasSent := a.firstPath != a.nextPath
+	if !wasSent && d.superfluous(report, a.epoch) {
+		d.books[a.epoch].records[a.record].unsampled = true
+		delete(d.pending, a.digest)
+		return
+	}
+	assigned := d.seat.Rules.Assign(report.Item)
+	a.tries, a.firstPath = 1, d.firstPath
+	a.nextPath = d.spread(wire.Reports, report, a, assigned.Home)
+	if d.timeouts[assigned.Home] >= failedAfter {
+		d.fallBack(wire.Reports, report, a, assigned)
+	}
+	d.waiting.Set(d.now.Mono+d.seat.Retry(d.now, a.tries), a)
+}
+
+// superfluous says whether an item is listed with so many holders that no proof of
+// more could use this ticket. So a hot item costs its committee little once it is listed.
+func (d *dispatch) superfluous(report evidence.Report, epoch uint64) bool {
+	listed := d.list.Covered(report.Item, epoch+1)
+	return report.Ticket().Share()*float64(listed) > float64(2*d.seat.Sizes().Sample)
+}
+
+// retry sends a report on the next paths.
+func (d *dispatch) retry(a *attempt) {
+	report, ok := d.load(a)
+	if !ok {
+		return
+	}
+	assigned := d.seat.Rules.Assign(report.Item)
+	a.tries, a.firstPath = a.tries+1, a.nextPath
+	if a.saved {
+		// A fallback has signed, so the home probably cannot. It must still have the report, to count it.
+		a.nextPath = d.spread(wire.Copies, report, a, assigned.Home)
+		d.waiting.Set(d.now.Mono+max(d.seat.EpochLength()/2, d.seat.Retry(d.now, a.tries)), a)
+		return
+	}
+	d.timeouts[assigned.Home]++
+	a.nextPath = d.spread(wire.Retries, report, a, assigned.Home)
+	if a.fallback == 0 {
+		d.fallBack(wire.Reports, report, a, assigned)
+	} else {
+		d.timeouts[assigned.Committee(a.fallback)]++
+		d.fallBack(wire.Retries, report, a, assigned)
+	}
+	d.waiting.Set(d.now.Mono+d.seat.Retry(d.now, a.tries), a)
+}
+
+// fallBack sends a report to its next fallback that is not known to fail.
+func (d *dispatch) fallBack(kind wire.Kind, report evidence.Report, a *attempt, assigned rules.Assignment) {
+	fallbacks := assigned.Choices() - 1
+	if a.saved || fallbacks == 0 {
+		return
+	}
+	for range fallbacks + 1 { // If all are known to fail, this ends at the next.
+		a.fallback = a.fallback%fallbacks + 1
+		if d.timeouts[assigned.Committee(a.fallback)] < failedAfter {
+			break
+		}
+	}
+	d.spread(kind, report, a, assigned.Committee(a.fallback))
+}
+
+// spread sends a report on the peer's own path, which has one liar's chance fewer, and
+// on open ones from a.firstPath on. It returns where it stopped.
+func (d *dispatch) spread(kind wire.Kind, report evidence.Report, a *attempt, committee int) int {
+	own, paths := d.seat.Router.Place.Seat, d.seat.Rules.Layout.Paths()
+	d.send(kind, report, a.epoch, committee, own)
+	next := a.firstPath
+	for sent := 1; sent < d.seat.Sizes().Paths && next < a.firstPath+paths; next++ {
+		if path := next % paths; path != own && d.send(kind, report, a.epoch, committee, path) {
+			sent++
+		}
+	}
+	return next
+}
+
+// copy sends a report that its home has signed for on the paths that its last try left out.
+func (d *dispatch) copy(a *attempt) {
+	report, intact := d.read(a.epoch, a.record)
+	if !intact || a.tries == 0 {
+		return
+	}
+	home, paths := d.seat.Rules.Assign(report.Item).Home, d.seat.Rules.Layout.Paths()
+	for next := a.nextPath; next < a.firstPath+paths; next++ {
+		if path := next % paths; path != d.seat.Router.Place.Seat {
+			d.send(wire.Copies, report, a.epoch, home, path)
+		}
+	}
+}
+
+// send adds a report to the message for one path, unless that path is not open.
+func (d *dispatch) send(kind wire.Kind, report evidence.Report, epoch uint64, committee, path int) bool {
+	to := d.seat.Rules.Layout.At(committee, path)
+	place, started := d.places[address{kind, epoch, to, path}]
+	if !started {
+		m := wire.Message{Kind: kind, Period: d.seat.Rules.Period(epoch), Lazy: kind == wire.Copies}.Along(path, d.seat.Self, to)
+		if !d.open(m) {
+			return false
+		}
+		if d.places == nil {
+			d.places = map[address]int{}
+		}
+		m.Body = make([]byte, 0, 2+len(report.Item)+4+evidence.Bytes)
+		place, d.messages = len(d.messages), append(d.messages, m)
+		d.places[address{kind, epoch, to, path}] = place
+	}
+	d.messages[place].Body = report.Pack(d.messages[place].Body)
+	d.sent++
+	return true
+}

@@ -1,0 +1,60 @@
+// Package role has the two values that every role of a peer is given: where the
+// peer sits, and what time it is. Neither ever changes.
+//
+// A role is a reporter, member, prover or juror. Its Take methods give it input, and
+// its Tick returns all its output. No role calls another: package peer passes what one
+// returns to the next. Besides these values a role has at most the disk, and a way to read the list.
+package role
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Seat is a peer's place under one roster version.
+type Seat struct {
+	Rules  *rules.Version
+	Router *route.Router
+	Self   roster.ID
+	Key    *sig.PrivateKey
+}
+
+// Sizes returns the version's sizes.
+func (s Seat) Sizes() *roster.Sizes { return &s.Rules.Roster.Sizes }
+
+// Committee returns the peer's own.
+func (s Seat) Committee() int { return s.Router.Place.Committee }
+
+// EpochLength returns the length of an epoch.
+func (s Seat) EpochLength() time.Duration { return s.Rules.Genesis.Epoch }
+
+// Retry is params.Retry for this network, now.
+func (s Seat) Retry(now Moment, tries int) time.Duration {
+	return params.Retry(s.EpochLength(), s.Sizes().Hops, now.RoundTrip, tries)
+}
+
+// Moment is the time, and what the peer's heartbeats say then.
+type Moment struct {
+	clock.Time
+	// Epoch is that of the wall clock.
+	Epoch uint64
+	// Connected says that most neighbours are heard, and RoundTrip how long they take to answer.
+	Connected bool
+	RoundTrip time.Duration
+}
+
+// Open says whether an epoch's reports and proofs are still taken.
+func (m Moment) Open(epoch uint64) bool { return epoch+rules.Window >= m.Epoch }
+
+// List is what a role may know of the popular list.
+type List interface {
+	// Covered returns the highest listed count that makes another for this epoch needless, or 0.
+	Covered(item evidence.Item, countedIn uint64) int
+}

@@ -1,0 +1,144 @@
+// Package route gets messages to neighbours in frames, and to everyone else along paths.
+// It also knows which neighbours are answering, and how quickly.
+package route
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// fullFrameBytes ends a frame, so that with one more message it is within a link's limit.
+const fullFrameBytes = 1 << 20
+
+// Links holds what is waiting to leave on each link that is up. A frame costs far
+// more than the bytes in it, so a link sends one a tick at most, and none for lazy messages.
+//
+// A heartbeat carries the sender's clock, and echoes the last reading that came the
+// other way. A neighbour is heard until params.Silence after we sent what it echoed.
+// So frames that waited out a pause, or a link that works one way, prove nothing.
+type Links struct {
+	links map[roster.ID]*link
+	up    []*link // ascending by peer
+}
+
+type link struct {
+	peer   roster.ID
+	full   [][]byte
+	frame  []byte
+	urgent bool
+
+	beatAt     time.Duration // when our last heartbeat left
+	echo       uint64        // the clock reading in its last heartbeat
+	echoAt     time.Duration // when that came
+	steadyFrom time.Duration // since when heartbeats have come without a gap
+	heardUntil time.Duration
+	trips      [2]time.Duration // the last two round trips
+	says       wire.Period      // its latest roster version, and the epoch that it answers with
+}
+
+const never = time.Duration(-1 << 62)
+
+// NewLinks returns a set with no links.
+func NewLinks() *Links { return &Links{links: map[roster.ID]*link{}} }
+
+// Up starts a link afresh.
+func (ls *Links) Up(id roster.ID) {
+	ls.Down(id)
+	l := &link{peer: id, beatAt: never, heardUntil: never}
+	i, _ := slices.BinarySearchFunc(ls.up, id, func(l *link, id roster.ID) int { return int(l.peer) - int(id) })
+	ls.links[id], ls.up = l, slices.Insert(ls.up, i, l)
+}
+
+// Down forgets a link, and what was waiting on it.
+func (ls *Links) Down(id roster.ID) {
+	delete(ls.links, id)
+	ls.up = slices.DeleteFunc(ls.up, func(l *link) bool { return l.peer == id })
+}
+
+// IsUp says whether there is a link to a peer.
+func (ls *Links) IsUp(id roster.ID) bool { return ls.links[id] != nil }
+
+// Heard says whether a neighbour has lately echoed a heartbeat.
+func (ls *Links) Heard(now time.Duration, id roster.ID) bool {
+	l := ls.links[id]
+	return l != nil && now <= l.heardUntil
+}
+
+// Send adds a message to a link's next frame, or drops it if the link is down.
+func (ls *Links) Send(to roster.ID, m wire.Message) {
+	l := ls.links[to]
+	if l == nil {
+		return
+	}
+	if l.frame == nil {
+		const usualBytes = 256
+		l.frame = make([]byte, 0, usualBytes+len(m.Body))
+	}
+	l.frame, l.urgent = m.AppendTo(l.frame), l.urgent || !m.Lazy
+	if len(l.frame) >= fullFrameBytes {
+		l.full, l.frame, l.urgent = append(l.full, l.frame), nil, true
+	}
+}
+
+// Flush sends the frames that are due. Heartbeats say what this peer's period is.
+func (ls *Links) Flush(now time.Duration, says wire.Period, send func(to roster.ID, frame []byte)) {
+	for _, l := range ls.up {
+		if !l.urgent && now-l.beatAt < params.Heartbeat {
+			continue
+		}
+		if now-l.beatAt >= params.Heartbeat/2 {
+			l.frame, l.beatAt = l.heartbeat(now, says).AppendTo(l.frame), now
+		}
+		for _, frame := range l.full {
+			send(l.peer, frame)
+		}
+		if len(l.frame) > 0 {
+			send(l.peer, l.frame)
+		}
+		l.full, l.frame, l.urgent = nil, nil, false
+	}
+}
+
+// reading is the monotonic clock in milliseconds, from 1.
+func reading(now time.Duration) uint64 { return uint64(now.Milliseconds()) + 1 }
+
+func (l *link) heartbeat(now time.Duration, says wire.Period) wire.Message {
+	b := binary.AppendUvarint(make([]byte, 0, 16), reading(now))
+	b = binary.AppendUvarint(b, l.echo)
+	b = wire.AppendInt(b, int(min(now-l.echoAt, params.Silence).Milliseconds()))
+	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: b}
+}
+
+// Hear takes a neighbour's heartbeat.
+func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
+	in := wire.NewReader(m.Body)
+	sent, echo, held := in.Uint64(), in.Uint64(), time.Duration(in.Int())*time.Millisecond
+	l := ls.links[from]
+	if l == nil || in.Err() != nil {
+		return in.Err()
+	}
+	if l.echo == 0 && sent != 0 {
+		l.beatAt = never // The neighbour cannot count on this link until it has an echo.
+	}
+	if l.echo == 0 || now-l.echoAt > 2*params.Heartbeat+l.roundTrip() {
+		l.steadyFrom = now
+	}
+	l.echo, l.echoAt, l.says = sent, now, m.Period
+	if echo != 0 && echo <= reading(now) {
+		ours := time.Duration(echo-1) * time.Millisecond
+		trip := max(0, now-ours-held)
+		if l.heardUntil == never {
+			l.trips[1] = trip
+		}
+		l.heardUntil, l.trips = max(l.heardUntil, ours+params.Silence), [2]time.Duration{l.trips[1], trip}
+	}
+	return nil
+}
+
+// roundTrip takes the lower of two, so that one lost packet is not taken for distance.
+func (l *link) roundTrip() time.Duration { return min(l.trips[0], l.trips[1], params.MaxRoundTrip) }

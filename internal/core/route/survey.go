@@ -1,0 +1,73 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// Survey is what heartbeats say of a peer's neighbours together. Each figure is a
+// median, so a lying third cannot move it beyond what honest neighbours show.
+type Survey struct {
+	// HeardUntil is when most neighbours will have been silent for too long. Until then the peer is connected.
+	HeardUntil time.Duration
+	// RoundTrip is the unit of every timeout. It grows with distance, and when machines are short of time.
+	RoundTrip time.Duration
+	// Epoch is one that most neighbours have reached.
+	Epoch uint64
+
+	togetherAt time.Duration // when most were last heard at once
+}
+
+// NewSurvey returns that of a peer that has heard nobody.
+func NewSurvey() Survey { return Survey{HeardUntil: never, RoundTrip: 2 * params.Tick} }
+
+// Survey returns the survey that follows the last one.
+func (ls *Links) Survey(now time.Duration, neighbours []roster.ID, last Survey) Survey {
+	heard := make([]*link, 0, len(neighbours))
+	for _, id := range neighbours {
+		if l := ls.links[id]; l != nil && now <= l.heardUntil {
+			heard = append(heard, l)
+		}
+	}
+	s, most := last, len(neighbours)/2+1
+	if len(heard) < most {
+		s.HeardUntil = never
+		return s
+	}
+	s.togetherAt = max(s.togetherAt, together(heard, most))
+	s.HeardUntil = min(highest(heard, most, func(l *link) time.Duration { return l.heardUntil }), s.togetherAt+params.Silence)
+	s.RoundTrip = max(2*params.Tick, highest(heard, len(heard)/2+1, (*link).roundTrip))
+	s.Epoch = highest(heard, most, func(l *link) uint64 { return l.says.Epoch })
+	return s
+}
+
+// highest returns the k'th highest of some value of links, counting from 1.
+func highest[T cmp.Ordered](links []*link, k int, value func(*link) T) T {
+	values := make([]T, len(links))
+	for i, l := range links {
+		values[i] = value(l)
+	}
+	slices.Sort(values)
+	return values[len(values)-k]
+}
+
+// together returns the latest moment at which heartbeats were coming on so many links
+// at once. Two minorities that are heard in turn are not a majority.
+func together(links []*link, most int) time.Duration {
+	for k := most; k <= len(links); k++ {
+		moment, steady := highest(links, k, func(l *link) time.Duration { return l.echoAt }), 0
+		for _, l := range links {
+			if l.steadyFrom <= moment && moment <= l.echoAt {
+				steady++
+			}
+		}
+		if steady >= most {
+			return moment
+		}
+	}
+	return never
+}

@@ -1,0 +1,150 @@
+// Package store is the core's view of its disk: a log of messages, one file for
+// each epoch, and which of them would survive a crash.
+//
+// Invariant: bytes that are read back are the bytes that were appended, or the read fails.
+package store
+
+import (
+	"hash/maphash"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Log is the disk. Nothing appended is safe until the driver has synced it.
+type Log interface {
+	Replay(each func(epoch uint64, offset int64, record []byte)) (damaged bool, err error)
+	Append(epoch uint64, record []byte) (offset int64, err error)
+	Read(epoch uint64, offset int64, into []byte) error
+	Drop(before uint64) error
+}
+
+// secret keys the hashes in this package, so that nobody can choose bytes that
+// collide. Nothing that a peer does depends on its value.
+var secret = maphash.MakeSeed()
+
+// Key stands for an item in an index that must be small.
+func Key[T ~string](item T) uint64 { return maphash.String(secret, string(item)) }
+
+func sum(bytes []byte) uint32 { return uint32(maphash.Bytes(secret, bytes)) }
+
+// Ref is where some bytes are in an epoch's file, with their checksum. The zero value is nowhere.
+// There is one for each stored report, so it is packed into twelve bytes.
+type Ref struct {
+	offsetLow           uint32
+	offsetHighAndLength uint32
+	sum                 uint32
+}
+
+const lengthBits = 21
+
+func newRef(offset int64, bytes []byte) Ref {
+	return Ref{uint32(offset), uint32(offset>>32)<<lengthBits | uint32(len(bytes)), sum(bytes)}
+}
+
+func (r Ref) offset() int64 { return int64(r.offsetHighAndLength>>lengthBits)<<32 | int64(r.offsetLow) }
+
+// Len returns the number of bytes.
+func (r Ref) Len() int { return int(r.offsetHighAndLength & (1<<lengthBits - 1)) }
+
+// Part returns the Ref of some bytes that start so far into r's.
+func (r Ref) Part(at int, bytes []byte) Ref { return newRef(r.offset()+int64(at), bytes) }
+
+// Holds says whether these are the bytes that r refers to, without reading them.
+func (r Ref) Holds(bytes []byte) bool { return r.Len() == len(bytes) && r.sum == sum(bytes) }
+
+// Mark is a place in the order of appends.
+type Mark uint64
+
+// Disk keeps track of which records are safe. After one failed sync no more become
+// so, since that sync may have lost anything.
+type Disk struct {
+	log                        Log
+	appended, syncing, durable Mark
+	busy                       bool
+	nextSync                   time.Duration
+	err                        error
+	// Damaged is set once any bytes have been found changed.
+	Damaged bool
+}
+
+// New uses a log, of which Replay must be called first.
+func New(log Log) *Disk { return &Disk{log: log} }
+
+// Replay shows each message in the log, with where its body is.
+func (d *Disk) Replay(each func(wire.Message, Ref)) (err error) {
+	d.Damaged, err = d.log.Replay(func(epoch uint64, offset int64, record []byte) {
+		if m, err := wire.Decode(record); err == nil && m.Epoch == epoch {
+			each(m, bodyOf(offset, record, m))
+		}
+	})
+	return err
+}
+
+func bodyOf(offset int64, record []byte, m wire.Message) Ref {
+	return newRef(offset+int64(len(record)-len(m.Body)), m.Body)
+}
+
+// Append adds a message to its epoch's file, and returns where its body is. It
+// fails if the disk has failed or fallen far behind, or the epoch has been dropped.
+func (d *Disk) Append(m wire.Message) (Ref, bool) {
+	if d.err != nil {
+		return Ref{}, false
+	}
+	record := m.For(0).Encode()
+	offset, err := d.log.Append(m.Epoch, record)
+	if err != nil {
+		return Ref{}, false
+	}
+	d.appended++
+	return bodyOf(offset, record, m), true
+}
+
+// Read returns bytes of an epoch's file, synced or not.
+func (d *Disk) Read(epoch uint64, at Ref) ([]byte, bool) {
+	bytes := make([]byte, at.Len())
+	if d.log.Read(epoch, at.offset(), bytes) != nil {
+		return nil, false
+	}
+	if !at.Holds(bytes) {
+		d.Damaged = true
+		return nil, false
+	}
+	return bytes, true
+}
+
+// Drop deletes the files of the epochs before one.
+func (d *Disk) Drop(before uint64) {
+	_ = d.log.Drop(before) // A file that stays only takes room, and is dropped again at the next start.
+}
+
+// Appended returns the mark that covers every record so far.
+func (d *Disk) Appended() Mark { return d.appended }
+
+// Durable returns the mark up to which records are safe, and the disk's failure if it has failed.
+func (d *Disk) Durable() (Mark, error) { return d.durable, d.err }
+
+// Safe says whether the records up to a mark would survive a crash.
+func (d *Disk) Safe(m Mark) bool { return m <= d.durable }
+
+// StartSync says whether the driver should sync now. If so, EndSync must follow.
+func (d *Disk) StartSync(now time.Duration) bool {
+	if d.busy || d.err != nil {
+		return false
+	}
+	if d.appended == d.durable || now < d.nextSync {
+		return false
+	}
+	// Half a tick less, so that a tick which comes a little early does not put the sync off by a whole one.
+	d.busy, d.syncing, d.nextSync = true, d.appended, now+params.SyncGap-params.Tick/2
+	return true
+}
+
+// EndSync takes the result of a sync.
+func (d *Disk) EndSync(err error) {
+	d.busy, d.err = false, err
+	if err == nil {
+		d.durable = d.syncing
+	}
+}

@@ -1,0 +1,137 @@
+package rules
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/transparency-dev/merkle/compact"
+	"github.com/transparency-dev/merkle/proof"
+	"github.com/transparency-dev/merkle/rfc6962"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Batch is reports that a committee stores and signs together, in the order of their holders.
+//
+// Its root is that of an RFC 6962 tree with a leaf for each holder. All members
+// sign the root, so one signature serves many reports, and a holder learns
+// nothing of the others'.
+type Batch struct {
+	Reports []evidence.Report
+	Root    [32]byte
+
+	digests [][32]byte
+	starts  []int // of each leaf's reports, and then their end
+}
+
+// NewBatch works out the root of reports.
+func NewBatch(reports []evidence.Report) (*Batch, error) {
+	if len(reports) == 0 || len(reports) > MaxBatchReports {
+		return nil, fmt.Errorf("a batch has from 1 to %d reports, not %d", MaxBatchReports, len(reports))
+	}
+	b := &Batch{Reports: reports, digests: make([][32]byte, len(reports))}
+	for i, r := range reports {
+		switch {
+		case i == 0 || r.Holder > reports[i-1].Holder:
+			b.starts = append(b.starts, i)
+		case r.Holder < reports[i-1].Holder:
+			return nil, errors.New("a batch is out of order")
+		}
+		b.digests[i] = r.Digest()
+	}
+	b.starts = append(b.starts, len(reports))
+	b.Root = b.hash(nil)
+	return b, nil
+}
+
+// ReadBatch reads the body of a Batch message.
+func ReadBatch(body []byte) (*Batch, error) {
+	reports, err := evidence.Unpack(body)
+	if err != nil {
+		return nil, err
+	}
+	return NewBatch(reports)
+}
+
+func (b *Batch) leaves() int { return len(b.starts) - 1 }
+
+func (b *Batch) leaf(i int) (roster.ID, [][32]byte) {
+	return b.Reports[b.starts[i]].Holder, b.digests[b.starts[i]:b.starts[i+1]]
+}
+
+// hash works out the root, and shows visit every node under it.
+func (b *Batch) hash(visit compact.VisitFn) [32]byte {
+	tree := (&compact.RangeFactory{Hash: hashChildren}).NewEmptyRange(0)
+	for i := range b.leaves() {
+		mustBuild(tree.Append(hashLeaf(b.leaf(i)), visit))
+	}
+	root, err := tree.GetRootHash(nil)
+	mustBuild(err)
+	return [32]byte(root)
+}
+
+// hashLeaf and hashChildren give rfc6962.DefaultHasher's hashes with a third of its allocations.
+func hashLeaf(holder roster.ID, digests [][32]byte) []byte {
+	leaf := append(make([]byte, 0, 256), rfc6962.RFC6962LeafHashPrefix)
+	leaf = binary.BigEndian.AppendUint32(leaf, uint32(holder))
+	for _, d := range digests {
+		leaf = append(leaf, d[:]...)
+	}
+	sum := sha256.Sum256(leaf)
+	return sum[:]
+}
+
+func hashChildren(left, right []byte) []byte {
+	node := append(make([]byte, 0, 1+2*sha256.Size), rfc6962.RFC6962NodeHashPrefix)
+	sum := sha256.Sum256(append(append(node, left...), right...))
+	return sum[:]
+}
+
+// mustBuild is for errors that only a tree built wrongly could give.
+func mustBuild(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// Inclusion shows that one holder's reports are under a batch's root.
+type Inclusion struct {
+	Holder        roster.ID
+	Digests       [][32]byte // of the holder's reports in the batch
+	Index, Leaves int
+	Path          [][]byte // an RFC 6962 inclusion proof
+}
+
+// Inclusions returns one for each holder in the batch.
+func (b *Batch) Inclusions() []Inclusion {
+	tree := map[compact.NodeID][]byte{}
+	b.hash(func(id compact.NodeID, hash []byte) { tree[id] = hash })
+	inclusions := make([]Inclusion, b.leaves())
+	for i := range inclusions {
+		nodes, err := proof.Inclusion(uint64(i), uint64(b.leaves()))
+		mustBuild(err)
+		path := make([][]byte, len(nodes.IDs))
+		for j, id := range nodes.IDs {
+			path[j] = tree[id]
+		}
+		path, err = nodes.Rehash(path, hashChildren)
+		mustBuild(err)
+		holder, digests := b.leaf(i)
+		inclusions[i] = Inclusion{holder, slices.Clip(digests), i, b.leaves(), path}
+	}
+	return inclusions
+}
+
+// Root returns the root that the inclusion leads to.
+func (in Inclusion) Root() ([32]byte, error) {
+	leaf := hashLeaf(in.Holder, in.Digests)
+	root, err := proof.RootFromInclusionProof(rfc6962.DefaultHasher, uint64(in.Index), uint64(in.Leaves), leaf, in.Path)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return [32]byte(root), nil
+}

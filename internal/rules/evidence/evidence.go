@@ -1,0 +1,92 @@
+// Package evidence says what shows that a peer holds an item.
+//
+// An item is a fingerprint under a scheme, and its holder is a peer whose relay
+// received a message with that fingerprint. Evidence is a signature that binds
+// the item, the holder, a date and a ticket. So a report needs no other
+// signature: whoever carries one can drop or repeat it, but cannot make one.
+//
+// A ticket is a number that is fixed for each holder and fingerprint, and that
+// nobody can tell before a real delivery. Large networks count only the holders
+// with low tickets. See docs/protocol.md, section 4.
+package evidence
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// Evidence is a source's index (0 in a claim), a date in Unix milliseconds, a ticket and a signature.
+const (
+	dateAt      = 1
+	ticketAt    = dateAt + 6
+	signatureAt = ticketAt + 4
+	// Bytes is the length of all evidence.
+	Bytes = signatureAt + sig.SignatureSize
+)
+
+// Ticket is a holder's lot for one fingerprint, uniform over all 32-bit numbers.
+type Ticket uint32
+
+// Share returns the share of all tickets that are this low or lower.
+func (t Ticket) Share() float64 { return (float64(t) + 1) / (1 << 32) }
+
+// DrawTicket returns a holder's ticket. The secret is the sources' for a stamp, and the holder's own for a claim.
+func DrawTicket(secret [32]byte, holder roster.ID, fingerprint []byte) Ticket {
+	mac := hmac.New(sha256.New, secret[:])
+	mac.Write(binary.BigEndian.AppendUint32(nil, uint32(holder)))
+	mac.Write(fingerprint)
+	return Ticket(binary.BigEndian.Uint32(mac.Sum(nil)))
+}
+
+// Source is a signer of stamps that genesis trusts.
+type Source struct {
+	Index int // its place in genesis
+	Key   *sig.PrivateKey
+	// TicketSecret is shared by all sources, so that a second delivery is no second draw.
+	TicketSecret [32]byte
+}
+
+// Stamp is what a source signs on delivering a message.
+func (s Source) Stamp(net *sig.Network, fingerprint []byte, recipient roster.ID, at time.Time) []byte {
+	t := Terms{Source: s.Index, Date: at, Ticket: DrawTicket(s.TicketSecret, recipient, fingerprint)}
+	return t.Sign(net, s.Key, Stamp, fingerprint, recipient)
+}
+
+// ClaimSecret returns the secret from which an honest holder draws the tickets of its claims.
+func ClaimSecret(key *sig.PrivateKey) [32]byte {
+	seed := key.Seed()
+	return sha256.Sum256(append([]byte("tallyfold/v2/claim tickets\x00"), seed[:]...))
+}
+
+// NewClaim is what a holder signs on seeing a message.
+func NewClaim(net *sig.Network, key *sig.PrivateKey, fingerprint []byte, holder roster.ID, at time.Time) []byte {
+	t := Terms{Date: at, Ticket: DrawTicket(ClaimSecret(key), holder, fingerprint)}
+	return t.Sign(net, key, Claim, fingerprint, holder)
+}
+
+// Terms is what evidence says besides whose it is, and of what.
+type Terms struct {
+	Source int
+	Date   time.Time
+	Ticket Ticket
+}
+
+// Sign returns evidence with these terms.
+func (t Terms) Sign(net *sig.Network, key *sig.PrivateKey, s Scheme, fingerprint []byte, holder roster.ID) []byte {
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, 1+Bytes), uint64(t.Date.UnixMilli()))[1:]
+	b[0] = byte(t.Source)
+	b = binary.BigEndian.AppendUint32(b, uint32(t.Ticket))
+	return append(b, net.Sign(key, s.domain(), signedBody(b, holder, string(fingerprint)))...)
+}
+
+func (s Scheme) domain() sig.Domain { return sig.Domain(s.String()) }
+
+func signedBody(terms []byte, holder roster.ID, fingerprint string) []byte {
+	b := append(make([]byte, 0, signatureAt+4+len(fingerprint)), terms...)
+	return append(binary.BigEndian.AppendUint32(b, uint32(holder)), fingerprint...)
+}

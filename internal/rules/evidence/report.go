@@ -1,0 +1,102 @@
+package evidence
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Report says that a holder holds an item. Nothing in it has been checked,
+// except that Evidence has the right length: package rules does the rest.
+type Report struct {
+	Item     Item
+	Holder   roster.ID
+	Evidence []byte
+}
+
+// Source returns the index of the source that a stamp names.
+func (r Report) Source() int { return int(r.Evidence[0]) }
+
+// Date returns the time that the evidence names.
+func (r Report) Date() time.Time {
+	var ms [8]byte
+	copy(ms[2:], r.Evidence[dateAt:ticketAt])
+	return time.UnixMilli(int64(binary.BigEndian.Uint64(ms[:])))
+}
+
+// Ticket returns the ticket that the evidence names.
+func (r Report) Ticket() Ticket { return Ticket(binary.BigEndian.Uint32(r.Evidence[ticketAt:])) }
+
+// SignedBy returns what must hold if the evidence was made with this key.
+func (r Report) SignedBy(key sig.PublicKey) sig.Claim {
+	return sig.Claim{
+		Key: key, Domain: r.Item.Scheme().domain(),
+		Body:      signedBody(r.Evidence[:signatureAt], r.Holder, string(r.Item[1:])),
+		Signature: r.Evidence[signatureAt:],
+	}
+}
+
+// Digest names a report with its evidence. Receipts are for digests.
+func (r Report) Digest() [32]byte {
+	b := append(make([]byte, 0, 192), "tallyfold/v1/report\x00"...)
+	b = binary.BigEndian.AppendUint32(b, uint32(r.Holder))
+	return sha256.Sum256(append(r.Item.Pack(b), r.Evidence...))
+}
+
+// MaxReportBytes bounds the wire form of a report.
+const MaxReportBytes = 2 + MaxFingerprintBytes + binary.MaxVarintLen32 + Bytes
+
+// Pack appends the item's wire form.
+func (i Item) Pack(b []byte) []byte { return append(append(b, byte(len(i))), i...) }
+
+// Pack appends the report's wire form.
+func (r Report) Pack(b []byte) []byte { return r.PackHolder(r.Item.Pack(b)) }
+
+// PackHolder appends the report without its item, for a list that is all of one item.
+func (r Report) PackHolder(b []byte) []byte {
+	return append(wire.AppendPeer(b, r.Holder), r.Evidence...)
+}
+
+// ReadItem is the inverse of Item.Pack.
+func ReadItem(r *wire.Reader) Item {
+	item := r.Sized()
+	if !WellFormed(item) {
+		r.Fail()
+	}
+	return Item(item)
+}
+
+// ReadHolders reads what PackHolder wrote, up to the end. The evidence points into the input.
+func ReadHolders(r *wire.Reader, item Item) []Report {
+	var reports []Report
+	for r.More() {
+		reports = append(reports, Report{item, r.Peer(), r.Bytes(Bytes)})
+	}
+	return reports
+}
+
+// PackAll returns the wire form of a list of reports.
+func PackAll(reports []Report) []byte {
+	b := make([]byte, 0, 112*len(reports))
+	for _, r := range reports {
+		b = r.Pack(b)
+	}
+	return b
+}
+
+// Unpack is the inverse of PackAll. The evidence points into the input.
+func Unpack(b []byte) ([]Report, error) {
+	reports := make([]Report, 0, len(b)/100)
+	r := wire.NewReader(b)
+	for r.More() {
+		reports = append(reports, Report{ReadItem(r), r.Peer(), r.Bytes(Bytes)})
+	}
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	return reports, nil
+}

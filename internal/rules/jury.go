@@ -1,0 +1,60 @@
+package rules
+
+import (
+	"bytes"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Jury is some committees that, for one epoch, check proofs and sign their entries.
+// Liars hold a majority of some committees, but almost never of so many together.
+type Jury struct {
+	wire.Period
+	Index      int
+	Committees []int
+	// Jurors is all their members. A juror's place here is its rank: the order in which they propose.
+	Jurors []roster.ID
+}
+
+// Juries draws an epoch's juries. No committee is on two.
+func (v *Version) Juries(epoch uint64) []*Jury {
+	sizes, committees := v.Roster.Sizes, v.Layout.Committees()
+	juries := make([]*Jury, sizes.Juries)
+	taken, draws := map[int]bool{}, uint64(0)
+	for i := range juries {
+		j := &Jury{Period: v.Period(epoch), Index: i}
+		for len(j.Jurors) < sizes.JurySize && len(taken) < committees {
+			drawn := v.draw('j', epoch, draws, "")
+			draws++
+			if c := pick(drawn[:], committees); !taken[c] {
+				taken[c] = true
+				j.Committees, j.Jurors = append(j.Committees, c), append(j.Jurors, v.Layout.Members(c)...)
+			}
+		}
+		v.rank(j)
+		juries[i] = j
+	}
+	return juries
+}
+
+func (v *Version) rank(j *Jury) {
+	lots := make(map[roster.ID][32]byte, len(j.Jurors))
+	for _, id := range j.Jurors {
+		lots[id] = v.draw('r', j.Epoch, uint64(id), "")
+	}
+	slices.SortFunc(j.Jurors, func(a, b roster.ID) int {
+		lotA, lotB := lots[a], lots[b]
+		return bytes.Compare(lotA[:], lotB[:])
+	})
+}
+
+// Majority returns how many jurors are more than half.
+func (j *Jury) Majority() int { return len(j.Jurors)/2 + 1 }
+
+// Rank returns a peer's rank, if it is a juror.
+func (j *Jury) Rank(id roster.ID) (int, bool) {
+	rank := slices.Index(j.Jurors, id)
+	return rank, rank >= 0
+}

@@ -1,0 +1,156 @@
+package rules
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Entry lists an item with its number of holders in the Hold epochs that end at CountedIn.
+type Entry struct {
+	Item      evidence.Item
+	Count     int
+	CountedIn uint64
+}
+
+// Proof is reports of one item by different holders, in the order of holders.
+// Its entry follows from it alone, so nobody who passes it on has to be believed.
+type Proof struct {
+	Item      evidence.Item
+	CountedIn uint64
+	Reports   []evidence.Report
+}
+
+// Message returns the proof as it is sent to the jury of an epoch.
+func (v *Version) Message(p Proof, juryEpoch uint64) wire.Message {
+	b := p.Item.Pack(make([]byte, 0, 80*(1+len(p.Reports))))
+	b = wire.AppendInt(b, int(juryEpoch-p.CountedIn))
+	for _, r := range p.Reports {
+		b = r.PackHolder(b)
+	}
+	return wire.Message{Kind: v.kindOf(p), Period: v.Period(juryEpoch), Body: b}
+}
+
+func (v *Version) kindOf(p Proof) wire.Kind {
+	if len(p.Reports) > v.Roster.Sizes.Need {
+		return wire.Recount
+	}
+	return wire.Proof
+}
+
+// ReadProof is the inverse of Message. It checks the proof's form, but none of its evidence.
+func (v *Version) ReadProof(m wire.Message) (Proof, error) {
+	in := wire.NewReader(m.Body)
+	p := Proof{Item: evidence.ReadItem(in), CountedIn: readCountedIn(in, m.Epoch)}
+	p.Reports = evidence.ReadHolders(in, p.Item)
+	if in.Err() != nil {
+		return Proof{}, in.Err()
+	}
+	if v.kindOf(p) != m.Kind {
+		return Proof{}, fmt.Errorf("%d reports are no %v", len(p.Reports), m.Kind)
+	}
+	return p, v.checkForm(p)
+}
+
+// readCountedIn reads how many epochs before a jury's own something was counted.
+func readCountedIn(in *wire.Reader, juryEpoch uint64) uint64 {
+	age := in.Uint64()
+	if age > Window || age >= juryEpoch {
+		in.Fail()
+	}
+	return juryEpoch - age
+}
+
+func (v *Version) checkForm(p Proof) error {
+	if s := v.Roster.Sizes; len(p.Reports) < s.Need || len(p.Reports) > s.Sample {
+		return fmt.Errorf("a proof has from %d to %d reports, not %d", s.Need, s.Sample, len(p.Reports))
+	}
+	for i, r := range p.Reports {
+		if r.Item != p.Item {
+			return errors.New("a proof has reports of two items")
+		}
+		if i > 0 && r.Holder <= p.Reports[i-1].Holder {
+			return errors.New("a proof's holders are repeated or out of order")
+		}
+	}
+	return nil
+}
+
+// Holders returns the holders that a proof names.
+func (p Proof) Holders() []roster.ID {
+	holders := make([]roster.ID, len(p.Reports))
+	for i, r := range p.Reports {
+		holders[i] = r.Holder
+	}
+	return holders
+}
+
+// EntryOf returns what a proof proves, if its evidence is true.
+func (v *Version) EntryOf(p Proof) Entry {
+	var highest evidence.Ticket
+	for _, r := range p.Reports {
+		highest = max(highest, r.Ticket())
+	}
+	count, _ := v.Count(len(p.Reports), highest)
+	return Entry{Item: p.Item, Count: count, CountedIn: p.CountedIn}
+}
+
+// Count returns the count that is proved by so many reports, from Need to Sample,
+// with tickets up to the highest; and how many of those reports are enough for it.
+//
+// Under Sample reports, the count is their number over the rate. With that many it is
+// estimated from how low the tickets are, if that gives more. Either way it is rounded
+// down to a ladder that climbs from Need by sixteenths, so that members who know
+// nearly the same reports prove the same count. Leaving reports out can only lower it.
+func (v *Version) Count(reports int, highest evidence.Ticket) (count, enough int) {
+	sizes, peers := v.Roster.Sizes, float64(v.Roster.Len())
+	sampled := reports
+	if reports == sizes.Sample {
+		holders := min(float64(reports-1)/highest.Share(), peers)
+		sampled = max(reports, int(holders*v.Rate()))
+	}
+	rung := sizes.Need
+	for next := rung + max(1, rung/16); next <= sampled; next += max(1, next/16) {
+		rung = next
+	}
+	return int(min(math.Ceil(float64(rung)*1e6/float64(sizes.RatePPM)), peers)), min(rung, reports)
+}
+
+// VerifiedProof is a Proof whose reports all count in its epoch. The zero value is none.
+type VerifiedProof struct {
+	proof Proof
+	entry Entry
+}
+
+// Valid says whether the proof passed.
+func (p VerifiedProof) Valid() bool { return p.entry.Count > 0 }
+
+// Proof returns the proof.
+func (p VerifiedProof) Proof() Proof { return p.proof }
+
+// Entry returns what it proves.
+func (p VerifiedProof) Entry() Entry { return p.entry }
+
+// VerifyProofs gives a verdict on each proof. It checks every report.
+func (v *Version) VerifyProofs(proofs ...Proof) []VerifiedProof {
+	verdicts := make([]VerifiedProof, len(proofs))
+	signatures := make([][]sig.Claim, len(proofs))
+	for i, p := range proofs {
+		err := v.checkForm(p)
+		if err == nil {
+			signatures[i], err = v.countingSignatures(p.CountedIn, p.Reports)
+		}
+		if err == nil {
+			verdicts[i] = VerifiedProof{p, v.EntryOf(p)}
+		}
+	}
+	for _, i := range v.findFalse(signatures) {
+		verdicts[i] = VerifiedProof{}
+	}
+	return verdicts
+}

@@ -1,0 +1,118 @@
+package rules
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// The domains of a member's two kinds of signature.
+const (
+	ReceiptDomain sig.Domain = "receipt"
+	TallyDomain   sig.Domain = "tally"
+)
+
+// ReceiptBody says: I, of this committee, have this batch on my disk.
+func ReceiptBody(epoch uint64, committee int, root [32]byte) []byte {
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, 44), epoch)
+	return append(binary.BigEndian.AppendUint32(b, uint32(committee)), root[:]...)
+}
+
+// TallyBody says: this many holders' reports of the item count in the epoch.
+func TallyBody(epoch uint64, count int, item evidence.Item) []byte {
+	b := binary.BigEndian.AppendUint64(nil, epoch)
+	return append(binary.BigEndian.AppendUint32(b, uint32(count)), item...)
+}
+
+// Signature is one member's signature.
+type Signature struct {
+	Member roster.ID
+	Bytes  []byte
+}
+
+// SignedBy says whether a signature is a peer's of this version.
+func (v *Version) SignedBy(s Signature, d sig.Domain, body []byte) bool {
+	key, enrolled := v.Roster.Key(s.Member)
+	return enrolled && v.Network.Verify(key, d, body, s.Bytes)
+}
+
+// Receipt shows a holder that a majority of a committee has stored some of its reports.
+type Receipt struct {
+	Epoch     uint64
+	Committee int
+	Inclusion
+	Signatures []Signature // ascending by member
+}
+
+// Pack returns the body of a Receipt message, whose header has the epoch.
+func (r Receipt) Pack() []byte {
+	b := wire.AppendPeer(wire.AppendInt(make([]byte, 0, 1024), r.Committee), r.Holder)
+	b = wire.AppendInt(wire.AppendInt(b, r.Index), r.Leaves)
+	b = wire.AppendInt(b, len(r.Digests))
+	for _, d := range r.Digests {
+		b = append(b, d[:]...)
+	}
+	b = append(wire.AppendInt(b, len(r.Path)), slices.Concat(r.Path...)...)
+	for _, s := range r.Signatures {
+		b = append(wire.AppendPeer(b, s.Member), s.Bytes...)
+	}
+	return b
+}
+
+// ReadReceipt is the inverse of Pack.
+func ReadReceipt(epoch uint64, body []byte) (Receipt, error) {
+	in := wire.NewReader(body)
+	hashes := func() [][]byte {
+		return slices.Collect(slices.Chunk(in.Bytes(in.Int()*sha256.Size), sha256.Size))
+	}
+	r := Receipt{Epoch: epoch, Committee: in.Int()}
+	r.Holder, r.Index, r.Leaves = in.Peer(), in.Int(), in.Int()
+	for _, d := range hashes() {
+		r.Digests = append(r.Digests, [32]byte(d))
+	}
+	r.Path = hashes()
+	for in.More() {
+		r.Signatures = append(r.Signatures, Signature{in.Peer(), in.Bytes(sig.SignatureSize)})
+	}
+	return r, in.Err()
+}
+
+// VerifiedReceipt is a Receipt that a majority of its committee did sign.
+type VerifiedReceipt struct{ receipt Receipt }
+
+// Receipt returns the receipt.
+func (r VerifiedReceipt) Receipt() Receipt { return r.receipt }
+
+// VerifyReceipt checks a receipt's path and signatures.
+func (v *Version) VerifyReceipt(r Receipt) (VerifiedReceipt, error) {
+	root, err := r.Root()
+	if err != nil {
+		return VerifiedReceipt{}, fmt.Errorf("the receipt's path: %w", err)
+	}
+	if r.Committee >= v.Layout.Committees() || len(r.Signatures) < v.Layout.Majority(r.Committee) {
+		return VerifiedReceipt{}, fmt.Errorf("%d signatures are no majority of committee %d", len(r.Signatures), r.Committee)
+	}
+	body := ReceiptBody(r.Epoch, r.Committee, root)
+	var signatures []sig.Claim
+	for i, s := range r.Signatures {
+		if place, seated := v.Layout.Place(s.Member); !seated || place.Committee != r.Committee {
+			return VerifiedReceipt{}, fmt.Errorf("peer %d is not of committee %d", s.Member, r.Committee)
+		}
+		if i > 0 && s.Member <= r.Signatures[i-1].Member {
+			return VerifiedReceipt{}, errors.New("the receipt's signers are repeated or out of order")
+		}
+		key, _ := v.Roster.Key(s.Member)
+		signatures = append(signatures, sig.Claim{Key: key, Domain: ReceiptDomain, Body: body, Signature: s.Bytes})
+	}
+	if !v.Network.VerifyAll(signatures) {
+		return VerifiedReceipt{}, errors.New("a signature on the receipt is false")
+	}
+	return VerifiedReceipt{r}, nil
+}

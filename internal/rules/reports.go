@@ -1,0 +1,149 @@
+package rules
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// ErrForged is evidence whose signature does not hold.
+var ErrForged = errors.New("the evidence is not signed for this fingerprint and this peer")
+
+// EpochOf returns the epoch of a report's date.
+func (v *Version) EpochOf(r evidence.Report) uint64 { return v.Genesis.EpochAt(r.Date()) }
+
+// Rate returns the share of holders that report.
+func (v *Version) Rate() float64 { return float64(v.Roster.Sizes.RatePPM) / 1e6 }
+
+// Sampled says whether a report's ticket is low enough for it to be sent and counted.
+func (v *Version) Sampled(r evidence.Report) bool { return r.Ticket().Share() <= v.Rate() }
+
+// CheckEvidence returns why a report's evidence is false, whatever its ticket, or nil.
+func (v *Version) CheckEvidence(r evidence.Report) error {
+	c, err := v.signature(r)
+	if err == nil && !v.Network.Verify(c.Key, c.Domain, c.Body, c.Signature) {
+		return ErrForged
+	}
+	return err
+}
+
+// signature checks all of a report's evidence but its signature, which it returns.
+func (v *Version) signature(r evidence.Report) (sig.Claim, error) {
+	scheme := r.Item.Scheme()
+	key, enrolled := v.Roster.Key(r.Holder)
+	switch {
+	case len(r.Evidence) != evidence.Bytes:
+		return sig.Claim{}, fmt.Errorf("evidence is %d bytes, not %d", evidence.Bytes, len(r.Evidence))
+	case !slices.Contains(v.Genesis.Schemes, scheme.String()):
+		return sig.Claim{}, fmt.Errorf("this network does not take the scheme %v", scheme)
+	case !enrolled:
+		return sig.Claim{}, fmt.Errorf("peer %d is not on roster %d", r.Holder, v.Roster.Version)
+	case v.EpochOf(r) < max(1, Before(v.Roster.FromEpoch, Hold-1)):
+		return sig.Claim{}, fmt.Errorf("the evidence is too old to count under roster %d", v.Roster.Version)
+	case scheme == evidence.Claim:
+		return r.SignedBy(key), nil
+	case r.Source() >= len(v.Genesis.Sources):
+		return sig.Claim{}, fmt.Errorf("genesis has no source %d", r.Source())
+	}
+	return r.SignedBy(v.Genesis.Sources[r.Source()]), nil
+}
+
+// Filing is reports that are said to be of one epoch, and to belong at one committee.
+type Filing struct {
+	Epoch     uint64
+	Committee int
+	Reports   []evidence.Report
+}
+
+// VerifiedFiling is a Filing of which that is so, and whose reports are all true and sampled.
+// The zero value is none.
+type VerifiedFiling struct{ filing Filing }
+
+// Valid says whether the filing passed.
+func (f VerifiedFiling) Valid() bool { return len(f.filing.Reports) > 0 }
+
+// Epoch returns the epoch of the reports' dates.
+func (f VerifiedFiling) Epoch() uint64 { return f.filing.Epoch }
+
+// Reports returns the reports.
+func (f VerifiedFiling) Reports() []evidence.Report { return f.filing.Reports }
+
+// VerifyFilings gives a verdict on each filing. It checks all their signatures
+// together, which halves the cost, and skips those of reports that are known:
+// the caller has had the very same bytes verified before.
+func (v *Version) VerifyFilings(filings []Filing, known func(epoch uint64, r evidence.Report) bool) []VerifiedFiling {
+	verdicts := make([]VerifiedFiling, len(filings))
+	signatures := make([][]sig.Claim, len(filings))
+	for i, f := range filings {
+		var wellFormed bool
+		if signatures[i], wellFormed = v.filingSignatures(f, known); wellFormed {
+			verdicts[i] = VerifiedFiling{f}
+		}
+	}
+	for _, i := range v.findFalse(signatures) {
+		verdicts[i] = VerifiedFiling{}
+	}
+	return verdicts
+}
+
+// findFalse returns the indexes of the groups that hold a false signature.
+func (v *Version) findFalse(groups [][]sig.Claim) (indexes []int) {
+	if v.Network.VerifyAll(slices.Concat(groups...)) {
+		return nil
+	}
+	for i, group := range groups {
+		if len(groups) == 1 || !v.Network.VerifyAll(group) {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+func (v *Version) filingSignatures(f Filing, known func(uint64, evidence.Report) bool) ([]sig.Claim, bool) {
+	var signatures []sig.Claim
+	for _, r := range f.Reports {
+		if known(f.Epoch, r) {
+			continue
+		}
+		_, belongs := v.Assign(r.Item).Choice(f.Committee)
+		c, err := v.signature(r)
+		if err != nil || !belongs {
+			return nil, false
+		}
+		if v.EpochOf(r) != f.Epoch || !v.Sampled(r) {
+			return nil, false
+		}
+		signatures = append(signatures, c)
+	}
+	return signatures, true
+}
+
+// countingSignatures checks, but for the signatures that it returns, that reports count in an epoch.
+func (v *Version) countingSignatures(epoch uint64, reports []evidence.Report) ([]sig.Claim, error) {
+	signatures := make([]sig.Claim, len(reports))
+	for i, r := range reports {
+		var err error
+		if signatures[i], err = v.signature(r); err != nil {
+			return nil, err
+		}
+		if dated := v.EpochOf(r); dated > epoch || dated+Hold <= epoch {
+			return nil, fmt.Errorf("a report of epoch %d does not count in epoch %d", dated, epoch)
+		}
+		if !v.Sampled(r) {
+			return nil, fmt.Errorf("peer %d's ticket is outside the sample", r.Holder)
+		}
+	}
+	return signatures, nil
+}
+
+// CheckCounted returns why one of some reports does not count in an epoch, or nil.
+func (v *Version) CheckCounted(epoch uint64, reports []evidence.Report) error {
+	signatures, err := v.countingSignatures(epoch, reports)
+	if err == nil && !v.Network.VerifyAll(signatures) {
+		return ErrForged
+	}
+	return err
+}

@@ -1,0 +1,151 @@
+package rules
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// VoteDomain is that of a juror's signature on a proposal's digest.
+const VoteDomain sig.Domain = "update"
+
+// Proposal is entries that a jury is asked to sign. One without entries still
+// shows that the jury was at work at its time.
+type Proposal struct {
+	wire.Period
+	Jury    int
+	Time    time.Time // by its proposer's clock, in whole milliseconds
+	Entries []Entry
+}
+
+// Pack returns the body of a Proposal message.
+func (p Proposal) Pack() []byte {
+	b := wire.AppendInt(make([]byte, 0, 16+38*len(p.Entries)), p.Jury)
+	b = binary.AppendUvarint(b, uint64(p.Time.UnixMilli()))
+	for _, e := range p.Entries {
+		b = wire.AppendInt(wire.AppendInt(e.Item.Pack(b), int(p.Epoch-e.CountedIn)), e.Count)
+	}
+	return b
+}
+
+// ReadProposal is the inverse of Pack.
+func ReadProposal(period wire.Period, body []byte) (Proposal, error) {
+	in := wire.NewReader(body)
+	p := Proposal{Period: period, Jury: in.Int(), Time: time.UnixMilli(int64(in.Uint64()))}
+	for in.More() {
+		e := Entry{Item: evidence.ReadItem(in), CountedIn: readCountedIn(in, period.Epoch), Count: in.Int()}
+		if p.Entries = append(p.Entries, e); e.Count == 0 || len(p.Entries) > MaxEntries {
+			in.Fail()
+		}
+	}
+	return p, in.Err()
+}
+
+// Digest is what jurors sign.
+func (p Proposal) Digest() [32]byte {
+	b := binary.BigEndian.AppendUint64([]byte("tallyfold/v2/update\x00"), p.Version)
+	return sha256.Sum256(append(binary.BigEndian.AppendUint64(b, p.Epoch), p.Pack()...))
+}
+
+// Certificate is the votes of a majority of a jury, added into one signature.
+type Certificate struct {
+	// Signers has a bit for each rank: rank r is bit r%8 of byte r/8.
+	Signers   []byte
+	Signature []byte
+}
+
+// Update is a proposal with a certificate. The list is the union of all updates' entries.
+type Update struct {
+	Proposal
+	Certificate
+}
+
+// Message returns the update as it is sent and logged.
+func (u Update) Message() wire.Message {
+	b := append(wire.AppendSized(nil, u.Signers), u.Signature...)
+	return wire.Message{Kind: wire.Update, Period: u.Period, Body: append(b, u.Proposal.Pack()...)}
+}
+
+// ReadUpdate is the inverse of Message.
+func ReadUpdate(m wire.Message) (Update, error) {
+	in := wire.NewReader(m.Body)
+	c := Certificate{Signers: in.Sized(), Signature: in.Bytes(sig.VoteSize)}
+	p, err := ReadProposal(m.Period, in.Rest())
+	return Update{p, c}, err
+}
+
+// Certify adds votes, by rank, into a certificate. One false vote makes it false.
+func (v *Version) Certify(j *Jury, votes map[int][]byte) (Certificate, bool) {
+	c := Certificate{Signers: make([]byte, (len(j.Jurors)+7)/8)}
+	var signatures [][]byte
+	for rank := range j.Jurors {
+		if vote, voted := votes[rank]; voted {
+			c.Signers[rank/8] |= 1 << (rank % 8)
+			signatures = append(signatures, vote)
+		}
+	}
+	var ok bool
+	c.Signature, ok = v.Network.Aggregate(signatures)
+	return c, ok
+}
+
+// Signed says whether a certificate has the vote of a rank.
+func (c Certificate) Signed(rank int) bool {
+	return rank/8 < len(c.Signers) && c.Signers[rank/8]&(1<<(rank%8)) != 0
+}
+
+// VotesHold says whether a certificate's signature is that of its signers, however few, on a digest.
+func (v *Version) VotesHold(j *Jury, c Certificate, digest [32]byte) bool {
+	var keys []sig.VoteKey
+	for rank, id := range j.Jurors {
+		if c.Signed(rank) {
+			juror, _ := v.Roster.Member(id)
+			keys = append(keys, juror.VoteKey)
+		}
+	}
+	return v.Network.VerifyVotes(keys, VoteDomain, digest[:], c.Signature)
+}
+
+// VerifiedUpdate is an Update that a majority of its jury did sign.
+type VerifiedUpdate struct {
+	update Update
+	digest [32]byte
+}
+
+// Update returns the update.
+func (u VerifiedUpdate) Update() Update { return u.update }
+
+// Digest returns the digest of its proposal.
+func (u VerifiedUpdate) Digest() [32]byte { return u.digest }
+
+// VerifyUpdate checks an update against the jury that it names. It checks no proofs: the jurors have.
+func (v *Version) VerifyUpdate(j *Jury, u Update) (VerifiedUpdate, error) {
+	if u.Period != j.Period || u.Jury != j.Index {
+		return VerifiedUpdate{}, errors.New("the update is another jury's")
+	}
+	signers := 0
+	for rank := range j.Jurors {
+		if u.Signed(rank) {
+			signers++
+		}
+	}
+	if signers < j.Majority() || len(u.Signers) != (len(j.Jurors)+7)/8 {
+		return VerifiedUpdate{}, fmt.Errorf("%d votes are no majority of %d jurors", signers, len(j.Jurors))
+	}
+	digest := u.Digest()
+	if !v.VotesHold(j, u.Certificate, digest) {
+		return VerifiedUpdate{}, errors.New("the update's signature is false")
+	}
+	return VerifiedUpdate{u, digest}, nil
+}
+
+// MayCertify says whether a version's juries may sign for an epoch. The successor's first epoch is 0 if there is none.
+func (v *Version) MayCertify(epoch, successorFrom uint64) bool {
+	return epoch >= v.Roster.FromEpoch && (successorFrom == 0 || epoch < successorFrom+Handover)
+}
