@@ -105,15 +105,14 @@ func (v *Version) findFalse(groups [][]sig.Claim) (indexes []int) {
 func (v *Version) filingSignatures(f Filing, known func(uint64, evidence.Report) bool) ([]sig.Claim, bool) {
 	var signatures []sig.Claim
 	for _, r := range f.Reports {
+		if _, belongs := v.Assign(r.Item).Choice(f.Committee); !belongs {
+			return nil, false
+		}
 		if known(f.Epoch, r) {
 			continue
 		}
-		_, belongs := v.Assign(r.Item).Choice(f.Committee)
 		c, err := v.signature(r)
-		if err != nil || !belongs {
-			return nil, false
-		}
-		if v.EpochOf(r) != f.Epoch || !v.Sampled(r) {
+		if err != nil || v.EpochOf(r) != f.Epoch || !v.Sampled(r) {
 			return nil, false
 		}
 		signatures = append(signatures, c)

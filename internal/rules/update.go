@@ -145,7 +145,7 @@ func (v *Version) VerifyUpdate(j *Jury, u Update) (VerifiedUpdate, error) {
 	return VerifiedUpdate{u, digest}, nil
 }
 
-// MayCertify says whether a version's juries may sign for an epoch. The successor's first epoch is 0 if there is none.
-func (v *Version) MayCertify(epoch, successorFrom uint64) bool {
-	return epoch >= v.Roster.FromEpoch && (successorFrom == 0 || epoch < successorFrom+Handover)
+// MayCertify says whether a version's juries may sign for an epoch, given its first epoch and its successor's, or 0 if it has none.
+func MayCertify(epoch, from, successorFrom uint64) bool {
+	return epoch >= from && (successorFrom == 0 || epoch < successorFrom+Handover)
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // MaxBodyBytes bounds the body of a message.
-const MaxBodyBytes = 1 << 20
+const MaxBodyBytes = 2 << 20
 
 // Kind says what a message's body holds. The numbers are on the wire.
 type Kind byte

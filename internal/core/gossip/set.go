@@ -158,6 +158,13 @@ func (s *Set) Doubt(now time.Duration, peer roster.ID) {
 	}
 }
 
+// DoubtAll is Doubt for every partner.
+func (s *Set) DoubtAll(now time.Duration) {
+	for _, p := range s.partners {
+		s.Doubt(now, p.peer)
+	}
+}
+
 // Handle takes a gossip message of the set's topic, and returns the replies.
 func (s *Set) Handle(now time.Duration, from roster.ID, m wire.Message) (out []wire.Message) {
 	switch p := s.partner(from); m.Kind {

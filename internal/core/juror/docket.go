@@ -95,7 +95,7 @@ func keyIn(id gossip.ID) key   { return key(id[:]) }
 func countOf(id gossip.ID) int { return int(binary.BigEndian.Uint32(id[len(key{}):])) }
 
 // check tells apart two entries whose keys a liar has made to collide.
-func check(e rules.Entry) uint64 { return (store.Key(e.Item)^e.CountedIn<<1) | 1 }
+func check(e rules.Entry) uint64 { return (store.Key(e.Item) ^ e.CountedIn<<1) | 1 }
 
 // known returns the highest count that is verified or listed.
 func (d *docket) known(k key) int {

@@ -10,9 +10,9 @@ import (
 	"slices"
 	"testing"
 
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/count/counttest"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/core/list"
 )
 
 func entry(item, count int, epoch uint64) list.Entry {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 func TestTopAgreesWithSortingEverything(t *testing.T) {

@@ -100,7 +100,7 @@ func (m *Member) batch(now role.Moment) {
 	maps.DeleteFunc(m.own, func(_ [32]byte, b *ownBatch) bool { return b.expires < now.Mono })
 
 	byEpoch, count := map[uint64][]arrival{}, 0
-	for ; m.arrivals.Len() > 0 && m.batching.Tokens(now.Mono) >= 1 && count < rules.MaxBatchReports; {
+	for m.arrivals.Len() > 0 && m.batching.Tokens(now.Mono) >= 1 && count < rules.MaxBatchReports {
 		a := m.arrivals.Pop()
 		s, known := m.exact(a.epoch, a.report)
 		m.change(a.epoch, a.report, func(s *slot) { s.queued = false })

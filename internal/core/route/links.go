@@ -60,6 +60,9 @@ func (ls *Links) Down(id roster.ID) {
 	ls.up = slices.DeleteFunc(ls.up, func(l *link) bool { return l.peer == id })
 }
 
+// Len returns how many links are up.
+func (ls *Links) Len() int { return len(ls.up) }
+
 // IsUp says whether there is a link to a peer.
 func (ls *Links) IsUp(id roster.ID) bool { return ls.links[id] != nil }
 

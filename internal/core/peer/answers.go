@@ -1,0 +1,140 @@
+package peer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// The states of a report.
+const (
+	Unsampled = "unsampled"
+	Pending   = "pending"
+	Saved     = "saved"
+)
+
+// Report is this peer's own report of an item.
+type Report struct {
+	evidence.Report
+	State string
+	// Epoch is that of its date. It counts in the next one too.
+	Epoch         uint64
+	RosterVersion uint64
+
+	// The committee is the one that gave the receipt, or else the item's home. Attempt is 0 for the home.
+	Attempt        int
+	CommitteeIndex int
+	Committee      []roster.ID
+	// Receipt is nil until the report is saved.
+	Receipt *rules.Receipt
+}
+
+// Report returns the peer's report of an item that counts in an epoch: one that is saved, if it has several.
+func (p *Peer) Report(item evidence.Item, epoch uint64) (best Report, found bool) {
+	for _, seat := range p.seatsFor(epoch) {
+		for dated := epoch; dated > 0 && dated+rules.Hold > epoch; dated-- {
+			state, has := p.term(seat.Rules.Roster.Version).reporter.State(item, dated)
+			if !has {
+				continue
+			}
+			assigned := seat.Rules.Assign(item)
+			r := Report{Report: state.Report, State: Pending, Epoch: dated, RosterVersion: seat.Rules.Roster.Version, CommitteeIndex: assigned.Home}
+			if state.Unsampled {
+				r.State = Unsampled
+			}
+			if state.Receipt != nil {
+				r.State, r.Receipt, r.CommitteeIndex = Saved, state.Receipt, state.Receipt.Committee
+				r.Attempt, _ = assigned.Choice(r.CommitteeIndex)
+			}
+			if r.Committee = seat.Rules.Layout.Members(r.CommitteeIndex); r.State == Saved {
+				return r, true
+			}
+			if !found {
+				best, found = r, true
+			}
+		}
+	}
+	return best, found
+}
+
+// seatsFor returns the seats whose committees may have reports that count in an epoch. The first is that of
+// the version under which the epoch was counted: the one that governs it, unless that one spread too late.
+func (p *Peer) seatsFor(epoch uint64) (seats []role.Seat) {
+	if epoch+rules.Retain < p.standing.Epoch || epoch > p.now.Epoch+1 {
+		return nil
+	}
+	governs, counted := p.rosters.At(epoch).Version, uint64(0)
+	for _, period := range p.feed.Updates.Periods() {
+		if period.Epoch == epoch && epoch < p.now.Epoch {
+			counted = max(counted, period.Version)
+		}
+	}
+	for _, seat := range slices.Backward(p.Seats()) {
+		if version := seat.Rules.Roster.Version; version == counted {
+			seats = slices.Insert(seats, 0, seat)
+		} else if version <= governs {
+			seats = append(seats, seat)
+		}
+	}
+	return seats
+}
+
+// Tally is what an item's committees said of it.
+type Tally = inquiry.Tally
+
+// AskTally starts a question that a later Effects.Tallies answers.
+func (p *Peer) AskTally(now clock.Time, item evidence.Item, epoch uint64) (question uint64, err error) {
+	p.advance(now)
+	if p.standing.Epoch == 0 {
+		return 0, ErrNoEpoch
+	}
+	seats := p.seatsFor(epoch)
+	if len(seats) == 0 || epoch == 0 {
+		return 0, ErrEpochGone
+	}
+	q := inquiry.Question{Nonce: p.random.Uint64(), Item: item}
+	questions := p.inquiries.Ask(p.now, q, epoch, seats)
+	if questions == nil {
+		return 0, fmt.Errorf("too many tallies are being asked for: %w", ErrOverloaded)
+	}
+	for _, m := range questions {
+		p.send(p.term(m.Version), m)
+	}
+	return q.Nonce, nil
+}
+
+// Certificate shows to anyone with genesis and the roster that a jury listed an entry.
+type Certificate struct {
+	Entry  rules.Entry
+	Update rules.Update
+	Jury   *rules.Jury
+}
+
+// Certificate returns that of a listed item's entry.
+func (p *Peer) Certificate(item evidence.Item) (Certificate, bool) {
+	entry, listed := p.feed.List.Lookup(item)
+	if !listed {
+		return Certificate{}, false
+	}
+	u, found := p.feed.Find(entry)
+	t := p.open(u.Version)
+	if !found || t == nil {
+		return Certificate{}, false
+	}
+	return Certificate{entry, u, t.juriesOf(u.Epoch)[u.Jury]}, true
+}
+
+// lag returns by how much this peer's clock was past the newest update's time when it came.
+func (p *Peer) lag() time.Duration {
+	if p.feed.NewestAt == 0 {
+		return 0
+	}
+	return p.now.Wall.Add(p.feed.NewestAt - p.now.Mono).Sub(p.feed.Newest)
+}

@@ -1,0 +1,186 @@
+package peer
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// formerVersions is how many roster versions a peer can sleep through, and still be let in by its old neighbours.
+const formerVersions = 2
+
+// LinkUp starts to compare with a neighbour, which is all that recovery from a cut takes.
+func (p *Peer) LinkUp(now clock.Time, id roster.ID) {
+	p.LinkDown(now, id)
+	p.links.Up(id)
+	p.follow(id)
+}
+
+func (p *Peer) follow(id roster.ID) {
+	for t := range p.seatedTerms {
+		if t.seat.Router.IsNeighbour(id) {
+			p.feed.Updates.Follow(id)
+		}
+		if t.seat.Router.IsMate(id) {
+			t.member.Batches.Follow(id)
+		}
+	}
+}
+
+// LinkDown forgets a link.
+func (p *Peer) LinkDown(now clock.Time, id roster.ID) {
+	p.advance(now)
+	p.links.Down(id)
+	p.feed.Updates.LinkDown(id)
+	for t := range p.seatedTerms {
+		t.member.Batches.LinkDown(id)
+	}
+}
+
+// ownTerm is the one whose neighbours this peer must hear. A newcomer takes its
+// seat an epoch early, so that it has caught up when it starts to count.
+func (p *Peer) ownTerm() *term {
+	if t := p.inForce(); t.seated() {
+		return t
+	}
+	return p.open(p.rosters.At(p.now.Epoch + 1).Version)
+}
+
+func (p *Peer) neighbours() []roster.ID {
+	if t := p.ownTerm(); t.seated() {
+		return t.seat.Router.Neighbours
+	}
+	return nil
+}
+
+func (p *Peer) keyIn(r *roster.Roster) *sig.PrivateKey {
+	public, enrolled := r.Key(p.self)
+	for _, key := range p.cfg.Keys {
+		if enrolled && key.Public() == public {
+			return key
+		}
+	}
+	return nil
+}
+
+// relink tells the driver whom to link to: each term's neighbours, and on a jury its proposers.
+// Any other juror may have to propose, so it is let in if it dials.
+func (p *Peer) relink() {
+	if !p.calendar.relink {
+		return
+	}
+	p.calendar.relink = false
+	dial := map[roster.ID]bool{}
+	for _, id := range p.formerNeighbours() {
+		dial[id] = false
+	}
+	for t := range p.seatedTerms {
+		for _, id := range t.seat.Router.Neighbours {
+			dial[id] = true
+		}
+		for _, j := range t.jurors {
+			for rank, id := range j.Jury().Jurors {
+				dial[id] = dial[id] || j.Linked() || rank < params.Proposers
+			}
+		}
+	}
+	delete(dial, p.self)
+	links := &Links{Self: p.self, Key: cmp.Or(p.ownTerm().seat.Key, p.keyIn(p.terms[0].rules.Roster), p.cfg.Keys[0])}
+	for _, id := range slices.Sorted(maps.Keys(dial)) {
+		if n := p.neighbour(id, dial[id]); n.Keys != nil {
+			links.Neighbours = append(links.Neighbours, n)
+		}
+		if p.links.IsUp(id) {
+			p.follow(id)
+		}
+	}
+	p.effects.Links = links
+}
+
+// formerNeighbours returns those of the versions just before the oldest term. One that was down
+// while the roster changed knows no others. It is let in, and so gets the new version.
+func (p *Peer) formerNeighbours() []roster.ID {
+	c, oldest := &p.calendar, p.terms[0].version()
+	if c.formerTo != oldest {
+		c.former, c.formerTo = nil, oldest
+		for version := max(1, rules.Before(oldest, formerVersions)); version < oldest; version++ {
+			c.former = append(c.former, p.cfg.Layout(p.cfg.Network.ID, p.rosters.Version(version)).Neighbours(p.self)...)
+		}
+	}
+	return c.former
+}
+
+// neighbour accepts a changed key or address from an epoch early to an epoch late, as clocks
+// differ. A peer that has left is known by its last, for as long as a term has it.
+func (p *Peer) neighbour(id roster.ID, dial bool) Neighbour {
+	n, recent := Neighbour{ID: id}, p.rosters.At(p.now.Epoch-1).Version
+	for _, t := range slices.Backward(p.terms) {
+		m, enrolled := t.rules.Roster.Member(id)
+		settled := n.Keys != nil && p.standing.Epoch >= p.inForce().rules.Roster.FromEpoch
+		if !enrolled || t.version() < recent && settled {
+			continue
+		}
+		if !slices.Contains(n.Keys, m.Key) {
+			n.Keys = append(n.Keys, m.Key)
+		}
+		if dial && !slices.Contains(n.Addresses, m.Address) {
+			n.Addresses = append(n.Addresses, m.Address)
+		}
+	}
+	return n
+}
+
+// hear takes a heartbeat. If it names a later roster version, it may ask for the next:
+// not always, since most neighbours will name it at about the same time.
+func (p *Peer) hear(from roster.ID, m wire.Message) error {
+	if next := p.rosters.Latest().Version + 1; m.Version >= next && p.random.IntN(4) == 0 {
+		p.links.Send(from, wire.Message{Kind: wire.Roster, Period: wire.Period{Version: next}, Lazy: true})
+	}
+	return p.links.Hear(p.now.Mono, from, m)
+}
+
+// takeRoster serves a version that a neighbour asks for, or takes one.
+func (p *Peer) takeRoster(in incoming) (work params.Work, honest bool) {
+	if len(in.Body) == 0 {
+		if in.Body = p.rosters.Difference(in.Version); in.Body != nil {
+			work = p.send(nil, in.For(in.from.Link))
+		}
+		return work, true
+	}
+	if in.Version != p.rosters.Latest().Version+1 {
+		return 0, true
+	}
+	r, err := p.rosters.Rebuild(in.Body)
+	if err == nil {
+		err = p.AddRoster(r)
+	}
+	return params.TickWork, err == nil || errors.Is(err, roster.ErrConflict)
+}
+
+// AddRoster takes a new version. It is in force from its first epoch, or at once if that has passed.
+func (p *Peer) AddRoster(r *roster.Roster) error {
+	if err := p.rosters.Add(r); err != nil {
+		return err
+	}
+	p.effects.Rosters, p.calendar.reviewAt = append(p.effects.Rosters, r), 0
+	if r.FromEpoch <= p.now.Epoch { // Its updates may have been announced, and ignored.
+		p.feed.Updates.DoubtAll(p.now.Mono)
+	}
+	return nil
+}
+
+// Roster returns a version, the latest for 0, or nil.
+func (p *Peer) Roster(version uint64) *roster.Roster {
+	if version == 0 {
+		return p.rosters.Latest()
+	}
+	return p.rosters.Version(version)
+}

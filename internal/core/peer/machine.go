@@ -1,0 +1,123 @@
+// Package peer is one participant's whole protocol, as a state machine.
+//
+// It owns no socket, disk, clock or goroutine. A driver (the daemon or the
+// simulator) feeds it link events and ticks, and performs the Effects that it
+// returns. Except where noted it is not safe for concurrent use.
+//
+// To follow a fingerprint, read observe.go, where it comes in; receive.go, which gives each
+// message to its role; and tick.go, which passes each role's output on.
+package peer
+
+import (
+	"errors"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/overlay"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// TickEvery is how often a driver should call Tick.
+const TickEvery = params.Tick
+
+// TallyTimeout bounds the wait for a committee's tallies.
+const TallyTimeout = params.QuestionLife
+
+// Machine is what a driver drives. New returns the honest one.
+type Machine interface {
+	LinkUp(now clock.Time, id roster.ID)
+	LinkDown(now clock.Time, id roster.ID)
+	// Receive takes a frame. On an error the driver counts the frame as malformed, and carries on.
+	Receive(now clock.Time, from roster.ID, frame []byte) error
+	Tick(now clock.Time) Effects
+	// Synced ends the sync that Effects.Sync asked for.
+	Synced(err error)
+
+	// Observe takes a sighting, and returns the first epoch in which it counts. It is on disk once
+	// Durable reaches the Appended of just after. It needs no network, and works before the peer has an epoch.
+	Observe(now clock.Time, item evidence.Item, proof []byte) (epoch uint64, err error)
+	Appended() Mark
+	// Durable returns an error, for good, once the disk has failed.
+	Durable() (Mark, error)
+
+	// Standing may be kept, and judged later without the machine.
+	Standing() Standing
+	// List always returns the same list, which is safe for concurrent readers.
+	List() *list.List
+	Report(item evidence.Item, epoch uint64) (Report, bool)
+	Certificate(item evidence.Item) (Certificate, bool)
+	// AskTally starts a question that a later Effects.Tallies answers, within TallyTimeout.
+	AskTally(now clock.Time, item evidence.Item, epoch uint64) (question uint64, err error)
+	Status(now clock.Time) Status
+
+	// AddRoster takes a new roster version from the operator, and spreads it.
+	AddRoster(r *roster.Roster) error
+	// Roster returns that version, the latest for 0, or nil.
+	Roster(version uint64) *roster.Roster
+	SetKeys(keys []*sig.PrivateKey)
+}
+
+// Errors that a client can do something about. Observe's others mean a bad observation.
+var (
+	ErrNoEpoch    = errors.New("this node has no epoch yet")
+	ErrOverloaded = errors.New("this node is being asked for more than its limit; try again shortly")
+	ErrDisk       = errors.New("this node's disk has failed")
+	ErrEpochGone  = errors.New("that epoch is not kept")
+)
+
+// Config is what a peer starts from.
+type Config struct {
+	Genesis *genesis.Genesis
+	Network *sig.Network
+	Rosters []*roster.Roster // from version 1 on
+	Keys    []*sig.PrivateKey
+	Log     Log
+	// Seed is the peer's only randomness. It is secret, and new at each start.
+	Seed [32]byte
+	// Layout, if set, replaces overlay.New, so that many peers in one process can share layouts.
+	Layout func(network [32]byte, r *roster.Roster) *overlay.Layout
+}
+
+// Log is the peer's disk.
+type Log = store.Log
+
+// Mark is a place in the order of appends.
+type Mark = store.Mark
+
+// Effects is the work that a tick leaves to the driver.
+type Effects struct {
+	Frames []Frame
+	// Sync asks for a sync of the log, and then a call of Synced. It is not asked again before that.
+	Sync bool
+	// Links is set when the peer's identity or neighbours have changed, and on the first tick.
+	Links *Links
+	// Rosters are new versions, to be kept for the next start before any of this tick's other effects.
+	Rosters []*roster.Roster
+	Tallies []Tally
+}
+
+// Frame is some messages for a neighbour. A link delivers frames in order, or goes down.
+type Frame struct {
+	To    roster.ID
+	Bytes []byte
+}
+
+// Links says who this peer is on its links, and who may be at their other ends.
+type Links struct {
+	Self       roster.ID
+	Key        *sig.PrivateKey
+	Neighbours []Neighbour
+}
+
+// Neighbour has several keys or addresses only while a roster version changes them.
+// One without an address is not dialled, and has a link only while it asks for one.
+type Neighbour struct {
+	ID        roster.ID
+	Keys      []sig.PublicKey
+	Addresses []string
+}

@@ -1,0 +1,86 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Observe gives a sighting to the reporter, which logs it now and sends it when it can.
+func (p *Peer) Observe(now clock.Time, item evidence.Item, proof []byte) (epoch uint64, err error) {
+	p.advance(now)
+	if _, err := p.disk.Durable(); err != nil {
+		return 0, fmt.Errorf("%w: %v", ErrDisk, err)
+	}
+	if !p.mail.Take(now.Mono) {
+		p.counts.refusedMail++
+		return 0, ErrOverloaded
+	}
+	report := evidence.Report{Item: item, Holder: p.self, Evidence: proof}
+	if epoch, err = p.firstEpoch(report); err != nil {
+		return 0, err
+	}
+	t := p.open(p.rosters.At(epoch).Version)
+	if !t.seated() || now.Wall.Before(p.cfg.Genesis.Start) {
+		return 0, fmt.Errorf("%w: it is not a member in epoch %d", ErrNoEpoch, epoch)
+	}
+	if item.Scheme() == evidence.Claim {
+		if t.reporter.Has(item, epoch) {
+			return epoch, nil
+		}
+		report.Evidence = evidence.NewClaim(p.cfg.Network, t.seat.Key, item.Fingerprint(), p.self, now.Wall)
+	} else if err := t.rules.CheckEvidence(report); err != nil {
+		return 0, err
+	}
+	if !t.reporter.TakeOwn(report) {
+		return 0, fmt.Errorf("the disk is not keeping up: %w", ErrOverloaded)
+	}
+	return epoch, nil
+}
+
+// firstEpoch checks the form and date of a sighting, and returns the first epoch from now on in which it counts.
+func (p *Peer) firstEpoch(r evidence.Report) (uint64, error) {
+	scheme := r.Item.Scheme()
+	switch {
+	case !slices.Contains(p.cfg.Genesis.Schemes, scheme.String()):
+		return 0, fmt.Errorf("this network does not take the scheme %v", scheme)
+	case scheme == evidence.Claim && len(r.Evidence) > 0:
+		return 0, errors.New("a claim takes no evidence: the node signs it")
+	case scheme == evidence.Claim:
+		return p.now.Epoch, nil
+	case len(r.Evidence) != evidence.Bytes:
+		return 0, fmt.Errorf("a stamp is %d bytes, not %d", evidence.Bytes, len(r.Evidence))
+	case r.Date().After(p.now.Wall.Add(2 * clock.Skew)):
+		return 0, errors.New("the stamp is dated in the future; check the clocks of its source and of this node")
+	}
+	dated := p.cfg.Genesis.EpochAt(r.Date())
+	if dated+rules.Hold <= p.now.Epoch {
+		return 0, fmt.Errorf("the stamp is of epoch %d, and has expired by epoch %d", dated, p.now.Epoch)
+	}
+	return max(dated, p.now.Epoch), nil
+}
+
+// refile gives the reporter of the version in force the reports that were made under
+// an earlier one, and count in its epochs too. Their items now have other committees.
+func (p *Peer) refile(from, to *term) {
+	first := max(rules.Before(to.rules.Roster.FromEpoch, rules.Hold-1), rules.Before(p.now.Epoch, rules.Window))
+	room := params.TickReports
+	for epoch := first; epoch <= p.now.Epoch; epoch++ {
+		place := to.rules.Period(epoch)
+		for ; from.refiled[place] < from.reporter.Held(epoch) && room > 0; room-- {
+			report, intact := from.reporter.Own(epoch, from.refiled[place])
+			if intact && report.Item.Scheme() == evidence.Claim { // The peer's key may have changed.
+				report.Evidence = evidence.NewClaim(p.cfg.Network, to.seat.Key, report.Item.Fingerprint(), p.self, report.Date())
+			}
+			if intact && !to.reporter.TakeOwn(report) {
+				return
+			}
+			from.refiled[place]++
+		}
+	}
+}

@@ -1,0 +1,146 @@
+package peer
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/feed"
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/overlay"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Peer is the honest Machine.
+type Peer struct {
+	cfg     Config
+	self    roster.ID
+	rosters *roster.Chain
+	random  *rand.Rand
+	disk    *store.Disk
+	now     role.Moment
+
+	links  *route.Links
+	survey route.Survey
+	inbox  *flow.Scheduler[incoming]
+	bans   map[offence]time.Duration // until when
+	mail   flow.Bucket
+
+	terms     []*term // ascending by roster version
+	feed      *feed.Feed
+	inquiries inquiry.Inquiries
+	standing  standing
+	calendar  calendar
+
+	effects Effects
+	counts  counts
+}
+
+var _ Machine = (*Peer)(nil)
+
+// New starts a peer from what its log holds.
+func New(cfg Config, now clock.Time) (*Peer, error) {
+	rosters, err := roster.NewChain(cfg.Genesis, cfg.Network, cfg.Rosters...)
+	if err != nil {
+		return nil, err
+	}
+	self, err := identify(cfg)
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Layout == nil {
+		cfg.Layout = overlay.New
+	}
+	p := &Peer{
+		cfg: cfg, self: self, rosters: rosters, random: rand.New(rand.NewChaCha8(cfg.Seed)), disk: store.New(cfg.Log),
+		links: route.NewLinks(), survey: route.NewSurvey(), inbox: flow.NewScheduler[incoming](),
+		bans: map[offence]time.Duration{}, mail: flow.NewBucket(params.MailPerSecond, params.MailBurst),
+	}
+	p.feed = feed.New(p.disk, p.wantsUpdates)
+	p.advance(now)
+	if err := p.disk.Replay(p.replay); err != nil {
+		return nil, fmt.Errorf("reading the log: %w", err)
+	}
+	p.standing.floor = p.feed.Epoch
+	p.keepCalendar()
+	return p, nil
+}
+
+func identify(cfg Config) (roster.ID, error) {
+	for _, r := range slices.Backward(cfg.Rosters) {
+		for _, key := range cfg.Keys {
+			if id, ok := r.Find(key.Public()); ok {
+				return id, nil
+			}
+		}
+	}
+	return 0, errors.New("none of this node's keys is on a roster that it has; ask the authorities for the version that enrols it")
+}
+
+func (p *Peer) replay(m wire.Message, body store.Ref) {
+	if m.Kind == wire.Update {
+		p.feed.Replay(m, body)
+		return
+	}
+	switch t := p.open(m.Version); {
+	case t == nil || !t.seated():
+	case m.Kind == wire.Observation || m.Kind == wire.Receipt:
+		t.reporter.Replay(m, body)
+	default:
+		t.member.Replay(m, body)
+	}
+}
+
+func (p *Peer) advance(now clock.Time) {
+	p.now = role.Moment{
+		Time: now, Epoch: max(1, p.cfg.Genesis.EpochAt(now.Wall)),
+		Connected: now.Mono <= p.survey.HeardUntil, RoundTrip: p.survey.RoundTrip,
+	}
+}
+
+// Synced ends the sync that Effects.Sync asked for, and shows what was waiting for it.
+func (p *Peer) Synced(err error) {
+	p.disk.EndSync(err)
+	p.feed.Synced()
+	for t := range p.seatedTerms {
+		t.reporter.Synced()
+	}
+	p.judge()
+}
+
+// Appended returns the mark that covers all that has been observed.
+func (p *Peer) Appended() Mark { return p.disk.Appended() }
+
+// Durable returns the mark up to which the log is safe.
+func (p *Peer) Durable() (Mark, error) { return p.disk.Durable() }
+
+// List returns the popular list.
+func (p *Peer) List() *list.List { return p.feed.List }
+
+// SetKeys replaces the peer's keys.
+func (p *Peer) SetKeys(keys []*sig.PrivateKey) {
+	p.cfg.Keys = keys
+	for _, t := range p.terms {
+		p.takeSeat(t)
+	}
+	p.calendar.relink = true
+}
+
+// Seats returns the peer's place under each roster version that it serves, oldest first.
+func (p *Peer) Seats() (seats []role.Seat) {
+	for t := range p.seatedTerms {
+		seats = append(seats, t.seat)
+	}
+	return seats
+}

@@ -1,0 +1,274 @@
+package peer
+
+import (
+	"bytes"
+	"errors"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// incoming is a message that waits its turn.
+type incoming struct {
+	wire.Message
+	from flow.Sender
+}
+
+// An offence is a kind of message from a neighbour. For the kinds that peers carry without
+// checking them, it has the origin too: the liar may be anywhere on the path.
+type offence struct {
+	kind         wire.Kind
+	link, origin roster.ID
+}
+
+func (in incoming) offence() offence {
+	if in.Kind == wire.Receipt || in.Kind == wire.Answer {
+		return offence{in.Kind, in.from.Link, in.Origin}
+	}
+	return offence{kind: in.Kind, link: in.from.Link}
+}
+
+func (p *Peer) ban(o offence) {
+	p.bans[o] = p.now.Mono + params.Ban
+	p.counts.bans++
+}
+
+func (p *Peer) banned(in incoming) bool { return len(p.bans) > 0 && p.now.Mono < p.bans[in.offence()] }
+
+// Receive hears a frame's heartbeats, and queues the rest. Nothing costly is done until the tick.
+func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) error {
+	p.advance(now)
+	var unheard error
+	malformed := wire.Each(frame, func(m wire.Message) {
+		p.counts.receivedBytes[min(m.Kind, wire.Kinds)] += uint64(len(m.Body))
+		if m.Kind == wire.Heartbeat {
+			unheard = errors.Join(unheard, p.hear(from, m))
+			return
+		}
+		m.Body = bytes.Clone(m.Body) // Or a short message could keep a long frame in memory.
+		p.enqueue(from, m)
+	})
+	return errors.Join(malformed, unheard)
+}
+
+// enqueue queues a message from a neighbour, or from this peer itself.
+func (p *Peer) enqueue(from roster.ID, m wire.Message) {
+	const overheadBytes = 128
+	in := incoming{m, flow.Sender{Link: from}}
+	if m.Routed {
+		t := p.term(m.Version)
+		if t == nil || !t.seated() || !t.seat.Router.Admits(from, m) {
+			return
+		}
+		origin, _ := t.rules.Layout.Place(m.Origin)
+		in.from.Seat = origin.Seat
+	}
+	if p.banned(in) {
+		return
+	}
+	for _, dropped := range p.inbox.Push(m.Kind, in.from, in, overheadBytes+len(m.Body)) {
+		// Whatever else is dropped is sent again by whoever needs it to arrive.
+		if set := p.setOf(dropped.Message); set != nil && dropped.Kind == wire.Announce {
+			set.Doubt(p.now.Mono, dropped.from.Link)
+		}
+	}
+}
+
+// handle gives a message to its role, and returns what that cost.
+func (p *Peer) handle(in incoming) params.Work {
+	reading := params.MessageWork + params.ByteWork*params.Work(len(in.Body))
+	if p.banned(in) {
+		return params.MessageWork
+	}
+	work, honest := p.dispatch(in)
+	if !honest {
+		p.ban(in.offence())
+	}
+	return reading + work
+}
+
+// dispatch returns false for a message that no honest peer would have sent.
+func (p *Peer) dispatch(in incoming) (work params.Work, honest bool) {
+	switch in.Kind {
+	case wire.Update:
+		return p.takeUpdate(in)
+	case wire.Roster:
+		return p.takeRoster(in)
+	case wire.Announce, wire.Fetch, wire.Summary, wire.Inventory:
+		return p.takeGossip(in), true
+	}
+	t := p.term(in.Version)
+	if t == nil || !t.seated() {
+		return 0, true
+	}
+	switch in.Kind {
+	case wire.Reports, wire.Retries, wire.Copies, wire.Share, wire.Batch:
+		return p.takeFiling(t, in)
+	case wire.Signature:
+		ours := in.from.Link == p.self || t.seat.Router.IsMate(in.from.Link)
+		return 2 * params.SignatureWork, ours && t.member.TakeSignature(in.from.Link, in.Body)
+	case wire.Proof, wire.Recount:
+		return p.takeProof(t, in)
+	case wire.Proposal, wire.Vote:
+		return p.takeBallot(t, in)
+	}
+	if !in.Routed {
+		return 0, false
+	}
+	if in.To != p.self {
+		return p.send(t, in.Message), true
+	}
+	switch in.Kind {
+	case wire.Receipt:
+		return p.takeReceipt(t, in)
+	case wire.Question:
+		if !p.keeps(rules.Before(in.Epoch, rules.Hold-1)) && in.Epoch > 1 {
+			return 0, true
+		}
+		return params.SignatureWork + p.send(t, t.member.Answer(in.Message)...), true
+	default:
+		checked, ok := p.inquiries.TakeAnswer(p.now, t.rules, in.Message)
+		return signatures(checked), ok
+	}
+}
+
+func signatures(n int) params.Work { return params.Work(n) * params.SignatureWork }
+
+// unverified is a message of reports that waits for the end of the tick's messages, when all are verified together.
+type unverified struct {
+	incoming
+	filing rules.Filing
+	batch  *rules.Batch
+}
+
+// takeFiling takes reports: on a path, or from a mate in a share or a batch.
+func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) {
+	u := unverified{incoming: in, filing: rules.Filing{Epoch: in.Epoch, Committee: t.seat.Committee()}}
+	if in.Kind == wire.Share || in.Kind == wire.Batch {
+		honest = !in.Routed && t.seat.Router.IsMate(in.from.Link)
+	} else if to, _ := t.rules.Layout.Place(in.To); in.Routed {
+		u.filing.Committee, honest = to.Committee, in.To == t.rules.Layout.At(to.Committee, in.Path)
+	}
+	inTime := p.keeps(in.Epoch) && (in.Kind == wire.Batch || p.now.Open(in.Epoch+1))
+	if !honest || !inTime {
+		return 0, honest
+	}
+	var err error
+	if u.filing.Reports, err = evidence.Unpack(in.Body); err == nil && in.Kind == wire.Batch {
+		u.batch, err = rules.NewBatch(u.filing.Reports)
+	}
+	if err != nil || len(u.filing.Reports) > rules.MaxBatchReports {
+		return 0, false
+	}
+	for _, r := range u.filing.Reports {
+		if work += params.MessageWork; !t.member.Knows(in.Epoch, r) {
+			work += params.SignatureWork
+		}
+	}
+	t.unverified = append(t.unverified, u)
+	return work, true
+}
+
+// verifyFilings ends takeFiling. Every peer on a path verifies what it carries,
+// so a forgery goes one hop, and shows the neighbour that sent it to be a liar.
+func (p *Peer) verifyFilings(t *term) {
+	filings := make([]rules.Filing, len(t.unverified))
+	for i, u := range t.unverified {
+		filings[i] = u.filing
+	}
+	for i, verified := range t.rules.VerifyFilings(filings, t.member.Knows) {
+		switch u := t.unverified[i]; {
+		case !verified.Valid():
+			p.ban(u.offence())
+		case u.Kind == wire.Share:
+			t.member.TakeShare(u.from, verified)
+		case u.Kind == wire.Batch:
+			t.member.TakeBatch(u.from.Link, u.batch, verified)
+		case u.To == p.self:
+			t.member.TakeReports(u.from, u.Message, verified)
+		default:
+			u.Lazy = u.Kind == wire.Copies
+			p.send(t, u.Message)
+		}
+	}
+	t.unverified = nil
+}
+
+func (p *Peer) takeReceipt(t *term, in incoming) (work params.Work, honest bool) {
+	receipt, err := rules.ReadReceipt(in.Epoch, in.Body)
+	if err != nil || !t.reporter.Awaits(receipt) {
+		return 0, err == nil
+	}
+	verified, err := t.rules.VerifyReceipt(receipt)
+	if err == nil {
+		t.reporter.TakeReceipt(verified)
+	}
+	return signatures(len(receipt.Signatures)), err == nil
+}
+
+func (p *Peer) takeProof(t *term, in incoming) (work params.Work, honest bool) {
+	proof, err := t.rules.ReadProof(in.Message)
+	if err != nil {
+		return 0, false
+	}
+	if in.Routed && in.To != p.self {
+		work, honest = signatures(len(proof.Reports)), t.rules.VerifyProofs(proof)[0].Valid()
+		if honest {
+			work += p.send(t, in.Message)
+		}
+		return work, honest
+	}
+	if j := t.juror(in.Epoch); j != nil {
+		j.TakeProof(p.now, in.from.Link, in.Message, proof)
+	}
+	return params.MessageWork, true
+}
+
+func (p *Peer) takeBallot(t *term, in incoming) (work params.Work, honest bool) {
+	j := t.juror(in.Epoch)
+	if j == nil || in.Routed {
+		return 0, !in.Routed
+	}
+	if in.Kind == wire.Vote {
+		j.TakeVote(in.from.Link, in.Body)
+		return 0, true
+	}
+	proposal, err := rules.ReadProposal(in.Period, in.Body)
+	if err == nil {
+		j.TakeProposal(p.now, in.from.Link, proposal)
+	}
+	return params.MessageWork * params.Work(len(proposal.Entries)), err == nil
+}
+
+// setOf returns the set that a gossip message is about, or nil.
+func (p *Peer) setOf(m wire.Message) *gossip.Set {
+	switch t := p.term(m.Version); {
+	case gossip.TopicOf(m) == gossip.Updates:
+		return p.feed.Updates
+	case gossip.TopicOf(m) == gossip.Batches && t != nil && t.seated():
+		return t.member.Batches
+	}
+	return nil
+}
+
+func (p *Peer) takeGossip(in incoming) params.Work {
+	from, t := in.from.Link, p.term(in.Version)
+	if in.Routed || !p.links.IsUp(from) {
+		return 0
+	}
+	switch set := p.setOf(in.Message); {
+	case set == p.feed.Updates:
+		return p.send(nil, set.Handle(p.now.Mono, from, in.Message)...)
+	case set != nil && t.seat.Router.IsMate(from):
+		return p.send(t, set.Handle(p.now.Mono, from, in.Message)...)
+	case gossip.TopicOf(in.Message) == gossip.Proofs && t != nil && t.juror(in.Epoch) != nil:
+		return p.send(t, t.juror(in.Epoch).TakeGossip(p.now, from, in.Message)...)
+	}
+	return 0
+}

@@ -1,0 +1,88 @@
+package peer
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Status is for operators.
+type Status struct {
+	Self          roster.ID
+	RosterVersion uint64
+	Peers         int
+	Sizes         roster.Sizes
+	Committee     int
+	Roles         []string
+	// UpdateLag is how long after its time the newest update came, by this peer's clock.
+	UpdateLag time.Duration
+	RoundTrip time.Duration
+
+	// Neighbours is those that the peer must hear most of, which leaves out links that serve only
+	// a jury. Of them, Linked are connected, and all but the Silent are answering.
+	Neighbours, Silent []roster.ID
+	Linked             int
+	// Links counts all links, a jury's too.
+	Links int
+
+	Listed         int
+	Held           int // this peer's reports that count in this epoch
+	PendingReports int
+	TalliedReports int  // others' reports, kept as a member
+	CatchingUp     bool // as a member: it does not yet sign counts
+	LogDamaged     bool
+
+	// Queues is everywhere that work can wait, or be dropped.
+	Queues []flow.Queue
+	// Counters only go up. Their names are in snake_case.
+	Counters map[string]uint64
+}
+
+type counts struct {
+	updates, bans, refusedMail uint64
+	receivedBytes              [wire.Kinds + 1]uint64 // of bodies, by kind
+}
+
+// Status describes the peer.
+func (p *Peer) Status(now clock.Time) Status {
+	p.advance(now)
+	own := p.ownTerm()
+	s := Status{
+		Self: p.self, RosterVersion: own.version(), Peers: own.rules.Roster.Len(), Sizes: own.rules.Roster.Sizes,
+		UpdateLag: p.lag(), RoundTrip: p.now.RoundTrip, Neighbours: p.neighbours(), Links: p.links.Len(),
+		Listed: p.feed.List.Len(), LogDamaged: p.disk.Damaged, Queues: p.inbox.Queues(),
+		Counters: map[string]uint64{"updates": p.counts.updates, "bans": p.counts.bans, "refused_mail": p.counts.refusedMail},
+	}
+	for kind := wire.Reports; kind < wire.Kinds; kind++ {
+		s.Counters["received_bytes_"+kind.String()] = p.counts.receivedBytes[kind]
+	}
+	for _, id := range s.Neighbours {
+		if p.links.IsUp(id) {
+			s.Linked++
+		}
+		if !p.heard(id) {
+			s.Silent = append(s.Silent, id)
+		}
+	}
+	if own.seated() {
+		p.describeRoles(&s, own)
+	}
+	return s
+}
+
+func (p *Peer) describeRoles(s *Status, t *term) {
+	s.Committee, s.Roles = t.seat.Committee(), []string{"member"}
+	s.Held = t.reporter.Held(p.now.Epoch-1) + t.reporter.Held(p.now.Epoch)
+	s.PendingReports, s.TalliedReports, s.CatchingUp = t.reporter.Pending(), t.member.Stored(), !t.member.Batches.Complete
+	s.Queues = slices.Concat(s.Queues, t.member.Queues(), t.prover.Queues())
+	if j := t.juror(p.now.Epoch); j != nil {
+		s.Roles, s.Queues = append(s.Roles, "juror"), append(s.Queues, j.Queues()...)
+		if j.Linked() {
+			s.Roles = append(s.Roles, "proposer")
+		}
+	}
+}

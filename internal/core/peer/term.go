@@ -1,0 +1,247 @@
+package peer
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/juror"
+	"tallyfold.org/tallyfold/internal/core/member"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/prover"
+	"tallyfold.org/tallyfold/internal/core/reporter"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// A term is a peer's roles under one roster version. There is usually one. Around a
+// change there are two, side by side: the old finishes its work while the new begins.
+type term struct {
+	rules  *rules.Version
+	juries map[uint64][]*rules.Jury // by epoch
+
+	// These are unset if the peer is not on this roster.
+	seat       role.Seat
+	reporter   *reporter.Reporter
+	member     *member.Member
+	prover     *prover.Prover
+	jurors     []*juror.Juror // on juries of the epochs around now
+	unverified []unverified
+	refiled    map[wire.Period]int // how many of its reports a later version's reporter has been given
+}
+
+func (t *term) version() uint64 { return t.rules.Roster.Version }
+
+func (t *term) seated() bool { return t.reporter != nil }
+
+func (t *term) juriesOf(epoch uint64) []*rules.Jury {
+	if t.juries[epoch] == nil {
+		t.juries[epoch] = t.rules.Juries(epoch)
+	}
+	return t.juries[epoch]
+}
+
+// juror returns the peer's role on a jury of an epoch, or nil.
+func (t *term) juror(epoch uint64) *juror.Juror {
+	for _, j := range t.jurors {
+		if j.Jury().Epoch == epoch {
+			return j
+		}
+	}
+	return nil
+}
+
+// term returns that of a version, or nil if it is not open.
+func (p *Peer) term(version uint64) *term {
+	for _, t := range p.terms {
+		if t.version() == version {
+			return t
+		}
+	}
+	return nil
+}
+
+func (p *Peer) seatedTerms(yield func(*term) bool) {
+	for _, t := range p.terms {
+		if t.seated() && !yield(t) {
+			return
+		}
+	}
+}
+
+// inForce returns the term of the version that governs the clock's epoch.
+func (p *Peer) inForce() *term { return p.open(p.rosters.At(p.now.Epoch).Version) }
+
+// open returns the term of a version, or nil if the peer does not have that version.
+func (p *Peer) open(version uint64) *term {
+	t, r := p.term(version), p.rosters.Version(version)
+	if t != nil || r == nil {
+		return t
+	}
+	t = &term{
+		rules:  &rules.Version{Genesis: p.cfg.Genesis, Network: p.cfg.Network, Roster: r, Layout: p.cfg.Layout(p.cfg.Network.ID, r)},
+		juries: map[uint64][]*rules.Jury{}, refiled: map[wire.Period]int{},
+	}
+	p.takeSeat(t)
+	// A new slice, as a caller may be ranging over the old one.
+	p.terms = slices.SortedFunc(slices.Values(append(p.terms, t)), func(a, b *term) int { return cmp.Compare(a.version(), b.version()) })
+	p.calendar.relink = true
+	return t
+}
+
+func (p *Peer) takeSeat(t *term) {
+	key := p.keyIn(t.rules.Roster)
+	if t.seated() || key == nil {
+		return
+	}
+	t.seat = role.Seat{Rules: t.rules, Router: route.NewRouter(t.rules.Layout, p.self), Self: p.self, Key: key}
+	t.reporter = reporter.New(t.seat, p.disk, p.feed.List, p.random)
+	t.member = member.New(t.seat, p.disk, p.feed.List, p.keeps, p.now)
+	t.prover = prover.New(t.seat, t.member, p.feed.List)
+	p.calendar.reviewAt = 0
+}
+
+// calendar is which epochs, terms and juries a peer keeps.
+type calendar struct {
+	// oldest is the first epoch whose file is kept.
+	oldest uint64
+	// relink says that the driver's neighbours are out of date.
+	relink bool
+	// former has the neighbours of the versions just before formerTo.
+	former   []roster.ID
+	formerTo uint64
+
+	epoch    uint64
+	reviewAt time.Duration
+}
+
+// keptEpochs is how many epochs before the current one are kept: the tally of the oldest needs the one before it.
+const keptEpochs = rules.Retain + rules.Hold - 1
+
+// keeps says whether things of an epoch are stored. Those from ahead of any honest clock are
+// not: juries are known in advance, and somewhere in the future is one that liars hold.
+func (p *Peer) keeps(epoch uint64) bool {
+	if _, failed := p.disk.Durable(); failed != nil || epoch < max(1, p.calendar.oldest) {
+		return false
+	}
+	if epoch <= p.now.Epoch {
+		return epoch+keptEpochs >= p.now.Epoch
+	}
+	return epoch <= p.cfg.Genesis.EpochAt(p.now.Wall.Add(2*clock.Skew))
+}
+
+// mayCertify says whether a period's juries make valid updates. The peer must have its version.
+func (p *Peer) mayCertify(period wire.Period) bool {
+	var successorFrom uint64
+	if next := p.rosters.Version(period.Version + 1); next != nil {
+		successorFrom = next.FromEpoch
+	}
+	return rules.MayCertify(period.Epoch, p.rosters.Version(period.Version).FromEpoch, successorFrom)
+}
+
+// sitting returns a term's juries for an epoch, or nil if they have retired. They
+// do so once a later version's have been at work for as long as an epoch stays open.
+func (p *Peer) sitting(t *term, epoch uint64) []*rules.Jury {
+	if !p.mayCertify(t.rules.Period(epoch)) {
+		return nil
+	}
+	if p.rosters.At(epoch).Version != t.version() {
+		for _, period := range p.feed.Updates.Periods() {
+			if period.Version > t.version() && period.Epoch+rules.Window < epoch {
+				return nil
+			}
+		}
+	}
+	return t.juriesOf(epoch)
+}
+
+// keepCalendar opens and closes terms, juries and epochs.
+func (p *Peer) keepCalendar() {
+	c := &p.calendar
+	if p.now.Mono < c.reviewAt && p.now.Epoch == c.epoch {
+		return
+	}
+	if p.now.Epoch != c.epoch {
+		c.epoch, c.relink = p.now.Epoch, true
+	}
+	p.expire()
+	p.keepTerms()
+	for t := range p.seatedTerms {
+		p.keepJurors(t)
+	}
+	c.reviewAt = p.now.Mono + params.Heartbeat/2
+}
+
+// expire drops the epochs that are no longer kept. It trusts the wall clock only as far
+// as time has really passed since the newest update, so a clock that jumps loses nothing.
+func (p *Peer) expire() {
+	maps.DeleteFunc(p.bans, func(_ offence, until time.Duration) bool { return until <= p.now.Mono })
+	if p.feed.Epoch == 0 {
+		return
+	}
+	surely := p.cfg.Genesis.EpochAt(p.feed.Newest.Add(p.now.Mono - p.feed.NewestAt))
+	oldest := rules.Before(min(p.now.Epoch, surely), keptEpochs)
+	if oldest <= p.calendar.oldest {
+		return
+	}
+	p.calendar.oldest = oldest
+	p.disk.Drop(oldest)
+	p.feed.Expire(oldest, p.rosters.At(oldest).Version)
+	for _, t := range p.terms {
+		maps.DeleteFunc(t.juries, func(epoch uint64, _ []*rules.Jury) bool { return epoch < oldest })
+	}
+	for t := range p.seatedTerms {
+		t.reporter.Expire(oldest)
+		t.member.Expire(oldest)
+		t.prover.Expire(p.now)
+	}
+}
+
+// keepTerms keeps the versions of the epochs that are kept, and of the next. It keeps an
+// earlier one while the peer has its updates, or has none yet of the version in force: that
+// version may have spread late, and most peers may still be working under the one before.
+func (p *Peer) keepTerms() {
+	inForce, begun := p.rosters.At(p.now.Epoch).Version, false
+	first := p.rosters.At(rules.Before(p.now.Epoch, keptEpochs)).Version
+	for _, period := range p.feed.Updates.Periods() {
+		if period.Epoch+keptEpochs >= p.now.Epoch {
+			first = min(first, period.Version)
+		}
+		begun = begun || period.Version >= inForce
+	}
+	if !begun {
+		first = min(first, max(1, inForce-1))
+	}
+	for version := first; version <= p.rosters.At(p.now.Epoch+1).Version; version++ {
+		p.open(version)
+	}
+	for p.terms[0].version() < first {
+		p.terms, p.calendar.relink = slices.Clone(p.terms[1:]), true
+	}
+}
+
+// keepJurors takes the peer's seats on the juries that are at work, or soon will be.
+func (p *Peer) keepJurors(t *term) {
+	g := p.cfg.Genesis
+	first, last := g.EpochAt(p.now.Wall.Add(-params.JuryLead-clock.Skew)), g.EpochAt(p.now.Wall.Add(params.JuryLead))
+	var jurors []*juror.Juror
+	for epoch := max(1, first); epoch <= last; epoch++ {
+		for _, jury := range p.sitting(t, epoch) {
+			j := t.juror(epoch)
+			if j == nil {
+				j = juror.New(t.seat, jury, p.feed.List, p.random, p.now)
+			}
+			if j != nil && j.Jury().Index == jury.Index {
+				jurors = append(jurors, j)
+			}
+		}
+	}
+	if !slices.Equal(jurors, t.jurors) {
+		t.jurors, p.calendar.relink = jurors, true
+	}
+}

@@ -1,0 +1,95 @@
+package peer
+
+import (
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Tick does all that is due, within a fixed budget, and returns what is left for the driver.
+func (p *Peer) Tick(now clock.Time) Effects {
+	p.advance(now)
+	p.keepCalendar()
+	p.survey = p.links.Survey(now.Mono, p.neighbours(), p.survey)
+	p.advance(now)
+
+	p.inbox.Serve(now.Mono, params.TickWork, p.handle)
+	for t := range p.seatedTerms {
+		p.verifyFilings(t)
+		p.tickRoles(t)
+	}
+	p.send(nil, p.feed.Updates.Tick(now.Mono, p.now.RoundTrip)...)
+	p.judge()
+	p.relink()
+
+	says := wire.Period{Version: p.rosters.Latest().Version, Epoch: p.standing.Epoch}
+	p.links.Flush(now.Mono, says, func(to roster.ID, frame []byte) {
+		p.effects.Frames = append(p.effects.Frames, Frame{to, frame})
+	})
+	effects := p.effects
+	effects.Sync, effects.Tallies = p.disk.StartSync(now.Mono), p.inquiries.Tick(p.now)
+	p.effects = Effects{}
+	return effects
+}
+
+// tickRoles is every handover between roles, in the order of a fingerprint's way.
+func (p *Peer) tickRoles(t *term) {
+	if inForce := p.inForce(); inForce.seated() && t.version() < inForce.version() {
+		p.refile(t, inForce)
+	}
+	open := func(m wire.Message) bool { return p.heard(t.seat.Router.Next(m, p.heard)) }
+	p.send(t, t.reporter.Tick(p.now, open)...)
+
+	counted := t.member.Tick(p.now, p.heard)
+	p.send(t, counted.Messages...)
+	for _, growth := range counted.Grown {
+		t.prover.TakeGrowth(p.now, growth)
+	}
+
+	p.send(t, t.prover.Tick(p.now, func(epoch uint64) []*rules.Jury { return p.sitting(t, epoch) })...)
+
+	for _, j := range t.jurors {
+		wasLinked := j.Linked()
+		judged := j.Tick(p.now, p.links.IsUp)
+		p.send(t, judged.Messages...)
+		for _, update := range judged.Certified {
+			p.publish(t, update)
+		}
+		for _, liar := range judged.Liars {
+			p.ban(offence{kind: liar.Kind, link: liar.Peer})
+		}
+		p.calendar.relink = p.calendar.relink || j.Linked() != wasLinked
+	}
+}
+
+// resume is for the end of a cut or a stall. What was sent meanwhile may be lost, so every wait starts again.
+func (p *Peer) resume() {
+	for t := range p.seatedTerms {
+		t.reporter.Resend()
+		t.prover.Resend(p.now)
+		for _, j := range t.jurors {
+			j.Restart(p.now)
+		}
+	}
+}
+
+func (p *Peer) heard(id roster.ID) bool { return id == p.self || p.links.Heard(p.now.Mono, id) }
+
+// send puts messages on their links, and returns what that costs. Only routed ones need a term.
+func (p *Peer) send(t *term, messages ...wire.Message) (work params.Work) {
+	for _, m := range messages {
+		next := m.To
+		if m.Routed {
+			next = t.seat.Router.Next(m, p.heard)
+		}
+		if next == p.self {
+			p.enqueue(p.self, m)
+		} else {
+			p.links.Send(next, m)
+		}
+		work += params.MessageWork + params.ByteWork*params.Work(len(m.Body))
+	}
+	return work
+}

@@ -1,0 +1,80 @@
+package peer
+
+import (
+	"tallyfold.org/tallyfold/internal/core/feed"
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// wantsUpdates says whether a period's updates could add to the list.
+func (p *Peer) wantsUpdates(period wire.Period) bool {
+	listed := period.Epoch+rules.Retain >= p.now.Epoch
+	return listed && p.keeps(period.Epoch) && p.rosters.Version(period.Version) != nil
+}
+
+func (p *Peer) takeUpdate(in incoming) (work params.Work, honest bool) {
+	u, err := rules.ReadUpdate(in.Message)
+	if err != nil || in.Routed {
+		return 0, false
+	}
+	// An update from a jury that has retired is no lie: its sender may not know of the next version.
+	if !p.wantsUpdates(u.Period) || !p.mayCertify(u.Period) {
+		return 0, true
+	}
+	name := feed.NameOf(u.Digest())
+	fetched := p.feed.Updates.Got(in.from.Link, name)
+	if p.feed.Updates.Has(u.Period, name) {
+		return 0, true
+	}
+	t := p.open(u.Version)
+	juries := t.juriesOf(u.Epoch)
+	if u.Jury >= len(juries) {
+		return 0, false
+	}
+	verified, err := t.rules.VerifyUpdate(juries[u.Jury], u)
+	if err != nil {
+		return params.PairingWork, false
+	}
+	if !p.accept(t, verified, !fetched) {
+		p.feed.Updates.Doubt(p.now.Mono, in.from.Link)
+	}
+	return params.PairingWork + params.MessageWork*params.Work(len(u.Entries)), true
+}
+
+// publish gives an update that this peer has made to every juror.
+func (p *Peer) publish(t *term, verified rules.VerifiedUpdate) {
+	u := verified.Update()
+	for _, id := range t.juriesOf(u.Epoch)[u.Jury].Jurors {
+		p.links.Send(id, u.Message())
+	}
+	p.accept(t, verified, true)
+}
+
+// accept adds an update to the feed, and passes it on. From one of its jury's committees it
+// is pushed along every path. Liars cut branches off those trees, so some mates are told too.
+func (p *Peer) accept(t *term, verified rules.VerifiedUpdate, push bool) bool {
+	u, name := verified.Update(), feed.NameOf(verified.Digest())
+	if j := t.juror(u.Epoch); j != nil && j.Jury().Index == u.Jury {
+		j.TakeUpdate(p.now, verified)
+	}
+	juries := 0
+	if p.rosters.At(u.Epoch).Version == u.Version {
+		juries = len(t.juriesOf(u.Epoch))
+	}
+	if !p.feed.Take(p.now, verified, juries) {
+		return false
+	}
+	p.counts.updates++
+	if recent := p.now.Wall.Sub(u.Time) < params.Fresh; !recent || !t.seated() {
+		return true
+	}
+	if push {
+		committees := t.juriesOf(u.Epoch)[u.Jury].Committees
+		p.send(t, u.Message().ForEach(t.seat.Router.Children(committees[int(name[0])%len(committees)]))...)
+	}
+	announcement := gossip.Names(wire.Announce, gossip.Updates, u.Period, []gossip.ID{name})
+	p.send(t, announcement.ForEach(gossip.Some(p.random, t.seat.Router.Mates))...)
+	return true
+}
