@@ -42,12 +42,18 @@ const (
 
 // Verdict is what a node's list says of one item.
 type Verdict struct {
-	Fingerprint string `json:"fingerprint,omitempty" doc:"In hex."`
-	Scheme      string `json:"scheme,omitempty" doc:"The evidence that the verdict rests on."`
-	Status      string `json:"status,omitempty" enum:"popular,not_popular,stale"`
-	Count       int    `json:"count,omitempty" doc:"For a listed item, its number of holders."`
-	CountedIn   uint64 `json:"counted_in,omitempty" doc:"For a listed item, the epoch of the count."`
-	Allowed     bool   `json:"allowed,omitempty" doc:"The network lists the item, and this node's allow list overrides that."`
+	Fingerprint string  `json:"fingerprint,omitempty" doc:"In hex."`
+	Scheme      string  `json:"scheme,omitempty" doc:"The evidence that the verdict rests on."`
+	Status      string  `json:"status,omitempty" enum:"popular,not_popular,stale"`
+	Count       int     `json:"count,omitempty" doc:"For a listed item, its number of holders."`
+	CountedIn   uint64  `json:"counted_in,omitempty" doc:"For a listed item, the epoch of the count."`
+	Allowed     bool    `json:"allowed,omitempty" doc:"The network lists the item, and this node's allow list overrides that."`
+	Remembered  *Memory `json:"remembered,omitempty" doc:"The item is not popular now, but this node remembers that it was listed."`
+}
+
+// Memory is what a node remembers of a listing that has lapsed.
+type Memory struct {
+	AgeSeconds int64 `json:"age_s" doc:"The time since the start of the last epoch in which it was counted."`
 }
 
 // Item answers GET /v1/items/{fingerprint}.
@@ -60,7 +66,7 @@ type Item struct {
 type Observation struct {
 	Fingerprint string `json:"fingerprint" doc:"16 to 64 bytes, in hex."`
 	Scheme      string `json:"scheme,omitempty" doc:"Defaults to the network's first."`
-	Evidence    []byte `json:"evidence,omitempty" doc:"Proof of delivery, in base64. A claim has none. For dkim it is the excerpt of a signed copy, which the node dates and signs."`
+	Evidence    []byte `json:"evidence,omitempty" doc:"Proof of delivery, in base64. A claim has none."`
 }
 
 // Observations is the body of POST /v1/observations.

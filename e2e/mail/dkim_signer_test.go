@@ -3,7 +3,6 @@
 package mail
 
 import (
-	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -46,11 +45,4 @@ func (s opendkimSigner) sign(mail string) string {
 		s.t.Fatalf("opendkim signed nothing: %v\n%s", err, output)
 	}
 	return "DKIM-Signature: " + strings.TrimSpace(field[1]) + "\n" + mail
-}
-
-func (s opendkimSigner) lookupTXT(_ context.Context, name string) ([]string, error) {
-	if name != "mail._domainkey."+s.domain {
-		return nil, fmt.Errorf("no record at %s", name)
-	}
-	return []string{s.record}, nil
 }

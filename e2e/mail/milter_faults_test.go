@@ -95,7 +95,7 @@ func TestNoMailIsLostWhenTheMilterAndTheNodeCrashUnderLoad(t *testing.T) {
 
 func TestHostileMailIsDeliveredWholeWithOnlyOurHeader(t *testing.T) {
 	t.Parallel()
-	n := start(t, "dkim", "stamp", "claim")
+	n := start(t, "stamp", "claim")
 	r := n.relay(0, relayOptions{flags: []string{"--resolver", serveKeys(t)}})
 	plain := letter("sender.example", 0, news)
 	multipart := "Content-Type: multipart/mixed; boundary=b\n"

@@ -4,12 +4,17 @@ package mail
 
 import (
 	"encoding/base64"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/lab/cluster"
+	keys "tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -25,7 +30,7 @@ var customers = []string{"Ada", "Bram", "Chloé", "Dev", "Eun-ji", "Farid", "Gre
 
 // marked is the fate of a message that arrives with one header, and captures its fingerprint.
 func marked(status, scheme string) string {
-	return `delivered \[` + status + `;( reason=\S+)? scheme=` + scheme + `;( \w+=\S+;)* fingerprint=([0-9a-f]+)\]$`
+	return `delivered \[` + status + `;( score=\S+)?( reason=\S+)? scheme=` + scheme + `;( \w+=\S+;)* fingerprint=([0-9a-f]+)\]$`
 }
 
 // letter is a message from a domain to the user "reader" of node i's relay.
@@ -81,18 +86,18 @@ func TestAClaimedCampaignIsRefusedOnlyWhereTheOperatorChooses(t *testing.T) {
 	deferring.expect("reader", personalised(5), deferred+"claim "+fingerprint)
 	relays[4].expect("reader", personalised(4), marked(client.Popular, "claim"))
 	rejecting.expect("reader", letter("choir.example", 6, news), marked(client.NotPopular, "claim"))
-	if got, err := run(t, personalised(3), "tallyfold", "fingerprint"); err != nil || got != fingerprint+"\n" {
+	if got, err := run(t, personalised(3), "tallyfold", "fingerprint"); err != nil || !strings.HasPrefix(got, fingerprint+"\n") {
 		t.Errorf("tallyfold fingerprint prints %q, %v; want %s", got, err, fingerprint)
 	}
 	listed, err := n.client(0).AllPopular(t.Context())
-	if err != nil || len(listed.Items) != 1 {
+	if err != nil || len(listed.Items) > keys.MaxKeys {
 		t.Errorf("the list is %+v, %v; want the campaign alone", listed, err)
 	}
 	n.allow(6, "fingerprint "+fingerprint)
 	rejecting.await("reader", personalised(6), "delivered [allowed; reason=fingerprint")
 }
 
-func TestAStampedCampaignIsRejectedAndASignedNewsletterCannotBeFramed(t *testing.T) {
+func TestAStampedCampaignIsRejectedAndItsUnsignedCloneFramesNobody(t *testing.T) {
 	t.Parallel()
 	n := start(t, "stamp")
 	choir, watches := newOpendkim(t, "choir.example"), newOpendkim(t, "watches.example")
@@ -100,39 +105,87 @@ func TestAStampedCampaignIsRejectedAndASignedNewsletterCannotBeFramed(t *testing
 	gateways := n.relays(threshold+1, slices.Concat(flags, []string{"--source", home.SourceDir(n.Dir())})...)
 	fresh, keyless := gateways[threshold], n.relay(5, relayOptions{flags: flags})
 
-	// Somebody with one signed copy of the newsletter sends it to every gateway. Then they send its text.
-	stolen := choir.sign(letter(choir.domain, 6, news))
-	for _, r := range gateways {
-		r.expect("reader", stolen, marked(client.NotPopular, "stamp"))
-	}
+	// Somebody sends the newsletter's text to every gateway.
 	n.campaign(gateways, "stamp", func(i int) string { return letter(choir.domain, i, news) })
 	fresh.expect("reader", letter(choir.domain, 4, news), rejected+"stamp")
+	fresh.expect("reader", choir.sign(letter(choir.domain, 4, news)), marked(client.NotPopular, "stamp"))
 
 	signedCopy := func(i int) string { return watches.sign(personalised(i)) }
 	fingerprint := n.campaign(gateways, "stamp", signedCopy)
 	fresh.expect("reader", signedCopy(4), rejected+"stamp "+fingerprint)
 	keyless.expect("reader", signedCopy(5), rejected+"stamp "+fingerprint)
-	fresh.expect("reader", choir.sign(letter(choir.domain, 4, news)), marked(client.NotPopular, "stamp"))
+	printed, err := run(t, personalised(0), "tallyfold", "fingerprint", "--signer", watches.domain)
+	must(t, err)
+	for key := range strings.FieldsSeq(printed) {
+		n.awaitStatus(6, "stamp", key, client.Popular)
+	}
 }
 
-func TestASignedCampaignIsRejectedAndAnUnsignedOneMarked(t *testing.T) {
+func TestAKnownSenderIsNeverMarked(t *testing.T) {
 	t.Parallel()
-	n := start(t, "dkim", "claim")
-	watches, lost := newOpendkim(t, "watches.example"), newOpendkim(t, "lost.example")
-	relays := n.relays(threshold+1, "--action", "reject", "--resolver", serveKeys(t, watches))
+	n := start(t, "claim")
+	choir, lost := newOpendkim(t, "choir.example"), newOpendkim(t, "lost.example")
+	relays := n.relays(threshold+1, "--claim-action", "reject", "--resolver", serveKeys(t, choir))
 	fresh := relays[threshold]
-	signedCopy := func(i int) string { return watches.sign(letter(watches.domain, i, pitch)) }
+	signedCopy := func(i int) string { return choir.sign(letter(choir.domain, i, news)) }
+	n.campaign(relays, "claim", signedCopy)
+	n.campaign(relays, "claim", func(i int) string { return letter(choir.domain, i, news) })
+	fresh.expect("reader", signedCopy(4), rejected)
 
-	fingerprint := n.campaign(relays, "dkim", signedCopy)
-	fresh.expect("reader", signedCopy(4), rejected+"dkim "+fingerprint)
-	fresh.expect("colleague", signedCopy(4), rejected+"dkim "+fingerprint)
-	fresh.expect("reader", strings.Replace(signedCopy(4), "For you", "Forged", 1), marked(client.NotPopular, "claim"))
-	fresh.expect("reader", lost.sign(letter(lost.domain, 4, news)), marked(client.NotPopular, "claim"))
+	n.seed(threshold, choir.domain)
+	must(t, n.Kill(threshold))
+	must(t, n.Restart(threshold))
+	fresh.await("reader", signedCopy(4), "delivered [known;")
+	fresh.await("reader", letter(choir.domain, 4, news), "550 ") // From the same address, but unsigned.
+	fresh.expect("reader", strings.Replace(signedCopy(4), "For you", "Forged", 1), rejected)
+	fresh.expect("reader", lost.sign(letter(lost.domain, 4, news)), deferred) // The DNS fails for its key.
 
-	n.campaign(relays, "claim", personalised)
-	fresh.expect("reader", personalised(4), marked(client.Popular, "claim"))
+	n.senders(threshold, "forget", choir.domain)
+	fresh.expect("reader", signedCopy(4), rejected)
+	for entry, kind := range map[string]string{"sender *@choir.example": "sender", "recipient reader@*": "recipient", "client 127.0.0.0/8": "client"} {
+		n.allow(threshold, entry)
+		fresh.await("reader", signedCopy(4), "delivered [allowed; reason="+kind)
+	}
+}
 
-	n.allow(4, "sender office@watches.example")
-	fresh.await("reader", signedCopy(4), "delivered [allowed; reason=sender")
-	fresh.expect("reader", personalised(4), marked(client.Popular, "claim")) // From the same address, but unsigned.
+func TestAListingIsRememberedAcrossARestart(t *testing.T) {
+	t.Parallel()
+	short := header("claim")
+	short.Epoch = 10
+	n := startWith(t, cluster.Options{Header: short})
+	r := n.relay(6, relayOptions{flags: []string{"--claim-action", "reject"}})
+	printed, err := run(t, personalised(0), "tallyfold", "fingerprint")
+	must(t, err)
+	key := strings.Fields(printed)[0]
+	for i := range threshold {
+		_, err := n.client(i).Observe(t.Context(), []client.Observation{{Fingerprint: key}}, client.WaitDisk)
+		must(t, err)
+	}
+	n.awaitStatus(6, "claim", key, client.Popular)
+	n.awaitStatus(6, "claim", key, client.NotPopular)
+
+	// Only a clean stop is sure to have written the latest listings.
+	must(t, syscall.Kill(n.PID(6), syscall.SIGTERM))
+	eventually(t, func() error {
+		if files, _ := filepath.Glob(filepath.Join(home.DataDir(n.nodeDir(6)), "remembered", "*.listed")); len(files) == 0 {
+			return errors.New("nothing is remembered on disk")
+		}
+		return nil
+	})
+	must(t, n.Kill(6))
+	must(t, n.Restart(6))
+	r.await("reader", personalised(6), "delivered [remembered; score=2; scheme=claim; age_s=")
+	awaitOutput(t, "but remembered: it was listed", "", "tallyfold", "check", "--dir", n.nodeDir(6), key)
+}
+
+func TestTheMilterOnAUnixSocketOutlivesSIGHUPAndACrash(t *testing.T) {
+	t.Parallel()
+	r := start(t, "claim").relay(0, relayOptions{unix: true})
+	for _, upset := range []func(){
+		func() { must(t, r.milter.signal(syscall.SIGHUP)) },
+		func() { r.milter.stop(); r.startMilter() },
+	} {
+		upset()
+		r.expect("reader", letter("choir.example", 0, news), marked(client.NotPopular, "claim"))
+	}
 }

@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
@@ -62,6 +65,26 @@ func (n network) nodeDir(i int) string { return home.NodeDir(n.Dir(), i) }
 func (n network) allow(i int, list string) {
 	n.t.Helper()
 	must(n.t, os.WriteFile(filepath.Join(n.nodeDir(i), allow.FileName), []byte(list), 0o644))
+}
+
+// senders runs `tallyfold senders` at node i.
+func (n network) senders(i int, args ...string) {
+	n.t.Helper()
+	awaitOutput(n.t, " known.\n", "", "tallyfold", slices.Concat([]string{"senders"}, args, []string{"--dir", n.nodeDir(i)})...)
+}
+
+// seed gives node i a mailbox with five aligned messages from each domain, over 40 days.
+func (n network) seed(i int, domains ...string) {
+	n.t.Helper()
+	var mbox strings.Builder
+	for _, domain := range domains {
+		for daysAgo := 41; daysAgo > 0; daysAgo -= 10 {
+			at := time.Now().AddDate(0, 0, -daysAgo)
+			fmt.Fprintf(&mbox, "From office@%[1]s %[2]s\nAuthentication-Results: mx.example; dkim=pass header.d=%[1]s\n"+
+				"Received: by mx.example; %[3]s\nFrom: office@%[1]s\n\nHello.\n\n", domain, at.Format(time.ANSIC), at.Format(time.RFC1123Z))
+		}
+	}
+	n.senders(i, "seed", putFile(n.t, n.t.TempDir(), "mbox", mbox.String()))
 }
 
 // awaitStatus waits until node i says that of an item, such as client.Popular.

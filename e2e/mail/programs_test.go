@@ -79,8 +79,12 @@ func freeAddress(t testing.TB) string {
 
 func awaitListening(t testing.TB, address string) {
 	t.Helper()
+	network := "tcp"
+	if filepath.IsAbs(address) {
+		network = "unix"
+	}
 	eventually(t, func() error {
-		conn, err := net.Dial("tcp", address)
+		conn, err := net.Dial(network, address)
 		if err != nil {
 			return err
 		}

@@ -37,7 +37,7 @@ virtual_mailbox_base = $DIR/data
 virtual_mailbox_maps = static:inbox/
 virtual_uid_maps = static:65534
 virtual_gid_maps = static:65534
-smtpd_milters = { inet:$MILTER, default_action=accept, connect_timeout=$WAIT, command_timeout=$WAIT, content_timeout=$WAIT }
+smtpd_milters = { $MILTER, default_action=accept, connect_timeout=$WAIT, command_timeout=$WAIT, content_timeout=$WAIT }
 `
 
 const postfixMaster = `$SMTP inet n - n - - smtpd
@@ -64,6 +64,7 @@ type relay struct {
 type relayOptions struct {
 	flags    []string // The milter's.
 	settings string   // Further lines of main.cf.
+	unix     bool     // The milter listens on a Unix socket.
 	wait     string   // How long Postfix waits for the milter; by default, longer than a test does.
 }
 
@@ -71,6 +72,9 @@ type relayOptions struct {
 func (n network) relay(i int, o relayOptions) *relay {
 	n.t.Helper()
 	r := &relay{t: n.t, domain: fmt.Sprintf("relay%d.example", i), smtp: freeAddress(n.t), dir: openDir(n.t), milterAddress: freeAddress(n.t)}
+	if o.unix {
+		r.milterAddress = filepath.Join(openDir(n.t), "milter")
+	}
 	r.milterArgs = append([]string{"milter", "--dir", n.nodeDir(i), "--listen", r.milterAddress, "--timeout", patience.String()}, o.flags...)
 	r.startMilter()
 	r.startPostfix(o)
@@ -85,7 +89,11 @@ func (r *relay) startMilter() {
 
 func (r *relay) startPostfix(o relayOptions) {
 	r.t.Helper()
-	fill := strings.NewReplacer("$DIR", r.dir, "$DOMAIN", r.domain, "$SMTP", r.smtp, "$MILTER", r.milterAddress, "$WAIT", cmp.Or(o.wait, "100s"))
+	milter := "inet:" + r.milterAddress
+	if o.unix {
+		milter = "unix:" + r.milterAddress
+	}
+	fill := strings.NewReplacer("$DIR", r.dir, "$DOMAIN", r.domain, "$SMTP", r.smtp, "$MILTER", milter, "$WAIT", cmp.Or(o.wait, "100s"))
 	for name, text := range map[string]string{"main.cf": postfixMain + o.settings + "\n", "master.cf": postfixMaster} {
 		path := filepath.Join(r.dir, name)
 		must(r.t, os.WriteFile(path, []byte(fill.Replace(text)), 0o644))

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -86,6 +87,9 @@ func describeResult(r client.Result) string {
 		text = fmt.Sprintf("popular: %d holders by %s, counted in epoch %d", r.Count, r.Scheme, r.CountedIn)
 	case client.NotPopular:
 		text = "not popular by " + r.Scheme // It may be under another.
+		if r.Remembered != nil {
+			text += fmt.Sprintf(", but remembered: it was listed %v ago", time.Duration(r.Remembered.AgeSeconds)*time.Second)
+		}
 		if r.Allowed {
 			text = "listed, but on this node's allow list"
 		}

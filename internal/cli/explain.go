@@ -17,7 +17,6 @@ import (
 var schemeMeanings = map[string]string{
 	"stamp": "a source that genesis trusts signed each delivery",
 	"claim": "the holders' word alone, so enough liars can list anything",
-	"dkim":  "the sender's domain signed a separate copy of this body for each holder",
 }
 
 func newExplain() *cobra.Command {

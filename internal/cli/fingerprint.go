@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
-	"tallyfold.org/tallyfold/internal/mail/milter"
+	"tallyfold.org/tallyfold/internal/mail/scan"
 )
 
 func newFingerprint() *cobra.Command {
@@ -52,9 +52,9 @@ func readMessage(in io.Reader, files []string) ([]byte, error) {
 		defer f.Close()
 		in = f
 	}
-	raw, err := io.ReadAll(io.LimitReader(in, milter.MaxMessageBytes+1))
-	if len(raw) > milter.MaxMessageBytes {
-		return nil, fmt.Errorf("a message of more than %d MiB is never counted", milter.MaxMessageBytes>>20)
+	raw, err := io.ReadAll(io.LimitReader(in, scan.MaxMessageBytes+1))
+	if len(raw) > scan.MaxMessageBytes {
+		return nil, fmt.Errorf("a message of more than %d MiB is never counted", scan.MaxMessageBytes>>20)
 	}
 	// A message saved from a mailbox begins with a line that is no header.
 	if bytes.HasPrefix(raw, []byte("From ")) {

@@ -10,15 +10,19 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
+	"syscall"
 	"time"
 
 	protocol "github.com/d--j/go-milter"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
-	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/milter"
+	"tallyfold.org/tallyfold/internal/mail/scan"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -31,37 +35,41 @@ const (
 )
 
 type milterOptions struct {
-	api                                      endpoint
-	dir, listen, source, allowList, resolver string
-	allowFrom                                []string
-	config                                   milter.Config
+	api                                     endpoint
+	dir, listen, scanPort, source, resolver string
+	allowFrom                               []string
+	timeout                                 time.Duration
+	config                                  milter.Config
 }
 
 func newMilter() *cobra.Command {
 	var o milterOptions
 	cmd := &cobra.Command{
 		Use:   "milter",
-		Short: "Count the mail that Postfix receives, and mark or refuse what is listed",
-		Long: `Run a milter for Postfix, until SIGINT or SIGTERM.
+		Short: "Count the mail that a mail server receives, and mark what is listed",
+		Long: `Run a milter for Postfix, until SIGINT or SIGTERM. SIGHUP does nothing.
 
 It shows a node each message, and writes the answer in an X-Tallyfold header.
 While the node is stale, slow or down, mail is delivered. In Postfix's main.cf:
 
-  smtpd_milters = { inet:127.0.0.1:7402, default_action=accept }`,
+  smtpd_milters = { inet:127.0.0.1:7402, default_action=accept }
+
+With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 		Example: `  tallyfold milter --dir node
-  tallyfold milter --dir node --action reject --source source`,
+  tallyfold milter --dir node --listen unix:/var/spool/postfix/tallyfold/milter
+  tallyfold milter --dir node --scan 127.0.0.1:7403`,
 		Args: cobra.NoArgs,
 	}
 	apiFlag(cmd, &o.api)
 	log, flags := newLogFlags(cmd), cmd.Flags()
-	flags.StringVar(&o.dir, "dir", "", "use the node that runs in this `folder`, and its "+allow.FileName)
-	flags.StringVar(&o.listen, "listen", "127.0.0.1:7402", "the `address` at which Postfix connects")
+	flags.StringVar(&o.dir, "dir", "", "use the node that runs in this `folder`")
+	flags.StringVar(&o.listen, "listen", "127.0.0.1:7402", "the `address` at which Postfix connects: HOST:PORT, or unix:PATH")
+	flags.StringVar(&o.scanPort, "scan", "", "also take messages over HTTP at this `address`, such as 127.0.0.1:7403")
 	flags.StringSliceVar(&o.allowFrom, "allow-from", nil, "the `networks` that may connect, besides loopback")
-	flags.TextVar(&o.config.Action, "action", milter.Header, "the `action` on mail that is listed by stamps or signatures: header, defer or reject")
+	flags.TextVar(&o.config.Action, "action", milter.Header, "the `action` on mail that is listed by stamps: header, defer or reject")
 	flags.TextVar(&o.config.ClaimAction, "claim-action", milter.Header, "the `action` on mail that is listed by claims, which liars can make of anything")
-	flags.DurationVar(&o.config.Timeout, "timeout", 2*time.Second, "how long a message waits for the node")
+	flags.DurationVar(&o.timeout, "timeout", 2*time.Second, "how long a message waits for the node")
 	flags.StringVar(&o.source, "source", "", "stamp deliveries with the source key in this `folder`")
-	flags.StringVar(&o.allowList, "allow-list", "", "the `file` that names wanted bulk mail (default: "+allow.FileName+" in --dir)")
 	flags.StringVar(&o.resolver, "resolver", "", "ask the DNS server at this `address` for DKIM keys (default: the system's)")
 	cmd.MarkFlagsMutuallyExclusive("api", "dir")
 	for _, flag := range []string{"action", "claim-action"} {
@@ -72,65 +80,87 @@ While the node is stale, slow or down, mail is delivered. In Postfix's main.cf:
 }
 
 func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
-	config, err := o.complete(log)
+	signal.Ignore(syscall.SIGHUP) // Log rotation sends it. There is nothing to reread: the node keeps all that can change.
+	scanner, err := o.newScanner()
 	if err != nil {
 		return err
 	}
-	if access.Exposed(o.listen) && len(o.allowFrom) == 0 {
-		return fmt.Errorf("--listen %q is not a port on loopback; use one like 127.0.0.1:7402, or name the mail servers with --allow-from", o.listen)
-	}
-	servers, err := access.Guard(o.listen, o.allowFrom)
+	o.config.Scanner, o.config.Log = scanner, log
+	mailServers, err := o.listenForMilter()
 	if err != nil {
 		return err
 	}
-	l, err := net.Listen("tcp", o.listen)
-	if err != nil {
-		return fmt.Errorf("%w; free that address, or give another with --listen", err)
-	}
-	defer l.Close()
+	defer mailServers.Close()
 	debug.SetMemoryLimit(milterMemoryBytes)
 	protocol.LogWarning = func(format string, v ...any) { log.Warn("milter protocol", "error", fmt.Sprintf(format, v...)) }
-	log.Info("started", "listen", l.Addr().String(), "action", config.Action, "claim_action", config.ClaimAction, "stamps", config.Gateway != nil)
+
+	serving, ctx := errgroup.WithContext(ctx)
+	if o.scanPort != "" {
+		filters, admitted, err := o.listenTCP("--scan", o.scanPort)
+		if err != nil {
+			return err
+		}
+		serving.Go(func() error {
+			return scanner.Serve(ctx, filters, access.Gate{Allowed: admitted, Address: o.scanPort}, log)
+		})
+	}
+	serving.Go(func() error { return milter.Serve(ctx, mailServers, o.config) })
+	log.Info("started", "listen", mailServers.Addr().String(), "scan", o.scanPort,
+		"action", o.config.Action, "claim_action", o.config.ClaimAction, "stamps", o.source != "")
 	defer log.Info("stopped")
-	return milter.Serve(ctx, servers.Listener(l), config)
+	return serving.Wait()
 }
 
-// complete reads the files that the flags name. It does not call the node, which may come up later.
-func (o milterOptions) complete(log *slog.Logger) (c milter.Config, err error) {
-	c = o.config
-	c.Log = log
-	if c.Timeout <= 0 {
-		return c, fmt.Errorf("--timeout is %v; give the node some time, such as 2s", c.Timeout)
+func (o milterOptions) listenForMilter() (net.Listener, error) {
+	path, unix := strings.CutPrefix(o.listen, "unix:")
+	if !unix && !filepath.IsAbs(path) {
+		l, _, err := o.listenTCP("--listen", o.listen)
+		return l, err
 	}
-	if c.Node, err = o.api.connectIn(o.dir, &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: milterIdleConnections, IdleConnTimeout: time.Minute}}); err != nil {
-		return c, err
+	l, err := milter.ListenUnix(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; give --listen a free path, in a folder that this user may write", err)
 	}
-	if c.Allowed, err = o.openAllowList(log); err != nil {
-		return c, err
-	}
-	if c.Gateway, err = o.openGateway(); err != nil {
-		return c, err
-	}
-	resolver, err := resolverAt(o.resolver)
-	c.LookupTXT = resolver.LookupTXT
-	return c, err
+	return l, nil
 }
 
-func (o milterOptions) openAllowList(log *slog.Logger) (func() allow.List, error) {
-	if o.allowList == "" && o.dir == "" {
-		return func() allow.List { return nil }, nil
+func (o milterOptions) listenTCP(flag, address string) (net.Listener, access.Networks, error) {
+	if access.Exposed(address) && len(o.allowFrom) == 0 {
+		return nil, nil, fmt.Errorf("%s %q is not a port on loopback; use one like 127.0.0.1:7402, or name the mail servers with --allow-from", flag, address)
 	}
-	if _, err := os.Stat(o.allowList); o.allowList != "" && err != nil {
-		return nil, fmt.Errorf("--allow-list: %w; an empty file will do", err)
+	admitted, err := access.Guard(address, o.allowFrom)
+	if err != nil {
+		return nil, nil, err
 	}
-	file, err := allow.Open(cmp.Or(o.allowList, filepath.Join(o.dir, allow.FileName)), log)
+	l, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w; free that address, or give another with %s", err, flag)
+	}
+	return admitted.Listener(l), admitted, nil
+}
+
+// newScanner reads the files that the flags name. It does not call the node, which may come up later.
+func (o milterOptions) newScanner() (*scan.Scanner, error) {
+	if o.timeout <= 0 {
+		return nil, fmt.Errorf("--timeout is %v; give the node some time, such as 2s", o.timeout)
+	}
+	transport := &http.Transport{MaxIdleConnsPerHost: milterIdleConnections, IdleConnTimeout: time.Minute}
+	node, err := o.api.connectIn(o.dir, &http.Client{Transport: transport})
 	if err != nil {
 		return nil, err
 	}
-	return file.List, nil
+	gateway, err := o.openGateway()
+	if err != nil {
+		return nil, err
+	}
+	resolver, err := resolverAt(o.resolver)
+	if err != nil {
+		return nil, err
+	}
+	return scan.New(scan.Config{Node: node, Timeout: o.timeout, LookupTXT: resolver.LookupTXT, Gateway: gateway}), nil
 }
 
-func (o milterOptions) openGateway() (*milter.Gateway, error) {
+func (o milterOptions) openGateway() (*scan.Gateway, error) {
 	if o.source == "" {
 		return nil, nil
 	}
@@ -145,7 +175,7 @@ func (o milterOptions) openGateway() (*milter.Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	return milter.NewGateway(g, keys[0])
+	return scan.NewGateway(g, keys[0])
 }
 
 func resolverAt(address string) (*net.Resolver, error) {

@@ -24,7 +24,7 @@ With no fingerprint, the body of a POST /v1/observations is read from standard i
 	}
 	a := newAsker(cmd)
 	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: the network's first)")
-	evidence := cmd.Flags().BytesBase64("evidence", nil, "proof of delivery, in `base64`; a claim needs none, and for dkim it is an excerpt")
+	evidence := cmd.Flags().BytesBase64("evidence", nil, "proof of delivery, in `base64`; a claim needs none")
 	wait := cmd.Flags().String("wait", string(client.WaitDisk), "return at once (none), when on the node's disk (disk) or with a committee's receipts (saved)")
 	completeWith(cmd, "wait", string(client.WaitNone), string(client.WaitDisk), string(client.WaitSaved))
 	cmd.RunE = func(cmd *cobra.Command, fingerprints []string) (err error) {

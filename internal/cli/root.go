@@ -15,6 +15,7 @@ func Main() int {
 		newInstall(),
 		newRun(),
 		newMilter(),
+		newSenders(),
 		newFingerprint(),
 		newObserve(),
 		newCheck(),

@@ -62,6 +62,7 @@ type node struct {
 	log    *slog.Logger
 	driver *driver
 	ports  *ports
+	local  api.Local
 }
 
 // Run runs the node in dir until ctx is done. It takes the process for its
@@ -81,6 +82,10 @@ func Run(ctx context.Context, dir string, opts Options) error {
 	}
 	defer h.Close()
 	allowed, err := allow.Open(filepath.Join(dir, allow.FileName), opts.Log)
+	if err != nil {
+		return err
+	}
+	local, err := openLocal(h, allowed)
 	if err != nil {
 		return err
 	}
@@ -109,7 +114,7 @@ func Run(ctx context.Context, dir string, opts Options) error {
 		return fmt.Errorf("%w; free that address, or change api in node.toml", err)
 	}
 
-	n := &node{home: h, log: opts.Log}
+	n := &node{home: h, log: opts.Log, local: local}
 	n.driver = newDriver(machine, surroundings{now: now, every: tick.Every, mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, allowed: allowed, log: n.log})
 	if n.ports, err = openPorts(h, n.driver); err != nil {
 		return errors.Join(err, clients.Close())
@@ -150,6 +155,7 @@ func (n *node) run(ctx context.Context, clients net.Listener, hangups <-chan os.
 	defer stop()
 	running.Go(func() { n.driver.run(ticking) })
 	n.ports.start(ticking, &running, n.log)
+	n.startLocal(ticking, &running)
 	running.Go(func() {
 		for {
 			select {
@@ -160,7 +166,7 @@ func (n *node) run(ctx context.Context, clients net.Listener, hangups <-chan os.
 			}
 		}
 	})
-	handler := api.New(n.home.Genesis, n.driver)
+	handler := api.New(n.home.Genesis, n.driver, n.local)
 	if opts.Profile || os.Getenv(ProfileEnv) != "" {
 		handler = withProfiles(handler)
 	}

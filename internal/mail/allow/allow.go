@@ -1,43 +1,51 @@
 // Package allow holds an operator's list of bulk mail that is wanted.
 //
 // The list is local: it changes what this relay does, never what it reports.
-// An entry that anybody could match by forging an address says so in its name.
+// An entry that anybody could match by forging a header says so in its name.
 package allow
 
 import (
 	"encoding/hex"
 	"fmt"
+	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/node/access"
 )
 
 // The kinds of entry. Each line of a list is a kind and a value.
 const (
-	KindFingerprint = "fingerprint"      // Of any scheme.
-	KindSigner      = "signer"           // A domain whose DKIM signature holds.
-	KindSender      = "sender"           // A From address, signed by its own domain.
-	KindSpoofable   = "spoofable-sender" // A From address, taken on trust.
+	KindFingerprint     = "fingerprint"       // Of any scheme.
+	KindSigner          = "signer"            // A domain whose DKIM signature is valid.
+	KindSender          = "sender"            // A From address, with an aligned signature.
+	KindSpoofableSender = "spoofable-sender"  // A From address, taken on trust.
+	KindListID          = "list-id"           // A mailing list's name, signed by its domain.
+	KindSpoofableListID = "spoofable-list-id" // A mailing list's name, taken on trust.
+	KindRecipient       = "recipient"         // An address of the envelope. All of a message's must be allowed.
+	KindClient          = "client"            // The IP address or network that delivers.
 )
+
+const kinds = "fingerprint, signer, sender, spoofable-sender, list-id, spoofable-list-id, recipient or client"
+
+// wildcard stands for any run of characters in a domain, an address or a list's name.
+const wildcard = "*"
 
 type entry struct{ kind, value string }
 
-// List is a parsed allow list. The nil List allows nothing.
-type List map[entry]bool
-
-// Mail is what is known of a message.
-type Mail struct {
-	Fingerprints [][]byte
-	// Signers are the domains whose DKIM signatures were checked, and hold.
-	Signers []string
-	// From is the address of the one author, or empty.
-	From string
+// List is a parsed allow list. The zero List allows nothing.
+type List struct {
+	entries  map[entry]bool
+	patterns map[string][]*regexp.Regexp // The entries with wildcards, by kind.
+	clients  []netip.Prefix
 }
 
 // Parse reads a list. Its error names the line.
 func Parse(text []byte) (List, error) {
-	list := List{}
+	list := List{entries: map[entry]bool{}, patterns: map[string][]*regexp.Regexp{}}
 	for i, line := range strings.Split(string(text), "\n") {
 		words := strings.Fields(strings.ToLower(line))
 		if comment := slices.IndexFunc(words, func(w string) bool { return w[0] == '#' }); comment >= 0 {
@@ -46,74 +54,131 @@ func Parse(text []byte) (List, error) {
 		if len(words) == 0 {
 			continue
 		}
-		e, err := parseEntry(words)
-		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", i+1, err)
+		if err := list.add(words); err != nil {
+			return List{}, fmt.Errorf("line %d: %w", i+1, err)
 		}
-		list[e] = true
 	}
 	return list, nil
 }
 
-func parseEntry(words []string) (entry, error) {
+func (l *List) add(words []string) error {
 	if len(words) != 2 {
-		return entry{}, fmt.Errorf("write a kind and a value, such as `signer example.org`, not %.80q", strings.Join(words, " "))
+		return fmt.Errorf("write a kind and a value, such as `signer example.org`, not %.80q", strings.Join(words, " "))
 	}
 	e := entry{words[0], words[1]}
+	if err := e.check(); err != nil {
+		return err
+	}
+	l.entries[e] = true
+	if e.kind == KindClient {
+		networks, err := access.ParseNetworks([]string{e.value})
+		l.clients = append(l.clients, networks...)
+		return err
+	}
+	if !strings.Contains(e.value, wildcard) {
+		return nil
+	}
+	expression := strings.ReplaceAll(regexp.QuoteMeta(e.value), regexp.QuoteMeta(wildcard), ".*")
+	pattern, err := regexp.Compile("^" + expression + "$")
+	l.patterns[e.kind] = append(l.patterns[e.kind], pattern)
+	return err
+}
+
+func (e entry) check() error {
 	switch e.kind {
 	case KindFingerprint:
 		raw, err := hex.DecodeString(e.value)
 		if err != nil || len(raw) < evidence.MinFingerprintBytes || len(raw) > evidence.MaxFingerprintBytes {
-			return e, fmt.Errorf("%.80q is not a fingerprint; copy one from a message's X-Tallyfold header", e.value)
+			return fmt.Errorf("%.80q is not a fingerprint; copy one from a message's X-Tallyfold header", e.value)
 		}
-		e.value = string(raw)
 	case KindSigner:
 		if !isDomain(e.value) {
-			return e, fmt.Errorf("%.80q is not a domain; copy the d= of the message's DKIM-Signature", e.value)
+			return fmt.Errorf("%.80q is not a domain; copy the d= of the message's DKIM-Signature", e.value)
 		}
-	case KindSender, KindSpoofable:
+	case KindListID, KindSpoofableListID:
+		if !isDomain(e.value) {
+			return fmt.Errorf("%.80q is not a list's name; copy what is between < and > in the message's List-Id", e.value)
+		}
+	case KindSender, KindSpoofableSender, KindRecipient:
 		if local, domain, _ := strings.Cut(e.value, "@"); local == "" || !isDomain(domain) {
-			return e, fmt.Errorf("%.80q is not an address such as news@example.org; for a whole domain, use signer", e.value)
+			return fmt.Errorf("%.80q is not an address such as news@example.org; for a whole domain, write *@example.org", e.value)
 		}
+	case KindClient:
 	default:
-		return e, fmt.Errorf("%.40q is no kind of entry; use %s, %s, %s or %s", e.kind, KindFingerprint, KindSigner, KindSender, KindSpoofable)
+		return fmt.Errorf("%.40q is no kind of entry; use %s", e.kind, kinds)
 	}
-	return e, nil
+	return nil
 }
 
 func isDomain(name string) bool {
-	return !strings.ContainsAny(name, "@*<>,;/") && !slices.Contains(strings.Split(name, "."), "")
+	return !strings.ContainsAny(name, "@<>,;") && !slices.Contains(strings.Split(name, "."), "")
 }
+
+// Len returns the number of entries.
+func (l List) Len() int { return len(l.entries) }
 
 // Fingerprint says whether the list has this one.
 func (l List) Fingerprint(fingerprint []byte) bool {
-	return l[entry{KindFingerprint, string(fingerprint)}]
+	return l.has(KindFingerprint, hex.EncodeToString(fingerprint))
 }
 
-// Match returns the kind of an entry that allows the message, if one does.
-func (l List) Match(m Mail) (kind string, ok bool) {
-	if slices.ContainsFunc(m.Fingerprints, l.Fingerprint) {
+// Match returns the kind of an entry that allows the message, if one does. Its names must be in lower case,
+// but for its recipients'.
+func (l List) Match(m client.Message) (kind string, ok bool) {
+	switch {
+	case slices.ContainsFunc(m.Keys, func(k client.Key) bool { return l.Fingerprint(k.Fingerprint) }):
 		return KindFingerprint, true
-	}
-	from := strings.ToLower(m.From)
-	for _, signer := range m.Signers {
-		signer = strings.ToLower(signer)
-		if l[entry{KindSigner, signer}] {
-			return KindSigner, true
-		}
-		if l[entry{KindSender, from}] && SpeaksFor(signer, from) {
-			return KindSender, true
-		}
-	}
-	if l[entry{KindSpoofable, from}] {
-		return KindSpoofable, true
+	case slices.ContainsFunc(m.Signers, func(domain string) bool { return l.has(KindSigner, domain) }):
+		return KindSigner, true
+	case m.Aligned && l.has(KindSender, m.From):
+		return KindSender, true
+	case l.has(KindSpoofableSender, m.From):
+		return KindSpoofableSender, true
+	case m.ListSigned && l.has(KindListID, m.ListID):
+		return KindListID, true
+	case l.has(KindSpoofableListID, m.ListID):
+		return KindSpoofableListID, true
+	case l.hasRecipients(m.Recipients):
+		return KindRecipient, true
+	case l.hasClient(m.Client):
+		return KindClient, true
 	}
 	return "", false
 }
 
-// SpeaksFor says whether a domain's signature vouches for an address: one of
-// its own, or of a domain below it.
-func SpeaksFor(domain, address string) bool {
-	host := address[strings.LastIndexByte(address, '@')+1:]
-	return strings.HasSuffix(strings.ToLower("."+host), strings.ToLower("."+domain))
+func (l List) has(kind, value string) bool {
+	if value == "" {
+		return false
+	}
+	return l.entries[entry{kind, value}] || slices.ContainsFunc(l.patterns[kind], func(p *regexp.Regexp) bool { return p.MatchString(value) })
+}
+
+// hasRecipients wants all of them, or a spammer would add the postmaster to every envelope.
+func (l List) hasRecipients(recipients []string) bool {
+	for _, address := range recipients {
+		if !l.has(KindRecipient, strings.ToLower(address)) {
+			return false
+		}
+	}
+	return len(recipients) > 0
+}
+
+func (l List) hasClient(address string) bool {
+	ip, err := netip.ParseAddr(address)
+	return err == nil && slices.ContainsFunc(l.clients, func(network netip.Prefix) bool { return network.Contains(ip.Unmap()) })
+}
+
+// SenderEntry returns the line that allows a message's author and nobody else. A stranger
+// wrote the address, so there is none if it would be read as a wildcard or as further lines.
+func SenderEntry(from string, aligned bool) (line string, ok bool) {
+	kind := KindSpoofableSender
+	if aligned {
+		kind = KindSender
+	}
+	line = kind + " " + from
+	list, err := Parse([]byte(line))
+	if err != nil || strings.Contains(from, wildcard) || !list.entries[entry{kind, from}] {
+		return "", false
+	}
+	return line, true
 }

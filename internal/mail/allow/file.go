@@ -1,10 +1,14 @@
 package allow
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +30,8 @@ type File struct {
 	path string
 	log  *slog.Logger
 	last atomic.Pointer[reading]
+	// adding keeps two additions from losing one another.
+	adding sync.Mutex
 }
 
 type reading struct {
@@ -69,10 +75,46 @@ func (f *File) List() List {
 		f.log.Error("keeping the old allow list", "error", err)
 	} else {
 		next.list = list
-		f.log.Info("read the allow list", "entries", len(list))
+		f.log.Info("read the allow list", "entries", list.Len())
 	}
 	f.last.CompareAndSwap(turn, &next)
 	return next.list
+}
+
+// CheckEntry says what keeps a line from being one entry of a list.
+func CheckEntry(line string) error {
+	list, err := Parse([]byte(line))
+	if err == nil && (list.Len() != 1 || strings.Contains(line, "\n")) {
+		return fmt.Errorf("%.80q is not one entry on one line", line)
+	}
+	return err
+}
+
+// Add appends an entry to the file. When it returns, the entry is on disk and in force.
+func (f *File) Add(line string) error {
+	if err := CheckEntry(line); err != nil {
+		return err
+	}
+	f.adding.Lock()
+	defer f.adding.Unlock()
+	text, err := disk.Read(f.path, int64(maxFileBytes-len(line)-2))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if len(text) > 0 && !bytes.HasSuffix(text, []byte("\n")) {
+		text = append(text, '\n')
+	}
+	text = append(text, line+"\n"...)
+	list, err := Parse(text)
+	if err != nil {
+		return fmt.Errorf("mend %s first: %w", f.path, err)
+	}
+	// The file is replaced, not appended to: it may be root's, in the node's folder.
+	if err := disk.Write(f.path, text, disk.Public); err != nil {
+		return err
+	}
+	f.last.Store(&reading{list, f.version(), time.Now()})
+	return nil
 }
 
 func (f *File) version() version {
@@ -86,7 +128,7 @@ func (f *File) version() version {
 func (f *File) read() (List, error) {
 	list, err := disk.Load(f.path, maxFileBytes, Parse)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return List{}, nil
 	}
 	return list, err
 }

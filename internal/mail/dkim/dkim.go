@@ -1,95 +1,94 @@
-// Package dkim is a relay's side of the dkim scheme: it checks a mail's
-// signatures (RFC 6376, 8301 and 8463), and makes evidence of those that may be counted.
+// Package dkim finds out which domains have signed a message.
 //
-// Evidence has no byte of an address, a subject or a body. Where it cannot be
-// made without one, it is not made. This is the only place where DNS is asked,
-// so a slow or lying server costs this relay a sighting and others nothing.
-//
-// Libraries for DKIM say whether a signature holds, but not on which bytes, and those are what evidence is cut from.
+// A signature is aligned with a domain if both belong to one organisation, as
+// DMARC's relaxed mode has it (RFC 7489). The arithmetic is go-msgauth's. This
+// package bounds what a sender can make it cost, in time, memory and DNS queries.
 package dkim
 
 import (
+	"bytes"
 	"context"
-	"crypto/sha256"
-	"net/mail"
+	"errors"
+	"io"
+	"net"
 	"slices"
 	"strings"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/count/excerpt"
+	"github.com/emersion/go-message/textproto"
+	library "github.com/emersion/go-msgauth/dkim"
+	"golang.org/x/net/publicsuffix"
 )
 
 const (
 	// maxSignatures are tried, from the top. Each may cost a lookup, and a hash of the body.
 	maxSignatures = 4
-	// lookupTimeout is for all of a mail's keys together.
+	// lookupTimeout is for all of a message's keys together.
 	lookupTimeout = 3 * time.Second
+	// The library searches the whole header for each field that a signature names.
+	maxFields       = 1000
+	maxSignedFields = 200
+	// maxRecordBytes holds an RSA key of 8,192 bits. A longer key takes long to check.
+	maxRecordBytes = 1600
 )
 
 // LookupTXT is as net.Resolver's method of that name. It must give up when its context ends.
 type LookupTXT = func(ctx context.Context, name string) ([]string, error)
 
-// Verified is a signature that holds.
-type Verified struct {
+// Signature is one that is valid.
+type Signature struct {
 	// Domain is the signer's, in lower case.
 	Domain string
-	// Fingerprint is the same for each copy of this body that the domain signs with this key.
-	Fingerprint []byte
-	// Addressed says that the copy was signed to one of the recipients.
-	Addressed bool
-	// Evidence is nil if the item may be looked up, but this copy may not be counted.
-	Evidence []byte
+	fields []string
 }
 
-// Verify returns the signatures of a mail that hold, whatever is wrong with the others.
-// The recipients are the envelope's. Lines may end in CRLF or LF.
-func Verify(ctx context.Context, raw []byte, recipients []string, lookupTXT LookupTXT) (held []Verified) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+// Covers says whether a field of this name is signed.
+func (s Signature) Covers(name string) bool {
+	return slices.ContainsFunc(s.fields, func(field string) bool { return strings.EqualFold(field, name) })
+}
+
+// AlignedWith says whether the signer belongs to the same organisation as a domain, given in lower case.
+func (s Signature) AlignedWith(domain string) bool {
+	organisation, err := publicsuffix.EffectiveTLDPlusOne(s.Domain)
+	return err == nil && sameOrganisation(organisation, domain)
+}
+
+func sameOrganisation(organisation, domain string) bool {
+	other, err := publicsuffix.EffectiveTLDPlusOne(domain)
+	return err == nil && other == organisation
+}
+
+// Verify returns the valid signatures of a message, whose parsed header is given too.
+// It is unsure if the DNS kept a signature from being checked. Lines may end in CRLF or LF.
+func Verify(raw []byte, header textproto.Header, lookupTXT LookupTXT) (valid []Signature, unsure bool) {
+	if header.Len() > maxFields {
+		return nil, false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), lookupTimeout)
 	defer cancel()
-	m, now := split(raw), time.Now()
-	for _, f := range m.signatures() {
-		s, ok := readSignature(f, now)
-		if !ok || !m.hasBody(s) {
+	options := &library.VerifyOptions{MaxVerifications: 1, LookupTXT: func(name string) ([]string, error) {
+		// Without the last dot, the resolver would try the name under our own domain too.
+		records, err := lookupTXT(ctx, name+".")
+		unsure = unsure || err != nil && !notFound(err)
+		return slices.DeleteFunc(records, func(r string) bool { return len(r) > maxRecordBytes }), err
+	}}
+	fields := header.FieldsByKey("DKIM-Signature")
+	for tried := 0; tried < maxSignatures && fields.Next(); tried++ {
+		field, err := fields.Raw()
+		if err != nil || bytes.Count(field, []byte(":")) > maxSignedFields {
 			continue
 		}
-		key, ok := lookupKey(ctx, lookupTXT, s)
-		signed := m.signedBy(s)
-		if !ok || !key.Verify(sha256.Sum256(signed.bytes), s.signature) {
-			continue
+		// A copy of the field goes on top, where it is the only one checked. Given several, the
+		// library would check them in goroutines of its own, where a panic could not be recovered.
+		found, _ := library.VerifyWithOptions(io.MultiReader(bytes.NewReader(field), bytes.NewReader(raw)), options)
+		if len(found) == 1 && found[0].Err == nil {
+			valid = append(valid, Signature{strings.ToLower(found[0].Domain), found[0].HeaderKeys})
 		}
-		v := Verified{Domain: s.domain, Fingerprint: excerpt.Fingerprint(s.domain, key, s.bodyHash)}
-		if v.Addressed = signed.addresses(recipients); v.Addressed {
-			v.Evidence = signed.evidence(key, s.signature, v.Fingerprint, now)
-		}
-		held = append(held, v)
 	}
-	return held
+	return valid, unsure
 }
 
-// addresses says whether the copy was signed to one of these recipients. One
-// that was not may be at any number of relays, and would count once for them all.
-func (s signed) addresses(recipients []string) bool {
-	ours := map[string]bool{} // A sender chooses the length of both lists.
-	for _, r := range recipients {
-		ours[strings.ToLower(strings.Trim(r, "<>"))] = true
-	}
-	return slices.ContainsFunc(s.fields, func(f field) bool {
-		if f.name != "to" && f.name != "cc" {
-			return false
-		}
-		named, _ := addressParser.ParseList(relax(f.value()))
-		return slices.ContainsFunc(named, func(a *mail.Address) bool { return ours[strings.ToLower(a.Address)] })
-	})
-}
-
-// evidence returns nil if an excerpt would show too much, or peers would not count it.
-func (s signed) evidence(key excerpt.Key, signature, fingerprint []byte, now time.Time) []byte {
-	cut, from, err := excerpt.Cut(key, signature, s.bytes)
-	if err != nil || from < s.privateUntil {
-		return nil
-	}
-	if e, err := excerpt.Parse(cut); err != nil || e.Check(fingerprint, now) != nil {
-		return nil
-	}
-	return cut
+func notFound(err error) bool {
+	dnsErr, ok := errors.AsType[*net.DNSError](err)
+	return ok && dnsErr.IsNotFound
 }

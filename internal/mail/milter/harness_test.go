@@ -13,18 +13,18 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	protocol "github.com/d--j/go-milter"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/mail/scan"
 )
 
 const (
-	text   = "Our warehouse must be empty by Friday, so every watch in it is yours for a tenth of its price.\r\n"
+	text   = "Our warehouse must be empty by Friday, so every watch in it is yours for a tenth of its price, with free delivery to your door.\r\n"
 	header = "From: Shop <shop@watches.example>\r\nTo: ada@relay.example\r\n"
 	plain  = header + "\r\n" + text
 )
@@ -34,63 +34,34 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// fakeNode gives every item the same verdict.
+// fakeNode gives every message the same finding, or fails.
 type fakeNode struct {
-	schemes []string
-	answer  client.Item
-	// fail, if set, is asked first in each call: "status", "observe" or "lookup".
-	fail func(ctx context.Context, call string) error
-	// refuses is a scheme whose evidence it finds fault with.
-	refuses string
-
-	mu       sync.Mutex
-	observed []string // Their schemes.
+	finding client.Finding
+	err     error
+	last    atomic.Pointer[client.Message]
 }
 
-func listing(schemes ...string) *fakeNode {
-	return &fakeNode{schemes: schemes, answer: client.Item{Verdict: client.Verdict{Status: client.Popular}}}
+func finding(status, scheme string) *fakeNode {
+	return &fakeNode{finding: client.Finding{Status: status, Scheme: scheme}}
 }
 
-func (n *fakeNode) failure(ctx context.Context, call string) error {
-	if n.fail == nil {
-		return nil
+func (n *fakeNode) Status(context.Context) (client.Status, error) { return client.Status{}, n.err }
+
+func (n *fakeNode) Judge(_ context.Context, m client.Message) (client.Judgement, error) {
+	n.last.Store(&m)
+	if len(m.Keys) == 0 {
+		return client.Judgement{Finding: client.Finding{Status: client.Uncounted}}, n.err
 	}
-	return n.fail(ctx, call)
+	return client.Judgement{Finding: n.finding}, n.err
 }
 
-func (n *fakeNode) Status(ctx context.Context) (client.Status, error) {
-	return client.Status{Schemes: n.schemes}, n.failure(ctx, "status")
-}
-
-func (n *fakeNode) Lookup(ctx context.Context, _, scheme string) (client.Item, error) {
-	answer := n.answer
-	answer.Scheme = scheme
-	return answer, n.failure(ctx, "lookup")
-}
-
-func (n *fakeNode) Observe(ctx context.Context, observations []client.Observation, _ client.Wait) (client.Results, error) {
-	if err := n.failure(ctx, "observe"); err != nil {
-		return client.Results{}, err
-	}
-	result := client.Result{Verdict: n.answer.Verdict}
-	if result.Scheme = observations[0].Scheme; result.Scheme == n.refuses {
-		return client.Results{Results: []client.Result{{Error: "expired"}}}, nil
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.observed = append(n.observed, result.Scheme)
-	return client.Results{Standing: n.answer.Standing, Results: []client.Result{result}}, nil
-}
-
-func noSuchName(context.Context, string) ([]string, error) {
-	return nil, &net.DNSError{IsNotFound: true}
+func failingDNS(context.Context, string) ([]string, error) {
+	return nil, &net.DNSError{IsTimeout: true}
 }
 
 func configFor(node *fakeNode) Config {
-	return Config{
-		Node: node, Timeout: time.Minute, Action: Reject, ClaimAction: Header,
-		Allowed: func() allow.List { return nil }, LookupTXT: noSuchName, Log: slog.New(slog.DiscardHandler),
-	}
+	scanner := scan.New(scan.Config{Node: node, Timeout: time.Minute, LookupTXT: failingDNS})
+	return Config{Scanner: scanner, Action: Reject, ClaimAction: Header, Log: slog.New(slog.DiscardHandler)}
 }
 
 // serve runs a milter until the test ends, and returns its address.
@@ -99,7 +70,7 @@ func serve(t testing.TB, c Config) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l, err := net.Listen("unix", filepath.Join(dir, "milter"))
+	l, err := ListenUnix(filepath.Join(dir, "milter"))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,4 +1,4 @@
-// Package milter shows a node each message that a mail server receives, and
+// Package milter has each message that a mail server receives scanned, and
 // marks, defers or rejects the ones that the network lists.
 //
 // Promise: a message is refused only on a current node's word that it is
@@ -15,21 +15,14 @@ import (
 	"time"
 
 	protocol "github.com/d--j/go-milter"
-	"golang.org/x/sync/semaphore"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/mail/allow"
-	"tallyfold.org/tallyfold/internal/mail/dkim"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/mail/scan"
 )
 
-const (
-	// MaxMessageBytes is three times what Postfix takes by default. A larger message is not counted.
-	MaxMessageBytes = 32 << 20
-	// maxHeldBytes bounds all the messages in memory together. One that finds no room is not counted.
-	maxHeldBytes = 256 << 20
-	// drain is how long the mail server's sessions get to finish when the milter stops.
-	drain = 5 * time.Second
-)
+// drain is how long the mail server's sessions get to finish when the milter stops.
+const drain = 5 * time.Second
 
 // Action is what becomes of a listed message.
 type Action string
@@ -52,38 +45,39 @@ func (a *Action) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Node is what the milter uses of a [client.Client].
-type Node interface {
-	Status(ctx context.Context) (client.Status, error)
-	Observe(ctx context.Context, observations []client.Observation, wait client.Wait) (client.Results, error)
-	Lookup(ctx context.Context, fingerprint, scheme string) (client.Item, error)
-}
-
-// Config describes a milter. Only Gateway may be left out.
+// Config describes a milter.
 type Config struct {
-	Node Node
-	// Timeout is how long one message waits for the node, in all.
-	Timeout time.Duration
-	// Action is for a listing that rests on evidence, and ClaimAction for one
+	Scanner *scan.Scanner
+	// Action is for a listing that rests on stamps, and ClaimAction for one
 	// that rests on claims, which enough liars can make of anything.
 	Action, ClaimAction Action
-	// Allowed returns the operator's allow list as it is now.
-	Allowed   func() allow.List
-	LookupTXT dkim.LookupTXT
-	Gateway   *Gateway
-	Log       *slog.Logger
+	Log                 *slog.Logger
+}
+
+// actionFor refuses only what is listed now: a remembered listing is too old to act on alone.
+func (c Config) actionFor(r scan.Result) Action {
+	if r.Status != client.Popular {
+		return Header
+	}
+	action := c.ClaimAction
+	if r.Scheme == evidence.Stamp.String() {
+		action = c.Action
+	}
+	if action == Reject && r.Unsure { // The signature might have shown a known sender.
+		return Defer
+	}
+	return action
 }
 
 // Serve answers mail servers until ctx is done.
 func Serve(ctx context.Context, l net.Listener, c Config) error {
-	j, room := newJudge(c), semaphore.NewWeighted(maxHeldBytes)
 	server := protocol.NewServer(
-		protocol.WithMilter(func() protocol.Milter { return &session{judge: j, text: buffer{room: room}} }),
+		protocol.WithMilter(func() protocol.Milter { return &session{config: c, message: c.Scanner.Receive()} }),
 		protocol.WithActions(protocol.OptAddHeader|protocol.OptChangeHeader),
 		// A signature can depend on the space after a header's colon. Without replies to
 		// wait for, a message of many headers costs the mail server no more than any other.
 		protocol.WithProtocols(protocol.OptHeaderLeadingSpace|protocol.OptNoHeaderReply|protocol.OptNoBodyReply|
-			protocol.OptNoConnect|protocol.OptNoHelo|protocol.OptNoUnknown),
+			protocol.OptNoHelo|protocol.OptNoUnknown),
 	)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(newGuard(l, c.Log)) }()

@@ -57,6 +57,7 @@ type Node interface {
 
 type server struct {
 	node    Node
+	local   Local
 	genesis *genesis.Genesis
 	mux     *http.ServeMux
 	// A web page in the operator's browser can reach loopback too.
@@ -68,8 +69,8 @@ type server struct {
 }
 
 // New returns the API of a node of the network that genesis describes.
-func New(g *genesis.Genesis, node Node) http.Handler {
-	s := &server{node: node, genesis: g, mux: http.NewServeMux(), process: rand.Text()[:12], started: time.Now()}
+func New(g *genesis.Genesis, node Node, local Local) http.Handler {
+	s := &server{node: node, local: local, genesis: g, mux: http.NewServeMux(), process: rand.Text()[:12], started: time.Now()}
 	methods := map[string][]string{}
 	for _, r := range routes() {
 		s.mux.Handle(r.method+" "+r.path, s.serve(r))

@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -12,8 +14,12 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/list"
+	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/mail/judge"
+	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/remember"
 	"tallyfold.org/tallyfold/internal/peer"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -23,6 +29,7 @@ type fake struct {
 	handler  http.Handler
 	standing peer.Standing
 	list     *list.List
+	local    Local
 	changed  chan struct{}
 	roster   *roster.Roster
 	accepted bool
@@ -36,13 +43,19 @@ func stamped(b byte) evidence.Item {
 	return evidence.Item("\x01" + strings.Repeat(string([]byte{b}), 16))
 }
 
-func newFake() *fake {
+func newFake() *fake { return newFakeIn("no such folder") }
+
+// newFakeIn keeps the allow list and the senders in dir.
+func newFakeIn(dir string) *fake {
+	allowed, _ := allow.Open(filepath.Join(dir, allow.FileName), slog.New(slog.DiscardHandler))
+	senders, _ := known.Open(filepath.Join(dir, known.FileName))
 	f := &fake{
+		local:    Local{Past: remember.New(dir, remember.DefaultBudgetBytes), Mail: &judge.Judge{Allowed: allowed, Senders: senders}},
 		standing: peer.Standing{Epoch: 7, HeardUntil: time.Hour, CurrentUntil: time.Hour},
 		list:     list.New(), changed: make(chan struct{}),
 	}
 	f.list.Add(list.Entry{Item: stamped(0xaa), Count: 9, CountedIn: 6}, list.Entry{Item: stamped(0xbb), Count: 4, CountedIn: 7})
-	f.handler = New(&genesis.Genesis{Schemes: []string{"stamp", "claim"}}, f)
+	f.handler = New(&genesis.Genesis{Schemes: []string{"stamp", "claim"}}, f, f.local)
 	return f
 }
 

@@ -3,6 +3,7 @@ package api
 import (
 	"net/http"
 	"strings"
+	"time"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/count/evidence"
@@ -14,9 +15,21 @@ const maxPage = 5000
 
 // verdict looks an item up, and gives the allow list the last word.
 func (s *server) verdict(standing client.Standing, item evidence.Item) client.Verdict {
-	v := answer.Verdict(standing, s.node.List(), item)
-	if v.Status == client.Popular && s.node.Allowed(item.Fingerprint()) {
+	v := s.networksVerdict(standing, item)
+	if (v.Status == client.Popular || v.Remembered != nil) && s.node.Allowed(item.Fingerprint()) {
 		return client.Verdict{Fingerprint: v.Fingerprint, Scheme: v.Scheme, Status: client.NotPopular, Allowed: true}
+	}
+	return v
+}
+
+// networksVerdict says whether an item is listed and, if it is not, whether it was.
+func (s *server) networksVerdict(standing client.Standing, item evidence.Item) client.Verdict {
+	v := answer.Verdict(standing, s.node.List(), item)
+	if v.Status != client.NotPopular {
+		return v
+	}
+	if age, ok := s.local.Past.Recall(item, time.Now()); ok {
+		v.Remembered = &client.Memory{AgeSeconds: int64(age.Seconds())}
 	}
 	return v
 }

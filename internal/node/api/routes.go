@@ -36,7 +36,7 @@ var (
 )
 
 func routes() []route {
-	return []route{{
+	return append([]route{{
 		method: http.MethodPost, path: "/v1/observations", handle: (*server).observe,
 		id: "observe", summary: "Tell the node of messages delivered to it",
 		description: "A bad observation gets an error of its own and does not fail the batch. A stale node accepts observations. " +
@@ -137,5 +137,5 @@ func routes() []route {
 		method: http.MethodGet, path: "/v1/openapi.json", handle: (*server).openAPI, beforeEpoch: true,
 		id: "openAPI", summary: "Describe this API",
 		answer: document{contentType: jsonType},
-	}}
+	}}, mailRoutes()...)
 }

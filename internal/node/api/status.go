@@ -19,6 +19,7 @@ func (s *server) load(*http.Request) (any, error) {
 
 func (s *server) describe() client.Status {
 	counters := s.node.Counters()
+	maps.Copy(counters, s.local.Mail.Counters())
 	var own peer.Status
 	var disk error
 	s.node.With(func(now clock.Time, m peer.Machine) {

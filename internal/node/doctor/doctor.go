@@ -15,6 +15,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -108,6 +109,9 @@ func (p *patient) checkSettings() Finding {
 	p.token = gate.Token
 	if _, err := allow.Open(filepath.Join(p.dir, allow.FileName), slog.New(slog.DiscardHandler)); err != nil {
 		return failure("put that right; a running node keeps to the last good list, but none will start", "%v", err)
+	}
+	if _, err := known.Open(filepath.Join(p.dir, known.FileName)); err != nil {
+		return failure("put that right, or remove the file and seed it again", "%v", err)
 	}
 	return good("node.toml is in order")
 }

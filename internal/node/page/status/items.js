@@ -8,7 +8,6 @@ const typingMs = 150;
 
 const evidence = {
   stamp: ["Stamped by a trusted gateway", "A gateway that the network's founders trust signed each delivery."],
-  dkim: ["Signed by its sender (DKIM)", "Each copy that was counted bears a DKIM signature of its own from the sender's domain."],
   claim: ["Only claimed, so advisory", "The holders' word alone. Enough liars can list anything this way, so treat it as advice."],
 };
 

@@ -1,10 +1,11 @@
-package milter
+package scan
 
 import (
 	"fmt"
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -20,7 +21,7 @@ type Gateway struct {
 
 // NewGateway refuses a key whose stamps would count for nothing.
 func NewGateway(g *genesis.Genesis, key *sig.PrivateKey) (*Gateway, error) {
-	if !slices.Contains(g.Schemes, schemeStamp) {
+	if !slices.Contains(g.Schemes, evidence.Stamp.String()) {
 		return nil, fmt.Errorf("this network accepts %v and no stamps; run the milter without a source", g.Schemes)
 	}
 	source := slices.Index(g.Sources, key.Public())
@@ -30,6 +31,11 @@ func NewGateway(g *genesis.Genesis, key *sig.PrivateKey) (*Gateway, error) {
 	return &Gateway{sig.NewNetwork(g.ID()), source, key}, nil
 }
 
-func (g *Gateway) stamp(fingerprint []byte, recipient uint32) []byte {
-	return evidence.NewStamp(g.network, g.source, g.key, fingerprint, roster.ID(recipient), time.Now())
+// stamp signs that each key that is to be reported was delivered to a peer.
+func (g *Gateway) stamp(keys []client.Key, recipient uint32) {
+	for i, key := range keys {
+		if key.Report {
+			keys[i].Stamp = evidence.NewStamp(g.network, g.source, g.key, key.Fingerprint, roster.ID(recipient), time.Now())
+		}
+	}
 }

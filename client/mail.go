@@ -1,0 +1,138 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// A [Judgement] has one of a [Verdict]'s statuses, or one of these.
+const (
+	Remembered  = "remembered"  // The network listed the message earlier, but does not now.
+	Known       = "known"       // It is from a known sender, and was neither reported nor looked up.
+	Allowed     = "allowed"     // The operator's allow list has it.
+	Uncounted   = "uncounted"   // It has no keys.
+	Unavailable = "unavailable" // The node gave no answer. Only a filter says this.
+)
+
+// Message is the body of POST /v1/mail: what a filter has found out about one message.
+type Message struct {
+	Keys       []Key    `json:"keys,omitempty"`
+	From       string   `json:"from,omitempty" doc:"The address of the author, if there is exactly one."`
+	Aligned    bool     `json:"aligned,omitempty" doc:"A valid DKIM signature is aligned with that address's domain."`
+	Signers    []string `json:"signers,omitempty" doc:"The domains whose DKIM signatures are valid."`
+	Subject    string   `json:"subject,omitempty"`
+	ListID     string   `json:"list_id,omitempty" doc:"The name in its List-Id header."`
+	ListSigned bool     `json:"list_signed,omitempty" doc:"The list's domain has signed that header."`
+	Recipients []string `json:"recipients,omitempty" doc:"All those of the envelope, or none."`
+	Client     string   `json:"client,omitempty" doc:"The IP address that delivered it."`
+}
+
+// Key is one of the fingerprints under which a message is counted.
+type Key struct {
+	Fingerprint Hex    `json:"fingerprint"`
+	Report      bool   `json:"report,omitempty" doc:"Report it, as well as looking it up."`
+	Stamp       []byte `json:"stamp,omitempty" doc:"A gateway's stamp. Without one, the key is reported as a claim."`
+}
+
+// Finding is what a node makes of a message.
+type Finding struct {
+	Status      string  `json:"status" enum:"popular,remembered,not_popular,stale,known,allowed,uncounted"`
+	Score       float64 `json:"score,omitempty" doc:"What a filter should add to the message's spam score."`
+	Reason      string  `json:"reason,omitempty" doc:"If it is allowed, the kind of entry; if uncounted, why."`
+	Fingerprint string  `json:"fingerprint,omitempty" doc:"The key that is or was listed, or else the first."`
+	Scheme      string  `json:"scheme,omitempty"`
+	Count       int     `json:"count,omitempty" doc:"If it is popular, the key's number of holders."`
+	AgeSeconds  int64   `json:"age_s,omitempty" doc:"If it is remembered, how long ago the key was last counted."`
+}
+
+// Marked says whether the message is taken for bulk.
+func (f Finding) Marked() bool { return f.Status == Popular || f.Status == Remembered }
+
+// Judgement answers POST /v1/mail.
+type Judgement struct {
+	Standing
+	Finding
+	Unreported string `json:"unreported,omitempty" doc:"Why a key was not reported as asked. The finding stands."`
+}
+
+// Mark is a message that was taken for bulk.
+type Mark struct {
+	Finding
+	Number  uint64    `json:"number" doc:"Marks are numbered from 1 since the node started."`
+	At      time.Time `json:"at"`
+	From    string    `json:"from"`
+	Aligned bool      `json:"aligned"`
+	Subject string    `json:"subject"`
+	Entry   string    `json:"entry,omitempty" doc:"The line of the allow list that would allow its sender, if any can."`
+	Allowed bool      `json:"allowed" doc:"The allow list now has its sender."`
+}
+
+// Marks answers GET /v1/mail/marks.
+type Marks struct {
+	Standing
+	Marks []Mark `json:"marks" doc:"The latest, newest first."`
+}
+
+// Allowance is the body of POST /v1/mail/allow.
+type Allowance struct {
+	Entry string `json:"entry" doc:"One line of the allow list."`
+}
+
+// The rules that an operator can set for a sender's domain.
+const (
+	RuleLearn  = "learn"  // It is known once its mail has been accepted for long enough. The default.
+	RuleKnown  = "known"  // It is known from now on.
+	RuleShared = "shared" // Anybody can send from it, so neither it nor a domain below it is ever learnt.
+)
+
+// Sender is what a relay knows of a domain that sends aligned mail.
+type Sender struct {
+	Domain string   `json:"domain"`
+	Known  bool     `json:"known" doc:"Its mail is neither reported nor marked."`
+	Rule   string   `json:"rule" enum:"learn,known,shared"`
+	Days   []string `json:"days,omitempty" doc:"The first day on which its mail was accepted unmarked, and the latest four, in UTC."`
+}
+
+// Senders answers GET /v1/mail/senders.
+type Senders struct {
+	Standing
+	Senders []Sender `json:"senders"`
+}
+
+// SenderEdit changes what is known of a domain. Its parts are applied in this order.
+type SenderEdit struct {
+	Domain string   `json:"domain"`
+	Forget bool     `json:"forget,omitempty" doc:"Drop its days and its rule."`
+	Rule   string   `json:"rule,omitempty" enum:"learn,known,shared"`
+	Days   []string `json:"days,omitempty" doc:"Further days, such as 2027-01-05, on which its mail was accepted unmarked."`
+}
+
+// SenderEdits is the body of POST /v1/mail/senders.
+type SenderEdits struct {
+	Edits []SenderEdit `json:"edits"`
+}
+
+// Judge has the node report a message's keys, and say whether it is bulk.
+func (c *Client) Judge(ctx context.Context, m Message) (Judgement, error) {
+	return post[Judgement](ctx, c, "/v1/mail", m)
+}
+
+// Marks returns the latest messages that were taken for bulk.
+func (c *Client) Marks(ctx context.Context) (Marks, error) {
+	return get[Marks](ctx, c, "/v1/mail/marks")
+}
+
+// Allow adds a line to the node's allow list.
+func (c *Client) Allow(ctx context.Context, entry string) (Marks, error) {
+	return post[Marks](ctx, c, "/v1/mail/allow", Allowance{entry})
+}
+
+// Senders returns every domain of which the node has a record.
+func (c *Client) Senders(ctx context.Context) (Senders, error) {
+	return get[Senders](ctx, c, "/v1/mail/senders")
+}
+
+// EditSenders returns the edited domains' records, once they are on disk.
+func (c *Client) EditSenders(ctx context.Context, edits []SenderEdit) (Senders, error) {
+	return post[Senders](ctx, c, "/v1/mail/senders", SenderEdits{edits})
+}

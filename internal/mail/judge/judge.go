@@ -1,0 +1,140 @@
+// Package judge decides, inside a node, what is said of each message that its relay receives.
+//
+// In order: mail from a known sender is neither reported nor looked up. All other mail is
+// reported. It is then marked if one of its keys is listed or remembered, unless the allow list has it.
+//
+// Senders and subjects are kept only for the latest marks, and only in memory.
+package judge
+
+import (
+	"encoding/hex"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/mail/known"
+)
+
+// The scores are below the 5 at which SpamAssassin calls a message spam, and the 4 at which Rspamd
+// first acts. A memory scores less, since it also prolongs a listing that liars made.
+const (
+	popularScore    = 3
+	rememberedScore = 2
+)
+
+// Why a message is uncounted.
+const (
+	reasonEmpty    = "empty"
+	reasonNoScheme = "no_scheme" // The network accepts neither stamps nor claims.
+)
+
+var (
+	stamp = evidence.Stamp.String()
+	claim = evidence.Claim.String()
+)
+
+// Network is the node's view of the network, while one message is judged.
+type Network interface {
+	Schemes() []string
+	// Observe does not wait for the disk: one sighting is not worth delaying mail for.
+	// It returns an error, or nil, for each observation.
+	Observe([]client.Observation) []error
+	LookUp(scheme string, fingerprint []byte) client.Verdict
+	// Keep asks that a remembered listing be among the last to be forgotten.
+	Keep(scheme string, fingerprint []byte)
+}
+
+// Judge is safe for concurrent use.
+type Judge struct {
+	Allowed *allow.File
+	Senders *known.File
+	record  record
+}
+
+// Judge reports a message, and finds out whether it is bulk. The finding stands even
+// if there is an error, which says why a key was not reported as asked.
+func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Finding, unreported error) {
+	domain := m.From[strings.LastIndexByte(m.From, '@')+1:]
+	if m.Aligned && j.Senders.Knows(domain, now) {
+		f.Status = client.Known
+	} else {
+		unreported = report(n, m.Keys)
+		f = lookUp(n, m.Keys)
+	}
+	// Mail that nobody checked, or that is only allowed, may be bulk: it teaches nothing.
+	if m.Aligned && (f.Status == client.Known || f.Status == client.NotPopular) {
+		j.Senders.Learn(domain, now)
+	}
+	if kind, ok := j.Allowed.List().Match(m); ok && f.Status != client.Known {
+		f = client.Finding{Status: client.Allowed, Reason: kind, Scheme: f.Scheme, Fingerprint: f.Fingerprint}
+	}
+	j.record.add(m, f, now)
+	return f, unreported
+}
+
+// report claims a key only if it has no stamp, or its stamp is refused.
+func report(n Network, keys []client.Key) error {
+	var stamps, claims []client.Observation
+	for _, key := range keys {
+		name := hex.EncodeToString(key.Fingerprint)
+		switch {
+		case !key.Report:
+		case key.Stamp != nil:
+			stamps = append(stamps, client.Observation{Fingerprint: name, Scheme: stamp, Evidence: key.Stamp})
+		default:
+			claims = append(claims, client.Observation{Fingerprint: name, Scheme: claim})
+		}
+	}
+	failures := n.Observe(stamps)
+	for i, err := range failures {
+		if err != nil {
+			claims = append(claims, client.Observation{Fingerprint: stamps[i].Fingerprint, Scheme: claim})
+		}
+	}
+	if slices.Contains(n.Schemes(), claim) {
+		failures = append(failures, n.Observe(claims)...)
+	}
+	return errors.Join(failures...)
+}
+
+// lookUp returns the gravest finding of any key. Among equals, a stamp comes before a claim.
+func lookUp(n Network, keys []client.Key) client.Finding {
+	if len(keys) == 0 {
+		return client.Finding{Status: client.Uncounted, Reason: reasonEmpty}
+	}
+	gravest := client.Finding{Status: client.Uncounted, Reason: reasonNoScheme}
+	for _, scheme := range []string{stamp, claim} {
+		if !slices.Contains(n.Schemes(), scheme) {
+			continue
+		}
+		for _, key := range keys {
+			f := findingOf(n.LookUp(scheme, key.Fingerprint))
+			if f.Status == client.Remembered {
+				n.Keep(scheme, key.Fingerprint)
+			}
+			if gravity(f) > gravity(gravest) {
+				gravest = f
+			}
+		}
+	}
+	return gravest
+}
+
+func findingOf(v client.Verdict) client.Finding {
+	f := client.Finding{Status: v.Status, Scheme: v.Scheme, Fingerprint: v.Fingerprint, Count: v.Count}
+	switch {
+	case v.Status == client.Popular:
+		f.Score = popularScore
+	case v.Remembered != nil:
+		f.Status, f.Score, f.AgeSeconds = client.Remembered, rememberedScore, v.Remembered.AgeSeconds
+	}
+	return f
+}
+
+var mildestFirst = []string{client.Uncounted, client.NotPopular, client.Stale, client.Remembered, client.Popular}
+
+func gravity(f client.Finding) int { return slices.Index(mildestFirst, f.Status) }

@@ -1,0 +1,95 @@
+package scan
+
+import (
+	"net/netip"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// MaxMessageBytes is three times what Postfix takes by default. A larger message is not counted.
+	MaxMessageBytes = 32 << 20
+	// maxHeldBytes bounds all the messages in memory together. One that finds no room is not counted.
+	maxHeldBytes = 256 << 20
+	// firstBufferBytes holds most messages.
+	firstBufferBytes = 64 << 10
+
+	// With more recipients than this, or a longer address, none is passed on.
+	maxRecipients   = 1000
+	maxAddressBytes = 512
+)
+
+// Incoming gathers a message and its envelope, in memory that all messages share.
+// It never waits for room: it drops the text, and the result says why.
+type Incoming struct {
+	room       *semaphore.Weighted
+	raw        []byte
+	dropped    string
+	client     string
+	recipients []string
+	// recipientLost says that there were more than those.
+	recipientLost bool
+}
+
+// Receive returns an empty message. It holds memory until it is Reset.
+func (s *Scanner) Receive() *Incoming { return &Incoming{room: s.room} }
+
+// SetClient notes the IP address that delivers the message, if that is what it is given.
+func (in *Incoming) SetClient(address string) {
+	if ip, err := netip.ParseAddr(address); err == nil {
+		in.client = ip.WithZone("").String()
+	}
+}
+
+// AddRecipient notes an address of the envelope.
+func (in *Incoming) AddRecipient(address string) {
+	if len(in.recipients) == maxRecipients || len(address) > maxAddressBytes {
+		in.recipientLost = true
+		return
+	}
+	in.recipients = append(in.recipients, strings.Clone(strings.Trim(address, "<> ")))
+}
+
+// allRecipients gives all or none, since the allow list asks whether all are on it.
+func (in *Incoming) allRecipients() []string {
+	if in.recipientLost {
+		return nil
+	}
+	return in.recipients
+}
+
+// Write adds to the message's text. It never fails.
+func (in *Incoming) Write(p []byte) (int, error) {
+	needed := len(in.raw) + len(p)
+	switch {
+	case in.dropped != "":
+	case needed > MaxMessageBytes:
+		in.drop(reasonTooLarge)
+	case needed > cap(in.raw) && !in.grow(needed):
+		in.drop(reasonBusy)
+	default:
+		in.raw = append(in.raw, p...)
+	}
+	return len(p), nil
+}
+
+func (in *Incoming) grow(needed int) bool {
+	size := min(max(needed, 2*cap(in.raw), firstBufferBytes), MaxMessageBytes)
+	if !in.room.TryAcquire(int64(size - cap(in.raw))) {
+		return false
+	}
+	in.raw = append(make([]byte, 0, size), in.raw...)
+	return true
+}
+
+func (in *Incoming) drop(reason string) {
+	in.room.Release(int64(cap(in.raw)))
+	in.raw, in.dropped = nil, reason
+}
+
+// Reset gives the memory back, and makes way for another message.
+func (in *Incoming) Reset() {
+	in.room.Release(int64(cap(in.raw)))
+	*in = Incoming{room: in.room}
+}

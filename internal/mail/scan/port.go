@@ -1,0 +1,70 @@
+package scan
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"tallyfold.org/tallyfold/internal/node/access"
+)
+
+const (
+	// maxPortConnections are served at once. Further ones wait their turn.
+	maxPortConnections = 500
+	// slowClient is how long a filter may take over a message, or stay idle.
+	slowClient = 30 * time.Second
+	// drain is how long the requests in hand get to finish.
+	drain = 5 * time.Second
+)
+
+// Serve is the scan port, for mail software that speaks no milter protocol. It runs until ctx is done.
+//
+// POST /scan takes a whole message. The request's Client-IP header may give the address that delivered
+// it, and Recipients the envelope's, with commas between. The answer is the value for [HeaderName], on one line.
+func (s *Scanner) Serve(ctx context.Context, l net.Listener, gate access.Gate, log *slog.Logger) error {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /scan", func(w http.ResponseWriter, r *http.Request) { s.answer(w, r, log) })
+	server := &http.Server{
+		// A web page in the operator's browser can reach loopback too.
+		Handler:     gate.Wrap(http.NewCrossOriginProtection().Handler(mux)),
+		ReadTimeout: slowClient, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelError),
+	}
+	defer server.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(netutil.LimitListener(l, maxPortConnections)) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("serving the scan port: %w", err)
+	case <-ctx.Done():
+	}
+	patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), drain)
+	defer cancel()
+	_ = server.Shutdown(patience) // Close ends whatever is left.
+	return nil
+}
+
+func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
+	in := s.Receive()
+	defer in.Reset()
+	in.SetClient(r.Header.Get("Client-IP"))
+	if recipients := r.Header.Get("Recipients"); recipients != "" {
+		for address := range strings.SplitSeq(recipients, ",") {
+			in.AddRecipient(address)
+		}
+	}
+	if _, err := io.Copy(in, r.Body); err != nil {
+		http.Error(w, "the message was cut short", http.StatusBadRequest)
+		return
+	}
+	result := s.Scan(log, in)
+	log.Info("message", "outcome", result.String())
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	fmt.Fprintln(w, result)
+}

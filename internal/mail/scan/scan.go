@@ -1,0 +1,130 @@
+// Package scan reads a message on behalf of a mail server, and has a node judge it.
+//
+// It runs outside the node, since it parses what strangers send. The node is told
+// a message's keys and a few of its headers, and keeps all that the relay knows.
+//
+// Promise: every message gets a result within a bounded time, whatever is wrong
+// with it, the node or the DNS. Only a current node's word marks it.
+package scan
+
+import (
+	"context"
+	"log/slog"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/dkim"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+)
+
+// maxParsers bounds the memory that parsing takes: tens of MiB for a hostile message.
+const maxParsers = 4
+
+// Node is what a scanner uses of a [client.Client].
+type Node interface {
+	Status(ctx context.Context) (client.Status, error)
+	Judge(ctx context.Context, m client.Message) (client.Judgement, error)
+}
+
+// Config describes a scanner. Only Gateway may be left out.
+type Config struct {
+	Node Node
+	// Timeout is how long one message waits for the node. It does not run while
+	// the DNS is asked, or a sender with a slow server could use it up.
+	Timeout   time.Duration
+	LookupTXT dkim.LookupTXT
+	Gateway   *Gateway
+}
+
+// Scanner is safe for concurrent use.
+type Scanner struct {
+	config Config
+	room   *semaphore.Weighted
+	// parsers has a token for each message that is being parsed.
+	parsers chan struct{}
+	// node has the id to which stamps are made out. It is forgotten whenever the
+	// node fails or refuses a key, as another may have taken its place.
+	node atomic.Pointer[client.Status]
+}
+
+// New returns a scanner. It does not call the node, which may come up later.
+func New(c Config) *Scanner {
+	return &Scanner{config: c, room: semaphore.NewWeighted(maxHeldBytes), parsers: make(chan struct{}, maxParsers)}
+}
+
+// Scan reports a message's keys to the node, and returns what is to be said of it.
+func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
+	// Strangers choose what the parsers are given. A fault of theirs must cost one count, not the process.
+	defer func() {
+		if fault := recover(); fault != nil {
+			log.Error("fault while reading a message; please report it", "fault", fault, "stack", string(debug.Stack()))
+			r = withStatus(client.Uncounted, reasonFault)
+		}
+	}()
+	m, unsure := s.read(in)
+	judgement, err := s.ask(m)
+	if err != nil {
+		s.node.Store(nil)
+		log.Warn("no answer from the node; try `tallyfold doctor`", "error", err)
+		return withStatus(client.Unavailable, "")
+	}
+	if judgement.Unreported != "" {
+		s.node.Store(nil)
+		log.Warn("the node did not report a key", "error", judgement.Unreported)
+	}
+	if in.dropped != "" && judgement.Status == client.Uncounted {
+		judgement.Reason = in.dropped
+	}
+	return Result{Judgement: judgement, Signer: alignedDomain(m), Unsure: unsure}
+}
+
+// read is unsure if the DNS kept a signature from being checked.
+func (s *Scanner) read(in *Incoming) (m client.Message, unsure bool) {
+	m = client.Message{Recipients: in.allRecipients(), Client: in.client}
+	if in.dropped != "" {
+		return m, false
+	}
+	header, sketch := s.parse(in.raw)
+	signatures, unsure := dkim.Verify(in.raw, header.Header, s.config.LookupTXT)
+	header.describe(&m, signatures)
+	keys := sketch.Keys(fingerprint.Sender{Domain: alignedDomain(m)})
+	for i, key := range keys.LookUp {
+		m.Keys = append(m.Keys, client.Key{Fingerprint: key, Report: i < len(keys.Report)})
+	}
+	return m, unsure
+}
+
+func (s *Scanner) parse(raw []byte) (header, fingerprint.Sketch) {
+	s.parsers <- struct{}{}
+	defer func() { <-s.parsers }()
+	return readHeader(raw), fingerprint.Read(raw)
+}
+
+func (s *Scanner) ask(m client.Message) (client.Judgement, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), s.config.Timeout)
+	defer cancel()
+	if s.config.Gateway != nil {
+		node, err := s.describeNode(ctx)
+		if err != nil {
+			return client.Judgement{}, err
+		}
+		s.config.Gateway.stamp(m.Keys, node.Peer)
+	}
+	return s.config.Node.Judge(ctx, m)
+}
+
+func (s *Scanner) describeNode(ctx context.Context) (*client.Status, error) {
+	if node := s.node.Load(); node != nil {
+		return node, nil
+	}
+	node, err := s.config.Node.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.node.Store(&node)
+	return &node, nil
+}

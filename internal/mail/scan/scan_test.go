@@ -1,0 +1,228 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/base64"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/emersion/go-msgauth/dkim"
+	"golang.org/x/sync/semaphore"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/access"
+)
+
+const (
+	text  = "Our warehouse must be empty by Friday, so every watch in it is yours for a tenth of its price, with free delivery to your door.\r\n"
+	plain = "From: Shop <Shop@mail.watches.example>\r\nSubject: =?iso-8859-1?q?Cr=E8me?=\r\n\r\n" + text
+	list  = "List-Id: Chess <chess.lists.example>\r\n"
+)
+
+var (
+	quiet      = slog.New(slog.DiscardHandler)
+	signingKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+)
+
+// everyDomainsKey publishes the one signing key under every name.
+func everyDomainsKey(context.Context, string) ([]string, error) {
+	return []string{"v=DKIM1; k=ed25519; p=" + base64.StdEncoding.EncodeToString(signingKey.Public().(ed25519.PublicKey))}, nil
+}
+
+func signedBy(domain, message string) string {
+	var out bytes.Buffer
+	if err := dkim.Sign(&out, strings.NewReader(message), &dkim.SignOptions{Domain: domain, Selector: "mail", Signer: signingKey}); err != nil {
+		panic(err)
+	}
+	return out.String()
+}
+
+// fakeNode lists whatever has keys, unless it hangs.
+type fakeNode struct {
+	hangs bool
+	told  client.Message
+}
+
+func (n *fakeNode) Status(context.Context) (client.Status, error) { return client.Status{}, nil }
+
+func (n *fakeNode) Judge(ctx context.Context, m client.Message) (j client.Judgement, err error) {
+	if n.told = m; n.hangs {
+		<-ctx.Done()
+	}
+	if j.Status = client.Uncounted; len(m.Keys) > 0 {
+		j.Finding = client.Finding{Status: client.Popular, Score: 3}
+	}
+	return j, ctx.Err()
+}
+
+func configFor(node Node) Config {
+	return Config{Node: node, Timeout: 2 * time.Second, LookupTXT: everyDomainsKey}
+}
+
+func scanWith(c Config, message string) Result {
+	s := New(c)
+	in := s.Receive()
+	in.Write([]byte(message))
+	return s.Scan(quiet, in)
+}
+
+func TestAlignment(t *testing.T) {
+	const author = "mail.watches.example"
+	own := signedBy(author, plain)
+	for name, tc := range map[string]struct{ message, want string }{
+		"unsigned":                 {plain, ""},
+		"its own domain":           {own, author},
+		"with bare line feeds":     {strings.ReplaceAll(own, "\r\n", "\n"), author},
+		"the domain above":         {signedBy("watches.example", plain), author},
+		"a sister domain":          {signedBy("bounces.watches.example", plain), author},
+		"under a service's":        {signedBy("service.example", own), author},
+		"a service's alone":        {signedBy("service.example", plain), ""},
+		"a lookalike":              {signedBy("atches.example", plain), ""},
+		"a public suffix":          {signedBy("co.uk", strings.Replace(plain, author, "watches.co.uk", 1)), ""},
+		"a neighbour under one":    {signedBy("clocks.co.uk", strings.Replace(plain, author, "watches.co.uk", 1)), ""},
+		"an altered body":          {own + "P.S.\r\n", ""},
+		"a second author":          {"From: boss@" + author + "\r\n" + own, ""},
+		"behind endless fields":    {strings.Repeat("A: b\r\n", 1000) + own, ""},
+		"behind four bad ones":     {strings.Repeat("DKIM-Signature: v=1\r\n", 4) + own, ""},
+		"behind a malformed field": {"no colon\r\n" + own, ""},
+	} {
+		if got := scanWith(configFor(&fakeNode{}), tc.message); got.Signer != tc.want || got.Status != client.Popular {
+			t.Errorf("%s: %v; want the signer %q", name, got, tc.want)
+		}
+	}
+}
+
+func TestWhatTheNodeIsTold(t *testing.T) {
+	for name, tc := range map[string]struct {
+		message    string
+		listSigned bool
+	}{
+		"signed by the list":  {signedBy("lists.example", list+plain), true},
+		"signed by another":   {signedBy("watches.example", list+plain), false},
+		"added after signing": {list + signedBy("lists.example", plain), false},
+	} {
+		node := &fakeNode{}
+		scanWith(configFor(node), tc.message)
+		m := node.told
+		if m.From != "shop@mail.watches.example" || m.Subject != "Crème" || m.ListID != "chess.lists.example" || m.ListSigned != tc.listSigned {
+			t.Errorf("%s: %+v", name, m)
+		}
+	}
+}
+
+func TestAGatewayStampsEveryKey(t *testing.T) {
+	key, node := sig.FromSeed([32]byte{1}), &fakeNode{}
+	g := &genesis.Genesis{Schemes: []string{"stamp"}}
+	if _, err := NewGateway(g, key); err == nil {
+		t.Error("took a key that genesis lacks")
+	}
+	g.Sources = []sig.PublicKey{key.Public()}
+	c := configFor(node)
+	c.Gateway, _ = NewGateway(g, key)
+	if scanWith(c, plain); len(node.told.Keys) == 0 {
+		t.Fatal("no keys")
+	}
+	for _, k := range node.told.Keys {
+		if k.Report != (k.Stamp != nil) {
+			t.Errorf("%+v", k)
+		}
+	}
+}
+
+func TestSlownessIsBounded(t *testing.T) {
+	for name, tc := range map[string]struct {
+		node, dns bool
+		status    string
+		took      time.Duration
+	}{
+		"the node": {true, false, client.Unavailable, 2 * time.Second},
+		"the DNS":  {false, true, client.Popular, 3 * time.Second},
+		"both":     {true, true, client.Unavailable, 5 * time.Second},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := configFor(&fakeNode{hangs: tc.node})
+			if tc.dns {
+				c.LookupTXT = func(ctx context.Context, _ string) ([]string, error) { <-ctx.Done(); return nil, ctx.Err() }
+			}
+			began := time.Now()
+			got := scanWith(c, signedBy("service.example", signedBy("watches.example", plain)))
+			if got.Status != tc.status || time.Since(began) != tc.took {
+				t.Errorf("%s: %v after %v; want %+v", name, got, time.Since(began), tc)
+			}
+		})
+	}
+}
+
+func TestAFaultCostsOneMessage(t *testing.T) {
+	c := configFor(&fakeNode{})
+	c.LookupTXT = func(context.Context, string) ([]string, error) { panic("a bug") }
+	if got := scanWith(c, signedBy("a.example", signedBy("b.example", plain))); got.String() != "uncounted; reason=fault" {
+		t.Error(got)
+	}
+}
+
+func TestMessagesShareTheirRoomAndGiveItBack(t *testing.T) {
+	const all = 3 * firstBufferBytes
+	s, chunk := New(configFor(&fakeNode{})), make([]byte, firstBufferBytes)
+	s.room = semaphore.NewWeighted(all)
+	a, b := s.Receive(), s.Receive()
+	for _, in := range []*Incoming{a, a, b, b, b} {
+		in.Write(chunk)
+	}
+	if got := s.Scan(quiet, b); a.dropped != "" || got.Reason != reasonBusy {
+		t.Errorf("the first is %q, and the second %v", a.dropped, got)
+	}
+	a.Write(make([]byte, MaxMessageBytes))
+	if got := s.Scan(quiet, a); got.Reason != reasonTooLarge || !s.room.TryAcquire(all) {
+		t.Errorf("a huge message is %v, or keeps its room", got)
+	}
+}
+
+func TestTheScanPortServesFiltersAndNoWebPage(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	done := make(chan error)
+	go func() { done <- New(configFor(&fakeNode{})).Serve(t.Context(), l, access.Gate{}, quiet) }()
+	t.Cleanup(func() { <-done })
+	for name, tc := range map[string]struct {
+		change func(*http.Request)
+		want   int
+	}{
+		"a filter":       {func(*http.Request) {}, http.StatusOK},
+		"another site":   {func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "cross-site") }, http.StatusForbidden},
+		"a rebound name": {func(r *http.Request) { r.Host = "evil.example" }, http.StatusForbidden},
+	} {
+		request, _ := http.NewRequest(http.MethodPost, "http://"+l.Addr().String()+"/scan", strings.NewReader(plain))
+		tc.change(request)
+		answer, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if answer.Body.Close(); answer.StatusCode != tc.want {
+			t.Errorf("%s: %s", name, answer.Status)
+		}
+	}
+}
+
+// FuzzScan checks that no message causes a fault, or gets a line break into our header.
+func FuzzScan(f *testing.F) {
+	for _, seed := range []string{plain, signedBy("lists.example", list+signedBy("watches.example", plain)), "From: =?x?q?=?= <\r\n\r\n" + text} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, message string) {
+		if got := scanWith(configFor(&fakeNode{}), message); got.Reason == reasonFault || strings.ContainsAny(got.String(), "\r\n") {
+			t.Errorf("%q", got)
+		}
+	})
+}

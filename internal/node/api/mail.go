@@ -1,0 +1,170 @@
+package api
+
+// This file has the calls about the relay's own mail.
+
+import (
+	"cmp"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/mail/judge"
+	"tallyfold.org/tallyfold/internal/node/remember"
+)
+
+// maxKeys is several times what a message has.
+const maxKeys = 32
+
+// Local is what a node knows besides its peer's state.
+type Local struct {
+	Past *remember.Store
+	Mail *judge.Judge
+}
+
+func mailRoutes() []route {
+	private := map[int]string{http.StatusForbidden: "The client is not on the node's own machine."}
+	return []route{{
+		method: http.MethodPost, path: "/v1/mail", handle: (*server).judge,
+		id: "judge", summary: "Report a message's keys, and ask whether it is bulk",
+		description: "This is the milter's call. It applies the known senders and the whole allow list, and does not wait for the disk. " +
+			"Domains, the author and the list's name are given in lower case.",
+		request: client.Message{}, answer: client.Judgement{},
+	}, {
+		method: http.MethodGet, path: "/v1/mail/marks", handle: onThisMachine((*server).marks),
+		id: "marks", summary: "Read the latest messages that were taken for bulk",
+		answer: client.Marks{}, refusals: private,
+	}, {
+		method: http.MethodPost, path: "/v1/mail/allow", handle: onThisMachine((*server).allow),
+		id: "allow", summary: "Add an entry to the allow list",
+		description: "Answers, with the latest marks, once the entry is on disk and in force.",
+		request:     client.Allowance{}, answer: client.Marks{}, refusals: private,
+	}, {
+		method: http.MethodGet, path: "/v1/mail/senders", handle: onThisMachine((*server).senders),
+		id: "senders", summary: "Read what the relay knows of its senders",
+		answer: client.Senders{}, refusals: private,
+	}, {
+		method: http.MethodPost, path: "/v1/mail/senders", handle: onThisMachine((*server).editSenders),
+		id: "editSenders", summary: "Change what the relay knows of its senders",
+		description: "Answers, with the edited domains, once the changes are on disk.",
+		request:     client.SenderEdits{}, answer: client.Senders{}, refusals: private,
+	}}
+}
+
+type handler = func(*server, *http.Request) (any, error)
+
+// onThisMachine keeps senders and subjects from the clients elsewhere that may use the rest, such as Prometheus.
+func onThisMachine(handle handler) handler {
+	return func(s *server, r *http.Request) (any, error) {
+		from, _ := netip.ParseAddrPort(r.RemoteAddr)
+		if !from.Addr().Unmap().IsLoopback() {
+			return nil, refuse(http.StatusForbidden, "senders and subjects are shown only on the node's own machine; reach it on loopback, through ssh if need be")
+		}
+		return handle(s, r)
+	}
+}
+
+func (s *server) judge(r *http.Request) (any, error) {
+	var m client.Message
+	if err := readJSON(r, &m); err != nil {
+		return nil, err
+	}
+	if len(m.Keys) > maxKeys {
+		return nil, malformed("%d keys are too many; a message has at most %d", len(m.Keys), maxKeys)
+	}
+	for _, key := range m.Keys {
+		if _, err := evidence.NewItem(evidence.Claim, key.Fingerprint); err != nil {
+			return nil, malformed("%v", err)
+		}
+	}
+	view := mailView{s, s.standing()}
+	finding, unreported := s.local.Mail.Judge(view, m, time.Now())
+	judgement := client.Judgement{Standing: view.standing, Finding: finding}
+	if unreported != nil {
+		judgement.Unreported = unreported.Error()
+	}
+	return judgement, nil
+}
+
+// mailView is the [judge.Network] of one request.
+type mailView struct {
+	server   *server
+	standing client.Standing
+}
+
+func (v mailView) Schemes() []string { return v.server.genesis.Schemes }
+
+func (v mailView) Observe(observations []client.Observation) []error {
+	sightings := make([]sighting, len(observations))
+	for i, o := range observations {
+		sightings[i].Observation = o
+		sightings[i].item, sightings[i].err = v.server.item(o.Fingerprint, o.Scheme)
+	}
+	_, err := v.server.submit(sightings)
+	failures := make([]error, len(sightings))
+	for i, o := range sightings {
+		failures[i] = cmp.Or(o.err, err)
+	}
+	return failures
+}
+
+func (v mailView) LookUp(scheme string, fingerprint []byte) client.Verdict {
+	return v.server.networksVerdict(v.standing, checkedItem(scheme, fingerprint))
+}
+
+func (v mailView) Keep(scheme string, fingerprint []byte) {
+	v.server.local.Past.Keep(checkedItem(scheme, fingerprint))
+}
+
+// checkedItem takes one of the network's schemes, and a fingerprint whose length was checked.
+func checkedItem(schemeName string, fingerprint []byte) evidence.Item {
+	scheme, _ := evidence.ParseScheme(schemeName)
+	item, _ := evidence.NewItem(scheme, fingerprint)
+	return item
+}
+
+func (s *server) marks(*http.Request) (any, error) {
+	return client.Marks{Standing: s.standing(), Marks: s.local.Mail.Marks()}, nil
+}
+
+func (s *server) allow(r *http.Request) (any, error) {
+	var body client.Allowance
+	if err := readJSON(r, &body); err != nil {
+		return nil, err
+	}
+	if err := allow.CheckEntry(body.Entry); err != nil {
+		return nil, malformed("%v", err)
+	}
+	if err := s.local.Mail.Allowed.Add(body.Entry); err != nil {
+		return nil, err
+	}
+	return s.marks(r)
+}
+
+func (s *server) senders(*http.Request) (any, error) {
+	return client.Senders{Standing: s.standing(), Senders: s.local.Mail.Senders.All(time.Now())}, nil
+}
+
+func (s *server) editSenders(r *http.Request) (any, error) {
+	var body client.SenderEdits
+	if err := readJSON(r, &body); err != nil {
+		return nil, err
+	}
+	if err := checkBatch("edits", body.Edits); err != nil {
+		return nil, err
+	}
+	senders := s.local.Mail.Senders
+	if err := senders.Edit(body.Edits); err != nil {
+		return nil, malformed("%v", err)
+	}
+	if err := senders.Save(); err != nil {
+		return nil, refuse(http.StatusInsufficientStorage, "%v", err)
+	}
+	edited := []client.Sender{}
+	for _, e := range body.Edits {
+		edited = append(edited, senders.Describe(e.Domain, time.Now()))
+	}
+	return client.Senders{Standing: s.standing(), Senders: edited}, nil
+}

@@ -1,0 +1,65 @@
+package api
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestARememberedItemIsNotPopular(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake()
+		f.local.Past.Note(stamped(0xaa), time.Now().Add(-time.Hour))
+		f.local.Past.Note(stamped(0xcc), time.Now().Add(-time.Hour))
+		for request, want := range map[string]string{
+			"GET /v1/items/$A": `"status":"popular","count":9,"counted_in":6}`,
+			"GET /v1/items/$C": `"status":"not_popular","remembered":{"age_s":3600}}`,
+			`POST /v1/mail {"keys":[{"fingerprint":"$C"}]}`: `"status":"remembered","score":2,`,
+		} {
+			if got := f.call(request).Body.String(); !strings.Contains(got, want) {
+				t.Errorf("%s: %s", request, got)
+			}
+		}
+		stale(f)
+		if got := f.call("GET /v1/items/$C").Body.String(); !strings.Contains(got, `"status":"stale"}`) {
+			t.Errorf("a stale node says %s", got)
+		}
+	})
+}
+
+func TestTheRelaysOwnMail(t *testing.T) {
+	const (
+		here, elsewhere = "127.0.0.1:5", "192.0.2.7:5"
+		spam            = `POST /v1/mail {"keys":[{"fingerprint":"$A","report":true}],"from":"a@shop.example","aligned":true,"subject":"Sale"}`
+		allowIt         = `POST /v1/mail/allow {"entry":"sender a@shop.example"}`
+	)
+	f := newFakeIn(t.TempDir())
+	for _, step := range []struct{ from, site, request, want string }{
+		{elsewhere, "", spam, `"status":"popular","score":3`},
+		{here, "", `POST /v1/mail {"keys":[{"fingerprint":"aa"}]}`, "16 to 64 bytes"},
+		{here, "", "GET /v1/mail/marks", `"subject":"Sale","entry":"sender a@shop.example","allowed":false`},
+		{elsewhere, "", "GET /v1/mail/marks", "only on the node's own machine"},
+		{elsewhere, "", "GET /v1/mail/senders", "only on the node's own machine"},
+		{elsewhere, "", allowIt, "only on the node's own machine"},
+		{here, "cross-site", allowIt, "another origin"},
+		{here, "same-site", allowIt, "another origin"},
+		{here, "", `POST /v1/mail/allow {"entry":"signer a.example\nsigner b.example"}`, "not one entry"},
+		{here, "", spam, `"status":"popular"`},
+		{here, "same-origin", allowIt, `"allowed":true`},
+		{here, "", spam, `"status":"allowed","reason":"sender"`},
+		{here, "", `POST /v1/mail/senders {"edits":[{"domain":"shop.example","rule":"known"}]}`, `"known":true`},
+		{here, "", spam, `"status":"known"}`},
+		{elsewhere, "", "GET /metrics", "tallyfold_mail_checked_total 4\n"},
+	} {
+		parts := append(strings.SplitN(fingerprints.Replace(step.request), " ", 3), "")
+		r, w := httptest.NewRequest(parts[0], parts[1], strings.NewReader(parts[2])), httptest.NewRecorder()
+		r.RemoteAddr, r.Header = step.from, http.Header{"Sec-Fetch-Site": {step.site}}
+		if f.handler.ServeHTTP(w, r); !strings.Contains(w.Body.String(), step.want) {
+			t.Errorf("%s from %s: got %d %s", step.request, step.from, w.Code, w.Body)
+		}
+		checkAnswer(t, w)
+	}
+}

@@ -1,0 +1,47 @@
+package node
+
+// This file runs what a node knows besides its peer's state: past listings, and its relay's senders.
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/mail/judge"
+	"tallyfold.org/tallyfold/internal/mail/known"
+	"tallyfold.org/tallyfold/internal/node/api"
+	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/remember"
+)
+
+// saveSendersEvery bounds what a crash loses of what was learnt. An operator's edits are saved at once.
+const saveSendersEvery = time.Minute
+
+func openLocal(h *home.Home, allowed *allow.File) (api.Local, error) {
+	senders, err := known.Open(filepath.Join(h.Dir, known.FileName))
+	return api.Local{
+		Past: remember.New(filepath.Join(h.DataDir(), "remembered"), remember.DefaultBudgetBytes),
+		Mail: &judge.Judge{Allowed: allowed, Senders: senders},
+	}, err
+}
+
+// startLocal keeps both up to date on disk, until ctx is done.
+func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
+	running.Go(func() { n.local.Past.Follow(ctx, n.driver.List(), n.home.Genesis.StartOf, n.log) })
+	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders, n.log) })
+}
+
+func keepSaving(ctx context.Context, senders *known.File, log *slog.Logger) {
+	for ctx.Err() == nil {
+		select {
+		case <-time.After(saveSendersEvery):
+		case <-ctx.Done():
+		}
+		if err := senders.Save(); err != nil {
+			log.Warn("what was learnt of senders will be lost at a restart; free some space", "error", err)
+		}
+	}
+}

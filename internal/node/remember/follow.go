@@ -1,0 +1,98 @@
+package remember
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/count/evidence"
+	"tallyfold.org/tallyfold/internal/count/list"
+)
+
+const (
+	// pollEvery is well within what the list keeps of its changes, and far less than a listing lasts.
+	pollEvery = time.Second
+	// flushEvery bounds what a crash loses. Most of that is still listed after the restart, and is noted again.
+	flushEvery = 5 * time.Minute
+	// pageEntries of the list are read at a time, after changes were missed.
+	pageEntries = 20_000
+)
+
+// List is what a store needs of a [list.List].
+type List interface {
+	Changes(cursor uint64, limit int) (changes []list.Entry, next uint64, ok bool)
+	Page(after evidence.Item, limit int) []list.Entry
+}
+
+// Follow loads the store, and notes all that a list lists until ctx is done. A listing is
+// dated by the start of the epoch in which it was counted, so that an old log does not make it new.
+func (s *Store) Follow(ctx context.Context, l List, startOf func(epoch uint64) time.Time, log *slog.Logger) {
+	defer s.Close()
+	if err := s.Load(); err != nil {
+		log.Warn("some past listings are forgotten", "error", err)
+	}
+	f := follower{store: s, list: l, startOf: startOf, log: log, cursor: math.MaxUint64}
+	polls, flushes := time.NewTicker(pollEvery), time.NewTicker(flushEvery)
+	defer polls.Stop()
+	defer flushes.Stop()
+	for {
+		f.poll()
+		select {
+		case <-polls.C:
+		case <-flushes.C:
+			f.flush()
+		case <-ctx.Done():
+			f.poll()
+			f.flush()
+			return
+		}
+	}
+}
+
+type follower struct {
+	store   *Store
+	list    List
+	startOf func(epoch uint64) time.Time
+	log     *slog.Logger
+	cursor  uint64
+	// failing keeps a full disk from being tried before the next flush is due.
+	failing bool
+}
+
+func (f *follower) poll() {
+	changes, next, ok := f.list.Changes(f.cursor, math.MaxInt)
+	f.cursor = next
+	if ok {
+		f.note(changes)
+		return
+	}
+	for page := f.list.Page("", pageEntries); len(page) > 0; page = f.list.Page(page[len(page)-1].Item, pageEntries) {
+		f.note(page)
+	}
+}
+
+func (f *follower) note(entries []list.Entry) {
+	for _, e := range entries {
+		if e.Count == 0 {
+			continue // It was dropped, and has been noted before.
+		}
+		f.store.Note(e.Item, f.startOf(e.CountedIn))
+		if f.store.crowded() && !f.failing {
+			f.flush()
+		}
+	}
+}
+
+func (f *follower) flush() {
+	err := f.store.Flush()
+	if f.failing = err != nil; f.failing {
+		f.log.Warn("new listings will be forgotten at a restart; free some space", "error", err)
+	}
+}
+
+func (s *Store) crowded() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.pending) >= maxPending/4
+}
