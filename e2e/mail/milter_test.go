@@ -4,9 +4,7 @@ package mail
 
 import (
 	"encoding/base64"
-	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -148,7 +146,7 @@ func TestAKnownSenderIsNeverMarked(t *testing.T) {
 	}
 }
 
-func TestAListingIsRememberedAcrossARestart(t *testing.T) {
+func TestAListingIsRememberedAcrossACrash(t *testing.T) {
 	t.Parallel()
 	short := header("claim")
 	short.Epoch = 10
@@ -163,15 +161,6 @@ func TestAListingIsRememberedAcrossARestart(t *testing.T) {
 	}
 	n.awaitStatus(6, "claim", key, client.Popular)
 	n.awaitStatus(6, "claim", key, client.NotPopular)
-
-	// Only a clean stop is sure to have written the latest listings.
-	must(t, syscall.Kill(n.PID(6), syscall.SIGTERM))
-	eventually(t, func() error {
-		if files, _ := filepath.Glob(filepath.Join(home.DataDir(n.nodeDir(6)), "remembered", "*.listed")); len(files) == 0 {
-			return errors.New("nothing is remembered on disk")
-		}
-		return nil
-	})
 	must(t, n.Kill(6))
 	must(t, n.Restart(6))
 	r.await("reader", personalised(6), "delivered [remembered; score=2; scheme=claim; age_s=")

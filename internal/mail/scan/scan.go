@@ -8,6 +8,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"runtime/debug"
@@ -76,8 +77,8 @@ func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
 		s.node.Store(nil)
 		log.Warn("the node did not report a key", "error", judgement.Unreported)
 	}
-	if in.dropped != "" && judgement.Status == client.Uncounted {
-		judgement.Reason = in.dropped
+	if judgement.Status == client.Uncounted {
+		return withStatus(client.Uncounted, cmp.Or(in.dropped, judgement.Reason))
 	}
 	return Result{Judgement: judgement, Signer: alignedDomain(m), Unsure: unsure}
 }

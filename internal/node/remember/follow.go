@@ -13,8 +13,6 @@ import (
 const (
 	// pollEvery is well within what the list keeps of its changes, and far less than a listing lasts.
 	pollEvery = time.Second
-	// flushEvery bounds what a crash loses. Most of that is still listed after the restart, and is noted again.
-	flushEvery = 5 * time.Minute
 	// pageEntries of the list are read at a time, after changes were missed.
 	pageEntries = 20_000
 )
@@ -33,7 +31,9 @@ func (s *Store) Follow(ctx context.Context, l List, startOf func(epoch uint64) t
 		log.Warn("some past listings are forgotten", "error", err)
 	}
 	f := follower{store: s, list: l, startOf: startOf, log: log, cursor: math.MaxUint64}
-	polls, flushes := time.NewTicker(pollEvery), time.NewTicker(flushEvery)
+	// A listing outlasts an epoch, so it is on disk before it lapses. What a crash loses was still listed.
+	epoch := startOf(2).Sub(startOf(1))
+	polls, flushes := time.NewTicker(pollEvery), time.NewTicker(epoch)
 	defer polls.Stop()
 	defer flushes.Stop()
 	for {
