@@ -227,7 +227,7 @@ type Status struct {
 	Held           int               `json:"held" doc:"Items that this peer holds."`
 	PendingReports int               `json:"pending_reports" doc:"Its own reports that are not yet saved."`
 	TalliedReports int               `json:"tallied_reports" doc:"Others' reports that it keeps as a member."`
-	CatchingUp     bool              `json:"catching_up" doc:"As a member, it does not yet sign or answer."`
+	CatchingUp     bool              `json:"catching_up" doc:"As a member, it may lack saved reports, and signs no count."`
 	LogDamaged     bool              `json:"log_damaged" doc:"Its log was found damaged at the start."`
 	DiskError      string            `json:"disk_error,omitempty" doc:"Why the node takes no observations and gives no receipts."`
 	Counters       map[string]uint64 `json:"counters" doc:"Events since the node started."`

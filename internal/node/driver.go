@@ -33,7 +33,8 @@ type surroundings struct {
 	every      func(ctx context.Context, period time.Duration, do func())
 	mesh       mesh
 	syncLog    func() error
-	keepRoster func(*roster.Roster)
+	keepRoster func(*roster.Roster)       // for each new version
+	saveRoster func(*roster.Roster) error // the part of that which a client must wait for
 	allowed    *allow.File
 	log        *slog.Logger
 }

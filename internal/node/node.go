@@ -115,7 +115,10 @@ func Run(ctx context.Context, dir string, opts Options) error {
 	}
 
 	n := &node{home: h, log: opts.Log, local: local}
-	n.driver = newDriver(machine, surroundings{now: now, every: tick.Every, mesh: mesh, syncLog: log.Sync, keepRoster: n.keepRoster, allowed: allowed, log: n.log})
+	n.driver = newDriver(machine, surroundings{
+		now: now, every: tick.Every, mesh: mesh, syncLog: log.Sync,
+		keepRoster: n.keepRoster, saveRoster: h.SaveRoster, allowed: allowed, log: n.log,
+	})
 	if n.ports, err = openPorts(h, n.driver); err != nil {
 		return errors.Join(err, clients.Close())
 	}

@@ -145,7 +145,7 @@ type Status struct {
 	Held           int // items that this peer holds
 	PendingReports int
 	TalliedReports int  // others' reports, kept as a member
-	CatchingUp     bool // as a member: it does not yet sign or answer
+	CatchingUp     bool // as a member: it does not yet sign counts
 	LogDamaged     bool
 	// Counters only go up. Their names are in snake_case.
 	Counters map[string]uint64

@@ -206,12 +206,15 @@ func (p *Peer) takePulse(from roster.ID, pulse *wire.Pulse) {
 }
 
 // AddRoster takes a new version. Neighbours get it when their pulses show that they lack it.
+// One that comes late leaves alone the epochs that have a beacon.
 func (p *Peer) AddRoster(r *roster.Roster) error {
 	if err := p.kit.Rosters.Add(r); err != nil {
 		return err
 	}
+	if t := p.term(p.newest()); t != nil {
+		p.kit.Rosters.Assign(t.Epoch, t.Layout.Roster.Version)
+	}
 	p.effects.Rosters, p.links.stale = append(p.effects.Rosters, r), true
-	p.close(func(t *term) bool { return t.Epoch >= r.FromEpoch }) // They were laid out by the version before.
 	return nil
 }
 

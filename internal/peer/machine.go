@@ -45,7 +45,7 @@ type Machine interface {
 
 	// Standing may be kept, and judged later without the machine.
 	Standing() Standing
-	// List always returns the same list, which is safe for concurrent readers.
+	// List always returns the same list, which is safe for concurrent readers. All that is in it is on disk.
 	List() *list.List
 	Report(item evidence.Item, epoch uint64) (Report, bool)
 	Certificate(item evidence.Item) (Certificate, bool)
@@ -90,7 +90,6 @@ type Config struct {
 type Log interface {
 	Replay(each func(epoch uint64, offset int64, record []byte)) (damaged bool, err error)
 	role.Log
-	Drop(before uint64) error
 }
 
 // Mark is a place in the order of appends.

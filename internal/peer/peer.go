@@ -24,7 +24,6 @@ import (
 // Peer is the honest Machine.
 type Peer struct {
 	kit    *role.Kit
-	log    Log
 	layOut func(*genesis.Genesis, [32]byte, *roster.Roster) *overlay.Layout
 	holder *holder.Holder
 	keeper *keeper.Keeper
@@ -32,7 +31,10 @@ type Peer struct {
 	seats  []*seat // ascending by roster version
 
 	standing standing
-	links    links
+	unsynced unsynced
+	// dissent has, by epoch and neighbour, the beacons that name another roster version than this peer expects.
+	dissent map[uint64]map[roster.ID]*wire.Beacon
+	links   links
 	// chores bounds the costly things that one neighbour can make this peer do.
 	chores   post.Meter[roster.ID]
 	effects  Effects
@@ -59,7 +61,8 @@ func New(cfg Config, now clock.Time) (*Peer, error) {
 		List: list.New(), Counters: map[string]uint64{},
 	}
 	p := &Peer{
-		kit: kit, log: cfg.Log, keeper: keeper.New(kit, cfg.Beacon, cfg.Shares),
+		kit: kit, dissent: map[uint64]map[roster.ID]*wire.Beacon{},
+		keeper: keeper.New(kit, cfg.Beacon, cfg.Shares),
 		links:  links{missed: map[roster.ID]bool{}, misled: map[roster.ID]uint64{}},
 		chores: post.Meter[roster.ID]{PerSecond: choresPerSecond},
 	}
@@ -69,6 +72,9 @@ func New(cfg Config, now clock.Time) (*Peer, error) {
 	p.holder = holder.New(kit, p.tipOff)
 	if p.damaged, err = cfg.Log.Replay(p.replay); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
+	}
+	if p.damaged {
+		kit.LoggedSince = 0
 	}
 	return p, nil
 }
@@ -92,6 +98,7 @@ func (p *Peer) advance(now clock.Time) {
 // Tick does all that is due, and returns what is left for the driver.
 func (p *Peer) Tick(now clock.Time) Effects {
 	p.advance(now)
+	p.followNeighbours()
 	p.relink()
 	p.listen()
 	if v := p.View(p.current()); v != nil {
@@ -120,7 +127,10 @@ func (p *Peer) Tick(now clock.Time) Effects {
 }
 
 // Synced ends the sync that Effects.Sync asked for.
-func (p *Peer) Synced(err error) { p.kit.Disk.EndSync(err) }
+func (p *Peer) Synced(err error) {
+	p.kit.Disk.EndSync(err)
+	p.unsynced.release(p.kit)
+}
 
 // Appended returns the mark that covers all that has been observed.
 func (p *Peer) Appended() Mark { return p.kit.Disk.Appended() }

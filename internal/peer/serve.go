@@ -122,7 +122,7 @@ func (p *Peer) Status(now clock.Time) Status {
 		if t.seated() {
 			s.PendingReports += t.outbox.Pending()
 			s.TalliedReports += t.member.Tally.Len()
-			s.CatchingUp = s.CatchingUp || !t.member.Ready()
+			s.CatchingUp = s.CatchingUp || t.Epoch >= p.retained() && !t.member.CaughtUp()
 		}
 	}
 	return s

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ type standing struct {
 	logged   uint64
 	mark     role.Mark // of the record of `logged`
 	recovery pull.Recovery
+	fetching bool      // editions that it had missed, at the last tick
+	fetched  role.Mark // covers those editions
 	lags     lags
 	heard    []time.Duration
 	together time.Duration // when most neighbours were last heard at once
@@ -62,9 +65,13 @@ func (p *Peer) judge() {
 			return t.editions.Spread.Pull.Backlog() || t.editions.Spread.Pull.Lacks(len(s.heard)/2, 0)
 		})
 	})
-	s.Gaps = !s.recovery.Finished() || slices.ContainsFunc(p.terms, func(t *term) bool {
+	fetching := !s.recovery.Finished() || slices.ContainsFunc(p.terms, func(t *term) bool {
 		return t.editions.Spread.Pull.Lacks(len(s.heard)/2, k.Stretch(gapPatience, 2))
 	})
+	if fetching || s.fetching {
+		s.fetched = k.Disk.Appended()
+	}
+	s.fetching, s.Gaps = fetching, fetching || p.unsynced.has(s.fetched)
 
 	if t := p.certified(); t != nil && t.Epoch > s.logged && (s.Epoch != 0 || p.caughtUp(t)) {
 		if _, ok := k.Disk.Append(t.Epoch, &wire.Record_AnsweredEpoch{AnsweredEpoch: t.Epoch}); ok {
@@ -73,11 +80,15 @@ func (p *Peer) judge() {
 	}
 	if t := p.term(s.logged); t != nil && k.Disk.Want(s.mark) && t.Epoch > s.Epoch && (s.Epoch != 0 || p.caughtUp(t)) {
 		s.Epoch = t.Epoch
+		k.LoggedSince = cmp.Or(k.LoggedSince, s.Epoch+1) // Before its disk was emptied it signed for no later epoch.
 		k.List.Expire(s.Epoch - min(s.Epoch, uint64(k.Genesis.Retain)))
 	}
 	if t := p.term(s.Epoch); t != nil {
 		// Both clocks must find the edition recent: one may be slow, and a liar can deliver an old edition late.
 		s.CurrentUntil = min(t.latest.came, k.Now.Mono-k.Now.Wall.Sub(t.latest.made)) + editionLife
+	}
+	if len(p.unsynced) > 0 { // A slow or failed disk makes the list old too.
+		s.CurrentUntil = min(s.CurrentUntil, p.unsynced[0].since+editionLife)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/count/post"
 	"tallyfold.org/tallyfold/internal/count/proof"
 	"tallyfold.org/tallyfold/internal/count/prover"
+	"tallyfold.org/tallyfold/internal/count/pull"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -121,7 +122,7 @@ func (p *Peer) apply(t *term, slot uint32, entries []proof.Entry) {
 			counted.outbox.TakeCall(e.Item)
 		}
 	}
-	p.kit.List.Add(listed...)
+	p.unsynced.add(p.kit, listed)
 }
 
 func (p *Peer) term(epoch uint64) *term {
@@ -167,8 +168,15 @@ func (p *Peer) oldest() uint64 {
 
 // takeBeacon checks a beacon from a neighbour.
 func (p *Peer) takeBeacon(from roster.ID, b *wire.Beacon) {
+	if b.Epoch == 0 || b.Epoch < p.oldest() || p.kit.Disk.Dropped(b.Epoch) {
+		return
+	}
 	r := p.kit.Rosters.At(b.Epoch)
-	if b.Epoch == 0 || b.Epoch < p.oldest() || p.term(b.Epoch) != nil || b.RosterVersion != r.Version {
+	if b.RosterVersion != r.Version {
+		p.noteDissent(from, b)
+		return
+	}
+	if p.term(b.Epoch) != nil {
 		return
 	}
 	if !p.chores.Allow(p.kit.Now.Mono, from, 1) {
@@ -185,6 +193,9 @@ func (p *Peer) takeBeacon(from roster.ID, b *wire.Beacon) {
 func (p *Peer) learn(b *wire.Beacon) {
 	p.kit.Disk.Append(b.Epoch, &wire.Record_Beacon{Beacon: b})
 	t := p.open(b)
+	if p.standing.Stale(p.kit.Now) != "" {
+		p.standing.recovery = pull.Begin(p.kit.Now.Mono) // The epoch may have editions already.
+	}
 	for _, id := range p.kit.Office.Up() {
 		p.kit.Office.Send(id, t.beacon, post.Soon)
 		t.greet(id)
@@ -248,7 +259,7 @@ func (p *Peer) expire() {
 	oldest := p.oldest()
 	p.close(func(t *term) bool { return t.Epoch < oldest })
 	// The record of the last epoch answered with must outlast a gap of any length.
-	if err := p.log.Drop(min(p.holder.Expire(p.retained()), p.standing.logged)); err != nil {
+	if err := p.kit.Disk.Drop(min(p.holder.Expire(p.retained()), p.standing.logged)); err != nil {
 		p.kit.Counters["drops_failed"]++
 	}
 }
@@ -260,10 +271,11 @@ func (p *Peer) replay(epoch uint64, offset int64, record []byte) {
 	switch r := k.(type) {
 	case *wire.Record_AnsweredEpoch:
 		p.standing.replay(r.AnsweredEpoch)
+		p.kit.LoggedSince = cmp.Or(p.kit.LoggedSince, r.AnsweredEpoch+1)
 	case *wire.Record_Sighting:
 		p.holder.Replay(epoch, r.Sighting)
 	case *wire.Record_Beacon:
-		if t == nil && r.Beacon.RosterVersion == p.kit.Rosters.At(epoch).Version {
+		if p.assign(epoch, r.Beacon.RosterVersion) && p.term(epoch) == nil {
 			p.open(r.Beacon)
 		}
 	case *wire.Record_Edition:

@@ -1344,8 +1344,9 @@ type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Topic         Topic                  `protobuf:"varint,2,opt,name=topic,proto3,enum=tallyfold.v1.Topic" json:"topic,omitempty"`
-	Ids           []byte                 `protobuf:"bytes,3,opt,name=ids,proto3" json:"ids,omitempty"`  // 16 bytes each
-	All           bool                   `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"` // this is all that the sender has; as an ask: offer all again
+	Ids           []byte                 `protobuf:"bytes,3,opt,name=ids,proto3" json:"ids,omitempty"`          // 16 bytes each
+	All           bool                   `protobuf:"varint,4,opt,name=all,proto3" json:"all,omitempty"`         // this is all that the sender has; as an ask: offer all again
+	Witness       bool                   `protobuf:"varint,5,opt,name=witness,proto3" json:"witness,omitempty"` // with all, of bundles: the sender has lost none that it signed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1404,6 +1405,13 @@ func (x *Offer) GetIds() []byte {
 func (x *Offer) GetAll() bool {
 	if x != nil {
 		return x.All
+	}
+	return false
+}
+
+func (x *Offer) GetWitness() bool {
+	if x != nil {
+		return x.Witness
 	}
 	return false
 }
@@ -1752,12 +1760,13 @@ const file_wire_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04slot\x18\x02 \x01(\rR\x04slot\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05panel\x18\x04 \x01(\rR\x05panel\"l\n" +
+	"\x05panel\x18\x04 \x01(\rR\x05panel\"\x86\x01\n" +
 	"\x05Offer\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05topic\x18\x02 \x01(\x0e2\x13.tallyfold.v1.TopicR\x05topic\x12\x10\n" +
 	"\x03ids\x18\x03 \x01(\fR\x03ids\x12\x10\n" +
-	"\x03all\x18\x04 \x01(\bR\x03all\"\xa9\x01\n" +
+	"\x03all\x18\x04 \x01(\bR\x03all\x12\x18\n" +
+	"\awitness\x18\x05 \x01(\bR\awitness\"\xa9\x01\n" +
 	"\x06Notice\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x05topic\x18\x02 \x01(\x0e2\x13.tallyfold.v1.TopicR\x05topic\x12\x12\n" +

@@ -53,6 +53,7 @@ type Outbox struct {
 
 	parcels    map[parcelKey][]byte
 	placements placements
+	unsynced   []logged // oldest first
 }
 
 type report struct {

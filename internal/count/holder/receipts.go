@@ -91,6 +91,10 @@ func (o *Outbox) TakeReceipts(f post.Flow, w *wire.Receipts) {
 			return
 		}
 		at, _ = o.Disk.Append(o.Epoch, &wire.Record_Receipts{Receipts: w})
+		o.forgetSynced()
+		if at != 0 {
+			o.unsynced = append(o.unsynced, logged{at, o.Disk.Appended()})
+		}
 	}
 	if !o.place(p, at) {
 		return
@@ -101,6 +105,28 @@ func (o *Outbox) TakeReceipts(f post.Flow, w *wire.Receipts) {
 		way.lanes, way.proven = []int{f.Lane}, true
 		way.answered(len(p.signatures) > 0)
 	}
+}
+
+// logged is receipts that have been given to the disk.
+type logged struct {
+	at   role.Extent
+	mark role.Mark
+}
+
+func (o *Outbox) forgetSynced() {
+	durable, _ := o.Disk.Durable()
+	for len(o.unsynced) > 0 && o.unsynced[0].mark <= durable {
+		o.unsynced = o.unsynced[1:]
+	}
+}
+
+// synced says whether receipts would survive a crash. If not, it asks for a sync.
+func (o *Outbox) synced(receipts role.Extent) bool {
+	o.forgetSynced()
+	if len(o.unsynced) == 0 || receipts.Offset() < o.unsynced[0].at.Offset() {
+		return true
+	}
+	return o.Disk.Want(o.Disk.Appended())
 }
 
 // ReplayReceipts takes receipts that are in the log.
@@ -157,14 +183,15 @@ type State struct {
 	Root       [32]byte
 }
 
-// State returns this peer's report of an item. Its receipts are read back and all checked; if one fails, it is sent again.
+// State returns this peer's report of an item, as saved only once that is on disk.
+// Its receipts are read back and all checked; if one fails, it is sent again.
 func (o *Outbox) State(item evidence.Item) (State, bool) {
 	r := o.find(item)
 	if r == nil {
 		return State{}, false
 	}
 	s := State{Evidence: r.evidence, Sampled: r.sampled, Committee: o.Committee(item, 0)}
-	if r.receipts != 0 {
+	if r.receipts != 0 && o.synced(r.receipts) {
 		if w, ok := o.Disk.Record(o.Epoch, r.receipts).(*wire.Record_Receipts); ok {
 			if p, err := o.open(w.Receipts); err == nil && len(p.signatures) > 0 && slices.Contains(p.reports, r) && o.signed(p) {
 				s.Saved, s.Committee, s.Signatures, s.Digests, s.Inclusion, s.Root = true, p.committee, p.signatures, p.digests, w.Receipts, p.root

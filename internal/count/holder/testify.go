@@ -9,7 +9,7 @@ const calledLoss = 0.01
 // all its copies, and no lesser answer could be believed. So it goes once, on enough lanes.
 func (o *Outbox) testify(r *report) {
 	committee, width := o.Committee(r.item, 0), o.Router.Width(calledLoss)
-	switch _, listed := o.List.Lookup(r.item); {
+	switch _, listed := o.Listed(r.item, 0); {
 	case listed && o.Now.Wall.Sub(o.Start()) > o.Genesis.Epoch+o.timeout():
 		return // A peer that restarts hears old calls again.
 	case o.superfluous(r):

@@ -130,9 +130,13 @@ func (in *Inquiries) TakeQuestion(f post.Flow, w *wire.Question) {
 	if len(reports) == 0 && in.Committee(item, 0) != in.Router.Home.Committee {
 		return // Only the item's own committee gives a count.
 	}
-	count := len(evidence.OnePerCopy(reports))
-	a := &wire.Answer{Epoch: in.Epoch, Nonce: w.Nonce, Count: uint32(count)}
-	a.Signature = in.Sign(tally.Domain, tally.Body(in.Epoch, item, count))
+	a := &wire.Answer{Epoch: in.Epoch, Nonce: w.Nonce}
+	if in.member.MayCount() { // Its reports prove themselves, but a count also says that there are no more.
+		count := len(evidence.OnePerCopy(reports))
+		a.Count, a.Signature = uint32(count), in.Sign(tally.Domain, tally.Body(in.Epoch, item, count))
+	} else if len(reports) == 0 {
+		return
+	}
 	for _, r := range reports {
 		if len(a.Reports) < maxAnswerBytes {
 			a.Reports = r.PackHolder(a.Reports)
@@ -172,6 +176,9 @@ func (in *Inquiries) TakeAnswer(f post.Flow, w *wire.Answer) {
 		} else {
 			in.Router.Close(f)
 		}
+	}
+	if len(w.Signature) == 0 {
+		return // The member has not caught up.
 	}
 	// A liar on one lane can replay an older, lower tally, so the highest is kept.
 	if old, have := q.tallies[f.Origin]; !have || old.Count < int(w.Count) {

@@ -56,7 +56,9 @@ func (m *Member) recount() {
 // Greet tells a mate of every bundle here. Whatever either missed, a link was down for.
 func (m *Member) Greet(id roster.ID) {
 	if m.Router.IsMate(id) {
-		m.Office.Send(id, m.pull.Offering(m.order, true), post.Soon)
+		offer := m.pull.Offer(m.order, true)
+		offer.Witness = m.isWitness()
+		m.Office.Send(id, wire.Encode(&wire.Message_Offer{Offer: offer}), post.Soon)
 	}
 }
 
@@ -64,6 +66,7 @@ func (m *Member) Greet(id roster.ID) {
 func (m *Member) Rejoin(id roster.ID) {
 	if place, _ := m.Layout.Place(id); m.Router.IsMate(id) {
 		m.mates[place.Seat].offeredAll = false
+		m.record.stocks[place.Seat] = stock{}
 		m.Greet(id)
 	}
 }
@@ -116,6 +119,7 @@ func (m *Member) TakeOffer(from roster.ID, o *wire.Offer) {
 	if place, _ := m.Layout.Place(from); m.Router.IsMate(from) && !m.mates[place.Seat].convicted {
 		m.mates[place.Seat].offeredAll = m.mates[place.Seat].offeredAll || o.All
 		m.pull.Offered(from, o)
+		m.noteStock(place.Seat, o)
 	}
 }
 
@@ -136,9 +140,10 @@ func (m *Member) behind() bool {
 	return m.pull.Backlog()
 }
 
-// Damaged forgets the bundle that the disk has spoiled, and catches up again.
+// Damaged forgets the bundle that the disk has spoiled, has the tally made anew, and catches up again.
 func (m *Member) Damaged(at role.Extent) {
 	m.Counters["damaged_reads"]++
+	m.Tally.Spoil()
 	i := slices.IndexFunc(m.order, func(id pull.ID) bool {
 		b := m.bundles[short(id)].at
 		return b.Offset() <= at.Offset() && at.Offset() < b.Offset()+int64(b.Len())
@@ -146,7 +151,7 @@ func (m *Member) Damaged(at role.Extent) {
 	if i < 0 {
 		return
 	}
-	m.Tally.Forget(m.bundles[short(m.order[i])].at)
+	m.record.lost = append(m.record.lost, m.order[i])
 	delete(m.bundles, short(m.order[i]))
 	m.order = slices.Delete(m.order, i, i+1)
 	m.recovery = pull.Begin(m.Now.Mono)

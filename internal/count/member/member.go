@@ -54,6 +54,7 @@ type Member struct {
 	mates    []mate // by seat
 	pull     *pull.Queue
 	recovery pull.Recovery
+	record   record
 
 	leastCharge int
 }
@@ -109,6 +110,7 @@ func New(v *role.View, wasThere bool) *Member {
 	if m.recovery = pull.Begin(v.Now.Mono); wasThere {
 		m.recovery = pull.Done()
 	}
+	m.record = record{complete: wasThere, stocks: make([]stock, len(m.mates)), askedAt: v.Now.Mono}
 	return m
 }
 
@@ -129,10 +131,10 @@ func (m *Member) Close() {
 	}
 }
 
-// Ready says whether the member has caught up with its own epoch, and may sign.
+// Ready says whether the member has fetched what it can of its own epoch, and may give receipts.
 func (m *Member) Ready() bool { return m.recovery.Finished() && !m.Tally.Spoiled() }
 
-// Whole says whether it has caught up with all that counts in the epoch, and may answer.
+// Whole says whether it is Ready with all that counts in the epoch, and may hand over reports.
 func (m *Member) Whole() bool { return m.Ready() && (m.before == nil || m.before.Ready()) }
 
 // quietAt is when the last reports have come that are looked up here, and their counts have been proved.
@@ -162,6 +164,7 @@ func (m *Member) Tick() {
 		// Mates are all that it catches up with. Its seal may be needed though most of its other neighbours are silent.
 		m.recovery.Step(m.Now.Mono, m.InTouch || m.hearsMajority(), m.behind)
 	}
+	m.tickRecord()
 	if m.Ready() {
 		m.sign()
 	}

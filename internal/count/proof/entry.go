@@ -66,7 +66,7 @@ func (e Entry) News(v *role.View) News {
 		return None
 	}
 	// An entry from the epoch before still outlasts promise 1's two epochs.
-	if recent, ok := v.List.LookupSince(e.Item, e.CountedIn-1); ok {
+	if recent, ok := v.Listed(e.Item, e.CountedIn-1); ok {
 		// An estimate has its own error, and a wide network loses a few called reports. Those are kept closer.
 		rough := v.Sampled() && e.Count > v.Genesis.Sample || v.Wide()
 		if 8*e.Count < 9*recent.Count || !rough && e.Count < recent.Count+recent.Count/4 {
@@ -74,7 +74,7 @@ func (e Entry) News(v *role.View) News {
 		}
 		return Growth
 	}
-	if _, ok := v.List.Lookup(e.Item); ok {
+	if _, ok := v.Listed(e.Item, 0); ok {
 		return Growth
 	}
 	return Urgent

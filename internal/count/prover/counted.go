@@ -18,7 +18,7 @@ const quietShare = 10
 // counted says whether an earlier epoch's call has counted all that the sample shows
 // of a listed item. Calling it in each epoch that it is held would triple what it costs everyone.
 func (p *Prover) counted(item evidence.Item) bool {
-	listed, ok := p.List.Lookup(item)
+	listed, ok := p.Listed(item, 0)
 	if _, called := p.Called(item); !p.Sampled() || called || !ok {
 		return false
 	}
@@ -64,7 +64,7 @@ func covers(v *role.View, item evidence.Item, newest []byte) bool {
 // early says whether a proof would only have to be made again, at the cost of an entry to every peer.
 func (p *Prover) early(item evidence.Item, w *watch, holders int, settled bool) bool {
 	_, called := p.Called(item)
-	listed, ok := p.List.LookupSince(item, p.Epoch-min(p.Epoch, 2))
+	listed, ok := p.Listed(item, p.Epoch-min(p.Epoch, 2))
 	// Half a bundle's time gives a call most of a burst to guess from.
 	rising := !called && holders < p.Threshold && p.Now.Mono-w.since < p.BundleEvery()/2
 	// A listed item's sample comes in over the part of the epoch that holders spread it over.
@@ -86,7 +86,7 @@ func (p *Prover) early(item evidence.Item, w *watch, holders int, settled bool) 
 // cutShort says whether a proof's count is only that of the holders who were asked. The next epoch will estimate it.
 func (p *Prover) cutShort(made proof.Proof) bool {
 	entry, _ := made.Entry(p.View)
-	listed, _ := p.List.LookupSince(made.Item, p.Epoch)
+	listed, _ := p.Listed(made.Item, p.Epoch)
 	return listed.Count > 0 && entry.Count == len(made.Reports) && p.Asked(made.Item) < 1
 }
 

@@ -170,7 +170,7 @@ func (p *Prover) candidates(leading bool, slot int) (all []candidate) {
 		if best, ok := proof.Reckon(p.View, item, c.holders, func(int) bool { return true }); ok {
 			c.news = best.News(p.View)
 		}
-		if entry, _ := p.List.Lookup(item); entry.Count != w.listed {
+		if entry, _ := p.Listed(item, 0); entry.Count != w.listed {
 			w.listed, w.ripe = entry.Count, 0
 		}
 		// A count that is still climbing would only have to be proved again.

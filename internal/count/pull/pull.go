@@ -92,13 +92,14 @@ func New(v *role.View, c Config) *Queue {
 
 // Offering returns the message that offers ids; all says that we have no others.
 func (q *Queue) Offering(ids []ID, all bool) []byte {
-	return wire.Encode(&wire.Message_Offer{Offer: q.message(ids, all)})
+	return wire.Encode(&wire.Message_Offer{Offer: q.Offer(ids, all)})
 }
 
 // Asking returns the message that has a neighbour offer everything again.
-func (q *Queue) Asking() []byte { return wire.Encode(&wire.Message_Ask{Ask: q.message(nil, true)}) }
+func (q *Queue) Asking() []byte { return wire.Encode(&wire.Message_Ask{Ask: q.Offer(nil, true)}) }
 
-func (q *Queue) message(ids []ID, all bool) *wire.Offer {
+// Offer is Offering, not yet encoded.
+func (q *Queue) Offer(ids []ID, all bool) *wire.Offer {
 	o := &wire.Offer{Epoch: q.view.Epoch, Topic: q.Topic, All: all, Ids: make([]byte, 0, len(ids)*len(ID{}))}
 	for _, id := range ids {
 		o.Ids = append(o.Ids, id[:]...)
@@ -195,7 +196,7 @@ func (q *Queue) Tick() {
 	})
 	for _, id := range q.view.Office.Up() {
 		if ids := asks[id]; ids != nil {
-			q.view.Office.Send(id, wire.Encode(&wire.Message_Ask{Ask: q.message(ids, false)}), post.Now)
+			q.view.Office.Send(id, wire.Encode(&wire.Message_Ask{Ask: q.Offer(ids, false)}), post.Now)
 		}
 	}
 	q.Serve()

@@ -10,6 +10,7 @@ import (
 type Log interface {
 	Append(epoch uint64, record []byte) (offset int64, err error)
 	Read(epoch uint64, offset int64, into []byte) error
+	Drop(before uint64) error
 }
 
 // Mark is a place in the order of appends.
@@ -40,6 +41,7 @@ type Disk struct {
 	log                        Log
 	appended, syncing, durable Mark
 	wanted                     Mark
+	floor                      uint64 // epochs below it are dropped
 	unsyncedBytes              int
 	took, taking               time.Duration
 	startedAt                  time.Duration
@@ -50,9 +52,9 @@ type Disk struct {
 // NewDisk writes to a log that is all durable.
 func NewDisk(log Log) *Disk { return &Disk{log: log, startedAt: -mostSyncGap} }
 
-// Append adds a record to an epoch's log. It returns false if the disk has failed.
+// Append adds a record to an epoch's log. It returns false if the disk has failed, or the epoch is dropped.
 func (d *Disk) Append(epoch uint64, k wire.RecordKind) (Extent, bool) {
-	if d.err != nil {
+	if d.err != nil || d.Dropped(epoch) {
 		return 0, false
 	}
 	record := wire.EncodeRecord(k)
@@ -67,6 +69,15 @@ func (d *Disk) Append(epoch uint64, k wire.RecordKind) (Extent, bool) {
 	}
 	return NewExtent(offset, len(record)), true
 }
+
+// Drop removes the epochs before one, for good.
+func (d *Disk) Drop(before uint64) error {
+	d.floor = max(d.floor, before)
+	return d.log.Drop(before)
+}
+
+// Dropped says whether an epoch has been removed.
+func (d *Disk) Dropped(epoch uint64) bool { return epoch < d.floor }
 
 // Read returns bytes of an epoch's log, unchecked, or nil.
 func (d *Disk) Read(epoch uint64, at Extent) []byte {

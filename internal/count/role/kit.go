@@ -3,10 +3,12 @@
 package role
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/count/evidence"
 	"tallyfold.org/tallyfold/internal/count/flood"
 	"tallyfold.org/tallyfold/internal/count/list"
 	"tallyfold.org/tallyfold/internal/count/post"
@@ -26,10 +28,13 @@ type Kit struct {
 	Random  *rand.Rand
 	Office  *post.Office
 	Disk    *Disk
-	List    *list.List
 	Flood   flood.Gauge
+	// List has the entries that are on disk, and Unsynced, unless it is nil, the rest. Roles use Listed.
+	List, Unsynced *list.List
 	// InTouch is set while most neighbours are heard.
 	InTouch bool
+	// LoggedSince is the first epoch for which the log must have all that this peer signed, or 0 until that is known.
+	LoggedSince uint64
 	// Strain is by how much links are slower than distance explains. Timeouts
 	// stretch with it: sending again into an overloaded network only deepens the overload.
 	Strain time.Duration
@@ -68,10 +73,23 @@ func (k *Kit) KeyAt(epoch uint64) *sig.PrivateKey {
 	return nil
 }
 
+// Listed returns an item's highest count among all the entries, synced or not, that were counted in an epoch or later.
+func (k *Kit) Listed(item evidence.Item, since uint64) (list.Entry, bool) {
+	synced, ok := k.List.LookupSince(item, since)
+	if k.Unsynced == nil {
+		return synced, ok
+	}
+	e, waits := k.Unsynced.LookupSince(item, since)
+	if waits && cmp.Or(cmp.Compare(e.Count, synced.Count), cmp.Compare(e.CountedIn, synced.CountedIn)) > 0 {
+		return e, true
+	}
+	return synced, ok
+}
+
 // Inherits says whether an epoch counts the reports that were sent in the one before, in place of having them sent again.
 func (k *Kit) Inherits(epoch uint64) bool {
 	r := k.Rosters.At(epoch)
-	return epoch > max(1, r.FromEpoch) && k.Genesis.Settled(r.Len())
+	return epoch > 1 && k.Rosters.At(epoch-1) == r && k.Genesis.Settled(r.Len())
 }
 
 // BundleEvery is how long a member gathers reports. It sets the pace of all that

@@ -56,7 +56,10 @@ func (t *Tally) Freeze() {
 	t.direct = map[pair]*slot{}
 }
 
-// Spoiled says whether the disk has damaged the frozen index. The tally may then lack anything, and must be made anew.
+// Spoil notes that the disk has damaged a report.
+func (t *Tally) Spoil() { t.spoiled = true }
+
+// Spoiled says whether the disk has damaged a report, or the frozen index. The tally may then lack anything, and must be made anew.
 func (t *Tally) Spoiled() bool { return t.spoiled }
 
 // chain returns the slots of the items with a key.

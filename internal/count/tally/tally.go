@@ -244,14 +244,3 @@ func (t *Tally) Among(item evidence.Item, wanted func(roster.ID) bool) []evidenc
 	slices.SortStableFunc(reports, func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
 	return slices.CompactFunc(reports, func(a, b evidence.Report) bool { return a.Holder == b.Holder })
 }
-
-// Forget voids the reports in a part of the log, so that other copies can take their places.
-func (t *Tally) Forget(within role.Extent) {
-	t.spoiled = t.spoiled || t.frozen != nil
-	for i := range t.slots {
-		s := &t.blocks[i/blockSlots][i%blockSlots]
-		if at := s.extent().Offset() - within.Offset(); at >= 0 && at < int64(within.Len()) {
-			s.setSource(void)
-		}
-	}
-}

@@ -106,9 +106,6 @@ func TestAFrozenTallyAnswersAsBefore(t *testing.T) {
 	if got := len(kept.Holders(counttest.Item(0))); got != 2 || kept.Len() != items*3/2+1 || kept.Spoiled() {
 		t.Errorf("after a repeat and a new report: %d holders, %d pairs, spoiled %v", got, kept.Len(), kept.Spoiled())
 	}
-	if kept.Forget(0); !kept.Spoiled() {
-		t.Error("a frozen index cannot forget, and should say that it is spoiled")
-	}
 }
 
 func TestATallyInheritsOnlyWhatStillCounts(t *testing.T) {

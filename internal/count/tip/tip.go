@@ -107,7 +107,7 @@ func (s *Spotter) Forged(r evidence.Report) bool {
 
 // listed is true only of a listing that will last for some epochs yet.
 func (s *Spotter) listed(item evidence.Item) bool {
-	_, ok := s.List.LookupSince(item, s.epoch+1-min(s.epoch+1, uint64(s.Genesis.Retain)))
+	_, ok := s.Listed(item, s.epoch+1-min(s.epoch+1, uint64(s.Genesis.Retain)))
 	return ok
 }
 

@@ -47,6 +47,8 @@ type Node interface {
 	With(func(now clock.Time, m peer.Machine))
 	// AwaitDurable returns once the log is on disk up to the mark.
 	AwaitDurable(ctx context.Context, mark peer.Mark) error
+	// KeepRoster returns once an accepted roster is on disk.
+	KeepRoster(r *roster.Roster) error
 	Tally(ctx context.Context, item evidence.Item, epoch uint64) (peer.Tally, error)
 	Neighbours() []roster.ID
 	// Counters returns a new map of what the node counts outside the machine.

@@ -37,7 +37,7 @@ func (s *server) metrics(*http.Request) (any, error) {
 	add("gauge", "held", "Items that this peer holds.", status.Held)
 	add("gauge", "pending_reports", "Its own reports that are not yet saved.", status.PendingReports)
 	add("gauge", "tallied_reports", "Others' reports that it keeps as a member.", status.TalliedReports)
-	add("gauge", "catching_up", "1 while, as a member, it does not sign or answer.", bit(status.CatchingUp))
+	add("gauge", "catching_up", "1 while, as a member, it signs no count.", bit(status.CatchingUp))
 	add("gauge", "log_damaged", "1 if its log was found damaged at the start.", bit(status.LogDamaged))
 	add("gauge", "disk_failed", "1 if its disk has failed.", bit(status.DiskError != ""))
 	add("gauge", "edition_lag_seconds", "How late the last editions came by this node's clock; negative if that is slow.", float64(status.EditionLagMS)/1000)

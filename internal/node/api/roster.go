@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 
 	"tallyfold.org/tallyfold/client"
@@ -41,6 +42,9 @@ func (s *server) addRoster(r *http.Request) (any, error) {
 	})
 	switch {
 	case err == nil, errors.Is(err, roster.ErrKnown):
+		if err := s.node.KeepRoster(next); err != nil {
+			return nil, fmt.Errorf("%w: %v", peer.ErrDisk, err)
+		}
 		return client.RosterAccepted{Standing: s.standing(), Version: next.Version, FromEpoch: next.FromEpoch}, nil
 	case errors.Is(err, roster.ErrLate), errors.Is(err, roster.ErrOld), errors.Is(err, roster.ErrConflict), errors.Is(err, roster.ErrGap):
 		return nil, refusal{http.StatusConflict, err}

@@ -124,7 +124,7 @@ func routes() []route {
 		method: http.MethodGet, path: "/v1/ready", handle: (*server).ready, beforeEpoch: true,
 		id: "ready", summary: "Ask whether the node is fit to be used",
 		answer:   client.Standing{},
-		refusals: map[int]string{http.StatusServiceUnavailable: "It has no epoch yet, is stale, or its disk has failed. The error says which."},
+		refusals: map[int]string{http.StatusServiceUnavailable: "It has no epoch yet, is stale, is catching up with its committee, or its disk has failed. The error says which."},
 	}, {
 		method: http.MethodGet, path: "/v1/load", handle: (*server).load,
 		id: "load", summary: "Read the node's load over the last hour",

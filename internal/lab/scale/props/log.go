@@ -70,3 +70,6 @@ func (Sink) Append(uint64, []byte) (int64, error) { return 1, nil }
 
 // Read always fails.
 func (Sink) Read(uint64, int64, []byte) error { return errNoRecord }
+
+// Drop has nothing to remove.
+func (Sink) Drop(uint64) error { return nil }
