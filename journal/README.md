@@ -18,6 +18,7 @@ wrong. In the order in which they came up:
 |---|---|
 | [lab](lab.md), [checker](checker.md), [simulator](simulator.md) | workloads, faults, and judging a run from outside |
 | [baseline-under-attack](baseline-under-attack.md) | what liars do to a committee's majority |
+| [outside](outside.md) | thirteen faults that the lab missed, why, and the fixes of four |
 | [review](review.md) | reading the protocol in order to break it |
 | [finishing-attacks](finishing-attacks.md) | picked recipients, twins as two processes, repeats, and a soak of sampled networks |
 
