@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -10,26 +9,34 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
-	"tallyfold.org/tallyfold/internal/mail/scan"
+	"tallyfold.org/tallyfold/internal/mail/mailbox"
 )
 
 func newFingerprint() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fingerprint [FILE]",
-		Short: "Print the fingerprint of a mail message",
-		Long: `Print the fingerprint under which the milter counts a message's text.
+		Short: "Print the keys of a mail message",
+		Long: `Print the keys that a relay would report for a message, one a line, and exit 1 if it has none.
 
-The message, with its header, is read from FILE or from standard input.`,
-		Example: `  tallyfold check --scheme claim "$(tallyfold fingerprint message.eml)"`,
+The message, with its header, is read from FILE or from standard input. Of an mbox, the first is taken.
+Mail with an aligned DKIM signature has other keys than mail without. No signature is checked here:
+the topmost Authentication-Results is believed. The recipe is "` + fingerprint.Version + `".`,
+		Example: `  tallyfold fingerprint message.eml | xargs -n 1 tallyfold check`,
 		Args:    cobra.MaximumNArgs(1),
 	}
-	signer := cmd.Flags().String("signer", "", "print the name under which a gateway stamps the text when this `domain` has signed it")
+	signer := cmd.Flags().String("signer", "", "take the message as signed by its author's `domain`, whatever its header says")
 	cmd.RunE = func(cmd *cobra.Command, files []string) error {
-		raw, err := readMessage(cmd.InOrStdin(), files)
-		if err != nil {
+		raw, err := firstMessage(cmd.InOrStdin(), files)
+		if errors.Is(err, errMoreMessages) {
+			fmt.Fprintln(cmd.ErrOrStderr(), "This is a mailbox, and only its first message was read; `tallyfold replay` reads them all.")
+		} else if err != nil {
 			return err
 		}
-		keys := fingerprint.Read(raw).Keys(fingerprint.Sender{Domain: *signer}).Report
+		from := fingerprint.Sender{Domain: *signer}
+		if from.Domain == "" {
+			from.Domain = mailbox.Describe(raw).Aligned
+		}
+		keys := fingerprint.Read(raw).Keys(from).Report
 		if len(keys) == 0 {
 			return errors.New("this message is empty or nearly so, and is never counted; was its header left out?")
 		}
@@ -43,22 +50,28 @@ The message, with its header, is read from FILE or from standard input.`,
 	return cmd
 }
 
-func readMessage(in io.Reader, files []string) ([]byte, error) {
+var errMoreMessages = errors.New("there is more than one message")
+
+// firstMessage returns it even with errMoreMessages.
+func firstMessage(in io.Reader, files []string) (raw []byte, err error) {
 	if len(files) > 0 {
 		f, err := os.Open(files[0])
 		if err != nil {
 			return nil, err
 		}
 		defer f.Close()
+		if info, err := f.Stat(); err == nil && info.IsDir() {
+			return nil, fmt.Errorf("%s is a folder; name one message in it, or try `tallyfold replay %[1]s`", files[0])
+		}
 		in = f
 	}
-	raw, err := io.ReadAll(io.LimitReader(in, scan.MaxMessageBytes+1))
-	if len(raw) > scan.MaxMessageBytes {
-		return nil, fmt.Errorf("a message of more than %d MiB is never counted", scan.MaxMessageBytes>>20)
-	}
-	// A message saved from a mailbox begins with a line that is no header.
-	if bytes.HasPrefix(raw, []byte("From ")) {
-		_, raw, _ = bytes.Cut(raw, []byte("\n"))
-	}
+	found := false
+	err = mailbox.Split(in, "", func(m mailbox.Message) error {
+		if found {
+			return errMoreMessages
+		}
+		raw, found = m.Raw, true
+		return nil
+	})
 	return raw, err
 }

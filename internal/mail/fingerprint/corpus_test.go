@@ -8,10 +8,8 @@ import (
 	"fmt"
 	"html"
 	"math/rand/v2"
-	"mime"
 	"mime/quotedprintable"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -34,30 +32,22 @@ func readTemplates(t testing.TB, file string) (templates []template) {
 	return templates
 }
 
-var (
-	firstNames = strings.Fields("Ada Bram Chloé Dev Eun-ji Farid Greta Mark Noor Olu Pia Will")
-	lastNames  = []string{"Okafor", "van der Berg", "Li", "O'Neill", "Price", "Novák", "Haddad", "Young"}
-	linkInText = regexp.MustCompile(`https://\S+[^\s.]`)
-)
-
 // draft is a message before it is encoded.
 type draft struct {
 	*rand.Rand
-	first, last, address string
+	address string
 
-	header, to, text  string
+	header, text      string
 	charset, encoding string
-	// legacyCharset is another that can carry the text, and greeting the word that its language begins with.
-	legacyCharset, greeting string
-	html, alternative       bool
-	attachment              []byte
+	// legacyCharset is another that can carry the text.
+	legacyCharset     string
+	html, alternative bool
+	attachment        []byte
 }
 
 func newDraft(random *rand.Rand, text string) *draft {
 	d := &draft{Rand: random, text: text, charset: "utf-8", encoding: "8bit"}
-	d.first, d.last = firstNames[d.IntN(len(firstNames))], lastNames[d.IntN(len(lastNames))]
 	d.address = d.token(6, "abcdefghijklmnopqrstuvwxyz") + "@relay.example"
-	d.to = d.address
 	return d
 }
 
@@ -74,10 +64,6 @@ func (d *draft) opaque() string {
 }
 
 func (d *draft) digits(n int) string { return d.token(n, "0123456789") }
-
-func (d *draft) nameInTo() {
-	d.to = fmt.Sprintf("%s <%s>", mime.QEncoding.Encode("utf-8", d.first+" "+d.last), d.address)
-}
 
 func (d *draft) wrap(width int) {
 	var out strings.Builder
@@ -97,7 +83,7 @@ func (d *draft) wrap(width int) {
 
 // page has markup of its own each time: a class, a comment and a tracking pixel.
 func (d *draft) page() string {
-	text := linkInText.ReplaceAllString(html.EscapeString(d.text), `<a class="button" href="$0">here</a>`)
+	text := html.EscapeString(d.text)
 	return fmt.Sprintf(`<html><head><style>.c%[1]s{color:red}</style></head><body><!-- %[2]s --><p class=c%[1]s>%[3]s</p><img src="https://t.example/%[2]s.gif"></body></html>`,
 		d.digits(4), d.opaque(), strings.ReplaceAll(text, "\n\n", "</p><p>"))
 }
@@ -140,5 +126,5 @@ func (d *draft) message() []byte {
 		body = d.multipart("mixed", body, fmt.Sprintf("Content-Type: application/pdf; name=%s.pdf\r\nContent-Transfer-Encoding: base64\r\n\r\n%s",
 			d.digits(6), inLines(d.attachment, 4*(15+d.IntN(5)))))
 	}
-	return fmt.Appendf(nil, "From: sender@shop.example\r\nTo: %s\r\n%s%s", d.to, d.header, body)
+	return fmt.Appendf(nil, "From: sender@shop.example\r\nTo: %s\r\n%s%s", d.address, d.header, body)
 }

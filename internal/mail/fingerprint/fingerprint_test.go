@@ -2,133 +2,193 @@ package fingerprint
 
 import (
 	"bytes"
+	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 )
 
 const (
-	sentence  = "Our warehouse must be empty by Friday, so every watch in it is yours for a tenth of its price.\r\n"
+	sentence   = "Our warehouse must be empty by Friday, so every watch in it is yours for a tenth of its price.\r\n"
+	punctuated = `Listen! It's true: gold, silver, (and more) for free? Yes; we say "free" - and mean it. Hurry, friend, now!`
+
+	designedPage = `<table width="600"><tr><td align="center"><img src="a.png"><h1>Sale</h1><a href="b"><b>Buy</b></a></td></tr></table>`
+
+	asHTML    = "Content-Type: text/html\r\n\r\n"
 	multipart = "Content-Type: multipart/mixed; boundary=b\r\n\r\n"
 )
 
-func Of(raw []byte) ([]byte, bool) {
-	for _, key := range Read(raw).Keys(Sender{}).Report {
-		return key, true
-	}
-	return nil, false
+func unsigned(raw []byte) [][]byte { return Read(raw).Keys(Sender{}).Report }
+
+func share(a, b [][]byte) bool {
+	return slices.ContainsFunc(a, func(key []byte) bool {
+		return slices.ContainsFunc(b, func(other []byte) bool { return bytes.Equal(key, other) })
+	})
 }
 
 func attached(kind, contents string) string {
 	return multipart + "--b\r\nContent-Type: " + kind + "\r\n\r\n" + contents + "\r\n--b--\r\n"
 }
 
-// Relays of different versions must agree.
-func TestTheFingerprintIsFixed(t *testing.T) {
-	got, _ := Of([]byte("\r\nDear Ada,\r\n" + sentence + "https://shop.example/c/1f2e/sale?u=7"))
-	const want = "c50c7fc68e46e39f38008d929601e8e12eeaf842"
-	if names := fmt.Sprintf("%x", got); names != want {
-		t.Errorf("got %s, want %s", names, want)
+var update = flag.Bool("update", false, "write the test vectors anew, which is right only with a new Version")
+
+// Relays count together only if they all get these keys.
+func TestVectors(t *testing.T) {
+	files, _ := filepath.Glob("testdata/vectors/*.eml")
+	got := fmt.Appendln(nil, Version)
+	for _, file := range files {
+		raw, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got = fmt.Appendf(got, "%s unsigned %x\n", filepath.Base(file), unsigned(raw))
+		got = fmt.Appendf(got, "%s signed %x\n", filepath.Base(file), Read(raw).Keys(Sender{"shop.example"}).Report)
+	}
+	const file = "testdata/vectors/keys.txt"
+	if *update {
+		if err := os.WriteFile(file, got, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if want, err := os.ReadFile(file); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("%v\ngot\n%swant\n%s", err, got, want)
 	}
 }
 
-func TestNearlyEmptyMailHasNone(t *testing.T) {
+func TestScopes(t *testing.T) {
+	s := Read([]byte("\r\n" + sentence))
+	newsletter := s.Keys(Sender{"shop.example"})
+	if share(newsletter.LookUp, s.Keys(Sender{}).Report) {
+		t.Error("an unsigned clone gets a signed newsletter flagged")
+	}
+	if share(newsletter.LookUp, s.Keys(Sender{"new.example"}).Report) {
+		t.Error("a signed clone gets a signed newsletter flagged")
+	}
+}
+
+func TestNearlyEmptyMailHasNoKey(t *testing.T) {
 	for name, message := range map[string]string{
-		"nothing":             "",
-		"only a header":       "Subject: " + sentence,
-		"blank lines":         "\r\n" + strings.Repeat(" \r\n", 500),
-		"thanks":              "\r\nThanks, see you tomorrow!\r\n\r\nSent from my phone",
-		"a scanner's footer":  "\r\nThis message was checked for viruses and found to be clean.\r\nhttps://scanner.example/about/this/message",
-		"a signature":         "\r\nOK\r\n-- \r\n" + sentence + sentence,
-		"only a link":         "\r\nhttps://video.example/" + strings.Repeat("watch/", 30),
-		"only markup":         "Content-Type: text/html\r\n\r\n<style>" + sentence + "</style><div>" + strings.Repeat("<br>&nbsp;", 100) + "</div>",
-		"only a logo":         attached("image/png", strings.Repeat("x", 5000)),
-		"an empty attachment": attached("application/pdf", ""),
-		"short parts":         multipart + strings.Repeat("--b\r\n\r\nSent from my phone\r\n", 9) + "--b--",
-		"a bad header":        "no colon here\r\nSubject: " + sentence + "\r\nOK",
+		"nothing":            "",
+		"only a header":      "Subject: " + sentence,
+		"blank lines":        "\r\n" + strings.Repeat(" \r\n", 500),
+		"thanks":             "\r\nThanks, see you tomorrow!\r\n\r\nSent from my phone",
+		"a signature":        "\r\nOK\r\n-- \r\n" + sentence,
+		"a quotation":        "\r\nOK\r\n> " + sentence,
+		"only a link":        "\r\nhttps://video.example/" + strings.Repeat("watch/", 30),
+		"only markup":        asHTML + "<style>" + sentence + "</style><div>" + strings.Repeat("<br>&nbsp;", 100) + "</div>",
+		"only an attachment": attached("application/pdf", sentence),
+		"short parts":        multipart + strings.Repeat("--b\r\n\r\nSent from my phone\r\n", 9) + "--b--",
+		"a bad header":       "no colon here\r\nSubject: " + sentence + "\r\nOK",
 	} {
-		if got, ok := Of([]byte(message)); ok || got != nil {
+		if got := unsigned([]byte(message)); got != nil {
 			t.Errorf("%s: %x", name, got)
 		}
 	}
 }
 
-func TestTheseDifferencesAreKept(t *testing.T) {
+func TestTheTextIsFound(t *testing.T) {
+	want := unsigned([]byte("\r\n" + sentence))
 	for name, message := range map[string]string{
-		"a link's host":        "\r\n" + sentence + "https://$.example/sale",
-		"a link's path":        "Content-Type: text/html\r\n\r\n" + sentence + `<a href="https://shop.example/$">here</a>`,
-		"an attachment":        attached("application/pdf", strings.Repeat("x", minAttachmentBytes)+"$"),
-		"a bounced message":    attached("message/rfc822", "Subject: $\r\n\r\n"+sentence),
-		"after bad base64":     "Content-Transfer-Encoding: base64\r\n\r\n" + strings.Repeat("YWJj", 50) + "!$",
-		"an unknown encoding":  "Content-Transfer-Encoding: rot13\r\n\r\n" + sentence + "$",
-		"an unknown charset":   "Content-Type: text/plain; charset=x\r\n\r\n" + sentence + "$",
-		"a forbidden charset":  "Content-Type: text/plain; charset=iso-2022-kr\r\n\r\n" + sentence + "$",
-		"undeclared Latin-1":   "\r\n" + sentence + "\xe9$",
-		"no last boundary":     multipart + "--b\r\n\r\n" + sentence + "--b\r\n\r\n$",
-		"no boundary at all":   multipart + sentence + "$",
-		"too many parts":       multipart + strings.Repeat("--b\r\n\r\n"+sentence, maxParts) + "--b\r\n\r\n$\r\n--b--",
-		"beyond the text read": "\r\n" + strings.Repeat(sentence, maxTextBytes/len(sentence)+1) + "$",
+		"an unknown encoding":   "Content-Transfer-Encoding: rot13\r\n\r\n" + sentence,
+		"an unknown charset":    "Content-Type: text/plain; charset=x\r\n\r\n" + sentence,
+		"a forbidden charset":   "Content-Type: text/plain; charset=iso-2022-kr\r\n\r\n" + sentence,
+		"a bad header":          "no colon here\r\n\r\n" + sentence,
+		"no last boundary":      multipart + "--b\r\n\r\n" + sentence,
+		"no boundary at all":    multipart + sentence,
+		"a list's footer":       "\r\n" + sentence + "________\r\n" + punctuated,
+		"a decoy plain part":    multipart + "--b\r\n\r\n" + punctuated + "\r\n--b\r\n" + asHTML + sentence + "\r\n--b--",
+		"after a large picture": multipart + "--b\r\nContent-Type: image/png\r\n\r\n" + strings.Repeat("AAAA\r\n", maxFramingBytes) + "--b\r\n\r\n" + sentence,
+		"hidden words":          asHTML + `<div style="DISPLAY: none !important"><div>a</div>` + punctuated + "</div>" + sentence,
+		"a hidden picture":      asHTML + `<img style="display:none">` + sentence,
+		"markup inside a word":  asHTML + strings.ReplaceAll(sentence, "a", "<!-- b --><xyz>&#97;"),
 	} {
-		one, _ := Of([]byte(strings.Replace(message, "$", "one", 1)))
-		two, _ := Of([]byte(strings.Replace(message, "$", "two", 1)))
-		if bytes.Equal(one, two) {
-			t.Errorf("%s: both are %x", name, one)
+		if got := unsigned([]byte(message)); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("%s: got %x, want %x", name, got, want)
 		}
 	}
 }
 
+// hostile returns messages of the greatest size that the milter takes.
+func hostile() map[string]func() []byte {
+	fill := func(start, repeated string) func() []byte {
+		return func() []byte { return []byte(start + strings.Repeat(repeated, 32<<20/len(repeated))) }
+	}
+	nested := ""
+	for depth := range maxDepth {
+		nested += fmt.Sprintf("Content-Type: multipart/mixed; boundary=%d\r\n\r\n--%[1]d\r\n", depth)
+	}
+	return map[string]func() []byte{
+		"one word":         fill("\r\n", "a"),
+		"tiny words":       fill("\r\n", "A "),
+		"links":            fill("\r\n", "http://a/b "),
+		"accents":          fill("\r\na", "\u0301"),
+		"ligatures":        fill("\r\n", "\ufdfa"),
+		"open tags":        fill(asHTML, "<a "),
+		"elements":         fill(asHTML, "<b style=A:b>"),
+		"styles":           fill(asHTML, "<b style="+strings.Repeat(":;", 1000)+">"),
+		"nesting":          fill(multipart, "--b\r\n"+multipart),
+		"false boundaries": fill(nested+"Content-Type: image/png\r\n\r\n", "\r\n--"),
+		"parts":            fill(multipart, "--b\r\n"+asHTML),
+		"headers":          fill("", "a:\r\n"),
+		"part headers":     fill(multipart+"--b\r\n", "a:\r\n"),
+	}
+}
+
 func TestHostileShapesCostLittleMemory(t *testing.T) {
-	const size, most = 8 << 20, 100 << 20
-	fill := func(s string) string { return strings.Repeat(s, size/len(s)) }
-	for name, message := range map[string]string{
-		"one word":     "\r\n" + fill("a"),
-		"tiny words":   "\r\n" + fill("A "),
-		"links":        "\r\n" + fill("http://a/b "),
-		"marks":        "\r\na" + fill("\u0301"),
-		"ligatures":    "\r\n" + fill("\ufdfa"),
-		"open tags":    "Content-Type: text/html\r\n\r\n" + fill("<a "),
-		"nesting":      multipart + fill("--b\r\n"+multipart),
-		"parts":        multipart + fill("--b\r\n\r\n"),
-		"headers":      fill("a:\r\n"),
-		"part headers": multipart + "--b\r\n" + fill("a:\r\n"),
-	} {
-		raw := []byte(message)
+	const mostBytes = 64 << 20
+	for name, build := range hostile() {
+		raw := build()
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		Of(raw)
+		Read(raw)
 		runtime.ReadMemStats(&after)
-		allocated := after.TotalAlloc - before.TotalAlloc
-		t.Logf("%s: %d MiB", name, allocated>>20)
-		if allocated > most {
+		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > mostBytes {
 			t.Errorf("%s: allocated %d MiB", name, allocated>>20)
 		}
 	}
 }
 
-func FuzzOf(f *testing.F) {
-	for _, m := range readTemplates(f, "mailings.txt") {
-		f.Add(mailing(m, func(d *draft) {
-			greet(d)
-			reencode(d)
-			d.nameInTo()
-			d.charset, d.alternative, d.attachment = d.legacyCharset, true, []byte("%PDF")
-		})(rand.New(rand.NewPCG(1, uint64(len(m.text))))))
+func BenchmarkHostile(b *testing.B) {
+	for name, build := range hostile() {
+		b.Run(name, func(b *testing.B) {
+			raw := build()
+			b.ReportAllocs()
+			for b.Loop() {
+				Read(raw)
+			}
+		})
 	}
+}
+
+func FuzzRead(f *testing.F) {
+	for i, m := range readTemplates(f, "mailings.txt") {
+		f.Add(mailing(m, rand.New(rand.NewPCG(1, uint64(i))), func(d *draft) {
+			d.encoding = pick(d, "8bit", "base64", "quoted-printable")
+			d.charset, d.alternative, d.attachment = d.legacyCharset, true, []byte("%PDF")
+		}))
+	}
+	f.Add([]byte(asHTML + `<div style="opacity:0">a</div>` + designedPage + punctuated))
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		if got, ok := Of(raw); ok != (len(got) == Size) || !ok && got != nil {
-			t.Errorf("got %x, %v", got, ok)
+		keys := unsigned(raw)
+		if len(keys) > MaxKeys || slices.ContainsFunc(keys, func(key []byte) bool { return len(key) != Size }) {
+			t.Errorf("got %x", keys)
 		}
 	})
 }
 
-func BenchmarkOf(b *testing.B) {
-	d := newDraft(rand.New(rand.NewPCG(1, 2)), strings.Repeat(sentence+"https://shop.example/c/1f2e\n\n", 100))
-	d.alternative, d.encoding = true, "quoted-printable"
-	raw := d.message()
-	b.SetBytes(int64(len(raw)))
-	for b.Loop() {
-		Of(raw)
-	}
+// Whatever a text is, its keys must not depend on its digits.
+func FuzzDigitsAreHidden(f *testing.F) {
+	f.Add(sentence + "Code:$. " + punctuated)
+	f.Add("您的验证码是$，请勿泄露给任何其他人")
+	f.Fuzz(func(t *testing.T, text string) {
+		one, other := strings.ReplaceAll(text, "$", "493817"), strings.ReplaceAll(text, "$", "002655")
+		if !slices.EqualFunc(unsigned([]byte("\r\n"+one)), unsigned([]byte("\r\n"+other)), bytes.Equal) {
+			t.Error("the keys differ")
+		}
+	})
 }

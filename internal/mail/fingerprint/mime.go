@@ -1,115 +1,111 @@
 package fingerprint
 
-// This file takes the encodings off a message.
+// This file finds a message's text, and takes the encodings off it.
 
 import (
+	"bufio"
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"strings"
 
 	"github.com/emersion/go-message"
-	"golang.org/x/net/html"
-	"golang.org/x/net/html/atom"
+	"github.com/emersion/go-message/textproto"
 	"golang.org/x/text/encoding/htmlindex"
 )
 
+// Reading stops at the first of these limits, and the keys are made from what came before.
 const (
-	// A message that is nested deeper, has more parts, or has more in all its headers, is taken as malformed.
-	maxDepth        = 12
-	maxParts        = 500
-	maxFramingBytes = 256 << 10
-	// maxTextBytes is how much of a message is read as words. The rest must match exactly.
-	maxTextBytes = 1 << 20
+	maxMessageBytes = 8 << 20
+	maxDepth        = 8
+	maxParts        = 200
+	maxFramingBytes = 256 << 10 // All headers together.
+	maxTextBytes    = 512 << 10 // Of plain text, and as much again of HTML.
 )
 
-var errTooIntricate = errors.New("too many parts or headers, or nested too deep")
+var errStop = errors.New("enough has been read")
 
-// source is a message's bytes. It limits those that go to headers, which go-message
-// does not do for a part's, and which take a hundred times their size in memory.
-type source struct {
-	raw         io.Reader
-	framing     bool
-	framingLeft int
+// body is what has been gathered from a message's parts.
+type body struct {
+	page  page
+	plain text
+
+	in                    source
+	parts, leaves         int
+	htmlBytes, plainBytes io.LimitedReader
 }
 
-func (s *source) Read(p []byte) (int, error) {
-	n, err := s.raw.Read(p)
-	if s.framing {
-		s.framingLeft -= n
+func readBody(raw []byte) *body {
+	raw = raw[:min(len(raw), maxMessageBytes)]
+	b := &body{in: source{raw: bytes.NewReader(raw), framingLeft: maxFramingBytes}}
+	b.htmlBytes.N, b.plainBytes.N = maxTextBytes, maxTextBytes
+	in := bufio.NewReader(&b.in)
+	if header, err := textproto.ReadHeader(in); err == nil {
+		_ = b.part(header, in, 0) // A mail reader also shows what comes before a fault.
 	}
-	if s.framingLeft < 0 {
-		return 0, errTooIntricate
+	if b.leaves == 0 { // It is malformed. HTML is the better guess, since most plain text reads the same that way.
+		b.page.read(io.LimitReader(bytes.NewReader(afterHeader(raw)), maxTextBytes))
 	}
-	return n, err
+	return b
 }
 
-// frame has next read up to the beginning of a body.
-func (s *source) frame(next func() (*message.Entity, error)) (*message.Entity, error) {
-	s.framing = true
-	e, err := next()
-	s.framing = false
-	if message.IsUnknownCharset(err) { // They all are, unless set for the whole process. We convert them ourselves.
-		return e, nil
+func afterHeader(raw []byte) []byte {
+	for line := range bytes.Lines(raw) {
+		if raw = raw[len(line):]; len(bytes.TrimRight(line, "\r\n")) == 0 {
+			break
+		}
 	}
-	return e, err
+	return raw
 }
 
-func (d *digest) entity(in *source, e *message.Entity, depth int) error {
-	if d.partsLeft--; d.partsLeft < 0 || depth > maxDepth {
-		return errTooIntricate
+func (b *body) part(header textproto.Header, contents io.Reader, depth int) error {
+	if b.parts++; b.parts > maxParts || depth > maxDepth {
+		return errStop
 	}
-	parts := e.MultipartReader()
-	if parts == nil {
-		return d.leaf(e)
+	h := message.Header{Header: header}
+	kind, params, _ := h.ContentType() // If it is malformed, kind is the whole field.
+	kind = strings.ToLower(kind)
+	if strings.HasPrefix(kind, "multipart/") {
+		return b.multipart(textproto.NewMultipartReader(contents, params["boundary"]), depth)
 	}
+	b.leaves++
+	b.in.inBody = true
+	defer func() { b.in.inBody = false }()
+	switch {
+	case strings.HasPrefix(kind, "text/html"):
+		b.htmlBytes.R = decoded(h, contents, params["charset"])
+		b.page.read(&b.htmlBytes)
+		if len(b.page.text.words) >= ownWords {
+			return errStop
+		}
+	case strings.HasPrefix(kind, "text/plain"):
+		b.plainBytes.R = decoded(h, contents, params["charset"])
+		b.plain.readPlain(&b.plainBytes)
+	}
+	_, err := io.Copy(io.Discard, contents)
+	return err
+}
+
+func (b *body) multipart(parts *textproto.MultipartReader, depth int) error {
 	for {
-		part, err := in.frame(parts.NextPart)
-		if err == io.EOF { // A wrapped one means that the last boundary is missing.
+		part, err := parts.NextPart()
+		if err == io.EOF {
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		if err := d.entity(in, part, depth+1); err != nil {
+		if err := b.part(part.Header, part, depth+1); err != nil {
 			return err
 		}
 	}
 }
 
-func (d *digest) leaf(e *message.Entity) error {
-	kind, params, _ := e.Header.ContentType()
-	kind = strings.ToLower(kind)
-	if strings.HasPrefix(kind, "text/") || strings.HasPrefix(kind, "message/") {
-		return d.text(inUTF8(e.Body, params["charset"]), strings.HasPrefix(kind, "text/html"))
-	}
-	size, err := d.exactly(e.Body)
-	// A picture may be only the logo under an empty message.
-	d.substantial = d.substantial || size >= minAttachmentBytes && !strings.HasPrefix(kind, "image/")
-	return err
-}
-
-func (d *digest) exactly(r io.Reader) (size int64, err error) {
-	sum := sha256.New()
-	if size, err = io.Copy(sum, r); size > 0 {
-		d.write(sum.Sum(nil))
-	}
-	return size, err
-}
-
-func (d *digest) text(r io.Reader, isHTML bool) error {
-	text, err := io.ReadAll(io.LimitReader(r, d.textBytesLeft))
-	if err != nil {
-		return err
-	}
-	d.textBytesLeft -= int64(len(text))
-	if isHTML {
-		text = withoutMarkup(text)
-	}
-	d.words(string(text))
-	_, err = d.exactly(r)
-	return err
+// decoded returns a text part's contents in UTF-8. An unknown encoding or character set is read as it stands.
+func decoded(h message.Header, contents io.Reader, charset string) io.Reader {
+	// Its error is one of those two. The library knows no character set, unless that is set for the whole process.
+	e, _ := message.New(h, contents)
+	return inUTF8(e.Body, charset)
 }
 
 func inUTF8(r io.Reader, charset string) io.Reader {
@@ -118,43 +114,28 @@ func inUTF8(r io.Reader, charset string) io.Reader {
 	if err != nil || strings.EqualFold(charset, "us-ascii") {
 		return r
 	}
-	if name, _ := htmlindex.Name(encoding); name == "replacement" { // It would decode any text to one character.
+	// The "replacement" encoding would decode any text to one character.
+	if name, _ := htmlindex.Name(encoding); name == "utf-8" || name == "replacement" {
 		return r
 	}
 	return encoding.NewDecoder().Reader(r)
 }
 
-// withoutMarkup returns a page's text, with the target of each link before its label.
-func withoutMarkup(page []byte) (text []byte) {
-	tokens, hidden := html.NewTokenizer(bytes.NewReader(page)), false
-	for {
-		switch kind := tokens.Next(); kind {
-		case html.ErrorToken:
-			return text
-		case html.TextToken:
-			if !hidden {
-				text = append(text, tokens.Text()...)
-			}
-		case html.StartTagToken, html.SelfClosingTagToken, html.EndTagToken:
-			name, _ := tokens.TagName()
-			tag := atom.Lookup(name)
-			hidden = kind == html.StartTagToken && (tag == atom.Style || tag == atom.Script || tag == atom.Title)
-			switch tag {
-			case atom.A:
-				text = append(append(append(text, ' '), target(tokens)...), ' ')
-			case atom.Br, atom.P, atom.Div, atom.Td, atom.Li, atom.H1, atom.H2, atom.H3:
-				text = append(text, '\n')
-			}
-		}
-	}
+// source is a message's bytes. It limits those that go to headers, which go-message
+// does not do for a part's, and which take a hundred times their size in memory.
+type source struct {
+	raw         io.Reader
+	inBody      bool
+	framingLeft int
 }
 
-func target(anchor *html.Tokenizer) []byte {
-	for more := true; more; {
-		var name, value []byte
-		if name, value, more = anchor.TagAttr(); string(name) == "href" {
-			return value
-		}
+func (s *source) Read(p []byte) (int, error) {
+	n, err := s.raw.Read(p)
+	if !s.inBody {
+		s.framingLeft -= n
 	}
-	return nil
+	if s.framingLeft < 0 {
+		return 0, errStop
+	}
+	return n, err
 }

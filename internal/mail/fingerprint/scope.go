@@ -5,9 +5,6 @@ import (
 	"strings"
 )
 
-// MaxKeys is the most keys that are reported for one message.
-const MaxKeys = 3
-
 // Sender is what is known of a message's author.
 type Sender struct {
 	// Domain is the From domain if a valid DKIM signature is aligned with it, and otherwise empty.
@@ -23,11 +20,17 @@ type Keys struct {
 }
 
 // Keys returns the keys of the message when it comes from this sender.
+// Each aligned domain has a scope of its own, so that no other can get its mail listed.
 func (s Sketch) Keys(from Sender) Keys {
-	var keys [][]byte
-	for _, mark := range s.marks {
-		sum := sha256.Sum256([]byte(version + " from " + strings.ToLower(from.Domain) + "\x00" + string(mark)))
+	keys := s.keysIn(strings.ToLower(from.Domain))
+	return Keys{Report: keys, LookUp: keys}
+}
+
+// keysIn returns the keys within one scope. They have nothing in common with those of another.
+func (s Sketch) keysIn(scope string) (keys [][]byte) {
+	for _, f := range s.features {
+		sum := sha256.Sum256(f.appendTo([]byte(Version + "\x00" + scope + "\x00")))
 		keys = append(keys, sum[:Size])
 	}
-	return Keys{Report: keys, LookUp: keys}
+	return keys
 }

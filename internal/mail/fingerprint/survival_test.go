@@ -1,7 +1,5 @@
 package fingerprint
 
-// With -v, these tests print the tables of journal/fingerprints.md.
-
 import (
 	"bytes"
 	"fmt"
@@ -13,143 +11,93 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-const copies = 100
-
-// commonest returns how many of the messages share the commonest fingerprint.
-func commonest(messages func(*rand.Rand) []byte) (most int) {
-	random, seen := rand.New(rand.NewPCG(1, 2)), map[string]int{}
-	for range copies {
-		if name, ok := Of(messages(random)); ok {
-			seen[string(name)]++
-			most = max(most, seen[string(name)])
-		}
-	}
-	return most
-}
+const copies = 30
 
 func pick(d *draft, options ...string) string { return options[d.IntN(len(options))] }
 
-func link(d *draft, target string) { d.text = strings.ReplaceAll(d.text, "$LINK", target) }
-
-func reencode(d *draft) { d.encoding = pick(d, "8bit", "base64", "quoted-printable") }
-
-func greet(d *draft) {
-	d.text = fmt.Sprintf("%s %s,\n\n%s", d.greeting, pick(d, d.first, d.first+" "+d.last, "Mr. "+d.last, d.address), d.text)
+// mailing returns a copy of a text, with a change made to it.
+func mailing(m template, random *rand.Rand, change func(*draft)) []byte {
+	d := newDraft(random, m.text)
+	d.legacyCharset = strings.Fields(m.title)[1]
+	change(d)
+	d.text = strings.ReplaceAll(d.text, "$LINK", "https://shop.example/sale")
+	return d.message()
 }
 
-func sentTo(d *draft) {
-	d.text += fmt.Sprintf("\nThis was sent to %s. To stop: https://shop.example/unsubscribe?e=%[1]s", d.address)
-}
-
-func track(d *draft) { link(d, "https://shop.example/c/"+d.opaque()+"/sale?u="+d.digits(8)) }
-
-// changes are ways in which the copies of a mailing differ. A mailing survives
-// one if nine copies in ten have one fingerprint. `lost` names those that do not.
-var changes = []struct {
-	name   string
-	change func(*draft)
-	lost   string
-}{
-	{"headers", func(d *draft) { d.header = "Subject: " + d.opaque() + "\r\nMessage-ID: <" + d.opaque() + ">\r\n" }, ""},
-	{"transfer encoding", reencode, ""},
-	{"character set", func(d *draft) { d.charset = pick(d, "utf-8", d.legacyCharset) }, ""},
-	{"Unicode form, unseen characters", func(d *draft) {
-		d.text = pick(d, d.text, norm.NFD.String(d.text), strings.ReplaceAll(d.text, "e", "e\u200b"))
-	}, ""},
-	{"wrapping", func(d *draft) { d.wrap(40 + d.IntN(40)) }, ""},
-	{"markup, tracking pixel", func(d *draft) { d.html = true }, ""},
-	{"boundaries, file names", func(d *draft) { d.alternative, d.attachment = true, bytes.Repeat([]byte("%PDF"), 500) }, ""},
-	{"greeting", greet, ""},
-	{"recipient's address", sentTo, ""},
-	{"name in the text and in To", func(d *draft) { d.nameInTo(); d.text += " See you soon, " + d.first + "!" }, ""},
-	{"tracked links", track, "phishing"},
-	{"all of these", func(d *draft) {
-		for _, change := range []func(*draft){reencode, greet, sentTo, track, (*draft).nameInTo} {
-			change(d)
-		}
-		d.alternative = true
-	}, "phishing"},
-	{"name in the text only", func(d *draft) { d.text += " See you soon, " + d.first + "!" }, "all"},
-	{"a number of its own", func(d *draft) { d.text += "\nRef. " + d.digits(6) }, "all"},
-	{"random words", func(d *draft) { d.text += "\n" + d.opaque() }, "all"},
-}
-
-func mailing(m template, change func(*draft)) func(*rand.Rand) []byte {
-	return func(random *rand.Rand) []byte {
-		d, about := newDraft(random, m.text), strings.Fields(m.title)
-		d.legacyCharset, d.greeting = about[1], about[2]
-		if change(d); strings.Contains(d.text, "LINK") {
-			link(d, "https://shop.example/sale")
-		}
-		return d.message()
-	}
-}
-
-func TestWhatAMailingSurvives(t *testing.T) {
-	mailings := readTemplates(t, "mailings.txt")
-	for _, c := range changes {
-		var lost []string
-		together := 0
-		for _, m := range mailings {
-			most := commonest(mailing(m, c.change))
-			if together += most; most < copies*9/10 {
-				lost = append(lost, strings.Fields(m.title)[0])
-			}
-		}
-		if len(lost) == len(mailings) {
-			lost = []string{"all"}
-		}
-		t.Logf("%-32s %4d of %d copies", c.name, together, copies*len(mailings))
-		if got := strings.Join(lost, " "); got != c.lost {
-			t.Errorf("%s: lost %q, want %q", c.name, got, c.lost)
-		}
-	}
-}
-
-func personal(m template, header string) func(*rand.Rand) []byte {
-	return func(random *rand.Rand) []byte {
-		d := newDraft(random, m.text)
-		d.text = strings.NewReplacer(
-			"$NAME", d.first, "$ADDRESS", d.address, "$DIGITS", d.digits(8), "$CODE", d.token(6, "ABCDEFGHJKLMNPQRSTUVWXYZ23456789"),
-			"$TOKEN", d.opaque(), "$LINK", "https://shop.example", "$WRAPPED", "https://click.service.example/ls/click?upn="+d.opaque(),
-		).Replace(d.text)
-		d.nameInTo()
-		d.header, d.html = header, d.IntN(2) == 0
-		return d.message()
-	}
-}
-
-func TestWhichPersonalMailMerges(t *testing.T) {
-	const nothingOfItsOwn = "a notice with nothing of its own"
-	for header, want := range map[string][]string{
-		"":                                   {"a password in Polish, wrapped", "an appointment", nothingOfItsOwn},
-		"Auto-Submitted: auto-generated\r\n": {nothingOfItsOwn},
+func TestTheseChangesLeaveEveryKeyAsItWas(t *testing.T) {
+	for name, change := range map[string]func(*draft){
+		"headers":           func(d *draft) { d.header = "Subject: " + d.opaque() + "\r\n" },
+		"transfer encoding": func(d *draft) { d.encoding = pick(d, "8bit", "base64", "quoted-printable") },
+		"character set":     func(d *draft) { d.charset = pick(d, "utf-8", d.legacyCharset) },
+		"Unicode form": func(d *draft) {
+			d.text = pick(d, d.text, norm.NFD.String(d.text), strings.NewReplacer("e", "e\u200b", "o", "ｏ", "a", "𝐚").Replace(d.text))
+		},
+		"wrapping":    func(d *draft) { d.wrap(40 + d.IntN(40)) },
+		"markup":      func(d *draft) { d.alternative = d.IntN(2) == 0 },
+		"attachments": func(d *draft) { d.attachment = []byte(d.opaque()) },
+		"addresses":   func(d *draft) { d.text = d.address + " " + d.text },
+		"links": func(d *draft) {
+			letters := d.token(6, "abcdefghijklmnopqrstuvwxyz")
+			link := pick(d, "https://shop.example/?u="+d.opaque(), "www."+letters+".example", "go.example/"+letters, "(http://"+letters+")")
+			d.text = strings.ReplaceAll(d.text, "$LINK", link)
+		},
+		"one-time codes": func(d *draft) {
+			code := pick(d, d.digits(6), d.digits(3)+" "+d.digits(3), "G-"+d.digits(6), d.token(6, "ABCDEFGHJKLMNPQRSTUVWXYZ23"), "４９３８")
+			d.text = "Your code is " + code + ". " + d.text
+		},
 	} {
-		var merged []string
-		for _, m := range readTemplates(t, "personal.txt") {
-			if commonest(personal(m, header)) > 1 {
-				merged = append(merged, m.title)
+		for _, m := range readTemplates(t, "mailings.txt") {
+			random := rand.New(rand.NewPCG(1, 2))
+			want := unsigned(mailing(m, random, change))
+			for range copies {
+				raw := mailing(m, random, change)
+				if got := unsigned(raw); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
+					t.Errorf("%s: got %x, want %x, from\n%s", name, got, want, raw)
+					break
+				}
 			}
-		}
-		t.Logf("with the header %q, these merge: %q", header, merged)
-		if !slices.Equal(merged, want) {
-			t.Errorf("want %q", want)
 		}
 	}
 }
 
-func TestOneWordMakesAnotherMessage(t *testing.T) {
-	seen := map[string]string{}
+func TestMostNearCopiesShareAKey(t *testing.T) {
+	random, shared, all := rand.New(rand.NewPCG(1, 2)), 0, 0
 	for _, m := range readTemplates(t, "mailings.txt") {
-		words := strings.Fields(m.text)
-		for i := range words {
-			text := strings.Join(slices.Replace(slices.Clone(words), i, i+1, "zebra"), " ")
-			name, ok := Of(mailing(template{m.title, text}, greet)(rand.New(rand.NewPCG(1, 2))))
-			if other, merged := seen[string(name)]; merged && ok {
-				t.Errorf("one fingerprint for\n%s\n%s", text, other)
+		original := unsigned(mailing(m, random, func(*draft) {}))
+		for range copies {
+			near := mailing(m, random, func(d *draft) { d.text += d.token(6, "abcdefghijklmnopqrstuvwxyz") })
+			if all++; share(original, unsigned(near)) {
+				shared++
 			}
-			seen[string(name)] = text
 		}
 	}
-	t.Logf("%d texts", len(seen))
+	if shared < all*8/10 {
+		t.Errorf("%d of %d copies of short texts, with a word added, share a key with the original", shared, all)
+	}
+}
+
+func TestDifferentTextsShareNone(t *testing.T) {
+	owners := map[string]string{}
+	for _, m := range readTemplates(t, "mailings.txt") {
+		// They all have the plain markup of mail that is typed by hand.
+		for _, key := range unsigned(mailing(m, rand.New(rand.NewPCG(1, 2)), func(d *draft) { d.html = true })) {
+			if other, ok := owners[string(key)]; ok {
+				t.Errorf("%s shares a key with %s", m.title, other)
+			}
+			owners[string(key)] = m.title
+		}
+	}
+}
+
+func TestFormOutlastsAddedWords(t *testing.T) {
+	d := newDraft(rand.New(rand.NewPCG(1, 2)), "")
+	salad := ""
+	for range 300 {
+		salad += d.token(6, "abcdefghijklmnopqrstuvwxyz") + " "
+	}
+	for name, format := range map[string]string{"layout": asHTML + "<p>%s</p>" + designedPage, "punctuation": "\r\n%s" + punctuated} {
+		if !share(unsigned(fmt.Appendf(nil, format, "")), unsigned(fmt.Appendf(nil, format, salad))) {
+			t.Errorf("the %s was lost", name)
+		}
+	}
 }

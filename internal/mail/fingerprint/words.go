@@ -1,188 +1,142 @@
 package fingerprint
 
-// This file takes the recipient out of a text.
+// This file splits a text into words and punctuation.
 
 import (
+	"bufio"
+	"bytes"
 	"io"
-	"net/mail"
-	"slices"
-	"strings"
 	"unicode"
+	"unicode/utf8"
 
-	"github.com/emersion/go-message"
 	"golang.org/x/text/unicode/norm"
 )
 
 const (
-	// A greeting begins within a text's first words, and names somebody in a few more.
-	greetingWithinWords = 40
-	maxNameWords        = 4
-	// maxToBytes is the longest To header in which a recipient's name is looked for.
-	maxToBytes = 512
-	// maxPathWordBytes is the longest piece of a link that passes for a word.
-	maxPathWordBytes = 15
+	// A longer run of letters is encoded data.
+	maxWordLetters = 20
+	// A shorter word in capitals is an abbreviation, not a code.
+	leastCodeLetters = 4
+	// With this many words, a part has a text of its own, and not just a heading.
+	ownWords = 10
+	// One Arabic ligature would fold to four words, and multiply the work.
+	maxFoldedBytes = 9
 )
 
-var greetings = []string{
-	"dear", "hi", "hello", "hey", "greetings", "hallo", "liebe", "lieber", "beste", "hej",
-	"bonjour", "cher", "chère", "hola", "estimado", "estimada", "olá", "ciao", "gentile", "здравствуйте",
+// text gathers hashes of a text's first words and punctuation marks, in order.
+type text struct {
+	words []word
+	marks []uint64
+
+	token token
+	// shouting says that the last word had capitals after its first letter.
+	shouting bool
 }
 
-// personalStems mark a message whose links may open one person's account or
-// documents. Links are mostly in English, whatever the language of the text.
-var personalStems = []string{
-	"passw", "reset", "verif", "confirm", "activat", "login", "signin", "sign-in", " sign in", " log in", "token=",
-	"invit", "invoice", "receipt", "download", "parcel", "shipment", "your order",
-	"kennwort", "bestätig", "contraseña", "vérif", "senha", "wachtwoord", "парол", "密码", "パスワード",
+type word struct {
+	hash    uint64
+	letters int
 }
 
-// words adds a text's letters and digits to the digest. Spaces and punctuation
-// are left out, since wrapping, quoting styles and character sets change them.
-func (d *digest) words(text string) {
-	text = strings.Map(visible, norm.NFC.String(text))
-	unwrapped := strings.Join(strings.Fields(strings.ToLower(text)), " ")
-	d.personal = d.personal || isPersonal(unwrapped)
-	var greeting greeting
-	letterBytes, inSignature := 0, false
-	for line := range strings.Lines(text) {
-		inSignature = inSignature || strings.TrimSpace(line) == "--"
-		for word := range strings.FieldsSeq(line) {
-			word, link := cutLink(word)
-			if kept := d.kept(word, &greeting); kept != "" {
-				d.write([]byte(kept))
-				if !inSignature {
-					letterBytes += len(kept)
-				}
-			}
-			d.link(link)
+// token is what has been read since the last space.
+type token struct {
+	letters, marks []byte
+	letterCount    int
+	last           rune
+	lateCapital    bool
+	// private says that it has a digit, or is a link or an address.
+	private bool
+}
+
+func (t *text) full() bool { return len(t.words) >= manyWords && len(t.marks) >= longTextMarks }
+
+// readPlain leaves out quotations, a signature, and what follows a ruled line,
+// since that is where mailing lists and replies put text that many messages share.
+func (t *text) readPlain(r io.Reader) {
+	lines := bufio.NewScanner(r)
+	lines.Buffer(nil, maxTextBytes+1)
+	for !t.full() && lines.Scan() {
+		line := bytes.TrimSpace(lines.Bytes())
+		ruled := bytes.HasPrefix(line, []byte("-----")) || bytes.HasPrefix(line, []byte("_____"))
+		if string(line) == "--" || ruled && len(t.words) >= ownWords {
+			return
 		}
-		greeting.endLine()
-	}
-	d.substantial = d.substantial || letterBytes >= minLetterBytes
-}
-
-// kept returns what of a word, if anything, is the same for every recipient.
-func (d *digest) kept(word string, g *greeting) string {
-	letters := alphanumeric(word)
-	lower := strings.ToLower(letters)
-	if g.names(word, lower) || d.recipientNames[letters] || isAddress(word) {
-		return ""
-	}
-	return lower
-}
-
-func isPersonal(unwrapped string) bool {
-	return slices.ContainsFunc(personalStems, func(stem string) bool { return strings.Contains(unwrapped, stem) })
-}
-
-func visible(r rune) rune {
-	if r > unicode.MaxASCII && unicode.In(r, unicode.Cf, unicode.Variation_Selector) {
-		return -1
-	}
-	return r
-}
-
-func isSeparator(r rune) bool {
-	return !unicode.IsLetter(r) && !unicode.IsDigit(r) && (r <= unicode.MaxASCII || !unicode.IsMark(r))
-}
-
-func alphanumeric(word string) string {
-	return strings.Map(func(r rune) rune {
-		if isSeparator(r) {
-			return -1
+		if !bytes.HasPrefix(line, []byte(">")) {
+			t.write(line)
+			t.endToken()
 		}
-		return r
-	}, word)
+	}
 }
 
-// isAddress takes only ASCII, since in a script without spaces a "word" is a whole sentence.
-func isAddress(word string) bool {
-	local, domain, _ := strings.Cut(word, "@")
-	return local != "" && strings.Contains(domain, ".") && !strings.ContainsFunc(word, isWide)
+// write reads on in UTF-8. It folds accented, styled and full-width letters to plain ones.
+func (t *text) write(b []byte) {
+	for len(b) > 0 && !t.full() {
+		_, size := utf8.DecodeRune(b)
+		var plain []byte
+		if size > 1 {
+			plain = norm.NFKD.Properties(b).Decomposition()
+		}
+		if plain == nil || len(plain) > maxFoldedBytes {
+			plain = b[:size]
+		}
+		for _, r := range string(plain) {
+			t.add(r)
+		}
+		b = b[size:]
+	}
 }
 
-func isWide(r rune) bool { return r > unicode.MaxASCII }
-
-// greeting finds the name in a text's first "Dear ...,".
-type greeting struct {
-	words     int
-	found     bool
-	nameWords int // How many of the next words may be a name.
-}
-
-func (g *greeting) names(word, lower string) bool {
-	g.words++
-	isName := g.nameWords > 0 && !strings.ContainsFunc(lower, unicode.IsDigit)
+func (t *text) add(r rune) {
 	switch {
-	case g.nameWords > 0:
-		g.nameWords--
-	case !g.found && g.words <= greetingWithinWords && slices.Contains(greetings, lower) && (g.words == 1 || word != strings.ToLower(word)):
-		g.found, g.nameWords = true, maxNameWords
+	case unicode.IsSpace(r):
+		t.endToken()
+	case r < utf8.RuneSelf:
+		t.token.add(r)
+	case r == utf8.RuneError || unicode.In(r, unicode.Cf, unicode.M): // Unseen characters, and accents.
+	case unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai):
+		// These scripts have no spaces, so each character is taken as a word, and not as a short one.
+		t.endToken()
+		t.token.add(r)
+		t.token.letterCount *= leastWordLetters
+		t.endToken()
+	default:
+		t.token.add(r)
 	}
-	if strings.ContainsAny(word, ",!:") {
-		g.nameWords = 0
-	}
-	return isName
 }
 
-func (g *greeting) endLine() { g.nameWords = 0 }
-
-// recipientNames returns the capitalised words of the one recipient's name, so
-// that a Mark keeps "mark" in his copy.
-func recipientNames(h message.Header) map[string]bool {
-	to := h.Get("To")
-	if len(to) > maxToBytes {
-		return nil
+func (k *token) add(r rune) {
+	switch {
+	case k.private:
+	case unicode.IsLetter(r):
+		k.private = k.last == '.' && k.letterCount > 0 // As in shop.example.
+		k.lateCapital = k.lateCapital || k.letterCount > 0 && unicode.IsUpper(r)
+		k.letters = utf8.AppendRune(k.letters, unicode.ToLower(r))
+		k.letterCount++
+	case unicode.IsDigit(r), r == '@', r == '/' && k.last == ':':
+		k.private = true
+	case r != k.last:
+		k.marks = utf8.AppendRune(k.marks, r)
 	}
-	address, err := mail.ParseAddress(to)
-	if err != nil {
-		return nil
-	}
-	names := map[string]bool{}
-	for word := range strings.FieldsSeq(norm.NFC.String(address.Name)) {
-		if name := alphanumeric(word); len(name) > 1 && name != strings.ToLower(name) {
-			names[name] = true
-		}
-	}
-	return names
+	k.last = r
 }
 
-// cutLink splits a word where a link begins.
-func cutLink(word string) (before, link string) {
-	for _, scheme := range []string{"https://", "http://"} {
-		if before, link, ok := strings.Cut(word, scheme); ok {
-			if end := strings.IndexFunc(link, isWide); end >= 0 {
-				return before + link[end:], link[:end]
-			}
-			return before, link
-		}
-	}
-	return word, ""
-}
-
-// link adds a link in two forms: whole but for addresses, and as its host and the words of its path.
-func (d *digest) link(link string) {
-	if link == "" {
+func (t *text) endToken() {
+	k := t.token
+	t.token = token{letters: k.letters[:0], marks: k.marks[:0]}
+	if k.private || k.letterCount > maxWordLetters {
 		return
 	}
-	for piece := range strings.FieldsFuncSeq(link, func(r rune) bool { return strings.ContainsRune("/?#&=", r) }) {
-		if !isAddress(strings.ReplaceAll(piece, "%40", "@")) {
-			io.WriteString(d.withTokens, alphanumeric(piece))
+	if k.letterCount > 0 {
+		// A word such as KQWZ or kQwz among ordinary ones may be a one-time code that happens to have no digit.
+		code := k.lateCapital && !t.shouting && k.letterCount >= leastCodeLetters
+		if t.shouting = k.lateCapital; code {
+			return
+		}
+		if len(t.words) < manyWords {
+			t.words = append(t.words, word{hash(k.letters), k.letterCount})
 		}
 	}
-	if query := strings.IndexAny(link, "?#"); query >= 0 {
-		link = link[:query]
+	if len(k.marks) > 0 && len(t.marks) < longTextMarks {
+		t.marks = append(t.marks, hash(k.marks))
 	}
-	host, path, _ := strings.Cut(link, "/")
-	io.WriteString(d.withoutTokens, strings.ToLower(alphanumeric(host)))
-	for segment := range strings.SplitSeq(path, "/") {
-		if !isToken(segment) {
-			io.WriteString(d.withoutTokens, alphanumeric(segment))
-		}
-	}
-}
-
-func isToken(segment string) bool {
-	return strings.ContainsAny(segment, "0123456789@%=") || segment != strings.ToLower(segment) ||
-		slices.ContainsFunc(strings.FieldsFunc(segment, isSeparator), func(w string) bool { return len(w) > maxPathWordBytes })
 }

@@ -1,0 +1,156 @@
+package fingerprint
+
+// This file splits HTML into the text that a reader sees and the layout around it.
+
+import (
+	"bytes"
+	"hash/fnv"
+	"io"
+
+	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
+)
+
+// maxElements is how many elements make up a layout.
+const maxElements = 2000
+
+// page is what has been gathered from HTML.
+type page struct {
+	text text
+	// elements has a hash of each element's name and of the names of its styles. Their values are left out.
+	elements []uint64
+	// designed says that there is a table or a picture. Pages without one are mostly typed by hand, and alike.
+	designed bool
+
+	// hider is the element that hides what is being read, and hiderDepth how many of its name are open.
+	hider      atom.Atom
+	hiderDepth int
+}
+
+func (p *page) read(r io.Reader) {
+	tokens := html.NewTokenizer(r)
+	defer p.text.endToken()
+	for !p.text.full() {
+		switch kind := tokens.Next(); kind {
+		case html.ErrorToken:
+			return
+		case html.TextToken:
+			if p.hiderDepth == 0 {
+				p.text.write(tokens.Text())
+			}
+		case html.StartTagToken, html.SelfClosingTagToken:
+			p.open(tokens, kind == html.SelfClosingTagToken)
+		case html.EndTagToken:
+			name, _ := tokens.TagName()
+			p.close(atom.Lookup(name))
+		}
+	}
+}
+
+func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
+	name, _ := tokens.TagName()
+	tag := atom.Lookup(name)
+	encloses := !selfClosing && !isVoid(tag)
+	code := tag == atom.Style || tag == atom.Script || tag == atom.Title
+	if !code || selfClosing {
+		tokens.NextIsNotRawText() // Or the markup inside a <noscript> or <textarea> would pass for words.
+	}
+	if p.hiderDepth > 0 {
+		if tag == p.hider && encloses {
+			p.hiderDepth++
+		}
+		return
+	}
+	styles, hidden := stylesOf(tokens)
+	if code || hidden {
+		if encloses {
+			p.hider, p.hiderDepth = tag, 1
+		}
+		return
+	}
+	if separatesWords(tag) {
+		p.text.endToken()
+	}
+	if isLayout(tag, len(styles) > 0) && len(p.elements) < maxElements {
+		p.elements = append(p.elements, hash(append(styles, tag.String()...)))
+		p.designed = p.designed || tag == atom.Table || tag == atom.Img || tag == atom.Image
+	}
+}
+
+func (p *page) close(tag atom.Atom) {
+	switch {
+	case p.hiderDepth > 0 && tag == p.hider:
+		p.hiderDepth--
+	case p.hiderDepth == 0 && separatesWords(tag):
+		p.text.endToken()
+	}
+}
+
+// stylesOf returns the names of the attributes and CSS properties that style an element, and whether they hide it.
+func stylesOf(element *html.Tokenizer) (names []byte, hidden bool) {
+	for more := true; more; {
+		var name, value []byte
+		name, value, more = element.TagAttr()
+		switch string(name) {
+		case "align", "valign", "width", "height", "color", "bgcolor", "size", "face", "border", "cellpadding", "cellspacing":
+			names = append(append(names, name...), ' ')
+		case "style":
+			for declaration := range bytes.SplitSeq(bytes.ToLower(value), []byte(";")) {
+				if property, setting, ok := bytes.Cut(declaration, []byte(":")); ok {
+					property = bytes.TrimSpace(property)
+					names = append(append(names, property...), ' ')
+					hidden = hidden || hides(property, setting)
+				}
+			}
+		}
+	}
+	return names, hidden
+}
+
+func hides(property, setting []byte) bool {
+	setting, _, _ = bytes.Cut(setting, []byte("!")) // As in "none !important".
+	setting = bytes.TrimSpace(setting)
+	switch string(property) {
+	case "display":
+		return string(setting) == "none"
+	case "visibility":
+		return string(setting) == "hidden"
+	case "opacity":
+		return string(setting) == "0"
+	}
+	return false
+}
+
+// isLayout leaves out what a mail server may add, made-up elements, and those that only break text into lines.
+func isLayout(tag atom.Atom, styled bool) bool {
+	switch tag {
+	case 0, atom.Html, atom.Head, atom.Meta, atom.Body, atom.Tbody, atom.Br:
+		return false
+	case atom.P, atom.Div, atom.Span:
+		return styled
+	}
+	return true
+}
+
+func isVoid(tag atom.Atom) bool {
+	switch tag {
+	case atom.Area, atom.Base, atom.Br, atom.Col, atom.Embed, atom.Hr, atom.Image, atom.Img, atom.Input, atom.Link, atom.Meta, atom.Source, atom.Wbr:
+		return true
+	}
+	return false
+}
+
+func separatesWords(tag atom.Atom) bool {
+	switch tag {
+	case atom.A, atom.Br, atom.Hr, atom.P, atom.Div, atom.Center, atom.Blockquote, atom.Li,
+		atom.Table, atom.Tr, atom.Td, atom.Th, atom.H1, atom.H2, atom.H3, atom.H4, atom.H5, atom.H6:
+		return true
+	}
+	return false
+}
+
+func hash(b []byte) uint64 {
+	h := fnv.New64a()
+	h.Write(b)
+	return h.Sum64()
+}
