@@ -15,6 +15,7 @@ func Main() int {
 		soakCommand(),
 		checkCommand(),
 		compareCommand(),
+		scoreCommand(),
 		liarCommand(),
 	)
 }

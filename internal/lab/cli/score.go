@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/lab/score"
+)
+
+func scoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "score FOLDER...",
+		Short: "Score the keys of mail on real corpora, beside Pyzor's and Rspamd's",
+		Long: `Score the keys of mail on real corpora, beside Pyzor's and Rspamd's.
+
+Each FOLDER is one corpus, of which the later half is scored. Its messages are in folders with names such as
+spam, spam-2 or easy-ham. If they are all of one kind, write spam=FOLDER or ham=FOLDER.
+It needs Debian's pyzor and rspamd, and no network. docs/keys.md defines the figures.`,
+		Example: "  tallylab score out/sa spam=phishing_pot/email ham=$HOME/Maildir",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	alone := cmd.Flags().Bool("alone", false, "leave out Pyzor and Rspamd")
+	tuning := cmd.Flags().Bool("tuning", false, "score the earlier half and leave the later unseen, as is right while changing the recipe")
+	cmd.RunE = func(cmd *cobra.Command, folders []string) error {
+		var corpora []*score.Corpus
+		for _, folder := range folders {
+			c, err := score.Load(folder, *tuning)
+			if err != nil {
+				return err
+			}
+			corpora = append(corpora, c)
+		}
+		methods := []score.Method{score.Tallyfold}
+		if !*alone {
+			methods = append(methods, score.Pyzor, score.Rspamd)
+		}
+		var sheets []*score.Sheet
+		for _, method := range methods {
+			fmt.Fprintf(cmd.ErrOrStderr(), "scoring %s\n", method.Name)
+			sheet, err := score.Score(cmd.Context(), method, corpora)
+			if err != nil {
+				return err
+			}
+			sheets = append(sheets, sheet)
+		}
+		out := cmd.OutOrStdout()
+		score.Print(out, corpora, sheets...)
+		fmt.Fprintln(out)
+		score.Print(out, corpora, score.Scopes(corpora))
+		return nil
+	}
+	return cmd
+}
