@@ -12,19 +12,20 @@ type audience struct {
 	peers     []viewer
 	reachable int
 	speaking  int     // of the reachable
+	failing   int     // of the reachable: those that have no excuse, and are stale or lack the item
 	levels    []level // in order of count, highest first
 }
 
 type viewer struct {
-	out, speaking bool
-	count         int
+	out, excused, speaking bool
+	count                  int
 }
 
 // level is how many reachable peers, not stale, list the item with one count.
 type level struct{ count, peers int }
 
 func (r *run) newAudience() *audience {
-	return &audience{peers: make([]viewer, r.Header.Nodes), reachable: len(r.honest)}
+	return &audience{peers: make([]viewer, r.Header.Nodes), reachable: len(r.honest), failing: len(r.honest)}
 }
 
 func (a *audience) set(peer int, v viewer) {
@@ -38,6 +39,9 @@ func (a *audience) weigh(v viewer, by int) {
 		return
 	}
 	a.reachable += by
+	if !v.excused && (!v.speaking || v.count <= 0) {
+		a.failing += by
+	}
 	if !v.speaking {
 		return
 	}
@@ -59,6 +63,8 @@ func (a *audience) take(t turn) {
 	switch t.kind {
 	case leaves, returns:
 		v.out = t.kind == leaves
+	case excused, obliged:
+		v.excused = t.kind == excused
 	case speaks, falters:
 		v.speaking = t.kind == speaks
 	case forgets:
@@ -93,7 +99,7 @@ func (r *run) audiencesBetween() []*audience {
 }
 
 func (a *audience) clone() *audience {
-	return &audience{slices.Clone(a.peers), a.reachable, a.speaking, slices.Clone(a.levels)}
+	return &audience{slices.Clone(a.peers), a.reachable, a.speaking, a.failing, slices.Clone(a.levels)}
 }
 
 // replay plays an item's sightings up to a time. From the first sighting on, or
@@ -138,19 +144,46 @@ type agreement []step
 type step struct {
 	at    Time
 	count int
+	held  bool // no more than 5% of the honest peers fail to list it without an excuse
 }
 
-// agreementOn ends as soon as the count is enough at or after a time: nothing later can bear on a duty.
+// agreementOn ends once, at or after a time, the count has been enough and the
+// item has then been held for an epoch: nothing later can bear on a duty.
 func (r *run) agreementOn(item history.ItemID, after Time, enough int) agreement {
-	steps := agreement{{-forever, 0}}
+	steps, metAt := agreement{{at: -forever}}, forever
 	r.replay(item, forever, func(now Time, a *audience) bool {
-		count := a.agreed()
-		if count != steps[len(steps)-1].count {
-			steps = append(steps, step{now, count})
+		if now > metAt+r.Header.Epoch {
+			return false
 		}
-		return now < after || count < enough
+		s := step{now, a.agreed(), a.failing*100 <= (100-listingPercent)*len(r.honest)}
+		if last := steps[len(steps)-1]; s.count != last.count || s.held != last.held {
+			steps = append(steps, s)
+		}
+		if !s.held {
+			metAt = forever
+		} else if now >= after && s.count >= enough {
+			metAt = min(metAt, now)
+		}
+		return true
 	})
 	return steps
+}
+
+// lasts reports whether the item was listed at some instant from from to to, and
+// then held for so long, or until the end of the watch.
+func (ag agreement) lasts(from, to, length, watched Time) bool {
+	since := forever
+	for _, s := range ag.from(from) {
+		switch {
+		case since < forever && s.at >= min(since+length, watched):
+			return true
+		case !s.held:
+			since = forever
+		case s.count > 0 && s.at <= to:
+			since = min(since, max(s.at, from))
+		}
+	}
+	return since < forever
 }
 
 // from returns the step in force at t and those after it.

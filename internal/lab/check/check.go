@@ -24,17 +24,21 @@ func Run(h *history.History) *Result {
 	r := newRun(h)
 	res := &Result{Finished: h.Watched > 0, Threshold: r.threshold, Needed: r.needed, Unchecked: r.reach.unchecked}
 	res.Summary.Nodes, res.Summary.Liars = h.Header.Nodes, h.Header.Nodes-len(r.honest)
+	res.Summary.LostPeers, res.MailUnknown = len(r.lost), len(r.unknown) >= r.threshold
 
 	r.checkPopular(res)
 	r.checkEntries(res)
 	r.checkLookups(res)
+	r.checkDenials(res)
 	r.checkReceipts(res)
 	r.checkDisowned(res)
 	r.checkAudits(res)
+	r.checkUndercounts(res)
 	r.checkTallies(res)
 	r.checkEpochs(res)
 	r.checkStale(res)
 	r.checkWithheld(res)
+	r.checkUnexplained(res)
 	r.checkHeals(res)
 	r.measure(res)
 	return res

@@ -63,16 +63,21 @@ func TestSaved(t *testing.T) {
 	judgeStories(t, Saved, "stamp", []scene{
 		{"it survives", Kept, func(s *story) { s.audit(s.saved(majority...), third, 8, 0) }},
 		{"it is lost", Broken, func(s *story) { s.audit(s.saved(majority...), third, 8) }},
-		{"its keeper has not caught up", Untested, func(s *story) { s.audit(s.saved(majority...), third, 7.499) }},
+		{"its keeper has not caught up", Untested, func(s *story) { s.unanswered(s.saved(majority...), third, 7.499) }},
+		{"and signs a count of 0 all the same", Broken, func(s *story) { s.audit(s.saved(majority...), third, 7.499) }},
 		{"it catches up in time", Untested, slowKeeper(17, false)},
 		{"too late", Broken, slowKeeper(17.001, false)},
 		{"never", Broken, slowKeeper(30, true)},
 		{"under a third crashed", Untested, func(s *story) { s.audit(s.saved(majority...), third[:2], 8, 0) }},
 		{"the sender came back", Untested, func(s *story) { s.audit(s.saved(majority...), third, 8, 0); s.fault(7, history.Restart, 0) }},
 		{"liars gave every receipt", Untested, func(s *story) { s.audit(s.saved(80, 81, 82, 83, 84), third, 8) }},
-		{"the honest signer was wiped", Untested, func(s *story) { s.audit(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
-		{"lost in the last epoch that keeps it", Broken, func(s *story) { s.audit(s.saved(majority...), third, 37.999) }},
-		{"after that", Untested, func(s *story) { s.audit(s.saved(majority...), third, 38) }},
+		{"the honest signer was wiped", Untested, func(s *story) { s.unanswered(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
+		{"and then signs a count of 0", Broken, func(s *story) { s.audit(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
+		{"a count of 0, asked for before the receipt was seen", Untested, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(5, 0, committee)) }},
+		{"and after", Broken, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(5.001, 0, committee)) }},
+		{"from liars, and members that gave none", Untested, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(6, 0, committee[1:])) }},
+		{"lost in the last epoch that keeps it", Broken, func(s *story) { s.unanswered(s.saved(majority...), third, 37.999) }},
+		{"after that", Untested, func(s *story) { s.unanswered(s.saved(majority...), third, 38) }},
 		{"a keeper denies it, and then time runs out", Broken, sought(committee, 37, 40)},
 		{"its epoch is said not to be kept", Broken, notKept(37, false)},
 		{"by a stale peer", Untested, notKept(37, true)},
@@ -184,6 +189,7 @@ func TestSummary(t *testing.T) {
 	s.cutOff(60, 60, 9)
 	s.poll(66, true, 9)
 	s.poll(50, true, 8)
+	s.poll(55, false, 8)
 	s.Status(history.Status{Answer: answer(5, 1, 1), Links: 21})
 	s.Usage(history.Usage{Peer: 5, At: sec(10), CPU: time.Second, RSSBytes: 10 << 20, RxBytes: 1000})
 	s.Usage(history.Usage{Peer: 5, At: sec(20), CPU: 2 * time.Second, RSSBytes: 20 << 20, RxBytes: 51000})
@@ -202,7 +208,7 @@ func TestSummary(t *testing.T) {
 		"nodes": "100", "liars": "20", "links_max": "21", "audits": "1",
 		"flag_s":  "map[max:2.5 p50:2.5 p99:2.5]",
 		"saved_s": "map[max:4 p50:4 p99:4]", "saved_share": "0.5",
-		"offered_per_s": "0.0625", "accepted_per_s": "0.0625", "stale_share": "0.0064",
+		"offered_per_s": "0.0625", "accepted_per_s": "0.0625", "stale_share": "0.0006",
 		"cpu_percent": "map[max:10 mean:10]", "rss_mib": "map[max:20 mean:15]", "rx_kb_s": "map[max:5 mean:5]",
 		"violations": "map[count:0 epoch:0 listed:0 not_listed:0 once:0 saved:0 stale:0]",
 	} {

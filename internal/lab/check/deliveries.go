@@ -58,6 +58,7 @@ func (r *run) mayHold(item history.ItemID, within Span) []int {
 	case scheme == dkimScheme && r.borrowed(item, within.To):
 		within.From -= signedFor
 	}
+	peers = append(peers, r.unknown...)
 	for _, d := range r.deliveries.of(item) {
 		a := r.Posts[d.post].Answer
 		if !d.accepted && !inDoubt(a.Code) && !r.liar[a.Peer] {
@@ -99,7 +100,7 @@ func (r *run) claimDates(a history.Answer) (from, to Time) {
 	switch {
 	case r.reach.troubled[a.Peer].touches(a.Sent, a.Received):
 		return -forever, forever
-	case a.Code == 0:
+	case a.Code == 0 || r.hoarder[a.Peer]:
 		return a.Sent - clockBound, forever
 	}
 	return a.Sent - clockBound, a.Received + clockBound

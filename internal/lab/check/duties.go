@@ -76,7 +76,7 @@ func (r *run) clear(ss spans, t Time) bool {
 	return !ss.touches(t, min(r.deadline(t), r.watched-1))
 }
 
-// duties returns an item's duties in order. One arises whenever an acceptance
+// duties returns an item's duties in order. One arises whenever a taking
 // ends a crowded span, and whenever a holder or the network comes back.
 func (r *run) duties(w *window, crowded []Time) []duty {
 	var duties []duty

@@ -36,6 +36,8 @@ type turnKind int
 const (
 	leaves  turnKind = iota // becomes unreachable
 	returns                 // becomes reachable
+	excused                 // has a fault to explain being stale
+	obliged                 // has none
 	speaks                  // answers, and is not stale
 	falters                 // is stale, or does not answer
 	forgets                 // has none of its list until it shows it again
@@ -64,7 +66,11 @@ func newFeed(r *run) *feed {
 }
 
 func (f *feed) readFaults(r *run) {
+	excuses := r.findExcuses()
 	for _, p := range r.honest {
+		for _, s := range excuses[p] {
+			f.turns = append(f.turns, turn{s.From, p, excused}, turn{s.To, p, obliged})
+		}
 		for _, s := range r.reach.out[p] {
 			f.turns = append(f.turns, turn{s.From, p, leaves}, turn{s.To, p, returns})
 		}
@@ -93,10 +99,19 @@ func (f *feed) readLists(all []*history.List) {
 		case now && !speaking[l.Peer]:
 			f.turns = append(f.turns, turn{l.Received, l.Peer, speaks})
 		case !now && speaking[l.Peer]:
-			f.turns = append(f.turns, turn{l.Received, l.Peer, falters})
+			f.turns = append(f.turns, turn{falteredAt(l), l.Peer, falters})
 		}
 		speaking[l.Peer] = now
 	}
+}
+
+// falteredAt dates an answer that was stale or never came. A peer that hangs is
+// silent from when its answer was due, and not from when the client gave up.
+func falteredAt(l *history.List) Time {
+	if l.Code == 0 {
+		return min(l.Received, l.Sent+history.ChangesWait)
+	}
+	return l.Received
 }
 
 // freshAgain returns when a peer first answered, and was not stale, from t on.

@@ -24,18 +24,18 @@ type Presence struct {
 
 func (r *run) measure(res *Result) {
 	s := &res.Summary
-	var together, apart []float64
+	flags := map[Reason][]Flag{}
 	for _, f := range res.Flags {
-		if !f.Apart {
-			together = append(together, f.Took.Seconds())
-			continue
-		}
-		apart = append(apart, f.Took.Seconds())
-		if f.Listed {
-			s.Apart.Listed++
-		}
+		flags[f.Why] = append(flags[f.Why], f)
 	}
-	s.FlagS, s.Apart.FlagS, s.Apart.Items = percentiles(together), percentiles(apart), len(apart)
+	owed := summarize(flags[0])
+	s.FlagS, s.NeverListed = owed.FlagS, owed.Items-owed.Listed
+	s.Apart, s.Loud = summarize(flags[OutOfPlay]), summarize(flags[Loud])
+	s.ListingsPerS = listingRate(res.Flags, 0, min(Time(r.Header.Epochs)*r.Header.Epoch, r.watched))
+	if o := r.Header.Overload; o.From < o.To {
+		s.Overload = &OverloadGroup{summarize(flags[Overloaded]), listingRate(res.Flags, o.From, o.To)}
+	}
+	s.JunkListed = r.junkListed()
 	s.SavedS, s.SavedShare = r.saving()
 	s.OfferedPerS, s.AcceptedPerS = r.rates()
 	s.LookupMS = r.lookupTimes()
@@ -51,6 +51,30 @@ func (r *run) measure(res *Result) {
 	s.RxKBPerS = spread(res.Loads, func(l Load) float64 { return l.RxKBPerS })
 	s.RSSMiB.Mean = spread(res.Loads, func(l Load) float64 { return l.RSSMiB }).Mean
 	s.RSSMiB.Max = spread(res.Loads, func(l Load) float64 { return l.PeakRSSMiB }).Max
+}
+
+func summarize(flags []Flag) Group {
+	g := Group{Items: len(flags)}
+	var seconds []float64
+	for _, f := range flags {
+		seconds = append(seconds, f.Took.Seconds())
+		if f.Listed {
+			g.Listed++
+		}
+	}
+	g.FlagS = percentiles(seconds)
+	return g
+}
+
+// listingRate is how many popular items a second reached 95% of the peers, from from to to.
+func listingRate(flags []Flag, from, to Time) float64 {
+	listings := 0.0
+	for _, f := range flags {
+		if listedAt := f.From + f.Took; f.Listed && from <= listedAt && listedAt < to {
+			listings++
+		}
+	}
+	return ratio(listings, (to - from).Seconds())
 }
 
 // saving follows each report asked after during the watch, from the request

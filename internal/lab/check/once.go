@@ -9,11 +9,7 @@ import (
 
 // checkTallies checks that no tally counts a report twice, or one never made.
 func (r *run) checkTallies(res *Result) {
-	tallies := slices.Clone(r.Tallies)
-	for _, a := range r.Audits {
-		tallies = append(tallies, a.Tallies...)
-	}
-	tallies = slices.DeleteFunc(tallies, func(t history.Tally) bool {
+	tallies := slices.DeleteFunc(r.allTallies(), func(t history.Tally) bool {
 		empty := t.Body.Count == 0 && len(t.Body.Holders) == 0 && len(t.Body.Tallies) == 0
 		return !r.answered(t.Answer) || empty
 	})
@@ -24,6 +20,15 @@ func (r *run) checkTallies(res *Result) {
 		}
 		res.judge(Once, violation)
 	}
+}
+
+// allTallies returns the sampled tallies and those of the audits.
+func (r *run) allTallies() []history.Tally {
+	tallies := slices.Clone(r.Tallies)
+	for _, a := range r.Audits {
+		tallies = append(tallies, a.Tallies...)
+	}
+	return tallies
 }
 
 func (r *run) verifyTally(t history.Tally) error {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
 )
@@ -12,14 +13,26 @@ type Flag struct {
 	From   Time // when the trace made it popular
 	Took   Time // the whole rest of the run, unless Listed
 	Listed bool
-	Apart  bool // it overlaps a period in which promise 1 is not checked
+	Apart  bool   // it is reported apart from the rest,
+	Why    Reason // for this reason
 }
+
+// Reason is why an item is reported apart.
+type Reason int
+
+// The reasons for which promise 1 may not have been owed.
+const (
+	OutOfPlay  Reason = iota + 1 // it overlaps a period with too many peers lying or unreachable
+	Overloaded                   // it overlaps a declared overload, or the recovery from it
+	Loud                         // under true junk, the guarantee of fairness did not cover it
+)
 
 // outcome is what became of one item.
 type outcome struct {
-	shed          bool // only push-back kept it from being popular
+	shed          bool // it needed mail beyond the documented rate to be popular
 	popular       bool
 	flag          Flag
+	afterHeal     []float64 // its wait in seconds, if it was waiting when the network came back
 	judged        bool
 	listed, count string // the violations, if any
 }
@@ -28,10 +41,11 @@ type outcome struct {
 func (r *run) checkPopular(res *Result) {
 	var items []history.ItemID
 	for item := range history.ItemID(len(r.Items)) {
-		if len(r.deliveries.of(item)) >= r.needed || r.pushedBack(item) {
+		if r.recipients(item) >= r.needed {
 			items = append(items, item)
 		}
 	}
+	var afterHeal []float64
 	for _, o := range each(len(items), func(i int) outcome { return r.follow(items[i]) }) {
 		if o.judged {
 			res.judge(Listed, o.listed)
@@ -42,49 +56,86 @@ func (r *run) checkPopular(res *Result) {
 		switch {
 		case o.shed:
 			res.Summary.Shed++
-			res.Flags = append(res.Flags, o.flag)
 		case o.judged || o.flag.Apart:
 			res.Flags = append(res.Flags, o.flag)
 		case o.popular:
 			res.Summary.Lapsed++
 		}
+		afterHeal = append(afterHeal, o.afterHeal...)
 	}
+	res.Summary.AfterHealS = percentiles(afterHeal)
 }
 
 func (r *run) follow(item history.ItemID) outcome {
-	w := r.newWindow(r.acceptances(item))
+	takings, excess := r.takings(item)
+	w := r.newWindow(takings)
 	crowded := w.crowded(r.needed)
 	if len(crowded) == 0 || crowded[0] >= r.watched {
-		return r.followShed(item)
+		withExcess := r.newWindow(append(takings, excess...)).crowded(r.needed)
+		return outcome{shed: len(withExcess) > 0 && withExcess[0] < r.watched}
 	}
 	o := outcome{popular: true}
-	duties := r.duties(w, crowded)
+	loudUntil, loud := r.loudUntil[item]
+	duties := slices.DeleteFunc(r.duties(w, crowded), func(d duty) bool { return loud && d.from < loudUntil })
 	last, most := crowded[0], 1
 	for _, d := range duties {
 		last, most = max(last, d.from), max(most, d.least())
 	}
 	agreed := r.agreementOn(item, last, most)
 	for _, d := range duties {
-		best := agreed.best(d.from, r.deadline(d.from))
-		enough := best >= d.least()
-		if !enough && r.deadline(d.from) > r.watched {
-			continue // The watch ended first.
-		}
-		o.judged = true
-		switch {
-		case best == 0 && o.listed == "":
-			o.listed = r.missed(item, w.takings, d, 1, "it was not listed")
-		case !enough && o.count == "":
-			o.count = r.missed(item, w.takings, d, d.least(), fmt.Sprintf("its count reached %d, not %d,", best, d.least()))
-		}
+		r.judgeDuty(&o, item, takings, d, agreed)
 	}
+
 	from := crowded[0]
 	if len(duties) > 0 {
 		from = duties[0].from
 	}
 	o.flag = r.timeToFlag(item, from, agreed)
-	o.flag.Apart = o.flag.Apart || !r.clear(r.reach.unchecked, crowded[0])
+	overlaps := func(ss spans) bool { return !r.clear(ss, o.flag.From) || !r.clear(ss, crowded[0]) }
+	switch {
+	case overlaps(r.reach.overload):
+		o.flag.Why = Overloaded
+	case overlaps(r.reach.outOfPlay):
+		o.flag.Why = OutOfPlay
+		o.afterHeal = r.waitAfterHeal(o.flag, crowded[0])
+	case loud && crowded[0] < loudUntil:
+		o.flag.Why = Loud
+	}
+	o.flag.Apart = o.flag.Why != 0
 	return o
+}
+
+// judgeDuty adds to an item's outcome, which keeps the first violation of each kind.
+func (r *run) judgeDuty(o *outcome, item history.ItemID, takings []history.Answer, d duty, agreed agreement) {
+	deadline := r.deadline(d.from)
+	best := agreed.best(d.from, deadline)
+	enough := best >= d.least()
+	lasted := agreed.lasts(d.from, deadline, r.Header.Epoch, r.watched)
+	if (!enough || !lasted) && deadline > r.watched+postedWithin {
+		return // The watch ended first.
+	}
+	o.judged = true
+	switch {
+	case o.listed != "":
+	case best == 0:
+		o.listed = r.missed(item, takings, d, 1, "it was not listed")
+	case !lasted:
+		o.listed = r.missed(item, takings, d, 1, "it was listed, but did not begin an unbroken epoch")
+	case !enough && o.count == "":
+		o.count = r.missed(item, takings, d, d.least(), fmt.Sprintf("its count reached %d, not %d,", best, d.least()))
+	}
+}
+
+// waitAfterHeal returns how long an item went on waiting after the last period that it
+// overlaps, and outwaited, with too many peers out of play. It is empty if there was none.
+func (r *run) waitAfterHeal(f Flag, crowded Time) []float64 {
+	end := f.From + f.Took
+	for _, s := range slices.Backward(r.reach.outOfPlay) {
+		if s.touches(min(f.From, crowded), r.deadline(max(f.From, crowded))) && s.To <= end {
+			return []float64{(end - s.To).Seconds()}
+		}
+	}
+	return nil
 }
 
 // timeToFlag starts the clock at the offer that makes the item popular, or at
@@ -98,24 +149,8 @@ func (r *run) timeToFlag(item history.ItemID, accepted Time, agreed agreement) F
 	if !listed {
 		end = r.watched
 	}
-	f.Took, f.Listed, f.Apart = end-f.From, listed, !r.clear(r.reach.unchecked, f.From)
+	f.Took, f.Listed = end-f.From, listed
 	return f
-}
-
-// offersToRunning dates each offer to an honest peer from when that peer is
-// reachable, as a request that takes no time.
-func (r *run) offersToRunning(item history.ItemID) []history.Answer {
-	var offers []history.Answer
-	for _, i := range r.offers.of(item) {
-		o := r.Offers[i]
-		for _, p := range o.To {
-			taken := r.reach.stopped[p].after(o.At)
-			if t := r.reach.out[p].after(taken); !r.liar[p] && t < r.heldUntil(taken) {
-				offers = append(offers, history.Answer{Peer: p, Sent: t, Received: t})
-			}
-		}
-	}
-	return offers
 }
 
 // missed describes a duty that was not met: who held the item, and who did not

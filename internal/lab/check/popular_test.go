@@ -71,7 +71,7 @@ func TestListed(t *testing.T) {
 		{"too late", Untested, back(18, history.Restart, 20)},
 		{"with an empty disk", Untested, back(5, history.Wipe, 6)},
 		{"two epochs from its return", Kept, func(s *story) { back(9, history.Restart, 10)(s); s.list(29, 4, 2, everyone...) }},
-		{"the watch ends first", Untested, func(s *story) { s.deliver(80.001, 0, 1, 2, 3) }},
+		{"the watch ends first", Untested, func(s *story) { s.deliver(80.501, 0, 1, 2, 3) }},
 		{"the watch ends with it", Broken, func(s *story) { s.deliver(80, 0, 1, 2, 3) }},
 		{"a lookup denies the list", Broken, func(s *story) { run(s); s.list(2, 4, 1, everyone...); s.lookup(39, 0, "not_popular", 0, 0) }},
 		{"after the entry expired", Kept, func(s *story) { run(s); s.list(2, 4, 1, everyone...); s.lookup(40, 0, "not_popular", 0, 0) }},

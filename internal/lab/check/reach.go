@@ -15,10 +15,13 @@ type reach struct {
 	stopped   []spans // may have been down or paused
 	gone      []spans // surely was down or paused
 	troubled  []spans
+	unable    []spans // may have been stopped or in trouble, and so unable to take mail
 	crashes   [][]outage
 	wipes     []spans // while each wipe was under way
 	splits    []split
-	unchecked spans // too many peers were out of play for promise 1
+	outOfPlay spans // too many peers were lying or out of reach for promise 1
+	overload  spans // declared beforehand, with the epochs allowed for recovery
+	unchecked spans // either of those
 }
 
 // outage is a fault together with the one that undid it.
@@ -62,7 +65,7 @@ func newReach(r *run) *reach {
 	n := r.Header.Nodes
 	re := &reach{
 		out: make([]spans, n), stopped: make([]spans, n), gone: make([]spans, n),
-		troubled: make([]spans, n), wipes: make([]spans, n), crashes: make([][]outage, n),
+		troubled: make([]spans, n), unable: make([]spans, n), wipes: make([]spans, n), crashes: make([][]outage, n),
 	}
 	faults := slices.Clone(r.Faults)
 	slices.SortStableFunc(faults, func(a, b history.Fault) int { return cmp.Compare(a.Began, b.Began) })
@@ -73,11 +76,21 @@ func newReach(r *run) *reach {
 			re.troubled[p] = append(re.troubled[p], Span{t.From, t.To})
 		}
 	}
+	for _, loss := range r.Losses {
+		for _, p := range loss.Peers {
+			re.troubled[p] = append(re.troubled[p], Span{max(loss.From, -forever), forever})
+		}
+	}
 	for p := range n {
 		re.stopped[p], re.gone[p] = re.stopped[p].merged(), re.gone[p].merged()
-		re.out[p] = slices.Concat(re.out[p], re.stopped[p], re.troubled[p]).merged()
+		re.unable[p] = slices.Concat(re.stopped[p], re.troubled[p]).merged()
+		re.out[p] = slices.Concat(re.out[p], re.unable[p]).merged()
 	}
-	re.findUnchecked(n, r.honest)
+	re.findOutOfPlay(n, r.honest)
+	if o := r.Header.Overload; o.From < o.To {
+		re.overload = spans{{o.From, o.To + recoveryEpochs*r.Header.Epoch}}
+	}
+	re.unchecked = slices.Concat(re.outOfPlay, re.overload).merged()
 	return re
 }
 
@@ -145,7 +158,7 @@ func (re *reach) readSplits(faults []history.Fault, liar []bool) {
 	}
 }
 
-func (re *reach) findUnchecked(n int, honest []int) {
+func (re *reach) findOutOfPlay(n int, honest []int) {
 	edges := []edge{{at: -forever}}
 	for _, p := range honest {
 		for _, s := range re.out[p] {
@@ -157,8 +170,8 @@ func (re *reach) findUnchecked(n int, honest []int) {
 	outOfPlay := n - len(honest)
 	for i, e := range edges[:len(edges)-1] {
 		if outOfPlay += e.step; outOfPlay*100 > outOfPlayPercent*n {
-			re.unchecked = append(re.unchecked, Span{e.at, edges[i+1].at})
+			re.outOfPlay = append(re.outOfPlay, Span{e.at, edges[i+1].at})
 		}
 	}
-	re.unchecked = re.unchecked.merged()
+	re.outOfPlay = re.outOfPlay.merged()
 }

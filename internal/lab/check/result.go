@@ -26,13 +26,13 @@ const (
 var Keys = []Key{Listed, Count, NotListed, Saved, Once, Epoch, Stale}
 
 var claims = map[Key]string{
-	Listed:    "a popular item is listed by 95% of reachable honest peers within two epochs",
+	Listed:    "a popular item is listed by 95% of reachable honest peers within two epochs, and stays listed",
 	Count:     "its count is within 25%",
 	NotListed: "no honest peer lists an item with fewer holders than the threshold",
 	Saved:     "a saved report has a majority's receipts, and survives a crash",
 	Once:      "a report is counted at most once an epoch",
 	Epoch:     "a peer's epoch never goes backward",
-	Stale:     "a peer cut off from most neighbours says stale within 5 s",
+	Stale:     "a peer cut off from most neighbours says stale within 5 s; others seldom do",
 }
 
 // Claim says in a line what a key stands for.
@@ -94,6 +94,9 @@ type Summary struct {
 	FlagS        Percentiles `json:"flag_s"`
 	SavedS       Percentiles `json:"saved_s"`
 	SavedShare   float64     `json:"saved_share"`
+	AfterHealS   Percentiles `json:"after_heal_s"`
+	JunkListed   int         `json:"junk_listed"`
+	Shed         int         `json:"shed"`
 	OfferedPerS  float64     `json:"offered_per_s"`
 	AcceptedPerS float64     `json:"accepted_per_s"`
 	StaleShare   float64     `json:"stale_share"`
@@ -114,15 +117,32 @@ type Summary struct {
 	// Lapsed is how many items became popular but were never due: their holders
 	// went out of reach, or the watch ended first.
 	Lapsed int `json:"lapsed"`
-	// Shed is how many items the trace made popular and the network did not, since
-	// peers pushed back. Their times are in FlagS all the same.
-	Shed int `json:"shed"`
-	// Apart is the popular items that overlap an unchecked period.
-	Apart struct {
-		Items  int         `json:"items"`
-		Listed int         `json:"listed"`
-		FlagS  Percentiles `json:"flag_s"`
-	} `json:"apart"`
+	// NeverListed is how many of the items in FlagS never reached 95% of the peers.
+	NeverListed int `json:"never_listed"`
+	// ListingsPerS is how many popular items a second did, while the trace played.
+	ListingsPerS float64 `json:"listings_per_s"`
+	// UnexplainedStaleShare is the part of the honest peers' time spent stale with no fault to explain it.
+	UnexplainedStaleShare float64 `json:"unexplained_stale_share"`
+	// LostPeers is how many peers ran on machines that were lost.
+	LostPeers int `json:"lost_peers"`
+
+	// The popular items that are reported apart, by Reason.
+	Apart    Group          `json:"apart"`
+	Loud     Group          `json:"loud"`
+	Overload *OverloadGroup `json:"overload,omitempty"`
+}
+
+// Group describes some popular items.
+type Group struct {
+	Items  int         `json:"items"`
+	Listed int         `json:"listed"`
+	FlagS  Percentiles `json:"flag_s"`
+}
+
+// OverloadGroup describes those of a declared overload.
+type OverloadGroup struct {
+	Group
+	ListingsPerS float64 `json:"listings_per_s"` // until the relief
 }
 
 // Violation is one broken promise, with its item, peers and times.
@@ -139,6 +159,8 @@ type Result struct {
 	Summary    Summary
 	Violations []Violation
 	Finished   bool // the run reached the end of its watch
+	// MailUnknown says that T peers or more were lost, and may have held anything.
+	MailUnknown bool
 
 	Threshold int    // T
 	Needed    int    // the H at which an item must be listed
@@ -179,7 +201,7 @@ func (res *Result) Verdict(k Key) Verdict {
 	switch s := res.Summary; {
 	case s.Violations.Of(k) > 0:
 		return Broken
-	case s.Checked.Of(k) == 0, k == Saved && s.Audits == 0:
+	case s.Checked.Of(k) == 0, k == Saved && s.Audits == 0, k == NotListed && res.MailUnknown:
 		return Untested
 	}
 	return Kept
@@ -218,6 +240,18 @@ func (res *Result) Print(w io.Writer) error {
 	if s.Apart.Items > 0 {
 		fmt.Fprintf(&out, "%d popular items overlap a period with over %d%% of peers lying or unreachable; %d of them were listed\n",
 			s.Apart.Items, outOfPlayPercent, s.Apart.Listed)
+	}
+	if s.Loud.Items > 0 {
+		fmt.Fprintf(&out, "%d popular items were held mostly by loud relays under true junk; %d of them were listed\n", s.Loud.Items, s.Loud.Listed)
+	}
+	if o := s.Overload; o != nil {
+		fmt.Fprintf(&out, "%d popular items overlap the declared overload; %d of them were listed, %.1f a second while it lasted\n", o.Items, o.Listed, o.ListingsPerS)
+	}
+	if s.LostPeers > 0 {
+		fmt.Fprintf(&out, "%d peers were lost with their machines: they count as unreachable, and their mail is in doubt\n", s.LostPeers)
+	}
+	if res.MailUnknown {
+		fmt.Fprintln(&out, "those peers are enough to list anything, so promise 2 cannot be judged; give the trace with --trace")
 	}
 	if err := json.NewEncoder(&out).Encode(s); err != nil {
 		return err

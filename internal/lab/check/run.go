@@ -14,6 +14,7 @@ import (
 const (
 	listingPercent   = 95 // of the reachable honest peers must list a popular item
 	listingEpochs    = 2  // and within this many epochs
+	recoveryEpochs   = 2  // after a declared overload, until promise 1 is judged again
 	countPercent     = 25 // a count may be off by this much
 	outOfPlayPercent = 38 // promise 1 holds while liars and unreachable peers are at most this
 	keptEpochs       = 3  // members keep an epoch's reports for this many more
@@ -41,8 +42,13 @@ type run struct {
 	feed       *feed
 	unlisted   []*audience // one for each Nodes of the feed's turns
 	attacking  []Time      // when each peer was first told to attack
-	refused    []Time      // when each last pushed back
+	hoarder    []bool      // told to report its mail late
 	neighbours [][]int     // as each peer last named them
+
+	excess    map[offerTo]bool        // mail beyond the documented rate
+	loudUntil map[history.ItemID]Time // until when the guarantee of fairness left an item out
+	lost      []int                   // the peers of lost machines
+	unknown   []int                   // those of them whose mail is not known
 }
 
 func newRun(h *history.History) *run {
@@ -69,9 +75,17 @@ func newRun(h *history.History) *run {
 			add(o.Item, uint32(i))
 		}
 	})
+	r.attacking, r.hoarder, r.neighbours = firstAttacks(h), hoarders(h), namedNeighbours(h)
 	r.feed = newFeed(r)
 	r.unlisted = r.audiencesBetween()
-	r.attacking, r.refused, r.neighbours = firstAttacks(h), lastRefusals(h), namedNeighbours(h)
+	order := offersInOrder(h)
+	r.excess, r.loudUntil = r.findExcess(order), r.findLoud(order)
+	for _, loss := range h.Losses {
+		r.lost = append(r.lost, loss.Peers...)
+		if !loss.MailKnown {
+			r.unknown = append(r.unknown, loss.Peers...)
+		}
+	}
 	return r
 }
 
@@ -96,6 +110,16 @@ func firstAttacks(h *history.History) []Time {
 		}
 	}
 	return first
+}
+
+func hoarders(h *history.History) []bool {
+	told := make([]bool, h.Header.Nodes)
+	for _, a := range h.Attacks {
+		for _, p := range a.By {
+			told[p] = told[p] || a.Kind == "hoard"
+		}
+	}
+	return told
 }
 
 // epochAt is the wall clock's epoch, 0 before the first.

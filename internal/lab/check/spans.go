@@ -55,6 +55,23 @@ func (ss spans) after(t Time) Time {
 	return t
 }
 
+// prolonged returns a copy in which every span ends so much later.
+func (ss spans) prolonged(by Time) spans {
+	var out spans
+	for _, s := range ss {
+		out = append(out, Span{s.From, min(s.To+by, forever)})
+	}
+	return out
+}
+
+// length is how much of the time from from to to is in a merged set.
+func (ss spans) length(from, to Time) (total Time) {
+	for _, s := range ss {
+		total += max(0, min(s.To, to)-max(s.From, from))
+	}
+	return total
+}
+
 // edge is one end of a span that belongs to something numbered.
 type edge struct {
 	at   Time

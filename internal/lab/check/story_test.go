@@ -150,9 +150,19 @@ func (s *story) tally(t float64, count int, members []int, holders ...int) histo
 
 // audit delivers to peer 0, kills it, restarts some members and asks at time t.
 func (s *story) audit(rep history.Report, restarted []int, t float64, holders ...int) {
+	s.crash(restarted)
+	s.Audit(history.Audit{Report: rep, Tallies: []history.Tally{s.tally(t, len(holders), committee, holders...)}})
+}
+
+// unanswered is an audit in which member 1 says nothing, and the others have no report.
+func (s *story) unanswered(rep history.Report, restarted []int, t float64) {
+	s.crash(restarted)
+	s.Audit(history.Audit{Report: rep, Tallies: []history.Tally{s.tally(t, 0, committee[1:])}})
+}
+
+func (s *story) crash(restarted []int) {
 	s.deliver(1, 0)
 	s.fault(6, history.Kill, append([]int{0}, restarted...)...)
 	s.fault(7, history.Restart, restarted...)
 	s.poll(7.5, false, restarted...)
-	s.Audit(history.Audit{Report: rep, Tallies: []history.Tally{s.tally(t, len(holders), committee, holders...)}})
 }

@@ -14,13 +14,14 @@ import (
 )
 
 func checkCommand() *cobra.Command {
-	var reportPath, faultsPath string
+	var reportPath, faultsPath, tracePath string
 	cmd := &cobra.Command{
 		Use:   "check HISTORY...",
 		Short: "Check the promises against a saved history",
 		Long: `Check the promises against the history that a run saved. Give one file for each
-machine that took part; fewer are refused. The last line is the run's summary, in
-JSON. The exit code is 0 only if every promise was checked and none was broken.`,
+machine that took part. One whose file is missing or ends early counts as lost: its
+peers are unreachable, and their mail is in doubt. The last line is the run's summary,
+in JSON. The exit code is 0 only if every promise was checked and none was broken.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			h, err := history.ReadRun(paths...)
@@ -30,11 +31,17 @@ JSON. The exit code is 0 only if every promise was checked and none was broken.`
 			if err := addFaults(h, faultsPath); err != nil {
 				return err
 			}
+			if tracePath != "" {
+				if err := withTrace(cmd, tracePath, h.AddLostMail); err != nil {
+					return err
+				}
+			}
 			return judge(cmd.OutOrStdout(), h, reportPath)
 		},
 	}
 	cmd.Flags().StringVar(&reportPath, "report", "", "also write an HTML report to this `file`")
 	cmd.Flags().StringVar(&faultsPath, "faults", "", "a `file` of faults that the lab did not impose itself; see docs/lab.md")
+	cmd.Flags().StringVar(&tracePath, "trace", "", "the run's trace, a `file` or -, which says what lost machines may have been delivered")
 	return cmd
 }
 

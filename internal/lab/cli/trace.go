@@ -57,7 +57,7 @@ const (
 func workloadTable() string {
 	var rows []string
 	for _, name := range workload.Names() {
-		rows = append(rows, fmt.Sprintf("  %-10s %s", name, workload.About(name)))
+		rows = append(rows, fmt.Sprintf("  %-13s %s", name, workload.About(name)))
 	}
 	return strings.Join(rows, "\n")
 }

@@ -50,6 +50,9 @@ type Options struct {
 	// Resume starts the nodes that an earlier cluster, with these same Options,
 	// left in Dir. Start then does not wait until they are ready.
 	Resume bool
+	// ReadyBy, if set, ends the wait for nodes that are stale or lack links, with
+	// no error: the machines at the other ends may have been lost.
+	ReadyBy time.Time
 }
 
 // Cluster is a running network, or this machine's share of one.
@@ -100,7 +103,7 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 	if err := c.launch(ctx, o.Header, bin); err != nil || o.Resume {
 		return err
 	}
-	return c.awaitReady(ctx)
+	return c.awaitReady(ctx, o.ReadyBy)
 }
 
 func (c *Cluster) makeDir(dir string, resume bool) (err error) {

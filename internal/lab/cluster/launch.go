@@ -95,7 +95,7 @@ func (c *Cluster) retireNodes() error {
 	return nil
 }
 
-func (c *Cluster) awaitReady(ctx context.Context) error {
+func (c *Cluster) awaitReady(ctx context.Context, readyBy time.Time) error {
 	patience := time.Minute + 2*c.genesis.Epoch + time.Duration(len(c.nodes))*200*time.Millisecond + max(0, time.Until(c.genesis.Start))
 	deadline := time.Now().Add(patience)
 	via := &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{}}
@@ -106,6 +106,9 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 		for why := ready(ctx, api); why != nil; why = ready(ctx, api) {
 			if err := errors.Join(context.Cause(ctx), c.Deaths()); err != nil {
 				return err
+			}
+			if !readyBy.IsZero() && time.Now().After(readyBy) {
+				return nil
 			}
 			if time.Now().After(deadline) {
 				return fmt.Errorf("node %d is not ready after %v: %w\n%s", n.number, patience.Round(time.Second), why, n.logTail())

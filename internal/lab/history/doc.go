@@ -52,7 +52,7 @@
 // # Several machines
 //
 // Each machine records its own peers' offers, answers and faults under the
-// same Header but for its Machine; ReadRun joins them, and refuses to if one
-// is missing. Every machine may record the same attack or partition. The
+// same Header but for its Machine; ReadRun joins them, and takes a machine
+// that is missing as a Loss. Every machine may record the same attack or partition. The
 // machines' clocks are taken to agree.
 package history

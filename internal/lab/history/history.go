@@ -28,6 +28,8 @@ type History struct {
 	Reports  []Report
 	Tallies  []Tally
 	Audits   []Audit
+
+	Losses []Loss
 }
 
 // concat joins parts that share their ids, under the first's header. It consumes them.

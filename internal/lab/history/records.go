@@ -12,6 +12,8 @@ type Header struct {
 	Liars         []int
 	Epochs        int     // the length of the trace
 	Popular, Rare float64 // as the trace gives them
+	Scheme        string  // the network's first
+	Overload      Period  // as the trace declares it; empty if it does not
 
 	Network       [32]byte
 	Keys          [][32]byte // the roster's keys, by peer
@@ -27,6 +29,9 @@ type Header struct {
 	Machine, Machines int  // this recorder's place, from 0, among those of a run that spans machines
 	Resumed           bool // it took over from an earlier recorder of its machine
 }
+
+// Period is the time from From up to To.
+type Period struct{ From, To Time }
 
 // Item is a scheme's name and a fingerprint in lower-case hex.
 type Item struct{ Scheme, Fingerprint string }
@@ -100,6 +105,16 @@ type Trouble struct {
 	Peers    []int
 }
 
+// Loss is a machine whose record is missing, or ends before the watch did. Its peers
+// count as unreachable from then on. ReadRun finds losses; no recorder writes them.
+type Loss struct {
+	From  Time
+	Peers []int
+	// MailKnown says that all which they may have been delivered is among the Posts.
+	// Otherwise they may hold anything.
+	MailKnown bool
+}
+
 // Answer is what every request has in common.
 type Answer struct {
 	Peer           int
@@ -117,6 +132,9 @@ type Post struct {
 	Accepted []ItemID // those whose result has no error
 	Others   []ItemID // the rest: refused, or of unknown fate if Code is 0, 429 or 5xx
 }
+
+// ChangesWait is how long a recorder lets a peer hold a request for changes.
+const ChangesWait = time.Second
 
 // List is an answer of /v1/changes or, if Whole, all the pages of /v1/popular:
 // from the first's Sent to the last's Received, with the last's epoch.

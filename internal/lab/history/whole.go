@@ -8,9 +8,12 @@ import (
 
 var errIncomplete = errors.New("these histories are not the whole run")
 
-// ReadRun is ReadFiles for a run that is to be judged. It refuses files that
-// leave out a machine, whose deliveries would make true entries look like violations.
+// ReadRun is ReadFiles for a run that is to be judged. A machine
+// whose files are missing, or end before the watch did, becomes a Loss.
 func ReadRun(paths ...string) (*History, error) {
+	if len(paths) == 0 {
+		return nil, errIncomplete
+	}
 	parts, err := readParts(paths)
 	if err != nil {
 		return nil, err
@@ -18,13 +21,15 @@ func ReadRun(paths ...string) (*History, error) {
 	if err := requireDistinct(paths, parts); err != nil {
 		return nil, err
 	}
-	if err := requireMachines(parts); err != nil {
+	if err := requireBeginnings(parts); err != nil {
 		return nil, err
 	}
+	losses := findLosses(parts)
 	h, err := Merge(parts...)
 	if err != nil {
 		return nil, err
 	}
+	h.Losses = losses
 	if err := h.requirePeers(); err != nil {
 		return nil, err
 	}
@@ -45,26 +50,18 @@ func requireDistinct(paths []string, parts []*History) error {
 	return nil
 }
 
-// requireMachines wants every machine's record from the start, and to the
-// watch's end if any machine got there.
-func requireMachines(parts []*History) error {
-	began, finished, machines := map[int]bool{}, map[int]bool{}, 0
+// requireBeginnings wants the first record of every machine that was resumed. Without
+// it, that machine's early deliveries would make true entries look like violations.
+func requireBeginnings(parts []*History) error {
+	began := map[int]bool{}
 	for _, part := range parts {
-		head := part.Header
-		machines = max(machines, head.Machines)
-		if !head.Resumed {
-			began[head.Machine] = true
-		}
-		if part.Watched > 0 {
-			finished[head.Machine] = true
+		if !part.Header.Resumed {
+			began[part.Header.Machine] = true
 		}
 	}
-	for machine := range machines {
-		switch {
-		case !began[machine]:
-			return fmt.Errorf("%w: add history-%d, as there were %d machines", errIncomplete, machine, machines)
-		case len(finished) > 0 && !finished[machine]:
-			return fmt.Errorf("%w: history-%d ends before the watch did; copy it again, or add the files of its --resume", errIncomplete, machine)
+	for _, part := range parts {
+		if machine := part.Header.Machine; !began[machine] {
+			return fmt.Errorf("%w: add history-%d, which was resumed", errIncomplete, machine)
 		}
 	}
 	return nil
@@ -74,6 +71,11 @@ func (h *History) requirePeers() error {
 	watched := make([]bool, h.Header.Nodes)
 	for _, l := range h.Lists {
 		watched[l.Peer] = true
+	}
+	for _, loss := range h.Losses {
+		for _, peer := range loss.Peers {
+			watched[peer] = true
+		}
 	}
 	for peer, seen := range watched {
 		if !seen && !slices.Contains(h.Header.Liars, peer) {

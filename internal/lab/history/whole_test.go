@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
 
-func TestReadRunWantsTheWholeRun(t *testing.T) {
+func TestReadRunFindsLostMachines(t *testing.T) {
 	// Each of three machines runs one peer. The last lies, so nobody reads its list.
 	machine := func(i int) *History {
 		h := &History{Header: header, Watched: 9}
@@ -27,16 +28,17 @@ func TestReadRunWantsTheWholeRun(t *testing.T) {
 	resumed.Header.Resumed, resumed.Lists[0].Sent = true, 5
 	for _, tc := range []struct {
 		name, says string
+		lost       []int
 		parts      []*History
 	}{
-		{"all, in any order", "", []*History{machine(2), machine(0), machine(1)}},
-		{"one alone", "add history-1", []*History{machine(0)}},
-		{"without the liar's", "add history-2", []*History{machine(0), machine(1)}},
-		{"one twice", "same history", []*History{machine(0), machine(0), machine(1), machine(2)}},
-		{"one cut short", "ends before the watch", []*History{machine(0), unfinished, machine(2)}},
-		{"and resumed", "", []*History{machine(0), unfinished, resumed, machine(2)}},
-		{"without what it resumed", "add history-1", []*History{machine(0), resumed, machine(2)}},
-		{"a peer that nobody watched", "ran peer 1", []*History{unnumbered}},
+		{"all, in any order", "", nil, []*History{machine(2), machine(0), machine(1)}},
+		{"one alone", "", []int{1, 2}, []*History{machine(0)}},
+		{"without the liar's", "", []int{2}, []*History{machine(0), machine(1)}},
+		{"one twice", "same history", nil, []*History{machine(0), machine(0), machine(1), machine(2)}},
+		{"one cut short", "", []int{1}, []*History{machine(0), unfinished, machine(2)}},
+		{"and resumed", "", nil, []*History{machine(0), unfinished, resumed, machine(2)}},
+		{"without what it resumed", "add history-1", nil, []*History{machine(0), resumed, machine(2)}},
+		{"a peer that nobody watched", "ran peer 1", nil, []*History{unnumbered}},
 	} {
 		var paths []string
 		for _, h := range tc.parts {
@@ -47,8 +49,19 @@ func TestReadRunWantsTheWholeRun(t *testing.T) {
 			}
 			paths = append(paths, path)
 		}
-		if _, err := ReadRun(paths...); (err == nil) != (tc.says == "") || !strings.Contains(fmt.Sprint(err), tc.says) {
+		h, err := ReadRun(paths...)
+		if (err == nil) != (tc.says == "") || !strings.Contains(fmt.Sprint(err), tc.says) {
 			t.Errorf("%s: %v; want %q", tc.name, err, tc.says)
+		}
+		if err != nil {
+			continue
+		}
+		var lost []int
+		for _, loss := range h.Losses {
+			lost = append(lost, loss.Peers...)
+		}
+		if !slices.Equal(lost, tc.lost) {
+			t.Errorf("%s: peers %v were lost, want %v", tc.name, lost, tc.lost)
 		}
 	}
 }

@@ -49,6 +49,8 @@ type Liar struct {
 	echoes []echo
 	twin   *twin
 
+	stockpile stockpile
+
 	decoder wire.Decoder
 }
 
@@ -105,6 +107,7 @@ func (l *Liar) Tick(now clock.Time) peer.Effects {
 		p.Punctual = true // Or its core would put its slot to honest use before it came.
 		p.BehindUntil = 0 // It drops its core's proofs, and must not refuse its mail for want of their answers.
 		if !l.does(trace.Silent) {
+			l.release()
 			l.act(p)
 		}
 	}
@@ -132,10 +135,13 @@ func (l *Liar) act(p *plot) {
 	l.pester(p)
 }
 
-// Observe takes a delivery, and reports it unless it is buried.
+// Observe takes a delivery, and reports it unless it is buried or hoarded.
 func (l *Liar) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64, error) {
 	l.now = now
 	if l.plan.buries(item) || l.does(trace.Silent) {
+		return l.epoch(), nil
+	}
+	if l.does(trace.Hoard) && l.stockpile.keep(item, proof) {
 		return l.epoch(), nil
 	}
 	epoch, err := l.Peer.Observe(now, item, proof)

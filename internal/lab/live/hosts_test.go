@@ -3,8 +3,11 @@ package live
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +16,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
 	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
@@ -70,6 +74,63 @@ func TestResume(t *testing.T) {
 	res := check.Run(h)
 	if s := res.Summary; len(res.Violations) > 0 || s.Checked.Listed == 0 || s.Checked.NotListed == 0 {
 		t.Errorf("checked %+v, and found %v", s.Checked, res.Violations)
+	}
+}
+
+// TestALostMachine runs three of four machines' shares. The other never starts.
+func TestALostMachine(t *testing.T) {
+	w, err := workload.New("steady", workload.Options{Nodes: 16, Epoch: 8 * time.Second, Epochs: 1, Rate: 4, Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	network := cluster.Options{Header: w.Header, Bin: clustertest.Bin(t), Start: time.Now().Truncate(time.Second)}
+	for host, block := 1, rand.IntN(250); host <= 4; host++ {
+		network.Hosts = append(network.Hosts, fmt.Sprintf("127.252.%d.%d", block, host))
+	}
+	var paths []string
+	var machines sync.WaitGroup
+	for i := range len(network.Hosts) - 1 {
+		o := network
+		o.HostIndex, o.Dir = i, t.TempDir()
+		file, err := os.Create(filepath.Join(o.Dir, "history"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		paths = append(paths, file.Name())
+		machines.Go(func() {
+			next, stop := w.Lines()
+			defer stop()
+			_, err := Run(t.Context(), Options{Cluster: o, Next: next, History: file})
+			if err = errors.Join(err, file.Close()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if machines.Wait(); t.Failed() {
+		return
+	}
+	h, err := history.ReadRun(paths...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if verdict := check.Run(h).Verdict(check.NotListed); verdict != check.Untested {
+		t.Errorf("without the trace, promise 2 is %s", verdict)
+	}
+
+	var text bytes.Buffer
+	if err := w.WriteTrace(&text); err != nil {
+		t.Fatal(err)
+	}
+	lines, err := trace.NewReader(&text)
+	if err == nil {
+		err = h.AddLostMail(lines)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	res := check.Run(h)
+	if s := res.Summary; len(res.Violations) > 0 || s.LostPeers != 4 || s.Checked.Listed == 0 || res.Verdict(check.NotListed) != check.Kept {
+		t.Errorf("lost %d peers, checked %+v, and found %v", s.LostPeers, s.Checked, res.Violations)
 	}
 }
 

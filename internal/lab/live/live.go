@@ -17,6 +17,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/play"
 	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 )
 
 const (
@@ -47,6 +48,9 @@ type Options struct {
 func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 	if o.Earlier != nil {
 		o.Cluster.Resume, o.Next = true, readAhead(o)
+	}
+	if len(o.Cluster.Hosts) > 1 {
+		o.Cluster.ReadyBy = sharedZero(o.Cluster.Header.Genesis(o.Cluster.Start)).Add(-2 * leadTime)
 	}
 	began := time.Now()
 	c, err := cluster.Start(ctx, o.Cluster)
@@ -93,11 +97,16 @@ func firstInstant(c *cluster.Cluster, o Options) (time.Time, error) {
 	if len(o.Cluster.Hosts) <= 1 {
 		return g.StartOf(g.EpochAt(ready) + 1), nil
 	}
-	zero := g.StartOf(g.EpochAt(g.Start.Add(sharedLeadTime)) + 1)
+	zero := sharedZero(g)
 	if late := ready.Sub(zero); late > 0 {
 		return zero, fmt.Errorf("the nodes were ready %v too late for the trace; give a later start", late.Round(time.Second))
 	}
 	return zero, nil
+}
+
+// sharedZero is the t=0 on which the machines of one network agree without asking each other.
+func sharedZero(g *genesis.Genesis) time.Time {
+	return g.StartOf(g.EpochAt(g.Start.Add(sharedLeadTime)) + 1)
 }
 
 // network is a play.Network. It is shut down when its context ends.

@@ -33,15 +33,16 @@ type subject struct {
 }
 
 func (p *player) subject(scheme, name string) subject {
-	if scheme == "" {
-		scheme = p.Genesis.Schemes[0]
-	}
+	scheme = p.schemeOf(scheme)
 	fingerprint := name
 	if scheme == evidence.DKIM.String() {
 		fingerprint = hex.EncodeToString(Mail{name: name}.Signed().Item.Fingerprint())
 	}
 	return subject{history.Item{Scheme: scheme, Fingerprint: fingerprint}, p.rec.Item(scheme, fingerprint), name}
 }
+
+// schemeOf fills in the scheme of a line that names none.
+func (p *player) schemeOf(scheme string) string { return cmp.Or(scheme, p.Genesis.Schemes[0]) }
 
 // letter is one delivery to one peer.
 type letter struct {

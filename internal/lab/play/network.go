@@ -71,6 +71,10 @@ func Describe(t trace.Header, g *genesis.Genesis, r *roster.Roster, zero time.Ti
 		Network: g.ID(), Start: g.Start, Epoch: g.Epoch, Hold: g.Hold, Retain: g.Retain,
 		CommitteeSize: g.CommitteeSize, Links: g.Links, Settled: g.Settled(t.Nodes), Zero: zero,
 	}
+	h.Scheme = g.Schemes[0]
+	if t.Overload != nil {
+		h.Overload.From, h.Overload.To = t.Overload.Bounds()
+	}
 	for _, id := range r.IDs() {
 		key, _ := r.Key(id)
 		h.Keys = append(h.Keys, key)

@@ -63,6 +63,7 @@ type player struct {
 	honest []int      // those on this machine
 	mail   []*mailbox // by peer; nil for one on another machine
 	past   past
+	aimers map[uint64]*aimer // by epoch; only the task that reads the trace uses the map
 
 	audit atomic.Bool // set when the watch has ended
 
@@ -157,6 +158,8 @@ func (p *player) playLines() error {
 		switch {
 		case line.Picks():
 			p.net.Go(func() { p.pick(line) })
+		case line.Aimed:
+			p.offerAimed(line)
 		case line.Deliver != "":
 			p.offer(line)
 		default:

@@ -50,12 +50,12 @@ func (p *player) resume(r *Resumption) {
 
 // replay plays a line that fell due before the resumption. Attacks do not end,
 // so they begin again; faults are over, now that every node has restarted. So
-// is the chance to pick recipients by a beacon.
+// is the chance to pick recipients, or to aim, by a beacon.
 func (p *player) replay(line trace.Line) {
 	switch {
 	case line.Attack != "":
 		p.schedule(line)
-	case line.Deliver != "" && !line.Picks():
+	case line.Deliver != "" && !line.Picks() && !line.Aimed:
 		p.redeliver(line)
 	}
 }

@@ -8,7 +8,6 @@ import (
 )
 
 const (
-	changesWait = time.Second
 	pollEvery   = 250 * time.Millisecond
 	statusEvery = 5 * time.Second
 	usageEvery  = 2 * time.Second
@@ -25,7 +24,7 @@ func (p *player) watchList(peer int) {
 	final := p.draw(len(p.honest)) < finalLists
 	for pause := time.Duration(0); p.net.Sleep(pause); {
 		sent := p.net.Now()
-		got, err := p.net.Node(peer).Changes(cursor, changesWait)
+		got, err := p.net.Node(peer).Changes(cursor, history.ChangesWait)
 		a := p.answer(peer, sent, got.Standing, err)
 		pause = 0
 		switch {

@@ -27,7 +27,7 @@ func flagsOverTime(c clock, flags []check.Flag) *plot {
 		longest = max(longest, pt.y)
 	}
 	p := c.plot("Time to flag, by when the item became popular",
-		"A dot is an item. Red: never listed, which counts as the rest of the run. Orange: it overlaps an unchecked period, and is reported apart.",
+		"A dot is an item. Red: never listed, which counts as the rest of the run. Orange: promise 1 may not have been owed to it, and it is reported apart.",
 		230, longest*headroom)
 	p.yAxis(" s")
 	p.dots("second", apart)

@@ -29,7 +29,19 @@ type Header struct {
 	// These describe the simulator's hardware from t=0. Real processes have what their machines have.
 	PerMachine int    `json:"per_machine,omitempty"` // Peers with consecutive numbers that share a machine; 0 means 1.
 	Limits     Limits `json:"limits,omitzero"`
+
+	Overload *Overload `json:"overload,omitempty"`
 }
+
+// Overload declares beforehand that a run asks more than its network can do, from one time
+// until the relief, in seconds. Promise 1 is then reported, and judged again two epochs later.
+type Overload struct {
+	From float64 `json:"from"`
+	To   float64 `json:"to"`
+}
+
+// Bounds returns From and To as durations.
+func (o Overload) Bounds() (from, to time.Duration) { return seconds(o.From), seconds(o.To) }
 
 // EpochLength returns Epoch as a duration.
 func (h Header) EpochLength() time.Duration { return seconds(h.Epoch) }
@@ -48,6 +60,8 @@ type Line struct {
 	// of them get the message, picked for their tickets once the beacon is out.
 	Lowest  int `json:"lowest,omitempty"`
 	Highest int `json:"highest,omitempty"`
+	// Aimed has the end of the fingerprint changed until the item belongs to one committee, the same for all such lines.
+	Aimed bool `json:"aimed,omitempty"`
 
 	Attack  string `json:"attack,omitempty"`
 	Item    string `json:"item,omitempty"` // A fingerprint, in hex.
@@ -92,7 +106,11 @@ const (
 	Repeat     = "repeat"     // Send Count true reports again in each epoch, to use up quotas.
 )
 
-// Attacks returns every attack's name.
+// Hoard is the attack of keeping mail back, to report it all at once in the middle of each epoch.
+// It is not among Attacks, since it makes sense only with mail that is meant for it.
+const Hoard = "hoard"
+
+// Attacks returns the name of every attack that needs no mail of its own.
 func Attacks() []string {
 	return []string{Frame, Bury, Flood, Eclipse, Silent, Equivocate, Garbage,
 		Drop, Twins, Replay, Grind, Lucky, Inflate, Deflate, Slow, Sleeper, Repeat}

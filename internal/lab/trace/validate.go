@@ -28,6 +28,8 @@ func (h Header) Validate() error {
 		return fmt.Errorf(`"epochs" is %d; there must be at least one, and a year of them at most`, h.Epochs)
 	case !(0 < h.Rare && h.Rare < h.Popular && h.Popular <= 1):
 		return fmt.Errorf(`"rare" is %v and "popular" %v; they must satisfy 0 < rare < popular <= 1`, h.Rare, h.Popular)
+	case h.Overload != nil && !(0 <= h.Overload.From && h.Overload.From < h.Overload.To && h.Overload.To <= maxSeconds):
+		return fmt.Errorf(`"overload" is from %v to %v; they must be seconds, with 0 <= from < to`, h.Overload.From, h.Overload.To)
 	case h.Hops < 0 || h.Links < 0 || h.Sample < 0 || h.Panels < 0:
 		return fmt.Errorf(`"hops" is %d, "links" %d, "sample" %d and "panels" %d; none may be negative`, h.Hops, h.Links, h.Sample, h.Panels)
 	case h.PerMachine < 0:
@@ -72,7 +74,7 @@ func (v *validator) check(l Line) error {
 	}
 	v.last = l.T
 
-	delivery := l.Deliver != "" || l.To != nil || l.Scheme != "" || l.Picks()
+	delivery := l.Deliver != "" || l.To != nil || l.Scheme != "" || l.Picks() || l.Aimed
 	attack := l.Attack != "" || l.Item != "" || l.Count != 0 || l.Shared || l.Victims != nil || l.By != nil
 	fault := l.Fault != "" || l.Peers != nil || l.Sides != nil
 	switch {
@@ -97,6 +99,9 @@ func (v *validator) checkDelivery(l Line) error {
 			return err
 		}
 	}
+	if l.Aimed && l.Picks() {
+		return errors.New(`a line that is "aimed" takes no "lowest" or "highest"`)
+	}
 	if l.Lowest < 0 || l.Highest < 0 || l.Lowest > len(l.To)-l.Highest {
 		return fmt.Errorf(`"lowest" is %d and "highest" %d; together they must be from 0 to the %d peers in "to"`, l.Lowest, l.Highest, len(l.To))
 	}
@@ -104,7 +109,7 @@ func (v *validator) checkDelivery(l Line) error {
 }
 
 func (v *validator) checkAttack(l Line) error {
-	if err := oneOf("attack", l.Attack, Attacks()); err != nil {
+	if err := oneOf("attack", l.Attack, append(Attacks(), Hoard)); err != nil {
 		return err
 	}
 	if l.Item != "" || l.Attack == Frame || l.Attack == Bury {

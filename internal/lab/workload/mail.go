@@ -20,7 +20,8 @@ const (
 type mail struct {
 	*world
 	perSecond float64
-	buried    float64 // The share of campaigns that the liars bury.
+	buried    float64   // The share of campaigns that the liars bury.
+	junk      *junkMail // Optional.
 	due       *agenda
 
 	singles, campaigns, burials *rand.Rand
@@ -41,6 +42,9 @@ func (m *mail) run(emit func(trace.Line) error) error {
 		for nextCampaign < min(now, m.end-noticeSeconds) {
 			size := m.planCampaign(nextCampaign)
 			nextCampaign += m.campaigns.ExpFloat64() * float64(size) / (m.perSecond * campaignShare)
+		}
+		if m.junk != nil {
+			m.junk.planUntil(now, m.due)
 		}
 		if now < m.end {
 			m.due.add(trace.Line{T: now, Deliver: fingerprint(m.singles), To: []int{m.recipient(m.singles)}})

@@ -28,6 +28,11 @@ var scenarios = []scenario{
 	{"eclipse", "liars withhold everything from victims, who then lose all other links", 4, third, eclipse, nil},
 	{"hostile", "every attack and every fault, in one run", 6, third, hostile, nil},
 	{"siege", "liars bury half the campaigns, and flood; no faults", 4, third, siege, nil},
+	{"junk", "siege, and each liar really receives 33 items a second that only liars hold", 4, third, junk, nil},
+	{"junk-hoarded", "junk, kept back and reported at once in the middle of each epoch", 4, third, junkWith(hoarded), nil},
+	{"junk-paced", "junk, at an honest relay's 14 items a second", 4, third, junkWith(paced), nil},
+	{"junk-victims", "junk, with one of a few honest victims among each item's holders", 4, third, junkWith(withVictims), nil},
+	{"junk-aimed", "junk, all of which belongs to one committee", 4, third, junkWith(aimed), nil},
 	{"silent", "all liars are silent, and 5% of the honest peers are down", 4, third, silent, nil},
 	{"sampled", "thresholds so high that reports are sampled (from about 100 nodes)", 5, third, sampled, raiseThresholds},
 }

@@ -21,7 +21,8 @@ type script struct {
 	*world
 	rng    *rand.Rand
 	due    *agenda
-	buried float64 // The share of the steady load's campaigns that the liars bury.
+	buried float64   // The share of the steady load's campaigns that the liars bury.
+	junk   *junkMail // Optional.
 }
 
 // span is a stretch of the run.

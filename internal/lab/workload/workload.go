@@ -108,7 +108,9 @@ func (w *Workload) Generate(emit func(trace.Line) error) error {
 	world, due := newWorld(w.Header), &agenda{}
 	s := &script{world: world, rng: stream(w.Header.Seed, "script"), due: due}
 	w.script(s)
-	return newMail(world, w.rate, s.buried, due).run(emit)
+	m := newMail(world, w.rate, s.buried, due)
+	m.junk = s.junk
+	return m.run(emit)
 }
 
 // Lines is Generate for a caller that pulls: next is like a trace.Reader's, and

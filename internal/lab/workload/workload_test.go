@@ -40,6 +40,9 @@ func TestEveryWorkloadRepeatsAtEverySize(t *testing.T) {
 			{Nodes: minNodes}, {Nodes: 12, Epochs: 1}, {Nodes: 50, Rate: 1, Liars: &none},
 			{Nodes: 200, Rate: 0.2, Liars: &half, Scheme: "claim"}, {Nodes: 1200, Rate: 0.02},
 		} {
+			if strings.HasPrefix(name, "junk") {
+				o.Epoch = time.Second // The junk does not shrink with the rate.
+			}
 			var first, second, other bytes.Buffer
 			for _, out := range []*bytes.Buffer{&first, &second, &other} {
 				if out == &other {
@@ -105,6 +108,32 @@ func TestScriptsLeaveTheMailAlone(t *testing.T) {
 	same := func(a, b trace.Line) bool { return a.T == b.T && a.Deliver == b.Deliver && slices.Equal(a.To, b.To) }
 	if !slices.EqualFunc(deliveries("steady"), deliveries("siege"), same) {
 		t.Error("siege's mail differs from steady's")
+	}
+}
+
+func TestJunkHasItsShape(t *testing.T) {
+	for _, tc := range []struct {
+		name    string
+		perLiar float64
+		victims int
+	}{{"junk", 33, 0}, {"junk-hoarded", 33, 0}, {"junk-aimed", 33, 0}, {"junk-paced", 14, 0}, {"junk-victims", 33, 1}} {
+		o := Options{Nodes: 30, Rate: 1}
+		w, ordinary, toLiars := named(t, tc.name, o), map[string]bool{}, 0.0
+		for _, l := range linesOf(t, named(t, "siege", o)) {
+			ordinary[l.Deliver] = true
+		}
+		for _, l := range linesOf(t, w) {
+			if ordinary[l.Deliver] {
+				continue
+			}
+			honest := without(l.To, w.Header.Liars)
+			if toLiars += float64(len(l.To) - len(honest)); len(l.To) != 4 || len(honest) != tc.victims {
+				t.Fatalf("%s: %+v should reach 4 peers, %d of them honest", tc.name, l, tc.victims)
+			}
+		}
+		if got := toLiars / 10 / 80; math.Abs(got-tc.perLiar) > 0.1 {
+			t.Errorf("%s: each liar gets %.1f items a second, want %v", tc.name, got, tc.perLiar)
+		}
 	}
 }
 
