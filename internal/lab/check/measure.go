@@ -33,7 +33,7 @@ func (r *run) measure(res *Result) {
 	s.Apart, s.Loud = summarize(flags[OutOfPlay]), summarize(flags[Loud])
 	s.ListingsPerS = listingRate(res.Flags, 0, min(Time(r.Header.Epochs)*r.Header.Epoch, r.watched))
 	if o := r.Header.Overload; o.From < o.To {
-		s.Overload = &OverloadGroup{summarize(flags[Overloaded]), listingRate(res.Flags, o.From, o.To)}
+		s.Overload = OverloadGroup{summarize(flags[Overloaded]), listingRate(res.Flags, o.From, o.To)}
 	}
 	s.JunkListed = r.junkListed()
 	s.SavedS, s.SavedShare = r.saving()

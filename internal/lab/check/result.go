@@ -127,9 +127,9 @@ type Summary struct {
 	LostPeers int `json:"lost_peers"`
 
 	// The popular items that are reported apart, by Reason.
-	Apart    Group          `json:"apart"`
-	Loud     Group          `json:"loud"`
-	Overload *OverloadGroup `json:"overload,omitempty"`
+	Apart    Group         `json:"apart"`
+	Loud     Group         `json:"loud"`
+	Overload OverloadGroup `json:"overload,omitzero"`
 }
 
 // Group describes some popular items.
@@ -244,7 +244,7 @@ func (res *Result) Print(w io.Writer) error {
 	if s.Loud.Items > 0 {
 		fmt.Fprintf(&out, "%d popular items were held mostly by loud relays under true junk; %d of them were listed\n", s.Loud.Items, s.Loud.Listed)
 	}
-	if o := s.Overload; o != nil {
+	if o := s.Overload; o.Items > 0 {
 		fmt.Fprintf(&out, "%d popular items overlap the declared overload; %d of them were listed, %.1f a second while it lasted\n", o.Items, o.Listed, o.ListingsPerS)
 	}
 	if s.LostPeers > 0 {

@@ -42,6 +42,7 @@ func traceCommand() *cobra.Command {
 	flags.Float64Var(&o.Popular, "popular", 0, popularHelp)
 	flags.Float64Var(&o.Rare, "rare", 0, rareHelp)
 	flags.Float64Var(&o.Rate, "rate", workload.DefaultRate, "deliveries a second to the average peer")
+	flags.Float64Var(&o.Junk, "junk", 0, "in the junk workloads, items a second to each liar (default 33; 14 in junk-paced)")
 	flags.Float64Var(&liars, "liars", 0, "share of peers that lie, up to 0.5 (default: a third, but none in steady)")
 	flags.IntVar(&o.Hops, "hops", 0, "hops between committees (default: the fewest that the size allows)")
 	flags.IntVar(&o.Panels, "panels", 0, "lower juries that share the proofs (default: none below about 8,000 peers)")

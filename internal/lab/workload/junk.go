@@ -7,9 +7,6 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
 
-// junkRate is how many items a second each liar really receives: the brief's 10,000 in an epoch of five minutes.
-const junkRate = 33
-
 // junkMail is the mail that liars send to themselves. Each item reaches exactly
 // as many peers as a listing takes, so that they get the most listings from it.
 type junkMail struct {
@@ -25,7 +22,7 @@ type junkMail struct {
 func junk(s *script) {
 	siege(s)
 	if len(s.Liars) > 0 {
-		s.junk = &junkMail{world: s.world, rng: stream(s.Seed, "junk"), perLiar: junkRate, shuffled: slices.Clone(s.Liars)}
+		s.junk = &junkMail{world: s.world, rng: stream(s.Seed, "junk"), perLiar: DefaultJunk, shuffled: slices.Clone(s.Liars)}
 	}
 }
 

@@ -23,6 +23,7 @@ const (
 	DefaultNodes = 100
 	DefaultEpoch = 20 * time.Second
 	DefaultRate  = 14 // 50,000 messages an hour.
+	DefaultJunk  = 33 // The brief's 10,000 items in an epoch of five minutes.
 )
 
 // minNodes leaves room for a campaign on each side of the threshold.
@@ -36,6 +37,7 @@ type Options struct {
 	Seed          uint64
 	Popular, Rare float64  // Shares of the honest peers.
 	Rate          float64  // Deliveries a second to the average peer.
+	Junk          float64  // Items a second to each liar, in the junk workloads.
 	Liars         *float64 // A share of all peers.
 	Scheme        string
 	Hops, Panels  int // As in genesis.
@@ -45,8 +47,8 @@ type Options struct {
 type Workload struct {
 	Header trace.Header
 
-	rate   float64
-	script func(*script)
+	rate, junk float64
+	script     func(*script)
 }
 
 // New returns the built-in workload of that name.
@@ -82,6 +84,8 @@ func (s scenario) sized(o Options) (*Workload, error) {
 		return nil, fmt.Errorf("the share of liars is %v; it must be from 0 to 0.5", share)
 	case !(o.Rate >= 0) || math.IsInf(o.Rate, 0):
 		return nil, fmt.Errorf("the rate is %v; it must be a positive number of deliveries a second", o.Rate)
+	case !(o.Junk >= 0) || math.IsInf(o.Junk, 0):
+		return nil, fmt.Errorf("the rate of junk is %v; it must be a positive number of items a second", o.Junk)
 	}
 	h := trace.Header{
 		Nodes: nodes, Epoch: cmp.Or(o.Epoch, DefaultEpoch).Seconds(), Epochs: cmp.Or(o.Epochs, s.epochs),
@@ -98,7 +102,7 @@ func (s scenario) sized(o Options) (*Workload, error) {
 	if err := h.Validate(); err != nil {
 		return nil, err
 	}
-	return &Workload{Header: h, rate: cmp.Or(o.Rate, DefaultRate), script: s.script}, nil
+	return &Workload{Header: h, rate: cmp.Or(o.Rate, DefaultRate), junk: o.Junk, script: s.script}, nil
 }
 
 // Generate calls emit with each line in order of time, and stops at its first
@@ -108,6 +112,9 @@ func (w *Workload) Generate(emit func(trace.Line) error) error {
 	world, due := newWorld(w.Header), &agenda{}
 	s := &script{world: world, rng: stream(w.Header.Seed, "script"), due: due}
 	w.script(s)
+	if s.junk != nil {
+		s.junk.perLiar = cmp.Or(w.junk, s.junk.perLiar)
+	}
 	m := newMail(world, w.rate, s.buried, due)
 	m.junk = s.junk
 	return m.run(emit)
