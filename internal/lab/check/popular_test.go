@@ -131,6 +131,7 @@ func TestNotListed(t *testing.T) {
 		{"burying is no claim", Broken, fourth(func(s *story) { s.attack(1, "bury", 81) })},
 		{"T liars flood", Kept, flood(80, 81, 82, 83)},
 		{"one fewer", Broken, flood(80, 81, 82)},
+		{"with the key of another that lies", Kept, func(s *story) { s.attack(1, "drop", 83); flood(80, 81, 82)(s) }},
 	})
 	judgeStories(t, NotListed, "dkim", []scene{
 		{"framing is no copy", Broken, framed},

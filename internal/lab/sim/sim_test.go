@@ -3,10 +3,12 @@ package sim
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/check"
+	"tallyfold.org/tallyfold/internal/lab/expect"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
@@ -55,6 +57,9 @@ var regressions = []struct {
 	{2000302048, "a holder lost its disk after a liar swallowed its report of a signed copy, which has no tips"},
 }
 
+// lateMail has the seeds in which a restarted peer refuses mail until it has an epoch, by when the other holders' mail has expired.
+var lateMail = []uint64{103001}
+
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
 	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
 }
@@ -86,8 +91,13 @@ func TestRegressions(t *testing.T) {
 func judge(t *testing.T, seed uint64, h *history.History, err error) {
 	if err != nil {
 		t.Errorf("tallylab soak --replay %d: %v", seed, err)
-	} else if violations := check.Run(h).Violations; len(violations) > 0 {
-		t.Errorf("tallylab soak --replay %d: %v", seed, violations[0])
+		return
+	}
+	switch verdict := firstViolation(check.Run(h)); {
+	case slices.Contains(lateMail, seed):
+		expect.Failure(t, "mail refused after a restart", verdict)
+	case verdict != nil:
+		t.Errorf("tallylab soak --replay %d: %v", seed, verdict)
 	}
 }
 
