@@ -60,5 +60,5 @@ A seed names a run only at one commit: any change to what peers send shifts ever
 
 ## What it cannot find
 
-Computing takes no simulated time, so overload shows only on real processes. Links, the daemon and
+Computing took no simulated time, so overload showed only on real processes, until [it got limits](limits.md). Links, the daemon and
 HTTP are modelled and not run. The roster never changes.

@@ -31,7 +31,7 @@ func TestAnOverloadedNodePushesBackAndRecovers(t *testing.T) {
 	needCases(t, "of the relay's reports", len(pursued(t, h)), 3)
 }
 
-// Computing takes no simulated time, but a jury lists only so much in a slot. A burst of campaigns puts
+// Computing takes no time in this run, but a jury lists only so much in a slot. A burst of campaigns puts
 // it behind, while ordinary mail goes on. Promise 1 is owed for all that is accepted within an epoch.
 // Refusals spread many items' deliveries wider than that, so they never fall due; but
 // shutting the gates is no way to pass, since half of the burst must be listed all the same.
