@@ -39,6 +39,7 @@ func (w *world) limitAll(l trace.Limits) {
 // limit replaces the limits of the node's connection, and of its whole machine.
 func (n *node) limit(l trace.Limits) {
 	const bytesPerMbit = 1e6 / 8
+	n.world.narrow = n.world.narrow || l.MbitPerS > 0
 	n.upload.limit(1, l.MbitPerS*bytesPerMbit)
 	n.download.limit(1, l.MbitPerS*bytesPerMbit)
 

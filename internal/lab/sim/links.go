@@ -47,6 +47,7 @@ type pipe struct{ leaving, entering user }
 
 // arrival is something on its way to an end.
 type arrival struct {
+	at    time.Duration
 	to    *end
 	kind  link.Kind
 	frame []byte
@@ -54,10 +55,11 @@ type arrival struct {
 
 // links is one process's side of the network.
 type links struct {
-	neighbours []roster.ID
-	toward     map[roster.ID]*linkState // for every peer that has ever been a neighbour
-	open       []*end                   // those whose Up the machine has seen
-	inbox      agenda[arrival]
+	neighbours  []roster.ID
+	toward      map[roster.ID]*linkState // for every peer that has ever been a neighbour
+	open        []*end                   // those whose Up the machine has seen
+	inbox       []arrival                // in the order of sending
+	nextArrival time.Duration            // the earliest in the inbox
 	// unsettled is set while a link may need dialling, resending or reporting as down.
 	unsettled bool
 }
@@ -93,21 +95,39 @@ func (p *process) closeLinks(chosen func(*linkState) bool) {
 
 // poll gives the machine what has arrived, in the order of sending, and looks after its connections.
 func (p *process) poll(now clock.Time) {
-	w := p.world
-	w.arrived = p.inbox.takeDue(w.now, w.arrived[:0])
-	for _, a := range w.arrived {
-		switch {
-		case a.what.to.closed:
-		case !p.node.hardware.cores.limited() || a.what.to.hasBudgetFor(a.what.frame):
-			p.take(now, a.what)
-		default:
-			p.inbox.push(a)
-		}
+	if p.world.now >= p.nextArrival {
+		p.takeArrivals(now)
 	}
-	clear(w.arrived)
 	if p.unsettled {
 		p.settle(now)
 	}
+}
+
+// takeArrivals goes through the whole inbox. That is quicker than keeping it in
+// order of time, since it has only what is in flight, and much of that is due.
+func (p *process) takeArrivals(now clock.Time) {
+	all, rationed := p.inbox, p.node.hardware.cores.limited()
+	p.inbox = p.inbox[:0]
+	for _, a := range all {
+		switch {
+		case a.at > p.world.now:
+			p.expect(a)
+		case a.to.closed:
+		case rationed && !a.to.hasBudgetFor(a.frame):
+			p.expect(a)
+		default:
+			p.take(now, a)
+		}
+	}
+	clear(all[len(p.inbox):])
+}
+
+// expect puts something in the inbox.
+func (p *process) expect(a arrival) {
+	if len(p.inbox) == 0 || a.at < p.nextArrival {
+		p.nextArrival = a.at
+	}
+	p.inbox = append(p.inbox, a)
 }
 
 // hasBudgetFor spends some of this tick's budget for the link, if any is left.
@@ -208,7 +228,7 @@ func (p *process) send(f peer.Frame) {
 		return
 	}
 	frame := slices.Clone(f.Bytes) // The receiver may keep it, and one frame can go to many.
-	if e.pipe == nil && !e.near.upload.limited() && !e.far.download.limited() {
+	if !w.narrow {
 		e.offer(frame)
 		return
 	}
@@ -241,7 +261,7 @@ func (e *end) transmit(kind link.Kind, frame []byte) {
 	w := e.owner.world
 	if e.other.closed { // It answers with a reset, which a one-way cut can swallow.
 		if kind == link.Frame && e.other.clear() {
-			e.owner.inbox.add(max(w.now, e.other.lastArrival), arrival{to: e, kind: link.Down})
+			e.owner.expect(arrival{at: max(w.now, e.other.lastArrival), to: e, kind: link.Down})
 		}
 		return
 	}
@@ -250,7 +270,7 @@ func (e *end) transmit(kind link.Kind, frame []byte) {
 		at += wait
 	}
 	e.lastArrival = max(e.lastArrival, at)
-	e.other.owner.inbox.add(e.lastArrival, arrival{e.other, kind, frame})
+	e.other.owner.expect(arrival{e.lastArrival, e.other, kind, frame})
 }
 
 // retransmit tries held frames again, backing off, until it gives the link up.

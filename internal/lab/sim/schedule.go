@@ -11,7 +11,7 @@ import (
 // which each is due, and then in the order in which they were scheduled.
 type scheduler struct {
 	now     time.Duration // since the simulation began
-	due     agenda[func()]
+	due     agenda
 	running *task
 	idle    []*task // have finished their bodies, and can be given others
 	stopped bool    // makes every wait fail, which ends the tasks
@@ -33,7 +33,7 @@ func (s *scheduler) after(d time.Duration, do func()) {
 func (s *scheduler) step() {
 	e := s.due.pop()
 	s.now = e.at
-	e.what()
+	e.do()
 }
 
 // Go starts a task.

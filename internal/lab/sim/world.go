@@ -22,6 +22,7 @@ type world struct {
 	scheduler
 	random  *rand.Rand
 	weather weather
+	narrow  bool          // some node's bandwidth has been limited
 	zero    time.Duration // the trace's t=0
 	record  *history.Recorder
 	err     error
@@ -33,8 +34,6 @@ type world struct {
 	beacons    *beacons
 	nodes      []*node
 	den        *liar.Den
-
-	arrived []entry[arrival] // scratch space for poll
 }
 
 // dawn is the wall time at which every simulation begins.
