@@ -43,9 +43,22 @@ type network struct {
 
 type node struct {
 	*peer.Peer
-	log     *wal.Log
+	log     *countingLog
 	started time.Duration
 	ahead   time.Duration // its clock
+	// tickTook is the real time of its last tick.
+	tickTook time.Duration
+}
+
+// countingLog shows how many reports a member checks, as it must read each one back.
+type countingLog struct {
+	*wal.Log
+	reads int
+}
+
+func (l *countingLog) Read(epoch uint64, offset int64, into []byte) error {
+	l.reads++
+	return l.Log.Read(epoch, offset, into)
 }
 
 // start returns once every peer is current.
@@ -82,10 +95,10 @@ func (n *network) boot(id roster.ID) {
 	if err != nil {
 		n.Fatal(err)
 	}
-	n.nodes[id] = &node{log: log, started: n.elapsed}
+	n.nodes[id] = &node{log: &countingLog{Log: log}, started: n.elapsed}
 	n.nodes[id].Peer, err = peer.New(peer.Config{
 		Genesis: n.founded.Genesis, Network: n.signer, Beacon: beacon.BLS, Rosters: []*roster.Roster{n.founded.Roster},
-		Keys: n.founded.Keys[id : id+1], Shares: n.founded.Shares(id), Log: log, Seed: [32]byte{byte(id)},
+		Keys: n.founded.Keys[id : id+1], Shares: n.founded.Shares(id), Log: n.nodes[id].log, Seed: [32]byte{byte(id)},
 	}, n.now(id))
 	if err != nil {
 		n.Fatal(err)
@@ -113,7 +126,9 @@ func (n *network) tick() {
 	n.elapsed += peer.TickEvery
 	frames := make([][]peer.Frame, peers)
 	for id, p := range n.nodes {
+		began := time.Now()
 		fx := p.Tick(n.now(roster.ID(id)))
+		p.tickTook = time.Since(began)
 		if frames[id] = fx.Frames; fx.Sync {
 			p.Synced(p.log.Sync())
 		}

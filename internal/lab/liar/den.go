@@ -20,6 +20,8 @@ type Den struct {
 	keys   map[roster.ID]func() *sig.PrivateKey
 	orders []trace.Line
 	loot   map[evidence.Item][]evidence.Report
+	// padding stays in this copy of the den.
+	padding padding
 	// publish tells the other copies of the den, where each liar is a process.
 	publish func(evidence.Report)
 }

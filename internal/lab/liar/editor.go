@@ -27,6 +27,7 @@ type desk struct {
 	bait    []proof.Proof // of buried items
 	stolen  []proof.Proof // of others
 	ballots []*ballot
+	trial   trial
 	names   []byte // of the findings that have come down its lane
 }
 
@@ -61,6 +62,7 @@ func (l *Liar) moves(p *plot) (moves []func(*plot, uint32)) {
 		{l.does(trace.Deflate) || l.does(trace.Inflate) || l.does(trace.Lucky), l.proposeStolen},
 		{len(l.plan.floods) > 0 && (p.reckless || len(p.desk.stolen) > 0), l.proposeBulk},
 		{len(p.Panels) > 0 && (l.obstructs() || l.does(trace.Frame)), l.proposeNames},
+		{l.does(trace.Pad) && len(p.desk.stolen) > 0, l.proposePadded},
 		{l.does(trace.Equivocate), l.proposeTwo},
 		{l.does(trace.Replay), l.proposeOutOfTime},
 	} {
@@ -179,6 +181,7 @@ func (l *Liar) takeVote(parcel *wire.Parcel, v *wire.Vote) {
 	if p == nil || l.den.has(juror) {
 		return
 	}
+	l.learnFromVote(p, juror, v.Slot)
 	for _, b := range p.desk.ballots {
 		if b.edition.Slot == v.Slot {
 			b.Add(role.Signature{Signer: juror, Bytes: v.Signature})

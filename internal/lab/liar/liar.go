@@ -119,6 +119,7 @@ func (l *Liar) Tick(now clock.Time) peer.Effects {
 // act is all that a liar does unprompted.
 func (l *Liar) act(p *plot) {
 	clear(l.mailings)
+	l.jam(p)
 	for _, panel := range p.panels {
 		l.edit(panel)
 	}
@@ -133,6 +134,7 @@ func (l *Liar) act(p *plot) {
 	l.inflate(p)
 	l.prove(p)
 	l.pester(p)
+	l.haunt(p)
 }
 
 // Observe takes a delivery, and reports it unless it is buried or hoarded.
@@ -181,6 +183,8 @@ type plot struct {
 	borrowed map[evidence.Item]bool
 	answered map[uint64]bool    // by nonce
 	snubbed  map[roster.ID]bool // mates whose next seal is withheld
+	jam      *jam
+	haunted  bool
 	desk     desk
 	panels   []*plot // each with its own Jury and desk
 }

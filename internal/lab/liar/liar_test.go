@@ -51,6 +51,11 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 			return slices.ContainsFunc(s.said, func(m message) bool { return m.kind == nil })
 		}},
 		{"repeat", just(trace.Repeat), nil, func(s *stage) bool { return s.mostRepeated() > 10 && s.counted("flows_closed") == 0 }},
+		{"jam", []trace.Line{{Attack: trace.Jam, Count: 16}}, []string{"forged_reports"}, nil},
+		{"phantom", []trace.Line{{Attack: trace.Phantom, Count: fakes}}, nil, func(s *stage) bool {
+			return slices.ContainsFunc(saying[*wire.Message_Offer](s), func(m *wire.Message_Offer) bool { return len(m.Offer.Ids) == 16*fakes })
+		}},
+		{"pad", just(trace.Pad), []string{"proposals_refused"}, nil},
 		{"sleeper", just(trace.Sleeper), nil, func(s *stage) bool { return len(s.fakes()) > 0 }},
 		{"silent", just(trace.Silent), nil, func(s *stage) bool { return len(s.said) == 0 }},
 		{"eclipse", []trace.Line{{Attack: trace.Eclipse, Victims: everyone()}}, nil, func(s *stage) bool {

@@ -19,7 +19,8 @@ type plan struct {
 	frames  []evidence.Item // in the order given
 	victims map[roster.ID]bool
 	floods  []trace.Line
-	repeats trace.Line // the latest such order
+	// These are the latest order of each kind.
+	repeats, jam, phantom trace.Line
 }
 
 func newPlan() plan {
@@ -58,6 +59,10 @@ func (l *Liar) obey(line trace.Line) {
 		p.floods = append(p.floods, line)
 	case trace.Repeat:
 		p.repeats = line
+	case trace.Jam:
+		p.jam = line
+	case trace.Phantom:
+		p.phantom = line
 	case trace.Eclipse:
 		for _, victim := range line.Victims {
 			p.victims[roster.ID(victim)] = true

@@ -53,6 +53,8 @@ func (l *Liar) incoming(from roster.ID, k wire.Kind) wire.Kind {
 	switch m := k.(type) {
 	case *wire.Message_Parcel:
 		return l.openParcel(m)
+	case *wire.Message_Ask:
+		l.serveJam(from, m.Ask)
 	case *wire.Message_Bundle:
 		l.readBundle(from, m.Bundle)
 	case *wire.Message_Proofs:

@@ -104,6 +104,9 @@ const (
 	Slow       = "slow"       // Read from links slowly.
 	Sleeper    = "sleeper"    // Behave until a committee is captured.
 	Repeat     = "repeat"     // Send Count true reports again in each epoch, to use up quotas.
+	Jam        = "jam"        // Have mates fetch Count false bundles an epoch.
+	Phantom    = "phantom"    // Offer each mate Count things an epoch that do not exist.
+	Pad        = "pad"        // Learn which reports each juror checks, and pad counts with others.
 )
 
 // Hoard is the attack of keeping mail back, to report it all at once in the middle of each epoch.
@@ -113,7 +116,7 @@ const Hoard = "hoard"
 // Attacks returns the name of every attack that needs no mail of its own.
 func Attacks() []string {
 	return []string{Frame, Bury, Flood, Eclipse, Silent, Equivocate, Garbage,
-		Drop, Twins, Replay, Grind, Lucky, Inflate, Deflate, Slow, Sleeper, Repeat}
+		Drop, Twins, Replay, Grind, Lucky, Inflate, Deflate, Slow, Sleeper, Repeat, Jam, Phantom, Pad}
 }
 
 // The values of Line.Fault.

@@ -123,6 +123,10 @@ func hostile(s *script) {
 	s.outage(s.part(0.39, 0.41), trace.Kill, trace.Wipe, s.churners())
 	s.cutOff(s.part(0.51, 0.59), s.fewHonest())
 	s.cutOff(s.part(0.70, 0.78), pick(s.rng, s.everyone, s.Nodes/2)) // The one stretch beyond 38%.
+
+	s.attack(trace.Line{T: 0.1 * s.end, Attack: trace.Jam, Victims: s.fewHonest(), By: s.Liars})
+	s.attack(trace.Line{T: 0.1 * s.end, Attack: trace.Phantom, Victims: s.fewHonest(), By: s.Liars})
+	s.start(0.8*s.end, s.Liars, trace.Pad) // Late, since jurors then ignore those editors' other tricks.
 }
 
 func silent(s *script) {
