@@ -18,14 +18,12 @@ import (
 )
 
 // wireVersion covers the framing and what the frames hold.
-const wireVersion = 1
-
-// acceptRetry is the pause after a failure to accept, such as running out of files.
-const acceptRetry = 100 * time.Millisecond
+const wireVersion = 2
 
 // credentials is who we are and whom we admit. It is replaced, never changed.
 type credentials struct {
 	self        roster.ID
+	key         *sig.PrivateKey
 	certificate *tls.Certificate
 	admitted    map[sig.PublicKey]roster.ID
 }
@@ -63,7 +61,7 @@ func (m *Mesh) tlsConfig() *tls.Config {
 			_, _, err := m.identify(state)
 			return err
 		},
-		// Turn other networks away before any arithmetic.
+		// Turn other versions away before any arithmetic.
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			if !slices.Contains(hello.SupportedProtos, m.protocol) {
 				return nil, errStranger
@@ -89,8 +87,8 @@ func (m *Mesh) identify(state tls.ConnectionState) (id roster.ID, key sig.Public
 }
 
 // handshake authenticates tcp, and takes it over. It returns nil if that fails.
-func (m *Mesh) handshake(tcp net.Conn, outgoing bool) *conn {
-	ctx, cancel := context.WithTimeout(m.ctx, handshakeTimeout)
+func (m *Mesh) handshake(ctx context.Context, tcp net.Conn, outgoing bool) *conn {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	c := newConn(tcp, m.tls, outgoing)
 	err := c.tls.HandshakeContext(ctx)
@@ -115,10 +113,10 @@ type arrival struct {
 	silence bool       // nothing answered the dial, not even to refuse it
 }
 
-func (m *Mesh) arrive(a arrival) {
+func (m *Mesh) arrive(ctx context.Context, a arrival) {
 	select {
 	case m.arrivals <- a:
-	case <-m.ctx.Done():
+	case <-ctx.Done():
 		if a.conn != nil {
 			a.conn.close()
 		}
@@ -128,42 +126,10 @@ func (m *Mesh) arrive(a arrival) {
 func (m *Mesh) dial(n *neighbour, address string) {
 	tcp, err := m.dialer.DialContext(m.ctx, "tcp", address)
 	if err != nil {
-		m.arrive(arrival{dialled: n, silence: !errors.Is(err, syscall.ECONNREFUSED)})
+		m.arrive(m.ctx, arrival{dialled: n, silence: !errors.Is(err, syscall.ECONNREFUSED)})
 		return
 	}
-	m.arrive(arrival{dialled: n, conn: m.handshake(tcp, true)})
-}
-
-func (m *Mesh) accept() {
-	slots := make(chan struct{}, maxHandshakes)
-	for m.ctx.Err() == nil {
-		tcp, err := m.listener.Accept()
-		if err != nil {
-			m.sleep(acceptRetry)
-			continue
-		}
-		select {
-		case slots <- struct{}{}:
-			m.workers.Go(func() { m.answer(tcp); <-slots })
-		default:
-			m.drops.count(nil, errBusy)
-			tcp.Close()
-		}
-	}
-}
-
-// answer takes a second at least, so that its slot caps the rate of handshakes too.
-func (m *Mesh) answer(tcp net.Conn) {
-	start := time.Now()
-	if c := m.handshake(tcp, false); c != nil {
-		m.arrive(arrival{conn: c})
-	}
-	m.sleep(time.Second - time.Since(start))
-}
-
-func (m *Mesh) sleep(d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-m.ctx.Done():
-	}
+	// If this fails, so does the handshake.
+	_, _ = tcp.Write(newKnock(m.network, m.credentials.Load().key, n.id, time.Now()))
+	m.arrive(m.ctx, arrival{dialled: n, conn: m.handshake(m.ctx, tcp, true)})
 }

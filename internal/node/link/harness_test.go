@@ -141,9 +141,21 @@ func (b *bed) intrude(target *node, id roster.ID, change func(*tls.Config)) *tls
 	config := clientConfig(target, id)
 	change(config)
 	b.poll(target)
-	c := tls.Client(b.connect(target), config)
+	c := tls.Client(b.knock(target, id), config)
 	c.HandshakeContext(context.Background()) // The target's counters tell how it went.
 	return c
+}
+
+func knockOf(target *node, id roster.ID) []byte {
+	return newKnock(target.network, keyOf(id), target.id, time.Now())
+}
+
+// knock connects as peer id, up to the start of TLS.
+func (b *bed) knock(target *node, id roster.ID) net.Conn {
+	tcp := b.connect(target)
+	_, err := tcp.Write(knockOf(target, id))
+	must(b, err)
+	return tcp
 }
 
 func (b *bed) connect(target *node) net.Conn {

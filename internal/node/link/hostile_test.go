@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
 // guarded returns peer 1, with an honest link to 2 and room for a liar, 3.
@@ -45,9 +47,51 @@ func TestOutsidersAreDroppedAndCounted(t *testing.T) {
 	}
 }
 
+func TestFalseKnocksGetNoHandshake(t *testing.T) {
+	for name, knock := range map[string]func(*node) []byte{
+		"unknown key":      func(n *node) []byte { return knockOf(n, 4) },
+		"for another peer": func(n *node) []byte { return newKnock(n.network, keyOf(3), 2, time.Now()) },
+		"another network":  func(n *node) []byte { return newKnock(sig.NewNetwork([32]byte{1}), keyOf(3), n.id, time.Now()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b, one, _ := guarded(t)
+			tcp := b.connect(one)
+			tcp.Write(knock(one))
+			if tls.Client(tcp, clientConfig(one, 3)).Handshake() == nil {
+				t.Error("the node shook hands")
+			}
+			b.awaitDrops(one, errStranger, 1)
+		})
+	}
+}
+
+func TestAClockThatWasSetBackShutsNobodyOut(t *testing.T) {
+	b, one, _ := guarded(t)
+	tcp := b.connect(one)
+	tcp.Write(newKnock(one.network, keyOf(3), one.id, time.Now().Add(time.Hour)))
+	tcp.Close()
+	b.awaitDrops(one, errHandshake, 1)
+	b.awaitLink(one, b.start(3).knows(one.entry()))
+}
+
+func TestANeighbourGetsOnlySoManyHandshakes(t *testing.T) {
+	const handshakes = 6
+	b, one, _ := guarded(t)
+	began := time.Now()
+	for done := 0; done < handshakes; {
+		if b.intrude(one, 3, func(*tls.Config) {}).ConnectionState().HandshakeComplete {
+			done++
+		}
+	}
+	if took := time.Since(began); took < (handshakes-1)*handshakeGap {
+		t.Errorf("it had %d in %v", handshakes, took)
+	}
+}
+
 func TestImpostorAtANeighboursAddress(t *testing.T) {
 	b := &bed{T: t}
 	impostor := b.start(4).knows(at(1))
+	impostor.SetIdentity(2, keyOf(4))
 	one := b.start(1).knows(at(2, impostor.Addr().String()))
 	b.awaitDrops(one, errStranger, 1)
 	if len(one.up)+len(impostor.up) > 0 {
@@ -105,7 +149,7 @@ func TestFloodGetsOnlyItsShare(t *testing.T) {
 func TestRecordsMayComeInPieces(t *testing.T) {
 	b, one, _ := guarded(t)
 	b.poll(one)
-	drip := &dripConn{Conn: b.connect(one)}
+	drip := &dripConn{Conn: b.knock(one, 3)}
 	c := tls.Client(drip, clientConfig(one, 3))
 	c.Write(encode(signalHere, nil))
 	b.until("a link", func() bool { return one.up[3] })

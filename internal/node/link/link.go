@@ -4,7 +4,8 @@
 // Between an Up and the next Down, a neighbour's frames arrive in the order in
 // which they were sent, and none is missing: whatever would lose one resets the
 // link. A neighbour can make us hold only so much memory, and take only its
-// share of a Poll. No method waits for the network.
+// share of a Poll. A stranger can take nothing that a neighbour needs, short
+// of flooding the machine. No method waits for the network.
 //
 // The mesh is driven by its caller's tick: frames are read, and links come up
 // and are dialled again, only in Poll. A link has no goroutine, and a frame that
@@ -33,10 +34,12 @@ const (
 	pollBudgetBytes = 256 << 10
 	frameCostBytes  = 256
 
-	// maxHandshakes caps the incoming handshakes under way, and those begun in
-	// any second. A stranger who uses them all up cannot stop us from dialling.
-	maxHandshakes = 256
-	// maxHandshakeBytes caps what is read from a stranger. An honest one needs under 1 KiB.
+	// maxWaiting caps the connections that have yet to knock. To oust a neighbour's,
+	// a stranger must open so many between its connecting and its first packet.
+	maxWaiting = 1024
+	// maxArrivals caps the handshakes that have ended and wait for a Poll. Others wait their turn.
+	maxArrivals = 256
+	// maxHandshakeBytes caps what is read in a handshake. An honest one needs under 1 KiB.
 	maxHandshakeBytes = 8 << 10
 )
 
@@ -52,6 +55,8 @@ const (
 	// handshakeTimeout is long because the other end may just be short of CPU,
 	// and starting again would make that worse.
 	handshakeTimeout = 15 * time.Second
+	// handshakeGap bounds how often one neighbour can have us shake hands.
+	handshakeGap = 100 * time.Millisecond
 	// pingTimeout is how long a challenged connection has to show that it lives.
 	pingTimeout = 500 * time.Millisecond
 
@@ -117,8 +122,8 @@ type reason int
 const (
 	errClosed     reason = iota // by the other end, or by the network's silence
 	errStranger                 // not a neighbour's key, or another network
-	errHandshake                // not TLS 1.3, or given up halfway
-	errBusy                     // over maxHandshakes
+	errHandshake                // no knock, not TLS 1.3, or given up halfway
+	errBusy                     // it did not knock in time, or a later knock has the neighbour's turn
 	errDuplicate                // the neighbour has another connection
 	errMalformed                // a frame over MaxFrameBytes, or a bad TLS record
 	errSlowReader               // over MaxQueuedBytes

@@ -24,6 +24,7 @@ type Mesh struct {
 	workers     sync.WaitGroup
 	listener    net.Listener
 	dialer      net.Dialer
+	network     *sig.Network
 	protocol    string
 	tls         *tls.Config
 	credentials atomic.Pointer[credentials]
@@ -32,7 +33,6 @@ type Mesh struct {
 
 	mu         sync.Mutex
 	accepting  bool
-	key        sig.PublicKey
 	renewing   []roster.ID // those whose links may still rest on our former key
 	neighbours map[roster.ID]*neighbour
 	unsettled  map[roster.ID]*neighbour // those with a dial or a challenge to see to
@@ -48,8 +48,9 @@ type Mesh struct {
 func Listen(cfg Config) (*Mesh, error) {
 	m := &Mesh{
 		dialer:     net.Dialer{Timeout: connectTimeout, Control: cfg.tuneSocket},
+		network:    sig.NewNetwork(cfg.Network),
 		protocol:   protocolName(cfg.Network),
-		arrivals:   make(chan arrival, maxHandshakes),
+		arrivals:   make(chan arrival, maxArrivals),
 		neighbours: map[roster.ID]*neighbour{},
 		unsettled:  map[roster.ID]*neighbour{},
 	}
@@ -80,11 +81,10 @@ func (m *Mesh) SetIdentity(id roster.ID, key *sig.PrivateKey) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	next := *m.credentials.Load()
-	if next.certificate != nil && m.key != key.Public() {
+	if next.key != nil && next.key.Public() != key.Public() {
 		m.renewing = slices.Collect(maps.Keys(m.neighbours))
 	}
-	m.key = key.Public()
-	next.self, next.certificate = id, selfSigned(key.Std())
+	next.self, next.key, next.certificate = id, key, selfSigned(key.Std())
 	m.credentials.Store(&next)
 }
 
