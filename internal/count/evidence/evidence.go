@@ -140,6 +140,15 @@ func (r Rules) Live(evidence []byte) bool {
 	return dated != 0 && (r.Epoch == 0 || dated <= r.Epoch && r.Epoch < dated+uint64(r.Genesis.Hold))
 }
 
+// Possible says whether a report's date counts in the epoch, and its holder was on the roster then. It costs next to nothing.
+func (r Rules) Possible(report Report) bool {
+	if !r.Live(report.Evidence) {
+		return false
+	}
+	_, enrolled := r.Rosters.At(r.Genesis.EpochAt(Date(report.Evidence))).Key(report.Holder)
+	return enrolled
+}
+
 // claim checks all but the signature of the source or holder, which it returns: those can be checked in batches.
 func (r Rules) claim(report Report) (sig.Claim, error) {
 	scheme, ev := report.Item.Scheme(), report.Evidence

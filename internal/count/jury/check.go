@@ -1,9 +1,7 @@
 package jury
 
 import (
-	"cmp"
 	"hash/maphash"
-	"math/rand/v2"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
@@ -20,7 +18,6 @@ const (
 
 // checker is what a juror needs to check evidence cheaply.
 type checker struct {
-	secret        uint64 // orders the holders
 	seed          maphash.Seed
 	known, before map[uint64]struct{}
 	// counted has the unstamped reports that are in judged. Once it is full, others count each time.
@@ -29,8 +26,8 @@ type checker struct {
 	checked int
 }
 
-func newChecker(random *rand.Rand) checker {
-	return checker{secret: random.Uint64(), seed: maphash.MakeSeed(), known: map[uint64]struct{}{}, counted: map[uint64]bool{}}
+func newChecker() checker {
+	return checker{seed: maphash.MakeSeed(), known: map[uint64]struct{}{}, counted: map[uint64]bool{}}
 }
 
 // checks returns how many of a proof's reports a juror checks: never over 24, unless the threshold is.
@@ -43,14 +40,13 @@ func checks(reports, threshold int) (n int) {
 	return min(max(n, threshold), reports)
 }
 
-// sample thins each proof to the reports that this juror checks. It prefers the same holders
-// each time, in secret, so that a proof that comes again costs nothing and one that has grown little.
+// sample thins each proof to the reports that this juror checks. It draws them anew
+// each time: votes show what a juror let pass, so editors could learn any order that lasted.
 // An estimate can hang on a few tickets, so where there are any all are checked.
 func (r *Juror) sample(proofs []proof.Proof) []proof.Proof {
-	rank := func(holder roster.ID) uint64 { return rand.NewPCG(r.secret, uint64(holder)).Uint64() }
 	for i, p := range proofs {
 		if v := r.views(p.CountedIn); v != nil && !v.Sampled() && len(p.Reports) > v.Threshold {
-			slices.SortFunc(p.Reports, func(a, b evidence.Report) int { return cmp.Compare(rank(a.Holder), rank(b.Holder)) })
+			r.Random.Shuffle(len(p.Reports), func(a, b int) { p.Reports[a], p.Reports[b] = p.Reports[b], p.Reports[a] })
 			proofs[i].Reports = p.Reports[:checks(len(p.Reports), v.Threshold)]
 			r.addQuietest(&proofs[i], p.Reports[len(proofs[i].Reports):])
 		}

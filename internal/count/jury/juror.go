@@ -68,7 +68,7 @@ type heard struct {
 func NewJuror(j *Jury, views func(epoch uint64) *role.View, publish func(*wire.Notice)) *Juror {
 	r := &Juror{
 		Jury: j, views: views, recent: map[pull.ID]heard{}, answered: map[uint32]bool{}, forgers: map[uint32]bool{},
-		judged: proof.Load{}, checker: newChecker(j.Random),
+		judged: proof.Load{}, checker: newChecker(),
 	}
 	r.Proposals = gossip.New(j.View, j.ProposalTopic(), r)
 	if len(j.Panels) > 0 {

@@ -218,7 +218,11 @@ func (m *Member) chargeAll(b *bundle.Bundle) (bytes int) {
 }
 
 // spotCheck picks in secret, so that a forger is caught after a handful.
+// Every holder must exist, so that no item has more than the roster.
 func (m *Member) spotCheck(b *bundle.Bundle) bool {
+	if slices.ContainsFunc(b.Reports, func(r evidence.Report) bool { return !m.Rules.Possible(r) }) {
+		return false
+	}
 	var sample []evidence.Report
 	for i := m.Random.IntN(spotCheckEvery); i < len(b.Reports); i += 1 + m.Random.IntN(2*spotCheckEvery) {
 		sample = append(sample, b.Reports[i])

@@ -26,6 +26,8 @@ const (
 	crampedLead = 4
 	// turnBytes bounds what a member proves in one turn; the rest waits for the next.
 	turnBytes = 128 << 10
+	// wastedPerTick bounds the checks that false reports cause in a tick: about 25 ms of work.
+	wastedPerTick = 256
 	// slotBytes bounds what all committees together prove in a slot: a few times what one proposal holds.
 	slotBytes = 2 * jury.FullProposalBytes
 	// stalledShare cuts a turn further while no editions come, since then every member has everything to prove.
@@ -61,6 +63,8 @@ type Prover struct {
 	watched map[evidence.Item]*watch
 	load    proof.Load
 	turnAt  time.Time
+	turn    turn
+	wasted  int // checks, in this tick, of items that had a false report
 	read    int // bytes of signed copies, in this turn
 	owed    int // bytes of loud proofs, which later turns make up for
 }
@@ -125,6 +129,7 @@ func (p *Prover) Tick(j *jury.Jury) {
 	if !j.Hears(p.Epoch) {
 		if j.Epoch > p.Epoch {
 			clear(p.watched)
+			p.turn = turn{}
 		}
 		return
 	}
@@ -136,8 +141,11 @@ func (p *Prover) Tick(j *jury.Jury) {
 	}
 	for slot := max(from+1, to-editors+1); slot <= to && len(p.watched) > 0 && p.Ready() && !p.Suspended(); slot++ {
 		if (slot+p.lead()-j.Router.Home.Seat)%editors == 0 && !p.Spares(jury.SlotLength) {
-			p.turn(j, slot)
+			p.beginTurn(j, slot)
 		}
+	}
+	if len(p.turn.candidates) > 0 && p.Ready() {
+		p.proceed(j)
 	}
 }
 
@@ -268,19 +276,33 @@ func allowance(j *jury.Jury) int {
 	return min(turnBytes, slotBytes/j.Layout.Committees())
 }
 
-func (p *Prover) turn(j *jury.Jury, slot int) {
-	var urgent, first, again []byte
-	referred, loud, budget := 0, p.mostLoud(), p.Ration(allowance(j))
+// turn is what is left of a member's turn. It takes one tick, unless false reports get in the way.
+type turn struct {
+	candidates []candidate
+	bytes      int // that may be sent
+	loud       int // items that may be proved
+}
+
+func (p *Prover) beginTurn(j *jury.Jury, slot int) {
+	p.turn = turn{loud: p.mostLoud(), bytes: p.Ration(allowance(j))}
 	if p.Stalled() {
-		budget /= stalledShare
+		p.turn.bytes /= stalledShare
 	}
-	candidates := p.candidates(j.Leads(slot+p.lead()), slot)
+	p.turn.candidates = p.candidates(j.Leads(slot+p.lead()), slot)
 	p.read, p.owed = 0, max(0, p.owed-loudBytes)
+}
+
+// proceed does a tick's share of the turn.
+func (p *Prover) proceed(j *jury.Jury) {
+	var urgent, first, again []byte
+	referred, candidates := 0, p.turn.candidates
+	sent := func() int { return referred + len(urgent) + len(first) + againLanes*len(again) }
+	p.turn.candidates, p.wasted = nil, 0
 	for i, c := range candidates {
 		if p.read >= readBytes && c.item.Scheme() == evidence.DKIM {
 			continue
 		}
-		if referred+len(urgent)+len(first)+againLanes*len(again) >= budget {
+		if sent() >= p.turn.bytes {
 			if len(urgent) >= allowance(j) && c.item.Scheme() == evidence.Stamp && p.swamped(len(candidates)-i) {
 				p.fallBehind()
 			}
@@ -290,14 +312,20 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 			continue
 		}
 		wasLoud, was := p.loud(c), p.grade(c, p.watched[c.item])
-		if wasLoud {
-			if loud--; loud < 0 || p.owed >= loudBytes {
-				continue
-			}
+		if wasLoud && (p.turn.loud <= 0 || p.owed >= loudBytes) {
+			continue
 		}
-		made, w := p.trim(p.prove(c), c.climbing), p.watched[c.item]
+		made, ok := p.prove(c)
+		w := p.watched[c.item]
 		w.claimed = nil // Some may have been found false.
+		if !ok {
+			candidates[i].holders = p.Tally.Claimed(c.item)
+			p.turn.candidates = candidates[i:]
+			break
+		}
+		made = p.trim(made, c.climbing)
 		if w.note(made); wasLoud {
+			p.turn.loud--
 			p.owed += made.Size()
 		} else if w.putOff = !w.putOff && (p.loud(c) || p.grade(c, w) > was); w.putOff {
 			continue // It only seemed quiet, and has no claim to this place in the turn.
@@ -319,6 +347,7 @@ func (p *Prover) turn(j *jury.Jury, slot int) {
 			first, w.sent = made.Pack(first), true
 		}
 	}
+	p.turn.bytes -= sent()
 	j.Submit(urgent, true, j.Router.Pick(p.Random, j.Desk(), urgentLanes)...)
 	j.Submit(first, false, j.Router.Pick(p.Random, j.Desk(), p.firstLanes())...)
 	j.Submit(again, false, j.Router.Pick(p.Random, j.Desk(), againLanes)...)
@@ -343,24 +372,32 @@ func (p *Prover) toPanel(panel *jury.Jury, made proof.Proof, w *watch) int {
 	return made.Size()
 }
 
-// prove checks only as many reports as the proof needs. False ones leave the
-// tally, so it chooses again until all that it chose are true.
-func (p *Prover) prove(c candidate) proof.Proof {
+// prove checks only as many reports as the proof needs. If one is false it checks all the item's, so that
+// the false ones leave the tally, and chooses again. It fails if that is more than this tick has room for.
+func (p *Prover) prove(c candidate) (made proof.Proof, ok bool) {
 	if c.item.Scheme() == evidence.DKIM {
-		return p.proveCopies(c)
+		return p.proveCopies(c), true
 	}
-	for holders := c.holders; ; {
-		chosen := slices.Sorted(slices.Values(p.choose(c, holders)))
-		reports := p.Tally.Among(c.item, func(id roster.ID) bool {
-			_, found := slices.BinarySearch(chosen, id)
-			return found
-		})
-		if left := p.Tally.Claimed(c.item); len(reports) < len(chosen) && len(left) < len(holders) {
-			holders = left
-			continue
-		}
-		return proof.Proof{Item: c.item, CountedIn: p.Epoch, Reports: reports}
+	chosen := p.choose(c, c.holders)
+	if made = p.proofOf(c.item, chosen); len(made.Reports) == len(chosen) {
+		return made, true
 	}
+	room := max(0, wastedPerTick-p.wasted)
+	sifted := p.Tally.Sift(c.item, room)
+	if p.wasted += len(chosen) + sifted; sifted == room {
+		return made, false
+	}
+	return p.proofOf(c.item, p.choose(c, p.Tally.Claimed(c.item))), true
+}
+
+// proofOf returns the true reports of some holders.
+func (p *Prover) proofOf(item evidence.Item, holders []roster.ID) proof.Proof {
+	sorted := slices.Sorted(slices.Values(holders))
+	reports := p.Tally.Among(item, func(id roster.ID) bool {
+		_, found := slices.BinarySearch(sorted, id)
+		return found
+	})
+	return proof.Proof{Item: item, CountedIn: p.Epoch, Reports: reports}
 }
 
 func (p *Prover) choose(c candidate, holders []roster.ID) []roster.ID {

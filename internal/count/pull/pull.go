@@ -7,6 +7,7 @@ package pull
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -51,9 +52,12 @@ type Config struct {
 // Queue is the wants and debts of one topic in one epoch.
 type Queue struct {
 	Config
-	view    *role.View
-	wants   map[ID]*want
+	view  *role.View
+	wants map[ID]*want
+	// order has the wants that wait for a time. Those that wait for a source to have room are parked
+	// in a line at each of their sources, and cost a tick nothing, however many a liar has offered.
 	order   []*want
+	lines   map[roster.ID][]*want
 	sources map[roster.ID]*source
 	owed    map[roster.ID][]ID
 	served  map[serving]bool
@@ -70,6 +74,7 @@ type want struct {
 	untried []roster.ID
 	tried   []roster.ID // the last is being waited for, if asked is set
 	asked   bool
+	parked  bool
 	backlog bool
 	offers  []offer       // each neighbour's first
 	askedAt time.Duration // or first offered
@@ -82,11 +87,15 @@ type offer struct {
 
 type source struct{ offers, asked, failures int }
 
+func (s *source) hasRoom() bool {
+	return s.asked < maxAsked && (s.failures < unreliable || s.asked < maxAsked/8)
+}
+
 // New returns an empty queue.
 func New(v *role.View, c Config) *Queue {
 	return &Queue{
 		Config: c, view: v, wants: map[ID]*want{}, sources: map[roster.ID]*source{}, owed: map[roster.ID][]ID{},
-		served: map[serving]bool{}, repeats: post.Meter[roster.ID]{PerSecond: repeatBytesPerSecond},
+		lines: map[roster.ID][]*want{}, served: map[serving]bool{}, repeats: post.Meter[roster.ID]{PerSecond: repeatBytesPerSecond},
 	}
 }
 
@@ -132,6 +141,9 @@ func (q *Queue) Offered(from roster.ID, o *wire.Offer) {
 		if !slices.Contains(w.untried, from) && (o.All || !slices.Contains(w.tried, from)) {
 			w.untried = append(w.untried, from)
 			s.offers++
+			if w.parked {
+				q.lines[from] = append(q.lines[from], w)
+			}
 		}
 	}
 }
@@ -183,16 +195,19 @@ func (q *Queue) Owe(to roster.ID, o *wire.Offer) {
 
 // Tick asks for what is due, and answers asks.
 func (q *Queue) Tick() {
-	if len(q.order) == 0 && len(q.owed) == 0 {
+	if len(q.order) == 0 && len(q.lines) == 0 && len(q.owed) == 0 {
 		return
 	}
 	asks := map[roster.ID][]ID{}
+	for _, id := range slices.Sorted(maps.Keys(q.lines)) {
+		q.moveLine(id, asks)
+	}
 	timeout := q.view.Stretch(q.Timeout, 3) // By the strain as it is now: that of the moment of asking may have passed.
 	q.order = slices.DeleteFunc(q.order, func(w *want) bool {
 		if q.wants[w.id] == w && q.view.Now.Mono-w.askedAt >= q.patience(w, timeout) {
 			q.advance(w, asks)
 		}
-		return q.wants[w.id] != w
+		return q.wants[w.id] != w || w.parked
 	})
 	for _, id := range q.view.Office.Up() {
 		if ids := asks[id]; ids != nil {
@@ -200,6 +215,32 @@ func (q *Queue) Tick() {
 		}
 	}
 	q.Serve()
+}
+
+// moveLine asks for as many parked wants as a source has room for. If it has gone, they all stop waiting for it.
+func (q *Queue) moveLine(id roster.ID, asks map[roster.ID][]ID) {
+	line, gone := q.lines[id], !q.view.Office.IsUp(id)
+	for ; len(line) > 0 && (gone || q.sources[id].hasRoom()); line = line[1:] {
+		if w := line[0]; q.wants[w.id] == w && w.parked {
+			if q.advance(w, asks); !w.parked {
+				q.order = append(q.order, w)
+			}
+		}
+	}
+	if q.lines[id] = line; len(line) == 0 {
+		delete(q.lines, id)
+	}
+}
+
+// park has a want wait for the first of its sources to have room.
+func (q *Queue) park(w *want) {
+	if w.parked {
+		return
+	}
+	w.parked = true
+	for _, id := range w.untried {
+		q.lines[id] = append(q.lines[id], w)
+	}
 }
 
 // Serve is the part of Tick that answers asks.
@@ -244,9 +285,8 @@ func (q *Queue) advance(w *want, asks map[roster.ID][]ID) {
 	})
 	for i, id := range w.untried {
 		s := q.sources[id]
-		room := s.asked < maxAsked && (s.failures < unreliable || s.asked < maxAsked/8)
 		// Equals are drawn by lot: liars can always be the first to offer.
-		if cost := (s.failures*maxAsked+s.asked)<<8 | q.view.Random.IntN(1<<8); room && (best < 0 || cost < least) {
+		if cost := (s.failures*maxAsked+s.asked)<<8 | q.view.Random.IntN(1<<8); s.hasRoom() && (best < 0 || cost < least) {
 			best, least = i, cost
 		}
 	}
@@ -254,11 +294,12 @@ func (q *Queue) advance(w *want, asks map[roster.ID][]ID) {
 		q.forget(w)
 	}
 	if best < 0 {
+		q.park(w)
 		return
 	}
 	id := w.untried[best]
 	w.untried, w.tried = slices.Delete(w.untried, best, best+1), append(w.tried, id)
-	w.asked, w.askedAt = true, q.view.Now.Mono
+	w.asked, w.parked, w.askedAt = true, false, q.view.Now.Mono
 	q.sources[id].offers--
 	q.sources[id].asked++
 	asks[id] = append(asks[id], w.id)
@@ -282,13 +323,22 @@ func (q *Queue) serve(to roster.ID) {
 
 // Backlog says whether anything is still wanted from all that a neighbour had.
 func (q *Queue) Backlog() bool {
-	return slices.ContainsFunc(q.order, func(w *want) bool { return w.backlog && q.wants[w.id] == w })
+	return q.wantsAny(func(w *want) bool { return w.backlog })
 }
 
 // Lacks says whether something has not come that more than so many neighbours
 // offered that long ago. The first offer says nothing: it may be a liar's, made before there was anything to fetch.
 func (q *Queue) Lacks(neighbours int, longer time.Duration) bool {
-	return slices.ContainsFunc(q.order, func(w *want) bool {
-		return len(w.offers) > neighbours && q.view.Now.Mono-w.offers[neighbours].at >= longer && q.wants[w.id] == w
+	return q.wantsAny(func(w *want) bool {
+		return len(w.offers) > neighbours && q.view.Now.Mono-w.offers[neighbours].at >= longer
 	})
+}
+
+func (q *Queue) wantsAny(such func(*want) bool) bool {
+	for _, w := range q.wants {
+		if such(w) {
+			return true
+		}
+	}
+	return false
 }

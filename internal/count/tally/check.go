@@ -38,6 +38,18 @@ func (t *Tally) Picked(item evidence.Item, pick func([]evidence.Report) []eviden
 	return picked
 }
 
+// Sift checks up to so many of an item's reports that have not been checked, and returns how many that was.
+func (t *Tally) Sift(item evidence.Item, most int) int {
+	own, inherited := t.counted(item)
+	checked := func(s *slot) bool { return s.source() == Checked }
+	own, inherited = slices.DeleteFunc(own, checked), slices.DeleteFunc(inherited, checked)
+	own = own[:min(len(own), most)]
+	inherited = inherited[:min(len(inherited), most-len(own))]
+	t.check(item, own)
+	t.before.check(item, inherited)
+	return len(own) + len(inherited)
+}
+
 func reportsOf(read []stored) []evidence.Report {
 	reports := make([]evidence.Report, len(read))
 	for i, s := range read {
