@@ -36,9 +36,11 @@ var edits = []struct {
 }{
 	{"no change", func(*draft) {}},
 	{"one random word", (*draft).insertWord},
-	{"5% of words replaced", (*draft).replaceWords},
-	{"100 words appended", func(d *draft) { d.addWords(true) }},
-	{"100 words prepended", func(d *draft) { d.addWords(false) }},
+	{"5% of words replaced", func(d *draft) { d.replaceWords(d.randomWord) }},
+	{"5% of words replaced by random letters", func(d *draft) { d.replaceWords(d.randomLetters) }},
+	{"100 words appended", func(d *draft) { d.addParagraph(d.randomWords(), true) }},
+	{"100 words prepended", func(d *draft) { d.addParagraph(d.randomWords(), false) }},
+	{"100 words of prose prepended", func(d *draft) { d.addParagraph(d.randomProse(), false) }},
 }
 
 func addEditedCopies(spam []*message) {
@@ -98,12 +100,22 @@ func writePart(parts *multipart.Writer, kind string, contents []byte) error {
 	return err
 }
 
+// randomWord can be pronounced, so that no method can tell it from a word out of a dictionary.
 func (d *draft) randomWord() []byte {
 	word := make([]byte, 3+d.IntN(7))
 	for i := range word {
-		word[i] = byte('a' + d.IntN(26))
+		letters := []string{"bcdfghklmnprstvw", "aeiou"}[i%2]
+		word[i] = letters[d.IntN(len(letters))]
 	}
 	return word
+}
+
+func (d *draft) randomLetters() []byte {
+	letters := make([]byte, 3+d.IntN(7))
+	for i := range letters {
+		letters[i] = byte('a' + d.IntN(26))
+	}
+	return letters
 }
 
 var word = regexp.MustCompile(`\S+`)
@@ -134,23 +146,38 @@ func (d *draft) insertWord() {
 	}
 }
 
-func (d *draft) replaceWords() {
+func (d *draft) replaceWords(replacement func() []byte) {
 	spans := d.words()
 	chosen := d.Perm(len(spans))[:(len(spans)+19)/20]
 	slices.Sort(chosen)
 	for _, i := range slices.Backward(chosen) {
-		d.text = slices.Replace(d.text, spans[i][0], spans[i][1], d.randomWord()...)
+		d.text = slices.Replace(d.text, spans[i][0], spans[i][1], replacement()...)
 	}
 }
 
 var bodyStart, bodyEnd = regexp.MustCompile(`(?i)<body[^>]*>`), regexp.MustCompile(`(?i)</body`)
 
-// addWords adds a paragraph that a reader would see.
-func (d *draft) addWords(atEnd bool) {
-	var words []byte
+func (d *draft) randomWords() (words []byte) {
 	for range 100 {
 		words = append(append(words, d.randomWord()...), ' ')
 	}
+	return words
+}
+
+// randomProse has the punctuation that word lists lack.
+func (d *draft) randomProse() (words []byte) {
+	for range 100 {
+		words = append(words, d.randomWord()...)
+		if d.IntN(8) == 0 {
+			words = append(words, ",."[d.IntN(2)])
+		}
+		words = append(words, ' ')
+	}
+	return words
+}
+
+// addParagraph adds one that a reader would see.
+func (d *draft) addParagraph(words []byte, atEnd bool) {
 	start, end := 0, len(d.text)
 	paragraph := fmt.Appendf(nil, "\n%s\n", words)
 	if d.isHTML {

@@ -35,6 +35,8 @@ func TestTheseChangesLeaveEveryKeyAsItWas(t *testing.T) {
 		"wrapping":    func(d *draft) { d.wrap(40 + d.IntN(40)) },
 		"markup":      func(d *draft) { d.alternative = d.IntN(2) == 0 },
 		"attachments": func(d *draft) { d.attachment = []byte(d.opaque()) },
+		"filler":      func(d *draft) { d.text = strings.Repeat(pick(d, "apple ", "river "), d.IntN(2)*100) + ". " + d.text },
+		"gibberish":   func(d *draft) { d.text = d.token(6, "bcdfghjklmnpqrstvwxz") + " " + d.text },
 		"addresses":   func(d *draft) { d.text = d.address + " " + d.text },
 		"links": func(d *draft) {
 			letters := d.token(6, "abcdefghijklmnopqrstuvwxyz")

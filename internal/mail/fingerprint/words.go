@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"strings"
 	"unicode"
 	"unicode/utf8"
 
@@ -17,6 +18,10 @@ const (
 	maxWordLetters = 20
 	// A shorter word in capitals is an abbreviation, not a code.
 	leastCodeLetters = 4
+	// So many consonants in a row are more often random letters than a word.
+	gibberishConsonants = 4
+	// So many words without punctuation are filler, not prose.
+	fillerWords = 50
 	// With this many words, a part has a text of its own, and not just a heading.
 	ownWords = 10
 	// One Arabic ligature would fold to four words, and multiply the work.
@@ -31,6 +36,8 @@ type text struct {
 	token token
 	// shouting says that the last word had capitals after its first letter.
 	shouting bool
+	// unpunctuated is how many words have come since the last mark.
+	unpunctuated int
 }
 
 type word struct {
@@ -44,11 +51,15 @@ type token struct {
 	letterCount    int
 	last           rune
 	lateCapital    bool
-	// private says that it has a digit, or is a link or an address.
-	private bool
+	consonants     int // At its end.
+	// ignored says that it has a digit, or is a link, an address or gibberish.
+	ignored bool
 }
 
-func (t *text) full() bool { return len(t.words) >= manyWords && len(t.marks) >= longTextMarks }
+// full says that nothing which follows can change the keys.
+func (t *text) full() bool {
+	return len(t.words)-t.unpunctuated >= manyWords && len(t.marks) >= longTextMarks
+}
 
 // readPlain leaves out quotations, a signature, and what follows a ruled line,
 // since that is where mailing lists and replies put text that many messages share.
@@ -99,6 +110,7 @@ func (t *text) add(r rune) {
 		t.token.add(r)
 		t.token.letterCount *= leastWordLetters
 		t.endToken()
+		t.unpunctuated = 0 // Thai has no punctuation either.
 	default:
 		t.token.add(r)
 	}
@@ -106,24 +118,32 @@ func (t *text) add(r rune) {
 
 func (k *token) add(r rune) {
 	switch {
-	case k.private:
+	case k.ignored:
 	case unicode.IsLetter(r):
-		k.private = k.last == '.' && k.letterCount > 0 // As in shop.example.
+		k.ignored = k.last == '.' && k.letterCount > 0 // As in shop.example.
 		k.lateCapital = k.lateCapital || k.letterCount > 0 && unicode.IsUpper(r)
-		k.letters = utf8.AppendRune(k.letters, unicode.ToLower(r))
-		k.letterCount++
+		k.addLetter(unicode.ToLower(r))
 	case unicode.IsDigit(r), r == '@', r == '/' && k.last == ':':
-		k.private = true
+		k.ignored = true
 	case r != k.last:
 		k.marks = utf8.AppendRune(k.marks, r)
 	}
 	k.last = r
 }
 
+func (k *token) addLetter(r rune) {
+	k.letters = utf8.AppendRune(k.letters, r)
+	k.letterCount++
+	if k.consonants++; r > 'z' || strings.ContainsRune("aeiouy", r) {
+		k.consonants = 0
+	}
+	k.ignored = k.ignored || k.consonants >= gibberishConsonants
+}
+
 func (t *text) endToken() {
 	k := t.token
 	t.token = token{letters: k.letters[:0], marks: k.marks[:0]}
-	if k.private || k.letterCount > maxWordLetters {
+	if k.ignored || k.letterCount > maxWordLetters {
 		return
 	}
 	if k.letterCount > 0 {
@@ -132,11 +152,25 @@ func (t *text) endToken() {
 		if t.shouting = k.lateCapital; code {
 			return
 		}
-		if len(t.words) < manyWords {
-			t.words = append(t.words, word{hash(k.letters), k.letterCount})
+		t.addWord(word{hash(k.letters), k.letterCount})
+	}
+	if len(k.marks) > 0 {
+		t.unpunctuated = 0
+		if len(t.marks) < longTextMarks {
+			t.marks = append(t.marks, hash(k.marks))
 		}
 	}
-	if len(k.marks) > 0 && len(t.marks) < longTextMarks {
-		t.marks = append(t.marks, hash(k.marks))
+}
+
+// addWord takes the words since the last mark back once they prove to be filler.
+func (t *text) addWord(w word) {
+	if t.unpunctuated == 0 && len(t.words) >= manyWords {
+		return
+	}
+	switch t.unpunctuated++; {
+	case t.unpunctuated < fillerWords:
+		t.words = append(t.words, w)
+	case t.unpunctuated == fillerWords:
+		t.words = t.words[:len(t.words)-(fillerWords-1)]
 	}
 }
