@@ -53,10 +53,11 @@ func TestFiguresOfAKnownCorpus(t *testing.T) {
 	Print(&table, corpora, Scopes(corpora))
 	for _, line := range []string{
 		"| recall | ours | 50.00% of 4 |",
-		"| still listed after 100 words prepended | ours | 0.00% of 2 |",
+		"| still listed after 100 words of prose prepended | ours | 0.00% of 2 |",
 		"| twins that share a key | ours | 50.00% of 4 |",
 		"| ham that shares a key with spam | ours | 25.00% of 4 |",
 		"| ham that shares a key with unrelated ham | ours | 25.00% of 4 |",
+		"| recall if each spam is signed by a new domain | ours | 50.00% of 4 |",
 		"| signed ham flagged by an unsigned clone | ours | 0.00% of 4 |",
 	} {
 		if !strings.Contains(table.String(), line) {

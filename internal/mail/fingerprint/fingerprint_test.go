@@ -66,8 +66,8 @@ func TestScopes(t *testing.T) {
 	if share(newsletter.LookUp, s.Keys(Sender{}).Report) {
 		t.Error("an unsigned clone gets a signed newsletter flagged")
 	}
-	if share(newsletter.LookUp, s.Keys(Sender{"new.example"}).Report) {
-		t.Error("a signed clone gets a signed newsletter flagged")
+	if !share(s.Keys(Sender{"new-1.example"}).LookUp, s.Keys(Sender{"new-2.example"}).Report) {
+		t.Error("signing with many domains splits a campaign")
 	}
 }
 

@@ -1,9 +1,6 @@
 package fingerprint
 
-import (
-	"crypto/sha256"
-	"strings"
-)
+import "crypto/sha256"
 
 // Sender is what is known of a message's author.
 type Sender struct {
@@ -19,14 +16,22 @@ type Keys struct {
 	LookUp [][]byte
 }
 
+// A text has one set of keys when it is signed, by whatever aligned domain, and another when it is not.
+const signedScope, unsignedScope = "signed", "unsigned"
+
 // Keys returns the keys of the message when it comes from this sender.
-// Each aligned domain has a scope of its own, so that no other can get its mail listed.
+//
+// An unsigned clone cannot get signed mail flagged, and many domains do not split a campaign's count.
+// A signed clone does share the original's keys. The relay must stop that, by exempting the senders it knows.
 func (s Sketch) Keys(from Sender) Keys {
-	keys := s.keysIn(strings.ToLower(from.Domain))
+	scope := unsignedScope
+	if from.Domain != "" {
+		scope = signedScope
+	}
+	keys := s.keysIn(scope)
 	return Keys{Report: keys, LookUp: keys}
 }
 
-// keysIn returns the keys within one scope. They have nothing in common with those of another.
 func (s Sketch) keysIn(scope string) (keys [][]byte) {
 	for _, f := range s.features {
 		sum := sha256.Sum256(f.appendTo([]byte(Version + "\x00" + scope + "\x00")))
