@@ -17,6 +17,7 @@ func Main() int {
 		newMilter(),
 		newSenders(),
 		newFingerprint(),
+		newReplay(),
 		newObserve(),
 		newCheck(),
 		newPopular(),
