@@ -19,6 +19,7 @@ wrong. In the order in which they came up:
 | [lab](lab.md), [checker](checker.md), [simulator](simulator.md) | workloads, faults, and judging a run from outside |
 | [baseline-under-attack](baseline-under-attack.md) | what liars do to a committee's majority |
 | [outside](outside.md) | thirteen faults that the lab missed, why, and the fixes of four |
+| [stricter-checker](stricter-checker.md) | owing what was offered, judging stale time, true junk, and lost machines |
 | [liars-and-strangers](liars-and-strangers.md) | a knock before the handshake, bounded work in a tick, and a juror's draw |
 | [review](review.md) | reading the protocol in order to break it |
 | [finishing-attacks](finishing-attacks.md) | picked recipients, twins as two processes, repeats, and a soak of sampled networks |
