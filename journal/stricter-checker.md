@@ -45,7 +45,7 @@ promise 2 is untested.
 
 ## What the new rules found
 
-- **Seed 103001.** A peer restarts at t=49.2 and refuses mail until it has an epoch, at 53.7. The other three holders' mail expires at 52,
-  and the item is never listed. It is marked as expected to fail.
+- **Mail refused after a restart.** In one seed a peer restarted at t=49.2 and refused mail until it had an epoch, at 53.7. The other three holders' mail
+  expired at 52, and the item was never listed. A change to the simulator then gave that seed other mishaps, so the case has a test of its own, which is expected to fail.
 - **Two faults in the checker.** A simulated restart can take no time, so it left no outage to excuse being stale. And under `claim`, liars
   sign with each other's keys, so a flood by two of four liars was called a violation when all four had claimed it.

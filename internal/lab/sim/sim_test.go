@@ -3,12 +3,10 @@ package sim
 import (
 	"fmt"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/check"
-	"tallyfold.org/tallyfold/internal/lab/expect"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
@@ -57,9 +55,6 @@ var regressions = []struct {
 	{2000302048, "a holder lost its disk after a liar swallowed its report of a signed copy, which has no tips"},
 }
 
-// lateMail has the seeds in which a restarted peer refuses mail until it has an epoch, by when the other holders' mail has expired.
-var lateMail = []uint64{103001}
-
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
 	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
 }
@@ -91,12 +86,7 @@ func TestRegressions(t *testing.T) {
 func judge(t *testing.T, seed uint64, h *history.History, err error) {
 	if err != nil {
 		t.Errorf("tallylab soak --replay %d: %v", seed, err)
-		return
-	}
-	switch verdict := firstViolation(check.Run(h)); {
-	case slices.Contains(lateMail, seed):
-		expect.Failure(t, "mail refused after a restart", verdict)
-	case verdict != nil:
+	} else if verdict := firstViolation(check.Run(h)); verdict != nil {
 		t.Errorf("tallylab soak --replay %d: %v", seed, verdict)
 	}
 }

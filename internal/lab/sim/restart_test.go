@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/lab/check"
+	"tallyfold.org/tallyfold/internal/lab/expect"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+)
+
+// An item has no holder to spare. One is down when the mail comes, and runs again
+// within an epoch of that, just before the others' mail expires.
+func TestARestartedPeerTakesMailAtOnce(t *testing.T) {
+	t.Parallel()
+	header := trace.Header{Nodes: 12, Epoch: 10, Epochs: 2, Popular: 0.33, Rare: 0.1, Liars: []int{8, 9, 10, 11}}
+	lines := []trace.Line{
+		{T: 5, Fault: trace.Kill, Peers: []int{0}},
+		{T: 9.6, Deliver: strings.Repeat("ab", 16), To: []int{0, 1, 2}},
+		{T: 18.9, Fault: trace.Restart, Peers: []int{0}},
+	}
+	h, err := Run(t.Context(), Options{Header: header, Next: linesOf(lines), Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	res := check.Run(h)
+	needCases(t, "items that fell due", res.Summary.Checked.Listed, 1)
+	expect.Failure(t, "mail refused until a peer has an epoch", firstViolation(res))
+}
