@@ -74,7 +74,7 @@ func Read(raw []byte) Sketch {
 	return s
 }
 
-// addWords adds four MinHashes: two of the text's pairs of words, and two of its single words.
+// addWords adds four MinHashes: one of the text's pairs of words, and three of its single words.
 func (s *Sketch) addWords(kind string, words []word) {
 	var singles, pairs []uint64
 	for i, w := range words {
@@ -90,7 +90,7 @@ func (s *Sketch) addWords(kind string, words []word) {
 	}
 	seed := hash([]byte(kind))
 	s.features = append(s.features, feature{kind, []uint64{
-		minHash(pairs, seed), minHash(pairs, seed+1), minHash(singles, seed+2), minHash(singles, seed+3),
+		minHash(pairs, seed), minHash(singles, seed+1), minHash(singles, seed+2), minHash(singles, seed+3),
 	}})
 }
 
