@@ -62,3 +62,4 @@ wrong. In the order in which they came up:
 | [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
 | [pages](pages.md) | the status page, and the demo's live view |
 | [operating](operating.md) | judging a clock, guarding the API, and trying the guide |
+| [near-keys](near-keys.md), [scopes](scopes.md) | three keys that near copies share, scored on real mail; clones against many domains |

@@ -1,5 +1,7 @@
 # Fingerprints of mail
 
+This was the first recipe. [Keys for near copies](near-keys.md) replaced it; its code and tests are at `bc6911a`.
+
 The network counts exact names, so the copies of a mailing need one name, and different people's receipts must not share one.
 A missed campaign costs some spam. A merged password reset, at a relay that rejects, locks people out. We chose with that in mind.
 
