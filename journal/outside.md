@@ -61,6 +61,7 @@ An edition's entries now join the list after the sync. So a listing comes one sy
 Provers and editors also see the entries that are waiting, or they would do their work twice. We first gave them a whole list of
 their own, and a node of 400,000 peers went over its budget of memory, at 114 MiB against 97.
 A report is likewise called `saved` only once its receipts are synced.
+Under `siege` on 48 real processes, in one run each, time to flag went from 0.85 to 0.99 s at the median, and from 1.53 to 1.65 s at p99.
 
 ## F3: waiting proves nothing
 
