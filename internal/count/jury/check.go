@@ -2,6 +2,7 @@ package jury
 
 import (
 	"hash/maphash"
+	"maps"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/count/evidence"
@@ -84,8 +85,8 @@ func (r *Juror) sound(proofs ...proof.Proof) bool {
 		}
 	}
 	r.checked += len(keys)
-	for epoch, reports := range doubted {
-		if !r.views(epoch).Rules.CheckAll(reports) {
+	for _, epoch := range slices.Sorted(maps.Keys(doubted)) {
+		if !r.views(epoch).Rules.CheckAll(doubted[epoch]) {
 			return false
 		}
 	}
