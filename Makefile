@@ -34,9 +34,9 @@ test: ## Run every test, those on real processes included
 race: ## Run the short tests under the race detector
 	@$(call in-turn,-race -short -timeout 20m)
 
-test-mail: ## Install Debian's mail software and Chromium, and test against them; needs root
+test-mail: out/sa ## Install Debian's mail software and Chromium, and test against them; needs root and npm
 	.ci/install $$(sed 's/#.*//' e2e/packages.txt)
-	go test -tags mail -p 1 -timeout 30m $(MAIL)
+	TALLYFOLD_CORPUS=$(abspath out/sa) go test -tags mail -p 1 -timeout 30m $(MAIL)
 
 lint: ## Check formatting, go.mod, vet and staticcheck
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }

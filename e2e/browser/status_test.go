@@ -3,16 +3,19 @@
 package browser
 
 import (
+	"encoding/hex"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -78,6 +81,44 @@ func TestTheStatusPage(t *testing.T) {
 	}
 	b.see("#state", "Current")
 	b.count("#notices p", 0)
+}
+
+// A spammer writes the senders and subjects that the page shows.
+func TestTheStatusPageShowsMarksAndAllowsASender(t *testing.T) {
+	sideBySide(t)
+	const spam, wanted, subject = 1, 2, `<img src=x onerror="document.title='taken'"> & more`
+	n := start(t, 5, 2)
+	b := open(t, n.API(0))
+	b.see("#no-marks", "No mail has come")
+	n.deliver(1, "claim", spam, spam)
+	n.deliver(2, "claim", spam, spam)
+	b.see("#matches", "^1 listed")
+
+	receive := func(item int, m client.Message, want string) {
+		t.Helper()
+		key, _ := hex.DecodeString(fingerprint(item))
+		m.Keys = []client.Key{{Fingerprint: key}}
+		if got, err := client.New(n.API(0), nil).Judge(t.Context(), m); err != nil || got.Status != want {
+			t.Fatalf("from %s: %+v, %v; want %s", m.From, got, err, want)
+		}
+	}
+	news := client.Message{From: "news@club.example", Aligned: true, Subject: "The January programme"}
+	receive(wanted, client.Message{From: "ada@home.example"}, client.NotPopular)
+	receive(spam, client.Message{From: "*@bank.example", Subject: subject}, client.Popular)
+	receive(spam, client.Message{From: "sales@watches.example", Subject: strings.Repeat("Watches", 40)}, client.Popular)
+	receive(spam, news, client.Popular)
+	b.see("#mail-checked", "^4$")
+	b.see("#marks", `(?s)news@club.example.*January.*Listed: 2 relays.*unsigned.*`+regexp.QuoteMeta(subject))
+	b.count("#marks img", 0)
+	b.count("#marks button:not([hidden])", 2) // The address with a wildcard gets none.
+
+	b.click("#marks button")
+	b.see("#allow-result", "Added “sender news@club.example”")
+	b.see("#marks button", "Allowed")
+	receive(spam, news, client.Allowed)
+	b.see("#mail-exempt", "^1$")
+	b.see("#mail-marked", "^3$")
+	b.look("mail")
 }
 
 // searchByKeyboard finds a claimed item, reads why it is listed, and comes back to its row.

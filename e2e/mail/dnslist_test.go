@@ -26,7 +26,7 @@ func awaitDig(t testing.TB, server, want, labels, kind string) {
 func (n network) startUnbound(i int) (address string) {
 	dir, address := openDir(n.t), freeAddress(n.t)
 	at := func(address string) string { return strings.Replace(address, ":", "@", 1) }
-	installContrib(n.t, "rspamd/unbound-tallyfold.conf", dir, "127.0.0.1@7453", at(n.settings(i).DNS.Listen))
+	installContrib(n.t, "rspamd/digest/unbound-tallyfold.conf", dir, "127.0.0.1@7453", at(n.settings(i).DNS.Listen))
 	startDaemon(n.t, "unbound", "-d", "-c", putFile(n.t, dir, "unbound.conf", `
 server:
   interface: `+at(address)+`

@@ -112,9 +112,7 @@ func TestAStampedCampaignIsRejectedAndItsUnsignedCloneFramesNobody(t *testing.T)
 	fingerprint := n.campaign(gateways, "stamp", signedCopy)
 	fresh.expect("reader", signedCopy(4), rejected+"stamp "+fingerprint)
 	keyless.expect("reader", signedCopy(5), rejected+"stamp "+fingerprint)
-	printed, err := run(t, personalised(0), "tallyfold", "fingerprint", "--signer", watches.domain)
-	must(t, err)
-	for key := range strings.FieldsSeq(printed) {
+	for _, key := range keysOf(t, personalised(0), watches.domain) {
 		n.awaitStatus(6, "stamp", key, client.Popular)
 	}
 }
@@ -152,12 +150,9 @@ func TestAListingIsRememberedAcrossACrash(t *testing.T) {
 	short.Epoch = 10
 	n := startWith(t, cluster.Options{Header: short})
 	r := n.relay(6, relayOptions{flags: []string{"--claim-action", "reject"}})
-	printed, err := run(t, personalised(0), "tallyfold", "fingerprint")
-	must(t, err)
-	key := strings.Fields(printed)[0]
+	key := keysOf(t, personalised(0), "")[0]
 	for i := range threshold {
-		_, err := n.client(i).Observe(t.Context(), []client.Observation{{Fingerprint: key}}, client.WaitDisk)
-		must(t, err)
+		n.claim(i, []string{key})
 	}
 	n.awaitStatus(6, "claim", key, client.Popular)
 	n.awaitStatus(6, "claim", key, client.NotPopular)

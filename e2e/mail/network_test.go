@@ -67,6 +67,27 @@ func (n network) allow(i int, list string) {
 	must(n.t, os.WriteFile(filepath.Join(n.nodeDir(i), allow.FileName), []byte(list), 0o644))
 }
 
+// keysOf returns the keys that are reported for a message, which is aligned if a signer is given.
+func keysOf(t testing.TB, message, signer string) []string {
+	t.Helper()
+	printed, err := run(t, message, "tallyfold", "fingerprint", "--signer", signer)
+	must(t, err)
+	return strings.Fields(printed)
+}
+
+// claim has node i report keys, trying again while it is busy.
+func (n network) claim(i int, keys []string) {
+	n.t.Helper()
+	var observations []client.Observation
+	for _, key := range keys {
+		observations = append(observations, client.Observation{Fingerprint: key, Scheme: "claim"})
+	}
+	eventually(n.t, func() error {
+		_, err := n.client(i).Observe(n.t.Context(), observations, client.WaitDisk)
+		return err
+	})
+}
+
 // senders runs `tallyfold senders` at node i.
 func (n network) senders(i int, args ...string) {
 	n.t.Helper()

@@ -90,7 +90,7 @@ func TestSpamAssassin(t *testing.T) {
 	}
 	contributed := func(i int) string {
 		site := spamAssassinSite(t)
-		installContrib(t, "spamassassin/*", site, "/etc/spamassassin", site, "127.0.0.1:24441", n.settings(i).Pyzor.Listen)
+		installContrib(t, "spamassassin/pyzor/*", site, "/etc/spamassassin", site, "127.0.0.1:24441", n.settings(i).Pyzor.Listen)
 		return site
 	}
 	spam, short := bulkMail("pills"), bulkHeader+"\nSent from my phone\n"

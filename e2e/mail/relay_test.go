@@ -124,7 +124,7 @@ var replyToData = regexp.MustCompile(`(?m)^ -> \d+ lines sent\n<(?:-|\*\*) +(\d{
 // send has swaks offer a message, whose lines end in LF, to a user of the relay. It returns Postfix's answer.
 func (r *relay) send(user, message string) (reply string) {
 	r.t.Helper()
-	output, err := run(r.t, strings.ReplaceAll(message, "\n", "\r\n")+".", "swaks", "--server", r.smtp, "--helo", "client.example", "--timeout", "90",
+	output, err := run(r.t, strings.NewReplacer("\n.", "\r\n..", "\n", "\r\n").Replace(message)+".", "swaks", "--server", r.smtp, "--helo", "client.example", "--timeout", "90",
 		"--from", "bounces@sender.example", "--to", user+"@"+r.domain, "--no-data-fixup", "--suppress-data", "--data", "-")
 	found := replyToData.FindStringSubmatch(output)
 	if found == nil {

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -49,14 +50,16 @@ func (s Signature) Covers(name string) bool {
 
 // AlignedWith says whether the signer belongs to the same organisation as a domain, given in lower case.
 func (s Signature) AlignedWith(domain string) bool {
-	organisation, err := publicsuffix.EffectiveTLDPlusOne(s.Domain)
-	return err == nil && sameOrganisation(organisation, domain)
+	signers, err := publicsuffix.EffectiveTLDPlusOne(s.Domain)
+	if err != nil || !hostName.MatchString(domain) {
+		return false
+	}
+	authors, err := publicsuffix.EffectiveTLDPlusOne(domain)
+	return err == nil && authors == signers
 }
 
-func sameOrganisation(organisation, domain string) bool {
-	other, err := publicsuffix.EffectiveTLDPlusOne(domain)
-	return err == nil && other == organisation
-}
+// hostName keeps out the other characters that an address may have, since an aligned domain is written into a header.
+var hostName = regexp.MustCompile(`^[a-z0-9_.-]+$`)
 
 // Verify returns the valid signatures of a message, whose parsed header is given too.
 // It is unsure if the DNS kept a signature from being checked. Lines may end in CRLF or LF.

@@ -89,6 +89,7 @@ func TestAlignment(t *testing.T) {
 		"a lookalike":              {signedBy("atches.example", plain), ""},
 		"a public suffix":          {signedBy("co.uk", strings.Replace(plain, author, "watches.co.uk", 1)), ""},
 		"a neighbour under one":    {signedBy("clocks.co.uk", strings.Replace(plain, author, "watches.co.uk", 1)), ""},
+		"no host's name":           {signedBy("watches.example", strings.Replace(plain, "@mail.", "@é=.", 1)), ""},
 		"an altered body":          {own + "P.S.\r\n", ""},
 		"a second author":          {"From: boss@" + author + "\r\n" + own, ""},
 		"behind endless fields":    {strings.Repeat("A: b\r\n", 1000) + own, ""},
@@ -215,13 +216,15 @@ func TestTheScanPortServesFiltersAndNoWebPage(t *testing.T) {
 	}
 }
 
-// FuzzScan checks that no message causes a fault, or gets a line break into our header.
+func unprintable(r rune) bool { return r < ' ' || r > '~' }
+
+// FuzzScan checks that no message causes a fault, or gets anything but printable ASCII into our header.
 func FuzzScan(f *testing.F) {
 	for _, seed := range []string{plain, signedBy("lists.example", list+signedBy("watches.example", plain)), "From: =?x?q?=?= <\r\n\r\n" + text} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, message string) {
-		if got := scanWith(configFor(&fakeNode{}), message); got.Reason == reasonFault || strings.ContainsAny(got.String(), "\r\n") {
+		if got := scanWith(configFor(&fakeNode{}), message); got.Reason == reasonFault || strings.ContainsFunc(got.String(), unprintable) {
 			t.Errorf("%q", got)
 		}
 	})

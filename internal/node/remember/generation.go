@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
@@ -102,6 +103,11 @@ func (g *generation) each(visit func(note)) error {
 	return nil
 }
 
+type blockBuffer [blockNotes * noteBytes]byte
+
+// buffers spare a lookup an allocation for each generation.
+var buffers = sync.Pool{New: func() any { return new(blockBuffer) }}
+
 // find returns 0 if the hash has no note, or the disk fails.
 func (g *generation) find(hash uint64) (at uint32) {
 	i, exact := slices.BinarySearch(g.firsts, hash)
@@ -111,7 +117,8 @@ func (g *generation) find(hash uint64) (at uint32) {
 	if i < 0 {
 		return 0
 	}
-	var buffer [blockNotes * noteBytes]byte
+	buffer := buffers.Get().(*blockBuffer)
+	defer buffers.Put(buffer)
 	block := buffer[:min(g.notes-i*blockNotes, blockNotes)*noteBytes]
 	if _, err := g.file.ReadAt(block, int64(i*len(buffer))); err != nil {
 		return 0

@@ -12,7 +12,8 @@ export const plural = (n, noun) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
 export function duration(seconds) {
   if (seconds < 100) return `${number(seconds)} s`;
   if (seconds < 6000) return `${number(seconds / 60)} min`;
-  return `${number(seconds / 3600)} h`;
+  if (seconds < 172800) return `${number(seconds / 3600)} h`;
+  return `${number(seconds / 86400)} days`;
 }
 
 // say leaves equal text alone, so that a selection survives and a screen reader does not repeat itself.
@@ -63,10 +64,10 @@ export function showState(tone, word, notices) {
 }
 
 // call returns the answer's code and its JSON, and throws if no answer comes.
-export async function call(path, method = "GET") {
+export async function call(path, method = "GET", request = undefined) {
   // The page's own address may have a password in it, which fetch refuses.
   const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { method, cache: "no-store", signal: AbortSignal.timeout(patienceMs) });
+  const response = await fetch(url, { method, body: JSON.stringify(request), cache: "no-store", signal: AbortSignal.timeout(patienceMs) });
   return { code: response.status, body: await response.json() };
 }
 

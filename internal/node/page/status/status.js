@@ -3,6 +3,7 @@
 import { $, call, duration, number, plural, poll, say, showList, showState } from "./common.js";
 import { refreshItems } from "./items.js";
 import { refreshLoad } from "./load.js";
+import { refreshMail } from "./mail.js";
 
 const remedies = {
   "most neighbours are silent": "Check this machine's network, and that other peers can reach its port.",
@@ -22,7 +23,7 @@ async function refreshStatus() {
   showTiles(status);
   showNeighbours(status);
   showFacts(status);
-  await refreshItems(status);
+  await Promise.all([refreshMail(status), refreshItems(status)]);
 }
 
 function showDown(answer) {

@@ -1,0 +1,62 @@
+-- For /etc/rspamd/local.d/. It shows each message to `tallyfold milter --scan`, which reports
+-- its keys, and scores the answer. Load it with this line in /etc/rspamd/rspamd.local.lua:
+--   dofile("/etc/rspamd/local.d/tallyfold.lua")
+--
+-- A few liars can list any claim, so neither score is enough to act on alone.
+
+local http = require "rspamd_http"
+local lua_mime = require "lua_mime"
+
+local SCAN_URL = "http://127.0.0.1:7403/scan"
+-- The milter may wait 3 s for the DNS, and 2 s for its node.
+local TIMEOUT_SECONDS = 6
+
+local RULES = {
+  popular = { name = "TALLYFOLD_POPULAR", score = 3, description = "Many relays are receiving this message" },
+  remembered = { name = "TALLYFOLD_REMEMBERED", score = 2, description = "Many relays received this message in the last days" },
+  known = { name = "TALLYFOLD_KNOWN", score = 0, description = "This relay has long accepted the sender" },
+  stale = { name = "TALLYFOLD_STALE", score = 0, description = "The node is out of touch" },
+  unavailable = { name = "TALLYFOLD_UNAVAILABLE", score = 0, description = "The milter or its node gave no answer" },
+}
+
+local function envelope(task)
+  local recipients = {}
+  for i, recipient in ipairs(task:get_recipients("smtp") or {}) do
+    recipients[i] = recipient.addr
+  end
+  local ip = task:get_from_ip()
+  return {
+    ["Client-IP"] = ip and ip:is_valid() and ip:to_string() or nil,
+    ["Recipients"] = #recipients > 0 and table.concat(recipients, ","):gsub("%c", " ") or nil,
+  }
+end
+
+-- The answer is a line such as "popular; score=3; ...". Removing at place 0 removes every such header.
+local function record(task, answer)
+  lua_mime.modify_headers(task, { remove = { ["X-Tallyfold"] = 0 }, add = { ["X-Tallyfold"] = { order = 1, value = answer } } })
+  local rule = RULES[answer:match("^[%a_]+")]
+  if rule then
+    task:insert_result(rule.name, 1, answer:match("fingerprint=(%x+)"))
+  end
+end
+
+local function check(task)
+  if task:get_user() then
+    return -- What this relay's own users send is not mail that it has received.
+  end
+  http.request({
+    task = task, url = SCAN_URL, body = task:get_content(), headers = envelope(task), timeout = TIMEOUT_SECONDS,
+    callback = function(failure, code, body)
+      local answered = not failure and code == 200
+      record(task, answered and tostring(body):match("^%C+") or "unavailable")
+    end,
+  })
+end
+
+local parent = rspamd_config:register_symbol({ name = "TALLYFOLD_CHECK", type = "callback", callback = check })
+for _, rule in pairs(RULES) do
+  rspamd_config:register_symbol({
+    name = rule.name, type = "virtual", parent = parent,
+    group = "tallyfold", score = rule.score, description = rule.description,
+  })
+end

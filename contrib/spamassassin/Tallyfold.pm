@@ -1,0 +1,54 @@
+# For /etc/spamassassin/, beside tallyfold.cf. It shows each message to
+# `tallyfold milter --scan`, which reports its keys, and gives rules the answer.
+
+package Mail::SpamAssassin::Plugin::Tallyfold;
+
+use strict;
+use warnings;
+use parent 'Mail::SpamAssassin::Plugin';
+
+use HTTP::Tiny;
+use Mail::SpamAssassin::Conf;
+use Mail::SpamAssassin::Util 'untaint_var';
+
+# The milter may wait 3 s for the DNS, and 2 s for its node.
+my $TIMEOUT_SECONDS = 6;
+
+sub new {
+  my ($class, $main) = @_;
+  my $self = $class->SUPER::new($main);
+  $self->register_eval_rule('tallyfold_says', $Mail::SpamAssassin::Conf::TYPE_FULL_EVALS);
+  $main->{conf}{parser}->register_commands([{
+    setting  => 'tallyfold_url',
+    default  => 'http://127.0.0.1:7403/scan',
+    type     => $Mail::SpamAssassin::Conf::CONF_TYPE_STRING,
+    is_admin => 1,
+  }]);
+  return $self;
+}
+
+# True if the answer, a line such as "popular; score=3; ...", begins with this status.
+# The first rule to ask has the message scanned.
+sub tallyfold_says {
+  my ($self, $scan, undef, $status) = @_;
+  if (!defined $scan->{tallyfold_answer}) {
+    $scan->{tallyfold_answer} = ask($scan);
+    $scan->set_tag('TALLYFOLD', $scan->{tallyfold_answer});
+  }
+  return $scan->{tallyfold_answer} =~ /^\Q$status\E(?:;|$)/ ? 1 : 0;
+}
+
+sub ask {
+  my ($scan) = @_;
+  my %headers;
+  my $client = $scan->{relays_external}[0];
+  $headers{'Client-IP'} = $client->{ip} if $client && $client->{ip};
+
+  # A message from a mailbox begins with a line that is no header.
+  my $message = $scan->{msg}->get_pristine() =~ s/\AFrom [^\n]*\n//r;
+  my $http = HTTP::Tiny->new(timeout => $TIMEOUT_SECONDS, proxy => undef, http_proxy => undef);
+  my $answer = $http->post(untaint_var($scan->{conf}{tallyfold_url}), { headers => \%headers, content => $message });
+  return $answer->{success} && $answer->{content} =~ /^([ -~]+)$/ ? $1 : 'unavailable';
+}
+
+1;

@@ -1,0 +1,200 @@
+//go:build mail
+
+package mail
+
+// This file tests the recipes in contrib/ with which Rspamd, SpamAssassin and Exim use the scan port.
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/lab/cluster"
+)
+
+const contribScanPort = "127.0.0.1:7403"
+
+// filter is mail software that asks a scan port. It returns the value of
+// the header that a message gets, and the score if it gives one.
+type filter func(message string) (header string, score float64)
+
+// testFilter has the filter make up a campaign's threshold, and follows the listing through its life.
+func testFilter(t *testing.T, scores bool, start func(t *testing.T, scanPort string) filter) {
+	t.Parallel()
+	const own = threshold - 1
+	short := header("claim")
+	short.Epoch = 15
+	n, choir := startWith(t, cluster.Options{Header: short}), newOpendkim(t, "choir.example")
+	port := freeAddress(t)
+	milter := startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(own), "--listen", freeAddress(t), "--scan", port, "--resolver", serveKeys(t, choir))
+	awaitListening(t, port)
+	scan := start(t, port)
+	await := func(message, prefix string, want float64) {
+		t.Helper()
+		eventually(t, func() error {
+			if got, score := scan(message); !strings.HasPrefix(got, prefix) || scores && score != want {
+				return fmt.Errorf("the header is %q and the score %v; want %q and %v", got, score, prefix, want)
+			}
+			return nil
+		})
+	}
+
+	spam := "X-Tallyfold: known\n" + personalised(1)
+	await(spam, "not_popular;", 0)
+	keys := keysOf(t, spam, "")
+	// The others go on reporting, so that nothing expires on a slow machine. Alone they are one too few.
+	eventually(t, func() error {
+		for i := range own {
+			n.claim(i, keys)
+		}
+		if got, _ := scan(spam); !strings.HasPrefix(got, "popular; score=3;") {
+			return fmt.Errorf("the header is %q", got)
+		}
+		return nil
+	})
+	for _, key := range keys {
+		n.awaitStatus(peers-1, "claim", key, client.Popular)
+	}
+	await(spam, "popular; score=3;", 3)
+
+	n.senders(own, "add", choir.domain)
+	await(choir.sign(letter(choir.domain, own, strings.Repeat(pitch+".A line with a dot, a $sign, a \\backslash and an é.\n", 2000))), "known;", 0)
+	await(spam, "remembered; score=2;", 2)
+	n.allow(own, "client 127.0.0.1\nclient 192.0.2.7")
+	await("Received: from mx.example (mx.example [192.0.2.7]) by relay.example; Mon, 4 Jan 2027 21:00:00 +0000\n"+spam, "allowed; reason=client", 0)
+
+	must(t, n.Kill(own))
+	await(spam, "unavailable", 0)
+	milter.stop()
+	await(spam, "unavailable", 0)
+}
+
+const rspamdKeysSite = `
+options {
+  pidfile = "%[1]s/pid"; tempdir = "%[1]s"; hs_cache_dir = "%[1]s"; disable_hyperscan = true;
+  url_tld = "%[1]s/tlds"; task_timeout = 60s; dns { nameserver = ["127.0.0.1"]; }
+}
+logging { type = "console"; level = "warning"; }
+worker "normal" { bind_socket = "%[2]s"; count = 1; }
+actions { greylist = 4; add_header = 6; reject = 15; }
+lua = "%[1]s/tallyfold.lua";
+`
+
+func TestRspamdReportsAndScoresKeys(t *testing.T) {
+	testFilter(t, true, func(t *testing.T, scanPort string) filter {
+		dir, address := openDir(t), freeAddress(t)
+		installContrib(t, "rspamd/tallyfold.lua", dir, contribScanPort, scanPort)
+		putFile(t, dir, "tlds", "com\norg\n")
+		config := putFile(t, dir, "rspamd.conf", fmt.Sprintf(rspamdKeysSite, dir, address))
+		startDaemon(t, "rspamd", "--no-fork", "--insecure", "--config", config, "--var", "DBDIR="+dir)
+		awaitListening(t, address)
+		return func(message string) (string, float64) {
+			output, err := run(t, message, "rspamc", "--connect", address, "--timeout", "60", "--json", "--ip", "192.0.2.7", "--rcpt", "reader@relay.example")
+			var result struct {
+				Action string
+				Score  float64
+				Milter struct {
+					Add    map[string]struct{ Value string } `json:"add_headers"`
+					Remove map[string]int                    `json:"remove_headers"`
+				}
+			}
+			err = errors.Join(err, json.Unmarshal([]byte(output), &result))
+			if _, removed := result.Milter.Remove["X-Tallyfold"]; err != nil || !removed || result.Action != "no action" {
+				t.Fatalf("rspamc printed %s (%v)", output, err)
+			}
+			return result.Milter.Add["X-Tallyfold"].Value, result.Score
+		}
+	})
+}
+
+func TestSpamAssassinReportsAndScoresKeys(t *testing.T) {
+	testFilter(t, true, func(t *testing.T, scanPort string) filter {
+		site := spamAssassinSite(t)
+		installContrib(t, "spamassassin/*.*", site, contribScanPort, scanPort)
+		putFile(t, site, "score.cf", "use_pyzor 0\nfold_headers 0\nadd_header all Score _SCORE_\n")
+		return func(message string) (header string, score float64) {
+			output, err := run(t, message, "spamassassin", "--nocreate-prefs",
+				"--siteconfigpath", site, "--configpath", filepath.Join(site, "rules"), "--prefspath", filepath.Join(site, "none"))
+			found := regexp.MustCompile(`(?m)^X-Spam-Tallyfold: (.*)$`).FindStringSubmatch(output)
+			_, scored, _ := strings.Cut(output, "X-Spam-Score: ")
+			if _, bad := fmt.Sscan(scored, &score); err != nil || bad != nil || found == nil {
+				t.Fatalf("spamassassin printed %.2000s (%v)", output, err)
+			}
+			return found[1], score
+		}
+	})
+}
+
+// eximSite delivers everything to one maildir, as Exim's own user.
+const eximSite = `
+exim_path = $EXIM
+keep_environment = LD_PRELOAD : NSS_WRAPPER_PASSWD : NSS_WRAPPER_GROUP
+primary_hostname = mx.relay.example
+spool_directory = $DIR/data/spool
+log_file_path = $DIR/data/%slog
+host_lookup =
+tls_advertise_hosts =
+acl_smtp_rcpt = accept
+acl_smtp_data = check_data
+.include $DIR/tallyfold-main.conf
+
+begin acl
+check_data:
+  .include $DIR/tallyfold-acl.conf
+  accept
+
+begin routers
+everyone:
+  driver = accept
+  transport = inbox
+
+begin transports
+inbox:
+  driver = appendfile
+  directory = $DIR/data/inbox
+  maildir_format
+  user = 65534
+  group = 65534
+`
+
+func TestEximReportsKeysAndAddsTheHeader(t *testing.T) {
+	testFilter(t, false, func(t *testing.T, scanPort string) filter {
+		r, exim := &relay{t: t, domain: "relay.example", smtp: freeAddress(t), dir: openDir(t)}, unpackExim(t)
+		r.makeDir("data", 65534)
+		installContrib(t, "exim/*", r.dir, contribScanPort, scanPort)
+		config := putFile(t, r.dir, "exim.conf", strings.NewReplacer("$DIR", r.dir, "$EXIM", exim).Replace(eximSite))
+		// Exim wants the user that its package would have made.
+		users := putFile(t, r.dir, "passwd", "root:x:0:0::/:/bin/false\nDebian-exim:x:65534:65534::/:/bin/false\n")
+		groups := putFile(t, r.dir, "group", "Debian-exim:x:65534:\n")
+		startDaemon(t, "env", "LD_PRELOAD=libnss_wrapper.so", "NSS_WRAPPER_PASSWD="+users, "NSS_WRAPPER_GROUP="+groups,
+			exim, "-C", config, "-bdf", "-oX", strings.Replace(r.smtp, ":", ".", 1))
+		awaitListening(t, r.smtp)
+		return func(message string) (string, float64) {
+			fate := r.fate("reader", message)
+			if !strings.HasPrefix(fate, "delivered [") || strings.Contains(fate, " known]") {
+				t.Fatalf("a message's fate is %q", fate)
+			}
+			return strings.TrimPrefix(fate, "delivered ["), 0
+		}
+	})
+}
+
+// unpackExim returns the path of Debian's Exim, which cannot be installed beside Postfix.
+func unpackExim(t *testing.T) string {
+	dir := openDir(t)
+	unpack := exec.CommandContext(t.Context(), "sh", "-c", "apt-get -qq download exim4-daemon-light && dpkg-deb -x *.deb .")
+	unpack.Dir = dir
+	if output, err := unpack.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	exim := filepath.Join(dir, "usr/sbin/exim4")
+	must(t, os.Chmod(exim, 0o755)) // It must not be left setuid.
+	return exim
+}
