@@ -59,6 +59,9 @@ wrong. In the order in which they came up:
 |---|---|
 | [breaking-mail](breaking-mail.md) | a review of all this: floods of signed mail, guessed codes, hostile pages |
 | [full-jury](full-jury.md) | shorter proofs of signed mail, and who goes first when liars fill the jury |
+| [known-senders](known-senders.md) | whom a relay never marks, and why signatures are no longer evidence |
+| [remembering](remembering.md) | a week of listings in 256 MiB |
+| [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin; the corpus through Postfix while a third lie |
 | [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
 | [pages](pages.md) | the status page, and the demo's live view |
 | [operating](operating.md) | judging a clock, guarding the API, and trying the guide |

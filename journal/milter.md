@@ -1,5 +1,7 @@
 # The milter
 
+This is the first one. What it says of signatures and stamps was replaced by [known senders](known-senders.md), and the node [now judges](relay.md).
+
 **A process of its own.** It parses strangers' mail, so it should not hold the node's key; and it has to answer Postfix while the node is down, or
 forged headers would pass. It shares the node's binary. That costs a node that never uses it 0.6 MB of its own memory and 1.6 MB of shared pages
 (the mean of seven idle nodes, built with and without the two commands).
