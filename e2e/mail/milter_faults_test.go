@@ -21,7 +21,7 @@ const forgedHeader = "X-Tallyfold: allowed; reason=forged\n"
 func TestListedMailIsDeliveredWhileTheNodeOrTheMilterFails(t *testing.T) {
 	t.Parallel()
 	n := start(t, "claim")
-	n.campaign(n.relays(threshold), "claim", personalised)
+	n.campaign(n.relays(threshold), "claim", "", personalised)
 	r := n.relay(4, relayOptions{
 		flags: []string{"--claim-action", "reject", "--timeout", "2s"}, wait: "5s",
 		settings: "header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }",
@@ -101,7 +101,8 @@ func TestHostileMailIsDeliveredWholeWithOnlyOurHeader(t *testing.T) {
 	multipart := "Content-Type: multipart/mixed; boundary=b\n"
 	noise := base64.StdEncoding.EncodeToString([]byte(strings.Repeat("x", 57))) + "\n"
 	attachment := func(mib int) string {
-		return "Content-Type: application/zip\nContent-Transfer-Encoding: base64\n" + letter("sender.example", 0, strings.Repeat(noise, mib<<20/len(noise)))
+		file := "Content-Type: application/zip\nContent-Transfer-Encoding: base64\n\n" + strings.Repeat(noise, mib<<20/len(noise))
+		return multipart + letter("sender.example", 0, "--b\n\n"+news+"--b\n"+file+"--b--\n")
 	}
 	counted := marked(client.NotPopular, "stamp")
 	for name, tc := range map[string]struct{ message, fate string }{
@@ -110,8 +111,9 @@ func TestHostileMailIsDeliveredWholeWithOnlyOurHeader(t *testing.T) {
 		"too many":       {strings.Repeat(forgedHeader, 101) + plain, `550 5\.6\.0 `},
 		"no body":        {forgedHeader + letter("sender.example", 0, ""), `delivered \[uncounted; reason=empty\]$`},
 		"no boundary":    {multipart + plain, counted},
-		"bad base64":     {"Content-Transfer-Encoding: base64\n" + plain, counted},
-		"deep nesting":   {multipart + letter("sender.example", 0, strings.Repeat("--b\n"+multipart+"\n", 5000)), counted},
+		"bad base64":     {"Content-Transfer-Encoding: base64\n" + letter("sender.example", 0, "!*"+base64.StdEncoding.EncodeToString([]byte(news))+"\n"), counted},
+		"no base64":      {"Content-Transfer-Encoding: base64\n" + plain, `delivered \[uncounted; reason=empty\]$`},
+		"deep nesting":   {multipart + letter("sender.example", 0, "--b\n\n"+news+strings.Repeat("--b\n"+multipart+"\n", 5000)), counted},
 		"a long header":  {"X-Long: a" + strings.Repeat("\n aaaaaaaaaaaaaaaaaaaaaaaaaaaaaa", 10000) + "\n" + plain, counted},
 		"bad signatures": {"DKIM-Signature: v=1; a=rsa-sha256; d=; b=%%%\nDKIM-Signature: ;;;=\n" + plain, counted},
 		"large":          {attachment(9), counted},

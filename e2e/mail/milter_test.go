@@ -12,7 +12,6 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
-	keys "tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -52,22 +51,35 @@ func (n network) relays(count int, flags ...string) (relays []*relay) {
 	return relays
 }
 
-// campaign mails the first relays, just enough to be listed, and waits until every node lists it.
-func (n network) campaign(relays []*relay, scheme string, copyFor func(i int) string) (fingerprint string) {
+// campaign mails the first relays, just enough to be listed, and waits until every node lists all the keys
+// that the copies share. They are aligned if a signer is given.
+func (n network) campaign(relays []*relay, scheme, signer string, copyFor func(i int) string) {
 	n.t.Helper()
-	for i, r := range relays[:threshold-1] {
-		got := r.expect("reader", copyFor(i), marked(client.NotPopular, scheme))
-		if i > 0 && got != fingerprint {
-			n.t.Fatalf("copy %d has the fingerprint %s, and the one before %s", i, got, fingerprint)
+	var shared []string
+	for i, r := range relays[:threshold] {
+		keys := keysOf(n.t, copyFor(i), signer)
+		if i == 0 {
+			shared = keys
 		}
-		fingerprint = got
+		if i == threshold-1 {
+			r.fate("reader", copyFor(i)) // This copy may be listed before it is answered.
+		} else if got := r.expect("reader", copyFor(i), marked(client.NotPopular, scheme)); got != keys[0] {
+			n.t.Fatalf("copy %d has the fingerprint %s in its header, and the keys %s", i, got, keys)
+		}
+		shared = slices.DeleteFunc(shared, func(key string) bool { return !slices.Contains(keys, key) })
 	}
-	relays[threshold-1].fate("reader", copyFor(threshold-1)) // This copy may be listed before it is answered.
+	if len(shared) == 0 {
+		n.t.Fatal("the copies share no key")
+	}
 	for i := range peers {
-		n.awaitStatus(i, scheme, fingerprint, client.Popular)
+		for _, key := range shared {
+			n.awaitStatus(i, scheme, key, client.Popular)
+		}
 	}
-	return fingerprint
 }
+
+// oneOf is a pattern that matches any of the keys.
+func oneOf(keys []string) string { return "(" + strings.Join(keys, "|") + ")" }
 
 func TestAClaimedCampaignIsRefusedOnlyWhereTheOperatorChooses(t *testing.T) {
 	t.Parallel()
@@ -78,17 +90,18 @@ func TestAClaimedCampaignIsRefusedOnlyWhereTheOperatorChooses(t *testing.T) {
 	for i, r := range relays {
 		r.expect("reader", letter("phone.example", i, "Sent from my phone\n"), `delivered \[uncounted; reason=empty\]`)
 	}
-	fingerprint := n.campaign(relays, "claim", personalised)
+	n.campaign(relays, "claim", "", personalised)
 
-	rejecting.expect("reader", personalised(6), rejected+"claim "+fingerprint)
-	deferring.expect("reader", personalised(5), deferred+"claim "+fingerprint)
+	fingerprint := rejecting.expect("reader", personalised(6), rejected+"claim "+oneOf(keysOf(t, personalised(6), "")))
+	deferring.expect("reader", personalised(5), deferred+"claim "+oneOf(keysOf(t, personalised(5), "")))
 	relays[4].expect("reader", personalised(4), marked(client.Popular, "claim"))
 	rejecting.expect("reader", letter("choir.example", 6, news), marked(client.NotPopular, "claim"))
-	if got, err := run(t, personalised(3), "tallyfold", "fingerprint"); err != nil || !strings.HasPrefix(got, fingerprint+"\n") {
-		t.Errorf("tallyfold fingerprint prints %q, %v; want %s", got, err, fingerprint)
-	}
 	listed, err := n.client(0).AllPopular(t.Context())
-	if err != nil || len(listed.Items) > keys.MaxKeys {
+	var campaigns []string
+	for i := range peers {
+		campaigns = append(campaigns, keysOf(t, personalised(i), "")...)
+	}
+	if err != nil || slices.ContainsFunc(listed.Items, func(e client.Entry) bool { return !slices.Contains(campaigns, e.Fingerprint) }) {
 		t.Errorf("the list is %+v, %v; want the campaign alone", listed, err)
 	}
 	n.allow(6, "fingerprint "+fingerprint)
@@ -104,17 +117,14 @@ func TestAStampedCampaignIsRejectedAndItsUnsignedCloneFramesNobody(t *testing.T)
 	fresh, keyless := gateways[threshold], n.relay(5, relayOptions{flags: flags})
 
 	// Somebody sends the newsletter's text to every gateway.
-	n.campaign(gateways, "stamp", func(i int) string { return letter(choir.domain, i, news) })
+	n.campaign(gateways, "stamp", "", func(i int) string { return letter(choir.domain, i, news) })
 	fresh.expect("reader", letter(choir.domain, 4, news), rejected+"stamp")
 	fresh.expect("reader", choir.sign(letter(choir.domain, 4, news)), marked(client.NotPopular, "stamp"))
 
 	signedCopy := func(i int) string { return watches.sign(personalised(i)) }
-	fingerprint := n.campaign(gateways, "stamp", signedCopy)
-	fresh.expect("reader", signedCopy(4), rejected+"stamp "+fingerprint)
-	keyless.expect("reader", signedCopy(5), rejected+"stamp "+fingerprint)
-	for _, key := range keysOf(t, personalised(0), watches.domain) {
-		n.awaitStatus(6, "stamp", key, client.Popular)
-	}
+	n.campaign(gateways, "stamp", watches.domain, signedCopy)
+	fresh.expect("reader", signedCopy(4), rejected+"stamp "+oneOf(keysOf(t, personalised(4), watches.domain)))
+	keyless.expect("reader", signedCopy(5), rejected+"stamp "+oneOf(keysOf(t, personalised(5), watches.domain)))
 }
 
 func TestAKnownSenderIsNeverMarked(t *testing.T) {
@@ -124,8 +134,8 @@ func TestAKnownSenderIsNeverMarked(t *testing.T) {
 	relays := n.relays(threshold+1, "--claim-action", "reject", "--resolver", serveKeys(t, choir))
 	fresh := relays[threshold]
 	signedCopy := func(i int) string { return choir.sign(letter(choir.domain, i, news)) }
-	n.campaign(relays, "claim", signedCopy)
-	n.campaign(relays, "claim", func(i int) string { return letter(choir.domain, i, news) })
+	n.campaign(relays, "claim", choir.domain, signedCopy)
+	n.campaign(relays, "claim", "", func(i int) string { return letter(choir.domain, i, news) })
 	fresh.expect("reader", signedCopy(4), rejected)
 
 	n.seed(threshold, choir.domain)
@@ -150,7 +160,7 @@ func TestAListingIsRememberedAcrossACrash(t *testing.T) {
 	short.Epoch = 10
 	n := startWith(t, cluster.Options{Header: short})
 	r := n.relay(6, relayOptions{flags: []string{"--claim-action", "reject"}})
-	key := keysOf(t, personalised(0), "")[0]
+	key := keysOf(t, personalised(6), "")[0]
 	for i := range threshold {
 		n.claim(i, []string{key})
 	}

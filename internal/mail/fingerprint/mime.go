@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/emersion/go-message"
@@ -103,9 +104,26 @@ func (b *body) multipart(parts *textproto.MultipartReader, depth int) error {
 
 // decoded returns a text part's contents in UTF-8. An unknown encoding or character set is read as it stands.
 func decoded(h message.Header, contents io.Reader, charset string) io.Reader {
+	if strings.EqualFold(h.Get("Content-Transfer-Encoding"), "base64") {
+		contents = base64Only{contents}
+	}
 	// Its error is one of those two. The library knows no character set, unless that is set for the whole process.
 	e, _ := message.New(h, contents)
 	return inUTF8(e.Body, charset)
+}
+
+// base64Only drops other characters, as mail readers do (RFC 2045, section 6.8). The
+// library would stop at the first, and a sender could hide the whole text behind one.
+type base64Only struct{ io.Reader }
+
+func (r base64Only) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	return len(slices.DeleteFunc(p[:n], func(c byte) bool { return !inBase64(c) })), err
+}
+
+func inBase64(c byte) bool {
+	letter := 'A' <= c && c <= 'Z' || 'a' <= c && c <= 'z'
+	return letter || '0' <= c && c <= '9' || c == '+' || c == '/' || c == '='
 }
 
 func inUTF8(r io.Reader, charset string) io.Reader {
