@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ func simCommand() *cobra.Command {
 	var out string
 	var limits trace.Limits
 	var perMachine int
+	var starve []time.Duration
 	cmd := &cobra.Command{
 		Use:   "sim TRACE",
 		Short: "Play a trace in the simulator, and check the promises",
@@ -27,13 +29,20 @@ Nodes are charged CPU time for what they do. With --cores or --speed that work
 takes simulated time, so a node with too much of it runs late. Limits given here
 replace all those of the trace's header.`,
 		Example: `  tallylab trace hostile --nodes 48 --rate 1 | tallylab sim - --seed 7
-  tallylab trace steady --nodes 48 | tallylab sim - --per-machine 48 --cores 2 --speed 0.1 --relief 40s`,
-		Args:    oneTrace,
+  tallylab trace steady --nodes 48 | tallylab sim - --per-machine 48 --cores 2 --speed 0.1
+  tallylab trace steady --nodes 48 --epochs 6 | tallylab sim - --starve 20s,50s`,
+		Args: oneTrace,
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if o.Starve = starve != nil; o.Starve && len(starve) != 2 {
+				return errors.New("--starve takes two times, such as 10s,30s")
+			}
 			return withTrace(cmd, args[0], func(lines *trace.Reader) error {
 				o.Header, o.Next, o.Progress = lines.Header, lines.Next, progress(cmd)
 				o.Header.PerMachine = cmp.Or(perMachine, o.Header.PerMachine)
 				o.Header.Limits = cmp.Or(limits, o.Header.Limits)
+				if o.Starve {
+					o.Header.Overload = &trace.Overload{From: starve[0].Seconds(), To: starve[1].Seconds()}
+				}
 				return simulate(cmd, out, func() (*history.History, error) { return sim.Run(cmd.Context(), o) })
 			})
 		},
@@ -50,7 +59,7 @@ replace all those of the trace's header.`,
 	flags.Float64Var(&limits.SyncsPerS, "syncs", 0, "syncs a second that a machine's disk can do")
 	flags.Float64Var(&limits.DiskMiBPerS, "disk-mib", 0, "MiB a second that a machine's disk can write")
 	flags.Float64Var(&limits.MbitPerS, "mbit", 0, "Mbit a second of each node, each way")
-	flags.DurationVar(&o.Relief, "relief", 0, "lift all limits this long after the trace begins")
+	flags.DurationSliceVar(&starve, "starve", nil, "declare an overload between two `times`, and give honest nodes a third of the CPU that they need meanwhile")
 	flags.BoolVar(&o.Calm, "calm", false, "no loss, no wrong clocks and hardly any delay, as among processes on one machine")
 	return cmd
 }

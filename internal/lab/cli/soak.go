@@ -34,7 +34,7 @@ Seeds from 500000000 on have networks with sparse links, which need lanes.
 Seeds from 1000000000 on have sampled networks, half of them with panels.
 Seeds from 2000000000 on have mail signed by DKIM; from 2500000000, sparse links too.
 Add 3000000000 to any of those for links that outlast a cut, or twice that for a mix.
-Add 10000000000 to any of all these for slow cores, disks and links.`,
+Add 10000000000 to any of all these for slow cores, disks and links, or twice that for an overload.`,
 		Example: "  tallylab soak --seeds 200\n  tallylab soak --replay 137 --out seed-137",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

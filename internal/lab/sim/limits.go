@@ -56,6 +56,24 @@ func (n *node) limit(l trace.Limits) {
 	h.disk.limit(1, diskRate)
 }
 
+// starve gives each honest node, for a time, a third of the CPU that it needed until then.
+// So it overloads any protocol, whatever that costs. The nodes must have no other limits.
+func (w *world) starve(from, to time.Duration) {
+	w.Sleep(-w.Now())
+	atZero := make([]time.Duration, len(w.nodes))
+	for i, n := range w.nodes {
+		atZero[i] = n.cpuTime()
+	}
+	w.Sleep(from)
+	for i, n := range w.nodes {
+		if needed := float64(n.cpuTime()-atZero[i]) / float64(from); !n.liar {
+			n.limit(trace.Limits{Speed: needed / 3})
+		}
+	}
+	w.Sleep(to - from)
+	w.limitAll(trace.Limits{})
+}
+
 // syncTime returns for how long a sync of so many bytes occupies the disk.
 func (h *hardware) syncTime(bytes int) time.Duration {
 	var seconds float64

@@ -82,6 +82,35 @@ func TestLimitsChangeDuringARun(t *testing.T) {
 	}
 }
 
+func TestStarvedNodesAreBusyUntilTheRelief(t *testing.T) {
+	t.Parallel()
+	w, err := workload.New("steady", workload.Options{Nodes: limitedNodes, Epoch: 10 * time.Second, Epochs: 3, Rate: 5, Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	next, stop := w.Lines()
+	defer stop()
+	w.Header.Overload = &trace.Overload{From: 10, To: 20}
+	h, err := Run(t.Context(), Options{Header: w.Header, Next: next, Seed: 1, Starve: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	used := map[time.Duration]time.Duration{}
+	for _, u := range h.Usages {
+		used[u.At] += u.CPU
+	}
+	busy := func(from, to time.Duration) float64 {
+		return float64(used[to*time.Second]-used[from*time.Second]) / float64(limitedNodes*(to-from)*time.Second)
+	}
+	if during, after := busy(12, 20), busy(22, 30); during < 0.9 || after > 0.1 {
+		t.Errorf("the nodes were %.2f busy while starved, and %.2f after", during, after)
+	}
+}
+
+func TestStarvedSeedsKeepEveryPromise(t *testing.T) {
+	Soak(t.Context(), FirstStarvedSeed+1, size(1, 8), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
+}
+
 func TestSlowSeedsKeepEveryPromise(t *testing.T) {
 	Soak(t.Context(), FirstSlowSeed+1, size(1, 16), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
 }

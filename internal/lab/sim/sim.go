@@ -13,6 +13,7 @@ package sim
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime/debug"
@@ -48,8 +49,9 @@ type Options struct {
 	Patient float64
 	// Calm replaces the weather with that of processes on one machine.
 	Calm bool
-	// Relief, if set, is the time in the trace at which all limits are lifted.
-	Relief time.Duration
+	// Starve causes the overload that the header declares. Meanwhile each honest
+	// node has a third of the CPU that it has used on average since t=0.
+	Starve bool
 	// Pursue and Revisit are as in play.Options.
 	Pursue  func(history.Report) bool
 	Revisit bool
@@ -96,9 +98,23 @@ func (w *world) runUntil(enough func() bool) {
 	}
 }
 
+func (o Options) checkStarving() error {
+	switch h := o.Header; {
+	case !o.Starve:
+	case h.Overload == nil || h.Overload.From == 0:
+		return errors.New("to starve nodes, declare an overload that begins after t=0: their needs are measured until then")
+	case h.PerMachine > 1 || h.Limits != trace.Limits{}:
+		return errors.New("nodes that are starved can neither share machines nor have other limits")
+	}
+	return nil
+}
+
 func newWorld(o Options) (*world, error) {
 	h := o.Header
 	if err := h.Validate(); err != nil {
+		return nil, err
+	}
+	if err := o.checkStarving(); err != nil {
 		return nil, err
 	}
 	keys := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab sim %d", o.Seed)))
@@ -147,8 +163,8 @@ func (w *world) play(o Options) error {
 	w.zero = zero.Sub(dawn)
 	w.record = history.NewRecorder(play.Describe(o.Header, g, w.founded.Roster, zero))
 	w.after(-w.Now(), func() { w.limitAll(o.Header.Limits) })
-	if o.Relief > 0 {
-		w.after(o.Relief-w.Now(), func() { w.limitAll(trace.Limits{}) })
+	if o.Starve {
+		w.Go(func() { w.starve(o.Header.Overload.Bounds()) })
 	}
 	if o.Mishaps {
 		w.planMishaps(o.Header.Length())

@@ -20,7 +20,7 @@ func size(short, full uint64) uint64 {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	seeds := []uint64{0, FirstSlowSeed + 1, 1, 2, 3, 4, 5, FirstSlowSeed + 2}
+	seeds := []uint64{0, FirstSlowSeed + 1, 1, 2, 3, 4, 5, FirstStarvedSeed + 1}
 	for _, seed := range seeds[:size(2, uint64(len(seeds)))] {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -39,6 +39,16 @@ func slowDown(o *Options) {
 	o.Next = merge(o.Next, lines)
 }
 
+// planStarving declares an overload, and has the simulator cause it. The relief comes
+// early, so that promise 1 is judged again before the trace ends.
+func planStarving(o *Options) {
+	random, epoch := rand.New(rand.NewPCG(o.Seed, 3)), o.Header.Epoch
+	tenths := func(n int) float64 { return float64(n) * epoch / 10 }
+	from := 1 + random.IntN(2)
+	o.Header.Overload = &trace.Overload{From: tenths(from), To: tenths(from + 2 + random.IntN(6))}
+	o.Starve = true
+}
+
 // merge returns a trace's lines and some more, which must also be in order of time.
 func merge(next func() (trace.Line, error), more []trace.Line) func() (trace.Line, error) {
 	ahead, err := next()

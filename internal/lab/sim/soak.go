@@ -13,12 +13,13 @@ import (
 // The seeds below FirstPatientSeed come again from there with links that outlast a short cut, and from FirstMixedSeed with some that do.
 const FirstPatientSeed, FirstMixedSeed = 3_000_000_000, 2 * 3_000_000_000
 
-// FirstSlowSeed is where all those seeds come again, with slow cores, disks and links at the honest peers.
-const FirstSlowSeed = 10_000_000_000
+// All those seeds come again from FirstSlowSeed, with slow cores, disks and links at the honest
+// peers; and from FirstStarvedSeed, with a time in which those peers have too little CPU.
+const FirstSlowSeed, FirstStarvedSeed = 10_000_000_000, 2 * 10_000_000_000
 
 // RunSeed simulates one seed of the soak: a random workload, with mishaps.
 func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
-	slow := seed >= FirstSlowSeed
+	slow, starved := seed >= FirstSlowSeed, seed >= FirstStarvedSeed
 	seed %= FirstSlowSeed
 	patient := 0.0
 	if seed >= FirstMixedSeed {
@@ -31,7 +32,9 @@ func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
 	next, stop := w.Lines()
 	defer stop()
 	o := Options{Header: w.Header, Next: next, Seed: seed, Mishaps: true, Patient: patient}
-	if slow {
+	if starved {
+		planStarving(&o)
+	} else if slow {
 		slowDown(&o)
 	}
 	return Run(ctx, o)
