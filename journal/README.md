@@ -17,6 +17,7 @@ wrong. In the order in which they came up:
 | Checking it | |
 |---|---|
 | [lab](lab.md), [checker](checker.md), [simulator](simulator.md) | workloads, faults, and judging a run from outside |
+| [limits](limits.md) | CPU, disk and bandwidth in the simulator, and how well they match real processes |
 | [baseline-under-attack](baseline-under-attack.md) | what liars do to a committee's majority |
 | [outside](outside.md) | thirteen faults that the lab missed, why, and the fixes of four |
 | [stricter-checker](stricter-checker.md) | owing what was offered, judging stale time, true junk, and lost machines |

@@ -31,7 +31,7 @@ const (
 	priceFrameReceived = 4 * us
 	priceByteSent      = 3 * time.Nanosecond
 	priceByteReceived  = 14 * time.Nanosecond
-	priceHandshake     = 400 * us // at each end of a new link
+	priceHandshake     = 310 * us // at each end of a new link
 
 	// The log.
 	priceSync       = 380 * us
