@@ -30,7 +30,6 @@ type Message struct {
 // Key is one of the fingerprints under which a message is counted.
 type Key struct {
 	Fingerprint Hex    `json:"fingerprint"`
-	Report      bool   `json:"report,omitempty" doc:"Report it, as well as looking it up."`
 	Stamp       []byte `json:"stamp,omitempty" doc:"A gateway's stamp. Without one, the key is reported as a claim."`
 }
 

@@ -70,7 +70,7 @@ type delivery struct {
 }
 
 func (d delivery) keys() (keys []string) {
-	for _, key := range fingerprint.Read([]byte(d.text)).Keys(fingerprint.Sender{Domain: d.signer}).Report {
+	for _, key := range fingerprint.Read([]byte(d.text)).Keys(fingerprint.Sender{Domain: d.signer}) {
 		keys = append(keys, hex.EncodeToString(key))
 	}
 	return keys

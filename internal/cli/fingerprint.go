@@ -36,7 +36,7 @@ the topmost Authentication-Results is believed. The recipe is "` + fingerprint.V
 		if from.Domain == "" {
 			from.Domain = mailbox.Describe(raw).Aligned
 		}
-		keys := fingerprint.Read(raw).Keys(from).Report
+		keys := fingerprint.Read(raw).Keys(from)
 		if len(keys) == 0 {
 			return errors.New("this message is empty or nearly so, and is never counted; was its header left out?")
 		}

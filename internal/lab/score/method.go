@@ -54,7 +54,7 @@ func readWithTallyfold(_ context.Context, messages []*message) ([]reading, error
 	for i, m := range messages {
 		began := time.Now()
 		keys := fingerprint.Read(m.raw).Keys(fingerprint.Sender{Domain: m.Aligned})
-		readings[i] = reading{asKeys(keys.Report), time.Since(began).Seconds()}
+		readings[i] = reading{asKeys(keys), time.Since(began).Seconds()}
 	}
 	return readings, nil
 }

@@ -44,9 +44,9 @@ func (s *Sheet) signedSpam(c *Corpus) {
 		for i, m := range c.spam {
 			keys := sketches[i].Keys(signing.sender(i))
 			if m.scored {
-				s.count(signing.name, c, earlier.lists(asKeys(keys.LookUp)))
+				s.count(signing.name, c, earlier.lists(asKeys(keys)))
 			}
-			earlier.add(m, asKeys(keys.Report))
+			earlier.add(m, asKeys(keys))
 		}
 	}
 }
@@ -57,10 +57,10 @@ func (s *Sheet) clonedHam(c *Corpus) {
 			continue
 		}
 		sketch := fingerprint.Read(m.raw)
-		victim := asKeys(sketch.Keys(fingerprint.Sender{Domain: "wanted.example"}).LookUp)
+		victim := asKeys(sketch.Keys(fingerprint.Sender{Domain: "wanted.example"}))
 		flaggedBy := func(cloner fingerprint.Sender) bool {
 			x := newIndex()
-			x.add(m, asKeys(sketch.Keys(cloner).Report))
+			x.add(m, asKeys(sketch.Keys(cloner)))
 			return x.has(victim, anyMessage)
 		}
 		s.count("signed ham flagged by an unsigned clone", c, flaggedBy(fingerprint.Sender{}))

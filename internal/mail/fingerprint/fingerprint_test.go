@@ -2,6 +2,7 @@ package fingerprint
 
 import (
 	"bytes"
+	"encoding/base64"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -23,7 +24,7 @@ const (
 	multipart = "Content-Type: multipart/mixed; boundary=b\r\n\r\n"
 )
 
-func unsigned(raw []byte) [][]byte { return Read(raw).Keys(Sender{}).Report }
+func unsigned(raw []byte) [][]byte { return Read(raw).Keys(Sender{}) }
 
 func share(a, b [][]byte) bool {
 	return slices.ContainsFunc(a, func(key []byte) bool {
@@ -47,7 +48,7 @@ func TestVectors(t *testing.T) {
 			t.Fatal(err)
 		}
 		got = fmt.Appendf(got, "%s unsigned %x\n", filepath.Base(file), unsigned(raw))
-		got = fmt.Appendf(got, "%s signed %x\n", filepath.Base(file), Read(raw).Keys(Sender{"shop.example"}).Report)
+		got = fmt.Appendf(got, "%s signed %x\n", filepath.Base(file), Read(raw).Keys(Sender{"shop.example"}))
 	}
 	const file = "testdata/vectors/keys.txt"
 	if *update {
@@ -63,10 +64,10 @@ func TestVectors(t *testing.T) {
 func TestScopes(t *testing.T) {
 	s := Read([]byte("\r\n" + sentence))
 	newsletter := s.Keys(Sender{"shop.example"})
-	if share(newsletter.LookUp, s.Keys(Sender{}).Report) {
+	if share(newsletter, s.Keys(Sender{})) {
 		t.Error("an unsigned clone gets a signed newsletter flagged")
 	}
-	if !share(s.Keys(Sender{"new-1.example"}).LookUp, s.Keys(Sender{"new-2.example"}).Report) {
+	if !share(s.Keys(Sender{"new-1.example"}), s.Keys(Sender{"new-2.example"})) {
 		t.Error("signing with many domains splits a campaign")
 	}
 }
@@ -95,6 +96,7 @@ func TestTheTextIsFound(t *testing.T) {
 	want := unsigned([]byte("\r\n" + sentence))
 	for name, message := range map[string]string{
 		"an unknown encoding":   "Content-Transfer-Encoding: rot13\r\n\r\n" + sentence,
+		"stray bytes in base64": "Content-Transfer-Encoding: base64\r\n\r\n!" + base64.StdEncoding.EncodeToString([]byte(sentence)),
 		"an unknown charset":    "Content-Type: text/plain; charset=x\r\n\r\n" + sentence,
 		"a forbidden charset":   "Content-Type: text/plain; charset=iso-2022-kr\r\n\r\n" + sentence,
 		"a bad header":          "no colon here\r\n\r\n" + sentence,

@@ -81,11 +81,9 @@ func report(n Network, keys []client.Key) error {
 	var stamps, claims []client.Observation
 	for _, key := range keys {
 		name := hex.EncodeToString(key.Fingerprint)
-		switch {
-		case !key.Report:
-		case key.Stamp != nil:
+		if key.Stamp != nil {
 			stamps = append(stamps, client.Observation{Fingerprint: name, Scheme: stamp, Evidence: key.Stamp})
-		default:
+		} else {
 			claims = append(claims, client.Observation{Fingerprint: name, Scheme: claim})
 		}
 	}

@@ -62,10 +62,10 @@ func newJudge(t *testing.T) *Judge {
 	return &Judge{Allowed: allowed, Senders: senders}
 }
 
-// from has two keys to report, and a third to look up.
+// from returns a message with two keys.
 func from(address string, aligned bool, stamp []byte) client.Message {
 	return client.Message{From: address, Aligned: aligned, Keys: []client.Key{
-		{Fingerprint: []byte("a"), Report: true, Stamp: stamp}, {Fingerprint: []byte("b"), Report: true, Stamp: stamp}, {Fingerprint: []byte("c")},
+		{Fingerprint: []byte("a"), Stamp: stamp}, {Fingerprint: []byte("b"), Stamp: stamp},
 	}}
 }
 
@@ -83,7 +83,7 @@ func TestFindings(t *testing.T) {
 		want, reported string
 	}{
 		"not listed":          {fakeNetwork{schemes: "claim"}, stranger, "not_popular claim:a", claims},
-		"any key will do":     {fakeNetwork{schemes: "claim", listed: "claim:c"}, stranger, "popular claim:c", claims},
+		"any key will do":     {fakeNetwork{schemes: "claim", listed: "claim:b"}, stranger, "popular claim:b", claims},
 		"remembered":          {fakeNetwork{schemes: "claim", remembered: "claim:b"}, stranger, "remembered claim:b", claims},
 		"listed is graver":    {fakeNetwork{schemes: both, remembered: "stamp:a", listed: "claim:b"}, stranger, "popular claim:b", claims},
 		"a stamp comes first": {fakeNetwork{schemes: "claim stamp", listed: "claim:a stamp:b"}, stamped, "popular stamp:b", stamps},

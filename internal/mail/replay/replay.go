@@ -44,7 +44,7 @@ type key [fingerprint.Size]byte
 // Read takes a message's keys. Its Outcome is set by Run.
 func Read(stored mailbox.Message) *Message {
 	m := &Message{Envelope: mailbox.Describe(stored.Raw), Name: stored.Name}
-	for _, k := range fingerprint.Read(stored.Raw).Keys(fingerprint.Sender{Domain: m.Aligned}).Report {
+	for _, k := range fingerprint.Read(stored.Raw).Keys(fingerprint.Sender{Domain: m.Aligned}) {
 		m.keys = append(m.keys, key(k))
 	}
 	return m

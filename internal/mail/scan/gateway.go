@@ -31,11 +31,9 @@ func NewGateway(g *genesis.Genesis, key *sig.PrivateKey) (*Gateway, error) {
 	return &Gateway{sig.NewNetwork(g.ID()), source, key}, nil
 }
 
-// stamp signs that each key that is to be reported was delivered to a peer.
+// stamp signs that each key was delivered to a peer.
 func (g *Gateway) stamp(keys []client.Key, recipient uint32) {
 	for i, key := range keys {
-		if key.Report {
-			keys[i].Stamp = evidence.NewStamp(g.network, g.source, g.key, key.Fingerprint, roster.ID(recipient), time.Now())
-		}
+		keys[i].Stamp = evidence.NewStamp(g.network, g.source, g.key, key.Fingerprint, roster.ID(recipient), time.Now())
 	}
 }

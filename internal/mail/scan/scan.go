@@ -92,9 +92,8 @@ func (s *Scanner) read(in *Incoming) (m client.Message, unsure bool) {
 	header, sketch := s.parse(in.raw)
 	signatures, unsure := dkim.Verify(in.raw, header.Header, s.config.LookupTXT)
 	header.describe(&m, signatures)
-	keys := sketch.Keys(fingerprint.Sender{Domain: alignedDomain(m)})
-	for i, key := range keys.LookUp {
-		m.Keys = append(m.Keys, client.Key{Fingerprint: key, Report: i < len(keys.Report)})
+	for _, key := range sketch.Keys(fingerprint.Sender{Domain: alignedDomain(m)}) {
+		m.Keys = append(m.Keys, client.Key{Fingerprint: key})
 	}
 	return m, unsure
 }

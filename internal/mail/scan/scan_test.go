@@ -133,7 +133,7 @@ func TestAGatewayStampsEveryKey(t *testing.T) {
 		t.Fatal("no keys")
 	}
 	for _, k := range node.told.Keys {
-		if k.Report != (k.Stamp != nil) {
+		if k.Stamp == nil {
 			t.Errorf("%+v", k)
 		}
 	}

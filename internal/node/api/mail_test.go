@@ -33,7 +33,7 @@ func TestARememberedItemIsNotPopular(t *testing.T) {
 func TestTheRelaysOwnMail(t *testing.T) {
 	const (
 		here, elsewhere = "127.0.0.1:5", "192.0.2.7:5"
-		spam            = `POST /v1/mail {"keys":[{"fingerprint":"$A","report":true}],"from":"a@shop.example","aligned":true,"subject":"Sale"}`
+		spam            = `POST /v1/mail {"keys":[{"fingerprint":"$A"}],"from":"a@shop.example","aligned":true,"subject":"Sale"}`
 		allowIt         = `POST /v1/mail/allow {"entry":"sender a@shop.example"}`
 	)
 	f := newFakeIn(t.TempDir())
