@@ -13,7 +13,6 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/count/counttest"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/count/gossip"
 	"tallyfold.org/tallyfold/internal/count/jury"
 	"tallyfold.org/tallyfold/internal/count/proof"
@@ -26,6 +25,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/link"
 	"tallyfold.org/tallyfold/internal/node/wal"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 

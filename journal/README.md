@@ -18,7 +18,11 @@ wrong. In the order in which they came up:
 | Checking it | |
 |---|---|
 | [lab](lab.md), [checker](checker.md), [simulator](simulator.md) | workloads, faults, and judging a run from outside |
+| [limits](limits.md) | CPU, disk and bandwidth in the simulator, and how well they match real processes |
 | [baseline-under-attack](baseline-under-attack.md) | what liars do to a committee's majority |
+| [outside](outside.md) | thirteen faults that the lab missed, why, and the fixes of four |
+| [stricter-checker](stricter-checker.md) | owing what was offered, judging stale time, true junk, and lost machines |
+| [liars-and-strangers](liars-and-strangers.md) | a knock before the handshake, bounded work in a tick, and a juror's draw |
 | [review](review.md) | reading the protocol in order to break it |
 | [finishing-attacks](finishing-attacks.md) | picked recipients, twins as two processes, repeats, and a soak of sampled networks |
 
@@ -57,6 +61,10 @@ wrong. In the order in which they came up:
 |---|---|
 | [breaking-mail](breaking-mail.md) | a review of all this: floods of signed mail, guessed codes, hostile pages |
 | [full-jury](full-jury.md) | shorter proofs of signed mail, and who goes first when liars fill the jury |
+| [known-senders](known-senders.md) | whom a relay never marks, and why signatures are no longer evidence |
+| [remembering](remembering.md) | a week of listings in 256 MiB |
+| [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin; the corpus through Postfix while a third lie |
 | [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
 | [pages](pages.md) | the status page, and the demo's live view |
 | [operating](operating.md) | judging a clock, guarding the API, and trying the guide |
+| [near-keys](near-keys.md), [scopes](scopes.md) | three keys that near copies share, scored on real mail; clones against many domains |

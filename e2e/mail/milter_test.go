@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -25,7 +27,7 @@ var customers = []string{"Ada", "Bram", "Chloé", "Dev", "Eun-ji", "Farid", "Gre
 
 // marked is the fate of a message that arrives with one header, and captures its fingerprint.
 func marked(status, scheme string) string {
-	return `delivered \[` + status + `;( reason=\S+)? scheme=` + scheme + `;( \w+=\S+;)* fingerprint=([0-9a-f]+)\]$`
+	return `delivered \[` + status + `;( score=\S+)?( reason=\S+)? scheme=` + scheme + `;( \w+=\S+;)* fingerprint=([0-9a-f]+)\]$`
 }
 
 // letter is a message from a domain to the user "reader" of node i's relay.
@@ -49,22 +51,35 @@ func (n network) relays(count int, flags ...string) (relays []*relay) {
 	return relays
 }
 
-// campaign mails the first relays, just enough to be listed, and waits until every node lists it.
-func (n network) campaign(relays []*relay, scheme string, copyFor func(i int) string) (fingerprint string) {
+// campaign mails the first relays, just enough to be listed, and waits until every node lists all the keys
+// that the copies share. They are aligned if a signer is given.
+func (n network) campaign(relays []*relay, scheme, signer string, copyFor func(i int) string) {
 	n.t.Helper()
-	for i, r := range relays[:threshold-1] {
-		got := r.expect("reader", copyFor(i), marked(client.NotPopular, scheme))
-		if i > 0 && got != fingerprint {
-			n.t.Fatalf("copy %d has the fingerprint %s, and the one before %s", i, got, fingerprint)
+	var shared []string
+	for i, r := range relays[:threshold] {
+		keys := keysOf(n.t, copyFor(i), signer)
+		if i == 0 {
+			shared = keys
 		}
-		fingerprint = got
+		if i == threshold-1 {
+			r.fate("reader", copyFor(i)) // This copy may be listed before it is answered.
+		} else if got := r.expect("reader", copyFor(i), marked(client.NotPopular, scheme)); got != keys[0] {
+			n.t.Fatalf("copy %d has the fingerprint %s in its header, and the keys %s", i, got, keys)
+		}
+		shared = slices.DeleteFunc(shared, func(key string) bool { return !slices.Contains(keys, key) })
 	}
-	relays[threshold-1].fate("reader", copyFor(threshold-1)) // This copy may be listed before it is answered.
+	if len(shared) == 0 {
+		n.t.Fatal("the copies share no key")
+	}
 	for i := range peers {
-		n.awaitStatus(i, scheme, fingerprint, client.Popular)
+		for _, key := range shared {
+			n.awaitStatus(i, scheme, key, client.Popular)
+		}
 	}
-	return fingerprint
 }
+
+// oneOf is a pattern that matches any of the keys.
+func oneOf(keys []string) string { return "(" + strings.Join(keys, "|") + ")" }
 
 func TestAClaimedCampaignIsRefusedOnlyWhereTheOperatorChooses(t *testing.T) {
 	t.Parallel()
@@ -75,24 +90,25 @@ func TestAClaimedCampaignIsRefusedOnlyWhereTheOperatorChooses(t *testing.T) {
 	for i, r := range relays {
 		r.expect("reader", letter("phone.example", i, "Sent from my phone\n"), `delivered \[uncounted; reason=empty\]`)
 	}
-	fingerprint := n.campaign(relays, "claim", personalised)
+	n.campaign(relays, "claim", "", personalised)
 
-	rejecting.expect("reader", personalised(6), rejected+"claim "+fingerprint)
-	deferring.expect("reader", personalised(5), deferred+"claim "+fingerprint)
+	fingerprint := rejecting.expect("reader", personalised(6), rejected+"claim "+oneOf(keysOf(t, personalised(6), "")))
+	deferring.expect("reader", personalised(5), deferred+"claim "+oneOf(keysOf(t, personalised(5), "")))
 	relays[4].expect("reader", personalised(4), marked(client.Popular, "claim"))
 	rejecting.expect("reader", letter("choir.example", 6, news), marked(client.NotPopular, "claim"))
-	if got, err := run(t, personalised(3), "tallyfold", "fingerprint"); err != nil || got != fingerprint+"\n" {
-		t.Errorf("tallyfold fingerprint prints %q, %v; want %s", got, err, fingerprint)
-	}
 	listed, err := n.client(0).AllPopular(t.Context())
-	if err != nil || len(listed.Items) != 1 {
+	var campaigns []string
+	for i := range peers {
+		campaigns = append(campaigns, keysOf(t, personalised(i), "")...)
+	}
+	if err != nil || slices.ContainsFunc(listed.Items, func(e client.Entry) bool { return !slices.Contains(campaigns, e.Fingerprint) }) {
 		t.Errorf("the list is %+v, %v; want the campaign alone", listed, err)
 	}
 	n.allow(6, "fingerprint "+fingerprint)
 	rejecting.await("reader", personalised(6), "delivered [allowed; reason=fingerprint")
 }
 
-func TestAStampedCampaignIsRejectedAndASignedNewsletterCannotBeFramed(t *testing.T) {
+func TestAStampedCampaignIsRejectedAndItsUnsignedCloneFramesNobody(t *testing.T) {
 	t.Parallel()
 	n := start(t, "stamp")
 	choir, watches := newOpendkim(t, "choir.example"), newOpendkim(t, "watches.example")
@@ -100,39 +116,70 @@ func TestAStampedCampaignIsRejectedAndASignedNewsletterCannotBeFramed(t *testing
 	gateways := n.relays(threshold+1, slices.Concat(flags, []string{"--source", home.SourceDir(n.Dir())})...)
 	fresh, keyless := gateways[threshold], n.relay(5, relayOptions{flags: flags})
 
-	// Somebody with one signed copy of the newsletter sends it to every gateway. Then they send its text.
-	stolen := choir.sign(letter(choir.domain, 6, news))
-	for _, r := range gateways {
-		r.expect("reader", stolen, marked(client.NotPopular, "stamp"))
-	}
-	n.campaign(gateways, "stamp", func(i int) string { return letter(choir.domain, i, news) })
+	// Somebody sends the newsletter's text to every gateway.
+	n.campaign(gateways, "stamp", "", func(i int) string { return letter(choir.domain, i, news) })
 	fresh.expect("reader", letter(choir.domain, 4, news), rejected+"stamp")
+	fresh.expect("reader", choir.sign(letter(choir.domain, 4, news)), marked(client.NotPopular, "stamp"))
 
 	signedCopy := func(i int) string { return watches.sign(personalised(i)) }
-	fingerprint := n.campaign(gateways, "stamp", signedCopy)
-	fresh.expect("reader", signedCopy(4), rejected+"stamp "+fingerprint)
-	keyless.expect("reader", signedCopy(5), rejected+"stamp "+fingerprint)
-	fresh.expect("reader", choir.sign(letter(choir.domain, 4, news)), marked(client.NotPopular, "stamp"))
+	n.campaign(gateways, "stamp", watches.domain, signedCopy)
+	fresh.expect("reader", signedCopy(4), rejected+"stamp "+oneOf(keysOf(t, personalised(4), watches.domain)))
+	keyless.expect("reader", signedCopy(5), rejected+"stamp "+oneOf(keysOf(t, personalised(5), watches.domain)))
 }
 
-func TestASignedCampaignIsRejectedAndAnUnsignedOneMarked(t *testing.T) {
+func TestAKnownSenderIsNeverMarked(t *testing.T) {
 	t.Parallel()
-	n := start(t, "dkim", "claim")
-	watches, lost := newOpendkim(t, "watches.example"), newOpendkim(t, "lost.example")
-	relays := n.relays(threshold+1, "--action", "reject", "--resolver", serveKeys(t, watches))
+	n := start(t, "claim")
+	choir, lost := newOpendkim(t, "choir.example"), newOpendkim(t, "lost.example")
+	relays := n.relays(threshold+1, "--claim-action", "reject", "--resolver", serveKeys(t, choir))
 	fresh := relays[threshold]
-	signedCopy := func(i int) string { return watches.sign(letter(watches.domain, i, pitch)) }
+	signedCopy := func(i int) string { return choir.sign(letter(choir.domain, i, news)) }
+	n.campaign(relays, "claim", choir.domain, signedCopy)
+	n.campaign(relays, "claim", "", func(i int) string { return letter(choir.domain, i, news) })
+	fresh.expect("reader", signedCopy(4), rejected)
 
-	fingerprint := n.campaign(relays, "dkim", signedCopy)
-	fresh.expect("reader", signedCopy(4), rejected+"dkim "+fingerprint)
-	fresh.expect("colleague", signedCopy(4), rejected+"dkim "+fingerprint)
-	fresh.expect("reader", strings.Replace(signedCopy(4), "For you", "Forged", 1), marked(client.NotPopular, "claim"))
-	fresh.expect("reader", lost.sign(letter(lost.domain, 4, news)), marked(client.NotPopular, "claim"))
+	n.seed(threshold, choir.domain)
+	must(t, n.Kill(threshold))
+	must(t, n.Restart(threshold))
+	fresh.await("reader", signedCopy(4), "delivered [known;")
+	fresh.await("reader", letter(choir.domain, 4, news), "550 ") // From the same address, but unsigned.
+	fresh.expect("reader", strings.Replace(signedCopy(4), "For you", "Forged", 1), rejected)
+	fresh.expect("reader", lost.sign(letter(lost.domain, 4, news)), deferred) // The DNS fails for its key.
 
-	n.campaign(relays, "claim", personalised)
-	fresh.expect("reader", personalised(4), marked(client.Popular, "claim"))
+	n.senders(threshold, "forget", choir.domain)
+	fresh.expect("reader", signedCopy(4), rejected)
+	for entry, kind := range map[string]string{"sender *@choir.example": "sender", "recipient reader@*": "recipient", "client 127.0.0.0/8": "client"} {
+		n.allow(threshold, entry)
+		fresh.await("reader", signedCopy(4), "delivered [allowed; reason="+kind)
+	}
+}
 
-	n.allow(4, "sender office@watches.example")
-	fresh.await("reader", signedCopy(4), "delivered [allowed; reason=sender")
-	fresh.expect("reader", personalised(4), marked(client.Popular, "claim")) // From the same address, but unsigned.
+func TestAListingIsRememberedAcrossACrash(t *testing.T) {
+	t.Parallel()
+	short := header("claim")
+	short.Epoch = 10
+	n := startWith(t, cluster.Options{Header: short})
+	r := n.relay(6, relayOptions{flags: []string{"--claim-action", "reject"}})
+	key := keysOf(t, personalised(6), "")[0]
+	for i := range threshold {
+		n.claim(i, []string{key})
+	}
+	n.awaitStatus(6, "claim", key, client.Popular)
+	n.awaitStatus(6, "claim", key, client.NotPopular)
+	must(t, n.Kill(6))
+	must(t, n.Restart(6))
+	r.await("reader", personalised(6), "delivered [remembered; score=2; scheme=claim; age_s=")
+	awaitOutput(t, "but remembered: it was listed", "", "tallyfold", "check", "--dir", n.nodeDir(6), key)
+}
+
+func TestTheMilterOnAUnixSocketOutlivesSIGHUPAndACrash(t *testing.T) {
+	t.Parallel()
+	r := start(t, "claim").relay(0, relayOptions{unix: true})
+	for _, upset := range []func(){
+		func() { must(t, r.milter.signal(syscall.SIGHUP)) },
+		func() { r.milter.stop(); r.startMilter() },
+	} {
+		upset()
+		r.expect("reader", letter("choir.example", 0, news), marked(client.NotPopular, "claim"))
+	}
 }

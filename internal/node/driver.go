@@ -10,12 +10,12 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/link"
 	"tallyfold.org/tallyfold/internal/node/tick"
-	"tallyfold.org/tallyfold/internal/core/peer"
 )
 
 // mesh is what the driver needs of a [link.Mesh].
@@ -33,7 +33,8 @@ type surroundings struct {
 	every      func(ctx context.Context, period time.Duration, do func())
 	mesh       mesh
 	syncLog    func() error
-	keepRoster func(*roster.Roster)
+	keepRoster func(*roster.Roster)       // for each new version
+	saveRoster func(*roster.Roster) error // the part of that which a client must wait for
 	allowed    *allow.File
 	log        *slog.Logger
 }

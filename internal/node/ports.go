@@ -9,13 +9,13 @@ import (
 	"slices"
 	"sync"
 
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/mail/dnslist"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/pyzor"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/datagram"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // ports are the UDP ports for mail filters. With none open, they cost nothing.

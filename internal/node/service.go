@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/core/list"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // maxWaitDurable is when a disk that neither syncs nor fails counts as overload.
@@ -56,6 +56,8 @@ func (d *driver) AwaitDurable(ctx context.Context, mark peer.Mark) error {
 		}
 	}
 }
+
+func (d *driver) KeepRoster(r *roster.Roster) error { return d.saveRoster(r) }
 
 func (d *driver) Tally(ctx context.Context, item evidence.Item, epoch uint64) (peer.Tally, error) {
 	answer := make(chan peer.Tally, 1) // The tick never waits for an asker.

@@ -13,13 +13,13 @@ import (
 	"fmt"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // MaxFileBytes has room for the largest edition or leaf, with the largest jury's signatures.

@@ -58,6 +58,7 @@ func (r *run) mayHold(item history.ItemID, within Span) []int {
 	case scheme == dkimScheme && r.borrowed(item, within.To):
 		within.From -= signedFor
 	}
+	peers = append(peers, r.unknown...)
 	for _, d := range r.deliveries.of(item) {
 		a := r.Posts[d.post].Answer
 		if !d.accepted && !inDoubt(a.Code) && !r.liar[a.Peer] {
@@ -99,24 +100,23 @@ func (r *run) claimDates(a history.Answer) (from, to Time) {
 	switch {
 	case r.reach.troubled[a.Peer].touches(a.Sent, a.Received):
 		return -forever, forever
-	case a.Code == 0:
+	case a.Code == 0 || r.hoarder[a.Peer]:
 		return a.Sent - clockBound, forever
 	}
 	return a.Sent - clockBound, a.Received + clockBound
 }
 
-// claimants returns the liars told before a time to claim an item.
+// claimants returns the liars that may have claimed an item before a time. They share
+// their keys, so once any is told to claim it, all that have begun to lie may have.
 func (r *run) claimants(item history.ItemID, before Time) []int {
+	ordered := func(a history.Attack) bool { return a.At < before+clockBound && r.claims(a, item) }
+	if !slices.ContainsFunc(r.Attacks, ordered) {
+		return nil
+	}
 	var peers []int
-	told := make([]bool, r.Header.Nodes)
-	for _, a := range r.Attacks {
-		if a.At >= before+clockBound || !r.claims(a, item) {
-			continue
-		}
-		for _, p := range a.By {
-			if !told[p] {
-				told[p], peers = true, append(peers, p)
-			}
+	for p, since := range r.attacking {
+		if since < before+clockBound {
+			peers = append(peers, p)
 		}
 	}
 	return peers

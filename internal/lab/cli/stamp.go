@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 func stampCommand() *cobra.Command {

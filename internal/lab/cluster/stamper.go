@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // Stamper stands in for a network's mail gateway: it is the source of stamps

@@ -3,9 +3,9 @@ package liar
 import (
 	"slices"
 
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/lab/mailing"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // ownMailing is a fake that the liars sign as a domain.

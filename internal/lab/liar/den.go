@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"slices"
 
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // maxLoot bounds the reports that the den keeps of one item.
@@ -20,6 +20,8 @@ type Den struct {
 	keys   map[roster.ID]func() *sig.PrivateKey
 	orders []trace.Line
 	loot   map[evidence.Item][]evidence.Report
+	// padding stays in this copy of the den.
+	padding padding
 	// publish tells the other copies of the den, where each liar is a process.
 	publish func(evidence.Report)
 }

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/lab/mailing"
 	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 const (

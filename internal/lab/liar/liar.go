@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/count/jury"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -48,6 +48,8 @@ type Liar struct {
 	late   []lateFrame
 	echoes []echo
 	twin   *twin
+
+	stockpile stockpile
 
 	decoder wire.Decoder
 }
@@ -105,6 +107,7 @@ func (l *Liar) Tick(now clock.Time) peer.Effects {
 		p.Punctual = true // Or its core would put its slot to honest use before it came.
 		p.BehindUntil = 0 // It drops its core's proofs, and must not refuse its mail for want of their answers.
 		if !l.does(trace.Silent) {
+			l.release()
 			l.act(p)
 		}
 	}
@@ -116,6 +119,7 @@ func (l *Liar) Tick(now clock.Time) peer.Effects {
 // act is all that a liar does unprompted.
 func (l *Liar) act(p *plot) {
 	clear(l.mailings)
+	l.jam(p)
 	for _, panel := range p.panels {
 		l.edit(panel)
 	}
@@ -130,12 +134,16 @@ func (l *Liar) act(p *plot) {
 	l.inflate(p)
 	l.prove(p)
 	l.pester(p)
+	l.haunt(p)
 }
 
-// Observe takes a delivery, and reports it unless it is buried.
+// Observe takes a delivery, and reports it unless it is buried or hoarded.
 func (l *Liar) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64, error) {
 	l.now = now
 	if l.plan.buries(item) || l.does(trace.Silent) {
+		return l.epoch(), nil
+	}
+	if l.does(trace.Hoard) && l.stockpile.keep(item, proof) {
 		return l.epoch(), nil
 	}
 	epoch, err := l.Peer.Observe(now, item, proof)
@@ -175,6 +183,8 @@ type plot struct {
 	borrowed map[evidence.Item]bool
 	answered map[uint64]bool    // by nonce
 	snubbed  map[roster.ID]bool // mates whose next seal is withheld
+	jam      *jam
+	haunted  bool
 	desk     desk
 	panels   []*plot // each with its own Jury and desk
 }

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/count/keeper"
 	"tallyfold.org/tallyfold/internal/count/pull"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 

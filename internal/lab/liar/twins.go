@@ -4,10 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
-	"tallyfold.org/tallyfold/internal/core/peer"
 )
 
 // twin is a second core with the same key and an empty disk. Both hear

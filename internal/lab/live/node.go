@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/play"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // node is a play.Node over HTTP.

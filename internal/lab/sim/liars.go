@@ -2,9 +2,9 @@ package sim
 
 import (
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/trace"
-	"tallyfold.org/tallyfold/internal/core/peer"
 )
 
 func (w *world) gatherLiars() {

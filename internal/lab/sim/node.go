@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
-	"tallyfold.org/tallyfold/internal/core/peer"
 )
 
 // node is one peer's files, and its place on a machine. It outlives its processes.

@@ -20,7 +20,7 @@ func size(short, full uint64) uint64 {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	seeds := []uint64{0, FirstSlowSeed + 1, 1, 2, 3, 4, 5, FirstSlowSeed + 2}
+	seeds := []uint64{0, FirstSlowSeed + 1, 1, 2, 3, 4, 5, FirstStarvedSeed + 1}
 	for _, seed := range seeds[:size(2, uint64(len(seeds)))] {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -86,8 +86,8 @@ func TestRegressions(t *testing.T) {
 func judge(t *testing.T, seed uint64, h *history.History, err error) {
 	if err != nil {
 		t.Errorf("tallylab soak --replay %d: %v", seed, err)
-	} else if violations := check.Run(h).Violations; len(violations) > 0 {
-		t.Errorf("tallylab soak --replay %d: %v", seed, violations[0])
+	} else if verdict := firstViolation(check.Run(h)); verdict != nil {
+		t.Errorf("tallylab soak --replay %d: %v", seed, verdict)
 	}
 }
 

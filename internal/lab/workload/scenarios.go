@@ -28,6 +28,11 @@ var scenarios = []scenario{
 	{"eclipse", "liars withhold everything from victims, who then lose all other links", 4, third, eclipse, nil},
 	{"hostile", "every attack and every fault, in one run", 6, third, hostile, nil},
 	{"siege", "liars bury half the campaigns, and flood; no faults", 4, third, siege, nil},
+	{"junk", "siege, and each liar really receives 33 items a second that only liars hold", 4, third, junk, nil},
+	{"junk-hoarded", "junk, kept back and reported at once in the middle of each epoch", 4, third, junkWith(hoarded), nil},
+	{"junk-paced", "junk, at an honest relay's 14 items a second", 4, third, junkWith(paced), nil},
+	{"junk-victims", "junk, with one of a few honest victims among each item's holders", 4, third, junkWith(withVictims), nil},
+	{"junk-aimed", "junk, all of which belongs to one committee", 4, third, junkWith(aimed), nil},
 	{"silent", "all liars are silent, and 5% of the honest peers are down", 4, third, silent, nil},
 	{"sampled", "thresholds so high that reports are sampled (from about 100 nodes)", 5, third, sampled, raiseThresholds},
 }
@@ -118,6 +123,10 @@ func hostile(s *script) {
 	s.outage(s.part(0.39, 0.41), trace.Kill, trace.Wipe, s.churners())
 	s.cutOff(s.part(0.51, 0.59), s.fewHonest())
 	s.cutOff(s.part(0.70, 0.78), pick(s.rng, s.everyone, s.Nodes/2)) // The one stretch beyond 38%.
+
+	s.attack(trace.Line{T: 0.1 * s.end, Attack: trace.Jam, Victims: s.fewHonest(), By: s.Liars})
+	s.attack(trace.Line{T: 0.1 * s.end, Attack: trace.Phantom, Victims: s.fewHonest(), By: s.Liars})
+	s.start(0.8*s.end, s.Liars, trace.Pad) // Late, since jurors then ignore those editors' other tricks.
 }
 
 func silent(s *script) {

@@ -19,8 +19,8 @@ import (
 
 	dns "golang.org/x/net/dns/dnsmessage"
 
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"math"
 	"strconv"
 
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // SpamAssassin scores a count from leastHit to mostHit. A listing may take

@@ -21,13 +21,13 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/page"
-	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // maxRequests bounds the requests in progress. Further ones get a 429.
@@ -47,6 +47,8 @@ type Node interface {
 	With(func(now clock.Time, m peer.Machine))
 	// AwaitDurable returns once the log is on disk up to the mark.
 	AwaitDurable(ctx context.Context, mark peer.Mark) error
+	// KeepRoster returns once an accepted roster is on disk.
+	KeepRoster(r *roster.Roster) error
 	Tally(ctx context.Context, item evidence.Item, epoch uint64) (peer.Tally, error)
 	Neighbours() []roster.ID
 	// Counters returns a new map of what the node counts outside the machine.
@@ -57,6 +59,7 @@ type Node interface {
 
 type server struct {
 	node    Node
+	local   Local
 	genesis *genesis.Genesis
 	mux     *http.ServeMux
 	// A web page in the operator's browser can reach loopback too.
@@ -68,8 +71,8 @@ type server struct {
 }
 
 // New returns the API of a node of the network that genesis describes.
-func New(g *genesis.Genesis, node Node) http.Handler {
-	s := &server{node: node, genesis: g, mux: http.NewServeMux(), process: rand.Text()[:12], started: time.Now()}
+func New(g *genesis.Genesis, node Node, local Local) http.Handler {
+	s := &server{node: node, local: local, genesis: g, mux: http.NewServeMux(), process: rand.Text()[:12], started: time.Now()}
 	methods := map[string][]string{}
 	for _, r := range routes() {
 		s.mux.Handle(r.method+" "+r.path, s.serve(r))

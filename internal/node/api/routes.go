@@ -36,7 +36,7 @@ var (
 )
 
 func routes() []route {
-	return []route{{
+	return append([]route{{
 		method: http.MethodPost, path: "/v1/observations", handle: (*server).observe,
 		id: "observe", summary: "Tell the node of messages delivered to it",
 		description: "A bad observation gets an error of its own and does not fail the batch. A stale node accepts observations. " +
@@ -124,7 +124,7 @@ func routes() []route {
 		method: http.MethodGet, path: "/v1/ready", handle: (*server).ready, beforeEpoch: true,
 		id: "ready", summary: "Ask whether the node is fit to be used",
 		answer:   client.Standing{},
-		refusals: map[int]string{http.StatusServiceUnavailable: "It has no epoch yet, is stale, or its disk has failed. The error says which."},
+		refusals: map[int]string{http.StatusServiceUnavailable: "It has no epoch yet, is stale, is catching up with its committee, or its disk has failed. The error says which."},
 	}, {
 		method: http.MethodGet, path: "/v1/load", handle: (*server).load,
 		id: "load", summary: "Read the node's load over the last hour",
@@ -137,5 +137,5 @@ func routes() []route {
 		method: http.MethodGet, path: "/v1/openapi.json", handle: (*server).openAPI, beforeEpoch: true,
 		id: "openAPI", summary: "Describe this API",
 		answer: document{contentType: jsonType},
-	}}
+	}}, mailRoutes()...)
 }

@@ -7,8 +7,8 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/node/answer"
 )
 
 func (s *server) status(*http.Request) (any, error) { return s.describe(), nil }
@@ -19,6 +19,7 @@ func (s *server) load(*http.Request) (any, error) {
 
 func (s *server) describe() client.Status {
 	counters := s.node.Counters()
+	maps.Copy(counters, s.local.Mail.Counters())
 	var own peer.Status
 	var disk error
 	s.node.With(func(now clock.Time, m peer.Machine) {
@@ -49,6 +50,8 @@ func (s *server) ready(*http.Request) (any, error) {
 		return nil, refuse(http.StatusServiceUnavailable, "this node is stale: %s", status.Why)
 	case status.DiskError != "":
 		return nil, refuse(http.StatusServiceUnavailable, "this node's disk has failed: %s", status.DiskError)
+	case status.CatchingUp:
+		return nil, refuse(http.StatusServiceUnavailable, "this node is still catching up with its committee")
 	default:
 		return status.Standing, nil
 	}

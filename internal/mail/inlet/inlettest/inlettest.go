@@ -2,8 +2,8 @@
 package inlettest
 
 import (
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // Epoch is that of every verdict.

@@ -1,0 +1,39 @@
+package scan
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Gateway stamps deliveries, with the key of a source that genesis trusts.
+type Gateway struct {
+	network *sig.Network
+	source  int
+	key     *sig.PrivateKey
+}
+
+// NewGateway refuses a key whose stamps would count for nothing.
+func NewGateway(g *genesis.Genesis, key *sig.PrivateKey) (*Gateway, error) {
+	if !slices.Contains(g.Schemes, evidence.Stamp.String()) {
+		return nil, fmt.Errorf("this network accepts %v and no stamps; run the milter without a source", g.Schemes)
+	}
+	source := slices.Index(g.Sources, key.Public())
+	if source < 0 {
+		return nil, fmt.Errorf("key %v is not among the sources in genesis; use one whose card was given to `tallyfold init`", key.Public())
+	}
+	return &Gateway{sig.NewNetwork(g.ID()), source, key}, nil
+}
+
+// stamp signs that each key was delivered to a peer.
+func (g *Gateway) stamp(keys []client.Key, recipient uint32) {
+	for i, key := range keys {
+		keys[i].Stamp = evidence.NewStamp(g.network, g.source, g.key, key.Fingerprint, roster.ID(recipient), time.Now())
+	}
+}
