@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -36,6 +37,9 @@ type conn struct {
 	peer     roster.ID
 	key      sig.PublicKey
 
+	// heardAt is when any byte last came: a long frame on a slow line is not silence.
+	heardAt, sentAt time.Time
+
 	decoder decoder
 	spent   int // of pollBudgetBytes; any excess is owed to later Polls
 }
@@ -57,7 +61,9 @@ func (c *conn) receive(b *buffers, emit func(header uint32, frame []byte)) error
 		if err != nil {
 			return err
 		}
-		c.spent += n
+		if n > 0 {
+			c.spent, c.heardAt = c.spent+n, time.Now()
+		}
 		// A short read has emptied the socket; asking again would waste a system call.
 		if err := c.open(b, emit); err != nil || n < len(b.sealed) {
 			return err
@@ -101,6 +107,7 @@ func (c *conn) read(into []byte) (n int, err error) {
 
 // send writes a message, with one system call for each writeBytes.
 func (c *conn) send(b *buffers, header uint32, frame []byte) error {
+	c.sentAt = time.Now()
 	binary.BigEndian.PutUint32(b.outgoing[:], header)
 	n := copy(b.outgoing[headerBytes:], frame)
 	record, rest := b.outgoing[:headerBytes+n], frame[n:]

@@ -110,7 +110,7 @@ func (m *Mesh) handshake(ctx context.Context, tcp net.Conn, outgoing bool) *conn
 type arrival struct {
 	conn    *conn      // nil if a dial failed
 	dialled *neighbour // nil if the other end dialled
-	silence bool       // nothing answered the dial, not even to refuse it
+	silence bool       // the dial or its handshake went unanswered
 }
 
 func (m *Mesh) arrive(ctx context.Context, a arrival) {
@@ -131,5 +131,7 @@ func (m *Mesh) dial(n *neighbour, address string) {
 	}
 	// If this fails, so does the handshake.
 	_, _ = tcp.Write(newKnock(m.network, m.credentials.Load().key, n.id, time.Now()))
-	m.arrive(m.ctx, arrival{dialled: n, conn: m.handshake(m.ctx, tcp, true)})
+	began := time.Now()
+	c := m.handshake(m.ctx, tcp, true)
+	m.arrive(m.ctx, arrival{dialled: n, conn: c, silence: c == nil && time.Since(began) >= handshakeTimeout})
 }

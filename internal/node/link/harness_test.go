@@ -40,12 +40,11 @@ type node struct {
 // A bed polls its nodes from the test's goroutine, and checks the order of their events.
 type bed struct {
 	*testing.T
-	nodes     []*node
-	impatient int // so many of the first nodes
+	nodes []*node
 }
 
 func (b *bed) start(id roster.ID) *node {
-	mesh, err := Listen(Config{Address: "127.0.0.1:0", impatient: len(b.nodes) < b.impatient})
+	mesh, err := Listen(Config{Address: "127.0.0.1:0"})
 	must(b, err)
 	b.Cleanup(func() { mesh.Close() })
 	mesh.SetIdentity(id, keyOf(id))
@@ -100,6 +99,12 @@ func (b *bed) until(what string, done func() bool) {
 			}
 		}
 	}
+}
+
+// pass polls for so long.
+func (b *bed) pass(d time.Duration) {
+	began := time.Now()
+	b.until("time to pass", func() bool { return time.Since(began) >= d })
 }
 
 // awaitLink waits until x and y are up on one connection, and no other is on its way.

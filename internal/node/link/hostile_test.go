@@ -158,6 +158,18 @@ func TestRecordsMayComeInPieces(t *testing.T) {
 	b.until("the frame", func() bool { return len(one.frames[3]) == 1 && one.frames[3][0] == "whole" })
 }
 
+func TestASlowFrameIsNotSilence(t *testing.T) {
+	b, one, _ := guarded(t)
+	c := b.impersonate(one, 3)
+	const pieces = 16
+	c.Write(encode(pieces, nil))
+	for range pieces {
+		b.pass(silenceTimeout / 12)
+		c.Write([]byte("x"))
+	}
+	b.until("the frame", func() bool { return len(one.frames[3]) == 1 })
+}
+
 // A dripConn writes a byte at a time.
 type dripConn struct {
 	net.Conn

@@ -3,12 +3,15 @@
 //
 // Between an Up and the next Down, a neighbour's frames arrive in the order in
 // which they were sent, and none is missing: whatever would lose one resets the
-// link. A neighbour can make us hold only so much memory, and take only its
+// link. So does a silence of three seconds, and a new link follows within about a
+// second of the way being open. The caller must then send again what matters.
+//
+// A neighbour can make us hold only so much memory, and take only its
 // share of a Poll. A stranger can take nothing that a neighbour needs, short
 // of flooding the machine. No method waits for the network.
 //
-// The mesh is driven by its caller's tick: frames are read, and links come up
-// and are dialled again, only in Poll. A link has no goroutine, and a frame that
+// The mesh is driven by its caller's tick: frames are read, and links come up,
+// are kept alive and are dialled again, only in Poll. A link has no goroutine, and a frame that
 // arrives wakes nobody (journal/transport.md has the reason). A mesh is safe for concurrent use, but the order of
 // events means most to a caller that polls and sends from one goroutine.
 // docs/links-and-log.md gives the wire format.
@@ -44,12 +47,11 @@ const (
 )
 
 const (
-	// ackTimeout ends a link whose data goes unacknowledged. Left alone, TCP
-	// would back off for minutes, and miss the end of a partition.
-	ackTimeout = 4 * time.Second
-	// patientAckTimeout replaces it where TCP can be made to try again each resendEvery. A link then
-	// outlasts a short cut, whose end costs no handshakes and loses nothing.
-	patientAckTimeout, resendEvery = 20 * time.Second, time.Second
+	// silenceTimeout ends a link on which nothing has come. Left alone, TCP would back off
+	// for minutes, and miss the end of a partition. A new connection has no such past.
+	silenceTimeout = 3 * time.Second
+	// heartbeatEvery is the longest for which we send nothing on a link.
+	heartbeatEvery = time.Second
 	// connectTimeout allows one repeated SYN, so that one goes out every second.
 	connectTimeout = 1900 * time.Millisecond
 	// handshakeTimeout is long because the other end may just be short of CPU,
@@ -76,8 +78,6 @@ type Config struct {
 	Address string
 	// Network is the network's id. Peers of other networks are strangers.
 	Network [32]byte
-
-	impatient bool // whatever the kernel can do, so that tests cover the older ones
 }
 
 // A Neighbour is a peer that may have a link. It may use any of its keys, and
@@ -120,7 +120,8 @@ type Stats struct {
 type reason int
 
 const (
-	errClosed     reason = iota // by the other end, or by the network's silence
+	errClosed     reason = iota // by the other end
+	errSilent                   // for silenceTimeout
 	errStranger                 // not a neighbour's key, or another network
 	errHandshake                // no knock, not TLS 1.3, or given up halfway
 	errBusy                     // it did not knock in time, or a later knock has the neighbour's turn
@@ -132,7 +133,7 @@ const (
 )
 
 func (r reason) Error() string {
-	return [reasons]string{"closed", "stranger", "handshake", "busy", "duplicate", "malformed", "slow_reader", "reset"}[r]
+	return [reasons]string{"closed", "silent", "stranger", "handshake", "busy", "duplicate", "malformed", "slow_reader", "reset"}[r]
 }
 
 // dropCounts is shared with the goroutines that shake hands.

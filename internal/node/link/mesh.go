@@ -47,14 +47,14 @@ type Mesh struct {
 // SetNeighbours have been called.
 func Listen(cfg Config) (*Mesh, error) {
 	m := &Mesh{
-		dialer:     net.Dialer{Timeout: connectTimeout, Control: cfg.tuneSocket},
+		dialer:     net.Dialer{Timeout: connectTimeout},
 		network:    sig.NewNetwork(cfg.Network),
 		protocol:   protocolName(cfg.Network),
 		arrivals:   make(chan arrival, maxArrivals),
 		neighbours: map[roster.ID]*neighbour{},
 		unsettled:  map[roster.ID]*neighbour{},
 	}
-	listen := net.ListenConfig{Control: cfg.tuneSocket}
+	var listen net.ListenConfig
 	listen.SetMultipathTCP(false)
 	var err error
 	if m.listener, err = listen.Listen(context.Background(), "tcp", cfg.Address); err != nil {
@@ -161,9 +161,12 @@ func (m *Mesh) advance() []Event {
 		m.accepting = true
 		m.workers.Go(m.accept)
 	}
+	now := time.Now() // Before reading, so that a pause of our own never passes for a neighbour's silence.
 	m.serveDue()
 	m.renewOne()
-	now := time.Now()
+	for _, n := range m.neighbours {
+		m.keepAlive(n, now)
+	}
 	for range len(m.arrivals) {
 		m.welcome(<-m.arrivals, now)
 	}
@@ -175,7 +178,7 @@ func (m *Mesh) advance() []Event {
 	return events
 }
 
-// serveDue visits only the links that have work, so that a quiet one costs nothing.
+// serveDue visits only the links that have work, so that a quiet one costs no system call.
 func (m *Mesh) serveDue() {
 	m.poller.ready(func(id roster.ID) { m.markDue(m.neighbours[id]) })
 	count := len(m.due) // Those marked from here on are for the next Poll.

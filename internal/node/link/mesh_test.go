@@ -1,6 +1,7 @@
 package link
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -73,6 +74,50 @@ func TestLinkComesBack(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAQuietLinkStaysUp(t *testing.T) {
+	t.Parallel()
+	b := &bed{T: t}
+	one, two := b.pair()
+	b.pass(silenceTimeout + heartbeatEvery)
+	if one.Stats().Drops[errSilent.Error()]+two.Stats().Drops[errSilent.Error()] > 0 {
+		t.Error("it was taken for dead")
+	}
+}
+
+// The kernel of a stopped process goes on acknowledging, so TCP would never tell.
+func TestAStoppedNeighbourGoesDownAndComesBack(t *testing.T) {
+	t.Parallel()
+	b := &bed{T: t}
+	one, two := b.pair()
+	two.paused = true
+	b.awaitDrops(one, errSilent, 1)
+	two.paused = false
+	b.awaitLink(one, two)
+	b.exchange(one, two)
+	if two.Stats().Drops[errSilent.Error()] > 0 {
+		t.Error("it took its own pause for its neighbour's silence")
+	}
+}
+
+func TestAFullQueueEndsTheLinkAndLeavesNoGap(t *testing.T) {
+	b := &bed{T: t}
+	one, two := b.pair()
+	frame := func(n int) string { return fmt.Sprintf("%8d", n) + strings.Repeat("x", 100<<10) }
+	downs := two.downs
+	for n := 0; one.Stats().Drops[errSlowReader.Error()] == 0; n++ {
+		one.Send(two.id, []byte(frame(n)))
+	}
+	one.Send(two.id, []byte("after the gap"))
+	b.until("the link's end", func() bool { return two.downs > downs })
+	for n, got := range two.frames[one.id] {
+		if got != frame(n) {
+			t.Fatalf("frame %d begins %.13q", n, got)
+		}
+	}
+	b.awaitLink(one, two)
+	b.exchange(one, two)
 }
 
 func TestLinkLastsAsLongAsItsKeyIsListed(t *testing.T) {

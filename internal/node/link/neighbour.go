@@ -92,7 +92,7 @@ func (m *Mesh) dismissChallenger(n *neighbour) {
 // adopt reads nothing, so a link's Up comes in a later Poll than its last Down.
 // Otherwise an answer to the old link's frames could go out on the new one.
 func (m *Mesh) adopt(n *neighbour, c *conn) {
-	n.conn = c
+	n.conn, c.heardAt = c, time.Now()
 	if err := m.poller.watch(c.socket.fd, n.id); err != nil {
 		m.drop(n, err)
 		return
@@ -108,6 +108,17 @@ func (m *Mesh) heard(n *neighbour) {
 		n.up, n.upSince = true, time.Now()
 		m.stats.Links++
 		m.events = append(m.events, Event{Peer: n.id, Kind: Up})
+	}
+}
+
+// keepAlive ends a connection that has gone silent, and keeps a quiet one from seeming so.
+func (m *Mesh) keepAlive(n *neighbour, now time.Time) {
+	switch {
+	case n.conn == nil:
+	case now.Sub(n.conn.heardAt) >= silenceTimeout:
+		m.drop(n, errSilent)
+	case now.Sub(n.conn.sentAt) >= heartbeatEvery:
+		m.send(n, signalHere, nil)
 	}
 }
 

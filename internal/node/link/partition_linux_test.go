@@ -1,7 +1,6 @@
 package link
 
 import (
-	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -34,52 +33,43 @@ func (b *bed) deafen(n *node) (heal func(links bool)) {
 }
 
 func TestSilentPartition(t *testing.T) {
-	// A quiet end never learns of the partition, and keeps the dead connection.
-	for name, talkers := range map[string][]int{"both talk": {0, 1}, "lower talks": {0}, "higher talks": {1}} {
-		for _, impatient := range []int{0, 1, 2} {
-			t.Run(fmt.Sprintf("%s, %d on an older kernel", name, impatient), func(t *testing.T) {
-				t.Parallel()
-				b := &bed{T: t, impatient: impatient}
-				one, two := b.pair()
-				healOne, healTwo := b.deafen(one), b.deafen(two)
-				for _, i := range talkers {
-					b.nodes[i].Send(b.nodes[1-i].id, []byte("lost"))
-				}
-				for _, i := range talkers {
-					waiting := b.nodes[i].neighbours[b.nodes[1-i].id]
-					b.until("a reset and a dial", func() bool { return !waiting.up && waiting.dialling })
-				}
-				healOne(false)
-				healTwo(false)
-				b.awaitLink(one, two)
-				b.exchange(one, two)
-			})
-		}
+	for name, talkers := range map[string][]int{"both talk": {0, 1}, "lower talks": {0}, "higher talks": {1}, "neither talks": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := &bed{T: t}
+			one, two := b.pair()
+			healOne, healTwo := b.deafen(one), b.deafen(two)
+			for _, i := range talkers {
+				b.nodes[i].Send(b.nodes[1-i].id, []byte("lost"))
+			}
+			for i, n := range b.nodes {
+				waiting := n.neighbours[b.nodes[1-i].id]
+				b.until("a reset and a dial", func() bool { return !waiting.up && waiting.dialling })
+			}
+			healOne(false)
+			healTwo(false)
+			b.awaitLink(one, two)
+			b.exchange(one, two)
+		})
 	}
 }
 
-func TestALinkOutlastsAShortCut(t *testing.T) {
-	t.Parallel()
-	b := &bed{T: t}
-	one, two := b.pair()
-	for _, c := range []*conn{one.neighbours[two.id].conn, two.neighbours[one.id].conn} {
-		if ms, err := unix.GetsockoptInt(c.socket.fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS); err != nil {
-			t.Skip("this kernel cannot bound TCP's waits:", err)
-		} else if ms > 1000 {
-			t.Errorf("TCP may wait %d ms to try again, and miss the end of a cut", ms)
-		}
-	}
-	downs := one.downs + two.downs
-	healOne, healTwo := b.deafen(one), b.deafen(two)
-	one.Send(two.id, []byte("held"))
-	two.Send(one.id, []byte("held"))
-	cutAt := time.Now()
-	b.until("the cut to end", func() bool { return time.Since(cutAt) > 2*ackTimeout })
-	healOne(true)
-	healTwo(true)
-	b.until("what was held", func() bool { return len(one.frames[two.id]) == 1 && len(two.frames[one.id]) == 1 })
-	if one.downs+two.downs != downs {
-		t.Error("the link went down")
+// Whatever a cut's length, and wherever it ends in TCP's waits, a frame comes or its link goes down.
+func TestACutLosesNothingSilently(t *testing.T) {
+	for _, length := range []time.Duration{silenceTimeout / 6, silenceTimeout / 2, silenceTimeout} {
+		t.Run(length.String(), func(t *testing.T) {
+			t.Parallel()
+			b := &bed{T: t}
+			one, two := b.pair()
+			downs := one.downs
+			healOne, healTwo := b.deafen(one), b.deafen(two)
+			one.Send(two.id, []byte("held"))
+			b.pass(length)
+			healOne(true)
+			healTwo(true)
+			b.until("the frame, or the link's end", func() bool { return len(two.frames[one.id]) == 1 || one.downs > downs })
+			b.awaitLink(one, two)
+		})
 	}
 }
 

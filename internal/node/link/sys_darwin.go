@@ -1,23 +1,12 @@
 package link
 
 import (
-	"errors"
 	"slices"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
-
-// tuneSocket prepares a socket that will dial, or listen and pass its options on.
-func (Config) tuneSocket(_, _ string, raw syscall.RawConn) error {
-	var refused error
-	err := raw.Control(func(fd uintptr) {
-		refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(ackTimeout.Seconds()))
-	})
-	return errors.Join(err, refused)
-}
 
 func readNow(fd int, p []byte) (int, error)  { return unix.Read(fd, p) }
 func writeNow(fd int, p []byte) (int, error) { return unix.Write(fd, p) }

@@ -1,34 +1,13 @@
 package link
 
 import (
-	"errors"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
-
-// tuneSocket prepares a socket that will dial, or listen and pass its options on.
-func (c Config) tuneSocket(_, _ string, raw syscall.RawConn) error {
-	var refused error
-	err := raw.Control(func(fd uintptr) {
-		set := func(option int, d time.Duration) error {
-			return unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, int(d.Milliseconds()))
-		}
-		timeout, option := patientAckTimeout, unix.TCP_RTO_MAX_MS // It takes Linux 6.15.
-		if c.impatient {
-			option = -1
-		}
-		if set(option, resendEvery) != nil {
-			timeout = ackTimeout
-		}
-		refused = set(unix.TCP_USER_TIMEOUT, timeout)
-	})
-	return errors.Join(err, refused)
-}
 
 // The calls below cannot block, so they are made behind the scheduler's back.
 // An ordinary system call wakes the runtime's monitor thread.
