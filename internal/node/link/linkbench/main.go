@@ -1,6 +1,7 @@
 // Linkbench measures what links cost, on real processes that do nothing else.
 // It starts copies of itself on loopback addresses, links each to its nearest
-// in a ring, and prints the CPU that they use. journal/transport.md has results.
+// in a ring, and prints the CPU that they use, and how soon they recover from a cut.
+// journal/transport.md and journal/silent-links.md have results.
 package main
 
 import (
@@ -10,12 +11,15 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/cut"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/link"
@@ -30,6 +34,7 @@ var (
 	size    = flag.Int("size", 500, "bytes in a frame")
 	warmup  = flag.Duration("warmup", 4*time.Second, "time for the links to come up")
 	measure = flag.Duration("measure", 6*time.Second, "time measured")
+	cutFor  = flag.Duration("cut", 0, "split the network for so long at the start of -measure, and time the recovery; it takes root")
 	port    = flag.Int("port", 7411, "port to listen on; runs side by side need one each")
 	index   = flag.Int("index", -1, "set in the copies: which this is")
 	begin   = flag.Int64("begin", 0, "set in the copies: when to start measuring, in Unix nanoseconds")
@@ -40,10 +45,11 @@ type sample struct {
 	cpu, setupCPU                     time.Duration
 	ticks, frames, handshakes, rssKiB int64
 	links                             int
+	comeback                          time.Duration // from the heal until its last link carried a frame
 }
 
 func (s *sample) fields() []any {
-	return []any{&s.cpu, &s.setupCPU, &s.ticks, &s.frames, &s.handshakes, &s.rssKiB, &s.links}
+	return []any{&s.cpu, &s.setupCPU, &s.ticks, &s.frames, &s.handshakes, &s.rssKiB, &s.links, &s.comeback}
 }
 
 func main() {
@@ -62,7 +68,8 @@ func runAll() error {
 	if err != nil {
 		return err
 	}
-	start := strconv.FormatInt(time.Now().Add(*warmup).UnixNano(), 10)
+	begin := time.Now().Add(*warmup)
+	start := strconv.FormatInt(begin.UnixNano(), 10)
 	for i := range *nodes {
 		cmd := exec.Command(os.Args[0], append([]string{"-index", strconv.Itoa(i), "-begin", start}, os.Args[1:]...)...)
 		cmd.Stdout, cmd.Stderr = w, os.Stderr
@@ -72,21 +79,48 @@ func runAll() error {
 		defer cmd.Wait()
 	}
 	w.Close()
+	if *cutFor > 0 {
+		if err := split(begin); err != nil {
+			return err
+		}
+	}
 	var sum sample
+	var comebacks []time.Duration
 	for range *nodes {
 		var s sample
 		if _, err := fmt.Fscanln(results, s.fields()...); err != nil {
 			return errors.Join(errors.New("a copy gave no result"), err)
 		}
+		comebacks = append(comebacks, s.comeback)
 		sum = sample{sum.cpu + s.cpu, sum.setupCPU + s.setupCPU, sum.ticks + s.ticks, sum.frames + s.frames,
-			sum.handshakes + s.handshakes, sum.rssKiB + s.rssKiB, sum.links + s.links}
+			sum.handshakes + s.handshakes, sum.rssKiB + s.rssKiB, sum.links + s.links, 0}
 	}
 	n := float64(*nodes)
 	nodeSeconds := n * measure.Seconds()
 	fmt.Printf("a node: %.2f ms/s CPU, %.1f ticks/s, %.0f frames/s in, %.1f links, %.1f MiB; start: %.0f ms CPU, %.1f handshakes\n",
 		sum.cpu.Seconds()*1e3/nodeSeconds, float64(sum.ticks)/nodeSeconds, float64(sum.frames)/nodeSeconds,
 		float64(sum.links)/n, float64(sum.rssKiB)/1024/n, sum.setupCPU.Seconds()*1e3/n, float64(sum.handshakes)/n)
+	if slices.Sort(comebacks); *cutFor > 0 {
+		fmt.Printf("from the heal until a node has had a frame on every link: median %.2f s, longest %.2f s\n",
+			comebacks[*nodes/2].Seconds(), comebacks[*nodes-1].Seconds())
+	}
 	return nil
+}
+
+// split parts the even nodes from the odd ones, from begin. It takes root.
+func split(begin time.Time) error {
+	filter, err := cut.NewFilter()
+	if err != nil {
+		return err
+	}
+	sides := make([][]netip.Addr, 2)
+	for i := range *nodes {
+		sides[i%2] = append(sides[i%2], netip.MustParseAddrPort(address(i)).Addr())
+	}
+	time.Sleep(time.Until(begin))
+	err = filter.Cut(sides)
+	time.Sleep(time.Until(begin.Add(*cutFor)))
+	return errors.Join(err, filter.Close())
 }
 
 func address(i int) string { return fmt.Sprintf("127.201.%d.%d:%d", i/250, 1+i%250, *port) }
@@ -112,6 +146,8 @@ func runOne() error {
 	mesh.SetIdentity(roster.ID(*index), key(*index))
 	mesh.SetNeighbours(neighbours)
 
+	start := time.Unix(0, *begin)
+	heal, heard, comeback := start.Add(*cutFor), map[roster.ID]bool{}, time.Duration(0)
 	frame, sent, owed := make([]byte, *size), 0, 0.0
 	runUntil := func(end time.Time) (ticks, frames int64) {
 		ctx, cancel := context.WithDeadline(context.Background(), end)
@@ -121,6 +157,9 @@ func runOne() error {
 			mesh.Poll(func(e link.Event) {
 				if e.Kind == link.Frame {
 					frames++
+					if since := time.Since(heal); since > 0 && !heard[e.Peer] {
+						heard[e.Peer], comeback = true, since
+					}
 				}
 			})
 			for owed += *rate * period.Seconds(); owed >= 1; owed-- {
@@ -130,13 +169,15 @@ func runOne() error {
 		})
 		return ticks, frames
 	}
-	start := time.Unix(0, *begin)
 	runUntil(start)
 	setup, _ := usage()
 	ticks, frames := runUntil(start.Add(*measure))
 	total, rss := usage()
 	stats := mesh.Stats()
-	fmt.Println(int64(total-setup), int64(setup), ticks, frames, stats.Handshakes, rss, stats.Links)
+	if len(heard) < len(neighbours) {
+		comeback = time.Since(heal)
+	}
+	fmt.Println(int64(total-setup), int64(setup), ticks, frames, stats.Handshakes, rss, stats.Links, int64(comeback))
 	runUntil(time.Now().Add(5 * *period)) // Let the others finish before their links go.
 	return nil
 }
