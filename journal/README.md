@@ -21,6 +21,7 @@ wrong. In the order in which they came up:
 | [outside](outside.md) | thirteen faults that the lab missed, why, and the fixes of four |
 | [stricter-checker](stricter-checker.md) | owing what was offered, judging stale time, true junk, and lost machines |
 | [liars-and-strangers](liars-and-strangers.md) | a knock before the handshake, bounded work in a tick, and a juror's draw |
+| [silent-links](silent-links.md) | recovering from a cut on any kernel |
 | [review](review.md) | reading the protocol in order to break it |
 | [finishing-attacks](finishing-attacks.md) | picked recipients, twins as two processes, repeats, and a soak of sampled networks |
 
