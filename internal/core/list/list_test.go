@@ -11,19 +11,19 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/core/list"
-	"tallyfold.org/tallyfold/internal/count/counttest"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 func entry(item, count int, epoch uint64) list.Entry {
-	return list.Entry{Item: counttest.Item(item), Count: count, CountedIn: epoch}
+	return list.Entry{Item: rulestest.Item(item), Count: count, CountedIn: epoch}
 }
 
 var entries = []list.Entry{
 	entry(1, 9, 1), entry(1, 4, 1), entry(1, 5, 2), entry(1, 5, 3),
 	entry(2, 4, 1), entry(2, 7, 2),
 	entry(3, 4, 1),
-	entry(4, 0, 3), // a call
+	entry(4, 0, 3), // no entry
 }
 
 func TestOrderMakesNoDifference(t *testing.T) {
@@ -69,7 +69,7 @@ func TestPagesAndLostChanges(t *testing.T) {
 	for i := range items {
 		l.Add(entry(i, 4, 1))
 	}
-	if got := l.Page(counttest.Item(6), 2); !slices.Equal(got, []list.Entry{entry(7, 4, 1), entry(8, 4, 1)}) {
+	if got := l.Page(rulestest.Item(6), 2); !slices.Equal(got, []list.Entry{entry(7, 4, 1), entry(8, 4, 1)}) {
 		t.Errorf("the page after item 6 is %v", got)
 	}
 	for cursor, kept := range map[uint64]bool{0: false, items - 1: true, items + 1: false} {
@@ -97,11 +97,11 @@ func TestAReaderFollowsAnExpiryOfAnySize(t *testing.T) {
 	const items = 30_000
 	l := list.New()
 	for n := range items {
-		l.Add(list.Entry{Item: counttest.Item(n), Count: 4, CountedIn: 1})
+		l.Add(list.Entry{Item: rulestest.Item(n), Count: 4, CountedIn: 1})
 	}
 	cursor := l.Cursor() - 10
 	l.Expire(2)
-	l.Add(list.Entry{Item: counttest.Item(0), Count: 4, CountedIn: 2})
+	l.Add(list.Entry{Item: rulestest.Item(0), Count: 4, CountedIn: 2})
 	if changes, next, ok := l.Changes(cursor, 2*items); !ok || len(changes) != 10+items+1 || next != l.Cursor() {
 		t.Fatalf("%d changes up to %d of %d; kept: %v", len(changes), next, l.Cursor(), ok)
 	}
@@ -121,8 +121,8 @@ func BenchmarkFill(b *testing.B) {
 	for b.Loop() {
 		l = list.New()
 		for i := range items {
-			fingerprint := sha256.Sum256([]byte(counttest.Item(i)))
-			l.Add(list.Entry{Item: counttest.Must(evidence.NewItem(evidence.Stamp, fingerprint[:])), Count: 4, CountedIn: uint64(1 + i%4)})
+			fingerprint := sha256.Sum256([]byte(rulestest.Item(i)))
+			l.Add(list.Entry{Item: rulestest.Must(evidence.NewItem(evidence.Stamp, fingerprint[:])), Count: 4, CountedIn: uint64(1 + i%4)})
 		}
 	}
 	b.ReportMetric((live()-before)/float64(l.Len()), "B/item")
@@ -134,7 +134,7 @@ func TestItemsOfEveryLengthAreKeptApart(t *testing.T) {
 	for range 20_000 {
 		fingerprint := make([]byte, evidence.MinFingerprintBytes+random.IntN(49))
 		fingerprint[random.IntN(len(fingerprint))] = byte(random.IntN(4))
-		e := list.Entry{Item: counttest.Must(evidence.NewItem(evidence.Stamp, fingerprint)), Count: 1 + random.IntN(9), CountedIn: random.Uint64N(3)}
+		e := list.Entry{Item: rulestest.Must(evidence.NewItem(evidence.Stamp, fingerprint)), Count: 1 + random.IntN(9), CountedIn: random.Uint64N(3)}
 		l.Add(e)
 		if old := want[e.Item]; cmp.Or(cmp.Compare(e.Count, old.Count), cmp.Compare(e.CountedIn, old.CountedIn)) > 0 {
 			want[e.Item] = e
