@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyfold.org/tallyfold/internal/lab/liar"
+	"tallyfold.org/tallyfold/internal/lab/liar/process"
 )
 
 func liarCommand() *cobra.Command {
@@ -17,7 +17,7 @@ func liarCommand() *cobra.Command {
 ` + "`tallylab run`" + ` starts one for each of a trace's liars.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return liar.Run(cmd.Context(), dir, den, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			return process.Run(cmd.Context(), dir, den, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", ".", "the node's folder")

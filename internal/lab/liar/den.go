@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -20,17 +19,15 @@ type Den struct {
 	keys   map[roster.ID]func() *sig.PrivateKey
 	orders []trace.Line
 	loot   map[evidence.Item][]evidence.Report
-	// padding stays in this copy of the den.
-	padding padding
-	// publish tells the other copies of the den, where each liar is a process.
-	publish func(evidence.Report)
+	// Publish tells the other copies of the den, where each liar is a process.
+	Publish func(evidence.Report)
 }
 
 // NewDen returns a den with no members.
 func NewDen() *Den {
 	return &Den{
 		keys: map[roster.ID]func() *sig.PrivateKey{}, loot: map[evidence.Item][]evidence.Report{},
-		publish: func(evidence.Report) {},
+		Publish: func(evidence.Report) {},
 	}
 }
 
@@ -38,6 +35,9 @@ func NewDen() *Den {
 func (d *Den) Enrol(id roster.ID, key *sig.PrivateKey) {
 	d.keys[id] = func() *sig.PrivateKey { return key }
 }
+
+// EnrolLazily is Enrol for a key that is read when it is first needed.
+func (d *Den) EnrolLazily(id roster.ID, key func() *sig.PrivateKey) { d.keys[id] = key }
 
 // Attack adds a trace's attack line to the orders. Liars read them on their next tick.
 func (d *Den) Attack(line trace.Line) { d.orders = append(d.orders, line) }
@@ -55,23 +55,15 @@ func (d *Den) split(ids []roster.ID) (liars, honest []roster.ID) {
 	return liars, honest
 }
 
-// sign has each of some liars sign a body.
-func (d *Den) sign(net *sig.Network, liars []roster.ID, domain sig.Domain, body []byte) []role.Signature {
-	signatures := make([]role.Signature, len(liars))
-	for i, id := range liars {
-		signatures[i] = role.Signature{Signer: id, Bytes: net.Sign(d.keys[id](), domain, body)}
-	}
-	return signatures
-}
-
 // share gives a true report to all liars.
 func (d *Den) share(r evidence.Report) {
-	if d.keep(r) {
-		d.publish(r)
+	if d.Keep(r) {
+		d.Publish(r)
 	}
 }
 
-func (d *Den) keep(r evidence.Report) (news bool) {
+// Keep adds a true report to this copy of the den.
+func (d *Den) Keep(r evidence.Report) (news bool) {
 	same := func(o evidence.Report) bool { return bytes.Equal(o.Evidence, r.Evidence) }
 	if have := d.loot[r.Item]; len(have) >= maxLoot || slices.ContainsFunc(have, same) {
 		return false

@@ -1,4 +1,4 @@
-package liar
+package process
 
 import "tallyfold.org/tallyfold/internal/node/wal"
 

@@ -1,4 +1,5 @@
-package liar
+// Package process runs a liar as a real node, with a den that is a folder.
+package process
 
 import (
 	"bufio"
@@ -6,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/ledger"
+	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -61,13 +64,13 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 		if err != nil {
 			return nil, err
 		}
-		d.publish = func(r evidence.Report) { _ = json.NewEncoder(loot).Encode(r.Pack(nil)) } // Lost loot only weakens them.
-		return &process{Liar: New(core.(*peer.Peer), cfg, d), orders: tail{from: bufio.NewReader(orders)}, loot: tail{from: bufio.NewReader(looted)}}, nil
+		d.Publish = func(r evidence.Report) { _ = json.NewEncoder(loot).Encode(r.Pack(nil)) } // Lost loot only weakens them.
+		return &process{Liar: liar.New(core.(*peer.Peer), cfg, d), den: d, orders: tail{from: bufio.NewReader(orders)}, loot: tail{from: bufio.NewReader(looted)}}, nil
 	}})
 }
 
 // readMembers reads a key only when it is needed, as hundreds of liars start at once.
-func readMembers(den string, r *roster.Roster) (*Den, error) {
+func readMembers(den string, r *roster.Roster) (*liar.Den, error) {
 	var folders []string
 	text, err := os.ReadFile(filepath.Join(den, "members.json"))
 	if err == nil {
@@ -80,16 +83,16 @@ func readMembers(den string, r *roster.Roster) (*Den, error) {
 	for _, folder := range folders {
 		byName[filepath.Base(folder)] = folder
 	}
-	d := NewDen()
+	d := liar.NewDen()
 	for _, id := range r.IDs() {
 		if folder, ok := byName[filepath.Base(home.NodeDir("", int(id)))]; ok {
-			d.keys[id] = sync.OnceValue(func() *sig.PrivateKey {
+			d.EnrolLazily(id, sync.OnceValue(func() *sig.PrivateKey {
 				keys, err := home.ReadKeys(folder)
 				if err != nil {
 					panic(err) // The lab wrote it. A run must fail sooner than go on with weaker liars.
 				}
 				return keys[0]
-			})
+			}))
 		}
 	}
 	return d, nil
@@ -97,7 +100,8 @@ func readMembers(den string, r *roster.Roster) (*Den, error) {
 
 // process keeps a liar's copy of the den up to date.
 type process struct {
-	*Liar
+	*liar.Liar
+	den          *liar.Den
 	orders, loot tail
 	by           []int // of the last order that named any
 }
@@ -112,21 +116,21 @@ func (p *process) Tick(now clock.Time) peer.Effects {
 			p.den.Attack(line)
 		}
 	})
-	if p.does(trace.Frame) {
+	if p.Does(trace.Frame) {
 		p.loot.follow(func(text []byte) {
 			var packed []byte
 			if json.Unmarshal(text, &packed) != nil {
 				return
 			}
 			if reports, _ := evidence.Unpack(packed); len(reports) == 1 {
-				p.den.keep(reports[0])
+				p.den.Keep(reports[0])
 			}
 		})
 	}
-	if p.does(trace.Slow) {
+	if p.Does(trace.Slow) {
 		time.Sleep(stallEachTick)
 	}
-	if p.does(trace.Twins) && p.oneIn(twinNapOneIn) {
+	if p.Does(trace.Twins) && rand.IntN(twinNapOneIn) == 0 {
 		time.Sleep(twinNap)
 	}
 	return p.Liar.Tick(now)
