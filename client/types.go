@@ -123,26 +123,18 @@ type Changes struct {
 type Certificate struct {
 	Standing
 	Entry
-	Network       Hex     `json:"network" doc:"The network's id."`
-	RosterVersion uint64  `json:"roster_version" doc:"The roster that governs the edition's epoch."`
-	Beacon        Hex     `json:"beacon" doc:"The beacon of the edition's epoch, which draws the jury."`
-	Jurors        int     `json:"jurors" doc:"The size of that jury."`
-	Edition       Edition `json:"edition"`
+	Network       Hex    `json:"network" doc:"The network's id."`
+	RosterVersion uint64 `json:"roster_version" doc:"The roster from which the jury was drawn."`
+	Jurors        int    `json:"jurors" doc:"The size of that jury."`
+	Update        Update `json:"update"`
 }
 
-// Edition is some entries of the list, signed by a majority of an epoch's jury.
-type Edition struct {
-	Epoch   uint64 `json:"epoch"`
-	Slot    uint32 `json:"slot"`
-	Editor  uint32 `json:"editor" doc:"The peer that proposed it."`
-	Entries []byte `json:"entries" doc:"All of its entries, packed as they were signed."`
-	Votes   []Vote `json:"votes"`
-}
-
-// Vote is a juror's signature on an edition.
-type Vote struct {
-	Juror     uint32 `json:"juror"`
-	Signature Hex    `json:"signature"`
+// Update is some entries of the list, signed by a majority of a jury.
+type Update struct {
+	Epoch     uint64 `json:"epoch" doc:"The jury's."`
+	Proposal  []byte `json:"proposal" doc:"The jury's index, a time and all of the entries, packed as they were signed."`
+	Signers   Hex    `json:"signers" doc:"A bit for each juror, by rank."`
+	Signature Hex    `json:"signature" doc:"Their BLS signatures, added into one."`
 }
 
 // Report answers GET /v1/reports/{fingerprint}.
@@ -157,20 +149,20 @@ type Report struct {
 	Committee      []uint32   `json:"committee" doc:"The members of the committee that gave the receipts."`
 	CommitteeIndex uint32     `json:"committee_index"`
 	Attempt        int        `json:"attempt" doc:"Above 0, the committee is a fallback."`
-	Beacon         Hex        `json:"beacon" doc:"The beacon of report_epoch, which picks the committee."`
+	RosterVersion  uint64     `json:"roster_version" doc:"The roster from which the committee was drawn."`
 	Receipts       []Receipt  `json:"receipts"`
 	Inclusion      *Inclusion `json:"inclusion,omitempty"`
 }
 
-// Receipt is a member's signature on the root of a bundle that it has synced.
+// Receipt is a member's signature on the root of a batch that it has synced.
 type Receipt struct {
 	Member    uint32 `json:"member"`
 	Signature Hex    `json:"signature"`
 }
 
-// Inclusion proves that a report is in the bundle that the receipts sign.
+// Inclusion proves that a report is in the batch that the receipts sign.
 type Inclusion struct {
-	Digests []Hex `json:"digests" doc:"The digests of the holder's reports in the bundle, which make up its leaf."`
+	Digests []Hex `json:"digests" doc:"The digests of the holder's reports in the batch, which make up its leaf."`
 	Index   int   `json:"index"`
 	Leaves  int   `json:"leaves"`
 	Path    []Hex `json:"path" doc:"An RFC 6962 inclusion proof."`
@@ -212,17 +204,18 @@ type Status struct {
 	RosterVersion  uint64            `json:"roster_version"`
 	Threshold      int               `json:"threshold" doc:"How many holders a listing takes."`
 	Schemes        []string          `json:"schemes"`
-	BeaconEpoch    uint64            `json:"beacon_epoch" doc:"The newest epoch whose beacon the node has."`
-	Beacon         Hex               `json:"beacon"`
-	EditionLagMS   int64             `json:"edition_lag_ms" doc:"By the node's clock, how long after their slots began the last editions came, as a median. Negative if that clock is slow; 0 until a few have come."`
+	SampleRate     float64           `json:"sample_rate" doc:"The share of holders that report."`
+	UpdateLagMS    int64             `json:"update_lag_ms" doc:"By the node's clock, how long after its time the newest update came. Negative if that clock is slow."`
+	RoundTripMS    int64             `json:"round_trip_ms" doc:"The median over its neighbours."`
 	Committee      int               `json:"committee" doc:"The index of the committee on which this peer sits."`
 	Roles          []string          `json:"roles"`
-	Neighbours     []uint32          `json:"neighbours" doc:"The ids of the peers with which it may have a link."`
+	Neighbours     []uint32          `json:"neighbours" doc:"The ids of the peers that it must hear most of."`
 	Links          int               `json:"links" doc:"Neighbours that are connected."`
+	AllLinks       int               `json:"all_links" doc:"Those, and the links that serve only a jury or another roster version."`
 	Heard          int               `json:"heard" doc:"Neighbours that are answering."`
 	Silent         []uint32          `json:"silent,omitempty" doc:"The ids of the neighbours that are not."`
 	EpochSeconds   float64           `json:"epoch_s" doc:"The length of an epoch."`
-	ListAgeSeconds float64           `json:"list_age_s" doc:"The age of the list's newest edition; 0 while the node has no epoch."`
+	ListAgeSeconds float64           `json:"list_age_s" doc:"The age of the list's newest update; 0 while the node has no epoch."`
 	Listed         int               `json:"listed" doc:"Entries in the popular list."`
 	Held           int               `json:"held" doc:"Items that this peer holds."`
 	PendingReports int               `json:"pending_reports" doc:"Its own reports that are not yet saved."`
@@ -230,7 +223,16 @@ type Status struct {
 	CatchingUp     bool              `json:"catching_up" doc:"As a member, it may lack saved reports, and signs no count."`
 	LogDamaged     bool              `json:"log_damaged" doc:"Its log was found damaged at the start."`
 	DiskError      string            `json:"disk_error,omitempty" doc:"Why the node takes no observations and gives no receipts."`
+	Queues         []Queue           `json:"queues" doc:"Everywhere that work can wait, or be dropped."`
 	Counters       map[string]uint64 `json:"counters" doc:"Events since the node started."`
+}
+
+// Queue is the state of one of a node's queues.
+type Queue struct {
+	Name    string `json:"name"`
+	Waiting int    `json:"waiting"`
+	Bytes   int    `json:"bytes"`
+	Dropped uint64 `json:"dropped" doc:"For want of room. Some queues start again with each jury or roster version."`
 }
 
 // RosterAccepted answers POST /v1/roster.

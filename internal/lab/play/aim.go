@@ -1,55 +1,43 @@
 package play
 
 import (
+	"encoding/binary"
 	"encoding/hex"
-	"sync"
+	"errors"
+	"slices"
 
-	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// aimer holds the aimed lines of one epoch until the lab knows how to aim them.
-type aimer struct {
-	mu      sync.Mutex
-	waiting []trace.Line
-	aim     func(scheme string, fingerprint []byte) ([]byte, error)
-}
-
-// offerAimed plays a deliver line whose item is to belong to one committee. The
-// history shows an ordinary delivery, of the fingerprint that was found.
+// offerAimed plays a deliver line whose item is to belong to committee 0, by changing the end of
+// its fingerprint, as a spammer could. The history shows an ordinary delivery of what was found.
 func (p *player) offerAimed(line trace.Line) {
-	epoch := p.Genesis.EpochAt(p.head.Zero.Add(line.At()))
-	a := p.aimers[epoch]
-	if a == nil {
-		a = new(aimer)
-		p.aimers = map[uint64]*aimer{epoch: a} // Lines are in order, so the last epoch's has had all of its own.
-		p.net.Go(func() {
-			if status, ok := p.awaitBeacon(epoch); ok {
-				a.mu.Lock()
-				defer a.mu.Unlock()
-				a.aim = liar.Aim(p.Genesis, p.Roster, status.BeaconEpoch, status.Beacon)
-				p.fire(a)
-			}
-		})
+	if p.rules == nil {
+		p.rules = rules.New(p.Genesis, sig.NewNetwork(p.Genesis.ID()), p.Roster)
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.waiting = append(a.waiting, line); a.aim != nil {
-		p.fire(a)
-	}
-}
-
-// fire offers the lines that are waiting. The caller holds the aimer's lock.
-func (p *player) fire(a *aimer) {
-	for _, line := range a.waiting {
-		fingerprint, _ := hex.DecodeString(line.Deliver) // The trace's reader has checked it.
-		fingerprint, err := a.aim(p.schemeOf(line.Scheme), fingerprint)
-		if err != nil {
+	scheme, schemeErr := evidence.ParseScheme(p.schemeOf(line.Scheme))
+	fingerprint, hexErr := hex.DecodeString(line.Deliver)
+	for try := uint32(0); ; try++ {
+		item, err := evidence.NewItem(scheme, fingerprint)
+		if err = errors.Join(schemeErr, hexErr, err); err != nil {
 			p.fail(err)
 			return
 		}
-		line.Deliver = hex.EncodeToString(fingerprint)
-		p.offer(line)
+		if p.rules.Assign(item).Home == 0 {
+			break
+		}
+		binary.BigEndian.PutUint32(fingerprint[len(fingerprint)-4:], try)
 	}
-	a.waiting = a.waiting[:0]
+	line.Deliver = hex.EncodeToString(fingerprint)
+	p.offer(line)
+}
+
+// pick plays a deliver line whose sender would like to pick recipients by their tickets.
+// Nobody knows a ticket before the delivery, so any are as good as any others.
+func (p *player) pick(line trace.Line) {
+	line.To = slices.Concat(line.To[:line.Lowest], line.To[len(line.To)-line.Highest:])
+	p.offer(line)
 }

@@ -2,7 +2,6 @@ package play
 
 import (
 	"cmp"
-	"encoding/hex"
 	"errors"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 const (
@@ -28,17 +26,11 @@ const (
 type subject struct {
 	history.Item
 	id history.ItemID
-	// name is the trace's, which is the fingerprint unless the mail is signed.
-	name string
 }
 
-func (p *player) subject(scheme, name string) subject {
+func (p *player) subject(scheme, fingerprint string) subject {
 	scheme = p.schemeOf(scheme)
-	fingerprint := name
-	if scheme == evidence.DKIM.String() {
-		fingerprint = hex.EncodeToString(Mail{name: name}.Signed().Item.Fingerprint())
-	}
-	return subject{history.Item{Scheme: scheme, Fingerprint: fingerprint}, p.rec.Item(scheme, fingerprint), name}
+	return subject{history.Item{Scheme: scheme, Fingerprint: fingerprint}, p.rec.Item(scheme, fingerprint)}
 }
 
 // schemeOf fills in the scheme of a line that names none.
@@ -166,7 +158,7 @@ func (p *player) post(box *mailbox, batch []letter) {
 func (p *player) deliver(peer int, batch []letter) []uint64 {
 	items := make([]Mail, len(batch))
 	for i, l := range batch {
-		items[i] = Mail{l.Item, l.name}
+		items[i] = Mail{l.Item}
 	}
 	epochs := make([]uint64, len(batch))
 	sent := p.net.Now()

@@ -1,16 +1,15 @@
 package play
 
 import (
-	"encoding/hex"
 	"errors"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/history"
-	"tallyfold.org/tallyfold/internal/lab/mailing"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // Network is what a trace is played on: real processes, or the simulator.
@@ -47,16 +46,7 @@ type Node interface {
 }
 
 // Mail is a message for a node.
-type Mail struct {
-	history.Item
-	name string
-}
-
-// Signed returns the mailing that a dkim message is a copy of.
-func (m Mail) Signed() mailing.Mailing {
-	name, _ := hex.DecodeString(m.name) // The trace's reader has checked it.
-	return mailing.New(name)
-}
+type Mail struct{ history.Item }
 
 // ErrNotListening is the error of a delivery that certainly reached no node.
 var ErrNotListening = errors.New("nothing is listening")
@@ -68,8 +58,8 @@ const RequestTimeout = 10 * time.Second
 func Describe(t trace.Header, g *genesis.Genesis, r *roster.Roster, zero time.Time) history.Header {
 	h := history.Header{
 		Name: t.Name, Nodes: t.Nodes, Liars: t.Liars, Epochs: t.Epochs, Popular: t.Popular, Rare: t.Rare,
-		Network: g.ID(), Start: g.Start, Epoch: g.Epoch, Hold: g.Hold, Retain: g.Retain,
-		CommitteeSize: g.CommitteeSize, Links: g.Links, Settled: g.Settled(t.Nodes), Zero: zero,
+		Network: g.ID(), Start: g.Start, Epoch: g.Epoch, Hold: rules.Hold, Retain: rules.Retain,
+		CommitteeSize: r.Sizes.CommitteeSize, Links: r.Sizes.Links, Settled: true, Zero: zero,
 	}
 	h.Scheme = g.Schemes[0]
 	if t.Overload != nil {

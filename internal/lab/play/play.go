@@ -19,6 +19,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 const (
@@ -63,7 +64,7 @@ type player struct {
 	honest []int      // those on this machine
 	mail   []*mailbox // by peer; nil for one on another machine
 	past   past
-	aimers map[uint64]*aimer // by epoch; only the task that reads the trace uses the map
+	rules  *rules.Version // for aiming; only the task that reads the trace uses it
 
 	audit atomic.Bool // set when the watch has ended
 

@@ -49,8 +49,7 @@ func (p *player) resume(r *Resumption) {
 }
 
 // replay plays a line that fell due before the resumption. Attacks do not end,
-// so they begin again; faults are over, now that every node has restarted. So
-// is the chance to pick recipients, or to aim, by a beacon.
+// so they begin again; faults are over, now that every node has restarted.
 func (p *player) replay(line trace.Line) {
 	switch {
 	case line.Attack != "":

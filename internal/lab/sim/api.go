@@ -106,7 +106,7 @@ func parse(item history.Item) evidence.Item {
 
 func (n *node) Deliver(mail []play.Mail) (client.Results, error) {
 	w, sent := n.world, n.world.wall()
-	c, err := n.acceptInEpoch()
+	c, err := n.accept()
 	if err != nil {
 		return client.Results{}, err
 	}
@@ -116,11 +116,9 @@ func (n *node) Deliver(mail []play.Mail) (client.Results, error) {
 	results := make([]client.Result, len(mail))
 	for i, m := range mail {
 		item, proof := parse(m.Item), []byte(nil)
-		switch item.Scheme() {
-		case evidence.Stamp:
-			proof = evidence.NewStamp(w.signer, 0, w.founded.Source, item.Fingerprint(), n.id, sent)
-		case evidence.DKIM:
-			proof = m.Signed().Delivered(int(n.id), w.founded.Genesis.Start, sent)
+		if item.Scheme() == evidence.Stamp {
+			source := evidence.Source{Key: w.founded.Source, TicketSecret: w.founded.TicketSecret}
+			proof = source.Stamp(w.signer, item.Fingerprint(), n.id, sent)
 		}
 		results[i].ReportEpoch, err = c.machine.Observe(c.now(), item, proof)
 		if errors.Is(err, peer.ErrNoEpoch) || errors.Is(err, peer.ErrOverloaded) || errors.Is(err, peer.ErrDisk) {
@@ -131,6 +129,9 @@ func (n *node) Deliver(mail []play.Mail) (client.Results, error) {
 	}
 	if err := c.awaitDurable(); err != nil {
 		return client.Results{}, err
+	}
+	if c.standing().Epoch == 0 {
+		return client.Results{}, c.refuse(peer.ErrNoEpoch)
 	}
 	return client.Results{Standing: c.standing(), Results: results}, nil
 }
@@ -226,7 +227,7 @@ func (n *node) Status() (client.Status, error) {
 	if err != nil {
 		return client.Status{}, err
 	}
-	status := answer.Status(c.standing(), c.machine.Status(c.now()), c.neighbours)
+	status := answer.Status(c.standing(), c.machine.Status(c.now()))
 	if status.Epoch == 0 {
 		err = c.refuse(peer.ErrNoEpoch)
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/wal"
 )
@@ -38,29 +37,21 @@ func (m meteredSignatures) VerifyAll(batch []sig.Signed) bool {
 	return m.backend.VerifyAll(batch)
 }
 
-type meteredBeacons struct {
-	*meter
-	suite beacon.Suite
-}
+func (m meteredSignatures) VoteKey(k *sig.PrivateKey) sig.VoteKey { return m.backend.VoteKey(k) }
 
-func (m meteredBeacons) Sign(k beacon.KeyShare, network [32]byte, epoch uint64) []byte {
+func (m meteredSignatures) Vote(k *sig.PrivateKey, message []byte) []byte {
 	m.charge(priceBLSSign)
-	return m.suite.Sign(k, network, epoch)
+	return m.backend.Vote(k, message)
 }
 
-func (m meteredBeacons) VerifyShare(g beacon.Group, index int, network [32]byte, epoch uint64, share []byte) bool {
-	m.charge(priceBLSCheck + times(g.Threshold(), priceBLSKey))
-	return m.suite.VerifyShare(g, index, network, epoch, share)
+func (m meteredSignatures) Aggregate(votes [][]byte) ([]byte, bool) {
+	m.charge(times(len(votes), priceBLSAggregate))
+	return m.backend.Aggregate(votes)
 }
 
-func (m meteredBeacons) Combine(g beacon.Group, shares map[int][]byte) ([]byte, error) {
-	m.charge(times(g.Threshold(), priceBLSAggregate))
-	return m.suite.Combine(g, shares)
-}
-
-func (m meteredBeacons) Verify(g beacon.Group, network [32]byte, epoch uint64, value []byte) bool {
-	m.charge(priceBLSCheck)
-	return m.suite.Verify(g, network, epoch, value)
+func (m meteredSignatures) VerifyVotes(keys []sig.VoteKey, message, aggregate []byte) bool {
+	m.charge(priceBLSCheck + times(len(keys), priceBLSKey))
+	return m.backend.VerifyVotes(keys, message, aggregate)
 }
 
 type meteredLog struct {

@@ -21,7 +21,7 @@ const (
 	// BLS12-381, with signatures in G1.
 	priceBLSSign      = 170 * us
 	priceBLSCheck     = 1000 * us // a pairing check, of one signature or of an aggregate
-	priceBLSAggregate = 60 * us   // decoding one signature, and adding it to an aggregate
+	priceBLSAggregate = 16 * us   // decoding one signature, and adding it to an aggregate
 	priceBLSKey       = 1 * us    // adding one signer's key to those that an aggregate is checked by
 
 	// The driver and its links.

@@ -27,6 +27,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
 )
 
@@ -118,15 +119,14 @@ func newWorld(o Options) (*world, error) {
 		return nil, err
 	}
 	keys := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab sim %d", o.Seed)))
-	founded, err := founding.New(keys, h.Genesis(dawn), h.Nodes, nil)
+	founded, err := founding.NewWith(sigtest.Backend{}, keys, h.Genesis(dawn), h.Sizes(), h.Nodes, nil)
 	if err != nil {
 		return nil, err
 	}
 	w := &world{
-		random: rand.New(rand.NewPCG(o.Seed, 1)), founded: founded, beacons: newBeacons(),
-		signatures: newSignatures(), layouts: map[*roster.Roster]*overlay.Layout{},
+		random: rand.New(rand.NewPCG(o.Seed, 1)), founded: founded, layouts: map[*roster.Roster]*overlay.Layout{},
 	}
-	w.signer = sig.NewNetworkWith(founded.Genesis.ID(), w.signatures)
+	w.signer = sig.NewNetworkWith(founded.Genesis.ID(), sigtest.Backend{})
 	for i := range h.Nodes {
 		w.nodes = append(w.nodes, &node{world: w, id: roster.ID(i), disk: memfs.New()})
 	}

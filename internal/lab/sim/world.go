@@ -10,7 +10,6 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/play"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/founding"
-	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -27,13 +26,11 @@ type world struct {
 	record  *history.Recorder
 	err     error
 
-	founded    *founding.Network
-	signatures *signatures
-	signer     *sig.Network // for the lab's own signatures, which cost no node anything
-	layouts    map[*roster.Roster]*overlay.Layout
-	beacons    *beacons
-	nodes      []*node
-	den        *liar.Den
+	founded *founding.Network
+	signer  *sig.Network // for the lab's own signatures, which cost no node anything
+	layouts map[*roster.Roster]*overlay.Layout
+	nodes   []*node
+	den     *liar.Den
 }
 
 // dawn is the wall time at which every simulation begins.
@@ -66,8 +63,11 @@ func (w *world) Now() history.Time { return w.now - w.zero }
 func (w *world) Node(peer int) play.Node { return w.nodes[peer] }
 
 // layout is overlay.New, done once for all the peers.
-func (w *world) layout(g *genesis.Genesis, network [32]byte, r *roster.Roster) *overlay.Layout {
-	return remember(w.layouts, r, func() *overlay.Layout { return overlay.New(g, network, r) })
+func (w *world) layout(network [32]byte, r *roster.Roster) *overlay.Layout {
+	if w.layouts[r] == nil {
+		w.layouts[r] = overlay.New(network, r)
+	}
+	return w.layouts[r]
 }
 
 // Usage knows the CPU time charged and the bytes of the frames received, but not memory.

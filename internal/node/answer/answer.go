@@ -8,10 +8,12 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -45,36 +47,31 @@ func Entries(entries []list.Entry) []client.Entry {
 
 // Certificate converts what shows that an entry is listed.
 func Certificate(s client.Standing, network [32]byte, c peer.Certificate) client.Certificate {
-	n := c.Edition
-	signatures, _ := role.UnpackSignatures(n.Signatures) // The peer has just checked them.
+	u := c.Update
 	return client.Certificate{
 		Standing: s, Entry: Entries([]list.Entry{c.Entry})[0],
-		Network: network[:], RosterVersion: c.RosterVersion, Beacon: c.Beacon, Jurors: c.Jurors,
-		Edition: client.Edition{
-			Epoch: n.Epoch, Slot: n.Slot, Editor: n.Author, Entries: n.Body,
-			Votes: each(signatures, func(s role.Signature) client.Vote {
-				return client.Vote{Juror: uint32(s.Signer), Signature: s.Bytes}
-			}),
-		},
+		Network: network[:], RosterVersion: u.Version, Jurors: len(c.Jury.Jurors),
+		Update: client.Update{Epoch: u.Epoch, Proposal: u.Proposal.Pack(), Signers: u.Signers, Signature: u.Signature},
 	}
 }
 
 // Report converts a peer's own report.
 func Report(s client.Standing, r peer.Report) client.Report {
 	report := client.Report{
-		Standing: s, State: r.State, ReportEpoch: r.Epoch,
+		Standing: s, State: r.State, ReportEpoch: r.Epoch, RosterVersion: r.RosterVersion,
 		Fingerprint: fingerprint(r.Item), Scheme: r.Item.Scheme().String(),
 		Holder: uint32(r.Holder), Evidence: r.Evidence,
 		Committee: ids(r.Committee), CommitteeIndex: uint32(r.CommitteeIndex),
-		Attempt: r.Attempt, Beacon: r.Beacon,
-		Receipts: each(r.Receipts, func(r peer.Receipt) client.Receipt {
-			return client.Receipt{Member: uint32(r.Member), Signature: r.Signature}
-		}),
+		Attempt: r.Attempt, Receipts: []client.Receipt{},
 	}
-	if in := r.Inclusion; in.Root != nil {
+	if receipt := r.Receipt; receipt != nil {
+		root, _ := receipt.Root() // The peer has checked it.
+		report.Receipts = each(receipt.Signatures, func(s rules.Signature) client.Receipt {
+			return client.Receipt{Member: uint32(s.Member), Signature: s.Bytes}
+		})
 		report.Inclusion = &client.Inclusion{
-			Digests: hexes(in.Digests), Index: in.Index, Leaves: in.Leaves,
-			Path: hexes(in.Path), Root: in.Root,
+			Digests: each(receipt.Digests, func(d [32]byte) client.Hex { return d[:] }),
+			Index:   receipt.Index, Leaves: receipt.Leaves, Path: hexes(receipt.Path), Root: root[:],
 		}
 	}
 	return report
@@ -84,11 +81,11 @@ func Report(s client.Standing, r peer.Report) client.Report {
 func Tally(s client.Standing, t peer.Tally) client.Tally {
 	tally := client.Tally{
 		Standing: s, TallyEpoch: t.Epoch, Committee: ids(t.Committee),
-		Tallies: each(t.Tallies, func(t peer.SignedTally) client.SignedTally {
+		Tallies: each(t.Tallies, func(t inquiry.SignedTally) client.SignedTally {
 			return client.SignedTally{Member: uint32(t.Member), Count: t.Count, Signature: t.Signature}
 		}),
-		Holders: each(t.Reports, func(r peer.HeldReport) uint32 { return uint32(r.Holder) }),
-		Reports: each(t.Reports, func(r peer.HeldReport) client.HolderReport {
+		Holders: each(t.Reports, func(r evidence.Report) uint32 { return uint32(r.Holder) }),
+		Reports: each(t.Reports, func(r evidence.Report) client.HolderReport {
 			return client.HolderReport{Holder: uint32(r.Holder), Evidence: r.Evidence}
 		}),
 	}
@@ -98,16 +95,18 @@ func Tally(s client.Standing, t peer.Tally) client.Tally {
 	return tally
 }
 
-// Status converts the part of a node's status that its peer knows. The
-// neighbours are those of its latest Effects.Links.
-func Status(s client.Standing, p peer.Status, neighbours []roster.ID) client.Status {
+// Status converts the part of a node's status that its peer knows.
+func Status(s client.Standing, p peer.Status) client.Status {
 	return client.Status{
 		Standing: s, Peer: uint32(p.Self), Peers: p.Peers, RosterVersion: p.RosterVersion,
-		Threshold: p.Threshold, BeaconEpoch: p.BeaconEpoch, Beacon: p.Beacon, EditionLagMS: p.EditionLag.Milliseconds(),
+		Threshold: p.Sizes.Threshold(), SampleRate: float64(p.Sizes.RatePPM) / roster.Million,
+		UpdateLagMS: p.UpdateLag.Milliseconds(), RoundTripMS: p.RoundTrip.Milliseconds(),
 		Committee: p.Committee, Roles: append([]string{}, p.Roles...),
-		Neighbours: ids(neighbours), Links: p.Linked, Heard: p.Heard, Silent: ids(p.Silent),
+		Neighbours: ids(p.Neighbours), Links: p.Linked, AllLinks: p.Links,
+		Heard: len(p.Neighbours) - len(p.Silent), Silent: ids(p.Silent),
 		Listed: p.Listed, Held: p.Held, PendingReports: p.PendingReports, TalliedReports: p.TalliedReports,
 		CatchingUp: p.CatchingUp, LogDamaged: p.LogDamaged, Counters: p.Counters,
+		Queues: each(p.Queues, func(q flow.Queue) client.Queue { return client.Queue(q) }),
 	}
 }
 
