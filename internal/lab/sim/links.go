@@ -310,3 +310,12 @@ func (e *end) drop() {
 		e.pipe.entering.abandon()
 	}
 }
+
+func remember[K comparable, V any](known map[K]V, key K, compute func() V) V {
+	value, ok := known[key]
+	if !ok {
+		value = compute()
+		known[key] = value
+	}
+	return value
+}
