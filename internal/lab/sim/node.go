@@ -9,7 +9,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
-	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
 )
@@ -80,7 +79,7 @@ func (n *node) start() error {
 	config := peer.Config{
 		Genesis: w.founded.Genesis, Rosters: []*roster.Roster{w.founded.Roster}, Layout: w.layout,
 		Keys: []*sig.PrivateKey{w.founded.Keys[n.id]}, Log: metered,
-		Network: sig.NewNetworkWith(w.signer.ID, meteredSignatures{costs, sigtest.Backend{}}),
+		Network: sig.NewNetworkWith(w.signer.ID, meteredSignatures{costs, w.signatures}),
 	}
 	for i := 0; i < len(config.Seed); i += 8 {
 		binary.BigEndian.PutUint64(config.Seed[i:], w.random.Uint64())

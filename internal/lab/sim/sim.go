@@ -124,9 +124,9 @@ func newWorld(o Options) (*world, error) {
 		return nil, err
 	}
 	w := &world{
-		random: rand.New(rand.NewPCG(o.Seed, 1)), founded: founded, layouts: map[*roster.Roster]*overlay.Layout{},
+		random: rand.New(rand.NewPCG(o.Seed, 1)), founded: founded, signatures: newSignatures(), layouts: map[*roster.Roster]*overlay.Layout{},
 	}
-	w.signer = sig.NewNetworkWith(founded.Genesis.ID(), sigtest.Backend{})
+	w.signer = sig.NewNetworkWith(founded.Genesis.ID(), w.signatures)
 	for i := range h.Nodes {
 		w.nodes = append(w.nodes, &node{world: w, id: roster.ID(i), disk: memfs.New()})
 	}

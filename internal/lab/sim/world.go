@@ -26,11 +26,12 @@ type world struct {
 	record  *history.Recorder
 	err     error
 
-	founded *founding.Network
-	signer  *sig.Network // for the lab's own signatures, which cost no node anything
-	layouts map[*roster.Roster]*overlay.Layout
-	nodes   []*node
-	den     *liar.Den
+	founded    *founding.Network
+	signatures *signatures
+	signer     *sig.Network // for the lab's own signatures, which cost no node anything
+	layouts    map[*roster.Roster]*overlay.Layout
+	nodes      []*node
+	den        *liar.Den
 }
 
 // dawn is the wall time at which every simulation begins.
