@@ -175,7 +175,11 @@ func (o milterOptions) openGateway() (*scan.Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	return scan.NewGateway(g, keys[0])
+	ticketSecret, err := home.ReadTicketSecret(o.source)
+	if err != nil {
+		return nil, fmt.Errorf("--source: %w", err)
+	}
+	return scan.NewGateway(g, keys[0], ticketSecret)
 }
 
 func resolverAt(address string) (*net.Resolver, error) {

@@ -16,7 +16,7 @@ func newRun() *cobra.Command {
 		Short: "Run a node",
 		Long: `Run the node whose folder is --dir, until SIGINT or SIGTERM.
 
-SIGHUP makes it read its keys/ and shares/ again.`,
+SIGHUP makes it read its keys/ again.`,
 		Args: cobra.NoArgs,
 	}
 	log := newLogFlags(cmd)

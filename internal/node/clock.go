@@ -3,6 +3,8 @@ package node
 import (
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tallyfold.org/tallyfold/internal/clock"
 )
 
@@ -14,4 +16,12 @@ func newClock() func() clock.Time {
 		// Round strips Go's monotonic reading, which would hide a jump of the wall clock.
 		return clock.Time{Wall: time.Now().Round(0), Mono: sinceBoot() - start}
 	}
+}
+
+func sinceBoot() time.Duration {
+	var t unix.Timespec
+	if err := unix.ClockGettime(bootClock, &t); err != nil {
+		panic("node: reading the boot clock: " + err.Error())
+	}
+	return time.Duration(t.Nano())
 }

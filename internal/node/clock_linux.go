@@ -1,18 +1,6 @@
 package node
 
-import (
-	"time"
-	"unsafe"
+import "golang.org/x/sys/unix"
 
-	"golang.org/x/sys/unix"
-)
-
-// sinceBoot makes a raw call for the reason that package tick does: an
-// ordinary one would wake Go's monitor thread.
-func sinceBoot() time.Duration {
-	var t unix.Timespec
-	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&t)), 0); errno != 0 {
-		panic("node: reading the boot clock: " + errno.Error())
-	}
-	return time.Duration(t.Nano())
-}
+// bootClock runs on while the machine is suspended.
+const bootClock = unix.CLOCK_BOOTTIME

@@ -2,17 +2,7 @@
 
 package node
 
-import (
-	"time"
+import "golang.org/x/sys/unix"
 
-	"golang.org/x/sys/unix"
-)
-
-// sinceBoot reads a clock that on macOS counts sleep.
-func sinceBoot() time.Duration {
-	var t unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &t); err != nil {
-		panic("node: reading the monotonic clock: " + err.Error())
-	}
-	return time.Duration(t.Nano())
-}
+// bootClock, on macOS, runs on while the machine sleeps.
+const bootClock = unix.CLOCK_MONOTONIC

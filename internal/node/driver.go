@@ -15,7 +15,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/link"
-	"tallyfold.org/tallyfold/internal/node/tick"
 )
 
 // mesh is what the driver needs of a [link.Mesh].
@@ -30,7 +29,6 @@ type mesh interface {
 // surroundings is all that a driver touches besides its machine.
 type surroundings struct {
 	now        func() clock.Time
-	every      func(ctx context.Context, period time.Duration, do func())
 	mesh       mesh
 	syncLog    func() error
 	keepRoster func(*roster.Roster)       // for each new version
@@ -45,7 +43,6 @@ type driver struct {
 	surroundings
 	list       *list.List
 	syncWanted chan struct{}
-	turn       tick.Turn
 	// portCounters is nil unless a port for mail filters is open.
 	portCounters func() map[string]uint64
 
@@ -90,24 +87,27 @@ func (d *driver) run(ctx context.Context) {
 			d.sync()
 		}
 	})
-	d.every(ctx, peer.TickEvery, d.tick)
+	ticker := time.NewTicker(peer.TickEvery) // It drops the ticks that are missed.
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		d.tick()
+		<-ticker.C
+	}
 }
 
 func (d *driver) tick() {
-	d.turn.Begin()
 	fx := d.step()
+	for _, r := range fx.Rosters {
+		d.keepRoster(r)
+	}
 	if fx.Links != nil {
 		d.relink(fx.Links)
 	}
 	for _, f := range fx.Frames {
-		d.turn.Offer()
 		d.mesh.Send(f.To, f.Bytes)
 	}
 	if fx.Sync {
 		d.syncWanted <- struct{}{}
-	}
-	for _, r := range fx.Rosters {
-		d.keepRoster(r)
 	}
 }
 
@@ -118,10 +118,7 @@ func (d *driver) step() peer.Effects {
 	// One reading dates the whole tick. If the process is paused halfway, what
 	// it was polling then seems older than it is, and never fresher.
 	now := d.now()
-	d.mesh.Poll(func(e link.Event) {
-		d.deliver(now, e)
-		d.turn.Offer()
-	})
+	d.mesh.Poll(func(e link.Event) { d.deliver(now, e) })
 	fx := d.machine.Tick(now)
 	for _, t := range fx.Tallies {
 		if asker, ok := d.questions[t.Question]; ok {

@@ -2,9 +2,6 @@
 //
 // A node may be killed at any instant. Stopping it cleanly adds only one
 // thing: observations accepted with ?wait=none reach the disk.
-//
-// Many nodes may share a machine, so a node wakes as seldom as it can: for its
-// tick, for a sync, and for its clients.
 package node
 
 import (
@@ -24,15 +21,11 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/mail/allow"
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/api"
 	"tallyfold.org/tallyfold/internal/node/home"
-	"tallyfold.org/tallyfold/internal/node/hugepage"
 	"tallyfold.org/tallyfold/internal/node/link"
-	"tallyfold.org/tallyfold/internal/node/quiet"
-	"tallyfold.org/tallyfold/internal/node/tick"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/program"
 )
@@ -47,8 +40,6 @@ type Options struct {
 	Signatures sig.Backend
 	// Disk, if set, stands in for the folder that holds the log.
 	Disk func(dir string) wal.FS
-	// GCPercent, if set, paces the collector in place of the rule that keeps a node small.
-	GCPercent int
 	// Profile serves Go's profiles under /debug/pprof/, beside the API.
 	Profile bool
 }
@@ -65,10 +56,8 @@ type node struct {
 	local  api.Local
 }
 
-// Run runs the node in dir until ctx is done. It takes the process for its
-// own: it tunes the Go runtime, and rereads keys and shares on SIGHUP.
+// Run runs the node in dir until ctx is done. It rereads its keys on SIGHUP.
 func Run(ctx context.Context, dir string, opts Options) error {
-	tune(opts.GCPercent)
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
@@ -103,7 +92,6 @@ func Run(ctx context.Context, dir string, opts Options) error {
 		return err
 	}
 	debug.FreeOSMemory() // Checking and laying out a large roster leaves much garbage.
-	hugepage.Gather(ctx, hugeHeapBytes)
 	mesh, err := link.Listen(link.Config{Address: h.Config.Listen, Network: h.Genesis.ID()})
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change listen in node.toml", err)
@@ -116,7 +104,7 @@ func Run(ctx context.Context, dir string, opts Options) error {
 
 	n := &node{home: h, log: opts.Log, local: local}
 	n.driver = newDriver(machine, surroundings{
-		now: now, every: tick.Every, mesh: mesh, syncLog: log.Sync,
+		now: now, mesh: mesh, syncLog: log.Sync,
 		keepRoster: n.keepRoster, saveRoster: h.SaveRoster, allowed: allowed, log: n.log,
 	})
 	if n.ports, err = openPorts(h, n.driver); err != nil {
@@ -135,8 +123,8 @@ func newMachine(h *home.Home, log *wal.Log, now clock.Time, opts Options) (peer.
 		opts.Signatures = sig.NewEd25519()
 	}
 	cfg := peer.Config{
-		Genesis: h.Genesis, Network: sig.NewNetworkWith(h.Genesis.ID(), opts.Signatures), Beacon: beacon.BLS,
-		Rosters: h.Rosters, Keys: h.Keys, Shares: h.Shares, Log: log,
+		Genesis: h.Genesis, Network: sig.NewNetworkWith(h.Genesis.ID(), opts.Signatures),
+		Rosters: h.Rosters, Keys: h.Keys, Log: log,
 	}
 	rand.Read(cfg.Seed[:])
 	machine, err := peer.New(cfg, now)
@@ -163,7 +151,7 @@ func (n *node) run(ctx context.Context, clients net.Listener, hangups <-chan os.
 		for {
 			select {
 			case <-hangups:
-				n.rereadSecrets()
+				n.rereadKeys()
 			case <-ticking.Done():
 				return
 			}
@@ -173,7 +161,7 @@ func (n *node) run(ctx context.Context, clients net.Listener, hangups <-chan os.
 	if opts.Profile || os.Getenv(ProfileEnv) != "" {
 		handler = withProfiles(handler)
 	}
-	return serve(ctx, quiet.Listener(clients), n.home.Gate.Wrap(handler), n.log)
+	return serve(ctx, clients, n.home.Gate.Wrap(handler), n.log)
 }
 
 func (n *node) keepRoster(r *roster.Roster) {
@@ -181,15 +169,15 @@ func (n *node) keepRoster(r *roster.Roster) {
 	if err := n.home.SaveRoster(r); err != nil {
 		n.log.Error("could not keep the roster; after a restart it will have to come from other peers again", "error", err)
 	}
-	n.rereadSecrets() // It may name a key or a share that was put in place since the start.
+	n.rereadKeys() // It may name a key that was put in place since the start.
 }
 
-func (n *node) rereadSecrets() {
-	keys, shares, err := n.home.ReadSecrets()
+func (n *node) rereadKeys() {
+	keys, err := home.ReadKeys(n.home.Dir)
 	if err != nil {
-		n.log.Error("keeping the old keys and shares", "error", err)
+		n.log.Error("keeping the old keys", "error", err)
 		return
 	}
-	n.driver.With(func(_ clock.Time, m peer.Machine) { m.SetSecrets(keys, shares) })
-	n.log.Info("read keys and shares", "keys", len(keys), "shares", len(shares))
+	n.driver.With(func(_ clock.Time, m peer.Machine) { m.SetKeys(keys) })
+	n.log.Info("read keys", "keys", len(keys))
 }

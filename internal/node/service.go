@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"sync"
-	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
@@ -15,9 +14,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
-
-// maxWaitDurable is when a disk that neither syncs nor fails counts as overload.
-const maxWaitDurable = 30 * time.Second
 
 func (d *driver) Standing() (peer.Standing, clock.Time) { return *d.standing.Load(), d.now() }
 
@@ -34,8 +30,6 @@ func (d *driver) With(use func(clock.Time, peer.Machine)) {
 }
 
 func (d *driver) AwaitDurable(ctx context.Context, mark peer.Mark) error {
-	giveUp := time.NewTimer(maxWaitDurable)
-	defer giveUp.Stop()
 	for {
 		d.mu.Lock()
 		durable, err := d.machine.Durable()
@@ -49,8 +43,6 @@ func (d *driver) AwaitDurable(ctx context.Context, mark peer.Mark) error {
 		}
 		select {
 		case <-synced:
-		case <-giveUp.C:
-			return fmt.Errorf("the disk has not synced in %v: %w", maxWaitDurable, peer.ErrOverloaded)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

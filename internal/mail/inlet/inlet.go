@@ -18,7 +18,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/genesis"
-	"tallyfold.org/tallyfold/internal/node/tick"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -139,8 +138,6 @@ func (in *Inlet) Run(ctx context.Context) {
 
 // handOver returns false if the peer wants the rest of the queue later.
 func (in *Inlet) handOver() bool {
-	var turn tick.Turn
-	turn.Begin()
 	for {
 		item, ok := in.first()
 		if !ok {
@@ -152,7 +149,6 @@ func (in *Inlet) handOver() bool {
 			return false
 		}
 		in.done(err == nil)
-		turn.Offer()
 	}
 }
 

@@ -15,12 +15,11 @@ import (
 // Gateway stamps deliveries, with the key of a source that genesis trusts.
 type Gateway struct {
 	network *sig.Network
-	source  int
-	key     *sig.PrivateKey
+	source  evidence.Source
 }
 
 // NewGateway refuses a key whose stamps would count for nothing.
-func NewGateway(g *genesis.Genesis, key *sig.PrivateKey) (*Gateway, error) {
+func NewGateway(g *genesis.Genesis, key *sig.PrivateKey, ticketSecret [32]byte) (*Gateway, error) {
 	if !slices.Contains(g.Schemes, evidence.Stamp.String()) {
 		return nil, fmt.Errorf("this network accepts %v and no stamps; run the milter without a source", g.Schemes)
 	}
@@ -28,12 +27,12 @@ func NewGateway(g *genesis.Genesis, key *sig.PrivateKey) (*Gateway, error) {
 	if source < 0 {
 		return nil, fmt.Errorf("key %v is not among the sources in genesis; use one whose card was given to `tallyfold init`", key.Public())
 	}
-	return &Gateway{sig.NewNetwork(g.ID()), source, key}, nil
+	return &Gateway{sig.NewNetwork(g.ID()), evidence.Source{Index: source, Key: key, TicketSecret: ticketSecret}}, nil
 }
 
 // stamp signs that each key was delivered to a peer.
 func (g *Gateway) stamp(keys []client.Key, recipient uint32) {
 	for i, key := range keys {
-		keys[i].Stamp = evidence.NewStamp(g.network, g.source, g.key, key.Fingerprint, roster.ID(recipient), time.Now())
+		keys[i].Stamp = g.source.Stamp(g.network, key.Fingerprint, roster.ID(recipient), time.Now())
 	}
 }

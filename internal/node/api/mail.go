@@ -27,10 +27,10 @@ type Local struct {
 func mailRoutes() []route {
 	private := map[int]string{http.StatusForbidden: "The client is not on the node's own machine."}
 	return []route{{
-		method: http.MethodPost, path: "/v1/mail", handle: (*server).judge,
+		method: http.MethodPost, path: "/v1/mail", handle: (*server).judge, beforeEpoch: true,
 		id: "judge", summary: "Report a message's keys, and ask whether it is bulk",
 		description: "This is the milter's call. It applies the known senders and the whole allow list, and does not wait for the disk. " +
-			"Domains, the author and the list's name are given in lower case.",
+			"A node with no epoch takes the keys, and answers 503. Domains, the author and the list's name are given in lower case.",
 		request: client.Message{}, answer: client.Judgement{},
 	}, {
 		method: http.MethodGet, path: "/v1/mail/marks", handle: onThisMachine((*server).marks),
@@ -81,6 +81,9 @@ func (s *server) judge(r *http.Request) (any, error) {
 	}
 	view := mailView{s, s.standing()}
 	finding, unreported := s.local.Mail.Judge(view, m, time.Now())
+	if view.standing.Epoch == 0 {
+		return nil, cmp.Or(unreported, errTakenWithoutEpoch)
+	}
 	judgement := client.Judgement{Standing: view.standing, Finding: finding}
 	if unreported != nil {
 		judgement.Unreported = unreported.Error()

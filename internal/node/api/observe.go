@@ -3,7 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -19,12 +19,12 @@ const (
 	observationsPerTurn = 64
 	// maxWaitSaved is when ?wait=saved gives up, and answers "pending".
 	maxWaitSaved = 30 * time.Second
-	// holdOverloaded is how long a batch waits for its second chance. Refused at once, a client
-	// that does not rest would send its whole backlog over and over to a node that has no time to read it.
-	holdOverloaded = 3 * time.Second
 	// Receipts come every few seconds, so asking each tick would be a waste.
 	checkSavedEvery = 250 * time.Millisecond
 )
+
+// errTakenWithoutEpoch is the answer of a node that can take mail, but can say nothing of it.
+var errTakenWithoutEpoch = fmt.Errorf("%w; it has taken what was valid, and sending that again does no harm", peer.ErrNoEpoch)
 
 // sighting is one observation on its way through a request.
 type sighting struct {
@@ -45,15 +45,11 @@ func (s *server) observe(r *http.Request) (any, error) {
 		return nil, err
 	}
 	mark, err := s.submit(sightings)
-	if errors.Is(err, peer.ErrOverloaded) && wait != client.WaitNone {
-		select {
-		case <-time.After(holdOverloaded):
-			mark, err = s.submit(sightings)
-		case <-r.Context().Done():
-		}
-	}
 	if err == nil && wait != client.WaitNone {
 		err = s.node.AwaitDurable(r.Context(), mark)
+	}
+	if err == nil && s.standing().Epoch == 0 {
+		err = errTakenWithoutEpoch
 	}
 	if err == nil && wait == client.WaitSaved {
 		err = s.awaitSaved(r.Context(), sightings)

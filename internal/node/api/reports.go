@@ -41,7 +41,7 @@ func (s *server) certificate(r *http.Request) (any, error) {
 		return answer.Certificate(s.standing(), s.genesis.ID(), certificate), nil
 	}
 	if _, listed := s.node.List().Lookup(item); listed {
-		return nil, refuse(http.StatusNotFound, "this node lists %v, but its log no longer has the edition; ask another node", item)
+		return nil, refuse(http.StatusNotFound, "this node lists %v, but its log no longer has the update; ask another node", item)
 	}
 	return nil, refuse(http.StatusNotFound, "%v is not on this node's list", item)
 }

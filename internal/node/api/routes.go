@@ -16,7 +16,7 @@ const (
 type route struct {
 	method, path string
 	handle       func(*server, *http.Request) (any, error)
-	// beforeEpoch marks what an operator needs most when a node has no epoch.
+	// beforeEpoch marks what works before the node has an epoch: taking mail, and what an operator needs most.
 	beforeEpoch bool
 
 	id, summary, description string
@@ -37,16 +37,16 @@ var (
 
 func routes() []route {
 	return append([]route{{
-		method: http.MethodPost, path: "/v1/observations", handle: (*server).observe,
+		method: http.MethodPost, path: "/v1/observations", handle: (*server).observe, beforeEpoch: true,
 		id: "observe", summary: "Tell the node of messages delivered to it",
-		description: "A bad observation gets an error of its own and does not fail the batch. A stale node accepts observations. " +
+		description: "A bad observation gets an error of its own and does not fail the batch. A stale node takes observations. So does one with no epoch, though it answers 503. " +
 			"After any failure the whole batch can be sent again: an item counts once for each holder.",
 		params: []param{{"query", "wait", "string", "When to answer. none: at once. disk (the default): when the observations are on this node's disk. " +
 			"saved: when their reports are saved, or after " + maxWaitSaved.String() + "; each result then has its state."}},
 		request: client.Observations{}, answer: client.Results{},
 		refusals: map[int]string{
 			http.StatusRequestEntityTooLarge: "The batch is too large.",
-			http.StatusTooManyRequests:       "The node is overloaded. Send the batch again after Retry-After.",
+			http.StatusTooManyRequests:       "Mail is coming faster than the node's fixed rate. Send the batch again after Retry-After.",
 			http.StatusInsufficientStorage:   "The node's disk has failed.",
 		},
 	}, {
@@ -58,7 +58,7 @@ func routes() []route {
 		id: "certificate", summary: "Read the jury's certificate of a listed item",
 		description: "tallyfold verify checks the answer offline. A stale node gives what it has.",
 		params:      []param{fingerprintParam, schemeParam}, answer: client.Certificate{},
-		refusals: map[int]string{http.StatusNotFound: "The node does not list the item, or has lost the edition that does."},
+		refusals: map[int]string{http.StatusNotFound: "The node does not list the item, or has lost the update that does."},
 	}, {
 		method: http.MethodPost, path: "/v1/lookups", handle: (*server).lookups,
 		id: "lookups", summary: "Ask whether each of many items is popular",
@@ -112,7 +112,7 @@ func routes() []route {
 	}, {
 		method: http.MethodPost, path: "/v1/roster", handle: (*server).addRoster, beforeEpoch: true,
 		id: "addRoster", summary: "Give the network a new roster",
-		description: "The node checks the authorities' signatures and passes the roster on. Repeating the call does no harm.",
+		description: "The node checks the authorities' signatures and passes the roster on. A node that is stale, or has no epoch, takes it however late it is. Repeating the call does no harm.",
 		request:     document{contentType: binaryType}, answer: client.RosterAccepted{},
 		refusals: map[int]string{http.StatusConflict: "The roster is old, comes too late, conflicts with a known one, or skips a version."},
 	}, {

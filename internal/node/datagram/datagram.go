@@ -1,8 +1,7 @@
 // Package datagram serves a protocol of one UDP question and one answer.
 //
-// However fast questions come, the rest of the process gets its turn, even on
-// one thread. Questions that the server has no time for wait in the kernel,
-// which drops them when its buffer is full.
+// Questions that the server has no time for wait in the kernel, which drops
+// them when its buffer is full.
 package datagram
 
 import (
@@ -12,8 +11,6 @@ import (
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
-
-	"tallyfold.org/tallyfold/internal/node/tick"
 )
 
 const (
@@ -21,7 +18,7 @@ const (
 	MaxBytes = 4096
 	// batch is how many questions one system call fetches.
 	batch = 32
-	// bufferBytes holds the questions that come during a long tick. The kernel may grant less.
+	// bufferBytes holds the questions that come in a burst. The kernel may grant less.
 	bufferBytes = 4 << 20
 )
 
@@ -80,14 +77,8 @@ func (p *Port) Serve(ctx context.Context, newHandler func() Handler) error {
 
 func work(conn *net.UDPConn, handle Handler) error {
 	s, err := newSocket(conn)
-	var turn tick.Turn
 	for err == nil {
-		var waited bool
-		if waited, err = s.exchange(handle); waited {
-			turn.Begin()
-		} else {
-			turn.Offer()
-		}
+		err = s.exchange(handle)
 	}
 	return err
 }

@@ -26,8 +26,7 @@ type slot struct {
 	asked, answered unix.Iovec
 }
 
-// socket reads and writes in batches. Its calls never block, so like those of
-// package quiet they are made behind the scheduler's back.
+// socket reads and writes in batches. Its calls never block.
 type socket struct {
 	raw     syscall.RawConn
 	slots   [batch]slot
@@ -66,26 +65,25 @@ func listenBeside(first *net.UDPConn) (*net.UDPConn, error) {
 	return conn.(*net.UDPConn), nil
 }
 
-// exchange answers one batch of questions, and says whether it had to wait for them.
-func (s *socket) exchange(handle Handler) (waited bool, err error) {
+// exchange answers one batch of questions.
+func (s *socket) exchange(handle Handler) error {
 	for i := range s.in {
 		s.in[i].Namelen = unix.SizeofSockaddrInet6
 	}
 	var n int
 	var errno syscall.Errno
-	err = s.raw.Read(func(fd uintptr) (done bool) {
+	err := s.raw.Read(func(fd uintptr) (done bool) {
 		n, errno = call(unix.SYS_RECVMMSG, fd, s.in[:])
-		waited = waited || errno == unix.EAGAIN
 		return errno != unix.EAGAIN
 	})
 	switch {
 	case err != nil || errno == unix.ENOMEM:
-		return waited, err
+		return err
 	case errno != 0:
-		return waited, os.NewSyscallError("recvmmsg", errno)
+		return os.NewSyscallError("recvmmsg", errno)
 	}
 	out := s.answer(n, handle)
-	return waited, s.raw.Control(func(fd uintptr) { send(fd, out) })
+	return s.raw.Control(func(fd uintptr) { send(fd, out) })
 }
 
 func (s *socket) answer(n int, handle Handler) []message {
@@ -121,6 +119,6 @@ func send(fd uintptr, out []message) {
 }
 
 func call(number, fd uintptr, messages []message) (int, syscall.Errno) {
-	n, _, errno := unix.RawSyscall6(number, fd, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
+	n, _, errno := unix.Syscall6(number, fd, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
 	return int(n), errno
 }

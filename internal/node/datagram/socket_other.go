@@ -18,14 +18,14 @@ func newSocket(conn *net.UDPConn) (*socket, error) { return &socket{conn: conn},
 // listenBeside fails, since only Linux spreads clients over sockets.
 func listenBeside(*net.UDPConn) (*net.UDPConn, error) { return nil, errors.ErrUnsupported }
 
-// exchange answers one question. Ordinary system calls already let others run.
-func (s *socket) exchange(handle Handler) (waited bool, err error) {
+// exchange answers one question.
+func (s *socket) exchange(handle Handler) error {
 	n, from, err := s.conn.ReadFromUDPAddrPort(s.question[:])
 	if err != nil || n > MaxBytes {
-		return true, err
+		return err
 	}
 	if s.reply = handle(s.reply[:0], s.question[:n], from.Addr().Unmap().WithZone("")); len(s.reply) > 0 {
 		_, _ = s.conn.WriteToUDPAddrPort(s.reply, from) // The client will ask again.
 	}
-	return true, nil
+	return nil
 }

@@ -23,7 +23,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/link"
-	"tallyfold.org/tallyfold/internal/node/tick"
 )
 
 var (
@@ -152,7 +151,9 @@ func runOne() error {
 	runUntil := func(end time.Time) (ticks, frames int64) {
 		ctx, cancel := context.WithDeadline(context.Background(), end)
 		defer cancel()
-		tick.Every(ctx, *period, func() {
+		ticker := time.NewTicker(*period)
+		defer ticker.Stop()
+		for ; ctx.Err() == nil; <-ticker.C {
 			ticks++
 			mesh.Poll(func(e link.Event) {
 				if e.Kind == link.Frame {
@@ -166,7 +167,7 @@ func runOne() error {
 				mesh.Send(neighbours[sent%len(neighbours)].ID, frame)
 				sent++
 			}
-		})
+		}
 		return ticks, frames
 	}
 	runUntil(start)
