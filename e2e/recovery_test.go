@@ -13,6 +13,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // With every process killed and the holders kept down, only the members' disks have the reports.
@@ -149,7 +150,7 @@ func TestOldEpochsAreDropped(t *testing.T) {
 	t.Parallel()
 	n, m := start(t, 2*time.Second), newMessage("soon forgotten")
 	first := n.deliver(m, client.WaitDisk, 0, 1, 2, 3)
-	last := first + uint64(n.Genesis().Hold) - 1
+	last := first + rules.Hold - 1
 	n.awaitListed(0, m, threshold)
 	data := home.DataDir(n.node(0).Dir)
 	n.eventually(func() error {

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"testing"
 
+	"tallyfold.org/tallyfold/e2e/signers"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -27,7 +27,8 @@ func TestAPostedRosterReachesEveryDisk(t *testing.T) {
 	if _, err := n.client(0).AddRoster(t.Context(), n.signed(late).Encode()); codeOf(err) != http.StatusConflict {
 		t.Errorf("a late roster: %v", err)
 	}
-	_, err = n.client(0).AddRoster(t.Context(), n.signed(next).Encode())
+	next = n.signed(next)
+	_, err = n.client(0).AddRoster(t.Context(), next.Encode())
 	n.must(err)
 	for i := range peers {
 		dir := n.node(i).Dir
@@ -48,11 +49,7 @@ func TestAPostedRosterReachesEveryDisk(t *testing.T) {
 
 func (n network) signed(r *roster.Roster) *roster.Roster {
 	n.t.Helper()
-	for i := range n.Genesis().Quorum {
-		keys, err := home.ReadKeys(home.AuthorityDir(n.Dir(), i))
-		n.must(err)
-		r, err = r.Sign(n.Genesis(), sig.NewNetwork(n.Genesis().ID()), keys[0])
-		n.must(err)
-	}
+	r, err := signers.Sign(n.Genesis(), n.Dir(), r)
+	n.must(err)
 	return r
 }

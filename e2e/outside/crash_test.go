@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/lab/expect"
+	"tallyfold.org/tallyfold/internal/lab/cluster"
 )
 
 // F2. The network is idle, so that nothing else makes the peers sync.
@@ -78,21 +78,38 @@ func TestMembersThatLackSavedReportsSignNoCount(t *testing.T) {
 // F4. The committee is a third of the network, which promise 1 allows to be unreachable.
 func TestNoCommitteeCanStopTheRest(t *testing.T) {
 	t.Parallel()
-	const peers, length = 36, 20 * time.Second
-	n, c := start(t, peers, length)
+	n, c := start(t, 36, 20*time.Second)
 	epoch := n.awaitNextEpoch() + 1
-	paused := n.mostNeeded(epoch)
-	if len(paused) == 0 || 3*len(paused) > peers {
-		t.Fatalf("the committee has %d of %d peers", len(paused), peers)
+	n.goesOnWithout(c, mostNeeded(c, epoch), epoch)
+}
+
+// F4. The attacker knows the seed, and so pauses each epoch's first proposers before it begins.
+func TestNoProposersCanStopTheRest(t *testing.T) {
+	t.Parallel()
+	const epochs = 2
+	n, c := start(t, 36, 20*time.Second)
+	first := n.awaitNextEpoch() + 1
+	for epoch := first; epoch < first+epochs; epoch++ {
+		paused := firstProposers(c, epoch)
+		n.goesOnWithout(c, paused, epoch)
+		n.must(each(paused, c.Resume))
+	}
+}
+
+// goesOnWithout pauses some peers before an epoch. The epoch must begin, and list
+// an item of every committee's, with time to spare before the next would.
+func (n *network) goesOnWithout(c *cluster.Cluster, paused []int, epoch uint64) {
+	n.t.Helper()
+	if len(paused) == 0 || 3*len(paused) > len(n.all()) {
+		n.t.Fatalf("that would pause %d of %d peers", len(paused), len(n.all()))
 	}
 	n.must(each(paused, c.Pause))
 	rest := n.allBut(paused...)
 
-	// The epoch must begin, and list an item, with time to spare before the next would.
-	deadline := c.Genesis().StartOf(epoch).Add(length * 3 / 4)
-	verdict := within(time.Until(deadline), rest, n.reached(epoch))
-	if verdict == nil {
-		verdict = n.flags("in that epoch", rest[:popularAt], rest, time.Until(deadline))
-	}
-	expect.Failure(t, "F4", verdict)
+	deadline := c.Genesis().StartOf(epoch).Add(n.epoch * 3 / 4)
+	n.must(within(time.Until(deadline), rest, n.reached(epoch)))
+	messages := oneForEachCommittee(c, fmt.Sprint("in epoch ", epoch))
+	n.must(each(span(0, len(messages)), func(i int) error {
+		return n.flags(messages[i], rest[:popularAt], rest, time.Until(deadline))
+	}))
 }

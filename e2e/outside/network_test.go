@@ -173,13 +173,18 @@ func fingerprintOf(message string) string {
 	return hex.EncodeToString(sum[:])
 }
 
-// deliver gives a message to a peer, and returns the epoch of its report.
-func (n *network) deliver(peer int, fingerprint string, wait client.Wait) (uint64, error) {
+// observation says that a message has just reached a peer.
+func (n *network) observation(peer int, fingerprint string) client.Observation {
 	observation := client.Observation{Fingerprint: fingerprint}
 	if raw, _ := hex.DecodeString(fingerprint); n.evidence != nil {
 		observation.Evidence = n.evidence(peer, raw)
 	}
-	got, err := n.client(peer).Observe(n.t.Context(), []client.Observation{observation}, wait)
+	return observation
+}
+
+// deliver gives a message to a peer, and returns the epoch of its report.
+func (n *network) deliver(peer int, fingerprint string, wait client.Wait) (uint64, error) {
+	got, err := n.client(peer).Observe(n.t.Context(), []client.Observation{n.observation(peer, fingerprint)}, wait)
 	if err != nil {
 		return 0, err
 	}

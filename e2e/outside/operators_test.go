@@ -34,22 +34,28 @@ func found(t *testing.T, founders int, epoch time.Duration) *byHand {
 // grow has more peers join, and returns once all are current under the new roster.
 func (n *byHand) grow(size int) {
 	n.t.Helper()
-	joiners := span(len(n.apis), size)
+	from := n.change(nil, size-len(n.apis))
+	n.awaitEpoch(from+1, n.all())
+}
+
+// change gives peer 0 a roster that some peers leave and so many join, and starts those. It returns the roster's first epoch.
+func (n *byHand) change(leavers []int, joining int) uint64 {
+	n.t.Helper()
+	joiners := span(len(n.apis), len(n.apis)+joining)
 	var changes []string
-	for _, card := range n.enrol(len(joiners)) {
+	for _, peer := range leavers {
+		changes = append(changes, "--leave", fmt.Sprint(peer))
+	}
+	for _, card := range n.enrol(joining) {
 		changes = append(changes, "--join", card)
 	}
 	file, err := n.signRoster(0, changes...)
 	n.must(err)
 	from, err := n.submit(0, file)
 	n.must(err)
-	n.must(within(patience, []int{0}, func(peer int) error {
-		_, err := n.client(peer).Roster(n.t.Context(), 2)
-		return err
-	}))
 	n.must(n.tallyfold("roster", "fetch", "--dir", n.authorities[0], "--api", n.apis[0]))
 	n.run(n.authorities[0], joiners)
-	n.awaitEpoch(from+1, n.all())
+	return from
 }
 
 func (n *byHand) nodeDir(peer int) string { return filepath.Join(n.dir, fmt.Sprint("node-", peer)) }
@@ -71,15 +77,27 @@ func (n *byHand) run(public string, peers []int) {
 	n.t.Helper()
 	for _, peer := range peers {
 		n.must(n.tallyfold("install", "--dir", n.nodeDir(peer), public))
-		cmd := exec.CommandContext(n.t.Context(), n.program, "run", "--dir", n.nodeDir(peer))
-		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		n.must(cmd.Start())
-		n.t.Cleanup(func() { _ = cmd.Wait() }) // The context has killed it.
-		n.nodes = append(n.nodes, cmd)
+		n.nodes = append(n.nodes, n.launch(peer))
 	}
 }
 
+func (n *byHand) launch(peer int) *exec.Cmd {
+	n.t.Helper()
+	cmd := exec.CommandContext(n.t.Context(), n.program, "run", "--dir", n.nodeDir(peer))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	n.must(cmd.Start())
+	n.t.Cleanup(func() { _ = cmd.Wait() }) // The context has killed it.
+	return cmd
+}
+
 func (n *byHand) stop(peer int) error { return n.nodes[peer].Process.Kill() }
+
+func (n *byHand) restart(peer int) {
+	n.t.Helper()
+	n.must(n.stop(peer))
+	_ = n.nodes[peer].Wait() // It was killed.
+	n.nodes[peer] = n.launch(peer)
+}
 
 // submit gives a signed roster to a peer, and returns the epoch in which it should take effect.
 func (n *network) submit(peer int, file string) (uint64, error) {

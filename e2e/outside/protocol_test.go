@@ -3,8 +3,18 @@ package outside
 // This file has all that the tests know of the protocol, beyond the HTTP API's contract.
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"path/filepath"
 	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/cluster"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 // charter founds a network from its peers' cards, and returns the folder for them to install.
@@ -26,7 +36,8 @@ func (n *network) signRoster(peer int, changes ...string) (string, error) {
 	if err := n.tallyfold(append(draft, changes...)...); err != nil {
 		return "", err
 	}
-	for _, authority := range n.authorities {
+	// All draw, the last signs too, and then the others sign.
+	for _, authority := range slices.Concat(n.authorities, n.authorities[:len(n.authorities)-1]) {
 		if err := n.tallyfold("roster", "sign", "--dir", authority, file); err != nil {
 			return "", err
 		}
@@ -34,14 +45,39 @@ func (n *network) signRoster(peer int, changes ...string) (string, error) {
 	return file, nil
 }
 
-// mostNeeded returns the members of the committee that an epoch depends on most: the one that makes its beacon.
-func (n *network) mostNeeded(epoch uint64) []int {
-	members := map[int][]int{}
-	for _, peer := range n.all() {
-		committee := n.status(peer).Committee
-		members[committee] = append(members[committee], peer)
+func rulesOf(c *cluster.Cluster) *rules.Version {
+	return rules.New(c.Genesis(), sig.NewNetwork(c.Genesis().ID()), c.Roster())
+}
+
+func peersOf(ids []roster.ID) (peers []int) {
+	for _, id := range ids {
+		peers = append(peers, int(id))
 	}
-	return members[int(epoch%uint64(len(members)))]
+	return peers
+}
+
+// mostNeeded returns the members of the committee that an epoch depends on most: that of its first proposer.
+func mostNeeded(c *cluster.Cluster, epoch uint64) []int {
+	v := rulesOf(c)
+	place, _ := v.Layout.Place(v.Juries(epoch)[0].Jurors[0])
+	return peersOf(v.Layout.Members(place.Committee))
+}
+
+// firstProposers returns the jurors that propose from the start of an epoch.
+func firstProposers(c *cluster.Cluster, epoch uint64) []int {
+	return peersOf(rulesOf(c).Juries(epoch)[0].Jurors[:params.Proposers])
+}
+
+// oneForEachCommittee returns, by committee, a message that it has to count.
+func oneForEachCommittee(c *cluster.Cluster, subject string) []string {
+	v := rulesOf(c)
+	messages := make([]string, v.Layout.Committees())
+	for i := 0; slices.Contains(messages, ""); i++ {
+		message := fmt.Sprint(subject, ", number ", i)
+		fingerprint := sha256.Sum256([]byte(message))
+		messages[v.Assign(rulestest.Must(evidence.NewItem(evidence.Stamp, fingerprint[:]))).Home] = message
+	}
+	return messages
 }
 
 // jurors returns the size of the jury behind a listing.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/lab/expect"
 )
 
 const shortEpoch = 5 * time.Second
@@ -46,13 +45,7 @@ func TestARosterThatSpreadsLate(t *testing.T) {
 			n.must(within(patience, []int{bearer, restarted, wiped}, n.lists(item)))
 			n.must(within(patience, []int{bearer, restarted, wiped}, n.countsAll(item, epoch, len(holders))))
 
-			n.must(within(patience, n.all(), func(peer int) error {
-				s, err := n.client(peer).Status(t.Context())
-				if err == nil && (s.Stale || s.RosterVersion != 2) {
-					err = fmt.Errorf("it has roster %d, stale %v %s %s", s.RosterVersion, s.Stale, s.Why, s.DiskError)
-				}
-				return err
-			}))
+			n.must(within(patience, n.all(), n.currentUnder(2)))
 			n.must(n.flags("after the heal", span(0, popularAt), n.all(), patience))
 		})
 	}
@@ -100,7 +93,7 @@ func TestMostFoundersQuit(t *testing.T) {
 	if replaceable == nil {
 		_, replaceable = n.submit(0, file)
 	}
-	expect.Failure(t, "F5", errors.Join(goesOn, replaceable))
+	n.must(errors.Join(goesOn, replaceable))
 }
 
 // F6. A network that has grown must be as keen, and as hard to capture, as one founded at that size.
@@ -115,7 +108,7 @@ func TestSizesGrowWithTheRoster(t *testing.T) {
 		verdict = fmt.Errorf("it has %+v, where one founded at its size has %+v", got, want)
 	}
 	keen := grown.flags("just popular", span(0, popularAt), grown.all(), 2*shortEpoch)
-	expect.Failure(t, "F6", errors.Join(verdict, keen))
+	grown.must(errors.Join(verdict, keen))
 }
 
 type sizes struct{ threshold, committee, jury int }

@@ -1,16 +1,15 @@
 package rosterchange
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
-	"sync"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/network/beacon"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -26,7 +25,7 @@ const (
 	sleeper // is down from before version 3 is submitted until it is in effect
 )
 
-// TestRosterChangesUnderLoad changes the members in version 2, and the keepers in
+// TestRosterChangesUnderLoad changes the members in version 2, and only the seed in
 // version 3, while mail is delivered and every answer is checked.
 func TestRosterChangesUnderLoad(t *testing.T) {
 	n := startNetwork(t, *founders)
@@ -34,7 +33,7 @@ func TestRosterChangesUnderLoad(t *testing.T) {
 	defer traffic.stop()
 
 	second := changeMembers(n)
-	third := replaceKeepers(n)
+	third := reseed(n, second)
 	n.sleepUntil(third.FromEpoch+3, 0)
 	traffic.finish(second.FromEpoch, third.FromEpoch)
 
@@ -87,26 +86,15 @@ func changeMembers(n *network) *roster.Roster {
 	return r
 }
 
-func replaceKeepers(n *network) *roster.Roster {
+func reseed(n *network, previous *roster.Roster) *roster.Roster {
 	n.stopNode(sleeper)
-	file, board := n.draft("3.roster", "--new-keepers"), n.file("board")
-	var attending sync.WaitGroup
-	for _, p := range n.serving(n.epoch()) {
-		attending.Go(func() {
-			if output, err := n.run("ceremony", "attend", "--dir", p.dir, "--board", board); err != nil {
-				n.t.Errorf("peer %d at the ceremony: %v\n%s", p.id, err, output)
-			}
-		})
-	}
-	n.tallyfold("ceremony", "convene", "--dir", n.authority(0), "--board", board, "--patience", n.patience().String(), "--within", epochLength.String(), file)
-	attending.Wait()
-	r := n.enact(file, "--board", board)
+	r := n.enact(n.draft("3.roster"))
 
 	n.sleepUntil(r.FromEpoch, 0.5)
 	status, err := n.peer(steady).api.Status(n.t.Context())
 	n.check(err)
-	if r.Beacon == n.Roster().Beacon || !beacon.BLS.Verify(r.Beacon, n.Genesis().ID(), status.BeaconEpoch, status.Beacon) {
-		n.t.Errorf("the beacon of epoch %d is not from the ceremony's key", status.BeaconEpoch)
+	if bytes.Equal(r.Seed, previous.Seed) || status.RosterVersion != r.Version {
+		n.t.Errorf("epoch %d is under roster %d, and should have a new seed from roster %d", status.Epoch, status.RosterVersion, r.Version)
 	}
 	n.stopNode(leaver)
 	n.restartNode(sleeper)

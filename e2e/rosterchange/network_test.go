@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -17,11 +16,11 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/e2e/signers"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -82,12 +81,6 @@ func (n *network) check(err error) {
 func (n *network) file(name string) string { return filepath.Join(n.Dir(), name) }
 func (n *network) authority(i int) string  { return home.AuthorityDir(n.Dir(), i) }
 func (n *network) epoch() uint64           { return n.Genesis().EpochAt(time.Now()) }
-
-// patience is enough for every keeper's part of a round, as they share this machine.
-func (n *network) patience() time.Duration {
-	keepers := time.Duration(len(n.Roster().Keepers))
-	return 3*time.Second + keepers*keepers*keepers*300*time.Microsecond/time.Duration(runtime.NumCPU())
-}
 
 // at returns the time at which that part of an epoch has passed.
 func (n *network) at(epoch uint64, part float64) time.Time {
@@ -164,7 +157,7 @@ func (n *network) spareAddress() string {
 }
 
 func (n *network) run(args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute+5*n.patience())
+	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, n.program, args...)
 	cmd.Env = append(os.Environ(), "TALLYFOLD_API="+n.API(steady))
@@ -192,11 +185,11 @@ func (n *network) draft(name string, changes ...string) (file string) {
 	return n.file(name)
 }
 
-// enact has two authorities sign a draft, and submits it.
-func (n *network) enact(file string, signFlags ...string) *roster.Roster {
-	for i := range 2 {
+// enact has two authorities seed and sign a draft, and submits it.
+func (n *network) enact(file string) *roster.Roster {
+	for _, i := range []int{0, 1, 0} {
 		n.tallyfold("roster", "fetch", "--dir", n.authority(i))
-		n.tallyfold(append([]string{"roster", "sign", "--dir", n.authority(i), file}, signFlags...)...)
+		n.tallyfold("roster", "sign", "--dir", n.authority(i), file)
 	}
 	n.tallyfold("roster", "submit", file)
 	n.tallyfold("roster", "fetch", "--dir", n.authority(0))
@@ -215,16 +208,20 @@ func (n *network) changesIn(epoch uint64) bool {
 	return slices.Contains(n.changes, epoch)
 }
 
+// versionIn returns the roster version that governs an epoch.
+func (n *network) versionIn(epoch uint64) uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	begun, _ := slices.BinarySearch(n.changes, epoch+1)
+	return uint64(1 + begun)
+}
+
 // forge signs what `roster sign` would not, as authorities who broke the rules could.
 func (n *network) forge(name string, d *roster.Draft) (file string) {
 	r, err := d.Roster()
 	n.check(err)
-	for i := range n.Genesis().Quorum {
-		keys, err := home.ReadKeys(n.authority(i))
-		n.check(err)
-		r, err = r.Sign(n.Genesis(), sig.NewNetwork(n.Genesis().ID()), keys[0])
-		n.check(err)
-	}
+	r, err = signers.Sign(n.Genesis(), n.Dir(), r)
+	n.check(err)
 	n.check(disk.Write(n.file(name), r.Encode(), disk.Public))
 	return n.file(name)
 }

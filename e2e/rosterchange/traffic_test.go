@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 const (
@@ -152,7 +153,7 @@ func (tr *traffic) follow(m message) {
 		return
 	}
 	epochs := slices.Sorted(maps.Values(m.holders))
-	expired := epochs[len(epochs)-1] + uint64(tr.Genesis().Hold)
+	expired := epochs[len(epochs)-1] + rules.Hold
 	for epoch := epochs[0]; epoch < expired || epoch == expired && tr.changesIn(epoch-1); epoch++ {
 		tr.waitUntil(epoch+1, 0.5+0.4*rand.Float64())
 		tr.audit(m, epoch)
@@ -164,7 +165,7 @@ func (tr *traffic) audit(m message, epoch uint64) {
 	var must, may []uint32
 	for id, first := range m.holders {
 		p := tr.peer(id)
-		if epoch < first || epoch >= first+uint64(tr.Genesis().Hold) || !p.member(epoch) {
+		if epoch < first || epoch >= first+rules.Hold || !p.member(epoch) {
 			continue
 		}
 		may = append(may, uint32(id))
@@ -194,7 +195,7 @@ func (tr *traffic) audit(m message, epoch uint64) {
 	tr.reportsIn[epoch] += len(must)
 	tr.countsMu.Unlock()
 
-	threshold := tr.Genesis().Threshold(tr.Roster().Len())
+	threshold := tr.Roster().Sizes.Need
 	item, err := p.api.Lookup(tr.ctx, m.fingerprint, "")
 	switch most := len(m.holders) + len(m.unsure); {
 	case len(must) >= threshold:
@@ -205,11 +206,12 @@ func (tr *traffic) audit(m message, epoch uint64) {
 }
 
 // awaitSaved checks that a report is saved while its holder still sends it, by a
-// majority of a committee of that epoch's own roster, in that epoch or the one that it inherits from.
+// majority of a committee of that epoch's own roster, and with a date in that epoch or the one before.
 func (tr *traffic) awaitSaved(p peer, fingerprint string, epoch uint64) {
-	deadline := tr.at(epoch+uint64(tr.Genesis().Hold), 0.5)
+	deadline := tr.at(epoch+rules.Hold, 0.5)
 	report, err := p.api.Report(tr.ctx, fingerprint, "", epoch)
-	for report.State == client.Pending && time.Now().Before(deadline) {
+	version := tr.versionIn(epoch)
+	for (report.State == client.Pending || report.RosterVersion < version) && time.Now().Before(deadline) {
 		time.Sleep(watchEvery)
 		report, err = p.api.Report(tr.ctx, fingerprint, "", epoch)
 	}
@@ -218,10 +220,10 @@ func (tr *traffic) awaitSaved(p peer, fingerprint string, epoch uint64) {
 		signers[r.Member] = true
 		return !slices.Contains(report.Committee, r.Member) || !tr.peer(int(r.Member)).member(epoch)
 	})
-	timely := report.ReportEpoch == epoch || report.ReportEpoch == epoch-1 && !tr.changesIn(epoch)
+	timely := report.RosterVersion == version && (report.ReportEpoch == epoch || report.ReportEpoch == epoch-1)
 	saved := report.State == client.Saved && 2*len(signers) > len(report.Committee) && !stranger && timely
-	tr.expect("saved", p, saved, "%.8s of epoch %d is %q with %d receipts of epoch %d (%v)",
-		fingerprint, epoch, report.State, len(report.Receipts), report.ReportEpoch, err)
+	tr.expect("saved", p, saved, "%.8s of epoch %d is %q with %d receipts of epoch %d and roster %d (%v)",
+		fingerprint, epoch, report.State, len(report.Receipts), report.ReportEpoch, report.RosterVersion, err)
 }
 
 func within(some, all []uint32) bool {
