@@ -123,10 +123,11 @@ type Changes struct {
 type Certificate struct {
 	Standing
 	Entry
-	Network       Hex    `json:"network" doc:"The network's id."`
-	RosterVersion uint64 `json:"roster_version" doc:"The roster from which the jury was drawn."`
-	Jurors        int    `json:"jurors" doc:"The size of that jury."`
-	Update        Update `json:"update"`
+	Network       Hex      `json:"network" doc:"The network's id."`
+	RosterVersion uint64   `json:"roster_version" doc:"The roster from which the jury was drawn."`
+	Jurors        int      `json:"jurors" doc:"The size of that jury."`
+	Voters        []uint32 `json:"voters" doc:"The ids of the jurors that signed, by rank."`
+	Update        Update   `json:"update"`
 }
 
 // Update is some entries of the list, signed by a majority of a jury.
@@ -221,7 +222,7 @@ type Status struct {
 	PendingReports int               `json:"pending_reports" doc:"Its own reports that are not yet saved."`
 	TalliedReports int               `json:"tallied_reports" doc:"Others' reports that it keeps as a member."`
 	CatchingUp     bool              `json:"catching_up" doc:"As a member, it may lack saved reports, and signs no count."`
-	LogDamaged     bool              `json:"log_damaged" doc:"Its log was found damaged at the start."`
+	LogDamaged     bool              `json:"log_damaged" doc:"Its log was found damaged."`
 	DiskError      string            `json:"disk_error,omitempty" doc:"Why the node takes no observations and gives no receipts."`
 	Queues         []Queue           `json:"queues" doc:"Everywhere that work can wait, or be dropped."`
 	Counters       map[string]uint64 `json:"counters" doc:"Events since the node started."`

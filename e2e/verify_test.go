@@ -28,7 +28,7 @@ func TestExportedFilesAreVerifiedOffline(t *testing.T) {
 		}
 	}
 	path := filepath.Join(files, "certificate.json")
-	expect(`Scheme: +stamp(?s:.*)4 holders, counted in epoch(?s:.*)4 of that epoch's 7 jurors`, false, "explain", spam.fingerprint, "--out", path)
+	expect(`Scheme: +stamp(?s:.*)4 holders, counted in epoch(?s:.*)[4-7] of the 7 jurors of epoch`, false, "explain", spam.fingerprint, "--out", path)
 	expect(`not on this node's list`, true, "explain", newMessage("letter").fingerprint)
 	certificate, err := os.ReadFile(path)
 	n.must(err)
@@ -40,8 +40,9 @@ func TestExportedFilesAreVerifiedOffline(t *testing.T) {
 		old, new, want string
 	}{
 		{certificate, "", "", `^Valid: stamp:` + spam.fingerprint + ` was listed with 4 holders`},
-		{certificate, `"count": 4`, `"count": 40`, `not valid: the edition does not list`},
-		{certificate, `"entries": "`, `"entries": "AAAA`, `not valid: the signature of peer \d is not for this edition`},
+		{certificate, `"count": 4`, `"count": 40`, `not valid: the update does not list`},
+		{certificate, `"proposal": "`, `"proposal": "AAAA`, `not valid: the update's proposal`},
+		{certificate, `"signature": "`, `"signature": "00`, `not valid: the update's signature is false`},
 		{report, "", "", `^Valid: peer 1 held stamp:` + spam.fingerprint},
 		{report, `"holder":1`, `"holder":2`, `not valid: the evidence is not signed`},
 		{report, `"root":"`, `"root":"00`, `not valid: the Merkle path`},

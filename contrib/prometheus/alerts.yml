@@ -32,7 +32,7 @@ groups:
           summary: Few neighbours answer, and at half the node goes stale. Run tallyfold doctor.
 
       - alert: TallyfoldClockOff
-        expr: tallyfold_edition_lag_seconds < -2 or tallyfold_edition_lag_seconds > 5
+        expr: tallyfold_update_lag_seconds < -2 or tallyfold_update_lag_seconds > 5
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -44,6 +44,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node cannot keep up with its tick. Give it more CPU.
+
+      - alert: TallyfoldDroppingWork
+        expr: sum without (queue) (rate(tallyfold_queue_dropped_total[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A queue stays full, from overload or a flood by liars. tallyfold status names it.
+
+      - alert: TallyfoldRefusingMail
+        expr: rate(tallyfold_observations_refused_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Mail comes faster than a node takes it, so some is not counted.
 
       - alert: TallyfoldReportsNotSaved
         expr: min_over_time(tallyfold_pending_reports[15m]) > 0 and increase(tallyfold_reports_saved_total[15m]) == 0

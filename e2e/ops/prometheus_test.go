@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"regexp"
-	"strings"
 	"testing"
 )
 
@@ -30,7 +29,7 @@ func TestARealNodeHasTheMetricsThatAlertsUse(t *testing.T) {
 	// Before any mail, since Prometheus misses the first rise of a series that comes late.
 	idle := scrape()
 	for _, name := range regexp.MustCompile(`(tallyfold|process)_\w+`).FindAllString(read(t, contrib+"prometheus/alerts.yml"), -1) {
-		if !strings.Contains(idle, "\n"+name+" ") {
+		if !regexp.MustCompile(`\n` + name + `[ {]`).MatchString(idle) {
 			t.Errorf("an alert uses %s, which the node lacks", name)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -45,15 +46,14 @@ func newExplain() *cobra.Command {
 }
 
 func showCertificate(w io.Writer, c client.Certificate) {
-	jurors := make([]string, len(c.Edition.Votes))
-	for i, vote := range c.Edition.Votes {
-		jurors[i] = fmt.Sprint(vote.Juror)
+	var jurors []string
+	for _, id := range slices.Sorted(slices.Values(c.Voters)) {
+		jurors = append(jurors, fmt.Sprint(id))
 	}
 	fmt.Fprintf(w, "Item:\t%s\n", c.Fingerprint)
 	fmt.Fprintf(w, "Scheme:\t%s: %s\n", c.Scheme, schemeMeanings[c.Scheme])
 	fmt.Fprintf(w, "Count:\t%d holders, counted in epoch %d\n", c.Count, c.CountedIn)
-	fmt.Fprintf(w, "Proposed by:\tpeer %d, in slot %d of epoch %d\n", c.Edition.Editor, c.Edition.Slot, c.Edition.Epoch)
-	fmt.Fprintf(w, "Certified by:\t%d of that epoch's %d jurors, under roster %d\n", len(jurors), c.Jurors, c.RosterVersion)
+	fmt.Fprintf(w, "Certified by:\t%d of the %d jurors of epoch %d, under roster %d\n", len(jurors), c.Jurors, c.Update.Epoch, c.RosterVersion)
 	fmt.Fprintf(w, "Signers:\t%s\n", strings.Join(jurors, " "))
 	fmt.Fprintln(w, describeStanding(c.Standing))
 }

@@ -17,7 +17,7 @@ func newStatus() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Say how a node is doing",
-		Long:  "Say how a node is doing. With --json its counters are included.",
+		Long:  "Say how a node is doing. With --json its queues and counters are included.",
 		Args:  cobra.NoArgs,
 	}
 	a := newAsker(cmd)
@@ -52,6 +52,17 @@ func awaitReady(ctx context.Context, c *client.Client, wait time.Duration) error
 	return nil
 }
 
+// describeQueues names only those that hold something, or have overflowed.
+func describeQueues(queues []client.Queue) string {
+	var busy []string
+	for _, q := range queues {
+		if q.Waiting > 0 || q.Dropped > 0 {
+			busy = append(busy, fmt.Sprintf("%s has %d waiting and has dropped %d", q.Name, q.Waiting, q.Dropped))
+		}
+	}
+	return cmp.Or(strings.Join(busy, "; "), "all empty")
+}
+
 func showStatus(w io.Writer, s client.Status) {
 	switch {
 	case s.Epoch == 0:
@@ -67,8 +78,9 @@ func showStatus(w io.Writer, s client.Status) {
 	fmt.Fprintf(w, "Neighbours:\t%d, with %d linked and %d answering\n", len(s.Neighbours), s.Links, s.Heard)
 	fmt.Fprintf(w, "Popular:\t%d listed, from %d holders up\n", s.Listed, s.Threshold)
 	fmt.Fprintf(w, "Reports:\t%d items held, %d awaiting receipts, %d kept for others\n", s.Held, s.PendingReports, s.TalliedReports)
+	fmt.Fprintf(w, "Queues:\t%s\n", describeQueues(s.Queues))
 	if s.LogDamaged {
-		fmt.Fprintln(w, "Warning:\tits log was damaged when it started; check the disk")
+		fmt.Fprintln(w, "Warning:\tits log was found damaged; check the disk")
 	}
 	if s.CatchingUp {
 		fmt.Fprintln(w, "Warning:\tit is catching up with its committee, and signs no tally until then")

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,13 +50,12 @@ type driver struct {
 	changed  broadcast
 	synced   broadcast
 
-	mu         sync.Mutex
-	machine    peer.Machine
-	announced  news
-	questions  map[uint64]chan peer.Tally
-	neighbours []roster.ID
-	counts     counts
-	load       loadRecord
+	mu        sync.Mutex
+	machine   peer.Machine
+	announced news
+	questions map[uint64]chan peer.Tally
+	counts    counts
+	load      loadRecord
 }
 
 // news is what a client that follows the list is woken for.
@@ -152,18 +150,12 @@ func (d *driver) deliver(now clock.Time, e link.Event) {
 
 func (d *driver) relink(links *peer.Links) {
 	neighbours := make([]link.Neighbour, len(links.Neighbours))
-	ids := make([]roster.ID, len(links.Neighbours))
 	for i, n := range links.Neighbours {
-		neighbours[i], ids[i] = link.Neighbour(n), n.ID
+		neighbours[i] = link.Neighbour(n)
 	}
 	d.mesh.SetIdentity(links.Self, links.Key)
 	d.mesh.SetNeighbours(neighbours)
-	if !slices.Equal(ids, d.Neighbours()) {
-		d.log.Info("linking", "self", links.Self, "neighbours", len(ids))
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.neighbours = ids
+	d.log.Debug("linking", "self", links.Self, "peers", len(neighbours))
 }
 
 func (d *driver) sync() {

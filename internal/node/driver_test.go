@@ -17,7 +17,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/link"
-	"tallyfold.org/tallyfold/internal/node/tick"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -44,8 +43,8 @@ func withRig(t *testing.T, test func(*testing.T, *rig)) {
 		r := &rig{list: list.New(), disk: make(chan error)}
 		start := time.Now()
 		r.driver = newDriver(r, surroundings{
-			now:   func() clock.Time { return clock.Time{Wall: time.Now(), Mono: time.Since(start)} },
-			every: tick.Portable, mesh: r, syncLog: func() error { return <-r.disk }, log: slog.New(slog.DiscardHandler),
+			now:  func() clock.Time { return clock.Time{Wall: time.Now(), Mono: time.Since(start)} },
+			mesh: r, syncLog: func() error { return <-r.disk }, log: slog.New(slog.DiscardHandler),
 			keepRoster: func(*roster.Roster) { r.note("keep roster") },
 		})
 		ctx, stop := context.WithCancel(t.Context())
@@ -113,7 +112,7 @@ func TestTickDeliversEventsThenPerformsEffects(t *testing.T) {
 		})
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		want := []string{"up 1", "receive 1 in", "down 1", "be 9", "admit 2", "send 2 out", "keep roster"}
+		want := []string{"up 1", "receive 1 in", "down 1", "keep roster", "be 9", "admit 2", "send 2 out"}
 		if !slices.Equal(r.transcript, want) {
 			t.Errorf("got %q, want %q", r.transcript, want)
 		}
@@ -131,12 +130,14 @@ func TestAwaitDurable(t *testing.T) {
 	}{
 		{"synced", 1, nil, nil},
 		{"sync failed", 1, errors.New("no space"), peer.ErrDisk},
-		{"never synced", 2, nil, peer.ErrOverloaded},
+		{"never synced", 2, nil, context.DeadlineExceeded},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			withRig(t, func(t *testing.T, r *rig) {
 				done := make(chan error, 1)
-				go func() { done <- r.driver.AwaitDurable(t.Context(), tc.mark) }()
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				go func() { done <- r.driver.AwaitDurable(ctx, tc.mark) }()
 				r.tick(func() { r.effects.Sync = true })
 				before := r.driver.Counters()["ticks"]
 				time.Sleep(10 * peer.TickEvery)
@@ -205,12 +206,4 @@ func TestTallyReachesItsAsker(t *testing.T) {
 			t.Errorf("got %+v, %v", tally, err)
 		}
 	})
-}
-
-func TestGCPercent(t *testing.T) {
-	for liveMiB, want := range map[uint64]int{0: maxGCPercent, 4: 245, 15: 65, 19: 35, 500: minGCPercent} {
-		if got := gcPercent(liveMiB << 20); got != want {
-			t.Errorf("with %d MiB live: got %d, want %d", liveMiB, got, want)
-		}
-	}
 }

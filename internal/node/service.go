@@ -70,12 +70,6 @@ func (d *driver) Tally(ctx context.Context, item evidence.Item, epoch uint64) (p
 	}
 }
 
-func (d *driver) Neighbours() []roster.ID {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.neighbours
-}
-
 func (d *driver) Counters() map[string]uint64 {
 	d.mu.Lock()
 	own := d.counts

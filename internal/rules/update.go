@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -98,6 +99,16 @@ func (v *Version) Certify(j *Jury, votes map[int][]byte) (Certificate, bool) {
 // Signed says whether a certificate has the vote of a rank.
 func (c Certificate) Signed(rank int) bool {
 	return rank/8 < len(c.Signers) && c.Signers[rank/8]&(1<<(rank%8)) != 0
+}
+
+// Voters returns the jurors whose votes a certificate has, by rank.
+func (c Certificate) Voters(j *Jury) (voters []roster.ID) {
+	for rank, id := range j.Jurors {
+		if c.Signed(rank) {
+			voters = append(voters, id)
+		}
+	}
+	return voters
 }
 
 // VotesHold says whether a certificate's signature is that of its signers, however few, on a digest.

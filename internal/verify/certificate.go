@@ -2,17 +2,12 @@ package verify
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/count/gossip"
-	"tallyfold.org/tallyfold/internal/count/jury"
-	"tallyfold.org/tallyfold/internal/count/proof"
-	"tallyfold.org/tallyfold/internal/count/role"
-	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 func (v Verifier) certificate(c client.Certificate) (string, error) {
@@ -20,64 +15,57 @@ func (v Verifier) certificate(c client.Certificate) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	j, err := v.jury(c)
+	version, err := v.certifying(c)
 	if err != nil {
 		return "", err
 	}
-	if err := certified(j, c.Edition); err != nil {
+	update, err := certified(version, c)
+	if err != nil {
 		return "", err
 	}
-	if err := listed(j, item, c); err != nil {
-		return "", err
+	if !slices.Contains(update.Entries, rules.Entry{Item: item, Count: c.Count, CountedIn: c.CountedIn}) {
+		return "", fmt.Errorf("the update does not list %v with %d holders in epoch %d", item, c.Count, c.CountedIn)
 	}
 	return fmt.Sprintf("%v was listed with %d holders, counted in epoch %d; %d of the %d jurors of epoch %d signed that",
-		item, c.Count, c.CountedIn, len(c.Edition.Votes), j.Size, j.Epoch), nil
+		item, c.Count, c.CountedIn, len(c.Voters), c.Jurors, update.Epoch), nil
 }
 
-// jury draws the one that the certificate should be from.
-func (v Verifier) jury(c client.Certificate) (*jury.Jury, error) {
-	epoch, rosters := c.Edition.Epoch, v.kit.Rosters
-	switch version := rosters.At(epoch).Version; {
-	case !bytes.Equal(c.Network, v.kit.Network.ID[:]):
-		return nil, fmt.Errorf("it is from network %.8x, not %.8x", []byte(c.Network), v.kit.Network.ID)
-	case c.RosterVersion > rosters.Latest().Version:
-		return nil, fmt.Errorf("it needs roster %d, which is not here; try `tallyfold roster fetch`", c.RosterVersion)
-	case c.RosterVersion != version:
-		return nil, fmt.Errorf("it names roster %d, but roster %d governs epoch %d", c.RosterVersion, version, epoch)
+// certifying returns the version that a certificate names, if its juries could sign for that epoch.
+func (v Verifier) certifying(c client.Certificate) (*rules.Version, error) {
+	if !bytes.Equal(c.Network, v.network.ID[:]) {
+		return nil, fmt.Errorf("it is from network %.8x, not %.8x", []byte(c.Network), v.network.ID)
 	}
-	view, err := v.view(epoch, c.Beacon)
+	version, err := v.under(c.RosterVersion)
 	if err != nil {
 		return nil, err
 	}
-	j := jury.Draw(view)
-	if c.Jurors != j.Size {
-		return nil, fmt.Errorf("the jury of epoch %d has %d jurors, not %d", epoch, j.Size, c.Jurors)
+	var successorFrom uint64
+	if next := v.rosters.Version(c.RosterVersion + 1); next != nil {
+		successorFrom = next.FromEpoch
 	}
-	return j, nil
+	if !rules.MayCertify(c.Update.Epoch, version.Roster.FromEpoch, successorFrom) {
+		return nil, fmt.Errorf("the juries of roster %d cannot sign for epoch %d", c.RosterVersion, c.Update.Epoch)
+	}
+	return version, nil
 }
 
-func certified(j *jury.Jury, e client.Edition) error {
-	if int64(e.Slot) >= int64(j.Slots()) || j.EditorOf(e.Slot) != roster.ID(e.Editor) {
-		return fmt.Errorf("peer %d is not the editor of slot %d in epoch %d", e.Editor, e.Slot, e.Epoch)
-	}
-	digest := gossip.Digest(&wire.Notice{Epoch: e.Epoch, Topic: wire.Topic_TOPIC_EDITIONS, Slot: e.Slot, Author: e.Editor, Body: e.Entries})
-	signatures := make([]role.Signature, len(e.Votes))
-	for i, vote := range e.Votes {
-		signatures[i] = role.Signature{Signer: roster.ID(vote.Juror), Bytes: vote.Signature}
-	}
-	return panel{"jury", j.Has, j.Majority(), jury.EditionDomain, digest[:]}.check(j.View, signatures)
-}
-
-func listed(j *jury.Jury, item evidence.Item, c client.Certificate) error {
-	entries, err := proof.UnpackEntries(c.Edition.Entries)
+// certified returns a certificate's update, if a majority of its jury signed it.
+func certified(version *rules.Version, c client.Certificate) (rules.Update, error) {
+	proposal, err := rules.ReadProposal(version.Period(c.Update.Epoch), c.Update.Proposal)
 	if err != nil {
-		return fmt.Errorf("the edition's entries: %w", err)
+		return rules.Update{}, fmt.Errorf("the update's proposal: %w", err)
 	}
-	// An entry with no count is a call for reports, not a listing.
-	if c.Count == 0 || !j.Hears(c.CountedIn) || !slices.ContainsFunc(entries, func(e proof.Entry) bool {
-		return e.Item == item && e.Count == c.Count && e.CountedIn == c.CountedIn
-	}) {
-		return fmt.Errorf("the edition does not list %v with %d holders in epoch %d", item, c.Count, c.CountedIn)
+	juries := version.Juries(proposal.Epoch)
+	if proposal.Jury >= len(juries) {
+		return rules.Update{}, fmt.Errorf("epoch %d has no jury %d", proposal.Epoch, proposal.Jury)
 	}
-	return nil
+	jury := juries[proposal.Jury]
+	update := rules.Update{Proposal: proposal, Certificate: rules.Certificate{Signers: c.Update.Signers, Signature: c.Update.Signature}}
+	if _, err := version.VerifyUpdate(jury, update); err != nil {
+		return rules.Update{}, err
+	}
+	if c.Jurors != len(jury.Jurors) || !sameIDs(update.Voters(jury), c.Voters) {
+		return rules.Update{}, errors.New("the jurors and voters that it names are not those of the update")
+	}
+	return update, nil
 }

@@ -8,11 +8,9 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/count/bundle"
-	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 func (v Verifier) report(r client.Report) (string, error) {
@@ -23,63 +21,66 @@ func (v Verifier) report(r client.Report) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	view, err := v.view(r.ReportEpoch, r.Beacon)
+	version, err := v.under(r.RosterVersion)
 	if err != nil {
 		return "", err
 	}
 	report := evidence.Report{Item: item, Holder: roster.ID(r.Holder), Evidence: r.Evidence}
-	if err := view.Rules.Check(report); err != nil {
+	if err := version.CheckEvidence(report); err != nil {
 		return "", err
 	}
-	root, err := included(report, r.Inclusion)
+	if dated := version.EpochOf(report); dated != r.ReportEpoch {
+		return "", fmt.Errorf("the evidence is of epoch %d, not %d", dated, r.ReportEpoch)
+	}
+	inclusion, err := included(report, r.Inclusion)
 	if err != nil {
 		return "", err
 	}
-	if err := receipted(view, item, root, r); err != nil {
+	if err := receipted(version, item, inclusion, r); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("peer %d held %v, and its report was saved in epoch %d; %d of the %d members of committee %d signed that",
+	return fmt.Sprintf("peer %d held %v in epoch %d, and its report was saved; %d of the %d members of committee %d signed that",
 		r.Holder, item, r.ReportEpoch, len(r.Receipts), len(r.Committee), r.CommitteeIndex), nil
 }
 
-// included returns the root of the bundle that a report is shown to be in.
-func included(report evidence.Report, in *client.Inclusion) (root [32]byte, err error) {
-	if slices.ContainsFunc(slices.Concat(in.Digests, in.Path), func(h client.Hex) bool { return len(h) != sha256.Size }) {
-		return root, fmt.Errorf("a hash in the inclusion is not %d bytes", sha256.Size)
+// included returns the inclusion, if it leads from the report to the root that it names.
+func included(report evidence.Report, file *client.Inclusion) (rules.Inclusion, error) {
+	in := rules.Inclusion{Holder: report.Holder, Index: file.Index, Leaves: file.Leaves}
+	if slices.ContainsFunc(slices.Concat(file.Digests, file.Path), func(h client.Hex) bool { return len(h) != sha256.Size }) {
+		return in, fmt.Errorf("a hash in the inclusion is not %d bytes", sha256.Size)
 	}
-	if in.Index < 0 || in.Index >= in.Leaves || in.Leaves > bundle.MaxReports {
-		return root, fmt.Errorf("no bundle has a leaf %d of %d", in.Index, in.Leaves)
+	if in.Index < 0 || in.Index >= in.Leaves || in.Leaves > rules.MaxBatchReports {
+		return in, fmt.Errorf("no batch has a leaf %d of %d", in.Index, in.Leaves)
 	}
-	digests := make([][32]byte, len(in.Digests))
-	for i, d := range in.Digests {
-		digests[i] = [32]byte(d)
+	for _, digest := range file.Digests {
+		in.Digests = append(in.Digests, [32]byte(digest))
 	}
-	if !slices.Contains(digests, report.Digest()) {
-		return root, errors.New("the report is not among the inclusion's digests")
+	for _, hash := range file.Path {
+		in.Path = append(in.Path, hash)
 	}
-	path := &wire.Receipts{Index: uint32(in.Index), Leaves: uint32(in.Leaves), Path: slices.Concat(in.Path...)}
-	if root, err = bundle.RootOf(bundle.Leaf(report.Holder, digests), path); err != nil || !bytes.Equal(root[:], in.Root) {
-		return root, errors.New("the Merkle path does not lead from the report to the root")
+	if !slices.Contains(in.Digests, report.Digest()) {
+		return in, errors.New("the report is not among the inclusion's digests")
 	}
-	return root, nil
+	if root, err := in.Root(); err != nil || !bytes.Equal(root[:], file.Root) {
+		return in, errors.New("the Merkle path does not lead from the report to the root")
+	}
+	return in, nil
 }
 
-func receipted(v *role.View, item evidence.Item, root [32]byte, r client.Report) error {
-	if r.Attempt < 0 || r.Attempt >= v.Attempts() {
+// receipted checks that a majority of one of the item's committees signed the inclusion's root.
+func receipted(version *rules.Version, item evidence.Item, in rules.Inclusion, r client.Report) error {
+	assigned := version.Assign(item)
+	if r.Attempt < 0 || r.Attempt >= assigned.Choices() {
 		return fmt.Errorf("an item has no attempt %d", r.Attempt)
 	}
-	committee := v.Committee(item, r.Attempt)
-	members := v.Layout.Members(committee)
-	same := slices.EqualFunc(members, r.Committee, func(a roster.ID, b uint32) bool { return uint32(a) == b })
-	if !same || uint32(committee) != r.CommitteeIndex {
-		return fmt.Errorf("that is not the committee that the beacon draws under roster %d; if there is a later roster, try `tallyfold roster fetch`",
-			v.Layout.Roster.Version)
+	committee := assigned.Committee(r.Attempt)
+	if uint32(committee) != r.CommitteeIndex || !sameIDs(version.Layout.Members(committee), r.Committee) {
+		return fmt.Errorf("that is not the committee that roster %d gives the item", r.RosterVersion)
 	}
-	signatures := make([]role.Signature, len(r.Receipts))
-	for i, receipt := range r.Receipts {
-		signatures[i] = role.Signature{Signer: roster.ID(receipt.Member), Bytes: receipt.Signature}
+	receipt := rules.Receipt{Epoch: r.ReportEpoch, Committee: committee, Inclusion: in}
+	for _, signed := range r.Receipts {
+		receipt.Signatures = append(receipt.Signatures, rules.Signature{Member: roster.ID(signed.Member), Bytes: signed.Signature})
 	}
-	has := func(id roster.ID) bool { return slices.Contains(members, id) }
-	body := bundle.ReceiptBody(v.Epoch, committee, root)
-	return panel{"committee", has, v.Layout.Majority(committee), bundle.ReceiptDomain, body}.check(v, signatures)
+	_, err := version.VerifyReceipt(receipt)
+	return err
 }

@@ -4,141 +4,150 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/count/bundle"
-	"tallyfold.org/tallyfold/internal/count/counttest"
-	"tallyfold.org/tallyfold/internal/count/gossip"
-	"tallyfold.org/tallyfold/internal/count/jury"
-	"tallyfold.org/tallyfold/internal/count/proof"
-	"tallyfold.org/tallyfold/internal/count/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/answer"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/verify"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
-const epoch = counttest.Epoch
+const (
+	epoch = 5
+	// secondFrom is the first epoch of roster version 2.
+	secondFrom = 10
+)
 
-// certificate lists item 1 with a bare majority. Its edition also has a call for item 2.
-func certificate(w *counttest.World) client.Certificate {
-	j := jury.Draw(w.View(0))
-	entries := []proof.Entry{{Item: counttest.Item(1), CountedIn: epoch, Count: 4}, {Item: counttest.Item(2), CountedIn: epoch}}
-	n := jury.Edition(&wire.Notice{Epoch: epoch, Slot: 3, Author: uint32(j.EditorOf(3))}, entries)
-	digest := gossip.Digest(n)
-	n.Signatures = role.PackSignatures(w.Signatures(jury.EditionDomain, digest[:], w.Members(j.Committees...)[:j.Majority()]...))
-	return answer.Certificate(client.Standing{}, w.Net.ID, peer.Certificate{
-		Entry:         list.Entry{Item: counttest.Item(1), Count: 4, CountedIn: epoch},
-		RosterVersion: 1, Beacon: j.Beacon, Jurors: j.Size, Edition: n,
-	})
+// versions is a network's first two, with real signatures.
+var versions = sync.OnceValues(func() (first, second *rulestest.Network) {
+	first = rulestest.NewWith(sig.NewEd25519(), 40, func(s *roster.Sizes) { s.CommitteeSize, s.Paths, s.JurySize = 5, 5, 15 })
+	return first, first.Next(secondFrom, func(d *roster.Draft) { d.Sizes = first.Roster.Sizes })
+})
+
+func newVerifier() verify.Verifier {
+	first, second := versions()
+	return verify.New(first.Genesis, rulestest.Must(roster.NewChain(first.Genesis, first.Network, first.Roster, second.Roster)))
+}
+
+// certificate lists item 1 with so many votes, of 15.
+func certificate(w *rulestest.Network, epoch uint64, votes int) client.Certificate {
+	entry := rules.Entry{Item: rulestest.Item(1), CountedIn: epoch, Count: 4}
+	update := w.UpdateBy(w.Proposal(w.Genesis.StartOf(epoch), entry), votes)
+	return answer.Certificate(client.Standing{}, w.Network.ID, peer.Certificate{Entry: entry, Update: update, Jury: w.Juries(epoch)[0]})
 }
 
 // report is peer 2's of item 1, saved by a bare majority of its first fallback committee.
-func report(w *counttest.World) client.Report {
-	item := counttest.Item(1)
-	b := counttest.Must(bundle.Parse(evidence.PackAll(w.Reports(item, epoch, 1, 2, 3))))
-	committee := w.View(0).Committee(item, 1)
-	r := peer.Report{
-		State: peer.Saved, Epoch: epoch, Item: item, Holder: 2, Evidence: b.Reports[1].Evidence,
-		Beacon: w.Beacon(epoch), Attempt: 1, CommitteeIndex: committee, Committee: w.Members(committee),
-		Inclusion: peer.Inclusion{Digests: [][]byte{b.Digests[1][:]}, Index: 1, Leaves: 3, Path: bundle.Path(b.Inclusions()[1]), Root: b.Root[:]},
-	}
-	for _, s := range w.Signatures(bundle.ReceiptDomain, bundle.ReceiptBody(epoch, committee, b.Root), r.Committee[:3]...) {
-		r.Receipts = append(r.Receipts, peer.Receipt{Member: s.Signer, Signature: s.Bytes})
-	}
-	return answer.Report(client.Standing{}, r)
+func report(w *rulestest.Network, epoch uint64) client.Report {
+	item := rulestest.Item(1)
+	batch, committee := rulestest.Must(rules.NewBatch(w.Reports(item, 4, epoch)[1:])), w.Assign(item).Committee(1)
+	return answer.Report(client.Standing{}, peer.Report{
+		Report: batch.Reports[1], State: peer.Saved, Epoch: epoch, RosterVersion: w.Roster.Version,
+		Attempt: 1, CommitteeIndex: committee, Committee: w.Layout.Members(committee), Receipt: &w.Receipts(batch, epoch, committee, 3)[1],
+	})
 }
 
-func expect(t *testing.T, w *counttest.World, name string, file any, want string) {
+func expect(t *testing.T, name string, file any, want string) {
 	t.Helper()
-	got, err := verify.New(w.Genesis, w.Chain).File(counttest.Must(json.Marshal(file)))
+	got, err := newVerifier().File(rulestest.Must(json.Marshal(file)))
 	if err != nil {
 		got = err.Error()
 	}
-	if (err == nil) != (name == "untouched") || !strings.Contains(got, want) {
+	if (err == nil) != strings.HasSuffix(want, "signed that") || !strings.Contains(got, want) {
 		t.Errorf("%s: got %q, want %q", name, got, want)
 	}
 }
 
-func outsider(w *counttest.World, inside func(roster.ID) bool) uint32 {
-	return uint32(slices.DeleteFunc(slices.Clone(w.Roster.IDs()), inside)[0])
-}
-
 func TestCertificates(t *testing.T) {
-	w := counttest.New(t, 40)
+	w, _ := versions()
 	type file = client.Certificate
 	for _, tc := range []struct {
 		name   string
 		tamper func(*file)
 		want   string
 	}{
-		{"untouched", func(*file) {}, "4 holders, counted in epoch 5; 8 of the 15 jurors"},
+		{"untouched", func(*file) {}, "4 holders, counted in epoch 5; 8 of the 15 jurors of epoch 5 signed that"},
 		{"count", func(c *file) { c.Count++ }, "does not list"},
 		{"counted in", func(c *file) { c.CountedIn-- }, "does not list"},
 		{"scheme", func(c *file) { c.Scheme = "claim" }, "does not list"},
-		{"a call", func(c *file) { c.Fingerprint, c.Count = c.Fingerprint[:31]+"2", 0 }, "does not list"},
 		{"fingerprint", func(c *file) { c.Fingerprint = "zz" }, "not in hex"},
-		{"network", func(c *file) { c.Network = counttest.Spoil(c.Network) }, "from network"},
-		{"later roster", func(c *file) { c.RosterVersion++ }, "roster fetch"},
-		{"earlier roster", func(c *file) { c.RosterVersion-- }, "roster 1 governs"},
-		{"beacon", func(c *file) { c.Beacon = w.Beacon(epoch + 1) }, "beacon is not"},
-		{"jury's size", func(c *file) { c.Jurors = 8 }, "has 15 jurors"},
-		{"editor", func(c *file) { c.Edition.Editor++ }, "not the editor"},
-		{"slot", func(c *file) { c.Edition.Slot += 5 }, "not for this edition"},
-		{"entries", func(c *file) { c.Edition.Entries = counttest.Spoil(c.Edition.Entries) }, "not for this edition"},
-		{"one vote short", func(c *file) { c.Edition.Votes = c.Edition.Votes[1:] }, "7 signatures, and a majority of the jury is 8"},
-		{"a vote twice", func(c *file) { c.Edition.Votes[1] = c.Edition.Votes[0] }, "twice"},
-		{"an outsider's vote", func(c *file) { c.Edition.Votes[0].Juror = outsider(w, jury.Draw(w.View(0)).Has) }, "not on the jury"},
+		{"network", func(c *file) { c.Network[0]++ }, "from network"},
+		{"unknown roster", func(c *file) { c.RosterVersion = 3 }, "roster fetch"},
+		{"epoch", func(c *file) { c.Update.Epoch++ }, "signature is false"},
+		{"jury", func(c *file) { c.Update.Proposal[0]++ }, "has no jury 1"},
+		{"jury's size", func(c *file) { c.Jurors = 8 }, "not those of the update"},
+		{"voters", func(c *file) { c.Voters[0]++ }, "not those of the update"},
+		{"entries", func(c *file) { c.Update.Proposal[len(c.Update.Proposal)-1]++ }, "signature is false"},
+		{"no proposal", func(c *file) { c.Update.Proposal = nil }, "proposal"},
+		{"no signature", func(c *file) { c.Update.Signature = nil }, "signature is false"},
+		{"a vote made up", func(c *file) { c.Update.Signers[1] |= 1 }, "signature is false"},
+		{"one vote short", func(c *file) { *c = certificate(w, epoch, 7) }, "7 votes are no majority"},
 	} {
-		c := certificate(w)
+		c := certificate(w, epoch, 8)
 		tc.tamper(&c)
-		expect(t, w, tc.name, c, tc.want)
+		expect(t, tc.name, c, tc.want)
 	}
 }
 
+// A version's juries go on for a while after the next is due, in case that spreads late.
+func TestEveryVersionIsGoodForItsTime(t *testing.T) {
+	first, second := versions()
+	const retired = secondFrom + rules.Handover
+	expect(t, "the first, overdue", certificate(first, retired-1, 8), "signed that")
+	expect(t, "the first, retired", certificate(first, retired, 8), "cannot sign for epoch")
+	expect(t, "the second, early", certificate(second, secondFrom-1, 8), "cannot sign for epoch")
+	expect(t, "the second", certificate(second, secondFrom, 8), "signed that")
+	expect(t, "a receipt of the first, overdue", report(first, secondFrom+1), "signed that")
+	expect(t, "a receipt of the second, for mail from just before", report(second, secondFrom-1), "signed that")
+}
+
 func TestReports(t *testing.T) {
-	w := counttest.New(t, 40)
+	w, _ := versions()
 	type file = client.Report
 	for _, tc := range []struct {
 		name   string
 		tamper func(*file)
 		want   string
 	}{
-		{"untouched", func(*file) {}, "3 of the 5 members"},
+		{"untouched", func(*file) {}, "signed that"},
 		{"pending", func(r *file) { r.State, r.Inclusion = client.Pending, nil }, "no receipts"},
-		{"epoch", func(r *file) { r.ReportEpoch++ }, "beacon is not"},
-		{"expired", func(r *file) { r.ReportEpoch, r.Beacon = epoch+2, w.Beacon(epoch+2) }, "does not count"},
+		{"epoch", func(r *file) { r.ReportEpoch++ }, "evidence is of epoch 5"},
+		{"roster", func(r *file) { r.RosterVersion++ }, "too old to count"},
 		{"holder", func(r *file) { r.Holder++ }, "evidence is not signed"},
-		{"other true evidence", func(r *file) { r.Evidence = w.Reports(counttest.Item(1), epoch-1, 2)[0].Evidence }, "not among"},
+		{"no evidence", func(r *file) { r.Evidence = nil }, "not 0"},
+		{"other true evidence", func(r *file) {
+			r.Evidence, r.ReportEpoch = w.Report(rulestest.Item(1), 2, epoch-1).Evidence, epoch-1
+		}, "not among"},
 		{"short hash", func(r *file) { r.Inclusion.Digests[0] = nil }, "not 32 bytes"},
 		{"path", func(r *file) { r.Inclusion.Path[0][0]++ }, "Merkle path"},
 		{"index", func(r *file) { r.Inclusion.Index-- }, "Merkle path"},
-		{"index out of range", func(r *file) { r.Inclusion.Index = -1 }, "no bundle has"},
+		{"index out of range", func(r *file) { r.Inclusion.Index = -1 }, "no batch has"},
 		{"attempt", func(r *file) { r.Attempt = 0 }, "not the committee"},
-		{"attempt out of range", func(r *file) { r.Attempt = role.MaxAttempts }, "no attempt"},
+		{"attempt out of range", func(r *file) { r.Attempt = 1 + rules.Fallbacks }, "no attempt"},
 		{"committee", func(r *file) { r.Committee = r.Committee[:3] }, "not the committee"},
-		{"signature", func(r *file) { r.Receipts[2].Signature[40]++ }, "not for this receipt"},
-		{"one receipt short", func(r *file) { r.Receipts = r.Receipts[1:] }, "2 signatures, and a majority of the committee is 3"},
-		{"a receipt twice", func(r *file) { r.Receipts[1] = r.Receipts[0] }, "twice"},
-		{"a stranger's receipt", func(r *file) { r.Receipts[0].Member = 40 }, "not on the committee"},
+		{"signature", func(r *file) { r.Receipts[2].Signature[40]++ }, "is false"},
+		{"short signature", func(r *file) { r.Receipts[2].Signature = nil }, "is false"},
+		{"one receipt short", func(r *file) { r.Receipts = r.Receipts[1:] }, "2 signatures are no majority"},
+		{"a receipt twice", func(r *file) { r.Receipts = slices.Repeat(r.Receipts[:1], 3) }, "repeated"},
+		{"a stranger's receipt", func(r *file) { r.Receipts[0].Member = 40 }, "not of committee"},
 	} {
-		r := report(w)
+		r := report(w, epoch)
 		tc.tamper(&r)
-		expect(t, w, tc.name, r, tc.want)
+		expect(t, tc.name, r, tc.want)
 	}
-	expect(t, w, "another answer", client.Item{}, "neither")
+	expect(t, "another answer", client.Item{}, "neither")
 }
 
 func FuzzFile(f *testing.F) {
-	w := counttest.New(f, 40)
-	v, signed := verify.New(w.Genesis, w.Chain), map[string]bool{}
-	for _, file := range []any{certificate(w), report(w)} {
-		data := counttest.Must(json.Marshal(file))
-		signed[counttest.Must(v.File(data))] = true
+	w, _ := versions()
+	v, signed := newVerifier(), map[string]bool{}
+	for _, file := range []any{certificate(w, epoch, 8), report(w, epoch)} {
+		data := rulestest.Must(json.Marshal(file))
+		signed[rulestest.Must(v.File(data))] = true
 		f.Add(data)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -11,11 +11,13 @@ tests:
       - {series: 'tallyfold_disk_failed{job="tallyfold", instance="well"}', values: '0x40'}
       - {series: 'tallyfold_heard{job="tallyfold", instance="well"}', values: '43x40'}
       - {series: 'tallyfold_neighbours{job="tallyfold", instance="well"}', values: '64x40'}
-      - {series: 'tallyfold_edition_lag_seconds{job="tallyfold", instance="well"}', values: '0.3x40'}
+      - {series: 'tallyfold_update_lag_seconds{job="tallyfold", instance="well"}', values: '0.3x40'}
       - {series: 'tallyfold_late_ticks_total{job="tallyfold", instance="well"}', values: '0+1x40'}
       - {series: 'tallyfold_ticks_total{job="tallyfold", instance="well"}', values: '0+600x40'}
       - {series: 'tallyfold_pending_reports{job="tallyfold", instance="well"}', values: '50x40'}
       - {series: 'tallyfold_reports_saved_total{job="tallyfold", instance="well"}', values: '0+800x40'}
+      - {series: 'tallyfold_queue_dropped_total{job="tallyfold", instance="well", queue="reports"}', values: '0x28 90x12'}
+      - {series: 'tallyfold_observations_refused_total{job="tallyfold", instance="well"}', values: '0x40'}
       - {series: 'process_start_time_seconds{job="tallyfold", instance="well"}', values: '1x20 2x20'}
 
       - {series: 'up{job="tallyfold", instance="sick"}', values: '1x20 0x20'}
@@ -23,14 +25,16 @@ tests:
       - {series: 'tallyfold_disk_failed{job="tallyfold", instance="sick"}', values: '1x40'}
       - {series: 'tallyfold_heard{job="tallyfold", instance="sick"}', values: '35x40'}
       - {series: 'tallyfold_neighbours{job="tallyfold", instance="sick"}', values: '64x40'}
-      - {series: 'tallyfold_edition_lag_seconds{job="tallyfold", instance="sick"}', values: '-4x40'}
+      - {series: 'tallyfold_update_lag_seconds{job="tallyfold", instance="sick"}', values: '-4x40'}
       - {series: 'tallyfold_late_ticks_total{job="tallyfold", instance="sick"}', values: '0+100x40'}
       - {series: 'tallyfold_ticks_total{job="tallyfold", instance="sick"}', values: '0+600x40'}
       - {series: 'tallyfold_pending_reports{job="tallyfold", instance="sick"}', values: '50x40'}
       - {series: 'tallyfold_reports_saved_total{job="tallyfold", instance="sick"}', values: '7x40'}
+      - {series: 'tallyfold_queue_dropped_total{job="tallyfold", instance="sick", queue="reports"}', values: '0+90x40'}
+      - {series: 'tallyfold_observations_refused_total{job="tallyfold", instance="sick"}', values: '0+90x40'}
       - {series: 'process_start_time_seconds{job="tallyfold", instance="sick"}', values: '0+1x40'}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 33m
         exp_samples:
-          - {labels: '{instance="sick"}', value: 8}
+          - {labels: '{instance="sick"}', value: 10}

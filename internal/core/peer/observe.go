@@ -17,10 +17,6 @@ func (p *Peer) Observe(now clock.Time, item evidence.Item, proof []byte) (epoch 
 	if _, err := p.disk.Durable(); err != nil {
 		return 0, fmt.Errorf("%w: %v", ErrDisk, err)
 	}
-	if !p.mail.Take(now.Mono) {
-		p.counts.refusedMail++
-		return 0, ErrOverloaded
-	}
 	report := evidence.Report{Item: item, Holder: p.self, Evidence: proof}
 	if epoch, err = p.firstEpoch(report); err != nil {
 		return 0, err
@@ -37,10 +33,23 @@ func (p *Peer) Observe(now clock.Time, item evidence.Item, proof []byte) (epoch 
 	} else if err := t.rules.CheckEvidence(report); err != nil {
 		return 0, err
 	}
-	if !t.reporter.TakeOwn(report) {
-		return 0, fmt.Errorf("the disk is not keeping up: %w", ErrOverloaded)
+	return epoch, p.spool(t, report)
+}
+
+// spool logs a true report, within the fixed rate. A repeat is free: otherwise a batch that
+// was refused halfway, and is sent again, could spend the rate on its first half for ever.
+func (p *Peer) spool(t *term, report evidence.Report) error {
+	switch {
+	case t.reporter.Has(report.Item, t.rules.EpochOf(report)):
+		return nil
+	case !p.mail.Take(p.now.Mono):
+		p.counts.refusedMail++
+		return ErrOverloaded
+	case !t.reporter.TakeOwn(report):
+		return fmt.Errorf("the disk is not keeping up: %w", ErrOverloaded)
 	}
-	return epoch, nil
+	p.counts.takenMail++
+	return nil
 }
 
 // firstEpoch checks the form and date of a sighting, and returns the first epoch from now on in which it counts.

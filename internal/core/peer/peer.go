@@ -114,7 +114,7 @@ func (p *Peer) Synced(err error) {
 	p.disk.EndSync(err)
 	p.feed.Synced()
 	for t := range p.seatedTerms {
-		t.reporter.Synced()
+		p.counts.savedReports += t.reporter.Synced()
 	}
 	p.judge()
 }

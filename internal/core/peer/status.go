@@ -43,8 +43,9 @@ type Status struct {
 }
 
 type counts struct {
-	updates, bans, refusedMail uint64
-	receivedBytes              [wire.Kinds + 1]uint64 // of bodies, by kind
+	updates, bans                        uint64
+	takenMail, refusedMail, savedReports uint64
+	receivedBytes                        [wire.Kinds + 1]uint64 // of bodies, by kind
 }
 
 // Status describes the peer.
@@ -55,7 +56,10 @@ func (p *Peer) Status(now clock.Time) Status {
 		Self: p.self, RosterVersion: own.version(), Peers: own.rules.Roster.Len(), Sizes: own.rules.Roster.Sizes,
 		UpdateLag: p.lag(), RoundTrip: p.now.RoundTrip, Neighbours: p.neighbours(), Links: p.links.Len(),
 		Listed: p.feed.List.Len(), LogDamaged: p.disk.Damaged, Queues: p.inbox.Queues(),
-		Counters: map[string]uint64{"updates": p.counts.updates, "bans": p.counts.bans, "refused_mail": p.counts.refusedMail},
+		Counters: map[string]uint64{
+			"updates": p.counts.updates, "bans": p.counts.bans, "reports_saved": p.counts.savedReports,
+			"observations_taken": p.counts.takenMail, "observations_refused": p.counts.refusedMail,
+		},
 	}
 	for kind := wire.Reports; kind < wire.Kinds; kind++ {
 		s.Counters["received_bytes_"+kind.String()] = p.counts.receivedBytes[kind]

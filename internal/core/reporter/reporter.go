@@ -177,14 +177,16 @@ func (r *Reporter) Replay(m wire.Message, ref store.Ref) {
 	}
 }
 
-// Synced calls reports saved whose receipts have reached the disk.
-func (r *Reporter) Synced() {
+// Synced calls reports saved whose receipts have reached the disk, and returns how many.
+func (r *Reporter) Synced() (saved uint64) {
 	for r.unsynced.Len() > 0 && r.disk.Safe(r.unsynced.Front().mark) {
 		u := r.unsynced.Pop()
 		if b := r.books[u.of.epoch]; b != nil {
 			b.records[u.of.record].receipt = u.receipt
+			saved++
 		}
 	}
+	return saved
 }
 
 func (r *Reporter) read(epoch uint64, record int32) (evidence.Report, bool) {

@@ -21,14 +21,13 @@ var (
 	ErrGap      = errors.New("roster skips a version")
 )
 
-// Chain is every accepted version, from the first. Add and Assign must not run
+// Chain is every accepted version, from the first. Add must not run
 // beside any other method.
 type Chain struct {
 	genesis     *genesis.Genesis
 	net         *sig.Network
 	versions    []*Roster
 	differences [][]byte // of each version from the one before
-	starts      []uint64 // each version's FromEpoch, or a later epoch if it spread late
 }
 
 // NewChain checks rosters, which are versions 1, 2 and so on, and returns their chain.
@@ -60,7 +59,6 @@ func (c *Chain) Add(r *Roster) error {
 		difference = r.Difference(c.Latest())
 	}
 	c.versions, c.differences = append(c.versions, r), append(c.differences, difference)
-	c.starts = append(c.starts, r.FromEpoch)
 	return nil
 }
 
@@ -125,25 +123,12 @@ func (r *Roster) checkFollows(previous *Roster) error {
 
 // At returns the version that governs epoch.
 func (c *Chain) At(epoch uint64) *Roster {
-	for i, start := range slices.Backward(c.starts) {
-		if start <= epoch {
-			return c.versions[i]
+	for _, r := range slices.Backward(c.versions) {
+		if r.FromEpoch <= epoch {
+			return r
 		}
 	}
 	return c.versions[0]
-}
-
-// Assign has a version govern an epoch, so that later ones start after it. It
-// refuses a version that the chain lacks, and an epoch before the version's FromEpoch.
-func (c *Chain) Assign(epoch, version uint64) bool {
-	if r := c.Version(version); r == nil || epoch < r.FromEpoch {
-		return false
-	}
-	c.starts[version-1] = min(c.starts[version-1], epoch)
-	for later := int(version); later < len(c.starts); later++ {
-		c.starts[later] = max(c.starts[later], epoch+1)
-	}
-	return true
 }
 
 // Latest returns the highest version, which may not be in effect yet.

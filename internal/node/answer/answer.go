@@ -50,7 +50,7 @@ func Certificate(s client.Standing, network [32]byte, c peer.Certificate) client
 	u := c.Update
 	return client.Certificate{
 		Standing: s, Entry: Entries([]list.Entry{c.Entry})[0],
-		Network: network[:], RosterVersion: u.Version, Jurors: len(c.Jury.Jurors),
+		Network: network[:], RosterVersion: u.Version, Jurors: len(c.Jury.Jurors), Voters: ids(u.Voters(c.Jury)),
 		Update: client.Update{Epoch: u.Epoch, Proposal: u.Proposal.Pack(), Signers: u.Signers, Signature: u.Signature},
 	}
 }

@@ -50,7 +50,6 @@ type Node interface {
 	// KeepRoster returns once an accepted roster is on disk.
 	KeepRoster(r *roster.Roster) error
 	Tally(ctx context.Context, item evidence.Item, epoch uint64) (peer.Tally, error)
-	Neighbours() []roster.ID
 	// Counters returns a new map of what the node counts outside the machine.
 	Counters() map[string]uint64
 	// Load returns a copy of its recent samples, oldest first.

@@ -44,7 +44,7 @@ var calls = []struct {
 	{"not hex", nil, "GET /v1/items/xyz", 400, "not whole bytes in hex"},
 	{"too short", nil, "GET /v1/items/aabb", 400, "16 to 64 bytes, not 2"},
 	{"too long", nil, "GET /v1/items/$A$A$A$A$A", 400, "16 to 64 bytes, not 80"},
-	{"unknown scheme", nil, "GET /v1/items/$A?scheme=dkim", 400, "no scheme"},
+	{"unknown scheme", nil, "GET /v1/items/$A?scheme=rumour", 400, "no scheme"},
 	{"no such path", nil, "GET /v2/items", 404, "openapi.json"},
 	{"unclean path", nil, "GET /v1//popular", 404, "openapi.json"},
 	{"wrong method", nil, "GET /v1/observations", 405, "takes POST"},
@@ -89,7 +89,7 @@ var calls = []struct {
 	{"another process's cursor", nil, "GET /v1/changes?cursor=OTHER-0-7-false", 200, `"reset":true,"items":[]`},
 	{"bad wait", nil, "GET /v1/changes?wait=1", 400, "such as 1s"},
 
-	{"report", nil, "GET /v1/reports/$A", 200, `"receipts":[{"member":1,"signature":"f0"}],"inclusion":{"digests":["d1"],"index":0,"leaves":1,"path":[],"root":"01"}`},
+	{"report", nil, "GET /v1/reports/$A", 200, `"receipts":[{"member":1,"signature":"f0"}],"inclusion":{"digests":["d1` + strings.Repeat("00", 31) + `"],"index":0,"leaves":1,"path":[],"root":"`},
 	{"no report", nil, "GET /v1/reports/$A?epoch=6", 404, "no report"},
 	{"bad epoch", nil, "GET /v1/reports/$A?epoch=-1", 400, "whole number"},
 	{"tally", nil, "GET /v1/items/$A/tally", 200, `"tally_epoch":7,"count":1,"committee":[1],"tallies":[{"member":1,"count":1,"signature":"f0"}],"holders":[3],"reports":[{"holder":3,"evidence":"b2s="}]`},
@@ -104,8 +104,9 @@ var calls = []struct {
 	{"not ready yet", noEpoch, "GET /v1/ready", 503, "no epoch yet"},
 	{"not ready when stale", stale, "GET /v1/ready", 503, "most neighbours are silent"},
 	{"not ready without a disk", diskFailed, "GET /v1/ready", 503, "disk has failed"},
-	{"counters start at 0", nil, "GET /metrics", 200, "\ntallyfold_observations_refused_total 0\n"},
-	{"metrics", noEpoch, "GET /metrics", 200, "# TYPE tallyfold_convictions_total counter\ntallyfold_convictions_total 1\n"},
+	{"queues", nil, "GET /v1/status", 200, `"queues":[{"name":"reports","waiting":2,"bytes":300,"dropped":4}]`},
+	{"queues as metrics", nil, "GET /metrics", 200, "counter\ntallyfold_queue_dropped_total{queue=\"reports\"} 4\n"},
+	{"metrics", noEpoch, "GET /metrics", 200, "# TYPE tallyfold_bans_total counter\ntallyfold_bans_total 1\n"},
 }
 
 func TestCalls(t *testing.T) {
@@ -214,6 +215,20 @@ func TestFollowingChanges(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestANodeWithNoEpochTakesMail(t *testing.T) {
+	for _, request := range []string{
+		"POST /v1/observations " + observeA, "POST /v1/observations?wait=saved " + observeA, `POST /v1/mail {"keys":[{"fingerprint":"$A"}]}`,
+	} {
+		f := newFake()
+		noEpoch(f)
+		w := f.call(request)
+		if w.Code != http.StatusServiceUnavailable || !f.accepted || !strings.Contains(w.Body.String(), "has taken") {
+			t.Errorf("%s: got %d %s; taken: %v", request, w.Code, w.Body, f.accepted)
+		}
+		checkAnswer(t, w)
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/mail/allow"
@@ -20,8 +22,8 @@ import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/remember"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // fake is a node in epoch 7 that lists $A and $B, and has saved its report of $A.
@@ -74,7 +76,6 @@ func (f *fake) List() *list.List                        { return f.list }
 func (f *fake) Allowed([]byte) bool                     { return false }
 func (f *fake) Changed() <-chan struct{}                { return f.changed }
 func (f *fake) With(use func(clock.Time, peer.Machine)) { use(clock.Time{}, machine{f: f}) }
-func (f *fake) Neighbours() []roster.ID                 { return []roster.ID{1, 2} }
 func (f *fake) Counters() map[string]uint64             { return map[string]uint64{"ticks": 12} }
 func (f *fake) Load() []client.Sample                   { return []client.Sample{{UptimeSeconds: 5}} }
 
@@ -94,8 +95,8 @@ func (f *fake) Tally(_ context.Context, item evidence.Item, epoch uint64) (peer.
 	}
 	return peer.Tally{
 		Epoch: epoch, Committee: []roster.ID{1}, Count: 1, Majority: item == stamped(0xaa),
-		Tallies: []peer.SignedTally{{Member: 1, Count: 1, Signature: []byte{0xf0}}},
-		Reports: []peer.HeldReport{{Holder: 3, Evidence: []byte("ok")}},
+		Tallies: []inquiry.SignedTally{{Member: 1, Count: 1, Signature: []byte{0xf0}}},
+		Reports: []evidence.Report{{Holder: 3, Evidence: []byte("ok")}},
 	}, nil
 }
 
@@ -110,7 +111,10 @@ func (m machine) AddRoster(*roster.Roster) error { return m.f.rosterErr }
 func (m machine) Roster(uint64) *roster.Roster   { return m.f.roster }
 
 func (m machine) Status(clock.Time) peer.Status {
-	return peer.Status{Self: 3, Linked: 2, Counters: map[string]uint64{"convictions": 1}}
+	return peer.Status{
+		Self: 3, Neighbours: []roster.ID{1, 2}, Linked: 2, Sizes: roster.DefaultSizes(5, 0, 0),
+		Queues: []flow.Queue{{Name: "reports", Waiting: 2, Bytes: 300, Dropped: 4}}, Counters: map[string]uint64{"bans": 1},
+	}
 }
 
 func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64, error) {
@@ -123,14 +127,16 @@ func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64
 
 func (m machine) Certificate(item evidence.Item) (peer.Certificate, bool) {
 	entry, _ := m.f.list.Lookup(item)
-	return peer.Certificate{Entry: entry, Jurors: 1, Edition: &wire.Notice{Epoch: 6, Signatures: make([]byte, 65)}}, item == stamped(0xaa)
+	return peer.Certificate{Entry: entry, Jury: &rules.Jury{}}, item == stamped(0xaa)
 }
 
 func (m machine) Report(item evidence.Item, epoch uint64) (peer.Report, bool) {
 	return peer.Report{
-		State: peer.Saved, Epoch: epoch, Item: item, Holder: 3, Evidence: []byte("ok"),
-		Beacon: []byte{0xbe}, Committee: []roster.ID{1},
-		Receipts:  []peer.Receipt{{Member: 1, Signature: []byte{0xf0}}},
-		Inclusion: peer.Inclusion{Digests: [][]byte{{0xd1}}, Leaves: 1, Root: []byte{0x01}},
+		Report: evidence.Report{Item: item, Holder: 3, Evidence: []byte("ok")},
+		State:  peer.Saved, Epoch: epoch, Committee: []roster.ID{1},
+		Receipt: &rules.Receipt{
+			Inclusion:  rules.Inclusion{Digests: [][32]byte{{0xd1}}, Leaves: 1},
+			Signatures: []rules.Signature{{Member: 1, Bytes: []byte{0xf0}}},
+		},
 	}, item == stamped(0xaa) && epoch == 7
 }

@@ -10,12 +10,9 @@ import (
 	"syscall"
 	"time"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/program"
 )
-
-// watched are the counters that operators alert on. The others appear with their
-// first event, but Prometheus sees no increase in a series that is born at 1.
-var watched = []string{"observations_refused", "reports_sent", "reports_saved", "rosters_refused"}
 
 // metrics writes Prometheus's text format by hand. Its client library would
 // add 3 MiB to every node's memory, to print some integers.
@@ -32,22 +29,36 @@ func (s *server) metrics(*http.Request) (any, error) {
 	add("gauge", "threshold", "How many holders a listing takes.", status.Threshold)
 	add("gauge", "neighbours", "The peer's neighbours.", len(status.Neighbours))
 	add("gauge", "links", "Neighbours that are connected.", status.Links)
+	add("gauge", "all_links", "Those, and the links that serve only a jury or another roster version.", status.AllLinks)
 	add("gauge", "heard", "Neighbours that are answering.", status.Heard)
 	add("gauge", "listed", "Entries in the popular list.", status.Listed)
 	add("gauge", "held", "Items that this peer holds.", status.Held)
 	add("gauge", "pending_reports", "Its own reports that are not yet saved.", status.PendingReports)
 	add("gauge", "tallied_reports", "Others' reports that it keeps as a member.", status.TalliedReports)
 	add("gauge", "catching_up", "1 while, as a member, it signs no count.", bit(status.CatchingUp))
-	add("gauge", "log_damaged", "1 if its log was found damaged at the start.", bit(status.LogDamaged))
+	add("gauge", "log_damaged", "1 if its log was found damaged.", bit(status.LogDamaged))
 	add("gauge", "disk_failed", "1 if its disk has failed.", bit(status.DiskError != ""))
-	add("gauge", "edition_lag_seconds", "How late the last editions came by this node's clock; negative if that is slow.", float64(status.EditionLagMS)/1000)
-	for _, name := range watched {
-		status.Counters[name] += 0
-	}
+	add("gauge", "update_lag_seconds", "How late the newest update came by this node's clock; negative if that is slow.", float64(status.UpdateLagMS)/1000)
+	add("gauge", "round_trip_seconds", "The median over its neighbours.", float64(status.RoundTripMS)/1000)
+	text = queueMetrics(text, status.Queues)
 	for _, name := range slices.Sorted(maps.Keys(status.Counters)) {
 		add("counter", name+"_total", "Since the node started.", status.Counters[name])
 	}
 	return document{metricsType, bytes.NewReader(s.processMetrics(text))}, nil
+}
+
+// queueMetrics has a series of each metric for each queue.
+func queueMetrics(text []byte, queues []client.Queue) []byte {
+	add := func(kind, name, help string, value func(client.Queue) any) {
+		text = fmt.Appendf(text, "# HELP tallyfold_%[1]s %[2]s\n# TYPE tallyfold_%[1]s %[3]s\n", name, help, kind)
+		for _, q := range queues {
+			text = fmt.Appendf(text, "tallyfold_%s{queue=%q} %v\n", name, q.Name, value(q))
+		}
+	}
+	add("gauge", "queue_waiting", "Things in a queue.", func(q client.Queue) any { return q.Waiting })
+	add("gauge", "queue_bytes", "Their size.", func(q client.Queue) any { return q.Bytes })
+	add("counter", "queue_dropped_total", "Things that a queue had no room for.", func(q client.Queue) any { return q.Dropped })
+	return text
 }
 
 func bit(b bool) int {

@@ -28,7 +28,7 @@ func (s *server) describe() client.Status {
 		_, disk = m.Durable()
 	})
 	standing, now := s.node.Standing()
-	status := answer.Status(answer.Standing(standing, now), own, s.node.Neighbours())
+	status := answer.Status(answer.Standing(standing, now), own)
 	network := s.genesis.ID()
 	status.Why, status.Counters = standing.Stale(now), counters
 	status.Network, status.Schemes = network[:], s.genesis.Schemes

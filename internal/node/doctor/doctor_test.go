@@ -58,7 +58,7 @@ func newWard(t *testing.T, down []int) *ward {
 	w.must(home.FoundNode(w.dir, w.network, 0, w.settings))
 
 	id := w.network.Genesis.ID()
-	w.answer = client.Status{Standing: client.Standing{Epoch: 1}, Network: id[:], Neighbours: make([]uint32, 6), Heard: 6, EditionLagMS: 200}
+	w.answer = client.Status{Standing: client.Standing{Epoch: 1}, Network: id[:], Neighbours: make([]uint32, 6), Heard: 6, UpdateLagMS: 200}
 	w.clockKept = func() bool { return true }
 	w.freeBytes = func(string) (uint64, error) { return 5 << 30, nil }
 	w.timeSync = func(string) (time.Duration, error) { return time.Millisecond, nil }
@@ -134,8 +134,8 @@ var ailments = []struct {
 	{"disk slow", nil, func(w *ward) { w.timeSync = func(string) (time.Duration, error) { return time.Minute, nil } }, "warn disk a sync took 1m", "faster"},
 	{"disk failed", nil, func(w *ward) { w.answer.DiskError = "no space" }, "FAIL disk the node cannot write", "restart"},
 
-	{"clock slow", nil, func(w *ward) { w.answer.EditionLagMS = -4000 }, "FAIL clock it is about 4s behind", "chrony"},
-	{"clock fast", nil, func(w *ward) { w.answer.EditionLagMS = 60000 }, "FAIL clock it is up to 1m0s ahead", "chrony"},
+	{"clock slow", nil, func(w *ward) { w.answer.UpdateLagMS = -4000 }, "FAIL clock it is about 4s behind", "chrony"},
+	{"clock fast", nil, func(w *ward) { w.answer.UpdateLagMS = 60000 }, "FAIL clock it is up to 1m0s ahead", "chrony"},
 	{"clock in 1970", nil, func(w *ward) { stopped(w); w.now = func() time.Time { return time.Unix(0, 0) } }, "FAIL clock by this clock", "chrony"},
 	{"clock adrift", nil, func(w *ward) { w.clockKept = func() bool { return false } }, "warn clock no time service", "chrony"},
 

@@ -19,7 +19,7 @@ const (
 	ampleFreeBytes = 1 << 30
 	// slowSync is when the disk, more than the network, is what observations wait for.
 	slowSync = time.Second
-	// usualLag is generous for an edition's way from its editor, through the jury, to a peer.
+	// usualLag is generous for an update's way from its proposer, through the jury, to a peer.
 	usualLag = 3 * time.Second
 )
 
@@ -37,13 +37,13 @@ func (p *patient) checkClock() Finding {
 	const fix = "keep it within 2 s of the truth: install chrony, or run timedatectl set-ntp true"
 	var lag time.Duration
 	if p.status != nil {
-		lag = (time.Duration(p.status.EditionLagMS) * time.Millisecond).Round(100 * time.Millisecond)
+		lag = (time.Duration(p.status.UpdateLagMS) * time.Millisecond).Round(100 * time.Millisecond)
 	}
 	switch early := p.genesis.Start.Sub(p.now()); {
 	case lag < -clock.Skew:
 		return failure(fix, "it is about %v behind the network's", -lag)
 	case lag > clock.Skew+usualLag:
-		return failure(fix+"; if it is right, look for a lack of CPU or bandwidth", "it is up to %v ahead of the network's, or else editions come that late", lag)
+		return failure(fix+"; if it is right, look for a lack of CPU or bandwidth", "it is up to %v ahead of the network's, or else updates come that late", lag)
 	case early > clock.Skew:
 		return failure(fix, "by this clock the network will not be founded for another %v", early.Round(time.Second))
 	case !p.clockKept():

@@ -50,7 +50,7 @@ func (p *patient) checkPorts(ctx context.Context) Finding {
 // Juries are drawn at random, so a random sample of the peers stands for any of them.
 func (p *patient) checkJuries(ctx context.Context) Finding {
 	if s := p.status; s != nil && s.Epoch > 0 && !s.Stale {
-		return good("their editions are arriving")
+		return good("their updates are arriving")
 	}
 	others := slices.DeleteFunc(slices.Clone(p.roster.IDs()), func(id roster.ID) bool { return id == p.self.ID })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })

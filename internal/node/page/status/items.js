@@ -85,11 +85,11 @@ function troubleWith(certificate, lookup) {
   return "";
 }
 
-function showCertificate({ count, counted_in, scheme, jurors, edition }) {
+function showCertificate({ count, counted_in, scheme, jurors, voters, update }) {
   say($("why-count"), `${plural(count, "holder")} in epoch ${number(counted_in)}. A listing takes ${number(status.threshold)}.`);
   say($("why-evidence"), evidence[scheme]?.[1] ?? scheme);
-  say($("why-jury"), `${edition.votes.length} of the ${jurors} jurors of epoch ${number(edition.epoch)}, in an edition that peer ${edition.editor} proposed.`);
-  say($("why-signers"), `Peers ${edition.votes.map((vote) => vote.juror).sort((a, b) => a - b).join(", ")}`);
+  say($("why-jury"), `${voters.length} of the ${jurors} jurors of epoch ${number(update.epoch)}.`);
+  say($("why-signers"), `Peers ${voters.toSorted((a, b) => a - b).join(", ")}`);
   $("why-facts").hidden = false;
 }
 

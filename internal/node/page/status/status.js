@@ -7,7 +7,7 @@ import { refreshMail } from "./mail.js";
 
 const remedies = {
   "most neighbours are silent": "Check this machine's network, and that other peers can reach its port.",
-  "the list is old": "No new edition has come. Check this machine's clock; if that is right, much of the network is unreachable.",
+  "the list is old": "No new update has come. Check this machine's clock; if that is right, much of the network is unreachable.",
   "the list has gaps": "The node is fetching what it missed.",
 };
 
@@ -41,7 +41,7 @@ function showStanding(s) {
   let [tone, word] = ["good", "Current"];
   if (s.epoch === 0) {
     [tone, word] = ["warn", "Starting"];
-    notices.push(["warn", "The node has no epoch yet.", "It gives no verdicts until most neighbours have answered and a new edition has come."]);
+    notices.push(["warn", "The node has no epoch yet.", "It gives no verdicts until most neighbours have answered and a new update has come."]);
   } else if (s.stale) {
     [tone, word] = ["warn", "Stale"];
     notices.push(["warn", `The node is stale: ${s.why}.`, `It answers “stale” to every lookup rather than guess. ${remedies[s.why] ?? ""}`]);
@@ -51,7 +51,7 @@ function showStanding(s) {
     notices.push(["bad", "The disk has failed.", `The node takes no observations (${s.disk_error}). Free some space and restart it.`]);
   }
   if (s.log_damaged) {
-    notices.push(["warn", "The log was found damaged at the start.", "The node carries on with what it could read. Check the disk."]);
+    notices.push(["warn", "The log was found damaged.", "The node carries on with what it could read. Check the disk."]);
   }
   showState(tone, word, notices);
   document.title = `${word} · Peer ${s.peer} · Tallyfold`;
@@ -65,7 +65,7 @@ function showTiles(s) {
   };
   const age = s.list_age_s < 10 ? `${number(s.list_age_s, 1)} s` : duration(s.list_age_s);
   tile("epoch", s.epoch ? number(s.epoch) : "–", `a new one every ${duration(s.epoch_s)}`);
-  tile("freshness", s.epoch ? age : "–", "since the list's newest edition", s.stale);
+  tile("freshness", s.epoch ? age : "–", "since the list's newest update", s.stale);
   tile("heard", `${s.heard} of ${s.heard + (s.silent?.length ?? 0)}`, `answering; ${s.links}\u00a0connected`, s.heard <= s.silent?.length);
   tile("saved", number(s.counters.reports_saved ?? 0), `since the start, ${number(s.pending_reports)} pending`);
 }
