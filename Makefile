@@ -20,7 +20,7 @@ in-turn  = go test $1 $(SMALL) $(filter-out $(TIMED),$(shell go list ./...)); fi
 # The packages that have tests behind the build tag `mail`.
 MAIL     = $(sort $(dir $(shell grep -rl '^//go:build mail' ./e2e)))
 
-.PHONY: build demo test race test-mail lint ci dist generate soak fuzz bench scale score clean help
+.PHONY: build demo test race test-mail lint ci dist generate soak fuzz bench score clean help
 
 build: ## Put tallyfold and tallylab in bin/
 	go build -o bin/ ./cmd/...
@@ -67,18 +67,6 @@ fuzz: ## Fuzz each decoder for $FUZZ
 
 bench: build ## Play $WORKLOAD on eight real nodes a core, and print the summary
 	bin/tallylab trace $(WORKLOAD) --nodes $(NODES) --seed $(SEED) | bin/tallylab run -
-
-# A run is named by its peers, its focus and its seed: make scale SCALE=10000-whole-1
-SCALE ?= $(foreach peers,10000 400000,$(peers)-whole-1 $(peers)-courts-1) 400000-courts-2 $(addprefix 400000-margins-,1 2 3 4 5 6 7 8 9 10)
-scale-whole   := --slice 6
-scale-courts  := --slice 16 --epochs 2 --epoch 60s --items 10000
-scale-margins := --slice 16 --epochs 2 --epoch 75s --items 12500
-
-scale: build ## Simulate up to 400,000 peers, and redraw docs/scale/: about two hours on 8 cores, in 24 GiB
-	$(foreach run,$(SCALE),$(call simulate,$(run),$(subst -, ,$(run))) || broken=1;) \
-	bin/tallylab sim plot docs/scale docs/scale/*.json && test -z "$$broken"
-
-simulate = bin/tallylab sim large --peers $(word 1,$2) --focus $(word 2,$2) --seed $(word 3,$2) $(scale-$(word 2,$2)) > docs/scale/$1.json
 
 # make score CORPORA='spam=../phishing_pot/email ../another'
 score: build out/sa ## Score the keys of mail beside Pyzor's and Rspamd's, on npm's corpus and $CORPORA; needs npm, and root to install those two

@@ -36,7 +36,7 @@ func upCommand() *cobra.Command {
 	flags.DurationVar(&epoch, "epoch", 10*time.Second, "length of an epoch")
 	flags.Float64Var(&o.Header.Popular, "popular", 0, popularHelp)
 	flags.Float64Var(&o.Header.Rare, "rare", 0, rareHelp)
-	flags.StringSliceVar(&o.Header.Schemes, "schemes", nil, "evidence that the network accepts: stamp (the default), claim, dkim, or several")
+	flags.StringSliceVar(&o.Header.Schemes, "schemes", nil, "evidence that the network accepts: stamp (the default), claim, or both")
 	flags.IntVar(&o.Header.Hops, "hops", 0, "hops between committees (default: the fewest that the size allows)")
 	flags.Uint64Var(&o.Header.Seed, "seed", 1, "seed of the keys, which are therefore not secret")
 	flags.StringSliceVar(&o.Hosts, "hosts", nil, "IPv4 addresses of the machines, if the network spans several")
@@ -59,7 +59,7 @@ func up(cmd *cobra.Command, o cluster.Options) (err error) {
 		return err
 	}
 	g, nodes, first := c.Genesis(), o.Header.Nodes, o.HostIndex
-	fmt.Fprintf(out, "%d nodes are ready. Epochs last %v, and a listing takes %d holders.\n", nodes, g.Epoch, g.Threshold(nodes))
+	fmt.Fprintf(out, "%d nodes are ready. Epochs last %v, and a listing takes %d holders.\n", nodes, g.Epoch, c.Roster().Sizes.Threshold())
 	fmt.Fprintf(out, "They are described in %s. To deliver a message to one:\n\n", filepath.Join(o.Dir, cluster.ManifestFile))
 	fmt.Fprintf(out, "  tallylab stamp --dir %s --node %d $(echo spam | sha256sum | cut -c-64) |\n", o.Dir, first)
 	fmt.Fprintf(out, "    curl -H 'Content-Type: application/json' -d @- %s/v1/observations\n\nCtrl-C stops them all.\n", c.API(first))

@@ -39,7 +39,7 @@ type Options struct {
 	Start time.Time
 	// Configure, if set, adds to each node's settings.
 	Configure func(*home.Config)
-	// Env adds to each node's environment.
+	// Env adds to each node's environment, and overrides what the lab would choose.
 	Env []string
 
 	// Hosts lists the IPv4 addresses of the machines, if the network spans
@@ -76,7 +76,7 @@ type Cluster struct {
 // Start founds a network and starts its nodes. It returns when each has all of
 // its links and is not stale. The context bounds only that wait.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
-	c := &Cluster{env: o.Env}
+	c := &Cluster{env: append(crowdedEnv(), o.Env...)}
 	if err := c.start(ctx, o); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}

@@ -30,11 +30,11 @@ func (c *Cluster) found(o Options) error {
 		start = defaultStart(h)
 	}
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab keys %d", h.Seed)))
-	w, err := founding.New(random, h.Genesis(start), h.Nodes, func(i int) string { return c.layout.places[i].advertised.String() })
+	w, err := founding.New(random, h.Genesis(start), h.RosterSizes(), h.Nodes, func(i int) string { return c.layout.places[i].advertised.String() })
 	if err != nil {
 		return err
 	}
-	c.Stamper, c.founded = newStamper(w.Genesis, w.Source), w
+	c.Stamper, c.founded = newStamper(w.Genesis, w.Source, w.TicketSecret), w
 	if o.Resume {
 		return c.reconfigure(o)
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,20 @@ const (
 	logFolder = "logs"
 	pollEvery = 100 * time.Millisecond
 )
+
+// crowdedEnv fits a node's runtime to a machine that it shares with hundreds of others.
+// The lab's own environment overrides it.
+func crowdedEnv() (env []string) {
+	for _, setting := range []struct{ name, value string }{
+		// The protocol is one goroutine's work. More threads would spend their time looking for some.
+		{"GOMAXPROCS", "1"},
+		// A small heap would otherwise be collected several times a second.
+		{"GOGC", "150"},
+	} {
+		env = append(env, setting.name+"="+cmp.Or(os.Getenv(setting.name), setting.value))
+	}
+	return env
+}
 
 // findPrograms returns the absolute path of the folder with both programs.
 func findPrograms(bin string) (string, error) {

@@ -22,6 +22,7 @@ type ManifestNode struct {
 	PID     int      `json:"pid"`
 	Dir     string   `json:"dir"`
 	Command []string `json:"command"` // Starts the node again, from any folder.
+	Env     []string `json:"env"`     // What the lab added to its environment. It runs without.
 	Address string   `json:"address"` // Where its neighbours dial.
 	Log     string   `json:"log"`
 }
@@ -31,7 +32,7 @@ func (c *Cluster) WriteManifest() error {
 	var m Manifest
 	for n := range c.localNodes {
 		m.Nodes = append(m.Nodes, ManifestNode{
-			Peer: n.number, API: c.API(n.number), PID: n.pid(), Dir: n.dir, Command: n.command,
+			Peer: n.number, API: c.API(n.number), PID: n.pid(), Dir: n.dir, Command: n.command, Env: n.env,
 			Address: c.layout.places[n.number].advertised.String(), Log: n.log,
 		})
 	}

@@ -16,11 +16,11 @@ import (
 type Stamper struct {
 	genesis *genesis.Genesis
 	network *sig.Network
-	key     *sig.PrivateKey
+	source  evidence.Source
 }
 
-func newStamper(g *genesis.Genesis, key *sig.PrivateKey) *Stamper {
-	return &Stamper{genesis: g, network: sig.NewNetwork(g.ID()), key: key}
+func newStamper(g *genesis.Genesis, key *sig.PrivateKey, ticketSecret [32]byte) *Stamper {
+	return &Stamper{genesis: g, network: sig.NewNetwork(g.ID()), source: evidence.Source{Key: key, TicketSecret: ticketSecret}}
 }
 
 // OpenStamper returns the Stamper of the cluster in dir, and that cluster's roster.
@@ -33,10 +33,14 @@ func OpenStamper(dir string) (*Stamper, *roster.Roster, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return newStamper(g, keys[0]), chain.Latest(), nil
+	secret, err := home.ReadTicketSecret(home.SourceDir(dir))
+	if err != nil {
+		return nil, nil, err
+	}
+	return newStamper(g, keys[0], secret), chain.Latest(), nil
 }
 
 // Stamp returns the evidence that a message was delivered to node i at that time.
 func (s *Stamper) Stamp(i int, fingerprint []byte, at time.Time) []byte {
-	return evidence.NewStamp(s.network, 0, s.key, fingerprint, roster.ID(i), at)
+	return s.source.Stamp(s.network, fingerprint, roster.ID(i), at)
 }

@@ -62,7 +62,7 @@ type stage struct {
 
 func newStage(ctx context.Context, c *cluster.Cluster, h trace.Header) *stage {
 	s := &stage{
-		relays: newRelays(c, h.Nodes), cluster: c, liars: h.Liars, threshold: c.Genesis().Threshold(h.Nodes),
+		relays: newRelays(c, h.Nodes), cluster: c, liars: h.Liars, threshold: c.Roster().Sizes.Threshold(),
 		began: time.Now(), ctx: ctx, sent: map[string]int{},
 	}
 	for i := range h.Nodes {

@@ -1,10 +1,9 @@
 package ledger
 
 import (
-	"crypto/rand"
+	"errors"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/count/counttest"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
@@ -21,10 +20,14 @@ func (t *tallied) VerifyAll(batch []sig.Signed) bool {
 
 func TestLiarsCheckASignatureOnceBetweenThem(t *testing.T) {
 	path := t.TempDir()
-	first, second := counttest.Must(Open(path)), counttest.Must(Open(path))
+	first, firstErr := Open(path)
+	second, secondErr := Open(path)
+	if err := errors.Join(firstErr, secondErr); err != nil {
+		t.Fatal(err)
+	}
 	sums := &tallied{Backend: second.Backend}
 	second.Backend = sums
-	key := counttest.Must(sig.Generate(rand.Reader))
+	key := sig.FromSeed([32]byte{1})
 	signed := sig.Signed{Key: key.Public(), Message: []byte("true"), Signature: first.Backend.Sign(key, []byte("true"))}
 	forged := sig.Signed{Key: key.Public(), Message: []byte("false"), Signature: signed.Signature}
 	if first.VerifyAll([]sig.Signed{signed, forged}) || !first.Verify(signed) {

@@ -35,14 +35,11 @@ func newNode(ctx context.Context, url string, attest func(play.Mail) []byte, ent
 
 // attest returns the evidence that a peer's relay shows of a message.
 func attest(c *cluster.Cluster, peer int, m play.Mail) []byte {
-	switch m.Scheme {
-	case evidence.Stamp.String():
-		fingerprint, _ := hex.DecodeString(m.Fingerprint) // The trace's reader has checked it.
-		return c.Stamp(peer, fingerprint, time.Now())
-	case evidence.DKIM.String():
-		return m.Signed().Delivered(peer, c.Genesis().Start, time.Now())
+	if m.Scheme != evidence.Stamp.String() {
+		return nil
 	}
-	return nil
+	fingerprint, _ := hex.DecodeString(m.Fingerprint) // The trace's reader has checked it.
+	return c.Stamp(peer, fingerprint, time.Now())
 }
 
 func (n *node) Deliver(mail []play.Mail) (client.Results, error) {
