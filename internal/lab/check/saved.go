@@ -64,14 +64,14 @@ func (r *run) verifyReport(rep history.Report) error {
 	return fmt.Errorf("only %v of its committee %v gave valid receipts", signers, b.Committee)
 }
 
-// verifyAge checks that receipts are for the epoch that was asked about. On a settled
-// network the one before will do, for a delivery that is held in both.
+// verifyAge checks that receipts are for the epoch that was asked about.
+// The one before will do, for a delivery that is held in both.
 func (r *run) verifyAge(rep history.Report) error {
 	signed, about := rep.Body.ReportEpoch, rep.About
 	switch {
 	case about == 0 || signed == about:
 		return nil
-	case signed+1 != about || !r.Header.Settled:
+	case signed+1 != about:
 		return fmt.Errorf("the question was about epoch %d", about)
 	case !slices.Contains(r.mayHold(rep.Item, Span{r.covered(about).From, r.endOf(signed)}), rep.Peer):
 		return fmt.Errorf("its evidence had expired by epoch %d, which the question was about", about)

@@ -47,12 +47,10 @@ replace all those of the trace's header.`,
 			})
 		},
 	}
-	cmd.AddCommand(largeCommand(), plotCommand(), calibrateCommand())
 	flags := cmd.Flags()
 	flags.StringVar(&out, "out", "", outHelp)
 	flags.Uint64Var(&o.Seed, "seed", 1, "decides all that the trace leaves to chance")
 	flags.BoolVar(&o.Mishaps, "mishaps", false, "add a few one-way cuts, wrong clocks, and failing, damaged or old disks")
-	flags.Float64Var(&o.Patient, "patient", 0, "the share of nodes whose links outlast a cut of 20 s, as on Linux 6.15")
 	flags.IntVar(&perMachine, "per-machine", 0, "nodes that share one machine's cores and disk (default: the trace's, or 1)")
 	flags.IntVar(&limits.Cores, "cores", 0, "cores of a machine")
 	flags.Float64Var(&limits.Speed, "speed", 0, "of a core, where 1 is the core on which costs were measured")

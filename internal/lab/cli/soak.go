@@ -30,11 +30,8 @@ func soakCommand() *cobra.Command {
 every core. A seed fails if it breaks a promise or a peer panics. One seed need
 not test every promise, but together they must.
 
-Seeds from 500000000 on have networks with sparse links, which need lanes.
-Seeds from 1000000000 on have sampled networks, half of them with panels.
-Seeds from 2000000000 on have mail signed by DKIM; from 2500000000, sparse links too.
-Add 3000000000 to any of those for links that outlast a cut, or twice that for a mix.
-Add 10000000000 to any of all these for slow cores, disks and links, or twice that for an overload.`,
+The seed also draws the kind of network: its scheme, whether it samples, its hops
+and juries, and whether its hardware is slow or starved. docs/lab.md has the shares.`,
 		Example: "  tallylab soak --seeds 200\n  tallylab soak --replay 137 --out seed-137",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

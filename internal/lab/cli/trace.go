@@ -44,14 +44,14 @@ func traceCommand() *cobra.Command {
 	flags.Float64Var(&o.Rate, "rate", workload.DefaultRate, "deliveries a second to the average peer")
 	flags.Float64Var(&o.Junk, "junk", 0, "in the junk workloads, items a second to each liar (default 33; 14 in junk-paced)")
 	flags.Float64Var(&liars, "liars", 0, "share of peers that lie, up to 0.5 (default: a third, but none in steady)")
-	flags.IntVar(&o.Hops, "hops", 0, "hops between committees (default: the fewest that the size allows)")
-	flags.IntVar(&o.Panels, "panels", 0, "lower juries that share the proofs (default: none below about 8,000 peers)")
-	flags.StringVar(&o.Scheme, "scheme", "", "the network's evidence: stamp (the default), claim or dkim")
+	flags.StringToIntVar(&o.Sizes, "size", nil, sizeHelp)
+	flags.StringVar(&o.Scheme, "scheme", "", "the network's evidence: stamp (the default) or claim")
 	return cmd
 }
 
 const (
 	popularHelp = "share of honest peers from which an item must be listed (default 0.005; 5/N below 1,000 peers)"
+	sizeHelp    = "set one of the roster's sizes, as `NAME=N`: hops, links, paths, committee_size, juries, jury_size, rate_ppm, need, sample..."
 	rareHelp    = "share of honest peers below which it must not be (default two fifths of --popular)"
 )
 

@@ -37,7 +37,7 @@ func upCommand() *cobra.Command {
 	flags.Float64Var(&o.Header.Popular, "popular", 0, popularHelp)
 	flags.Float64Var(&o.Header.Rare, "rare", 0, rareHelp)
 	flags.StringSliceVar(&o.Header.Schemes, "schemes", nil, "evidence that the network accepts: stamp (the default), claim, or both")
-	flags.IntVar(&o.Header.Hops, "hops", 0, "hops between committees (default: the fewest that the size allows)")
+	flags.StringToIntVar(&o.Header.CustomSizes, "size", nil, sizeHelp)
 	flags.Uint64Var(&o.Header.Seed, "seed", 1, "seed of the keys, which are therefore not secret")
 	flags.StringSliceVar(&o.Hosts, "hosts", nil, "IPv4 addresses of the machines, if the network spans several")
 	flags.IntVar(&o.HostIndex, "host-index", 0, "which of --hosts this machine is, from 0")

@@ -128,6 +128,9 @@ func (c *Cluster) Genesis() *genesis.Genesis { return c.genesis }
 // Roster returns the first roster, in which node i has id i.
 func (c *Cluster) Roster() *roster.Roster { return c.founded.Roster }
 
+// Founded returns the network with all of its secrets.
+func (c *Cluster) Founded() *founding.Network { return c.founded }
+
 // Dir returns the folder that holds the nodes' folders and logs.
 func (c *Cluster) Dir() string { return c.dir }
 

@@ -30,7 +30,7 @@ func (c *Cluster) found(o Options) error {
 		start = defaultStart(h)
 	}
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab keys %d", h.Seed)))
-	w, err := founding.New(random, h.Genesis(start), h.RosterSizes(), h.Nodes, func(i int) string { return c.layout.places[i].advertised.String() })
+	w, err := founding.New(random, h.Genesis(start), h.Sizes(), h.Nodes, func(i int) string { return c.layout.places[i].advertised.String() })
 	if err != nil {
 		return err
 	}

@@ -188,6 +188,9 @@ func (h *History) Validate() error {
 	if head.Nodes < 1 || len(head.Keys) != head.Nodes || head.Epoch <= 0 || head.Hold < 1 {
 		return fmt.Errorf("the header has %d nodes, %d keys, epochs of %v and hold %d", head.Nodes, len(head.Keys), head.Epoch, head.Hold)
 	}
+	if s := head.Sampling; s != nil && (s.RatePPM < 1 || s.Need < 1 || s.Sample < s.Need || len(s.KeySeeds) != head.Nodes) {
+		return fmt.Errorf("the header has a rate of %d ppm, need %d, sample %d and %d key seeds", s.RatePPM, s.Need, s.Sample, len(s.KeySeeds))
+	}
 	var err error
 	within := func(what string, id, limit int) {
 		if id < 0 || id >= limit {

@@ -6,7 +6,7 @@ import "sync"
 // It is safe for concurrent use. It keeps the slices in the records that it is
 // given, so callers must not reuse them.
 type Recorder struct {
-	// Each edition wakes a thousand watchers at once. With one lock, the trace would queue behind them
+	// Each update wakes a thousand watchers at once. With one lock, the trace would queue behind them
 	// for every line. So listing guards the entries, offering the items and offers, and mu the rest; in that order.
 	listing      sync.RWMutex
 	offering, mu sync.Mutex

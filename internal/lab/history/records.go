@@ -5,7 +5,7 @@ import "time"
 // Time is an instant, counted from the trace's t=0. It may be negative.
 type Time = time.Duration
 
-// Header describes the run: the trace's header and the network's genesis.
+// Header describes the run: the trace's header, and the network's genesis and roster.
 type Header struct {
 	Name          string // the workload, for people
 	Nodes         int
@@ -21,13 +21,34 @@ type Header struct {
 	Epoch         time.Duration
 	Hold, Retain  int
 	CommitteeSize int
-	Links         int  // genesis: the least number of neighbours, if there are that many peers
-	Settled       bool // a report is sent once, and the next epoch inherits it
+	Links         int       // the least number of neighbours, if there are that many peers
+	Sampling      *Sampling // nil if every holder reports, and a proof can name them all
 
 	Zero time.Time // the wall time of t=0
 
 	Machine, Machines int  // this recorder's place, from 0, among those of a run that spans machines
 	Resumed           bool // it took over from an earlier recorder of its machine
+}
+
+// Sampling is what it takes to work out which holders report, and what their reports prove.
+type Sampling struct {
+	RatePPM int // the share of holders that report, in millionths
+	Need    int // the reports that a listing takes
+	Sample  int // the most reports in a proof
+
+	// A stamp's ticket follows from TicketSecret, and a claim's from its holder's
+	// private key. No key of a lab network is secret.
+	TicketSecret [32]byte
+	KeySeeds     [][32]byte // by peer
+
+	Odds Odds
+}
+
+// Odds is how often the luck of the sample gets one item wrong, as the roster's sizes publish it.
+type Odds struct {
+	MissPopular       float64 `json:"miss_popular"`
+	ListRare          float64 `json:"list_rare"`
+	ListRareWithLiars float64 `json:"list_rare_with_liars"`
 }
 
 // Period is the time from From up to To.
@@ -154,7 +175,7 @@ type Lookup struct {
 // Status is an answer of /v1/status.
 type Status struct {
 	Answer
-	Links      int   // links that are up
+	Links      int   // links that are up, a jury's included
 	Neighbours []int // all its neighbours, up or not, if the answer names them
 	// Frames and Bytes are what its links have received since it started.
 	Frames, Bytes uint64
@@ -189,13 +210,13 @@ type ReportBody struct {
 	Inclusion      Inclusion `json:"inclusion"`
 }
 
-// Receipt is a member's signature on a bundle's root.
+// Receipt is a member's signature on a batch's root.
 type Receipt struct {
 	Member    int    `json:"member"`
 	Signature string `json:"signature"`
 }
 
-// Inclusion proves that a report lies under a bundle's root.
+// Inclusion proves that a report lies under a batch's root.
 type Inclusion struct {
 	Digests []string `json:"digests"`
 	Index   int      `json:"index"`

@@ -62,7 +62,7 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 	if err != nil {
 		return nil, err
 	}
-	head := play.Describe(o.Cluster.Header, c.Genesis(), c.Roster(), zero)
+	head := play.Describe(o.Cluster.Header, c.Founded(), zero)
 	head.Machine, head.Machines, head.Resumed = o.Cluster.HostIndex, len(o.Cluster.Hosts), o.Earlier != nil
 	rec := history.NewRecorder(head)
 
@@ -125,7 +125,7 @@ func newNetwork(ctx context.Context, c *cluster.Cluster, zero time.Time, shared 
 	entries := new(entryCache)
 	for peer := range n.nodes {
 		if c.Local(peer) {
-			n.nodes[peer] = newNode(ctx, c.API(peer), func(m play.Mail) []byte { return attest(c, peer, m) }, entries)
+			n.nodes[peer] = newNode(ctx, c.API(peer), func(m history.Item) []byte { return attest(c, peer, m) }, entries)
 		}
 	}
 	return n

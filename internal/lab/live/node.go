@@ -23,18 +23,18 @@ type node struct {
 	url       string
 	transport *transport
 	client    *client.Client
-	attest    func(play.Mail) []byte
+	attest    func(history.Item) []byte
 	entries   *entryCache
 	received  odometer
 }
 
-func newNode(ctx context.Context, url string, attest func(play.Mail) []byte, entries *entryCache) *node {
+func newNode(ctx context.Context, url string, attest func(history.Item) []byte, entries *entryCache) *node {
 	t := newTransport(ctx)
 	return &node{ctx: ctx, url: url, transport: t, client: client.New(url, &http.Client{Transport: t}), attest: attest, entries: entries}
 }
 
 // attest returns the evidence that a peer's relay shows of a message.
-func attest(c *cluster.Cluster, peer int, m play.Mail) []byte {
+func attest(c *cluster.Cluster, peer int, m history.Item) []byte {
 	if m.Scheme != evidence.Stamp.String() {
 		return nil
 	}
@@ -42,7 +42,7 @@ func attest(c *cluster.Cluster, peer int, m play.Mail) []byte {
 	return c.Stamp(peer, fingerprint, time.Now())
 }
 
-func (n *node) Deliver(mail []play.Mail) (client.Results, error) {
+func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 	observations := make([]client.Observation, len(mail))
 	for i, m := range mail {
 		observations[i] = client.Observation{Fingerprint: m.Fingerprint, Scheme: m.Scheme, Evidence: n.attest(m)}

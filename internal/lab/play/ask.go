@@ -24,7 +24,7 @@ func (p *player) answer(peer int, sent history.Time, s client.Standing, err erro
 func (p *player) status(peer int) history.Status {
 	sent := p.net.Now()
 	got, err := p.net.Node(peer).Status()
-	s := history.Status{Answer: p.answer(peer, sent, got.Standing, err), Links: got.Links, Neighbours: peers(got.Neighbours)}
+	s := history.Status{Answer: p.answer(peer, sent, got.Standing, err), Links: got.AllLinks, Neighbours: peers(got.Neighbours)}
 	s.Frames, s.Bytes = got.Counters["link_received_frames"], got.Counters["link_received_bytes"]
 	if s.Code == 0 {
 		p.rec.Answer(s.Answer)

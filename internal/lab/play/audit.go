@@ -112,9 +112,9 @@ func (p *player) auditSaved(comeback string) bool {
 func (p *player) auditWholeCommittees(c crash) {
 	for round := 1; ; round++ {
 		c.members = p.wholeCommittees(c)
-		settled := p.survive(c, trace.Restart)
+		conclusive := p.survive(c, trace.Restart)
 		p.revive(c)
-		if settled || round == wholeRounds {
+		if conclusive || round == wholeRounds {
 			return
 		}
 		// Epochs are short, or the machine slow. A report from the start of an epoch is kept longest.
@@ -149,13 +149,13 @@ func (p *player) survive(c crash, comeback string) bool {
 	if len(askers) == 0 {
 		askers = c.members
 	}
-	var settled atomic.Bool
+	var conclusive atomic.Bool
 	p.inParallel(len(c.reports), func(i int) {
 		if p.search(c.reports[i], askers) {
-			settled.Store(true)
+			conclusive.Store(true)
 		}
 	})
-	return settled.Load()
+	return conclusive.Load()
 }
 
 func (p *player) keptUntil(epoch uint64) history.Time { return p.epochStart(epoch + keptEpochs + 1) }

@@ -19,8 +19,8 @@ func (c crash) crashed(peer int) bool {
 
 // planCrash takes as many reports as can share a crash. Each loses its sender
 // and a third of its committee, and no more through the others. A tenth of the
-// network is the most that crashes for reports beyond the first, so that routes
-// and the beacon survive.
+// network is the most that crashes for reports beyond the first, so that paths
+// and juries survive.
 func (p *player) planCrash(candidates []saved, wipe bool) crash {
 	var c crash
 	for _, s := range candidates {

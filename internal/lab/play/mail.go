@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	postEvery     = 200 * time.Millisecond // a node syncs no more often
+	postEvery     = 200 * time.Millisecond
 	retryAfter    = 300 * time.Millisecond
 	maxPostItems  = 500
 	minPostItems  = 16 // after a refusal: stamping a whole backlog for each try would take a tenth of the machine
@@ -156,9 +156,9 @@ func (p *player) post(box *mailbox, batch []letter) {
 // deliver makes one attempt. It returns each letter's first epoch of
 // reporting, or 0 for one that the node did not accept.
 func (p *player) deliver(peer int, batch []letter) []uint64 {
-	items := make([]Mail, len(batch))
+	items := make([]history.Item, len(batch))
 	for i, l := range batch {
-		items[i] = Mail{l.Item}
+		items[i] = l.Item
 	}
 	epochs := make([]uint64, len(batch))
 	sent := p.net.Now()

@@ -7,7 +7,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
-	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 )
@@ -35,8 +35,8 @@ type Network interface {
 
 // Node is one node's API, as in package client. A refusal is a *client.Error.
 type Node interface {
-	// Deliver stamps or signs the mail now, observes it, and waits for the disk.
-	Deliver(mail []Mail) (client.Results, error)
+	// Deliver stamps the mail now, observes it, and waits for the disk.
+	Deliver(mail []history.Item) (client.Results, error)
 	Changes(cursor string, wait time.Duration) (client.Changes, error)
 	AllPopular() (client.Page, error)
 	Lookup(item history.Item) (client.Item, error)
@@ -45,9 +45,6 @@ type Node interface {
 	Status() (client.Status, error)
 }
 
-// Mail is a message for a node.
-type Mail struct{ history.Item }
-
 // ErrNotListening is the error of a delivery that certainly reached no node.
 var ErrNotListening = errors.New("nothing is listening")
 
@@ -55,19 +52,27 @@ var ErrNotListening = errors.New("nothing is listening")
 const RequestTimeout = 10 * time.Second
 
 // Describe returns the header of the history of a trace that begins at zero.
-func Describe(t trace.Header, g *genesis.Genesis, r *roster.Roster, zero time.Time) history.Header {
+func Describe(t trace.Header, w *founding.Network, zero time.Time) history.Header {
+	g, sizes := w.Genesis, w.Roster.Sizes
 	h := history.Header{
-		Name: t.Name, Nodes: t.Nodes, Liars: t.Liars, Epochs: t.Epochs, Popular: t.Popular, Rare: t.Rare,
+		Name: t.Name, Nodes: t.Nodes, Liars: t.Liars, Epochs: t.Epochs, Popular: t.Popular, Rare: t.Rare, Scheme: g.Schemes[0],
 		Network: g.ID(), Start: g.Start, Epoch: g.Epoch, Hold: rules.Hold, Retain: rules.Retain,
-		CommitteeSize: r.Sizes.CommitteeSize, Links: r.Sizes.Links, Settled: true, Zero: zero,
+		CommitteeSize: sizes.CommitteeSize, Links: sizes.Links, Zero: zero,
 	}
-	h.Scheme = g.Schemes[0]
 	if t.Overload != nil {
 		h.Overload.From, h.Overload.To = t.Overload.Bounds()
 	}
-	for _, id := range r.IDs() {
-		key, _ := r.Key(id)
-		h.Keys = append(h.Keys, key)
+	for _, key := range w.Keys {
+		h.Keys = append(h.Keys, key.Public())
+	}
+	if sizes.RatePPM < roster.Million || sizes.Sample < t.Nodes {
+		h.Sampling = &history.Sampling{
+			RatePPM: sizes.RatePPM, Need: sizes.Need, Sample: sizes.Sample,
+			TicketSecret: w.TicketSecret, Odds: history.Odds(sizes.Odds(t.Nodes)),
+		}
+		for _, key := range w.Keys {
+			h.Sampling.KeySeeds = append(h.Sampling.KeySeeds, key.Seed())
+		}
 	}
 	return h
 }

@@ -19,7 +19,6 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/rules"
 )
 
 const (
@@ -64,7 +63,8 @@ type player struct {
 	honest []int      // those on this machine
 	mail   []*mailbox // by peer; nil for one on another machine
 	past   past
-	rules  *rules.Version // for aiming; only the task that reads the trace uses it
+	// aim is made when it is first needed, by the task that reads the trace.
+	aim func(scheme string, fingerprint []byte) ([]byte, error)
 
 	audit atomic.Bool // set when the watch has ended
 
@@ -156,14 +156,9 @@ func (p *player) playLines() error {
 			return errStopped
 		}
 		lag = max(lag, p.net.Now()-line.At())
-		switch {
-		case line.Picks():
-			p.net.Go(func() { p.pick(line) })
-		case line.Aimed:
-			p.offerAimed(line)
-		case line.Deliver != "":
-			p.offer(line)
-		default:
+		if line.Deliver != "" {
+			p.offer(p.aimed(line))
+		} else {
 			p.schedule(line)
 		}
 		if err := p.failure(); err != nil {

@@ -54,8 +54,8 @@ func (p *player) replay(line trace.Line) {
 	switch {
 	case line.Attack != "":
 		p.schedule(line)
-	case line.Deliver != "" && !line.Picks() && !line.Aimed:
-		p.redeliver(line)
+	case line.Deliver != "":
+		p.redeliver(p.aimed(line))
 	}
 }
 

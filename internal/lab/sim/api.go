@@ -104,7 +104,7 @@ func parse(item history.Item) evidence.Item {
 	return parsed
 }
 
-func (n *node) Deliver(mail []play.Mail) (client.Results, error) {
+func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 	w, sent := n.world, n.world.wall()
 	c, err := n.accept()
 	if err != nil {
@@ -115,7 +115,7 @@ func (n *node) Deliver(mail []play.Mail) (client.Results, error) {
 	}
 	results := make([]client.Result, len(mail))
 	for i, m := range mail {
-		item, proof := parse(m.Item), []byte(nil)
+		item, proof := parse(m), []byte(nil)
 		if item.Scheme() == evidence.Stamp {
 			source := evidence.Source{Key: w.founded.Source, TicketSecret: w.founded.TicketSecret}
 			proof = source.Stamp(w.signer, item.Fingerprint(), n.id, sent)

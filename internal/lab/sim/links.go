@@ -12,15 +12,14 @@ import (
 )
 
 // Links behave as package link's do, over TCP: a lost packet stalls its stream,
-// and a stream that stalls for long is reset.
+// and a link on which nothing has come for a while is closed and dialled again.
 const (
 	retransmitAfter = 200 * time.Millisecond
-	ackTimeout      = 4 * time.Second
+	silenceTimeout  = 3 * time.Second
+	keepAliveEvery  = time.Second
 	redialEvery     = time.Second
 	// One tick takes only so much from a link, and a frame counts for a little more than its length.
 	pollBudgetBytes, frameCostBytes = 256 << 10, 256
-	// A patient kernel tries again at least each resendEvery, and for longer.
-	patientAckTimeout, resendEvery = 20 * time.Second, time.Second
 )
 
 // end is one end of a connection.
@@ -31,6 +30,7 @@ type end struct {
 	closed    bool
 	pipe      *pipe // nil until bandwidth has been limited
 
+	heardAt     time.Duration // when a keep-alive last came
 	lastArrival time.Duration // of what it has sent
 	unread      int           // bytes that it has sent, and the other end has not taken
 	polledAt    time.Duration // when it last took a frame,
@@ -60,12 +60,14 @@ type links struct {
 	open        []*end                   // those whose Up the machine has seen
 	inbox       []arrival                // in the order of sending
 	nextArrival time.Duration            // the earliest in the inbox
+	listenedAt  time.Duration            // when it last looked for silent links
 	// unsettled is set while a link may need dialling, resending or reporting as down.
 	unsettled bool
 }
 
 type linkState struct {
 	allowed bool
+	dials   bool // it has an address for the peer
 	newest  *end // the machine may not know of it yet
 	current *end // the one that the machine knows
 	dialAt  time.Duration
@@ -78,7 +80,11 @@ func (p *process) setNeighbours(neighbours []peer.Neighbour) {
 	p.neighbours = nil
 	for _, n := range neighbours {
 		p.neighbours = append(p.neighbours, n.ID)
-		remember(p.toward, n.ID, func() *linkState { return new(linkState) }).allowed = true
+		if p.toward[n.ID] == nil {
+			p.toward[n.ID] = new(linkState)
+		}
+		l := p.toward[n.ID]
+		l.allowed, l.dials = true, len(n.Addresses) > 0
 	}
 	p.closeLinks(func(l *linkState) bool { return !l.allowed })
 	p.unsettled = true
@@ -98,8 +104,26 @@ func (p *process) poll(now clock.Time) {
 	if p.world.now >= p.nextArrival {
 		p.takeArrivals(now)
 	}
+	if p.world.now-p.listenedAt >= keepAliveEvery/2 {
+		p.closeSilent()
+	}
 	if p.unsettled {
 		p.settle(now)
+	}
+}
+
+// closeSilent ends the links on which nothing has come. Keep-alives are not sent, but inferred:
+// one comes from any process that is ticking, over a link that is in order.
+func (p *process) closeSilent() {
+	w := p.world
+	p.listenedAt = w.now
+	for _, e := range p.open {
+		if far := e.other; !far.closed && len(far.held) == 0 && far.clear() {
+			e.heardAt = max(e.heardAt, far.owner.tickedAt)
+		}
+		if w.now-e.heardAt >= silenceTimeout {
+			e.close()
+		}
 	}
 }
 
@@ -157,7 +181,7 @@ func (p *process) settle(now clock.Time) {
 	})
 	for _, id := range p.neighbours {
 		l := p.toward[id]
-		if l.newest != nil && !l.newest.closed {
+		if !l.dials || l.newest != nil && !l.newest.closed {
 			continue
 		}
 		if p.unsettled = true; w.now >= l.dialAt {
@@ -172,7 +196,7 @@ func (p *process) take(now clock.Time, a arrival) {
 	case link.Up:
 		p.down(now, p.toward[e.far.id].current)
 		p.toward[e.far.id].current = e
-		p.open = append(p.open, e)
+		p.open, e.heardAt = append(p.open, e), p.world.now
 		p.meter.charge(priceHandshake)
 		p.machine.LinkUp(now, e.far.id)
 	case link.Down:
@@ -266,20 +290,16 @@ func (e *end) transmit(kind link.Kind, frame []byte) {
 		return
 	}
 	at := w.now + w.latency(e.near, e.far)
-	for wait := retransmitAfter; wait < ackTimeout && w.chance(w.weather.loss); wait *= 2 {
+	for wait := retransmitAfter; wait < silenceTimeout && w.chance(w.weather.loss); wait *= 2 {
 		at += wait
 	}
 	e.lastArrival = max(e.lastArrival, at)
 	e.other.owner.expect(arrival{e.lastArrival, e.other, kind, frame})
 }
 
-// retransmit tries held frames again, backing off, until it gives the link up.
+// retransmit tries held frames again, backing off.
 func (e *end) retransmit() {
 	now := e.owner.world.now
-	timeout, backoff := ackTimeout, now-e.heldSince
-	if e.near.patient {
-		timeout, backoff = patientAckTimeout, min(backoff, resendEvery)
-	}
 	switch {
 	case len(e.held) == 0 || e.closed:
 	case now >= e.retryAt && e.clear():
@@ -287,10 +307,8 @@ func (e *end) retransmit() {
 			e.transmit(link.Frame, frame)
 		}
 		e.held = nil
-	case now-e.heldSince > timeout:
-		e.close()
 	case now >= e.retryAt:
-		e.retryAt += backoff
+		e.retryAt += now - e.heldSince
 	}
 }
 
@@ -309,13 +327,4 @@ func (e *end) drop() {
 		e.pipe.leaving.abandon()
 		e.pipe.entering.abandon()
 	}
-}
-
-func remember[K comparable, V any](known map[K]V, key K, compute func() V) V {
-	value, ok := known[key]
-	if !ok {
-		value = compute()
-		known[key] = value
-	}
-	return value
 }

@@ -23,7 +23,6 @@ type node struct {
 	hardware         *hardware
 	upload, download resource // in bytes
 
-	patient    bool          // its links outlast a short cut
 	distance   time.Duration // to the middle of the network
 	clockError time.Duration
 	side       int  // of the partition; 0 reaches all
@@ -53,11 +52,12 @@ type process struct {
 	number  int // tells its cursors from an earlier process's
 	links
 
-	meter   *meter
-	thread  user // of the machine's cores
-	writer  user // of the machine's disk
-	ticking bool // a tick is waiting for the thread, or under way
-	overdue bool // the next one fell due meanwhile
+	meter    *meter
+	thread   user          // of the machine's cores
+	writer   user          // of the machine's disk
+	ticking  bool          // a tick is waiting for the thread, or under way
+	tickedAt time.Duration // when the last one ended
+	overdue  bool          // the next one fell due meanwhile
 
 	syncing bool
 	written bool                   // the disk has finished, and the peer is yet to hear of it
@@ -182,6 +182,7 @@ func (p *process) tick() {
 
 // perform ends a tick.
 func (p *process) perform(fx peer.Effects) {
+	p.tickedAt = p.world.now
 	if fx.Links != nil {
 		p.setNeighbours(fx.Links.Neighbours)
 	}

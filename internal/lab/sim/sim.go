@@ -27,7 +27,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
-	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
 )
 
@@ -46,8 +45,6 @@ type Options struct {
 	// Mishaps adds a few faults that traces cannot spell: one-way cuts, wrong
 	// clocks, and disks that fail, fill up, are damaged or are old.
 	Mishaps bool
-	// Patient is the share of nodes whose kernels let a link outlast a short cut.
-	Patient float64
 	// Calm replaces the weather with that of processes on one machine.
 	Calm bool
 	// Starve causes the overload that the header declares. Meanwhile each honest
@@ -119,14 +116,16 @@ func newWorld(o Options) (*world, error) {
 		return nil, err
 	}
 	keys := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab sim %d", o.Seed)))
-	founded, err := founding.NewWith(sigtest.Backend{}, keys, h.Genesis(dawn), h.Sizes(), h.Nodes, nil)
+	signatures := newSignatures()
+	founded, err := founding.NewWith(signatures, keys, h.Genesis(dawn), h.Sizes(), h.Nodes, nil)
 	if err != nil {
 		return nil, err
 	}
 	w := &world{
-		random: rand.New(rand.NewPCG(o.Seed, 1)), founded: founded, signatures: newSignatures(), layouts: map[*roster.Roster]*overlay.Layout{},
+		random: rand.New(rand.NewPCG(o.Seed, 1)), founded: founded, signatures: signatures,
+		layouts: map[*roster.Roster]*overlay.Layout{},
 	}
-	w.signer = sig.NewNetworkWith(founded.Genesis.ID(), w.signatures)
+	w.signer = sig.NewNetworkWith(founded.Genesis.ID(), signatures)
 	for i := range h.Nodes {
 		w.nodes = append(w.nodes, &node{world: w, id: roster.ID(i), disk: memfs.New()})
 	}
@@ -134,10 +133,6 @@ func newWorld(o Options) (*world, error) {
 		w.nodes[i].liar = true
 	}
 	w.buildMachines(h.PerMachine)
-	kernels := rand.New(rand.NewPCG(o.Seed, 2))
-	for _, n := range w.nodes {
-		n.patient = kernels.Float64() < o.Patient
-	}
 	w.gatherLiars()
 	if o.Calm {
 		w.weather = calm
@@ -161,7 +156,7 @@ func (w *world) play(o Options) error {
 	g := w.founded.Genesis
 	zero := g.StartOf(g.EpochAt(w.wall().Add(leadTime)) + 1)
 	w.zero = zero.Sub(dawn)
-	w.record = history.NewRecorder(play.Describe(o.Header, g, w.founded.Roster, zero))
+	w.record = history.NewRecorder(play.Describe(o.Header, w.founded, zero))
 	w.after(-w.Now(), func() { w.limitAll(o.Header.Limits) })
 	if o.Starve {
 		w.Go(func() { w.starve(o.Header.Overload.Bounds()) })

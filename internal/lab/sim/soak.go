@@ -10,32 +10,18 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
-// The seeds below FirstPatientSeed come again from there with links that outlast a short cut, and from FirstMixedSeed with some that do.
-const FirstPatientSeed, FirstMixedSeed = 3_000_000_000, 2 * 3_000_000_000
-
-// All those seeds come again from FirstSlowSeed, with slow cores, disks and links at the honest
-// peers; and from FirstStarvedSeed, with a time in which those peers have too little CPU.
-const FirstSlowSeed, FirstStarvedSeed = 10_000_000_000, 2 * 10_000_000_000
-
-// RunSeed simulates one seed of the soak: a random workload, with mishaps.
+// RunSeed simulates one seed of the soak: a random workload, with mishaps. In a quarter
+// of the seeds the honest peers have slow hardware, and in an eighth they are starved for a while.
 func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
-	slow, starved := seed >= FirstSlowSeed, seed >= FirstStarvedSeed
-	seed %= FirstSlowSeed
-	patient := 0.0
-	if seed >= FirstMixedSeed {
-		patient = 0.6 + float64(seed%4)/10
-	} else if seed >= FirstPatientSeed {
-		patient = 1
-	}
-	seed %= FirstPatientSeed
 	w := workload.Random(seed)
 	next, stop := w.Lines()
 	defer stop()
-	o := Options{Header: w.Header, Next: next, Seed: seed, Mishaps: true, Patient: patient}
-	if starved {
-		planStarving(&o)
-	} else if slow {
+	o := Options{Header: w.Header, Next: next, Seed: seed, Mishaps: true}
+	switch seed % 8 {
+	case 1, 5:
 		slowDown(&o)
+	case 3:
+		planStarving(&o)
 	}
 	return Run(ctx, o)
 }

@@ -2,6 +2,9 @@ package trace
 
 import (
 	"cmp"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -18,10 +21,36 @@ func (h Header) Genesis(start time.Time) *genesis.Genesis {
 	return g
 }
 
-// Sizes returns those of the first roster.
+// Sizes returns those of the first roster. A custom rate brings the need and
+// the sample that suit it, unless those are custom too.
 func (h Header) Sizes() roster.Sizes {
 	s := roster.DefaultSizes(h.Nodes, h.Popular, h.Rare)
-	s.Hops, s.Links = cmp.Or(h.Hops, s.Hops), cmp.Or(h.Links, s.Links)
-	s.Sample = max(s.Need, cmp.Or(h.Sample, s.Sample))
+	if rate, custom := h.CustomSizes["rate_ppm"]; custom {
+		s = s.WithRate(h.Nodes, rate)
+	}
+	s.Paths = min(s.Paths, cmp.Or(h.CustomSizes["committee_size"], s.Paths))
+	for _, f := range s.Fields() {
+		*f.Value = cmp.Or(h.CustomSizes[f.Name], *f.Value)
+	}
 	return s
+}
+
+// checkSizes checks each custom size by itself. Whether they fit together is checked when a network is founded.
+func (h Header) checkSizes() error {
+	var names []string
+	for _, f := range new(roster.Sizes).Fields() {
+		if f.Name == "popular_ppm" || f.Name == "rare_ppm" {
+			continue // The header has keys of its own for these, which the checker reads.
+		}
+		names = append(names, f.Name)
+		if value, custom := h.CustomSizes[f.Name]; custom && (value < f.Low || value > f.High) {
+			return fmt.Errorf("the size %q is %d; it must be from %d to %d", f.Name, value, f.Low, f.High)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(h.CustomSizes)) {
+		if err := oneOf("sizes", name, names); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -21,10 +21,8 @@ type Header struct {
 	Name    string   `json:"name,omitempty"`    // The workload that made the trace.
 	Seed    uint64   `json:"seed,omitempty"`    // Its seed.
 	Schemes []string `json:"schemes,omitempty"` // As in genesis; the first is the default.
-	Hops    int      `json:"hops,omitempty"`    // As in genesis.
-	Links   int      `json:"links,omitempty"`   // As in genesis.
-	Panels  int      `json:"panels,omitempty"`  // As in genesis.
-	Sample  int      `json:"sample,omitempty"`  // As in genesis.
+	// CustomSizes replaces some of the roster's default sizes, by the names of roster.Sizes.Fields.
+	CustomSizes map[string]int `json:"sizes,omitempty"`
 
 	// These describe the simulator's hardware from t=0. Real processes have what their machines have.
 	PerMachine int    `json:"per_machine,omitempty"` // Peers with consecutive numbers that share a machine; 0 means 1.
@@ -53,13 +51,9 @@ func (h Header) Length() time.Duration { return time.Duration(h.Epochs) * h.Epoc
 type Line struct {
 	T float64 `json:"t"` // Seconds from the start of the trace's first epoch.
 
-	Deliver string `json:"deliver,omitempty"` // A fingerprint, in hex. For dkim it names the body, from which the fingerprint follows.
+	Deliver string `json:"deliver,omitempty"` // A fingerprint, in hex.
 	To      []int  `json:"to,omitzero"`
 	Scheme  string `json:"scheme,omitempty"` // Empty means the network's first.
-	// Lowest and Highest, if either is set, make To the candidates: only so many
-	// of them get the message, picked for their tickets once the beacon is out.
-	Lowest  int `json:"lowest,omitempty"`
-	Highest int `json:"highest,omitempty"`
 	// Aimed has the end of the fingerprint changed until the item belongs to one committee, the same for all such lines.
 	Aimed bool `json:"aimed,omitempty"`
 
@@ -80,9 +74,6 @@ type Line struct {
 // At returns T as a duration.
 func (l Line) At() time.Duration { return seconds(l.T) }
 
-// Picks says whether a delivery's recipients are picked for their tickets.
-func (l Line) Picks() bool { return l.Lowest != 0 || l.Highest != 0 }
-
 func seconds(s float64) time.Duration { return time.Duration(s*1e6+0.5) * time.Microsecond }
 
 // The values of Line.Attack.
@@ -96,7 +87,7 @@ const (
 	Garbage    = "garbage"    // Send malformed frames.
 	Drop       = "drop"       // Give receipts, then drop the reports.
 	Twins      = "twins"      // Run one key in two programs.
-	Replay     = "replay"     // Send old beacons and lists again.
+	Replay     = "replay"     // Send old messages again.
 	Grind      = "grind"      // Aim a flood at one committee.
 	Lucky      = "lucky"      // Report whatever the ticket, and certify every estimate.
 	Inflate    = "inflate"    // Overstate counts.

@@ -30,16 +30,14 @@ func (h Header) Validate() error {
 		return fmt.Errorf(`"rare" is %v and "popular" %v; they must satisfy 0 < rare < popular <= 1`, h.Rare, h.Popular)
 	case h.Overload != nil && !(0 <= h.Overload.From && h.Overload.From < h.Overload.To && h.Overload.To <= maxSeconds):
 		return fmt.Errorf(`"overload" is from %v to %v; they must be seconds, with 0 <= from < to`, h.Overload.From, h.Overload.To)
-	case h.Hops < 0 || h.Links < 0 || h.Sample < 0 || h.Panels < 0:
-		return fmt.Errorf(`"hops" is %d, "links" %d, "sample" %d and "panels" %d; none may be negative`, h.Hops, h.Links, h.Sample, h.Panels)
 	case h.PerMachine < 0:
 		return fmt.Errorf(`"per_machine" is %d; it may not be negative`, h.PerMachine)
 	}
-	if err := h.Limits.Validate(); err != nil {
+	if err := errors.Join(h.Limits.Validate(), h.checkSizes()); err != nil {
 		return err
 	}
 	for _, scheme := range h.Schemes {
-		if err := oneOf("schemes", scheme, []string{"stamp", "claim", "dkim"}); err != nil {
+		if err := oneOf("schemes", scheme, []string{"stamp", "claim"}); err != nil {
 			return err
 		}
 	}
@@ -74,7 +72,7 @@ func (v *validator) check(l Line) error {
 	}
 	v.last = l.T
 
-	delivery := l.Deliver != "" || l.To != nil || l.Scheme != "" || l.Picks() || l.Aimed
+	delivery := l.Deliver != "" || l.To != nil || l.Scheme != "" || l.Aimed
 	attack := l.Attack != "" || l.Item != "" || l.Count != 0 || l.Shared || l.Victims != nil || l.By != nil
 	fault := l.Fault != "" || l.Peers != nil || l.Sides != nil
 	switch {
@@ -98,12 +96,6 @@ func (v *validator) checkDelivery(l Line) error {
 		if err := oneOf("scheme", l.Scheme, v.schemes); err != nil {
 			return err
 		}
-	}
-	if l.Aimed && l.Picks() {
-		return errors.New(`a line that is "aimed" takes no "lowest" or "highest"`)
-	}
-	if l.Lowest < 0 || l.Highest < 0 || l.Lowest > len(l.To)-l.Highest {
-		return fmt.Errorf(`"lowest" is %d and "highest" %d; together they must be from 0 to the %d peers in "to"`, l.Lowest, l.Highest, len(l.To))
 	}
 	return requiredPeers("to", l.To, v.nodes)
 }

@@ -1,101 +1,97 @@
 package workload
 
 import (
-	"math"
-	"slices"
+	"maps"
+	"math/rand/v2"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
-const (
-	// FirstSparseSeed is where Random turns to networks in which most peers are not neighbours, so that lanes are needed.
-	FirstSparseSeed = 500_000_000
-	// FirstSampledSeed is where it turns to sampled networks, which are larger and take longer.
-	FirstSampledSeed = 1_000_000_000
-	// FirstSignedSeed is where the seeds below FirstSampledSeed come again, with dkim for their evidence.
-	FirstSignedSeed = 2_000_000_000
-)
-
-// Random returns a small, short workload with attacks and faults drawn from
-// the seed, for the simulator's soak. Every fault ends before the trace does.
+// Random returns a small, short workload for the simulator's soak. The seed draws the kind
+// of network, its scheme, and attacks and faults. Every fault ends before the trace does.
 func Random(seed uint64) *Workload {
-	if seed >= FirstSignedSeed && seed < FirstSignedSeed+FirstSampledSeed {
-		w := Random(seed - FirstSignedSeed)
-		w.Header.Schemes = []string{"dkim"}
-		return w
+	rng := stream(seed, "kind")
+	w := Basic(seed)
+	switch rng.IntN(4) {
+	case 0:
+		w.sample(rng)
+	case 1:
+		w = randomWide(seed)
 	}
-	if seed >= FirstSampledSeed {
-		return randomSampled(seed)
+	if rng.IntN(3) == 0 {
+		w.Header.Schemes = []string{"claim"}
 	}
-	if seed >= FirstSparseSeed {
-		return randomSparse(seed)
+	basic := w.script
+	w.script = func(s *script) {
+		basic(s)
+		s.hotItem(between(s.rng, 0, 0.8*s.end))
+		for range s.rng.IntN(3) {
+			s.randomAttack(trace.Attacks())
+		}
 	}
+	return w
+}
+
+// Basic is what Random builds on: stamps, one jury, and so few peers that all report and are neighbours.
+// Its traces never change, since tests name its seeds.
+func Basic(seed uint64) *Workload {
 	rng := stream(seed, "size")
 	s := scenario{name: "random", epochs: 3 + rng.IntN(2), liars: third, script: randomScript}
 	if rng.IntN(4) == 0 {
 		s.liars *= rng.Float64()
 	}
-	w, err := s.sized(Options{
+	w := s.mustSize(Options{
 		Nodes: 12 + rng.IntN(37), Epoch: time.Duration(10+rng.IntN(6)) * time.Second,
 		Seed: seed, Rate: between(rng, 0.1, 0.5),
 	})
-	if err != nil {
-		panic(err) // The options are ours, and in range.
-	}
-	w.Header.Hops = 1 + rng.IntN(3)
+	w.Header.CustomSizes = map[string]int{"hops": 1 + rng.IntN(3)}
 	return w
 }
 
-// randomSparse draws a network with one hop, as one of 1,000 has, whose peers link to under half of the others.
-func randomSparse(seed uint64) *Workload {
-	rng := stream(seed, "size")
-	s := scenario{name: "random", epochs: 3, liars: third, script: randomScript}
-	if rng.IntN(4) == 0 {
-		s.liars *= rng.Float64()
+func (s scenario) mustSize(o Options) *Workload {
+	w, err := s.sized(o)
+	if err != nil {
+		panic(err) // The options are ours, and in range.
 	}
-	nodes := 64 + rng.IntN(33)
-	w, err := s.sized(Options{
-		Nodes: nodes, Epoch: time.Duration(15+rng.IntN(6)) * time.Second, Seed: seed, Rate: between(rng, 0.05, 0.2),
+	return w
+}
+
+// sample has only some holders report. The odds of so small a sample are poor, but the checker judges by the tickets.
+func (w *Workload) sample(rng *rand.Rand) {
+	h := &w.Header
+	need := 2 + rng.IntN(3)
+	holders := need + 1 + rng.IntN(h.Nodes/2-need) // that a listing takes, on average
+	h.Popular, h.Rare = min(1, 1.7*float64(holders)/float64(h.Nodes)), 0.5*float64(holders)/float64(h.Nodes)
+	maps.Copy(h.CustomSizes, map[string]int{
+		"rate_ppm": (need*roster.Million + holders - 1) / holders, "need": need, "sample": need + rng.IntN(2*need),
 	})
-	if err != nil {
-		panic(err) // The options are ours, and in range.
-	}
-	w.Header.Links = nodes/3 + rng.IntN(nodes/8)
-	return w
 }
 
-// randomSampled draws one of the smallest networks that sample, half of them with panels.
-func randomSampled(seed uint64) *Workload {
-	rng := stream(seed, "size")
-	s := scenario{name: "random", epochs: 3, liars: third, script: randomSampledScript}
-	if rng.IntN(4) == 0 {
-		s.liars *= rng.Float64()
+// randomWide draws a network that is built as the largest are: most peers are not neighbours, paths have
+// up to three hops, and there may be two juries. Its committees, links and juries are a fraction
+// of the default sizes, which a third of liars would often capture. So it has a seventh at most.
+func randomWide(seed uint64) *Workload {
+	const committee, mostLiars = 9, 6
+	rng := stream(seed, "wide")
+	nodes, juries := 4*committee+rng.IntN(2*committee+1), 1+rng.IntN(2)
+	s := scenario{name: "random", epochs: 3, liars: min(1.0/7, mostLiars/float64(nodes))}
+	s.script = func(s *script) {
+		s.fragile = true
+		randomScript(s)
 	}
-	nodes := 56 + rng.IntN(25)
-	const sampledFrom = 50 // peers in the popular share of all
-	w, err := s.sized(Options{
-		Nodes: nodes, Epoch: time.Duration(20+rng.IntN(6)) * time.Second, Seed: seed, Rate: between(rng, 0.02, 0.1),
-		Popular: math.Ceil(1000*between(rng, sampledFrom/float64(nodes), 0.95)) / 1000,
-		Hops:    1 + rng.IntN(3), Panels: []int{0, 0, 2, 3}[rng.IntN(4)],
+	w := s.mustSize(Options{
+		Nodes: nodes, Epoch: time.Duration(12+rng.IntN(6)) * time.Second, Seed: seed, Rate: between(rng, 0.05, 0.3),
+		Sizes: map[string]int{
+			"committee_size": committee, "links": 20, "hops": 1 + rng.IntN(3), "paths": committee/2 + rng.IntN(committee/2+2),
+			"juries": juries, "jury_size": 4 * committee / juries,
+		},
 	})
-	if err != nil {
-		panic(err) // The options are ours, and in range.
+	if rng.IntN(3) == 0 {
+		w.sample(rng)
 	}
-	// A smaller sample would be a quarter off by chance alone. With a larger one, no estimate could be.
-	w.Header.Sample = nodes * 3 / 4
 	return w
-}
-
-func randomSampledScript(s *script) {
-	randomScript(s)
-	s.pickRecipients(between(s.rng, 0, 0.8*s.end))
-	s.hotItem(between(s.rng, 0, 0.8*s.end))
-	for _, attack := range []string{trace.Lucky, trace.Repeat} {
-		if s.rng.IntN(2) == 0 {
-			s.start(0, s.Liars, attack)
-		}
-	}
 }
 
 func randomScript(s *script) {
@@ -107,7 +103,7 @@ func randomScript(s *script) {
 		s.frameItems(between(s.rng, 0, 0.8*s.end))
 	}
 	for range s.rng.IntN(5) {
-		s.randomAttack()
+		s.randomAttack(basicAttacks)
 	}
 	// Faults of one kind take turns, but the two kinds overlap.
 	s.randomSpans(func(during span) {
@@ -118,9 +114,12 @@ func randomScript(s *script) {
 	s.randomSpans(func(during span) { s.cutOff(during, s.randomVictims()) })
 }
 
-func (s *script) randomAttack() {
-	attacks := trace.Attacks()
-	attacks = attacks[:slices.Index(attacks, trace.Repeat)] // One more would change what every known seed draws.
+var basicAttacks = []string{
+	trace.Frame, trace.Bury, trace.Flood, trace.Eclipse, trace.Silent, trace.Equivocate, trace.Garbage, trace.Drop,
+	trace.Twins, trace.Replay, trace.Grind, trace.Lucky, trace.Inflate, trace.Deflate, trace.Slow, trace.Sleeper,
+}
+
+func (s *script) randomAttack(attacks []string) {
 	line := trace.Line{T: between(s.rng, 0, s.end/2), Attack: attacks[s.rng.IntN(len(attacks))], By: s.Liars}
 	if s.rng.IntN(2) == 0 {
 		line.By = s.crew(0, 2)
@@ -134,6 +133,8 @@ func (s *script) randomAttack() {
 		return
 	case trace.Flood, trace.Grind:
 		line.Count, line.Shared = 10+s.rng.IntN(200), s.rng.IntN(2) == 0
+	case trace.Repeat, trace.Jam, trace.Phantom:
+		line.Count = 1 + s.rng.IntN(20)
 	case trace.Eclipse:
 		line.Victims = s.fewHonest()
 	}
@@ -154,6 +155,9 @@ func (s *script) randomSpans(do func(span)) {
 func (s *script) randomVictims() []int {
 	if s.rng.IntN(3) > 0 {
 		return s.fewHonest()
+	}
+	if s.fragile {
+		return pick(s.rng, s.everyone, s.Nodes/2)
 	}
 	return pick(s.rng, s.everyone, 1+s.rng.IntN(s.Nodes/2))
 }

@@ -1,10 +1,13 @@
 package workload
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 const third = 1.0 / 3
@@ -34,7 +37,7 @@ var scenarios = []scenario{
 	{"junk-victims", "junk, with one of a few honest victims among each item's holders", 4, third, junkWith(withVictims), nil},
 	{"junk-aimed", "junk, all of which belongs to one committee", 4, third, junkWith(aimed), nil},
 	{"silent", "all liars are silent, and 5% of the honest peers are down", 4, third, silent, nil},
-	{"sampled", "thresholds so high that reports are sampled (from about 100 nodes)", 5, third, sampled, raiseThresholds},
+	{"sampled", "thresholds so high that only a fifth of the holders report (from about 200 nodes)", 5, third, sampled, raiseThresholds},
 }
 
 // Names lists the built-in workloads.
@@ -135,13 +138,23 @@ func silent(s *script) {
 	s.due.add(trace.Line{Fault: trace.Kill, Peers: pick(s.rng, s.honest, down)})
 }
 
-// raiseThresholds aims at a base cutoff of 0.4 or less, which takes 120 holders
-// at the threshold, and at a sample that a hot item outgrows.
+// raiseThresholds has a fifth of the holders report, or as few as a small network can do
+// with. It makes the sample one that a hot item outgrows. It leaves alone what the header has set.
 func raiseThresholds(h *trace.Header) {
-	if h.Popular == 0 {
-		h.Popular = min(0.6, max(0.2, math.Ceil(120_000/float64(h.Nodes))/1000))
+	const reportsOfPopular = 40 // if all peers were honest
+	const fifth = roster.Million / 5
+	h.Popular = cmp.Or(h.Popular, min(0.6, math.Ceil(1000*5*reportsOfPopular/float64(h.Nodes))/1000))
+	all := roster.DefaultSizes(h.Nodes, h.Popular, h.Rare)
+	sizes := all.WithRate(h.Nodes, cmp.Or(h.CustomSizes["rate_ppm"], fifth))
+	for sizes.Need < 3 && sizes.RatePPM < roster.Million && h.CustomSizes["rate_ppm"] == 0 {
+		sizes = all.WithRate(h.Nodes, sizes.RatePPM+fifth/2)
 	}
-	h.Sample = min(512, max(128, h.Nodes*3/10))
+	reporters := h.Nodes * sizes.RatePPM / roster.Million
+	custom := map[string]int{"rate_ppm": sizes.RatePPM, "sample": max(sizes.Need, min(sizes.Sample, reporters*2/5))}
+	maps.Copy(custom, h.CustomSizes)
+	h.CustomSizes = custom
+	// So small a sample cannot tell popular from two fifths of it.
+	h.Rare = cmp.Or(h.Rare, math.Floor(1e6*0.4*float64(h.Sizes().Threshold())/float64(h.Nodes))/1e6)
 }
 
 func sampled(s *script) {
@@ -157,9 +170,4 @@ func sampled(s *script) {
 			s.sendBuried(campaign{start: start - s.Epoch/4, length: s.Epoch / 2, to: pick(s.rng, s.honest, size)})
 		}
 	})
-	// These come last, so that they leave the draws above as they were.
-	for epoch := 1; epoch < s.Epochs; epoch++ {
-		// In odd epochs the mail leaves the moment that the beacon is out, which is before the epoch begins.
-		s.pickRecipients((float64(epoch) + []float64{0.2, -0.45}[epoch%2]) * s.Epoch)
-	}
 }

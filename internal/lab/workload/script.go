@@ -23,6 +23,8 @@ type script struct {
 	due    *agenda
 	buried float64   // The share of the steady load's campaigns that the liars bury.
 	junk   *junkMail // Optional.
+	// fragile is for sizes too small to bear 38% of the peers out of play. Random faults take a few peers, or half.
+	fragile bool
 }
 
 // span is a stretch of the run.
@@ -87,17 +89,6 @@ func (s *script) sendBuried(c campaign) {
 // where the threshold is so high that half would not make it hot.
 func (s *script) hotItem(t float64) {
 	s.sendBuried(campaign{start: t, length: 1, to: pick(s.rng, s.everyone, max(s.Nodes/2, 2*s.popular))})
-}
-
-// pickRecipients sends three items to peers that are picked for their tickets.
-// Two go to the lowest, so that they look far more widely held than they are: to
-// one peer too few for a listing, and to just enough for an estimate. The third is
-// popular, and goes to the highest, so that none of its holders reports it unasked.
-func (s *script) pickRecipients(t float64) {
-	for _, size := range []int{max(1, s.threshold-1), max(s.threshold, s.Sample)} {
-		s.due.add(trace.Line{T: t, Deliver: fingerprint(s.rng), To: s.everyone, Lowest: min(size, s.Nodes)})
-	}
-	s.due.add(trace.Line{T: t, Deliver: fingerprint(s.rng), To: s.honest, Highest: s.popular})
 }
 
 // frameItems has all liars claim items that must not be listed, one for each

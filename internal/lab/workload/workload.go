@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"math"
 	"strings"
 	"time"
@@ -40,7 +41,7 @@ type Options struct {
 	Junk          float64  // Items a second to each liar, in the junk workloads.
 	Liars         *float64 // A share of all peers.
 	Scheme        string
-	Hops, Panels  int // As in genesis.
+	Sizes         map[string]int // As trace.Header.CustomSizes.
 }
 
 // Workload is a trace that has yet to be generated.
@@ -89,7 +90,7 @@ func (s scenario) sized(o Options) (*Workload, error) {
 	}
 	h := trace.Header{
 		Nodes: nodes, Epoch: cmp.Or(o.Epoch, DefaultEpoch).Seconds(), Epochs: cmp.Or(o.Epochs, s.epochs),
-		Popular: o.Popular, Name: s.name, Seed: o.Seed, Hops: o.Hops, Panels: o.Panels,
+		Popular: o.Popular, Rare: o.Rare, Name: s.name, Seed: o.Seed, CustomSizes: maps.Clone(o.Sizes),
 		Liars: pick(stream(o.Seed, "liars"), upTo(nodes), int(share*float64(nodes)+1e-9)),
 	}
 	if o.Scheme != "" {
@@ -98,7 +99,7 @@ func (s scenario) sized(o Options) (*Workload, error) {
 	if s.tune != nil {
 		s.tune(&h)
 	}
-	h.Popular, h.Rare = Thresholds(nodes, h.Popular, o.Rare)
+	h.Popular, h.Rare = Thresholds(nodes, h.Popular, h.Rare)
 	if err := h.Validate(); err != nil {
 		return nil, err
 	}

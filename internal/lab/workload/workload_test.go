@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -167,18 +168,33 @@ func TestHostileHasEverythingAndIsMostlyChecked(t *testing.T) {
 	}
 }
 
-func TestRandomTracesAreWellFormed(t *testing.T) {
+func TestRandomTracesAreWellFormedAndOfEveryKind(t *testing.T) {
+	kinds := map[string]int{}
 	for seed := range uint64(500) {
-		w := Random(FirstSampledSeed + seed)
-		if err := errors.Join(Random(seed).WriteTrace(io.Discard), w.WriteTrace(io.Discard)); err != nil {
-			t.Fatalf("seed %d, or its sampled one: %v", seed, err)
+		w := Random(seed)
+		h, sizes := w.Header, w.Header.Sizes()
+		if err := errors.Join(w.WriteTrace(io.Discard), sizes.Validate(h.Nodes)); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
 		}
-		if h := w.Header; h.Genesis(time.Now()).BaseCutoff(h.Nodes) >= 1 {
-			t.Errorf("seed %d is not sampled", h.Seed)
+		for kind, is := range map[string]bool{
+			"claim": len(h.Schemes) > 0, "sampled": sizes.RatePPM < 1e6, "several juries": sizes.Juries > 1,
+			"several hops": sizes.Hops > 1 && sizes.Links < h.Nodes-1,
+		} {
+			if is {
+				kinds[kind]++
+			}
 		}
-		w = Random(FirstSparseSeed + seed)
-		if h, err := w.Header, w.WriteTrace(io.Discard); err != nil || 2*h.Genesis(time.Now()).Links > h.Nodes {
-			t.Errorf("seed %d has %d links among %d peers: %v", h.Seed, h.Links, h.Nodes, err)
+	}
+	if len(kinds) < 4 || slices.Min(slices.Collect(maps.Values(kinds))) < 40 {
+		t.Errorf("some kind of network is rare among 500 seeds: %v", kinds)
+	}
+}
+
+func TestSampledHasAFifthReport(t *testing.T) {
+	for _, nodes := range []int{minNodes, 12, 50, 100, 200, 1000, 5000} {
+		sizes := named(t, "sampled", Options{Nodes: nodes}).Header.Sizes()
+		if err := sizes.Validate(nodes); err != nil || nodes >= 200 && sizes.RatePPM != 200_000 {
+			t.Errorf("%d nodes have %+v: %v", nodes, sizes, err)
 		}
 	}
 }
@@ -187,12 +203,12 @@ func TestRandomTracesAreWellFormed(t *testing.T) {
 func TestKnownSeedsKeepTheirTraces(t *testing.T) {
 	sum := sha256.New()
 	for seed := range uint64(200) {
-		if err := Random(seed).WriteTrace(sum); err != nil {
-			t.Fatal(err)
+		for _, l := range linesOf(t, Basic(seed)) {
+			fmt.Fprintln(sum, l.T, l.Deliver, l.To, l.Attack, l.Item, l.Count, l.Shared, l.Victims, l.By, l.Fault, l.Peers, l.Sides)
 		}
 	}
 	if got := fmt.Sprintf("%.8x", sum.Sum(nil)); got != "4c5db6cea41ef827" {
-		t.Errorf("the traces hash to %s; give what is new a range of seeds of its own", got)
+		t.Errorf("the traces hash to %s; add what is new to Random, and not to Basic", got)
 	}
 }
 

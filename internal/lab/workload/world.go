@@ -11,6 +11,7 @@ import (
 	"sort"
 
 	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 const (
@@ -27,7 +28,7 @@ type world struct {
 	honest    []int
 	lying     []bool
 	mailUpTo  []float64 // By peer, the running sum of the relays' sizes.
-	threshold int       // T: an item with fewer holders must not be listed.
+	threshold int       // T: an item with fewer holders must not be listed, unless by the luck of a sample.
 	popular   int       // An item with this many honest holders must be.
 }
 
@@ -38,6 +39,9 @@ func newWorld(h trace.Header) *world {
 	}
 	w.honest = without(w.everyone, h.Liars)
 	w.threshold = int(float64(h.Nodes)*h.Popular*0.6+1e-9) + 1
+	if sizes := h.Sizes(); sizes.RatePPM < roster.Million {
+		w.threshold = sizes.Threshold()
+	}
 	w.popular = int(math.Ceil(float64(len(w.honest))*h.Popular - 1e-9))
 
 	sum := 0.0
