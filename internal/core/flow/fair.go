@@ -16,11 +16,14 @@ type Sender struct {
 
 // Fair is a bounded queue that is fair to links, and within a link to seats.
 //
-// Invariant: the next item is the oldest of the sender that has been served
-// least, and an item is dropped only from the sender that has most waiting. So
-// whoever asks for less than an equal share gets all of it, and at once.
+// Invariant: once more than a little is waiting, the next item is the oldest of the sender
+// that has been served least, and an item is dropped only from the sender that has most
+// waiting. So whoever asks for less than an equal share gets all of it, and at once.
 type Fair[T any] struct {
 	maxBytes int
+	// few has all the items while they are too few for their order to matter, which is nearly always.
+	few      FIFO[unsorted[T]]
+	fewBytes int
 	root     branch[T]
 	last     [2]*branch[T] // the link and seat of the last item served
 	len      int
@@ -43,6 +46,14 @@ type sized[T any] struct {
 	bytes int
 }
 
+type unsorted[T any] struct {
+	sized[T]
+	from Sender
+}
+
+// fewBytes is a little: a third of a tick's work, if all of it needs verifying.
+const fewBytes = 32 << 10
+
 // NewFair returns a queue that holds so many bytes.
 func NewFair[T any](maxBytes int) *Fair[T] { return &Fair[T]{maxBytes: maxBytes} }
 
@@ -53,14 +64,20 @@ func (q *Fair[T]) Len() int { return q.len }
 func (q *Fair[T]) Dropped() uint64 { return q.dropped }
 
 // Bytes returns the size of those that wait.
-func (q *Fair[T]) Bytes() int { return q.root.bytes }
+func (q *Fair[T]) Bytes() int { return q.fewBytes + q.root.bytes }
 
 // Push adds an item of a positive size, and returns those that were dropped to make room.
 func (q *Fair[T]) Push(from Sender, item T, bytes int) (dropped []T) {
-	seat := q.root.enter(int(from.Link), bytes).enter(from.Seat, bytes)
-	seat.items.Push(sized[T]{item, bytes})
-	q.root.bytes += bytes
 	q.len++
+	q.few.Push(unsorted[T]{sized[T]{item, bytes}, from})
+	if q.fewBytes += bytes; q.root.bytes == 0 && q.fewBytes <= min(fewBytes, q.maxBytes/8) {
+		return nil
+	}
+	for q.few.Len() > 0 {
+		u := q.few.Pop()
+		q.root.enter(int(u.from.Link), u.bytes).enter(u.from.Seat, u.bytes).items.Push(u.sized)
+	}
+	q.root.bytes, q.fewBytes = q.root.bytes+q.fewBytes, 0
 	for q.root.bytes > q.maxBytes {
 		link := q.root.longest()
 		seat := link.longest()
@@ -72,6 +89,11 @@ func (q *Fair[T]) Push(from Sender, item T, bytes int) (dropped []T) {
 
 // Pop removes the next item. There must be one. The caller then calls Charge.
 func (q *Fair[T]) Pop() T {
+	if q.few.Len() > 0 {
+		u := q.few.Pop()
+		q.len, q.fewBytes, q.last = q.len-1, q.fewBytes-u.bytes, [2]*branch[T]{}
+		return u.item
+	}
 	link := q.root.leastServed()
 	seat := link.leastServed()
 	q.last = [2]*branch[T]{link, seat}
@@ -81,7 +103,9 @@ func (q *Fair[T]) Pop() T {
 // Charge counts the cost of the last item against its sender.
 func (q *Fair[T]) Charge(cost int64) {
 	for _, b := range q.last {
-		b.served += cost
+		if b != nil {
+			b.served += cost
+		}
 	}
 }
 

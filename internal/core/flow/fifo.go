@@ -42,7 +42,7 @@ func (q *FIFO[T]) PopBack() T {
 
 // release frees an item's memory, and the queue's own after a burst.
 func (q *FIFO[T]) release(place *T) (item T) {
-	const keptCapacity = 16
+	const keptCapacity = 64
 	item, *place = *place, item
 	if q.Len() == 0 && cap(q.items) > keptCapacity {
 		*q = FIFO[T]{}

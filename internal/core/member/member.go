@@ -58,8 +58,8 @@ type Growth struct {
 }
 
 type share struct {
-	Growth
-	ref store.Ref
+	epoch uint64
+	ref   store.Ref
 }
 
 // waitingBytes is about what a report takes while it waits in a queue.
@@ -189,17 +189,24 @@ func (m *Member) grew(from flow.Sender, g Growth) {
 	if known < 2 || known >= 2*need || m.list.Covered(g.Item, g.Epoch) > 0 {
 		return
 	}
-	var unshared []slot
-	for _, s := range m.indexes[g.Epoch].slots(item) {
-		if s.unshared {
-			unshared = append(unshared, s)
+	unshared := 0
+	for epoch := g.Epoch - 1; epoch <= g.Epoch+1; epoch++ {
+		for _, s := range m.indexes[epoch].slots(item) {
+			if s.unshared {
+				unshared++
+			}
 		}
 	}
-	if known+params.ShareFactor*len(unshared) >= need {
-		for _, s := range unshared {
-			s.unshared = false
-			m.indexes[g.Epoch].put(item, s)
-			m.sharing.Push(from, share{g, s.ref}, waitingBytes)
+	if unshared == 0 || known+params.ShareFactor*unshared < need {
+		return
+	}
+	for epoch := g.Epoch - 1; epoch <= g.Epoch+1; epoch++ {
+		for _, s := range m.indexes[epoch].slots(item) {
+			if s.unshared {
+				s.unshared = false
+				m.indexes[epoch].put(item, s)
+				m.sharing.Push(from, share{epoch, s.ref}, waitingBytes)
+			}
 		}
 	}
 }
@@ -209,14 +216,14 @@ func (m *Member) share(now role.Moment) {
 	for sent := 0; m.sharing.Len() > 0 && sent < params.TickReports && m.shares.Take(now.Mono); sent++ {
 		s := m.sharing.Pop()
 		m.sharing.Charge(1)
-		packed, intact := m.disk.Read(s.Epoch, s.ref)
+		packed, intact := m.disk.Read(s.epoch, s.ref)
 		if !intact {
 			continue
 		}
-		if last := len(shares) - 1; last >= 0 && shares[last].Epoch == s.Epoch {
+		if last := len(shares) - 1; last >= 0 && shares[last].Epoch == s.epoch {
 			shares[last].Body = append(shares[last].Body, packed...)
 		} else {
-			shares = append(shares, wire.Message{Kind: wire.Share, Period: m.seat.Rules.Period(s.Epoch), Body: packed})
+			shares = append(shares, wire.Message{Kind: wire.Share, Period: m.seat.Rules.Period(s.epoch), Body: packed})
 		}
 	}
 	for _, s := range shares {

@@ -31,11 +31,12 @@ type Peer struct {
 	disk    *store.Disk
 	now     role.Moment
 
-	links  *route.Links
-	survey route.Survey
-	inbox  *flow.Scheduler[incoming]
-	bans   map[offence]time.Duration // until when
-	mail   flow.Bucket
+	links    *route.Links
+	survey   route.Survey
+	surveyAt time.Duration
+	inbox    *flow.Scheduler[incoming]
+	bans     map[offence]time.Duration // until when
+	mail     flow.Bucket
 
 	terms     []*term // ascending by roster version
 	feed      *feed.Feed
@@ -72,7 +73,7 @@ func New(cfg Config, now clock.Time) (*Peer, error) {
 	if err := p.disk.Replay(p.replay); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
-	p.standing.floor = p.feed.Epoch
+	p.standing.floor, p.standing.Gaps = p.feed.Epoch, true
 	p.keepCalendar()
 	return p, nil
 }

@@ -65,7 +65,6 @@ func (p *Peer) Standing() Standing { return p.standing.Standing }
 func (p *Peer) judge() {
 	s := &p.standing
 	s.HeardUntil, s.CurrentUntil = p.survey.HeardUntil, p.feed.CurrentUntil
-	s.Gaps = p.hasGaps()
 
 	epoch := min(p.feed.Epoch, p.now.Epoch)
 	if epoch > s.Epoch && (s.Epoch != 0 || p.mayBegin(epoch)) {
@@ -89,7 +88,7 @@ func (p *Peer) hasGaps() bool {
 	for _, id := range neighbours {
 		if p.heard(id) && p.feed.Updates.Level(p.now.Mono, id) {
 			level++
-		} else if s.Gaps || s.Epoch == 0 {
+		} else if s.Gaps {
 			awaited = awaited || p.feed.Updates.Awaited(p.now.Mono, id)
 		}
 	}
@@ -97,7 +96,7 @@ func (p *Peer) hasGaps() bool {
 		s.level = false
 		return true
 	}
-	if !s.Gaps && s.Epoch != 0 {
+	if !s.Gaps {
 		return false
 	}
 	if !s.level {

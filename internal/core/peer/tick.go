@@ -12,8 +12,12 @@ import (
 func (p *Peer) Tick(now clock.Time) Effects {
 	p.advance(now)
 	p.keepCalendar()
-	p.survey = p.links.Survey(now.Mono, p.neighbours(), p.survey)
-	p.advance(now)
+	// A peer that is stale looks at its neighbours in every tick, so as to be back soon.
+	surveying := now.Mono >= p.surveyAt || p.standing.Stale(now) != ""
+	if surveying {
+		p.survey, p.surveyAt = p.links.Survey(now.Mono, p.neighbours(), p.survey), now.Mono+params.Heartbeat/2
+		p.advance(now)
+	}
 
 	p.inbox.Serve(now.Mono, params.TickWork, p.handle)
 	for t := range p.seatedTerms {
@@ -21,6 +25,9 @@ func (p *Peer) Tick(now clock.Time) Effects {
 		p.tickRoles(t)
 	}
 	p.send(nil, p.feed.Updates.Tick(now.Mono, p.now.RoundTrip)...)
+	if surveying {
+		p.standing.Gaps = p.hasGaps()
+	}
 	p.judge()
 	p.relink()
 

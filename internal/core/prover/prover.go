@@ -91,6 +91,9 @@ func (p *Prover) TakeGrowth(now role.Moment, g member.Growth) {
 		p.watches[g.Item] = w
 	}
 	w.newest = max(w.newest, g.Epoch)
+	if p.tally.Dated(g.Item, g.Epoch+1) { // A report that comes late counts with those.
+		w.newest = max(w.newest, g.Epoch+1)
+	}
 	p.noteListing(w)
 	switch {
 	case w.tries > 0: // Its retry is set.
