@@ -59,7 +59,7 @@ type partner struct {
 	doubtedAt time.Duration // answers to earlier summaries do not count
 	listed    bool          // an Inventory has come
 	vouches   bool          // it was Complete then
-	listedAt  time.Duration // when the first such came
+	listedAt  time.Duration // what it had offered by then is overdue
 }
 
 // NewSet returns an empty set of messages of one kind.
@@ -238,12 +238,12 @@ func (s *Set) takeInventory(now time.Duration, from *partner, m wire.Message) {
 	if !from.comparing || echo < from.doubtedAt {
 		return
 	}
-	// What it offered before, and still has, it has just offered again.
-	source := s.fetcher.source(from.peer)
-	source.offers = slices.DeleteFunc(source.offers, func(o Offer) bool { return o.Since < echo })
-	if !from.listed || complete != from.vouches {
+	// What it offered before, and still has, it has just offered again. That is no less overdue for it.
+	if !s.Level(now, from.peer) || complete != from.vouches {
 		from.listedAt = now
 	}
+	source := s.fetcher.source(from.peer)
+	source.offers = slices.DeleteFunc(source.offers, func(o Offer) bool { return o.Since < echo })
 	from.comparing, from.listed, from.vouches = false, true, complete
 }
 

@@ -37,7 +37,8 @@ type Ref struct {
 	sum                 uint32
 }
 
-const lengthBits = 21
+// lengthBits holds wire.MaxBodyBytes, and leaves 42 bits for the offset.
+const lengthBits = 22
 
 func newRef(offset int64, bytes []byte) Ref {
 	return Ref{uint32(offset), uint32(offset>>32)<<lengthBits | uint32(len(bytes)), sum(bytes)}

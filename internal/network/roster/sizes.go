@@ -195,8 +195,8 @@ func (s Sizes) Validate(n int) error {
 	switch {
 	case s.CommitteeSize > n:
 		return fmt.Errorf("%d peers cannot fill a committee of %d", n, s.CommitteeSize)
-	case s.Juries*s.JurySize > n:
-		return fmt.Errorf("%d peers cannot fill the juries: %d of %d each", n, s.Juries, s.JurySize)
+	case !s.juriesFit(n):
+		return fmt.Errorf("%d peers cannot fill the juries with whole committees: %d of %d each", n, s.Juries, s.JurySize)
 	case s.Sample < s.Need:
 		return fmt.Errorf("a listing takes %d reports, but a proof holds only %d; raise sample", s.Need, s.Sample)
 	case s.Threshold() > s.popularHolders(n):
@@ -206,6 +206,15 @@ func (s Sizes) Validate(n int) error {
 			n, s.Threshold(), share(s.RarePPM), 0.4*share(s.PopularPPM))
 	}
 	return nil
+}
+
+// juriesFit says whether every jury reaches its size, though each takes whole committees.
+func (s Sizes) juriesFit(n int) bool {
+	if s.Juries == 1 {
+		return s.JurySize <= n
+	}
+	committees := n / s.CommitteeSize
+	return s.Juries*ceilDiv(int64(s.JurySize), int64(n/committees)) <= committees
 }
 
 func share(ppm int) float64 { return float64(ppm) / Million }

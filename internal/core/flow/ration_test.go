@@ -1,0 +1,83 @@
+package flow_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// Of 300 peers, those under 200 are honest.
+const peers, honest, need, perSecond = 300, 200, 4, 400
+
+func draw(random *rand.Rand, from, to int) (holders []roster.ID) {
+	for _, i := range random.Perm(to - from)[:need] {
+		holders = append(holders, roster.ID(from+i))
+	}
+	return holders
+}
+
+func TestJunkIsBoundedAndRealItemsAllPass(t *testing.T) {
+	r, random := flow.NewRation(perSecond, peers, need, 10*time.Second), rand.New(rand.NewPCG(1, 2))
+	const length, step, flood = 2 * time.Minute, time.Second * need / perSecond, 20
+	junk := 0
+	for now := time.Duration(0); now < length; now += step {
+		for range flood {
+			if holders := draw(random, honest, peers); r.Admits(now, r.Price(now, holders)) {
+				r.Charge(now, holders)
+				junk++
+			}
+		}
+		holders := draw(random, 0, honest)
+		if price := r.Price(now, holders); !r.Admits(now, price) || !r.Tolerates(now, price) || !r.Quiet(now, price) {
+			t.Fatalf("at %v a real item, priced %v, is held back", now, price)
+		}
+		r.Charge(now, holders)
+	}
+	if real := int(length / step); junk > real*flood/4 {
+		t.Errorf("%d junk items passed, with %d real ones", junk, real)
+	}
+}
+
+func TestPrices(t *testing.T) {
+	r := flow.NewRation(perSecond, peers, need, time.Minute)
+	for range 1000 {
+		r.Charge(0, []roster.ID{200, 201, 202, 203})
+	}
+	loud := r.Price(0, []roster.ID{200, 201, 202, 203})
+	if riding := r.Price(0, []roster.ID{1, 200, 201, 202}); riding < loud*0.7 {
+		t.Errorf("one honest holder takes junk from %v to %v", loud, riding)
+	}
+	if joined := r.Price(0, []roster.ID{200, 1, 2, 201, 3, 4}); joined != 0 {
+		t.Errorf("loud holders who join a real item make it cost %v", joined)
+	}
+	if r.Quieter(1, 200) >= 0 {
+		t.Error("a loud holder comes first")
+	}
+	if later := r.Price(time.Hour, []roster.ID{200, 201, 202, 203}); later != 0 {
+		t.Errorf("an hour later the price is still %v", later)
+	}
+}
+
+func TestRankedServesTheCheapestAndDropsTheDearest(t *testing.T) {
+	prices := map[string]float64{"dear": 3, "dearest": 1e9, "first": 1.05, "second": 1, "risen": 0}
+	q := flow.NewRanked[string](4)
+	var dropped, served []string
+	for _, name := range []string{"dear", "dearest", "first", "second", "risen"} {
+		dropped = append(dropped, q.Push(prices[name], name, 1)...)
+	}
+	prices["risen"] = 2
+	q.Serve(100, func(name string) float64 { return prices[name] }, func(name string, price float64) bool {
+		served = append(served, name)
+		return price < 3
+	})
+	if !slices.Equal(dropped, []string{"dearest"}) || !slices.Equal(served, []string{"first", "second", "risen", "dear"}) {
+		t.Errorf("it dropped %v and offered %v", dropped, served)
+	}
+	if left := slices.Collect(q.All); !slices.Equal(left, []string{"dear"}) || q.State("") != (flow.Queue{Waiting: 1, Bytes: 1, Dropped: 1}) {
+		t.Errorf("what was refused must stay: %v, %+v", left, q.State(""))
+	}
+}

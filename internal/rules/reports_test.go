@@ -1,0 +1,150 @@
+package rules_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+var (
+	// small has 11 committees. Every holder reports, and a listing takes 4.
+	small = rulestest.New(200)
+	// sampled has 41 committees and 3 juries. Half of all holders report, and a proof holds 64 at most.
+	sampled = rulestest.New(1000, func(s *roster.Sizes) {
+		s.PopularPPM, s.RatePPM, s.Need, s.Sample = 100_000, 500_000, 20, 64
+		s.CommitteeSize, s.Juries, s.JurySize = 24, 3, 100
+	})
+	item = rulestest.Item(1)
+)
+
+func unknown(uint64, evidence.Report) bool { return false }
+
+func filing(n *rulestest.Network, epoch uint64, reports ...evidence.Report) rules.Filing {
+	return rules.Filing{Epoch: epoch, Committee: n.Assign(reports[0].Item).Home, Reports: reports}
+}
+
+func passes(n *rulestest.Network, f rules.Filing) bool {
+	return n.VerifyFilings([]rules.Filing{f}, unknown)[0].Valid()
+}
+
+// signed returns holder 3's report, with evidence that anyone has signed.
+func signed(n *rulestest.Network, key *sig.PrivateKey, item evidence.Item, terms evidence.Terms) evidence.Report {
+	return evidence.Report{Item: item, Holder: 3, Evidence: terms.Sign(n.Network, key, item.Scheme(), item.Fingerprint(), 3)}
+}
+
+func TestEveryWayInWhichAReportIsFalse(t *testing.T) {
+	n, claimed := small, rulestest.ItemOf(evidence.Claim, 1)
+	stamp, claim, terms := n.Report(item, 3, 1), n.Report(claimed, 3, 1), evidence.Terms{Date: rulestest.Start}
+	for _, r := range []evidence.Report{stamp, claim, signed(n, n.Founded.Source, item, terms)} {
+		if err := n.CheckEvidence(r); err != nil || !passes(n, filing(n, 1, r)) || n.CheckCounted(1, []evidence.Report{r}) != nil {
+			t.Fatalf("a true %v is refused: %v", r.Item.Scheme(), err)
+		}
+	}
+	for name, r := range map[string]evidence.Report{
+		"another holder's stamp":         {Item: item, Holder: 4, Evidence: stamp.Evidence},
+		"another holder's claim":         {Item: claimed, Holder: 4, Evidence: claim.Evidence},
+		"another item's stamp":           {Item: rulestest.Item(2), Holder: 3, Evidence: stamp.Evidence},
+		"a stamp as a claim":             {Item: claimed, Holder: 3, Evidence: stamp.Evidence},
+		"a claim as a stamp":             {Item: item, Holder: 3, Evidence: claim.Evidence},
+		"no evidence":                    {Item: item, Holder: 3},
+		"too much evidence":              {Item: item, Holder: 3, Evidence: append(slices.Clone(stamp.Evidence), 0)},
+		"a stamp by its holder":          signed(n, n.Key(3), item, terms),
+		"a claim by another peer":        signed(n, n.Key(4), claimed, terms),
+		"a source that is not trusted":   signed(n, n.Founded.Source, item, evidence.Terms{Source: 1, Date: terms.Date}),
+		"a holder that is not enrolled":  n.Report(item, 200, 1),
+		"a date before the first epoch":  n.ReportAt(item, 3, rulestest.Start.Add(-time.Millisecond)),
+		"another network's, by its keys": signed(sampled, n.Founded.Source, item, terms),
+	} {
+		if n.CheckEvidence(r) == nil || passes(n, filing(n, 1, r)) || n.CheckCounted(1, []evidence.Report{r}) == nil {
+			t.Errorf("%s is taken", name)
+		}
+	}
+}
+
+func TestEveryByteOfEvidenceIsSigned(t *testing.T) {
+	for _, scheme := range []evidence.Scheme{evidence.Stamp, evidence.Claim} {
+		for i := range evidence.Bytes {
+			r := small.Report(rulestest.ItemOf(scheme, 1), 3, 2)
+			r.Evidence[i] ^= 1
+			if small.CheckEvidence(r) == nil {
+				t.Errorf("a %v is taken with byte %d changed", scheme, i)
+			}
+		}
+	}
+}
+
+func TestASchemeMustBeInGenesis(t *testing.T) {
+	v, g := *small.Version, *small.Genesis
+	g.Schemes, v.Genesis = []string{"stamp"}, &g
+	if v.CheckEvidence(small.Report(rulestest.ItemOf(evidence.Claim, 1), 3, 1)) == nil {
+		t.Error("a network of stamps takes a claim")
+	}
+}
+
+func TestAReportCountsInTwoEpochsAndIsFiledUnderOne(t *testing.T) {
+	for _, at := range []time.Time{small.Genesis.StartOf(5), small.Genesis.StartOf(6).Add(-time.Millisecond)} {
+		r := small.ReportAt(item, 3, at)
+		for epoch := range uint64(9) {
+			counts, filed := small.CheckCounted(epoch, []evidence.Report{r}) == nil, passes(small, filing(small, epoch, r))
+			if counts != (epoch == 5 || epoch == 6) || filed != (epoch == 5) {
+				t.Errorf("a report of %v, in epoch %d: counts %v, filed %v", at, epoch, counts, filed)
+			}
+		}
+	}
+}
+
+func TestANewVersionTakesReportsThatCountInItsFirstEpoch(t *testing.T) {
+	next := small.Next(5)
+	for dated, want := range map[uint64]bool{3: false, 4: true, 5: true} {
+		if err := next.CheckEvidence(small.Report(item, 3, dated)); (err == nil) != want {
+			t.Errorf("a report of epoch %d under a version from epoch 5: %v", dated, err)
+		}
+	}
+}
+
+func TestOnlyLowTicketsCount(t *testing.T) {
+	for ticket, want := range map[evidence.Ticket]bool{0: true, 1<<31 - 1: true, 1 << 31: false} {
+		r := signed(sampled, sampled.Founded.Source, item, evidence.Terms{Date: rulestest.Start, Ticket: ticket})
+		counts := sampled.CheckCounted(1, []evidence.Report{r}) == nil
+		if sampled.CheckEvidence(r) != nil || counts != want || passes(sampled, filing(sampled, 1, r)) != want {
+			t.Errorf("at a rate of a half, ticket %d counts: %v", ticket, counts)
+		}
+	}
+}
+
+func TestAFilingBelongsAtItsHomeAndFallbacksOnly(t *testing.T) {
+	f, taken := filing(small, 1, small.Report(item, 3, 1)), 0
+	for f.Committee = range small.Layout.Committees() {
+		if passes(small, f) {
+			taken++
+		}
+	}
+	if taken != 1+rules.Fallbacks {
+		t.Errorf("%d committees take it", taken)
+	}
+}
+
+func TestAFalseFilingSinksOnlyItself(t *testing.T) {
+	r := small.Reports(item, 3, 1)
+	filings := []rules.Filing{filing(small, 1, r[0]), filing(small, 1, r[1], rulestest.Forged(r[2])), {Epoch: 1}, filing(small, 1, r[1:]...)}
+	for i, verdict := range small.VerifyFilings(filings, unknown) {
+		if want := i == 0 || i == 3; verdict.Valid() != want {
+			t.Errorf("filing %d: valid is %v", i, verdict.Valid())
+		} else if want && (verdict.Epoch() != 1 || len(verdict.Reports()) != len(filings[i].Reports)) {
+			t.Errorf("filing %d became %+v", i, verdict)
+		}
+	}
+}
+
+func TestAKnownReportIsNotVerifiedAgain(t *testing.T) {
+	f := filing(small, 1, rulestest.Forged(small.Report(item, 3, 1)))
+	if !small.VerifyFilings([]rules.Filing{f}, func(uint64, evidence.Report) bool { return true })[0].Valid() {
+		t.Error("its signature was checked")
+	}
+}
