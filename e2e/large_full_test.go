@@ -3,41 +3,37 @@ package e2e
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/count/counttest"
-	"tallyfold.org/tallyfold/internal/count/gossip"
-	"tallyfold.org/tallyfold/internal/count/jury"
-	"tallyfold.org/tallyfold/internal/count/proof"
-	"tallyfold.org/tallyfold/internal/count/quota"
-	"tallyfold.org/tallyfold/internal/count/role"
-	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/link"
 	"tallyfold.org/tallyfold/internal/node/wal"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// An ordinary peer's epoch at 400,000 peers, as docs/scale.md found it.
+// An ordinary peer's epoch at 400,000 peers.
 const (
-	editionsAnEpoch = 200
-	itemsAnEdition  = 250
-	bundlesAnEpoch  = 2000
-	reportsABundle  = 16
-	// editionsAtOnce go in a tick or two, which is still some forty times the true pace.
-	editionsAtOnce = 4
-	// fullBudget is looser than the target of 96 MiB, since such a node comes within a few MiB of that. It took 123 once.
+	updatesAnEpoch = 200
+	itemsAnUpdate  = 250
+	batchesAnEpoch = 2000
+	reportsABatch  = 16
+	// updatesAtOnce go in a tick or two, which is still some forty times the true pace.
+	updatesAtOnce = 4
+	// fullBudget is looser than memoryBudget, since such a node comes within a few MiB of that.
 	fullBudget = 112 << 20
 	// fullEpoch is late enough for a node to keep all that it ever does.
 	fullEpoch = 7
@@ -49,28 +45,27 @@ func TestANodeOfTheLargestNetworkHoldsAFullList(t *testing.T) {
 		return // The race detector's memory is not the node's.
 	}
 	dir, config := t.TempDir(), home.Config{Listen: freeAddress(t), API: freeAddress(t)}
-	params := genesis.Defaults(largePeers, 0, 0)
-	params.Start = time.Now().Add(-(fullEpoch - 1) * params.Epoch)
-	w := counttest.Of(counttest.Must(founding.New(rand.NewChaCha8([32]byte{}), params, largePeers, func(int) string { return nowhere })))
-	must(t, home.FoundNode(dir, w.Network, 0, config))
+	w := foundLarge(time.Now().Add(-(fullEpoch-1)*genesis.Defaults().Epoch), config.Listen)
+	must(t, home.FoundNode(dir, w.Founded, 0, config))
 	logOldMail(t, w, dir)
+	rare := itemsOfPeer0(w, batchesAnEpoch*reportsABatch)
 	n := runLarge(t, dir, config.API)
 	n.budget = fullBudget
 	around := surround(t, w, config.Listen)
 	n.await("every link", func(s client.Status) bool { return s.Heard == len(s.Neighbours) })
 
-	editions := uint64(0)
-	for epoch := uint64(fullEpoch - params.Retain); epoch <= fullEpoch; epoch++ {
-		j := jury.Draw(role.NewView(w.View(0).Kit, epoch, w.Beacon(epoch), w.Layout, nil))
-		around.send(around.mates[0], &wire.Message_Beacon{Beacon: &wire.Beacon{Epoch: epoch, Value: j.Beacon, RosterVersion: 1}})
-		n.await("a beacon", func(s client.Status) bool { return s.BeaconEpoch == epoch })
-		for i := range editionsAnEpoch {
-			around.send(around.ids[i%len(around.ids)], fullEdition(w, j, i))
-			for b := i; b < bundlesAnEpoch; b += editionsAnEpoch {
-				around.send(around.mates[b%len(around.mates)], fullBundle(w, epoch, b))
+	updates := 0
+	for epoch := uint64(fullEpoch - rules.Retain); epoch <= fullEpoch; epoch++ {
+		juries := w.Juries(epoch)
+		for i := range updatesAnEpoch {
+			around.send(around.ids[i%len(around.ids)], fullUpdate(w, juries[i%len(juries)], i))
+			for b := i; b < batchesAnEpoch; b += updatesAnEpoch {
+				around.send(around.mates[b%len(around.mates)], fullBatch(w, epoch, rare[b*reportsABatch:][:reportsABatch]))
 			}
-			if editions++; editions%editionsAtOnce == 0 {
-				n.await("editions", func(s client.Status) bool { return s.Counters["editions"] == editions })
+			if updates++; updates%updatesAtOnce == 0 {
+				n.await("updates and batches", func(s client.Status) bool {
+					return s.Counters["updates"] == uint64(updates) && s.TalliedReports == updates*len(rare)/updatesAnEpoch
+				})
 			}
 		}
 	}
@@ -81,81 +76,97 @@ func TestANodeOfTheLargestNetworkHoldsAFullList(t *testing.T) {
 		}
 		held, _ := n.Status(t.Context())
 		n.await("room for mail", func(s client.Status) bool {
-			_, _ = n.Observe(t.Context(), batch, client.WaitDisk) // What it refuses is offered again.
+			_, _ = n.Observe(t.Context(), batch, client.WaitDisk) // It has no epoch, and answers 503.
 			return s.Held == held.Held+len(batch)
 		})
 	}
-	s := n.await("full tallies", func(s client.Status) bool {
-		return s.Counters["receipts_signed"] >= uint64((params.Retain+1)*bundlesAnEpoch)
-	})
+	s := n.await("a full list", func(s client.Status) bool { return s.Listed >= updates*itemsAnUpdate })
 	n.stop(fmt.Sprintf("with %d links, %d items listed and %d held", s.Links, s.Listed, s.Held))
 }
 
 func numbered(kind string, epoch uint64, number int) evidence.Item {
 	fingerprint := sha256.Sum256(fmt.Append(nil, kind, epoch, number))
-	return counttest.Must(evidence.NewItem(evidence.Stamp, fingerprint[:]))
+	return rulestest.Must(evidence.NewItem(evidence.Stamp, fingerprint[:]))
+}
+
+// itemsOfPeer0 returns items whose reports peer 0's committee takes.
+func itemsOfPeer0(w *rulestest.Network, count int) (items []evidence.Item) {
+	place, _ := w.Layout.Place(0)
+	candidate := []byte(numbered("rare", 0, 0))
+	for i := uint64(0); len(items) < count; i++ {
+		binary.BigEndian.PutUint64(candidate[1:], i)
+		if _, ours := w.Assign(evidence.Item(candidate)).Choice(place.Committee); ours {
+			items = append(items, evidence.Item(candidate))
+		}
+	}
+	return items
 }
 
 // mailOf returns what an average relay gets in an epoch.
-func mailOf(w *counttest.World, epoch uint64) (mail []evidence.Report) {
-	for i := range int(quota.MeanPerSecond * w.Genesis.Epoch.Seconds()) {
-		mail = append(mail, w.Reports(numbered("mail", epoch, i), epoch, 0)...)
+func mailOf(w *rulestest.Network, epoch uint64) (mail []evidence.Report) {
+	for i := range w.Roster.Sizes.PlannedMail * int(w.Genesis.Epoch.Seconds()) {
+		mail = append(mail, w.Report(numbered("mail", epoch, i), 0, epoch))
 	}
 	return mail
 }
 
 // logOldMail puts earlier epochs' mail on the node's disk, as most of it is too old to be observed.
-func logOldMail(t *testing.T, w *counttest.World, dir string) {
-	log := counttest.Must(wal.Open(wal.OS(home.DataDir(dir))))
-	counttest.Must(log.Replay(func(uint64, int64, []byte) {}))
+func logOldMail(t *testing.T, w *rulestest.Network, dir string) {
+	log := rulestest.Must(wal.Open(wal.OS(home.DataDir(dir))))
+	rulestest.Must(log.Replay(func(uint64, int64, []byte) {}))
 	for epoch := uint64(1); epoch < fullEpoch; epoch++ {
 		for _, r := range mailOf(w, epoch) {
-			counttest.Must(log.Append(epoch, wire.EncodeRecord(&wire.Record_Sighting{Sighting: r.Pack(nil)})))
+			rulestest.Must(log.Append(epoch, wire.Message{Kind: wire.Observation, Period: w.Period(epoch), Body: r.Pack(nil)}.Encode()))
 		}
 	}
 	must(t, log.Sync())
 	must(t, log.Close())
 }
 
-// fullEdition calls and lists new items, and counts again three in four of the epoch before's.
-func fullEdition(w *counttest.World, j *jury.Jury, number int) wire.Kind {
-	slot := uint32(number)
-	n := &wire.Notice{Epoch: j.Epoch, Topic: j.EditionTopic(), Slot: slot, Author: uint32(j.EditorOf(slot))}
-	for i := number * itemsAnEdition; i < (number+1)*itemsAnEdition; i++ {
-		for _, count := range []int{0, j.Threshold} {
-			n.Body = proof.Entry{Item: numbered("popular", j.Epoch, i), CountedIn: j.Epoch, Count: count}.Pack(n.Body)
-			if i%4 != 0 {
-				n.Body = proof.Entry{Item: numbered("popular", j.Epoch-1, i), CountedIn: j.Epoch, Count: 2 * count}.Pack(n.Body)
-			}
+// fullUpdate lists new items, and counts again three in four of the epoch before's.
+func fullUpdate(w *rulestest.Network, j *rules.Jury, number int) wire.Message {
+	p, threshold := rules.Proposal{Period: j.Period, Jury: j.Index, Time: w.Genesis.StartOf(j.Epoch)}, w.Roster.Sizes.Threshold()
+	for i := number * itemsAnUpdate; i < (number+1)*itemsAnUpdate; i++ {
+		p.Entries = append(p.Entries, rules.Entry{Item: numbered("popular", j.Epoch, i), CountedIn: j.Epoch, Count: threshold})
+		if i%4 != 0 {
+			p.Entries = append(p.Entries, rules.Entry{Item: numbered("popular", j.Epoch-1, i), CountedIn: j.Epoch, Count: 2 * threshold})
 		}
 	}
-	digest, signers := gossip.Digest(n), slices.Sorted(slices.Values(w.Members(j.Committees...)[:j.Majority()]))
-	n.Signatures = role.PackSignatures(w.Signatures(jury.EditionDomain, digest[:], signers...))
-	return &wire.Message_Notice{Notice: n}
-}
-
-// fullBundle has each report of another item, which is what costs a tally most.
-func fullBundle(w *counttest.World, epoch uint64, number int) wire.Kind {
-	b := &wire.Bundle{Epoch: epoch}
-	for i := number * reportsABundle; i < (number+1)*reportsABundle; i++ {
-		b.Reports = w.Reports(numbered("rare", epoch, i), epoch, roster.ID(i))[0].Pack(b.Reports)
+	vote, votes := w.Vote(0, p), map[int][]byte{}
+	for rank := range j.Majority() {
+		votes[rank] = vote
 	}
-	return &wire.Message_Bundle{Bundle: b}
+	certificate, _ := w.Certify(j, votes)
+	return rules.Update{Proposal: p, Certificate: certificate}.Message()
 }
 
-// neighbours are the other ends of peer 0's links. They answer its pulses, and take no other notice of it.
+// fullBatch has each report of another item, which is what costs a tally most.
+func fullBatch(w *rulestest.Network, epoch uint64, items []evidence.Item) wire.Message {
+	m, holder := wire.Message{Kind: wire.Batch, Period: w.Period(epoch)}, roster.ID(1)
+	for _, item := range items {
+		for evidence.DrawTicket(w.Founded.TicketSecret, holder, item.Fingerprint()).Share() > w.Rate() {
+			holder++
+		}
+		m.Body = w.Report(item, holder, epoch).Pack(m.Body)
+		holder++
+	}
+	return m
+}
+
+// neighbours are the other ends of peer 0's links. They answer its heartbeats, and take no other notice of it.
 type neighbours struct {
 	ids, mates []roster.ID
 	meshes     map[roster.ID]*link.Mesh
 }
 
-func surround(t *testing.T, w *counttest.World, address string) neighbours {
-	around := neighbours{w.Layout.Neighbours(0), w.View(0).Router.Mates, map[roster.ID]*link.Mesh{}}
+func surround(t *testing.T, w *rulestest.Network, address string) neighbours {
+	router := route.NewRouter(w.Layout, 0)
+	around := neighbours{router.Neighbours, router.Mates, map[roster.ID]*link.Mesh{}}
 	for _, id := range around.ids {
-		mesh := counttest.Must(link.Listen(link.Config{Address: "127.0.0.1:0", Network: w.Net.ID}))
+		mesh := rulestest.Must(link.Listen(link.Config{Address: "127.0.0.1:0", Network: w.Network.ID}))
 		t.Cleanup(func() { must(t, mesh.Close()) })
-		mesh.SetIdentity(id, w.Keys[id])
-		mesh.SetNeighbours([]link.Neighbour{{Keys: []sig.PublicKey{w.Keys[0].Public()}, Addresses: []string{address}}})
+		mesh.SetIdentity(id, w.Key(id))
+		mesh.SetNeighbours([]link.Neighbour{{Keys: []sig.PublicKey{w.Key(0).Public()}, Addresses: []string{address}}})
 		around.meshes[id] = mesh
 	}
 	var echoing sync.WaitGroup
@@ -164,21 +175,27 @@ func surround(t *testing.T, w *counttest.World, address string) neighbours {
 	return around
 }
 
-func (around neighbours) send(from roster.ID, k wire.Kind) {
-	around.meshes[from].Send(0, wire.Append(nil, wire.Encode(k)))
+func (around neighbours) send(from roster.ID, m wire.Message) {
+	around.meshes[from].Send(0, m.AppendTo(nil))
 }
 
+// echo keeps the far ends of all the links in one set, each under its own peer's id.
 func (around neighbours) echo(ctx context.Context) {
+	ends, start := route.NewLinks(), time.Now()
 	for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		now := time.Since(start)
 		for id, mesh := range around.meshes {
 			mesh.Poll(func(e link.Event) {
-				_ = wire.Each(e.Frame, func(k wire.Kind, _ []byte) error { // The node made it.
-					if m, ok := k.(*wire.Message_Pulse); ok {
-						around.send(id, &wire.Message_Pulse{Pulse: &wire.Pulse{SentMs: m.Pulse.SentMs, EchoMs: m.Pulse.SentMs, BeaconEpoch: fullEpoch, RosterVersion: 1}})
+				if e.Kind == link.Up {
+					ends.Up(id)
+				}
+				_ = wire.Each(e.Frame, func(m wire.Message) { // The node made it.
+					if m.Kind == wire.Heartbeat {
+						_ = ends.Hear(now, id, m)
 					}
-					return nil
 				})
 			})
 		}
+		ends.Flush(now, wire.Period{Version: 1}, func(id roster.ID, frame []byte) { around.meshes[id].Send(0, frame) })
 	}
 }

@@ -14,15 +14,16 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/count/counttest"
+	"tallyfold.org/tallyfold/e2e/signers"
 	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
 	"tallyfold.org/tallyfold/internal/lab/meter"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
-	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 const (
@@ -37,74 +38,67 @@ func TestANodeOfTheLargestNetwork(t *testing.T) {
 	if testing.Short() {
 		return // The race detector's memory is not the node's.
 	}
-	w, ids, configs := foundLarge(t)
+	configs := [2]home.Config{{Listen: freeAddress(t), API: freeAddress(t)}, {Listen: freeAddress(t), API: freeAddress(t)}}
+	w := foundLarge(time.Now(), configs[0].Listen)
+	ids := [2]roster.ID{0, w.Layout.Neighbours(0)[0]}
 	var nodes [2]largeNode
 	for i, id := range ids {
 		dir := t.TempDir()
-		must(t, home.FoundNode(dir, w, int(id), configs[i]))
+		must(t, home.FoundNode(dir, w.Founded, int(id), configs[i]))
 		nodes[i] = runLarge(t, dir, configs[i].API)
 	}
 	for _, n := range nodes {
 		s := n.await("a link", func(s client.Status) bool { return s.Heard == 1 })
-		if s.Peers != largePeers || s.Threshold != 1201 || len(s.Neighbours) < 90 || len(s.Neighbours) > 115 {
+		if s.Peers != largePeers || s.Threshold != 1030 || len(s.Neighbours) < 90 || len(s.Neighbours) > 115 {
 			t.Errorf("%d peers, a threshold of %d, and %d neighbours", s.Peers, s.Threshold, len(s.Neighbours))
 		}
 	}
 
 	draft := w.Roster.Next(2)
 	for i := range 4000 {
-		draft.Join(madeUpKey(largePeers+i), nowhere)
+		draft.Join(madeUpKey(i), w.Key(0).VoteKey(), nowhere)
 		if id := roster.ID(1 + 97*i); id != ids[1] {
 			must(t, draft.Leave(id))
 		}
 	}
-	second := counttest.Must(w.Sign(counttest.Must(draft.Roster())))
+	second := signedBy(w.Founded, rulestest.Must(draft.Roster()))
 	t.Logf("version 2 is %d bytes, and its difference %d", len(second.Encode()), len(second.Difference(w.Roster)))
-	counttest.Must(nodes[0].AddRoster(t.Context(), second.Encode()))
-	nodes[1].await("the next version's links", func(s client.Status) bool { return s.Counters["rosters_rebuilt"] == 1 })
-	got := counttest.Must(nodes[1].Roster(t.Context(), 2))
+	rulestest.Must(nodes[0].AddRoster(t.Context(), second.Encode()))
+	var got []byte
+	nodes[1].await("the next version", func(client.Status) bool {
+		got, _ = nodes[1].Roster(t.Context(), 2)
+		return got != nil
+	})
 	if !slices.Equal(got, second.Encode()) {
 		t.Error("version 2 came out otherwise")
 	}
 
-	nodes[0].await("the next version's links", func(s client.Status) bool { return len(s.Neighbours) > 115 })
+	// The neighbour has had version 2 from a later tick than the one that lays it out.
 	nodes[0].stop("taking version 2 whole")
 	nodes[1].stop("rebuilding and serving it")
 	runLarge(t, nodes[0].dir, configs[0].API).stop("starting with both")
 }
 
-// foundLarge has real keys only for peer 0 and one of its mates.
-func foundLarge(t *testing.T) (w *founding.Network, ids [2]roster.ID, configs [2]home.Config) {
-	params := genesis.Defaults(largePeers, 0, 0)
-	params.Start = time.Now()
-	few := counttest.Must(founding.New(rand.NewChaCha8([32]byte{}), genesisOfAFew(), 12, nil))
-	params.Sources, params.Authorities, params.Quorum = few.Genesis.Sources, few.Genesis.Authorities, few.Genesis.Quorum
+// foundLarge gives only peer 0 an address. All share its vote key, since those are slow to make.
+func foundLarge(start time.Time, address string) *rulestest.Network {
+	random, params := rand.NewChaCha8([32]byte{}), genesis.Defaults()
+	params.Start, params.Schemes = start, []string{"stamp"}
+	w := rulestest.Must(founding.New(random, params, roster.DefaultSizes(12, 0, 0), 12, nil))
+	w.Keys = make([]*sig.PrivateKey, largePeers)
 	members := make([]roster.Member, largePeers)
 	for i := range members {
-		members[i] = roster.Member{ID: roster.ID(i), Key: madeUpKey(i), Address: nowhere}
+		w.Keys[i] = rulestest.Must(sig.Generate(random))
+		members[i] = roster.Member{ID: roster.ID(i), Key: w.Keys[i].Public(), VoteKey: w.Keys[0].VoteKey(), Address: nowhere}
 	}
-	// The same randomness gives the same seed, and so the same committees, whatever the keys.
-	draft := func() *founding.Charter {
-		return counttest.Must(founding.Draft(rand.NewChaCha8([32]byte{1}), *params, members))
-	}
-	layout := overlay.New(params, [32]byte{}, draft().Roster)
-	place, _ := layout.Place(0)
-	ids[1] = layout.At(place.Committee, (place.Seat+1)%layout.Size(place.Committee))
-
-	w = &founding.Network{Authorities: few.Authorities, Keys: make([]*sig.PrivateKey, largePeers)}
-	for i, id := range ids {
-		configs[i], w.Keys[id] = home.Config{Listen: freeAddress(t), API: freeAddress(t)}, few.Keys[i]
-		members[id].Key, members[id].Address = few.Keys[i].Public(), configs[i].Listen
-	}
-	w.Charter = *draft()
-	w.Roster = counttest.Must(w.Sign(w.Roster))
-	return w, ids, configs
+	members[0].Address = address
+	w.Charter = *rulestest.Must(founding.Draft(*w.Genesis, roster.DefaultSizes(largePeers, 0, 0), members))
+	w.Roster = signedBy(w, w.Roster)
+	return &rulestest.Network{Version: rules.New(w.Genesis, sig.NewNetwork(w.Genesis.ID()), w.Roster), Founded: w}
 }
 
-func genesisOfAFew() *genesis.Genesis {
-	g := genesis.Defaults(12, 0, 0)
-	g.Start = time.Now()
-	return g
+// signedBy is for a network whose genesis has been replaced, where its own Sign would not do.
+func signedBy(w *founding.Network, r *roster.Roster) *roster.Roster {
+	return rulestest.Must(signers.SignWith(w.Genesis, w.Authorities, r))
 }
 
 func madeUpKey(i int) (key sig.PublicKey) {
@@ -114,7 +108,7 @@ func madeUpKey(i int) (key sig.PublicKey) {
 
 // freeAddress is in 127.252/16, which no cluster leases.
 func freeAddress(t *testing.T) string {
-	l := counttest.Must(net.Listen("tcp", fmt.Sprintf("127.252.%d.%d:0", rand.IntN(256), 1+rand.IntN(254))))
+	l := rulestest.Must(net.Listen("tcp", fmt.Sprintf("127.252.%d.%d:0", rand.IntN(256), 1+rand.IntN(254))))
 	must(t, l.Close())
 	return l.Addr().String()
 }
@@ -148,10 +142,10 @@ func runLarge(t *testing.T, dir, api string) largeNode {
 
 // stop ends a node, and fails if it was ever over its memory budget, even between polls.
 func (n largeNode) stop(after string) {
-	status := counttest.Must(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.cmd.Process.Pid)))
+	status := rulestest.Must(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.cmd.Process.Pid)))
 	_, line, _ := strings.Cut(string(status), "VmHWM:")
 	var peakKiB int
-	counttest.Must(fmt.Sscan(line, &peakKiB))
+	rulestest.Must(fmt.Sscan(line, &peakKiB))
 	n.t.Logf("%s: %d MiB resident at the peak", after, peakKiB>>10)
 	if peakKiB<<10 > n.budget {
 		n.t.Error("that is over the budget")

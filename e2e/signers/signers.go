@@ -10,17 +10,28 @@ import (
 
 // Sign returns r seeded and signed by a quorum of the authorities of the network that was founded in dir.
 func Sign(g *genesis.Genesis, dir string, r *roster.Roster) (*roster.Roster, error) {
+	var authorities []*sig.PrivateKey
+	for i := range g.Quorum {
+		keys, err := home.ReadKeys(home.AuthorityDir(dir, i))
+		if err != nil {
+			return nil, err
+		}
+		authorities = append(authorities, keys[0])
+	}
+	return SignWith(g, authorities, r)
+}
+
+// SignWith is Sign for authorities whose keys are at hand.
+func SignWith(g *genesis.Genesis, authorities []*sig.PrivateKey, r *roster.Roster) (_ *roster.Roster, err error) {
 	net := sig.NewNetwork(g.ID())
-	type step = func(*roster.Roster, *genesis.Genesis, *sig.Network, *sig.PrivateKey) (*roster.Roster, error)
-	for _, endorse := range []step{(*roster.Roster).Draw, (*roster.Roster).Sign} {
-		for i := range g.Quorum {
-			keys, err := home.ReadKeys(home.AuthorityDir(dir, i))
-			if err != nil {
-				return nil, err
-			}
-			if r, err = endorse(r, g, net, keys[0]); err != nil {
-				return nil, err
-			}
+	for _, key := range authorities[:g.Quorum] {
+		if r, err = r.Draw(g, net, key); err != nil {
+			return nil, err
+		}
+	}
+	for _, key := range authorities[:g.Quorum] {
+		if r, err = r.Sign(g, net, key); err != nil {
+			return nil, err
 		}
 	}
 	return r, nil

@@ -40,9 +40,9 @@ func TestClientReadsEveryPage(t *testing.T) {
 }
 
 func TestRosters(t *testing.T) {
-	params := genesis.Defaults(7, 0, 0)
+	params := genesis.Defaults()
 	params.Start = time.Now().Truncate(time.Second)
-	w, err := founding.New(rand.Reader, params, 7, nil)
+	w, err := founding.New(rand.Reader, params, roster.DefaultSizes(7, 0, 0), 7, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
