@@ -122,7 +122,7 @@ func (s *Scanner) describeNode(ctx context.Context) (*client.Status, error) {
 		return node, nil
 	}
 	node, err := s.config.Node.Status(ctx)
-	if node.Network == nil { // A node with no epoch describes itself too, and takes stamps.
+	if err != nil && node.Network == nil { // A node with no epoch describes itself too, and takes stamps.
 		return nil, err
 	}
 	s.node.Store(&node)
