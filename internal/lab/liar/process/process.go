@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -59,7 +60,8 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 		return err
 	}
 
-	return node.Run(ctx, dir, node.Options{Log: log, GCPercent: gcPercent, Signatures: signatures, Disk: newCarelessDisk, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
+	debug.SetGCPercent(gcPercent)
+	return node.Run(ctx, dir, node.Options{Log: log, Signatures: signatures, Disk: newCarelessDisk, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
 		d, err := readMembers(den, cfg.Rosters[0])
 		if err != nil {
 			return nil, err
