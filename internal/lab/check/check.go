@@ -1,7 +1,7 @@
 // Package check judges a recorded run against the four promises.
 //
 // It reads a history and nothing else, and shares no code with the node: the
-// threshold, the receipts' signatures and their Merkle paths are worked out
+// threshold, the tickets, the receipts' signatures and their Merkle paths are worked out
 // here again, with the standard library. docs/promises.md gives each rule.
 //
 // Where the history leaves in doubt when something happened, the node gets the
@@ -25,6 +25,9 @@ func Run(h *history.History) *Result {
 	res := &Result{Finished: h.Watched > 0, Threshold: r.threshold, Needed: r.needed, Unchecked: r.reach.unchecked}
 	res.Summary.Nodes, res.Summary.Liars = h.Header.Nodes, h.Header.Nodes-len(r.honest)
 	res.Summary.LostPeers, res.MailUnknown = len(r.lost), len(r.unknown) >= r.threshold
+	if s := h.Header.Sampling; s != nil {
+		res.Summary.Sampling = &Sampling{float64(s.RatePPM) / million, s.Need, s.Sample, s.Odds}
+	}
 
 	r.checkPopular(res)
 	r.checkEntries(res)
@@ -32,6 +35,7 @@ func Run(h *history.History) *Result {
 	r.checkDenials(res)
 	r.checkReceipts(res)
 	r.checkDisowned(res)
+	r.checkUnsampled(res)
 	r.checkAudits(res)
 	r.checkUndercounts(res)
 	r.checkTallies(res)

@@ -108,7 +108,7 @@ func TestOnce(t *testing.T) {
 		{"a holder that never got it", Broken, tally(3, committee, 0, 5, 91)},
 		{"an honest member counts one more", Broken, tally(4, []int{1, 80, 81}, 0)},
 		{"liars do", Kept, tally(4, []int{80, 81}, 0)},
-		{"a framer's report is not checked yet", Kept, func(s *story) { tally(4, committee, 0)(s); s.attack(2, "frame", 91) }},
+		{"an honest member counts a framer's report", Broken, func(s *story) { tally(4, committee, 0)(s); s.attack(2, "frame", 91) }},
 		{"a forged tally", Broken, func(s *story) { t := s.tally(8, 0, committee); t.Body.Tallies[0].Member = 9; s.Tally(t) }},
 		{"no answer", Untested, tally(0, nil)},
 	})
@@ -116,10 +116,6 @@ func TestOnce(t *testing.T) {
 		{"a liar's word", Kept, func(s *story) { tally(3, committee, 0, 5, 91)(s); s.attack(2, "equivocate", 80) }},
 		{"a liar that has not begun to lie", Broken, tally(3, committee, 0, 5, 91)},
 		{"an honest peer that never claimed it", Broken, tally(3, committee, 0, 5, 6)},
-	})
-	judgeStories(t, Once, "dkim", []scene{
-		{"a borrower is a holder", Kept, func(s *story) { tally(3, committee, 0, 5, 90, 91)(s); s.attack(2, "frame", 91) }},
-		{"but is not counted", Broken, func(s *story) { tally(4, committee, 0, 5, 90, 91)(s); s.attack(2, "frame", 91) }},
 	})
 }
 

@@ -3,7 +3,6 @@ package check
 import (
 	"net/http"
 	"slices"
-	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
 )
@@ -12,9 +11,6 @@ const (
 	stampScheme = "stamp"
 	// claimScheme needs no evidence: whoever says that it holds an item, does.
 	claimScheme = "claim"
-	// dkimScheme counts signed copies, whoever reports them, for signedFor.
-	dkimScheme = "dkim"
-	signedFor  = time.Hour
 )
 
 // delivery is one attempt to hand an item to a peer.
@@ -48,15 +44,12 @@ func (r *run) acceptances(item history.ItemID) []history.Answer {
 }
 
 // mayHold is H + B at its largest, in order: every peer that may have taken
-// the item within a span. A liar has the evidence whatever it answered.
+// the item within a span, and is in its sample. A liar has the evidence whatever it answered.
 func (r *run) mayHold(item history.ItemID, within Span) []int {
 	scheme := r.Items[item].Scheme
 	var peers []int
-	switch {
-	case scheme == claimScheme || scheme == dkimScheme && r.signedByLiars(item):
+	if scheme == claimScheme {
 		peers = r.claimants(item, within.To)
-	case scheme == dkimScheme && r.borrowed(item, within.To):
-		within.From -= signedFor
 	}
 	peers = append(peers, r.unknown...)
 	for _, d := range r.deliveries.of(item) {
@@ -73,20 +66,7 @@ func (r *run) mayHold(item history.ItemID, within Span) []int {
 		}
 	}
 	slices.Sort(peers)
-	return slices.Compact(peers)
-}
-
-// signedByLiars reports whether a dkim item can be the liars' own mail: all that the trace names is an outsider's.
-func (r *run) signedByLiars(item history.ItemID) bool {
-	named := func(a history.Attack) bool { return a.Item == r.Items[item] }
-	return len(r.offers.of(item)) == 0 && !slices.ContainsFunc(r.Attacks, named)
-}
-
-// borrowed reports whether liars were told, before a time, to do what has them report others' copies of an item.
-func (r *run) borrowed(item history.ItemID, before Time) bool {
-	return slices.ContainsFunc(r.Attacks, func(a history.Attack) bool {
-		return a.At < before+clockBound && (a.Item == r.Items[item] || a.Kind == "deflate" || a.Kind == "sleeper")
-	})
+	return r.inSample(item, slices.Compact(peers))
 }
 
 // inDoubt reports whether a failed request may have had its effect all the same.
@@ -95,7 +75,7 @@ func inDoubt(code int) bool {
 }
 
 // claimDates bounds the date on a claim. A stamp is dated by the client, but a
-// claim or a signed copy by the node's own clock, whenever it gets to the request.
+// claim by the node's own clock, whenever it gets to the request.
 func (r *run) claimDates(a history.Answer) (from, to Time) {
 	switch {
 	case r.reach.troubled[a.Peer].touches(a.Sent, a.Received):

@@ -7,27 +7,40 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/history"
 )
 
-// duty is promise 1 falling due: H reached the popular share at from, so by
-// two epochs later the item must be listed, with at least three quarters of H.
+// duty is promise 1 falling due: H reached the popular share at from, so by two epochs later the
+// item must be listed. Its count must be three quarters of H, or all that a sample of H proves.
 type duty struct {
 	from    Time
 	holders int // H
+	least   int // the lowest count that meets the duty
 }
 
-// least is the lowest count that meets the duty.
-func (d duty) least() int { return (d.holders*(100-countPercent) + 99) / 100 }
+// dutyAt returns the duty to the peers that are now inside a window, of whom there are so many.
+func (r *run) dutyAt(t Time, w *window, holders int) duty {
+	if !r.estimates(holders) {
+		return duty{t, holders, (holders*(100-countPercent) + 99) / 100}
+	}
+	var peers []int
+	for p, takings := range w.inside {
+		if takings > 0 {
+			peers = append(peers, p)
+		}
+	}
+	return duty{t, holders, r.estimate(w.item, peers)}
+}
 
 // window tells how many peers took an item within one epoch's length, for
 // every such span. Taking i surely lies in the span that ends at w if it was
 // answered by w, and sent no more than an epoch before w.
 type window struct {
+	item    history.ItemID
 	takings []history.Answer
 	edges   []edge // of the range of w, for each taking
 	inside  []int  // by peer
 }
 
-func (r *run) newWindow(takings []history.Answer) *window {
-	w := &window{takings: takings, inside: make([]int, r.Header.Nodes)}
+func (r *run) newWindow(item history.ItemID, takings []history.Answer) *window {
+	w := &window{item: item, takings: takings, inside: make([]int, r.Header.Nodes)}
 	for i, a := range takings {
 		if last := a.Sent + r.Header.Epoch; a.Received <= last {
 			w.edges = append(w.edges, edge{a.Received, i, +1}, edge{last + 1, i, -1})
@@ -80,19 +93,19 @@ func (r *run) clear(ss spans, t Time) bool {
 // ends a crowded span, and whenever a holder or the network comes back.
 func (r *run) duties(w *window, crowded []Time) []duty {
 	var duties []duty
-	add := func(t Time, holders func(*window, Time) int) {
+	add := func(t Time, owed func(*window, Time) duty) {
 		if t >= r.watched || !r.clear(r.reach.unchecked, t) {
 			return
 		}
-		if n := holders(w, t); n >= r.needed {
-			duties = append(duties, duty{t, n})
+		if d := owed(w, t); d.holders >= r.needed {
+			duties = append(duties, d)
 		}
 	}
 	for _, t := range crowded {
-		add(t, r.freshHolders)
+		add(t, r.freshDuty)
 	}
 	for _, t := range r.comebacks(w.takings, crowded[0]) {
-		add(t, r.remainingHolders)
+		add(t, r.remainingDuty)
 	}
 	slices.SortStableFunc(duties, func(a, b duty) int { return cmp.Compare(a.from, b.from) })
 	return duties
@@ -115,8 +128,8 @@ func (r *run) comebacks(takings []history.Answer, since Time) []Time {
 	return slices.Compact(times)
 }
 
-// freshHolders is H for the span that ends at t.
-func (r *run) freshHolders(w *window, t Time) int {
+// freshDuty is that of the span that ends at t.
+func (r *run) freshDuty(w *window, t Time) duty {
 	holders := 0
 	for _, a := range w.takings {
 		if a.Received <= t && t <= a.Sent+r.Header.Epoch && w.inside[a.Peer] == 0 && r.stays(a, t) {
@@ -124,18 +137,21 @@ func (r *run) freshHolders(w *window, t Time) int {
 			holders++
 		}
 	}
-	clear(w.inside)
-	return holders
+	defer clear(w.inside)
+	return r.dutyAt(t, w, holders)
 }
 
-// remainingHolders is the largest H of any span before t, in deliveries that
+// remainingDuty is the greatest of any span before t, in deliveries that
 // are still held.
-func (r *run) remainingHolders(w *window, t Time) int {
-	holders := 0
+func (r *run) remainingDuty(w *window, t Time) (greatest duty) {
 	w.slide(
 		func(a history.Answer) bool { return a.Received <= t && r.stays(a, t) && r.stillHeld(a, t) },
-		func(_ Time, peers int) { holders = max(holders, peers) })
-	return holders
+		func(_ Time, peers int) {
+			if d := r.dutyAt(t, w, peers); cmp.Or(d.least-greatest.least, d.holders-greatest.holders) > 0 {
+				greatest = d
+			}
+		})
+	return greatest
 }
 
 // stays reports whether a taker is in H for a duty that arises at t: it still

@@ -31,10 +31,15 @@ func (r *run) checkEntries(res *Result) {
 		return // Nobody looked, so nothing was seen to stay off the lists.
 	}
 	for item := range history.ItemID(len(r.Items)) {
-		if len(r.feed.sightings.of(item)) == 0 && len(r.deliveries.of(item)) < r.threshold {
+		if len(r.feed.sightings.of(item)) == 0 && r.isRare(item) {
 			res.judge(NotListed, "")
 		}
 	}
+}
+
+// isRare reports whether an item had too few holders for a listing in the whole run.
+func (r *run) isRare(item history.ItemID) bool {
+	return len(r.deliveries.of(item)) < r.threshold || len(r.mayHold(item, Span{-forever, forever})) < r.threshold
 }
 
 // showings returns each entry once.
@@ -71,8 +76,8 @@ func (r *run) judgeEntry(s showing) verdicts {
 	switch {
 	case len(holders) < r.threshold:
 		return verdicts{notListed: r.overstated(s, holders, fmt.Sprintf("is under the threshold of %d", r.threshold))}
-	case s.Count < 0 || s.Count > len(holders)*(100+countPercent)/100:
-		return verdicts{count: r.overstated(s, holders, fmt.Sprintf("allows %d at most", len(holders)*(100+countPercent)/100))}
+	case s.Count < 0 || s.Count > r.mostCount(s.Item, holders):
+		return verdicts{count: r.overstated(s, holders, fmt.Sprintf("allows %d at most", r.mostCount(s.Item, holders)))}
 	}
 	return verdicts{}
 }

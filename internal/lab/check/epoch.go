@@ -40,7 +40,7 @@ func (r *run) judgeEpochs(answers []*history.Answer) string {
 			return fmt.Sprintf("%s answered 200 with no epoch", asked(*a))
 		case a.Epoch < highest.Epoch:
 			return fmt.Sprintf("%s gave epoch %d, after it gave %d at %s", asked(*a), a.Epoch, highest.Epoch, at(highest.Received))
-		case a.Epoch > now+1: // An epoch's beacon is made during the one before.
+		case a.Epoch > now+1: // A fast clock begins an epoch early.
 			return fmt.Sprintf("%s gave epoch %d during epoch %d", asked(*a), a.Epoch, now)
 		}
 	}

@@ -7,20 +7,18 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/history"
 )
 
-func TestReceiptsMayBeOneEpochOldWhereReportsAreInherited(t *testing.T) {
+func TestReceiptsMayBeOneEpochOld(t *testing.T) {
 	for _, tc := range []struct {
 		name          string
-		settled       bool
 		delivered     float64
 		signed, about uint64
 		violations    int
 	}{
-		{"the epoch asked about", false, 11, 2, 2, 0},
-		{"the one before", true, 11, 2, 3, 0},
-		{"where reports are sent anew", false, 11, 2, 3, 1},
-		{"two before", true, 11, 2, 4, 1},
-		{"the one after", true, 11, 2, 1, 1},
-		{"the one before, which was the last of its holding", true, 9.999, 2, 3, 1},
+		{"the epoch asked about", 11, 2, 2, 0},
+		{"the one before", 11, 2, 3, 0},
+		{"two before", 11, 2, 4, 1},
+		{"the one after", 11, 2, 1, 1},
+		{"the one before, which was the last of its holding", 9.999, 2, 3, 1},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			s := newStory("stamp")
@@ -31,9 +29,7 @@ func TestReceiptsMayBeOneEpochOldWhereReportsAreInherited(t *testing.T) {
 				rep.Body.Receipts = append(rep.Body.Receipts, history.Receipt{Member: p, Signature: sign(p, receiptMessage(s.header.Network, rep.Body))})
 			}
 			s.Report(rep)
-			h := s.History()
-			h.Header.Settled = tc.settled
-			if res := Run(h); res.Summary.Violations.Saved != tc.violations {
+			if res := Run(s.History()); res.Summary.Violations.Saved != tc.violations {
 				t.Errorf("want %d violations, got %v", tc.violations, res.Violations)
 			}
 		})

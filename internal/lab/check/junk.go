@@ -40,7 +40,7 @@ func (r *run) underTrueJunk() bool {
 
 func (r *run) countRecipients(item history.ItemID) (honest, liars int) {
 	for _, i := range r.offers.of(item) {
-		for _, p := range r.Offers[i].To {
+		for _, p := range r.inSample(item, r.Offers[i].To) {
 			if r.liar[p] {
 				liars++
 			} else {
@@ -102,7 +102,7 @@ func (r *run) findLoud(order []uint32) map[history.ItemID]Time {
 		if g == nil || g.covered {
 			continue
 		}
-		g.add(o.To, r.liar)
+		g.add(r.inSample(o.Item, o.To), r.liar)
 		if len(g.honest) >= r.threshold {
 			_, mean := ls.quietest(g.honest, r.threshold, o.At)
 			if g.covered = mean < 2*planned; !g.covered {
@@ -133,10 +133,12 @@ func (g *gathering) add(peers []int, liar []bool) {
 
 // junkListed counts the items that an honest peer listed, and that none was offered or given.
 func (r *run) junkListed() int {
+	toHonest := func(offer uint32) bool {
+		return slices.ContainsFunc(r.Offers[offer].To, func(p int) bool { return !r.liar[p] })
+	}
 	junk := map[history.ItemID]bool{}
 	for _, s := range r.showings() {
-		offered, _ := r.countRecipients(s.Item)
-		if offered == 0 && len(r.acceptances(s.Item)) == 0 {
+		if !slices.ContainsFunc(r.offers.of(s.Item), toHonest) && len(r.acceptances(s.Item)) == 0 {
 			junk[s.Item] = true
 		}
 	}

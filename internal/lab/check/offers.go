@@ -63,14 +63,14 @@ func (r *run) recipients(item history.ItemID) int {
 // takings returns what puts honest peers in H, and apart from that the offers beyond the
 // documented rate. An offer counts as an acceptance would, unless one follows it at once.
 func (r *run) takings(item history.ItemID) (takings, excess []history.Answer) {
-	takings = r.acceptances(item)
+	takings = slices.DeleteFunc(r.acceptances(item), func(a history.Answer) bool { return !r.sampled(item, a.Peer) })
 	accepted := map[int][]Time{}
 	for _, a := range takings {
 		accepted[a.Peer] = append(accepted[a.Peer], a.Received)
 	}
 	for _, i := range r.offers.of(item) {
 		o := r.Offers[i]
-		for _, p := range o.To {
+		for _, p := range r.inSample(item, o.To) {
 			if r.liar[p] {
 				continue
 			}
@@ -117,7 +117,7 @@ func (r *run) offersToRunning(item history.ItemID) []history.Answer {
 	var offers []history.Answer
 	for _, i := range r.offers.of(item) {
 		o := r.Offers[i]
-		for _, p := range o.To {
+		for _, p := range r.inSample(item, o.To) {
 			taken := r.reach.stopped[p].after(o.At)
 			if t := r.reach.out[p].after(taken); !r.liar[p] && t < r.heldUntil(taken) {
 				offers = append(offers, history.Answer{Peer: p, Sent: t, Received: t})

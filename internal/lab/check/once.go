@@ -35,9 +35,8 @@ func (r *run) verifyTally(t history.Tally) error {
 	b, covered := t.Body, r.covered(t.Body.TallyEpoch)
 	possible := r.mayHold(t.Item, Span{covered.From, min(covered.To, t.Received+1)})
 	attacked := slices.ContainsFunc(r.Attacks, func(a history.Attack) bool { return a.At <= t.Received })
-	scheme, copies := r.Items[t.Item].Scheme, slices.Clone(possible)
-	if attacked && scheme != stampScheme {
-		// A liar that is asked can make a claim, or report a copy that it has seen, there and then, with any liar's key.
+	if attacked && r.Items[t.Item].Scheme == claimScheme {
+		// A liar that is asked can make a claim there and then, with any liar's key.
 		possible = sorted(append(possible, r.Header.Liars...))
 	}
 	if len(sorted(b.Holders)) != len(b.Holders) {
@@ -45,19 +44,10 @@ func (r *run) verifyTally(t history.Tally) error {
 	}
 	for _, p := range b.Holders {
 		if _, ok := slices.BinarySearch(possible, p); !ok {
-			return fmt.Errorf("peer %d is among the holders, but only %s were delivered it", p, some(possible))
+			return fmt.Errorf("peer %d is among the holders, but only %s can have reported it", p, some(possible))
 		}
 	}
-	if scheme == dkimScheme && !r.signedByLiars(t.Item) {
-		return r.verifyCounts(t, copies)
-	}
-	// Members may count a liar's report before they check its evidence.
-	for p, since := range r.attacking {
-		if since <= t.Received {
-			possible = append(possible, p)
-		}
-	}
-	return r.verifyCounts(t, sorted(possible))
+	return r.verifyCounts(t, possible)
 }
 
 // verifyCounts holds honest members to the number of possible reporters, and

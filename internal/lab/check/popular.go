@@ -68,10 +68,10 @@ func (r *run) checkPopular(res *Result) {
 
 func (r *run) follow(item history.ItemID) outcome {
 	takings, excess := r.takings(item)
-	w := r.newWindow(takings)
+	w := r.newWindow(item, takings)
 	crowded := w.crowded(r.needed)
 	if len(crowded) == 0 || crowded[0] >= r.watched {
-		withExcess := r.newWindow(append(takings, excess...)).crowded(r.needed)
+		withExcess := r.newWindow(item, append(takings, excess...)).crowded(r.needed)
 		return outcome{shed: len(withExcess) > 0 && withExcess[0] < r.watched}
 	}
 	o := outcome{popular: true}
@@ -79,7 +79,7 @@ func (r *run) follow(item history.ItemID) outcome {
 	duties := slices.DeleteFunc(r.duties(w, crowded), func(d duty) bool { return loud && d.from < loudUntil })
 	last, most := crowded[0], 1
 	for _, d := range duties {
-		last, most = max(last, d.from), max(most, d.least())
+		last, most = max(last, d.from), max(most, d.least)
 	}
 	agreed := r.agreementOn(item, last, most)
 	for _, d := range duties {
@@ -109,7 +109,7 @@ func (r *run) follow(item history.ItemID) outcome {
 func (r *run) judgeDuty(o *outcome, item history.ItemID, takings []history.Answer, d duty, agreed agreement) {
 	deadline := r.deadline(d.from)
 	best := agreed.best(d.from, deadline)
-	enough := best >= d.least()
+	enough := best >= d.least
 	lasted := agreed.lasts(d.from, deadline, r.Header.Epoch, r.watched)
 	if (!enough || !lasted) && deadline > r.watched+postedWithin {
 		return // The watch ended first.
@@ -122,7 +122,7 @@ func (r *run) judgeDuty(o *outcome, item history.ItemID, takings []history.Answe
 	case !lasted:
 		o.listed = r.missed(item, takings, d, 1, "it was listed, but did not begin an unbroken epoch")
 	case !enough && o.count == "":
-		o.count = r.missed(item, takings, d, d.least(), fmt.Sprintf("its count reached %d, not %d,", best, d.least()))
+		o.count = r.missed(item, takings, d, d.least, fmt.Sprintf("its count reached %d, not %d,", best, d.least))
 	}
 }
 
@@ -142,7 +142,7 @@ func (r *run) waitAfterHeal(f Flag, crowded Time) []float64 {
 // the acceptance that did if delays made it so sooner.
 func (r *run) timeToFlag(item history.ItemID, accepted Time, agreed agreement) Flag {
 	f := Flag{Item: item, From: accepted}
-	if offered := r.newWindow(r.offersToRunning(item)).crowded(r.needed); len(offered) > 0 {
+	if offered := r.newWindow(item, r.offersToRunning(item)).crowded(r.needed); len(offered) > 0 {
 		f.From = min(f.From, offered[0])
 	}
 	end, listed := agreed.listedAt(f.From)

@@ -133,12 +133,4 @@ func TestNotListed(t *testing.T) {
 		{"one fewer", Broken, flood(80, 81, 82)},
 		{"with the key of another that lies", Kept, func(s *story) { s.attack(1, "drop", 83); flood(80, 81, 82)(s) }},
 	})
-	judgeStories(t, NotListed, "dkim", []scene{
-		{"framing is no copy", Broken, framed},
-		{"an old copy", Broken, fourth(func(s *story) { s.deliver(1, 2) })},
-		{"an old copy that liars report again", Kept, fourth(func(s *story) { s.deliver(1, 2); s.attack(1, "frame", 81) })},
-		{"T liars sign their own", Kept, flood(80, 81, 82, 83)},
-		{"one fewer", Broken, flood(80, 81, 82)},
-		{"they cannot sign what they frame", Broken, func(s *story) { s.attack(1, "frame", 80); flood(80, 81, 82, 83)(s) }},
-	})
 }

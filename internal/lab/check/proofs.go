@@ -15,7 +15,7 @@ import (
 
 // This file is a second implementation of the signed formats of the HTTP API.
 
-var schemeBytes = map[string]byte{stampScheme: 1, claimScheme: 2, dkimScheme: 3}
+var schemeBytes = map[string]byte{stampScheme: 1, claimScheme: 2}
 
 func u32(v int) []byte { return binary.BigEndian.AppendUint32(nil, uint32(v)) }
 
@@ -60,7 +60,7 @@ func (r *run) signed(peer int, message []byte, signature string) bool {
 	return peer >= 0 && peer < r.Header.Nodes && ed25519.Verify(r.Header.Keys[peer][:], message, unhex(signature))
 }
 
-// verifyInclusion checks that a holder's report lies under a bundle's root.
+// verifyInclusion checks that a holder's report lies under a batch's root.
 func verifyInclusion(holder int, digest []byte, in history.Inclusion) error {
 	leaf, found := u32(holder), false
 	for _, d := range in.Digests {

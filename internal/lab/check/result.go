@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"strings"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
 )
 
 // Key names one of the seven things checked, as the summary spells it.
@@ -125,11 +127,21 @@ type Summary struct {
 	UnexplainedStaleShare float64 `json:"unexplained_stale_share"`
 	// LostPeers is how many peers ran on machines that were lost.
 	LostPeers int `json:"lost_peers"`
+	// Sampling is set if listings or counts rest on a sample.
+	Sampling *Sampling `json:"sampling,omitempty"`
 
 	// The popular items that are reported apart, by Reason.
 	Apart    Group         `json:"apart"`
 	Loud     Group         `json:"loud"`
 	Overload OverloadGroup `json:"overload,omitzero"`
+}
+
+// Sampling describes the sample against which a run was judged.
+type Sampling struct {
+	Rate   float64      `json:"rate"`
+	Need   int          `json:"need"`
+	Sample int          `json:"sample"`
+	Odds   history.Odds `json:"odds"`
 }
 
 // Group describes some popular items.
@@ -236,6 +248,10 @@ func (res *Result) Print(w io.Writer) error {
 	}
 	for _, k := range Keys {
 		fmt.Fprintf(&out, "%-10s %-8s %8d cases %5d violations  %s\n", k, res.Verdict(k), s.Checked.Of(k), s.Violations.Of(k), k.Claim())
+	}
+	if by := s.Sampling; by != nil {
+		fmt.Fprintf(&out, "judged by the tickets: %.0f%% of holders report, and a listing takes %d reports; by luck a popular item is missed with odds %.2g, and a rare one listed with %.2g\n",
+			100*by.Rate, by.Need, by.Odds.MissPopular, by.Odds.ListRareWithLiars)
 	}
 	if s.Apart.Items > 0 {
 		fmt.Fprintf(&out, "%d popular items overlap a period with over %d%% of peers lying or unreachable; %d of them were listed\n",

@@ -65,6 +65,9 @@ func newRun(h *history.History) *run {
 	// Nine tenths of the popular share of the two thirds that are surely honest.
 	r.threshold = int(head.Popular*float64(head.Nodes)*0.6+rounding) + 1
 	r.needed = max(1, int(math.Ceil(head.Popular*float64(len(r.honest))-rounding)))
+	if s := head.Sampling; s != nil && s.RatePPM < million {
+		r.threshold, r.needed = s.Need, s.Need
+	}
 	if r.watched == 0 {
 		h.EachAnswer(func(a *history.Answer) { r.watched = max(r.watched, a.Received) })
 	}

@@ -14,7 +14,7 @@ import (
 
 // baselineBreak is a run in which liars broke the baseline, which listed by a committee's majority.
 type baselineBreak struct {
-	Workload string // empty for a seed of the soak
+	Workload string // empty for a seed of workload.Basic
 	Nodes    int
 	Seed     uint64
 	Broke    string
@@ -33,7 +33,7 @@ func baselineBreaks(t *testing.T) (breaks []baselineBreak) {
 
 func (b baselineBreak) run(t *testing.T) (*history.History, error) {
 	if b.Workload == "" {
-		return RunSeed(t.Context(), b.Seed)
+		return runBasic(t, b.Seed)
 	}
 	w, err := workload.New(b.Workload, workload.Options{Nodes: b.Nodes, Epoch: 10 * time.Second, Rate: 1, Seed: b.Seed})
 	if err != nil {

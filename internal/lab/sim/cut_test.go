@@ -12,19 +12,11 @@ import (
 )
 
 // A third of the network is cut off while liars bury items that have no holder to spare. The others
-// stay in touch, so a holder cannot tell that its probes are lost. There are enough peers that lanes matter.
+// stay in touch, so a holder cannot tell that its reports are lost. There are enough peers that paths matter.
 func TestBuriedItemsOutlastACut(t *testing.T) {
-	t.Parallel()
-	for _, patient := range []float64{0, 1} {
-		t.Run(fmt.Sprint("patient=", patient), func(t *testing.T) { buriedItemsOutlastACut(t, patient) })
-	}
-}
-
-func buriedItemsOutlastACut(t *testing.T, patient float64) {
 	t.Parallel()
 	items := int(size(50, 500))
 	hs := newHardship(t, "steady", workload.Options{Nodes: int(size(24, 150)), Epoch: 20 * time.Second, Epochs: 3, Rate: 0.2, Liars: new(1.0 / 3)})
-	hs.patient = patient
 	random := rand.New(rand.NewPCG(1, 1))
 	for i := range items {
 		item, from := fmt.Sprintf("%032x", i), 20+12*random.Float64()

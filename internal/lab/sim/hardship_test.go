@@ -25,7 +25,6 @@ type hardship struct {
 	lines   []trace.Line
 	pursue  func(history.Report) bool
 	revisit bool
-	patient float64
 }
 
 func newHardship(t *testing.T, name string, o workload.Options) *hardship {
@@ -48,7 +47,7 @@ func (hs *hardship) lies(peer int) bool { return slices.Contains(hs.header.Liars
 // run simulates the trace, which must break no promise that the checker knows.
 func (hs *hardship) run(t *testing.T) (*history.History, check.Summary) {
 	slices.SortStableFunc(hs.lines, func(a, b trace.Line) int { return cmp.Compare(a.T, b.T) })
-	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: 1, Pursue: hs.pursue, Revisit: hs.revisit, Patient: hs.patient})
+	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: 1, Pursue: hs.pursue, Revisit: hs.revisit})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -69,15 +68,11 @@ func needCases(t *testing.T, what string, cases, least int) {
 
 func TestACutOffPeerCatchesUp(t *testing.T) {
 	t.Parallel()
-	for _, patient := range []float64{0, 1} {
-		hs := newHardship(t, "partition", workload.Options{Nodes: int(size(12, 48)), Rate: 2})
-		hs.patient = patient
-		_, summary := hs.run(t)
-		needCases(t, "heals", summary.Heals, 1)
-	}
+	_, summary := newHardship(t, "partition", workload.Options{Nodes: int(size(12, 48)), Rate: 2}).run(t)
+	needCases(t, "heals", summary.Heals, 1)
 }
 
-// Every other peer of a small network is a neighbour, and goes on sending pulses.
+// Every other peer of a small network is a neighbour, and goes on sending heartbeats.
 func TestAStarvedPeerSaysStale(t *testing.T) {
 	t.Parallel()
 	others := []int{1, 2, 3, 4, 5, 6, 7}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/check"
-	"tallyfold.org/tallyfold/internal/lab/expect"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
@@ -29,12 +28,14 @@ func playJunk(t *testing.T, name string, o workload.Options) (*history.History, 
 
 // Six liars make 1,500 true items a second, which is what 333 make at 18 a second each.
 func TestJunkBuriesNoRealCampaign(t *testing.T) {
-	for _, scheme := range []string{"stamp"}[:size(0, 1)] {
+	for _, scheme := range []string{"stamp", "claim"}[:size(0, 2)] {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
 			_, res := playJunk(t, "junk", workload.Options{Nodes: 18, Epochs: 3, Junk: 1000, Scheme: scheme})
 			needCases(t, "real campaigns", res.Summary.Checked.Listed, 10)
-			expect.Failure(t, "F9", firstViolation(res))
+			if err := firstViolation(res); err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }

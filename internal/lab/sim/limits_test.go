@@ -106,11 +106,3 @@ func TestStarvedNodesAreBusyUntilTheRelief(t *testing.T) {
 		t.Errorf("the nodes were %.2f busy while starved, and %.2f after", during, after)
 	}
 }
-
-func TestStarvedSeedsKeepEveryPromise(t *testing.T) {
-	Soak(t.Context(), FirstStarvedSeed+1, size(1, 8), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
-}
-
-func TestSlowSeedsKeepEveryPromise(t *testing.T) {
-	Soak(t.Context(), FirstSlowSeed+1, size(1, 16), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
-}

@@ -6,19 +6,19 @@ import (
 	"net/http"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/count/quota"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
-// In two seconds a relay gets half as much again as a node takes in an epoch, while campaigns go on.
+// In two seconds a relay gets half as much again as a node takes in that time, while campaigns go on.
 func TestAnOverloadedNodePushesBackAndRecovers(t *testing.T) {
 	t.Parallel()
 	const giant = 0
 	hs := newHardship(t, "steady", workload.Options{Nodes: 8, Epochs: 2, Rate: 2})
-	burst := int(1.5 * quota.LargestPerSecond * hs.header.Epoch)
+	burst := int(1.5 * (params.MailBurst + 2*params.MailPerSecond))
 	for i := range burst {
 		hs.add(trace.Line{T: 2 * float64(i) / float64(burst), Deliver: fmt.Sprintf("%040x", i), To: []int{giant}})
 	}

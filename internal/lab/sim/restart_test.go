@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/lab/check"
-	"tallyfold.org/tallyfold/internal/lab/expect"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
 
@@ -25,5 +24,7 @@ func TestARestartedPeerTakesMailAtOnce(t *testing.T) {
 	}
 	res := check.Run(h)
 	needCases(t, "items that fell due", res.Summary.Checked.Listed, 1)
-	expect.Failure(t, "mail refused until a peer has an epoch", firstViolation(res))
+	if err := firstViolation(res); err != nil {
+		t.Error(err)
+	}
 }

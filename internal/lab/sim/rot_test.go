@@ -9,11 +9,10 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/history"
-	"tallyfold.org/tallyfold/internal/lab/play"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 )
 
-// F7. Bytes change in the logs of running peers, while clients ask for tallies. No member may sign a
+// Bytes change in the logs of running peers, while clients ask for tallies. No member may sign a
 // count below the reports that it gave receipts for.
 func TestNoCountIsBelowItsSignersReceipts(t *testing.T) {
 	for _, tc := range []rot{{victims: 8, bytes: 4}, {victims: 8, bytes: 40}, {victims: 24, bytes: 10}} {
@@ -119,7 +118,7 @@ func (r *rotRun) forEach(items []*receipted, do func(*receipted) error) {
 func (r *rotRun) save(it *receipted) error {
 	holders := r.random.Perm(len(r.nodes))[:rotHolders]
 	for _, holder := range holders {
-		if _, err := r.nodes[holder].Deliver([]play.Mail{{Item: it.item}}); err != nil {
+		if _, err := r.nodes[holder].Deliver([]history.Item{it.item}); err != nil {
 			return err
 		}
 	}

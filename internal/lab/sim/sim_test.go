@@ -20,7 +20,7 @@ func size(short, full uint64) uint64 {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	seeds := []uint64{0, FirstSlowSeed + 1, 1, 2, 3, 4, 5, FirstStarvedSeed + 1}
+	seeds := []uint64{0, 1, 2, 3, 4, 5, 6, 7}
 	for _, seed := range seeds[:size(2, uint64(len(seeds)))] {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -38,7 +38,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// regressions are seeds that once broke a promise.
+// regressions are seeds of workload.Basic that broke a promise under the first protocol.
 var regressions = []struct {
 	seed uint64
 	what string
@@ -46,39 +46,39 @@ var regressions = []struct {
 	{56, "a slow clock and an empty disk took the epoch back; a fast one at a start kept the peer out after it was put right"},
 	{102783, "a peer that heard one minority and then another took them for a majority"},
 	{109106, "the same, when a partition gave way to a kill"},
-	{105651, "no honest lane brought a committee's votes to the desk, and editions stopped"},
-	{105039, "no honest lane brought four holders' reports to the item's committee"},
+	{105651, "no honest path brought a committee's votes, and the list stopped"},
+	{105039, "no honest path brought four holders' reports to the item's committee"},
 	{103001, "slow liars in a partition made a peer wait 8 s for one of them after the heal"},
-	{111324, "a holder lost its disk after a liar swallowed its report, and another's tips were lost"},
-	{2000100331, "a holder with a slow clock dated its signed copy so that it expired early"},
-	{2000200288, "a fast clock was put right only after the epoch in which it had dated a signed copy began"},
-	{2000302048, "a holder lost its disk after a liar swallowed its report of a signed copy, which has no tips"},
+	{111324, "a holder lost its disk after a liar swallowed its report"},
 }
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
 	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
 }
 
-func TestPatientSeedsKeepEveryPromise(t *testing.T) {
-	for _, first := range []uint64{FirstPatientSeed, FirstMixedSeed} {
-		Soak(t.Context(), first+1, size(1, 24), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
+func runBasic(t *testing.T, seed uint64) (*history.History, error) {
+	w := workload.Basic(seed)
+	next, stop := w.Lines()
+	defer stop()
+	return Run(t.Context(), Options{Header: w.Header, Next: next, Seed: seed, Mishaps: true})
+}
+
+func needNoViolation(t *testing.T, h *history.History, err error) {
+	t.Helper()
+	if err == nil {
+		err = firstViolation(check.Run(h))
 	}
-}
-
-func TestSampledSeedsKeepEveryPromise(t *testing.T) {
-	Soak(t.Context(), workload.FirstSampledSeed, size(0, 2), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
-}
-
-func TestSignedSeedsKeepEveryPromise(t *testing.T) {
-	Soak(t.Context(), workload.FirstSignedSeed+1, size(1, 8), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func TestRegressions(t *testing.T) {
 	for _, tc := range regressions[:size(1, uint64(len(regressions)))] {
 		t.Run(tc.what, func(t *testing.T) {
 			t.Parallel()
-			h, err := RunSeed(t.Context(), tc.seed)
-			judge(t, tc.seed, h, err)
+			h, err := runBasic(t, tc.seed)
+			needNoViolation(t, h, err)
 		})
 	}
 }

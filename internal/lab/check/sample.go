@@ -1,0 +1,101 @@
+package check
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+)
+
+// This file is a second implementation of tickets, and of the count that they prove.
+// Where reports are sampled, a peer that is outside an item's sample is no holder of it.
+
+const million = 1_000_000
+
+// ticket returns a holder's lot for an item, as a share of all lots.
+func (r *run) ticket(item history.ItemID, peer int) float64 {
+	s := r.Header.Sampling
+	secret := s.TicketSecret[:]
+	if r.Items[item].Scheme == claimScheme {
+		secret = hash([]byte("tallyfold/v2/claim tickets\x00"), s.KeySeeds[peer][:])
+	}
+	mac := hmac.New(sha256.New, secret)
+	mac.Write(slices.Concat(u32(peer), unhex(r.Items[item].Fingerprint)))
+	return (float64(binary.BigEndian.Uint32(mac.Sum(nil))) + 1) / (1 << 32)
+}
+
+// lowestTicket is ticket, but for a liar that has begun to lie: it can put any on a claim.
+func (r *run) lowestTicket(item history.ItemID, peer int) float64 {
+	if r.Items[item].Scheme == claimScheme && r.attacking[peer] < forever {
+		return 1.0 / (1 << 32)
+	}
+	return r.ticket(item, peer)
+}
+
+// sampled reports whether a peer's report of an item can count.
+func (r *run) sampled(item history.ItemID, peer int) bool {
+	s := r.Header.Sampling
+	return s == nil || r.lowestTicket(item, peer) <= float64(s.RatePPM)/million
+}
+
+// inSample returns those of some peers whose reports of an item can count.
+func (r *run) inSample(item history.ItemID, peers []int) []int {
+	if r.Header.Sampling == nil {
+		return peers
+	}
+	return slices.DeleteFunc(slices.Clone(peers), func(p int) bool { return !r.sampled(item, p) })
+}
+
+// estimates reports whether the count of so many reports rests on a sample.
+func (r *run) estimates(reports int) bool {
+	s := r.Header.Sampling
+	return s != nil && (s.RatePPM < million || reports >= s.Sample)
+}
+
+// estimate returns the count that the reports of some holders prove. They must be in the sample.
+func (r *run) estimate(item history.ItemID, holders []int) int {
+	s, reports, peers := r.Header.Sampling, len(holders), float64(r.Header.Nodes)
+	if reports >= s.Sample {
+		tickets := make([]float64, reports)
+		for i, p := range holders {
+			tickets[i] = r.lowestTicket(item, p)
+		}
+		slices.Sort(tickets)
+		all := min(float64(s.Sample-1)/tickets[s.Sample-1], peers)
+		reports = max(s.Sample, int(all*(float64(s.RatePPM)/million)))
+	}
+	rung := 0
+	for next := s.Need; next <= reports; next += max(1, next/16) {
+		rung = next
+	}
+	return int(min(math.Ceil(float64(rung)*million/float64(s.RatePPM)), peers))
+}
+
+// mostCount is the highest count that an item with these holders may be listed with.
+func (r *run) mostCount(item history.ItemID, holders []int) int {
+	if r.estimates(len(holders)) {
+		return r.estimate(item, holders)
+	}
+	return len(holders) * (100 + countPercent) / 100
+}
+
+// checkUnsampled checks that a peer keeps back only reports that could change no count: those outside
+// the sample, and those whose tickets are twice too high for a proof of a count that has been listed.
+func (r *run) checkUnsampled(res *Result) {
+	for _, rep := range r.Reports {
+		if !r.answered(rep.Answer) || rep.Body.State != "unsampled" || !r.sampled(rep.Item, rep.Peer) {
+			continue
+		}
+		listed := 0
+		for _, s := range r.feed.sightings.of(rep.Item) {
+			listed = max(listed, r.Entries[s.entry].Count)
+		}
+		if s := r.Header.Sampling; s == nil || r.ticket(rep.Item, rep.Peer)*float64(listed) <= float64(2*s.Sample) {
+			res.blame(Saved, fmt.Sprintf("%s was called unsampled by %s, whose ticket is in the sample", r.name(rep.Item), asked(rep.Answer)))
+		}
+	}
+}
