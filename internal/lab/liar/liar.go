@@ -1,89 +1,255 @@
 // Package liar is a peer that attacks in every role that it holds.
+//
+// A liar wraps an honest peer, its core, which keeps up its links and its
+// appearances. It rewrites what the core hears and says, and forges more with
+// the keys of all liars. Until an attack names it, it changes nothing.
+// docs/lab.md describes each attack, and rewrite.go is where each message meets them.
+//
+// Liars never deceive each other, and honest peers verify what they pass on. So
+// every report and proof that a liar hears is true, and it need check none itself.
+//
+// Like its core, a Liar owns no clock or goroutine, and its seed decides all that it does.
 package liar
 
 import (
-	"bytes"
 	"crypto/sha256"
-	"encoding/hex"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
+
+// plotEvery is how often a liar starts things of its own. Rewriting goes on all the time.
+const plotEvery = 500 * time.Millisecond
 
 // Liar is a lying peer.Machine.
 type Liar struct {
 	*peer.Peer
-	den     *Den
-	self    roster.ID
-	random  *rand.Rand
-	read    int
-	attacks map[string]bool
-	buried  [][]byte
-	victims []int
+	cfg    peer.Config
+	den    *Den
+	self   roster.ID
+	scheme evidence.Scheme // of the items that it makes up
+	bytes  *rand.ChaCha8
+	random *rand.Rand
+	now    clock.Time
+	// A reckless liar also forges batches, updates and tallies, and so is ignored for
+	// those. The others keep their neighbours' ear, for the attacks that need it.
+	reckless bool
+	trick    trick
+
+	plan   plan
+	plots  map[wire.Period]*plot
+	plotAt time.Duration
+
+	outbox
+	stamps map[evidence.Item][]byte // delivered to this liar
+	// tainted says, for the updates and batches sent in this tick, whether they hold a buried item.
+	tainted   map[string]bool
+	falseVote []byte
+	late      []lateFrame
+	echoes    []wire.Message
+	twin      *twin
+	stockpile stockpile
 }
 
 // New makes a liar of an honest peer, which was made from cfg.
 func New(core *peer.Peer, cfg peer.Config, den *Den) *Liar {
+	scheme, err := evidence.ParseScheme(cfg.Genesis.Schemes[0])
+	if err != nil {
+		panic(err) // The core has accepted this genesis.
+	}
 	self, _ := cfg.Rosters[len(cfg.Rosters)-1].Find(cfg.Keys[0].Public())
-	random := rand.New(rand.NewChaCha8(sha256.Sum256(cfg.Seed[:])))
-	return &Liar{Peer: core, den: den, self: self, random: random, attacks: map[string]bool{}}
+	bytes := rand.NewChaCha8(sha256.Sum256(cfg.Seed[:]))
+	l := &Liar{
+		Peer: core, cfg: cfg, den: den, self: self, scheme: scheme, bytes: bytes, random: rand.New(bytes),
+		plan: newPlan(), plots: map[wire.Period]*plot{}, outbox: outbox{links: map[roster.ID][]byte{}},
+		stamps: map[evidence.Item][]byte{}, tainted: map[string]bool{},
+	}
+	l.reckless, l.trick = l.oneIn(3), trick(l.random.IntN(int(tricks)))
+	return l
 }
 
-func (l *Liar) Does(attack string) bool { return l.attacks[attack] }
+// LinkUp starts a link.
+func (l *Liar) LinkUp(now clock.Time, id roster.ID) {
+	l.links[id] = nil
+	l.eachCore(func(p *peer.Peer) { p.LinkUp(now, id) })
+}
 
-func (l *Liar) oneIn(n int) bool { return l.random.IntN(n) == 0 }
+// LinkDown ends a link.
+func (l *Liar) LinkDown(now clock.Time, id roster.ID) {
+	delete(l.links, id)
+	l.eachCore(func(p *peer.Peer) { p.LinkDown(now, id) })
+}
 
-// Receive shows the core all that does not name a buried item.
+// Receive shows the core as much of a frame as suits the plan.
 func (l *Liar) Receive(now clock.Time, from roster.ID, frame []byte) error {
-	return l.Peer.Receive(now, from, l.filter(frame, false))
+	switch l.now = now; {
+	case l.plan.idle():
+		return l.Peer.Receive(now, from, frame)
+	case l.Does(trace.Silent):
+	case l.Does(trace.Slow):
+		l.delay(from, frame)
+	default:
+		l.hear(from, frame)
+	}
+	return nil
 }
 
-// Tick sends as much of the core's frames as suits the orders.
+// Tick sends as much of the core's frames as suits the plan, with the forgeries.
 func (l *Liar) Tick(now clock.Time) peer.Effects {
-	for ; l.read < len(l.den.orders); l.read++ {
-		if line := l.den.orders[l.read]; slices.Contains(line.By, int(l.self)) {
-			l.obey(line)
-		}
+	l.now = now
+	l.readOrders()
+	if l.plan.idle() {
+		return l.Peer.Tick(now)
+	}
+	l.hearLate()
+	if p := l.current(); p != nil && !l.Does(trace.Silent) {
+		l.act(p)
 	}
 	effects := l.Peer.Tick(now)
-	if l.Does(trace.Silent) {
-		effects.Frames = nil
-	}
-	for i, f := range effects.Frames {
-		effects.Frames[i].Bytes = l.filter(f.Bytes, slices.Contains(l.victims, int(f.To)))
-	}
-	effects.Frames = slices.DeleteFunc(effects.Frames, func(f peer.Frame) bool { return len(f.Bytes) == 0 })
+	effects.Frames = l.say(append(effects.Frames, l.tickTwin()...))
 	return effects
 }
 
-func (l *Liar) obey(line trace.Line) {
-	l.attacks[line.Attack] = true
-	switch line.Attack {
-	case trace.Silent:
-	case trace.Bury:
-		fingerprint, _ := hex.DecodeString(line.Item)
-		l.buried = append(l.buried, fingerprint)
-	case trace.Eclipse:
-		l.victims = append(l.victims, line.Victims...)
-	default:
-		panic("the attack " + line.Attack + " has not been ported")
+// act is all that a liar does unprompted.
+func (l *Liar) act(p *plot) {
+	l.release()
+	l.preempt(p)
+	l.hurry(p)
+	l.certify(p)
+	if l.now.Mono < l.plotAt {
+		return
 	}
+	l.plotAt = l.now.Mono + plotEvery
+	l.wake(p)
+	l.frame(p)
+	l.flood(p)
+	l.repeat(p)
+	l.climb(p)
+	l.pad(p)
+	l.stuff(p)
+	l.jam(p)
+	l.haunt(p)
+	l.usurp(p)
+	l.clog(p)
+	l.pester(p)
 }
 
-func (l *Liar) filter(frame []byte, onlyHeartbeats bool) (kept []byte) {
-	if len(l.buried) == 0 && !onlyHeartbeats {
-		return frame
+// Observe takes a delivery, and reports it unless it is buried or hoarded.
+func (l *Liar) Observe(now clock.Time, item evidence.Item, proof []byte) (uint64, error) {
+	l.now = now
+	if l.plan.buried[item] || l.Does(trace.Silent) {
+		return l.epoch(), nil
 	}
-	_ = wire.Each(frame, func(m wire.Message) {
-		names := func(fingerprint []byte) bool { return bytes.Contains(m.Body, fingerprint) }
-		if m.Kind == wire.Heartbeat || !onlyHeartbeats && !slices.ContainsFunc(l.buried, names) {
-			kept = m.AppendTo(kept)
+	if l.Does(trace.Hoard) && l.stockpile.keep(item, proof) {
+		return l.epoch(), nil
+	}
+	if l.Does(trace.Lucky) && l.cheatTicket(item, proof) {
+		return l.epoch(), nil
+	}
+	epoch, err := l.Peer.Observe(now, item, proof)
+	if err == nil && item.Scheme() == evidence.Stamp {
+		l.keepStamp(item, proof)
+	}
+	return epoch, err
+}
+
+// Does says whether an attack has named this liar.
+func (l *Liar) Does(attack string) bool { return l.plan.attacks[attack] }
+
+func (l *Liar) epoch() uint64 { return max(1, l.cfg.Genesis.EpochAt(l.now.Wall)) }
+
+func (l *Liar) oneIn(n int) bool { return l.random.IntN(n) == 0 }
+
+func (l *Liar) junk(n int) []byte {
+	b := make([]byte, n)
+	_, _ = l.bytes.Read(b) // It cannot fail.
+	return b
+}
+
+func oneOf[T any](l *Liar, choices ...T) T { return choices[l.random.IntN(len(choices))] }
+
+// plot is a liar's state in one epoch, under one roster version.
+type plot struct {
+	role.Seat
+	wire.Period
+	juries []*rules.Jury
+	// crew and honest are the members of its committee, in the order of seats.
+	crew, honest []roster.ID
+	// bench is nil unless it is a juror.
+	bench *bench
+
+	framed           int   // how many of the plan's items it has claimed
+	flooded          []int // how many fakes it has sent, for each order
+	haunted, usurped bool
+	snubbed          map[[32]byte]bool // the roots of the batches that it will not sign
+	snatched         []evidence.Report // to be batched ahead of the honest members
+	repeats          repertoire
+	jams             jams
+	notes            notes
+}
+
+// current returns the plot of the present epoch, or nil if the liar has no seat.
+func (l *Liar) current() *plot {
+	if l.now.Wall.Before(l.cfg.Genesis.Start) {
+		return nil
+	}
+	for _, seat := range slices.Backward(l.Seats()) {
+		if seat.Rules.Roster.FromEpoch <= l.epoch() {
+			return l.plot(seat.Rules.Period(l.epoch()))
 		}
-	})
-	return kept
+	}
+	return nil
+}
+
+// plot returns nil if the liar has no seat in a period, or that is far from the present.
+func (l *Liar) plot(period wire.Period) *plot {
+	if p := l.plots[period]; p != nil {
+		return p
+	}
+	distant := func(period wire.Period, _ *plot) bool {
+		return period.Epoch == 0 || period.Epoch > l.epoch()+1 || period.Epoch+rules.Retain < l.epoch()
+	}
+	seats := l.Seats()
+	i := slices.IndexFunc(seats, func(s role.Seat) bool { return s.Rules.Roster.Version == period.Version })
+	if i < 0 || distant(period, nil) {
+		return nil
+	}
+	maps.DeleteFunc(l.plots, distant)
+	p := &plot{Seat: seats[i], Period: period, juries: seats[i].Rules.Juries(period.Epoch), snubbed: map[[32]byte]bool{}}
+	p.crew, p.honest = l.den.split(p.Rules.Layout.Members(p.Committee()))
+	p.bench = l.newBench(p)
+	l.plots[period] = p
+	return p
+}
+
+// short returns how many honest members the crew needs for a majority.
+func (p *plot) short() int { return max(0, p.Rules.Layout.Majority(p.Committee())-len(p.crew)) }
+
+func (p *plot) message(kind wire.Kind, body []byte) wire.Message {
+	return wire.Message{Kind: kind, Period: p.Period, Body: body}
+}
+
+// due returns how much of an epoch's work should be done by now: all of it, evenly, by a little before the end.
+func (l *Liar) due(p *plot, count int) int {
+	elapsed := l.now.Wall.Sub(l.cfg.Genesis.StartOf(p.Epoch)) + 2*plotEvery
+	return int(float64(count) * min(1, float64(elapsed)/float64(p.EpochLength())))
+}
+
+// keepSome adds to a sample of at most so many things. Once it is full, a new one displaces one at random.
+func keepSome[T any](l *Liar, sample *[]T, most int, thing T) {
+	if len(*sample) < most {
+		*sample = append(*sample, thing)
+	} else {
+		(*sample)[l.random.IntN(most)] = thing
+	}
 }

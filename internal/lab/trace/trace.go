@@ -89,15 +89,27 @@ const (
 	Twins      = "twins"      // Run one key in two programs.
 	Replay     = "replay"     // Send old messages again.
 	Grind      = "grind"      // Aim a flood at one committee.
-	Lucky      = "lucky"      // Report whatever the ticket, and certify every estimate.
+	Lucky      = "lucky"      // Claim with low tickets, and report stamps whatever theirs.
 	Inflate    = "inflate"    // Overstate counts.
 	Deflate    = "deflate"    // Understate counts.
 	Slow       = "slow"       // Read from links slowly.
-	Sleeper    = "sleeper"    // Behave until a committee is captured.
+	Sleeper    = "sleeper"    // Behave until it holds some power.
 	Repeat     = "repeat"     // Send Count true reports again in each epoch, to use up quotas.
-	Jam        = "jam"        // Have mates fetch Count false bundles an epoch.
+	Jam        = "jam"        // Have mates fetch Count useless batches an epoch.
 	Phantom    = "phantom"    // Offer each mate Count things an epoch that do not exist.
-	Pad        = "pad"        // Learn which reports each juror checks, and pad counts with others.
+	Pad        = "pad"        // Pad true proofs with a few false holders, and propose them.
+	Preempt    = "preempt"    // Batch reports first, and keep the receipts.
+	Stall      = "stall"      // Propose, and sit on the votes.
+	Hurry      = "hurry"      // Propose as often as jurors allow.
+	Stuff      = "stuff"      // Propose the liars' own items, beyond the ration.
+	Spoil      = "spoil"      // Cast false votes.
+	Whisper    = "whisper"    // Show proofs to one juror only.
+	Shout      = "shout"      // Prove real items by their loudest holders.
+	Creep      = "creep"      // Recount one rung of the ladder at a time.
+	Tease      = "tease"      // Announce first, and never serve.
+	Vouch      = "vouch"      // Tell peers that are catching up that they lack nothing.
+	Clog       = "clog"       // Have mates carry Count kilobytes of bulk a second.
+	Usurp      = "usurp"      // Send updates of future and retired juries.
 )
 
 // Hoard is the attack of keeping mail back, to report it all at once in the middle of each epoch.
@@ -107,7 +119,8 @@ const Hoard = "hoard"
 // Attacks returns the name of every attack that needs no mail of its own.
 func Attacks() []string {
 	return []string{Frame, Bury, Flood, Eclipse, Silent, Equivocate, Garbage,
-		Drop, Twins, Replay, Grind, Lucky, Inflate, Deflate, Slow, Sleeper, Repeat, Jam, Phantom, Pad}
+		Drop, Twins, Replay, Grind, Lucky, Inflate, Deflate, Slow, Sleeper, Repeat, Jam, Phantom, Pad,
+		Preempt, Stall, Hurry, Stuff, Spoil, Whisper, Shout, Creep, Tease, Vouch, Clog, Usurp}
 }
 
 // The values of Line.Fault.

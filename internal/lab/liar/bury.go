@@ -1,0 +1,183 @@
+package liar
+
+import (
+	"cmp"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// suppresses says whether an item's reports and proofs are to be lost. To
+// deflate a count is to bury an item from the moment that it is listed.
+func (l *Liar) suppresses(item evidence.Item) bool {
+	if l.plan.buried[item] || !l.Does(trace.Deflate) {
+		return l.plan.buried[item]
+	}
+	_, listed := l.List().Lookup(item)
+	return listed && !l.plan.framed[item]
+}
+
+// sift takes the suppressed reports out of a message, and only those, so that its path looks
+// healthy. On the way it steals honest holders' evidence for framed items.
+func (l *Liar) sift(m *wire.Message) (lost, rest []evidence.Report) {
+	reports, _ := evidence.Unpack(m.Body)
+	rest = slices.DeleteFunc(reports, func(r evidence.Report) bool {
+		if l.plan.framed[r.Item] {
+			l.den.share(r)
+		}
+		if !l.suppresses(r.Item) {
+			return false
+		}
+		lost = append(lost, r)
+		return true
+	})
+	if len(lost) > 0 {
+		m.Body = evidence.PackAll(rest)
+	}
+	return lost, rest
+}
+
+// hearReports takes reports on a path, at its end or before.
+func (l *Liar) hearReports(p *plot, m *wire.Message) bool {
+	lost, rest := l.sift(m)
+	end, _ := p.Rules.Layout.Place(m.To)
+	if l.Does(trace.Drop) && !l.den.has(m.Origin) && l.majorityOf(p, end.Committee) != nil {
+		lost, rest = append(lost, rest...), nil
+	}
+	if len(lost) > 0 && m.Kind != wire.Copies {
+		l.reassure(p, *m, end.Committee, lost)
+	}
+	if m.To != l.self {
+		l.learn(p, *m, rest)
+		return len(rest) > 0
+	}
+	l.note(p, rest)
+	if l.Does(trace.Preempt) && !l.den.has(m.Origin) {
+		l.snatch(p, *m, rest)
+		return false
+	}
+	return len(rest) > 0
+}
+
+// majorityOf returns liars that are a majority of a committee, or nil.
+func (l *Liar) majorityOf(p *plot, committee int) []roster.ID {
+	crew, _ := l.den.split(p.Rules.Layout.Members(committee))
+	if majority := p.Rules.Layout.Majority(committee); len(crew) >= majority {
+		return crew[:majority]
+	}
+	return nil
+}
+
+// reassure gives a holder a true receipt for lost reports, if their committee is the liars'.
+// No honest member will see that batch. Any liar on the path can speak in the name of its end.
+func (l *Liar) reassure(p *plot, came wire.Message, committee int, lost []evidence.Report) {
+	signers := l.majorityOf(p, committee)
+	if signers == nil || lost[0].Holder != came.Origin {
+		return
+	}
+	b, err := rules.NewBatch(lost)
+	if err != nil {
+		return
+	}
+	receipt := rules.Receipt{Epoch: p.Epoch, Committee: committee, Inclusion: b.Inclusions()[0]}
+	body := rules.ReceiptBody(p.Epoch, committee, b.Root)
+	for _, id := range slices.Sorted(slices.Values(signers)) {
+		signature := l.cfg.Network.Sign(l.den.keys[id](), rules.ReceiptDomain, body)
+		receipt.Signatures = append(receipt.Signatures, rules.Signature{Member: id, Bytes: signature})
+	}
+	l.postAlong(p, p.message(wire.Receipt, receipt.Pack()).Along(came.Path, came.To, came.Origin))
+}
+
+func (l *Liar) hearShare(p *plot, m *wire.Message) bool {
+	_, rest := l.sift(m)
+	l.note(p, rest)
+	return len(rest) > 0
+}
+
+// hearBatch notes an honest mate's batch with a suppressed report, so as not to sign it.
+// The core still stores it, or it would ask for it for ever.
+func (l *Liar) hearBatch(p *plot, from roster.ID, m wire.Message) {
+	whole := m.Body
+	lost, rest := l.sift(&m)
+	l.note(p, rest)
+	if len(lost) == 0 || l.den.has(from) {
+		return
+	}
+	if b, err := rules.ReadBatch(whole); err == nil {
+		p.snubbed[b.Root] = true
+	}
+}
+
+// sayBatch decides what an honest mate gets. It is still announced, so the mate waits for what never comes.
+func (l *Liar) sayBatch(to roster.ID, m *wire.Message) bool {
+	switch p := l.plot(m.Period); {
+	case l.isTainted(*m):
+		return false
+	case p != nil && l.Does(trace.Drop):
+		return slices.Index(p.honest, to) < p.short() // The batch has its majority without the others.
+	case l.Does(trace.Equivocate) && l.oneIn(4):
+		// Mates then hold different batches of the same reports.
+		if reports, _ := evidence.Unpack(m.Body); len(reports) > 1 {
+			i := l.random.IntN(len(reports))
+			m.Body = evidence.PackAll(slices.Delete(reports, i, i+1))
+		}
+	}
+	return true
+}
+
+// isTainted says whether a batch, a proposal or an update holds a buried item.
+func (l *Liar) isTainted(m wire.Message) bool {
+	tainted, known := l.tainted[string(m.Body)]
+	if known || len(l.plan.buried) == 0 {
+		return tainted
+	}
+	buriedEntry := func(e rules.Entry) bool { return l.plan.buried[e.Item] }
+	switch m.Kind {
+	case wire.Batch:
+		reports, _ := evidence.Unpack(m.Body)
+		tainted = slices.ContainsFunc(reports, func(r evidence.Report) bool { return l.plan.buried[r.Item] })
+	case wire.Proposal:
+		proposal, _ := rules.ReadProposal(m.Period, m.Body)
+		tainted = slices.ContainsFunc(proposal.Entries, buriedEntry)
+	case wire.Update:
+		update, _ := rules.ReadUpdate(m)
+		tainted = slices.ContainsFunc(update.Entries, buriedEntry)
+	}
+	l.tainted[string(m.Body)] = tainted
+	return tainted
+}
+
+// snatch keeps reports for preempt. Retries are left out, since to batch them would only help.
+func (l *Liar) snatch(p *plot, came wire.Message, reports []evidence.Report) {
+	if came.Kind == wire.Reports {
+		for _, r := range reports {
+			keepSome(l, &p.snatched, rules.MaxBatchReports, cloned(r))
+		}
+	}
+}
+
+// preempt batches reports at once, out of turn. The honest members then leave
+// them out of their own batches, and the receipts are this liar's to keep.
+func (l *Liar) preempt(p *plot) {
+	if len(p.snatched) > 0 {
+		l.forge(p.batchOf(p.snatched), p.honest...)
+		p.snatched = nil
+	}
+}
+
+func (p *plot) batchOf(reports []evidence.Report) wire.Message {
+	slices.SortStableFunc(reports, byHolder)
+	return p.message(wire.Batch, evidence.PackAll(reports))
+}
+
+func byHolder(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) }
+
+// cloned returns a report that does not point into its message.
+func cloned(r evidence.Report) evidence.Report {
+	r.Evidence = slices.Clone(r.Evidence)
+	return r
+}
