@@ -133,7 +133,7 @@ func (s *script) randomAttack(attacks []string) {
 		return
 	case trace.Flood, trace.Grind:
 		line.Count, line.Shared = 10+s.rng.IntN(200), s.rng.IntN(2) == 0
-	case trace.Repeat, trace.Jam, trace.Phantom:
+	case trace.Repeat, trace.Jam, trace.Phantom, trace.Clog:
 		line.Count = 1 + s.rng.IntN(20)
 	case trace.Eclipse:
 		line.Victims = s.fewHonest()

@@ -129,7 +129,14 @@ func hostile(s *script) {
 
 	s.attack(trace.Line{T: 0.1 * s.end, Attack: trace.Jam, Victims: s.fewHonest(), By: s.Liars})
 	s.attack(trace.Line{T: 0.1 * s.end, Attack: trace.Phantom, Victims: s.fewHonest(), By: s.Liars})
-	s.start(0.8*s.end, s.Liars, trace.Pad) // Late, since jurors then ignore those editors' other tricks.
+	s.start(0.8*s.end, s.Liars, trace.Pad) // Late, since jurors then ignore those liars' true proofs.
+
+	s.start(0, s.crew(0, 2), trace.Stall, trace.Shout, trace.Creep)
+	s.start(0, s.crew(1, 2), trace.Hurry, trace.Stuff, trace.Whisper)
+	s.start(0, s.Liars, trace.Spoil, trace.Tease, trace.Usurp)
+	s.start(0.35*s.end, s.Liars, trace.Vouch) // In time for the peers that are wiped.
+	s.start(0, s.crew(7, crews), trace.Preempt)
+	s.start(0.2*s.end, s.crew(8, crews), trace.Clog)
 }
 
 func silent(s *script) {
