@@ -110,11 +110,11 @@ func TestAModestSenderLosesNothingAndDoesNotWait(t *testing.T) {
 }
 
 func TestSendersShareCostAndIdlenessEarnsNothing(t *testing.T) {
-	q, costs := flow.NewFair[roster.ID](1<<20), []int64{1, 10}
+	q, costs := flow.NewFair[roster.ID](1<<30), []int64{1, 10}
 	serve := func(links int) (spent [2]int64) {
 		for range 1100 {
 			for link := range roster.ID(links) {
-				q.Push(flow.Sender{Link: link}, link, 1)
+				q.Push(flow.Sender{Link: link}, link, 64<<10)
 			}
 			link := q.Pop()
 			q.Charge(costs[link])
