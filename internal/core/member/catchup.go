@@ -19,6 +19,12 @@ func (m *Member) fallBehind(now role.Moment) {
 	m.behindIn = max(m.behindIn, m.seat.Rules.Genesis.EpochAt(now.Wall.Add(2*clock.Skew)))
 }
 
+// CatchUpAnew is for a member that may have ignored batches. It signs no count until it has compared with its mates again.
+func (m *Member) CatchUpAnew(now role.Moment) {
+	m.Batches.DoubtAll(now.Mono)
+	m.fallBehind(now)
+}
+
 // judgeCatchUp finds that the member has caught up once it is level with so many mates
 // that every majority includes one of them that has kept its disk. It never gives up
 // waiting. A mate that is catching up itself may have lost its disk too, but together

@@ -108,11 +108,11 @@ func (p *Peer) hasGaps() bool {
 
 // mayBegin says whether a peer that has just started may answer with an epoch.
 //
-// No earlier answer was ahead of its own clock, so the epoch of its start is a floor, and
-// an empty or old disk cannot take the epoch back. The log and the neighbours stand in for a clock that was set back.
+// No earlier answer was ahead of its own clock, so the clock's epoch is a floor, and an empty or old disk cannot
+// take the epoch back. That is also the epoch whose list it fetches. The log and the neighbours stand in for a clock that was set back.
 func (p *Peer) mayBegin(epoch uint64) bool {
 	// The start is dated by the clock as it is now, so that putting a fast one right takes effect.
 	started := p.now.Wall.Add(-p.now.Mono)
-	floor := max(p.standing.floor, p.cfg.Genesis.EpochAt(started), p.survey.Epoch)
+	floor := max(p.standing.floor, p.now.Epoch, p.survey.Epoch)
 	return !p.standing.Gaps && epoch >= floor && p.feed.Newest.After(started)
 }

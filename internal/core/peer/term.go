@@ -166,6 +166,9 @@ func (p *Peer) keepCalendar() {
 	if p.now.Mono < c.reviewAt && p.now.Epoch == c.epoch {
 		return
 	}
+	if p.now.Epoch < c.epoch {
+		p.compareAnew()
+	}
 	if p.now.Epoch != c.epoch {
 		c.epoch, c.relink = p.now.Epoch, true
 	}
@@ -175,6 +178,14 @@ func (p *Peer) keepCalendar() {
 		p.keepJurors(t)
 	}
 	c.reviewAt = p.now.Mono + params.Heartbeat/2
+}
+
+// compareAnew is for a clock that has been set back. While it was fast, the peer ignored offers of what seemed to have expired.
+func (p *Peer) compareAnew() {
+	p.feed.Updates.DoubtAll(p.now.Mono)
+	for t := range p.seatedTerms {
+		t.member.CatchUpAnew(p.now)
+	}
 }
 
 // expire drops the epochs that are no longer kept. It trusts the wall clock only as far
