@@ -1,0 +1,200 @@
+package juror_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/juror"
+	"tallyfold.org/tallyfold/internal/core/role/roletest"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/transcript"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+var (
+	network = roletest.Network
+	jury    = network.Juries(roletest.FirstEpoch)[0]
+)
+
+// stage has a juror. Other jurors are named by their ranks. Package roletest has the shared verbs.
+type stage struct {
+	roletest.Stage
+	j       *juror.Juror
+	rank    int
+	reaches int              // it has links to the ranks under this
+	heard   []rules.Proposal // others'
+	own     rules.Proposal   // its latest
+}
+
+func begin() (*stage, transcript.Verbs) {
+	s := &stage{reaches: len(jury.Jurors)}
+	return s, s.Begin(jury.Jurors[0], s, transcript.Verbs{
+		"rank": s.seat, "proof": s.proof, "proposal": s.proposal, "votes": s.votes, "update": s.update,
+		"announce": s.gossip(wire.Announce), "fetch": s.gossip(wire.Fetch),
+		"links": func(c *transcript.Command) { s.reaches = c.Int("1", 0) },
+		"jury":  func(c *transcript.Command) { c.Printf("%d jurors; a majority is %d", len(jury.Jurors), jury.Majority()) },
+	})
+}
+
+func TestTranscripts(t *testing.T) {
+	transcript.Run(t, func() transcript.Verbs {
+		_, verbs := begin()
+		return verbs
+	})
+}
+
+// Start makes a juror that has just seen an update, so that it does not begin by saying that the jury is idle.
+func (s *stage) Start() {
+	s.j = juror.New(s.Seat, jury, s.List, s.Random, s.Now)
+	s.j.TakeUpdate(s.Now, network.Update(network.Proposal(s.Now.Wall)))
+}
+
+// seat starts afresh as another rank.
+func (s *stage) seat(c *transcript.Command) {
+	s.rank = c.Int("1", 0)
+	s.Begin(jury.Jurors[s.rank], s, transcript.Verbs{})
+}
+
+func describe(entries []rules.Entry) string {
+	if len(entries) == 0 {
+		return "no entries"
+	}
+	var items, counts []int
+	for _, e := range entries {
+		items, counts = append(items, roletest.Number(e.Item)), append(counts, e.Count)
+	}
+	return fmt.Sprintf("item %s with count %s", transcript.List(items), transcript.List(counts))
+}
+
+func (s *stage) Tick() (lines []string) {
+	linked := s.j.Linked()
+	out := s.j.Tick(s.Now, func(id roster.ID) bool { return slices.Index(jury.Jurors, id) < s.reaches })
+	if s.j.Linked() != linked {
+		lines = append(lines, "links to the whole jury")
+	}
+	var sent roletest.Groups
+	for _, m := range out.Messages {
+		switch rank := slices.Index(jury.Jurors, m.To); m.Kind {
+		case wire.Announce:
+			lines = append(lines, fmt.Sprintf("verified %d, and tells some mates", len(gossip.IDs(m))))
+		case wire.Fetch:
+			sent.Add("fetch from rank", rank)
+		case wire.Proposal:
+			s.own = rulestest.Must(rules.ReadProposal(m.Period, m.Body))
+			sent.Add(fmt.Sprintf("proposal of %s; to ranks", describe(s.own.Entries)), rank)
+		case wire.Vote:
+			i := slices.IndexFunc(s.heard, func(p rules.Proposal) bool { return bytes.Equal(m.Body, vote(s.Seat.Self, p)) })
+			sent.Add(fmt.Sprintf("vote for %s; to rank", describe(s.heard[i].Entries)), rank)
+		}
+	}
+	for _, liar := range out.Liars {
+		sent.Add(fmt.Sprintf("a false %v came from rank", liar.Kind), slices.Index(jury.Jurors, liar.Peer))
+	}
+	lines = append(lines, sent.Lines(transcript.List)...)
+	for _, u := range out.Certified {
+		s.j.TakeUpdate(s.Now, u)
+		lines = append(lines, fmt.Sprintf("update of %s, with %d votes", describe(u.Update().Entries), len(u.Update().Voters(jury))))
+	}
+	return lines
+}
+
+func from(c *transcript.Command) roster.ID { return jury.Jurors[c.Int("from", 50)] }
+
+// proof ITEMS brings one for each, from rank from=N. The word "forged" makes one report of each false.
+func (s *stage) proof(c *transcript.Command) {
+	for _, e := range s.Entries(c) {
+		p := network.Proof(e.Item, e.Count, e.CountedIn)
+		if c.Word("2") == "forged" {
+			p.Reports[1] = rulestest.Forged(p.Reports[1])
+		}
+		s.j.TakeProof(s.Now, from(c), network.Message(p, jury.Epoch), p)
+	}
+}
+
+// proposal ITEMS comes from rank from=N, with the time now or dated=DURATION from now.
+func (s *stage) proposal(c *transcript.Command) {
+	p := network.Proposal(s.Now.Wall.Add(c.Duration("dated", 0)), s.Entries(c)...)
+	p.Period = jury.Period
+	s.heard = append(s.heard, p)
+	s.j.TakeProposal(s.Now, from(c), p)
+}
+
+func vote(id roster.ID, p rules.Proposal) []byte {
+	digest := p.Digest()
+	return slices.Concat(digest[:8], network.Vote(id, p))
+}
+
+// votes RANKS come for the juror's latest proposal, true or "forged".
+func (s *stage) votes(c *transcript.Command) {
+	for _, rank := range c.Ints("1") {
+		body := vote(jury.Jurors[rank], s.own)
+		if c.Word("2") == "forged" {
+			body[len(body)-1]++
+		}
+		s.j.TakeVote(jury.Jurors[rank], body)
+	}
+}
+
+// update ITEMS has been certified by another proposer.
+func (s *stage) update(c *transcript.Command) {
+	s.List.Add(s.Entries(c)...)
+	s.j.TakeUpdate(s.Now, network.Update(network.Proposal(s.Now.Wall, s.Entries(c)...)))
+}
+
+func (s *stage) gossip(kind wire.Kind) func(*transcript.Command) {
+	return func(c *transcript.Command) {
+		var names []gossip.ID
+		for _, e := range s.Entries(c) {
+			names = append(names, juror.NameOf(jury.Epoch, e))
+		}
+		for _, m := range s.j.TakeGossip(s.Now, from(c), gossip.Names(kind, gossip.Proofs, jury.Period, names)) {
+			c.Printf("%v of %s", m.Kind, roletest.Describe(rulestest.Must(network.ReadProof(m)).Reports))
+		}
+	}
+}
+
+func TestOneProposerGetsOnlySoManyVotes(t *testing.T) {
+	const proposals = 100
+	s, _ := begin()
+	proof, votes := network.Proof(roletest.Item(1), 4, jury.Epoch), 0
+	s.j.TakeProof(s.Now, 0, network.Message(proof, jury.Epoch), proof)
+	for range proposals {
+		s.Now.Time = s.Now.Add(time.Millisecond)
+		s.j.TakeProposal(s.Now, jury.Jurors[1], network.Proposal(s.Now.Wall, network.EntryOf(proof)))
+		for _, m := range s.j.Tick(s.Now, func(roster.ID) bool { return true }).Messages {
+			if m.Kind == wire.Vote {
+				votes++
+			}
+		}
+	}
+	if votes == 0 || votes > proposals/4 {
+		t.Errorf("%d proposals in a tenth of a second got %d votes", proposals, votes)
+	}
+}
+
+func TestARealItemOvertakesAQueueFullOfJunk(t *testing.T) {
+	s, _ := begin()
+	junk, full := 0, false
+	for !full {
+		for range 1000 {
+			junk++
+			p := network.Proof(rulestest.Item(junk), 4, jury.Epoch)
+			s.j.TakeProof(s.Now, 0, network.Message(p, jury.Epoch), p)
+		}
+		s.Tick()
+		full = s.j.Queues()[0].Dropped > 0
+	}
+	real := rules.Proof{Item: rulestest.Item(0), CountedIn: jury.Epoch, Reports: network.Reports(rulestest.Item(0), 8, jury.Epoch)[4:]}
+	s.j.TakeProof(s.Now, 0, network.Message(real, jury.Epoch), real)
+	s.Tick()
+	fetch := gossip.Names(wire.Fetch, gossip.Proofs, jury.Period, []gossip.ID{juror.NameOf(jury.Epoch, network.EntryOf(real))})
+	if len(s.j.TakeGossip(s.Now, jury.Jurors[1], fetch)) == 0 {
+		t.Errorf("behind %d junk items, it is not verified in the next tick", junk)
+	}
+}

@@ -1,0 +1,208 @@
+package member_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/core/member"
+	"tallyfold.org/tallyfold/internal/core/role/roletest"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/transcript"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+var (
+	network = roletest.Network
+	// seats has the committee's 19 members. The one that is tested has seat 0.
+	seats = network.Layout.Members(roletest.Home)
+)
+
+// stage has a member. Package roletest has the shared verbs.
+type stage struct {
+	roletest.Stage
+	m       *member.Member
+	batches []*rules.Batch // its own and its mates'
+	own     *rules.Batch   // its latest
+	summary wire.Message   // its latest
+}
+
+func begin() (*stage, transcript.Verbs) {
+	s := &stage{}
+	return s, s.Begin(seats[0], s, transcript.Verbs{
+		"reports": s.reports(wire.Reports), "retries": s.reports(wire.Retries), "share": s.share,
+		"batch": s.batch, "sign": s.sign, "ask": s.ask, "announce": s.announce, "inventory": s.inventory,
+		"expire": func(c *transcript.Command) { s.m.Expire(uint64(c.Int("before", 0))) },
+		"stored": func(c *transcript.Command) { c.Printf("%d reports", s.m.Stored()) },
+	})
+}
+
+func TestTranscripts(t *testing.T) {
+	transcript.Run(t, func() transcript.Verbs {
+		_, verbs := begin()
+		return verbs
+	})
+}
+
+func (s *stage) Start() {
+	s.m = member.New(s.Seat, s.Disk, s.List, func(uint64) bool { return true }, s.Now)
+	for _, mate := range seats[1:] {
+		s.m.Batches.Follow(mate)
+	}
+}
+
+func (s *stage) Replay(m wire.Message, ref store.Ref) { s.m.Replay(m, ref) }
+
+func (s *stage) Tick() (lines []string) {
+	out := s.m.Tick(s.Now, func(roster.ID) bool { return s.Now.Connected })
+	for _, g := range out.Grown {
+		lines = append(lines, fmt.Sprintf("to the prover: item %d has grown in epoch %d", roletest.Number(g.Item), g.Epoch))
+	}
+	var toMates roletest.Groups
+	for _, m := range out.Messages {
+		switch seat := slices.Index(seats, m.To); m.Kind {
+		case wire.Share, wire.Batch:
+			reports := rulestest.Must(evidence.Unpack(m.Body))
+			toMates.Add(fmt.Sprintf("%v: %s; to seats", m.Kind, roletest.Describe(reports)), seat)
+			if m.Kind == wire.Batch {
+				s.own = rulestest.Must(rules.NewBatch(reports))
+				s.batches = append(s.batches, s.own)
+			}
+		case wire.Signature:
+			i := slices.IndexFunc(s.batches, func(b *rules.Batch) bool { return b.Root == [32]byte(m.Body) })
+			toMates.Add(fmt.Sprintf("signature on %s; to seat", roletest.Describe(s.batches[i].Reports)), seat)
+		case wire.Fetch:
+			toMates.Add("fetch from seat", seat)
+		case wire.Receipt:
+			r := rulestest.Must(network.VerifyReceipt(rulestest.Must(rules.ReadReceipt(m.Epoch, m.Body)))).Receipt()
+			lines = append(lines, fmt.Sprintf("receipt: to holder %d, with %d signatures on %d of its reports", m.To, len(r.Signatures), len(r.Digests)))
+		case wire.Copies:
+			lines = append(lines, fmt.Sprintf("copies: %s; to the item's home", roletest.Describe(rulestest.Must(evidence.Unpack(m.Body)))))
+		case wire.Summary:
+			s.summary = m
+		}
+	}
+	return append(lines, toMates.Lines(transcript.List)...)
+}
+
+// named returns the reports of ITEM holders=LIST, dated in this epoch or in epoch=N.
+func (s *stage) named(c *transcript.Command) []evidence.Report {
+	return roletest.Reports(c, roletest.Item(c.Int("1", 0)), s.Epoch(c))
+}
+
+// reports come down the member's path, each from its holder.
+func (s *stage) reports(kind wire.Kind) func(*transcript.Command) {
+	return func(c *transcript.Command) {
+		for _, r := range s.named(c) {
+			came := wire.Message{Kind: kind}.Along(0, r.Holder, s.Seat.Self)
+			s.m.TakeReports(flow.Sender{Link: r.Holder}, came, roletest.Verified([]evidence.Report{r}))
+		}
+	}
+}
+
+func (s *stage) share(c *transcript.Command) {
+	s.m.TakeShare(flow.Sender{Link: seats[1]}, roletest.Verified(s.named(c)))
+}
+
+// batch comes from seat=N.
+func (s *stage) batch(c *transcript.Command) {
+	b := rulestest.Must(rules.NewBatch(s.named(c)))
+	s.batches = append(s.batches, b)
+	s.m.TakeBatch(seats[c.Int("seat", 0)], b, roletest.Verified(b.Reports))
+}
+
+// announce has seat=N say that it has a batch.
+func (s *stage) announce(c *transcript.Command) {
+	name := member.NameOf(rulestest.Must(rules.NewBatch(s.named(c))))
+	s.m.Batches.Handle(s.Now.Mono, seats[c.Int("seat", 0)], gossip.Names(wire.Announce, gossip.Batches, network.Period(s.Epoch(c)), []gossip.ID{name}))
+}
+
+// inventory has seats=LIST answer the member's last summary, as mates that have caught up or are "unsure".
+func (s *stage) inventory(c *transcript.Command) {
+	mate := gossip.NewSet(gossip.Batches, wire.Batch, 1, nil, nil)
+	mate.Complete = c.Word("1") != "unsure"
+	for _, seat := range c.Ints("seats") {
+		s.m.Batches.Handle(s.Now.Mono, seats[seat], mate.Handle(s.Now.Mono, s.Seat.Self, s.summary)[0])
+	}
+}
+
+// sign brings the signatures of seats=LIST on the member's latest batch, true or "forged".
+func (s *stage) sign(c *transcript.Command) {
+	for _, seat := range c.Ints("seats") {
+		signature := network.Sign(seats[seat], network.EpochOf(s.own.Reports[0]), s.own).Bytes
+		if c.Word("1") == "forged" {
+			signature[0] ^= 1
+		}
+		if !s.m.TakeSignature(seats[seat], slices.Concat(s.own.Root[:], signature)) {
+			c.Printf("seat %d is a liar", seat)
+		}
+	}
+}
+
+// ask ITEM brings a question down the member's path, or from the mate at the end of path=N.
+func (s *stage) ask(c *transcript.Command) {
+	q, asker := inquiry.Question{Nonce: 7, Item: roletest.Item(c.Int("1", 0))}, network.Layout.At(0, 0)
+	question := wire.Message{Kind: wire.Question, Period: network.Period(s.Epoch(c)), Body: q.Pack()}
+	count, reports, passed := "no count", "", ""
+	for _, m := range s.m.Answer(question.Along(c.Int("path", 0), asker, s.Seat.Self)) {
+		if m.Kind == wire.Question {
+			passed = "; passes the question to its mates"
+			continue
+		}
+		a := rulestest.Must(inquiry.ReadAnswer(m.Body, q.Item))
+		if network.SignedBy(rules.Signature{Member: m.Origin, Bytes: a.Signature}, rules.TallyDomain, rules.TallyBody(m.Epoch, a.Count, q.Item)) {
+			count = fmt.Sprint("signs a count of ", a.Count)
+		}
+		if len(a.Reports) > 0 && network.CheckCounted(m.Epoch, a.Reports) == nil {
+			reports = "; shows " + roletest.Describe(a.Reports)
+		}
+	}
+	c.Printf("%s%s%s", count, reports, passed)
+}
+
+func TestAMateCannotFillTheDisk(t *testing.T) {
+	s, _ := begin()
+	item := roletest.Item(1)
+	takes := func(mate roster.ID, n int) bool {
+		before := s.Disk.Appended()
+		reports := slices.Repeat([]evidence.Report{network.Report(item, roster.ID(n), roletest.FirstEpoch)}, rules.MaxBatchReports)
+		s.m.TakeBatch(mate, rulestest.Must(rules.NewBatch(reports)), roletest.Verified(reports))
+		return s.Disk.Appended() > before
+	}
+	taken := 0
+	for takes(seats[1], taken) {
+		if taken++; taken == network.Roster.Len() {
+			t.Fatalf("it has stored %d full batches from one mate", taken)
+		}
+	}
+	if taken == 0 || !takes(seats[2], taken) {
+		t.Errorf("after %d batches from one mate, another's is refused", taken)
+	}
+}
+
+func TestAFloodOnOneLinkDelaysNoOtherReport(t *testing.T) {
+	s, _ := begin()
+	bring := func(r evidence.Report) {
+		s.m.TakeReports(flow.Sender{Link: r.Holder}, wire.Message{Kind: wire.Reports}.Along(0, r.Holder, s.Seat.Self), roletest.Verified([]evidence.Report{r}))
+	}
+	dropped := func() bool { return slices.ContainsFunc(s.m.Queues(), func(q flow.Queue) bool { return q.Dropped > 0 }) }
+	for n := 0; !dropped(); n++ {
+		if item := rulestest.Item(n); network.Assign(item).Home == roletest.Home {
+			bring(network.Report(item, 1, roletest.FirstEpoch))
+		}
+	}
+	bring(network.Report(roletest.Item(1), 2, roletest.FirstEpoch))
+	for s.own == nil {
+		s.Tick()
+	}
+	if last := s.own.Reports[len(s.own.Reports)-1]; last.Holder != 2 {
+		t.Error("the quiet holder's report is not in the first batch")
+	}
+}

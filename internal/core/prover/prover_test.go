@@ -1,0 +1,81 @@
+package prover_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/member"
+	"tallyfold.org/tallyfold/internal/core/prover"
+	"tallyfold.org/tallyfold/internal/core/role/roletest"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/transcript"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+var network = roletest.Network
+
+// stage has a prover, and the member that it reads. Package roletest has the shared verbs.
+type stage struct {
+	roletest.Stage
+	m    *member.Member
+	p    *prover.Prover
+	sent []wire.Message // by the last tick that sent any
+}
+
+func TestTranscripts(t *testing.T) {
+	transcript.Run(t, func() transcript.Verbs {
+		s := &stage{}
+		return s.Begin(network.Layout.At(roletest.Home, 3), s, transcript.Verbs{
+			"reports": s.reports, "where": s.where, "named": s.named,
+			"resend": func(*transcript.Command) { s.p.Resend(s.Now) },
+		})
+	})
+}
+
+func (s *stage) Start() {
+	s.m = member.New(s.Seat, s.Disk, s.List, func(uint64) bool { return true }, s.Now)
+	s.p = prover.New(s.Seat, s.m, s.List)
+}
+
+func (s *stage) Replay(m wire.Message, ref store.Ref) { s.m.Replay(m, ref) }
+
+func (s *stage) Tick() (lines []string) {
+	for _, g := range s.m.Tick(s.Now, func(roster.ID) bool { return true }).Grown {
+		s.p.TakeGrowth(s.Now, g)
+	}
+	s.p.Expire(s.Now)
+	sent := s.p.Tick(s.Now, network.Juries)
+	for _, m := range sent {
+		proof := network.VerifyProofs(rulestest.Must(network.ReadProof(m)))[0]
+		e := proof.Entry()
+		lines = append(lines, fmt.Sprintf("%v of item %d: %d holders in epoch %d, for the jury of epoch %d", m.Kind, roletest.Number(e.Item), e.Count, e.CountedIn, m.Epoch))
+		s.sent = sent
+	}
+	return lines
+}
+
+// reports ITEM holders=LIST gives them to the member, dated in this epoch or in epoch=N.
+func (s *stage) reports(c *transcript.Command) {
+	s.m.TakeShare(flow.Sender{}, roletest.Verified(roletest.Reports(c, roletest.Item(c.Int("1", 0)), s.Epoch(c))))
+}
+
+// where says where the last proof went.
+func (s *stage) where(c *transcript.Command) {
+	jury := network.Juries(s.sent[0].Epoch)[0]
+	var paths, seats, committees []int
+	for _, m := range s.sent {
+		to, _ := network.Layout.Place(m.To)
+		paths, seats = append(paths, m.Path), append(seats, to.Seat)
+		committees = append(committees, slices.Index(jury.Committees, to.Committee))
+	}
+	c.Printf("on path %s, to seat %s of the jury's committees %s", transcript.List(paths), transcript.List(seats), transcript.List(committees))
+}
+
+// named says whose reports the last proof had.
+func (s *stage) named(c *transcript.Command) {
+	c.Printf("%s", roletest.Describe(rulestest.Must(network.ReadProof(s.sent[0])).Reports))
+}

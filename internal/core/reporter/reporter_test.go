@@ -1,0 +1,116 @@
+package reporter_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/core/reporter"
+	"tallyfold.org/tallyfold/internal/core/role/roletest"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/transcript"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+var network = roletest.Network
+
+// stage has peer 0's reporter. Package roletest has the shared verbs.
+type stage struct {
+	roletest.Stage
+	r      *reporter.Reporter
+	silent []int         // paths whose first hop is not heard
+	taken  map[int][]int // by item, the paths on which it has gone to its home
+}
+
+func TestTranscripts(t *testing.T) {
+	transcript.Run(t, func() transcript.Verbs {
+		s := &stage{taken: map[int][]int{}}
+		return s.Begin(0, s, transcript.Verbs{
+			"observe": s.observe, "receipt": s.receipt, "state": s.state,
+			"silent": func(c *transcript.Command) { s.silent = c.Ints("paths") },
+			"paths":  func(c *transcript.Command) { c.Printf("%s", transcript.List(s.taken[c.Int("1", 0)])) },
+			"expire": func(c *transcript.Command) { s.r.Expire(uint64(c.Int("before", 0))) },
+		})
+	})
+}
+
+func (s *stage) Start()                               { s.r = reporter.New(s.Seat, s.Disk, s.List, s.Random) }
+func (s *stage) Synced()                              { s.r.Synced() }
+func (s *stage) Replay(m wire.Message, ref store.Ref) { s.r.Replay(m, ref) }
+
+func (s *stage) Tick() []string {
+	var sent roletest.Groups
+	for _, m := range s.r.Tick(s.Now, func(m wire.Message) bool { return !slices.Contains(s.silent, m.Path) }) {
+		to, _ := network.Layout.Place(m.To)
+		for _, r := range rulestest.Must(evidence.Unpack(m.Body)) {
+			item, committee := roletest.Number(r.Item), "its home"
+			if choice, _ := network.Assign(r.Item).Choice(to.Committee); choice > 0 {
+				committee = fmt.Sprint("fallback ", choice)
+			} else {
+				s.taken[item] = append(s.taken[item], m.Path)
+			}
+			sent.Add(fmt.Sprintf("%v: item %d to %s", m.Kind, item, committee), m.Path)
+		}
+	}
+	return sent.Lines(func(paths []int) string { return fmt.Sprintf("on %d paths", len(paths)) })
+}
+
+func (s *stage) report(c *transcript.Command) evidence.Report {
+	return network.Report(roletest.Item(c.Int("1", 0)), s.Seat.Self, roletest.FirstEpoch)
+}
+
+// observe ITEM logs a report, dated in the first epoch.
+func (s *stage) observe(c *transcript.Command) {
+	if !s.r.TakeOwn(s.report(c)) {
+		c.Printf("refused")
+	}
+}
+
+// receipt ITEM brings one from the item's home, or from fallback=N. Beyond the last fallback is a committee that is none of its own.
+func (s *stage) receipt(c *transcript.Command) {
+	report := s.report(c)
+	committee := network.Assign(report.Item).Committee(c.Int("fallback", 0))
+	batch := rulestest.Must(rules.NewBatch([]evidence.Report{report}))
+	receipt := network.Receipts(batch, roletest.FirstEpoch, committee, network.Layout.Majority(committee))[0]
+	if !s.r.Awaits(receipt) {
+		c.Printf("not awaited")
+		return
+	}
+	s.r.TakeReceipt(rulestest.Must(network.VerifyReceipt(receipt)))
+}
+
+func (s *stage) state(c *transcript.Command) {
+	word := "not saved"
+	switch state, has := s.r.State(s.report(c).Item, roletest.FirstEpoch); {
+	case !has:
+		word = "unknown"
+	case state.Unsampled:
+		word = "unsampled"
+	case state.Receipt != nil:
+		rulestest.Must(network.VerifyReceipt(*state.Receipt))
+		word = "saved"
+	}
+	c.Printf("%s; the reporter holds %d, and is sending %d", word, s.r.Held(roletest.FirstEpoch), s.r.Pending())
+}
+
+func TestAHotItemIsReportedOnlyWithATicketThatAProofCouldUse(t *testing.T) {
+	const items = 200
+	s := &stage{taken: map[int][]int{}}
+	s.Begin(0, s, transcript.Verbs{})
+	for n := range items {
+		s.List.Add(rules.Entry{Item: rulestest.Item(n), Count: 8 * network.Roster.Sizes.Sample, CountedIn: roletest.FirstEpoch})
+		s.r.TakeOwn(network.Report(rulestest.Item(n), 0, roletest.FirstEpoch))
+	}
+	for range 10 {
+		s.Tick()
+	}
+	for n := range items {
+		state, _ := s.r.State(rulestest.Item(n), roletest.FirstEpoch)
+		if share := state.Report.Ticket().Share(); state.Unsampled && share < 1.0/8 || !state.Unsampled && share > 1.0/2 {
+			t.Errorf("a proof takes the lowest eighth of tickets; the one at %.2f is left out: %v", share, state.Unsampled)
+		}
+	}
+}
