@@ -40,7 +40,7 @@ func begin() (*stage, transcript.Verbs) {
 		"reports": s.reports(wire.Reports), "retries": s.reports(wire.Retries), "share": s.share,
 		"batch": s.batch, "sign": s.sign, "ask": s.ask, "announce": s.announce, "inventory": s.inventory,
 		"expire": func(c *transcript.Command) { s.m.Expire(uint64(c.Int("before", 0))) },
-		"stored": func(c *transcript.Command) { c.Printf("%d reports", s.m.Stored()) },
+		"stored": func(c *transcript.Command) { c.Printf("reports: %d", s.m.Stored()) },
 	})
 }
 

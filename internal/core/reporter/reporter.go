@@ -16,6 +16,7 @@ package reporter
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -61,6 +62,7 @@ type attempt struct {
 	record int32
 	digest [32]byte
 
+	sent     bool // since this peer started
 	tries    int
 	fallback int // the last choice that was tried
 	// The last try went on the paths from firstPath on, round in a circle, up to before nextPath.
@@ -123,14 +125,28 @@ func (r *Reporter) add(report evidence.Report, epoch uint64, ref store.Ref) {
 	}
 }
 
-// Awaits says whether a receipt names any report that is pending, and so is worth checking.
+// Awaits says whether a receipt would be news for any report, and so is worth checking and logging.
 func (r *Reporter) Awaits(receipt rules.Receipt) bool {
-	for _, digest := range receipt.Digests {
-		if a := r.pending[digest]; a != nil && a.epoch == receipt.Epoch {
-			return receipt.Holder == r.seat.Self
-		}
+	return receipt.Holder == r.seat.Self && slices.ContainsFunc(receipt.Digests, func(digest [32]byte) bool {
+		a, _ := r.advancedBy(receipt, digest)
+		return a != nil
+	})
+}
+
+// advancedBy returns the attempt with a digest, if a receipt is its first, or is from its home.
+func (r *Reporter) advancedBy(receipt rules.Receipt, digest [32]byte) (a *attempt, fromHome bool) {
+	if a = r.pending[digest]; a == nil || a.epoch != receipt.Epoch {
+		return nil, false
 	}
-	return false
+	report, intact := r.read(a.epoch, a.record)
+	if !intact {
+		return nil, false
+	}
+	choice, belongs := r.seat.Rules.Assign(report.Item).Choice(receipt.Committee)
+	if !belongs || a.saved && choice != 0 {
+		return nil, false
+	}
+	return a, choice == 0
 }
 
 // TakeReceipt logs a receipt that Awaits has passed.
@@ -145,20 +161,12 @@ func (r *Reporter) TakeReceipt(verified rules.VerifiedReceipt) {
 
 func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
 	for _, digest := range receipt.Digests {
-		a := r.pending[digest]
-		if a == nil || a.epoch != receipt.Epoch {
-			continue
-		}
-		report, intact := r.read(a.epoch, a.record)
-		if !intact {
-			continue
-		}
-		choice, belongs := r.seat.Rules.Assign(report.Item).Choice(receipt.Committee)
-		if belongs && !a.saved {
+		a, fromHome := r.advancedBy(receipt, digest)
+		if a != nil && !a.saved {
 			a.saved = true
 			r.unsynced.Push(unsyncedReceipt{r.disk.Appended(), a, ref})
 		}
-		if belongs && choice == 0 {
+		if fromHome {
 			delete(r.pending, digest)
 			r.copies.Push(a)
 		}

@@ -96,14 +96,13 @@ func (d *dispatch) try(a *attempt) {
 	if !ok {
 		return
 	}
-	wasSent := a.firstPath != a.nextPath
-	if !wasSent && d.superfluous(report, a.epoch) {
+	if !a.sent && d.superfluous(report, a.epoch) {
 		d.books[a.epoch].records[a.record].unsampled = true
 		delete(d.pending, a.digest)
 		return
 	}
 	assigned := d.seat.Rules.Assign(report.Item)
-	a.tries, a.firstPath = 1, d.firstPath
+	a.sent, a.tries, a.firstPath = true, 1, d.firstPath
 	a.nextPath = d.spread(wire.Reports, report, a, assigned.Home)
 	if d.timeouts[assigned.Home] >= failedAfter {
 		d.fallBack(wire.Reports, report, a, assigned)
@@ -175,7 +174,7 @@ func (d *dispatch) spread(kind wire.Kind, report evidence.Report, a *attempt, co
 // copy sends a report that its home has signed for on the paths that its last try left out.
 func (d *dispatch) copy(a *attempt) {
 	report, intact := d.read(a.epoch, a.record)
-	if !intact || a.tries == 0 {
+	if !intact || !a.sent {
 		return
 	}
 	home, paths := d.seat.Rules.Assign(report.Item).Home, d.seat.Rules.Layout.Paths()
