@@ -11,6 +11,7 @@
 //	disconnect         most neighbours fall silent, until connect
 //	sync               the disk is synced
 //	crash              the role starts again from what was synced
+//	refuse             the disk takes nothing, until accept
 //	rot                every byte on the disk changes
 //	listed 1 count=4   the list gains an entry, of this epoch or of epoch=N
 //
@@ -18,6 +19,7 @@
 package roletest
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -85,6 +87,8 @@ func (s *Stage) Begin(self roster.ID, r Role, own transcript.Verbs) transcript.V
 	own["disconnect"] = func(*transcript.Command) { s.Now.Connected = false }
 	own["sync"] = func(*transcript.Command) { s.Sync() }
 	own["crash"] = func(*transcript.Command) { s.Crash() }
+	own["refuse"] = func(*transcript.Command) { s.Log.Err = errors.New("the disk is far behind") }
+	own["accept"] = func(*transcript.Command) { s.Log.Err = nil }
 	own["rot"] = func(*transcript.Command) { s.Log.Rot() }
 	own["listed"] = func(c *transcript.Command) { s.List.Add(s.Entries(c)...) }
 	return own
