@@ -136,8 +136,11 @@ func (m *Member) publish(now role.Moment, epoch uint64, arrivals []arrival) {
 }
 
 // TakeBatch takes a mate's batch, which holds the reports of a filing. The member signs it unless it had asked for it.
-func (m *Member) TakeBatch(from roster.ID, b *rules.Batch, f rules.VerifiedFiling) {
-	m.keep(from, f.Epoch(), b, m.Batches.Got(from, NameOf(b)))
+func (m *Member) TakeBatch(now role.Moment, from roster.ID, b *rules.Batch, f rules.VerifiedFiling) {
+	fetched := m.Batches.Got(from, NameOf(b))
+	if !m.keep(from, f.Epoch(), b, fetched) && fetched {
+		m.Batches.Doubt(now.Mono, from) // Or it would seem level with that mate.
+	}
 }
 
 // keep stores a batch, unless its sender is over its quota or the disk will not take it.

@@ -189,7 +189,7 @@ func (p *Peer) verifyFilings(t *term) {
 		case u.Kind == wire.Share:
 			t.member.TakeShare(u.from, verified)
 		case u.Kind == wire.Batch:
-			t.member.TakeBatch(u.from.Link, u.batch, verified)
+			t.member.TakeBatch(p.now, u.from.Link, u.batch, verified)
 		case u.To == p.self:
 			t.member.TakeReports(u.from, u.Message, verified)
 		default:
