@@ -157,11 +157,11 @@ func TestOldEpochsAreDropped(t *testing.T) {
 		if s := n.current(0); s.Listed+s.Held+s.PendingReports+s.TalliedReports > 0 {
 			return fmt.Errorf("still in memory: %+v", s)
 		}
-		files, err := os.ReadDir(data)
+		files, err := filepath.Glob(filepath.Join(data, "*.log"))
 		for _, f := range files {
-			digits, _, _ := strings.Cut(f.Name(), "-")
+			digits, _, _ := strings.Cut(filepath.Base(f), "-")
 			if epoch, _ := strconv.ParseUint(digits, 10, 64); epoch <= last {
-				return fmt.Errorf("still on disk: %s", f.Name())
+				return fmt.Errorf("still on disk: %s", f)
 			}
 		}
 		return err

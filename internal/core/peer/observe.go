@@ -63,7 +63,7 @@ func (p *Peer) firstEpoch(r evidence.Report) (uint64, error) {
 	case scheme == evidence.Claim:
 		return p.now.Epoch, nil
 	case len(r.Evidence) != evidence.Bytes:
-		return 0, fmt.Errorf("a stamp is %d bytes, not %d", evidence.Bytes, len(r.Evidence))
+		return 0, fmt.Errorf("the evidence should be a stamp of %d bytes, and has %d", evidence.Bytes, len(r.Evidence))
 	case r.Date().After(p.now.Wall.Add(2 * clock.Skew)):
 		return 0, errors.New("the stamp is dated in the future; check the clocks of its source and of this node")
 	}
