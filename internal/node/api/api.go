@@ -119,12 +119,14 @@ func (s *server) serve(rt route) http.HandlerFunc {
 			s.fail(w, peer.ErrNoEpoch)
 			return
 		}
-		body, err := rt.handle(s, r)
-		if err != nil {
+		switch body, err := rt.handle(s, r); {
+		case err == nil:
+			write(w, body)
+		case rt.ownCodes:
+			writeJSON(w, codeOf(err), client.Failure{Standing: s.standing(), Error: err.Error()})
+		default:
 			s.fail(w, err)
-			return
 		}
-		write(w, body)
 	}
 }
 

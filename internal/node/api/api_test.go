@@ -97,6 +97,7 @@ var calls = []struct {
 	{"tally too old", nil, "GET /v1/items/$A/tally?epoch=1", 404, "not kept"},
 
 	{"no such roster", nil, "GET /v1/roster?version=9", 404, "no roster version 9"},
+	{"no such roster, and no epoch", noEpoch, "GET /v1/roster?version=9", 404, "no roster version 9"},
 	{"not a roster", nil, "POST /v1/roster x", 400, "not a roster"},
 	{"status", stale, "GET /v1/status", 200, `"why":"most neighbours are silent"`},
 	{"status without an epoch", noEpoch, "GET /v1/status", 503, `"neighbours":[1,2],"links":2`},

@@ -18,6 +18,8 @@ type route struct {
 	handle       func(*server, *http.Request) (any, error)
 	// beforeEpoch marks what works before the node has an epoch: taking mail, and what an operator needs most.
 	beforeEpoch bool
+	// ownCodes marks calls whose refusals keep their codes then, since commands act on those.
+	ownCodes bool
 
 	id, summary, description string
 	params                   []param
@@ -105,12 +107,12 @@ func routes() []route {
 		params: []param{fingerprintParam, schemeParam, epochParam}, answer: client.Report{},
 		refusals: map[int]string{http.StatusNotFound: "The node has no such report."},
 	}, {
-		method: http.MethodGet, path: "/v1/roster", handle: (*server).roster, beforeEpoch: true,
+		method: http.MethodGet, path: "/v1/roster", handle: (*server).roster, beforeEpoch: true, ownCodes: true,
 		id: "roster", summary: "Download a roster",
 		params: []param{{"query", "version", "integer", "Defaults to the latest."}}, answer: document{contentType: binaryType},
 		refusals: map[int]string{http.StatusNotFound: "The node has no such version."},
 	}, {
-		method: http.MethodPost, path: "/v1/roster", handle: (*server).addRoster, beforeEpoch: true,
+		method: http.MethodPost, path: "/v1/roster", handle: (*server).addRoster, beforeEpoch: true, ownCodes: true,
 		id: "addRoster", summary: "Give the network a new roster",
 		description: "The node checks the authorities' signatures and passes the roster on. A node that is stale, or has no epoch, takes it however late it is. Repeating the call does no harm.",
 		request:     document{contentType: binaryType}, answer: client.RosterAccepted{},
