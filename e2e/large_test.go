@@ -155,9 +155,9 @@ func (n largeNode) stop(after string) {
 }
 
 // await polls a node's status, and fails if the node is ever seen over its memory budget.
-func (n largeNode) await(what string, done func(client.Status) bool) client.Status {
+func (n largeNode) await(what string, done func(client.Status) bool) (s client.Status) {
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
-		s, _ := n.Status(n.t.Context()) // It has no epoch, or is not up yet.
+		s, _ = n.Status(n.t.Context()) // It has no epoch, or is not up yet.
 		cpu, resident, err := meter.Process(n.cmd.Process.Pid)
 		if must(n.t, err); int(resident) > n.budget {
 			n.t.Fatalf("%d MiB resident while waiting for %s", resident>>20, what)
@@ -167,6 +167,6 @@ func (n largeNode) await(what string, done func(client.Status) bool) client.Stat
 			return s
 		}
 	}
-	n.t.Fatalf("gave up waiting for %s", what)
-	return client.Status{}
+	n.t.Fatalf("gave up waiting for %s: %+v", what, s)
+	return s
 }
