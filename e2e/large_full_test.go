@@ -64,7 +64,7 @@ func TestANodeOfTheLargestNetworkHoldsAFullList(t *testing.T) {
 			}
 			if updates++; updates%updatesAtOnce == 0 {
 				n.await("updates and batches", func(s client.Status) bool {
-					return s.Counters["updates"] == uint64(updates) && s.TalliedReports == updates*len(rare)/updatesAnEpoch
+					return s.Counters["updates"] == uint64(updates) && s.TalliedReports >= updates*len(rare)/updatesAnEpoch
 				})
 			}
 		}

@@ -89,7 +89,7 @@ type Inquiries struct{ open []*open }
 type open struct {
 	Question
 	epoch     uint64
-	version   uint64 // whose home committee gives the count
+	roster    *roster.Roster // the version whose home committee gives the count
 	committee []roster.ID
 	deadline  time.Duration
 	tallies   map[roster.ID]SignedTally
@@ -105,7 +105,7 @@ func (qs *Inquiries) Ask(now role.Moment, q Question, epoch uint64, seats []role
 	}
 	first := seats[0].Rules
 	qs.open = append(qs.open, &open{
-		Question: q, epoch: epoch, version: first.Roster.Version,
+		Question: q, epoch: epoch, roster: first.Roster,
 		committee: first.Layout.Members(first.Assign(q.Item).Home), deadline: now.Mono + params.QuestionLife,
 		tallies: map[roster.ID]SignedTally{}, reports: map[roster.ID]evidence.Report{},
 	})
@@ -141,7 +141,7 @@ func (qs *Inquiries) TakeAnswer(now role.Moment, v *rules.Version, m wire.Messag
 		q.reports[r.Holder] = r
 	}
 	_, counted := q.tallies[m.Origin]
-	atHome := m.Version == q.version && slices.Contains(q.committee, m.Origin)
+	atHome := m.Version == q.roster.Version && slices.Contains(q.committee, m.Origin)
 	if len(a.Signature) == 0 || counted || !atHome {
 		return len(news), true
 	}
@@ -174,6 +174,11 @@ func (q *open) result() Tally {
 	if t.Majority {
 		t.Count = t.Tallies[len(t.Tallies)/2].Count
 	}
+	// An earlier version's committees still have the reports of peers that have left.
+	maps.DeleteFunc(q.reports, func(holder roster.ID, _ evidence.Report) bool {
+		_, enrolled := q.roster.Key(holder)
+		return !enrolled
+	})
 	t.Reports = slices.SortedFunc(maps.Values(q.reports), func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
 	return t
 }
