@@ -37,7 +37,7 @@ type Reporter struct {
 	books map[uint64]*book // by the epoch of the reports' dates
 
 	pending  map[[32]byte]*attempt // by digest
-	ready    flow.FIFO[*attempt]   // to go as soon as the peer is connected
+	ready    flow.FIFO[*attempt]   // to go at once
 	waiting  flow.Timers[*attempt] // for a receipt
 	copies   flow.FIFO[*attempt]   // to go on the paths that they have not taken
 	retries  flow.Bucket

@@ -32,14 +32,11 @@ type address struct {
 	path  int
 }
 
-// Tick returns the reports that are due. While the peer is not connected they stay in the spool.
+// Tick returns the reports that are due. They go even from a peer that hears few of its neighbours:
+// liars can make a peer stale by falling silent, and its mail must still count.
 func (r *Reporter) Tick(now role.Moment, open func(wire.Message) bool) []wire.Message {
 	for r.ready.Len() > 0 && !r.isPending(now, r.ready.Front()) {
 		r.ready.Pop()
-	}
-	if !now.Connected {
-		r.Resend()
-		return nil
 	}
 	d := dispatch{Reporter: r, now: now, open: open, firstPath: r.random.IntN(r.seat.Rules.Layout.Paths())}
 	for r.ready.Len() > 0 && d.hasRoom() {
@@ -131,15 +128,22 @@ func (d *dispatch) retry(a *attempt) {
 		d.waiting.Set(d.now.Mono+max(d.seat.EpochLength()/2, d.seat.Retry(d.now, a.tries)), a)
 		return
 	}
-	d.timeouts[assigned.Home]++
+	d.blame(assigned.Home)
 	a.nextPath = d.spread(wire.Retries, report, a, assigned.Home)
 	if a.fallback == 0 {
 		d.fallBack(wire.Reports, report, a, assigned)
 	} else {
-		d.timeouts[assigned.Committee(a.fallback)]++
+		d.blame(assigned.Committee(a.fallback))
 		d.fallBack(wire.Retries, report, a, assigned)
 	}
 	d.waiting.Set(d.now.Mono+d.seat.Retry(d.now, a.tries), a)
+}
+
+// blame counts a timeout against a committee, unless the fault may be this peer's own links.
+func (d *dispatch) blame(committee int) {
+	if d.now.Connected {
+		d.timeouts[committee]++
+	}
 }
 
 // fallBack sends a report to its next fallback that is not known to fail.
