@@ -23,6 +23,7 @@ import (
 // TestResume runs three machines' shares on loopback. One dies in the middle of
 // the trace, losing the end of its history, and is resumed.
 func TestResume(t *testing.T) {
+	t.Parallel()
 	const epoch = 8 * time.Second
 	w, err := workload.New("steady", workload.Options{Nodes: 12, Epoch: epoch, Epochs: 2, Seed: 1})
 	if err != nil {
@@ -79,6 +80,7 @@ func TestResume(t *testing.T) {
 
 // TestALostMachine runs three of four machines' shares. The other never starts.
 func TestALostMachine(t *testing.T) {
+	t.Parallel()
 	w, err := workload.New("steady", workload.Options{Nodes: 16, Epoch: 8 * time.Second, Epochs: 1, Rate: 4, Seed: 1})
 	if err != nil {
 		t.Fatal(err)

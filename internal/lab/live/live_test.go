@@ -15,6 +15,7 @@ import (
 // TestRun keeps the player in this process, where the race detector sees it.
 // It does without partitions, as a large network must when the lab is not root.
 func TestRun(t *testing.T) {
+	t.Parallel()
 	w, err := workload.New("churn", workload.Options{Nodes: 8, Epoch: 8 * time.Second, Epochs: 1, Seed: 1, Liars: new(0.0)})
 	if err != nil {
 		t.Fatal(err)

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -26,37 +26,49 @@ func TestAnOverloadedNodePushesBackAndRecovers(t *testing.T) {
 	hs.pursue = func(r history.Report) bool { return r.Peer == giant }
 	h, summary := hs.run(t)
 
-	needRecovery(t, h, summary)
+	needCases(t, "refusals", needAllAccepted(t, h), 10)
+	if summary.SavedShare < 1 {
+		t.Errorf("only %v of the accepted were saved", summary.SavedShare)
+	}
 	needCases(t, "popular items", summary.Checked.Listed+summary.Shed, campaigns)
 	needCases(t, "of the relay's reports", len(pursued(t, h)), 3)
 }
 
-// Computing takes no time in this run, but a jury lists only so much in a slot. A burst of campaigns puts
-// it behind, while ordinary mail goes on. Promise 1 is owed for all that is accepted within an epoch.
-// Refusals spread many items' deliveries wider than that, so they never fall due; but
-// shutting the gates is no way to pass, since half of the burst must be listed all the same.
-func TestABurstOfCampaignsIsPushedBack(t *testing.T) {
+// A burst of campaigns comes at fifty times the planned rate, while ordinary mail goes on. The run declares
+// that as an overload until the nodes have taken it all. The network must go on listing at the planned
+// rate meanwhile, and lose nothing that it saved. Two epochs after the relief it must be as good as new.
+func TestABurstOfCampaignsIsOutlived(t *testing.T) {
 	t.Parallel()
-	const perSecond = 8000
+	const perSecond, relief = 8000, 18
 	burst := int(size(6000, 32_000))
-	hs := newHardship(t, "steady", workload.Options{Nodes: 8, Epochs: 4, Rate: 2})
+	hs := newHardship(t, "steady", workload.Options{Nodes: 8, Epochs: 6, Rate: 2})
+	hs.header.Overload = &trace.Overload{From: 8, To: relief}
 	random := rand.New(rand.NewPCG(1, 1))
 	for i := range burst {
-		hs.add(trace.Line{T: 8 + float64(i)/perSecond, Deliver: fmt.Sprintf("%032x", i), To: random.Perm(hs.header.Nodes)[:5]})
+		hs.add(trace.Line{T: 8 + float64(i)/perSecond, Deliver: fmt.Sprintf("%040x", i), To: random.Perm(hs.header.Nodes)[:5]})
 	}
+	hs.campaigns(random)
 	hs.pursue = func(history.Report) bool { return true }
 	h, summary := hs.run(t)
 
-	needRecovery(t, h, summary)
-	needCases(t, "items that fell due or were shed", summary.Checked.Listed+summary.Shed, burst)
-	needCases(t, "items that fell due", summary.Checked.Listed, burst/10)
-	needCases(t, "items that every peer listed", listedByAll(h, hs.header.Nodes), burst/2)
+	needAllAccepted(t, h)
+	needCases(t, "items of the overload", summary.Overload.Items, burst)
+	needCases(t, "listings a second during it", int(summary.Overload.ListingsPerS), hs.header.Sizes().PlannedListings)
+	needCases(t, "items that fell due after it", summary.Checked.Listed, 10)
 	needCases(t, "pursued reports", len(pursued(t, h)), 10)
+
+	recovered := h.Header.Overload.To + 2*h.Header.Epoch
+	after := slices.DeleteFunc(slices.Clone(h.Offers), func(o history.Offer) bool { return o.At < recovered })
+	for id, saved := range followed(h) {
+		if !saved && slices.ContainsFunc(after, func(o history.Offer) bool { return o.Item == id.item }) {
+			t.Errorf("peer %d's report of %v came after the recovery, and was never saved", id.peer, h.Items[id.item])
+		}
+	}
 }
 
-// needRecovery requires that nodes refused mail, took all of it in the end, and saved what they took.
-func needRecovery(t *testing.T, h *history.History, summary check.Summary) {
-	waiting, refusals := map[holding]bool{}, 0
+// needAllAccepted requires that nodes took all of the mail in the end. It returns how often they refused some.
+func needAllAccepted(t *testing.T, h *history.History) (refusals int) {
+	waiting := map[holding]bool{}
 	for _, o := range h.Offers {
 		for _, peer := range o.To {
 			waiting[holding{peer, o.Item}] = true
@@ -70,27 +82,8 @@ func needRecovery(t *testing.T, h *history.History, summary check.Summary) {
 			refusals++
 		}
 	}
-	needCases(t, "refusals", refusals, 10)
 	if len(waiting) > 0 {
 		t.Errorf("%d deliveries were never accepted", len(waiting))
 	}
-	if summary.SavedShare < 1 {
-		t.Errorf("only %v of the accepted were saved", summary.SavedShare)
-	}
-}
-
-// listedByAll counts the items that each of so many peers listed during the watch.
-func listedByAll(h *history.History, peers int) (items int) {
-	shown, showers := map[holding]bool{}, map[history.ItemID]int{}
-	for _, l := range h.Lists {
-		for _, id := range l.Entries {
-			if at := (holding{l.Peer, h.Entries[id].Item}); l.Received <= h.Watched && !shown[at] {
-				shown[at] = true
-				if showers[at.item]++; showers[at.item] == peers {
-					items++
-				}
-			}
-		}
-	}
-	return items
+	return refusals
 }
