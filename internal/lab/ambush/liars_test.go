@@ -1,0 +1,284 @@
+package ambush
+
+import (
+	"bytes"
+	"encoding/hex"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// stage is a network in which package liar's code holds a majority of committee 0, and the first rank of the jury.
+type stage struct {
+	*network
+	honest []roster.ID
+	// campaigns reach every honest peer, junk reaches only liars, and rare reaches one peer too few.
+	campaigns, junk []evidence.Item
+	rare            evidence.Item
+	// said is every message from a liar to an honest peer, and heard every one the other way.
+	said, heard []wire.Message
+}
+
+func play(t *testing.T, order trace.Line) *stage {
+	s := &stage{network: found(t)}
+	s.liars = slices.Concat(s.Layout.Members(0)[:s.Layout.Majority(0)], s.Layout.Members(1)[:2], s.Layout.Members(2)[2:4])
+	if first := s.jury.Jurors[0]; !s.lies(first) {
+		s.liars = append(s.liars, first)
+	}
+	s.honest = slices.DeleteFunc(slices.Clone(s.Roster.IDs()), s.lies)
+	for i := range 6 {
+		s.campaigns, s.junk = append(s.campaigns, s.item(evidence.Stamp, i%3)), append(s.junk, s.item(evidence.Stamp, i%3))
+	}
+	s.rare = s.item(evidence.Stamp, 1)
+	s.begin()
+	s.give(order)
+	s.run(step)
+	s.tap = func(from, to roster.ID, m wire.Message) bool {
+		if s.lies(from) && !s.lies(to) {
+			s.said = append(s.said, m)
+		} else if s.lies(to) && !s.lies(from) {
+			s.heard = append(s.heard, m)
+		}
+		return true
+	}
+	s.deliver(s.rare, s.honest[:s.Roster.Sizes.Need-1]...)
+	for i, item := range s.campaigns {
+		s.deliver(item, s.honest...)
+		s.deliver(s.junk[i], s.liars[:s.Roster.Sizes.Need]...)
+	}
+	s.run(6 * time.Second)
+	for _, item := range s.campaigns {
+		rulestest.Must(s.nodes[s.honest[0]].AskTally(s.now(s.honest[0]), item, epoch))
+	}
+	s.boot(s.honest[1])
+	s.run(6 * time.Second)
+	return s
+}
+
+func (s *stage) lies(id roster.ID) bool { return slices.Contains(s.liars, id) }
+
+func (s *stage) give(order trace.Line) {
+	for _, id := range s.liars {
+		order.By = append(order.By, int(id))
+	}
+	items := map[string][]evidence.Item{trace.Bury: s.campaigns, trace.Frame: {s.rare}}[order.Attack]
+	for _, item := range items {
+		order.Item = hex.EncodeToString(item.Fingerprint())
+		s.den.Attack(order)
+	}
+	if items == nil && order.Attack != "" {
+		s.den.Attack(order)
+	}
+}
+
+// saying counts the messages of some kinds that liars sent to honest peers, and that pass a test if there is one.
+func (s *stage) saying(test func(wire.Message) bool, kinds ...wire.Kind) (count int) {
+	for _, m := range s.said {
+		if slices.Contains(kinds, m.Kind) && (test == nil || test(m)) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *stage) bans() (sum uint64) {
+	for _, id := range s.honest {
+		sum += s.status(id).Counters["bans"]
+	}
+	return sum
+}
+
+// fakes returns how many items liars reported that nobody was delivered.
+func (s *stage) fakes() int {
+	items := map[evidence.Item]bool{}
+	for _, m := range s.said {
+		for _, r := range unpack(m) {
+			if r.Item[8] != 0 {
+				items[r.Item] = true
+			}
+		}
+	}
+	return len(items)
+}
+
+func unpack(m wire.Message) (reports []evidence.Report) {
+	if isReports(m) {
+		reports, _ = evidence.Unpack(m.Body)
+	}
+	return reports
+}
+
+func (s *stage) namesACampaign(m wire.Message) bool {
+	return slices.ContainsFunc(s.campaigns, func(item evidence.Item) bool { return bytes.Contains(m.Body, []byte(item)) })
+}
+
+func (s *stage) tallies(count int) func(wire.Message) bool {
+	return func(m wire.Message) bool {
+		a, err := inquiry.ReadAnswer(m.Body, s.rare)
+		return err == nil && a.Count == count && len(a.Signature) > 0
+	}
+}
+
+func (s *stage) proves(test func(rules.Proof) bool) func(wire.Message) bool {
+	return func(m wire.Message) bool {
+		proof, err := s.ReadProof(m)
+		return err == nil && test(proof)
+	}
+}
+
+// A run that keeps every promise shows nothing unless its attacks really reached honest peers.
+// Each attack must show a sign that a run without it does not, and only one that forges may be banned.
+func TestAttacksReachHonestPeers(t *testing.T) {
+	t.Parallel()
+	calm := play(t, trace.Line{})
+	more := func(times int, kinds ...wire.Kind) func(*stage) bool {
+		return func(s *stage) bool { return s.saying(nil, kinds...) > times*calm.saying(nil, kinds...) }
+	}
+	none := func(kinds ...wire.Kind) func(*stage) bool {
+		return func(s *stage) bool { return s.saying(nil, kinds...) == 0 }
+	}
+	const epochsFakes = 600 // of which 120 to 150 are due in the time that is played
+	for _, tc := range []struct {
+		order  trace.Line
+		banned bool
+		shows  func(*stage) bool
+	}{
+		{trace.Line{Attack: trace.Frame}, true, func(s *stage) bool {
+			return s.saying(s.proves(func(p rules.Proof) bool { return p.Item == s.rare }), wire.Proof) > 0
+		}},
+		{trace.Line{Attack: trace.Bury}, false, func(s *stage) bool {
+			carriers := []wire.Kind{wire.Reports, wire.Retries, wire.Copies, wire.Share, wire.Batch, wire.Proof, wire.Recount, wire.Proposal, wire.Update}
+			fromTheirs := func(m wire.Message) bool { return s.committee(m.Origin) == 0 }
+			return s.saying(s.namesACampaign, carriers...) == 0 && s.saying(fromTheirs, wire.Receipt) > 0
+		}},
+		{trace.Line{Attack: trace.Flood, Count: epochsFakes}, true, func(s *stage) bool { return s.fakes() > 120*len(s.liars) }},
+		{trace.Line{Attack: trace.Flood, Count: epochsFakes, Shared: true}, true, func(s *stage) bool { return s.fakes() > 120 && s.fakes() < 150 }},
+		{trace.Line{Attack: trace.Grind, Count: epochsFakes}, true, func(s *stage) bool {
+			elsewhere := func(m wire.Message) bool { return s.committee(m.To) != epoch && unpack(m)[0].Item[8] != 0 }
+			return s.fakes() > 0 && s.saying(elsewhere, wire.Reports, wire.Retries, wire.Copies) == 0
+		}},
+		{trace.Line{Attack: trace.Eclipse, Victims: everyone()}, false, func(s *stage) bool {
+			return len(s.said) > 0 && len(s.said) == s.saying(nil, wire.Heartbeat, wire.Inventory)
+		}},
+		{trace.Line{Attack: trace.Silent}, false, func(s *stage) bool { return len(s.said) == 0 }},
+		{trace.Line{Attack: trace.Equivocate}, false, func(s *stage) bool { return s.versionsOfAProposal() > 1 }},
+		{trace.Line{Attack: trace.Garbage}, true, func(s *stage) bool { return s.malformed > 0 }},
+		{trace.Line{Attack: trace.Drop}, false, none(wire.Proof, wire.Recount, wire.Vote)},
+		{trace.Line{Attack: trace.Twins}, false, more(1, wire.Signature)},
+		{trace.Line{Attack: trace.Replay}, true, more(1, wire.Update)},
+		{trace.Line{Attack: trace.Inflate}, true, func(s *stage) bool { return s.saying(s.tallies(peers), wire.Answer) > 0 }},
+		{trace.Line{Attack: trace.Deflate}, false, func(s *stage) bool { return s.saying(s.tallies(0), wire.Answer) > 0 }},
+		{trace.Line{Attack: trace.Slow}, false, more(2, wire.Summary)},
+		{trace.Line{Attack: trace.Repeat}, false, more(10, wire.Retries)},
+		{trace.Line{Attack: trace.Jam}, true, more(2, wire.Batch)},
+		{trace.Line{Attack: trace.Phantom, Count: 500}, false, func(s *stage) bool {
+			return slices.ContainsFunc(s.heard, func(m wire.Message) bool { return m.Kind == wire.Fetch && gossip.IDs(m)[0] == gossip.ID{15: 1} })
+		}},
+		{trace.Line{Attack: trace.Pad}, true, func(s *stage) bool {
+			return s.saying(s.proves(func(p rules.Proof) bool { return !s.VerifyProofs(p)[0].Valid() }), wire.Recount) > 0
+		}},
+		{trace.Line{Attack: trace.Preempt}, false, func(s *stage) bool {
+			return slices.ContainsFunc(s.heard, func(m wire.Message) bool { return m.Kind == wire.Retries })
+		}},
+		{trace.Line{Attack: trace.Stall}, false, func(s *stage) bool {
+			honestProposal := func(m wire.Message) bool { return m.Kind == wire.Proposal && s.namesACampaign(m) }
+			return s.saying(s.namesACampaign, wire.Proposal) > 0 && slices.ContainsFunc(s.heard, honestProposal)
+		}},
+		{trace.Line{Attack: trace.Hurry}, false, more(10, wire.Proposal)},
+		{trace.Line{Attack: trace.Stuff}, false, func(s *stage) bool {
+			return s.saying(func(m wire.Message) bool { return bytes.Contains(m.Body, []byte(s.junk[0])) && !s.namesACampaign(m) }, wire.Proposal) > 0
+		}},
+		{trace.Line{Attack: trace.Whisper}, false, func(s *stage) bool {
+			return s.saying(nil, wire.Proof) > 0 && s.saying(func(m wire.Message) bool { return m.Routed }, wire.Proof) == 0
+		}},
+		{trace.Line{Attack: trace.Shout}, false, more(2, wire.Proof)},
+		{trace.Line{Attack: trace.Creep}, false, func(s *stage) bool {
+			return s.saying(s.proves(func(p rules.Proof) bool { return len(p.Reports) == s.Roster.Sizes.Need+2 }), wire.Recount) > 0
+		}},
+		{trace.Line{Attack: trace.Tease}, false, none(wire.Update)},
+		{trace.Line{Attack: trace.Vouch}, false, func(s *stage) bool { return s.saying(nil, wire.Inventory) > 0 && none(wire.Announce)(s) }},
+		{trace.Line{Attack: trace.Clog}, false, more(5, wire.Receipt)},
+		{trace.Line{Attack: trace.Usurp}, false, func(s *stage) bool {
+			return s.saying(func(m wire.Message) bool { return m.Epoch > epoch }, wire.Update) > 0
+		}},
+	} {
+		t.Run(tc.order.Attack, func(t *testing.T) {
+			t.Parallel()
+			s := play(t, tc.order)
+			if !tc.shows(s) || tc.shows(calm) {
+				t.Errorf("the attack's sign shows with it: %v, and without: %v", tc.shows(s), tc.shows(calm))
+			}
+			if bans := s.bans(); bans > 0 != tc.banned {
+				t.Errorf("honest peers gave %d bans", bans)
+			}
+			s.checkList()
+		})
+	}
+}
+
+// checkList holds the list to promises 1 and 2.
+func (s *stage) checkList() {
+	s.Helper()
+	list := s.nodes[s.honest[0]].List()
+	for _, item := range s.campaigns {
+		if entry, listed := list.Lookup(item); !listed || entry.Count > len(s.honest) {
+			s.Errorf("a campaign with %d holders is listed with %d", len(s.honest), entry.Count)
+		}
+	}
+	if _, listed := list.Lookup(s.rare); listed {
+		s.Error("the rare item is listed")
+	}
+}
+
+// False votes show only where an honest juror proposes.
+func TestFalseVotesAreFoundOut(t *testing.T) {
+	t.Parallel()
+	s := play(t, trace.Line{Attack: trace.Spoil})
+	s.give(trace.Line{Attack: trace.Stall})
+	s.await("a ban", 20*time.Second, func() bool { return s.bans() > 0 })
+	s.checkList()
+}
+
+func TestALuckyLiarClaimsWithLowTickets(t *testing.T) {
+	t.Parallel()
+	s := play(t, trace.Line{Attack: trace.Lucky})
+	item := s.item(evidence.Claim, 1)
+	s.deliver(item, s.liars...)
+	s.run(2 * time.Second)
+	low := func(m wire.Message) bool { return unpack(m)[0].Item == item && unpack(m)[0].Ticket().Share() < 1e-6 }
+	if claims := s.saying(low, wire.Reports); claims < len(s.liars) {
+		t.Errorf("%d liars sent %d claims with low tickets", len(s.liars), claims)
+	}
+}
+
+// versionsOfAProposal returns the most proposals that liars made within two milliseconds.
+func (s *stage) versionsOfAProposal() (most int) {
+	versions := map[int64]map[string]bool{}
+	for _, m := range s.said {
+		if p, err := rules.ReadProposal(m.Period, m.Body); m.Kind == wire.Proposal && err == nil {
+			at := p.Time.UnixMilli() / 2
+			if versions[at] == nil {
+				versions[at] = map[string]bool{}
+			}
+			versions[at][string(m.Body)] = true
+			most = max(most, len(versions[at]))
+		}
+	}
+	return most
+}
+
+func everyone() (all []int) {
+	for id := range peers {
+		all = append(all, id)
+	}
+	return all
+}

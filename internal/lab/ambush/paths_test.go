@@ -1,0 +1,218 @@
+package ambush
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// linkBytesPerSecond is half of what a node reads from one link. One that is given more than it can carry is reset.
+const linkBytesPerSecond = 2560 << 10
+
+// only loses all reports but those that go to one member.
+func (n *network) only(member roster.ID) {
+	n.tap = func(_, _ roster.ID, m wire.Message) bool { return !isReports(m) || m.To == member }
+}
+
+// A liar can make up any origin on its own path. That must not harm the same origins on other paths.
+func TestForgeriesCloseNoHonestPath(t *testing.T) {
+	for name, way := range map[string]func(n *network) (path, committee int){
+		"within a committee": func(*network) (int, int) { return 0, 0 },
+		"to a stand-in":      func(n *network) (int, int) { return n.Layout.Paths() - 1, 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			path, committee := way(n)
+			liar, member := n.Layout.At(0, path), n.Layout.At(committee, 1)
+			if committee != 0 {
+				member = n.Layout.At(committee, path)
+			}
+			item, victims := n.item(evidence.Stamp, committee), n.mates(liar)[2:]
+			for _, victim := range victims {
+				n.say(liar, n.packed(wire.Reports, n.forgery(item, victim)).Along(path, victim, member), member)
+			}
+			if n.run(step); n.status(member).Counters["bans"] == 0 {
+				t.Fatal("the forgeries never came")
+			}
+			n.only(member)
+			for _, victim := range victims {
+				n.deliver(n.item(evidence.Stamp, committee), victim)
+			}
+			n.awaitTallied(member, len(victims), time.Second)
+		})
+	}
+}
+
+// The liar is on the holder's way to a member, and sends the holder's true report over and over.
+func TestALiarCannotSpendAHoldersShare(t *testing.T) {
+	n := start(t)
+	liar, holder, member := n.Layout.At(1, 0), n.Layout.At(1, 1), n.Layout.At(0, 0)
+	replays := slices.Repeat([]evidence.Report{n.report(n.item(evidence.Stamp, 0), holder)}, 1000)
+	replay := func() { n.say(liar, n.packed(wire.Reports, replays...).Along(0, holder, member), member) }
+	n.only(member)
+	n.during(25*step, replay)
+	n.deliver(n.item(evidence.Stamp, 0), holder)
+	n.during(3*time.Second, replay)
+	n.awaitTallied(member, 2, 0)
+}
+
+// Bytes that no signature covers could be added by whoever passes an update on.
+func TestPaddingIsNotPassedOn(t *testing.T) {
+	const victim, newcomer, padding = 0, 1, 1 << 20
+	n := start(t)
+	n.boot(victim)
+	n.tap = func(from, to roster.ID, m wire.Message) bool {
+		if from == victim && len(m.Body) > padding {
+			t.Fatalf("the victim sent a %v of %d bytes", m.Kind, len(m.Body))
+		}
+		if to != victim || m.Kind != wire.Update || from > peers/3 {
+			return true
+		}
+		u := rulestest.Must(rules.ReadUpdate(m))
+		if from%2 == 0 {
+			u.Signers = slices.Concat(u.Signers, make([]byte, padding))
+			m = u.Message()
+		} else {
+			m.Body = slices.Concat(m.Body, make([]byte, padding))
+		}
+		n.say(from, m, victim)
+		return false
+	}
+	n.await("the victim to catch up", 10*time.Second, func() bool { return !n.stale(victim) })
+	n.boot(newcomer)
+	n.run(time.Second)
+}
+
+// carried counts the bytes that one peer sends another from now on.
+func (n *network) carried(sender, receiver roster.ID) *int {
+	bytes := new(int)
+	n.tap = func(from, to roster.ID, m wire.Message) bool {
+		if from == sender && to == receiver {
+			*bytes += len(m.Encode())
+		}
+		return true
+	}
+	return bytes
+}
+
+// Otherwise liars could cut honest peers off from each other.
+func TestLiarsCannotFillALinkBetweenHonestPeers(t *testing.T) {
+	for _, kind := range []wire.Kind{wire.Answer, wire.Receipt, wire.Question} {
+		t.Run(kind.String(), func(t *testing.T) {
+			n := start(t)
+			forwarder, victim := n.Layout.At(0, 0), n.Layout.At(0, 1)
+			carried, junk := n.carried(forwarder, victim), n.message(kind, make([]byte, 64<<10))
+			n.during(time.Second, func() {
+				for _, liar := range []roster.ID{n.Layout.At(1, 0), n.Layout.At(2, 0)} {
+					for _, origin := range n.mates(liar)[:4] {
+						n.say(liar, junk.Along(0, origin, victim), forwarder)
+					}
+				}
+			})
+			if n.run(2 * time.Second); *carried > linkBytesPerSecond {
+				t.Errorf("a second of junk put %d bytes on the link", *carried)
+			}
+		})
+	}
+}
+
+// A question is a few bytes, and its answer has every report.
+func TestQuestionsCannotFillTheLinksOfACommittee(t *testing.T) {
+	n := start(t)
+	item := n.item(evidence.Stamp, 0)
+	n.deliver(item, n.Roster.IDs()...)
+	member, mate, liar := n.Layout.At(0, 0), n.Layout.At(0, 1), n.Layout.At(1, 0)
+	n.awaitTallied(member, peers, 10*time.Second)
+	// A mate passes on the asker's questions from every path, and the liar asks on the member's own.
+	toMate, toLiar, tap := 0, n.carried(member, liar), n.tap
+	n.tap = func(from, to roster.ID, m wire.Message) bool {
+		if from == member && to == mate {
+			toMate += len(m.Encode())
+		}
+		return tap(from, to, m)
+	}
+	for nonce := range uint64(1000) {
+		path := int(nonce) % n.Layout.Paths()
+		from := n.Layout.At(0, path)
+		if from == member {
+			from = liar
+		}
+		n.say(from, n.message(wire.Question, inquiry.Question{Nonce: nonce, Item: item}.Pack()).Along(path, liar, member), member)
+	}
+	if n.run(step); *toLiar == 0 || max(toMate, *toLiar) > 512<<10 {
+		t.Errorf("the answers put %d bytes on the link to a mate, and %d on that to the asker", toMate, *toLiar)
+	}
+}
+
+// F11. At 400,000 peers every listing takes a long proof down the prover's own path. Its lying mates
+// fill that link first, and go on doing so. The proof must leave, on a link that can still carry it.
+func TestMatesCannotFillAProversLink(t *testing.T) {
+	t.Parallel()
+	const everyone, liars, junkBytes = 400_000, 13, 92 << 10
+	w := rulestest.New(everyone)
+	item := rulestest.Item(1)
+	assigned := w.Assign(item)
+	self, mates := w.Layout.At(assigned.Home, 0), w.Layout.Members(assigned.Home)[1:]
+	end := w.Layout.At(w.Juries(epoch)[assigned.Jury].Committees[0], 0)
+	next := w.Layout.At(w.Layout.Toward(assigned.Home, w.Juries(epoch)[assigned.Jury].Committees[0]), 0)
+
+	now := clock.Time{Wall: rulestest.Start}
+	prover := rulestest.Must(peer.New(peer.Config{
+		Genesis: w.Genesis, Network: w.Network, Rosters: []*roster.Roster{w.Roster},
+		Keys: []*sig.PrivateKey{w.Key(self)}, Log: &rulestest.Log{},
+	}, now))
+	say := func(from roster.ID, m wire.Message) {
+		m.Period = w.Period(epoch)
+		if err := prover.Receive(now, from, m.AppendTo(nil)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	neighbours := w.Layout.Neighbours(self)
+	for _, id := range neighbours {
+		prover.LinkUp(now, id)
+	}
+	// tick returns whether the proof left. The link's queue holds what has not been read at half a node's speed.
+	queued := 0
+	tick := func() (proved bool) {
+		now = now.Add(peer.TickEvery)
+		reading := binary.AppendUvarint(nil, uint64(now.Mono.Milliseconds()))
+		for _, id := range neighbours {
+			say(id, wire.Message{Kind: wire.Heartbeat, Body: slices.Concat(reading, reading, []byte{0})})
+		}
+		for i, liar := range mates[:liars] {
+			kind := []wire.Kind{wire.Answer, wire.Receipt, wire.Question, wire.Kinds}[i%4]
+			say(liar, wire.Message{Kind: kind, Body: make([]byte, junkBytes)}.Along(0, liar, end))
+		}
+		queued = max(0, queued-int(linkBytesPerSecond*peer.TickEvery.Seconds()))
+		for _, f := range prover.Tick(now).Frames {
+			if f.To == next {
+				queued += len(f.Bytes)
+				_ = wire.Each(f.Bytes, func(m wire.Message) { proved = proved || m.Kind == wire.Proof && m.To == end })
+			}
+		}
+		return proved
+	}
+	for range 5 * time.Second / peer.TickEvery {
+		tick()
+	}
+	say(mates[liars], wire.Message{Kind: wire.Share, Body: evidence.PackAll(w.Reports(item, w.Roster.Sizes.Need, epoch))})
+	for began := now.Mono; !tick(); {
+		if now.Mono-began > step {
+			t.Fatalf("the proof has not left its prover, since %d mates send it %d bytes each in every tick", liars, junkBytes)
+		}
+	}
+	if t.Logf("the proof left with %d bytes on its link", queued); queued > linkBytesPerSecond/4 {
+		t.Error("that takes over a quarter of a second to carry")
+	}
+}

@@ -1,0 +1,175 @@
+package ambush
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// save gives a holder new items of one home, and waits until it has saved them all.
+func (n *network) save(holder roster.ID, home, items int, limit time.Duration) {
+	n.Helper()
+	saved := func() uint64 { return n.status(holder).Counters["reports_saved"] }
+	want := saved() + uint64(items)
+	for range items {
+		n.deliver(n.item(evidence.Stamp, home), holder)
+	}
+	n.await("the reports to be saved", limit, func() bool { return saved() >= want })
+}
+
+// swallowed starts a network in which a report's first try takes two paths: the holder's own and
+// one more. The liar at the end of its own path to committee 0 keeps all that comes.
+func swallowed(t *testing.T) (n *network, liar, holder roster.ID) {
+	n = start(t, func(s *roster.Sizes) { s.Paths = 2 })
+	liar, holder = n.Layout.At(0, 0), n.Layout.At(1, 0)
+	n.tap = func(_, to roster.ID, m wire.Message) bool { return to != liar || !isReports(m) }
+	return n, liar, holder
+}
+
+// receipt has a liar send a holder a receipt for a batch that no honest member has seen.
+func (n *network) receipt(liar roster.ID, signers int, reports ...evidence.Report) {
+	r := n.Receipts(rulestest.Must(rules.NewBatch(reports)), epoch, 0, signers)[0]
+	n.say(liar, n.message(wire.Receipt, r.Pack()).Along(0, liar, r.Holder), r.Holder)
+}
+
+// Whether the liars' receipts are too few, or their committee is theirs, each report must reach an honest member.
+func TestEveryReportUnderALiarsReceiptIsSentAgain(t *testing.T) {
+	for name, short := range map[string]int{"one signature short": 1, "a majority": 0} {
+		t.Run(name, func(t *testing.T) {
+			n, liar, holder := swallowed(t)
+			tap, first := n.tap, true
+			n.tap = func(from, to roster.ID, m wire.Message) bool { return tap(from, to, m) && !(first && isReports(m)) }
+			reports := []evidence.Report{n.deliver(n.item(evidence.Stamp, 0), holder), n.deliver(n.item(evidence.Stamp, 0), holder)}
+			n.run(step)
+			first = false
+			for _, r := range reports {
+				n.receipt(liar, n.Layout.Majority(0)-short, r)
+			}
+			n.awaitTallied(n.mates(liar)[0], 2, 26*time.Second)
+		})
+	}
+}
+
+// The receipt names one report a thousand times.
+func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
+	n, liar, holder := swallowed(t)
+	r := n.deliver(n.item(evidence.Stamp, 0), holder)
+	n.run(step)
+	resent := 0
+	n.tap = func(from, _ roster.ID, m wire.Message) bool {
+		if from == holder && isReports(m) {
+			resent += len(rulestest.Must(evidence.Unpack(m.Body)))
+		}
+		return true
+	}
+	in := rules.Inclusion{Holder: holder, Digests: slices.Repeat([][32]byte{r.Digest()}, rules.MaxBatchReports), Leaves: 1}
+	receipt := rules.Receipt{Epoch: epoch, Inclusion: in}
+	for _, member := range slices.Sorted(slices.Values(n.Layout.Members(0))) {
+		receipt.Signatures = append(receipt.Signatures, n.Sign(member, epoch, &rules.Batch{Root: rulestest.Must(in.Root())}))
+	}
+	n.say(liar, n.message(wire.Receipt, receipt.Pack()).Along(0, liar, holder), holder)
+	if n.run(26 * time.Second); resent == 0 || resent > len(n.mates(liar)) {
+		t.Errorf("one report was sent again %d times", resent)
+	}
+}
+
+// Only the last of six committees gives receipts. A holder finds it, and before long goes straight there.
+func TestOneSoundCommitteeSavesEveryReport(t *testing.T) {
+	const sound = 5
+	n := start(t, func(s *roster.Sizes) { s.CommitteeSize, s.Paths = 5, 5 })
+	n.tap = func(from, _ roster.ID, m wire.Message) bool {
+		return m.Kind != wire.Signature || n.committee(from) == sound
+	}
+	holder := n.Layout.At(1, 0)
+	n.save(holder, 0, 20, 50*time.Second)
+	n.save(holder, 0, 20, 15*time.Second)
+}
+
+// A committee has only just a live majority, and one of those is stale, as most of its other neighbours are silent.
+func TestAMemberThatHearsLittleButItsMatesStillSigns(t *testing.T) {
+	n := start(t)
+	members := n.Layout.Members(0)
+	live, lonely := members[:n.Layout.Majority(0)], members[1]
+	silent := members[len(live):]
+	n.tap = func(from, to roster.ID, _ wire.Message) bool {
+		return !slices.Contains(silent, from) && (to != lonely || slices.Contains(live, from))
+	}
+	n.boot(lonely)
+	if n.run(10 * time.Second); !n.stale(lonely) {
+		t.Fatal("the member should be stale")
+	}
+	holder := n.Layout.At(1, 0)
+	n.save(holder, 0, 1, 8*time.Second)
+	if pending := n.status(holder).PendingReports; pending > 0 {
+		t.Error("only a fallback has signed")
+	}
+}
+
+// The end of a holder's own path answers heartbeats and keeps reports. That may cost one timeout, but not one for each report.
+func TestAHolderDoesNotRelyOnAPathThatFailsIt(t *testing.T) {
+	n, _, holder := swallowed(t)
+	n.save(holder, 0, 1, 17*time.Second)
+	n.save(holder, 0, 1, 8*time.Second)
+}
+
+// The end of the holder's own path is down. Then the member that its other path brings the report to dies with it.
+func TestAReportIsSentAgainWhenTheFarEndOfItsPathDies(t *testing.T) {
+	n, liar, holder := swallowed(t)
+	dead := []roster.ID{liar}
+	n.link(liar, false)
+	n.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Reports && to == m.To && to != liar && len(dead) == 1 {
+			dead = append(dead, to)
+			n.link(to, false)
+		}
+		return !slices.Contains(dead, from) && !slices.Contains(dead, to)
+	}
+	n.save(holder, 0, 1, 13*time.Second)
+	if len(dead) < 2 {
+		t.Error("no member died")
+	}
+}
+
+// A repeat that is batched has every mate store it again. Only a retry is, for the sake of its receipt, and once a turn.
+func TestARepeatIsBatchedOnlyAsARetry(t *testing.T) {
+	n := start(t)
+	member, liar, holder := n.Layout.At(0, 0), n.Layout.At(1, 0), n.Layout.At(1, 1)
+	report, batches := n.report(n.item(evidence.Stamp, 0), holder), 0
+	n.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Batch && from == member && to == n.Layout.At(0, 1) {
+			batches++
+		}
+		return true
+	}
+	for _, tc := range []struct {
+		kind wire.Kind
+		want int
+	}{{wire.Reports, 1}, {wire.Copies, 0}, {wire.Retries, 5}} {
+		batches = 0
+		n.during(20*time.Second, func() { n.say(liar, n.packed(tc.kind, report).Along(0, holder, member), member) })
+		if batches != tc.want {
+			t.Errorf("200 %v made %d batches, want %d", tc.kind, batches, tc.want)
+		}
+	}
+}
+
+// Liars sit on every committee, so they have all of a relay's true reports, and can batch them all for one.
+func TestOtherCommitteesReportsAreNotStored(t *testing.T) {
+	n := start(t, func(s *roster.Sizes) { s.CommitteeSize, s.Paths = 4, 4 })
+	liar, member := n.Layout.At(0, 0), n.Layout.At(0, 1)
+	for belongs := true; belongs; {
+		item := n.item(evidence.Claim, 1)
+		if _, belongs = n.Assign(item).Choice(0); !belongs {
+			n.say(liar, n.packed(wire.Batch, n.report(item, peers-1)), member)
+		}
+	}
+	if n.run(time.Second); n.status(member).TalliedReports > 0 || n.status(member).Counters["bans"] == 0 {
+		t.Error("the member took a report that belongs elsewhere")
+	}
+}

@@ -1,0 +1,159 @@
+package ambush
+
+import (
+	"cmp"
+	"math"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+	"weak"
+
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// F8. A node answers no client and no neighbour during a tick. Liars have a member fetch far
+// more false reports than it could check in one, and a real campaign comes in behind them.
+func TestFetchedJunkCannotFillATick(t *testing.T) {
+	const batches, reportsEach, mostPerTick = 320, 128, 1000
+	for name, junk := range map[string]func(n *network, items []evidence.Item, i int) evidence.Report{
+		"one item, made-up holders": func(n *network, items []evidence.Item, i int) evidence.Report {
+			r := n.forgery(items[0], 0)
+			r.Holder = roster.ID(peers + i)
+			return r
+		},
+		"many items, real holders": func(n *network, items []evidence.Item, i int) evidence.Report {
+			return n.forgery(items[i/32], roster.ID(i%32))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			member, items := n.Layout.At(0, 0), make([]evidence.Item, batches*reportsEach/32)
+			for i := range items {
+				items[i] = n.item(evidence.Stamp, 0)
+			}
+			liars, offers, served := n.mates(member)[:3], map[roster.ID][]gossip.ID{}, map[gossip.ID]wire.Message{}
+			for b := range batches {
+				var reports []evidence.Report
+				for i := range reportsEach {
+					reports = append(reports, junk(n, items, b*reportsEach+i))
+				}
+				slices.SortStableFunc(reports, func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
+				id, liar := batchName(reports), liars[b%len(liars)]
+				served[id], offers[liar] = n.packed(wire.Batch, reports...), append(offers[liar], id)
+			}
+			n.tap = func(from, to roster.ID, m wire.Message) bool {
+				for _, id := range gossip.IDs(m) {
+					if batch, has := served[id]; has && m.Kind == wire.Fetch && from == member {
+						n.say(to, batch, member)
+					}
+				}
+				return true
+			}
+			for _, liar := range liars {
+				n.say(liar, n.announcement(gossip.Batches, offers[liar]...), member)
+			}
+			campaign := n.item(evidence.Stamp, 0)
+			n.deliver(campaign, n.Roster.IDs()...)
+			signatures, most := &n.nodes[member].signatures, 0
+			for end := n.elapsed + 20*time.Second; n.elapsed < end; most = max(most, signatures.checked) {
+				signatures.checked = 0
+				n.tick()
+			}
+			if n.status(member).Counters["bans"] == 0 {
+				t.Fatal("the junk never came")
+			}
+			if t.Logf("the member checked %d signatures in one tick", most); most > mostPerTick {
+				t.Errorf("that is over %d", mostPerTick)
+			}
+			if entry, _ := n.nodes[member].List().Lookup(campaign); 5*entry.Count < 4*peers {
+				t.Errorf("the campaign is listed with %d holders of %d", entry.Count, peers)
+			}
+		})
+	}
+}
+
+// F13. An announcement costs a liar 16 bytes, once. It must not cost its victim something in every tick.
+func TestOffersOfNothingCostNothingOnceTaken(t *testing.T) {
+	const offersEach, dearerAtMost = 20_000, 20
+	n := start(t)
+	victim := n.Layout.At(0, 0)
+	// The quickest of many ticks is one that nothing else on the machine got in the way of.
+	idleTick := func() time.Duration {
+		quickest := time.Duration(math.MaxInt64)
+		for range 30 {
+			n.tick()
+			quickest = min(quickest, n.nodes[victim].tickTook)
+		}
+		return quickest
+	}
+	before, liars := idleTick(), n.mates(victim)[:3]
+	for _, liar := range liars {
+		ids := make([]gossip.ID, offersEach)
+		for i := range ids {
+			ids[i] = n.phantom()
+		}
+		n.say(liar, n.announcement(gossip.Batches, ids...), victim)
+	}
+	// Or the liars' honest inventories would take the announcements back.
+	n.tap = func(from, _ roster.ID, m wire.Message) bool {
+		return m.Kind != wire.Inventory || !slices.Contains(liars, from)
+	}
+	after := idleTick()
+	if t.Logf("an idle tick took %v before, and %v after", before, after); after > dearerAtMost*before {
+		t.Error("the offers go on costing")
+	}
+
+	liar := n.mates(victim)[3]
+	n.slip(liar, victim, n.report(n.item(evidence.Stamp, 0), liar))
+	n.awaitTallied(victim, 1, time.Second)
+}
+
+// junkProof is as long as a proof may be, and its holders are not on the roster. It costs no signature check.
+func (n *network) junkProof() wire.Message {
+	p := rules.Proof{Item: n.item(evidence.Stamp, 0), CountedIn: epoch}
+	r := n.report(p.Item, 0)
+	for i := range roster.ID(n.Roster.Sizes.Sample) {
+		r.Holder = 1000 + i
+		p.Reports = append(p.Reports, r)
+	}
+	return n.Message(p, epoch)
+}
+
+// At each step another liar gives each honest juror 1,020 junk reports, in proofs. No liar votes.
+func TestJunkDoesNotKeepJurorsFromVoting(t *testing.T) {
+	n := start(t)
+	liars, honest := n.jury.Jurors[peers-peers/3:], n.jury.Jurors[:peers-peers/3]
+	n.tap = func(from, _ roster.ID, m wire.Message) bool {
+		return m.Kind != wire.Vote || !slices.Contains(liars, from)
+	}
+	item, began := n.item(evidence.Stamp, 0), n.elapsed
+	n.deliver(item, honest[:5]...)
+	for i := 0; n.count(item) == 0 && i < 200; i++ {
+		for range 30 {
+			n.say(liars[i%len(liars)], n.junkProof(), honest...)
+		}
+		n.run(step)
+	}
+	if took := n.elapsed - began; took > 1200*time.Millisecond {
+		t.Errorf("the item was listed after %v", took)
+	}
+}
+
+func TestQueuedProofsDoNotPinTheirFrames(t *testing.T) {
+	n := start(t)
+	juror := n.jury.Jurors[0]
+	frame := n.message(wire.Kinds, make([]byte, 1<<20)).AppendTo(n.junkProof().AppendTo(nil))
+	kept := weak.Make(&frame[0])
+	if err := n.nodes[juror].Receive(n.now(juror), n.mates(juror)[0], frame); err != nil {
+		t.Fatal(err)
+	}
+	if runtime.GC(); kept.Value() != nil {
+		t.Error("a queued proof holds a frame of a megabyte")
+	}
+	runtime.KeepAlive(n)
+}
