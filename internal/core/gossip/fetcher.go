@@ -43,7 +43,7 @@ func Names(kind wire.Kind, topic Topic, period wire.Period, ids []ID) wire.Messa
 // TopicOf returns the topic of a gossip message, or 0.
 func TopicOf(m wire.Message) Topic { return Topic(wire.NewReader(m.Body).Byte()) }
 
-// IDs is the inverse of Names. Of a Fetch it gives no more than an honest peer asks for.
+// IDs is the inverse of Names. Of a Fetch it gives no more than an honest peer asks for, and none twice.
 func IDs(m wire.Message) []ID {
 	var ids []ID
 	for rest := m.Body[min(1, len(m.Body)):]; len(rest) >= len(ID{}); rest = rest[len(ID{}):] {
@@ -52,7 +52,16 @@ func IDs(m wire.Message) []ID {
 		}
 		ids = append(ids, ID(rest))
 	}
-	return ids
+	if m.Kind != wire.Fetch {
+		return ids
+	}
+	var distinct []ID
+	for _, id := range ids {
+		if !slices.Contains(distinct, id) {
+			distinct = append(distinct, id)
+		}
+	}
+	return distinct
 }
 
 // Some returns params.Fanout of the mates, at random.

@@ -209,6 +209,9 @@ func TestAnAnswerToAnEarlierSummaryDoesNotEndADoubt(t *testing.T) {
 
 func TestWhatANeighbourCanAskOrOfferIsBounded(t *testing.T) {
 	ids := make([]gossip.ID, 2*params.FetchWindow)
+	for i := range ids {
+		ids[i][0] = byte(i)
+	}
 	if got := gossip.IDs(gossip.Names(wire.Fetch, gossip.Proofs, wire.Period{}, ids)); len(got) != params.FetchWindow {
 		t.Errorf("a fetch names %d things", len(got))
 	}

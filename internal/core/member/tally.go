@@ -69,10 +69,14 @@ func (m *Member) Answer(question wire.Message) (out []wire.Message) {
 		answer.Count = len(holders)
 		answer.Signature = m.seat.Rules.Network.Sign(m.seat.Key, rules.TallyDomain, rules.TallyBody(question.Epoch, answer.Count, q.Item))
 	}
+	var reports []evidence.Report
 	if atEnd {
-		answer.Reports = m.Reports(q.Item, holders[:min(len(holders), params.MaxAnswerReports)])
+		reports = m.Reports(q.Item, holders[:min(len(holders), params.MaxAnswerReports)])
 	}
-	if answer.Signature != nil || len(answer.Reports) > 0 {
+	const reportsInAPart = params.MaxCarriedBytes / evidence.MaxReportBytes
+	for ; answer.Signature != nil || len(reports) > 0; answer = (inquiry.Answer{Nonce: q.Nonce}) {
+		part := min(len(reports), reportsInAPart)
+		answer.Reports, reports = reports[:part], reports[part:]
 		reply := wire.Message{Kind: wire.Answer, Period: question.Period, Body: answer.Pack()}
 		out = append(out, reply.Along(question.Path, m.seat.Self, question.Origin))
 	}

@@ -41,12 +41,18 @@ const (
 	// MessageWork and ByteWork are for reading or sending a message.
 	MessageWork Work = 2 * time.Microsecond
 	ByteWork    Work = 20 * time.Nanosecond
+	// PathByteWork is the least that a byte costs which another peer has this one send down a path.
+	// It prices the link: all of a peer's work buys 2 MB a second, which any link can carry.
+	PathByteWork Work = 250 * time.Nanosecond
 
 	// TickWork is what a tick may spend on messages: half of a core.
 	TickWork Work = Tick / 2
 	// TickReports is how many reports a tick may handle as each of reporter, prover and juror.
 	// A juror among 400,000 peers needs three quarters of it.
 	TickReports = 1024
+	// VerifyTogether is how many reports are gathered for one verification. More would save
+	// little, and a liar is banned only once its first forgery has been verified.
+	VerifyTogether = 128
 )
 
 // Class is a kind of work with a queue of its own. While several have messages
@@ -61,6 +67,10 @@ type Class struct {
 	QueueBytes int
 }
 
+// Carried stands, in Classes, for the kinds that a peer passes down a path without checking them.
+// Anyone on the path can make those up, so they take nothing from what the peer does for itself.
+const Carried wire.Kind = 0
+
 // Classes has every kind of message that waits its turn. Those on the way to a first listing weigh most.
 var Classes = []Class{
 	{"ballots", []wire.Kind{wire.Proposal, wire.Vote, wire.Update}, 8, 400 * time.Millisecond, 4 << 20},
@@ -70,6 +80,7 @@ var Classes = []Class{
 	{"saving", []wire.Kind{wire.Batch, wire.Signature, wire.Receipt}, 3, 300 * time.Millisecond, 4 << 20},
 	{"repeats", []wire.Kind{wire.Retries, wire.Copies, wire.Recount}, 2, 100 * time.Millisecond, 2 << 20},
 	{"questions", []wire.Kind{wire.Question, wire.Answer}, 1, 100 * time.Millisecond, 2 << 20},
+	{"carrying", []wire.Kind{Carried}, 2, 100 * time.Millisecond, 1 << 20},
 }
 
 // The log.
@@ -172,4 +183,6 @@ const (
 	// MaxQuestions is how many may be open, and MaxAnswerReports how many reports an answer holds.
 	MaxQuestions     = 64
 	MaxAnswerReports = 8192
+	// MaxCarriedBytes bounds a message that is carried unchecked, since others wait behind it. A longer answer goes in parts.
+	MaxCarriedBytes = 96 << 10
 )

@@ -69,15 +69,24 @@ func (p *Peer) enqueue(from roster.ID, m wire.Message) {
 		origin, _ := t.rules.Layout.Place(m.Origin)
 		in.from.Seat = origin.Seat
 	}
-	if p.banned(in) {
+	class := m.Kind
+	if p.carriesUnchecked(m) {
+		class = params.Carried
+	}
+	if p.banned(in) || m.Kind == params.Carried || class == params.Carried && len(m.Body) > params.MaxCarriedBytes {
 		return
 	}
-	for _, dropped := range p.inbox.Push(m.Kind, in.from, in, overheadBytes+len(m.Body)) {
+	for _, dropped := range p.inbox.Push(class, in.from, in, overheadBytes+len(m.Body)) {
 		// Whatever else is dropped is sent again by whoever needs it to arrive.
 		if set := p.setOf(dropped.Message); set != nil && dropped.Kind == wire.Announce {
 			set.Doubt(p.now.Mono, dropped.from.Link)
 		}
 	}
+}
+
+func (p *Peer) carriesUnchecked(m wire.Message) bool {
+	unchecked := m.Kind == wire.Receipt || m.Kind == wire.Question || m.Kind == wire.Answer
+	return unchecked && m.Routed && m.To != p.self
 }
 
 // handle gives a message to its role, and returns what that cost.
@@ -140,7 +149,7 @@ func (p *Peer) dispatch(in incoming) (work params.Work, honest bool) {
 
 func signatures(n int) params.Work { return params.Work(n) * params.SignatureWork }
 
-// unverified is a message of reports that waits for the end of the tick's messages, when all are verified together.
+// unverified is a message of reports that waits to be verified together with others of the same tick.
 type unverified struct {
 	incoming
 	filing rules.Filing
@@ -171,7 +180,13 @@ func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) 
 			work += params.SignatureWork
 		}
 	}
+	if in.Routed && in.To != p.self {
+		work = max(work, sending(in.Message))
+	}
 	t.unverified = append(t.unverified, u)
+	if t.unverifiedReports += len(u.filing.Reports); t.unverifiedReports >= params.VerifyTogether {
+		p.verifyFilings(t)
+	}
 	return work, true
 }
 
@@ -197,7 +212,7 @@ func (p *Peer) verifyFilings(t *term) {
 			p.send(t, u.Message)
 		}
 	}
-	t.unverified = nil
+	t.unverified, t.unverifiedReports = nil, 0
 }
 
 func (p *Peer) takeReceipt(t *term, in incoming) (work params.Work, honest bool) {
@@ -220,7 +235,7 @@ func (p *Peer) takeProof(t *term, in incoming) (work params.Work, honest bool) {
 	if in.Routed && in.To != p.self {
 		work, honest = signatures(len(proof.Reports)), t.rules.VerifyProofs(proof)[0].Valid()
 		if honest {
-			work += p.send(t, in.Message)
+			work = max(work, p.send(t, in.Message))
 		}
 		return work, honest
 	}

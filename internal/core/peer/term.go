@@ -32,7 +32,9 @@ type term struct {
 	prover     *prover.Prover
 	jurors     []*juror.Juror // on juries of the epochs around now
 	unverified []unverified
-	refiled    map[wire.Period]int // how many of its reports a later version's reporter has been given
+	// unverifiedReports is how many reports those hold.
+	unverifiedReports int
+	refiled           map[wire.Period]int // how many of its reports a later version's reporter has been given
 }
 
 func (t *term) version() uint64 { return t.rules.Roster.Version }

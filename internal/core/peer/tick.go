@@ -96,7 +96,15 @@ func (p *Peer) send(t *term, messages ...wire.Message) (work params.Work) {
 		} else {
 			p.links.Send(next, m)
 		}
-		work += params.MessageWork + params.ByteWork*params.Work(len(m.Body))
+		work += sending(m)
 	}
 	return work
+}
+
+// sending returns what it costs to send a message.
+func sending(m wire.Message) params.Work {
+	if m.Routed {
+		return params.MessageWork + params.PathByteWork*params.Work(len(m.Body))
+	}
+	return params.MessageWork + params.ByteWork*params.Work(len(m.Body))
 }

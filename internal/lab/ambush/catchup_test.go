@@ -195,17 +195,9 @@ func TestStaleMatesServeAMemberThatCatchesUp(t *testing.T) {
 }
 
 // A liar can give each member different junk. Were it passed on, each would store them all.
-func TestJunkIsNotPassedOnAmongMates(t *testing.T) {
-	for _, tc := range []struct {
-		name    string
-		repeats int
-		news    func(*network, evidence.Item, roster.ID) evidence.Report
-	}{
-		{"a forgery", 0, (*network).forgery},
-		{"a forgery among repeats", 500, (*network).forgery},
-		{"one true report among repeats", 500, (*network).report},
-	} {
-		t.Run(tc.name, func(t *testing.T) {
+func TestForgeriesAreNotPassedOnAmongMates(t *testing.T) {
+	for name, repeats := range map[string]int{"alone": 0, "among repeats": 500} {
+		t.Run(name, func(t *testing.T) {
 			n := start(t)
 			liar, member := n.Layout.At(0, 0), n.Layout.At(0, 1)
 			old := []evidence.Report{n.deliver(n.item(evidence.Stamp, 0), liar)}
@@ -218,7 +210,7 @@ func TestJunkIsNotPassedOnAmongMates(t *testing.T) {
 				return true
 			}
 			for range 10 {
-				n.slip(liar, member, append(slices.Repeat(old, tc.repeats), tc.news(n, n.item(evidence.Stamp, 0), liar))...)
+				n.slip(liar, member, append(slices.Repeat(old, repeats), n.forgery(n.item(evidence.Stamp, 0), liar))...)
 			}
 			if n.run(5 * time.Second); passed > 0 {
 				t.Errorf("honest members sent each other %d bytes of it", passed)

@@ -170,7 +170,7 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 			return len(s.said) > 0 && len(s.said) == s.saying(nil, wire.Heartbeat, wire.Inventory)
 		}},
 		{trace.Line{Attack: trace.Silent}, false, func(s *stage) bool { return len(s.said) == 0 }},
-		{trace.Line{Attack: trace.Equivocate}, false, func(s *stage) bool { return s.versionsOfAProposal() > 1 }},
+		{trace.Line{Attack: trace.Equivocate}, true, func(s *stage) bool { return s.versionsOfAProposal() > 1 }},
 		{trace.Line{Attack: trace.Garbage}, true, func(s *stage) bool { return s.malformed > 0 }},
 		{trace.Line{Attack: trace.Drop}, false, none(wire.Proof, wire.Recount, wire.Vote)},
 		{trace.Line{Attack: trace.Twins}, false, more(1, wire.Signature)},

@@ -20,9 +20,11 @@ import (
 // linkBytesPerSecond is half of what a node reads from one link. One that is given more than it can carry is reset.
 const linkBytesPerSecond = 2560 << 10
 
-// only loses all reports but those that go to one member.
-func (n *network) only(member roster.ID) {
-	n.tap = func(_, _ roster.ID, m wire.Message) bool { return !isReports(m) || m.To == member }
+// reportTo sends a holder's new report to one member and no other, as its reporter would on that member's path.
+func (n *network) reportTo(member, holder roster.ID) {
+	place, _ := n.Layout.Place(member)
+	report := n.report(n.item(evidence.Stamp, place.Committee), holder)
+	n.say(holder, n.packed(wire.Reports, report).Along(place.Seat, holder, member), member)
 }
 
 // A liar can make up any origin on its own path. That must not harm the same origins on other paths.
@@ -45,9 +47,8 @@ func TestForgeriesCloseNoHonestPath(t *testing.T) {
 			if n.run(step); n.status(member).Counters["bans"] == 0 {
 				t.Fatal("the forgeries never came")
 			}
-			n.only(member)
 			for _, victim := range victims {
-				n.deliver(n.item(evidence.Stamp, committee), victim)
+				n.reportTo(member, victim)
 			}
 			n.awaitTallied(member, len(victims), time.Second)
 		})
@@ -60,9 +61,8 @@ func TestALiarCannotSpendAHoldersShare(t *testing.T) {
 	liar, holder, member := n.Layout.At(1, 0), n.Layout.At(1, 1), n.Layout.At(0, 0)
 	replays := slices.Repeat([]evidence.Report{n.report(n.item(evidence.Stamp, 0), holder)}, 1000)
 	replay := func() { n.say(liar, n.packed(wire.Reports, replays...).Along(0, holder, member), member) }
-	n.only(member)
 	n.during(25*step, replay)
-	n.deliver(n.item(evidence.Stamp, 0), holder)
+	n.reportTo(member, holder)
 	n.during(3*time.Second, replay)
 	n.awaitTallied(member, 2, 0)
 }

@@ -1,6 +1,7 @@
 package ambush
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,10 +15,12 @@ import (
 
 const flooders = peers / 3
 
-// submit gives the first proposer a true proof, from one of its mates.
+// submit gives every juror a true proof, as the paths do. It comes from the juror's first mate, or its second.
 func (n *network) submit(mate int, item evidence.Item, holders []roster.ID) {
-	proposer := n.jury.Jurors[0]
-	n.say(n.mates(proposer)[mate], n.Message(n.proof(item, holders), epoch), proposer)
+	m := n.Message(n.proof(item, holders), epoch)
+	for _, juror := range n.jury.Jurors {
+		n.say(n.mates(juror)[mate], m, juror)
+	}
 }
 
 func (n *network) awaitAListing() {
@@ -55,6 +58,31 @@ func TestAFloodOfClaimsBuriesNothing(t *testing.T) {
 	}
 }
 
+// Each of the first proposers is shown junk of its own, which its voters must fetch before they can vote for the real item beside it.
+func TestWhisperedJunkHoldsNothingBackForLong(t *testing.T) {
+	for _, proposers := range []int{1, 4, 12} {
+		t.Run(fmt.Sprint(proposers), func(t *testing.T) {
+			n, turn := start(t), 0
+			whisper := func() {
+				for range 30 {
+					turn++
+					first := roster.ID(turn % (flooders - 3))
+					m := n.Message(n.proof(n.item(evidence.Claim, 1), span(first, first+4)), epoch)
+					n.say(n.jury.Jurors[peers-1], m, n.jury.Jurors[turn%proposers])
+				}
+			}
+			n.during(3*time.Second, whisper)
+			item, began := n.item(evidence.Stamp, 0), n.elapsed
+			for n.deliver(item, span(peers-4, peers)...); n.count(item) == 0; n.during(step, whisper) {
+				if n.elapsed-began > 6*time.Second {
+					t.Fatal("the item has been held back for 6 s")
+				}
+			}
+			t.Logf("the item was listed after %v", n.elapsed-began)
+		})
+	}
+}
+
 // Proofs wait unchecked, so copies of one are cheap to send.
 func TestCopiesOfAProofDoNotFillTheDocket(t *testing.T) {
 	n := start(t)
@@ -73,10 +101,10 @@ func TestCopiesOfAProofDoNotFillTheDocket(t *testing.T) {
 // A liar that got the item first keeps its stamp to itself, and proves the least that is news.
 func TestOlderEvidenceDoesNotHoldACountDown(t *testing.T) {
 	n := start(t)
-	proposer, item := n.jury.Jurors[0], n.item(evidence.Stamp, 0)
+	item := n.item(evidence.Stamp, 0)
 	least := n.Message(n.proof(item, span(0, 4)), epoch)
 	n.run(2 * time.Second)
-	n.say(n.mates(proposer)[0], least, proposer)
+	n.say(0, least, n.jury.Jurors...)
 	n.submit(1, item, span(4, peers))
 	n.await("a listing", 10*time.Second, func() bool { return n.count(item) > 0 })
 	if count := n.count(item); count != peers-4 {
