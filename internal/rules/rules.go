@@ -39,7 +39,7 @@ const (
 	// liars silent and 5% down, one committee in ten has no majority, and six in a row almost never.
 	Fallbacks = 5
 	// MaxBatchReports and MaxEntries bound the work that one batch or update can cause.
-	MaxBatchReports = 1024
+	MaxBatchReports = 128
 	MaxEntries      = 512
 )
 

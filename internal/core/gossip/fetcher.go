@@ -174,6 +174,9 @@ func (s *source) trim(wanted func(Offer) bool) {
 // Tick returns the Fetch messages to send.
 func (f *Fetcher) Tick(now, roundTrip time.Duration, wanted func(Offer) bool) (out []wire.Message) {
 	timeout := 2 * roundTrip
+	if f.topic == Batches { // They are long, and nothing waits for them.
+		timeout += params.Lag
+	}
 	for _, s := range f.sources {
 		for len(s.asks) > 0 && s.asks[0].deadline < now {
 			f.release(s.asks[0])

@@ -61,7 +61,7 @@ func newMesh(size int) *mesh {
 	for range size {
 		n := &node{log: &rulestest.Log{}}
 		n.disk = store.New(n.log)
-		n.Set = gossip.NewSet(gossip.Batches, wire.Batch, 1, n.disk, func(p wire.Period) bool { return p.Version == 1 })
+		n.Set = gossip.NewSet(gossip.Updates, wire.Batch, 1, n.disk, func(p wire.Period) bool { return p.Version == 1 })
 		m.nodes = append(m.nodes, n)
 	}
 	return m
@@ -228,10 +228,10 @@ func TestWhatANeighbourCanAskOrOfferIsBounded(t *testing.T) {
 
 func FuzzHandle(f *testing.F) {
 	for _, kind := range []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory} {
-		f.Add(gossip.Names(kind, gossip.Batches, thing(1).Period, []gossip.ID{nameOf(thing(1)), {}}).Encode())
+		f.Add(gossip.Names(kind, gossip.Updates, thing(1).Period, []gossip.ID{nameOf(thing(1)), {}}).Encode())
 	}
 	f.Fuzz(func(_ *testing.T, encoded []byte) {
-		if in, err := wire.Decode(encoded); err == nil && gossip.TopicOf(in) == gossip.Batches {
+		if in, err := wire.Decode(encoded); err == nil && gossip.TopicOf(in) == gossip.Updates {
 			m := newMesh(2)
 			m.nodes[0].add(thing(1))
 			m.link(0, 1, true)

@@ -168,10 +168,10 @@ func (m *Member) keep(from roster.ID, epoch uint64, b *rules.Batch, fetched bool
 	return true
 }
 
-// quota is all that a member can batch while an epoch is open. A member that has
+// quota is all that a member batches of one epoch: its rate, and its burst. A member that has
 // lost its disk fetches everyone's batches, from the honest mates that are up.
 func (m *Member) quota(fetched bool) int {
-	own := int(m.perSecond*m.seat.EpochLength().Seconds()*(1+rules.Window)) + rules.MaxBatchReports
+	own := int(m.perSecond*m.seat.EpochLength().Seconds()*3/2) + rules.MaxBatchReports
 	if fetched {
 		return 2 * own
 	}

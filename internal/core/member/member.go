@@ -34,7 +34,7 @@ type Member struct {
 	Batches *gossip.Set
 
 	indexes map[uint64]*index // by the epoch of the reports' dates
-	// perSecond is how many reports a member may batch in a second, and how many it may share.
+	// perSecond is how many reports a member may batch in a second.
 	perSecond float64
 	sharing   *flow.Fair[share]
 	shares    flow.Bucket
@@ -72,11 +72,11 @@ func New(seat role.Seat, disk *store.Disk, list role.List, keeps func(epoch uint
 	perSecond := params.FloodFactor * float64(sizes.PlannedMail) * seat.Rules.Rate() * 3 / 2
 	// In a network of very few, one relay at the documented rate is more than that.
 	perSecond = max(perSecond, 3*params.MailPerSecond*seat.Rules.Rate()/float64(seat.Rules.Roster.Len()))
-	burst := perSecond * max(seat.EpochLength()/2, 2*params.BatchEvery(seat.EpochLength())).Seconds()
+	shares, burst := params.ShareRate*float64(sizes.PlannedMail)*seat.Rules.Rate(), seat.EpochLength().Seconds()/2
 	m := &Member{
 		seat: seat, disk: disk, list: list, indexes: map[uint64]*index{}, perSecond: perSecond,
-		sharing: flow.NewFair[share](params.WaitingBytes / 4), shares: flow.NewBucket(perSecond, burst),
-		batcher: newBatcher(flow.NewBucket(perSecond, burst)),
+		sharing: flow.NewFair[share](params.WaitingBytes / 4), shares: flow.NewBucket(shares, max(shares*burst, float64(2*sizes.Need))),
+		batcher: newBatcher(flow.NewBucket(perSecond, perSecond*burst)),
 		Batches: gossip.NewSet(gossip.Batches, wire.Batch, version, disk, func(p wire.Period) bool {
 			return p.Version == version && keeps(p.Epoch)
 		}),
@@ -213,7 +213,7 @@ func (m *Member) grew(from flow.Sender, g Growth) {
 
 func (m *Member) share(now role.Moment) {
 	var shares []wire.Message // one for each epoch
-	for sent := 0; m.sharing.Len() > 0 && sent < params.TickReports && m.shares.Take(now.Mono); sent++ {
+	for sent := 0; m.sharing.Len() > 0 && sent < rules.MaxBatchReports && m.shares.Take(now.Mono); sent++ {
 		s := m.sharing.Pop()
 		m.sharing.Charge(1)
 		packed, intact := m.disk.Read(s.epoch, s.ref)

@@ -20,6 +20,9 @@ const (
 	Heartbeat = time.Second
 	// Silence is for how long a neighbour counts as heard. Promise 4 allows five seconds.
 	Silence = 4500 * time.Millisecond
+	// BulkWindow is how many bytes of batches, recounts and copies may be on their way down a link.
+	// The rest wait, so that on a slow line they hold up no heartbeat or ballot for long.
+	BulkWindow = 12 << 10
 	// MaxRoundTrip bounds the measured round trip from which timeouts are worked out.
 	MaxRoundTrip = 2 * time.Second
 	// Ban is for how long a neighbour that broke a rule is ignored for that kind of message.
@@ -118,7 +121,9 @@ const (
 	// ShareFactor is how many reports of an item a member supposes that its committee has
 	// for each that its own path brought. It shares them if that might make a listing.
 	ShareFactor = 8
-	// WaitingBytes bounds the reports that wait for a batch or a share, and the proofs that wait for a juror.
+	// ShareRate is how many times a peer's planned mail a member may share. Real mail needs a fifteenth of that.
+	ShareRate = 3
+	// WaitingBytes bounds each of a role's queues, and a quarter of it each link's.
 	WaitingBytes = 4 << 20
 )
 

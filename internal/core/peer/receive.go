@@ -44,6 +44,7 @@ func (p *Peer) banned(in incoming) bool { return len(p.bans) > 0 && p.now.Mono <
 // Receive hears a frame's heartbeats, and queues the rest. Nothing costly is done until the tick.
 func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) error {
 	p.advance(now)
+	p.links.Took(from, len(frame))
 	var unheard error
 	malformed := wire.Each(frame, func(m wire.Message) {
 		p.counts.receivedBytes[min(m.Kind, wire.Kinds)] += uint64(len(m.Body))

@@ -12,6 +12,9 @@ import (
 // failedAfter is how many timeouts in a row show a committee to have no majority. One shows only that a liar kept a receipt.
 const failedAfter = 3
 
+// fullBytes keeps a message within rules.MaxBatchReports, however short its reports are.
+const fullBytes = (rules.MaxBatchReports - 1) * (evidence.MinFingerprintBytes + evidence.Bytes)
+
 // A dispatch is one tick's messages. Reports for one path to one committee share a message.
 type dispatch struct {
 	*Reporter
@@ -193,7 +196,7 @@ func (d *dispatch) copy(a *attempt) {
 func (d *dispatch) send(kind wire.Kind, report evidence.Report, epoch uint64, committee, path int) bool {
 	to := d.seat.Rules.Layout.At(committee, path)
 	place, started := d.places[address{kind, epoch, to, path}]
-	if !started {
+	if !started || len(d.messages[place].Body) > fullBytes {
 		m := wire.Message{Kind: kind, Period: d.seat.Rules.Period(epoch), Lazy: kind == wire.Copies}.Along(path, d.seat.Self, to)
 		if !d.open(m) {
 			return false

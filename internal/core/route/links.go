@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -17,6 +18,8 @@ const fullFrameBytes = 1 << 20
 
 // Links holds what is waiting to leave on each link that is up. A frame costs far
 // more than the bytes in it, so a link sends one a tick at most, and none for lazy messages.
+//
+// Long messages that are in no hurry go only as fast as the link takes them: see params.BulkWindow.
 //
 // A heartbeat carries the sender's clock, and echoes the last reading that came the
 // other way. A neighbour is heard until params.Silence after we sent what it echoed.
@@ -32,6 +35,11 @@ type link struct {
 	frame  []byte
 	urgent bool
 
+	bulk                 flow.FIFO[wire.Message]
+	bulkBytes            int               // waiting
+	unechoed             flow.FIFO[flight] // on their way
+	unechoedBytes, taken int               // taken is what has come since our last heartbeat
+
 	beatAt     time.Duration // when our last heartbeat left
 	echo       uint64        // the clock reading in its last heartbeat
 	echoAt     time.Duration // when that came
@@ -39,6 +47,12 @@ type link struct {
 	heardUntil time.Duration
 	trips      [2]time.Duration // the last two round trips
 	says       wire.Period      // its latest roster version, and the epoch that it answers with
+}
+
+// A flight is bulk that went just before a heartbeat. That heartbeat's echo shows that it has arrived.
+type flight struct {
+	reading uint64
+	bytes   int
 }
 
 const never = time.Duration(-1 << 62)
@@ -78,6 +92,40 @@ func (ls *Links) Send(to roster.ID, m wire.Message) {
 	if l == nil {
 		return
 	}
+	if m.Kind != wire.Batch && m.Kind != wire.Recount && m.Kind != wire.Copies {
+		l.add(m)
+	} else if l.bulkBytes < params.WaitingBytes/4 {
+		l.bulk.Push(m)
+		l.bulkBytes += len(m.Body)
+	}
+}
+
+// Took notes a frame's bytes. A neighbour that has sent much is given an echo at once, so that it can send more.
+func (ls *Links) Took(from roster.ID, bytes int) {
+	if l := ls.links[from]; l != nil {
+		l.taken += bytes
+	}
+}
+
+// release moves bulk into the frame while the window has room.
+func (l *link) release(now time.Duration) {
+	released := 0
+	for l.bulk.Len() > 0 && l.unechoedBytes+released < params.BulkWindow {
+		m := l.bulk.Pop()
+		l.add(m)
+		released += len(m.Body)
+	}
+	if released > 0 {
+		l.unechoed.Push(flight{reading(now), released})
+		l.bulkBytes, l.unechoedBytes = l.bulkBytes-released, l.unechoedBytes+released
+	}
+	wantsEcho := released > 0 && l.unechoedBytes >= params.BulkWindow/2
+	if wantsEcho || l.taken >= params.BulkWindow/2 {
+		l.beatAt = never
+	}
+}
+
+func (l *link) add(m wire.Message) {
 	if l.frame == nil {
 		const usualBytes = 256
 		l.frame = make([]byte, 0, usualBytes+len(m.Body))
@@ -91,11 +139,12 @@ func (ls *Links) Send(to roster.ID, m wire.Message) {
 // Flush sends the frames that are due. Heartbeats say what this peer's period is.
 func (ls *Links) Flush(now time.Duration, says wire.Period, send func(to roster.ID, frame []byte)) {
 	for _, l := range ls.up {
+		l.release(now)
 		if !l.urgent && now-l.beatAt < params.Heartbeat {
 			continue
 		}
 		if now-l.beatAt >= params.Heartbeat/2 {
-			l.frame, l.beatAt = l.heartbeat(now, says).AppendTo(l.frame), now
+			l.frame, l.beatAt, l.taken = l.heartbeat(now, says).AppendTo(l.frame), now, 0
 		}
 		for _, frame := range l.full {
 			send(l.peer, frame)
@@ -133,6 +182,9 @@ func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 	}
 	l.echo, l.echoAt, l.says = sent, now, m.Period
 	if echo != 0 && echo <= reading(now) {
+		for l.unechoed.Len() > 0 && l.unechoed.Front().reading <= echo {
+			l.unechoedBytes -= l.unechoed.Pop().bytes
+		}
 		ours := time.Duration(echo-1) * time.Millisecond
 		trip := max(0, now-ours-held)
 		if l.heardUntil == never {

@@ -137,23 +137,56 @@ func TestWhenFramesLeave(t *testing.T) {
 			t.Errorf("%d frames with %v, want %d with %v", gotFrames, got, frames, kinds)
 		}
 	}
-	lazy, urgent := wire.Message{Kind: wire.Copies, Lazy: true}, wire.Message{Kind: wire.Vote}
+	lazy, urgent := wire.Message{Kind: wire.Announce, Lazy: true}, wire.Message{Kind: wire.Vote}
 	links.Send(1, urgent) // Lost: there is no link.
 	links.Up(1)
 	expect(0, 1, wire.Heartbeat)
 	links.Send(1, lazy)
 	expect(1, 0)
 	links.Send(1, urgent)
-	expect(2, 1, wire.Copies, wire.Vote)
+	expect(2, 1, wire.Announce, wire.Vote)
 	links.Send(1, lazy)
-	expect(params.Heartbeat, 1, wire.Copies, wire.Heartbeat)
-	links.Send(1, wire.Message{Kind: wire.Batch, Body: make([]byte, wire.MaxBodyBytes)})
+	expect(params.Heartbeat, 1, wire.Announce, wire.Heartbeat)
+	links.Send(1, wire.Message{Kind: wire.Roster, Body: make([]byte, wire.MaxBodyBytes)})
 	links.Send(1, urgent)
-	expect(params.Heartbeat+1, 2, wire.Batch, wire.Vote)
+	expect(params.Heartbeat+1, 2, wire.Roster, wire.Vote)
 	links.Send(1, urgent)
 	links.Up(1) // A new link starts empty.
 	expect(params.Heartbeat+2, 1, wire.Heartbeat)
 	if links.Down(1); links.IsUp(1) || links.Len() != 0 {
 		t.Error("the link is still up")
+	}
+}
+
+func TestBulkWaitsForAnEchoAndNothingElseDoes(t *testing.T) {
+	near, far := route.NewLinks(), route.NewLinks()
+	near.Up(1)
+	far.Up(0)
+	carry := func(now time.Duration, from, to *route.Links, sender roster.ID) (kinds []wire.Kind) {
+		from.Flush(now, wire.Period{}, func(_ roster.ID, frame []byte) {
+			to.Took(sender, len(frame))
+			_ = wire.Each(frame, func(m wire.Message) {
+				if m.Kind == wire.Heartbeat {
+					_ = to.Hear(now, sender, m)
+				} else {
+					kinds = append(kinds, m.Kind)
+				}
+			})
+		})
+		return kinds
+	}
+	for range 2 {
+		near.Send(1, wire.Message{Kind: wire.Batch, Body: make([]byte, params.BulkWindow)})
+	}
+	if got := carry(0, near, far, 0); !slices.Equal(got, []wire.Kind{wire.Batch}) {
+		t.Errorf("at first it sent %v, want one batch", got)
+	}
+	near.Send(1, wire.Message{Kind: wire.Vote})
+	if got := carry(params.Tick, near, far, 0); !slices.Equal(got, []wire.Kind{wire.Vote}) {
+		t.Errorf("with no echo it sent %v, want only the vote", got)
+	}
+	carry(params.Tick, far, near, 1)
+	if got := carry(2*params.Tick, near, far, 0); !slices.Equal(got, []wire.Kind{wire.Batch}) {
+		t.Errorf("after the echo it sent %v, want the other batch", got)
 	}
 }
