@@ -104,7 +104,8 @@ func (m *Member) batch(now role.Moment) {
 		a := m.arrivals.Pop()
 		s, known := m.exact(a.epoch, a.report)
 		m.change(a.epoch, a.report, func(s *slot) { s.queued = false })
-		if !known || !s.batched || a.retry {
+		// Once its epoch has closed its holder has given up, and a backlog must not keep new reports waiting.
+		if wanted := !known || !s.batched || a.retry; wanted && now.Open(a.epoch) {
 			m.arrivals.Charge(1)
 			m.batching.Spend(now.Mono, 1)
 			byEpoch[a.epoch], count = append(byEpoch[a.epoch], a), count+1
