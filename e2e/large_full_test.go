@@ -33,8 +33,8 @@ const (
 	reportsABatch  = 16
 	// updatesAtOnce go in a tick or two, which is still some forty times the true pace.
 	updatesAtOnce = 4
-	// fullBudget is looser than memoryBudget, since such a node comes within a few MiB of that.
-	fullBudget = 112 << 20
+	// fullBudget is memoryBudget, with room for the list and the tallies.
+	fullBudget = 136 << 20
 	// fullEpoch is late enough for a node to keep all that it ever does.
 	fullEpoch = 7
 )

@@ -13,6 +13,7 @@ wrong. In the order in which they came up:
 | [beacon](beacon.md), [roster](roster.md) | one value an epoch; changing who is in |
 | [seed](seed.md), [bls](bls.md) | later: dropping the beacon, and sizes that follow the roster; signatures that add up |
 | [transport](transport.md), [storage](storage.md), [daemon](daemon.md) | links, the log, and the process around the protocol |
+| [runtime-tricks](runtime-tricks.md) | later: leaving the Go runtime alone, and what that costs; taking mail whatever the state of the network |
 | [baseline](baseline.md) | the version that all others are measured against |
 
 | Checking it | |

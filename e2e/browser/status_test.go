@@ -127,7 +127,7 @@ func searchByKeyboard(b tab, item string) {
 	b.see("#matches", "^1 found")
 	b.press(kb.Tab + kb.Tab + kb.Enter) // Past the choice of evidence.
 	b.see("#why", `(?s)`+item+`.*4 holders in epoch.*advice.*[4-7] of the 7 jurors`)
-	b.await(`fetch(document.querySelector("#why-download").href).then((r) => r.text())`, item+`.*"votes"`)
+	b.await(`fetch(document.querySelector("#why-download").href).then((r) => r.text())`, item+`.*"voters"`)
 	b.look("reason")
 	b.press(kb.Escape)
 	b.await("document.activeElement.textContent", "^"+item+"$")
@@ -143,7 +143,7 @@ func (b tab) search(text string) {
 func TestSearchAmong50000Items(t *testing.T) {
 	sideBySide(t)
 	const peers, items, batch = 3, 50_000, 500
-	n := start(t, peers, 2)
+	n := startPlanned(t, peers, 2, map[string]int{"planned_listings": items})
 	for i := range items / batch {
 		for holder := range 2 {
 			n.deliver((2*i+holder)%peers, "stamp", i*batch, (i+1)*batch-1)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"runtime/metrics"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -41,9 +42,15 @@ func (s *server) metrics(*http.Request) (any, error) {
 	add("gauge", "update_lag_seconds", "How late the newest update came by this node's clock; negative if that is slow.", float64(status.UpdateLagMS)/1000)
 	add("gauge", "round_trip_seconds", "The median over its neighbours.", float64(status.RoundTripMS)/1000)
 	text = queueMetrics(text, status.Queues)
+	byKind := []byte("# HELP tallyfold_received_bytes_total In the bodies of messages.\n# TYPE tallyfold_received_bytes_total counter\n")
 	for _, name := range slices.Sorted(maps.Keys(status.Counters)) {
-		add("counter", name+"_total", "Since the node started.", status.Counters[name])
+		if kind, ok := strings.CutPrefix(name, "received_bytes_"); ok {
+			byKind = fmt.Appendf(byKind, "tallyfold_received_bytes_total{kind=%q} %d\n", kind, status.Counters[name])
+		} else {
+			add("counter", name+"_total", "Since the node started.", status.Counters[name])
+		}
 	}
+	text = append(text, byKind...)
 	return document{metricsType, bytes.NewReader(s.processMetrics(text))}, nil
 }
 
