@@ -174,6 +174,7 @@ type Inclusion struct {
 type Tally struct {
 	Standing
 	TallyEpoch uint64         `json:"tally_epoch"`
+	Nonce      Hex            `json:"nonce" doc:"The 8 random bytes of this node's question, which each tally's signature covers."`
 	Count      *int           `json:"count" doc:"The median of the tallies; null unless a majority of the committee answered."`
 	Committee  []uint32       `json:"committee"`
 	Tallies    []SignedTally  `json:"tallies"`

@@ -25,9 +25,10 @@ func ReceiptBody(epoch uint64, committee int, root [32]byte) []byte {
 	return append(binary.BigEndian.AppendUint32(b, uint32(committee)), root[:]...)
 }
 
-// TallyBody says: this many holders' reports of the item count in the epoch.
-func TallyBody(epoch uint64, count int, item evidence.Item) []byte {
-	b := binary.BigEndian.AppendUint64(nil, epoch)
+// TallyBody says: this many holders' reports of the item count in the epoch. It names
+// the question's nonce, or a liar could answer with what was signed before the reports came.
+func TallyBody(nonce, epoch uint64, count int, item evidence.Item) []byte {
+	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, nonce), epoch)
 	return append(binary.BigEndian.AppendUint32(b, uint32(count)), item...)
 }
 

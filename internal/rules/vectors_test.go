@@ -37,8 +37,8 @@ func TestVectors(t *testing.T) {
 				c.Printf("wire    %x", n.Receipts(b, 5, 0, 3)[0].Pack())
 			},
 			"tally": func(c *transcript.Command) {
-				c.Printf("signed     %x", rules.TallyBody(5, 3, item))
-				c.Printf("signature  %x", n.Network.Sign(n.Key(0), rules.TallyDomain, rules.TallyBody(5, 3, item)))
+				c.Printf("signed     %x", rules.TallyBody(9, 5, 3, item))
+				c.Printf("signature  %x", n.Network.Sign(n.Key(0), rules.TallyDomain, rules.TallyBody(9, 5, 3, item)))
 			},
 			"proof": func(c *transcript.Command) {
 				c.Printf("wire  %x", n.Message(n.Proof(item, n.Roster.Sizes.Need, 5), 6).Encode())

@@ -145,7 +145,7 @@ func (qs *Inquiries) TakeAnswer(now role.Moment, v *rules.Version, m wire.Messag
 	if len(a.Signature) == 0 || counted || !atHome {
 		return len(news), true
 	}
-	if !v.SignedBy(rules.Signature{Member: m.Origin, Bytes: a.Signature}, rules.TallyDomain, rules.TallyBody(q.epoch, a.Count, q.Item)) {
+	if !v.SignedBy(rules.Signature{Member: m.Origin, Bytes: a.Signature}, rules.TallyDomain, rules.TallyBody(q.Nonce, q.epoch, a.Count, q.Item)) {
 		return len(news) + 1, false
 	}
 	q.tallies[m.Origin] = SignedTally{m.Origin, a.Count, a.Signature}

@@ -56,7 +56,7 @@ func (r *run) verifyCounts(t history.Tally, reporters []int) error {
 	var members []int
 	honest := 0
 	for _, st := range t.Body.Tallies {
-		message := tallyMessage(r.Header.Network, t.Body.TallyEpoch, st.Count, r.Items[t.Item])
+		message := tallyMessage(r.Header.Network, t.Body, st.Count, r.Items[t.Item])
 		switch {
 		case slices.Contains(members, st.Member) || !r.signed(st.Member, message, st.Signature):
 			return fmt.Errorf("member %d's tally is repeated or badly signed", st.Member)

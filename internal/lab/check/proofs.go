@@ -52,8 +52,8 @@ func receiptMessage(network [32]byte, b history.ReportBody) []byte {
 	return message(network, "receipt", u64(b.ReportEpoch), u32(int(b.CommitteeIndex)), unhex(b.Inclusion.Root))
 }
 
-func tallyMessage(network [32]byte, epoch uint64, count int, item history.Item) []byte {
-	return message(network, "tally", u64(epoch), u32(count), itemBytes(item))
+func tallyMessage(network [32]byte, b history.TallyBody, count int, item history.Item) []byte {
+	return message(network, "tally", unhex(b.Nonce), u64(b.TallyEpoch), u32(count), itemBytes(item))
 }
 
 func (r *run) signed(peer int, message []byte, signature string) bool {

@@ -142,7 +142,7 @@ func sign(peer int, message []byte) string {
 func (s *story) tally(t float64, count int, members []int, holders ...int) history.Tally {
 	b := history.TallyBody{TallyEpoch: 1, Count: count, Committee: committee, Holders: holders}
 	for _, p := range members {
-		signature := sign(p, tallyMessage(s.header.Network, 1, count, s.name))
+		signature := sign(p, tallyMessage(s.header.Network, b, count, s.name))
 		b.Tallies = append(b.Tallies, history.SignedTally{Member: p, Count: count, Signature: signature})
 	}
 	return history.Tally{Answer: answer(9, t, t), Item: s.item, Body: b}

@@ -235,6 +235,7 @@ type Tally struct {
 // TallyBody decodes from the answer's JSON.
 type TallyBody struct {
 	TallyEpoch uint64        `json:"tally_epoch"`
+	Nonce      string        `json:"nonce"` // in hex
 	Count      int           `json:"count"` // 0 for null
 	Committee  []int         `json:"committee"`
 	Tallies    []SignedTally `json:"tallies"`

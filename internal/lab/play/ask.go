@@ -92,7 +92,7 @@ func reportBody(r client.Report) history.ReportBody {
 }
 
 func tallyBody(t client.Tally) history.TallyBody {
-	body := history.TallyBody{TallyEpoch: t.TallyEpoch, Committee: peers(t.Committee), Holders: peers(t.Holders)}
+	body := history.TallyBody{TallyEpoch: t.TallyEpoch, Nonce: hex.EncodeToString(t.Nonce), Committee: peers(t.Committee), Holders: peers(t.Holders)}
 	if t.Count != nil {
 		body.Count = *t.Count
 	}

@@ -1,0 +1,54 @@
+package peer_test
+
+import (
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// save has three honest peers report item 1, and waits for their receipts.
+func (a *ambush) save() {
+	for _, n := range a.honest[:3] {
+		check(a.t, a.observe(n, itemOf(1)))
+		if !a.within(time.Minute, func() bool { return a.saved(n, 1) }) {
+			a.t.Fatalf("peer %d's report is not saved", n.id)
+		}
+	}
+}
+
+func (a *ambush) tally(n *node) peer.Tally {
+	n.tallies = nil
+	rulestest.Must(n.AskTally(a.now(n), itemOf(1), 1))
+	a.within(time.Minute, func() bool { return len(n.tallies) > 0 })
+	return n.tallies[0]
+}
+
+// A liar collects honest members' signed counts of 0. When the reports have been saved,
+// it answers another peer's question with those, before the members can.
+func TestOldTalliesCannotBeReplayed(t *testing.T) {
+	const liar = 6
+	a := newAmbush(t, seven, liar)
+	a.pass(10 * time.Second)
+	old := a.tally(a.nodes[liar])
+	a.save()
+	a.hears = func(_, _ roster.ID, m wire.Message) bool {
+		q, err := inquiry.ReadQuestion(m.Body)
+		if m.Kind != wire.Question || err != nil {
+			return false
+		}
+		for _, signed := range old.Tallies {
+			answer := inquiry.Answer{Nonce: q.Nonce, Count: signed.Count, Signature: signed.Signature}
+			replay := wire.Message{Kind: wire.Answer, Period: m.Period, Body: answer.Pack()}
+			a.inject(liar, m.Origin, replay.Along(a.seatOf(liar), signed.Member, m.Origin))
+		}
+		return true
+	}
+	if got := a.tally(a.honest[0]); !got.Majority || got.Count != 3 {
+		t.Errorf("three reports are saved, and the count is %d (by a majority: %v)", got.Count, got.Majority)
+	}
+}
