@@ -31,13 +31,16 @@ func (q Question) Pack() []byte { return q.Item.Pack(binary.AppendUvarint(nil, q
 // ReadQuestion is the inverse of Pack.
 func ReadQuestion(body []byte) (Question, error) {
 	in := wire.NewReader(body)
-	q := Question{in.Uint64(), evidence.ReadItem(in)}
+	q := readQuestion(in)
 	return q, in.End()
 }
 
-// Answer is the body of an Answer message. It has a signed count, or reports, or both.
+func readQuestion(in *wire.Reader) Question { return Question{in.Uint64(), evidence.ReadItem(in)} }
+
+// Answer is the body of an Answer message. It has a signed count, or reports, or both. It repeats the
+// question, which a liar on the path may have altered: a true answer to another question is no lie.
 type Answer struct {
-	Nonce     uint64
+	Question
 	Count     int
 	Signature []byte
 	Reports   []evidence.Report
@@ -45,18 +48,18 @@ type Answer struct {
 
 // Pack returns its wire form.
 func (a Answer) Pack() []byte {
-	b := wire.AppendSized(wire.AppendInt(binary.AppendUvarint(nil, a.Nonce), a.Count), a.Signature)
+	b := wire.AppendSized(wire.AppendInt(a.Question.Pack(), a.Count), a.Signature)
 	for _, r := range a.Reports {
 		b = r.PackHolder(b)
 	}
 	return b
 }
 
-// ReadAnswer is the inverse of Pack, for an answer about an item.
-func ReadAnswer(body []byte, item evidence.Item) (Answer, error) {
+// ReadAnswer is the inverse of Pack.
+func ReadAnswer(body []byte) (Answer, error) {
 	in := wire.NewReader(body)
-	a := Answer{Nonce: in.Uint64(), Count: in.Int(), Signature: in.Sized()}
-	if a.Reports = evidence.ReadHolders(in, item); len(a.Reports) > params.MaxAnswerReports {
+	a := Answer{Question: readQuestion(in), Count: in.Int(), Signature: in.Sized()}
+	if a.Reports = evidence.ReadHolders(in, a.Item); len(a.Reports) > params.MaxAnswerReports {
 		in.Fail()
 	}
 	return a, in.Err()
@@ -123,13 +126,13 @@ func (qs *Inquiries) Ask(now role.Moment, q Question, epoch uint64, seats []role
 
 // TakeAnswer takes an Answer, and returns how many signatures it checked. ok is false if one did not hold.
 func (qs *Inquiries) TakeAnswer(now role.Moment, v *rules.Version, m wire.Message) (checked int, ok bool) {
-	nonce := wire.NewReader(m.Body).Uint64()
-	i := slices.IndexFunc(qs.open, func(q *open) bool { return q.Nonce == nonce && q.epoch == m.Epoch })
+	asked := readQuestion(wire.NewReader(m.Body))
+	i := slices.IndexFunc(qs.open, func(q *open) bool { return q.Question == asked && q.epoch == m.Epoch })
 	if i < 0 {
 		return 0, true
 	}
 	q := qs.open[i]
-	a, err := ReadAnswer(m.Body, q.Item)
+	a, err := ReadAnswer(m.Body)
 	if err != nil {
 		return 0, false
 	}

@@ -59,7 +59,7 @@ func (s *stage) ask() []wire.Message {
 func (s *stage) answer(c *transcript.Command) {
 	for _, seat := range c.Ints("1") {
 		member := network.Layout.At(network.Assign(item).Committee(c.Int("fallback", 0)), seat)
-		a := inquiry.Answer{Nonce: s.nonce, Count: c.Int("count", 0), Reports: roletest.Reports(c, item, s.Epoch(c))}
+		a := inquiry.Answer{Question: inquiry.Question{Nonce: s.nonce, Item: item}, Count: c.Int("count", 0), Reports: roletest.Reports(c, item, s.Epoch(c))}
 		a.Signature = network.Network.Sign(network.Key(member), rules.TallyDomain, rules.TallyBody(s.nonce, s.Now.Epoch, a.Count, item))
 		switch c.Word("forged") {
 		case "count":
@@ -86,12 +86,12 @@ func TestOnlySoManyQuestionsAreOpen(t *testing.T) {
 
 func FuzzQuestionsAndAnswers(f *testing.F) {
 	f.Add(inquiry.Question{Nonce: 1, Item: item}.Pack())
-	f.Add(inquiry.Answer{Nonce: 1, Count: 2, Signature: []byte("signature"), Reports: network.Reports(item, 2, 1)}.Pack())
+	f.Add(inquiry.Answer{Question: inquiry.Question{Nonce: 1, Item: item}, Count: 2, Signature: []byte("signature"), Reports: network.Reports(item, 2, 1)}.Pack())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if q, err := inquiry.ReadQuestion(body); err == nil && !bytes.Equal(q.Pack(), body) {
 			t.Errorf("the question %x is written again as %x", body, q.Pack())
 		}
-		if a, err := inquiry.ReadAnswer(body, item); err == nil && !bytes.Equal(a.Pack(), body) {
+		if a, err := inquiry.ReadAnswer(body); err == nil && !bytes.Equal(a.Pack(), body) {
 			t.Errorf("the answer %x is written again as %x", body, a.Pack())
 		}
 	})

@@ -156,7 +156,7 @@ func (s *stage) ask(c *transcript.Command) {
 			passed = "; passes the question to its mates"
 			continue
 		}
-		a := rulestest.Must(inquiry.ReadAnswer(m.Body, q.Item))
+		a := rulestest.Must(inquiry.ReadAnswer(m.Body))
 		if network.SignedBy(rules.Signature{Member: m.Origin, Bytes: a.Signature}, rules.TallyDomain, rules.TallyBody(q.Nonce, m.Epoch, a.Count, q.Item)) {
 			count = fmt.Sprint("signs a count of ", a.Count)
 		}

@@ -64,7 +64,7 @@ func (m *Member) Answer(question wire.Message) (out []wire.Message) {
 	}
 	atEnd := slices.Contains(m.seat.Router.Serves, question.Path)
 	atHome := m.seat.Rules.Assign(q.Item).Home == m.seat.Committee()
-	holders, answer := m.Holders(q.Item, question.Epoch), inquiry.Answer{Nonce: q.Nonce}
+	holders, answer := m.Holders(q.Item, question.Epoch), inquiry.Answer{Question: q}
 	if atHome && m.CaughtUp(question.Epoch) {
 		answer.Count = len(holders)
 		answer.Signature = m.seat.Rules.Network.Sign(m.seat.Key, rules.TallyDomain, rules.TallyBody(q.Nonce, question.Epoch, answer.Count, q.Item))
@@ -74,7 +74,7 @@ func (m *Member) Answer(question wire.Message) (out []wire.Message) {
 		reports = m.Reports(q.Item, holders[:min(len(holders), params.MaxAnswerReports)])
 	}
 	const reportsInAPart = params.MaxCarriedBytes / evidence.MaxReportBytes
-	for ; answer.Signature != nil || len(reports) > 0; answer = (inquiry.Answer{Nonce: q.Nonce}) {
+	for ; answer.Signature != nil || len(reports) > 0; answer = (inquiry.Answer{Question: q}) {
 		part := min(len(reports), reportsInAPart)
 		answer.Reports, reports = reports[:part], reports[part:]
 		reply := wire.Message{Kind: wire.Answer, Period: question.Period, Body: answer.Pack()}

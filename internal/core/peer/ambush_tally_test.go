@@ -42,7 +42,7 @@ func TestOldTalliesCannotBeReplayed(t *testing.T) {
 			return false
 		}
 		for _, signed := range old.Tallies {
-			answer := inquiry.Answer{Nonce: q.Nonce, Count: signed.Count, Signature: signed.Signature}
+			answer := inquiry.Answer{Question: q, Count: signed.Count, Signature: signed.Signature}
 			replay := wire.Message{Kind: wire.Answer, Period: m.Period, Body: answer.Pack()}
 			a.inject(liar, m.Origin, replay.Along(a.seatOf(liar), signed.Member, m.Origin))
 		}
@@ -50,5 +50,28 @@ func TestOldTalliesCannotBeReplayed(t *testing.T) {
 	}
 	if got := a.tally(a.honest[0]); !got.Majority || got.Count != 3 {
 		t.Errorf("three reports are saved, and the count is %d (by a majority: %v)", got.Count, got.Majority)
+	}
+}
+
+// A liar passes a question to its mates with another item in it. They answer that truly.
+func TestAnAlteredQuestionGetsNobodyBanned(t *testing.T) {
+	const liar = 6
+	a := newAmbush(t, seven, liar)
+	a.save()
+	a.hears = func(_, _ roster.ID, m wire.Message) bool {
+		q, err := inquiry.ReadQuestion(m.Body)
+		if m.Kind != wire.Question || err != nil {
+			return false
+		}
+		m.Body = inquiry.Question{Nonce: q.Nonce, Item: itemOf(2)}.Pack()
+		for _, mate := range a.honest {
+			a.inject(liar, mate.id, m.Along(a.seatOf(liar), m.Origin, mate.id))
+		}
+		return true
+	}
+	for range 2 {
+		if got := a.tally(a.honest[0]); !got.Majority || got.Count != 3 {
+			t.Errorf("three reports are saved, and the count is %d (by a majority: %v)", got.Count, got.Majority)
+		}
 	}
 }

@@ -33,7 +33,7 @@ func (l *Liar) hearQuestion(p *plot, m wire.Message) bool {
 	if !lies || m.To != l.self || p.Rules.Assign(q.Item).Home != p.Committee() {
 		return !lies
 	}
-	a := inquiry.Answer{Nonce: q.Nonce, Count: count}
+	a := inquiry.Answer{Question: q, Count: count}
 	a.Signature = l.cfg.Network.Sign(p.Key, rules.TallyDomain, rules.TallyBody(q.Nonce, p.Epoch, count, q.Item))
 	l.postAlong(p, p.message(wire.Answer, a.Pack()).Along(m.Path, l.self, m.Origin))
 	if count > 0 && l.reckless {
