@@ -114,9 +114,11 @@ func (m *Member) TakeReports(from flow.Sender, came wire.Message, f rules.Verifi
 		m.passHome(epoch, r)
 	}
 	for _, r := range f.Reports() {
+		// Only the holder may retry. Another's retry would take the place of the holder's in the queue, and earn it no receipt.
+		fromHolder := came.Origin == r.Holder
 		m.enqueue(from, arrival{
 			report: r, epoch: epoch, path: came.Path,
-			fromHolder: came.Origin == r.Holder, retry: came.Kind == wire.Retries,
+			fromHolder: fromHolder, retry: fromHolder && came.Kind == wire.Retries,
 		})
 	}
 }
