@@ -54,6 +54,9 @@ type standing struct {
 	level     bool
 	levelAt   time.Duration
 	levelMark Mark
+	// patientUntil is when it stops waiting for a minority of its neighbours. updates is how many it had taken when that was set.
+	patientUntil time.Duration
+	updates      uint64
 	// working says that the peer is connected, and its juries are at work.
 	working bool
 }
@@ -92,7 +95,8 @@ func (p *Peer) hasGaps() bool {
 			awaited = awaited || p.feed.Updates.Awaited(p.now.Mono, id)
 		}
 	}
-	if 2*level <= len(neighbours) || awaited {
+	most := 2*level > len(neighbours)
+	if patient := p.patient(most); !most || awaited && patient {
 		s.level = false
 		return true
 	}
@@ -104,6 +108,18 @@ func (p *Peer) hasGaps() bool {
 	}
 	// Two round trips let the inventories of farther neighbours come.
 	return p.now.Mono < s.levelAt+2*p.now.RoundTrip || !p.disk.Safe(s.levelMark)
+}
+
+// patient says whether a minority of neighbours is still worth waiting for. A liar can seem to serve
+// for ever, so once the peer is level with most, only new updates buy time: as much as a fetch allows each.
+func (p *Peer) patient(levelWithMost bool) bool {
+	s, limit := &p.standing, p.now.Mono+params.Lag
+	bought := time.Duration(p.counts.updates-s.updates) * 2 * p.now.RoundTrip / params.FetchWindow
+	s.patientUntil, s.updates = min(limit, s.patientUntil+bought), p.counts.updates
+	if !levelWithMost {
+		s.patientUntil = limit
+	}
+	return p.now.Mono < s.patientUntil
 }
 
 // mayBegin says whether a peer that has just started may answer with an epoch.
