@@ -151,7 +151,7 @@ func TestNeverLevelWhileLackingWhatThePartnerHadAtFirst(t *testing.T) {
 		}
 		m.nodes[1].withholds = withholds
 		m.link(0, 1, true)
-		for m.now < 4*params.CompareEvery {
+		for m.now < 2*roundTrip*things/params.FetchWindow {
 			if m.run(params.Tick); m.nodes[0].Level(m.now, 1) && m.nodes[0].size() < things {
 				t.Fatalf("at %v it is level, with %d things of %d", m.now, m.nodes[0].size(), things)
 			}

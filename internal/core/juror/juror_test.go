@@ -9,6 +9,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/juror"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -26,7 +27,6 @@ var (
 type stage struct {
 	roletest.Stage
 	j       *juror.Juror
-	rank    int
 	reaches int              // it has links to the ranks under this
 	heard   []rules.Proposal // others'
 	own     rules.Proposal   // its latest
@@ -59,8 +59,7 @@ func (s *stage) Start() {
 
 // seat starts afresh as another rank.
 func (s *stage) seat(c *transcript.Command) {
-	s.rank = c.Int("1", 0)
-	s.Begin(jury.Jurors[s.rank], s, transcript.Verbs{})
+	s.Begin(jury.Jurors[c.Int("1", 0)], s, transcript.Verbs{})
 }
 
 func describe(entries []rules.Entry) string {
@@ -198,5 +197,26 @@ func TestARealItemOvertakesAQueueFullOfJunk(t *testing.T) {
 	fetch := gossip.Names(wire.Fetch, gossip.Proofs, jury.Period, []gossip.ID{juror.NameOf(jury.Epoch, network.EntryOf(real))})
 	if len(s.j.TakeGossip(s.Now, jury.Jurors[1], fetch)) == 0 {
 		t.Errorf("behind %d junk items, it is not verified in the next tick", junk)
+	}
+}
+
+func TestAnEarlierRankHoldsALaterOneBackOnce(t *testing.T) {
+	// waits returns for how many ticks rank 3 waits, if rank 0 proposes the same entry in the first so many.
+	waits := func(proposals int) (ticks int) {
+		s := &stage{reaches: len(jury.Jurors)}
+		s.Begin(jury.Jurors[3], s, transcript.Verbs{})
+		proof := network.Proof(roletest.Item(1), 4, jury.Epoch)
+		s.j.TakeProof(s.Now, 0, network.Message(proof, jury.Epoch), proof)
+		for ; len(s.own.Entries) == 0; ticks++ {
+			if s.Now.Time = s.Now.Add(params.Tick); ticks < proposals {
+				s.heard = append(s.heard, network.Proposal(s.Now.Wall, network.EntryOf(proof)))
+				s.j.TakeProposal(s.Now, jury.Jurors[0], s.heard[ticks])
+			}
+			s.Tick()
+		}
+		return ticks
+	}
+	if never, once, always := waits(0), waits(1), waits(20); once <= never || always != once {
+		t.Errorf("it waits %d ticks after no proposal, %d after one, and %d after one in every tick", never, once, always)
 	}
 }

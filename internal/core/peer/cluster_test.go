@@ -29,7 +29,8 @@ type cluster struct {
 	net    *rulestest.Network
 	wall   time.Time
 	nodes  []*node
-	cut    []int // these peers have no links to the rest
+	cut    []int     // these peers have no links to the rest
+	lose   wire.Kind // no message of this kind arrives
 	flying []flight
 	// watch sees each frame that is sent.
 	watch func(flight)
@@ -107,7 +108,11 @@ func (c *cluster) tick() error {
 	c.wall = c.wall.Add(peer.TickEvery)
 	for _, f := range c.flying {
 		to := c.nodes[f.To]
-		_ = to.Receive(c.now(to), f.from, f.Bytes) // A driver only counts malformed frames.
+		_ = wire.Each(f.Bytes, func(m wire.Message) {
+			if m.Kind != c.lose {
+				_ = to.Receive(c.now(to), f.from, m.AppendTo(nil)) // A driver only counts malformed frames.
+			}
+		})
 	}
 	c.flying = nil
 	relink := false

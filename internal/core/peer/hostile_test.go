@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"bytes"
 	"errors"
 	"math"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -97,6 +99,75 @@ func FuzzReceive(f *testing.F) {
 			check(t, c.tick())
 		}
 	})
+}
+
+// passesOn says whether a peer sends anyone the body of a message that it has been given.
+func passesOn(t *testing.T, c *cluster, from, to roster.ID, m wire.Message) (passed bool) {
+	c.watch = func(f flight) { passed = passed || f.from == to && bytes.Contains(f.Bytes, m.Body) }
+	c.inject(from, to, m)
+	check(t, c.tick())
+	return passed
+}
+
+func TestACarrierPassesOnOnlyWhatIsTrueAndOnItsPath(t *testing.T) {
+	const path = 2
+	item, l := itemOf(1), thirty.Layout
+	home := thirty.Assign(item).Home
+	from := l.Adjacent(home)[0]
+	origin, carrier, offPath, end := l.At(from, 0), l.At(from, path), l.At(from, 1), l.At(home, path)
+
+	proof, forged := thirty.Proof(item, 4, 1), thirty.Proof(item, 4, 1)
+	forged.Reports[3] = rulestest.Forged(forged.Reports[3])
+	reports := func(p rules.Proof) wire.Message {
+		return wire.Message{Kind: wire.Reports, Period: thirty.Period(1), Body: evidence.PackAll(p.Reports)}
+	}
+	for name, tc := range map[string]struct {
+		from   roster.ID
+		m      wire.Message
+		passed bool
+	}{
+		"true reports":              {origin, reports(proof), true},
+		"a true proof":              {origin, thirty.Message(proof, 1), true},
+		"a forged report":           {origin, reports(forged), false},
+		"a forged proof":            {origin, thirty.Message(forged, 1), false},
+		"reports from off the path": {offPath, reports(proof), false},
+	} {
+		c := newCluster(thirty)
+		check(t, c.until(c.nodes, c.fresh))
+		if passed := passesOn(t, c, tc.from, carrier, tc.m.Along(path, origin, end)); passed != tc.passed {
+			t.Errorf("%s: passed on is %v", name, passed)
+		}
+	}
+}
+
+// Liars hold some jury of the future, and in time may hold the keys of a roster that has been replaced.
+func TestOnlyAJuryOfTheRightTimeIsBelieved(t *testing.T) {
+	const change = 2
+	next := seven.Next(change)
+	for name, tc := range map[string]struct {
+		net           *rulestest.Network
+		now, signedIn uint64
+		short         int
+		listed        bool
+	}{
+		"this epoch's":                     {next, 5, 5, 0, true},
+		"one vote short":                   {next, 5, 5, 1, false},
+		"the next epoch's":                 {next, 5, 6, 0, false},
+		"one whose entries have expired":   {next, 9, 8 - rules.Retain, 0, false},
+		"a roster's that is not yet due":   {next, 1, 1, 0, false},
+		"an old roster's, in the handover": {seven, change + rules.Handover - 1, change + rules.Handover - 1, 0, true},
+		"an old roster's, after it":        {seven, change + rules.Handover, change + rules.Handover, 0, false},
+	} {
+		c := newCluster(seven)
+		c.wall = seven.Genesis.StartOf(tc.now)
+		check(t, c.nodes[0].AddRoster(next.Roster))
+		p := tc.net.Proposal(seven.Genesis.StartOf(tc.signedIn), rules.Entry{Item: itemOf(1), Count: 4, CountedIn: tc.signedIn})
+		c.inject(1, 0, tc.net.UpdateBy(p, tc.net.Juries(p.Epoch)[0].Majority()-tc.short).Message())
+		check(t, c.tick())
+		if listed := lists(itemOf(1), 4)(c.nodes[0]); listed != tc.listed {
+			t.Errorf("%s: listed is %v", name, listed)
+		}
+	}
 }
 
 func TestBadObservations(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
@@ -253,4 +254,32 @@ func (s *stage) trouble(_ *transcript.Command, n *node) string {
 		}
 	}
 	return cmp.Or(strings.Join(troubles, ", "), "none")
+}
+
+// The old version's jury goes on for a while, and its updates alone must not make a peer fresh.
+func TestAPeerThatLacksTheRosterInForceIsStale(t *testing.T) {
+	c := newCluster(seven)
+	sleeper, others := c.nodes[6], c.nodes[:6]
+	check(t, c.until(c.nodes, c.fresh))
+	c.cut = []int{6}
+	c.relink()
+	check(t, c.nodes[0].AddRoster(seven.Next(2).Roster))
+	check(t, c.until(others, func(n *node) bool { return n.Standing().Epoch == 2 }))
+	for _, n := range others {
+		check(t, c.observe(n, itemOf(1)))
+	}
+	check(t, c.until(others, lists(itemOf(1), 1)))
+
+	c.cut, c.lose = nil, wire.Roster
+	c.relink()
+	for range 10 * time.Second / peer.TickEvery {
+		if check(t, c.tick()); c.fresh(sleeper) {
+			t.Fatalf("it is fresh under roster %d, with %d items listed", sleeper.Roster(0).Version, sleeper.List().Len())
+		}
+	}
+	c.lose = 0
+	check(t, c.until(c.nodes, c.fresh))
+	if !lists(itemOf(1), 1)(sleeper) {
+		t.Error("it is fresh without the item")
+	}
 }

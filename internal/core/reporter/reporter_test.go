@@ -31,6 +31,7 @@ func TestTranscripts(t *testing.T) {
 		return s.Begin(0, s, transcript.Verbs{
 			"observe": s.observe, "receipt": s.receipt, "state": s.state,
 			"silent": func(c *transcript.Command) { s.silent = c.Ints("paths") },
+			"resend": func(*transcript.Command) { s.r.Resend() },
 			"paths":  func(c *transcript.Command) { c.Printf("%s", transcript.List(s.taken[c.Int("1", 0)])) },
 			"expire": func(c *transcript.Command) { s.r.Expire(uint64(c.Int("before", 0))) },
 		})

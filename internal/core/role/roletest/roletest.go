@@ -9,7 +9,7 @@
 //	wait 10s           ticks pass for so long; whatever the role does is shown once
 //	epoch 7            the clocks jump to the start of an epoch
 //	disconnect         most neighbours fall silent, until connect
-//	sync               the disk is synced
+//	sync               the disk is synced; or in two steps, start-sync and end-sync
 //	crash              the role starts again from what was synced
 //	refuse             the disk takes nothing, until accept
 //	rot                every byte on the disk changes
@@ -76,7 +76,7 @@ func (s *Stage) Begin(self roster.ID, r Role, own transcript.Verbs) transcript.V
 		Epoch: FirstEpoch, Connected: true, RoundTrip: 2 * params.Tick,
 	}
 	s.List, s.Random, s.role = list.New(), rand.New(rand.NewPCG(1, 2)), r
-	s.Crash()
+	s.crash()
 
 	own["tick"] = func(c *transcript.Command) { show(c, s.tick()) }
 	own["await"], own["wait"] = s.await, s.wait
@@ -85,8 +85,10 @@ func (s *Stage) Begin(self roster.ID, r Role, own transcript.Verbs) transcript.V
 	}
 	own["connect"] = func(*transcript.Command) { s.Now.Connected = true }
 	own["disconnect"] = func(*transcript.Command) { s.Now.Connected = false }
-	own["sync"] = func(*transcript.Command) { s.Sync() }
-	own["crash"] = func(*transcript.Command) { s.Crash() }
+	own["sync"] = func(*transcript.Command) { s.startSync(); s.endSync() }
+	own["start-sync"] = func(*transcript.Command) { s.startSync() }
+	own["end-sync"] = func(*transcript.Command) { s.endSync() }
+	own["crash"] = func(*transcript.Command) { s.crash() }
 	own["refuse"] = func(*transcript.Command) { s.Log.Err = errors.New("the disk is far behind") }
 	own["accept"] = func(*transcript.Command) { s.Log.Err = nil }
 	own["rot"] = func(*transcript.Command) { s.Log.Rot() }
@@ -105,20 +107,22 @@ func (s *Stage) Entries(c *transcript.Command) (entries []rules.Entry) {
 	return entries
 }
 
-// Sync syncs the disk.
-func (s *Stage) Sync() {
+func (s *Stage) startSync() {
 	s.lastSync += params.SyncGap
 	if s.Disk.StartSync(s.lastSync) {
 		s.Log.Sync()
-		s.Disk.EndSync(nil)
 	}
+}
+
+func (s *Stage) endSync() {
+	s.Disk.EndSync(nil)
 	if r, has := s.role.(interface{ Synced() }); has {
 		r.Synced()
 	}
 }
 
-// Crash starts the role again from what was synced.
-func (s *Stage) Crash() {
+// crash starts the role again from what was synced.
+func (s *Stage) crash() {
 	s.Log.Crash()
 	s.Disk = store.New(&s.Log)
 	s.role.Start()
