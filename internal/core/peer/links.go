@@ -171,9 +171,6 @@ func (p *Peer) AddRoster(r *roster.Roster) error {
 		return err
 	}
 	p.effects.Rosters, p.calendar.reviewAt = append(p.effects.Rosters, r), 0
-	if r.FromEpoch <= p.now.Epoch { // Its updates may have been announced, and ignored.
-		p.feed.Updates.DoubtAll(p.now.Mono)
-	}
 	return nil
 }
 
