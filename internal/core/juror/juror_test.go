@@ -201,16 +201,16 @@ func TestARealItemOvertakesAQueueFullOfJunk(t *testing.T) {
 }
 
 func TestAnEarlierRankHoldsALaterOneBackOnce(t *testing.T) {
-	// waits returns for how many ticks rank 3 waits, if rank 0 proposes the same entry in the first so many.
+	// waits returns for how many ticks rank 3 waits, if rank 0 proposes the same entry in so many, from its own turn on.
 	waits := func(proposals int) (ticks int) {
 		s := &stage{reaches: len(jury.Jurors)}
 		s.Begin(jury.Jurors[3], s, transcript.Verbs{})
 		proof := network.Proof(roletest.Item(1), 4, jury.Epoch)
 		s.j.TakeProof(s.Now, 0, network.Message(proof, jury.Epoch), proof)
 		for ; len(s.own.Entries) == 0; ticks++ {
-			if s.Now.Time = s.Now.Add(params.Tick); ticks < proposals {
+			if s.Now.Time = s.Now.Add(params.Tick); ticks >= int(params.Gap/params.Tick) && len(s.heard) < proposals {
 				s.heard = append(s.heard, network.Proposal(s.Now.Wall, network.EntryOf(proof)))
-				s.j.TakeProposal(s.Now, jury.Jurors[0], s.heard[ticks])
+				s.j.TakeProposal(s.Now, jury.Jurors[0], s.heard[len(s.heard)-1])
 			}
 			s.Tick()
 		}
