@@ -151,6 +151,10 @@ func (j *Juror) isNews(k key, e rules.Entry) bool {
 	return true
 }
 
+func (c *candidate) entry() rules.Entry {
+	return rules.Entry{Item: c.proof.Item, Count: c.count, CountedIn: c.proof.CountedIn}
+}
+
 func (c *candidate) price(now role.Moment) float64 { return c.intake.ration.Price(now.Mono, c.holders) }
 
 func (j *Juror) queue(now role.Moment, c *candidate) {
@@ -189,15 +193,18 @@ func (j *Juror) wants(now role.Moment, o gossip.Offer) bool {
 }
 
 // verify checks as many candidates as a tick allows: those that proposals demand, and then the cheapest.
+// Demanded ones that are no news come last, since a lying proposer can demand every old proof, again and again.
 func (j *Juror) verify(now role.Moment, demanded []*candidate) {
-	var chosen, putOff []*candidate
+	var chosen, putOff, old []*candidate
 	keys, room := map[key]bool{}, params.TickReports
 	choose := func(c *candidate) {
 		j.withdraw(c)
 		chosen, keys[c.key], room = append(chosen, c), true, room-len(c.holders)
 	}
 	for _, c := range demanded {
-		if room > 0 && !keys[c.key] && c.intake.ration.Tolerates(now.Mono, c.price(now)) {
+		if !j.isNews(c.key, c.entry()) {
+			old = append(old, c)
+		} else if room > 0 && !keys[c.key] && c.intake.ration.Tolerates(now.Mono, c.price(now)) {
 			choose(c)
 		}
 	}
@@ -217,6 +224,12 @@ func (j *Juror) verify(now role.Moment, demanded []*candidate) {
 			}
 			return true
 		})
+	}
+	room = min(room, params.TickReports/8)
+	for _, c := range old {
+		if room > 0 && !keys[c.key] {
+			choose(c)
+		}
 	}
 	j.open(now, chosen)
 	for _, c := range putOff {
@@ -240,7 +253,9 @@ func (j *Juror) open(now role.Moment, chosen []*candidate) {
 			j.convict(from.from)
 			continue
 		}
-		from.intake.ration.Charge(now.Mono, from.holders)
+		if j.isNews(from.key, proof.Entry()) { // Or replaying their proofs would make honest holders loud.
+			from.intake.ration.Charge(now.Mono, from.holders)
+		}
 		c := j.cases[from.key]
 		if c == nil {
 			c = &openCase{key: from.key, waiting: waiting{since: now.Mono}}

@@ -1,0 +1,53 @@
+package peer_test
+
+import (
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// rationed is one committee and jury that plans for few listings, so that its ration is soon spent.
+var rationed = rulestest.New(7, func(s *roster.Sizes) {
+	s.CommitteeSize, s.Paths, s.JurySize, s.Need, s.PlannedListings = 7, 4, 7, 4, 1
+})
+
+// Four honest peers hold a campaign that was listed in the last epoch. A lying juror proposes its
+// items again and again, with their old proofs. That must not make the four too loud to be heard.
+func TestOldProofsMakeNoHolderLoud(t *testing.T) {
+	const liar, old = 6, 50
+	a := newAmbush(t, rationed, liar)
+	var proofs []rules.Proof
+	var entries []rules.Entry
+	for item := range old {
+		proofs = append(proofs, rationed.Proof(itemOf(1000+item), 4, 1))
+		entries = append(entries, rationed.EntryOf(proofs[item]))
+	}
+	a.inject(liar, 0, rationed.Update(rationed.Proposal(a.wall, entries...)).Update().Message())
+	a.within(2*time.Minute, func() bool { return a.epoch() == 2 })
+
+	// One more entry has no proof, so the proposal waits, and its proofs are always wanted.
+	entries = append(entries, rules.Entry{Item: itemOf(2), Count: 4, CountedIn: 1})
+	a.hears = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Heartbeat }
+	a.acts = func() {
+		proposal := rationed.Proposal(a.wall, entries...)
+		for _, n := range a.honest {
+			if a.wall.UnixMilli()%1000 == 0 {
+				a.inject(liar, n.id, wire.Message{Kind: wire.Proposal, Period: proposal.Period, Body: proposal.Pack()})
+			}
+			for _, proof := range proofs {
+				a.inject(liar, n.id, rationed.Message(proof, proposal.Epoch))
+			}
+		}
+	}
+	a.pass(20 * time.Second)
+	for _, n := range a.honest[:4] {
+		check(t, a.observe(n, itemOf(1)))
+	}
+	if !a.within(10*time.Second, func() bool { return lists(itemOf(1), 4)(a.honest[0]) }) {
+		t.Error("a new campaign is held back")
+	}
+}
