@@ -282,3 +282,23 @@ func everyone() (all []int) {
 	}
 	return all
 }
+
+func TestASleeperWakesAfterAnEpoch(t *testing.T) {
+	t.Parallel()
+	s := play(t, trace.Line{Attack: trace.Sleeper})
+	if s.run(rulestest.Epoch - s.elapsed - time.Second); s.fakes() > 0 {
+		t.Error("it woke too early")
+	}
+	if s.run(3 * time.Second); s.fakes() == 0 {
+		t.Error("it sleeps on")
+	}
+}
+
+func TestHoardedMailComesInTheMiddleOfAnEpoch(t *testing.T) {
+	t.Parallel()
+	s := play(t, trace.Line{Attack: trace.Hoard})
+	if s.run(rulestest.Epoch/2 - s.elapsed); s.count(s.junk[0]) > 0 {
+		t.Error("it was not kept back")
+	}
+	s.await("its listing", 5*time.Second, func() bool { return s.count(s.junk[0]) > 0 })
+}
