@@ -4,7 +4,6 @@ TOOL := go tool -modfile=tools/go.mod
 
 # make soak SOAK=1h; make fuzz FUZZ=5m; make bench WORKLOAD=hostile NODES=200 SEED=7
 SOAK     ?= 10m
-# From 500000000 on, the seeds have sparse links; from 1000000000 on, sampled networks; from 2000000000 on, DKIM.
 FROM     ?= 1
 FUZZ     ?= 20s
 WORKLOAD ?= siege
@@ -17,10 +16,13 @@ TIMED    = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}
 SMALL    = $(shell test "$$(nproc)" -ge 8 || echo -p 1)
 in-turn  = go test $1 $(SMALL) $(filter-out $(TIMED),$(shell go list ./...)); first=$$?; go test $1 $(SMALL) $(TIMED) && exit $$first
 
+# The tests that take a minute or more of a core. `make test` leaves them to `make test-long`.
+LONG     = ^Test(HardshipsCatchPlantedBugs|JunkBuriesNoRealCampaign|ABurstOfCampaignsIsOutlived|ALargeNetworksPartsKeepEveryPromise|WhatBrokeTheBaselineKeepsEveryPromise|FloodsTakeNothingFromRealMail)$$
+
 # The packages that have tests behind the build tag `mail`.
 MAIL     = $(sort $(dir $(shell grep -rl '^//go:build mail' ./e2e)))
 
-.PHONY: build demo test race test-mail lint ci dist generate soak fuzz bench score clean help
+.PHONY: build demo test test-long race test-mail lint ci dist generate soak fuzz bench score clean help
 
 build: ## Put tallyfold and tallylab in bin/
 	go build -o bin/ ./cmd/...
@@ -28,8 +30,11 @@ build: ## Put tallyfold and tallylab in bin/
 demo: build ## Watch a few dozen real nodes flag a spam campaign
 	@bin/tallylab demo
 
-test: ## Run every test, those on real processes included
-	@$(call in-turn,-timeout 60m)
+test: ## Run all but the long tests, those on real processes included
+	@$(call in-turn,-timeout 30m -skip '$(LONG)')
+
+test-long: ## Run the long tests: floods, overload and planted bugs in the simulator
+	go test -timeout 60m -run '$(LONG)' ./internal/lab/...
 
 race: ## Run the short tests under the race detector
 	@$(call in-turn,-race -short -timeout 20m)
@@ -44,7 +49,7 @@ lint: ## Check formatting, go.mod, vet and staticcheck
 	go vet -tags mail ./...
 	$(TOOL) staticcheck -tags mail ./...
 
-ci: lint test race ## All that CI checks, but for test-mail
+ci: lint test test-long race ## All that CI checks, but for test-mail
 
 # make dist ARCHES=amd64 VERSION=1.0.0
 ARCHES ?= amd64 arm64
