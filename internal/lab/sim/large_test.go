@@ -10,19 +10,19 @@ import (
 // These networks are small, but work as the largest do: a sample, long paths and several juries.
 func TestALargeNetworksPartsKeepEveryPromise(t *testing.T) {
 	cases := []struct {
-		workload            string
-		nodes, hops, juries int
+		workload                      string
+		nodes, hops, juries, jurySize int
 	}{
-		{"hostile", 60, 2, 2},
-		{"sampled", 120, 3, 3},
-		{"partition", 120, 2, 1},
+		{"hostile", 60, 2, 2, 30},
+		{"sampled", 120, 3, 2, 60},
+		{"partition", 120, 2, 1, 120},
 	}
 	for _, tc := range cases[:size(0, uint64(len(cases)))] {
 		t.Run(tc.workload, func(t *testing.T) {
 			t.Parallel()
 			w, err := workload.New(tc.workload, workload.Options{
 				Nodes: tc.nodes, Popular: 0.9, Epoch: 15 * time.Second, Epochs: 3, Rate: 0.2, Seed: 1,
-				Sizes: map[string]int{"hops": tc.hops, "juries": tc.juries, "jury_size": tc.nodes / tc.juries},
+				Sizes: map[string]int{"hops": tc.hops, "juries": tc.juries, "jury_size": tc.jurySize},
 			})
 			if err != nil {
 				t.Fatal(err)
