@@ -207,6 +207,24 @@ func TestAnAnswerToAnEarlierSummaryDoesNotEndADoubt(t *testing.T) {
 	}
 }
 
+// Liars can give a mate more batches than this peer will remember offers of. Each answer is then long, and ends in a doubt.
+func TestAPartnerWithTooMuchIsNotAskedWithoutPause(t *testing.T) {
+	m, summaries := newMesh(2), 0
+	for n := range 2 * params.MaxOffers {
+		m.nodes[1].add(thing(n))
+	}
+	m.link(0, 1, true)
+	for m.now < params.Lag {
+		m.run(params.Tick)
+		if slices.ContainsFunc(m.flying, func(f wire.Message) bool { return f.Kind == wire.Summary && f.Origin == 0 }) {
+			summaries++
+		}
+	}
+	if summaries > 2 {
+		t.Errorf("it has asked %d times", summaries)
+	}
+}
+
 func TestWhatANeighbourCanAskOrOfferIsBounded(t *testing.T) {
 	ids := make([]gossip.ID, 2*params.FetchWindow)
 	for i := range ids {

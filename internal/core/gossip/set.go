@@ -150,11 +150,13 @@ func (s *Set) LinkDown(peer roster.ID) {
 }
 
 // Doubt compares with a partner anew, and until then is not level with it. It is
-// for when something that it announced has been dropped.
+// for when something that it announced has been dropped. That may happen with every answer,
+// and answers are long, so after the first doubt the last Summary is waited out as if it were lost.
 func (s *Set) Doubt(now time.Duration, peer roster.ID) {
 	if i, found := s.find(peer); found {
 		p := s.partners[i]
-		p.comparing, p.listed, p.vouches, p.doubtedAt = false, false, false, now
+		p.comparing = p.doubtedAt > 0
+		p.listed, p.vouches, p.doubtedAt = false, false, now
 	}
 }
 
