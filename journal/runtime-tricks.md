@@ -37,3 +37,6 @@ the rate too, a client just over the limit could pay for the same first half for
 
 - After an exodus, `roster draft` and `roster fetch` failed against a node with no epoch, which turned "no such version" into 503. The roster calls now keep their codes.
 - In the first epoch of a roster version, a tally's holders included a peer that had just left, from the old version's committee. The count was right. They are now left out.
+- Three idle nodes that were given 50,000 popular items listed only 25 a second at first. We blamed the ration, and raising it changed nothing. The cause was the queue that
+  serves the quietest holders first: each proof raised the price of all that waited, and pricing them again used up the tick's 1,024 looks. With looks
+  budgeted by the holders that they read, the same run listed 2,500 a second.

@@ -37,15 +37,9 @@ type network struct {
 // start runs a network in which an item with so many holders must be listed.
 func start(t *testing.T, peers, popular int) network {
 	t.Helper()
-	return startPlanned(t, peers, popular, nil)
-}
-
-// startPlanned is start with some of the roster's sizes set by name.
-func startPlanned(t *testing.T, peers, popular int, sizes map[string]int) network {
-	t.Helper()
 	share := float64(popular) / float64(peers)
 	c, err := cluster.Start(t.Context(), cluster.Options{
-		Header: trace.Header{Nodes: peers, Epoch: epochSeconds, Epochs: 1, Popular: share, Rare: 0.4 * share, Schemes: []string{"stamp", "claim"}, CustomSizes: sizes},
+		Header: trace.Header{Nodes: peers, Epoch: epochSeconds, Epochs: 1, Popular: share, Rare: 0.4 * share, Schemes: []string{"stamp", "claim"}},
 		Bin:    clustertest.Bin(t), Partitions: cluster.None, Start: time.Now().Truncate(time.Second),
 	})
 	must(t, err)

@@ -143,7 +143,7 @@ func (b tab) search(text string) {
 func TestSearchAmong50000Items(t *testing.T) {
 	sideBySide(t)
 	const peers, items, batch = 3, 50_000, 500
-	n := startPlanned(t, peers, 2, map[string]int{"planned_listings": items})
+	n := start(t, peers, 2)
 	for i := range items / batch {
 		for holder := range 2 {
 			n.deliver((2*i+holder)%peers, "stamp", i*batch, (i+1)*batch-1)

@@ -211,7 +211,7 @@ func (j *Juror) verify(now role.Moment, demanded []*candidate) {
 	for i, in := range j.intakes {
 		// First proofs leave a quarter of the room, so that recounts never starve.
 		reserved := (1 - i) * params.TickReports / 4
-		in.queue.Serve(params.TickReports, func(c *candidate) float64 { return c.price(now) }, func(c *candidate, price float64) bool {
+		in.queue.Serve(params.TickLooks(j.seat.Sizes().Need), func(c *candidate) float64 { return c.price(now) }, func(c *candidate, price float64) bool {
 			switch {
 			case c.taken || j.known(c.key) >= c.count:
 				j.withdraw(c)

@@ -143,6 +143,10 @@ const (
 	RecountFactor = 8
 )
 
+// TickLooks is how many waiting items a tick may price anew, each by so many holders. When all prices rise
+// together, a whole queue is priced again before its next item is served, so this must be far above the number served.
+func TickLooks(holders int) int { return max(TickReports, 64*TickReports/holders) }
+
 // Juries.
 const (
 	// Gap, times the number of juries, is how long entries gather for a proposal. So

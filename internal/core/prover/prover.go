@@ -142,7 +142,7 @@ func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) 
 			work += p.review(now, r.watch)
 		}
 	}
-	room := params.TickReports
+	room, looks := params.TickReports, params.TickLooks(p.seat.Sizes().Need)
 	price := func(w *watch) float64 { return p.ration.Price(now.Mono, w.queued) }
 	send := func(w *watch, _ float64) bool {
 		if room <= 0 {
@@ -155,8 +155,8 @@ func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) 
 		}
 		return true
 	}
-	p.firsts.Serve(params.TickReports, price, send)
-	p.repeats.Serve(params.TickReports, price, func(w *watch, price float64) bool {
+	p.firsts.Serve(looks, price, send)
+	p.repeats.Serve(looks, price, func(w *watch, price float64) bool {
 		return p.ration.Admits(now.Mono, price) && send(w, price)
 	})
 	return out
