@@ -25,6 +25,7 @@ wrong. In the order in which they came up:
 | [stricter-checker](stricter-checker.md) | owing what was offered, judging stale time, true junk, and lost machines |
 | [liars-and-strangers](liars-and-strangers.md) | a knock before the handshake, bounded work in a tick, and a juror's draw |
 | [silent-links](silent-links.md) | recovering from a cut on any kernel |
+| [lab-second](lab-second.md) | judging a sample by its tickets, one range of seeds, and the tests that were retired |
 | [review](review.md) | reading the protocol in order to break it |
 | [finishing-attacks](finishing-attacks.md) | picked recipients, twins as two processes, repeats, and a soak of sampled networks |
 | [liars-second](liars-second.md) | every attack and ambush against the second protocol: kept or retired, and what they broke |

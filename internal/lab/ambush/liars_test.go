@@ -123,7 +123,7 @@ func (s *stage) namesACampaign(m wire.Message) bool {
 
 func (s *stage) tallies(count int) func(wire.Message) bool {
 	return func(m wire.Message) bool {
-		a, err := inquiry.ReadAnswer(m.Body, s.rare)
+		a, err := inquiry.ReadAnswer(m.Body)
 		return err == nil && a.Count == count && len(a.Signature) > 0
 	}
 }
