@@ -196,7 +196,7 @@ func TestStaleMatesServeAMemberThatCatchesUp(t *testing.T) {
 
 // A liar can give each member different junk. Were it passed on, each would store them all.
 func TestForgeriesAreNotPassedOnAmongMates(t *testing.T) {
-	for name, repeats := range map[string]int{"alone": 0, "among repeats": 500} {
+	for name, repeats := range map[string]int{"alone": 0, "among repeats": rules.MaxBatchReports - 1} {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)
 			liar, member := n.Layout.At(0, 0), n.Layout.At(0, 1)

@@ -60,7 +60,11 @@ func TestALiarCannotSpendAHoldersShare(t *testing.T) {
 	n := start(t)
 	liar, holder, member := n.Layout.At(1, 0), n.Layout.At(1, 1), n.Layout.At(0, 0)
 	replays := slices.Repeat([]evidence.Report{n.report(n.item(evidence.Stamp, 0), holder)}, 1000)
-	replay := func() { n.say(liar, n.packed(wire.Reports, replays...).Along(0, holder, member), member) }
+	replay := func() {
+		for part := range slices.Chunk(replays, rules.MaxBatchReports) {
+			n.say(liar, n.packed(wire.Reports, part...).Along(0, holder, member), member)
+		}
+	}
 	n.during(25*step, replay)
 	n.reportTo(member, holder)
 	n.during(3*time.Second, replay)
