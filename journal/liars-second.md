@@ -30,7 +30,7 @@ Alone, with 16 liars among 48 simulated peers at 2 items a second, none of the 2
 | `hurry` | an honest peer's CPU goes from 1.0% to 1.8% |
 | `jam` | it receives 147 kB/s, not 11 |
 
-`hostile` on 39 real processes kept every promise. A liar used 3.8 s of CPU, and an honest node 5.1 s.
+`hostile` on 39 real processes kept every promise, as did 278 seeds of the soak. On those processes a liar used 3.8 s of CPU, and an honest node 5.1 s.
 
 ## What the ambushes broke
 
@@ -47,7 +47,7 @@ Two are open:
 
 - **True batches of old reports are passed on.** The first protocol did not pass on one true report among 500 repeats. This one does (6 MB in that
   test), so the case was taken out, although it still applies. Three liars of 11 that give each honest mate its own such batches use up the honest mates' quotas
-  with each other. Each then fetched 5 MB/s that it would not store, and a wiped member had not caught up after 30 s.
+  with each other. Each then went on fetching 1 to 5 MB/s that it would not store, and a wiped member had not caught up after 30 s.
 - **A member that catches up waits for any mate that is still serving it.** One liar with 12,000 true batches kept it from signing tallies for 38 s.
 
 ## The other ambushes

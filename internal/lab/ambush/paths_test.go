@@ -210,7 +210,9 @@ func TestMatesCannotFillAProversLink(t *testing.T) {
 	for range 5 * time.Second / peer.TickEvery {
 		tick()
 	}
-	say(mates[liars], wire.Message{Kind: wire.Share, Body: evidence.PackAll(w.Reports(item, w.Roster.Sizes.Need, epoch))})
+	for part := range slices.Chunk(w.Reports(item, w.Roster.Sizes.Need, epoch), rules.MaxBatchReports) {
+		say(mates[liars], wire.Message{Kind: wire.Share, Body: evidence.PackAll(part)})
+	}
 	for began := now.Mono; !tick(); {
 		if now.Mono-began > step {
 			t.Fatalf("the proof has not left its prover, since %d mates send it %d bytes each in every tick", liars, junkBytes)
