@@ -7,6 +7,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // ErrForged is evidence whose signature does not hold.
@@ -145,4 +146,14 @@ func (v *Version) CheckCounted(epoch uint64, reports []evidence.Report) error {
 		return ErrForged
 	}
 	return err
+}
+
+// ReadItems reads the body of a Probe or a Missing, as far as it is well formed and no longer than a batch.
+func ReadItems(body []byte) (items []evidence.Item) {
+	for in := wire.NewReader(body); in.More() && len(items) < MaxBatchReports; {
+		if item := evidence.ReadItem(in); in.Err() == nil {
+			items = append(items, item)
+		}
+	}
+	return items
 }

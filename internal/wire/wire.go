@@ -46,6 +46,9 @@ const (
 	Heartbeat // shows that a link works both ways
 	Roster    // a roster version, as its difference from the one before; empty, it asks for one
 
+	Probe   // items whose reports their holder has a receipt for
+	Missing // those of them that a member lacks
+
 	// Kinds is one more than the last kind.
 	Kinds
 )
@@ -53,7 +56,7 @@ const (
 var kindNames = [Kinds]string{
 	"", "observation", "reports", "retries", "copies", "share", "batch", "signature", "receipt",
 	"proof", "recount", "proposal", "vote", "update", "announce", "fetch", "summary", "inventory",
-	"question", "answer", "heartbeat", "roster",
+	"question", "answer", "heartbeat", "roster", "probe", "missing",
 }
 
 func (k Kind) String() string {
@@ -62,6 +65,9 @@ func (k Kind) String() string {
 	}
 	return kindNames[k]
 }
+
+// Lazy says whether a routed message of this kind may wait, at each hop, for the link's next frame.
+func (k Kind) Lazy() bool { return k == Copies || k == Probe || k == Missing }
 
 // Period is an epoch under one roster version. Every message is about one.
 type Period struct{ Version, Epoch uint64 }

@@ -65,15 +65,26 @@ func NameOf(digest [32]byte) gossip.ID { return gossip.ID(digest[:]) }
 // is in force in its epoch, and then it does not show the list to be current.
 func (f *Feed) Take(now role.Moment, verified rules.VerifiedUpdate, juries int) bool {
 	u := verified.Update()
+	// Both clocks must find it recent: ours may be slow, and a liar can deliver an old update late.
+	age := max(0, now.Wall.Sub(u.Time))
+	if age >= params.Fresh && !slices.ContainsFunc(u.Entries, f.adds) {
+		// Lying proposers can hoard such updates. Passed on, they would put every peer behind its neighbours.
+		f.Updates.Dismiss(u.Period, NameOf(verified.Digest()))
+		return true
+	}
 	body, ok := f.disk.Append(u.Message())
 	if !ok {
 		return false
 	}
 	f.Updates.Add(u.Period, NameOf(verified.Digest()), body)
-	// Both clocks must find it recent: ours may be slow, and a liar can deliver an old update late.
-	age := max(0, now.Wall.Sub(u.Time))
 	f.unsynced.Push(unsynced{f.disk.Appended(), u, now.Mono, now.Mono - min(age, 2*params.Fresh) + params.Fresh, juries})
 	return true
+}
+
+// adds says whether an entry would change the list, now or as others expire.
+func (f *Feed) adds(e rules.Entry) bool {
+	listed, _ := f.List.LookupSince(e.Item, e.CountedIn)
+	return listed.Count < e.Count
 }
 
 // Synced lists the entries whose updates have reached the disk.

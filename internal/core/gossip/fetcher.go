@@ -131,7 +131,7 @@ func (f *Fetcher) Offered(from roster.ID, o Offer) bool {
 // Got notes that a neighbour has sent something, and says whether it was being asked for it.
 func (f *Fetcher) Got(from roster.ID, id ID) bool {
 	s := f.source(from)
-	i := slices.IndexFunc(s.asks, func(a ask) bool { return a.stem == id.stem() })
+	i := s.askedFor(id)
 	if i < 0 {
 		return false
 	}
@@ -139,6 +139,10 @@ func (f *Fetcher) Got(from roster.ID, id ID) bool {
 	s.asks, s.distrustUntil = slices.Delete(s.asks, i, i+1), 0
 	s.trim(func(o Offer) bool { return o.ID.stem() != id.stem() })
 	return true
+}
+
+func (s *source) askedFor(id ID) int {
+	return slices.IndexFunc(s.asks, func(a ask) bool { return a.stem == id.stem() })
 }
 
 func (f *Fetcher) release(a ask) {

@@ -92,12 +92,20 @@ func (s *Set) Add(p wire.Period, id ID, body store.Ref) {
 	shelf.things[id] = body
 }
 
+// Dismiss puts a thing in the set by its name alone, so that it is not fetched again. It is offered to nobody.
+func (s *Set) Dismiss(p wire.Period, id ID) {
+	if !s.Has(p, id) {
+		s.Add(p, id, store.Ref{})
+		s.shelves[p].news = s.shelves[p].news[:len(s.shelves[p].news)-1]
+	}
+}
+
 // Read returns a message of the set. One that the disk has damaged leaves the set, and so is fetched again.
 func (s *Set) Read(p wire.Period, id ID) (wire.Message, bool) {
-	if !s.Has(p, id) {
+	shelf := s.shelves[p]
+	if shelf == nil || shelf.things[id] == (store.Ref{}) {
 		return wire.Message{}, false
 	}
-	shelf := s.shelves[p]
 	body, intact := s.disk.Read(p.Epoch, shelf.things[id])
 	if !intact {
 		delete(shelf.things, id)
@@ -115,13 +123,18 @@ func (s *Set) Periods() []wire.Period {
 
 // IDs returns the names of what the set has of a period, in order.
 func (s *Set) IDs(p wire.Period) []ID {
-	return slices.SortedFunc(maps.Keys(s.shelves[p].things), func(a, b ID) int { return bytes.Compare(a[:], b[:]) })
+	things := s.shelves[p].things
+	ids := slices.SortedFunc(maps.Keys(things), func(a, b ID) int { return bytes.Compare(a[:], b[:]) })
+	return slices.DeleteFunc(ids, func(id ID) bool { return things[id] == store.Ref{} })
 }
 
 // Expire forgets the epochs before one.
 func (s *Set) Expire(before uint64) {
 	maps.DeleteFunc(s.shelves, func(p wire.Period, _ *shelf) bool { return p.Epoch < before })
 }
+
+// Asked says whether a partner is being asked for a thing.
+func (s *Set) Asked(peer roster.ID, id ID) bool { return s.fetcher.source(peer).askedFor(id) >= 0 }
 
 // Got is Fetcher.Got.
 func (s *Set) Got(from roster.ID, id ID) bool { return s.fetcher.Got(from, id) }

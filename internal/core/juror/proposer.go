@@ -122,14 +122,18 @@ func (j *Juror) propose(now role.Moment, up func(roster.ID) bool) {
 		return
 	}
 	j.linked = true
-	if len(j.ballots) == maxBallots || !j.reachesMajority(up) || !j.allowance.Take(now.Mono) {
+	full := len(j.ballots) >= maxBallots && !idle
+	if full || !j.reachesMajority(up) || !j.allowance.Take(now.Mono) {
 		return
 	}
 	b := &ballot{votes: map[int][]byte{}, expires: now.Mono + params.BallotLife}
 	b.Proposal = rules.Proposal{Period: j.jury.Period, Jury: j.jury.Index, Time: now.Wall.Truncate(time.Millisecond)}
 	again := now.Mono + max(params.Idle, 8*now.RoundTrip)
+	if idle { // It has no entries, so that none can sink it.
+		j.idle.heldUntil = again
+	}
 	for _, c := range j.order {
-		if len(b.Entries) == rules.MaxEntries {
+		if idle || len(b.Entries) == rules.MaxEntries {
 			break
 		}
 		if free := !c.closed && c.heldUntil <= now.Mono; free && c.class == next {
@@ -137,7 +141,7 @@ func (j *Juror) propose(now role.Moment, up func(roster.ID) bool) {
 			b.Entries, b.keys = append(b.Entries, c.proof.Entry()), append(b.keys, c.key)
 		}
 	}
-	j.idle.heldUntil, b.digest = again, b.Digest()
+	b.digest = b.Digest()
 	j.ballots = append(j.ballots, b)
 	j.send(wire.Message{Kind: wire.Proposal, Period: b.Period, Body: b.Pack()}.ForEach(j.jury.Jurors)...)
 }

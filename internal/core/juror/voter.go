@@ -48,6 +48,9 @@ func (j *Juror) TakeProposal(now role.Moment, from roster.ID, p rules.Proposal) 
 	h := &hearing{Proposal: p, proposer: from, rank: rank, expires: now.Mono + params.BallotLife}
 	for i, e := range p.Entries {
 		id := NameOf(j.jury.Epoch, e)
+		if e.Count < j.seat.Sizes().Threshold() {
+			return
+		}
 		h.keys = append(h.keys, keyIn(id))
 		if !j.supports(keyIn(id), e) {
 			h.missing = append(h.missing, i)
@@ -108,7 +111,7 @@ func (j *Juror) demands(now role.Moment) (candidates []*candidate) {
 func (j *Juror) vote(now role.Moment) {
 	j.heard = slices.DeleteFunc(j.heard, func(h *hearing) bool {
 		h.missing = slices.DeleteFunc(h.missing, func(i int) bool { return j.supports(h.keys[i], h.Entries[i]) })
-		if len(h.missing) > 0 {
+		if len(h.missing) > 0 || j.early(now, h) {
 			return false
 		}
 		if j.worthwhile(now, h.Entries, h.keys) {
@@ -119,6 +122,18 @@ func (j *Juror) vote(now role.Moment) {
 		}
 		return true
 	})
+}
+
+// early says whether a proposal's rank cannot yet have had its turn: nothing in it has waited half as long
+// as that rank must. Otherwise every liar on the jury could have an update certified as often as the first rank.
+func (j *Juror) early(now role.Moment, h *hearing) bool {
+	since := j.lastUpdate + params.Idle/2
+	for _, k := range h.keys {
+		if c := j.cases[k]; c != nil {
+			since = min(since, c.since)
+		}
+	}
+	return h.rank > 0 && now.Mono-since < (j.wait(h.rank, now.RoundTrip)-j.gap())/2
 }
 
 // worthwhile says whether an update would be worth what it costs every peer: it is

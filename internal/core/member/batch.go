@@ -137,10 +137,10 @@ func (m *Member) publish(now role.Moment, epoch uint64, arrivals []arrival) {
 }
 
 // TakeBatch takes a mate's batch, which holds the reports of a filing. The member signs it unless it had asked for it.
-func (m *Member) TakeBatch(now role.Moment, from roster.ID, b *rules.Batch, f rules.VerifiedFiling) {
-	fetched := m.Batches.Got(from, NameOf(b))
-	if !m.keep(from, f.Epoch(), b, fetched) && fetched {
-		m.Batches.Doubt(now.Mono, from) // Or it would seem level with that mate.
+// One that it asked for and cannot store is still owed, so the member does not seem level with that mate.
+func (m *Member) TakeBatch(from roster.ID, b *rules.Batch, f rules.VerifiedFiling) {
+	if m.keep(from, f.Epoch(), b, m.Batches.Asked(from, NameOf(b))) {
+		m.Batches.Got(from, NameOf(b))
 	}
 }
 
@@ -157,7 +157,7 @@ func (m *Member) keep(from roster.ID, epoch uint64, b *rules.Batch, fetched bool
 		if !ok {
 			return false
 		}
-		m.taken[q] += len(b.Reports)
+		m.taken[q] += max(len(b.Reports), rules.MaxBatchReports/8) // Or tiny batches would be nearly free.
 		m.Batches.Add(period, NameOf(b), body)
 		for _, r := range m.index(epoch, b.Reports, body, true) {
 			m.grew(flow.Sender{Link: from}, Growth{r.Item, epoch})

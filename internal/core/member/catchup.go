@@ -1,6 +1,8 @@
 package member
 
 import (
+	"time"
+
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -12,10 +14,12 @@ import (
 type catchUp struct {
 	// behindIn is the last epoch of which it may have missed anything.
 	behindIn uint64
+	// behindAt is when it last was.
+	behindAt time.Duration
 }
 
 func (m *Member) fallBehind(now role.Moment) {
-	m.Batches.Complete = false
+	m.Batches.Complete, m.behindAt = false, now.Mono
 	m.behindIn = max(m.behindIn, m.seat.Rules.Genesis.EpochAt(now.Wall.Add(2*clock.Skew)))
 }
 
@@ -45,6 +49,9 @@ func (m *Member) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 			unsure++
 		}
 	}
+	// Liars may be among those that vouch, so it waits for every mate that is still serving
+	// it. But not for ever: a liar can make true batches without end.
+	awaited = awaited && now.Mono < m.behindAt+m.seat.EpochLength()/2
 	size := len(m.seat.Router.Mates) + 1
 	sound := vouching + max(0, unsure-max(0, size/3-1))
 	enough := min(size-1, size-m.seat.Rules.Layout.Majority(m.seat.Committee())+1)

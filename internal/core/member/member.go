@@ -133,6 +133,20 @@ func (m *Member) passHome(epoch uint64, r evidence.Report) {
 	}
 }
 
+// TakeProbe returns the answer to a probe: the items of which this member lacks that holder's report.
+func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message) {
+	missing := wire.Message{Kind: wire.Missing, Period: probe.Period, Lazy: true}
+	for _, item := range rules.ReadItems(probe.Body) {
+		if _, has := m.indexes[probe.Epoch].get(store.Key(item), probe.Origin); !has {
+			missing.Body = item.Pack(missing.Body)
+		}
+	}
+	if len(missing.Body) == 0 {
+		return nil
+	}
+	return append(out, missing.Along(probe.Path, m.seat.Self, probe.Origin))
+}
+
 // TakeShare takes reports that a mate has shared.
 func (m *Member) TakeShare(from flow.Sender, f rules.VerifiedFiling) {
 	for _, r := range m.store(f.Epoch(), f.Reports()) {

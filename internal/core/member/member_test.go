@@ -115,7 +115,7 @@ func (s *stage) share(c *transcript.Command) {
 func (s *stage) batch(c *transcript.Command) {
 	b := rulestest.Must(rules.NewBatch(s.named(c)))
 	s.batches = append(s.batches, b)
-	s.m.TakeBatch(s.Now, seats[c.Int("seat", 0)], b, roletest.Verified(b.Reports))
+	s.m.TakeBatch(seats[c.Int("seat", 0)], b, roletest.Verified(b.Reports))
 }
 
 // announce has seat=N say that it has a batch.
@@ -173,7 +173,7 @@ func TestAMateCannotFillTheDisk(t *testing.T) {
 	takes := func(mate roster.ID, n int) bool {
 		before := s.Disk.Appended()
 		reports := slices.Repeat([]evidence.Report{network.Report(item, roster.ID(n), roletest.FirstEpoch)}, rules.MaxBatchReports)
-		s.m.TakeBatch(s.Now, mate, rulestest.Must(rules.NewBatch(reports)), roletest.Verified(reports))
+		s.m.TakeBatch(mate, rulestest.Must(rules.NewBatch(reports)), roletest.Verified(reports))
 		return s.Disk.Appended() > before
 	}
 	taken := 0

@@ -52,7 +52,7 @@ const (
 	TickWork Work = Tick / 2
 	// TickReports is how many reports a tick may handle as each of reporter, prover and juror.
 	// A juror among 400,000 peers needs three quarters of it.
-	TickReports = 1024
+	TickReports = int(Tick / (50 * time.Microsecond))
 	// VerifyTogether is how many reports are gathered for one verification. More would save
 	// little, and a liar is banned only once its first forgery has been verified.
 	VerifyTogether = 128
@@ -81,7 +81,7 @@ var Classes = []Class{
 	{"listings", []wire.Kind{wire.Share, wire.Proof}, 4, 200 * time.Millisecond, 2 << 20},
 	{"reports", []wire.Kind{wire.Reports}, 4, 200 * time.Millisecond, 1 << 20},
 	{"saving", []wire.Kind{wire.Batch, wire.Signature, wire.Receipt}, 3, 300 * time.Millisecond, 4 << 20},
-	{"repeats", []wire.Kind{wire.Retries, wire.Copies, wire.Recount}, 2, 100 * time.Millisecond, 2 << 20},
+	{"repeats", []wire.Kind{wire.Retries, wire.Probe, wire.Missing, wire.Copies, wire.Recount}, 2, 100 * time.Millisecond, 2 << 20},
 	{"questions", []wire.Kind{wire.Question, wire.Answer}, 1, 100 * time.Millisecond, 2 << 20},
 	{"carrying", []wire.Kind{Carried}, 2, 100 * time.Millisecond, 1 << 20},
 }

@@ -60,6 +60,8 @@ func (p *Peer) firstEpoch(r evidence.Report) (uint64, error) {
 		return 0, fmt.Errorf("this network does not take the scheme %v", scheme)
 	case scheme == evidence.Claim && len(r.Evidence) > 0:
 		return 0, errors.New("a claim takes no evidence: the node signs it")
+	case scheme == evidence.Claim && p.survey.ClockIsWrong(p.now.Time):
+		return 0, fmt.Errorf("%w: its clock is wrong, so a claim would be dated in the wrong one", ErrNoEpoch)
 	case scheme == evidence.Claim:
 		return p.now.Epoch, nil
 	case len(r.Evidence) != evidence.Bytes:

@@ -86,8 +86,11 @@ func (p *Peer) enqueue(from roster.ID, m wire.Message) {
 }
 
 func (p *Peer) carriesUnchecked(m wire.Message) bool {
-	unchecked := m.Kind == wire.Receipt || m.Kind == wire.Question || m.Kind == wire.Answer
-	return unchecked && m.Routed && m.To != p.self
+	switch m.Kind {
+	case wire.Receipt, wire.Probe, wire.Missing, wire.Question, wire.Answer:
+		return m.Routed && m.To != p.self
+	}
+	return false
 }
 
 // handle gives a message to its role, and returns what that cost.
@@ -132,9 +135,14 @@ func (p *Peer) dispatch(in incoming) (work params.Work, honest bool) {
 		return 0, false
 	}
 	if in.To != p.self {
+		in.Lazy = in.Kind.Lazy()
 		return p.send(t, in.Message), true
 	}
 	switch in.Kind {
+	case wire.Probe:
+		return p.send(t, t.member.TakeProbe(in.Message)...), true
+	case wire.Missing:
+		return p.send(t, t.reporter.TakeMissing(in.Message)...), true
 	case wire.Receipt:
 		return p.takeReceipt(t, in)
 	case wire.Question:
@@ -205,11 +213,11 @@ func (p *Peer) verifyFilings(t *term) {
 		case u.Kind == wire.Share:
 			t.member.TakeShare(u.from, verified)
 		case u.Kind == wire.Batch:
-			t.member.TakeBatch(p.now, u.from.Link, u.batch, verified)
+			t.member.TakeBatch(u.from.Link, u.batch, verified)
 		case u.To == p.self:
 			t.member.TakeReports(u.from, u.Message, verified)
 		default:
-			u.Lazy = u.Kind == wire.Copies
+			u.Lazy = u.Kind.Lazy()
 			p.send(t, u.Message)
 		}
 	}

@@ -95,7 +95,7 @@ func (p *Peer) hasGaps() bool {
 			awaited = awaited || p.feed.Updates.Awaited(p.now.Mono, id)
 		}
 	}
-	most := 2*level > len(neighbours)
+	most := level > 0 && 2*level >= len(neighbours)
 	if patient := p.patient(most); !most || awaited && patient {
 		s.level = false
 		return true

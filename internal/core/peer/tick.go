@@ -32,7 +32,7 @@ func (p *Peer) Tick(now clock.Time) Effects {
 	p.relink()
 
 	says := wire.Period{Version: p.rosters.Latest().Version, Epoch: p.standing.Epoch}
-	p.links.Flush(now.Mono, says, func(to roster.ID, frame []byte) {
+	p.links.Flush(now, says, func(to roster.ID, frame []byte) {
 		p.effects.Frames = append(p.effects.Frames, Frame{to, frame})
 	})
 	effects := p.effects

@@ -8,8 +8,8 @@
 //	           goes again on the next paths, and to a fallback committee too
 //	saved      a majority of one of those committees has signed for it
 //
-// Invariant: a report is sent until its home has signed for it or its epoch has closed,
-// and by then has gone on every path. The signers may all be liars, and one honest member
+// Invariant: a report is sent until its home has signed for it or its epoch has closed.
+// The signers may all be liars, so then the other paths are probed: one honest member
 // that has the report is enough to count it. A report is called saved only once its receipt is synced.
 package reporter
 
@@ -39,7 +39,7 @@ type Reporter struct {
 	pending  map[[32]byte]*attempt // by digest
 	ready    flow.FIFO[*attempt]   // to go at once
 	waiting  flow.Timers[*attempt] // for a receipt
-	copies   flow.FIFO[*attempt]   // to go on the paths that they have not taken
+	probes   flow.FIFO[*attempt]   // signed for by their homes
 	retries  flow.Bucket
 	timeouts map[int]int // by committee, since its last receipt
 	unsynced flow.FIFO[unsyncedReceipt]
@@ -168,7 +168,7 @@ func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
 		}
 		if fromHome {
 			delete(r.pending, digest)
-			r.copies.Push(a)
+			r.probes.Push(a)
 		}
 	}
 }

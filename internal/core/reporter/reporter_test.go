@@ -29,7 +29,7 @@ func TestTranscripts(t *testing.T) {
 	transcript.Run(t, func() transcript.Verbs {
 		s := &stage{taken: map[int][]int{}}
 		return s.Begin(0, s, transcript.Verbs{
-			"observe": s.observe, "receipt": s.receipt, "state": s.state,
+			"observe": s.observe, "receipt": s.receipt, "state": s.state, "missing": s.missing,
 			"silent": func(c *transcript.Command) { s.silent = c.Ints("paths") },
 			"resend": func(*transcript.Command) { s.r.Resend() },
 			"paths":  func(c *transcript.Command) { c.Printf("%s", transcript.List(s.taken[c.Int("1", 0)])) },
@@ -46,9 +46,9 @@ func (s *stage) Tick() []string {
 	var sent roletest.Groups
 	for _, m := range s.r.Tick(s.Now, func(m wire.Message) bool { return !slices.Contains(s.silent, m.Path) }) {
 		to, _ := network.Layout.Place(m.To)
-		for _, r := range rulestest.Must(evidence.Unpack(m.Body)) {
-			item, committee := roletest.Number(r.Item), "its home"
-			if choice, _ := network.Assign(r.Item).Choice(to.Committee); choice > 0 {
+		for _, named := range itemsIn(m) {
+			item, committee := roletest.Number(named), "its home"
+			if choice, _ := network.Assign(named).Choice(to.Committee); choice > 0 {
 				committee = fmt.Sprint("fallback ", choice)
 			} else {
 				s.taken[item] = append(s.taken[item], m.Path)
@@ -57,6 +57,25 @@ func (s *stage) Tick() []string {
 		}
 	}
 	return sent.Lines(func(paths []int) string { return fmt.Sprintf("on %d paths", len(paths)) })
+}
+
+func itemsIn(m wire.Message) (items []evidence.Item) {
+	if m.Kind == wire.Probe {
+		return rules.ReadItems(m.Body)
+	}
+	for _, r := range rulestest.Must(evidence.Unpack(m.Body)) {
+		items = append(items, r.Item)
+	}
+	return items
+}
+
+// missing ITEM path=N is the answer of the home's member on that path to a probe.
+func (s *stage) missing(c *transcript.Command) {
+	item, path := s.report(c).Item, c.Int("path", 0)
+	m := wire.Message{Kind: wire.Missing, Period: network.Period(roletest.FirstEpoch), Body: item.Pack(nil)}
+	for _, reply := range s.r.TakeMissing(m.Along(path, network.Layout.At(network.Assign(item).Home, path), s.Seat.Self)) {
+		c.Printf("%v: item %d on path %d", reply.Kind, roletest.Number(itemsIn(reply)[0]), reply.Path)
+	}
 }
 
 func (s *stage) report(c *transcript.Command) evidence.Report {

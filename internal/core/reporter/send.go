@@ -12,9 +12,6 @@ import (
 // failedAfter is how many timeouts in a row show a committee to have no majority. One shows only that a liar kept a receipt.
 const failedAfter = 3
 
-// fullBytes keeps a message within rules.MaxBatchReports, however short its reports are.
-const fullBytes = (rules.MaxBatchReports - 1) * (evidence.MinFingerprintBytes + evidence.Bytes)
-
 // A dispatch is one tick's messages. Reports for one path to one committee share a message.
 type dispatch struct {
 	*Reporter
@@ -24,6 +21,7 @@ type dispatch struct {
 	// firstPath is the same for all first tries of a tick, so that they share frames.
 	firstPath int
 	messages  []wire.Message
+	counts    []int // of each message's reports
 	places    map[address]int
 	sent      int
 }
@@ -41,13 +39,16 @@ func (r *Reporter) Tick(now role.Moment, open func(wire.Message) bool) []wire.Me
 	for r.ready.Len() > 0 && !r.isPending(now, r.ready.Front()) {
 		r.ready.Pop()
 	}
+	for r.probes.Len() > 0 && !now.Open(r.probes.Front().epoch) {
+		r.probes.Pop()
+	}
 	d := dispatch{Reporter: r, now: now, open: open, firstPath: r.random.IntN(r.seat.Rules.Layout.Paths())}
 	for r.ready.Len() > 0 && d.hasRoom() {
 		r.retries.Spend(now.Mono, -1)
 		d.try(r.ready.Pop())
 	}
-	for r.copies.Len() > 0 && d.hasRoom() {
-		d.copy(r.copies.Pop())
+	for r.probes.Len() > 0 && now.Connected && d.hasRoom() {
+		d.probe(r.probes.Pop())
 	}
 	for r.waiting.Due(now.Mono) && d.hasRoom() && r.retries.Tokens(now.Mono) >= 1 {
 		if a := r.waiting.Pop(); r.isPending(now, a) {
@@ -178,26 +179,43 @@ func (d *dispatch) spread(kind wire.Kind, report evidence.Report, a *attempt, co
 	return next
 }
 
-// copy sends a report that its home has signed for on the paths that its last try left out.
-func (d *dispatch) copy(a *attempt) {
+// probe asks, on the paths that a report's last try left out, whether its home has it. The
+// home has signed for it, but the signers may all be liars. After a restart it asks on all paths.
+func (d *dispatch) probe(a *attempt) {
 	report, intact := d.read(a.epoch, a.record)
-	if !intact || !a.sent {
+	if !intact {
 		return
 	}
 	home, paths := d.seat.Rules.Assign(report.Item).Home, d.seat.Rules.Layout.Paths()
 	for next := a.nextPath; next < a.firstPath+paths; next++ {
-		if path := next % paths; path != d.seat.Router.Place.Seat {
-			d.send(wire.Copies, report, a.epoch, home, path)
-		}
+		d.send(wire.Probe, report, a.epoch, home, next%paths)
 	}
+}
+
+// TakeMissing takes a member's answer to a probe, and returns the reports that it lacks.
+func (r *Reporter) TakeMissing(missing wire.Message) (out []wire.Message) {
+	from, _ := r.seat.Rules.Layout.Place(missing.Origin)
+	copies := wire.Message{Kind: wire.Copies, Period: missing.Period, Lazy: true}
+	for _, item := range rules.ReadItems(missing.Body) {
+		record := r.find(item, missing.Epoch)
+		if record == nil || record.unsampled || r.seat.Rules.Assign(item).Home != from.Committee {
+			continue
+		}
+		packed, _ := r.disk.Read(missing.Epoch, record.report)
+		copies.Body = append(copies.Body, packed...)
+	}
+	if len(copies.Body) == 0 {
+		return nil
+	}
+	return append(out, copies.Along(missing.Path, r.seat.Self, r.seat.Rules.Layout.At(from.Committee, missing.Path)))
 }
 
 // send adds a report to the message for one path, unless that path is not open.
 func (d *dispatch) send(kind wire.Kind, report evidence.Report, epoch uint64, committee, path int) bool {
 	to := d.seat.Rules.Layout.At(committee, path)
 	place, started := d.places[address{kind, epoch, to, path}]
-	if !started || len(d.messages[place].Body) > fullBytes {
-		m := wire.Message{Kind: kind, Period: d.seat.Rules.Period(epoch), Lazy: kind == wire.Copies}.Along(path, d.seat.Self, to)
+	if !started || d.counts[place] == rules.MaxBatchReports {
+		m := wire.Message{Kind: kind, Period: d.seat.Rules.Period(epoch), Lazy: kind.Lazy()}.Along(path, d.seat.Self, to)
 		if !d.open(m) {
 			return false
 		}
@@ -205,10 +223,15 @@ func (d *dispatch) send(kind wire.Kind, report evidence.Report, epoch uint64, co
 			d.places = map[address]int{}
 		}
 		m.Body = make([]byte, 0, 2+len(report.Item)+4+evidence.Bytes)
-		place, d.messages = len(d.messages), append(d.messages, m)
+		place, d.messages, d.counts = len(d.messages), append(d.messages, m), append(d.counts, 0)
 		d.places[address{kind, epoch, to, path}] = place
 	}
-	d.messages[place].Body = report.Pack(d.messages[place].Body)
+	if m := &d.messages[place]; kind == wire.Probe {
+		m.Body = report.Item.Pack(m.Body)
+	} else {
+		m.Body = report.Pack(m.Body)
+	}
+	d.counts[place]++
 	d.sent++
 	return true
 }

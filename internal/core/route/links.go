@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -46,7 +47,9 @@ type link struct {
 	steadyFrom time.Duration // since when heartbeats have come without a gap
 	heardUntil time.Duration
 	trips      [2]time.Duration // the last two round trips
-	says       wire.Period      // its latest roster version, and the epoch that it answers with
+	// Its wall clock was between these, in Unix milliseconds, when our monotonic one was at 0.
+	earliest, latest int64
+	says             wire.Period // its latest roster version, and the epoch that it answers with
 }
 
 // A flight is bulk that went just before a heartbeat. That heartbeat's echo shows that it has arrived.
@@ -137,14 +140,15 @@ func (l *link) add(m wire.Message) {
 }
 
 // Flush sends the frames that are due. Heartbeats say what this peer's period is.
-func (ls *Links) Flush(now time.Duration, says wire.Period, send func(to roster.ID, frame []byte)) {
+func (ls *Links) Flush(at clock.Time, says wire.Period, send func(to roster.ID, frame []byte)) {
+	now := at.Mono
 	for _, l := range ls.up {
 		l.release(now)
 		if !l.urgent && now-l.beatAt < params.Heartbeat {
 			continue
 		}
 		if now-l.beatAt >= params.Heartbeat/2 {
-			l.frame, l.beatAt, l.taken = l.heartbeat(now, says).AppendTo(l.frame), now, 0
+			l.frame, l.beatAt, l.taken = l.heartbeat(at, says).AppendTo(l.frame), now, 0
 		}
 		for _, frame := range l.full {
 			send(l.peer, frame)
@@ -159,10 +163,11 @@ func (ls *Links) Flush(now time.Duration, says wire.Period, send func(to roster.
 // reading is the monotonic clock in milliseconds, from 1.
 func reading(now time.Duration) uint64 { return uint64(now.Milliseconds()) + 1 }
 
-func (l *link) heartbeat(now time.Duration, says wire.Period) wire.Message {
-	b := binary.AppendUvarint(make([]byte, 0, 16), reading(now))
+func (l *link) heartbeat(now clock.Time, says wire.Period) wire.Message {
+	b := binary.AppendUvarint(make([]byte, 0, 24), reading(now.Mono))
 	b = binary.AppendUvarint(b, l.echo)
-	b = wire.AppendInt(b, int(min(now-l.echoAt, params.Silence).Milliseconds()))
+	b = wire.AppendInt(b, int(min(now.Mono-l.echoAt, params.Silence).Milliseconds()))
+	b = binary.AppendUvarint(b, uint64(now.Wall.UnixMilli()))
 	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: b}
 }
 
@@ -170,6 +175,7 @@ func (l *link) heartbeat(now time.Duration, says wire.Period) wire.Message {
 func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 	in := wire.NewReader(m.Body)
 	sent, echo, held := in.Uint64(), in.Uint64(), time.Duration(in.Int())*time.Millisecond
+	wall := int64(in.Uint64())
 	l := ls.links[from]
 	if l == nil || in.Err() != nil {
 		return in.Err()
@@ -187,6 +193,7 @@ func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 		}
 		ours := time.Duration(echo-1) * time.Millisecond
 		trip := max(0, now-ours-held)
+		l.earliest, l.latest = wall-now.Milliseconds(), wall-(now-trip).Milliseconds()
 		if l.heardUntil == never {
 			l.trips[1] = trip
 		}

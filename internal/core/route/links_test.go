@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -64,7 +65,7 @@ func (s *star) run(length time.Duration) bool {
 		s.survey = s.links[0].Survey(s.now, neighbours, s.survey)
 		for i, links := range s.links {
 			from := roster.ID(i)
-			links.Flush(s.now, wire.Period{Epoch: uint64(from)}, func(to roster.ID, frame []byte) {
+			links.Flush(clock.Time{Mono: s.now}, wire.Period{Epoch: uint64(from)}, func(to roster.ID, frame []byte) {
 				s.flying = append(s.flying, flight{from, to, s.now + s.delay(from, to), frame})
 			})
 		}
@@ -125,7 +126,7 @@ func TestASurveyTakesMedians(t *testing.T) {
 func TestWhenFramesLeave(t *testing.T) {
 	links := route.NewLinks()
 	flush := func(now time.Duration) (frames int, kinds []wire.Kind) {
-		links.Flush(now, wire.Period{}, func(_ roster.ID, frame []byte) {
+		links.Flush(clock.Time{Mono: now}, wire.Period{}, func(_ roster.ID, frame []byte) {
 			frames++
 			_ = wire.Each(frame, func(m wire.Message) { kinds = append(kinds, m.Kind) })
 		})
@@ -163,7 +164,7 @@ func TestBulkWaitsForAnEchoAndNothingElseDoes(t *testing.T) {
 	near.Up(1)
 	far.Up(0)
 	carry := func(now time.Duration, from, to *route.Links, sender roster.ID) (kinds []wire.Kind) {
-		from.Flush(now, wire.Period{}, func(_ roster.ID, frame []byte) {
+		from.Flush(clock.Time{Mono: now}, wire.Period{}, func(_ roster.ID, frame []byte) {
 			to.Took(sender, len(frame))
 			_ = wire.Each(frame, func(m wire.Message) {
 				if m.Kind == wire.Heartbeat {

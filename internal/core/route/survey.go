@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
@@ -18,6 +19,10 @@ type Survey struct {
 	RoundTrip time.Duration
 	// Epoch is one that most neighbours have reached.
 	Epoch uint64
+
+	// Two thirds of those heard have wall clocks that were at least at earliest, and two
+	// thirds at most at latest, when this peer's monotonic clock was at 0. They are unset until it has been connected.
+	earliest, latest int64 // Unix milliseconds
 
 	togetherAt time.Duration // when most were last heard at once
 }
@@ -33,7 +38,7 @@ func (ls *Links) Survey(now time.Duration, neighbours []roster.ID, last Survey) 
 			heard = append(heard, l)
 		}
 	}
-	s, most := last, len(neighbours)/2+1
+	s, most := last, max(1, (len(neighbours)+1)/2) // With itself, that is most of a small network.
 	if len(heard) < most {
 		s.HeardUntil = never
 		return s
@@ -42,7 +47,16 @@ func (ls *Links) Survey(now time.Duration, neighbours []roster.ID, last Survey) 
 	s.HeardUntil = min(highest(heard, most, func(l *link) time.Duration { return l.heardUntil }), s.togetherAt+params.Silence)
 	s.RoundTrip = max(2*params.Tick, highest(heard, len(heard)/2+1, (*link).roundTrip))
 	s.Epoch = highest(heard, most, func(l *link) uint64 { return l.says.Epoch })
+	twoThirds := (2*len(heard) + 2) / 3
+	s.earliest = highest(heard, twoThirds, func(l *link) int64 { return l.earliest })
+	s.latest = highest(heard, len(heard)-twoThirds+1, func(l *link) int64 { return l.latest })
 	return s
+}
+
+// ClockIsWrong says whether this peer's wall clock is farther from its neighbours' than honest clocks can be.
+func (s Survey) ClockIsWrong(now clock.Time) bool {
+	started, slack := now.Wall.Add(-now.Mono).UnixMilli(), (2 * clock.Skew).Milliseconds()
+	return s.latest != 0 && (started < s.earliest-slack || started > s.latest+slack)
 }
 
 // highest returns the k'th highest of some value of links, counting from 1.

@@ -192,7 +192,7 @@ func TestMatesCannotFillAProversLink(t *testing.T) {
 		now = now.Add(peer.TickEvery)
 		reading := binary.AppendUvarint(nil, uint64(now.Mono.Milliseconds()))
 		for _, id := range neighbours {
-			say(id, wire.Message{Kind: wire.Heartbeat, Body: slices.Concat(reading, reading, []byte{0})})
+			say(id, wire.Message{Kind: wire.Heartbeat, Body: slices.Concat(reading, reading, []byte{0, 0})})
 		}
 		for i, liar := range mates[:liars] {
 			kind := []wire.Kind{wire.Answer, wire.Receipt, wire.Question, wire.Kinds}[i%4]
