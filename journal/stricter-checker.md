@@ -47,5 +47,7 @@ promise 2 is untested.
 
 - **Mail refused after a restart.** In one seed a peer restarted at t=49.2 and refused mail until it had an epoch, at 53.7. The other three holders' mail
   expired at 52, and the item was never listed. A change to the simulator then gave that seed other mishaps, so the case has a test of its own, which is expected to fail.
-- **Two faults in the checker.** A simulated restart can take no time, so it left no outage to excuse being stale. And under `claim`, liars
-  sign with each other's keys, so a flood by two of four liars was called a violation when all four had claimed it.
+- **A fault in the checker.** A simulated restart can take no time, so it left no outage to excuse being stale.
+- **A fault in the liars.** Under `claim` they signed with each other's keys, so a flood by two of four liars was listed, and called a violation.
+  We first had the checker count every attacking liar as a holder. A review undid that: it would also pass a node that listed an item on one
+  liar's claim. A liar now signs only for those that the trace told to claim the item, and forges the rest.

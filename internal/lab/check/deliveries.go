@@ -106,17 +106,18 @@ func (r *run) claimDates(a history.Answer) (from, to Time) {
 	return a.Sent - clockBound, a.Received + clockBound
 }
 
-// claimants returns the liars that may have claimed an item before a time. They share
-// their keys, so once any is told to claim it, all that have begun to lie may have.
+// claimants returns the liars told before a time to claim an item.
 func (r *run) claimants(item history.ItemID, before Time) []int {
-	ordered := func(a history.Attack) bool { return a.At < before+clockBound && r.claims(a, item) }
-	if !slices.ContainsFunc(r.Attacks, ordered) {
-		return nil
-	}
 	var peers []int
-	for p, since := range r.attacking {
-		if since < before+clockBound {
-			peers = append(peers, p)
+	told := make([]bool, r.Header.Nodes)
+	for _, a := range r.Attacks {
+		if a.At >= before+clockBound || !r.claims(a, item) {
+			continue
+		}
+		for _, p := range a.By {
+			if !told[p] {
+				told[p], peers = true, append(peers, p)
+			}
 		}
 	}
 	return peers

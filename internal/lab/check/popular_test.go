@@ -72,6 +72,7 @@ func TestListed(t *testing.T) {
 		{"with an empty disk", Untested, back(5, history.Wipe, 6)},
 		{"two epochs from its return", Kept, func(s *story) { back(9, history.Restart, 10)(s); s.list(29, 4, 2, everyone...) }},
 		{"the watch ends first", Untested, func(s *story) { s.deliver(80.501, 0, 1, 2, 3) }},
+		{"by no more than the lab may keep mail", Broken, func(s *story) { s.deliver(80.5, 0, 1, 2, 3) }},
 		{"the watch ends with it", Broken, func(s *story) { s.deliver(80, 0, 1, 2, 3) }},
 		{"a lookup denies the list", Broken, func(s *story) { run(s); s.list(2, 4, 1, everyone...); s.lookup(39, 0, "not_popular", 0, 0) }},
 		{"after the entry expired", Kept, func(s *story) { run(s); s.list(2, 4, 1, everyone...); s.lookup(40, 0, "not_popular", 0, 0) }},
@@ -131,7 +132,7 @@ func TestNotListed(t *testing.T) {
 		{"burying is no claim", Broken, fourth(func(s *story) { s.attack(1, "bury", 81) })},
 		{"T liars flood", Kept, flood(80, 81, 82, 83)},
 		{"one fewer", Broken, flood(80, 81, 82)},
-		{"with the key of another that lies", Kept, func(s *story) { s.attack(1, "drop", 83); flood(80, 81, 82)(s) }},
+		{"and another that lies in some other way", Broken, func(s *story) { s.attack(1, "drop", 83); flood(80, 81, 82)(s) }},
 	})
 	judgeStories(t, NotListed, "dkim", []scene{
 		{"framing is no copy", Broken, framed},

@@ -78,6 +78,12 @@ func (l *Liar) makeUp(p *plot, maker uint64, n, committee int) evidence.Item {
 	return named()
 }
 
+// isSharedFake knows the items of a shared flood by their form: an epoch, and then a maker of 0.
+func isSharedFake(item evidence.Item) bool {
+	b := item.Fingerprint()
+	return len(b) == fakeBytes && binary.BigEndian.Uint64(b) != 0 && binary.BigEndian.Uint64(b[8:]) == 0
+}
+
 // wanted draws a few items that a liar wants listed, or listed higher: framed ones, fakes, and those it inflates.
 func (l *Liar) wanted(p *plot) (items []evidence.Item) {
 	// Other liars' claims are theirs to give only for a flood that they share.

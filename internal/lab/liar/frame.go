@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"slices"
+	"strings"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/count/bundle"
@@ -91,15 +93,15 @@ func (l *Liar) listed(most int) (items []evidence.Item) {
 	return items
 }
 
-// pretend makes up a report. A liar can sign another's claim, or its word that
-// it has a signed copy; any other evidence is forged, borrowed, expired or given a new date.
+// pretend makes up a report. A liar can sign the claim of another that was told to make it, or its word
+// that it has a signed copy; any other evidence is forged, borrowed, expired or given a new date.
 func (l *Liar) pretend(item evidence.Item, holder roster.ID) evidence.Report {
 	r := evidence.Report{Item: item, Holder: holder}
 	loot := l.den.loot[item]
 	switch m, madeUp := l.mailings[item]; {
-	case madeUp && l.den.has(holder):
+	case madeUp && l.signsFor(holder, item):
 		r.Evidence = l.adopt(item, l.sign(m, holder), holder)
-	case item.Scheme() == evidence.Claim && l.den.has(holder):
+	case item.Scheme() == evidence.Claim && l.signsFor(holder, item):
 		r.Evidence = evidence.NewClaim(l.cfg.Network, l.den.keys[holder](), item.Fingerprint(), holder, l.now.Wall)
 	case item.Scheme() == evidence.DKIM && l.den.has(holder) && len(loot) > 0:
 		r.Evidence = l.adopt(item, l.disguise(loot[l.random.IntN(len(loot))].Evidence[evidence.SignedBytes:]), holder)
@@ -115,6 +117,32 @@ func (l *Liar) pretend(item evidence.Item, holder roster.ID) evidence.Report {
 		}
 	}
 	return r
+}
+
+// signsFor says whether a liar may claim an item in a holder's name. A signed claim
+// makes a holder, so the trace must have asked that holder for it.
+func (l *Liar) signsFor(holder roster.ID, item evidence.Item) bool {
+	if holder == l.self {
+		return true
+	}
+	fingerprint := hex.EncodeToString(item.Fingerprint())
+	_, signedByLiars := l.mailings[item]
+	madeUp := signedByLiars || isSharedFake(item)
+	return l.den.has(holder) && slices.ContainsFunc(l.den.orders, func(order trace.Line) bool {
+		return asksToClaim(order, fingerprint, madeUp) && slices.Contains(order.By, int(holder))
+	})
+}
+
+func asksToClaim(order trace.Line, fingerprint string, madeUp bool) bool {
+	switch order.Attack {
+	case trace.Frame:
+		return strings.EqualFold(order.Item, fingerprint)
+	case trace.Flood, trace.Grind:
+		return madeUp && order.Shared
+	case trace.Sleeper:
+		return madeUp
+	}
+	return order.Attack == trace.Inflate
 }
 
 // dateBytes is the length of what comes before the signature in evidence.
