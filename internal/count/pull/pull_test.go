@@ -125,3 +125,21 @@ func TestAsksAreServedAtAPace(t *testing.T) {
 		}
 	}
 }
+
+// Slow liars that are all that a partition leaves can strain a peer. After the heal it must not go on waiting for one.
+func TestATimeoutFollowsTheStrainAsItFalls(t *testing.T) {
+	v, id := counttest.New(t, 10).View(0), pull.ID{1}
+	q := pull.New(v, pull.Config{Timeout: time.Second, MaxOffers: 9, Has: func(pull.ID) bool { return false }})
+	v.Strain = 2 * time.Second
+	q.Offered(1, &wire.Offer{Ids: id[:]})
+	q.Tick()
+	q.Offered(2, &wire.Offer{Ids: id[:]})
+	counttest.Pass(v.Kit, time.Second)
+	if q.Tick(); !q.Asked(id, 1) || q.Asked(id, 2) {
+		t.Fatal("a strained peer should still be waiting for its first source")
+	}
+	v.Strain = 0
+	if q.Tick(); !q.Asked(id, 2) {
+		t.Error("it still waits by the strain that has passed")
+	}
+}

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"testing"
 
@@ -57,8 +58,12 @@ func TestShedIsOnlyBeyondTheRate(t *testing.T) {
 		s.deliver(10, 0, 1, 2)
 		s.offer(11, 3)
 		s.refuse(11, 3, http.StatusTooManyRequests)
-		if got := Run(s.History()).Summary; got.Shed != tc.shed || got.NeverListed != tc.never || got.Violations.Listed != tc.never {
+		got := Run(s.History()).Summary
+		if got.Shed != tc.shed || got.NeverListed != tc.never || got.Violations.Listed != tc.never {
 			t.Errorf("behind %d messages: %+v, want %d shed and %d never listed", tc.other, got, tc.shed, tc.never)
+		}
+		if tc.never > 0 && got.FlagS.Max != 89 {
+			t.Errorf("refused mail is timed at %v s, and not from its offer to the end of the watch", got.FlagS.Max)
 		}
 	}
 }
@@ -126,6 +131,17 @@ func TestTimeSpentStaleNeedsAFault(t *testing.T) {
 		{"half of its neighbours attack", Untested, deserted(80, 81)},
 		{"fewer", Broken, deserted(80)},
 	})
+}
+
+func TestAPeerThatStaysStaleCountsUntilTheWatchEnds(t *testing.T) {
+	s := newStory("stamp")
+	s.cutOff(60, 60, 9)
+	s.poll(66, true, 9)
+	s.poll(50, true, 8)
+	// The share is 50 s of the 7,960 in which honest peers were reachable.
+	if got := Run(s.History()).Summary; math.Abs(got.StaleShare-50.0/7960) > 1e-4 || got.Violations.Stale != 1 {
+		t.Errorf("a share of %v, and %d violations", got.StaleShare, got.Violations.Stale)
+	}
 }
 
 // The overload lasts from t=25 to t=30, so promise 1 is judged again from t=50.

@@ -30,3 +30,15 @@ func TestTheMailOfLostPeersIsInDoubt(t *testing.T) {
 		t.Errorf("added %+v; want only the lost peer's second message", added)
 	}
 }
+
+// An earlier date would excuse what its peers did while it ran.
+func TestAMachineIsLostFromItsLastAnswer(t *testing.T) {
+	finished := &History{Header: Header{Nodes: 2, Machines: 2}, Watched: 30 * time.Second}
+	cutShort := &History{
+		Header: Header{Nodes: 2, Machines: 2, Machine: 1},
+		Lists:  []List{{Answer: Answer{Peer: 1, Received: 7 * time.Second}}, {Answer: Answer{Peer: 1, Received: 5 * time.Second}}},
+	}
+	if losses := findLosses([]*History{finished, cutShort}); len(losses) != 1 || losses[0].From != 7*time.Second {
+		t.Errorf("%+v; want one loss, from 7 s", losses)
+	}
+}
