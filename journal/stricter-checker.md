@@ -37,6 +37,13 @@ With 36 peers, every `junk` workload keeps every promise under both schemes: 12 
 of six liars 1,000 a second. It is the cheapest that we found to fail with epochs of 10 s: 1,350 items a second for two epochs did not,
 nor did 1,800 for one. Epochs of 5 s fail sooner, but are shorter than the guarantee's own bound of 15 s.
 
+On 36 real processes, `tallylab trace junk --nodes 36 --epochs 3 --scheme S | tallylab run -` also keeps every promise. Each row is one run, on a busy machine.
+
+| scheme | real campaigns, all listed | junk listed | flag p50, p99 (s) | a peer's CPU | kB/s in |
+|---|--:|--:|--:|--:|--:|
+| `stamp` | 487 | 5,940 | 1.0, 1.6 | 2.0% | 350 |
+| `claim` | 487 | 9,088 | 1.0, 1.6 | 4.5% | 660 |
+
 ## Lost machines
 
 A lost machine takes its deliveries with it, and true entries then look false. Letting its peers hold anything leaves promise 2
@@ -51,3 +58,10 @@ promise 2 is untested.
 - **A fault in the liars.** Under `claim` they signed with each other's keys, so a flood by two of four liars was listed, and called a violation.
   We first had the checker count every attacking liar as a holder. A review undid that: it would also pass a node that listed an item on one
   liar's claim. A liar now signs only for those that the trace told to claim the item, and forges the rest.
+
+## A review of the changed tests
+
+Someone who wrote none of this compared each changed fault test with its old form. Besides the rule for claims, three things had been lost, and have tests again:
+refused mail is timed to the end of the watch; so is a peer that stays stale; and a timeout shortens as the strain falls.
+That last was half of the fix for [seed 103001](long-soak.md#slow-liars-were-taken-for-overload), which now meets other mishaps: it passes with the other half taken out,
+though a test in `internal/count/post` does not. **A seed guards its bug only until the simulator's draws change,** so a fix needs a test that sets its case up.
