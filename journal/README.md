@@ -12,7 +12,7 @@ wrong. In the order in which they came up:
 | [receipts](receipts.md) | one root that a whole committee signs |
 | [beacon](beacon.md), [roster](roster.md) | one value an epoch; changing who is in |
 | [transport](transport.md), [storage](storage.md), [daemon](daemon.md) | links, the log, and the process around the protocol |
-| [baseline](baseline.md) | the version that all others are measured against |
+| [baseline](baseline.md) | the two versions that others are measured against: the first protocol, and the one with no jury |
 
 | Checking it | |
 |---|---|

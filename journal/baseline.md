@@ -1,4 +1,14 @@
-# The baseline
+# The baselines
+
+Two commits serve to measure later ones against.
+
+## The first protocol
+
+**The first protocol is commit `aca9820`. The second is measured against it.** It is the network with a jury and a threshold beacon,
+after the fixes for [what broke from outside](outside.md), and with [the stricter checker](stricter-checker.md). F4, F5, F6, F9 and F11 are open
+in it, and a restarted peer refuses mail until it has an epoch. To compare two commits, each plays the same trace with its own `tallylab`.
+
+## The baseline
 
 The baseline is commit `9e44b6b`, tagged `baseline`. It is the whole network without a jury: an
 item is listed when a majority of its committee signs a tally at or above the threshold, and that
@@ -7,7 +17,7 @@ verdict is gossiped. Later versions are measured against it. What liars do to it
 
 **It carries 200 nodes at the full rate on 32 cores, and does not carry 400.** We tried no size between.
 
-## How we measured
+### How we measured
 
 On an otherwise idle 32-core machine, after `make build`, with the default seed (1):
 
@@ -22,7 +32,7 @@ the others: small differences mean little.
 The lab could not partition networks of this size there (it needs root and nftables above 128
 nodes). So **no run tested `stale`**, and even those without a violation exited with 1.
 
-## The summary at 200 nodes
+### The summary at 200 nodes
 
 ```json
 {"nodes":200,"liars":0,"checked":{"listed":2902,"count":9614,"not_listed":189745,"saved":1609,"once":95,"epoch":164132,"stale":0},"violations":{"listed":0,"count":0,"not_listed":0,"saved":0,"once":0,"epoch":0,"stale":0},"flag_s":{"p50":3.0998,"p99":4.927,"max":5.3168},"saved_s":{"p50":3.3239,"p99":5.3768,"max":5.7807},"saved_share":1,"offered_per_s":2798.6125,"accepted_per_s":2791.6125,"stale_share":0,"links_max":75,"cpu_percent":{"mean":3.2282,"max":6.9182},"rss_mib":{"mean":30.719,"max":51.7734},"rx_kb_s":{"mean":125.0796,"max":142.249},"audits":6,"lapsed":0,"apart":{"items":0,"listed":0,"flag_s":{"p50":0,"p99":0,"max":0}}}
@@ -32,7 +42,7 @@ It lists what it should and nothing else. The median time to flag is 3.1 s. The 
 reports in bundles every eighth of an epoch, 2.5 s here; by that design, not by a separate
 measurement, waiting for the bundle is most of the time to flag.
 
-## Larger networks
+### Larger networks
 
 | Version | Nodes | Offered/s | Accepted/s | `listed` broken | `count` broken | Flag p50 / p99 (s) | Saved | Stale | CPU a node | kB/s in |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
@@ -50,7 +60,7 @@ CPU is the mean, as a share of one core. No run broke `not_listed`, `saved`, `on
 though the baseline at 1,000 completed no audit of `saved`. Even the runs without a violation
 accepted a little less than was offered (99.7% at 200, 99.1% at 600); we did not trace the rest.
 
-## Where it breaks, and why
+### Where it breaks, and why
 
 The machine runs out of CPU. The baseline's nodes average 6.5 cores in all at 200, 24 at 400,
 29 at 600 and 30 at 1,000, with the lab on top. Past that point nodes go stale, fewer observations
