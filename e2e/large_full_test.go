@@ -59,9 +59,10 @@ func TestANodeOfTheLargestNetworkHoldsAFullList(t *testing.T) {
 	around := surround(t, w, config.Listen)
 	n.await("every link", func(s client.Status) bool { return s.Heard == len(s.Neighbours) })
 
+	var j *jury.Jury
 	editions := uint64(0)
 	for epoch := uint64(fullEpoch - params.Retain); epoch <= fullEpoch; epoch++ {
-		j := jury.Draw(role.NewView(w.View(0).Kit, epoch, w.Beacon(epoch), w.Layout, nil))
+		j = jury.Draw(role.NewView(w.View(0).Kit, epoch, w.Beacon(epoch), w.Layout, nil))
 		around.send(around.mates[0], &wire.Message_Beacon{Beacon: &wire.Beacon{Epoch: epoch, Value: j.Beacon, RosterVersion: 1}})
 		n.await("a beacon", func(s client.Status) bool { return s.BeaconEpoch == epoch })
 		for i := range editionsAnEpoch {
@@ -74,6 +75,8 @@ func TestANodeOfTheLargestNetworkHoldsAFullList(t *testing.T) {
 			}
 		}
 	}
+	// The jury goes on meanwhile. On a busy machine a node takes its silence for overload, and refuses mail until that ends.
+	slot, editedAt := uint32(editionsAnEpoch), time.Now()
 	for reports := range slices.Chunk(mailOf(w, fullEpoch), 300) {
 		var batch []client.Observation
 		for _, r := range reports {
@@ -81,6 +84,10 @@ func TestANodeOfTheLargestNetworkHoldsAFullList(t *testing.T) {
 		}
 		held, _ := n.Status(t.Context())
 		n.await("room for mail", func(s client.Status) bool {
+			if time.Since(editedAt) > time.Second {
+				around.send(around.ids[0], certified(w, j, slot, nil))
+				slot, editedAt = slot+1, time.Now()
+			}
 			_, _ = n.Observe(t.Context(), batch, client.WaitDisk) // What it refuses is offered again.
 			return s.Held == held.Held+len(batch)
 		})
@@ -119,16 +126,21 @@ func logOldMail(t *testing.T, w *counttest.World, dir string) {
 
 // fullEdition calls and lists new items, and counts again three in four of the epoch before's.
 func fullEdition(w *counttest.World, j *jury.Jury, number int) wire.Kind {
-	slot := uint32(number)
-	n := &wire.Notice{Epoch: j.Epoch, Topic: j.EditionTopic(), Slot: slot, Author: uint32(j.EditorOf(slot))}
+	var body []byte
 	for i := number * itemsAnEdition; i < (number+1)*itemsAnEdition; i++ {
 		for _, count := range []int{0, j.Threshold} {
-			n.Body = proof.Entry{Item: numbered("popular", j.Epoch, i), CountedIn: j.Epoch, Count: count}.Pack(n.Body)
+			body = proof.Entry{Item: numbered("popular", j.Epoch, i), CountedIn: j.Epoch, Count: count}.Pack(body)
 			if i%4 != 0 {
-				n.Body = proof.Entry{Item: numbered("popular", j.Epoch-1, i), CountedIn: j.Epoch, Count: 2 * count}.Pack(n.Body)
+				body = proof.Entry{Item: numbered("popular", j.Epoch-1, i), CountedIn: j.Epoch, Count: 2 * count}.Pack(body)
 			}
 		}
 	}
+	return certified(w, j, uint32(number), body)
+}
+
+// certified is an edition with a majority's signatures.
+func certified(w *counttest.World, j *jury.Jury, slot uint32, body []byte) wire.Kind {
+	n := &wire.Notice{Epoch: j.Epoch, Topic: j.EditionTopic(), Slot: slot, Author: uint32(j.EditorOf(slot)), Body: body}
 	digest, signers := gossip.Digest(n), slices.Sorted(slices.Values(w.Members(j.Committees...)[:j.Majority()]))
 	n.Signatures = role.PackSignatures(w.Signatures(jury.EditionDomain, digest[:], signers...))
 	return &wire.Message_Notice{Notice: n}

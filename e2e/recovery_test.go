@@ -145,6 +145,9 @@ func (n network) awaitTally(asker int, m message, epoch uint64, holders int, wan
 	})
 }
 
+// remembered is the folder of past listings, which outlast their epochs on purpose.
+const remembered = "remembered"
+
 func TestOldEpochsAreDropped(t *testing.T) {
 	t.Parallel()
 	n, m := start(t, 2*time.Second), newMessage("soon forgotten")
@@ -159,7 +162,7 @@ func TestOldEpochsAreDropped(t *testing.T) {
 		files, err := os.ReadDir(data)
 		for _, f := range files {
 			digits, _, _ := strings.Cut(f.Name(), "-")
-			if epoch, _ := strconv.ParseUint(digits, 10, 64); epoch <= last {
+			if epoch, _ := strconv.ParseUint(digits, 10, 64); epoch <= last && f.Name() != remembered {
 				return fmt.Errorf("still on disk: %s", f.Name())
 			}
 		}
