@@ -4,7 +4,7 @@ Two commits serve to measure later ones against.
 
 ## The first protocol
 
-**The first protocol is commit `aca9820`. The second is measured against it.** It is the network with a jury and a threshold beacon,
+**The first protocol is commit `3af02e5`. The second is measured against it.** It is the network with a jury and a threshold beacon,
 after the fixes for [what broke from outside](outside.md), and with [the stricter checker](stricter-checker.md). F4, F5, F6, F9 and F11 are open
 in it, and a restarted peer refuses mail until it has an epoch. To compare two commits, each plays the same trace with its own `tallylab`.
 
