@@ -171,7 +171,7 @@ func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) 
 	if in.Kind == wire.Share || in.Kind == wire.Batch {
 		honest = !in.Routed && t.seat.Router.IsMate(in.from.Link)
 	} else if to, _ := t.rules.Layout.Place(in.To); in.Routed {
-		u.filing.Committee, honest = to.Committee, in.To == t.rules.Layout.At(to.Committee, in.Path)
+		u.filing.Committee, honest = to.Committee, t.endsItsPath(in.Message)
 	}
 	inTime := p.keeps(in.Epoch) && (in.Kind == wire.Batch || p.now.Open(in.Epoch+1))
 	if !honest || !inTime {
@@ -197,6 +197,13 @@ func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) 
 		p.verifyFilings(t)
 	}
 	return work, true
+}
+
+// endsItsPath says whether a routed message is for a member that serves its path. Reports and
+// proofs must be, so that liars cannot fill the links between mates, which batches need.
+func (t *term) endsItsPath(m wire.Message) bool {
+	to, _ := t.rules.Layout.Place(m.To)
+	return m.To == t.rules.Layout.At(to.Committee, m.Path)
 }
 
 // verifyFilings ends takeFiling. Every peer on a path verifies what it carries,
@@ -239,6 +246,9 @@ func (p *Peer) takeReceipt(t *term, in incoming) (work params.Work, honest bool)
 func (p *Peer) takeProof(t *term, in incoming) (work params.Work, honest bool) {
 	proof, err := t.rules.ReadProof(in.Message)
 	if err != nil {
+		return 0, false
+	}
+	if in.Routed && !t.endsItsPath(in.Message) {
 		return 0, false
 	}
 	if in.Routed && in.To != p.self {
