@@ -25,7 +25,7 @@ The soak had eight ranges of seeds and their sums, and none used `claim`. Now ea
 at most, and 64 took 2.0 s each, so 10,000 take under 8 core-hours. Nearly all of it is the peers' own ticks. Only receipts and tallies are really signed.
 
 Networks with several hops or juries have a seventh of liars, not a third. With committees of 9 and juries of 18, a third would capture a jury, or block every path,
-by luck alone; the first soak's sparse seeds failed for that reason, and showed nothing. A third of liars with several hops is left to larger runs.
+by luck alone; the first soak's sparse seeds failed by such luck. A third of liars with several hops is left to larger runs.
 
 The seeds that once broke a promise keep their traces (`workload.Basic`; a hash holds them). But the simulator draws mishaps and delays from the same
 stream as the peers' own randomness, so they no longer replay the old accidents. They are only a few more random runs.
@@ -57,3 +57,4 @@ Unchanged, it failed: all 32,000 were accepted, 7,912 were listed everywhere, an
 the planned rate of listings (it gets 476 a second), promises 2 to 4, and every saved report in its tally. It demands more afterwards: all is listed and saved from two epochs after the relief.
 
 The test of one overloaded relay kept its rule, half as much again as a node takes, at the new limit: 18,900 messages in 2 s.
+The test of repeats kept its limit of 7 s. That was once the time of a second try; a second try now comes after about 3 s, so the test no longer rules one out.

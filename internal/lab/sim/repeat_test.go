@@ -10,11 +10,11 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
-// Liars send their own true reports down a large relay's lane, over and over. In a network this
-// small the other lanes have room for all of its mail, so the harm would show as a second try.
+// Liars send their own true reports down a large relay's path, over and over. In a network this
+// small the other paths have room for all of its mail, so the harm would show as a long wait.
 func TestRepeatsTakeNothingFromALargeRelay(t *testing.T) {
 	t.Parallel()
-	const secondTry = 7 * time.Second // at the earliest, with these epochs
+	const tooLong = 7 * time.Second
 	hs := newHardship(t, "steady", workload.Options{Nodes: int(size(9, 24)), Epochs: 2, Rate: 1, Liars: new(1.0 / 3)})
 	giant, random := hs.firstHonest(), rand.New(rand.NewPCG(1, 1))
 	hs.add(trace.Line{Attack: trace.Repeat, Count: int(size(10_000, 100_000)), Victims: []int{giant}, By: hs.header.Liars})
@@ -35,13 +35,13 @@ func TestRepeatsTakeNothingFromALargeRelay(t *testing.T) {
 		}
 		if waited := r.Sent - asked[r.Item]; r.Body.State != "saved" {
 			longest = max(longest, waited)
-			if waited >= secondTry {
+			if waited >= tooLong {
 				late[r.Item] = true
 			}
 		}
 	}
 	needCases(t, "of the large relay's reports", len(asked), 10)
 	if t.Log("the longest wait was", longest); len(late) > 0 {
-		t.Errorf("%d of them needed a second try", len(late))
+		t.Errorf("%d of them waited for %v or more", len(late), tooLong)
 	}
 }

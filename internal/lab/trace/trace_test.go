@@ -66,7 +66,7 @@ func TestRefusals(t *testing.T) {
 		{header + `{"t": 1, "deliver": ` + item + `}`, `"to" is missing`},
 		{header + `{"t": 1, "deliver": ` + item + `, "to": [6]}`, "from 0 to 5"},
 		{header + `{"t": 1, "deliver": ` + item + `, "to": [1], "scheme": "claim"}`, "one of stamp"},
-		{strings.Replace(header, "{", `{"sizes": {"panels": 2}, `, 1), "one of committee_size"},
+		{strings.Replace(header, "{", `{"sizes": {"hopes": 2}, `, 1), "one of committee_size"},
 		{strings.Replace(header, "{", `{"sizes": {"hops": 0}, `, 1), `"hops" is 0`},
 		{header + `{"t": 1, "attack": "sulk", "by": [4]}`, "one of frame"},
 		{header + `{"t": 1, "attack": "silent", "by": [3]}`, "not among"},
