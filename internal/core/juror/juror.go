@@ -104,7 +104,10 @@ func (j *Juror) TakeGossip(now role.Moment, from roster.ID, m wire.Message) (out
 
 // TakeUpdate takes an update of this jury.
 func (j *Juror) TakeUpdate(now role.Moment, u rules.VerifiedUpdate) {
-	j.lastUpdate, j.idle = now.Mono, waiting{}
+	// An old one keeps no peer from being stale, and a lying proposer can backdate or hoard them.
+	if now.Wall.Sub(u.Update().Time) < params.Fresh/2 {
+		j.lastUpdate, j.idle = now.Mono, waiting{}
+	}
 	for _, e := range u.Update().Entries {
 		j.noteCertified(now, e)
 	}

@@ -51,3 +51,37 @@ func TestOldProofsMakeNoHolderLoud(t *testing.T) {
 		t.Error("a new campaign is held back")
 	}
 }
+
+// The first juror lies. Again and again it has an empty proposal certified, dated as long ago as
+// jurors allow. Such an update makes no list current, so it must not make the jury rest.
+func TestBackdatedUpdatesKeepNobodyStale(t *testing.T) {
+	jury := seven.Juries(1)[0]
+	liar := jury.Jurors[0]
+	a := newAmbush(t, seven, liar)
+	a.pass(10 * time.Second)
+	var proposal rules.Proposal
+	var votes map[int][]byte
+	toAll := func(m wire.Message) {
+		for _, n := range a.honest {
+			a.inject(liar, n.id, m)
+		}
+	}
+	a.hears = func(from, _ roster.ID, m wire.Message) bool {
+		if rank, _ := jury.Rank(from); m.Kind == wire.Vote && votes != nil {
+			if votes[rank] = m.Body[8:]; len(votes) == jury.Majority() {
+				certificate, _ := seven.Certify(jury, votes)
+				toAll(rules.Update{Proposal: proposal, Certificate: certificate}.Message())
+			}
+		}
+		return m.Kind != wire.Heartbeat
+	}
+	a.acts = func() {
+		if a.wall.UnixMilli()%1500 == 0 {
+			proposal, votes = seven.Proposal(a.wall.Add(-8900*time.Millisecond)), map[int][]byte{}
+			toAll(wire.Message{Kind: wire.Proposal, Period: proposal.Period, Body: proposal.Pack()})
+		}
+	}
+	if victim := a.honest[0]; a.within(40*time.Second, func() bool { return !a.fresh(victim) }) {
+		t.Errorf("an honest peer is stale: %s", victim.Standing().Stale(a.now(victim)))
+	}
+}
