@@ -1,11 +1,13 @@
 package peer_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -39,6 +41,30 @@ func TestCarriedRecountsKeepNoBatchBack(t *testing.T) {
 		for i, carrier := range a.honest {
 			for k := range 30 {
 				a.inject(liar, carrier.id, recount.Along(a.seatOf(carrier.id), liar, a.honest[(i+1+k%2)%len(a.honest)].id))
+			}
+		}
+	}
+	a.pass(30 * time.Second)
+	check(t, a.observe(a.honest[0], itemOf(1)))
+	if !a.within(params.BatchEvery(rulestest.Epoch)+time.Second, func() bool { return a.saved(a.honest[0], 1) }) {
+		t.Error("the report is not saved by the first batch")
+	}
+}
+
+// A liar tells each member that its mates lack a report, again and again. The copies go on the links that its batches need.
+func TestCopiesKeepNoBatchBack(t *testing.T) {
+	const liar = 6
+	a := newAmbush(t, seven, liar, 5)
+	for _, n := range a.honest {
+		check(t, a.observe(n, itemOf(2)))
+	}
+	missing := wire.Message{Kind: wire.Missing, Period: seven.Period(1), Body: bytes.Repeat(itemOf(2).Pack(nil), rules.MaxBatchReports)}
+	a.hears = func(_, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Batch || m.Routed }
+	a.acts = func() {
+		for i, holder := range a.honest {
+			for k := range 2 {
+				mate := a.honest[(i+1+k)%len(a.honest)]
+				a.inject(liar, holder.id, missing.Along(a.seatOf(mate.id), liar, holder.id))
 			}
 		}
 	}

@@ -36,8 +36,8 @@ type link struct {
 	frame  []byte
 	urgent bool
 
-	bulk                 flow.FIFO[wire.Message]
-	bulkBytes            int               // waiting
+	// bulk is shared equally among kinds, since liars can have this peer send any number of copies.
+	bulk                 *flow.Fair[wire.Message]
 	unechoed             flow.FIFO[flight] // on their way
 	unechoedBytes, taken int               // taken is what has come since our last heartbeat
 
@@ -66,7 +66,7 @@ func NewLinks() *Links { return &Links{links: map[roster.ID]*link{}} }
 // Up starts a link afresh.
 func (ls *Links) Up(id roster.ID) {
 	ls.Down(id)
-	l := &link{peer: id, beatAt: never, heardUntil: never}
+	l := &link{peer: id, bulk: flow.NewFair[wire.Message](params.WaitingBytes / 4), beatAt: never, heardUntil: never}
 	i, _ := slices.BinarySearchFunc(ls.up, id, func(l *link, id roster.ID) int { return int(l.peer) - int(id) })
 	ls.links[id], ls.up = l, slices.Insert(ls.up, i, l)
 }
@@ -97,9 +97,8 @@ func (ls *Links) Send(to roster.ID, m wire.Message) {
 	}
 	if m.Kind != wire.Batch && m.Kind != wire.Recount && m.Kind != wire.Copies {
 		l.add(m)
-	} else if l.bulkBytes < params.WaitingBytes/4 {
-		l.bulk.Push(m)
-		l.bulkBytes += len(m.Body)
+	} else {
+		l.bulk.Push(flow.Sender{Seat: int(m.Kind)}, m, 1+len(m.Body))
 	}
 }
 
@@ -115,12 +114,13 @@ func (l *link) release(now time.Duration) {
 	released := 0
 	for l.bulk.Len() > 0 && l.unechoedBytes+released < params.BulkWindow {
 		m := l.bulk.Pop()
+		l.bulk.Charge(int64(len(m.Body)))
 		l.add(m)
 		released += len(m.Body)
 	}
 	if released > 0 {
 		l.unechoed.Push(flight{reading(now), released})
-		l.bulkBytes, l.unechoedBytes = l.bulkBytes-released, l.unechoedBytes+released
+		l.unechoedBytes += released
 	}
 	wantsEcho := released > 0 && l.unechoedBytes >= params.BulkWindow/2
 	if wantsEcho || l.taken >= params.BulkWindow/2 {
