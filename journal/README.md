@@ -30,6 +30,7 @@ wrong. In the order in which they came up:
 | [review](review.md) | reading the protocol in order to break it |
 | [finishing-attacks](finishing-attacks.md) | picked recipients, twins as two processes, repeats, and a soak of sampled networks |
 | [liars-second](liars-second.md) | every attack and ambush against the second protocol: kept or retired, and what they broke |
+| [attacked](attacked.md) | the second protocol, attacked by a reader who had not written it |
 
 | A third lying | |
 |---|---|
