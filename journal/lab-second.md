@@ -37,8 +37,9 @@ stream as the peers' own randomness, so they no longer replay the old accidents.
 | 2 of the first 64 seeds | A wiped peer fetched the list of its clock's epoch, and answered with an earlier one whose oldest entries it lacked. One had a fast clock that was then put right |
 | all liars silent, 120 peers | A peer with half of its neighbours silent kept its reports back. An item was never listed, and 96% of reports were saved; now all are |
 | a burst of 32,000 campaigns | Members batched reports whose holders had given up, oldest first. 30 s after the relief new reports were still not being saved |
-| `hostile`, 100 peers, seed 12 | Reports that only liars signed for during a cut were never sent again |
-| 1 seed of 400 | A claim that is made under a badly wrong clock has the wrong date, and does not count with the others |
+| `hostile`, 100 peers, seed 12 | Reports that only liars signed for during a cut were never sent again. They are now probed for after the cut |
+| 1 seed of 400 | A claim that is made under a badly wrong clock has the wrong date, and does not count with the others. Such a claim is now refused |
+| one relay at the documented rate; a large relay under `repeat` | A window of 12 KiB on each link, added meanwhile, capped batches: 93% were saved, and some waited 17 s. With 64 KiB both pass |
 
 ## Tests that were retired or replaced
 

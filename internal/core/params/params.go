@@ -101,6 +101,8 @@ const (
 	// RetryBurst is how many retries a reporter can save up. It earns one with each
 	// first try, so that an overloaded network gets at most twice its load.
 	RetryBurst = 4096
+	// CutShare says what a reporter takes for a cut: the loss of more than one in so many neighbours. Ordinary churn is one in twenty.
+	CutShare = 8
 )
 
 // BatchEvery is how often a member makes a batch. Each costs every mate a signature, and each holder a wait.

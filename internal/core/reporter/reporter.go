@@ -17,6 +17,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -40,6 +41,8 @@ type Reporter struct {
 	ready    flow.FIFO[*attempt]   // to go at once
 	waiting  flow.Timers[*attempt] // for a receipt
 	probes   flow.FIFO[*attempt]   // signed for by their homes
+	probed   flow.FIFO[*attempt]   // kept until it is clear that there was no cut
+	cuts     cuts
 	retries  flow.Bucket
 	timeouts map[int]int // by committee, since its last receipt
 	unsynced flow.FIFO[unsyncedReceipt]
@@ -68,6 +71,7 @@ type attempt struct {
 	// The last try went on the paths from firstPath on, round in a circle, up to before nextPath.
 	firstPath, nextPath int
 	saved               bool // by any committee
+	sentAt, probedAt    time.Duration
 }
 
 type unsyncedReceipt struct {

@@ -39,6 +39,8 @@ func (r *Reporter) Tick(now role.Moment, open func(wire.Message) bool) []wire.Me
 	for r.ready.Len() > 0 && !r.isPending(now, r.ready.Front()) {
 		r.ready.Pop()
 	}
+	r.watchCuts(now)
+	r.reviewProbes(now)
 	for r.probes.Len() > 0 && !now.Open(r.probes.Front().epoch) {
 		r.probes.Pop()
 	}
@@ -171,6 +173,7 @@ func (d *dispatch) spread(kind wire.Kind, report evidence.Report, a *attempt, co
 	own, paths := d.seat.Router.Place.Seat, d.seat.Rules.Layout.Paths()
 	d.send(kind, report, a.epoch, committee, own)
 	next := a.firstPath
+	a.sentAt = d.now.Mono
 	for sent := 1; sent < d.seat.Sizes().Paths && next < a.firstPath+paths; next++ {
 		if path := next % paths; path != own && d.send(kind, report, a.epoch, committee, path) {
 			sent++
@@ -182,6 +185,8 @@ func (d *dispatch) spread(kind wire.Kind, report evidence.Report, a *attempt, co
 // probe asks, on the paths that a report's last try left out, whether its home has it. The
 // home has signed for it, but the signers may all be liars. After a restart it asks on all paths.
 func (d *dispatch) probe(a *attempt) {
+	a.probedAt = d.now.Mono
+	d.probed.Push(a)
 	report, intact := d.read(a.epoch, a.record)
 	if !intact {
 		return

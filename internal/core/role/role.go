@@ -48,6 +48,8 @@ type Moment struct {
 	// Connected says that most neighbours are heard, and RoundTrip how long they take to answer.
 	Connected bool
 	RoundTrip time.Duration
+	// Heard is how many are.
+	Heard int
 }
 
 // Open says whether an epoch's reports and proofs are still taken.

@@ -15,6 +15,8 @@ import (
 type Survey struct {
 	// HeardUntil is when most neighbours will have been silent for too long. Until then the peer is connected.
 	HeardUntil time.Duration
+	// Heard is how many neighbours are answering.
+	Heard int
 	// RoundTrip is the unit of every timeout. It grows with distance, and when machines are short of time.
 	RoundTrip time.Duration
 	// Epoch is one that most neighbours have reached.
@@ -39,7 +41,7 @@ func (ls *Links) Survey(now time.Duration, neighbours []roster.ID, last Survey) 
 		}
 	}
 	s, most := last, max(1, (len(neighbours)+1)/2) // With itself, that is most of a small network.
-	if len(heard) < most {
+	if s.Heard = len(heard); s.Heard < most {
 		s.HeardUntil = never
 		return s
 	}
