@@ -78,7 +78,7 @@ type Observations struct {
 // an error.
 type Result struct {
 	Verdict
-	ReportEpoch uint64 `json:"report_epoch,omitempty" doc:"For an observation, the first epoch in which it is reported."`
+	ReportEpoch uint64 `json:"report_epoch,omitempty" doc:"For an observation, the first epoch from now on in which it counts. The last is the one after that of its date."`
 	State       string `json:"state,omitempty" enum:"unsampled,pending,saved" doc:"With wait=saved, how far the report got."`
 	Error       string `json:"error,omitempty" doc:"Why this one was refused. The others are not affected."`
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -40,14 +39,18 @@ type traffic struct {
 	complaints int
 }
 
-// message is one fingerprint, and the first epoch in which each holder reports it.
+// message is one fingerprint, and who holds it.
 type message struct {
 	fingerprint string
-	holders     map[int]uint64
+	holders     map[int]holding
 	// unsure has the peers that were killed before they said whether they took it.
 	unsure    map[int]bool
 	delivered float64
 }
+
+// A holding counts in the epoch of its stamp's date, and the next. If the stamp
+// reached its holder only in the next, the holder promises just that one.
+type holding struct{ dated, promised uint64 }
 
 func startTraffic(n *network) *traffic {
 	tr := &traffic{network: n, finishing: make(chan struct{}), checked: map[string]int{}, reportsIn: map[uint64]int{}}
@@ -126,18 +129,21 @@ func (tr *traffic) waitUntil(epoch uint64, part float64) {
 }
 
 func (tr *traffic) deliver(fingerprint []byte, to []peer) message {
-	m := message{fingerprint: hex.EncodeToString(fingerprint), holders: map[int]uint64{}, unsure: map[int]bool{}}
+	m := message{fingerprint: hex.EncodeToString(fingerprint), holders: map[int]holding{}, unsure: map[int]bool{}}
 	for _, p := range to {
-		now := time.Now()
+		now := time.Now().Truncate(time.Millisecond) // As in a stamp.
 		if !p.member(tr.Genesis().EpochAt(now)) {
 			continue
 		}
 		observation := client.Observation{Fingerprint: m.fingerprint, Evidence: tr.Stamp(p.id, fingerprint, now)}
 		answer, err := p.api.Observe(tr.ctx, []client.Observation{observation}, client.WaitDisk)
 		accepted := err == nil && answer.Results[0].Error == ""
+		dated := tr.Genesis().EpochAt(now)
 		tr.expect("accepted", p, accepted, "%+v, %v", answer, err)
 		if accepted {
-			m.holders[p.id] = answer.Results[0].ReportEpoch
+			promised := answer.Results[0].ReportEpoch
+			tr.expect("promised", p, dated <= promised && promised <= tr.epoch(), "a stamp of epoch %d is reported from %d", dated, promised)
+			m.holders[p.id] = holding{dated, promised}
 		} else {
 			m.unsure[p.id] = true
 		}
@@ -152,7 +158,11 @@ func (tr *traffic) follow(m message) {
 	if len(m.holders) == 0 {
 		return
 	}
-	epochs := slices.Sorted(maps.Values(m.holders))
+	var epochs []uint64
+	for _, h := range m.holders {
+		epochs = append(epochs, h.dated)
+	}
+	slices.Sort(epochs)
 	expired := epochs[len(epochs)-1] + rules.Hold
 	for epoch := epochs[0]; epoch < expired || epoch == expired && tr.changesIn(epoch-1); epoch++ {
 		tr.waitUntil(epoch+1, 0.5+0.4*rand.Float64())
@@ -163,13 +173,13 @@ func (tr *traffic) follow(m message) {
 func (tr *traffic) audit(m message, epoch uint64) {
 	// A holder must have been counted unless it was killed, perhaps before it sent.
 	var must, may []uint32
-	for id, first := range m.holders {
+	for id, h := range m.holders {
 		p := tr.peer(id)
-		if epoch < first || epoch >= first+rules.Hold || !p.member(epoch) {
+		if epoch < h.dated || epoch >= h.dated+rules.Hold || !p.member(epoch) {
 			continue
 		}
 		may = append(may, uint32(id))
-		if !p.down {
+		if !p.down && epoch >= h.promised {
 			must = append(must, uint32(id))
 			tr.running.Go(func() { tr.awaitSaved(p, m.fingerprint, epoch) })
 		}
