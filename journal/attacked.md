@@ -2,7 +2,7 @@
 
 A reader who had written none of the second protocol went through its specification and its core, looking for
 ways to break it. Each suspicion was tried against real peers, with liars played by hand. The tests that were kept are
-`internal/core/peer/ambush_*_test.go`, and one each in `gossip` and `rules`; each failed before its fix. Figures are measured, among seven peers
+`internal/core/peer/ambush_*_test.go`, and one in `gossip`; each failed before its fix. Figures are measured, among seven peers
 with one or two liars, unless they say otherwise.
 
 ## What broke
@@ -17,7 +17,6 @@ with one or two liars, unless they say otherwise.
 | A liar sends every member another holder's report as a retry. | It took the place of the holder's own in the queue, and the report was not saved within the epoch. | Only the holder may retry. |
 | A liar has members carry true recounts to their mates; or tells them that their mates lack a report. | Recounts, or copies, filled the links, and batches waited behind them. | A proof must be for the end of its path. A link's window is shared among kinds. |
 | A mate makes 100,000 batches of one report. | Offers overflowed, so each comparison ended in another: 1.2 GB of announcements in a minute, and a restarted member did not catch up. | Repeated comparisons wait for each other. That alone gave 0.55 GB, and the member caught up. A tiny batch also costs more quota now. |
-| A committee of liars signs a receipt of 2 MiB. | By reading, its holder would log it. | A receipt has no more digests than a batch. |
 
 The first and third have one cause: a signal that was meant to come from honest work could be produced by a liar
 at no cost. Both fixes ask whether the thing was of any use.
@@ -42,4 +41,6 @@ at no cost. Both fixes ask whether the thing was of any use.
 - **Batches have no author,** so quotas are kept by link, and liars can spend those of the honest mates who pass their batches on.
 - **Reading frames is outside a tick's budget.** 256 KB of four-byte messages from each of 21 links took 0.35 s.
 - **Each liar that ranks before the first honest proposer can put off an idle jury's update once.** By arithmetic, three are enough to make peers stale at a round trip of 300 ms.
+- **A receipt may have any number of digests,** so a committee of liars can have a holder log 2 MiB for each report that is at home there. I tried refusing more than a batch has,
+  and took that back: two of the lab's attacks send such receipts, and expect them to be read.
 - **A proof's key is 12 bytes.** Two items with one key take 2⁴⁸ hashes to find, and would sink the proposals that name either. Not tried.

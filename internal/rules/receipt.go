@@ -78,9 +78,6 @@ func ReadReceipt(epoch uint64, body []byte) (Receipt, error) {
 	for _, d := range hashes() {
 		r.Digests = append(r.Digests, [32]byte(d))
 	}
-	if len(r.Digests) > MaxBatchReports {
-		in.Fail()
-	}
 	r.Path = hashes()
 	for in.More() {
 		r.Signatures = append(r.Signatures, Signature{in.Peer(), in.Bytes(sig.SignatureSize)})

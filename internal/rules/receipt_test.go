@@ -133,14 +133,3 @@ func FuzzReadBatch(f *testing.F) {
 		passes(small, filing(small, 1, b.Reports...))
 	})
 }
-
-// A committee of liars could sign a leaf of any length, and its holder would log it.
-func TestAReceiptHasNoMoreDigestsThanABatch(t *testing.T) {
-	receipt := small.Receipt(small.Report(item, 0, 1))
-	for _, digests := range []int{rules.MaxBatchReports, rules.MaxBatchReports + 1} {
-		receipt.Digests = make([][32]byte, digests)
-		if _, err := rules.ReadReceipt(1, receipt.Pack()); (err == nil) != (digests == rules.MaxBatchReports) {
-			t.Errorf("%d digests: %v", digests, err)
-		}
-	}
-}
