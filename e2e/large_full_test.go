@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -196,6 +197,6 @@ func (around neighbours) echo(ctx context.Context) {
 				})
 			})
 		}
-		ends.Flush(now, wire.Period{Version: 1}, func(id roster.ID, frame []byte) { around.meshes[id].Send(0, frame) })
+		ends.Flush(clock.Time{Wall: time.Now(), Mono: now}, wire.Period{Version: 1}, func(id roster.ID, frame []byte) { around.meshes[id].Send(0, frame) })
 	}
 }

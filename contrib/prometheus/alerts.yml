@@ -29,7 +29,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: Few neighbours answer, and at half the node goes stale. Run tallyfold doctor.
+          summary: Few neighbours answer, and under half the node goes stale. Run tallyfold doctor.
 
       - alert: TallyfoldClockOff
         expr: tallyfold_update_lag_seconds < -2 or tallyfold_update_lag_seconds > 5

@@ -66,7 +66,7 @@ function showTiles(s) {
   const age = s.list_age_s < 10 ? `${number(s.list_age_s, 1)} s` : duration(s.list_age_s);
   tile("epoch", s.epoch ? number(s.epoch) : "–", `a new one every ${duration(s.epoch_s)}`);
   tile("freshness", s.epoch ? age : "–", "since the list's newest update", s.stale);
-  tile("heard", `${s.heard} of ${s.heard + (s.silent?.length ?? 0)}`, `answering; ${s.links}\u00a0connected`, s.heard <= s.silent?.length);
+  tile("heard", `${s.heard} of ${s.heard + (s.silent?.length ?? 0)}`, `answering; ${s.links}\u00a0connected`, s.heard < s.silent?.length);
   tile("saved", number(s.counters.reports_saved ?? 0), `since the start, ${number(s.pending_reports)} pending`);
 }
 
