@@ -85,6 +85,13 @@ func (l *List) Expire(before uint64) {
 	}
 }
 
+// Oldest returns the first epoch whose entries have not expired.
+func (l *List) Oldest() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.oldest
+}
+
 // Lookup returns the item's entry with the highest count, the newest among equals.
 func (l *List) Lookup(item evidence.Item) (Entry, bool) { return l.LookupSince(item, 0) }
 

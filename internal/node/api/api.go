@@ -27,6 +27,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/page"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -157,7 +158,25 @@ func writeJSON(w http.ResponseWriter, code int, body any) {
 	_ = json.NewEncoder(w).Encode(body) // A failure means that the client has left.
 }
 
-func (s *server) standing() client.Standing { return answer.Standing(s.node.Standing()) }
+// standing gives the epoch that the list has reached. Entries expire in a tick, a moment before the node publishes its new epoch.
+func (s *server) standing() client.Standing {
+	standing := answer.Standing(s.node.Standing())
+	if oldest := s.node.List().Oldest(); oldest > 0 && standing.Epoch > 0 {
+		standing.Epoch = max(standing.Epoch, oldest+rules.Retain)
+	}
+	return standing
+}
+
+// inOneEpoch reads the list, and does so again if the epoch changed meanwhile. Otherwise
+// an answer could lack an entry that had not expired in the epoch that it names.
+func (s *server) inOneEpoch(read func(client.Standing)) {
+	for {
+		before := s.standing()
+		if read(before); s.standing().Epoch == before.Epoch {
+			return
+		}
+	}
+}
 
 // fail answers with an error. Epoch 0 comes only with code 503, so that a
 // client never takes it for an epoch that went backward.

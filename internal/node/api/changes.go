@@ -50,12 +50,14 @@ func parseWait(text string) (time.Duration, error) {
 	return min(wait, maxWaitChanges), nil
 }
 
-func (s *server) changesSince(cursor string) (_ listing, news bool) {
-	standing := s.standing()
-	// All changes come at once: "stale": false would be untrue of a part of them.
-	entries, next, ok := s.node.List().Changes(s.place(cursor), math.MaxInt)
-	changes := client.Changes{Standing: standing, Cursor: s.cursor(next, standing), Reset: !ok}
-	return listing{changes, entries}, changes.Cursor != cursor
+func (s *server) changesSince(cursor string) (l listing, news bool) {
+	s.inOneEpoch(func(standing client.Standing) {
+		// All changes come at once: "stale": false would be untrue of a part of them.
+		entries, next, ok := s.node.List().Changes(s.place(cursor), math.MaxInt)
+		changes := client.Changes{Standing: standing, Cursor: s.cursor(next, standing), Reset: !ok}
+		l, news = listing{changes, entries}, changes.Cursor != cursor
+	})
+	return l, news
 }
 
 // cursor includes the standing, so that a change of it between two requests is news too.

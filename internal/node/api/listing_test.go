@@ -25,3 +25,16 @@ func TestAListingIsTheJSONOfItsClientType(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerNamesTheEpochInWhichItsEntriesExpired(t *testing.T) {
+	f := newFake()
+	f.list.Expire(7) // The tick that begins epoch 10 has not yet published it.
+	for _, path := range []string{"/v1/items/$A", "/v1/popular", "/v1/changes"} {
+		w := httptest.NewRecorder()
+		f.handler.ServeHTTP(w, httptest.NewRequest("GET", fingerprints.Replace(path), nil))
+		var got client.Standing
+		if err := json.Unmarshal(w.Body.Bytes(), &got); err != nil || got.Epoch != 10 {
+			t.Errorf("%s lacks an entry of epoch 6, and answers %s", path, w.Body)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -39,8 +40,11 @@ func (s *server) lookup(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	standing := s.standing()
-	return client.Item{Standing: standing, Verdict: s.verdict(standing, item)}, nil
+	var found client.Item
+	s.inOneEpoch(func(standing client.Standing) {
+		found = client.Item{Standing: standing, Verdict: s.verdict(standing, item)}
+	})
+	return found, nil
 }
 
 func (s *server) lookups(r *http.Request) (any, error) {
@@ -54,16 +58,13 @@ func (s *server) lookups(r *http.Request) (any, error) {
 	if _, err := s.scheme(body.Scheme); err != nil {
 		return nil, err
 	}
-	standing := s.standing()
-	results := make([]client.Result, len(body.Fingerprints))
+	sightings := make([]sighting, len(body.Fingerprints))
 	for i, fingerprint := range body.Fingerprints {
-		if item, err := s.item(fingerprint, body.Scheme); err != nil {
-			results[i] = refused(fingerprint, err)
-		} else {
-			results[i].Verdict = s.verdict(standing, item)
-		}
+		o := &sightings[i]
+		o.Fingerprint = fingerprint
+		o.item, o.err = s.item(fingerprint, body.Scheme)
 	}
-	return client.Results{Standing: standing, Results: results}, nil
+	return s.results(sightings), nil
 }
 
 func (s *server) popular(r *http.Request) (any, error) {
@@ -77,8 +78,9 @@ func (s *server) popular(r *http.Request) (any, error) {
 		return nil, err
 	}
 	limit := int(min(max(asked, 1), maxPage))
-	page := client.Page{Standing: s.standing()}
-	entries := s.node.List().Page(after, limit+1)
+	var page client.Page
+	var entries []rules.Entry
+	s.inOneEpoch(func(standing client.Standing) { page.Standing, entries = standing, s.node.List().Page(after, limit+1) })
 	if len(entries) > limit {
 		entries = entries[:limit]
 		page.Next = entries[limit-1].Item.String()

@@ -143,19 +143,18 @@ func (s *server) updateStates(sightings []sighting) (pending int) {
 }
 
 func (s *server) results(sightings []sighting) client.Results {
-	standing := s.standing()
-	results := make([]client.Result, len(sightings))
-	for i, o := range sightings {
-		if o.err != nil {
-			results[i] = refused(o.Fingerprint, o.err)
-			continue
+	all := client.Results{Results: make([]client.Result, len(sightings))}
+	s.inOneEpoch(func(standing client.Standing) {
+		all.Standing = standing
+		for i, o := range sightings {
+			if o.err != nil {
+				all.Results[i] = refused(o.Fingerprint, o.err)
+			} else {
+				all.Results[i] = client.Result{Verdict: s.verdict(standing, o.item), ReportEpoch: o.epoch, State: o.state}
+			}
 		}
-		results[i] = client.Result{
-			Verdict:     s.verdict(standing, o.item),
-			ReportEpoch: o.epoch, State: o.state,
-		}
-	}
-	return client.Results{Standing: standing, Results: results}
+	})
+	return all
 }
 
 func refused(fingerprint string, err error) client.Result {
