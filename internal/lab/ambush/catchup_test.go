@@ -66,6 +66,44 @@ func TestOneLiarCannotKeepAMemberFromSigning(t *testing.T) {
 	}
 }
 
+// The liar has thousands of true batches that nobody else has, and serves them promptly.
+func TestOneLiarsBacklogCannotKeepAMemberFromSigning(t *testing.T) {
+	const victim, backlog = 0, 12_000
+	n := start(t)
+	liar := n.mates(victim)[0]
+	n.boot(victim)
+	var ids []gossip.ID
+	batches := map[gossip.ID]wire.Message{}
+	for range backlog {
+		reports := []evidence.Report{n.report(n.item(evidence.Stamp, n.committee(victim)), liar)}
+		ids = append(ids, batchName(reports))
+		batches[batchName(reports)] = n.packed(wire.Batch, reports...)
+	}
+	announced := false
+	n.tap = func(from, to roster.ID, m wire.Message) bool {
+		if from == liar && to == victim && m.Kind == wire.Inventory && gossip.TopicOf(m) == gossip.Batches {
+			if announced {
+				return false // A second inventory would take the announcement back.
+			}
+			announced = true
+			n.say(liar, n.announcement(gossip.Batches, ids...), victim)
+		}
+		if from == victim && to == liar && m.Kind == wire.Fetch {
+			for _, id := range gossip.IDs(m) {
+				if batch, has := batches[id]; has {
+					n.say(liar, batch, victim)
+				}
+			}
+		}
+		return true
+	}
+	began := n.elapsed
+	n.await("the member to catch up", rulestest.Epoch/2+time.Second, func() bool { return !n.status(victim).CatchingUp })
+	if t.Logf("it caught up after %v", n.elapsed-began); n.status(victim).TalliedReports == 0 {
+		t.Error("the backlog never came")
+	}
+}
+
 // Liars announce an update before any honest neighbour does, and would not send it.
 func TestLiarsThatAnnounceFirstAreNotAllAskedFirst(t *testing.T) {
 	const victim, liars = 0, peers / 3

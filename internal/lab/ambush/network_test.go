@@ -50,6 +50,8 @@ type node struct {
 	log        rulestest.Log
 	signatures counting
 	started    time.Duration
+	// ahead is how far its wall clock is from the truth.
+	ahead time.Duration
 	// tickTook is the real time of its last tick.
 	tickTook time.Duration
 }
@@ -122,7 +124,7 @@ func (n *network) link(id roster.ID, up bool) {
 func (n *network) wall() time.Time { return n.Genesis.Start.Add(n.elapsed) }
 
 func (n *network) now(id roster.ID) clock.Time {
-	return clock.Time{Wall: n.wall(), Mono: n.elapsed - n.nodes[id].started}
+	return clock.Time{Wall: n.wall().Add(n.nodes[id].ahead), Mono: n.elapsed - n.nodes[id].started}
 }
 
 func (n *network) stale(id roster.ID) bool { return n.nodes[id].Standing().Stale(n.now(id)) != "" }

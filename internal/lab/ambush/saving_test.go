@@ -136,6 +136,28 @@ func TestAReportIsSentAgainWhenTheFarEndOfItsPathDies(t *testing.T) {
 	}
 }
 
+// With the usual number of paths, the same two deaths cost no timeout.
+func TestAReportOutlivesTheFarEndsOfTwoPaths(t *testing.T) {
+	n := start(t)
+	holder, dead := n.Layout.At(1, 0), []roster.ID{n.Layout.At(0, 0)}
+	n.link(dead[0], false)
+	arrived := false
+	n.tap = func(from, to roster.ID, m wire.Message) bool {
+		if isReports(m) && to == m.To && !slices.Contains(dead, to) {
+			if len(dead) == 1 {
+				dead = append(dead, to)
+				n.link(to, false)
+			} else {
+				arrived = true
+			}
+		}
+		return !slices.Contains(dead, from) && !slices.Contains(dead, to)
+	}
+	n.deliver(n.item(evidence.Stamp, 0), holder)
+	n.await("the report to reach a live member", 3*time.Second, func() bool { return arrived })
+	n.await("its receipt", 8*time.Second, func() bool { return n.status(holder).Counters["reports_saved"] == 1 })
+}
+
 // A repeat that is batched has every mate store it again. Only a retry is, for the sake of its receipt, and once a turn.
 func TestARepeatIsBatchedOnlyAsARetry(t *testing.T) {
 	n := start(t)
@@ -148,15 +170,22 @@ func TestARepeatIsBatchedOnlyAsARetry(t *testing.T) {
 		return true
 	}
 	for _, tc := range []struct {
-		kind wire.Kind
-		want int
-	}{{wire.Reports, 1}, {wire.Copies, 0}, {wire.Retries, 5}} {
+		kind   wire.Kind
+		origin roster.ID
+		want   int
+	}{{wire.Reports, holder, 1}, {wire.Copies, holder, 0}, {wire.Retries, liar, 0}, {wire.Retries, holder, 5}} {
 		batches = 0
-		n.during(20*time.Second, func() { n.say(liar, n.packed(tc.kind, report).Along(0, holder, member), member) })
+		n.during(20*time.Second, func() { n.say(liar, n.packed(tc.kind, report).Along(0, tc.origin, member), member) })
 		if batches != tc.want {
-			t.Errorf("200 %v made %d batches, want %d", tc.kind, batches, tc.want)
+			t.Errorf("200 %v from peer %d made %d batches, want %d", tc.kind, tc.origin, batches, tc.want)
 		}
 	}
+
+	// The liar's repeats have not used up the holder's own.
+	n.run(5 * time.Second)
+	batches = 0
+	n.say(holder, n.packed(wire.Retries, report).Along(0, holder, member), member)
+	n.await("the holder's own retry to be batched", 6*time.Second, func() bool { return batches == 1 })
 }
 
 // Liars sit on every committee, so they have all of a relay's true reports, and can batch them all for one.

@@ -1,0 +1,49 @@
+package ambush
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+// A holder dates its own claims. One with a wrong date would be accepted, and never count with the others.
+func TestAClaimIsRefusedWhileTheClockIsWrong(t *testing.T) {
+	const holder = 0
+	for _, ahead := range []time.Duration{5 * time.Second, 3 * rulestest.Epoch, 24 * time.Hour, -5 * time.Second, -rulestest.Epoch} {
+		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
+			n := start(t)
+			n.run(-ahead) // So that a slow clock is not from before the network began.
+			item := n.item(evidence.Claim, 0)
+			n.deliver(item, span(1, 4)...)
+
+			n.nodes[holder].ahead = ahead
+			n.during(5*time.Second, func() {
+				if dated, err := n.nodes[holder].Observe(n.now(holder), item, nil); !errors.Is(err, peer.ErrNoEpoch) {
+					t.Fatalf("at %v a claim was dated in epoch %d, with the error %v", n.elapsed, dated, err)
+				}
+			})
+
+			n.nodes[holder].ahead = 0
+			n.deliver(item, holder)
+			n.await("the listing", 24*time.Second, func() bool { return n.count(item) > 0 })
+		})
+	}
+}
+
+// Heartbeats cannot show so small an error. The claim is dated in the next epoch, in which the others' count too.
+func TestAClaimByASlightlyFastClockCountsWithTheOthers(t *testing.T) {
+	const holder, early, ahead = 0, 2 * time.Second, 3 * time.Second
+	n := start(t)
+	item := n.item(evidence.Claim, 0)
+	n.run(rulestest.Epoch - early - n.elapsed)
+	n.nodes[holder].ahead = ahead
+	n.deliver(item, span(0, 4)...)
+	n.run(time.Second)
+	n.nodes[holder].ahead = 0
+	n.await("the listing", 24*time.Second, func() bool { return n.count(item) > 0 })
+}
