@@ -54,21 +54,55 @@ func TestSilentPartition(t *testing.T) {
 	}
 }
 
+// One end has not yet noticed the silence, and keeps the dead connection. The other's new one must replace it.
+func TestARedialReplacesADeadConnection(t *testing.T) {
+	for name, keeps := range map[string]int{"lower keeps it": 0, "higher keeps it": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := &bed{T: t}
+			one, two := b.pair()
+			keeper, dialler := b.nodes[keeps], b.nodes[1-keeps]
+			healOne, healTwo := b.deafen(one), b.deafen(two)
+			b.poll(keeper) // It reads what had already come.
+			dead := keeper.neighbours[dialler.id].conn
+			dead.heardAt = time.Now().Add(10 * patience)
+			dialler.Send(keeper.id, []byte("lost"))
+			waiting := dialler.neighbours[keeper.id]
+			b.until("a reset and a dial", func() bool { return !waiting.up && waiting.dialling })
+			if keeper.neighbours[dialler.id].conn != dead {
+				t.Fatal("the other end has not kept its connection")
+			}
+			healOne(false)
+			healTwo(false)
+			b.awaitLink(one, two)
+			b.exchange(one, two)
+		})
+	}
+}
+
 // Whatever a cut's length, and wherever it ends in TCP's waits, a frame comes or its link goes down.
+// The shortest cut must leave the link up.
 func TestACutLosesNothingSilently(t *testing.T) {
-	for _, length := range []time.Duration{silenceTimeout / 6, silenceTimeout / 2, silenceTimeout} {
+	const shortest = silenceTimeout / 6
+	for _, length := range []time.Duration{shortest, silenceTimeout / 2, silenceTimeout} {
 		t.Run(length.String(), func(t *testing.T) {
 			t.Parallel()
 			b := &bed{T: t}
 			one, two := b.pair()
-			downs := one.downs
+			downsOfOne, downsOfTwo := one.downs, two.downs
 			healOne, healTwo := b.deafen(one), b.deafen(two)
 			one.Send(two.id, []byte("held"))
+			two.Send(one.id, []byte("held"))
 			b.pass(length)
 			healOne(true)
 			healTwo(true)
-			b.until("the frame, or the link's end", func() bool { return len(two.frames[one.id]) == 1 || one.downs > downs })
+			b.until("the first frame, or the link's end", func() bool { return len(two.frames[one.id]) == 1 || one.downs > downsOfOne })
+			b.until("the second frame, or the link's end", func() bool { return len(one.frames[two.id]) == 1 || two.downs > downsOfTwo })
 			b.awaitLink(one, two)
+			b.exchange(one, two)
+			if length == shortest && one.downs+two.downs > downsOfOne+downsOfTwo {
+				t.Error("the link went down")
+			}
 		})
 	}
 }
