@@ -56,12 +56,18 @@ type mesh struct {
 	flying []wire.Message // Origin is the sender
 }
 
-func newMesh(size int) *mesh {
+// forEachTopic runs a test for the two topics that sets are kept of. Their timeouts differ.
+func forEachTopic(t *testing.T, test func(*testing.T, gossip.Topic)) {
+	t.Run("updates", func(t *testing.T) { test(t, gossip.Updates) })
+	t.Run("batches", func(t *testing.T) { test(t, gossip.Batches) })
+}
+
+func newMesh(topic gossip.Topic, size int) *mesh {
 	m := &mesh{linked: map[[2]roster.ID]bool{}}
 	for range size {
 		n := &node{log: &rulestest.Log{}}
 		n.disk = store.New(n.log)
-		n.Set = gossip.NewSet(gossip.Updates, wire.Batch, 1, n.disk, func(p wire.Period) bool { return p.Version == 1 })
+		n.Set = gossip.NewSet(topic, wire.Batch, 1, n.disk, func(p wire.Period) bool { return p.Version == 1 })
 		m.nodes = append(m.nodes, n)
 	}
 	return m
@@ -107,122 +113,140 @@ func (m *mesh) run(length time.Duration) {
 }
 
 func TestSetsBecomeEqualWhateverTheLinksDid(t *testing.T) {
-	const size, things = 5, 200
-	for seed := range uint64(10) {
-		m, random := newMesh(size), rand.New(rand.NewPCG(seed, 0))
-		for n := range things {
-			m.nodes[random.IntN(size)].add(thing(n))
-			pair := random.Perm(size)
-			m.link(roster.ID(pair[0]), roster.ID(pair[1]), random.IntN(2) == 0)
-			m.run(params.Tick)
-		}
-		for id := range roster.ID(size - 1) {
-			m.link(id, id+1, true)
-		}
-		m.run(2 * size * params.Heartbeat)
-		for id, n := range m.nodes {
-			if n.size() != things || id > 0 && !n.Level(m.now, roster.ID(id-1)) {
-				t.Errorf("seed %d: node %d has %d things of %d, or is not level", seed, id, n.size(), things)
+	forEachTopic(t, func(t *testing.T, topic gossip.Topic) {
+		const size, things = 5, 200
+		for seed := range uint64(10) {
+			m, random := newMesh(topic, size), rand.New(rand.NewPCG(seed, 0))
+			for n := range things {
+				m.nodes[random.IntN(size)].add(thing(n))
+				pair := random.Perm(size)
+				m.link(roster.ID(pair[0]), roster.ID(pair[1]), random.IntN(2) == 0)
+				m.run(params.Tick)
+			}
+			for id := range roster.ID(size - 1) {
+				m.link(id, id+1, true)
+			}
+			m.run(2 * size * params.Heartbeat)
+			for id, n := range m.nodes {
+				if n.size() != things || id > 0 && !n.Level(m.now, roster.ID(id-1)) {
+					t.Errorf("seed %d: node %d has %d things of %d, or is not level", seed, id, n.size(), things)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestEachThingIsFetchedOnce(t *testing.T) {
-	const things = 10 * params.FetchWindow
-	m := newMesh(4)
-	for id := roster.ID(1); id < 4; id++ {
-		for n := range things {
-			m.nodes[id].add(thing(n))
+	forEachTopic(t, func(t *testing.T, topic gossip.Topic) {
+		const things = 10 * params.FetchWindow
+		m := newMesh(topic, 4)
+		for id := roster.ID(1); id < 4; id++ {
+			for n := range things {
+				m.nodes[id].add(thing(n))
+			}
+			m.link(0, id, true)
 		}
-		m.link(0, id, true)
-	}
-	if m.run(params.Lag); m.nodes[0].size() != things || m.nodes[0].fetched != things {
-		t.Errorf("it has %d things after %d fetches, want %d", m.nodes[0].size(), m.nodes[0].fetched, things)
-	}
+		if m.run(params.Lag); m.nodes[0].size() != things || m.nodes[0].fetched != things {
+			t.Errorf("it has %d things after %d fetches, want %d", m.nodes[0].size(), m.nodes[0].fetched, things)
+		}
+	})
 }
 
 func TestNeverLevelWhileLackingWhatThePartnerHadAtFirst(t *testing.T) {
-	for _, withholds := range []bool{false, true} {
-		const things = 200 * params.FetchWindow // They take longer than the time between comparisons.
-		m := newMesh(2)
-		for n := range things {
-			m.nodes[1].add(thing(n))
-		}
-		m.nodes[1].withholds = withholds
-		m.link(0, 1, true)
-		for m.now < 2*roundTrip*things/params.FetchWindow {
-			if m.run(params.Tick); m.nodes[0].Level(m.now, 1) && m.nodes[0].size() < things {
-				t.Fatalf("at %v it is level, with %d things of %d", m.now, m.nodes[0].size(), things)
+	forEachTopic(t, func(t *testing.T, topic gossip.Topic) {
+		for _, withholds := range []bool{false, true} {
+			const things = 200 * params.FetchWindow // They take longer than the time between comparisons.
+			m := newMesh(topic, 2)
+			for n := range things {
+				m.nodes[1].add(thing(n))
+			}
+			m.nodes[1].withholds = withholds
+			m.link(0, 1, true)
+			for m.now < 2*roundTrip*things/params.FetchWindow {
+				if m.run(params.Tick); m.nodes[0].Level(m.now, 1) && m.nodes[0].size() < things {
+					t.Fatalf("at %v it is level, with %d things of %d", m.now, m.nodes[0].size(), things)
+				}
+			}
+			if m.nodes[0].Level(m.now, 1) == withholds || m.nodes[0].Awaited(m.now, 1) {
+				t.Errorf("with a partner that withholds (%v), it ends with %d things", withholds, m.nodes[0].size())
 			}
 		}
-		if m.nodes[0].Level(m.now, 1) == withholds || m.nodes[0].Awaited(m.now, 1) {
-			t.Errorf("with a partner that withholds (%v), it ends with %d things", withholds, m.nodes[0].size())
-		}
-	}
+	})
 }
 
 func TestLiarsThatOfferAndDoNotServeCostOneTimeoutEach(t *testing.T) {
-	const liars, things = 3, params.FetchWindow
-	m := newMesh(2 + liars)
-	for id := roster.ID(1); id <= 1+liars; id++ {
-		m.nodes[id].withholds = id != 1
-		for n := range things {
-			m.nodes[id].add(thing(3 * n))
+	forEachTopic(t, func(t *testing.T, topic gossip.Topic) {
+		const liars, things = 3, params.FetchWindow
+		m := newMesh(topic, 2+liars)
+		for id := roster.ID(1); id <= 1+liars; id++ {
+			m.nodes[id].withholds = id != 1
+			for n := range things {
+				m.nodes[id].add(thing(3 * n))
+			}
+			m.link(0, id, true)
 		}
-		m.link(0, id, true)
-	}
-	if m.run((4 + 3*liars) * roundTrip); m.nodes[0].size() != things {
-		t.Errorf("it has %d things of %d", m.nodes[0].size(), things)
-	}
+		limit := (4 + 3*liars) * roundTrip
+		if topic == gossip.Batches {
+			limit += liars * params.Lag
+		}
+		if m.run(limit); m.nodes[0].size() != things {
+			t.Errorf("it has %d things of %d", m.nodes[0].size(), things)
+		}
+	})
 }
 
 func TestWhatTheDiskDamagesIsFetchedAgain(t *testing.T) {
-	m, lost := newMesh(2), thing(1)
-	m.nodes[0].add(lost)
-	m.link(0, 1, true)
-	m.run(params.Lag)
-	m.nodes[0].log.Rot()
-	if _, intact := m.nodes[0].Read(lost.Period, nameOf(lost)); intact || m.nodes[0].size() != 0 {
-		t.Fatal("it is still in the set")
-	}
-	m.run(2 * params.CompareEvery)
-	if got, _ := m.nodes[0].Read(lost.Period, nameOf(lost)); string(got.Body) != string(lost.Body) {
-		t.Errorf("it reads %q", got.Body)
-	}
+	forEachTopic(t, func(t *testing.T, topic gossip.Topic) {
+		m, lost := newMesh(topic, 2), thing(1)
+		m.nodes[0].add(lost)
+		m.link(0, 1, true)
+		m.run(params.Lag)
+		m.nodes[0].log.Rot()
+		if _, intact := m.nodes[0].Read(lost.Period, nameOf(lost)); intact || m.nodes[0].size() != 0 {
+			t.Fatal("it is still in the set")
+		}
+		m.run(2 * params.CompareEvery)
+		if got, _ := m.nodes[0].Read(lost.Period, nameOf(lost)); string(got.Body) != string(lost.Body) {
+			t.Errorf("it reads %q", got.Body)
+		}
+	})
 }
 
 func TestAnAnswerToAnEarlierSummaryDoesNotEndADoubt(t *testing.T) {
-	m := newMesh(2)
-	m.nodes[1].Complete = true
-	m.link(0, 1, true)
-	m.run(2 * params.Tick) // The first Inventory is on its way.
-	m.nodes[0].DoubtAll(m.now)
-	m.send(0, m.nodes[0].Tick(m.now, roundTrip))
-	if m.run(params.Tick); m.nodes[0].Level(m.now, 1) {
-		t.Error("it is level on the old answer")
-	}
-	if m.run(roundTrip); !m.nodes[0].Level(m.now, 1) || !m.nodes[0].Vouches(1) || m.nodes[1].Vouches(0) {
-		t.Error("the new answer must make it level, and only the complete set vouches")
-	}
+	forEachTopic(t, func(t *testing.T, topic gossip.Topic) {
+		m := newMesh(topic, 2)
+		m.nodes[1].Complete = true
+		m.link(0, 1, true)
+		m.run(2 * params.Tick) // The first Inventory is on its way.
+		m.nodes[0].DoubtAll(m.now)
+		m.send(0, m.nodes[0].Tick(m.now, roundTrip))
+		if m.run(params.Tick); m.nodes[0].Level(m.now, 1) {
+			t.Error("it is level on the old answer")
+		}
+		if m.run(roundTrip); !m.nodes[0].Level(m.now, 1) || !m.nodes[0].Vouches(1) || m.nodes[1].Vouches(0) {
+			t.Error("the new answer must make it level, and only the complete set vouches")
+		}
+	})
 }
 
 // Liars can give a mate more batches than this peer will remember offers of. Each answer is then long, and ends in a doubt.
 func TestAPartnerWithTooMuchIsNotAskedWithoutPause(t *testing.T) {
-	m, summaries := newMesh(2), 0
-	for n := range 2 * params.MaxOffers {
-		m.nodes[1].add(thing(n))
-	}
-	m.link(0, 1, true)
-	for m.now < params.Lag {
-		m.run(params.Tick)
-		if slices.ContainsFunc(m.flying, func(f wire.Message) bool { return f.Kind == wire.Summary && f.Origin == 0 }) {
-			summaries++
+	forEachTopic(t, func(t *testing.T, topic gossip.Topic) {
+		m, summaries := newMesh(topic, 2), 0
+		for n := range 2 * params.MaxOffers {
+			m.nodes[1].add(thing(n))
 		}
-	}
-	if summaries > 2 {
-		t.Errorf("it has asked %d times", summaries)
-	}
+		m.link(0, 1, true)
+		for m.now < params.Lag {
+			m.run(params.Tick)
+			if slices.ContainsFunc(m.flying, func(f wire.Message) bool { return f.Kind == wire.Summary && f.Origin == 0 }) {
+				summaries++
+			}
+		}
+		if summaries > 2 {
+			t.Errorf("it has asked %d times", summaries)
+		}
+	})
 }
 
 func TestWhatANeighbourCanAskOrOfferIsBounded(t *testing.T) {
@@ -250,7 +274,7 @@ func FuzzHandle(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, encoded []byte) {
 		if in, err := wire.Decode(encoded); err == nil && gossip.TopicOf(in) == gossip.Updates {
-			m := newMesh(2)
+			m := newMesh(gossip.Updates, 2)
 			m.nodes[0].add(thing(1))
 			m.link(0, 1, true)
 			m.run(params.Tick)

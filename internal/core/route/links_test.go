@@ -124,6 +124,12 @@ func TestASurveyTakesMedians(t *testing.T) {
 }
 
 func TestWhenFramesLeave(t *testing.T) {
+	for _, kind := range []wire.Kind{wire.Announce, wire.Copies} { // Copies wait in a queue of their own.
+		t.Run(kind.String(), func(t *testing.T) { testWhenFramesLeave(t, kind) })
+	}
+}
+
+func testWhenFramesLeave(t *testing.T, lazyKind wire.Kind) {
 	links := route.NewLinks()
 	flush := func(now time.Duration) (frames int, kinds []wire.Kind) {
 		links.Flush(clock.Time{Mono: now}, wire.Period{}, func(_ roster.ID, frame []byte) {
@@ -138,16 +144,16 @@ func TestWhenFramesLeave(t *testing.T) {
 			t.Errorf("%d frames with %v, want %d with %v", gotFrames, got, frames, kinds)
 		}
 	}
-	lazy, urgent := wire.Message{Kind: wire.Announce, Lazy: true}, wire.Message{Kind: wire.Vote}
+	lazy, urgent := wire.Message{Kind: lazyKind, Lazy: true}, wire.Message{Kind: wire.Vote}
 	links.Send(1, urgent) // Lost: there is no link.
 	links.Up(1)
 	expect(0, 1, wire.Heartbeat)
 	links.Send(1, lazy)
 	expect(1, 0)
 	links.Send(1, urgent)
-	expect(2, 1, wire.Announce, wire.Vote)
+	expect(2, 1, lazyKind, wire.Vote)
 	links.Send(1, lazy)
-	expect(params.Heartbeat, 1, wire.Announce, wire.Heartbeat)
+	expect(params.Heartbeat, 1, lazyKind, wire.Heartbeat)
 	links.Send(1, wire.Message{Kind: wire.Roster, Body: make([]byte, wire.MaxBodyBytes)})
 	links.Send(1, urgent)
 	expect(params.Heartbeat+1, 2, wire.Roster, wire.Vote)
