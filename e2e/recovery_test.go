@@ -157,11 +157,14 @@ func TestOldEpochsAreDropped(t *testing.T) {
 		if s := n.current(0); s.Listed+s.Held+s.PendingReports+s.TalliedReports > 0 {
 			return fmt.Errorf("still in memory: %+v", s)
 		}
-		files, err := filepath.Glob(filepath.Join(data, "*.log"))
+		files, err := os.ReadDir(data)
 		for _, f := range files {
-			digits, _, _ := strings.Cut(filepath.Base(f), "-")
+			if f.Name() == "remembered" { // Past listings are kept for a week, on purpose.
+				continue
+			}
+			digits, _, _ := strings.Cut(f.Name(), "-")
 			if epoch, _ := strconv.ParseUint(digits, 10, 64); epoch <= last {
-				return fmt.Errorf("still on disk: %s", f)
+				return fmt.Errorf("still on disk: %s", f.Name())
 			}
 		}
 		return err

@@ -117,6 +117,8 @@ func TestHostileMailIsDeliveredWholeWithOnlyOurHeader(t *testing.T) {
 		"a long header":  {"X-Long: a" + strings.Repeat("\n aaaaaaaaaaaaaaaaaaaaaaaaaaaaaa", 10000) + "\n" + plain, counted},
 		"bad signatures": {"DKIM-Signature: v=1; a=rsa-sha256; d=; b=%%%\nDKIM-Signature: ;;;=\n" + plain, counted},
 		"large":          {attachment(9), counted},
+		"only nesting":   {multipart + letter("sender.example", 0, strings.Repeat("--b\n"+multipart+"\n", 5000)), `delivered \[uncounted; reason=empty\]$`},
+		"only a file":    {"Content-Type: application/zip\nContent-Transfer-Encoding: base64\n" + letter("sender.example", 0, strings.Repeat(noise, 9<<20/len(noise))), `delivered \[uncounted; reason=empty\]$`},
 		"huge":           {forgedHeader + attachment(33), `delivered \[uncounted; reason=too_large\]$`},
 	} {
 		t.Log(name)
