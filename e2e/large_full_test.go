@@ -145,7 +145,7 @@ func fullUpdate(w *rulestest.Network, j *rules.Jury, number int) wire.Message {
 func fullBatch(w *rulestest.Network, epoch uint64, items []evidence.Item) wire.Message {
 	m, holder := wire.Message{Kind: wire.Batch, Period: w.Period(epoch)}, roster.ID(1)
 	for _, item := range items {
-		for evidence.DrawTicket(w.Founded.TicketSecret, holder, item.Fingerprint()).Share() > w.Rate() {
+		for evidence.DrawTicket(w.Founded.TicketSecret, holder, item.Fingerprint()).Fraction() > w.Rate() {
 			holder++
 		}
 		m.Body = w.Report(item, holder, epoch).Pack(m.Body)

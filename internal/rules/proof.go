@@ -111,7 +111,7 @@ func (v *Version) Count(reports int, highest evidence.Ticket) (count, enough int
 	sizes, peers := v.Roster.Sizes, float64(v.Roster.Len())
 	sampled := reports
 	if reports == sizes.Sample {
-		holders := min(float64(reports-1)/highest.Share(), peers)
+		holders := min(float64(reports-1)/highest.Fraction(), peers)
 		sampled = max(reports, int(holders*v.Rate()))
 	}
 	rung := sizes.Need

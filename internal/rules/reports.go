@@ -20,7 +20,7 @@ func (v *Version) EpochOf(r evidence.Report) uint64 { return v.Genesis.EpochAt(r
 func (v *Version) Rate() float64 { return float64(v.Roster.Sizes.RatePPM) / 1e6 }
 
 // Sampled says whether a report's ticket is low enough for it to be sent and counted.
-func (v *Version) Sampled(r evidence.Report) bool { return r.Ticket().Share() <= v.Rate() }
+func (v *Version) Sampled(r evidence.Report) bool { return r.Ticket().Fraction() <= v.Rate() }
 
 // CheckEvidence returns why a report's evidence is false, whatever its ticket, or nil.
 func (v *Version) CheckEvidence(r evidence.Report) error {

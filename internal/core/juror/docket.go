@@ -32,6 +32,13 @@ type docket struct {
 	fetcher    *gossip.Fetcher
 }
 
+// The indexes of a docket's intakes.
+const (
+	firstProofs = iota
+	recounts
+)
+
+// An intake is where candidates wait, and what prices them.
 type intake struct {
 	ration *flow.Ration
 	queue  *flow.Ranked[*candidate]
@@ -62,7 +69,7 @@ type openCase struct {
 
 type closedCase struct {
 	count int
-	// certified is check(entry) if this jury certified the count. It is 0 if the list had it from another.
+	// certified is entryHash(entry) if this jury certified the count. It is 0 if the list had it from another.
 	certified uint64
 }
 
@@ -94,8 +101,8 @@ func NameOf(juryEpoch uint64, e rules.Entry) (id gossip.ID) {
 func keyIn(id gossip.ID) key   { return key(id[:]) }
 func countOf(id gossip.ID) int { return int(binary.BigEndian.Uint32(id[len(key{}):])) }
 
-// check tells apart two entries whose keys a liar has made to collide.
-func check(e rules.Entry) uint64 { return (store.Key(e.Item) ^ e.CountedIn<<1) | 1 }
+// entryHash tells apart two entries whose keys a liar has made to collide.
+func entryHash(e rules.Entry) uint64 { return (store.Key(e.Item) ^ e.CountedIn<<1) | 1 }
 
 // known returns the highest count that is verified or listed.
 func (d *docket) known(k key) int {
@@ -107,7 +114,7 @@ func (d *docket) known(k key) int {
 
 // supports says whether the juror may sign an entry.
 func (d *docket) supports(k key, e rules.Entry) bool {
-	if closed := d.closed[k]; closed.certified == check(e) && closed.count >= e.Count {
+	if closed := d.closed[k]; closed.certified == entryHash(e) && closed.count >= e.Count {
 		return true
 	}
 	c := d.cases[k]
@@ -133,8 +140,9 @@ func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof
 		return
 	}
 	c := &candidate{key: k, proof: proof, count: entry.Count, holders: proof.Holders(), from: Liar{from, m.Kind}, bytes: 256 + 2*len(m.Body)}
-	if c.intake = j.intakes[0]; m.Kind == wire.Recount {
-		c.intake = j.intakes[1]
+	c.intake = j.intakes[firstProofs]
+	if m.Kind == wire.Recount {
+		c.intake = j.intakes[recounts]
 	}
 	j.queue(now, c)
 }
@@ -171,7 +179,8 @@ func (j *Juror) queue(now role.Moment, c *candidate) {
 }
 
 func (j *Juror) withdraw(c *candidate) {
-	if c.taken = true; j.candidates[c.key] == c {
+	c.taken = true
+	if j.candidates[c.key] == c {
 		delete(j.candidates, c.key)
 	}
 }
@@ -208,10 +217,13 @@ func (j *Juror) verify(now role.Moment, demanded []*candidate) {
 			choose(c)
 		}
 	}
+	looks, priceOf := params.TickLooks(j.seat.Sizes().Need), func(c *candidate) float64 { return c.price(now) }
 	for i, in := range j.intakes {
-		// First proofs leave a quarter of the room, so that recounts never starve.
-		reserved := (1 - i) * params.TickReports / 4
-		in.queue.Serve(params.TickLooks(j.seat.Sizes().Need), func(c *candidate) float64 { return c.price(now) }, func(c *candidate, price float64) bool {
+		reserved := 0
+		if i == firstProofs { // They leave a quarter of the room, so that recounts never starve.
+			reserved = params.TickReports / 4
+		}
+		in.queue.Serve(looks, priceOf, func(c *candidate, price float64) bool {
 			switch {
 			case c.taken || j.known(c.key) >= c.count:
 				j.withdraw(c)
@@ -290,7 +302,7 @@ func (j *Juror) convict(liar Liar) {
 func (j *Juror) noteCertified(now role.Moment, e rules.Entry) {
 	k := keyIn(NameOf(j.jury.Epoch, e))
 	if closed := j.closed[k]; closed.certified == 0 || e.Count > closed.count {
-		j.closed[k] = closedCase{e.Count, check(e)}
+		j.closed[k] = closedCase{e.Count, entryHash(e)}
 	}
 	switch c := j.cases[k]; {
 	case c == nil:

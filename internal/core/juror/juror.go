@@ -1,4 +1,4 @@
-// Package juror is the last role on a fingerprint's way: a seat on one epoch's jury.
+// Package juror is the fourth and last role on a fingerprint's way: a seat on one epoch's jury.
 //
 // A juror keeps a docket of the proofs that it has verified. As a voter it signs any
 // proposal whose entries are all on its docket. As a proposer it proposes the entries that
@@ -60,7 +60,7 @@ func New(seat role.Seat, jury *rules.Jury, list role.List, random *rand.Rand, no
 	}
 	j := &Juror{seat: seat, jury: jury, rank: rank, list: list, random: random, docket: newDocket(seat)}
 	j.voter = voter{allowances: map[int]*flow.Bucket{}}
-	j.proposer = proposer{linked: rank < params.Proposers, allowance: j.pace(rank, 2, 3), lastUpdate: now.Mono - params.Idle}
+	j.proposer = proposer{linked: rank < params.Proposers, allowance: j.pace(rank, params.ProposalsPerWait, params.ProposalBurst), lastUpdate: now.Mono - params.Idle}
 	return j
 }
 
@@ -76,6 +76,7 @@ func (j *Juror) wait(rank int, step time.Duration) time.Duration {
 	return j.gap() + time.Duration(rank)*step + time.Duration(rank/params.Proposers)*params.Standby
 }
 
+// gap is how long the first rank lets entries gather.
 func (j *Juror) gap() time.Duration { return params.Gap * time.Duration(j.seat.Sizes().Juries) }
 
 // pace returns a bucket for a rank's proposals: so many for each of its shortest waits.
@@ -118,7 +119,7 @@ func (j *Juror) Tick(now role.Moment, up func(roster.ID) bool) Output {
 	j.verify(now, j.demands(now))
 	j.vote(now)
 	j.propose(now, up)
-	j.count(now)
+	j.countVotes(now)
 	j.send(j.fetcher.Tick(now.Mono, now.RoundTrip, func(o gossip.Offer) bool { return j.wants(now, o) })...)
 	out := j.out
 	j.out = Output{}
@@ -130,7 +131,7 @@ func (j *Juror) send(messages ...wire.Message) { j.out.Messages = append(j.out.M
 // Queues describes the proofs that wait to be verified, and to be listed.
 func (j *Juror) Queues() []flow.Queue {
 	return []flow.Queue{
-		j.intakes[0].queue.State("to_verify"), j.intakes[1].queue.State("recounts_to_verify"),
+		j.intakes[firstProofs].queue.State("to_verify"), j.intakes[recounts].queue.State("recounts_to_verify"),
 		{Name: "to_propose", Waiting: len(j.cases)},
 	}
 }

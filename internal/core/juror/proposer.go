@@ -50,6 +50,7 @@ type waiting struct {
 // ballotNameBytes is how much of a proposal's digest a vote names it by.
 const ballotNameBytes = 8
 
+// A ballot is one of this juror's proposals, and the votes that have come for it.
 type ballot struct {
 	rules.Proposal
 	digest  [32]byte
@@ -109,7 +110,7 @@ func (j *Juror) Restart(now role.Moment) {
 func (j *Juror) propose(now role.Moment, up func(roster.ID) bool) {
 	j.order = slices.DeleteFunc(j.order, func(c *openCase) bool { return c.closed })
 	j.ballots = slices.DeleteFunc(j.ballots, func(b *ballot) bool { return b.expires < now.Mono })
-	start, end := j.term()
+	start, end := j.epochSpan()
 	if now.Wall.Before(start) || !now.Connected {
 		j.lastUpdate, j.idle = now.Mono-params.Idle, waiting{}
 		j.Restart(now)
@@ -118,14 +119,20 @@ func (j *Juror) propose(now role.Moment, up func(roster.ID) bool) {
 	j.idle.since = j.lastUpdate + params.Idle
 	next, isDue := j.overdue(now)
 	idle := j.due(now, &j.idle) <= now.Mono && now.Wall.Before(end)
-	if !isDue && !idle || !j.timely(now, now.Wall) {
+	somethingDue := isDue || idle
+	if !somethingDue || !j.timely(now, now.Wall) {
 		return
 	}
 	j.linked = true
-	full := len(j.ballots) >= maxBallots && !idle
+	full := len(j.ballots) >= params.MaxBallots && !idle
 	if full || !j.reachesMajority(up) || !j.allowance.Take(now.Mono) {
 		return
 	}
+	j.openBallot(now, next, idle)
+}
+
+// openBallot sends the jury a proposal of one class's waiting cases, or an empty one for an idle jury.
+func (j *Juror) openBallot(now role.Moment, next class, idle bool) {
 	b := &ballot{votes: map[int][]byte{}, expires: now.Mono + params.BallotLife}
 	b.Proposal = rules.Proposal{Period: j.jury.Period, Jury: j.jury.Index, Time: now.Wall.Truncate(time.Millisecond)}
 	again := now.Mono + max(params.Idle, 8*now.RoundTrip)
@@ -197,8 +204,8 @@ func (j *Juror) TakeVote(from roster.ID, body []byte) {
 	}
 }
 
-// count makes an update of each ballot that has a majority of true votes.
-func (j *Juror) count(now role.Moment) {
+// countVotes makes an update of each ballot that has a majority of true votes.
+func (j *Juror) countVotes(now role.Moment) {
 	j.ballots = slices.DeleteFunc(j.ballots, func(b *ballot) bool {
 		for len(b.votes) >= j.jury.Majority() {
 			if !j.worthwhile(now, b.Entries, b.keys) {

@@ -14,15 +14,13 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// maxBallots is how many of one proposer's proposals may be open at once.
-const maxBallots = 8
-
 // voter is the proposals that wait for this juror's proofs.
 type voter struct {
 	heard      []*hearing
 	allowances map[int]*flow.Bucket // by rank
 }
 
+// A hearing is a proposal that this juror has been asked to vote for.
 type hearing struct {
 	rules.Proposal
 	proposer roster.ID
@@ -40,7 +38,7 @@ func (j *Juror) TakeProposal(now role.Moment, from roster.ID, p rules.Proposal) 
 	}
 	// Every update costs every peer, so a proposer gets no more votes than an honest one asks for.
 	if j.allowances[rank] == nil {
-		j.allowances[rank] = new(j.pace(rank, 2.5, maxBallots))
+		j.allowances[rank] = new(j.pace(rank, params.VotesPerWait, params.MaxBallots))
 	}
 	if !j.allowances[rank].Take(now.Mono) {
 		return
@@ -64,23 +62,25 @@ func (j *Juror) TakeProposal(now role.Moment, from roster.ID, p rules.Proposal) 
 
 // timely keeps a liar from having an update certified that would look fresh later.
 func (j *Juror) timely(now role.Moment, t time.Time) bool {
-	start, end := j.term()
-	inTerm := !t.Before(start.Truncate(time.Millisecond)) && t.Before(end.Add(params.JuryLead))
-	return inTerm && t.After(now.Wall.Add(-2*clock.Skew-params.BallotLife)) && t.Before(now.Wall.Add(2*clock.Skew))
+	start, end := j.epochSpan()
+	inEpoch := !t.Before(start.Truncate(time.Millisecond)) && t.Before(end.Add(params.JuryLead))
+	return inEpoch && t.After(now.Wall.Add(-2*clock.Skew-params.BallotLife)) && t.Before(now.Wall.Add(2*clock.Skew))
 }
 
-func (j *Juror) term() (start, end time.Time) {
+// epochSpan returns when the jury's epoch begins and ends.
+func (j *Juror) epochSpan() (start, end time.Time) {
 	g := j.seat.Rules.Genesis
 	return g.StartOf(j.jury.Epoch), g.StartOf(j.jury.Epoch + 1)
 }
 
+// hear queues a proposal. If its proposer has too many waiting, the oldest is dropped.
 func (j *Juror) hear(h *hearing) {
 	open := 0
 	for i, earlier := range slices.Backward(j.heard) {
 		if earlier.rank != h.rank {
 			continue
 		}
-		if open++; open == maxBallots {
+		if open++; open == params.MaxBallots {
 			j.heard = slices.Delete(j.heard, i, i+1)
 			break
 		}
@@ -139,7 +139,6 @@ func (j *Juror) early(now role.Moment, h *hearing) bool {
 // worthwhile says whether an update would be worth what it costs every peer: it is
 // not mostly padding, and has news or shows an idle jury to be at work.
 func (j *Juror) worthwhile(now role.Moment, entries []rules.Entry, keys []key) bool {
-	const tolerated = 64 // Two honest proposals can overlap.
 	old := 0
 	for i, e := range entries {
 		if closed := j.closed[keys[i]]; closed.certified != 0 && closed.count >= e.Count {
@@ -149,5 +148,5 @@ func (j *Juror) worthwhile(now role.Moment, entries []rules.Entry, keys []key) b
 	if old == len(entries) && now.Mono-j.lastUpdate < params.Idle/2 {
 		return false
 	}
-	return old <= max(tolerated, len(entries)*3/4)
+	return old <= max(params.Overlap, len(entries)*3/4)
 }

@@ -1,6 +1,10 @@
-// Package params holds every tunable of the core, each with its reason.
+// Package params holds the core's tunables, each with its reason. Two sorts stay beside their
+// use: the sizes of data structures, and how many round trips a step is given.
 //
-// None of them decides what is valid: that is package rules. Another
+// Numbered promises are those of docs/promises.md. A lazy message is one that does not cause a
+// frame to be sent, but waits for the next.
+//
+// No tunable decides what is valid: that is package rules. Another
 // implementation could choose others and still be understood. Whatever depends on
 // the size of a network is in its roster, as roster.Sizes.
 package params
@@ -28,14 +32,19 @@ const (
 	// Ban is for how long a neighbour that broke a rule is ignored for that kind of message.
 	// It is not for good, since an honest machine can flip a bit.
 	Ban = time.Minute
+	// FormerVersions is how many roster versions a peer can sleep through, and still be let in by its old neighbours.
+	FormerVersions = 2
+	// RosterOdds has a peer ask for a new roster version on one in so many heartbeats that name
+	// it, since most neighbours will name it at about the same time.
+	RosterOdds = 4
 )
 
-// Work is processor time on the machine where the prices below were measured. A
+// Work is processor time on the machine where the costs below were measured. A
 // peer never measures its own speed. On a slower machine its ticks take longer, so
 // it does the same things in the same proportions, and the rest waits or is dropped.
 type Work = time.Duration
 
-// Prices, and the budgets of one tick.
+// Costs, and the budgets of one tick.
 const (
 	// SignatureWork is for one Ed25519 signature, checked among others.
 	SignatureWork Work = 22 * time.Microsecond
@@ -101,6 +110,8 @@ const (
 	// RetryBurst is how many retries a reporter can save up. It earns one with each
 	// first try, so that an overloaded network gets at most twice its load.
 	RetryBurst = 4096
+	// FailedAfter is how many timeouts in a row show a committee to have no majority. One shows only that a liar kept a receipt.
+	FailedAfter = 3
 	// CutShare says what a reporter takes for a cut: the loss of more than one in so many neighbours. Ordinary churn is one in twenty.
 	CutShare = 8
 )
@@ -167,6 +178,15 @@ const (
 	Fresh = 9 * time.Second
 	// BallotLife is for how long a proposal waits for proofs and votes.
 	BallotLife = 5 * time.Second
+	// MaxBallots is how many of one proposer's proposals may be open at once.
+	MaxBallots = 8
+	// ProposalsPerWait and ProposalBurst pace a proposer: so many proposals in its rank's shortest wait, and so many at once.
+	ProposalsPerWait = 2
+	ProposalBurst    = 3
+	// VotesPerWait paces a voter's votes for each rank. It is a little more, so that no honest proposal is refused.
+	VotesPerWait = 2.5
+	// Overlap is how many listed entries any proposal may have, since two honest ones can overlap.
+	Overlap = 64
 	// JuryLead is how long before its epoch a jury links up, and for how long after it finishes its ballots.
 	JuryLead = 4 * time.Second
 )

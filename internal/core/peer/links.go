@@ -14,9 +14,6 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// formerVersions is how many roster versions a peer can sleep through, and still be let in by its old neighbours.
-const formerVersions = 2
-
 // LinkUp starts to compare with a neighbour, which is all that recovery from a cut takes.
 func (p *Peer) LinkUp(now clock.Time, id roster.ID) {
 	p.LinkDown(now, id)
@@ -111,7 +108,7 @@ func (p *Peer) formerNeighbours() []roster.ID {
 	c, oldest := &p.calendar, p.terms[0].version()
 	if c.formerTo != oldest {
 		c.former, c.formerTo = nil, oldest
-		for version := max(1, rules.Before(oldest, formerVersions)); version < oldest; version++ {
+		for version := max(1, rules.Before(oldest, params.FormerVersions)); version < oldest; version++ {
 			c.former = append(c.former, p.cfg.Layout(p.cfg.Network.ID, p.rosters.Version(version)).Neighbours(p.self)...)
 		}
 	}
@@ -124,8 +121,10 @@ func (p *Peer) neighbour(id roster.ID, dial bool) Neighbour {
 	n, recent := Neighbour{ID: id}, p.rosters.At(p.now.Epoch-1).Version
 	for _, t := range slices.Backward(p.terms) {
 		m, enrolled := t.rules.Roster.Member(id)
-		settled := n.Keys != nil && p.standing.Epoch >= p.inForce().rules.Roster.FromEpoch
-		if !enrolled || t.version() < recent && settled {
+		// An old version's key is let go once a later one has a key, and the network has moved on.
+		replaced := n.Keys != nil && p.standing.Epoch >= p.inForce().rules.Roster.FromEpoch
+		outdated := replaced && t.version() < recent
+		if !enrolled || outdated {
 			continue
 		}
 		if !slices.Contains(n.Keys, m.Key) {
@@ -138,10 +137,9 @@ func (p *Peer) neighbour(id roster.ID, dial bool) Neighbour {
 	return n
 }
 
-// hear takes a heartbeat. If it names a later roster version, it may ask for the next:
-// not always, since most neighbours will name it at about the same time.
+// hear takes a heartbeat. If it names a later roster version, it may ask for the next.
 func (p *Peer) hear(from roster.ID, m wire.Message) error {
-	if next := p.rosters.Latest().Version + 1; m.Version >= next && p.random.IntN(4) == 0 {
+	if next := p.rosters.Latest().Version + 1; m.Version >= next && p.random.IntN(params.RosterOdds) == 0 {
 		p.links.Send(from, wire.Message{Kind: wire.Roster, Period: wire.Period{Version: next}, Lazy: true})
 	}
 	return p.links.Hear(p.now.Mono, from, m)

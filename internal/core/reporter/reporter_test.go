@@ -129,7 +129,7 @@ func TestAHotItemIsReportedOnlyWithATicketThatAProofCouldUse(t *testing.T) {
 	}
 	for n := range items {
 		state, _ := s.r.State(rulestest.Item(n), roletest.FirstEpoch)
-		if share := state.Report.Ticket().Share(); state.Unsampled && share < 1.0/8 || !state.Unsampled && share > 1.0/2 {
+		if share := state.Report.Ticket().Fraction(); state.Unsampled && share < 1.0/8 || !state.Unsampled && share > 1.0/2 {
 			t.Errorf("a proof takes the lowest eighth of tickets; the one at %.2f is left out: %v", share, state.Unsampled)
 		}
 	}

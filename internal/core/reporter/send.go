@@ -9,9 +9,6 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// failedAfter is how many timeouts in a row show a committee to have no majority. One shows only that a liar kept a receipt.
-const failedAfter = 3
-
 // A dispatch is one tick's messages. Reports for one path to one committee share a message.
 type dispatch struct {
 	*Reporter
@@ -107,7 +104,7 @@ func (d *dispatch) try(a *attempt) {
 	assigned := d.seat.Rules.Assign(report.Item)
 	a.sent, a.tries, a.firstPath = true, 1, d.firstPath
 	a.nextPath = d.spread(wire.Reports, report, a, assigned.Home)
-	if d.timeouts[assigned.Home] >= failedAfter {
+	if d.timeouts[assigned.Home] >= params.FailedAfter {
 		d.fallBack(wire.Reports, report, a, assigned)
 	}
 	d.waiting.Set(d.now.Mono+d.seat.Retry(d.now, a.tries), a)
@@ -117,7 +114,7 @@ func (d *dispatch) try(a *attempt) {
 // more could use this ticket. So a hot item costs its committee little once it is listed.
 func (d *dispatch) superfluous(report evidence.Report, epoch uint64) bool {
 	listed := d.list.Covered(report.Item, epoch+1)
-	return report.Ticket().Share()*float64(listed) > float64(2*d.seat.Sizes().Sample)
+	return report.Ticket().Fraction()*float64(listed) > float64(2*d.seat.Sizes().Sample)
 }
 
 // retry sends a report on the next paths.
@@ -160,7 +157,7 @@ func (d *dispatch) fallBack(kind wire.Kind, report evidence.Report, a *attempt, 
 	}
 	for range fallbacks + 1 { // If all are known to fail, this ends at the next.
 		a.fallback = a.fallback%fallbacks + 1
-		if d.timeouts[assigned.Committee(a.fallback)] < failedAfter {
+		if d.timeouts[assigned.Committee(a.fallback)] < params.FailedAfter {
 			break
 		}
 	}

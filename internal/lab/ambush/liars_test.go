@@ -254,7 +254,7 @@ func TestALuckyLiarClaimsWithLowTickets(t *testing.T) {
 	item := s.item(evidence.Claim, 1)
 	s.deliver(item, s.liars...)
 	s.run(2 * time.Second)
-	low := func(m wire.Message) bool { return unpack(m)[0].Item == item && unpack(m)[0].Ticket().Share() < 1e-6 }
+	low := func(m wire.Message) bool { return unpack(m)[0].Item == item && unpack(m)[0].Ticket().Fraction() < 1e-6 }
 	if claims := s.saying(low, wire.Reports); claims < len(s.liars) {
 		t.Errorf("%d liars sent %d claims with low tickets", len(s.liars), claims)
 	}

@@ -32,8 +32,8 @@ const (
 // Ticket is a holder's lot for one fingerprint, uniform over all 32-bit numbers.
 type Ticket uint32
 
-// Share returns the share of all tickets that are this low or lower.
-func (t Ticket) Share() float64 { return (float64(t) + 1) / (1 << 32) }
+// Fraction returns the fraction of all tickets that are this low or lower.
+func (t Ticket) Fraction() float64 { return (float64(t) + 1) / (1 << 32) }
 
 // DrawTicket returns a holder's ticket. The secret is the sources' for a stamp, and the holder's own for a claim.
 func DrawTicket(secret [32]byte, holder roster.ID, fingerprint []byte) Ticket {

@@ -60,7 +60,7 @@ func TestASecondDeliveryIsNoSecondDraw(t *testing.T) {
 			t.Errorf("a %v's ticket does not depend on its holder and its item", scheme)
 		}
 	}
-	if evidence.Ticket(0).Share() <= 0 || evidence.Ticket(math.MaxUint32).Share() != 1 {
+	if evidence.Ticket(0).Fraction() <= 0 || evidence.Ticket(math.MaxUint32).Fraction() != 1 {
 		t.Error("a ticket's share is not in (0, 1]")
 	}
 }
