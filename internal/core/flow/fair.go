@@ -70,7 +70,8 @@ func (q *Fair[T]) Bytes() int { return q.fewBytes + q.root.bytes }
 func (q *Fair[T]) Push(from Sender, item T, bytes int) (dropped []T) {
 	q.len++
 	q.few.Push(unsorted[T]{sized[T]{item, bytes}, from})
-	if q.fewBytes += bytes; q.root.bytes == 0 && q.fewBytes <= min(fewBytes, q.maxBytes/8) {
+	q.fewBytes += bytes
+	if q.root.bytes == 0 && q.fewBytes <= min(fewBytes, q.maxBytes/8) {
 		return nil
 	}
 	for q.few.Len() > 0 {

@@ -168,7 +168,8 @@ func (s *Set) LinkDown(peer roster.ID) {
 func (s *Set) Doubt(now time.Duration, peer roster.ID) {
 	if i, found := s.find(peer); found {
 		p := s.partners[i]
-		p.comparing = p.doubtedAt > 0
+		doubtedBefore := p.doubtedAt > 0
+		p.comparing = doubtedBefore // If so, Tick sends no Summary until the last is overdue.
 		p.listed, p.vouches, p.doubtedAt = false, false, now
 	}
 }

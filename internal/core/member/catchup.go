@@ -30,9 +30,10 @@ func (m *Member) CatchUpAnew(now role.Moment) {
 }
 
 // judgeCatchUp finds that the member has caught up once it is level with so many mates
-// that every majority includes one of them that has kept its disk. It never gives up
-// waiting. A mate that is catching up itself may have lost its disk too, but together
-// with this member no more than a third of the committee can have.
+// that every majority includes one of them that has kept its disk. It never gives up waiting for those.
+//
+// A mate vouches if it has caught up itself. One that has not is unsure: it may have lost
+// its disk too. But together with this member, no more than a third of the committee can have.
 func (m *Member) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 	if m.Batches.Complete && now.Connected {
 		return
@@ -53,10 +54,13 @@ func (m *Member) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 	// it. But not for ever: a liar can make true batches without end.
 	awaited = awaited && now.Mono < m.behindAt+m.seat.EpochLength()/2
 	size := len(m.seat.Router.Mates) + 1
-	sound := vouching + max(0, unsure-max(0, size/3-1))
+	mayHaveLostDisks := min(unsure, max(0, size/3-1))
+	sound := vouching + unsure - mayHaveLostDisks
 	enough := min(size-1, size-m.seat.Rules.Layout.Majority(m.seat.Committee())+1)
+	fetchedAll := sound >= enough && !awaited
+	missedOnlyExpired := now.Connected && m.CaughtUp(rules.Before(now.Epoch, rules.Retain))
 	switch {
-	case sound >= enough && !awaited, m.CaughtUp(rules.Before(now.Epoch, rules.Retain)) && now.Connected:
+	case fetchedAll || missedOnlyExpired:
 		m.Batches.Complete = true
 	case !now.Connected:
 		m.fallBehind(now)

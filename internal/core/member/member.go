@@ -201,9 +201,17 @@ func (m *Member) grew(from flow.Sender, g Growth) {
 	if known >= need {
 		m.out.Grown = append(m.out.Grown, g)
 	}
+	if m.worthSharing(g, known) {
+		m.queueShares(from, g)
+	}
+}
+
+// worthSharing says whether the committee may have enough holders of an item to list it, though no member has them all.
+func (m *Member) worthSharing(g Growth, known int) bool {
+	item, need := store.Key(g.Item), m.seat.Sizes().Need
 	// Most mail has one holder. With twice the need, the mates have enough too.
 	if known < 2 || known >= 2*need || m.list.Covered(g.Item, g.Epoch) > 0 {
-		return
+		return false
 	}
 	unshared := 0
 	for epoch := g.Epoch - 1; epoch <= g.Epoch+1; epoch++ {
@@ -213,9 +221,12 @@ func (m *Member) grew(from flow.Sender, g Growth) {
 			}
 		}
 	}
-	if unshared == 0 || known+params.ShareFactor*unshared < need {
-		return
-	}
+	return unshared > 0 && known+params.ShareFactor*unshared >= need
+}
+
+// queueShares queues an item's unshared reports, of the epochs that can count with the one that grew.
+func (m *Member) queueShares(from flow.Sender, g Growth) {
+	item := store.Key(g.Item)
 	for epoch := g.Epoch - 1; epoch <= g.Epoch+1; epoch++ {
 		for _, s := range m.indexes[epoch].slots(item) {
 			if s.unshared {

@@ -74,7 +74,9 @@ func (p *Peer) enqueue(from roster.ID, m wire.Message) {
 	if p.carriesUnchecked(m) {
 		class = params.Carried
 	}
-	if p.banned(in) || m.Kind == params.Carried || class == params.Carried && len(m.Body) > params.MaxCarriedBytes {
+	unknownKind := m.Kind == params.Carried // That number names a queue, and is no kind on the wire.
+	tooLongToCarry := class == params.Carried && len(m.Body) > params.MaxCarriedBytes
+	if p.banned(in) || unknownKind || tooLongToCarry {
 		return
 	}
 	for _, dropped := range p.inbox.Push(class, in.from, in, overheadBytes+len(m.Body)) {
@@ -165,14 +167,11 @@ type unverified struct {
 	batch  *rules.Batch
 }
 
-// takeFiling takes reports: on a path, or from a mate in a share or a batch.
+// takeFiling takes a filing, which is reports of one epoch for one committee: on a path,
+// or from a mate in a share or a batch. It checks their form, and verifyFilings does the rest.
 func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) {
-	u := unverified{incoming: in, filing: rules.Filing{Epoch: in.Epoch, Committee: t.seat.Committee()}}
-	if in.Kind == wire.Share || in.Kind == wire.Batch {
-		honest = !in.Routed && t.seat.Router.IsMate(in.from.Link)
-	} else if to, _ := t.rules.Layout.Place(in.To); in.Routed {
-		u.filing.Committee, honest = to.Committee, t.endsItsPath(in.Message)
-	}
+	committee, honest := t.filedAt(in)
+	u := unverified{incoming: in, filing: rules.Filing{Epoch: in.Epoch, Committee: committee}}
 	inTime := p.keeps(in.Epoch) && (in.Kind == wire.Batch || p.now.Open(in.Epoch+1))
 	if !honest || !inTime {
 		return 0, honest
@@ -185,7 +184,8 @@ func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) 
 		return 0, false
 	}
 	for _, r := range u.filing.Reports {
-		if work += params.MessageWork; !t.member.Knows(in.Epoch, r) {
+		work += params.MessageWork
+		if !t.member.Knows(in.Epoch, r) {
 			work += params.SignatureWork
 		}
 	}
@@ -193,10 +193,20 @@ func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) 
 		work = max(work, sending(in.Message))
 	}
 	t.unverified = append(t.unverified, u)
-	if t.unverifiedReports += len(u.filing.Reports); t.unverifiedReports >= params.VerifyTogether {
+	t.unverifiedReports += len(u.filing.Reports)
+	if t.unverifiedReports >= params.VerifyTogether {
 		p.verifyFilings(t)
 	}
 	return work, true
+}
+
+// filedAt returns the committee that a message of reports is for, and whether an honest peer could have sent it that way.
+func (t *term) filedAt(in incoming) (committee int, honest bool) {
+	if in.Kind == wire.Share || in.Kind == wire.Batch {
+		return t.seat.Committee(), !in.Routed && t.seat.Router.IsMate(in.from.Link)
+	}
+	to, _ := t.rules.Layout.Place(in.To)
+	return to.Committee, in.Routed && t.endsItsPath(in.Message)
 }
 
 // endsItsPath says whether a routed message is for a member that serves its path. Reports and

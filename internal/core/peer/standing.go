@@ -96,7 +96,9 @@ func (p *Peer) hasGaps() bool {
 		}
 	}
 	most := level > 0 && 2*level >= len(neighbours)
-	if patient := p.patient(most); !most || awaited && patient {
+	patient := p.patient(most)
+	waiting := awaited && patient
+	if !most || waiting {
 		s.level = false
 		return true
 	}

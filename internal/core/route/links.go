@@ -20,7 +20,8 @@ const fullFrameBytes = 1 << 20
 // Links holds what is waiting to leave on each link that is up. A frame costs far
 // more than the bytes in it, so a link sends one a tick at most, and none for lazy messages.
 //
-// Long messages that are in no hurry go only as fast as the link takes them: see params.BulkWindow.
+// Bulk is the long messages that are in no hurry: batches, recounts and copies. They go only as fast as the link takes them:
+// see params.BulkWindow.
 //
 // A heartbeat carries the sender's clock, and echoes the last reading that came the
 // other way. A neighbour is heard until params.Silence after we sent what it echoed.
