@@ -61,7 +61,7 @@ func TestASecondDeliveryIsNoSecondDraw(t *testing.T) {
 		}
 	}
 	if evidence.Ticket(0).Fraction() <= 0 || evidence.Ticket(math.MaxUint32).Fraction() != 1 {
-		t.Error("a ticket's share is not in (0, 1]")
+		t.Error("a ticket's fraction is not in (0, 1]")
 	}
 }
 
