@@ -292,3 +292,14 @@ func BenchmarkLookups(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.N*batch)/b.Elapsed().Seconds(), "lookups/s")
 }
+
+func TestATallyAskedWhileCutOffIsStale(t *testing.T) {
+	f := newFake()
+	f.standing.HeardUntil = 0
+	f.meanwhile = func() { f.standing.HeardUntil = time.Hour }
+	for _, want := range []string{`"stale":true`, `"stale":false`} {
+		if got := f.call("GET /v1/items/$A/tally").Body.String(); !strings.Contains(got, want) {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}

@@ -35,6 +35,8 @@ type fake struct {
 	changed  chan struct{}
 	roster   *roster.Roster
 	accepted bool
+	// meanwhile runs while a tally is awaited.
+	meanwhile func()
 	// The errors that the machine and the disk give.
 	observeErr, diskErr, rosterErr error
 }
@@ -92,6 +94,9 @@ func (f *fake) KeepRoster(*roster.Roster) error { return f.diskErr }
 func (f *fake) Tally(_ context.Context, item evidence.Item, epoch uint64) (peer.Tally, error) {
 	if epoch != 7 {
 		return peer.Tally{}, peer.ErrEpochGone
+	}
+	if f.meanwhile != nil {
+		f.meanwhile()
 	}
 	return peer.Tally{
 		Epoch: epoch, Committee: []roster.ID{1}, Count: 1, Majority: item == stamped(0xaa),

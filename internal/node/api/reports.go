@@ -51,11 +51,15 @@ func (s *server) tally(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	askedStale := s.standing().Stale
 	tally, err := s.node.Tally(r.Context(), item, epoch)
 	if err != nil {
 		return nil, fmt.Errorf("asking for the tally of epoch %d: %w", epoch, err)
 	}
-	return answer.Tally(s.standing(), tally), nil
+	// Questions are sent once. Those of a node that was cut off are lost, however well it is by now.
+	standing := s.standing()
+	standing.Stale = standing.Stale || askedStale
+	return answer.Tally(standing, tally), nil
 }
 
 func (s *server) itemInEpoch(r *http.Request) (evidence.Item, uint64, error) {
