@@ -29,6 +29,7 @@ type docket struct {
 	order      []*openCase // oldest first; closed ones are swept out
 	closed     map[key]closedCase
 	demanded   map[key]bool // by a proposal that waits
+	leniency   flow.Bucket  // for demanded proofs that are no news
 	fetcher    *gossip.Fetcher
 }
 
@@ -76,7 +77,7 @@ type closedCase struct {
 func newDocket(seat role.Seat) docket {
 	d := docket{
 		candidates: map[key]*candidate{}, cases: map[key]*openCase{}, closed: map[key]closedCase{},
-		demanded: map[key]bool{}, fetcher: gossip.NewFetcher(gossip.Proofs),
+		demanded: map[key]bool{}, leniency: flow.NewBucket(1, params.Overlap), fetcher: gossip.NewFetcher(gossip.Proofs),
 	}
 	sizes := seat.Sizes()
 	for i, reports := range []int{sizes.Need, min(sizes.Sample, params.RecountFactor*sizes.Need)} {
@@ -202,7 +203,8 @@ func (j *Juror) wants(now role.Moment, o gossip.Offer) bool {
 }
 
 // verify checks as many candidates as a tick allows: those that proposals demand, and then the cheapest.
-// Demanded ones that are no news come last, since a lying proposer can demand every old proof, again and again.
+// Demanded ones that are no news come last, and are few. An honest proposal may race an update,
+// but with them a liar could have any number of updates certified, and let them out together.
 func (j *Juror) verify(now role.Moment, demanded []*candidate) {
 	var chosen, putOff, old []*candidate
 	keys, room := map[key]bool{}, params.TickReports
@@ -237,9 +239,8 @@ func (j *Juror) verify(now role.Moment, demanded []*candidate) {
 			return true
 		})
 	}
-	room = min(room, params.TickReports/8)
 	for _, c := range old {
-		if room > 0 && !keys[c.key] {
+		if room > 0 && !keys[c.key] && j.leniency.Take(now.Mono) {
 			choose(c)
 		}
 	}

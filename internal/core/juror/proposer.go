@@ -91,7 +91,9 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 			w.coveredBy, w.heldUntil = w.coveredBy|bit, max(w.heldUntil, until)
 		}
 	}
-	hold(&j.idle)
+	if j.idle.coveredBy == 0 { // Only once, or a few liars in turn could make every peer stale.
+		hold(&j.idle)
+	}
 	for _, k := range h.keys {
 		if c := j.cases[k]; c != nil {
 			hold(&c.waiting)

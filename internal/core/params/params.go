@@ -24,9 +24,9 @@ const (
 	Heartbeat = time.Second
 	// Silence is for how long a neighbour counts as heard. Promise 4 allows five seconds.
 	Silence = 4500 * time.Millisecond
-	// BulkWindow is how many bytes of batches, recounts and copies may be on their way down a link.
+	// BulkWindow is how many bytes of batches, recounts and copies may be on their way down a link, at most.
 	// The rest wait, so that on a slow line they hold up no heartbeat or ballot for long.
-	BulkWindow = 12 << 10
+	BulkWindow = 64 << 10
 	// MaxRoundTrip bounds the measured round trip from which timeouts are worked out.
 	MaxRoundTrip = 2 * time.Second
 	// Ban is for how long a neighbour that broke a rule is ignored for that kind of message.

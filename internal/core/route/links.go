@@ -29,6 +29,8 @@ const fullFrameBytes = 1 << 20
 type Links struct {
 	links map[roster.ID]*link
 	up    []*link // ascending by peer
+	// window is how many bytes of bulk may be on their way down each.
+	window int
 }
 
 type link struct {
@@ -62,12 +64,14 @@ type flight struct {
 const never = time.Duration(-1 << 62)
 
 // NewLinks returns a set with no links.
-func NewLinks() *Links { return &Links{links: map[roster.ID]*link{}} }
+func NewLinks() *Links { return &Links{links: map[roster.ID]*link{}, window: params.BulkWindow} }
 
 // Up starts a link afresh.
 func (ls *Links) Up(id roster.ID) {
 	ls.Down(id)
-	l := &link{peer: id, bulk: flow.NewFair[wire.Message](params.WaitingBytes / 4), beatAt: never, heardUntil: never}
+	l := &link{
+		peer: id, bulk: flow.NewFair[wire.Message](params.WaitingBytes / 4), beatAt: never, heardUntil: never,
+	}
 	i, _ := slices.BinarySearchFunc(ls.up, id, func(l *link, id roster.ID) int { return int(l.peer) - int(id) })
 	ls.links[id], ls.up = l, slices.Insert(ls.up, i, l)
 }
@@ -111,9 +115,9 @@ func (ls *Links) Took(from roster.ID, bytes int) {
 }
 
 // release moves bulk into the frame while the window has room.
-func (l *link) release(now time.Duration) {
+func (l *link) release(now time.Duration, window int) {
 	released := 0
-	for l.bulk.Len() > 0 && l.unechoedBytes+released < params.BulkWindow {
+	for l.bulk.Len() > 0 && l.unechoedBytes+released < window {
 		m := l.bulk.Pop()
 		l.bulk.Charge(int64(len(m.Body)))
 		l.add(m)
@@ -123,9 +127,19 @@ func (l *link) release(now time.Duration) {
 		l.unechoed.Push(flight{reading(now), released})
 		l.unechoedBytes += released
 	}
-	wantsEcho := released > 0 && l.unechoedBytes >= params.BulkWindow/2
-	if wantsEcho || l.taken >= params.BulkWindow/2 {
+	wantsEcho := released > 0 && l.unechoedBytes >= window/2
+	if wantsEcho || l.taken >= params.BulkWindow/8 {
 		l.beatAt = never
+	}
+}
+
+// adapt sets the window from the median round trip. A queue that delays most links is on this peer's own line.
+func (ls *Links) adapt(roundTrip time.Duration) {
+	const step = params.BulkWindow / 32
+	if roundTrip > params.Heartbeat*3/4 {
+		ls.window = max(step, ls.window/4)
+	} else {
+		ls.window = min(params.BulkWindow, ls.window+step)
 	}
 }
 
@@ -144,7 +158,7 @@ func (l *link) add(m wire.Message) {
 func (ls *Links) Flush(at clock.Time, says wire.Period, send func(to roster.ID, frame []byte)) {
 	now := at.Mono
 	for _, l := range ls.up {
-		l.release(now)
+		l.release(now, ls.window)
 		if !l.urgent && now-l.beatAt < params.Heartbeat {
 			continue
 		}

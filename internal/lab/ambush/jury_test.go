@@ -53,7 +53,7 @@ func TestAProposerGetsOneFalseProofChecked(t *testing.T) {
 // Each update costs every peer a certificate. One with no news is for showing that the jury is alive.
 func TestABusyJuryCertifiesNothingThatIsNoNews(t *testing.T) {
 	n := start(t)
-	item, liar := n.item(evidence.Stamp, 0), n.jury.Jurors[8]
+	item, liar := n.item(evidence.Stamp, 0), n.jury.Jurors[0] // No other rank gets a vote at once.
 	n.deliver(item, span(0, 4)...)
 	n.await("the listing", 5*time.Second, func() bool { return n.count(item) > 0 })
 	votes := 0
