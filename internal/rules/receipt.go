@@ -19,7 +19,7 @@ const (
 	TallyDomain   sig.Domain = "tally"
 )
 
-// ReceiptBody says: I, of this committee, have this batch on my disk.
+// ReceiptBody says: I, of this committee, have this batch's reports on my disk.
 func ReceiptBody(epoch uint64, committee int, root [32]byte) []byte {
 	b := binary.BigEndian.AppendUint64(make([]byte, 0, 44), epoch)
 	return append(binary.BigEndian.AppendUint32(b, uint32(committee)), root[:]...)

@@ -146,27 +146,37 @@ func (m *Member) TakeBatch(from roster.ID, b *rules.Batch, f rules.VerifiedFilin
 
 // keep stores a batch, unless its sender is over its quota or the disk will not take it.
 func (m *Member) keep(from roster.ID, epoch uint64, b *rules.Batch, fetched bool) bool {
-	period, packed := m.seat.Rules.Period(epoch), evidence.PackAll(b.Reports)
-	// A name is only half of a root. What is signed must be on the disk whatever its name.
-	if held, has := m.Batches.Read(period, NameOf(b)); !has || !bytes.Equal(held.Body, packed) {
-		q := quota{epoch, from, fetched}
-		if m.taken[q] >= m.quota(fetched) {
-			return false
-		}
-		body, ok := m.disk.Append(wire.Message{Kind: wire.Batch, Period: period, Body: packed})
-		if !ok {
-			return false
-		}
-		m.taken[q] += max(len(b.Reports), rules.MaxBatchReports/8) // Or tiny batches would be nearly free.
+	period, q := m.seat.Rules.Period(epoch), quota{epoch, from, fetched}
+	if m.taken[q] >= m.quota(fetched) {
+		return false
+	}
+	if m.hasBatched(epoch, b) {
+		// Other batches have all its reports. Liars could regroup those without end, so it is not passed on.
+		m.Batches.Dismiss(period, NameOf(b))
+		m.taken[q]++
+	} else if body, ok := m.disk.Append(wire.Message{Kind: wire.Batch, Period: period, Body: evidence.PackAll(b.Reports)}); ok {
 		m.Batches.Add(period, NameOf(b), body)
+		m.taken[q] += max(len(b.Reports), rules.MaxBatchReports/8) // Or tiny batches would be nearly free.
 		for _, r := range m.index(epoch, b.Reports, body, true) {
 			m.grew(flow.Sender{Link: from}, Growth{r.Item, epoch})
 		}
+	} else {
+		return false
 	}
 	if !fetched {
 		m.unsynced.Push(unsyncedBatch{m.disk.Appended(), epoch, b.Root, from})
 	}
 	return true
+}
+
+// hasBatched says whether each of a batch's reports is in one that the member has stored.
+func (m *Member) hasBatched(epoch uint64, b *rules.Batch) bool {
+	for _, r := range b.Reports {
+		if s, known := m.exact(epoch, r); !known || !s.batched {
+			return false
+		}
+	}
+	return !m.disk.Damaged
 }
 
 // quota is all that a member batches of one epoch: its rate, and its burst. A member that has

@@ -107,8 +107,8 @@ const (
 	// MailPerSecond and MailBurst bound what a node takes from its relay, whatever the network's state.
 	MailPerSecond = 1050
 	MailBurst     = 10 * MailPerSecond
-	// RetryBurst is how many retries a reporter can save up. It earns one with each
-	// first try, so that an overloaded network gets at most twice its load.
+	// RetryBurst is how many retries a reporter can save up. It earns one with each first try,
+	// and each receipt. So an overloaded network gets little more than twice its load, and a backlog drains as fast as it is saved.
 	RetryBurst = 4096
 	// FailedAfter is how many timeouts in a row show a committee to have no majority. One shows only that a liar kept a receipt.
 	FailedAfter = 3

@@ -168,6 +168,7 @@ func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
 		a, fromHome := r.advancedBy(receipt, digest)
 		if a != nil && !a.saved {
 			a.saved = true
+			r.retries.Spend(0, -1)
 			r.unsynced.Push(unsyncedReceipt{r.disk.Appended(), a, ref})
 		}
 		if fromHome {

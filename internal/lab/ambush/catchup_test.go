@@ -263,3 +263,42 @@ func TestATrueBatchGivenToOneMemberIsPassedOn(t *testing.T) {
 	n.slip(liar, n.Layout.At(0, 1), n.report(n.item(evidence.Stamp, 0), liar))
 	n.awaitTallied(n.Layout.At(0, 2), 1, 10*time.Second)
 }
+
+// Three liars give each honest mate its own true batches, of old reports dealt out anew.
+// Passed on, those could use up what honest mates will store on each other's word.
+func TestRegroupedReportsCannotKeepAMemberFromCatchingUp(t *testing.T) {
+	n := start(t, func(s *roster.Sizes) { s.PlannedMail = 1 })
+	liars, honest := n.Layout.Members(0)[:3], n.Layout.Members(0)[3:]
+	wiped, holder := honest[0], n.Layout.At(1, 1)
+	pool := make([]evidence.Report, 2100)
+	for i := range pool {
+		pool[i] = n.report(n.item(evidence.Stamp, 0), liars[0])
+	}
+	received := 0
+	n.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Batch && to == wiped {
+			received += len(m.Body)
+		}
+		return m.Kind == wire.Heartbeat || !slices.Contains(liars, from) && !slices.Contains(liars, to)
+	}
+	n.during(7*time.Second, func() {
+		for _, liar := range liars {
+			for _, mate := range honest {
+				pool = pool[1:]
+				n.say(liar, n.packed(wire.Batch, pool[:rules.MaxBatchReports]...), mate)
+			}
+		}
+	})
+	n.run(10 * time.Second)
+	for range 5 {
+		n.save(holder, 0, 1, 20*time.Second)
+	}
+	received = 0
+	if n.run(5 * time.Second); received > 0 {
+		t.Errorf("a member is still sent %d bytes of batches in 5 s, long after the liars stopped", received)
+	}
+	had := n.status(wiped).TalliedReports
+	n.boot(wiped)
+	n.await("the member to catch up", 30*time.Second, func() bool { return !n.status(wiped).CatchingUp })
+	n.awaitTallied(wiped, had, 0)
+}
