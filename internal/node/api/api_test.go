@@ -303,3 +303,9 @@ func TestATallyAskedWhileCutOffIsStale(t *testing.T) {
 		}
 	}
 }
+
+func TestATallyThatNobodyAnsweredIsStale(t *testing.T) {
+	if got := newFake().call("GET /v1/items/$C/tally").Body.String(); !strings.Contains(got, `"stale":true`) {
+		t.Errorf("got %s, which reads as if the item had no holders", got)
+	}
+}

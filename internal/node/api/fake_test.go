@@ -26,7 +26,7 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// fake is a node in epoch 7 that lists $A and $B, and has saved its report of $A.
+// fake is a node in epoch 7 that lists $A and $B, and has saved its report of $A. No member answers about $C.
 type fake struct {
 	handler  http.Handler
 	standing peer.Standing
@@ -94,6 +94,9 @@ func (f *fake) KeepRoster(*roster.Roster) error { return f.diskErr }
 func (f *fake) Tally(_ context.Context, item evidence.Item, epoch uint64) (peer.Tally, error) {
 	if epoch != 7 {
 		return peer.Tally{}, peer.ErrEpochGone
+	}
+	if item == stamped(0xcc) {
+		return peer.Tally{Epoch: epoch, Committee: []roster.ID{1}}, nil
 	}
 	if f.meanwhile != nil {
 		f.meanwhile()
