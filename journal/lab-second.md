@@ -21,8 +21,8 @@ And a report may be called `unsampled` only if its ticket says so.
 
 ## One range of seeds
 
-The soak had eight ranges of seeds and their sums, and none used `claim`. Now each seed draws its own kind. 400 seeds took 18 minutes of one core
-at most, and 64 took 2.0 s each, so 10,000 take under 8 core-hours. Nearly all of it is the peers' own ticks. Only receipts and tallies are really signed.
+The soak had eight ranges of seeds and their sums, and none used `claim`. Now each seed draws its own kind. A seed took 2.0 s of one core on a quiet machine, and later,
+with the machine oversubscribed, 3.9 s. So 10,000 take from 6 to 11 core-hours. Only receipts and tallies are really signed.
 
 Networks with several hops or juries have a seventh of liars, not a third. With committees of 9 and juries of 18, a third would capture a jury, or block every path,
 by luck alone; the first soak's sparse seeds failed by such luck. A third of liars with several hops is left to larger runs.
