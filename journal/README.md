@@ -31,6 +31,7 @@ wrong. In the order in which they came up:
 | [finishing-attacks](finishing-attacks.md) | picked recipients, twins as two processes, repeats, and a soak of sampled networks |
 | [liars-second](liars-second.md) | every attack and ambush against the second protocol: kept or retired, and what they broke |
 | [attacked](attacked.md) | the second protocol, attacked by a reader who had not written it |
+| [outside-check](outside-check.md) | a second client and checker, and the empty tallies that they found |
 
 | A third lying | |
 |---|---|
