@@ -13,6 +13,7 @@ func Main() int {
 		runCommand(),
 		simCommand(),
 		soakCommand(),
+		scaleCommand(),
 		checkCommand(),
 		compareCommand(),
 		scoreCommand(),

@@ -221,6 +221,10 @@ func (p *process) down(now clock.Time, e *end) {
 
 func (p *process) dial(to *node) {
 	from, q := p.node, to.process
+	if to.standIn {
+		p.world.standIns.accept(p, to)
+		return
+	}
 	if q == nil || to.paused || !p.world.reaches(from, to) || !p.world.reaches(to, from) {
 		return
 	}
@@ -231,14 +235,20 @@ func (p *process) dial(to *node) {
 	if back.newest != nil {
 		back.newest.drop()
 	}
+	p.toward[to.id].newest, back.newest = p.connect(to, q)
+}
+
+// connect returns the ends of a new connection to a node's process.
+func (p *process) connect(to *node, q *process) (near, far *end) {
+	from := p.node
 	both := &[2]end{{owner: p, near: from, far: to}, {owner: q, near: to, far: from}} // Side by side, for the processor's cache.
-	near, far := &both[0], &both[1]
+	near, far = &both[0], &both[1]
 	near.other, far.other = far, near
-	p.toward[to.id].newest, back.newest = near, far
 	handshake := p.world.now + 3*p.world.latency(from, to)
 	near.lastArrival, far.lastArrival = handshake, handshake
 	near.transmit(link.Up, nil)
 	far.transmit(link.Up, nil)
+	return near, far
 }
 
 func (p *process) send(f peer.Frame) {
@@ -246,12 +256,17 @@ func (p *process) send(f peer.Frame) {
 	if l == nil || l.current == nil || l.current.closed {
 		return
 	}
-	w, e := p.world, l.current
-	if e.unread += len(f.Bytes); len(f.Bytes) > link.MaxFrameBytes || e.unread > link.MaxQueuedBytes || w.chance(w.weather.resets) {
+	p.node.sent += int64(len(f.Bytes))
+	l.current.send(f.Bytes)
+}
+
+func (e *end) send(bytes []byte) {
+	w := e.owner.world
+	if e.unread += len(bytes); len(bytes) > link.MaxFrameBytes || e.unread > link.MaxQueuedBytes || w.chance(w.weather.resets) {
 		e.close()
 		return
 	}
-	frame := slices.Clone(f.Bytes) // The receiver may keep it, and one frame can go to many.
+	frame := slices.Clone(bytes) // The receiver may keep it, and one frame can go to many.
 	if !w.narrow {
 		e.offer(frame)
 		return

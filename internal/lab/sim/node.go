@@ -19,6 +19,8 @@ type node struct {
 	id    roster.ID
 	liar  bool
 	disk  *memfs.FS
+	// standIn says that it never has a process: see RunSlice.
+	standIn bool
 
 	hardware         *hardware
 	upload, download resource // in bytes
@@ -29,11 +31,11 @@ type node struct {
 	deaf, mute bool // a one-way cut
 	dark       bool // without power, so that not even a reset leaves it
 
-	process    *process // nil while it is down
-	starts     int
-	paused     bool
-	received   int64         // bytes
-	earlierCPU time.Duration // of the processes that have ended
+	process        *process // nil while it is down
+	starts         int
+	paused         bool
+	received, sent int64         // bytes
+	earlierCPU     time.Duration // of the processes that have ended
 
 	// changed wakes its clients after each tick, and whenever else it may have an answer.
 	changed signal

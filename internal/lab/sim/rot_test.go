@@ -77,7 +77,7 @@ func (r *rotRun) script() error {
 		}
 		n.keepTicking()
 	}
-	if err := r.awaitCurrent(); err != nil {
+	if err := r.awaitCurrent(r.nodes); err != nil {
 		return err
 	}
 	g := r.founded.Genesis

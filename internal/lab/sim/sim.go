@@ -150,7 +150,7 @@ func (w *world) play(o Options) error {
 		}
 		n.keepTicking()
 	}
-	if err := w.awaitCurrent(); err != nil {
+	if err := w.awaitCurrent(w.nodes); err != nil {
 		return err
 	}
 	g := w.founded.Genesis
@@ -169,8 +169,8 @@ func (w *world) play(o Options) error {
 	})
 }
 
-func (w *world) awaitCurrent() error {
-	for _, n := range w.nodes {
+func (w *world) awaitCurrent(nodes []*node) error {
+	for _, n := range nodes {
 		why := func() string { return n.process.machine.Standing().Stale(n.process.now()) }
 		for why() != "" {
 			if w.now > startLimit || !w.Sleep(peer.TickEvery) {

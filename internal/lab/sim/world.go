@@ -32,6 +32,7 @@ type world struct {
 	layouts    map[*roster.Roster]*overlay.Layout
 	nodes      []*node
 	den        *liar.Den
+	standIns   *standIns // nil unless only a slice of the nodes runs
 }
 
 // dawn is the wall time at which every simulation begins.

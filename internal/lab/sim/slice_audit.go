@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// SliceResult is what RunSlice finds.
+type SliceResult struct {
+	Nodes    int    `json:"nodes"`
+	Running  int    `json:"running"`
+	Workload string `json:"workload"`
+	Seed     uint64 `json:"seed"`
+	// Flag is the time from when an item is popular until 95% of the honest peers that watch have listed it.
+	// FlagAtTarget is that for the committee that attacks are aimed at, and FromProof for items that stand-ins prove.
+	Flag         Delays `json:"flag_s"`
+	FlagAtTarget Delays `json:"flag_at_target_s"`
+	FromProof    Delays `json:"from_proof_s"`
+	// Miscounted is how many listed items' counts were not within 25% by the end, which is before their deadlines.
+	Miscounted int `json:"miscounted"`
+	Rare       int `json:"rare_items"`
+	// Of the audited items' Reported reports, Saved had receipts, and Tallied were those of items whose tallies had a majority.
+	Reported int `json:"reported"`
+	Saved    int `json:"saved"`
+	Tallied  int `json:"tallied"`
+	// StaleShare is of the time of honest peers that are up and not cut off.
+	StaleShare float64         `json:"stale_share"`
+	Costs      map[string]Cost `json:"costs"`
+	// Violations has the breaches of promises 2 to 4.
+	Violations []string `json:"violations"`
+}
+
+// Delays describes some items' times, in seconds. An item that is unlisted at the end counts with its age then.
+type Delays struct {
+	Items    int     `json:"items"`
+	Unlisted int     `json:"unlisted"`
+	P50      float64 `json:"p50"`
+	P99      float64 `json:"p99"`
+}
+
+// Cost is the mean over the honest peers in some role.
+type Cost struct {
+	ReceivedKB float64 `json:"rx_kb_s"`
+	SentKB     float64 `json:"tx_kb_s"`
+	CPUPercent float64 `json:"cpu_percent"`
+	// KindsKB and Dropped are for the first of them, since its start: bytes by kind of message, and losses by queue.
+	KindsKB map[string]float64 `json:"kinds_kb_s"`
+	Dropped map[string]uint64  `json:"dropped,omitempty"`
+}
+
+type audit struct {
+	followed, unlisted []*auditedItem
+	byItem             map[evidence.Item]*auditedItem
+	epochs             map[roster.ID]uint64 // the last that each peer answered with
+	cutAt              time.Duration
+	looks, staleLooks  int
+	violations         []string
+}
+
+// An auditedItem is one whose fate is recorded.
+type auditedItem struct {
+	item                evidence.Item
+	holders, delivered  int // no holders if stand-ins prove it
+	reported, saved     []roster.ID
+	popularAt, listedAt time.Duration
+}
+
+func (a *audit) follow(item evidence.Item, holders int) *auditedItem {
+	f := &auditedItem{item: item, holders: holders}
+	a.followed, a.unlisted, a.byItem[item] = append(a.followed, f), append(a.unlisted, f), f
+	return f
+}
+
+func (a *audit) violate(format string, args ...any) {
+	if text := fmt.Sprintf(format, args...); !slices.Contains(a.violations, text) {
+		a.violations = append(a.violations, text)
+	}
+}
+
+// watchers returns the peers whose lists are read: the ordinary committee's and a home's, if they are honest and have caught up.
+func (s *slice) watchers() []*node {
+	return slices.DeleteFunc(slices.Concat(s.honest(s.ordinary), s.honest(s.homes[0])), func(n *node) bool {
+		return n.process == nil || n.process.machine.Standing().Epoch == 0
+	})
+}
+
+// watch notes which items have been listed, and checks promise 4.
+func (s *slice) watch() {
+	watchers := s.watchers()
+	s.unlisted = slices.DeleteFunc(s.unlisted, func(f *auditedItem) bool {
+		lacking := 0
+		for _, n := range watchers {
+			if _, listed := n.process.machine.List().Lookup(f.item); !listed {
+				lacking++
+			}
+			if 20*lacking > len(watchers) {
+				return false
+			}
+		}
+		f.listedAt = s.now
+		return true
+	})
+	for _, n := range s.running {
+		if n.liar || n.process == nil {
+			continue
+		}
+		standing := n.process.machine.Standing()
+		stale := standing.Stale(n.process.now()) != ""
+		if standing.Epoch != 0 {
+			if standing.Epoch < s.epochs[n.id] {
+				s.violate("promise 4: peer %d went back to epoch %d", n.id, standing.Epoch)
+			}
+			s.epochs[n.id] = standing.Epoch
+		}
+		switch {
+		case n.deaf && !stale && s.now > s.cutAt+5*time.Second:
+			s.violate("promise 4: peer %d is cut off, and not stale", n.id)
+		case !n.deaf && stale:
+			s.staleLooks++
+		}
+		s.looks++
+	}
+}
+
+// measure returns what each role costs over some time.
+func (s *slice) measure(length time.Duration) map[string]Cost {
+	jurors := slices.DeleteFunc(s.honest(s.committeeOf(s.proposer.id)), func(n *node) bool { return n == s.proposer })
+	roles := map[string][]*node{
+		"ordinary": s.honest(s.ordinary), "target": s.honest(s.target), "carrier": s.honest(s.carrier),
+		"juror": jurors, "proposer": {s.proposer},
+	}
+	costs := map[string]Cost{}
+	add := func(sign float64) {
+		for role, nodes := range roles {
+			c, weight := costs[role], sign/length.Seconds()/float64(len(nodes))
+			for _, n := range nodes {
+				c.ReceivedKB += weight * float64(n.received) / 1000
+				c.SentKB += weight * float64(n.sent) / 1000
+				c.CPUPercent += weight * n.cpuTime().Seconds() * 100
+			}
+			costs[role] = c
+		}
+	}
+	add(-1)
+	s.Sleep(length)
+	add(1)
+	for role, c := range costs {
+		costs[role] = c.detailed(roles[role][0].process)
+	}
+	return costs
+}
+
+func tenths(x float64) float64 { return math.Round(10*x) / 10 }
+
+func (c Cost) detailed(p *process) Cost {
+	c = Cost{tenths(c.ReceivedKB), tenths(c.SentKB), tenths(c.CPUPercent), map[string]float64{}, map[string]uint64{}}
+	status, seconds := p.machine.Status(p.now()), min(p.now().Mono, p.world.Now()).Seconds()
+	for name, count := range status.Counters {
+		if kind, found := strings.CutPrefix(name, "received_bytes_"); found && float64(count) > 100*seconds {
+			c.KindsKB[kind] = tenths(float64(count) / seconds / 1000)
+		}
+	}
+	for _, q := range status.Queues {
+		if q.Dropped > 0 {
+			c.Dropped[q.Name] = q.Dropped
+		}
+	}
+	return c
+}
+
+func (s *slice) judge(costs map[string]Cost) *SliceResult {
+	r := &SliceResult{Nodes: s.Nodes, Running: len(s.running), Workload: s.Workload, Seed: s.Seed, Costs: costs}
+	r.StaleShare = math.Round(1e4*float64(s.staleLooks)/float64(s.looks)) / 1e4
+	delays, asking := map[*Delays][]float64{}, 0
+	for i, f := range s.followed {
+		group := &r.FromProof
+		if f.holders > 0 {
+			group = &r.Flag
+			if s.rules.Assign(f.item).Home == s.target {
+				group = &r.FlagAtTarget
+			}
+			s.judgeCount(f, r)
+			asking++
+			s.Go(func() {
+				s.judgeTally(f, s.watchers()[i%len(s.watchers())], r)
+				asking--
+			})
+		}
+		if f.popularAt == 0 {
+			continue
+		}
+		if f.listedAt == 0 {
+			f.listedAt = s.now
+			group.Unlisted++
+		}
+		delays[group] = append(delays[group], max(0, f.listedAt-f.popularAt).Seconds())
+	}
+	for group, times := range delays {
+		slices.Sort(times)
+		group.Items, group.P50, group.P99 = len(times), tenths(times[len(times)/2]), tenths(times[len(times)*99/100])
+	}
+	for asking > 0 && s.Sleep(time.Second) {
+	}
+	r.Violations = s.violations
+	return r
+}
+
+// judgeCount checks promise 2 at every honest peer that runs, and the count at one.
+func (s *slice) judgeCount(f *auditedItem, r *SliceResult) {
+	if f.popularAt != 0 {
+		entry, listed := s.watchers()[0].process.machine.List().Lookup(f.item)
+		if listed && math.Abs(float64(entry.Count)/float64(f.holders)-1) > 0.25 {
+			r.Miscounted++
+		}
+		return
+	}
+	r.Rare++
+	for _, n := range s.running {
+		if _, listed := n.process.machine.List().Lookup(f.item); listed && !n.liar {
+			s.violate("promise 2: %v is listed with %d holders", f.item, f.holders)
+		}
+	}
+}
+
+// judgeTally checks promise 3: a committee's count has every saved report, and none twice.
+func (s *slice) judgeTally(f *auditedItem, asker *node, r *SliceResult) {
+	saved := len(f.saved)
+	r.Reported, r.Saved = r.Reported+len(f.reported), r.Saved+saved
+	// A report counts in the epoch of its date, and in the next.
+	tally, err := asker.Tally(named(f.item), s.epoch())
+	if err != nil || tally.Count == nil {
+		return
+	}
+	r.Tallied += saved
+	if *tally.Count < saved || *tally.Count > len(f.reported) {
+		s.violate("promise 3: %v has %d reports, %d of them saved, and a tally of %d", f.item, len(f.reported), saved, *tally.Count)
+	}
+}

@@ -1,0 +1,365 @@
+package sim
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// The first byte of a fingerprint says whether the liars bury it.
+const (
+	plain byte = iota
+	buried
+)
+
+const (
+	warmUp = 5 * time.Second // before the first audited campaign
+	// auditEvery is how often a home gets an audited campaign. Much more, and its members would run out of shares.
+	auditEvery = 6 * time.Second
+	postEvery  = 200 * time.Millisecond // as package play gives a node its mail
+	downFor    = 10 * time.Second
+)
+
+func (s *slice) newItem(mark byte) evidence.Item {
+	item := [33]byte{byte(evidence.Stamp), mark}
+	binary.LittleEndian.PutUint64(item[2:], s.random.Uint64())
+	return evidence.Item(item[:])
+}
+
+// itemWhere draws items until one is assigned as wanted.
+func (s *slice) itemWhere(mark byte, wanted func(rules.Assignment) bool) evidence.Item {
+	for {
+		if item := s.newItem(mark); wanted(s.rules.Assign(item)) {
+			return item
+		}
+	}
+}
+
+func isBuried(m wire.Message) bool {
+	const markAt = 2 // after the item's length and scheme
+	ofItems := m.Kind != wire.Receipt && m.Kind != wire.Question && m.Kind != wire.Answer
+	return ofItems && len(m.Body) > markAt && m.Body[markAt] == buried
+}
+
+// atRate does something at random moments, so many times a second.
+func (s *slice) atRate(perSecond float64, do func()) {
+	if perSecond > 0 {
+		s.after(time.Duration(s.random.ExpFloat64()/perSecond*float64(time.Second)), func() {
+			do()
+			s.atRate(perSecond, do)
+		})
+	}
+}
+
+func (s *slice) startLoad() {
+	sizes, liars := s.rules.Roster.Sizes, float64(s.Nodes)/3
+	mail, ration := float64(s.Nodes*sizes.PlannedMail), map[int]*flow.Ration{}
+	s.den.Attack(trace.Line{Attack: trace.Flood, By: s.liars})
+	switch s.Workload {
+	case "failures":
+		s.planFailures()
+	case "junk":
+		mail += liars * s.Junk
+		s.atRate(liars*s.Junk/float64(sizes.Threshold()*sizes.Juries), func() {
+			s.prove(s.newProof(plain), s.draw(sizes.Need, isLiar), 1, ration)
+		})
+	case "junk-aimed":
+		s.aimJunk(liars * s.Junk * s.rules.Rate())
+	}
+	s.every(time.Millisecond, func() { s.singles(mail * s.rules.Rate() / 1000) })
+	s.atRate(float64(sizes.PlannedListings)/float64(sizes.Juries), func() { s.campaignElsewhere(ration) })
+	for _, n := range s.running {
+		if slices.Contains(s.loaded, s.committeeOf(n.id)) {
+			s.feed(n)
+		}
+	}
+	for _, home := range s.homes {
+		for at := warmUp + s.between(0, auditEvery); at < s.For; at += auditEvery {
+			s.after(at, func() { s.auditedCampaign(home) })
+		}
+	}
+	for at := warmUp; at < s.For; at += auditEvery {
+		s.after(at, func() { s.campaign(s.target, s.draw(s.popular(), isHonest), s.between(0, 2*time.Second)) })
+	}
+}
+
+// feed gives a running peer its relay's mail.
+func (s *slice) feed(n *node) {
+	var mail []history.Item
+	s.atRate(float64(s.rules.Roster.Sizes.PlannedMail), func() { mail = append(mail, named(s.newItem(plain))) })
+	s.after(s.between(0, postEvery), func() {
+		s.every(postEvery, func() {
+			s.post(n, mail)
+			mail = nil
+		})
+	})
+}
+
+func named(item evidence.Item) history.Item {
+	return history.Item{Scheme: item.Scheme().String(), Fingerprint: hex.EncodeToString(item.Fingerprint())}
+}
+
+func (s *slice) post(n *node, mail []history.Item) {
+	if len(mail) > 0 {
+		s.Go(func() { _, _ = n.Deliver(mail) }) // A peer that is down loses its mail.
+	}
+}
+
+// singles draws the whole network's reports for a moment, and sends those that pass a loaded committee.
+func (s *slice) singles(expected float64) {
+	for range int(expected + s.random.Float64()) {
+		holder, item := roster.ID(s.random.IntN(s.Nodes)), s.newItem(plain)
+		at, home := s.committeeOf(holder), s.rules.Assign(item).Home
+		for at != home && !slices.Contains(s.loaded, at) {
+			at = s.rules.Layout.Toward(at, home)
+		}
+		if slices.Contains(s.loaded, at) && s.nodes[holder].standIn {
+			s.report(s.stamp(item, holder, s.rules.Rate()))
+		}
+	}
+}
+
+// stamp returns a true report, with a ticket among the lowest share of all.
+func (s *slice) stamp(item evidence.Item, holder roster.ID, share float64) evidence.Report {
+	terms := evidence.Terms{Date: s.wall(), Ticket: evidence.Ticket(s.random.Float64() * (share*math.MaxUint32 - 1))}
+	return evidence.Report{Item: item, Holder: holder, Evidence: terms.Sign(s.signer, s.founded.Source, evidence.Stamp, item.Fingerprint(), holder)}
+}
+
+// A sentReport is a stand-in's, and has gone on the paths from first up to before next.
+type sentReport struct {
+	evidence.Report
+	first, next, tries int
+}
+
+// report does as a reporter does, but for its fallbacks.
+func (s *slice) report(r evidence.Report) {
+	sent, digest := &sentReport{Report: r, next: s.random.IntN(s.rules.Layout.Paths())}, r.Digest()
+	s.standIns.awaiting[digest] = sent
+	var try func(kind wire.Kind)
+	try = func(kind wire.Kind) {
+		if s.standIns.awaiting[digest] == nil {
+			return
+		}
+		own, _ := s.rules.Layout.Place(r.Holder)
+		sent.first, sent.next, sent.tries = sent.next, sent.next+s.rules.Roster.Sizes.Paths-1, sent.tries+1
+		s.sendOn(kind, r, own.Seat, own.Seat+1)
+		s.sendOn(kind, r, sent.first, sent.next)
+		s.after(s.retry(sent.tries), func() { try(wire.Retries) })
+	}
+	try(wire.Reports)
+}
+
+func (s *slice) retry(tries int) time.Duration {
+	const roundTrip = 3 * params.Tick
+	return params.Retry(sliceEpoch, s.rules.Layout.Hops(), roundTrip, tries)
+}
+
+// sendOn sends a stand-in's report on some paths, counted round in a circle.
+func (s *slice) sendOn(kind wire.Kind, r evidence.Report, first, next int) {
+	layout, home := s.rules.Layout, s.rules.Assign(r.Item).Home
+	m := wire.Message{Kind: kind, Period: s.rules.Period(s.rules.EpochOf(r)), Body: r.Pack(nil)}
+	for i := first; i < next; i++ {
+		path := i % layout.Paths()
+		s.standIns.carry(m.Along(path, r.Holder, layout.At(home, path)), r.Holder)
+	}
+}
+
+func (r *standIns) takeReceipt(receipt rules.Receipt) {
+	for _, digest := range receipt.Digests {
+		sent := r.awaiting[digest]
+		if sent == nil {
+			continue
+		}
+		if c := r.byItem[sent.Item]; c != nil {
+			if _, err := r.rules.VerifyReceipt(receipt); err != nil {
+				return
+			}
+			c.saved = append(c.saved, sent.Holder)
+		}
+		delete(r.awaiting, digest)
+		r.sendOn(wire.Copies, sent.Report, sent.next, sent.first+r.rules.Layout.Paths()-1)
+	}
+}
+
+func isLiar(n *node) bool   { return n.liar }
+func isHonest(n *node) bool { return !n.liar }
+func isAnyone(*node) bool   { return true }
+
+// draw returns so many stand-ins of some sort, in ascending order.
+func (s *slice) draw(count int, wanted func(*node) bool) []roster.ID {
+	drawn := map[roster.ID]bool{}
+	for len(drawn) < count {
+		if n := s.nodes[s.random.IntN(s.Nodes)]; n.standIn && wanted(n) {
+			drawn[n.id] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(drawn))
+}
+
+// popular returns the fewest honest holders of an item that must be listed.
+func (s *slice) popular() int {
+	return int(math.Ceil(float64(s.Nodes) * 2 / 3 * float64(s.rules.Roster.Sizes.PopularPPM) / roster.Million))
+}
+
+// auditedCampaign is three times in four just popular, and otherwise just rare.
+func (s *slice) auditedCampaign(home int) {
+	holders := s.draw(s.popular(), isHonest)
+	if s.chance(0.25) {
+		holders = s.draw(max(1, s.Nodes*s.rules.Roster.Sizes.RarePPM/roster.Million-1), isAnyone)
+	}
+	s.campaign(home, holders, s.between(0, 2*time.Second))
+}
+
+// campaign delivers an item that the liars bury, and whose home and jury run.
+func (s *slice) campaign(home int, holders []roster.ID, length time.Duration) {
+	item := s.itemWhere(buried, func(a rules.Assignment) bool { return a.Home == home && a.Jury == 0 })
+	s.bury(item)
+	c := s.follow(item, len(holders))
+	for _, holder := range holders {
+		s.after(s.between(0, length), func() {
+			if c.delivered++; c.delivered == s.popular() {
+				c.popularAt = s.now
+			}
+			r := s.stamp(item, holder, 1)
+			if s.rules.Sampled(r) {
+				c.reported = append(c.reported, holder)
+				s.report(r)
+			}
+		})
+	}
+}
+
+func (s *slice) bury(item evidence.Item) {
+	s.den.Attack(trace.Line{Attack: trace.Bury, Item: named(item).Fingerprint, By: s.liars})
+}
+
+// newProof returns one without reports, of an item whose jury runs and whose home does not.
+func (s *slice) newProof(mark byte) rules.Proof {
+	return rules.Proof{Item: s.itemWhere(mark, func(a rules.Assignment) bool { return a.Jury == 0 && !s.runs[a.Home] }), CountedIn: s.epoch()}
+}
+
+// campaignElsewhere has stand-ins prove an item, and then recount it. Sizes follow Zipf's law, and liars bury half.
+func (s *slice) campaignElsewhere(rations map[int]*flow.Ration) {
+	sizes, proof := s.rules.Roster.Sizes, s.newProof(oneOf(s.world, plain, buried))
+	if proof.Item.Fingerprint()[0] == buried {
+		s.bury(proof.Item)
+	}
+	if s.Now() > warmUp && s.Now() < s.For {
+		s.follow(proof.Item, 0).popularAt = s.now
+	}
+	s.prove(proof, s.draw(sizes.Need, isHonest), 1, rations)
+	reports := int(min(float64(sizes.Need)/s.random.Float64(), float64(s.Nodes)/4*s.rules.Rate()))
+	s.after(2*params.BatchEvery(sliceEpoch), func() {
+		_, enough := s.rules.Count(min(reports, sizes.Sample), math.MaxUint32)
+		if enough > sizes.Need && s.standIns.listed[proof.Item] > 0 {
+			s.prove(proof, s.draw(enough, isHonest), min(1, float64(sizes.Sample)/float64(reports)), rations)
+		}
+	})
+}
+
+// prove does as the provers of a committee do, until the item is listed. The holders' tickets are in the lowest share of the sample.
+func (s *slice) prove(proof rules.Proof, holders []roster.ID, share float64, rations map[int]*flow.Ration) {
+	sizes, layout, home := s.rules.Roster.Sizes, s.rules.Layout, s.rules.Assign(proof.Item).Home
+	proof.CountedIn = s.epoch()
+	for _, holder := range holders {
+		proof.Reports = append(proof.Reports, s.stamp(proof.Item, holder, share*s.rules.Rate()))
+	}
+	// The committee's ration sees one jury's share of its proofs, so it has that share of the allowance, and of the names.
+	if rations[home] == nil {
+		planned := float64(sizes.PlannedListings*min(sizes.Sample, params.RecountFactor*sizes.Need)) / float64(layout.Committees()*sizes.Juries)
+		rations[home] = flow.NewRation(planned, s.Nodes/sizes.Juries, sizes.Need, sliceEpoch)
+	}
+	for i, holder := range holders {
+		holders[i] = holder/roster.ID(3*sizes.Juries)*3 + holder%3
+	}
+	ration, count := rations[home], s.rules.EntryOf(proof).Count
+	var try func(tries int)
+	try = func(tries int) {
+		if s.standIns.listed[proof.Item] >= count {
+			return
+		}
+		s.after(s.retry(tries), func() { try(tries + 1) })
+		if first := tries == 1 && len(holders) == sizes.Need; first || ration.Admits(s.now, ration.Price(s.now, holders)) {
+			ration.Charge(s.now, holders)
+			s.sendProof(home, s.rules.Message(proof, s.epoch()))
+		}
+	}
+	try(1)
+}
+
+func (s *slice) sendProof(home int, m wire.Message) {
+	for _, id := range s.juriesOf(m.Epoch)[0].Jurors {
+		juror, _ := s.rules.Layout.Place(id)
+		prover := s.rules.Layout.At(home, juror.Seat)
+		s.standIns.carry(m.Along(juror.Seat, prover, id), prover)
+	}
+}
+
+// aimJunk has liars report true items of the target committee, a few dozen at a time and each on one path.
+// Many liars hold each item, since aiming one takes the simulator a hash for each committee.
+func (s *slice) aimJunk(reportsPerSecond float64) {
+	items := make([]evidence.Item, 32)
+	renew := func(i int) {
+		items[i] = s.itemWhere(plain, func(a rules.Assignment) bool { return a.Home == s.target })
+	}
+	for i := range items {
+		renew(i)
+	}
+	s.atRate(s.Junk, func() { renew(s.random.IntN(len(items))) })
+	s.atRate(reportsPerSecond/float64(len(items)), func() {
+		liar, path := s.draw(1, isLiar)[0], s.random.IntN(s.rules.Layout.Paths())
+		m := wire.Message{Kind: wire.Reports, Period: s.rules.Period(s.epoch())}
+		for _, item := range items {
+			m.Body = s.stamp(item, liar, s.rules.Rate()).Pack(m.Body)
+		}
+		s.standIns.carry(m.Along(path, liar, s.rules.Layout.At(s.target, path)), liar)
+	})
+}
+
+// planFailures adds every attack on committees and juries, a hot item, a restart of 5% of all peers, and a peer that is cut off.
+func (s *slice) planFailures() {
+	crews := [][]string{
+		{trace.Inflate, trace.Stall, trace.Shout, trace.Creep},
+		{trace.Deflate, trace.Hurry, trace.Whisper, trace.Preempt},
+	}
+	for i, id := range s.liars {
+		for _, attack := range append(crews[i%len(crews)], trace.Drop, trace.Equivocate, trace.Spoil, trace.Tease, trace.Vouch) {
+			s.den.Attack(trace.Line{Attack: attack, By: []int{id}})
+		}
+	}
+	s.after(s.For/2, func() {
+		s.campaign(s.target, s.draw(s.Nodes/2, isAnyone), time.Second)
+		for _, n := range s.nodes {
+			if s.chance(0.05) {
+				s.bounce(n)
+			}
+		}
+	})
+	s.after(warmUp, func() {
+		n := s.honest(s.target)[0]
+		n.deaf, n.mute, s.cutAt = true, true, s.now
+		s.after(downFor, func() { n.deaf, n.mute = false, false })
+	})
+}
+
+func (s *slice) bounce(n *node) {
+	if n.standIn {
+		n.dark = true
+		s.after(downFor, func() { n.dark = false })
+		return
+	}
+	n.kill()
+	s.after(downFor, func() { s.fail(n.start()) })
+}
