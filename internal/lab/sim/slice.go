@@ -31,9 +31,11 @@ type SliceOptions struct {
 	// Homes is how many committees run so as to count campaigns.
 	Homes int
 	// Junk is the items that each liar receives in a second, in the junk workloads.
-	Junk     float64
-	Calm     bool // as in Options
-	Progress func(stage string)
+	Junk float64
+	// CustomSizes is as in a trace's header.
+	CustomSizes map[string]int
+	Calm        bool // as in Options
+	Progress    func(stage string)
 }
 
 // SliceWorkloads names what a slice can be put through.
@@ -91,7 +93,7 @@ func RunSlice(ctx context.Context, o SliceOptions) (*SliceResult, error) {
 }
 
 func newSlice(o SliceOptions) (*slice, error) {
-	h := trace.Header{Nodes: o.Nodes, Epoch: sliceEpoch.Seconds()}
+	h := trace.Header{Nodes: o.Nodes, Epoch: sliceEpoch.Seconds(), CustomSizes: o.CustomSizes}
 	keys := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab scale %d", o.Seed)))
 	signatures := newSignatures()
 	signatures.real = sigtest.Backend{} // No checker outside reads them.
@@ -153,6 +155,9 @@ func (s *slice) choose() error {
 		if n.liar {
 			s.liars = append(s.liars, int(n.id))
 		}
+	}
+	if 2*len(s.running) > s.Nodes {
+		return fmt.Errorf("%d of %d peers would run, which leaves too few stand-ins; simulate the whole network", len(s.running), s.Nodes)
 	}
 	return nil
 }

@@ -125,8 +125,12 @@ func (s *slice) singles(expected float64) {
 		for at != home && !slices.Contains(s.loaded, at) {
 			at = s.rules.Layout.Toward(at, home)
 		}
-		if slices.Contains(s.loaded, at) && s.nodes[holder].standIn {
+		switch n := s.nodes[holder]; {
+		case !slices.Contains(s.loaded, at):
+		case n.standIn:
 			s.report(s.stamp(item, holder, s.rules.Rate()))
+		case !slices.Contains(s.loaded, s.committeeOf(holder)): // The others are fed.
+			s.post(n, []history.Item{named(item)})
 		}
 	}
 }
@@ -143,7 +147,7 @@ type sentReport struct {
 	first, next, tries int
 }
 
-// report does as a reporter does, but for its fallbacks.
+// report does as a reporter does, except that it tries no fallback, and ignores the answers to its probes.
 func (s *slice) report(r evidence.Report) {
 	sent, digest := &sentReport{Report: r, next: s.random.IntN(s.rules.Layout.Paths())}, r.Digest()
 	s.standIns.awaiting[digest] = sent
@@ -170,6 +174,9 @@ func (s *slice) retry(tries int) time.Duration {
 func (s *slice) sendOn(kind wire.Kind, r evidence.Report, first, next int) {
 	layout, home := s.rules.Layout, s.rules.Assign(r.Item).Home
 	m := wire.Message{Kind: kind, Period: s.rules.Period(s.rules.EpochOf(r)), Body: r.Pack(nil)}
+	if kind == wire.Probe {
+		m.Body = r.Item.Pack(nil)
+	}
 	for i := first; i < next; i++ {
 		path := i % layout.Paths()
 		s.standIns.carry(m.Along(path, r.Holder, layout.At(home, path)), r.Holder)
@@ -189,7 +196,7 @@ func (r *standIns) takeReceipt(receipt rules.Receipt) {
 			c.saved = append(c.saved, sent.Holder)
 		}
 		delete(r.awaiting, digest)
-		r.sendOn(wire.Copies, sent.Report, sent.next, sent.first+r.rules.Layout.Paths()-1)
+		r.sendOn(wire.Probe, sent.Report, sent.next, sent.first+r.rules.Layout.Paths()-1)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -96,13 +97,13 @@ func (r *standIns) tick() {
 		}
 	}
 	r.ends = slices.DeleteFunc(r.ends, func(e *standInEnd) bool { return e.closed })
-	says := r.rules.Period(r.epoch())
+	now, says := clock.Time{Wall: r.wall(), Mono: r.now}, r.rules.Period(r.epoch())
 	for _, e := range r.ends {
 		for ; e.announced < len(r.news) && !e.near.liar; e.announced++ {
 			e.post(r.news[e.announced])
 		}
 		e.retransmit()
-		e.links.Flush(r.now, says, func(_ roster.ID, frame []byte) { e.send(frame) })
+		e.links.Flush(now, says, func(_ roster.ID, frame []byte) { e.send(frame) })
 	}
 }
 
@@ -155,7 +156,7 @@ func (r *standIns) carry(m wire.Message, at roster.ID) {
 	hops := r.way(append(room[:0], m.Origin), r.committeeOf(m.Origin), r.committeeOf(m.To), m.Path)
 	hops = slices.Compact(append(hops, m.To))
 	buried, delay := isBuried(m), time.Duration(0)
-	m.Lazy = m.Kind == wire.Copies
+	m.Lazy = m.Kind.Lazy()
 	for i := slices.Index(hops, at); i >= 0; i++ {
 		n := r.nodes[hops[i]]
 		wait, kept := r.queue(n.id, m)
@@ -191,7 +192,7 @@ func (r *standIns) hop(from, to *node, lazy bool) time.Duration {
 func (r *standIns) queue(id roster.ID, m wire.Message) (wait time.Duration, kept bool) {
 	const burst = 2 * time.Second
 	kind := m.Kind
-	if kind == wire.Receipt {
+	if kind == wire.Receipt || kind == wire.Probe {
 		kind = params.Carried
 	}
 	class := slices.IndexFunc(params.Classes, func(c params.Class) bool { return slices.Contains(c.Kinds, kind) })
