@@ -41,6 +41,7 @@ It fails if promise 2, 3 or 4 is broken. The workloads: ` + strings.Join(sim.Sli
 	flags.DurationVar(&o.For, "for", 40*time.Second, "how long audited campaigns go on; the run takes 25 s more")
 	flags.IntVar(&o.Homes, "homes", 6, "committees that run so as to count audited campaigns")
 	flags.Float64Var(&o.Junk, "junk", workload.DefaultJunk, "in the junk workloads, items a second to each liar")
+	flags.StringToIntVar(&o.CustomSizes, "size", nil, "set one of the roster's sizes, as `NAME=N`, as in the command trace")
 	flags.BoolVar(&o.Calm, "calm", false, "no loss, no wrong clocks and hardly any delay, as among processes on one machine")
 	return cmd
 }

@@ -17,6 +17,7 @@ type SliceResult struct {
 	Running  int    `json:"running"`
 	Workload string `json:"workload"`
 	Seed     uint64 `json:"seed"`
+	Jurors   int    `json:"jurors"`
 	// Flag is the time from when an item is popular until 95% of the honest peers that watch have listed it.
 	// FlagAtTarget is that for the committee that attacks are aimed at, and FromProof for items that stand-ins prove.
 	Flag         Delays `json:"flag_s"`
@@ -176,6 +177,7 @@ func (c Cost) detailed(p *process) Cost {
 
 func (s *slice) judge(costs map[string]Cost) *SliceResult {
 	r := &SliceResult{Nodes: s.Nodes, Running: len(s.running), Workload: s.Workload, Seed: s.Seed, Costs: costs}
+	r.Jurors = len(s.juriesOf(1)[0].Jurors)
 	r.StaleShare = math.Round(1e4*float64(s.staleLooks)/float64(s.looks)) / 1e4
 	delays, asking := map[*Delays][]float64{}, 0
 	for i, f := range s.followed {
