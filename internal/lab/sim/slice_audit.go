@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -26,7 +27,7 @@ type SliceResult struct {
 	// Miscounted is how many listed items' counts were not within 25% by the end, which is before their deadlines.
 	Miscounted int `json:"miscounted"`
 	Rare       int `json:"rare_items"`
-	// Of the audited items' Reported reports, Saved had receipts, and Tallied were those of items whose tallies had a majority.
+	// Of the audited items' Reported reports, Saved had receipts, and Tallied were those of items whose tallies an honest member signed.
 	Reported int `json:"reported"`
 	Saved    int `json:"saved"`
 	Tallied  int `json:"tallied"`
@@ -68,12 +69,13 @@ type audit struct {
 type auditedItem struct {
 	item                evidence.Item
 	holders, delivered  int // no holders if stand-ins prove it
-	reported, saved     []roster.ID
+	reported            map[roster.ID]evidence.Report
+	saved               []roster.ID
 	popularAt, listedAt time.Duration
 }
 
 func (a *audit) follow(item evidence.Item, holders int) *auditedItem {
-	f := &auditedItem{item: item, holders: holders}
+	f := &auditedItem{item: item, holders: holders, reported: map[roster.ID]evidence.Report{}}
 	a.followed, a.unlisted, a.byItem[item] = append(a.followed, f), append(a.unlisted, f), f
 	return f
 }
@@ -230,17 +232,34 @@ func (s *slice) judgeCount(f *auditedItem, r *SliceResult) {
 	}
 }
 
-// judgeTally checks promise 3: a committee's count has every saved report, and none twice.
+// judgeTally checks promise 3 as package check does: a tally has every saved report, and counts none twice.
 func (s *slice) judgeTally(f *auditedItem, asker *node, r *SliceResult) {
-	saved := len(f.saved)
-	r.Reported, r.Saved = r.Reported+len(f.reported), r.Saved+saved
+	saved := slices.Clone(f.saved)
+	r.Reported, r.Saved = r.Reported+len(f.reported), r.Saved+len(saved)
 	// A report counts in the epoch of its date, and in the next.
 	tally, err := asker.Tally(named(f.item), s.epoch())
-	if err != nil || tally.Count == nil {
+	if err != nil {
 		return
 	}
-	r.Tallied += saved
-	if *tally.Count < saved || *tally.Count > len(f.reported) {
-		s.violate("promise 3: %v has %d reports, %d of them saved, and a tally of %d", f.item, len(f.reported), saved, *tally.Count)
+	honest := 0
+	for _, t := range tally.Tallies {
+		if s.nodes[t.Member].liar {
+			continue
+		}
+		if honest++; t.Count > len(f.reported) {
+			s.violate("promise 3: %v has %d reports, and peer %d counts %d", f.item, len(f.reported), t.Member, t.Count)
+		}
+	}
+	if honest == 0 {
+		return
+	}
+	r.Tallied += len(saved)
+	if captured := 2*honest <= len(tally.Tallies); !captured && tally.Count != nil && *tally.Count < len(saved) {
+		s.violate("promise 3: %v has %d saved reports, and a tally of %d", f.item, len(saved), *tally.Count)
+	}
+	missing := slices.DeleteFunc(saved, func(id roster.ID) bool { return slices.Contains(tally.Holders, uint32(id)) })
+	// An answer cannot hold all of a hot item's reports.
+	if len(missing) > 0 && len(f.reported) <= params.MaxAnswerReports {
+		s.violate("promise 3: the tally of %v lacks %d saved reports", f.item, len(missing))
 	}
 }

@@ -147,7 +147,7 @@ type sentReport struct {
 	first, next, tries int
 }
 
-// report does as a reporter does, except that it tries no fallback, and ignores the answers to its probes.
+// report does as a reporter does, except that it tries no fallback.
 func (s *slice) report(r evidence.Report) {
 	sent, digest := &sentReport{Report: r, next: s.random.IntN(s.rules.Layout.Paths())}, r.Digest()
 	s.standIns.awaiting[digest] = sent
@@ -241,7 +241,7 @@ func (s *slice) campaign(home int, holders []roster.ID, length time.Duration) {
 			}
 			r := s.stamp(item, holder, 1)
 			if s.rules.Sampled(r) {
-				c.reported = append(c.reported, holder)
+				c.reported[holder] = r
 				s.report(r)
 			}
 		})

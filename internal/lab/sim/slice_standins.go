@@ -192,7 +192,7 @@ func (r *standIns) hop(from, to *node, lazy bool) time.Duration {
 func (r *standIns) queue(id roster.ID, m wire.Message) (wait time.Duration, kept bool) {
 	const burst = 2 * time.Second
 	kind := m.Kind
-	if kind == wire.Receipt || kind == wire.Probe {
+	if kind == wire.Receipt || kind == wire.Probe || kind == wire.Missing {
 		kind = params.Carried
 	}
 	class := slices.IndexFunc(params.Classes, func(c params.Class) bool { return slices.Contains(c.Kinds, kind) })
@@ -215,6 +215,12 @@ func (r *standIns) arrive(m wire.Message) {
 	case wire.Receipt:
 		if receipt, err := rules.ReadReceipt(m.Epoch, m.Body); err == nil {
 			r.takeReceipt(receipt)
+		}
+	case wire.Missing:
+		for _, item := range rules.ReadItems(m.Body) {
+			if audited := r.byItem[item]; audited != nil && audited.reported[m.To].Evidence != nil {
+				r.sendOn(wire.Copies, audited.reported[m.To], m.Path, m.Path+1)
+			}
 		}
 	case wire.Reports, wire.Retries:
 		reports, _ := evidence.Unpack(m.Body)
