@@ -22,7 +22,7 @@ LONG     = ^Test(HardshipsCatchPlantedBugs|JunkBuriesNoRealCampaign|ABurstOfCamp
 # The packages that have tests behind the build tag `mail`.
 MAIL     = $(sort $(dir $(shell grep -rl '^//go:build mail' ./e2e)))
 
-.PHONY: build demo test test-long race test-mail lint ci dist generate soak fuzz bench score clean help
+.PHONY: build demo test test-long race test-mail lint ci dist generate soak fuzz bench scale score clean help
 
 build: ## Put tallyfold and tallylab in bin/
 	go build -o bin/ ./cmd/...
@@ -72,6 +72,18 @@ fuzz: ## Fuzz each decoder for $FUZZ
 
 bench: build ## Play $WORKLOAD on eight real nodes a core, and print the summary
 	bin/tallylab trace $(WORKLOAD) --nodes $(NODES) --seed $(SEED) | bin/tallylab run -
+
+# make -j3 scale SCALE='siege-10000 junk-400000'. A run takes 3 to 15 minutes, and up to 12 GiB.
+SCALE ?= $(foreach n,1000 10000 100000 400000,siege-$n failures-$n junk-$n) junk-aimed-400000
+
+scale: $(SCALE:%=out/scale/%.json) ## Simulate slices of large networks, and redraw the plot in docs/scale.md
+	cat $^ > docs/results/scale.jsonl
+	docs/results/scale.py
+
+# Under junk a jury has 80 members, or the run would take four times the time and memory.
+out/scale/%.json: build
+	mkdir -p $(@D)
+	run=$*; bin/tallylab scale $${run%-*} --nodes $${run##*-} --seed $(SEED) --for 23s $(if $(findstring junk,$*),--size jury_size=80) > $@
 
 # make score CORPORA='spam=../phishing_pot/email ../another'
 score: build out/sa ## Score the keys of mail beside Pyzor's and Rspamd's, on npm's corpus and $CORPORA; needs npm, and root to install those two
