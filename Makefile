@@ -12,7 +12,7 @@ NODES    ?= $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) * 8)); echo $$((n < 24 ?
 
 # Simulations take every core, and would starve the tests that live by the wall
 # clock. So those run afterwards, and on a small machine one package at a time.
-TIMED    = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/clustertest/ || $$1 ~ /node\/(link|tick)$$/ { print $$1 }')
+TIMED    = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/clustertest/ || $$1 ~ /node\/link$$/ { print $$1 }')
 SMALL    = $(shell test "$$(nproc)" -ge 8 || echo -p 1)
 in-turn  = go test $1 $(SMALL) $(filter-out $(TIMED),$(shell go list ./...)); first=$$?; go test $1 $(SMALL) $(TIMED) && exit $$first
 
@@ -57,8 +57,7 @@ ARCHES ?= amd64 arm64
 dist: ## Put static binaries for Linux, as tarballs and Debian packages, in dist/; needs dpkg-deb
 	contrib/dist.sh dist $(ARCHES)
 
-generate: ## Regenerate the wire code and docs/openapi.json
-	go generate ./...
+generate: ## Regenerate docs/openapi.json
 	go test ./internal/node/api -update
 
 soak: build ## Simulate 10,000 random traces, for $SOAK at most; a failure prints its replay command

@@ -1,77 +1,97 @@
 # Journal
 
-One file for each decision: the problem, the options with their numbers, the choice, and what went
-wrong. In the order in which they came up:
+One file for each decision: the problem, the options with their numbers, the choice, and what went wrong.
+An entry says what we knew then, and is not brought up to date. This page says which conclusions still stand.
 
-| The first network | |
+Tallyfold has had three designs:
+
+| design | where | an item was listed when |
+|---|---|---|
+| the baseline | commit `9e44b6b` | a majority of its committee said so |
+| the first protocol | commit `3af02e5` | a jury, drawn by a threshold beacon, had sampled its proof |
+| **the second protocol** | [docs/protocol.md](../docs/protocol.md) | a jury, drawn from the roster's seed, has verified its proof |
+
+Start with [second-protocol](second-protocol.md), and then [listing](listing.md) and [outside](outside.md).
+
+Older entries use the first protocol's words: *lane* for path, *bundle* for batch, *editor* for proposer, *edition* for update and *pulse* for heartbeat.
+Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence have no successors. Its documents and raw results are in its commit: `git show 3af02e5:docs/protocol.md`.
+
+## These stand
+
+| The protocol | |
 |---|---|
-| [evidence](evidence.md) | what a report carries, and who checks it |
-| [dkim](dkim.md) | the sender's own signature as evidence, added later |
-| [fingerprints](fingerprints.md), [milter](milter.md) | one name for a mailing and not for receipts; never holding mail up |
-| [committees-and-overlay](committees-and-overlay.md) | lanes, stand-ins, the ring, and what it means to hear a neighbour |
-| [receipts](receipts.md) | one root that a whole committee signs |
-| [beacon](beacon.md), [roster](roster.md) | one value an epoch; changing who is in |
-| [seed](seed.md), [bls](bls.md) | later: dropping the beacon, and sizes that follow the roster; signatures that add up |
-| [transport](transport.md), [storage](storage.md), [daemon](daemon.md) | links, the log, and the process around the protocol |
-| [runtime-tricks](runtime-tricks.md) | later: leaving the Go runtime alone, and what that costs; taking mail whatever the state of the network |
-| [baseline](baseline.md) | the version that all others are measured against |
-| [baseline](baseline.md) | the two versions that others are measured against: the first protocol, and the one with no jury |
+| [second-protocol](second-protocol.md) | why the first was replaced, and by what |
+| [proposers](proposers.md) | how a jury gets its work |
+| [fairness](fairness.md) | who goes first when liars make true junk |
+| [one-queue](one-queue.md) | what a peer does when there is too much to do |
+| [signatures](signatures.md), [bls](bls.md) | which kind of signature is used where, and what each costs |
+| [probes](probes.md) | a receipt that only liars signed |
+| [tick](tick.md) | how often a peer acts |
+| [seed](seed.md) | dropping the beacon, and sizes that follow the roster |
+| [silent-links](silent-links.md) | recovering from a cut on any kernel |
+| [storage](storage.md) | the log |
+| [runtime-tricks](runtime-tricks.md) | leaving the Go runtime alone, and taking mail whatever the state of the network |
 
 | Checking it | |
 |---|---|
-| [lab](lab.md), [checker](checker.md), [simulator](simulator.md) | workloads, faults, and judging a run from outside |
-| [limits](limits.md) | CPU, disk and bandwidth in the simulator, and how well they match real processes |
-| [baseline-under-attack](baseline-under-attack.md) | what liars do to a committee's majority |
-| [outside](outside.md) | thirteen faults that the lab missed, why, and the fixes of four |
+| [lab](lab.md) | addresses, partitions and costs on one machine |
 | [stricter-checker](stricter-checker.md) | owing what was offered, judging stale time, true junk, and lost machines |
-| [liars-and-strangers](liars-and-strangers.md) | a knock before the handshake, bounded work in a tick, and a juror's draw |
-| [silent-links](silent-links.md) | recovering from a cut on any kernel |
-| [lab-second](lab-second.md) | judging a sample by its tickets, one range of seeds, and the tests that were retired |
-| [review](review.md) | reading the protocol in order to break it |
-| [finishing-attacks](finishing-attacks.md) | picked recipients, twins as two processes, repeats, and a soak of sampled networks |
-| [liars-second](liars-second.md) | every attack and ambush against the second protocol: kept or retired, and what they broke |
-| [attacked](attacked.md) | the second protocol, attacked by a reader who had not written it |
-| [outside-check](outside-check.md) | a second client and checker, and the empty tallies that they found |
-
-| A third lying | |
-|---|---|
-| [listing](listing.md) | majority, larger committees, proofs for all, or a jury |
-| [long-soak](long-soak.md) | what 13,680 seeds found, and what is still open |
-| [fallbacks](fallbacks.md) | saving reports when many committees have no majority |
-| [editors](editors.md) | how a jury gets its work, and what a lying editor can do |
-
-| Speed and cost | |
-|---|---|
-| [tips](tips.md) | a quick way to the first listing |
-| [overload](overload.md) | why the network stayed down after a peak |
-| [checking-less](checking-less.md) | the jury's CPU |
-| [sending-once](sending-once.md) | an item keeps its committee, and an epoch inherits reports |
-| [crowding](crowding.md) | fitting 1,000 nodes on one machine, sweeps, and pushing back |
-| [slow-jury](slow-jury.md) | why counts came late, resting editors, and ten spotters |
-| [standing-in](standing-in.md) | the tail of time to flag: runs of lying editors, and liars that offer and withhold |
-| [full-machine](full-machine.md) | what a healed cut costs with no CPU to spare, and why jurors do not go first |
-| [torn](torn.md) | a cut that the jury hides, and pushing back by degrees |
-| [suspense](suspense.md) | links that outlast a cut, and doing its work once |
-| [damming](damming.md) | a flood of true claims on a full machine |
-| [around-the-protocol](around-the-protocol.md) | huge pages, a jam at the disk, lookups, and large histories |
-| [memory](memory.md) | five-minute epochs |
-| [many-machines](many-machines.md) | three sites, cuts and power loss |
-
-| 400,000 peers | |
-|---|---|
-| [proofs](proofs.md) | panels, and why not succinct proofs |
-| [sampling](sampling.md) | one rate or two |
-| [long-lanes](long-lanes.md) | routes of three hops |
-| [wide-networks](wide-networks.md) | where the bytes and seconds went |
+| [lab-second](lab-second.md) | judging a sample by its tickets, and the tests that were retired |
+| [outside-check](outside-check.md) | a second check, by someone who had read neither the node nor the checker |
+| [liars-second](liars-second.md), [attacked](attacked.md) | attacks on the second protocol. Some that they call open have since been closed: [security.md](../docs/security.md#6-what-is-not-stopped) has the rest |
 
 | Mail and operators | |
 |---|---|
-| [breaking-mail](breaking-mail.md) | a review of all this: floods of signed mail, guessed codes, hostile pages |
-| [full-jury](full-jury.md) | shorter proofs of signed mail, and who goes first when liars fill the jury |
-| [known-senders](known-senders.md) | whom a relay never marks, and why signatures are no longer evidence |
+| [near-keys](near-keys.md), [scopes](scopes.md) | three keys that near copies share, scored on real mail; clones against many domains |
+| [known-senders](known-senders.md) | whom a relay never marks, and why senders' signatures are not evidence |
 | [remembering](remembering.md) | a week of listings in 256 MiB |
-| [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin; the corpus through Postfix while a third lie |
+| [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin |
 | [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
 | [pages](pages.md) | the status page, and the demo's live view |
-| [operating](operating.md) | judging a clock, guarding the API, and trying the guide |
-| [near-keys](near-keys.md), [scopes](scopes.md) | three keys that near copies share, scored on real mail; clones against many domains |
+
+## These stand in part
+
+Their measurements of a network are of the first protocol, or of the baseline.
+
+| entry | what stands | what does not |
+|---|---|---|
+| [listing](listing.md) | a jury, and not committees' majorities, larger committees or proofs for all | panels; the costs of certificates |
+| [evidence](evidence.md) | a report proves itself, and is dated by its evidence | spot checks and closing flows: every peer now verifies all that it carries |
+| [committees-and-overlay](committees-and-overlay.md) | the layout, the ring, and what it means to hear a neighbour | one path at a time: a report now takes twelve or more |
+| [long-lanes](long-lanes.md) | three hops at 400,000 peers; several paths and one batch | all about calls and the beacon |
+| [receipts](receipts.md) | one root that a whole committee signs | probing by root, and checking only some signatures |
+| [fallbacks](fallbacks.md) | five fallbacks; a stale member still signs batches | the details of choosing among them |
+| [sending-once](sending-once.md) | an item keeps its committee, and a report is sent once for two epochs | that this is for small networks only |
+| [roster](roster.md) | holding 400,000 members, differences, and letting a sleeper back in | the keepers' ceremony; the figures for memory |
+| [transport](transport.md) | TLS over TCP, read from our own epoll set on the tick | the kernel timer; resetting links; the limit on handshakes |
+| [daemon](daemon.md) | one lock, readers that never take it, and the libraries | tuning threads and the collector |
+| [memory](memory.md) | the compact list | moving old indexes to disk; pacing the collector |
+| [liars-and-strangers](liars-and-strangers.md) | the knock before a handshake; bounded work in a tick | sampling a proof |
+| [outside](outside.md) | why the lab missed thirteen faults; showing only what is synced; no count before catching up | the fixes of F1 and F7; the tests that were expected to fail |
+| [checker](checker.md) | following every list, and planting bugs | its excuses, which [were narrowed](stricter-checker.md); its findings |
+| [simulator](simulator.md), [limits](limits.md) | one player for real and simulated runs; charging work at measured prices | what they found; the soak's speed |
+| [many-machines](many-machines.md) | a lab with no centre | the results |
+| [milter](milter.md) | a process of its own, and its defences | what it says of signatures and stamps |
+| [breaking-mail](breaking-mail.md) | the faults of the milter and the API | all about signed mail as evidence |
+| [operating](operating.md) | guarding the API; what *ready* means | that heartbeats carry no wall time; the guide that was tried |
+
+## These are history
+
+| The baseline, and the first protocol's parts | |
+|---|---|
+| [baseline](baseline.md), [baseline-under-attack](baseline-under-attack.md) | the two versions that others are measured against; what liars do to a committee's majority |
+| [beacon](beacon.md) | one unpredictable value an epoch |
+| [editors](editors.md), [standing-in](standing-in.md) | proposing in time slots, and the slots that liars waste |
+| [tips](tips.md) | a second, quick way to a listing |
+| [proofs](proofs.md), [sampling](sampling.md), [wide-networks](wide-networks.md) | 400,000 peers: panels and why not succinct proofs; two rates of sampling; where the bytes went |
+| [dkim](dkim.md), [full-jury](full-jury.md) | the sender's own signature as evidence, and its long proofs |
+| [fingerprints](fingerprints.md) | one exact hash for a message |
+| [review](review.md), [finishing-attacks](finishing-attacks.md), [long-soak](long-soak.md) | attacks on it, and what 13,680 seeds found |
+
+| Fitting 1,000 of its nodes on one machine | |
+|---|---|
+| [overload](overload.md), [crowding](crowding.md) | why the network stayed down after a peak; pushing back |
+| [checking-less](checking-less.md), [slow-jury](slow-jury.md) | the jury's CPU, and counts that came late |
+| [full-machine](full-machine.md), [torn](torn.md), [suspense](suspense.md) | what a healed cut costs with no CPU to spare |
+| [damming](damming.md) | a flood of true claims |
+| [around-the-protocol](around-the-protocol.md) | huge pages, a jam at the disk, lookups, and large histories |

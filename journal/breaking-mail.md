@@ -15,7 +15,7 @@ refused its mail would collect several. The checker counts copies: a borrower ma
 |---|---|---|
 | **One copy under many names.** Such an item looks widely held and has no proof. A member's turn was bounded by what it sent, so it checked every such report in one turn, and so did each of its mates. | Read, then staged: 3,300 reports cost 39,771 checks. | A member chooses first and checks what it chose. The test allows a quarter of a check for each report. A turn reads 8 MiB. |
 | **A fast clock.** A holder dates claims and copies itself. One that was three epochs ahead accepted a message, was put right, and the message was never listed. | The soak, at seed 2,000,000,040 and commit `16af890`. Stamps are dated by their source, so no earlier seed could show it. | It takes them again when its clock is set back. |
-| **One-time codes.** Fingerprints keep numbers, so that codes stay apart, and `bh=` is of the whole body. A liar that has a code sent to its victim knows all but six digits of that mail. | Read; a test showed the milter reporting such mail. | The milter looks it up and does not report it. This goes by words, and [misses some](../docs/security.md#6-what-is-not-stopped). |
+| **One-time codes.** Fingerprints keep numbers, so that codes stay apart, and `bh=` is of the whole body. A liar that has a code sent to its victim knows all but six digits of that mail. | Read; a test showed the milter reporting such mail. | The milter looks it up and does not report it. This goes by words, and misses some (`3af02e5:docs/security.md`). |
 | **Recipients times addresses.** Each of 1,000 recipients was compared with each address in `To`, for each signature. | A signed mail of 870 kB took 15 s, on a busy machine. | A set: 0.6 s. |
 | **Another site's page** could not post, but could embed `/v1/reports/…`, whose status says whether the relay has had a message, or `/tally`, which asks a committee. | Read; a test showed them served. We did not try it in a browser. | Refused, unless a link was followed. |
 
@@ -25,7 +25,7 @@ and so stand for two honest copies in a proof that has room for it once. So the 
 
 ## What we did not cure
 
-[The flood](../docs/security.md#a-flood-of-signed-mail). We expected signatures to be its cost. In a profile of one member they were under a tenth; the rest was
+The flood (`3af02e5:docs/security.md`). We expected signatures to be its cost. In a profile of one member they were under a tenth; the rest was
 spread over receiving, copying, logging and collecting garbage. So only taking fewer bytes would help.
 
 | Option | Why not |

@@ -22,7 +22,7 @@ for the listing, which takes four.
 A sample that the prover cannot foresee is much stronger than one that it can grind, and jurors
 have no need to agree on it. 24 true reports are more than T, so a listing is as certain as before.
 A count that is a fifth false gets past one honest juror in 200, and needs about 30; one that is a
-twentieth false will pass. The odds are in [security.md](../docs/security.md). Editors still check everything, or
+twentieth false will pass. The odds are in `3af02e5:docs/security.md`. Editors still check everything, or
 a prover could slip one forgery through and have an honest editor blamed. So does a sampled network,
 where a few false tickets can move an estimate.
 

@@ -87,7 +87,7 @@ may be spread over more than an epoch and never fall due. The summary counts tho
 
 ## Where it stands
 
-It fits an idle machine while the host is quiet, with little to spare, and `hostile` fits none: [performance.md](../docs/performance.md). On the slower it lacks perhaps a fifth, and there the gate does
+It fits an idle machine while the host is quiet, with little to spare, and `hostile` fits none: `3af02e5:docs/performance.md`. On the slower it lacks perhaps a fifth, and there the gate does
 not always keep promise 1, since much of the load (the liars' floods, pulses, certificates, the backlog) does not fall with the mail.
 
 With all cores busy a signature takes about 30 µs to check, and they are a third of an honest node's CPU: certificates 14%, the jury's evidence 17%.

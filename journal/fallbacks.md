@@ -16,7 +16,7 @@ bare majority saved their share. A member catches up from its mates alone, so he
 
 ## Options
 
-The chance of a layout in which over 1% of items have no committee with a majority, if fallbacks are drawn independently (arithmetic, [odds.py](../docs/results/odds.py)):
+The chance of a layout in which over 1% of items have no committee with a majority, if fallbacks are drawn independently (arithmetic, `3af02e5:docs/results/odds.py`):
 
 | committees for an item | 100 peers | 200 | 400 | 1,000 |
 |---|--:|--:|--:|--:|

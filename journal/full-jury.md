@@ -53,7 +53,7 @@ With proposals in order, editors had next to no real proofs waiting, and items w
 
 The last change and the extra machines came together, so we cannot say how much each did. A p99 of over a minute is of mail that crowded nodes refused.
 Two of the three late counts at `e7cea6a` had reached editors 8 and 17 s before any proposed them, so a crowded jury is still too slow with growth.
-**No run with cuts had passed by then, and none had CPU to spare**; [two of three with room since have](../docs/promises.md#what-was-broken). Both items of the first needed a holder that took them about when it was cut off, and was stale again after the heal; that run was not logged.
+**No run with cuts had passed by then, and none had CPU to spare**; two of three with room since have (`3af02e5:docs/promises.md`). Both items of the first needed a holder that took them about when it was cut off, and was stale again after the heal; that run was not logged.
 In a lost item of the second, a report waited 24 s for its second try, and the proof 17 s for an editor.
 
 Claims rank in the same way. `siege` had no violation on five machines (`2de04e2`, p99 2.0 s). Nor had it on one that was full (`e7cea6a`, another seed than the one with 128), where nodes refused 35% of their mail.

@@ -5,7 +5,7 @@
 [A slow jury](slow-jury.md) left `hostile` at 1,000 nodes breaking promise 1 on one machine, by up to 49 cases. We meant to make a healed peer's catching up cheaper.
 
 All figures here are measured, one run each, on one virtual machine of 32 cores with step-by-step logging. Its speed wandered: the same signature took from 42 to 78 µs on an idle core,
-and fixed work cost 45% more in one run than in another. **So only large steps below mean anything.** [Performance](../docs/performance.md#1000-nodes) has runs on a steadier machine.
+and fixed work cost 45% more in one run than in another. **So only large steps below mean anything.** Performance (`3af02e5:docs/performance.md`) has runs on a steadier machine.
 
 **The lab had been sparing us.** With 600 processes waiting for 32 cores, nice -10 was not enough, and it ran up to 19 s behind. Its faults were late too, and not equally:
 the cut of half against half, which should last 9.6 s, lasted 3.2. With the lab at nice -20 the same trace had 741 violations, not 2.

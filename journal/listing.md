@@ -5,7 +5,7 @@ nineteen is the liars', and [we watched one](baseline-under-attack.md) list item
 need no luck for that: they choose the fingerprint, and so the committee. We weighed four ways to decide a listing.
 The jury is the design's; we built it and the first, and **did not build the other two**.
 
-The chances are arithmetic ([odds.py](../docs/results/odds.py)), with exactly a third lying. For delays, 5% of the honest are down too.
+The chances are arithmetic (`3af02e5:docs/results/odds.py`), with exactly a third lying. For delays, 5% of the honest are down too.
 
 | | majority alone | larger committees | every peer checks proofs | jury |
 |---|---|---|---|---|

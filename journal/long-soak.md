@@ -2,7 +2,7 @@
 
 Soaks of a few hundred seeds had been clean for a long time, and so was one of 1,500. At `ef0ff94`, 22 of
 13,680 failed, and at `87192b9` 15. None listed a rare item, lost a saved report or moved an epoch.
-[promises.md](../docs/promises.md) has the latest totals. `tallylab soak --replay SEED` plays a seed, but only
+`3af02e5:docs/promises.md` has the latest totals. `tallylab soak --replay SEED` plays a seed, but only
 at one commit: any change to the protocol moves its draws, so a seed that passes afterwards proves little.
 
 ## Two minorities in turn are not a majority

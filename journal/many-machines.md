@@ -1,7 +1,7 @@
 # One network on many machines
 
 All figures here are measured, once each. The summaries are in
-[many-machines.jsonl](../docs/results/many-machines.jsonl): 1,000 nodes, a third lying, on 21 virtual machines of 8 cores in
+`3af02e5:docs/results/many-machines.jsonl`: 1,000 nodes, a third lying, on 21 virtual machines of 8 cores in
 three sites, with 100 ms and 1% loss between sites. Under `siege` that flags in 3.5 s at p99, for 3.2% of a core and 219 kB/s.
 
 ## The lab has no centre
@@ -50,7 +50,7 @@ The one violation left is of another kind: one of 357 healed peers was still `st
 ## Real epochs
 
 With 5-minute epochs this load lists about 45,000 items an epoch, so the list reaches 166,000, not the 50,000 of the target. Mean memory was 55 MiB at 50,000, and 47, 64, 75 and 85 at the ends of
-four epochs ([five-minute-epochs.jsonl](../docs/results/five-minute-epochs.jsonl)). We stopped too soon to see it level off, and did not check that run's promises.
+four epochs (`3af02e5:docs/results/five-minute-epochs.jsonl`). We stopped too soon to see it level off, and did not check that run's promises.
 
 It also showed what short epochs hide. The first expiry dropped 35,000 entries, and the feed of changes keeps 8,192. So every client read the whole list, and each page of 5,000 gathered and sorted
 all that came after it. With 48 such clients on a machine, CPU ran out and peers went `stale`. A page now gathers two pages' worth at most: 1.2 s and 46 MB for 160,000
@@ -58,5 +58,5 @@ items, from 3.5 s and 457 MB (`BenchmarkAllPages`, on a busy machine). We have n
 
 ## Sizing
 
-Two hundred nodes do not fit 8 of these cores: six of eight such runs collapsed ([attacks-overloaded.jsonl](../docs/results/attacks-overloaded.jsonl)). At 48 nodes, a machine
+Two hundred nodes do not fit 8 of these cores: six of eight such runs collapsed (`3af02e5:docs/results/attacks-overloaded.jsonl`). At 48 nodes, a machine
 was 20 to 65% idle. Other tenants took up to half of a machine's time, and that changed from minute to minute, so two runs on the same machines are less alike than we had planned for.

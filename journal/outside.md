@@ -50,7 +50,7 @@ dropped epoch is refused before it reaches the log. For the first we weighed thr
   an authority signs each only once.
 - *Have keepers sign the version into the beacon.* That changes every certificate, for a beacon that we mean to remove.
 - *Start it late.* An epoch keeps the version that it began under, and a peer that expected another follows most of its
-  neighbours. [roster.md](../docs/roster.md#a-version-that-spreads-late) has the rule.
+  neighbours. `3af02e5:docs/roster.md` has the rule.
 
 The price: `tallyfold verify` cannot know of the delay, and refuses certificates from those epochs.
 A node also no longer accepts a roster before it is on disk.

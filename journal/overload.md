@@ -64,7 +64,7 @@ spent its share reading proofs. An editor of a jury that is behind now turns pro
 An overloaded network no longer multiplies its own traffic without end, and nodes do answer 429.
 It is not cured. On a machine that stays full the jury gets less than its share, counts come late, and
 **promise 1 is broken**; push-back starts too late to prevent that, because most peers' links still look well.
-The figures are in [performance.md](../docs/performance.md).
+The figures are in `3af02e5:docs/performance.md`.
 
 Under `siege` at 1,000 nodes on one 32-core machine, with 20 s epochs, one run each:
 

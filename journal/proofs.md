@@ -5,7 +5,7 @@
 At 400,000 peers a listing takes T = 1,201 reports of 74 bytes: 89 kB, and 17 ms of a core at the
 14 µs that we measured for a signature in a batch. 50,000 popular items an epoch is 167 a second, so one
 jury would receive 15 MB/s and need 3 cores, against a budget of 1 MB/s and half a core. And that is with one proof an
-item. Figures here are arithmetic unless they say measured; [docs/scale.md](../docs/scale.md) has the experiment.
+item. Figures here are arithmetic unless they say measured; `3af02e5:docs/scale.md` has the experiment.
 
 ## Shorter proofs
 

@@ -63,10 +63,10 @@ epoch. Nothing keeps a message that the decoder reuses. The gate cannot stick: i
 go unchecked are still probed, and are checked before a client hears `saved`. One guess was wrong: we expected expired tips to pass for enough,
 but the test passed, since they are filtered out earlier.
 
-Left open, and in [security.md](../docs/security.md#6-what-is-not-stopped): editors' flight times, which liars can raise by releasing several certificates
+Left open, and in `3af02e5:docs/security.md`: editors' flight times, which liars can raise by releasing several certificates
 at once. Leaving out those that were overtaken would stop it, but would also leave out the slow ones that the measure is for. Repeats were still bundled
 again, too ([since capped](finishing-attacks.md#repeats)). A cap for each report would still leave liars all their reports times every lane, and would refuse a holder whose receipts were lost that often.
-What settled committees cost is [worked out there](../docs/security.md#what-keeping-an-items-committees-costs) as well.
+What settled committees cost is worked out there (`3af02e5:docs/security.md`) as well.
 
 ## A review of the jury's economies
 

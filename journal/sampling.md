@@ -40,7 +40,7 @@ holder sends a report, which costs the network about 30 kB if no hop drops it ([
 
 `tallylab sim large --epochs 2 --epoch 2m --items 20000 --fakes 1000 --slice 4`, one seed, in its second epoch.
 It has the target's 167 popular items a second, with sizes by Zipf's law, but follows only about 20 items; so
-it shows the direction and no more. [docs/scale.md](../docs/scale.md) has the full runs.
+it shows the direction and no more. `3af02e5:docs/scale.md` has the full runs.
 
 | | an ordinary peer, kB/s | of that, entries | receipts | bundles | reports | slowest first listing |
 |---|---|---|---|---|---|---|

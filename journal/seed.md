@@ -22,7 +22,7 @@ None of the first three was built. Their figures are from the design's simulatio
 | **the roster's seed and the epoch's number** | the choice of a quorum | juries are known in advance |
 
 We chose the seed. The odds against a third that was fixed beforehand are the same, and it needs nothing from any peer. The price is notice:
-at 1,000 peers a lying third lacks 28 jurors of a majority in a typical epoch, but 9 in the best of a week and 3 in the best of a year
+at 1,000 peers a lying third lacks 29 jurors of a majority in a typical epoch, but 10 in the best of a week and 4 in the best of a year
 ([arithmetic](../docs/security.md#juries-are-known-in-advance)). So `doctor` asks for a new seed after a week.
 
 ## Making the seed

@@ -17,10 +17,10 @@ Half of all that was repetition: a holder reported an item again in its second e
 
 We took the last, where the second draw matters least: every holder reports, and lanes have one hop. A sample needs
 a fresh beacon, and long lanes fail too often to give up a second try. The version that sends twice is `2d38e9a`;
-the change is `ac96584`. What the fixed draw costs in odds is in [security.md](../docs/security.md).
+the change is `ac96584`. What the fixed draw costs in odds is in `3af02e5:docs/security.md`.
 
 Measured under `siege` at 1,000 nodes, one run each: the median time to flag was 32 s in the last run before, and 8.4 s in the first run after.
-The machine was full both times. [performance.md](../docs/performance.md) has a comparison made in turns.
+The machine was full both times. `3af02e5:docs/performance.md` has a comparison made in turns.
 
 ## What we nearly got wrong
 

@@ -83,7 +83,7 @@ Bytes already miss their target, but time to flag comes first.
 With four such machines, two of them slow, cutting the mail to under half left them 97% busy: what liars send does not fall with it. Promise 1 was then broken 2,970 times (with late counts put first even in a stalled jury, which we undid).
 No gate helps there.
 
-One machine of 32 cores is just past the edge: `hostile` still [breaks promise 1](../docs/performance.md#1000-nodes) in two runs of three, after its cuts heal. We found one cause, that a crowded holder did not probe
+One machine of 32 cores is just past the edge: `hostile` still breaks promise 1 (`3af02e5:docs/performance.md`) in two runs of three, after its cuts heal. We found one cause, that a crowded holder did not probe
 again after an outage, and fixed it (`5adaf9e`); the next three runs were no better. We would look next at how a healed peer catches up, since it checks every certificate that it missed while it fetches bundles too.
 [That was not it](full-machine.md).
 

@@ -3,7 +3,7 @@
 ## How we knew
 
 A flood of stamps may raise the time to flag by half, and in two runs of seven it raised the p99 by 51% and 83%. So we logged each step of every item, and what became of every slot.
-Figures are measured unless we say otherwise: 200 nodes on one 8-core machine, one run each, on hosts whose speed wanders. The summaries of those runs are in [floods.jsonl](../docs/results/floods.jsonl).
+Figures are measured unless we say otherwise: 200 nodes on one 8-core machine, one run each, on hosts whose speed wanders. The summaries of those runs are in `3af02e5:docs/results/floods.jsonl`.
 
 | p50, p99 (s), at `e984d4d` | no flood | distinct flood | `siege` | `siege`, 1,000 simulated peers* |
 |---|--:|--:|--:|--:|
@@ -33,7 +33,7 @@ An editor whose slot is at most 2 s off proposes once a first listing has waited
 The price is that growth which comes for the spent slot waits for another. So an editor that is crowded or strained, or finds the jury slow, keeps to its slot.
 
 With it the wait's p99 under an aimed flood was 0.66 s, on desks with several runs of three liars. That run had 318 editions, against 303 on another seed before; `siege` had 294 with a draft, against 286.
-Over [twelve floods](../docs/security.md#floods) the p99 of time to flag rose by 3 to 24% in eleven, and by 41% in one.
+Over twelve floods (`3af02e5:docs/security.md`) the p99 of time to flag rose by 3 to 24% in eleven, and by 41% in one.
 
 We had [tried this before](editors.md#skipping-bad-editors-did-nothing) and seen nothing, in the simulator. That draws clock errors of up to 2 s, which scatter the slots anyway; we think that hid it.
 

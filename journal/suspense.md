@@ -21,7 +21,7 @@ All figures are measured, on 32 cores. Unless we say otherwise they are single r
 | **after review** | **4.4** | 5.8 | |
 | that, with links that do not outlast it, as on older kernels | 9.6 | 5.9 | |
 
-[Performance](../docs/performance.md#1000-nodes) has old and new in turn, on the whole trace.
+Performance (`3af02e5:docs/performance.md`) has old and new in turn, on the whole trace.
 
 **Links.** We had reset a link after 4 s because TCP doubles its waits, and would sleep through a heal. Linux 6.15 lets a socket bound them. With a bound of a second, a link is back within one, and delivers all that was put into it.
 We had thought of this as a way to save handshakes, and [decided that we did not need it](torn.md#the-heal). Handshakes were about 5% of the machine for ten seconds. The gain is that nothing is lost, so nothing need be sent again; and by itself it gained nothing.
@@ -47,7 +47,7 @@ With a third of the peers cut off for 20 s, the larger side does not wait: it lo
 We had editors cut proofs to four reports after an outage, start at different places in the backlog, and put all counts off (`69a65f3`, undone). Items due just after the heal took 2.7 s at the median, not 6.7. But the p99 was 9.9 s, and with the other cut 4.1 against 3.8.
 Every item then needed a second proof, and nodes pushed back 20 s later. Counts are the part of promise 1 that has been breaking, so we did not spend their slack on that.
 
-**That may have been the wrong choice.** [Across machines](../docs/performance.md#across-machines) the same kind of cut then gave 21.5 s, where the old code, with another seed, had 11.3. The first long editions after the heal were nearly all old counts, which is what `69a65f3` put off.
+**That may have been the wrong choice.** Across machines (`3af02e5:docs/performance.md`) the same kind of cut then gave 21.5 s, where the old code, with another seed, had 11.3. The first long editions after the heal were nearly all old counts, which is what `69a65f3` put off.
 We have not run either commit on that seed, and cannot rule out that bounding a juror's tick slowed the jury too. `hostile` across machines went from 17.6 s to 7.3, with no late peer.
 
 ## What it costs

@@ -15,7 +15,7 @@ We logged every node's links once a second, and every step of a third of the ite
 | seed 9602 | **0** | | 20, 23 s | 71% |
 | seed 9103, which had always failed; after review | **0** | 5 s | 23, 31 s | 61% |
 
-The promise allows 40 s. [Performance](../docs/performance.md#1000-nodes) has old and new in turn, with no logging.
+The promise allows 40 s. Performance (`3af02e5:docs/performance.md`) has old and new in turn, with no logging.
 
 ## The heal
 

@@ -5,7 +5,7 @@
 The first full runs missed most targets: 179 kB/s for an ordinary peer, 1.3 to 1.7 MB/s on panels and the jury, and
 42 to 49 s to flag at p99. We logged every bundle, proof, proposal, finding and entry of a run, item by item, and read the slow ones.
 Figures are measured in `tallylab sim large` unless they say arithmetic. Each is of one run, and runs of different code
-do not get the same items, so differences under a tenth mean little. [docs/scale.md](../docs/scale.md) has the final ones.
+do not get the same items, so differences under a tenth mean little. `3af02e5:docs/scale.md` has the final ones.
 
 ## What we found, and changed
 

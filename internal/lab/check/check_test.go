@@ -49,7 +49,7 @@ func TestSaved(t *testing.T) {
 			s.Audit(history.Audit{Report: s.saved(majority...), Tallies: []history.Tally{refusal, s.tally(40, 0, nil)}})
 		}
 	}
-	slowKeeper := func(asked float64, stale bool) func(*story) {
+	slowSigner := func(asked float64, stale bool) func(*story) {
 		return func(s *story) {
 			s.fault(6, history.Kill, 0, 1)
 			s.fault(7, history.Restart, 1)
@@ -63,11 +63,11 @@ func TestSaved(t *testing.T) {
 	judgeStories(t, Saved, "stamp", []scene{
 		{"it survives", Kept, func(s *story) { s.audit(s.saved(majority...), third, 8, 0) }},
 		{"it is lost", Broken, func(s *story) { s.audit(s.saved(majority...), third, 8) }},
-		{"its keeper has not caught up", Untested, func(s *story) { s.unanswered(s.saved(majority...), third, 7.499) }},
+		{"its signer has not caught up", Untested, func(s *story) { s.unanswered(s.saved(majority...), third, 7.499) }},
 		{"and signs a count of 0 all the same", Broken, func(s *story) { s.audit(s.saved(majority...), third, 7.499) }},
-		{"it catches up in time", Untested, slowKeeper(17, false)},
-		{"too late", Broken, slowKeeper(17.001, false)},
-		{"never", Broken, slowKeeper(30, true)},
+		{"it catches up in time", Untested, slowSigner(17, false)},
+		{"too late", Broken, slowSigner(17.001, false)},
+		{"never", Broken, slowSigner(30, true)},
 		{"under a third crashed", Untested, func(s *story) { s.audit(s.saved(majority...), third[:2], 8, 0) }},
 		{"the sender came back", Untested, func(s *story) { s.audit(s.saved(majority...), third, 8, 0); s.fault(7, history.Restart, 0) }},
 		{"liars gave every receipt", Untested, func(s *story) { s.audit(s.saved(80, 81, 82, 83, 84), third, 8) }},
@@ -78,7 +78,7 @@ func TestSaved(t *testing.T) {
 		{"from liars, and members that gave none", Untested, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(6, 0, committee[1:])) }},
 		{"lost in the last epoch that keeps it", Broken, func(s *story) { s.unanswered(s.saved(majority...), third, 37.999) }},
 		{"after that", Untested, func(s *story) { s.unanswered(s.saved(majority...), third, 38) }},
-		{"a keeper denies it, and then time runs out", Broken, sought(committee, 37, 40)},
+		{"a signer denies it, and then time runs out", Broken, sought(committee, 37, 40)},
 		{"its epoch is said not to be kept", Broken, notKept(37, false)},
 		{"by a stale peer", Untested, notKept(37, true)},
 		{"by a fast clock", Untested, notKept(38, false)},

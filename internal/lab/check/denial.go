@@ -117,12 +117,12 @@ func (r *run) lostDisk(peer int, from, to Time) bool {
 // keptByMost reports whether a peer that lost its disk could have had an entry back
 // before it answered: most honest peers had shown it, and still had their disks.
 func (r *run) keptByMost(item history.ItemID, countedIn uint64, a history.Answer) bool {
-	keepers := map[int]bool{}
+	kept := map[int]bool{}
 	for _, s := range r.feed.sightings.of(item) {
 		l, e := r.feed.lists[s.list], r.Entries[s.entry]
 		if e.Count > 0 && e.CountedIn >= countedIn && l.Received < a.Sent && !r.lostDisk(l.Peer, l.Received, a.Received) {
-			keepers[l.Peer] = true
+			kept[l.Peer] = true
 		}
 	}
-	return 2*len(keepers) > len(r.honest)
+	return 2*len(kept) > len(r.honest)
 }

@@ -98,7 +98,7 @@ func (r *run) checkAudits(res *Result) {
 		case !r.shows(t, a):
 			violation = fmt.Sprintf("%s was saved for epoch %d at %s; after %v of its committee %v crashed, %s gave code %d and holders %s without the sender, though %v had it and were reachable",
 				r.name(rep.Item), audited(a), asked(rep.Answer), crashed, rep.Body.Committee,
-				asked(t.Answer), t.Code, some(t.Body.Holders), r.keepers(a, t.Answer))
+				asked(t.Answer), t.Code, some(t.Body.Holders), r.owing(a, t.Answer))
 		case rep.Body.Attempt == 0 && !slices.Equal(sorted(rep.Body.Committee), sorted(t.Body.Committee)):
 			violation = fmt.Sprintf("%s has committee %v in epoch %d by %s, and %v by %s",
 				r.name(rep.Item), rep.Body.Committee, rep.Body.ReportEpoch, asked(rep.Answer), t.Body.Committee, asked(t.Answer))
@@ -117,7 +117,7 @@ func (r *run) shows(t history.Tally, a history.Audit) bool {
 
 // decisive returns a tally that shows the report, or else the last that should
 // have: a search for a lost report may go on until nobody need have it. A tally
-// that no keeper answered may be a lost question, so it decides only if it ends
+// that no peer owing the report answered may be a lost question, so it decides only if it ends
 // the search, or a whole epoch of searching. To say that the epoch is not kept,
 // and not be stale, is an answer.
 func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
@@ -126,12 +126,12 @@ func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
 		if r.shows(t, a) {
 			return t, true
 		}
-		keepers := r.keepers(a, t.Answer)
-		if len(keepers) == 0 {
+		owing := r.owing(a, t.Answer)
+		if len(owing) == 0 {
 			continue
 		}
 		since = min(since, t.Sent)
-		denied := slices.ContainsFunc(t.Body.Tallies, func(st history.SignedTally) bool { return slices.Contains(keepers, st.Member) })
+		denied := slices.ContainsFunc(t.Body.Tallies, func(st history.SignedTally) bool { return slices.Contains(owing, st.Member) })
 		forgotten := t.Code == http.StatusNotFound && !t.Stale
 		if denied || forgotten || i == len(a.Tallies)-1 || t.Received-since >= r.Header.Epoch {
 			last, ok = t, true
@@ -140,10 +140,10 @@ func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
 	return last, ok
 }
 
-// keepers returns the honest peers that owe a tally this report: the sender
+// owing returns the honest peers that owe a tally this report: the sender
 // and the members that signed for it, unless they lost their disks or are out
 // of reach. Nobody owes it once a sound clock may say that its epoch is dropped.
-func (r *run) keepers(a history.Audit, tally history.Answer) []int {
+func (r *run) owing(a history.Audit, tally history.Answer) []int {
 	rep := a.Report
 	inReach := func(p int) bool { return r.caughtUp(p, tally.Sent, tally.Received) }
 	if r.liar[tally.Peer] || !inReach(tally.Peer) || tally.Received+clockBound >= r.endOf(audited(a)+keptEpochs) {

@@ -48,7 +48,7 @@ func (l *Liar) newTwin() *twin {
 	cfg.Log, cfg.Seed = log, [32]byte(l.junk(len(cfg.Seed)))
 	core, err := peer.New(cfg, l.now)
 	if err != nil {
-		panic(err) // The first core was made from the same.
+		panic(err) // The liar's own peer was made from the same configuration.
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.links)) {
 		core.LinkUp(l.now, id)

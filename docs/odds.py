@@ -1,0 +1,87 @@
+#!/usr/bin/env python3
+"""Prints the chances of failure in security.md. It needs only Python."""
+from math import comb, expm1, log1p
+
+EPOCHS_A_YEAR = 365 * 288
+
+# The default sizes: peers, members of a committee, jurors of a jury, juries, hops, and neighbours.
+# A jury is made of whole committees, so at 1,000 peers it has 168 jurors and not 160.
+NETWORKS = [(1_000, 21, 168, 1, 1, 66), (400_000, 40, 320, 8, 3, 102)]
+FIRST_PROPOSERS = 12
+FALLBACKS = 5
+
+
+def at_least(k, drawn, marked, n):
+    """The chance that k or more of those drawn from n peers are among the marked."""
+    ways = sum(comb(marked, i) * comb(n - marked, drawn - i) for i in range(k, drawn + 1))
+    return ways / comb(n, drawn)
+
+
+def absent(n):
+    """A third are silent, and 5% of the rest are down."""
+    return n // 3 + (n - n // 3) // 20
+
+
+def captured(size, n, share=1 / 3):
+    return at_least(size // 2 + 1, size, int(n * share), n)
+
+
+def stalled(size, n):
+    return at_least(size - size // 2, size, absent(n), n)
+
+
+def some(chance, draws):
+    """The chance that it happens at least once, if the draws are independent."""
+    return -expm1(draws * log1p(-chance))
+
+
+def no_path(size, n, gone):
+    """The chance that each path between two adjacent committees has an absent peer at an end."""
+    ways = sum(comb(size, k) * 2 ** (size - k) * comb(n - 2 * size, gone - size - k) for k in range(size + 1))
+    return ways / comb(n, gone)
+
+
+def lacking(size, n, juries):
+    """How many jurors a lying third lacks of a majority in its best of so many juries: the median."""
+    seats = size // 2 + 1
+    while some(at_least(seats, size, n // 3, n), juries) < 0.5:
+        seats -= 1
+    return size // 2 + 1 - seats
+
+
+def show(name, *chances):
+    print(f"  {name:<50}" + "".join(f"{chance:>10.1e}" for chance in chances))
+
+
+def show_yearly(name, chance):
+    show(name, chance, chance * EPOCHS_A_YEAR)
+
+
+for n, committee, jury, juries, hops, neighbours in NETWORKS:
+    print(f"{n:,} peers: in an epoch, and in a year")
+    for share in (1 / 3, 0.25, 0.3, 0.38):
+        show_yearly(f"a jury is captured, if {share:.0%} lie", juries * captured(jury, n, share))
+    show_yearly("a jury of 240 or more is", juries * captured(max(jury, 240), n))
+    show_yearly("a jury has no live honest majority", juries * stalled(jury, n))
+    show_yearly("none of its first proposers is live and honest", juries * at_least(FIRST_PROPOSERS, FIRST_PROPOSERS, absent(n), n))
+
+    print("for a given one, and for some in a roster version")
+    committees = n // committee
+    for name, chance in [
+        ("a committee is captured", captured(committee, n)),
+        ("it has no live honest majority", stalled(committee, n)),
+        ("it has no live honest member", at_least(committee, committee, absent(n), n)),
+    ]:
+        show(name, chance, some(chance, committees))
+    # An item's fallbacks are consecutive. Given such a run, some home has no majority either.
+    run = stalled(committee, n) ** FALLBACKS
+    show("none of an item's committees has a majority", run * stalled(committee, n), some(run, committees))
+    if hops == 1:
+        chance = no_path(committee, n, absent(n))
+        show("no path from a holder's committee to a home works", chance, some(chance, comb(committees, 2)))
+    else:
+        show("no path from a holder's committee to a home works", (1 - (1 - absent(n) / n) ** (hops + 1)) ** committee)
+    show("a peer hears under half of its neighbours", at_least(neighbours // 2 + 1, neighbours, absent(n), n))
+
+    spans = [("an epoch", 1), ("a day", 288), ("a week", 7 * 288), ("a year", EPOCHS_A_YEAR)]
+    print("jurors that liars lack, in the best jury of", ", ".join(f"{name}: {lacking(jury, n, juries * epochs)}" for name, epochs in spans))
