@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints the chances of failure in security.md. It needs only Python."""
+"""Prints the chances of failure in docs/security.md. It needs only Python."""
 from math import comb, expm1, log1p
 
 EPOCHS_A_YEAR = 365 * 288
