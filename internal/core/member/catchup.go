@@ -16,6 +16,21 @@ type catchUp struct {
 	behindIn uint64
 	// behindAt is when it last was.
 	behindAt time.Duration
+	// bypassed is set while a majority of the committee may be saving reports without it.
+	bypassed bool
+}
+
+// judgeBypass covers a cut that parts a member from most of its mates, but leaves it connected.
+// A mate that is heard again counts once the member has fetched what it missed.
+func (m *Member) judgeBypass(now role.Moment, heard func(roster.ID) bool) {
+	apart := 0
+	for _, mate := range m.seat.Router.Mates {
+		behindIt := m.bypassed && !m.Batches.Level(now.Mono, mate)
+		if !heard(mate) || behindIt {
+			apart++
+		}
+	}
+	m.bypassed = apart >= m.seat.Rules.Layout.Majority(m.seat.Committee())
 }
 
 func (m *Member) fallBehind(now role.Moment) {

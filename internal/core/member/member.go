@@ -266,6 +266,7 @@ func (m *Member) Tick(now role.Moment, heard func(roster.ID) bool) Output {
 	m.batch(now)
 	m.signSynced()
 	m.judgeCatchUp(now, heard)
+	m.judgeBypass(now, heard)
 	m.send(m.Batches.Tick(now.Mono, now.RoundTrip)...)
 	out := m.out
 	m.out = Output{}

@@ -32,6 +32,7 @@ type stage struct {
 	batches []*rules.Batch // its own and its mates'
 	own     *rules.Batch   // its latest
 	summary wire.Message   // its latest
+	silent  []int          // the seats that it does not hear
 }
 
 func begin() (*stage, transcript.Verbs) {
@@ -40,6 +41,7 @@ func begin() (*stage, transcript.Verbs) {
 		"reports": s.reports(wire.Reports), "retries": s.reports(wire.Retries), "share": s.share,
 		"batch": s.batch, "sign": s.sign, "ask": s.ask, "announce": s.announce, "inventory": s.inventory,
 		"expire": func(c *transcript.Command) { s.m.Expire(uint64(c.Int("before", 0))) },
+		"silent": func(c *transcript.Command) { s.silent = c.Ints("seats") },
 		"stored": func(c *transcript.Command) { c.Printf("reports: %d", s.m.Stored()) },
 	})
 }
@@ -61,7 +63,9 @@ func (s *stage) Start() {
 func (s *stage) Replay(m wire.Message, ref store.Ref) { s.m.Replay(m, ref) }
 
 func (s *stage) Tick() (lines []string) {
-	out := s.m.Tick(s.Now, func(roster.ID) bool { return s.Now.Connected })
+	out := s.m.Tick(s.Now, func(mate roster.ID) bool {
+		return s.Now.Connected && !slices.Contains(s.silent, slices.Index(seats, mate))
+	})
 	for _, g := range out.Grown {
 		lines = append(lines, fmt.Sprintf("to the prover: item %d has grown in epoch %d", roletest.Number(g.Item), g.Epoch))
 	}

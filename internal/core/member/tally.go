@@ -56,7 +56,7 @@ func (m *Member) Reports(item evidence.Item, holders []Holder) (reports []eviden
 
 // Answer returns the messages that a Question calls for. The member at the end of its
 // path sends its reports, and at the item's home passes the question to its mates, whose
-// own paths may have liars on them. Each at the home signs its count, if it has caught up.
+// own paths may have liars on them. Each at the home signs its count, if it has caught up and is not bypassed.
 func (m *Member) Answer(question wire.Message) (out []wire.Message) {
 	q, err := inquiry.ReadQuestion(question.Body)
 	if err != nil {
@@ -65,7 +65,7 @@ func (m *Member) Answer(question wire.Message) (out []wire.Message) {
 	atEnd := slices.Contains(m.seat.Router.Serves, question.Path)
 	atHome := m.seat.Rules.Assign(q.Item).Home == m.seat.Committee()
 	holders, answer := m.Holders(q.Item, question.Epoch), inquiry.Answer{Question: q}
-	if atHome && m.CaughtUp(question.Epoch) {
+	if atHome && m.CaughtUp(question.Epoch) && !m.bypassed {
 		answer.Count = len(holders)
 		answer.Signature = m.seat.Rules.Network.Sign(m.seat.Key, rules.TallyDomain, rules.TallyBody(q.Nonce, question.Epoch, answer.Count, q.Item))
 	}
