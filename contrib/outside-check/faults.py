@@ -10,6 +10,8 @@ from time import sleep, time
 from clients import spawn
 
 FAULTS = {}
+# These are known to break a promise, as the README says, and are played only when named.
+KNOWN_TO_BREAK = {"split_holders"}
 
 
 def fault(rest_s):
@@ -137,6 +139,21 @@ def long_pause(net, clients, dice):
     _, mates, _ = just_saved(clients)
     with net.paused(mates):
         sleep(22)
+
+
+@fault(rest_s=0)
+def split_holders(net, clients, dice):
+    """Three holders are saved at an item's home. The whole home is paused, and two more holders come."""
+    item = clients.item(dice)
+    asker = dice.choice(net.all)
+    home = clients.about(asker, "tally", "/v1/items/{}/tally", item, clients.epoch(time() - 3)).body["committee"]
+    holders = dice.sample([n for n in net.all if n not in home], 5)
+    for n in holders[:3]:
+        clients.deliver(n, [item], wait="saved")
+    with net.paused(home):
+        for n in holders[3:]:
+            clients.deliver(n, [item])
+        sleep(25)
 
 
 @fault(rest_s=12)
