@@ -14,6 +14,12 @@ Unlike the lab, which audits after the trace, it asks for tallies all through th
 
 Calling every tally without a majority stale was the simpler rule. But liars who hold a committee could then hide its holders from a client that skips stale answers.
 
+A third bug showed 6 s into a cut into halves. Members that were still connected, but heard only a minority of their mates, signed a count of 0 for a report that the other side had saved.
+Such a member now signs nothing. Making it fall behind would have done too, but then honest members of a committee whose liars are silent would never be `ready`.
+
+**Found, and open.** With a whole home committee paused, an item's earlier holders are there and its later ones at a fallback, so promise 1 breaks
+([to reproduce](../contrib/outside-check/README.md#what-is-known-to-break)). Holders would have to send saved reports again once their home has failed. That was not tried.
+
 **One check was wrong, and was replaced.** `signed` first held that no member ever signs a count without a saved report. Two runs broke that: six members 2.5 s into a cut,
 and one that woke from a pause and answered a waiting question before a waiting batch. None had signed for the report, and none could know of it.
 The check now excuses a member that did not sign, for the first 5 s of its cut or pause. In return it holds the majority's count to every saved report, with no excuse.
