@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/gossip"
@@ -36,7 +37,7 @@ type docket struct {
 // The indexes of a docket's intakes.
 const (
 	firstProofs = iota
-	recounts
+	recountProofs
 )
 
 // An intake is where candidates wait, and what prices them.
@@ -77,7 +78,7 @@ type closedCase struct {
 func newDocket(seat role.Seat) docket {
 	d := docket{
 		candidates: map[key]*candidate{}, cases: map[key]*openCase{}, closed: map[key]closedCase{},
-		demanded: map[key]bool{}, leniency: flow.NewBucket(1, params.Overlap), fetcher: gossip.NewFetcher(gossip.Proofs),
+		demanded: map[key]bool{}, leniency: flow.NewBucket(0.1, params.Overlap), fetcher: gossip.NewFetcher(gossip.Proofs),
 	}
 	sizes := seat.Sizes()
 	for i, reports := range []int{sizes.Need, min(sizes.Sample, params.RecountFactor*sizes.Need)} {
@@ -143,7 +144,7 @@ func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof
 	c := &candidate{key: k, proof: proof, count: entry.Count, holders: proof.Holders(), from: Liar{from, m.Kind}, bytes: 256 + 2*len(m.Body)}
 	c.intake = j.intakes[firstProofs]
 	if m.Kind == wire.Recount {
-		c.intake = j.intakes[recounts]
+		c.intake = j.intakes[recountProofs]
 	}
 	j.queue(now, c)
 }
@@ -186,8 +187,8 @@ func (j *Juror) withdraw(c *candidate) {
 	}
 }
 
-// wants says whether an announced proof is worth fetching. A voter has no need of a
-// second loud proof. A proposer has: a liar may have named a real item's loudest holders.
+// wants says whether an announced proof is worth fetching. A voter has no need of a second loud
+// proof, or of a recount that may never be proposed. A proposer has: a liar may have named a real item's loudest holders.
 func (j *Juror) wants(now role.Moment, o gossip.Offer) bool {
 	k, count := keyIn(o.ID), countOf(o.ID)
 	switch c := j.candidates[k]; {
@@ -197,57 +198,82 @@ func (j *Juror) wants(now role.Moment, o gossip.Offer) bool {
 		return j.cases[k] == nil || j.cases[k].proof.Entry().Count < count
 	case j.known(k) >= count:
 		return false
+	case j.linked:
+		return true
 	default:
-		return j.linked || c == nil || c.count < count
+		return c == nil && !j.isRecount(o.ID)
 	}
 }
 
-// verify checks as many candidates as a tick allows: those that proposals demand, and then the cheapest.
+// A selection is the candidates that one tick will verify.
+type selection struct {
+	chosen, putOff []*candidate
+	keys           map[key]bool
+	room           int // for more reports
+}
+
+func (j *Juror) choose(s *selection, c *candidate) {
+	j.withdraw(c)
+	s.chosen, s.keys[c.key], s.room = append(s.chosen, c), true, s.room-len(c.holders)
+}
+
+// verify checks as many candidates as a tick allows. Quiet ones go before any that are loud, however
+// those are demanded: a few long recounts of junk would fill every tick.
+//
 // Demanded ones that are no news come last, and are few. An honest proposal may race an update,
 // but with them a liar could have any number of updates certified, and let them out together.
 func (j *Juror) verify(now role.Moment, demanded []*candidate) {
-	var chosen, putOff, old []*candidate
-	keys, room := map[key]bool{}, params.TickReports
-	choose := func(c *candidate) {
-		j.withdraw(c)
-		chosen, keys[c.key], room = append(chosen, c), true, room-len(c.holders)
-	}
+	s := &selection{keys: map[key]bool{}, room: params.TickReports}
+	var news, old []*candidate
 	for _, c := range demanded {
-		if !j.isNews(c.key, c.entry()) {
+		if j.isNews(c.key, c.entry()) {
+			news = append(news, c)
+		} else {
 			old = append(old, c)
-		} else if room > 0 && !keys[c.key] && c.intake.ration.Tolerates(now.Mono, c.price(now)) {
-			choose(c)
 		}
 	}
-	looks, priceOf := params.TickLooks(j.seat.Sizes().Need), func(c *candidate) float64 { return c.price(now) }
-	for i, in := range j.intakes {
-		reserved := 0
-		if i == firstProofs { // They leave a quarter of the room, so that recounts never starve.
-			reserved = params.TickReports / 4
-		}
-		in.queue.Serve(looks, priceOf, func(c *candidate, price float64) bool {
-			switch {
-			case c.taken || j.known(c.key) >= c.count:
-				j.withdraw(c)
-			case room <= reserved || !in.ration.Admits(now.Mono, price):
-				return false
-			case keys[c.key]: // The one that was chosen may yet be false.
-				putOff = append(putOff, c)
-			default:
-				choose(c)
-			}
-			return true
-		})
-	}
+	first, recounts := j.intakes[firstProofs].ration, j.intakes[recountProofs].ration
+	j.take(now, s, news, firstProofs, first.Quiet, first.Quiet, params.TickReports/4) // Recounts never starve.
+	j.take(now, s, news, recountProofs, recounts.Quiet, recounts.Quiet, 0)
+	j.take(now, s, news, firstProofs, first.Tolerates, first.Admits, 0)
+	j.take(now, s, news, recountProofs, recounts.Tolerates, recounts.Admits, 0)
 	for _, c := range old {
-		if room > 0 && !keys[c.key] && j.leniency.Take(now.Mono) {
-			choose(c)
+		if s.room > 0 && !s.keys[c.key] && j.leniency.Take(now.Mono) {
+			j.choose(s, c)
 		}
 	}
-	j.open(now, chosen)
-	for _, c := range putOff {
+	j.open(now, s.chosen)
+	for _, c := range s.putOff {
 		j.queue(now, c)
 	}
+}
+
+// A limit says whether an item of some price may go.
+type limit func(now time.Duration, price float64) bool
+
+// take chooses from one intake, and leaves some room: first what proposals demand, within one limit, and then the cheapest, within another.
+func (j *Juror) take(now role.Moment, s *selection, demanded []*candidate, index int, ifDemanded, otherwise limit, leave int) {
+	in := j.intakes[index]
+	for _, c := range demanded {
+		open := s.room > leave && c.intake == in && !s.keys[c.key]
+		if open && ifDemanded(now.Mono, c.price(now)) {
+			j.choose(s, c)
+		}
+	}
+	priceOf := func(c *candidate) float64 { return c.price(now) }
+	in.queue.Serve(params.TickLooks(j.seat.Sizes().Need)/2, priceOf, func(c *candidate, price float64) bool {
+		switch {
+		case c.taken || j.known(c.key) >= c.count:
+			j.withdraw(c)
+		case s.room <= leave || !otherwise(now.Mono, price):
+			return false
+		case s.keys[c.key]: // The one that was chosen may yet be false.
+			s.putOff = append(s.putOff, c)
+		default:
+			j.choose(s, c)
+		}
+		return true
+	})
 }
 
 // open verifies candidates, makes cases of the true ones, and tells some mates.
@@ -280,9 +306,7 @@ func (j *Juror) open(now role.Moment, chosen []*candidate) {
 			names = append(names, NameOf(j.jury.Epoch, proof.Entry()))
 		}
 	}
-	if len(names) > 0 {
-		j.send(gossip.Names(wire.Announce, gossip.Proofs, j.jury.Period, names).ForEach(gossip.Some(j.random, j.seat.Router.Mates))...)
-	}
+	j.announce(names)
 }
 
 // convict drops all else that a liar has sent, so that a queue of forgeries costs one tick.
@@ -309,8 +333,8 @@ func (j *Juror) noteCertified(now role.Moment, e rules.Entry) {
 	case c == nil:
 	case c.proof.Entry().Count <= e.Count:
 		j.close(c)
-	case c.class != recount:
-		c.waiting = waiting{class: recount, since: now.Mono}
+	case c.class&recount == 0:
+		c.waiting = waiting{class: c.class | recount, since: now.Mono}
 	}
 }
 

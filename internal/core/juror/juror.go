@@ -91,8 +91,8 @@ func (j *Juror) TakeGossip(now role.Moment, from roster.ID, m wire.Message) (out
 	}
 	for _, id := range gossip.IDs(m) {
 		offer := gossip.Offer{Period: j.jury.Period, ID: id, Since: now.Mono}
-		if countOf(id) > j.seat.Sizes().Threshold() {
-			offer.Since += now.RoundTrip // A recount is long and in no hurry, and may be on its way.
+		if j.isRecount(id) && !j.demanded[keyIn(id)] {
+			offer.Since += now.RoundTrip // It is long and in no hurry, and may be on its way.
 		}
 		if c := j.cases[keyIn(id)]; c != nil && m.Kind == wire.Fetch {
 			out = append(out, j.seat.Rules.Message(c.proof.Proof(), j.jury.Epoch).For(from))
@@ -101,6 +101,15 @@ func (j *Juror) TakeGossip(now role.Moment, from roster.ID, m wire.Message) (out
 		}
 	}
 	return out
+}
+
+func (j *Juror) isRecount(id gossip.ID) bool { return countOf(id) > j.seat.Sizes().Threshold() }
+
+// announce tells some mates of proofs that this juror has.
+func (j *Juror) announce(names []gossip.ID) {
+	if len(names) > 0 {
+		j.send(gossip.Names(wire.Announce, gossip.Proofs, j.jury.Period, names).ForEach(gossip.Some(j.random, j.seat.Router.Mates))...)
+	}
 }
 
 // TakeUpdate takes an update of this jury.
@@ -131,7 +140,7 @@ func (j *Juror) send(messages ...wire.Message) { j.out.Messages = append(j.out.M
 // Queues describes the proofs that wait to be verified, and to be listed.
 func (j *Juror) Queues() []flow.Queue {
 	return []flow.Queue{
-		j.intakes[firstProofs].queue.State("to_verify"), j.intakes[recounts].queue.State("recounts_to_verify"),
+		j.intakes[firstProofs].queue.State("to_verify"), j.intakes[recountProofs].queue.State("recounts_to_verify"),
 		{Name: "to_propose", Waiting: len(j.cases)},
 	}
 }

@@ -30,9 +30,10 @@ type proposer struct {
 type class int
 
 const (
-	listing class = iota // an item that is not listed
-	loud                 // the same, but with loud holders
-	recount
+	// listing is for an item that is not listed, and whose holders are quiet. The others are bits that say how an entry differs.
+	listing class = 0
+	recount class = 1
+	loud    class = 2
 )
 
 // waiting is how long something has waited to be proposed.
@@ -61,13 +62,12 @@ type ballot struct {
 
 func (j *Juror) classify(now role.Moment, c *openCase) {
 	e := c.proof.Entry()
-	switch {
-	case j.closed[c.key].count > 0 || j.list.Covered(e.Item, e.CountedIn) > 0:
-		c.class = recount
-	case c.ration.Quiet(now.Mono, c.ration.Price(now.Mono, c.holders)):
-		c.class = listing
-	default:
-		c.class = loud
+	c.class = listing
+	if j.closed[c.key].count > 0 || j.list.Covered(e.Item, e.CountedIn) > 0 {
+		c.class |= recount
+	}
+	if !c.ration.Quiet(now.Mono, c.ration.Price(now.Mono, c.holders)) {
+		c.class |= loud
 	}
 }
 
@@ -166,7 +166,7 @@ func (j *Juror) overdue(now role.Moment) (next class, found bool) {
 		if looks--; looks < 0 {
 			break
 		}
-		if c.class == listing {
+		if c.class&loud == 0 {
 			j.classify(now, c)
 		}
 		e := c.proof.Entry()

@@ -44,6 +44,7 @@ func (j *Juror) TakeProposal(now role.Moment, from roster.ID, p rules.Proposal) 
 		return
 	}
 	h := &hearing{Proposal: p, proposer: from, rank: rank, expires: now.Mono + params.BallotLife}
+	var recounts []gossip.ID
 	for i, e := range p.Entries {
 		id := NameOf(j.jury.Epoch, e)
 		if e.Count < j.seat.Sizes().Threshold() {
@@ -51,11 +52,14 @@ func (j *Juror) TakeProposal(now role.Moment, from roster.ID, p rules.Proposal) 
 		}
 		h.keys = append(h.keys, keyIn(id))
 		if !j.supports(keyIn(id), e) {
-			h.missing = append(h.missing, i)
+			h.missing, j.demanded[keyIn(id)] = append(h.missing, i), true
 			// The proposer has the proof. It is asked last, since it cannot serve the whole jury.
-			j.fetcher.Offered(from, gossip.Offer{Period: p.Period, ID: id, Since: now.Mono + now.RoundTrip})
+			j.fetcher.Offered(from, gossip.Offer{Period: p.Period, ID: id, Since: now.Mono + 2*now.RoundTrip})
+		} else if j.isRecount(id) && j.cases[keyIn(id)] != nil {
+			recounts = append(recounts, id)
 		}
 	}
+	j.announce(recounts) // Mates fetch one only when it has been proposed.
 	j.cover(now, h)
 	j.hear(h)
 }

@@ -169,10 +169,10 @@ func (m *Member) keep(from roster.ID, epoch uint64, b *rules.Batch, fetched bool
 	return true
 }
 
-// hasBatched says whether each of a batch's reports is in one that the member has stored.
+// hasBatched says whether each of a batch's items and holders is in one that the member has stored.
 func (m *Member) hasBatched(epoch uint64, b *rules.Batch) bool {
 	for _, r := range b.Reports {
-		if s, known := m.exact(epoch, r); !known || !s.batched {
+		if s, known := m.indexes[epoch].get(store.Key(r.Item), r.Holder); !known || !s.batched {
 			return false
 		}
 	}

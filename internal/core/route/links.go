@@ -100,11 +100,23 @@ func (ls *Links) Send(to roster.ID, m wire.Message) {
 	if l == nil {
 		return
 	}
-	if m.Kind != wire.Batch && m.Kind != wire.Recount && m.Kind != wire.Copies {
-		l.add(m)
-	} else {
+	if isBulk(m) {
 		l.bulk.Push(flow.Sender{Seat: int(m.Kind)}, m, 1+len(m.Body))
+	} else {
+		l.add(m)
 	}
+}
+
+// isBulk says whether a message waits for room in the window. A long proposal goes to
+// every juror, and would keep a proposer on a slow line from being heard at all.
+func isBulk(m wire.Message) bool {
+	switch m.Kind {
+	case wire.Batch, wire.Recount, wire.Copies:
+		return true
+	case wire.Proposal, wire.Update:
+		return len(m.Body) > params.BulkWindow/32
+	}
+	return false
 }
 
 // Took notes a frame's bytes. A neighbour that has sent much is given an echo at once, so that it can send more.
