@@ -25,12 +25,12 @@ func Sign(g *genesis.Genesis, dir string, r *roster.Roster) (*roster.Roster, err
 func SignWith(g *genesis.Genesis, authorities []*sig.PrivateKey, r *roster.Roster) (_ *roster.Roster, err error) {
 	net := sig.NewNetwork(g.ID())
 	for _, key := range authorities[:g.Quorum] {
-		if r, err = r.Draw(g, net, key); err != nil {
+		if r, err = r.Draw(&g.Policy, net, key); err != nil {
 			return nil, err
 		}
 	}
 	for _, key := range authorities[:g.Quorum] {
-		if r, err = r.Sign(g, net, key); err != nil {
+		if r, err = r.Sign(&g.Policy, net, key); err != nil {
 			return nil, err
 		}
 	}

@@ -73,7 +73,7 @@ func (o initOptions) run(out io.Writer, cards []string) error {
 }
 
 func (o initOptions) params() *genesis.Genesis {
-	return &genesis.Genesis{Start: time.Now().Truncate(time.Second), Epoch: o.epoch, Schemes: o.schemes}
+	return &genesis.Genesis{Start: time.Now().Truncate(time.Second), Epoch: o.epoch, Policy: genesis.Policy{Schemes: o.schemes}}
 }
 
 func (o initOptions) foundLocal(out io.Writer) error {

@@ -96,7 +96,7 @@ func (o draftOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	describeChanges(out, g, latest, r)
-	fmt.Fprintf(out, "\nNext, %d of the authorities, until it is signed: tallyfold roster sign --dir AUTHORITY %s\n", g.Quorum, o.out)
+	fmt.Fprintf(out, "\nNext, %d of the authorities, until it is signed: tallyfold roster sign --dir AUTHORITY %s\n", latest.PolicyUnder(g).Quorum, o.out)
 	return nil
 }
 

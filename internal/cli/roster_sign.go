@@ -53,18 +53,22 @@ func (o signOptions) run(out io.Writer, path string) error {
 	if err != nil {
 		return err
 	}
-	key, err := authorityKey(g, o.dir)
+	previous, err := o.review(g, r)
 	if err != nil {
 		return err
 	}
-	previous, err := o.review(g, r)
+	signers := &g.Policy
+	if previous != nil {
+		signers = previous.PolicyUnder(g)
+	}
+	key, err := authorityKey(g, signers, o.dir)
 	if err != nil {
 		return err
 	}
 	if err := checkCards(cmp.Or(o.cards, cardsPath(path)), r, previous); err != nil {
 		return err
 	}
-	if r, err = o.endorse(g, r, key); err != nil {
+	if r, err = o.endorse(g, signers, r, key); err != nil {
 		return err
 	}
 	if err := disk.Write(path, r.Encode(), disk.Public); err != nil {
@@ -76,7 +80,7 @@ func (o signOptions) run(out io.Writer, path string) error {
 		describeChanges(out, g, previous, r)
 	}
 	fmt.Fprintln(out)
-	describeProgress(out, g, r, path)
+	describeProgress(out, signers, r, path)
 	return nil
 }
 
@@ -108,13 +112,13 @@ func checkCards(path string, r, previous *roster.Roster) error {
 }
 
 // endorse adds the authority's draw if r has no seed, and its signature if r then has one.
-func (o signOptions) endorse(g *genesis.Genesis, r *roster.Roster, key *sig.PrivateKey) (*roster.Roster, error) {
+func (o signOptions) endorse(g *genesis.Genesis, signers *genesis.Policy, r *roster.Roster, key *sig.PrivateKey) (*roster.Roster, error) {
 	net := sig.NewNetwork(g.ID())
 	if r.Seed == nil {
 		if err := home.PledgeDraw(o.dir, net.ID, r); err != nil {
 			return nil, err
 		}
-		drawn, err := r.Draw(g, net, key)
+		drawn, err := r.Draw(signers, net, key)
 		if err != nil || drawn.Seed == nil {
 			return drawn, err
 		}
@@ -123,27 +127,27 @@ func (o signOptions) endorse(g *genesis.Genesis, r *roster.Roster, key *sig.Priv
 	if err := home.Pledge(o.dir, net.ID, r); err != nil {
 		return nil, err
 	}
-	return r.Sign(g, net, key)
+	return r.Sign(signers, net, key)
 }
 
-func describeProgress(out io.Writer, g *genesis.Genesis, r *roster.Roster, path string) {
+func describeProgress(out io.Writer, signers *genesis.Policy, r *roster.Roster, path string) {
 	switch signatures := len(r.Signatures()); {
 	case r.Seed == nil:
-		fmt.Fprintf(out, "Draws on %s: %d of %d. Pass it on to another authority; it will come back for signatures.\n", path, len(r.Draws()), g.Quorum)
-	case signatures < g.Quorum:
-		fmt.Fprintf(out, "Signatures on %s: %d of %d. It has its seed; pass it on to an authority that has not signed.\n", path, signatures, g.Quorum)
+		fmt.Fprintf(out, "Draws on %s: %d of %d. Pass it on to another authority; it will come back for signatures.\n", path, len(r.Draws()), signers.Quorum)
+	case signatures < signers.Quorum:
+		fmt.Fprintf(out, "Signatures on %s: %d of %d. It has its seed; pass it on to an authority that has not signed.\n", path, signatures, signers.Quorum)
 	default:
-		fmt.Fprintf(out, "Signatures on %s: %d of %d. It is signed.\n", path, signatures, g.Quorum)
+		fmt.Fprintf(out, "Signatures on %s: %d of %d. It is signed.\n", path, signatures, signers.Quorum)
 	}
 }
 
-func authorityKey(g *genesis.Genesis, dir string) (*sig.PrivateKey, error) {
+func authorityKey(g *genesis.Genesis, signers *genesis.Policy, dir string) (*sig.PrivateKey, error) {
 	keys, err := home.ReadKeys(dir)
 	if err != nil {
 		return nil, err
 	}
 	for _, key := range keys {
-		if slices.Contains(g.Authorities, key.Public()) {
+		if slices.Contains(signers.Authorities, key.Public()) {
 			return key, nil
 		}
 	}

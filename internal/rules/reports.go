@@ -32,23 +32,39 @@ func (v *Version) CheckEvidence(r evidence.Report) error {
 
 // signature checks all of a report's evidence but its signature, which it returns.
 func (v *Version) signature(r evidence.Report) (sig.Claim, error) {
-	scheme := r.Item.Scheme()
+	if len(r.Evidence) != evidence.Bytes {
+		return sig.Claim{}, fmt.Errorf("evidence is %d bytes, not %d", evidence.Bytes, len(r.Evidence))
+	}
+	if err := v.CheckAccepted(r); err != nil {
+		return sig.Claim{}, err
+	}
 	key, enrolled := v.Roster.Key(r.Holder)
 	switch {
-	case len(r.Evidence) != evidence.Bytes:
-		return sig.Claim{}, fmt.Errorf("evidence is %d bytes, not %d", evidence.Bytes, len(r.Evidence))
-	case !slices.Contains(v.Genesis.Schemes, scheme.String()):
-		return sig.Claim{}, fmt.Errorf("this network does not take the scheme %v", scheme)
 	case !enrolled:
 		return sig.Claim{}, fmt.Errorf("peer %d is not on roster %d", r.Holder, v.Roster.Version)
 	case v.EpochOf(r) < max(1, Before(v.Roster.FromEpoch, Hold-1)):
 		return sig.Claim{}, fmt.Errorf("the evidence is too old to count under roster %d", v.Roster.Version)
-	case scheme == evidence.Claim:
+	case r.Item.Scheme() == evidence.Claim:
 		return r.SignedBy(key), nil
-	case r.Source() >= len(v.Genesis.Sources):
-		return sig.Claim{}, fmt.Errorf("genesis has no source %d", r.Source())
 	}
-	return r.SignedBy(v.Genesis.Sources[r.Source()]), nil
+	source, _ := v.Policy().Source(r.Source())
+	return r.SignedBy(source), nil
+}
+
+// CheckAccepted returns why this version does not take a report's scheme or source, or nil.
+// A stamp must be of the right length.
+func (v *Version) CheckAccepted(r evidence.Report) error {
+	scheme := r.Item.Scheme()
+	if !slices.Contains(v.Policy().Schemes, scheme.String()) {
+		return fmt.Errorf("this network does not take the scheme %v", scheme)
+	}
+	if scheme == evidence.Claim {
+		return nil
+	}
+	if _, active := v.Policy().Source(r.Source()); !active {
+		return fmt.Errorf("roster %d has no source %d", v.Roster.Version, r.Source())
+	}
+	return nil
 }
 
 // Filing is reports that are said to be of one epoch, and to belong at one committee.

@@ -56,6 +56,9 @@ func New(g *genesis.Genesis, net *sig.Network, r *roster.Roster) *Version {
 	return &Version{Genesis: g, Network: net, Roster: r, Layout: overlay.New(net.ID, r)}
 }
 
+// Policy returns the schemes and sources that this version accepts.
+func (v *Version) Policy() *genesis.Policy { return v.Roster.PolicyUnder(v.Genesis) }
+
 // Period names an epoch under this version.
 func (v *Version) Period(epoch uint64) wire.Period {
 	return wire.Period{Version: v.Roster.Version, Epoch: epoch}

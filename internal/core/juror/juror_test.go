@@ -38,7 +38,9 @@ func begin() (*stage, transcript.Verbs) {
 		"rank": s.seat, "proof": s.proof, "proposal": s.proposal, "votes": s.votes, "update": s.update,
 		"announce": s.gossip(wire.Announce), "fetch": s.gossip(wire.Fetch),
 		"links": func(c *transcript.Command) { s.reaches = c.Int("1", 0) },
-		"jury":  func(c *transcript.Command) { c.Printf("%d jurors; a majority is %d", len(jury.Jurors), jury.Majority()) },
+		"jury": func(c *transcript.Command) {
+			c.Printf("%d jurors; a majority is %d", len(jury.Jurors), jury.Majority())
+		},
 	})
 }
 

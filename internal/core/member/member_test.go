@@ -192,7 +192,9 @@ func TestAFloodOnOneLinkDelaysNoOtherReport(t *testing.T) {
 	bring := func(r evidence.Report) {
 		s.m.TakeReports(flow.Sender{Link: r.Holder}, wire.Message{Kind: wire.Reports}.Along(0, r.Holder, s.Seat.Self), roletest.Verified([]evidence.Report{r}))
 	}
-	dropped := func() bool { return slices.ContainsFunc(s.m.Queues(), func(q flow.Queue) bool { return q.Dropped > 0 }) }
+	dropped := func() bool {
+		return slices.ContainsFunc(s.m.Queues(), func(q flow.Queue) bool { return q.Dropped > 0 })
+	}
 	for n := 0; !dropped(); n++ {
 		if item := rulestest.Item(n); network.Assign(item).Home == roletest.Home {
 			bring(network.Report(item, 1, roletest.FirstEpoch))

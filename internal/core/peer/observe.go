@@ -3,7 +3,6 @@ package peer
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -24,6 +23,9 @@ func (p *Peer) Observe(now clock.Time, item evidence.Item, proof []byte) (epoch 
 	t := p.open(p.rosters.At(epoch).Version)
 	if !t.seated() || now.Wall.Before(p.cfg.Genesis.Start) {
 		return 0, fmt.Errorf("%w: it is not a member in epoch %d", ErrNoEpoch, epoch)
+	}
+	if err := t.rules.CheckAccepted(report); err != nil {
+		return 0, err
 	}
 	if item.Scheme() == evidence.Claim {
 		if t.reporter.Has(item, epoch) {
@@ -56,8 +58,6 @@ func (p *Peer) spool(t *term, report evidence.Report) error {
 func (p *Peer) firstEpoch(r evidence.Report) (uint64, error) {
 	scheme := r.Item.Scheme()
 	switch {
-	case !slices.Contains(p.cfg.Genesis.Schemes, scheme.String()):
-		return 0, fmt.Errorf("this network does not take the scheme %v", scheme)
 	case scheme == evidence.Claim && len(r.Evidence) > 0:
 		return 0, errors.New("a claim takes no evidence: the node signs it")
 	case scheme == evidence.Claim:
@@ -83,10 +83,11 @@ func (p *Peer) refile(from, to *term) {
 		place := to.rules.Period(epoch)
 		for ; from.refiled[place] < from.reporter.Held(epoch) && room > 0; room-- {
 			report, intact := from.reporter.Own(epoch, from.refiled[place])
-			if intact && report.Item.Scheme() == evidence.Claim { // The peer's key may have changed.
+			wanted := intact && to.rules.CheckAccepted(report) == nil
+			if wanted && report.Item.Scheme() == evidence.Claim { // The peer's key may have changed.
 				report.Evidence = evidence.NewClaim(p.cfg.Network, to.seat.Key, report.Item.Fingerprint(), p.self, report.Date())
 			}
-			if intact && !to.reporter.TakeOwn(report) {
+			if wanted && !to.reporter.TakeOwn(report) {
 				return
 			}
 			from.refiled[place]++

@@ -122,7 +122,7 @@ func TestWhatTheNodeIsTold(t *testing.T) {
 
 func TestAGatewayStampsEveryKey(t *testing.T) {
 	key, node := sig.FromSeed([32]byte{1}), &fakeNode{}
-	g := &genesis.Genesis{Schemes: []string{"stamp"}}
+	g := &genesis.Genesis{Policy: genesis.Policy{Schemes: []string{"stamp"}}}
 	if _, err := NewGateway(g, key, [32]byte{2}); err == nil {
 		t.Error("took a key that genesis lacks")
 	}

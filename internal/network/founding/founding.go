@@ -122,12 +122,12 @@ func inParallel(n int, do func(i int)) {
 func (w *Network) Sign(r *roster.Roster) (_ *roster.Roster, err error) {
 	quorum := w.Authorities[:w.Genesis.Quorum]
 	for _, key := range quorum {
-		if r, err = r.Draw(w.Genesis, w.net, key); err != nil {
+		if r, err = r.Draw(&w.Genesis.Policy, w.net, key); err != nil {
 			return nil, err
 		}
 	}
 	for _, key := range quorum {
-		if r, err = r.Sign(w.Genesis, w.net, key); err != nil {
+		if r, err = r.Sign(&w.Genesis.Policy, w.net, key); err != nil {
 			return nil, err
 		}
 	}

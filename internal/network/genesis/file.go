@@ -24,6 +24,7 @@ type file struct {
 	Sources     []sig.PublicKey `json:"sources"`
 	Authorities []sig.PublicKey `json:"authorities"`
 	Quorum      int             `json:"quorum"`
+	Protocol    int             `json:"protocol,omitempty"`
 	FirstRoster string          `json:"first_roster"`
 }
 
@@ -32,7 +33,7 @@ func (g Genesis) MarshalJSON() ([]byte, error) {
 	id := g.ID()
 	return json.Marshal(file{
 		Network: hex.EncodeToString(id[:]), Start: g.Start.UTC(), Epoch: g.Epoch.String(),
-		Schemes: g.Schemes, Sources: g.Sources, Authorities: g.Authorities, Quorum: g.Quorum,
+		Schemes: g.Schemes, Sources: g.Sources, Authorities: g.Authorities, Quorum: g.Quorum, Protocol: g.Protocol,
 		FirstRoster: hex.EncodeToString(g.FirstRoster[:]),
 	})
 }
@@ -55,7 +56,7 @@ func (g *Genesis) UnmarshalJSON(data []byte) error {
 	}
 	*g = Genesis{
 		Start: f.Start, Epoch: epoch,
-		Schemes: f.Schemes, Sources: f.Sources, Authorities: f.Authorities, Quorum: f.Quorum,
+		Policy:      Policy{Schemes: f.Schemes, Sources: f.Sources, Authorities: f.Authorities, Quorum: f.Quorum, Protocol: f.Protocol},
 		FirstRoster: [32]byte(first),
 	}
 	if id := g.ID(); f.Network != hex.EncodeToString(id[:]) {

@@ -1,5 +1,5 @@
-// Package genesis holds the parameters that a network is founded with and never
-// changes. Whatever depends on the number of peers is in the roster instead.
+// Package genesis holds the parameters that a network is founded with.
+// Whatever depends on the number of peers is in the roster instead.
 //
 // The network's id is a hash of all of them, and every signature covers that id,
 // so peers that disagree on any parameter cannot talk to each other.
@@ -9,8 +9,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"time"
-
-	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
 // Genesis is a network's constitution.
@@ -18,16 +16,13 @@ type Genesis struct {
 	Start time.Time     // when epoch 1 begins
 	Epoch time.Duration // the length of an epoch
 
-	Schemes     []string        // accepted evidence; the first is the default
-	Sources     []sig.PublicKey // who may sign stamps
-	Authorities []sig.PublicKey // who may sign rosters
-	Quorum      int             // how many of them must; more than half
-	FirstRoster [32]byte        // digest of roster 1's member list
+	Policy               // until a roster version brings another
+	FirstRoster [32]byte // digest of roster 1's member list
 }
 
 // Defaults returns the usual parameters. The caller adds Start, the keys, Quorum and FirstRoster.
 func Defaults() *Genesis {
-	return &Genesis{Epoch: 5 * time.Minute, Schemes: []string{"claim"}}
+	return &Genesis{Epoch: 5 * time.Minute, Policy: Policy{Schemes: []string{"claim"}}}
 }
 
 // ID returns the network's id: the SHA-256 of the encoding in docs/roster.md.
@@ -35,24 +30,11 @@ func (g *Genesis) ID() [32]byte {
 	b := []byte("tallyfold/v1/genesis\x00")
 	b = binary.BigEndian.AppendUint64(b, uint64(g.Start.UnixNano()))
 	b = binary.BigEndian.AppendUint64(b, uint64(g.Epoch))
-	b = appendInts(b, g.Quorum, len(g.Schemes))
-	for _, scheme := range g.Schemes {
-		b = append(appendInts(b, len(scheme)), scheme...)
+	b = append(g.Policy.AppendTo(b), g.FirstRoster[:]...)
+	if g.Protocol != 0 {
+		b = appendInts(b, g.Protocol)
 	}
-	for _, keys := range [][]sig.PublicKey{g.Sources, g.Authorities} {
-		b = appendInts(b, len(keys))
-		for _, key := range keys {
-			b = append(b, key[:]...)
-		}
-	}
-	return sha256.Sum256(append(b, g.FirstRoster[:]...))
-}
-
-func appendInts(b []byte, values ...int) []byte {
-	for _, v := range values {
-		b = binary.BigEndian.AppendUint32(b, uint32(v))
-	}
-	return b
+	return sha256.Sum256(b)
 }
 
 // EpochAt returns the epoch that t falls in, or 0 before Start.

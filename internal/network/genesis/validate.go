@@ -3,6 +3,7 @@ package genesis
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -23,35 +24,41 @@ func (g *Genesis) Validate() error {
 	if g.Epoch < time.Second || g.Epoch > 24*time.Hour {
 		return fmt.Errorf("epoch is %v; it must be from 1s to 24h", g.Epoch)
 	}
-	for _, p := range []struct {
+	return g.Policy.Validate()
+}
+
+// Validate reports the first reason why no network could have this policy.
+func (p *Policy) Validate() error {
+	for _, bound := range []struct {
 		name             string
 		value, low, high int
 	}{
-		{"the number of sources", len(g.Sources), 0, MaxSources},
-		{"the number of authorities", len(g.Authorities), 1, MaxAuthorities},
+		{"the number of sources", len(p.Sources), 0, MaxSources},
+		{"the number of authorities", len(p.Authorities), 1, MaxAuthorities},
+		{"the protocol version", p.Protocol, 0, math.MaxUint16},
 		// Any two quorums share an authority, who signs one roster of a version.
-		{"quorum", g.Quorum, len(g.Authorities)/2 + 1, len(g.Authorities)},
+		{"quorum", p.Quorum, len(p.Authorities)/2 + 1, len(p.Authorities)},
 	} {
-		if p.value < p.low || p.value > p.high {
-			return fmt.Errorf("%s is %d; it must be from %d to %d", p.name, p.value, p.low, p.high)
+		if bound.value < bound.low || bound.value > bound.high {
+			return fmt.Errorf("%s is %d; it must be from %d to %d", bound.name, bound.value, bound.low, bound.high)
 		}
 	}
-	if repeats(g.Authorities) || repeats(g.Sources) || repeats(g.Schemes) {
+	if repeats(p.Authorities) || repeats(p.ActiveSources()) || repeats(p.Schemes) {
 		return errors.New("an authority, source or scheme is named twice; name each once")
 	}
-	return g.validateSchemes()
+	return p.validateSchemes()
 }
 
-func (g *Genesis) validateSchemes() error {
-	if len(g.Schemes) == 0 {
+func (p *Policy) validateSchemes() error {
+	if len(p.Schemes) == 0 {
 		return fmt.Errorf("no scheme is accepted; choose from %q", knownSchemes)
 	}
-	for _, scheme := range g.Schemes {
+	for _, scheme := range p.Schemes {
 		if !slices.Contains(knownSchemes, scheme) {
 			return fmt.Errorf("unknown scheme %q; choose from %q", scheme, knownSchemes)
 		}
 	}
-	if slices.Contains(g.Schemes, "stamp") && len(g.Sources) == 0 {
+	if slices.Contains(p.Schemes, "stamp") && len(p.ActiveSources()) == 0 {
 		return errors.New("the stamp scheme needs a source to sign stamps; name at least one")
 	}
 	return nil

@@ -48,7 +48,7 @@ func NewChain(g *genesis.Genesis, net *sig.Network, rosters ...*Roster) (*Chain,
 // It does not look at the time, since a peer that was away must catch up.
 func (c *Chain) Add(r *Roster) error {
 	// Signatures come first, so that only the authorities can cause ErrConflict.
-	if err := r.CheckSignatures(c.genesis, c.net); err != nil {
+	if err := c.checkSigned(r); err != nil {
 		return err
 	}
 	if err := c.Check(r); err != nil {
@@ -67,7 +67,7 @@ func (c *Chain) Check(r *Roster) error {
 	if err := c.checkDraft(r); err != nil {
 		return err
 	}
-	return r.checkSeeded(c.genesis)
+	return r.checkSeeded(c.Signers(r.Version))
 }
 
 // checkDraft is Check for a roster that may still lack some draws.
@@ -83,10 +83,13 @@ func (c *Chain) checkDraft(r *Roster) error {
 	case r.Version <= latest:
 		return fmt.Errorf("%w: got version %d, and the latest is %d", ErrOld, r.Version, latest)
 	}
-	if err := r.CheckDraws(c.genesis, c.net); err != nil {
+	if err := r.CheckDraws(c.Signers(r.Version), c.net); err != nil {
 		return err
 	}
 	if err := r.Sizes.Validate(r.Len()); err != nil {
+		return fmt.Errorf("roster %d: %w", r.Version, err)
+	}
+	if err := c.checkPolicy(r); err != nil {
 		return fmt.Errorf("roster %d: %w", r.Version, err)
 	}
 	if latest > 0 {
@@ -157,14 +160,11 @@ func (c *Chain) Rebuild(difference []byte) (*Roster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := d.changed.CheckSignatures(c.genesis, c.net); err != nil {
+	if err := c.checkSigned(d.changed); err != nil {
 		return nil, err
 	}
-	switch version, next := d.changed.Version, c.Latest().Version+1; {
-	case version < next:
-		return nil, fmt.Errorf("%w: got version %d, and the latest is %d", ErrOld, version, next-1)
-	case version > next:
-		return nil, fmt.Errorf("%w: got version %d, and %d must come first", ErrGap, version, next)
+	if version, latest := d.changed.Version, c.Latest().Version; version <= latest {
+		return nil, fmt.Errorf("%w: got version %d, and the latest is %d", ErrOld, version, latest)
 	}
 	return d.apply(c.Latest())
 }

@@ -53,6 +53,13 @@ func (r *Roster) readHeader(in *reader) error {
 	if string(in.take(uint64(len(magic)))) != magic {
 		return errors.New("it does not begin as a roster does")
 	}
+	switch form := in.number(1); form {
+	case withoutPolicy:
+	case withPolicy:
+		r.Policy = readPolicy(in)
+	default:
+		return fmt.Errorf("it is of form %d, which this program does not know", form)
+	}
 	r.Version = in.number(8)
 	copy(r.Previous[:], in.take(32))
 	r.NextID = ID(in.number(4))

@@ -15,16 +15,23 @@ const (
 	MaxSize    = 128 << 20 // bytes, encoded
 	MaxAddress = 255       // bytes
 	maxSeed    = 255       // bytes
+	maxSchemes = 16
 )
 
 const (
-	magic         = "tallyfold/v1/roster\x00"
+	magic         = "tallyfold/v1/roster"
 	keySize       = 32
 	voteKeySize   = 96
 	idSize        = 4
 	minMemberSize = idSize + keySize + voteKeySize + 1
 	// chunkSize is how much of an encoding is written at a time.
 	chunkSize = 64 << 10
+)
+
+// The byte after the magic.
+const (
+	withoutPolicy = iota
+	withPolicy
 )
 
 // New returns a roster without draws or signatures. The members may be in any order.
@@ -51,6 +58,12 @@ func New(h Header, members []Member) (*Roster, error) {
 
 // appendTo appends the part of the header that goes before the members.
 func (h Header) appendTo(b []byte) []byte {
+	if h.Policy == nil {
+		b = append(b, withoutPolicy)
+	} else {
+		b = h.Policy.AppendTo(append(b, withPolicy))
+		b = binary.BigEndian.AppendUint16(b, uint16(h.Policy.Protocol))
+	}
 	b = binary.BigEndian.AppendUint64(b, h.Version)
 	b = append(b, h.Previous[:]...)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.NextID))

@@ -3,6 +3,7 @@ package roster
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"io"
 )
 
@@ -59,6 +60,13 @@ func (in *reader) number(size uint64) (v uint64) {
 		v = v<<8 | uint64(b)
 	}
 	return v
+}
+
+// limit fails the reader if a list has grown too long.
+func (in *reader) limit(length, most int) {
+	if in.err == nil && length > most {
+		in.err = fmt.Errorf("a list has over %d entries", most)
+	}
 }
 
 // end fails unless the stream is over.

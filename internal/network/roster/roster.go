@@ -13,6 +13,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
@@ -36,6 +37,8 @@ type Header struct {
 	NextID    ID       // above every id ever given; New raises it to that
 
 	Sizes Sizes
+	// Policy is nil as long as that of genesis holds. Read it through PolicyUnder.
+	Policy *genesis.Policy
 
 	// Seed shuffles the peers into committees and juries. The authorities' draws make
 	// it once the members are fixed, so a draft has none.

@@ -12,7 +12,7 @@ import (
 func (w network) drawn(r *roster.Roster, authorities ...int) *roster.Roster {
 	for _, i := range authorities {
 		var err error
-		r, err = r.Draw(w.Genesis, w.net, w.Authorities[i])
+		r, err = r.Draw(&w.Genesis.Policy, w.net, w.Authorities[i])
 		check(w.t, err)
 	}
 	return r
@@ -65,15 +65,15 @@ func TestPeersRefuseASeedThatWasNotDrawn(t *testing.T) {
 		"one draw short":       w.drawn(draft, 0),
 		"a seed without draws": w.unsigned(w.Roster.Next(10), func(d *roster.Draft) { d.Seed = seeded.Seed }),
 		"a picked seed":        picked,
-		"another list's draws": w.unsigned(w.Roster.Next(10), join(1)).WithDraws(w.Genesis, seeded.Draws()...),
-		"one draw as two":      draft.WithDraws(w.Genesis, first, roster.Draw{Authority: 1, Proof: first.Proof}),
-		"a stranger's draw":    draft.WithDraws(w.Genesis, first, roster.Draw{Authority: 3}),
+		"another list's draws": w.unsigned(w.Roster.Next(10), join(1)).WithDraws(&w.Genesis.Policy, seeded.Draws()...),
+		"one draw as two":      draft.WithDraws(&w.Genesis.Policy, first, roster.Draw{Authority: 1, Proof: first.Proof}),
+		"a stranger's draw":    draft.WithDraws(&w.Genesis.Policy, first, roster.Draw{Authority: 3}),
 	} {
 		if err := w.chain().Add(w.forced(r)); !errors.Is(err, roster.ErrSeed) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
-	if _, err := w.drawn(draft, 0).Sign(w.Genesis, w.net, w.Authorities[0]); !errors.Is(err, roster.ErrSeed) {
+	if _, err := w.drawn(draft, 0).Sign(&w.Genesis.Policy, w.net, w.Authorities[0]); !errors.Is(err, roster.ErrSeed) {
 		t.Errorf("signing before the seed gave %v", err)
 	}
 }

@@ -57,7 +57,7 @@ func newFakeIn(dir string) *fake {
 		list:     list.New(), changed: make(chan struct{}),
 	}
 	f.list.Add(list.Entry{Item: stamped(0xaa), Count: 9, CountedIn: 6}, list.Entry{Item: stamped(0xbb), Count: 4, CountedIn: 7})
-	f.handler = New(&genesis.Genesis{Schemes: []string{"stamp", "claim"}}, f, f.local)
+	f.handler = New(&genesis.Genesis{Policy: genesis.Policy{Schemes: []string{"stamp", "claim"}}}, f, f.local)
 	return f
 }
 

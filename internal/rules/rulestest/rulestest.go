@@ -42,7 +42,7 @@ func NewWith(backend sig.Backend, n int, changes ...func(*roster.Sizes)) *Networ
 	for _, change := range changes {
 		change(&sizes)
 	}
-	params := &genesis.Genesis{Start: Start, Epoch: Epoch, Schemes: []string{"stamp", "claim"}}
+	params := &genesis.Genesis{Start: Start, Epoch: Epoch, Policy: genesis.Policy{Schemes: []string{"stamp", "claim"}}}
 	w := Must(founding.NewWith(backend, rand.NewChaCha8([32]byte{}), params, sizes, n, nil))
 	return &Network{rules.New(w.Genesis, sig.NewNetworkWith(w.Genesis.ID(), backend), w.Roster), w}
 }

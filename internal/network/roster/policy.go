@@ -1,0 +1,83 @@
+package roster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// PolicyUnder returns the policy that holds while this version is in force.
+// Its authorities sign the next version. The caller must not change it.
+func (h Header) PolicyUnder(g *genesis.Genesis) *genesis.Policy { return cmp.Or(h.Policy, &g.Policy) }
+
+// ChangePolicy returns a policy of the draft's own, for the caller to edit.
+func (d *Draft) ChangePolicy(g *genesis.Genesis) *genesis.Policy {
+	d.Policy = d.PolicyUnder(g).Clone()
+	return d.Policy
+}
+
+// Signers returns the policy whose authorities seed and sign a version: that of the
+// version before, or of genesis for the first. It is nil if the chain lacks the version before.
+func (c *Chain) Signers(version uint64) *genesis.Policy {
+	if version <= 1 {
+		return &c.genesis.Policy
+	}
+	if previous := c.Version(version - 1); previous != nil {
+		return previous.PolicyUnder(c.genesis)
+	}
+	return nil
+}
+
+// checkSigned returns an error unless the authorities of r's predecessor signed it.
+func (c *Chain) checkSigned(r *Roster) error {
+	signers := c.Signers(r.Version)
+	if signers == nil {
+		return fmt.Errorf("%w: got version %d, and %d must come first", ErrGap, r.Version, len(c.versions)+1)
+	}
+	return r.CheckSignatures(signers, c.net)
+}
+
+// checkPolicy reports why r's policy cannot follow that of the version before.
+func (c *Chain) checkPolicy(r *Roster) error {
+	before, after := c.Signers(r.Version), r.PolicyUnder(c.genesis)
+	if err := after.Validate(); err != nil {
+		return err
+	}
+	if after.Protocol < before.Protocol {
+		return fmt.Errorf("it goes back from protocol %d to %d", before.Protocol, after.Protocol)
+	}
+	if len(after.Sources) < len(before.Sources) {
+		return errors.New("it drops a source's place; a retired source leaves the zero key")
+	}
+	for place, was := range before.Sources {
+		if key, active := after.Source(place); active && key != was {
+			return fmt.Errorf("it gives the place of source %d to another key", place)
+		}
+	}
+	return nil
+}
+
+func readPolicy(in *reader) *genesis.Policy {
+	p := &genesis.Policy{Quorum: int(in.number(4))}
+	for n := in.number(4); n > 0 && in.err == nil; n-- {
+		p.Schemes = append(p.Schemes, string(in.take(in.number(4))))
+		in.limit(len(p.Schemes), maxSchemes)
+	}
+	p.Sources = readKeys(in, genesis.MaxSources)
+	p.Authorities = readKeys(in, genesis.MaxAuthorities)
+	p.Protocol = int(in.number(2))
+	return p
+}
+
+func readKeys(in *reader, most int) (keys []sig.PublicKey) {
+	for n := in.number(4); n > 0 && in.err == nil; n-- {
+		var key sig.PublicKey
+		copy(key[:], in.take(keySize))
+		keys = append(keys, key)
+		in.limit(len(keys), most)
+	}
+	return keys
+}
