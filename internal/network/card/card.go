@@ -39,7 +39,7 @@ const (
 type Card struct {
 	Role    Role          `json:"role"`
 	Key     sig.PublicKey `json:"key"`
-	Address string        `json:"address,omitempty"` // a peer's
+	Address string        `json:"address,omitempty"` // a peer's, or that of an authority's service
 	// VoteKey is a peer's, and Possession proves that its secret is known.
 	VoteKey    sig.VoteKey `json:"vote_key,omitzero"`
 	Possession []byte      `json:"possession,omitempty"`
@@ -48,7 +48,7 @@ type Card struct {
 	Proof   []byte `json:"proof"` // Key's signature over all but Possession
 }
 
-// New returns key's card. Only a peer has an address and a vote key.
+// New returns key's card. Only a peer has a vote key.
 func New(key *sig.PrivateKey, role Role, address string) (Card, error) {
 	c := Card{Role: role, Key: key.Public(), Address: address}
 	if role == Peer {
@@ -106,8 +106,12 @@ func (c Card) validate() error {
 		return CheckAddress(c.Address)
 	case c.Role != Authority && c.Role != Source:
 		return fmt.Errorf("unknown role %q; choose %s, %s or %s", c.Role, Peer, Authority, Source)
-	case c.Address != "", c.VoteKey != sig.VoteKey{}, len(c.Possession) > 0:
-		return fmt.Errorf("only a peer has an address and a vote key; the role is %s", c.Role)
+	case c.VoteKey != sig.VoteKey{}, len(c.Possession) > 0:
+		return fmt.Errorf("only a peer has a vote key; the role is %s", c.Role)
+	case c.Address != "" && c.Role == Source:
+		return errors.New("a source has no address")
+	case c.Address != "":
+		return CheckAddress(c.Address)
 	}
 	return nil
 }

@@ -51,6 +51,15 @@ func (r *Roster) compare(from *Roster) (changed []int, left []ID) {
 	return changed, append(left, from.ids[old:]...)
 }
 
+// Apply returns the version that a difference makes of r. Chain.Add decides whether to believe it.
+func (r *Roster) Apply(difference []byte) (*Roster, error) {
+	d, err := decodeDifference(difference)
+	if err != nil {
+		return nil, err
+	}
+	return d.apply(r)
+}
+
 func decodeDifference(data []byte) (difference, error) {
 	if len(data) > MaxDifference {
 		return difference{}, fmt.Errorf("roster: a difference of %d bytes is over the limit of %d", len(data), MaxDifference)

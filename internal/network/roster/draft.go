@@ -37,6 +37,14 @@ func (r *Roster) Amend() *Draft {
 	return d
 }
 
+// From returns r, which nobody has signed, with another first epoch. Its draws still hold.
+func (r *Roster) From(epoch uint64) *Roster {
+	moved := *r
+	moved.FromEpoch = epoch
+	moved.digest = moved.hashWhole()
+	return &moved
+}
+
 // Len returns the number of members.
 func (d *Draft) Len() int { return len(d.members) }
 
@@ -50,6 +58,11 @@ func (d *Draft) Join(key sig.PublicKey, voteKey sig.VoteKey, address string) ID 
 // Leave removes a peer.
 func (d *Draft) Leave(id ID) error {
 	return d.edit(id, func(i int) { d.members = slices.Delete(d.members, i, i+1) })
+}
+
+// LeaveAll removes many peers in one pass.
+func (d *Draft) LeaveAll(gone map[ID]bool) {
+	d.members = slices.DeleteFunc(d.members, func(m Member) bool { return gone[m.ID] })
 }
 
 // Move gives a peer a new address.

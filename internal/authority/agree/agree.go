@@ -1,0 +1,213 @@
+// Package agree lets a few parties decide one value, though some of them lie.
+// It is the two-phase voting of PBFT and Tendermint, with rounds taken from the clock.
+//
+// In each round one party, the leader, proposes a value. Each party casts at most one
+// prepare vote in a round. A quorum of those make a lock: whoever sees one prepares no
+// other value until it sees a later lock, and casts a commit vote if the round is still
+// on. A quorum of commit votes decide.
+//
+// Invariant: while at most Tolerated(n) parties lie, no two honest ones decide
+// differently, whatever their clocks and the network do. A quorum that commits shares an
+// honest party with every later quorum, so every later lock is for the same value.
+// They decide once a quorum, with an honest leader, hear each other five times in a round.
+//
+// Parties exchange their whole State, so nothing is lost with a message or a restart.
+// The package performs no I/O and is not safe for concurrent use.
+package agree
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+const (
+	prepareDomain sig.Domain = "agree-prepare"
+	commitDomain  sig.Domain = "agree-commit"
+)
+
+// Tolerated returns how many of n parties may lie or be down.
+func Tolerated(n int) int { return (n - 1) / 3 }
+
+// Quorum returns the least number such that any two sets of that many among n parties share an honest one.
+func Quorum(n int) int { return (n+Tolerated(n))/2 + 1 }
+
+// Config names a question, and who decides it. All parties must have the same, but for Key.
+type Config struct {
+	Network  *sig.Network
+	Question [32]byte
+	Parties  []sig.PublicKey
+	Key      *sig.PrivateKey // one of the Parties'
+}
+
+// State is all that a party has to say, and all that it must remember. It must
+// be on the party's disk before anyone else sees it.
+type State struct {
+	Round uint64 `json:"round"` // never decreases
+	// Value is what the party has prepared in Round. The leader's is the proposal.
+	Value   []byte `json:"value,omitempty"`
+	Prepare []byte `json:"prepare,omitempty"` // its vote for Value in Round
+	Commit  []byte `json:"commit,omitempty"`  // its vote for the value of the lock of Round
+
+	Lock     *Certificate `json:"lock,omitempty"` // the latest that it has seen
+	Decision *Certificate `json:"decision,omitempty"`
+}
+
+// Certificate is a quorum of votes for one value in one round.
+type Certificate struct {
+	Round uint64   `json:"round"`
+	Value []byte   `json:"value"`
+	Votes [][]byte `json:"votes"` // by party; empty for those who did not vote
+}
+
+// Judge supplies and checks values.
+type Judge interface {
+	// Propose returns a valid value, or nil if it has none yet.
+	Propose() []byte
+	Valid(value []byte) bool
+}
+
+// Party is one party's part in deciding one question.
+type Party struct {
+	cfg    Config
+	self   int
+	states []State // by party, the last that was heard; its own too
+}
+
+// New returns a party that goes on from a saved State, which is zero at first.
+func New(cfg Config, saved State) *Party {
+	p := &Party{cfg: cfg, self: slices.Index(cfg.Parties, cfg.Key.Public()), states: make([]State, len(cfg.Parties))}
+	p.states[p.self] = saved
+	return p
+}
+
+// State returns what to save, and then show to the others.
+func (p *Party) State() State { return p.states[p.self] }
+
+// Decided returns the value that was decided, or nil.
+func (p *Party) Decided() []byte {
+	if decision := p.State().Decision; decision != nil {
+		return decision.Value
+	}
+	return nil
+}
+
+// Hear takes the State of another party. The caller must know that it came from that party.
+func (p *Party) Hear(from int, s State) {
+	own := &p.states[p.self]
+	if from == p.self || own.Decision != nil {
+		return
+	}
+	p.states[from] = s
+	if s.Decision != nil && p.holds(commitDomain, s.Decision) {
+		*own = State{Decision: s.Decision}
+		return
+	}
+	if s.Lock != nil && p.lockedBefore(s.Lock.Round) && p.holds(prepareDomain, s.Lock) {
+		own.Lock = s.Lock
+	}
+}
+
+// Step casts whatever votes are due in a round.
+func (p *Party) Step(round uint64, judge Judge) {
+	own := &p.states[p.self]
+	if own.Decision != nil {
+		return
+	}
+	if round > own.Round {
+		*own = State{Round: round, Lock: own.Lock}
+	}
+	if own.Prepare == nil {
+		p.prepare(judge)
+	}
+	if own.Prepare != nil && p.lockedBefore(own.Round) {
+		if lock := p.gather(prepareDomain, own.Value, func(s State) []byte { return s.Prepare }); lock != nil {
+			own.Lock = lock
+		}
+	}
+	if own.Lock != nil && own.Lock.Round == own.Round {
+		own.Commit = p.vote(commitDomain, own.Lock.Value)
+		if decision := p.gather(commitDomain, own.Lock.Value, func(s State) []byte { return s.Commit }); decision != nil {
+			*own = State{Decision: decision}
+		}
+	}
+}
+
+// prepare votes for the leader's proposal, if there is one that this party may vote for.
+func (p *Party) prepare(judge Judge) {
+	own := &p.states[p.self]
+	leader := p.leader(own.Round)
+	var value []byte
+	switch proposal := p.states[leader]; {
+	case leader == p.self && own.Lock != nil:
+		value = own.Lock.Value
+	case leader == p.self:
+		value = judge.Propose()
+	case proposal.Round != own.Round || len(proposal.Value) == 0:
+	case own.Lock != nil:
+		// Honest parties have found a lock's value valid, and it may have been decided.
+		if slices.Equal(proposal.Value, own.Lock.Value) {
+			value = proposal.Value
+		}
+	case judge.Valid(proposal.Value):
+		value = proposal.Value
+	}
+	if value != nil {
+		own.Value, own.Prepare = value, p.vote(prepareDomain, value)
+	}
+}
+
+// leader goes round the parties from a place that depends on the question, so that none is always first.
+func (p *Party) leader(round uint64) int {
+	first := uint64(binary.BigEndian.Uint32(p.cfg.Question[:]))
+	return int((first + round) % uint64(len(p.cfg.Parties)))
+}
+
+func (p *Party) lockedBefore(round uint64) bool {
+	lock := p.State().Lock
+	return lock == nil || lock.Round < round
+}
+
+func (p *Party) vote(phase sig.Domain, value []byte) []byte {
+	return p.cfg.Network.Sign(p.cfg.Key, phase, p.body(p.State().Round, value))
+}
+
+func (p *Party) body(round uint64, value []byte) []byte {
+	digest := sha256.Sum256(value)
+	return slices.Concat(p.cfg.Question[:], binary.BigEndian.AppendUint64(nil, round), digest[:])
+}
+
+// gather returns a certificate for value in this round, or nil if too few have voted for it.
+func (p *Party) gather(phase sig.Domain, value []byte, voteOf func(State) []byte) *Certificate {
+	c := &Certificate{Round: p.State().Round, Value: value, Votes: make([][]byte, len(p.states))}
+	body, count := p.body(c.Round, value), 0
+	for i, s := range p.states {
+		if p.cfg.Network.Verify(p.cfg.Parties[i], phase, body, voteOf(s)) {
+			c.Votes[i] = voteOf(s)
+			count++
+		}
+	}
+	if count < Quorum(len(p.states)) {
+		return nil
+	}
+	return c
+}
+
+func (p *Party) holds(phase sig.Domain, c *Certificate) bool {
+	if len(c.Votes) != len(p.states) {
+		return false
+	}
+	body, count := p.body(c.Round, c.Value), 0
+	for i, vote := range c.Votes {
+		if len(vote) == 0 {
+			continue
+		}
+		if !p.cfg.Network.Verify(p.cfg.Parties[i], phase, body, vote) {
+			return false
+		}
+		count++
+	}
+	return count >= Quorum(len(p.states))
+}

@@ -1,0 +1,139 @@
+package change
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+const ballotDomain sig.Domain = "ballot"
+
+// Limits on a ballot. Together they keep a version within roster.MaxDifference. What is left over waits for the next.
+const (
+	MaxChanges = 2000
+	MaxAbsent  = 250_000
+	// MaxBallotSize is in bytes of JSON.
+	MaxBallotSize = 8 << 20
+)
+
+// Ballot is what one authority wants in the next version.
+type Ballot struct {
+	Authority int         `json:"authority"` // its place in the policy
+	Changes   []Change    `json:"changes,omitempty"`
+	Absent    []roster.ID `json:"absent,omitempty"` // the peers to Drop, ascending
+	// Reseed asks for a version even if no change has a quorum.
+	Reseed    bool   `json:"reseed,omitempty"`
+	Signature []byte `json:"signature,omitempty"`
+}
+
+// Sign returns the ballot as cast by the authority with this key, for the version after b.
+func (b *Base) Sign(key *sig.PrivateKey, ballot Ballot) Ballot {
+	ballot.Authority = slices.Index(b.Policy.Authorities, key.Public())
+	ballot.Signature = b.Network.Sign(key, ballotDomain, b.body(ballot))
+	return ballot
+}
+
+func (b *Base) body(ballot Ballot) []byte {
+	previous := b.Roster.Digest()
+	ballot.Signature = nil
+	return append(previous[:], encode(ballot)...)
+}
+
+// Verify reports whether a ballot is within the limits, and its authority cast it for the version after b.
+func (b *Base) Verify(ballot Ballot) bool {
+	if ballot.Authority < 0 || ballot.Authority >= len(b.Policy.Authorities) {
+		return false
+	}
+	body := b.body(ballot)
+	if len(ballot.Changes) > MaxChanges || len(ballot.Absent) > MaxAbsent || len(body) > MaxBallotSize {
+		return false
+	}
+	return b.Network.Verify(b.Policy.Authorities[ballot.Authority], ballotDomain, body, ballot.Signature)
+}
+
+// Outcome is what a set of ballots make of a version.
+type Outcome struct {
+	Draft   *roster.Roster // its first epoch is yet to be chosen
+	Changes []Change       // those that were made
+}
+
+// Bundle encodes ballots, which are by ascending authority, for Count.
+func Bundle(ballots []Ballot) []byte { return encode(ballots) }
+
+// Count returns the outcome of a Bundle. It fails unless the ballots are true, and call for a new version.
+func (b *Base) Count(bundle []byte) (*Outcome, error) {
+	var ballots []Ballot
+	if len(bundle) > MaxBallotSize*len(b.Policy.Authorities) {
+		return nil, fmt.Errorf("%d bytes is too long for the ballots", len(bundle))
+	}
+	if err := json.Unmarshal(bundle, &ballots); err != nil {
+		return nil, fmt.Errorf("malformed ballots: %w", err)
+	}
+	reseeds := 0
+	for i, ballot := range ballots {
+		if !b.Verify(ballot) || i > 0 && ballot.Authority <= ballots[i-1].Authority {
+			return nil, fmt.Errorf("the ballot of authority %d is false, repeated or out of order", ballot.Authority)
+		}
+		if ballot.Reseed {
+			reseeds++
+		}
+	}
+	changes, reseed := append(b.carried(ballots), b.dropped(ballots)...), reseeds >= Quorum(b.Policy)
+	if len(changes) == 0 && !reseed {
+		return nil, errNoCall
+	}
+	outcome, err := b.enact(changes)
+	if err != nil { // Too few peers would be left, so nobody goes.
+		outcome, err = b.enact(slices.DeleteFunc(changes, removes))
+	}
+	if err == nil && len(outcome.Changes) == 0 && !reseed {
+		return nil, errNoCall
+	}
+	return outcome, err
+}
+
+var errNoCall = errors.New("the ballots call for no new version")
+
+func removes(c Change) bool { return c.Kind == Leave || c.Kind == Drop || c.Kind == Expel }
+
+// carried returns the changes that have enough support, in the order of their encoding.
+func (b *Base) carried(ballots []Ballot) (carried []Change) {
+	changes, supporters := map[string]Change{}, map[string][]sig.PublicKey{}
+	for _, ballot := range ballots {
+		authority := b.Policy.Authorities[ballot.Authority]
+		for _, c := range ballot.Changes {
+			if name := string(c.Encode()); !slices.Contains(supporters[name], authority) {
+				changes[name], supporters[name] = c, append(supporters[name], authority)
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(changes)) {
+		c := changes[name]
+		unapproved := c.Pass != nil && c.Pass.Approval && !slices.Contains(supporters[name], c.Pass.Giver)
+		if len(supporters[name]) >= Quorum(b.Policy) && !unapproved {
+			carried = append(carried, c)
+		}
+	}
+	return carried
+}
+
+// dropped returns a Drop for each peer that a quorum find absent.
+func (b *Base) dropped(ballots []Ballot) (drops []Change) {
+	witnesses := map[roster.ID]int{}
+	for _, ballot := range ballots {
+		for _, id := range slices.Compact(slices.Sorted(slices.Values(ballot.Absent))) {
+			witnesses[id]++
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(witnesses)) {
+		if key, enrolled := b.Roster.Key(id); enrolled && witnesses[id] >= Quorum(b.Policy) {
+			drops = append(drops, Change{Kind: Drop, Key: key})
+		}
+	}
+	return drops
+}

@@ -1,0 +1,65 @@
+// Package change says what may be asked of the authorities, and turns their
+// ballots into the next roster version.
+//
+// Promise: the version follows from the ballots alone, and has a change only if a
+// quorum of the authorities support it. So each may judge by what it has seen itself,
+// and none has to check another's evidence. The package performs no I/O.
+package change
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// Kind is what a Change does.
+type Kind string
+
+// What the holder of a key may ask for.
+const (
+	Join   Kind = "join"   // with a Card and a Pass
+	Return Kind = "return" // with a Card, after a Drop
+	Leave  Kind = "leave"
+	Move   Kind = "move"  // to Address
+	Rekey  Kind = "rekey" // to the keys on Card
+)
+
+// Drop removes a peer for its absence.
+const Drop Kind = "drop"
+
+// What the authorities' operators may vote for.
+const (
+	Expel           Kind = "expel"
+	AddAuthority    Kind = "add-authority"
+	RemoveAuthority Kind = "remove-authority"
+	AddSource       Kind = "add-source"
+	RetireSource    Kind = "retire-source"
+	RaiseProtocol   Kind = "protocol" // to Protocol
+)
+
+// Change is one difference between a version and the next.
+type Change struct {
+	Kind     Kind          `json:"kind"`
+	Key      sig.PublicKey `json:"key,omitzero"` // of the peer, authority or source concerned
+	Card     *card.Card    `json:"card,omitempty"`
+	Pass     *Pass         `json:"pass,omitempty"`
+	Address  string        `json:"address,omitempty"`
+	Protocol int           `json:"protocol,omitempty"`
+}
+
+// Encode returns the change as JSON, which is the same for equal changes.
+func (c Change) Encode() []byte { return encode(c) }
+
+func (c Change) String() string {
+	if c.Kind == RaiseProtocol {
+		return fmt.Sprintf("%s %d", c.Kind, c.Protocol)
+	}
+	return fmt.Sprintf("%s %v", c.Kind, c.Key)
+}
+
+func encode(value any) []byte {
+	data, _ := json.Marshal(value) // Strings, numbers and bytes always encode.
+	return data
+}

@@ -1,0 +1,109 @@
+package change
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+const (
+	invitationDomain sig.Domain = "invitation"
+	passDomain       sig.Domain = "pass"
+
+	linkPrefix = "tallyfold:"
+)
+
+// Link tells a stranger where to find a network, and how to know it. With an Invitation, it is a secret.
+type Link struct {
+	Addresses  []string // of authorities
+	Network    [32]byte
+	Invitation *Invitation
+}
+
+// Terms is the public part of an invitation.
+type Terms struct {
+	Giver    sig.PublicKey `json:"giver"`    // an authority
+	Serial   sig.PublicKey `json:"serial"`   // a key made for this invitation alone
+	Expires  int64         `json:"expires"`  // in seconds since 1970
+	Approval bool          `json:"approval"` // the giver's ballot must be among those that admit
+}
+
+// Invitation lets one peer join.
+type Invitation struct {
+	Terms
+	Signature sig.Signature // the giver's, over the Terms
+	Secret    [32]byte      // the seed of the Serial
+}
+
+// Pass is an invitation as it is shown to the authorities: bound to one
+// applicant's key, and without its secret, so that none of them can steal it.
+type Pass struct {
+	Terms
+	Signature []byte `json:"signature"`
+	Binding   []byte `json:"binding"` // the Serial's signature over the applicant's key
+}
+
+// Invite makes an invitation out of a random secret.
+func Invite(net *sig.Network, giver *sig.PrivateKey, secret [32]byte, expires time.Time, approval bool) *Invitation {
+	terms := Terms{giver.Public(), sig.FromSeed(secret).Public(), expires.Unix(), approval}
+	return &Invitation{terms, sig.Signature(net.Sign(giver, invitationDomain, pack(terms))), secret}
+}
+
+// Apply returns the change by which the holder of a card joins.
+func (i *Invitation) Apply(net *sig.Network, c card.Card) Change {
+	binding := net.Sign(sig.FromSeed(i.Secret), passDomain, c.Key[:])
+	return Change{Kind: Join, Key: c.Key, Card: &c, Pass: &Pass{i.Terms, i.Signature[:], binding}}
+}
+
+// Verify reports whether the giver made the invitation, and its holder bound it to this key.
+func (p *Pass) Verify(net *sig.Network, applicant sig.PublicKey) bool {
+	return net.Verify(p.Giver, invitationDomain, pack(p.Terms), p.Signature) && net.Verify(p.Serial, passDomain, applicant[:], p.Binding)
+}
+
+func pack(value any) []byte {
+	data, _ := binary.Append(nil, binary.BigEndian, value) // It fails only for a type of no fixed size.
+	return data
+}
+
+// String returns the link as one word: tallyfold:ADDRESS,.../NETWORK[/INVITATION].
+func (l Link) String() string {
+	text := fmt.Sprintf("%s%s/%x", linkPrefix, strings.Join(l.Addresses, ","), l.Network)
+	if l.Invitation != nil {
+		text += "/" + base64.RawURLEncoding.EncodeToString(pack(l.Invitation))
+	}
+	return text
+}
+
+// IsLink reports whether text is meant as a Link.
+func IsLink(text string) bool { return strings.HasPrefix(text, linkPrefix) }
+
+// ParseLink reads what String wrote.
+func ParseLink(text string) (Link, error) {
+	malformed := errors.New("that is not a whole invitation or link; it is one word that begins with " + linkPrefix)
+	parts := strings.Split(strings.TrimPrefix(text, linkPrefix), "/")
+	if !IsLink(text) || len(parts) < 2 || len(parts) > 3 {
+		return Link{}, malformed
+	}
+	network, err := hex.DecodeString(parts[1])
+	if err != nil || len(network) != len(Link{}.Network) {
+		return Link{}, malformed
+	}
+	l := Link{Addresses: strings.Split(parts[0], ","), Network: [32]byte(network)}
+	if len(parts) == 2 {
+		return l, nil
+	}
+	l.Invitation = new(Invitation)
+	packed, err := base64.RawURLEncoding.DecodeString(parts[2])
+	if err != nil || binary.Read(bytes.NewReader(packed), binary.BigEndian, l.Invitation) != nil {
+		return Link{}, malformed
+	}
+	return l, nil
+}

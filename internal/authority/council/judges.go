@@ -1,0 +1,98 @@
+package council
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// membersJudge judges the first question: which ballots count.
+type membersJudge struct{ *Council }
+
+// Propose bundles every ballot, so that a liar's cannot take the place of an honest one.
+func (j membersJudge) Propose() []byte {
+	var ballots []change.Ballot
+	for _, ballot := range j.ballots {
+		if ballot != nil {
+			ballots = append(ballots, *ballot)
+		}
+	}
+	if bundle := change.Bundle(ballots); j.Valid(bundle) {
+		return bundle
+	}
+	return nil
+}
+
+func (j membersJudge) Valid(bundle []byte) bool {
+	_, err := j.cfg.Base.Count(bundle)
+	return err == nil
+}
+
+// choice is an answer to the second question.
+type choice struct {
+	FromEpoch uint64        `json:"from_epoch"`
+	Draws     []roster.Draw `json:"draws"`
+}
+
+// maxChoiceSize has room for a draw from each of the most authorities.
+const maxChoiceSize = 32 << 10
+
+func decodeChoice(value []byte) (c choice, err error) {
+	if len(value) > maxChoiceSize {
+		return c, fmt.Errorf("%d bytes is too long for the draws", len(value))
+	}
+	return c, json.Unmarshal(value, &c)
+}
+
+// seedJudge judges the second question: which draws make the seed, and from when.
+type seedJudge struct {
+	*Council
+	epoch uint64
+}
+
+// firstEpochs returns when the version may take effect. A leader proposes
+// the middle of the range, which holds though an epoch ends during its round.
+func (j seedJudge) firstEpochs() (soonest, latest uint64) {
+	if j.cfg.Base == nil {
+		return 1, 1
+	}
+	soonest = max(j.epoch+roster.Notice, j.cfg.Base.Roster.FromEpoch+1)
+	return soonest, soonest + 2
+}
+
+func (j seedJudge) Propose() []byte {
+	soonest, latest := j.firstEpochs()
+	c := choice{FromEpoch: (soonest + latest) / 2}
+	for authority, s := range j.heard {
+		if s.Draw == nil || len(c.Draws) == j.signers.Quorum {
+			continue
+		}
+		if d := (roster.Draw{Authority: authority, Proof: *s.Draw}); j.drawsHold(d) {
+			c.Draws = append(c.Draws, d)
+		}
+	}
+	if len(c.Draws) < j.signers.Quorum {
+		return nil
+	}
+	value, _ := json.Marshal(c) // Numbers always encode.
+	return value
+}
+
+func (j seedJudge) Valid(value []byte) bool {
+	c, err := decodeChoice(value)
+	if soonest, latest := j.firstEpochs(); err != nil || c.FromEpoch < soonest || c.FromEpoch > latest {
+		return false
+	}
+	return j.drawsHold(c.Draws...) && j.outcome.Draft.WithDraws(j.signers, c.Draws...).Seed != nil
+}
+
+func (j seedJudge) drawsHold(draws ...roster.Draw) bool {
+	for _, d := range draws {
+		if d.Authority < 0 {
+			return false
+		}
+	}
+	return j.outcome.Draft.WithDraws(j.signers, draws...).CheckDraws(j.signers, j.cfg.Network) == nil
+}

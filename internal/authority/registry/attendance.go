@@ -1,0 +1,74 @@
+package registry
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// checkInsPerAbsence is how many check-ins, at the least, a peer must miss to be absent.
+const checkInsPerAbsence = 8
+
+// CheckInEvery returns how often each of n peers should check in. About a hundred do
+// in each epoch, and so fetch a new version at once; or more, if absence would be too few check-ins.
+func CheckInEvery(n int, epoch, absence time.Duration) time.Duration {
+	return min(max(epoch/2, epoch/100*time.Duration(n)), absence/checkInsPerAbsence)
+}
+
+// Attendance is when an authority last heard from each peer. Only a peer's own
+// key can check in for it, and no other peer has a say.
+type Attendance struct {
+	// Clock counts the time for which the authority has been listening. It stops while the
+	// authority is down or cut off, since a silence then says nothing about the peers.
+	Clock time.Duration               `json:"clock"`
+	Heard map[roster.ID]time.Duration `json:"heard"` // by Clock
+}
+
+// Follow forgets the peers that are not on r, and counts the new ones as just heard.
+func (a *Attendance) Follow(r *roster.Roster) {
+	heard := make(map[roster.ID]time.Duration, r.Len())
+	for _, id := range r.IDs() {
+		at, known := a.Heard[id]
+		if !known {
+			at = a.Clock
+		}
+		heard[id] = at
+	}
+	a.Heard = heard
+}
+
+// Hear notes a member's check-in.
+func (a *Attendance) Hear(id roster.ID) { a.Heard[id] = a.Clock }
+
+// Advance moves the clock on, unless the authority seems to be cut off.
+func (a *Attendance) Advance(elapsed, absence time.Duration) {
+	if !a.CutOff(absence) {
+		a.Clock += elapsed
+	}
+}
+
+// CutOff reports whether those who have checked in lately are so few that all may be liars.
+func (a *Attendance) CutOff(absence time.Duration) bool {
+	lately := 0
+	for _, at := range a.Heard {
+		if a.Clock-at <= 2*absence/checkInsPerAbsence {
+			lately++
+		}
+	}
+	return 3*lately <= len(a.Heard)
+}
+
+// Silence returns for how long a member has not checked in.
+func (a *Attendance) Silence(id roster.ID) time.Duration { return a.Clock - a.Heard[id] }
+
+// Silent returns the members that have not checked in for longer than that, ascending.
+func (a *Attendance) Silent(longer time.Duration) (ids []roster.ID) {
+	for id := range a.Heard {
+		if a.Silence(id) > longer {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}

@@ -1,0 +1,202 @@
+// Package registry is what one authority knows of peers and applicants: who has
+// checked in, who has asked for what, and which invitations are spent.
+//
+// Promise: a stranger can make it keep nothing. It holds one request for each
+// invitation within its giver's quota, and one for each member or dropped peer.
+//
+// The package performs no I/O and is not safe for concurrent use.
+package registry
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// leaseEpochs is for how long a request is kept, unless it is made again.
+const leaseEpochs = 2
+
+// Registry holds the requests that wait for a version, and the history that they are judged by.
+type Registry struct {
+	quota int // of peers that each authority's invitations may admit
+	base  *change.Base
+
+	spent    map[sig.PublicKey]bool // by serial
+	admitted map[sig.PublicKey]int  // by giver
+	last     map[sig.PublicKey]event
+
+	requests map[sig.PublicKey]request // by Slot
+	applying map[sig.PublicKey]int     // by giver, the requests to join
+}
+
+// event is the last that happened to a peer's key.
+type event struct {
+	version uint64
+	dropped bool
+}
+
+type request struct {
+	change.Change
+	until time.Time
+}
+
+// New returns an empty registry. It needs Follow before it takes requests.
+func New(quota int) *Registry {
+	return &Registry{
+		quota: quota, spent: map[sig.PublicKey]bool{}, admitted: map[sig.PublicKey]int{}, last: map[sig.PublicKey]event{},
+		requests: map[sig.PublicKey]request{}, applying: map[sig.PublicKey]int{},
+	}
+}
+
+// Record takes the changes that made a version. Versions may come in any order, each once.
+func (r *Registry) Record(version uint64, changes []change.Change) {
+	for _, c := range changes {
+		if c.Kind == change.Join && c.Pass != nil {
+			r.spent[c.Pass.Serial] = true
+			r.admitted[c.Pass.Giver]++
+		}
+		if version > r.last[c.Key].version {
+			r.last[c.Key] = event{version, c.Kind == change.Drop}
+		}
+	}
+}
+
+// Follow makes base the version that requests must fit.
+func (r *Registry) Follow(base *change.Base) { r.base = base }
+
+// Admitted returns how many peers an authority's invitations have let in.
+func (r *Registry) Admitted(giver sig.PublicKey) int { return r.admitted[giver] }
+
+// Dropped reports whether a key left the roster for absence, and so may return.
+func (r *Registry) Dropped(key sig.PublicKey) bool {
+	_, enrolled := r.base.Find(key)
+	return r.last[key].dropped && !enrolled
+}
+
+// Slot names the place that a request takes: its invitation's, or else its peer's.
+func Slot(c change.Change) sig.PublicKey {
+	if c.Kind == change.Join {
+		return c.Pass.Serial
+	}
+	return c.Key
+}
+
+// Screen reports why the holder of c.Key may not ask for c, as far as is cheap to tell.
+// The caller must still check any card, unless the registry Holds the request already.
+func (r *Registry) Screen(c change.Change, now time.Time) error {
+	if err := r.check(c, now); err != nil || c.Kind != change.Join {
+		return err
+	}
+	if !c.Pass.Verify(r.base.Network, c.Key) {
+		return errors.New("the invitation is false, or for another network")
+	}
+	if held, ok := r.requests[Slot(c)]; ok {
+		if held.Pass == nil || held.Pass.Terms != c.Pass.Terms {
+			return errors.New("the invitation has the serial of another")
+		}
+		return nil
+	}
+	if _, enrolled := r.base.Find(Slot(c)); enrolled || r.Dropped(Slot(c)) {
+		return errors.New("the invitation's serial is a peer's key")
+	}
+	if r.admitted[c.Pass.Giver]+r.applying[c.Pass.Giver] >= r.quota {
+		return fmt.Errorf("authority %.16s has used up its %d invitations", c.Pass.Giver, r.quota)
+	}
+	return nil
+}
+
+// check is the part of Screen that may come to fail while a request waits.
+func (r *Registry) check(c change.Change, now time.Time) error {
+	bare := change.Change{Kind: c.Kind, Key: c.Key}
+	switch c.Kind {
+	case change.Join:
+		if err := r.checkPass(c.Pass, now); err != nil {
+			return err
+		}
+		bare.Card, bare.Pass = c.Card, c.Pass
+	case change.Return:
+		if !r.Dropped(c.Key) {
+			return errors.New("only a peer that was dropped for absence can return without an invitation")
+		}
+		bare.Card = c.Card
+	case change.Rekey:
+		bare.Card = c.Card
+	case change.Move:
+		bare.Address = c.Address
+	case change.Leave:
+	default:
+		return fmt.Errorf("a peer cannot ask for %.40q", c.Kind)
+	}
+	if c != bare {
+		return fmt.Errorf("the request has more than a %s needs", c.Kind)
+	}
+	return r.base.Check(c)
+}
+
+func (r *Registry) checkPass(p *change.Pass, now time.Time) error {
+	switch {
+	case p == nil:
+		return errors.New("joining takes an invitation; ask one of the authorities for one")
+	case !slices.Contains(r.base.Policy.Authorities, p.Giver):
+		return errors.New("the invitation is not from one of the present authorities")
+	case r.spent[p.Serial]:
+		return errors.New("the invitation has been used")
+	case now.Unix() > p.Expires:
+		return errors.New("the invitation has expired")
+	case r.admitted[p.Giver] >= r.quota:
+		return fmt.Errorf("authority %.16s has used up its %d invitations", p.Giver, r.quota)
+	}
+	return nil
+}
+
+// Holds reports whether this very request, which has passed Screen, is waiting.
+func (r *Registry) Holds(c change.Change) bool {
+	held, ok := r.requests[Slot(c)]
+	return ok && bytes.Equal(held.Encode(), c.Encode())
+}
+
+// Hold keeps a request that has just passed Screen, in place of any in its slot.
+func (r *Registry) Hold(c change.Change, now time.Time) {
+	r.forget(Slot(c))
+	r.requests[Slot(c)] = request{c, now.Add(leaseEpochs * r.base.Genesis.Epoch)}
+	if c.Kind == change.Join {
+		r.applying[c.Pass.Giver]++
+	}
+}
+
+func (r *Registry) forget(slot sig.PublicKey) {
+	if held, ok := r.requests[slot]; ok && held.Kind == change.Join {
+		r.applying[held.Pass.Giver]--
+	}
+	delete(r.requests, slot)
+}
+
+// Waiting forgets the requests that have lapsed, and returns the rest. Their order is the same
+// at every authority, so that all cut a long list alike. It is new in each version, so that nobody can stay ahead.
+func (r *Registry) Waiting(now time.Time) (waiting []change.Change) {
+	for slot, held := range r.requests {
+		if now.After(held.until) || r.check(held.Change, now) != nil {
+			r.forget(slot)
+		}
+	}
+	mask := r.base.Roster.Digest()
+	inOrder := func(a, b sig.PublicKey) int {
+		for i := range a {
+			if a[i] != b[i] {
+				return cmp.Compare(a[i]^mask[i], b[i]^mask[i])
+			}
+		}
+		return 0
+	}
+	for _, slot := range slices.SortedFunc(maps.Keys(r.requests), inOrder) {
+		waiting = append(waiting, r.requests[slot].Change)
+	}
+	return waiting
+}

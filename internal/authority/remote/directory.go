@@ -1,0 +1,156 @@
+package remote
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
+)
+
+const (
+	contactDomain sig.Domain = "contact"
+	directoryFile            = "authorities.json"
+)
+
+// Contact says where an authority's service is. One from a founder's card has no date or signature, and nobody takes it from another.
+type Contact struct {
+	Key       sig.PublicKey `json:"key"`
+	Address   string        `json:"address"`
+	Date      int64         `json:"date,omitempty"` // in seconds since 1970; the latest holds
+	Signature sig.Signature `json:"signature,omitzero"`
+}
+
+// NewContact returns an authority's signed word of its address.
+func NewContact(net *sig.Network, key *sig.PrivateKey, address string, now time.Time) Contact {
+	c := Contact{Key: key.Public(), Address: address, Date: now.Unix()}
+	c.Signature = sig.Signature(net.Sign(key, contactDomain, c.body()))
+	return c
+}
+
+func (c Contact) body() []byte {
+	return append(binary.BigEndian.AppendUint64(nil, uint64(c.Date)), c.Address...)
+}
+
+// Directory is a folder's authorities.json, which has a contact for each authority
+// that is known to run a service. It is safe for concurrent use.
+type Directory struct {
+	dir     string
+	genesis *genesis.Genesis
+
+	mu       sync.Mutex
+	contacts []Contact // replaced, never changed
+}
+
+// OpenDirectory reads the directory in dir, which is empty if there is none.
+func OpenDirectory(dir string, g *genesis.Genesis) (*Directory, error) {
+	d := &Directory{dir: dir, genesis: g}
+	data, err := disk.Read(filepath.Join(dir, directoryFile), MaxMessage)
+	if errors.Is(err, fs.ErrNotExist) {
+		return d, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d, json.Unmarshal(data, &d.contacts)
+}
+
+// WriteDirectory gives dir these contacts, unchecked.
+func WriteDirectory(dir string, contacts []Contact) error {
+	data, _ := json.Marshal(contacts) // Strings and numbers always encode.
+	return disk.Write(filepath.Join(dir, directoryFile), append(data, '\n'), disk.Public)
+}
+
+// Contacts returns them all. The caller must not change them.
+func (d *Directory) Contacts() []Contact {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.contacts
+}
+
+// Addresses returns those of all the contacts.
+func (d *Directory) Addresses() (addresses []string) {
+	for _, c := range d.Contacts() {
+		addresses = append(addresses, c.Address)
+	}
+	return addresses
+}
+
+// Learn takes those of the offered contacts that are true and news. It keeps only
+// the authorities of the latest roster, which is nil before the first.
+func (d *Directory) Learn(latest *roster.Roster, offered ...Contact) error {
+	authorities, net := d.genesis.Authorities, sig.NewNetwork(d.genesis.ID())
+	if latest != nil {
+		authorities = latest.PolicyUnder(d.genesis).Authorities
+	}
+	retired := func(c Contact) bool { return !slices.Contains(authorities, c.Key) }
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	contacts := slices.DeleteFunc(slices.Clone(d.contacts), retired)
+	for _, c := range offered {
+		at := slices.IndexFunc(contacts, func(held Contact) bool { return held.Key == c.Key })
+		if retired(c) || at >= 0 && contacts[at].Date >= c.Date {
+			continue
+		}
+		if card.CheckAddress(c.Address) != nil || !net.Verify(c.Key, contactDomain, c.body(), c.Signature[:]) {
+			continue
+		}
+		if at < 0 {
+			contacts = append(contacts, c)
+		} else {
+			contacts[at] = c
+		}
+	}
+	if slices.Equal(contacts, d.contacts) {
+		return nil
+	}
+	d.contacts = contacts
+	return WriteDirectory(d.dir, contacts)
+}
+
+// Each runs visit for each authority at once, so that a slow one holds up no other. A visit
+// lasts until its authority retires or moves, which Each looks for once in a period, or until ctx is done.
+func (d *Directory) Each(ctx context.Context, period time.Duration, visit func(context.Context, Contact)) {
+	var visits sync.WaitGroup
+	defer visits.Wait()
+	running := map[Contact]context.CancelFunc{}
+	for {
+		wanted := map[Contact]bool{}
+		for _, c := range d.Contacts() {
+			place := Contact{Key: c.Key, Address: c.Address}
+			if wanted[place] = true; running[place] == nil {
+				visiting, stop := context.WithCancel(ctx)
+				running[place] = stop
+				visits.Go(func() { visit(visiting, place) })
+			}
+		}
+		for place, stop := range running {
+			if !wanted[place] {
+				stop()
+				delete(running, place)
+			}
+		}
+		if !Sleep(ctx, period) {
+			return
+		}
+	}
+}
+
+// Sleep says whether ctx outlasted it.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,178 @@
+package remote
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// Folder is the public part of a node's or an authority's folder. It is safe for concurrent use.
+type Folder struct {
+	Dir       string
+	Genesis   *genesis.Genesis
+	Network   *sig.Network
+	Directory *Directory
+
+	mu    sync.Mutex
+	chain *roster.Chain // nil until version 1 is signed
+}
+
+// OpenFolder reads dir, which needs a genesis but no roster.
+func OpenFolder(dir string) (*Folder, error) {
+	g, err := home.ReadGenesis(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{Dir: dir, Genesis: g, Network: sig.NewNetwork(g.ID())}
+	if _, f.chain, err = home.ReadChain(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	f.Directory, err = OpenDirectory(dir, g)
+	return f, err
+}
+
+// Roster returns a version, the latest for 0, or nil.
+func (f *Folder) Roster(version uint64) *roster.Roster {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case f.chain == nil:
+		return nil
+	case version == 0:
+		return f.chain.Latest()
+	}
+	return f.chain.Version(version)
+}
+
+// Difference returns a version after the first as it travels, or nil.
+func (f *Folder) Difference(version uint64) []byte {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.chain == nil {
+		return nil
+	}
+	return f.chain.Difference(version)
+}
+
+// AddDifference is AddRoster for a version as it travels. It is cheap unless the authorities signed that.
+func (f *Folder) AddDifference(difference []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.chain == nil {
+		return roster.ErrGap
+	}
+	r, err := f.chain.Rebuild(difference)
+	if err != nil {
+		return err
+	}
+	return f.add(r)
+}
+
+// AddRoster checks and keeps the next version.
+func (f *Folder) AddRoster(r *roster.Roster) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.add(r)
+}
+
+// add writes r before the chain has it, so that a full disk leaves no gap among the files.
+func (f *Folder) add(r *roster.Roster) error {
+	if f.chain == nil {
+		chain, err := roster.NewChain(f.Genesis, f.Network, r)
+		if err == nil {
+			err = home.WriteRoster(f.Dir, r)
+		}
+		if err == nil {
+			f.chain = chain
+		}
+		return err
+	}
+	if err := f.chain.Check(r); err != nil {
+		return err
+	}
+	if err := r.CheckSignatures(f.chain.Signers(r.Version), f.Network); err != nil {
+		return err
+	}
+	if err := home.WriteRoster(f.Dir, r); err != nil {
+		return err
+	}
+	return f.chain.Add(r)
+}
+
+// Link returns what a stranger needs to find the network.
+func (f *Folder) Link() change.Link {
+	return change.Link{Addresses: f.Directory.Addresses(), Network: f.Network.ID}
+}
+
+// Install gives dir the genesis, rosters and contacts of the network that a link names. It asks all of
+// the link's authorities at once, and returns as soon as it knows where a quorum are. Its rosters may not be the latest.
+func Install(ctx context.Context, dir string, key *sig.PrivateKey, link change.Link) (*Folder, error) {
+	if held, err := home.ReadGenesis(dir); err == nil && held.ID() != link.Network {
+		return nil, fmt.Errorf("%s belongs to network %.8x; use a new folder for %.8x", dir, held.ID(), link.Network)
+	}
+	var (
+		mu     sync.Mutex
+		folder *Folder
+	)
+	open := func(g *genesis.Genesis) (_ *Folder, err error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if folder == nil {
+			if err = home.WriteGenesis(dir, g); err == nil {
+				folder, err = OpenFolder(dir)
+			}
+		}
+		return folder, err
+	}
+	failures := make([]error, len(link.Addresses))
+	var asking sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for i, address := range link.Addresses {
+		asking.Go(func() {
+			c := newClient(address, TLS(key))
+			defer c.Close()
+			if failures[i] = c.install(ctx, link.Network, open); failures[i] == nil && folder.knowsQuorum() {
+				cancel()
+			}
+		})
+	}
+	asking.Wait()
+	if folder == nil || len(folder.Directory.Contacts()) == 0 {
+		return nil, fmt.Errorf("no authority of network %.8x answers; try again later:\n%w", link.Network, errors.Join(failures...))
+	}
+	return folder, nil
+}
+
+func (c *Client) install(ctx context.Context, network [32]byte, open func(*genesis.Genesis) (*Folder, error)) error {
+	var g genesis.Genesis
+	if err := c.GetJSON(ctx, GenesisPath, MaxMessage, &g); err != nil {
+		return err
+	}
+	if g.ID() != network {
+		return fmt.Errorf("%s serves network %.8x", c.address, g.ID())
+	}
+	f, err := open(&g)
+	if err == nil {
+		_, err = c.Greet(ctx, Hello{}, f.Directory, f)
+	}
+	return err
+}
+
+// Policy returns that of the latest version, whose authorities make the next.
+func (f *Folder) Policy() *genesis.Policy {
+	if latest := f.Roster(0); latest != nil {
+		return latest.PolicyUnder(f.Genesis)
+	}
+	return &f.Genesis.Policy
+}
+
+func (f *Folder) knowsQuorum() bool { return len(f.Directory.Contacts()) >= change.Quorum(f.Policy()) }

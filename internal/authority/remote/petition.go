@@ -1,0 +1,122 @@
+package remote
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// Petition is a request, and the wait for the version that grants it.
+type Petition struct {
+	Key     *sig.PrivateKey
+	Request *change.Change // nil only waits
+	Granted func(latest *roster.Roster) bool
+	// Progress is told what the authorities say, whenever that changes.
+	Progress func(string)
+}
+
+// Ask makes the request of every authority, again and again, until the folder has
+// a version that grants it, or so many refuse that no quorum is left.
+func (f *Folder) Ask(ctx context.Context, p Petition) error {
+	period := min(f.Genesis.Epoch/4, 10*time.Second)
+	var (
+		mu      sync.Mutex
+		answers = map[Contact]Answer{}
+		asking  sync.WaitGroup
+	)
+	defer asking.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	ask := func(ctx context.Context, authority Contact) {
+		c := Dial(p.Key, authority)
+		defer c.Close()
+		for going := true; going; going = Sleep(ctx, period) {
+			answer, err := c.Greet(ctx, Hello{Request: p.Request}, f.Directory, f)
+			if err != nil {
+				answer = Answer{Progress: "does not answer"}
+			}
+			mu.Lock()
+			answers[authority] = answer
+			mu.Unlock()
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		delete(answers, authority)
+	}
+	asking.Go(func() { f.Directory.Each(ctx, period, ask) })
+
+	for said := ""; Sleep(ctx, period/4); {
+		mu.Lock()
+		heard := slices.Collect(maps.Values(answers))
+		mu.Unlock()
+		// This comes second, since an authority that has granted a request refuses it from then on.
+		if latest := f.Roster(0); latest != nil && p.Granted(latest) {
+			return nil
+		}
+		summary, refusals := summarise(heard, len(f.Policy().Authorities))
+		if policy := f.Policy(); refusals > len(policy.Authorities)-change.Quorum(policy) {
+			return errors.New("the authorities refuse. " + summary)
+		}
+		if summary != said && len(heard) >= len(f.Directory.Contacts()) {
+			said = summary
+			p.Progress(summary)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// summarise says how many of the authorities gave each answer, and counts the refusals.
+func summarise(answers []Answer, authorities int) (summary string, refusals int) {
+	counts := map[string]int{}
+	for _, answer := range answers {
+		if answer.Refusal != "" {
+			refusals++
+		}
+		counts[answer.Refusal+answer.Progress]++
+	}
+	delete(counts, "")
+	var parts []string
+	for _, words := range slices.Sorted(maps.Keys(counts)) {
+		parts = append(parts, fmt.Sprintf("%d of %d: %.300q", counts[words], authorities, words))
+	}
+	return strings.Join(parts, "; "), refusals
+}
+
+// Probe reports why the holder of a key cannot be reached at an address, if it is answering probes there.
+func Probe(ctx context.Context, key *sig.PrivateKey, other sig.PublicKey, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, Timeout/2) // The applicant is waiting to hear.
+	defer cancel()
+	c, err := (&tls.Dialer{Config: Expecting(key, other)}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	_ = c.Close() // The other end may have hung up first.
+	return nil
+}
+
+// AnswerProbes proves key to whoever connects, until the listener is closed.
+func AnswerProbes(listener net.Listener, key *sig.PrivateKey) {
+	config := TLS(key)
+	for {
+		c, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer c.Close()
+			c.SetDeadline(time.Now().Add(Timeout))
+			_ = tls.Server(c, config).Handshake() // The prober judges.
+		}()
+	}
+}

@@ -1,0 +1,94 @@
+package service
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/council"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
+)
+
+// These are in an authority's folder, beside what package home describes.
+const (
+	votesFile      = "votes.json"      // its votes on the version in the making
+	attendanceFile = "attendance.json" // when it last heard from each peer
+	foundingFile   = "founding.roster" // the draft of version 1
+	recordsDir     = "records"         // what made each version
+	motionsDir     = "motions"         // the changes that its operator has voted for
+	approvedDir    = "approved"        // the applicants that its operator has approved
+)
+
+type savedVotes struct {
+	Version uint64        `json:"version"`
+	Votes   council.Votes `json:"votes"`
+}
+
+// record is how a version came about.
+type record struct {
+	Changes []change.Change `json:"changes"`
+	Bundle  json.RawMessage `json:"ballots"`
+}
+
+func recordPath(dir string, version uint64) string {
+	return filepath.Join(dir, recordsDir, fmt.Sprintf("%d.json", version))
+}
+
+// load reads a file of the authority's own, and reports whether it exists.
+func load(path string, into any) (bool, error) {
+	data, err := disk.Read(path, math.MaxInt32)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, into)
+	}
+	if err != nil {
+		return false, fmt.Errorf("%s: %w", path, err)
+	}
+	return true, nil
+}
+
+func save(path string, value any) error { return disk.Write(path, encode(value), disk.Public) }
+
+func encode(value any) []byte {
+	data, _ := json.Marshal(value) // Strings, numbers and bytes always encode.
+	return data
+}
+
+// MotionPath returns the file that has the authority in dir vote for a change.
+func MotionPath(dir string, c change.Change) string {
+	return filepath.Join(dir, motionsDir, fmt.Sprintf("%s-%.8x.json", c.Kind, sha256.Sum256(c.Encode())))
+}
+
+// Vote has the authority in dir vote for a change, until a version makes it.
+func Vote(dir string, c change.Change) error { return save(MotionPath(dir, c), c) }
+
+func readMotions(dir string) (motions []change.Change, err error) {
+	paths, _ := fs.Glob(os.DirFS(dir), motionsDir+"/*.json") // The pattern is well formed.
+	for _, path := range paths {
+		var c change.Change
+		found, failure := load(filepath.Join(dir, path), &c)
+		if err = errors.Join(err, failure); found {
+			motions = append(motions, c)
+		}
+	}
+	return motions, err
+}
+
+// Approve has the authority in dir vote for an applicant.
+func Approve(dir string, applicant sig.PublicKey) error {
+	return disk.Write(filepath.Join(dir, approvedDir, applicant.String()), nil, disk.Public)
+}
+
+func approved(dir string, applicant sig.PublicKey) bool {
+	_, err := os.Stat(filepath.Join(dir, approvedDir, applicant.String()))
+	return err == nil
+}

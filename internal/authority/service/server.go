@@ -1,0 +1,146 @@
+package service
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// The paths that only authorities may call. The first two end in a version.
+const (
+	councilPath = "/v1/council/"
+	ballotsPath = "/v1/ballots/"
+	statusPath  = "/v1/status" // only with the authority's own key
+)
+
+// serve answers until ctx is done.
+func (s *service) serve(ctx context.Context, listener net.Listener) error {
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST "+remote.HelloPath, s.hello)
+	mux.HandleFunc("GET "+remote.GenesisPath, func(w http.ResponseWriter, _ *http.Request) { w.Write(s.Genesis.Encode()) })
+	mux.HandleFunc("GET "+remote.VersionsPath+"{version}", s.giveVersion)
+	mux.HandleFunc("POST "+remote.VersionsPath, s.takeVersion)
+	mux.HandleFunc("GET "+councilPath+"{version}", s.forAuthorities(s.giveState))
+	mux.HandleFunc("GET "+ballotsPath+"{version}", s.forAuthorities(s.giveBallots))
+	mux.HandleFunc("GET "+statusPath, s.giveStatus)
+	door := newDoor(maxConnections)
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			door.used(r, s.isAuthority(caller(r)))
+			mux.ServeHTTP(w, r)
+		}),
+		ConnContext: door.enter, ConnState: door.changed,
+		ReadHeaderTimeout: remote.Timeout, ReadTimeout: 4 * remote.Timeout, WriteTimeout: remote.TransferTimeout,
+		IdleTimeout: remote.Timeout + 2*s.poll, MaxHeaderBytes: 4 << 10,
+		ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug), // Strangers could fill the log.
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.Serve(tls.NewListener(listener, remote.TLS(s.key))); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func caller(r *http.Request) sig.PublicKey { return remote.KeyOf(r.TLS) }
+
+func versionIn(r *http.Request) uint64 {
+	version, _ := strconv.ParseUint(r.PathValue("version"), 10, 64)
+	return version
+}
+
+func (s *service) isAuthority(key sig.PublicKey) bool {
+	return slices.Contains(s.Policy().Authorities, key)
+}
+
+func (s *service) isKnown(key sig.PublicKey) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.base == nil {
+		return false
+	}
+	_, enrolled := s.base.Find(key)
+	return enrolled || slices.Contains(s.base.Policy.Authorities, key)
+}
+
+func (s *service) forAuthorities(handle http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !s.isAuthority(caller(r)) {
+			http.Error(w, "this is only for authorities", http.StatusForbidden)
+			return
+		}
+		handle(w, r)
+	}
+}
+
+// giveVersion writes from memory that all callers share, so a slow one costs only its connection.
+func (s *service) giveVersion(w http.ResponseWriter, r *http.Request) {
+	version := versionIn(r)
+	switch found := s.Roster(version); {
+	case version == 0 || found == nil:
+		http.NotFound(w, r)
+	case version == 1:
+		_, _ = found.WriteTo(w) // The caller has gone.
+	default:
+		w.Write(s.Difference(version))
+	}
+}
+
+func (s *service) takeVersion(w http.ResponseWriter, r *http.Request) {
+	if !s.isKnown(caller(r)) {
+		http.Error(w, "this is only for members", http.StatusForbidden)
+		return
+	}
+	difference, err := io.ReadAll(http.MaxBytesReader(w, r.Body, roster.MaxDifference))
+	if err == nil {
+		err = s.AddDifference(difference)
+	}
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+	}
+}
+
+// giveState answers 404 if it has nothing new on that version.
+func (s *service) giveState(w http.ResponseWriter, r *http.Request) {
+	var state []byte
+	s.mu.Lock()
+	if c := s.session; c != nil && c.version == versionIn(r) && c.shownTag != r.FormValue("unless") {
+		state = c.shown
+	}
+	s.mu.Unlock()
+	if state == nil {
+		http.NotFound(w, r)
+		return
+	}
+	w.Write(state)
+}
+
+func (s *service) giveBallots(w http.ResponseWriter, r *http.Request) {
+	var kept record
+	switch found, err := load(recordPath(s.Dir, versionIn(r)), &kept); {
+	case err != nil:
+		http.Error(w, "the record cannot be read", http.StatusInternalServerError)
+	case !found:
+		http.NotFound(w, r)
+	default:
+		w.Write(kept.Bundle)
+	}
+}
+
+func (s *service) giveStatus(w http.ResponseWriter, r *http.Request) {
+	if caller(r) != s.key.Public() {
+		http.Error(w, "this is only for the authority's operator", http.StatusForbidden)
+		return
+	}
+	w.Write(encode(s.status(time.Now())))
+}

@@ -1,0 +1,270 @@
+// Package service is an authority's daemon: it gives a council and a registry their clock, disk and connections.
+//
+// It may be killed at any instant. Its votes, and its record of what it has drawn for and signed,
+// are on its disk before anyone sees them. Requests are not, since whoever makes one repeats it.
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/council"
+	"tallyfold.org/tallyfold/internal/authority/registry"
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+const (
+	// pollsPerRound is how often the authorities hear each other in a round. A decision takes five times, and two polls each at worst.
+	pollsPerRound = 16
+	// minAbsenceEpochs leaves a peer whose check-in has failed the time to try again.
+	minAbsenceEpochs = 4
+)
+
+type service struct {
+	*remote.Folder
+	config  Config
+	key     *sig.PrivateKey
+	contact remote.Contact
+	log     *slog.Logger
+	poll    time.Duration
+
+	mu         sync.Mutex
+	base       *change.Base // the latest version; nil before the first
+	registry   *registry.Registry
+	recorded   map[uint64]bool // the versions whose changes the registry has
+	checking   map[sig.PublicKey]time.Time
+	attendance registry.Attendance
+	steppedAt  time.Time
+	savedClock time.Duration // of the attendance on disk
+	heardAt    map[sig.PublicKey]time.Time
+
+	session *session // nil unless this authority has a part in the next version
+}
+
+// Run runs the authority in dir until ctx is done.
+func Run(ctx context.Context, dir string, log *slog.Logger) error {
+	lock, err := home.Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	s, err := open(dir, log)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", s.config.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; free that address, or change listen in %s", err, configFile)
+	}
+	log.Info("started", "key", s.key.Public(), "network", fmt.Sprintf("%x", s.Network.ID), "listen", listener.Addr().String())
+	defer log.Info("stopped")
+
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	running.Go(func() { s.Directory.Each(ctx, s.poll, s.visit) })
+	running.Go(func() {
+		var last string
+		for remote.Sleep(ctx, s.poll) {
+			if err := s.step(time.Now()); err != nil && err.Error() != last {
+				last = err.Error()
+				log.Error("cannot do its part in the next version", "error", err)
+			}
+		}
+	})
+	return errors.Join(s.serve(ctx, listener), s.saveAttendance())
+}
+
+func open(dir string, log *slog.Logger) (*service, error) {
+	config, err := ReadConfig(dir)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := home.ReadKeys(dir)
+	if err != nil {
+		return nil, err
+	}
+	folder, err := remote.OpenFolder(dir)
+	if err != nil {
+		return nil, err
+	}
+	if least := minAbsenceEpochs * folder.Genesis.Epoch; config.Absence.Duration < least {
+		return nil, fmt.Errorf("absence in %s is %v; in this network it must be at least %v", configFile, config.Absence, least)
+	}
+	s := &service{
+		Folder: folder, config: config, key: keys[0], log: log,
+		contact: remote.NewContact(folder.Network, keys[0], config.Address, time.Now()),
+		poll:    council.Round(folder.Genesis) / pollsPerRound,
+		registry: registry.New(config.Quota), recorded: map[uint64]bool{},
+		checking: map[sig.PublicKey]time.Time{}, heardAt: map[sig.PublicKey]time.Time{}, steppedAt: time.Now(),
+	}
+	if _, err := load(filepath.Join(dir, attendanceFile), &s.attendance); err != nil {
+		return nil, err
+	}
+	for version := uint64(2); folder.Roster(version-1) != nil; version++ {
+		var r record
+		if s.recorded[version], err = load(recordPath(dir, version), &r); err != nil {
+			return nil, err
+		}
+		s.registry.Record(version, r.Changes)
+	}
+	return s, s.follow(folder.Roster(0))
+}
+
+// Adopt makes the authority in dir one of the founders of the network that `tallyfold init` wrote in
+// another folder. cards must prove the keys of its peers. The authority will sign that roster, and no other version 1.
+func Adopt(dir, network string, cards []card.Card) error {
+	g, err := home.ReadGenesis(network)
+	if err != nil {
+		return err
+	}
+	first, err := disk.Load(home.RosterPath(network, 1), roster.MaxSize, roster.Decode)
+	if err == nil {
+		first, err = first.Amend().Roster() // Without any draws.
+	}
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(roster.ReviewFirst(g, sig.NewNetwork(g.ID()), first), card.CheckRoster(first, nil, cards)); err != nil {
+		return err
+	}
+	directory, err := remote.OpenDirectory(network, g)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(remote.WriteDirectory(dir, directory.Contacts()), disk.Stream(filepath.Join(dir, foundingFile), first, disk.Public)); err != nil {
+		return err
+	}
+	return home.WriteGenesis(dir, g)
+}
+
+// step does all that is due.
+func (s *service) step(now time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// A longer time than a round means that this process stood still, and heard nobody.
+	s.attendance.Advance(min(now.Sub(s.steppedAt), council.Round(s.Genesis)), s.config.Absence.Duration)
+	s.steppedAt = now
+	for slot, until := range s.checking {
+		if now.After(until) {
+			delete(s.checking, slot)
+		}
+	}
+	var failure error
+	if s.attendance.Clock-s.savedClock > s.config.Absence.Duration/16 {
+		s.savedClock, failure = s.attendance.Clock, save(filepath.Join(s.Dir, attendanceFile), s.attendance)
+	}
+	if err := s.catchUp(); err != nil || s.session == nil {
+		return errors.Join(failure, err)
+	}
+	if s.base != nil {
+		ballot, err := s.ballot(now)
+		s.session.Cast(ballot)
+		failure = errors.Join(failure, err)
+	}
+	return errors.Join(failure, s.sit(now), s.catchUp())
+}
+
+func (s *service) saveAttendance() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return save(filepath.Join(s.Dir, attendanceFile), s.attendance)
+}
+
+// catchUp moves on to the folder's latest version, if that is new.
+func (s *service) catchUp() error {
+	latest := s.Roster(0)
+	if latest == nil || s.base != nil && s.base.Roster == latest {
+		return nil
+	}
+	var failure error
+	if s.session != nil {
+		outcome, bundle := s.session.Outcome()
+		failure = s.keepRecord(s.Roster(s.session.version), outcome, bundle)
+	}
+	s.log.Info("new roster", "version", latest.Version, "from_epoch", latest.FromEpoch, "peers", latest.Len())
+	return errors.Join(failure, s.follow(latest))
+}
+
+// follow starts on the version after latest, which is nil before the first.
+func (s *service) follow(latest *roster.Roster) error {
+	s.session = nil
+	if latest != nil {
+		s.base = change.NewBase(s.Genesis, s.Network, latest)
+		s.registry.Follow(s.base)
+		s.attendance.Follow(latest)
+	}
+	return errors.Join(s.openSession(), s.Directory.Learn(latest, s.contact))
+}
+
+// keepRecord notes the changes that made r, if these are they.
+func (s *service) keepRecord(r *roster.Roster, outcome *change.Outcome, bundle []byte) error {
+	if bundle == nil || outcome == nil || outcome.Draft.ListDigest() != r.ListDigest() || s.recorded[r.Version] {
+		return nil
+	}
+	if err := save(recordPath(s.Dir, r.Version), record{outcome.Changes, bundle}); err != nil {
+		return err
+	}
+	s.recorded[r.Version] = true
+	s.registry.Record(r.Version, outcome.Changes)
+	return nil
+}
+
+// ballot returns what this authority wants in the next version.
+func (s *service) ballot(now time.Time) (change.Ballot, error) {
+	motions, failure := readMotions(s.Dir)
+	b := change.Ballot{Reseed: now.After(s.inForceSince().Add(s.config.Reseed.Duration))}
+	for _, c := range motions {
+		if s.moot(c) {
+			failure = errors.Join(failure, os.Remove(MotionPath(s.Dir, c)))
+		} else {
+			b.Changes = append(b.Changes, c)
+		}
+	}
+	for _, c := range s.registry.Waiting(now) {
+		if !s.needsApproval(c) {
+			b.Changes = append(b.Changes, c)
+		}
+	}
+	b.Absent = s.attendance.Silent(s.config.Absence.Duration)
+	b.Changes, b.Absent = b.Changes[:min(len(b.Changes), change.MaxChanges)], b.Absent[:min(len(b.Absent), change.MaxAbsent)]
+	return b, failure
+}
+
+// moot reports whether a motion has been carried, or cannot be.
+func (s *service) moot(c change.Change) bool {
+	_, err := change.Amend(s.base.Policy, c)
+	return err != nil && s.base.Check(c) != nil
+}
+
+func (s *service) needsApproval(c change.Change) bool {
+	if c.Kind != change.Join {
+		return false
+	}
+	wanted := s.config.Approve || c.Pass.Approval && c.Pass.Giver == s.key.Public()
+	return wanted && !approved(s.Dir, c.Key)
+}
+
+func (s *service) inForceSince() time.Time { return s.Genesis.StartOf(s.base.Roster.FromEpoch) }
+
+// nextVote returns when this authority will begin to vote on the next version.
+func (s *service) nextVote() time.Time {
+	if s.base.Roster.Version == 1 { // Its first epoch began before it was signed, and the founders' friends are waiting.
+		return s.inForceSince()
+	}
+	return s.inForceSince().Add(s.config.Gap.Duration)
+}

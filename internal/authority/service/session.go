@@ -1,0 +1,206 @@
+package service
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/council"
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// session is a council, and how much of its state is on the disk and so may be shown.
+type session struct {
+	*council.Council
+	version uint64
+
+	savedVotes            []byte
+	drawPledged, pledged bool
+	shown                 []byte // a council.State in JSON
+	shownTag              string
+}
+
+func (s *service) openSession() (err error) {
+	cfg := council.Config{Genesis: s.Genesis, Network: s.Network, Key: s.key, Base: s.base}
+	policy, version := &s.Genesis.Policy, uint64(1)
+	if s.base != nil {
+		policy, version, cfg.NotBefore = s.base.Policy, s.base.Roster.Version+1, s.nextVote()
+	}
+	if !slices.Contains(policy.Authorities, s.key.Public()) {
+		s.log.Warn("this key is not one of the authorities, and has no vote unless they add it", "key", s.key.Public())
+		return nil
+	}
+	if s.base == nil {
+		cfg.First, err = disk.Load(filepath.Join(s.Dir, foundingFile), roster.MaxSize, roster.Decode)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // The other founders will have to sign.
+		}
+	}
+	var saved savedVotes
+	if _, failure := load(filepath.Join(s.Dir, votesFile), &saved); failure != nil || err != nil {
+		return errors.Join(err, failure)
+	}
+	if saved.Version > version { // Voting would overwrite the votes on that one.
+		s.log.Warn("this authority has lost rosters, and waits to get them from the others", "voted_on", saved.Version)
+		return nil
+	}
+	if saved.Version < version {
+		saved = savedVotes{}
+	}
+	s.session = &session{Council: council.New(cfg, saved.Votes), version: version}
+	return nil
+}
+
+// sit lets the council act, and then saves what it did before it shows it.
+func (s *service) sit(now time.Time) error {
+	c := s.session
+	if err := c.Step(now); err != nil {
+		return err
+	}
+	state := c.State()
+	if votes := encode(savedVotes{c.version, state.Votes}); !bytes.Equal(votes, c.savedVotes) {
+		if err := disk.Write(filepath.Join(s.Dir, votesFile), votes, disk.Public); err != nil {
+			return err
+		}
+		c.savedVotes = votes
+	}
+	if err := s.pledge(); err != nil {
+		return err
+	}
+	c.shown = encode(state)
+	c.shownTag = fmt.Sprintf("%x", sha256.Sum256(c.shown))
+	signed := c.Signed()
+	if signed == nil {
+		return nil
+	}
+	if err := s.AddRoster(signed); !errors.Is(err, roster.ErrKnown) && !errors.Is(err, roster.ErrOld) {
+		return err
+	}
+	return nil
+}
+
+// pledge keeps the same record as `tallyfold roster sign`, so that signing offline and as a service cannot contradict each other.
+func (s *service) pledge() error {
+	c := s.session
+	outcome, bundle := c.Outcome()
+	if outcome != nil && !c.drawPledged {
+		if err := home.PledgeDraw(s.Dir, s.Network.ID, outcome.Draft); err != nil {
+			return err
+		}
+		c.drawPledged = true
+	}
+	if r := c.Seeded(); r != nil && !c.pledged {
+		if err := home.Pledge(s.Dir, s.Network.ID, r); err != nil {
+			return err
+		}
+		c.pledged = true
+	}
+	if c.Signed() == nil {
+		return nil
+	}
+	return s.keepRecord(c.Seeded(), outcome, bundle)
+}
+
+// visit keeps up with another authority.
+func (s *service) visit(ctx context.Context, other remote.Contact) {
+	if other.Key == s.key.Public() {
+		return
+	}
+	v := visitor{service: s, other: other, client: remote.Dial(s.key, other), asked: 1}
+	defer v.client.Close()
+	for remote.Sleep(ctx, s.poll) {
+		answer, err := v.client.Greet(ctx, remote.Hello{Contact: &s.contact}, s.Directory, s.Folder)
+		if err == nil {
+			err = errors.Join(v.hear(ctx), v.fetchRecords(ctx, answer.Latest))
+		}
+		if err != nil {
+			s.log.Debug("could not hear an authority", "address", other.Address, "error", err)
+		}
+	}
+}
+
+type visitor struct {
+	*service
+	other  remote.Contact
+	client *remote.Client
+
+	heardBy  *session
+	heardTag string // of the state that heardBy was last given
+	asked    uint64 // the last version whose record it was asked for, if that was missing
+}
+
+// hear gives the other authority's state to the council, if it has changed.
+func (v *visitor) hear(ctx context.Context) error {
+	v.mu.Lock()
+	c := v.session
+	v.heardAt[v.other.Key] = time.Now()
+	v.mu.Unlock()
+	if c == nil {
+		return nil
+	}
+	if c != v.heardBy {
+		v.heardBy, v.heardTag = c, ""
+	}
+	// A state has a ballot, and at most two bundles in base64.
+	limit := change.MaxBallotSize * (2 + 3*len(v.Policy().Authorities))
+	data, err := v.client.Get(ctx, fmt.Sprintf("%s%d?unless=%s", councilPath, c.version, v.heardTag), limit)
+	if errors.Is(err, remote.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	var state council.State
+	if err := json.Unmarshal(data, &state); err != nil {
+		return err
+	}
+	v.heardTag = fmt.Sprintf("%x", sha256.Sum256(data))
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	c.Hear(v.other.Key, state)
+	return nil
+}
+
+// fetchRecords asks for the ballots of the versions that were made without this authority.
+// It needs them to know which invitations are spent, and who may return.
+func (v *visitor) fetchRecords(ctx context.Context, latest uint64) error {
+	for ; v.asked < latest && v.Roster(v.asked+1) != nil; v.asked++ {
+		previous, r := v.Roster(v.asked), v.Roster(v.asked+1)
+		v.mu.Lock()
+		recorded := v.recorded[r.Version]
+		v.mu.Unlock()
+		if recorded {
+			continue
+		}
+		limit := change.MaxBallotSize * len(previous.PolicyUnder(v.Genesis).Authorities)
+		bundle, err := v.client.Get(ctx, fmt.Sprint(ballotsPath, r.Version), limit)
+		if errors.Is(err, remote.ErrNotFound) {
+			continue // It may have been signed offline.
+		}
+		if err != nil {
+			return err
+		}
+		outcome, err := change.NewBase(v.Genesis, v.Network, previous).Count(bundle)
+		if err != nil {
+			continue // Another authority will have the true ones.
+		}
+		v.mu.Lock()
+		err = v.keepRecord(r, outcome, bundle)
+		v.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/registry"
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// Status is what an authority tells its operator.
+type Status struct {
+	Version  uint64 // the latest; 0 before the first, and then the rest is empty
+	Peers    int
+	NextVote time.Time
+	Quorum   int
+	CutOff   bool // it hears too few peers to judge any absent
+
+	Authorities []Colleague
+	Motions     []change.Change
+	Requests    []Request
+	Silent      []Silent
+}
+
+// Colleague is an authority, as this one sees it.
+type Colleague struct {
+	Key      sig.PublicKey
+	HeardAt  time.Time
+	Admitted int // peers, on its invitations
+}
+
+// Request is one that waits for a version.
+type Request struct {
+	change.Change
+	NeedsApproval bool
+}
+
+// Silent is a member that has missed a check-in.
+type Silent struct {
+	ID      roster.ID
+	Address string
+	For     time.Duration
+	Absent  bool // this authority votes to drop it
+}
+
+// Ask returns the status of the authority that is running in dir.
+func Ask(ctx context.Context, dir string) (status Status, err error) {
+	config, err := ReadConfig(dir)
+	if err != nil {
+		return status, err
+	}
+	keys, err := home.ReadKeys(dir)
+	if err != nil {
+		return status, err
+	}
+	address := config.Listen
+	if host, port, _ := net.SplitHostPort(address); host == "" || net.ParseIP(host).IsUnspecified() {
+		address = net.JoinHostPort("127.0.0.1", port)
+	}
+	c := remote.Dial(keys[0], remote.Contact{Key: keys[0].Public(), Address: address})
+	defer c.Close()
+	if err := c.GetJSON(ctx, statusPath, math.MaxInt32-1, &status); err != nil {
+		return status, fmt.Errorf("%w; is `tallyfold authority run --dir %s` running?", err, dir)
+	}
+	return status, nil
+}
+
+func (s *service) status(now time.Time) Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.base == nil {
+		return Status{}
+	}
+	r, absence := s.base.Roster, s.config.Absence.Duration
+	status := Status{Version: r.Version, Peers: r.Len(), NextVote: s.nextVote(), Quorum: change.Quorum(s.base.Policy), CutOff: s.attendance.CutOff(absence)}
+	s.heardAt[s.key.Public()] = now
+	for _, key := range s.base.Policy.Authorities {
+		status.Authorities = append(status.Authorities, Colleague{key, s.heardAt[key], s.registry.Admitted(key)})
+	}
+	status.Motions, _ = readMotions(s.Dir) // The log has any failure.
+	for _, c := range s.registry.Waiting(now) {
+		status.Requests = append(status.Requests, Request{c, s.needsApproval(c)})
+	}
+	for _, id := range s.attendance.Silent(2 * registry.CheckInEvery(r.Len(), s.Genesis.Epoch, absence)) {
+		m, _ := r.Member(id)
+		status.Silent = append(status.Silent, Silent{id, m.Address, s.attendance.Silence(id), s.attendance.Silence(id) > absence})
+	}
+	return status
+}

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/authority/service"
+	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+func newAuthority() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "authority",
+		Short: "Run an authority, which admits and drops peers together with the others",
+		Long: `The authorities' services agree on each roster version and sign it by themselves.
+docs/roster.md has the steps, and the settings in authority.toml.`,
+	}
+	dir := cmd.PersistentFlags().String("dir", "authority", "the authority's folder")
+	cmd.AddCommand(newAuthorityRun(dir), newInvite(dir), newApprove(dir), newVote(dir), newAuthorityStatus(dir), newAbsent(dir))
+	return cmd
+}
+
+func newAuthorityRun(dir *string) *cobra.Command {
+	var network string
+	cmd := &cobra.Command{
+		Use:   "run [--network FOLDER | --network LINK]",
+		Short: "Run the authority's service, until SIGINT or SIGTERM",
+		Long: `The first time, --network says which network to serve. A founder names the folder that
+init wrote, and so agrees to sign its first roster: read that with "tallyfold roster show".
+A later authority names the network's link, and has a vote once the others have added it.`,
+		Args: cobra.NoArgs,
+	}
+	log := newLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if _, err := service.ReadConfig(*dir); err != nil {
+			return err
+		}
+		if err := adoptNetwork(cmd.Context(), *dir, network); err != nil {
+			return err
+		}
+		return service.Run(cmd.Context(), *dir, log.logger(cmd.ErrOrStderr()))
+	}
+	cmd.Flags().StringVar(&network, "network", "", "the folder that init wrote, or the network's link; ignored once the authority has a network")
+	return cmd
+}
+
+func adoptNetwork(ctx context.Context, dir, network string) error {
+	if _, err := home.ReadGenesis(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	switch {
+	case network == "":
+		return fmt.Errorf("%s belongs to no network yet; name one with --network", dir)
+	case change.IsLink(network):
+		return installFromLink(ctx, dir, network)
+	}
+	cards, err := disk.Load(cardsPath(home.RosterPath(network, 1)), maxCardsSize, card.DecodeAll)
+	if err != nil {
+		return err
+	}
+	return service.Adopt(dir, network, cards)
+}
+
+func installFromLink(ctx context.Context, dir, text string) error {
+	link, err := change.ParseLink(text)
+	if err != nil {
+		return err
+	}
+	keys, err := home.ReadKeys(dir)
+	if err == nil {
+		_, err = remote.Install(ctx, dir, keys[0], link)
+	}
+	return err
+}
+
+func newInvite(dir *string) *cobra.Command {
+	var (
+		count int
+		valid time.Duration
+	)
+	cmd := &cobra.Command{
+		Use:   "invite",
+		Short: "Print an invitation, with which one peer can join",
+		Long: `Whoever has an invitation can use it, so pass it on in private, and only to somebody who
+you believe runs one honest peer: nothing else keeps liars under a third.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			config, err := service.ReadConfig(*dir)
+			if err != nil {
+				return err
+			}
+			folder, err := remote.OpenFolder(*dir)
+			if err != nil {
+				return err
+			}
+			keys, err := home.ReadKeys(*dir)
+			if err != nil {
+				return err
+			}
+			if !slices.Contains(folder.Policy().Authorities, keys[0].Public()) {
+				return fmt.Errorf("the key in %s is not one of the network's authorities", *dir)
+			}
+			link := folder.Link()
+			for range count {
+				var secret [32]byte
+				rand.Read(secret[:])
+				link.Invitation = change.Invite(folder.Network, keys[0], secret, time.Now().Add(valid), config.Approve)
+				fmt.Fprintln(cmd.OutOrStdout(), link)
+			}
+			return nil
+		},
+	}
+	cmd.Flags().IntVar(&count, "count", 1, "how many to print, one a line")
+	cmd.Flags().DurationVar(&valid, "valid", 7*24*time.Hour, "for how long it can be used")
+	return cmd
+}

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/authority/service"
+)
+
+const cutOffWarning = "No more than a third of the peers are checking in, so the fault may be this authority's. It does not count this time as anyone's absence."
+
+func newAuthorityStatus(dir *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show the network's link, the other authorities, and what waits for the next version",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			status, err := service.Ask(cmd.Context(), *dir)
+			if err != nil {
+				return err
+			}
+			folder, err := remote.OpenFolder(*dir)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Link: %v\n", folder.Link())
+			describeAuthority(cmd.OutOrStdout(), status)
+			return nil
+		},
+	}
+}
+
+func describeAuthority(out io.Writer, status service.Status) {
+	if status.Version == 0 {
+		fmt.Fprintln(out, "The first roster is not signed yet. It waits for a quorum of the authorities to run.")
+		return
+	}
+	fmt.Fprintf(out, "Roster %d has %d peers, of which %d are silent.\n", status.Version, status.Peers, len(status.Silent))
+	fmt.Fprintf(out, "The next takes %d of %d authorities, and this one votes from %s.\n", status.Quorum, len(status.Authorities), status.NextVote.UTC().Format(time.RFC3339))
+	if status.CutOff {
+		fmt.Fprintln(out, cutOffWarning)
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nAUTHORITY\tLAST HEARD\tADMITTED ON ITS INVITATIONS")
+	for _, a := range status.Authorities {
+		heard := "never"
+		if !a.HeardAt.IsZero() {
+			heard = fmt.Sprint(time.Since(a.HeardAt).Round(time.Second), " ago")
+		}
+		fmt.Fprintf(table, "%v\t%s\t%d\n", a.Key, heard, a.Admitted)
+	}
+	table.Flush()
+	for _, c := range status.Motions {
+		fmt.Fprintf(out, "You have voted to %v\n", c)
+	}
+	for _, r := range status.Requests {
+		fmt.Fprintf(out, "Asked: %v", r.Change)
+		if r.Pass != nil {
+			fmt.Fprintf(out, " at %q, invited by %.16s", r.Card.Address, r.Pass.Giver)
+		}
+		if r.NeedsApproval {
+			fmt.Fprint(out, "; needs your approval")
+		}
+		fmt.Fprintln(out)
+	}
+}
+
+func newAbsent(dir *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "absent",
+		Short: "List the peers that have stopped checking in",
+		Long:  "Absent lists what this authority has seen. A peer is dropped when a quorum of them find it absent.",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			status, err := service.Ask(cmd.Context(), *dir)
+			if err != nil {
+				return err
+			}
+			if status.CutOff {
+				fmt.Fprintln(cmd.ErrOrStderr(), cutOffWarning)
+			}
+			table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "PEER\tADDRESS\tSILENT FOR\tVOTE")
+			for _, peer := range status.Silent {
+				vote := "keep"
+				if peer.Absent {
+					vote = "drop"
+				}
+				fmt.Fprintf(table, "%d\t%q\t%v\t%s\n", peer.ID, peer.Address, peer.For.Round(time.Second), vote)
+			}
+			return table.Flush()
+		},
+	}
+}

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/authority/service"
+	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
+)
+
+func newApprove(dir *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "approve KEY...",
+		Short: "Approve applicants, whose keys \"authority status\" lists",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if _, err := service.ReadConfig(*dir); err != nil {
+				return err
+			}
+			for _, arg := range args {
+				var key sig.PublicKey
+				if err := key.UnmarshalText([]byte(arg)); err != nil {
+					return err
+				}
+				if err := service.Approve(*dir, key); err != nil {
+					return err
+				}
+				fmt.Fprintf(cmd.OutOrStdout(), "Approved %v.\n", key)
+			}
+			return nil
+		},
+	}
+}
+
+func newVote(dir *string) *cobra.Command {
+	var withdraw bool
+	cmd := &cobra.Command{
+		Use:   "vote CHANGE SUBJECT",
+		Short: "Vote for a change, which is made once a quorum of the authorities have",
+		Long: `The changes are:
+
+  expel ID                  remove a peer, which cannot return without an invitation
+  add-authority CARD        the quorum follows from the number of authorities
+  remove-authority KEY
+  add-source CARD
+  retire-source KEY
+  protocol NUMBER           the lowest protocol version that a link may speak
+
+A CARD may stand for its KEY.`,
+		Example: "  tallyfold authority vote add-authority card.json",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			folder, err := remote.OpenFolder(*dir)
+			if err != nil {
+				return err
+			}
+			c, err := parseMotion(folder, change.Kind(args[0]), args[1])
+			if err != nil {
+				return err
+			}
+			if withdraw {
+				return os.Remove(service.MotionPath(*dir, c))
+			}
+			if err := service.Vote(*dir, c); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Voted to %v. It takes the votes of %d authorities.\n", c, change.Quorum(folder.Policy()))
+			return nil
+		},
+	}
+	cmd.Flags().BoolVar(&withdraw, "withdraw", false, "take the vote back; a version that is being made may still count it")
+	return cmd
+}
+
+func parseMotion(folder *remote.Folder, kind change.Kind, subject string) (c change.Change, err error) {
+	c.Kind = kind
+	switch kind {
+	case change.Expel:
+		c.Key, err = keyOfPeer(folder, subject)
+		return c, err
+	case change.AddAuthority, change.RemoveAuthority:
+		c.Key, err = keyOrCard(subject, card.Authority)
+	case change.AddSource, change.RetireSource:
+		c.Key, err = keyOrCard(subject, card.Source)
+	case change.RaiseProtocol:
+		c.Protocol, err = strconv.Atoi(subject)
+	default:
+		err = fmt.Errorf("there is no change %q; see `tallyfold authority vote --help`", kind)
+	}
+	if err == nil {
+		_, err = change.Amend(folder.Policy(), c)
+	}
+	return c, err
+}
+
+func keyOfPeer(folder *remote.Folder, text string) (sig.PublicKey, error) {
+	id, err := parsePeerID(text)
+	if err != nil {
+		return sig.PublicKey{}, err
+	}
+	if latest := folder.Roster(0); latest != nil {
+		if key, enrolled := latest.Key(id); enrolled {
+			return key, nil
+		}
+	}
+	return sig.PublicKey{}, errors.New("that peer is not on the latest roster")
+}
+
+func keyOrCard(text string, role card.Role) (key sig.PublicKey, err error) {
+	if key.UnmarshalText([]byte(text)) == nil {
+		return key, nil
+	}
+	c, err := disk.Load(text, card.MaxSize, card.Decode)
+	if err == nil && c.Role != role {
+		err = fmt.Errorf("the card's role is %s, not %s", c.Role, role)
+	}
+	return c.Key, err
+}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// member is a peer that has something to ask of the authorities.
+type member struct {
+	roster.Member
+	*cobra.Command
+	folder *remote.Folder
+	key    *sig.PrivateKey
+}
+
+// forMember completes a command that acts for the peer in --dir.
+func forMember(cmd *cobra.Command, run func(m member, args []string) error) *cobra.Command {
+	dir := cmd.Flags().String("dir", "node", "the node's folder")
+	cmd.Long += "\n\nIt waits for the roster version that makes the change. If it is stopped before then, the request lapses."
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		m := member{Command: cmd}
+		keys, err := home.ReadKeys(*dir)
+		if err != nil {
+			return err
+		}
+		if m.folder, err = remote.OpenFolder(*dir); err != nil {
+			return err
+		}
+		if m.folder.Roster(0) == nil || len(m.folder.Directory.Contacts()) == 0 {
+			return fmt.Errorf("%s knows of no authority's service; give it the network's link with `tallyfold install`, or ask an authority to draft the change", *dir)
+		}
+		if m.Member, m.key = remote.Place(m.folder, keys); m.key == nil {
+			return fmt.Errorf("no key in %s is a peer's", *dir)
+		}
+		return run(m, args)
+	}
+	return cmd
+}
+
+// ask returns the first version in which the peer's line is as wanted. Of one that has left, the line is zero.
+func (m member) ask(c change.Change, wanted func(roster.Member) bool) (*roster.Roster, error) {
+	c.Key = m.Key
+	granted := func(r *roster.Roster) bool {
+		line, _ := r.Member(m.ID)
+		return wanted(line)
+	}
+	err := m.folder.Ask(m.Context(), remote.Petition{Key: m.key, Request: &c, Granted: granted, Progress: progressTo(m.OutOrStdout())})
+	return m.folder.Roster(0), err
+}
+
+func (m member) timeOf(epoch uint64) string {
+	return m.folder.Genesis.StartOf(epoch).UTC().Format(time.RFC3339)
+}
+
+func newLeave() *cobra.Command {
+	cmd := &cobra.Command{Use: "leave", Short: "Leave the network", Long: "Leave takes this peer off the roster. Coming back takes a new invitation.", Args: cobra.NoArgs}
+	return forMember(cmd, func(m member, _ []string) error {
+		r, err := m.ask(change.Change{Kind: change.Leave}, func(line roster.Member) bool { return line == roster.Member{} })
+		if err == nil {
+			fmt.Fprintf(m.OutOrStdout(), "Peer %d leaves in %s. It holds others' reports, so keep it running until %s.\n", m.ID, describeStart(m.folder, r), m.timeOf(r.FromEpoch+3))
+		}
+		return err
+	})
+}
+
+func newMove() *cobra.Command {
+	cmd := &cobra.Command{Use: "move HOST:PORT", Short: "Change the address at which other peers reach this one", Long: "Move changes this peer's address in the roster, and listen in node.toml to suit.", Args: cobra.ExactArgs(1)}
+	listen := cmd.Flags().String("listen", "", "where the node is to accept links (default: as now, but on the new port)")
+	return forMember(cmd, func(m member, args []string) error {
+		config, err := home.ReadConfig(m.folder.Dir)
+		if err := errors.Join(err, card.CheckAddress(args[0])); err != nil {
+			return err
+		}
+		r, err := m.ask(change.Change{Kind: change.Move, Address: args[0]}, func(line roster.Member) bool { return line.Address == args[0] })
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(m.OutOrStdout(), "Peer %d is at %s from %s.\n", m.ID, args[0], describeStart(m.folder, r))
+		was := config.Listen
+		if config.Listen = cmp.Or(*listen, listenAfterMove(was, m.Address, args[0])); config.Listen == was {
+			return nil
+		}
+		fmt.Fprintf(m.OutOrStdout(), "To listen on %s, restart it between %s and %s, when its neighbours try both addresses.\n", config.Listen, m.timeOf(r.FromEpoch-1), m.timeOf(r.FromEpoch+1))
+		return home.WriteConfig(m.folder.Dir, config)
+	})
+}
+
+func newRekey() *cobra.Command {
+	cmd := &cobra.Command{Use: "rekey", Short: "Change this peer's key", Long: "Rekey makes a new key, and has it put in the roster. A running node switches by itself.", Args: cobra.NoArgs}
+	return forMember(cmd, func(m member, _ []string) error {
+		key, err := sig.Generate(rand.Reader)
+		if err != nil {
+			return err
+		}
+		c, err := card.New(key, card.Peer, m.Address)
+		if err != nil {
+			return err
+		}
+		if err := home.WriteKey(m.folder.Dir, key); err != nil {
+			return err
+		}
+		r, err := m.ask(change.Change{Kind: change.Rekey, Card: &c}, func(line roster.Member) bool { return line.Key == c.Key })
+		if err == nil {
+			fmt.Fprintf(m.OutOrStdout(), "Peer %d has key %v from %s. Delete %s after %s.\n", m.ID, c.Key, describeStart(m.folder, r), home.KeyPath(m.folder.Dir, m.Key), m.timeOf(r.FromEpoch+4))
+		}
+		return err
+	})
+}
