@@ -20,7 +20,7 @@ in-turn  = go test $1 $(SMALL) $(filter-out $(TIMED),$(shell go list ./...)); fi
 # The packages that have tests behind the build tag `mail`.
 MAIL     = $(sort $(dir $(shell grep -rl '^//go:build mail' ./e2e)))
 
-.PHONY: build demo test race test-mail lint ci dist generate soak fuzz bench score clean help
+.PHONY: build demo test race test-mail test-growth lint ci dist generate soak fuzz bench score clean help
 
 build: ## Put tallyfold and tallylab in bin/
 	go build -o bin/ ./cmd/...
@@ -38,11 +38,18 @@ test-mail: out/sa ## Install Debian's mail software and Chromium, and test again
 	.ci/install $$(sed 's/#.*//' e2e/packages.txt)
 	TALLYFOLD_CORPUS=$(abspath out/sa) go test -tags mail -p 1 -timeout 30m $(MAIL)
 
+# make test-growth PEERS=200 EPOCH=10s
+PEERS ?= 20
+EPOCH ?= 6s
+
+test-growth: ## Found a network, grow it to $PEERS, replace its founders and lose half of it, under load
+	go test -tags growth -count 1 -v -timeout 30m ./e2e/growth -peers $(PEERS) -epoch $(EPOCH)
+
 lint: ## Check formatting, go.mod, vet and staticcheck
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go mod tidy -diff
-	go vet -tags mail ./...
-	$(TOOL) staticcheck -tags mail ./...
+	go vet -tags mail,growth ./...
+	$(TOOL) staticcheck -tags mail,growth ./...
 
 ci: lint test race ## All that CI checks, but for test-mail
 
@@ -84,4 +91,4 @@ clean: ## Remove what was built
 	rm -rf bin dist out
 
 help: ## List these targets
-	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "%-9s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-11s %s\n", $$1, $$2 }' Makefile

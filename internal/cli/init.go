@@ -12,6 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/internal/authority/agree"
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -52,7 +55,7 @@ run on this machine.`,
 	flags.DurationVar(&o.epoch, "epoch", defaults.Epoch, "the length of an epoch")
 	sizeFlags(cmd, &o.sizeOptions)
 	flags.StringSliceVar(&o.schemes, "schemes", defaults.Schemes, "the evidence to accept, the default first: claim, stamp")
-	flags.IntVar(&o.quorum, "quorum", 0, "how many authorities must sign a roster (default: a majority)")
+	flags.IntVar(&o.quorum, "quorum", 0, "how many authorities must sign a roster (default: 2 of 3, 3 of 4, 4 of 5 or 6, 5 of 7, and so on)")
 	flags.IntVar(&o.local, "local", 0, "make a trial network of this many nodes on loopback")
 	flags.IntVar(&o.port, "port", 7400, "with --local, the first port; nodes are ten apart")
 	cmd.MarkFlagsMutuallyExclusive("local", "quorum")
@@ -119,11 +122,15 @@ func (o initOptions) foundFromCards(out io.Writer, paths []string) error {
 		}
 		g.Sources = append(g.Sources, c.Key)
 	}
+	var services []remote.Contact
 	for _, c := range cards[card.Authority] {
 		g.Authorities = append(g.Authorities, c.Key)
+		if c.Address != "" {
+			services = append(services, remote.Contact{Key: c.Key, Address: c.Address})
+		}
 	}
 	if g.Quorum = o.quorum; o.quorum == 0 {
-		g.Quorum = len(g.Authorities)/2 + 1
+		g.Quorum = agree.Quorum(len(g.Authorities))
 	}
 	sizes, err := o.sizes(len(members))
 	if err != nil {
@@ -140,8 +147,24 @@ func (o initOptions) foundFromCards(out io.Writer, paths []string) error {
 		return err
 	}
 	describeNetwork(out, charter.Genesis, charter.Roster)
+	if len(services) >= change.Quorum(&g.Policy) {
+		return o.leaveToServices(out, charter.Genesis, services)
+	}
 	fmt.Fprintf(out, "\nNext, %d of the authorities, until it is signed: tallyfold roster sign --dir AUTHORITY --network %s %s\n", g.Quorum, o.out, home.RosterPath(o.out, 1))
 	fmt.Fprintf(out, "Then everyone: tallyfold install --dir DIR %s\n", o.out)
+	return nil
+}
+
+func (o initOptions) leaveToServices(out io.Writer, g *genesis.Genesis, services []remote.Contact) error {
+	if err := remote.WriteDirectory(o.out, services); err != nil {
+		return err
+	}
+	link := change.Link{Network: g.ID()}
+	for _, c := range services {
+		link.Addresses = append(link.Addresses, c.Address)
+	}
+	fmt.Fprintf(out, "\nNext, each authority, with a copy of %s: tallyfold authority run --network %[1]s\n", o.out)
+	fmt.Fprintf(out, "And each peer: tallyfold join %v\n", link)
 	return nil
 }
 

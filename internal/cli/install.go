@@ -1,12 +1,16 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -17,11 +21,20 @@ func newInstall() *cobra.Command {
 		Use:   "install --dir DIR NETWORK",
 		Short: "Check a network's genesis and rosters, and copy them into one's own folder",
 		Long: `Install makes a folder from keygen part of a network. NETWORK is what init wrote, once
-signed, or a copy of genesis.json and rosters/ from anyone in the network.
+signed, or a copy of genesis.json, authorities.json and rosters/ from anyone in the network, or the
+network's link, which also tells the node where to check in with the authorities.
 
 Compare the id that it prints with one that you got from someone you trust.`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error { return install(cmd.OutOrStdout(), dir, args[0]) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if !change.IsLink(args[0]) {
+				return install(cmd.OutOrStdout(), dir, args[0])
+			}
+			if err := installFromLink(cmd.Context(), dir, args[0]); err != nil {
+				return err
+			}
+			return install(cmd.OutOrStdout(), dir, dir)
+		},
 	}
 	requireString(cmd, &dir, "dir", "your folder, made by keygen")
 	return cmd
@@ -50,7 +63,7 @@ func install(out io.Writer, dir, from string) error {
 			return err
 		}
 	}
-	if err := home.WriteGenesis(dir, g); err != nil {
+	if err := errors.Join(home.WriteGenesis(dir, g), copyContacts(dir, from, g, chain.Latest())); err != nil {
 		return err
 	}
 	describeNetwork(out, g, chain.Latest())
@@ -62,6 +75,19 @@ func install(out io.Writer, dir, from string) error {
 	}
 	fmt.Fprintf(out, "\nNo key in %s is a peer's in roster %d.\n", dir, chain.Latest().Version)
 	return nil
+}
+
+// copyContacts tells dir of the authorities' services that another folder knows, so that its node checks in.
+func copyContacts(dir, from string, g *genesis.Genesis, latest *roster.Roster) error {
+	offered, err := remote.OpenDirectory(from, g)
+	if err != nil {
+		return err
+	}
+	held, err := remote.OpenDirectory(dir, g)
+	if err != nil {
+		return err
+	}
+	return held.Learn(latest, offered.Contacts()...)
 }
 
 func howToStart(dir string) string {

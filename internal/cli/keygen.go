@@ -6,11 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/internal/authority/service"
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
@@ -26,11 +26,12 @@ type keygenOptions struct {
 func newKeygen() *cobra.Command {
 	var o keygenOptions
 	cmd := &cobra.Command{
-		Use:   "keygen --dir DIR [--address HOST:PORT | --role authority | --role source]",
+		Use:   "keygen --dir DIR [--role authority | --role source] [--address HOST:PORT]",
 		Short: "Make a private key, and the public card that introduces it",
 		Long: `Keygen makes a private key in DIR/keys, where it stays, and a public card in
 DIR/card.json. Send the card to whoever founds the network or drafts its next
-roster. For a new peer it also writes DIR/node.toml.
+roster. For a new peer it also writes DIR/node.toml, and for an authority with an
+address, which will run as a service, DIR/authority.toml.
 
 A source also gets DIR/ticket.secret, which all of a network's sources must share. The
 first makes it, and passes it in private to the others, who name it with --ticket-secret.`,
@@ -41,7 +42,7 @@ first makes it, and passes it in private to the others, who name it with --ticke
 	requireString(cmd, &o.dir, "dir", "the folder to keep the key in")
 	flags := cmd.Flags()
 	flags.StringVar(&o.role, "role", string(card.Peer), "what the key is for: peer, authority (signs rosters) or source (signs stamps)")
-	flags.StringVar(&o.address, "address", "", "where other peers reach this one")
+	flags.StringVar(&o.address, "address", "", "where others reach this peer, or this authority's service")
 	flags.StringVar(&o.config.Listen, "listen", "", "where the node accepts links (default: the address's port, on every interface)")
 	flags.StringVar(&o.config.API, "api", home.DefaultAPI, "where the node serves its HTTP API")
 	flags.BoolVar(&o.rotate, "rotate", false, "add a key beside a peer's present one, for a later roster to change to")
@@ -73,9 +74,15 @@ func (o keygenOptions) run(out io.Writer) error {
 		return err
 	}
 	if role == card.Peer && !o.rotate {
-		_, port, _ := net.SplitHostPort(o.address)
-		o.config.Listen = cmp.Or(o.config.Listen, ":"+port)
+		o.config.Listen = cmp.Or(o.config.Listen, everyInterface(o.address))
 		if err := home.WriteConfig(o.dir, o.config); err != nil {
+			return err
+		}
+	}
+	if role == card.Authority && o.address != "" {
+		config := service.DefaultConfig()
+		config.Address, config.Listen = o.address, cmp.Or(o.config.Listen, everyInterface(o.address))
+		if err := service.WriteConfig(o.dir, config); err != nil {
 			return err
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"sync"
 	"syscall"
 
+	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/mail/allow"
@@ -58,6 +59,14 @@ type node struct {
 
 // Run runs the node in dir until ctx is done. It rereads its keys on SIGHUP.
 func Run(ctx context.Context, dir string, opts Options) error {
+	for {
+		if err := runUnderOneID(ctx, dir, opts); !errors.Is(err, remote.ErrReturned) {
+			return err
+		}
+	}
+}
+
+func runUnderOneID(ctx context.Context, dir string, opts Options) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
@@ -114,7 +123,8 @@ func Run(ctx context.Context, dir string, opts Options) error {
 	defer n.log.Info("stopped")
 	// To systemd, ready means listening: an epoch may be long in coming, and mail must not wait for it.
 	n.notifyReady()
-	return errors.Join(n.run(ctx, clients, hangups, opts), log.Sync())
+	ctx, attended := n.attend(ctx)
+	return errors.Join(n.run(ctx, clients, hangups, opts), attended(), log.Sync())
 }
 
 // newMachine replays the log.

@@ -14,7 +14,7 @@ import (
 
 // The paths that anyone may call.
 const (
-	HelloPath        = "/v1/hello"
+	HelloPath   = "/v1/hello"
 	GenesisPath = "/v1/genesis"
 	// VersionsPath, with a number after it, has version 1 whole and each later one as its difference.
 	VersionsPath = "/v1/versions/"
@@ -32,6 +32,7 @@ type Answer struct {
 	Contacts []Contact     `json:"contacts"`
 	Next     time.Duration `json:"next"`              // when to check in again
 	Dropped  bool          `json:"dropped,omitempty"` // the caller was dropped for absence, and may return
+	SeenAs   string        `json:"seen_as"`           // the caller's IP address
 
 	// A request gets one of these, in words for a person.
 	Refusal  string `json:"refusal,omitempty"`

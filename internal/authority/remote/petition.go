@@ -93,6 +93,18 @@ func summarise(answers []Answer, authorities int) (summary string, refusals int)
 	return strings.Join(parts, "; "), refusals
 }
 
+// SeenAs returns this machine's IP address, as the first authority that answers sees it.
+func (f *Folder) SeenAs(ctx context.Context, key *sig.PrivateKey) (string, error) {
+	for _, authority := range f.Directory.Contacts() {
+		c := Dial(key, authority)
+		answer, err := c.Greet(ctx, Hello{}, f.Directory, f)
+		if c.Close(); err == nil && net.ParseIP(answer.SeenAs) != nil {
+			return answer.SeenAs, nil
+		}
+	}
+	return "", errors.New("no authority tells this machine's address")
+}
+
 // Probe reports why the holder of a key cannot be reached at an address, if it is answering probes there.
 func Probe(ctx context.Context, key *sig.PrivateKey, other sig.PublicKey, address string) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout/2) // The applicant is waiting to hear.

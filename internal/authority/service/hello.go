@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"time"
 
@@ -36,6 +37,7 @@ func (s *service) hello(w http.ResponseWriter, r *http.Request) {
 	}
 	// This comes second, so that a refusal of what has just been granted names the version that did so.
 	answer := s.checkIn(caller(r))
+	answer.SeenAs, _, _ = net.SplitHostPort(r.RemoteAddr)
 	if answer.Progress = progress; refusal != nil {
 		answer.Refusal = refusal.Error()
 	}

@@ -107,8 +107,8 @@ func open(dir string, log *slog.Logger) (*service, error) {
 	}
 	s := &service{
 		Folder: folder, config: config, key: keys[0], log: log,
-		contact: remote.NewContact(folder.Network, keys[0], config.Address, time.Now()),
-		poll:    council.Round(folder.Genesis) / pollsPerRound,
+		contact:  remote.NewContact(folder.Network, keys[0], config.Address, time.Now()),
+		poll:     council.Round(folder.Genesis) / pollsPerRound,
 		registry: registry.New(config.Quota), recorded: map[uint64]bool{},
 		checking: map[sig.PublicKey]time.Time{}, heardAt: map[sig.PublicKey]time.Time{}, steppedAt: time.Now(),
 	}

@@ -25,10 +25,10 @@ type session struct {
 	*council.Council
 	version uint64
 
-	savedVotes            []byte
+	savedVotes           []byte
 	drawPledged, pledged bool
-	shown                 []byte // a council.State in JSON
-	shownTag              string
+	shown                []byte // a council.State in JSON
+	shownTag             string
 }
 
 func (s *service) openSession() (err error) {

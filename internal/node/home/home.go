@@ -45,7 +45,7 @@ func Open(dir string) (*Home, error) {
 	if h.Genesis, err = ReadGenesis(dir); err != nil {
 		return nil, err
 	}
-	if h.lock, err = lock(dir); err != nil {
+	if h.lock, err = Lock(dir); err != nil {
 		return nil, err
 	}
 	if err := h.read(); err != nil {
@@ -82,9 +82,9 @@ func (h *Home) SaveRoster(r *roster.Roster) error { return WriteRoster(h.Dir, r)
 // Close lets another process open the folder.
 func (h *Home) Close() error { return h.lock.Close() }
 
-// lock takes a lock that the kernel drops when its process dies, so that a crash
+// Lock takes the lock of a folder, which the kernel drops when its process dies, so that a crash
 // leaves nothing to clean up.
-func lock(dir string) (*os.File, error) {
+func Lock(dir string) (*os.File, error) {
 	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, disk.Secret)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,221 @@
+//go:build growth
+
+package growth
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+const (
+	messageEvery = 50 * time.Millisecond
+	watchEvery   = time.Second
+	maxHolders   = 8
+	askers       = 3
+	// A wave is more than this share of the serving peers stale at once.
+	wave = 0.05
+	// maxComplaints keeps one fault from burying the log.
+	maxComplaints = 30
+)
+
+// traffic delivers mail all along, and checks the promises by what the peers' APIs answer.
+type traffic struct {
+	*network
+	ctx       context.Context
+	finishing chan struct{}
+	running   sync.WaitGroup
+
+	tallyMu    sync.Mutex
+	checked    map[string]int
+	complaints int
+	// From outageFrom to outageTo over a third of the roster is down. Listings and receipts are not
+	// promised then, and peers may be stale. No answer may be false, even so.
+	outageFrom, outageTo float64
+}
+
+func startTraffic(n *network) *traffic {
+	tr := &traffic{network: n, finishing: make(chan struct{}), checked: map[string]int{}}
+	var cancel context.CancelFunc
+	tr.ctx, cancel = context.WithCancel(n.t.Context())
+	n.t.Cleanup(func() {
+		cancel()
+		tr.running.Wait()
+	})
+	tr.every(messageEvery, func() { tr.running.Go(tr.message) })
+	epochs := map[*machine]uint64{}
+	tr.every(watchEvery, func() { tr.watch(epochs) })
+	return tr
+}
+
+func (tr *traffic) every(period time.Duration, do func()) {
+	tr.running.Go(func() {
+		for tick := time.Tick(period); ; {
+			select {
+			case <-tick:
+				do()
+			case <-tr.finishing:
+				return
+			case <-tr.ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+func (tr *traffic) finish() {
+	close(tr.finishing)
+	tr.running.Wait()
+	tr.say("checked %v; %d complaints", tr.checked, tr.complaints)
+	for _, what := range []string{"listed", "listed after the outage", "not listed", "count", "saved", "once", "epoch", "current"} {
+		if tr.checked[what] == 0 {
+			tr.t.Errorf("%q was never checked", what)
+		}
+	}
+}
+
+func (tr *traffic) setOutage(from, to float64) {
+	tr.tallyMu.Lock()
+	defer tr.tallyMu.Unlock()
+	tr.outageFrom, tr.outageTo = from, to
+}
+
+// outageSince reports whether the time since then overlaps the outage, and whether it all comes after.
+func (tr *traffic) outageSince(then float64) (during, after bool) {
+	tr.tallyMu.Lock()
+	defer tr.tallyMu.Unlock()
+	begun := tr.outageFrom > 0
+	return begun && then < tr.outageTo, begun && then >= tr.outageTo
+}
+
+// expect counts a check of what m said, unless the test has killed m.
+func (tr *traffic) expect(what string, m *machine, ok bool, format string, args ...any) {
+	if tr.ctx.Err() != nil || !ok && !m.up.Load() {
+		return
+	}
+	tr.tallyMu.Lock()
+	defer tr.tallyMu.Unlock()
+	if tr.checked[what]++; ok {
+		return
+	}
+	if tr.complaints++; tr.complaints <= maxComplaints {
+		tr.t.Errorf("epoch %.2f, %s, %s: %s", tr.now(), what, m.name, fmt.Sprintf(format, args...))
+	}
+}
+
+func pick(peers []*machine, most int) []*machine {
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	return peers[:min(most, len(peers))]
+}
+
+// message delivers a new one to some peers, and asks about it an epoch later.
+func (tr *traffic) message() {
+	fingerprint := fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64())
+	began, first := tr.now(), tr.epoch()
+	holders := pick(tr.serving(first, first), 1+rand.IntN(maxHolders))
+	var staying []*machine // the holders that accepted it, and are members for as long as it counts
+	for _, m := range holders {
+		answer, err := m.api.Observe(tr.ctx, []client.Observation{{Fingerprint: fingerprint}}, client.WaitDisk)
+		accepted := err == nil && answer.Results[0].Error == ""
+		if outage, _ := tr.outageSince(began); !outage && slices.Contains(tr.serving(first, tr.epoch()), m) {
+			tr.expect("accepted", m, accepted, "%+v, %v", answer, err)
+		}
+		if accepted && slices.Contains(tr.serving(first, first+2), m) {
+			staying = append(staying, m)
+		}
+	}
+	select {
+	case <-time.After(*epoch):
+	case <-tr.ctx.Done():
+		return
+	}
+	for i, m := range pick(tr.serving(tr.epoch(), tr.epoch()+1), askers) {
+		tr.lookUp(m, fingerprint, began, len(staying), len(holders))
+		if i == 0 {
+			tr.audit(m, fingerprint, began, holders)
+		}
+	}
+	for _, m := range pick(staying, 1) {
+		tr.awaitSaved(m, fingerprint, began)
+	}
+}
+
+func (tr *traffic) lookUp(m *machine, fingerprint string, began float64, least, most int) {
+	item, err := m.api.Lookup(tr.ctx, fingerprint, "")
+	outage, after := tr.outageSince(began)
+	needThen, needNow := tr.at(uint64(began)).Sizes.Need, tr.at(tr.epoch()).Sizes.Need
+	complaint := fmt.Sprintf("%.8s, with %d to %d holders since %.2f, gave %+v (%v)", fingerprint, least, most, began, item, err)
+	if item.Status == client.Popular {
+		tr.expect("count", m, item.Count <= most && (outage || 4*item.Count >= 3*least), "%s", complaint)
+	}
+	switch {
+	case most < min(needThen, needNow):
+		tr.expect("not listed", m, item.Status != client.Popular && (outage || err == nil), "%s", complaint)
+	case least >= max(needThen, needNow) && after:
+		tr.expect("listed after the outage", m, item.Status == client.Popular, "%s", complaint)
+	case least >= max(needThen, needNow) && !outage:
+		tr.expect("listed", m, item.Status == client.Popular, "%s", complaint)
+	}
+}
+
+// audit checks that a committee counts only true holders, and each once.
+func (tr *traffic) audit(m *machine, fingerprint string, began float64, holders []*machine) {
+	epoch := uint64(began) + 1
+	var may []uint32
+	for _, holder := range holders {
+		if id, ok := tr.idIn(tr.at(epoch), holder); ok {
+			may = append(may, uint32(id))
+		}
+	}
+	tally, err := m.api.Tally(tr.ctx, fingerprint, "", epoch)
+	if err != nil {
+		return // A peer that is an instant behind does not know that epoch yet.
+	}
+	stranger := slices.ContainsFunc(tally.Holders, func(id uint32) bool { return !slices.Contains(may, id) })
+	twice := len(slices.Compact(slices.Sorted(slices.Values(tally.Holders)))) < len(tally.Holders)
+	tr.expect("once", m, !stranger && !twice && (tally.Count == nil || *tally.Count <= len(may)), "%.8s has holders %v, and may have %v", fingerprint, tally.Holders, may)
+}
+
+// awaitSaved checks that a report has receipts from most of a committee, two epochs after its mail came.
+func (tr *traffic) awaitSaved(m *machine, fingerprint string, began float64) {
+	report, err := m.api.Report(tr.ctx, fingerprint, "", 0)
+	for report.State != client.Saved && tr.now() < began+2 && tr.ctx.Err() == nil {
+		time.Sleep(watchEvery / 4)
+		report, err = m.api.Report(tr.ctx, fingerprint, "", 0)
+	}
+	if outage, _ := tr.outageSince(began); !outage || report.State == client.Saved {
+		saved := report.State == client.Saved && 2*len(report.Receipts) > len(report.Committee)
+		tr.expect("saved", m, saved, "%.8s of %.2f is %q with %d receipts (%v)", fingerprint, began, report.State, len(report.Receipts), err)
+	}
+}
+
+// watch asks every serving peer for its standing once.
+func (tr *traffic) watch(epochs map[*machine]uint64) {
+	began := tr.now()
+	peers := tr.serving(tr.epoch(), tr.epoch()+1)
+	var stale []string
+	for _, m := range peers {
+		// Clocks may be 2 s apart, so a peer may be that late with an epoch.
+		due := tr.genesis.EpochAt(time.Now().Add(-2 * time.Second))
+		status, err := m.api.Status(tr.ctx)
+		if (err != nil || status.Stale) && m.up.Load() {
+			stale = append(stale, fmt.Sprintf("%s: %s (%v)", m.name, status.Why, err))
+		}
+		if outage, _ := tr.outageSince(began); outage {
+			due = 0
+		}
+		if err == nil {
+			due, epochs[m] = max(due, epochs[m]), status.Epoch
+			tr.expect("epoch", m, status.Epoch >= due, "it is in epoch %d, and should be in %d", status.Epoch, due)
+		}
+	}
+	if outage, _ := tr.outageSince(began); !outage {
+		few := float64(len(stale)) <= max(1, wave*float64(len(peers)))
+		tr.expect("current", tr.authorities[0], few, "%d of %d are stale, such as %q", len(stale), len(peers), stale[:min(3, len(stale))])
+	}
+}
