@@ -13,7 +13,7 @@ import (
 func example() *Genesis {
 	g := Defaults()
 	g.Schemes = []string{"stamp", "claim"}
-	g.Start, g.Quorum = time.Unix(1e9, 0).UTC(), 2
+	g.Start, g.Quorum, g.Protocol = time.Unix(1e9, 0).UTC(), 2, 2
 	g.Sources, g.Authorities = []sig.PublicKey{{1}}, []sig.PublicKey{{2}, {3}, {4}}
 	return g
 }
