@@ -199,6 +199,14 @@ type Status struct {
 	Standing
 	Why            string            `json:"why,omitempty" doc:"Why the node is stale or has no epoch."`
 	Error          string            `json:"error,omitempty" doc:"Set with code 503, while the node has no epoch."`
+	Cause          *Trouble          `json:"cause,omitempty" doc:"For a stale node, what brought that about."`
+	Warnings       []Trouble         `json:"warnings,omitempty" doc:"What may stop the node or its network."`
+	Release        string            `json:"release,omitempty" doc:"The program's version."`
+	Protocol       int               `json:"protocol" doc:"The newest protocol version that it speaks."`
+	Protocols      []Speakers        `json:"protocols,omitempty" doc:"Its neighbours, by protocol version."`
+	Follower       bool              `json:"follower,omitempty" doc:"The node is not a member. Its neighbours are the members that it takes the list from."`
+	Followers      int               `json:"followers" doc:"How many followers it is serving."`
+	Address        string            `json:"address,omitempty" doc:"A member's address on the roster."`
 	Network        Hex               `json:"network" doc:"The network's id."`
 	Peer           uint32            `json:"peer" doc:"This peer's id."`
 	Peers          int               `json:"peers" doc:"The size of the roster."`
@@ -226,6 +234,19 @@ type Status struct {
 	DiskError      string            `json:"disk_error,omitempty" doc:"Why the node takes no observations and gives no receipts."`
 	Queues         []Queue           `json:"queues" doc:"Everywhere that work can wait, or be dropped."`
 	Counters       map[string]uint64 `json:"counters" doc:"Events since the node started."`
+}
+
+// Trouble is something that is wrong, or soon may be.
+type Trouble struct {
+	Topic string `json:"topic" enum:"disk,protocol,roster,neighbours,clock,catching_up,juries,absence,seed,authorities"`
+	Found string `json:"found" doc:"What it is, in words."`
+	Fix   string `json:"fix" doc:"What to do about it."`
+}
+
+// Speakers is the neighbours that speak one protocol version.
+type Speakers struct {
+	Version    int      `json:"version" doc:"That of their last link, or the newest that they offered when they were refused."`
+	Neighbours []uint32 `json:"neighbours"`
 }
 
 // Queue is the state of one of a node's queues.

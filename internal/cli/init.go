@@ -148,5 +148,6 @@ func (o initOptions) foundFromCards(out io.Writer, paths []string) error {
 func describeNetwork(out io.Writer, g *genesis.Genesis, r *roster.Roster) {
 	fmt.Fprintf(out, "Network %x\n", g.ID())
 	describeSizes(out, r)
-	fmt.Fprintf(out, "  epochs of %v; schemes %v; sources of stamps: %d; rosters need %d of %d authorities\n", g.Epoch, g.Schemes, len(g.Sources), g.Quorum, len(g.Authorities))
+	p := r.PolicyUnder(g)
+	fmt.Fprintf(out, "  epochs of %v; schemes %v; sources of stamps: %d; rosters need %d of %d authorities\n", g.Epoch, p.Schemes, len(p.ActiveSources()), p.Quorum, len(p.Authorities))
 }

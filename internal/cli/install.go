@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -36,6 +37,22 @@ func install(out io.Writer, dir, from string) error {
 	if err != nil {
 		return err
 	}
+	if err := keepNetwork(dir, g, chain); err != nil {
+		return err
+	}
+	describeNetwork(out, g, chain.Latest())
+	for _, key := range keys {
+		if id, ok := chain.Latest().Find(key.Public()); ok {
+			fmt.Fprintf(out, "\nThis is peer %d. Next: %s\n", id, howToStart(dir))
+			return nil
+		}
+	}
+	fmt.Fprintf(out, "\nNo key in %s is a peer's in roster %d.\n", dir, chain.Latest().Version)
+	return nil
+}
+
+// keepNetwork adds to dir what it lacks of a network.
+func keepNetwork(dir string, g *genesis.Genesis, chain *roster.Chain) error {
 	if held, err := home.ReadGenesis(dir); err == nil && held.ID() != g.ID() {
 		return fmt.Errorf("%s belongs to network %.8x; use a new folder for %.8x", dir, held.ID(), g.ID())
 	}
@@ -50,18 +67,7 @@ func install(out io.Writer, dir, from string) error {
 			return err
 		}
 	}
-	if err := home.WriteGenesis(dir, g); err != nil {
-		return err
-	}
-	describeNetwork(out, g, chain.Latest())
-	for _, key := range keys {
-		if id, ok := chain.Latest().Find(key.Public()); ok {
-			fmt.Fprintf(out, "\nThis is peer %d. Next: %s\n", id, howToStart(dir))
-			return nil
-		}
-	}
-	fmt.Fprintf(out, "\nNo key in %s is a peer's in roster %d.\n", dir, chain.Latest().Version)
-	return nil
+	return home.WriteGenesis(dir, g)
 }
 
 func howToStart(dir string) string {

@@ -54,7 +54,7 @@ func (o keygenOptions) run(out io.Writer) error {
 	role := card.Role(o.role)
 	switch _, err := home.ReadKeys(o.dir); {
 	case o.rotate && role != card.Peer:
-		return errors.New("only a peer can change its key; genesis fixes the others")
+		return errors.New("only a peer can change its key; for another role, make a new folder, and have a roster version name its card")
 	case o.rotate && err != nil:
 		return err
 	case !o.rotate && err == nil:

@@ -171,7 +171,7 @@ func (o milterOptions) openGateway() (*scan.Gateway, error) {
 		}
 		return nil, fmt.Errorf("--source: %w", err)
 	}
-	g, err := home.ReadGenesis(cmp.Or(o.dir, o.source))
+	g, chain, err := home.ReadChain(cmp.Or(o.dir, o.source))
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +179,7 @@ func (o milterOptions) openGateway() (*scan.Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--source: %w", err)
 	}
-	return scan.NewGateway(g, keys[0], ticketSecret)
+	return scan.NewGateway(g.ID(), chain.Latest().PolicyUnder(g), keys[0], ticketSecret)
 }
 
 func resolverAt(address string) (*net.Resolver, error) {

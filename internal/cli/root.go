@@ -14,6 +14,7 @@ func Main() int {
 		newInit(),
 		newInstall(),
 		newRun(),
+		newFollow(),
 		newMilter(),
 		newSenders(),
 		newFingerprint(),

@@ -23,6 +23,7 @@ type draftOptions struct {
 	dir, out                 string
 	join, leave, move, rekey []string
 	sizeOptions
+	policy policyOptions
 	within time.Duration
 }
 
@@ -51,6 +52,7 @@ Draft first asks a node for versions that DIR lacks, but works when none is runn
 	flags.StringArrayVar(&o.leave, "leave", nil, "remove the peer with this `ID`")
 	flags.StringArrayVar(&o.move, "move", nil, "give a peer a new address, as `ID=HOST:PORT`")
 	flags.StringArrayVar(&o.rekey, "rekey", nil, "give a peer the key and address on a new card, as `ID=CARD`")
+	policyFlags(cmd, &o.policy)
 	sizeFlags(cmd, &o.sizeOptions)
 	withinFlag(cmd, &o.within)
 	return cmd
@@ -74,6 +76,9 @@ func (o draftOptions) run(cmd *cobra.Command) error {
 	latest := chain.Latest()
 	d := &draft{Draft: latest.Next(firstEpoch(g, latest, o.within))}
 	if err := o.edit(d); err != nil {
+		return err
+	}
+	if err := o.policy.apply(g, d.Draft); err != nil {
 		return err
 	}
 	if !cmd.Flags().Changed("popular") {

@@ -63,6 +63,14 @@ func describeQueues(queues []client.Queue) string {
 	return cmp.Or(strings.Join(busy, "; "), "all empty")
 }
 
+func describeProtocols(s client.Status) string {
+	parts := []string{fmt.Sprintf("this program speaks up to version %d", s.Protocol)}
+	for _, group := range s.Protocols {
+		parts = append(parts, fmt.Sprintf("neighbours on version %d: %d", group.Version, len(group.Neighbours)))
+	}
+	return strings.Join(parts, "; ")
+}
+
 func showStatus(w io.Writer, s client.Status) {
 	switch {
 	case s.Epoch == 0:
@@ -72,13 +80,29 @@ func showStatus(w io.Writer, s client.Status) {
 	default:
 		fmt.Fprintf(w, "State:\tcurrent in epoch %d\n", s.Epoch)
 	}
+	if s.Cause != nil {
+		fmt.Fprintf(w, "Cause:\t%s\nFix:\t%s\n", s.Cause.Found, s.Cause.Fix)
+	}
 	fmt.Fprintf(w, "Network:\t%x (%s)\n", []byte(s.Network), strings.Join(s.Schemes, ", "))
-	fmt.Fprintf(w, "Peer:\t%d, one of %d on roster version %d\n", s.Peer, s.Peers, s.RosterVersion)
-	fmt.Fprintf(w, "Roles:\t%s\n", strings.Join(append([]string{fmt.Sprint("committee ", s.Committee)}, s.Roles...), ", "))
+	if s.Follower {
+		fmt.Fprintf(w, "Follower:\tof %d peers on roster version %d\n", s.Peers, s.RosterVersion)
+	} else {
+		fmt.Fprintf(w, "Peer:\t%d, one of %d on roster version %d\n", s.Peer, s.Peers, s.RosterVersion)
+		fmt.Fprintf(w, "Roles:\t%s\n", strings.Join(append([]string{fmt.Sprint("committee ", s.Committee)}, s.Roles...), ", "))
+	}
 	fmt.Fprintf(w, "Neighbours:\t%d, with %d linked and %d answering\n", len(s.Neighbours), s.Links, s.Heard)
+	fmt.Fprintf(w, "Protocol:\t%s\n", describeProtocols(s))
 	fmt.Fprintf(w, "Popular:\t%d listed, from %d holders up\n", s.Listed, s.Threshold)
-	fmt.Fprintf(w, "Reports:\t%d items held, %d awaiting receipts, %d kept for others\n", s.Held, s.PendingReports, s.TalliedReports)
-	fmt.Fprintf(w, "Queues:\t%s\n", describeQueues(s.Queues))
+	if !s.Follower {
+		fmt.Fprintf(w, "Reports:\t%d items held, %d awaiting receipts, %d kept for others\n", s.Held, s.PendingReports, s.TalliedReports)
+		fmt.Fprintf(w, "Queues:\t%s\n", describeQueues(s.Queues))
+	}
+	if s.Address != "" {
+		fmt.Fprintf(w, "Followers:\t%d; to start one: tallyfold follow %x@%s\n", s.Followers, []byte(s.Network), s.Address)
+	}
+	for _, warning := range s.Warnings {
+		fmt.Fprintf(w, "Warning:\t%s; %s\n", warning.Found, warning.Fix)
+	}
 	if s.LogDamaged {
 		fmt.Fprintln(w, "Warning:\tits log was found damaged; check the disk")
 	}

@@ -10,7 +10,9 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/follower"
 	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/link"
@@ -22,11 +24,14 @@ type mesh interface {
 	SetNeighbours([]link.Neighbour)
 	Poll(func(link.Event))
 	Send(to roster.ID, frame []byte)
+	RequireProtocol(least int)
+	Protocols() map[roster.ID]int
 	Stats() link.Stats
 }
 
 // surroundings is all that a driver touches besides its machine.
 type surroundings struct {
+	genesis    *genesis.Genesis
 	now        func() clock.Time
 	mesh       mesh
 	syncLog    func() error
@@ -47,6 +52,7 @@ type driver struct {
 
 	// standing is stored only under mu, so no reader can see its epoch go back.
 	standing atomic.Pointer[peer.Standing]
+	policy   atomic.Pointer[genesis.Policy]
 	changed  broadcast
 	synced   broadcast
 
@@ -72,6 +78,7 @@ func newDriver(m peer.Machine, s surroundings) *driver {
 		syncWanted: make(chan struct{}, 1), questions: map[uint64]chan peer.Tally{},
 	}
 	d.standing.Store(&peer.Standing{})
+	d.keepPolicy(d.now())
 	return d
 }
 
@@ -116,6 +123,7 @@ func (d *driver) step() peer.Effects {
 	// One reading dates the whole tick. If the process is paused halfway, what
 	// it was polling then seems older than it is, and never fresher.
 	now := d.now()
+	d.keepPolicy(now)
 	d.mesh.Poll(func(e link.Event) { d.deliver(now, e) })
 	fx := d.machine.Tick(now)
 	for _, t := range fx.Tallies {
@@ -141,6 +149,9 @@ func (d *driver) deliver(now clock.Time, e link.Event) {
 	case link.Down:
 		d.machine.LinkDown(now, e.Peer)
 	case link.Frame:
+		if e.Peer >= link.FirstGuest {
+			e.Frame = follower.Requests(e.Frame)
+		}
 		if err := d.machine.Receive(now, e.Peer, e.Frame); err != nil {
 			d.counts.malformedFrames++
 			d.log.Debug("dropped a frame", "from", e.Peer, "error", err) // Not louder: a liar could fill the disk.
@@ -153,7 +164,9 @@ func (d *driver) relink(links *peer.Links) {
 	for i, n := range links.Neighbours {
 		neighbours[i] = link.Neighbour(n)
 	}
-	d.mesh.SetIdentity(links.Self, links.Key)
+	if links.Key != nil { // A follower has none.
+		d.mesh.SetIdentity(links.Self, links.Key)
+	}
 	d.mesh.SetNeighbours(neighbours)
 	d.log.Debug("linking", "self", links.Self, "peers", len(neighbours))
 }

@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/link"
@@ -43,8 +44,8 @@ func withRig(t *testing.T, test func(*testing.T, *rig)) {
 		r := &rig{list: list.New(), disk: make(chan error)}
 		start := time.Now()
 		r.driver = newDriver(r, surroundings{
-			now:  func() clock.Time { return clock.Time{Wall: time.Now(), Mono: time.Since(start)} },
-			mesh: r, syncLog: func() error { return <-r.disk }, log: slog.New(slog.DiscardHandler),
+			now:     func() clock.Time { return clock.Time{Wall: time.Now(), Mono: time.Since(start)} },
+			genesis: genesis.Defaults(), mesh: r, syncLog: func() error { return <-r.disk }, log: slog.New(slog.DiscardHandler),
 			keepRoster: func(*roster.Roster) { r.note("keep roster") },
 		})
 		ctx, stop := context.WithCancel(t.Context())
@@ -72,6 +73,9 @@ func (r *rig) note(format string, args ...any) {
 func (r *rig) SetIdentity(id roster.ID, _ *sig.PrivateKey) { r.note("be %d", id) }
 func (r *rig) SetNeighbours(n []link.Neighbour)            { r.note("admit %d", n[0].ID) }
 func (r *rig) Send(to roster.ID, frame []byte)             { r.note("send %d %s", to, frame) }
+func (r *rig) RequireProtocol(int)                         {}
+func (r *rig) Protocols() map[roster.ID]int                { return nil }
+func (r *rig) Roster(uint64) *roster.Roster                { return &roster.Roster{} }
 func (r *rig) Stats() link.Stats                           { return link.Stats{} }
 
 func (r *rig) Poll(handle func(link.Event)) {
@@ -106,7 +110,7 @@ func TestTickDeliversEventsThenPerformsEffects(t *testing.T) {
 			r.events = []link.Event{{Peer: 1, Kind: link.Up}, {Peer: 1, Kind: link.Frame, Frame: []byte("in")}, {Peer: 1, Kind: link.Down}}
 			r.effects = peer.Effects{
 				Frames:  []peer.Frame{{To: 2, Bytes: []byte("out")}},
-				Links:   &peer.Links{Self: 9, Neighbours: []peer.Neighbour{{ID: 2}}},
+				Links:   &peer.Links{Self: 9, Key: sig.FromSeed([32]byte{9}), Neighbours: []peer.Neighbour{{ID: 2}}},
 				Rosters: []*roster.Roster{nil},
 			}
 		})

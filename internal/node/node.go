@@ -20,6 +20,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/follower"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -54,6 +55,7 @@ type node struct {
 	driver *driver
 	ports  *ports
 	local  api.Local
+	files  follower.Files
 }
 
 // Run runs the node in dir until ctx is done. It rereads its keys on SIGHUP.
@@ -92,7 +94,8 @@ func Run(ctx context.Context, dir string, opts Options) error {
 		return err
 	}
 	debug.FreeOSMemory() // Checking and laying out a large roster leaves much garbage.
-	mesh, err := link.Listen(link.Config{Address: h.Config.Listen, Network: h.Genesis.ID()})
+	n := &node{home: h, log: opts.Log, local: local}
+	mesh, err := link.Listen(link.Config{Address: h.Config.Listen, Network: h.Genesis.ID(), Files: n.writeFiles})
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change listen in node.toml", err)
 	}
@@ -102,15 +105,14 @@ func Run(ctx context.Context, dir string, opts Options) error {
 		return fmt.Errorf("%w; free that address, or change api in node.toml", err)
 	}
 
-	n := &node{home: h, log: opts.Log, local: local}
 	n.driver = newDriver(machine, surroundings{
-		now: now, mesh: mesh, syncLog: log.Sync,
+		genesis: h.Genesis, now: now, mesh: mesh, syncLog: log.Sync,
 		keepRoster: n.keepRoster, saveRoster: h.SaveRoster, allowed: allowed, log: n.log,
 	})
 	if n.ports, err = openPorts(h, n.driver); err != nil {
 		return errors.Join(err, clients.Close())
 	}
-	n.log.Info("started", "version", program.Version(), "dir", dir, "listen", mesh.Addr().String(), "api", "http://"+clients.Addr().String())
+	n.log.Info("started", "version", program.Version(), "dir", dir, "listen", h.Config.Listen, "api", "http://"+clients.Addr().String())
 	defer n.log.Info("stopped")
 	// To systemd, ready means listening: an epoch may be long in coming, and mail must not wait for it.
 	n.notifyReady()
@@ -127,6 +129,9 @@ func newMachine(h *home.Home, log *wal.Log, now clock.Time, opts Options) (peer.
 		Rosters: h.Rosters, Keys: h.Keys, Log: log,
 	}
 	rand.Read(cfg.Seed[:])
+	if h.Config.Follower {
+		return follower.New(cfg, now)
+	}
 	machine, err := peer.New(cfg, now)
 	if err != nil {
 		return nil, fmt.Errorf("starting the peer in %s: %w", h.Dir, err)
@@ -173,6 +178,9 @@ func (n *node) keepRoster(r *roster.Roster) {
 }
 
 func (n *node) rereadKeys() {
+	if n.home.Config.Follower {
+		return
+	}
 	keys, err := home.ReadKeys(n.home.Dir)
 	if err != nil {
 		n.log.Error("keeping the old keys", "error", err)

@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/dnslist"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/pyzor"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/datagram"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -43,16 +44,13 @@ func openPorts(h *home.Home, n *driver) (*ports, error) {
 	d := inlet.New(h.Genesis, n)
 	p := &ports{inlet: d}
 	n.portCounters = d.Counters
-	if h.Config.Pyzor.Listen != "" && !slices.Contains(h.Genesis.Schemes, evidence.Claim.String()) {
+	if h.Config.Pyzor.Listen != "" && !slices.Contains(n.Policy().Schemes, evidence.Claim.String()) {
 		return nil, errors.New("this network does not accept claims, and Pyzor's protocol carries no other evidence; empty pyzor.listen in node.toml, and use the milter")
 	}
-	list, err := dnslist.New(d, h.Config.DNS.Domain(), h.Genesis.Schemes)
-	if err == nil {
-		err = errors.Join(
-			p.listen("pyzor", h.Config.Pyzor, func() answerer { return pyzor.New(d) }),
-			p.listen("dns", h.Config.DNS.MailPort, func() answerer { return list }),
-		)
-	}
+	err := errors.Join(
+		p.listen("pyzor", h.Config.Pyzor, func() answerer { return pyzor.New(d) }),
+		p.listen("dns", h.Config.DNS.MailPort, func() answerer { return &zone{driver: n, inlet: d, name: h.Config.DNS.Domain()} }),
+	)
 	if err != nil {
 		for _, port := range p.open {
 			port.Close()
@@ -60,6 +58,27 @@ func openPorts(h *home.Home, n *driver) (*ports, error) {
 		return nil, err
 	}
 	return p, nil
+}
+
+// zone is the DNS list, under the schemes that are in force. It is not safe for concurrent use.
+type zone struct {
+	driver *driver
+	inlet  *inlet.Inlet
+	name   string
+
+	policy *genesis.Policy
+	server *dnslist.Server
+}
+
+func (z *zone) Answer(reply, question []byte) []byte {
+	if policy := z.driver.Policy(); policy != z.policy {
+		server, err := dnslist.New(z.inlet, z.name, policy.Schemes)
+		if err != nil {
+			panic(fmt.Sprintf("node: a zone and schemes that were checked are refused: %v", err))
+		}
+		z.policy, z.server = policy, server
+	}
+	return z.server.Answer(reply, question)
 }
 
 func (p *ports) listen(table string, config home.MailPort, newAnswerer func() answerer) error {

@@ -26,7 +26,9 @@ func TestAPortAnswersOnlyItsClients(t *testing.T) {
 func TestPyzorNeedsANetworkOfClaims(t *testing.T) {
 	h := &home.Home{Genesis: &genesis.Genesis{Policy: genesis.Policy{Schemes: []string{"stamp"}}}}
 	h.Config.Pyzor.Listen = "127.0.0.1:0"
-	if _, err := openPorts(h, &driver{}); err == nil || !strings.Contains(err.Error(), "does not accept claims") {
+	d := &driver{}
+	d.policy.Store(&h.Genesis.Policy)
+	if _, err := openPorts(h, d); err == nil || !strings.Contains(err.Error(), "does not accept claims") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -70,6 +70,10 @@ func (d *driver) Tally(ctx context.Context, item evidence.Item, epoch uint64) (p
 	}
 }
 
+func (d *driver) Links() (protocols map[roster.ID]int, followers int) {
+	return d.mesh.Protocols(), d.mesh.Stats().Followers
+}
+
 func (d *driver) Counters() map[string]uint64 {
 	d.mu.Lock()
 	own := d.counts

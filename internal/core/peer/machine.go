@@ -62,6 +62,15 @@ type Machine interface {
 	SetKeys(keys []*sig.PrivateKey)
 }
 
+// RosterAt returns the version that governs an epoch, as far as a machine knows.
+func RosterAt(m Machine, epoch uint64) *roster.Roster {
+	r := m.Roster(0)
+	for r.Version > 1 && r.FromEpoch > epoch {
+		r = m.Roster(r.Version - 1)
+	}
+	return r
+}
+
 // Errors that a client can do something about. Observe's others mean a bad observation.
 var (
 	ErrNoEpoch    = errors.New("this node has no epoch yet")

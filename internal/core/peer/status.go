@@ -20,7 +20,11 @@ type Status struct {
 	Roles         []string
 	// UpdateLag is how long after its time the newest update came, by this peer's clock.
 	UpdateLag time.Duration
+	// UpdateAge is how long ago it came, or 0 if none has.
+	UpdateAge time.Duration
 	RoundTrip time.Duration
+	// NeighbourEpoch is one that most neighbours have reached.
+	NeighbourEpoch uint64
 
 	// Neighbours is those that the peer must hear most of, which leaves out links that serve only
 	// a jury. Of them, Linked are connected, and all but the Silent are answering.
@@ -60,6 +64,9 @@ func (p *Peer) Status(now clock.Time) Status {
 			"updates": p.counts.updates, "bans": p.counts.bans, "reports_saved": p.counts.savedReports,
 			"observations_taken": p.counts.takenMail, "observations_refused": p.counts.refusedMail,
 		},
+	}
+	if s.NeighbourEpoch = p.survey.Epoch; p.feed.NewestAt > 0 {
+		s.UpdateAge = now.Mono - p.feed.NewestAt
 	}
 	for kind := wire.Reports; kind < wire.Kinds; kind++ {
 		s.Counters["received_bytes_"+kind.String()] = p.counts.receivedBytes[kind]

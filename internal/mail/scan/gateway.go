@@ -12,22 +12,22 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// Gateway stamps deliveries, with the key of a source that genesis trusts.
+// Gateway stamps deliveries, with the key of a source that the network trusts.
 type Gateway struct {
 	network *sig.Network
 	source  evidence.Source
 }
 
 // NewGateway refuses a key whose stamps would count for nothing.
-func NewGateway(g *genesis.Genesis, key *sig.PrivateKey, ticketSecret [32]byte) (*Gateway, error) {
-	if !slices.Contains(g.Schemes, evidence.Stamp.String()) {
-		return nil, fmt.Errorf("this network accepts %v and no stamps; run the milter without a source", g.Schemes)
+func NewGateway(network [32]byte, policy *genesis.Policy, key *sig.PrivateKey, ticketSecret [32]byte) (*Gateway, error) {
+	if !slices.Contains(policy.Schemes, evidence.Stamp.String()) {
+		return nil, fmt.Errorf("this network accepts %v and no stamps; run the milter without a source", policy.Schemes)
 	}
-	source := slices.Index(g.Sources, key.Public())
+	source := slices.Index(policy.Sources, key.Public())
 	if source < 0 {
-		return nil, fmt.Errorf("key %v is not among the sources in genesis; use one whose card was given to `tallyfold init`", key.Public())
+		return nil, fmt.Errorf("key %v is not among the network's sources; have a roster version add its card", key.Public())
 	}
-	return &Gateway{sig.NewNetwork(g.ID()), evidence.Source{Index: source, Key: key, TicketSecret: ticketSecret}}, nil
+	return &Gateway{sig.NewNetwork(network), evidence.Source{Index: source, Key: key, TicketSecret: ticketSecret}}, nil
 }
 
 // stamp signs that each key was delivered to a peer.

@@ -123,12 +123,12 @@ func TestWhatTheNodeIsTold(t *testing.T) {
 func TestAGatewayStampsEveryKey(t *testing.T) {
 	key, node := sig.FromSeed([32]byte{1}), &fakeNode{}
 	g := &genesis.Genesis{Policy: genesis.Policy{Schemes: []string{"stamp"}}}
-	if _, err := NewGateway(g, key, [32]byte{2}); err == nil {
+	if _, err := NewGateway(g.ID(), &g.Policy, key, [32]byte{2}); err == nil {
 		t.Error("took a key that genesis lacks")
 	}
 	g.Sources = []sig.PublicKey{key.Public()}
 	c := configFor(node)
-	c.Gateway, _ = NewGateway(g, key, [32]byte{2})
+	c.Gateway, _ = NewGateway(g.ID(), &g.Policy, key, [32]byte{2})
 	if scanWith(c, plain); len(node.told.Keys) == 0 {
 		t.Fatal("no keys")
 	}

@@ -38,6 +38,10 @@ type Node interface {
 	// Standing returns the latest published standing, and the time to judge it by.
 	Standing() (peer.Standing, clock.Time)
 	List() *list.List
+	// Policy returns that of the roster version in force.
+	Policy() *genesis.Policy
+	// Links returns the protocol version of each neighbour that has shown one, and how many followers are being served.
+	Links() (protocols map[roster.ID]int, followers int)
 	// Allowed says whether the operator's allow list has the fingerprint.
 	Allowed(fingerprint []byte) bool
 	// Changed is closed after the next change of the list, the epoch or staleness.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/follower"
 )
 
 // refusal is an error with its status code.
@@ -35,7 +36,7 @@ func codeOf(err error) int {
 		return http.StatusTooManyRequests
 	case errors.Is(err, peer.ErrDisk):
 		return http.StatusInsufficientStorage
-	case errors.Is(err, peer.ErrEpochGone):
+	case errors.Is(err, peer.ErrEpochGone), errors.Is(err, follower.ErrNotMember):
 		return http.StatusNotFound
 	}
 	return http.StatusInternalServerError

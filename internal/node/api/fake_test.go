@@ -57,7 +57,7 @@ func newFakeIn(dir string) *fake {
 		list:     list.New(), changed: make(chan struct{}),
 	}
 	f.list.Add(list.Entry{Item: stamped(0xaa), Count: 9, CountedIn: 6}, list.Entry{Item: stamped(0xbb), Count: 4, CountedIn: 7})
-	f.handler = New(&genesis.Genesis{Policy: genesis.Policy{Schemes: []string{"stamp", "claim"}}}, f, f.local)
+	f.handler = New(genesis.Defaults(), f, f.local)
 	return f
 }
 
@@ -72,6 +72,8 @@ func (f *fake) call(request string) *httptest.ResponseRecorder {
 func (f *fake) Standing() (peer.Standing, clock.Time) {
 	return f.standing, clock.Time{Mono: time.Minute}
 }
+func (f *fake) Policy() *genesis.Policy                 { return &genesis.Policy{Schemes: []string{"stamp", "claim"}} }
+func (f *fake) Links() (map[roster.ID]int, int)         { return nil, 0 }
 func (f *fake) List() *list.List                        { return f.list }
 func (f *fake) Allowed([]byte) bool                     { return false }
 func (f *fake) Changed() <-chan struct{}                { return f.changed }
@@ -108,7 +110,13 @@ type machine struct {
 func (m machine) Appended() peer.Mark            { return 1 }
 func (m machine) Durable() (peer.Mark, error)    { return 1, m.f.diskErr }
 func (m machine) AddRoster(*roster.Roster) error { return m.f.rosterErr }
-func (m machine) Roster(uint64) *roster.Roster   { return m.f.roster }
+
+func (m machine) Roster(version uint64) *roster.Roster {
+	if version == 0 && m.f.roster == nil {
+		return &roster.Roster{}
+	}
+	return m.f.roster
+}
 
 func (m machine) Status(clock.Time) peer.Status {
 	return peer.Status{

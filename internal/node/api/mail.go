@@ -97,7 +97,7 @@ type mailView struct {
 	standing client.Standing
 }
 
-func (v mailView) Schemes() []string { return v.server.genesis.Schemes }
+func (v mailView) Schemes() []string { return v.server.node.Policy().Schemes }
 
 func (v mailView) Observe(observations []client.Observation) []error {
 	sightings := make([]sighting, len(observations))

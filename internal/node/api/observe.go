@@ -129,6 +129,10 @@ func (s *server) updateStates(sightings []sighting) (pending int) {
 				if o.err != nil || o.state == peer.Saved || o.state == peer.Unsampled {
 					continue
 				}
+				if o.epoch == 0 { // A follower reports nothing.
+					o.state = peer.Unsampled
+					continue
+				}
 				o.state = peer.Pending
 				if report, ok := m.Report(o.item, o.epoch); ok {
 					o.state = report.State

@@ -61,11 +61,12 @@ func checkBatch[T any](name string, batch []T) error {
 
 // scheme returns the named scheme if the network accepts it, or its first for "".
 func (s *server) scheme(name string) (evidence.Scheme, error) {
+	schemes := s.node.Policy().Schemes
 	if name == "" {
-		name = s.genesis.Schemes[0]
+		name = schemes[0]
 	}
-	if !slices.Contains(s.genesis.Schemes, name) {
-		return 0, malformed("this network has no scheme %.20q; it accepts %q", name, s.genesis.Schemes)
+	if !slices.Contains(schemes, name) {
+		return 0, malformed("this network has no scheme %.20q; it accepts %q", name, schemes)
 	}
 	return evidence.ParseScheme(name)
 }

@@ -4,11 +4,16 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/node/health"
+	"tallyfold.org/tallyfold/internal/node/link"
+	"tallyfold.org/tallyfold/internal/program"
 )
 
 func (s *server) status(*http.Request) (any, error) { return s.describe(), nil }
@@ -22,16 +27,18 @@ func (s *server) describe() client.Status {
 	maps.Copy(counters, s.local.Mail.Counters())
 	var own peer.Status
 	var disk error
+	facts := health.Facts{Genesis: s.genesis}
 	s.node.With(func(now clock.Time, m peer.Machine) {
 		own = m.Status(now)
 		maps.Copy(counters, own.Counters)
 		_, disk = m.Durable()
+		facts.Now, facts.InForce, facts.Latest = now.Wall, peer.RosterAt(m, s.genesis.EpochAt(now.Wall)), m.Roster(0)
 	})
 	standing, now := s.node.Standing()
 	status := answer.Status(answer.Standing(standing, now), own)
 	network := s.genesis.ID()
 	status.Why, status.Counters = standing.Stale(now), counters
-	status.Network, status.Schemes = network[:], s.genesis.Schemes
+	status.Network, status.Schemes = network[:], s.node.Policy().Schemes
 	status.EpochSeconds, status.ListAgeSeconds = s.genesis.Epoch.Seconds(), standing.ListAge(now).Seconds()
 	if disk != nil {
 		status.DiskError = disk.Error()
@@ -39,7 +46,29 @@ func (s *server) describe() client.Status {
 	if status.Epoch == 0 {
 		status.Error = peer.ErrNoEpoch.Error()
 	}
+	s.describeLinks(&status, facts.InForce)
+	facts.Status, facts.NeighbourEpoch, facts.UpdateAge = status, own.NeighbourEpoch, own.UpdateAge
+	status.Cause, status.Warnings = health.Cause(facts), health.Warnings(facts)
 	return status
+}
+
+func (s *server) describeLinks(status *client.Status, inForce *roster.Roster) {
+	protocols, followers := s.node.Links()
+	status.Follower = slices.Contains(status.Roles, "follower")
+	status.Followers, status.AllLinks = followers, max(0, status.AllLinks-followers)
+	status.Release, status.Protocol = program.Version(), link.NewestProtocol
+	if self, enrolled := inForce.Member(roster.ID(status.Peer)); enrolled && !status.Follower {
+		status.Address = self.Address
+	}
+	speakers := map[int][]uint32{}
+	for _, id := range status.Neighbours {
+		if version, known := protocols[roster.ID(id)]; known {
+			speakers[version] = append(speakers[version], id)
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(speakers)) {
+		status.Protocols = append(status.Protocols, client.Speakers{Version: version, Neighbours: speakers[version]})
+	}
 }
 
 func (s *server) ready(*http.Request) (any, error) {

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
@@ -96,6 +97,9 @@ func (p *patient) examine(ctx context.Context) (findings []Finding) {
 	note("ports", p.checkPorts(ctx))
 	note("juries", p.checkJuries(ctx))
 	note("neighbours", p.checkNeighbours(ctx))
+	for _, warning := range p.warnings() {
+		note(warning.Topic, doubt(warning.Fix, "%s", warning.Found))
+	}
 	note("node", p.checkNode())
 	return findings
 }
@@ -131,6 +135,14 @@ func (p *patient) ask(ctx context.Context) {
 	}
 }
 
+// warnings returns those of a running node, but for the ones that doctor finds without it.
+func (p *patient) warnings() []client.Trouble {
+	if p.status == nil {
+		return nil
+	}
+	return slices.DeleteFunc(p.status.Warnings, func(w client.Trouble) bool { return w.Topic == "seed" || w.Topic == "roster" })
+}
+
 // wantsToken reports whether a node answered, but did not take the token in its file.
 func (p *patient) wantsToken() bool {
 	refusal, ok := errors.AsType[*client.Error](p.refusal)
@@ -146,6 +158,8 @@ func (p *patient) checkNode() Finding {
 		return doubt("systemctl start tallyfold, or tallyfold run --dir "+p.dir, "it is not running, so some checks could not be made")
 	case p.early:
 		return good("waiting for its version of the roster to begin")
+	case s.Cause != nil:
+		return failure(s.Cause.Fix, "it is stale: %s", s.Cause.Found)
 	case s.Epoch == 0:
 		return failure(fix, "it has no epoch yet")
 	case s.Stale:

@@ -30,6 +30,9 @@ func (p *patient) checkPorts(ctx context.Context) Finding {
 			}
 		}
 	}
+	if p.config.Follower {
+		return good("API at %s; a follower accepts no links", p.config.API)
+	}
 	_, listening, _ := net.SplitHostPort(p.config.Listen)
 	_, advertised, _ := net.SplitHostPort(p.self.Address)
 	fix := fmt.Sprintf("let TCP port %s through to listen = '%s'; if the roster's address is wrong, ask the authorities to move it", advertised, p.config.Listen)
@@ -78,6 +81,13 @@ func (p *patient) checkNeighbours(ctx context.Context) Finding {
 	}
 	if s != nil && 3*s.Heard >= 2*len(s.Neighbours) && s.Heard > 0 {
 		return good("%d of %d are answering", s.Heard, len(s.Neighbours))
+	}
+	if p.config.Follower {
+		const fix = "let outgoing TCP through; if the members have all changed, run tallyfold follow with a present member's address"
+		if s == nil {
+			return good("a follower draws them when it starts")
+		}
+		return doubt(fix, "%d of %d members are answering; the follower is stale unless more than half do", s.Heard, len(s.Neighbours))
 	}
 	neighbours := overlay.New(p.genesis.ID(), p.roster).Neighbours(p.self.ID)
 	all, unreached := len(neighbours), p.dial(ctx, neighbours)

@@ -8,21 +8,29 @@ import (
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/health"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 func (p *patient) checkRoster() Finding {
 	keys, err := home.ReadKeys(p.dir)
-	if err != nil {
+	if err != nil && !p.config.Follower {
 		return failure("run doctor as the node's user; if the key is lost, restore it, or make a new one and send its card to the authorities", "%v", err)
 	}
 	install := "tallyfold install --dir " + p.dir + " NETWORK, from a fresh copy of the network's genesis.json and rosters/"
+	if p.config.Follower {
+		install = "tallyfold follow --dir " + p.dir + " NETWORK-ID@HOST:PORT"
+	}
 	g, chain, err := home.ReadChain(p.dir)
 	if err != nil {
 		return failure("remove the file if it is damaged; then "+install, "%v", err)
 	}
 	p.genesis, p.latest = g, chain.Latest()
 	present, latest := chain.At(max(1, g.EpochAt(p.now()))), chain.Latest()
+	if p.config.Follower {
+		p.roster = present
+		return good("following the %d peers on version %d of network %.8x", present.Len(), present.Version, g.ID())
+	}
 	_, stays := find(latest, keys)
 	if self, ok := find(present, keys); ok {
 		p.roster, p.self = present, self
@@ -48,15 +56,11 @@ func find(r *roster.Roster, keys []*sig.PrivateKey) (roster.Member, bool) {
 	return roster.Member{}, false
 }
 
-// maxSeedAge is how long a seed should serve. The longer it does, the more juries
-// an attacker has to choose from: see docs/security.md.
-const maxSeedAge = 7 * day
-
 const day = 24 * time.Hour
 
 func (p *patient) checkSeed() Finding {
 	age := p.now().Sub(p.genesis.StartOf(p.latest.FromEpoch))
-	if age > maxSeedAge {
+	if age > health.MaxSeedAge {
 		return doubt("ask the authorities for a new version of the roster, even with no changes; the network works meanwhile",
 			"the seed of version %d is %d days old, and its juries have been known in advance for as long", p.latest.Version, age/day)
 	}

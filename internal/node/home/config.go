@@ -30,6 +30,7 @@ const configPreamble = `# A Tallyfold node's settings. After a change, run "tall
 // Config is the part of a node's settings that its operator chooses. Its tags
 // are the comments of node.toml.
 type Config struct {
+	Follower     bool     `toml:"follower,omitempty" comment:"This node is not a member: it takes the list from members, and reports nothing."`
 	Listen       string   `toml:"listen" comment:"Where this node accepts links. Other peers dial its address in the roster,\nwhich differs from this behind a NAT or a proxy."`
 	API          string   `toml:"api" comment:"Where it serves its HTTP API, status page and metrics.\nAn address beyond loopback needs one of the next two settings."`
 	APITokenFile string   `toml:"api_token_file" comment:"A file, such as 'api.token' in this folder, with a token that clients must show,\neven those on loopback. Make it with: (umask 077; head -c 24 /dev/urandom | base64 > api.token)"`
@@ -71,12 +72,22 @@ func decodeConfig(data []byte) (Config, error) {
 func (c Config) validate() error {
 	_, badNetwork := access.ParseNetworks(c.APIAllowFrom)
 	return cmp.Or(
-		settings.Blame("listen", access.CheckAddress(c.Listen)),
+		settings.Blame("listen", c.checkListen()),
 		settings.Blame("api", c.checkAPI()),
 		settings.Blame("api_allow_from", badNetwork),
 		c.Pyzor.validate("pyzor"),
 		c.DNS.validate(),
 	)
+}
+
+func (c Config) checkListen() error {
+	if !c.Follower {
+		return access.CheckAddress(c.Listen)
+	}
+	if c.Listen != "" {
+		return errors.New("a follower accepts no links; leave this empty")
+	}
+	return nil
 }
 
 func (c Config) checkAPI() error {

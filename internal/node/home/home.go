@@ -1,7 +1,7 @@
 // Package home reads and writes a node's folder:
 //
 //	node.toml      where it listens, and for whom
-//	keys/          its private key; two while it changes keys
+//	keys/          its private key; two while it changes keys, and none for a follower
 //	genesis.json   what the network never changes
 //	rosters/       every version, as 1.roster, 2.roster and so on
 //	data/          its log, which it can do without
@@ -64,8 +64,10 @@ func (h *Home) read() (err error) {
 	if h.Rosters, err = ReadRosters(h.Dir); err != nil {
 		return err
 	}
-	if h.Keys, err = ReadKeys(h.Dir); err != nil {
-		return err
+	if !h.Config.Follower {
+		if h.Keys, err = ReadKeys(h.Dir); err != nil {
+			return err
+		}
 	}
 	return disk.MakeDir(h.DataDir())
 }

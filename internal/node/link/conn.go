@@ -36,6 +36,7 @@ type conn struct {
 	outgoing bool
 	peer     roster.ID
 	key      sig.PublicKey
+	protocol int
 
 	// heardAt is when any byte last came: a long frame on a slow line is not silence.
 	heardAt, sentAt time.Time

@@ -31,9 +31,9 @@ func (m *Mesh) accept() {
 		}
 		leave := lobby.enter(tcp)
 		m.workers.Go(func() {
-			id, dated, err := m.awaitKnock(tcp)
+			knock, err := m.awaitKnock(tcp)
 			if leave(); err == nil {
-				err = turns.take(m.ctx, id, dated, func(ctx context.Context) { m.answer(ctx, tcp) })
+				err = m.letIn(tcp, knock, turns)
 			}
 			if err != nil {
 				m.drops.count(err, errHandshake)
@@ -43,26 +43,37 @@ func (m *Mesh) accept() {
 	}
 }
 
-func (m *Mesh) answer(ctx context.Context, tcp net.Conn) {
-	if c := m.handshake(ctx, tcp, false); c != nil {
-		m.arrive(ctx, arrival{conn: c})
+func (m *Mesh) letIn(tcp net.Conn, knock []byte, turns *turns) error {
+	if len(knock) < knockBytes {
+		m.host(tcp, string(knock))
+		return nil
 	}
+	id, dated, err := m.checkKnock(knock)
+	if err != nil {
+		return err
+	}
+	return turns.take(m.ctx, id, dated, func(ctx context.Context) {
+		if c := m.handshake(ctx, tcp, id, false); c != nil {
+			m.arrive(ctx, arrival{conn: c})
+		}
+	})
 }
 
-// awaitKnock reads and checks a knock.
-func (m *Mesh) awaitKnock(tcp net.Conn) (id roster.ID, dated uint64, err error) {
+// awaitKnock reads a knock, or just the greeting of a guest.
+func (m *Mesh) awaitKnock(tcp net.Conn) ([]byte, error) {
 	defer context.AfterFunc(m.ctx, func() { tcp.Close() })()
 	knock := make([]byte, knockBytes)
 	if err := readInTime(tcp, knock[:keyAt]); err != nil {
-		return 0, 0, err
+		return nil, err
 	}
-	if string(knock[:keyAt]) != greeting {
-		return 0, 0, errHandshake
+	switch said := string(knock[:keyAt]); {
+	case said == greeting:
+		return knock, readInTime(tcp, knock[keyAt:])
+	case m.guests.files != nil && (said == followerGreeting || said == filesGreeting):
+		return knock[:keyAt], nil
+	default:
+		return nil, errHandshake
 	}
-	if err := readInTime(tcp, knock[keyAt:]); err != nil {
-		return 0, 0, err
-	}
-	return m.checkKnock(knock)
 }
 
 // readInTime fills a buffer by the connection's deadline, which the lobby may bring forward.

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math/big"
 	"net"
-	"slices"
 	"syscall"
 	"time"
 
@@ -17,15 +16,14 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// wireVersion covers the framing and what the frames hold.
-const wireVersion = 2
-
 // credentials is who we are and whom we admit. It is replaced, never changed.
 type credentials struct {
 	self        roster.ID
 	key         *sig.PrivateKey
 	certificate *tls.Certificate
 	admitted    map[sig.PublicKey]roster.ID
+	// leastProtocol is the lowest version that the roster allows.
+	leastProtocol int
 }
 
 // selfSigned wraps a key for TLS. Nothing in the certificate but the key is ever looked at.
@@ -38,17 +36,13 @@ func selfSigned(key ed25519.PrivateKey) *tls.Certificate {
 	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}
 }
 
-func protocolName(network [32]byte) string {
-	return fmt.Sprintf("tallyfold/%d/%x", wireVersion, network)
-}
-
 // tlsConfig admits the neighbours of the moment.
 func (m *Mesh) tlsConfig() *tls.Config {
 	ours := func() (*tls.Certificate, error) { return m.credentials.Load().certificate, nil }
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		NextProtos:                  []string{m.protocol},
+		NextProtos:                  m.protocolNames(),
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return ours() },
@@ -61,18 +55,15 @@ func (m *Mesh) tlsConfig() *tls.Config {
 			_, _, err := m.identify(state)
 			return err
 		},
-		// Turn other versions away before any arithmetic.
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if !slices.Contains(hello.SupportedProtos, m.protocol) {
-				return nil, errStranger
-			}
-			return nil, nil
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+			hello.Conn.(*socket).offered, err = m.checkHello(hello)
+			return nil, err
 		},
 	}
 }
 
 func (m *Mesh) identify(state tls.ConnectionState) (id roster.ID, key sig.PublicKey, err error) {
-	if state.NegotiatedProtocol != m.protocol || len(state.PeerCertificates) != 1 {
+	if m.versionOf(state.NegotiatedProtocol) == 0 || len(state.PeerCertificates) != 1 {
 		return id, key, errStranger
 	}
 	public, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
@@ -87,13 +78,19 @@ func (m *Mesh) identify(state tls.ConnectionState) (id roster.ID, key sig.Public
 }
 
 // handshake authenticates tcp, and takes it over. It returns nil if that fails.
-func (m *Mesh) handshake(ctx context.Context, tcp net.Conn, outgoing bool) *conn {
+// The other end is said to be a certain neighbour, but only its key tells.
+func (m *Mesh) handshake(ctx context.Context, tcp net.Conn, said roster.ID, outgoing bool) *conn {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	c := newConn(tcp, m.tls, outgoing)
+	c := newConn(tcp, m.tlsConfig(), outgoing)
 	err := c.tls.HandshakeContext(ctx)
 	if err == nil {
-		c.peer, c.key, err = m.identify(c.tls.ConnectionState())
+		state := c.tls.ConnectionState()
+		c.protocol = m.versionOf(state.NegotiatedProtocol)
+		c.peer, c.key, err = m.identify(state)
+	}
+	if errors.Is(err, errProtocol) {
+		m.noteRefused(said, c.socket.offered)
 	}
 	if err == nil {
 		err = c.socket.detach()
@@ -123,15 +120,27 @@ func (m *Mesh) arrive(ctx context.Context, a arrival) {
 	}
 }
 
-func (m *Mesh) dial(n *neighbour, address string) {
+// connect dials from the address that the mesh listens on, unless the other end has none of that family.
+func (m *Mesh) connect(address string) (net.Conn, error) {
 	tcp, err := m.dialer.DialContext(m.ctx, "tcp", address)
+	if _, mismatch := errors.AsType[*net.AddrError](err); mismatch {
+		return (&net.Dialer{Timeout: connectTimeout}).DialContext(m.ctx, "tcp", address)
+	}
+	return tcp, err
+}
+
+func (m *Mesh) dial(n *neighbour, address string) {
+	tcp, err := m.connect(address)
 	if err != nil {
 		m.arrive(m.ctx, arrival{dialled: n, silence: !errors.Is(err, syscall.ECONNREFUSED)})
 		return
 	}
-	// If this fails, so does the handshake.
-	_, _ = tcp.Write(newKnock(m.network, m.credentials.Load().key, n.id, time.Now()))
+	knock := []byte(followerGreeting)
+	if m.listener != nil {
+		knock = newKnock(m.network, m.credentials.Load().key, n.id, time.Now())
+	}
+	_, _ = tcp.Write(knock) // If this fails, so does the handshake.
 	began := time.Now()
-	c := m.handshake(m.ctx, tcp, true)
+	c := m.handshake(m.ctx, tcp, n.id, true)
 	m.arrive(m.ctx, arrival{dialled: n, conn: c, silence: c == nil && time.Since(began) >= handshakeTimeout})
 }

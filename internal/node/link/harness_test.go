@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"math/rand/v2"
 	"net"
 	"testing"
@@ -44,7 +45,7 @@ type bed struct {
 }
 
 func (b *bed) start(id roster.ID) *node {
-	mesh, err := Listen(Config{Address: "127.0.0.1:0"})
+	mesh, err := Listen(Config{Address: "127.0.0.1:0", Files: func(io.Writer) error { return nil }})
 	must(b, err)
 	b.Cleanup(func() { mesh.Close() })
 	mesh.SetIdentity(id, keyOf(id))
@@ -136,7 +137,7 @@ func (b *bed) exchange(x, y *node) {
 func clientConfig(target *node, id roster.ID) *tls.Config {
 	return &tls.Config{
 		InsecureSkipVerify: true,
-		NextProtos:         []string{target.protocol},
+		NextProtos:         target.protocolNames(),
 		Certificates:       []tls.Certificate{*selfSigned(keyOf(id).Std())},
 	}
 }

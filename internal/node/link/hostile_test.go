@@ -26,7 +26,7 @@ func TestOutsidersAreDroppedAndCounted(t *testing.T) {
 		want  reason
 	}{
 		{"unknown key", func(c *tls.Config) { c.Certificates[0] = *selfSigned(keyOf(4).Std()) }, errStranger},
-		{"another network", func(c *tls.Config) { c.NextProtos = []string{protocolName([32]byte{1})} }, errStranger},
+		{"another network", func(c *tls.Config) { c.NextProtos = []string{protocolName(NewestProtocol, [32]byte{1})} }, errStranger},
 		{"no network", func(c *tls.Config) { c.NextProtos = nil }, errStranger},
 		{"borrowed certificate", func(c *tls.Config) { c.Certificates[0].PrivateKey = keyOf(4).Std() }, errHandshake},
 		{"no certificate", func(c *tls.Config) { c.Certificates = nil }, errHandshake},

@@ -1,5 +1,5 @@
 // Package link keeps a mutually authenticated TLS 1.3 connection to each of a
-// peer's neighbours, and to nobody else.
+// peer's neighbours. Anyone else can be only a guest: see guests.go.
 //
 // Between an Up and the next Down, a neighbour's frames arrive in the order in
 // which they were sent, and none is missing: whatever would lose one resets the
@@ -19,6 +19,7 @@ package link
 
 import (
 	"errors"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -74,10 +75,12 @@ const (
 // Config is what a mesh starts from.
 type Config struct {
 	// Address is the host and port to listen on. If the host is one address,
-	// outgoing connections come from it too.
+	// outgoing connections come from it too. A follower has none: it only dials, as a guest.
 	Address string
 	// Network is the network's id. Peers of other networks are strangers.
 	Network [32]byte
+	// Files writes what [FetchFiles] reads. If it is nil, the mesh has no guests.
+	Files func(io.Writer) error
 }
 
 // A Neighbour is a peer that may have a link. It may use any of its keys, and
@@ -107,7 +110,7 @@ type Event struct {
 
 // Stats counts what has happened since Listen.
 type Stats struct {
-	Links                      int // up now
+	Links, Followers           int // up now
 	Dials, Handshakes          uint64
 	BytesReceived, BytesSent   uint64 // of frames, without framing, TLS or TCP
 	FramesReceived, FramesSent uint64
@@ -129,11 +132,13 @@ const (
 	errMalformed                // a frame over MaxFrameBytes, or a bad TLS record
 	errSlowReader               // over MaxQueuedBytes
 	errReset                    // by our caller
+	errProtocol                 // no version in common
+	errGuestsFull               // there is no room for another guest
 	reasons
 )
 
 func (r reason) Error() string {
-	return [reasons]string{"closed", "silent", "stranger", "handshake", "busy", "duplicate", "malformed", "slow_reader", "reset"}[r]
+	return [reasons]string{"closed", "silent", "stranger", "handshake", "busy", "duplicate", "malformed", "slow_reader", "reset", "protocol", "guests_full"}[r]
 }
 
 // dropCounts is shared with the goroutines that shake hands.

@@ -2,7 +2,7 @@ package link
 
 import (
 	"context"
-	"crypto/tls"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -22,11 +24,11 @@ type Mesh struct {
 	ctx         context.Context
 	cancel      context.CancelFunc
 	workers     sync.WaitGroup
-	listener    net.Listener
+	listener    net.Listener // nil for a follower
 	dialer      net.Dialer
 	network     *sig.Network
-	protocol    string
-	tls         *tls.Config
+	newest      int // protocol version
+	guests      guests
 	credentials atomic.Pointer[credentials]
 	arrivals    chan arrival
 	drops       dropCounts
@@ -49,27 +51,41 @@ func Listen(cfg Config) (*Mesh, error) {
 	m := &Mesh{
 		dialer:     net.Dialer{Timeout: connectTimeout},
 		network:    sig.NewNetwork(cfg.Network),
-		protocol:   protocolName(cfg.Network),
+		newest:     NewestProtocol,
+		guests:     guests{files: cfg.Files, budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16)},
 		arrivals:   make(chan arrival, maxArrivals),
 		neighbours: map[roster.ID]*neighbour{},
 		unsettled:  map[roster.ID]*neighbour{},
 	}
-	var listen net.ListenConfig
-	listen.SetMultipathTCP(false)
-	var err error
-	if m.listener, err = listen.Listen(context.Background(), "tcp", cfg.Address); err != nil {
+	if err := m.poller.open(); err != nil {
 		return nil, fmt.Errorf("link: %w", err)
 	}
-	if err := m.poller.open(); err != nil {
-		return nil, errors.Join(fmt.Errorf("link: %w", err), m.listener.Close())
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.credentials.Store(&credentials{})
+	if err := m.listen(cfg.Address); err != nil {
+		return nil, errors.Join(fmt.Errorf("link: %w", err), m.Close())
+	}
+	return m, nil
+}
+
+func (m *Mesh) listen(address string) (err error) {
+	if address == "" {
+		// A follower is nobody, so any key will do.
+		key, err := sig.Generate(rand.Reader)
+		if err == nil {
+			m.SetIdentity(0, key)
+		}
+		return err
+	}
+	var listen net.ListenConfig
+	listen.SetMultipathTCP(false)
+	if m.listener, err = listen.Listen(m.ctx, "tcp", address); err != nil {
+		return err
 	}
 	if local := m.listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
 		m.dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
 	}
-	m.ctx, m.cancel = context.WithCancel(context.Background())
-	m.tls = m.tlsConfig()
-	m.credentials.Store(&credentials{})
-	return m, nil
+	return nil
 }
 
 // Addr returns the address that the mesh listens on.
@@ -110,14 +126,8 @@ func (m *Mesh) SetNeighbours(list []Neighbour) {
 	}
 	m.credentials.Store(&next)
 	for id, n := range old {
-		if n.challenger != nil && !m.admits(n.challenger) {
-			m.dismissChallenger(n)
-		}
-		switch {
-		case n.conn == nil:
-		case !m.admits(n.conn):
-			m.drop(n, errStranger)
-		case n.conn.outgoing && len(n.addresses) == 0:
+		m.expel(n)
+		if n.conn != nil && n.conn.outgoing && len(n.addresses) == 0 {
 			m.drop(n, errClosed) // It may still dial us, but we no longer want it.
 		}
 		if m.neighbours[id] == nil {
@@ -126,9 +136,20 @@ func (m *Mesh) SetNeighbours(list []Neighbour) {
 	}
 }
 
+// expel ends those of a neighbour's connections that would no longer be admitted.
+func (m *Mesh) expel(n *neighbour) {
+	if n.challenger != nil && !m.admits(n.challenger) {
+		m.dismissChallenger(n)
+	}
+	if n.conn != nil && !m.admits(n.conn) {
+		m.drop(n, errStranger)
+	}
+}
+
 func (m *Mesh) admits(c *conn) bool {
-	id, ok := m.credentials.Load().admitted[c.key]
-	return ok && id == c.peer
+	known := m.credentials.Load()
+	id, ok := known.admitted[c.key]
+	return ok && id == c.peer && c.protocol >= known.leastProtocol
 }
 
 // Poll calls handle for all that has happened since the last Poll. handle may
@@ -157,7 +178,7 @@ func (m *Mesh) advance() []Event {
 	if known := m.credentials.Load(); known.certificate == nil || known.admitted == nil || m.ctx.Err() != nil {
 		return nil
 	}
-	if !m.accepting {
+	if !m.accepting && m.listener != nil {
 		m.accepting = true
 		m.workers.Go(m.accept)
 	}
@@ -173,7 +194,7 @@ func (m *Mesh) advance() []Event {
 	for _, n := range m.unsettled {
 		m.settle(n, now)
 	}
-	events := m.events
+	events := m.guests.poll(m.events)
 	m.events = make([]Event, 0, len(events))
 	return events
 }
@@ -225,6 +246,8 @@ func (m *Mesh) Send(to roster.ID, frame []byte) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	switch n := m.neighbours[to]; {
+	case to >= FirstGuest:
+		m.guests.send(to, frame)
 	case n == nil || !n.up:
 	case len(frame) > MaxFrameBytes:
 		m.drop(n, errMalformed)
@@ -261,6 +284,7 @@ func (m *Mesh) Stats() Stats {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	stats := m.stats
+	stats.Followers = m.guests.count()
 	stats.Drops = make(map[string]uint64, reasons)
 	for why := range reasons {
 		stats.Drops[why.Error()] = m.drops[why].Load()
@@ -277,7 +301,10 @@ func (m *Mesh) Close() error {
 	if closed {
 		return nil
 	}
-	err := errors.Join(m.listener.Close(), m.poller.close())
+	err := m.poller.close()
+	if m.listener != nil {
+		err = errors.Join(err, m.listener.Close())
+	}
 	m.workers.Wait()
 	m.SetNeighbours(nil)
 	m.mu.Lock()

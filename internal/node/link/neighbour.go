@@ -17,6 +17,7 @@ import (
 type neighbour struct {
 	id        roster.ID
 	addresses []string
+	protocol  int // of its last link, or the newest that it offered when it was last refused
 
 	conn    *conn
 	up      bool
@@ -92,7 +93,7 @@ func (m *Mesh) dismissChallenger(n *neighbour) {
 // adopt reads nothing, so a link's Up comes in a later Poll than its last Down.
 // Otherwise an answer to the old link's frames could go out on the new one.
 func (m *Mesh) adopt(n *neighbour, c *conn) {
-	n.conn, c.heardAt = c, time.Now()
+	n.conn, n.protocol, c.heardAt = c, c.protocol, time.Now()
 	if err := m.poller.watch(c.socket.fd, n.id); err != nil {
 		m.drop(n, err)
 		return

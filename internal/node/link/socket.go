@@ -14,6 +14,7 @@ import (
 type socket struct {
 	net.Conn
 	handshake io.LimitedReader // reads Conn until detached
+	offered   int              // the newest protocol version in the dialler's hello
 	detached  bool
 	fd        int
 	in        []byte // borrowed from fill's caller

@@ -73,7 +73,7 @@ func TestAKnockThatHasComeIsNeverTurnedOut(t *testing.T) {
 	defer tcp.Close()
 	tcp.SetReadDeadline(time.Now())
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		if _, _, err = one.awaitKnock(tcp); !errors.Is(err, errBusy) {
+		if _, err = one.awaitKnock(tcp); !errors.Is(err, errBusy) {
 			break
 		}
 	}

@@ -5,11 +5,7 @@ import { refreshItems } from "./items.js";
 import { refreshLoad } from "./load.js";
 import { refreshMail } from "./mail.js";
 
-const remedies = {
-  "most neighbours are silent": "Check this machine's network, and that other peers can reach its port.",
-  "the list is old": "No new update has come. Check this machine's clock; if that is right, much of the network is unreachable.",
-  "the list has gaps": "The node is fetching what it missed.",
-};
+const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
 
 let lastAnswer;
 
@@ -44,7 +40,10 @@ function showStanding(s) {
     notices.push(["warn", "The node has no epoch yet.", "It gives no verdicts until most neighbours have answered and a new update has come."]);
   } else if (s.stale) {
     [tone, word] = ["warn", "Stale"];
-    notices.push(["warn", `The node is stale: ${s.why}.`, `It answers “stale” to every lookup rather than guess. ${remedies[s.why] ?? ""}`]);
+    notices.push(["warn", `The node is stale: ${s.why}.`, `It answers “stale” to every lookup rather than guess.`]);
+  }
+  for (const trouble of [s.cause, ...(s.warnings ?? [])]) {
+    if (trouble && trouble.topic !== "disk") notices.push(["warn", sentence(trouble.found), sentence(trouble.fix)]);
   }
   if (s.disk_error) {
     [tone, word] = ["bad", "Disk failed"];
@@ -54,7 +53,7 @@ function showStanding(s) {
     notices.push(["warn", "The log was found damaged.", "The node carries on with what it could read. Check the disk."]);
   }
   showState(tone, word, notices);
-  document.title = `${word} · Peer ${s.peer} · Tallyfold`;
+  document.title = `${word} · ${s.follower ? "Follower" : `Peer ${s.peer}`} · Tallyfold`;
 }
 
 function showTiles(s) {
@@ -86,10 +85,13 @@ function showNeighbours(s) {
 }
 
 function showFacts(s) {
-  say($("identity"), `Peer ${s.peer} in a network of ${number(s.peers)}`);
+  say($("identity"), `${s.follower ? "Follower of" : `Peer ${s.peer} in`} a network of ${number(s.peers)}`);
   say($("network"), s.network.slice(0, 16));
   $("network").title = s.network;
   say($("roster"), `version ${s.roster_version}`);
+  const spoken = (s.protocols ?? []).map((group) => `${plural(group.neighbours.length, "neighbour")} on ${group.version}`);
+  say($("protocol"), [`up to ${s.protocol}`, ...spoken].join("; "));
+  say($("followers"), number(s.followers));
   say($("threshold"), plural(s.threshold, "holder"));
   say($("roles"), s.roles.join(", ") || "none");
   say($("held"), plural(s.held, "item"));

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/follower"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node"
+	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/link"
+)
+
+type followOptions struct {
+	dir    string
+	config home.Config
+}
+
+func newFollow() *cobra.Command {
+	o := followOptions{config: home.Config{Follower: true}}
+	cmd := &cobra.Command{
+		Use:   "follow [--dir DIR] NETWORK-ID@HOST:PORT",
+		Short: "Run a follower: a node that answers lookups without being a member",
+		Long: `Follow fetches a network's genesis and rosters from the member at HOST:PORT, checks them
+against the network's id, and runs a follower until SIGINT or SIGTERM. On any member,
+"tallyfold status" prints the argument to give. Only the id has to come from someone you trust.
+
+A follower takes the list from twelve members and checks every signature on it. It needs no
+key, no open port and nobody's permission. It reports nothing, so its mail does not count.
+
+The flags go into DIR/node.toml when that is first made. From then on "tallyfold run --dir DIR"
+starts the follower too.`,
+		Example: "  tallyfold follow --dir follower --pyzor 127.0.0.1:24441 9f2c…e1@mx.example.org:7400",
+		Args:    cobra.ExactArgs(1),
+	}
+	log := newLogFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := o.prepare(cmd.Context(), cmd.OutOrStdout(), args[0]); err != nil {
+			return err
+		}
+		return node.Run(cmd.Context(), o.dir, node.Options{Log: log.logger(cmd.ErrOrStderr())})
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.dir, "dir", "follower", "the follower's folder, which is made if need be")
+	flags.StringVar(&o.config.API, "api", home.DefaultAPI, "where it serves its HTTP API")
+	flags.StringVar(&o.config.Pyzor.Listen, "pyzor", "", "an `address` at which to answer Pyzor's clients")
+	flags.StringVar(&o.config.DNS.Listen, "dns", "", "an `address` at which to serve the list by DNS")
+	return cmd
+}
+
+// prepare makes the folder a follower's, with every roster version that the member has.
+func (o followOptions) prepare(ctx context.Context, out io.Writer, target string) error {
+	digits, address, _ := strings.Cut(target, "@")
+	id, err := hex.DecodeString(digits)
+	if err != nil || len(id) != 32 || address == "" {
+		return fmt.Errorf("%q should be a network's id in 64 hex digits, an @ and a member's HOST:PORT; `tallyfold status` prints that on any member", target)
+	}
+	config, err := home.ReadConfig(o.dir)
+	fresh := errors.Is(err, fs.ErrNotExist)
+	if err != nil && !fresh {
+		return err
+	}
+	if !fresh && !config.Follower {
+		return fmt.Errorf("%s is a member's folder; give the follower one of its own with --dir", o.dir)
+	}
+	var g *genesis.Genesis
+	var chain *roster.Chain
+	err = link.FetchFiles(ctx, address, func(from io.Reader) (err error) {
+		g, chain, err = follower.ReadFiles(from, [32]byte(id))
+		return err
+	})
+	if err != nil {
+		if held, missing := home.ReadGenesis(o.dir); fresh || missing != nil || held.ID() != [32]byte(id) {
+			return fmt.Errorf("asking %s for the network: %w; try another member's address", address, err)
+		}
+		fmt.Fprintf(out, "Going on with the rosters in %s, since asking %s failed: %v.\n", o.dir, address, err)
+		return nil
+	}
+	if err := keepNetwork(o.dir, g, chain); err != nil {
+		return err
+	}
+	describeNetwork(out, g, chain.Latest())
+	if !fresh {
+		return nil
+	}
+	return home.WriteConfig(o.dir, o.config)
+}

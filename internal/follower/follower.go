@@ -1,0 +1,265 @@
+// Package follower is a node that is on no roster. It takes the list from members, and reports nothing.
+//
+// It trusts no member: it checks every update's certificate, and every roster version's
+// signatures. So members can withhold a listing from it, if all that it asks do so, but cannot
+// make one up. It is stale by the same rules as a member, and its epoch never goes back.
+//
+// Like a peer, it owns no socket, disk, clock or goroutine, and is not safe for concurrent use.
+package follower
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/feed"
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Follower is driven as a peer is.
+type Follower struct {
+	cfg     peer.Config
+	rosters *roster.Chain
+	random  *rand.Rand
+	disk    *store.Disk
+	feed    *feed.Feed
+	now     role.Moment
+
+	links  *route.Links
+	survey route.Survey
+	hosts  hosts
+
+	versions map[uint64]*rules.Version
+	juries   map[wire.Period][]*rules.Jury
+	standing standing
+
+	effects       peer.Effects
+	updates, bans uint64
+}
+
+var _ peer.Machine = (*Follower)(nil)
+
+// New starts a follower from what its log holds. It uses none of cfg's keys.
+func New(cfg peer.Config, now clock.Time) (*Follower, error) {
+	rosters, err := roster.NewChain(cfg.Genesis, cfg.Network, cfg.Rosters...)
+	if err != nil {
+		return nil, err
+	}
+	f := &Follower{
+		cfg: cfg, rosters: rosters, random: rand.New(rand.NewChaCha8(cfg.Seed)), disk: store.New(cfg.Log),
+		links: route.NewLinks(), survey: route.NewSurvey(), hosts: hosts{bannedUntil: map[roster.ID]time.Duration{}},
+		versions: map[uint64]*rules.Version{}, juries: map[wire.Period][]*rules.Jury{},
+	}
+	f.feed = feed.New(f.disk, f.wants)
+	f.advance(now)
+	err = f.disk.Replay(func(m wire.Message, body store.Ref) {
+		if m.Kind == wire.Update {
+			f.feed.Replay(m, body)
+		}
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reading the log: %w", err)
+	}
+	f.standing.floor, f.standing.Gaps = f.feed.Epoch, true
+	return f, nil
+}
+
+func (f *Follower) advance(now clock.Time) {
+	epoch := max(1, f.cfg.Genesis.EpochAt(now.Wall))
+	if epoch < f.now.Epoch { // While the clock was fast, offers of what seemed to have expired were ignored.
+		f.feed.Updates.DoubtAll(now.Mono)
+	}
+	f.now = role.Moment{Time: now, Epoch: epoch, RoundTrip: f.survey.RoundTrip}
+}
+
+// LinkUp starts to compare updates with a host.
+func (f *Follower) LinkUp(now clock.Time, id roster.ID) {
+	f.LinkDown(now, id)
+	f.links.Up(id)
+	f.feed.Updates.Follow(id)
+}
+
+// LinkDown forgets a link.
+func (f *Follower) LinkDown(_ clock.Time, id roster.ID) {
+	f.links.Down(id)
+	f.feed.Updates.LinkDown(id)
+}
+
+// Receive takes a host's frame. It needs no queue: after one false message, a host is ignored.
+func (f *Follower) Receive(now clock.Time, from roster.ID, frame []byte) error {
+	f.advance(now)
+	var lie error
+	malformed := wire.Each(frame, func(m wire.Message) {
+		if now.Mono < f.hosts.bannedUntil[from] {
+			return
+		}
+		if lie = f.take(from, m); lie != nil {
+			f.hosts.bannedUntil[from] = now.Mono + params.Ban
+			f.bans++
+		}
+	})
+	return errors.Join(malformed, lie)
+}
+
+// take returns an error for a message that no honest member would have sent.
+func (f *Follower) take(from roster.ID, m wire.Message) error {
+	switch m.Kind {
+	case wire.Heartbeat:
+		// Most hosts name a new version at about the same time, so only some are asked for it.
+		if next := f.rosters.Latest().Version + 1; m.Version >= next && f.random.IntN(4) == 0 {
+			f.links.Send(from, wire.Message{Kind: wire.Roster, Period: wire.Period{Version: next}})
+		}
+		return f.links.Hear(f.now.Mono, from, m)
+	case wire.Announce, wire.Inventory:
+		if gossip.TopicOf(m) == gossip.Updates {
+			f.send(f.feed.Updates.Handle(f.now.Mono, from, m))
+		}
+	case wire.Update:
+		return f.takeUpdate(from, m)
+	case wire.Roster:
+		return f.takeRoster(m)
+	}
+	return nil
+}
+
+func (f *Follower) takeRoster(m wire.Message) error {
+	if len(m.Body) == 0 || m.Version != f.rosters.Latest().Version+1 {
+		return nil
+	}
+	r, err := f.rosters.Rebuild(m.Body)
+	if err != nil {
+		return err
+	}
+	return f.AddRoster(r)
+}
+
+// wants says whether a period's updates could be valid, and add to the list. Those from ahead of any
+// honest clock are refused: juries are known in advance, and somewhere in the future is one that liars hold.
+func (f *Follower) wants(p wire.Period) bool {
+	r := f.rosters.Version(p.Version)
+	if _, failed := f.disk.Durable(); failed != nil || r == nil {
+		return false
+	}
+	latest := f.cfg.Genesis.EpochAt(f.now.Wall.Add(2 * clock.Skew))
+	if p.Epoch > latest || p.Epoch < max(f.standing.oldest, rules.Before(f.now.Epoch, rules.Retain)) {
+		return false
+	}
+	var successorFrom uint64
+	if next := f.rosters.Version(p.Version + 1); next != nil {
+		successorFrom = next.FromEpoch
+	}
+	return rules.MayCertify(p.Epoch, r.FromEpoch, successorFrom)
+}
+
+func (f *Follower) takeUpdate(from roster.ID, m wire.Message) error {
+	u, err := rules.ReadUpdate(m)
+	if err != nil || !f.wants(u.Period) {
+		return err
+	}
+	name := feed.NameOf(u.Digest())
+	if f.feed.Updates.Got(from, name); f.feed.Updates.Has(u.Period, name) {
+		return nil
+	}
+	juries := f.juriesOf(u.Period)
+	if u.Jury >= len(juries) {
+		return fmt.Errorf("epoch %d has no jury %d", u.Epoch, u.Jury)
+	}
+	verified, err := f.versions[u.Version].VerifyUpdate(juries[u.Jury], u)
+	if err != nil {
+		return err
+	}
+	sitting := 0
+	if f.rosters.At(u.Epoch).Version == u.Version {
+		sitting = len(juries)
+	}
+	if f.feed.Take(f.now, verified, sitting) {
+		f.updates++
+	} else {
+		f.feed.Updates.Doubt(f.now.Mono, from)
+	}
+	return nil
+}
+
+// juriesOf draws a period's juries. The follower must have its roster version.
+func (f *Follower) juriesOf(p wire.Period) []*rules.Jury {
+	if f.versions[p.Version] == nil {
+		f.versions[p.Version] = rules.New(f.cfg.Genesis, f.cfg.Network, f.rosters.Version(p.Version))
+	}
+	if f.juries[p] == nil {
+		f.juries[p] = f.versions[p.Version].Juries(p.Epoch)
+	}
+	return f.juries[p]
+}
+
+func (f *Follower) send(messages []wire.Message) {
+	for _, m := range messages {
+		f.links.Send(m.To, m)
+	}
+}
+
+// Tick does all that is due, and returns what is left for the driver.
+func (f *Follower) Tick(now clock.Time) peer.Effects {
+	f.advance(now)
+	f.keepHosts()
+	f.survey = f.links.Survey(now.Mono, f.hosts.ids(), f.survey)
+	f.send(f.feed.Updates.Tick(now.Mono, f.survey.RoundTrip))
+	f.standing.Gaps = f.hasGaps()
+	f.judge()
+	f.expire()
+
+	says := wire.Period{Version: f.rosters.Latest().Version, Epoch: f.standing.Epoch}
+	f.links.Flush(now.Mono, says, func(to roster.ID, frame []byte) {
+		f.effects.Frames = append(f.effects.Frames, peer.Frame{To: to, Bytes: frame})
+	})
+	effects := f.effects
+	effects.Sync, f.effects = f.disk.StartSync(now.Mono), peer.Effects{}
+	return effects
+}
+
+// Synced ends the sync that Effects.Sync asked for, and shows what was waiting for it.
+func (f *Follower) Synced(err error) {
+	f.disk.EndSync(err)
+	f.feed.Synced()
+	f.judge()
+}
+
+// AddRoster takes a new version.
+func (f *Follower) AddRoster(r *roster.Roster) error {
+	if err := f.rosters.Add(r); err != nil {
+		return err
+	}
+	f.effects.Rosters = append(f.effects.Rosters, r)
+	if r.FromEpoch <= f.now.Epoch { // Its updates may have been announced, and ignored.
+		f.feed.Updates.DoubtAll(f.now.Mono)
+	}
+	return nil
+}
+
+// Roster returns a version, the latest for 0, or nil.
+func (f *Follower) Roster(version uint64) *roster.Roster {
+	if version == 0 {
+		return f.rosters.Latest()
+	}
+	return f.rosters.Version(version)
+}
+
+// List returns the popular list.
+func (f *Follower) List() *list.List { return f.feed.List }
+
+// Durable returns the mark up to which the log is safe.
+func (f *Follower) Durable() (peer.Mark, error) { return f.disk.Durable() }
+
+// SetKeys does nothing: a follower signs nothing.
+func (*Follower) SetKeys([]*sig.PrivateKey) {}

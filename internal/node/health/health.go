@@ -1,0 +1,179 @@
+// Package health says what a node's status means: why the node is stale, and what may soon stop it or its network.
+//
+// A node's neighbours are drawn at random, so what is true of them is about true of the whole roster.
+// The package does no I/O. The status page, `status` and `doctor` all show its findings.
+package health
+
+import (
+	"fmt"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// Facts is what a node knows at one moment.
+type Facts struct {
+	Status  client.Status
+	Now     time.Time
+	Genesis *genesis.Genesis
+	// InForce is the roster version that governs the clock's epoch. Latest may be a later one.
+	InForce, Latest *roster.Roster
+	// NeighbourEpoch is one that most neighbours have reached.
+	NeighbourEpoch uint64
+	// UpdateAge is how long ago the newest update came, or 0 if none has.
+	UpdateAge time.Duration
+}
+
+// MaxSeedAge is how long a seed should serve. The longer it does, the more juries
+// an attacker has to choose from: see docs/security.md.
+const MaxSeedAge = 7 * 24 * time.Hour
+
+const (
+	upgrade  = "install a newer tallyfold, and restart the node"
+	setClock = "keep it within 2 s of the truth: install chrony, or run timedatectl set-ntp true"
+	dropThem = "if other operators see the same, the authorities must drop the peers that are gone; the rest then resume by themselves"
+)
+
+func finding(topic, fix, format string, args ...any) *client.Trouble {
+	return &client.Trouble{Topic: topic, Found: fmt.Sprintf(format, args...), Fix: fix}
+}
+
+// Cause returns why a node is stale, or nil if it is not. Each case would also
+// bring about those below it, so the first that holds is the one to put right.
+func Cause(f Facts) *client.Trouble {
+	s, all := f.Status, len(f.Status.Neighbours)
+	required, epoch := f.InForce.PolicyUnder(f.Genesis).Protocol, f.Genesis.EpochAt(f.Now)
+	lag := time.Duration(s.UpdateLagMS) * time.Millisecond
+	switch {
+	case !s.Stale:
+		return nil
+	case s.DiskError != "":
+		return finding("disk", "free some space, and restart the node", "the disk has failed, so the list cannot be kept: %s", s.DiskError)
+	case required > s.Protocol:
+		return finding("protocol", upgrade, "roster %d has switched on protocol %d, and this program speaks only up to %d", f.InForce.Version, required, s.Protocol)
+	case 2*f.speaking(func(version int) bool { return version > s.Protocol }) > all:
+		return finding("protocol", upgrade, "most neighbours no longer speak protocol %d, which is this program's newest", s.Protocol)
+	case !f.enrolled(f.InForce) && f.enrolled(f.Latest):
+		return finding("roster", "wait", "this peer joins with roster %d, at %s", f.Latest.Version, f.start(f.Latest))
+	case !f.enrolled(f.InForce):
+		return finding("roster", "if you did not ask to leave, apply to join again", "this peer is not on roster %d", f.InForce.Version)
+	case 2*s.Heard <= all:
+		return f.whyUnheard(required)
+	case f.NeighbourEpoch > epoch+1 || lag < -clock.Skew:
+		return finding("clock", setClock, "this machine's clock is behind the network's")
+	case f.UpdateAge > 0 && f.UpdateAge < params.Fresh && lag > params.Fresh:
+		return finding("clock", setClock+"; if it is right, look for a lack of CPU or bandwidth",
+			"updates come %v after their time: this machine's clock is ahead, or they are that late", lag.Round(time.Second))
+	case f.UpdateAge > 0 && f.UpdateAge < params.Fresh:
+		return finding("catching_up", "wait a few seconds", "updates are arriving, and the node is fetching what it missed")
+	case f.NeighbourEpoch+1 < epoch:
+		return finding("juries", "check this machine's clock; "+dropThem,
+			"the neighbours are in epoch %d, and this clock says %d: either it is ahead, or no jury has signed since then", f.NeighbourEpoch, epoch)
+	default:
+		return finding("juries", dropThem, "%d of %d neighbours answer, but no jury is signing: more than half of a jury must be running and honest", s.Heard, all)
+	}
+}
+
+func (f Facts) whyUnheard(required int) *client.Trouble {
+	s, all := f.Status, len(f.Status.Neighbours)
+	outdated := f.speaking(func(version int) bool { return version < required })
+	switch {
+	case 2*(s.Heard+outdated) > all:
+		return finding("protocol", "ask their operators to upgrade", "%d of %d neighbours do not speak protocol %d, which roster %d has switched on", outdated, all, required, f.InForce.Version)
+	case s.Heard == 0:
+		return finding("neighbours", "check this machine's network and firewall; tallyfold doctor tries the ways", "none of %d neighbours answers, so this node is probably cut off", all)
+	default:
+		return finding("neighbours", dropThem, "only %d of %d neighbours answer: half of the network is down, or cut off from this node", s.Heard, all)
+	}
+}
+
+// Warnings returns what has not stopped the node, but may stop it or its network.
+func Warnings(f Facts) (warnings []client.Trouble) {
+	for _, w := range []*client.Trouble{f.absence(), f.comingProtocol(), f.leaving(), f.oldSeed(), f.fewAuthorities()} {
+		if w != nil {
+			warnings = append(warnings, *w)
+		}
+	}
+	return warnings
+}
+
+// absence warns from a sixth of the peers on. Liars can silence another third at will, and at a half the juries stop.
+func (f Facts) absence() *client.Trouble {
+	s := f.Status
+	all, silent := len(s.Neighbours), len(s.Neighbours)-s.Heard
+	if s.Stale || s.Follower || all == 0 {
+		return nil // A follower drops the members that are silent, so its own are no sample.
+	}
+	const fix = "ask their operators to start them, or the authorities to drop them"
+	if running := s.Peers * (s.Heard + 1) / (all + 1); running < s.Threshold {
+		return finding("absence", fix, "about %d peers are running, and a listing takes %d, so nothing new can be listed", running, s.Threshold)
+	}
+	switch {
+	case 3*silent >= all+1:
+		return finding("absence", fix, "%d of %d neighbours are silent; when half of the peers are, the network stops", silent, all)
+	case 6*silent >= all+1:
+		return finding("absence", fix, "%d of %d neighbours are silent; if a third of the peers lie, they can now stop the network", silent, all)
+	}
+	return nil
+}
+
+func (f Facts) comingProtocol() *client.Trouble {
+	coming := f.Latest.PolicyUnder(f.Genesis).Protocol
+	outdated := f.speaking(func(version int) bool { return version < coming })
+	switch {
+	case coming <= f.InForce.PolicyUnder(f.Genesis).Protocol:
+		return nil
+	case coming > f.Status.Protocol:
+		return finding("protocol", upgrade+" before then", "roster %d switches on protocol %d at %s, and this program speaks only up to %d", f.Latest.Version, coming, f.start(f.Latest), f.Status.Protocol)
+	case outdated > 0:
+		return finding("protocol", "ask their operators to upgrade before then", "roster %d switches on protocol %d at %s, and %d of %d neighbours do not speak it", f.Latest.Version, coming, f.start(f.Latest), outdated, len(f.Status.Neighbours))
+	}
+	return nil
+}
+
+func (f Facts) leaving() *client.Trouble {
+	if !f.enrolled(f.InForce) || f.enrolled(f.Latest) {
+		return nil
+	}
+	return finding("roster", "if you did not ask to leave, tell the authorities", "roster %d drops this peer at %s", f.Latest.Version, f.start(f.Latest))
+}
+
+func (f Facts) oldSeed() *client.Trouble {
+	age := f.Now.Sub(f.Genesis.StartOf(f.Latest.FromEpoch))
+	if age <= MaxSeedAge {
+		return nil
+	}
+	return finding("seed", "ask the authorities whether a quorum of them is still at work",
+		"the newest roster is %d days old: nobody has joined or been dropped since, and its juries are known in advance", age/(24*time.Hour))
+}
+
+func (f Facts) fewAuthorities() *client.Trouble {
+	policy := f.Latest.PolicyUnder(f.Genesis)
+	if policy.Quorum < len(policy.Authorities) {
+		return nil
+	}
+	return finding("authorities", "ask them to add authorities", "a roster needs every authority (%d of %[1]d), so if one loses its key the roster can never change again", policy.Quorum)
+}
+
+func (f Facts) enrolled(r *roster.Roster) bool {
+	_, found := r.Key(roster.ID(f.Status.Peer))
+	return found || f.Status.Follower
+}
+
+func (f Facts) start(r *roster.Roster) string {
+	return f.Genesis.StartOf(r.FromEpoch).UTC().Format(time.RFC3339)
+}
+
+// speaking counts the neighbours whose protocol version is known, and passes a test.
+func (f Facts) speaking(test func(version int) bool) (n int) {
+	for _, group := range f.Status.Protocols {
+		if test(group.Version) {
+			n += len(group.Neighbours)
+		}
+	}
+	return n
+}
