@@ -127,7 +127,7 @@ func searchByKeyboard(b tab, item string) {
 	b.see("#matches", "^1 found")
 	b.press(kb.Tab + kb.Tab + kb.Enter) // Past the choice of evidence.
 	b.see("#why", `(?s)`+item+`.*4 holders in epoch.*advice.*[4-7] of the 7 jurors`)
-	b.await(`fetch(document.querySelector("#why-download").href).then((r) => r.text())`, item+`.*"votes"`)
+	b.await(`fetch(document.querySelector("#why-download").href).then((r) => r.text())`, item+`.*"voters"`)
 	b.look("reason")
 	b.press(kb.Escape)
 	b.await("document.activeElement.textContent", "^"+item+"$")

@@ -61,7 +61,7 @@ func newMesh(size int) *mesh {
 	for range size {
 		n := &node{log: &rulestest.Log{}}
 		n.disk = store.New(n.log)
-		n.Set = gossip.NewSet(gossip.Batches, wire.Batch, 1, n.disk, func(p wire.Period) bool { return p.Version == 1 })
+		n.Set = gossip.NewSet(gossip.Updates, wire.Batch, 1, n.disk, func(p wire.Period) bool { return p.Version == 1 })
 		m.nodes = append(m.nodes, n)
 	}
 	return m
@@ -151,7 +151,7 @@ func TestNeverLevelWhileLackingWhatThePartnerHadAtFirst(t *testing.T) {
 		}
 		m.nodes[1].withholds = withholds
 		m.link(0, 1, true)
-		for m.now < 4*params.CompareEvery {
+		for m.now < 2*roundTrip*things/params.FetchWindow {
 			if m.run(params.Tick); m.nodes[0].Level(m.now, 1) && m.nodes[0].size() < things {
 				t.Fatalf("at %v it is level, with %d things of %d", m.now, m.nodes[0].size(), things)
 			}
@@ -207,8 +207,29 @@ func TestAnAnswerToAnEarlierSummaryDoesNotEndADoubt(t *testing.T) {
 	}
 }
 
+// Liars can give a mate more batches than this peer will remember offers of. Each answer is then long, and ends in a doubt.
+func TestAPartnerWithTooMuchIsNotAskedWithoutPause(t *testing.T) {
+	m, summaries := newMesh(2), 0
+	for n := range 2 * params.MaxOffers {
+		m.nodes[1].add(thing(n))
+	}
+	m.link(0, 1, true)
+	for m.now < params.Lag {
+		m.run(params.Tick)
+		if slices.ContainsFunc(m.flying, func(f wire.Message) bool { return f.Kind == wire.Summary && f.Origin == 0 }) {
+			summaries++
+		}
+	}
+	if summaries > 2 {
+		t.Errorf("it has asked %d times", summaries)
+	}
+}
+
 func TestWhatANeighbourCanAskOrOfferIsBounded(t *testing.T) {
 	ids := make([]gossip.ID, 2*params.FetchWindow)
+	for i := range ids {
+		ids[i][0] = byte(i)
+	}
 	if got := gossip.IDs(gossip.Names(wire.Fetch, gossip.Proofs, wire.Period{}, ids)); len(got) != params.FetchWindow {
 		t.Errorf("a fetch names %d things", len(got))
 	}
@@ -225,10 +246,10 @@ func TestWhatANeighbourCanAskOrOfferIsBounded(t *testing.T) {
 
 func FuzzHandle(f *testing.F) {
 	for _, kind := range []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory} {
-		f.Add(gossip.Names(kind, gossip.Batches, thing(1).Period, []gossip.ID{nameOf(thing(1)), {}}).Encode())
+		f.Add(gossip.Names(kind, gossip.Updates, thing(1).Period, []gossip.ID{nameOf(thing(1)), {}}).Encode())
 	}
 	f.Fuzz(func(_ *testing.T, encoded []byte) {
-		if in, err := wire.Decode(encoded); err == nil && gossip.TopicOf(in) == gossip.Batches {
+		if in, err := wire.Decode(encoded); err == nil && gossip.TopicOf(in) == gossip.Updates {
 			m := newMesh(2)
 			m.nodes[0].add(thing(1))
 			m.link(0, 1, true)

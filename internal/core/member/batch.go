@@ -104,7 +104,8 @@ func (m *Member) batch(now role.Moment) {
 		a := m.arrivals.Pop()
 		s, known := m.exact(a.epoch, a.report)
 		m.change(a.epoch, a.report, func(s *slot) { s.queued = false })
-		if !known || !s.batched || a.retry {
+		// Once its epoch has closed its holder has given up, and a backlog must not keep new reports waiting.
+		if wanted := !known || !s.batched || a.retry; wanted && now.Open(a.epoch) {
 			m.arrivals.Charge(1)
 			m.batching.Spend(now.Mono, 1)
 			byEpoch[a.epoch], count = append(byEpoch[a.epoch], a), count+1
@@ -168,10 +169,10 @@ func (m *Member) keep(from roster.ID, epoch uint64, b *rules.Batch, fetched bool
 	return true
 }
 
-// quota is all that a member can batch while an epoch is open. A member that has
+// quota is all that a member batches of one epoch: its rate, and its burst. A member that has
 // lost its disk fetches everyone's batches, from the honest mates that are up.
 func (m *Member) quota(fetched bool) int {
-	own := int(m.perSecond*m.seat.EpochLength().Seconds()*(1+rules.Window)) + rules.MaxBatchReports
+	own := int(m.perSecond*m.seat.EpochLength().Seconds()*3/2) + rules.MaxBatchReports
 	if fetched {
 		return 2 * own
 	}

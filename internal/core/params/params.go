@@ -20,6 +20,9 @@ const (
 	Heartbeat = time.Second
 	// Silence is for how long a neighbour counts as heard. Promise 4 allows five seconds.
 	Silence = 4500 * time.Millisecond
+	// BulkWindow is how many bytes of batches, recounts and copies may be on their way down a link.
+	// The rest wait, so that on a slow line they hold up no heartbeat or ballot for long.
+	BulkWindow = 12 << 10
 	// MaxRoundTrip bounds the measured round trip from which timeouts are worked out.
 	MaxRoundTrip = 2 * time.Second
 	// Ban is for how long a neighbour that broke a rule is ignored for that kind of message.
@@ -41,12 +44,18 @@ const (
 	// MessageWork and ByteWork are for reading or sending a message.
 	MessageWork Work = 2 * time.Microsecond
 	ByteWork    Work = 20 * time.Nanosecond
+	// PathByteWork is the least that a byte costs which another peer has this one send down a path.
+	// It prices the link: all of a peer's work buys 2 MB a second, which any link can carry.
+	PathByteWork Work = 250 * time.Nanosecond
 
 	// TickWork is what a tick may spend on messages: half of a core.
 	TickWork Work = Tick / 2
 	// TickReports is how many reports a tick may handle as each of reporter, prover and juror.
 	// A juror among 400,000 peers needs three quarters of it.
 	TickReports = 1024
+	// VerifyTogether is how many reports are gathered for one verification. More would save
+	// little, and a liar is banned only once its first forgery has been verified.
+	VerifyTogether = 128
 )
 
 // Class is a kind of work with a queue of its own. While several have messages
@@ -61,6 +70,10 @@ type Class struct {
 	QueueBytes int
 }
 
+// Carried stands, in Classes, for the kinds that a peer passes down a path without checking them.
+// Anyone on the path can make those up, so they take nothing from what the peer does for itself.
+const Carried wire.Kind = 0
+
 // Classes has every kind of message that waits its turn. Those on the way to a first listing weigh most.
 var Classes = []Class{
 	{"ballots", []wire.Kind{wire.Proposal, wire.Vote, wire.Update}, 8, 400 * time.Millisecond, 4 << 20},
@@ -70,6 +83,7 @@ var Classes = []Class{
 	{"saving", []wire.Kind{wire.Batch, wire.Signature, wire.Receipt}, 3, 300 * time.Millisecond, 4 << 20},
 	{"repeats", []wire.Kind{wire.Retries, wire.Copies, wire.Recount}, 2, 100 * time.Millisecond, 2 << 20},
 	{"questions", []wire.Kind{wire.Question, wire.Answer}, 1, 100 * time.Millisecond, 2 << 20},
+	{"carrying", []wire.Kind{Carried}, 2, 100 * time.Millisecond, 1 << 20},
 }
 
 // The log.
@@ -107,7 +121,9 @@ const (
 	// ShareFactor is how many reports of an item a member supposes that its committee has
 	// for each that its own path brought. It shares them if that might make a listing.
 	ShareFactor = 8
-	// WaitingBytes bounds the reports that wait for a batch or a share, and the proofs that wait for a juror.
+	// ShareRate is how many times a peer's planned mail a member may share. Real mail needs a fifteenth of that.
+	ShareRate = 3
+	// WaitingBytes bounds each of a role's queues, and a quarter of it each link's.
 	WaitingBytes = 4 << 20
 )
 
@@ -126,6 +142,10 @@ const (
 	// RecountFactor is the planned size of a recount, over that of a first proof.
 	RecountFactor = 8
 )
+
+// TickLooks is how many waiting items a tick may price anew, each by so many holders. When all prices rise
+// together, a whole queue is priced again before its next item is served, so this must be far above the number served.
+func TickLooks(holders int) int { return max(TickReports, 64*TickReports/holders) }
 
 // Juries.
 const (
@@ -172,4 +192,6 @@ const (
 	// MaxQuestions is how many may be open, and MaxAnswerReports how many reports an answer holds.
 	MaxQuestions     = 64
 	MaxAnswerReports = 8192
+	// MaxCarriedBytes bounds a message that is carried unchecked, since others wait behind it. A longer answer goes in parts.
+	MaxCarriedBytes = 96 << 10
 )
