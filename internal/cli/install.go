@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -49,6 +48,25 @@ func install(out io.Writer, dir, from string) error {
 	if err != nil {
 		return err
 	}
+	if err := keepNetwork(dir, g, chain); err != nil {
+		return err
+	}
+	if err := copyContacts(dir, from, g, chain.Latest()); err != nil {
+		return err
+	}
+	describeNetwork(out, g, chain.Latest())
+	for _, key := range keys {
+		if id, ok := chain.Latest().Find(key.Public()); ok {
+			fmt.Fprintf(out, "\nThis is peer %d. Next: %s\n", id, howToStart(dir))
+			return nil
+		}
+	}
+	fmt.Fprintf(out, "\nNo key in %s is a peer's in roster %d.\n", dir, chain.Latest().Version)
+	return nil
+}
+
+// keepNetwork adds to dir what it lacks of a network.
+func keepNetwork(dir string, g *genesis.Genesis, chain *roster.Chain) error {
 	if held, err := home.ReadGenesis(dir); err == nil && held.ID() != g.ID() {
 		return fmt.Errorf("%s belongs to network %.8x; use a new folder for %.8x", dir, held.ID(), g.ID())
 	}
@@ -63,18 +81,7 @@ func install(out io.Writer, dir, from string) error {
 			return err
 		}
 	}
-	if err := errors.Join(home.WriteGenesis(dir, g), copyContacts(dir, from, g, chain.Latest())); err != nil {
-		return err
-	}
-	describeNetwork(out, g, chain.Latest())
-	for _, key := range keys {
-		if id, ok := chain.Latest().Find(key.Public()); ok {
-			fmt.Fprintf(out, "\nThis is peer %d. Next: %s\n", id, howToStart(dir))
-			return nil
-		}
-	}
-	fmt.Fprintf(out, "\nNo key in %s is a peer's in roster %d.\n", dir, chain.Latest().Version)
-	return nil
+	return home.WriteGenesis(dir, g)
 }
 
 // copyContacts tells dir of the authorities' services that another folder knows, so that its node checks in.

@@ -19,6 +19,7 @@ func Main() int {
 		newRekey(),
 		newAuthority(),
 		newRun(),
+		newFollow(),
 		newMilter(),
 		newSenders(),
 		newFingerprint(),

@@ -104,7 +104,8 @@ func (m *Member) batch(now role.Moment) {
 		a := m.arrivals.Pop()
 		s, known := m.exact(a.epoch, a.report)
 		m.change(a.epoch, a.report, func(s *slot) { s.queued = false })
-		if !known || !s.batched || a.retry {
+		// Once its epoch has closed its holder has given up, and a backlog must not keep new reports waiting.
+		if wanted := !known || !s.batched || a.retry; wanted && now.Open(a.epoch) {
 			m.arrivals.Charge(1)
 			m.batching.Spend(now.Mono, 1)
 			byEpoch[a.epoch], count = append(byEpoch[a.epoch], a), count+1
@@ -136,8 +137,11 @@ func (m *Member) publish(now role.Moment, epoch uint64, arrivals []arrival) {
 }
 
 // TakeBatch takes a mate's batch, which holds the reports of a filing. The member signs it unless it had asked for it.
-func (m *Member) TakeBatch(from roster.ID, b *rules.Batch, f rules.VerifiedFiling) {
-	m.keep(from, f.Epoch(), b, m.Batches.Got(from, NameOf(b)))
+func (m *Member) TakeBatch(now role.Moment, from roster.ID, b *rules.Batch, f rules.VerifiedFiling) {
+	fetched := m.Batches.Got(from, NameOf(b))
+	if !m.keep(from, f.Epoch(), b, fetched) && fetched {
+		m.Batches.Doubt(now.Mono, from) // Or it would seem level with that mate.
+	}
 }
 
 // keep stores a batch, unless its sender is over its quota or the disk will not take it.
@@ -165,10 +169,10 @@ func (m *Member) keep(from roster.ID, epoch uint64, b *rules.Batch, fetched bool
 	return true
 }
 
-// quota is all that a member can batch while an epoch is open. A member that has
+// quota is all that a member batches of one epoch: its rate, and its burst. A member that has
 // lost its disk fetches everyone's batches, from the honest mates that are up.
 func (m *Member) quota(fetched bool) int {
-	own := int(m.perSecond*m.seat.EpochLength().Seconds()*(1+rules.Window)) + rules.MaxBatchReports
+	own := int(m.perSecond*m.seat.EpochLength().Seconds()*3/2) + rules.MaxBatchReports
 	if fetched {
 		return 2 * own
 	}

@@ -115,7 +115,7 @@ func (s *stage) share(c *transcript.Command) {
 func (s *stage) batch(c *transcript.Command) {
 	b := rulestest.Must(rules.NewBatch(s.named(c)))
 	s.batches = append(s.batches, b)
-	s.m.TakeBatch(seats[c.Int("seat", 0)], b, roletest.Verified(b.Reports))
+	s.m.TakeBatch(s.Now, seats[c.Int("seat", 0)], b, roletest.Verified(b.Reports))
 }
 
 // announce has seat=N say that it has a batch.
@@ -156,8 +156,8 @@ func (s *stage) ask(c *transcript.Command) {
 			passed = "; passes the question to its mates"
 			continue
 		}
-		a := rulestest.Must(inquiry.ReadAnswer(m.Body, q.Item))
-		if network.SignedBy(rules.Signature{Member: m.Origin, Bytes: a.Signature}, rules.TallyDomain, rules.TallyBody(m.Epoch, a.Count, q.Item)) {
+		a := rulestest.Must(inquiry.ReadAnswer(m.Body))
+		if network.SignedBy(rules.Signature{Member: m.Origin, Bytes: a.Signature}, rules.TallyDomain, rules.TallyBody(q.Nonce, m.Epoch, a.Count, q.Item)) {
 			count = fmt.Sprint("signs a count of ", a.Count)
 		}
 		if len(a.Reports) > 0 && network.CheckCounted(m.Epoch, a.Reports) == nil {
@@ -173,7 +173,7 @@ func TestAMateCannotFillTheDisk(t *testing.T) {
 	takes := func(mate roster.ID, n int) bool {
 		before := s.Disk.Appended()
 		reports := slices.Repeat([]evidence.Report{network.Report(item, roster.ID(n), roletest.FirstEpoch)}, rules.MaxBatchReports)
-		s.m.TakeBatch(mate, rulestest.Must(rules.NewBatch(reports)), roletest.Verified(reports))
+		s.m.TakeBatch(s.Now, mate, rulestest.Must(rules.NewBatch(reports)), roletest.Verified(reports))
 		return s.Disk.Appended() > before
 	}
 	taken := 0

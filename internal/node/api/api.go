@@ -38,6 +38,10 @@ type Node interface {
 	// Standing returns the latest published standing, and the time to judge it by.
 	Standing() (peer.Standing, clock.Time)
 	List() *list.List
+	// Policy returns that of the roster version in force.
+	Policy() *genesis.Policy
+	// Links returns the protocol version of each neighbour that has shown one, and how many followers are being served.
+	Links() (protocols map[roster.ID]int, followers int)
 	// Allowed says whether the operator's allow list has the fingerprint.
 	Allowed(fingerprint []byte) bool
 	// Changed is closed after the next change of the list, the epoch or staleness.
@@ -119,12 +123,14 @@ func (s *server) serve(rt route) http.HandlerFunc {
 			s.fail(w, peer.ErrNoEpoch)
 			return
 		}
-		body, err := rt.handle(s, r)
-		if err != nil {
+		switch body, err := rt.handle(s, r); {
+		case err == nil:
+			write(w, body)
+		case rt.ownCodes:
+			writeJSON(w, codeOf(err), client.Failure{Standing: s.standing(), Error: err.Error()})
+		default:
 			s.fail(w, err)
-			return
 		}
-		write(w, body)
 	}
 }
 
