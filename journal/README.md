@@ -15,6 +15,7 @@ wrong. In the order in which they came up:
 | [transport](transport.md), [storage](storage.md), [daemon](daemon.md) | links, the log, and the process around the protocol |
 | [runtime-tricks](runtime-tricks.md) | later: leaving the Go runtime alone, and what that costs; taking mail whatever the state of the network |
 | [baseline](baseline.md) | the version that all others are measured against |
+| [baseline](baseline.md) | the two versions that others are measured against: the first protocol, and the one with no jury |
 
 | Checking it | |
 |---|---|

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -35,8 +36,8 @@ type link struct {
 	frame  []byte
 	urgent bool
 
-	bulk                 flow.FIFO[wire.Message]
-	bulkBytes            int               // waiting
+	// bulk is shared equally among kinds, since liars can have this peer send any number of copies.
+	bulk                 *flow.Fair[wire.Message]
 	unechoed             flow.FIFO[flight] // on their way
 	unechoedBytes, taken int               // taken is what has come since our last heartbeat
 
@@ -46,7 +47,9 @@ type link struct {
 	steadyFrom time.Duration // since when heartbeats have come without a gap
 	heardUntil time.Duration
 	trips      [2]time.Duration // the last two round trips
-	says       wire.Period      // its latest roster version, and the epoch that it answers with
+	// Its wall clock was between these, in Unix milliseconds, when our monotonic one was at 0.
+	earliest, latest int64
+	says             wire.Period // its latest roster version, and the epoch that it answers with
 }
 
 // A flight is bulk that went just before a heartbeat. That heartbeat's echo shows that it has arrived.
@@ -63,7 +66,7 @@ func NewLinks() *Links { return &Links{links: map[roster.ID]*link{}} }
 // Up starts a link afresh.
 func (ls *Links) Up(id roster.ID) {
 	ls.Down(id)
-	l := &link{peer: id, beatAt: never, heardUntil: never}
+	l := &link{peer: id, bulk: flow.NewFair[wire.Message](params.WaitingBytes / 4), beatAt: never, heardUntil: never}
 	i, _ := slices.BinarySearchFunc(ls.up, id, func(l *link, id roster.ID) int { return int(l.peer) - int(id) })
 	ls.links[id], ls.up = l, slices.Insert(ls.up, i, l)
 }
@@ -94,9 +97,8 @@ func (ls *Links) Send(to roster.ID, m wire.Message) {
 	}
 	if m.Kind != wire.Batch && m.Kind != wire.Recount && m.Kind != wire.Copies {
 		l.add(m)
-	} else if l.bulkBytes < params.WaitingBytes/4 {
-		l.bulk.Push(m)
-		l.bulkBytes += len(m.Body)
+	} else {
+		l.bulk.Push(flow.Sender{Seat: int(m.Kind)}, m, 1+len(m.Body))
 	}
 }
 
@@ -112,12 +114,13 @@ func (l *link) release(now time.Duration) {
 	released := 0
 	for l.bulk.Len() > 0 && l.unechoedBytes+released < params.BulkWindow {
 		m := l.bulk.Pop()
+		l.bulk.Charge(int64(len(m.Body)))
 		l.add(m)
 		released += len(m.Body)
 	}
 	if released > 0 {
 		l.unechoed.Push(flight{reading(now), released})
-		l.bulkBytes, l.unechoedBytes = l.bulkBytes-released, l.unechoedBytes+released
+		l.unechoedBytes += released
 	}
 	wantsEcho := released > 0 && l.unechoedBytes >= params.BulkWindow/2
 	if wantsEcho || l.taken >= params.BulkWindow/2 {
@@ -137,14 +140,15 @@ func (l *link) add(m wire.Message) {
 }
 
 // Flush sends the frames that are due. Heartbeats say what this peer's period is.
-func (ls *Links) Flush(now time.Duration, says wire.Period, send func(to roster.ID, frame []byte)) {
+func (ls *Links) Flush(at clock.Time, says wire.Period, send func(to roster.ID, frame []byte)) {
+	now := at.Mono
 	for _, l := range ls.up {
 		l.release(now)
 		if !l.urgent && now-l.beatAt < params.Heartbeat {
 			continue
 		}
 		if now-l.beatAt >= params.Heartbeat/2 {
-			l.frame, l.beatAt, l.taken = l.heartbeat(now, says).AppendTo(l.frame), now, 0
+			l.frame, l.beatAt, l.taken = l.heartbeat(at, says).AppendTo(l.frame), now, 0
 		}
 		for _, frame := range l.full {
 			send(l.peer, frame)
@@ -159,10 +163,11 @@ func (ls *Links) Flush(now time.Duration, says wire.Period, send func(to roster.
 // reading is the monotonic clock in milliseconds, from 1.
 func reading(now time.Duration) uint64 { return uint64(now.Milliseconds()) + 1 }
 
-func (l *link) heartbeat(now time.Duration, says wire.Period) wire.Message {
-	b := binary.AppendUvarint(make([]byte, 0, 16), reading(now))
+func (l *link) heartbeat(now clock.Time, says wire.Period) wire.Message {
+	b := binary.AppendUvarint(make([]byte, 0, 24), reading(now.Mono))
 	b = binary.AppendUvarint(b, l.echo)
-	b = wire.AppendInt(b, int(min(now-l.echoAt, params.Silence).Milliseconds()))
+	b = wire.AppendInt(b, int(min(now.Mono-l.echoAt, params.Silence).Milliseconds()))
+	b = binary.AppendUvarint(b, uint64(now.Wall.UnixMilli()))
 	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: b}
 }
 
@@ -170,6 +175,7 @@ func (l *link) heartbeat(now time.Duration, says wire.Period) wire.Message {
 func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 	in := wire.NewReader(m.Body)
 	sent, echo, held := in.Uint64(), in.Uint64(), time.Duration(in.Int())*time.Millisecond
+	wall := int64(in.Uint64())
 	l := ls.links[from]
 	if l == nil || in.Err() != nil {
 		return in.Err()
@@ -187,6 +193,7 @@ func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 		}
 		ours := time.Duration(echo-1) * time.Millisecond
 		trip := max(0, now-ours-held)
+		l.earliest, l.latest = wall-now.Milliseconds(), wall-(now-trip).Milliseconds()
 		if l.heardUntil == never {
 			l.trips[1] = trip
 		}
