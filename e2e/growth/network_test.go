@@ -227,6 +227,7 @@ func (n *network) epoch() uint64 { return n.genesis.EpochAt(time.Now()) }
 func (n *network) sleepUntil(epoch uint64) { time.Sleep(time.Until(n.genesis.StartOf(epoch))) }
 
 func (n *network) say(format string, args ...any) {
+	n.t.Helper()
 	n.t.Logf("epoch %.1f: %s", n.now(), fmt.Sprintf(format, args...))
 }
 

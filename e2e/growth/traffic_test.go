@@ -119,6 +119,7 @@ func (tr *traffic) message() {
 	began, first := tr.now(), tr.epoch()
 	holders := pick(tr.serving(first, first), 1+rand.IntN(maxHolders))
 	var staying []*machine // the holders that accepted it, and are members for as long as it counts
+	reportedIn := map[*machine]uint64{}
 	for _, m := range holders {
 		answer, err := m.api.Observe(tr.ctx, []client.Observation{{Fingerprint: fingerprint}}, client.WaitDisk)
 		accepted := err == nil && answer.Results[0].Error == ""
@@ -126,7 +127,7 @@ func (tr *traffic) message() {
 			tr.expect("accepted", m, accepted, "%+v, %v", answer, err)
 		}
 		if accepted && slices.Contains(tr.serving(first, first+2), m) {
-			staying = append(staying, m)
+			staying, reportedIn[m] = append(staying, m), answer.Results[0].ReportEpoch
 		}
 	}
 	select {
@@ -137,11 +138,11 @@ func (tr *traffic) message() {
 	for i, m := range pick(tr.serving(tr.epoch(), tr.epoch()+1), askers) {
 		tr.lookUp(m, fingerprint, began, len(staying), len(holders))
 		if i == 0 {
-			tr.audit(m, fingerprint, began, holders)
+			tr.running.Go(func() { tr.audit(m, fingerprint, began, holders) })
 		}
 	}
 	for _, m := range pick(staying, 1) {
-		tr.awaitSaved(m, fingerprint, began)
+		tr.running.Go(func() { tr.awaitSaved(m, fingerprint, began, reportedIn[m]) })
 	}
 }
 
@@ -182,11 +183,11 @@ func (tr *traffic) audit(m *machine, fingerprint string, began float64, holders 
 }
 
 // awaitSaved checks that a report has receipts from most of a committee, two epochs after its mail came.
-func (tr *traffic) awaitSaved(m *machine, fingerprint string, began float64) {
-	report, err := m.api.Report(tr.ctx, fingerprint, "", 0)
+func (tr *traffic) awaitSaved(m *machine, fingerprint string, began float64, epoch uint64) {
+	report, err := m.api.Report(tr.ctx, fingerprint, "", epoch)
 	for report.State != client.Saved && tr.now() < began+2 && tr.ctx.Err() == nil {
 		time.Sleep(watchEvery / 4)
-		report, err = m.api.Report(tr.ctx, fingerprint, "", 0)
+		report, err = m.api.Report(tr.ctx, fingerprint, "", epoch)
 	}
 	if outage, _ := tr.outageSince(began); !outage || report.State == client.Saved {
 		saved := report.State == client.Saved && 2*len(report.Receipts) > len(report.Committee)

@@ -220,7 +220,7 @@ func (f *Follower) Tick(now clock.Time) peer.Effects {
 	f.expire()
 
 	says := wire.Period{Version: f.rosters.Latest().Version, Epoch: f.standing.Epoch}
-	f.links.Flush(now.Mono, says, func(to roster.ID, frame []byte) {
+	f.links.Flush(now, says, func(to roster.ID, frame []byte) {
 		f.effects.Frames = append(f.effects.Frames, peer.Frame{To: to, Bytes: frame})
 	})
 	effects := f.effects

@@ -1,0 +1,102 @@
+package change_test
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/authority/authoritytest"
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+func TestCount(t *testing.T) {
+	w := authoritytest.New(t, 4, 5)
+	wants := func(changes ...change.Change) change.Ballot { return change.Ballot{Changes: changes} }
+	absent := func(ids ...roster.ID) change.Ballot { return change.Ballot{Absent: ids} }
+	thrice := func(b change.Ballot) []change.Ballot { return []change.Ballot{b, b, b} }
+	newCard, copied := authoritytest.Card("new"), authoritytest.Card("copier")
+	copied.VoteKey = newCard.VoteKey
+	join := w.Invite(0, "a").Apply(w.Network, newCard)
+	needsLast := wants(change.Invite(w.Network, w.Authorities[3], [32]byte{}, time.Time{}, true).Apply(w.Network, newCard))
+	peer := authoritytest.Card(1).Key
+
+	for _, tc := range []struct {
+		name    string
+		ballots []change.Ballot
+		want    string // the ids, and the authorities' quorum and number; or "" for no version
+	}{
+		{"a quorum admit", thrice(wants(join)), "[0 1 2 3 4 5] 3/4"},
+		{"one short do not", []change.Ballot{wants(join), wants(join, join), {}, {}}, ""},
+		{"a quorum drop", []change.Ballot{absent(1, 2), absent(1, 2, 2), absent(1, 99), absent(3)}, "[0 2 3 4] 3/4"},
+		{"a giver's approval is needed", thrice(needsLast), ""},
+		{"and is one of the quorum", []change.Ballot{{}, needsLast, needsLast, needsLast}, "[0 1 2 3 4 5] 3/4"},
+		{"a vote key serves one peer", thrice(wants(join, w.Invite(0, "b").Apply(w.Network, copied))), "[0 1 2 3 4 5] 3/4"},
+		{"a quorum reseed", thrice(change.Ballot{Reseed: true}), "[0 1 2 3 4] 3/4"},
+		{"one short do not reseed", []change.Ballot{{Reseed: true}, {Reseed: true}, {}}, ""},
+		{"nobody goes if too few would stay", thrice(change.Ballot{Absent: []roster.ID{0, 1, 2, 3, 4}, Reseed: true}), "[0 1 2 3 4] 3/4"},
+		{"the quorum follows the authorities", thrice(wants(change.Change{Kind: change.AddAuthority, Key: peer})), "[0 1 2 3 4] 4/5"},
+		{"nonsense changes nothing", thrice(wants(change.Change{Kind: change.Join}, change.Change{Kind: change.Rekey, Key: peer}, change.Change{})), ""},
+	} {
+		t.Run(tc.name, func(t *testing.T) {
+			for i, ballot := range tc.ballots {
+				tc.ballots[i] = w.Sign(w.Authorities[i], ballot)
+			}
+			got := ""
+			if outcome, err := w.Count(change.Bundle(tc.ballots)); err == nil {
+				policy := outcome.Draft.PolicyUnder(w.Genesis)
+				got = fmt.Sprintf("%v %d/%d", outcome.Draft.IDs(), policy.Quorum, len(policy.Authorities))
+			}
+			if got != tc.want {
+				t.Fatalf("got %q, want %q", got, tc.want)
+			}
+		})
+	}
+}
+
+func TestCountRefusesStuffedBallots(t *testing.T) {
+	w := authoritytest.New(t, 4, 5)
+	cast := func(i int) change.Ballot { return w.Sign(w.Authorities[i], change.Ballot{Absent: []roster.ID{1}}) }
+	forged := cast(1)
+	forged.Authority = 2
+	for name, third := range map[string]change.Ballot{"repeated": cast(1), "forged": forged, "nobody's": {Authority: 4}} {
+		if _, err := w.Count(change.Bundle([]change.Ballot{cast(0), cast(1), third})); err == nil {
+			t.Errorf("a %s ballot was counted", name)
+		}
+	}
+}
+
+// TestFullBallotsFit checks that the limits on a ballot keep a version small enough to travel.
+func TestFullBallotsFit(t *testing.T) {
+	const longestLine, rest = 4 + 32 + 96 + 1 + roster.MaxAddress, 32 << 10
+	if size := change.MaxChanges*longestLine + change.MaxAbsent*4 + rest; size > roster.MaxDifference {
+		t.Fatalf("a difference can have %d bytes", size)
+	}
+}
+
+func FuzzParseLink(f *testing.F) {
+	w := authoritytest.New(f, 1, 5)
+	link := change.Link{Addresses: []string{"a.example.org:7500", "[::1]:7500"}, Network: w.Network.ID, Invitation: w.Invite(0, "a")}
+	if parsed, err := change.ParseLink(link.String()); err != nil || !reflect.DeepEqual(parsed, link) {
+		f.Fatalf("%v came back as %v (%v)", link, parsed, err)
+	}
+	f.Add(link.String())
+	f.Add(link.String()[:200])
+	f.Fuzz(func(t *testing.T, text string) {
+		if parsed, err := change.ParseLink(text); err == nil && !strings.HasPrefix(text, "tallyfold:"+parsed.Addresses[0]) {
+			t.Fatalf("%q was read as %v", text, parsed)
+		}
+	})
+}
+
+func FuzzCount(f *testing.F) {
+	w := authoritytest.New(f, 1, 5)
+	f.Add(change.Bundle([]change.Ballot{w.Sign(w.Authorities[0], change.Ballot{Absent: []roster.ID{1}})}))
+	f.Fuzz(func(t *testing.T, bundle []byte) {
+		if outcome, err := w.Count(bundle); err == nil && outcome.Draft.Len() != 4 {
+			t.Fatalf("%q made a version that nobody voted for", bundle)
+		}
+	})
+}
