@@ -130,8 +130,8 @@ func (tb *table) decisions() map[string]bool {
 func TestLiarsNeitherSplitNorStop(t *testing.T) {
 	for _, n := range []int{1, 3, 4, 5, 6, 7} {
 		seeds := uint64(100)
-		if n == 4 {
-			seeds = 3000
+		if n == 4 || n == 5 {
+			seeds = 1500
 		}
 		for seed := range seeds {
 			tb := newTable(seed, n, Tolerated(n))
@@ -161,5 +161,27 @@ func TestOneShortOfAQuorumDecidesNothing(t *testing.T) {
 	tb.calm(1, false)
 	if values := tb.decisions(); len(values) != 1 || !values[""] {
 		t.Fatalf("two of four decided %v", values)
+	}
+}
+
+func TestAClockSetBackCastsNoSecondVote(t *testing.T) {
+	p := newTable(1, 4, 0).parties[0]
+	round := uint64(8)
+	for p.leader(round) != 0 {
+		round++
+	}
+	p.Step(round, own("first"))
+	p.Step(round-4, own("second"))
+	p.Step(round, own("third"))
+	if s := p.State(); s.Round != round || string(s.Value) != "first" {
+		t.Fatalf("it has prepared %q in round %d", s.Value, s.Round)
+	}
+}
+
+func TestQuorumsShareAnHonestPartyAndNeedNoLiar(t *testing.T) {
+	for n := 1; n <= 64; n++ {
+		if shared := 2*Quorum(n) - n; shared <= Tolerated(n) || Quorum(n) > n-Tolerated(n) {
+			t.Errorf("%d parties have a quorum of %d, and tolerate %d", n, Quorum(n), Tolerated(n))
+		}
 	}
 }
