@@ -51,10 +51,10 @@ lint: ## Check formatting, go.mod, vet and staticcheck
 
 ci: lint test test-long race ## All that CI checks, but for test-mail
 
-# make dist ARCHES=amd64 VERSION=1.0.0
-ARCHES ?= amd64 arm64
+# make dist ARCHES='amd64 arm64' VERSION=1.0.0
+ARCHES ?= $(shell go env GOARCH)
 
-dist: ## Put static binaries for Linux, as tarballs and Debian packages, in dist/; needs dpkg-deb
+dist: ## Put static binaries for Linux, as tarballs, Debian packages and container images, in dist/; needs dpkg-deb
 	contrib/dist.sh dist $(ARCHES)
 
 generate: ## Regenerate the wire code and docs/openapi.json

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds a release: dist.sh OUT ARCH...
-# For each architecture (amd64, arm64), a tarball and a .deb of one static binary.
+# For each architecture (amd64, arm64), a tarball, a .deb and a container image of one static binary.
 # The same commit and Go version give the same bytes. It needs dpkg-deb, but not root.
 set -euo pipefail
 umask 022
@@ -40,17 +40,29 @@ licences() {
 		done
 }
 
+# unlink_missing turns the documents' links to files that are not packaged, such as source code, into plain text.
+unlink_missing() { # FOLDER
+	find "$1" -name '*.md' -execdir perl -0pi -e 's{\[([^][]*)\]\(([^)#:]+)(#[^)]*)?\)}{-e $2 ? $& : $1}ge' {} +
+}
+
 # common lays out all that is the same for every architecture.
 common() { # ROOT
 	local doc=$1/usr/share/doc/tallyfold here=$work/tallyfold
-	install -d "$1"/{etc/tallyfold,var/lib/tallyfold} "$doc/examples" \
+	install -d "$1"/{etc/tallyfold,var/lib/tallyfold,usr/share/man/man1} "$doc/examples" \
 		"$1"/usr/share/{bash-completion/completions,zsh/vendor-completions,fish/vendor_completions.d}
 	install -Dm644 -t "$1/lib/systemd/system" contrib/systemd/*.service
 	install -Dm644 contrib/systemd/tallyfold-milter.default "$1/etc/default/tallyfold-milter"
-	install -m644 -t "$doc" README.md docs/{operating,api,roster,security}.md
+	install -m644 -t "$doc" README.md
+	install -Dm644 -t "$doc/docs" docs/*.{md,png,json}
+	install -Dm644 -t "$doc/docs/results" docs/results/*.svg
+	install -Dm644 -t "$doc/journal" journal/*.md
 	for example in contrib/*/; do
-		[[ $example == contrib/debian/ || $example == contrib/systemd/ ]] || cp -r --no-preserve=mode "$example" "$doc/examples"
+		[[ $example =~ /(debian|man|systemd)/$ ]] || cp -r --no-preserve=mode "$example" "$doc/examples"
 	done
+	ln -s examples "$doc/contrib"
+	unlink_missing "$doc"
+	go run ./contrib/man "$1/usr/share/man/man1"
+	gzip -9n "$1"/usr/share/man/man1/*
 	licences >"$doc/copyright"
 	build "$(go env GOHOSTARCH)" "$here"
 	"$here" completion bash >"$1/usr/share/bash-completion/completions/tallyfold"
@@ -64,6 +76,8 @@ package() { # ARCH
 	build "$1" "$root/usr/bin/tallyfold"
 	tar -C "$root" --sort=name --mtime "@$SOURCE_DATE_EPOCH" --owner 0 --group 0 --numeric-owner \
 		--transform "s|^\.|$name|" -cf - . | gzip -n >"$out/$name.tar.gz"
+
+	contrib/container/image.sh "$root/usr/bin/tallyfold" "$root/usr/share/doc/tallyfold/copyright" "$1" "$VERSION" "$out/$name.oci.tar"
 
 	kib=$(du -sk --apparent-size "$root" | cut -f1)
 	install -Dm755 -t "$root/DEBIAN" contrib/debian/{postinst,prerm,postrm}

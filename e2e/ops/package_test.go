@@ -3,13 +3,19 @@
 package ops
 
 import (
+	"crypto/sha256"
 	"debug/buildinfo"
 	"debug/elf"
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"testing"
+
+	"tallyfold.org/tallyfold/internal/cli"
 )
 
 // maxExposure is in tenths, on systemd's scale from 0, safe, to 10.
@@ -49,6 +55,16 @@ func TestThePackage(t *testing.T) {
 			}
 		}
 	})
+	t.Run("each command has a manual page", func(t *testing.T) {
+		for _, command := range cli.Commands() {
+			page := run(t, "", "gzip", "-dc", filepath.Join(root, "usr/share/man/man1/tallyfold-"+command.Name()+".1.gz"))
+			if !strings.Contains(page, "SYNOPSIS") {
+				t.Errorf("that of %s is %q", command.Name(), page)
+			}
+		}
+	})
+	t.Run("the documents have no dead links", func(t *testing.T) { checkLinks(t, filepath.Join(root, "usr/share/doc/tallyfold")) })
+	t.Run("the image runs by itself", func(t *testing.T) { checkImage(t, filepath.Join(out, name+".oci.tar")) })
 	t.Run("the scripts parse", func(t *testing.T) {
 		run(t, "", "bash", "-n", filepath.Join(root, "usr/share/bash-completion/completions/tallyfold"))
 		for _, script := range []string{"postinst", "prerm", "postrm"} {
@@ -56,6 +72,46 @@ func TestThePackage(t *testing.T) {
 		}
 	})
 	t.Run("systemd finds the units sound and confined", func(t *testing.T) { checkUnits(t, root) })
+}
+
+func checkLinks(t *testing.T, doc string) {
+	link := regexp.MustCompile(`\]\(([^)#:]+)[)#]`)
+	documents, _ := filepath.Glob(filepath.Join(doc, "[dj]*/*.md"))
+	for _, path := range append(documents, filepath.Join(doc, "README.md")) {
+		for _, match := range link.FindAllStringSubmatch(read(t, path), -1) {
+			if _, err := os.Stat(filepath.Join(filepath.Dir(path), match[1])); err != nil {
+				t.Errorf("%s: %v", path, err)
+			}
+		}
+	}
+}
+
+// checkImage follows the image's digests, and runs its entry point in a chroot of its one layer, as its user.
+func checkImage(t *testing.T, archive string) {
+	image, root := t.TempDir(), t.TempDir()
+	run(t, "", "tar", "-C", image, "-xf", archive)
+	type reference struct{ Digest string }
+	blob := func(r reference) string {
+		path := filepath.Join(image, "blobs", strings.Replace(r.Digest, ":", "/", 1))
+		if got := fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(read(t, path)))); got != r.Digest {
+			t.Fatalf("%s has the digest %s", path, got)
+		}
+		return path
+	}
+	var parts struct {
+		Manifests, Layers []reference
+		Config            struct {
+			reference
+			User       string
+			Entrypoint []string
+		}
+	}
+	must(t, json.Unmarshal([]byte(read(t, filepath.Join(image, "index.json"))), &parts))
+	must(t, json.Unmarshal([]byte(read(t, blob(parts.Manifests[0]))), &parts))
+	must(t, json.Unmarshal([]byte(read(t, blob(parts.Config.reference))), &parts))
+	run(t, "", "tar", "-C", root, "-xf", blob(parts.Layers[0]))
+	must(t, os.Chmod(root, 0o755))
+	run(t, "", "chroot", "--userspec", parts.Config.User, root, parts.Config.Entrypoint[0], "init", "--out", "/data/trial", "--local", "5")
 }
 
 func checkUnits(t *testing.T, root string) {

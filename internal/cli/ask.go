@@ -86,7 +86,7 @@ func describeResult(r client.Result) string {
 	case client.Popular:
 		text = fmt.Sprintf("popular: %d holders by %s, counted in epoch %d", r.Count, r.Scheme, r.CountedIn)
 	case client.NotPopular:
-		text = "not popular by " + r.Scheme // It may be under another.
+		text = "not popular by " + r.Scheme
 		if r.Remembered != nil {
 			text += fmt.Sprintf(", but remembered: it was listed %v ago", time.Duration(r.Remembered.AgeSeconds)*time.Second)
 		}

@@ -15,11 +15,45 @@ func newCheck() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	a := newAsker(cmd)
-	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: the network's first)")
+	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: whichever lists the item)")
 	cmd.RunE = func(cmd *cobra.Command, fingerprints []string) error {
 		return refusals(ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Results, error) {
-			return c.Lookups(ctx, fingerprints, *scheme)
+			return lookUp(ctx, c, fingerprints, *scheme)
 		}, showResults))
 	}
 	return cmd
+}
+
+// lookUp asks under one scheme, or for "" under each of the network's, and keeps the most telling answer for each item.
+func lookUp(ctx context.Context, c *client.Client, fingerprints []string, scheme string) (client.Results, error) {
+	answer, err := c.Lookups(ctx, fingerprints, scheme)
+	if err != nil || scheme != "" {
+		return answer, err
+	}
+	status, err := c.Status(ctx)
+	if err != nil || len(status.Schemes) < 2 {
+		return answer, err
+	}
+	for _, other := range status.Schemes[1:] {
+		more, err := c.Lookups(ctx, fingerprints, other)
+		if err != nil {
+			return answer, err
+		}
+		for i, r := range more.Results {
+			if weight(r) > weight(answer.Results[i]) {
+				answer.Results[i] = r
+			}
+		}
+	}
+	return answer, nil
+}
+
+func weight(r client.Result) int {
+	switch {
+	case r.Status == client.Popular, r.Allowed:
+		return 2
+	case r.Remembered != nil, r.Status == client.Stale:
+		return 1
+	}
+	return 0
 }

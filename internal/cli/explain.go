@@ -16,7 +16,7 @@ import (
 
 // schemeMeanings says how far a listing under each scheme can be believed.
 var schemeMeanings = map[string]string{
-	"stamp": "a source that genesis trusts signed each delivery",
+	"stamp": "a source that the network trusts signed each delivery",
 	"claim": "the holders' word alone, so enough liars can list anything",
 }
 
@@ -27,10 +27,13 @@ func newExplain() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 	}
 	a := newAsker(cmd)
-	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: the network's first)")
+	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: whichever lists the item)")
 	out := cmd.Flags().String("out", "", "write the certificate to this `file`, which tallyfold verify can check")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		certificate, err := ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Certificate, error) {
+			if found, err := lookUp(ctx, c, args, *scheme); err == nil && found.Results[0].Scheme != "" {
+				*scheme = found.Results[0].Scheme
+			}
 			return c.Certificate(ctx, args[0], *scheme)
 		}, showCertificate)
 		if err != nil || *out == "" {

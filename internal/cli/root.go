@@ -7,8 +7,14 @@ import (
 	"tallyfold.org/tallyfold/internal/program"
 )
 
+// Purpose says in a line what tallyfold is.
+const Purpose = "A peer-to-peer network that tells which items are widespread, though a third of its peers lie"
+
 // Main runs tallyfold, and returns its exit code.
-func Main() int {
+func Main() int { return program.Run("tallyfold", Purpose, Commands()...) }
+
+// Commands returns all of tallyfold's.
+func Commands() []*cobra.Command {
 	commands := []*cobra.Command{
 		newKeygen(),
 		newInit(),
@@ -29,5 +35,5 @@ func Main() int {
 		newRoster(),
 	}
 	completeFolders(commands)
-	return program.Run("tallyfold", "A peer-to-peer network that tells which items are widespread, though a third of its peers lie", commands...)
+	return commands
 }

@@ -1,7 +1,9 @@
 package link
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -147,4 +149,13 @@ func TestALinkEndsWhenNeitherEndWouldDial(t *testing.T) {
 	b.awaitLink(one, two)
 	one.knows(at(2))
 	b.exchange(one, two)
+}
+
+func TestANodeOnIPv4DialsOneOnIPv6(t *testing.T) {
+	one := (&bed{T: t}).start(1)
+	// Whether or not this machine has IPv6, the dial must get as far as the network.
+	_, err := one.connect("[::1]:1")
+	if _, mismatch := errors.AsType[*net.AddrError](err); mismatch {
+		t.Error(err)
+	}
 }

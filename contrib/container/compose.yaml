@@ -1,0 +1,41 @@
+# Load the image first: docker load -i dist/tallyfold_*.oci.tar
+#
+# A follower, and a milter for Postfix:
+#   FOLLOW=NETWORK-ID@HOST:PORT docker compose --profile follower up -d
+# Or a member, and the milter:
+#   docker compose run --rm member join INVITATION --dir /data/node --no-run
+#   docker compose --profile member up -d
+#
+# They share the host's network, so every address is as in the guide: the API on
+# 127.0.0.1:7401, the milter on 127.0.0.1:7402, and a member's links on port 7400.
+name: tallyfold
+
+x-common: &common
+  image: localhost/tallyfold:latest
+  pull_policy: never
+  network_mode: host
+  restart: unless-stopped
+  read_only: true
+  cap_drop: [ALL]
+  security_opt: ["no-new-privileges:true"]
+
+services:
+  follower:
+    <<: *common
+    profiles: [follower]
+    command: [follow, --dir, /data/follower, "${FOLLOW:-}"]
+    volumes: ["data:/data"]
+
+  member:
+    <<: *common
+    profiles: [member]
+    command: [run, --dir, /data/node]
+    volumes: ["data:/data"]
+
+  milter:
+    <<: *common
+    profiles: [follower, member]
+    command: [milter]
+
+volumes:
+  data: # A member's keys are here: back it up.
