@@ -86,8 +86,11 @@ func (p *Peer) enqueue(from roster.ID, m wire.Message) {
 }
 
 func (p *Peer) carriesUnchecked(m wire.Message) bool {
-	unchecked := m.Kind == wire.Receipt || m.Kind == wire.Question || m.Kind == wire.Answer
-	return unchecked && m.Routed && m.To != p.self
+	switch m.Kind {
+	case wire.Receipt, wire.Probe, wire.Missing, wire.Question, wire.Answer:
+		return m.Routed && m.To != p.self
+	}
+	return false
 }
 
 // handle gives a message to its role, and returns what that cost.
@@ -132,9 +135,14 @@ func (p *Peer) dispatch(in incoming) (work params.Work, honest bool) {
 		return 0, false
 	}
 	if in.To != p.self {
+		in.Lazy = in.Kind.Lazy()
 		return p.send(t, in.Message), true
 	}
 	switch in.Kind {
+	case wire.Probe:
+		return p.send(t, t.member.TakeProbe(in.Message)...), true
+	case wire.Missing:
+		return p.send(t, t.reporter.TakeMissing(in.Message)...), true
 	case wire.Receipt:
 		return p.takeReceipt(t, in)
 	case wire.Question:
@@ -163,7 +171,7 @@ func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) 
 	if in.Kind == wire.Share || in.Kind == wire.Batch {
 		honest = !in.Routed && t.seat.Router.IsMate(in.from.Link)
 	} else if to, _ := t.rules.Layout.Place(in.To); in.Routed {
-		u.filing.Committee, honest = to.Committee, in.To == t.rules.Layout.At(to.Committee, in.Path)
+		u.filing.Committee, honest = to.Committee, t.endsItsPath(in.Message)
 	}
 	inTime := p.keeps(in.Epoch) && (in.Kind == wire.Batch || p.now.Open(in.Epoch+1))
 	if !honest || !inTime {
@@ -191,6 +199,13 @@ func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) 
 	return work, true
 }
 
+// endsItsPath says whether a routed message is for a member that serves its path. Reports and
+// proofs must be, so that liars cannot fill the links between mates, which batches need.
+func (t *term) endsItsPath(m wire.Message) bool {
+	to, _ := t.rules.Layout.Place(m.To)
+	return m.To == t.rules.Layout.At(to.Committee, m.Path)
+}
+
 // verifyFilings ends takeFiling. Every peer on a path verifies what it carries,
 // so a forgery goes one hop, and shows the neighbour that sent it to be a liar.
 func (p *Peer) verifyFilings(t *term) {
@@ -205,11 +220,11 @@ func (p *Peer) verifyFilings(t *term) {
 		case u.Kind == wire.Share:
 			t.member.TakeShare(u.from, verified)
 		case u.Kind == wire.Batch:
-			t.member.TakeBatch(p.now, u.from.Link, u.batch, verified)
+			t.member.TakeBatch(u.from.Link, u.batch, verified)
 		case u.To == p.self:
 			t.member.TakeReports(u.from, u.Message, verified)
 		default:
-			u.Lazy = u.Kind == wire.Copies
+			u.Lazy = u.Kind.Lazy()
 			p.send(t, u.Message)
 		}
 	}
@@ -231,6 +246,9 @@ func (p *Peer) takeReceipt(t *term, in incoming) (work params.Work, honest bool)
 func (p *Peer) takeProof(t *term, in incoming) (work params.Work, honest bool) {
 	proof, err := t.rules.ReadProof(in.Message)
 	if err != nil {
+		return 0, false
+	}
+	if in.Routed && !t.endsItsPath(in.Message) {
 		return 0, false
 	}
 	if in.Routed && in.To != p.self {

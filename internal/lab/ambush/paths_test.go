@@ -60,7 +60,11 @@ func TestALiarCannotSpendAHoldersShare(t *testing.T) {
 	n := start(t)
 	liar, holder, member := n.Layout.At(1, 0), n.Layout.At(1, 1), n.Layout.At(0, 0)
 	replays := slices.Repeat([]evidence.Report{n.report(n.item(evidence.Stamp, 0), holder)}, 1000)
-	replay := func() { n.say(liar, n.packed(wire.Reports, replays...).Along(0, holder, member), member) }
+	replay := func() {
+		for part := range slices.Chunk(replays, rules.MaxBatchReports) {
+			n.say(liar, n.packed(wire.Reports, part...).Along(0, holder, member), member)
+		}
+	}
 	n.during(25*step, replay)
 	n.reportTo(member, holder)
 	n.during(3*time.Second, replay)
@@ -188,7 +192,7 @@ func TestMatesCannotFillAProversLink(t *testing.T) {
 		now = now.Add(peer.TickEvery)
 		reading := binary.AppendUvarint(nil, uint64(now.Mono.Milliseconds()))
 		for _, id := range neighbours {
-			say(id, wire.Message{Kind: wire.Heartbeat, Body: slices.Concat(reading, reading, []byte{0})})
+			say(id, wire.Message{Kind: wire.Heartbeat, Body: slices.Concat(reading, reading, []byte{0, 0})})
 		}
 		for i, liar := range mates[:liars] {
 			kind := []wire.Kind{wire.Answer, wire.Receipt, wire.Question, wire.Kinds}[i%4]
@@ -206,7 +210,9 @@ func TestMatesCannotFillAProversLink(t *testing.T) {
 	for range 5 * time.Second / peer.TickEvery {
 		tick()
 	}
-	say(mates[liars], wire.Message{Kind: wire.Share, Body: evidence.PackAll(w.Reports(item, w.Roster.Sizes.Need, epoch))})
+	for part := range slices.Chunk(w.Reports(item, w.Roster.Sizes.Need, epoch), rules.MaxBatchReports) {
+		say(mates[liars], wire.Message{Kind: wire.Share, Body: evidence.PackAll(part)})
+	}
 	for began := now.Mono; !tick(); {
 		if now.Mono-began > step {
 			t.Fatalf("the proof has not left its prover, since %d mates send it %d bytes each in every tick", liars, junkBytes)
