@@ -46,7 +46,7 @@ func (f *Follower) Status(now clock.Time) peer.Status {
 	r := f.rosters.At(f.now.Epoch)
 	s := peer.Status{
 		RosterVersion: r.Version, Peers: r.Len(), Sizes: r.Sizes, Roles: []string{"follower"},
-		RoundTrip: f.survey.RoundTrip, Neighbours: slices.Sorted(slices.Values(f.hosts.ids())), NeighbourEpoch: f.survey.Epoch,
+		RoundTrip: f.survey.RoundTrip, Neighbours: slices.Sorted(slices.Values(f.hosts.ids())), ClockIsWrong: f.survey.ClockIsWrong(now),
 		Links: f.links.Len(), Listed: f.feed.List.Len(), LogDamaged: f.disk.Damaged,
 		Counters: map[string]uint64{"updates": f.updates, "bans": f.bans},
 	}

@@ -148,13 +148,16 @@ func (f *Follower) takeRoster(m wire.Message) error {
 // wants says whether a period's updates could be valid, and add to the list. Those from ahead of any
 // honest clock are refused: juries are known in advance, and somewhere in the future is one that liars hold.
 func (f *Follower) wants(p wire.Period) bool {
-	r := f.rosters.Version(p.Version)
-	if _, failed := f.disk.Durable(); failed != nil || r == nil {
+	if _, failed := f.disk.Durable(); failed != nil {
 		return false
 	}
 	latest := f.cfg.Genesis.EpochAt(f.now.Wall.Add(2 * clock.Skew))
 	if p.Epoch > latest || p.Epoch < max(f.standing.oldest, rules.Before(f.now.Epoch, rules.Retain)) {
 		return false
+	}
+	r := f.rosters.Version(p.Version)
+	if r == nil {
+		return true // While most hosts have updates of a version that the follower lacks, its list has gaps.
 	}
 	var successorFrom uint64
 	if next := f.rosters.Version(p.Version + 1); next != nil {
@@ -165,7 +168,7 @@ func (f *Follower) wants(p wire.Period) bool {
 
 func (f *Follower) takeUpdate(from roster.ID, m wire.Message) error {
 	u, err := rules.ReadUpdate(m)
-	if err != nil || !f.wants(u.Period) {
+	if err != nil || f.rosters.Version(u.Version) == nil || !f.wants(u.Period) {
 		return err
 	}
 	name := feed.NameOf(u.Digest())
@@ -220,7 +223,7 @@ func (f *Follower) Tick(now clock.Time) peer.Effects {
 	f.expire()
 
 	says := wire.Period{Version: f.rosters.Latest().Version, Epoch: f.standing.Epoch}
-	f.links.Flush(now.Mono, says, func(to roster.ID, frame []byte) {
+	f.links.Flush(now, says, func(to roster.ID, frame []byte) {
 		f.effects.Frames = append(f.effects.Frames, peer.Frame{To: to, Bytes: frame})
 	})
 	effects := f.effects
@@ -241,9 +244,6 @@ func (f *Follower) AddRoster(r *roster.Roster) error {
 		return err
 	}
 	f.effects.Rosters = append(f.effects.Rosters, r)
-	if r.FromEpoch <= f.now.Epoch { // Its updates may have been announced, and ignored.
-		f.feed.Updates.DoubtAll(f.now.Mono)
-	}
 	return nil
 }
 

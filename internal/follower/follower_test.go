@@ -115,7 +115,7 @@ func (w *world) tick() {
 		}
 		if m.linked {
 			m.send(m.updates.Tick(theirs, params.Tick))
-			m.links.Flush(theirs, wire.Period{Version: 1}, func(_ roster.ID, frame []byte) { _ = w.Receive(w.clock, id, frame) })
+			m.links.Flush(clock.Time{Wall: w.clock.Wall, Mono: theirs}, wire.Period{Version: 1}, func(_ roster.ID, frame []byte) { _ = w.Receive(w.clock, id, frame) })
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -20,6 +21,9 @@ type standing struct {
 	level     bool
 	levelAt   time.Duration
 	levelMark peer.Mark
+	// patientUntil is when it stops waiting for a minority of its hosts. updates is how many it had taken when that was set.
+	patientUntil time.Duration
+	updates      uint64
 }
 
 // Standing returns the follower's epoch, and what tells whether it is stale.
@@ -55,7 +59,8 @@ func (f *Follower) hasGaps() bool {
 			awaited = awaited || f.feed.Updates.Awaited(now, h.id)
 		}
 	}
-	if 2*level <= len(f.hosts.chosen) || awaited {
+	most := 2*level >= len(f.hosts.chosen)
+	if patient := f.patient(most); !most || awaited && patient {
 		s.level = false
 		return true
 	}
@@ -67,6 +72,18 @@ func (f *Follower) hasGaps() bool {
 	}
 	// Two round trips let the inventories of farther hosts come.
 	return now < s.levelAt+2*f.survey.RoundTrip || !f.disk.Safe(s.levelMark)
+}
+
+// patient says whether a minority of hosts is still worth waiting for. A liar can seem to serve
+// for ever, so once the follower is level with most, only new updates buy time.
+func (f *Follower) patient(levelWithMost bool) bool {
+	s, limit := &f.standing, f.now.Mono+params.Lag
+	bought := time.Duration(f.updates-s.updates) * 2 * f.survey.RoundTrip / params.FetchWindow
+	s.patientUntil, s.updates = min(limit, s.patientUntil+bought), f.updates
+	if !levelWithMost {
+		s.patientUntil = limit
+	}
+	return f.now.Mono < s.patientUntil
 }
 
 // expire drops what is no longer listed. It goes by the certified epoch, so a clock that jumps loses nothing.

@@ -23,8 +23,8 @@ type Status struct {
 	// UpdateAge is how long ago it came, or 0 if none has.
 	UpdateAge time.Duration
 	RoundTrip time.Duration
-	// NeighbourEpoch is one that most neighbours have reached.
-	NeighbourEpoch uint64
+	// ClockIsWrong says that the wall clock is far from most neighbours'.
+	ClockIsWrong bool
 
 	// Neighbours is those that the peer must hear most of, which leaves out links that serve only
 	// a jury. Of them, Linked are connected, and all but the Silent are answering.
@@ -65,7 +65,7 @@ func (p *Peer) Status(now clock.Time) Status {
 			"observations_taken": p.counts.takenMail, "observations_refused": p.counts.refusedMail,
 		},
 	}
-	if s.NeighbourEpoch = p.survey.Epoch; p.feed.NewestAt > 0 {
+	if s.ClockIsWrong = p.survey.ClockIsWrong(now); p.feed.NewestAt > 0 {
 		s.UpdateAge = now.Mono - p.feed.NewestAt
 	}
 	for kind := wire.Reports; kind < wire.Kinds; kind++ {

@@ -47,7 +47,7 @@ func (s *server) describe() client.Status {
 		status.Error = peer.ErrNoEpoch.Error()
 	}
 	s.describeLinks(&status, facts.InForce)
-	facts.Status, facts.NeighbourEpoch, facts.UpdateAge = status, own.NeighbourEpoch, own.UpdateAge
+	facts.Status, facts.ClockIsWrong, facts.UpdateAge = status, own.ClockIsWrong, own.UpdateAge
 	status.Cause, status.Warnings = health.Cause(facts), health.Warnings(facts)
 	return status
 }

@@ -145,11 +145,11 @@ var ailments = []struct {
 	{"firewalled", []int{0}, func(*ward) {}, "warn ports peers dial " + nowhere, "let TCP port 1 "},
 
 	{"two are down", []int{1, 2}, stopped, "ok neighbours 4 of 6", ""},
-	{"half are down", []int{1, 2, 3}, stopped, "FAIL neighbours a node needs more than half, but 3 of 6 can be reached; not " + nowhere, "outgoing"},
+	{"most are down", []int{1, 2, 3, 4}, stopped, "FAIL neighbours a node needs half, but 2 of 6 can be reached; not " + nowhere, "outgoing"},
 	{"an exodus", []int{1, 2, 3, 4}, stale, "FAIL juries only 3 of 7 peers tried are there: unless this machine is cut off, so many are gone that no jury has a majority", "--leave"},
 	{"a bare majority", []int{1, 2, 3}, stale, "warn juries only 4 of 7", "--leave"},
 	{"stale for another reason", []int{1, 2}, stale, "ok juries 5 of 7", ""},
-	{"shunned", nil, func(w *ward) { w.answer.Heard = 3 }, "FAIL neighbours 6 of 6 can be reached, but only 3", "rosters"},
+	{"shunned", nil, func(w *ward) { w.answer.Heard = 2 }, "FAIL neighbours 6 of 6 can be reached, but only 2", "rosters"},
 
 	{"newcomer", nil, newcomer, "ok roster peer 7 joins with version 2", ""},
 	{"newcomer, not yet let in", nil, newcomer, "ok neighbours 7 of 7 can be reached", ""},

@@ -87,7 +87,7 @@ func (p *patient) checkNeighbours(ctx context.Context) Finding {
 		if s == nil {
 			return good("a follower draws them when it starts")
 		}
-		return doubt(fix, "%d of %d members are answering; the follower is stale unless more than half do", s.Heard, len(s.Neighbours))
+		return doubt(fix, "%d of %d members are answering; the follower is stale unless half do", s.Heard, len(s.Neighbours))
 	}
 	neighbours := overlay.New(p.genesis.ID(), p.roster).Neighbours(p.self.ID)
 	all, unreached := len(neighbours), p.dial(ctx, neighbours)
@@ -98,12 +98,12 @@ func (p *patient) checkNeighbours(ctx context.Context) Finding {
 		found += "; not " + strings.Join(unreached[:min(maxNamed, len(unreached))], ", ")
 	}
 	switch {
-	case 2*reached <= all:
-		return failure(fix, "a node needs more than half, but %s", found)
-	case s != nil && 2*s.Heard <= len(s.Neighbours):
+	case 2*reached < all:
+		return failure(fix, "a node needs half, but %s", found)
+	case s != nil && 2*s.Heard < len(s.Neighbours):
 		return failure("wait a few seconds; then tallyfold install a fresh copy of the rosters, in case this node missed some", "%s, but only %d are answering", found, s.Heard)
 	case s != nil || 3*reached < 2*all:
-		return doubt(fix, "%s; the node is stale unless more than half answer", found)
+		return doubt(fix, "%s; the node is stale unless half answer", found)
 	default:
 		return good("%s", found)
 	}

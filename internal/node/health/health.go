@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -22,8 +21,8 @@ type Facts struct {
 	Genesis *genesis.Genesis
 	// InForce is the roster version that governs the clock's epoch. Latest may be a later one.
 	InForce, Latest *roster.Roster
-	// NeighbourEpoch is one that most neighbours have reached.
-	NeighbourEpoch uint64
+	// ClockIsWrong says that Now is far from most neighbours' clocks.
+	ClockIsWrong bool
 	// UpdateAge is how long ago the newest update came, or 0 if none has.
 	UpdateAge time.Duration
 }
@@ -46,7 +45,7 @@ func finding(topic, fix, format string, args ...any) *client.Trouble {
 // bring about those below it, so the first that holds is the one to put right.
 func Cause(f Facts) *client.Trouble {
 	s, all := f.Status, len(f.Status.Neighbours)
-	required, epoch := f.InForce.PolicyUnder(f.Genesis).Protocol, f.Genesis.EpochAt(f.Now)
+	required := f.InForce.PolicyUnder(f.Genesis).Protocol
 	lag := time.Duration(s.UpdateLagMS) * time.Millisecond
 	switch {
 	case !s.Stale:
@@ -61,28 +60,28 @@ func Cause(f Facts) *client.Trouble {
 		return finding("roster", "wait", "this peer joins with roster %d, at %s", f.Latest.Version, f.start(f.Latest))
 	case !f.enrolled(f.InForce):
 		return finding("roster", "if you did not ask to leave, apply to join again", "this peer is not on roster %d", f.InForce.Version)
-	case 2*s.Heard <= all:
+	case 2*s.Heard < all:
 		return f.whyUnheard(required)
-	case f.NeighbourEpoch > epoch+1 || lag < -clock.Skew:
-		return finding("clock", setClock, "this machine's clock is behind the network's")
+	case f.ClockIsWrong:
+		return wrongClock()
 	case f.UpdateAge > 0 && f.UpdateAge < params.Fresh && lag > params.Fresh:
-		return finding("clock", setClock+"; if it is right, look for a lack of CPU or bandwidth",
-			"updates come %v after their time: this machine's clock is ahead, or they are that late", lag.Round(time.Second))
+		return finding("catching_up", "if this lasts, look for a lack of CPU or bandwidth", "updates come %v after their time", lag.Round(time.Second))
 	case f.UpdateAge > 0 && f.UpdateAge < params.Fresh:
 		return finding("catching_up", "wait a few seconds", "updates are arriving, and the node is fetching what it missed")
-	case f.NeighbourEpoch+1 < epoch:
-		return finding("juries", "check this machine's clock; "+dropThem,
-			"the neighbours are in epoch %d, and this clock says %d: either it is ahead, or no jury has signed since then", f.NeighbourEpoch, epoch)
 	default:
 		return finding("juries", dropThem, "%d of %d neighbours answer, but no jury is signing: more than half of a jury must be running and honest", s.Heard, all)
 	}
+}
+
+func wrongClock() *client.Trouble {
+	return finding("clock", setClock, "this machine's clock is far from its neighbours'")
 }
 
 func (f Facts) whyUnheard(required int) *client.Trouble {
 	s, all := f.Status, len(f.Status.Neighbours)
 	outdated := f.speaking(func(version int) bool { return version < required })
 	switch {
-	case 2*(s.Heard+outdated) > all:
+	case 2*(s.Heard+outdated) >= all:
 		return finding("protocol", "ask their operators to upgrade", "%d of %d neighbours do not speak protocol %d, which roster %d has switched on", outdated, all, required, f.InForce.Version)
 	case s.Heard == 0:
 		return finding("neighbours", "check this machine's network and firewall; tallyfold doctor tries the ways", "none of %d neighbours answers, so this node is probably cut off", all)
@@ -93,6 +92,9 @@ func (f Facts) whyUnheard(required int) *client.Trouble {
 
 // Warnings returns what has not stopped the node, but may stop it or its network.
 func Warnings(f Facts) (warnings []client.Trouble) {
+	if f.ClockIsWrong && !f.Status.Stale {
+		warnings = append(warnings, *wrongClock())
+	}
 	for _, w := range []*client.Trouble{f.absence(), f.comingProtocol(), f.leaving(), f.oldSeed(), f.fewAuthorities()} {
 		if w != nil {
 			warnings = append(warnings, *w)

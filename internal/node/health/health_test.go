@@ -18,27 +18,27 @@ func TestFindings(t *testing.T) {
 	stale := func(f *Facts, heard int) { f.Status.Stale, f.Status.Heard, f.UpdateAge = true, heard, time.Minute }
 
 	for want, change := range map[string]func(*Facts){
-		"":                             func(f *Facts) { f.Status.Heard = 25 },
-		"they can now stop":            func(f *Facts) { f.Status.Heard = 24 },
-		"when half of the peers are":   func(f *Facts) { f.Status.Heard = 19 },
-		"nothing new can be listed":    func(f *Facts) { f.Status.Heard, f.Status.Threshold = 19, 21 },
-		"speaks only up to 2":          func(f *Facts) { f.Latest = switching },
-		"29 of 29 neighbours do not":   func(f *Facts) { f.Latest, f.Status.Protocol = switching, 3 },
-		"drops this peer":              func(f *Facts) { f.Latest = dropping },
-		"needs every authority":        func(f *Facts) { f.Latest = fragile },
-		"8 days old":                   func(f *Facts) { f.Now = f.Now.Add(8 * 24 * time.Hour) },
-		"the disk has failed":          func(f *Facts) { stale(f, 29); f.Status.DiskError = "full" },
-		"has switched on protocol 3":   func(f *Facts) { stale(f, 0); f.InForce, f.Latest = switching, switching },
-		"no longer speak protocol 2":   func(f *Facts) { stale(f, 0); f.Status.Protocols[0].Version = 3 },
-		"do not speak protocol 3":      func(f *Facts) { stale(f, 0); f.InForce, f.Latest, f.Status.Protocol = switching, switching, 3 },
-		"not on roster 2":              func(f *Facts) { stale(f, 0); f.InForce, f.Latest = dropping, dropping },
-		"probably cut off":             func(f *Facts) { stale(f, 0) },
-		"half of the network is down":  func(f *Facts) { stale(f, 14) },
-		"no jury is signing":           func(f *Facts) { stale(f, 15) },
-		"clock is behind":              func(f *Facts) { stale(f, 29); f.NeighbourEpoch = 12 },
-		"clock is ahead":               func(f *Facts) { stale(f, 29); f.UpdateAge, f.Status.UpdateLagMS = time.Second, 20_000 },
-		"fetching what it missed":      func(f *Facts) { stale(f, 29); f.UpdateAge = time.Second },
-		"neighbours are in epoch 7, a": func(f *Facts) { stale(f, 29); f.NeighbourEpoch = 7 },
+		"":                            func(f *Facts) { f.Status.Heard = 25 },
+		"they can now stop":           func(f *Facts) { f.Status.Heard = 24 },
+		"when half of the peers are":  func(f *Facts) { f.Status.Heard = 19 },
+		"nothing new can be listed":   func(f *Facts) { f.Status.Heard, f.Status.Threshold = 19, 21 },
+		"speaks only up to 2":         func(f *Facts) { f.Latest = switching },
+		"29 of 29 neighbours do not":  func(f *Facts) { f.Latest, f.Status.Protocol = switching, 3 },
+		"drops this peer":             func(f *Facts) { f.Latest = dropping },
+		"needs every authority":       func(f *Facts) { f.Latest = fragile },
+		"8 days old":                  func(f *Facts) { f.Now = f.Now.Add(8 * 24 * time.Hour) },
+		"the disk has failed":         func(f *Facts) { stale(f, 29); f.Status.DiskError = "full" },
+		"has switched on protocol 3":  func(f *Facts) { stale(f, 0); f.InForce, f.Latest = switching, switching },
+		"no longer speak protocol 2":  func(f *Facts) { stale(f, 0); f.Status.Protocols[0].Version = 3 },
+		"do not speak protocol 3":     func(f *Facts) { stale(f, 0); f.InForce, f.Latest, f.Status.Protocol = switching, switching, 3 },
+		"not on roster 2":             func(f *Facts) { stale(f, 0); f.InForce, f.Latest = dropping, dropping },
+		"probably cut off":            func(f *Facts) { stale(f, 0) },
+		"half of the network is down": func(f *Facts) { stale(f, 14) },
+		"no jury is signing":          func(f *Facts) { stale(f, 15) },
+		"clock is far":                func(f *Facts) { stale(f, 29); f.ClockIsWrong = true },
+		"machine's clock":             func(f *Facts) { f.ClockIsWrong = true },
+		"20s after their time":        func(f *Facts) { stale(f, 29); f.UpdateAge, f.Status.UpdateLagMS = time.Second, 20_000 },
+		"fetching what it missed":     func(f *Facts) { stale(f, 29); f.UpdateAge = time.Second },
 	} {
 		neighbours := make([]uint32, 29)
 		f := Facts{
@@ -46,7 +46,7 @@ func TestFindings(t *testing.T) {
 				Peers: 30, Threshold: 4, Neighbours: neighbours, Heard: 29,
 				Protocol: 2, Protocols: []client.Speakers{{Version: 2, Neighbours: neighbours}},
 			},
-			Genesis: n.Genesis, Now: n.Genesis.StartOf(10), InForce: n.Roster, Latest: n.Roster, NeighbourEpoch: 10, UpdateAge: time.Second,
+			Genesis: n.Genesis, Now: n.Genesis.StartOf(10), InForce: n.Roster, Latest: n.Roster, UpdateAge: time.Second,
 		}
 		change(&f)
 		found := Warnings(f)
