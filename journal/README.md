@@ -72,5 +72,8 @@ wrong. In the order in which they came up:
 | [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin; the corpus through Postfix while a third lie |
 | [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
 | [pages](pages.md) | the status page, and the demo's live view |
+| [followers](followers.md) | using the list without being a member, and what that may cost members |
+| [policy](policy.md) | changing authorities, sources and the protocol by roster version |
+| [causes](causes.md) | saying why a node is stale, and warning first |
 | [operating](operating.md) | judging a clock, guarding the API, and trying the guide |
 | [near-keys](near-keys.md), [scopes](scopes.md) | three keys that near copies share, scored on real mail; clones against many domains |

@@ -148,3 +148,19 @@ func TestAKnownReportIsNotVerifiedAgain(t *testing.T) {
 		t.Error("its signature was checked")
 	}
 }
+
+func TestARetiredSourceSignsNothing(t *testing.T) {
+	n := rulestest.NewWith(sig.NewEd25519(), 5)
+	next := n.Next(2, func(d *roster.Draft) {
+		p := d.ChangePolicy(n.Genesis)
+		p.Sources = []sig.PublicKey{{}, p.Authorities[0]}
+	})
+	stamped := n.Report(rulestest.Item(1), 0, 2)
+	// Under ZIP-215 a signature of zeros holds for the key of zeros, which marks a retired source.
+	forged := stamped
+	forged.Evidence = slices.Clone(stamped.Evidence)
+	clear(forged.Evidence[evidence.Bytes-sig.SignatureSize:])
+	if n.CheckEvidence(stamped) != nil || next.CheckEvidence(stamped) == nil || next.CheckEvidence(forged) == nil {
+		t.Errorf("before: %v; after: %v; forged: %v", n.CheckEvidence(stamped), next.CheckEvidence(stamped), next.CheckEvidence(forged))
+	}
+}
