@@ -74,6 +74,7 @@ wrong. In the order in which they came up:
 | [pages](pages.md) | the status page, and the demo's live view |
 | [followers](followers.md) | using the list without being a member, and what that may cost members |
 | [policy](policy.md) | changing authorities, sources and the protocol by roster version |
+| [authorities](authorities.md) | services that agree on each version; invitations; dropping the absent; a day of 400,000 peers |
 | [causes](causes.md) | saying why a node is stale, and warning first |
 | [operating](operating.md) | judging a clock, guarding the API, and trying the guide |
 | [near-keys](near-keys.md), [scopes](scopes.md) | three keys that near copies share, scored on real mail; clones against many domains |

@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -87,7 +86,7 @@ func IsLink(text string) bool { return strings.HasPrefix(text, linkPrefix) }
 
 // ParseLink reads what String wrote.
 func ParseLink(text string) (Link, error) {
-	malformed := errors.New("that is not a whole invitation or link; it is one word that begins with " + linkPrefix)
+	malformed := fmt.Errorf("that is not a whole invitation or link, which begins with %q and has no spaces", linkPrefix)
 	parts := strings.Split(strings.TrimPrefix(text, linkPrefix), "/")
 	if !IsLink(text) || len(parts) < 2 || len(parts) > 3 {
 		return Link{}, malformed

@@ -18,10 +18,9 @@ import (
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
-const (
-	contactDomain sig.Domain = "contact"
-	directoryFile            = "authorities.json"
-)
+const contactDomain sig.Domain = "contact"
+
+const directoryFile = "authorities.json"
 
 // Contact says where an authority's service is. One from a founder's card has no date or signature, and nobody takes it from another.
 type Contact struct {

@@ -1,11 +1,12 @@
 // Package home reads and writes a node's folder:
 //
-//	node.toml      where it listens, and for whom
-//	keys/          its private key; two while it changes keys, and none for a follower
-//	genesis.json   what the network never changes
-//	rosters/       every version, as 1.roster, 2.roster and so on
-//	data/          its log, which it can do without
-//	lock           held by the running node
+//	node.toml         where it listens, and for whom
+//	keys/             its private key; two while it changes keys, and none for a follower
+//	genesis.json      what the network never changes
+//	rosters/          every version, as 1.roster, 2.roster and so on
+//	authorities.json  where the authorities' services are; see package remote
+//	data/             its log, which it can do without
+//	lock              held by the running node
 //
 // An authority has keys/, genesis.json and rosters/ too, and signed/, its record of
 // what it has signed. A source of stamps has ticket.secret beside its keys/. Every
