@@ -54,7 +54,7 @@ func (s *service) checkIn(key sig.PublicKey) remote.Answer {
 	if id, enrolled := s.base.Find(key); enrolled {
 		s.attendance.Hear(id)
 	}
-	answer.Latest, answer.Dropped = s.base.Roster.Version, s.registry.Dropped(key)
+	answer.Latest, answer.Dropped = s.Roster(0).Version, s.registry.Dropped(key)
 	answer.Next = registry.CheckInEvery(s.base.Roster.Len(), s.Genesis.Epoch, s.config.Absence.Duration)
 	return answer
 }

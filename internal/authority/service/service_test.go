@@ -161,6 +161,26 @@ func TestSpentInvitationIsRemembered(t *testing.T) {
 	}
 }
 
+// TestRestartsInMidVote restarts one of the only two authorities that are up, again and again, until they have signed.
+func TestRestartsInMidVote(t *testing.T) {
+	t.Parallel()
+	b, key := newBench(t), authoritytest.Key("applicant")
+	stops := []func(){b.start(0, false), b.start(1, false)}
+	request, joined := b.application(key, false), make(chan error)
+	go func() { joined <- b.join(key, request, ignore) }()
+	b.await("the request", func() bool { return len(b.status(0).Requests) > 0 || b.status(0).Version > 1 })
+	for i := 0; ; i++ {
+		select {
+		case err := <-joined:
+			check(t, err)
+			return
+		case <-time.After(time.Duration(i) * 20 * time.Millisecond):
+			stops[i%2]()
+			stops[i%2] = b.start(i%2, false)
+		}
+	}
+}
+
 func TestOfflineVersionReachesTheServices(t *testing.T) {
 	t.Parallel()
 	b := newBench(t)
