@@ -118,7 +118,7 @@ func checkUnits(t *testing.T, root string) {
 	// The units name programs by their installed paths, which verify wants to find.
 	moved := strings.NewReplacer("=/usr/bin/", "="+root+"/usr/bin/", "=/bin/kill", "=/bin/true")
 	units, _ := filepath.Glob(filepath.Join(root, "lib/systemd/system/*"))
-	if len(units) != 2 {
+	if len(units) != 3 {
 		t.Fatalf("the units are %v", units)
 	}
 	for _, unit := range units {

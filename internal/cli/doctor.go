@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -25,7 +26,7 @@ func newDoctor() *cobra.Command {
 changes nothing. It exits with 1 if a check fails, but not for a warning.`,
 		Args: cobra.NoArgs,
 	}
-	dir := cmd.Flags().String("dir", "", "the node's folder (default: this one if it has a node.toml, or else "+packagedDir+")")
+	dir := cmd.Flags().String("dir", "", "the node's folder (default: the first of ., node and follower that has a node.toml, or else "+packagedDir+")")
 	asJSON := cmd.Flags().Bool("json", false, "print the findings as JSON")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		findings := doctor.Examine(cmd.Context(), likelyDir(*dir))
@@ -46,8 +47,10 @@ func likelyDir(given string) string {
 	if given != "" {
 		return given
 	}
-	if _, err := os.Stat("node.toml"); err == nil {
-		return "."
+	for _, dir := range []string{".", "node", "follower"} {
+		if _, err := os.Stat(filepath.Join(dir, "node.toml")); err == nil {
+			return dir
+		}
 	}
 	return packagedDir
 }
