@@ -24,9 +24,9 @@ const (
 	Heartbeat = time.Second
 	// Silence is for how long a neighbour counts as heard. Promise 4 allows five seconds.
 	Silence = 4500 * time.Millisecond
-	// BulkWindow is how many bytes of batches, recounts and copies may be on their way down a link.
+	// BulkWindow is how many bytes of batches, recounts and copies may be on their way down a link, at most.
 	// The rest wait, so that on a slow line they hold up no heartbeat or ballot for long.
-	BulkWindow = 12 << 10
+	BulkWindow = 64 << 10
 	// MaxRoundTrip bounds the measured round trip from which timeouts are worked out.
 	MaxRoundTrip = 2 * time.Second
 	// Ban is for how long a neighbour that broke a rule is ignored for that kind of message.
@@ -107,8 +107,8 @@ const (
 	// MailPerSecond and MailBurst bound what a node takes from its relay, whatever the network's state.
 	MailPerSecond = 1050
 	MailBurst     = 10 * MailPerSecond
-	// RetryBurst is how many retries a reporter can save up. It earns one with each
-	// first try, so that an overloaded network gets at most twice its load.
+	// RetryBurst is how many retries a reporter can save up. It earns one with each first try,
+	// and each receipt. So an overloaded network gets little more than twice its load, and a backlog drains as fast as it is saved.
 	RetryBurst = 4096
 	// FailedAfter is how many timeouts in a row show a committee to have no majority. One shows only that a liar kept a receipt.
 	FailedAfter = 3
