@@ -53,3 +53,15 @@ protection for a small network. A share of the roster would be, but would stop a
 - We planted six bugs in the voting. Four were caught at once. A quorum of a mere majority, and a round that follows the clock backward, were not; each now has a test.
 - The first run of `make test-growth` complained of 120 reports. The test had asked for them in the current epoch, when they had expired, and not in their own.
 
+## Measured
+
+With epochs of five minutes and four authorities on loopback, the first roster was signed in 43 s, and `join` took 50 s.
+
+`make test-growth PEERS=200 EPOCH=10s` passed on its first run, on a machine with other work. It grew from 5 peers to 205 in three versions, the first with an
+authority down. It lost its founders and replaced an authority, and then 100 peers and another authority were killed. The survivors were ready 15 epochs later: 8 of
+absence, and two versions, because peers cross the limit at different times and the first to do so set off a vote. It checked 9,594 listings, 9,534 items
+that must not be listed, 12,095 counts and 8,436 saved reports, and found nothing wrong. No peer or authority lies in that test.
+
+[A day of 400,000 peers](../docs/roster.md#what-it-costs) is cheap in time and traffic. What we had not foreseen is the disk: the chain was made for a version a week, and keeps each
+whole, so 18 a day take 1.2 GB. Keeping differences would cure that, but not the memory, or a newcomer's need to check every version from the first.
+Those need a way to start from a recent version, which is not built.
