@@ -22,7 +22,7 @@ LONG     = ^Test(HardshipsCatchPlantedBugs|JunkBuriesNoRealCampaign|ABurstOfCamp
 # The packages that have tests behind the build tag `mail`.
 MAIL     = $(sort $(dir $(shell grep -rl '^//go:build mail' ./e2e)))
 
-.PHONY: build demo test test-long race test-mail lint ci dist generate soak fuzz bench scale score clean help
+.PHONY: build demo test test-long race test-mail test-growth lint ci dist generate soak fuzz bench scale score clean help
 
 build: ## Put tallyfold and tallylab in bin/
 	go build -o bin/ ./cmd/...
@@ -43,18 +43,25 @@ test-mail: out/sa ## Install Debian's mail software and Chromium, and test again
 	.ci/install $$(sed 's/#.*//' e2e/packages.txt)
 	TALLYFOLD_CORPUS=$(abspath out/sa) go test -tags mail -p 1 -timeout 30m $(MAIL)
 
+# make test-growth PEERS=200 EPOCH=10s
+PEERS ?= 20
+EPOCH ?= 6s
+
+test-growth: ## Found a network, grow it to $PEERS, replace its founders and lose half of it, under load
+	go test -tags growth -count 1 -v -timeout 30m ./e2e/growth -peers $(PEERS) -epoch $(EPOCH)
+
 lint: ## Check formatting, go.mod, vet and staticcheck
 	@unformatted=$$(gofmt -l .) && test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go mod tidy -diff
-	go vet -tags mail ./...
-	$(TOOL) staticcheck -tags mail ./...
+	go vet -tags mail,growth ./...
+	$(TOOL) staticcheck -tags mail,growth ./...
 
 ci: lint test test-long race ## All that CI checks, but for test-mail
 
-# make dist ARCHES=amd64 VERSION=1.0.0
-ARCHES ?= amd64 arm64
+# make dist ARCHES='amd64 arm64' VERSION=1.0.0
+ARCHES ?= $(shell go env GOARCH)
 
-dist: ## Put static binaries for Linux, as tarballs and Debian packages, in dist/; needs dpkg-deb
+dist: ## Put static binaries for Linux, as tarballs, Debian packages and container images, in dist/; needs dpkg-deb
 	contrib/dist.sh dist $(ARCHES)
 
 generate: ## Regenerate docs/openapi.json
@@ -100,4 +107,4 @@ clean: ## Remove what was built
 	rm -rf bin dist out
 
 help: ## List these targets
-	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "%-9s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-11s %s\n", $$1, $$2 }' Makefile

@@ -49,6 +49,13 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
 | [pages](pages.md) | the status page, and the demo's live view |
 
+| Joining and following | |
+|---|---|
+| [followers](followers.md) | using the list without being a member, and what that may cost members |
+| [policy](policy.md) | changing authorities, sources and the protocol by roster version |
+| [authorities](authorities.md) | services that agree on each version; invitations; dropping the absent; a day of 400,000 peers |
+| [causes](causes.md) | saying why a node is stale, and warning first |
+
 ## These stand in part
 
 Their measurements of a network are of the first protocol, or of the baseline.

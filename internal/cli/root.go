@@ -7,13 +7,25 @@ import (
 	"tallyfold.org/tallyfold/internal/program"
 )
 
+// Purpose says in a line what tallyfold is.
+const Purpose = "A peer-to-peer network that tells which items are widespread, though a third of its peers lie"
+
 // Main runs tallyfold, and returns its exit code.
-func Main() int {
+func Main() int { return program.Run("tallyfold", Purpose, Commands()...) }
+
+// Commands returns all of tallyfold's.
+func Commands() []*cobra.Command {
 	commands := []*cobra.Command{
 		newKeygen(),
 		newInit(),
 		newInstall(),
+		newJoin(),
+		newLeave(),
+		newMove(),
+		newRekey(),
+		newAuthority(),
 		newRun(),
+		newFollow(),
 		newMilter(),
 		newSenders(),
 		newFingerprint(),
@@ -28,5 +40,5 @@ func Main() int {
 		newRoster(),
 	}
 	completeFolders(commands)
-	return program.Run("tallyfold", "A peer-to-peer network that tells which items are widespread, though a third of its peers lie", commands...)
+	return commands
 }

@@ -1,11 +1,12 @@
 // Package home reads and writes a node's folder:
 //
-//	node.toml      where it listens, and for whom
-//	keys/          its private key; two while it changes keys
-//	genesis.json   what the network never changes
-//	rosters/       every version, as 1.roster, 2.roster and so on
-//	data/          its log, which it can do without
-//	lock           held by the running node
+//	node.toml         where it listens, and for whom
+//	keys/             its private key; two while it changes keys, and none for a follower
+//	genesis.json      what the network never changes
+//	rosters/          every version, as 1.roster, 2.roster and so on
+//	authorities.json  where the authorities' services are; see package remote
+//	data/             its log, which it can do without
+//	lock              held by the running node
 //
 // An authority has keys/, genesis.json and rosters/ too, and signed/, its record of
 // what it has signed. A source of stamps has ticket.secret beside its keys/. Every
@@ -45,7 +46,7 @@ func Open(dir string) (*Home, error) {
 	if h.Genesis, err = ReadGenesis(dir); err != nil {
 		return nil, err
 	}
-	if h.lock, err = lock(dir); err != nil {
+	if h.lock, err = Lock(dir); err != nil {
 		return nil, err
 	}
 	if err := h.read(); err != nil {
@@ -64,8 +65,10 @@ func (h *Home) read() (err error) {
 	if h.Rosters, err = ReadRosters(h.Dir); err != nil {
 		return err
 	}
-	if h.Keys, err = ReadKeys(h.Dir); err != nil {
-		return err
+	if !h.Config.Follower {
+		if h.Keys, err = ReadKeys(h.Dir); err != nil {
+			return err
+		}
 	}
 	return disk.MakeDir(h.DataDir())
 }
@@ -82,9 +85,9 @@ func (h *Home) SaveRoster(r *roster.Roster) error { return WriteRoster(h.Dir, r)
 // Close lets another process open the folder.
 func (h *Home) Close() error { return h.lock.Close() }
 
-// lock takes a lock that the kernel drops when its process dies, so that a crash
+// Lock takes the lock of a folder, which the kernel drops when its process dies, so that a crash
 // leaves nothing to clean up.
-func lock(dir string) (*os.File, error) {
+func Lock(dir string) (*os.File, error) {
 	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, disk.Secret)
 	if err != nil {
 		return nil, err
