@@ -45,6 +45,7 @@ func (b baselineBreak) run(t *testing.T) (*history.History, error) {
 }
 
 func TestWhatBrokeTheBaselineKeepsEveryPromise(t *testing.T) {
+	t.Parallel()
 	breaks := baselineBreaks(t)
 	for _, b := range breaks[:size(1, uint64(len(breaks)))] {
 		t.Run(fmt.Sprint(b.Workload, b.Seed), func(t *testing.T) {

@@ -28,6 +28,7 @@ func playJunk(t *testing.T, name string, o workload.Options) (*history.History, 
 
 // Six liars make 1,500 true items a second, which is what 333 make at 18 a second each.
 func TestJunkBuriesNoRealCampaign(t *testing.T) {
+	t.Parallel()
 	for _, scheme := range []string{"stamp", "claim"}[:size(0, 2)] {
 		t.Run(scheme, func(t *testing.T) {
 			t.Parallel()
@@ -49,6 +50,7 @@ func firstViolation(res *check.Result) error {
 
 // So few liars cannot fill a jury. This shows that each variant does what it says.
 func TestEveryKindOfJunkReachesTheNetwork(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"junk-aimed", "junk-hoarded", "junk-victims", "junk-paced", "junk"}[:size(1, 5)] {
 		for _, scheme := range []string{"stamp", "claim"}[:size(1, 2)] {
 			t.Run(name+" "+scheme, func(t *testing.T) {

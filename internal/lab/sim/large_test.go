@@ -9,6 +9,7 @@ import (
 
 // These networks are small, but work as the largest do: a sample, long paths and several juries.
 func TestALargeNetworksPartsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	cases := []struct {
 		workload                      string
 		nodes, hops, juries, jurySize int

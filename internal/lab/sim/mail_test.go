@@ -13,6 +13,7 @@ import (
 
 // TestMailOutlastsFaults offers peers 0 and 1 a message a second, while peer 0 is in trouble.
 func TestMailOutlastsFaults(t *testing.T) {
+	t.Parallel()
 	const messages = 20
 	for _, tc := range []struct{ fault, repair string }{
 		{trace.Kill, trace.Restart},

@@ -15,6 +15,7 @@ import (
 // Bytes change in the logs of running peers, while clients ask for tallies. No member may sign a
 // count below the reports that it gave receipts for.
 func TestNoCountIsBelowItsSignersReceipts(t *testing.T) {
+	t.Parallel()
 	for _, tc := range []rot{{victims: 8, bytes: 4}, {victims: 8, bytes: 40}, {victims: 24, bytes: 10}} {
 		for seed := range size(1, 3) {
 			t.Run(fmt.Sprintf("%d bytes at %d peers, seed %d", tc.bytes, tc.victims, seed), func(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 )
 
 func TestRememberedSignaturesAgreeWithRealOnes(t *testing.T) {
+	t.Parallel()
 	memo, plain := newSignatures(), sig.NewEd25519()
 	key, other := sig.FromSeed([32]byte{1}), sig.FromSeed([32]byte{2})
 	yes, no := slices.Concat(realPrefixes[0], []byte("yes")), slices.Concat(realPrefixes[0], []byte("no"))

@@ -20,6 +20,7 @@ func size(short, full uint64) uint64 {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	seeds := []uint64{0, 1, 2, 3, 4, 5, 6, 7}
 	for _, seed := range seeds[:size(2, uint64(len(seeds)))] {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -53,6 +54,7 @@ var regressions = []struct {
 }
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
 }
 
@@ -74,6 +76,7 @@ func needNoViolation(t *testing.T, h *history.History, err error) {
 }
 
 func TestRegressions(t *testing.T) {
+	t.Parallel()
 	for _, tc := range regressions[:size(1, uint64(len(regressions)))] {
 		t.Run(tc.what, func(t *testing.T) {
 			t.Parallel()
@@ -92,6 +95,7 @@ func judge(t *testing.T, seed uint64, h *history.History, err error) {
 }
 
 func TestWorkloadsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
 	none := new(0.0)
 	cases := []struct {
 		name  string

@@ -11,6 +11,7 @@ import (
 // Items of every size, some too widely held for one proof, while liars make the most of their tickets.
 // The checker demands of each the very listing and count that its sample proves.
 func TestListingsAndCountsFollowTheSample(t *testing.T) {
+	t.Parallel()
 	const nodes, items = 48, 96
 	for _, scheme := range []string{"stamp", "claim"}[:size(1, 2)] {
 		t.Run(scheme, func(t *testing.T) {
