@@ -54,7 +54,7 @@ common() { # ROOT
 	install -Dm644 contrib/systemd/tallyfold-milter.default "$1/etc/default/tallyfold-milter"
 	install -m644 -t "$doc" README.md
 	install -Dm644 -t "$doc/docs" docs/*.{md,png,json}
-	install -Dm644 -t "$doc/docs/results" docs/results/*.svg
+	find docs/results -name '*.svg' -exec install -Dm644 -t "$doc/docs/results" {} +
 	install -Dm644 -t "$doc/journal" journal/*.md
 	for example in contrib/*/; do
 		[[ $example =~ /(debian|man|systemd)/$ ]] || cp -r --no-preserve=mode "$example" "$doc/examples"

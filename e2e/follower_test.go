@@ -67,8 +67,7 @@ func TestAFollowerServesTheListThroughChangesAndFaults(t *testing.T) {
 	n.deliver(early, client.WaitDisk, 0, 1, 2, 3)
 	n.awaitListed(0, early, threshold)
 
-	// Nothing else in these tests listens on this address, so its ports stay free.
-	const api, dns = "127.0.77.1:7401", "127.0.77.1:7453"
+	api, dns := freeAddress(t), freeAddress(t)
 	program, status := filepath.Join(clustertest.Bin(t), "tallyfold"), n.current(0)
 	kill := n.spawn(program, "follow", "--dir", dir, "--api", api, "--dns", dns, fmt.Sprintf("%x@%s", []byte(status.Network), status.Address))
 	follower := client.New("http://"+api, nil)
