@@ -88,7 +88,7 @@ func TestLinksSpeakTheNewestCommonProtocol(t *testing.T) {
 	one, two, three := b.start(1), b.start(2), b.start(3)
 	one.newest, two.newest = next, next
 	one.knows(two.entry(), three.entry())
-	two.knows(one.entry())
+	two.knows(at(one.id))
 	three.knows(one.entry())
 	b.awaitLink(one, two)
 	b.awaitLink(one, three)

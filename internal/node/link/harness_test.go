@@ -63,13 +63,14 @@ func (n *node) entry() Neighbour { return at(n.id, n.Addr().String()) }
 
 func (n *node) knows(neighbours ...Neighbour) *node { n.SetNeighbours(neighbours); return n }
 
-// pair returns peers 1 and 2, linked.
+// pair returns peers 1 and 2, linked. Only 1 dials, for if both did at once, one
+// connection would later give way to the other, and a test would see the link fall.
 func (b *bed) pair() (*node, *node) {
 	one, two := b.start(1), b.start(2)
 	one.knows(two.entry())
-	two.knows(one.entry())
+	two.knows(at(one.id))
 	b.awaitLink(one, two)
-	return one, two
+	return one, two.knows(one.entry())
 }
 
 func (b *bed) poll(n *node) {
