@@ -1,4 +1,4 @@
-# All but test-mail and dist need only Go and make. Tools are pinned in tools/go.mod.
+# All but test-mail and dist need only Go and make, on Linux. Tools are pinned in tools/go.mod.
 
 TOOL := go tool -modfile=tools/go.mod
 
@@ -10,11 +10,20 @@ WORKLOAD ?= siege
 SEED     ?= 1
 NODES    ?= $(shell n=$$(($$(getconf _NPROCESSORS_ONLN) * 8)); echo $$((n < 24 ? 24 : n > 1000 ? 1000 : n)))
 
-# Simulations take every core, and would starve the tests that live by the wall
-# clock. So those run afterwards, and on a small machine one package at a time.
-TIMED    = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/clustertest/ || $$1 ~ /node\/link$$/ { print $$1 }')
-SMALL    = $(shell test "$$(nproc)" -ge 8 || echo -p 1)
-in-turn  = go test $1 $(SMALL) $(filter-out $(TIMED),$(shell go list ./...)); first=$$?; go test $1 $(SMALL) $(TIMED) && exit $$first
+# There are three kinds of package. Simulations take every core, and would starve the timed tests,
+# which live by the wall clock. So simulations get only the time that is left over. Timed tests come
+# after the quick ones, for one target at a time, and on a small machine one package at a time.
+SIMULATED = $(shell go list ./internal/lab/sim ./internal/lab/ambush)
+TIMED     = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | awk '/clustertest/ || $$1 ~ /node\/link$$/ { print $$1 }')
+QUICK     = $(filter-out $(SIMULATED) $(TIMED),$(shell go list ./...))
+SMALL     = $(shell test "$$(nproc)" -ge 8 || echo -p 1)
+
+define test-packages
+nice -n 19 go test $1 $(SIMULATED) & \
+go test $1 $(SMALL) $(QUICK); quick=$$?; \
+flock --close Makefile go test $1 $(SMALL) $(TIMED); timed=$$?; \
+wait $$! && exit $$((quick || timed))
+endef
 
 # The tests that take a minute or more of a core. `make test` leaves them to `make test-long`.
 LONG     = ^Test(HardshipsCatchPlantedBugs|JunkBuriesNoRealCampaign|ABurstOfCampaignsIsOutlived|ALargeNetworksPartsKeepEveryPromise|WhatBrokeTheBaselineKeepsEveryPromise|FloodsTakeNothingFromRealMail)$$
@@ -31,13 +40,13 @@ demo: build ## Watch a few dozen real nodes flag a spam campaign
 	@bin/tallylab demo
 
 test: ## Run all but the long tests, those on real processes included
-	@$(call in-turn,-timeout 30m -skip '$(LONG)')
+	@$(call test-packages,-timeout 30m -skip '$(LONG)')
 
 test-long: ## Run the long tests: floods, overload and planted bugs in the simulator
-	go test -timeout 60m -run '$(LONG)' ./internal/lab/...
+	nice -n 19 go test -timeout 60m -run '$(LONG)' ./internal/lab/...
 
 race: ## Run the short tests under the race detector
-	@$(call in-turn,-race -short -timeout 20m)
+	@$(call test-packages,-race -short -timeout 30m)
 
 test-mail: out/sa ## Install Debian's mail software and Chromium, and test against them; needs root and npm
 	.ci/install $$(sed 's/#.*//' e2e/packages.txt)
@@ -56,7 +65,7 @@ lint: ## Check formatting, go.mod, vet and staticcheck
 	go vet -tags mail,growth ./...
 	$(TOOL) staticcheck -tags mail,growth ./...
 
-ci: lint test test-long race ## All that CI checks, but for test-mail
+ci: lint test test-long race test-growth ## All that CI checks, but for test-mail
 
 # make dist ARCHES='amd64 arm64' VERSION=1.0.0
 ARCHES ?= $(shell go env GOARCH)

@@ -132,7 +132,8 @@ type largeNode struct {
 
 func runLarge(t *testing.T, dir, api string) largeNode {
 	cmd := exec.CommandContext(t.Context(), filepath.Join(clustertest.Bin(t), "tallyfold"), "run", "--dir", dir)
-	cmd.Env = append(os.Environ(), "GOGC=10") // As docs/operating.md advises for a network of this size.
+	// docs/operating.md advises this GOGC. Go keeps memory for each core, and the budget is for one.
+	cmd.Env = append(os.Environ(), "GOGC=10", "GOMAXPROCS=1")
 	started := time.Now()
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // It is killed with the context.
