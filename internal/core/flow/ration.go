@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -108,12 +109,17 @@ func (r *Ration) Charge(now time.Duration, holders []roster.ID) {
 }
 
 // Ranked is a bounded queue that serves the cheapest, and drops the dearest.
-// Prices that are within an eighth of each other count as equal, and then the oldest goes first.
+// Prices that are within an eighth of each other count as equal. Then the lowest lot goes first, and then the oldest.
 type Ranked[T any] struct {
-	ranks           [96]FIFO[sized[T]]
+	ranks           [96]FIFO[drawn[T]]
 	len             int
 	bytes, maxBytes int
 	dropped         uint64
+}
+
+type drawn[T any] struct {
+	sized[T]
+	lot uint64
 }
 
 // NewRanked returns a queue that holds so many bytes.
@@ -121,16 +127,25 @@ func NewRanked[T any](maxBytes int) *Ranked[T] { return &Ranked[T]{maxBytes: max
 
 func (q *Ranked[T]) rankOf(price float64) int { return min(int(8*price), len(q.ranks)-1) }
 
+func (q *Ranked[T]) insert(rank int, d drawn[T]) {
+	queue := &q.ranks[rank]
+	queue.Push(d)
+	waiting := queue.items[queue.head:]
+	at := sort.Search(len(waiting)-1, func(i int) bool { return waiting[i].lot > d.lot })
+	copy(waiting[at+1:], waiting[at:])
+	waiting[at] = d
+}
+
 // Push adds an item, and returns those that were dropped to make room.
-func (q *Ranked[T]) Push(price float64, item T, bytes int) (dropped []T) {
-	q.ranks[q.rankOf(price)].Push(sized[T]{item, bytes})
+func (q *Ranked[T]) Push(price float64, lot uint64, item T, bytes int) (dropped []T) {
+	q.insert(q.rankOf(price), drawn[T]{sized[T]{item, bytes}, lot})
 	q.len, q.bytes = q.len+1, q.bytes+bytes
 	for rank := len(q.ranks) - 1; q.bytes > q.maxBytes; {
 		if q.ranks[rank].Len() == 0 {
 			rank--
 			continue
 		}
-		s := q.ranks[rank].Pop()
+		s := q.ranks[rank].PopBack()
 		q.len, q.bytes, q.dropped = q.len-1, q.bytes-s.bytes, q.dropped+1
 		dropped = append(dropped, s.item)
 	}
@@ -150,7 +165,7 @@ func (q *Ranked[T]) Serve(looks int, price func(T) float64, take func(item T, pr
 		s := queue.Front()
 		now := price(s.item)
 		if dearer := q.rankOf(now); dearer > rank {
-			q.ranks[dearer].Push(queue.Pop())
+			q.insert(dearer, queue.Pop())
 			continue
 		}
 		if !take(s.item, now) {

@@ -67,7 +67,7 @@ func TestRankedServesTheCheapestAndDropsTheDearest(t *testing.T) {
 	q := flow.NewRanked[string](4)
 	var dropped, served []string
 	for _, name := range []string{"dear", "dearest", "first", "second", "risen"} {
-		dropped = append(dropped, q.Push(prices[name], name, 1)...)
+		dropped = append(dropped, q.Push(prices[name], 0, name, 1)...)
 	}
 	prices["risen"] = 2
 	q.Serve(100, func(name string) float64 { return prices[name] }, func(name string, price float64) bool {
@@ -79,5 +79,22 @@ func TestRankedServesTheCheapestAndDropsTheDearest(t *testing.T) {
 	}
 	if left := slices.Collect(q.All); !slices.Equal(left, []string{"dear"}) || q.State("") != (flow.Queue{Waiting: 1, Bytes: 1, Dropped: 1}) {
 		t.Errorf("what was refused must stay: %v, %+v", left, q.State(""))
+	}
+}
+
+func TestRankedKeepsAndServesTheSameItemsInWhateverOrderTheyCome(t *testing.T) {
+	for _, lots := range [][]uint64{{1, 2, 3, 4, 5}, {5, 4, 3, 2, 1}, {3, 5, 1, 4, 2}} {
+		q := flow.NewRanked[uint64](3)
+		for _, lot := range lots {
+			q.Push(0, lot, lot, 1)
+		}
+		var served []uint64
+		q.Serve(100, func(uint64) float64 { return 1 }, func(lot uint64, _ float64) bool {
+			served = append(served, lot)
+			return true
+		})
+		if !slices.Equal(served, []uint64{1, 2, 3}) {
+			t.Errorf("of %v it served %v", lots, served)
+		}
 	}
 }

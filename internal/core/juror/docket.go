@@ -29,8 +29,9 @@ type docket struct {
 	cases      map[key]*openCase
 	order      []*openCase // oldest first; closed ones are swept out
 	closed     map[key]closedCase
-	demanded   map[key]bool // by a proposal that waits
-	leniency   flow.Bucket  // for demanded proofs that are no news
+	demanded   map[key]bool          // by a proposal that waits
+	spared     flow.FIFO[*candidate] // demanded, and in no queue
+	leniency   flow.Bucket           // for demanded proofs that are no news
 	fetcher    *gossip.Fetcher
 }
 
@@ -175,8 +176,22 @@ func (j *Juror) queue(now role.Moment, c *candidate) {
 	case c.count == best.count && price < best.price(now):
 		j.candidates[c.key] = c
 	}
-	for _, dropped := range c.intake.queue.Push(price, c, c.bytes) {
-		j.withdraw(dropped)
+	// All jurors draw the same lot. When more comes than they can verify, they must choose alike, or no proposal gets a majority.
+	lot := binary.BigEndian.Uint64(c.key[:])
+	for _, dropped := range c.intake.queue.Push(price, lot, c, c.bytes) {
+		j.drop(dropped)
+	}
+}
+
+// drop withdraws a candidate that has lost its place in a queue, but spares a proposal's worth of those that are demanded.
+func (j *Juror) drop(c *candidate) {
+	if c.taken || !j.demanded[c.key] {
+		j.withdraw(c)
+		return
+	}
+	j.spared.Push(c)
+	if j.spared.Len() > rules.MaxEntries {
+		j.withdraw(j.spared.Pop())
 	}
 }
 

@@ -180,7 +180,7 @@ func (p *Prover) review(now role.Moment, w *watch) int {
 		queue = p.firsts
 	}
 	w.queued = ids(plan.holders)
-	for _, dropped := range queue.Push(p.ration.Price(now.Mono, w.queued), w, 128+4*len(w.queued)) {
+	for _, dropped := range queue.Push(p.ration.Price(now.Mono, w.queued), 0, w, 128+4*len(w.queued)) {
 		dropped.queued = nil
 		p.set(dropped, now.Mono+params.RecountEvery(p.seat.EpochLength()))
 	}
