@@ -89,7 +89,8 @@ func (m *Member) enqueue(from flow.Sender, a arrival) {
 }
 
 // batch makes this member's batch when its turn comes. Members take turns by seat,
-// so the first whose path brought a report spares the others from batching it.
+// so the first whose path brought a report spares the others from batching it. A turn's
+// batches go out together: any that left in a later tick would reach the next member after its own turn.
 func (m *Member) batch(now role.Moment) {
 	every := params.BatchEvery(m.seat.EpochLength())
 	offset := every * time.Duration(m.seat.Router.Place.Seat) / time.Duration(len(m.seat.Router.Mates)+1)
@@ -100,7 +101,7 @@ func (m *Member) batch(now role.Moment) {
 	maps.DeleteFunc(m.own, func(_ [32]byte, b *ownBatch) bool { return b.expires < now.Mono })
 
 	byEpoch, count := map[uint64][]arrival{}, 0
-	for m.arrivals.Len() > 0 && m.batching.Tokens(now.Mono) >= 1 && count < rules.MaxBatchReports {
+	for m.arrivals.Len() > 0 && m.batching.Tokens(now.Mono) >= 1 && count < params.TickReports {
 		a := m.arrivals.Pop()
 		s, known := m.exact(a.epoch, a.report)
 		m.change(a.epoch, a.report, func(s *slot) { s.queued = false })
@@ -111,11 +112,13 @@ func (m *Member) batch(now role.Moment) {
 			byEpoch[a.epoch], count = append(byEpoch[a.epoch], a), count+1
 		}
 	}
-	if count < rules.MaxBatchReports { // Otherwise the turn goes on in the next tick.
+	if count < params.TickReports { // Otherwise the turn goes on in the next tick.
 		m.turn = turn
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
-		m.publish(now, epoch, byEpoch[epoch])
+		for arrivals := range slices.Chunk(byEpoch[epoch], rules.MaxBatchReports) {
+			m.publish(now, epoch, arrivals)
+		}
 	}
 }
 
