@@ -208,7 +208,7 @@ func TestAFloodOnOneLinkDelaysNoOtherReport(t *testing.T) {
 	for s.own == nil {
 		s.Tick()
 	}
-	if last := s.own.Reports[len(s.own.Reports)-1]; last.Holder != 2 {
+	if first := s.batches[0].Reports; first[len(first)-1].Holder != 2 {
 		t.Error("the quiet holder's report is not in the first batch")
 	}
 }
