@@ -35,7 +35,7 @@ def list_a_rare_item(h):
 
 
 def forget_an_entry(h):
-    a = next(a for a in calm(h, "list") if a.entries)
+    a = next(a for a in calm(h, "list") if a.entries and a.node not in h.lost_disks(0, a.got))
     del a.entries[min(a.entries, key=lambda item: min(d.asked for d in h.deliveries[item]))]
 
 
