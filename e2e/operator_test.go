@@ -63,7 +63,9 @@ func TestDoctorBesideARealNode(t *testing.T) {
 	n := start(t, operatorsEpoch)
 	dir := n.node(0).Dir
 	n.expect(`ok +roster +peer 0 of 7(?s:.*)ok +ports.*\nok +juries.*\nok +neighbours +6 of 6.*\nok +node +current`, "doctor", "--dir", dir)
-	n.each(n.Kill, 1, 2, 3, 4)
+	n.each(n.Kill, 1, 2, 3)
+	n.expect(`warn +neighbours .*3 of 6(?s:.*)ok +node +current`, "doctor", "--dir", dir)
+	n.each(n.Kill, 4)
 	n.expect(`FAIL +neighbours .* 2 of 6 .*\n +Fix: .*\nFAIL +node +it is stale(?s:.*)a check failed`, "doctor", "--dir", dir)
 	n.expect(`State: +stale(?s:.*)not ready within 1s`, "status", "--dir", dir, "--wait", "1s")
 	if err := n.client(0).Ready(t.Context()); codeOf(err) != http.StatusServiceUnavailable {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 const (
@@ -142,7 +143,9 @@ func (tr *traffic) message() {
 		}
 	}
 	for _, m := range pick(staying, 1) {
-		tr.running.Go(func() { tr.awaitSaved(m, fingerprint, began, reportedIn[m]) })
+		for later := range uint64(rules.Hold) {
+			tr.running.Go(func() { tr.awaitSaved(m, fingerprint, began, reportedIn[m]+later) })
+		}
 	}
 }
 
@@ -182,7 +185,7 @@ func (tr *traffic) audit(m *machine, fingerprint string, began float64, holders 
 	tr.expect("once", m, !stranger && !twice && (tally.Count == nil || *tally.Count <= len(may)), "%.8s has holders %v, and may have %v", fingerprint, tally.Holders, may)
 }
 
-// awaitSaved checks that a report has receipts from most of a committee, two epochs after its mail came.
+// awaitSaved checks that a report has receipts from most of an epoch's committee, two epochs after its mail came.
 func (tr *traffic) awaitSaved(m *machine, fingerprint string, began float64, epoch uint64) {
 	report, err := m.api.Report(tr.ctx, fingerprint, "", epoch)
 	for report.State != client.Saved && tr.now() < began+2 && tr.ctx.Err() == nil {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -25,7 +26,7 @@ type followOptions struct {
 }
 
 func newFollow() *cobra.Command {
-	o := followOptions{config: home.Config{Follower: true}}
+	var o followOptions
 	cmd := &cobra.Command{
 		Use:   "follow [--dir DIR] NETWORK-ID@HOST:PORT",
 		Short: "Run a follower: a node that answers lookups without being a member",
@@ -36,8 +37,7 @@ against the network's id, and runs a follower until SIGINT or SIGTERM. On any me
 A follower takes the list from twelve members and checks every signature on it. It needs no
 key, no open port and nobody's permission. It reports nothing, so its mail does not count.
 
-The flags go into DIR/node.toml when that is first made. From then on "tallyfold run --dir DIR"
-starts the follower too.`,
+The flags go into DIR/node.toml. From then on "tallyfold run --dir DIR" starts the follower too.`,
 		Example: "  tallyfold follow --dir follower --pyzor 127.0.0.1:24441 9f2c…e1@mx.example.org:7400",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -50,7 +50,7 @@ starts the follower too.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.dir, "dir", "follower", "the follower's folder, which is made if need be")
-	flags.StringVar(&o.config.API, "api", home.DefaultAPI, "where it serves its HTTP API")
+	flags.StringVar(&o.config.API, "api", "", "where it serves its HTTP API (default "+home.DefaultAPI+")")
 	flags.StringVar(&o.config.Pyzor.Listen, "pyzor", "", "an `address` at which to answer Pyzor's clients")
 	flags.StringVar(&o.config.DNS.Listen, "dns", "", "an `address` at which to serve the list by DNS")
 	return cmd
@@ -82,14 +82,23 @@ func (o followOptions) prepare(ctx context.Context, out io.Writer, target string
 			return fmt.Errorf("asking %s for the network: %w; try another member's address", address, err)
 		}
 		fmt.Fprintf(out, "Going on with the rosters in %s, since asking %s failed: %v.\n", o.dir, address, err)
-		return nil
+		return o.saveFlags(config)
 	}
 	if err := keepNetwork(o.dir, g, chain); err != nil {
 		return err
 	}
 	describeNetwork(out, g, chain.Latest())
-	if !fresh {
+	return o.saveFlags(config)
+}
+
+// saveFlags writes the follower's settings, if they are new or a flag is given.
+func (o followOptions) saveFlags(config home.Config) error {
+	if config.Follower && o.config.API == "" && o.config.Pyzor.Listen == "" && o.config.DNS.Listen == "" {
 		return nil
 	}
-	return home.WriteConfig(o.dir, o.config)
+	config.Follower = true
+	config.API = cmp.Or(o.config.API, config.API, home.DefaultAPI)
+	config.Pyzor.Listen = cmp.Or(o.config.Pyzor.Listen, config.Pyzor.Listen)
+	config.DNS.Listen = cmp.Or(o.config.DNS.Listen, config.DNS.Listen)
+	return home.WriteConfig(o.dir, config)
 }

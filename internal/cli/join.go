@@ -92,8 +92,25 @@ func (o joinOptions) join(ctx context.Context, out io.Writer, text string) error
 			return err
 		}
 	}
+	if err := o.saveFlags(); err != nil {
+		return err
+	}
 	o.welcome(out, folder, keys)
 	return nil
+}
+
+// saveFlags puts --listen and --api in the settings of a peer that had no need to apply, such as a founder.
+func (o joinOptions) saveFlags() error {
+	if o.config.Listen == "" && o.config.API == "" {
+		return nil
+	}
+	config, err := home.ReadConfig(o.dir)
+	if err != nil {
+		return err
+	}
+	config.Listen = cmp.Or(o.config.Listen, config.Listen)
+	config.API = cmp.Or(o.config.API, config.API)
+	return home.WriteConfig(o.dir, config)
 }
 
 func keysOrNew(out io.Writer, dir string) ([]*sig.PrivateKey, error) {

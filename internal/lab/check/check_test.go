@@ -110,6 +110,7 @@ func TestOnce(t *testing.T) {
 		{"liars do", Kept, tally(4, []int{80, 81}, 0)},
 		{"an honest member counts a framer's report", Broken, func(s *story) { tally(4, committee, 0)(s); s.attack(2, "frame", 91) }},
 		{"a forged tally", Broken, func(s *story) { t := s.tally(8, 0, committee); t.Body.Tallies[0].Member = 9; s.Tally(t) }},
+		{"a tally signed for another question", Broken, func(s *story) { t := s.tally(8, 0, committee); t.Body.Nonce = "01"; s.Tally(t) }},
 		{"no answer", Untested, tally(0, nil)},
 	})
 	judgeStories(t, Once, "claim", []scene{
