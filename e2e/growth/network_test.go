@@ -166,7 +166,7 @@ func (n *network) found(authorities, peers int) (founders []*machine) {
 	}
 	for range peers {
 		m := n.newMachine("founder")
-		n.tallyfold("keygen", "--dir", m.dir, "--address", m.address(), "--listen", m.address(), "--api", m.apiAddress())
+		n.tallyfold("keygen", "--dir", m.dir, "--address", m.address())
 		args, founders = append(args, m.card()), append(founders, m)
 	}
 	n.link = regexp.MustCompile(`tallyfold:\S+`).FindString(n.tallyfold(args...))
@@ -178,7 +178,7 @@ func (n *network) found(authorities, peers int) (founders []*machine) {
 	}
 	n.await("the first roster", 5, func() bool { return n.latest() != nil })
 	for _, m := range founders {
-		n.start(m, "join", n.link)
+		n.start(m, "join", n.link, "--listen", m.address(), "--api", m.apiAddress())
 		n.enrol(m)
 	}
 	return founders

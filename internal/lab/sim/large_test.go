@@ -15,7 +15,7 @@ func TestALargeNetworksPartsKeepEveryPromise(t *testing.T) {
 		nodes, hops, juries, jurySize int
 	}{
 		{"hostile", 60, 2, 2, 30},
-		{"sampled", 120, 3, 2, 60},
+		{"sampled", 120, 3, 3, 30},
 		{"partition", 120, 2, 1, 120},
 	}
 	for _, tc := range cases[:size(0, uint64(len(cases)))] {

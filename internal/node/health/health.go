@@ -84,7 +84,7 @@ func (f Facts) whyUnheard(required int) *client.Trouble {
 	case 2*(s.Heard+outdated) >= all:
 		return finding("protocol", "ask their operators to upgrade", "%d of %d neighbours do not speak protocol %d, which roster %d has switched on", outdated, all, required, f.InForce.Version)
 	case s.Heard == 0:
-		return finding("neighbours", "check this machine's network and firewall; tallyfold doctor tries the ways", "none of %d neighbours answers, so this node is probably cut off", all)
+		return finding("neighbours", "check this machine's network and firewall; tallyfold doctor tries to reach each neighbour", "none of %d neighbours answers, so this node is probably cut off", all)
 	default:
 		return finding("neighbours", dropThem, "only %d of %d neighbours answer: half of the network is down, or cut off from this node", s.Heard, all)
 	}

@@ -44,7 +44,7 @@ type Config struct {
 func ReadConfig(dir string) (Config, error) {
 	c, err := disk.Load(filepath.Join(dir, configFile), maxSmallFile, decodeConfig)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = fmt.Errorf("%s is not a node's folder; name one with --dir, or make one with `tallyfold keygen` (%w)", dir, err)
+		err = fmt.Errorf("%s is not a node's folder; name one with --dir, or make one with `tallyfold join`, `follow` or `keygen` (%w)", dir, err)
 	}
 	return c, err
 }
