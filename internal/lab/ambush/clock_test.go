@@ -47,3 +47,38 @@ func TestAClaimByASlightlyFastClockCountsWithTheOthers(t *testing.T) {
 	n.nodes[holder].ahead = 0
 	n.await("the listing", 24*time.Second, func() bool { return n.count(item) > 0 })
 }
+
+// By its slow clock, all that the others offer it is of an epoch to come.
+func TestAWipedPeerWhoseSlowClockIsPutRightFetchesWhatItIgnored(t *testing.T) {
+	for _, wrongFor := range []time.Duration{time.Second, 4 * time.Second} {
+		t.Run(fmt.Sprint(wrongFor), func(t *testing.T) {
+			n := start(t)
+			n.run(rulestest.Epoch)
+			item, wiped := n.item(evidence.Stamp, 0), n.Layout.At(0, 1)
+			n.deliver(item, span(0, 4)...)
+			n.run(10 * time.Second)
+			tallied := n.status(wiped).TalliedReports
+			if tallied == 0 {
+				t.Fatal("the peer has nothing to lose")
+			}
+
+			n.boot(wiped)
+			n.nodes[wiped].ahead = -rulestest.Epoch
+			n.run(wrongFor)
+			n.nodes[wiped].ahead = 0
+			n.run(step)
+			n.during(10*time.Second, func() {
+				s := n.status(wiped)
+				if !s.CatchingUp && s.TalliedReports < tallied {
+					t.Fatalf("it says that it has caught up, with %d of %d reports", s.TalliedReports, tallied)
+				}
+				if !n.stale(wiped) && s.Listed == 0 {
+					t.Fatal("it is current, with an empty list")
+				}
+			})
+			if n.stale(wiped) || n.status(wiped).CatchingUp {
+				t.Error("it has not caught up")
+			}
+		})
+	}
+}

@@ -70,13 +70,16 @@ func (w *Workload) sample(rng *rand.Rand) {
 }
 
 // randomWide draws a network that is built as the largest are: most peers are not neighbours, paths have
-// up to three hops, and there may be two juries. Its committees, links and juries are a fraction
-// of the default sizes, which a third of liars would often capture. So it has a seventh at most.
+// up to three hops, and there may be two juries. A third of its peers lie. But two juries are so small
+// that a third would often capture one, so with those it has a seventh at most.
 func randomWide(seed uint64) *Workload {
 	const committee, mostLiars = 9, 6
 	rng := stream(seed, "wide")
 	nodes, juries := 4*committee+rng.IntN(2*committee+1), 1+rng.IntN(2)
-	s := scenario{name: "random", epochs: 3, liars: min(1.0/7, mostLiars/float64(nodes))}
+	s := scenario{name: "random", epochs: 3, liars: third}
+	if juries > 1 {
+		s.liars = min(1.0/7, mostLiars/float64(nodes))
+	}
 	s.script = func(s *script) {
 		s.fragile = true
 		randomScript(s)
