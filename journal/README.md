@@ -26,6 +26,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [one-queue](one-queue.md) | what a peer does when there is too much to do |
 | [signatures](signatures.md), [bls](bls.md) | which kind of signature is used where, and what each costs |
 | [probes](probes.md) | a receipt that only liars signed |
+| [turns](turns.md) | why members batched the same reports under load |
 | [tick](tick.md) | how often a peer acts |
 | [seed](seed.md) | dropping the beacon, and sizes that follow the roster |
 | [silent-links](silent-links.md) | recovering from a cut on any kernel |
