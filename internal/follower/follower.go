@@ -62,7 +62,8 @@ func New(cfg peer.Config, now clock.Time) (*Follower, error) {
 		links: route.NewLinks(), survey: route.NewSurvey(), hosts: hosts{bannedUntil: map[roster.ID]time.Duration{}},
 		versions: map[uint64]*rules.Version{}, juries: map[wire.Period][]*rules.Jury{},
 	}
-	f.feed = feed.New(f.disk, f.wants)
+	// Offers from the future count as gaps: the clock may be slow, and they would not be made again.
+	f.feed = feed.New(f.disk, func(p wire.Period) bool { return f.wants(p) || p.Epoch > f.now.Epoch })
 	f.advance(now)
 	err = f.disk.Replay(func(m wire.Message, body store.Ref) {
 		if m.Kind == wire.Update {

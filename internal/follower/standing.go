@@ -44,7 +44,8 @@ func (f *Follower) judge() {
 func (f *Follower) mayBegin(epoch uint64) bool {
 	started := f.now.Wall.Add(-f.now.Mono)
 	floor := max(f.standing.floor, f.now.Epoch, f.survey.Epoch)
-	return !f.standing.Gaps && epoch >= floor && f.feed.Newest.After(started)
+	caughtUp := !f.standing.Gaps && epoch >= floor && f.feed.Newest.After(started)
+	return caughtUp && !f.survey.ClockIsWrong(f.now.Time)
 }
 
 // hasGaps says whether the list may lack what members have. After a start or a cut, being level

@@ -19,12 +19,14 @@ import (
 // proofs have lately named it. An item's price is the mean of log(1 + level) over
 // its quietest holders, as many as a listing takes. The mean keeps junk from
 // riding on one honest holder, and the logarithm keeps one large relay from
-// making a real item dear.
+// making a real item dear. For a proof that is shorter than planned, the levels
+// count for less in proportion: few holders have no quiet ones to choose from.
 type Ration struct {
 	// allowance is the reports that may be let through whatever their price.
 	allowance Bucket
 
 	need    int
+	length  int     // reports in a planned proof
 	planned float64 // an honest holder's mean level at the planned rate
 	decay   time.Duration
 	// levels are as they were at levelsAt, so that decay takes no work until the next rescale.
@@ -33,15 +35,16 @@ type Ration struct {
 	scratch  []float32
 }
 
-// NewRation plans for so many reports a second, in proofs, from among the honest
+// NewRation plans for so many proofs a second, of some length, from among the honest
 // two thirds of some peers. Its allowance holds what is planned for an epoch.
-func NewRation(perSecond float64, peers, need int, epoch time.Duration) *Ration {
+func NewRation(proofs float64, length, peers, need int, epoch time.Duration) *Ration {
+	perSecond := proofs * float64(length)
 	perHolder := perSecond / (float64(peers) * 2 / 3)
 	// A holder must be seen about once while it is remembered, or loud and quiet look the same.
 	decay := max(params.LevelDecay, time.Duration(min(1/perHolder, epoch.Seconds())*float64(time.Second)))
 	return &Ration{
 		allowance: NewBucket(params.RationFactor*perSecond, perSecond*epoch.Seconds()),
-		need:      need, planned: max(1, perHolder*decay.Seconds()), decay: decay, levels: map[roster.ID]float32{},
+		need:      need, length: length, planned: max(1, perHolder*decay.Seconds()), decay: decay, levels: map[roster.ID]float32{},
 	}
 }
 
@@ -62,7 +65,7 @@ func (r *Ration) fading(now time.Duration) float64 {
 
 // Price returns the price of an item with these holders.
 func (r *Ration) Price(now time.Duration, holders []roster.ID) float64 {
-	fade := r.fading(now)
+	weight := r.fading(now) * min(1, float64(len(holders))/float64(r.length))
 	r.scratch = r.scratch[:0]
 	for _, holder := range holders {
 		r.scratch = append(r.scratch, r.levels[holder])
@@ -70,7 +73,7 @@ func (r *Ration) Price(now time.Duration, holders []roster.ID) float64 {
 	slices.Sort(r.scratch)
 	quietest, sum := r.scratch[:min(r.need, len(holders))], 0.0
 	for _, level := range quietest {
-		sum += math.Log1p(float64(level) * fade)
+		sum += math.Log1p(float64(level) * weight)
 	}
 	return sum / float64(max(1, len(quietest)))
 }

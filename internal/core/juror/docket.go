@@ -83,9 +83,8 @@ func newDocket(seat role.Seat) docket {
 	}
 	sizes := seat.Sizes()
 	for i, reports := range []int{sizes.Need, min(sizes.Sample, params.RecountFactor*sizes.Need)} {
-		perSecond := float64(sizes.PlannedListings*reports) / float64(sizes.Juries)
 		d.intakes[i] = intake{
-			flow.NewRation(perSecond, seat.Rules.Roster.Len(), sizes.Need, seat.EpochLength()),
+			flow.NewRation(float64(sizes.PlannedListings)/float64(sizes.Juries), reports, seat.Rules.Roster.Len(), sizes.Need, seat.EpochLength()),
 			flow.NewRanked[*candidate](params.WaitingBytes),
 		}
 	}

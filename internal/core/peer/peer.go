@@ -68,7 +68,7 @@ func New(cfg Config, now clock.Time) (*Peer, error) {
 		links: route.NewLinks(), survey: route.NewSurvey(), inbox: flow.NewScheduler[incoming](),
 		bans: map[offence]time.Duration{}, mail: flow.NewBucket(params.MailPerSecond, params.MailBurst),
 	}
-	p.feed = feed.New(p.disk, p.wantsUpdates)
+	p.feed = feed.New(p.disk, p.missesUpdates)
 	p.advance(now)
 	if err := p.disk.Replay(p.replay); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)

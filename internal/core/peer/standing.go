@@ -127,10 +127,12 @@ func (p *Peer) patient(levelWithMost bool) bool {
 // mayBegin says whether a peer that has just started may answer with an epoch.
 //
 // No earlier answer was ahead of its own clock, so the clock's epoch is a floor, and an empty or old disk cannot
-// take the epoch back. That is also the epoch whose list it fetches. The log and the neighbours stand in for a clock that was set back.
+// take the epoch back. That is also the epoch whose list it fetches. The log and the neighbours stand in for a clock that was set back,
+// and one that they show to be wrong is no floor at all.
 func (p *Peer) mayBegin(epoch uint64) bool {
 	// The start is dated by the clock as it is now, so that putting a fast one right takes effect.
 	started := p.now.Wall.Add(-p.now.Mono)
 	floor := max(p.standing.floor, p.now.Epoch, p.survey.Epoch)
-	return !p.standing.Gaps && epoch >= floor && p.feed.Newest.After(started)
+	caughtUp := !p.standing.Gaps && epoch >= floor && p.feed.Newest.After(started)
+	return caughtUp && !p.survey.ClockIsWrong(p.now.Time)
 }

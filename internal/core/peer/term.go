@@ -103,7 +103,7 @@ func (p *Peer) takeSeat(t *term) {
 	}
 	t.seat = role.Seat{Rules: t.rules, Router: route.NewRouter(t.rules.Layout, p.self), Self: p.self, Key: key}
 	t.reporter = reporter.New(t.seat, p.disk, p.feed.List, p.random)
-	t.member = member.New(t.seat, p.disk, p.feed.List, p.keeps, p.now)
+	t.member = member.New(t.seat, p.disk, p.feed.List, p.misses, p.now)
 	t.prover = prover.New(t.seat, t.member, p.feed.List)
 	p.calendar.reviewAt = 0
 }
@@ -137,6 +137,10 @@ func (p *Peer) keeps(epoch uint64) bool {
 	}
 	return epoch <= p.cfg.Genesis.EpochAt(p.now.Wall.Add(2*clock.Skew))
 }
+
+// misses says whether the peer is behind a neighbour that has things of an epoch, and it has not. That is
+// so of those from the future too: its clock may be slow, and nobody would offer them again once that is put right.
+func (p *Peer) misses(epoch uint64) bool { return p.keeps(epoch) || epoch > p.now.Epoch }
 
 // mayCertify says whether a period's juries make valid updates. The peer must have its version.
 func (p *Peer) mayCertify(period wire.Period) bool {

@@ -8,11 +8,11 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// wantsUpdates says whether a period's updates could add to the list. So could those of a
+// missesUpdates says whether a period's updates could add to the list. So could those of a
 // roster version that the peer lacks: while most neighbours have some, its list has gaps.
-func (p *Peer) wantsUpdates(period wire.Period) bool {
+func (p *Peer) missesUpdates(period wire.Period) bool {
 	listed := period.Epoch+rules.Retain >= p.now.Epoch
-	return listed && p.keeps(period.Epoch)
+	return listed && p.misses(period.Epoch)
 }
 
 func (p *Peer) takeUpdate(in incoming) (work params.Work, honest bool) {
@@ -21,7 +21,8 @@ func (p *Peer) takeUpdate(in incoming) (work params.Work, honest bool) {
 		return 0, false
 	}
 	// An update from a jury that has retired is no lie: its sender may not know of the next version.
-	if p.rosters.Version(u.Version) == nil || !p.wantsUpdates(u.Period) || !p.mayCertify(u.Period) {
+	timely := p.missesUpdates(u.Period) && p.keeps(u.Epoch)
+	if p.rosters.Version(u.Version) == nil || !timely || !p.mayCertify(u.Period) {
 		return 0, true
 	}
 	name := feed.NameOf(u.Digest())

@@ -72,10 +72,10 @@ type plan struct {
 // New returns a prover that watches nothing.
 func New(seat role.Seat, tally Tally, list role.List) *Prover {
 	sizes, v := seat.Sizes(), seat.Rules
-	planned := float64(sizes.PlannedListings*min(sizes.Sample, params.RecountFactor*sizes.Need)) / float64(v.Layout.Committees())
+	planned := float64(sizes.PlannedListings) / float64(v.Layout.Committees())
 	return &Prover{
 		seat: seat, tally: tally, list: list, watches: map[evidence.Item]*watch{},
-		ration: flow.NewRation(planned, v.Roster.Len(), sizes.Need, seat.EpochLength()),
+		ration: flow.NewRation(planned, min(sizes.Sample, params.RecountFactor*sizes.Need), v.Roster.Len(), sizes.Need, seat.EpochLength()),
 		firsts: flow.NewRanked[*watch](params.WaitingBytes), repeats: flow.NewRanked[*watch](params.WaitingBytes),
 	}
 }

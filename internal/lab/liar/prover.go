@@ -175,7 +175,13 @@ func (l *Liar) pad(p *plot) {
 	if l.Does(trace.Inflate) && (!l.Does(trace.Pad) || l.oneIn(2)) {
 		count = 8 * len(proof.Reports)
 	}
+	own := func(r evidence.Report) bool { return r.Holder == l.self }
+	held := slices.ContainsFunc(proof.Reports, own)
 	proof.Reports = l.padded(p, proof.Item, proof.Reports, min(count, p.Sizes().Sample))
+	// Its own claim would be true, and the checker expects those only of inflate.
+	if i := slices.IndexFunc(proof.Reports, own); i >= 0 && !held && !l.Does(trace.Inflate) {
+		proof.Reports[i] = l.counterfeit(proof.Item, l.self)
+	}
 	l.pressFalse(p, []rules.Proof{proof})
 }
 
