@@ -118,9 +118,8 @@ type calendar struct {
 	former   []roster.ID
 	formerTo uint64
 
-	epoch      uint64
-	reviewedAt clock.Time
-	reviewAt   time.Duration
+	epoch    uint64
+	reviewAt time.Duration
 }
 
 // keptEpochs is how many epochs before the current one are kept: the tally of the oldest needs the one before it.
@@ -173,7 +172,7 @@ func (p *Peer) keepCalendar() {
 	if p.now.Mono < c.reviewAt && p.now.Epoch == c.epoch {
 		return
 	}
-	if p.now.Epoch < c.epoch || p.now.LeaptSince(c.reviewedAt) {
+	if p.now.Epoch < c.epoch {
 		p.compareAnew()
 	}
 	if p.now.Epoch != c.epoch {
@@ -184,10 +183,10 @@ func (p *Peer) keepCalendar() {
 	for t := range p.seatedTerms {
 		p.keepJurors(t)
 	}
-	c.reviewedAt, c.reviewAt = p.now.Time, p.now.Mono+params.Heartbeat/2
+	c.reviewAt = p.now.Mono + params.Heartbeat/2
 }
 
-// compareAnew is for a clock that has been put right. Until then the peer ignored offers of what seemed to have expired, or to be yet to come.
+// compareAnew is for a clock that has been set back. While it was fast, the peer ignored offers of what seemed to have expired.
 func (p *Peer) compareAnew() {
 	p.feed.Updates.DoubtAll(p.now.Mono)
 	for t := range p.seatedTerms {
