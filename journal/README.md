@@ -55,6 +55,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [followers](followers.md) | using the list without being a member, and what that may cost members |
 | [policy](policy.md) | changing authorities, sources and the protocol by roster version |
 | [authorities](authorities.md) | services that agree on each version; invitations; dropping the absent; a day of 400,000 peers |
+| [large](large.md) | a slice of 400,000 peers; why junk stopped a jury there, and what an aimed flood still does |
 | [causes](causes.md) | saying why a node is stale, and warning first |
 
 ## These stand in part
