@@ -17,3 +17,9 @@ type Time struct {
 
 // Add returns the reading d later.
 func (t Time) Add(d time.Duration) Time { return Time{t.Wall.Add(d), t.Mono + d} }
+
+// LeaptSince says whether the wall clock has been put forward, by more than Skew, since an earlier reading.
+func (t Time) LeaptSince(earlier Time) bool {
+	byWall := t.Wall.Round(0).Sub(earlier.Wall) // Round drops Go's own monotonic reading.
+	return !earlier.Wall.IsZero() && byWall > t.Mono-earlier.Mono+Skew
+}

@@ -79,7 +79,7 @@ func New(cfg peer.Config, now clock.Time) (*Follower, error) {
 
 func (f *Follower) advance(now clock.Time) {
 	epoch := max(1, f.cfg.Genesis.EpochAt(now.Wall))
-	if epoch < f.now.Epoch { // While the clock was fast, offers of what seemed to have expired were ignored.
+	if epoch < f.now.Epoch || now.LeaptSince(f.now.Time) { // While the clock was wrong, offers of other epochs were ignored.
 		f.feed.Updates.DoubtAll(now.Mono)
 	}
 	f.now = role.Moment{Time: now, Epoch: epoch, RoundTrip: f.survey.RoundTrip}

@@ -118,8 +118,9 @@ type calendar struct {
 	former   []roster.ID
 	formerTo uint64
 
-	epoch    uint64
-	reviewAt time.Duration
+	epoch      uint64
+	reviewedAt clock.Time
+	reviewAt   time.Duration
 }
 
 // keptEpochs is how many epochs before the current one are kept: the tally of the oldest needs the one before it.
@@ -172,7 +173,7 @@ func (p *Peer) keepCalendar() {
 	if p.now.Mono < c.reviewAt && p.now.Epoch == c.epoch {
 		return
 	}
-	if p.now.Epoch < c.epoch {
+	if p.now.Epoch < c.epoch || p.now.LeaptSince(c.reviewedAt) {
 		p.compareAnew()
 	}
 	if p.now.Epoch != c.epoch {
@@ -183,10 +184,10 @@ func (p *Peer) keepCalendar() {
 	for t := range p.seatedTerms {
 		p.keepJurors(t)
 	}
-	c.reviewAt = p.now.Mono + params.Heartbeat/2
+	c.reviewedAt, c.reviewAt = p.now.Time, p.now.Mono+params.Heartbeat/2
 }
 
-// compareAnew is for a clock that has been set back. While it was fast, the peer ignored offers of what seemed to have expired.
+// compareAnew is for a clock that has been put right. Until then the peer ignored offers of what seemed to have expired, and misdated its start.
 func (p *Peer) compareAnew() {
 	p.feed.Updates.DoubtAll(p.now.Mono)
 	for t := range p.seatedTerms {

@@ -50,10 +50,12 @@ func TestAClaimByASlightlyFastClockCountsWithTheOthers(t *testing.T) {
 
 // By its slow clock, all that the others offer it is of an epoch to come.
 func TestAWipedPeerWhoseSlowClockIsPutRightFetchesWhatItIgnored(t *testing.T) {
-	for _, wrongFor := range []time.Duration{time.Second, 4 * time.Second} {
-		t.Run(fmt.Sprint(wrongFor), func(t *testing.T) {
+	for _, c := range []struct{ slow, wrongFor time.Duration }{
+		{rulestest.Epoch, time.Second}, {rulestest.Epoch, 4 * time.Second}, {5 * rulestest.Epoch, 4 * time.Second},
+	} {
+		t.Run(fmt.Sprint(c.slow, c.wrongFor), func(t *testing.T) {
 			n := start(t)
-			n.run(rulestest.Epoch)
+			n.run(c.slow)
 			item, wiped := n.item(evidence.Stamp, 0), n.Layout.At(0, 1)
 			n.deliver(item, span(0, 4)...)
 			n.run(10 * time.Second)
@@ -62,9 +64,8 @@ func TestAWipedPeerWhoseSlowClockIsPutRightFetchesWhatItIgnored(t *testing.T) {
 				t.Fatal("the peer has nothing to lose")
 			}
 
-			n.boot(wiped)
-			n.nodes[wiped].ahead = -rulestest.Epoch
-			n.run(wrongFor)
+			n.bootAhead(wiped, -c.slow)
+			n.run(c.wrongFor)
 			n.nodes[wiped].ahead = 0
 			n.run(step)
 			n.during(10*time.Second, func() {

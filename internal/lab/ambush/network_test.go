@@ -92,8 +92,11 @@ func (n *network) begin() {
 }
 
 // boot starts a peer on an empty disk, and links it to the others.
-func (n *network) boot(id roster.ID) {
-	p := &node{started: n.elapsed}
+func (n *network) boot(id roster.ID) { n.bootAhead(id, 0) }
+
+// bootAhead is boot with a clock that is fast, or slow.
+func (n *network) bootAhead(id roster.ID, ahead time.Duration) {
+	p := &node{started: n.elapsed, ahead: ahead}
 	n.nodes[id] = p
 	cfg := peer.Config{
 		Genesis: n.Genesis, Network: sig.NewNetworkWith(n.Genesis.ID(), &p.signatures), Rosters: []*roster.Roster{n.Roster},
