@@ -22,7 +22,8 @@ import (
 // making a real item dear. For a proof that is shorter than planned, the levels
 // count for less in proportion: few holders have no quiet ones to choose from.
 type Ration struct {
-	// allowance is the reports that may be let through whatever their price.
+	// allowance is the reports that may be let through whatever their price. Junk takes all that
+	// real mail leaves, so it is no more than is planned, which is what the peers on the paths can carry.
 	allowance Bucket
 
 	need    int
@@ -43,7 +44,7 @@ func NewRation(proofs float64, length, peers, need int, epoch time.Duration) *Ra
 	// A holder must be seen about once while it is remembered, or loud and quiet look the same.
 	decay := max(params.LevelDecay, time.Duration(min(1/perHolder, epoch.Seconds())*float64(time.Second)))
 	return &Ration{
-		allowance: NewBucket(params.RationFactor*perSecond, perSecond*epoch.Seconds()),
+		allowance: NewBucket(perSecond, perSecond*epoch.Seconds()),
 		need:      need, length: length, planned: max(1, perHolder*decay.Seconds()), decay: decay, levels: map[roster.ID]float32{},
 	}
 }

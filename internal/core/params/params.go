@@ -146,9 +146,7 @@ func RecountEvery(epoch time.Duration) time.Duration { return epoch / 2 }
 
 // Fairness among listings: see flow.Ration.
 const (
-	// RationFactor is how many times the planned rate is let through without asking whose it is.
-	RationFactor = 2
-	// LoudFactor is how many times the planned level makes holders too loud to be heard beyond that.
+	// LoudFactor is how many times the planned level makes holders too loud to be heard beyond the planned rate.
 	LoudFactor = 4
 	// LevelDecay is the least time over which a holder's level is remembered.
 	LevelDecay = 10 * time.Second
