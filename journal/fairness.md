@@ -23,13 +23,26 @@ Jurors keep their own levels, so they disagree. A voter therefore allows twice t
 | `junk` | 54, 48% busy | 2.8 s | 0 | 42,778 of 110,000 |
 | `siege` under `claim`, as first built | 54, 73% busy | 12.9 s | 1,168 | 40,777 |
 
-[performance.md](../docs/performance.md) has the runs after the change below.
+[performance.md](../docs/performance.md) has the runs after the changes below.
 
 ## What failed
 
-**A flood of shared claims starved real recounts.** Each junk item had 333 holders, so its recount was 26 kB. We had kept loud listings apart from quiet ones, but had one class for all recounts.
-So junk sank the proposals that real counts rode in. And a juror verified whatever a proposal demanded before anything else, so junk recounts also filled every tick, and first listings waited 4.5 s at the median.
-Now quiet proofs of either kind go before loud ones, however those are demanded. A voter also fetched every recount that its mates announced, 3.5 MB/s of them; now it waits for a proposal.
+**A flood of shared claims starved real recounts.** In `siege` under `claim`, 167 liars all claim the same 500 items a second. Each of those is listed with four holders, and then recounted with 167.
+Real items with six holders stayed at a count of four. We guessed wrong twice. Each row is one run of seed 9004, and has the changes of those above it.
+
+| the guess | the change | counts broken, of 4,479 items | flag p50, p99 |
+|---|---|--:|--:|
+| | as first built | 1,165 | not kept, 12.9 s |
+| junk's recounts sink the proposals, and fill the jurors' ticks | quiet proofs are verified first, loud recounts are proposed apart, and a voter fetches a recount only when it is proposed (`0f813e0`) | 1,035 | 9.5, 26 s |
+| six holders have no quiet four to choose from, so they look as loud as junk | a short proof's levels count for less (`2cc013c`) | 685 | 4.7, 24 s |
+| members send more recounts than their paths can carry | the allowance is the planned rate, and not twice that (`6cfa8ec`) | **0** | 2.5, 5.5 s |
+
+The queues' metrics gave it away: the loss was not at the jury, but at ordinary peers, in `repeats`. Junk takes whatever the allowance leaves, so every member sent twice the planned recounts, to each of the jury's committees.
+By arithmetic that is 90 ms of checking a second at each peer, in a queue that has 100. A queue's turns go by sender, and the sender of real and junk recounts is the same honest member, so both were dropped alike.
+The cure removed a tunable. Recounts fell from 235 to 91 kB/s.
+
+The last row also has two changes made for other reasons, [turns](turns.md) and [choosing alike](large.md), and we did not run it without the two wrong guesses, which stay in. So the credit is not certain.
+The simulator was no help: 40 peers keep the promise, and 100 take over five minutes to play.
 
 **More junk gets through than the design reckoned.** Levels and the burst start afresh with each jury, which at 20 s epochs is often. And each proposer admits its own choice before it sees the others'.
 

@@ -27,7 +27,7 @@ with the machine oversubscribed, 3.9 s. So 10,000 take from 6 to 11 core-hours. 
 Networks with several hops or juries at first had a seventh of liars, since we feared that a third would capture a jury, or block every path, by luck alone.
 A reviewer tried a third. All 55 seeds with one jury passed, so those have a third again. Of 50 with two juries 3 failed, so those keep a seventh.
 In two of the three, liars had 10 of a jury's 18 seats. The third, seed 637, was a bug. A wiped peer whose clock was 34 s slow ignored all offers as being of
-epochs to come. When the clock was put right it answered from an empty list, and signed a count of 0. A peer now compares anew after its clock is put forward, as it did when it was set back.
+epochs to come. When the clock was put right it answered from an empty list, and signed a count of 0. A peer now compares anew after its clock is put forward, as it did when it was set back. [long-soak-second](long-soak-second.md) has the rest of that.
 
 The seeds that once broke a promise keep their traces (`workload.Basic`; a hash holds them). But the simulator draws mishaps and delays from the same
 stream as the peers' own randomness, so they no longer replay the old accidents. They are only a few more random runs.

@@ -232,7 +232,8 @@ func (s *slice) judgeCount(f *auditedItem, r *SliceResult) {
 	}
 }
 
-// judgeTally checks promise 3 as package check does: a tally has every saved report, and counts none twice.
+// judgeTally checks promise 3 more loosely than package check: a tally that an honest member has signed has every saved
+// report, and counts none twice. One that fails, or that none has signed, only lowers Tallied.
 func (s *slice) judgeTally(f *auditedItem, asker *node, r *SliceResult) {
 	saved := slices.Clone(f.saved)
 	r.Reported, r.Saved = r.Reported+len(f.reported), r.Saved+len(saved)
@@ -250,12 +251,18 @@ func (s *slice) judgeTally(f *auditedItem, asker *node, r *SliceResult) {
 			s.violate("promise 3: %v has %d reports, and peer %d counts %d", f.item, len(f.reported), t.Member, t.Count)
 		}
 	}
+	for i, id := range tally.Holders {
+		if _, reported := f.reported[roster.ID(id)]; !reported || slices.Contains(tally.Holders[:i], id) {
+			s.violate("promise 3: the tally of %v names peer %d twice, or for no report", f.item, id)
+		}
+	}
 	if honest == 0 {
 		return
 	}
 	r.Tallied += len(saved)
-	if captured := 2*honest <= len(tally.Tallies); !captured && tally.Count != nil && *tally.Count < len(saved) {
-		s.violate("promise 3: %v has %d saved reports, and a tally of %d", f.item, len(saved), *tally.Count)
+	sound := 2*honest > len(tally.Tallies) && tally.Count != nil
+	if sound && (*tally.Count < len(saved) || *tally.Count > len(f.reported)) {
+		s.violate("promise 3: %v has %d reports, %d of them saved, and a tally of %d", f.item, len(f.reported), len(saved), *tally.Count)
 	}
 	missing := slices.DeleteFunc(saved, func(id roster.ID) bool { return slices.Contains(tally.Holders, uint32(id)) })
 	// An answer cannot hold all of a hot item's reports.
