@@ -32,3 +32,11 @@ For the epoch, a starting peer now gives none while its neighbours' clocks show 
 
 A peer's budgets are in fixed prices, so a slow machine does all that a fast one does, in longer ticks. Under a flood the ticks grow to seconds, and heartbeats wait with the rest.
 The limits that decide `stale` do not grow. So the peers say `stale`, which is true, but promise 1 is broken. Sending long proposals as bulk did not mend it. We have tried nothing else.
+
+## A second soak
+
+After the fixes we ran new seeds, from 20,001, at `6cfa8ec`. The shares that finished had 9,264 seeds, and 23 failed; one more failed in a share that did not. No wrong clock gave a wrong answer.
+But the soak had become harder meanwhile: networks of several hops now have a third of liars, and not a seventh. We replayed ten of the failures at `8d1565c`, before the fixes, and all fail there too. We read four:
+
+- 24573: two peers had only 16 or 17 neighbours, and nine were silent, so they were stale for good. 20896 and 20741 also have stale peers in networks of that kind, but we did not trace them.
+- 21054: half of the peers were wiped during a cut. One was soon level with most of its neighbours, and answered without two entries. A neighbour's inventory of updates does not say whether that neighbour has itself caught up, as one of batches does. That is the likely cure.
