@@ -112,9 +112,16 @@ func (n *network) awaitSuccession(successor, retired *machine) {
 	n.check(err)
 	out, err := home.ReadKeys(retired.dir)
 	n.check(err)
+	voted := false
 	n.await("the change of authority", 15, func() bool {
 		authorities := n.latest().PolicyUnder(n.genesis).Authorities
-		return slices.Contains(authorities, in[0].Public()) && !slices.Contains(authorities, out[0].Public())
+		added, removed := slices.Contains(authorities, in[0].Public()), !slices.Contains(authorities, out[0].Public())
+		// A version can fall between the two motions. There are then five authorities, and a quorum is four.
+		if added && !removed && !voted {
+			n.tallyfold("authority", "vote", "--dir", successor.dir, "remove-authority", retired.card())
+			voted = true
+		}
+		return added && removed
 	})
 }
 
