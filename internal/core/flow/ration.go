@@ -15,37 +15,40 @@ import (
 // Ration shares out proofs so that the quietest holders go first.
 //
 // Liars can make any number of true items by mailing each other, but only with
-// their own names as holders. So a Ration keeps a level for each holder: how many
-// proofs have lately named it. An item's price is the mean of log(1 + level) over
-// its quietest holders, as many as a listing takes. The mean keeps junk from
-// riding on one honest holder, and the logarithm keeps one large relay from
-// making a real item dear. For a proof that is shorter than planned, the levels
-// count for less in proportion: few holders have no quiet ones to choose from.
+// their own names as holders. So a proof is paid for by its quietest holders: as many
+// as a listing takes, or more for a long one. A Ration keeps a level for each holder,
+// which is how many proofs it has lately paid for. A proof's price is the mean of
+// log(1 + level) over those who would pay. The mean keeps junk from riding on one honest
+// holder, and the logarithm keeps one large relay from making a real item dear.
 type Ration struct {
-	// allowance is the reports that may be let through whatever their price. Junk takes all that
-	// real mail leaves, so it is no more than is planned, which is what the peers on the paths can carry.
+	// allowance is the payers that may be let through though they are loud. Junk takes
+	// all of it, so it is no more than is planned.
 	allowance Bucket
 
 	need    int
-	length  int     // reports in a planned proof
 	planned float64 // an honest holder's mean level at the planned rate
 	decay   time.Duration
 	// levels are as they were at levelsAt, so that decay takes no work until the next rescale.
 	levels   map[roster.ID]float32
 	levelsAt time.Duration
-	scratch  []float32
+	scratch  []payer
 }
 
-// NewRation plans for so many proofs a second, of some length, from among the honest
-// two thirds of some peers. Its allowance holds what is planned for an epoch.
-func NewRation(proofs float64, length, peers, need int, epoch time.Duration) *Ration {
-	perSecond := proofs * float64(length)
+type payer struct {
+	level  float32
+	holder roster.ID
+}
+
+// NewRation plans for so many proofs a second, from among the honest two thirds
+// of some peers. Its allowance holds what is planned for an epoch.
+func NewRation(proofs float64, peers, need int, epoch time.Duration) *Ration {
+	perSecond := proofs * float64(need)
 	perHolder := perSecond / (float64(peers) * 2 / 3)
 	// A holder must be seen about once while it is remembered, or loud and quiet look the same.
 	decay := max(params.LevelDecay, time.Duration(min(1/perHolder, epoch.Seconds())*float64(time.Second)))
 	return &Ration{
 		allowance: NewBucket(perSecond, perSecond*epoch.Seconds()),
-		need:      need, length: length, planned: max(1, perHolder*decay.Seconds()), decay: decay, levels: map[roster.ID]float32{},
+		need:      need, planned: max(1, perHolder*decay.Seconds()), decay: decay, levels: map[roster.ID]float32{},
 	}
 }
 
@@ -64,19 +67,28 @@ func (r *Ration) fading(now time.Duration) float64 {
 	return 1
 }
 
-// Price returns the price of an item with these holders.
-func (r *Ration) Price(now time.Duration, holders []roster.ID) float64 {
-	weight := r.fading(now) * min(1, float64(len(holders))/float64(r.length))
+// payers returns those of a proof's holders that pay for it, until the next call.
+func (r *Ration) payers(holders []roster.ID) []payer {
 	r.scratch = r.scratch[:0]
 	for _, holder := range holders {
-		r.scratch = append(r.scratch, r.levels[holder])
+		r.scratch = append(r.scratch, payer{r.levels[holder], holder})
 	}
-	slices.Sort(r.scratch)
-	quietest, sum := r.scratch[:min(r.need, len(holders))], 0.0
-	for _, level := range quietest {
-		sum += math.Log1p(float64(level) * weight)
+	paying := max(r.need, len(holders)/params.ReportsPerPayer)
+	if paying >= len(holders) {
+		return r.scratch
 	}
-	return sum / float64(max(1, len(quietest)))
+	slices.SortFunc(r.scratch, func(a, b payer) int { return cmp.Or(cmp.Compare(a.level, b.level), cmp.Compare(a.holder, b.holder)) })
+	return r.scratch[:paying]
+}
+
+// Price returns the price of a proof with these holders.
+func (r *Ration) Price(now time.Duration, holders []roster.ID) float64 {
+	fade := r.fading(now)
+	payers, sum := r.payers(holders), 0.0
+	for _, p := range payers {
+		sum += math.Log1p(float64(p.level) * fade)
+	}
+	return sum / float64(max(1, len(payers)))
 }
 
 // Quieter orders two holders by their levels.
@@ -85,9 +97,12 @@ func (r *Ration) Quieter(a, b roster.ID) int { return cmp.Compare(r.levels[a], r
 // under says whether a price is that of holders with no more than so many times the planned level.
 func (r *Ration) under(price, times float64) bool { return price <= math.Log1p(times*r.planned) }
 
-// Admits says whether an item may go: its holders are not too loud, or there is room for anyone's.
+// Loud says whether an item of some price may go only within the allowance.
+func (r *Ration) Loud(price float64) bool { return !r.under(price, params.LoudFactor) }
+
+// Admits says whether an item may go: its holders are not loud, or there is room for anyone's.
 func (r *Ration) Admits(now time.Duration, price float64) bool {
-	return r.under(price, params.LoudFactor) || r.allowance.Tokens(now) > 0
+	return !r.Loud(price) || r.allowance.Tokens(now) > 0
 }
 
 // Tolerates is Admits with a margin, for an item that another peer has admitted by its own levels.
@@ -103,13 +118,16 @@ func (r *Ration) Quiet(now time.Duration, price float64) bool {
 	return r.under(price, params.LoudFactor/2)
 }
 
-// Charge counts a proof against its holders, and against the allowance.
+// Charge counts a proof against those who pay for it, and unless they are quiet, against the allowance.
 func (r *Ration) Charge(now time.Duration, holders []roster.ID) {
-	one := float32(1 / r.fading(now))
-	for _, holder := range holders {
-		r.levels[holder] += one
+	quiet := r.under(r.Price(now, holders), params.LoudFactor/2)
+	one, payers := float32(1/r.fading(now)), r.payers(holders)
+	for _, p := range payers {
+		r.levels[p.holder] += one
 	}
-	r.allowance.Spend(now, float64(len(holders)))
+	if !quiet {
+		r.allowance.Spend(now, float64(len(payers)))
+	}
 }
 
 // Ranked is a bounded queue that serves the cheapest, and drops the dearest.

@@ -21,7 +21,7 @@ func draw(random *rand.Rand, from, to int) (holders []roster.ID) {
 }
 
 func TestJunkIsBoundedAndRealItemsAllPass(t *testing.T) {
-	r, random := flow.NewRation(perSecond/need, need, peers, need, 10*time.Second), rand.New(rand.NewPCG(1, 2))
+	r, random := flow.NewRation(perSecond/need, peers, need, 10*time.Second), rand.New(rand.NewPCG(1, 2))
 	const length, step, flood = 2 * time.Minute, time.Second * need / perSecond, 20
 	junk := 0
 	for now := time.Duration(0); now < length; now += step {
@@ -42,21 +42,32 @@ func TestJunkIsBoundedAndRealItemsAllPass(t *testing.T) {
 	}
 }
 
-func TestAShortProofIsCheaperThanALongOneOfHoldersAsLoud(t *testing.T) {
-	r, holders := flow.NewRation(1, 8*need, peers, need, time.Minute), make([]roster.ID, 8*need)
+func TestALongProofIsPaidForByAnEighthOfItsHolders(t *testing.T) {
+	r, holders := flow.NewRation(1, peers, need, time.Minute), make([]roster.ID, 160)
 	for i := range holders {
 		holders[i] = roster.ID(i)
 	}
-	for range 10 {
-		r.Charge(0, holders)
+	liars := holders[need:]
+	for range 100 {
+		r.Charge(0, liars)
 	}
-	if short, long := r.Price(0, holders[:need+2]), r.Price(0, holders); short >= long/2 {
-		t.Errorf("a short proof costs %v, and a long one %v", short, long)
+	if short, long := r.Price(0, holders[:8*need]), r.Price(0, holders); short != 0 || !r.Loud(long) {
+		t.Errorf("with %d quiet holders a short proof costs %v, and a long one %v", need, short, long)
+	}
+
+	const largeRelay, smallRelays = 200, 201
+	for range 100 {
+		r.Charge(0, []roster.ID{largeRelay, 296, 297, 298})
+	}
+	before := r.Price(0, []roster.ID{largeRelay})
+	r.Charge(0, []roster.ID{largeRelay, smallRelays, smallRelays + 1, smallRelays + 2, smallRelays + 3})
+	if after := r.Price(0, []roster.ID{largeRelay}); after != before {
+		t.Errorf("a large relay paid for a proof that had enough quiet holders: %v, then %v", before, after)
 	}
 }
 
 func TestPrices(t *testing.T) {
-	r := flow.NewRation(perSecond/need, need, peers, need, time.Minute)
+	r := flow.NewRation(perSecond/need, peers, need, time.Minute)
 	for range 1000 {
 		r.Charge(0, []roster.ID{200, 201, 202, 203})
 	}

@@ -28,6 +28,7 @@ type docket struct {
 	candidates map[key]*candidate // the best of those that wait
 	cases      map[key]*openCase
 	order      []*openCase // oldest first; closed ones are swept out
+	caseBytes  int
 	closed     map[key]closedCase
 	demanded   map[key]bool          // by a proposal that waits
 	spared     flow.FIFO[*candidate] // demanded, and in no queue
@@ -66,6 +67,7 @@ type openCase struct {
 	proof   rules.VerifiedProof
 	holders []roster.ID
 	ration  *flow.Ration
+	bytes   int
 	closed  bool
 	waiting
 }
@@ -82,9 +84,9 @@ func newDocket(seat role.Seat) docket {
 		demanded: map[key]bool{}, leniency: flow.NewBucket(0.1, params.Overlap), fetcher: gossip.NewFetcher(gossip.Proofs),
 	}
 	sizes := seat.Sizes()
-	for i, reports := range []int{sizes.Need, min(sizes.Sample, params.RecountFactor*sizes.Need)} {
+	for i := range d.intakes {
 		d.intakes[i] = intake{
-			flow.NewRation(float64(sizes.PlannedListings)/float64(sizes.Juries), reports, seat.Rules.Roster.Len(), sizes.Need, seat.EpochLength()),
+			flow.NewRation(float64(sizes.PlannedListings)/float64(sizes.Juries), seat.Rules.Roster.Len(), sizes.Need, seat.EpochLength()),
 			flow.NewRanked[*candidate](params.WaitingBytes),
 		}
 	}
@@ -315,12 +317,17 @@ func (j *Juror) open(now role.Moment, chosen []*candidate) {
 			j.cases[c.key], j.order = c, append(j.order, c)
 		}
 		if proof.Entry().Count > c.proof.Entry().Count {
-			c.proof, c.holders, c.ration = proof, from.holders, from.intake.ration
+			j.caseBytes += from.bytes - c.bytes
+			c.proof, c.holders, c.ration, c.bytes = proof, from.holders, from.intake.ration, from.bytes
 			j.classify(now, c)
 			names = append(names, NameOf(j.jury.Epoch, proof.Entry()))
 		}
 	}
 	j.announce(names)
+	// The members that proved the oldest will send them again.
+	for i := 0; j.caseBytes > params.DocketBytes; i++ {
+		j.close(j.order[i])
+	}
 }
 
 // convict drops all else that a liar has sent, so that a queue of forgeries costs one tick.
@@ -353,6 +360,8 @@ func (j *Juror) noteCertified(now role.Moment, e rules.Entry) {
 }
 
 func (j *Juror) close(c *openCase) {
-	c.closed = true
-	delete(j.cases, c.key)
+	if !c.closed {
+		c.closed, j.caseBytes = true, j.caseBytes-c.bytes
+		delete(j.cases, c.key)
+	}
 }

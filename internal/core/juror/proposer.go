@@ -34,6 +34,7 @@ const (
 	listing class = 0
 	recount class = 1
 	loud    class = 2
+	classes       = 4
 )
 
 // waiting is how long something has waited to be proposed.
@@ -54,6 +55,7 @@ const ballotNameBytes = 8
 // A ballot is one of this juror's proposals, and the votes that have come for it.
 type ballot struct {
 	rules.Proposal
+	class   class
 	digest  [32]byte
 	keys    []key
 	votes   map[int][]byte // by rank
@@ -140,12 +142,17 @@ func (j *Juror) openBallot(now role.Moment, next class, idle bool) {
 	again := now.Mono + max(params.Idle, 8*now.RoundTrip)
 	if idle { // It has no entries, so that none can sink it.
 		j.idle.heldUntil = again
+	} else {
+		b.class = next
 	}
 	for _, c := range j.order {
 		if idle || len(b.Entries) == rules.MaxEntries {
 			break
 		}
-		if free := !c.closed && c.heldUntil <= now.Mono; free && c.class == next {
+		if free := !c.closed && c.heldUntil <= now.Mono; !free || c.class != next {
+			continue
+		}
+		if j.classify(now, c); c.class == next {
 			c.heldUntil, c.proposed = again, true
 			b.Entries, b.keys = append(b.Entries, c.proof.Entry()), append(b.keys, c.key)
 		}
@@ -157,10 +164,16 @@ func (j *Juror) openBallot(now role.Moment, next class, idle bool) {
 
 // overdue returns the class of the case that has been due longest. It looks again at
 // the cases that are due, and drops those that this juror should not propose after all.
+//
+// Only plain listings have several ballots at once. Those of junk often sink, and would take every place.
 func (j *Juror) overdue(now role.Moment) (next class, found bool) {
 	earliest, looks := now.Mono, rules.MaxEntries
+	var busy [classes]bool
+	for _, b := range j.ballots {
+		busy[b.class] = b.class != listing
+	}
 	for _, c := range j.order {
-		if j.due(now, &c.waiting) > earliest {
+		if busy[c.class] || j.due(now, &c.waiting) > earliest {
 			continue
 		}
 		if looks--; looks < 0 {
@@ -174,7 +187,7 @@ func (j *Juror) overdue(now role.Moment) (next class, found bool) {
 		notWorth := c.class != listing && (!j.linked || c.proposed)
 		if notWorth || j.list.Covered(e.Item, e.CountedIn) >= e.Count {
 			j.close(c)
-		} else if due := j.due(now, &c.waiting); due <= earliest {
+		} else if due := j.due(now, &c.waiting); due <= earliest && !busy[c.class] {
 			next, found, earliest = c.class, true, due
 		}
 	}

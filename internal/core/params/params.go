@@ -150,8 +150,8 @@ const (
 	LoudFactor = 4
 	// LevelDecay is the least time over which a holder's level is remembered.
 	LevelDecay = 10 * time.Second
-	// RecountFactor is the planned size of a recount, over that of a first proof.
-	RecountFactor = 8
+	// ReportsPerPayer is how many of a long proof's reports each of its quietest holders pays for.
+	ReportsPerPayer = 8
 )
 
 // TickLooks is how many waiting items a tick may price anew, each by so many holders. When all prices rise
@@ -185,6 +185,8 @@ const (
 	VotesPerWait = 2.5
 	// Overlap is how many listed entries any proposal may have, since two honest ones can overlap.
 	Overlap = 64
+	// DocketBytes bounds the verified proofs that wait to be listed. It is ten seconds of all that a juror can verify.
+	DocketBytes = 8 * WaitingBytes
 	// JuryLead is how long before its epoch a jury links up, and for how long after it finishes its ballots.
 	JuryLead = 4 * time.Second
 )

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -72,10 +73,10 @@ type plan struct {
 // New returns a prover that watches nothing.
 func New(seat role.Seat, tally Tally, list role.List) *Prover {
 	sizes, v := seat.Sizes(), seat.Rules
-	planned := float64(sizes.PlannedListings) / float64(v.Layout.Committees())
+	planned := 2 * float64(sizes.PlannedListings) / float64(v.Layout.Committees()) // a first proof and a recount
 	return &Prover{
 		seat: seat, tally: tally, list: list, watches: map[evidence.Item]*watch{},
-		ration: flow.NewRation(planned, min(sizes.Sample, params.RecountFactor*sizes.Need), v.Roster.Len(), sizes.Need, seat.EpochLength()),
+		ration: flow.NewRation(planned, v.Roster.Len(), sizes.Need, seat.EpochLength()),
 		firsts: flow.NewRanked[*watch](params.WaitingBytes), repeats: flow.NewRanked[*watch](params.WaitingBytes),
 	}
 }
@@ -210,17 +211,43 @@ func (p *Prover) plan(now role.Moment, w *watch) (best plan, news bool) {
 		}
 		listed := p.list.Covered(w.item, countedIn)
 		if listed == 0 {
-			slices.SortFunc(holders, func(a, b member.Holder) int { return cmp.Or(p.ration.Quieter(a.ID, b.ID), byTicket(a, b)) })
+			p.sortByLevel(now, holders)
 			return plan{rules.Entry{Item: w.item, Count: 1, CountedIn: countedIn}, holders[:sizes.Need], true}, true
 		}
-		slices.SortFunc(holders, byTicket)
-		holders = holders[:min(len(holders), sizes.Sample)]
-		count, enough := p.seat.Rules.Count(len(holders), holders[len(holders)-1].Ticket)
-		if count > max(listed, best.entry.Count) {
-			best, news = plan{rules.Entry{Item: w.item, Count: count, CountedIn: countedIn}, holders[:enough], false}, true
+		if count, named := p.recount(now, holders, listed); count > max(listed, best.entry.Count) {
+			best, news = plan{rules.Entry{Item: w.item, Count: count, CountedIn: countedIn}, named, false}, true
 		}
 	}
 	return best, news
+}
+
+// recount returns the highest count that some holders prove, and those that it takes. But liars can join a real item, and
+// make that proof loud. So then it first proves as much as the holders that are not loud can pay for, if that is more than is listed.
+func (p *Prover) recount(now role.Moment, holders []member.Holder, listed int) (count int, named []member.Holder) {
+	count, named = p.highest(slices.Clone(holders))
+	if count <= listed || !p.ration.Loud(p.ration.Price(now.Mono, ids(named))) {
+		return count, named
+	}
+	quiet := p.sortByLevel(now, holders)
+	paidFor := max(quiet, min(quiet*params.ReportsPerPayer, p.seat.Sizes().Sample), p.seat.Sizes().Need*params.ReportsPerPayer)
+	if lower, fewer := p.highest(holders[:min(paidFor, len(holders))]); lower > listed {
+		return lower, fewer
+	}
+	return count, named
+}
+
+// highest returns the count that the lowest tickets prove, and their holders.
+func (p *Prover) highest(holders []member.Holder) (count int, named []member.Holder) {
+	slices.SortFunc(holders, byTicket)
+	holders = holders[:min(len(holders), p.seat.Sizes().Sample)]
+	count, enough := p.seat.Rules.Count(len(holders), holders[len(holders)-1].Ticket)
+	return count, holders[:enough]
+}
+
+// sortByLevel puts the quietest holders first, and returns how many are not loud.
+func (p *Prover) sortByLevel(now role.Moment, holders []member.Holder) (quiet int) {
+	slices.SortFunc(holders, func(a, b member.Holder) int { return cmp.Or(p.ration.Quieter(a.ID, b.ID), byTicket(a, b)) })
+	return sort.Search(len(holders), func(i int) bool { return p.ration.Loud(p.ration.Price(now.Mono, []roster.ID{holders[i].ID})) })
 }
 
 func byTicket(a, b member.Holder) int {

@@ -285,8 +285,8 @@ func (s *slice) prove(proof rules.Proof, holders []roster.ID, share float64, rat
 	}
 	// The committee's ration sees one jury's share of its proofs, so it has that share of the allowance, and of the names.
 	if rations[home] == nil {
-		planned := float64(sizes.PlannedListings) / float64(layout.Committees()*sizes.Juries)
-		rations[home] = flow.NewRation(planned, min(sizes.Sample, params.RecountFactor*sizes.Need), s.Nodes/sizes.Juries, sizes.Need, sliceEpoch)
+		planned := 2 * float64(sizes.PlannedListings) / float64(layout.Committees()*sizes.Juries)
+		rations[home] = flow.NewRation(planned, s.Nodes/sizes.Juries, sizes.Need, sliceEpoch)
 	}
 	for i, holder := range holders {
 		holders[i] = holder/roster.ID(3*sizes.Juries)*3 + holder%3
