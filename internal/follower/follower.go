@@ -10,6 +10,7 @@ package follower
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"time"
 
@@ -43,7 +44,8 @@ type Follower struct {
 
 	versions map[uint64]*rules.Version
 	juries   map[wire.Period][]*rules.Jury
-	standing standing
+	// oldest is the first epoch that the log still keeps.
+	oldest uint64
 
 	effects       peer.Effects
 	updates, bans uint64
@@ -73,7 +75,6 @@ func New(cfg peer.Config, now clock.Time) (*Follower, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
-	f.standing.floor, f.standing.Gaps = f.feed.Epoch, true
 	return f, nil
 }
 
@@ -153,7 +154,7 @@ func (f *Follower) wants(p wire.Period) bool {
 		return false
 	}
 	latest := f.cfg.Genesis.EpochAt(f.now.Wall.Add(2 * clock.Skew))
-	if p.Epoch > latest || p.Epoch < max(f.standing.oldest, rules.Before(f.now.Epoch, rules.Retain)) {
+	if p.Epoch > latest || p.Epoch < max(f.oldest, rules.Before(f.now.Epoch, rules.Retain)) {
 		return false
 	}
 	r := f.rosters.Version(p.Version)
@@ -219,11 +220,12 @@ func (f *Follower) Tick(now clock.Time) peer.Effects {
 	f.keepHosts()
 	f.survey = f.links.Survey(now.Mono, f.hosts.ids(), f.survey)
 	f.send(f.feed.Updates.Tick(now.Mono, f.survey.RoundTrip))
-	f.standing.Gaps = f.hasGaps()
-	f.judge()
+	f.now.RoundTrip = f.survey.RoundTrip
+	f.feed.FindGaps(f.now, f.hosts.ids(), func(id roster.ID) bool { return f.links.Heard(now.Mono, id) })
+	f.feed.Judge(f.now, f.survey)
 	f.expire()
 
-	says := wire.Period{Version: f.rosters.Latest().Version, Epoch: f.standing.Epoch}
+	says := wire.Period{Version: f.rosters.Latest().Version, Epoch: f.feed.Standing.Epoch}
 	f.links.Flush(now, says, func(to roster.ID, frame []byte) {
 		f.effects.Frames = append(f.effects.Frames, peer.Frame{To: to, Bytes: frame})
 	})
@@ -232,11 +234,29 @@ func (f *Follower) Tick(now clock.Time) peer.Effects {
 	return effects
 }
 
+// expire drops what is no longer listed. It goes by the certified epoch, so a clock that jumps loses nothing.
+func (f *Follower) expire() {
+	oldest := rules.Before(f.feed.Standing.Epoch, rules.Retain)
+	if oldest <= f.oldest {
+		return
+	}
+	f.oldest = oldest
+	inForce := f.rosters.At(oldest).Version
+	f.disk.Drop(oldest)
+	f.feed.Expire(oldest, inForce)
+	maps.DeleteFunc(f.juries, func(p wire.Period, _ []*rules.Jury) bool { return p.Epoch < oldest })
+	maps.DeleteFunc(f.versions, func(version uint64, _ *rules.Version) bool { return version < inForce })
+	maps.DeleteFunc(f.hosts.bannedUntil, func(_ roster.ID, until time.Duration) bool { return until < f.now.Mono })
+}
+
+// Standing returns the follower's epoch, and what tells whether it is stale.
+func (f *Follower) Standing() peer.Standing { return f.feed.Standing }
+
 // Synced ends the sync that Effects.Sync asked for, and shows what was waiting for it.
 func (f *Follower) Synced(err error) {
 	f.disk.EndSync(err)
 	f.feed.Synced()
-	f.judge()
+	f.feed.Judge(f.now, f.survey)
 }
 
 // AddRoster takes a new version.

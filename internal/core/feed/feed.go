@@ -1,5 +1,6 @@
 // Package feed is the end of a fingerprint's way: it keeps the updates that juries
-// have certified, makes the list of them, and knows how recent they are.
+// have certified, makes the list of them, and knows whether that list can be believed.
+// Members and followers share it.
 //
 // Invariant: an entry is listed only once its update is synced, so a peer never
 // denies after a crash what it showed before.
@@ -25,6 +26,8 @@ type Feed struct {
 	List *list.List
 	// Updates is kept level with the neighbours'.
 	Updates *gossip.Set
+	// Standing is as of the last Judge and FindGaps.
+	Standing Standing
 
 	// Epoch is the highest of any update on the list.
 	Epoch uint64
@@ -38,6 +41,7 @@ type Feed struct {
 	disk       *store.Disk
 	unsynced   flow.FIFO[unsynced]
 	freshUntil map[uint64][]time.Duration // by roster version, then jury
+	catchUp
 }
 
 type unsynced struct {
@@ -50,12 +54,10 @@ type unsynced struct {
 
 // New returns an empty feed. wants says which periods' updates are worth fetching.
 func New(disk *store.Disk, wants func(wire.Period) bool) *Feed {
-	f := &Feed{
+	return &Feed{
 		List: list.New(), Updates: gossip.NewSet(gossip.Updates, wire.Update, 0, disk, wants),
-		CurrentUntil: -1, disk: disk, freshUntil: map[uint64][]time.Duration{},
+		Standing: Standing{Gaps: true}, CurrentUntil: -1, disk: disk, freshUntil: map[uint64][]time.Duration{},
 	}
-	f.Updates.Complete = true // Nobody counts on a neighbour's word for it.
-	return f
 }
 
 // NameOf returns the name in gossip of the update whose proposal has this digest.
@@ -70,6 +72,7 @@ func (f *Feed) Take(now role.Moment, verified rules.VerifiedUpdate, juries int) 
 	if age >= params.Fresh && !slices.ContainsFunc(u.Entries, f.adds) {
 		// Lying proposers can hoard such updates. Passed on, they would put every peer behind its neighbours.
 		f.Updates.Dismiss(u.Period, NameOf(verified.Digest()))
+		f.taken++
 		return true
 	}
 	body, ok := f.disk.Append(u.Message())
@@ -77,6 +80,7 @@ func (f *Feed) Take(now role.Moment, verified rules.VerifiedUpdate, juries int) 
 		return false
 	}
 	f.Updates.Add(u.Period, NameOf(verified.Digest()), body)
+	f.taken++
 	f.unsynced.Push(unsynced{f.disk.Appended(), u, now.Mono, now.Mono - min(age, 2*params.Fresh) + params.Fresh, juries})
 	return true
 }
@@ -117,6 +121,7 @@ func (f *Feed) Replay(m wire.Message, body store.Ref) {
 	if u, err := rules.ReadUpdate(m); err == nil {
 		f.Updates.Add(u.Period, NameOf(u.Digest()), body)
 		f.show(u, 0)
+		f.floor = f.Epoch
 	}
 }
 

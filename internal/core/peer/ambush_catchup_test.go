@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,5 +69,36 @@ func TestAWipedMajorityWaitsForTheWholeList(t *testing.T) {
 		if !a.within(time.Minute, func() bool { return a.fresh(n) }) || n.List().Len() != items {
 			t.Errorf("peer %d lists %d items of %d, and its standing is %+v", n.id, n.List().Len(), items, n.Standing())
 		}
+	}
+}
+
+// Six of seven peers lose their disks. One of them never hears from the seventh, so it is soon level with
+// five neighbours that have nothing. The seventh is two seconds late in serving those.
+func TestAWipedPeerWaitsForNeighboursThatAreCatchingUpToo(t *testing.T) {
+	a := newAmbush(t, seven)
+	keeper, victim, item := a.nodes[0], a.nodes[1], itemOf(1)
+	update := seven.Update(seven.Proposal(a.wall, rules.Entry{Item: item, Count: 4, CountedIn: 1}))
+	a.inject(1, keeper.id, update.Update().Message())
+	a.within(time.Minute, func() bool { return lists(item, 4)(keeper) })
+	for _, n := range a.nodes[1:] {
+		n.log = &rulestest.Log{}
+		a.start(n)
+	}
+	served := a.wall.Add(2 * time.Second)
+	var late []flight
+	fresh := a.within(time.Minute, func() bool {
+		a.flying = slices.DeleteFunc(a.flying, func(f flight) bool {
+			if f.from == keeper.id && f.To != victim.id {
+				late = append(late, f)
+			}
+			return f.from == keeper.id
+		})
+		if a.wall.After(served) {
+			a.flying, late = append(a.flying, late...), nil
+		}
+		return a.fresh(victim)
+	})
+	if !fresh || !lists(item, 4)(victim) {
+		t.Errorf("the peer lists %d items of 1, and its standing is %+v", victim.List().Len(), victim.Standing())
 	}
 }

@@ -67,7 +67,7 @@ func (p *Peer) Report(item evidence.Item, epoch uint64) (best Report, found bool
 // seatsFor returns the seats whose committees may have reports that count in an epoch. The first is that of
 // the version under which the epoch was counted: the one that governs it, unless that one spread too late.
 func (p *Peer) seatsFor(epoch uint64) (seats []role.Seat) {
-	if epoch+rules.Retain < p.standing.Epoch || epoch > p.now.Epoch+1 {
+	if epoch+rules.Retain < p.feed.Standing.Epoch || epoch > p.now.Epoch+1 {
 		return nil
 	}
 	governs, counted := p.rosters.At(epoch).Version, uint64(0)
@@ -92,7 +92,7 @@ type Tally = inquiry.Tally
 // AskTally starts a question that a later Effects.Tallies answers.
 func (p *Peer) AskTally(now clock.Time, item evidence.Item, epoch uint64) (question uint64, err error) {
 	p.advance(now)
-	if p.standing.Epoch == 0 {
+	if p.feed.Standing.Epoch == 0 {
 		return 0, ErrNoEpoch
 	}
 	seats := p.seatsFor(epoch)

@@ -122,7 +122,7 @@ func (p *Peer) neighbour(id roster.ID, dial bool) Neighbour {
 	for _, t := range slices.Backward(p.terms) {
 		m, enrolled := t.rules.Roster.Member(id)
 		// An old version's key is let go once a later one has a key, and the network has moved on.
-		replaced := n.Keys != nil && p.standing.Epoch >= p.inForce().rules.Roster.FromEpoch
+		replaced := n.Keys != nil && p.feed.Standing.Epoch >= p.inForce().rules.Roster.FromEpoch
 		outdated := replaced && t.version() < recent
 		if !enrolled || outdated {
 			continue

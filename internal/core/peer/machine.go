@@ -12,6 +12,7 @@ import (
 	"errors"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
@@ -27,6 +28,9 @@ const TickEvery = params.Tick
 
 // TallyTimeout bounds the wait for a committee's tallies.
 const TallyTimeout = params.QuestionLife
+
+// Standing is what every answer rests on: the epoch, and for how long the list can be believed.
+type Standing = feed.Standing
 
 // Machine is what a driver drives. New returns the honest one.
 type Machine interface {

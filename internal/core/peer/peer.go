@@ -41,8 +41,9 @@ type Peer struct {
 	terms     []*term // ascending by roster version
 	feed      *feed.Feed
 	inquiries inquiry.Inquiries
-	standing  standing
 	calendar  calendar
+	// working says that the peer is connected, and its juries are at work.
+	working bool
 
 	effects Effects
 	counts  counts
@@ -73,7 +74,6 @@ func New(cfg Config, now clock.Time) (*Peer, error) {
 	if err := p.disk.Replay(p.replay); err != nil {
 		return nil, fmt.Errorf("reading the log: %w", err)
 	}
-	p.standing.floor, p.standing.Gaps = p.feed.Epoch, true
 	p.keepCalendar()
 	return p, nil
 }
@@ -119,6 +119,9 @@ func (p *Peer) Synced(err error) {
 	}
 	p.judge()
 }
+
+// Standing returns the peer's epoch, and what tells whether it is stale.
+func (p *Peer) Standing() Standing { return p.feed.Standing }
 
 // Appended returns the mark that covers all that has been observed.
 func (p *Peer) Appended() Mark { return p.disk.Appended() }

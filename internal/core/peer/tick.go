@@ -13,7 +13,7 @@ func (p *Peer) Tick(now clock.Time) Effects {
 	p.advance(now)
 	p.keepCalendar()
 	// A peer that is stale looks at its neighbours in every tick, so as to be back soon.
-	surveying := now.Mono >= p.surveyAt || p.standing.Stale(now) != ""
+	surveying := now.Mono >= p.surveyAt || p.feed.Standing.Stale(now) != ""
 	if surveying {
 		p.survey, p.surveyAt = p.links.Survey(now.Mono, p.neighbours(), p.survey), now.Mono+params.Heartbeat/2
 		p.advance(now)
@@ -26,12 +26,12 @@ func (p *Peer) Tick(now clock.Time) Effects {
 	}
 	p.send(nil, p.feed.Updates.Tick(now.Mono, p.now.RoundTrip)...)
 	if surveying {
-		p.standing.Gaps = p.hasGaps()
+		p.feed.FindGaps(p.now, p.neighbours(), p.heard)
 	}
 	p.judge()
 	p.relink()
 
-	says := wire.Period{Version: p.rosters.Latest().Version, Epoch: p.standing.Epoch}
+	says := wire.Period{Version: p.rosters.Latest().Version, Epoch: p.feed.Standing.Epoch}
 	p.links.Flush(now, says, func(to roster.ID, frame []byte) {
 		p.effects.Frames = append(p.effects.Frames, Frame{to, frame})
 	})
@@ -69,6 +69,16 @@ func (p *Peer) tickRoles(t *term) {
 		}
 		p.calendar.relink = p.calendar.relink || j.Linked() != wasLinked
 	}
+}
+
+// judge brings the Standing up to date, and notices the end of a cut or a stall.
+func (p *Peer) judge() {
+	p.feed.Judge(p.now, p.survey)
+	working := p.now.Connected && p.now.Mono <= p.feed.CurrentUntil
+	if working && !p.working {
+		p.resume()
+	}
+	p.working = working
 }
 
 // resume is for the end of a cut or a stall. What was sent meanwhile may be lost, so every wait starts again.

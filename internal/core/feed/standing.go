@@ -1,0 +1,143 @@
+package feed
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// Standing is what every answer rests on: the epoch, and for how long the list can be believed.
+type Standing struct {
+	// Epoch is 0 until the peer has caught up. It never decreases.
+	Epoch uint64
+	// HeardUntil is when, by Mono, most neighbours will have been silent for too long.
+	HeardUntil time.Duration
+	// CurrentUntil is when, by Mono, the list will be too old.
+	CurrentUntil time.Duration
+	// Gaps is set while neighbours have a part of the list that this peer lacks.
+	Gaps bool
+}
+
+// Stale returns why the peer is stale, or "". It is worked out when asked, so
+// a peer that wakes from a pause knows before its first tick.
+func (s Standing) Stale(now clock.Time) string {
+	switch {
+	case s.Epoch == 0:
+		return "catching up"
+	case now.Mono > s.HeardUntil:
+		return "most neighbours are silent"
+	case now.Mono > s.CurrentUntil:
+		return "the list is old"
+	case s.Gaps:
+		return "the list has gaps"
+	}
+	return ""
+}
+
+// ListAge returns how old the newest update is, or 0 while the peer has no epoch.
+func (s Standing) ListAge(now clock.Time) time.Duration {
+	if s.Epoch == 0 {
+		return 0
+	}
+	return max(0, now.Mono-(s.CurrentUntil-params.Fresh))
+}
+
+// catchUp is how a feed gets from a start, or from gaps, to a list that can be believed.
+type catchUp struct {
+	// floor is the highest epoch that the log had at the start.
+	floor uint64
+
+	// A list that has had gaps has none again when it has been level since levelAt, and is synced up to levelMark.
+	level     bool
+	levelAt   time.Duration
+	levelMark store.Mark
+	// patientUntil is when the peer stops waiting for more than being level with most neighbours.
+	// taken is how many updates have come since that was set.
+	patientUntil time.Duration
+	taken        int
+}
+
+// Judge moves the Standing's epoch on when it may, and says how long the list is good for.
+func (f *Feed) Judge(now role.Moment, survey route.Survey) {
+	s := &f.Standing
+	s.HeardUntil, s.CurrentUntil = survey.HeardUntil, f.CurrentUntil
+
+	epoch := min(f.Epoch, now.Epoch)
+	if epoch > s.Epoch && (s.Epoch != 0 || f.mayBegin(now, survey, epoch)) {
+		s.Epoch = epoch
+		f.List.Expire(rules.Before(epoch, rules.Retain))
+	}
+}
+
+// FindGaps works out whether the list may lack what others have. A follower's neighbours are its hosts.
+func (f *Feed) FindGaps(now role.Moment, neighbours []roster.ID, heard func(roster.ID) bool) {
+	f.Standing.Gaps = f.hasGaps(now, neighbours, heard)
+	f.Updates.Complete = f.Updates.Complete || !f.Standing.Gaps
+}
+
+// hasGaps wants the peer to be level with most of its neighbours. After a start or a cut those may be liars and
+// peers that are behind too, so then it also waits for every neighbour that is still serving it, and for its own disk.
+//
+// A neighbour that has just started may have an empty disk, and be about to fetch from peers farther off. So a starting peer
+// waits for more while most of its neighbours are such. It cannot wait for ever: after a total outage they all are.
+func (f *Feed) hasGaps(now role.Moment, neighbours []roster.ID, heard func(roster.ID) bool) bool {
+	hadGaps := f.Standing.Gaps
+	level, vouching, awaited := 0, 0, false
+	for _, id := range neighbours {
+		if !heard(id) || !f.Updates.Level(now.Mono, id) {
+			awaited = awaited || hadGaps && f.Updates.Awaited(now.Mono, id)
+			continue
+		}
+		level++
+		if f.Updates.Vouches(id) {
+			vouching++
+		}
+	}
+	most := level > 0 && 2*level >= len(neighbours)
+	unsure := !f.Updates.Complete && 2*vouching < len(neighbours)
+	patient := f.patient(now, most)
+	waiting := patient && (awaited || unsure)
+	if !most || waiting {
+		f.level = false
+		return true
+	}
+	if !hadGaps {
+		return false
+	}
+	if !f.level {
+		f.level, f.levelAt, f.levelMark = true, now.Mono, f.disk.Appended()
+	}
+	// Two round trips let the inventories of farther neighbours come.
+	return now.Mono < f.levelAt+2*now.RoundTrip || !f.disk.Safe(f.levelMark)
+}
+
+// patient says whether more is still worth waiting for. A liar can seem to serve for ever, so once
+// the peer is level with most neighbours, only new updates buy time: as much as a fetch allows each.
+func (f *Feed) patient(now role.Moment, levelWithMost bool) bool {
+	limit := now.Mono + params.Lag
+	bought := time.Duration(f.taken) * 2 * now.RoundTrip / params.FetchWindow
+	f.patientUntil, f.taken = min(limit, f.patientUntil+bought), 0
+	if !levelWithMost {
+		f.patientUntil = limit
+	}
+	return now.Mono < f.patientUntil
+}
+
+// mayBegin says whether a peer that has just started may answer with an epoch.
+//
+// No earlier answer was ahead of its own clock, so the clock's epoch is a floor, and an empty or old disk cannot
+// take the epoch back. That is also the epoch whose list it fetches. The log and the neighbours stand in for a clock that was set back,
+// and one that they show to be wrong is no floor at all.
+func (f *Feed) mayBegin(now role.Moment, survey route.Survey, epoch uint64) bool {
+	// The start is dated by the clock as it is now, so that putting a fast one right takes effect.
+	started := now.Wall.Add(-now.Mono)
+	floor := max(f.floor, now.Epoch, survey.Epoch)
+	caughtUp := !f.Standing.Gaps && epoch >= floor && f.Newest.After(started)
+	return caughtUp && !survey.ClockIsWrong(now.Time)
+}
