@@ -170,6 +170,9 @@ func (p *Prover) review(now role.Moment, w *watch) int {
 	plan, news := p.plan(now, w)
 	if !news {
 		w.tries = 0
+		if now.Epoch <= w.newest { // Its reports count in the next epoch too, which may need an entry of its own.
+			p.set(w, now.Mono+p.seat.EpochLength())
+		}
 		return p.seat.Sizes().Need
 	}
 	if !plan.first && w.tries == 0 && now.Mono < w.recountAt {
@@ -218,7 +221,25 @@ func (p *Prover) plan(now role.Moment, w *watch) (best plan, news bool) {
 			best, news = plan{rules.Entry{Item: w.item, Count: count, CountedIn: countedIn}, named, false}, true
 		}
 	}
-	return best, news
+	if news {
+		return best, true
+	}
+	return p.planNextEpoch(now, w)
+}
+
+// planNextEpoch is for the epoch after an item's newest reports, in which they still count. An entry
+// of the epoch before them made one of their own needless, but expires too soon to do for this one.
+func (p *Prover) planNextEpoch(now role.Moment, w *watch) (next plan, news bool) {
+	epoch := w.newest + 1
+	if now.Epoch < epoch || !now.Open(epoch) || p.list.Covered(w.item, epoch) > 0 {
+		return plan{}, false
+	}
+	holders := p.tally.Holders(w.item, epoch)
+	if len(holders) < p.seat.Sizes().Need {
+		return plan{}, false
+	}
+	count, named := p.recount(now, holders, 0)
+	return plan{rules.Entry{Item: w.item, Count: count, CountedIn: epoch}, named, false}, true
 }
 
 // recount returns the highest count that some holders prove, and those that it takes. But liars can join a real item, and
