@@ -114,7 +114,17 @@ const (
 	FailedAfter = 3
 	// CutShare says what a reporter takes for a cut: the loss of more than one in so many neighbours. Ordinary churn is one in twenty.
 	CutShare = 8
+	// RenewShare bounds a reporter's renewals, which each cost as much as a report: one for so many that it is planned to send.
+	RenewShare = 8
 )
+
+// RenewEvery is how long a home may go without giving a holder a receipt, before it is asked for one.
+// With the wait for that, and a fallback's recount, a failed home must still leave promise 1 its two epochs.
+func RenewEvery(epoch time.Duration) time.Duration { return epoch / 2 }
+
+// WatchHome is for how long a home must work after it has signed for a report: promise 1
+// adds up the holders of one epoch's span, and the last of them may wait for a recount.
+func WatchHome(epoch time.Duration) time.Duration { return epoch + RecountEvery(epoch) }
 
 // BatchEvery is how often a member makes a batch. Each costs every mate a signature, and each holder a wait.
 func BatchEvery(epoch time.Duration) time.Duration { return min(epoch/5, 4*time.Second) }

@@ -10,17 +10,28 @@ import (
 
 // cuts notices when a part of the network is out of reach, even from the side that has most of it.
 // Liars on this side can then sign for a report that no honest member gets, and its probes are lost too.
+// A start is like a cut: its first reports leave before all links are up.
 type cuts struct {
 	usual   int           // how many neighbours are heard when there is no cut
 	wholeAt time.Duration // when there was last no cut,
 	cutAt   time.Duration // and when there last was one
+
+	lowest   int           // the fewest that have been heard since the last heal
+	healedAt time.Duration // when that was
 }
 
-// watchCuts takes a loss of neighbours for a cut, until it has outlasted every open epoch.
+// watchCuts takes a loss of neighbours for a cut, until it has outlasted every open epoch. It takes a gain
+// for a heal, even if some stay away: liars that fall silent must not hide the end of a real cut.
 func (r *Reporter) watchCuts(now role.Moment) {
-	c := &r.cuts
+	c, churn := &r.cuts, len(r.seat.Router.Neighbours)/params.CutShare
+	if c.lowest = min(c.lowest, now.Heard); now.Heard > c.lowest+churn {
+		c.lowest, c.healedAt = now.Heard, now.Mono
+	}
 	switch {
-	case now.Heard >= c.usual-len(r.seat.Router.Neighbours)/params.CutShare:
+	case now.Heard >= c.usual-churn:
+		if c.wholeAt < c.cutAt {
+			c.lowest, c.healedAt = now.Heard, now.Mono
+		}
 		c.usual, c.wholeAt = max(c.usual, now.Heard), now.Mono
 	case now.Mono-c.wholeAt > (1+rules.Window)*r.seat.EpochLength():
 		c.usual = now.Heard
@@ -29,13 +40,18 @@ func (r *Reporter) watchCuts(now role.Moment) {
 	}
 }
 
-// reviewProbes has reports probed again, on all paths, if there was a cut since they were last sent.
-// A cut takes params.Silence to show, so it waits that long after a probe, and for the end of any cut.
+// reviewProbes has reports probed again if a cut has healed since they were last sent, and forgets them once there is no cut.
+// A cut takes params.Silence to show, so it waits that long after a probe. Links come back over a heartbeat or so.
 func (r *Reporter) reviewProbes(now role.Moment) {
-	for r.probed.Len() > 0 && r.cuts.wholeAt == now.Mono && now.Mono >= r.probed.Front().probedAt+params.Silence {
-		if a := r.probed.Pop(); r.cuts.cutAt > a.sentAt {
-			a.nextPath, a.sentAt = a.firstPath, now.Mono
-			r.probes.Push(a)
+	c := &r.cuts
+	for r.probed.Len() > 0 && now.Mono >= max(r.probed.Front().probedAt+params.Silence, c.healedAt+params.Heartbeat) {
+		switch {
+		case c.healedAt > r.probed.Front().sentAt:
+			r.probes.Push(r.probed.Pop())
+		case c.wholeAt == now.Mono:
+			r.probed.Pop()
+		default:
+			return
 		}
 	}
 }

@@ -11,6 +11,7 @@
 // Invariant: a report is sent until its home has signed for it or its epoch has closed.
 // The signers may all be liars, so then the other paths are probed: one honest member
 // that has the report is enough to count it. A report is called saved only once its receipt is synced.
+// If its home fails soon afterwards, it is sent to a fallback too.
 package reporter
 
 import (
@@ -43,6 +44,7 @@ type Reporter struct {
 	probes   flow.FIFO[*attempt]   // signed for by their homes
 	probed   flow.FIFO[*attempt]   // kept until it is clear that there was no cut
 	cuts     cuts
+	homes    homes
 	retries  flow.Bucket
 	timeouts map[int]int // by committee, since its last receipt
 	unsynced flow.FIFO[unsyncedReceipt]
@@ -59,11 +61,14 @@ type record struct {
 	unsampled       bool
 }
 
-// An attempt is a report that its home has not signed for.
+// An attempt is a report that its home has not signed for, or one that is reopened.
 type attempt struct {
 	epoch  uint64
 	record int32
 	digest [32]byte
+
+	// reopened says that the home did sign, and may have failed since. Any new receipt ends the attempt.
+	reopened bool
 
 	sent     bool // since this peer started
 	tries    int
@@ -82,10 +87,13 @@ type unsyncedReceipt struct {
 
 // New returns a reporter with no reports.
 func New(seat role.Seat, disk *store.Disk, list role.List, random *rand.Rand) *Reporter {
+	renewals := float64(seat.Sizes().PlannedMail) * seat.Rules.Rate() / params.RenewShare
 	return &Reporter{
 		seat: seat, disk: disk, list: list, random: random,
 		books: map[uint64]*book{}, pending: map[[32]byte]*attempt{}, timeouts: map[int]int{},
 		retries: flow.NewBucket(float64(seat.Sizes().PlannedMail), params.RetryBurst),
+		cuts:    cuts{usual: len(seat.Router.Neighbours)},
+		homes:   homes{byCommittee: map[int]*home{}, renewals: flow.NewBucket(renewals, max(1, renewals*seat.EpochLength().Seconds()))},
 	}
 }
 
@@ -154,19 +162,26 @@ func (r *Reporter) advancedBy(receipt rules.Receipt, digest [32]byte) (a *attemp
 }
 
 // TakeReceipt logs a receipt that Awaits has passed.
-func (r *Reporter) TakeReceipt(verified rules.VerifiedReceipt) {
+func (r *Reporter) TakeReceipt(now role.Moment, verified rules.VerifiedReceipt) {
 	receipt := verified.Receipt()
-	delete(r.timeouts, receipt.Committee)
 	m := wire.Message{Kind: wire.Receipt, Period: r.seat.Rules.Period(receipt.Epoch), Body: receipt.Pack()}
 	if ref, ok := r.disk.Append(m); ok {
-		r.settle(receipt, ref)
+		r.settle(now.Mono, receipt, ref)
 	}
+	r.noteReceipt(now.Mono, receipt.Committee)
 }
 
-func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
+func (r *Reporter) settle(now time.Duration, receipt rules.Receipt, ref store.Ref) {
 	for _, digest := range receipt.Digests {
 		a, fromHome := r.advancedBy(receipt, digest)
-		if a != nil && !a.saved {
+		if a == nil {
+			continue
+		}
+		if a.reopened {
+			delete(r.pending, digest)
+			continue
+		}
+		if !a.saved {
 			a.saved = true
 			r.retries.Spend(0, -1)
 			r.unsynced.Push(unsyncedReceipt{r.disk.Appended(), a, ref})
@@ -174,6 +189,7 @@ func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
 		if fromHome {
 			delete(r.pending, digest)
 			r.probes.Push(a)
+			r.watchHome(now, receipt.Committee, a)
 		}
 	}
 }
@@ -185,7 +201,7 @@ func (r *Reporter) Replay(m wire.Message, ref store.Ref) {
 			r.add(reports[0], m.Epoch, ref)
 		}
 	} else if receipt, err := rules.ReadReceipt(m.Epoch, m.Body); err == nil {
-		r.settle(receipt, ref)
+		r.settle(0, receipt, ref)
 		r.Synced()
 	}
 }
@@ -229,7 +245,7 @@ func (r *Reporter) Held(epoch uint64) int {
 	return 0
 }
 
-// Pending returns how many reports their homes have not signed for.
+// Pending returns how many reports are being sent.
 func (r *Reporter) Pending() int { return len(r.pending) }
 
 // State is how far one report has got.

@@ -31,6 +31,7 @@ func TestTranscripts(t *testing.T) {
 		return s.Begin(0, s, transcript.Verbs{
 			"observe": s.observe, "receipt": s.receipt, "state": s.state, "missing": s.missing,
 			"silent": func(c *transcript.Command) { s.silent = c.Ints("paths") },
+			"hears":  func(c *transcript.Command) { s.Now.Heard = len(s.Seat.Router.Neighbours) * c.Int("percent", 0) / 100 },
 			"resend": func(*transcript.Command) { s.r.Resend() },
 			"paths":  func(c *transcript.Command) { c.Printf("%s", transcript.List(s.taken[c.Int("1", 0)])) },
 			"expire": func(c *transcript.Command) { s.r.Expire(uint64(c.Int("before", 0))) },
@@ -99,7 +100,7 @@ func (s *stage) receipt(c *transcript.Command) {
 		c.Printf("not awaited")
 		return
 	}
-	s.r.TakeReceipt(rulestest.Must(network.VerifyReceipt(receipt)))
+	s.r.TakeReceipt(s.Now, rulestest.Must(network.VerifyReceipt(receipt)))
 }
 
 func (s *stage) state(c *transcript.Command) {

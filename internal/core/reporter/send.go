@@ -38,6 +38,7 @@ func (r *Reporter) Tick(now role.Moment, open func(wire.Message) bool) []wire.Me
 	}
 	r.watchCuts(now)
 	r.reviewProbes(now)
+	r.reviewHomes(now)
 	for r.probes.Len() > 0 && !now.Open(r.probes.Front().epoch) {
 		r.probes.Pop()
 	}
@@ -103,7 +104,11 @@ func (d *dispatch) try(a *attempt) {
 	}
 	assigned := d.seat.Rules.Assign(report.Item)
 	a.sent, a.tries, a.firstPath = true, 1, d.firstPath
-	a.nextPath = d.spread(wire.Reports, report, a, assigned.Home)
+	kind := wire.Reports
+	if a.reopened { // Only a retry is given a second receipt.
+		kind = wire.Retries
+	}
+	a.nextPath = d.spread(kind, report, a, assigned.Home)
 	if d.timeouts[assigned.Home] >= params.FailedAfter {
 		d.fallBack(wire.Reports, report, a, assigned)
 	}
@@ -180,8 +185,11 @@ func (d *dispatch) spread(kind wire.Kind, report evidence.Report, a *attempt, co
 }
 
 // probe asks, on the paths that a report's last try left out, whether its home has it. The
-// home has signed for it, but the signers may all be liars. After a restart it asks on all paths.
+// home has signed for it, but the signers may all be liars. After a restart or a heal it asks on all paths.
 func (d *dispatch) probe(a *attempt) {
+	if d.cuts.healedAt > a.sentAt {
+		a.nextPath, a.sentAt = a.firstPath, d.now.Mono
+	}
 	a.probedAt = d.now.Mono
 	d.probed.Push(a)
 	report, intact := d.read(a.epoch, a.record)
