@@ -53,6 +53,9 @@ func (o sizeOptions) sizes(n int) (roster.Sizes, error) {
 			*f.Value = value
 		}
 	}
+	if safe := roster.SafeLinks(n); s.Links < safe {
+		return roster.Sizes{}, fmt.Errorf("with %d links, liars would be most of too many peers' neighbours; %d peers need %d", s.Links, n, safe)
+	}
 	return s, s.Validate(n)
 }
 

@@ -22,6 +22,8 @@ const (
 const (
 	// linkBudget is the most links that the number of hops leads to.
 	linkBudget = 110
+	// defaultLinks leaves under one peer in a hundred with liars, or peers that are down, for most of its neighbours.
+	defaultLinks = 64
 	// missOdds is the greatest chance that too few holders of a popular item are sampled.
 	missOdds = 1e-5
 	// sampleSize reports put an estimated count within 25% in all but 3 cases in 100,000.
@@ -97,7 +99,7 @@ func DefaultSizes(n int, popular, rare float64) Sizes {
 		PopularPPM:      int(math.Ceil(popular*Million - floatSlack)),
 		RarePPM:         int(math.Floor(rare*Million + floatSlack)),
 		CommitteeSize:   min(n, max(1, int(math.Ceil(2.1*math.Log2(float64(n)))))),
-		Links:           64,
+		Links:           defaultLinks,
 		JurySize:        min(n, interpolate(n, point{1000, 160}, point{400_000, 320})),
 		PlannedListings: 167,
 		PlannedMail:     14,
@@ -164,6 +166,11 @@ func defaultHops(n, committeeSize int) int {
 	}
 	return maxHops
 }
+
+// SafeLinks returns the fewest links with which n peers keep promise 1 while a third of them lie. A peer
+// is stale if most of its neighbours are silent, and in a small network two such peers are over 5%.
+// So there, a peer needs twice as many links as there are liars.
+func SafeLinks(n int) int { return min(defaultLinks, 2*(n/3)) }
 
 // Threshold returns the holders that a listing takes: exactly if all report, and otherwise on average.
 func (s Sizes) Threshold() int {
