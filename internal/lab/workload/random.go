@@ -69,16 +69,17 @@ func (w *Workload) sample(rng *rand.Rand) {
 	})
 }
 
-// randomWide draws a network that is built as the largest are: most peers are not neighbours, paths have
-// up to three hops, and there may be two juries. A third of its peers lie. But two juries are so small
-// that a third would often capture one, so with those it has a seventh at most.
+// randomWide draws a network that is built as the largest are: many peers are not neighbours, paths have
+// up to three hops, and there may be two juries. A third of its peers lie, and it has the fewest links that are safe then.
+// But two juries are so small that a third would often capture one. With those it has a seventh at most, and still fewer links.
 func randomWide(seed uint64) *Workload {
 	const committee, mostLiars = 9, 6
 	rng := stream(seed, "wide")
 	nodes, juries := 4*committee+rng.IntN(2*committee+1), 1+rng.IntN(2)
 	s := scenario{name: "random", epochs: 3, liars: third}
+	links := roster.SafeLinks(nodes)
 	if juries > 1 {
-		s.liars = min(1.0/7, mostLiars/float64(nodes))
+		s.liars, links = min(1.0/7, mostLiars/float64(nodes)), 20
 	}
 	s.script = func(s *script) {
 		s.fragile = true
@@ -87,7 +88,7 @@ func randomWide(seed uint64) *Workload {
 	w := s.mustSize(Options{
 		Nodes: nodes, Epoch: time.Duration(12+rng.IntN(6)) * time.Second, Seed: seed, Rate: between(rng, 0.05, 0.3),
 		Sizes: map[string]int{
-			"committee_size": committee, "links": 20, "hops": 1 + rng.IntN(3), "paths": committee/2 + rng.IntN(committee/2+2),
+			"committee_size": committee, "links": links, "hops": 1 + rng.IntN(3), "paths": committee/2 + rng.IntN(committee/2+2),
 			"juries": juries, "jury_size": 4 * committee / juries,
 		},
 	})
