@@ -64,9 +64,9 @@ func (r *run) recipients(item history.ItemID) int {
 // documented rate. An offer counts as an acceptance would, unless one follows it at once.
 func (r *run) takings(item history.ItemID) (takings, excess []history.Answer) {
 	takings = slices.DeleteFunc(r.acceptances(item), func(a history.Answer) bool { return !r.sampled(item, a.Peer) })
-	accepted := map[int][]Time{}
+	accepted := map[int][]history.Answer{}
 	for _, a := range takings {
-		accepted[a.Peer] = append(accepted[a.Peer], a.Received)
+		accepted[a.Peer] = append(accepted[a.Peer], a)
 	}
 	for _, i := range r.offers.of(item) {
 		o := r.Offers[i]
@@ -74,11 +74,15 @@ func (r *run) takings(item history.ItemID) (takings, excess []history.Answer) {
 			if r.liar[p] {
 				continue
 			}
-			acceptedAt := earliestFrom(accepted[p], o.At)
-			from := r.offeredAt(p, o.At, acceptedAt)
+			acceptance := earliestFrom(accepted[p], o.At)
+			from := r.offeredAt(p, o.At, acceptance.Received)
 			taking := history.Answer{Peer: p, Sent: from, Received: from + postedWithin}
+			if r.Items[item].Scheme == stampScheme && acceptance.Sent >= o.At {
+				// A request can wait out a pause. Its stamp is no newer for that.
+				taking.Sent = min(from, acceptance.Sent)
+			}
 			switch {
-			case from == forever || acceptedAt <= taking.Received:
+			case from == forever || acceptance.Received <= taking.Received:
 			case r.excess[offerTo{i, p}]:
 				excess = append(excess, taking)
 			default:
@@ -100,12 +104,12 @@ func (r *run) offeredAt(peer int, t, accepted Time) Time {
 	return t
 }
 
-// earliestFrom returns the first of some times that is not before from.
-func earliestFrom(times []Time, from Time) Time {
-	earliest := forever
-	for _, t := range times {
-		if t >= from {
-			earliest = min(earliest, t)
+// earliestFrom returns the first of some answers that was not received before from.
+func earliestFrom(answers []history.Answer, from Time) history.Answer {
+	earliest := history.Answer{Sent: forever, Received: forever}
+	for _, a := range answers {
+		if from <= a.Received && a.Received < earliest.Received {
+			earliest = a
 		}
 	}
 	return earliest

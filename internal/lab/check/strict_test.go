@@ -51,6 +51,24 @@ func TestAnItemFallsDueByWhatWasOffered(t *testing.T) {
 	})
 }
 
+// Peer 3's mail is posted at t=9, waits out a pause, and is accepted a second after that.
+func TestAStampIsNoNewerForAPause(t *testing.T) {
+	others := func(at float64) func(*story) {
+		return func(s *story) {
+			s.fault(8, history.Pause, 3)
+			s.offer(9, 3)
+			s.fault(15, history.Resume, 3)
+			s.accept(answer(3, 9, 16))
+			s.deliver(at, 0, 1, 2)
+		}
+	}
+	judgeStories(t, Listed, "stamp", []scene{
+		{"the others come within an epoch of its date", Broken, others(19)},
+		{"they come once it has expired", Untested, others(21)},
+	})
+	judgeStories(t, Listed, "claim", []scene{{"a claim is dated when the peer wakes", Broken, others(21)}})
+}
+
 func TestShedIsOnlyBeyondTheRate(t *testing.T) {
 	for _, tc := range []struct{ other, shed, never int }{{1999, 0, 1}, {2000, 1, 0}} {
 		s := newStory("stamp")
