@@ -57,6 +57,13 @@ func TestSaved(t *testing.T) {
 			s.poll(asked, stale, 1)
 		}
 	}
+	zeroAfterWipe := func(members ...int) func(*story) {
+		return func(s *story) {
+			s.Report(s.saved(majority...))
+			s.fault(6, history.Wipe, members...)
+			s.Tally(s.tally(9, 0, committee))
+		}
+	}
 	spoilt := func(spoil func(*history.ReportBody)) func(*story) {
 		return func(s *story) { rep := s.saved(majority...); spoil(&rep.Body); s.Report(rep) }
 	}
@@ -73,6 +80,8 @@ func TestSaved(t *testing.T) {
 		{"liars gave every receipt", Untested, func(s *story) { s.audit(s.saved(80, 81, 82, 83, 84), third, 8) }},
 		{"the honest signer was wiped", Untested, func(s *story) { s.unanswered(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
 		{"and then signs a count of 0", Broken, func(s *story) { s.audit(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
+		{"all but one honest member were wiped", Broken, zeroAfterWipe(1, 2, 3)},
+		{"all were", Untested, zeroAfterWipe(1, 2, 3, 4)},
 		{"a count of 0, asked for before the receipt was seen", Untested, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(5, 0, committee)) }},
 		{"and after", Broken, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(5.001, 0, committee)) }},
 		{"from liars, and members that gave none", Untested, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(6, 0, committee[1:])) }},

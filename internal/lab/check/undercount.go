@@ -9,6 +9,9 @@ import (
 
 // checkUndercounts checks that no honest member signs a count below the reports that it has
 // given receipts for. A lost disk is no excuse: a member that has not caught up can say nothing.
+//
+// But if every honest member has lost its disk, they cannot know that they have not caught up. They see
+// just what they would if the other members were honest, and had nothing; and then they must answer.
 func (r *run) checkUndercounts(res *Result) {
 	reports := map[history.ItemID][]history.Report{}
 	add := func(rep history.Report) {
@@ -30,6 +33,7 @@ func (r *run) checkUndercounts(res *Result) {
 }
 
 func (r *run) judgeUndercount(t history.Tally, reports []history.Report) string {
+	reports = slices.DeleteFunc(slices.Clone(reports), func(rep history.Report) bool { return r.lostByAll(rep, t) })
 	for _, st := range t.Body.Tallies {
 		if slices.Contains(r.Header.Liars, st.Member) {
 			continue
@@ -40,6 +44,14 @@ func (r *run) judgeUndercount(t history.Tally, reports []history.Report) string 
 		}
 	}
 	return ""
+}
+
+// lostByAll reports whether each honest member of a report's committee was wiped after its receipt was shown, and before a tally.
+func (r *run) lostByAll(rep history.Report, t history.Tally) bool {
+	return !slices.ContainsFunc(rep.Body.Committee, func(member int) bool {
+		honest := slices.Contains(r.honest, member)
+		return honest && !r.reach.wipes[member].touches(rep.Received, t.Received)
+	})
 }
 
 // receipted returns the holders that had shown a member's receipt, for a tally's epoch, before it was asked for.
