@@ -15,7 +15,7 @@ import tempfile
 import time
 
 from clients import Clients
-from faults import FAULTS, KNOWN_TO_BREAK
+from faults import FAULTS
 from network import EPOCH_S, Network
 
 
@@ -26,8 +26,7 @@ def play(options, folder):
     net = Network(folder / "bin", folder / "net", options.nodes, options.seed, options.schemes)
     clients = Clients(net, options.seed, options.schemes)
     dice = random.Random(options.seed)
-    usual = [name for name in FAULTS if name not in KNOWN_TO_BREAK]
-    names = options.faults.split(",") if options.faults else dice.sample(usual, len(usual))
+    names = options.faults.split(",") if options.faults else dice.sample(list(FAULTS), len(FAULTS))
     time.sleep(5)
     for name in names:
         print(f"{time.time() - net.record.start:6.1f} s  {name}", flush=True)

@@ -10,8 +10,6 @@ from time import sleep, time
 from clients import spawn
 
 FAULTS = {}
-# These are known to break a promise, as the README says, and are played only when named.
-KNOWN_TO_BREAK = {"split_holders"}
 
 
 def fault(rest_s):
