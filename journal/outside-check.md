@@ -17,8 +17,7 @@ Calling every tally without a majority stale was the simpler rule. But liars who
 A third bug showed 6 s into a cut into halves. Members that were still connected, but heard only a minority of their mates, signed a count of 0 for a report that the other side had saved.
 Such a member now signs nothing. Making it fall behind would have done too, but then honest members of a committee whose liars are silent would never be `ready`.
 
-**Found, and open.** With a whole home committee paused, an item's earlier holders are there and its later ones at a fallback, so promise 1 breaks
-([to reproduce](../contrib/outside-check/README.md#what-is-known-to-break)). Holders would have to send saved reports again once their home has failed. That was not tried.
+**Found, and [mended later](failed-home.md).** With a whole home committee paused, an item's earlier holders were there and its later ones at a fallback, so promise 1 broke.
 
 **One check was wrong, and was replaced.** `signed` first held that no member ever signs a count without a saved report. Two runs broke that: six members 2.5 s into a cut,
 and one that woke from a pause and answered a waiting question before a waiting batch. None had signed for the report, and none could know of it.
