@@ -248,7 +248,7 @@ func (p *Peer) takeReceipt(t *term, in incoming) (work params.Work, honest bool)
 	}
 	verified, err := t.rules.VerifyReceipt(receipt)
 	if err == nil {
-		t.reporter.TakeReceipt(p.now, verified)
+		t.reporter.TakeReceipt(p.now, in.Path, verified)
 	}
 	return signatures(len(receipt.Signatures)), err == nil
 }

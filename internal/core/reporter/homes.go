@@ -6,6 +6,8 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // homes watches the committees that have signed for this peer's reports. If one fails, its items'
@@ -24,6 +26,7 @@ type home struct {
 	// signed has the reports that it signed for within params.WatchHome before its last receipt, oldest first.
 	signed    flow.FIFO[signedReport]
 	receiptAt time.Duration
+	path      int // of that receipt
 	// renewing says that a receipt has been asked for, and none has come.
 	renewing bool
 }
@@ -41,7 +44,7 @@ func (r *Reporter) watchHome(now time.Duration, committee int, a *attempt) {
 	}
 	h := r.homes.byCommittee[committee]
 	if h == nil {
-		h = &home{committee: committee}
+		h = &home{committee: committee, path: r.seat.Router.Place.Seat}
 		r.homes.byCommittee[committee] = h
 		r.homes.reviews.Set(now, h)
 	}
@@ -49,10 +52,10 @@ func (r *Reporter) watchHome(now time.Duration, committee int, a *attempt) {
 }
 
 // noteReceipt notes that a committee works.
-func (r *Reporter) noteReceipt(now time.Duration, committee int) {
+func (r *Reporter) noteReceipt(now time.Duration, committee, path int) {
 	delete(r.timeouts, committee)
 	if h := r.homes.byCommittee[committee]; h != nil {
-		h.receiptAt, h.renewing = now, false
+		h.receiptAt, h.path, h.renewing = now, path, false
 	}
 }
 
@@ -72,9 +75,9 @@ func (r *Reporter) reviewHomes(now role.Moment) {
 		default:
 			h.renewing = now.Connected && r.homes.renewals.Take(now.Mono)
 			if h.renewing {
-				r.renew(h)
+				r.renew(now, h)
 			}
-			reviews.Set(now.Mono+r.seat.Retry(now, 1), h)
+			reviews.Set(now.Mono+2*r.seat.Retry(now, 1), h) // Time for two tries.
 		}
 	}
 }
@@ -87,12 +90,26 @@ func (h *home) forget(now role.Moment, by time.Duration) {
 }
 
 // renew sends a home the newest report that it has signed for.
-func (r *Reporter) renew(h *home) {
+func (r *Reporter) renew(now role.Moment, h *home) {
 	newest := h.signed.PopBack()
 	h.signed.Push(newest)
 	if a := r.reopen(newest); a != nil {
-		r.ready.Push(a)
+		r.waiting.Set(now.Mono, a)
 	}
+}
+
+// tryRenewal sends a reopened report to a home that is still watched. Every member that a retry reaches makes a batch and
+// a receipt of it, so the first try takes only the path that last worked. It ends if the home has given any receipt meanwhile.
+func (d *dispatch) tryRenewal(a *attempt, report evidence.Report, h *home) {
+	if !h.renewing {
+		delete(d.pending, a.digest)
+		return
+	}
+	if a.tries++; a.tries > 1 || !d.send(wire.Retries, report, a.epoch, h.committee, h.path) {
+		a.firstPath = d.firstPath
+		d.spread(wire.Retries, report, a, h.committee)
+	}
+	d.waiting.Set(d.now.Mono+d.seat.Retry(d.now, a.tries), a)
 }
 
 // leave treats a home's reports as if their receipts were overdue. So they go to the fallbacks, as fast as retries are earned.
@@ -105,10 +122,10 @@ func (r *Reporter) leave(now role.Moment, h *home) {
 	}
 }
 
-// reopen makes a saved report pending again. It returns nil if it is already, or the disk has lost it.
+// reopen makes a saved report pending again. It returns nil if the disk has lost it.
 func (r *Reporter) reopen(s signedReport) *attempt {
 	report, intact := r.read(s.epoch, s.record)
-	if !intact || r.pending[report.Digest()] != nil {
+	if !intact {
 		return nil
 	}
 	a := &attempt{epoch: s.epoch, record: s.record, digest: report.Digest(), sent: true, reopened: true}

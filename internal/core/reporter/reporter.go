@@ -161,14 +161,14 @@ func (r *Reporter) advancedBy(receipt rules.Receipt, digest [32]byte) (a *attemp
 	return a, choice == 0
 }
 
-// TakeReceipt logs a receipt that Awaits has passed.
-func (r *Reporter) TakeReceipt(now role.Moment, verified rules.VerifiedReceipt) {
+// TakeReceipt logs a receipt that Awaits has passed, and that came on a path.
+func (r *Reporter) TakeReceipt(now role.Moment, path int, verified rules.VerifiedReceipt) {
 	receipt := verified.Receipt()
 	m := wire.Message{Kind: wire.Receipt, Period: r.seat.Rules.Period(receipt.Epoch), Body: receipt.Pack()}
 	if ref, ok := r.disk.Append(m); ok {
 		r.settle(now.Mono, receipt, ref)
 	}
-	r.noteReceipt(now.Mono, receipt.Committee)
+	r.noteReceipt(now.Mono, receipt.Committee, path)
 }
 
 func (r *Reporter) settle(now time.Duration, receipt rules.Receipt, ref store.Ref) {

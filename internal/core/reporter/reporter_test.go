@@ -100,7 +100,7 @@ func (s *stage) receipt(c *transcript.Command) {
 		c.Printf("not awaited")
 		return
 	}
-	s.r.TakeReceipt(s.Now, rulestest.Must(network.VerifyReceipt(receipt)))
+	s.r.TakeReceipt(s.Now, 0, rulestest.Must(network.VerifyReceipt(receipt)))
 }
 
 func (s *stage) state(c *transcript.Command) {

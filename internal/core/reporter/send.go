@@ -60,12 +60,24 @@ func (r *Reporter) Tick(now role.Moment, open func(wire.Message) bool) []wire.Me
 }
 
 // Resend stops waiting for receipts, because what was sent has probably been lost.
+// A home that was asked for a receipt is asked anew.
 func (r *Reporter) Resend() {
+	for _, h := range r.homes.byCommittee {
+		h.renewing = false
+	}
+	var reopened []*attempt
 	for r.waiting.Len() > 0 {
-		if a := r.waiting.Pop(); r.pending[a.digest] == a {
+		switch a := r.waiting.Pop(); {
+		case r.pending[a.digest] != a:
+		case a.reopened:
+			reopened = append(reopened, a)
+		default:
 			a.tries = 0
 			r.ready.Push(a)
 		}
+	}
+	for _, a := range reopened {
+		r.waiting.Set(0, a)
 	}
 }
 
@@ -104,11 +116,7 @@ func (d *dispatch) try(a *attempt) {
 	}
 	assigned := d.seat.Rules.Assign(report.Item)
 	a.sent, a.tries, a.firstPath = true, 1, d.firstPath
-	kind := wire.Reports
-	if a.reopened { // Only a retry is given a second receipt.
-		kind = wire.Retries
-	}
-	a.nextPath = d.spread(kind, report, a, assigned.Home)
+	a.nextPath = d.spread(wire.Reports, report, a, assigned.Home)
 	if d.timeouts[assigned.Home] >= params.FailedAfter {
 		d.fallBack(wire.Reports, report, a, assigned)
 	}
@@ -129,6 +137,10 @@ func (d *dispatch) retry(a *attempt) {
 		return
 	}
 	assigned := d.seat.Rules.Assign(report.Item)
+	if h := d.homes.byCommittee[assigned.Home]; a.reopened && h != nil {
+		d.tryRenewal(a, report, h)
+		return
+	}
 	a.tries, a.firstPath = a.tries+1, a.nextPath
 	if a.saved {
 		// A fallback has signed, so the home probably cannot. It must still have the report, to count it.
