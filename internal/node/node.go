@@ -104,7 +104,7 @@ func runUnderOneID(ctx context.Context, dir string, opts Options) error {
 	}
 	debug.FreeOSMemory() // Checking and laying out a large roster leaves much garbage.
 	n := &node{home: h, log: opts.Log, local: local}
-	mesh, err := link.Listen(link.Config{Address: h.Config.Listen, Network: h.Genesis.ID(), Files: n.writeFiles})
+	mesh, err := link.Listen(link.Config{Address: h.Config.Listen, DialPorts: h.Config.DialPorts, Network: h.Genesis.ID(), Files: n.writeFiles})
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change listen in node.toml", err)
 	}

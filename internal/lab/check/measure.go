@@ -46,6 +46,7 @@ func (r *run) measure(res *Result) {
 			s.LinksMax = max(s.LinksMax, st.Links)
 		}
 	}
+	res.Machines, res.Queues = r.machines(), r.queues()
 	res.Loads = r.loads()
 	s.CPUPercent = spread(res.Loads, func(l Load) float64 { return l.CPUPercent })
 	s.RxKBPerS = spread(res.Loads, func(l Load) float64 { return l.RxKBPerS })
@@ -194,7 +195,7 @@ func load(samples []history.Usage) Load {
 }
 
 // growth is how far a counter rose. It starts again when a lab is resumed.
-func growth(samples []history.Usage, counter func(history.Usage) float64) (sum float64) {
+func growth[T any](samples []T, counter func(T) float64) (sum float64) {
 	for i := range len(samples) - 1 {
 		sum += max(0, counter(samples[i+1])-counter(samples[i]))
 	}

@@ -180,6 +180,8 @@ type Result struct {
 	Flags     []Flag
 	Presence  []Presence
 	Loads     []Load
+	Machines  []Machine // busiest first
+	Queues    []Queue
 }
 
 // judge counts a case, which is a violation unless the text is empty.
@@ -269,6 +271,8 @@ func (res *Result) Print(w io.Writer) error {
 	if res.MailUnknown {
 		fmt.Fprintln(&out, "those peers are enough to list anything, so promise 2 cannot be judged; give the trace with --trace")
 	}
+	res.printMachines(&out)
+	res.printQueues(&out)
 	if err := json.NewEncoder(&out).Encode(s); err != nil {
 		return err
 	}

@@ -38,7 +38,7 @@ checks nothing: give all the machines' histories to ` + "`tallylab check`.",
 	flags.StringVar(&o.Dir, "dir", "", "keep the nodes' folders and logs in this `folder`")
 	flags.StringSliceVar(&o.Hosts, "hosts", nil, "IPv4 `addresses` of the machines that share the network")
 	flags.IntVar(&o.HostIndex, "host-index", 0, "this machine's place among --hosts, from 0")
-	flags.TimeVar(&o.Start, "start", time.Time{}, []string{time.RFC3339}, "when epoch 1 begins, in RFC 3339; the same on every machine")
+	flags.TimeVar(&o.Start, "start", time.Time{}, []string{time.RFC3339}, "when epoch 1 begins, in RFC 3339; the same on every machine (default: as soon as all machines are there)")
 	flags.BoolVar(&resume, "resume", false, "take up this machine's share again after a crash; give the same trace and flags")
 	return cmd
 }

@@ -138,6 +138,18 @@ func TestMachinesShareOneNetwork(t *testing.T) {
 	if !shares[0].Local(2) || shares[0].Local(3) || !shares[1].Local(3) || shares[0].Kill(3) == nil {
 		t.Error("each machine must have every other node, and only those")
 	}
+	if shares[0].cutter == nil {
+		return // TestFilter says whether this machine should have had one.
+	}
+	for _, share := range shares {
+		check(t, share.Partition([][]int{{0}, {1, 2, 3, 4, 5, 6, 7}}))
+	}
+	eventually(t, "node 0 has no link left, on either machine", func() bool {
+		status, _ := client.New(shares[0].API(0), http.DefaultClient).Status(t.Context())
+		return status.Stale && status.AllLinks == 0 && state(t, shares[0], 2) == "fresh"
+	})
+	check(t, errors.Join(shares[0].Heal(), shares[1].Heal()))
+	check(t, shares[0].awaitReady(t.Context(), time.Time{}))
 }
 
 func TestRefusals(t *testing.T) {

@@ -27,7 +27,7 @@ func (c *Cluster) found(o Options) error {
 	if start.IsZero() && len(o.Hosts) > 1 {
 		return errors.New("a network across machines needs a start time, the same on each")
 	} else if start.IsZero() {
-		start = defaultStart(h)
+		start = time.Now().Add(StartOffset(h, 1)).Truncate(time.Millisecond)
 	}
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab keys %d", h.Seed)))
 	w, err := founding.New(random, h.Genesis(start), h.Sizes(), h.Nodes, func(i int) string { return c.layout.places[i].advertised.String() })
@@ -56,7 +56,7 @@ func (c *Cluster) found(o Options) error {
 
 func (c *Cluster) config(o Options, i int) home.Config {
 	p := c.layout.places[i]
-	config := home.Config{Listen: p.listen.String(), API: p.api.String()}
+	config := home.Config{Listen: p.listen.String(), DialPorts: p.dialPorts(), API: p.api.String()}
 	if o.Configure != nil {
 		o.Configure(&config)
 	}
@@ -76,10 +76,11 @@ func (c *Cluster) reconfigure(o Options) error {
 	return nil
 }
 
-// defaultStart backdates the network, so that the nodes come up near the end of
-// epoch 1. A trace begins on a boundary, and would otherwise wait a whole epoch.
-func defaultStart(h trace.Header) time.Time {
+// StartOffset returns when epoch 1 should begin, from now, for a network on so many machines like this
+// one. It backdates the network, so that the nodes come up near the end of epoch 1. A trace begins on
+// a boundary, and would otherwise wait a whole epoch.
+func StartOffset(h trace.Header, machines int) time.Duration {
 	const fixed, coreTimePerNode = 4 * time.Second, 500 * time.Millisecond
-	startup := fixed + time.Duration(h.Nodes)*coreTimePerNode/time.Duration(runtime.NumCPU())
-	return time.Now().Add(min(0, startup-h.EpochLength())).Truncate(time.Millisecond)
+	startup := fixed + time.Duration(h.Nodes)*coreTimePerNode/time.Duration(machines*runtime.NumCPU())
+	return min(0, startup-h.EpochLength())
 }

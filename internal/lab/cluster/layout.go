@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+
+	"tallyfold.org/tallyfold/internal/lab/cut"
 )
 
 // Ports lie below 16384, where some machines start picking them for outgoing connections.
@@ -24,6 +26,15 @@ type place struct {
 	advertised netip.AddrPort // In the roster. It differs from listen behind the relay.
 	listen     netip.AddrPort
 	api        netip.AddrPort
+	source     cut.Source // It has listen.
+}
+
+// dialPorts returns the rest of a node's block of ports, if it has one.
+func (p place) dialPorts() []uint16 {
+	if p.source.FirstPort == 0 {
+		return nil
+	}
+	return []uint16{p.source.FirstPort + 1, p.source.FirstPort + cut.BlockPorts - 1}
 }
 
 // layout gives each node its place.
@@ -66,7 +77,7 @@ func onLoopback(l lease, nodes int, relayed bool) *layout {
 	places := make([]place, nodes)
 	for i := range places {
 		at := func(offset uint16) netip.AddrPort { return netip.AddrPortFrom(l.address(i), port+offset) }
-		places[i] = place{advertised: at(0), listen: at(0), api: at(1)}
+		places[i] = place{advertised: at(0), listen: at(0), api: at(1), source: cut.Source{Address: l.address(i)}}
 		if relayed {
 			places[i].listen = at(2)
 		}
@@ -75,12 +86,14 @@ func onLoopback(l lease, nodes int, relayed bool) *layout {
 }
 
 // onHosts deals the nodes out to the machines. Only the APIs stay on loopback.
+// The nodes of a machine share its address, so their ports tell the packet filter who is speaking.
 func onHosts(l lease, nodes int, hosts []string, hostIndex int) (*layout, error) {
 	if hostIndex < 0 || hostIndex >= len(hosts) {
 		return nil, fmt.Errorf("the host index is %d; it must be from 0 to %d", hostIndex, len(hosts)-1)
 	}
-	if nodes > portRange*len(hosts) {
-		return nil, fmt.Errorf("a machine has ports for %d nodes; add machines", portRange)
+	const perHost = portRange / cut.BlockPorts
+	if nodes > perHost*len(hosts) {
+		return nil, fmt.Errorf("a machine has ports for %d nodes; add machines", perHost)
 	}
 	places := make([]place, nodes)
 	for i := range places {
@@ -88,8 +101,9 @@ func onHosts(l lease, nodes int, hosts []string, hostIndex int) (*layout, error)
 		if err != nil || !host.Is4() {
 			return nil, errors.Join(fmt.Errorf("host %q is not an IPv4 address", hosts[i%len(hosts)]), err)
 		}
-		at := netip.AddrPortFrom(host, uint16(firstPort+i/len(hosts)))
+		at := netip.AddrPortFrom(host, uint16(firstPort+i/len(hosts)*cut.BlockPorts))
 		places[i] = place{advertised: at, listen: at, api: netip.AddrPortFrom(l.address(i), firstPort+portRange)}
+		places[i].source = cut.Source{Address: host, FirstPort: at.Port()}
 	}
 	return &layout{places: places, hosts: len(hosts), hostIndex: hostIndex}, nil
 }

@@ -3,7 +3,6 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 
 	"tallyfold.org/tallyfold/internal/lab/cut"
 )
@@ -11,7 +10,7 @@ import (
 // Partitions is a way of imposing them.
 type Partitions int
 
-// The ways. A network across machines has only None.
+// The ways. A network across machines cannot have Relay.
 const (
 	Auto   Partitions = iota // Filter if we may; else Relay, if the network is small; else None.
 	Filter                   // nftables, which takes root.
@@ -33,18 +32,18 @@ func (c *Cluster) wire(o Options) error {
 		return err
 	}
 	c.onClose(lease.Close)
-	if len(o.Hosts) > 0 {
-		c.layout, err = onHosts(lease, nodes, o.Hosts, o.HostIndex)
-		return err
-	}
-
 	if o.Partitions == Auto || o.Partitions == Filter {
 		filter, err := cut.NewFilter()
 		if err == nil {
+			filter.Here = func(s cut.Source) bool { return len(o.Hosts) == 0 || s.Address.String() == o.Hosts[o.HostIndex] }
 			c.useCutter(filter)
 		} else if o.Partitions == Filter {
 			return fmt.Errorf("%w; run as root with nftables installed, or use the relay", err)
 		}
+	}
+	if len(o.Hosts) > 0 {
+		c.layout, err = onHosts(lease, nodes, o.Hosts, o.HostIndex)
+		return err
 	}
 	relayed := o.Partitions == Relay || o.Partitions == Auto && c.cutter == nil && nodes <= maxRelayNodes
 	if c.layout = onLoopback(lease, nodes, relayed); relayed {
@@ -77,25 +76,26 @@ func (c *Cluster) useCutter(cutter cut.Cutter) {
 
 // Partition makes nodes on different sides lose each other's packets, silently,
 // in place of any earlier partition. Clients, and nodes on no side, reach all.
+// In a network across machines, each must be told.
 func (c *Cluster) Partition(sides [][]int) error {
-	addresses := make([][]netip.Addr, len(sides))
+	sources := make([][]cut.Source, len(sides))
 	for s, side := range sides {
 		for _, i := range side {
 			if i < 0 || i >= len(c.layout.places) {
 				return fmt.Errorf("there is no node %d", i)
 			}
-			addresses[s] = append(addresses[s], c.layout.places[i].listen.Addr())
+			sources[s] = append(sources[s], c.layout.places[i].source)
 		}
 	}
 	c.cutMu.Lock()
 	defer c.cutMu.Unlock()
 	switch {
 	case c.cutter != nil:
-		return c.cutter.Cut(addresses)
+		return c.cutter.Cut(sources)
 	case len(sides) == 0:
 		return nil
 	case c.layout.hosts > 1:
-		return errors.New("the lab cannot partition a network that spans machines; cut the links between them instead")
+		return errors.New("a network that spans machines cannot be partitioned without root and nftables on each")
 	}
 	return fmt.Errorf("this network cannot be partitioned; run as root with nftables installed, or use at most %d nodes", maxRelayNodes)
 }

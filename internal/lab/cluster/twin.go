@@ -11,12 +11,13 @@ import (
 // twinDir returns the folder of the second program that runs liar i's key.
 func (c *Cluster) twinDir(i int) string { return home.NodeDir(c.dir, i) + "-twin" }
 
-// twin gives a twin its node's address, so that partitions cut both, and ports
-// of its own. Nobody dials it: it has to take its links from the first program.
+// twin gives a twin its node's address and ports to dial from, so that partitions cut both,
+// and others to listen on. Nobody dials it: it has to take its links from the first program.
 func (p place) twin() home.Config {
 	return home.Config{
-		Listen: netip.AddrPortFrom(p.listen.Addr(), 0).String(),
-		API:    netip.AddrPortFrom(p.api.Addr(), p.api.Port()+twinAPIOffset).String(),
+		Listen:    netip.AddrPortFrom(p.listen.Addr(), 0).String(),
+		DialPorts: p.dialPorts(),
+		API:       netip.AddrPortFrom(p.api.Addr(), p.api.Port()+twinAPIOffset).String(),
 	}
 }
 

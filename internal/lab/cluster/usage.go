@@ -25,8 +25,14 @@ type Usage struct {
 
 // Usage measures node i.
 func (c *Cluster) Usage(i int) Usage {
-	u := Usage{Received: c.usage.received(i)}
-	n := c.nodes[i]
+	u := c.nodes[i].usage()
+	if c.layout.hosts == 1 {
+		u.Received = c.usage.received(i)
+	}
+	return u
+}
+
+func (n *node) usage() (u Usage) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.process != nil {
@@ -47,10 +53,8 @@ type trafficMeter struct {
 
 func newTrafficMeter(l *layout) *trafficMeter {
 	nodeAt := map[netip.Addr]int{}
-	if l.hosts == 1 {
-		for i, p := range l.places {
-			nodeAt[p.listen.Addr()] = i
-		}
+	for i, p := range l.places {
+		nodeAt[p.listen.Addr()] = i
 	}
 	// The relay's sockets and the API's have nodes' addresses too, but other ports.
 	return &trafficMeter{traffic: meter.NewTraffic(func(local, remote netip.AddrPort) (int, bool) {
@@ -67,4 +71,16 @@ func (m *trafficMeter) received(i int) uint64 {
 		m.updated = time.Now()
 	}
 	return m.traffic.Received(i)
+}
+
+// CPU returns the time that this machine's honest nodes have taken, and its liars.
+func (c *Cluster) CPU() (honest, liars time.Duration) {
+	for n := range c.localNodes {
+		if n.twin == nil {
+			honest += n.usage().CPU
+		} else {
+			liars += n.usage().CPU + n.twin.usage().CPU
+		}
+	}
+	return honest, liars
 }

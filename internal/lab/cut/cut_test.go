@@ -14,11 +14,11 @@ import (
 // silence is how long nothing must arrive for a path to count as cut.
 const silence = 300 * time.Millisecond
 
-// addresses returns n in a part of 127.255/16, which no cluster uses.
-func addresses(n int) (list []netip.Addr) {
+// addresses returns n sources in a part of 127.255/16, which no cluster uses.
+func addresses(n int) (list []Source) {
 	block := byte(rand.IntN(255))
 	for i := range n {
-		list = append(list, netip.AddrFrom4([4]byte{127, 255, block, byte(i + 1)}))
+		list = append(list, Source{Address: netip.AddrFrom4([4]byte{127, 255, block, byte(i + 1)})})
 	}
 	return list
 }
@@ -30,15 +30,15 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func echoServer(t *testing.T, at netip.Addr) netip.AddrPort {
-	l := must(net.ListenTCP("tcp", &net.TCPAddr{IP: at.AsSlice()}))
+func echoServer(t *testing.T, at Source) netip.AddrPort {
+	l := must(net.ListenTCP("tcp", &net.TCPAddr{IP: at.Address.AsSlice(), Port: int(at.FirstPort)}))
 	t.Cleanup(func() { l.Close() })
 	go func() {
 		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
 			go io.Copy(conn, conn)
 		}
 	}()
-	return netip.AddrPortFrom(at, uint16(l.Addr().(*net.TCPAddr).Port))
+	return netip.AddrPortFrom(at.Address, uint16(l.Addr().(*net.TCPAddr).Port))
 }
 
 func read(conn net.Conn, within time.Duration) error {
@@ -49,14 +49,18 @@ func read(conn net.Conn, within time.Duration) error {
 
 // exercise cuts a server at ips[0] off from ips[1], but not from ips[2], which
 // is on its side, or ips[3], which is on none.
-func exercise(t *testing.T, c Cutter, ips []netip.Addr, server netip.AddrPort) {
+func exercise(t *testing.T, c Cutter, ips []Source, server netip.AddrPort) {
 	var conns []net.Conn
 	for _, ip := range ips[1:] {
-		conn := must((&net.Dialer{LocalAddr: &net.TCPAddr{IP: ip.AsSlice()}}).Dial("tcp", server.String()))
+		from := &net.TCPAddr{IP: ip.Address.AsSlice()}
+		if ip.FirstPort != 0 {
+			from.Port = int(ip.FirstPort) + BlockPorts - 1
+		}
+		conn := must((&net.Dialer{LocalAddr: from}).Dial("tcp", server.String()))
 		defer conn.Close()
 		conns = append(conns, conn)
 	}
-	for _, sides := range [][][]netip.Addr{{{ips[0]}, {}, {ips[1], ips[2]}}, {{ips[0], ips[2]}, {ips[1]}}} {
+	for _, sides := range [][][]Source{{{ips[0]}, {}, {ips[1], ips[2]}}, {{ips[0], ips[2]}, {ips[1]}}} {
 		if err := c.Cut(sides); err != nil {
 			t.Fatal(err)
 		}
@@ -77,7 +81,7 @@ func exercise(t *testing.T, c Cutter, ips []netip.Addr, server netip.AddrPort) {
 
 func TestRelay(t *testing.T) {
 	ips := addresses(4)
-	route := Route{Front: netip.AddrPortFrom(ips[0], 19998), Back: echoServer(t, ips[0])}
+	route := Route{Front: netip.AddrPortFrom(ips[0].Address, 19998), Back: echoServer(t, ips[0])}
 	exercise(t, must(NewRelay([]Route{route})), ips, route.Front)
 }
 
@@ -92,5 +96,11 @@ func TestFilter(t *testing.T) {
 		return
 	}
 	ips := addresses(4)
+	exercise(t, filter, ips, echoServer(t, ips[0]))
+
+	shared, first := ips[0].Address, 600+rand.IntN(300)
+	for i := range ips {
+		ips[i] = Source{shared, uint16((first + i) * BlockPorts)}
+	}
 	exercise(t, filter, ips, echoServer(t, ips[0]))
 }

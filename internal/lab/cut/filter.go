@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
@@ -20,12 +19,14 @@ import (
 // there is none. The table is owned by an nft process that reads from us: when
 // we end, however we end, so does it, and the kernel removes the table.
 type Filter struct {
+	// Here, if set, says which sources are on this machine.
+	Here  func(Source) bool
 	table *table
 }
 
 // NewFilter returns an error if this process cannot make such tables.
 func NewFilter() (*Filter, error) {
-	probe, err := install(nil)
+	probe, err := install(nil, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -33,11 +34,11 @@ func NewFilter() (*Filter, error) {
 }
 
 // Cut implements Cutter.
-func (f *Filter) Cut(sides [][]netip.Addr) error {
+func (f *Filter) Cut(sides [][]Source) error {
 	var next *table
 	if len(sides) > 0 {
 		var err error
-		if next, err = install(sides); err != nil {
+		if next, err = install(sides, f.Here); err != nil {
 			return err
 		}
 	}
@@ -57,14 +58,14 @@ type table struct {
 	commands io.Closer
 }
 
-func install(sides [][]netip.Addr) (*table, error) {
+func install(sides [][]Source, here func(Source) bool) (*table, error) {
 	name := "tallylab_" + rand.Text()
 	rules, err := os.CreateTemp("", name)
 	if err != nil {
 		return nil, err
 	}
 	defer os.Remove(rules.Name())
-	_, err = rules.WriteString(ruleset(name, sides))
+	_, err = rules.WriteString(ruleset(name, sides, here))
 	if err := errors.Join(err, rules.Close()); err != nil {
 		return nil, err
 	}
@@ -95,21 +96,31 @@ func install(sides [][]netip.Addr) (*table, error) {
 func (t *table) remove() error { return errors.Join(t.commands.Close(), t.owner.Wait()) }
 
 // ruleset drops on input, because a drop on output is reported to the sender.
-func ruleset(name string, sides [][]netip.Addr) string {
+// So in a network across machines each drops what comes to its own nodes.
+func ruleset(name string, sides [][]Source, here func(Source) bool) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "table ip %s {\nflags owner\ncounter installed {\n}\nchain input {\ntype filter hook input priority filter\n", name)
 	for i, side := range sides {
-		if others := slices.Concat(slices.Concat(sides[:i]...), slices.Concat(sides[i+1:]...)); len(side) > 0 && len(others) > 0 {
-			fmt.Fprintf(&text, "ip saddr %s ip daddr %s drop\n", set(side), set(others))
+		others := slices.Concat(slices.Concat(sides[:i]...), slices.Concat(sides[i+1:]...))
+		others = slices.DeleteFunc(others, func(s Source) bool { return here != nil && !here(s) })
+		if len(side) > 0 && len(others) > 0 {
+			fmt.Fprintf(&text, "%s %s drop\n", match("saddr", "sport", side), match("daddr", "dport", others))
 		}
 	}
 	return text.String() + "}\n}\n"
 }
 
-func set(addresses []netip.Addr) string {
-	names := make([]string, len(addresses))
-	for i, address := range addresses {
-		names[i] = address.String()
+// match is the condition that one end of a packet is among some sources.
+func match(address, port string, sources []Source) string {
+	names := make([]string, len(sources))
+	for i, s := range sources {
+		if names[i] = s.Address.String(); s.FirstPort != 0 {
+			names[i] += fmt.Sprint(" . ", s.FirstPort)
+		}
 	}
-	return "{ " + strings.Join(names, ", ") + " }"
+	key := "ip " + address
+	if sources[0].FirstPort != 0 {
+		key += fmt.Sprintf(" . tcp %s & %#x", port, ^uint16(BlockPorts-1))
+	}
+	return key + " { " + strings.Join(names, ", ") + " }"
 }

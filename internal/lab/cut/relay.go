@@ -45,12 +45,12 @@ func NewRelay(routes []Route) (*Relay, error) {
 	return r, nil
 }
 
-// Cut implements Cutter.
-func (r *Relay) Cut(sides [][]netip.Addr) error {
+// Cut implements Cutter, for nodes that have whole addresses.
+func (r *Relay) Cut(sides [][]Source) error {
 	side := map[netip.Addr]int{}
-	for i, addresses := range sides {
-		for _, address := range addresses {
-			side[address] = i
+	for i, sources := range sides {
+		for _, source := range sources {
+			side[source.Address] = i
 		}
 	}
 	r.mu.Lock()

@@ -29,7 +29,7 @@
 //     Report, about once a second until it is saved or its holding ends.
 //   - For a few items of each size, and framed ones, the tally as a Tally.
 //   - Every second or two, each honest peer's Usage; and once an epoch or more
-//     its Status.
+//     its Status. On real machines, their Effort as often.
 //
 // Then it calls Watched, and audits, so that every promise has cases whatever
 // the trace holds. The faults of the audit are recorded like any other, and
@@ -54,5 +54,6 @@
 // Each machine records its own peers' offers, answers and faults under the
 // same Header but for its Machine; ReadRun joins them, and takes a machine
 // that is missing as a Loss. Every machine may record the same attack or partition. The
-// machines' clocks are taken to agree.
+// machines' clocks are taken to agree. They audit together, and an Audit is
+// recorded by the machine that asked for its tallies.
 package history

@@ -98,6 +98,7 @@ func (h *History) since(old *History) *History {
 		Lookups:  h.Lookups[len(old.Lookups):],
 		Statuses: h.Statuses[len(old.Statuses):],
 		Usages:   h.Usages[len(old.Usages):],
+		Efforts:  h.Efforts[len(old.Efforts):],
 		Reports:  h.Reports[len(old.Reports):],
 		Tallies:  h.Tallies[len(old.Tallies):],
 		Audits:   h.Audits[len(old.Audits):],

@@ -25,6 +25,7 @@ type History struct {
 	Lookups  []Lookup
 	Statuses []Status
 	Usages   []Usage
+	Efforts  []Effort
 	Reports  []Report
 	Tallies  []Tally
 	Audits   []Audit
@@ -50,6 +51,7 @@ func concat(parts []*History) *History {
 	h.Lookups = gather(parts, func(p *History) *[]Lookup { return &p.Lookups })
 	h.Statuses = gather(parts, func(p *History) *[]Status { return &p.Statuses })
 	h.Usages = gather(parts, func(p *History) *[]Usage { return &p.Usages })
+	h.Efforts = gather(parts, func(p *History) *[]Effort { return &p.Efforts })
 	h.Reports = gather(parts, func(p *History) *[]Report { return &p.Reports })
 	h.Tallies = gather(parts, func(p *History) *[]Tally { return &p.Tallies })
 	h.Audits = gather(parts, func(p *History) *[]Audit { return &p.Audits })

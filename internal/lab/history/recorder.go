@@ -137,6 +137,9 @@ func (r *Recorder) Status(v Status) { add(r, &r.kept.Statuses, v) }
 // Usage records a peer's costs so far.
 func (r *Recorder) Usage(v Usage) { add(r, &r.kept.Usages, v) }
 
+// Effort records how busy a machine has been so far.
+func (r *Recorder) Effort(v Effort) { add(r, &r.kept.Efforts, v) }
+
 // Report records the state of a report.
 func (r *Recorder) Report(v Report) { add(r, &r.kept.Reports, v) }
 

@@ -179,6 +179,23 @@ type Status struct {
 	Neighbours []int // all its neighbours, up or not, if the answer names them
 	// Frames and Bytes are what its links have received since it started.
 	Frames, Bytes uint64
+	Queues        []Queue // but for those that are empty and have dropped nothing
+}
+
+// Queue is one of the places in a node where work waits. Several may have one name.
+type Queue struct {
+	Name    string
+	Waiting int
+	Dropped uint64 // It starts again with the node, and for some with each jury.
+}
+
+// Effort is the CPU time that a real machine has had so far, and where it went.
+type Effort struct {
+	Machine   int
+	At        Time
+	All, Busy time.Duration // over all cores
+	// These are parts of Busy. The rest is other programs', and the kernel's own.
+	Honest, Liars, Lab time.Duration
 }
 
 // Usage is what a peer has cost so far, across restarts. Zero is unmeasured.

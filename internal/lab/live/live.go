@@ -10,11 +10,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/meeting"
+	"tallyfold.org/tallyfold/internal/lab/meter"
 	"tallyfold.org/tallyfold/internal/lab/play"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -22,11 +25,9 @@ import (
 
 const (
 	// leadTime lets every peer's list be read before t=0.
-	leadTime = time.Second
-	// sharedLeadTime is how long after genesis the machines of one network have
-	// to be ready. They cannot ask each other.
-	sharedLeadTime = 15 * time.Second
-	flushEvery     = 5 * time.Second
+	leadTime    = time.Second
+	effortEvery = 2 * time.Second
+	flushEvery  = 5 * time.Second
 )
 
 // Options says where to play a trace, and where its record goes.
@@ -46,21 +47,26 @@ type Options struct {
 // begun there is a history, even along with an error. A node that dies
 // unasked is an error.
 func Run(ctx context.Context, o Options) (_ *history.History, err error) {
-	if o.Earlier != nil {
-		o.Cluster.Resume, o.Next = true, readAhead(o)
-	}
+	var place *meeting.Place
 	if len(o.Cluster.Hosts) > 1 {
-		o.Cluster.ReadyBy = sharedZero(o.Cluster.Header.Genesis(o.Cluster.Start)).Add(-2 * leadTime)
+		if place, err = openMeetings(o.Cluster); err != nil {
+			return nil, err
+		}
+		defer place.Close()
+	}
+	if o.Earlier != nil {
+		o.Cluster.Resume, o.Cluster.Start, o.Next = true, o.Earlier.Header.Start, readAhead(o)
 	}
 	began := time.Now()
-	c, err := cluster.Start(ctx, o.Cluster)
+	c, zero, err := start(ctx, o, place)
+	if c != nil {
+		defer func() { err = errors.Join(err, c.Close()) }()
+	}
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, c.Close()) }()
-	zero, err := firstInstant(c, o)
-	if err != nil {
-		return nil, err
+	if o.Progress != nil {
+		o.Progress(fmt.Sprintf("ready, %.1f s before an epoch begins", time.Until(zero).Seconds()))
 	}
 	head := play.Describe(o.Cluster.Header, c.Founded(), zero)
 	head.Machine, head.Machines, head.Resumed = o.Cluster.HostIndex, len(o.Cluster.Hosts), o.Earlier != nil
@@ -69,6 +75,7 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 	ctx, stop := context.WithCancel(ctx)
 	net := newNetwork(ctx, c, zero, len(o.Cluster.Hosts) > 1)
 	net.Go(net.keepPriority)
+	net.Go(func() { net.sampleEffort(rec, o.Cluster.HostIndex) })
 	var flushErr error
 	net.Go(func() {
 		for flushErr == nil && net.Sleep(flushEvery) {
@@ -76,37 +83,63 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 		}
 	})
 	options := play.Options{Next: o.Next, Genesis: c.Genesis(), Roster: c.Roster(), Seed: o.Cluster.Header.Seed, Sparing: true, Progress: o.Progress}
-	if o.Cluster.HostIndex > 0 {
-		options.AuditOver = func() bool { return firstHostGone(c.Roster(), len(o.Cluster.Hosts)) }
+	if place != nil {
+		options.Meet = func(topic string, note any, patience time.Duration) (meeting.Notes, error) {
+			return place.Meet(ctx, topic, note, patience)
+		}
 	}
 	if o.Earlier != nil {
 		options.Resume = &play.Resumption{Earlier: o.Earlier, Restarted: began.Sub(zero)}
 	}
 	err = play.Run(net, rec, options)
+	if place != nil {
+		place.Close() // The others may be quicker to their next run.
+	}
 	stop()
 	net.tasks.Wait()
 	return rec.History(), errors.Join(err, c.Deaths(), flushErr, rec.Flush(o.History))
 }
 
-// firstInstant returns the trace's t=0, which is the start of an epoch.
-func firstInstant(c *cluster.Cluster, o Options) (time.Time, error) {
-	if o.Earlier != nil {
-		return o.Earlier.Header.Zero, nil
+// start starts this machine's nodes, and returns the trace's t=0, which is the start of an epoch.
+// There may be a cluster to close along with an error.
+func start(ctx context.Context, o Options, place *meeting.Place) (c *cluster.Cluster, zero time.Time, err error) {
+	switch {
+	case o.Earlier != nil:
+		c, err = cluster.Start(ctx, o.Cluster)
+		return c, o.Earlier.Header.Zero, err
+	case place == nil:
+		if c, err = cluster.Start(ctx, o.Cluster); err != nil {
+			return nil, zero, err
+		}
+		return c, firstEpochAfter(c.Genesis(), time.Now()), nil
+	case o.Cluster.Start.IsZero():
+		return startTogether(ctx, o.Cluster, place)
 	}
-	g, ready := c.Genesis(), time.Now().Add(leadTime)
-	if len(o.Cluster.Hosts) <= 1 {
-		return g.StartOf(g.EpochAt(ready) + 1), nil
+	zero = sharedZero(o.Cluster.Header.Genesis(o.Cluster.Start))
+	o.Cluster.ReadyBy = zero.Add(-2 * leadTime)
+	c, err = cluster.Start(ctx, o.Cluster)
+	if late := leadTime - time.Until(zero); err == nil && late > 0 {
+		err = fmt.Errorf("the nodes were ready %v too late for the trace; give a later start, or none", late.Round(time.Second))
 	}
-	zero := sharedZero(g)
-	if late := ready.Sub(zero); late > 0 {
-		return zero, fmt.Errorf("the nodes were ready %v too late for the trace; give a later start", late.Round(time.Second))
-	}
-	return zero, nil
+	return c, zero, err
 }
 
-// sharedZero is the t=0 on which the machines of one network agree without asking each other.
-func sharedZero(g *genesis.Genesis) time.Time {
-	return g.StartOf(g.EpochAt(g.Start.Add(sharedLeadTime)) + 1)
+// startTogether agrees on a start with the other machines, and on t=0 once all are ready.
+func startTogether(ctx context.Context, o cluster.Options, place *meeting.Place) (*cluster.Cluster, time.Time, error) {
+	there, err := gather(ctx, place, o, "there", nil)
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	o.Start = there.Now.Add(there.Offset).Truncate(time.Millisecond).UTC()
+	// A run in which some link never comes up is worth having too.
+	o.ReadyBy = o.Start.Add(o.Header.EpochLength() + sharedLeadTime)
+	c, err := cluster.Start(ctx, o)
+	ready, err := gather(ctx, place, o, "ready", err)
+	return c, firstEpochAfter(o.Header.Genesis(o.Start), ready.Now), err
+}
+
+func firstEpochAfter(g *genesis.Genesis, ready time.Time) time.Time {
+	return g.StartOf(g.EpochAt(ready.Add(leadTime)) + 1)
 }
 
 // network is a play.Network. It is shut down when its context ends.
@@ -183,4 +216,18 @@ func (n *network) Usage(peer int) (history.Usage, bool) {
 		u.Received = n.nodes[peer].received.total()
 	}
 	return history.Usage{CPU: u.CPU, RSSBytes: int64(u.RSS), RxBytes: int64(u.Received)}, u.Running
+}
+
+// sampleEffort records how busy the machine is, from t=0.
+func (n *network) sampleEffort(rec *history.Recorder, machine int) {
+	for at := history.Time(0); n.Sleep(at - n.Now()); at = max(at+effortEvery, n.Now()) {
+		e := history.Effort{Machine: machine, At: n.Now()}
+		var err error
+		if e.Busy, e.All, err = meter.Machine(); err != nil {
+			return // The record only explains a run, which is as good without it.
+		}
+		e.Honest, e.Liars = n.cluster.CPU()
+		e.Lab, _, _ = meter.Process(os.Getpid())
+		rec.Effort(e)
+	}
 }

@@ -32,3 +32,18 @@ func Process(pid int) (cpu time.Duration, resident uint64, err error) {
 	}
 	return time.Duration(field(utime)+field(stime)) * clockTick, field(rss) * uint64(os.Getpagesize()), nil
 }
+
+// Machine returns the time that all cores have been at work since the machine started, and all their time.
+// Time that a virtual machine's host kept from it counts as work.
+func Machine() (busy, all time.Duration, err error) {
+	stat, err := os.ReadFile("/proc/stat")
+	if err != nil {
+		return 0, 0, err
+	}
+	var user, nice, system, idle, iowait, irq, softirq, steal time.Duration
+	if _, err := fmt.Sscanf(string(stat), "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &iowait, &irq, &softirq, &steal); err != nil {
+		return 0, 0, fmt.Errorf("reading /proc/stat: %w", err)
+	}
+	busy = (user + nice + system + irq + softirq + steal) * clockTick
+	return busy, busy + (idle+iowait)*clockTick, nil
+}

@@ -26,6 +26,11 @@ func (p *player) status(peer int) history.Status {
 	got, err := p.net.Node(peer).Status()
 	s := history.Status{Answer: p.answer(peer, sent, got.Standing, err), Links: got.AllLinks, Neighbours: peers(got.Neighbours)}
 	s.Frames, s.Bytes = got.Counters["link_received_frames"], got.Counters["link_received_bytes"]
+	for _, q := range got.Queues {
+		if q.Waiting > 0 || q.Dropped > 0 {
+			s.Queues = append(s.Queues, history.Queue{Name: q.Name, Waiting: q.Waiting, Dropped: q.Dropped})
+		}
+	}
 	if s.Code == 0 {
 		p.rec.Answer(s.Answer)
 	} else {

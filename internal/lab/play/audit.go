@@ -22,9 +22,6 @@ const (
 	savingLimit  = 30 * time.Second // for the first of the audit's own reports
 	searchLimit  = 20 * time.Second // for a sender among the holders
 
-	// auditLimit is the longest that a bystander keeps its peers up for the machine that audits.
-	auditLimit = 4 * time.Minute
-
 	ownReports  = 8 // new reports that a round of the audit starts with
 	wholeRounds = 3 // the most crashes of whole committees, while searches are cut short
 )
@@ -32,25 +29,20 @@ const (
 // runAudit gives every promise cases, whatever the trace held. It returns
 // false if the network was shut down meanwhile.
 func (p *player) runAudit() bool {
-	shared := slices.Contains(p.mail, nil)
-	if shared {
-		p.auditStaleTogether()
-	}
+	p.callRoll()
 	p.mend()
-	if p.AuditOver != nil {
-		p.await(p.net.Now()+auditLimit, p.AuditOver)
-	}
-	if p.AuditOver != nil || len(p.honest) == 0 {
+	p.keepStep()
+	if len(p.team.honest) == 0 {
 		return p.net.Sleep(0)
 	}
 	p.auditSaved(trace.Restart)
 	if !p.auditSaved(trace.Wipe) {
-		peer := []int{p.anyHonest()}
+		peer := p.drawHonest()
 		p.fault(trace.Line{Fault: trace.Wipe, Peers: peer})
 		p.awaitFresh(peer, p.net.Now()+catchUpLimit)
 	}
-	if !shared {
-		p.auditStale(p.anyHonest())
+	for _, peer := range p.drawHonest() {
+		p.auditStale(peer)
 	}
 	return p.net.Sleep(0)
 }
@@ -75,10 +67,11 @@ func (p *player) mend() {
 	}
 }
 
-// awaitFresh waits until peers have an epoch and are not stale. An eclipsed
-// peer stays stale, so one that has given an epoch for a while will do.
+// awaitFresh waits until those of the peers that run here have an epoch and are not stale.
+// An eclipsed peer stays stale, so one that has given an epoch for a while will do.
 func (p *player) awaitFresh(peers []int, deadline history.Time) {
 	const patience = 8 // answers
+	peers = p.local(peers)
 	p.inParallel(len(peers), func(i int) {
 		answers := 0
 		p.await(deadline, func() bool {
@@ -94,7 +87,8 @@ func (p *player) awaitFresh(peers []int, deadline history.Time) {
 // auditSaved tests promise 3 on members that come back by a restart or a wipe.
 // It returns false if no member could be crashed.
 func (p *player) auditSaved(comeback string) bool {
-	c := p.planCrash(append(p.savedByTrace(), p.savedAnew(comeback)...), comeback == trace.Wipe)
+	candidates := p.findSaved(func() []saved { return append(p.savedByTrace(), p.savedAnew(comeback)...) })
+	c := p.planCrash(candidates, comeback == trace.Wipe)
 	if len(c.reports) == 0 {
 		return false
 	}
@@ -118,8 +112,9 @@ func (p *player) auditWholeCommittees(c crash) {
 			return
 		}
 		// Epochs are short, or the machine slow. A report from the start of an epoch is kept longest.
-		p.sleepUntil(p.epochStart(p.epochNow() + 1))
-		if c = p.planCrash(p.savedAnew(fmt.Sprint("round ", round)), false); len(c.reports) == 0 {
+		p.sleepUntil(p.epochStart(p.epochAt(p.team.metAt) + 1))
+		candidates := p.findSaved(func() []saved { return p.savedAnew(fmt.Sprint("round ", round)) })
+		if c = p.planCrash(candidates, false); len(c.reports) == 0 {
 			return
 		}
 	}
@@ -129,12 +124,14 @@ func (p *player) auditWholeCommittees(c crash) {
 func (p *player) revive(c crash) {
 	p.fault(trace.Line{Fault: trace.Restart, Peers: c.senders})
 	p.awaitFresh(slices.Concat(c.senders, c.members), p.net.Now()+catchUpLimit)
+	p.keepStep()
 }
 
 // survive crashes senders and members, brings the members back, and looks for the reports.
 // It returns false if every search was cut short.
 func (p *player) survive(c crash, comeback string) bool {
 	p.fault(trace.Line{Fault: trace.Kill, Peers: slices.Concat(c.senders, c.members)})
+	p.keepStep()
 	p.fault(trace.Line{Fault: comeback, Peers: c.members})
 
 	// The members that crashed should have their say in the tally, but the
@@ -144,18 +141,19 @@ func (p *player) survive(c crash, comeback string) bool {
 		left = min(left, p.keptUntil(r.epoch)-now)
 	}
 	p.awaitFresh(c.members, now+left/2)
+	p.keepStep()
 
-	askers := slices.DeleteFunc(slices.Clone(p.honest), c.crashed)
+	askers := slices.DeleteFunc(slices.Clone(p.team.honest), c.crashed)
 	if len(askers) == 0 {
 		askers = c.members
 	}
 	var conclusive atomic.Bool
 	p.inParallel(len(c.reports), func(i int) {
-		if p.search(c.reports[i], askers) {
+		if here := p.askersFor(i, askers); len(here) > 0 && p.search(c.reports[i], here) {
 			conclusive.Store(true)
 		}
 	})
-	return conclusive.Load()
+	return p.anyOf(conclusive.Load())
 }
 
 func (p *player) keptUntil(epoch uint64) history.Time { return p.epochStart(epoch + keptEpochs + 1) }

@@ -26,7 +26,7 @@ func (p *player) planCrash(candidates []saved, wipe bool) crash {
 	for _, s := range candidates {
 		members := p.victims(s.answer.Body, s.peer, wipe)
 		down := len(c.senders) + len(c.members) + 1 + len(members)
-		if down >= len(p.honest) || len(c.reports) > 0 && (down > p.head.Nodes/10 || c.touches(s)) {
+		if down >= len(p.team.honest) || len(c.reports) > 0 && (down > p.head.Nodes/10 || c.touches(s)) {
 			continue
 		}
 		c.reports = append(c.reports, s)
@@ -46,7 +46,7 @@ func (c crash) touches(s saved) bool {
 
 // wholeCommittees returns every honest member of the reports' committees, but for the senders.
 func (p *player) wholeCommittees(c crash) []int {
-	return slices.DeleteFunc(slices.Clone(p.honest), func(peer int) bool {
+	return slices.DeleteFunc(slices.Clone(p.team.honest), func(peer int) bool {
 		seated := func(s saved) bool { return slices.Contains(s.answer.Body.Committee, peer) }
 		return slices.Contains(c.senders, peer) || !slices.ContainsFunc(c.reports, seated)
 	})
@@ -58,7 +58,7 @@ func (p *player) wholeCommittees(c crash) []int {
 func (p *player) victims(r history.ReportBody, sender int, wipe bool) []int {
 	var signers, others []int
 	for _, member := range r.Committee {
-		if member == sender || !slices.Contains(p.honest, member) {
+		if member == sender || !slices.Contains(p.team.honest, member) {
 			continue
 		}
 		if slices.ContainsFunc(r.Receipts, func(x history.Receipt) bool { return x.Member == member }) {

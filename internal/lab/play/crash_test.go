@@ -39,7 +39,7 @@ func TestPlanCrash(t *testing.T) {
 			p := &player{head: history.Header{Nodes: 60}}
 			for peer := range p.head.Nodes {
 				if !slices.Contains(tc.liars, peer) {
-					p.honest = append(p.honest, peer)
+					p.team.honest = append(p.team.honest, peer)
 				}
 			}
 			c := p.planCrash(tc.reports, tc.wipe)

@@ -68,7 +68,7 @@ func (p *player) offer(line trace.Line) {
 	if len(to) == 0 {
 		return
 	}
-	s := p.subject(line.Scheme, line.Deliver)
+	s := p.subject(line.Scheme, p.aimed(line).Deliver)
 	p.rec.Offer(history.Offer{At: line.At(), Item: s.id, To: to})
 	followed := p.noteOffer(s, to)
 	for _, peer := range to {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/meeting"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -38,9 +39,9 @@ type Options struct {
 	Roster  *roster.Roster
 	// Seed picks the samples.
 	Seed uint64
-	// AuditOver, if set, leaves the audit of saved reports to another machine of
-	// the same network, and says whether that one has finished.
-	AuditOver func() bool
+	// Meet is for a network across machines. It hands in a note on a topic, and returns
+	// those of all machines that came within so long, by machine.
+	Meet func(topic string, note any, patience time.Duration) (meeting.Notes, error)
 	// Resume, if set, joins a trace that is under way.
 	Resume *Resumption
 	// Pursue, if set, picks followed reports that were saved. Each is sought in
@@ -63,6 +64,7 @@ type player struct {
 	honest []int      // those on this machine
 	mail   []*mailbox // by peer; nil for one on another machine
 	past   past
+	team   team
 	// aim is made when it is first needed, by the task that reads the trace.
 	aim func(scheme string, fingerprint []byte) ([]byte, error)
 
@@ -141,6 +143,7 @@ func (p *player) playLines() error {
 	for {
 		line, err := p.Next()
 		if errors.Is(err, io.EOF) {
+			p.endReplay()
 			if lag > maxLag {
 				p.announce(fmt.Sprintf("the lab fell up to %.1f s behind the trace, which counts in the times to flag; the machine is overloaded", lag.Seconds()))
 			}
@@ -152,12 +155,13 @@ func (p *player) playLines() error {
 			p.replay(line)
 			continue
 		}
+		p.endReplay()
 		if !p.sleepUntil(line.At()) {
 			return errStopped
 		}
 		lag = max(lag, p.net.Now()-line.At())
 		if line.Deliver != "" {
-			p.offer(p.aimed(line))
+			p.offer(line)
 		} else {
 			p.schedule(line)
 		}
@@ -225,4 +229,4 @@ func (p *player) epochStart(epoch uint64) history.Time {
 	return p.head.Start.Sub(p.head.Zero) + time.Duration(epoch-1)*p.head.Epoch
 }
 
-func (p *player) epochNow() uint64 { return uint64((p.net.Now()-p.epochStart(1))/p.head.Epoch) + 1 }
+func (p *player) epochAt(t history.Time) uint64 { return uint64((t-p.epochStart(1))/p.head.Epoch) + 1 }

@@ -18,6 +18,7 @@ type past struct {
 	until     history.Time
 	lastOffer history.Time
 	accepted  map[receiver]bool
+	cut       trace.Line // the last partition or heal
 }
 
 type receiver struct {
@@ -49,13 +50,23 @@ func (p *player) resume(r *Resumption) {
 }
 
 // replay plays a line that fell due before the resumption. Attacks do not end,
-// so they begin again; faults are over, now that every node has restarted.
+// so they begin again; faults at peers are over, now that every node has restarted.
 func (p *player) replay(line trace.Line) {
 	switch {
 	case line.Attack != "":
 		p.schedule(line)
 	case line.Deliver != "":
-		p.redeliver(p.aimed(line))
+		p.redeliver(line)
+	case line.Fault == trace.Partition || line.Fault == trace.Heal:
+		p.past.cut = line
+	}
+}
+
+// endReplay joins the partition that the other machines have, if they have one.
+func (p *player) endReplay() {
+	if p.past.cut.Fault == trace.Partition {
+		p.schedule(p.past.cut)
+		p.past.cut = trace.Line{}
 	}
 }
 
@@ -66,7 +77,7 @@ func (p *player) redeliver(line trace.Line) {
 	if len(to) == 0 {
 		return
 	}
-	s := p.subject(line.Scheme, line.Deliver)
+	s := p.subject(line.Scheme, p.aimed(line).Deliver)
 	if line.At() > p.past.lastOffer {
 		p.rec.Offer(history.Offer{At: line.At(), Item: s.id, To: to})
 	}

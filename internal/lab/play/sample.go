@@ -96,7 +96,7 @@ func (p *player) sampleTallies() {
 		}
 	}
 	every := tallyEvery
-	if p.AuditOver != nil {
+	if p.head.Machine > 0 {
 		every *= 10 // A question is put to several whole committees, and many machines are asking.
 	}
 	p.sample(every, ask, &p.subjects.wide, &p.subjects.narrow, &p.subjects.attacked, &p.subjects.saved)

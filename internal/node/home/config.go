@@ -32,6 +32,7 @@ const configPreamble = `# A Tallyfold node's settings. After a change, run "tall
 type Config struct {
 	Follower     bool     `toml:"follower,omitempty" comment:"This node is not a member: it takes the list from members, and reports nothing."`
 	Listen       string   `toml:"listen" comment:"Where this node accepts links. Other peers dial its address in the roster,\nwhich differs from this behind a NAT or a proxy."`
+	DialPorts    []uint16 `toml:"dial_ports,omitempty" comment:"The first and last port that it dials its links from, for a firewall that must know them. A dozen will do."`
 	API          string   `toml:"api" comment:"Where it serves its HTTP API, status page and metrics.\nAn address beyond loopback needs one of the next two settings."`
 	APITokenFile string   `toml:"api_token_file" comment:"A file, such as 'api.token' in this folder, with a token that clients must show,\neven those on loopback. Make it with: (umask 077; head -c 24 /dev/urandom | base64 > api.token)"`
 	APIAllowFrom []string `toml:"api_allow_from" comment:"Clients that need no token, such as ['192.0.2.7', '2001:db8::/32']."`
@@ -73,6 +74,7 @@ func (c Config) validate() error {
 	_, badNetwork := access.ParseNetworks(c.APIAllowFrom)
 	return cmp.Or(
 		settings.Blame("listen", c.checkListen()),
+		settings.Blame("dial_ports", c.checkDialPorts()),
 		settings.Blame("api", c.checkAPI()),
 		settings.Blame("api_allow_from", badNetwork),
 		c.Pyzor.validate("pyzor"),
@@ -86,6 +88,16 @@ func (c Config) checkListen() error {
 	}
 	if c.Listen != "" {
 		return errors.New("a follower accepts no links; leave this empty")
+	}
+	return nil
+}
+
+func (c Config) checkDialPorts() error {
+	if len(c.DialPorts) == 0 {
+		return nil
+	}
+	if len(c.DialPorts) != 2 || c.DialPorts[0] == 0 || c.DialPorts[0] > c.DialPorts[1] {
+		return fmt.Errorf("%v is not a range of ports; give the first and the last, such as [7410, 7425]", c.DialPorts)
 	}
 	return nil
 }

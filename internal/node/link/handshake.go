@@ -120,17 +120,8 @@ func (m *Mesh) arrive(ctx context.Context, a arrival) {
 	}
 }
 
-// connect dials from the address that the mesh listens on, unless the other end has none of that family.
-func (m *Mesh) connect(address string) (net.Conn, error) {
-	tcp, err := m.dialer.DialContext(m.ctx, "tcp", address)
-	if _, mismatch := errors.AsType[*net.AddrError](err); mismatch {
-		return (&net.Dialer{Timeout: connectTimeout}).DialContext(m.ctx, "tcp", address)
-	}
-	return tcp, err
-}
-
 func (m *Mesh) dial(n *neighbour, address string) {
-	tcp, err := m.connect(address)
+	tcp, err := m.dialer.connect(m.ctx, address)
 	if err != nil {
 		m.arrive(m.ctx, arrival{dialled: n, silence: !errors.Is(err, syscall.ECONNREFUSED)})
 		return

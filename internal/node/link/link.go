@@ -77,6 +77,8 @@ type Config struct {
 	// Address is the host and port to listen on. If the host is one address,
 	// outgoing connections come from it too. A follower has none: it only dials, as a guest.
 	Address string
+	// DialPorts, if set, has the first and the last port that outgoing links may come from.
+	DialPorts []uint16
 	// Network is the network's id. Peers of other networks are strangers.
 	Network [32]byte
 	// Files writes what [FetchFiles] reads. If it is nil, the mesh has no guests.

@@ -25,7 +25,7 @@ type Mesh struct {
 	cancel      context.CancelFunc
 	workers     sync.WaitGroup
 	listener    net.Listener // nil for a follower
-	dialer      net.Dialer
+	dialer      dialer
 	network     *sig.Network
 	newest      int // protocol version
 	guests      guests
@@ -49,7 +49,7 @@ type Mesh struct {
 // SetNeighbours have been called.
 func Listen(cfg Config) (*Mesh, error) {
 	m := &Mesh{
-		dialer:     net.Dialer{Timeout: connectTimeout},
+		dialer:     dialer{ports: cfg.DialPorts},
 		network:    sig.NewNetwork(cfg.Network),
 		newest:     NewestProtocol,
 		guests:     guests{files: cfg.Files, budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16)},
@@ -83,7 +83,7 @@ func (m *Mesh) listen(address string) (err error) {
 		return err
 	}
 	if local := m.listener.Addr().(*net.TCPAddr); !local.IP.IsUnspecified() {
-		m.dialer.LocalAddr = &net.TCPAddr{IP: local.IP, Zone: local.Zone}
+		m.dialer.from = net.TCPAddr{IP: local.IP, Zone: local.Zone}
 	}
 	return nil
 }

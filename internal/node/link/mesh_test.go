@@ -154,7 +154,7 @@ func TestALinkEndsWhenNeitherEndWouldDial(t *testing.T) {
 func TestANodeOnIPv4DialsOneOnIPv6(t *testing.T) {
 	one := (&bed{T: t}).start(1)
 	// Whether or not this machine has IPv6, the dial must get as far as the network.
-	_, err := one.connect("[::1]:1")
+	_, err := one.dialer.connect(t.Context(), "[::1]:1")
 	if _, mismatch := errors.AsType[*net.AddrError](err); mismatch {
 		t.Error(err)
 	}

@@ -112,9 +112,9 @@ func split(begin time.Time) error {
 	if err != nil {
 		return err
 	}
-	sides := make([][]netip.Addr, 2)
+	sides := make([][]cut.Source, 2)
 	for i := range *nodes {
-		sides[i%2] = append(sides[i%2], netip.MustParseAddrPort(address(i)).Addr())
+		sides[i%2] = append(sides[i%2], cut.Source{Address: netip.MustParseAddrPort(address(i)).Addr()})
 	}
 	time.Sleep(time.Until(begin))
 	err = filter.Cut(sides)
