@@ -1,52 +1,135 @@
 package check
 
 import (
+	"flag"
+	"fmt"
 	"math/rand/v2"
-	"strconv"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
-// BenchmarkThousandPeers checks two minutes of 14,000 deliveries a second, with
-// 300 list changes a second at each of 667 honest peers, and 50 restarts.
-func BenchmarkThousandPeers(b *testing.B) {
-	const seconds, honest = 120, 667
-	rng := rand.New(rand.NewPCG(1, 1))
-	r := history.NewRecorder(history.Header{
-		Nodes: 1000, Liars: peers(honest, 1000), Epochs: 6, Popular: 0.005, Epoch: 20 * time.Second, Hold: 2, Retain: 3, Links: 64,
+var (
+	largeNodes    = flag.Int("nodes", 1000, "the size of BenchmarkLarge's network")
+	largeWorkload = flag.String("workload", "hostile", "its workload")
+	largeScheme   = flag.String("scheme", "stamp", "its evidence")
+	largeDir      = flag.String("dir", "", "a folder in which to leave its histories")
+)
+
+// BenchmarkLarge reads and checks made-up histories of two epochs of a workload, with 40 peers to a machine.
+// They have the bulk of real ones. What their peers say is only roughly right, so there are violations.
+func BenchmarkLarge(b *testing.B) {
+	dir := *largeDir
+	if dir == "" {
+		dir = b.TempDir()
+	}
+	updates := listEverything(b)
+	paths := each(*largeNodes/40, func(machine int) string {
+		path := filepath.Join(dir, fmt.Sprint("history-", machine))
+		file, err := os.Create(path)
+		if err == nil {
+			defer file.Close()
+			err = makeUp(b, trace.Share{Machine: machine, Of: *largeNodes / 40}, updates).Flush(file)
+		}
+		if err != nil {
+			b.Error(err)
+		}
+		return path
 	})
-	for t := range seconds {
-		ask := func(p int) history.Answer {
-			sent := sec(float64(t) + rng.Float64()/2)
-			return history.Answer{Peer: p, Sent: sent, Received: sent + time.Millisecond, Code: 200, Epoch: uint64(t/20 + 1)}
-		}
-		var listed []history.Listed
-		for i := range 11300 {
-			name, to := strconv.Itoa(t*20000+i), []int{rng.IntN(1000)}
-			if i < 300 {
-				to = rng.Perm(honest)[:4+300/(i+1)]
-				listed = append(listed, history.Listed{Fingerprint: name, Scheme: "stamp", Count: len(to), CountedIn: uint64(t/20 + 1)})
-			}
-			item := r.Item("stamp", name)
-			r.Offer(history.Offer{At: sec(float64(t)), Item: item, To: to})
-			for _, p := range to {
-				r.Post(history.Post{Answer: ask(p), Accepted: []history.ItemID{item}})
-			}
-		}
-		entries := r.Entries(listed)
-		for p := range honest {
-			a := ask(p)
-			a.Received += time.Second
-			r.List(history.List{Answer: a, Entries: entries})
-		}
-		if t < 50 {
-			r.Fault(history.Fault{Began: sec(float64(t)), Done: sec(float64(t + 3)), Kind: history.Restart, Peers: []int{t}})
-		}
-	}
-	r.Watched(sec(seconds + 40))
 	for b.Loop() {
-		b.ReportMetric(float64(Run(r.History()).Summary.Checked.Listed), "items")
+		h, err := history.ReadRun(paths...)
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.ReportMetric(float64(Run(h).Summary.Checked.Listed), "items")
 	}
+}
+
+const (
+	largeWatch = 4 * workload.DefaultEpoch
+	largeStep  = 200 * time.Millisecond // between posts, and between updates
+)
+
+func large(b *testing.B, share trace.Share) *workload.Workload {
+	w, err := workload.New(*largeWorkload, workload.Options{Nodes: *largeNodes, Epochs: 2, Seed: 1, Scheme: *largeScheme, Share: share})
+	if err != nil {
+		b.Fatal(err)
+	}
+	return w
+}
+
+// listEverything returns each step's changes: an item is listed at the threshold, and recounted when it has grown by a fifth.
+func listEverything(b *testing.B) [][]history.Listed {
+	w, updates := large(b, trace.Share{}), make([][]history.Listed, largeWatch/largeStep)
+	threshold, holders, listed := w.Header.Sizes().Threshold(), map[string]int{}, map[string]int{}
+	_ = w.Generate(func(line trace.Line) error { // Its only errors are ours.
+		holders[line.Deliver] += len(line.To)
+		if count := holders[line.Deliver]; count >= threshold && 5*count >= 6*listed[line.Deliver] {
+			step, epoch := line.At()/largeStep+5, uint64(line.At()/workload.DefaultEpoch)+1
+			updates[step] = append(updates[step], history.Listed{Fingerprint: line.Deliver, Scheme: *largeScheme, Count: count, CountedIn: epoch})
+			listed[line.Deliver] = count
+		}
+		return nil
+	})
+	return updates
+}
+
+func makeUp(b *testing.B, share trace.Share, updates [][]history.Listed) *history.Recorder {
+	w, rng := large(b, share), rand.New(rand.NewPCG(1, uint64(share.Machine)))
+	t := w.Header
+	r := history.NewRecorder(history.Header{
+		Nodes: t.Nodes, Liars: t.Liars, Keys: make([][32]byte, t.Nodes), Epochs: t.Epochs, Popular: t.Popular, Scheme: *largeScheme,
+		Epoch: t.EpochLength(), Hold: 2, Retain: 3, Links: 64, Machine: share.Machine, Machines: share.Of,
+	})
+	jitter := func(at Time) Time { return at + Time(rng.Int64N(int64(largeStep/2))) }
+	mail := make([]map[int][]history.ItemID, len(updates))
+	for step := range mail {
+		mail[step] = map[int][]history.ItemID{}
+	}
+	_ = w.Generate(func(line trace.Line) error { // Its only errors are ours.
+		switch at := line.At(); {
+		case line.Deliver != "":
+			item := r.Item(*largeScheme, line.Deliver)
+			r.Offer(history.Offer{At: at, Item: item, To: line.To})
+			for _, p := range line.To {
+				mail[at/largeStep+1][p] = append(mail[at/largeStep+1][p], item)
+			}
+		case line.Attack != "":
+			item := history.Item{Scheme: *largeScheme, Fingerprint: line.Item}
+			r.Attack(history.Attack{At: at, Kind: line.Attack, Item: item, By: line.By, Victims: line.Victims, Shared: line.Shared})
+		default:
+			own, _ := share.Part(trace.Line{Deliver: "peers", To: line.Peers})
+			if len(own.To) > 0 || line.Peers == nil {
+				r.Fault(history.Fault{Began: jitter(at), Done: jitter(at + largeStep), Kind: line.Fault, Peers: own.To, Sides: line.Sides})
+			}
+		}
+		return nil
+	})
+	lying := map[int]bool{}
+	for _, p := range t.Liars {
+		lying[p] = true
+	}
+	for step, update := range updates {
+		entries := r.Entries(update)
+		for p := share.Machine; p < t.Nodes; p += share.Of {
+			sent := jitter(Time(step) * largeStep)
+			a := history.Answer{Peer: p, Sent: sent, Received: sent + time.Millisecond, Code: 200, Epoch: uint64(sent/t.EpochLength()) + 1}
+			if len(mail[step][p]) > 0 {
+				r.Post(history.Post{Answer: a, Accepted: mail[step][p]})
+			}
+			if !lying[p] {
+				r.List(history.List{Answer: a, Entries: entries})
+			}
+			if !lying[p] && step%25 == 0 {
+				r.Status(history.Status{Answer: a, Neighbours: peers(p/100*100, p/100*100+100)})
+			}
+		}
+	}
+	r.Watched(largeWatch)
+	return r
 }

@@ -55,6 +55,9 @@ func earlierHistory(o cluster.Options, out, name string) (_ *history.History, ne
 }
 
 func runLive(cmd *cobra.Command, lines *trace.Reader, o cluster.Options, out string, resume bool) (err error) {
+	if err := lines.Header.Serves(trace.Share{Machine: o.HostIndex, Of: len(o.Hosts)}); err != nil {
+		return err
+	}
 	name, shared := "history", len(o.Hosts) > 1
 	if shared {
 		name = fmt.Sprintf("history-%d", o.HostIndex)

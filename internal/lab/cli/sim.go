@@ -37,6 +37,9 @@ replace all those of the trace's header.`,
 				return errors.New("--starve takes two times, such as 10s,30s")
 			}
 			return withTrace(cmd, args[0], func(lines *trace.Reader) error {
+				if err := lines.Header.Serves(trace.Share{}); err != nil {
+					return err
+				}
 				o.Header, o.Next, o.Progress = lines.Header, lines.Next, progress(cmd)
 				o.Header.PerMachine = cmp.Or(perMachine, o.Header.PerMachine)
 				o.Header.Limits = cmp.Or(limits, o.Header.Limits)

@@ -8,12 +8,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
 func traceCommand() *cobra.Command {
 	var o workload.Options
 	var liars float64
+	var share string
 	cmd := &cobra.Command{
 		Use:       "trace NAME",
 		Short:     "Print a built-in workload as a trace",
@@ -26,6 +28,12 @@ func traceCommand() *cobra.Command {
 			}
 			if cmd.Flags().Changed("liars") {
 				o.Liars = &liars
+			}
+			if share != "" {
+				var err error
+				if o.Share, err = trace.ParseShare(share); err != nil {
+					return err
+				}
 			}
 			w, err := workload.New(args[0], o)
 			if err != nil {
@@ -46,6 +54,7 @@ func traceCommand() *cobra.Command {
 	flags.Float64Var(&liars, "liars", 0, "share of peers that lie, up to 0.5 (default: a third, but none in steady)")
 	flags.StringToIntVar(&o.Sizes, "size", nil, sizeHelp)
 	flags.StringVar(&o.Scheme, "scheme", "", "the network's evidence: stamp (the default) or claim")
+	flags.StringVar(&share, "share", "", "print only what machine K of M needs, as `K/M`: for a run with --host-index K and M --hosts")
 	return cmd
 }
 

@@ -9,11 +9,11 @@ import (
 	"sync"
 
 	"tallyfold.org/tallyfold/internal/lab/trace"
-	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// den is the folder through which the liars collude. members.json lists their
-// folders, so that each has the keys of all, and they follow attacks.jsonl.
+// den is the folder through which the liars collude. keys.json has the seeds of
+// their keys, wherever they run, and they follow attacks.jsonl.
 type den struct {
 	dir     string
 	attacks *os.File
@@ -34,25 +34,27 @@ func (d *den) order(line trace.Line) error {
 	return json.NewEncoder(d.attacks).Encode(line)
 }
 
-func openDen(root string, liars []int) (*den, error) {
-	folders := []string{}
+func openDen(root string, liars []int, keys []*sig.PrivateKey) (*den, error) {
+	seeds := map[int][]byte{}
 	for _, i := range liars {
-		folders = append(folders, home.NodeDir(root, i))
+		seed := keys[i].Seed()
+		seeds[i] = seed[:]
 	}
 	d := &den{dir: filepath.Join(root, "den")}
-	members, err := json.Marshal(folders)
-	if err := errors.Join(err, os.MkdirAll(d.dir, 0o755), os.WriteFile(filepath.Join(d.dir, "members.json"), members, 0o644)); err != nil {
+	text, err := json.Marshal(seeds)
+	if err := errors.Join(err, os.MkdirAll(d.dir, 0o755), os.WriteFile(filepath.Join(d.dir, "keys.json"), text, 0o644)); err != nil {
 		return nil, err
 	}
 	d.attacks, err = os.OpenFile(filepath.Join(d.dir, "attacks.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o644)
 	return d, err
 }
 
-// Attack tells the liars of a trace's attack line, and starts the twins that it asks for.
+// Attack tells this machine's liars of a trace's attack line, and starts the twins that it asks for.
 func (c *Cluster) Attack(line trace.Line) error {
+	line.By = slices.DeleteFunc(slices.Clone(line.By), func(i int) bool { return !c.Local(i) })
 	err := c.den.order(line)
 	for _, i := range line.By {
-		if line.Attack == trace.Twins && c.Local(i) {
+		if line.Attack == trace.Twins {
 			err = errors.Join(err, c.startTwin(c.nodes[i]))
 		}
 	}

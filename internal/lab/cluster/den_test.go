@@ -11,7 +11,7 @@ import (
 )
 
 func TestAnOrderLeavesOutItsLiarsOnlyIfTheyAreTheLastOnes(t *testing.T) {
-	d, err := openDen(t.TempDir(), nil)
+	d, err := openDen(t.TempDir(), nil, nil)
 	check(t, err)
 	defer d.attacks.Close()
 	for _, by := range [][]int{{1, 2}, {1, 2}, {2}, nil, nil, {1, 2}} {

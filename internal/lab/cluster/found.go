@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -19,9 +18,8 @@ import (
 // folderWriters is how many folders are written at once. Each waits on syncs.
 const folderWriters = 32
 
-// found makes the network's keys and writes the folders of the local nodes,
-// and of all liars, who share their keys wherever they run. The keys come from
-// the seed, so that machines agree on them, and are not secret.
+// found makes the network's keys and writes the folders of the local nodes.
+// The keys come from the seed, so that machines agree on them, and are not secret.
 func (c *Cluster) found(o Options) error {
 	h, start := o.Header, o.Start
 	if start.IsZero() && len(o.Hosts) > 1 {
@@ -44,7 +42,7 @@ func (c *Cluster) found(o Options) error {
 	for first := range errs {
 		writers.Go(func() {
 			for i := first; i < h.Nodes && errs[first] == nil; i += folderWriters {
-				if c.Local(i) || slices.Contains(h.Liars, i) {
+				if c.Local(i) {
 					errs[first] = home.FoundNode(home.NodeDir(c.dir, i), w, i, c.config(o, i))
 				}
 			}

@@ -12,9 +12,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/lab/ledger"
 	"tallyfold.org/tallyfold/internal/lab/trace"
-	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -55,17 +53,10 @@ func findPrograms(bin string) (string, error) {
 }
 
 func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err error) {
-	if c.den, err = openDen(c.dir, h.Liars); err != nil {
+	if c.den, err = openDen(c.dir, h.Liars, c.founded.Keys); err != nil {
 		return err
 	}
 	c.onClose(c.den.attacks.Close)
-	if len(h.Liars) > 0 {
-		stamps, err := ledger.Open(c.den.dir)
-		if err != nil {
-			return err
-		}
-		c.Stamper.network = sig.NewNetworkWith(c.genesis.ID(), stamps)
-	}
 
 	c.nodes = make([]*node, h.Nodes)
 	for i := range c.nodes {

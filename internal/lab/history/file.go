@@ -70,12 +70,14 @@ func decode(packed io.Reader) (*History, error) {
 	return part, err
 }
 
-// shareLiars keeps one copy of a list that one attack after another repeats.
+// shareLiars keeps one copy of a list that many attacks repeat.
 func (h *History) shareLiars() {
-	for i := 1; i < len(h.Attacks); i++ {
-		if before := h.Attacks[i-1].By; slices.Equal(h.Attacks[i].By, before) {
-			h.Attacks[i].By = before
+	byLength := map[int][]int{}
+	for i, a := range h.Attacks {
+		if !slices.Equal(a.By, byLength[len(a.By)]) {
+			byLength[len(a.By)] = a.By
 		}
+		h.Attacks[i].By = byLength[len(a.By)]
 	}
 }
 

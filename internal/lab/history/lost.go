@@ -47,6 +47,9 @@ func (h *History) AddLostMail(lines *trace.Reader) error {
 	if t := lines.Header; t.Nodes != head.Nodes || t.Name != head.Name || t.Epochs != head.Epochs || !slices.Equal(t.Liars, head.Liars) {
 		return errors.New("that is not the trace that this run played")
 	}
+	if err := lines.Header.Serves(trace.Share{}); err != nil {
+		return err
+	}
 	doubts := h.newDoubts()
 	for {
 		line, err := lines.Next()

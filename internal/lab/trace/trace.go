@@ -29,6 +29,8 @@ type Header struct {
 	Limits     Limits `json:"limits,omitzero"`
 
 	Overload *Overload `json:"overload,omitempty"`
+	// Share, if set, says that the lines are only those that one machine needs.
+	Share Share `json:"share,omitzero"`
 }
 
 // Overload declares beforehand that a run asks more than its network can do, from one time

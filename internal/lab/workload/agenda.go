@@ -9,11 +9,16 @@ import (
 
 // agenda holds lines until their time. Those of one instant keep their order.
 type agenda struct {
+	share trace.Share // Lines that it does not need are left out.
 	queue queue
 	added int
 }
 
 func (a *agenda) add(line trace.Line) {
+	line, needed := a.share.Part(line)
+	if !needed {
+		return
+	}
 	line.T = toMillisecond(line.T)
 	a.added++
 	heap.Push(&a.queue, entry{line, a.added})

@@ -42,6 +42,7 @@ type Options struct {
 	Liars         *float64 // A share of all peers.
 	Scheme        string
 	Sizes         map[string]int // As trace.Header.CustomSizes.
+	Share         trace.Share    // One machine's, or the whole.
 }
 
 // Workload is a trace that has yet to be generated.
@@ -90,7 +91,7 @@ func (s scenario) sized(o Options) (*Workload, error) {
 	}
 	h := trace.Header{
 		Nodes: nodes, Epoch: cmp.Or(o.Epoch, DefaultEpoch).Seconds(), Epochs: cmp.Or(o.Epochs, s.epochs),
-		Popular: o.Popular, Rare: o.Rare, Name: s.name, Seed: o.Seed, CustomSizes: maps.Clone(o.Sizes),
+		Popular: o.Popular, Rare: o.Rare, Name: s.name, Seed: o.Seed, CustomSizes: maps.Clone(o.Sizes), Share: o.Share,
 		Liars: pick(stream(o.Seed, "liars"), upTo(nodes), int(share*float64(nodes)+1e-9)),
 	}
 	if o.Scheme != "" {
@@ -110,7 +111,7 @@ func (s scenario) sized(o Options) (*Workload, error) {
 // error. It holds only the campaigns under way. Emit may keep a line's slices,
 // but must not change them.
 func (w *Workload) Generate(emit func(trace.Line) error) error {
-	world, due := newWorld(w.Header), &agenda{}
+	world, due := newWorld(w.Header), &agenda{share: w.Header.Share}
 	s := &script{world: world, rng: stream(w.Header.Seed, "script"), due: due}
 	w.script(s)
 	if s.junk != nil {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -228,6 +229,28 @@ func TestRefusals(t *testing.T) {
 	} {
 		if _, err := New(tc.name, tc.o); err == nil || !strings.Contains(err.Error(), tc.want) {
 			t.Errorf("%s %+v: got %v, want an error with %q", tc.name, tc.o, err, tc.want)
+		}
+	}
+}
+
+func TestAShareIsItsPartOfTheWholeTrace(t *testing.T) {
+	share := trace.Share{Machine: 1, Of: 3}
+	for _, name := range Names() {
+		var parts [2][]trace.Line
+		for i, printed := range []trace.Share{{}, share} {
+			w, err := New(name, Options{Nodes: 24, Epochs: 2, Rate: 2, Junk: 2, Share: printed})
+			if err != nil {
+				t.Fatal(err)
+			}
+			_ = w.Generate(func(line trace.Line) error { // Its only errors are ours.
+				if part, needed := share.Part(line); needed || printed == share {
+					parts[i] = append(parts[i], part)
+				}
+				return nil
+			})
+		}
+		if len(parts[0]) == 0 || !reflect.DeepEqual(parts[0], parts[1]) {
+			t.Errorf("%s: the machine needs %d lines, and its share has %d, or others", name, len(parts[0]), len(parts[1]))
 		}
 	}
 }

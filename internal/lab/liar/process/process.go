@@ -16,13 +16,11 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/lab/ledger"
 	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node"
-	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -37,8 +35,8 @@ const (
 )
 
 // Run runs the node in dir as a liar, until the context ends. The den's folder
-// has members.json, which lists the liars' folders, and attacks.jsonl, which
-// grows; a line with no "by" is for those of the line before. Liars add loot.jsonl, for the evidence that they share, and a ledger of true signatures.
+// has keys.json, with the seeds of all liars' keys, and attacks.jsonl, which
+// grows; a line with no "by" is for those of the line before. Liars add loot.jsonl, for the evidence that they share.
 func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 	orders, err := os.Open(filepath.Join(den, "attacks.jsonl"))
 	if err != nil {
@@ -55,14 +53,10 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 		return err
 	}
 	defer looted.Close()
-	signatures, err := ledger.Open(den)
-	if err != nil {
-		return err
-	}
 
 	debug.SetGCPercent(gcPercent)
-	return node.Run(ctx, dir, node.Options{Log: log, Signatures: signatures, Disk: newCarelessDisk, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
-		d, err := readMembers(den, cfg.Rosters[0])
+	return node.Run(ctx, dir, node.Options{Log: log, Signatures: trusting{sig.NewEd25519()}, Disk: newCarelessDisk, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
+		d, err := readKeys(den)
 		if err != nil {
 			return nil, err
 		}
@@ -71,31 +65,19 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 	}})
 }
 
-// readMembers reads a key only when it is needed, as hundreds of liars start at once.
-func readMembers(den string, r *roster.Roster) (*liar.Den, error) {
-	var folders []string
-	text, err := os.ReadFile(filepath.Join(den, "members.json"))
+// readKeys works a key out only when it is needed, as hundreds of liars start at once.
+func readKeys(den string) (*liar.Den, error) {
+	var seeds map[roster.ID][]byte
+	text, err := os.ReadFile(filepath.Join(den, "keys.json"))
 	if err == nil {
-		err = json.Unmarshal(text, &folders)
+		err = json.Unmarshal(text, &seeds)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("reading the den's members: %w", err)
-	}
-	byName := map[string]string{}
-	for _, folder := range folders {
-		byName[filepath.Base(folder)] = folder
+		return nil, fmt.Errorf("reading the den's keys: %w", err)
 	}
 	d := liar.NewDen()
-	for _, id := range r.IDs() {
-		if folder, ok := byName[filepath.Base(home.NodeDir("", int(id)))]; ok {
-			d.EnrolLazily(id, sync.OnceValue(func() *sig.PrivateKey {
-				keys, err := home.ReadKeys(folder)
-				if err != nil {
-					panic(err) // The lab wrote it. A run must fail sooner than go on with weaker liars.
-				}
-				return keys[0]
-			}))
-		}
+	for id, seed := range seeds {
+		d.EnrolLazily(id, sync.OnceValue(func() *sig.PrivateKey { return sig.FromSeed([32]byte(seed)) }))
 	}
 	return d, nil
 }
