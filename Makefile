@@ -31,7 +31,7 @@ LONG     = ^Test(HardshipsCatchPlantedBugs|JunkBuriesNoRealCampaign|ABurstOfCamp
 # The packages that have tests behind the build tag `mail`.
 MAIL     = $(sort $(dir $(shell grep -rl '^//go:build mail' ./e2e)))
 
-.PHONY: build demo test test-long race test-mail test-growth lint ci dist generate soak fuzz bench scale score clean help
+.PHONY: build demo test test-long race test-mail test-growth lint ci dist generate soak fuzz bench matrix scale score clean help
 
 build: ## Put tallyfold and tallylab in bin/
 	go build -o bin/ ./cmd/...
@@ -87,6 +87,12 @@ fuzz: ## Fuzz each decoder for $FUZZ
 
 bench: build ## Play $WORKLOAD on eight real nodes a core, and print the summary
 	bin/tallylab trace $(WORKLOAD) --nodes $(NODES) --seed $(SEED) | bin/tallylab run -
+
+# make matrix NODES=200 MACHINES=4. It makes 32 runs of two to three minutes.
+MACHINES ?= 1
+
+matrix: build ## Play every workload under both schemes on $NODES real nodes, and print a line for each
+	bin/tallylab matrix --nodes $(NODES) --seed $(SEED) --machines $(MACHINES)
 
 # make -j3 scale SCALE='siege-10000 junk-400000'. A run takes 3 to 15 minutes, and up to 12 GiB.
 SCALE ?= $(foreach n,1000 10000 100000 400000,siege-$n failures-$n junk-$n) junk-aimed-400000

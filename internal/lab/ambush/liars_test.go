@@ -221,7 +221,18 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 				t.Errorf("honest peers gave %d bans", bans)
 			}
 			s.checkList()
+			s.checkLiarsHeardNoLie()
 		})
+	}
+}
+
+// checkLiarsHeardNoLie tests what lets liars on real processes do without checking signatures.
+func (s *stage) checkLiarsHeardNoLie() {
+	s.Helper()
+	for _, id := range s.liars {
+		if failed := s.nodes[id].signatures.failed; failed > 0 {
+			s.Errorf("liar %d was given %d false signatures; as a process it would pass them on, and be ignored", id, failed)
+		}
 	}
 }
 

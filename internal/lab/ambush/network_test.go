@@ -56,17 +56,28 @@ type node struct {
 	tickTook time.Duration
 }
 
-// counting is a backend that counts the signatures that it is asked to check.
+// counting is a backend that counts the signatures that it is asked to check, and the checks that fail.
 type counting struct {
 	sigtest.Backend
-	checked int
+	checked, failed int
 }
 
 func (c *counting) Verify(s sig.Signed) bool { return c.VerifyAll([]sig.Signed{s}) }
 
 func (c *counting) VerifyAll(batch []sig.Signed) bool {
 	c.checked += len(batch)
-	return c.Backend.VerifyAll(batch)
+	return c.note(c.Backend.VerifyAll(batch))
+}
+
+func (c *counting) VerifyVotes(keys []sig.VoteKey, message, aggregate []byte) bool {
+	return c.note(c.Backend.VerifyVotes(keys, message, aggregate))
+}
+
+func (c *counting) note(valid bool) bool {
+	if !valid {
+		c.failed++
+	}
+	return valid
 }
 
 // start returns once every peer is current.

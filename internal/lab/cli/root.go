@@ -10,7 +10,7 @@ func Main() int {
 		upCommand(),
 		stampCommand(),
 		traceCommand(),
-		runCommand(),
+		runCommand(), matrixCommand(),
 		simCommand(),
 		soakCommand(),
 		scaleCommand(),

@@ -19,6 +19,9 @@ import (
 const (
 	logFolder = "logs"
 	pollEvery = 100 * time.Millisecond
+	// liarsTimerSlack keeps Go's monitor thread from waking every 20 µs while a liar works. Honest
+	// nodes get none, as their costs are measured.
+	liarsTimerSlack = 2 * time.Millisecond
 )
 
 // crowdedEnv fits a node's runtime to a machine that it shares with hundreds of others.
@@ -67,6 +70,7 @@ func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err e
 			liar := []string{filepath.Join(bin, "tallylab"), "liar", "--den", c.den.dir}
 			c.nodes[i] = c.newNode(i, dir, liar...)
 			c.nodes[i].twin = c.newNode(i, c.twinDir(i), liar...)
+			c.nodes[i].timerSlack, c.nodes[i].twin.timerSlack = liarsTimerSlack, liarsTimerSlack
 		} else {
 			c.nodes[i] = c.newNode(i, dir, filepath.Join(bin, "tallyfold"), "run")
 		}

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -22,6 +24,8 @@ type node struct {
 	dir, log string
 	command  []string
 	env      []string
+	// timerSlack, if set, is how late the kernel may end its sleeps.
+	timerSlack time.Duration
 
 	// A liar has a twin, which runs once twinned is set.
 	twin    *node
@@ -69,7 +73,7 @@ func (n *node) restart(disk diskFate) error {
 	defer log.Close()
 	cmd := exec.Command(n.command[0], n.command[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), n.env...)
-	if err := startTethered(cmd); err != nil {
+	if err := startTethered(cmd, n.timerSlack); err != nil {
 		return fmt.Errorf("starting node %d: %w", n.number, err)
 	}
 	n.process = &process{Process: cmd.Process, gone: make(chan struct{})}
@@ -166,10 +170,14 @@ func (n *node) logTail() string {
 
 // startTethered starts a process that the kernel kills when we end. It has a
 // process group of its own, so that Ctrl-C reaches us alone.
-func startTethered(cmd *exec.Cmd) error {
+func startTethered(cmd *exec.Cmd, timerSlack time.Duration) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	done := make(chan error)
-	parentThread() <- func() { done <- cmd.Start() }
+	parentThread() <- func() {
+		// A process inherits its slack from this thread. Zero is the default.
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) // It only saves CPU.
+		done <- cmd.Start()
+	}
 	return <-done
 }
 

@@ -31,8 +31,8 @@ func (n *network) keepPriority() {
 const (
 	// The lab needs under a tenth of a full machine. Threads beyond that look for
 	// work at each answer, and push nodes off their cores to do so.
-	coresPerThread = 4
-	minThreads     = 4
+	nodesPerThread = 128
+	minThreads     = 2
 	// ballastPerNode is never touched. It only puts off collections while the history is short.
 	ballastPerNode = 256 << 10
 )
@@ -40,7 +40,7 @@ const (
 // HoldBack fits the whole process to playing beside so many nodes, until undo is called.
 func HoldBack(nodes int) (undo func()) {
 	threads := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(threads, max(minThreads, runtime.NumCPU()/coresPerThread)))
+	runtime.GOMAXPROCS(min(threads, max(minThreads, nodes/nodesPerThread)))
 	ballast := make([]byte, nodes*ballastPerNode)
 	return func() {
 		runtime.KeepAlive(ballast)
