@@ -48,6 +48,7 @@ const (
 
 	Probe   // items whose reports their holder has a receipt for
 	Missing // those of them that a member lacks
+	Offer   // the name and holders of a long proof, which a juror may fetch
 
 	// Kinds is one more than the last kind.
 	Kinds
@@ -56,7 +57,7 @@ const (
 var kindNames = [Kinds]string{
 	"", "observation", "reports", "retries", "copies", "share", "batch", "signature", "receipt",
 	"proof", "recount", "proposal", "vote", "update", "announce", "fetch", "summary", "inventory",
-	"question", "answer", "heartbeat", "roster", "probe", "missing",
+	"question", "answer", "heartbeat", "roster", "probe", "missing", "offer",
 }
 
 func (k Kind) String() string {

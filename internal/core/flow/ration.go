@@ -174,6 +174,20 @@ func (q *Ranked[T]) Push(price float64, lot uint64, item T, bytes int) (dropped 
 	return dropped
 }
 
+// WouldKeep says whether an item would have a place, if need be a dearer one's.
+func (q *Ranked[T]) WouldKeep(price float64, lot uint64, bytes int) bool {
+	if q.bytes+bytes <= q.maxBytes {
+		return true
+	}
+	own := q.rankOf(price)
+	for rank := len(q.ranks) - 1; rank >= own; rank-- {
+		if queue := &q.ranks[rank]; queue.Len() > 0 {
+			return rank > own || queue.items[len(queue.items)-1].lot > lot
+		}
+	}
+	return false
+}
+
 // Serve offers take the cheapest items, until it refuses one or it has looked at so many.
 // Prices rise as items are served, so each is priced anew, and moves back if it has become dearer.
 func (q *Ranked[T]) Serve(looks int, price func(T) float64, take func(item T, price float64) bool) {

@@ -205,7 +205,7 @@ func (s *Set) wanted(o Offer) bool { return s.wants(o.Period) && !s.Has(o.Period
 
 func (s *Set) takeAnnouncement(now time.Duration, from *partner, m wire.Message) {
 	for _, id := range IDs(m) {
-		o := Offer{m.Period, id, now}
+		o := Offer{Period: m.Period, ID: id, Since: now}
 		if s.wanted(o) && !s.fetcher.Offered(from.peer, o) {
 			s.Doubt(now, from.peer)
 			return

@@ -51,6 +51,9 @@ type intake struct {
 // A key names an item and the epoch of its count. With that count it makes a proof's name in gossip.
 type key [12]byte
 
+// lot orders proofs of one price. All jurors draw the same: when more comes than they can verify, they must choose alike, or no proposal gets a majority.
+func (k key) lot() uint64 { return binary.BigEndian.Uint64(k[:]) }
+
 type candidate struct {
 	key     key
 	proof   rules.Proof
@@ -143,12 +146,19 @@ func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof
 	if !j.demanded[k] && !j.isNews(k, entry) {
 		return
 	}
-	c := &candidate{key: k, proof: proof, count: entry.Count, holders: proof.Holders(), from: Liar{from, m.Kind}, bytes: 256 + 2*len(m.Body)}
-	c.intake = j.intakes[firstProofs]
-	if m.Kind == wire.Recount {
-		c.intake = j.intakes[recountProofs]
-	}
+	c := &candidate{key: k, proof: proof, count: entry.Count, holders: proof.Holders(), from: Liar{from, m.Kind}, bytes: waitingBytes(len(m.Body))}
+	c.intake = j.intakeFor(len(c.holders))
 	j.queue(now, c)
+}
+
+// waitingBytes is about the memory that a proof of so many bytes takes, once it has been read.
+func waitingBytes(packed int) int { return 256 + 2*packed }
+
+func (j *Juror) intakeFor(reports int) intake {
+	if reports > j.seat.Sizes().Need {
+		return j.intakes[recountProofs]
+	}
+	return j.intakes[firstProofs]
 }
 
 // isNews says whether an entry would add to the list, and to the docket.
@@ -177,9 +187,7 @@ func (j *Juror) queue(now role.Moment, c *candidate) {
 	case c.count == best.count && price < best.price(now):
 		j.candidates[c.key] = c
 	}
-	// All jurors draw the same lot. When more comes than they can verify, they must choose alike, or no proposal gets a majority.
-	lot := binary.BigEndian.Uint64(c.key[:])
-	for _, dropped := range c.intake.queue.Push(price, lot, c, c.bytes) {
+	for _, dropped := range c.intake.queue.Push(price, c.key.lot(), c, c.bytes) {
 		j.drop(dropped)
 	}
 }
@@ -214,7 +222,7 @@ func (j *Juror) wants(now role.Moment, o gossip.Offer) bool {
 		return j.cases[k] == nil || j.cases[k].proof.Entry().Count < count
 	case j.known(k) >= count:
 		return false
-	case j.linked:
+	case j.linked, o.FromPath:
 		return true
 	default:
 		return c == nil && !j.isRecount(o.ID)

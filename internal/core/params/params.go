@@ -27,6 +27,8 @@ const (
 	// BulkWindow is how many bytes of batches, recounts and copies may be on their way down a link, at most.
 	// The rest wait, so that on a slow line they hold up no heartbeat or ballot for long.
 	BulkWindow = 64 << 10
+	// LongBytes is what makes a message long. Such a proposal or update is bulk, and such a proof is offered before it is sent.
+	LongBytes = 2 << 10
 	// MaxRoundTrip bounds the measured round trip from which timeouts are worked out.
 	MaxRoundTrip = 2 * time.Second
 	// Ban is for how long a neighbour that broke a rule is ignored for that kind of message.
@@ -87,7 +89,7 @@ const Carried wire.Kind = 0
 var Classes = []Class{
 	{"ballots", []wire.Kind{wire.Proposal, wire.Vote, wire.Update}, 8, 400 * time.Millisecond, 4 << 20},
 	{"gossip", []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory, wire.Roster}, 4, 100 * time.Millisecond, 4 << 20},
-	{"listings", []wire.Kind{wire.Share, wire.Proof}, 4, 200 * time.Millisecond, 2 << 20},
+	{"listings", []wire.Kind{wire.Share, wire.Proof, wire.Offer}, 4, 200 * time.Millisecond, 2 << 20},
 	{"reports", []wire.Kind{wire.Reports}, 4, 200 * time.Millisecond, 1 << 20},
 	{"saving", []wire.Kind{wire.Batch, wire.Signature, wire.Receipt}, 3, 300 * time.Millisecond, 4 << 20},
 	{"repeats", []wire.Kind{wire.Retries, wire.Probe, wire.Missing, wire.Copies, wire.Recount}, 2, 100 * time.Millisecond, 2 << 20},

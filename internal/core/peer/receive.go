@@ -130,6 +130,9 @@ func (p *Peer) dispatch(in incoming) (work params.Work, honest bool) {
 		return 2 * params.SignatureWork, ours && t.member.TakeSignature(in.from.Link, in.Body)
 	case wire.Proof, wire.Recount:
 		return p.takeProof(t, in)
+	case wire.Offer:
+		j := t.juror(in.Epoch)
+		return params.MessageWork * params.Work(len(in.Body)/32), !in.Routed && (j == nil || j.TakeOffer(p.now, in.from.Link, in.Body))
 	case wire.Proposal, wire.Vote:
 		return p.takeBallot(t, in)
 	}
@@ -311,8 +314,20 @@ func (p *Peer) takeGossip(in incoming) params.Work {
 		return p.send(nil, set.Handle(p.now.Mono, from, in.Message)...)
 	case set != nil && t.seat.Router.IsMate(from):
 		return p.send(t, set.Handle(p.now.Mono, from, in.Message)...)
-	case gossip.TopicOf(in.Message) == gossip.Proofs && t != nil && t.juror(in.Epoch) != nil:
-		return p.send(t, t.juror(in.Epoch).TakeGossip(p.now, from, in.Message)...)
+	case gossip.TopicOf(in.Message) == gossip.Proofs && t != nil:
+		return p.takeProofGossip(t, in)
 	}
 	return 0
+}
+
+// takeProofGossip serves what this peer has offered down a path, and gives the rest to its juror.
+func (p *Peer) takeProofGossip(t *term, in incoming) params.Work {
+	var replies []wire.Message
+	if in.Kind == wire.Fetch {
+		replies = t.offers.Serve(in.from.Link, in.Message)
+	}
+	if j := t.juror(in.Epoch); j != nil {
+		replies = append(replies, j.TakeGossip(p.now, in.from.Link, in.Message)...)
+	}
+	return p.send(t, replies...)
 }

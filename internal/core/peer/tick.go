@@ -101,9 +101,12 @@ func (p *Peer) send(t *term, messages ...wire.Message) (work params.Work) {
 		if m.Routed {
 			next = t.seat.Router.Next(m, p.heard)
 		}
-		if next == p.self {
+		switch {
+		case next == p.self:
 			p.enqueue(p.self, m)
-		} else {
+		case m.Routed && next == m.To:
+			p.links.Send(next, t.offers.Shorten(t.rules, m))
+		default:
 			p.links.Send(next, m)
 		}
 		work += sending(m)

@@ -45,13 +45,23 @@ func (p *Peer) takeUpdate(in incoming) (work params.Work, honest bool) {
 	return params.PairingWork + params.MessageWork*params.Work(len(u.Entries)), true
 }
 
-// publish gives an update that this peer has made to every juror.
+// publish gives an update that this peer has made to the committee that it spreads from, and to the other proposers, who are waiting for it.
 func (p *Peer) publish(t *term, verified rules.VerifiedUpdate) {
 	u := verified.Update()
-	for _, id := range t.juriesOf(u.Epoch)[u.Jury].Jurors {
-		p.links.Send(id, u.Message())
+	m, root := u.Message(), t.rootOf(verified)
+	for rank, id := range t.juriesOf(u.Epoch)[u.Jury].Jurors {
+		if place, _ := t.rules.Layout.Place(id); place.Committee == root || rank < params.Proposers {
+			p.links.Send(id, m)
+		}
 	}
 	p.accept(t, verified, true)
+}
+
+// rootOf returns the committee from which an update spreads.
+func (t *term) rootOf(verified rules.VerifiedUpdate) int {
+	u := verified.Update()
+	committees := t.juriesOf(u.Epoch)[u.Jury].Committees
+	return committees[int(verified.Digest()[0])%len(committees)]
 }
 
 // accept adds an update to the feed, and passes it on. From one of its jury's committees it
@@ -73,8 +83,7 @@ func (p *Peer) accept(t *term, verified rules.VerifiedUpdate, push bool) bool {
 		return true
 	}
 	if push {
-		committees := t.juriesOf(u.Epoch)[u.Jury].Committees
-		p.send(t, u.Message().ForEach(t.seat.Router.Children(committees[int(name[0])%len(committees)]))...)
+		p.send(t, u.Message().ForEach(t.seat.Router.Children(t.rootOf(verified)))...)
 	}
 	announcement := gossip.Names(wire.Announce, gossip.Updates, u.Period, []gossip.ID{name})
 	p.send(t, announcement.ForEach(gossip.Some(p.random, t.seat.Router.Mates))...)

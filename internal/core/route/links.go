@@ -114,7 +114,7 @@ func isBulk(m wire.Message) bool {
 	case wire.Batch, wire.Recount, wire.Copies:
 		return true
 	case wire.Proposal, wire.Update:
-		return len(m.Body) > params.BulkWindow/32
+		return len(m.Body) > params.LongBytes
 	}
 	return false
 }

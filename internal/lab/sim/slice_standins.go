@@ -7,6 +7,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/juror"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/core/store"
@@ -45,6 +46,7 @@ type standInEnd struct {
 	*end
 	links     *route.Links // has just this one
 	announced int          // of the news
+	offers    juror.Offers
 }
 
 // standInBacklog is the most bytes that a stand-in keeps waiting on a link. A node keeps more, which the simulator could not hold.
@@ -118,6 +120,10 @@ func (r *standIns) receive(e *standInEnd, frame []byte) {
 			r.takeUpdate(m)
 		case m.Routed && (!e.far.liar || r.isTrue(m)):
 			r.carry(m, e.near.id)
+		case m.Kind == wire.Fetch && gossip.TopicOf(m) == gossip.Proofs:
+			for _, proof := range e.offers.Serve(e.far.id, m) {
+				e.post(proof)
+			}
 		case gossip.TopicOf(m) == gossip.Updates && (m.Kind == wire.Summary || m.Kind == wire.Fetch && !e.near.liar):
 			for _, reply := range r.updates.Handle(r.now, e.far.id, m) {
 				if !e.near.liar || reply.Kind == wire.Inventory {
@@ -169,11 +175,19 @@ func (r *standIns) carry(m wire.Message, at roster.ID) {
 		}
 		next := r.nodes[hops[i+1]]
 		if !next.standIn {
-			r.after(delay, func() { r.endOf[[2]roster.ID{n.id, next.id}].post(m) })
+			r.after(delay, func() { r.hand(r.endOf[[2]roster.ID{n.id, next.id}], m) })
 			return
 		}
 		delay += r.hop(n, next, m.Lazy)
 	}
+}
+
+// hand gives a routed message to a peer that runs.
+func (r *standIns) hand(e *standInEnd, m wire.Message) {
+	if e != nil && e.far.id == m.To {
+		m = e.offers.Shorten(r.rules, m)
+	}
+	e.post(m)
 }
 
 // hop returns the time from one stand-in's tick to the next one's.
