@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/transcript"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -36,7 +37,7 @@ func begin() (*stage, transcript.Verbs) {
 	s := &stage{reaches: len(jury.Jurors)}
 	return s, s.Begin(jury.Jurors[0], s, transcript.Verbs{
 		"rank": s.seat, "proof": s.proof, "proposal": s.proposal, "votes": s.votes, "update": s.update,
-		"announce": s.gossip(wire.Announce), "fetch": s.gossip(wire.Fetch),
+		"offer": s.offer, "announce": s.gossip(wire.Announce), "fetch": s.gossip(wire.Fetch),
 		"links": func(c *transcript.Command) { s.reaches = c.Int("1", 0) },
 		"jury": func(c *transcript.Command) {
 			c.Printf("%d jurors; a majority is %d", len(jury.Jurors), jury.Majority())
@@ -85,7 +86,11 @@ func (s *stage) Tick() (lines []string) {
 		case wire.Announce:
 			lines = append(lines, fmt.Sprintf("verified %d, and tells some mates", len(gossip.IDs(m))))
 		case wire.Fetch:
-			sent.Add("fetch from rank", rank)
+			if m.To == carrier {
+				lines = append(lines, fmt.Sprintf("fetches %d from the path", len(gossip.IDs(m))))
+			} else {
+				sent.Add("fetch from rank", rank)
+			}
 		case wire.Proposal:
 			s.own = rulestest.Must(rules.ReadProposal(m.Period, m.Body))
 			sent.Add(fmt.Sprintf("proposal of %s; to ranks", describe(s.own.Entries)), rank)
@@ -116,6 +121,25 @@ func (s *stage) proof(c *transcript.Command) {
 		}
 		s.j.TakeProof(s.Now, from(c), network.Message(p, jury.Epoch), p)
 	}
+}
+
+// offer ITEMS comes down a path for each, from a neighbour that is not on the jury.
+func (s *stage) offer(c *transcript.Command) {
+	for _, e := range s.Entries(c) {
+		m := offerOf(new(juror.Offers), network.Proof(e.Item, e.Count, e.CountedIn))
+		if m.Kind != wire.Offer {
+			c.Printf("it is short, and comes whole")
+		} else if !s.j.TakeOffer(s.Now, carrier, m.Body) {
+			c.Printf("malformed")
+		}
+	}
+}
+
+// carrier is the last peer on a path.
+const carrier = roster.ID(1 << 20)
+
+func offerOf(offers *juror.Offers, p rules.Proof) wire.Message {
+	return offers.Shorten(network.Version, network.Message(p, jury.Epoch).Along(0, carrier, jury.Jurors[0]))
 }
 
 // proposal ITEMS comes from rank from=N, with the time now or dated=DURATION from now.
@@ -197,6 +221,71 @@ func TestARealItemOvertakesAQueueFullOfJunk(t *testing.T) {
 	fetch := gossip.Names(wire.Fetch, gossip.Proofs, jury.Period, []gossip.ID{juror.NameOf(jury.Epoch, network.EntryOf(real))})
 	if len(s.j.TakeGossip(s.Now, jury.Jurors[1], fetch)) == 0 {
 		t.Errorf("behind %d junk items, it is not verified in the next tick", junk)
+	}
+}
+
+func TestAFullQueueFetchesOnlyProofsWithQuieterHolders(t *testing.T) {
+	const length = 40
+	s, _ := begin()
+	junk := 1
+	fill := func() {
+		for dropped := s.j.Queues()[1].Dropped; s.j.Queues()[1].Dropped < dropped+4000; {
+			junk++
+			p := network.Proof(rulestest.Item(junk), length, jury.Epoch)
+			s.j.TakeProof(s.Now, 0, network.Message(p, jury.Epoch), p)
+		}
+	}
+	fill()
+	s.Tick() // The junk's holders become loud.
+	fetches := func(item int, reports []evidence.Report) bool {
+		fill()
+		proof := rules.Proof{Item: rulestest.Item(item), CountedIn: jury.Epoch, Reports: reports}
+		s.j.TakeOffer(s.Now, carrier, offerOf(new(juror.Offers), proof).Body)
+		return slices.Contains(s.Tick(), "fetches 1 from the path")
+	}
+	if !fetches(0, network.Reports(rulestest.Item(0), 2*length, jury.Epoch)[length:]) {
+		t.Error("a proof with quiet holders is not fetched")
+	}
+	if fetches(1, network.Reports(rulestest.Item(1), length, jury.Epoch)) {
+		t.Error("one more proof with the junk's holders is fetched")
+	}
+}
+
+func TestCasesAreBounded(t *testing.T) {
+	const length, perTick = 200, params.TickReports / 200
+	s := &stage{reaches: len(jury.Jurors)}
+	s.Begin(jury.Jurors[100], s, transcript.Verbs{})
+	cases, item := func() int { return s.j.Queues()[2].Waiting }, 0
+	for before := -1; cases() > before; s.Tick() {
+		before = cases()
+		for range perTick {
+			item++
+			p := network.Proof(rulestest.Item(item), length, jury.Epoch)
+			s.j.TakeProof(s.Now, 0, network.Message(p, jury.Epoch), p)
+		}
+	}
+	if bytes := cases() * length * evidence.Bytes; bytes < params.DocketBytes/4 || bytes > params.DocketBytes/2 {
+		t.Errorf("it stops at %d cases, with %d bytes of evidence", cases(), bytes)
+	}
+}
+
+func TestALiarsProofOfTheSameEntryHidesNoOther(t *testing.T) {
+	const length = 40
+	var offers juror.Offers
+	item := rulestest.Item(0)
+	reports := network.Reports(item, 2*length, jury.Epoch)
+	var offer wire.Message
+	for part := range slices.Chunk(reports, length) {
+		offer = offerOf(&offers, rules.Proof{Item: item, CountedIn: jury.Epoch, Reports: part})
+	}
+	fetch := gossip.Names(wire.Fetch, gossip.Proofs, jury.Period, []gossip.ID{gossip.ID(offer.Body)})
+	for i, ask := range []struct {
+		from roster.ID
+		gets int
+	}{{jury.Jurors[1], 0}, {jury.Jurors[0], 2}, {jury.Jurors[0], 0}} {
+		if served := offers.Serve(ask.from, fetch); len(served) != ask.gets {
+			t.Errorf("fetch %d is served %d proofs, and not %d", i, len(served), ask.gets)
+		}
 	}
 }
 

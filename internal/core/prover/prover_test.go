@@ -11,6 +11,8 @@ import (
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/transcript"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -30,7 +32,7 @@ func TestTranscripts(t *testing.T) {
 	transcript.Run(t, func() transcript.Verbs {
 		s := &stage{}
 		return s.Begin(network.Layout.At(roletest.Home, 3), s, transcript.Verbs{
-			"reports": s.reports, "where": s.where, "named": s.named,
+			"reports": s.reports, "junk": s.junk, "where": s.where, "named": s.named,
 			"resend": func(*transcript.Command) { s.p.Resend(s.Now) },
 		})
 	})
@@ -61,6 +63,29 @@ func (s *stage) Tick() (lines []string) {
 // reports ITEM holders=LIST gives them to the member, dated in this epoch or in epoch=N.
 func (s *stage) reports(c *transcript.Command) {
 	s.m.TakeShare(flow.Sender{}, roletest.Verified(roletest.Reports(c, roletest.Item(c.Int("1", 0)), s.Epoch(c))))
+}
+
+// junk holders=LIST has those holders make so many items, which are proved and listed, that they become loud.
+func (s *stage) junk(c *transcript.Command) {
+	const itemsEach = 250
+	need, number := network.Roster.Sizes.Need, 1000
+	for holders := range slices.Chunk(c.Ints("holders"), need) {
+		var entries []rules.Entry
+		for made := 0; made < itemsEach; number++ {
+			item := rulestest.Item(number)
+			if network.Assign(item).Home != roletest.Home {
+				continue
+			}
+			var reports []evidence.Report
+			for _, holder := range holders {
+				reports = append(reports, network.Report(item, roster.ID(holder), s.Now.Epoch))
+			}
+			s.m.TakeShare(flow.Sender{}, roletest.Verified(reports))
+			entries, made = append(entries, rules.Entry{Item: item, Count: need, CountedIn: s.Now.Epoch}), made+1
+		}
+		s.Tick()
+		s.List.Add(entries...)
+	}
 }
 
 // where says where the last proof went.
