@@ -24,6 +24,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -92,7 +93,7 @@ func New(seat role.Seat, disk *store.Disk, list role.List, random *rand.Rand) *R
 		seat: seat, disk: disk, list: list, random: random,
 		books: map[uint64]*book{}, pending: map[[32]byte]*attempt{}, timeouts: map[int]int{},
 		retries: flow.NewBucket(float64(seat.Sizes().PlannedMail), params.RetryBurst),
-		cuts:    cuts{usual: len(seat.Router.Neighbours)},
+		cuts:    cuts{usual: len(seat.Router.Neighbours), relinkedAt: map[roster.ID]time.Duration{}},
 		homes:   homes{byCommittee: map[int]*home{}, renewals: flow.NewBucket(renewals, max(1, renewals*seat.EpochLength().Seconds()))},
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/reporter"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -32,6 +33,11 @@ func TestTranscripts(t *testing.T) {
 			"observe": s.observe, "receipt": s.receipt, "state": s.state, "missing": s.missing,
 			"silent": func(c *transcript.Command) { s.silent = c.Ints("paths") },
 			"hears":  func(c *transcript.Command) { s.Now.Heard = len(s.Seat.Router.Neighbours) * c.Int("percent", 0) / 100 },
+			"relink": func(c *transcript.Command) {
+				path := c.Int("path", 0)
+				way := wire.Message{}.Along(path, s.Seat.Self, network.Layout.At(roletest.Home, path))
+				s.r.LinkUp(s.Now, s.Seat.Router.Next(way, func(roster.ID) bool { return true }))
+			},
 			"resend": func(*transcript.Command) { s.r.Resend() },
 			"paths":  func(c *transcript.Command) { c.Printf("%s", transcript.List(s.taken[c.Int("1", 0)])) },
 			"expire": func(c *transcript.Command) { s.r.Expire(uint64(c.Int("before", 0))) },

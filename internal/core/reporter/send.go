@@ -37,15 +37,15 @@ func (r *Reporter) Tick(now role.Moment, open func(wire.Message) bool) []wire.Me
 		r.ready.Pop()
 	}
 	r.watchCuts(now)
-	r.reviewProbes(now)
 	r.reviewHomes(now)
-	for r.probes.Len() > 0 && !now.Open(r.probes.Front().epoch) {
-		r.probes.Pop()
-	}
 	d := dispatch{Reporter: r, now: now, open: open, firstPath: r.random.IntN(r.seat.Rules.Layout.Paths())}
 	for r.ready.Len() > 0 && d.hasRoom() {
 		r.retries.Spend(now.Mono, -1)
 		d.try(r.ready.Pop())
+	}
+	d.reviewProbes()
+	for r.probes.Len() > 0 && !now.Open(r.probes.Front().epoch) {
+		r.probes.Pop()
 	}
 	for r.probes.Len() > 0 && now.Connected && d.hasRoom() {
 		d.probe(r.probes.Pop())
