@@ -38,7 +38,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [lab](lab.md) | addresses, partitions and costs on one machine |
 | [stricter-checker](stricter-checker.md) | owing what was offered, judging stale time, true junk, and lost machines |
 | [lab-second](lab-second.md) | judging a sample by its tickets, and the tests that were retired |
-| [long-soak-second](long-soak-second.md) | two soaks of 9,000 seeds: slow clocks, slow machines, and what is still open |
+| [long-soak-second](long-soak-second.md) | two soaks of 9,000 seeds: slow clocks, slow machines, wiped majorities, too few links, lost probes |
+| [failed-home](failed-home.md) | how earlier holders follow an item to its fallback, and up to what size |
 | [outside-check](outside-check.md) | a second check, by someone who had read neither the node nor the checker |
 | [liars-second](liars-second.md), [attacked](attacked.md) | attacks on the second protocol. Some that they call open have since been closed: [security.md](../docs/security.md#6-what-is-not-stopped) has the rest |
 

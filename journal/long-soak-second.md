@@ -13,9 +13,9 @@ A few hundred seeds of the soak passed. We ran seeds 1 to 10,044 at `0f813e0`, a
 | 1091 | an item's listing was broken | it had a wrong clock too; not traced | passes |
 | 4941 | a count was too high | it was true: a padding liar had added its own claim, which the checker expects only of `inflate` | the liar is mended |
 | 2061, 3189, 3401, 5565, 7257 | peers were stale for long, and items late | a flood of claims, on machines 20 to 30 times slower than ours or on lines of 2 Mbit/s | **open** |
-| 7307 | a listing lasted 13.5 s of the 14 that were owed | a prover tries only the epochs in which reports are dated, and not the next, in which they still count | **open** |
-| 2677 | the same | the checker dates a paused holder's stamps from its waking, by when they had expired | **open**, in the checker |
-| 2542 | a member signed a count of 0 after giving a receipt | half of the peers were wiped at once; not traced | **open** |
+| 7307 | a listing lasted 13.5 s of the 14 that were owed | a prover tries only the epochs in which reports are dated, and not the next, in which they still count | fixed |
+| 2677 | the same | the checker dates a paused holder's stamps from its waking, by when they had expired | the checker is mended |
+| 2542 | a member signed a count of 0 after giving a receipt | every honest member of its committee was wiped | [the checker asked the impossible](#a-committee-with-no-honest-disk) |
 
 ## The slow clock
 
@@ -36,7 +36,39 @@ The limits that decide `stale` do not grow. So the peers say `stale`, which is t
 ## A second soak
 
 After the fixes we ran new seeds, from 20,001, at `6cfa8ec`. The shares that finished had 9,264 seeds, and 23 failed; one more failed in a share that did not. No wrong clock gave a wrong answer.
-But the soak had become harder meanwhile: networks of several hops now have a third of liars, and not a seventh. We replayed ten of the failures at `8d1565c`, before the fixes, and all fail there too. We read four:
+But the soak had become harder meanwhile: networks of several hops now have a third of liars, and not a seventh.
 
-- 24573: two peers had only 16 or 17 neighbours, and nine were silent, so they were stale for good. 20896 and 20741 also have stale peers in networks of that kind, but we did not trace them.
-- 21054: half of the peers were wiped during a cut. One was soon level with most of its neighbours, and answered without two entries. A neighbour's inventory of updates does not say whether that neighbour has itself caught up, as one of batches does. That is the likely cure.
+| seeds | what happened | cause | now |
+|---|---|---|---|
+| 21054 | a wiped peer answered from a list with holes | it was level with most of its neighbours, but they had been wiped with it | [fixed](#starting-together) |
+| 20039, 20896, 21325, 21368, 21747, 22845, 23017, 24573, 25668, 27776, 28025, 28445 | two or three peers were stale for good | with about 20 links, liars were half of their neighbours. We read 24573; the rest have the same signs | [refused](#too-few-links) |
+| 24597, 24986 | a report that only liars had signed for was never counted | it was not probed for again | [fixed](#probes) |
+| 26037 | the same | we think that none of its paths was honest, in a committee of nine with six liars | passes, but that can recur |
+| 20289, 20741, 21269, 21805, 21881, 23801, 26353, 29457 | stale peers, late items | a flood of claims on slow machines, to judge by their traces | as [above](#the-slow-machines) |
+
+### Starting together
+
+An inventory of updates now says whether its sender has caught up since its start. A starting peer that has this from under half of its neighbours waits three seconds more,
+and for as long as updates keep coming. Waiting for half of them without limit would be safer, but then a network could never start, or come back from a total outage.
+The cost is that a whole network takes up to three seconds longer to start. Followers had a copy of these rules, and now share them.
+
+### A committee with no honest disk
+
+In 2542 seven members of ten were wiped, and the other three were liars. The seven saw what they would if those three were honest and had nothing, and the audit demands an answer then.
+We considered having empty members count for nothing. But then a network whose nodes start over some minutes would give no tallies for two epochs, nor would half of the committees after such a wipe.
+So the checker now excuses a low count if every honest member has lost its disk, and only then. Promise 3 speaks of a third.
+
+### Too few links
+
+Promise 4 obliges a peer to say `stale` when most of its neighbours are silent, and among 34 honest peers two are over 5%. No rule can mend that; only more neighbours can.
+`init` and `roster draft` now refuse fewer links than twice the liars, up to the default of 64. The soak's networks with a third of liars have just that many, so a third of their pairs
+of peers are not neighbours, where it was over half. Those with a seventh of liars keep 20 links. The rule is not in a roster's validity, since tests need sparse networks.
+
+### Probes
+
+A holder probed again when all its neighbours were back after a cut. That missed three cases:
+
+- **24597:** it had just started, and sent before most links were up. A start now counts as a cut.
+- **24986:** liars fell silent during the cut, so the neighbours were never all back. Any gain of an eighth now counts as a heal.
+- **A test with one honest member,** which failed once when timings shifted: the link to that member was reset as the report went. A path whose first link has broken is now probed again.
+  Probing every path for every report would be simpler, but would more than double the probes.
