@@ -3,6 +3,7 @@ package flow
 import (
 	"slices"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -51,8 +52,11 @@ type unsorted[T any] struct {
 	from Sender
 }
 
-// fewBytes is a little: a third of a tick's work, if all of it needs verifying.
-const fewBytes = 32 << 10
+// fewBytes is a little: what the narrowest window lets through at once.
+const fewBytes = params.LeastWindow
+
+// Overhead is about what a message takes in a queue, besides its body.
+const Overhead = 128
 
 // NewFair returns a queue that holds so many bytes.
 func NewFair[T any](maxBytes int) *Fair[T] { return &Fair[T]{maxBytes: maxBytes} }

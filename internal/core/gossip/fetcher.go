@@ -86,10 +86,13 @@ type Offer struct {
 // Invariant: each thing is asked of one trusted neighbour at a time. A neighbour that
 // does not serve in time is distrusted: it is asked for one thing at a time, and only for what
 // no trusted one has brought. So offers of things that do not exist cost next to nothing.
+// On a full line every neighbour is late, so only a few distrusted ones are asked for the same thing.
 type Fetcher struct {
 	topic   Topic
 	sources []*source // ascending by peer
 	asked   map[stem]bool
+	// chanced counts the distrusted neighbours that are being asked for each thing.
+	chanced map[stem]int
 	turn    int
 }
 
@@ -109,8 +112,13 @@ type ask struct {
 // lookAhead is how many of a neighbour's oldest offers one tick looks at.
 const lookAhead = 8 * params.FetchWindow
 
+// maxChanced is more than one, so that a liar among the distrusted seldom holds a thing up.
+const maxChanced = 2
+
 // NewFetcher returns one that has had no offers.
-func NewFetcher(topic Topic) *Fetcher { return &Fetcher{topic: topic, asked: map[stem]bool{}} }
+func NewFetcher(topic Topic) *Fetcher {
+	return &Fetcher{topic: topic, asked: map[stem]bool{}, chanced: map[stem]int{}}
+}
 
 func (f *Fetcher) source(peer roster.ID) *source {
 	i, found := slices.BinarySearchFunc(f.sources, peer, func(s *source, id roster.ID) int { return int(s.peer) - int(id) })
@@ -150,6 +158,8 @@ func (s *source) askedFor(id ID) int {
 func (f *Fetcher) release(a ask) {
 	if a.exclusive {
 		delete(f.asked, a.stem)
+	} else if f.chanced[a.stem]--; f.chanced[a.stem] == 0 {
+		delete(f.chanced, a.stem)
 	}
 }
 
@@ -216,11 +226,16 @@ func (f *Fetcher) ask(out []wire.Message, s *source, now, timeout time.Duration,
 		if o.Since > ripe || f.asked[o.ID.stem()] {
 			continue
 		}
+		if !trusted && f.chanced[o.ID.stem()] >= maxChanced {
+			continue
+		}
 		if samePeriod && wanted(o) {
 			ids, period = append(ids, o.ID), o.Period
 			s.asks = append(s.asks, ask{o.ID.stem(), now + timeout, trusted})
 			if trusted {
 				f.asked[o.ID.stem()] = true
+			} else {
+				f.chanced[o.ID.stem()]++
 			}
 		}
 	}

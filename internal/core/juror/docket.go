@@ -72,6 +72,8 @@ type openCase struct {
 	ration  *flow.Ration
 	bytes   int
 	closed  bool
+	// announced is the highest count that mates were told of again, when it was proposed.
+	announced int
 	waiting
 }
 
@@ -247,7 +249,7 @@ func (j *Juror) choose(s *selection, c *candidate) {
 // Demanded ones that are no news come last, and are few. An honest proposal may race an update,
 // but with them a liar could have any number of updates certified, and let them out together.
 func (j *Juror) verify(now role.Moment, demanded []*candidate) {
-	s := &selection{keys: map[key]bool{}, room: params.TickReports}
+	s := &selection{keys: map[key]bool{}, room: now.Budget(params.TickReports)}
 	var news, old []*candidate
 	for _, c := range demanded {
 		if j.isNews(c.key, c.entry()) {
@@ -257,7 +259,7 @@ func (j *Juror) verify(now role.Moment, demanded []*candidate) {
 		}
 	}
 	first, recounts := j.intakes[firstProofs].ration, j.intakes[recountProofs].ration
-	j.take(now, s, news, firstProofs, first.Quiet, first.Quiet, params.TickReports/4) // Recounts never starve.
+	j.take(now, s, news, firstProofs, first.Quiet, first.Quiet, now.Budget(params.TickReports)/4) // Recounts never starve.
 	j.take(now, s, news, recountProofs, recounts.Quiet, recounts.Quiet, 0)
 	j.take(now, s, news, firstProofs, first.Tolerates, first.Admits, 0)
 	j.take(now, s, news, recountProofs, recounts.Tolerates, recounts.Admits, 0)

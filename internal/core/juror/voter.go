@@ -55,8 +55,8 @@ func (j *Juror) TakeProposal(now role.Moment, from roster.ID, p rules.Proposal) 
 			h.missing, j.demanded[keyIn(id)] = append(h.missing, i), true
 			// The proposer has the proof. It is asked last, since it cannot serve the whole jury.
 			j.fetcher.Offered(from, gossip.Offer{Period: p.Period, ID: id, Since: now.Mono + 2*now.RoundTrip})
-		} else if j.isRecount(id) && j.cases[keyIn(id)] != nil {
-			recounts = append(recounts, id)
+		} else if c := j.cases[keyIn(id)]; j.isRecount(id) && c != nil && c.announced < e.Count {
+			c.announced, recounts = e.Count, append(recounts, id)
 		}
 	}
 	j.announce(recounts) // Mates fetch one only when it has been proposed.

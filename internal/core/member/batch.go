@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -21,14 +22,15 @@ import (
 
 // batcher is the state of the durable way.
 type batcher struct {
-	arrivals *flow.Fair[arrival]
+	arrivals *flow.Ranked[arrival]
+	// repeats prices the reports that would be batched again, by the link that brought them. Anyone can repeat another's.
+	repeats  *flow.Ration
 	batching flow.Bucket
 	turn     int64 // the last that it has finished
 	// own has its batches that lack a majority of signatures.
 	own map[[32]byte]*ownBatch
 	// unsynced has the batches that it will sign once they are on the disk.
 	unsynced flow.FIFO[unsyncedBatch]
-	taken    map[quota]int
 }
 
 // An arrival is a report that waits for this member's next batch.
@@ -36,6 +38,7 @@ type arrival struct {
 	report evidence.Report
 	epoch  uint64
 	path   int
+	price  float64
 	// fromHolder says that a receipt can go back down the path.
 	fromHolder bool
 	// retry says that the holder has had no receipt. A mate may have batched the
@@ -58,34 +61,43 @@ type unsyncedBatch struct {
 	author roster.ID
 }
 
-// A quota bounds the reports of one epoch that are stored on one mate's word.
-type quota struct {
-	epoch   uint64
-	mate    roster.ID
-	fetched bool
-}
-
-func newBatcher(batching flow.Bucket) batcher {
+func newBatcher(batching flow.Bucket, repeats *flow.Ration) batcher {
 	return batcher{
-		arrivals: flow.NewFair[arrival](params.WaitingBytes), batching: batching,
-		own: map[[32]byte]*ownBatch{}, taken: map[quota]int{},
+		arrivals: flow.NewRanked[arrival](params.WaitingBytes), repeats: repeats, batching: batching, own: map[[32]byte]*ownBatch{},
 	}
 }
 
 // NameOf returns a batch's name in gossip.
 func NameOf(b *rules.Batch) gossip.ID { return gossip.ID(b.Root[:]) }
 
-func (m *Member) enqueue(from flow.Sender, a arrival) {
+// enqueue has a report wait for this member's next batch, if it needs one.
+func (m *Member) enqueue(now role.Moment, link roster.ID, a arrival) {
+	_, stored := m.indexes[a.epoch].get(store.Key(a.report.Item), a.report.Holder)
 	s, known := m.exact(a.epoch, a.report)
+	// A retry of what nobody has batched is a first try. Otherwise, once a queue had dropped it, every member would batch it.
+	a.retry = a.retry && s.batched
 	done := s.batched && !a.retry
-	if known && (s.queued || done) {
+	if !stored || known && (s.queued || done) {
 		return
 	}
+	a.price = m.loudness.Price(now.Mono, []roster.ID{a.report.Holder})
+	if a.retry || !known {
+		m.repeats.Charge(now.Mono, []roster.ID{link})
+		a.price = max(a.price, m.repeats.Price(now.Mono, []roster.ID{link}))
+	}
+	a.price += math.Log1p(float64(m.distance(a.report)))
 	m.change(a.epoch, a.report, func(s *slot) { s.queued = true })
 	a.report.Evidence = bytes.Clone(a.report.Evidence) // Or it would keep its whole message in memory.
-	for _, dropped := range m.arrivals.Push(from, a, waitingBytes) {
+	for _, dropped := range m.arrivals.Push(a.price, 0, a, waitingBytes) {
 		m.change(dropped.epoch, dropped.report, func(s *slot) { s.queued = false })
 	}
+}
+
+// distance returns how many seats this member is after the one that a report's ticket names. Most
+// members have the same backlog, and would all batch the same part of it if they all had the same prices.
+func (m *Member) distance(r evidence.Report) int {
+	seats := len(m.seat.Router.Mates) + 1
+	return (m.seat.Router.Place.Seat + seats - int(uint32(r.Ticket())%uint32(seats))) % seats
 }
 
 // batch makes this member's batch when its turn comes. Members take turns by seat,
@@ -100,19 +112,20 @@ func (m *Member) batch(now role.Moment) {
 	}
 	maps.DeleteFunc(m.own, func(_ [32]byte, b *ownBatch) bool { return b.expires < now.Mono })
 
-	byEpoch, count := map[uint64][]arrival{}, 0
-	for m.arrivals.Len() > 0 && m.batching.Tokens(now.Mono) >= 1 && count < params.TickReports {
-		a := m.arrivals.Pop()
+	byEpoch, count, room := map[uint64][]arrival{}, 0, now.Budget(params.TickReports)
+	m.arrivals.Serve(math.MaxInt, func(a arrival) float64 { return a.price }, func(a arrival, _ float64) bool {
 		s, known := m.exact(a.epoch, a.report)
-		m.change(a.epoch, a.report, func(s *slot) { s.queued = false })
 		// Once its epoch has closed its holder has given up, and a backlog must not keep new reports waiting.
 		if wanted := !known || !s.batched || a.retry; wanted && now.Open(a.epoch) {
-			m.arrivals.Charge(1)
-			m.batching.Spend(now.Mono, 1)
+			if count == room || !m.batching.Take(now.Mono) {
+				return false
+			}
 			byEpoch[a.epoch], count = append(byEpoch[a.epoch], a), count+1
 		}
-	}
-	if count < params.TickReports { // Otherwise the turn goes on in the next tick.
+		m.change(a.epoch, a.report, func(s *slot) { s.queued = false })
+		return true
+	})
+	if count < room { // Otherwise the turn goes on in the next tick.
 		m.turn = turn
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
@@ -132,7 +145,8 @@ func (m *Member) publish(now role.Moment, epoch uint64, arrivals []arrival) {
 		}
 	}
 	own.Batch, _ = rules.NewBatch(reports) // They are in order, and not too many.
-	if m.keep(m.seat.Self, epoch, own.Batch, false) {
+	if _, ok := m.keep(now, epoch, own.Batch); ok {
+		m.unsynced.Push(unsyncedBatch{m.disk.Appended(), epoch, own.Root, m.seat.Self})
 		m.own[own.Root] = own
 		batch := wire.Message{Kind: wire.Batch, Period: m.seat.Rules.Period(epoch), Body: evidence.PackAll(reports)}
 		m.send(batch.ForEach(m.seat.Router.Mates)...)
@@ -141,55 +155,58 @@ func (m *Member) publish(now role.Moment, epoch uint64, arrivals []arrival) {
 
 // TakeBatch takes a mate's batch, which holds the reports of a filing. The member signs it unless it had asked for it.
 // One that it asked for and cannot store is still owed, so the member does not seem level with that mate.
-func (m *Member) TakeBatch(from roster.ID, b *rules.Batch, f rules.VerifiedFiling) {
-	if m.keep(from, f.Epoch(), b, m.Batches.Asked(from, NameOf(b))) {
-		m.Batches.Got(from, NameOf(b))
+func (m *Member) TakeBatch(now role.Moment, from roster.ID, b *rules.Batch, f rules.VerifiedFiling) {
+	fetched := m.Batches.Asked(from, NameOf(b))
+	allowance := m.limits.allowance(supply{from, fetched})
+	if allowance.Tokens(now.Mono) <= 0 {
+		m.refused += uint64(len(b.Reports))
+		return
 	}
-}
-
-// keep stores a batch, unless its sender is over its quota or the disk will not take it.
-func (m *Member) keep(from roster.ID, epoch uint64, b *rules.Batch, fetched bool) bool {
-	period, q := m.seat.Rules.Period(epoch), quota{epoch, from, fetched}
-	if m.taken[q] >= m.quota(fetched) {
-		return false
+	logged, ok := m.keep(now, f.Epoch(), b)
+	if !ok {
+		return
 	}
-	if m.hasBatched(epoch, b) {
-		// Other batches have all its reports. Liars could regroup those without end, so it is not passed on.
-		m.Batches.Dismiss(period, NameOf(b))
-		m.taken[q]++
-	} else if body, ok := m.disk.Append(wire.Message{Kind: wire.Batch, Period: period, Body: evidence.PackAll(b.Reports)}); ok {
-		m.Batches.Add(period, NameOf(b), body)
-		m.taken[q] += max(len(b.Reports), rules.MaxBatchReports/8) // Or tiny batches would be nearly free.
-		for _, r := range m.index(epoch, b.Reports, body, true) {
-			m.grew(flow.Sender{Link: from}, Growth{r.Item, epoch})
-		}
-	} else {
-		return false
-	}
+	allowance.Spend(now.Mono, float64(max(logged, rules.MaxBatchReports/16))) // Or tiny batches would be nearly free.
+	m.Batches.Got(from, NameOf(b))
 	if !fetched {
-		m.unsynced.Push(unsyncedBatch{m.disk.Appended(), epoch, b.Root, from})
+		m.unsynced.Push(unsyncedBatch{m.disk.Appended(), f.Epoch(), b.Root, from})
 	}
-	return true
 }
 
-// hasBatched says whether each of a batch's items and holders is in one that the member has stored.
-func (m *Member) hasBatched(epoch uint64, b *rules.Batch) bool {
+// keep sees that each of a batch's reports is in a logged batch, and returns how many it logged. It fails if the disk does.
+//
+// Liars could regroup old reports without end. So if other batches have most of them, it logs and passes on only a batch of the rest.
+func (m *Member) keep(now role.Moment, epoch uint64, b *rules.Batch) (logged int, ok bool) {
+	period, kept := m.seat.Rules.Period(epoch), b
+	rest := m.unbatched(epoch, b)
+	if len(rest) == 0 {
+		m.Batches.Dismiss(period, NameOf(b))
+		return 0, true
+	}
+	if 2*len(rest) < len(b.Reports) {
+		kept, _ = rules.NewBatch(rest) // They are in order, and not too many.
+	}
+	body, ok := m.disk.Append(wire.Message{Kind: wire.Batch, Period: period, Body: evidence.PackAll(kept.Reports)})
+	if !ok {
+		return 0, false
+	}
+	m.Batches.Add(period, NameOf(kept), body)
+	m.Batches.Dismiss(period, NameOf(b))
+	for _, r := range m.index(epoch, kept.Reports, body, true) {
+		m.loudness.Charge(now.Mono, []roster.ID{r.Holder})
+		m.grew(now, Growth{r.Item, epoch})
+	}
+	return len(kept.Reports), true
+}
+
+// unbatched returns those of a batch's reports whose item and holder are in none that the member has stored, or can trust its disk for.
+func (m *Member) unbatched(epoch uint64, b *rules.Batch) (rest []evidence.Report) {
 	for _, r := range b.Reports {
-		if s, known := m.indexes[epoch].get(store.Key(r.Item), r.Holder); !known || !s.batched {
-			return false
+		if s, known := m.indexes[epoch].get(store.Key(r.Item), r.Holder); !known || !s.batched || m.disk.Damaged {
+			rest = append(rest, r)
 		}
 	}
-	return !m.disk.Damaged
-}
-
-// quota is all that a member batches of one epoch: its rate, and its burst. A member that has
-// lost its disk fetches everyone's batches, from the honest mates that are up.
-func (m *Member) quota(fetched bool) int {
-	own := int(m.perSecond*m.seat.EpochLength().Seconds()*3/2) + rules.MaxBatchReports
-	if fetched {
-		return 2 * own
-	}
-	return own
+	return rest
 }
 
 func (m *Member) signSynced() {

@@ -15,6 +15,8 @@ type index struct {
 	singles map[uint64]slot
 	groups  map[uint64]*group
 	reports int
+	// byHolder counts each holder's reports.
+	byHolder map[roster.ID]int32
 }
 
 // A slot is one holder's report.
@@ -35,7 +37,9 @@ type group struct {
 
 const smallGroup = 32
 
-func newIndex() *index { return &index{singles: map[uint64]slot{}, groups: map[uint64]*group{}} }
+func newIndex() *index {
+	return &index{singles: map[uint64]slot{}, groups: map[uint64]*group{}, byHolder: map[roster.ID]int32{}}
+}
 
 func (g *group) find(holder roster.ID) int {
 	if g.byHolder == nil {
@@ -93,6 +97,7 @@ func (x *index) put(item uint64, s slot) {
 		g.add(s)
 	}
 	x.reports++
+	x.byHolder[s.holder]++
 }
 
 // slots returns an item's. The caller must not change them.

@@ -34,10 +34,12 @@ type Member struct {
 	Batches *gossip.Set
 
 	indexes map[uint64]*index // by the epoch of the reports' dates
-	// perSecond is how many reports a member may batch in a second.
-	perSecond float64
-	sharing   *flow.Fair[share]
-	shares    flow.Bucket
+	limits  limits
+	refused uint64 // reports, for want of room
+	// loudness prices a report by how many its holder has lately had stored. Those that wait to be shared or batched go quietest first.
+	loudness *flow.Ration
+	sharing  *flow.Ranked[share]
+	shares   flow.Bucket
 	batcher
 	catchUp
 
@@ -60,6 +62,7 @@ type Growth struct {
 type share struct {
 	epoch uint64
 	ref   store.Ref
+	price float64
 }
 
 // waitingBytes is about what a report takes while it waits in a queue.
@@ -68,15 +71,14 @@ const waitingBytes = 256
 // New returns a member that has stored nothing, and has not caught up. keeps says which epochs are worth fetching.
 func New(seat role.Seat, disk *store.Disk, list role.List, keeps func(epoch uint64) bool, now role.Moment) *Member {
 	version, sizes := seat.Rules.Roster.Version, seat.Sizes()
-	// The honest two thirds of a committee share its load, which is a peer's mail for each seat.
-	perSecond := params.FloodFactor * float64(sizes.PlannedMail) * seat.Rules.Rate() * 3 / 2
-	// In a network of very few, one relay at the documented rate is more than that.
-	perSecond = max(perSecond, 3*params.MailPerSecond*seat.Rules.Rate()/float64(seat.Rules.Roster.Len()))
+	limits := newLimits(seat)
+	mail := float64(sizes.PlannedMail*(len(seat.Router.Mates)+1)) * seat.Rules.Rate()
+	newLoudness := func() *flow.Ration { return flow.NewRation(mail, seat.Rules.Roster.Len(), 1, seat.EpochLength()) }
 	shares, burst := params.ShareRate*float64(sizes.PlannedMail)*seat.Rules.Rate(), seat.EpochLength().Seconds()/2
 	m := &Member{
-		seat: seat, disk: disk, list: list, indexes: map[uint64]*index{}, perSecond: perSecond,
-		sharing: flow.NewFair[share](params.WaitingBytes / 4), shares: flow.NewBucket(shares, max(shares*burst, float64(2*sizes.Need))),
-		batcher: newBatcher(flow.NewBucket(perSecond, perSecond*burst)),
+		seat: seat, disk: disk, list: list, indexes: map[uint64]*index{}, limits: limits, loudness: newLoudness(),
+		sharing: flow.NewRanked[share](params.WaitingBytes / 4), shares: flow.NewBucket(shares, max(shares*burst, float64(2*sizes.Need))),
+		batcher: newBatcher(limits.batching(), newLoudness()),
 		Batches: gossip.NewSet(gossip.Batches, wire.Batch, version, disk, func(p wire.Period) bool {
 			return p.Version == version && keeps(p.Epoch)
 		}),
@@ -106,17 +108,17 @@ func (m *Member) change(epoch uint64, r evidence.Report, alter func(*slot)) {
 }
 
 // TakeReports takes what a path has brought, in a message of the kind Reports, Retries or Copies.
-func (m *Member) TakeReports(from flow.Sender, came wire.Message, f rules.VerifiedFiling) {
+func (m *Member) TakeReports(now role.Moment, link roster.ID, came wire.Message, f rules.VerifiedFiling) {
 	epoch := f.Epoch()
-	for _, r := range m.store(epoch, f.Reports()) {
+	for _, r := range m.store(now, epoch, f.Reports()) {
 		m.change(epoch, r, func(s *slot) { s.unshared = true })
-		m.grew(from, Growth{r.Item, epoch})
+		m.grew(now, Growth{r.Item, epoch})
 		m.passHome(epoch, r)
 	}
 	for _, r := range f.Reports() {
 		// Only the holder may retry. Another's retry would take the place of the holder's in the queue, and earn it no receipt.
 		fromHolder := came.Origin == r.Holder
-		m.enqueue(from, arrival{
+		m.enqueue(now, link, arrival{
 			report: r, epoch: epoch, path: came.Path,
 			fromHolder: fromHolder, retry: fromHolder && came.Kind == wire.Retries,
 		})
@@ -148,18 +150,27 @@ func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message) {
 }
 
 // TakeShare takes reports that a mate has shared.
-func (m *Member) TakeShare(from flow.Sender, f rules.VerifiedFiling) {
-	for _, r := range m.store(f.Epoch(), f.Reports()) {
-		m.grew(from, Growth{r.Item, f.Epoch()})
+func (m *Member) TakeShare(now role.Moment, f rules.VerifiedFiling) {
+	for _, r := range m.store(now, f.Epoch(), f.Reports()) {
+		m.grew(now, Growth{r.Item, f.Epoch()})
 	}
 }
 
-// store logs and indexes those reports whose holders are new to their items, and returns them.
-func (m *Member) store(epoch uint64, reports []evidence.Report) (added []evidence.Report) {
+// store logs and indexes those reports whose holders are new to their items, and within the limits. It returns them.
+func (m *Member) store(now role.Moment, epoch uint64, reports []evidence.Report) (added []evidence.Report) {
+	x := m.indexOf(epoch)
 	for _, r := range reports {
-		if _, found := m.indexes[epoch].get(store.Key(r.Item), r.Holder); !found {
+		switch _, found := x.get(store.Key(r.Item), r.Holder); {
+		case found:
+		case m.limits.hasRoom(x, r.Holder):
 			added = append(added, r)
+			x.byHolder[r.Holder]++ // For now, so that the rest of this message is counted against it.
+		default:
+			m.refused++
 		}
+	}
+	for _, r := range added {
+		x.byHolder[r.Holder]--
 	}
 	if len(added) == 0 {
 		return nil
@@ -168,16 +179,24 @@ func (m *Member) store(epoch uint64, reports []evidence.Report) (added []evidenc
 	if !ok {
 		return nil
 	}
-	return m.index(epoch, added, body, false)
+	added = m.index(epoch, added, body, false)
+	for _, r := range added {
+		m.loudness.Charge(now.Mono, []roster.ID{r.Holder})
+	}
+	return added
+}
+
+func (m *Member) indexOf(epoch uint64) *index {
+	if m.indexes[epoch] == nil {
+		m.indexes[epoch] = newIndex()
+	}
+	return m.indexes[epoch]
 }
 
 // index notes where logged reports are, and returns those whose holders are new to their items.
 // A holder's second, different report of an item counts for nothing more, and gets no slot.
 func (m *Member) index(epoch uint64, reports []evidence.Report, body store.Ref, batched bool) (added []evidence.Report) {
-	if m.indexes[epoch] == nil {
-		m.indexes[epoch] = newIndex()
-	}
-	x, at := m.indexes[epoch], 0
+	x, at := m.indexOf(epoch), 0
 	var space [evidence.MaxReportBytes]byte
 	for _, r := range reports {
 		item, packed := store.Key(r.Item), r.Pack(space[:0])
@@ -195,14 +214,14 @@ func (m *Member) index(epoch uint64, reports []evidence.Report, body store.Ref, 
 }
 
 // grew tells the prover of an item that may have enough holders, and shares its reports if that might give it enough.
-func (m *Member) grew(from flow.Sender, g Growth) {
+func (m *Member) grew(now role.Moment, g Growth) {
 	item, need := store.Key(g.Item), m.seat.Sizes().Need
 	known := m.indexes[g.Epoch].size(item) + max(m.indexes[g.Epoch-1].size(item), m.indexes[g.Epoch+1].size(item))
 	if known >= need {
 		m.out.Grown = append(m.out.Grown, g)
 	}
 	if m.worthSharing(g, known) {
-		m.queueShares(from, g)
+		m.queueShares(now, g)
 	}
 }
 
@@ -225,14 +244,15 @@ func (m *Member) worthSharing(g Growth, known int) bool {
 }
 
 // queueShares queues an item's unshared reports, of the epochs that can count with the one that grew.
-func (m *Member) queueShares(from flow.Sender, g Growth) {
+func (m *Member) queueShares(now role.Moment, g Growth) {
 	item := store.Key(g.Item)
 	for epoch := g.Epoch - 1; epoch <= g.Epoch+1; epoch++ {
 		for _, s := range m.indexes[epoch].slots(item) {
 			if s.unshared {
 				s.unshared = false
 				m.indexes[epoch].put(item, s)
-				m.sharing.Push(from, share{epoch, s.ref}, waitingBytes)
+				price := m.loudness.Price(now.Mono, []roster.ID{s.holder})
+				m.sharing.Push(price, 0, share{epoch, s.ref, price}, waitingBytes)
 			}
 		}
 	}
@@ -240,19 +260,19 @@ func (m *Member) queueShares(from flow.Sender, g Growth) {
 
 func (m *Member) share(now role.Moment) {
 	var shares []wire.Message // one for each epoch
-	for sent := 0; m.sharing.Len() > 0 && sent < rules.MaxBatchReports && m.shares.Take(now.Mono); sent++ {
-		s := m.sharing.Pop()
-		m.sharing.Charge(1)
-		packed, intact := m.disk.Read(s.epoch, s.ref)
-		if !intact {
-			continue
+	m.sharing.Serve(rules.MaxBatchReports, func(s share) float64 { return s.price }, func(s share, _ float64) bool {
+		if !m.shares.Take(now.Mono) {
+			return false
 		}
-		if last := len(shares) - 1; last >= 0 && shares[last].Epoch == s.epoch {
-			shares[last].Body = append(shares[last].Body, packed...)
-		} else {
+		switch packed, intact := m.disk.Read(s.epoch, s.ref); {
+		case !intact:
+		case len(shares) > 0 && shares[len(shares)-1].Epoch == s.epoch:
+			shares[len(shares)-1].Body = append(shares[len(shares)-1].Body, packed...)
+		default:
 			shares = append(shares, wire.Message{Kind: wire.Share, Period: m.seat.Rules.Period(s.epoch), Body: packed})
 		}
-	}
+		return true
+	})
 	for _, s := range shares {
 		m.send(s.ForEach(m.seat.Router.Mates)...)
 	}
@@ -287,14 +307,13 @@ func (m *Member) Replay(logged wire.Message, body store.Ref) {
 		m.Batches.Add(logged.Period, NameOf(b), body)
 	}
 	for _, r := range m.index(logged.Epoch, reports, body, logged.Kind == wire.Batch) {
-		m.grew(flow.Sender{}, Growth{r.Item, logged.Epoch})
+		m.grew(role.Moment{}, Growth{r.Item, logged.Epoch})
 	}
 }
 
 // Expire forgets the epochs before one.
 func (m *Member) Expire(before uint64) {
 	maps.DeleteFunc(m.indexes, func(epoch uint64, _ *index) bool { return epoch < before })
-	maps.DeleteFunc(m.taken, func(q quota, _ int) bool { return q.epoch < before })
 	m.Batches.Expire(before)
 }
 
@@ -308,8 +327,5 @@ func (m *Member) Stored() (reports int) {
 
 // Queues describes the reports that wait.
 func (m *Member) Queues() []flow.Queue {
-	return []flow.Queue{
-		{Name: "to_share", Waiting: m.sharing.Len(), Bytes: m.sharing.Bytes(), Dropped: m.sharing.Dropped()},
-		{Name: "to_batch", Waiting: m.arrivals.Len(), Bytes: m.arrivals.Bytes(), Dropped: m.arrivals.Dropped()},
-	}
+	return []flow.Queue{{Name: "to_store", Dropped: m.refused}, m.sharing.State("to_share"), m.arrivals.State("to_batch")}
 }

@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/member"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -106,20 +107,20 @@ func (s *stage) reports(kind wire.Kind) func(*transcript.Command) {
 	return func(c *transcript.Command) {
 		for _, r := range s.named(c) {
 			came := wire.Message{Kind: kind}.Along(0, r.Holder, s.Seat.Self)
-			s.m.TakeReports(flow.Sender{Link: r.Holder}, came, roletest.Verified([]evidence.Report{r}))
+			s.m.TakeReports(s.Now, r.Holder, came, roletest.Verified([]evidence.Report{r}))
 		}
 	}
 }
 
 func (s *stage) share(c *transcript.Command) {
-	s.m.TakeShare(flow.Sender{Link: seats[1]}, roletest.Verified(s.named(c)))
+	s.m.TakeShare(s.Now, roletest.Verified(s.named(c)))
 }
 
 // batch comes from seat=N.
 func (s *stage) batch(c *transcript.Command) {
 	b := rulestest.Must(rules.NewBatch(s.named(c)))
 	s.batches = append(s.batches, b)
-	s.m.TakeBatch(seats[c.Int("seat", 0)], b, roletest.Verified(b.Reports))
+	s.m.TakeBatch(s.Now, seats[c.Int("seat", 0)], b, roletest.Verified(b.Reports))
 }
 
 // announce has seat=N say that it has a batch.
@@ -177,7 +178,7 @@ func TestAMateCannotFillTheDisk(t *testing.T) {
 	takes := func(mate roster.ID, n int) bool {
 		before := s.Disk.Appended()
 		reports := slices.Repeat([]evidence.Report{network.Report(item, roster.ID(n), roletest.FirstEpoch)}, rules.MaxBatchReports)
-		s.m.TakeBatch(mate, rulestest.Must(rules.NewBatch(reports)), roletest.Verified(reports))
+		s.m.TakeBatch(s.Now, mate, rulestest.Must(rules.NewBatch(reports)), roletest.Verified(reports))
 		return s.Disk.Appended() > before
 	}
 	taken := 0
@@ -194,10 +195,10 @@ func TestAMateCannotFillTheDisk(t *testing.T) {
 func TestAFloodOnOneLinkDelaysNoOtherReport(t *testing.T) {
 	s, _ := begin()
 	bring := func(r evidence.Report) {
-		s.m.TakeReports(flow.Sender{Link: r.Holder}, wire.Message{Kind: wire.Reports}.Along(0, r.Holder, s.Seat.Self), roletest.Verified([]evidence.Report{r}))
+		s.m.TakeReports(s.Now, r.Holder, wire.Message{Kind: wire.Reports}.Along(0, r.Holder, s.Seat.Self), roletest.Verified([]evidence.Report{r}))
 	}
 	dropped := func() bool {
-		return slices.ContainsFunc(s.m.Queues(), func(q flow.Queue) bool { return q.Dropped > 0 })
+		return slices.ContainsFunc(s.m.Queues(), func(q flow.Queue) bool { return q.Name == "to_batch" && q.Dropped > 0 })
 	}
 	for n := 0; !dropped(); n++ {
 		if item := rulestest.Item(n); network.Assign(item).Home == roletest.Home {
@@ -210,5 +211,36 @@ func TestAFloodOnOneLinkDelaysNoOtherReport(t *testing.T) {
 	}
 	if first := s.batches[0].Reports; first[len(first)-1].Holder != 2 {
 		t.Error("the quiet holder's report is not in the first batch")
+	}
+}
+
+// Every other holder floods until the member refuses it. A relay with 30 times the planned mail comes last.
+func TestAFullMemberStillStoresALargeRelaysReports(t *testing.T) {
+	s, _ := begin()
+	sizes, n := network.Roster.Sizes, 0
+	bring := func(holder roster.ID, count int) (stored int) {
+		var reports []evidence.Report
+		for ; len(reports) < count; n++ {
+			if item := rulestest.Item(n); network.Assign(item).Home == roletest.Home {
+				reports = append(reports, network.Report(item, holder, roletest.FirstEpoch))
+			}
+		}
+		before := s.m.Stored()
+		s.m.TakeShare(s.Now, roletest.Verified(reports))
+		return s.m.Stored() - before
+	}
+	mean := sizes.PlannedMail * int(network.Genesis.Epoch.Seconds()) / network.Layout.Committees()
+	bound := 4 * params.FloodFactor * mean * network.Roster.Len()
+	for liar := range roster.ID(network.Roster.Len() / 3) {
+		for bring(1+liar, rules.MaxBatchReports) > 0 {
+			if s.m.Stored() > bound {
+				t.Fatalf("it has stored over %d reports of one epoch", bound)
+			}
+		}
+	}
+	for range 30 {
+		if stored := bring(0, mean); stored != mean {
+			t.Fatalf("it stored %d of the relay's %d", stored, mean)
+		}
 	}
 }

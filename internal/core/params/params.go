@@ -24,10 +24,12 @@ const (
 	Heartbeat = time.Second
 	// Silence is for how long a neighbour counts as heard. Promise 4 allows five seconds.
 	Silence = 4500 * time.Millisecond
-	// BulkWindow is how many bytes of batches, recounts and copies may be on their way down a link, at most.
-	// The rest wait, so that on a slow line they hold up no heartbeat or ballot for long.
-	BulkWindow = 64 << 10
-	// LongBytes is what makes a message long. Such a proposal or update is bulk, and such a proof is offered before it is sent.
+	// Window is the most bytes that may be on their way down a link. An echo that takes over SlowEcho,
+	// which is more than any distance explains, halves that, but not below LeastWindow.
+	Window      = 256 << 10
+	LeastWindow = Window / 64
+	SlowEcho    = Heartbeat * 3 / 4
+	// LongBytes is what makes a proof long. Such a one is offered before it is sent.
 	LongBytes = 2 << 10
 	// MaxRoundTrip bounds the measured round trip from which timeouts are worked out.
 	MaxRoundTrip = 2 * time.Second
@@ -41,9 +43,8 @@ const (
 	RosterOdds = 4
 )
 
-// Work is processor time on the machine where the costs below were measured. A
-// peer never measures its own speed. On a slower machine its ticks take longer, so
-// it does the same things in the same proportions, and the rest waits or is dropped.
+// Work is processor time on the machine where the costs below were measured. On
+// a slower one a tick is given only a part of its budgets: see flow.Pace.
 type Work = time.Duration
 
 // Costs, and the budgets of one tick.
@@ -64,6 +65,12 @@ const (
 	// TickReports is how many reports a tick may handle as each of reporter, prover and juror.
 	// A juror among 400,000 peers needs three quarters of it.
 	TickReports = int(Tick / (50 * time.Microsecond))
+	// TickShort is how many messages of under ShortBytes a tick reads from one link.
+	// A link bounds the bytes that a tick reads, and only these cost much more than their bytes.
+	TickShort  = 1024
+	ShortBytes = 64
+	// LongTick is the longest that a tick should take on any machine. An echo waits for two or three.
+	LongTick = SlowEcho / 3
 	// VerifyTogether is how many reports are gathered for one verification. More would save
 	// little, and a liar is banned only once its first forgery has been verified.
 	VerifyTogether = 128
@@ -85,10 +92,23 @@ type Class struct {
 // Anyone on the path can make those up, so they take nothing from what the peer does for itself.
 const Carried wire.Kind = 0
 
+// Gossip names the class by which neighbours keep level with each other.
+const Gossip = "gossip"
+
+// QueuedAs returns the kind with which a message waits. The names of proofs wait
+// with the proofs: there are as many as liars like, and nobody's standing rests on them.
+func QueuedAs(m wire.Message) wire.Kind {
+	const proofsTopic = 3
+	if m.Kind == wire.Announce && len(m.Body) > 0 && m.Body[0] == proofsTopic {
+		return wire.Proof
+	}
+	return m.Kind
+}
+
 // Classes has every kind of message that waits its turn. Those on the way to a first listing weigh most.
 var Classes = []Class{
 	{"ballots", []wire.Kind{wire.Proposal, wire.Vote, wire.Update}, 8, 400 * time.Millisecond, 4 << 20},
-	{"gossip", []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory, wire.Roster}, 4, 100 * time.Millisecond, 4 << 20},
+	{Gossip, []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory, wire.Roster}, 4, 100 * time.Millisecond, 4 << 20},
 	{"listings", []wire.Kind{wire.Share, wire.Proof, wire.Offer}, 4, 200 * time.Millisecond, 2 << 20},
 	{"reports", []wire.Kind{wire.Reports}, 4, 200 * time.Millisecond, 1 << 20},
 	{"saving", []wire.Kind{wire.Batch, wire.Signature, wire.Receipt}, 3, 300 * time.Millisecond, 4 << 20},
@@ -96,6 +116,18 @@ var Classes = []Class{
 	{"questions", []wire.Kind{wire.Question, wire.Answer}, 1, 100 * time.Millisecond, 2 << 20},
 	{"carrying", []wire.Kind{Carried}, 2, 100 * time.Millisecond, 1 << 20},
 }
+
+var classes = func() (byKind [256]Class) {
+	for _, c := range Classes {
+		for _, kind := range c.Kinds {
+			byKind[kind] = c
+		}
+	}
+	return byKind
+}()
+
+// ClassOf returns a kind's class, or an empty one.
+func ClassOf(kind wire.Kind) *Class { return &classes[kind] }
 
 // The log.
 const (

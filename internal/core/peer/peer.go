@@ -35,6 +35,9 @@ type Peer struct {
 	survey   route.Survey
 	surveyAt time.Duration
 	inbox    *flow.Scheduler[incoming]
+	short    map[roster.ID]int // short messages since the last tick, by link
+	pace     flow.Pace
+	slowdown float64
 	bans     map[offence]time.Duration // until when
 	mail     flow.Bucket
 
@@ -67,7 +70,7 @@ func New(cfg Config, now clock.Time) (*Peer, error) {
 	p := &Peer{
 		cfg: cfg, self: self, rosters: rosters, random: rand.New(rand.NewChaCha8(cfg.Seed)), disk: store.New(cfg.Log),
 		links: route.NewLinks(), survey: route.NewSurvey(), inbox: flow.NewScheduler[incoming](),
-		bans: map[offence]time.Duration{}, mail: flow.NewBucket(params.MailPerSecond, params.MailBurst),
+		short: map[roster.ID]int{}, bans: map[offence]time.Duration{}, mail: flow.NewBucket(params.MailPerSecond, params.MailBurst),
 	}
 	p.feed = feed.New(p.disk, p.missesUpdates)
 	p.advance(now)
@@ -107,6 +110,7 @@ func (p *Peer) advance(now clock.Time) {
 	p.now = role.Moment{
 		Time: now, Epoch: max(1, p.cfg.Genesis.EpochAt(now.Wall)),
 		Connected: now.Mono <= p.survey.HeardUntil, RoundTrip: p.survey.RoundTrip, Heard: p.survey.Heard,
+		Slowdown: p.slowdown,
 	}
 }
 

@@ -46,21 +46,42 @@ func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) error {
 	p.advance(now)
 	p.links.Took(from, len(frame))
 	var unheard error
-	malformed := wire.Each(frame, func(m wire.Message) {
+	for in := wire.NewReader(frame); in.More(); {
+		encoded := in.Sized()
+		m, err := wire.Decode(encoded)
+		if err != nil {
+			return errors.Join(in.Err(), err, unheard)
+		}
+		if len(encoded) < params.ShortBytes && !p.readsShort(from) {
+			return errTooMany
+		}
 		p.counts.receivedBytes[min(m.Kind, wire.Kinds)] += uint64(len(m.Body))
 		if m.Kind == wire.Heartbeat {
 			unheard = errors.Join(unheard, p.hear(from, m))
-			return
+			continue
 		}
 		m.Body = bytes.Clone(m.Body) // Or a short message could keep a long frame in memory.
 		p.enqueue(from, m)
-	})
-	return errors.Join(malformed, unheard)
+	}
+	return unheard
+}
+
+var errTooMany = errors.New("more short messages than a tick reads from one link")
+
+// readsShort counts a short message against its link. Past the limit an announcement may go unread, so the two compare anew.
+func (p *Peer) readsShort(from roster.ID) bool {
+	if p.short[from]++; p.short[from] <= params.TickShort {
+		return true
+	}
+	p.feed.Updates.Doubt(p.now.Mono, from)
+	for t := range p.seatedTerms {
+		t.member.Batches.Doubt(p.now.Mono, from)
+	}
+	return false
 }
 
 // enqueue queues a message from a neighbour, or from this peer itself.
 func (p *Peer) enqueue(from roster.ID, m wire.Message) {
-	const overheadBytes = 128
 	in := incoming{m, flow.Sender{Link: from}}
 	if m.Routed {
 		t := p.term(m.Version)
@@ -70,7 +91,7 @@ func (p *Peer) enqueue(from roster.ID, m wire.Message) {
 		origin, _ := t.rules.Layout.Place(m.Origin)
 		in.from.Seat = origin.Seat
 	}
-	class := m.Kind
+	class := params.QueuedAs(m)
 	if p.carriesUnchecked(m) {
 		class = params.Carried
 	}
@@ -79,7 +100,7 @@ func (p *Peer) enqueue(from roster.ID, m wire.Message) {
 	if p.banned(in) || unknownKind || tooLongToCarry {
 		return
 	}
-	for _, dropped := range p.inbox.Push(class, in.from, in, overheadBytes+len(m.Body)) {
+	for _, dropped := range p.inbox.Push(class, in.from, in, flow.Overhead+len(m.Body)) {
 		// Whatever else is dropped is sent again by whoever needs it to arrive.
 		if set := p.setOf(dropped.Message); set != nil && dropped.Kind == wire.Announce {
 			set.Doubt(p.now.Mono, dropped.from.Link)
@@ -231,11 +252,11 @@ func (p *Peer) verifyFilings(t *term) {
 		case !verified.Valid():
 			p.ban(u.offence())
 		case u.Kind == wire.Share:
-			t.member.TakeShare(u.from, verified)
+			t.member.TakeShare(p.now, verified)
 		case u.Kind == wire.Batch:
-			t.member.TakeBatch(u.from.Link, u.batch, verified)
+			t.member.TakeBatch(p.now, u.from.Link, u.batch, verified)
 		case u.To == p.self:
-			t.member.TakeReports(u.from, u.Message, verified)
+			t.member.TakeReports(p.now, u.from.Link, u.Message, verified)
 		default:
 			u.Lazy = u.Kind.Lazy()
 			p.send(t, u.Message)

@@ -59,7 +59,7 @@ func (p *Peer) Status(now clock.Time) Status {
 	s := Status{
 		Self: p.self, RosterVersion: own.version(), Peers: own.rules.Roster.Len(), Sizes: own.rules.Roster.Sizes,
 		UpdateLag: p.lag(), RoundTrip: p.now.RoundTrip, Neighbours: p.neighbours(), Links: p.links.Len(),
-		Listed: p.feed.List.Len(), LogDamaged: p.disk.Damaged, Queues: p.inbox.Queues(),
+		Listed: p.feed.List.Len(), LogDamaged: p.disk.Damaged, Queues: append(p.inbox.Queues(), p.links.Queue()),
 		Counters: map[string]uint64{
 			"updates": p.counts.updates, "bans": p.counts.bans, "reports_saved": p.counts.savedReports,
 			"observations_taken": p.counts.takenMail, "observations_refused": p.counts.refusedMail,

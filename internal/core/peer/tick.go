@@ -8,8 +8,10 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// Tick does all that is due, within a fixed budget, and returns what is left for the driver.
+// Tick does all that is due, within its budgets, and returns what is left for the driver.
 func (p *Peer) Tick(now clock.Time) Effects {
+	p.slowdown = p.pace.Slowdown(now.Mono)
+	clear(p.short)
 	p.advance(now)
 	p.keepCalendar()
 	// A peer that is stale looks at its neighbours in every tick, so as to be back soon.
@@ -19,7 +21,7 @@ func (p *Peer) Tick(now clock.Time) Effects {
 		p.advance(now)
 	}
 
-	p.inbox.Serve(now.Mono, params.TickWork, p.handle)
+	p.inbox.Serve(now.Mono, params.Work(p.now.Budget(int(params.TickWork))), p.handle)
 	for t := range p.seatedTerms {
 		p.verifyFilings(t)
 		p.tickRoles(t)

@@ -138,12 +138,12 @@ func (p *Prover) Tick(now role.Moment, juries func(epoch uint64) []*rules.Jury) 
 	if !now.Connected {
 		return nil
 	}
-	for work := 0; p.reviews.Due(now.Mono) && work < 4*params.TickReports; work++ {
+	for work := 0; p.reviews.Due(now.Mono) && work < 4*now.Budget(params.TickReports); work++ {
 		if r := p.reviews.Pop(); r.reviewAt == r.at {
 			work += p.review(now, r.watch)
 		}
 	}
-	room, looks := params.TickReports, params.TickLooks(p.seat.Sizes().Need)
+	room, looks := now.Budget(params.TickReports), params.TickLooks(p.seat.Sizes().Need)
 	price := func(w *watch) float64 { return p.ration.Price(now.Mono, w.queued) }
 	send := func(w *watch, _ float64) bool {
 		if room <= 0 {

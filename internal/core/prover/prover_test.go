@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/member"
 	"tallyfold.org/tallyfold/internal/core/prover"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
@@ -62,7 +61,7 @@ func (s *stage) Tick() (lines []string) {
 
 // reports ITEM holders=LIST gives them to the member, dated in this epoch or in epoch=N.
 func (s *stage) reports(c *transcript.Command) {
-	s.m.TakeShare(flow.Sender{}, roletest.Verified(roletest.Reports(c, roletest.Item(c.Int("1", 0)), s.Epoch(c))))
+	s.m.TakeShare(s.Now, roletest.Verified(roletest.Reports(c, roletest.Item(c.Int("1", 0)), s.Epoch(c))))
 }
 
 // junk holders=LIST has those holders make so many items, which are proved and listed, that they become loud.
@@ -80,7 +79,7 @@ func (s *stage) junk(c *transcript.Command) {
 			for _, holder := range holders {
 				reports = append(reports, network.Report(item, roster.ID(holder), s.Now.Epoch))
 			}
-			s.m.TakeShare(flow.Sender{}, roletest.Verified(reports))
+			s.m.TakeShare(s.Now, roletest.Verified(reports))
 			entries, made = append(entries, rules.Entry{Item: item, Count: need, CountedIn: s.Now.Epoch}), made+1
 		}
 		s.Tick()

@@ -89,7 +89,7 @@ func (r *Reporter) isPending(now role.Moment, a *attempt) bool {
 	return r.pending[a.digest] == a
 }
 
-func (d *dispatch) hasRoom() bool { return d.sent < params.TickReports }
+func (d *dispatch) hasRoom() bool { return d.sent < d.now.Budget(params.TickReports) }
 
 // load reads a pending report back, or gives it up if the disk has lost it.
 func (d *dispatch) load(a *attempt) (evidence.Report, bool) {

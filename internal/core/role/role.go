@@ -50,7 +50,12 @@ type Moment struct {
 	RoundTrip time.Duration
 	// Heard is how many are.
 	Heard int
+	// Slowdown is by how much this tick's budgets are divided: see flow.Pace. Zero counts as one.
+	Slowdown float64
 }
+
+// Budget returns this tick's part of a full budget.
+func (m Moment) Budget(full int) int { return int(float64(full) / max(1, m.Slowdown)) }
 
 // Open says whether an epoch's reports and proofs are still taken.
 func (m Moment) Open(epoch uint64) bool { return epoch+rules.Window >= m.Epoch }

@@ -20,8 +20,7 @@ const fullFrameBytes = 1 << 20
 // Links holds what is waiting to leave on each link that is up. A frame costs far
 // more than the bytes in it, so a link sends one a tick at most, and none for lazy messages.
 //
-// Bulk is the long messages that are in no hurry: batches, recounts and copies. They go only as fast as the link takes them:
-// see params.BulkWindow.
+// Messages go only as fast as their link takes them: see window.
 //
 // A heartbeat carries the sender's clock, and echoes the last reading that came the
 // other way. A neighbour is heard until params.Silence after we sent what it echoed.
@@ -29,8 +28,9 @@ const fullFrameBytes = 1 << 20
 type Links struct {
 	links map[roster.ID]*link
 	up    []*link // ascending by peer
-	// window is how many bytes of bulk may be on their way down each.
-	window int
+
+	flushedAt time.Duration
+	dropped   uint64 // by the windows of links that have gone
 }
 
 type link struct {
@@ -39,10 +39,9 @@ type link struct {
 	frame  []byte
 	urgent bool
 
-	// bulk is shared equally among kinds, since liars can have this peer send any number of copies.
-	bulk                 *flow.Fair[wire.Message]
-	unechoed             flow.FIFO[flight] // on their way
-	unechoedBytes, taken int               // taken is what has come since our last heartbeat
+	window window
+	// taken is the bytes that have come since its last heartbeat, and owed those before that which we have not echoed.
+	taken, owed int
 
 	beatAt     time.Duration // when our last heartbeat left
 	echo       uint64        // the clock reading in its last heartbeat
@@ -55,29 +54,24 @@ type link struct {
 	says             wire.Period // its latest roster version, and the epoch that it answers with
 }
 
-// A flight is bulk that went just before a heartbeat. That heartbeat's echo shows that it has arrived.
-type flight struct {
-	reading uint64
-	bytes   int
-}
-
 const never = time.Duration(-1 << 62)
 
 // NewLinks returns a set with no links.
-func NewLinks() *Links { return &Links{links: map[roster.ID]*link{}, window: params.BulkWindow} }
+func NewLinks() *Links { return &Links{links: map[roster.ID]*link{}} }
 
 // Up starts a link afresh.
 func (ls *Links) Up(id roster.ID) {
 	ls.Down(id)
-	l := &link{
-		peer: id, bulk: flow.NewFair[wire.Message](params.WaitingBytes / 4), beatAt: never, heardUntil: never,
-	}
+	l := &link{peer: id, window: newWindow(), beatAt: never, heardUntil: never}
 	i, _ := slices.BinarySearchFunc(ls.up, id, func(l *link, id roster.ID) int { return int(l.peer) - int(id) })
 	ls.links[id], ls.up = l, slices.Insert(ls.up, i, l)
 }
 
 // Down forgets a link, and what was waiting on it.
 func (ls *Links) Down(id roster.ID) {
+	if l := ls.links[id]; l != nil {
+		ls.dropped += l.window.dropped
+	}
 	delete(ls.links, id)
 	ls.up = slices.DeleteFunc(ls.up, func(l *link) bool { return l.peer == id })
 }
@@ -94,64 +88,28 @@ func (ls *Links) Heard(now time.Duration, id roster.ID) bool {
 	return l != nil && now <= l.heardUntil
 }
 
-// Send adds a message to a link's next frame, or drops it if the link is down.
+// Send adds a message to a link's next frame, or has it wait for room. It drops it if the link is down.
 func (ls *Links) Send(to roster.ID, m wire.Message) {
-	l := ls.links[to]
-	if l == nil {
-		return
-	}
-	if isBulk(m) {
-		l.bulk.Push(flow.Sender{Seat: int(m.Kind)}, m, 1+len(m.Body))
-	} else {
+	if l := ls.links[to]; l != nil && l.window.admit(ls.flushedAt, m) {
 		l.add(m)
 	}
 }
 
-// isBulk says whether a message waits for room in the window. A long proposal goes to
-// every juror, and would keep a proposer on a slow line from being heard at all.
-func isBulk(m wire.Message) bool {
-	switch m.Kind {
-	case wire.Batch, wire.Recount, wire.Copies:
-		return true
-	case wire.Proposal, wire.Update:
-		return len(m.Body) > params.LongBytes
+// Queue describes the messages that wait for room on any link.
+func (ls *Links) Queue() flow.Queue {
+	q := flow.Queue{Name: "to_send", Dropped: ls.dropped}
+	for _, l := range ls.up {
+		q.Waiting += l.window.waiting.Len()
+		q.Bytes += l.window.waiting.Bytes()
+		q.Dropped += l.window.dropped
 	}
-	return false
+	return q
 }
 
 // Took notes a frame's bytes. A neighbour that has sent much is given an echo at once, so that it can send more.
 func (ls *Links) Took(from roster.ID, bytes int) {
 	if l := ls.links[from]; l != nil {
 		l.taken += bytes
-	}
-}
-
-// release moves bulk into the frame while the window has room.
-func (l *link) release(now time.Duration, window int) {
-	released := 0
-	for l.bulk.Len() > 0 && l.unechoedBytes+released < window {
-		m := l.bulk.Pop()
-		l.bulk.Charge(int64(len(m.Body)))
-		l.add(m)
-		released += len(m.Body)
-	}
-	if released > 0 {
-		l.unechoed.Push(flight{reading(now), released})
-		l.unechoedBytes += released
-	}
-	wantsEcho := released > 0 && l.unechoedBytes >= window/2
-	if wantsEcho || l.taken >= params.BulkWindow/8 {
-		l.beatAt = never
-	}
-}
-
-// adapt sets the window from the median round trip. A queue that delays most links is on this peer's own line.
-func (ls *Links) adapt(roundTrip time.Duration) {
-	const step = params.BulkWindow / 32
-	if roundTrip > params.Heartbeat*3/4 {
-		ls.window = max(step, ls.window/4)
-	} else {
-		ls.window = min(params.BulkWindow, ls.window+step)
 	}
 }
 
@@ -169,13 +127,18 @@ func (l *link) add(m wire.Message) {
 // Flush sends the frames that are due. Heartbeats say what this peer's period is.
 func (ls *Links) Flush(at clock.Time, says wire.Period, send func(to roster.ID, frame []byte)) {
 	now := at.Mono
+	ls.flushedAt = now
 	for _, l := range ls.up {
-		l.release(now, ls.window)
+		l.window.release(now, l.add)
+		if l.window.wantsEcho() || l.owed >= params.LeastWindow {
+			l.beatAt = never
+		}
 		if !l.urgent && now-l.beatAt < params.Heartbeat {
 			continue
 		}
 		if now-l.beatAt >= params.Heartbeat/2 {
-			l.frame, l.beatAt, l.taken = l.heartbeat(at, says).AppendTo(l.frame), now, 0
+			l.frame, l.beatAt, l.owed = l.heartbeat(at, says).AppendTo(l.frame), now, 0
+			l.window.mark(reading(now))
 		}
 		for _, frame := range l.full {
 			send(l.peer, frame)
@@ -214,13 +177,12 @@ func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 		l.steadyFrom = now
 	}
 	l.echo, l.echoAt, l.says = sent, now, m.Period
+	l.owed, l.taken = l.owed+l.taken, 0
 	if echo != 0 && echo <= reading(now) {
-		for l.unechoed.Len() > 0 && l.unechoed.Front().reading <= echo {
-			l.unechoedBytes -= l.unechoed.Pop().bytes
-		}
 		ours := time.Duration(echo-1) * time.Millisecond
 		trip := max(0, now-ours-held)
 		l.earliest, l.latest = wall-now.Milliseconds(), wall-(now-trip).Milliseconds()
+		trip = l.window.echoed(echo, trip)
 		if l.heardUntil == never {
 			l.trips[1] = trip
 		}

@@ -124,7 +124,7 @@ func TestASurveyTakesMedians(t *testing.T) {
 }
 
 func TestWhenFramesLeave(t *testing.T) {
-	for _, kind := range []wire.Kind{wire.Announce, wire.Copies} { // Copies wait in a queue of their own.
+	for _, kind := range []wire.Kind{wire.Announce, wire.Copies} { // Only Copies count against the window.
 		t.Run(kind.String(), func(t *testing.T) { testWhenFramesLeave(t, kind) })
 	}
 }
@@ -162,38 +162,5 @@ func testWhenFramesLeave(t *testing.T, lazyKind wire.Kind) {
 	expect(params.Heartbeat+2, 1, wire.Heartbeat)
 	if links.Down(1); links.IsUp(1) || links.Len() != 0 {
 		t.Error("the link is still up")
-	}
-}
-
-func TestBulkWaitsForAnEchoAndNothingElseDoes(t *testing.T) {
-	near, far := route.NewLinks(), route.NewLinks()
-	near.Up(1)
-	far.Up(0)
-	carry := func(now time.Duration, from, to *route.Links, sender roster.ID) (kinds []wire.Kind) {
-		from.Flush(clock.Time{Mono: now}, wire.Period{}, func(_ roster.ID, frame []byte) {
-			to.Took(sender, len(frame))
-			_ = wire.Each(frame, func(m wire.Message) {
-				if m.Kind == wire.Heartbeat {
-					_ = to.Hear(now, sender, m)
-				} else {
-					kinds = append(kinds, m.Kind)
-				}
-			})
-		})
-		return kinds
-	}
-	for range 2 {
-		near.Send(1, wire.Message{Kind: wire.Batch, Body: make([]byte, params.BulkWindow)})
-	}
-	if got := carry(0, near, far, 0); !slices.Equal(got, []wire.Kind{wire.Batch}) {
-		t.Errorf("at first it sent %v, want one batch", got)
-	}
-	near.Send(1, wire.Message{Kind: wire.Vote})
-	if got := carry(params.Tick, near, far, 0); !slices.Equal(got, []wire.Kind{wire.Vote}) {
-		t.Errorf("with no echo it sent %v, want only the vote", got)
-	}
-	carry(params.Tick, far, near, 1)
-	if got := carry(2*params.Tick, near, far, 0); !slices.Equal(got, []wire.Kind{wire.Batch}) {
-		t.Errorf("after the echo it sent %v, want the other batch", got)
 	}
 }

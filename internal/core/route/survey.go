@@ -48,7 +48,6 @@ func (ls *Links) Survey(now time.Duration, neighbours []roster.ID, last Survey) 
 	s.togetherAt = max(s.togetherAt, together(heard, most))
 	s.HeardUntil = min(highest(heard, most, func(l *link) time.Duration { return l.heardUntil }), s.togetherAt+params.Silence)
 	s.RoundTrip = max(2*params.Tick, highest(heard, len(heard)/2+1, (*link).roundTrip))
-	ls.adapt(s.RoundTrip)
 	s.Epoch = highest(heard, most, func(l *link) uint64 { return l.says.Epoch })
 	twoThirds := (2*len(heard) + 2) / 3
 	s.earliest = highest(heard, twoThirds, func(l *link) int64 { return l.earliest })

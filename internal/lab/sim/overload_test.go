@@ -34,19 +34,43 @@ func TestAnOverloadedNodePushesBackAndRecovers(t *testing.T) {
 	needCases(t, "of the relay's reports", len(pursued(t, h)), 3)
 }
 
+// Eight nodes each take 10,000 fingerprints in two seconds, which is within their burst, so the run declares no
+// overload. Promise 1 is owed for all 16,000 campaigns, and every report must be saved.
+func TestABurstThatNodesTakeIsListedAndSaved(t *testing.T) {
+	t.Parallel()
+	burst := int(size(6000, 16_000))
+	hs := newHardship(t, "steady", workload.Options{Nodes: 8, Epochs: 4, Rate: 2})
+	hs.burst(burst, rand.New(rand.NewPCG(1, 1)))
+	hs.pursue = func(history.Report) bool { return true }
+	h, summary := hs.run(t)
+
+	needAllAccepted(t, h)
+	if summary.SavedShare < 1 {
+		t.Errorf("only %v of the accepted were saved", summary.SavedShare)
+	}
+	needCases(t, "items that fell due", summary.Checked.Listed, burst)
+	needCases(t, "pursued reports", len(pursued(t, h)), 10)
+}
+
+// burst adds campaigns of five holders each, at 8,000 a second from 8 s on.
+func (hs *hardship) burst(campaigns int, random *rand.Rand) {
+	const perSecond = 8000
+	for i := range campaigns {
+		hs.add(trace.Line{T: 8 + float64(i)/perSecond, Deliver: fmt.Sprintf("%040x", i), To: random.Perm(hs.header.Nodes)[:5]})
+	}
+}
+
 // A burst of campaigns comes at fifty times the planned rate, while ordinary mail goes on. The run declares
 // that as an overload until the nodes have taken it all. The network must go on listing at the planned
 // rate meanwhile, and lose nothing that it saved. Two epochs after the relief it must be as good as new.
 func TestABurstOfCampaignsIsOutlived(t *testing.T) {
 	t.Parallel()
-	const perSecond, relief = 8000, 18
+	const relief = 18
 	burst := int(size(6000, 32_000))
 	hs := newHardship(t, "steady", workload.Options{Nodes: 8, Epochs: 6, Rate: 2})
 	hs.header.Overload = &trace.Overload{From: 8, To: relief}
 	random := rand.New(rand.NewPCG(1, 1))
-	for i := range burst {
-		hs.add(trace.Line{T: 8 + float64(i)/perSecond, Deliver: fmt.Sprintf("%040x", i), To: random.Perm(hs.header.Nodes)[:5]})
-	}
+	hs.burst(burst, random)
 	hs.campaigns(random)
 	hs.pursue = func(history.Report) bool { return true }
 	h, summary := hs.run(t)

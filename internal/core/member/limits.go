@@ -1,0 +1,70 @@
+package member
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// limits bound what a member stores. Liars can make any number of true reports, but only with their own names as holders.
+//
+// Of what paths and shares bring, it stores anyone's until it has as many of the epoch as its committee can batch,
+// and from then on only those of holders who are within their own part. A batch must be stored whole, or it could
+// not be signed. So batches are bounded by the mate who brings them, at the rate at which an honest mate makes them.
+type limits struct {
+	// perSecond is how many reports a member may batch in a second.
+	perSecond float64
+	epoch     time.Duration
+	// common and each are the reports of one epoch that are stored whoever holds them, and for one holder.
+	common, each int
+	mates        map[supply]*flow.Bucket
+}
+
+// A supply is the batches that a mate sends, asked for or not.
+type supply struct {
+	mate    roster.ID
+	fetched bool
+}
+
+func newLimits(seat role.Seat) limits {
+	epoch, rate := seat.EpochLength().Seconds(), seat.Rules.Rate()
+	peers, seats := float64(seat.Rules.Roster.Len()), float64(len(seat.Router.Mates)+1)
+	flood := params.FloodFactor * float64(seat.Sizes().PlannedMail) * rate // for each peer, and so for each seat
+	// In a network of very few, the most that three relays can take is more than that.
+	busiest := 3 * (params.MailPerSecond + params.MailBurst/epoch) * rate / peers
+	// The honest two thirds of a committee share its load.
+	perSecond := max(flood*3/2, busiest)
+	return limits{
+		perSecond: perSecond, epoch: seat.EpochLength(), mates: map[supply]*flow.Bucket{},
+		common: int(perSecond * seats * epoch * 3 / 2),
+		// A third of the peers make the flood. The few more are for chance, where the mean is small.
+		each: int(3*flood*epoch*seats/peers) + rules.MaxBatchReports/16,
+	}
+}
+
+// batching returns the allowance for a member's own batches.
+func (l *limits) batching() flow.Bucket {
+	return flow.NewBucket(l.perSecond, l.perSecond*l.epoch.Seconds()/2)
+}
+
+// hasRoom says whether an epoch's index takes one more report of a holder from a path or a share.
+func (l *limits) hasRoom(x *index, holder roster.ID) bool {
+	return x.reports < l.common || int(x.byHolder[holder]) < l.each
+}
+
+// allowance returns what is left of a supply. It holds twice an honest mate's burst, which may be
+// delayed. A member that has lost its disk fetches all the epochs that are kept.
+func (l *limits) allowance(s supply) *flow.Bucket {
+	if l.mates[s] == nil {
+		epochs := 1.0
+		if s.fetched {
+			epochs = rules.Retain + rules.Hold
+		}
+		l.mates[s] = new(flow.NewBucket(l.perSecond, l.perSecond*l.epoch.Seconds()*epochs))
+	}
+	return l.mates[s]
+}

@@ -1,0 +1,119 @@
+package route
+
+import (
+	"math/bits"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// A window bounds the bytes that are on their way down one link. A heartbeat's echo shows that all
+// before it has arrived. A slow echo shows a queue, on either end's line or at the far end's
+// processor, and narrows the window. So the queue forms here, where heartbeats pass it and it can be fair.
+//
+// It is shared among kinds of message by the weights of their classes, and within a kind among lengths: a flood makes batches and
+// proposals long, and the short ones go ahead.
+type window struct {
+	size    int
+	waiting *flow.Fair[parcel]
+	dropped uint64
+
+	// flying is the bytes that are on their way. Those that no heartbeat has followed yet are unmarked, and the rest are in flights.
+	flying, unmarked int
+	flights          flow.FIFO[flight]
+}
+
+type parcel struct {
+	wire.Message
+	since time.Duration
+}
+
+// A flight is the bytes that went before a heartbeat, which had this clock reading.
+type flight struct {
+	reading uint64
+	bytes   int
+}
+
+// A new link starts narrow, since after a cut all of a peer's links have much to bring at once.
+// It widens to usualWindow with any traffic, and beyond that only while messages wait.
+const (
+	firstWindow = params.Window / 16
+	usualWindow = params.Window / 4
+)
+
+func newWindow() window {
+	return window{size: firstWindow, waiting: flow.NewFair[parcel](params.WaitingBytes / 4)}
+}
+
+// wireBytes is about what a message takes on the wire.
+func wireBytes(m wire.Message) int { return 16 + len(m.Body) }
+
+// admit says whether a message may go now. Otherwise it waits. Gossip always goes:
+// it is short, and comparing relies on a link to lose none of it, and to keep its order.
+func (w *window) admit(now time.Duration, m wire.Message) bool {
+	if params.ClassOf(params.QueuedAs(m)).Name == params.Gossip {
+		return true
+	}
+	if w.waiting.Len() == 0 && w.flying < w.size {
+		w.fly(m)
+		return true
+	}
+	length := bits.Len(uint(len(m.Body))) / 2
+	dropped := w.waiting.Push(flow.Sender{Link: roster.ID(m.Kind), Seat: length}, parcel{m, now}, flow.Overhead+len(m.Body))
+	w.dropped += uint64(len(dropped))
+	return false
+}
+
+func (w *window) fly(m wire.Message) {
+	w.flying += wireBytes(m)
+	w.unmarked += wireBytes(m)
+}
+
+// release sends what waits, while there is room. It drops what has waited so long that its sender has moved on.
+func (w *window) release(now time.Duration, send func(wire.Message)) {
+	for w.waiting.Len() > 0 && w.flying < w.size {
+		p := w.waiting.Pop()
+		if now-p.since > params.Lag {
+			w.dropped++
+			continue
+		}
+		w.waiting.Charge(int64(wireBytes(p.Message) / max(1, params.ClassOf(p.Kind).Weight)))
+		w.fly(p.Message)
+		send(p.Message)
+	}
+}
+
+// wantsEcho says whether a heartbeat should go at once, so that the window does not close for want of an echo.
+func (w *window) wantsEcho() bool { return w.unmarked > 0 && w.flying >= w.size/2 }
+
+// mark notes that a heartbeat is leaving.
+func (w *window) mark(reading uint64) {
+	if w.unmarked > 0 {
+		w.flights.Push(flight{reading, w.unmarked})
+		w.unmarked = 0
+	}
+}
+
+// echoed takes the echo of a heartbeat, and how long that was on its way there and back.
+// It returns the round trip of what went before the heartbeat, which may be longer.
+func (w *window) echoed(reading uint64, trip time.Duration) (waited time.Duration) {
+	arrived, waited := 0, trip
+	for w.flights.Len() > 0 && w.flights.Front().reading <= reading {
+		f := w.flights.Pop()
+		// So many bytes are echoed at once. If a later heartbeat was echoed instead, it caught up with them in a queue.
+		if arrived += f.bytes; arrived >= params.LeastWindow {
+			waited = max(waited, trip+time.Duration(reading-f.reading)*time.Millisecond)
+		}
+	}
+	w.flying -= arrived
+	switch {
+	case waited > params.SlowEcho:
+		w.size = max(params.LeastWindow, w.size/2)
+	case w.size < usualWindow || w.waiting.Len() > 0:
+		w.size = min(params.Window, w.size+arrived/4)
+	}
+	return waited
+}

@@ -1,0 +1,101 @@
+package route_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// pair is the ends of one link: peers 0 and 1.
+type pair [2]*route.Links
+
+func newPair() pair {
+	p := pair{route.NewLinks(), route.NewLinks()}
+	p[0].Up(1)
+	p[1].Up(0)
+	return p
+}
+
+// take gives a frame to the end that did not send it, and returns its messages but for heartbeats.
+func (p pair) take(now time.Duration, sender roster.ID, frame []byte) (messages []wire.Message) {
+	p[1-sender].Took(sender, len(frame))
+	_ = wire.Each(frame, func(m wire.Message) {
+		if m.Kind == wire.Heartbeat {
+			_ = p[1-sender].Hear(now, sender, m)
+		} else {
+			messages = append(messages, m)
+		}
+	})
+	return messages
+}
+
+// carry delivers one end's frames at once, and returns the kinds in them.
+func (p pair) carry(now time.Duration, sender roster.ID) (kinds []wire.Kind) {
+	p[sender].Flush(clock.Time{Mono: now}, wire.Period{}, func(_ roster.ID, frame []byte) {
+		for _, m := range p.take(now, sender, frame) {
+			kinds = append(kinds, m.Kind)
+		}
+	})
+	return kinds
+}
+
+func TestOnlyGossipPassesAFullWindow(t *testing.T) {
+	p := newPair()
+	expect := func(now time.Duration, want ...wire.Kind) {
+		t.Helper()
+		if got := p.carry(now, 0); !slices.Equal(got, want) {
+			t.Errorf("at %v it sent %v, want %v", now, got, want)
+		}
+	}
+	for range 3 {
+		p[0].Send(1, wire.Message{Kind: wire.Batch, Body: make([]byte, params.Window/32)})
+	}
+	expect(0, wire.Batch, wire.Batch)
+	p[0].Send(1, gossip.Names(wire.Announce, gossip.Proofs, wire.Period{}, nil))
+	p[0].Send(1, gossip.Names(wire.Fetch, gossip.Updates, wire.Period{}, nil))
+	expect(params.Tick, wire.Fetch)
+	p.carry(params.Tick, 1)
+	expect(2*params.Tick, wire.Batch, wire.Announce)
+}
+
+// A link that carries 20 kB a second is offered ten times that in long proposals, and a short one each second.
+func TestAFloodedLinkIsHeardAndCarriesWhatIsShort(t *testing.T) {
+	const bytesPerSecond, seconds, settled = 20_000, 60, 10 * time.Second
+	p := newPair()
+	var line []flight
+	var freeAt time.Duration
+	short := 0
+	for now := time.Duration(0); now < seconds*time.Second; now += params.Tick {
+		p[0].Send(1, wire.Message{Kind: wire.Proposal, Body: make([]byte, bytesPerSecond/2)})
+		if now%time.Second == 0 && now >= settled {
+			p[0].Send(1, wire.Message{Kind: wire.Proposal, Period: wire.Period{Epoch: uint64(now)}})
+		}
+		p[0].Flush(clock.Time{Mono: now}, wire.Period{}, func(_ roster.ID, frame []byte) {
+			freeAt = max(freeAt, now) + time.Duration(len(frame))*time.Second/bytesPerSecond
+			line = append(line, flight{lands: freeAt, frame: frame})
+		})
+		for ; len(line) > 0 && line[0].lands <= now; line = line[1:] {
+			for _, m := range p.take(now, 0, line[0].frame) {
+				if len(m.Body) == 0 && now-time.Duration(m.Epoch) < params.MaxRoundTrip {
+					short++
+				}
+			}
+		}
+		if p.carry(now, 1); now >= settled && !p[0].Heard(now, 1) {
+			t.Fatalf("the far end is not heard at %v", now)
+		}
+	}
+	if want := seconds - int(settled.Seconds()) - 2; short < want {
+		t.Errorf("%d short proposals came in good time, want %d", short, want)
+	}
+	if p[0].Queue().Dropped == 0 {
+		t.Error("the link was not flooded")
+	}
+}
