@@ -79,9 +79,9 @@ func (r *run) judgeHeal(c comeback, shown []showing) string {
 // listOf returns the counts that a peer's client knew at t.
 func (r *run) listOf(peer int, t Time) map[history.ItemID]int {
 	counts := map[history.ItemID]int{}
-	for _, l := range r.feed.lists {
-		if l.Peer != peer || l.Received > t {
-			continue
+	for _, l := range r.feed.listsOf[peer] {
+		if l.Received > t {
+			break
 		}
 		if l.Whole {
 			clear(counts)

@@ -90,7 +90,7 @@ func (r *run) claimDates(a history.Answer) (from, to Time) {
 func (r *run) claimants(item history.ItemID, before Time) []int {
 	var peers []int
 	told := make([]bool, r.Header.Nodes)
-	for _, a := range r.Attacks {
+	for _, a := range r.claiming {
 		if a.At >= before+clockBound || !r.claims(a, item) {
 			continue
 		}
@@ -101,6 +101,31 @@ func (r *run) claimants(item history.ItemID, before Time) []int {
 		}
 	}
 	return peers
+}
+
+// claimingAttacks leaves out the orders to bury, of which a large run has a million.
+// Of an order that many machines recorded, it keeps the earliest record.
+func claimingAttacks(h *history.History) (attacks []history.Attack) {
+	type order struct {
+		kind   string
+		item   history.Item
+		shared bool
+	}
+	alike := map[order][]int{} // indexes into attacks
+	for _, a := range h.Attacks {
+		if a.Kind == "bury" {
+			continue
+		}
+		o := order{a.Kind, a.Item, a.Shared}
+		sameLiars := func(i int) bool { return slices.Equal(attacks[i].By, a.By) }
+		if known := slices.IndexFunc(alike[o], sameLiars); known >= 0 {
+			first := &attacks[alike[o][known]]
+			first.At = min(first.At, a.At)
+		} else {
+			alike[o], attacks = append(alike[o], len(attacks)), append(attacks, a)
+		}
+	}
+	return attacks
 }
 
 func (r *run) claims(a history.Attack, item history.ItemID) bool {

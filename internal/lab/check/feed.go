@@ -11,7 +11,8 @@ import (
 // feed is what clients knew of the honest peers' lists. A change counts from
 // when a client received it: a list that cannot be read protects nobody.
 type feed struct {
-	lists     []*history.List // those answered 200, in order of Received
+	lists     []*history.List   // those answered 200, in order of Received
+	listsOf   [][]*history.List // the same, by peer
 	sightings groups[sighting]
 	turns     []turn // in order
 	fresh     [][]history.Answer
@@ -44,7 +45,8 @@ const (
 )
 
 func newFeed(r *run) *feed {
-	f := &feed{fresh: make([][]history.Answer, r.Header.Nodes), lastAsked: make([]Time, r.Header.Nodes)}
+	n := r.Header.Nodes
+	f := &feed{listsOf: make([][]*history.List, n), fresh: make([][]history.Answer, n), lastAsked: make([]Time, n)}
 	var all []*history.List
 	for i := range r.Lists {
 		if !r.liar[r.Lists[i].Peer] {
@@ -86,7 +88,7 @@ func (f *feed) readLists(all []*history.List) {
 		f.lastAsked[l.Peer] = max(f.lastAsked[l.Peer], l.Sent)
 		ok := l.Code == http.StatusOK
 		if ok {
-			f.lists = append(f.lists, l)
+			f.lists, f.listsOf[l.Peer] = append(f.lists, l), append(f.listsOf[l.Peer], l)
 		}
 		if ok && l.Whole {
 			f.turns = append(f.turns, turn{l.Received, l.Peer, forgets})

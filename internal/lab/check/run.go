@@ -40,10 +40,11 @@ type run struct {
 	deliveries groups[delivery]
 	offers     groups[uint32] // indexes into Offers
 	feed       *feed
-	unlisted   []*audience // one for each Nodes of the feed's turns
-	attacking  []Time      // when each peer was first told to attack
-	hoarder    []bool      // told to report its mail late
-	neighbours [][]int     // as each peer last named them
+	unlisted   []*audience      // one for each Nodes of the feed's turns
+	attacking  []Time           // when each peer was first told to attack
+	hoarder    []bool           // told to report its mail late
+	claiming   []history.Attack // those that may have liars claim items
+	neighbours [][]int          // as each peer last named them
 
 	excess    map[offerTo]bool        // mail beyond the documented rate
 	loudUntil map[history.ItemID]Time // until when the guarantee of fairness left an item out
@@ -79,6 +80,7 @@ func newRun(h *history.History) *run {
 		}
 	})
 	r.attacking, r.hoarder, r.neighbours = firstAttacks(h), hoarders(h), namedNeighbours(h)
+	r.claiming = claimingAttacks(h)
 	r.feed = newFeed(r)
 	r.unlisted = r.audiencesBetween()
 	order := offersInOrder(h)

@@ -39,12 +39,12 @@ func (r *run) lowestTicket(item history.ItemID, peer int) float64 {
 // sampled reports whether a peer's report of an item can count.
 func (r *run) sampled(item history.ItemID, peer int) bool {
 	s := r.Header.Sampling
-	return s == nil || r.lowestTicket(item, peer) <= float64(s.RatePPM)/million
+	return s == nil || s.RatePPM >= million || r.lowestTicket(item, peer) <= float64(s.RatePPM)/million
 }
 
 // inSample returns those of some peers whose reports of an item can count.
 func (r *run) inSample(item history.ItemID, peers []int) []int {
-	if r.Header.Sampling == nil {
+	if s := r.Header.Sampling; s == nil || s.RatePPM >= million {
 		return peers
 	}
 	return slices.DeleteFunc(slices.Clone(peers), func(p int) bool { return !r.sampled(item, p) })

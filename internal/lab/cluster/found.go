@@ -78,7 +78,15 @@ func (c *Cluster) reconfigure(o Options) error {
 // one. It backdates the network, so that the nodes come up near the end of epoch 1. A trace begins on
 // a boundary, and would otherwise wait a whole epoch.
 func StartOffset(h trace.Header, machines int) time.Duration {
-	const fixed, coreTimePerNode = 4 * time.Second, 500 * time.Millisecond
-	startup := fixed + time.Duration(h.Nodes)*coreTimePerNode/time.Duration(machines*runtime.NumCPU())
+	const (
+		linkingHere, linkingAcross = 4 * time.Second, 7 * time.Second // the second allows for lost packets
+		coreTimePerNode            = 500 * time.Millisecond           // to start one
+		coreTimePerMember          = 4 * time.Millisecond             // to make its keys, which every machine does
+	)
+	coreTime := time.Duration(h.Nodes) * (coreTimePerNode/time.Duration(machines) + coreTimePerMember)
+	startup := linkingHere + coreTime/time.Duration(runtime.NumCPU())
+	if machines > 1 {
+		startup += linkingAcross - linkingHere
+	}
 	return min(0, startup-h.EpochLength())
 }

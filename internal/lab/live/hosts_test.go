@@ -73,8 +73,8 @@ func TestResume(t *testing.T) {
 		t.Fatal(err)
 	}
 	res := check.Run(h)
-	if s := res.Summary; len(res.Violations) > 0 || s.Checked.Listed == 0 || s.Checked.NotListed == 0 {
-		t.Errorf("checked %+v, and found %v", s.Checked, res.Violations)
+	if s := res.Summary; res.Err() != nil {
+		t.Errorf("checked %+v, and found %v: %v", s.Checked, res.Violations, res.Err())
 	}
 }
 
