@@ -65,7 +65,6 @@ func Load(argument string, tuning bool) (*Corpus, error) {
 		return nil, fmt.Errorf("no dated mail in a folder named spam or ham under %s; if it is all of one kind, give it as spam=%[1]s or ham=%[1]s", folder)
 	}
 	c.spam, c.ham = halve(c.spam, tuning), halve(c.ham, tuning)
-	addEditedCopies(c.spam)
 	return c, nil
 }
 

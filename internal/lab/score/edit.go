@@ -27,6 +27,8 @@ type draft struct {
 	*rand.Rand
 	text   []byte
 	isHTML bool
+	// passages are 100 words each, from wanted mail.
+	passages [][][]byte
 }
 
 // edits begins with a copy that is only encoded anew. The others are judged where that one is listed.
@@ -37,19 +39,50 @@ var edits = []struct {
 	{"no change", func(*draft) {}},
 	{"one random word", (*draft).insertWord},
 	{"5% of words replaced", func(d *draft) { d.replaceWords(d.randomWord) }},
+	{"5% of words replaced by real ones", func(d *draft) { d.replaceWords(d.realWord) }},
 	{"5% of words replaced by random letters", func(d *draft) { d.replaceWords(d.randomLetters) }},
 	{"100 words appended", func(d *draft) { d.addParagraph(d.randomWords(), true) }},
 	{"100 words prepended", func(d *draft) { d.addParagraph(d.randomWords(), false) }},
-	{"100 words of prose prepended", func(d *draft) { d.addParagraph(d.randomProse(), false) }},
+	{"100 words with punctuation prepended", func(d *draft) { d.addParagraph(d.punctuatedWords(), false) }},
+	{"100 words of real prose appended", func(d *draft) { d.addParagraph(d.realProse(), true) }},
+	{"100 words of real prose prepended", func(d *draft) { d.addParagraph(d.realProse(), false) }},
 }
 
-func addEditedCopies(spam []*message) {
+// Edit gives a sample of each corpus's spam its edited copies. Real words come from the ham of any corpus.
+// If there is none, those edits use made-up words.
+func Edit(corpora []*Corpus) {
+	var passages [][][]byte
+	for _, c := range corpora {
+		passages = append(passages, passagesOf(c.ham)...)
+	}
+	for _, c := range corpora {
+		addEditedCopies(c.spam, passages)
+	}
+}
+
+var plainWord = regexp.MustCompile(`^[A-Za-z']+[.,?!]?$`)
+
+func passagesOf(ham []*message) (passages [][][]byte) {
+	for _, m := range ham {
+		_, body, _ := bytes.Cut(bytes.ReplaceAll(m.raw, []byte("\r"), nil), []byte("\n\n"))
+		if bytes.Contains(body, []byte("</")) {
+			continue
+		}
+		words := slices.DeleteFunc(bytes.Fields(body), func(w []byte) bool { return !plainWord.Match(w) })
+		if len(words) >= 100 {
+			passages = append(passages, words[:100])
+		}
+	}
+	return passages
+}
+
+func addEditedCopies(spam []*message, passages [][][]byte) {
 	random := rand.New(rand.NewPCG(1, 2))
 	scored := slices.DeleteFunc(slices.Clone(spam), func(m *message) bool { return !m.scored })
 	for _, i := range random.Perm(len(scored))[:min(len(scored), maxEdited)] {
 		m := scored[i]
 		for _, e := range edits {
-			raw, err := rewrite(m.raw, random, e.apply)
+			raw, err := rewrite(m.raw, draft{Rand: random, passages: passages}, e.apply)
 			if err != nil { // It is too malformed to be taken apart.
 				m.edited = nil
 				break
@@ -60,7 +93,7 @@ func addEditedCopies(spam []*message) {
 }
 
 // rewrite applies an edit to every text part, and keeps the other parts as they are.
-func rewrite(raw []byte, random *rand.Rand, apply func(*draft)) ([]byte, error) {
+func rewrite(raw []byte, d draft, apply func(*draft)) ([]byte, error) {
 	top, err := mime.Read(bytes.NewReader(raw))
 	if top == nil {
 		return nil, err
@@ -74,9 +107,9 @@ func rewrite(raw []byte, random *rand.Rand, apply func(*draft)) ([]byte, error) 
 			return nil
 		}
 		text, _ := io.ReadAll(e.Body) // Of a badly encoded part, what comes before the fault.
-		d := &draft{random, text, strings.HasPrefix(kind, "text/html")}
+		d.text, d.isHTML = text, strings.HasPrefix(kind, "text/html")
 		if strings.HasPrefix(kind, "text/") {
-			apply(d)
+			apply(&d)
 		}
 		return writePart(parts, e.Header.Get("Content-Type"), d.text)
 	})
@@ -100,7 +133,7 @@ func writePart(parts *multipart.Writer, kind string, contents []byte) error {
 	return err
 }
 
-// randomWord can be pronounced, so that no method can tell it from a word out of a dictionary.
+// randomWord can be pronounced, so that only a dictionary can tell it from a real one.
 func (d *draft) randomWord() []byte {
 	word := make([]byte, 3+d.IntN(7))
 	for i := range word {
@@ -164,8 +197,7 @@ func (d *draft) randomWords() (words []byte) {
 	return words
 }
 
-// randomProse has the punctuation that word lists lack.
-func (d *draft) randomProse() (words []byte) {
+func (d *draft) punctuatedWords() (words []byte) {
 	for range 100 {
 		words = append(words, d.randomWord()...)
 		if d.IntN(8) == 0 {
@@ -174,6 +206,18 @@ func (d *draft) randomProse() (words []byte) {
 		words = append(words, ' ')
 	}
 	return words
+}
+
+func (d *draft) realProse() []byte {
+	if len(d.passages) == 0 {
+		return d.punctuatedWords()
+	}
+	return bytes.Join(d.passages[d.IntN(len(d.passages))], []byte(" "))
+}
+
+func (d *draft) realWord() []byte {
+	words := bytes.Fields(d.realProse())
+	return words[d.IntN(len(words))]
 }
 
 // addParagraph adds one that a reader would see.

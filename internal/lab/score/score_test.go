@@ -36,6 +36,7 @@ func corpus(t *testing.T, texts map[string][]string) []*Corpus {
 	if err != nil {
 		t.Fatal(err)
 	}
+	Edit([]*Corpus{c})
 	return []*Corpus{c}
 }
 
@@ -53,7 +54,7 @@ func TestFiguresOfAKnownCorpus(t *testing.T) {
 	Print(&table, corpora, Scopes(corpora))
 	for _, line := range []string{
 		"| recall | ours | 50.00% of 4 |",
-		"| still listed after 100 words of prose prepended | ours | 0.00% of 2 |",
+		"| still listed after 100 words of real prose prepended | ours | 0.00% of 2 |",
 		"| twins that share a key | ours | 50.00% of 4 |",
 		"| ham that shares a key with spam | ours | 25.00% of 4 |",
 		"| ham that shares a key with unrelated ham | ours | 25.00% of 4 |",

@@ -17,6 +17,7 @@ import (
 const (
 	sentence   = "Our warehouse must be empty by Friday, so every watch in it is yours for a tenth of its price.\r\n"
 	punctuated = `Listen! It's true: gold, silver, (and more) for free? Yes; we say "free" - and mean it. Hurry, friend, now!`
+	repetitive = sentence + "Genuine watches, genuine prices: order before midnight, because every order after midnight pays warehouse prices."
 
 	designedPage = `<table width="600"><tr><td align="center"><img src="a.png"><h1>Sale</h1><a href="b"><b>Buy</b></a></td></tr></table>`
 

@@ -35,7 +35,6 @@ func TestTheseChangesLeaveEveryKeyAsItWas(t *testing.T) {
 		"wrapping":    func(d *draft) { d.wrap(40 + d.IntN(40)) },
 		"markup":      func(d *draft) { d.alternative = d.IntN(2) == 0 },
 		"attachments": func(d *draft) { d.attachment = []byte(d.opaque()) },
-		"filler":      func(d *draft) { d.text = strings.Repeat(pick(d, "apple ", "river "), d.IntN(2)*100) + ". " + d.text },
 		"gibberish":   func(d *draft) { d.text = d.token(6, "bcdfghjklmnpqrstvwxz") + " " + d.text },
 		"addresses":   func(d *draft) { d.text = d.address + " " + d.text },
 		"links": func(d *draft) {
@@ -91,15 +90,25 @@ func TestDifferentTextsShareNone(t *testing.T) {
 	}
 }
 
-func TestFormOutlastsAddedWords(t *testing.T) {
+func TestAKeyOutlastsWordsPutInFront(t *testing.T) {
 	d := newDraft(rand.New(rand.NewPCG(1, 2)), "")
 	salad := ""
-	for range 300 {
-		salad += d.token(6, "abcdefghijklmnopqrstuvwxyz") + " "
+	for range 100 {
+		salad += d.token(1, "bcdfgklmnprst") + d.token(2, "aeiou") + d.token(2, "bcdfgklmnprst") + pick(d, "a ", "o, ")
 	}
-	for name, format := range map[string]string{"layout": asHTML + "<p>%s</p>" + designedPage, "punctuation": "\r\n%s" + punctuated} {
+	for name, format := range map[string]string{"layout": asHTML + "<p>%s</p>" + designedPage, "repeated words": "\r\n%s" + repetitive} {
 		if !share(unsigned(fmt.Appendf(nil, format, "")), unsigned(fmt.Appendf(nil, format, salad))) {
-			t.Errorf("the %s was lost", name)
+			t.Errorf("the key of its %s was lost", name)
 		}
+	}
+}
+
+// Every letter in Japanese has these phrases, and often twice.
+func TestStockPhrasesDoNotJoinTextsWithoutSpaces(t *testing.T) {
+	const stock = "いつもありがとうございます。"
+	one := "\r\n" + stock + "来週の会議は火曜日の午後に変更になりました。資料は前日までに共有します。" + stock
+	other := "\r\n" + stock + "ご注文の商品を本日発送いたしました。到着まで三日ほどお待ち下さい。" + stock
+	if keys := unsigned([]byte(one)); len(keys) != MaxKeys || share(keys, unsigned([]byte(other))) {
+		t.Errorf("got %x and %x", keys, unsigned([]byte(other)))
 	}
 }

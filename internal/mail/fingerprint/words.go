@@ -1,11 +1,12 @@
 package fingerprint
 
-// This file splits a text into words and punctuation.
+// This file splits a text into words.
 
 import (
 	"bufio"
 	"bytes"
 	"io"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -20,46 +21,45 @@ const (
 	leastCodeLetters = 4
 	// So many consonants in a row are more often random letters than a word.
 	gibberishConsonants = 4
-	// So many words without punctuation are filler, not prose.
-	fillerWords = 50
+	// In a script without spaces, a word is any run of characters that counts for so many letters.
+	unspacedWordLetters, hanLetters = 8, 3
 	// With this many words, a part has a text of its own, and not just a heading.
 	ownWords = 10
 	// One Arabic ligature would fold to four words, and multiply the work.
 	maxFoldedBytes = 9
 )
 
-// text gathers hashes of a text's first words and punctuation marks, in order.
+// text gathers hashes of a text's first words, in order.
 type text struct {
 	words []word
-	marks []uint64
 
 	token token
 	// shouting says that the last word had capitals after its first letter.
 	shouting bool
-	// unpunctuated is how many words have come since the last mark.
-	unpunctuated int
+	// unspaced are the latest characters of scripts without spaces.
+	unspaced []rune
 }
 
 type word struct {
 	hash    uint64
 	letters int
+	// overlaps says that it shares characters with the words beside it.
+	overlaps bool
 }
 
 // token is what has been read since the last space.
 type token struct {
-	letters, marks []byte
-	letterCount    int
-	last           rune
-	lateCapital    bool
-	consonants     int // At its end.
+	letters     []byte
+	letterCount int
+	last        rune
+	lateCapital bool
+	consonants  int // At its end.
 	// ignored says that it has a digit, or is a link, an address or gibberish.
 	ignored bool
 }
 
 // full says that nothing which follows can change the keys.
-func (t *text) full() bool {
-	return len(t.words)-t.unpunctuated >= manyWords && len(t.marks) >= longTextMarks
-}
+func (t *text) full() bool { return len(t.words) >= maxWords }
 
 // readPlain leaves out quotations, a signature, and what follows a ruled line,
 // since that is where mailing lists and replies put text that many messages share.
@@ -105,12 +105,8 @@ func (t *text) add(r rune) {
 		t.token.add(r)
 	case r == utf8.RuneError || unicode.In(r, unicode.Cf, unicode.M): // Unseen characters, and accents.
 	case unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai):
-		// These scripts have no spaces, so each character is taken as a word, and not as a short one.
 		t.endToken()
-		t.token.add(r)
-		t.token.letterCount *= leastWordLetters
-		t.endToken()
-		t.unpunctuated = 0 // Thai has no punctuation either.
+		t.addUnspaced(r)
 	default:
 		t.token.add(r)
 	}
@@ -125,8 +121,6 @@ func (k *token) add(r rune) {
 		k.addLetter(unicode.ToLower(r))
 	case unicode.IsDigit(r), r == '@', r == '/' && k.last == ':':
 		k.ignored = true
-	case r != k.last:
-		k.marks = utf8.AppendRune(k.marks, r)
 	}
 	k.last = r
 }
@@ -142,35 +136,37 @@ func (k *token) addLetter(r rune) {
 
 func (t *text) endToken() {
 	k := t.token
-	t.token = token{letters: k.letters[:0], marks: k.marks[:0]}
-	if k.ignored || k.letterCount > maxWordLetters {
+	t.token = token{letters: k.letters[:0]}
+	if k.ignored || k.letterCount == 0 || k.letterCount > maxWordLetters {
 		return
 	}
-	if k.letterCount > 0 {
-		// A word such as KQWZ or kQwz among ordinary ones may be a one-time code that happens to have no digit.
-		code := k.lateCapital && !t.shouting && k.letterCount >= leastCodeLetters
-		if t.shouting = k.lateCapital; code {
-			return
-		}
-		t.addWord(word{hash(k.letters), k.letterCount})
+	// A word such as KQWZ or kQwz among ordinary ones may be a one-time code that happens to have no digit.
+	code := k.lateCapital && !t.shouting && k.letterCount >= leastCodeLetters
+	if t.shouting = k.lateCapital; !code {
+		t.addWord(word{hash: hash(k.letters), letters: k.letterCount})
 	}
-	if len(k.marks) > 0 {
-		t.unpunctuated = 0
-		if len(t.marks) < longTextMarks {
-			t.marks = append(t.marks, hash(k.marks))
+}
+
+// addUnspaced adds the word that ends with this character: the shortest that is long enough.
+func (t *text) addUnspaced(r rune) {
+	t.unspaced = append(t.unspaced, r)
+	letters := 0
+	for i, r := range slices.Backward(t.unspaced) {
+		if unicode.Is(unicode.Han, r) {
+			letters += hanLetters
+		} else {
+			letters++
+		}
+		if letters >= unspacedWordLetters {
+			t.unspaced = t.unspaced[i:]
+			t.addWord(word{hash: hash([]byte(string(t.unspaced))), letters: letters, overlaps: true})
+			return
 		}
 	}
 }
 
-// addWord takes the words since the last mark back once they prove to be filler.
 func (t *text) addWord(w word) {
-	if t.unpunctuated == 0 && len(t.words) >= manyWords {
-		return
-	}
-	switch t.unpunctuated++; {
-	case t.unpunctuated < fillerWords:
+	if !t.full() {
 		t.words = append(t.words, w)
-	case t.unpunctuated == fillerWords:
-		t.words = t.words[:len(t.words)-(fillerWords-1)]
 	}
 }
