@@ -1,13 +1,16 @@
 package score
 
 import (
+	"bytes"
 	"fmt"
+	"strings"
 
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/known"
 )
 
 // Scopes measures what a spammer gains by signing, and what a clone does to wanted mail that is signed.
-// It makes up the senders, and takes them all to be strangers to the relay.
+// It leaves out the exemption of known senders.
 func Scopes(corpora []*Corpus) *Sheet {
 	s := &Sheet{Method: Tallyfold.Name}
 	for _, c := range corpora {
@@ -19,51 +22,99 @@ func Scopes(corpora []*Corpus) *Sheet {
 	return s
 }
 
-func newDomain(number int) fingerprint.Sender {
-	return fingerprint.Sender{Domain: fmt.Sprintf("new-%d.example", number)}
+// signing makes a copy of a message, and says which domain signs that, if any.
+type signing func(m *message, number int) (raw []byte, domain string)
+
+func asItWas(m *message, _ int) ([]byte, string) { return m.raw, m.Aligned }
+
+func unsigned(m *message, _ int) ([]byte, string) { return m.raw, "" }
+
+func byNewDomain(m *message, number int) ([]byte, string) {
+	return m.raw, fmt.Sprintf("new-%d.example", number)
 }
 
-var signings = []struct {
-	name   string
-	sender func(number int) fingerprint.Sender
+// byLinkedDomain adds a link to the new domain. A message that is too malformed for that stays as it is.
+func byLinkedDomain(m *message, number int) ([]byte, string) {
+	_, domain := byNewDomain(m, number)
+	raw, err := rewrite(m.raw, draft{}, func(d *draft) { d.addParagraph([]byte("https://"+domain+"/"), true) })
+	if err != nil {
+		return m.raw, domain
+	}
+	return raw, domain
+}
+
+func inTurn(signings ...signing) signing {
+	return func(m *message, number int) ([]byte, string) { return signings[number%len(signings)](m, number) }
+}
+
+var spamSignings = []struct {
+	name string
+	sign signing
 }{
-	{"recall if no spam is signed", func(int) fingerprint.Sender { return fingerprint.Sender{} }},
-	{"recall if each spam is signed by a new domain", newDomain},
-	{"recall if every other spam is", func(number int) fingerprint.Sender {
-		return []fingerprint.Sender{{}, newDomain(number)}[number%2]
-	}},
+	{"recall if no spam is signed", unsigned},
+	{"recall as it was signed, if one relay had it all", asItWas},
+	{"recall if each spam is signed by a new domain", byNewDomain},
+	{"recall if each also links to its new domain", byLinkedDomain},
+	{"recall if spam takes those three forms in turn", inTurn(unsigned, byNewDomain, byLinkedDomain)},
 }
 
+// signedSpam has a domain become familiar once one of its spams has passed.
 func (s *Sheet) signedSpam(c *Corpus) {
-	var sketches []fingerprint.Sketch
-	for _, m := range c.spam {
-		sketches = append(sketches, fingerprint.Read(m.raw))
-	}
-	for _, signing := range signings {
-		earlier := newIndex()
+	for _, signing := range spamSignings {
+		earlier, senders := newIndex(), known.New()
 		for i, m := range c.spam {
-			keys := sketches[i].Keys(signing.sender(i))
+			raw, domain := signing.sign(m, i)
+			keys := keysOf(raw, fingerprint.Sender{Domain: domain, Familiar: senders.Familiar(domain, m.Arrived)})
+			listed := earlier.lists(keys)
 			if m.scored {
-				s.count(signing.name, c, earlier.lists(asKeys(keys)))
+				s.count(signing.name, c, listed)
 			}
-			earlier.add(m, asKeys(keys))
+			if !listed {
+				senders.Learn(domain, m.Arrived)
+			}
+			earlier.add(m, keys)
 		}
 	}
 }
 
+var clonings = []struct {
+	name string
+	sign signing
+}{
+	{"an unsigned clone", unsigned},
+	{"a clone signed by a new domain", byNewDomain},
+	{"a clone that also links to that domain", byLinkedDomain},
+}
+
+// clonedHam takes each newsletter as signed by its From domain, whether it was or not.
 func (s *Sheet) clonedHam(c *Corpus) {
+	senders := known.New()
 	for _, m := range c.ham {
-		if !m.scored {
-			continue
+		_, domain, _ := strings.Cut(m.From, "@")
+		if m.scored && domain != "" && isNewsletter(m) {
+			s.clone(c, m, "a stranger's newsletter", fingerprint.Sender{Domain: domain})
+			s.clone(c, m, "a newsletter, at the relay that had the earlier ham,", fingerprint.Sender{Domain: domain, Familiar: senders.Familiar(domain, m.Arrived)})
 		}
-		sketch := fingerprint.Read(m.raw)
-		victim := asKeys(sketch.Keys(fingerprint.Sender{Domain: "wanted.example"}))
-		flaggedBy := func(cloner fingerprint.Sender) bool {
-			x := newIndex()
-			x.add(m, asKeys(sketch.Keys(cloner)))
-			return x.has(victim, anyMessage)
-		}
-		s.count("signed ham flagged by an unsigned clone", c, flaggedBy(fingerprint.Sender{}))
-		s.count("signed ham flagged by a clone that another domain signs", c, flaggedBy(newDomain(0)))
+		senders.Learn(domain, m.Arrived)
 	}
+}
+
+// isNewsletter takes for one any mail that offers a way out, and is neither a reply nor from a mailing list.
+func isNewsletter(m *message) bool {
+	raw := bytes.ToLower(m.raw)
+	has := func(text string) bool { return bytes.Contains(raw, []byte(text)) }
+	return has("unsubscribe") && !has("\nin-reply-to:") && !has("\nlist-post:") && !has("\nmailing-list:")
+}
+
+func (s *Sheet) clone(c *Corpus, m *message, victim string, from fingerprint.Sender) {
+	for _, cloning := range clonings {
+		raw, domain := cloning.sign(m, 0)
+		clones := newIndex()
+		clones.add(m, keysOf(raw, fingerprint.Sender{Domain: domain}))
+		s.count(victim+" marked after "+cloning.name, c, clones.has(keysOf(m.raw, from), anyMessage))
+	}
+}
+
+func keysOf(raw []byte, from fingerprint.Sender) []key {
+	return asKeys(fingerprint.Read(raw).Keys(from))
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	watches = "Our warehouse must be empty by Friday, so every watch in it is yours for a tenth of its price."
-	choir   = "This month the choir takes on the second movement, and the tenors are asked to come early."
+	choir   = "This month the choir takes on the second movement, and the tenors are asked to come early. https://a.example/unsubscribe"
 )
 
 // corpus has a message a minute for each text, all with the same subject if they are spam.
@@ -59,7 +59,10 @@ func TestFiguresOfAKnownCorpus(t *testing.T) {
 		"| ham that shares a key with spam | ours | 25.00% of 4 |",
 		"| ham that shares a key with unrelated ham | ours | 25.00% of 4 |",
 		"| recall if each spam is signed by a new domain | ours | 50.00% of 4 |",
-		"| signed ham flagged by an unsigned clone | ours | 0.00% of 4 |",
+		"| recall if each also links to its new domain | ours | 0.00% of 4 |",
+		"| a stranger's newsletter marked after an unsigned clone | ours | 0.00% of 1 |",
+		"| a stranger's newsletter marked after a clone signed by a new domain | ours | 0.00% of 1 |",
+		"| a stranger's newsletter marked after a clone that also links to that domain | ours | 0.00% of 1 |",
 	} {
 		if !strings.Contains(table.String(), line) {
 			t.Errorf("want %q in\n%s", line, &table)

@@ -33,6 +33,8 @@ const (
 // Sketch is what a message's keys are made from. The zero value gives none.
 type Sketch struct {
 	features []feature
+	// sources are the text parts that were read, decoded but with their markup.
+	sources [][]byte
 }
 
 // feature is one trait that near copies tend to share, as a list of hashes.
@@ -50,7 +52,7 @@ func Read(raw []byte) Sketch {
 	}
 	repeated := repeatedAmong(words)
 
-	var s Sketch
+	s := Sketch{sources: body.sources}
 	s.addSample("words", longWords(words, repeated))
 	s.addSample("opening", pairs(words[:min(len(words), openingWords)], nil))
 	if body.page.designed && distinctPairs(body.page.elements) >= leastElementPairs && len(words) < maxWords {

@@ -49,7 +49,7 @@ func TestVectors(t *testing.T) {
 			t.Fatal(err)
 		}
 		got = fmt.Appendf(got, "%s unsigned %x\n", filepath.Base(file), unsigned(raw))
-		got = fmt.Appendf(got, "%s signed %x\n", filepath.Base(file), Read(raw).Keys(Sender{"shop.example"}))
+		got = fmt.Appendf(got, "%s signed %x\n", filepath.Base(file), Read(raw).Keys(Sender{Domain: "shop.example"}))
 	}
 	const file = "testdata/vectors/keys.txt"
 	if *update {
@@ -64,11 +64,11 @@ func TestVectors(t *testing.T) {
 
 func TestScopes(t *testing.T) {
 	s := Read([]byte("\r\n" + sentence))
-	newsletter := s.Keys(Sender{"shop.example"})
+	newsletter := s.Keys(Sender{Domain: "shop.example"})
 	if share(newsletter, s.Keys(Sender{})) {
 		t.Error("an unsigned clone gets a signed newsletter flagged")
 	}
-	if !share(s.Keys(Sender{"new-1.example"}), s.Keys(Sender{"new-2.example"})) {
+	if !share(s.Keys(Sender{Domain: "new-1.example"}), s.Keys(Sender{Domain: "new-2.example"})) {
 		t.Error("signing with many domains splits a campaign")
 	}
 }

@@ -28,8 +28,9 @@ var errStop = errors.New("enough has been read")
 
 // body is what has been gathered from a message's parts.
 type body struct {
-	page  page
-	plain text
+	page    page
+	plain   text
+	sources [][]byte
 
 	in                    source
 	parts, leaves         int
@@ -45,9 +46,16 @@ func readBody(raw []byte) *body {
 		_ = b.part(header, in, 0) // A mail reader also shows what comes before a fault.
 	}
 	if b.leaves == 0 { // It is malformed. HTML is the better guess, since most plain text reads the same that way.
-		b.page.read(io.LimitReader(bytes.NewReader(afterHeader(raw)), maxTextBytes))
+		b.page.read(b.keep(io.LimitReader(bytes.NewReader(afterHeader(raw)), maxTextBytes)))
 	}
 	return b
+}
+
+// keep reads a part to its end or its first fault, since a sender is often named only in the footer.
+func (b *body) keep(part io.Reader) io.Reader {
+	source, _ := io.ReadAll(part)
+	b.sources = append(b.sources, source)
+	return bytes.NewReader(source)
 }
 
 func afterHeader(raw []byte) []byte {
@@ -75,13 +83,13 @@ func (b *body) part(header textproto.Header, contents io.Reader, depth int) erro
 	switch {
 	case strings.HasPrefix(kind, "text/html"):
 		b.htmlBytes.R = decoded(h, contents, params["charset"])
-		b.page.read(&b.htmlBytes)
+		b.page.read(b.keep(&b.htmlBytes))
 		if len(b.page.text.words) >= ownWords {
 			return errStop
 		}
 	case strings.HasPrefix(kind, "text/plain"):
 		b.plainBytes.R = decoded(h, contents, params["charset"])
-		b.plain.readPlain(&b.plainBytes)
+		b.plain.readPlain(b.keep(&b.plainBytes))
 	}
 	_, err := io.Copy(io.Discard, contents)
 	return err

@@ -1,29 +1,57 @@
 package fingerprint
 
-import "crypto/sha256"
+// This file decides which copies of a text are counted together.
 
-// Sender is what is known of a message's author.
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+
+	"golang.org/x/net/publicsuffix"
+)
+
+// Sender is what a relay knows of a message's author.
 type Sender struct {
-	// Domain is the From domain if a valid DKIM signature is aligned with it, and otherwise empty.
+	// Domain is the From domain, in lower case, if a valid DKIM signature is aligned with it. Otherwise it is empty.
 	Domain string
+	// Familiar says that the relay accepted that domain's aligned mail, unmarked, on an earlier day.
+	Familiar bool
 }
-
-// A text has one set of keys when it is signed, by whatever aligned domain, and another when it is not.
-const signedScope, unsignedScope = "signed", "unsigned"
 
 // Keys returns the keys under which to report and look up the message, when it comes from this sender.
 // There are none if it has too little to go by.
-//
-// An unsigned clone cannot get signed mail flagged, and many domains do not split a campaign's count.
-// A signed clone does share the original's keys. The relay must stop that, by exempting the senders it knows.
 func (s Sketch) Keys(from Sender) (keys [][]byte) {
-	scope := unsignedScope
-	if from.Domain != "" {
-		scope = signedScope
-	}
+	prefix := Version + "\x00" + s.scope(from) + "\x00"
 	for _, f := range s.features {
-		sum := sha256.Sum256(f.appendTo([]byte(Version + "\x00" + scope + "\x00")))
+		sum := sha256.Sum256(f.appendTo([]byte(prefix)))
 		keys = append(keys, sum[:Size])
 	}
 	return keys
+}
+
+// scope is hashed into each key, so that copies in different scopes share none.
+//
+// A sender that is familiar, or that the message names, has a scope of its own, which no clone can enter.
+func (s Sketch) scope(from Sender) string {
+	switch {
+	case from.Domain == "":
+		return "unsigned"
+	case from.Familiar, s.Names(from.Domain):
+		return "signed by " + organization(from.Domain)
+	}
+	return "signed"
+}
+
+// Names says whether the message's text or markup, with its links, has the domain of this one's organization.
+func (s Sketch) Names(domain string) bool {
+	name := []byte(organization(domain))
+	return slices.ContainsFunc(s.sources, func(source []byte) bool { return bytes.Contains(bytes.ToLower(source), name) })
+}
+
+// organization is the part of a domain that had to be registered. Names below it cost nothing.
+func organization(domain string) string {
+	if registered, err := publicsuffix.EffectiveTLDPlusOne(domain); err == nil {
+		return registered
+	}
+	return domain
 }

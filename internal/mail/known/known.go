@@ -4,6 +4,8 @@
 // has been accepted unmarked on five days that span 30. Liars can list any claim, but they cannot
 // sign as a known sender, so a relay that never marks such mail cannot be made to.
 //
+// Before that, from the day after the first of those, it is familiar. Its mail is then counted apart from all other.
+//
 // A shared domain is one from which anybody can send, such as gmail.com. It is never learnt.
 package known
 
@@ -99,6 +101,15 @@ func (s *Senders) Knows(domain string, now time.Time) bool {
 func (s *Senders) knows(domain string, today day) bool {
 	r := s.records[domain]
 	return r.rule == client.RuleKnown || r.learnt(today) && !s.shared(domain)
+}
+
+// Familiar says whether a domain's aligned mail was accepted unmarked before today. Today does not
+// count, or the first copies of a campaign would set its later ones apart, at the relays that had both.
+func (s *Senders) Familiar(domain string, now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	days := s.records[domain].asOf(dayOf(now)).days
+	return len(days) > 0 && days[0] < dayOf(now) && !s.shared(domain)
 }
 
 // shared looks at the domains above too.
