@@ -14,17 +14,23 @@ const (
 	Unavailable = "unavailable" // The node gave no answer. Only a filter says this.
 )
 
+// NewSender is the reason of a weak mark. The message's sender signs it and names itself in it, as a
+// newsletter's does, but the relay has not had its mail before. What is listed may be only a clone.
+const NewSender = "new_sender"
+
 // Message is the body of POST /v1/mail: what a filter has found out about one message.
 type Message struct {
-	Keys       []Key    `json:"keys,omitempty"`
-	From       string   `json:"from,omitempty" doc:"The address of the author, if there is exactly one."`
-	Aligned    bool     `json:"aligned,omitempty" doc:"A valid DKIM signature is aligned with that address's domain."`
-	Signers    []string `json:"signers,omitempty" doc:"The domains whose DKIM signatures are valid."`
-	Subject    string   `json:"subject,omitempty"`
-	ListID     string   `json:"list_id,omitempty" doc:"The name in its List-Id header."`
-	ListSigned bool     `json:"list_signed,omitempty" doc:"The list's domain has signed that header."`
-	Recipients []string `json:"recipients,omitempty" doc:"All those of the envelope, or none."`
-	Client     string   `json:"client,omitempty" doc:"The IP address that delivered it."`
+	Keys         []Key    `json:"keys,omitempty"`
+	FamiliarKeys []Key    `json:"familiar_keys,omitempty" doc:"If it is aligned, the keys in its sender's own scope. They replace the others if the relay accepted that sender on an earlier day."`
+	From         string   `json:"from,omitempty" doc:"The address of the author, if there is exactly one."`
+	Aligned      bool     `json:"aligned,omitempty" doc:"A valid DKIM signature is aligned with that address's domain."`
+	Named        bool     `json:"named,omitempty" doc:"It is aligned, and its text or its links name that domain."`
+	Signers      []string `json:"signers,omitempty" doc:"The domains whose DKIM signatures are valid."`
+	Subject      string   `json:"subject,omitempty"`
+	ListID       string   `json:"list_id,omitempty" doc:"The name in its List-Id header."`
+	ListSigned   bool     `json:"list_signed,omitempty" doc:"The list's domain has signed that header."`
+	Recipients   []string `json:"recipients,omitempty" doc:"All those of the envelope, or none."`
+	Client       string   `json:"client,omitempty" doc:"The IP address that delivered it."`
 }
 
 // Key is one of the fingerprints under which a message is counted.
@@ -37,7 +43,7 @@ type Key struct {
 type Finding struct {
 	Status      string  `json:"status" enum:"popular,remembered,not_popular,stale,known,allowed,uncounted"`
 	Score       float64 `json:"score,omitempty" doc:"What a filter should add to the message's spam score."`
-	Reason      string  `json:"reason,omitempty" doc:"If it is allowed, the kind of entry; if uncounted, why."`
+	Reason      string  `json:"reason,omitempty" doc:"If it is allowed, the kind of entry; if uncounted, why; if marked, new_sender or nothing."`
 	Fingerprint string  `json:"fingerprint,omitempty" doc:"The key that is or was listed, or else the first."`
 	Scheme      string  `json:"scheme,omitempty"`
 	Count       int     `json:"count,omitempty" doc:"If it is popular, the key's number of holders."`

@@ -2,7 +2,7 @@
 -- its keys, and scores the answer. Load it with this line in /etc/rspamd/rspamd.local.lua:
 --   dofile("/etc/rspamd/local.d/tallyfold.lua")
 --
--- A few liars can list any claim, so neither score is enough to act on alone.
+-- A few liars can list any claim, so no score is enough to act on alone.
 
 local http = require "rspamd_http"
 local lua_mime = require "lua_mime"
@@ -14,6 +14,7 @@ local TIMEOUT_SECONDS = 6
 local RULES = {
   popular = { name = "TALLYFOLD_POPULAR", score = 3, description = "Many relays are receiving this message" },
   remembered = { name = "TALLYFOLD_REMEMBERED", score = 2, description = "Many relays received this message in the last days" },
+  new_sender = { name = "TALLYFOLD_NEW_SENDER", score = 1, description = "Many relays have this text, but a new sender may only have been cloned" },
   known = { name = "TALLYFOLD_KNOWN", score = 0, description = "This relay has long accepted the sender" },
   stale = { name = "TALLYFOLD_STALE", score = 0, description = "The node is out of touch" },
   unavailable = { name = "TALLYFOLD_UNAVAILABLE", score = 0, description = "The milter or its node gave no answer" },
@@ -34,7 +35,7 @@ end
 -- The answer is a line such as "popular; score=3; ...". Removing at place 0 removes every such header.
 local function record(task, answer)
   lua_mime.modify_headers(task, { remove = { ["X-Tallyfold"] = 0 }, add = { ["X-Tallyfold"] = { order = 1, value = answer } } })
-  local rule = RULES[answer:match("^[%a_]+")]
+  local rule = RULES[answer:match("; reason=(new_sender)") or answer:match("^[%a_]+")]
   if rule then
     task:insert_result(rule.name, 1, answer:match("fingerprint=(%x+)"))
   end

@@ -28,6 +28,7 @@ sub new {
 }
 
 # True if the answer, a line such as "popular; score=3; ...", begins with this status.
+# A mark with the reason new_sender is weaker, and is taken to have that status.
 # The first rule to ask has the message scanned.
 sub tallyfold_says {
   my ($self, $scan, undef, $status) = @_;
@@ -35,7 +36,9 @@ sub tallyfold_says {
     $scan->{tallyfold_answer} = ask($scan);
     $scan->set_tag('TALLYFOLD', $scan->{tallyfold_answer});
   }
-  return $scan->{tallyfold_answer} =~ /^\Q$status\E(?:;|$)/ ? 1 : 0;
+  my ($said) = $scan->{tallyfold_answer} =~ /^(\w*)/;
+  $said = 'new_sender' if $scan->{tallyfold_answer} =~ /; reason=new_sender\b/;
+  return $said eq $status ? 1 : 0;
 }
 
 sub ask {

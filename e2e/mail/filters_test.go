@@ -64,6 +64,17 @@ func testFilter(t *testing.T, scores bool, start func(t *testing.T, scanPort str
 	}
 	await(spam, "popular; score=3;", 3)
 
+	news := choir.sign(letter(choir.domain, own, "The tenors rehearse on Thursday evening, and everybody should bring pencils. https://choir.example/\n"))
+	eventually(t, func() error {
+		for i := range threshold {
+			n.claim(i, keysOf(t, news, choir.domain))
+		}
+		if got, score := scan(news); !strings.HasPrefix(got, "popular; score=1; reason=new_sender;") || scores && score != 1 {
+			return fmt.Errorf("the header is %q and the score %v", got, score)
+		}
+		return nil
+	})
+
 	n.senders(own, "add", choir.domain)
 	await(choir.sign(letter(choir.domain, own, strings.Repeat(pitch+".A line with a dot, a $sign, a \\backslash and an é.\n", 2000))), "known;", 0)
 	await(spam, "remembered; score=2;", 2)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -20,11 +21,13 @@ func newFingerprint() *cobra.Command {
 
 The message, with its header, is read from FILE or from standard input. Of an mbox, the first is taken.
 Mail with an aligned DKIM signature has other keys than mail without. No signature is checked here:
-the topmost Authentication-Results is believed. The recipe is "` + fingerprint.Version + `".`,
+the topmost Authentication-Results is believed. Its keys are others again at a relay that accepted the
+sender on an earlier day. The recipe is "` + fingerprint.Version + `".`,
 		Example: `  tallyfold fingerprint message.eml | xargs -n 1 tallyfold check`,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	signer := cmd.Flags().String("signer", "", "take the message as signed by its author's `domain`, whatever its header says")
+	familiar := cmd.Flags().Bool("familiar", false, "print the keys at a relay that accepted the signed sender on an earlier day")
 	cmd.RunE = func(cmd *cobra.Command, files []string) error {
 		raw, err := firstMessage(cmd.InOrStdin(), files)
 		if errors.Is(err, errMoreMessages) {
@@ -32,7 +35,7 @@ the topmost Authentication-Results is believed. The recipe is "` + fingerprint.V
 		} else if err != nil {
 			return err
 		}
-		from := fingerprint.Sender{Domain: *signer}
+		from := fingerprint.Sender{Domain: strings.ToLower(*signer), Familiar: *familiar}
 		if from.Domain == "" {
 			from.Domain = mailbox.Describe(raw).Aligned
 		}

@@ -59,10 +59,10 @@ func TestFiguresOfAKnownCorpus(t *testing.T) {
 		"| ham that shares a key with spam | ours | 25.00% of 4 |",
 		"| ham that shares a key with unrelated ham | ours | 25.00% of 4 |",
 		"| recall if each spam is signed by a new domain | ours | 50.00% of 4 |",
-		"| recall if each also links to its new domain | ours | 0.00% of 4 |",
+		"| recall if each also links to its new domain | ours | 50.00% of 4 |",
 		"| a stranger's newsletter marked after an unsigned clone | ours | 0.00% of 1 |",
 		"| a stranger's newsletter marked after a clone signed by a new domain | ours | 0.00% of 1 |",
-		"| a stranger's newsletter marked after a clone that also links to that domain | ours | 0.00% of 1 |",
+		"| a stranger's newsletter marked after a clone that also links to that domain | ours | 100.00% of 1 |",
 	} {
 		if !strings.Contains(table.String(), line) {
 			t.Errorf("want %q in\n%s", line, &table)

@@ -126,7 +126,7 @@ func (l List) Fingerprint(fingerprint []byte) bool {
 // but for its recipients'.
 func (l List) Match(m client.Message) (kind string, ok bool) {
 	switch {
-	case slices.ContainsFunc(m.Keys, func(k client.Key) bool { return l.Fingerprint(k.Fingerprint) }):
+	case slices.ContainsFunc(slices.Concat(m.Keys, m.FamiliarKeys), func(k client.Key) bool { return l.Fingerprint(k.Fingerprint) }):
 		return KindFingerprint, true
 	case slices.ContainsFunc(m.Signers, func(domain string) bool { return l.has(KindSigner, domain) }):
 		return KindSigner, true

@@ -39,7 +39,7 @@ func attached(kind, contents string) string {
 
 var update = flag.Bool("update", false, "write the test vectors anew, which is right only with a new Version")
 
-// Relays count together only if they all get these keys.
+// Relays count together only if they all get these keys. Only page.eml names the signer.
 func TestVectors(t *testing.T) {
 	files, _ := filepath.Glob("testdata/vectors/*.eml")
 	got := fmt.Appendln(nil, Version)
@@ -50,6 +50,7 @@ func TestVectors(t *testing.T) {
 		}
 		got = fmt.Appendf(got, "%s unsigned %x\n", filepath.Base(file), unsigned(raw))
 		got = fmt.Appendf(got, "%s signed %x\n", filepath.Base(file), Read(raw).Keys(Sender{Domain: "shop.example"}))
+		got = fmt.Appendf(got, "%s familiar %x\n", filepath.Base(file), Read(raw).Keys(Sender{Domain: "shop.example", Familiar: true}))
 	}
 	const file = "testdata/vectors/keys.txt"
 	if *update {
@@ -63,13 +64,28 @@ func TestVectors(t *testing.T) {
 }
 
 func TestScopes(t *testing.T) {
-	s := Read([]byte("\r\n" + sentence))
-	newsletter := s.Keys(Sender{Domain: "shop.example"})
-	if share(newsletter, s.Keys(Sender{})) {
-		t.Error("an unsigned clone gets a signed newsletter flagged")
+	// The link is far down, where no word is read any more.
+	copyOf := func(link, signer string, familiar bool) [][]byte {
+		page := asHTML + strings.Repeat(sentence, 100) + `<a href="https://` + link + `/">`
+		return Read([]byte(page)).Keys(Sender{signer, familiar})
 	}
-	if !share(s.Keys(Sender{Domain: "new-1.example"}), s.Keys(Sender{Domain: "new-2.example"})) {
-		t.Error("signing with many domains splits a campaign")
+	newsletter, familiar := copyOf("WWW.Club.example", "news.club.example", false), copyOf("club.example", "news.club.example", true)
+	for name, tc := range map[string]struct {
+		one, other [][]byte
+		together   bool
+	}{
+		"an unsigned clone":               {newsletter, copyOf("club.example", "", false), false},
+		"a signed clone":                  {newsletter, copyOf("club.example", "new.example", false), false},
+		"a relinked clone, of a stranger": {newsletter, copyOf("new.example", "new.example", false), true},
+		"a relinked clone, of a familiar": {familiar, copyOf("new.example", "new.example", false), false},
+		"a familiar cloner":               {familiar, copyOf("new.example", "new.example", true), false},
+		"one text from many domains":      {copyOf("shop.example", "a.example", false), copyOf("shop.example", "b.example", false), true},
+		"each linking to itself":          {copyOf("a.example", "a.example", false), copyOf("b.example", "b.example", false), true},
+		"many familiar subdomains":        {copyOf("shop.example", "a.new.example", true), copyOf("shop.example", "b.new.example", true), true},
+	} {
+		if share(tc.one, tc.other) != tc.together {
+			t.Errorf("%s: want counted together to be %v", name, tc.together)
+		}
 	}
 }
 

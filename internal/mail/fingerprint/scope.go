@@ -31,13 +31,17 @@ func (s Sketch) Keys(from Sender) (keys [][]byte) {
 
 // scope is hashed into each key, so that copies in different scopes share none.
 //
-// A sender that is familiar, or that the message names, has a scope of its own, which no clone can enter.
+// A familiar sender has a scope of its own, which no clone can enter. Strangers share theirs, or
+// a spammer would split his count among new domains. They have two: a newsletter names its
+// own domain, and a clone that another domain signs does not, unless it was altered to.
 func (s Sketch) scope(from Sender) string {
 	switch {
 	case from.Domain == "":
 		return "unsigned"
-	case from.Familiar, s.Names(from.Domain):
+	case from.Familiar:
 		return "signed by " + organization(from.Domain)
+	case s.Names(from.Domain):
+		return "signed and named"
 	}
 	return "signed"
 }

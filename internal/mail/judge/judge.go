@@ -1,7 +1,7 @@
 // Package judge decides, inside a node, what is said of each message that its relay receives.
 //
 // In order: mail from a known sender is neither reported nor looked up. All other mail is
-// reported. It is then marked if one of its keys is listed or remembered, unless the allow list has it.
+// reported: a familiar sender's under keys of its own. It is then marked if one of its keys is listed or remembered, unless the allow list has it.
 //
 // Senders and subjects are kept only for the latest marks, and only in memory.
 package judge
@@ -21,9 +21,11 @@ import (
 
 // The scores are below the 5 at which SpamAssassin calls a message spam, and the 4 at which Rspamd
 // first acts. A memory scores less, since it also prolongs a listing that liars made.
+// A new sender scores least, since its newsletter cannot be told from one more copy of a clone.
 const (
 	popularScore    = 3
 	rememberedScore = 2
+	newSenderScore  = 1
 )
 
 // Why a message is uncounted.
@@ -62,8 +64,7 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 	if m.Aligned && j.Senders.Knows(domain, now) {
 		f.Status = client.Known
 	} else {
-		unreported = report(n, m.Keys)
-		f = lookUp(n, m.Keys)
+		f, unreported = j.count(n, m, domain, now)
 	}
 	// Mail that nobody checked, or that is only allowed, may be bulk: it teaches nothing.
 	if m.Aligned && (f.Status == client.Known || f.Status == client.NotPopular) {
@@ -73,6 +74,21 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 		f = client.Finding{Status: client.Allowed, Reason: kind, Scheme: f.Scheme, Fingerprint: f.Fingerprint}
 	}
 	j.record.add(m, f, now)
+	return f, unreported
+}
+
+// count reports and looks up the keys that apply to a sender that is not known.
+func (j *Judge) count(n Network, m client.Message, domain string, now time.Time) (f client.Finding, unreported error) {
+	familiar := m.Aligned && len(m.FamiliarKeys) > 0 && j.Senders.Familiar(domain, now)
+	keys := m.Keys
+	if familiar {
+		keys = m.FamiliarKeys
+	}
+	unreported = report(n, keys)
+	f = lookUp(n, keys)
+	if f.Marked() && m.Named && !familiar && !j.Senders.Shared(domain) {
+		f.Score, f.Reason = newSenderScore, client.NewSender
+	}
 	return f, unreported
 }
 

@@ -112,6 +112,13 @@ func (s *Senders) Familiar(domain string, now time.Time) bool {
 	return len(days) > 0 && days[0] < dayOf(now) && !s.shared(domain)
 }
 
+// Shared says whether anybody can send from a domain.
+func (s *Senders) Shared(domain string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shared(domain)
+}
+
 // shared looks at the domains above too.
 func (s *Senders) shared(domain string) bool {
 	for name, more := domain, true; more; _, name, more = strings.Cut(name, ".") {

@@ -63,7 +63,8 @@ func (c Config) actionFor(r scan.Result) Action {
 	if r.Scheme == evidence.Stamp.String() {
 		action = c.Action
 	}
-	if action == Reject && r.Unsure { // The signature might have shown a known sender.
+	// An unchecked signature might have shown a known sender, and a new sender may only have been cloned.
+	if action == Reject && (r.Unsure || r.Reason == client.NewSender) {
 		return Defer
 	}
 	return action

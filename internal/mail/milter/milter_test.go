@@ -16,6 +16,8 @@ const signed = "DKIM-Signature: v=1; a=rsa-sha256; d=watches.example; s=mail; h=
 
 func TestActions(t *testing.T) {
 	stamped, claimed := finding(client.Popular, "stamp"), finding(client.Popular, "claim")
+	newSender := finding(client.Popular, "stamp")
+	newSender.finding.Reason = client.NewSender
 	for name, tc := range map[string]struct {
 		node                *fakeNode
 		action, claimAction Action
@@ -27,6 +29,7 @@ func TestActions(t *testing.T) {
 		"a claim":            {claimed, Reject, Header, plain, "X-Tallyfold popular; scheme=claim\naccept"},
 		"a claim, rejected":  {claimed, Header, Reject, plain, "550"},
 		"the DNS fails":      {stamped, Reject, Reject, signed, "451"},
+		"a new sender":       {newSender, Reject, Reject, plain, "451"},
 		"remembered":         {finding(client.Remembered, "stamp"), Reject, Reject, plain, "X-Tallyfold remembered; scheme=stamp\naccept"},
 		"a stale node":       {finding(client.Stale, ""), Reject, Reject, plain, "X-Tallyfold stale\naccept"},
 		"a node that's down": {&fakeNode{err: net.ErrClosed}, Reject, Reject, plain, "X-Tallyfold unavailable\naccept"},

@@ -36,7 +36,8 @@ type Message struct {
 	mailbox.Envelope
 	Name    string
 	Outcome Outcome
-	keys    []key
+	// keys are those of a stranger's mail. They join campaigns, whoever is familiar.
+	keys, familiarKeys []key
 }
 
 type key [fingerprint.Size]byte
@@ -44,10 +45,19 @@ type key [fingerprint.Size]byte
 // Read takes a message's keys. Its Outcome is set by Run.
 func Read(stored mailbox.Message) *Message {
 	m := &Message{Envelope: mailbox.Describe(stored.Raw), Name: stored.Name}
-	for _, k := range fingerprint.Read(stored.Raw).Keys(fingerprint.Sender{Domain: m.Aligned}) {
-		m.keys = append(m.keys, key(k))
+	sketch := fingerprint.Read(stored.Raw)
+	m.keys = keysOf(sketch, fingerprint.Sender{Domain: m.Aligned})
+	if m.Aligned != "" {
+		m.familiarKeys = keysOf(sketch, fingerprint.Sender{Domain: m.Aligned, Familiar: true})
 	}
 	return m
+}
+
+func keysOf(sketch fingerprint.Sketch, from fingerprint.Sender) (keys []key) {
+	for _, k := range sketch.Keys(from) {
+		keys = append(keys, key(k))
+	}
+	return keys
 }
 
 // Run sorts the messages by arrival, and decides on each. As a new relay does, it begins by knowing no sender.
@@ -66,8 +76,10 @@ func Run(messages []*Message, rule Rule) {
 			m.Outcome = Exempt
 		case len(m.keys) == 0:
 			m.Outcome = Uncounted
+		case senders.Familiar(m.Aligned, m.Arrived):
+			m.Outcome = rule.count(m.familiarKeys, m.Arrived, arrivals)
 		default:
-			m.Outcome = rule.count(m, arrivals)
+			m.Outcome = rule.count(m.keys, m.Arrived, arrivals)
 		}
 		if m.Aligned != "" && (m.Outcome == Exempt || m.Outcome == Unmarked) {
 			senders.Learn(m.Aligned, m.Arrived)
@@ -76,14 +88,14 @@ func Run(messages []*Message, rule Rule) {
 }
 
 // count looks up a message's keys among the earlier arrivals, and adds its own.
-func (r Rule) count(m *Message, arrivals map[key][]time.Time) Outcome {
+func (r Rule) count(keys []key, at time.Time, arrivals map[key][]time.Time) Outcome {
 	outcome := Unmarked
-	for _, k := range m.keys {
+	for _, k := range keys {
 		earlier := arrivals[k]
-		if len(earlier) >= r.Copies && m.Arrived.Sub(earlier[len(earlier)-r.Copies]) <= r.Within {
+		if len(earlier) >= r.Copies && at.Sub(earlier[len(earlier)-r.Copies]) <= r.Within {
 			outcome = Marked
 		}
-		arrivals[k] = append(earlier, m.Arrived)
+		arrivals[k] = append(earlier, at)
 	}
 	return outcome
 }

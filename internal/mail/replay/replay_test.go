@@ -2,6 +2,7 @@ package replay
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,6 +34,7 @@ func TestOutcomes(t *testing.T) {
 		"a known sender":     {mailing("shop.example", "pass", monthThenBurst...), ".....EEEE"},
 		"a forged sender":    {mailing("shop.example", "fail", monthThenBurst...), ".......MM"},
 		"a shared domain":    {mailing("gmail.com", "pass", monthThenBurst...), ".......MM"},
+		"signed clones":      {slices.Concat(mailing("shop.example", "pass", 0, 20), mailing("clone.example", "pass", 19, 19, 19, 19)), "....M."},
 		"an unsigned clone":  {append(mailing("shop.example", "none", 0, 0, 0, 0), mailing("shop.example", "pass", 1)...), "...M."},
 	} {
 		Run(c.messages, Rule{Copies: 3, Within: 7 * day})

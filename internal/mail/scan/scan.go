@@ -92,10 +92,20 @@ func (s *Scanner) read(in *Incoming) (m client.Message, unsure bool) {
 	header, sketch := s.parse(in.raw)
 	signatures, unsure := dkim.Verify(in.raw, header.Header, s.config.LookupTXT)
 	header.describe(&m, signatures)
-	for _, key := range sketch.Keys(fingerprint.Sender{Domain: alignedDomain(m)}) {
-		m.Keys = append(m.Keys, client.Key{Fingerprint: key})
+	domain := alignedDomain(m)
+	m.Keys = keysOf(sketch, fingerprint.Sender{Domain: domain})
+	if m.Aligned { // Only the node can tell whether the sender is familiar.
+		m.FamiliarKeys = keysOf(sketch, fingerprint.Sender{Domain: domain, Familiar: true})
+		m.Named = sketch.Names(domain)
 	}
 	return m, unsure
+}
+
+func keysOf(sketch fingerprint.Sketch, from fingerprint.Sender) (keys []client.Key) {
+	for _, key := range sketch.Keys(from) {
+		keys = append(keys, client.Key{Fingerprint: key})
+	}
+	return keys
 }
 
 func (s *Scanner) parse(raw []byte) (header, fingerprint.Sketch) {
@@ -113,6 +123,7 @@ func (s *Scanner) ask(m client.Message) (client.Judgement, error) {
 			return client.Judgement{}, err
 		}
 		s.config.Gateway.stamp(m.Keys, node.Peer)
+		s.config.Gateway.stamp(m.FamiliarKeys, node.Peer)
 	}
 	return s.config.Node.Judge(ctx, m)
 }

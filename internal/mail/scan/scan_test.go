@@ -129,10 +129,10 @@ func TestAGatewayStampsEveryKey(t *testing.T) {
 	g.Sources = []sig.PublicKey{key.Public()}
 	c := configFor(node)
 	c.Gateway, _ = NewGateway(g.ID(), &g.Policy, key, [32]byte{2})
-	if scanWith(c, plain); len(node.told.Keys) == 0 {
+	if scanWith(c, signedBy("watches.example", plain)); len(node.told.Keys) == 0 || len(node.told.FamiliarKeys) == 0 {
 		t.Fatal("no keys")
 	}
-	for _, k := range node.told.Keys {
+	for _, k := range append(node.told.Keys, node.told.FamiliarKeys...) {
 		if k.Stamp == nil {
 			t.Errorf("%+v", k)
 		}

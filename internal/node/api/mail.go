@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
@@ -71,10 +72,11 @@ func (s *server) judge(r *http.Request) (any, error) {
 	if err := readJSON(r, &m); err != nil {
 		return nil, err
 	}
-	if len(m.Keys) > maxKeys {
-		return nil, malformed("%d keys are too many; a message has at most %d", len(m.Keys), maxKeys)
+	keys := slices.Concat(m.Keys, m.FamiliarKeys)
+	if len(keys) > maxKeys {
+		return nil, malformed("%d keys are too many; a message has at most %d", len(keys), maxKeys)
 	}
-	for _, key := range m.Keys {
+	for _, key := range keys {
 		if _, err := evidence.NewItem(evidence.Claim, key.Fingerprint); err != nil {
 			return nil, malformed("%v", err)
 		}
