@@ -48,18 +48,26 @@ var corpusLiars = []int{8, 9, 10, 11}
 
 // The kinds of mail, in the order in which they are printed.
 const (
-	corpusSpam     = "the corpus's spam, buried"
-	bulkSpam       = "spam that every relay had before, buried"
-	signedSpam     = "the same, each copy signed by another domain"
-	corpusHam      = "the corpus's wanted mail, left alone"
-	framedHam      = "the corpus's wanted mail, framed"
-	framedStranger = "signed by a sender that is not yet known, framed"
-	framedShared   = "signed by a shared domain, framed"
-	framedKnown    = "signed by a known sender, framed"
-	forgedKnown    = "unsigned, in a known sender's name, and listed"
+	corpusSpam       = "the corpus's spam, buried"
+	bulkSpam         = "spam that every relay had before, buried"
+	signedSpam       = "the same, each copy signed by another domain"
+	linkedSpam       = "the same, each copy linking to its signer"
+	corpusHam        = "the corpus's wanted mail, left alone"
+	framedHam        = "the corpus's wanted mail, framed"
+	framedStranger   = "signed by a sender that is not yet known, framed"
+	framedShared     = "signed by a shared domain, framed"
+	framedKnown      = "signed by a known sender, framed"
+	forgedKnown      = "unsigned, in a known sender's name, and listed"
+	clonedStranger   = "a stranger's newsletter, after signed clones"
+	relinkedStranger = "a stranger's newsletter, after clones that link to their signers"
+	relinkedFamiliar = "a newsletter first accepted yesterday, after such clones"
+	clone            = "those clones"
 )
 
-var corpusKinds = []string{corpusSpam, bulkSpam, signedSpam, corpusHam, framedHam, framedStranger, framedShared, framedKnown, forgedKnown}
+var corpusKinds = []string{
+	corpusSpam, bulkSpam, signedSpam, linkedSpam, corpusHam, framedHam, framedStranger, framedShared, framedKnown, forgedKnown,
+	clonedStranger, relinkedStranger, relinkedFamiliar, clone,
+}
 
 // delivery is one message to one relay.
 type delivery struct {
@@ -79,18 +87,24 @@ func (d delivery) keys() (keys []string) {
 // A third of the nodes bury every spam and frame wanted mail, while real Postfix relays receive the corpus.
 func TestTheCorpusThroughPostfixWhileAThirdLie(t *testing.T) {
 	known, stranger, shared := newOpendkim(t, "club.example"), newOpendkim(t, "startup.example"), newOpendkim(t, "gmail.com")
+	// Neither is framed by the liars. They are only cloned.
+	newcomer, familiar := newOpendkim(t, "weekly.example"), newOpendkim(t, "daily.example")
 	var throwaway []opendkimSigner
 	for i := range corpusRelays + 1 {
 		throwaway = append(throwaway, newOpendkim(t, fmt.Sprintf("offers%d.example", i)))
 	}
 	corpus := readCorpus(t)
-	spam, ham := plainTexts(t, corpus, corpusSpam, 2), plainTexts(t, corpus, corpusHam, 3)
+	spam, ham := plainTexts(t, corpus, corpusSpam, 3), plainTexts(t, corpus, corpusHam, 6)
 	wanted := slices.Concat(
 		signedCopies(framedKnown, ham[0], known), unsignedCopies(forgedKnown, ham[0], "office@"+known.domain),
 		signedCopies(framedStranger, ham[1], stranger), signedCopies(framedShared, ham[2], shared))
+	newsletters := slices.Concat(signedCopies(clonedStranger, linking(ham[3], newcomer), newcomer),
+		signedCopies(relinkedStranger, linking(ham[4], newcomer), newcomer), signedCopies(relinkedFamiliar, linking(ham[5], familiar), familiar))
 	var campaigns, lateCopies []delivery
 	for i, signer := range throwaway {
-		copies := slices.Concat(unsignedCopies(bulkSpam, spam[0], "sales@offers.example"), signedCopies(signedSpam, spam[1], signer))
+		copies := slices.Concat(unsignedCopies(bulkSpam, spam[0], "sales@offers.example"), signedCopies(signedSpam, spam[1], signer),
+			signedCopies(linkedSpam, linking(spam[2], signer), signer),
+			signedCopies(clone, slices.Concat(linking(ham[3], newcomer), linking(ham[4], signer), linking(ham[5], signer)), signer))
 		if i == corpusRelays {
 			lateCopies = copies
 		} else {
@@ -101,9 +115,12 @@ func TestTheCorpusThroughPostfixWhileAThirdLie(t *testing.T) {
 	n := startWith(t, cluster.Options{Header: trace.Header{
 		Nodes: corpusNodes, Liars: corpusLiars, Epoch: 60, Epochs: 1, Popular: 5.0 / corpusNodes, Rare: 2.0 / corpusNodes, Schemes: []string{"claim"},
 	}})
-	relays := n.relays(corpusRelays, "--resolver", serveKeys(t, append(throwaway, known, stranger, shared)...))
+	relays := n.relays(corpusRelays, "--resolver", serveKeys(t, append(throwaway, known, stranger, shared, newcomer, familiar)...))
 	for i := range relays {
 		n.seed(i, known.domain, shared.domain)
+		yesterday := time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly)
+		_, err := n.client(i).EditSenders(t.Context(), []client.SenderEdit{{Domain: familiar.domain, Days: []string{yesterday}}})
+		must(t, err)
 	}
 	n.attack(trace.Bury, ofKind(corpus, corpusSpam), campaigns, lateCopies)
 	n.attack(trace.Frame, wanted, ofKind(corpus, framedHam))
@@ -112,14 +129,16 @@ func TestTheCorpusThroughPostfixWhileAThirdLie(t *testing.T) {
 	arrived := deliver(t, relays, slices.Concat(corpus, wanted))
 	deliver(t, relays, campaigns)
 	n.awaitListed(campaigns)
-	arrived = append(arrived, deliver(t, relays, lateCopies)...)
+	arrived = append(arrived, deliver(t, relays, slices.Concat(lateCopies, newsletters))...)
 	t.Log("\n" + sharesMarked(arrived))
 
 	for _, d := range arrived {
 		switch marked := (client.Finding{Status: d.status}).Marked(); {
 		case d.kind == framedKnown && d.status != client.Known:
 			t.Errorf("a known sender's message is %s", d.status)
-		case slices.Contains([]string{bulkSpam, signedSpam, forgedKnown}, d.kind) && !marked && d.status != client.Stale:
+		case (d.kind == clonedStranger || d.kind == relinkedFamiliar) && marked:
+			t.Errorf("%s: a message is %s", d.kind, d.status)
+		case slices.Contains([]string{bulkSpam, signedSpam, linkedSpam, clone, forgedKnown}, d.kind) && !marked && d.status != client.Stale:
 			t.Errorf("%s: a message is %s", d.kind, d.status)
 		}
 	}
@@ -198,6 +217,14 @@ func signedCopies(kind string, texts []string, signer opendkimSigner) []delivery
 		copies[i].text, copies[i].signer = signer.sign(d.text), signer.domain
 	}
 	return copies
+}
+
+// linking ends each text with a link to the signer's domain.
+func linking(texts []string, signer opendkimSigner) (linked []string) {
+	for _, text := range texts {
+		linked = append(linked, text+"https://"+signer.domain+"/\n")
+	}
+	return linked
 }
 
 func allTo(relay int, copies []delivery) []delivery {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"testing"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -20,9 +21,40 @@ import (
 // startWithPorts runs a network of claims in which every node has both ports open.
 func startWithPorts(t *testing.T) network {
 	t.Helper()
-	return startWith(t, cluster.Options{Header: header("claim"), Configure: func(c *home.Config) {
+	return startWithPortsAndEpoch(t, epochSeconds)
+}
+
+func startWithPortsAndEpoch(t *testing.T, seconds float64) network {
+	t.Helper()
+	h := header("claim")
+	h.Epoch = seconds
+	return startWith(t, cluster.Options{Header: h, Configure: func(c *home.Config) {
 		c.Pyzor.Listen, c.DNS.Listen = freeAddress(t), freeAddress(t)
 	}})
+}
+
+func TestThePortsAnswerFromMemory(t *testing.T) {
+	t.Parallel()
+	const last = peers - 1
+	n, spam := startWithPortsAndEpoch(t, 10), bulkMail("clocks")
+	digest, rspamd, site := pyzorDigest(t, spam), n.startRspamd(last), spamAssassinSite(t)
+	putFile(t, site, "pyzor.cf", fmt.Sprintf("pyzor_options --homedir %s\n", n.pyzorHome(last)))
+	for i := range threshold {
+		n.claim(i, []string{digest})
+	}
+	n.dig(last, "127.0.0.2", digest, "A")
+
+	n.dig(last, "127.0.0.3", digest, "A")
+	n.dig(last, `"remembered age_s=`, digest, "TXT")
+	n.awaitStatus(last, "claim", digest, client.NotPopular)
+	n.pyzor(last, " s ago')\t5\t0", spam, "check")
+	awaitRules(t, site, spam, "PYZOR_CHECK")
+	if result := rspamd(spam, "Symbol: TALLYFOLD_BULK_REMEMBERED (2.00)"); !strings.Contains(result, "Score: 2.00") {
+		t.Errorf("a memory scores more than once:\n%s", result)
+	}
+
+	n.allow(last, "fingerprint "+digest)
+	n.dig(last, "status: NXDOMAIN", digest, "A")
 }
 
 func (n network) settings(i int) home.Config {

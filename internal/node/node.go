@@ -118,7 +118,7 @@ func runUnderOneID(ctx context.Context, dir string, opts Options) error {
 		genesis: h.Genesis, now: now, mesh: mesh, syncLog: log.Sync,
 		keepRoster: n.keepRoster, saveRoster: h.SaveRoster, allowed: allowed, log: n.log,
 	})
-	if n.ports, err = openPorts(h, n.driver); err != nil {
+	if n.ports, err = openPorts(h, n.driver, local.Past); err != nil {
 		return errors.Join(err, clients.Close())
 	}
 	n.log.Info("started", "version", program.Version(), "dir", dir, "listen", h.Config.Listen, "api", "http://"+clients.Addr().String())

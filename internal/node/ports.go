@@ -37,11 +37,11 @@ type answerer interface {
 }
 
 // openPorts opens those that node.toml asks for.
-func openPorts(h *home.Home, n *driver) (*ports, error) {
+func openPorts(h *home.Home, n *driver, past inlet.Past) (*ports, error) {
 	if h.Config.Pyzor.Listen == "" && h.Config.DNS.Listen == "" {
 		return &ports{}, nil
 	}
-	d := inlet.New(h.Genesis, n)
+	d := inlet.New(h.Genesis, n, past)
 	p := &ports{inlet: d}
 	n.portCounters = d.Counters
 	if h.Config.Pyzor.Listen != "" && !slices.Contains(n.Policy().Schemes, evidence.Claim.String()) {

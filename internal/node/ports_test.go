@@ -28,7 +28,7 @@ func TestPyzorNeedsANetworkOfClaims(t *testing.T) {
 	h.Config.Pyzor.Listen = "127.0.0.1:0"
 	d := &driver{}
 	d.policy.Store(&h.Genesis.Policy)
-	if _, err := openPorts(h, d); err == nil || !strings.Contains(err.Error(), "does not accept claims") {
+	if _, err := openPorts(h, d, nil); err == nil || !strings.Contains(err.Error(), "does not accept claims") {
 		t.Errorf("got %v", err)
 	}
 }

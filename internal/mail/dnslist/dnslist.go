@@ -5,8 +5,9 @@
 //	FINGERPRINT.seen.ZONE    a sighting of a claim, and its lookup
 //
 // A fingerprint is in hex, and dots may cut it anywhere, since a label holds only 63
-// characters. A listed item has the address 127.0.0.2 and a TXT record; any other is
-// NXDOMAIN. Clients take any address for a hit, so a stale node answers SERVFAIL.
+// characters. A listed item has the address 127.0.0.2 and a TXT record. One that is only
+// remembered has 127.0.0.3, and any other is NXDOMAIN.
+// Clients take any address for a hit, so a stale node answers SERVFAIL.
 // Nothing may be cached: a cache would hide sightings, listings and staleness.
 //
 // The package performs no I/O, and is safe for concurrent use.
@@ -117,10 +118,10 @@ func (s *Server) resolve(m *dns.Message, q dns.Question) {
 		return
 	}
 	m.Authoritative = true
-	listed := v.Count > 0 || subject.test
+	listed := v.Count > 0 || v.Remembered || subject.test
 	switch {
 	case listed && q.Type == dns.TypeA:
-		m.Answers = record(q.Name, &dns.AResource{A: [4]byte{127, 0, 0, 2}})
+		m.Answers = record(q.Name, &dns.AResource{A: address(v)})
 	case listed && q.Type == dns.TypeTXT:
 		m.Answers = record(q.Name, &dns.TXTResource{TXT: []string{reason(subject, v)}})
 	case labels == "" && q.Type == dns.TypeSOA:
@@ -142,9 +143,19 @@ func (s *Server) judge(subject subject) inlet.Verdict {
 	return s.inlet.Look(subject.item)
 }
 
+func address(v inlet.Verdict) [4]byte {
+	if v.Remembered {
+		return [4]byte{127, 0, 0, 3}
+	}
+	return [4]byte{127, 0, 0, 2}
+}
+
 func reason(subject subject, v inlet.Verdict) string {
 	if subject.test {
 		return fmt.Sprintf("test epoch=%d", v.Epoch)
+	}
+	if v.Remembered {
+		return fmt.Sprintf("remembered age_s=%d scheme=%v epoch=%d", int64(v.Age.Seconds()), subject.item.Scheme(), v.Epoch)
 	}
 	return fmt.Sprintf("count=%d scheme=%v counted_in=%d epoch=%d", v.Count, subject.item.Scheme(), v.CountedIn, v.Epoch)
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	dns "golang.org/x/net/dns/dnsmessage"
 
@@ -14,9 +15,12 @@ import (
 
 var stamped, claimed, longest = strings.Repeat("a", 40), strings.Repeat("b", 64), strings.Repeat("c", 128)
 
+var past = strings.Repeat("d", 40)
+
 func newServer(t testing.TB, schemes ...string) (*Server, *inlettest.Inlet) {
 	listed := inlet.Verdict{Count: 9, CountedIn: 6}
 	d := &inlettest.Inlet{Verdicts: map[string]inlet.Verdict{"stamp:" + stamped: listed, "claim:" + claimed: listed, "stamp:" + longest: listed}}
+	d.Verdicts["stamp:"+past] = inlet.Verdict{Remembered: true, Age: time.Hour}
 	s, err := New(d, "Bulk.Example.", schemes)
 	if err != nil {
 		t.Fatal(err)
@@ -75,6 +79,8 @@ func TestAnswers(t *testing.T) {
 		{stamped + ".", dns.TypeA, hit, failure, false},
 		{strings.ToUpper(stamped) + ".STAMP.", dns.TypeA, hit, failure, false},
 		{stamped + ".", dns.TypeTXT, "Success count=9 scheme=stamp counted_in=6 epoch=7", failure, false},
+		{past + ".", dns.TypeA, "Success 127.0.0.3", failure, false},
+		{past + ".", dns.TypeTXT, "Success remembered age_s=3600 scheme=stamp epoch=7", failure, false},
 		{stamped + ".", dns.TypeAAAA, noData, failure, false},
 		{stamped + ".claim.", dns.TypeA, miss, failure, false},
 		{stamped + ".seen.", dns.TypeA, miss, failure, true},

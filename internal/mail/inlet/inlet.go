@@ -1,6 +1,6 @@
 // Package inlet is where a node meets mail filters that ask in one datagram and cannot wait.
 //
-// A lookup is answered at once, from the published list. A sighting is queued,
+// A lookup is answered at once, from the published list and the past ones. A sighting is queued,
 // and goes to the peer as a claim when the peer will take it: so it is not yet
 // on disk when the filter has its answer. While the peer has no epoch or pushes
 // back, the queue waits; once it is full, further sightings are dropped and counted.
@@ -37,22 +37,32 @@ type Node interface {
 	With(func(now clock.Time, m peer.Machine))
 }
 
+// Past is the node's memory of listings.
+type Past interface {
+	Recall(item evidence.Item, now time.Time) (age time.Duration, ok bool)
+	Keep(item evidence.Item)
+}
+
 // Verdict is what a node says of an item.
 type Verdict struct {
 	Epoch uint64
 	// Stale says why the node does not know. The fields below are then zero.
 	Stale string
-	// Allowed is set if the item is listed, but the operator has overridden that.
+	// Allowed is set if the item is listed or remembered, but the operator has overridden that.
 	Allowed bool
 	// Count is 0 unless the item is listed.
 	Count     int
 	CountedIn uint64
+	// Remembered is set if it is not listed now, but was Age ago.
+	Remembered bool
+	Age        time.Duration
 }
 
 // Inlet looks items up and passes sightings on.
 type Inlet struct {
 	genesis *genesis.Genesis
 	node    Node
+	past    Past
 	wanted  chan struct{}
 
 	mu     sync.Mutex
@@ -63,8 +73,8 @@ type Inlet struct {
 }
 
 // New returns an inlet, whose sightings wait until Run.
-func New(g *genesis.Genesis, node Node) *Inlet {
-	return &Inlet{genesis: g, node: node, wanted: make(chan struct{}, 1), seen: map[evidence.Item]struct{}{}}
+func New(g *genesis.Genesis, node Node, past Past) *Inlet {
+	return &Inlet{genesis: g, node: node, past: past, wanted: make(chan struct{}, 1), seen: map[evidence.Item]struct{}{}}
 }
 
 // Standing is the part of a verdict that is the same for every item.
@@ -73,7 +83,7 @@ func (in *Inlet) Standing() Verdict {
 	return Verdict{Epoch: standing.Epoch, Stale: standing.Stale(now)}
 }
 
-// Look says whether an item is listed.
+// Look says whether an item is listed and, if it is not, whether it was.
 func (in *Inlet) Look(item evidence.Item) Verdict {
 	v := in.Standing() // Before the list, or it could vouch for one that was incomplete.
 	in.mu.Lock()
@@ -85,9 +95,13 @@ func (in *Inlet) Look(item evidence.Item) Verdict {
 	if v.Stale != "" {
 		return v
 	}
-	e, listed := in.node.List().Lookup(item)
-	if v.Allowed = listed && in.node.Allowed(item.Fingerprint()); !v.Allowed {
+	if e, listed := in.node.List().Lookup(item); listed {
 		v.Count, v.CountedIn = e.Count, e.CountedIn
+	} else if v.Age, v.Remembered = in.past.Recall(item, time.Now()); v.Remembered {
+		in.past.Keep(item)
+	}
+	if (v.Count > 0 || v.Remembered) && in.node.Allowed(item.Fingerprint()) {
+		return Verdict{Epoch: v.Epoch, Allowed: true}
 	}
 	return v
 }

@@ -54,19 +54,32 @@ func item(i int) evidence.Item {
 }
 
 func (n *fakeNode) Allowed(fingerprint []byte) bool {
-	return slices.Equal(fingerprint, item(2).Fingerprint())
+	return slices.Equal(fingerprint, item(2).Fingerprint()) || slices.Equal(fingerprint, item(4).Fingerprint())
 }
+
+// Recall has every item but the first.
+func (n *fakeNode) Recall(i evidence.Item, _ time.Time) (time.Duration, bool) {
+	if i == item(0) {
+		return 0, false
+	}
+	return time.Hour, true
+}
+
+func (n *fakeNode) Keep(evidence.Item) {}
 
 func newInlet() (*Inlet, *fakeNode) {
 	g := &genesis.Genesis{Start: time.Unix(1e9, 0), Epoch: time.Minute}
 	n := &fakeNode{list: list.New(), now: clock.Time{Wall: g.Start}, standing: peer.Standing{Epoch: 7}}
-	return New(g, n), n
+	return New(g, n, n), n
 }
 
 func TestVerdicts(t *testing.T) {
 	in, n := newInlet()
 	n.list.Add(list.Entry{Item: item(1), Count: 9, CountedIn: 6}, list.Entry{Item: item(2), Count: 9, CountedIn: 6})
-	for i, want := range []Verdict{{Epoch: 7}, {Epoch: 7, Count: 9, CountedIn: 6}, {Epoch: 7, Allowed: true}} {
+	for i, want := range []Verdict{
+		{Epoch: 7}, {Epoch: 7, Count: 9, CountedIn: 6}, {Epoch: 7, Allowed: true},
+		{Epoch: 7, Remembered: true, Age: time.Hour}, {Epoch: 7, Allowed: true},
+	} {
 		if got := in.Look(item(i)); got != want {
 			t.Errorf("item %d: %+v, want %+v", i, got, want)
 		}

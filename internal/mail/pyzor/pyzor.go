@@ -2,8 +2,9 @@
 //
 // Filters check every message and report almost none, so a check is a sighting.
 // A digest comes with no evidence, so it is counted as a claim. Clients take
-// any count for a hit: it is 0 unless the item is listed. A stale node answers
-// with an error, which clients take for no hit.
+// any count for a hit: it is 0 unless the item is listed or, as a Pyzor
+// server's own reports are, remembered. A stale node answers with an error,
+// which clients take for no hit.
 //
 // The package performs no I/O and is not safe for concurrent use.
 package pyzor
@@ -11,6 +12,7 @@ package pyzor
 import (
 	"bytes"
 	"crypto/sha1"
+	"fmt"
 	"math"
 	"strconv"
 
@@ -119,7 +121,10 @@ func (s *Server) info(item evidence.Item) response {
 		r.code, r.diag = 503, "Stale, "+v.Stale
 	case v.Allowed:
 		r.allowed = 1
-	case item != s.empty: // Liars can list that one too.
+	case item == s.empty: // Liars can list that one too.
+	case v.Remembered: // Its count was not kept.
+		r.count, r.diag = 1, fmt.Sprintf("Remembered from %d s ago", int64(v.Age.Seconds()))
+	default:
 		r.count = int64(v.Count)
 	}
 	return r

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/inlet/inlettest"
@@ -13,14 +14,14 @@ import (
 
 const empty = "da39a3ee5e6b4b0d3255bfef95601890afd80709"
 
-var rare, few, many, huge, allowed = digest("0"), digest("1"), digest("2"), digest("3"), digest("a")
+var rare, few, many, huge, allowed, past = digest("0"), digest("1"), digest("2"), digest("3"), digest("a"), digest("b")
 
 func digest(digit string) string { return strings.Repeat(digit, 40) }
 
 func newInlet() *inlettest.Inlet {
 	return &inlettest.Inlet{Verdicts: map[string]inlet.Verdict{
 		"claim:" + few: {Count: 4}, "claim:" + many: {Count: 77}, "claim:" + huge: {Count: 2e6},
-		"claim:" + allowed: {Allowed: true}, "claim:" + empty: {Count: 500},
+		"claim:" + allowed: {Allowed: true}, "claim:" + empty: {Count: 500}, "claim:" + past: {Remembered: true, Age: time.Hour},
 	}}
 }
 
@@ -49,6 +50,7 @@ func TestAnswers(t *testing.T) {
 		{name: "too few for SpamAssassin", request: ask("check", few), code: 200, count: 5, sighted: []string{few}},
 		{name: "too many for SpamAssassin", request: ask("check", huge), code: 200, count: 999_999, sighted: []string{huge}},
 		{name: "info is exact and no sighting", request: ask("info", few), code: 200, count: 4},
+		{name: "remembered", request: ask("check", past), code: 200, count: 5, sighted: []string{past}},
 		{name: "allowed", request: ask("check", strings.ToUpper(allowed)), code: 200, wl: 1, sighted: []string{allowed}},
 		{name: "empty mail, though listed", request: ask("check", empty), code: 200},
 		{name: "a batch", request: ask("report", rare, empty, few), code: 200, sighted: []string{rare, few}},
