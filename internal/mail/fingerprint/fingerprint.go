@@ -26,8 +26,9 @@ const (
 	// maxWords are read. A text that has so many is long, and its layout is a template that other texts are sent in too.
 	maxWords = 500
 	// openingWords make a key of their own, which nothing that is added at the end can change.
-	openingWords      = 100
-	leastElementPairs = 6
+	openingWords = 100
+	// A layout has so many different pairs of elements. A richer one is told from others even without its repeats.
+	leastElementPairs, richElementPairs = 6, 8
 )
 
 // Sketch is what a message's keys are made from. The zero value gives none.
@@ -56,11 +57,19 @@ func Read(raw []byte) Sketch {
 	s.addSample("words", longWords(words, repeated))
 	s.addSample("opening", pairs(words[:min(len(words), openingWords)], nil))
 	if body.page.designed && distinctPairs(body.page.elements) >= leastElementPairs && len(words) < maxWords {
-		s.features = append(s.features, feature{"layout", body.page.elements})
+		s.features = append(s.features, feature{"layout", layoutOf(body.page.elements)})
 	} else {
 		s.addSample("pairs", pairs(words, repeated))
 	}
 	return s
+}
+
+// layoutOf takes an element that comes several times in a row once, if enough is left.
+func layoutOf(elements []uint64) []uint64 {
+	if merged := slices.Compact(slices.Clone(elements)); distinctPairs(merged) >= richElementPairs {
+		return merged
+	}
+	return elements
 }
 
 func (s *Sketch) addSample(kind string, from weighted) {
