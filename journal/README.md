@@ -46,6 +46,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | Mail and operators | |
 |---|---|
 | [near-keys](near-keys.md), [scopes](scopes.md) | three keys that near copies share, scored on real mail; clones against many domains |
+| [repeated-words](repeated-words.md) | keys drawn from the words that a text repeats, so that added words change them less |
 | [known-senders](known-senders.md) | whom a relay never marks, and why senders' signatures are not evidence |
 | [remembering](remembering.md) | a week of listings in 256 MiB |
 | [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin |

@@ -2,7 +2,7 @@
 
 [The first fingerprint](fingerprints.md) was an exact hash, tried on mail that we wrote. On real mail its recall was 1.4% and 5.5%, where Pyzor's
 is 8% and 20%, and one random word defeated it. Rspamd does better with 32 shingles, but each of ours is an item to be counted, so we allowed three.
-[docs/keys.md](../docs/keys.md) has the recipe, the terms and the final scores.
+This is how we reached version 2 of the recipe; [version 3](repeated-words.md) draws its words another way. [docs/keys.md](../docs/keys.md) has the terms.
 
 We began with a prototype: two keys of four MinHashes of word pairs, and the list of HTML tags. All figures below are measured on the
 **earlier** half of each corpus, where recall is lower for sa. They come from a scratch program that averaged several random orders, or from `tallylab score --tuning`.

@@ -25,4 +25,8 @@ a flush of 32,768 notes 48 ms. The first version allocated 46 kB for each lookup
 
 **When to write.** We began with every five minutes. With short epochs a listing could then lapse, and be lost in a crash, before it was ever written. Once an epoch needs no constant of its own, and a listing outlasts that.
 
-**`popular` is untouched.** The promises are about it, so a memory is a further field on `not_popular`. The Pyzor port and the DNS list do not give it: their clients take any answer for a hit.
+**`popular` is untouched.** The promises are about it, so a memory is a further field on `not_popular`.
+
+**The Pyzor port and the DNS list** at first left it out, since their clients take any answer for a hit. But a Pyzor server keeps reports for months, and its users expect as much: ours forgot in 20 minutes, which by the figures above loses nearly all recall.
+SpamAssassin scores a Pyzor hit at about 2, which is what we give a memory anyway. So Pyzor gets the least count that scores, with the age in its diagnostic, and the DNS list a second address, as such lists do.
+Neither protocol carries a sender, so known senders cannot apply there, and the guide says so.

@@ -121,10 +121,15 @@ func TestAStampedCampaignIsRejectedAndItsUnsignedCloneFramesNobody(t *testing.T)
 	fresh.expect("reader", letter(choir.domain, 4, news), rejected+"stamp")
 	fresh.expect("reader", choir.sign(letter(choir.domain, 4, news)), marked(client.NotPopular, "stamp"))
 
-	signedCopy := func(i int) string { return watches.sign(personalised(i)) }
+	signedCopy := func(i int) string { return watches.sign(letter(watches.domain, i, pitch)) }
 	n.campaign(gateways, "stamp", watches.domain, signedCopy)
-	fresh.expect("reader", signedCopy(4), rejected+"stamp "+oneOf(keysOf(t, personalised(4), watches.domain)))
-	keyless.expect("reader", signedCopy(5), rejected+"stamp "+oneOf(keysOf(t, personalised(5), watches.domain)))
+	fresh.expect("reader", signedCopy(4), rejected+"stamp "+oneOf(keysOf(t, signedCopy(4), watches.domain)))
+	keyless.expect("reader", signedCopy(5), rejected+"stamp "+oneOf(keysOf(t, signedCopy(5), watches.domain)))
+
+	// This one links to its signer, so it could be a newsletter that was cloned.
+	linkedCopy := func(i int) string { return watches.sign(personalised(i)) }
+	n.campaign(gateways, "stamp", watches.domain, linkedCopy)
+	fresh.expect("reader", linkedCopy(4), deferred+"stamp "+oneOf(keysOf(t, personalised(4), watches.domain)))
 }
 
 func TestAKnownSenderIsNeverMarked(t *testing.T) {
