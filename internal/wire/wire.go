@@ -48,7 +48,8 @@ const (
 
 	Probe   // items whose reports their holder has a receipt for
 	Missing // those of them that a member lacks
-	Offer   // the name and holders of a long proof, which a juror may fetch
+	Offer   // the entry and holders of a long proof
+	Request // the item of an offered proof that a juror wants
 
 	// Kinds is one more than the last kind.
 	Kinds
@@ -57,7 +58,7 @@ const (
 var kindNames = [Kinds]string{
 	"", "observation", "reports", "retries", "copies", "share", "batch", "signature", "receipt",
 	"proof", "recount", "proposal", "vote", "update", "announce", "fetch", "summary", "inventory",
-	"question", "answer", "heartbeat", "roster", "probe", "missing", "offer",
+	"question", "answer", "heartbeat", "roster", "probe", "missing", "offer", "request",
 }
 
 func (k Kind) String() string {

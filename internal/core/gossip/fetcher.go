@@ -77,8 +77,6 @@ type Offer struct {
 	ID ID
 	// Since is when it may first be asked for.
 	Since time.Duration
-	// FromPath is set for a proof that a path has brought, and not another juror.
-	FromPath bool
 }
 
 // Fetcher asks neighbours for what they have offered.

@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -134,6 +135,24 @@ func (d *docket) supports(k key, e rules.Entry) bool {
 	return proved.Item == e.Item && proved.CountedIn == e.CountedIn && proved.Count >= e.Count
 }
 
+// TakeOffer returns a request for an offered proof, if that would be news and would get a place in its queue.
+// The offer may be false, so the proof is judged afresh when it comes.
+func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out []wire.Message) {
+	k, in := keyIn(NameOf(j.jury.Epoch, o.Entry)), j.intakeFor(len(o.Holders))
+	if j.seat.Rules.Assign(o.Item).Jury != j.jury.Index || !j.isNews(k, o.Entry) {
+		return nil
+	}
+	price := in.ration.Price(now.Mono, o.Holders)
+	if c := j.candidates[k]; c != nil && c.count >= o.Count && c.price(now) <= price {
+		return nil
+	}
+	if !j.demanded[k] && !in.queue.WouldKeep(price, k.lot(), waitingBytes(len(o.Holders)*evidence.Bytes)) {
+		return nil
+	}
+	request := wire.Message{Kind: wire.Request, Period: m.Period, Body: o.Item.Pack(nil)}
+	return append(out, request.Along(m.Path, j.seat.Self, m.Origin))
+}
+
 // TakeProof takes a proof whose form has been checked, from a path or from another juror.
 func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof rules.Proof) {
 	entry := j.seat.Rules.EntryOf(proof)
@@ -224,7 +243,7 @@ func (j *Juror) wants(now role.Moment, o gossip.Offer) bool {
 		return j.cases[k] == nil || j.cases[k].proof.Entry().Count < count
 	case j.known(k) >= count:
 		return false
-	case j.linked, o.FromPath:
+	case j.linked:
 		return true
 	default:
 		return c == nil && !j.isRecount(o.ID)

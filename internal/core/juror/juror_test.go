@@ -86,11 +86,7 @@ func (s *stage) Tick() (lines []string) {
 		case wire.Announce:
 			lines = append(lines, fmt.Sprintf("verified %d, and tells some mates", len(gossip.IDs(m))))
 		case wire.Fetch:
-			if m.To == carrier {
-				lines = append(lines, fmt.Sprintf("fetches %d from the path", len(gossip.IDs(m))))
-			} else {
-				sent.Add("fetch from rank", rank)
-			}
+			sent.Add("fetch from rank", rank)
 		case wire.Proposal:
 			s.own = rulestest.Must(rules.ReadProposal(m.Period, m.Body))
 			sent.Add(fmt.Sprintf("proposal of %s; to ranks", describe(s.own.Entries)), rank)
@@ -123,23 +119,18 @@ func (s *stage) proof(c *transcript.Command) {
 	}
 }
 
-// offer ITEMS comes down a path for each, from a neighbour that is not on the jury.
+// offer ITEMS comes down a path for each.
 func (s *stage) offer(c *transcript.Command) {
 	for _, e := range s.Entries(c) {
-		m := offerOf(new(juror.Offers), network.Proof(e.Item, e.Count, e.CountedIn))
-		if m.Kind != wire.Offer {
-			c.Printf("it is short, and comes whole")
-		} else if !s.j.TakeOffer(s.Now, carrier, m.Body) {
-			c.Printf("malformed")
+		if s.requests(network.Proof(e.Item, e.Count, e.CountedIn)) {
+			c.Printf("requests item %d", roletest.Number(e.Item))
 		}
 	}
 }
 
-// carrier is the last peer on a path.
-const carrier = roster.ID(1 << 20)
-
-func offerOf(offers *juror.Offers, p rules.Proof) wire.Message {
-	return offers.Shorten(network.Version, network.Message(p, jury.Epoch).Along(0, carrier, jury.Jurors[0]))
+func (s *stage) requests(p rules.Proof) bool {
+	m := network.OfferOf(p, jury.Epoch)
+	return len(s.j.TakeOffer(s.Now, m, rulestest.Must(network.ReadOffer(m)))) > 0
 }
 
 // proposal ITEMS comes from rank from=N, with the time now or dated=DURATION from now.
@@ -224,7 +215,7 @@ func TestARealItemOvertakesAQueueFullOfJunk(t *testing.T) {
 	}
 }
 
-func TestAFullQueueFetchesOnlyProofsWithQuieterHolders(t *testing.T) {
+func TestAFullQueueRequestsOnlyProofsWithQuieterHolders(t *testing.T) {
 	const length = 40
 	s, _ := begin()
 	junk := 1
@@ -237,17 +228,15 @@ func TestAFullQueueFetchesOnlyProofsWithQuieterHolders(t *testing.T) {
 	}
 	fill()
 	s.Tick() // The junk's holders become loud.
-	fetches := func(item int, reports []evidence.Report) bool {
+	requests := func(item int, reports []evidence.Report) bool {
 		fill()
-		proof := rules.Proof{Item: rulestest.Item(item), CountedIn: jury.Epoch, Reports: reports}
-		s.j.TakeOffer(s.Now, carrier, offerOf(new(juror.Offers), proof).Body)
-		return slices.Contains(s.Tick(), "fetches 1 from the path")
+		return s.requests(rules.Proof{Item: rulestest.Item(item), CountedIn: jury.Epoch, Reports: reports})
 	}
-	if !fetches(0, network.Reports(rulestest.Item(0), 2*length, jury.Epoch)[length:]) {
-		t.Error("a proof with quiet holders is not fetched")
+	if !requests(0, network.Reports(rulestest.Item(0), 2*length, jury.Epoch)[length:]) {
+		t.Error("a proof with quiet holders is not requested")
 	}
-	if fetches(1, network.Reports(rulestest.Item(1), length, jury.Epoch)) {
-		t.Error("one more proof with the junk's holders is fetched")
+	if requests(1, network.Reports(rulestest.Item(1), length, jury.Epoch)) {
+		t.Error("one more proof with the junk's holders is requested")
 	}
 }
 
@@ -266,26 +255,6 @@ func TestCasesAreBounded(t *testing.T) {
 	}
 	if bytes := cases() * length * evidence.Bytes; bytes < params.DocketBytes/4 || bytes > params.DocketBytes/2 {
 		t.Errorf("it stops at %d cases, with %d bytes of evidence", cases(), bytes)
-	}
-}
-
-func TestALiarsProofOfTheSameEntryHidesNoOther(t *testing.T) {
-	const length = 40
-	var offers juror.Offers
-	item := rulestest.Item(0)
-	reports := network.Reports(item, 2*length, jury.Epoch)
-	var offer wire.Message
-	for part := range slices.Chunk(reports, length) {
-		offer = offerOf(&offers, rules.Proof{Item: item, CountedIn: jury.Epoch, Reports: part})
-	}
-	fetch := gossip.Names(wire.Fetch, gossip.Proofs, jury.Period, []gossip.ID{gossip.ID(offer.Body)})
-	for i, ask := range []struct {
-		from roster.ID
-		gets int
-	}{{jury.Jurors[1], 0}, {jury.Jurors[0], 2}, {jury.Jurors[0], 0}} {
-		if served := offers.Serve(ask.from, fetch); len(served) != ask.gets {
-			t.Errorf("fetch %d is served %d proofs, and not %d", i, len(served), ask.gets)
-		}
 	}
 }
 

@@ -109,7 +109,7 @@ func QueuedAs(m wire.Message) wire.Kind {
 var Classes = []Class{
 	{"ballots", []wire.Kind{wire.Proposal, wire.Vote, wire.Update}, 8, 400 * time.Millisecond, 4 << 20},
 	{Gossip, []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory, wire.Roster}, 4, 100 * time.Millisecond, 4 << 20},
-	{"listings", []wire.Kind{wire.Share, wire.Proof, wire.Offer}, 4, 200 * time.Millisecond, 2 << 20},
+	{"listings", []wire.Kind{wire.Share, wire.Proof, wire.Offer, wire.Request}, 4, 200 * time.Millisecond, 2 << 20},
 	{"reports", []wire.Kind{wire.Reports}, 4, 200 * time.Millisecond, 1 << 20},
 	{"saving", []wire.Kind{wire.Batch, wire.Signature, wire.Receipt}, 3, 300 * time.Millisecond, 4 << 20},
 	{"repeats", []wire.Kind{wire.Retries, wire.Probe, wire.Missing, wire.Copies, wire.Recount}, 2, 100 * time.Millisecond, 2 << 20},

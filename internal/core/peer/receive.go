@@ -110,7 +110,7 @@ func (p *Peer) enqueue(from roster.ID, m wire.Message) {
 
 func (p *Peer) carriesUnchecked(m wire.Message) bool {
 	switch m.Kind {
-	case wire.Receipt, wire.Probe, wire.Missing, wire.Question, wire.Answer:
+	case wire.Receipt, wire.Probe, wire.Missing, wire.Offer, wire.Request, wire.Question, wire.Answer:
 		return m.Routed && m.To != p.self
 	}
 	return false
@@ -151,9 +151,6 @@ func (p *Peer) dispatch(in incoming) (work params.Work, honest bool) {
 		return 2 * params.SignatureWork, ours && t.member.TakeSignature(in.from.Link, in.Body)
 	case wire.Proof, wire.Recount:
 		return p.takeProof(t, in)
-	case wire.Offer:
-		j := t.juror(in.Epoch)
-		return params.MessageWork * params.Work(len(in.Body)/32), !in.Routed && (j == nil || j.TakeOffer(p.now, in.from.Link, in.Body))
 	case wire.Proposal, wire.Vote:
 		return p.takeBallot(t, in)
 	}
@@ -171,6 +168,13 @@ func (p *Peer) dispatch(in incoming) (work params.Work, honest bool) {
 		return p.send(t, t.reporter.TakeMissing(in.Message)...), true
 	case wire.Receipt:
 		return p.takeReceipt(t, in)
+	case wire.Offer:
+		return p.takeOffer(t, in), true
+	case wire.Request:
+		if !t.endsItsPath(in.Message) { // Or a liar could have the one copy sent down its own path.
+			return 0, true
+		}
+		return p.send(t, t.prover.TakeRequest(in.Message)...), true
 	case wire.Question:
 		if !p.keeps(rules.Before(in.Epoch, rules.Hold-1)) && in.Epoch > 1 {
 			return 0, true
@@ -277,6 +281,16 @@ func (p *Peer) takeReceipt(t *term, in incoming) (work params.Work, honest bool)
 	return signatures(len(receipt.Signatures)), err == nil
 }
 
+func (p *Peer) takeOffer(t *term, in incoming) params.Work {
+	offer, err := t.rules.ReadOffer(in.Message)
+	j := t.juror(in.Epoch)
+	if err != nil || j == nil {
+		return 0
+	}
+	const holdersPriced = 16 // in the time of one message
+	return params.MessageWork*params.Work(len(offer.Holders)/holdersPriced) + p.send(t, j.TakeOffer(p.now, in.Message, offer)...)
+}
+
 func (p *Peer) takeProof(t *term, in incoming) (work params.Work, honest bool) {
 	proof, err := t.rules.ReadProof(in.Message)
 	if err != nil {
@@ -335,20 +349,8 @@ func (p *Peer) takeGossip(in incoming) params.Work {
 		return p.send(nil, set.Handle(p.now.Mono, from, in.Message)...)
 	case set != nil && t.seat.Router.IsMate(from):
 		return p.send(t, set.Handle(p.now.Mono, from, in.Message)...)
-	case gossip.TopicOf(in.Message) == gossip.Proofs && t != nil:
-		return p.takeProofGossip(t, in)
+	case gossip.TopicOf(in.Message) == gossip.Proofs && t != nil && t.juror(in.Epoch) != nil:
+		return p.send(t, t.juror(in.Epoch).TakeGossip(p.now, from, in.Message)...)
 	}
 	return 0
-}
-
-// takeProofGossip serves what this peer has offered down a path, and gives the rest to its juror.
-func (p *Peer) takeProofGossip(t *term, in incoming) params.Work {
-	var replies []wire.Message
-	if in.Kind == wire.Fetch {
-		replies = t.offers.Serve(in.from.Link, in.Message)
-	}
-	if j := t.juror(in.Epoch); j != nil {
-		replies = append(replies, j.TakeGossip(p.now, in.from.Link, in.Message)...)
-	}
-	return p.send(t, replies...)
 }

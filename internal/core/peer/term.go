@@ -31,7 +31,6 @@ type term struct {
 	member     *member.Member
 	prover     *prover.Prover
 	jurors     []*juror.Juror // on juries of the epochs around now
-	offers     juror.Offers   // to jurors at the end of its paths
 	unverified []unverified
 	// unverifiedReports is how many reports those hold.
 	unverifiedReports int

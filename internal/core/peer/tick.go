@@ -103,12 +103,9 @@ func (p *Peer) send(t *term, messages ...wire.Message) (work params.Work) {
 		if m.Routed {
 			next = t.seat.Router.Next(m, p.heard)
 		}
-		switch {
-		case next == p.self:
+		if next == p.self {
 			p.enqueue(p.self, m)
-		case m.Routed && next == m.To:
-			p.links.Send(next, t.offers.Shorten(t.rules, m))
-		default:
+		} else {
 			p.links.Send(next, m)
 		}
 		work += sending(m)

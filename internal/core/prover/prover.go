@@ -44,6 +44,7 @@ type Prover struct {
 	ration  *flow.Ration
 	// firsts are never held back: only a jury sees enough items to tell junk from mail. repeats are rationed.
 	firsts, repeats *flow.Ranked[*watch]
+	Offers
 }
 
 // A watch is an item that has had enough holders for a proof.
@@ -275,7 +276,7 @@ func byTicket(a, b member.Holder) int {
 	return cmp.Or(cmp.Compare(a.Ticket, b.Ticket), cmp.Compare(a.ID, b.ID))
 }
 
-// prove returns a proof for each committee of the item's jury, on each path that this member serves.
+// prove returns a proof, or an offer of it, for each committee of the item's jury, on each path that this member serves.
 func (p *Prover) prove(now role.Moment, w *watch, plan plan, juries func(uint64) []*rules.Jury) (out []wire.Message) {
 	w.sent, w.tries = plan.entry, w.tries+1
 	w.recountAt = now.Mono + params.RecountEvery(p.seat.EpochLength())
@@ -292,13 +293,18 @@ func (p *Prover) prove(now role.Moment, w *watch, plan plan, juries func(uint64)
 	}
 	p.ration.Charge(now.Mono, proof.Holders())
 	jury := sitting[v.Assign(w.item).Jury]
-	m := v.Message(proof, jury.Epoch)
+	var paths []int
+	var jurors []roster.ID
 	for _, committee := range jury.Committees {
 		for _, path := range p.seat.Router.Serves {
 			if path < v.Layout.Size(committee) {
-				out = append(out, m.Along(path, p.seat.Self, v.Layout.At(committee, path)))
+				paths, jurors = append(paths, path), append(jurors, v.Layout.At(committee, path))
 			}
 		}
+	}
+	m := p.First(v, proof, jury.Epoch, jurors)
+	for i, juror := range jurors {
+		out = append(out, m.Along(paths[i], p.seat.Self, juror))
 	}
 	return out
 }

@@ -31,7 +31,7 @@ func TestTranscripts(t *testing.T) {
 	transcript.Run(t, func() transcript.Verbs {
 		s := &stage{}
 		return s.Begin(network.Layout.At(roletest.Home, 3), s, transcript.Verbs{
-			"reports": s.reports, "junk": s.junk, "where": s.where, "named": s.named,
+			"reports": s.reports, "junk": s.junk, "request": s.request, "where": s.where, "named": s.named,
 			"resend": func(*transcript.Command) { s.p.Resend(s.Now) },
 		})
 	})
@@ -51,6 +51,12 @@ func (s *stage) Tick() (lines []string) {
 	s.p.Expire(s.Now)
 	sent := s.p.Tick(s.Now, network.Juries)
 	for _, m := range sent {
+		if m.Kind == wire.Offer {
+			o := rulestest.Must(network.ReadOffer(m))
+			lines = append(lines, fmt.Sprintf("offer of item %d: %d holders in epoch %d", roletest.Number(o.Item), o.Count, o.CountedIn))
+			s.sent = sent
+			continue
+		}
 		proof := network.VerifyProofs(rulestest.Must(network.ReadProof(m)))[0]
 		e := proof.Entry()
 		lines = append(lines, fmt.Sprintf("%v of item %d: %d holders in epoch %d, for the jury of epoch %d", m.Kind, roletest.Number(e.Item), e.Count, e.CountedIn, m.Epoch))
@@ -84,6 +90,14 @@ func (s *stage) junk(c *transcript.Command) {
 		}
 		s.Tick()
 		s.List.Add(entries...)
+	}
+}
+
+// request ITEM comes from the first juror that was sent anything, or from peer=N.
+func (s *stage) request(c *transcript.Command) {
+	m := wire.Message{Kind: wire.Request, Body: roletest.Item(c.Int("1", 0)).Pack(nil)}
+	for _, proof := range s.p.TakeRequest(m.Along(s.sent[0].Path, roster.ID(c.Int("peer", int(s.sent[0].To))), s.Seat.Self)) {
+		c.Printf("%v of %s", proof.Kind, roletest.Describe(rulestest.Must(network.ReadProof(proof)).Reports))
 	}
 }
 

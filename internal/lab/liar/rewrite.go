@@ -124,8 +124,6 @@ func (l *Liar) outgoing(to roster.ID, m *wire.Message) bool {
 		return p == nil || !p.snubbed[[32]byte(m.Body)]
 	case wire.Proof, wire.Recount:
 		return !l.withholdsProof(*m)
-	case wire.Offer: // It offers what it buries too, and then does not serve it.
-		return !l.provesByItself()
 	case wire.Proposal:
 		return l.sayProposal(to, m)
 	case wire.Update:

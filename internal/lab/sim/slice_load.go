@@ -10,6 +10,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/prover"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -300,17 +301,22 @@ func (s *slice) prove(proof rules.Proof, holders []roster.ID, share float64, rat
 		s.after(s.retry(tries), func() { try(tries + 1) })
 		if first := tries == 1 && len(holders) == sizes.Need; first || ration.Admits(s.now, ration.Price(s.now, holders)) {
 			ration.Charge(s.now, holders)
-			s.sendProof(home, s.rules.Message(proof, s.epoch()))
+			s.sendProof(home, proof)
 		}
 	}
 	try(1)
 }
 
-func (s *slice) sendProof(home int, m wire.Message) {
-	for _, id := range s.juriesOf(m.Epoch)[0].Jurors {
+func (s *slice) sendProof(home int, proof rules.Proof) {
+	if s.standIns.offers[home] == nil {
+		s.standIns.offers[home] = new(prover.Offers)
+	}
+	jurors := s.juriesOf(s.epoch())[0].Jurors
+	m := s.standIns.offers[home].First(s.rules, proof, s.epoch(), jurors)
+	for _, id := range jurors {
 		juror, _ := s.rules.Layout.Place(id)
-		prover := s.rules.Layout.At(home, juror.Seat)
-		s.standIns.carry(m.Along(juror.Seat, prover, id), prover)
+		member := s.rules.Layout.At(home, juror.Seat)
+		s.standIns.carry(m.Along(juror.Seat, member, id), member)
 	}
 }
 

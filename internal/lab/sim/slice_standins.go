@@ -7,8 +7,8 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/core/gossip"
-	"tallyfold.org/tallyfold/internal/core/juror"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/prover"
 	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -40,13 +40,13 @@ type standIns struct {
 	// awaiting has the stand-ins' reports that have no receipt, and batched those that a stand-in will give one for.
 	awaiting map[[32]byte]*sentReport
 	batched  map[[32]byte]bool
+	offers   map[int]*prover.Offers // by committee
 }
 
 type standInEnd struct {
 	*end
 	links     *route.Links // has just this one
 	announced int          // of the news
-	offers    juror.Offers
 }
 
 // standInBacklog is the most bytes that a stand-in keeps waiting on a link. A node keeps more, which the simulator could not hold.
@@ -56,6 +56,7 @@ func newStandIns(s *slice) *standIns {
 	r := &standIns{
 		slice: s, process: &process{world: s.world}, endOf: map[[2]roster.ID]*standInEnd{}, disk: store.New(new(scratchLog)),
 		seen: map[[32]byte]bool{}, listed: map[evidence.Item]int{}, awaiting: map[[32]byte]*sentReport{}, batched: map[[32]byte]bool{},
+		offers: map[int]*prover.Offers{},
 	}
 	r.busyUntil = slices.Collect(slices.Chunk(make([]time.Duration, s.Nodes*len(params.Classes)), len(params.Classes)))
 	r.updates = gossip.NewSet(gossip.Updates, wire.Update, 0, r.disk, func(wire.Period) bool { return true })
@@ -120,10 +121,6 @@ func (r *standIns) receive(e *standInEnd, frame []byte) {
 			r.takeUpdate(m)
 		case m.Routed && (!e.far.liar || r.isTrue(m)):
 			r.carry(m, e.near.id)
-		case m.Kind == wire.Fetch && gossip.TopicOf(m) == gossip.Proofs:
-			for _, proof := range e.offers.Serve(e.far.id, m) {
-				e.post(proof)
-			}
 		case gossip.TopicOf(m) == gossip.Updates && (m.Kind == wire.Summary || m.Kind == wire.Fetch && !e.near.liar):
 			for _, reply := range r.updates.Handle(r.now, e.far.id, m) {
 				if !e.near.liar || reply.Kind == wire.Inventory {
@@ -175,19 +172,11 @@ func (r *standIns) carry(m wire.Message, at roster.ID) {
 		}
 		next := r.nodes[hops[i+1]]
 		if !next.standIn {
-			r.after(delay, func() { r.hand(r.endOf[[2]roster.ID{n.id, next.id}], m) })
+			r.after(delay, func() { r.endOf[[2]roster.ID{n.id, next.id}].post(m) })
 			return
 		}
 		delay += r.hop(n, next, m.Lazy)
 	}
-}
-
-// hand gives a routed message to a peer that runs.
-func (r *standIns) hand(e *standInEnd, m wire.Message) {
-	if e != nil && e.far.id == m.To {
-		m = e.offers.Shorten(r.rules, m)
-	}
-	e.post(m)
 }
 
 // hop returns the time from one stand-in's tick to the next one's.
@@ -206,7 +195,7 @@ func (r *standIns) hop(from, to *node, lazy bool) time.Duration {
 func (r *standIns) queue(id roster.ID, m wire.Message) (wait time.Duration, kept bool) {
 	const burst = 2 * time.Second
 	kind := m.Kind
-	if kind == wire.Receipt || kind == wire.Probe || kind == wire.Missing {
+	if kind == wire.Receipt || kind == wire.Probe || kind == wire.Missing || kind == wire.Offer || kind == wire.Request {
 		kind = params.Carried
 	}
 	class := slices.IndexFunc(params.Classes, func(c params.Class) bool { return slices.Contains(c.Kinds, kind) })
@@ -229,6 +218,12 @@ func (r *standIns) arrive(m wire.Message) {
 	case wire.Receipt:
 		if receipt, err := rules.ReadReceipt(m.Epoch, m.Body); err == nil {
 			r.takeReceipt(receipt)
+		}
+	case wire.Request:
+		if offers := r.offers[r.committeeOf(m.To)]; offers != nil {
+			for _, proof := range offers.TakeRequest(m) {
+				r.carry(proof, m.To)
+			}
 		}
 	case wire.Missing:
 		for _, item := range rules.ReadItems(m.Body) {
