@@ -160,7 +160,7 @@ func TestQuestionsCannotFillTheLinksOfACommittee(t *testing.T) {
 }
 
 // F11. At 400,000 peers every listing takes a long proof down the prover's own path. Its lying mates
-// fill that link first, and go on doing so. The proof must leave, on a link that can still carry it.
+// fill that link first, and go on doing so. The proof must be offered and then leave, on a link that can still carry it.
 func TestMatesCannotFillAProversLink(t *testing.T) {
 	t.Parallel()
 	const everyone, liars, junkBytes = 400_000, 13, 92 << 10
@@ -195,14 +195,19 @@ func TestMatesCannotFillAProversLink(t *testing.T) {
 			say(id, wire.Message{Kind: wire.Heartbeat, Body: slices.Concat(reading, reading, []byte{0, 0})})
 		}
 		for i, liar := range mates[:liars] {
-			kind := []wire.Kind{wire.Answer, wire.Receipt, wire.Question, wire.Kinds}[i%4]
+			kind := []wire.Kind{wire.Answer, wire.Receipt, wire.Question, wire.Kinds, wire.Offer, wire.Request}[i%6]
 			say(liar, wire.Message{Kind: kind, Body: make([]byte, junkBytes)}.Along(0, liar, end))
 		}
 		queued = max(0, queued-int(linkBytesPerSecond*peer.TickEvery.Seconds()))
 		for _, f := range prover.Tick(now).Frames {
 			if f.To == next {
 				queued += len(f.Bytes)
-				_ = wire.Each(f.Bytes, func(m wire.Message) { proved = proved || m.Kind == wire.Proof && m.To == end })
+				_ = wire.Each(f.Bytes, func(m wire.Message) {
+					if m.Kind == wire.Offer && m.Origin == self && m.To == end {
+						say(next, wire.Message{Kind: wire.Request, Body: item.Pack(nil)}.Along(0, end, self))
+					}
+					proved = proved || m.Kind == wire.Proof && m.To == end
+				})
 			}
 		}
 		return proved
