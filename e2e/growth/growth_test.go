@@ -21,7 +21,7 @@ var (
 )
 
 func TestNetworkOutlivesItsFounders(t *testing.T) {
-	n := newNetwork(t)
+	n := newNetwork(t, *epoch)
 	founders := n.found(4, 5)
 	n.await("the founders to be ready", 5, n.allReady)
 	traffic := startTraffic(n)
@@ -31,7 +31,7 @@ func TestNetworkOutlivesItsFounders(t *testing.T) {
 	lost := loseHalf(n, traffic)
 	bringBack(n, lost[0])
 
-	traffic.finish()
+	traffic.finish("listed after the outage")
 	checkOneChain(n)
 }
 
@@ -126,7 +126,7 @@ func (n *network) awaitSuccession(successor, retired *machine) {
 }
 
 // loseHalf kills half of the peers, and an authority, so that the newest one must help to drop them.
-func loseHalf(n *network, traffic *traffic) (lost []*machine) {
+func loseHalf(n *network, traffic *mail) (lost []*machine) {
 	began := n.now()
 	traffic.setOutage(began, math.Inf(1))
 	lost = pick(n.serving(n.epoch(), n.epoch()), *size/2)

@@ -34,6 +34,8 @@ const absenceEpochs = 8
 // network is the operators' machines.
 type network struct {
 	t            *testing.T
+	period       time.Duration // of an epoch
+	gap          time.Duration // the authorities' setting
 	dir, program string
 	block        int // of 127.0.0.0/8
 	hosts        int
@@ -61,8 +63,8 @@ func (m *machine) address() string    { return m.host + ":17400" }
 func (m *machine) apiAddress() string { return m.host + ":17401" }
 func (m *machine) card() string       { return filepath.Join(m.dir, "card.json") }
 
-func newNetwork(t *testing.T) *network {
-	n := &network{t: t, program: filepath.Join(clustertest.Bin(t), "tallyfold"), via: &http.Client{Timeout: 2 * *epoch, Transport: &http.Transport{}}}
+func newNetwork(t *testing.T, period time.Duration) *network {
+	n := &network{t: t, period: period, program: filepath.Join(clustertest.Bin(t), "tallyfold"), via: &http.Client{Timeout: 2 * period, Transport: &http.Transport{}}}
 	var err error
 	n.dir, err = os.MkdirTemp("", "growth-")
 	n.check(err)
@@ -103,7 +105,7 @@ func (n *network) newAuthority() *machine {
 	n.tallyfold("keygen", "--dir", m.dir, "--role", "authority", "--address", m.address(), "--listen", m.address())
 	config, err := service.ReadConfig(m.dir)
 	n.check(err)
-	config.Gap.Duration, config.Absence.Duration = 0, absenceEpochs**epoch
+	config.Gap.Duration, config.Absence.Duration = n.gap, absenceEpochs*n.period
 	n.check(service.WriteConfig(m.dir, config))
 	n.authorities = append(n.authorities, m)
 	return m
@@ -136,7 +138,7 @@ func (m *machine) kill() {
 }
 
 func (n *network) run(args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(n.t.Context(), 20**epoch)
+	ctx, cancel := context.WithTimeout(n.t.Context(), 20*n.period)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, n.program, args...).CombinedOutput()
 	return string(output), err
@@ -160,7 +162,7 @@ func (n *network) refused(why string, args ...string) {
 
 func (n *network) found(authorities, peers int) (founders []*machine) {
 	folder := filepath.Join(n.dir, "network")
-	args := []string{"init", "--out", folder, "--epoch", epoch.String()}
+	args := []string{"init", "--out", folder, "--epoch", n.period.String()}
 	for range authorities {
 		args = append(args, n.newAuthority().card())
 	}
@@ -212,7 +214,7 @@ func (n *network) enrol(m *machine) {
 
 func (n *network) await(what string, epochs time.Duration, done func() bool) {
 	n.t.Helper()
-	for deadline := time.Now().Add(epochs * *epoch); !done(); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(epochs * n.period); !done(); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			n.t.Fatalf("epoch %.1f: waited %d epochs for %s", n.now(), epochs, what)
 		}
@@ -220,7 +222,7 @@ func (n *network) await(what string, epochs time.Duration, done func() bool) {
 }
 
 // now returns the epoch, and the part of it that has passed.
-func (n *network) now() float64 { return 1 + float64(time.Since(n.genesis.Start))/float64(*epoch) }
+func (n *network) now() float64 { return 1 + float64(time.Since(n.genesis.Start))/float64(n.period) }
 
 func (n *network) epoch() uint64 { return n.genesis.EpochAt(time.Now()) }
 

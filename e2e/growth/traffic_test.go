@@ -3,7 +3,6 @@
 package growth
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/e2e/traffic"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -19,93 +19,55 @@ const (
 	watchEvery   = time.Second
 	maxHolders   = 8
 	askers       = 3
-	// A wave is more than this share of the serving peers stale at once.
-	wave = 0.05
-	// maxComplaints keeps one fault from burying the log.
-	maxComplaints = 30
 )
 
-// traffic delivers mail all along, and checks the promises by what the peers' APIs answer.
-type traffic struct {
+// mail delivers messages all along, and checks the promises by what the peers' APIs answer.
+type mail struct {
 	*network
-	ctx       context.Context
-	finishing chan struct{}
-	running   sync.WaitGroup
+	*traffic.Load
 
-	tallyMu    sync.Mutex
-	checked    map[string]int
-	complaints int
+	outageMu sync.Mutex
 	// From outageFrom to outageTo over a third of the roster is down. Listings and receipts are not
 	// promised then, and peers may be stale. No answer may be false, even so.
 	outageFrom, outageTo float64
 }
 
-func startTraffic(n *network) *traffic {
-	tr := &traffic{network: n, finishing: make(chan struct{}), checked: map[string]int{}}
-	var cancel context.CancelFunc
-	tr.ctx, cancel = context.WithCancel(n.t.Context())
-	n.t.Cleanup(func() {
-		cancel()
-		tr.running.Wait()
-	})
-	tr.every(messageEvery, func() { tr.running.Go(tr.message) })
+func startTraffic(n *network) *mail {
+	tr := &mail{network: n, Load: traffic.New(n.t)}
+	tr.Every(messageEvery, func() { tr.Go(tr.message) })
 	epochs := map[*machine]uint64{}
-	tr.every(watchEvery, func() { tr.watch(epochs) })
+	tr.Every(watchEvery, func() { tr.watch(epochs) })
 	return tr
 }
 
-func (tr *traffic) every(period time.Duration, do func()) {
-	tr.running.Go(func() {
-		for tick := time.Tick(period); ; {
-			select {
-			case <-tick:
-				do()
-			case <-tr.finishing:
-				return
-			case <-tr.ctx.Done():
-				return
-			}
-		}
-	})
-}
-
-func (tr *traffic) finish() {
-	close(tr.finishing)
-	tr.running.Wait()
-	tr.say("checked %v; %d complaints", tr.checked, tr.complaints)
-	for _, what := range []string{"listed", "listed after the outage", "not listed", "count", "saved", "once", "epoch", "current"} {
-		if tr.checked[what] == 0 {
+// finish also makes sure that the promises, and any other kinds of check, were checked.
+func (tr *mail) finish(kinds ...string) {
+	checked := tr.Finish()
+	for _, what := range append(kinds, "listed", "not listed", "count", "saved", "once", "epoch", "current") {
+		if checked[what] == 0 {
 			tr.t.Errorf("%q was never checked", what)
 		}
 	}
 }
 
-func (tr *traffic) setOutage(from, to float64) {
-	tr.tallyMu.Lock()
-	defer tr.tallyMu.Unlock()
+func (tr *mail) setOutage(from, to float64) {
+	tr.outageMu.Lock()
+	defer tr.outageMu.Unlock()
 	tr.outageFrom, tr.outageTo = from, to
 }
 
 // outageSince reports whether the time since then overlaps the outage, and whether it all comes after.
-func (tr *traffic) outageSince(then float64) (during, after bool) {
-	tr.tallyMu.Lock()
-	defer tr.tallyMu.Unlock()
+func (tr *mail) outageSince(then float64) (during, after bool) {
+	tr.outageMu.Lock()
+	defer tr.outageMu.Unlock()
 	begun := tr.outageFrom > 0
 	return begun && then < tr.outageTo, begun && then >= tr.outageTo
 }
 
 // expect counts a check of what m said, unless the test has killed m.
-func (tr *traffic) expect(what string, m *machine, ok bool, format string, args ...any) {
-	if tr.ctx.Err() != nil || !ok && !m.up.Load() {
-		return
-	}
-	tr.tallyMu.Lock()
-	defer tr.tallyMu.Unlock()
-	if tr.checked[what]++; ok {
-		return
-	}
-	if tr.complaints++; tr.complaints <= maxComplaints {
-		tr.t.Errorf("epoch %.2f, %s, %s: %s", tr.now(), what, m.name, fmt.Sprintf(format, args...))
+func (tr *mail) expect(what string, m *machine, ok bool, format string, args ...any) {
+	if ok || m.up.Load() {
+		tr.Expect(what, fmt.Sprintf("epoch %.2f, %s", tr.now(), m.name), ok, format, args...)
 	}
 }
 
@@ -115,14 +77,14 @@ func pick(peers []*machine, most int) []*machine {
 }
 
 // message delivers a new one to some peers, and asks about it an epoch later.
-func (tr *traffic) message() {
+func (tr *mail) message() {
 	fingerprint := fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64())
 	began, first := tr.now(), tr.epoch()
 	holders := pick(tr.serving(first, first), 1+rand.IntN(maxHolders))
 	var staying []*machine // the holders that accepted it, and are members for as long as it counts
 	reportedIn := map[*machine]uint64{}
 	for _, m := range holders {
-		answer, err := m.api.Observe(tr.ctx, []client.Observation{{Fingerprint: fingerprint}}, client.WaitDisk)
+		answer, err := m.api.Observe(tr.Ctx, []client.Observation{{Fingerprint: fingerprint}}, client.WaitDisk)
 		accepted := err == nil && answer.Results[0].Error == ""
 		if outage, _ := tr.outageSince(began); !outage && slices.Contains(tr.serving(first, tr.epoch()), m) {
 			tr.expect("accepted", m, accepted, "%+v, %v", answer, err)
@@ -132,25 +94,25 @@ func (tr *traffic) message() {
 		}
 	}
 	select {
-	case <-time.After(*epoch):
-	case <-tr.ctx.Done():
+	case <-time.After(tr.period):
+	case <-tr.Ctx.Done():
 		return
 	}
 	for i, m := range pick(tr.serving(tr.epoch(), tr.epoch()+1), askers) {
 		tr.lookUp(m, fingerprint, began, len(staying), len(holders))
 		if i == 0 {
-			tr.running.Go(func() { tr.audit(m, fingerprint, began, holders) })
+			tr.Go(func() { tr.audit(m, fingerprint, began, holders) })
 		}
 	}
 	for _, m := range pick(staying, 1) {
 		for later := range uint64(rules.Hold) {
-			tr.running.Go(func() { tr.awaitSaved(m, fingerprint, began, reportedIn[m]+later) })
+			tr.Go(func() { tr.awaitSaved(m, fingerprint, began, reportedIn[m]+later) })
 		}
 	}
 }
 
-func (tr *traffic) lookUp(m *machine, fingerprint string, began float64, least, most int) {
-	item, err := m.api.Lookup(tr.ctx, fingerprint, "")
+func (tr *mail) lookUp(m *machine, fingerprint string, began float64, least, most int) {
+	item, err := m.api.Lookup(tr.Ctx, fingerprint, "")
 	outage, after := tr.outageSince(began)
 	needThen, needNow := tr.at(uint64(began)).Sizes.Need, tr.at(tr.epoch()).Sizes.Need
 	complaint := fmt.Sprintf("%.8s, with %d to %d holders since %.2f, gave %+v (%v)", fingerprint, least, most, began, item, err)
@@ -168,7 +130,7 @@ func (tr *traffic) lookUp(m *machine, fingerprint string, began float64, least, 
 }
 
 // audit checks that a committee counts only true holders, and each once.
-func (tr *traffic) audit(m *machine, fingerprint string, began float64, holders []*machine) {
+func (tr *mail) audit(m *machine, fingerprint string, began float64, holders []*machine) {
 	epoch := uint64(began) + 1
 	var may []uint32
 	for _, holder := range holders {
@@ -176,7 +138,7 @@ func (tr *traffic) audit(m *machine, fingerprint string, began float64, holders 
 			may = append(may, uint32(id))
 		}
 	}
-	tally, err := m.api.Tally(tr.ctx, fingerprint, "", epoch)
+	tally, err := m.api.Tally(tr.Ctx, fingerprint, "", epoch)
 	if err != nil {
 		return // A peer that is an instant behind does not know that epoch yet.
 	}
@@ -186,11 +148,11 @@ func (tr *traffic) audit(m *machine, fingerprint string, began float64, holders 
 }
 
 // awaitSaved checks that a report has receipts from most of an epoch's committee, two epochs after its mail came.
-func (tr *traffic) awaitSaved(m *machine, fingerprint string, began float64, epoch uint64) {
-	report, err := m.api.Report(tr.ctx, fingerprint, "", epoch)
-	for report.State != client.Saved && tr.now() < began+2 && tr.ctx.Err() == nil {
+func (tr *mail) awaitSaved(m *machine, fingerprint string, began float64, epoch uint64) {
+	report, err := m.api.Report(tr.Ctx, fingerprint, "", epoch)
+	for report.State != client.Saved && tr.now() < began+2 && tr.Ctx.Err() == nil {
 		time.Sleep(watchEvery / 4)
-		report, err = m.api.Report(tr.ctx, fingerprint, "", epoch)
+		report, err = m.api.Report(tr.Ctx, fingerprint, "", epoch)
 	}
 	if outage, _ := tr.outageSince(began); !outage || report.State == client.Saved {
 		saved := report.State == client.Saved && 2*len(report.Receipts) > len(report.Committee)
@@ -199,14 +161,14 @@ func (tr *traffic) awaitSaved(m *machine, fingerprint string, began float64, epo
 }
 
 // watch asks every serving peer for its standing once.
-func (tr *traffic) watch(epochs map[*machine]uint64) {
+func (tr *mail) watch(epochs map[*machine]uint64) {
 	began := tr.now()
 	peers := tr.serving(tr.epoch(), tr.epoch()+1)
 	var stale []string
 	for _, m := range peers {
 		// Clocks may be 2 s apart, so a peer may be that late with an epoch.
 		due := tr.genesis.EpochAt(time.Now().Add(-2 * time.Second))
-		status, err := m.api.Status(tr.ctx)
+		status, err := m.api.Status(tr.Ctx)
 		if (err != nil || status.Stale) && m.up.Load() {
 			stale = append(stale, fmt.Sprintf("%s: %s (%v)", m.name, status.Why, err))
 		}
@@ -219,7 +181,6 @@ func (tr *traffic) watch(epochs map[*machine]uint64) {
 		}
 	}
 	if outage, _ := tr.outageSince(began); !outage {
-		few := float64(len(stale)) <= max(1, wave*float64(len(peers)))
-		tr.expect("current", tr.authorities[0], few, "%d of %d are stale, such as %q", len(stale), len(peers), stale[:min(3, len(stale))])
+		tr.ExpectNoWave(fmt.Sprintf("epoch %.2f", tr.now()), stale, len(peers))
 	}
 }

@@ -30,7 +30,6 @@ const (
 func TestRosterChangesUnderLoad(t *testing.T) {
 	n := startNetwork(t, *founders)
 	traffic := startTraffic(n)
-	defer traffic.stop()
 
 	second := changeMembers(n)
 	third := reseed(n, second)

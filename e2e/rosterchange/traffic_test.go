@@ -1,7 +1,6 @@
 package rosterchange
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/e2e/traffic"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -18,25 +18,16 @@ const (
 	messageEvery = 100 * time.Millisecond
 	watchEvery   = 200 * time.Millisecond
 	maxHolders   = 7
-	// A wave is more than this share of the serving peers stale at once.
-	wave = 0.05
-	// maxComplaints keeps one fault from burying the log.
-	maxComplaints = 30
 )
 
-// traffic delivers mail all along, follows each message until it expires, and
+// mail delivers messages all along, follows each message until it expires, and
 // watches every peer's standing.
-type traffic struct {
+type mail struct {
 	*network
-	ctx       context.Context
-	cancel    context.CancelFunc
-	finishing chan struct{}
-	running   sync.WaitGroup
+	*traffic.Load
 
-	countsMu   sync.Mutex
-	checked    map[string]int
-	reportsIn  map[uint64]int // by epoch, the reports found exactly once
-	complaints int
+	countsMu  sync.Mutex
+	reportsIn map[uint64]int // by epoch, the reports found exactly once
 }
 
 // message is one fingerprint, and who holds it.
@@ -52,47 +43,25 @@ type message struct {
 // reached its holder only in the next, the holder promises just that one.
 type holding struct{ dated, promised uint64 }
 
-func startTraffic(n *network) *traffic {
-	tr := &traffic{network: n, finishing: make(chan struct{}), checked: map[string]int{}, reportsIn: map[uint64]int{}}
-	tr.ctx, tr.cancel = context.WithCancel(n.t.Context())
+func startTraffic(n *network) *mail {
+	tr := &mail{network: n, Load: traffic.New(n.t), reportsIn: map[uint64]int{}}
 	random := rand.New(rand.NewPCG(1, 1))
-	tr.every(messageEvery, func() {
+	tr.Every(messageEvery, func() {
 		fingerprint, peers := sha256.Sum256(fmt.Append(nil, random.Uint64())), tr.serving(tr.epoch())
 		random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 		to := peers[:1+random.IntN(maxHolders)]
-		tr.running.Go(func() { tr.follow(tr.deliver(fingerprint[:], to)) })
+		tr.Go(func() { tr.follow(tr.deliver(fingerprint[:], to)) })
 	})
 	lastEpoch := map[int]uint64{}
-	tr.every(watchEvery, func() { tr.watch(lastEpoch) })
+	tr.Every(watchEvery, func() { tr.watch(lastEpoch) })
 	return tr
-}
-
-func (tr *traffic) every(period time.Duration, do func()) {
-	tr.running.Go(func() {
-		for tick := time.Tick(period); ; {
-			select {
-			case <-tick:
-				do()
-			case <-tr.finishing:
-				return
-			case <-tr.ctx.Done():
-				return
-			}
-		}
-	})
-}
-
-func (tr *traffic) stop() {
-	tr.cancel()
-	tr.running.Wait()
 }
 
 // finish follows the last messages to their end, and makes sure that reports were
 // checked on both sides of each change.
-func (tr *traffic) finish(changes ...uint64) {
-	close(tr.finishing)
-	tr.running.Wait()
-	tr.t.Logf("checked %v; reports by epoch %v; %d complaints", tr.checked, tr.reportsIn, tr.complaints)
+func (tr *mail) finish(changes ...uint64) {
+	tr.Finish()
+	tr.t.Logf("reports by epoch: %v", tr.reportsIn)
 	for _, epoch := range changes {
 		if tr.reportsIn[epoch-1] == 0 || tr.reportsIn[epoch] == 0 {
 			tr.t.Errorf("no report was checked around the change in epoch %d", epoch)
@@ -101,34 +70,25 @@ func (tr *traffic) finish(changes ...uint64) {
 }
 
 // expect counts a check of what peer p said, unless the test itself got in its way.
-func (tr *traffic) expect(what string, p peer, ok bool, format string, args ...any) {
-	if tr.ctx.Err() != nil || !ok && tr.disturbed(p) {
-		return
-	}
-	tr.countsMu.Lock()
-	defer tr.countsMu.Unlock()
-	tr.checked[what]++
-	if ok {
-		return
-	}
-	if tr.complaints++; tr.complaints <= maxComplaints {
-		tr.t.Errorf("epoch %.2f, %s, peer %d: %s", tr.now(), what, p.id, fmt.Sprintf(format, args...))
+func (tr *mail) expect(what string, p peer, ok bool, format string, args ...any) {
+	if ok || !tr.disturbed(p) {
+		tr.Expect(what, fmt.Sprintf("epoch %.2f, peer %d", tr.now(), p.id), ok, format, args...)
 	}
 }
 
 // now returns the epoch, and the part of it that has passed.
-func (tr *traffic) now() float64 {
+func (tr *mail) now() float64 {
 	return 1 + float64(time.Since(tr.Genesis().Start))/float64(epochLength)
 }
 
-func (tr *traffic) waitUntil(epoch uint64, part float64) {
+func (tr *mail) waitUntil(epoch uint64, part float64) {
 	select {
 	case <-time.After(time.Until(tr.at(epoch, part))):
-	case <-tr.ctx.Done():
+	case <-tr.Ctx.Done():
 	}
 }
 
-func (tr *traffic) deliver(fingerprint []byte, to []peer) message {
+func (tr *mail) deliver(fingerprint []byte, to []peer) message {
 	m := message{fingerprint: hex.EncodeToString(fingerprint), holders: map[int]holding{}, unsure: map[int]bool{}}
 	for _, p := range to {
 		now := time.Now().Truncate(time.Millisecond) // As in a stamp.
@@ -136,7 +96,7 @@ func (tr *traffic) deliver(fingerprint []byte, to []peer) message {
 			continue
 		}
 		observation := client.Observation{Fingerprint: m.fingerprint, Evidence: tr.Stamp(p.id, fingerprint, now)}
-		answer, err := p.api.Observe(tr.ctx, []client.Observation{observation}, client.WaitDisk)
+		answer, err := p.api.Observe(tr.Ctx, []client.Observation{observation}, client.WaitDisk)
 		accepted := err == nil && answer.Results[0].Error == ""
 		dated := tr.Genesis().EpochAt(now)
 		tr.expect("accepted", p, accepted, "%+v, %v", answer, err)
@@ -154,7 +114,7 @@ func (tr *traffic) deliver(fingerprint []byte, to []peer) message {
 
 // follow audits each epoch in which m is held, in the middle of the next. A report is sent anew
 // to a new roster, and the epoch after must not inherit that one if it has expired; so that is audited too.
-func (tr *traffic) follow(m message) {
+func (tr *mail) follow(m message) {
 	if len(m.holders) == 0 {
 		return
 	}
@@ -170,7 +130,7 @@ func (tr *traffic) follow(m message) {
 	}
 }
 
-func (tr *traffic) audit(m message, epoch uint64) {
+func (tr *mail) audit(m message, epoch uint64) {
 	// A holder must have been counted unless it was killed, perhaps before it sent.
 	var must, may []uint32
 	for id, h := range m.holders {
@@ -181,7 +141,7 @@ func (tr *traffic) audit(m message, epoch uint64) {
 		may = append(may, uint32(id))
 		if !p.down && epoch >= h.promised {
 			must = append(must, uint32(id))
-			tr.running.Go(func() { tr.awaitSaved(p, m.fingerprint, epoch) })
+			tr.Go(func() { tr.awaitSaved(p, m.fingerprint, epoch) })
 		}
 	}
 	for id := range m.unsure {
@@ -192,7 +152,7 @@ func (tr *traffic) audit(m message, epoch uint64) {
 	askers := slices.DeleteFunc(tr.serving(epoch), func(p peer) bool { return !p.member(epoch + 2) })
 	p := askers[rand.IntN(len(askers))]
 	asked := tr.now()
-	tally, err := p.api.Tally(tr.ctx, m.fingerprint, "", epoch)
+	tally, err := p.api.Tally(tr.Ctx, m.fingerprint, "", epoch)
 	count := -1
 	if tally.Count != nil {
 		count = *tally.Count
@@ -206,7 +166,7 @@ func (tr *traffic) audit(m message, epoch uint64) {
 	tr.countsMu.Unlock()
 
 	threshold := tr.Roster().Sizes.Need
-	item, err := p.api.Lookup(tr.ctx, m.fingerprint, "")
+	item, err := p.api.Lookup(tr.Ctx, m.fingerprint, "")
 	switch most := len(m.holders) + len(m.unsure); {
 	case len(must) >= threshold:
 		tr.expect("listed", p, item.Status == client.Popular && 4*item.Count >= 3*len(must) && item.Count <= most, "%d holders in epoch %d gave %+v (%v)", len(must), epoch, item, err)
@@ -217,13 +177,13 @@ func (tr *traffic) audit(m message, epoch uint64) {
 
 // awaitSaved checks that a report is saved while its holder still sends it, by a
 // majority of a committee of that epoch's own roster, and with a date in that epoch or the one before.
-func (tr *traffic) awaitSaved(p peer, fingerprint string, epoch uint64) {
+func (tr *mail) awaitSaved(p peer, fingerprint string, epoch uint64) {
 	deadline := tr.at(epoch+rules.Hold, 0.5)
-	report, err := p.api.Report(tr.ctx, fingerprint, "", epoch)
+	report, err := p.api.Report(tr.Ctx, fingerprint, "", epoch)
 	version := tr.versionIn(epoch)
 	for (report.State == client.Pending || report.RosterVersion < version) && time.Now().Before(deadline) {
 		time.Sleep(watchEvery)
-		report, err = p.api.Report(tr.ctx, fingerprint, "", epoch)
+		report, err = p.api.Report(tr.Ctx, fingerprint, "", epoch)
 	}
 	signers := map[uint32]bool{}
 	stranger := slices.ContainsFunc(report.Receipts, func(r client.Receipt) bool {
@@ -241,13 +201,13 @@ func within(some, all []uint32) bool {
 }
 
 // watch asks every serving peer for its standing once.
-func (tr *traffic) watch(lastEpoch map[int]uint64) {
+func (tr *mail) watch(lastEpoch map[int]uint64) {
 	peers := tr.serving(tr.epoch())
 	var stale []string
 	for _, p := range peers {
 		// Clocks may be 2 s apart, so a peer may be that late with an epoch.
 		due := tr.Genesis().EpochAt(time.Now().Add(-2 * time.Second))
-		status, err := p.api.Status(tr.ctx)
+		status, err := p.api.Status(tr.Ctx)
 		if tr.disturbed(p) || !p.member(tr.epoch()) {
 			continue
 		}
@@ -257,5 +217,5 @@ func (tr *traffic) watch(lastEpoch map[int]uint64) {
 		due, lastEpoch[p.id] = max(due, lastEpoch[p.id]), status.Epoch
 		tr.expect("epoch", p, status.Epoch >= due, "it is in epoch %d, and should be in %d (%v)", status.Epoch, due, err)
 	}
-	tr.expect("stale", tr.peer(steady), float64(len(stale)) <= max(1, wave*float64(len(peers))), "%d of %d are stale, such as %q", len(stale), len(peers), stale[:min(3, len(stale))])
+	tr.ExpectNoWave(fmt.Sprintf("epoch %.2f", tr.now()), stale, len(peers))
 }

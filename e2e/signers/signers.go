@@ -2,6 +2,7 @@
 package signers
 
 import (
+	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -22,17 +23,6 @@ func Sign(g *genesis.Genesis, dir string, r *roster.Roster) (*roster.Roster, err
 }
 
 // SignWith is Sign for authorities whose keys are at hand.
-func SignWith(g *genesis.Genesis, authorities []*sig.PrivateKey, r *roster.Roster) (_ *roster.Roster, err error) {
-	net := sig.NewNetwork(g.ID())
-	for _, key := range authorities[:g.Quorum] {
-		if r, err = r.Draw(&g.Policy, net, key); err != nil {
-			return nil, err
-		}
-	}
-	for _, key := range authorities[:g.Quorum] {
-		if r, err = r.Sign(&g.Policy, net, key); err != nil {
-			return nil, err
-		}
-	}
-	return r, nil
+func SignWith(g *genesis.Genesis, authorities []*sig.PrivateKey, r *roster.Roster) (*roster.Roster, error) {
+	return founding.SignWith(r, &g.Policy, sig.NewNetwork(g.ID()), authorities)
 }

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +15,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/authority/service"
 	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
@@ -53,6 +57,10 @@ func newVote(dir *string) *cobra.Command {
   add-source CARD
   retire-source KEY
   protocol NUMBER           the lowest protocol version that a link may speak
+  quorum NUMBER             how many authorities must sign a version
+  schemes NAME[,NAME]       the evidence to accept, the default first: claim, stamp
+  thresholds POPULAR[,RARE] as shares, such as 0.01,0.004; 0 is the default
+  size NAME=NUMBER          another size; this vote stands for every version, until it is withdrawn
 
 A CARD may stand for its KEY.`,
 		Example: "  tallyfold authority vote add-authority card.json",
@@ -68,6 +76,13 @@ A CARD may stand for its KEY.`,
 			}
 			if withdraw {
 				return os.Remove(service.MotionPath(*dir, c))
+			}
+			latest := folder.Roster(0)
+			if latest == nil {
+				return errors.New("the first roster is not signed yet; vote once it is")
+			}
+			if err := change.NewBase(folder.Genesis, folder.Network, latest).CheckMotion(c); err != nil {
+				return err
 			}
 			if err := service.Vote(*dir, c); err != nil {
 				return err
@@ -85,20 +100,37 @@ func parseMotion(folder *remote.Folder, kind change.Kind, subject string) (c cha
 	switch kind {
 	case change.Expel:
 		c.Key, err = keyOfPeer(folder, subject)
-		return c, err
 	case change.AddAuthority, change.RemoveAuthority:
 		c.Key, err = keyOrCard(subject, card.Authority)
 	case change.AddSource, change.RetireSource:
 		c.Key, err = keyOrCard(subject, card.Source)
-	case change.RaiseProtocol:
-		c.Protocol, err = strconv.Atoi(subject)
+	case change.RaiseProtocol, change.SetQuorum:
+		c.Number, err = strconv.Atoi(subject)
+	case change.SetSchemes:
+		c.Schemes = subject
+	case change.SetThresholds:
+		popular, rare, _ := strings.Cut(subject, ",")
+		if c.PopularPPM, err = parsePPM(popular); err == nil {
+			c.RarePPM, err = parsePPM(cmp.Or(rare, "0"))
+		}
+	case change.SetSize:
+		name, number, _ := strings.Cut(subject, "=")
+		c.Size = name
+		if c.Number, err = strconv.Atoi(number); err != nil {
+			err = fmt.Errorf("%q should be NAME=NUMBER, such as jury_size=200", subject)
+		}
 	default:
 		err = fmt.Errorf("there is no change %q; see `tallyfold authority vote --help`", kind)
 	}
-	if err == nil {
-		_, err = change.Amend(folder.Policy(), c)
-	}
 	return c, err
+}
+
+func parsePPM(text string) (int, error) {
+	share, err := strconv.ParseFloat(text, 64)
+	if err != nil || !(share >= 0 && share <= 1) {
+		return 0, fmt.Errorf("%q is not a share, from 0 to 1", text)
+	}
+	return int(math.Round(share * roster.Million)), nil
 }
 
 func keyOfPeer(folder *remote.Folder, text string) (sig.PublicKey, error) {

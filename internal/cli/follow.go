@@ -56,7 +56,7 @@ The flags go into DIR/node.toml. From then on "tallyfold run --dir DIR" starts t
 	return cmd
 }
 
-// prepare makes the folder a follower's, with every roster version that the member has.
+// prepare makes the folder a follower's, with the roster versions that the member has.
 func (o followOptions) prepare(ctx context.Context, out io.Writer, target string) error {
 	digits, address, _ := strings.Cut(target, "@")
 	id, err := hex.DecodeString(digits)
@@ -74,7 +74,7 @@ func (o followOptions) prepare(ctx context.Context, out io.Writer, target string
 	var g *genesis.Genesis
 	var chain *roster.Chain
 	err = link.FetchFiles(ctx, address, func(from io.Reader) (err error) {
-		g, chain, err = follower.ReadFiles(from, [32]byte(id))
+		g, chain, err = follower.ReadFiles(from, [32]byte(id), 1)
 		return err
 	})
 	if err != nil {

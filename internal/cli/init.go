@@ -32,7 +32,7 @@ type initOptions struct {
 	epoch       time.Duration
 	schemes     []string
 	quorum      int
-	sizeOptions
+	sizes       roster.Choices
 }
 
 func newInit() *cobra.Command {
@@ -53,7 +53,7 @@ run on this machine.`,
 	flags := cmd.Flags()
 	defaults := genesis.Defaults()
 	flags.DurationVar(&o.epoch, "epoch", defaults.Epoch, "the length of an epoch")
-	sizeFlags(cmd, &o.sizeOptions)
+	sizeFlags(cmd, &o.sizes)
 	flags.StringSliceVar(&o.schemes, "schemes", defaults.Schemes, "the evidence to accept, the default first: claim, stamp")
 	flags.IntVar(&o.quorum, "quorum", 0, "how many authorities must sign a roster (default: 2 of 3, 3 of 4, 4 of 5 or 6, 5 of 7, and so on)")
 	flags.IntVar(&o.local, "local", 0, "make a trial network of this many nodes on loopback")
@@ -86,7 +86,7 @@ func (o initOptions) foundLocal(out io.Writer) error {
 	config := func(i int) home.Config {
 		return home.Config{Listen: fmt.Sprintf("127.0.0.1:%d", o.port+portsApart*i), API: fmt.Sprintf("127.0.0.1:%d", o.port+portsApart*i+1)}
 	}
-	sizes, err := o.sizes(o.local)
+	sizes, err := o.sizes.Sizes(o.local)
 	if err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (o initOptions) foundFromCards(out io.Writer, paths []string) error {
 	if g.Quorum = o.quorum; o.quorum == 0 {
 		g.Quorum = agree.Quorum(len(g.Authorities))
 	}
-	sizes, err := o.sizes(len(members))
+	sizes, err := o.sizes.Sizes(len(members))
 	if err != nil {
 		return err
 	}

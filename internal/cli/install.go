@@ -70,16 +70,13 @@ func keepNetwork(dir string, g *genesis.Genesis, chain *roster.Chain) error {
 	if held, err := home.ReadGenesis(dir); err == nil && held.ID() != g.ID() {
 		return fmt.Errorf("%s belongs to network %.8x; use a new folder for %.8x", dir, held.ID(), g.ID())
 	}
-	held, _ := home.ReadRosters(dir) // A new folder has none.
-	for _, r := range held {
-		if offered := chain.Version(r.Version); offered != nil && offered.Digest() != r.Digest() {
-			return fmt.Errorf("%w: %s has another version %d; tell the authorities, who signed both", roster.ErrConflict, dir, r.Version)
+	if _, held, err := home.ReadChain(dir); err == nil { // A new folder has none.
+		if chain, err = held.Merge(chain); err != nil {
+			return fmt.Errorf("the rosters in %s are of another history; tell the authorities: %w", dir, err)
 		}
 	}
-	for version := uint64(len(held)) + 1; version <= chain.Latest().Version; version++ {
-		if err := home.WriteRoster(dir, chain.Version(version)); err != nil {
-			return err
-		}
+	if err := home.WriteChain(dir, chain); err != nil {
+		return err
 	}
 	return home.WriteGenesis(dir, g)
 }

@@ -38,8 +38,9 @@ func newJoin() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join INVITATION",
 		Short: "Join a network as a peer, and run the node",
-		Long: `Join makes a key, has the authorities check that they can reach this machine, applies,
-and waits for the roster version that admits it. Then it runs the node.
+		Long: `Join makes a key, starts the node, and applies to the authorities, who check that they can
+reach this machine. Within seconds the node answers lookups, as a follower does. It becomes
+a member by itself, when the roster version that admits it begins.
 
 It can be stopped and given again at any time. A founding peer, which is on the
 first roster, gives the link that init printed in place of an invitation.`,
@@ -47,10 +48,17 @@ first roster, gives the link that init printed in place of an invitation.`,
 	}
 	log := newLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := o.join(cmd.Context(), cmd.OutOrStdout(), args[0]); err != nil || o.noRun {
+		apply, err := o.prepare(cmd.Context(), cmd.OutOrStdout(), args[0])
+		if err != nil {
 			return err
 		}
-		return node.Run(cmd.Context(), o.dir, node.Options{Log: log.logger(cmd.ErrOrStderr())})
+		if !o.noRun {
+			return node.Run(cmd.Context(), o.dir, node.Options{Log: log.logger(cmd.ErrOrStderr()), Apply: apply})
+		}
+		if apply != nil {
+			_, err = apply(cmd.Context())
+		}
+		return err
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&o.dir, "dir", "node", "the node's folder, which is made if need be")
@@ -61,42 +69,55 @@ first roster, gives the link that init printed in place of an invitation.`,
 	return cmd
 }
 
-func (o joinOptions) join(ctx context.Context, out io.Writer, text string) error {
+// prepare makes the folder one that a node can run from, and returns its application, or nil if it is on the roster.
+func (o joinOptions) prepare(ctx context.Context, out io.Writer, text string) (node.Application, error) {
 	link, err := change.ParseLink(text)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	keys, err := keysOrNew(out, o.dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	folder, err := remote.Install(ctx, o.dir, keys[0], link)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	fmt.Fprintf(out, "Found network %x.\n", link.Network)
 
-	// A link alone admits nobody, so then any roster will do.
-	petition := remote.Petition{Key: keys[0], Granted: func(*roster.Roster) bool { return true }, Progress: progressTo(out)}
-	if folder.Roster(0) == nil {
+	if folder.Chain() == nil {
 		fmt.Fprintln(out, "Waiting for the authorities to sign the first roster.")
-		if err := folder.Ask(ctx, petition); err != nil {
-			return err
+		anyRoster := func(*roster.Roster) bool { return true }
+		if err := folder.Ask(ctx, remote.Petition{Key: keys[0], Granted: anyRoster, Progress: progressTo(out)}); err != nil {
+			return nil, err
 		}
 	}
-	if _, enrolled := findAny(folder.Roster(0), keys); !enrolled {
-		if link.Invitation == nil {
-			return fmt.Errorf("no key in %s is on the roster, and that link is not an invitation; ask one of the authorities for one", o.dir)
+	if _, enrolled := findAny(folder.Roster(0), keys); enrolled {
+		if err := o.saveFlags(); err != nil {
+			return nil, err
 		}
-		if err := o.apply(ctx, out, folder, keys[0], link.Invitation); err != nil {
-			return err
+		o.welcome(out, folder, keys)
+		return nil, nil
+	}
+	if link.Invitation == nil {
+		return nil, fmt.Errorf("no key in %s is on the roster, and that link is not an invitation; ask one of the authorities for one", o.dir)
+	}
+	c, config, err := o.settle(ctx, folder, keys[0])
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(out, "Applying as %s. Leave this running.\n", c.Address)
+	if !o.noRun {
+		fmt.Fprintf(out, "Meanwhile it answers lookups at http://%s, so you can connect your mail now: see `tallyfold milter --help`.\n", config.LocalAPI())
+	}
+	request := link.Invitation.Apply(folder.Network, c)
+	return func(ctx context.Context) (*roster.Chain, error) {
+		err := apply(ctx, out, folder, keys[0], request, config.Listen)
+		if err == nil {
+			o.welcome(out, folder, keys)
 		}
-	}
-	if err := o.saveFlags(); err != nil {
-		return err
-	}
-	o.welcome(out, folder, keys)
-	return nil
+		return folder.Chain(), err
+	}, nil
 }
 
 // saveFlags puts --listen and --api in the settings of a peer that had no need to apply, such as a founder.
@@ -142,20 +163,14 @@ func progressTo(out io.Writer) func(string) {
 }
 
 // apply answers the authorities' probes, in the node's place, until they have admitted it.
-func (o joinOptions) apply(ctx context.Context, out io.Writer, folder *remote.Folder, key *sig.PrivateKey, invitation *change.Invitation) error {
-	c, config, err := o.settle(ctx, folder, key)
-	if err != nil {
-		return err
-	}
-	listener, err := net.Listen("tcp", config.Listen)
+func apply(ctx context.Context, out io.Writer, folder *remote.Folder, key *sig.PrivateKey, request change.Change, listen string) error {
+	listener, err := net.Listen("tcp", listen)
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or name another with --listen", err)
 	}
 	defer listener.Close()
 	go remote.AnswerProbes(listener, key)
 
-	fmt.Fprintf(out, "Applying as %s. Leave this running until the authorities have voted.\n", c.Address)
-	request := invitation.Apply(folder.Network, c)
 	return folder.Ask(ctx, remote.Petition{Key: key, Request: &request, Progress: progressTo(out), Granted: func(r *roster.Roster) bool {
 		_, enrolled := r.Find(key.Public())
 		return enrolled
@@ -201,16 +216,16 @@ func everyInterface(address string) string {
 func (o joinOptions) welcome(out io.Writer, folder *remote.Folder, keys []*sig.PrivateKey) {
 	r := folder.Roster(0)
 	id, _ := findAny(r, keys)
-	for r.Version > 1 && id < folder.Roster(r.Version-1).NextID {
+	for r.Version > folder.Chain().Oldest().Version && id < folder.Roster(r.Version-1).NextID {
 		r = folder.Roster(r.Version - 1)
 	}
 	fmt.Fprintf(out, "This is peer %d of %d. It counts from %s.\n", id, folder.Roster(0).Len(), describeStart(folder, r))
 	if o.noRun {
 		fmt.Fprintf(out, "Next, start it, and keep it running: %s\n", howToStart(o.dir))
 	} else {
-		fmt.Fprintf(out, "It is starting now. Keep it running; to start it again: %s\n", howToStart(o.dir))
+		fmt.Fprintf(out, "Keep it running; to start it again: %s\n", howToStart(o.dir))
 	}
-	fmt.Fprintf(out, "Once it counts, check it with `tallyfold doctor --dir %s`, and connect your mail: see `tallyfold milter --help`.\n", o.dir)
+	fmt.Fprintf(out, "It answers lookups even before it counts. Check it with `tallyfold doctor --dir %s`, and connect your mail: see `tallyfold milter --help`.\n", o.dir)
 }
 
 func describeStart(folder *remote.Folder, r *roster.Roster) string {

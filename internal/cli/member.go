@@ -41,7 +41,7 @@ func forMember(cmd *cobra.Command, run func(m member, args []string) error) *cob
 		if m.folder.Roster(0) == nil || len(m.folder.Directory.Contacts()) == 0 {
 			return fmt.Errorf("%s knows of no authority's service; give it the network's link with `tallyfold install`, or ask an authority to draft the change", *dir)
 		}
-		if m.Member, m.key = remote.Place(m.folder, keys); m.key == nil {
+		if m.Member, m.key = remote.Place(m.folder.Chain(), keys); m.key == nil {
 			return fmt.Errorf("no key in %s is a peer's", *dir)
 		}
 		return run(m, args)

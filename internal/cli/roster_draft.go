@@ -22,9 +22,9 @@ type draftOptions struct {
 	api                      endpoint
 	dir, out                 string
 	join, leave, move, rekey []string
-	sizeOptions
-	policy policyOptions
-	within time.Duration
+	sizes                    roster.Choices
+	policy                   policyOptions
+	within                   time.Duration
 }
 
 func newRosterDraft() *cobra.Command {
@@ -53,7 +53,7 @@ Draft first asks a node for versions that DIR lacks, but works when none is runn
 	flags.StringArrayVar(&o.move, "move", nil, "give a peer a new address, as `ID=HOST:PORT`")
 	flags.StringArrayVar(&o.rekey, "rekey", nil, "give a peer the key and address on a new card, as `ID=CARD`")
 	policyFlags(cmd, &o.policy)
-	sizeFlags(cmd, &o.sizeOptions)
+	sizeFlags(cmd, &o.sizes)
 	withinFlag(cmd, &o.within)
 	return cmd
 }
@@ -82,12 +82,12 @@ func (o draftOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	if !cmd.Flags().Changed("popular") {
-		o.popular = d.Popular
+		o.sizes.Popular = d.Popular
 		if !cmd.Flags().Changed("rare") {
-			o.rare = d.Rare
+			o.sizes.Rare = d.Rare
 		}
 	}
-	if d.Sizes, err = o.sizes(d.Len()); err != nil {
+	if d.Sizes, err = o.sizes.Sizes(d.Len()); err != nil {
 		return err
 	}
 	r, err := d.Roster()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/internal/authority/agree"
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -27,7 +28,7 @@ func policyFlags(cmd *cobra.Command, o *policyOptions) {
 	flags := cmd.Flags()
 	flags.StringArrayVar(&o.addAuthorities, "add-authority", nil, "let the authority with this `CARD` sign later versions")
 	flags.StringArrayVar(&o.removeAuthorities, "remove-authority", nil, "remove the authority with this `KEY`")
-	flags.IntVar(&o.quorum, "quorum", 0, "how many authorities must sign later versions (default: as before, or if they change, just over half)")
+	flags.IntVar(&o.quorum, "quorum", 0, "how many authorities must sign later versions (default: as before, or if their number changes, as for init)")
 	flags.StringArrayVar(&o.addSources, "add-source", nil, "accept the stamps of the source with this `CARD`")
 	flags.StringArrayVar(&o.retireSources, "retire-source", nil, "no longer accept those of the source with this `KEY`")
 	flags.StringSliceVar(&o.schemes, "schemes", nil, "the evidence to accept, the default first: claim, stamp")
@@ -62,7 +63,7 @@ func (o policyOptions) apply(g *genesis.Genesis, d *roster.Draft) error {
 	if o.quorum != 0 {
 		p.Quorum = o.quorum
 	} else if len(p.Authorities) != len(before.Authorities) {
-		p.Quorum = len(p.Authorities)/2 + 1
+		p.Quorum = agree.Quorum(len(p.Authorities))
 	}
 	if o.schemes != nil {
 		p.Schemes = o.schemes

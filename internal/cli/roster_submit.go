@@ -71,10 +71,14 @@ func fetchRosters(ctx context.Context, api endpoint, dir string) (*roster.Chain,
 	for err == nil {
 		err = fetchNextRoster(ctx, node, dir, chain)
 	}
-	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusNotFound {
-		return chain, nil
+	if refusal, ok := errors.AsType[*client.Error](err); !ok || refusal.Code != http.StatusNotFound {
+		return nil, err
 	}
-	return nil, err
+	// A node that is not ready says so with an error, and its status all the same.
+	if status, _ := node.Status(ctx); status.RosterVersion > chain.Latest().Version {
+		return nil, fmt.Errorf("the node no longer keeps version %d; bring %s up to date with `tallyfold install`, from the node's folder", chain.Latest().Version+1, dir)
+	}
+	return chain, nil
 }
 
 func fetchNextRoster(ctx context.Context, node *client.Client, dir string, chain *roster.Chain) error {
@@ -89,5 +93,5 @@ func fetchNextRoster(ctx context.Context, node *client.Client, dir string, chain
 	if err := chain.Add(r); err != nil {
 		return err
 	}
-	return home.WriteRoster(dir, r)
+	return home.WriteChain(dir, chain)
 }

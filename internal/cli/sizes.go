@@ -3,8 +3,6 @@ package cli
 import (
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,51 +10,11 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
-// sizeOptions is what the authorities say about a version's sizes. The rest follows from its length.
-type sizeOptions struct {
-	popular, rare float64
-	chosen        map[string]int
-}
-
-func sizeFlags(cmd *cobra.Command, o *sizeOptions) {
+func sizeFlags(cmd *cobra.Command, o *roster.Choices) {
 	flags := cmd.Flags()
-	flags.Float64Var(&o.popular, "popular", 0, "the share of honest peers from which an item must be listed (default 0.005, or 5/N below 1,000 peers)")
-	flags.Float64Var(&o.rare, "rare", 0, "the share below which it must not be (default: two fifths of --popular)")
-	flags.StringToIntVar(&o.chosen, "size", nil, "override a size for this version, as `NAME=NUMBER`; the names are "+strings.Join(sizeNames(), ", "))
-}
-
-func sizeNames() (names []string) {
-	for _, f := range new(roster.Sizes).Fields() {
-		names = append(names, f.Name)
-	}
-	return names
-}
-
-// sizes returns the sizes for n peers, if they are valid.
-func (o sizeOptions) sizes(n int) (roster.Sizes, error) {
-	for _, name := range slices.Sorted(maps.Keys(o.chosen)) {
-		if !slices.Contains(sizeNames(), name) {
-			return roster.Sizes{}, fmt.Errorf("there is no size %q; choose from %s", name, strings.Join(sizeNames(), ", "))
-		}
-	}
-	for _, share := range []float64{o.popular, o.rare} {
-		if !(share >= 0 && share <= 1) {
-			return roster.Sizes{}, fmt.Errorf("--popular and --rare are shares, from 0 to 1; %v is not", share)
-		}
-	}
-	s := roster.DefaultSizes(n, o.popular, o.rare)
-	if rate := o.chosen["rate_ppm"]; rate > 0 && rate <= roster.Million {
-		s = s.WithRate(n, rate)
-	}
-	for _, f := range s.Fields() {
-		if value, ok := o.chosen[f.Name]; ok {
-			*f.Value = value
-		}
-	}
-	if safe := roster.SafeLinks(n); s.Links < safe {
-		return roster.Sizes{}, fmt.Errorf("with %d links, liars would be most of too many peers' neighbours; %d peers need %d", s.Links, n, safe)
-	}
-	return s, s.Validate(n)
+	flags.Float64Var(&o.Popular, "popular", 0, "the share of honest peers from which an item must be listed (default 0.005, or 5/N below 1,000 peers)")
+	flags.Float64Var(&o.Rare, "rare", 0, "the share below which it must not be (default: two fifths of --popular)")
+	flags.StringToIntVar(&o.Overrides, "size", nil, "override a size for this version, as `NAME=NUMBER`; the names are "+strings.Join(roster.SizeNames(), ", "))
 }
 
 // describeSizes prints what r's sizes mean, and each that does not follow from its length and thresholds.

@@ -1,106 +1,36 @@
 package follower
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
-	"sync"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// Files writes all that a follower needs to begin: genesis.json, the first roster, and each later version's
-// difference from the one before. Each comes after its length in four bytes, and a length of 0 ends them.
-//
-// Strangers ask for them, so whatever takes long to work out is kept. It is safe for concurrent use.
-type Files struct {
-	mu          sync.Mutex
-	firstSize   int64
-	differences [][]byte
-}
-
-// Write writes a network's files.
-func (f *Files) Write(w io.Writer, g *genesis.Genesis, rosters []*roster.Roster) error {
-	firstSize, differences := f.prepare(rosters)
-	if err := writePart(w, g.Encode()); err != nil {
+// WriteFiles writes all that a follower needs to begin: genesis.json, and then the chain of rosters.
+func WriteFiles(w io.Writer, g *genesis.Genesis, chain *roster.Chain) error {
+	if err := roster.WriteParts(w, g.Encode()); err != nil {
 		return err
 	}
-	// The first roster can be 50 MB, so it is never held whole.
-	if err := binary.Write(w, binary.BigEndian, uint32(firstSize)); err != nil {
-		return err
-	}
-	if _, err := rosters[0].WriteTo(w); err != nil {
-		return err
-	}
-	for _, difference := range differences {
-		if err := writePart(w, difference); err != nil {
-			return err
-		}
-	}
-	return writePart(w, nil)
+	return chain.Send(w)
 }
 
-func (f *Files) prepare(rosters []*roster.Roster) (firstSize int64, differences [][]byte) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.firstSize == 0 {
-		f.firstSize, _ = rosters[0].WriteTo(io.Discard)
+// ReadFiles is the inverse of WriteFiles. It believes only what follows from the network's id.
+// It fails early, with roster.ErrOld, if the files do not reach the version that is wanted.
+func ReadFiles(from io.Reader, network [32]byte, wanted uint64) (*genesis.Genesis, *roster.Chain, error) {
+	part, err := roster.ReadPart(from, genesis.MaxSize)
+	if err != nil {
+		return nil, nil, err
 	}
-	for i := len(f.differences) + 1; i < len(rosters); i++ {
-		f.differences = append(f.differences, rosters[i].Difference(rosters[i-1]))
-	}
-	return f.firstSize, f.differences
-}
-
-func writePart(w io.Writer, part []byte) error {
-	_, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(part))), part...))
-	return err
-}
-
-// ReadFiles is the inverse of Files.Write. It believes only what follows from the network's id.
-func ReadFiles(from io.Reader, network [32]byte) (*genesis.Genesis, *roster.Chain, error) {
-	g, err := readPart(from, genesis.MaxSize, genesis.Decode)
+	g, err := genesis.Decode(part)
 	if err != nil {
 		return nil, nil, err
 	}
 	if g.ID() != network {
 		return nil, nil, fmt.Errorf("it belongs to another network, %x", g.ID())
 	}
-	first, err := readPart(from, roster.MaxSize, roster.Decode)
-	if err != nil {
-		return nil, nil, err
-	}
-	chain, err := roster.NewChain(g, sig.NewNetwork(network), first)
-	for err == nil {
-		var next *roster.Roster
-		if next, err = readPart(from, roster.MaxDifference, chain.Rebuild); err == nil {
-			err = chain.Add(next)
-		}
-	}
-	if !errors.Is(err, errEnd) {
-		return nil, nil, err
-	}
-	return g, chain, nil
-}
-
-var errEnd = errors.New("the files end")
-
-func readPart[T any](from io.Reader, limit uint32, decode func([]byte) (*T, error)) (*T, error) {
-	var size uint32
-	switch err := binary.Read(from, binary.BigEndian, &size); {
-	case err != nil:
-		return nil, fmt.Errorf("it sent too little: %w", err)
-	case size == 0:
-		return nil, errEnd
-	case size > limit:
-		return nil, fmt.Errorf("it offers a file of %d bytes, and the limit is %d", size, limit)
-	}
-	part := make([]byte, size)
-	if _, err := io.ReadFull(from, part); err != nil {
-		return nil, fmt.Errorf("it sent too little: %w", err)
-	}
-	return decode(part)
+	chain, err := roster.Receive(from, g, sig.NewNetwork(network), wanted)
+	return g, chain, err
 }

@@ -55,10 +55,11 @@ var _ peer.Machine = (*Follower)(nil)
 
 // New starts a follower from what its log holds. It uses none of cfg's keys.
 func New(cfg peer.Config, now clock.Time) (*Follower, error) {
-	rosters, err := roster.NewChain(cfg.Genesis, cfg.Network, cfg.Rosters...)
+	rosters, err := roster.Resume(cfg.Genesis, cfg.Network, cfg.Changes, cfg.Rosters)
 	if err != nil {
 		return nil, err
 	}
+	cfg.Rosters = nil // Only the chain keeps them, so that old ones can be freed.
 	f := &Follower{
 		cfg: cfg, rosters: rosters, random: rand.New(rand.NewChaCha8(cfg.Seed)), disk: store.New(cfg.Log),
 		links: route.NewLinks(), survey: route.NewSurvey(), hosts: hosts{bannedUntil: map[roster.ID]time.Duration{}},
@@ -275,6 +276,9 @@ func (f *Follower) Roster(version uint64) *roster.Roster {
 	}
 	return f.rosters.Version(version)
 }
+
+// Chain returns a copy of the versions that are kept.
+func (f *Follower) Chain() *roster.Chain { return f.rosters.Clone() }
 
 // List returns the popular list.
 func (f *Follower) List() *list.List { return f.feed.List }

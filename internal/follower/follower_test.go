@@ -248,21 +248,21 @@ func TestFilesAreBelievedOnlyIfTheyFollowFromTheID(t *testing.T) {
 	first := rulestest.NewWith(sig.NewEd25519(), 5)
 	second := first.Next(9)
 	var files bytes.Buffer
-	if err := new(Files).Write(&files, first.Genesis, []*roster.Roster{first.Roster, second.Roster}); err != nil {
+	if err := WriteFiles(&files, first.Genesis, rulestest.Must(roster.NewChain(first.Genesis, first.Network, first.Roster, second.Roster))); err != nil {
 		t.Fatal(err)
 	}
 	whole, id := files.Bytes(), first.Genesis.ID()
-	if _, chain, err := ReadFiles(bytes.NewReader(whole), id); err != nil || chain.Latest().Digest() != second.Roster.Digest() {
+	if _, chain, err := ReadFiles(bytes.NewReader(whole), id, 1); err != nil || chain.Latest().Digest() != second.Roster.Digest() {
 		t.Fatal(err)
 	}
-	if _, _, err := ReadFiles(bytes.NewReader(whole), [32]byte{1}); err == nil {
+	if _, _, err := ReadFiles(bytes.NewReader(whole), [32]byte{1}, 1); err == nil {
 		t.Error("another network's files were taken")
 	}
 	for at := len(first.Genesis.Encode()) + 8; at < len(whole)-4; at += 37 {
 		changed := bytes.Clone(whole)
 		changed[at] ^= 1
-		_, _, changedErr := ReadFiles(bytes.NewReader(changed), id)
-		_, _, cutErr := ReadFiles(bytes.NewReader(whole[:at]), id)
+		_, _, changedErr := ReadFiles(bytes.NewReader(changed), id, 1)
+		_, _, cutErr := ReadFiles(bytes.NewReader(whole[:at]), id, 1)
 		if changedErr == nil || cutErr == nil {
 			t.Errorf("at byte %d: changed: %v; cut: %v", at, changedErr, cutErr)
 		}

@@ -31,14 +31,14 @@ type mesh interface {
 
 // surroundings is all that a driver touches besides its machine.
 type surroundings struct {
-	genesis    *genesis.Genesis
-	now        func() clock.Time
-	mesh       mesh
-	syncLog    func() error
-	keepRoster func(*roster.Roster)       // for each new version
-	saveRoster func(*roster.Roster) error // the part of that which a client must wait for
-	allowed    *allow.File
-	log        *slog.Logger
+	genesis     *genesis.Genesis
+	now         func() clock.Time
+	mesh        mesh
+	syncLog     func() error
+	keepRoster  func(*roster.Roster) // for each new version
+	saveRosters func() error         // the part of that which a client must wait for
+	allowed     *allow.File
+	log         *slog.Logger
 }
 
 // driver runs a machine on two goroutines, one that ticks and one that waits

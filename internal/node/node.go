@@ -18,7 +18,6 @@ import (
 	"sync"
 	"syscall"
 
-	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/follower"
@@ -44,7 +43,12 @@ type Options struct {
 	Disk func(dir string) wal.FS
 	// Profile serves Go's profiles under /debug/pprof/, beside the API.
 	Profile bool
+	// Apply, if set, runs beside a node that is not yet a member, and has ended before the node listens for links.
+	Apply Application
 }
+
+// An Application asks for a place on the roster, and returns a chain that has it. If it fails, the node stops.
+type Application func(context.Context) (*roster.Chain, error)
 
 // ProfileEnv names a variable that, when not empty, sets Options.Profile.
 const ProfileEnv = "TALLYFOLD_PPROF"
@@ -56,19 +60,22 @@ type node struct {
 	driver *driver
 	ports  *ports
 	local  api.Local
-	files  follower.Files
+
+	role      role
+	newRoster broadcast
+	stop      context.CancelCauseFunc
 }
 
 // Run runs the node in dir until ctx is done. It rereads its keys on SIGHUP.
 func Run(ctx context.Context, dir string, opts Options) error {
 	for {
-		if err := runUnderOneID(ctx, dir, opts); !errors.Is(err, remote.ErrReturned) {
+		if err := runInOneRole(ctx, dir, &opts); !errors.Is(err, errStartAgain) {
 			return err
 		}
 	}
 }
 
-func runUnderOneID(ctx context.Context, dir string, opts Options) error {
+func runInOneRole(ctx context.Context, dir string, opts *Options) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
@@ -98,13 +105,20 @@ func runUnderOneID(ctx context.Context, dir string, opts Options) error {
 	}
 	defer log.Close()
 	now := newClock()
-	machine, err := newMachine(h, log, now(), opts)
+	n := &node{home: h, log: opts.Log, local: local}
+	machine, err := n.newMachine(log, now(), opts)
 	if err != nil {
 		return err
 	}
+	if n.role.member {
+		opts.Apply = nil
+	}
 	debug.FreeOSMemory() // Checking and laying out a large roster leaves much garbage.
-	n := &node{home: h, log: opts.Log, local: local}
-	mesh, err := link.Listen(link.Config{Address: h.Config.Listen, DialPorts: h.Config.DialPorts, Network: h.Genesis.ID(), Files: n.writeFiles})
+	links := link.Config{DialPorts: h.Config.DialPorts, Network: h.Genesis.ID(), Files: n.writeFiles}
+	if n.role.member {
+		links.Address = h.Config.Listen
+	}
+	mesh, err := link.Listen(links)
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change listen in node.toml", err)
 	}
@@ -116,30 +130,58 @@ func runUnderOneID(ctx context.Context, dir string, opts Options) error {
 
 	n.driver = newDriver(machine, surroundings{
 		genesis: h.Genesis, now: now, mesh: mesh, syncLog: log.Sync,
-		keepRoster: n.keepRoster, saveRoster: h.SaveRoster, allowed: allowed, log: n.log,
+		keepRoster: n.keepRoster, saveRosters: n.saveRosters, allowed: allowed, log: n.log,
 	})
 	if n.ports, err = openPorts(h, n.driver, local.Past); err != nil {
 		return errors.Join(err, clients.Close())
 	}
-	n.log.Info("started", "version", program.Version(), "dir", dir, "listen", h.Config.Listen, "api", "http://"+clients.Addr().String())
+	n.log.Info("started", "version", program.Version(), "dir", dir, "member", n.role.member, "listen", links.Address, "api", "http://"+clients.Addr().String())
 	defer n.log.Info("stopped")
 	// To systemd, ready means listening: an epoch may be long in coming, and mail must not wait for it.
 	n.notifyReady()
-	ctx, attended := n.attend(ctx)
-	return errors.Join(n.run(ctx, clients, hangups, opts), attended(), log.Sync())
+	return n.runUntilStopped(ctx, clients, hangups, *opts, log)
 }
 
-// newMachine replays the log.
-func newMachine(h *home.Home, log *wal.Log, now clock.Time, opts Options) (peer.Machine, error) {
+// runUntilStopped returns errStartAgain, a failure, or nil if it was asked to stop.
+func (n *node) runUntilStopped(ctx context.Context, clients net.Listener, hangups <-chan os.Signal, opts Options, log *wal.Log) error {
+	ctx, n.stop = context.WithCancelCause(ctx)
+	var attending sync.WaitGroup
+	n.attend(ctx, &attending, opts.Apply)
+	err := n.run(ctx, clients, hangups, opts)
+	n.stop(nil)
+	attending.Wait()
+	if err := errors.Join(err, log.Sync()); err != nil {
+		return err
+	}
+	if failed, ok := errors.AsType[failure](context.Cause(ctx)); ok {
+		return failed.error
+	}
+	if errors.Is(context.Cause(ctx), errStartAgain) {
+		return errStartAgain
+	}
+	return nil
+}
+
+// newMachine settles the node's role, and replays the log.
+func (n *node) newMachine(log *wal.Log, now clock.Time, opts *Options) (peer.Machine, error) {
 	if opts.Signatures == nil {
 		opts.Signatures = sig.NewEd25519()
 	}
+	h, epoch := n.home, n.home.Genesis.EpochAt(now.Wall)
 	cfg := peer.Config{
 		Genesis: h.Genesis, Network: sig.NewNetworkWith(h.Genesis.ID(), opts.Signatures),
-		Rosters: h.Rosters, Keys: h.Keys, Log: log,
+		Rosters: h.Rosters, Changes: h.Changes, Keys: h.Keys, Log: log,
 	}
+	h.Rosters = nil // Or they could never be freed.
 	rand.Read(cfg.Seed[:])
-	if h.Config.Follower {
+	chain, err := roster.Resume(cfg.Genesis, cfg.Network, cfg.Changes, cfg.Rosters)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", h.Dir, err)
+	}
+	if n.role = roleIn(epoch, chain, h.Keys, opts.Apply != nil); !n.role.member {
+		if !h.Config.Follower {
+			n.log.Warn("this node is not a member yet; until it is, it answers lookups as a follower, and its mail does not count")
+		}
 		return follower.New(cfg, now)
 	}
 	machine, err := peer.New(cfg, now)
@@ -149,7 +191,7 @@ func newMachine(h *home.Home, log *wal.Log, now clock.Time, opts Options) (peer.
 	if opts.Wrap != nil {
 		return opts.Wrap(machine, cfg)
 	}
-	return machine, nil
+	return n.role.welcome(machine, h.Genesis, epoch), nil
 }
 
 // run returns when nothing is using the machine any more.
@@ -177,14 +219,6 @@ func (n *node) run(ctx context.Context, clients net.Listener, hangups <-chan os.
 		handler = withProfiles(handler)
 	}
 	return serve(ctx, clients, n.home.Gate.Wrap(handler), n.log)
-}
-
-func (n *node) keepRoster(r *roster.Roster) {
-	n.log.Info("new roster", "version", r.Version, "from_epoch", r.FromEpoch, "peers", r.Len())
-	if err := n.home.SaveRoster(r); err != nil {
-		n.log.Error("could not keep the roster; after a restart it will have to come from other peers again", "error", err)
-	}
-	n.rereadKeys() // It may name a key that was put in place since the start.
 }
 
 func (n *node) rereadKeys() {

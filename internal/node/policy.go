@@ -1,14 +1,11 @@
 package node
 
-// This file has what the daemon takes from the roster: the policy in force, and what guests fetch.
+// This file has what the daemon takes from the roster: the policy in force.
 
 import (
-	"io"
-
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/genesis"
-	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // keepPolicy puts in force the policy of the roster version that governs the clock's epoch. The caller holds mu.
@@ -20,13 +17,3 @@ func (d *driver) keepPolicy(now clock.Time) {
 }
 
 func (d *driver) Policy() *genesis.Policy { return d.policy.Load() }
-
-func (n *node) writeFiles(w io.Writer) error {
-	var rosters []*roster.Roster
-	n.driver.With(func(_ clock.Time, m peer.Machine) {
-		for version := range m.Roster(0).Version {
-			rosters = append(rosters, m.Roster(version+1))
-		}
-	})
-	return n.files.Write(w, n.home.Genesis, rosters)
-}

@@ -49,7 +49,7 @@ func (d *driver) AwaitDurable(ctx context.Context, mark peer.Mark) error {
 	}
 }
 
-func (d *driver) KeepRoster(r *roster.Roster) error { return d.saveRoster(r) }
+func (d *driver) KeepRosters() error { return d.saveRosters() }
 
 func (d *driver) Tally(ctx context.Context, item evidence.Item, epoch uint64) (peer.Tally, error) {
 	answer := make(chan peer.Tally, 1) // The tick never waits for an asker.

@@ -62,6 +62,9 @@ func decode[T client.Certificate | client.Report](data []byte, check func(T) (st
 // under returns the rules under a roster version.
 func (v Verifier) under(version uint64) (*rules.Version, error) {
 	r := v.rosters.Version(version)
+	if version > 0 && version < v.rosters.Oldest().Version {
+		return nil, fmt.Errorf("it needs roster %d, which this folder no longer keeps; name a copy of genesis.json and rosters/ from that time", version)
+	}
 	if r == nil {
 		return nil, fmt.Errorf("it needs roster %d, which is not here; try `tallyfold roster fetch`", version)
 	}

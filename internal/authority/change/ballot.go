@@ -131,8 +131,8 @@ func (b *Base) dropped(ballots []Ballot) (drops []Change) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(witnesses)) {
-		if key, enrolled := b.Roster.Key(id); enrolled && witnesses[id] >= Quorum(b.Policy) {
-			drops = append(drops, Change{Kind: Drop, Key: key})
+		if m, enrolled := b.Roster.Member(id); enrolled && witnesses[id] >= Quorum(b.Policy) {
+			drops = append(drops, Change{Kind: Drop, Key: m.Key, Address: m.Address})
 		}
 	}
 	return drops

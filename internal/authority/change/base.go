@@ -3,7 +3,6 @@ package change
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"tallyfold.org/tallyfold/internal/authority/agree"
 	"tallyfold.org/tallyfold/internal/network/card"
@@ -83,28 +82,4 @@ func (b *Base) checkCard(c *card.Card) error {
 		return fmt.Errorf("a key on the card is on roster %d already", b.Roster.Version)
 	}
 	return card.CheckAddress(c.Address)
-}
-
-// Amend returns the policy that a change makes of p, unless it makes no difference or no valid policy.
-func Amend(p *genesis.Policy, c Change) (*genesis.Policy, error) {
-	p = p.Clone()
-	authority, source := slices.Index(p.Authorities, c.Key), slices.Index(p.Sources, c.Key)
-	named := c.Key != sig.PublicKey{}
-	switch {
-	case c.Kind == AddAuthority && named && authority < 0:
-		p.Authorities = append(p.Authorities, c.Key)
-		p.Quorum = agree.Quorum(len(p.Authorities))
-	case c.Kind == RemoveAuthority && authority >= 0:
-		p.Authorities = slices.Delete(p.Authorities, authority, authority+1)
-		p.Quorum = agree.Quorum(len(p.Authorities))
-	case c.Kind == AddSource && named && source < 0:
-		p.Sources = append(p.Sources, c.Key)
-	case c.Kind == RetireSource && named && source >= 0:
-		p.Sources[source] = sig.PublicKey{}
-	case c.Kind == RaiseProtocol && c.Protocol > p.Protocol:
-		p.Protocol = c.Protocol
-	default:
-		return nil, fmt.Errorf("%v would change nothing", c)
-	}
-	return p, p.Validate()
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 
 	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
@@ -26,7 +27,7 @@ const (
 	Rekey  Kind = "rekey" // to the keys on Card
 )
 
-// Drop removes a peer for its absence.
+// Drop removes the peer at Address for its absence.
 const Drop Kind = "drop"
 
 // What the authorities' operators may vote for.
@@ -36,27 +37,49 @@ const (
 	RemoveAuthority Kind = "remove-authority"
 	AddSource       Kind = "add-source"
 	RetireSource    Kind = "retire-source"
-	RaiseProtocol   Kind = "protocol" // to Protocol
+	RaiseProtocol   Kind = "protocol"   // to Number
+	SetQuorum       Kind = "quorum"     // to Number
+	SetSchemes      Kind = "schemes"    // to Schemes
+	SetThresholds   Kind = "thresholds" // to PopularPPM and RarePPM
+	SetSize         Kind = "size"       // the one named Size, to Number
 )
 
 // Change is one difference between a version and the next.
 type Change struct {
-	Kind     Kind          `json:"kind"`
-	Key      sig.PublicKey `json:"key,omitzero"` // of the peer, authority or source concerned
-	Card     *card.Card    `json:"card,omitempty"`
-	Pass     *Pass         `json:"pass,omitempty"`
-	Address  string        `json:"address,omitempty"`
-	Protocol int           `json:"protocol,omitempty"`
+	Kind    Kind          `json:"kind"`
+	Key     sig.PublicKey `json:"key,omitzero"` // of the peer, authority or source concerned
+	Card    *card.Card    `json:"card,omitempty"`
+	Pass    *Pass         `json:"pass,omitempty"`
+	Address string        `json:"address,omitempty"`
+
+	Number  int    `json:"number,omitempty"`
+	Size    string `json:"size,omitempty"`    // a name among roster.Sizes.Fields
+	Schemes string `json:"schemes,omitempty"` // with commas between them
+	// These are as for roster.DefaultSizes, but in millionths.
+	PopularPPM int `json:"popular_ppm,omitempty"`
+	RarePPM    int `json:"rare_ppm,omitempty"`
 }
 
 // Encode returns the change as JSON, which is the same for equal changes.
 func (c Change) Encode() []byte { return encode(c) }
 
 func (c Change) String() string {
-	if c.Kind == RaiseProtocol {
-		return fmt.Sprintf("%s %d", c.Kind, c.Protocol)
+	switch c.Kind {
+	case RaiseProtocol, SetQuorum:
+		return fmt.Sprintf("set %s %d", c.Kind, c.Number)
+	case SetSchemes:
+		return fmt.Sprintf("set %s %s", c.Kind, c.Schemes)
+	case SetThresholds:
+		popular, rare := c.thresholds()
+		return fmt.Sprintf("set %s %g,%g", c.Kind, popular, rare)
+	case SetSize:
+		return fmt.Sprintf("set %s %s=%d", c.Kind, c.Size, c.Number)
 	}
 	return fmt.Sprintf("%s %v", c.Kind, c.Key)
+}
+
+func (c Change) thresholds() (popular, rare float64) {
+	return float64(c.PopularPPM) / roster.Million, float64(c.RarePPM) / roster.Million
 }
 
 func encode(value any) []byte {

@@ -56,6 +56,48 @@ func TestCount(t *testing.T) {
 	}
 }
 
+func TestMotionsOnParameters(t *testing.T) {
+	w := authoritytest.New(t, 4, 20)
+	thresholds := change.Change{Kind: change.SetThresholds, PopularPPM: 500_000}
+	size := func(name string, number int) change.Change {
+		return change.Change{Kind: change.SetSize, Size: name, Number: number}
+	}
+	source, stamps := change.Change{Kind: change.AddSource, Key: authoritytest.Key("source").Public()}, change.Change{Kind: change.SetSchemes, Schemes: "stamp,claim"}
+	for _, tc := range []struct {
+		name    string
+		motions []change.Change
+		want    string // schemes, quorum, need and jury size; or "" for no version
+	}{
+		{"thresholds", []change.Change{thresholds}, "[claim] 3 7 20"},
+		{"thresholds that cannot be told apart", []change.Change{{Kind: change.SetThresholds, PopularPPM: 10}}, ""},
+		{"the thresholds that it has", []change.Change{{Kind: change.SetThresholds}}, ""},
+		{"a size", []change.Change{size("jury_size", 15)}, "[claim] 3 4 15"},
+		{"the size that it has", []change.Change{size("jury_size", 20)}, ""},
+		{"a size that suits only the new thresholds", []change.Change{size("need", 6), thresholds}, "[claim] 3 6 20"},
+		{"sizes that cannot be, beside one that can", []change.Change{size("need", 6), size("girth", 1), size("jury_size", 15)}, "[claim] 3 4 15"},
+		{"stamps without a source", []change.Change{stamps}, ""},
+		{"stamps with one", []change.Change{stamps, source}, "[stamp claim] 3 4 20"},
+		{"a higher quorum", []change.Change{{Kind: change.SetQuorum, Number: 4}}, "[claim] 4 4 20"},
+		{"one that a liar could fork", []change.Change{{Kind: change.SetQuorum, Number: 2}}, ""},
+	} {
+		var ballots []change.Ballot
+		for _, key := range w.Authorities[:3] {
+			ballots = append(ballots, w.Sign(key, change.Ballot{Changes: tc.motions}))
+		}
+		got := ""
+		if outcome, err := w.Count(change.Bundle(ballots)); err == nil {
+			policy, sizes := outcome.Draft.PolicyUnder(w.Genesis), outcome.Draft.Sizes
+			got = fmt.Sprint(policy.Schemes, policy.Quorum, sizes.Need, sizes.JurySize)
+		}
+		if got != tc.want {
+			t.Errorf("%s: got %q, want %q", tc.name, got, tc.want)
+		}
+		if _, err := w.Count(change.Bundle(ballots[:2])); err == nil {
+			t.Errorf("%s: one short of a quorum made a version", tc.name)
+		}
+	}
+}
+
 func TestCountRefusesStuffedBallots(t *testing.T) {
 	w := authoritytest.New(t, 4, 5)
 	cast := func(i int) change.Ballot { return w.Sign(w.Authorities[i], change.Ballot{Absent: []roster.ID{1}}) }

@@ -27,16 +27,12 @@ func (b *Base) enact(changes []Change) (*Outcome, error) {
 		}
 	}
 	e.draft.LeaveAll(e.gone)
-	n := e.draft.Len()
-	e.draft.Sizes = roster.DefaultSizes(n, e.draft.Popular, e.draft.Rare)
-	if e.draft.Sizes.Validate(n) != nil { // Thresholds that were chosen for another size must not stop the network.
-		e.draft.Sizes = roster.DefaultSizes(n, 0, 0)
-	}
-	if err := e.draft.Sizes.Validate(n); err != nil {
+	resized, err := e.changeSizes(changes)
+	if err != nil {
 		return nil, err
 	}
 	r, err := e.draft.Roster()
-	return &Outcome{r, made}, err
+	return &Outcome{r, append(made, resized...)}, err
 }
 
 func (e enactment) changeMembers(c Change) bool {
@@ -64,9 +60,31 @@ func (e enactment) changeMembers(c Change) bool {
 }
 
 func (e enactment) changePolicy(c Change) bool {
-	policy, err := Amend(e.draft.PolicyUnder(e.Genesis), c)
+	policy, err := amend(e.draft.PolicyUnder(e.Genesis), c)
 	if err == nil {
 		e.draft.Policy = policy
 	}
 	return err == nil
+}
+
+// changeSizes gives the draft its sizes, and returns the changes that made them differ from the version before.
+// Thresholds come first, since the other sizes must suit them.
+func (e enactment) changeSizes(changes []Change) (made []Change, err error) {
+	s := e.sizing(e.draft.Len())
+	for _, kind := range []Kind{SetThresholds, SetSize} {
+		for _, c := range changes {
+			if c.Kind != kind {
+				continue
+			}
+			next, err := s.with(c)
+			if err != nil {
+				continue
+			}
+			if s = next; !e.has(c) {
+				made = append(made, c)
+			}
+		}
+	}
+	e.draft.Sizes, err = s.Sizes(s.peers)
+	return made, err
 }

@@ -157,8 +157,8 @@ func (c *Council) State() State {
 	return s
 }
 
-// Outcome returns the members that this authority has drawn for, and the bundle that they came from; or nil.
-func (c *Council) Outcome() (*change.Outcome, []byte) { return c.outcome, c.members.Decided() }
+// Outcome returns the members that this authority has drawn for, or nil.
+func (c *Council) Outcome() *change.Outcome { return c.outcome }
 
 // Seeded returns the roster that this authority has signed, without signatures; or nil.
 func (c *Council) Seeded() *roster.Roster { return c.seeded }
@@ -168,14 +168,13 @@ func (c *Council) Signed() *roster.Roster {
 	if c.seeded == nil {
 		return nil
 	}
-	anyOne := &genesis.Policy{Authorities: c.signers.Authorities, Quorum: 1}
 	r := c.seeded
 	for authority, s := range c.heard {
 		if s.Signature == nil {
 			continue
 		}
 		signature := roster.Signature{Authority: authority, Bytes: *s.Signature}
-		if c.seeded.With(signature).CheckSignatures(anyOne, c.cfg.Network) == nil {
+		if r.Seal().Holds(signature, c.signers, c.cfg.Network) {
 			r = r.With(signature)
 		}
 	}

@@ -67,7 +67,7 @@ func TestALyingAuthorityNeitherForksNorStops(t *testing.T) {
 					}
 				}
 				authoritytest.Check(t, to.Step(now))
-				if outcome, _ := to.Outcome(); outcome != nil && !to.lies {
+				if outcome := to.Outcome(); outcome != nil && !to.lies {
 					drawn[outcome.Draft.ListDigest()] = true
 				}
 				if r := to.Seeded(); r != nil && !to.lies {

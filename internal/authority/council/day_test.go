@@ -50,7 +50,7 @@ func BenchmarkDay(b *testing.B) {
 		var err error
 		d.chain, err = roster.NewChain(d.Genesis, d.Network, d.Roster)
 		authoritytest.Check(b, err)
-		d.registry.Follow(d.Base)
+		d.registry.Follow(d.Base, d.now)
 		d.attendance.Follow(d.Roster)
 		d.now = d.Genesis.Start
 		for range *dayVersions {
@@ -136,8 +136,8 @@ func (d *day) version(period time.Duration) {
 	d.fetched, d.stored = d.fetched+len(difference), d.stored+len(signed.Encode())
 	timed(&d.authorityTime, func() {
 		d.Base = change.NewBase(d.Genesis, d.Network, d.chain.Latest())
-		d.registry.Record(signed.Version, changes)
-		d.registry.Follow(d.Base)
+		d.registry.Record(signed.Version, registry.Events(changes))
+		d.registry.Follow(d.Base, d.now)
 		d.attendance.Follow(d.Roster)
 	})
 }
@@ -163,6 +163,5 @@ func (d *day) agree(ballot change.Ballot) (*roster.Roster, []change.Change) {
 		}
 		timed(&d.authorityTime, func() { authoritytest.Check(d.b, first.Step(now)) })
 	}
-	outcome, _ := first.Outcome()
-	return first.Signed(), outcome.Changes
+	return first.Signed(), first.Outcome().Changes
 }

@@ -23,23 +23,50 @@ import (
 // leaseEpochs is for how long a request is kept, unless it is made again.
 const leaseEpochs = 2
 
+// clockSlack is how far a clock can be set back without making a spent invitation good again.
+const clockSlack = 24 * time.Hour
+
 // Registry holds the requests that wait for a version, and the history that they are judged by.
 type Registry struct {
 	quota int // of peers that each authority's invitations may admit
 	base  *change.Base
 
-	spent    map[sig.PublicKey]bool // by serial
-	admitted map[sig.PublicKey]int  // by giver
-	last     map[sig.PublicKey]event
+	spent    map[sig.PublicKey]int64 // by serial, until when the invitation would have been good
+	admitted map[sig.PublicKey]int   // by giver
+	gone     map[sig.PublicKey]departure
 
 	requests map[sig.PublicKey]request // by Slot
 	applying map[sig.PublicKey]int     // by giver, the requests to join
 }
 
-// event is the last that happened to a peer's key.
-type event struct {
+// Event is what the registry must remember of a change.
+type Event struct {
+	Admitted *change.Terms `json:"admitted,omitempty"` // on this invitation
+	Gone     sig.PublicKey `json:"gone,omitzero"`      // from the roster
+	Dropped  string        `json:"dropped,omitempty"`  // its address, if it went for absence
+}
+
+// Events returns those of a version's changes.
+func Events(changes []change.Change) (events []Event) {
+	for _, c := range changes {
+		switch c.Kind {
+		case change.Join:
+			if c.Pass != nil {
+				events = append(events, Event{Admitted: &c.Pass.Terms})
+			}
+		case change.Drop:
+			events = append(events, Event{Gone: c.Key, Dropped: c.Address})
+		case change.Leave, change.Expel, change.Rekey:
+			events = append(events, Event{Gone: c.Key})
+		}
+	}
+	return events
+}
+
+// departure is the last time that a key went from the roster.
+type departure struct {
 	version uint64
-	dropped bool
+	dropped string
 }
 
 type request struct {
@@ -50,34 +77,42 @@ type request struct {
 // New returns an empty registry. It needs Follow before it takes requests.
 func New(quota int) *Registry {
 	return &Registry{
-		quota: quota, spent: map[sig.PublicKey]bool{}, admitted: map[sig.PublicKey]int{}, last: map[sig.PublicKey]event{},
+		quota: quota, spent: map[sig.PublicKey]int64{}, admitted: map[sig.PublicKey]int{}, gone: map[sig.PublicKey]departure{},
 		requests: map[sig.PublicKey]request{}, applying: map[sig.PublicKey]int{},
 	}
 }
 
-// Record takes the changes that made a version. Versions may come in any order, each once.
-func (r *Registry) Record(version uint64, changes []change.Change) {
-	for _, c := range changes {
-		if c.Kind == change.Join && c.Pass != nil {
-			r.spent[c.Pass.Serial] = true
-			r.admitted[c.Pass.Giver]++
-		}
-		if version > r.last[c.Key].version {
-			r.last[c.Key] = event{version, c.Kind == change.Drop}
+// Record takes a version's events. Versions may come in any order, each once.
+func (r *Registry) Record(version uint64, events []Event) {
+	for _, e := range events {
+		if e.Admitted != nil {
+			r.spent[e.Admitted.Serial] = e.Admitted.Expires
+			r.admitted[e.Admitted.Giver]++
+		} else if version > r.gone[e.Gone].version {
+			r.gone[e.Gone] = departure{version, e.Dropped}
 		}
 	}
 }
 
-// Follow makes base the version that requests must fit.
-func (r *Registry) Follow(base *change.Base) { r.base = base }
+// Follow makes base the version that requests must fit. It forgets the invitations that have long expired.
+func (r *Registry) Follow(base *change.Base, now time.Time) {
+	r.base = base
+	longAgo := now.Add(-clockSlack).Unix()
+	maps.DeleteFunc(r.spent, func(_ sig.PublicKey, expires int64) bool { return expires < longAgo })
+}
 
 // Admitted returns how many peers an authority's invitations have let in.
 func (r *Registry) Admitted(giver sig.PublicKey) int { return r.admitted[giver] }
 
 // Dropped reports whether a key left the roster for absence, and so may return.
-func (r *Registry) Dropped(key sig.PublicKey) bool {
-	_, enrolled := r.base.Find(key)
-	return r.last[key].dropped && !enrolled
+func (r *Registry) Dropped(key sig.PublicKey) bool { return r.LastAddress(key) != "" }
+
+// LastAddress returns that of a peer that was dropped, or "" for any other key.
+func (r *Registry) LastAddress(key sig.PublicKey) string {
+	if _, enrolled := r.base.Find(key); enrolled {
+		return ""
+	}
+	return r.gone[key].dropped
 }
 
 // Slot names the place that a request takes: its invitation's, or else its peer's.
@@ -146,7 +181,7 @@ func (r *Registry) checkPass(p *change.Pass, now time.Time) error {
 		return errors.New("joining takes an invitation; ask one of the authorities for one")
 	case !slices.Contains(r.base.Policy.Authorities, p.Giver):
 		return errors.New("the invitation is not from one of the present authorities")
-	case r.spent[p.Serial]:
+	case r.spent[p.Serial] != 0:
 		return errors.New("the invitation has been used")
 	case now.Unix() > p.Expires:
 		return errors.New("the invitation has expired")

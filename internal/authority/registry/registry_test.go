@@ -23,15 +23,16 @@ func TestScreen(t *testing.T) {
 		return change.Change{Kind: change.Return, Key: c.Key, Card: &c}
 	}
 	gone := func(kind change.Kind, name string) change.Change {
-		return change.Change{Kind: kind, Key: authoritytest.Card(name).Key}
+		address := map[change.Kind]string{change.Drop: authoritytest.Card(name).Address}[kind]
+		return change.Change{Kind: kind, Key: authoritytest.Card(name).Key, Address: address}
 	}
 	stolen, thief := join(0, "a"), authoritytest.Card("thief")
 	stolen.Key, stolen.Card = thief.Key, &thief
 
 	r := registry.New(2)
-	r.Follow(w.Base)
-	r.Record(4, []change.Change{gone(change.Rekey, "rekeyed")})
-	r.Record(2, []change.Change{join(1, "used"), gone(change.Drop, "dropped"), gone(change.Drop, "rekeyed"), gone(change.Expel, "expelled")})
+	r.Follow(w.Base, now)
+	r.Record(4, registry.Events([]change.Change{gone(change.Rekey, "rekeyed")}))
+	r.Record(2, registry.Events([]change.Change{join(1, "used"), gone(change.Drop, "dropped"), gone(change.Drop, "rekeyed"), gone(change.Expel, "expelled")}))
 	r.Hold(join(1, "waiting"), now)
 
 	for _, tc := range []struct {

@@ -112,6 +112,20 @@ func (c *Client) GetJSON(ctx context.Context, path string, limit int, into any) 
 }
 
 func (c *Client) do(ctx context.Context, method, path string, body []byte, limit int) ([]byte, error) {
+	answer, err := c.open(ctx, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	data, err := io.ReadAll(io.LimitReader(answer, int64(limit)+1))
+	if err == nil && len(data) > limit {
+		return nil, fmt.Errorf("%s answered with over %d bytes", c.address, limit)
+	}
+	return data, err
+}
+
+// open returns the body of an answer that is no refusal.
+func (c *Client) open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+c.address+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -120,17 +134,13 @@ func (c *Client) do(ctx context.Context, method, path string, body []byte, limit
 	if err != nil {
 		return nil, err
 	}
-	defer response.Body.Close()
-	data, err := io.ReadAll(io.LimitReader(response.Body, int64(limit)+1))
-	switch {
-	case err != nil:
-		return nil, err
-	case response.StatusCode == http.StatusNotFound:
-		return nil, fmt.Errorf("%s%s: %w", c.address, path, ErrNotFound)
-	case response.StatusCode != http.StatusOK:
-		return nil, fmt.Errorf("%s answered %d: %.200q", c.address, response.StatusCode, bytes.TrimSpace(data))
-	case len(data) > limit:
-		return nil, fmt.Errorf("%s answered with over %d bytes", c.address, limit)
+	if response.StatusCode == http.StatusOK {
+		return response.Body, nil
 	}
-	return data, nil
+	defer response.Body.Close()
+	why, _ := io.ReadAll(io.LimitReader(response.Body, MaxMessage)) // The status says enough.
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("%s%s: %w", c.address, path, ErrNotFound)
+	}
+	return nil, fmt.Errorf("%s answered %d: %.200q", c.address, response.StatusCode, bytes.TrimSpace(why))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -21,8 +22,8 @@ type Folder struct {
 	Network   *sig.Network
 	Directory *Directory
 
-	mu    sync.Mutex
-	chain *roster.Chain // nil until version 1 is signed
+	replacing sync.Mutex
+	chain     atomic.Pointer[roster.Chain]
 }
 
 // OpenFolder reads dir, which needs a genesis but no roster.
@@ -32,79 +33,63 @@ func OpenFolder(dir string) (*Folder, error) {
 		return nil, err
 	}
 	f := &Folder{Dir: dir, Genesis: g, Network: sig.NewNetwork(g.ID())}
-	if _, f.chain, err = home.ReadChain(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	_, chain, err := home.ReadChain(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	f.chain.Store(chain)
 	f.Directory, err = OpenDirectory(dir, g)
 	return f, err
 }
 
+// Chain returns the folder's chain, which the caller must not change, or nil before version 1 is signed.
+func (f *Folder) Chain() *roster.Chain { return f.chain.Load() }
+
 // Roster returns a version, the latest for 0, or nil.
 func (f *Folder) Roster(version uint64) *roster.Roster {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	switch {
-	case f.chain == nil:
+	switch chain := f.Chain(); {
+	case chain == nil:
 		return nil
 	case version == 0:
-		return f.chain.Latest()
+		return chain.Latest()
+	default:
+		return chain.Version(version)
 	}
-	return f.chain.Version(version)
-}
-
-// Difference returns a version after the first as it travels, or nil.
-func (f *Folder) Difference(version uint64) []byte {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.chain == nil {
-		return nil
-	}
-	return f.chain.Difference(version)
-}
-
-// AddDifference is AddRoster for a version as it travels. It is cheap unless the authorities signed that.
-func (f *Folder) AddDifference(difference []byte) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.chain == nil {
-		return roster.ErrGap
-	}
-	r, err := f.chain.Rebuild(difference)
-	if err != nil {
-		return err
-	}
-	return f.add(r)
 }
 
 // AddRoster checks and keeps the next version.
 func (f *Folder) AddRoster(r *roster.Roster) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.add(r)
+	return f.replace(func(held *roster.Chain) (*roster.Chain, error) {
+		if held == nil {
+			return roster.NewChain(f.Genesis, f.Network, r)
+		}
+		longer := held.Clone()
+		return longer, longer.Add(r)
+	})
 }
 
-// add writes r before the chain has it, so that a full disk leaves no gap among the files.
-func (f *Folder) add(r *roster.Roster) error {
-	if f.chain == nil {
-		chain, err := roster.NewChain(f.Genesis, f.Network, r)
-		if err == nil {
-			err = home.WriteRoster(f.Dir, r)
+// Merge keeps a later chain, if it goes on from the folder's.
+func (f *Folder) Merge(other *roster.Chain) error {
+	return f.replace(func(held *roster.Chain) (*roster.Chain, error) {
+		if held == nil {
+			return other, nil
 		}
-		if err == nil {
-			f.chain = chain
-		}
-		return err
+		return held.Merge(other)
+	})
+}
+
+// replace writes the next chain before anyone sees it, so that a full disk leaves no gap among the files.
+func (f *Folder) replace(next func(held *roster.Chain) (*roster.Chain, error)) error {
+	f.replacing.Lock()
+	defer f.replacing.Unlock()
+	chain, err := next(f.Chain())
+	if err == nil {
+		err = home.WriteChain(f.Dir, chain)
 	}
-	if err := f.chain.Check(r); err != nil {
-		return err
+	if err == nil {
+		f.chain.Store(chain)
 	}
-	if err := r.CheckSignatures(f.chain.Signers(r.Version), f.Network); err != nil {
-		return err
-	}
-	if err := home.WriteRoster(f.Dir, r); err != nil {
-		return err
-	}
-	return f.chain.Add(r)
+	return err
 }
 
 // Link returns what a stranger needs to find the network.

@@ -9,14 +9,18 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
 // The paths that anyone may call.
 const (
 	HelloPath   = "/v1/hello"
 	GenesisPath = "/v1/genesis"
-	// VersionsPath, with a number after it, has version 1 whole and each later one as its difference.
+	// ChainPath has the versions that are kept, as roster.Chain.Send writes them.
+	ChainPath = "/v1/chain"
+	// VersionsPath, with a number after it, has one of those as its difference from the one before.
 	VersionsPath = "/v1/versions/"
 )
 
@@ -31,7 +35,7 @@ type Answer struct {
 	Latest   uint64        `json:"latest"` // the authority's latest roster version
 	Contacts []Contact     `json:"contacts"`
 	Next     time.Duration `json:"next"`              // when to check in again
-	Dropped  bool          `json:"dropped,omitempty"` // the caller was dropped for absence, and may return
+	Dropped  string        `json:"dropped,omitempty"` // the caller's last address, if it was dropped for absence and may return
 	SeenAs   string        `json:"seen_as"`           // the caller's IP address
 
 	// A request gets one of these, in words for a person.
@@ -41,10 +45,12 @@ type Answer struct {
 
 // Rosters is somebody's chain. It must be safe for concurrent use.
 type Rosters interface {
-	// Roster returns a version, the latest for 0, or nil.
-	Roster(version uint64) *roster.Roster
+	// Chain returns it as it is now, or nil before the first version.
+	Chain() *roster.Chain
 	// AddRoster checks and keeps the next version, as roster.Chain.Add does.
 	AddRoster(*roster.Roster) error
+	// Merge keeps a chain that is further ahead, as roster.Chain.Merge does.
+	Merge(*roster.Chain) error
 }
 
 // Greet says hello, learns of other authorities from the answer, and gives the roster versions
@@ -57,29 +63,40 @@ func (c *Client) Greet(ctx context.Context, hello Hello, contacts *Directory, ro
 		err = json.Unmarshal(data, &answer)
 	}
 	if err == nil {
-		err = c.fetch(ctx, rosters, answer.Latest)
+		err = c.fetch(ctx, contacts.genesis, rosters, answer.Latest)
 	}
 	if err != nil {
 		return answer, err
 	}
-	latest := rosters.Roster(0)
-	if latest != nil && answer.Latest > 0 && answer.Latest < latest.Version {
-		difference := rosters.Roster(answer.Latest + 1).Difference(rosters.Roster(answer.Latest))
+	chain := rosters.Chain()
+	if chain == nil {
+		return answer, contacts.Learn(nil, answer.Contacts...)
+	}
+	if difference := chain.Difference(answer.Latest + 1); difference != nil {
 		_, _ = c.do(ctx, http.MethodPost, VersionsPath, difference, MaxMessage) // Somebody else may have been quicker.
 	}
-	return answer, contacts.Learn(latest, answer.Contacts...)
+	return answer, contacts.Learn(chain.Latest(), answer.Contacts...)
 }
 
-// fetch brings rosters up to a version.
-func (c *Client) fetch(ctx context.Context, rosters Rosters, version uint64) error {
-	for version > 0 && rosters.Roster(version) == nil {
-		next, err := c.next(ctx, rosters.Roster(0))
+// fetch brings rosters up to a version: by differences, if the authority still keeps them.
+func (c *Client) fetch(ctx context.Context, g *genesis.Genesis, rosters Rosters, version uint64) error {
+	for version > 0 {
+		held := rosters.Chain()
+		switch {
+		case held == nil || version >= held.Latest().Version+roster.Kept:
+			return c.fetchChain(ctx, g, rosters, version)
+		case version <= held.Latest().Version:
+			return nil
+		}
+		difference, err := c.Get(ctx, fmt.Sprint(VersionsPath, held.Latest().Version+1), roster.MaxDifference)
 		if err != nil {
 			return err
 		}
-		if rosters.Roster(next.Version) != nil {
-			continue // Another authority was quicker.
+		next, err := held.Rebuild(difference)
+		if err != nil {
+			return err
 		}
+		// Another authority may have been quicker.
 		if err := rosters.AddRoster(next); err != nil && !errors.Is(err, roster.ErrKnown) && !errors.Is(err, roster.ErrOld) {
 			return err
 		}
@@ -87,19 +104,15 @@ func (c *Client) fetch(ctx context.Context, rosters Rosters, version uint64) err
 	return nil
 }
 
-// next returns the version after latest, which is nil before the first.
-func (c *Client) next(ctx context.Context, latest *roster.Roster) (*roster.Roster, error) {
-	version, limit, decode := uint64(1), roster.MaxSize, roster.Decode
-	if latest != nil {
-		version, limit, decode = latest.Version+1, roster.MaxDifference, latest.Apply
-	}
-	data, err := c.Get(ctx, fmt.Sprint(VersionsPath, version), limit)
+func (c *Client) fetchChain(ctx context.Context, g *genesis.Genesis, rosters Rosters, version uint64) error {
+	body, err := c.open(ctx, http.MethodGet, ChainPath, nil)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	r, err := decode(data)
-	if err == nil && r.Version != version {
-		return nil, fmt.Errorf("%s gave version %d for %d", c.address, r.Version, version)
+	defer body.Close()
+	chain, err := roster.Receive(body, g, sig.NewNetwork(g.ID()), version)
+	if err != nil {
+		return fmt.Errorf("the rosters from %s: %w", c.address, err)
 	}
-	return r, err
+	return rosters.Merge(chain)
 }

@@ -27,6 +27,7 @@ type Config struct {
 	Listen  string `toml:"listen" comment:"Where it accepts their connections."`
 
 	Gap     Duration `toml:"gap" comment:"For how long a roster version is in force before this authority votes on the next."`
+	JoinGap Duration `toml:"join_gap" comment:"The same, while somebody with an invitation waits. Raise it if the network is so large that somebody always does."`
 	Reseed  Duration `toml:"reseed" comment:"After how long it votes for a version that brings only a new seed."`
 	Absence Duration `toml:"absence" comment:"After how long without a check-in it votes to drop a peer."`
 
@@ -88,6 +89,7 @@ func (c Config) validate() error {
 		settings.Blame("address", card.CheckAddress(c.Address)),
 		settings.Blame("listen", access.CheckAddress(c.Listen)),
 		settings.Blame("gap", atLeast(c.Gap, 0)),
+		settings.Blame("join_gap", atLeast(c.JoinGap, 0)),
 		settings.Blame("reseed", atLeast(c.Reseed, c.Gap.Duration)),
 	)
 }

@@ -21,7 +21,7 @@ const (
 	votesFile      = "votes.json"      // its votes on the version in the making
 	attendanceFile = "attendance.json" // when it last heard from each peer
 	foundingFile   = "founding.roster" // the draft of version 1
-	recordsDir     = "records"         // what made each version
+	recordsDir     = "records"         // who came and went in each version
 	motionsDir     = "motions"         // the changes that its operator has voted for
 	approvedDir    = "approved"        // the applicants that its operator has approved
 )
@@ -29,16 +29,6 @@ const (
 type savedVotes struct {
 	Version uint64        `json:"version"`
 	Votes   council.Votes `json:"votes"`
-}
-
-// record is how a version came about.
-type record struct {
-	Changes []change.Change `json:"changes"`
-	Bundle  json.RawMessage `json:"ballots"`
-}
-
-func recordPath(dir string, version uint64) string {
-	return filepath.Join(dir, recordsDir, fmt.Sprintf("%d.json", version))
 }
 
 // load reads a file of the authority's own, and reports whether it exists.
@@ -63,9 +53,11 @@ func encode(value any) []byte {
 	return data
 }
 
-// MotionPath returns the file that has the authority in dir vote for a change.
+// MotionPath returns the file that has the authority in dir vote for a change. All values of one parameter
+// have the same file, so that a vote for one takes the place of any for another.
 func MotionPath(dir string, c change.Change) string {
-	return filepath.Join(dir, motionsDir, fmt.Sprintf("%s-%.8x.json", c.Kind, sha256.Sum256(c.Encode())))
+	subject := change.Change{Kind: c.Kind, Key: c.Key, Size: c.Size}
+	return filepath.Join(dir, motionsDir, fmt.Sprintf("%s-%.8x.json", c.Kind, sha256.Sum256(subject.Encode())))
 }
 
 // Vote has the authority in dir vote for a change, until a version makes it.

@@ -54,7 +54,7 @@ func (s *service) checkIn(key sig.PublicKey) remote.Answer {
 	if id, enrolled := s.base.Find(key); enrolled {
 		s.attendance.Hear(id)
 	}
-	answer.Latest, answer.Dropped = s.Roster(0).Version, s.registry.Dropped(key)
+	answer.Latest, answer.Dropped = s.Roster(0).Version, s.registry.LastAddress(key)
 	answer.Next = registry.CheckInEvery(s.base.Roster.Len(), s.Genesis.Epoch, s.config.Absence.Duration)
 	return answer
 }
@@ -115,7 +115,7 @@ func (s *service) examine(ctx context.Context, c change.Change) error {
 }
 
 func (s *service) progress(c change.Change) string {
-	switch next := s.nextVote(); {
+	switch next := s.nextVote(s.applicantWaits || c.Kind == change.Join); {
 	case s.needsApproval(c):
 		return "accepted, and waiting for its operator's approval"
 	case time.Now().Before(next):

@@ -20,7 +20,7 @@ import (
 // The paths that only authorities may call. The first two end in a version.
 const (
 	councilPath = "/v1/council/"
-	ballotsPath = "/v1/ballots/"
+	recordsPath = "/v1/records/"
 	statusPath  = "/v1/status" // only with the authority's own key
 )
 
@@ -29,10 +29,11 @@ func (s *service) serve(ctx context.Context, listener net.Listener) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+remote.HelloPath, s.hello)
 	mux.HandleFunc("GET "+remote.GenesisPath, func(w http.ResponseWriter, _ *http.Request) { w.Write(s.Genesis.Encode()) })
+	mux.HandleFunc("GET "+remote.ChainPath, s.giveChain)
 	mux.HandleFunc("GET "+remote.VersionsPath+"{version}", s.giveVersion)
 	mux.HandleFunc("POST "+remote.VersionsPath, s.takeVersion)
 	mux.HandleFunc("GET "+councilPath+"{version}", s.forAuthorities(s.giveState))
-	mux.HandleFunc("GET "+ballotsPath+"{version}", s.forAuthorities(s.giveBallots))
+	mux.HandleFunc("GET "+recordsPath+"{version}", s.forAuthorities(s.giveRecord))
 	mux.HandleFunc("GET "+statusPath, s.giveStatus)
 	door := newDoor(maxConnections)
 	server := &http.Server{
@@ -83,16 +84,20 @@ func (s *service) forAuthorities(handle http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-// giveVersion writes from memory that all callers share, so a slow one costs only its connection.
-func (s *service) giveVersion(w http.ResponseWriter, r *http.Request) {
-	version := versionIn(r)
-	switch found := s.Roster(version); {
-	case version == 0 || found == nil:
+// giveChain writes from memory that all callers share, so a slow one costs only its connection.
+func (s *service) giveChain(w http.ResponseWriter, r *http.Request) {
+	if chain := s.Chain(); chain != nil {
+		_ = chain.Send(w) // The caller has gone.
+	} else {
 		http.NotFound(w, r)
-	case version == 1:
-		_, _ = found.WriteTo(w) // The caller has gone.
-	default:
-		w.Write(s.Difference(version))
+	}
+}
+
+func (s *service) giveVersion(w http.ResponseWriter, r *http.Request) {
+	if chain := s.Chain(); chain != nil && chain.Difference(versionIn(r)) != nil {
+		w.Write(chain.Difference(versionIn(r)))
+	} else {
+		http.NotFound(w, r)
 	}
 }
 
@@ -102,8 +107,12 @@ func (s *service) takeVersion(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	difference, err := io.ReadAll(http.MaxBytesReader(w, r.Body, roster.MaxDifference))
+	var next *roster.Roster
 	if err == nil {
-		err = s.AddDifference(difference)
+		next, err = s.Chain().Rebuild(difference) // This is cheap unless the authorities signed it.
+	}
+	if err == nil {
+		err = s.AddRoster(next)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
@@ -123,18 +132,6 @@ func (s *service) giveState(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Write(state)
-}
-
-func (s *service) giveBallots(w http.ResponseWriter, r *http.Request) {
-	var kept record
-	switch found, err := load(recordPath(s.Dir, versionIn(r)), &kept); {
-	case err != nil:
-		http.Error(w, "the record cannot be read", http.StatusInternalServerError)
-	case !found:
-		http.NotFound(w, r)
-	default:
-		w.Write(kept.Bundle)
-	}
 }
 
 func (s *service) giveStatus(w http.ResponseWriter, r *http.Request) {

@@ -41,15 +41,17 @@ type service struct {
 	log     *slog.Logger
 	poll    time.Duration
 
-	mu         sync.Mutex
-	base       *change.Base // the latest version; nil before the first
-	registry   *registry.Registry
-	recorded   map[uint64]bool // the versions whose changes the registry has
-	checking   map[sig.PublicKey]time.Time
-	attendance registry.Attendance
-	steppedAt  time.Time
-	savedClock time.Duration // of the attendance on disk
-	heardAt    map[sig.PublicKey]time.Time
+	mu             sync.Mutex
+	base           *change.Base // the latest version; nil before the first
+	registry       *registry.Registry
+	recorded       map[uint64]bool                       // the versions whose changes the registry has
+	witnesses      map[uint64]map[sig.PublicKey][32]byte // for the others, the digest of each authority's record
+	checking       map[sig.PublicKey]time.Time
+	attendance     registry.Attendance
+	applicantWaits bool // as of the last step
+	steppedAt      time.Time
+	savedClock     time.Duration // of the attendance on disk
+	heardAt        map[sig.PublicKey]time.Time
 
 	session *session // nil unless this authority has a part in the next version
 }
@@ -109,18 +111,14 @@ func open(dir string, log *slog.Logger) (*service, error) {
 		Folder: folder, config: config, key: keys[0], log: log,
 		contact:  remote.NewContact(folder.Network, keys[0], config.Address, time.Now()),
 		poll:     council.Round(folder.Genesis) / pollsPerRound,
-		registry: registry.New(config.Quota), recorded: map[uint64]bool{},
+		registry: registry.New(config.Quota), recorded: map[uint64]bool{}, witnesses: map[uint64]map[sig.PublicKey][32]byte{},
 		checking: map[sig.PublicKey]time.Time{}, heardAt: map[sig.PublicKey]time.Time{}, steppedAt: time.Now(),
 	}
 	if _, err := load(filepath.Join(dir, attendanceFile), &s.attendance); err != nil {
 		return nil, err
 	}
-	for version := uint64(2); folder.Roster(version-1) != nil; version++ {
-		var r record
-		if s.recorded[version], err = load(recordPath(dir, version), &r); err != nil {
-			return nil, err
-		}
-		s.registry.Record(version, r.Changes)
+	if err := s.readRecords(); err != nil {
+		return nil, err
 	}
 	return s, s.follow(folder.Roster(0))
 }
@@ -193,8 +191,7 @@ func (s *service) catchUp() error {
 	}
 	var failure error
 	if s.session != nil {
-		outcome, bundle := s.session.Outcome()
-		failure = s.keepRecord(s.Roster(s.session.version), outcome, bundle)
+		failure = s.keepOutcome(s.Roster(s.session.version), s.session.Outcome())
 	}
 	s.log.Info("new roster", "version", latest.Version, "from_epoch", latest.FromEpoch, "peers", latest.Len())
 	return errors.Join(failure, s.follow(latest))
@@ -205,50 +202,36 @@ func (s *service) follow(latest *roster.Roster) error {
 	s.session = nil
 	if latest != nil {
 		s.base = change.NewBase(s.Genesis, s.Network, latest)
-		s.registry.Follow(s.base)
+		s.registry.Follow(s.base, time.Now())
 		s.attendance.Follow(latest)
 	}
 	return errors.Join(s.openSession(), s.Directory.Learn(latest, s.contact))
 }
 
-// keepRecord notes the changes that made r, if these are they.
-func (s *service) keepRecord(r *roster.Roster, outcome *change.Outcome, bundle []byte) error {
-	if bundle == nil || outcome == nil || outcome.Draft.ListDigest() != r.ListDigest() || s.recorded[r.Version] {
-		return nil
-	}
-	if err := save(recordPath(s.Dir, r.Version), record{outcome.Changes, bundle}); err != nil {
-		return err
-	}
-	s.recorded[r.Version] = true
-	s.registry.Record(r.Version, outcome.Changes)
-	return nil
-}
-
-// ballot returns what this authority wants in the next version.
+// ballot returns what this authority wants in the next version: nothing, until that is due.
 func (s *service) ballot(now time.Time) (change.Ballot, error) {
 	motions, failure := readMotions(s.Dir)
 	b := change.Ballot{Reseed: now.After(s.inForceSince().Add(s.config.Reseed.Duration))}
 	for _, c := range motions {
-		if s.moot(c) {
+		// A motion ends once it is carried or cannot be. A vote for a size stands, even while the roster does not suit it.
+		if c.Kind != change.SetSize && s.base.CheckMotion(c) != nil {
 			failure = errors.Join(failure, os.Remove(MotionPath(s.Dir, c)))
 		} else {
 			b.Changes = append(b.Changes, c)
 		}
 	}
+	s.applicantWaits = false
 	for _, c := range s.registry.Waiting(now) {
 		if !s.needsApproval(c) {
-			b.Changes = append(b.Changes, c)
+			b.Changes, s.applicantWaits = append(b.Changes, c), s.applicantWaits || c.Kind == change.Join
 		}
+	}
+	if now.Before(s.nextVote(s.applicantWaits)) {
+		return change.Ballot{}, failure
 	}
 	b.Absent = s.attendance.Silent(s.config.Absence.Duration)
 	b.Changes, b.Absent = b.Changes[:min(len(b.Changes), change.MaxChanges)], b.Absent[:min(len(b.Absent), change.MaxAbsent)]
 	return b, failure
-}
-
-// moot reports whether a motion has been carried, or cannot be.
-func (s *service) moot(c change.Change) bool {
-	_, err := change.Amend(s.base.Policy, c)
-	return err != nil && s.base.Check(c) != nil
 }
 
 func (s *service) needsApproval(c change.Change) bool {
@@ -261,10 +244,16 @@ func (s *service) needsApproval(c change.Change) bool {
 
 func (s *service) inForceSince() time.Time { return s.Genesis.StartOf(s.base.Roster.FromEpoch) }
 
-// nextVote returns when this authority will begin to vote on the next version.
-func (s *service) nextVote() time.Time {
-	if s.base.Roster.Version == 1 { // Its first epoch began before it was signed, and the founders' friends are waiting.
-		return s.inForceSince()
+// nextVote returns when this authority will begin to vote on the next version. That is never before the latest
+// is in force, since peers serve under two at once around each change. Only an applicant can shorten the gap: invitations
+// are counted, but a lying member could ask to move again and again.
+func (s *service) nextVote(forApplicant bool) time.Time {
+	gap := s.config.Gap.Duration
+	if forApplicant {
+		gap = min(gap, s.config.JoinGap.Duration)
 	}
-	return s.inForceSince().Add(s.config.Gap.Duration)
+	if s.base.Roster.Version == 1 { // Its first epoch began before it was signed.
+		gap = 0
+	}
+	return s.inForceSince().Add(gap)
 }

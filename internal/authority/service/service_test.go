@@ -16,6 +16,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/registry"
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/founding"
@@ -161,6 +162,53 @@ func TestSpentInvitationIsRemembered(t *testing.T) {
 	}
 }
 
+// TestAnAuthorityCatchesUpBeyondTheKeptVersions has one come back when the version that spent an invitation is long gone.
+func TestAnAuthorityCatchesUpBeyondTheKeptVersions(t *testing.T) {
+	t.Parallel()
+	b, key := newBench(t), authoritytest.Key("applicant")
+	stop0, stop1 := b.start(0, false), b.start(1, false)
+	check(t, b.join(key, b.application(key, false), ignore))
+	b.await("the version", func() bool { return b.status(0).Version == 2 })
+	stop0()
+	stop1()
+	folder, err := remote.OpenFolder(home.AuthorityDir(b.dir, 0))
+	check(t, err)
+	for range 2 * roster.Kept {
+		next, err := b.Next(folder.Roster(0), folder.Roster(0).FromEpoch+1)
+		check(t, err)
+		check(t, folder.AddRoster(next))
+	}
+	b.start(0, false)
+	b.start(2, false)
+	b.await("the rosters and the record", func() bool {
+		status := b.status(2)
+		return status.Version == folder.Roster(0).Version && status.Authorities[0].Admitted == 1
+	})
+}
+
+func TestOneOfFourCannotMakeUpARecord(t *testing.T) {
+	w, dir := authoritytest.New(t, 4, 5), t.TempDir()
+	s := &service{
+		Folder: &remote.Folder{Dir: dir, Genesis: w.Genesis}, registry: registry.New(1),
+		recorded: map[uint64]bool{}, witnesses: map[uint64]map[sig.PublicKey][32]byte{},
+	}
+	s.registry.Follow(w.Base, time.Now())
+	dropped, madeUp := authoritytest.Key("dropped").Public(), authoritytest.Key("made up").Public()
+	for _, from := range []struct {
+		authority int
+		gone      sig.PublicKey
+	}{{1, madeUp}, {1, madeUp}, {2, dropped}, {3, dropped}} {
+		if s.recorded[2] {
+			t.Fatal("it believed a single authority")
+		}
+		v := visitor{service: s, other: remote.Contact{Key: w.Authorities[from.authority].Public()}}
+		check(t, v.witness(2, encode([]registry.Event{{Gone: from.gone, Dropped: "mx.example.org:7400"}})))
+	}
+	if !s.registry.Dropped(dropped) || s.registry.Dropped(madeUp) {
+		t.Error("it should have the record that two gave, and only that")
+	}
+}
+
 // TestRestartsInMidVote restarts one of the only two authorities that are up, again and again, until they have signed.
 func TestRestartsInMidVote(t *testing.T) {
 	t.Parallel()
@@ -252,7 +300,7 @@ func TestStrangersCannotCrowdOutAnApplicant(t *testing.T) {
 
 	stranger := remote.Dial(authoritytest.Key("stranger"), b.contacts[0])
 	defer stranger.Close()
-	for _, path := range []string{statusPath, councilPath + "3", ballotsPath + "2"} {
+	for _, path := range []string{statusPath, councilPath + "3", recordsPath + "2"} {
 		if _, err := stranger.Get(t.Context(), path, remote.MaxMessage); err == nil || !strings.Contains(err.Error(), "403") {
 			t.Errorf("a stranger's call of %s gave %v", path, err)
 		}

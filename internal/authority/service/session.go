@@ -35,7 +35,7 @@ func (s *service) openSession() (err error) {
 	cfg := council.Config{Genesis: s.Genesis, Network: s.Network, Key: s.key, Base: s.base}
 	policy, version := &s.Genesis.Policy, uint64(1)
 	if s.base != nil {
-		policy, version, cfg.NotBefore = s.base.Policy, s.base.Roster.Version+1, s.nextVote()
+		policy, version, cfg.NotBefore = s.base.Policy, s.base.Roster.Version+1, s.inForceSince()
 	}
 	if !slices.Contains(policy.Authorities, s.key.Public()) {
 		s.log.Warn("this key is not one of the authorities, and has no vote unless they add it", "key", s.key.Public())
@@ -84,6 +84,12 @@ func (s *service) sit(now time.Time) error {
 	if signed == nil {
 		return nil
 	}
+	if s.base != nil { // Rebuilt, it shares its predecessor's memory.
+		var err error
+		if signed, err = s.base.Roster.Apply(signed.Difference(s.base.Roster)); err != nil {
+			return err
+		}
+	}
 	if err := s.AddRoster(signed); !errors.Is(err, roster.ErrKnown) && !errors.Is(err, roster.ErrOld) {
 		return err
 	}
@@ -93,7 +99,7 @@ func (s *service) sit(now time.Time) error {
 // pledge keeps the same record as `tallyfold roster sign`, so that signing offline and as a service cannot contradict each other.
 func (s *service) pledge() error {
 	c := s.session
-	outcome, bundle := c.Outcome()
+	outcome := c.Outcome()
 	if outcome != nil && !c.drawPledged {
 		if err := home.PledgeDraw(s.Dir, s.Network.ID, outcome.Draft); err != nil {
 			return err
@@ -106,10 +112,7 @@ func (s *service) pledge() error {
 		}
 		c.pledged = true
 	}
-	if c.Signed() == nil {
-		return nil
-	}
-	return s.keepRecord(c.Seeded(), outcome, bundle)
+	return s.keepOutcome(c.Signed(), outcome)
 }
 
 // visit keeps up with another authority.
@@ -117,7 +120,7 @@ func (s *service) visit(ctx context.Context, other remote.Contact) {
 	if other.Key == s.key.Public() {
 		return
 	}
-	v := visitor{service: s, other: other, client: remote.Dial(s.key, other), asked: 1}
+	v := visitor{service: s, other: other, client: remote.Dial(s.key, other)}
 	defer v.client.Close()
 	for remote.Sleep(ctx, s.poll) {
 		answer, err := v.client.Greet(ctx, remote.Hello{Contact: &s.contact}, s.Directory, s.Folder)
@@ -137,7 +140,7 @@ type visitor struct {
 
 	heardBy  *session
 	heardTag string // of the state that heardBy was last given
-	asked    uint64 // the last version whose record it was asked for, if that was missing
+	asked    uint64 // up to this version, it has been asked for the records that were missing
 }
 
 // hear gives the other authority's state to the council, if it has changed.
@@ -169,38 +172,5 @@ func (v *visitor) hear(ctx context.Context) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	c.Hear(v.other.Key, state)
-	return nil
-}
-
-// fetchRecords asks for the ballots of the versions that were made without this authority.
-// It needs them to know which invitations are spent, and who may return.
-func (v *visitor) fetchRecords(ctx context.Context, latest uint64) error {
-	for ; v.asked < latest && v.Roster(v.asked+1) != nil; v.asked++ {
-		previous, r := v.Roster(v.asked), v.Roster(v.asked+1)
-		v.mu.Lock()
-		recorded := v.recorded[r.Version]
-		v.mu.Unlock()
-		if recorded {
-			continue
-		}
-		limit := change.MaxBallotSize * len(previous.PolicyUnder(v.Genesis).Authorities)
-		bundle, err := v.client.Get(ctx, fmt.Sprint(ballotsPath, r.Version), limit)
-		if errors.Is(err, remote.ErrNotFound) {
-			continue // It may have been signed offline.
-		}
-		if err != nil {
-			return err
-		}
-		outcome, err := change.NewBase(v.Genesis, v.Network, previous).Count(bundle)
-		if err != nil {
-			continue // Another authority will have the true ones.
-		}
-		v.mu.Lock()
-		err = v.keepRecord(r, outcome, bundle)
-		v.mu.Unlock()
-		if err != nil {
-			return err
-		}
-	}
 	return nil
 }

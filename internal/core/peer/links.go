@@ -113,7 +113,7 @@ func (p *Peer) formerNeighbours() []roster.ID {
 	c, oldest := &p.calendar, p.terms[0].version()
 	if c.formerTo != oldest {
 		c.former, c.formerTo = nil, oldest
-		for version := max(1, rules.Before(oldest, params.FormerVersions)); version < oldest; version++ {
+		for version := max(p.rosters.Oldest().Version, rules.Before(oldest, params.FormerVersions)); version < oldest; version++ {
 			c.former = append(c.former, p.cfg.Layout(p.cfg.Network.ID, p.rosters.Version(version)).Neighbours(p.self)...)
 		}
 	}
@@ -184,3 +184,6 @@ func (p *Peer) Roster(version uint64) *roster.Roster {
 	}
 	return p.rosters.Version(version)
 }
+
+// Chain returns a copy of the versions that are kept.
+func (p *Peer) Chain() *roster.Chain { return p.rosters.Clone() }

@@ -63,13 +63,15 @@ type Machine interface {
 	AddRoster(r *roster.Roster) error
 	// Roster returns that version, the latest for 0, or nil.
 	Roster(version uint64) *roster.Roster
+	// Chain returns a copy of the versions that are kept.
+	Chain() *roster.Chain
 	SetKeys(keys []*sig.PrivateKey)
 }
 
 // RosterAt returns the version that governs an epoch, as far as a machine knows.
 func RosterAt(m Machine, epoch uint64) *roster.Roster {
 	r := m.Roster(0)
-	for r.Version > 1 && r.FromEpoch > epoch {
+	for r.Version > 1 && r.FromEpoch > epoch && m.Roster(r.Version-1) != nil {
 		r = m.Roster(r.Version - 1)
 	}
 	return r
@@ -87,7 +89,8 @@ var (
 type Config struct {
 	Genesis *genesis.Genesis
 	Network *sig.Network
-	Rosters []*roster.Roster // from version 1 on
+	Rosters []*roster.Roster // the latest versions
+	Changes []roster.Seal    // of the policy, before those
 	Keys    []*sig.PrivateKey
 	Log     Log
 	// Seed is the peer's only randomness. It is secret, and new at each start.

@@ -56,7 +56,7 @@ var _ Machine = (*Peer)(nil)
 
 // New starts a peer from what its log holds.
 func New(cfg Config, now clock.Time) (*Peer, error) {
-	rosters, err := roster.NewChain(cfg.Genesis, cfg.Network, cfg.Rosters...)
+	rosters, err := roster.Resume(cfg.Genesis, cfg.Network, cfg.Changes, cfg.Rosters)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +64,7 @@ func New(cfg Config, now clock.Time) (*Peer, error) {
 	if err != nil {
 		return nil, err
 	}
+	cfg.Rosters = nil // Only the chain keeps them, so that old ones can be freed.
 	if cfg.Layout == nil {
 		cfg.Layout = overlay.New
 	}

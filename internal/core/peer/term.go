@@ -142,13 +142,14 @@ func (p *Peer) keeps(epoch uint64) bool {
 // so of those from the future too: its clock may be slow, and nobody would offer them again once that is put right.
 func (p *Peer) misses(epoch uint64) bool { return p.keeps(epoch) || epoch > p.now.Epoch }
 
-// mayCertify says whether a period's juries make valid updates. The peer must have its version.
+// mayCertify says whether a period's juries make valid updates. Those of a version that the peer lacks do not.
 func (p *Peer) mayCertify(period wire.Period) bool {
 	var successorFrom uint64
 	if next := p.rosters.Version(period.Version + 1); next != nil {
 		successorFrom = next.FromEpoch
 	}
-	return rules.MayCertify(period.Epoch, p.rosters.Version(period.Version).FromEpoch, successorFrom)
+	r := p.rosters.Version(period.Version)
+	return r != nil && rules.MayCertify(period.Epoch, r.FromEpoch, successorFrom)
 }
 
 // sitting returns a term's juries for an epoch, or nil if they have retired. They

@@ -22,7 +22,7 @@ func (p *Peer) takeUpdate(in incoming) (work params.Work, honest bool) {
 	}
 	// An update from a jury that has retired is no lie: its sender may not know of the next version.
 	timely := p.missesUpdates(u.Period) && p.keeps(u.Epoch)
-	if p.rosters.Version(u.Version) == nil || !timely || !p.mayCertify(u.Period) {
+	if !timely || !p.mayCertify(u.Period) {
 		return 0, true
 	}
 	name := feed.NameOf(u.Digest())

@@ -118,16 +118,20 @@ func inParallel(n int, do func(i int)) {
 	workers.Wait()
 }
 
-// Sign returns r seeded and signed by a quorum of the authorities.
-func (w *Network) Sign(r *roster.Roster) (_ *roster.Roster, err error) {
-	quorum := w.Authorities[:w.Genesis.Quorum]
-	for _, key := range quorum {
-		if r, err = r.Draw(&w.Genesis.Policy, w.net, key); err != nil {
+// Sign returns r seeded and signed by a quorum of the authorities, under the policy of genesis.
+func (w *Network) Sign(r *roster.Roster) (*roster.Roster, error) {
+	return SignWith(r, &w.Genesis.Policy, w.net, w.Authorities)
+}
+
+// SignWith returns r seeded and signed by a quorum of a policy's authorities, whose keys are at hand.
+func SignWith(r *roster.Roster, signers *genesis.Policy, net *sig.Network, authorities []*sig.PrivateKey) (_ *roster.Roster, err error) {
+	for _, key := range authorities[:signers.Quorum] {
+		if r, err = r.Draw(signers, net, key); err != nil {
 			return nil, err
 		}
 	}
-	for _, key := range quorum {
-		if r, err = r.Sign(&w.Genesis.Policy, w.net, key); err != nil {
+	for _, key := range authorities[:signers.Quorum] {
+		if r, err = r.Sign(signers, net, key); err != nil {
 			return nil, err
 		}
 	}
@@ -145,5 +149,5 @@ func (w *Network) Next(previous *roster.Roster, fromEpoch uint64, changes ...fun
 	if err != nil {
 		return nil, err
 	}
-	return w.Sign(r)
+	return SignWith(r, previous.PolicyUnder(w.Genesis), w.net, w.Authorities)
 }

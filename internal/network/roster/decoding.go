@@ -32,21 +32,43 @@ func Read(from io.Reader, size int64, base *Roster) (*Roster, error) {
 	}
 	r.listDigest = r.hashList()
 	r.digest = r.hashWhole()
-	if err := r.seal(); err != nil {
+	if err := r.finish(); err != nil {
 		return nil, fmt.Errorf("malformed roster: %w", err)
 	}
 	return r, nil
 }
 
-// seal checks what is true only of all the members together.
-func (r *Roster) seal() error {
+// finish checks what is true only of all the members together, and settles where they are kept.
+func (r *Roster) finish() error {
 	if r.Len() == 0 {
 		return errors.New("it has no members")
 	}
 	if last := r.ids[r.Len()-1]; last >= r.NextID {
 		return fmt.Errorf("id %d is not yet given", last)
 	}
+	for i := range r.ids {
+		r.recordBytes += len(r.recordAt(i))
+	}
+	// Each version copies its predecessor's own records, and holds on to the shared ones of members who have left.
+	if wasted := len(r.shared) + 2*len(r.own) - r.recordBytes; wasted > r.recordBytes/wasteShare {
+		r.compact()
+	}
 	return r.checkKeys()
+}
+
+// wasteShare bounds the memory that sharing wastes, to one part in so many for each version.
+const wasteShare = 16
+
+// compact gives r a copy of its records, for later versions to share.
+func (r *Roster) compact() {
+	var records strings.Builder
+	records.Grow(r.recordBytes)
+	for i := range r.ids {
+		record := r.recordAt(i)
+		r.offsets[i] = uint32(records.Len())
+		records.WriteString(record)
+	}
+	r.shared, r.own = records.String(), ""
 }
 
 func (r *Roster) readHeader(in *reader) error {
@@ -119,28 +141,25 @@ func (r *Roster) shares(id ID, record []byte) (offset uint32, ok bool) {
 	return r.offsets[i], true
 }
 
-func (r *Roster) readSeed(in *reader) error {
+func (r *Roster) readSeed(in *reader) (err error) {
 	r.FromEpoch = in.number(8)
 	r.Seed = append([]byte(nil), in.take(in.number(1))...)
-	for i := range in.number(1) {
-		d := Draw{Authority: int(in.number(1))}
+	r.draws, err = readContributions(in, "draw", func(authority int) Draw {
+		d := Draw{Authority: authority}
 		copy(d.Proof[:], in.take(sig.DrawSize))
-		if i > 0 && d.Authority <= r.draws[i-1].Authority {
-			return fmt.Errorf("the draw of authority %d is repeated or out of order", d.Authority)
-		}
-		r.draws = append(r.draws, d)
-	}
-	return nil
+		return d
+	})
+	return err
 }
 
-func (r *Roster) readSignatures(in *reader) error {
-	for i := range in.number(1) {
-		s := Signature{Authority: int(in.number(1))}
+func (r *Roster) readSignatures(in *reader) (err error) {
+	r.signatures, err = readContributions(in, "signature", func(authority int) Signature {
+		s := Signature{Authority: authority}
 		copy(s.Bytes[:], in.take(sig.SignatureSize))
-		if i > 0 && s.Authority <= r.signatures[i-1].Authority {
-			return fmt.Errorf("the signature of authority %d is repeated or out of order", s.Authority)
-		}
-		r.signatures = append(r.signatures, s)
+		return s
+	})
+	if err != nil {
+		return err
 	}
 	return in.end()
 }

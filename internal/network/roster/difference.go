@@ -88,7 +88,7 @@ func (d difference) apply(from *Roster) (*Roster, error) {
 	if r.hashList() != r.listDigest {
 		return nil, errors.New("a roster difference does not lead to the roster that was signed")
 	}
-	if err := r.seal(); err != nil {
+	if err := r.finish(); err != nil {
 		return nil, fmt.Errorf("malformed roster: %w", err)
 	}
 	return r, nil

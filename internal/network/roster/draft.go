@@ -21,13 +21,19 @@ type Draft struct {
 func (r *Roster) Next(fromEpoch uint64) *Draft {
 	d := r.Amend()
 	d.Version, d.FromEpoch, d.Previous, d.Sizes = r.Version+1, fromEpoch, r.digest, Sizes{}
-	if r.Sizes.PopularPPM != DefaultSizes(r.Len(), 0, 0).PopularPPM {
-		d.Popular = share(r.Sizes.PopularPPM)
-	}
-	if r.Sizes.RarePPM != DefaultSizes(r.Len(), d.Popular, 0).RarePPM {
-		d.Rare = share(r.Sizes.RarePPM)
-	}
+	d.Popular, d.Rare = r.Thresholds()
 	return d
+}
+
+// Thresholds returns those that the authorities chose for r, as for DefaultSizes: zero where it has the default.
+func (r *Roster) Thresholds() (popular, rare float64) {
+	if r.Sizes.PopularPPM != DefaultSizes(r.Len(), 0, 0).PopularPPM {
+		popular = share(r.Sizes.PopularPPM)
+	}
+	if r.Sizes.RarePPM != DefaultSizes(r.Len(), popular, 0).RarePPM {
+		rare = share(r.Sizes.RarePPM)
+	}
+	return popular, rare
 }
 
 // Amend returns a draft to take r's place, for use before anyone has drawn for r.

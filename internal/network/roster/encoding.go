@@ -61,8 +61,7 @@ func (h Header) appendTo(b []byte) []byte {
 	if h.Policy == nil {
 		b = append(b, withoutPolicy)
 	} else {
-		b = h.Policy.AppendTo(append(b, withPolicy))
-		b = binary.BigEndian.AppendUint16(b, uint16(h.Policy.Protocol))
+		b = appendPolicy(append(b, withPolicy), h.Policy)
 	}
 	b = binary.BigEndian.AppendUint64(b, h.Version)
 	b = append(b, h.Previous[:]...)
@@ -75,11 +74,7 @@ func (h Header) appendTo(b []byte) []byte {
 
 // appendTail appends all that follows the members.
 func (r *Roster) appendTail(b []byte) []byte {
-	b = append(r.appendSeed(b), byte(len(r.signatures)))
-	for _, s := range r.signatures {
-		b = append(append(b, byte(s.Authority)), s.Bytes[:]...)
-	}
-	return b
+	return appendSignatures(r.appendSeed(b), r.signatures)
 }
 
 // appendSeed appends the seed, with the epoch from which it serves and the draws that make it.
@@ -95,10 +90,13 @@ func (r *Roster) appendSeed(b []byte) []byte {
 
 // Encode returns the roster's one encoding, which docs/roster.md describes.
 func (r *Roster) Encode() []byte {
-	b := bytes.NewBuffer(make([]byte, 0, len(r.head())+len(r.shared)+len(r.own)+len(r.appendTail(nil))))
+	b := bytes.NewBuffer(make([]byte, 0, r.Size()))
 	_, _ = r.WriteTo(b) // A buffer takes everything.
 	return b.Bytes()
 }
+
+// Size returns the length of r's encoding.
+func (r *Roster) Size() int { return len(r.head()) + r.recordBytes + len(r.appendTail(nil)) }
 
 // WriteTo writes what Encode returns, without holding it all.
 func (r *Roster) WriteTo(w io.Writer) (int64, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -20,29 +21,27 @@ func (d *Draft) ChangePolicy(g *genesis.Genesis) *genesis.Policy {
 }
 
 // Signers returns the policy whose authorities seed and sign a version: that of the
-// version before, or of genesis for the first. It is nil if the chain lacks the version before.
+// version before, as far as the chain knows, or of genesis for the first.
 func (c *Chain) Signers(version uint64) *genesis.Policy {
-	if version <= 1 {
-		return &c.genesis.Policy
+	for _, s := range slices.Backward(c.changes) {
+		if s.Version < version {
+			return s.PolicyUnder(c.genesis)
+		}
 	}
-	if previous := c.Version(version - 1); previous != nil {
-		return previous.PolicyUnder(c.genesis)
-	}
-	return nil
+	return &c.genesis.Policy
 }
 
 // checkSigned returns an error unless the authorities of r's predecessor signed it.
 func (c *Chain) checkSigned(r *Roster) error {
-	signers := c.Signers(r.Version)
-	if signers == nil {
-		return fmt.Errorf("%w: got version %d, and %d must come first", ErrGap, r.Version, len(c.versions)+1)
+	if next := c.next(r); r.Version > next {
+		return fmt.Errorf("%w: got version %d, and %d must come first", ErrGap, r.Version, next)
 	}
-	return r.CheckSignatures(signers, c.net)
+	return r.Seal().check(c.Signers(r.Version), c.net)
 }
 
-// checkPolicy reports why r's policy cannot follow that of the version before.
-func (c *Chain) checkPolicy(r *Roster) error {
-	before, after := c.Signers(r.Version), r.PolicyUnder(c.genesis)
+// checkPolicy reports why a version's policy cannot follow that of the version before.
+func (c *Chain) checkPolicy(h Header) error {
+	before, after := c.Signers(h.Version), h.PolicyUnder(c.genesis)
 	if err := after.Validate(); err != nil {
 		return err
 	}

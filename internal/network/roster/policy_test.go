@@ -51,7 +51,8 @@ func TestAPolicyMustFollowTheOneBefore(t *testing.T) {
 		"place of source 0": func(p *genesis.Policy) { p.Sources[0] = sig.PublicKey{8} },
 		"needs a source":    func(p *genesis.Policy) { p.Schemes, p.Sources[1] = []string{"stamp"}, sig.PublicKey{} },
 	} {
-		third := w.signed(second.Next(20), func(d *roster.Draft) { change(d.ChangePolicy(w.Genesis)) })
+		third, err := w.Next(second, 20, func(d *roster.Draft) { change(d.ChangePolicy(w.Genesis)) })
+		check(t, err)
 		if err := w.chain(second).Add(third); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}

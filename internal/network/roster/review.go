@@ -21,11 +21,21 @@ func (c *Chain) Review(r *Roster, epoch uint64) error {
 	if err := c.checkDraft(r); err != nil {
 		return err
 	}
+	if len(c.versions) == Kept && c.versions[1].FromEpoch+usedFor > epoch {
+		return fmt.Errorf("roster %d comes too soon: peers keep %d versions, and may need version %d until epoch %d", r.Version, Kept, c.Oldest().Version, c.versions[1].FromEpoch+usedFor)
+	}
 	return r.CheckNotice(epoch)
 }
 
+// usedFor is for how many epochs peers may need a version once the next is in force: its juries
+// may sign for twelve, and what they sign is kept for four.
+const usedFor = 16
+
 // ReviewFirst is Review for version 1, which needs no notice.
 func ReviewFirst(g *genesis.Genesis, net *sig.Network, r *Roster) error {
+	if r.Version != 1 {
+		return fmt.Errorf("%w: got version %d, and 1 must come first", ErrGap, r.Version)
+	}
 	return (&Chain{genesis: g, net: net}).checkDraft(r)
 }
 

@@ -7,6 +7,7 @@
 // Every peer holds the whole roster, so members stay in their encoded form, with
 // two small indexes over them. A version travels as its Difference from the one
 // before, and shares with it the memory of the members that have not changed.
+// Only the latest few are kept: see Chain.
 package roster
 
 import (
@@ -51,6 +52,7 @@ type Roster struct {
 	Header
 	// Members' records are in shared, which earlier versions may use too, and then in own.
 	shared, own string
+	recordBytes int // of all the members together
 	listDigest  [32]byte
 	digest      [32]byte
 	draws       []Draw      // ascending by authority

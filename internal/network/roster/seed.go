@@ -2,7 +2,6 @@ package roster
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -41,11 +40,9 @@ func (r *Roster) Draw(signers *genesis.Policy, net *sig.Network, key *sig.Privat
 // WithDraws returns r with these draws added until it has a quorum, and then with its Seed.
 func (r *Roster) WithDraws(signers *genesis.Policy, draws ...Draw) *Roster {
 	drawn := *r
-	drawn.draws = slices.Clone(r.draws)
 	for _, d := range draws {
-		at, held := slices.BinarySearchFunc(drawn.draws, d, func(a, b Draw) int { return cmp.Compare(a.Authority, b.Authority) })
-		if !held && len(drawn.draws) < signers.Quorum {
-			drawn.draws = slices.Insert(drawn.draws, at, d)
+		if len(drawn.draws) < signers.Quorum {
+			drawn.draws = byAuthority(append(slices.Clone(drawn.draws), d))
 		}
 	}
 	drawn.Seed = seedOf(signers, drawn.draws)

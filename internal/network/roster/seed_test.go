@@ -3,6 +3,7 @@ package roster_test
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -20,9 +21,11 @@ func (w network) drawn(r *roster.Roster, authorities ...int) *roster.Roster {
 
 // forced returns r signed by authorities that do not look at its seed.
 func (w network) forced(r *roster.Roster) *roster.Roster {
-	digest := r.Digest()
+	// This is the body as docs/roster.md gives it. These rosters have no signatures yet, so a seal ends in one zero.
+	seal := r.Seal().Encode()
+	body := slices.Concat(w.Genesis.AppendTo(nil), []byte{0, 0}, seal[len("tallyfold/v1/roster"):len(seal)-1])
 	for i, key := range w.Authorities {
-		r = r.With(roster.Signature{Authority: i, Bytes: [64]byte(w.net.Sign(key, "roster", digest[:]))})
+		r = r.With(roster.Signature{Authority: i, Bytes: [64]byte(w.net.Sign(key, "roster", body))})
 	}
 	return r
 }

@@ -52,8 +52,8 @@ type Node interface {
 	With(func(now clock.Time, m peer.Machine))
 	// AwaitDurable returns once the log is on disk up to the mark.
 	AwaitDurable(ctx context.Context, mark peer.Mark) error
-	// KeepRoster returns once an accepted roster is on disk.
-	KeepRoster(r *roster.Roster) error
+	// KeepRosters returns once the accepted rosters are on disk.
+	KeepRosters() error
 	Tally(ctx context.Context, item evidence.Item, epoch uint64) (peer.Tally, error)
 	// Counters returns a new map of what the node counts outside the machine.
 	Counters() map[string]uint64

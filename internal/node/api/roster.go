@@ -42,7 +42,7 @@ func (s *server) addRoster(r *http.Request) (any, error) {
 	})
 	switch {
 	case err == nil, errors.Is(err, roster.ErrKnown):
-		if err := s.node.KeepRoster(next); err != nil {
+		if err := s.node.KeepRosters(); err != nil {
 			return nil, fmt.Errorf("%w: %v", peer.ErrDisk, err)
 		}
 		return client.RosterAccepted{Standing: s.standing(), Version: next.Version, FromEpoch: next.FromEpoch}, nil

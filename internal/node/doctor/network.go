@@ -33,6 +33,9 @@ func (p *patient) checkPorts(ctx context.Context) Finding {
 	if p.config.Follower {
 		return good("API at %s; a follower accepts no links", p.config.API)
 	}
+	if p.early && p.status != nil {
+		return good("API at %s; it accepts links from an epoch before it counts", p.config.API)
+	}
 	_, listening, _ := net.SplitHostPort(p.config.Listen)
 	_, advertised, _ := net.SplitHostPort(p.self.Address)
 	fix := fmt.Sprintf("let TCP port %s through to listen = '%s'; if the roster's address is wrong, ask the authorities to move it", advertised, p.config.Listen)

@@ -40,7 +40,7 @@ func (p *patient) checkRoster() Finding {
 		return good("peer %d of %d on version %d of network %.8x", self.ID, present.Len(), present.Version, g.ID())
 	}
 	if !stays {
-		return failure("send "+filepath.Join(p.dir, "card.json")+" to the authorities; once they have signed, "+install, "no key of this node is on version %d", latest.Version)
+		return failure("if `tallyfold join` is still applying, wait for it; if the authorities run no service, send "+filepath.Join(p.dir, "card.json")+" to them, and once they have signed, "+install, "no key of this node is on version %d", latest.Version)
 	}
 	p.roster, p.early = latest, g.EpochAt(p.now())+1 < latest.FromEpoch
 	p.self, _ = find(latest, keys)

@@ -3,7 +3,7 @@
 //	node.toml         where it listens, and for whom
 //	keys/             its private key; two while it changes keys, and none for a follower
 //	genesis.json      what the network never changes
-//	rosters/          every version, as 1.roster, 2.roster and so on
+//	rosters/          the latest versions, such as 9.roster, and the seal of each that changed the policy
 //	authorities.json  where the authorities' services are; see package remote
 //	data/             its log, which it can do without
 //	lock              held by the running node
@@ -33,7 +33,8 @@ type Home struct {
 	Config  Config
 	Gate    access.Gate
 	Genesis *genesis.Genesis
-	Rosters []*roster.Roster // from version 1, as they were at Open; unchecked
+	Rosters []*roster.Roster // as they were at Open; unchecked
+	Changes []roster.Seal
 	Keys    []*sig.PrivateKey
 
 	lock *os.File
@@ -62,7 +63,7 @@ func (h *Home) read() (err error) {
 	if h.Gate, err = h.Config.Gate(h.Dir); err != nil {
 		return err
 	}
-	if h.Rosters, err = ReadRosters(h.Dir); err != nil {
+	if h.Changes, h.Rosters, err = ReadRosters(h.Dir); err != nil {
 		return err
 	}
 	if !h.Config.Follower {
@@ -78,9 +79,6 @@ func (h *Home) DataDir() string { return DataDir(h.Dir) }
 
 // DataDir returns the folder of the log of the node in dir.
 func DataDir(dir string) string { return filepath.Join(dir, "data") }
-
-// SaveRoster keeps r for the next start.
-func (h *Home) SaveRoster(r *roster.Roster) error { return WriteRoster(h.Dir, r) }
 
 // Close lets another process open the folder.
 func (h *Home) Close() error { return h.lock.Close() }

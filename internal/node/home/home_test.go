@@ -44,7 +44,7 @@ func TestOpenReadsWhatWasFounded(t *testing.T) {
 	}
 
 	next, _ := w.Next(w.Roster, 9)
-	if err := h.SaveRoster(next); err != nil {
+	if err := WriteRoster(dir, next); err != nil {
 		t.Fatal(err)
 	}
 	h.Close()
@@ -54,6 +54,38 @@ func TestOpenReadsWhatWasFounded(t *testing.T) {
 	defer h.Close()
 	if _, chain, err := ReadChain(dir); err != nil || chain.At(9).Digest() != next.Digest() || len(h.Rosters) != 2 {
 		t.Errorf("version 2 was not kept: %v", err)
+	}
+}
+
+func TestAFolderKeepsOnlyTheLatestVersions(t *testing.T) {
+	dir, w := foundNode(t)
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect := func(when string, latest uint64) {
+		t.Helper()
+		if _, read, err := ReadChain(dir); err != nil || read.Latest().Version != latest {
+			t.Fatalf("%s, it lacks version %d: %v", when, latest, err)
+		}
+	}
+	_, chain, err := ReadChain(dir)
+	must(err)
+	for range 3 * roster.Kept {
+		next, err := w.Next(chain.Latest(), chain.Latest().FromEpoch+1)
+		must(err)
+		must(chain.Add(next))
+	}
+	for _, r := range chain.Versions()[:roster.Kept-1] {
+		must(WriteRoster(dir, r))
+		expect("after a crash in the middle of a later chain", 1)
+	}
+	must(WriteChain(dir, chain))
+	expect("after all of it", chain.Latest().Version)
+	if files, _ := os.ReadDir(filepath.Join(dir, rostersDir)); len(files) != roster.Kept {
+		t.Errorf("it keeps %v", files)
 	}
 }
 

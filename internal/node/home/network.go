@@ -1,10 +1,16 @@
 package home
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -12,7 +18,12 @@ import (
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
-const genesisFile = "genesis.json"
+const (
+	genesisFile  = "genesis.json"
+	rostersDir   = "rosters"
+	rosterSuffix = ".roster"
+	sealSuffix   = ".seal"
+)
 
 // ReadGenesis reads the genesis.json in dir.
 func ReadGenesis(dir string) (*genesis.Genesis, error) {
@@ -30,24 +41,76 @@ func WriteGenesis(dir string, g *genesis.Genesis) error {
 
 // RosterPath returns where dir keeps that version.
 func RosterPath(dir string, version uint64) string {
-	return filepath.Join(dir, "rosters", fmt.Sprintf("%d.roster", version))
+	return filepath.Join(dir, rostersDir, fmt.Sprint(version, rosterSuffix))
 }
 
-// ReadRosters reads the versions in dir, from 1 up to the first that is missing.
-// It does not check their signatures.
-func ReadRosters(dir string) ([]*roster.Roster, error) {
-	var rosters []*roster.Roster
-	var previous *roster.Roster
-	for version := uint64(1); ; version++ {
-		r, err := readRoster(RosterPath(dir, version), previous)
-		if errors.Is(err, fs.ErrNotExist) && version > 1 {
-			return rosters, nil
+func sealPath(dir string, version uint64) string {
+	return filepath.Join(dir, rostersDir, fmt.Sprint(version, sealSuffix))
+}
+
+// listVersions returns the numbers of the files in dir's rosters/ that have a suffix, ascending.
+func listVersions(dir, suffix string) (versions []uint64, err error) {
+	entries, err := os.ReadDir(filepath.Join(dir, rostersDir))
+	for _, entry := range entries {
+		digits, found := strings.CutSuffix(entry.Name(), suffix)
+		if version, err := strconv.ParseUint(digits, 10, 64); found && err == nil {
+			versions = append(versions, version)
 		}
-		if err != nil {
+	}
+	slices.Sort(versions)
+	return versions, err
+}
+
+// latestRun returns the first and last of the highest versions that make a chain. Any above
+// those are the start of a newer chain, which a crash cut short or which is still being written.
+func latestRun(versions []uint64) (first, last uint64) {
+	first, last = 1, 1
+	run := uint64(0)
+	for i, version := range versions {
+		if run++; i > 0 && version != versions[i-1]+1 {
+			run = 1
+		}
+		if run == version || run >= roster.Kept {
+			first, last = version-min(run, roster.Kept)+1, version
+		}
+	}
+	return first, last
+}
+
+// ReadRosters reads the latest versions in dir, and the seals that prove them. It checks no signature.
+func ReadRosters(dir string) ([]roster.Seal, []*roster.Roster, error) {
+	for {
+		versions, _ := listVersions(dir, rosterSuffix) // Reading version 1 will say why there are none.
+		rosters, err := readRun(dir, versions)
+		if err == nil {
+			changes, err := readSeals(dir)
+			return changes, rosters, err
+		}
+		// A running node may have taken a new version meanwhile, and deleted the oldest.
+		if since, _ := listVersions(dir, rosterSuffix); slices.Equal(since, versions) {
+			return nil, nil, err
+		}
+	}
+}
+
+func readRun(dir string, versions []uint64) (rosters []*roster.Roster, err error) {
+	var r *roster.Roster
+	for version, last := latestRun(versions); version <= last; version++ {
+		if r, err = readRoster(RosterPath(dir, version), r); err != nil {
 			return nil, err
 		}
-		rosters, previous = append(rosters, r), r
+		rosters = append(rosters, r)
 	}
+	return rosters, nil
+}
+
+func readSeals(dir string) ([]roster.Seal, error) {
+	versions, err := listVersions(dir, sealSuffix)
+	seals := make([]roster.Seal, len(versions))
+	for i := 0; i < len(seals) && err == nil; i++ {
+		seals[i], err = disk.Load(sealPath(dir, versions[i]), roster.MaxSealSize, roster.DecodeSeal)
+	}
+	return seals, err
 }
 
 func readRoster(path string, previous *roster.Roster) (*roster.Roster, error) {
@@ -68,6 +131,40 @@ func WriteRoster(dir string, r *roster.Roster) error {
 	return disk.Stream(RosterPath(dir, r.Version), r, disk.Public)
 }
 
+// WriteChain gives dir what it lacks of a chain, and only then deletes the versions before it.
+func WriteChain(dir string, chain *roster.Chain) error {
+	for _, seal := range chain.Changes() {
+		encoded := bytes.NewReader(seal.Encode())
+		if err := writeIfNew(sealPath(dir, seal.Version), encoded, encoded.Len()); err != nil {
+			return err
+		}
+	}
+	for _, r := range chain.Versions() {
+		if err := writeIfNew(RosterPath(dir, r.Version), r, r.Size()); err != nil {
+			return err
+		}
+	}
+	versions, err := listVersions(dir, rosterSuffix)
+	for _, version := range versions {
+		if version >= chain.Oldest().Version {
+			break
+		}
+		// Another process may have been quicker.
+		if failure := os.Remove(RosterPath(dir, version)); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
+}
+
+// writeIfNew replaces a file of another size, which may be a copy of the version from before it was signed.
+func writeIfNew(path string, contents io.WriterTo, size int) error {
+	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() == int64(size) {
+		return nil
+	}
+	return disk.Stream(path, contents, disk.Public)
+}
+
 // ReadChain reads and checks the genesis and rosters in dir. It takes no lock, so
 // it works beside a running node.
 func ReadChain(dir string) (*genesis.Genesis, *roster.Chain, error) {
@@ -75,11 +172,11 @@ func ReadChain(dir string) (*genesis.Genesis, *roster.Chain, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	rosters, err := ReadRosters(dir)
+	changes, rosters, err := ReadRosters(dir)
 	if err != nil {
 		return nil, nil, err
 	}
-	chain, err := roster.NewChain(g, sig.NewNetwork(g.ID()), rosters...)
+	chain, err := roster.Resume(g, sig.NewNetwork(g.ID()), changes, rosters)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", dir, err)
 	}

@@ -1,0 +1,102 @@
+package change
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tallyfold.org/tallyfold/internal/authority/agree"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+// CheckMotion reports why a change that an operator votes for would make no difference to this version, or no valid one.
+func (b *Base) CheckMotion(c Change) error {
+	switch c.Kind {
+	case Expel:
+		return b.Check(c)
+	case SetThresholds, SetSize:
+		_, err := b.sizing(b.Roster.Len()).with(c)
+		if err == nil && c.Kind == SetThresholds && b.has(c) { // A size must be voted for again, to be kept.
+			err = errNoDifference(c)
+		}
+		return err
+	default:
+		_, err := amend(b.Policy, c)
+		return err
+	}
+}
+
+func errNoDifference(c Change) error { return fmt.Errorf("to %v would change nothing", c) }
+
+// amend returns the policy that a change makes of p, unless it makes no difference or no valid policy.
+func amend(p *genesis.Policy, c Change) (*genesis.Policy, error) {
+	p = p.Clone()
+	authority, source := slices.Index(p.Authorities, c.Key), slices.Index(p.Sources, c.Key)
+	named := c.Key != sig.PublicKey{}
+	switch least := agree.Quorum(len(p.Authorities)); {
+	case c.Kind == AddAuthority && named && authority < 0:
+		p.Authorities = append(p.Authorities, c.Key)
+		p.Quorum = agree.Quorum(len(p.Authorities))
+	case c.Kind == RemoveAuthority && authority >= 0:
+		p.Authorities = slices.Delete(p.Authorities, authority, authority+1)
+		p.Quorum = agree.Quorum(len(p.Authorities))
+	case c.Kind == AddSource && named && source < 0:
+		p.Sources = append(p.Sources, c.Key)
+	case c.Kind == RetireSource && named && source >= 0:
+		p.Sources[source] = sig.PublicKey{}
+	case c.Kind == RaiseProtocol && c.Number > p.Protocol:
+		p.Protocol = c.Number
+	case c.Kind == SetQuorum && c.Number < least:
+		return nil, fmt.Errorf("the quorum of %d authorities must be at least %d, or those who may lie could fork the roster", len(p.Authorities), least)
+	case c.Kind == SetQuorum && c.Number != p.Quorum:
+		p.Quorum = c.Number
+	case c.Kind == SetSchemes && c.Schemes != strings.Join(p.Schemes, ","):
+		p.Schemes = strings.Split(c.Schemes, ",")
+	default:
+		return nil, errNoDifference(c)
+	}
+	return p, p.Validate()
+}
+
+// sizing is what the sizes of the next version follow from.
+type sizing struct {
+	peers int
+	roster.Choices
+}
+
+// sizing returns that of a version of so many peers, with this one's thresholds if they suit it.
+func (b *Base) sizing(peers int) sizing {
+	s := sizing{peers: peers}
+	s.Popular, s.Rare = b.Roster.Thresholds()
+	if _, err := s.Sizes(peers); err != nil { // Thresholds that were chosen for another size must not stop the network.
+		return sizing{peers: peers}
+	}
+	return s
+}
+
+// with returns s after a change, if the sizes are then valid.
+func (s sizing) with(c Change) (sizing, error) {
+	switch {
+	case c.Kind == SetThresholds:
+		s.Popular, s.Rare = c.thresholds()
+	case c.Size == "popular_ppm", c.Size == "rare_ppm":
+		return s, fmt.Errorf("to change %s, vote for %s", c.Size, SetThresholds)
+	default:
+		s.Choices = s.Override(c.Size, c.Number)
+	}
+	_, err := s.Sizes(s.peers)
+	return s, err
+}
+
+// has reports whether this version has the thresholds or the size that a change asks for.
+func (b *Base) has(c Change) bool {
+	held := b.Roster.Sizes
+	if c.Kind == SetThresholds {
+		popular, rare := c.thresholds()
+		asked := roster.DefaultSizes(b.Roster.Len(), popular, rare)
+		return asked.PopularPPM == held.PopularPPM && asked.RarePPM == held.RarePPM
+	}
+	return slices.ContainsFunc(held.Fields(), func(f roster.SizeField) bool { return f.Name == c.Size && *f.Value == c.Number })
+}

@@ -1,0 +1,57 @@
+package roster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Choices is what the authorities say about a version's sizes. The rest follows from its length.
+type Choices struct {
+	Popular, Rare float64        // as for DefaultSizes
+	Overrides     map[string]int // by the names of Sizes.Fields
+}
+
+// SizeNames returns the names of Sizes.Fields.
+func SizeNames() (names []string) {
+	for _, f := range new(Sizes).Fields() {
+		names = append(names, f.Name)
+	}
+	return names
+}
+
+// Override returns c with one more size chosen.
+func (c Choices) Override(name string, value int) Choices {
+	overrides := map[string]int{}
+	maps.Copy(overrides, c.Overrides)
+	overrides[name], c.Overrides = value, overrides
+	return c
+}
+
+// Sizes returns the sizes for n peers, if they are valid.
+func (c Choices) Sizes(n int) (Sizes, error) {
+	for _, name := range slices.Sorted(maps.Keys(c.Overrides)) {
+		if !slices.Contains(SizeNames(), name) {
+			return Sizes{}, fmt.Errorf("there is no size %q; choose from %s", name, strings.Join(SizeNames(), ", "))
+		}
+	}
+	for _, share := range []float64{c.Popular, c.Rare} {
+		if !(share >= 0 && share <= 1) {
+			return Sizes{}, fmt.Errorf("popular and rare are shares, from 0 to 1; %v is not", share)
+		}
+	}
+	s := DefaultSizes(n, c.Popular, c.Rare)
+	if rate := c.Overrides["rate_ppm"]; rate > 0 && rate <= Million {
+		s = s.WithRate(n, rate)
+	}
+	for _, f := range s.Fields() {
+		if value, ok := c.Overrides[f.Name]; ok {
+			*f.Value = value
+		}
+	}
+	if safe := SafeLinks(n); s.Links < safe {
+		return Sizes{}, fmt.Errorf("with %d links, liars would be most of too many peers' neighbours; %d peers need %d", s.Links, n, safe)
+	}
+	return s, s.Validate(n)
+}

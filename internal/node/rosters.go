@@ -1,0 +1,95 @@
+package node
+
+// This file keeps a node's rosters up to date and on disk.
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/follower"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/link"
+)
+
+// askForChainEvery is how often a stale follower asks a member whether it has missed more versions than are kept.
+const askForChainEvery = 10 * time.Second
+
+// Chain returns the machine's.
+func (n *node) Chain() (chain *roster.Chain) {
+	n.driver.With(func(_ clock.Time, m peer.Machine) { chain = m.Chain() })
+	return chain
+}
+
+// AddRoster keeps r at once, since the node may start again before its next tick.
+func (n *node) AddRoster(r *roster.Roster) (err error) {
+	n.driver.With(func(_ clock.Time, m peer.Machine) { err = m.AddRoster(r) })
+	if err != nil {
+		return err
+	}
+	return n.saveRosters()
+}
+
+// Merge takes the versions of a later chain. A machine takes only the next one, so if some are missing the node starts again.
+func (n *node) Merge(other *roster.Chain) error {
+	held := n.Chain()
+	if other.Oldest().Version > held.Latest().Version+1 {
+		merged, err := held.Merge(other)
+		if err == nil {
+			err = home.WriteChain(n.home.Dir, merged)
+		}
+		if err == nil {
+			n.startAgain("it had missed more roster versions than are kept")
+		}
+		return err
+	}
+	for _, r := range other.Versions() {
+		if err := n.AddRoster(r); err != nil && !errors.Is(err, roster.ErrKnown) && !errors.Is(err, roster.ErrOld) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *node) saveRosters() error { return home.WriteChain(n.home.Dir, n.Chain()) }
+
+func (n *node) keepRoster(r *roster.Roster) {
+	n.log.Info("new roster", "version", r.Version, "from_epoch", r.FromEpoch, "peers", r.Len())
+	if err := n.saveRosters(); err != nil {
+		n.log.Error("could not keep the roster; after a restart it will have to come from other peers again", "error", err)
+	}
+	n.rereadKeys() // It may name a key that was put in place since the start.
+	n.newRoster.wake()
+}
+
+func (n *node) writeFiles(w io.Writer) error {
+	return follower.WriteFiles(w, n.home.Genesis, n.Chain())
+}
+
+// catchUp does for a follower what a check-in does for a member, until ctx is done.
+func (n *node) catchUp(ctx context.Context) {
+	for remote.Sleep(ctx, askForChainEvery) {
+		if standing, now := n.driver.Standing(); standing.Stale(now) == "" {
+			continue
+		}
+		latest := n.Chain().Latest()
+		member, _ := latest.Member(latest.IDs()[rand.IntN(latest.Len())])
+		asking, cancel := context.WithTimeout(ctx, remote.TransferTimeout)
+		err := link.FetchFiles(asking, member.Address, func(from io.Reader) error {
+			_, chain, err := follower.ReadFiles(from, n.home.Genesis.ID(), latest.Version+roster.Kept)
+			if err != nil {
+				return err
+			}
+			return n.Merge(chain)
+		})
+		if cancel(); err != nil {
+			n.log.Debug("got no later rosters", "from", member.Address, "error", err)
+		}
+	}
+}
