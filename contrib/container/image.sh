@@ -38,7 +38,8 @@ cat >manifest <<EOF
 EOF
 cat >image/index.json <<EOF
 {"schemaVersion":2,"manifests":[{$(store manifest manifest.v1+json),
- "annotations":{"org.opencontainers.image.ref.name":"localhost/tallyfold:latest","org.opencontainers.image.version":"$tag"}}]}
+ "annotations":{"io.containerd.image.name":"localhost/tallyfold:latest",
+                "org.opencontainers.image.ref.name":"localhost/tallyfold:latest","org.opencontainers.image.version":"$tag"}}]}
 EOF
 echo '{"imageLayoutVersion":"1.0.0"}' >image/oci-layout
 # Docker reads this file in place of the index, unless it keeps its images in containerd.

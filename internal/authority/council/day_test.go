@@ -18,7 +18,7 @@ import (
 
 var (
 	dayPeers    = flag.Int("peers", 400_000, "the size of the network in BenchmarkDay")
-	dayVersions = flag.Int("versions", 18, "how many versions BenchmarkDay makes; a gap of an hour allows 18")
+	dayVersions = flag.Int("versions", 72, "how many versions BenchmarkDay makes: 72 if somebody always waits to join, or 18 with a join_gap of an hour")
 )
 
 const (
@@ -38,8 +38,8 @@ type day struct {
 	attendance registry.Attendance
 	chain      *roster.Chain
 
-	authorityTime, peerTime                 time.Duration
-	checkIns, heard, fetched, stored, moved int
+	authorityTime, peerTime                  time.Duration
+	checkIns, heard, fetched, written, moved int
 }
 
 // BenchmarkDay plays a day of joining and leaving, and reports what it costs. It leaves
@@ -65,7 +65,7 @@ func BenchmarkDay(b *testing.B) {
 		b.ReportMetric(float64(d.checkIns), "authority-check-ins")
 		b.ReportMetric(d.peerTime.Seconds(), "peer-s")
 		b.ReportMetric(float64(d.fetched)/megabyte, "peer-fetched-MB")
-		b.ReportMetric(float64(d.stored)/megabyte, "stored-MB")
+		b.ReportMetric(float64(d.written)/megabyte, "written-MB")
 		b.ReportMetric(float64(d.moved), "joined")
 		withAll := heap()
 		d.registry, d.attendance, d.World = nil, registry.Attendance{}, nil
@@ -133,7 +133,7 @@ func (d *day) version(period time.Duration) {
 		authoritytest.Check(d.b, d.chain.Add(r))
 		overlay.New(d.Network.ID, r)
 	})
-	d.fetched, d.stored = d.fetched+len(difference), d.stored+len(signed.Encode())
+	d.fetched, d.written = d.fetched+len(difference), d.written+len(signed.Encode())
 	timed(&d.authorityTime, func() {
 		d.Base = change.NewBase(d.Genesis, d.Network, d.chain.Latest())
 		d.registry.Record(signed.Version, registry.Events(changes))

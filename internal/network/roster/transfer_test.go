@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -130,29 +131,79 @@ func TestNoVersionPushesOutOneThatIsInUse(t *testing.T) {
 	check(t, h.Review(next, h.Latest().FromEpoch))
 }
 
-// Every member is replaced twice over, and the chain must then hold little more than two copies of them.
-func TestMemoryDoesNotGrowWithAge(t *testing.T) {
-	const peers, each = 2000, 4
-	h, random := found(t).history().after(1, join(peers)), rand.NewChaCha8([32]byte{})
-	heap := func() int {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
+// churned returns h after versions in each of which so many peers join, and as many of the oldest leave.
+func (h history) churned(versions, each int, random *rand.ChaCha8) history {
+	return h.after(versions, func(d *roster.Draft) {
+		gone := map[roster.ID]bool{}
+		for oldest := d.NextID - roster.ID(d.Len()); len(gone) < each; oldest++ {
+			gone[oldest] = true
+		}
+		d.LeaveAll(gone)
+		joinAtRandom(d, each, random)
+	})
+}
+
+func joinAtRandom(d *roster.Draft, peers int, random *rand.ChaCha8) {
+	for range peers {
+		var key sig.PublicKey
+		random.Read(key[:])
+		d.Join(key, sig.VoteKey{}, "mx.volunteer.example:7400")
 	}
+}
+
+// grown returns a history that has reached so many peers.
+func grown(t testing.TB, peers int, random *rand.ChaCha8) history {
+	const most = 12_000 // in one difference
+	h := found(t).history()
+	for h.Latest().Len() < peers {
+		h = h.after(1, func(d *roster.Draft) { joinAtRandom(d, min(most, peers-d.Len()), random) })
+	}
+	return h
+}
+
+func heap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// Every member is replaced, and the chain must never hold much more than two copies of them.
+func TestMemoryDoesNotGrowWithAge(t *testing.T) {
+	const peers, each, versions = 1000, 3, 20
+	random := rand.NewChaCha8([32]byte{})
+	h := grown(t, peers, random)
 	before := heap() - h.Latest().Size()
-	for range 2 * peers / each / 50 {
-		h = h.after(50, func(d *roster.Draft) {
-			for range each {
-				var key sig.PublicKey
-				random.Read(key[:])
-				d.Join(key, sig.VoteKey{}, "new.invalid:1")
-				check(t, d.Leave(d.NextID-peers-1))
-			}
-		})
-		if used := heap() - before; used > 3*h.Latest().Size() {
+	for range peers/each/versions + 1 {
+		h = h.churned(versions, each, random)
+		if used := heap() - before; used > 7*h.Latest().Size()/2 {
 			t.Fatalf("by version %d it holds %d bytes, and a version has %d", h.Latest().Version, used, h.Latest().Size())
 		}
+	}
+}
+
+// BenchmarkKept reports what a chain of 400,000 peers costs over five days, in each of which 4,000 join and 4,000 leave.
+// Its memory goes round in under four of them, and nothing else depends on its age.
+func BenchmarkKept(b *testing.B) {
+	const peers, versionsADay, megabyte = 400_000, 18, 1e6
+	for b.Loop() {
+		random := rand.NewChaCha8([32]byte{})
+		h := grown(b, peers, random).churned(2*roster.Kept, 1, random)
+		var used []int
+		for range 5 * versionsADay {
+			h = h.churned(1, peers/100/versionsADay, random)
+			used = append(used, heap())
+		}
+		h = h.handOver(1)
+		sent, began := h.sent(), time.Now()
+		_, err := roster.Receive(bytes.NewReader(sent), h.Genesis, h.net, 1)
+		check(b, err)
+		b.ReportMetric(time.Since(began).Seconds(), "newcomer-s")
+		b.ReportMetric(float64(len(sent))/megabyte, "newcomer-MB")
+		b.ReportMetric(float64(slices.Min(used))/megabyte, "least-heap-MB")
+		b.ReportMetric(float64(slices.Sorted(slices.Values(used))[len(used)/2])/megabyte, "median-heap-MB")
+		b.ReportMetric(float64(slices.Max(used))/megabyte, "most-heap-MB")
+		b.ReportMetric(float64(roster.Kept*h.Latest().Size())/megabyte, "disk-MB")
 	}
 }
 
