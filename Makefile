@@ -56,7 +56,7 @@ test-mail: out/sa ## Install Debian's mail software and Chromium, and test again
 PEERS ?= 20
 EPOCH ?= 6s
 
-test-growth: ## Found a network, grow it to $PEERS, replace its founders and lose half of it, under load
+test-growth: ## Found a network, grow it to $PEERS, replace its founders and lose half of it, under load; and test joining, votes and long absences
 	go test -tags growth -count 1 -v -timeout 30m ./e2e/growth -peers $(PEERS) -epoch $(EPOCH)
 
 lint: ## Check formatting, go.mod, vet and staticcheck

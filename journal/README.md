@@ -58,6 +58,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [followers](followers.md) | using the list without being a member, and what that may cost members |
 | [policy](policy.md) | changing authorities, sources and the protocol by roster version |
 | [authorities](authorities.md) | services that agree on each version; invitations; dropping the absent; a day of 400,000 peers |
+| [joining](joining.md) | what a wait of 100 minutes was made of; following meanwhile; voting on parameters |
+| [short-chain](short-chain.md) | keeping eight roster versions, and still proving them from genesis |
 | [large](large.md) | a slice of 400,000 peers; why junk stopped a jury there, and what an aimed flood still does |
 | [causes](causes.md) | saying why a node is stale, and warning first |
 

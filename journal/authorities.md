@@ -64,4 +64,4 @@ that must not be listed, 12,095 counts and 8,436 saved reports, and found nothin
 
 [A day of 400,000 peers](../docs/roster.md#what-it-costs) is cheap in time and traffic. What we had not foreseen is the disk: the chain was made for a version a week, and keeps each
 whole, so 18 a day take 1.2 GB. Keeping differences would cure that, but not the memory, or a newcomer's need to check every version from the first.
-Those need a way to start from a recent version, which is not built.
+Those need [a way to start from a recent version](short-chain.md).

@@ -67,7 +67,7 @@ type patient struct {
 	roster *roster.Roster
 	latest *roster.Roster
 	self   roster.Member
-	// early is set for a newcomer whose neighbours do not let it in yet.
+	// early is set for a newcomer whose neighbours do not let it in yet, and which runs as a follower.
 	early bool
 	// status is nil unless the node is running, and refusal is then why it gave none.
 	status  *client.Status
@@ -86,7 +86,7 @@ func (p *patient) examine(ctx context.Context) (findings []Finding) {
 		findings = append(findings, f)
 		return f.Verdict != Failure
 	}
-	if !note("settings", p.checkSettings()) || !note("roster", p.checkRoster()) {
+	if !note("settings", p.checkSettings()) || !note("roster", p.checkRoster(ctx)) {
 		return findings
 	}
 	p.ask(ctx)
@@ -128,7 +128,8 @@ func (p *patient) ask(ctx context.Context) {
 	via := &http.Client{Timeout: patience, Transport: &http.Transport{DisableKeepAlives: true}}
 	status, err := client.New(p.config.LocalAPI(), via).WithToken(p.token).Status(ctx)
 	network := p.genesis.ID()
-	if string(status.Network) == string(network[:]) && roster.ID(status.Peer) == p.self.ID {
+	itself := roster.ID(status.Peer) == p.self.ID || p.early && status.Follower
+	if string(status.Network) == string(network[:]) && itself {
 		p.status = &status
 	} else {
 		p.refusal = err
@@ -156,8 +157,8 @@ func (p *patient) checkNode() Finding {
 		return doubt("restart the node, which has not read the present token", "it runs, but does not let doctor in")
 	case s == nil:
 		return doubt("systemctl start tallyfold, or tallyfold run --dir "+p.dir, "it is not running, so some checks could not be made")
-	case p.early:
-		return good("waiting for its version of the roster to begin")
+	case p.early && !s.Stale:
+		return good("waiting for its version of the roster to begin, and answering lookups meanwhile")
 	case s.Cause != nil:
 		return failure(s.Cause.Fix, "it is stale: %s", s.Cause.Found)
 	case s.Epoch == 0:

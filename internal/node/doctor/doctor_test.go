@@ -105,7 +105,13 @@ func newcomer(w *ward) {
 	w.must(err)
 	w.remove("keys")
 	w.must(errors.Join(home.WriteRoster(w.dir, next), home.WriteKey(w.dir, key)))
-	w.answer.Peer, w.answer.Epoch, w.answer.Heard = 7, 0, 0
+	w.answer.Follower = true
+}
+
+func applicant(w *ward) {
+	w.remove("keys")
+	w.must(home.WriteKey(w.dir, sig.FromSeed([32]byte{1})))
+	w.answer.Follower = true
 }
 
 var ailments = []struct {
@@ -154,7 +160,11 @@ var ailments = []struct {
 
 	{"newcomer", nil, newcomer, "ok roster peer 7 joins with version 2", ""},
 	{"newcomer, not yet let in", nil, newcomer, "ok neighbours 7 of 7 can be reached", ""},
-	{"newcomer, with no epoch", nil, newcomer, "ok node waiting", ""},
+	{"newcomer, following", nil, newcomer, "ok node waiting", ""},
+	{"newcomer, not listening yet", nil, newcomer, "ok ports", ""},
+	{"newcomer, stale", nil, func(w *ward) { newcomer(w); stale(w) }, "FAIL node it is stale", ""},
+	{"applicant", nil, applicant, "warn roster no key of this node is on version 1, so it only follows", "leave it running"},
+	{"applicant, following", nil, applicant, "ok node current", ""},
 	{"not running", nil, stopped, "warn node it is not running", "tallyfold run"},
 	{"stale", nil, stale, "FAIL node it is stale: the list is old", "other findings"},
 }

@@ -1,6 +1,8 @@
 package doctor
 
 import (
+	"context"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,7 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
-func (p *patient) checkRoster() Finding {
+func (p *patient) checkRoster(ctx context.Context) Finding {
 	keys, err := home.ReadKeys(p.dir)
 	if err != nil && !p.config.Follower {
 		return failure("run doctor as the node's user; if the key is lost, restore it, or make a new one and send its card to the authorities", "%v", err)
@@ -40,7 +42,12 @@ func (p *patient) checkRoster() Finding {
 		return good("peer %d of %d on version %d of network %.8x", self.ID, present.Len(), present.Version, g.ID())
 	}
 	if !stays {
-		return failure("if `tallyfold join` is still applying, wait for it; if the authorities run no service, send "+filepath.Join(p.dir, "card.json")+" to them, and once they have signed, "+install, "no key of this node is on version %d", latest.Version)
+		found := fmt.Sprintf("no key of this node is on version %d", latest.Version)
+		if p.ask(ctx); p.status != nil && p.status.Follower {
+			p.roster, p.config.Follower = present, true
+			return doubt("if `tallyfold join` is applying, or the node was dropped for absence, leave it running; otherwise join with an invitation", "%s, so it only follows", found)
+		}
+		return failure("join with an invitation; or send "+filepath.Join(p.dir, "card.json")+" to authorities that run no service, and once they have signed, "+install, "%s", found)
 	}
 	p.roster, p.early = latest, g.EpochAt(p.now())+1 < latest.FromEpoch
 	p.self, _ = find(latest, keys)
