@@ -37,6 +37,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 |---|---|
 | [lab](lab.md) | addresses, partitions and costs on one machine |
 | [stricter-checker](stricter-checker.md) | owing what was offered, judging stale time, true junk, and lost machines |
+| [lab-across-machines](lab-across-machines.md) | partitions and the audit with no machine in charge; what the lab cost |
 | [lab-second](lab-second.md) | judging a sample by its tickets, and the tests that were retired |
 | [long-soak-second](long-soak-second.md) | two soaks of 9,000 seeds: slow clocks, slow machines, wiped majorities, too few links, lost probes |
 | [failed-home](failed-home.md) | how earlier holders follow an item to its fallback, and up to what size |
@@ -84,7 +85,7 @@ Their measurements of a network are of the first protocol, or of the baseline.
 | [outside](outside.md) | why the lab missed thirteen faults; showing only what is synced; no count before catching up | the fixes of F1 and F7; the tests that were expected to fail |
 | [checker](checker.md) | following every list, and planting bugs | its excuses, which [were narrowed](stricter-checker.md); its findings |
 | [simulator](simulator.md), [limits](limits.md) | one player for real and simulated runs; charging work at measured prices | what they found; the soak's speed |
-| [many-machines](many-machines.md) | a lab with no centre | the results |
+| [many-machines](many-machines.md) | deriving everything from the seed; resuming | the results; that it cannot audit |
 | [milter](milter.md) | a process of its own, and its defences | what it says of signatures and stamps |
 | [breaking-mail](breaking-mail.md) | the faults of the milter and the API | all about signed mail as evidence |
 | [operating](operating.md) | guarding the API; what *ready* means | that heartbeats carry no wall time; the guide that was tried |
