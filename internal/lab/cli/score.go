@@ -29,6 +29,9 @@ It needs Debian's pyzor and rspamd, and no network. docs/keys.md defines the fig
 			if err != nil {
 				return err
 			}
+			if c.LeftOut > 0 {
+				fmt.Fprintf(cmd.ErrOrStderr(), "%s: leaving out %d messages that have no date or are there twice\n", c.Name, c.LeftOut)
+			}
 			corpora = append(corpora, c)
 		}
 		score.Edit(corpora)

@@ -12,7 +12,9 @@ import (
 
 // Corpus is mail from one source. Each kind is in order of arrival.
 type Corpus struct {
-	Name      string
+	Name string
+	// LeftOut counts the messages that had no date, or were there twice.
+	LeftOut   int
 	spam, ham []*message
 }
 
@@ -47,6 +49,7 @@ func Load(argument string, tuning bool) (*Corpus, error) {
 		m.topic = topic(m.Subject)
 		identity := fmt.Sprint(m.ID, m.Arrived.Unix(), m.topic)
 		if m.Arrived.IsZero() || seen[identity] {
+			c.LeftOut++
 			return nil
 		}
 		seen[identity] = true

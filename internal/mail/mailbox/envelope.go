@@ -7,6 +7,8 @@ import (
 	"mime"
 	"net/mail"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -70,13 +72,25 @@ func decoded(field string) string {
 	return field
 }
 
+// sealedAt finds when a receiver sealed a message. Shared copies often keep that, and lose their Received fields.
+var sealedAt = regexp.MustCompile(`\bt=(\d{10})\b`)
+
 func arrival(h textproto.Header) time.Time {
-	for _, name := range []string{"Received", "X-Received", "Date"} {
-		for _, field := range h.Values(name) {
-			date := field[strings.LastIndexByte(field, ';')+1:]
-			if t, err := mail.ParseDate(strings.Join(strings.Fields(date), " ")); err == nil && t.Year() >= 1990 {
-				return t
-			}
+	if t := firstDate(slices.Concat(h.Values("Received"), h.Values("X-Received"))); !t.IsZero() {
+		return t
+	}
+	if found := sealedAt.FindStringSubmatch(h.Get("ARC-Seal")); found != nil {
+		seconds, _ := strconv.ParseInt(found[1], 10, 64) // Ten digits fit.
+		return time.Unix(seconds, 0).UTC()
+	}
+	return firstDate(h.Values("Date"))
+}
+
+func firstDate(fields []string) time.Time {
+	for _, field := range fields {
+		date := field[strings.LastIndexByte(field, ';')+1:]
+		if t, err := mail.ParseDate(strings.Join(strings.Fields(date), " ")); err == nil && t.Year() >= 1990 {
+			return t
 		}
 	}
 	return time.Time{}

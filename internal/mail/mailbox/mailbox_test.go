@@ -81,3 +81,16 @@ func FuzzSplit(f *testing.F) {
 		}
 	})
 }
+
+func TestArrivalIsByAReceiversClockIfThatIsOnRecord(t *testing.T) {
+	const (
+		date     = "Date: 1 Jan 2020 00:00:00 +0000\n"
+		seal     = "ARC-Seal: i=1; a=rsa-sha256; t=1773878863; cv=none\n"
+		received = "Received: by mx.example; 4 Jan 2027 21:00:00 +0000\n"
+	)
+	for header, year := range map[string]int{date: 2020, date + seal: 2026, date + seal + received: 2027} {
+		if got := Describe([]byte(header + "\n")).Arrived; got.Year() != year {
+			t.Errorf("%q: arrived %v, want %d", header, got, year)
+		}
+	}
+}
