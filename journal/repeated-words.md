@@ -34,7 +34,7 @@ We added real words and real prose to the scorer, since a dictionary would have 
 After 5% of words it is 88.9%, still a point short. We then tried 18 more variants on the earlier halves, the last row above among them. Those that gained two points or more there lost recall or matched more ham, so we changed nothing.
 
 **What got worse.** Without the rule against filler, 100 unpunctuated words in front leave 84%, not 92%, and on sa 73%. Appended, they leave 91%, not 96%. A message takes a little longer, and has 2.8 keys, not 2.6.
-Through Postfix, 2.3% of the ham that was not framed is marked, not 1.7%, while spam went from 7.0% to 8.8%. A spammer need only write his filler twice.
+Through Postfix, 2.3% of the ham that was not framed is marked, not 1.7%, while spam went from 7.0% to 8.9%. A spammer need only write his filler twice.
 
 **A corpus that shaped no rule,** `cw-l/email-corpus`, later half: recall is 41.4%, where version 2 had 41.7% and Rspamd has 48.7% (on the earlier half we are level with it). Pyzor has 90%, but on the earlier half it gives three messages in five one digest.
 Every edit leaves 94% or more listed. Our scorer had silently left out three quarters of that corpus, for want of a date. It now reads ARC seals too, and says how many it leaves out.
