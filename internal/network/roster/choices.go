@@ -50,8 +50,8 @@ func (c Choices) Sizes(n int) (Sizes, error) {
 			*f.Value = value
 		}
 	}
-	if safe := SafeLinks(n); s.Links < safe {
-		return Sizes{}, fmt.Errorf("with %d links, liars would be most of too many peers' neighbours; %d peers need %d", s.Links, n, safe)
+	if err := s.Validate(n); err != nil {
+		return Sizes{}, err
 	}
-	return s, s.Validate(n)
+	return s, s.CheckSafe(n)
 }

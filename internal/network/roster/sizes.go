@@ -172,6 +172,18 @@ func defaultHops(n, committeeSize int) int {
 // So there, a peer needs twice as many links as there are liars.
 func SafeLinks(n int) int { return min(defaultLinks, 2*(n/3)) }
 
+// CheckSafe refuses sizes with which a third of liars would often break promise 1, by luck alone.
+// They are valid all the same, since tests need small, sparse networks.
+func (s Sizes) CheckSafe(n int) error {
+	if safe := SafeLinks(n); s.Links < safe {
+		return fmt.Errorf("with %d links, liars would be most of too many peers' neighbours; %d peers need %d", s.Links, n, safe)
+	}
+	if safe := DefaultSizes(n, 0, 0).CommitteeSize; s.CommitteeSize < safe {
+		return fmt.Errorf("with committees of %d, too many reports would have no honest path; %d peers need %d", s.CommitteeSize, n, safe)
+	}
+	return nil
+}
+
 // Threshold returns the holders that a listing takes: exactly if all report, and otherwise on average.
 func (s Sizes) Threshold() int {
 	return ceilDiv(int64(s.Need)*Million, int64(s.RatePPM))
