@@ -16,6 +16,8 @@ type catchUp struct {
 	behindIn uint64
 	// behindAt is when it last was.
 	behindAt time.Duration
+	// dated says that behindIn can be believed: it comes from a clock that the neighbours bear out.
+	dated bool
 	// bypassed is set while a majority of the committee may be saving reports without it.
 	bypassed bool
 }
@@ -50,6 +52,7 @@ func (m *Member) CatchUpAnew(now role.Moment) {
 // A mate vouches if it has caught up itself. One that has not is unsure: it may have lost
 // its disk too. But together with this member, no more than a third of the committee can have.
 func (m *Member) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
+	m.dated = now.Connected && !now.ClockIsWrong
 	if m.Batches.Complete && now.Connected {
 		return
 	}
@@ -73,11 +76,11 @@ func (m *Member) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 	sound := vouching + unsure - mayHaveLostDisks
 	enough := min(size-1, size-m.seat.Rules.Layout.Majority(m.seat.Committee())+1)
 	fetchedAll := sound >= enough && !awaited
-	missedOnlyExpired := now.Connected && m.CaughtUp(rules.Before(now.Epoch, rules.Retain))
+	missedOnlyExpired := m.dated && m.CaughtUp(rules.Before(now.Epoch, rules.Retain))
 	switch {
 	case fetchedAll || missedOnlyExpired:
 		m.Batches.Complete = true
-	case !now.Connected:
+	case !m.dated:
 		m.fallBehind(now)
 	}
 }
@@ -86,5 +89,5 @@ func (m *Member) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 // to catch up on if it has been connected since before any of that was sent.
 func (m *Member) CaughtUp(epoch uint64) bool {
 	firstSent := max(rules.Before(epoch, rules.Hold-1), m.seat.Rules.Roster.FromEpoch)
-	return m.Batches.Complete || firstSent > m.behindIn
+	return m.Batches.Complete || m.dated && firstSent > m.behindIn
 }

@@ -111,6 +111,7 @@ func (p *Peer) advance(now clock.Time) {
 	p.now = role.Moment{
 		Time: now, Epoch: max(1, p.cfg.Genesis.EpochAt(now.Wall)),
 		Connected: now.Mono <= p.survey.HeardUntil, RoundTrip: p.survey.RoundTrip, Heard: p.survey.Heard,
+		ClockIsWrong: p.survey.ClockIsWrong(now),
 		Slowdown: p.slowdown,
 	}
 }

@@ -50,6 +50,8 @@ type Moment struct {
 	RoundTrip time.Duration
 	// Heard is how many are.
 	Heard int
+	// ClockIsWrong says that their clocks are too far from this peer's.
+	ClockIsWrong bool
 	// Slowdown is by how much this tick's budgets are divided: see flow.Pace. Zero counts as one.
 	Slowdown float64
 }

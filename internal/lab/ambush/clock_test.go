@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // A holder dates its own claims. One with a wrong date would be accepted, and never count with the others.
@@ -82,4 +84,19 @@ func TestAWipedPeerWhoseSlowClockIsPutRightFetchesWhatItIgnored(t *testing.T) {
 			}
 		})
 	}
+}
+
+// By its own clock the member has been there since before the network began, and so has missed nothing.
+func TestAWipedMemberWithASlowClockIsBehind(t *testing.T) {
+	n := start(t)
+	item, wiped := n.item(evidence.Stamp, 0), n.Layout.At(0, 1)
+	n.deliver(item, span(0, 4)...)
+	n.run(10 * time.Second)
+	n.bootAhead(wiped, -time.Hour)
+	n.tap = func(_, to roster.ID, m wire.Message) bool { return to != wiped || m.Kind != wire.Batch }
+	n.during(10*time.Second, func() {
+		if !n.status(wiped).CatchingUp {
+			t.Fatal("it says that it has caught up, and has been sent no batch")
+		}
+	})
 }
