@@ -23,24 +23,23 @@ func TestANewcomerServesAtOnce(t *testing.T) {
 	n.found(4, 5)
 	n.await("the founders to be ready", 5, n.allReady)
 	traffic := startTraffic(n)
-	for peers := 6; peers <= 7; peers++ {
-		m, began := n.newMachine("peer"), time.Now()
+	join := func(epochsToAdmit time.Duration) (*machine, *roster.Roster) {
+		m, began, peers := n.newMachine("peer"), time.Now(), n.latest().Len()
 		n.start(m, joinCommand(m, n.invite(n.authorities[0], 1)[0])...)
 		n.enrol(m)
 		n.await("the newcomer to be current", 2, func() bool { return m.api.Ready(t.Context()) == nil })
 		n.say("%s answers %v after the command", m.name, time.Since(began).Round(time.Second/10))
-		n.expectListedAt(m, "before it is admitted")
-		if peers == 7 {
-			n.sleepUntil(n.awaitRoster(peers, 10).FromEpoch - 1)
-			n.await("its seat", 1, func() bool {
-				status, err := m.api.Status(t.Context())
-				return err == nil && !status.Stale && !status.Follower
-			})
-			n.expectListedAt(m, "in the epoch before it counts")
-		} else {
-			n.awaitRoster(peers, 5)
-		}
+		n.expectListedAt(m, "before it is a member")
+		return m, n.awaitRoster(peers+1, epochsToAdmit)
 	}
+	join(5)
+	second, admitted := join(10) // It has to wait for the first one's version to begin.
+	n.sleepUntil(admitted.FromEpoch - 1)
+	n.await("its seat", 1, func() bool {
+		status, err := second.api.Status(t.Context())
+		return err == nil && !status.Stale && !status.Follower
+	})
+	n.expectListedAt(second, "in the epoch before it counts")
 	n.sleepUntil(n.latest().FromEpoch + 2)
 	traffic.finish()
 }
@@ -103,7 +102,7 @@ func TestAuthoritiesVoteOnParameters(t *testing.T) {
 	}
 }
 
-// A peer and a follower sleep until no version that they know is kept, and an authority has been replaced.
+// A peer and a follower sleep until no version that they know is kept, and an authority has been replaced. Then a newcomer joins.
 func TestSleepersOutliveTheKeptVersions(t *testing.T) {
 	n := newNetwork(t, 3*time.Second)
 	founders := n.found(4, 7)
@@ -128,11 +127,14 @@ func TestSleepersOutliveTheKeptVersions(t *testing.T) {
 
 	n.start(sleeper, "run")
 	n.start(follower, "run")
-	n.sleepUntil(n.awaitRoster(len(founders), 15).FromEpoch + 1)
+	newcomer := n.newMachine("peer")
+	n.start(newcomer, joinCommand(newcomer, n.invite(successor, 1)[0])...)
+	n.enrol(newcomer)
+	n.sleepUntil(n.awaitRoster(len(founders)+1, 15).FromEpoch + 1)
 	n.await("all to be ready", 2, n.allReady)
 	n.await("the follower", 5, func() bool { return follower.api.Ready(t.Context()) == nil })
 	n.expectListedAt(follower, "after its sleep")
-	for _, m := range []*machine{sleeper, follower, founders[1], successor} {
+	for _, m := range []*machine{sleeper, follower, newcomer, founders[1], successor} {
 		if kept, _ := filepath.Glob(filepath.Join(m.dir, "rosters", "*.roster")); len(kept) != roster.Kept {
 			t.Errorf("%s keeps %v", m.name, kept)
 		}
