@@ -40,7 +40,6 @@ type Reporter struct {
 	books map[uint64]*book // by the epoch of the reports' dates
 
 	pending  map[[32]byte]*attempt // by digest
-	ready    flow.FIFO[*attempt]   // to go at once
 	waiting  flow.Timers[*attempt] // for a receipt
 	probes   flow.FIFO[*attempt]   // signed for by their homes
 	probed   flow.FIFO[*attempt]   // kept until it is clear that there was no cut
@@ -55,6 +54,7 @@ type Reporter struct {
 type book struct {
 	records []record
 	byItem  map[uint64]int32
+	ready   flow.FIFO[*attempt] // to go at once
 }
 
 type record struct {
@@ -134,7 +134,7 @@ func (r *Reporter) add(report evidence.Report, epoch uint64, ref store.Ref) {
 	if sampled {
 		a := &attempt{epoch: epoch, record: index, digest: report.Digest()}
 		r.pending[a.digest] = a
-		r.ready.Push(a)
+		b.ready.Push(a)
 	}
 }
 

@@ -1,6 +1,9 @@
 package reporter
 
 import (
+	"maps"
+	"slices"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -33,15 +36,16 @@ type address struct {
 // Tick returns the reports that are due. They go even from a peer that hears few of its neighbours:
 // liars can make a peer stale by falling silent, and its mail must still count.
 func (r *Reporter) Tick(now role.Moment, open func(wire.Message) bool) []wire.Message {
-	for r.ready.Len() > 0 && !r.isPending(now, r.ready.Front()) {
-		r.ready.Pop()
-	}
 	r.watchCuts(now)
 	r.reviewHomes(now)
 	d := dispatch{Reporter: r, now: now, open: open, firstPath: r.random.IntN(r.seat.Rules.Layout.Paths())}
-	for r.ready.Len() > 0 && d.hasRoom() {
-		r.retries.Spend(now.Mono, -1)
-		d.try(r.ready.Pop())
+	// In a backlog the newest epoch goes first. So holders who are behind by different amounts still send
+	// the same items at about the same time, and new mail does not wait for old once the overload is over.
+	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(r.books))) {
+		for ready := &r.books[epoch].ready; ready.Len() > 0 && (d.hasRoom() || !now.Open(epoch)); {
+			r.retries.Spend(now.Mono, -1)
+			d.try(ready.Pop())
+		}
 	}
 	d.reviewProbes()
 	for r.probes.Len() > 0 && !now.Open(r.probes.Front().epoch) {
@@ -69,11 +73,13 @@ func (r *Reporter) Resend() {
 	for r.waiting.Len() > 0 {
 		switch a := r.waiting.Pop(); {
 		case r.pending[a.digest] != a:
+		case r.books[a.epoch] == nil:
+			delete(r.pending, a.digest)
 		case a.reopened:
 			reopened = append(reopened, a)
 		default:
 			a.tries = 0
-			r.ready.Push(a)
+			r.books[a.epoch].ready.Push(a)
 		}
 	}
 	for _, a := range reopened {
