@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math/bits"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -14,6 +15,9 @@ type Sender struct {
 	Link roster.ID
 	Seat int
 }
+
+// ByLength stands in for a seat, so that short messages need not wait behind long ones. A flood makes batches and proposals long.
+func ByLength(bytes int) (seat int) { return -1 - bits.Len(uint(bytes))/2 }
 
 // Fair is a bounded queue that is fair to links, and within a link to seats.
 //

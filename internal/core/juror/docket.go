@@ -71,6 +71,7 @@ type openCase struct {
 	proof   rules.VerifiedProof
 	holders []roster.ID
 	ration  *flow.Ration
+	price   float64 // when it was last classified
 	bytes   int
 	closed  bool
 	// announced is the highest count that mates were told of again, when it was proposed.

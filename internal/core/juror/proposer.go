@@ -2,6 +2,7 @@ package juror
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -68,7 +69,8 @@ func (j *Juror) classify(now role.Moment, c *openCase) {
 	if j.closed[c.key].count > 0 || j.list.Covered(e.Item, e.CountedIn) > 0 {
 		c.class |= recount
 	}
-	if !c.ration.Quiet(now.Mono, c.ration.Price(now.Mono, c.holders)) {
+	c.price = c.ration.Price(now.Mono, c.holders)
+	if !c.ration.Quiet(now.Mono, c.price) {
 		c.class |= loud
 	}
 }
@@ -145,11 +147,12 @@ func (j *Juror) openBallot(now role.Moment, next class, idle bool) {
 	} else {
 		b.class = next
 	}
+	dearest := j.cheapest(now, next) + math.Log(params.Spread)
 	for _, c := range j.order {
 		if idle || len(b.Entries) == rules.MaxEntries {
 			break
 		}
-		if free := !c.closed && c.heldUntil <= now.Mono; !free || c.class != next {
+		if !c.free(now, next) || c.price > dearest {
 			continue
 		}
 		if j.classify(now, c); c.class == next {
@@ -160,6 +163,23 @@ func (j *Juror) openBallot(now role.Moment, next class, idle bool) {
 	b.digest = b.Digest()
 	j.ballots = append(j.ballots, b)
 	j.send(wire.Message{Kind: wire.Proposal, Period: b.Period, Body: b.Pack()}.ForEach(j.jury.Jurors)...)
+}
+
+// free says whether a case may go in a proposal of a class.
+func (c *openCase) free(now role.Moment, of class) bool {
+	return !c.closed && c.heldUntil <= now.Mono && c.class == of
+}
+
+// cheapest returns the lowest price among a class's free cases. A proposal leaves far dearer ones for the next:
+// a jury of slow machines is full long before junk is loud, and the junk would sink the real items with it.
+func (j *Juror) cheapest(now role.Moment, of class) float64 {
+	lowest := math.Inf(1)
+	for _, c := range j.order {
+		if c.free(now, of) {
+			lowest = min(lowest, c.price)
+		}
+	}
+	return lowest
 }
 
 // overdue returns the class of the case that has been due longest. It looks again at

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -38,7 +39,8 @@ type arrival struct {
 	report evidence.Report
 	epoch  uint64
 	path   int
-	price  float64
+	// loudness is its holder's price, and price is its place in this member's queue.
+	loudness, price float64
 	// fromHolder says that a receipt can go back down the path.
 	fromHolder bool
 	// retry says that the holder has had no receipt. A mate may have batched the
@@ -80,12 +82,12 @@ func (m *Member) enqueue(now role.Moment, link roster.ID, a arrival) {
 	if !stored || known && (s.queued || done) {
 		return
 	}
-	a.price = m.loudness.Price(now.Mono, []roster.ID{a.report.Holder})
+	a.loudness = m.loudness.Price(now.Mono, []roster.ID{a.report.Holder})
 	if a.retry || !known {
 		m.repeats.Charge(now.Mono, []roster.ID{link})
-		a.price = max(a.price, m.repeats.Price(now.Mono, []roster.ID{link}))
+		a.loudness = max(a.loudness, m.repeats.Price(now.Mono, []roster.ID{link}))
 	}
-	a.price += math.Log1p(float64(m.distance(a.report)))
+	a.price = a.loudness + math.Log1p(float64(m.distance(a.report)))
 	m.change(a.epoch, a.report, func(s *slot) { s.queued = true })
 	a.report.Evidence = bytes.Clone(a.report.Evidence) // Or it would keep its whole message in memory.
 	for _, dropped := range m.arrivals.Push(a.price, 0, a, waitingBytes) {
@@ -129,10 +131,23 @@ func (m *Member) batch(now role.Moment) {
 		m.turn = turn
 	}
 	for _, epoch := range slices.Sorted(maps.Keys(byEpoch)) {
-		for arrivals := range slices.Chunk(byEpoch[epoch], rules.MaxBatchReports) {
+		for _, arrivals := range divide(byEpoch[epoch]) {
 			m.publish(now, epoch, arrivals)
 		}
 	}
+}
+
+// divide deals a turn's reports into batches. If it takes several, those of quiet holders are kept
+// from those of far louder ones. Their batch is then short, and passes a flood's in every queue.
+func divide(arrivals []arrival) (batches [][]arrival) {
+	quiet := len(arrivals)
+	if len(arrivals) > rules.MaxBatchReports {
+		slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.loudness, b.loudness) })
+		loudest := arrivals[0].loudness + math.Log(params.Spread)
+		quiet = sort.Search(len(arrivals), func(i int) bool { return arrivals[i].loudness > loudest })
+	}
+	batches = slices.Collect(slices.Chunk(arrivals[:quiet], rules.MaxBatchReports))
+	return slices.AppendSeq(batches, slices.Chunk(arrivals[quiet:], rules.MaxBatchReports))
 }
 
 func (m *Member) publish(now role.Moment, epoch uint64, arrivals []arrival) {
@@ -175,7 +190,7 @@ func (m *Member) TakeBatch(now role.Moment, from roster.ID, b *rules.Batch, f ru
 
 // keep sees that each of a batch's reports is in a logged batch, and returns how many it logged. It fails if the disk does.
 //
-// Liars could regroup old reports without end. So if other batches have most of them, it logs and passes on only a batch of the rest.
+// Liars could regroup old reports without end. So if most are repeats, it logs and passes on only a batch of the rest.
 func (m *Member) keep(now role.Moment, epoch uint64, b *rules.Batch) (logged int, ok bool) {
 	period, kept := m.seat.Rules.Period(epoch), b
 	rest := m.unbatched(epoch, b)
@@ -199,11 +214,18 @@ func (m *Member) keep(now role.Moment, epoch uint64, b *rules.Batch) (logged int
 	return len(kept.Reports), true
 }
 
-// unbatched returns those of a batch's reports whose item and holder are in none that the member has stored, or can trust its disk for.
+// unbatched returns a batch's reports without its repeats: of each other, and of batches that the member has on a sound disk.
 func (m *Member) unbatched(epoch uint64, b *rules.Batch) (rest []evidence.Report) {
+	type holding struct {
+		item   evidence.Item
+		holder roster.ID
+	}
+	seen := make(map[holding]bool, len(b.Reports))
 	for _, r := range b.Reports {
-		if s, known := m.indexes[epoch].get(store.Key(r.Item), r.Holder); !known || !s.batched || m.disk.Damaged {
-			rest = append(rest, r)
+		s, known := m.indexes[epoch].get(store.Key(r.Item), r.Holder)
+		stored := known && s.batched && !m.disk.Damaged
+		if h := (holding{r.Item, r.Holder}); !stored && !seen[h] {
+			seen[h], rest = true, append(rest, r)
 		}
 	}
 	return rest

@@ -174,10 +174,18 @@ func (s *stage) ask(c *transcript.Command) {
 
 func TestAMateCannotFillTheDisk(t *testing.T) {
 	s, _ := begin()
-	item := roletest.Item(1)
+	var items []evidence.Item
+	for n := 0; len(items) < rules.MaxBatchReports; n++ {
+		if item := rulestest.Item(n); network.Assign(item).Home == roletest.Home {
+			items = append(items, item)
+		}
+	}
 	takes := func(mate roster.ID, n int) bool {
 		before := s.Disk.Appended()
-		reports := slices.Repeat([]evidence.Report{network.Report(item, roster.ID(n), roletest.FirstEpoch)}, rules.MaxBatchReports)
+		var reports []evidence.Report
+		for _, item := range items {
+			reports = append(reports, network.Report(item, roster.ID(n), roletest.FirstEpoch))
+		}
 		s.m.TakeBatch(s.Now, mate, rulestest.Must(rules.NewBatch(reports)), roletest.Verified(reports))
 		return s.Disk.Appended() > before
 	}

@@ -192,6 +192,8 @@ func RecountEvery(epoch time.Duration) time.Duration { return epoch / 2 }
 const (
 	// LoudFactor is how many times the planned level makes holders too loud to be heard beyond the planned rate.
 	LoudFactor = 4
+	// Spread is how many times louder than the quietest the holders in one proposal, or one of a flood's batches, may be.
+	Spread = 16
 	// LevelDecay is the least time over which a holder's level is remembered.
 	LevelDecay = 10 * time.Second
 	// ReportsPerPayer is how many of a long proof's reports each of its quietest holders pays for.

@@ -92,6 +92,9 @@ func (p *Peer) enqueue(from roster.ID, m wire.Message) {
 		in.from.Seat = origin.Seat
 	}
 	class := params.QueuedAs(m)
+	if !m.Routed && params.ClassOf(class).Name != params.Gossip { // Gossip must keep its order.
+		in.from.Seat = flow.ByLength(len(m.Body))
+	}
 	if p.carriesUnchecked(m) {
 		class = params.Carried
 	}

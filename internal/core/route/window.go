@@ -1,7 +1,6 @@
 package route
 
 import (
-	"math/bits"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -14,8 +13,7 @@ import (
 // before it has arrived. A slow echo shows a queue, on either end's line or at the far end's
 // processor, and narrows the window. So the queue forms here, where heartbeats pass it and it can be fair.
 //
-// It is shared among kinds of message by the weights of their classes, and within a kind among lengths: a flood makes batches and
-// proposals long, and the short ones go ahead.
+// It is shared among kinds of message by the weights of their classes, and within a kind among lengths.
 type window struct {
 	size    int
 	waiting *flow.Fair[parcel]
@@ -61,8 +59,7 @@ func (w *window) admit(now time.Duration, m wire.Message) bool {
 		w.fly(m)
 		return true
 	}
-	length := bits.Len(uint(len(m.Body))) / 2
-	dropped := w.waiting.Push(flow.Sender{Link: roster.ID(m.Kind), Seat: length}, parcel{m, now}, flow.Overhead+len(m.Body))
+	dropped := w.waiting.Push(flow.Sender{Link: roster.ID(m.Kind), Seat: flow.ByLength(len(m.Body))}, parcel{m, now}, flow.Overhead+len(m.Body))
 	w.dropped += uint64(len(dropped))
 	return false
 }

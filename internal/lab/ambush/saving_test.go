@@ -202,3 +202,24 @@ func TestOtherCommitteesReportsAreNotStored(t *testing.T) {
 		t.Error("the member took a report that belongs elsewhere")
 	}
 }
+
+// A liar has a member fetch batches that each have one new report. The rest is an old one, or the new one again.
+func TestOneTrueReportCarriesNoRepeatsWithIt(t *testing.T) {
+	const batches = 10
+	n := start(t)
+	liar, member := n.Layout.At(0, 0), n.Layout.At(0, 1)
+	old := n.deliver(n.item(evidence.Stamp, 0), liar)
+	n.run(8 * time.Second)
+	n.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Batch && len(rulestest.Must(evidence.Unpack(m.Body))) > 1 {
+			t.Fatalf("member %d passed repeats on to %d", from, to)
+		}
+		return true
+	}
+	for i := range batches {
+		fresh := n.report(n.item(evidence.Stamp, 0), liar)
+		padding := []evidence.Report{old, fresh}[i%2]
+		n.slip(liar, member, append(slices.Repeat([]evidence.Report{padding}, rules.MaxBatchReports-1), fresh)...)
+	}
+	n.awaitTallied(n.Layout.At(0, 2), 1+batches, 5*time.Second)
+}

@@ -10,6 +10,7 @@ import (
 	"weak"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -156,4 +157,26 @@ func TestQueuedProofsDoNotPinTheirFrames(t *testing.T) {
 		t.Error("a queued proof holds a frame of a megabyte")
 	}
 	runtime.KeepAlive(n)
+}
+
+// Four-byte messages cost far more to read than their bytes do to send. A link's turn ends after a few, in however many frames they come.
+func TestShortMessagesCannotFillATick(t *testing.T) {
+	n := start(t)
+	victim, liar := n.Layout.At(0, 0), n.Layout.At(0, 1)
+	frame := slices.Repeat(n.message(wire.Question, nil).AppendTo(nil), 100)
+	for range 1000 {
+		_ = n.nodes[victim].Receive(n.now(victim), liar, frame)
+	}
+	read := 0
+	for _, q := range n.status(victim).Queues {
+		if q.Name == "questions" {
+			read = q.Waiting + int(q.Dropped)
+		}
+	}
+	if read == 0 || read > params.TickShort {
+		t.Errorf("it read %d of them before its tick", read)
+	}
+	n.run(step)
+	n.slip(liar, victim, n.report(n.item(evidence.Stamp, 0), liar))
+	n.awaitTallied(victim, 1, time.Second)
 }

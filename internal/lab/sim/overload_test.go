@@ -111,3 +111,23 @@ func needAllAccepted(t *testing.T, h *history.History) (refusals int) {
 	}
 	return refusals
 }
+
+// Liars flood with true claims, which honest peers must store, prove and list. Their ordinary mail is light, so no promise is excused.
+func TestAFloodOfClaimsLeavesSlowPeersCurrent(t *testing.T) {
+	t.Parallel()
+	for name, limits := range map[string]trace.Limits{"slow cores": {Speed: 0.03}, "thin lines": {MbitPerS: 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			hs := newHardship(t, "steady", workload.Options{Nodes: 15, Epochs: int(size(1, 3)), Rate: 1, Liars: new(1.0 / 3), Scheme: "claim"})
+			for peer := range hs.header.Nodes {
+				if !hs.lies(peer) {
+					hs.add(trace.Line{Fault: trace.Limit, Peers: []int{peer}, Limits: limits})
+				}
+			}
+			hs.add(trace.Line{Attack: trace.Flood, Shared: true, By: hs.header.Liars}, trace.Line{Attack: trace.Stall, By: hs.header.Liars})
+			campaigns := hs.campaigns(rand.New(rand.NewPCG(1, 1)))
+			_, summary := hs.run(t)
+			needCases(t, "items that fell due", summary.Checked.Listed, campaigns/2)
+		})
+	}
+}
