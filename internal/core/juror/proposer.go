@@ -147,7 +147,7 @@ func (j *Juror) openBallot(now role.Moment, next class, idle bool) {
 	} else {
 		b.class = next
 	}
-	dearest := j.cheapest(now, next) + math.Log(params.Spread)
+	dearest := j.dearest(now, next)
 	for _, c := range j.order {
 		if idle || len(b.Entries) == rules.MaxEntries {
 			break
@@ -170,16 +170,20 @@ func (c *openCase) free(now role.Moment, of class) bool {
 	return !c.closed && c.heldUntil <= now.Mono && c.class == of
 }
 
-// cheapest returns the lowest price among a class's free cases. A proposal leaves far dearer ones for the next:
-// a jury of slow machines is full long before junk is loud, and the junk would sink the real items with it.
-func (j *Juror) cheapest(now role.Moment, of class) float64 {
-	lowest := math.Inf(1)
+// dearest returns the highest price that a proposal of a class may have. Once proposals are sinking, it leaves entries
+// that are far dearer than its cheapest for the next: a jury of slow machines is full long before junk is loud.
+func (j *Juror) dearest(now role.Moment, of class) float64 {
+	cheapest, sinking := math.Inf(1), false
 	for _, c := range j.order {
 		if c.free(now, of) {
-			lowest = min(lowest, c.price)
+			cheapest = min(cheapest, c.price)
+			sinking = sinking || c.proposed || c.coveredBy != 0
 		}
 	}
-	return lowest
+	if !sinking {
+		return math.Inf(1)
+	}
+	return cheapest + math.Log(params.Spread)
 }
 
 // overdue returns the class of the case that has been due longest. It looks again at
