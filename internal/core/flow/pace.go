@@ -1,10 +1,6 @@
 package flow
 
-import (
-	"time"
-
-	"tallyfold.org/tallyfold/internal/core/params"
-)
+import "time"
 
 // Pace keeps ticks short on a machine that is slow or crowded, so that heartbeats stay on time
 // and a flood waits in the fair queues. It needs no clock of its own: a driver starts
@@ -18,10 +14,10 @@ type Pace struct {
 // maxSlowdown leaves a tick a few times what an empty one costs. With less, a starved machine would do little but tick.
 const maxSlowdown = 16
 
-// Slowdown returns by how much to divide the budgets of a tick that begins now.
-func (p *Pace) Slowdown(now time.Duration) float64 {
+// Slowdown returns by how much to divide the budgets of a tick that begins now, if ticks should take no longer than some time.
+func (p *Pace) Slowdown(now, longest time.Duration) float64 {
 	const quickest = 0.9
-	change := max(quickest, float64(now-p.tickedAt)/float64(params.LongTick))
+	change := max(quickest, float64(now-p.tickedAt)/float64(longest))
 	slowdown := min(max(1, (1+p.slowness)*change), maxSlowdown)
 	p.slowness, p.tickedAt = slowdown-1, now
 	return slowdown

@@ -12,7 +12,7 @@ func TestPaceKeepsTicksShortAndComesBack(t *testing.T) {
 	var pace flow.Pace
 	var now time.Duration
 	tick := func(fullBudgetTakes time.Duration) (slowdown float64, took time.Duration) {
-		slowdown = pace.Slowdown(now)
+		slowdown = pace.Slowdown(now, params.LongTick)
 		took = time.Duration(float64(fullBudgetTakes) / slowdown)
 		now += max(params.Tick, took)
 		return slowdown, took

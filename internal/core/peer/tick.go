@@ -10,7 +10,7 @@ import (
 
 // Tick does all that is due, within its budgets, and returns what is left for the driver.
 func (p *Peer) Tick(now clock.Time) Effects {
-	p.slowdown = p.pace.Slowdown(now.Mono)
+	p.slowdown = p.pace.Slowdown(now.Mono, params.LongTick)
 	clear(p.short)
 	p.advance(now)
 	p.keepCalendar()

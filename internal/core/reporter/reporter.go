@@ -43,6 +43,7 @@ type Reporter struct {
 	waiting  flow.Timers[*attempt] // for a receipt
 	probes   flow.FIFO[*attempt]   // signed for by their homes
 	probed   flow.FIFO[*attempt]   // kept until it is clear that there was no cut
+	pace     flow.Pace
 	cuts     cuts
 	homes    homes
 	retries  flow.Bucket

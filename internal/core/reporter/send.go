@@ -19,11 +19,11 @@ type dispatch struct {
 	// open says whether a routed message's first hop is heard.
 	open func(wire.Message) bool
 	// firstPath is the same for all first tries of a tick, so that they share frames.
-	firstPath int
-	messages  []wire.Message
-	counts    []int // of each message's reports
-	places    map[address]int
-	sent      int
+	firstPath  int
+	messages   []wire.Message
+	counts     []int // of each message's reports
+	places     map[address]int
+	sent, room int
 }
 
 type address struct {
@@ -39,6 +39,8 @@ func (r *Reporter) Tick(now role.Moment, open func(wire.Message) bool) []wire.Me
 	r.watchCuts(now)
 	r.reviewHomes(now)
 	d := dispatch{Reporter: r, now: now, open: open, firstPath: r.random.IntN(r.seat.Rules.Layout.Paths())}
+	// Each new report makes work for many ticks and many peers. So these are held back first, as soon as ticks are missed.
+	d.room = int(float64(params.TickReports) / r.pace.Slowdown(now.Mono, 2*params.Tick))
 	// In a backlog the newest epoch goes first. So holders who are behind by different amounts still send
 	// the same items at about the same time, and new mail does not wait for old once the overload is over.
 	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(r.books))) {
@@ -95,7 +97,7 @@ func (r *Reporter) isPending(now role.Moment, a *attempt) bool {
 	return r.pending[a.digest] == a
 }
 
-func (d *dispatch) hasRoom() bool { return d.sent < d.now.Budget(params.TickReports) }
+func (d *dispatch) hasRoom() bool { return d.sent < d.room }
 
 // load reads a pending report back, or gives it up if the disk has lost it.
 func (d *dispatch) load(a *attempt) (evidence.Report, bool) {
