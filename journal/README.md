@@ -27,6 +27,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [signatures](signatures.md), [bls](bls.md) | which kind of signature is used where, and what each costs |
 | [probes](probes.md) | a receipt that only liars signed |
 | [turns](turns.md) | why members batched the same reports under load |
+| [slow-machines](slow-machines.md) | floods and overload on slow cores and thin lines: a window for every link, and ticks that stay short |
+| [quiet-holders](quiet-holders.md) | what a member stores and batches when there is too much |
 | [tick](tick.md) | how often a peer acts |
 | [seed](seed.md) | dropping the beacon, and sizes that follow the roster |
 | [silent-links](silent-links.md) | recovering from a cut on any kernel |

@@ -12,7 +12,7 @@ import (
 
 // limits bound what a member stores. Liars can make any number of true reports, but only with their own names as holders.
 //
-// Of what paths and shares bring, it stores anyone's until it has as many of the epoch as its committee can batch,
+// Of what paths and shares bring, it stores anyone's until it has far more of the epoch than real mail makes,
 // and from then on only those of holders who are within their own part. A batch must be stored whole, or it could
 // not be signed. So batches are bounded by the mate who brings them, at the rate at which an honest mate makes them.
 type limits struct {
@@ -40,7 +40,8 @@ func newLimits(seat role.Seat) limits {
 	perSecond := max(flood*3/2, busiest)
 	return limits{
 		perSecond: perSecond, epoch: seat.EpochLength(), mates: map[supply]*flow.Bucket{},
-		common: int(perSecond * seats * epoch * 3 / 2),
+		// This is several times all real mail, with room for the busiest relays.
+		common: int((flood/3 + busiest*3/2) * seats * epoch),
 		// A third of the peers make the flood. The few more are for chance, where the mean is small.
 		each: int(3*flood*epoch*seats/peers) + rules.MaxBatchReports/16,
 	}

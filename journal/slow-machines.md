@@ -1,0 +1,60 @@
+# Floods and overload on slow machines
+
+All figures are measured in the simulator, unless they say otherwise.
+
+## The problem
+
+Under a flood of claims, [the soak](long-soak-second.md) had peers go stale on cores 20 to 30 times slower than ours, and on lines of 2 Mbit/s.
+We had put that down to long ticks. A timeline of each peer's CPU, bytes and queues showed that it was the smaller cause. In seed 5565 the peers that fell silent had fast cores and thin lines.
+They were sent 120 to 300 kB/s of announcements of proofs, on lines that carry 250. Only "bulk" kinds waited for a link's window, and that window followed the *sender's* median round trip, which a thin receiver does not move.
+
+## What we changed
+
+| rule that was wrong | now |
+|---|---|
+| Some kinds are bulk, and all links share one window size | All but gossip waits for its link's own window, which a slow echo halves |
+| A tick has a fixed budget | A tick that took over 250 ms divides the next one's. The gap between ticks is the measure, so drivers did not change, and seeds replay |
+| A voter announces a recount whenever it is proposed | Once |
+| Every distrusted neighbour may be asked for the same thing | Two at a time. On a full line all are distrusted, and one update could come 21 times |
+| Junk and real items share proposals until the junk is loud | Once proposals sink, cheap entries go apart. A slow jury is full at a fraction of the planned rate, long before anything is loud |
+| Any number of four-byte messages is read | 1,024 short ones from a link in a tick |
+
+The first four mended the five seeds. A harder test, with every honest peer slow and a third flooding, then had no stale peers, but many real items were never listed. That took the fifth.
+With the old code that test has 40 violations of `listed` and 19 of `stale`; it now has none.
+
+What failed:
+- **Judging the window by the echoed heartbeat.** A heartbeat that catches up with a long frame in a queue has a short trip, so the window stayed wide. It is now judged by the oldest bytes that the echo covers.
+- **Parting cheap entries always.** A real item's lone proposal could then be overtaken by the junk's.
+- **A longer timeout for each further thing fetched.** It let a liar hold things up for several timeouts.
+
+## Overload
+
+The aim: with a third of the CPU, or ten times the load, listings a second stay above four fifths of the machines' best. **It is missed.**
+Campaigns have five holders each, and come for 30 or 40 s.
+
+| machines | best | offered | listed a second: before | after |
+|---|--:|--:|--:|--:|
+| 8 real processes, a core each | at least 1,598 | 1,670, ten times the plan | 1,598; all saved, 143 MiB | |
+| 8 real processes on one core, which others shared | at least 243 | 1,670 | 76 | 128; 71 MiB |
+| 12 simulated, a tenth of our speed | 232 | 600 | 47 | 157 |
+| 12 simulated, a thirtieth | 42 | 130 | 16 | not run |
+| 8 simulated, our speed, round trips of 250 ms | at least 858 | 1,670 | 717 | not run |
+| 24 simulated, ten times `steady`'s mail, a third of the CPU that it needs | about 5 | 57 | 1.7 | not run |
+
+"Before" has the changes above; "after" also holds new reports back. Promises 2 to 4 held in every run. Promise 1 held again two epochs after the relief, but for one to three late counts in some runs at ten times the capacity:
+the backlog of reports stays valid for up to three epochs, and keeps the machines full.
+
+A full jury does not slow down; it collapses. Proofs reach the voters later than a ballot lives, so they verify as much as ever and list nothing. The cure is to admit less, at the holders:
+
+| rule, at a thirtieth of our speed and 130 a second | listed a second |
+|---|--:|
+| the same slowdown as other budgets | 16 |
+| its cube, or fifth power | 18 to 20 |
+| a pace of its own, from 100 or 150 ms, down to a thousandth | 25 to 29 |
+
+We took the last, but only down to a sixteenth. With no floor, a machine that is crowded by other programs would stop sending ordinary mail, and liars could silence a slow one.
+
+Two things keep it from four fifths. Each holder judges by its own ticks, so those with less to do send far more than the rest (300 reports waited at one, and 5,000 at another), and an item needs several holders.
+Sharing one pace by heartbeats should mend that; we have not tried it. And a node takes mail whatever its state, which costs a twentieth of a report's whole work. At ten times the capacity that alone is half of the CPU (arithmetic).
+
+The fifth row has another cause. Its holders become loud, as liars would, and loud entries get one ballot at a time.
