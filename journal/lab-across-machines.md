@@ -47,3 +47,9 @@ If honest peers ever pass things on unchecked, that test fails, and liars must c
 **The checker** was nearly quick enough. On made-up histories of `hostile` at 10,000 peers, half of its time went on reading everyone's lists once for each healed peer.
 With that indexed, and each machine's copy of an attack read once, it takes 125 s of CPU and 9 GB under `claim`: 56 s on eight threads of a busy machine.
 Those histories have no receipts or tallies. `go test ./internal/lab/check -bench Large -run xxx -nodes 10000` makes them.
+
+## Tried and left
+
+Go's monitor thread was 17% of a small honest node's CPU. Liars now get 2 ms of timer slack, which quiets it. With 0.5 ms for honest nodes too, `siege` at 24 nodes took
+1.7 and 1.9% of a core, against 2.4 and 2.1% in turn without. Lookups were too noisy to compare. It would be one line in a service's unit, but it is among
+[the tricks that were deleted](runtime-tricks.md), so honest nodes are measured without it.
