@@ -110,9 +110,11 @@ func (r *Ration) Tolerates(now time.Duration, price float64) bool {
 	return r.under(price, 2*params.LoudFactor) || r.allowance.Tokens(now) > -r.allowance.burst/2
 }
 
-// Quiet says whether an item is so well within the limits that every peer will tolerate it.
+// Quiet says whether an item is so well within the limits that every peer will verify it.
+// An allowance that is running down shows a flood, in which jurors cannot verify all that they would admit.
 func (r *Ration) Quiet(now time.Duration, price float64) bool {
-	if r.allowance.Tokens(now) > 0 {
+	const nearlyFull = 15.0 / 16
+	if r.allowance.Tokens(now) > nearlyFull*r.allowance.burst {
 		return r.under(price, params.LoudFactor)
 	}
 	return r.under(price, params.LoudFactor/2)
