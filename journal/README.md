@@ -22,14 +22,15 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 |---|---|
 | [second-protocol](second-protocol.md) | why the first was replaced, and by what |
 | [proposers](proposers.md) | how a jury gets its work |
-| [fairness](fairness.md) | who goes first when liars make true junk |
+| [fairness](fairness.md) | who goes first when liars make true junk; but for its discount for short proofs |
+| [payers](payers.md), [offers](offers.md) | why counts came late under junk; letting a juror choose what it is sent |
 | [one-queue](one-queue.md) | what a peer does when there is too much to do |
 | [signatures](signatures.md), [bls](bls.md) | which kind of signature is used where, and what each costs |
 | [probes](probes.md) | a receipt that only liars signed |
 | [turns](turns.md) | why members batched the same reports under load |
 | [slow-machines](slow-machines.md) | floods and overload on slow cores and thin lines: a window for every link, and ticks that stay short |
 | [quiet-holders](quiet-holders.md) | what a member stores and batches when there is too much |
-| [tick](tick.md) | how often a peer acts |
+| [tick](tick.md) | how often a peer acts, and other tries at less CPU |
 | [seed](seed.md) | dropping the beacon, and sizes that follow the roster |
 | [silent-links](silent-links.md) | recovering from a cut on any kernel |
 | [storage](storage.md) | the log |
