@@ -19,11 +19,25 @@ The price is that a network where somebody always waits makes 72 versions a day,
 ## Following meanwhile
 
 What a postmaster wants first is answers, and those need no seat. So a node whose key is not on the roster runs as a follower, and starts again as a member an epoch before it counts.
-Swapping the machine under a running API would have saved a gap of three seconds, but the list, the ports and the links all hold on to it. A dropped peer's return already started again in the same way.
+Swapping the machine under a running API would have saved a gap of a second or two, but the list, the ports and the links all hold on to it. A dropped peer's return already started again in the same way.
 
 In that last epoch a newcomer used to refuse sightings, and so the milter, which reports and looks up in one call, would have had five minutes of errors. It now discards them, as a follower does.
 
-MEASURED
+## Measured
+
+Four authorities and five peers on loopback, with the default settings and epochs of five minutes. The second volunteer began just as the first was admitted, which is the worst case.
+Each was sent a sighting ten times a second. This is one run.
+
+| from the command until | the first | the second |
+|---|--:|--:|
+| it answers lookups | 3.1 s | 2.4 s |
+| it is admitted | 53 s | 19.5 minutes |
+| its mail counts | 19.5 minutes | 38.6 minutes |
+| without an answer, when it became a member | 1.3 s | 1.3 s |
+
+So "join in a minute" is true of answers, and usually of admission. It is not true of counting.
+
+Running `doctor` on the first showed a fault that no test had: it took the follower at the node's address for a stranger, and said that the port was taken.
 
 ## Parameters
 
