@@ -3,7 +3,7 @@ package gossip
 import (
 	"bytes"
 	"cmp"
-	"crypto/subtle"
+	"crypto/sha256"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -43,9 +43,27 @@ type Set struct {
 
 // A shelf is what a set has of one period.
 type shelf struct {
-	things   map[ID]store.Ref
-	checksum ID
-	news     []ID // not yet announced
+	things map[ID]store.Ref
+	news   []ID   // not yet announced
+	sum    []byte // the checksum, or nil if things have changed since it was worked out
+}
+
+// names returns those of all the things, dismissed or not, in order.
+func (s *shelf) names() []ID {
+	return slices.SortedFunc(maps.Keys(s.things), func(a, b ID) int { return bytes.Compare(a[:], b[:]) })
+}
+
+// checksum is a hash of the names. Their XOR would be cheaper to keep, but among any 129 names are some
+// that cancel. A liar could give a peer all but those, and no partner would see that it lacked anything.
+func (s *shelf) checksum() []byte {
+	if s.sum == nil {
+		hash := sha256.New()
+		for _, id := range s.names() {
+			hash.Write(id[:])
+		}
+		s.sum = hash.Sum(nil)[:len(ID{})]
+	}
+	return s.sum
 }
 
 // A partner is a neighbour whose link is up. Either end may have an interest in the other's set, or both.
@@ -86,8 +104,7 @@ func (s *Set) Add(p wire.Period, id ID, body store.Ref) {
 	}
 	shelf := s.shelves[p]
 	if !s.Has(p, id) {
-		subtle.XORBytes(shelf.checksum[:], shelf.checksum[:], id[:])
-		shelf.news = append(shelf.news, id)
+		shelf.news, shelf.sum = append(shelf.news, id), nil
 	}
 	shelf.things[id] = body
 }
@@ -109,7 +126,7 @@ func (s *Set) Read(p wire.Period, id ID) (wire.Message, bool) {
 	body, intact := s.disk.Read(p.Epoch, shelf.things[id])
 	if !intact {
 		delete(shelf.things, id)
-		subtle.XORBytes(shelf.checksum[:], shelf.checksum[:], id[:])
+		shelf.sum = nil
 	}
 	return wire.Message{Kind: s.kind, Period: p, Body: body}, intact
 }
@@ -123,9 +140,8 @@ func (s *Set) Periods() []wire.Period {
 
 // IDs returns the names of what the set has of a period, in order.
 func (s *Set) IDs(p wire.Period) []ID {
-	things := s.shelves[p].things
-	ids := slices.SortedFunc(maps.Keys(things), func(a, b ID) int { return bytes.Compare(a[:], b[:]) })
-	return slices.DeleteFunc(ids, func(id ID) bool { return things[id] == store.Ref{} })
+	shelf := s.shelves[p]
+	return slices.DeleteFunc(shelf.names(), func(id ID) bool { return shelf.things[id] == store.Ref{} })
 }
 
 // Expire forgets the epochs before one.
@@ -218,7 +234,7 @@ func (s *Set) summary(now time.Duration) wire.Message {
 	b := binary.AppendUvarint([]byte{byte(s.topic)}, uint64(now))
 	for _, p := range s.Periods() {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, p.Version), p.Epoch)
-		b = append(b, s.shelves[p].checksum[:]...)
+		b = append(b, s.shelves[p].checksum()...)
 	}
 	return wire.Message{Kind: wire.Summary, Period: wire.Period{Version: s.version}, Body: b}
 }
@@ -229,7 +245,7 @@ func (s *Set) inventory(to roster.ID, summary wire.Message) (out []wire.Message)
 	for in.More() {
 		p := wire.Period{Version: in.Uint64(), Epoch: in.Uint64()}
 		checksum := in.Bytes(len(ID{}))
-		if shelf := s.shelves[p]; shelf != nil && bytes.Equal(checksum, shelf.checksum[:]) {
+		if shelf := s.shelves[p]; shelf != nil && bytes.Equal(checksum, shelf.checksum()) {
 			same[p] = true
 		}
 	}

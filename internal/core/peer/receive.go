@@ -174,7 +174,8 @@ func (p *Peer) dispatch(in incoming) (work params.Work, honest bool) {
 	case wire.Offer:
 		return p.takeOffer(t, in), true
 	case wire.Request:
-		if !t.endsItsPath(in.Message) { // Or a liar could have the one copy sent down its own path.
+		// Or a liar could have the one copy sent down its own path, where the next peer would ban this one for it.
+		if !t.endsItsPath(in.Message) || !t.serves(in.Origin, in.Path) {
 			return 0, true
 		}
 		return p.send(t, t.prover.TakeRequest(in.Message)...), true
@@ -242,9 +243,11 @@ func (t *term) filedAt(in incoming) (committee int, honest bool) {
 
 // endsItsPath says whether a routed message is for a member that serves its path. Reports and
 // proofs must be, so that liars cannot fill the links between mates, which batches need.
-func (t *term) endsItsPath(m wire.Message) bool {
-	to, _ := t.rules.Layout.Place(m.To)
-	return m.To == t.rules.Layout.At(to.Committee, m.Path)
+func (t *term) endsItsPath(m wire.Message) bool { return t.serves(m.To, m.Path) }
+
+func (t *term) serves(id roster.ID, path int) bool {
+	place, _ := t.rules.Layout.Place(id)
+	return id == t.rules.Layout.At(place.Committee, path)
 }
 
 // verifyFilings ends takeFiling. Every peer on a path verifies what it carries,

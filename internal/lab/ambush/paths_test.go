@@ -227,3 +227,27 @@ func TestMatesCannotFillAProversLink(t *testing.T) {
 		t.Error("that takes over a quarter of a second to carry")
 	}
 }
+
+// A member of a committee that is a seat short serves two paths. A juror that was offered a proof on one of them requests it
+// on the other. A proof that went that way would not be for the end of its path, and the next peer would ban its sender.
+func TestARequestOnAnotherPathGetsNoProverBanned(t *testing.T) {
+	n := start(t)
+	const home = 1
+	prover, extra := n.Layout.At(home, n.Layout.Paths()-1), n.Layout.Paths()-1
+	place, _ := n.Layout.Place(prover)
+	offered := false
+	n.tap = func(from, _ roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Offer && from == prover && m.Path == place.Seat && m.To != prover {
+			request := wire.Message{Kind: wire.Request, Period: m.Period, Body: rulestest.Must(n.ReadOffer(m)).Item.Pack(nil)}
+			n.say(m.To, request.Along(extra, m.To, prover), prover)
+			offered = true
+		}
+		if to, _ := n.Layout.Place(m.To); m.Kind == wire.Recount && m.Routed && m.To != n.Layout.At(to.Committee, m.Path) {
+			t.Errorf("peer %d sent a proof on path %d, to seat %d", from, m.Path, to.Seat)
+		}
+		return m.Kind != wire.Offer || from == prover
+	}
+	n.deliver(n.item(evidence.Stamp, home), span(0, peers)...)
+	n.await("an offer", time.Minute, func() bool { return offered })
+	n.run(time.Second)
+}
