@@ -46,6 +46,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [failed-home](failed-home.md) | how earlier holders follow an item to its fallback, and up to what size |
 | [outside-check](outside-check.md) | a second check, by someone who had read neither the node nor the checker |
 | [liars-second](liars-second.md), [attacked](attacked.md) | attacks on the second protocol. Some that they call open have since been closed: [security.md](../docs/security.md#6-what-is-not-stopped) has the rest |
+| [attacked-again](attacked-again.md) | checksums that cancel, and junk that sank every recount |
 
 | Mail and operators | |
 |---|---|

@@ -34,6 +34,7 @@ type docket struct {
 	demanded   map[key]bool          // by a proposal that waits
 	spared     flow.FIFO[*candidate] // demanded, and in no queue
 	leniency   flow.Bucket           // for demanded proofs that are no news
+	lately     lately
 	fetcher    *gossip.Fetcher
 }
 
@@ -266,8 +267,8 @@ func (j *Juror) choose(s *selection, c *candidate) {
 // verify checks as many candidates as a tick allows. Quiet ones go before any that are loud, however
 // those are demanded: a few long recounts of junk would fill every tick.
 //
-// Demanded ones that are no news come last, and are few. An honest proposal may race an update,
-// but with them a liar could have any number of updates certified, and let them out together.
+// Demanded ones that are no news come last. Unless they have raced an update they are few:
+// with them a liar could have any number of updates certified, and let them out together.
 func (j *Juror) verify(now role.Moment, demanded []*candidate) {
 	s := &selection{keys: map[key]bool{}, room: now.Budget(params.TickReports)}
 	var news, old []*candidate
@@ -284,7 +285,8 @@ func (j *Juror) verify(now role.Moment, demanded []*candidate) {
 	j.take(now, s, news, firstProofs, first.Tolerates, first.Admits, 0)
 	j.take(now, s, news, recountProofs, recounts.Tolerates, recounts.Admits, 0)
 	for _, c := range old {
-		if s.room > 0 && !s.keys[c.key] && j.leniency.Take(now.Mono) {
+		open := s.room > 0 && !s.keys[c.key]
+		if open && (j.lately.has(c.proof.Item) || j.leniency.Take(now.Mono)) {
 			j.choose(s, c)
 		}
 	}

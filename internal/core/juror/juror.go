@@ -112,8 +112,14 @@ func (j *Juror) announce(names []gossip.ID) {
 	}
 }
 
-// TakeUpdate takes an update of this jury.
+// TakeUpdate takes an update of this jury, or of the one that has its items in another epoch.
 func (j *Juror) TakeUpdate(now role.Moment, u rules.VerifiedUpdate) {
+	for _, e := range u.Update().Entries {
+		j.lately.add(e.Item)
+	}
+	if u.Update().Epoch != j.jury.Epoch {
+		return
+	}
 	// An old one keeps no peer from being stale, and a lying proposer can backdate or hoard them.
 	if now.Wall.Sub(u.Update().Time) < params.Fresh/2 {
 		j.lastUpdate, j.idle = now.Mono, waiting{}
@@ -125,6 +131,7 @@ func (j *Juror) TakeUpdate(now role.Moment, u rules.VerifiedUpdate) {
 
 // Tick does what is due. up says whether there is a link to a peer.
 func (j *Juror) Tick(now role.Moment, up func(roster.ID) bool) Output {
+	j.lately.age(now.Mono)
 	j.verify(now, j.demands(now))
 	j.vote(now)
 	j.propose(now, up)

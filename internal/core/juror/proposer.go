@@ -147,6 +147,11 @@ func (j *Juror) openBallot(now role.Moment, next class, idle bool) {
 	} else {
 		b.class = next
 	}
+	for _, c := range j.order {
+		if c.free(now, next) && j.isListed(c) {
+			j.close(c)
+		}
+	}
 	dearest := j.dearest(now, next)
 	for _, c := range j.order {
 		if idle || len(b.Entries) == rules.MaxEntries {
@@ -168,6 +173,12 @@ func (j *Juror) openBallot(now role.Moment, next class, idle bool) {
 // free says whether a case may go in a proposal of a class.
 func (c *openCase) free(now role.Moment, of class) bool {
 	return !c.closed && c.heldUntil <= now.Mono && c.class == of
+}
+
+// isListed says whether the list has as much as a case proves, perhaps from another epoch.
+func (j *Juror) isListed(c *openCase) bool {
+	e := c.proof.Entry()
+	return j.list.Covered(e.Item, e.CountedIn) >= e.Count
 }
 
 // dearest returns the highest price that a proposal of a class may have. Once proposals are sinking, it leaves entries
@@ -206,10 +217,9 @@ func (j *Juror) overdue(now role.Moment) (next class, found bool) {
 		if c.class&loud == 0 {
 			j.classify(now, c)
 		}
-		e := c.proof.Entry()
 		// Only a plain listing is worth linking to the whole jury for, or proposing twice. Members send the rest again.
 		notWorth := c.class != listing && (!j.linked || c.proposed)
-		if notWorth || j.list.Covered(e.Item, e.CountedIn) >= e.Count {
+		if notWorth || j.isListed(c) {
 			j.close(c)
 		} else if due := j.due(now, &c.waiting); due <= earliest && !busy[c.class] {
 			next, found, earliest = c.class, true, due

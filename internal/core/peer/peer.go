@@ -112,7 +112,7 @@ func (p *Peer) advance(now clock.Time) {
 		Time: now, Epoch: max(1, p.cfg.Genesis.EpochAt(now.Wall)),
 		Connected: now.Mono <= p.survey.HeardUntil, RoundTrip: p.survey.RoundTrip, Heard: p.survey.Heard,
 		ClockIsWrong: p.survey.ClockIsWrong(now),
-		Slowdown: p.slowdown,
+		Slowdown:     p.slowdown,
 	}
 }
 

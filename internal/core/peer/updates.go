@@ -68,8 +68,10 @@ func (t *term) rootOf(verified rules.VerifiedUpdate) int {
 // is pushed along every path. Liars cut branches off those trees, so some mates are told too.
 func (p *Peer) accept(t *term, verified rules.VerifiedUpdate, push bool) bool {
 	u, name := verified.Update(), feed.NameOf(verified.Digest())
-	if j := t.juror(u.Epoch); j != nil && j.Jury().Index == u.Jury {
-		j.TakeUpdate(p.now, verified)
+	for _, j := range t.jurors {
+		if j.Jury().Index == u.Jury {
+			j.TakeUpdate(p.now, verified)
+		}
 	}
 	juries := 0
 	if p.rosters.At(u.Epoch).Version == u.Version {
