@@ -99,3 +99,18 @@ func TestAFloodedLinkIsHeardAndCarriesWhatIsShort(t *testing.T) {
 		t.Error("the link was not flooded")
 	}
 }
+
+func TestAVoteOvertakesWaitingBatchesOfItsOwnLength(t *testing.T) {
+	const batches = 1000
+	p, body := newPair(), make([]byte, 1000)
+	for range batches {
+		p[0].Send(1, wire.Message{Kind: wire.Batch, Body: body})
+	}
+	p.carry(0, 0)
+	p[0].Send(1, wire.Message{Kind: wire.Vote, Body: body})
+	p.carry(params.Tick, 1)
+	got := p.carry(2*params.Tick, 0)
+	if !slices.Contains(got, wire.Vote) || p[0].Queue().Waiting == 0 {
+		t.Errorf("the first echo let %d messages go and left %d; the vote must go while batches wait", len(got), p[0].Queue().Waiting)
+	}
+}
