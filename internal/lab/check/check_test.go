@@ -64,6 +64,14 @@ func TestSaved(t *testing.T) {
 			s.Tally(s.tally(9, 0, committee))
 		}
 	}
+	zeroAfterTurns := func(signerWiped float64) func(*story) {
+		return func(s *story) {
+			s.Report(s.saved(majority...))
+			s.fault(6, history.Wipe, 2, 3, 4)
+			s.fault(signerWiped, history.Wipe, 1)
+			s.Tally(s.tally(20, 0, committee))
+		}
+	}
 	spoilt := func(spoil func(*history.ReportBody)) func(*story) {
 		return func(s *story) { rep := s.saved(majority...); spoil(&rep.Body); s.Report(rep) }
 	}
@@ -82,6 +90,8 @@ func TestSaved(t *testing.T) {
 		{"and then signs a count of 0", Broken, func(s *story) { s.audit(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
 		{"all but one honest member were wiped", Broken, zeroAfterWipe(1, 2, 3)},
 		{"all were", Untested, zeroAfterWipe(1, 2, 3, 4)},
+		{"all were, the signer too soon after the others", Untested, zeroAfterTurns(15)},
+		{"and an epoch after them", Broken, zeroAfterTurns(18)},
 		{"a count of 0, asked for before the receipt was seen", Untested, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(5, 0, committee)) }},
 		{"and after", Broken, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(5.001, 0, committee)) }},
 		{"from liars, and members that gave none", Untested, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(6, 0, committee[1:])) }},

@@ -10,7 +10,7 @@ import (
 // checkUndercounts checks that no honest member signs a count below the reports that it has
 // given receipts for. A lost disk is no excuse: a member that has not caught up can say nothing.
 //
-// But if every honest member has lost its disk, they cannot know that they have not caught up. They see
+// But if every honest member has lost its disk at about one time, they cannot know that they have not caught up. They see
 // just what they would if the other members were honest, and had nothing; and then they must answer.
 func (r *run) checkUndercounts(res *Result) {
 	reports := map[history.ItemID][]history.Report{}
@@ -46,11 +46,39 @@ func (r *run) judgeUndercount(t history.Tally, reports []history.Report) string 
 	return ""
 }
 
-// lostByAll reports whether each honest member of a report's committee was wiped after its receipt was shown, and before a tally.
+// lostByAll reports whether each honest member of a report's committee was wiped after its receipt was shown, and before
+// a tally. Wipes that take turns lose nothing, if a member had time to get the report back between them.
 func (r *run) lostByAll(rep history.Report, t history.Tally) bool {
 	return !slices.ContainsFunc(rep.Body.Committee, func(member int) bool {
-		honest := slices.Contains(r.honest, member)
-		return honest && !r.reach.wipes[member].touches(rep.Received, t.Received)
+		if !slices.Contains(r.honest, member) {
+			return false
+		}
+		wipedAt, wiped := r.lastWipe(member, rep.Received, t.Received)
+		return !wiped || r.couldFetch(member, rep, wipedAt, t.Sent)
+	})
+}
+
+// lastWipe returns when the last of a peer's wipes between two times was over.
+func (r *run) lastWipe(peer int, from, to Time) (at Time, wiped bool) {
+	for _, s := range r.reach.wipes[peer] {
+		if s.touches(from, to) {
+			at, wiped = s.To, true
+		}
+	}
+	return at, wiped
+}
+
+// couldFetch reports whether, for an epoch from one time and before another, a member
+// could reach an honest signer of a report that still had its disk.
+func (r *run) couldFetch(member int, rep history.Report, from, before Time) bool {
+	to := from + r.Header.Epoch
+	if to > before || r.reach.out[member].touches(from, to) {
+		return false
+	}
+	signedFrom := r.endOf(rep.Body.ReportEpoch) - r.Header.Epoch - clockBound
+	return slices.ContainsFunc(rep.Body.Receipts, func(rc history.Receipt) bool {
+		signer := rc.Member
+		return slices.Contains(r.honest, signer) && !r.reach.out[signer].touches(from, to) && !r.reach.wipes[signer].touches(signedFrom, to)
 	})
 }
 
