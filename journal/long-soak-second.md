@@ -81,7 +81,7 @@ These were counted from the layouts, with a third of liars drawn at random:
 The soak lost the case partly because a holder skips the path to a neighbour. That is now 57% of its ways to other committees, and was 31%.
 
 The two rosters of 130 were simulated (seeds 889 and 3878), with liars that `drop`. Each of 40 items went to the stranded holder and three others, which is just enough to be popular.
-4 and 8 of them were never listed, which breaks promise 1. A cure must send some copies by way of another committee even after the home has signed. We have not built one.
+8 and 4 of them were never listed, which breaks promise 1. A cure must send some copies by way of another committee even after the home has signed. We have not built one.
 
 ### Probes
 
