@@ -31,6 +31,12 @@ That lets liars hoard more updates. By our reading they already could, by having
 A member of a short committee serves two paths. A juror could request an offered proof on the other one. The proof then went to a peer that does not end
 that path, for which the next peer bans its sender. Both ends of a request must now serve its path.
 
+## A large relay's own reports, replayed
+
+A full member has room for 33 times the mean from each holder. Liars can send any report to its five fallbacks, so a relay's room went six times as fast:
+**a member stored 456 of the 2,280 reports** of a relay with 30 times the mean. Reports at a fallback are now counted apart. The same room for them
+would have nearly doubled what liars can make a member store, so they have a fifth of it.
+
 ## Decoy holders: open
 
 Among 99 peers that plan for 10 listings a second, 32 liars flooded the jury only, and then claimed a real item of 4 holders. Its members took them for the quietest holders.

@@ -15,8 +15,8 @@ type index struct {
 	singles map[uint64]slot
 	groups  map[uint64]*group
 	reports int
-	// byHolder counts each holder's reports.
-	byHolder map[roster.ID]int32
+	// byPart counts each holder's reports.
+	byPart map[part]int32
 }
 
 // A slot is one holder's report.
@@ -38,7 +38,7 @@ type group struct {
 const smallGroup = 32
 
 func newIndex() *index {
-	return &index{singles: map[uint64]slot{}, groups: map[uint64]*group{}, byHolder: map[roster.ID]int32{}}
+	return &index{singles: map[uint64]slot{}, groups: map[uint64]*group{}, byPart: map[part]int32{}}
 }
 
 func (g *group) find(holder roster.ID) int {
@@ -97,7 +97,6 @@ func (x *index) put(item uint64, s slot) {
 		g.add(s)
 	}
 	x.reports++
-	x.byHolder[s.holder]++
 }
 
 // slots returns an item's. The caller must not change them.

@@ -24,6 +24,13 @@ type limits struct {
 	mates        map[supply]*flow.Bucket
 }
 
+// A part is one holder's reports that are at home in this committee, or those for which it is a fallback.
+// They are counted apart, since liars can send a large relay's reports to all their fallbacks, and so crowd out those that are at home there.
+type part struct {
+	holder   roster.ID
+	fallback bool
+}
+
 // A supply is the batches that a mate sends, asked for or not.
 type supply struct {
 	mate    roster.ID
@@ -53,8 +60,13 @@ func (l *limits) batching() flow.Bucket {
 }
 
 // hasRoom says whether an epoch's index takes one more report of a holder from a path or a share.
-func (l *limits) hasRoom(x *index, holder roster.ID) bool {
-	return x.reports < l.common || int(x.byHolder[holder]) < l.each
+// An item's fallbacks together have as much room as its home.
+func (l *limits) hasRoom(x *index, p part) bool {
+	room := l.each
+	if p.fallback {
+		room /= rules.Fallbacks
+	}
+	return x.reports < l.common || int(x.byPart[p]) < room
 }
 
 // allowance returns what is left of a supply. It holds twice an honest mate's burst, which may be

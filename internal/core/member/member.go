@@ -162,15 +162,15 @@ func (m *Member) store(now role.Moment, epoch uint64, reports []evidence.Report)
 	for _, r := range reports {
 		switch _, found := x.get(store.Key(r.Item), r.Holder); {
 		case found:
-		case m.limits.hasRoom(x, r.Holder):
+		case m.limits.hasRoom(x, m.partOf(r)):
 			added = append(added, r)
-			x.byHolder[r.Holder]++ // For now, so that the rest of this message is counted against it.
+			x.byPart[m.partOf(r)]++ // For now, so that the rest of this message is counted against it.
 		default:
 			m.refused++
 		}
 	}
 	for _, r := range added {
-		x.byHolder[r.Holder]--
+		x.byPart[m.partOf(r)]--
 	}
 	if len(added) == 0 {
 		return nil
@@ -184,6 +184,10 @@ func (m *Member) store(now role.Moment, epoch uint64, reports []evidence.Report)
 		m.loudness.Charge(now.Mono, []roster.ID{r.Holder})
 	}
 	return added
+}
+
+func (m *Member) partOf(r evidence.Report) part {
+	return part{r.Holder, m.seat.Rules.Assign(r.Item).Home != m.seat.Committee()}
 }
 
 func (m *Member) indexOf(epoch uint64) *index {
@@ -203,6 +207,7 @@ func (m *Member) index(epoch uint64, reports []evidence.Report, body store.Ref, 
 		s, found := x.get(item, r.Holder)
 		if !found {
 			s, added = slot{holder: r.Holder, ticket: r.Ticket()}, append(added, r)
+			x.byPart[m.partOf(r)]++
 		}
 		if !found || s.ref.Holds(packed) {
 			s.ref, s.batched, s.unshared = body.Part(at, packed), s.batched || batched, s.unshared && !batched

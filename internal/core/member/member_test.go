@@ -222,14 +222,16 @@ func TestAFloodOnOneLinkDelaysNoOtherReport(t *testing.T) {
 	}
 }
 
-// Every other holder floods until the member refuses it. A relay with 30 times the planned mail comes last.
+// Every other holder floods until the member refuses it. A relay with 30 times the planned mail comes last,
+// and liars send each of its reports to all the fallbacks too.
 func TestAFullMemberStillStoresALargeRelaysReports(t *testing.T) {
 	s, _ := begin()
 	sizes, n := network.Roster.Sizes, 0
-	bring := func(holder roster.ID, count int) (stored int) {
+	const home, fallback = 0, 1
+	bring := func(holder roster.ID, count, choice int) (stored int) {
 		var reports []evidence.Report
 		for ; len(reports) < count; n++ {
-			if item := rulestest.Item(n); network.Assign(item).Home == roletest.Home {
+			if item := rulestest.Item(n); network.Assign(item).Committee(choice) == roletest.Home {
 				reports = append(reports, network.Report(item, holder, roletest.FirstEpoch))
 			}
 		}
@@ -240,14 +242,15 @@ func TestAFullMemberStillStoresALargeRelaysReports(t *testing.T) {
 	mean := sizes.PlannedMail * int(network.Genesis.Epoch.Seconds()) / network.Layout.Committees()
 	bound := 4 * params.FloodFactor * mean * network.Roster.Len()
 	for liar := range roster.ID(network.Roster.Len() / 3) {
-		for bring(1+liar, rules.MaxBatchReports) > 0 {
+		for bring(1+liar, rules.MaxBatchReports, home) > 0 {
 			if s.m.Stored() > bound {
 				t.Fatalf("it has stored over %d reports of one epoch", bound)
 			}
 		}
 	}
 	for range 30 {
-		if stored := bring(0, mean); stored != mean {
+		bring(0, rules.Fallbacks*mean, fallback)
+		if stored := bring(0, mean, home); stored != mean {
 			t.Fatalf("it stored %d of the relay's %d", stored, mean)
 		}
 	}
