@@ -91,3 +91,12 @@ A holder probed again when all its neighbours were back after a cut. That missed
 - **24986:** liars fell silent during the cut, so the neighbours were never all back. Any gain of an eighth now counts as a heal.
 - **A test with one honest member,** which failed once when timings shifted: the link to that member was reset as the report went. A path whose first link has broken is now probed again.
   Probing every path for every report would be simpler, but would more than double the probes.
+
+## While mending those
+
+We ran about 5,700 new seeds on the code of the moment, from 40,001. Over half were picked for having several hops, or a quarter of their peers crashed at once. Two failed:
+
+- **45815** had a home of nine with six liars. Two of the paths to its three honest members had a liar on them, and the third a peer that was paused. That is [the open case](#no-honest-path).
+- **50534:** a wiped member signed a count of 0. Its clock was so slow that it took itself to have started before the network, and to have missed nothing. It now believes that only if its neighbours bear out its clock.
+
+Another 32 seeds, all under `claim`, were stopped after 45 or 90 s and not judged.
