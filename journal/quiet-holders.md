@@ -26,7 +26,8 @@ All of the burst was listed and saved, and the relay waited 4.6 s at most.
 On cores a thirtieth as fast, a flood still left only 12% of honest reports saved. They were in the same long batches as the junk, which waited for longer than their authors did.
 With batches of their own, and short messages served before long ones, 94 to 96% were.
 
-A batch that is mostly repeats is now logged and passed on as a batch of the rest. Before, one new report carried 127 old ones to every mate.
+A batch that is over seven eighths repeats is now logged and passed on as a batch of the rest. Before, one new report carried 127 old ones to every mate.
+We first did so from a half. Honest batches overlap that much under overload, and every mate then fetched every member's rest.
 
 ## What we did not do
 

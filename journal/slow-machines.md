@@ -36,7 +36,7 @@ Campaigns have five holders each, and come for 30 or 40 s.
 |---|--:|--:|--:|--:|
 | 8 real processes, a core each | at least 1,598 | 1,670, ten times the plan | 1,598; all saved, 143 MiB | |
 | 8 real processes on one core, which others shared | at least 243 | 1,670 | 76 | 128; 71 MiB |
-| 12 simulated, a tenth of our speed | 232 | 600 | 47 | 157 |
+| 12 simulated, a tenth of our speed | 232 | 600 | 47 | 141 to 157 |
 | 12 simulated, a thirtieth | 42 | 130 | 16 | not run |
 | 8 simulated, our speed, round trips of 250 ms | at least 858 | 1,670 | 717 | not run |
 | 24 simulated, ten times `steady`'s mail, a third of the CPU that it needs | about 5 | 57 | 1.7 | not run |
@@ -55,6 +55,7 @@ A full jury does not slow down; it collapses. Proofs reach the voters later than
 We took the last, but only down to a sixteenth. With no floor, a machine that is crowded by other programs would stop sending ordinary mail, and liars could silence a slow one.
 
 Two things keep it from four fifths. Each holder judges by its own ticks, so those with less to do send far more than the rest (300 reports waited at one, and 5,000 at another), and an item needs several holders.
-Sharing one pace by heartbeats should mend that; we have not tried it. And a node takes mail whatever its state, which costs a twentieth of a report's whole work. At ten times the capacity that alone is half of the CPU (arithmetic).
+We tried one pace for all, the median of those in heartbeats. It took the third row from 141 to between 54 and 171, by its target, and we left it out.
+Having members skip turns at batching gained nothing. And a node takes mail whatever its state, which costs a twentieth of a report's whole work. At ten times the capacity that alone is half of the CPU (arithmetic).
 
 The fifth row has another cause. Its holders become loud, as liars would, and loud entries get one ballot at a time.

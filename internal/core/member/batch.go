@@ -190,7 +190,8 @@ func (m *Member) TakeBatch(now role.Moment, from roster.ID, b *rules.Batch, f ru
 
 // keep sees that each of a batch's reports is in a logged batch, and returns how many it logged. It fails if the disk does.
 //
-// Liars could regroup old reports without end. So if most are repeats, it logs and passes on only a batch of the rest.
+// Liars could regroup old reports without end. So if nearly all are repeats, it logs and passes on only a batch of the rest.
+// Honest batches overlap by less, and are kept whole: every mate has to fetch each member's own rest.
 func (m *Member) keep(now role.Moment, epoch uint64, b *rules.Batch) (logged int, ok bool) {
 	period, kept := m.seat.Rules.Period(epoch), b
 	rest := m.unbatched(epoch, b)
@@ -198,7 +199,7 @@ func (m *Member) keep(now role.Moment, epoch uint64, b *rules.Batch) (logged int
 		m.Batches.Dismiss(period, NameOf(b))
 		return 0, true
 	}
-	if 2*len(rest) < len(b.Reports) {
+	if 8*len(rest) < len(b.Reports) {
 		kept, _ = rules.NewBatch(rest) // They are in order, and not too many.
 	}
 	body, ok := m.disk.Append(wire.Message{Kind: wire.Batch, Period: period, Body: evidence.PackAll(kept.Reports)})
