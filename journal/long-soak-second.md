@@ -31,7 +31,7 @@ For the epoch, a starting peer now gives none while its neighbours' clocks show 
 ## The slow machines
 
 A peer's budgets are in fixed prices, so a slow machine does all that a fast one does, in longer ticks. Under a flood the ticks grow to seconds, and heartbeats wait with the rest.
-The limits that decide `stale` do not grow. So the peers say `stale`, which is true, but promise 1 is broken. Sending long proposals as bulk did not mend it. We have tried nothing else.
+The limits that decide `stale` do not grow. So the peers say `stale`, which is true, but promise 1 is broken. Sending long proposals as bulk did not mend it. [The cause was mostly another](slow-machines.md).
 
 ## A second soak
 

@@ -27,6 +27,9 @@ What failed:
 - **Parting cheap entries always.** A real item's lone proposal could then be overtaken by the junk's.
 - **A longer timeout for each further thing fetched.** It let a liar hold things up for several timeouts.
 
+Three larger seeds from the second soak still fail: 26353, 21881 and 23801. In the first, every line has 2 Mbit/s; nobody is stale, but the proposals of a real recount keep sinking.
+Always parting cheap recounts from dear ones did not mend it. Nor did dropping proofs and proposals from a link's queue after 750 ms.
+
 ## Overload
 
 The aim: with a third of the CPU, or ten times the load, listings a second stay above four fifths of the machines' best. **It is missed.**
@@ -36,7 +39,7 @@ Campaigns have five holders each, and come for 30 or 40 s.
 |---|--:|--:|--:|--:|
 | 8 real processes, a core each | at least 1,598 | 1,670, ten times the plan | 1,598; all saved, 143 MiB | |
 | 8 real processes on one core, which others shared | at least 243 | 1,670 | 76 | 128; 71 MiB |
-| 12 simulated, a tenth of our speed | 232 | 600 | 47 | 141 to 157 |
+| 12 simulated, a tenth of our speed | 232 | 600 | 47 | 141 to 173, as other things changed |
 | 12 simulated, a thirtieth | 42 | 130 | 16 | not run |
 | 8 simulated, our speed, round trips of 250 ms | at least 858 | 1,670 | 717 | not run |
 | 24 simulated, ten times `steady`'s mail, a third of the CPU that it needs | about 5 | 57 | 1.7 | not run |
