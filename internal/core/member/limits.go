@@ -41,8 +41,8 @@ func newLimits(seat role.Seat) limits {
 	epoch, rate := seat.EpochLength().Seconds(), seat.Rules.Rate()
 	peers, seats := float64(seat.Rules.Roster.Len()), float64(len(seat.Router.Mates)+1)
 	flood := params.FloodFactor * float64(seat.Sizes().PlannedMail) * rate // for each peer, and so for each seat
-	// In a network of very few, the most that three relays can take is more than that.
-	busiest := 3 * (params.MailPerSecond + params.MailBurst/epoch) * rate / peers
+	// In a network of very few, the most that five relays can take is more than that.
+	busiest := 5 * (params.MailPerSecond + params.MailBurst/epoch) * rate / peers
 	// The honest two thirds of a committee share its load.
 	perSecond := max(flood*3/2, busiest)
 	return limits{
