@@ -23,6 +23,9 @@ The burst had three causes:
 With the first two mended, 76% were saved, and a large relay among flooders waited 15 s for receipts: worse than before. Then we made a report dearer to each member by its distance from the seat that its ticket names.
 All of the burst was listed and saved, and the relay waited 4.6 s at most.
 
+The test of the burst passes narrowly. The lab follows a sample of reports, and only while they count, which ends 10 s after the burst. It once caught two that were still pending, as a fifth of all were.
+We raised a very small network's rate from three relays' mail to five. Now 4% are pending then, and nearly all of those are saved within two more seconds. A longer queue made no difference.
+
 On cores a thirtieth as fast, a flood still left only 12% of honest reports saved. They were in the same long batches as the junk, which waited for longer than their authors did.
 With batches of their own, and short messages served before long ones, 94 to 96% were.
 

@@ -19,7 +19,7 @@ They were sent 120 to 300 kB/s of announcements of proofs, on lines that carry 2
 | Junk and real items share proposals until the junk is loud | Once proposals sink, cheap entries go apart. A slow jury is full at a fraction of the planned rate, long before anything is loud |
 | Any number of four-byte messages is read | 1,024 short ones from a link in a tick |
 
-The first four mended the five seeds. A harder test, with every honest peer slow and a third flooding, then had no stale peers, but many real items were never listed. That took the fifth.
+The first four mended the five seeds, though 2061 only just: when small networks were later allowed to batch more, one of its peers was stale again, for 6.2 s where 5 are allowed. A harder test, with every honest peer slow and a third flooding, then had no stale peers, but many real items were never listed. That took the fifth.
 With the old code that test has 40 violations of `listed` and 19 of `stale`; it now has none.
 
 What failed:
