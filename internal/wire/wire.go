@@ -87,6 +87,8 @@ type Message struct {
 	Routed bool
 	Origin roster.ID
 	Path   int
+	// Loud is its sender's word that it is about holders who may be flooding. It decides only where the message waits.
+	Loud bool
 	// Lazy lets it wait for the link's next frame. It is not on the wire.
 	Lazy bool
 }
@@ -112,7 +114,11 @@ func (m Message) ForEach(to []roster.ID) []Message {
 	return copies
 }
 
-const routedBit = 0x80
+// These bits share a byte with the kind.
+const (
+	routedBit = 0x80
+	loudBit   = 0x40
+)
 
 // maxHeaderBytes is a kind and five varints.
 const maxHeaderBytes = 1 + 5*binary.MaxVarintLen64
@@ -121,6 +127,9 @@ func (m Message) appendHeader(b []byte) []byte {
 	kind := byte(m.Kind)
 	if m.Routed {
 		kind |= routedBit
+	}
+	if m.Loud {
+		kind |= loudBit
 	}
 	b = binary.AppendUvarint(append(b, kind), m.Version)
 	b = binary.AppendUvarint(b, m.Epoch)
@@ -147,7 +156,7 @@ func (m Message) AppendTo(frame []byte) []byte {
 func Decode(encoded []byte) (Message, error) {
 	r := NewReader(encoded)
 	kind := r.Byte()
-	m := Message{Kind: Kind(kind &^ routedBit), Routed: kind&routedBit != 0}
+	m := Message{Kind: Kind(kind &^ (routedBit | loudBit)), Routed: kind&routedBit != 0, Loud: kind&loudBit != 0}
 	m.Version, m.Epoch = r.Uint64(), r.Uint64()
 	if m.Routed {
 		m.Path, m.Origin, m.To = r.Int(), r.Peer(), r.Peer()

@@ -54,7 +54,7 @@ func TestMalformedMessages(t *testing.T) {
 }
 
 func TestAFrameIsReadUpToItsFirstFault(t *testing.T) {
-	widest := wire.Message{Kind: 99, Period: wire.Period{Version: math.MaxUint64, Epoch: math.MaxUint64}, Body: []byte{1}}
+	widest := wire.Message{Kind: 63, Period: wire.Period{Version: math.MaxUint64, Epoch: math.MaxUint64}, Body: []byte{1}}
 	messages := []wire.Message{plain, widest.Along(math.MaxInt32, math.MaxInt32, math.MaxInt32)}
 	frame := messages[1].AppendTo(messages[0].AppendTo(nil))
 	for cut, want := range [][]wire.Message{messages, messages[:1]} {

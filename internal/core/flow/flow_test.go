@@ -178,7 +178,7 @@ func TestEveryKindThatWaitsHasOneQueue(t *testing.T) {
 		for _, q := range s.Queues() {
 			waiting += q.Waiting
 		}
-		waits := kind > wire.Observation && kind < wire.Kinds && kind != wire.Heartbeat || kind == params.Carried
+		waits := kind > wire.Observation && kind < wire.Kinds && kind != wire.Heartbeat || kind == params.Carried || kind == params.Loud
 		if (waiting == 1) != waits {
 			t.Errorf("%v is in %d queues", kind, waiting)
 		}

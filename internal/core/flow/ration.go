@@ -25,13 +25,17 @@ type Ration struct {
 	// all of it, so it is no more than is planned.
 	allowance Bucket
 
+	peers   int
 	need    int
 	planned float64 // an honest holder's mean level at the planned rate
 	decay   time.Duration
 	// levels are as they were at levelsAt, so that decay takes no work until the next rescale.
 	levels   map[roster.ID]float32
 	levelsAt time.Duration
-	scratch  []payer
+	// median is the median peer's stored level, as it was so many charges ago.
+	median  float32
+	charges int
+	scratch []payer
 }
 
 type payer struct {
@@ -48,7 +52,7 @@ func NewRation(proofs float64, peers, need int, epoch time.Duration) *Ration {
 	decay := max(params.LevelDecay, time.Duration(min(1/perHolder, epoch.Seconds())*float64(time.Second)))
 	return &Ration{
 		allowance: NewBucket(perSecond, perSecond*epoch.Seconds()),
-		need:      need, planned: max(1, perHolder*decay.Seconds()), decay: decay, levels: map[roster.ID]float32{},
+		peers:     peers, need: need, planned: max(1, perHolder*decay.Seconds()), decay: decay, levels: map[roster.ID]float32{},
 	}
 }
 
@@ -63,7 +67,7 @@ func (r *Ration) fading(now time.Duration) float64 {
 		r.levels[holder] *= float32(fade)
 	}
 	maps.DeleteFunc(r.levels, func(_ roster.ID, level float32) bool { return level < negligible })
-	r.levelsAt = now
+	r.levelsAt, r.median = now, r.median*float32(fade)
 	return 1
 }
 
@@ -100,6 +104,19 @@ func (r *Ration) under(price, times float64) bool { return price <= math.Log1p(t
 // Loud says whether an item of some price may go only within the allowance.
 func (r *Ration) Loud(price float64) bool { return !r.under(price, params.LoudFactor) }
 
+// StandsOut says whether a price is that of holders far louder than the median peer, which liars are too few to be.
+// Slow machines and thin lines are full long before the planned rate, so this tells junk from mail sooner than Loud does.
+func (r *Ration) StandsOut(now time.Duration, price float64) bool {
+	fade := r.fading(now)
+	if r.charges > len(r.levels)/4 {
+		r.median, r.charges = 0, 0
+		if above := (r.peers + 1) / 2; len(r.levels) >= above {
+			r.median = slices.Sorted(maps.Values(r.levels))[len(r.levels)-above]
+		}
+	}
+	return price > math.Log(params.Spread)+math.Log1p(float64(r.median)*fade)
+}
+
 // Admits says whether an item may go: its holders are not loud, or there is room for anyone's.
 func (r *Ration) Admits(now time.Duration, price float64) bool {
 	return !r.Loud(price) || r.allowance.Tokens(now) > 0
@@ -120,6 +137,11 @@ func (r *Ration) Quiet(now time.Duration, price float64) bool {
 	return r.under(price, params.LoudFactor/2)
 }
 
+// Ordinary says whether an item is quiet, and does not stand out.
+func (r *Ration) Ordinary(now time.Duration, price float64) bool {
+	return r.Quiet(now, price) && !r.StandsOut(now, price)
+}
+
 // Charge counts a proof against those who pay for it, and unless they are quiet, against the allowance.
 func (r *Ration) Charge(now time.Duration, holders []roster.ID) {
 	quiet := r.under(r.Price(now, holders), params.LoudFactor/2)
@@ -127,6 +149,7 @@ func (r *Ration) Charge(now time.Duration, holders []roster.ID) {
 	for _, p := range payers {
 		r.levels[p.holder] += one
 	}
+	r.charges++
 	if !quiet {
 		r.allowance.Spend(now, float64(len(payers)))
 	}

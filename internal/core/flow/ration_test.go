@@ -66,6 +66,24 @@ func TestALongProofIsPaidForByAnEighthOfItsHolders(t *testing.T) {
 	}
 }
 
+func TestHoldersStandOutOnlyFromTheMedianPeer(t *testing.T) {
+	r := flow.NewRation(perSecond, peers, 1, time.Minute)
+	charge := func(from, to roster.ID) {
+		for range 100 {
+			for holder := from; holder < to; holder++ {
+				r.Charge(0, []roster.ID{holder})
+			}
+		}
+	}
+	standsOut := func(holder roster.ID) bool { return r.StandsOut(0, r.Price(0, []roster.ID{holder})) }
+	if charge(honest, peers); !standsOut(honest) || standsOut(0) {
+		t.Error("a third of the peers flood: they must stand out, and no others")
+	}
+	if charge(0, honest); standsOut(honest) || standsOut(0) {
+		t.Error("all peers are equally busy: none may stand out")
+	}
+}
+
 func TestPrices(t *testing.T) {
 	r := flow.NewRation(perSecond/need, peers, need, time.Minute)
 	for range 1000 {

@@ -12,7 +12,7 @@ import (
 // This is all that a peer does about overload.
 type Scheduler[T any] struct {
 	classes []*class[T]
-	byKind  [wire.Kinds]*class[T]
+	byKind  [params.Loud + 1]*class[T]
 	floor   params.Work
 }
 
@@ -38,7 +38,7 @@ func NewScheduler[T any]() *Scheduler[T] {
 
 // Push queues a message, and returns those that were dropped to make room. It ignores a kind that has no class.
 func (s *Scheduler[T]) Push(kind wire.Kind, from Sender, message T, bytes int) (dropped []T) {
-	if kind >= wire.Kinds || s.byKind[kind] == nil {
+	if kind > params.Loud || s.byKind[kind] == nil {
 		return nil
 	}
 	c := s.byKind[kind]

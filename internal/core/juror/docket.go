@@ -35,7 +35,8 @@ type docket struct {
 	spared     flow.FIFO[*candidate] // demanded, and in no queue
 	leniency   flow.Bucket           // for demanded proofs that are no news
 	lately     lately
-	fetcher    *gossip.Fetcher
+	// Loud proofs are fetched apart. They are many and come late, and so make every neighbour distrusted.
+	quietFetcher, loudFetcher *gossip.Fetcher
 }
 
 // The indexes of a docket's intakes.
@@ -89,7 +90,8 @@ type closedCase struct {
 func newDocket(seat role.Seat) docket {
 	d := docket{
 		candidates: map[key]*candidate{}, cases: map[key]*openCase{}, closed: map[key]closedCase{},
-		demanded: map[key]bool{}, leniency: flow.NewBucket(0.1, params.Overlap), fetcher: gossip.NewFetcher(gossip.Proofs),
+		demanded: map[key]bool{}, leniency: flow.NewBucket(0.1, params.Overlap),
+		quietFetcher: gossip.NewFetcher(gossip.Proofs), loudFetcher: gossip.NewFetcher(gossip.Proofs),
 	}
 	sizes := seat.Sizes()
 	for i := range d.intakes {
@@ -99,6 +101,13 @@ func newDocket(seat role.Seat) docket {
 		}
 	}
 	return d
+}
+
+func (d *docket) fetcher(loud bool) *gossip.Fetcher {
+	if loud {
+		return d.loudFetcher
+	}
+	return d.quietFetcher
 }
 
 // NameOf returns the name under which a proof of an entry is announced to the jury of an epoch.
@@ -151,7 +160,7 @@ func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out [
 	if !j.demanded[k] && !in.queue.WouldKeep(price, k.lot(), waitingBytes(len(o.Holders)*evidence.Bytes)) {
 		return nil
 	}
-	request := wire.Message{Kind: wire.Request, Period: m.Period, Body: o.Item.Pack(nil)}
+	request := wire.Message{Kind: wire.Request, Period: m.Period, Body: o.Item.Pack(nil), Loud: m.Loud}
 	return append(out, request.Along(m.Path, j.seat.Self, m.Origin))
 }
 
@@ -161,7 +170,8 @@ func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof
 	id := NameOf(j.jury.Epoch, entry)
 	k := keyIn(id)
 	if !m.Routed {
-		j.fetcher.Got(from, id)
+		j.quietFetcher.Got(from, id)
+		j.loudFetcher.Got(from, id)
 	}
 	if j.seat.Rules.Assign(proof.Item).Jury != j.jury.Index {
 		return
@@ -264,7 +274,7 @@ func (j *Juror) choose(s *selection, c *candidate) {
 	s.chosen, s.keys[c.key], s.room = append(s.chosen, c), true, s.room-len(c.holders)
 }
 
-// verify checks as many candidates as a tick allows. Quiet ones go before any that are loud, however
+// verify checks as many candidates as a tick allows. Ordinary ones go first, and quiet ones before any that are loud, however
 // those are demanded: a few long recounts of junk would fill every tick.
 //
 // Demanded ones that are no news come last. Unless they have raced an update they are few:
@@ -280,7 +290,10 @@ func (j *Juror) verify(now role.Moment, demanded []*candidate) {
 		}
 	}
 	first, recounts := j.intakes[firstProofs].ration, j.intakes[recountProofs].ration
-	j.take(now, s, news, firstProofs, first.Quiet, first.Quiet, now.Budget(params.TickReports)/4) // Recounts never starve.
+	forRecounts := now.Budget(params.TickReports) / 4 // They never starve.
+	j.take(now, s, news, firstProofs, first.Ordinary, first.Ordinary, forRecounts)
+	j.take(now, s, news, recountProofs, recounts.Ordinary, recounts.Ordinary, 0)
+	j.take(now, s, news, firstProofs, first.Quiet, first.Quiet, forRecounts)
 	j.take(now, s, news, recountProofs, recounts.Quiet, recounts.Quiet, 0)
 	j.take(now, s, news, firstProofs, first.Tolerates, first.Admits, 0)
 	j.take(now, s, news, recountProofs, recounts.Tolerates, recounts.Admits, 0)
@@ -333,7 +346,7 @@ func (j *Juror) open(now role.Moment, chosen []*candidate) {
 	for i, c := range chosen {
 		proofs[i] = c.proof
 	}
-	var names []gossip.ID
+	var opened []*openCase
 	for i, proof := range j.seat.Rules.VerifyProofs(proofs...) {
 		from := chosen[i]
 		if !proof.Valid() {
@@ -352,10 +365,10 @@ func (j *Juror) open(now role.Moment, chosen []*candidate) {
 			j.caseBytes += from.bytes - c.bytes
 			c.proof, c.holders, c.ration, c.bytes = proof, from.holders, from.intake.ration, from.bytes
 			j.classify(now, c)
-			names = append(names, NameOf(j.jury.Epoch, proof.Entry()))
+			opened = append(opened, c)
 		}
 	}
-	j.announce(names)
+	j.announce(opened)
 	// The members that proved the oldest will send them again.
 	for i := 0; j.caseBytes > params.DocketBytes; i++ {
 		j.close(j.order[i])

@@ -60,7 +60,7 @@ func New(seat role.Seat, jury *rules.Jury, list role.List, random *rand.Rand, no
 	}
 	j := &Juror{seat: seat, jury: jury, rank: rank, list: list, random: random, docket: newDocket(seat)}
 	j.voter = voter{allowances: map[int]*flow.Bucket{}}
-	j.proposer = proposer{linked: rank < params.Proposers, allowance: j.pace(rank, params.ProposalsPerWait, params.ProposalBurst), lastUpdate: now.Mono - params.Idle}
+	j.proposer = proposer{linked: rank < params.Proposers, allowance: j.pace(rank, params.ProposalsPerWait, params.ProposalBurst), lastUpdate: now.Mono - params.Idle, loudEntries: params.Overlap}
 	return j
 }
 
@@ -95,9 +95,11 @@ func (j *Juror) TakeGossip(now role.Moment, from roster.ID, m wire.Message) (out
 			offer.Since += now.RoundTrip // It is long and in no hurry, and may be on its way.
 		}
 		if c := j.cases[keyIn(id)]; c != nil && m.Kind == wire.Fetch {
-			out = append(out, j.seat.Rules.Message(c.proof.Proof(), j.jury.Epoch).For(from))
+			proof := j.seat.Rules.Message(c.proof.Proof(), j.jury.Epoch)
+			proof.Loud = c.class.mayBeJunk()
+			out = append(out, proof.For(from))
 		} else if m.Kind == wire.Announce && j.wants(now, offer) {
-			j.fetcher.Offered(from, offer)
+			j.fetcher(m.Loud).Offered(from, offer)
 		}
 	}
 	return out
@@ -106,9 +108,19 @@ func (j *Juror) TakeGossip(now role.Moment, from roster.ID, m wire.Message) (out
 func (j *Juror) isRecount(id gossip.ID) bool { return countOf(id) > j.seat.Sizes().Threshold() }
 
 // announce tells some mates of proofs that this juror has.
-func (j *Juror) announce(names []gossip.ID) {
-	if len(names) > 0 {
-		j.send(gossip.Names(wire.Announce, gossip.Proofs, j.jury.Period, names).ForEach(gossip.Some(j.random, j.seat.Router.Mates))...)
+func (j *Juror) announce(cases []*openCase) {
+	for _, loud := range []bool{false, true} {
+		var names []gossip.ID
+		for _, c := range cases {
+			if c.class.mayBeJunk() == loud {
+				names = append(names, NameOf(j.jury.Epoch, c.proof.Entry()))
+			}
+		}
+		if len(names) > 0 {
+			m := gossip.Names(wire.Announce, gossip.Proofs, j.jury.Period, names)
+			m.Loud = loud
+			j.send(m.ForEach(gossip.Some(j.random, j.seat.Router.Mates))...)
+		}
 	}
 }
 
@@ -136,10 +148,20 @@ func (j *Juror) Tick(now role.Moment, up func(roster.ID) bool) Output {
 	j.vote(now)
 	j.propose(now, up)
 	j.countVotes(now)
-	j.send(j.fetcher.Tick(now.Mono, now.RoundTrip, func(o gossip.Offer) bool { return j.wants(now, o) })...)
+	j.fetch(now)
 	out := j.out
 	j.out = Output{}
 	return out
+}
+
+func (j *Juror) fetch(now role.Moment) {
+	wanted := func(o gossip.Offer) bool { return j.wants(now, o) }
+	for _, loud := range []bool{false, true} {
+		for _, m := range j.fetcher(loud).Tick(now.Mono, now.RoundTrip, wanted) {
+			m.Loud = loud
+			j.send(m)
+		}
+	}
 }
 
 func (j *Juror) send(messages ...wire.Message) { j.out.Messages = append(j.out.Messages, messages...) }

@@ -138,7 +138,7 @@ func (s *stage) proposal(c *transcript.Command) {
 	p := network.Proposal(s.Now.Wall.Add(c.Duration("dated", 0)), s.Entries(c)...)
 	p.Period = jury.Period
 	s.heard = append(s.heard, p)
-	s.j.TakeProposal(s.Now, from(c), p)
+	s.j.TakeProposal(s.Now, from(c), p, false)
 }
 
 func vote(id roster.ID, p rules.Proposal) []byte {
@@ -182,7 +182,7 @@ func TestOneProposerGetsOnlySoManyVotes(t *testing.T) {
 	s.j.TakeProof(s.Now, 0, network.Message(proof, jury.Epoch), proof)
 	for range proposals {
 		s.Now.Time = s.Now.Add(time.Millisecond)
-		s.j.TakeProposal(s.Now, jury.Jurors[1], network.Proposal(s.Now.Wall, network.EntryOf(proof)))
+		s.j.TakeProposal(s.Now, jury.Jurors[1], network.Proposal(s.Now.Wall, network.EntryOf(proof)), false)
 		for _, m := range s.j.Tick(s.Now, func(roster.ID) bool { return true }).Messages {
 			if m.Kind == wire.Vote {
 				votes++
@@ -268,7 +268,7 @@ func TestAnEarlierRankHoldsALaterOneBackOnce(t *testing.T) {
 		for ; len(s.own.Entries) == 0; ticks++ {
 			if s.Now.Time = s.Now.Add(params.Tick); ticks >= int(params.Gap/params.Tick) && len(s.heard) < proposals {
 				s.heard = append(s.heard, network.Proposal(s.Now.Wall, network.EntryOf(proof)))
-				s.j.TakeProposal(s.Now, jury.Jurors[0], s.heard[len(s.heard)-1])
+				s.j.TakeProposal(s.Now, jury.Jurors[0], s.heard[len(s.heard)-1], false)
 			}
 			s.Tick()
 		}

@@ -1,6 +1,7 @@
 package juror
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -18,10 +19,13 @@ import (
 // proposer is this juror's own proposals. Every juror is one, but only the first
 // params.Proposers link to the whole jury before they have had to propose.
 type proposer struct {
-	linked     bool
-	allowance  flow.Bucket
-	ballots    []*ballot
-	lastUpdate time.Duration
+	linked    bool
+	allowance flow.Bucket
+	ballots   []*ballot
+	// loudEntries is the most that a proposal which may be junk has. It doubles with each that is certified, and starts
+	// again when one sinks: a long one holds up every link, and needs more proofs than a full jury has in common.
+	loudEntries int
+	lastUpdate  time.Duration
 	// idle is the wait to show that the jury is at work, though it has nothing to list.
 	idle waiting
 }
@@ -34,9 +38,14 @@ const (
 	// listing is for an item that is not listed, and whose holders are quiet. The others are bits that say how an entry differs.
 	listing class = 0
 	recount class = 1
-	loud    class = 2
-	classes       = 4
+	// An entry is loud if its holders are beyond what every juror verifies. Short of that, they may stand out from the median peer.
+	loud      class = 2
+	standsOut class = 4
+	classes         = 8
 )
+
+// mayBeJunk says whether messages about a class's entries are marked loud.
+func (c class) mayBeJunk() bool { return c&(loud|standsOut) != 0 }
 
 // waiting is how long something has waited to be proposed.
 type waiting struct {
@@ -70,8 +79,13 @@ func (j *Juror) classify(now role.Moment, c *openCase) {
 		c.class |= recount
 	}
 	c.price = c.ration.Price(now.Mono, c.holders)
-	if !c.ration.Quiet(now.Mono, c.price) {
+	// Few recounts are verified, so it is by their first proofs that flooding holders stand out.
+	firsts := j.intakes[firstProofs].ration
+	switch {
+	case !c.ration.Quiet(now.Mono, c.price):
 		c.class |= loud
+	case firsts.StandsOut(now.Mono, firsts.Price(now.Mono, c.holders)):
+		c.class |= standsOut
 	}
 }
 
@@ -115,7 +129,13 @@ func (j *Juror) Restart(now role.Moment) {
 // propose makes a proposal of the class that has been due longest, if any is.
 func (j *Juror) propose(now role.Moment, up func(roster.ID) bool) {
 	j.order = slices.DeleteFunc(j.order, func(c *openCase) bool { return c.closed })
-	j.ballots = slices.DeleteFunc(j.ballots, func(b *ballot) bool { return b.expires < now.Mono })
+	j.ballots = slices.DeleteFunc(j.ballots, func(b *ballot) bool {
+		sunk := b.expires < now.Mono
+		if sunk && b.class.mayBeJunk() {
+			j.loudEntries = params.Overlap
+		}
+		return sunk
+	})
 	start, end := j.epochSpan()
 	if now.Wall.Before(start) || !now.Connected {
 		j.lastUpdate, j.idle = now.Mono-params.Idle, waiting{}
@@ -153,8 +173,13 @@ func (j *Juror) openBallot(now role.Moment, next class, idle bool) {
 		}
 	}
 	dearest := j.dearest(now, next)
-	for _, c := range j.order {
-		if idle || len(b.Entries) == rules.MaxEntries {
+	cases, most := j.order, rules.MaxEntries
+	if next.mayBeJunk() {
+		cases, most = slices.Clone(cases), j.loudEntries
+		slices.SortStableFunc(cases, func(a, b *openCase) int { return cmp.Compare(a.price, b.price) })
+	}
+	for _, c := range cases {
+		if idle || len(b.Entries) == most {
 			break
 		}
 		if !c.free(now, next) || c.price > dearest {
@@ -167,7 +192,7 @@ func (j *Juror) openBallot(now role.Moment, next class, idle bool) {
 	}
 	b.digest = b.Digest()
 	j.ballots = append(j.ballots, b)
-	j.send(wire.Message{Kind: wire.Proposal, Period: b.Period, Body: b.Pack()}.ForEach(j.jury.Jurors)...)
+	j.send(wire.Message{Kind: wire.Proposal, Period: b.Period, Body: b.Pack(), Loud: b.class.mayBeJunk()}.ForEach(j.jury.Jurors)...)
 }
 
 // free says whether a case may go in a proposal of a class.
@@ -214,7 +239,7 @@ func (j *Juror) overdue(now role.Moment) (next class, found bool) {
 		if looks--; looks < 0 {
 			break
 		}
-		if c.class&loud == 0 {
+		if !c.class.mayBeJunk() {
 			j.classify(now, c)
 		}
 		// Only a plain listing is worth linking to the whole jury for, or proposing twice. Members send the rest again.
@@ -264,6 +289,9 @@ func (j *Juror) countVotes(now role.Moment) {
 			u, err := j.seat.Rules.VerifyUpdate(j.jury, rules.Update{Proposal: b.Proposal, Certificate: certificate})
 			if err == nil {
 				j.out.Certified = append(j.out.Certified, u)
+				if b.class.mayBeJunk() {
+					j.loudEntries = min(rules.MaxEntries, max(j.loudEntries, 2*len(b.Entries)))
+				}
 				return true
 			}
 			if !j.dropFalse(b, slices.Sorted(maps.Keys(b.votes))) {

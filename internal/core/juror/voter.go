@@ -30,8 +30,8 @@ type hearing struct {
 	expires  time.Duration
 }
 
-// TakeProposal takes another juror's proposal, or its own.
-func (j *Juror) TakeProposal(now role.Moment, from roster.ID, p rules.Proposal) {
+// TakeProposal takes another juror's proposal, or its own. loud is how its message was marked.
+func (j *Juror) TakeProposal(now role.Moment, from roster.ID, p rules.Proposal, loud bool) {
 	rank, sits := j.jury.Rank(from)
 	if !sits || p.Jury != j.jury.Index || !j.timely(now, p.Time) {
 		return
@@ -44,7 +44,7 @@ func (j *Juror) TakeProposal(now role.Moment, from roster.ID, p rules.Proposal) 
 		return
 	}
 	h := &hearing{Proposal: p, proposer: from, rank: rank, expires: now.Mono + params.BallotLife}
-	var recounts []gossip.ID
+	var recounts []*openCase
 	for i, e := range p.Entries {
 		id := NameOf(j.jury.Epoch, e)
 		if e.Count < j.seat.Sizes().Threshold() {
@@ -54,9 +54,9 @@ func (j *Juror) TakeProposal(now role.Moment, from roster.ID, p rules.Proposal) 
 		if !j.supports(keyIn(id), e) {
 			h.missing, j.demanded[keyIn(id)] = append(h.missing, i), true
 			// The proposer has the proof. It is asked last, since it cannot serve the whole jury.
-			j.fetcher.Offered(from, gossip.Offer{Period: p.Period, ID: id, Since: now.Mono + 2*now.RoundTrip})
+			j.fetcher(loud).Offered(from, gossip.Offer{Period: p.Period, ID: id, Since: now.Mono + 2*now.RoundTrip})
 		} else if c := j.cases[keyIn(id)]; j.isRecount(id) && c != nil && c.announced < e.Count {
-			c.announced, recounts = e.Count, append(recounts, id)
+			c.announced, recounts = e.Count, append(recounts, c)
 		}
 	}
 	j.announce(recounts) // Mates fetch one only when it has been proposed.

@@ -264,17 +264,18 @@ func (m *Member) queueShares(now role.Moment, g Growth) {
 }
 
 func (m *Member) share(now role.Moment) {
-	var shares []wire.Message // one for each epoch
+	var shares []wire.Message // one for each epoch, and loud ones apart
 	m.sharing.Serve(rules.MaxBatchReports, func(s share) float64 { return s.price }, func(s share, _ float64) bool {
 		if !m.shares.Take(now.Mono) {
 			return false
 		}
+		loud, last := m.loudness.StandsOut(now.Mono, s.price), len(shares)-1
 		switch packed, intact := m.disk.Read(s.epoch, s.ref); {
 		case !intact:
-		case len(shares) > 0 && shares[len(shares)-1].Epoch == s.epoch:
-			shares[len(shares)-1].Body = append(shares[len(shares)-1].Body, packed...)
+		case last >= 0 && shares[last].Epoch == s.epoch && shares[last].Loud == loud:
+			shares[last].Body = append(shares[last].Body, packed...)
 		default:
-			shares = append(shares, wire.Message{Kind: wire.Share, Period: m.seat.Rules.Period(s.epoch), Body: packed})
+			shares = append(shares, wire.Message{Kind: wire.Share, Period: m.seat.Rules.Period(s.epoch), Body: packed, Loud: loud})
 		}
 		return true
 	})

@@ -92,6 +92,9 @@ type Class struct {
 // Anyone on the path can make those up, so they take nothing from what the peer does for itself.
 const Carried wire.Kind = 0
 
+// Loud stands, in Classes, for messages of any kind that are marked loud. However many there are, no others wait behind them.
+const Loud = wire.Kinds
+
 // Gossip names the class by which neighbours keep level with each other.
 const Gossip = "gossip"
 
@@ -99,15 +102,21 @@ const Gossip = "gossip"
 // with the proofs: there are as many as liars like, and nobody's standing rests on them.
 func QueuedAs(m wire.Message) wire.Kind {
 	const proofsTopic = 3
-	if m.Kind == wire.Announce && len(m.Body) > 0 && m.Body[0] == proofsTopic {
+	names := m.Kind == wire.Announce || m.Kind == wire.Fetch
+	switch {
+	case m.Loud && ClassOf(m.Kind).Weight > 0:
+		return Loud
+	case names && len(m.Body) > 0 && m.Body[0] == proofsTopic:
 		return wire.Proof
 	}
 	return m.Kind
 }
 
-// Classes has every kind of message that waits its turn. Those on the way to a first listing weigh most.
+// Classes has every kind of message that waits its turn. Updates weigh most, since a peer must take
+// every one or be stale, and then those on the way to a first listing.
 var Classes = []Class{
-	{"ballots", []wire.Kind{wire.Proposal, wire.Vote, wire.Update}, 8, 400 * time.Millisecond, 4 << 20},
+	{"updates", []wire.Kind{wire.Update}, 24, 400 * time.Millisecond, 4 << 20},
+	{"ballots", []wire.Kind{wire.Proposal, wire.Vote}, 8, 100 * time.Millisecond, 2 << 20},
 	{Gossip, []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory, wire.Roster}, 4, 100 * time.Millisecond, 4 << 20},
 	{"listings", []wire.Kind{wire.Share, wire.Proof, wire.Offer, wire.Request}, 4, 200 * time.Millisecond, 2 << 20},
 	{"reports", []wire.Kind{wire.Reports}, 4, 200 * time.Millisecond, 1 << 20},
@@ -115,6 +124,7 @@ var Classes = []Class{
 	{"repeats", []wire.Kind{wire.Retries, wire.Probe, wire.Missing, wire.Copies, wire.Recount}, 2, 100 * time.Millisecond, 2 << 20},
 	{"questions", []wire.Kind{wire.Question, wire.Answer}, 1, 100 * time.Millisecond, 2 << 20},
 	{"carrying", []wire.Kind{Carried}, 2, 100 * time.Millisecond, 1 << 20},
+	{"loud", []wire.Kind{Loud}, 1, 200 * time.Millisecond, 2 << 20},
 }
 
 var classes = func() (byKind [256]Class) {
@@ -193,6 +203,7 @@ const (
 	// LoudFactor is how many times the planned level makes holders too loud to be heard beyond the planned rate.
 	LoudFactor = 4
 	// Spread is how many times louder than the quietest the holders in one proposal, or one of a flood's batches, may be.
+	// Holders who are so much louder than the median peer stand out.
 	Spread = 16
 	// LevelDecay is the least time over which a holder's level is remembered.
 	LevelDecay = 10 * time.Second

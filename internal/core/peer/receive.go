@@ -92,13 +92,17 @@ func (p *Peer) enqueue(from roster.ID, m wire.Message) {
 		in.from.Seat = origin.Seat
 	}
 	class := params.QueuedAs(m)
-	if !m.Routed && params.ClassOf(class).Name != params.Gossip { // Gossip must keep its order.
+	switch {
+	case params.ClassOf(class).Name == params.Gossip: // It must keep its order.
+	case m.Loud:
+		in.from.Seat = int(m.Kind)
+	case !m.Routed:
 		in.from.Seat = flow.ByLength(len(m.Body))
 	}
 	if p.carriesUnchecked(m) {
 		class = params.Carried
 	}
-	unknownKind := m.Kind == params.Carried // That number names a queue, and is no kind on the wire.
+	unknownKind := m.Kind == params.Carried || m.Kind == params.Loud // Those numbers name queues, and are no kinds on the wire.
 	tooLongToCarry := class == params.Carried && len(m.Body) > params.MaxCarriedBytes
 	if p.banned(in) || unknownKind || tooLongToCarry {
 		return
@@ -329,7 +333,7 @@ func (p *Peer) takeBallot(t *term, in incoming) (work params.Work, honest bool) 
 	}
 	proposal, err := rules.ReadProposal(in.Period, in.Body)
 	if err == nil {
-		j.TakeProposal(p.now, in.from.Link, proposal)
+		j.TakeProposal(p.now, in.from.Link, proposal, in.Loud)
 	}
 	return params.MessageWork * params.Work(len(proposal.Entries)), err == nil
 }

@@ -57,7 +57,9 @@ func (o *Offers) TakeRequest(request wire.Message) (out []wire.Message) {
 	}
 	if i := slices.Index(held.unserved, request.Origin); i >= 0 {
 		held.unserved = slices.Delete(held.unserved, i, i+1)
-		out = append(out, held.proof.Along(request.Path, request.To, request.Origin))
+		proof := held.proof.Along(request.Path, request.To, request.Origin)
+		proof.Loud = request.Loud
+		out = append(out, proof)
 	}
 	return out
 }

@@ -14,6 +14,7 @@ import (
 // processor, and narrows the window. So the queue forms here, where heartbeats pass it and it can be fair.
 //
 // It is shared among kinds of message by the weights of their classes, and within a kind among lengths.
+// All loud messages together have one share, of the least weight.
 type window struct {
 	size    int
 	waiting *flow.Fair[parcel]
@@ -59,9 +60,18 @@ func (w *window) admit(now time.Duration, m wire.Message) bool {
 		w.fly(m)
 		return true
 	}
-	dropped := w.waiting.Push(flow.Sender{Link: roster.ID(m.Kind), Seat: flow.ByLength(len(m.Body))}, parcel{m, now}, flow.Overhead+len(m.Body))
+	share, _ := shareOf(m)
+	dropped := w.waiting.Push(share, parcel{m, now}, flow.Overhead+len(m.Body))
 	w.dropped += uint64(len(dropped))
 	return false
+}
+
+// shareOf returns the share of a window that a message waits for, and that share's weight.
+func shareOf(m wire.Message) (share flow.Sender, weight int) {
+	if m.Loud {
+		return flow.Sender{Link: roster.ID(params.Loud), Seat: int(m.Kind)}, params.ClassOf(params.Loud).Weight
+	}
+	return flow.Sender{Link: roster.ID(m.Kind), Seat: flow.ByLength(len(m.Body))}, max(1, params.ClassOf(m.Kind).Weight)
 }
 
 func (w *window) fly(m wire.Message) {
@@ -77,7 +87,8 @@ func (w *window) release(now time.Duration, send func(wire.Message)) {
 			w.dropped++
 			continue
 		}
-		w.waiting.Charge(int64(wireBytes(p.Message) / max(1, params.ClassOf(p.Kind).Weight)))
+		_, weight := shareOf(p.Message)
+		w.waiting.Charge(int64(wireBytes(p.Message) / weight))
 		w.fly(p.Message)
 		send(p.Message)
 	}

@@ -100,6 +100,21 @@ func TestAFloodedLinkIsHeardAndCarriesWhatIsShort(t *testing.T) {
 	}
 }
 
+func TestAProofOvertakesLoudOnesOfItsOwnLength(t *testing.T) {
+	p, body := newPair(), make([]byte, 400)
+	for range 1000 {
+		p[0].Send(1, wire.Message{Kind: wire.Proof, Body: body, Loud: true})
+	}
+	p.carry(0, 0)
+	p[0].Send(1, wire.Message{Kind: wire.Proof, Body: body})
+	p.carry(params.Tick, 1)
+	var got []wire.Message
+	p[0].Flush(clock.Time{Mono: 2 * params.Tick}, wire.Period{}, func(_ roster.ID, frame []byte) { got = p.take(2*params.Tick, 0, frame) })
+	if !slices.ContainsFunc(got, func(m wire.Message) bool { return !m.Loud }) || p[0].Queue().Waiting == 0 {
+		t.Errorf("the first echo let %d messages go and left %d; the unmarked one must go while loud ones wait", len(got), p[0].Queue().Waiting)
+	}
+}
+
 func TestAVoteOvertakesWaitingBatchesOfItsOwnLength(t *testing.T) {
 	const batches = 1000
 	p, body := newPair(), make([]byte, 1000)

@@ -246,7 +246,7 @@ func (p *plot) show(d *dupe, liar roster.ID, padding []evidence.Report) (proposa
 		proposal.Entries = append(proposal.Entries, p.EntryOf(proof))
 		d.TakeProof(d.now, liar, p.Message(proof, epoch), proof)
 	}
-	d.TakeProposal(d.now, liar, proposal)
+	d.TakeProposal(d.now, liar, proposal, false)
 	digest := proposal.Digest()
 	for range 10 {
 		d.now.Time = d.now.Add(step)
