@@ -150,6 +150,24 @@ func (l *List) Page(after evidence.Item, limit int) []Entry {
 	return page
 }
 
+// Counted yields each listed item with each epoch in which it was counted, as they were when it began.
+// Unlike Page, it copies no items and holds up no writer.
+func (l *List) Counted(yield func(item evidence.Item, epoch uint64) bool) {
+	var tables []*table
+	l.mu.RLock()
+	for _, t := range l.epochs {
+		tables = append(tables, &table{epoch: t.epoch, chunks: slices.Clone(t.chunks)})
+	}
+	l.mu.RUnlock()
+	for _, t := range tables {
+		for item := range t.items {
+			if !yield(item, t.epoch) {
+				return
+			}
+		}
+	}
+}
+
 // Cursor returns the place after the latest change.
 func (l *List) Cursor() uint64 {
 	l.mu.RLock()

@@ -10,17 +10,13 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-const (
-	// pollEvery is well within what the list keeps of its changes, and far less than a listing lasts.
-	pollEvery = time.Second
-	// pageEntries of the list are read at a time, after changes were missed.
-	pageEntries = 20_000
-)
+// pollEvery is well within what the list keeps of its changes, and far less than a listing lasts.
+const pollEvery = time.Second
 
 // List is what a store needs of a [list.List].
 type List interface {
 	Changes(cursor uint64, limit int) (changes []list.Entry, next uint64, ok bool)
-	Page(after evidence.Item, limit int) []list.Entry
+	Counted(yield func(item evidence.Item, epoch uint64) bool)
 }
 
 // Follow loads the store, and notes all that a list lists until ctx is done. A listing is
@@ -63,24 +59,22 @@ type follower struct {
 func (f *follower) poll() {
 	changes, next, ok := f.list.Changes(f.cursor, math.MaxInt)
 	f.cursor = next
-	if ok {
-		f.note(changes)
-		return
+	if !ok { // Changes were missed.
+		for item, epoch := range f.list.Counted {
+			f.note(item, epoch)
+		}
 	}
-	for page := f.list.Page("", pageEntries); len(page) > 0; page = f.list.Page(page[len(page)-1].Item, pageEntries) {
-		f.note(page)
+	for _, e := range changes {
+		if e.Count > 0 { // One that was dropped has been noted before.
+			f.note(e.Item, e.CountedIn)
+		}
 	}
 }
 
-func (f *follower) note(entries []list.Entry) {
-	for _, e := range entries {
-		if e.Count == 0 {
-			continue // It was dropped, and has been noted before.
-		}
-		f.store.Note(e.Item, f.startOf(e.CountedIn))
-		if f.store.crowded() && !f.failing {
-			f.flush()
-		}
+func (f *follower) note(item evidence.Item, countedIn uint64) {
+	f.store.Note(item, f.startOf(countedIn))
+	if f.store.crowded() && !f.failing {
+		f.flush()
 	}
 }
 
