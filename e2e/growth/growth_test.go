@@ -21,6 +21,7 @@ var (
 )
 
 func TestNetworkOutlivesItsFounders(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, *epoch)
 	founders := n.found(4, 5)
 	n.await("the founders to be ready", 5, n.allReady)

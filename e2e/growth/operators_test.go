@@ -18,6 +18,7 @@ import (
 
 // A newcomer answers lookups before any vote, and is admitted though the gap between versions is far from over.
 func TestANewcomerServesAtOnce(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, *epoch)
 	n.gap = time.Hour
 	n.found(4, 5)
@@ -69,6 +70,7 @@ func (n *network) vote(made func(*roster.Roster) bool, motion ...string) {
 }
 
 func TestAuthoritiesVoteOnParameters(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, *epoch)
 	n.found(4, 12)
 	n.await("the founders to be ready", 5, n.allReady)
@@ -104,6 +106,7 @@ func TestAuthoritiesVoteOnParameters(t *testing.T) {
 
 // A peer and a follower sleep until no version that they know is kept, and an authority has been replaced. Then a newcomer joins.
 func TestSleepersOutliveTheKeptVersions(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 3*time.Second)
 	founders := n.found(4, 7)
 	n.await("the founders to be ready", 5, n.allReady)
