@@ -29,6 +29,7 @@ func Run(h *history.History) *Result {
 		res.Summary.Sampling = &Sampling{float64(s.RatePPM) / million, s.Need, s.Sample, s.Odds}
 	}
 
+	r.checkHeals(res) // First, since a bad heal causes more violations than are kept.
 	r.checkPopular(res)
 	r.checkEntries(res)
 	r.checkLookups(res)
@@ -43,7 +44,6 @@ func Run(h *history.History) *Result {
 	r.checkStale(res)
 	r.checkWithheld(res)
 	r.checkUnexplained(res)
-	r.checkHeals(res)
 	r.measure(res)
 	return res
 }
