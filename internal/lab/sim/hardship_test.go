@@ -156,7 +156,14 @@ func TestAReportThatOnlyLiarsSignedIsCounted(t *testing.T) {
 // alone would show little: another copy of it may have reached the rest by luck.
 func TestAReportOutlivesItsSignersDisks(t *testing.T) {
 	t.Parallel()
-	hs := newHardship(t, "steady", workload.Options{Nodes: 24, Epochs: 2, Rate: 1, Liars: new(1.0 / 3)})
+	for _, nodes := range []int{24, 21}[:size(1, 2)] { // Among 21, more reports have only one honest signer.
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) { testAReportOutlivesItsSignersDisks(t, nodes) })
+	}
+}
+
+func testAReportOutlivesItsSignersDisks(t *testing.T, nodes int) {
+	t.Parallel()
+	hs := newHardship(t, "steady", workload.Options{Nodes: nodes, Epochs: 2, Rate: 1, Liars: new(1.0 / 3)})
 	hs.dropping()
 	h, _ := hs.run(t)
 	saved := slices.DeleteFunc(slices.Clone(h.Reports), func(r history.Report) bool {
