@@ -31,7 +31,7 @@ LONG     = ^Test(HardshipsCatchPlantedBugs|JunkBuriesNoRealCampaign|ABurstOfCamp
 # The packages that have tests behind the build tag `mail`.
 MAIL     = $(sort $(dir $(shell grep -rl '^//go:build mail' ./e2e)))
 
-.PHONY: build demo test test-long race test-mail test-growth lint ci dist generate soak fuzz bench matrix scale score clean help
+.PHONY: build demo test test-long test-scenarios race test-mail test-growth lint ci dist generate soak fuzz bench matrix scale score clean help
 
 build: ## Put tallyfold and tallylab in bin/
 	go build -o bin/ ./cmd/...
@@ -40,10 +40,13 @@ demo: build ## Watch a few dozen real nodes flag a spam campaign
 	@bin/tallylab demo
 
 test: ## Run all but the long tests, those on real processes included
-	@$(call test-packages,-timeout 30m -skip '$(LONG)')
+	@$(call test-packages,-timeout 30m -skip '$(LONG)|^TestScenarios$$')
 
 test-long: ## Run the long tests: floods, overload and planted bugs in the simulator
 	nice -n 19 go test -timeout 60m -run '$(LONG)' ./internal/lab/...
+
+test-scenarios: ## Play four long workloads of faults and liars on real processes, as many at once as the cores allow
+	flock --close Makefile go test -timeout 30m -run '^TestScenarios$$' ./e2e
 
 race: ## Run the short tests under the race detector
 	@$(call test-packages,-race -short -timeout 30m)
@@ -65,7 +68,7 @@ lint: ## Check formatting, go.mod, vet and staticcheck
 	go vet -tags mail,growth ./...
 	$(TOOL) staticcheck -tags mail,growth ./...
 
-ci: lint test test-long race test-growth ## All that CI checks, but for test-mail
+ci: lint test test-long test-scenarios race test-growth ## All that CI checks, but for test-mail
 
 # make dist ARCHES='amd64 arm64' VERSION=1.0.0
 ARCHES ?= $(shell go env GOARCH)
@@ -122,4 +125,4 @@ clean: ## Remove what was built
 	rm -rf bin dist out
 
 help: ## List these targets
-	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-11s %s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "%-15s %s\n", $$1, $$2 }' Makefile
