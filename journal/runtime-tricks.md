@@ -25,6 +25,11 @@ And by default Go lets as much garbage gather as there is live heap, though most
 The guide advises `GOGC=10` for large networks, which is what the pacer chose for such a heap. The tests run so, and their bounds went from 96 and
 112 MiB to 112 and 136. The way back under 96 is to leave vote keys on the disk, since a peer needs only its juries'. That is not built.
 
+Later the test of a full list crept up to its bound, and failed every other run. Heap profiles showed two causes. Once all messages waited for a link's window, up to 7 MB
+waited for the test's own neighbours, which echoed only with their regular heartbeats. They now count the bytes that they take, as a real one does: 129 and 133 MiB in two runs.
+And when the store of past listings missed changes, it paged through the whole list, which made 630 MB of garbage. It now walks the list in place: 128 MiB in both runs.
+That change alone did not help: three runs of three failed. A link whose far end is slow can still hold 1 MiB, which this test does not measure.
+
 ## Mail
 
 The first daemon refused mail until it had an epoch, and under load held a batch for 3 s before it answered 429. Now a node logs mail in any state, at a
