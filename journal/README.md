@@ -26,7 +26,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [payers](payers.md), [offers](offers.md) | why counts came late under junk; letting a juror choose what it is sent |
 | [one-queue](one-queue.md) | what a peer does when there is too much to do |
 | [signatures](signatures.md), [bls](bls.md) | which kind of signature is used where, and what each costs |
-| [probes](probes.md) | a receipt that only liars signed |
+| [probes](probes.md), [detours](detours.md) | a receipt that only liars signed; and when they are on every path too |
 | [turns](turns.md) | why members batched the same reports under load |
 | [slow-machines](slow-machines.md) | floods and overload on slow cores and thin lines: a window for every link, and ticks that stay short |
 | [quiet-holders](quiet-holders.md) | what a member stores and batches when there is too much |

@@ -43,7 +43,7 @@ But the soak had become harder meanwhile: networks of several hops now have a th
 | 21054 | a wiped peer answered from a list with holes | it was level with most of its neighbours, but they had been wiped with it | [fixed](#starting-together) |
 | 20039, 20896, 21325, 21368, 21747, 22845, 23017, 24573, 25668, 27776, 28025, 28445 | two or three peers were stale for good | with about 20 links, liars were half of their neighbours. We read 24573; the rest have the same signs | [refused](#too-few-links) |
 | 24597, 24986 | a report that only liars had signed for was never counted | it was not probed for again | [fixed](#probes) |
-| 26037 | the same | we think that none of its paths was honest, in a committee of nine with six liars | [**open**](#no-honest-path) |
+| 26037 | the same | we think that none of its paths was honest, in a committee of nine with six liars | [mended later](#no-honest-path) |
 | 20289, 20741, 21269, 21805, 21881, 23801, 26353, 29457 | stale peers, late items | a flood of claims on slow machines, to judge by their traces | as [above](#the-slow-machines) |
 
 ### Starting together
@@ -73,15 +73,15 @@ These were counted from the layouts, with a third of liars drawn at random:
 | networks | how many | with a stranded holder |
 |---|--:|--:|
 | the soak's sparse ones, with 20 links and committees of 9 | 4,978 | 56 |
-| the same seeds now | 4,978 | 0 |
+| the same seeds with committees of 13 | 4,978 | 0 |
 | the default sizes, 130 peers | 6,000 | 2 |
 | the default sizes, 200 peers | 2,000 | 2 |
 | the default sizes, 1,000 peers | 600 | 1 |
 
-The soak lost the case partly because a holder skips the path to a neighbour. That is now 57% of its ways to other committees, and was 31%.
+The soak lost the case partly because a holder skips the path to a neighbour. That became 57% of its ways to other committees, and was 31%.
 
 The two rosters of 130 were simulated (seeds 889 and 3878), with liars that `drop`. Each of 40 items went to the stranded holder and three others, which is just enough to be popular.
-8 and 4 of them were never listed, which breaks promise 1. A cure must send some copies by way of another committee even after the home has signed. We have not built one.
+8 and 4 of them were never listed, which breaks promise 1. A cure must send some copies by way of another committee even after the home has signed. [Detours](detours.md) do, and the soak has committees of 9 again.
 
 ### Probes
 

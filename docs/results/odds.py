@@ -9,6 +9,7 @@ EPOCHS_A_YEAR = 365 * 288
 NETWORKS = [(1_000, 21, 168, 1, 1, 66), (400_000, 40, 320, 8, 3, 102)]
 FIRST_PROPOSERS = 12
 FALLBACKS = 5
+DETOURS = 2
 
 
 def at_least(k, drawn, marked, n):
@@ -39,6 +40,21 @@ def no_path(size, n, gone):
     """The chance that each path between two adjacent committees has an absent peer at an end."""
     ways = sum(comb(size, k) * 2 ** (size - k) * comb(n - 2 * size, gone - size - k) for k in range(size + 1))
     return ways / comb(n, gone)
+
+
+def stranded(size, n, hops, detours):
+    """The chance that liars hold a home, and are on every way from one holder to its honest members.
+
+    A path has `hops` peers between its ends, and a detour one more. Each is taken to lie independently.
+    Ways that have several hops are taken to share all but their first and last. Short cuts to neighbours are left out.
+    """
+    honest = 2 / 3
+    if hops == 1:
+        cut_off = (1 - honest) * (1 - honest**2) ** detours
+    else:
+        cut_off = 1 - honest ** (hops - 2) * (1 - (1 - honest**2) * (1 - honest**3) ** detours)
+    exactly = lambda liars: at_least(liars, size, n // 3, n) - at_least(liars + 1, size, n // 3, n)
+    return sum(exactly(liars) * cut_off ** (size - liars) for liars in range(size // 2 + 1, size + 1))
 
 
 def lacking(size, n, juries):
@@ -81,6 +97,9 @@ for n, committee, jury, juries, hops, neighbours in NETWORKS:
         show("no path from a holder's committee to a home works", chance, some(chance, comb(committees, 2)))
     else:
         show("no path from a holder's committee to a home works", (1 - (1 - absent(n) / n) ** (hops + 1)) ** committee)
+    for detours in range(DETOURS + 2):
+        chance = stranded(committee, n, hops, detours)
+        show(f"a holder is stranded from a home, with {detours} detours", chance, some(chance, (n - n // 3) * (committees - 1)))
     show("a peer hears under half of its neighbours", at_least(neighbours // 2 + 1, neighbours, absent(n), n))
 
     spans = [("an epoch", 1), ("a day", 288), ("a week", 7 * 288), ("a year", EPOCHS_A_YEAR)]

@@ -7,7 +7,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // ErrForged is evidence whose signature does not hold.
@@ -164,12 +163,11 @@ func (v *Version) CheckCounted(epoch uint64, reports []evidence.Report) error {
 	return err
 }
 
-// ReadItems reads the body of a Probe or a Missing, as far as it is well formed and no longer than a batch.
-func ReadItems(body []byte) (items []evidence.Item) {
-	for in := wire.NewReader(body); in.More() && len(items) < MaxBatchReports; {
-		if item := evidence.ReadItem(in); in.Err() == nil {
-			items = append(items, item)
-		}
+// ReadNames reads the body of a Probe or a Missing, as far as it is whole and no longer than a batch.
+func ReadNames(body []byte) (names []evidence.Name) {
+	const size = len(evidence.Name{})
+	for ; len(body) >= size && len(names) < MaxBatchReports; body = body[size:] {
+		names = append(names, evidence.Name(body))
 	}
-	return items
+	return names
 }

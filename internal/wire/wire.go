@@ -46,7 +46,7 @@ const (
 	Heartbeat // shows that a link works both ways
 	Roster    // a roster version, as its difference from the one before; empty, it asks for one
 
-	Probe   // items whose reports their holder has a receipt for
+	Probe   // names of items whose reports their holder has a receipt for
 	Missing // those of them that a member lacks
 	Offer   // the entry and holders of a long proof
 	Request // the item of an offered proof that a juror wants
@@ -87,6 +87,9 @@ type Message struct {
 	Routed bool
 	Origin roster.ID
 	Path   int
+	// Detoured says that its way passes Via, a neighbour of the holder, in place of the holder's committee.
+	Via      roster.ID
+	Detoured bool
 	// Loud is its sender's word that it is about holders who may be flooding. It decides only where the message waits.
 	Loud bool
 	// Lazy lets it wait for the link's next frame. It is not on the wire.
@@ -95,13 +98,19 @@ type Message struct {
 
 // For addresses the message to a neighbour.
 func (m Message) For(to roster.ID) Message {
-	m.To, m.Routed = to, false
+	m.To, m.Routed, m.Detoured = to, false, false
 	return m
 }
 
 // Along addresses the message to any peer, by way of a path.
 func (m Message) Along(path int, origin, to roster.ID) Message {
 	m.To, m.Routed, m.Origin, m.Path = to, true, origin, path
+	return m
+}
+
+// Through has a routed message take a detour.
+func (m Message) Through(via roster.ID) Message {
+	m.Via, m.Detoured = via, true
 	return m
 }
 
@@ -118,10 +127,11 @@ func (m Message) ForEach(to []roster.ID) []Message {
 const (
 	routedBit = 0x80
 	loudBit   = 0x40
+	detourBit = 0x20 // only in a routed message
 )
 
-// maxHeaderBytes is a kind and five varints.
-const maxHeaderBytes = 1 + 5*binary.MaxVarintLen64
+// maxHeaderBytes is a kind and six varints.
+const maxHeaderBytes = 1 + 6*binary.MaxVarintLen64
 
 func (m Message) appendHeader(b []byte) []byte {
 	kind := byte(m.Kind)
@@ -131,10 +141,16 @@ func (m Message) appendHeader(b []byte) []byte {
 	if m.Loud {
 		kind |= loudBit
 	}
+	if m.Detoured {
+		kind |= detourBit
+	}
 	b = binary.AppendUvarint(append(b, kind), m.Version)
 	b = binary.AppendUvarint(b, m.Epoch)
 	if m.Routed {
 		b = AppendPeer(AppendPeer(AppendInt(b, m.Path), m.Origin), m.To)
+	}
+	if m.Detoured {
+		b = AppendPeer(b, m.Via)
 	}
 	return b
 }
@@ -160,6 +176,10 @@ func Decode(encoded []byte) (Message, error) {
 	m.Version, m.Epoch = r.Uint64(), r.Uint64()
 	if m.Routed {
 		m.Path, m.Origin, m.To = r.Int(), r.Peer(), r.Peer()
+	}
+	if m.Routed && kind&detourBit != 0 {
+		m.Kind &^= detourBit
+		m = m.Through(r.Peer())
 	}
 	m.Body = r.Rest()
 	if len(m.Body) > MaxBodyBytes {

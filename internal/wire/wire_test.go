@@ -25,8 +25,9 @@ func unhex(s string) []byte {
 
 func TestVectors(t *testing.T) {
 	for want, m := range map[string]wire.Message{
-		"06 01 ac02 abcd":            plain,
-		"86 01 ac02 03 07 8001 abcd": plain.Along(3, 7, 128),
+		"06 01 ac02 abcd":               plain,
+		"86 01 ac02 03 07 8001 abcd":    plain.Along(3, 7, 128),
+		"a6 01 ac02 03 07 8001 09 abcd": plain.Along(3, 7, 128).Through(9),
 	} {
 		if got := m.Encode(); !bytes.Equal(got, unhex(want)) {
 			t.Errorf("%+v is written %x, want %s", m, got, want)
@@ -54,8 +55,8 @@ func TestMalformedMessages(t *testing.T) {
 }
 
 func TestAFrameIsReadUpToItsFirstFault(t *testing.T) {
-	widest := wire.Message{Kind: 63, Period: wire.Period{Version: math.MaxUint64, Epoch: math.MaxUint64}, Body: []byte{1}}
-	messages := []wire.Message{plain, widest.Along(math.MaxInt32, math.MaxInt32, math.MaxInt32)}
+	widest := wire.Message{Kind: 31, Period: wire.Period{Version: math.MaxUint64, Epoch: math.MaxUint64}, Body: []byte{1}}
+	messages := []wire.Message{plain, widest.Along(math.MaxInt32, math.MaxInt32, math.MaxInt32).Through(math.MaxInt32)}
 	frame := messages[1].AppendTo(messages[0].AppendTo(nil))
 	for cut, want := range [][]wire.Message{messages, messages[:1]} {
 		var got []wire.Message

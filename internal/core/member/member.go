@@ -117,7 +117,7 @@ func (m *Member) TakeReports(now role.Moment, link roster.ID, came wire.Message,
 	}
 	for _, r := range f.Reports() {
 		// Only the holder may retry. Another's retry would take the place of the holder's in the queue, and earn it no receipt.
-		fromHolder := came.Origin == r.Holder
+		fromHolder := came.Origin == r.Holder && !came.Detoured
 		m.enqueue(now, link, arrival{
 			report: r, epoch: epoch, path: came.Path,
 			fromHolder: fromHolder, retry: fromHolder && came.Kind == wire.Retries,
@@ -137,10 +137,10 @@ func (m *Member) passHome(epoch uint64, r evidence.Report) {
 
 // TakeProbe returns the answer to a probe: the items of which this member lacks that holder's report.
 func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message) {
-	missing := wire.Message{Kind: wire.Missing, Period: probe.Period, Lazy: true}
-	for _, item := range rules.ReadItems(probe.Body) {
-		if _, has := m.indexes[probe.Epoch].get(store.Key(item), probe.Origin); !has {
-			missing.Body = item.Pack(missing.Body)
+	missing := wire.Message{Kind: wire.Missing, Period: probe.Period, Via: probe.Via, Detoured: probe.Detoured, Lazy: true}
+	for _, name := range rules.ReadNames(probe.Body) {
+		if _, has := m.indexes[probe.Epoch].get(store.NameKey(name), probe.Origin); !has {
+			missing.Body = append(missing.Body, name[:]...)
 		}
 	}
 	if len(missing.Body) == 0 {

@@ -158,6 +158,9 @@ const (
 	FailedAfter = 3
 	// CutShare says what a reporter takes for a cut: the loss of more than one in so many neighbours. Ordinary churn is one in twenty.
 	CutShare = 8
+	// Detours is on how many a holder probes each member that has not signed. With two, a roster that
+	// leaves some holder no honest way is about as rare as one with a captured jury: see docs/security.md.
+	Detours = 2
 	// RenewShare bounds a reporter's renewals, which each cost as much as a report: one for so many that it is planned to send.
 	RenewShare = 8
 )

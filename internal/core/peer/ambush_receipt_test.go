@@ -58,7 +58,8 @@ func TestCopiesKeepNoBatchBack(t *testing.T) {
 	for _, n := range a.honest {
 		check(t, a.observe(n, itemOf(2)))
 	}
-	missing := wire.Message{Kind: wire.Missing, Period: seven.Period(1), Body: bytes.Repeat(itemOf(2).Pack(nil), rules.MaxBatchReports)}
+	name := itemOf(2).Name()
+	missing := wire.Message{Kind: wire.Missing, Period: seven.Period(1), Body: bytes.Repeat(name[:], rules.MaxBatchReports)}
 	a.hears = func(_, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Batch || m.Routed }
 	a.acts = func() {
 		for i, holder := range a.honest {

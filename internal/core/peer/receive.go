@@ -88,8 +88,7 @@ func (p *Peer) enqueue(from roster.ID, m wire.Message) {
 		if t == nil || !t.seated() || !t.seat.Router.Admits(from, m) {
 			return
 		}
-		origin, _ := t.rules.Layout.Place(m.Origin)
-		in.from.Seat = origin.Seat
+		in.from.Seat = t.seat.Router.Lane(from, m)
 	}
 	class := params.QueuedAs(m)
 	switch {

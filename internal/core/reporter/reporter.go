@@ -9,8 +9,8 @@
 //	saved      a majority of one of those committees has signed for it
 //
 // Invariant: a report is sent until its home has signed for it or its epoch has closed.
-// The signers may all be liars, so then the other paths are probed: one honest member
-// that has the report is enough to count it. A report is called saved only once its receipt is synced.
+// The signers may all be liars, so then the other paths are probed, and the other members on detours: one honest
+// member that has the report is enough to count it. A report is called saved only once its receipt is synced.
 // If its home fails soon afterwards, it is sent to a fallback too.
 package reporter
 
@@ -43,6 +43,7 @@ type Reporter struct {
 	waiting  flow.Timers[*attempt] // for a receipt
 	probes   flow.FIFO[*attempt]   // signed for by their homes
 	probed   flow.FIFO[*attempt]   // kept until it is clear that there was no cut
+	vias     []roster.ID           // the neighbours outside its committee, in a secret order
 	pace     flow.Pace
 	cuts     cuts
 	homes    homes
@@ -79,6 +80,7 @@ type attempt struct {
 	firstPath, nextPath int
 	saved               bool // by any committee
 	sentAt, probedAt    time.Duration
+	signers             []roster.ID // of the home's receipt
 }
 
 type unsyncedReceipt struct {
@@ -93,15 +95,16 @@ func New(seat role.Seat, disk *store.Disk, list role.List, random *rand.Rand) *R
 	return &Reporter{
 		seat: seat, disk: disk, list: list, random: random,
 		books: map[uint64]*book{}, pending: map[[32]byte]*attempt{}, timeouts: map[int]int{},
+		vias:    shuffledVias(seat.Router, random),
 		retries: flow.NewBucket(float64(seat.Sizes().PlannedMail), params.RetryBurst),
 		cuts:    cuts{usual: len(seat.Router.Neighbours), relinkedAt: map[roster.ID]time.Duration{}},
 		homes:   homes{byCommittee: map[int]*home{}, renewals: flow.NewBucket(renewals, max(1, renewals*seat.EpochLength().Seconds()))},
 	}
 }
 
-func (r *Reporter) find(item evidence.Item, epoch uint64) *record {
+func (r *Reporter) find(key, epoch uint64) *record {
 	if b := r.books[epoch]; b != nil {
-		if i, found := b.byItem[store.Key(item)]; found {
+		if i, found := b.byItem[key]; found {
 			return &b.records[i]
 		}
 	}
@@ -109,7 +112,9 @@ func (r *Reporter) find(item evidence.Item, epoch uint64) *record {
 }
 
 // Has says whether there is a report of an item with a date in an epoch. One is all that counts.
-func (r *Reporter) Has(item evidence.Item, epoch uint64) bool { return r.find(item, epoch) != nil }
+func (r *Reporter) Has(item evidence.Item, epoch uint64) bool {
+	return r.find(store.Key(item), epoch) != nil
+}
 
 // TakeOwn logs a true report of the peer's own. It returns false if the disk would not take it.
 func (r *Reporter) TakeOwn(report evidence.Report) bool {
@@ -174,6 +179,10 @@ func (r *Reporter) TakeReceipt(now role.Moment, path int, verified rules.Verifie
 }
 
 func (r *Reporter) settle(now time.Duration, receipt rules.Receipt, ref store.Ref) {
+	signers := make([]roster.ID, len(receipt.Signatures))
+	for i, signature := range receipt.Signatures {
+		signers[i] = signature.Member
+	}
 	for _, digest := range receipt.Digests {
 		a, fromHome := r.advancedBy(receipt, digest)
 		if a == nil {
@@ -190,6 +199,7 @@ func (r *Reporter) settle(now time.Duration, receipt rules.Receipt, ref store.Re
 		}
 		if fromHome {
 			delete(r.pending, digest)
+			a.signers = signers
 			r.probes.Push(a)
 			r.watchHome(now, receipt.Committee, a)
 		}
@@ -260,7 +270,7 @@ type State struct {
 
 // State returns that of the report of an item with a date in an epoch.
 func (r *Reporter) State(item evidence.Item, epoch uint64) (State, bool) {
-	record := r.find(item, epoch)
+	record := r.find(store.Key(item), epoch)
 	if record == nil {
 		return State{}, false
 	}

@@ -24,11 +24,12 @@ type stage struct {
 	r      *reporter.Reporter
 	silent []int         // paths whose first hop is not heard
 	taken  map[int][]int // by item, the paths on which it has gone to its home
+	named  map[evidence.Name]evidence.Item
 }
 
 func TestTranscripts(t *testing.T) {
 	transcript.Run(t, func() transcript.Verbs {
-		s := &stage{taken: map[int][]int{}}
+		s := &stage{taken: map[int][]int{}, named: map[evidence.Name]evidence.Item{}}
 		return s.Begin(0, s, transcript.Verbs{
 			"observe": s.observe, "receipt": s.receipt, "state": s.state, "missing": s.missing,
 			"silent": func(c *transcript.Command) { s.silent = c.Ints("paths") },
@@ -53,10 +54,12 @@ func (s *stage) Tick() []string {
 	var sent roletest.Groups
 	for _, m := range s.r.Tick(s.Now, func(m wire.Message) bool { return !slices.Contains(s.silent, m.Path) }) {
 		to, _ := network.Layout.Place(m.To)
-		for _, named := range itemsIn(m) {
+		for _, named := range s.itemsIn(m) {
 			item, committee := roletest.Number(named), "its home"
 			if choice, _ := network.Assign(named).Choice(to.Committee); choice > 0 {
 				committee = fmt.Sprint("fallback ", choice)
+			} else if m.Detoured {
+				committee = "its home, by detours"
 			} else {
 				s.taken[item] = append(s.taken[item], m.Path)
 			}
@@ -66,9 +69,12 @@ func (s *stage) Tick() []string {
 	return sent.Lines(func(paths []int) string { return fmt.Sprintf("on %d paths", len(paths)) })
 }
 
-func itemsIn(m wire.Message) (items []evidence.Item) {
+func (s *stage) itemsIn(m wire.Message) (items []evidence.Item) {
 	if m.Kind == wire.Probe {
-		return rules.ReadItems(m.Body)
+		for _, name := range rules.ReadNames(m.Body) {
+			items = append(items, s.named[name])
+		}
+		return items
 	}
 	for _, r := range rulestest.Must(evidence.Unpack(m.Body)) {
 		items = append(items, r.Item)
@@ -79,9 +85,10 @@ func itemsIn(m wire.Message) (items []evidence.Item) {
 // missing ITEM path=N is the answer of the home's member on that path to a probe.
 func (s *stage) missing(c *transcript.Command) {
 	item, path := s.report(c).Item, c.Int("path", 0)
-	m := wire.Message{Kind: wire.Missing, Period: network.Period(roletest.FirstEpoch), Body: item.Pack(nil)}
+	name := item.Name()
+	m := wire.Message{Kind: wire.Missing, Period: network.Period(roletest.FirstEpoch), Body: name[:]}
 	for _, reply := range s.r.TakeMissing(m.Along(path, network.Layout.At(network.Assign(item).Home, path), s.Seat.Self)) {
-		c.Printf("%v: item %d on path %d", reply.Kind, roletest.Number(itemsIn(reply)[0]), reply.Path)
+		c.Printf("%v: item %d on path %d", reply.Kind, roletest.Number(s.itemsIn(reply)[0]), reply.Path)
 	}
 }
 
@@ -91,7 +98,9 @@ func (s *stage) report(c *transcript.Command) evidence.Report {
 
 // observe ITEM logs a report, dated in the first epoch.
 func (s *stage) observe(c *transcript.Command) {
-	if !s.r.TakeOwn(s.report(c)) {
+	report := s.report(c)
+	s.named[report.Item.Name()] = report.Item
+	if !s.r.TakeOwn(report) {
 		c.Printf("refused")
 	}
 }

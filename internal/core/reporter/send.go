@@ -27,10 +27,12 @@ type dispatch struct {
 }
 
 type address struct {
-	kind  wire.Kind
-	epoch uint64
-	to    roster.ID
-	path  int
+	kind     wire.Kind
+	epoch    uint64
+	to       roster.ID
+	path     int
+	via      roster.ID
+	detoured bool
 }
 
 // Tick returns the reports that are due. They go even from a peer that hears few of its neighbours:
@@ -204,64 +206,41 @@ func (d *dispatch) spread(kind wire.Kind, report evidence.Report, a *attempt, co
 	return next
 }
 
-// probe asks, on the paths that a report's last try left out, whether its home has it. The
-// home has signed for it, but the signers may all be liars. After a restart or a heal it asks on all paths.
-func (d *dispatch) probe(a *attempt) {
-	if d.cuts.healedAt > a.sentAt {
-		a.nextPath, a.sentAt = a.firstPath, d.now.Mono
-	}
-	a.probedAt = d.now.Mono
-	d.probed.Push(a)
-	report, intact := d.read(a.epoch, a.record)
-	if !intact {
-		return
-	}
-	home, paths := d.seat.Rules.Assign(report.Item).Home, d.seat.Rules.Layout.Paths()
-	for next := a.nextPath; next < a.firstPath+paths; next++ {
-		d.send(wire.Probe, report, a.epoch, home, next%paths)
-	}
-}
-
-// TakeMissing takes a member's answer to a probe, and returns the reports that it lacks.
-func (r *Reporter) TakeMissing(missing wire.Message) (out []wire.Message) {
-	from, _ := r.seat.Rules.Layout.Place(missing.Origin)
-	copies := wire.Message{Kind: wire.Copies, Period: missing.Period, Lazy: true}
-	for _, item := range rules.ReadItems(missing.Body) {
-		record := r.find(item, missing.Epoch)
-		if record == nil || record.unsampled || r.seat.Rules.Assign(item).Home != from.Committee {
-			continue
-		}
-		packed, _ := r.disk.Read(missing.Epoch, record.report)
-		copies.Body = append(copies.Body, packed...)
-	}
-	if len(copies.Body) == 0 {
-		return nil
-	}
-	return append(out, copies.Along(missing.Path, r.seat.Self, r.seat.Rules.Layout.At(from.Committee, missing.Path)))
-}
-
 // send adds a report to the message for one path, unless that path is not open.
 func (d *dispatch) send(kind wire.Kind, report evidence.Report, epoch uint64, committee, path int) bool {
-	to := d.seat.Rules.Layout.At(committee, path)
-	place, started := d.places[address{kind, epoch, to, path}]
+	added := d.addTo(d.envelope(kind, epoch, committee, path), report)
+	if added {
+		d.sent++
+	}
+	return added
+}
+
+// envelope returns an empty message for the member of a committee that serves a path.
+func (d *dispatch) envelope(kind wire.Kind, epoch uint64, committee, path int) wire.Message {
+	m := wire.Message{Kind: kind, Period: d.seat.Rules.Period(epoch), Lazy: kind.Lazy()}
+	return m.Along(path, d.seat.Self, d.seat.Rules.Layout.At(committee, path))
+}
+
+// addTo adds a report to this tick's message with the envelope m, unless its way is not open.
+func (d *dispatch) addTo(m wire.Message, report evidence.Report) bool {
+	key := address{m.Kind, m.Epoch, m.To, m.Path, m.Via, m.Detoured}
+	place, started := d.places[key]
 	if !started || d.counts[place] == rules.MaxBatchReports {
-		m := wire.Message{Kind: kind, Period: d.seat.Rules.Period(epoch), Lazy: kind.Lazy()}.Along(path, d.seat.Self, to)
 		if !d.open(m) {
 			return false
 		}
 		if d.places == nil {
 			d.places = map[address]int{}
 		}
-		m.Body = make([]byte, 0, 2+len(report.Item)+4+evidence.Bytes)
 		place, d.messages, d.counts = len(d.messages), append(d.messages, m), append(d.counts, 0)
-		d.places[address{kind, epoch, to, path}] = place
+		d.places[key] = place
 	}
-	if m := &d.messages[place]; kind == wire.Probe {
-		m.Body = report.Item.Pack(m.Body)
+	if body := &d.messages[place].Body; m.Kind == wire.Probe {
+		name := report.Item.Name()
+		*body = append(*body, name[:]...)
 	} else {
-		m.Body = report.Pack(m.Body)
+		*body = report.Pack(slices.Grow(*body, 2+len(report.Item)+4+evidence.Bytes))
 	}
 	d.counts[place]++
-	d.sent++
 	return true
 }

@@ -15,6 +15,9 @@ import (
 // last to the peer that it is for. Different paths share no peer on the way, so a
 // message that is sent on several is lost only if each has a liar on it.
 //
+// A detour leaves the holder's committee out: it goes from the holder to a neighbour
+// in another, and takes the path from there. Only probes and what answers them may take one.
+//
 // Routed messages are not signed. A peer takes one only from the neighbour that comes
 // before it on the way, so a message is its origin's, or there is a liar on its path.
 type Router struct {
@@ -55,26 +58,49 @@ func (r *Router) IsMate(id roster.ID) bool {
 	return seated && id != r.self && place.Committee == r.Place.Committee
 }
 
-// way appends the peers that a message passes, its origin first. It adds none if there is no such way.
-func (r *Router) way(hops []roster.ID, m wire.Message) []roster.ID {
-	from, known := r.layout.Place(m.Origin)
-	to, alsoKnown := r.layout.Place(m.To)
-	if !known || !alsoKnown || m.Path >= r.layout.Paths() {
+// ends returns the peers between whose committees a message takes its path. It returns false if its kind may not take its way.
+func ends(m wire.Message) (first, last roster.ID, allowed bool) {
+	switch {
+	case !m.Detoured:
+		return m.Origin, m.To, true
+	case m.Kind == wire.Missing:
+		return m.Origin, m.Via, true
+	}
+	return m.Via, m.To, m.Kind == wire.Probe || m.Kind == wire.Copies
+}
+
+// Way appends the peers that a message passes, its origin first. It adds none if there is no such way.
+func Way(hops []roster.ID, l *overlay.Layout, m wire.Message) []roster.ID {
+	first, last, allowed := ends(m)
+	from, known := l.Place(first)
+	to, alsoKnown := l.Place(last)
+	if !allowed || !known || !alsoKnown || m.Path >= l.Paths() {
 		return hops
 	}
-	hops = append(hops, m.Origin, r.layout.At(from.Committee, m.Path))
+	hops = append(hops, m.Origin, first, l.At(from.Committee, m.Path))
 	for c := from.Committee; c != to.Committee; {
-		c = r.layout.Toward(c, to.Committee)
-		hops = append(hops, r.layout.At(c, m.Path))
+		c = l.Toward(c, to.Committee)
+		hops = append(hops, l.At(c, m.Path))
 	}
-	return slices.Compact(append(hops, m.To))
+	return slices.Compact(append(hops, last, m.To))
+}
+
+// Lane returns which share of a link's queue a routed message takes: that of the seat where it began.
+// Past its via, a detour has a share for the via's seat instead. A via can make up origins, and must crowd out nobody by that.
+func (r *Router) Lane(from roster.ID, m wire.Message) int {
+	if m.Detoured && m.Kind != wire.Missing && from != m.Via {
+		via, _ := r.layout.Place(m.Via)
+		return r.layout.Paths() + via.Seat
+	}
+	origin, _ := r.layout.Place(m.Origin)
+	return origin.Seat
 }
 
 // Admits says whether a routed message could honestly have come from a neighbour.
 func (r *Router) Admits(from roster.ID, m wire.Message) bool {
-	var space [10]roster.ID
-	hops := r.way(space[:0], m)
-	if len(hops) > 0 && from == m.Origin && m.To == r.self {
+	var space [12]roster.ID
+	hops := Way(space[:0], r.layout, m)
+	if first, last, _ := ends(m); len(hops) > 0 && from == first && last == r.self {
 		return true
 	}
 	at := slices.Index(hops, r.self)
@@ -82,16 +108,16 @@ func (r *Router) Admits(from roster.ID, m wire.Message) bool {
 }
 
 // Next returns the neighbour to which this peer gives a routed message: itself, if it is for
-// itself. An origin skips the path if it is a neighbour of the path's end, as most are in a small network.
+// itself. One end of a path skips it if the other is its neighbour, as most are in a small network.
 func (r *Router) Next(m wire.Message, heard func(roster.ID) bool) roster.ID {
 	if m.To == r.self {
 		return r.self
 	}
-	if m.Origin == r.self && r.IsNeighbour(m.To) && heard(m.To) {
-		return m.To
+	if first, last, _ := ends(m); first == r.self && r.IsNeighbour(last) && heard(last) {
+		return last
 	}
-	var space [10]roster.ID
-	hops := r.way(space[:0], m)
+	var space [12]roster.ID
+	hops := Way(space[:0], r.layout, m)
 	if at := slices.Index(hops, r.self); at >= 0 {
 		return hops[at+1]
 	}

@@ -67,6 +67,35 @@ func TestPathsArriveShareNoPeerAndLeadBackTheSameWay(t *testing.T) {
 	})
 }
 
+func TestADetourLeadsBackTheSameWayAndIsOnlyForProbes(t *testing.T) {
+	eachOverlay(func(l *overlay.Layout, routers []*route.Router) {
+		random := rand.New(rand.NewPCG(1, 2))
+		for range 300 {
+			holder, path := roster.ID(random.IntN(len(routers))), random.IntN(l.Paths())
+			via := routers[holder].Neighbours[random.IntN(len(routers[holder].Neighbours))]
+			probe := wire.Message{Kind: wire.Probe}.Along(path, holder, l.At(random.IntN(l.Committees()), path)).Through(via)
+			if way := route.Way(nil, l, probe); slices.Contains(way[1:], holder) || probe.To == via {
+				continue // No detour passes one of its ends twice.
+			}
+			missing := wire.Message{Kind: wire.Missing}.Along(path, probe.To, holder).Through(via)
+			there, back := route.Way(nil, l, probe), route.Way(nil, l, missing)
+			if slices.Reverse(back); !slices.Equal(there, back) || there[1] != via {
+				t.Fatalf("%+v goes by %v, and back by %v", probe, there, back)
+			}
+			if !routers[via].IsMate(probe.To) {
+				walk(t, routers, probe, nobody)
+				walk(t, routers, missing, nobody)
+			}
+			if routers[via].IsNeighbour(probe.To) && len(walk(t, routers, probe, everybody))+len(walk(t, routers, missing, everybody)) != 2 {
+				t.Fatalf("%+v is for a neighbour of its via, but takes the path", probe)
+			}
+			if probe.Kind = wire.Retries; routers[via].Admits(holder, probe) {
+				t.Fatalf("%+v is admitted", probe)
+			}
+		}
+	})
+}
+
 func TestNobodyOffAPathCanPutAMessageOnIt(t *testing.T) {
 	eachOverlay(func(l *overlay.Layout, routers []*route.Router) {
 		random := rand.New(rand.NewPCG(1, 2))

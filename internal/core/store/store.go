@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -25,7 +26,10 @@ type Log interface {
 var secret = maphash.MakeSeed()
 
 // Key stands for an item in an index that must be small.
-func Key[T ~string](item T) uint64 { return maphash.String(secret, string(item)) }
+func Key(item evidence.Item) uint64 { return NameKey(item.Name()) }
+
+// NameKey returns the Key of the item that has a name.
+func NameKey(name evidence.Name) uint64 { return maphash.Bytes(secret, name[:]) }
 
 func sum(bytes []byte) uint32 { return uint32(maphash.Bytes(secret, bytes)) }
 

@@ -48,7 +48,12 @@ func (s *slice) itemWhere(mark byte, wanted func(rules.Assignment) bool) evidenc
 	}
 }
 
-func isBuried(m wire.Message) bool {
+func (s *slice) isBuried(m wire.Message) bool {
+	if m.Kind == wire.Probe || m.Kind == wire.Missing {
+		return slices.ContainsFunc(rules.ReadNames(m.Body), func(name evidence.Name) bool {
+			return s.byName[name] != nil && s.byName[name].item.Fingerprint()[0] == buried
+		})
+	}
 	const markAt = 2 // after the item's length and scheme
 	ofItems := m.Kind != wire.Receipt && m.Kind != wire.Question && m.Kind != wire.Answer
 	return ofItems && len(m.Body) > markAt && m.Body[markAt] == buried
@@ -176,7 +181,8 @@ func (s *slice) sendOn(kind wire.Kind, r evidence.Report, first, next int) {
 	layout, home := s.rules.Layout, s.rules.Assign(r.Item).Home
 	m := wire.Message{Kind: kind, Period: s.rules.Period(s.rules.EpochOf(r)), Body: r.Pack(nil)}
 	if kind == wire.Probe {
-		m.Body = r.Item.Pack(nil)
+		name := r.Item.Name()
+		m.Body = name[:]
 	}
 	for i := first; i < next; i++ {
 		path := i % layout.Paths()

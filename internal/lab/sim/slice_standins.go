@@ -155,10 +155,9 @@ func (r *standIns) way(hops []roster.ID, from, to, path int) []roster.ID {
 
 // carry takes a routed message from a stand-in on its way to the next peer that runs, or else to its end.
 func (r *standIns) carry(m wire.Message, at roster.ID) {
-	var room [10]roster.ID
-	hops := r.way(append(room[:0], m.Origin), r.committeeOf(m.Origin), r.committeeOf(m.To), m.Path)
-	hops = slices.Compact(append(hops, m.To))
-	buried, delay := isBuried(m), time.Duration(0)
+	var room [12]roster.ID
+	hops := route.Way(room[:0], r.rules.Layout, m)
+	buried, delay := r.isBuried(m), time.Duration(0)
 	m.Lazy = m.Kind.Lazy()
 	for i := slices.Index(hops, at); i >= 0; i++ {
 		n := r.nodes[hops[i]]
@@ -226,8 +225,8 @@ func (r *standIns) arrive(m wire.Message) {
 			}
 		}
 	case wire.Missing:
-		for _, item := range rules.ReadItems(m.Body) {
-			if audited := r.byItem[item]; audited != nil && audited.reported[m.To].Evidence != nil {
+		for _, name := range rules.ReadNames(m.Body) {
+			if audited := r.byName[name]; audited != nil && audited.reported[m.To].Evidence != nil {
 				r.sendOn(wire.Copies, audited.reported[m.To], m.Path, m.Path+1)
 			}
 		}

@@ -69,19 +69,17 @@ func (w *Workload) sample(rng *rand.Rand) {
 	})
 }
 
-// randomWide draws a network that is built as the largest are: many peers are not neighbours, paths have up to three
-// hops, and there may be two juries. A third of its peers lie, and it has the smallest committees and fewest links that are safe then.
-// But two juries are so small that a third would often capture one. With those it has a seventh at most, and is sparser still.
+// randomWide draws a network that is built as the largest are: many peers are not neighbours, paths have
+// up to three hops, and there may be two juries. A third of its peers lie, and it has the fewest links that are safe then.
+// But two juries are so small that a third would often capture one. With those it has a seventh at most, and still fewer links.
 func randomWide(seed uint64) *Workload {
-	const mostLiars = 6
+	const committee, mostLiars = 9, 6
 	rng := stream(seed, "wide")
-	more, juries := rng.IntN(19), 1+rng.IntN(2)
+	nodes, juries := 4*committee+rng.IntN(2*committee+1), 1+rng.IntN(2)
 	s := scenario{name: "random", epochs: 3, liars: third}
-	nodes, committee := 55+more, 13
 	links := roster.SafeLinks(nodes)
 	if juries > 1 {
-		nodes, committee, links = 36+more, 9, 20
-		s.liars = min(1.0/7, mostLiars/float64(nodes))
+		s.liars, links = min(1.0/7, mostLiars/float64(nodes)), 20
 	}
 	s.script = func(s *script) {
 		s.fragile = true

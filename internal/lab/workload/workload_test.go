@@ -177,9 +177,6 @@ func TestRandomTracesAreWellFormedAndOfEveryKind(t *testing.T) {
 		if err := errors.Join(w.WriteTrace(io.Discard), sizes.Validate(h.Nodes)); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		if err := sizes.CheckSafe(h.Nodes); err != nil && sizes.Juries == 1 {
-			t.Errorf("seed %d: %v", seed, err)
-		}
 		for kind, is := range map[string]bool{
 			"claim": len(h.Schemes) > 0, "sampled": sizes.RatePPM < 1e6, "several juries": sizes.Juries > 1,
 			"several hops": sizes.Hops > 1 && sizes.Links < h.Nodes-1,

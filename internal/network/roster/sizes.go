@@ -179,7 +179,7 @@ func (s Sizes) CheckSafe(n int) error {
 		return fmt.Errorf("with %d links, liars would be most of too many peers' neighbours; %d peers need %d", s.Links, n, safe)
 	}
 	if safe := DefaultSizes(n, 0, 0).CommitteeSize; s.CommitteeSize < safe {
-		return fmt.Errorf("with committees of %d, too many reports would have no honest path; %d peers need %d", s.CommitteeSize, n, safe)
+		return fmt.Errorf("with committees of %d, too many would have hardly an honest member; %d peers need %d", s.CommitteeSize, n, safe)
 	}
 	return nil
 }

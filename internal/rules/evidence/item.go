@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 )
@@ -68,5 +69,15 @@ func (i Item) Scheme() Scheme { return Scheme(i[0]) }
 
 // Fingerprint returns the item without its scheme.
 func (i Item) Fingerprint() []byte { return []byte(i[1:]) }
+
+// Name stands for an item in a probe, since it is half as long as most.
+type Name [16]byte
+
+// Name returns the start of the item's hash.
+func (i Item) Name() Name {
+	var space [1 + MaxFingerprintBytes]byte
+	sum := sha256.Sum256(append(space[:0], i...))
+	return Name(sum[:])
+}
 
 func (i Item) String() string { return i.Scheme().String() + ":" + hex.EncodeToString(i.Fingerprint()) }
