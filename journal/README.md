@@ -29,6 +29,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [probes](probes.md), [detours](detours.md) | a receipt that only liars signed; and when they are on every path too |
 | [turns](turns.md) | why members batched the same reports under load |
 | [slow-machines](slow-machines.md) | floods and overload on slow cores and thin lines: a window for every link, and ticks that stay short |
+| [junk-waits-apart](junk-waits-apart.md) | junk is told from mail by the median peer, and gets what is left of a line, a core and a disk |
 | [quiet-holders](quiet-holders.md) | what a member stores and batches when there is too much |
 | [tick](tick.md) | how often a peer acts, and other tries at less CPU |
 | [seed](seed.md) | dropping the beacon, and sizes that follow the roster |

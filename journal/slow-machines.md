@@ -27,8 +27,8 @@ What failed:
 - **Parting cheap entries always.** A real item's lone proposal could then be overtaken by the junk's.
 - **A longer timeout for each further thing fetched.** It let a liar hold things up for several timeouts.
 
-Three larger seeds from the second soak still fail: 26353, 21881 and 23801. In the first, every line has 2 Mbit/s; nobody is stale, but the proposals of a real recount keep sinking.
-Always parting cheap recounts from dear ones did not mend it. Nor did dropping proofs and proposals from a link's queue after 750 ms.
+Three larger seeds from the second soak still failed: 26353, 21881 and 23801. In the first, every line has 2 Mbit/s; nobody was stale, but the proposals of a real recount kept sinking.
+Always parting cheap recounts from dear ones did not mend it. Nor did dropping proofs and proposals from a link's queue after 750 ms. [Letting junk wait apart](junk-waits-apart.md) did.
 
 ## Overload
 

@@ -171,6 +171,23 @@ func TestAClassIsBoundedOnAnIdlePeer(t *testing.T) {
 	}
 }
 
+func TestAHeldClassWaitsAndOthersDoNot(t *testing.T) {
+	s := flow.NewScheduler[wire.Kind]()
+	s.Push(wire.Batch, flow.Sender{}, wire.Batch, 1)
+	s.Push(wire.Update, flow.Sender{}, wire.Update, 1)
+	for _, want := range []wire.Kind{wire.Update, wire.Batch} {
+		var served []wire.Kind
+		s.Hold(wire.Batch, want != wire.Batch)
+		s.Serve(0, params.TickWork, func(kind wire.Kind) params.Work {
+			served = append(served, kind)
+			return params.MessageWork
+		})
+		if !slices.Equal(served, []wire.Kind{want}) {
+			t.Errorf("served %v, want only %v", served, want)
+		}
+	}
+}
+
 func TestEveryKindThatWaitsHasOneQueue(t *testing.T) {
 	for kind := range wire.Kinds + 2 {
 		s, waiting := flow.NewScheduler[int](), 0

@@ -21,6 +21,7 @@ type class[T any] struct {
 	queue     *Fair[T]
 	allowance Bucket
 	served    params.Work // over its weight
+	held      bool
 }
 
 // NewScheduler returns one with empty queues.
@@ -48,6 +49,15 @@ func (s *Scheduler[T]) Push(kind wire.Kind, from Sender, message T, bytes int) (
 	return c.queue.Push(from, message, bytes)
 }
 
+// Hold stops serving a kind's class, or goes on again. A class earns nothing while it is held.
+func (s *Scheduler[T]) Hold(kind wire.Kind, held bool) {
+	c := s.byKind[kind]
+	if c.held {
+		c.served = max(c.served, s.floor)
+	}
+	c.held = held
+}
+
 // Serve hands out messages until they have cost the budget. handle returns the cost of each.
 func (s *Scheduler[T]) Serve(now time.Duration, budget params.Work, handle func(T) params.Work) (spent params.Work) {
 	for spent < budget {
@@ -67,7 +77,7 @@ func (s *Scheduler[T]) Serve(now time.Duration, budget params.Work, handle func(
 
 func (s *Scheduler[T]) next(now time.Duration) (next *class[T]) {
 	for _, c := range s.classes {
-		if c.queue.Len() == 0 || c.allowance.Tokens(now) <= 0 {
+		if c.held || c.queue.Len() == 0 || c.allowance.Tokens(now) <= 0 {
 			continue
 		}
 		if next == nil || c.served < next.served {

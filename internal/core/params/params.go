@@ -144,6 +144,9 @@ const (
 	// SyncGap is the least time between syncs, each of which costs as much as a dozen frames.
 	// An entry is shown only once it is synced, so this is part of the time to flag.
 	SyncGap = 100 * time.Millisecond
+	// SyncBytes is how much may wait for the next sync before mates' batches have to wait too. Updates are
+	// synced with them, so a flood that outran a slow disk would make its peer stale.
+	SyncBytes = 256 << 10
 )
 
 // Reporting.

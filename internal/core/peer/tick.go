@@ -21,6 +21,7 @@ func (p *Peer) Tick(now clock.Time) Effects {
 		p.advance(now)
 	}
 
+	p.inbox.Hold(wire.Batch, p.disk.Behind())
 	p.inbox.Serve(now.Mono, params.Work(p.now.Budget(int(params.TickWork))), p.handle)
 	for t := range p.seatedTerms {
 		p.verifyFilings(t)

@@ -68,6 +68,7 @@ type Disk struct {
 	log                        Log
 	appended, syncing, durable Mark
 	busy                       bool
+	waitingBytes               int // appended since the last sync began
 	nextSync                   time.Duration
 	err                        error
 	// Damaged is set once any bytes have been found changed.
@@ -103,6 +104,7 @@ func (d *Disk) Append(m wire.Message) (Ref, bool) {
 		return Ref{}, false
 	}
 	d.appended++
+	d.waitingBytes += len(record)
 	return bodyOf(offset, record, m), true
 }
 
@@ -133,6 +135,9 @@ func (d *Disk) Durable() (Mark, error) { return d.durable, d.err }
 // Safe says whether the records up to a mark would survive a crash.
 func (d *Disk) Safe(m Mark) bool { return m <= d.durable }
 
+// Behind says whether the next sync has as much to write as one should.
+func (d *Disk) Behind() bool { return d.err == nil && d.waitingBytes >= params.SyncBytes }
+
 // StartSync says whether the driver should sync now. If so, EndSync must follow.
 func (d *Disk) StartSync(now time.Duration) bool {
 	if d.busy || d.err != nil {
@@ -141,6 +146,7 @@ func (d *Disk) StartSync(now time.Duration) bool {
 	if d.appended == d.durable || now < d.nextSync {
 		return false
 	}
+	d.waitingBytes = 0
 	// Half a tick less, so that a tick which comes a little early does not put the sync off by a whole one.
 	d.busy, d.syncing, d.nextSync = true, d.appended, now+params.SyncGap-params.Tick/2
 	return true

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -34,6 +35,19 @@ func TestWhatIsReadIsWhatWasAppended(t *testing.T) {
 	log.Rot()
 	if got, ok := d.Read(1, part); ok || !d.Damaged {
 		t.Errorf("read %q from a damaged disk", got)
+	}
+}
+
+func TestADiskIsBehindUntilItsBacklogIsBeingSynced(t *testing.T) {
+	d := store.New(&rulestest.Log{})
+	if d.Append(message(1, "short")); d.Behind() {
+		t.Error("one short record put it behind")
+	}
+	if d.Append(message(1, string(make([]byte, params.SyncBytes)))); !d.Behind() {
+		t.Error("a whole sync's bytes wait, and it is not behind")
+	}
+	if !d.StartSync(0) || d.Behind() {
+		t.Error("a sync must begin, and leave nothing waiting")
 	}
 }
 
