@@ -153,10 +153,11 @@ type sentReport struct {
 	first, next, tries int
 }
 
-// report does as a reporter does, except that it tries no fallback.
+// report does as a reporter does, except that it remembers no failed committee.
 func (s *slice) report(r evidence.Report) {
 	sent, digest := &sentReport{Report: r, next: s.random.IntN(s.rules.Layout.Paths())}, r.Digest()
 	s.standIns.awaiting[digest] = sent
+	assigned := s.rules.Assign(r.Item)
 	var try func(kind wire.Kind)
 	try = func(kind wire.Kind) {
 		if s.standIns.awaiting[digest] == nil {
@@ -164,8 +165,14 @@ func (s *slice) report(r evidence.Report) {
 		}
 		own, _ := s.rules.Layout.Place(r.Holder)
 		sent.first, sent.next, sent.tries = sent.next, sent.next+s.rules.Roster.Sizes.Paths-1, sent.tries+1
-		s.sendOn(kind, r, own.Seat, own.Seat+1)
-		s.sendOn(kind, r, sent.first, sent.next)
+		committees := []int{assigned.Home}
+		if sent.tries > 1 {
+			committees = append(committees, assigned.Committee(1+(sent.tries-2)%(assigned.Choices()-1)))
+		}
+		for _, committee := range committees {
+			s.sendOn(kind, r, committee, own.Seat, own.Seat+1)
+			s.sendOn(kind, r, committee, sent.first, sent.next)
+		}
 		s.after(s.retry(sent.tries), func() { try(wire.Retries) })
 	}
 	try(wire.Reports)
@@ -176,9 +183,9 @@ func (s *slice) retry(tries int) time.Duration {
 	return params.Retry(sliceEpoch, s.rules.Layout.Hops(), roundTrip, tries)
 }
 
-// sendOn sends a stand-in's report on some paths, counted round in a circle.
-func (s *slice) sendOn(kind wire.Kind, r evidence.Report, first, next int) {
-	layout, home := s.rules.Layout, s.rules.Assign(r.Item).Home
+// sendOn sends a stand-in's report to a committee on some paths, counted round in a circle.
+func (s *slice) sendOn(kind wire.Kind, r evidence.Report, committee, first, next int) {
+	layout := s.rules.Layout
 	m := wire.Message{Kind: kind, Period: s.rules.Period(s.rules.EpochOf(r)), Body: r.Pack(nil)}
 	if kind == wire.Probe {
 		name := r.Item.Name()
@@ -186,14 +193,14 @@ func (s *slice) sendOn(kind wire.Kind, r evidence.Report, first, next int) {
 	}
 	for i := first; i < next; i++ {
 		path := i % layout.Paths()
-		s.standIns.carry(m.Along(path, r.Holder, layout.At(home, path)), r.Holder)
+		s.standIns.carry(m.Along(path, r.Holder, layout.At(committee, path)), r.Holder)
 	}
 }
 
 func (r *standIns) takeReceipt(receipt rules.Receipt) {
 	for _, digest := range receipt.Digests {
 		sent := r.awaiting[digest]
-		if sent == nil {
+		if sent == nil || receipt.Committee != r.rules.Assign(sent.Item).Home {
 			continue
 		}
 		if c := r.byItem[sent.Item]; c != nil {
@@ -203,7 +210,7 @@ func (r *standIns) takeReceipt(receipt rules.Receipt) {
 			c.saved = append(c.saved, sent.Holder)
 		}
 		delete(r.awaiting, digest)
-		r.sendOn(wire.Probe, sent.Report, sent.next, sent.first+r.rules.Layout.Paths()-1)
+		r.sendOn(wire.Probe, sent.Report, receipt.Committee, sent.next, sent.first+r.rules.Layout.Paths()-1)
 	}
 }
 

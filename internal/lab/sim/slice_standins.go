@@ -227,13 +227,16 @@ func (r *standIns) arrive(m wire.Message) {
 	case wire.Missing:
 		for _, name := range rules.ReadNames(m.Body) {
 			if audited := r.byName[name]; audited != nil && audited.reported[m.To].Evidence != nil {
-				r.sendOn(wire.Copies, audited.reported[m.To], m.Path, m.Path+1)
+				r.sendOn(wire.Copies, audited.reported[m.To], r.committeeOf(m.Origin), m.Path, m.Path+1)
 			}
 		}
 	case wire.Reports, wire.Retries:
 		reports, _ := evidence.Unpack(m.Body)
 		for _, report := range reports {
-			if digest := report.Digest(); !r.batched[digest] && report.Holder == m.Origin {
+			if home := r.rules.Assign(report.Item).Home; home != r.committeeOf(m.To) { // A fallback passes it home, and gives no receipt.
+				copies := wire.Message{Kind: wire.Copies, Period: m.Period, Body: report.Pack(nil)}
+				r.carry(copies.Along(m.Path, m.To, r.rules.Layout.At(home, m.Path)), m.To)
+			} else if digest := report.Digest(); !r.batched[digest] && report.Holder == m.Origin {
 				r.batched[digest] = true
 				// The first of the members that have it to take its turn batches it, and waits for signatures.
 				wait := r.between(0, params.BatchEvery(sliceEpoch)/2) + 4*params.SyncGap
