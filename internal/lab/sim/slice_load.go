@@ -211,6 +211,24 @@ func (r *standIns) takeReceipt(receipt rules.Receipt) {
 		}
 		delete(r.awaiting, digest)
 		r.sendOn(wire.Probe, sent.Report, receipt.Committee, sent.next, sent.first+r.rules.Layout.Paths()-1)
+		r.detour(sent.Report, receipt)
+	}
+}
+
+// detour probes the members that have not signed a receipt, through the holder's neighbours in adjacent committees.
+func (s *slice) detour(r evidence.Report, receipt rules.Receipt) {
+	layout, name := s.rules.Layout, r.Item.Name()
+	own, _ := layout.Place(r.Holder)
+	adjacent := layout.Adjacent(own.Committee)
+	probe := wire.Message{Kind: wire.Probe, Period: s.rules.Period(receipt.Epoch), Body: name[:]}
+	for path, member := range layout.Members(receipt.Committee) {
+		if slices.ContainsFunc(receipt.Signatures, func(signed rules.Signature) bool { return signed.Member == member }) {
+			continue
+		}
+		for range params.Detours {
+			via := layout.At(oneOf(s.world, adjacent...), own.Seat)
+			s.standIns.carry(probe.Along(path, r.Holder, member).Through(via), r.Holder)
+		}
 	}
 }
 

@@ -227,7 +227,8 @@ func (r *standIns) arrive(m wire.Message) {
 	case wire.Missing:
 		for _, name := range rules.ReadNames(m.Body) {
 			if audited := r.byName[name]; audited != nil && audited.reported[m.To].Evidence != nil {
-				r.sendOn(wire.Copies, audited.reported[m.To], r.committeeOf(m.Origin), m.Path, m.Path+1)
+				copies := wire.Message{Kind: wire.Copies, Period: m.Period, Via: m.Via, Detoured: m.Detoured, Body: audited.reported[m.To].Pack(nil)}
+				r.carry(copies.Along(m.Path, m.To, m.Origin), m.To)
 			}
 		}
 	case wire.Reports, wire.Retries:
