@@ -31,6 +31,10 @@ And a probe now names an item in 16 bytes, where it took 34.
 We first took only detours that enter the home from different committees. In a small network of three hops, a home may be adjacent to just one, and then there were none (soak seeds 38406 and 45815).
 That is now a preference, and a via that is the member's neighbour skips the path.
 
+The simulator's slice of 3,000 peers, with three hops and committees of 15, then showed the other half. A holder with no honest path to an *honest* home gets a fallback's receipt,
+and the fallback passes the report home only in the seats that brought it. So a fallback's receipt now starts the probes too. That test had passed by luck: at `aa55c8b`, six of its first eight seeds leave an item unlisted, since its stand-in holders
+had neither fallbacks nor detours. They now have both. Its own seed passes, unchanged. Of seeds 1 to 6, one leaves an item unlisted and two lose saved reports of the hot item, which we take to be these odds at so small a committee, and have not traced.
+
 ## What it does not mend
 
 The soak has its committees of 9 again. Of its first 40,000 seeds, 23 have a holder with no honest path. In one, 6360, **all nine members of a committee lie**, and it still fails:

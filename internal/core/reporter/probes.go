@@ -14,7 +14,7 @@ import (
 )
 
 // probe asks, on the paths that a report's last try left out, whether its home has it. After a restart or a heal it asks on all paths.
-// The home has signed for it, but the signers may all be liars. The honest members are then among the rest, so those are asked on detours too.
+// It has a receipt, but the signers may all be liars, or a fallback's members. The honest members are then among the rest, so those are asked on detours too.
 func (d *dispatch) probe(a *attempt) {
 	if d.cuts.healedAt > a.sentAt {
 		a.nextPath, a.sentAt = a.firstPath, d.now.Mono

@@ -41,7 +41,7 @@ type Reporter struct {
 
 	pending  map[[32]byte]*attempt // by digest
 	waiting  flow.Timers[*attempt] // for a receipt
-	probes   flow.FIFO[*attempt]   // signed for by their homes
+	probes   flow.FIFO[*attempt]   // signed for
 	probed   flow.FIFO[*attempt]   // kept until it is clear that there was no cut
 	vias     []roster.ID           // the neighbours outside its committee, in a secret order
 	pace     flow.Pace
@@ -80,7 +80,7 @@ type attempt struct {
 	firstPath, nextPath int
 	saved               bool // by any committee
 	sentAt, probedAt    time.Duration
-	signers             []roster.ID // of the home's receipt
+	signers             []roster.ID // of its latest receipt
 }
 
 type unsyncedReceipt struct {
@@ -197,10 +197,11 @@ func (r *Reporter) settle(now time.Duration, receipt rules.Receipt, ref store.Re
 			r.retries.Spend(0, -1)
 			r.unsynced.Push(unsyncedReceipt{r.disk.Appended(), a, ref})
 		}
+		// After a fallback's receipt too: the home may have given none because every path to it has a liar.
+		a.signers = signers
+		r.probes.Push(a)
 		if fromHome {
 			delete(r.pending, digest)
-			a.signers = signers
-			r.probes.Push(a)
 			r.watchHome(now, receipt.Committee, a)
 		}
 	}

@@ -173,6 +173,13 @@ func (s *slice) report(r evidence.Report) {
 			s.sendOn(kind, r, committee, own.Seat, own.Seat+1)
 			s.sendOn(kind, r, committee, sent.first, sent.next)
 		}
+		if sent.tries == 2 { // The fallback's receipt takes about so long.
+			s.after(params.BatchEvery(sliceEpoch), func() {
+				if s.standIns.awaiting[digest] != nil {
+					s.detour(r, nil)
+				}
+			})
+		}
 		s.after(s.retry(sent.tries), func() { try(wire.Retries) })
 	}
 	try(wire.Reports)
@@ -211,18 +218,18 @@ func (r *standIns) takeReceipt(receipt rules.Receipt) {
 		}
 		delete(r.awaiting, digest)
 		r.sendOn(wire.Probe, sent.Report, receipt.Committee, sent.next, sent.first+r.rules.Layout.Paths()-1)
-		r.detour(sent.Report, receipt)
+		r.detour(sent.Report, receipt.Signatures)
 	}
 }
 
-// detour probes the members that have not signed a receipt, through the holder's neighbours in adjacent committees.
-func (s *slice) detour(r evidence.Report, receipt rules.Receipt) {
+// detour probes those of a home's members that have not signed, through the holder's neighbours in adjacent committees.
+func (s *slice) detour(r evidence.Report, signatures []rules.Signature) {
 	layout, name := s.rules.Layout, r.Item.Name()
 	own, _ := layout.Place(r.Holder)
 	adjacent := layout.Adjacent(own.Committee)
-	probe := wire.Message{Kind: wire.Probe, Period: s.rules.Period(receipt.Epoch), Body: name[:]}
-	for path, member := range layout.Members(receipt.Committee) {
-		if slices.ContainsFunc(receipt.Signatures, func(signed rules.Signature) bool { return signed.Member == member }) {
+	probe := wire.Message{Kind: wire.Probe, Period: s.rules.Period(s.rules.EpochOf(r)), Body: name[:]}
+	for path, member := range layout.Members(s.rules.Assign(r.Item).Home) {
+		if slices.ContainsFunc(signatures, func(signed rules.Signature) bool { return signed.Member == member }) {
 			continue
 		}
 		for range params.Detours {
