@@ -30,5 +30,7 @@ We first counted whoever stands out as loud. But the guarantee covers holders up
 ## What is left
 
 - Junk still fills the line; real items pass it. Batches are not marked, and are now most of it: up to 200 kB/s.
-- A real item whose holders stand out shares the marked queues with junk. That matters only where those are full. We have no run of it.
+- A real item whose holders stand out shares the marked queues with junk. That matters only where those are full.
+  We gave five of 24 peers five items a second, while a third flooded. On thin lines and on slow cores the slowest item took 11 to 13 s, and none of 122 was late. Before these changes it took 26 to 27 s, and 8 to 11 were late.
+  At full speed it took 1.9 s, from 3.5.
 - Lying mates can still add [22 million reports](quiet-holders.md#what-we-did-not-do). Allowing the burst for fetched batches only after a start would save a quarter (arithmetic), which did not seem worth a rule.
