@@ -29,6 +29,11 @@ We first counted whoever stands out as loud. But the guarantee covers holders up
 
 ## What is left
 
+Of the seeds up to 10,000, 96 have slow hardware, claims, and four or more `sleeper` liars. All of them pass, but two may owe that to chance: 7105 and 6481 failed after step 2, and step 3 is not aimed at their cause.
+
+- In 7105, fast peers listed junk faster than those with thin lines could fetch it, at up to 75 kB/s of updates, and ten went stale. Nothing ties the ration to the slowest honest line.
+  In 6481 a slow peer took 14 s to catch up after a cut, in a flood.
+  Dropping marked messages on a link whose window is at its least made no difference to the time spent with gaps, in eleven seeds, and we left it out.
 - Junk still fills the line; real items pass it. Batches are not marked, and are now most of it: up to 200 kB/s.
 - A real item whose holders stand out shares the marked queues with junk. That matters only where those are full.
   We gave five of 24 peers five items a second, while a third flooded. On thin lines and on slow cores the slowest item took 11 to 13 s, and none of 122 was late. Before these changes it took 26 to 27 s, and 8 to 11 were late.
