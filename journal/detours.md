@@ -26,6 +26,19 @@ as one whose jury is captured in its day: under 1.2e-4, against 7.8e-5.
 Two things keep the cost down. If any signer is honest the report is safe, so detours go only to the other members, which is half of them.
 And a probe now names an item in 16 bytes, where it took 34.
 
+## Measured
+
+Seeds 889 and 3878 now list all 40 items. Of the soak, seeds 26037 and 45815 pass, as do 50001 to 50100, and 22 of the 23 named below.
+
+`siege` among 1,000 simulated peers, one epoch of trace 9011, once each. The later commit also has another change, to how junk waits.
+
+| | kB/s received | CPU, by the list of prices | time to flag, p99 | violations |
+|---|--:|--:|--:|---|
+| before, `5cb41b9` | 125.3 | 2.27% | 3.44 s | none |
+| with detours, `ab469ed` | 129.2 | 2.27% | 3.40 s | one peer was stale for 6 s; 35 of its 72 neighbours lie |
+
+By arithmetic, detours add up to 19 kB/s at the planned mail. We have not found why the run shows less, and have not measured real processes.
+
 ## What failed
 
 We first took only detours that enter the home from different committees. In a small network of three hops, a home may be adjacent to just one, and then there were none (soak seeds 38406 and 45815).
@@ -39,5 +52,8 @@ had neither fallbacks nor detours. They now have both. Its own seed passes, unch
 
 The soak has its committees of 9 again. Of its first 40,000 seeds, 23 have a holder with no honest path. In one, 6360, **all nine members of a committee lie**, and it still fails:
 no way leads to an honest member there. So `init` still refuses committees below the default.
+
+Seed 43 also fails in those networks, with or without detours. Its roster asks for 36 links, twice its 18 liars, but the ring makes that only the mean.
+Two peers have 34 and 35 neighbours, of which 18 lie, and stay stale.
 
 A liar can flood the detours through its neighbours. They wait apart from those neighbours' own messages, but share a queue with other holders' detours through the same via.
