@@ -57,3 +57,5 @@ Seed 43 also fails in those networks, with or without detours. Its roster asks f
 Two peers have 34 and 35 neighbours, of which 18 lie, and stay stale.
 
 A liar can flood the detours through its neighbours. They wait apart from those neighbours' own messages, but share a queue with other holders' detours through the same via.
+
+With the small committees back, seed 43 failed for another reason. The ring was sized so that peers had `links` neighbours on average, and two with fewer had liars for most of them. It now reaches as far as the worst-off peer needs.

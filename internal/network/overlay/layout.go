@@ -29,6 +29,7 @@ type Layout struct {
 	radix      int
 	leastLinks int
 	circle     func() []roster.ID // the ring's order
+	reach      func() int         // how many ring neighbours a peer has on each side
 }
 
 // New lays out a roster whose Sizes are valid.
@@ -42,6 +43,7 @@ func New(network [32]byte, r *roster.Roster) *Layout {
 	l.circle = sync.OnceValue(func() []roster.ID {
 		return shuffle(append([]byte("tallyfold/v1/ring\x00"), network[:]...), r.IDs())
 	})
+	l.reach = sync.OnceValue(l.leastReach)
 	for p, id := range l.order {
 		l.position[id] = int32(p)
 	}

@@ -53,20 +53,26 @@ func (l *Layout) Adjacent(committee int) []int {
 // Neighbours returns, in ascending order, the peers that one links to: its
 // committee, its paths' members in adjacent committees, and its part of the ring.
 func (l *Layout) Neighbours(id roster.ID) []roster.ID {
-	place, ok := l.Place(id)
-	if !ok {
+	if _, ok := l.Place(id); !ok {
 		return nil
 	}
-	neighbours := append(l.Members(place.Committee), l.ring(id)...)
+	neighbours := append(l.seatedBeside(id), l.ring(id)...)
+	slices.Sort(neighbours)
+	return slices.DeleteFunc(slices.Compact(neighbours), func(n roster.ID) bool { return n == id })
+}
+
+// seatedBeside returns a peer's committee, itself included, and its paths' members in adjacent committees. Some may be there twice.
+func (l *Layout) seatedBeside(id roster.ID) []roster.ID {
+	place, _ := l.Place(id)
+	beside := l.Members(place.Committee)
 	for path := range l.Paths() {
 		if l.At(place.Committee, path) == id {
 			for _, c := range l.Adjacent(place.Committee) {
-				neighbours = append(neighbours, l.At(c, path))
+				beside = append(beside, l.At(c, path))
 			}
 		}
 	}
-	slices.Sort(neighbours)
-	return slices.DeleteFunc(slices.Compact(neighbours), func(n roster.ID) bool { return n == id })
+	return beside
 }
 
 // Meshed says whether the network is so small that every peer links to every other.
@@ -79,16 +85,34 @@ func (l *Layout) ring(id roster.ID) []roster.ID {
 	if l.Meshed() {
 		return l.order
 	}
-	reach := leastRing
-	if have := l.Paths() - 1 + len(l.Adjacent(0)); have < l.leastLinks {
-		// Some ring neighbours will be neighbours already.
-		reach = max(reach, ((l.leastLinks-have)*(n-1)/(n-1-have)+1)/2)
-	}
-	ring := l.circle()
+	ring, reach := l.circle(), l.reach()
 	at := slices.Index(ring, id)
 	near := make([]roster.ID, 0, 2*reach)
 	for d := 1; d <= reach; d++ {
 		near = append(near, ring[(at+d)%n], ring[(at+n-d%n)%n])
 	}
 	return near
+}
+
+// leastReach returns the fewest ring neighbours on each side that give every peer the roster's least links.
+func (l *Layout) leastReach() int {
+	reach, ring, n := leastRing, l.circle(), len(l.order)
+	short := make([]bool, l.committees)
+	for c := range short {
+		short[c] = l.Size(c)-1+len(l.Adjacent(c)) < l.leastLinks
+	}
+	for at, id := range ring {
+		if place, _ := l.Place(id); !short[place.Committee] {
+			continue
+		}
+		linked := map[roster.ID]bool{}
+		for _, other := range l.seatedBeside(id) {
+			linked[other] = true
+		}
+		for d := 1; len(linked)-1 < l.leastLinks; d++ {
+			linked[ring[(at+d)%n]], linked[ring[(at+n-d)%n]] = true, true
+			reach = max(reach, d)
+		}
+	}
+	return reach
 }

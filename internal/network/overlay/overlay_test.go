@@ -54,10 +54,13 @@ func hasPlace(l *overlay.Layout, id roster.ID, want overlay.Place) bool {
 	return ok && got == want
 }
 
-func TestLinksAreMutual(t *testing.T) {
-	each(t, func(t *testing.T, l *overlay.Layout, _ roster.Sizes) {
+func TestLinksAreMutualAndEnough(t *testing.T) {
+	each(t, func(t *testing.T, l *overlay.Layout, sizes roster.Sizes) {
 		links := neighbours(l)
 		for a, of := range links {
+			if len(of) < min(sizes.Links, len(links)-1) {
+				t.Fatalf("%d has %d neighbours, and should have %d", a, len(of), sizes.Links)
+			}
 			for _, b := range of {
 				if a == b || !slices.Contains(links[b], a) {
 					t.Fatalf("%d links to %d, which links to %v", a, b, links[b])
