@@ -30,6 +30,26 @@ What failed:
 Three larger seeds from the second soak still failed: 26353, 21881 and 23801. In the first, every line has 2 Mbit/s; nobody was stale, but the proposals of a real recount kept sinking.
 Always parting cheap recounts from dear ones did not mend it. Nor did dropping proofs and proposals from a link's queue after 750 ms. [Letting junk wait apart](junk-waits-apart.md) did.
 
+## Empty updates came too late
+
+The harder test later failed on slow cores, after a change that had nothing to do with it. We guessed that junk batches, which are not marked loud, held updates up. They did not.
+Peers said "the list is old", and a log of every ballot showed that the jury had made no update in time. With round trips of 0.7 s, the waits before an empty proposal added up to more than the 9 s for which a list is fresh.
+
+| rule that was wrong | now |
+|---|---|
+| The two idle seconds began when an update came. But a list ages from the update's time, and a ballot of junk took up to 4 s | They begin at its time |
+| An earlier rank's proposal put the empty one off for four round trips. Three of those are for fetching proofs | One |
+| A jury made no empty proposal after its epoch, and the next began its waits afresh. So a liar in first place stalled twice running | It goes on until the next has made an update, for four seconds at most |
+
+| the test's trace under simulator seeds 1 to 12, for its first 52 s | oldest list at any peer, by seed | seeds with a peer seen stale |
+|---|--:|--:|
+| before | 6.4 to 11.8 s | 3 |
+| the third rule, and two round trips | 6.3 to 9.1 s | 1 |
+| and the first | 5.5 to 9.1 s | 1 |
+| and one round trip | 5.1 to 7.8 s | 0 |
+
+Ages were sampled four times a second. The first rule has a price: 24 peers with light mail check about 0.2 more updates a second (0.9 from 0.7, and 1.5 from 1.25), probably because a proposer's slow clock makes its updates look old.
+
 ## Overload
 
 The aim: with a third of the CPU, or ten times the load, listings a second stay above four fifths of the machines' best. **It is missed.**

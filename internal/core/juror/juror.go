@@ -129,12 +129,14 @@ func (j *Juror) TakeUpdate(now role.Moment, u rules.VerifiedUpdate) {
 	for _, e := range u.Update().Entries {
 		j.lately.add(e.Item)
 	}
+	// An old one keeps no peer from being stale, and a lying proposer can backdate or hoard them.
+	age := max(0, now.Wall.Sub(u.Update().Time))
+	if u.Update().Epoch >= j.jury.Epoch && age < params.Fresh/2 {
+		age = min(age, params.Idle) // Or several ranks would be overdue at once.
+		j.lastUpdate, j.idle = max(j.lastUpdate, now.Mono-age), waiting{}
+	}
 	if u.Update().Epoch != j.jury.Epoch {
 		return
-	}
-	// An old one keeps no peer from being stale, and a lying proposer can backdate or hoard them.
-	if now.Wall.Sub(u.Update().Time) < params.Fresh/2 {
-		j.lastUpdate, j.idle = now.Mono, waiting{}
 	}
 	for _, e := range u.Update().Entries {
 		j.noteCertified(now, e)

@@ -157,10 +157,10 @@ func (s *stage) votes(c *transcript.Command) {
 	}
 }
 
-// update ITEMS has been certified by another proposer.
+// update ITEMS has been certified by another proposer, with the time now or dated=DURATION from now.
 func (s *stage) update(c *transcript.Command) {
 	s.List.Add(s.Entries(c)...)
-	s.j.TakeUpdate(s.Now, network.Update(network.Proposal(s.Now.Wall, s.Entries(c)...)))
+	s.j.TakeUpdate(s.Now, network.Update(network.Proposal(s.Now.Wall.Add(c.Duration("dated", 0)), s.Entries(c)...)))
 }
 
 func (s *stage) gossip(kind wire.Kind) func(*transcript.Command) {

@@ -25,7 +25,8 @@ type proposer struct {
 	// loudEntries is the most that a proposal which may be junk has. It doubles with each that is certified, and starts
 	// again when one sinks: a long one holds up every link, and needs more proofs than a full jury has in common.
 	loudEntries int
-	lastUpdate  time.Duration
+	// lastUpdate is when the newest update was proposed, since that is when lists begin to age.
+	lastUpdate time.Duration
 	// idle is the wait to show that the jury is at work, though it has nothing to list.
 	idle waiting
 }
@@ -98,23 +99,31 @@ func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 	return max(w.since+wait, w.heldUntil)
 }
 
+// How many round trips a ballot is given, from when its proposal is heard. In one the votes go
+// and the update comes. A ballot with entries needs more, for jurors to fetch their proofs.
+const (
+	emptyBallotTrips = 1
+	ballotTrips      = 4
+)
+
 // cover leaves an earlier rank's proposal the time for a ballot.
 func (j *Juror) cover(now role.Moment, h *hearing) {
 	if h.rank >= j.rank {
 		return
 	}
-	until := now.Mono + 4*now.RoundTrip + j.wait(j.rank, now.RoundTrip) - j.wait(h.rank, now.RoundTrip)
-	hold := func(w *waiting) {
+	behind := j.wait(j.rank, now.RoundTrip) - j.wait(h.rank, now.RoundTrip)
+	hold := func(w *waiting, roundTrips time.Duration) {
+		until := now.Mono + roundTrips*now.RoundTrip + behind
 		if bit := uint64(1) << (h.rank % 64); w.coveredBy&bit == 0 {
 			w.coveredBy, w.heldUntil = w.coveredBy|bit, max(w.heldUntil, until)
 		}
 	}
 	if j.idle.coveredBy == 0 { // Only once, or a few liars in turn could make every peer stale.
-		hold(&j.idle)
+		hold(&j.idle, emptyBallotTrips)
 	}
 	for _, k := range h.keys {
 		if c := j.cases[k]; c != nil {
-			hold(&c.waiting)
+			hold(&c.waiting, ballotTrips)
 		}
 	}
 }
@@ -136,7 +145,7 @@ func (j *Juror) propose(now role.Moment, up func(roster.ID) bool) {
 		}
 		return sunk
 	})
-	start, end := j.epochSpan()
+	start, _ := j.epochSpan()
 	if now.Wall.Before(start) || !now.Connected {
 		j.lastUpdate, j.idle = now.Mono-params.Idle, waiting{}
 		j.Restart(now)
@@ -144,7 +153,7 @@ func (j *Juror) propose(now role.Moment, up func(roster.ID) bool) {
 	}
 	j.idle.since = j.lastUpdate + params.Idle
 	next, isDue := j.overdue(now)
-	idle := j.due(now, &j.idle) <= now.Mono && now.Wall.Before(end)
+	idle := j.due(now, &j.idle) <= now.Mono // Past its epoch's end too, until the next jury has made an update.
 	somethingDue := isDue || idle
 	if !somethingDue || !j.timely(now, now.Wall) {
 		return
