@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,18 +9,31 @@ import (
 
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
+	"tallyfold.org/tallyfold/internal/network/overlay"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
-func playJunk(t *testing.T, name string, o workload.Options) (*history.History, *check.Result) {
+// junkSeed is the simulator's, and so decides the roster.
+const junkSeed = 1
+
+func junkWorkload(t *testing.T, name string, o workload.Options) *workload.Workload {
 	o.Epoch, o.Rate, o.Seed = 10*time.Second, 4, 1
 	w, err := workload.New(name, o)
 	if err != nil {
 		t.Fatal(err)
 	}
+	return w
+}
+
+func playJunk(t *testing.T, name string, o workload.Options) (*history.History, *check.Result) {
+	w := junkWorkload(t, name, o)
 	next, stop := w.Lines()
 	defer stop()
-	h, err := Run(t.Context(), Options{Header: w.Header, Next: next, Seed: 1})
+	h, err := Run(t.Context(), Options{Header: w.Header, Next: next, Seed: junkSeed})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -70,7 +84,7 @@ func TestEveryKindOfJunkReachesTheNetwork(t *testing.T) {
 					t.Errorf("%d hoarded items were listed well before the middle of the epoch", early)
 				}
 				if name == "junk-aimed" {
-					needOneCommittee(t, h, junk)
+					needOneCommittee(t, junkWorkload(t, name, o).Header, h, junk)
 				}
 			})
 		}
@@ -102,16 +116,23 @@ func junkListedBy(h *history.History, junk map[history.ItemID]bool, until histor
 	return len(listed)
 }
 
-// needOneCommittee reads the committees of junk from the tallies that were asked for while it arrived.
-func needOneCommittee(t *testing.T, h *history.History, junk map[history.ItemID]bool) {
-	committees, tallies := map[string]bool{}, 0
+// needOneCommittee requires that all junk has one home, and that the tallies of junk which were asked for while it arrived came from there.
+func needOneCommittee(t *testing.T, header trace.Header, h *history.History, junk map[history.ItemID]bool) {
+	founded := rulestest.Must(newWorld(Options{Header: header, Seed: junkSeed})).founded
+	v := &rules.Version{Genesis: founded.Genesis, Roster: founded.Roster, Layout: overlay.New(founded.Genesis.ID(), founded.Roster)}
+	committees := map[string]bool{}
+	for id := range junk {
+		scheme := rulestest.Must(evidence.ParseScheme(h.Items[id].Scheme))
+		item := rulestest.Must(evidence.NewItem(scheme, rulestest.Must(hex.DecodeString(h.Items[id].Fingerprint))))
+		members := v.Layout.Members(v.Assign(item).Home)
+		committees[fmt.Sprint(slices.Sorted(slices.Values(members)))] = true
+	}
 	for _, tally := range h.Tallies {
 		if junk[tally.Item] && tally.Sent < h.Header.Epoch {
-			committees[fmt.Sprint(tally.Body.Committee)] = true
-			tallies++
+			committees[fmt.Sprint(slices.Sorted(slices.Values(tally.Body.Committee)))] = true
 		}
 	}
-	needCases(t, "tallies of junk", tallies, 2)
+	needCases(t, "items of junk", len(junk), 50)
 	if len(committees) != 1 {
 		t.Errorf("the junk has %d committees", len(committees))
 	}
