@@ -14,11 +14,11 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// The network has the default sizes, and its third of liars were drawn at random. One such in 3,000 strands a holder.
+// The network has the default sizes, and its third of liars were drawn at random. One such in 15,000 strands a holder.
 // Each item has that holder and three others, which is only just enough to be listed.
 func TestAHolderWithNoHonestPathIsCounted(t *testing.T) {
 	t.Parallel()
-	const seed = 889
+	const seed = 9421
 	w, err := workload.New("steady", workload.Options{Nodes: 130, Epochs: 1, Epoch: 10 * time.Second, Seed: seed, Liars: new(1.0 / 3)})
 	if err != nil {
 		t.Fatal(err)
