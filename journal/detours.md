@@ -46,16 +46,40 @@ That is now a preference, and a via that is the member's neighbour skips the pat
 
 The simulator's slice of 3,000 peers, with three hops and committees of 15, then showed the other half. A holder with no honest path to an *honest* home gets a fallback's receipt,
 and the fallback passes the report home only in the seats that brought it. So a fallback's receipt now starts the probes too. That test had passed by luck: at `aa55c8b`, six of its first eight seeds leave an item unlisted, since its stand-in holders
-had neither fallbacks nor detours. They now have both. Its own seed passes, unchanged. Of seeds 1 to 6, one leaves an item unlisted and two lose saved reports of the hot item, which we take to be these odds at so small a committee, and have not traced.
+had neither fallbacks nor detours. They now have both. Its own seed passes, unchanged. Some other seeds lose saved reports.
+
+## Why the slice loses saved reports
+
+We guessed that those holders were stranded, as the odds allow at so small a committee. That was the lesser cause. At `7ae588e` we logged every way that each lost report and its probes took,
+with temporary changes to the simulator. The `failures` workload restarts 5% of the peers just as its hot item arrives, and has one honest member of that item's home cut off.
+
+Every lost report had an honest holder, a home that liars hold, and a receipt that only liars had signed. The tally's question was not at fault: in seed 5 all five honest members answered, with one count, which was short by just those reports.
+Either no way to an honest member was free of liars, or **each such way had a peer that was down or cut off just then. Probes go once,** so the report was still missing after that peer came back.
+
+Liars hold 4% of committees of 25, and none of those that run in seeds 1 to 8. So we also made the committee with most liars the hot item's home. A run has about 1,050 saved reports.
+
+| committees, hops, links | the hot item's home | seeds | runs that lose reports | lost: no honest way | lost: honest ways were out |
+|---|---|---|--:|--:|--:|
+| 15, 3, 16 (the test's) | as drawn | 2 to 8 | 1 (seed 5: 10 of 15 lie) | 12 | 21 |
+| 25, 3, 16 | as drawn | 1 to 8 | 0 | 0 | 0 |
+| 25, 3, 16 | the worst | 1 to 8 | 5 | 3 | 35 |
+| 25, 3, default (which `init` allows) | the worst | 1, 2, 6, 8 | 4 | 1 | 18 |
+| 25, 2, default (the default at 3,000 peers) | the worst | 1, 2, 6, 8 | 0 | 0 | 0 |
+
+Three items went unlisted, two in the first row and one in the third. Each had no holder to spare, and had lost one report in the second manner.
+
+The holders are stand-ins, but a real reporter also probes once, unless its own links change. It would probe again where the peer that was out is the first on a path, which is 2 of the 18.
+It also sends straight to a member that is its neighbour, and picks its detours with more care, so it would lose somewhat fewer. We have not shown the loss with real holders.
+
+As a trial, the stand-ins probed all paths and fresh detours again after 12 s. Seed 5 of the first row then lost 1 report where it had lost 33, and seed 2 of the third none where it had lost 16. Both listed every item.
+The reporter does not do this: it would more than double the probes, and only helps with outages shorter than the wait. It is a [known break](../docs/promises.md#what-the-checks-found).
 
 ## What it does not mend
 
 The soak has its committees of 9 again. Of its first 40,000 seeds, 23 have a holder with no honest path. In one, 6360, **all nine members of a committee lie**, and it still fails:
 no way leads to an honest member there. So `init` still refuses committees below the default.
 
-Seed 43 also fails in those networks, with or without detours. Its roster asks for 36 links, twice its 18 liars, but the ring makes that only the mean.
-Two peers have 34 and 35 neighbours, of which 18 lie, and stay stale.
+Seed 43 also failed in those networks, with or without detours. Its roster asks for 36 links, twice its 18 liars, but the ring made that only the mean.
+Two peers had 34 and 35 neighbours, of which 18 lie, and stayed stale. The ring now reaches as far as the worst-off peer needs.
 
 A liar can flood the detours through its neighbours. They wait apart from those neighbours' own messages, but share a queue with other holders' detours through the same via.
-
-With the small committees back, seed 43 failed for another reason. The ring was sized so that peers had `links` neighbours on average, and two with fewer had liars for most of them. It now reaches as far as the worst-off peer needs.
