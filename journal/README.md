@@ -44,6 +44,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [lab-across-machines](lab-across-machines.md) | partitions and the audit with no machine in charge; what the lab cost |
 | [lab-second](lab-second.md) | judging a sample by its tickets, and the tests that were retired |
 | [long-soak-second](long-soak-second.md) | two soaks of 9,000 seeds: slow clocks, slow machines, wiped majorities, too few links, lost probes |
+| [many-runs](many-runs.md) | what 200, 1,000 and 5,000 real processes and a third soak found |
 | [failed-home](failed-home.md) | how earlier holders follow an item to its fallback, and up to what size |
 | [outside-check](outside-check.md) | a second check, by someone who had read neither the node nor the checker |
 | [liars-second](liars-second.md), [attacked](attacked.md) | attacks on the second protocol. Some that they call open have since been closed: [security.md](../docs/security.md#6-what-is-not-stopped) has the rest |
