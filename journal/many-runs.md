@@ -34,7 +34,10 @@ Seeds 100,001 to 110,080 at `a487669`: 11 failed, against 23 of 9,264 [before](l
 
 102165, 102397, 102905, 103773, 104161, 104409, 104473, 105781, 107981, 108753, 108757.
 
-All are among the quarter of seeds with slow hardware. By its first violation, each has a peer that was stale with no fault to explain it, or an item that such peers kept from 95%. We have not traced them.
+All are among the quarter of seeds with slow hardware. Every violation is a peer that was stale for too long, or an item that such peers kept from 95%.
+
+In all eleven, some peer had 390 to 1,160 messages waiting in its `updates` queue. A core that is 30 times slower checks under 30 certificates a second (arithmetic), so we think that it cannot catch up after a cut or a wipe in the 10 s allowed.
+It also checks the certificates of old updates that add nothing, only to dismiss them, and asks again for what is already in its queue. We have not tried a cure. Dismissing unchecked would need a bound, since liars could make up names.
 
 ## What the fixes cost
 
