@@ -8,7 +8,6 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -18,12 +17,9 @@ import (
 )
 
 // A third of 1,000 peers lie. For 15 s they give one honest juror true recounts of their own claims, and so become loud. The lying jurors
-// then send proposals that each name one entry 512 times, and last of all its proof. The juror prices that proof anew for
-// every mention, in every pass of verify, outside any budget.
-func TestBugA8LyingJurorsFreezeAJurorWithRepeatedEntries(t *testing.T) {
-	if knownbug.Open(t, "A8", `lying jurors made one tick take`) {
-		return
-	}
+// then send proposals that each name one entry 512 times, and last of all its proof. The juror must not price that proof
+// anew for every mention, since no budget covers that.
+func TestProposalsThatRepeatAnEntryFreezeNoJuror(t *testing.T) {
 	w := rulestest.New(1000)
 	jury := w.Juries(1)[0]
 	lies := func(id roster.ID) bool { return id%3 == 2 }
