@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -152,8 +153,12 @@ func (b bug) build(ctx context.Context, dir, sound string) error {
 	return nil
 }
 
-// goCommand yields the processor to other packages' nodes, which run meanwhile.
+// goCommand yields the processor to other packages' nodes, which run meanwhile on a large machine.
+// On a small one the Makefile runs packages in turn, and to yield would only be to starve.
 func goCommand(ctx context.Context, args ...string) *exec.Cmd {
+	if runtime.NumCPU() < 8 {
+		return exec.CommandContext(ctx, "go", args...)
+	}
 	return exec.CommandContext(ctx, "nice", append([]string{"-n", "19", "go"}, args...)...)
 }
 

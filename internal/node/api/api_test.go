@@ -157,6 +157,7 @@ func FuzzRequest(f *testing.F) {
 			f.Add(parts[0] == http.MethodPost, parts[1], []byte(parts[2]))
 		}
 	}
+	f.Add(false, "/v1/roster", []byte{})
 	f.Fuzz(func(t *testing.T, post bool, target string, body []byte) {
 		u, err := url.ParseRequestURI(target)
 		if err != nil {
@@ -170,6 +171,9 @@ func FuzzRequest(f *testing.F) {
 		synctest.Test(t, func(t *testing.T) {
 			w := httptest.NewRecorder()
 			newFake().handler.ServeHTTP(w, r)
+			if u.Path == "/v1/roster" && !post && w.Code == http.StatusOK && w.Header().Get("Content-Type") == binaryType {
+				return // A roster is downloaded as it was signed.
+			}
 			checkAnswer(t, w)
 		})
 	})
