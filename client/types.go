@@ -173,13 +173,14 @@ type Inclusion struct {
 // Tally answers GET /v1/items/{fingerprint}/tally.
 type Tally struct {
 	Standing
-	TallyEpoch uint64         `json:"tally_epoch"`
-	Nonce      Hex            `json:"nonce" doc:"The 8 random bytes of this node's question, which each tally's signature covers."`
-	Count      *int           `json:"count" doc:"The median of the tallies; null unless a majority of the committee answered."`
-	Committee  []uint32       `json:"committee"`
-	Tallies    []SignedTally  `json:"tallies"`
-	Holders    []uint32       `json:"holders" doc:"The peers whose valid report any member has, in ascending order."`
-	Reports    []HolderReport `json:"reports"`
+	TallyEpoch    uint64         `json:"tally_epoch"`
+	RosterVersion uint64         `json:"roster_version" doc:"The roster from which the committee was drawn, which each tally's signature covers."`
+	Nonce         Hex            `json:"nonce" doc:"The 8 random bytes of this node's question, which each tally's signature covers."`
+	Count         *int           `json:"count" doc:"The median of the tallies; null unless a majority of the committee answered."`
+	Committee     []uint32       `json:"committee"`
+	Tallies       []SignedTally  `json:"tallies"`
+	Holders       []uint32       `json:"holders" doc:"The peers whose valid report any member has, in ascending order."`
+	Reports       []HolderReport `json:"reports"`
 }
 
 // SignedTally is one member's count.

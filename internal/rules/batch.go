@@ -128,6 +128,10 @@ func (b *Batch) Inclusions() []Inclusion {
 
 // Root returns the root that the inclusion leads to.
 func (in Inclusion) Root() ([32]byte, error) {
+	// Nobody signs these two numbers, and others lead to the same root.
+	if in.Index < 0 || in.Index >= in.Leaves || in.Leaves > MaxBatchReports {
+		return [32]byte{}, fmt.Errorf("no batch has a leaf %d of %d", in.Index, in.Leaves)
+	}
 	leaf := hashLeaf(in.Holder, in.Digests)
 	root, err := proof.RootFromInclusionProof(rfc6962.DefaultHasher, uint64(in.Index), uint64(in.Leaves), leaf, in.Path)
 	if err != nil {

@@ -80,7 +80,7 @@ func TestFalseReceipts(t *testing.T) {
 		"a signer apart":    func(r *rules.Receipt) { r.Signatures[2] = r.Signatures[0] },
 		"a false signature": func(r *rules.Receipt) { r.Signatures[0].Bytes[0] ^= 1 },
 		"an outsider": func(r *rules.Receipt) {
-			signature := small.Network.Sign(small.Key(outsider), rules.ReceiptDomain, rules.ReceiptBody(1, 0, b.Root))
+			signature := small.Network.Sign(small.Key(outsider), rules.ReceiptDomain, rules.ReceiptBody(small.Period(1), 0, b.Root))
 			r.Signatures[0] = rules.Signature{Member: outsider, Bytes: signature}
 			slices.SortFunc(r.Signatures, func(x, y rules.Signature) int { return int(x.Member) - int(y.Member) })
 		},
@@ -96,7 +96,7 @@ func TestFalseReceipts(t *testing.T) {
 func TestASignatureServesInOneDomain(t *testing.T) {
 	b := batchOf(1)
 	member := small.Layout.At(0, 0)
-	s, body := small.Sign(member, 1, b), rules.ReceiptBody(1, 0, b.Root)
+	s, body := small.Sign(member, 1, b), rules.ReceiptBody(small.Period(1), 0, b.Root)
 	if !small.SignedBy(s, rules.ReceiptDomain, body) || small.SignedBy(s, rules.TallyDomain, body) {
 		t.Error("a receipt's signature must hold as that, and not as a tally's")
 	}
@@ -132,4 +132,15 @@ func FuzzReadBatch(f *testing.F) {
 		}
 		passes(small, filing(small, 1, b.Reports...))
 	})
+}
+
+// A committee of liars could sign a leaf of any length, and its holder would log it.
+func TestAReceiptHasNoMoreDigestsThanABatch(t *testing.T) {
+	receipt := small.Receipt(small.Report(item, 0, 1))
+	for _, digests := range []int{rules.MaxBatchReports, rules.MaxBatchReports + 1} {
+		receipt.Digests = make([][32]byte, digests)
+		if _, err := rules.ReadReceipt(1, receipt.Pack()); (err == nil) != (digests == rules.MaxBatchReports) {
+			t.Errorf("%d digests: %v", digests, err)
+		}
+	}
 }

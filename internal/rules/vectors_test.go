@@ -33,12 +33,12 @@ func TestVectors(t *testing.T) {
 			"report": report,
 			"receipt": func(c *transcript.Command) {
 				b := rulestest.Must(rules.NewBatch(n.Reports(item, 3, 5)))
-				c.Printf("signed  %x", rules.ReceiptBody(5, 0, b.Root))
+				c.Printf("signed  %x", rules.ReceiptBody(n.Period(5), 0, b.Root))
 				c.Printf("wire    %x", n.Receipts(b, 5, 0, 3)[0].Pack())
 			},
 			"tally": func(c *transcript.Command) {
-				c.Printf("signed     %x", rules.TallyBody(9, 5, 3, item))
-				c.Printf("signature  %x", n.Network.Sign(n.Key(0), rules.TallyDomain, rules.TallyBody(9, 5, 3, item)))
+				c.Printf("signed     %x", rules.TallyBody(9, n.Period(5), 3, item))
+				c.Printf("signature  %x", n.Network.Sign(n.Key(0), rules.TallyDomain, rules.TallyBody(9, n.Period(5), 3, item)))
 			},
 			"proof": func(c *transcript.Command) {
 				c.Printf("wire  %x", n.Message(n.Proof(item, n.Roster.Sizes.Need, 5), 6).Encode())

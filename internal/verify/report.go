@@ -49,9 +49,6 @@ func included(report evidence.Report, file *client.Inclusion) (rules.Inclusion, 
 	if slices.ContainsFunc(slices.Concat(file.Digests, file.Path), func(h client.Hex) bool { return len(h) != sha256.Size }) {
 		return in, fmt.Errorf("a hash in the inclusion is not %d bytes", sha256.Size)
 	}
-	if in.Index < 0 || in.Index >= in.Leaves || in.Leaves > rules.MaxBatchReports {
-		return in, fmt.Errorf("no batch has a leaf %d of %d", in.Index, in.Leaves)
-	}
 	for _, digest := range file.Digests {
 		in.Digests = append(in.Digests, [32]byte(digest))
 	}
@@ -61,7 +58,11 @@ func included(report evidence.Report, file *client.Inclusion) (rules.Inclusion, 
 	if !slices.Contains(in.Digests, report.Digest()) {
 		return in, errors.New("the report is not among the inclusion's digests")
 	}
-	if root, err := in.Root(); err != nil || !bytes.Equal(root[:], file.Root) {
+	root, err := in.Root()
+	if err != nil {
+		return in, fmt.Errorf("the Merkle path does not lead to a root: %w", err)
+	}
+	if !bytes.Equal(root[:], file.Root) {
 		return in, errors.New("the Merkle path does not lead from the report to the root")
 	}
 	return in, nil

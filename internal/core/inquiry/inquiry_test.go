@@ -60,7 +60,7 @@ func (s *stage) answer(c *transcript.Command) {
 	for _, seat := range c.Ints("1") {
 		member := network.Layout.At(network.Assign(item).Committee(c.Int("fallback", 0)), seat)
 		a := inquiry.Answer{Question: inquiry.Question{Nonce: s.nonce, Item: item}, Count: c.Int("count", 0), Reports: roletest.Reports(c, item, s.Epoch(c))}
-		a.Signature = network.Network.Sign(network.Key(member), rules.TallyDomain, rules.TallyBody(s.nonce, s.Now.Epoch, a.Count, item))
+		a.Signature = network.Network.Sign(network.Key(member), rules.TallyDomain, rules.TallyBody(s.nonce, network.Period(s.Now.Epoch), a.Count, item))
 		switch c.Word("forged") {
 		case "count":
 			a.Count++

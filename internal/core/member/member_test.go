@@ -162,7 +162,7 @@ func (s *stage) ask(c *transcript.Command) {
 			continue
 		}
 		a := rulestest.Must(inquiry.ReadAnswer(m.Body))
-		if network.SignedBy(rules.Signature{Member: m.Origin, Bytes: a.Signature}, rules.TallyDomain, rules.TallyBody(q.Nonce, m.Epoch, a.Count, q.Item)) {
+		if network.SignedBy(rules.Signature{Member: m.Origin, Bytes: a.Signature}, rules.TallyDomain, rules.TallyBody(q.Nonce, m.Period, a.Count, q.Item)) {
 			count = fmt.Sprint("signs a count of ", a.Count)
 		}
 		if len(a.Reports) > 0 && network.CheckCounted(m.Epoch, a.Reports) == nil {

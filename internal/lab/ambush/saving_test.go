@@ -56,7 +56,7 @@ func TestEveryReportUnderALiarsReceiptIsSentAgain(t *testing.T) {
 	}
 }
 
-// The receipt names one report a thousand times.
+// The receipt names one report as often as a receipt can.
 func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
 	n, liar, holder := swallowed(t)
 	r := n.deliver(n.item(evidence.Stamp, 0), holder)
@@ -68,7 +68,7 @@ func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
 		}
 		return true
 	}
-	in := rules.Inclusion{Holder: holder, Digests: slices.Repeat([][32]byte{r.Digest()}, 1000), Leaves: 1}
+	in := rules.Inclusion{Holder: holder, Digests: slices.Repeat([][32]byte{r.Digest()}, rules.MaxBatchReports), Leaves: 1}
 	receipt := rules.Receipt{Epoch: epoch, Inclusion: in}
 	for _, member := range slices.Sorted(slices.Values(n.Layout.Members(0))) {
 		receipt.Signatures = append(receipt.Signatures, n.Sign(member, epoch, &rules.Batch{Root: rulestest.Must(in.Root())}))

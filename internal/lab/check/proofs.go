@@ -49,11 +49,11 @@ func message(network [32]byte, domain string, body ...[]byte) []byte {
 }
 
 func receiptMessage(network [32]byte, b history.ReportBody) []byte {
-	return message(network, "receipt", u64(b.ReportEpoch), u32(int(b.CommitteeIndex)), unhex(b.Inclusion.Root))
+	return message(network, "receipt", u64(b.RosterVersion), u64(b.ReportEpoch), u32(int(b.CommitteeIndex)), unhex(b.Inclusion.Root))
 }
 
 func tallyMessage(network [32]byte, b history.TallyBody, count int, item history.Item) []byte {
-	return message(network, "tally", unhex(b.Nonce), u64(b.TallyEpoch), u32(count), itemBytes(item))
+	return message(network, "tally", unhex(b.Nonce), u64(b.RosterVersion), u64(b.TallyEpoch), u32(count), itemBytes(item))
 }
 
 func (r *run) signed(peer int, message []byte, signature string) bool {

@@ -34,7 +34,7 @@ func (l *Liar) hearQuestion(p *plot, m wire.Message) bool {
 		return !lies
 	}
 	a := inquiry.Answer{Question: q, Count: count}
-	a.Signature = l.cfg.Network.Sign(p.Key, rules.TallyDomain, rules.TallyBody(q.Nonce, p.Epoch, count, q.Item))
+	a.Signature = l.cfg.Network.Sign(p.Key, rules.TallyDomain, rules.TallyBody(q.Nonce, p.Period, count, q.Item))
 	l.postAlong(p, p.message(wire.Answer, a.Pack()).Along(m.Path, l.self, m.Origin))
 	if count > 0 && l.reckless {
 		a.Reports = l.padded(p, q.Item, l.den.loot[q.Item], p.Sizes().Need)

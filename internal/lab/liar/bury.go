@@ -84,7 +84,7 @@ func (l *Liar) reassure(p *plot, came wire.Message, committee int, lost []eviden
 		return
 	}
 	receipt := rules.Receipt{Epoch: p.Epoch, Committee: committee, Inclusion: b.Inclusions()[0]}
-	body := rules.ReceiptBody(p.Epoch, committee, b.Root)
+	body := rules.ReceiptBody(p.Period, committee, b.Root)
 	for _, id := range slices.Sorted(slices.Values(signers)) {
 		signature := l.cfg.Network.Sign(l.den.keys[id](), rules.ReceiptDomain, body)
 		receipt.Signatures = append(receipt.Signatures, rules.Signature{Member: id, Bytes: signature})

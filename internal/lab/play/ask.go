@@ -82,7 +82,7 @@ func (p *player) tally(peer int, s subject, epoch uint64) history.Tally {
 
 func reportBody(r client.Report) history.ReportBody {
 	body := history.ReportBody{
-		State: r.State, ReportEpoch: r.ReportEpoch, Holder: int(r.Holder), Evidence: r.Evidence,
+		State: r.State, ReportEpoch: r.ReportEpoch, RosterVersion: r.RosterVersion, Holder: int(r.Holder), Evidence: r.Evidence,
 		Committee: peers(r.Committee), CommitteeIndex: r.CommitteeIndex, Attempt: r.Attempt,
 	}
 	for _, receipt := range r.Receipts {
@@ -97,7 +97,10 @@ func reportBody(r client.Report) history.ReportBody {
 }
 
 func tallyBody(t client.Tally) history.TallyBody {
-	body := history.TallyBody{TallyEpoch: t.TallyEpoch, Nonce: hex.EncodeToString(t.Nonce), Committee: peers(t.Committee), Holders: peers(t.Holders)}
+	body := history.TallyBody{
+		TallyEpoch: t.TallyEpoch, RosterVersion: t.RosterVersion, Nonce: hex.EncodeToString(t.Nonce),
+		Committee: peers(t.Committee), Holders: peers(t.Holders),
+	}
 	if t.Count != nil {
 		body.Count = *t.Count
 	}

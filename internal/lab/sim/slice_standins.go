@@ -254,7 +254,7 @@ func (r *standIns) giveReceipt(came wire.Message, report evidence.Report) {
 	receipt := rules.Receipt{Epoch: came.Epoch, Committee: home, Inclusion: batch.Inclusions()[0]}
 	signers := r.rules.Layout.Members(home)[:r.rules.Layout.Majority(home)]
 	for _, id := range slices.Sorted(slices.Values(signers)) {
-		signature := r.signer.Sign(r.founded.Keys[id], rules.ReceiptDomain, rules.ReceiptBody(came.Epoch, home, batch.Root))
+		signature := r.signer.Sign(r.founded.Keys[id], rules.ReceiptDomain, rules.ReceiptBody(came.Period, home, batch.Root))
 		receipt.Signatures = append(receipt.Signatures, rules.Signature{Member: id, Bytes: signature})
 	}
 	m := wire.Message{Kind: wire.Receipt, Period: came.Period, Body: receipt.Pack()}

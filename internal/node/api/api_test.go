@@ -92,7 +92,7 @@ var calls = []struct {
 	{"report", nil, "GET /v1/reports/$A", 200, `"receipts":[{"member":1,"signature":"f0"}],"inclusion":{"digests":["d1` + strings.Repeat("00", 31) + `"],"index":0,"leaves":1,"path":[],"root":"`},
 	{"no report", nil, "GET /v1/reports/$A?epoch=6", 404, "no report"},
 	{"bad epoch", nil, "GET /v1/reports/$A?epoch=-1", 400, "whole number"},
-	{"tally", nil, "GET /v1/items/$A/tally", 200, `"tally_epoch":7,"nonce":"0000000000000000","count":1,"committee":[1],"tallies":[{"member":1,"count":1,"signature":"f0"}],"holders":[3],"reports":[{"holder":3,"evidence":"b2s="}]`},
+	{"tally", nil, "GET /v1/items/$A/tally", 200, `"tally_epoch":7,"roster_version":2,"nonce":"0000000000000000","count":1,"committee":[1],"tallies":[{"member":1,"count":1,"signature":"f0"}],"holders":[3],"reports":[{"holder":3,"evidence":"b2s="}]`},
 	{"tally without a majority", nil, "GET /v1/items/$B/tally", 200, `"count":null`},
 	{"tally too old", nil, "GET /v1/items/$A/tally?epoch=1", 404, "not kept"},
 

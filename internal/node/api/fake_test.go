@@ -105,7 +105,7 @@ func (f *fake) Tally(_ context.Context, item evidence.Item, epoch uint64) (peer.
 	}
 	return peer.Tally{
 		Epoch: epoch, Committee: []roster.ID{1}, Count: 1, Majority: item == stamped(0xaa),
-		Tallies: []inquiry.SignedTally{{Member: 1, Count: 1, Signature: []byte{0xf0}}},
+		RosterVersion: 2, Tallies: []inquiry.SignedTally{{Member: 1, Count: 1, Signature: []byte{0xf0}}},
 		Reports: []evidence.Report{{Holder: 3, Evidence: []byte("ok")}},
 	}, nil
 }

@@ -6,18 +6,14 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 // A receipt's index and number of leaves are not signed, and other values lead to the same root.
-// One liar on its way changes them. The holder takes the receipt and asks for no other, and the verifier refuses it.
-func TestBugA9AReceiptThatAHolderAcceptsFailsOffline(t *testing.T) {
-	if knownbug.Open(t, "A9", `report saved, and the verifier says: no batch has a leaf`) {
-		return
-	}
+// One liar on its way changes them. A holder that takes the receipt asks for no other.
+func TestAReceiptThatAHolderAcceptsPassesOffline(t *testing.T) {
 	w, _ := versions()
 	item := rulestest.Item(1)
 	batch, home := rulestest.Must(rules.NewBatch(w.Reports(item, 2, epoch))), w.Assign(item).Home

@@ -4,20 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// A signed tally does not name its roster version. For some epochs after a change a member serves both, and under the old one it has no new reports.
+// For some epochs after a change a member serves both, and under the old one it has no new reports.
 // One liar puts the asker's question to its mates under the old version, and passes their signed zeros on as answers under the new.
-// Those count if they come before the true answers. Here the asker's links to the honest members are 300 ms slower than that to the liar.
-func TestBugA7OneLiarGetsHonestMembersToSignACountOfZero(t *testing.T) {
-	if knownbug.Open(t, "A7", `is shown to have signed a count of`) {
-		return
-	}
+// Those would count if they came before the true answers. Here the asker's links to the honest members are 300 ms slower than that to the liar.
+func TestAnOldRostersTalliesAreNotTheNewOnes(t *testing.T) {
 	const change, holders = 3, 4
 	a := newArena(t, 7, 20*time.Second) // one committee
 	a.run(time.Second)
@@ -66,5 +62,45 @@ func TestBugA7OneLiarGetsHonestMembersToSignACountOfZero(t *testing.T) {
 		if signed.Member != liar && signed.Count < holders {
 			t.Errorf("honest member %d is shown to have signed a count of %d, with %d reports saved; the tally's count is %d", signed.Member, signed.Count, holders, tally.Count)
 		}
+	}
+}
+
+// Seven peers are one committee under every roster version. A version comes late, and reaches one holder 3 s before
+// the other honest peers. One liar answers that holder's report under the new version with its receipt under the old.
+func TestAnOldRostersReceiptIsNotTheNewOnes(t *testing.T) {
+	for name, replays := range map[string]bool{"control": false, "replayed": true} {
+		t.Run(name, func(t *testing.T) {
+			const holder = 0
+			w := newTown(t, 7, 20*time.Second)
+			item := w.item(0)
+			var receipt wire.Message
+			w.tap = func(_, _ roster.ID, m wire.Message) bool {
+				if m.Kind == wire.Receipt && m.Origin != holder && !receipt.Routed {
+					receipt = m
+				}
+				return true
+			}
+			w.run(15*time.Second - w.elapsed)
+			w.save(item, holder)
+			liar, others := receipt.Origin, w.others(4, []roster.ID{holder, receipt.Origin})
+			w.run(21*time.Second - w.elapsed)
+
+			next, spreads := w.Next(2), w.elapsed+3*time.Second
+			w.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Roster || w.elapsed > spreads }
+			if err := w.peers[holder].AddRoster(next.Roster); err != nil {
+				t.Fatal(err)
+			}
+			if w.run(100 * time.Millisecond); replays {
+				receipt.Version = 2
+				w.say(liar, holder, receipt)
+			}
+			w.run(time.Second)
+			if r, _ := w.peers[holder].Report(item, 2); r.RosterVersion == 2 && r.Receipt != nil {
+				t.Error("the report is saved under version 2, which no other peer has yet")
+			}
+			w.run(6 * time.Second)
+			w.save(item, others[:3]...)
+			w.wantListed(item, others[3], 4)
+		})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -21,11 +20,8 @@ func (a *arena) logged(id roster.ID) (bytes int) {
 }
 
 // Liars hold one committee, as they do in nine rosters of ten at 1,000 peers. They answer each report with a receipt that has 65,000 digests.
-// The holder logs each. The committee need not be the report's home: any of its six will do.
-func TestBugA14ACommitteeOfLiarsFillsAHoldersDisk(t *testing.T) {
-	if knownbug.Open(t, "A14", `It keeps five epochs, which by default makes`) {
-		return
-	}
+// The committee need not be the report's home: any of its six will do.
+func TestACommitteeOfLiarsCannotFillAHoldersDisk(t *testing.T) {
 	const seconds, mailPerSecond = 10, 14 // the planned mail
 	a := newArena(t, 34, time.Minute)
 	a.liars = slices.Sorted(slices.Values(a.Layout.Members(0)))[:a.Layout.Majority(0)]
@@ -52,5 +48,21 @@ func TestBugA14ACommitteeOfLiarsFillsAHoldersDisk(t *testing.T) {
 	}
 	if grown := a.logged(holder) - before; grown > 10<<20 {
 		t.Errorf("%d s of the planned mail put %d MiB in the holder's log. It keeps five epochs, which by default makes %d GiB", seconds, grown>>20, grown/seconds*1500>>30)
+	}
+}
+
+// A liar answers a report with receipts that claim 30,000 signatures. None of those is checked, so no true receipt may wait for that.
+func TestFalseReceiptsKeepNoTrueOneWaiting(t *testing.T) {
+	w := newTown(t, 34, 20*time.Second)
+	item, holder, liars := w.item(0), w.Layout.At(1, 0), w.Layout.Members(0)[:3]
+	w.deliver(item, holder)
+	own, _ := w.peers[holder].Report(item, 1)
+	receipt := w.Receipt(own.Report)
+	receipt.Signatures = slices.Repeat(receipt.Signatures[:1], 30_000)
+	for path, liar := range liars {
+		w.say(liar, holder, wire.Message{Kind: wire.Receipt, Period: w.Period(1), Body: receipt.Pack()}.Along(path, liar, holder))
+	}
+	if !w.within(2*time.Second, func() bool { return w.saved(item, holder) }) {
+		t.Error("the report is not saved")
 	}
 }
