@@ -11,6 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -161,7 +162,8 @@ func (l *Liar) bulk(p *plot) wire.Message {
 	case choice == 0:
 		return p.message(wire.Answer, l.junk(clogBytes))
 	case choice == 1 || len(p.notes.proofs) == 0:
-		receipt := rules.Receipt{Inclusion: rules.Inclusion{Digests: make([][32]byte, clogBytes/32)}}
+		blank := rules.Signature{Bytes: make([]byte, sig.SignatureSize)}
+		receipt := rules.Receipt{Signatures: slices.Repeat([]rules.Signature{blank}, clogBytes/(1+sig.SignatureSize))}
 		return p.message(wire.Receipt, receipt.Pack())
 	case choice == 2:
 		return p.Rules.Message(oneOf(l, p.notes.proofs...), p.Epoch)
