@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/overlay"
@@ -57,10 +56,7 @@ func signDoctored(t *testing.T, doctor func(*roster.Draft)) (*founding.Network, 
 }
 
 // The next id can be up to 2^32-1, which takes 17 GB. This uses a sixteenth of that.
-func TestBugR3ADraftCannotHideANextIDThatFillsEveryNodesMemory(t *testing.T) {
-	if knownbug.Open(t, "R3", `MB to lay out, and no later version may lower its next id`) {
-		return
-	}
+func TestADraftCannotHideANextIDThatFillsEveryNodesMemory(t *testing.T) {
 	w, r, printed := signDoctored(t, func(d *roster.Draft) { d.NextID = 1 << 28 })
 	if r == nil {
 		return
@@ -75,10 +71,7 @@ func TestBugR3ADraftCannotHideANextIDThatFillsEveryNodesMemory(t *testing.T) {
 }
 
 // Each version must start after the one before, so this is the last that can ever take effect.
-func TestBugR3ADraftCannotStartInAnEpochThatNeverComes(t *testing.T) {
-	if knownbug.Open(t, "R3", `billion years was signed and accepted`) {
-		return
-	}
+func TestADraftCannotStartInAnEpochThatNeverComes(t *testing.T) {
 	_, r, printed := signDoctored(t, func(d *roster.Draft) { d.FromEpoch += 1 << 53 })
 	if r != nil {
 		t.Errorf("a version that starts in 86 billion years was signed and accepted. At %s the authorities saw:\n%s", time.Now().UTC().Format(time.RFC3339), printed)
