@@ -32,6 +32,9 @@ func describeSizes(out io.Writer, r *roster.Roster) {
 		fmt.Fprintf(out, "  %.3g%% of holders report: the odds are %.1g of missing a popular item, and %.1g of listing a rare one\n",
 			100*float64(s.RatePPM)/roster.Million, odds.MissPopular, odds.ListRareWithLiars)
 	}
+	if t := s.Chosen; t != (roster.Thresholds{}) {
+		fmt.Fprintf(out, "  later versions keep popular_ppm %d and rare_ppm %d, where 0 is the default\n", t.PopularPPM, t.RarePPM)
+	}
 	defaults := roster.DefaultSizes(n, popular, rare)
 	usual := defaults.Fields()
 	for i, f := range s.Fields() {

@@ -85,6 +85,7 @@ func (e enactment) changeSizes(changes []Change) (made []Change, err error) {
 			}
 		}
 	}
-	e.draft.Sizes, err = s.Sizes(s.peers)
+	sizes, err := s.Sizes(s.peers)
+	e.draft.Sizes = sizes.Keeping(s.peers, s.popular, s.rare)
 	return made, err
 }

@@ -64,14 +64,16 @@ func amend(p *genesis.Policy, c Change) (*genesis.Policy, error) {
 type sizing struct {
 	peers int
 	roster.Choices
+	popular, rare float64 // as chosen, even if they do not suit so many peers
 }
 
 // sizing returns that of a version of so many peers, with this one's thresholds if they suit it.
 func (b *Base) sizing(peers int) sizing {
 	s := sizing{peers: peers}
-	s.Popular, s.Rare = b.Roster.Thresholds()
-	if _, err := s.Sizes(peers); err != nil { // Thresholds that were chosen for another size must not stop the network.
-		return sizing{peers: peers}
+	s.popular, s.rare = b.Roster.Thresholds()
+	chosen := roster.Choices{Popular: s.popular, Rare: s.rare}
+	if _, err := chosen.Sizes(peers); err == nil { // Thresholds that were chosen for another size must not stop the network.
+		s.Choices = chosen
 	}
 	return s
 }
@@ -81,6 +83,7 @@ func (s sizing) with(c Change) (sizing, error) {
 	switch {
 	case c.Kind == SetThresholds:
 		s.Popular, s.Rare = c.thresholds()
+		s.popular, s.rare = s.Popular, s.Rare
 	case c.Size == "popular_ppm", c.Size == "rare_ppm":
 		return s, fmt.Errorf("to change %s, vote for %s", c.Size, SetThresholds)
 	default:
@@ -94,9 +97,7 @@ func (s sizing) with(c Change) (sizing, error) {
 func (b *Base) has(c Change) bool {
 	held := b.Roster.Sizes
 	if c.Kind == SetThresholds {
-		popular, rare := c.thresholds()
-		asked := roster.DefaultSizes(b.Roster.Len(), popular, rare)
-		return asked.PopularPPM == held.PopularPPM && asked.RarePPM == held.RarePPM
+		return roster.ThresholdsOf(c.thresholds()) == held.Thresholds(b.Roster.Len())
 	}
 	return slices.ContainsFunc(held.Fields(), func(f roster.SizeField) bool { return f.Name == c.Size && *f.Value == c.Number })
 }

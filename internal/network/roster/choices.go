@@ -53,5 +53,45 @@ func (c Choices) Sizes(n int) (Sizes, error) {
 	if err := s.Validate(n); err != nil {
 		return Sizes{}, err
 	}
-	return s, s.CheckSafe(n)
+	return s.Keeping(n, c.Popular, c.Rare), s.CheckSafe(n)
+}
+
+// Thresholds are those that the authorities have chosen. A zero follows the default.
+type Thresholds struct{ PopularPPM, RarePPM uint32 }
+
+// ThresholdsOf returns the choice that DefaultSizes makes of these shares.
+func ThresholdsOf(popular, rare float64) (t Thresholds) {
+	s := DefaultSizes(1, popular, rare)
+	if popular != 0 {
+		t.PopularPPM = uint32(s.PopularPPM)
+	}
+	if rare != 0 && (popular == 0 || s.RarePPM != DefaultSizes(1, popular, 0).RarePPM) {
+		t.RarePPM = uint32(s.RarePPM)
+	}
+	return t
+}
+
+// Thresholds returns the choice behind the sizes of n peers.
+func (s Sizes) Thresholds(n int) Thresholds {
+	if s.Chosen != (Thresholds{}) {
+		return s.Chosen
+	}
+	var popular, rare float64
+	if s.PopularPPM != DefaultSizes(n, 0, 0).PopularPPM {
+		popular = share(s.PopularPPM)
+	}
+	if s.RarePPM != DefaultSizes(n, popular, 0).RarePPM {
+		rare = share(s.RarePPM)
+	}
+	return ThresholdsOf(popular, rare)
+}
+
+// Keeping returns s such that later versions can tell these thresholds from it. They must be written
+// down if they happen to be the default for n peers, or if they do not suit n peers and s has others.
+func (s Sizes) Keeping(n int, popular, rare float64) Sizes {
+	s.Chosen = Thresholds{}
+	if chosen := ThresholdsOf(popular, rare); s.Thresholds(n) != chosen {
+		s.Chosen = chosen
+	}
+	return s
 }

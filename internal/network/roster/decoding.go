@@ -75,12 +75,17 @@ func (r *Roster) readHeader(in *reader) error {
 	if string(in.take(uint64(len(magic)))) != magic {
 		return errors.New("it does not begin as a roster does")
 	}
-	switch form := in.number(1); form {
-	case withoutPolicy:
-	case withPolicy:
-		r.Policy = readPolicy(in)
-	default:
+	form := in.number(1)
+	if form > withPolicy|withChosen {
 		return fmt.Errorf("it is of form %d, which this program does not know", form)
+	}
+	if form&withPolicy != 0 {
+		r.Policy = readPolicy(in)
+	}
+	if form&withChosen != 0 {
+		if r.Sizes.Chosen = (Thresholds{uint32(in.number(4)), uint32(in.number(4))}); r.Sizes.Chosen == (Thresholds{}) {
+			return errors.New("it names chosen thresholds, and has none")
+		}
 	}
 	r.Version = in.number(8)
 	copy(r.Previous[:], in.take(32))

@@ -17,7 +17,7 @@ type Draft struct {
 }
 
 // Next returns a draft of the version after r, to govern from that epoch. It has
-// r's members until they are changed, and r's thresholds if they are not the defaults.
+// r's members until they are changed, and the thresholds that were chosen.
 func (r *Roster) Next(fromEpoch uint64) *Draft {
 	d := r.Amend()
 	d.Version, d.FromEpoch, d.Previous, d.Sizes = r.Version+1, fromEpoch, r.digest, Sizes{}
@@ -25,15 +25,10 @@ func (r *Roster) Next(fromEpoch uint64) *Draft {
 	return d
 }
 
-// Thresholds returns those that the authorities chose for r, as for DefaultSizes: zero where it has the default.
+// Thresholds returns those that the authorities chose for r, as for DefaultSizes: zero where they left the default.
 func (r *Roster) Thresholds() (popular, rare float64) {
-	if r.Sizes.PopularPPM != DefaultSizes(r.Len(), 0, 0).PopularPPM {
-		popular = share(r.Sizes.PopularPPM)
-	}
-	if r.Sizes.RarePPM != DefaultSizes(r.Len(), popular, 0).RarePPM {
-		rare = share(r.Sizes.RarePPM)
-	}
-	return popular, rare
+	t := r.Sizes.Thresholds(r.Len())
+	return share(t.PopularPPM), share(t.RarePPM)
 }
 
 // Amend returns a draft to take r's place, for use before anyone has drawn for r.
@@ -94,7 +89,7 @@ func (d *Draft) edit(id ID, change func(position int)) error {
 func (d *Draft) Roster() (*Roster, error) {
 	h := d.Header
 	if h.Sizes == (Sizes{}) {
-		h.Sizes = DefaultSizes(d.Len(), d.Popular, d.Rare)
+		h.Sizes = DefaultSizes(d.Len(), d.Popular, d.Rare).Keeping(d.Len(), d.Popular, d.Rare)
 	}
 	return New(h, d.members)
 }

@@ -28,10 +28,10 @@ const (
 	chunkSize = 64 << 10
 )
 
-// The byte after the magic.
+// The bits of the byte after the magic.
 const (
-	withoutPolicy = iota
-	withPolicy
+	withPolicy = 1 << iota
+	withChosen
 )
 
 // New returns a roster without draws or signatures. The members may be in any order.
@@ -58,10 +58,15 @@ func New(h Header, members []Member) (*Roster, error) {
 
 // appendTo appends the part of the header that goes before the members.
 func (h Header) appendTo(b []byte) []byte {
-	if h.Policy == nil {
-		b = append(b, withoutPolicy)
-	} else {
-		b = appendPolicy(append(b, withPolicy), h.Policy)
+	form := len(b)
+	b = append(b, 0)
+	if h.Policy != nil {
+		b[form] |= withPolicy
+		b = appendPolicy(b, h.Policy)
+	}
+	if t := h.Sizes.Chosen; t != (Thresholds{}) {
+		b[form] |= withChosen
+		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, t.PopularPPM), t.RarePPM)
 	}
 	b = binary.BigEndian.AppendUint64(b, h.Version)
 	b = append(b, h.Previous[:]...)

@@ -52,6 +52,9 @@ type Sizes struct {
 
 	PlannedListings int // first listings a second, in the whole network
 	PlannedMail     int // fingerprints a second, at the mean peer
+
+	// Chosen has the authorities' thresholds where the sizes above do not show them: see Keeping.
+	Chosen Thresholds
 }
 
 // SizeField is one of the Sizes, with its name in commands and its bounds.
@@ -212,6 +215,8 @@ func (s Sizes) Validate(n int) error {
 		}
 	}
 	switch {
+	case max(s.Chosen.PopularPPM, s.Chosen.RarePPM) > Million:
+		return fmt.Errorf("the chosen thresholds, %d and %d millionths, are not shares", s.Chosen.PopularPPM, s.Chosen.RarePPM)
 	case s.CommitteeSize > n:
 		return fmt.Errorf("%d peers cannot fill a committee of %d", n, s.CommitteeSize)
 	case !s.juriesFit(n):
@@ -236,6 +241,6 @@ func (s Sizes) juriesFit(n int) bool {
 	return s.Juries*ceilDiv(int64(s.JurySize), int64(n/committees)) <= committees
 }
 
-func share(ppm int) float64 { return float64(ppm) / Million }
+func share[T int | uint32](ppm T) float64 { return float64(ppm) / Million }
 
 func ceilDiv(a, b int64) int { return int((a + b - 1) / b) }

@@ -4,15 +4,11 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // The authorities choose the thresholds of the guide's example. The network then grows, and one version has exactly 500 peers.
-func TestBugR22ChosenThresholdsAreKept(t *testing.T) {
-	if knownbug.Open(t, "R22", `peers popular_ppm is`) {
-		return
-	}
+func TestChosenThresholdsAreKept(t *testing.T) {
 	d := authoritytest.New(t, 1, 400).Roster.Next(2)
 	d.Popular, d.Rare = 0.01, 0.004
 	r, err := d.Roster()

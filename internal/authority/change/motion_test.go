@@ -1,0 +1,25 @@
+package change_test
+
+import (
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/authority/authoritytest"
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// Among 10 peers, a share of 0.1 would list an item with one report. The version has the defaults, and passes the choice on.
+func TestThresholdsOutlastAVersionThatTheyDoNotSuit(t *testing.T) {
+	w := authoritytest.New(t, 1, 50) // 0.1 is also the default for 50.
+	next := func(b change.Ballot) *roster.Roster {
+		outcome, err := w.Count(change.Bundle([]change.Ballot{w.Sign(w.Authorities[0], b)}))
+		authoritytest.Check(t, err)
+		w.Base = change.NewBase(w.Genesis, w.Network, outcome.Draft)
+		return outcome.Draft
+	}
+	next(change.Ballot{Changes: []change.Change{{Kind: change.SetThresholds, PopularPPM: 100_000}}})
+	small := next(change.Ballot{Absent: w.Roster.IDs()[10:]})
+	if popular, rare := small.Thresholds(); popular != 0.1 || rare != 0 || small.Sizes.PopularPPM != 500_000 {
+		t.Errorf("with %d peers popular_ppm is %d, and later versions keep %v and %v", small.Len(), small.Sizes.PopularPPM, popular, rare)
+	}
+}
