@@ -56,12 +56,7 @@ type Rosters interface {
 // Greet says hello, learns of other authorities from the answer, and gives the roster versions
 // that either side has to the other. So one that was signed offline reaches the services too.
 func (c *Client) Greet(ctx context.Context, hello Hello, contacts *Directory, rosters Rosters) (Answer, error) {
-	var answer Answer
-	body, _ := json.Marshal(hello) // Strings, numbers and bytes always encode.
-	data, err := c.do(ctx, http.MethodPost, HelloPath, body, MaxMessage)
-	if err == nil {
-		err = json.Unmarshal(data, &answer)
-	}
+	answer, err := c.hello(ctx, hello)
 	if err == nil {
 		err = c.fetch(ctx, contacts.genesis, rosters, answer.Latest)
 	}
@@ -78,13 +73,26 @@ func (c *Client) Greet(ctx context.Context, hello Hello, contacts *Directory, ro
 	return answer, contacts.Learn(chain.Latest(), answer.Contacts...)
 }
 
+func (c *Client) hello(ctx context.Context, hello Hello) (answer Answer, err error) {
+	body, _ := json.Marshal(hello) // Strings, numbers and bytes always encode.
+	data, err := c.do(ctx, http.MethodPost, HelloPath, body, MaxMessage)
+	if err == nil {
+		err = json.Unmarshal(data, &answer)
+	}
+	return answer, err
+}
+
 // fetch brings rosters up to a version: by differences, if the authority still keeps them.
 func (c *Client) fetch(ctx context.Context, g *genesis.Genesis, rosters Rosters, version uint64) error {
 	for version > 0 {
 		held := rosters.Chain()
 		switch {
 		case held == nil || version >= held.Latest().Version+roster.Kept:
-			return c.fetchChain(ctx, g, rosters, version)
+			chain, err := c.receiveChain(ctx, g, version)
+			if err != nil {
+				return err
+			}
+			return rosters.Merge(chain)
 		case version <= held.Latest().Version:
 			return nil
 		}
@@ -104,15 +112,15 @@ func (c *Client) fetch(ctx context.Context, g *genesis.Genesis, rosters Rosters,
 	return nil
 }
 
-func (c *Client) fetchChain(ctx context.Context, g *genesis.Genesis, rosters Rosters, version uint64) error {
+func (c *Client) receiveChain(ctx context.Context, g *genesis.Genesis, version uint64) (*roster.Chain, error) {
 	body, err := c.open(ctx, http.MethodGet, ChainPath, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer body.Close()
 	chain, err := roster.Receive(body, g, sig.NewNetwork(g.ID()), version)
 	if err != nil {
-		return fmt.Errorf("the rosters from %s: %w", c.address, err)
+		return nil, fmt.Errorf("the rosters from %s: %w", c.address, err)
 	}
-	return rosters.Merge(chain)
+	return chain, nil
 }

@@ -7,14 +7,10 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/remote"
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // Without --address, `join` puts on the roster the address that SeenAs returns. The liar can pass the others' probes on to the newcomer.
-func TestBugR14OneLiarOfFourCannotChooseANewcomersAddress(t *testing.T) {
-	if knownbug.Open(t, "R14", `three authorities see the newcomer at`) {
-		return
-	}
+func TestOneLiarOfFourCannotChooseANewcomersAddress(t *testing.T) {
 	h, key := newHall(t, 4, 4, time.Minute), authoritytest.Key("newcomer")
 	const liar, liars = 3, "203.0.113.7"
 	link, answer := change.Link{Network: h.net.ID}, remote.Answer{Latest: 1, SeenAs: liars}
@@ -30,7 +26,7 @@ func TestBugR14OneLiarOfFourCannotChooseANewcomersAddress(t *testing.T) {
 
 	folder, err := remote.Install(t.Context(), t.TempDir(), key, link)
 	check(t, err)
-	if host, _ := folder.SeenAs(t.Context(), key); host == liars {
+	if host, _ := folder.SeenAs(t.Context(), key); host != "127.0.0.1" {
 		t.Errorf("three authorities see the newcomer at 127.0.0.1, and it applies as %s", host)
 	}
 }

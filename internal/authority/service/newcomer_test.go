@@ -7,7 +7,6 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/remote"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -16,10 +15,23 @@ import (
 
 // A network began with one authority, and has had four since version 2. Only the first lies. It has not been removed, so it still has its key.
 // A newcomer's link is from an honest authority, and names all four, who all answer.
-func TestBugR13OneLiarOfFourCannotGiveANewcomerAFalseRoster(t *testing.T) {
-	if knownbug.Open(t, "R13", `in which every peer is the liar's, and knows`) {
-		return
+func TestOneLiarOfFourCannotGiveANewcomerAFalseRoster(t *testing.T) {
+	for _, tc := range []struct {
+		name   string
+		latest uint64 // of the liar's chain
+		honest int    // how many of the others run
+	}{
+		{"another version 2", 2, 3},
+		{"a history that has no version in common", 12, 3},
+		{"only version 1, to go on from later", 1, 3},
+		{"against the word of one", 2, 1},
+		{"while nobody else answers", 2, 0},
+	} {
+		t.Run(tc.name, func(t *testing.T) { lieToANewcomer(t, tc.latest, tc.honest) })
 	}
+}
+
+func lieToANewcomer(t *testing.T, latest uint64, honest int) {
 	h := newHall(t, 1, 4, time.Minute)
 	second := func(edit func(*roster.Draft)) *roster.Chain {
 		d := h.first.Next(2)
@@ -45,17 +57,32 @@ func TestBugR13OneLiarOfFourCannotGiveANewcomerAFalseRoster(t *testing.T) {
 			d.Join(c.Key, c.VoteKey, c.Address)
 		}
 	})
+	for forged.Latest().Version < latest {
+		r, err := forged.Latest().Next(forged.Latest().FromEpoch + 1).Roster()
+		check(t, err)
+		r, err = founding.SignWith(r, &h.genesis.Policy, h.net, h.keys)
+		check(t, err)
+		check(t, forged.Add(r))
+	}
+	if latest == 1 {
+		forged = h.outside.Chain()
+	}
 	link := change.Link{Network: h.net.ID, Addresses: []string{h.contacts[0].Address}}
 	for i := 1; i < 4; i++ {
 		check(t, home.WriteChain(h.folder(i), truth))
-		h.start(i)
+		if i <= honest {
+			h.start(i)
+		}
 		link.Addresses = append(link.Addresses, h.further(h.contacts[i].Address))
 	}
-	h.lie(0, forged, remote.Answer{Latest: 2, Contacts: []remote.Contact{remote.NewContact(h.net, h.keys[0], h.contacts[0].Address, time.Now())}})
+	h.lie(0, forged, remote.Answer{Latest: latest, Contacts: []remote.Contact{remote.NewContact(h.net, h.keys[0], h.contacts[0].Address, time.Now())}})
 
 	folder, err := remote.Install(t.Context(), t.TempDir(), authoritytest.Key("newcomer"), link)
-	if err == nil && folder.Roster(0).Digest() == forged.Latest().Digest() { // To refuse is right too.
-		t.Errorf("the newcomer has the liar's version 2 (%.8x), in which every peer is the liar's, and knows %d authority; three of the four have %.8x",
-			forged.Latest().Digest(), len(folder.Directory.Contacts()), truth.Latest().Digest())
+	if honest == 3 {
+		check(t, err)
+	}
+	if err == nil && folder.Roster(0).Digest() != truth.Latest().Digest() {
+		t.Errorf("the newcomer has the liar's version %d (%.8x), and knows %d authorities; three of the four have %.8x",
+			folder.Roster(0).Version, folder.Roster(0).Digest(), len(folder.Directory.Contacts()), truth.Latest().Digest())
 	}
 }

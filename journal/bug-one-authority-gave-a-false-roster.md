@@ -1,0 +1,18 @@
+# One lying authority could give a newcomer a false roster (R13)
+
+**How it showed.** A network began with one authority, and now has four, of which only the first lies. It signed another
+version 2, in which every peer was its own, and answered first. `join` took that, and stopped asking the others.
+
+**Cause.** Any chain that followed from genesis was believed, and "enough authorities" was judged by that chain's own policy.
+
+**Fix.** `remote.Install` fetches each authority's chain apart, and writes nothing until one is borne out by a quorum of the link's
+addresses. An authority bears a chain out if it is its own, or goes on from its own. If too many are silent, more than can be
+lying will do, provided that none disagrees.
+
+**What failed.** The first try looked for two versions of one number. A forged history of twelve versions has none in common
+with the true one, and a true version 1 conflicts with nothing, though the liar can go on from it later. Both are in the test.
+
+**Test.** `TestOneLiarOfFourCannotGiveANewcomerAFalseRoster` (internal/authority/service).
+
+**Cost.** A first `join` waits for the third fastest of four, not the fastest, and fails while only one of four answers.
+It could not have been admitted then in any case.
