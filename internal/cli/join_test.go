@@ -11,16 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 // The guide puts a follower's service and a member's in the same folder. So a follower
 // that is later invited runs `join` on the folder that `follow` made.
-func TestBugT2AFollowerCanJoin(t *testing.T) {
-	if knownbug.Open(t, "T2", `tallyfold join: exit status`) {
-		return
-	}
+func TestAFollowerCanJoin(t *testing.T) {
 	dir := t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -5,16 +5,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // The packaged milter is another user in the node's group. As a stamping gateway it reads
 // genesis.json and rosters/. Those files are made public whatever the umask; so must their folder be.
-func TestBugT3RostersArePublicUnderAnyUmask(t *testing.T) {
-	if knownbug.Open(t, "T3", `has mode drwx------, so the milter's user cannot read it`) {
-		return
-	}
+func TestRostersArePublicUnderAnyUmask(t *testing.T) {
 	dir := t.TempDir()
 	cmd := exec.Command("sh", "-c", "umask 077; tallyfold init --out trial --local 5 && tallyfold keygen --dir node --address 127.0.0.1:7400 && tallyfold install --dir node trial/node-0000")
 	cmd.Dir = dir
