@@ -82,11 +82,7 @@ func (q *Fair[T]) Push(from Sender, item T, bytes int) (dropped []T) {
 	if q.root.bytes == 0 && q.fewBytes <= min(fewBytes, q.maxBytes/8) {
 		return nil
 	}
-	for q.few.Len() > 0 {
-		u := q.few.Pop()
-		q.root.enter(int(u.from.Link), u.bytes).enter(u.from.Seat, u.bytes).items.Push(u.sized)
-	}
-	q.root.bytes, q.fewBytes = q.root.bytes+q.fewBytes, 0
+	q.sort()
 	for q.root.bytes > q.maxBytes {
 		link := q.root.longest()
 		seat := link.longest()
@@ -94,6 +90,15 @@ func (q *Fair[T]) Push(from Sender, item T, bytes int) (dropped []T) {
 	}
 	q.dropped += uint64(len(dropped))
 	return dropped
+}
+
+// sort gives the few items to their senders, who then take turns.
+func (q *Fair[T]) sort() {
+	for q.few.Len() > 0 {
+		u := q.few.Pop()
+		q.root.enter(int(u.from.Link), u.bytes).enter(u.from.Seat, u.bytes).items.Push(u.sized)
+	}
+	q.root.bytes, q.fewBytes = q.root.bytes+q.fewBytes, 0
 }
 
 // Pop removes the next item. There must be one. The caller then calls Charge.

@@ -201,3 +201,32 @@ func TestEveryKindThatWaitsHasOneQueue(t *testing.T) {
 		}
 	}
 }
+
+// A liar's messages are short and costly, and too few to fill the queue.
+func TestNobodyWaitsBehindAFewCostlyMessages(t *testing.T) {
+	const liar, honest, cost = 1, 2, 20 * time.Millisecond
+	s := flow.NewScheduler[roster.ID]()
+	for range 30 {
+		s.Push(wire.Summary, flow.Sender{Link: liar}, liar, flow.Overhead)
+	}
+	s.Push(wire.Summary, flow.Sender{Link: honest}, honest, flow.Overhead)
+	served := false
+	for now := time.Duration(0); now < time.Second; now += params.Tick {
+		s.Serve(now, params.TickWork, func(from roster.ID) params.Work {
+			served = served || from == honest
+			return cost
+		})
+	}
+	if !served {
+		t.Error("the honest message still waits after a second")
+	}
+}
+
+func TestABatchThatIsMarkedLoudWaitsForTheDiskToo(t *testing.T) {
+	s := flow.NewScheduler[int]()
+	s.Hold(wire.Batch, true)
+	s.Push(params.QueuedAs(wire.Message{Kind: wire.Batch, Loud: true}), flow.Sender{}, 0, 1)
+	if s.Serve(0, params.TickWork, func(int) params.Work { return params.MessageWork }) > 0 {
+		t.Error("it was served")
+	}
+}

@@ -283,3 +283,18 @@ func FuzzHandle(f *testing.F) {
 		}
 	})
 }
+
+func TestNamesStayInOrderAsTheyAreAdded(t *testing.T) {
+	n, period := newMesh(gossip.Batches, 1).nodes[0], thing(0).Period
+	var want []gossip.ID
+	for i := 0; i < 3000; i += 3 {
+		n.add(thing(i))
+		n.Dismiss(period, nameOf(thing(i+1)))
+		if want = append(want, nameOf(thing(i))); i%7 < 2 {
+			slices.SortFunc(want, func(a, b gossip.ID) int { return slices.Compare(a[:], b[:]) })
+			if !slices.Equal(n.IDs(period), want) {
+				t.Fatalf("the names are wrong after %d", len(want))
+			}
+		}
+	}
+}

@@ -7,20 +7,16 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Two liars each give an honest peer 520 short probes, with that peer as the via and a victim as the end. It carries them, unchecked,
-// in one frame. The victim holds over 1,024 short messages against that honest link: it drops the rest of the frame, and is no
-// longer level with that neighbour. Done on most of a victim's links, that keeps it stale for as long as the liars like.
+// in one frame. If the victim held over 1,024 short messages against that honest link, it would no longer be level with
+// that neighbour. Done on most of a victim's links, that would keep it stale for as long as the liars liked.
 // Empty probes do the same. These have a body, so that to drop the empty ones is not enough.
-func TestBugA1LiarsMakeHonestPeersStaleWithEmptyMessagesThatOthersCarry(t *testing.T) {
-	if knownbug.Open(t, "A1", `and the mean victim was stale for`) {
-		return
-	}
+func TestShortMessagesThatOthersCarryMakeNobodyStale(t *testing.T) {
 	const epoch = 10 * time.Second
 	for _, c := range []struct {
 		name                  string
@@ -80,5 +76,29 @@ func TestBugA1LiarsMakeHonestPeersStaleWithEmptyMessagesThatOthersCarry(t *testi
 					2*epoch, flagged, stale.Round(params.Tick), a.verdicts(item, a.honest...))
 			}
 		})
+	}
+}
+
+// An honest peer carries a liar's short probes, and after them, in the same frame, those of a holder in another seat.
+func TestWhatALinkCarriesForLiarsCrowdsOutNobodyElse(t *testing.T) {
+	a := newArena(t, 34, 10*time.Second)
+	victim, liar := a.honest[0], a.liars[0]
+	carrier := slices.DeleteFunc(a.Layout.Neighbours(victim), a.lies)[0]
+	_, liarsSeat := a.place(liar)
+	holder := a.honest[slices.IndexFunc(a.honest, func(id roster.ID) bool {
+		_, seat := a.place(id)
+		return seat != liarsSeat && id != victim && id != carrier
+	})]
+	probeFrom := func(origin roster.ID) []byte {
+		return wire.Message{Kind: wire.Probe, Period: a.Period(1), Body: make([]byte, 16)}.Along(0, origin, victim).Through(carrier).AppendTo(nil)
+	}
+	a.frame(carrier, victim, append(bytes.Repeat(probeFrom(liar), 2*params.TickShort), probeFrom(holder)...))
+	answered := false
+	a.tap = func(_, _ roster.ID, m wire.Message) bool {
+		answered = answered || m.Kind == wire.Missing && m.To == holder
+		return true
+	}
+	if !a.until(5*time.Second, func() bool { return answered }) {
+		t.Error("the holder's probe was not answered")
 	}
 }

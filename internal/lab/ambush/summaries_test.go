@@ -6,17 +6,13 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // One lying mate sends batches of reports that the member already has. The member keeps their names, and offers them to nobody.
-// Each Summary then makes it sort all those names, and is charged only for the few bytes of its answer.
-func TestBugA2OneMateFreezesAMemberWithSummaries(t *testing.T) {
-	if knownbug.Open(t, "A2", `made a tick take`) {
-		return
-	}
+// Each Summary then makes it look at all those names, and must be charged for that, though its answer has few bytes.
+func TestSummariesFreezeNoMember(t *testing.T) {
 	a := newArena(t, 7, 5*time.Minute)
 	liar := a.liars[0]
 	home, _ := a.place(liar)
