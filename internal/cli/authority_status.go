@@ -14,6 +14,8 @@ import (
 
 const cutOffWarning = "No more than a third of the peers are checking in, so the fault may be this authority's. It does not count this time as anyone's absence."
 
+const crowdedWarning = "This authority has too many connections, and is closing some. It does not count this time as anyone's absence."
+
 func newAuthorityStatus(dir *string) *cobra.Command {
 	return &cobra.Command{
 		Use:   "status",
@@ -44,6 +46,9 @@ func describeAuthority(out io.Writer, status service.Status) {
 	fmt.Fprintf(out, "The next takes %d of %d authorities, and this one votes from %s.\n", status.Quorum, len(status.Authorities), status.NextVote.UTC().Format(time.RFC3339))
 	if status.CutOff {
 		fmt.Fprintln(out, cutOffWarning)
+	}
+	if status.Crowded {
+		fmt.Fprintln(out, crowdedWarning)
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\nAUTHORITY\tLAST HEARD\tADMITTED ON ITS INVITATIONS")

@@ -118,6 +118,15 @@ func TestFullBallotsFit(t *testing.T) {
 	}
 }
 
+func TestALinkHasNothingThatAShellWouldRun(t *testing.T) {
+	for _, host := range []string{"$(id)", "`id`", "a;id", "a|id", "a&id", "a b", "a\nid", "a'", `a"`, "a>b", "a,b", "a/b", "a*", "~", "!!", "-a", "[::1%$(id)]", "[a]", "a\x1b"} {
+		link := change.Link{Addresses: []string{"a.example.org:7500", host + ":7500", "[::1]:7500"}}
+		if text := link.String(); !strings.HasPrefix(text, "tallyfold:a.example.org:7500,[::1]:7500/") {
+			t.Errorf("with the host %q, the link is %q", host, text)
+		}
+	}
+}
+
 func FuzzParseLink(f *testing.F) {
 	w := authoritytest.New(f, 1, 5)
 	link := change.Link{Addresses: []string{"a.example.org:7500", "[::1]:7500"}, Network: w.Network.ID, Invitation: w.Invite(0, "a")}

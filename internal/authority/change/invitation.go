@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,8 +74,10 @@ func pack(value any) []byte {
 }
 
 // String returns the link as one word: tallyfold:ADDRESS,.../NETWORK[/INVITATION].
+// People paste it into a shell, so it leaves out whatever is not an address.
 func (l Link) String() string {
-	text := fmt.Sprintf("%s%s/%x", linkPrefix, strings.Join(l.Addresses, ","), l.Network)
+	addresses := slices.DeleteFunc(slices.Clone(l.Addresses), func(a string) bool { return card.CheckAddress(a) != nil })
+	text := fmt.Sprintf("%s%s/%x", linkPrefix, strings.Join(addresses, ","), l.Network)
 	if l.Invitation != nil {
 		text += "/" + base64.RawURLEncoding.EncodeToString(pack(l.Invitation))
 	}

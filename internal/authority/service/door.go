@@ -4,80 +4,162 @@ import (
 	"container/list"
 	"context"
 	"crypto/tls"
+	"hash/maphash"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
+	"sync/atomic"
+
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// maxConnections is the most that are open, besides those of authorities.
-const maxConnections = 2048
+const (
+	// maxConnections is the most that are open, besides those of authorities.
+	maxConnections = 2048
+	// sources is how many lots the callers' networks are hashed into.
+	sources = 128
+	// maxRequest is the most bytes that are read from the start of one request to that of the next, unless it brings a version.
+	maxRequest = 24 << 10
+)
 
-// A door bounds the open connections. When there are too many, the one that has gone longest without
-// a request is closed, never the newest, so nobody can shut others out by holding connections open.
+// A door is a listener that bounds the open connections, and what each may send.
+//
+// Connections wait in lines: by where they come from, and by whether they have sent anything. When there are too many,
+// the longest line loses the one that has gone longest without a request. So a flood closes its own connections,
+// unless it speaks, and comes from many networks or from its victim's.
 type door struct {
-	most int
+	net.Listener
+	config *tls.Config
+	most   int
+	seed   maphash.Seed
+	// turnedAway is set whenever a caller may have been lost. It is for the reader to clear.
+	turnedAway atomic.Bool
 
-	mu     sync.Mutex
-	order  list.List // of net.Conn, the longest unused first
-	places map[net.Conn]*list.Element
-	// kept has the latest connection of each authority, which is never closed to make room.
-	kept map[[32]byte]net.Conn
+	mu      sync.Mutex
+	lines   [2 * sources]list.List // of *guest, the longest unused first; the silent, and then the others
+	waiting int                    // in all the lines
+	// kept has the latest connection of each authority, which is in no line.
+	kept map[sig.PublicKey]*guest
 }
 
-type connectionKey struct{}
+// guest is a connection, below its TLS.
+type guest struct {
+	*remote.Socket
+	door   *door
+	source int
+	spoke  atomic.Bool
 
-func newDoor(most int) *door {
-	return &door{most: most, places: map[net.Conn]*list.Element{}, kept: map[[32]byte]net.Conn{}}
+	line  *list.List // nil if it is kept or closed
+	place *list.Element
 }
 
-func (d *door) enter(ctx context.Context, c net.Conn) context.Context {
+type guestKey struct{}
+
+func newDoor(listener net.Listener, key *sig.PrivateKey, most int) *door {
+	return &door{Listener: listener, config: remote.TLS(key), most: most, seed: maphash.MakeSeed(), kept: map[sig.PublicKey]*guest{}}
+}
+
+func (d *door) Accept() (net.Conn, error) {
+	tcp, err := d.Listener.Accept()
+	if err != nil {
+		d.turnedAway.Store(true)
+		return nil, err
+	}
+	g := &guest{Socket: remote.NewSocket(tcp), door: d, source: d.sourceOf(tcp.RemoteAddr())}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.places[c] = d.order.PushBack(c)
-	for d.order.Len() > d.most {
-		oldest := d.order.Front().Value.(net.Conn)
-		d.remove(oldest)
-		oldest.(*tls.Conn).NetConn().Close() // Closing the TLS connection could wait for its peer.
+	for d.waiting >= d.most {
+		d.closeOne()
 	}
-	return context.WithValue(ctx, connectionKey{}, c)
+	d.move(g, &d.lines[g.source])
+	return tls.Server(g, d.config), nil
 }
+
+// sourceOf takes a block of addresses that one party may well have for one source.
+func (d *door) sourceOf(address net.Addr) int {
+	from, _ := netip.ParseAddrPort(address.String()) // All that are not IP are one source.
+	ip, bits := from.Addr().Unmap(), 48
+	if ip.Is4() {
+		bits = 24
+	}
+	block, _ := ip.Prefix(bits)
+	return int(maphash.Comparable(d.seed, block) % sources)
+}
+
+func (d *door) closeOne() {
+	longest := &d.lines[0]
+	for i := range d.lines {
+		if d.lines[i].Len() > longest.Len() {
+			longest = &d.lines[i]
+		}
+	}
+	g := longest.Front().Value.(*guest)
+	d.move(g, nil)
+	d.turnedAway.Store(true)
+	g.Socket.Close()
+}
+
+// move puts g at the back of a line, or in none.
+func (d *door) move(g *guest, line *list.List) {
+	if g.line != nil {
+		g.line.Remove(g.place)
+		d.waiting--
+	}
+	if g.line = line; line != nil {
+		g.place = line.PushBack(g)
+		d.waiting++
+	}
+}
+
+func withGuest(ctx context.Context, c net.Conn) context.Context {
+	return context.WithValue(ctx, guestKey{}, c.(*tls.Conn).NetConn())
+}
+
+func guestOf(r *http.Request) *guest { return r.Context().Value(guestKey{}).(*guest) }
 
 // used notes a request, and whether an authority made it.
 func (d *door) used(r *http.Request, authority bool) {
-	c := r.Context().Value(connectionKey{}).(net.Conn)
+	g := guestOf(r)
+	g.Allow(maxRequest)
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	place, open := d.places[c]
-	if !open {
+	if g.line == nil {
 		return
 	}
-	if d.order.MoveToBack(place); !authority {
+	if !authority {
+		d.move(g, g.line)
 		return
 	}
 	if earlier := d.kept[caller(r)]; earlier != nil {
-		d.places[earlier] = d.order.PushFront(earlier)
+		d.move(earlier, &d.lines[sources+earlier.source])
 	}
-	d.remove(c)
-	d.kept[caller(r)] = c
+	d.move(g, nil)
+	d.kept[caller(r)] = g
 }
 
-func (d *door) changed(c net.Conn, state http.ConnState) {
-	if state != http.StateClosed {
-		return
+func (g *guest) Read(p []byte) (int, error) {
+	n, err := g.Socket.Read(p)
+	if d := g.door; n > 0 && !g.spoke.Swap(true) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		if g.line != nil {
+			d.move(g, &d.lines[sources+g.source])
+		}
 	}
+	return n, err
+}
+
+func (g *guest) Close() error {
+	d := g.door
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.remove(c)
+	d.move(g, nil)
 	for key, kept := range d.kept {
-		if kept == c {
+		if kept == g {
 			delete(d.kept, key)
 		}
 	}
-}
-
-func (d *door) remove(c net.Conn) {
-	if place, ok := d.places[c]; ok {
-		d.order.Remove(place)
-		delete(d.places, c)
-	}
+	return g.Socket.Close()
 }

@@ -2,11 +2,9 @@ package service
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -24,8 +22,15 @@ const (
 	statusPath  = "/v1/status" // only with the authority's own key
 )
 
+// A version's signatures come last, so it is held whole before it is known to be true. Of those
+// over smallVersion bytes, only maxUploads may be on their way at once, and one from each member.
+const (
+	smallVersion = 16 << 10
+	maxUploads   = 32
+)
+
 // serve answers until ctx is done.
-func (s *service) serve(ctx context.Context, listener net.Listener) error {
+func (s *service) serve(ctx context.Context) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+remote.HelloPath, s.hello)
 	mux.HandleFunc("GET "+remote.GenesisPath, func(w http.ResponseWriter, _ *http.Request) { w.Write(s.Genesis.Encode()) })
@@ -35,19 +40,18 @@ func (s *service) serve(ctx context.Context, listener net.Listener) error {
 	mux.HandleFunc("GET "+councilPath+"{version}", s.forAuthorities(s.giveState))
 	mux.HandleFunc("GET "+recordsPath+"{version}", s.forAuthorities(s.giveRecord))
 	mux.HandleFunc("GET "+statusPath, s.giveStatus)
-	door := newDoor(maxConnections)
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			door.used(r, s.isAuthority(caller(r)))
+			s.door.used(r, s.isAuthority(caller(r)))
 			mux.ServeHTTP(w, r)
 		}),
-		ConnContext: door.enter, ConnState: door.changed,
+		ConnContext:       withGuest,
 		ReadHeaderTimeout: remote.Timeout, ReadTimeout: 4 * remote.Timeout, WriteTimeout: remote.TransferTimeout,
 		IdleTimeout: remote.Timeout + 2*s.poll, MaxHeaderBytes: 4 << 10,
 		ErrorLog: slog.NewLogLogger(s.log.Handler(), slog.LevelDebug), // Strangers could fill the log.
 	}
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.Serve(tls.NewListener(listener, remote.TLS(s.key))); !errors.Is(err, http.ErrServerClosed) {
+	if err := server.Serve(s.door); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -106,6 +110,14 @@ func (s *service) takeVersion(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this is only for members", http.StatusForbidden)
 		return
 	}
+	if r.ContentLength < 0 || r.ContentLength > smallVersion {
+		if !s.beginUpload(caller(r)) {
+			http.Error(w, "too many large versions are on their way; try again later", http.StatusTooManyRequests)
+			return
+		}
+		defer s.endUpload(caller(r))
+		guestOf(r).Allow(2 * roster.MaxDifference) // With room for the framing.
+	}
 	difference, err := io.ReadAll(http.MaxBytesReader(w, r.Body, roster.MaxDifference))
 	var next *roster.Roster
 	if err == nil {
@@ -117,6 +129,22 @@ func (s *service) takeVersion(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusConflict)
 	}
+}
+
+func (s *service) beginUpload(from sig.PublicKey) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.uploading[from] || len(s.uploading) == maxUploads {
+		return false
+	}
+	s.uploading[from] = true
+	return true
+}
+
+func (s *service) endUpload(from sig.PublicKey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.uploading, from)
 }
 
 // giveState answers 404 if it has nothing new on that version.

@@ -22,6 +22,7 @@ type Status struct {
 	NextVote time.Time
 	Quorum   int
 	CutOff   bool // it hears too few peers to judge any absent
+	Crowded  bool // it is closing connections, and so judges none absent either
 
 	Authorities []Colleague
 	Motions     []change.Change
@@ -79,7 +80,7 @@ func (s *service) status(now time.Time) Status {
 		return Status{}
 	}
 	r, absence := s.base.Roster, s.config.Absence.Duration
-	status := Status{Version: r.Version, Peers: r.Len(), NextVote: s.nextVote(s.applicantWaits), Quorum: change.Quorum(s.base.Policy), CutOff: s.attendance.CutOff(absence)}
+	status := Status{Version: r.Version, Peers: r.Len(), NextVote: s.nextVote(s.applicantWaits), Quorum: change.Quorum(s.base.Policy), CutOff: s.attendance.CutOff(absence), Crowded: s.crowded}
 	s.heardAt[s.key.Public()] = now
 	for _, key := range s.base.Policy.Authorities {
 		status.Authorities = append(status.Authorities, Colleague{key, s.heardAt[key], s.registry.Admitted(key)})

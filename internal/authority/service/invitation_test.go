@@ -9,7 +9,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/remote"
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // invitationAfter has authority 3 of four tell authority 0 of a new address, and returns what `authority invite` then prints at authority 0.
@@ -25,10 +24,7 @@ func invitationAfter(t *testing.T, address string) string {
 	return link.String()
 }
 
-func TestBugR4OneAuthorityCannotSpoilTheOthersInvitations(t *testing.T) {
-	if knownbug.Open(t, "R4", `and join says: that is not a whole invitation or link`) {
-		return
-	}
+func TestOneAuthorityCannotSpoilTheOthersInvitations(t *testing.T) {
 	text := invitationAfter(t, "a/b.example.org:7500")
 	if _, err := change.ParseLink(text); err != nil {
 		t.Errorf("an honest authority prints the invitation %.100s..., and join says: %v", text, err)
@@ -36,10 +32,7 @@ func TestBugR4OneAuthorityCannotSpoilTheOthersInvitations(t *testing.T) {
 }
 
 // The volunteer pastes the invitation after `sudo tallyfold join`, as the guide says.
-func TestBugR4OneAuthorityCannotPutACommandInTheOthersInvitations(t *testing.T) {
-	if knownbug.Open(t, "R4", `an honest authority prints the invitation tallyfold`) {
-		return
-	}
+func TestOneAuthorityCannotPutACommandInTheOthersInvitations(t *testing.T) {
 	text, dir := invitationAfter(t, "$(touch${IFS}ran)d.example.org:7500"), t.TempDir()
 	shell := exec.Command("sh", "-c", "true join "+text)
 	shell.Dir = dir

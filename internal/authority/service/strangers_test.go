@@ -15,15 +15,13 @@ import (
 
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/remote"
-	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
-// A stranger shows a client certificate of 250 kB that is all empty URIs. The authority parses it, and
-// keeps the result for as long as the connection is open. It allows 2,048 connections.
-func TestBugR2AStrangersCertificateCostsLittleMemory(t *testing.T) {
-	if knownbug.Open(t, "R2", `MB for each of a stranger's connections`) {
-		return
-	}
+// A stranger shows a client certificate of 250 kB that is all empty URIs. Parsed, it takes 19 MB
+// for as long as the connection is open. An authority allows 2,048 connections.
+func TestAStrangersCertificateCostsLittleMemory(t *testing.T) {
 	const connections = 32
 	h, key := newHall(t, 1, 1, time.Minute), authoritytest.Key("stranger")
 	h.start(0)
@@ -52,5 +50,44 @@ func TestBugR2AStrangersCertificateCostsLittleMemory(t *testing.T) {
 	if all := each * maxConnections; all > 1<<30 {
 		t.Errorf("for %d kB sent, the authority keeps %d MB for each of a stranger's connections: %d GB for the %d that it allows",
 			len(der)/1000, each/1e6, all/1e9, maxConnections)
+	}
+}
+
+// A lying member begins to send the largest version on many connections, and never ends.
+func TestAMembersUploadsCostLittleMemory(t *testing.T) {
+	const connections = 64
+	h := newHall(t, 1, 1, time.Minute)
+	h.start(0)
+	before := liveHeap()
+	for range connections {
+		c, err := tls.Dial("tcp", h.contacts[0].Address, remote.TLS(h.peers[0]))
+		check(t, err)
+		defer c.NetConn().Close()
+		c.SetDeadline(time.Now().Add(time.Second)) // Not to read it is right.
+		fmt.Fprintf(c, "POST %s HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n", remote.VersionsPath, roster.MaxDifference)
+		c.Write(make([]byte, roster.MaxDifference-1))
+	}
+	time.Sleep(time.Second)
+	if all := (liveHeap() - before) / connections * maxConnections; all > 1<<30 {
+		t.Errorf("one member can make the authority keep %d MB", all/1e6)
+	}
+}
+
+func TestALargeVersionReachesAService(t *testing.T) {
+	h := newHall(t, 1, 1, time.Minute)
+	h.start(0)
+	draft := h.first.Next(2)
+	for i := range 5000 {
+		c := authoritytest.Card(i)
+		draft.Join(c.Key, c.VoteKey, c.Address)
+	}
+	second, err := draft.Roster()
+	check(t, err)
+	second, err = founding.SignWith(second, &h.genesis.Policy, h.net, h.keys)
+	check(t, err)
+	check(t, h.outside.AddRoster(second))
+	h.hello(0, h.peers[0], remote.Hello{})
+	if h.latest(0).Version != 2 {
+		t.Error("the service did not take it")
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Of 300 peers 100 lie. For three days the authorities are cut off from all honest peers but one. The liars can still reach them.
-func TestBugR16ACutDoesNotHandTheRosterToTheLiars(t *testing.T) {
+func TestACutDoesNotHandTheRosterToTheLiars(t *testing.T) {
 	if knownbug.Open(t, "R16", `with no operator asked, the next version has`) {
 		return
 	}

@@ -1,6 +1,6 @@
 package service
 
-// This file has what the bug_r*_test.go files share: real services on loopback, any number of them.
+// This file has what many of the tests share: real services on loopback, any number of them.
 
 import (
 	"context"
