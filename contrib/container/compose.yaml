@@ -5,6 +5,11 @@
 # Or a member, and the milter:
 #   docker compose run --rm member join INVITATION --dir /data/node --no-run
 #   docker compose --profile member up -d
+# In a network of stamps, the default, a member's mail counts only if it is a gateway too. Make a source with
+# the network's ticket secret (user 65532 must be able to read it),
+# have the authorities add its card.json, and start its milter instead:
+#   docker compose run --rm -v "$PWD/ticket.secret:/ticket.secret:ro" member keygen --dir /data/source --role source --ticket-secret /ticket.secret
+#   docker compose --profile gateway up -d
 #
 # They share the host's network, so every address is as in the guide: the API on
 # 127.0.0.1:7401, the milter on 127.0.0.1:7402, and a member's links on port 7400.
@@ -28,7 +33,7 @@ services:
 
   member:
     <<: *common
-    profiles: [member]
+    profiles: [member, gateway]
     command: [run, --dir, /data/node]
     volumes: ["data:/data"]
 
@@ -36,6 +41,12 @@ services:
     <<: *common
     profiles: [follower, member]
     command: [milter]
+
+  gateway:
+    <<: *common
+    profiles: [gateway]
+    command: [milter, --dir, /data/node, --source, /data/source]
+    volumes: ["data:/data:ro"]
 
 volumes:
   data: # A member's keys are here: back it up.

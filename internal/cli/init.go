@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,15 @@ import (
 
 // portsApart leaves each node of a trial network room for its milter and its other ports.
 const portsApart = 10
+
+// schemeChoice says what each scheme gives and costs.
+const schemeChoice = `  stamp  A delivery counts once a source, a mail gateway that the network trusts, has signed it.
+         Lying members cannot list a message that was not delivered, so a listing may refuse mail.
+         But any source can list anything, and mail that passes no source is not counted.
+         Each gateway runs "tallyfold keygen --dir source --role source", and sends its card too.
+  claim  A member's own word counts, so nobody needs to be trusted with a key.
+         But as many liars as a listing takes, 4 among 1,000, can list anything: a listing is only advice.
+         Choose it with --schemes claim.`
 
 type initOptions struct {
 	out         string
@@ -44,17 +54,20 @@ func newInit() *cobra.Command {
 sign. It needs no private key, and all that it writes is public. Peers are numbered
 from 0 in the order of their cards.
 
-With --local it makes up all the keys instead, and writes folders that are ready to
-run on this machine.`,
+With --local it makes up all the keys instead, a source's too, and writes folders that
+are ready to run on this machine.
+
+The network accepts stamps, unless --schemes says otherwise.
+
+` + schemeChoice,
 		Example: "  tallyfold init --out network cards/*.json\n  tallyfold init --out trial --local 16 --epoch 10s",
 		RunE:    func(cmd *cobra.Command, cards []string) error { return o.run(cmd.OutOrStdout(), cards) },
 	}
 	requireString(cmd, &o.out, "out", "the folder to write, which must be empty or absent")
 	flags := cmd.Flags()
-	defaults := genesis.Defaults()
-	flags.DurationVar(&o.epoch, "epoch", defaults.Epoch, "the length of an epoch")
+	flags.DurationVar(&o.epoch, "epoch", genesis.Defaults().Epoch, "the length of an epoch")
 	sizeFlags(cmd, &o.sizes)
-	flags.StringSliceVar(&o.schemes, "schemes", defaults.Schemes, "the evidence to accept, the default first: claim, stamp")
+	flags.StringSliceVar(&o.schemes, "schemes", []string{"stamp"}, "the evidence to accept: stamp, claim or both; a call that names none means the first")
 	flags.IntVar(&o.quorum, "quorum", 0, "how many authorities must sign a roster (default: 2 of 3, 3 of 4, 4 of 5 or 6, 5 of 7, and so on)")
 	flags.IntVar(&o.local, "local", 0, "make a trial network of this many nodes on loopback")
 	flags.IntVar(&o.port, "port", 7400, "with --local, the first port; nodes are ten apart")
@@ -99,6 +112,9 @@ func (o initOptions) foundLocal(out io.Writer) error {
 	}
 	describeNetwork(out, w.Genesis, w.Roster)
 	fmt.Fprintf(out, "\nNext: for node in %s; do tallyfold run --dir $node 2>$node/log & done\n", filepath.Join(o.out, "node-*"))
+	if slices.Contains(o.schemes, "stamp") {
+		fmt.Fprintf(out, "Mail counts once it is stamped: tallyfold milter --dir %s --source %s\n", home.NodeDir(o.out, 0), home.SourceDir(o.out))
+	}
 	return nil
 }
 
@@ -121,6 +137,9 @@ func (o initOptions) foundFromCards(out io.Writer, paths []string) error {
 			return errors.New("the sources have different ticket secrets; one keeps its own, and the others make new keys with `tallyfold keygen --role source --ticket-secret FILE`")
 		}
 		g.Sources = append(g.Sources, c.Key)
+	}
+	if slices.Contains(g.Schemes, "stamp") && len(g.Sources) == 0 {
+		return errors.New("a network of stamps needs a source, and none of these cards is a source's. Choose what counts as evidence:\n\n" + schemeChoice)
 	}
 	var services []remote.Contact
 	for _, c := range cards[card.Authority] {
@@ -173,4 +192,7 @@ func describeNetwork(out io.Writer, g *genesis.Genesis, r *roster.Roster) {
 	describeSizes(out, r)
 	p := r.PolicyUnder(g)
 	fmt.Fprintf(out, "  epochs of %v; schemes %v; sources of stamps: %d; rosters need %d of %d authorities\n", g.Epoch, p.Schemes, len(p.ActiveSources()), p.Quorum, len(p.Authorities))
+	if slices.Contains(p.Schemes, "claim") {
+		fmt.Fprintf(out, "  any %d members can list any claim, so such a listing is only advice\n", r.Sizes.Need)
+	}
 }

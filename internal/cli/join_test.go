@@ -64,7 +64,7 @@ func TestAFollowerCanJoin(t *testing.T) {
 	// One authority and five founders, of which one runs.
 	address := free()
 	run("keygen", "--dir", "authority", "--role", "authority", "--address", address, "--listen", address)
-	found := []string{"init", "--out", "network", "--epoch", "2s", "authority/card.json"}
+	found := []string{"init", "--out", "network", "--epoch", "2s", "--schemes", "claim", "authority/card.json"}
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		address = free()
 		run("keygen", "--dir", name, "--address", address, "--listen", address, "--api", free())

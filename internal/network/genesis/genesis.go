@@ -20,7 +20,8 @@ type Genesis struct {
 	FirstRoster [32]byte // digest of roster 1's member list
 }
 
-// Defaults returns the usual parameters. The caller adds Start, the keys, Quorum and FirstRoster.
+// Defaults returns parameters that need no source, and so accept claims, for tests and the lab.
+// The caller adds Start, the keys, Quorum and FirstRoster.
 func Defaults() *Genesis {
 	return &Genesis{Epoch: 5 * time.Minute, Policy: Policy{Schemes: []string{"claim"}}}
 }

@@ -1,0 +1,21 @@
+# The default network let four liars list anything (P8, N20, N21)
+
+**Narrowed. What remains cannot be fixed.**
+
+**How it showed.** On real processes with claims, over 11,000 items were listed that nobody had been sent. With stamps, a newsletter
+that one honest peer had was listed once three liars had mailed it to themselves. The brief says "whatever the bad peers send".
+
+**Cause of the first.** `init` made a network of claims unless told otherwise.
+
+**Fix.** It makes one of stamps. With no source it stops, and says what each scheme gives and costs. The guide founds and rehearses
+a network of stamps, and its ten-minute trial names `claim`. Test: `TestScripts/schemes` (internal/cli).
+
+**Why the rest is impossible.** Let T be the honest holders that a listing may take. Take two runs. In the first, a set S of T honest peers
+holds an item, and a third of the peers lie by silence; promise 1 demands a listing. In the second, the peers of S lie, run the honest program as if they held it,
+and nobody else does. Each other peer receives the same bytes in both, so it lists the item in both, and no honest peer holds it.
+With claims they need nothing to do that (N20). With stamps they must really be delivered the item, which they can
+arrange by mailing it to themselves through the gateways (N21). Only knowing who lies would tell the runs apart.
+
+**Test, expected to fail.** `TestLiarsCannotListWhatHardlyAnyHonestPeerHolds` (internal/lab/ambush), under each scheme.
+
+**Cost.** Founders must choose gateways to trust, or name `claim`. In a network of stamps a relay with no source key counts no mail.
