@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -26,7 +27,7 @@ func newVerify() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			shown, err := verify.New(g, chain).File(data)
+			shown, err := verify.New(g, chain, time.Now()).File(data)
 			if err != nil {
 				return fmt.Errorf("%s is not valid: %w", args[0], err)
 			}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -29,11 +30,12 @@ type Verifier struct {
 	genesis *genesis.Genesis
 	network *sig.Network
 	rosters *roster.Chain
+	now     time.Time
 }
 
-// New takes the rosters' signatures as checked.
-func New(g *genesis.Genesis, rosters *roster.Chain) Verifier {
-	return Verifier{g, sig.NewNetwork(g.ID()), rosters}
+// New takes the rosters' signatures as checked. It accepts no certificate from later than now.
+func New(g *genesis.Genesis, rosters *roster.Chain, now time.Time) Verifier {
+	return Verifier{g, sig.NewNetwork(g.ID()), rosters, now}
 }
 
 // File checks a certificate or a saved report, in JSON, and returns in words what it shows.
