@@ -48,3 +48,21 @@ func TestAThirdCannotForgeACertificateWithAJuryOfTheFuture(t *testing.T) {
 		t.Errorf("nothing but its date should be wrong with the certificate: %v", err)
 	}
 }
+
+// Version 2 drops one juror, or gives it a new key. From then on its old key may be anyone's, and makes no majority.
+func TestAVoteCountsOnlyWhileItsKeyIsOnTheRoster(t *testing.T) {
+	first, _ := versions()
+	juror, stranger := first.Juries(secondFrom)[0].Jurors[0], sig.FromSeed([32]byte{1})
+	for name, change := range map[string]func(*roster.Draft) error{
+		"it left":          func(d *roster.Draft) error { return d.Leave(juror) },
+		"it has a new key": func(d *roster.Draft) error { return d.Rekey(juror, stranger.Public(), sig.VoteKey{1}) },
+	} {
+		second := first.Next(secondFrom, func(d *roster.Draft) { rulestest.Must(0, change(d)) })
+		v := verify.New(first.Genesis, rulestest.Must(roster.NewChain(first.Genesis, first.Network, first.Roster, second.Roster)), first.Genesis.StartOf(secondFrom))
+		for votes, valid := range map[int]bool{8: false, 9: true} {
+			if _, err := v.File(rulestest.Must(json.Marshal(certificate(first, secondFrom, votes)))); (err == nil) != valid {
+				t.Errorf("%s, and is one of %d voters of 15: %v", name, votes, err)
+			}
+		}
+	}
+}

@@ -3,19 +3,20 @@ package peer_test
 import (
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
-// Version 2 drops most of version 1's members, and has one liar. It has been at work for six epochs, and the old juries have
-// retired. Those who were dropped, or whoever now has their keys, sign an item that nobody has received.
+// Version 2 drops most of version 1's members, and has one liar. It is at work.
+// Those who were dropped, or whoever now has their keys, sign an item that nobody has received.
 // The liar hands that update in, and so does one of them if it is still let in.
-func TestBugA13FormerMembersListAnything(t *testing.T) {
-	if knownbug.Open(t, "A13", `have listed a stamped item with`) {
-		return
-	}
+func TestFormerMembersCannotListAnything(t *testing.T) {
+	t.Run("once their juries have retired", func(t *testing.T) { signAsFormerMembers(t, 6) })
+	t.Run("while those still sit", func(t *testing.T) { signAsFormerMembers(t, 0) })
+}
+
+func signAsFormerMembers(t *testing.T, epochsLater uint64) {
 	const change, stay = 2, 8
 	first := rulestest.New(17, func(s *roster.Sizes) { s.CommitteeSize, s.Paths = 8, 8 })
 	second := first.Next(change, func(d *roster.Draft) {
@@ -29,7 +30,7 @@ func TestBugA13FormerMembersListAnything(t *testing.T) {
 		check(t, n.AddRoster(second.Roster))
 	}
 	members := c.nodes[:stay]
-	for c.wall.Before(first.Genesis.StartOf(change + 6)) {
+	for c.wall.Before(first.Genesis.StartOf(change + epochsLater)) {
 		check(t, c.tick())
 	}
 	check(t, c.until(members, c.fresh))
@@ -59,4 +60,5 @@ func TestBugA13FormerMembersListAnything(t *testing.T) {
 	if e, listed := members[stay-1].List().Lookup(entry.Item); listed {
 		t.Errorf("in epoch %d, %d peers that left in epoch %d have listed a stamped item with %d holders; it has none", p.Epoch, len(votes), change, e.Count)
 	}
+	check(t, c.until(members, c.fresh))
 }

@@ -4,19 +4,16 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 // A source's key is stolen, and version 2 retires it. Two epochs after that took effect, the thief stamps a new item for four peers
 // that never had it. One liar shows the proof to version 1's jury, which still sits, and judges by version 1's sources. Every vote is honest.
-func TestBugA18ARetiredSourceStillListsNewItems(t *testing.T) {
-	if knownbug.Open(t, "A18", `and that nobody has, the honest peers say map`) {
-		return
-	}
+func TestARetiredSourceListsNoNewItems(t *testing.T) {
 	const change = 3
 	a := newArena(t, 34, 20*time.Second)
 	next := a.Next(change, func(d *roster.Draft) {
@@ -41,5 +38,36 @@ func TestBugA18ARetiredSourceStillListsNewItems(t *testing.T) {
 	a.run(5 * time.Second)
 	if got := a.verdicts(proof.Item, a.honest...); got["popular"] > 0 {
 		t.Errorf("the source was retired from epoch %d. Of an item that it stamped in epoch %d, and that nobody has, the honest peers say %v", change, a.epoch(), got)
+	}
+}
+
+// Version 2 expels four liars. They claim a new item afterwards, and a fifth shows that to version 1's jury.
+// That jury must still finish its own work: it lists what the same four claimed while they were members.
+func TestExpelledMembersClaimsListNothing(t *testing.T) {
+	const change = 3
+	a := newArena(t, 34, 20*time.Second)
+	expelled := a.liars[1:5]
+	next := a.Next(change, func(d *roster.Draft) {
+		for _, id := range expelled {
+			rulestest.Must(0, d.Leave(id))
+		}
+	})
+	for _, p := range a.peers {
+		rulestest.Must(0, p.AddRoster(next.Roster))
+	}
+	a.until(time.Hour, func() bool { return a.epoch() == change })
+	a.run(a.Genesis.Epoch / 4)
+
+	for _, dated := range []uint64{change - 1, change} {
+		proof := rules.Proof{Item: a.item(evidence.Claim), CountedIn: change}
+		for _, holder := range expelled {
+			proof.Reports = append(proof.Reports, a.Report(proof.Item, holder, dated))
+		}
+		a.say(a.liars[0], a.Message(proof, change), a.honest...)
+		a.run(5 * time.Second)
+		want := map[bool]string{true: "popular", false: "not_popular"}[dated < change]
+		if got := a.verdicts(proof.Item, a.honest...); got[want] < len(a.honest) {
+			t.Errorf("four peers left in epoch %d. Of an item that they claimed in epoch %d, the honest peers say %v", change, dated, got)
+		}
 	}
 }

@@ -1,0 +1,28 @@
+package follower
+
+import (
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+// Version 2 has dropped a juror, whose vote completes an update of version 1. If one host has that, it is a forgery, and
+// does no harm. If all have it, they took it before they had version 2, and the follower must not deny what it lists.
+func TestAFormerMembersVoteListsNothing(t *testing.T) {
+	for _, hosts := range []int{1, 9} {
+		w := newWorld(t, 9)
+		first, epoch := w.network, w.network.Genesis.EpochAt(w.clock.Wall)
+		w.network = first.Next(epoch, func(d *roster.Draft) { rulestest.Must(0, d.Leave(first.Juries(epoch)[0].Jurors[0])) })
+		rulestest.Must(0, w.AddRoster(w.network.Roster))
+		w.give(first.UpdateBy(first.Proposal(w.clock.Wall, rules.Entry{Item: rulestest.Item(1), Count: 9, CountedIn: epoch}), 5), w.members[:hosts]...)
+		w.pass(15 * time.Second)
+		for range 500 {
+			if w.tick(); w.lists(1) || w.stale() != (hosts > 1) || w.bans > 0 {
+				t.Fatalf("%d hosts have the update. Listed: %v; stale: %v; bans: %d", hosts, w.lists(1), w.stale(), w.bans)
+			}
+		}
+	}
+}
