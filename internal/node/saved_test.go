@@ -5,15 +5,11 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // ?wait=saved answers "when a majority of each committee has given receipts" (docs/api.md). A delivery in the
 // next epoch makes a new report, which counts for one epoch longer. It needs receipts of its own.
-func TestBugD1ARepeatInTheNextEpochIsNotSavedWithoutReceipts(t *testing.T) {
-	if knownbug.Open(t, "D1", `with all other peers down, the delivery of epoch`) {
-		return
-	}
+func TestARepeatInTheNextEpochIsNotSavedWithoutReceipts(t *testing.T) {
 	tr := newTrial(t, 12*time.Second, 0)
 	tr.start(0, 1, 2, 3, 4)
 	tr.awaitReady(0, 1, 2, 3, 4)

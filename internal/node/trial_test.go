@@ -1,6 +1,6 @@
 package node
 
-// This file has what the tests in bug_d*_test.go share: a network of real nodes on loopback, in this process.
+// This file has what the tests of whole nodes share: a network of real nodes on loopback, in this process.
 
 import (
 	"context"

@@ -14,7 +14,6 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/api"
@@ -38,10 +37,7 @@ func (n townNode) AwaitDurable(context.Context, peer.Mark) error {
 
 // A relay had a message in epoch 1, and has it again in epoch 2, when it is cut off from every other peer.
 // Only the new report counts in epoch 3, and no member has it.
-func TestBugS13WaitSavedWaitsForThisReport(t *testing.T) {
-	if knownbug.Open(t, "S13", `for a new observation of epoch`) {
-		return
-	}
+func TestWaitSavedWaitsForThisReport(t *testing.T) {
 	w := newTown(t, 7, 20*time.Second)
 	item := w.item(0)
 	w.save(item, 0)
