@@ -30,8 +30,9 @@ const (
 	MaxGuests           = 64
 	maxGuestsPerAddress = 8
 
-	// guestBytesPerSecond is the budget. A frame from a guest, and a handshake, cost it extra.
+	// guestBytesPerSecond is the budget. A frame from a guest, a handshake and each read cost it extra.
 	guestBytesPerSecond = 1 << 20
+	guestReadCost       = 128
 	guestFrameCost      = 1 << 10
 	guestHandshakeCost  = 16 << 10
 	// maxGuestFrameBytes is many times a follower's longest request.
@@ -47,6 +48,7 @@ const (
 type guests struct {
 	budget *rate.Limiter
 	files  func(io.Writer) error
+	visit  time.Duration
 
 	mu     sync.Mutex
 	places [MaxGuests]*guest
@@ -76,6 +78,7 @@ func (m *Mesh) host(tcp net.Conn, greeting string) {
 	}
 	defer m.guests.leave(g)
 	context.AfterFunc(g.ctx, func() { tcp.Close() })
+	defer time.AfterFunc(m.guests.visit, g.cancel).Stop()
 	if m.guests.budget.WaitN(g.ctx, guestHandshakeCost) != nil {
 		return
 	}
@@ -90,17 +93,17 @@ func (m *Mesh) host(tcp net.Conn, greeting string) {
 		_, err := m.checkHello(hello)
 		return nil, err
 	}
-	secure := tls.Server(conn, config)
-	defer time.AfterFunc(guestVisit, g.cancel).Stop()
+	screen := &screened{paced: conn}
+	secure := tls.Server(screen, config)
 	handshaking, cancel := context.WithTimeout(g.ctx, handshakeTimeout)
 	defer cancel()
 	if secure.HandshakeContext(handshaking) == nil {
 		m.workers.Go(func() { m.guests.write(g, secure) })
-		m.guests.read(g, secure)
+		m.guests.read(g, readerFunc(func(p []byte) (int, error) { return screen.records.take(secure, p) }))
 	}
 }
 
-// guestVisit is when a follower must give its place up. Followers move on sooner by themselves, if they can.
+// guestVisit is when a guest must give its place up. Followers move on sooner by themselves, if they can.
 const guestVisit = time.Hour
 
 // seat returns nil if there is no room.
@@ -277,7 +280,7 @@ func (p paced) Read(into []byte) (int, error) {
 	p.SetReadDeadline(time.Now().Add(silenceTimeout))
 	n, err := p.Conn.Read(into[:min(len(into), sentRecordBytes)])
 	if err == nil {
-		err = p.budget.WaitN(p.ctx, n)
+		err = p.budget.WaitN(p.ctx, n+guestReadCost)
 	}
 	return n, err
 }
@@ -293,6 +296,14 @@ func (p paced) Write(data []byte) (written int, err error) {
 	}
 	return written, err
 }
+
+// screened is a follower's connection, under TLS.
+type screened struct {
+	paced
+	records records
+}
+
+func (s *screened) Read(into []byte) (int, error) { return s.records.give(s.paced.Read, into) }
 
 // FetchFiles asks the member at an address for its network's public files, and gives the stream to read.
 // Nothing vouches for that stream: the caller must check what it holds.

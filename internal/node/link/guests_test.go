@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"io"
 	"net/netip"
 	"testing"
 	"time"
@@ -101,5 +102,25 @@ func TestLinksSpeakTheNewestCommonProtocol(t *testing.T) {
 	b.awaitDrops(one, errProtocol, 1)
 	if one.up[3] || two.downs > 0 {
 		t.Errorf("the old link is up: %v; the new one fell %d times", one.up[3], two.downs)
+	}
+}
+
+func TestAGuestThatFetchesFilesMustLeaveInTimeToo(t *testing.T) {
+	t.Parallel()
+	b := &bed{T: t}
+	one := b.start(1).knows()
+	one.guests.visit = 200 * time.Millisecond
+	one.guests.files = func(w io.Writer) (err error) {
+		for err == nil {
+			_, err = w.Write(make([]byte, 1<<10))
+		}
+		return err
+	}
+	b.poll(one)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	FetchFiles(ctx, one.Addr().String(), func(r io.Reader) error { _, err := io.Copy(io.Discard, r); return err })
+	if ctx.Err() != nil {
+		t.Error("it still has its place")
 	}
 }

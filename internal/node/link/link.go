@@ -131,7 +131,7 @@ const (
 	errHandshake                // no knock, not TLS 1.3, or given up halfway
 	errBusy                     // it did not knock in time, or a later knock has the neighbour's turn
 	errDuplicate                // the neighbour has another connection
-	errMalformed                // a frame over MaxFrameBytes, or a bad TLS record
+	errMalformed                // a frame over MaxFrameBytes, or a TLS record that is bad or has no data
 	errSlowReader               // over MaxQueuedBytes
 	errReset                    // by our caller
 	errProtocol                 // no version in common

@@ -98,7 +98,7 @@ func (m *Mesh) adopt(n *neighbour, c *conn) {
 		m.drop(n, err)
 		return
 	}
-	m.markDue(n) // The handshake may have read past its own end.
+	m.markDue(n) // Something may have come since the handshake.
 	m.send(n, signalHere, nil)
 }
 

@@ -18,18 +18,14 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // "A neighbour can [...] take only its share of a Poll" (link.go), and "each of 21 lying neighbours can make a
 // tick read 256 KB, in 4 ms" (docs/security.md). These liars send valid TLS 1.3 KeyUpdate records of 27 bytes.
-func TestBugD2KeyUpdatesTakeOnlyTheirShareOfAPoll(t *testing.T) {
+func TestKeyUpdatesTakeOnlyTheirShareOfAPoll(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the race detector makes a Poll several times slower")
-	}
-	if knownbug.Open(t, "D2", `of processor time, which is`) {
-		return
 	}
 	const liars, polls, promised, slack = 21, 4, 4 * time.Millisecond, 4
 	b := &bed{T: t}
@@ -81,6 +77,50 @@ func TestBugD2KeyUpdatesTakeOnlyTheirShareOfAPoll(t *testing.T) {
 	}
 	if worst > liars*promised*slack {
 		t.Errorf("one Poll took %v of processor time, which is %v for each liar, not %v; %d liars were dropped", worst, worst/liars, promised, victim.downs)
+	}
+}
+
+// One record without data is enough, whether or not it asks for an answer, and from a stranger too.
+func TestARecordWithoutDataEndsItsConnection(t *testing.T) {
+	for name, record := range map[string]func(*sealer) []byte{
+		"key update":       func(s *sealer) []byte { return s.seal(nil, handshakeRecord, []byte{24, 0, 0, 1, 1}) },
+		"quiet key update": func(s *sealer) []byte { return s.seal(nil, handshakeRecord, []byte{24, 0, 0, 1, 0}) },
+		"empty":            func(s *sealer) []byte { return s.seal(nil, applicationData, nil) },
+	} {
+		for who, id := range map[string]roster.ID{"neighbour": 3, "follower": FirstGuest + (MaxGuests - 1)} {
+			t.Run(name+" from a "+who, func(t *testing.T) {
+				b, one, two := guarded(t)
+				tcp, opening := b.connect(one), []byte(followerGreeting)
+				if id < FirstGuest {
+					opening = knockOf(one, id)
+				}
+				tcp.Write(opening)
+				var secrets strings.Builder
+				config := clientConfig(one, 3)
+				config.KeyLogWriter = &secrets
+				c := tls.Client(tcp, config)
+				if must(t, c.Handshake()); c.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
+					t.Skip("this machine has no AES instructions")
+				}
+				_, line, _ := strings.Cut(secrets.String(), "CLIENT_TRAFFIC_SECRET_0 ")
+				secret, err := hex.DecodeString(strings.Fields(line)[1])
+				must(t, err)
+				out := newSealer(secret)
+				tcp.Write(out.seal(nil, applicationData, encode(signalHere, nil)))
+				b.until("a link", func() bool { return one.up[id] })
+
+				stream := record(out)
+				if name != "empty" {
+					out = newSealer(expandLabel(secret, "traffic upd", 32))
+				}
+				tcp.Write(out.seal(stream, applicationData, encode(5, []byte("after"))))
+				b.until("the end of the link", func() bool { return !one.up[id] })
+				if len(one.frames[id]) > 0 {
+					t.Error("the link outlasted the record")
+				}
+				b.exchange(one, two)
+			})
+		}
 	}
 }
 
