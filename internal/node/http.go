@@ -8,6 +8,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/node/access"
+	"tallyfold.org/tallyfold/internal/node/api"
 )
 
 const (
@@ -22,7 +25,7 @@ const (
 var errStopping = fmt.Errorf("this node is stopping: %w", context.Canceled)
 
 // serve answers clients until ctx is done.
-func serve(ctx context.Context, clients net.Listener, handler http.Handler, log *slog.Logger) error {
+func serve(ctx context.Context, clients net.Listener, gate access.Gate, handler http.Handler, log *slog.Logger) error {
 	waits, cutShort := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cutShort(errStopping)
 	server := &http.Server{
@@ -32,7 +35,7 @@ func serve(ctx context.Context, clients net.Listener, handler http.Handler, log 
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(clients) }()
+	go func() { failed <- gate.Serve(server, clients, api.Connections()) }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("serving the API: %w", err)

@@ -10,14 +10,14 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"tallyfold.org/tallyfold/internal/node/access"
 )
 
 const (
 	// maxPortConnections are served at once. Further ones wait their turn.
 	maxPortConnections = 500
+	// maxRequestHeaderBytes has room for a thousand recipients, and bounds what a stranger's connection holds.
+	maxRequestHeaderBytes = 64 << 10
 	// slowClient is how long a filter may take over a message, or stay idle.
 	slowClient = 30 * time.Second
 	// drain is how long the requests in hand get to finish.
@@ -33,12 +33,12 @@ func (s *Scanner) Serve(ctx context.Context, l net.Listener, gate access.Gate, l
 	mux.HandleFunc("POST /scan", func(w http.ResponseWriter, r *http.Request) { s.answer(w, r, log) })
 	server := &http.Server{
 		// A web page in the operator's browser can reach loopback too.
-		Handler:     gate.Wrap(http.NewCrossOriginProtection().Handler(mux)),
-		ReadTimeout: slowClient, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelError),
+		Handler:        http.NewCrossOriginProtection().Handler(mux),
+		MaxHeaderBytes: maxRequestHeaderBytes, ReadTimeout: slowClient, ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelError),
 	}
 	defer server.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(netutil.LimitListener(l, maxPortConnections)) }()
+	go func() { failed <- gate.Serve(server, l, access.Places(maxPortConnections, 4)) }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("serving the scan port: %w", err)

@@ -62,10 +62,14 @@ func (g Gate) Wrap(next http.Handler) http.Handler {
 
 func (g Gate) admits(r *http.Request) bool {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr) // No network has the zero address.
+	return g.admitsAddress(from.Addr())
+}
+
+func (g Gate) admitsAddress(from netip.Addr) bool {
 	if g.Token != "" {
-		return g.Allowed.names(from.Addr())
+		return g.Allowed.names(from)
 	}
-	return g.Allowed.Admits(from.Addr())
+	return g.Allowed.Admits(from)
 }
 
 // ownName stops DNS rebinding, where a web page's domain is made to resolve to

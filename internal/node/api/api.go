@@ -25,6 +25,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/page"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -33,6 +34,9 @@ import (
 
 // maxRequests bounds the requests in progress. Further ones get a 429.
 const maxRequests = 4096
+
+// Connections returns how many clients a node serves at once.
+func Connections() int { return access.Places(maxRequests*5/4, 4) }
 
 // Node is the running peer behind the API. It is safe for concurrent use.
 type Node interface {

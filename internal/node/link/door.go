@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/access"
 )
 
 // acceptRetry is the pause after a failure to accept, such as running out of files.
@@ -21,7 +22,7 @@ const acceptRetry = 100 * time.Millisecond
 // lobby, and only until a newcomer needs it. Addresses count for nothing, so it gains nothing by having
 // many, or by sharing a neighbour's.
 func (m *Mesh) accept() {
-	lobby := &lobby{places: make(chan struct{}, maxWaiting)}
+	lobby := &lobby{places: make(chan struct{}, access.Places(maxWaiting, 8))}
 	turns := &turns{of: map[roster.ID]*turn{}}
 	for m.ctx.Err() == nil {
 		tcp, err := m.listener.Accept()

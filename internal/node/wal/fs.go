@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
 // An FS is one flat directory. It must be safe for concurrent use.
@@ -53,8 +55,17 @@ func (d osFS) List() ([]string, error) {
 	return names, err
 }
 
+// open waits out a lack of descriptors, since an error would fail the log for good.
+func open(path string, flag int) (f *os.File, err error) {
+	err = disk.Patiently(func() error {
+		f, err = os.OpenFile(path, flag, disk.Secret)
+		return err
+	})
+	return f, err
+}
+
 func (d osFS) Open(name string) (File, error) {
-	f, err := os.OpenFile(filepath.Join(string(d), name), os.O_RDWR|os.O_CREATE, 0o600)
+	f, err := open(filepath.Join(string(d), name), os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +75,7 @@ func (d osFS) Open(name string) (File, error) {
 func (d osFS) Remove(name string) error { return os.Remove(filepath.Join(string(d), name)) }
 
 func (d osFS) SyncDir() error {
-	f, err := os.Open(string(d))
+	f, err := open(string(d), os.O_RDONLY)
 	if err != nil {
 		return err
 	}

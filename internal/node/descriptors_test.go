@@ -12,17 +12,18 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
-// A stranger with no token opens idle connections to the API until the node has no descriptors
-// left, keeps them over the end of an epoch, and leaves. The node must then work as before.
-func TestBugD3StrangersCannotMakeTheDiskFail(t *testing.T) {
-	if knownbug.Open(t, "D3", `left: this node's disk has failed: wal: the disk failed`) {
-		return
-	}
-	const descriptors, token, childEnv = 2048, "a-token-that-no-stranger-has", "TALLYFOLD_BUG_D3_DIR"
+// A stranger with no token opens idle connections to a port, more than the node has
+// descriptors, keeps them over the end of an epoch, and leaves. The node must work meanwhile, and afterwards.
+func TestStrangersCannotMakeTheDiskFail(t *testing.T) {
+	t.Run("api", func(t *testing.T) { besiege(t, 2048, func(c home.Config) string { return c.API }) })
+	t.Run("link", func(t *testing.T) { besiege(t, 1024, func(c home.Config) string { return c.Listen }) })
+}
+
+func besiege(t *testing.T, descriptors uint64, port func(home.Config) string) {
+	const token, childEnv = "a-token-that-no-stranger-has", "TALLYFOLD_TEST_NODE_DIR"
 	if dir := os.Getenv(childEnv); dir != "" {
 		syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptors, Max: descriptors})
 		t.Fatal(Run(context.Background(), dir, Options{Log: slog.New(slog.DiscardHandler)}))
@@ -45,12 +46,17 @@ func TestBugD3StrangersCannotMakeTheDiskFail(t *testing.T) {
 
 	var held []net.Conn
 	for range descriptors + 50 {
-		if conn, err := net.DialTimeout("tcp", tr.apis[0], time.Second); err == nil {
+		if conn, err := net.DialTimeout("tcp", port(config), time.Second); err == nil {
 			held = append(held, conn)
 		}
 	}
 	tr.awaitEpoch(tr.Genesis.EpochAt(time.Now()) + 1)
 	time.Sleep(4 * time.Second) // The epoch's first update comes.
+	besieged, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if _, err := owner.Observe(besieged, []client.Observation{{Fingerprint: trialPrint}}, client.WaitDisk); err != nil {
+		t.Errorf("while the stranger is there: %v", err)
+	}
 	for _, conn := range held {
 		conn.Close()
 	}

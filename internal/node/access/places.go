@@ -1,0 +1,150 @@
+package access
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"syscall"
+)
+
+// maxStrangers bounds the connections to an HTTP port that have yet to be admitted. Each can hold a request's headers.
+const maxStrangers = 1024
+
+// Places returns how many connections of one kind to hold: most, or fewer if that is over one
+// of so many equal parts of the process's descriptors. The rest are for its files and its links.
+func Places(most, parts int) int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return most
+	}
+	return int(max(1, min(uint64(most), uint64(limit.Cur)/uint64(parts))))
+}
+
+// Serve puts the gate before a server's handler, and serves as [http.Server.Serve] does.
+//
+// Admitted clients have so many places. When all are taken, one that is between requests gives way, or else the newcomer waits.
+// Any other connection is in a lobby, where the oldest gives way. So a stranger can take neither a client's place nor the process's descriptors.
+func (g Gate) Serve(server *http.Server, l net.Listener, places int) error {
+	h := &hall{free: make(chan struct{}, 1), places: places, lobbyPlaces: Places(maxStrangers, 8), visitors: map[net.Conn]*visitor{}}
+	next := server.Handler
+	server.Handler = g.Wrap(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !h.seat(r.Context(), r.Context().Value(visitorKey{}).(*visitor)) {
+			panic(http.ErrAbortHandler) // To return would answer 200.
+		}
+		next.ServeHTTP(w, r)
+	}))
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		v := &visitor{conn: conn}
+		ctx, v.cancel = context.WithCancel(ctx)
+		from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
+		h.enter(v, g.admitsAddress(from.Addr()))
+		return context.WithValue(ctx, visitorKey{}, v)
+	}
+	server.ConnState = h.note
+	return server.Serve(l)
+}
+
+// A hall is a port's connections. Each is in one of its three lists, which have the oldest first.
+type hall struct {
+	places, lobbyPlaces int
+	free                chan struct{} // a place may be had
+
+	mu                sync.Mutex
+	visitors          map[net.Conn]*visitor
+	lobby, busy, idle list.List
+}
+
+type visitor struct {
+	conn   net.Conn
+	cancel context.CancelFunc
+	in     *list.List // nil once it has left
+	at     *list.Element
+}
+
+type visitorKey struct{}
+
+func (v *visitor) move(to *list.List) {
+	if v.in != nil {
+		v.in.Remove(v.at)
+	}
+	if v.in = to; to != nil {
+		v.at = to.PushBack(v)
+	}
+}
+
+func (h *hall) enter(v *visitor, admitted bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.visitors[v.conn] = v
+	if admitted && h.makeRoom() {
+		v.move(&h.busy)
+		return
+	}
+	if v.move(&h.lobby); h.lobby.Len() > h.lobbyPlaces {
+		h.dismiss(h.lobby.Front().Value.(*visitor))
+	}
+}
+
+// seat waits for a place, and returns false if the connection has ended.
+func (h *hall) seat(ctx context.Context, v *visitor) bool {
+	for waited := false; ; waited = true {
+		h.mu.Lock()
+		left := v.in == nil
+		seated := !left && (v.in != &h.lobby || h.makeRoom())
+		if seated {
+			v.move(&h.busy)
+		}
+		h.mu.Unlock()
+		if left || seated {
+			if waited {
+				h.wakeOne() // There may be room for another.
+			}
+			return seated
+		}
+		select {
+		case <-h.free:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (h *hall) makeRoom() bool {
+	if h.busy.Len()+h.idle.Len() >= h.places && h.idle.Len() > 0 {
+		h.dismiss(h.idle.Front().Value.(*visitor))
+	}
+	return h.busy.Len()+h.idle.Len() < h.places
+}
+
+func (h *hall) dismiss(v *visitor) {
+	v.move(nil)
+	delete(h.visitors, v.conn)
+	v.cancel()
+	v.conn.Close()
+}
+
+func (h *hall) note(conn net.Conn, state http.ConnState) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch v := h.visitors[conn]; {
+	case v == nil:
+	case state == http.StateActive && v.in == &h.idle:
+		v.move(&h.busy)
+	case state == http.StateIdle && v.in == &h.busy:
+		v.move(&h.idle)
+		h.wakeOne()
+	case state == http.StateClosed:
+		h.dismiss(v)
+		h.wakeOne()
+	}
+}
+
+func (h *hall) wakeOne() {
+	select {
+	case h.free <- struct{}{}:
+	default:
+	}
+}

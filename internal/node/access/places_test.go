@@ -1,0 +1,99 @@
+package access
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"testing"
+	"time"
+)
+
+const placesToken = "a-token-that-no-stranger-has"
+
+// port serves with two places. A request for /hold is answered when release is closed.
+type port struct {
+	*testing.T
+	address       string
+	held, release chan struct{}
+}
+
+func openPort(t *testing.T) port {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := port{t, l.Addr().String(), make(chan struct{}, 8), make(chan struct{})}
+	server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/hold" {
+			p.held <- struct{}{}
+			<-p.release
+		}
+	})}
+	go Gate{Token: placesToken}.Serve(server, l, 2)
+	t.Cleanup(func() { server.Close() })
+	return p
+}
+
+func (p port) dial() net.Conn {
+	conn, err := net.Dial("tcp", p.address)
+	if err != nil {
+		p.Fatal(err)
+	}
+	p.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	return conn
+}
+
+func (p port) ask(conn net.Conn, path string) net.Conn {
+	fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\n\r\n", path, placesToken)
+	return conn
+}
+
+func (p port) answered(conn net.Conn) net.Conn {
+	p.Helper()
+	if answer, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || answer.StatusCode != http.StatusOK {
+		p.Fatalf("a client got %v, %v", answer, err)
+	}
+	return conn
+}
+
+func (p port) closed(conn net.Conn) {
+	p.Helper()
+	if _, err := conn.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		p.Fatalf("a connection over the cap is still open: %v", err)
+	}
+}
+
+func TestStrangersGiveWayOnlyToEachOther(t *testing.T) {
+	p := openPort(t)
+	regular := p.answered(p.ask(p.dial(), "/"))
+	first := p.dial()
+	for range maxStrangers {
+		p.dial()
+	}
+	p.closed(first)
+	p.answered(p.ask(regular, "/"))
+	p.answered(p.ask(p.dial(), "/"))
+}
+
+func TestClientsBeyondThePlacesWaitTheirTurn(t *testing.T) {
+	p := openPort(t)
+	idle := p.answered(p.ask(p.dial(), "/"))
+	var clients []net.Conn
+	for range 5 {
+		clients = append(clients, p.ask(p.dial(), "/hold"))
+	}
+	<-p.held
+	<-p.held
+	p.closed(idle)
+	if time.Sleep(200 * time.Millisecond); len(p.held) > 0 {
+		t.Error("more requests are in hand than there are places")
+	}
+	close(p.release)
+	for _, conn := range clients {
+		p.answered(conn)
+	}
+}

@@ -1,0 +1,18 @@
+# A stranger's idle connections made the "disk fail" until a restart (D3)
+
+**How it showed.** Someone with no token held idle connections to the API, or to the link port under `ulimit -n 1024`, over the end of an epoch.
+The next log file could not be opened. The node answered 507 and was stale long after the stranger had left. 20,000 connections also took 720 MiB.
+
+**Cause.** The API accepted without bound, and the link port's lobby took no notice of the limit on descriptors. The log took `EMFILE` for a failed disk, though nothing had been written.
+
+**Fix.** Both halves.
+- `access.Gate.Serve` keeps connections that have yet to be admitted in a lobby, where the oldest gives way, and admitted clients in places of their own.
+  The API and the scan port use it. A plain cap would not do: the scan port had one, and a stranger could fill it.
+- Each of those bounds, and the link port's lobby, is also at most a fixed part of the process's descriptors.
+- The log waits out a lack of descriptors. It also no longer fails because an old file could not be deleted, as when the operator had done so.
+
+**Tests.** `TestStrangersCannotMakeTheDiskFail` (`internal/node`); `TestStrangersGiveWayOnlyToEachOther`, `TestClientsBeyondThePlacesWaitTheirTurn` (`access`);
+`TestALackOfDescriptorsOnlyDelaysASync`, `TestAnOldFileThatWasDeletedByHandDoesNotFailTheDisk` (`wal`).
+
+**Cost.** A client known only by its token is turned out if 1,024 connections arrive between its own and its first request; one on the allow list is not.
+The scan port takes 64 KiB of headers, not 1 MiB. A write or a sync that fails, as on a full disk, still stops the log until a restart.
