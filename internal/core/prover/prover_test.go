@@ -96,7 +96,8 @@ func (s *stage) junk(c *transcript.Command) {
 // request ITEM comes from the first juror that was sent anything, or from peer=N.
 func (s *stage) request(c *transcript.Command) {
 	m := wire.Message{Kind: wire.Request, Body: roletest.Item(c.Int("1", 0)).Pack(nil)}
-	for _, proof := range s.p.TakeRequest(m.Along(s.sent[0].Path, roster.ID(c.Int("peer", int(s.sent[0].To))), s.Seat.Self)) {
+	proofs, _ := s.p.TakeRequest(m.Along(s.sent[0].Path, roster.ID(c.Int("peer", int(s.sent[0].To))), s.Seat.Self))
+	for _, proof := range proofs {
 		c.Printf("%v of %s", proof.Kind, roletest.Describe(rulestest.Must(network.ReadProof(proof)).Reports))
 	}
 }

@@ -1,0 +1,66 @@
+package prover
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/member"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// offerChoice returns what goes with a proof that is being retried: an offer of all the item's holders, if there is any choice among them.
+func (p *Prover) offerChoice(w *watch, proof wire.Message, jurors []roster.ID) []wire.Message {
+	if w.choosers = nil; w.tries < 2 {
+		return nil
+	}
+	holders := p.tally.Holders(w.item, w.sent.CountedIn)
+	if len(holders) <= p.seat.Sizes().Need {
+		return nil
+	}
+	if len(holders) > rules.MaxChoice {
+		slices.SortFunc(holders, byTicket)
+		holders = holders[:rules.MaxChoice]
+	}
+	entry := w.sent
+	entry.Count = max(entry.Count, p.seat.Sizes().Threshold())
+	choice := p.seat.Rules.PackOffer(rules.Offer{Entry: entry, Holders: slices.Sorted(slices.Values(ids(holders))), Choice: true}, proof.Epoch)
+	choice.Loud, w.choosers = proof.Loud, slices.Clone(jurors)
+	return []wire.Message{choice}
+}
+
+// TakeRequest returns the proof that a juror requests, once for each offer, and how many holders it looked at.
+// One that names holders gets the best proof that those give. That is for this juror alone, which may be lying.
+func (p *Prover) TakeRequest(request wire.Message) (out []wire.Message, looked int) {
+	in := wire.NewReader(request.Body)
+	w := p.watches[evidence.ReadItem(in)]
+	if !in.More() {
+		return p.Offers.TakeRequest(request), 0
+	}
+	if w == nil || !slices.Contains(w.choosers, request.Origin) || request.Epoch-w.sent.CountedIn > rules.Window {
+		return nil, 0
+	}
+	w.choosers = slices.DeleteFunc(w.choosers, func(id roster.ID) bool { return id == request.Origin })
+	chosen, holders := rules.ReadHolders(in, rules.MaxChoice), p.tally.Holders(w.item, w.sent.CountedIn)
+	looked = len(holders)
+	holders = slices.DeleteFunc(holders, func(h member.Holder) bool {
+		_, found := slices.BinarySearch(chosen, h.ID)
+		return !found
+	})
+	need := p.seat.Sizes().Need
+	if len(holders) < need {
+		return nil, looked
+	}
+	count, named := p.highest(holders)
+	if count <= p.list.Covered(w.item, w.sent.CountedIn) {
+		return nil, looked
+	}
+	proof := rules.Proof{Item: w.item, CountedIn: w.sent.CountedIn, Reports: p.tally.Reports(w.item, named)}
+	if len(proof.Reports) < need {
+		return nil, looked
+	}
+	m := p.seat.Rules.Message(proof, request.Epoch)
+	m.Loud = request.Loud
+	return append(out, m.Along(request.Path, request.To, request.Origin)), looked
+}
