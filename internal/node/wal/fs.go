@@ -32,6 +32,8 @@ type File interface {
 	// Sync makes writes and truncations durable. If it fails, they may be lost
 	// in a crash even though reads show them and a later Sync succeeds.
 	Sync() error
+	// Evict drops the cached copy of what has been through a Sync, so that reads show what the disk has.
+	Evict() error
 }
 
 // OS returns the directory dir of the real file system, created at first use.

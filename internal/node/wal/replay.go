@@ -41,6 +41,14 @@ func (l *Log) Replay(visit func(epoch uint64, offset int64, record []byte)) (dam
 }
 
 func (s *segment) replay(visit func(uint64, int64, []byte)) (damaged bool, err error) {
+	// A killed process leaves writes in the kernel that it never synced. And after a failed sync,
+	// in any earlier process, the kernel shows bytes that it will never write, and syncs succeed.
+	if err := s.file.Sync(); err != nil {
+		return false, err
+	}
+	if err := s.file.Evict(); err != nil {
+		return false, err
+	}
 	sc := scanner{segment: s, in: bufio.NewReaderSize(nil, scanBufferBytes)}
 	sc.seek(0)
 	for sc.at < s.synced {
@@ -51,7 +59,7 @@ func (s *segment) replay(visit func(uint64, int64, []byte)) (damaged bool, err e
 			visit(s.epoch, start+headerBytes, record)
 		case errTorn:
 			s.synced = start
-			err = s.file.Truncate(start)
+			err = errors.Join(s.file.Truncate(start), s.file.Sync())
 		case errDamaged:
 			damaged = true
 			err = sc.findMarker(start + 1)
@@ -60,8 +68,7 @@ func (s *segment) replay(visit func(uint64, int64, []byte)) (damaged bool, err e
 			return false, err
 		}
 	}
-	// A killed process leaves writes in the kernel that it never synced.
-	return damaged, s.file.Sync()
+	return damaged, nil
 }
 
 var (

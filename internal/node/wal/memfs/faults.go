@@ -70,10 +70,8 @@ func (m *FS) Crash(tear *rand.Rand) {
 		if tear != nil {
 			f.clean += tear.IntN(len(f.data) - f.clean + 1)
 		}
-		for _, span := range f.lost {
-			clear(f.data[span[0]:span[1]])
-		}
-		f.data, f.lost = f.data[:f.clean], nil
+		f.forgetLost()
+		f.data = f.data[:f.clean]
 	}
 }
 

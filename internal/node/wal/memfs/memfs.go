@@ -173,6 +173,18 @@ func (f *file) Sync() error {
 	})
 }
 
+// Evict shows what a failed sync left unwritten.
+func (f *file) Evict() error {
+	return f.use(func() error { f.forgetLost(); return nil })
+}
+
+func (n *inode) forgetLost() {
+	for _, span := range n.lost {
+		clear(n.data[span[0]:span[1]])
+	}
+	n.lost = nil
+}
+
 func (f *file) Close() error {
 	return f.use(func() error { f.closed = true; return nil })
 }

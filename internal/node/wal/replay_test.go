@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
 )
@@ -23,10 +22,7 @@ func (neverSynced) Sync() error { return nil }
 
 // All that Replay visits "is durable when it returns" (replay.go). A second fsync reports success for pages
 // that the first has lost. Sync guards against that, but Replay's fsync is tried again by the next start.
-func TestBugD13WhatIsReplayedAfterAFailedStartIsDurable(t *testing.T) {
-	if knownbug.Open(t, "D13", `for durable, and a power cut left`) {
-		return
-	}
+func TestWhatIsReplayedAfterAFailedStartIsDurable(t *testing.T) {
 	fs := memfs.New()
 	l, _, _ := open(t, killedBeforeSync{fs})
 	add(t, l, 1, "a batch")
@@ -45,5 +41,36 @@ func TestBugD13WhatIsReplayedAfterAFailedStartIsDurable(t *testing.T) {
 	fs.Crash(nil)
 	if _, left, _ := open(t, fs); !slices.Equal(left, believed) {
 		t.Errorf("the second start took %v for durable, and a power cut left %v", believed, left)
+	}
+}
+
+// Replay promises that all that it visits is durable, and a member signs for it on that ground. Here a sync fails, and the
+// file is not cut back: the cut fails too, or the process dies first. The operator restarts the node, as the error says to.
+func TestWhatReplayShowsAfterAFailedSyncIsDurable(t *testing.T) {
+	fs := memfs.New()
+	replay := func() (l *wal.Log, payloads []string) {
+		l, err := wal.Open(fs)
+		must(t, err)
+		_, err = l.Replay(func(_ uint64, _ int64, record []byte) { payloads = append(payloads, string(record)) })
+		must(t, err)
+		return l, payloads
+	}
+	l, _ := replay()
+	add(t, l, 1, "before")
+	must(t, l.Sync())
+
+	add(t, l, 1, "a batch")
+	fs.FailSyncs(memfs.Lost)
+	fs.FailOnce(2, memfs.Lost) // the write, the sync, and then the cut
+	if l.Sync() == nil {
+		t.Fatal("the sync should fail")
+	}
+	fs.FailSyncs(memfs.None)
+
+	l, shown := replay()
+	must(t, l.Sync())
+	fs.Crash(nil)
+	if _, kept := replay(); !slices.Equal(kept, shown) {
+		t.Errorf("after the restart the log showed %q, and a sync succeeded. After a power cut it has %q", shown, kept)
 	}
 }
