@@ -21,6 +21,8 @@ type Facts struct {
 	Genesis *genesis.Genesis
 	// InForce is the roster version that governs the clock's epoch. Latest may be a later one.
 	InForce, Latest *roster.Roster
+	// OldestProtocol is the lowest version that this program speaks.
+	OldestProtocol int
 	// ClockIsWrong says that Now is far from most neighbours' clocks.
 	ClockIsWrong bool
 	// UpdateAge is how long ago the newest update came, or 0 if none has.
@@ -80,7 +82,10 @@ func wrongClock() *client.Trouble {
 func (f Facts) whyUnheard(required int) *client.Trouble {
 	s, all := f.Status, len(f.Status.Neighbours)
 	outdated := f.speaking(func(version int) bool { return version < required })
+	retired := f.speaking(func(version int) bool { return version < f.OldestProtocol })
 	switch {
+	case 2*(s.Heard+retired) >= all:
+		return finding("protocol", "ask their operators to upgrade", "%d of %d neighbours run an older tallyfold, and this one speaks no protocol below %d", retired, all, f.OldestProtocol)
 	case 2*(s.Heard+outdated) >= all:
 		return finding("protocol", "ask their operators to upgrade", "%d of %d neighbours do not speak protocol %d, which roster %d has switched on", outdated, all, required, f.InForce.Version)
 	case s.Heard == 0:

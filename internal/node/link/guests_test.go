@@ -2,7 +2,9 @@ package link
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -122,5 +124,34 @@ func TestAGuestThatFetchesFilesMustLeaveInTimeToo(t *testing.T) {
 	FetchFiles(ctx, one.Addr().String(), func(r io.Reader) error { _, err := io.Copy(io.Discard, r); return err })
 	if ctx.Err() != nil {
 		t.Error("it still has its place")
+	}
+}
+
+// Both a member and a follower learn why a program of the version before has no link with them.
+func TestTheVersionBeforeTheOldestIsRefusedByName(t *testing.T) {
+	t.Parallel()
+	const former = OldestProtocol - 1
+	b := &bed{T: t}
+	one := b.start(1).knows(at(2))
+	names := []string{protocolName(former, one.network.ID)}
+	if b.intrude(one, 2, func(c *tls.Config) { c.NextProtos = names }).ConnectionState().HandshakeComplete {
+		t.Error("the member shook hands")
+	}
+	b.until("the member to know why", func() bool { return one.Protocols()[2] == former })
+
+	old, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer old.Close()
+	go func() {
+		for tcp, err := old.Accept(); err == nil; tcp, err = old.Accept() {
+			io.ReadFull(tcp, make([]byte, len(followerGreeting)))
+			c := tls.Server(tcp, &tls.Config{NextProtos: names, Certificates: []tls.Certificate{*selfSigned(keyOf(2).Std())}})
+			c.Write(encode(signalHere, nil))
+			defer tcp.Close()
+		}
+	}()
+	f := b.follow(one).knows(at(2, old.Addr().String()))
+	if b.until("the follower to know why", func() bool { return f.Protocols()[2] == former }); f.up[2] {
+		t.Error("the follower has a link")
 	}
 }

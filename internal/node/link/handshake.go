@@ -42,7 +42,7 @@ func (m *Mesh) tlsConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		NextProtos:                  m.protocolNames(),
+		NextProtos:                  append(m.protocolNames(), m.formerNames()...),
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		GetCertificate:              func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return ours() },
@@ -87,7 +87,9 @@ func (m *Mesh) handshake(ctx context.Context, tcp net.Conn, said roster.ID, outg
 	if err == nil {
 		state := c.tls.ConnectionState()
 		c.protocol = m.versionOf(state.NegotiatedProtocol)
-		c.peer, c.key, err = m.identify(state)
+		if c.peer, c.key, err = m.identify(state); err == nil && c.protocol < OldestProtocol {
+			c.socket.offered, err = c.protocol, errProtocol
+		}
 	}
 	if errors.Is(err, errProtocol) {
 		m.noteRefused(said, c.socket.offered)

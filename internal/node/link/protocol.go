@@ -14,8 +14,8 @@ import (
 // The protocol versions that this program speaks. One covers the framing and what the frames hold.
 // A link speaks the highest that both ends do.
 const (
-	OldestProtocol = 2
-	NewestProtocol = 2
+	OldestProtocol = 3
+	NewestProtocol = 3
 )
 
 // protocolName is how TLS's ALPN extension names a version.
@@ -38,6 +38,15 @@ func (m *Mesh) versionOf(name string) int {
 func (m *Mesh) protocolNames() (names []string) {
 	least := min(m.credentials.Load().leastProtocol, m.newest)
 	for version := m.newest; version >= max(least, OldestProtocol); version-- {
+		names = append(names, protocolName(version, m.network.ID))
+	}
+	return names
+}
+
+// formerNames returns the versions that this program no longer speaks. A member cannot tell a follower why
+// it refuses it, so a follower offers these last, and ends the connection if one is picked.
+func (m *Mesh) formerNames() (names []string) {
+	for version := OldestProtocol - 1; version > 0 && m.listener == nil; version-- {
 		names = append(names, protocolName(version, m.network.ID))
 	}
 	return names

@@ -3,11 +3,15 @@ package wal
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"regexp"
 	"strconv"
 )
+
+// format is that of the records and of what they hold. It is in a file's name, unless it is below 3.
+const format = 3
 
 // A record is marker, length, payload checksum, header checksum, payload.
 const (
@@ -17,7 +21,7 @@ const (
 
 var (
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
-	segmentName = regexp.MustCompile(`^([0-9]{20})-([A-Z2-7]{12})\.log$`)
+	segmentName = regexp.MustCompile(`^([0-9]{20})-([A-Z2-7]{12})(?:\.v([0-9]{1,4}))?\.log$`)
 )
 
 // A segment is one epoch's file and what is on its way there.
@@ -36,20 +40,27 @@ func newSegment(epoch uint64) *segment {
 	return &segment{epoch: epoch, marker: rand.Text()[:markerBytes]}
 }
 
-// parseName returns the segment that a file holds, or nil if it is not ours.
-func parseName(name string) *segment {
+// parseName returns the segment that a file holds, or nil if it is no log's. It refuses another format.
+func parseName(name string) (*segment, error) {
 	match := segmentName.FindStringSubmatch(name)
 	if match == nil {
-		return nil
+		return nil, nil
 	}
 	epoch, err := strconv.ParseUint(match[1], 10, 64)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
-	return &segment{epoch: epoch, marker: match[2]}
+	const cure = "move the .log files out of data/, and the node will catch up; only mail that it had not yet reported is lost"
+	switch written, _ := strconv.Atoi(match[3]); {
+	case written < format:
+		return nil, errors.New("an older tallyfold wrote it, in a format that this one cannot read; " + cure)
+	case written > format:
+		return nil, errors.New("a newer tallyfold wrote it; install that one again, or else " + cure)
+	}
+	return &segment{epoch: epoch, marker: match[2]}, nil
 }
 
-func (s *segment) name() string { return fmt.Sprintf("%020d-%s.log", s.epoch, s.marker) }
+func (s *segment) name() string { return fmt.Sprintf("%020d-%s.v%d.log", s.epoch, s.marker, format) }
 
 func (s *segment) size() int64 { return s.synced + int64(len(s.pending)) }
 
