@@ -42,13 +42,14 @@ const (
 
 // Verdict is what a node's list says of one item.
 type Verdict struct {
-	Fingerprint string  `json:"fingerprint,omitempty" doc:"In hex."`
-	Scheme      string  `json:"scheme,omitempty" doc:"The evidence that the verdict rests on."`
-	Status      string  `json:"status,omitempty" enum:"popular,not_popular,stale"`
-	Count       int     `json:"count,omitempty" doc:"For a listed item, its number of holders."`
-	CountedIn   uint64  `json:"counted_in,omitempty" doc:"For a listed item, the epoch of the count."`
-	Allowed     bool    `json:"allowed,omitempty" doc:"The network lists the item, and this node's allow list overrides that."`
-	Remembered  *Memory `json:"remembered,omitempty" doc:"The item is not popular now, but this node remembers that it was listed."`
+	Fingerprint  string  `json:"fingerprint,omitempty" doc:"In hex."`
+	Scheme       string  `json:"scheme,omitempty" doc:"The evidence that the verdict rests on."`
+	Status       string  `json:"status,omitempty" enum:"popular,not_popular,stale"`
+	Count        int     `json:"count,omitempty" doc:"For a listed item, its number of holders."`
+	CountedIn    uint64  `json:"counted_in,omitempty" doc:"For a listed item, the epoch of the count."`
+	Allowed      bool    `json:"allowed,omitempty" doc:"The network lists the item, and this node's allow list overrides that."`
+	Remembered   *Memory `json:"remembered,omitempty" doc:"The item is not popular now, but this node remembers that it was listed."`
+	MemoryUnread bool    `json:"memory_unread,omitempty" doc:"The disk was slow or failing, so the node cannot tell whether it remembers the item."`
 }
 
 // Memory is what a node remembers of a listing that has lapsed.

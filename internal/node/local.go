@@ -30,7 +30,8 @@ func openLocal(h *home.Home, allowed *allow.File) (api.Local, error) {
 
 // startLocal keeps both up to date on disk, until ctx is done.
 func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
-	running.Go(func() { n.local.Past.Follow(ctx, n.driver.List(), n.home.Genesis.StartOf, n.log) })
+	follow := n.local.Past.Follow(n.driver.List(), n.home.Genesis.StartOf, n.log)
+	running.Go(func() { follow(ctx) })
 	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders, n.log) })
 }
 

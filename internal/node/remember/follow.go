@@ -19,16 +19,24 @@ type List interface {
 	Counted(yield func(item evidence.Item, epoch uint64) bool)
 }
 
-// Follow loads the store, and notes all that a list lists until ctx is done. A listing is
+// Follow loads the store, and writes down all that a list lists. Then run goes on doing so until its ctx is done. A listing is
 // dated by the start of the epoch in which it was counted, so that an old log does not make it new.
-func (s *Store) Follow(ctx context.Context, l List, startOf func(epoch uint64) time.Time, log *slog.Logger) {
-	defer s.Close()
+//
+// A listing outlasts an epoch, so it is on disk before it lapses. The notes that a crash loses are of listings
+// that the log still has, so the caller must give the list as the log has left it, before anything can expire.
+func (s *Store) Follow(l List, startOf func(epoch uint64) time.Time, log *slog.Logger) (run func(context.Context)) {
 	if err := s.Load(); err != nil {
-		log.Warn("some past listings are forgotten", "error", err)
+		log.Warn("some past listings cannot be read", "error", err)
 	}
-	f := follower{store: s, list: l, startOf: startOf, log: log, cursor: math.MaxUint64}
-	// A listing outlasts an epoch, so it is on disk before it lapses. What a crash loses was still listed.
-	epoch := startOf(2).Sub(startOf(1))
+	f := &follower{store: s, list: l, startOf: startOf, log: log, cursor: math.MaxUint64}
+	f.poll()
+	f.flush()
+	return f.run
+}
+
+func (f *follower) run(ctx context.Context) {
+	defer f.store.Close()
+	epoch := f.startOf(2).Sub(f.startOf(1))
 	polls, flushes := time.NewTicker(pollEvery), time.NewTicker(epoch)
 	defer polls.Stop()
 	defer flushes.Stop()

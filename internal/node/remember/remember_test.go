@@ -140,7 +140,7 @@ func TestFollowingAListMissesNothing(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		startOf := func(epoch uint64) time.Time { return noon.Add(time.Duration(epoch-10) * time.Minute) }
-		go New(dir, DefaultBudgetBytes).Follow(ctx, l, startOf, slog.New(slog.DiscardHandler))
+		go New(dir, DefaultBudgetBytes).Follow(l, startOf, slog.New(slog.DiscardHandler))(ctx)
 		synctest.Wait()
 		l.Expire(2)
 		for i := range burst {

@@ -1,19 +1,15 @@
 package remember
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // Past listings cannot be fetched again. A file that is sound must outlast a moment in which it cannot be read.
-func TestBugD6ASoundFileSurvivesAPassingErrorAtTheStart(t *testing.T) {
-	if knownbug.Open(t, "D6", `at the next start`) {
-		return
-	}
+func TestASoundFileSurvivesAPassingErrorAtTheStart(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir, smallBudget)
 	for from := 0; from < 2700; from += 900 {
@@ -39,10 +35,7 @@ func TestBugD6ASoundFileSurvivesAPassingErrorAtTheStart(t *testing.T) {
 	}
 }
 
-func TestBugD6ASoundFileSurvivesAPassingErrorInAFlush(t *testing.T) {
-	if knownbug.Open(t, "D6", `at the next start`) {
-		return
-	}
+func TestASoundFileSurvivesAPassingErrorInAFlush(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir, smallBudget)
 	add(t, s, 0, 900, noon)
@@ -60,5 +53,25 @@ func TestBugD6ASoundFileSurvivesAPassingErrorInAFlush(t *testing.T) {
 
 	if got := recalled(open(t, dir, smallBudget), 0, 900); got != 900 {
 		t.Errorf("at the next start, %d of 900 listings are left", got)
+	}
+}
+
+func TestAFileThatCouldNotBeReadIsNeitherOverwrittenNorGivenUp(t *testing.T) {
+	dir := t.TempDir()
+	add(t, open(t, dir, smallBudget), 0, 100, noon)
+	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+	aside := filepath.Join(t.TempDir(), "aside")
+	if err := errors.Join(os.Rename(paths[0], aside), os.Symlink(paths[0], paths[0])); err != nil {
+		t.Fatal(err)
+	}
+	s := New(dir, smallBudget)
+	defer s.Close()
+	t.Log(s.Load())
+	add(t, s, 100, 200, noon)
+	if _, _, whole := s.Search(item(0), noon); whole || recalled(s, 0, 200) != 100 {
+		t.Errorf("with a file unread it recalls %d, and says that it has read all: %v", recalled(s, 0, 200), whole)
+	}
+	if err := errors.Join(os.Rename(aside, paths[0]), s.Flush()); err != nil || recalled(s, 0, 200) != 200 {
+		t.Errorf("once it can be read, %d are recalled: %v", recalled(s, 0, 200), err)
 	}
 }

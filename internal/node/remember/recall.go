@@ -1,0 +1,84 @@
+package remember
+
+import (
+	"errors"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// A lookup waits for the files so many times so long. It is counted in turns, so that a pause of the whole process uses up only one.
+const (
+	patienceTurns = 4
+	patienceTurn  = 50 * time.Millisecond
+)
+
+// Recall returns how long ago an item was last listed, as far as it can tell without waiting for a slow disk.
+func (s *Store) Recall(item evidence.Item, now time.Time) (age time.Duration, ok bool) {
+	age, ok, _ = s.Search(item, now)
+	return age, ok
+}
+
+// Search is Recall, and also says whether all the files were read. If not, there may be a note, or a later one.
+func (s *Store) Search(item evidence.Item, now time.Time) (age time.Duration, ok, whole bool) {
+	at, whole := s.latest(hashOf(item))
+	if age = now.Sub(time.Unix(int64(at), 0)); at == 0 || age > MaxAge {
+		return 0, false, whole
+	}
+	return max(age, 0), true, whole
+}
+
+// Keep moves an item's note to the newest generation, which is deleted last. Its age stays.
+func (s *Store) Keep(item evidence.Item) {
+	if at, _ := s.latest(hashOf(item)); at > 0 {
+		s.Note(item, time.Unix(int64(at), 0))
+	}
+}
+
+// latest returns 0 for a hash that has no note. While an earlier search is overdue, it does not go to the disk at all.
+func (s *Store) latest(hash uint64) (at uint32, whole bool) {
+	s.mu.RLock()
+	pending, files, unlisted := s.pending[hash], len(s.generations), s.unlisted
+	s.mu.RUnlock()
+	if files == 0 || s.overdue.Load() > 0 {
+		return pending, files == 0 && !unlisted
+	}
+	var settled atomic.Bool // by the search's end, or by giving up on it
+	var filed uint32
+	var err error
+	done := make(chan struct{})
+	go func() {
+		if filed, err = s.find(hash); settled.Swap(true) {
+			s.overdue.Add(-1)
+		}
+		close(done)
+	}()
+	for turn := 1; ; turn++ {
+		select {
+		case <-done:
+			return max(pending, filed), err == nil && !unlisted
+		case <-time.After(patienceTurn):
+			if turn >= patienceTurns && !settled.Swap(true) {
+				s.overdue.Add(1)
+				return pending, false
+			}
+		}
+	}
+}
+
+// find reads the files, and does so again if a flush has replaced one meanwhile.
+func (s *Store) find(hash uint64) (at uint32, err error) {
+	for tries := 0; tries == 0 || tries < 3 && errors.Is(err, os.ErrClosed); tries++ {
+		s.mu.RLock()
+		generations := s.generations
+		s.mu.RUnlock()
+		err = nil
+		for _, g := range generations {
+			noted, failure := g.find(hash)
+			at, err = max(at, noted), errors.Join(err, failure)
+		}
+	}
+	return at, err
+}
