@@ -16,7 +16,6 @@ import (
 	"net/http"
 	"path"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
@@ -25,18 +24,11 @@ import (
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/page"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
-
-// maxRequests bounds the requests in progress. Further ones get a 429.
-const maxRequests = 4096
-
-// Connections returns how many clients a node serves at once.
-func Connections() int { return access.Places(maxRequests*5/4, 4) }
 
 // Node is the running peer behind the API. It is safe for concurrent use.
 type Node interface {
@@ -73,14 +65,15 @@ type server struct {
 	// A web page in the operator's browser can reach loopback too.
 	origins http.CrossOriginProtection
 	// process tells this process's cursors from an earlier one's.
-	process  string
-	started  time.Time
-	requests atomic.Int64
+	process string
+	started time.Time
+	calls   callCounts
 }
 
 // New returns the API of a node of the network that genesis describes.
 func New(g *genesis.Genesis, node Node, local Local) http.Handler {
 	s := &server{node: node, local: local, genesis: g, mux: http.NewServeMux(), process: rand.Text()[:12], started: time.Now()}
+	s.calls.maxWaiting = int64(Connections() * 4 / 5)
 	methods := map[string][]string{}
 	for _, r := range routes() {
 		s.mux.Handle(r.method+" "+r.path, s.serve(r))
@@ -96,10 +89,10 @@ func New(g *genesis.Genesis, node Node, local Local) http.Handler {
 }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	defer s.requests.Add(-1)
+	// Browsers say who is asking only to loopback and over HTTPS. Elsewhere these make every answer to another site's page a failure.
+	w.Header().Set("Cross-Origin-Resource-Policy", "same-origin")
+	w.Header().Set("X-Frame-Options", "DENY")
 	switch {
-	case s.requests.Add(1) > maxRequests:
-		s.fail(w, peer.ErrOverloaded)
 	case s.origins.Check(r) != nil || embedded(r):
 		s.fail(w, refuse(http.StatusForbidden, "a web page of another origin may not call this API"))
 	case !strings.HasPrefix(r.URL.Path, "/") || path.Clean(r.URL.Path) != r.URL.Path:
@@ -128,7 +121,7 @@ func (s *server) serve(rt route) http.HandlerFunc {
 			s.fail(w, peer.ErrNoEpoch)
 			return
 		}
-		switch body, err := rt.handle(s, r); {
+		switch body, err := s.call(rt, r); {
 		case err == nil:
 			write(w, body)
 		case rt.ownCodes:

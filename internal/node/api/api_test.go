@@ -265,6 +265,15 @@ func TestWebPagesCannotProbe(t *testing.T) {
 	}
 }
 
+// A browser sends no Sec-Fetch-Site to a plain address on a LAN, so it must be told to withhold the answer.
+func TestBrowsersAreToldToKeepAnswersFromOtherSites(t *testing.T) {
+	for _, request := range []string{"GET /v1/reports/$A", "GET /v1/reports/$C"} {
+		if h := newFake().call(request).Header(); h.Get("Cross-Origin-Resource-Policy") != "same-origin" || h.Get("X-Frame-Options") != "DENY" {
+			t.Errorf("%s: %v", request, h)
+		}
+	}
+}
+
 func TestOpenAPIIsCurrent(t *testing.T) {
 	const path = "../../../docs/openapi.json"
 	served := newFake().call("GET /v1/openapi.json").Body.Bytes()

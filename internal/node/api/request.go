@@ -76,6 +76,10 @@ func (s *server) item(fingerprint, schemeName string) (evidence.Item, error) {
 	if err != nil {
 		return "", err
 	}
+	return parseItem(scheme, fingerprint)
+}
+
+func parseItem(scheme evidence.Scheme, fingerprint string) (evidence.Item, error) {
 	var buffer [evidence.MaxFingerprintBytes]byte
 	raw, err := hex.AppendDecode(buffer[:0], []byte(fingerprint))
 	if err != nil {

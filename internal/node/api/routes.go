@@ -2,8 +2,10 @@ package api
 
 import (
 	"net/http"
+	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/peer"
 )
 
 const (
@@ -11,6 +13,9 @@ const (
 	binaryType  = "application/octet-stream"
 	metricsType = "text/plain; version=0.0.4"
 )
+
+// maxUpload is how long a roster may take to arrive.
+const maxUpload = 2 * time.Minute
 
 // route is one call. Both the mux and the OpenAPI description are made from these.
 type route struct {
@@ -20,6 +25,11 @@ type route struct {
 	beforeEpoch bool
 	// ownCodes marks calls whose refusals keep their codes then, since commands act on those.
 	ownCodes bool
+	// instant marks calls that need neither the machine nor a lock that the disk can hold up.
+	instant bool
+	// waits is how long the call may take by design, and heldUp its code, if not 429, when it takes much longer.
+	waits  time.Duration
+	heldUp int
 
 	id, summary, description string
 	params                   []param
@@ -39,7 +49,7 @@ var (
 
 func routes() []route {
 	return append([]route{{
-		method: http.MethodPost, path: "/v1/observations", handle: (*server).observe, beforeEpoch: true,
+		method: http.MethodPost, path: "/v1/observations", handle: (*server).observe, waits: maxWaitSaved, beforeEpoch: true,
 		id: "observe", summary: "Tell the node of messages delivered to it",
 		description: "A bad observation gets an error of its own and does not fail the batch. A stale node takes observations. So does one with no epoch, though it answers 503. " +
 			"After any failure the whole batch can be sent again: an item counts once for each holder.",
@@ -52,7 +62,7 @@ func routes() []route {
 			http.StatusInsufficientStorage:   "The node's disk has failed.",
 		},
 	}, {
-		method: http.MethodGet, path: "/v1/items/{fingerprint}", handle: (*server).lookup,
+		method: http.MethodGet, path: "/v1/items/{fingerprint}", handle: (*server).lookup, instant: true,
 		id: "lookup", summary: "Ask whether an item is popular",
 		params: []param{fingerprintParam, schemeParam}, answer: client.Item{},
 	}, {
@@ -62,12 +72,12 @@ func routes() []route {
 		params:      []param{fingerprintParam, schemeParam}, answer: client.Certificate{},
 		refusals: map[int]string{http.StatusNotFound: "The node does not list the item, or has lost the update that does."},
 	}, {
-		method: http.MethodPost, path: "/v1/lookups", handle: (*server).lookups,
+		method: http.MethodPost, path: "/v1/lookups", handle: (*server).lookups, instant: true,
 		id: "lookups", summary: "Ask whether each of many items is popular",
 		request: client.Lookups{}, answer: client.Results{},
 		refusals: map[int]string{http.StatusRequestEntityTooLarge: "The batch is too large."},
 	}, {
-		method: http.MethodGet, path: "/v1/popular", handle: (*server).popular,
+		method: http.MethodGet, path: "/v1/popular", handle: (*server).popular, instant: true,
 		id: "popular", summary: "Read a page of the popular list",
 		description: "A stale node gives what it has, and says that it is stale.",
 		params: []param{
@@ -76,7 +86,7 @@ func routes() []route {
 		},
 		answer: client.Page{},
 	}, {
-		method: http.MethodGet, path: "/v1/search", handle: (*server).search,
+		method: http.MethodGet, path: "/v1/search", handle: (*server).search, instant: true,
 		id: "search", summary: "Find the most popular items, by a part of the fingerprint",
 		description: "A stale node gives what it has, and says that it is stale.",
 		params: []param{
@@ -86,7 +96,7 @@ func routes() []route {
 		},
 		answer: client.Matches{},
 	}, {
-		method: http.MethodGet, path: "/v1/changes", handle: (*server).changes,
+		method: http.MethodGet, path: "/v1/changes", handle: (*server).changes, waits: maxWaitChanges,
 		id: "changes", summary: "Follow the popular list",
 		description: "Answers as soon as the list, the epoch or staleness has changed since the cursor, or else after wait. " +
 			"With no cursor, too old a one or another process's, the answer is a reset.",
@@ -96,7 +106,7 @@ func routes() []route {
 		},
 		answer: client.Changes{},
 	}, {
-		method: http.MethodGet, path: "/v1/items/{fingerprint}/tally", handle: (*server).tally,
+		method: http.MethodGet, path: "/v1/items/{fingerprint}/tally", handle: (*server).tally, waits: peer.TallyTimeout,
 		id: "tally", summary: "Ask an item's committee for its count",
 		description: "Takes up to 3 s. The holders include those known to fallback committees.",
 		params:      []param{fingerprintParam, schemeParam, epochParam}, answer: client.Tally{},
@@ -112,7 +122,7 @@ func routes() []route {
 		params: []param{{"query", "version", "integer", "Defaults to the latest."}}, answer: document{contentType: binaryType},
 		refusals: map[int]string{http.StatusNotFound: "The node has no such version."},
 	}, {
-		method: http.MethodPost, path: "/v1/roster", handle: (*server).addRoster, beforeEpoch: true, ownCodes: true,
+		method: http.MethodPost, path: "/v1/roster", handle: (*server).addRoster, waits: maxUpload, beforeEpoch: true, ownCodes: true,
 		id: "addRoster", summary: "Give the network a new roster",
 		description: "The node checks the authorities' signatures and passes the roster on. A node that is stale, or has no epoch, takes it however late it is. Repeating the call does no harm.",
 		request:     document{contentType: binaryType}, answer: client.RosterAccepted{},
@@ -123,7 +133,7 @@ func routes() []route {
 		description: "A node with no epoch yet gives the same body, with code 503.",
 		answer:      client.Status{},
 	}, {
-		method: http.MethodGet, path: "/v1/ready", handle: (*server).ready, beforeEpoch: true,
+		method: http.MethodGet, path: "/v1/ready", handle: (*server).ready, heldUp: http.StatusServiceUnavailable, beforeEpoch: true,
 		id: "ready", summary: "Ask whether the node is fit to be used",
 		answer:   client.Standing{},
 		refusals: map[int]string{http.StatusServiceUnavailable: "It has no epoch yet, is stale, is catching up with its committee, or its disk has failed. The error says which."},
@@ -136,7 +146,7 @@ func routes() []route {
 		id: "metrics", summary: "Describe the node to Prometheus",
 		answer: document{contentType: metricsType},
 	}, {
-		method: http.MethodGet, path: "/v1/openapi.json", handle: (*server).openAPI, beforeEpoch: true,
+		method: http.MethodGet, path: "/v1/openapi.json", handle: (*server).openAPI, instant: true, beforeEpoch: true,
 		id: "openAPI", summary: "Describe this API",
 		answer: document{contentType: jsonType},
 	}}, mailRoutes()...)

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 )
 
@@ -15,10 +14,7 @@ type withoutStamps struct{ *fake }
 
 func (withoutStamps) Policy() *genesis.Policy { return &genesis.Policy{Schemes: []string{"claim"}} }
 
-func TestBugD12EveryPageCanBeReadAfterASchemeIsDropped(t *testing.T) {
-	if knownbug.Open(t, "D12", `of the page before: this network has no scheme`) {
-		return
-	}
+func TestEveryPageCanBeReadAfterASchemeIsDropped(t *testing.T) {
 	f := newFake()
 	f.handler = New(genesis.Defaults(), withoutStamps{f}, f.local)
 	var first client.Page

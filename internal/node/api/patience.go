@@ -1,0 +1,72 @@
+package api
+
+// This file keeps a disk that hangs, and so a tick that does not end, from holding up clients for good.
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/node/access"
+)
+
+const (
+	// maxRequests bounds the calls in progress that may wait, and apart from those the lookups. Further ones get a 429.
+	maxRequests = 4096
+	// usualPatience is how long a call may be held up, beyond what it waits for by design.
+	usualPatience = 10 * time.Second
+)
+
+// Connections returns how many clients a node serves at once. The calls that may wait can take four fifths of those.
+func Connections() int { return access.Places(maxRequests*5/4, 4) }
+
+// callCounts has the calls in progress.
+type callCounts struct {
+	instant, waiting atomic.Int64
+	maxWaiting       int64
+}
+
+// call runs a route's handler. One that may wait has a goroutine of its own, since neither a lock nor a system call can be
+// cancelled. If that is left behind it keeps its place among the calls, but not its connection.
+func (s *server) call(rt route, r *http.Request) (any, error) {
+	if rt.instant {
+		defer s.calls.instant.Add(-1)
+		if s.calls.instant.Add(1) > maxRequests {
+			return nil, peer.ErrOverloaded
+		}
+		return rt.handle(s, r)
+	}
+	if s.calls.waiting.Add(1) > s.calls.maxWaiting {
+		s.calls.waiting.Add(-1)
+		return nil, peer.ErrOverloaded
+	}
+	var body any
+	var err error
+	ended := make(chan string, 1) // with its panic, if it has one
+	go func() {
+		defer func() {
+			s.calls.waiting.Add(-1)
+			if failure := recover(); failure != nil {
+				ended <- fmt.Sprintf("%v\n%s", failure, debug.Stack())
+			}
+			close(ended)
+		}()
+		body, err = rt.handle(s, r)
+	}()
+	// Patience is counted in turns, so that a pause of the whole process uses up only one.
+	for left := rt.waits + usualPatience; left > 0; left -= time.Second {
+		select {
+		case failure, panicked := <-ended:
+			if panicked {
+				panic(failure)
+			}
+			return body, err
+		case <-time.After(time.Second):
+		}
+	}
+	return nil, refuse(cmp.Or(rt.heldUp, http.StatusTooManyRequests), "this node is held up, probably by its disk; try again shortly")
+}

@@ -1,0 +1,54 @@
+package api
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+)
+
+// hung is a node whose tick is reading from a disk that does not answer.
+type hung struct {
+	*fake
+	until chan struct{}
+}
+
+func (h hung) With(use func(clock.Time, peer.Machine)) {
+	<-h.until
+	h.fake.With(use)
+}
+
+func TestCallsEndAndLookupsAreAnsweredWhileATickHangs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, relief := newFake(), make(chan struct{})
+		f.handler = New(genesis.Defaults(), hung{f, relief}, f.local)
+		time.AfterFunc(time.Hour, func() { close(relief) })
+		for request, code := range map[string]int{
+			"GET /v1/ready": 503, "GET /v1/status": 429, "GET /metrics": 429, "POST /v1/observations?wait=saved " + observeA: 429,
+		} {
+			began := time.Now()
+			w := f.call(request)
+			if checkAnswer(t, w); w.Code != code || time.Since(began) > time.Minute {
+				t.Errorf("%s: %d after %v", request, w.Code, time.Since(began))
+			}
+		}
+		var clients sync.WaitGroup
+		for range maxRequests {
+			clients.Go(func() { f.call("GET /v1/reports/$A") })
+		}
+		synctest.Wait()
+		if w := f.call("GET /v1/items/$A"); w.Code != http.StatusOK {
+			t.Errorf("a lookup, beside calls that wait: %d %s", w.Code, w.Body)
+		}
+		clients.Wait()
+		time.Sleep(2 * time.Hour)
+		if w := f.call("GET /v1/ready"); w.Code != http.StatusOK {
+			t.Errorf("once the disk is back: %d %s", w.Code, w.Body)
+		}
+	})
+}
