@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -71,7 +72,33 @@ func (h *Home) read() (err error) {
 			return err
 		}
 	}
-	return disk.MakeDir(h.DataDir())
+	return h.claimData()
+}
+
+// networkMark begins the name of the empty file that says whose data a folder has.
+const networkMark = "network-"
+
+// claimData refuses another network's data. What is in it is believed without a check, since the node wrote it.
+func (h *Home) claimData() error {
+	dir, own := h.DataDir(), fmt.Sprintf("%s%x", networkMark, h.Genesis.ID())
+	if err := disk.MakeDir(dir); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	marked := false
+	for _, entry := range entries {
+		if id, ok := strings.CutPrefix(entry.Name(), networkMark); ok && entry.Name() != own {
+			return fmt.Errorf("%s is of network %.16s, and this node's is %.8x; move it away, and the node will catch up by itself", dir, id, h.Genesis.ID())
+		}
+		marked = marked || entry.Name() == own
+	}
+	if marked {
+		return nil
+	}
+	return disk.Write(filepath.Join(dir, own), nil, disk.Public)
 }
 
 // DataDir returns the folder of the node's log.

@@ -11,12 +11,13 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 type machineWithChain struct {
@@ -28,10 +29,7 @@ func (m machineWithChain) Chain() *roster.Chain { return m.chain }
 
 // A member that joined in version 2 boots with the clock of a dead battery, and the time service puts that right
 // a minute later. It must then be a member again: a follower takes its relay's mail, answers 200, and discards it.
-func TestBugD5AMemberIsOneAgainOnceItsClockIsPutRight(t *testing.T) {
-	if knownbug.Open(t, "D5", `was put right, the member is still running as a follower`) {
-		return
-	}
+func TestAMemberIsOneAgainOnceItsClockIsPutRight(t *testing.T) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		params := genesis.Defaults()
@@ -75,4 +73,56 @@ func TestBugD5AMemberIsOneAgainOnceItsClockIsPutRight(t *testing.T) {
 			t.Error("59 minutes after its clock was put right, the member is still running as a follower")
 		}
 	})
+}
+
+// joined has version 1, and version 2 from epoch 10. It takes no sighting.
+type joined struct {
+	peer.Machine
+	first, second *roster.Roster
+	standing      peer.Standing
+}
+
+var errPassedOn = errors.New("the member has it")
+
+func (m joined) Standing() peer.Standing                                   { return m.standing }
+func (m joined) Observe(clock.Time, evidence.Item, []byte) (uint64, error) { return 0, errPassedOn }
+
+func (m joined) Roster(version uint64) *roster.Roster {
+	return map[uint64]*roster.Roster{0: m.second, 1: m.first, 2: m.second}[version]
+}
+
+func TestMailIsDiscardedOnlyWhileItSurelyWouldNotCount(t *testing.T) {
+	params := genesis.Defaults()
+	params.Start = time.Now().Truncate(time.Second)
+	w := rulestest.Must(founding.New(rand.Reader, params, roster.DefaultSizes(5, 0, 0), 5, nil))
+	key := rulestest.Must(sig.Generate(rand.Reader))
+	second := rulestest.Must(w.Next(w.Roster, 10, func(d *roster.Draft) {
+		d.Join(key.Public(), sig.NewEd25519().VoteKey(key), "joiner.invalid:7400")
+	}))
+	current := func(epoch uint64) peer.Standing {
+		return peer.Standing{Epoch: epoch, HeardUntil: time.Hour, CurrentUntil: time.Hour}
+	}
+	for _, tc := range []struct {
+		name     string
+		clock    uint64
+		standing peer.Standing
+		discards bool
+	}{
+		{"before its time", 9, current(9), true},
+		{"its time has come", 10, current(9), false},
+		{"a slow clock", 9, current(10), false},
+		{"a slow clock, and stale", 9, peer.Standing{Epoch: 9}, false},
+		{"a dead battery", 0, peer.Standing{}, false},
+	} {
+		m := joined{first: w.Roster, second: second, standing: tc.standing}
+		now := clock.Time{Wall: w.Genesis.StartOf(tc.clock), Mono: time.Minute}
+		for refusal, as := range map[error]peer.Machine{
+			peer.ErrNoEpoch: applicant{m, w.Genesis, []*sig.PrivateKey{key}},
+			errPassedOn:     role{member: true, id: 5}.welcome(m, w.Genesis, 9),
+		} {
+			if _, err := as.Observe(now, "", nil); tc.discards && err != nil || !tc.discards && !errors.Is(err, refusal) {
+				t.Errorf("%s, as %T: %v", tc.name, as, err)
+			}
+		}
+	}
 }

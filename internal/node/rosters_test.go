@@ -8,16 +8,12 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 // "A crash loses nothing that it had said was on disk" (docs/operating.md). Here one write of a roster
 // fails, as on a disk that is full for a moment. The fault is mended long before the delivery.
-func TestBugD4ReportsSurviveARestartAfterARosterCouldNotBeWritten(t *testing.T) {
-	if knownbug.Open(t, "D4", `of claim:abababababababababababababababababababab in epoch`) {
-		return
-	}
+func TestReportsSurviveARestartAfterARosterCouldNotBeWritten(t *testing.T) {
 	tr := newTrial(t, 3*time.Second, 0)
 	tr.start(0, 1, 2, 3, 4)
 	tr.awaitReady(0, 1, 2, 3, 4)
@@ -48,5 +44,26 @@ func TestBugD4ReportsSurviveARestartAfterARosterCouldNotBeWritten(t *testing.T) 
 	tr.awaitReady(0)
 	if _, err := tr.client(0).Report(t.Context(), trialPrint, "", taken.ReportEpoch); err != nil {
 		t.Errorf("after a restart, the report that was on disk and saved: %v", err)
+	}
+}
+
+func TestNothingIsOnDiskUnderARosterThatIsNot(t *testing.T) {
+	tr := newTrial(t, 3*time.Second, 0)
+	tr.start(0, 1, 2, 3, 4)
+	tr.awaitReady(0, 1, 2, 3, 4)
+	tr.must(os.Mkdir(home.RosterPath(home.NodeDir(tr.dir, 0), 2), 0o700))
+	next, err := tr.Next(tr.Roster, tr.Genesis.EpochAt(time.Now())+4)
+	tr.must(err)
+	_, err = tr.client(1).AddRoster(t.Context(), next.Encode())
+	tr.must(err)
+	tr.until("node 0 to have version 2", func() bool { _, err := tr.client(0).Roster(t.Context(), 2); return err == nil })
+	if _, err := tr.observe(client.WaitDisk, time.Minute); err != nil && tr.Genesis.EpochAt(time.Now()) < next.FromEpoch-1 {
+		t.Errorf("while version 1 is in force: %v", err)
+	}
+
+	tr.awaitEpoch(next.FromEpoch)
+	_, err = tr.observe(client.WaitDisk, time.Minute)
+	if refusal, refused := errors.AsType[*client.Error](err); !refused || refusal.Code != http.StatusInsufficientStorage {
+		t.Errorf("under a version that it could never write: %v", err)
 	}
 }

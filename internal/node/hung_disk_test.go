@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/node/wal"
 )
 
@@ -35,10 +35,7 @@ func (f stallingFile) Sync() error {
 }
 
 // With ?wait=saved the answer comes "when a majority of each committee has given receipts, or after 30 s" (docs/api.md).
-func TestBugD9WaitSavedAnswersInTimeWhileTheDiskHangs(t *testing.T) {
-	if knownbug.Open(t, "D9", `there was no answer in`) {
-		return
-	}
+func TestWaitSavedAnswersInTimeWhileTheDiskHangs(t *testing.T) {
 	tr := newTrial(t, 5*time.Minute, 0)
 	var stalled sync.RWMutex
 	tr.startWith(0, Options{Disk: func(dir string) wal.FS { return stallingDisk{wal.OS(dir), &stalled} }})
@@ -49,4 +46,38 @@ func TestBugD9WaitSavedAnswersInTimeWhileTheDiskHangs(t *testing.T) {
 	if _, err := tr.observe(client.WaitSaved, 40*time.Second); errors.Is(err, context.DeadlineExceeded) {
 		t.Error("there was no answer in 40 s")
 	}
+}
+
+// undeletingDisk is a real one whose removals wait until relief is closed.
+type undeletingDisk struct {
+	wal.FS
+	began  func()
+	relief chan struct{}
+}
+
+func (d undeletingDisk) Remove(name string) error {
+	d.began()
+	<-d.relief
+	return d.FS.Remove(name)
+}
+
+func TestTicksGoOnWhileAnOldFileIsBeingDeleted(t *testing.T) {
+	tr := newTrial(t, 3*time.Second, 0)
+	var began atomic.Bool
+	relief := make(chan struct{})
+	defer close(relief)
+	tr.startWith(0, Options{Disk: func(dir string) wal.FS { return undeletingDisk{wal.OS(dir), func() { began.Store(true) }, relief} }})
+	tr.start(1, 2, 3, 4)
+	tr.awaitReady(0)
+	tr.awaitEpoch(4)
+	tr.until("a deletion", began.Load)
+	ticks := func() uint64 {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		status, err := tr.client(0).Status(ctx)
+		tr.must(err)
+		return status.Counters["ticks"]
+	}
+	before := ticks()
+	tr.until("more ticks", func() bool { return ticks() > before+10 })
 }

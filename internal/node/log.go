@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"tallyfold.org/tallyfold/internal/node/wal"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// peerLog is the log as a machine has it. It notes which roster versions the records rest on, and deletes no file in a tick.
+type peerLog struct {
+	*wal.Log
+	// version is the highest that a record has named since the start. Only the machine stores it.
+	version atomic.Uint64
+	floor   atomic.Uint64
+	raised  chan struct{}
+}
+
+func newPeerLog(log *wal.Log) *peerLog { return &peerLog{Log: log, raised: make(chan struct{}, 1)} }
+
+func (l *peerLog) Append(epoch uint64, record []byte) (offset int64, err error) {
+	if m, err := wire.Decode(record); err == nil && m.Version > l.version.Load() {
+		l.version.Store(m.Version)
+	}
+	return l.Log.Append(epoch, record)
+}
+
+// Drop leaves the work to sweep.
+func (l *peerLog) Drop(before uint64) error {
+	l.floor.Store(before)
+	select {
+	case l.raised <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// sweep deletes the files of dropped epochs until ctx is done.
+func (l *peerLog) sweep(ctx context.Context) {
+	for {
+		select {
+		case <-l.raised:
+			_ = l.Log.Drop(l.floor.Load()) // A file that stays only takes room, and is dropped again after the next start.
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sync makes the log durable, and with it the rosters: the next start would skip a record whose version it lacks.
+func (n *node) sync() error {
+	if err := n.peerLog.Sync(); err != nil {
+		return err
+	}
+	if n.peerLog.version.Load() > n.keptVersion.Load() {
+		if err := n.saveRosters(); err != nil {
+			return fmt.Errorf("the roster in force cannot be written; free some space, then restart: %w", err)
+		}
+	}
+	return nil
+}
