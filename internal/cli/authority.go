@@ -56,10 +56,15 @@ A later authority names the network's link, and has a vote once the others have 
 }
 
 func adoptNetwork(ctx context.Context, dir, network string) error {
-	if _, err := home.ReadGenesis(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
+	g, err := home.ReadGenesis(dir)
 	switch {
+	case err == nil && change.IsLink(network): // Installing writes genesis first and contacts last, and may have been stopped between.
+		if known, err := remote.OpenDirectory(dir, g); err != nil || len(known.Contacts()) > 0 {
+			return err
+		}
+		return installFromLink(ctx, dir, network)
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
 	case network == "":
 		return fmt.Errorf("%s belongs to no network yet; name one with --network", dir)
 	case change.IsLink(network):

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
@@ -30,6 +31,13 @@ func ReadKeys(dir string) ([]*sig.PrivateKey, error) {
 		err = fmt.Errorf("%s has no key; make one with `tallyfold keygen --dir %[1]s`", dir)
 	}
 	return keys, err
+}
+
+// HasKey says whether dir has a key's file, sound or not. What an interrupted write has left is none.
+func HasKey(dir string) bool {
+	entries, err := os.ReadDir(filepath.Join(dir, "keys"))
+	return err != nil && !errors.Is(err, fs.ErrNotExist) ||
+		slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return filepath.Ext(e.Name()) == ".key" })
 }
 
 // KeyPath returns where dir keeps the private half of key.

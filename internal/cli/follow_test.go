@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -20,10 +19,7 @@ import (
 
 // A follower "believes no member" (docs/operating.md), and the compose file runs `follow` at every start. Its folder
 // has all that it needs, so the one member named there must not be able to keep it from starting.
-func TestBugD7OneSlowMemberCannotKeepAFollowerFromStarting(t *testing.T) {
-	if knownbug.Open(t, "D7", `it has not started, and at this pace the first part takes`) {
-		return
-	}
+func TestOneSlowMemberCannotKeepAFollowerFromStarting(t *testing.T) {
 	params, dir := genesis.Defaults(), t.TempDir()
 	params.Start = time.Now().Truncate(time.Second)
 	w, err := founding.New(rand.Reader, params, roster.DefaultSizes(5, 0, 0), 5, nil)
