@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"io"
-	"math"
 	"net"
 	"net/netip"
 	"sync"
@@ -13,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -27,7 +27,7 @@ const (
 
 	// MaxGuests is how many a member serves at once, and maxGuestsPerAddress how many from one
 	// IPv4 address or IPv6 /64. Further ones are refused, and try other members.
-	MaxGuests           = 64
+	MaxGuests           = params.MaxGuests
 	maxGuestsPerAddress = 8
 
 	// guestBytesPerSecond is the budget. A frame from a guest, a handshake and each read cost it extra.
@@ -41,7 +41,7 @@ const (
 	maxGuestsQueuedBytes = 16 << 20
 
 	// FirstGuest is the lowest of the ids that name guests in events and in Send.
-	FirstGuest roster.ID = math.MaxUint32 - MaxGuests + 1
+	FirstGuest = params.FirstGuest
 )
 
 // guests is a mesh's guests.
