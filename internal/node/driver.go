@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -190,7 +191,7 @@ func (d *driver) sync() {
 func (d *driver) publish(now clock.Time) {
 	standing := d.machine.Standing()
 	d.standing.Store(&standing)
-	was, is := d.announced, news{standing.Epoch, d.list.Cursor(), standing.Stale(now)}
+	was, is := d.announced, news{standing.Epoch, d.list.Cursor(), cmp.Or(standing.Stale(now), d.list.Doubt().Why)}
 	if is == was {
 		return
 	}

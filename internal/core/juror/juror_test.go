@@ -54,7 +54,7 @@ func TestTranscripts(t *testing.T) {
 
 // Start makes a juror that has just seen an update, so that it does not begin by saying that the jury is idle.
 func (s *stage) Start() {
-	s.j = juror.New(s.Seat, jury, s.List, s.Random, s.Now)
+	s.j = juror.New(s.Seat, jury, s.List, roletest.Book{}, s.Random, s.Now)
 	s.j.TakeUpdate(s.Now, network.Update(network.Proposal(s.Now.Wall)))
 }
 

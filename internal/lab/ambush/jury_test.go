@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/juror"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -182,7 +183,7 @@ func newPlot(w *rulestest.Network, seed uint64) *plot {
 		}
 		seat := role.Seat{Rules: w.Version, Router: route.NewRouter(w.Layout, id), Self: id, Key: w.Key(id)}
 		now := role.Moment{Time: clock.Time{Wall: rulestest.Start}, Epoch: epoch, RoundTrip: step}
-		j := juror.New(seat, p.jury, list.New(), rand.New(rand.NewPCG(random.Uint64(), 0)), now)
+		j := juror.New(seat, p.jury, list.New(), roletest.Book{}, rand.New(rand.NewPCG(random.Uint64(), 0)), now)
 		p.dupes = append(p.dupes, &dupe{Juror: j, id: id, now: now})
 	}
 	return p

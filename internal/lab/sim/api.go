@@ -79,6 +79,8 @@ func (c call) await(ready func() bool) error {
 
 func (c call) standing() client.Standing { return answer.Standing(c.machine.Standing(), c.now()) }
 
+func (c call) listStanding() client.Standing { return answer.OfList(c.standing(), c.machine.List()) }
+
 // refuse gives an error the code that it has over HTTP.
 func (c call) refuse(err error) error {
 	code := http.StatusNotFound
@@ -162,13 +164,13 @@ func (n *node) Changes(cursor string, wait time.Duration) (client.Changes, error
 	if err != nil || !ours {
 		place = math.MaxUint64
 	}
-	before, until := c.standing(), c.world.now+wait
-	if err := c.await(func() bool { return list.Cursor() != place || c.standing() != before || c.world.now >= until }); err != nil {
+	before, until := c.listStanding(), c.world.now+wait
+	if err := c.await(func() bool { return list.Cursor() != place || c.listStanding() != before || c.world.now >= until }); err != nil {
 		return client.Changes{}, err
 	}
 	entries, next, ok := list.Changes(place, math.MaxInt)
 	changes := client.Changes{
-		Standing: c.standing(), Cursor: prefix + strconv.FormatUint(next, 10), Reset: !ok, Items: answer.Entries(entries),
+		Standing: c.listStanding(), Cursor: prefix + strconv.FormatUint(next, 10), Reset: !ok, Items: answer.Entries(entries),
 	}
 	return changes, c.spend(times(len(entries), priceEntry))
 }
@@ -178,7 +180,7 @@ func (n *node) AllPopular() (client.Page, error) {
 	if err != nil {
 		return client.Page{}, err
 	}
-	page := client.Page{Standing: c.standing(), Items: answer.Entries(c.machine.List().Page("", math.MaxInt))}
+	page := client.Page{Standing: c.listStanding(), Items: answer.Entries(c.machine.List().Page("", math.MaxInt))}
 	return page, c.spend(times(len(page.Items), priceEntry))
 }
 
@@ -187,7 +189,9 @@ func (n *node) Lookup(item history.Item) (client.Item, error) {
 	if err != nil {
 		return client.Item{}, err
 	}
-	return client.Item{Standing: c.standing(), Verdict: answer.Verdict(c.standing(), c.machine.List(), parse(item))}, nil
+	found := client.Item{Standing: c.standing(), Verdict: answer.Verdict(c.standing(), c.machine.List(), parse(item))}
+	found.Stale = found.Status == client.Stale
+	return found, nil
 }
 
 func (n *node) Report(item history.Item, epoch uint64) (client.Report, error) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/node/answer"
 )
 
 // maxWaitChanges cuts a longer ?wait= short.
@@ -52,6 +53,7 @@ func parseWait(text string) (time.Duration, error) {
 
 func (s *server) changesSince(cursor string) (l listing, news bool) {
 	s.inOneEpoch(func(standing client.Standing) {
+		standing = answer.OfList(standing, s.node.List())
 		// All changes come at once: "stale": false would be untrue of a part of them.
 		entries, next, ok := s.node.List().Changes(s.place(cursor), math.MaxInt)
 		changes := client.Changes{Standing: standing, Cursor: s.cursor(next, standing), Reset: !ok}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -22,7 +23,7 @@ func (s *server) search(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	standing := s.standing()
+	standing := answer.OfList(s.standing(), s.node.List())
 	top, matches := s.node.List().Top(match, int(min(limit, maxMatches)))
 	return listing{client.Matches{Standing: standing, Matches: matches}, top}, nil
 }

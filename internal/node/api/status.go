@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/http"
@@ -37,7 +38,11 @@ func (s *server) describe() client.Status {
 	standing, now := s.node.Standing()
 	status := answer.Status(answer.Standing(standing, now), own)
 	network := s.genesis.ID()
-	status.Why, status.Counters = standing.Stale(now), counters
+	doubt := s.node.List().Doubt().Why
+	status.Why, status.Counters = cmp.Or(standing.Stale(now), doubt), counters
+	if status.Stale = status.Why != ""; status.Why == doubt {
+		facts.Doubt = doubt
+	}
 	status.Network, status.Schemes = network[:], s.node.Policy().Schemes
 	status.EpochSeconds, status.ListAgeSeconds = s.genesis.Epoch.Seconds(), standing.ListAge(now).Seconds()
 	if disk != nil {

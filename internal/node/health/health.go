@@ -27,6 +27,8 @@ type Facts struct {
 	ClockIsWrong bool
 	// UpdateAge is how long ago the newest update came, or 0 if none has.
 	UpdateAge time.Duration
+	// Doubt is why a part of the list is in doubt, if that is all that makes the node stale.
+	Doubt string
 }
 
 // MaxSeedAge is how long a seed should serve. The longer it does, the more juries
@@ -66,6 +68,8 @@ func Cause(f Facts) *client.Trouble {
 		return f.whyUnheard(required)
 	case f.ClockIsWrong:
 		return wrongClock()
+	case f.Doubt != "":
+		return finding("juries", "wait, or ask the operators of the peers that are down to start them", "listed items are still flagged, but the list may lack some: %s", f.Doubt)
 	case f.UpdateAge > 0 && f.UpdateAge < params.Fresh && lag > params.Fresh:
 		return finding("catching_up", "if this lasts, look for a lack of CPU or bandwidth", "updates come %v after their time", lag.Round(time.Second))
 	case f.UpdateAge > 0 && f.UpdateAge < params.Fresh:

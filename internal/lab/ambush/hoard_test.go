@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -14,13 +13,10 @@ import (
 )
 
 // Lying jurors have one true entry certified over and over, with honest votes, and keep the updates. When the entry has expired they
-// let them all out. An expired entry is never on the list, so each update seems to add to it, and every peer logs it and passes it on.
-func TestBugA11HoardedUpdatesMakeEveryPeerStale(t *testing.T) {
+// let them all out. An expired entry is never on the list, so each update could seem to add to it, and be passed on by every peer.
+func TestHoardedUpdatesMakeNoPeerStale(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes half a minute")
-	}
-	if knownbug.Open(t, "A11", `most honest peers were stale for`) {
-		return
 	}
 	a := newArena(t, 34, 5*time.Minute)
 	item := a.item(evidence.Stamp)

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 	"tallyfold.org/tallyfold/internal/network/overlay"
@@ -14,16 +13,13 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
-// F4 again. Its tests have 36 peers, who are all on the jury. This network has the default sizes and no liars, and is
+// In a network of 36 peers all are on the jury. This one has the default sizes and no liars, and is
 // larger than its jury. Half of each epoch's jury is paused while that jury sits, which stays under the 38% that promise 1 allows.
-func TestBugK7PausingHalfOfAJuryDoesNotStopTheRest(t *testing.T) {
+func TestPausingHalfOfAJuryDoesNotStopTheRest(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes over a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "K7", `did not begin an unbroken epoch`) {
-		return
-	}
 	const firstEpoch, epochs = 2, 3 // The trace begins with epoch 2.
 	w := rulestest.Must(workload.New("steady", workload.Options{Nodes: 500, Epochs: epochs + 1, Epoch: 20 * time.Second, Seed: 1}))
 	hs := &hardship{header: w.Header}

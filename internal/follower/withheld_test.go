@@ -5,16 +5,12 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // Six of a follower's twelve hosts lie, as they do for one follower in six. They pass on only empty updates. The six honest hosts
-// have the whole list, and their links come up half a second later. The follower is then current with next to none of the list,
-// and stays so while it fetches what its honest hosts have told it that it lacks.
-func TestBugA4AFollowerIsCurrentWhileItKnowsThatItLacksTheList(t *testing.T) {
-	if knownbug.Open(t, "A4", `it answered not_popular for listed items, and began with`) {
-		return
-	}
+// have the whole list, and their links come up half a second later. By then the follower is level with half of its hosts,
+// and has fresh updates, but next to none of the list.
+func TestAFollowerIsNotCurrentUntilItHasTheList(t *testing.T) {
 	const updates = 3000 // ten minutes of a busy jury's
 	w := newWorld(t, 40)
 	w.Tick(w.clock) // It draws its hosts.

@@ -1,0 +1,102 @@
+package juror
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Book is what a juror may know of its peer's updates. feed.Book says what each method means.
+type Book interface {
+	CaughtUp() bool
+	Names(now time.Duration, epoch uint64) []rules.Name
+	Holds(checkpoint rules.Proposal) bool
+	Approve(at time.Duration, checkpoint rules.Proposal) bool
+}
+
+// checkpointer is what a juror knows of whether its jury is at work.
+type checkpointer struct {
+	// lastCheckpoint is when the newest checkpoint was proposed, since that is when lists begin to age.
+	lastCheckpoint time.Duration
+	// checkpoints has those that have lately come, and are not whole here yet.
+	checkpoints []newCheckpoint
+	// lastListing is when the jury last certified one of this juror's cases.
+	lastListing time.Duration
+	// stuck says that a plain listing of ordinary holders waits: for long, or while the jury lists nothing.
+	stuck  bool
+	lookAt time.Duration
+}
+
+type newCheckpoint struct {
+	rules.Proposal
+	at time.Duration
+}
+
+// countCheckpoints lets only whole checkpoints put off the next. Any other keeps no peer current.
+func (j *Juror) countCheckpoints(now role.Moment) {
+	j.checkpoints = slices.DeleteFunc(j.checkpoints, func(s newCheckpoint) bool {
+		if !j.book.Holds(s.Proposal) {
+			return s.at < now.Mono-params.Fresh/2
+		}
+		if j.idle = (waiting{}); s.Vouches() {
+			j.lastCheckpoint = max(j.lastCheckpoint, s.at)
+		}
+		return true
+	})
+}
+
+// StandsBy says whether its jury is the stand-by.
+func (j *Juror) StandsBy() bool { return j.jury.Index == j.seat.Sizes().Juries }
+
+// resting says that it is on the stand-by, and every jury is at work.
+func (j *Juror) resting() bool { return j.StandsBy() && j.Silent == 0 }
+
+// hears says whether an item is this jury's business.
+func (j *Juror) hears(item evidence.Item) bool {
+	own := j.seat.Rules.Assign(item).Jury
+	return own == j.jury.Index || j.StandsBy() && j.Silent&(1<<own) != 0
+}
+
+// mayJudge says whether a checkpoint need wait no longer for its verdict.
+func (j *Juror) mayJudge(h *hearing) bool {
+	return j.book.CaughtUp() && !j.stuck && j.book.Holds(h.Proposal)
+}
+
+// findStuck keeps liars from having a jury look alive, by voting only for checkpoints and for their own items. They might
+// instead show a proof only to late ranks, to have those refuse checkpoints. So the first ranks are told of what waits.
+func (j *Juror) findStuck(now role.Moment) {
+	if !j.stuck && now.Mono < j.lookAt {
+		return
+	}
+	j.stuck, j.lookAt = false, now.Mono+params.Heartbeat/2
+	var names []gossip.ID
+	looks := rules.MaxEntries
+	for _, c := range j.order {
+		waited := now.Mono - c.since
+		if c.inherited {
+			waited += params.Fresh
+		}
+		if c.closed || c.class != listing || waited < params.Stuck {
+			continue
+		}
+		if looks--; looks < 0 {
+			break
+		}
+		if j.isListed(c) || !c.ration.Ordinary(now.Mono, c.ration.Price(now.Mono, c.holders)) {
+			continue
+		}
+		j.stuck = j.stuck || waited >= params.Fresh || now.Mono-j.lastListing >= params.Stuck
+		if !c.pressed && j.rank >= params.Proposers {
+			c.pressed, names = true, append(names, NameOf(j.jury.Epoch, c.proof.Entry()))
+		}
+	}
+	if len(names) > 0 {
+		j.send(gossip.Names(wire.Announce, gossip.Proofs, j.jury.Period, names).ForEach(j.jury.Jurors[:params.Proposers])...)
+	}
+}

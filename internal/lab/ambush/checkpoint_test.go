@@ -1,0 +1,210 @@
+package ambush
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/feed"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// siege is a network whose first eleven ranks but one lie. They send nothing but heartbeats, and what the test says for them.
+type siege struct {
+	*network
+	crew, honest []roster.ID // by rank
+	votes        int         // that the crew has been sent
+}
+
+func besiege(t *testing.T) *siege {
+	s := &siege{network: start(t)}
+	s.crew = slices.Concat(s.jury.Jurors[:4], s.jury.Jurors[5:12])
+	s.honest = slices.Concat(s.jury.Jurors[4:5], s.jury.Jurors[12:])
+	s.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Vote && slices.Contains(s.crew, to) && !slices.Contains(s.crew, from) {
+			s.votes++
+		}
+		return m.Kind == wire.Heartbeat || !slices.Contains(s.crew, from)
+	}
+	s.run(10 * time.Second)
+	return s
+}
+
+func (s *siege) entry() rules.Entry {
+	return rules.Entry{Item: s.item(evidence.Stamp, 0), Count: 4, CountedIn: epoch}
+}
+
+// hoarded returns an update that was certified a while ago.
+func (s *siege) hoarded(ago time.Duration, entries ...rules.Entry) rules.Update {
+	return s.Update(rules.Proposal{Period: s.Period(epoch), Time: s.wall().Add(-ago), Entries: entries}).Update()
+}
+
+func (s *siege) checkpoint(named ...rules.Update) rules.Proposal {
+	p := rules.Proposal{Period: s.Period(epoch), Time: s.wall()}
+	for _, u := range named {
+		p.Names = append(p.Names, rules.Name{Period: u.Period, ID: feed.NameOf(u.Digest())})
+	}
+	return p
+}
+
+// ask has the first rank propose a checkpoint twice a second, and returns how many honest votes it gets.
+func (s *siege) ask(d time.Duration, named ...rules.Update) int {
+	s.votes = 0
+	for range 2 * d / time.Second {
+		s.say(s.crew[0], s.message(wire.Proposal, s.checkpoint(named...).Pack()), s.honest...)
+		s.run(time.Second / 2)
+	}
+	return s.votes
+}
+
+// withstand fails if an honest peer is ever stale.
+func (s *siege) withstand(d time.Duration, strike func()) {
+	s.Helper()
+	s.during(d, func() {
+		strike()
+		if i := slices.IndexFunc(s.honest, s.stale); i >= 0 {
+			s.Fatalf("at %v a peer is stale: %s", s.elapsed, s.nodes[s.honest[i]].Standing().Stale(s.now(s.honest[i])))
+		}
+	})
+}
+
+func (s *siege) awaitCurrent(limit time.Duration) {
+	s.Helper()
+	s.await("every honest peer to be current", limit, func() bool { return !slices.ContainsFunc(s.honest, s.stale) })
+}
+
+func TestACheckpointGetsNoVoteIfItLeavesOutOrMakesUp(t *testing.T) {
+	s := besiege(t)
+	u := s.hoarded(0, s.entry())
+	s.say(s.crew[0], u.Message(), s.honest...)
+	s.run(params.OweAfter + time.Second)
+	if votes := s.ask(4 * time.Second); votes > 0 {
+		t.Errorf("checkpoints that leave an update out got %d votes", votes)
+	}
+	if votes := s.ask(4*time.Second, u, s.hoarded(0, s.entry())); votes > 0 {
+		t.Errorf("checkpoints that name what nobody has got %d votes", votes)
+	}
+	if s.ask(4*time.Second, u) == 0 {
+		t.Error("true checkpoints got none")
+	}
+}
+
+// It takes a captured jury, or the loss of every copy of an update.
+func TestACertifiedCheckpointThatNamesNothingRealMakesNobodyStale(t *testing.T) {
+	s := besiege(t)
+	s.withstand(30*time.Second, func() {
+		if s.elapsed%time.Second == 0 {
+			s.say(s.crew[0], s.Update(s.checkpoint(s.hoarded(0, s.entry()))).Update().Message(), s.honest...)
+		}
+	})
+}
+
+// Each is shown to the one early honest proposer, or to a few late ranks, or is one of two with the same entry.
+func TestHoardsShownToSomeJurorsMakeNobodyStale(t *testing.T) {
+	s := besiege(t)
+	s.withstand(40*time.Second, func() {
+		s.say(s.crew[0], s.hoarded(params.Fresh, s.entry()).Message(), s.honest[0])
+		s.say(s.crew[1], s.hoarded(params.Fresh, s.entry()).Message(), s.honest[16:]...)
+		twin := s.entry()
+		x, y := s.hoarded(params.Fresh, twin), s.hoarded(params.Fresh+time.Millisecond, twin)
+		s.say(s.crew[2], x.Message(), s.honest[:11]...)
+		s.say(s.crew[2], y.Message(), s.honest[11:]...)
+		if s.elapsed%time.Second == 0 { // Each half is also shown an old checkpoint of its own twin.
+			for i, u := range []rules.Update{x, y} {
+				checkpoint := s.checkpoint(u)
+				checkpoint.Time = u.Time
+				s.say(s.crew[3], s.Update(checkpoint).Update().Message(), s.honest[11*i:11*i+11]...)
+			}
+		}
+	})
+	s.boot(s.honest[0])
+	s.awaitCurrent(10 * time.Second)
+}
+
+func TestAnUpdateThatAddsNothingIsServedOnceACheckpointNamesIt(t *testing.T) {
+	s := besiege(t)
+	e := s.entry()
+	s.say(s.crew[0], s.hoarded(0, e).Message(), s.honest...)
+	s.run(params.OweAfter)
+	useless, news := s.hoarded(params.Fresh, e), s.hoarded(0, s.entry())
+	for _, u := range []rules.Update{useless, news, s.Update(s.checkpoint(useless, news)).Update()} {
+		s.say(s.crew[0], u.Message(), s.honest...)
+		s.run(step)
+	}
+	for _, id := range s.honest { // In the end no peer has the copy that it was given.
+		s.boot(id)
+		s.awaitCurrent(10 * time.Second)
+	}
+}
+
+// Or liars could gather such checkpoints for twenty minutes, and then have every peer fetch all that they name at once.
+func TestWhatAVotedCheckpointNamesSpreadsAtOnce(t *testing.T) {
+	s := besiege(t)
+	e := s.entry()
+	first := s.hoarded(0, e)
+	s.say(s.crew[0], first.Message(), s.honest...)
+	s.run(params.OweAfter)
+	useless, fetched, silent := s.hoarded(params.Fresh, e), false, s.tap
+	s.tap = func(from, to roster.ID, m wire.Message) bool {
+		fetched = fetched || to == s.honest[0] && slices.Equal(m.Body, useless.Message().Body)
+		return silent(from, to, m)
+	}
+	s.say(s.crew[0], useless.Message(), s.honest[12:]...)
+	if s.run(4 * time.Second); fetched {
+		t.Fatal("it spread before any checkpoint named it")
+	}
+	if votes := s.ask(6*time.Second, first, useless); votes == 0 || !fetched {
+		t.Errorf("the checkpoints got %d votes; what they name has spread: %v", votes, fetched)
+	}
+}
+
+func TestMoreUpdatesThanACheckpointCanNameAreWorkedOff(t *testing.T) {
+	s := besiege(t)
+	stale := 0
+	for i := range 4 * rules.MaxNames {
+		if s.say(s.crew[i%len(s.crew)], s.hoarded(params.Fresh, s.entry()).Message(), s.honest...); i%32 == 0 {
+			s.run(step)
+		}
+	}
+	s.during(25*time.Second, func() {
+		if slices.ContainsFunc(s.honest, s.stale) {
+			stale++
+		}
+	})
+	if time.Duration(stale)*step > 5*time.Second {
+		t.Errorf("some peer was stale for %v", time.Duration(stale)*step)
+	}
+}
+
+// With the liars, seven wiped jurors would be a majority that knows of no update.
+func TestWipedJurorsVoteForNoCheckpointThatLeavesOut(t *testing.T) {
+	s := besiege(t)
+	s.say(s.crew[0], s.hoarded(0, s.entry()).Message(), s.honest...)
+	s.run(params.OweAfter + time.Second)
+	for _, id := range s.honest[16:] {
+		s.boot(id)
+	}
+	if votes := s.ask(10 * time.Second); votes > 0 {
+		t.Errorf("checkpoints that leave an update out got %d votes", votes)
+	}
+}
+
+// The proof goes only to late ranks, and their mates are not told of it. They are too many for a checkpoint to do without.
+func TestAProofShownToLateRanksMakesNobodyStale(t *testing.T) {
+	s := besiege(t)
+	late, silent := s.honest[13:], s.tap
+	shownAt := s.elapsed
+	s.tap = func(from, to roster.ID, m wire.Message) bool {
+		return silent(from, to, m) && (m.Kind != wire.Announce || m.Body[0] != 3 || s.elapsed > shownAt+time.Second)
+	}
+	s.withstand(30*time.Second, func() {
+		if s.elapsed%(5*time.Second) == 0 {
+			shownAt = s.elapsed
+			s.say(s.crew[0], s.Message(s.proof(s.item(evidence.Stamp, 0), span(0, 4)), epoch), late...)
+		}
+	})
+}

@@ -1,0 +1,120 @@
+package ambush
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// listOrBeStale has some peers hold an item for two epochs. In every tick of the second, each must list it, or be stale.
+func (a *arena) listOrBeStale(item evidence.Item, up []roster.ID) {
+	a.Helper()
+	a.run(12 * time.Second)
+	a.deliver(item, up...)
+	a.run(a.Genesis.Epoch)
+	ticks, denied := 0, 0
+	a.until(a.Genesis.Epoch, func() bool {
+		if ticks++; a.verdicts(item, up...)["not_popular"] > 0 {
+			denied++
+		}
+		return false
+	})
+	if denied > 0 {
+		a.Errorf("all %d honest peers that are up have had the item for two epochs. Some denied it in %d of the second's %d ticks, and now they say %v",
+			len(up), denied, ticks, a.verdicts(item, up...))
+	}
+}
+
+// So many honest jurors are down that the rest are no majority. The liars vote only for empty proposals.
+func TestAJuryThatListsNothingKeepsNoPeerCurrent(t *testing.T) {
+	a := newArena(t, 34, 20*time.Second)
+	up := a.honest[:len(a.peers)/2]
+	a.kill(a.honest[len(up):]...)
+	empty := map[[8]byte]bool{}
+	a.tap = func(from, _ roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Proposal {
+			p := rulestest.Must(rules.ReadProposal(m.Period, m.Body))
+			digest := p.Digest()
+			empty[[8]byte(digest[:])] = len(p.Entries) == 0
+			return !a.lies(from) || len(p.Entries) == 0
+		}
+		return m.Kind != wire.Vote || !a.lies(from) || empty[[8]byte(m.Body)]
+	}
+	a.listOrBeStale(a.item(evidence.Stamp), up)
+}
+
+// One of two juries can get no votes, as if most of its members were knocked out. No liar is needed. The other goes on making checkpoints.
+func TestOneJuryOfTwoDoesNotVouchForTheOthersItems(t *testing.T) {
+	a := newArena(t, 48, 20*time.Second, func(s *roster.Sizes) { s.Juries, s.JurySize = 2, 24 })
+	stalled := map[uint64][]roster.ID{}
+	a.tap = func(from, _ roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Vote && stalled[m.Epoch] == nil {
+			stalled[m.Epoch] = a.Juries(m.Epoch)[1].Jurors
+		}
+		return m.Kind != wire.Vote || !slices.Contains(stalled[m.Epoch], from)
+	}
+	item := a.item(evidence.Stamp)
+	for a.Assign(item).Jury != 1 {
+		item = a.item(evidence.Stamp)
+	}
+	a.listOrBeStale(item, a.Roster.IDs())
+
+	// The other jury's items are still answered for, but the list as a whole is not.
+	listed, unlisted := item, item
+	for a.Assign(listed).Jury != 0 || a.Assign(unlisted).Jury != 0 {
+		listed, unlisted = a.item(evidence.Stamp), a.item(evidence.Stamp)
+	}
+	a.deliver(listed, a.honest...)
+	if a.run(5 * time.Second); !a.flagged(listed, a.honest...) || a.verdicts(unlisted, a.honest...)["not_popular"] != len(a.honest) {
+		t.Errorf("of the working jury's items they say %v and %v", a.verdicts(listed, a.honest...), a.verdicts(unlisted, a.honest...))
+	}
+	if p := a.peers[0]; !answer.OfList(answer.Standing(p.Standing(), a.now(0)), p.List()).Stale {
+		t.Error("the whole list is not stale")
+	}
+}
+
+// The same jury, but the liars also vote for their own items, of which they have one listed every two seconds.
+// So the jury is never idle, and each epoch has a new one.
+func TestAJuryThatListsOnlyTheLiarsItemsKeepsNoPeerCurrent(t *testing.T) {
+	for _, epoch := range []time.Duration{12 * time.Second, 30 * time.Second} {
+		a := newArena(t, 34, epoch)
+		up := a.honest[:len(a.peers)/2]
+		a.kill(a.honest[len(up):]...)
+		item, wanted := a.item(evidence.Stamp), map[[8]byte]bool{}
+		a.tap = func(from, _ roster.ID, m wire.Message) bool {
+			if m.Kind == wire.Proposal {
+				p := rulestest.Must(rules.ReadProposal(m.Period, m.Body))
+				digest := p.Digest()
+				wanted[[8]byte(digest[:])] = !slices.ContainsFunc(p.Entries, func(e rules.Entry) bool { return e.Item == item })
+				return !a.lies(from) || wanted[[8]byte(digest[:])]
+			}
+			return m.Kind != wire.Vote || !a.lies(from) || wanted[[8]byte(m.Body)]
+		}
+		a.run(3 * time.Second)
+		a.deliver(item, up...)
+		var lastDenied time.Duration
+		for waited := 2 * time.Second; a.elapsed < 3*epoch-2*time.Second; waited += 2 * time.Second {
+			a.deliver(a.item(evidence.Claim), a.liars...)
+			if a.run(2 * time.Second); a.verdicts(item, up...)["not_popular"] > 0 {
+				lastDenied = waited
+			}
+		}
+		// Jurors let it wait for Fresh, and their last checkpoint lasts as long. A new jury may begin before that wait is over.
+		if lastDenied > 3*params.Fresh {
+			t.Errorf("with epochs of %v, some peer denied the item %v after all had it", epoch, lastDenied)
+		}
+		a.tap = nil
+		a.deliver(item, up...)
+		if !a.until(epoch, func() bool { return a.flagged(item, up...) }) {
+			t.Errorf("with the liars' votes, the peers say %v", a.verdicts(item, up...))
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package ambush
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// voteFor has a liar vote for a proposal, whatever is in it.
+func (a *arena) voteFor(liar, proposer roster.ID, m wire.Message) {
+	p := rulestest.Must(rules.ReadProposal(m.Period, m.Body))
+	digest := p.Digest()
+	a.say(liar, wire.Message{Kind: wire.Vote, Period: m.Period, Body: append(digest[:8], a.Vote(liar, p)...)}, proposer)
+}
+
+// A third of the honest peers, such as one site of three, are cut off from all the other honest ones. The liars reach both sides.
+// They give the small side every update but those that list one item. Only a checkpoint shows that one is missing.
+func TestPeersCutOffBehindLiarsDenyNoListedItem(t *testing.T) {
+	const epoch = 20 * time.Second
+	a := newArena(t, 34, epoch)
+	site, rest := a.honest[:len(a.honest)/3], a.honest[len(a.honest)/3:]
+	a.apart = func(x, y roster.ID) bool {
+		return !a.lies(x) && !a.lies(y) && slices.Contains(site, x) != slices.Contains(site, y)
+	}
+	a.relink()
+	item := a.item(evidence.Stamp)
+	// The liars drop the item's updates, so their honest code neither passes those on nor announces them. They vote, and propose nothing.
+	a.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Update && a.lies(to) {
+			entries := rulestest.Must(rules.ReadUpdate(m)).Entries
+			return !slices.ContainsFunc(entries, func(e rules.Entry) bool { return e.Item == item })
+		}
+		if m.Kind == wire.Proposal && a.lies(to) && slices.Contains(rest, from) {
+			a.voteFor(to, from, m) // Their honest code, which lacks those updates, would vote for no checkpoint.
+			return false
+		}
+		if a.lies(from) && slices.Contains(site, to) { // The small side gets from them only what keeps it current.
+			return slices.Contains([]wire.Kind{wire.Heartbeat, wire.Announce, wire.Summary, wire.Inventory, wire.Update}, m.Kind)
+		}
+		return m.Kind != wire.Proposal || !a.lies(from)
+	}
+	a.run(10 * time.Second)
+	a.deliver(item, rest...)
+	listed := func() bool { return a.verdicts(item, rest...)["popular"] == len(rest) }
+	if !a.until(epoch, listed) {
+		t.Fatalf("the large side says %v", a.verdicts(item, rest...))
+	}
+	a.run(2 * epoch)
+	if got := a.verdicts(item, site...); got["not_popular"] > 0 || !listed() {
+		t.Errorf("two epochs after the item was listed, the %d peers that are cut off from %d of the %d honest ones say %v; the others say %v",
+			len(site), len(rest), len(a.honest), got, a.verdicts(item, rest...))
+	}
+}
+
+// The same, but the liars also vote on the small side, for whatever it proposes. With them that side is a majority
+// of the jury, and cannot tell that the others have not crashed.
+func TestPeersCutOffBehindLiarsWhoVoteOnBothSidesDenyNoListedItem(t *testing.T) {
+	if knownbug.Open(t, "A6", `the small side says map\[not_popular`) {
+		return
+	}
+	const epoch = 20 * time.Second
+	a := newArena(t, 34, epoch)
+	site, rest := a.honest[:len(a.honest)/3], a.honest[len(a.honest)/3:]
+	a.apart = func(x, y roster.ID) bool {
+		return !a.lies(x) && !a.lies(y) && slices.Contains(site, x) != slices.Contains(site, y)
+	}
+	a.relink()
+	item := a.item(evidence.Stamp)
+	a.tap = func(from, to roster.ID, m wire.Message) bool {
+		switch {
+		case m.Kind == wire.Update && a.lies(to): // They take the small side's only.
+			return !slices.Contains(rest, from)
+		case m.Kind == wire.Proposal && a.lies(to) && !a.lies(from):
+			a.voteFor(to, from, m)
+			return false
+		case a.lies(from) && !a.lies(to):
+			return slices.Contains([]wire.Kind{wire.Heartbeat, wire.Announce, wire.Summary, wire.Inventory, wire.Update}, m.Kind)
+		}
+		return true
+	}
+	a.run(10 * time.Second)
+	a.deliver(item, rest...)
+	a.run(2 * epoch)
+	if got := a.verdicts(item, site...); got["not_popular"] > 0 {
+		t.Errorf("the small side says %v; the others say %v", got, a.verdicts(item, rest...))
+	}
+}
+
+// Half of a peer's neighbours lie. It starts on an empty disk and reaches only them. They say that they have nothing,
+// and pass on the new updates. Later it reaches the others too.
+func TestAWipedPeerThatLiarsVouchForDeniesNoListedItem(t *testing.T) {
+	for _, age := range []time.Duration{0, 12 * time.Second} { // of the listing, at the wipe
+		a := newArena(t, 48, 30*time.Second, func(s *roster.Sizes) { s.Links = 16 })
+		victim, item := a.honest[0], a.item(evidence.Stamp)
+		neighbours := a.Layout.Neighbours(victim)
+		crew := neighbours[:(len(neighbours)+1)/2]
+		if 3*len(crew) > len(a.peers) {
+			t.Fatalf("%d liars are over a third", len(crew))
+		}
+		a.deliver(item, a.honest[1:]...)
+		if !a.until(5*time.Second, func() bool { return a.flagged(item, victim) }) {
+			t.Fatal("the item was not listed")
+		}
+		a.run(age)
+		a.apart = func(x, y roster.ID) bool {
+			return x == victim && !slices.Contains(crew, y) || y == victim && !slices.Contains(crew, x)
+		}
+		a.tap = func(from, to roster.ID, m wire.Message) bool {
+			if m.Kind == wire.Update && len(rulestest.Must(rules.ReadUpdate(m)).Entries) == 0 && slices.Contains(crew, to) {
+				a.say(to, m, victim)
+			}
+			return to != victim || !slices.Contains(crew, from) || m.Kind == wire.Heartbeat || m.Kind == wire.Inventory
+		}
+		a.boot(victim)
+		denies := func() bool { return a.verdicts(item, victim)["not_popular"] > 0 }
+		if a.until(15*time.Second, denies) {
+			t.Fatalf("%v after its start it denies an item that it had listed %v before", a.now(victim).Mono, age)
+		}
+		a.apart = nil
+		a.relink()
+		if !a.until(10*time.Second, func() bool { return denies() || a.flagged(item, victim) }) || denies() {
+			t.Fatalf("with all its neighbours it says %v", a.verdicts(item, victim))
+		}
+	}
+}
