@@ -5,16 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
-// Hosts are rotated only while all twelve serve. Two lying hosts drop their links in turn, each for less than its trial.
-// So neither is replaced, and nor is anybody else. Honest hosts restart now and then, and liars inherit their places for good.
-func TestBugA3TwoLyingHostsStopTheRotation(t *testing.T) {
-	if knownbug.Open(t, "A3", `member listed an item, it lacks that, and is not stale`) {
-		return
-	}
+// Two lying hosts drop their links in turn, each for less than its trial, so that never all twelve serve. Honest
+// hosts restart now and then. Unless the rotation goes on, liars inherit their places for good.
+func TestLyingHostsCannotStopTheRotation(t *testing.T) {
 	w := newWorld(t, 40)
 	lies := func(id roster.ID) bool { return id%3 == 2 } // 13 of 40
 	w.within(5*time.Second, "current", w.current)
@@ -56,7 +52,7 @@ func TestBugA3TwoLyingHostsStopTheRotation(t *testing.T) {
 			w.give(withheld, m)
 		}
 	}
-	if pass(2 * time.Minute); !w.lists(1) && w.current() {
-		t.Errorf("after %d restarts all of its hosts lie: %v. Two epochs after every honest member listed an item, it lacks that, and is not stale", restarts, w.hosts.ids())
+	if pass(2 * time.Minute); !w.lists(1) {
+		t.Errorf("after %d restarts all of its hosts lie: %v. Two epochs after every honest member listed an item, it lacks that", restarts, w.hosts.ids())
 	}
 }
