@@ -31,21 +31,15 @@ func needSeedsToPass(t *testing.T, seeds ...uint64) {
 	}
 }
 
-// In each of these, liars `hurry`, and have up to 30 empty updates certified a second.
-func TestBugL1SeedsWithHurryingLiars(t *testing.T) {
-	if knownbug.Open(t, "L1", `stale or silent`) {
-		return
-	}
+// In each of these, liars `hurry`, and ask for up to 30 updates a second that list nothing new.
+func TestSeedsWithHurryingLiars(t *testing.T) {
 	needSeedsToPass(t, 102165, 102905, 103773, 104409, 104473, 105781, 107981)
 }
 
 // Every peer has a whole core at full speed, epochs have their default length, and there is hardly any mail.
 // One peer is cut off while liars hurry. It must have the full list within 10 s of the heal.
-func TestBugL1HurryingLiarsKeepNoHealedPeerStale(t *testing.T) {
+func TestHurryingLiarsKeepNoHealedPeerStale(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L1", `stale or silent ever since`) {
-		return
-	}
 	hs := newHardship(t, "steady", workload.Options{Nodes: 12, Epoch: 5 * time.Minute, Epochs: 1, Rate: 0.05, Liars: new(1.0 / 3)})
 	hs.header.Limits = trace.Limits{Cores: 1, Speed: 1}
 	var victim, rest []int
@@ -64,4 +58,12 @@ func TestBugL1HurryingLiarsKeepNoHealedPeerStale(t *testing.T) {
 	)
 	_, summary := hs.run(t)
 	needCases(t, "heals", summary.Heals, 1)
+}
+
+// In each of these a peer with a slow core is wiped, and must fetch the whole list while its other work goes on.
+func TestSeedsWithASlowPeerCatchingUp(t *testing.T) {
+	if !testing.Short() && knownbug.Open(t, "L2", `stale or silent`) {
+		return
+	}
+	needSeedsToPass(t, 102397, 104161, 108753, 108757)
 }
