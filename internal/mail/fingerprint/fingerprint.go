@@ -15,7 +15,7 @@ import (
 
 const (
 	// Version names the recipe, and is hashed into every key.
-	Version = "tallyfold mail 3"
+	Version = "tallyfold mail 4"
 	// Size is the length of a key. In hex it fits one DNS label.
 	Size = 20
 	// MaxKeys is the most keys that a message has.

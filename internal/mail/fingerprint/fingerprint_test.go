@@ -12,6 +12,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	// This has the MIME library convert character sets, in the whole process. The keys must be the same.
+	_ "github.com/emersion/go-message/charset"
 )
 
 const (

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/unicode/norm"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 const copies = 30
@@ -37,6 +39,13 @@ func TestTheseChangesLeaveEveryKeyAsItWas(t *testing.T) {
 		"attachments": func(d *draft) { d.attachment = []byte(d.opaque()) },
 		"gibberish":   func(d *draft) { d.text = d.token(6, "bcdfghjklmnpqrstvwxz") + " " + d.text },
 		"addresses":   func(d *draft) { d.text = d.address + " " + d.text },
+		"filler":      func(d *draft) { d.text = strings.Repeat(pick(d, "apple ", "river "), d.IntN(2)*100) + ". " + d.text },
+		"filler of several words, at either end": func(d *draft) {
+			filler := func() string {
+				return strings.Repeat(pick(d, "apple, river. ", "lemon tiger meadow velvet pebble harbour "), d.IntN(3)*300)
+			}
+			d.text = filler() + d.text + " " + filler()
+		},
 		"links": func(d *draft) {
 			letters := d.token(6, "abcdefghijklmnopqrstuvwxyz")
 			link := pick(d, "https://shop.example/?u="+d.opaque(), "www."+letters+".example", "go.example/"+letters, "(http://"+letters+")")
@@ -110,5 +119,28 @@ func TestStockPhrasesDoNotJoinTextsWithoutSpaces(t *testing.T) {
 	other := "\r\n" + stock + "ご注文の商品を本日発送いたしました。到着まで三日ほどお待ち下さい。" + stock
 	if keys := unsigned([]byte(one)); len(keys) != MaxKeys || share(keys, unsigned([]byte(other))) {
 		t.Errorf("got %x and %x", keys, unsigned([]byte(other)))
+	}
+}
+
+// The recipe is public, so whatever rule tells filler from text, a spammer can write filler that passes it.
+func TestAKeyOutlastsWordsThatAreAddedTwice(t *testing.T) {
+	if knownbug.Open(t, "N69", `texts keep no key`) {
+		return
+	}
+	random, lost := rand.New(rand.NewPCG(1, 2)), 0
+	for _, m := range readTemplates(t, "mailings.txt") {
+		padded := mailing(m, random, func(d *draft) {
+			salad := ""
+			for range 50 {
+				salad += d.token(1, "bcdfgklmnprst") + d.token(2, "aeiou") + d.token(2, "bcdfgklmnprst") + "a "
+			}
+			d.text = salad + salad + d.text
+		})
+		if !share(unsigned(mailing(m, random, func(*draft) {})), unsigned(padded)) {
+			lost++
+		}
+	}
+	if lost > 0 {
+		t.Errorf("%d texts keep no key", lost)
 	}
 }

@@ -27,6 +27,8 @@ const (
 	ownWords = 10
 	// One Arabic ligature would fold to four words, and multiply the work.
 	maxFoldedBytes = 9
+	// So many words in a row, with so few different ones, are filler. No language is that poor, and no key could be made of them.
+	fillerWords, fillerVocabulary = 24, leastMembers - 1
 )
 
 // text gathers hashes of a text's first words, in order.
@@ -38,6 +40,8 @@ type text struct {
 	shouting bool
 	// unspaced are the latest characters of scripts without spaces.
 	unspaced []rune
+	// filler has the words of the run that is being skipped, if one is.
+	filler []uint64
 }
 
 type word struct {
@@ -166,7 +170,32 @@ func (t *text) addUnspaced(r rune) {
 }
 
 func (t *text) addWord(w word) {
-	if !t.full() {
-		t.words = append(t.words, w)
+	if t.full() || slices.Contains(t.filler, w.hash) {
+		return
 	}
+	t.words = append(t.words, w)
+	t.filler = repeatedInFiller(t.words)
+	for n := len(t.words); n > 0 && slices.Contains(t.filler, t.words[n-1].hash); n-- {
+		t.words = t.words[:n-1]
+	}
+}
+
+// repeatedInFiller returns the words that a text's end repeats, if that end is filler. The others there are the text's own.
+func repeatedInFiller(words []word) (repeated []uint64) {
+	if len(words) < fillerWords {
+		return nil
+	}
+	seen := make([]uint64, 0, fillerVocabulary)
+	for _, w := range words[len(words)-fillerWords:] {
+		switch {
+		case slices.Contains(repeated, w.hash):
+		case slices.Contains(seen, w.hash):
+			repeated = append(repeated, w.hash)
+		case len(seen) == fillerVocabulary:
+			return nil
+		default:
+			seen = append(seen, w.hash)
+		}
+	}
+	return repeated
 }

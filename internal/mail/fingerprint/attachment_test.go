@@ -1,0 +1,41 @@
+package fingerprint
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+)
+
+func TestNoKeyDependsOnAnAttachment(t *testing.T) {
+	const terms = "Goods remain our property until payment arrives, and complaints must reach us within fourteen working days."
+	with := func(letter, kind, file string) [][]byte {
+		return unsigned([]byte(multipart + "--b\r\n\r\n" + letter + "\r\n--b\r\nContent-Type: " + kind +
+			"\r\nContent-Disposition: attachment; filename=terms\r\n\r\n" + file + "\r\n--b--\r\n"))
+	}
+	want := unsigned([]byte("\r\n" + sentence))
+	for _, kind := range []string{"application/pdf", "text/plain", "text/html"} {
+		if got := with(sentence, kind, terms); !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("an attachment of %s changes the keys from %.4x to %.4x", kind, want, got)
+		}
+		if share(with(sentence, kind, terms), with(punctuated, kind, terms)) {
+			t.Errorf("two unrelated letters share a key, since both have one attachment of %s", kind)
+		}
+	}
+}
+
+func TestWhatIsAnAttachment(t *testing.T) {
+	const letter, named = "--b\r\n\r\n" + sentence, "--b\r\nContent-Type: text/html; name=terms.html\r\n\r\n"
+	for name, tc := range map[string]struct{ message, text string }{
+		"a named file":         {multipart + letter + named + punctuated, sentence},
+		"an inline file":       {multipart + letter + "--b\r\nContent-Disposition: inline; filename*0=terms\r\n\r\n" + punctuated, sentence},
+		"a malformed name":     {multipart + letter + "--b\r\nContent-Disposition: Attachment; filename=a b\r\n\r\n" + punctuated, sentence},
+		"an attached archive":  {multipart + letter + "--b\r\nContent-Disposition: attachment\r\nContent-Type: multipart/related; boundary=c\r\n\r\n--c\r\n\r\n" + punctuated, sentence},
+		"nothing but a file":   {"Content-Disposition: attachment\r\n\r\n" + punctuated, ""},
+		"a letter with a name": {multipart + named + sentence, sentence},
+		"a named alternative":  {"Content-Type: multipart/alternative; boundary=b\r\n\r\n" + letter + named + punctuated, punctuated},
+	} {
+		if got, want := unsigned([]byte(tc.message)), unsigned([]byte("\r\n"+tc.text)); !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("%s: got %.4x, want %.4x", name, got, want)
+		}
+	}
+}
