@@ -14,7 +14,8 @@ import (
 
 	"github.com/emersion/go-message/textproto"
 	"golang.org/x/net/html/charset"
-	"golang.org/x/net/publicsuffix"
+
+	"tallyfold.org/tallyfold/internal/mail/dkim"
 )
 
 const maxHeaderBytes = 256 << 10
@@ -37,12 +38,12 @@ type Envelope struct {
 func Describe(raw []byte) Envelope {
 	h, _ := textproto.ReadHeader(bufio.NewReader(io.LimitReader(bytes.NewReader(raw), maxHeaderBytes)))
 	e := Envelope{
-		From:    author(h.Get("From")),
+		From:    strings.ToLower(Author(h.Get("From"))),
 		Subject: decoded(h.Get("Subject")),
 		ID:      h.Get("Message-Id"),
 		Arrived: arrival(h),
 	}
-	_, domain, _ := strings.Cut(e.From, "@")
+	domain := e.From[strings.LastIndexByte(e.From, '@')+1:]
 	// A reader may be shown another From than the one that was checked.
 	if len(h.Values("From")) == 1 && hasAlignedSignature(h.Get("Authentication-Results"), domain) {
 		e.Aligned = domain
@@ -50,18 +51,29 @@ func Describe(raw []byte) Envelope {
 	return e
 }
 
-var address = regexp.MustCompile(`[\w.+=-]+@[\w.-]+`)
+var (
+	// addresses reads an address whatever the character set of the name beside it.
+	addresses = mail.AddressParser{WordDecoder: &mime.WordDecoder{
+		CharsetReader: func(_ string, text io.Reader) (io.Reader, error) { return text, nil },
+	}}
+	bracketed = regexp.MustCompile(`<\s*([^\s<>@]+@[^\s<>@]+)\s*>`)
+	bare      = regexp.MustCompile(`([^\s<>@()\[\],;:"]+@[^\s<>@()\[\],;:"]+)`)
+)
 
-func author(field string) string {
-	if parsed, err := mail.ParseAddress(field); err == nil && strings.Count(parsed.Address, "@") == 1 {
-		return strings.ToLower(parsed.Address)
+// Author returns the address in a From field. Scripts often fail to quote the name beside
+// it, so a malformed field has an author too, unless it could be taken for two.
+func Author(field string) string {
+	if parsed, err := addresses.Parse(field); err == nil {
+		return parsed.Address
 	}
-	// A display name, which comes first, may look like an address too.
-	found := address.FindAllString(field, -1)
-	if len(found) == 0 {
+	found := bracketed.FindAllStringSubmatch(field, 2)
+	if found == nil {
+		found = bare.FindAllStringSubmatch(field, 2)
+	}
+	if len(found) != 1 {
 		return ""
 	}
-	return strings.ToLower(found[len(found)-1])
+	return found[0][1]
 }
 
 func decoded(field string) string {
@@ -107,16 +119,9 @@ var (
 func hasAlignedSignature(results, from string) bool {
 	for result := range strings.SplitSeq(aside.ReplaceAllString(strings.ToLower(results), " "), ";") {
 		found := signer.FindStringSubmatch(result)
-		if found != nil && passedDKIM.MatchString(result) && sameOrganization(found[1], from) {
+		if found != nil && passedDKIM.MatchString(result) && dkim.Aligned(found[1], from) {
 			return true
 		}
 	}
 	return false
-}
-
-// sameOrganization is DMARC's relaxed alignment.
-func sameOrganization(a, b string) bool {
-	ofA, errA := publicsuffix.EffectiveTLDPlusOne(a)
-	ofB, errB := publicsuffix.EffectiveTLDPlusOne(b)
-	return errA == nil && errB == nil && ofA == ofB
 }

@@ -25,6 +25,9 @@ import (
 // maxParsers bounds the memory that parsing takes: tens of MiB for a hostile message.
 const maxParsers = 4
 
+// describeEvery is less than an epoch, for which a node has its new id before its mail counts.
+const describeEvery = time.Second
+
 // Node is what a scanner uses of a [client.Client].
 type Node interface {
 	Status(ctx context.Context) (client.Status, error)
@@ -49,7 +52,12 @@ type Scanner struct {
 	parsers chan struct{}
 	// node has the id to which stamps are made out. It is forgotten whenever the
 	// node fails or refuses a key, as another may have taken its place.
-	node atomic.Pointer[client.Status]
+	node atomic.Pointer[description]
+}
+
+type description struct {
+	client.Status
+	at time.Time
 }
 
 // New returns a scanner. It does not call the node, which may come up later.
@@ -128,14 +136,15 @@ func (s *Scanner) ask(m client.Message) (client.Judgement, error) {
 	return s.config.Node.Judge(ctx, m)
 }
 
+// describeNode asks again from time to time, since a follower becomes a member without refusing anything.
 func (s *Scanner) describeNode(ctx context.Context) (*client.Status, error) {
-	if node := s.node.Load(); node != nil {
-		return node, nil
+	if known := s.node.Load(); known != nil && time.Since(known.at) < describeEvery {
+		return &known.Status, nil
 	}
 	node, err := s.config.Node.Status(ctx)
 	if err != nil && node.Network == nil { // A node with no epoch describes itself too, and takes stamps.
 		return nil, err
 	}
-	s.node.Store(&node)
+	s.node.Store(&description{node, time.Now()})
 	return &node, nil
 }

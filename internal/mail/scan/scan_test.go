@@ -229,3 +229,52 @@ func FuzzScan(f *testing.F) {
 		}
 	})
 }
+
+func TestTheNodeIsToldOnlyOfAnEnvelopeOfPlainAddresses(t *testing.T) {
+	for address, told := range map[string]bool{
+		" <o'hara+x@relay.example>": true, "zoë@bücher.example": true,
+		"abuse@x<ada@relay.example>": false, "abuse@x:ada@relay.example;": false, "abuse@x ada": false, "abuse@(x)ada": false,
+		"ada%relay.example@help.example": false, "relay.example!ada@help.example": false,
+		`"ada@relay.example"@help.example`: false, "@help.example:ada@help.example": false,
+	} {
+		node := &fakeNode{}
+		s := New(configFor(node))
+		in := s.Receive()
+		in.AddRecipient("abuse@relay.example")
+		in.AddRecipient(address)
+		if s.Scan(quiet, in); told && len(node.told.Recipients) != 2 || !told && node.told.Recipients != nil {
+			t.Errorf("%s: the node is told %q", address, node.told.Recipients)
+		}
+	}
+}
+
+// admittedNode is a follower, peer 0, until it is given an id. It refuses no stamp meanwhile.
+type admittedNode struct {
+	fakeNode
+	id uint32
+}
+
+func (n *admittedNode) Status(context.Context) (client.Status, error) {
+	return client.Status{Peer: n.id}, nil
+}
+
+func TestAGatewayStampsForItsNodesNewId(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key, node := sig.FromSeed([32]byte{1}), &admittedNode{}
+		c := configFor(node)
+		c.Gateway, _ = NewGateway([32]byte{}, &genesis.Policy{Schemes: []string{"stamp"}, Sources: []sig.PublicKey{key.Public()}}, key, [32]byte{2})
+		stampBy := func(s *Scanner) []byte {
+			in := s.Receive()
+			in.Write([]byte(plain))
+			s.Scan(quiet, in)
+			return node.told.Keys[0].Stamp
+		}
+		old := New(c)
+		stampBy(old)
+		node.id = 9
+		time.Sleep(2 * time.Second)
+		if !bytes.Equal(stampBy(old), stampBy(New(c))) {
+			t.Error("the stamp is still made out to the follower")
+		}
+	})
+}

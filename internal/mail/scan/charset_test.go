@@ -12,8 +12,6 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/htmlindex"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 func keysToldOf(message string) (keys [][]byte) {
@@ -37,10 +35,7 @@ func inCharset(t *testing.T, charset, text string) string {
 	return "Content-Type: text/plain; charset=" + charset + "\r\n\r\n" + body
 }
 
-func TestBugM1TheMilterGivesTheKeysOfTheTestVectors(t *testing.T) {
-	if knownbug.Open(t, "M1", `does not have: page`) {
-		return
-	}
+func TestTheMilterGivesTheKeysOfTheTestVectors(t *testing.T) {
 	const dir = "../fingerprint/testdata/vectors/"
 	vectors, err := os.ReadFile(dir + "keys.txt")
 	files, _ := filepath.Glob(dir + "*.eml")
@@ -58,10 +53,7 @@ func TestBugM1TheMilterGivesTheKeysOfTheTestVectors(t *testing.T) {
 	}
 }
 
-func TestBugM1KeysDoNotDependOnTheCharacterSet(t *testing.T) {
-	if knownbug.Open(t, "M1", `the keys are`) {
-		return
-	}
+func TestKeysDoNotDependOnTheCharacterSet(t *testing.T) {
 	for charset, text := range map[string]string{
 		"iso-2022-jp":  "お客様のアカウントで不正なログインが検出されました。至急こちらのページから本人確認を完了してください。",
 		"gbk":          "尊敬的客户，本店所有手表今天全部一折出售，免费送货上门，欢迎立即订购。",
@@ -75,10 +67,7 @@ func TestBugM1KeysDoNotDependOnTheCharacterSet(t *testing.T) {
 	}
 }
 
-func TestBugM1NoKeyDependsOnADigit(t *testing.T) {
-	if knownbug.Open(t, "M1", `one-time codes in one text give`) {
-		return
-	}
+func TestNoKeyDependsOnADigit(t *testing.T) {
 	different := map[string]bool{}
 	for i := range 100 {
 		text := fmt.Sprintf("Your verification code is %06d. Never share this number with anybody.", i*7919)

@@ -1,0 +1,93 @@
+package scan
+
+import (
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/mail/mailbox"
+)
+
+// `senders seed` makes a domain known from such mail, so the milter must find the same author in it.
+func TestASignedAuthorIsAlignedWhateverTheNameBesideIt(t *testing.T) {
+	for _, name := range []string{"Bank", "news@bank.example", "Bank [Alerts]", "Bank: Alerts", "Bank, Inc.", "B\xe4nk"} {
+		message := signedBy("bank.example", "From: "+name+" <news@bank.example>\r\n\r\n"+text)
+		seeded := mailbox.Describe([]byte("Authentication-Results: mx.example; dkim=pass header.d=bank.example\r\n" + message)).Aligned
+		if got := scanWith(configFor(&fakeNode{}), message).Signer; got != "bank.example" {
+			t.Errorf("with the name %q the milter finds the signer %q, and `senders seed` %q", name, got, seeded)
+		}
+	}
+}
+
+// A signature is on the last field of a name, and readers show the first.
+func TestASecondSubjectIsNotTheSignersMail(t *testing.T) {
+	node := &fakeNode{}
+	got := scanWith(configFor(node), "Subject: Your account is locked: call 555 0100\r\n"+signedBy("watches.example", plain))
+	if node.told.Aligned {
+		t.Errorf("a message with the subject %q is taken as signed by %s", node.told.Subject, got.Signer)
+	}
+}
+
+// The limit is that of TestHostileShapesCostLittleMemory. Signatures are checked outside
+// maxParsers, so all the messages in memory can take this much at once.
+func TestASignatureCostsLittleMemory(t *testing.T) {
+	const mostBytes = 64 << 20
+	defer debug.SetGCPercent(debug.SetGCPercent(5))
+	signature := "DKIM-Signature: v=1; a=ed25519-sha256; c=relaxed/relaxed; d=watches.example; s=mail; h=from; bh=AAAA; b=AAAA\r\n"
+	for name, body := range map[string]string{
+		"text":        strings.Repeat(text, 31<<20/len(text)),
+		"blank lines": strings.Repeat("\r\n", 31<<20/2) + "a",
+		"line feeds":  strings.Repeat("\n", 31<<20) + "a",
+	} {
+		s := New(configFor(&fakeNode{}))
+		in := s.Receive()
+		in.Write([]byte(strings.Repeat(signature, 4) + "From: shop@watches.example\r\n\r\n" + body))
+		var before, after runtime.MemStats
+		debug.FreeOSMemory()
+		runtime.ReadMemStats(&before)
+		s.Scan(quiet, in)
+		runtime.ReadMemStats(&after)
+		// Garbage that is made in small pieces does no harm, so only what the heap had to grow by counts.
+		if grown := int64(after.HeapSys-after.HeapReleased) - int64(before.HeapSys-before.HeapReleased); grown > mostBytes {
+			t.Errorf("%s: one message of 31 MiB made the heap grow by %d MiB", name, grown>>20)
+		}
+	}
+}
+
+func TestAMalformedFromHasOneAuthorOrNone(t *testing.T) {
+	for field, want := range map[string]string{
+		"Bank <Alerts> <news@bank.example>":                                      "bank.example",
+		"news@bank.example (B\xe4nk":                                             "bank.example",
+		strings.Repeat("=?utf-8?q?B=C3=A4nk?=\r\n ", 40) + "<news@bank.example>": "bank.example",
+		"<eve@thief.example> <news@bank.example>":                                "",
+		"eve@thief.example, news@bank.example":                                   "",
+		"news@bank.example <eve@thief.example>":                                  "",
+	} {
+		message := signedBy("bank.example", "From: "+field+"\r\n\r\n"+text)
+		seeded := mailbox.Describe([]byte("Authentication-Results: mx.example; dkim=pass header.d=bank.example\r\n" + message)).Aligned
+		if got := scanWith(configFor(&fakeNode{}), message).Signer; got != want || seeded != want {
+			t.Errorf("from %q the milter finds the signer %q, and `senders seed` %q; want %q", field, got, seeded, want)
+		}
+	}
+}
+
+func TestASenderThatIsAPublicSuffixIsAlignedWithItself(t *testing.T) {
+	if got := scanWith(configFor(&fakeNode{}), signedBy("gov.uk", "From: alerts@gov.uk\r\n\r\n"+text)); got.Signer != "gov.uk" {
+		t.Error(got)
+	}
+}
+
+// A `signer` entry of the allow list needs no alignment, so the signature itself must not count.
+func TestNoSignatureCountsUnderADoubledField(t *testing.T) {
+	const own = "Reply-To: shop@watches.example\r\nContent-Type: text/plain\r\n" + plain
+	for _, field := range []string{"From: eve@thief.example", "subject : Urgent", "Reply-To: eve@thief.example", "Content-Type: text/html"} {
+		node := &fakeNode{}
+		if scanWith(configFor(node), field+"\r\n"+signedBy("watches.example", own)); node.told.Signers != nil {
+			t.Errorf("under %q it is signed by %v", field, node.told.Signers)
+		}
+	}
+	if got := scanWith(configFor(&fakeNode{}), signedBy("watches.example", "Content-Type: text/plain\r\n"+own)); got.Signer == "" {
+		t.Errorf("a field that the sender doubled and signed: %v", got)
+	}
+}
