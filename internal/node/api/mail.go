@@ -82,7 +82,7 @@ func (s *server) judge(r *http.Request) (any, error) {
 		}
 	}
 	view := mailView{s, s.standing()}
-	finding, unreported := s.local.Mail.Judge(view, m, time.Now())
+	finding, unreported := s.local.Mail.Judge(view, m, s.dateIn(view.standing.Epoch))
 	if view.standing.Epoch == 0 {
 		return nil, cmp.Or(unreported, errTakenWithoutEpoch)
 	}
@@ -91,6 +91,17 @@ func (s *server) judge(r *http.Request) (any, error) {
 		judgement.Unreported = unreported.Error()
 	}
 	return judgement, nil
+}
+
+// dateIn is the time of a message. A clock that is a day from the network's epoch is not
+// believed, since senders are learnt by the day, and forgotten after a year.
+func (s *server) dateIn(epoch uint64) time.Time {
+	const day = 24 * time.Hour
+	now := time.Now()
+	if start := s.genesis.StartOf(epoch); epoch > 0 && now.Sub(start).Abs() > day+s.genesis.Epoch {
+		return start
+	}
+	return now
 }
 
 // mailView is the [judge.Network] of one request.

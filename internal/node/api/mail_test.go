@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/network/genesis"
 )
 
 func TestARememberedItemIsNotPopular(t *testing.T) {
@@ -62,4 +64,20 @@ func TestTheRelaysOwnMail(t *testing.T) {
 		}
 		checkAnswer(t, w)
 	}
+}
+
+func TestAClockThatJumpsAheadMakesNoKnownSenderAStranger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, g := newFakeIn(t.TempDir()), genesis.Defaults()
+		g.Start = time.Now()
+		f.handler = New(g, f, f.local)
+		for _, daysAgo := range []int{40, 30, 20, 10, 1} {
+			f.local.Mail.Senders.Learn("bank.example", g.Start.AddDate(0, 0, -daysAgo))
+		}
+		time.Sleep(2 * 365 * 24 * time.Hour) // The network's epoch is still the same.
+		w := f.call(`POST /v1/mail {"keys":[{"fingerprint":"$C"}],"from":"news@bank.example","aligned":true}`)
+		if got := f.local.Mail.Senders.Describe("bank.example", g.Start); !got.Known || !strings.Contains(w.Body.String(), `"known"`) {
+			t.Errorf("answered %s, and is left with %+v", w.Body, got)
+		}
+	})
 }
