@@ -55,13 +55,13 @@ func TestDig(t *testing.T) {
 	for i := range peers {
 		n.dig(i, miss, lookedUp, "A")
 	}
-	awaitDig(t, resolver, miss, spam+".seen", "A")
+	awaitDig(t, resolver, miss, spam+".seen-"+dnsSecret, "A")
 	for i := 1; i < threshold; i++ {
-		n.dig(i, "status: N", spam+".seen", "A") // NXDOMAIN, or for the last perhaps NOERROR.
+		n.dig(i, "status: N", spam+".seen-"+dnsSecret, "A") // NXDOMAIN, or for the last perhaps NOERROR.
 	}
 	n.dig(last, "127.0.0.2", spam, "A")
 	n.dig(last, `"count=4 scheme=claim counted_in=`, spam+".claim", "TXT")
-	awaitDig(t, resolver, "127.0.0.2", spam+".seen", "A")
+	awaitDig(t, resolver, "127.0.0.2", spam+".seen-"+dnsSecret, "A")
 	n.dig(last, miss, lookedUp, "A")
 
 	n.allow(1, "fingerprint "+strings.ReplaceAll(spam, ".", ""))

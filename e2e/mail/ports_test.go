@@ -18,6 +18,8 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
+const dnsSecret = "6b1f0c9e7a5d4c3b2a190807"
+
 // startWithPorts runs a network of claims in which every node has both ports open.
 func startWithPorts(t *testing.T) network {
 	t.Helper()
@@ -29,7 +31,7 @@ func startWithPortsAndEpoch(t *testing.T, seconds float64) network {
 	h := header("claim")
 	h.Epoch = seconds
 	return startWith(t, cluster.Options{Header: h, Configure: func(c *home.Config) {
-		c.Pyzor.Listen, c.DNS.Listen = freeAddress(t), freeAddress(t)
+		c.Pyzor.Listen, c.DNS.Listen, c.DNS.Secret = freeAddress(t), freeAddress(t), dnsSecret
 	}})
 }
 

@@ -28,7 +28,7 @@ type ports struct {
 type port struct {
 	*datagram.Port
 	table      string // in node.toml
-	newHandler func() datagram.Handler
+	newHandler func(datagram.Later) datagram.Handler
 }
 
 // answerer is a protocol's server.
@@ -48,8 +48,8 @@ func openPorts(h *home.Home, n *driver, past inlet.Past) (*ports, error) {
 		return nil, errors.New("this network does not accept claims, and Pyzor's protocol carries no other evidence; empty pyzor.listen in node.toml, and use the milter")
 	}
 	err := errors.Join(
-		p.listen("pyzor", h.Config.Pyzor, func() answerer { return pyzor.New(d) }),
-		p.listen("dns", h.Config.DNS.MailPort, func() answerer { return &zone{driver: n, inlet: d, name: h.Config.DNS.Domain()} }),
+		p.listen("pyzor", h.Config.Pyzor, func(later datagram.Later) answerer { return pyzor.New(d, later) }),
+		p.listen("dns", h.Config.DNS.MailPort, func(datagram.Later) answerer { return &zone{driver: n, inlet: d, config: h.Config.DNS} }),
 	)
 	if err != nil {
 		for _, port := range p.open {
@@ -64,7 +64,7 @@ func openPorts(h *home.Home, n *driver, past inlet.Past) (*ports, error) {
 type zone struct {
 	driver *driver
 	inlet  *inlet.Inlet
-	name   string
+	config home.DNS
 
 	policy *genesis.Policy
 	server *dnslist.Server
@@ -72,7 +72,7 @@ type zone struct {
 
 func (z *zone) Answer(reply, question []byte) []byte {
 	if policy := z.driver.Policy(); policy != z.policy {
-		server, err := dnslist.New(z.inlet, z.name, policy.Schemes)
+		server, err := dnslist.New(z.inlet, z.config.Domain(), z.config.SeenLabel(), policy.Schemes)
 		if err != nil {
 			panic(fmt.Sprintf("node: a zone and schemes that were checked are refused: %v", err))
 		}
@@ -81,7 +81,7 @@ func (z *zone) Answer(reply, question []byte) []byte {
 	return z.server.Answer(reply, question)
 }
 
-func (p *ports) listen(table string, config home.MailPort, newAnswerer func() answerer) error {
+func (p *ports) listen(table string, config home.MailPort, newAnswerer func(datagram.Later) answerer) error {
 	if config.Listen == "" {
 		return nil
 	}
@@ -93,7 +93,7 @@ func (p *ports) listen(table string, config home.MailPort, newAnswerer func() an
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change %s.listen in node.toml", err, table)
 	}
-	p.open = append(p.open, port{udp, table, func() datagram.Handler { return guard(clients, newAnswerer()) }})
+	p.open = append(p.open, port{udp, table, func(later datagram.Later) datagram.Handler { return guard(clients, newAnswerer(later)) }})
 	return nil
 }
 

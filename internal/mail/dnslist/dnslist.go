@@ -2,7 +2,9 @@
 //
 //	FINGERPRINT.ZONE         a lookup under the network's first scheme
 //	FINGERPRINT.SCHEME.ZONE  a lookup under that scheme
-//	FINGERPRINT.seen.ZONE    a sighting of a claim, and its lookup
+//	FINGERPRINT.SEEN.ZONE    a sighting of a claim, and its lookup
+//
+// SEEN is a secret label, since any sender can have a relay's resolver look up a name of his choice.
 //
 // A fingerprint is in hex, and dots may cut it anywhere, since a label holds only 63
 // characters. A listed item has the address 127.0.0.2 and a TXT record. One that is only
@@ -44,6 +46,7 @@ type Server struct {
 	inlet   Inlet
 	zone    string // in lower case, between dots
 	apex    dns.Name
+	seen    string
 	first   evidence.Scheme
 	schemes map[string]evidence.Scheme // by label
 }
@@ -59,20 +62,21 @@ func CheckZone(zone string) error {
 }
 
 // New returns a server for a network with those schemes, the default one first.
-func New(d Inlet, zone string, schemes []string) (*Server, error) {
+// Seen is the label of sightings, in lower case. If it is empty, none is taken.
+func New(d Inlet, zone, seen string, schemes []string) (*Server, error) {
 	if err := CheckZone(zone); err != nil {
 		return nil, fmt.Errorf("the zone is %q; %w", zone, err)
 	}
 	zone = strings.TrimSuffix(strings.ToLower(zone), ".") + "."
-	s := &Server{inlet: d, zone: "." + zone, apex: dns.MustNewName(zone), schemes: map[string]evidence.Scheme{}}
+	s := &Server{inlet: d, zone: "." + zone, seen: seen, apex: dns.MustNewName(zone), schemes: map[string]evidence.Scheme{}}
 	for _, name := range schemes {
 		scheme, err := evidence.ParseScheme(name)
 		if err != nil {
 			return nil, err
 		}
 		s.schemes[name], s.first = scheme, cmp.Or(s.first, scheme)
-		if scheme == evidence.Claim {
-			s.schemes[seenLabel] = scheme
+		if scheme == evidence.Claim && seen != "" {
+			s.schemes[seen] = scheme
 		}
 	}
 	return s, nil

@@ -21,7 +21,7 @@ func newServer(t testing.TB, schemes ...string) (*Server, *inlettest.Inlet) {
 	listed := inlet.Verdict{Count: 9, CountedIn: 6}
 	d := &inlettest.Inlet{Verdicts: map[string]inlet.Verdict{"stamp:" + stamped: listed, "claim:" + claimed: listed, "stamp:" + longest: listed}}
 	d.Verdicts["stamp:"+past] = inlet.Verdict{Remembered: true, Age: time.Hour}
-	s, err := New(d, "Bulk.Example.", schemes)
+	s, err := New(d, "Bulk.Example.", "seen", schemes)
 	if err != nil {
 		t.Fatal(err)
 	}

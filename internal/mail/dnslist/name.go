@@ -7,12 +7,8 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-const (
-	// seenLabel, in a scheme's place, makes a query a sighting of a claim.
-	seenLabel = "seen"
-	// testLabel is always listed, as RFC 5782 asks.
-	testLabel = "test"
-)
+// testLabel is always listed, as RFC 5782 asks.
+const testLabel = "test"
 
 // subject is what a name in the zone stands for.
 type subject struct {
@@ -40,7 +36,7 @@ func (s *Server) read(labels string) subject {
 	joined := strings.ReplaceAll(digits, ".", "")
 	if fingerprint, err := hex.DecodeString(joined); err == nil {
 		if item, err := evidence.NewItem(scheme, fingerprint); err == nil {
-			return subject{item: item, seen: last == seenLabel}
+			return subject{item: item, seen: named && last == s.seen}
 		}
 	}
 	// A fingerprint takes three labels at most.

@@ -26,6 +26,22 @@ type fakeNode struct {
 	now      clock.Time
 	refusal  error
 	observed []evidence.Item
+	// synced is closed once the disk has all that was observed.
+	synced chan struct{}
+}
+
+func (m machine) Appended() peer.Mark { return peer.Mark(len(m.observed)) }
+
+func (n *fakeNode) AwaitDurable(ctx context.Context, mark peer.Mark) error {
+	if mark == 0 {
+		return nil
+	}
+	select {
+	case <-n.synced:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 type machine struct{ *fakeNode }
@@ -144,4 +160,48 @@ func TestStoppingEmptiesTheQueue(t *testing.T) {
 	if in.Run(stopped); len(n.observed) != 1 {
 		t.Errorf("observed %v", n.observed)
 	}
+}
+
+func TestASaveSucceedsOnlyOnceItIsOnDisk(t *testing.T) {
+	for name, tc := range map[string]struct {
+		refusal, want error
+		syncs         bool
+	}{
+		"a slow disk":   {syncs: true},
+		"a hung disk":   {want: context.DeadlineExceeded},
+		"a failed disk": {peer.ErrDisk, peer.ErrDisk, true},
+		"a busy peer":   {peer.ErrOverloaded, context.DeadlineExceeded, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			in, n := newInlet()
+			n.refusal, n.synced = tc.refusal, make(chan struct{})
+			go in.Run(t.Context())
+			in.Sight(item(1)) // A repeat must wait too.
+			done := make(chan error, 1)
+			in.Save([]evidence.Item{item(1)}, func(err error) { done <- err })
+			if time.Sleep(time.Second); tc.want == nil && len(done) > 0 {
+				t.Errorf("%s: it did not wait", name)
+			}
+			if tc.syncs {
+				close(n.synced)
+			}
+			if err := <-done; err != tc.want {
+				t.Errorf("%s: got %v, want %v", name, err, tc.want)
+			}
+		})
+	}
+}
+
+func TestOnlySoManySavesWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, _ := newInlet()
+		for range 2 {
+			for i := range maxSaves + 1 {
+				if err := in.Save([]evidence.Item{item(i)}, func(error) {}); (err == nil) != (i < maxSaves) {
+					t.Fatalf("save %d: %v", i, err)
+				}
+			}
+			time.Sleep(2 * savePatience)
+		}
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"crypto/sha1"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"tallyfold.org/tallyfold/internal/mail/inlet"
@@ -31,24 +32,27 @@ const (
 type Inlet interface {
 	Look(evidence.Item) inlet.Verdict
 	Sight(evidence.Item) bool
+	Save(items []evidence.Item, done func(error)) error
 }
 
 // Server answers one request at a time.
 type Server struct {
 	inlet Inlet
+	later func() (answer func([]byte))
 	// empty is the digest of all mail that has no line long enough for Pyzor to hash.
 	empty   evidence.Item
 	request request
 }
 
-// New returns a server for a network that accepts claims.
-func New(d Inlet) *Server {
+// New returns a server for a network that accepts claims. Later returns
+// a way to answer the request in hand, from any goroutine.
+func New(d Inlet, later func() (answer func([]byte))) *Server {
 	digest := sha1.Sum(nil)
 	empty, _ := evidence.NewItem(evidence.Claim, digest[:]) // The length is right.
-	return &Server{inlet: d, empty: empty}
+	return &Server{inlet: d, later: later, empty: empty}
 }
 
-// response has a code as in HTTP. SpamAssassin's own client cuts a diag at any ": ".
+// response has a code as in HTTP, or none if it is to come later. SpamAssassin's own client cuts a diag at any ": ".
 type response struct {
 	code           int
 	diag           string
@@ -58,15 +62,21 @@ type response struct {
 
 func ok() response { return response{code: 200, diag: "OK"} }
 
-// Answer appends the response to a datagram, or nothing if that is not a request.
+// Answer appends the response to a datagram, or nothing if that is not a request, or is answered later.
 func (s *Server) Answer(reply, datagram []byte) []byte {
 	if !s.request.parse(datagram) {
 		return reply
 	}
-	r := s.perform(&s.request)
+	if r := s.perform(&s.request); r.code != 0 {
+		return r.appendTo(reply, s.request.thread)
+	}
+	return reply
+}
+
+func (r response) appendTo(reply []byte, thread uint16) []byte {
 	reply = strconv.AppendInt(append(reply, "Code: "...), int64(r.code), 10)
 	reply = append(append(reply, "\nDiag: "...), r.diag...)
-	reply = strconv.AppendUint(append(reply, "\nPV: 2.1\nThread: "...), uint64(s.request.thread), 10)
+	reply = strconv.AppendUint(append(reply, "\nPV: 2.1\nThread: "...), uint64(thread), 10)
 	// The counts go with errors too, since SpamAssassin's client reads them whatever the code.
 	reply = strconv.AppendInt(append(reply, "\nCount: "...), r.count, 10)
 	reply = strconv.AppendInt(append(reply, "\nWL-Count: "...), r.allowed, 10)
@@ -98,13 +108,15 @@ func (s *Server) perform(r *request) response {
 	case op == "info":
 		return s.info(r.digests[0])
 	default:
-		return s.report(r.digests)
+		return s.report(r)
 	}
 }
 
 // check answers even if there is no room for the sighting: the list is as good as ever.
 func (s *Server) check(item evidence.Item) response {
-	s.sight(item)
+	if item != s.empty {
+		s.inlet.Sight(item)
+	}
 	r := s.info(item)
 	if r.count > 0 {
 		r.count = min(max(r.count, leastHit), mostHit)
@@ -130,13 +142,19 @@ func (s *Server) info(item evidence.Item) response {
 	return r
 }
 
-func (s *Server) report(items []evidence.Item) response {
-	for _, item := range items {
-		if !s.sight(item) {
-			return response{code: 429, diag: "Overloaded, try again shortly"}
+// report is answered later, since its OK says that the digests are on disk.
+func (s *Server) report(r *request) response {
+	items := slices.DeleteFunc(r.digests, func(item evidence.Item) bool { return item == s.empty })
+	answer, thread := s.later(), r.thread
+	err := s.inlet.Save(items, func(err error) {
+		saved := ok()
+		if err != nil {
+			saved = response{code: 503, diag: "Not saved, try again shortly"}
 		}
+		answer(saved.appendTo(nil, thread))
+	})
+	if err != nil {
+		return response{code: 429, diag: "Overloaded, try again shortly"}
 	}
-	return ok()
+	return response{}
 }
-
-func (s *Server) sight(item evidence.Item) bool { return item == s.empty || s.inlet.Sight(item) }

@@ -3,6 +3,7 @@ package pyzor
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -34,11 +35,19 @@ func ask(op string, digests ...string) string {
 	return text + "Thread: 4711\nPV: 2.1\nUser: anonymous\nTime: 1799097600\nSig: " + rare + "\n\n"
 }
 
+// answer returns all that is sent back, at once or later.
+func answer(d Inlet, datagram []byte) (late []byte) {
+	s := New(d, func() func([]byte) { return func(reply []byte) { late = append(late, reply...) } })
+	atOnce := s.Answer(nil, datagram)
+	return append(atOnce, late...)
+}
+
 func TestAnswers(t *testing.T) {
 	for _, tc := range []struct {
 		name, request string
 		stale         string
 		full          bool
+		unsaved       error
 		code          int
 		count, wl     int64
 		sighted       []string
@@ -57,6 +66,7 @@ func TestAnswers(t *testing.T) {
 		{name: "stale", request: ask("check", many), stale: "the list is old", code: 503, sighted: []string{many}},
 		{name: "a check with no room", request: ask("check", many), full: true, code: 200, count: 77},
 		{name: "a report with no room", request: ask("report", many), full: true, code: 429},
+		{name: "a report that is not saved", request: ask("report", many), unsaved: io.ErrShortWrite, code: 503, sighted: []string{many}},
 		{name: "CRLF", request: strings.ReplaceAll(ask("info", many), "\n", "\r\n"), code: 200, count: 77},
 		{name: "whitelist", request: ask("whitelist", many), code: 403},
 		{name: "unknown", request: ask("shutdown"), code: 501},
@@ -67,8 +77,8 @@ func TestAnswers(t *testing.T) {
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			d := newInlet()
-			d.Stale, d.Full = tc.stale, tc.full
-			got := string(New(d).Answer(nil, []byte(tc.request)))
+			d.Stale, d.Full, d.Unsaved = tc.stale, tc.full, tc.unsaved
+			got := string(answer(d, []byte(tc.request)))
 			if !strings.HasPrefix(got, fmt.Sprintf("Code: %d\n", tc.code)) || !strings.HasSuffix(got, "\n\n") ||
 				!strings.Contains(got, fmt.Sprintf("\nPV: 2.1\nThread: 4711\nCount: %d\nWL-Count: %d\n", tc.count, tc.wl)) {
 				t.Errorf("answered:\n%s", got)
@@ -88,15 +98,14 @@ func FuzzAnswer(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		d := newInlet()
-		s := New(d)
-		reply := s.Answer(nil, datagram)
+		reply := answer(d, datagram)
 		if len(reply) > 160 || len(reply) > 0 && !bytes.HasSuffix(reply, []byte("\n\n")) {
 			t.Errorf("answered %q", reply)
 		}
 		if len(d.Sighted) > maxDigests || slices.Contains(d.Sighted, "claim:"+empty) {
 			t.Errorf("sighted %v", d.Sighted)
 		}
-		if echo := s.Answer(nil, reply); len(echo) > 0 {
+		if echo := answer(d, reply); len(echo) > 0 {
 			t.Errorf("answered its own answer with %q", echo)
 		}
 	})

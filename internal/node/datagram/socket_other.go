@@ -19,12 +19,12 @@ func newSocket(conn *net.UDPConn) (*socket, error) { return &socket{conn: conn},
 func listenBeside(*net.UDPConn) (*net.UDPConn, error) { return nil, errors.ErrUnsupported }
 
 // exchange answers one question.
-func (s *socket) exchange(handle Handler) error {
+func (s *socket) exchange(handle responder) error {
 	n, from, err := s.conn.ReadFromUDPAddrPort(s.question[:])
 	if err != nil || n > MaxBytes {
 		return err
 	}
-	if s.reply = handle(s.reply[:0], s.question[:n], from.Addr().Unmap().WithZone("")); len(s.reply) > 0 {
+	if s.reply = handle(s.reply[:0], s.question[:n], from); len(s.reply) > 0 {
 		_, _ = s.conn.WriteToUDPAddrPort(s.reply, from) // The client will ask again.
 	}
 	return nil

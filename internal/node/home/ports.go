@@ -2,6 +2,9 @@ package home
 
 import (
 	"cmp"
+	"errors"
+	"regexp"
+	"strings"
 
 	"tallyfold.org/tallyfold/internal/mail/dnslist"
 	"tallyfold.org/tallyfold/internal/node/access"
@@ -20,7 +23,8 @@ type MailPort struct {
 // DNS is the DNS list's port.
 type DNS struct {
 	MailPort
-	Zone string `toml:"zone" comment:"The list's domain. '' means tallyfold.internal."`
+	Zone   string `toml:"zone" comment:"The list's domain. '' means tallyfold.internal."`
+	Secret string `toml:"secret" comment:"A query for FINGERPRINT.seen-SECRET.ZONE adds a sighting. With '' none does. Make one with: openssl rand -hex 12"`
 }
 
 // Clients returns who may use the port.
@@ -37,6 +41,23 @@ func (p MailPort) validate(table string) error {
 // Domain returns the zone, or its default.
 func (d DNS) Domain() string { return cmp.Or(d.Zone, DefaultZone) }
 
+// SeenLabel returns the label that makes a query a sighting, or "" if there is none.
+func (d DNS) SeenLabel() string {
+	if d.Secret == "" {
+		return ""
+	}
+	return "seen-" + strings.ToLower(d.Secret)
+}
+
+var secretForm = regexp.MustCompile(`^([A-Za-z0-9]{16,58})?$`)
+
+func (d DNS) checkSecret() error {
+	if !secretForm.MatchString(d.Secret) {
+		return errors.New("it must be 16 to 58 letters and digits that nobody can guess; make one with `openssl rand -hex 12`")
+	}
+	return nil
+}
+
 func (d DNS) validate() error {
-	return cmp.Or(d.MailPort.validate("dns"), settings.Blame("dns.zone", dnslist.CheckZone(d.Domain())))
+	return cmp.Or(d.MailPort.validate("dns"), settings.Blame("dns.zone", dnslist.CheckZone(d.Domain())), settings.Blame("dns.secret", d.checkSecret()))
 }

@@ -15,6 +15,8 @@ type Inlet struct {
 	Verdicts map[string]inlet.Verdict
 	Stale    string
 	Full     bool
+	// Unsaved is what becomes of the sightings that are to be saved.
+	Unsaved error
 	// Sighted has the String of each sighting that there was room for.
 	Sighted []string
 }
@@ -37,4 +39,15 @@ func (in *Inlet) Sight(item evidence.Item) bool {
 		in.Sighted = append(in.Sighted, item.String())
 	}
 	return !in.Full
+}
+
+// Save is as [inlet.Inlet.Save], but calls done before it returns.
+func (in *Inlet) Save(items []evidence.Item, done func(error)) error {
+	for _, item := range items {
+		if !in.Sight(item) {
+			return inlet.ErrFull
+		}
+	}
+	done(in.Unsaved)
+	return nil
 }

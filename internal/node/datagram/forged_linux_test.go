@@ -9,16 +9,11 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // A port at [::] must take IPv6, even if it takes nothing else. A datagram whose source is ::ffff:127.0.0.1 may
 // come from any machine, so the port must drop it, or give its handler an address that is not loopback's.
-func TestBugM6AMappedSourceIsNotTakenForLoopback(t *testing.T) {
-	if knownbug.Open(t, "M6", `reached the handler as one from`) {
-		return
-	}
+func TestAMappedSourceIsNotTakenForLoopback(t *testing.T) {
 	plain, err := net.ListenUDP("udp6", &net.UDPAddr{IP: net.IPv6loopback})
 	if err != nil {
 		t.Skip("this machine has no IPv6:", err)
@@ -38,7 +33,7 @@ func TestBugM6AMappedSourceIsNotTakenForLoopback(t *testing.T) {
 	}
 	senders, done := make(chan netip.Addr, 1), make(chan error)
 	go func() {
-		done <- port.Serve(t.Context(), func() Handler {
+		done <- port.Serve(t.Context(), func(Later) Handler {
 			return func(reply, _ []byte, from netip.Addr) []byte {
 				select {
 				case senders <- from:

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// openMailPorts gives node 0 its two UDP ports, and leaves their other settings as they are by default.
+func (tr *trial) openMailPorts() home.Config {
+	dir := home.NodeDir(tr.dir, 0)
+	config, err := home.ReadConfig(dir)
+	tr.must(err)
+	for _, listen := range []*string{&config.Pyzor.Listen, &config.DNS.Listen} {
+		free, err := net.ListenPacket("udp", "127.0.0.1:0")
+		tr.must(err)
+		defer free.Close()
+		*listen = free.LocalAddr().String()
+	}
+	tr.must(home.WriteConfig(dir, config))
+	return config
+}
+
+// reportByPyzor returns the port's answer.
+func (tr *trial) reportByPyzor(address, digest string) string {
+	conn, err := net.Dial("udp", address)
+	tr.must(err)
+	defer conn.Close()
+	fmt.Fprintf(conn, "Op: report\nOp-Digest: %s\nThread: 1234\nPV: 2.1\n\n", digest)
+	tr.must(conn.SetReadDeadline(time.Now().Add(time.Minute)))
+	answer := make([]byte, 200)
+	n, err := conn.Read(answer)
+	tr.must(err)
+	return string(answer[:n])
+}
+
+func TestPyzorsReportIsInTheLogWhenItIsAnswered(t *testing.T) {
+	tr := newTrial(t, time.Minute, time.Second)
+	config := tr.openMailPorts()
+	tr.start(0, 1, 2, 3, 4)
+	tr.awaitReady(0)
+	saved := 0
+	for i := range 20 {
+		digest := fmt.Appendf(nil, "the digest number %2d", i)
+		if !strings.HasPrefix(tr.reportByPyzor(config.Pyzor.Listen, fmt.Sprintf("%x", digest)), "Code: 200") {
+			continue // The machine is so busy that a sync took seconds.
+		}
+		saved++
+		var log []byte
+		files, _ := filepath.Glob(filepath.Join(home.NodeDir(tr.dir, 0), "data", "*"))
+		for _, file := range files {
+			text, _ := os.ReadFile(file)
+			log = append(log, text...)
+		}
+		if !bytes.Contains(log, digest) {
+			t.Fatalf("report %d was answered with OK, and a crash would now lose it", i)
+		}
+	}
+	if saved == 0 {
+		t.Error("no report was taken")
+	}
+}
+
+func TestByDefaultNoQueryOfTheDNSListIsASighting(t *testing.T) {
+	tr := newTrial(t, time.Minute, time.Second)
+	config := tr.openMailPorts()
+	tr.start(0, 1, 2, 3, 4)
+	tr.awaitReady(0)
+	resolver := &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) { return net.Dial("udp", config.DNS.Listen) }}
+	lookUp := func(labels string) error {
+		_, err := resolver.LookupIP(t.Context(), "ip4", labels+"."+home.DefaultZone+".")
+		return err
+	}
+	tr.until("the list to answer", func() bool { return lookUp("test") == nil })
+	for _, label := range []string{"seen", "seen-", "seen-secret"} {
+		_ = lookUp(trialPrint + "." + label) // It is not listed.
+	}
+	// Sightings reach the peer in order, so those have if this one has.
+	later := strings.Repeat("cd", 20)
+	tr.reportByPyzor(config.Pyzor.Listen, later)
+	reported := func(fingerprint string) bool {
+		_, err := tr.client(0).Report(t.Context(), fingerprint, "claim", 0)
+		return err == nil
+	}
+	if tr.until("a report", func() bool { return reported(later) }); reported(trialPrint) {
+		t.Error("a name that any sender can have looked up made a claim")
+	}
+}
+
+func TestABadLineInTheAllowListStopsNoChangeOfRole(t *testing.T) {
+	tr, opts := newTrial(t, time.Minute, time.Second), Options{Log: slog.New(slog.DiscardHandler)}
+	dir := home.NodeDir(tr.dir, 0)
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	tr.must(runInOneRole(stopped, dir, &opts))
+	tr.must(os.WriteFile(filepath.Join(dir, allow.FileName), []byte("a bad line\n"), 0o644))
+	tr.must(runInOneRole(stopped, dir, &opts))
+	if Run(stopped, dir, Options{Log: opts.Log}) == nil {
+		t.Error("the operator started it with a bad line, and was not told")
+	}
+}
