@@ -23,7 +23,7 @@ local RULES = {
 local function envelope(task)
   local recipients = {}
   for i, recipient in ipairs(task:get_recipients("smtp") or {}) do
-    recipients[i] = recipient.addr
+    recipients[i] = recipient.raw -- As it was written: without its quotes, one address could pass for two.
   end
   local ip = task:get_from_ip()
   return {

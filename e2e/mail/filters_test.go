@@ -98,14 +98,20 @@ actions { greylist = 4; add_header = 6; reject = 15; }
 lua = "%[1]s/tallyfold.lua";
 `
 
+// rspamdBefore starts Rspamd with contrib/rspamd/tallyfold.lua, and returns its address.
+func rspamdBefore(t *testing.T, scanPort string) string {
+	dir, address := openDir(t), freeAddress(t)
+	installContrib(t, "rspamd/tallyfold.lua", dir, contribScanPort, scanPort)
+	putFile(t, dir, "tlds", "com\norg\n")
+	config := putFile(t, dir, "rspamd.conf", fmt.Sprintf(rspamdKeysSite, dir, address))
+	startDaemon(t, "rspamd", "--no-fork", "--insecure", "--config", config, "--var", "DBDIR="+dir)
+	awaitListening(t, address)
+	return address
+}
+
 func TestRspamdReportsAndScoresKeys(t *testing.T) {
 	testFilter(t, true, func(t *testing.T, scanPort string) filter {
-		dir, address := openDir(t), freeAddress(t)
-		installContrib(t, "rspamd/tallyfold.lua", dir, contribScanPort, scanPort)
-		putFile(t, dir, "tlds", "com\norg\n")
-		config := putFile(t, dir, "rspamd.conf", fmt.Sprintf(rspamdKeysSite, dir, address))
-		startDaemon(t, "rspamd", "--no-fork", "--insecure", "--config", config, "--var", "DBDIR="+dir)
-		awaitListening(t, address)
+		address := rspamdBefore(t, scanPort)
 		return func(message string) (string, float64) {
 			output, err := run(t, message, "rspamc", "--connect", address, "--timeout", "60", "--json", "--ip", "192.0.2.7", "--rcpt", "reader@relay.example")
 			var result struct {
@@ -177,16 +183,7 @@ inbox:
 
 func TestEximReportsKeysAndAddsTheHeader(t *testing.T) {
 	testFilter(t, false, func(t *testing.T, scanPort string) filter {
-		r, exim := &relay{t: t, domain: "relay.example", smtp: freeAddress(t), dir: openDir(t)}, unpackExim(t)
-		r.makeDir("data", 65534)
-		installContrib(t, "exim/*", r.dir, contribScanPort, scanPort)
-		config := putFile(t, r.dir, "exim.conf", strings.NewReplacer("$DIR", r.dir, "$EXIM", exim).Replace(eximSite))
-		// Exim wants the user that its package would have made.
-		users := putFile(t, r.dir, "passwd", "root:x:0:0::/:/bin/false\nDebian-exim:x:65534:65534::/:/bin/false\n")
-		groups := putFile(t, r.dir, "group", "Debian-exim:x:65534:\n")
-		startDaemon(t, "env", "LD_PRELOAD=libnss_wrapper.so", "NSS_WRAPPER_PASSWD="+users, "NSS_WRAPPER_GROUP="+groups,
-			exim, "-C", config, "-bdf", "-oX", strings.Replace(r.smtp, ":", ".", 1))
-		awaitListening(t, r.smtp)
+		r := eximBefore(t, scanPort)
 		return func(message string) (string, float64) {
 			fate := r.fate("reader", message)
 			if !strings.HasPrefix(fate, "delivered [") || strings.Contains(fate, " known]") {
@@ -208,4 +205,21 @@ func unpackExim(t *testing.T) string {
 	exim := filepath.Join(dir, "usr/sbin/exim4")
 	must(t, os.Chmod(exim, 0o755)) // It must not be left setuid.
 	return exim
+}
+
+// Without its quotes, the address would be taken for two that are both allowed.
+func TestRspamdPassesOnARecipientAsItWasWritten(t *testing.T) {
+	t.Parallel()
+	n, port := start(t, "claim"), freeAddress(t)
+	n.allow(0, "recipient abuse@*\nrecipient *@help.example\n")
+	startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(0), "--listen", freeAddress(t), "--scan", port)
+	awaitListening(t, port)
+	address := rspamdBefore(t, port)
+	await := func(recipient, want string) {
+		t.Helper()
+		awaitOutput(t, want, personalised(1), "rspamc", "--connect", address, "--timeout", "60", "--json", "--rcpt", recipient)
+	}
+	await("abuse@relay.example", "allowed; reason=recipient")
+	await("<abuse@relay.example>", "allowed; reason=recipient")
+	await(`<"reader+@help.example,abuse"@relay.example>`, "not_popular;")
 }

@@ -52,7 +52,10 @@ func newMilter() *cobra.Command {
 It shows a node each message, and writes the answer in an X-Tallyfold header.
 While the node is stale, slow or down, mail is delivered. In Postfix's main.cf:
 
-  smtpd_milters = { inet:127.0.0.1:7402, default_action=accept }
+  smtpd_milters = { inet:127.0.0.1:7402, default_action=accept, connect_timeout=5s, command_timeout=10s, content_timeout=30s }
+  header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }
+  mime_header_checks =
+  nested_header_checks =
 
 With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 		Example: `  tallyfold milter --dir node

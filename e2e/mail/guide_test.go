@@ -7,8 +7,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // guidesHeaderChecks returns the lines of main.cf that the guide gives for forged headers.
@@ -21,10 +19,7 @@ func guidesHeaderChecks(t *testing.T) (settings string) {
 	return settings
 }
 
-func TestBugM4TheGuidesSettingsLeaveABodyAsItWas(t *testing.T) {
-	if knownbug.Open(t, "M4", `the body was changed`) {
-		return
-	}
+func TestTheGuidesSettingsLeaveABodyAsItWas(t *testing.T) {
 	n, choir := start(t, "claim"), newOpendkim(t, "choir.example")
 	n.senders(0, "add", choir.domain)
 	r := n.relay(0, relayOptions{flags: []string{"--resolver", serveKeys(t, choir)}, settings: guidesHeaderChecks(t)})
@@ -42,5 +37,27 @@ func TestBugM4TheGuidesSettingsLeaveABodyAsItWas(t *testing.T) {
 	}
 	if got := ourHeader.FindString(header); !strings.Contains(got, "known;") {
 		t.Errorf("a known sender's signed mail has %s", got)
+	}
+}
+
+// With Postfix's own limits, a frozen milter would hold each message for minutes.
+func TestEveryPostfixRecipeHasTimeLimits(t *testing.T) {
+	help, err := run(t, "", "tallyfold", "milter", "--help")
+	must(t, err)
+	texts := map[string]string{"the help": help}
+	for _, name := range []string{"README.md", "docs/operating.md"} {
+		text, err := os.ReadFile("../../" + name)
+		must(t, err)
+		texts[name] = string(text)
+	}
+	for name, text := range texts {
+		for _, line := range regexp.MustCompile(`smtpd_milters = .*`).FindAllString(text, -1) {
+			if !strings.Contains(line, "connect_timeout=5s, command_timeout=10s, content_timeout=30s") {
+				t.Errorf("%s has: %s", name, line)
+			}
+		}
+		if !strings.Contains(text, "/^X-Tallyfold:/ IGNORE") || !strings.Contains(text, "nested_header_checks =") {
+			t.Errorf("by %s, a forged header passes while the milter is down", name)
+		}
 	}
 }

@@ -3,10 +3,9 @@
 package mail
 
 import (
+	"encoding/base64"
 	"strings"
 	"testing"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // eximBefore starts Exim with the files in contrib/exim, asking that scan port.
@@ -15,6 +14,7 @@ func eximBefore(t *testing.T, scanPort string) *relay {
 	r.makeDir("data", 65534)
 	installContrib(t, "exim/*", r.dir, contribScanPort, scanPort)
 	config := putFile(t, r.dir, "exim.conf", strings.NewReplacer("$DIR", r.dir, "$EXIM", exim).Replace(eximSite))
+	// Exim wants the user that its package would have made.
 	users := putFile(t, r.dir, "passwd", "root:x:0:0::/:/bin/false\nDebian-exim:x:65534:65534::/:/bin/false\n")
 	groups := putFile(t, r.dir, "group", "Debian-exim:x:65534:\n")
 	startDaemon(t, "env", "LD_PRELOAD=libnss_wrapper.so", "NSS_WRAPPER_PASSWD="+users, "NSS_WRAPPER_GROUP="+groups,
@@ -23,10 +23,7 @@ func eximBefore(t *testing.T, scanPort string) *relay {
 	return r
 }
 
-func TestBugM2BehindEximAStrangersTextIsNotTakenForAKnownSenders(t *testing.T) {
-	if knownbug.Open(t, "M2", `bug_m2_test.go:`) {
-		return
-	}
+func TestBehindEximAStrangersTextIsNotTakenForAKnownSenders(t *testing.T) {
 	n, bank, port := start(t, "claim"), newOpendkim(t, "bank.example"), freeAddress(t)
 	startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(0), "--listen", freeAddress(t), "--scan", port, "--resolver", serveKeys(t, bank))
 	awaitListening(t, port)
@@ -44,4 +41,22 @@ func TestBugM2BehindEximAStrangersTextIsNotTakenForAKnownSenders(t *testing.T) {
 	if got := r.fate("reader", forged); strings.Contains(got, "known") || strings.Contains(got, "signer=") {
 		t.Errorf("a message whose body the bank never signed is %s", got)
 	}
+	if reply := r.send("reader", header+"\n\n"+strings.ReplaceAll(body, " ", "\x00")); !strings.HasPrefix(reply, "250 ") {
+		t.Fatal(reply)
+	}
+	if got := ourHeader.FindString(r.collect(1)[0]); strings.Contains(got, "unavailable") || strings.Contains(got, "signer=") {
+		t.Errorf("a message with NULs for the bank's spaces has %s", got)
+	}
+}
+
+func TestBehindEximALongHeaderLeavesTheKeysAsTheyWere(t *testing.T) {
+	t.Parallel()
+	n, port := start(t, "claim"), freeAddress(t)
+	startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(0), "--listen", freeAddress(t), "--scan", port)
+	awaitListening(t, port)
+	r := eximBefore(t, port)
+	spam := "Content-Type: text/html;\n charset=utf-8\nContent-Transfer-Encoding: base64\n" +
+		letter("watches.example", 0, base64.StdEncoding.EncodeToString([]byte(pitch))+"\n")
+	padding := strings.Repeat("X-Pad: "+strings.Repeat("a", 892)+"\n", 80)
+	r.expect("reader", padding+spam, `delivered \[not_popular;.*fingerprint=`+keysOf(t, spam, "")[0])
 }

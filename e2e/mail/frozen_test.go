@@ -3,15 +3,19 @@
 package mail
 
 import (
+	"net"
+	"net/http"
 	"net/smtp"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
+
+func largeMessage() string {
+	return "Content-Type: application/zip\nContent-Transfer-Encoding: base64\n" + letter("choir.example", 0, strings.Repeat(strings.Repeat("A", 76)+"\n", 120_000))
+}
 
 // whileTheMilterIsFrozen offers a message that is larger than a socket's buffers. The guide promises 6 s.
 func whileTheMilterIsFrozen(t *testing.T, start func(scanPort string) (offer func(message string) error)) {
@@ -20,7 +24,7 @@ func whileTheMilterIsFrozen(t *testing.T, start func(scanPort string) (offer fun
 	milter := startDaemon(t, "tallyfold", "milter", "--api", freeAddress(t), "--listen", freeAddress(t), "--scan", port)
 	awaitListening(t, port)
 	offer := start(port)
-	large := "Content-Type: application/zip\nContent-Transfer-Encoding: base64\n" + letter("choir.example", 0, strings.Repeat(strings.Repeat("A", 76)+"\n", 120_000))
+	large := largeMessage()
 	must(t, offer(large))
 
 	must(t, milter.signal(syscall.SIGSTOP))
@@ -37,11 +41,8 @@ func whileTheMilterIsFrozen(t *testing.T, start func(scanPort string) (offer fun
 	}
 }
 
-func TestBugM5EximGoesOnWhileTheMilterIsFrozen(t *testing.T) {
+func TestEximGoesOnWhileTheMilterIsFrozen(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "M5", `was still held`) {
-		return
-	}
 	whileTheMilterIsFrozen(t, func(scanPort string) func(string) error {
 		r := eximBefore(t, scanPort)
 		return func(message string) error {
@@ -50,11 +51,8 @@ func TestBugM5EximGoesOnWhileTheMilterIsFrozen(t *testing.T) {
 	})
 }
 
-func TestBugM5SpamAssassinGoesOnWhileTheMilterIsFrozen(t *testing.T) {
+func TestSpamAssassinGoesOnWhileTheMilterIsFrozen(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "M5", `was still held`) {
-		return
-	}
 	whileTheMilterIsFrozen(t, func(scanPort string) func(string) error {
 		site := spamAssassinSite(t)
 		installContrib(t, "spamassassin/*.*", site, contribScanPort, scanPort)
@@ -65,4 +63,31 @@ func TestBugM5SpamAssassinGoesOnWhileTheMilterIsFrozen(t *testing.T) {
 			return err
 		}
 	})
+}
+
+// A check that the milter is alive, made just before, would not help here.
+func TestEximGoesOnIfTheMilterFreezesWithinAMessage(t *testing.T) {
+	t.Parallel()
+	l, err := net.Listen("tcp", freeAddress(t))
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	go http.Serve(l, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			<-t.Context().Done()
+		}
+	}))
+	r := eximBefore(t, l.Addr().String())
+	done := make(chan error, 1)
+	go func() {
+		done <- smtp.SendMail(r.smtp, nil, "office@choir.example", []string{"reader@" + r.domain}, []byte(largeMessage()))
+	}()
+	select {
+	case err := <-done:
+		must(t, err)
+	case <-time.After(40 * time.Second):
+		t.Fatal("a message of 9 MB is still held")
+	}
+	if got := ourHeader.FindString(r.collect(1)[0]); got != "X-Tallyfold: unavailable" {
+		t.Error(got)
+	}
 }
