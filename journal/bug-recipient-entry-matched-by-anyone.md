@@ -5,10 +5,12 @@
 **Cause.** Postfix shows a milter the address as the client wrote it, and that text went to the pattern.
 
 **Fix.** The node is told of an envelope only if every address is plain: one `@`, and only the characters of an atom, without `%` and `!`, by which a server may route.
-The recipe for Rspamd took the quotes off an address and joined all with commas, so one address could pass for two; it now sends each as written.
 The recipe for Exim replaces control characters before they reach a header of its request.
 
-**Cost.** A `recipient` entry no longer matches an address that needs quotes, or has a literal for its domain.
+**Rspamd.** Sending each address as written was not enough. Rspamd silently drops one that it cannot parse, such as `reader(x)@relay.example`, and Postfix delivers to it.
+With `abuse@` beside that, the reader got allowed mail. Nothing tells a plugin that the envelope is short, so the recipe now sends no recipients.
 
-**Tests.** `TestARecipientEntryAllowsOnlyMailToThatRecipient` and `TestRspamdPassesOnARecipientAsItWasWritten` in `e2e/mail`;
+**Cost.** Behind Rspamd, `recipient` entries no longer apply, as they never did behind SpamAssassin. A `recipient` entry no longer matches an address that needs quotes, or has a literal for its domain.
+
+**Tests.** `TestARecipientEntryAllowsOnlyMailToThatRecipient` and `TestBehindRspamdAHiddenRecipientGetsNoAllowedMail` in `e2e/mail`;
 `TestTheNodeIsToldOnlyOfAnEnvelopeOfPlainAddresses` in `internal/mail/scan`.

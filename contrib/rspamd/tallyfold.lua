@@ -20,16 +20,11 @@ local RULES = {
   unavailable = { name = "TALLYFOLD_UNAVAILABLE", score = 0, description = "The milter or its node gave no answer" },
 }
 
+-- The recipients are left out. Rspamd silently drops one that it cannot parse, and Postfix still
+-- delivers to it, so mail for anybody could pass as being for allowed recipients alone.
 local function envelope(task)
-  local recipients = {}
-  for i, recipient in ipairs(task:get_recipients("smtp") or {}) do
-    recipients[i] = recipient.raw -- As it was written: without its quotes, one address could pass for two.
-  end
   local ip = task:get_from_ip()
-  return {
-    ["Client-IP"] = ip and ip:is_valid() and ip:to_string() or nil,
-    ["Recipients"] = #recipients > 0 and table.concat(recipients, ","):gsub("%c", " ") or nil,
-  }
+  return { ["Client-IP"] = ip and ip:is_valid() and ip:to_string() or nil }
 end
 
 -- The answer is a line such as "popular; score=3; ...". Removing at place 0 removes every such header.

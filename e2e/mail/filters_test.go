@@ -5,6 +5,7 @@ package mail
 // This file tests the recipes in contrib/ with which Rspamd, SpamAssassin and Exim use the scan port.
 
 import (
+	"net/smtp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -99,11 +100,11 @@ lua = "%[1]s/tallyfold.lua";
 `
 
 // rspamdBefore starts Rspamd with contrib/rspamd/tallyfold.lua, and returns its address.
-func rspamdBefore(t *testing.T, scanPort string) string {
+func rspamdBefore(t *testing.T, scanPort, site string) string {
 	dir, address := openDir(t), freeAddress(t)
 	installContrib(t, "rspamd/tallyfold.lua", dir, contribScanPort, scanPort)
 	putFile(t, dir, "tlds", "com\norg\n")
-	config := putFile(t, dir, "rspamd.conf", fmt.Sprintf(rspamdKeysSite, dir, address))
+	config := putFile(t, dir, "rspamd.conf", fmt.Sprintf(site, dir, address))
 	startDaemon(t, "rspamd", "--no-fork", "--insecure", "--config", config, "--var", "DBDIR="+dir)
 	awaitListening(t, address)
 	return address
@@ -111,7 +112,7 @@ func rspamdBefore(t *testing.T, scanPort string) string {
 
 func TestRspamdReportsAndScoresKeys(t *testing.T) {
 	testFilter(t, true, func(t *testing.T, scanPort string) filter {
-		address := rspamdBefore(t, scanPort)
+		address := rspamdBefore(t, scanPort, rspamdKeysSite)
 		return func(message string) (string, float64) {
 			output, err := run(t, message, "rspamc", "--connect", address, "--timeout", "60", "--json", "--ip", "192.0.2.7", "--rcpt", "reader@relay.example")
 			var result struct {
@@ -207,19 +208,20 @@ func unpackExim(t *testing.T) string {
 	return exim
 }
 
-// Without its quotes, the address would be taken for two that are both allowed.
-func TestRspamdPassesOnARecipientAsItWasWritten(t *testing.T) {
+// Postfix delivers to an address that Rspamd cannot parse, and leaves out of the envelope.
+func TestBehindRspamdAHiddenRecipientGetsNoAllowedMail(t *testing.T) {
 	t.Parallel()
 	n, port := start(t, "claim"), freeAddress(t)
-	n.allow(0, "recipient abuse@*\nrecipient *@help.example\n")
+	n.allow(0, "recipient abuse@*\n")
 	startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(0), "--listen", freeAddress(t), "--scan", port)
 	awaitListening(t, port)
-	address := rspamdBefore(t, port)
-	await := func(recipient, want string) {
-		t.Helper()
-		awaitOutput(t, want, personalised(1), "rspamc", "--connect", address, "--timeout", "60", "--json", "--rcpt", recipient)
+	asMilter := strings.Replace(rspamdKeysSite, `worker "normal" {`, `worker "rspamd_proxy" { milter = yes; upstream "local" { default = yes; self_scan = yes; }`, 1)
+	r := &relay{t: t, domain: "relay.example", smtp: freeAddress(t), dir: openDir(t), milterAddress: rspamdBefore(t, port, asMilter)}
+	r.startPostfix(relayOptions{})
+	spam := letter("watches.example", 0, pitch)
+	n.relay(0, relayOptions{}).await("abuse", spam, "delivered [allowed;") // The entry is in force.
+	must(t, smtp.SendMail(r.smtp, nil, "office@watches.example", []string{"abuse@" + r.domain, "reader(x)@" + r.domain}, []byte(spam)))
+	if header := ourHeader.FindString(r.collect(2)[0]); header == "" || strings.Contains(header, "allowed") {
+		t.Errorf("the reader's copy has %q", header)
 	}
-	await("abuse@relay.example", "allowed; reason=recipient")
-	await("<abuse@relay.example>", "allowed; reason=recipient")
-	await(`<"reader+@help.example,abuse"@relay.example>`, "not_popular;")
 }
