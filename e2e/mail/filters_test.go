@@ -5,10 +5,10 @@ package mail
 // This file tests the recipes in contrib/ with which Rspamd, SpamAssassin and Exim use the scan port.
 
 import (
-	"net/smtp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/smtp"
 	"os"
 	"os/exec"
 	"path/filepath"

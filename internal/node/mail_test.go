@@ -102,9 +102,9 @@ func TestABadLineInTheAllowListStopsNoChangeOfRole(t *testing.T) {
 	dir := home.NodeDir(tr.dir, 0)
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
-	tr.must(runInOneRole(stopped, dir, &opts))
+	tr.must(runInOneRole(stopped, dir, &opts, nil))
 	tr.must(os.WriteFile(filepath.Join(dir, allow.FileName), []byte("a bad line\n"), 0o644))
-	tr.must(runInOneRole(stopped, dir, &opts))
+	tr.must(runInOneRole(stopped, dir, &opts, nil))
 	if Run(stopped, dir, Options{Log: opts.Log}) == nil {
 		t.Error("the operator started it with a bad line, and was not told")
 	}
