@@ -27,6 +27,11 @@ func newVerify() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if version := verify.RosterVersion(data); version > 0 && version < chain.Oldest().Version {
+				if chain, err = home.ReadPast(dir, chain, version); err != nil {
+					return err
+				}
+			}
 			shown, err := verify.New(g, chain, time.Now()).File(data)
 			if err != nil {
 				return fmt.Errorf("%s is not valid: %w", args[0], err)

@@ -53,6 +53,15 @@ func (v Verifier) File(data []byte) (string, error) {
 	return "", errors.New("it is neither a certificate from `tallyfold explain --out` nor an answer of GET /v1/reports")
 }
 
+// RosterVersion returns the version that a file names, or 0.
+func RosterVersion(data []byte) uint64 {
+	var named struct {
+		Version uint64 `json:"roster_version"`
+	}
+	_ = json.Unmarshal(data, &named) // File says what is wrong with it.
+	return named.Version
+}
+
 func decode[T client.Certificate | client.Report](data []byte, check func(T) (string, error)) (string, error) {
 	var file T
 	if err := json.Unmarshal(data, &file); err != nil {
@@ -64,9 +73,6 @@ func decode[T client.Certificate | client.Report](data []byte, check func(T) (st
 // under returns the rules under a roster version.
 func (v Verifier) under(version uint64) (*rules.Version, error) {
 	r := v.rosters.Version(version)
-	if version > 0 && version < v.rosters.Oldest().Version {
-		return nil, fmt.Errorf("it needs roster %d, which this folder no longer keeps; name a copy of genesis.json and rosters/ from that time", version)
-	}
 	if r == nil {
 		return nil, fmt.Errorf("it needs roster %d, which is not here; try `tallyfold roster fetch`", version)
 	}

@@ -3,7 +3,7 @@
 //	node.toml         where it listens, and for whom
 //	keys/             its private key; two while it changes keys, and none for a follower
 //	genesis.json      what the network never changes
-//	rosters/          the latest versions, such as 9.roster, and the seal of each that changed the policy
+//	rosters/          the latest versions, such as 9.roster, the seal of each that changed the policy, and what rebuilds past ones
 //	authorities.json  where the authorities' services are; see package remote
 //	data/             its log, which it can do without
 //	lock              held by the running node

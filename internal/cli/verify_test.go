@@ -1,0 +1,57 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+// A node has a certificate and a receipt of each of 40 versions, but is away while versions 13 to 29 are the latest.
+func TestEvidenceOutlastsItsRosterVersion(t *testing.T) {
+	g := &genesis.Genesis{Start: time.Now().Add(-24 * time.Hour).Truncate(time.Second), Epoch: time.Minute, Policy: genesis.Policy{Schemes: []string{"stamp"}}}
+	founded := rulestest.Must(founding.New(strings.NewReader(strings.Repeat("a network of five", 99)), g, roster.DefaultSizes(5, 0, 0), 5, nil))
+	w := &rulestest.Network{Version: rules.New(founded.Genesis, sig.NewNetwork(founded.Genesis.ID()), founded.Roster), Founded: founded}
+	dir, chain := t.TempDir(), rulestest.Must(roster.NewChain(w.Genesis, w.Network, w.Roster))
+	rulestest.Must(0, home.WriteGenesis(dir, w.Genesis))
+	keep := func(kind string, file any) {
+		rulestest.Must(0, os.WriteFile(filepath.Join(dir, fmt.Sprint(kind, w.Roster.Version)), rulestest.Must(json.Marshal(file)), 0o644))
+	}
+	for version := uint64(1); version <= 40; version++ {
+		if version < 13 || version > 29 {
+			rulestest.Must(0, home.WriteChain(dir, chain))
+		}
+		epoch, item := w.Roster.FromEpoch, rulestest.Item(1)
+		entry, report := rules.Entry{Item: item, CountedIn: epoch, Count: 4}, w.Report(item, 2, epoch)
+		update, receipt := w.Update(w.Proposal(w.Genesis.StartOf(epoch), entry)).Update(), w.Receipt(report)
+		keep("certificate", answer.Certificate(client.Standing{}, w.Network.ID, peer.Certificate{Entry: entry, Update: update, Jury: w.Juries(epoch)[0]}))
+		keep("receipt", answer.Report(client.Standing{}, peer.Report{
+			Report: report, State: peer.Saved, Epoch: epoch, RosterVersion: version, Committee: w.Layout.Members(0), Receipt: &receipt,
+		}))
+		w = w.Next(epoch + 4)
+		rulestest.Must(0, chain.Add(w.Roster))
+	}
+	for version, want := range map[int]string{1: "Valid", 7: "Valid", 11: "Valid", 12: "has not kept", 20: "has not kept", 23: "Valid", 32: "Valid", 40: "Valid"} {
+		for _, kind := range []string{"certificate", "receipt"} {
+			output, _ := exec.Command("tallyfold", "verify", "--dir", dir, filepath.Join(dir, fmt.Sprint(kind, version))).CombinedOutput()
+			if !strings.Contains(string(output), want) {
+				t.Errorf("a %s of version %d: got %q, want %q", kind, version, output, want)
+			}
+		}
+	}
+}
