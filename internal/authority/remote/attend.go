@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
@@ -35,17 +37,22 @@ type attendant struct {
 	rosters   Rosters
 	directory *Directory
 	log       *slog.Logger
+	// missed is set when a check-in fails.
+	missed *atomic.Bool
 }
 
 // Attend checks in with each authority for the running node in dir, as often as that authority
 // asks, and takes any roster versions that the node lacks. If the node has been dropped,
-// it applies to return. It ends when ctx is done.
-func Attend(ctx context.Context, dir string, g *genesis.Genesis, rosters Rosters, log *slog.Logger) error {
+// it applies to return. It asks other members where the authorities are that it cannot find. It ends when ctx is done.
+func Attend(ctx context.Context, dir string, g *genesis.Genesis, rosters Rosters, askMember func(context.Context) ([]Contact, error), log *slog.Logger) error {
 	directory, err := OpenDirectory(dir, g)
 	if err != nil {
 		return err
 	}
-	a := attendant{dir, g.Epoch, rosters, directory, log}
+	a := attendant{dir, g.Epoch, rosters, directory, log, new(atomic.Bool)}
+	var seeking sync.WaitGroup
+	defer seeking.Wait()
+	seeking.Go(func() { a.seek(ctx, askMember) })
 	directory.Each(ctx, g.Epoch/4, func(ctx context.Context, authority Contact) {
 		for wait := time.Duration(0); Sleep(ctx, wait); {
 			var waits []time.Duration
@@ -58,6 +65,30 @@ func Attend(ctx context.Context, dir string, g *genesis.Genesis, rosters Rosters
 		}
 	})
 	return nil
+}
+
+// seekEvery is the most epochs between two questions of seek's, which go on for ever where there are no services.
+const seekEvery = 16
+
+// seek asks one member after another for contacts, while some authority has none or does not answer. A node that
+// joined offline, or was away while the authorities changed, would otherwise never check in, and be dropped.
+func (a attendant) seek(ctx context.Context, askMember func(context.Context) ([]Contact, error)) {
+	for wait := a.epoch / 4; Sleep(ctx, jitter(wait)); {
+		latest := a.rosters.Chain().Latest()
+		known := len(a.directory.Contacts()) >= len(latest.PolicyUnder(a.directory.genesis).Authorities)
+		if !a.missed.Swap(false) && known {
+			wait = a.epoch
+			continue
+		}
+		offered, err := askMember(ctx)
+		if err == nil {
+			err = a.directory.Learn(latest, offered...)
+		}
+		if err != nil {
+			a.log.Debug("got no contacts from a member", "error", err)
+		}
+		wait = min(wait+a.epoch/4, seekEvery*a.epoch)
+	}
 }
 
 // keys returns the node's key on the roster. If it has been off that for so long that it cannot tell which
@@ -82,6 +113,7 @@ func (a attendant) checkIn(ctx context.Context, authority Contact, key *sig.Priv
 	}
 	if err != nil {
 		a.log.Debug("could not check in", "authority", authority.Address, "error", err)
+		a.missed.Store(true)
 		return jitter(a.epoch)
 	}
 	if answer.Dropped != "" {

@@ -1,10 +1,12 @@
 package remote
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"io"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -37,6 +39,15 @@ func NewContact(net *sig.Network, key *sig.PrivateKey, address string, now time.
 	return c
 }
 
+// rank says which of an authority's contacts holds: the latest. But one from a clock that was far ahead
+// gives way to any other signed one, or the authority could not move until that date.
+func (c Contact) rank(now time.Time) int64 {
+	if c.Date > now.Add(24*time.Hour).Unix() {
+		return 1
+	}
+	return c.Date
+}
+
 func (c Contact) body() []byte {
 	return append(binary.BigEndian.AppendUint64(nil, uint64(c.Date)), c.Address...)
 }
@@ -61,7 +72,15 @@ func OpenDirectory(dir string, g *genesis.Genesis) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return d, json.Unmarshal(data, &d.contacts)
+	d.contacts, err = ReadContacts(bytes.NewReader(data))
+	return d, err
+}
+
+// ReadContacts reads them as authorities.json has them. It leaves out any whose address is not one, and checks no signature.
+func ReadContacts(from io.Reader) (contacts []Contact, err error) {
+	err = json.NewDecoder(io.LimitReader(from, MaxMessage)).Decode(&contacts)
+	contacts = slices.DeleteFunc(contacts, func(c Contact) bool { return card.CheckAddress(c.Address) != nil })
+	return contacts[:min(len(contacts), genesis.MaxAuthorities)], err
 }
 
 // WriteDirectory gives dir these contacts, unchecked.
@@ -92,13 +111,14 @@ func (d *Directory) Learn(latest *roster.Roster, offered ...Contact) error {
 	if latest != nil {
 		authorities = latest.PolicyUnder(d.genesis).Authorities
 	}
+	now := time.Now()
 	retired := func(c Contact) bool { return !slices.Contains(authorities, c.Key) }
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	contacts := slices.DeleteFunc(slices.Clone(d.contacts), retired)
 	for _, c := range offered {
 		at := slices.IndexFunc(contacts, func(held Contact) bool { return held.Key == c.Key })
-		if retired(c) || at >= 0 && contacts[at].Date >= c.Date {
+		if retired(c) || at >= 0 && contacts[at].rank(now) >= c.rank(now) {
 			continue
 		}
 		if card.CheckAddress(c.Address) != nil || !net.Verify(c.Key, contactDomain, c.body(), c.Signature[:]) {

@@ -24,6 +24,7 @@ import (
 const (
 	followerGreeting = "tlyF"
 	filesGreeting    = "tlyG"
+	contactsGreeting = "tlyC"
 
 	// MaxGuests is how many a member serves at once, and maxGuestsPerAddress how many from one
 	// IPv4 address or IPv6 /64. Further ones are refused, and try other members.
@@ -48,7 +49,9 @@ const (
 type guests struct {
 	budget *rate.Limiter
 	files  func(io.Writer) error
-	visit  time.Duration
+	// contacts may be nil.
+	contacts func(io.Writer) error
+	visit    time.Duration
 
 	mu     sync.Mutex
 	places [MaxGuests]*guest
@@ -85,6 +88,12 @@ func (m *Mesh) host(tcp net.Conn, greeting string) {
 	conn := paced{tcp, g.ctx, m.guests.budget}
 	if greeting == filesGreeting {
 		_ = m.guests.files(conn) // The guest sees that they are cut short.
+		return
+	}
+	if greeting == contactsGreeting {
+		if m.guests.contacts != nil {
+			_ = m.guests.contacts(conn) // Likewise.
+		}
 		return
 	}
 	config := m.tlsConfig()
@@ -308,13 +317,27 @@ func (s *screened) Read(into []byte) (int, error) { return s.records.give(s.pace
 // FetchFiles asks the member at an address for its network's public files, and gives the stream to read.
 // Nothing vouches for that stream: the caller must check what it holds.
 func FetchFiles(ctx context.Context, address string, read func(io.Reader) error) error {
-	tcp, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", address)
+	return dialer{}.fetch(ctx, address, filesGreeting, read)
+}
+
+// FetchFiles is the function of that name, from the address and ports that the mesh dials its links from.
+func (m *Mesh) FetchFiles(ctx context.Context, address string, read func(io.Reader) error) error {
+	return m.dialer.fetch(ctx, address, filesGreeting, read)
+}
+
+// FetchContacts is FetchFiles for what the member knows of where the authorities are.
+func (m *Mesh) FetchContacts(ctx context.Context, address string, read func(io.Reader) error) error {
+	return m.dialer.fetch(ctx, address, contactsGreeting, read)
+}
+
+func (d dialer) fetch(ctx context.Context, address, greeting string, read func(io.Reader) error) error {
+	tcp, err := d.connect(ctx, address)
 	if err != nil {
 		return err
 	}
 	defer tcp.Close()
 	defer context.AfterFunc(ctx, func() { tcp.Close() })()
-	if _, err := io.WriteString(tcp, filesGreeting); err != nil {
+	if _, err := io.WriteString(tcp, greeting); err != nil {
 		return err
 	}
 	return read(paced{tcp, ctx, rate.NewLimiter(rate.Inf, 0)})

@@ -83,6 +83,8 @@ type Config struct {
 	Network [32]byte
 	// Files writes what [FetchFiles] reads. If it is nil, the mesh has no guests.
 	Files func(io.Writer) error
+	// Contacts, if set, writes what [Mesh.FetchContacts] reads.
+	Contacts func(io.Writer) error
 }
 
 // A Neighbour is a peer that may have a link. It may use any of its keys, and
