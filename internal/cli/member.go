@@ -2,9 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,7 +30,7 @@ type member struct {
 // forMember completes a command that acts for the peer in --dir.
 func forMember(cmd *cobra.Command, run func(m member, args []string) error) *cobra.Command {
 	dir := cmd.Flags().String("dir", "node", "the node's folder")
-	cmd.Long += "\n\nIt waits for the roster version that makes the change. If it is stopped before then, the request lapses."
+	cmd.Long += "\n\nIt waits for the roster version that makes the change. If it is interrupted, it takes the request back,\nthough a vote that has begun may still grant it."
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		m := member{Command: cmd}
 		keys, err := home.ReadKeys(*dir)
@@ -57,7 +59,23 @@ func (m member) ask(c change.Change, wanted func(roster.Member) bool) (*roster.R
 		return wanted(line)
 	}
 	err := m.folder.Ask(m.Context(), remote.Petition{Key: m.key, Request: &c, Granted: granted, Progress: progressTo(m.OutOrStdout())})
+	if err != nil && m.Context().Err() != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(m.Context()), remote.Timeout)
+		defer cancel()
+		m.folder.Withdraw(ctx, m.key)
+		err = errors.New("stopped, and the request is taken back. A vote that has begun may still grant it; `tallyfold doctor` will show that, and the same command then finishes the change")
+	}
 	return m.folder.Roster(0), err
+}
+
+// addressBefore returns the peer's latest address that is not this one, or this one if the kept versions have no other.
+func (m member) addressBefore(address string) string {
+	for _, r := range slices.Backward(m.folder.Chain().Versions()) {
+		if line, enrolled := r.Member(m.ID); enrolled && line.Address != address {
+			return line.Address
+		}
+	}
+	return address
 }
 
 func (m member) timeOf(epoch uint64) string {
@@ -69,7 +87,7 @@ func newLeave() *cobra.Command {
 	return forMember(cmd, func(m member, _ []string) error {
 		r, err := m.ask(change.Change{Kind: change.Leave}, func(line roster.Member) bool { return line == roster.Member{} })
 		if err == nil {
-			fmt.Fprintf(m.OutOrStdout(), "Peer %d leaves in %s. It holds others' reports, so keep it running until %s.\n", m.ID, describeStart(m.folder, r), m.timeOf(r.FromEpoch+3))
+			fmt.Fprintf(m.OutOrStdout(), "Peer %d leaves in %s. It holds others' reports, so keep it running until %s. Then destroy its key.\n", m.ID, describeStart(m.folder, r), m.timeOf(r.FromEpoch+3))
 		}
 		return err
 	})
@@ -89,7 +107,7 @@ func newMove() *cobra.Command {
 		}
 		fmt.Fprintf(m.OutOrStdout(), "Peer %d is at %s from %s.\n", m.ID, args[0], describeStart(m.folder, r))
 		was := config.Listen
-		if config.Listen = cmp.Or(*listen, listenAfterMove(was, m.Address, args[0])); config.Listen == was {
+		if config.Listen = cmp.Or(*listen, listenAfterMove(was, m.addressBefore(args[0]), args[0])); config.Listen == was {
 			return nil
 		}
 		fmt.Fprintf(m.OutOrStdout(), "To listen on %s, restart it between %s and %s, when its neighbours try both addresses.\n", config.Listen, m.timeOf(r.FromEpoch-1), m.timeOf(r.FromEpoch+1))

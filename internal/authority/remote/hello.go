@@ -26,8 +26,9 @@ const (
 
 // Hello is a check-in, if it comes from a member, and may ask for a change to the caller's own place.
 type Hello struct {
-	Request *change.Change `json:"request,omitempty"`
-	Contact *Contact       `json:"contact,omitempty"` // an authority's own
+	Request  *change.Change `json:"request,omitempty"`
+	Withdraw bool           `json:"withdraw,omitempty"` // a member takes its request back
+	Contact  *Contact       `json:"contact,omitempty"`  // an authority's own
 }
 
 // Answer is the answer to a Hello.

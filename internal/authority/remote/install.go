@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -59,7 +60,7 @@ func Install(ctx context.Context, dir string, key *sig.PrivateKey, link change.L
 }
 
 // askAll asks each at once, so that a slow one holds up no other, and yields the answers as they come.
-func askAll[Whom, T any](ctx context.Context, all []Whom, ask func(context.Context, Whom) (T, error)) func(func(T, error) bool) {
+func askAll[Whom, T any](ctx context.Context, all []Whom, ask func(context.Context, Whom) (T, error)) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		type result struct {
 			answer T

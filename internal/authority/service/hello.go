@@ -30,6 +30,9 @@ func (s *service) hello(w http.ResponseWriter, r *http.Request) {
 			s.log.Error("could not keep an authority's address", "error", err)
 		}
 	}
+	if hello.Withdraw {
+		s.withdraw(caller(r))
+	}
 	var progress string
 	var refusal error
 	if hello.Request != nil {
@@ -42,6 +45,12 @@ func (s *service) hello(w http.ResponseWriter, r *http.Request) {
 		answer.Refusal = refusal.Error()
 	}
 	w.Write(encode(answer))
+}
+
+func (s *service) withdraw(key sig.PublicKey) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.registry.Withdraw(key)
 }
 
 func (s *service) checkIn(key sig.PublicKey) remote.Answer {

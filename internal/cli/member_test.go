@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/internal/authority/authoritytest"
+	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/authority/service"
+	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// foundFive writes a network in which every peer has port 7400, and peer 0 knows an authority's address.
+func foundFive(t *testing.T, epoch time.Duration, authority string) (w *founding.Network, dir string) {
+	g, dir := genesis.Defaults(), t.TempDir()
+	g.Start, g.Epoch = time.Now().Truncate(time.Second), epoch
+	w, err := founding.New(rand.Reader, g, roster.DefaultSizes(5, 0, 0), 5, nil)
+	authoritytest.Check(t, err)
+	authoritytest.Check(t, home.Found(dir, w, func(int) home.Config { return home.Config{Listen: ":7400", API: home.DefaultAPI} }))
+	authoritytest.Check(t, remote.WriteDirectory(home.NodeDir(dir, 0), []remote.Contact{{Key: w.Authorities[0].Public(), Address: authority}}))
+	return w, dir
+}
+
+// extend returns w's chain with one more version.
+func extend(t *testing.T, w *founding.Network, edit func(*roster.Draft)) *roster.Chain {
+	d := w.Roster.Next(9)
+	edit(d)
+	r, err := d.Roster()
+	authoritytest.Check(t, err)
+	r, err = w.Sign(r)
+	authoritytest.Check(t, err)
+	chain, err := roster.NewChain(w.Genesis, sig.NewNetwork(w.Genesis.ID()), w.Roster, r)
+	authoritytest.Check(t, err)
+	return chain
+}
+
+func execute(ctx context.Context, cmd *cobra.Command, args ...string) error {
+	cmd.SetArgs(args)
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(io.Discard)
+	return cmd.ExecuteContext(ctx)
+}
+
+// The authority would hold the request for two epochs, which is two minutes.
+func TestAnInterruptedRequestIsTakenBack(t *testing.T) {
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	authoritytest.Check(t, err)
+	free.Close()
+	_, dir := foundFive(t, time.Minute, free.Addr().String())
+	authority, config := home.AuthorityDir(dir, 0), service.DefaultConfig()
+	config.Address, config.Listen = free.Addr().String(), free.Addr().String()
+	authoritytest.Check(t, service.WriteConfig(authority, config))
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	served := make(chan error)
+	go func() { served <- service.Run(ctx, authority, slog.New(slog.DiscardHandler)) }()
+	defer func() { stop(); <-served }()
+	awaitWaiting := func(want int) {
+		t.Helper()
+		for {
+			if status, err := service.Ask(ctx, authority); err == nil && len(status.Waiting) == want {
+				return
+			}
+			if !remote.Sleep(ctx, 20*time.Millisecond) {
+				t.Fatalf("the authority never had %d requests waiting", want)
+			}
+		}
+	}
+
+	awaitWaiting(0)
+	asking, interrupt := context.WithCancel(ctx)
+	defer interrupt()
+	asked := make(chan error, 1)
+	go func() { asked <- execute(asking, newLeave(), "--dir", home.NodeDir(dir, 0)) }()
+	awaitWaiting(1)
+	interrupt()
+	if err := <-asked; err == nil {
+		t.Error("an interrupted leave reported success")
+	}
+	awaitWaiting(0)
+}
+
+// The move was granted after its command had stopped, and the running node has taken that version.
+func TestMoveGivenAgainMendsTheSettings(t *testing.T) {
+	const address = "mx.example.org:7432"
+	w, dir := foundFive(t, time.Second, "127.0.0.1:1")
+	node := home.NodeDir(dir, 0)
+	authoritytest.Check(t, home.WriteChain(node, extend(t, w, func(d *roster.Draft) { authoritytest.Check(t, d.Move(0, address)) })))
+	authoritytest.Check(t, execute(t.Context(), newMove(), "--dir", node, address))
+	if config, err := home.ReadConfig(node); err != nil || !strings.HasSuffix(config.Listen, ":7432") {
+		t.Errorf("the roster has %s, and the node listens on %q (%v)", address, config.Listen, err)
+	}
+}
