@@ -214,6 +214,7 @@ type Status struct {
 	Peer           uint32            `json:"peer" doc:"This peer's id."`
 	Peers          int               `json:"peers" doc:"The size of the roster."`
 	RosterVersion  uint64            `json:"roster_version"`
+	RosterDigest   Hex               `json:"roster_digest,omitempty" doc:"The digest of that version."`
 	Threshold      int               `json:"threshold" doc:"How many holders a listing takes."`
 	Schemes        []string          `json:"schemes"`
 	SampleRate     float64           `json:"sample_rate" doc:"The share of holders that report."`

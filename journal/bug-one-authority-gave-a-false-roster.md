@@ -12,7 +12,10 @@ lying will do, provided that none disagrees.
 **What failed.** The first try looked for two versions of one number. A forged history of twelve versions has none in common
 with the true one, and a true version 1 conflicts with nothing, though the liar can go on from it later. Both are in the test.
 
-**Test.** `TestOneLiarOfFourCannotGiveANewcomerAFalseRoster` (internal/authority/service).
+`follow` asks one member, who could do the same, or give a true chain whose members have long gone. So the argument that `status` prints
+now ends with a recent roster's digest, which a new follower demands. One that is given only the id is still open to both.
+
+**Tests.** `TestOneLiarOfFourCannotGiveANewcomerAFalseRoster` (internal/authority/service), `TestAMemberCannotGiveAFollowerAnotherHistory` (internal/cli).
 
 **Cost.** A first `join` waits for the third fastest of four, not the fastest, and fails while only one of four answers.
 It could not have been admitted then in any case.

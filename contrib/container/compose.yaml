@@ -1,7 +1,7 @@
 # Load the image first: docker load -i dist/tallyfold_*.oci.tar
 #
 # A follower, and a milter for Postfix:
-#   FOLLOW=NETWORK-ID@HOST:PORT docker compose --profile follower up -d
+#   FOLLOW=NETWORK-ID@HOST:PORT/ROSTER docker compose --profile follower up -d
 # Or a member, and the milter:
 #   docker compose run --rm member join INVITATION --dir /data/node --no-run
 #   docker compose --profile member up -d

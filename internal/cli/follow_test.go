@@ -11,10 +11,15 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/authority/authoritytest"
+	"tallyfold.org/tallyfold/internal/follower"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/link"
 )
 
 // A follower "believes no member" (docs/operating.md), and the compose file runs `follow` at every start. Its folder
@@ -47,5 +52,24 @@ func TestOneSlowMemberCannotKeepAFollowerFromStarting(t *testing.T) {
 	err = followOptions{dir: dir}.prepare(ctx, io.Discard, fmt.Sprintf("%x@%s", w.Genesis.ID(), liar.Addr()))
 	if err != nil || ctx.Err() != nil {
 		t.Errorf("after 40 s it has not started, and at this pace the first part takes %v; error: %v", genesis.MaxSize*2*time.Second, err)
+	}
+}
+
+// The member that is asked lies. It gives only version 1, or a version 2 that former authorities have made up. Both follow from the network's id.
+func TestAMemberCannotGiveAFollowerAnotherHistory(t *testing.T) {
+	w, _ := foundFive(t, time.Minute, "127.0.0.1:1")
+	truth := extend(t, w, func(*roster.Draft) {})
+	forged := extend(t, w, func(d *roster.Draft) { authoritytest.Check(t, d.Move(0, "liar.example.org:7400")) })
+	old, err := roster.NewChain(w.Genesis, sig.NewNetwork(w.Genesis.ID()), w.Roster)
+	authoritytest.Check(t, err)
+	for name, chain := range map[string]*roster.Chain{"true": truth, "forged": forged, "old": old} {
+		member, err := link.Listen(link.Config{Address: "127.0.0.1:0", Files: func(to io.Writer) error { return follower.WriteFiles(to, w.Genesis, chain) }})
+		authoritytest.Check(t, err)
+		defer member.Close()
+		id, digest := w.Genesis.ID(), truth.Latest().Digest()
+		argument := followArgument(client.Status{Network: id[:], Address: member.Addr().String(), RosterDigest: digest[:]})
+		if err := (followOptions{dir: t.TempDir()}).prepare(t.Context(), io.Discard, argument); (err == nil) != (chain == truth) {
+			t.Errorf("given the %s chain: %v", name, err)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"strings"
@@ -71,6 +72,14 @@ func describeProtocols(s client.Status) string {
 	return strings.Join(parts, "; ")
 }
 
+func followArgument(s client.Status) string {
+	argument := fmt.Sprintf("%x@%s", []byte(s.Network), s.Address)
+	if len(s.RosterDigest) == sha256.Size {
+		argument += "/" + markOf([32]byte(s.RosterDigest))
+	}
+	return argument
+}
+
 func showStatus(w io.Writer, s client.Status) {
 	switch {
 	case s.Epoch == 0:
@@ -98,7 +107,7 @@ func showStatus(w io.Writer, s client.Status) {
 		fmt.Fprintf(w, "Queues:\t%s\n", describeQueues(s.Queues))
 	}
 	if s.Address != "" {
-		fmt.Fprintf(w, "Followers:\t%d; to start one: tallyfold follow %x@%s\n", s.Followers, []byte(s.Network), s.Address)
+		fmt.Fprintf(w, "Followers:\t%d; to start one: tallyfold follow %s\n", s.Followers, followArgument(s))
 	}
 	for _, warning := range s.Warnings {
 		fmt.Fprintf(w, "Warning:\t%s; %s\n", warning.Found, warning.Fix)
