@@ -159,6 +159,9 @@ func (o initOptions) foundFromCards(out io.Writer, paths []string) error {
 	if err != nil {
 		return err
 	}
+	if err := checkQuorum(nil, &g.Policy); err != nil {
+		return err
+	}
 	if err := writeDraft(home.RosterPath(o.out, 1), charter.Roster, nil, cards[card.Peer]); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -74,7 +75,16 @@ func (o policyOptions) apply(g *genesis.Genesis, d *roster.Draft) error {
 	if len(policyChanges(before, p)) > 0 {
 		d.Policy = p
 	}
-	return p.Validate()
+	return cmp.Or(p.Validate(), checkQuorum(before, p))
+}
+
+// checkQuorum refuses a new quorum with which those who may lie could fork the roster. before is nil at the founding.
+func checkQuorum(before, p *genesis.Policy) error {
+	n := len(p.Authorities)
+	if same := before != nil && before.Quorum == p.Quorum && len(before.Authorities) == n; !same && p.Quorum < agree.Quorum(n) {
+		return fmt.Errorf("the quorum of %d authorities must be at least %d, or those who may lie could fork the roster", n, agree.Quorum(n))
+	}
+	return nil
 }
 
 func placeOf(key string, among []sig.PublicKey) (int, error) {

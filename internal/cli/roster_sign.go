@@ -87,7 +87,7 @@ func (o signOptions) run(out io.Writer, path string) error {
 // review returns the version that r soundly follows, which is nil for the first.
 func (o signOptions) review(g *genesis.Genesis, r *roster.Roster) (*roster.Roster, error) {
 	if r.Version == 1 {
-		return nil, roster.ReviewFirst(g, sig.NewNetwork(g.ID()), r)
+		return nil, cmp.Or(roster.ReviewFirst(g, sig.NewNetwork(g.ID()), r), checkQuorum(nil, r.PolicyUnder(g)))
 	}
 	_, chain, err := home.ReadChain(cmp.Or(o.network, o.dir))
 	if err != nil {
@@ -97,7 +97,7 @@ func (o signOptions) review(g *genesis.Genesis, r *roster.Roster) (*roster.Roste
 	if errors.Is(err, roster.ErrGap) {
 		err = fmt.Errorf("%w; get it with `tallyfold roster fetch --dir %s`, or `tallyfold install` a newer copy", err, o.dir)
 	}
-	return chain.Latest(), err
+	return chain.Latest(), cmp.Or(err, checkQuorum(chain.Latest().PolicyUnder(g), r.PolicyUnder(g)))
 }
 
 func checkCards(path string, r, previous *roster.Roster) error {

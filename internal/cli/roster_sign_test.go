@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -75,5 +76,24 @@ func TestADraftCannotStartInAnEpochThatNeverComes(t *testing.T) {
 	_, r, printed := signDoctored(t, func(d *roster.Draft) { d.FromEpoch += 1 << 53 })
 	if r != nil {
 		t.Errorf("a version that starts in 86 billion years was signed and accepted. At %s the authorities saw:\n%s", time.Now().UTC().Format(time.RFC3339), printed)
+	}
+}
+
+// Two quorums of three among five may share only the one that lies.
+func TestADraftCannotSetAQuorumThatOneLiarCouldFork(t *testing.T) {
+	for quorum, signed := range map[int]bool{3: false, 4: true} {
+		_, r, _ := signDoctored(t, func(d *roster.Draft) {
+			d.Policy = &genesis.Policy{Schemes: []string{"claim"}, Sources: []sig.PublicKey{{}}, Authorities: []sig.PublicKey{{1}, {2}, {3}, {4}, {5}}, Quorum: quorum}
+		})
+		if (r != nil) != signed {
+			t.Errorf("a quorum of %d among 5: signed: %v", quorum, r != nil)
+		}
+	}
+}
+
+// A member's address is printed in the command that starts a follower.
+func TestADraftCannotPutShellTextInAnAddress(t *testing.T) {
+	if _, r, printed := signDoctored(t, func(d *roster.Draft) { _ = d.Move(1, "$(id).example.org:7400") }); r != nil {
+		t.Errorf("it was signed:\n%s", printed)
 	}
 }

@@ -31,7 +31,7 @@ func DecodeAll(data []byte) ([]Card, error) {
 }
 
 // CheckRoster reports whether each member of r has the keys that it had in previous,
-// or those on one of the decoded cards. previous is nil for version 1.
+// or those on one of the decoded cards. It checks new addresses too. previous is nil for version 1.
 //
 // Rosters carry no proofs of possession, so this is all that keeps out a vote key
 // that was made to cancel others. A proof can be copied, so no two may be the same.
@@ -51,6 +51,9 @@ func CheckRoster(r, previous *roster.Roster, cards []Card) error {
 		if !proved[keys{m.Key, m.VoteKey}] && !keepsKeys(m, previous) {
 			return fmt.Errorf("no card proves the keys of peer %d", m.ID)
 		}
+		if err := CheckAddress(m.Address); err != nil && !keepsAddress(m, previous) {
+			return fmt.Errorf("peer %d: %w", m.ID, err)
+		}
 		if owner, taken := owners[m.VoteKey]; taken {
 			return fmt.Errorf("peers %d and %d have the same vote key", owner, m.ID)
 		}
@@ -65,4 +68,12 @@ func keepsKeys(m roster.Member, previous *roster.Roster) bool {
 	}
 	before, was := previous.Member(m.ID)
 	return was && before.Key == m.Key && before.VoteKey == m.VoteKey
+}
+
+func keepsAddress(m roster.Member, previous *roster.Roster) bool {
+	if previous == nil {
+		return false
+	}
+	before, was := previous.Member(m.ID)
+	return was && before.Address == m.Address
 }

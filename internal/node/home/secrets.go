@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
@@ -51,7 +52,17 @@ func WriteKey(dir string, key *sig.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	return disk.Write(KeyPath(dir, key.Public()), pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der}), disk.Secret)
+	path := KeyPath(dir, key.Public())
+	if err := disk.Write(path, pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der}), disk.Secret); err != nil {
+		return err
+	}
+	// With sudo, a key that is added to a node's others would be root's alone, and the node could then read none.
+	folder, err := os.Stat(filepath.Dir(path))
+	if err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	owner := folder.Sys().(*syscall.Stat_t)
+	return os.Lchown(path, int(owner.Uid), int(owner.Gid))
 }
 
 // TicketSecretPath returns where a source's folder keeps the secret that all sources share.

@@ -1,0 +1,30 @@
+package home_test
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// That is `sudo tallyfold rekey`, on the folder of the packaged service.
+func TestAKeyThatRootAddsBelongsToTheNode(t *testing.T) {
+	const node = 65532
+	dir, key := t.TempDir(), sig.FromSeed([32]byte{1})
+	path := home.KeyPath(dir, key.Public())
+	if err := os.Mkdir(filepath.Dir(path), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Chown(filepath.Dir(path), node, node); err != nil {
+		t.Skip("this takes root:", err)
+	}
+	if err := home.WriteKey(dir, key); err != nil {
+		t.Fatal(err)
+	}
+	if info, err := os.Stat(path); err != nil || info.Sys().(*syscall.Stat_t).Uid != node {
+		t.Errorf("the node cannot read its new key (%v)", err)
+	}
+}
