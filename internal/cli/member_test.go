@@ -69,7 +69,7 @@ func TestAnInterruptedRequestIsTakenBack(t *testing.T) {
 	awaitWaiting := func(want int) {
 		t.Helper()
 		for {
-			if status, err := service.Ask(ctx, authority); err == nil && len(status.Waiting) == want {
+			if status, err := service.Ask(ctx, authority); err == nil && len(status.Requests) == want {
 				return
 			}
 			if !remote.Sleep(ctx, 20*time.Millisecond) {
