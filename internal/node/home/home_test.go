@@ -84,7 +84,11 @@ func TestAFolderKeepsOnlyTheLatestVersions(t *testing.T) {
 	}
 	must(WriteChain(dir, chain))
 	expect("after all of it", chain.Latest().Version)
-	if files, _ := os.ReadDir(filepath.Join(dir, rostersDir)); len(files) != roster.Kept {
+	if files, _ := filepath.Glob(filepath.Join(dir, rostersDir, "*"+rosterSuffix)); len(files) != roster.Kept {
+		t.Errorf("it keeps %v", files)
+	}
+	// Beside those it has their differences, and the one version that it had before the gap.
+	if files, _ := os.ReadDir(filepath.Join(dir, rostersDir)); len(files) != 2*roster.Kept {
 		t.Errorf("it keeps %v", files)
 	}
 }
