@@ -11,15 +11,16 @@ among those on the roster, and the keys of those who left may be anyone's.
 other does. A proposer leaves such votes out.
 
 An honest update can have such a vote, if its proposer lacked the new version. So it is refused without blame, and not dismissed:
-if most neighbours have it, the peer is behind them, and stale.
+if most neighbours have it, the peer is behind them, and stale, until a checkpoint names it. Then it takes it.
 
 **What failed.** Dismissing the updates of juries that have retired left three epochs open, and a wiped peer cannot tell who has retired.
 Merely ignoring the update struck out the neighbour's offer too, so a follower was current without it. Now that neighbour is doubted.
+With half of a jury holding such an update, neither half would vote for the other's checkpoints, and everyone was stale. So no juror insists on it.
 
 **What remains.** Former members can still sign for an epoch in which they were members, until its listings lapse three epochs later.
-That takes a majority of a jury of that time, which is more than a third of that roster.
+That takes a majority of a jury of that time, which is more than a third of that roster. And a peer that has not yet heard of the new version believes them.
 
 **Tests.** `TestFormerMembersCannotListAnything` (internal/core/peer), `TestAFormerMembersVoteListsNothing` (internal/follower),
-`TestAVoteCountsOnlyWhileItsKeyIsOnTheRoster` (internal/verify).
+`TestAVoteCountsOnlyWhileItsKeyIsOnTheRoster` (internal/verify), `TestAnUpdateThatALateVersionDisputesStopsNobody` (internal/lab/ambush).
 
-**Cost.** If a version both spreads late and drops a juror that is still running, those who had it early, or are wiped, can be stale for up to four epochs.
+**Cost.** If a version drops a running juror, and is late at about half of the peers, the other half can be stale for up to four epochs.

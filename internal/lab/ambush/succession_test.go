@@ -1,6 +1,8 @@
 package ambush
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // A source's key is stolen, and version 2 retires it. Two epochs after that took effect, the thief stamps a new item for four peers
@@ -69,5 +72,56 @@ func TestExpelledMembersClaimsListNothing(t *testing.T) {
 		if got := a.verdicts(proof.Item, a.honest...); got[want] < len(a.honest) {
 			t.Errorf("four peers left in epoch %d. Of an item that they claimed in epoch %d, the honest peers say %v", change, dated, got)
 		}
+	}
+}
+
+// A version that drops a juror spreads late. Meanwhile those who lack it take an update with that juror's vote, which the others refuse.
+// Then all have the version, and the liars fall silent. However the honest are divided, checkpoints must go on. If most took it, the rest
+// do so too. If about half did, the rest cannot tell it from a forgery that a third of liars offer, and may be stale until it lapses.
+func TestAnUpdateThatALateVersionDisputesStopsNobody(t *testing.T) {
+	const change = 3
+	for _, early := range []int{2, 11, 20} {
+		t.Run(fmt.Sprint(early, " of 23 had it in time"), func(t *testing.T) {
+			a := newArena(t, 34, time.Minute)
+			leaver := a.liars[0]
+			next := a.Next(change, func(d *roster.Draft) { rulestest.Must(0, d.Leave(leaver)) })
+			a.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Roster }
+			for _, id := range a.honest[:early] {
+				rulestest.Must(0, a.peers[id].AddRoster(next.Roster))
+			}
+			a.until(time.Hour, func() bool { return a.epoch() == change })
+			a.run(time.Second)
+
+			entry := rules.Entry{Item: a.item(evidence.Stamp), CountedIn: change, Count: 4}
+			p, jury := a.Proposal(a.wall(), entry), a.Juries(change)[0]
+			votes := map[int][]byte{}
+			for _, id := range slices.Concat(a.liars, a.honest)[:jury.Majority()] {
+				rank, _ := jury.Rank(id)
+				votes[rank] = a.Vote(id, p)
+			}
+			certificate, _ := a.Certify(jury, votes)
+			a.say(a.liars[1], rules.Update{Proposal: p, Certificate: certificate}.Message(), a.honest...)
+			a.run(time.Second)
+			a.tap = nil
+			for _, id := range a.honest[early:] {
+				rulestest.Must(0, a.peers[id].AddRoster(next.Roster))
+			}
+			a.kill(a.liars...)
+
+			a.run(a.Genesis.Epoch / 2)
+			sure := a.honest
+			if early == len(a.honest)/2 {
+				sure = a.honest[early:]
+			}
+			if a.until(a.Genesis.Epoch, func() bool { return a.stale(sure...) > 0 }) {
+				t.Errorf("in epoch %d, %d of %d honest peers are stale", a.epoch(), a.stale(sure...), len(sure))
+			}
+			if got := a.verdicts(entry.Item, a.honest...); early < len(a.honest)/3 && got["popular"] < len(a.honest) {
+				t.Errorf("nearly all took the update, and now the honest peers say %v", got)
+			}
+			if !a.until(rules.Retain*a.Genesis.Epoch, func() bool { return a.stale(a.honest...) == 0 }) {
+				t.Errorf("the update has lapsed, and %d honest peers are still stale", a.stale(a.honest...))
+			}
+		})
 	}
 }
