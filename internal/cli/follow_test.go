@@ -19,7 +19,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
-	"tallyfold.org/tallyfold/internal/node/link"
 )
 
 // A follower "believes no member" (docs/operating.md), and the compose file runs `follow` at every start. Its folder
@@ -63,9 +62,16 @@ func TestAMemberCannotGiveAFollowerAnotherHistory(t *testing.T) {
 	old, err := roster.NewChain(w.Genesis, sig.NewNetwork(w.Genesis.ID()), w.Roster)
 	authoritytest.Check(t, err)
 	for name, chain := range map[string]*roster.Chain{"true": truth, "forged": forged, "old": old} {
-		member, err := link.Listen(link.Config{Address: "127.0.0.1:0", Files: func(to io.Writer) error { return follower.WriteFiles(to, w.Genesis, chain) }})
+		member, err := net.Listen("tcp", "127.0.0.1:0")
 		authoritytest.Check(t, err)
 		defer member.Close()
+		go func() {
+			if guest, err := member.Accept(); err == nil {
+				defer guest.Close()
+				_, _ = io.ReadFull(guest, make([]byte, 4)) // its greeting
+				_ = follower.WriteFiles(guest, w.Genesis, chain)
+			}
+		}()
 		id, digest := w.Genesis.ID(), truth.Latest().Digest()
 		argument := followArgument(client.Status{Network: id[:], Address: member.Addr().String(), RosterDigest: digest[:]})
 		if err := (followOptions{dir: t.TempDir()}).prepare(t.Context(), io.Discard, argument); (err == nil) != (chain == truth) {

@@ -139,7 +139,7 @@ func (o initOptions) foundFromCards(out io.Writer, paths []string) error {
 		g.Sources = append(g.Sources, c.Key)
 	}
 	if slices.Contains(g.Schemes, "stamp") && len(g.Sources) == 0 {
-		return errors.New("a network of stamps needs a source, and none of these cards is a source's. Choose what counts as evidence:\n\n" + schemeChoice)
+		return fmt.Errorf("a network of stamps needs a source, and none of these cards is a source's. Choose what counts as evidence:\n\n%s", schemeChoice)
 	}
 	var services []remote.Contact
 	for _, c := range cards[card.Authority] {
