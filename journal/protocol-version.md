@@ -5,8 +5,9 @@ Frames, signatures and log records changed together, and no network is deployed.
 - **Links.** Two members refuse each other in the TLS hello, and each notes what the other offered. The old one already said "most neighbours no longer speak protocol 2".
   The new one would have said that it was cut off, since it compared only with the version that the roster has switched on; it now says that its neighbours run an older tallyfold.
 - **Followers.** A member cannot tell a guest why it refuses it. So a follower offers the former versions last, and hangs up if one is picked. An old follower of new members says only that none answers.
+- **Authorities.** Their paths now begin with `/v3`. An old caller is told to install a newer tallyfold, and a new one says that the authority runs an older.
 - **The log.** A file's name now ends in `.v3.log`. A node that finds another format refuses to start, and says to move those files away. An old program does not take the new files for logs, so it cannot misread them either.
   Remembered listings keep their format.
 
 `e2e/upgrade_test.go` builds the version after the newest, whichever that is, and so now rolls a network from 3 to 4.
-`TestTheVersionBeforeTheOldestIsRefusedByName` and `TestDataThatIsNotItsOwnIsRefusedWithTheCure` cover the rest.
+`TestTheVersionBeforeTheOldestIsRefusedByName`, `TestAnOlderProgramIsRefusedByName` and `TestDataThatIsNotItsOwnIsRefusedWithTheCure` cover the rest.

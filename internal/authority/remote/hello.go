@@ -14,14 +14,17 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
+// Prefix begins every path. It names the protocol version that last changed what is said here. FormerPrefix is that of older programs.
+const Prefix, FormerPrefix = "/v3", "/v1"
+
 // The paths that anyone may call.
 const (
-	HelloPath   = "/v1/hello"
-	GenesisPath = "/v1/genesis"
+	HelloPath   = Prefix + "/hello"
+	GenesisPath = Prefix + "/genesis"
 	// ChainPath has the versions that are kept, as roster.Chain.Send writes them.
-	ChainPath = "/v1/chain"
+	ChainPath = Prefix + "/chain"
 	// VersionsPath, with a number after it, has one of those as its difference from the one before.
-	VersionsPath = "/v1/versions/"
+	VersionsPath = Prefix + "/versions/"
 )
 
 // Hello is a check-in, if it comes from a member, and may ask for a change to the caller's own place.

@@ -17,9 +17,9 @@ import (
 
 // The paths that only authorities may call. The first two end in a version.
 const (
-	councilPath = "/v1/council/"
-	recordsPath = "/v1/records/"
-	statusPath  = "/v1/status" // only with the authority's own key
+	councilPath = remote.Prefix + "/council/"
+	recordsPath = remote.Prefix + "/records/"
+	statusPath  = remote.Prefix + "/status" // only with the authority's own key
 )
 
 // A version's signatures come last, so it is held whole before it is known to be true. Of those
@@ -40,6 +40,9 @@ func (s *service) serve(ctx context.Context) error {
 	mux.HandleFunc("GET "+councilPath+"{version}", s.forAuthorities(s.giveState))
 	mux.HandleFunc("GET "+recordsPath+"{version}", s.forAuthorities(s.giveRecord))
 	mux.HandleFunc("GET "+statusPath, s.giveStatus)
+	mux.HandleFunc(remote.FormerPrefix+"/", func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "this authority no longer speaks your protocol; install a newer tallyfold", http.StatusUpgradeRequired)
+	})
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			s.door.used(r, s.isAuthority(caller(r)))
