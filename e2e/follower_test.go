@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -141,4 +142,21 @@ func resolverAt(address string) *net.Resolver {
 	return &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "udp", address)
 	}}
+}
+
+func TestAHangupDoesNotEndFollowWhileItFetches(t *testing.T) {
+	t.Parallel()
+	n := network{t: t}
+	member, err := net.Listen("tcp", "127.0.0.1:0")
+	n.must(err)
+	defer member.Close()
+	follow := exec.Command(filepath.Join(clustertest.Bin(t), "tallyfold"), "follow", "--dir", t.TempDir(), strings.Repeat("ab", 32)+"@"+member.Addr().String())
+	n.must(follow.Start())
+	conn, err := member.Accept()
+	n.must(err)
+	defer conn.Close()
+	n.must(follow.Process.Signal(syscall.SIGHUP))
+	if err := follow.Wait(); follow.ProcessState.ExitCode() != 1 {
+		t.Errorf("it should have failed for the member's silence, and ended with: %v", err)
+	}
 }

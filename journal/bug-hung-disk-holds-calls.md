@@ -6,6 +6,7 @@
 
 **Fix.** An observation waits 30 s at most, then gets 429. Old files are deleted beside the ticks. Lookups are counted apart, and the other calls can take only four fifths of the connections.
 A tick still reads the log, and must wait for that: a read that gave up would look like a lost report. So each call that needs the machine runs in a goroutine of its own, and its client is told after 10 s that the node is held up.
+Once the status could be read, it blamed the juries; it now names a sync that has not ended.
 
 **Tests.** `TestWaitSavedAnswersInTimeWhileTheDiskHangs`, `TestTicksGoOnWhileAnOldFileIsBeingDeleted` (`internal/node`); `TestCallsEndAndLookupsAreAnsweredWhileATickHangs` (`api`).
 

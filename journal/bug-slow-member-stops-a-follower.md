@@ -7,6 +7,6 @@
 **Fix.** A follower whose folder can be used gives the member 15 s, and then starts with what it has. It does so too if the member's chain does not fit its own, which was another way to stop it.
 A first run gives the member five minutes, as for any transfer of rosters, and then says to try another. SIGHUP no longer ends the command meanwhile, nor a node that is changing its role.
 
-**Test.** `TestOneSlowMemberCannotKeepAFollowerFromStarting` (`internal/cli`).
+**Tests.** `TestOneSlowMemberCannotKeepAFollowerFromStarting` (`internal/cli`), `TestAHangupDoesNotEndFollowWhileItFetches` (`e2e`).
 
 **Cost.** Such a member still delays each start by 15 s. Rosters that take longer to come are fetched once the follower runs.

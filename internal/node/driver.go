@@ -54,8 +54,10 @@ type driver struct {
 	// standing is stored only under mu, so no reader can see its epoch go back.
 	standing atomic.Pointer[peer.Standing]
 	policy   atomic.Pointer[genesis.Policy]
-	changed  broadcast
-	synced   broadcast
+	// syncBegan is nil between syncs.
+	syncBegan atomic.Pointer[clock.Time]
+	changed   broadcast
+	synced    broadcast
 
 	mu        sync.Mutex
 	machine   peer.Machine
@@ -173,7 +175,9 @@ func (d *driver) relink(links *peer.Links) {
 }
 
 func (d *driver) sync() {
+	d.syncBegan.Store(new(d.now()))
 	err := d.syncLog()
+	d.syncBegan.Store(nil)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.counts.syncs++

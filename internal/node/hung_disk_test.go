@@ -46,6 +46,9 @@ func TestWaitSavedAnswersInTimeWhileTheDiskHangs(t *testing.T) {
 	if _, err := tr.observe(client.WaitSaved, 40*time.Second); errors.Is(err, context.DeadlineExceeded) {
 		t.Error("there was no answer in 40 s")
 	}
+	if status, err := tr.client(0).Status(t.Context()); err != nil || status.Cause == nil || status.Cause.Topic != "disk" {
+		t.Errorf("the cause that it gives is %+v, %v", status.Cause, err)
+	}
 }
 
 // undeletingDisk is a real one whose removals wait until relief is closed.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"sync"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
@@ -47,6 +48,13 @@ func (d *driver) AwaitDurable(ctx context.Context, mark peer.Mark) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+func (d *driver) Syncing() time.Duration {
+	if began := d.syncBegan.Load(); began != nil {
+		return d.now().Mono - began.Mono
+	}
+	return 0
 }
 
 func (d *driver) KeepRosters() error { return d.saveRosters() }

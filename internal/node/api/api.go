@@ -48,6 +48,8 @@ type Node interface {
 	With(func(now clock.Time, m peer.Machine))
 	// AwaitDurable returns once the log is on disk up to the mark.
 	AwaitDurable(ctx context.Context, mark peer.Mark) error
+	// Syncing returns for how long the sync that is under way has been so, or 0.
+	Syncing() time.Duration
 	// KeepRosters returns once the accepted rosters are on disk.
 	KeepRosters() error
 	Tally(ctx context.Context, item evidence.Item, epoch uint64) (peer.Tally, error)

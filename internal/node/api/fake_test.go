@@ -91,7 +91,8 @@ func (f *fake) AwaitDurable(_ context.Context, mark peer.Mark) error {
 	return f.diskErr
 }
 
-func (f *fake) KeepRosters() error { return f.diskErr }
+func (f *fake) Syncing() time.Duration { return 0 }
+func (f *fake) KeepRosters() error     { return f.diskErr }
 
 func (f *fake) Tally(_ context.Context, item evidence.Item, epoch uint64) (peer.Tally, error) {
 	if epoch != 7 {

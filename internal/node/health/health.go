@@ -23,6 +23,8 @@ type Facts struct {
 	InForce, Latest *roster.Roster
 	// OldestProtocol is the lowest version that this program speaks.
 	OldestProtocol int
+	// Syncing is how long the disk has been taking over the sync that is under way.
+	Syncing time.Duration
 	// ClockIsWrong says that Now is far from most neighbours' clocks.
 	ClockIsWrong bool
 	// UpdateAge is how long ago the newest update came, or 0 if none has.
@@ -56,6 +58,8 @@ func Cause(f Facts) *client.Trouble {
 		return nil
 	case s.DiskError != "":
 		return finding("disk", "free some space, and restart the node", "the disk has failed, so the list cannot be kept: %s", s.DiskError)
+	case f.Syncing > params.Fresh/2:
+		return finding("disk", "look for the disk's errors in the kernel's log, and for a lack of descriptors", "the disk has not finished a write in %v", f.Syncing.Round(time.Second))
 	case required > s.Protocol:
 		return finding("protocol", upgrade, "roster %d has switched on protocol %d, and this program speaks only up to %d", f.InForce.Version, required, s.Protocol)
 	case 2*f.speaking(func(version int) bool { return version > s.Protocol }) > all:

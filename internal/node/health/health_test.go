@@ -29,6 +29,7 @@ func TestFindings(t *testing.T) {
 		"8 days old":                  func(f *Facts) { f.Now = f.Now.Add(8 * 24 * time.Hour) },
 		"the disk has failed":         func(f *Facts) { stale(f, 29); f.Status.DiskError = "full" },
 		"run an older tallyfold":      func(f *Facts) { stale(f, 0); f.OldestProtocol, f.Status.Protocol = 3, 3 },
+		"has not finished a write":    func(f *Facts) { stale(f, 0); f.Syncing = time.Minute },
 		"has switched on protocol 3":  func(f *Facts) { stale(f, 0); f.InForce, f.Latest = switching, switching },
 		"no longer speak protocol 2":  func(f *Facts) { stale(f, 0); f.Status.Protocols[0].Version = 3 },
 		"do not speak protocol 3":     func(f *Facts) { stale(f, 0); f.InForce, f.Latest, f.Status.Protocol = switching, switching, 3 },
