@@ -162,6 +162,9 @@ func TestOldEpochsAreDropped(t *testing.T) {
 			if f.Name() == "remembered" { // Past listings are kept for a week, on purpose.
 				continue
 			}
+			if f.Name() == fmt.Sprintf("network-%x", n.Genesis().ID()) { // It is empty, and of no epoch.
+				continue
+			}
 			digits, _, _ := strings.Cut(f.Name(), "-")
 			if epoch, _ := strconv.ParseUint(digits, 10, 64); epoch <= last {
 				return fmt.Errorf("still on disk: %s", f.Name())
