@@ -255,3 +255,33 @@ func TestAFullMemberStillStoresALargeRelaysReports(t *testing.T) {
 		}
 	}
 }
+
+// Liars fill the member, and then all claim items that one more liar has room for.
+func TestGuestsAtMostDoubleWhatIsStored(t *testing.T) {
+	s, _ := begin()
+	n := 0
+	next := func() evidence.Item {
+		for n++; network.Assign(rulestest.Item(n)).Home != roletest.Home; n++ {
+		}
+		return rulestest.Item(n)
+	}
+	share := func(reports ...evidence.Report) (stored int) {
+		before := s.m.Stored()
+		s.m.TakeShare(s.Now, roletest.Verified(reports))
+		return s.m.Stored() - before
+	}
+	const liars = 4
+	for full := false; !full; {
+		full = true
+		for liar := range roster.ID(liars) {
+			full = share(network.Report(next(), liar, roletest.FirstEpoch)) == 0 && full
+		}
+	}
+	reports := network.Reports(next(), liars+1, roletest.FirstEpoch)
+	if share(reports[:liars]...) != 0 || share(reports[liars]) != 1 {
+		t.Fatal("setting up: only the last holder should have room")
+	}
+	if guests := share(reports[:liars]...) + share(reports[:liars]...); guests != 1 {
+		t.Errorf("one report made room for %d more", guests)
+	}
+}

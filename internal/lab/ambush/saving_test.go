@@ -61,10 +61,10 @@ func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
 	n, liar, holder := swallowed(t)
 	r := n.deliver(n.item(evidence.Stamp, 0), holder)
 	n.run(step)
-	resent := 0
+	resent := map[int]int{} // by committee
 	n.tap = func(from, _ roster.ID, m wire.Message) bool {
 		if from == holder && isReports(m) {
-			resent += len(rulestest.Must(evidence.Unpack(m.Body)))
+			resent[n.committee(m.To)] += len(rulestest.Must(evidence.Unpack(m.Body)))
 		}
 		return true
 	}
@@ -74,8 +74,10 @@ func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
 		receipt.Signatures = append(receipt.Signatures, n.Sign(member, epoch, &rules.Batch{Root: rulestest.Must(in.Root())}))
 	}
 	n.say(liar, n.message(wire.Receipt, receipt.Pack()).Along(0, liar, holder), holder)
-	if n.run(26 * time.Second); resent == 0 || resent > len(n.mates(liar)) {
-		t.Errorf("one report was sent again %d times", resent)
+	n.run(26 * time.Second)
+	twin := n.Assign(r.Item).Committee(1)
+	if resent[0] == 0 || max(resent[0], resent[twin]) > len(n.mates(liar)) || resent[3-twin] > 0 {
+		t.Errorf("one report was sent again so many times, by committee: %v", resent)
 	}
 }
 
@@ -104,9 +106,10 @@ func TestAMemberThatHearsLittleButItsMatesStillSigns(t *testing.T) {
 	if n.run(10 * time.Second); !n.stale(lonely) {
 		t.Fatal("the member should be stale")
 	}
-	holder := n.Layout.At(1, 0)
-	n.save(holder, 0, 1, 8*time.Second)
-	if pending := n.status(holder).PendingReports; pending > 0 {
+	holder, item := n.Layout.At(1, 0), n.item(evidence.Stamp, 0)
+	n.deliver(item, holder)
+	n.await("the report to be saved", 8*time.Second, func() bool { return n.status(holder).Counters["reports_saved"] == 1 })
+	if r, _ := n.nodes[holder].Report(item, epoch); r.Attempt > 0 {
 		t.Error("only a fallback has signed")
 	}
 }

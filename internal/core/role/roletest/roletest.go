@@ -73,7 +73,7 @@ func (s *Stage) Begin(self roster.ID, r Role, own transcript.Verbs) transcript.V
 	s.Seat = role.Seat{Rules: Network.Version, Router: route.NewRouter(Network.Layout, self), Self: self, Key: Network.Key(self)}
 	s.Now = role.Moment{
 		Time:  clock.Time{Wall: Network.Genesis.StartOf(FirstEpoch), Mono: time.Second},
-		Epoch: FirstEpoch, Connected: true, RoundTrip: 2 * params.Tick, Heard: len(s.Seat.Router.Neighbours),
+		Epoch: FirstEpoch, Connected: true, RoundTrip: 2 * params.Tick,
 	}
 	s.List, s.Random, s.role = list.New(), rand.New(rand.NewPCG(1, 2)), r
 	s.crash()

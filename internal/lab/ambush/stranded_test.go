@@ -3,16 +3,11 @@ package ambush
 import (
 	"testing"
 	"time"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // Liars are on the holder's path and both its detours to each honest member of a home that they hold.
 // The holder has dozens of other neighbours through which it could reach those members.
-func TestBugS2AStrandedHolderIsCounted(t *testing.T) {
-	if knownbug.Open(t, "S2", `report was saved, and the holders of epoch`) {
-		return
-	}
+func TestAStrandedHolderIsCounted(t *testing.T) {
 	w := newTown(t, 130, 20*time.Second)
 	item, holder, liars, _ := w.strand()
 	others := w.others(4, liars, w.Layout.Members(2), w.Layout.Members(3))
@@ -24,10 +19,7 @@ func TestBugS2AStrandedHolderIsCounted(t *testing.T) {
 }
 
 // As in seed 6360 of the soak, but with the default sizes: every member of the home lies. All other peers hold the item.
-func TestBugS2AHomeOfLiarsBuriesNothing(t *testing.T) {
-	if knownbug.Open(t, "S2", `report was saved, and the holders of epoch`) {
-		return
-	}
+func TestAHomeOfLiarsBuriesNothing(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
 	item, liars := w.item(0), w.Layout.Members(0)
 	holders := w.others(48, liars)

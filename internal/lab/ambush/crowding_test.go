@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -38,10 +37,7 @@ func (w *town) fill(liar roster.ID) {
 }
 
 // One liar fills the home. A spammer sends one relay 2,400 messages whose home that is, and then its campaign.
-func TestBugS5AHolderIsNotCrowdedOut(t *testing.T) {
-	if knownbug.Open(t, "S5", `the relay's report is saved, at committee`) {
-		return
-	}
+func TestAHolderIsNotCrowdedOut(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
 	item, home := w.item(0), w.Layout.Members(0)
 	holders := w.others(5, home)
@@ -57,11 +53,48 @@ func TestBugS5AHolderIsNotCrowdedOut(t *testing.T) {
 	}
 }
 
-// One liar fills a committee, and replays there 500 reports that a relay has sent to other homes. Then a home fails.
-func TestBugS5ReplaysUseUpNoFallback(t *testing.T) {
-	if knownbug.Open(t, "S5", `honest, running holders is not listed after two epochs`) {
-		return
+// The same at both the home and its twin, with a liar in each. The relay's report comes before the others, and is saved at a later fallback.
+func TestAHolderThatIsCrowdedOutOfBothKeepersIsCounted(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item := w.item(0)
+	twin := w.Assign(item).Committee(1)
+	holders := w.others(5, w.firstCommittees(item, 2))
+	for sent := 0; sent < 2400; {
+		if spam := w.item(0); w.Assign(spam).Committee(1) == twin {
+			w.deliver(spam, holders[0])
+			sent++
+		}
 	}
+	liars := []roster.ID{w.Layout.At(0, 0), w.Layout.At(twin, 0)}
+	w.tap = func(_, to roster.ID, m wire.Message) bool { return !slices.Contains(liars, to) || !isReports(m) }
+	// One run of claims serves both liars.
+	for range 78_000 / (3 * rules.MaxBatchReports) {
+		var claims []evidence.Report
+		for len(claims) < 3*rules.MaxBatchReports {
+			if junk := w.item(0); w.Assign(junk).Committee(1) == twin {
+				claims = append(claims, w.ReportAt(junk, liars[0], w.Genesis.Start))
+			}
+		}
+		for part := range slices.Chunk(claims, rules.MaxBatchReports) {
+			for _, liar := range liars {
+				place, _ := w.Layout.Place(liar)
+				for _, mate := range w.Layout.Members(place.Committee) {
+					w.say(liar, mate, wire.Message{Kind: wire.Share, Period: w.Period(1), Body: evidence.PackAll(part)})
+				}
+			}
+		}
+		w.tick()
+	}
+	w.save(item, holders[0])
+	if r, _ := w.peers[holders[0]].Report(item, 1); r.Attempt < 2 {
+		t.Fatalf("setting up: the relay's report is saved at its committee %d", r.Attempt)
+	}
+	w.deliver(item, holders[1:4]...)
+	w.wantListed(item, holders[4], 4)
+}
+
+// One liar fills a committee, and replays there 500 reports that a relay has sent to other homes. Then a home fails.
+func TestReplaysUseUpNoFallback(t *testing.T) {
 	for name, replayed := range map[string]int{"control": 0, "replayed": 500} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)

@@ -6,17 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // The home fails, but for one liar: the member that made the early holder's receipt. It sends that receipt again and again.
-func TestBugS3OneLiarCannotHideAFailedHome(t *testing.T) {
-	if knownbug.Open(t, "S3", `honest, running holders is not listed after two epochs`) {
-		return
-	}
+func TestOneLiarCannotHideAFailedHome(t *testing.T) {
 	for name, replays := range map[string]bool{"control": false, "replayed": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
@@ -47,11 +43,8 @@ func TestBugS3OneLiarCannotHideAFailedHome(t *testing.T) {
 
 // A real reporter among 400,000 peers, with the default sizes, the planned mail and epochs of five minutes. Every home
 // gives receipts at once, but one in ten fails for good just after its first. Their reports should all reach another committee.
-func TestBugS3AHolderInALargeNetworkFollowsItsFailedHomes(t *testing.T) {
+func TestAHolderInALargeNetworkFollowsItsFailedHomes(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "S3", `have reached no other committee by the end of epoch`) {
-		return
-	}
 	w := townRules(400_000, 5*time.Minute)
 	failed, signedFor, followed := map[int]bool{}, map[evidence.Item]bool{}, map[evidence.Item]bool{}
 	loneReporter(w, w.Roster.Sizes.PlannedMail, 3*w.Genesis.Epoch, 0, func(at time.Duration, item evidence.Item, committee int) bool {
@@ -74,10 +67,7 @@ func TestBugS3AHolderInALargeNetworkFollowsItsFailedHomes(t *testing.T) {
 
 // No peer lies. One holder once had three timeouts from a committee, which has long been well again.
 // When another committee fails, that holder skips the first as a fallback, and the other holders do not.
-func TestBugS3HoldersMeetAtOneFallback(t *testing.T) {
-	if knownbug.Open(t, "S3", `honest, running holders is not listed after two epochs`) {
-		return
-	}
+func TestHoldersMeetAtOneFallback(t *testing.T) {
 	for name, outage := range map[string]bool{"control": false, "after an outage": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)

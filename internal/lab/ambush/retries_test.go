@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -14,10 +13,7 @@ import (
 
 // Five liars of 34 peers close their links to one relay for a second in every four, and do nothing else.
 // The relay has 200 messages a second. The first try of one report is lost, which a retry should mend.
-func TestBugS8FlappingLinksStopNoRetries(t *testing.T) {
-	if knownbug.Open(t, "S8", `kB of probes a second`) {
-		return
-	}
+func TestFlappingLinksStopNoRetries(t *testing.T) {
 	for name, flaps := range map[string]bool{"control": false, "flapping": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 34, time.Minute)
@@ -57,10 +53,7 @@ func TestBugS8FlappingLinksStopNoRetries(t *testing.T) {
 }
 
 // The same for an average relay among 1,000 peers, with epochs of five minutes. Ten of its 72 neighbours flap. A first try is lost after five minutes.
-func TestBugS8FlappingLinksStopNoRetriesAtThePlannedMail(t *testing.T) {
-	if knownbug.Open(t, "S8", `the report was never sent again, and its epoch has closed`) {
-		return
-	}
+func TestFlappingLinksStopNoRetriesAtThePlannedMail(t *testing.T) {
 	for name, flapping := range map[string]int{"control": 0, "flapping": 10} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -78,10 +71,7 @@ func TestBugS8FlappingLinksStopNoRetriesAtThePlannedMail(t *testing.T) {
 }
 
 // No peer lies, and no tick is late. A relay among 1,000 peers has mail within the documented 1,000 a second. The first try of one report is lost.
-func TestBugS8ABusyRelayStillRetries(t *testing.T) {
-	if knownbug.Open(t, "S8", `the report was never sent again, and its epoch has closed`) {
-		return
-	}
+func TestABusyRelayStillRetries(t *testing.T) {
 	for name, perSecond := range map[string]int{"control": 420, "700 a second": 700} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

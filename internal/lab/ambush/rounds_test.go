@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -13,10 +12,7 @@ import (
 
 // Liars hold a home and sign for a report. Its honest members, under a third of it, are restarting just then.
 // They are back after 8 s, and the holder is up all the time.
-func TestBugS1ASavedReportOutlivesARestartOfAThird(t *testing.T) {
-	if knownbug.Open(t, "S1", `report was saved, and the holders of epoch`) {
-		return
-	}
+func TestASavedReportOutlivesARestartOfAThird(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
 	item, home := w.item(0), w.Layout.Members(0)
 	honest, liars, holders := home[:5], home[5:], w.others(5, home)
@@ -33,10 +29,7 @@ func TestBugS1ASavedReportOutlivesARestartOfAThird(t *testing.T) {
 
 // The words of promise 3, where messages take paths: the report is saved, and then a third of its committee crashes
 // and restarts. The liars' receipt came before that third had the report on its disks.
-func TestBugS1ASavedReportOutlivesACrashJustAfter(t *testing.T) {
-	if knownbug.Open(t, "S1", `report was saved, and the holders of epoch`) {
-		return
-	}
+func TestASavedReportOutlivesACrashJustAfter(t *testing.T) {
 	w := newTown(t, 130, 20*time.Second)
 	item, home, holder := w.item(2), w.Layout.Members(2), w.Layout.At(3, 0)
 	honest, liars := w.seated(2, w.strangers(holder, 2)[:len(home)/3])
@@ -56,10 +49,7 @@ func TestBugS1ASavedReportOutlivesACrashJustAfter(t *testing.T) {
 }
 
 // No member of the home ever fails. Liars are on all the holder's ways to its honest members but one, and a peer on that one restarts.
-func TestBugS1ASavedReportOutlivesARestartOnItsWay(t *testing.T) {
-	if knownbug.Open(t, "S1", `report was saved, and the holders of epoch`) {
-		return
-	}
+func TestASavedReportOutlivesARestartOnItsWay(t *testing.T) {
 	w := newTown(t, 130, 20*time.Second)
 	item, holder, liars, carrier := w.strand()
 	liars = slices.DeleteFunc(liars, func(id roster.ID) bool { return id == carrier })

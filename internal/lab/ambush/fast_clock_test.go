@@ -3,15 +3,10 @@ package ambush
 import (
 	"testing"
 	"time"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // A holder logs a report and crashes. It starts with a clock that is an hour fast, and that is put right after a second.
-func TestBugS12AClockThatIsPutRightLosesNoReport(t *testing.T) {
-	if knownbug.Open(t, "S12", `the holder calls its report`) {
-		return
-	}
+func TestAClockThatIsPutRightLosesNoReport(t *testing.T) {
 	for name, ahead := range map[string]time.Duration{"control": 0, "fast": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			const holder = 0

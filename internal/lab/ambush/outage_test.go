@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -13,10 +12,7 @@ import (
 
 // This is TestProbesAreMadeAgainAfterAnOutage of 3af02e5, with its limits. It was retired when there were no probes, and
 // not brought back with them. Nothing answers a probe that is lost. The holder stays in touch, and knows of the outage only because updates stop.
-func TestBugK2ProbesAreMadeAgainAfterAnOutage(t *testing.T) {
-	if knownbug.Open(t, "K2", `for the saved report to reach an honest member`) {
-		return
-	}
+func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) {
 	for name, tc := range map[string]struct {
 		renews bool
 		limit  time.Duration

@@ -1,0 +1,194 @@
+package ambush
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// firstCommittees returns the members of an item's first few committees.
+func (w *town) firstCommittees(item evidence.Item, count int) (members []roster.ID) {
+	for choice := range count {
+		members = append(members, w.Layout.Members(w.Assign(item).Committee(choice))...)
+	}
+	return members
+}
+
+// failures are how many of an item's committees fail, and among how many peers that is at most a third.
+var failures = map[string]struct{ peers, committees int }{"the home": {64, 1}, "the home and its twin": {130, 2}}
+
+// The first holder's first try is lost to a cut, so it is saved at a later fallback than the other holders are.
+func TestHoldersThatAreSavedAtDifferentFallbacksAreCountedTogether(t *testing.T) {
+	for name, tc := range failures {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, tc.peers, 20*time.Second)
+			item := w.item(0)
+			down, first := w.firstCommittees(item, tc.committees), w.Assign(item).Committee(tc.committees)
+			holders := w.others(5, down, w.Layout.Members(first))
+			w.kill(down...)
+			w.tap = func(from, _ roster.ID, m wire.Message) bool {
+				end, _ := w.Layout.Place(m.To)
+				return from != holders[0] || !isReports(m) || end.Committee != first
+			}
+			w.deliver(item, holders[0])
+			w.await("the first report to be saved", 30*time.Second, func() bool { return w.saved(item, holders[0]) })
+			w.run(2 * time.Second)
+			w.tap = func(roster.ID, roster.ID, wire.Message) bool { return true }
+			if r, _ := w.peers[holders[0]].Report(item, w.epoch()); r.Attempt != tc.committees+1 {
+				t.Fatalf("setting up: the first report is saved at fallback %d", r.Attempt)
+			}
+			w.save(item, holders[1:4]...)
+			w.wantListed(item, holders[4], 4)
+		})
+	}
+}
+
+// Two holders are saved at a fallback, and crash. The committees that were down return, and two more holders come.
+func TestAReportSavedAtAFallbackOutlivesItsHolder(t *testing.T) {
+	for name, tc := range failures {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, and the fallback restarts: %v", name, restarts), func(t *testing.T) {
+				w := newTown(t, tc.peers, 20*time.Second)
+				item := w.item(0)
+				down, fallback := w.firstCommittees(item, tc.committees), w.Layout.Members(w.Assign(item).Committee(tc.committees))
+				holders := w.others(5, down, fallback)
+				w.kill(down...)
+				w.save(item, holders[:2]...)
+				w.kill(holders[:2]...)
+				w.run(3 * time.Second)
+				if w.restart(down...); restarts {
+					w.restart(fallback...)
+				}
+				w.run(3 * time.Second)
+				w.save(item, holders[2:4]...)
+				w.wantListed(item, holders[4], 4)
+			})
+		}
+	}
+}
+
+// Two holders are saved at the twin while the home is down, and two at the home while the twin is. Each then crashes.
+func TestReportsSavedAtTheHomeAndAtItsTwinMeet(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item := w.item(0)
+	home, twin := w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(1))
+	holders := w.others(5, home, twin)
+	w.kill(home...)
+	w.save(item, holders[:2]...)
+	w.kill(holders[:2]...)
+	w.run(2 * time.Second)
+	w.restart(home...)
+	w.run(2 * time.Second)
+	w.tap = func(_, to roster.ID, m wire.Message) bool { return !isReports(m) || !slices.Contains(twin, to) }
+	w.save(item, holders[2:4]...)
+	w.kill(holders[2:4]...)
+	w.wantListed(item, holders[4], 4)
+}
+
+// The first holder is saved at the home, and has no other mail. The later ones find that the home has failed.
+func TestAnEarlyHolderFollowsTheLaterOnes(t *testing.T) {
+	for name, tc := range failures {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, tc.peers, 20*time.Second)
+			item := w.item(0)
+			down := w.firstCommittees(item, tc.committees)
+			holders := w.others(5, down)
+			w.save(item, holders[0])
+			w.run(5 * time.Second)
+			w.kill(down...)
+			w.save(item, holders[1:4]...)
+			w.wantListed(item, holders[4], 4)
+		})
+	}
+}
+
+// Liars hold a home, and sign for what they bury. Its honest members are down for good.
+func TestLiarsReceiptsKeepNoReportFromBeingCounted(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	holders := w.others(5, home)
+	w.bury(item, home[5:])
+	w.kill(home[:5]...)
+	w.save(item, holders[:4]...)
+	w.wantListed(item, holders[4], 4)
+	w.wantHolder(holders[4], item, 1, holders[0])
+}
+
+// Liars hold a home, and its twin is down, so only the home's honest third can count. It is out just as a holder sends and probes.
+func TestASavedReportReachesHonestMembersThatWereOut(t *testing.T) {
+	for name, out := range map[string]time.Duration{"briefly": 3500 * time.Millisecond, "for an epoch": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 130, 20*time.Second)
+			item, holder := w.item(2), w.Layout.At(3, 0)
+			for w.Assign(item).Committee(1) == 3 {
+				item = w.item(2)
+			}
+			honest, liars := w.seated(2, w.strangers(holder, 2)[:w.Layout.Size(2)/3])
+			others := w.others(4, w.firstCommittees(item, 2), []roster.ID{holder})
+			w.bury(item, liars)
+			// The liars answer every round, and say that they have it all.
+			burying := w.tap
+			w.tap = func(from, to roster.ID, m wire.Message) bool {
+				if m.Kind == wire.Probe && to == m.To && slices.Contains(liars, to) && !m.Detoured {
+					w.say(to, from, wire.Message{Kind: wire.Missing, Period: m.Period, Body: []byte{0}}.Along(m.Path, to, m.Origin))
+				}
+				return burying(from, to, m)
+			}
+			w.kill(slices.Concat(honest, w.Layout.Members(w.Assign(item).Committee(1)))...)
+			w.save(item, holder)
+			w.run(out)
+			w.restart(honest...)
+			w.run(3 * time.Second)
+			w.save(item, others[:3]...)
+			w.wantListed(item, others[3], 4)
+			w.wantHolder(others[3], item, 1, holder)
+		})
+	}
+}
+
+// A third of the peers say that every sum differs, and lack nothing. A home and its twin lose their disks meanwhile.
+func TestLiarsWhoSayThatEverySumDiffersCostLittleAndHideNothing(t *testing.T) {
+	const perSecond = 100
+	w := newTown(t, 64, 20*time.Second)
+	item := w.item(0)
+	keepers := w.firstCommittees(item, 2)
+	holders := w.others(5, keepers)
+	relay, liars := holders[0], []roster.ID{}
+	for committee := range w.Layout.Committees() {
+		liars = append(liars, slices.DeleteFunc(w.Layout.Members(committee), func(id roster.ID) bool { return slices.Contains(holders, id) })[:5]...)
+	}
+	w.wantAThirdAtMost(liars)
+	probeBytes := 0
+	w.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind != wire.Probe || from != relay || !slices.Contains(liars, to) {
+			return true
+		}
+		probeBytes += len(m.Body)
+		for path := range w.Layout.Paths() {
+			w.say(to, relay, wire.Message{Kind: wire.Missing, Period: m.Period, Body: []byte{0xff}}.Along(path, to, relay))
+		}
+		return false
+	}
+	w.acts = func() {
+		for i := range perSecond / 20 {
+			w.deliver(w.item(i%w.Layout.Committees()), relay)
+		}
+	}
+	began := w.elapsed
+	w.run(30 * time.Second)
+	w.save(item, relay)
+	w.run(6 * time.Second)
+	w.wipe(keepers...)
+	w.run(3 * time.Second)
+	w.save(item, holders[1:4]...)
+	w.wantListed(item, holders[4], 4)
+	// A report's own tries take about 2,400 bytes.
+	if each := float64(probeBytes) / perSecond / (w.elapsed - began).Seconds(); each > 1600 {
+		t.Errorf("the liars were sent %.0f bytes of probes for each report", each)
+	}
+}
