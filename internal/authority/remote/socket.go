@@ -53,10 +53,10 @@ func onlyAKey(chain [][]byte, _ [][]*x509.Certificate) error {
 }
 
 // connect dials, and makes the handshake. The caller must limit what it reads after that.
-func connect(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+func connect(ctx context.Context, via *net.Dialer, address string, config *tls.Config) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	tcp, err := via.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ func (s *service) hello(w http.ResponseWriter, r *http.Request) {
 	var progress string
 	var refusal error
 	if hello.Request != nil {
-		progress, refusal = s.consider(r.Context(), caller(r), *hello.Request)
+		progress, refusal = s.consider(remote.WithCaller(r.Context(), r.RemoteAddr), caller(r), *hello.Request)
 	}
 	// This comes second, so that a refusal of what has just been granted names the version that did so.
 	answer := s.checkIn(caller(r))
