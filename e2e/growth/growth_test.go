@@ -23,6 +23,7 @@ var (
 func TestNetworkOutlivesItsFounders(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, *epoch)
+	n.trusting = true // One authority at a time invites three quarters of the roster.
 	founders := n.found(4, 5)
 	n.await("the founders to be ready", 5, n.allReady)
 	traffic := startTraffic(n)

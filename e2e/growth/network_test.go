@@ -36,6 +36,7 @@ type network struct {
 	t            *testing.T
 	period       time.Duration // of an epoch
 	gap          time.Duration // the authorities' setting
+	trusting     bool          // each authority may invite any share of the roster
 	dir, program string
 	block        int // of 127.0.0.0/8
 	hosts        int
@@ -106,6 +107,7 @@ func (n *network) newAuthority() *machine {
 	config, err := service.ReadConfig(m.dir)
 	n.check(err)
 	config.Gap.Duration, config.Absence.Duration = n.gap, absenceEpochs*n.period
+	config.UnderAThird = !n.trusting
 	n.check(service.WriteConfig(m.dir, config))
 	n.authorities = append(n.authorities, m)
 	return m

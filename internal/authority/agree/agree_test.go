@@ -86,7 +86,7 @@ func (tb *table) tell(from, to int, round uint64) {
 	} else {
 		tb.parties[to].Hear(from, tb.parties[from].State())
 	}
-	tb.parties[to].Step(round, own(fmt.Sprint("value ", to)))
+	tb.parties[to].Step(round, true, own(fmt.Sprint("value ", to)))
 	tb.seen, tb.seenBy = append(tb.seen, tb.parties[to].State()), append(tb.seenBy, to)
 }
 
@@ -164,15 +164,23 @@ func TestOneShortOfAQuorumDecidesNothing(t *testing.T) {
 	}
 }
 
+// stepAmong has a party hear that all the others are in a round, and step in it.
+func stepAmong(p *Party, round uint64, value own) {
+	for from := range p.states {
+		p.Hear(from, State{Round: round})
+	}
+	p.Step(round, true, value)
+}
+
 func TestAClockSetBackCastsNoSecondVote(t *testing.T) {
 	p := newTable(1, 4, 0).parties[0]
 	round := uint64(8)
 	for p.leader(round) != 0 {
 		round++
 	}
-	p.Step(round, own("first"))
-	p.Step(round-4, own("second"))
-	p.Step(round, own("third"))
+	stepAmong(p, round, "first")
+	stepAmong(p, round-4, "second")
+	stepAmong(p, round, "third")
 	if s := p.State(); s.Round != round || string(s.Value) != "first" {
 		t.Fatalf("it has prepared %q in round %d", s.Value, s.Round)
 	}
@@ -182,6 +190,93 @@ func TestQuorumsShareAnHonestPartyAndNeedNoLiar(t *testing.T) {
 	for n := 1; n <= 64; n++ {
 		if shared := 2*Quorum(n) - n; shared <= Tolerated(n) || Quorum(n) > n-Tolerated(n) {
 			t.Errorf("%d parties have a quorum of %d, and tolerate %d", n, Quorum(n), Tolerated(n))
+		}
+	}
+}
+
+// ledBy returns the first round from 8 on that a party leads.
+func (tb *table) ledBy(party int) uint64 {
+	round := uint64(8)
+	for tb.parties[0].leader(round) != party {
+		round++
+	}
+	return round
+}
+
+// poll has some parties hear each other as they were before, and step.
+func (tb *table) poll(round uint64, late bool, who ...int) {
+	shown := map[int]State{}
+	for _, from := range who {
+		shown[from] = tb.parties[from].State()
+	}
+	for _, to := range who {
+		for _, from := range who {
+			tb.parties[to].Hear(from, shown[from])
+		}
+		tb.parties[to].Step(round, late, own(fmt.Sprint("value ", to)))
+		tb.seen, tb.seenBy = append(tb.seen, tb.parties[to].State()), append(tb.seenBy, to)
+	}
+}
+
+// The liar leads a round, has two parties prepare, and shows the lock to one of them in the round's last moment.
+// The next leader is the third, whose clock is a little ahead. The liar tells it that the round has begun, and no more.
+func TestALeaderWaitsToHearWhoIsBound(t *testing.T) {
+	tb := newTable(1, 4, 1)
+	round := tb.ledBy(0)
+	lie := State{Round: round, Value: []byte("lie")}
+	tb.parties[2].Hear(0, lie)
+	tb.parties[3].Hear(0, lie)
+	for range 3 {
+		tb.poll(round, true, 1, 2, 3)
+	}
+	lie.Lock = tb.certify(prepareDomain, lie, func(s State) []byte { return s.Prepare })
+	tb.parties[2].Hear(0, lie)
+	tb.poll(round, true, 2)
+
+	tb.parties[1].Hear(0, State{Round: round + 1})
+	tb.poll(round+1, false, 1, 3)
+	tb.poll(round+1, false, 1, 3)
+	tb.poll(round+1, false, 1, 2, 3)
+	for range 5 {
+		tb.poll(round+1, true, 1, 2, 3)
+	}
+	if values := tb.decisions(); len(values) != 1 || values[""] {
+		t.Fatalf("with an honest leader, they decided %v", values)
+	}
+}
+
+// A party leads a round of next year, and the liar plays along. Then its clock is put right.
+func TestAClockAheadCastsNoVote(t *testing.T) {
+	tb := newTable(1, 4, 1)
+	ahead := tb.ledBy(1) + 4e6
+	for range 3 {
+		tb.tell(0, 1, ahead)
+	}
+	tb.calm(1, false)
+	if values := tb.decisions(); len(values) != 1 || values[""] {
+		t.Fatalf("a quorum with right clocks decided %v", values)
+	}
+}
+
+// A party commits, and comes back with an empty disk. It hears the others. Then the liar leads, and proposes something else.
+func TestAPartyThatRecoversCastsNoSecondVote(t *testing.T) {
+	for name, roundsLater := range map[string]uint64{"in the same round": 0, "in a later one": 4} {
+		tb := newTable(1, 4, 1)
+		round := tb.ledBy(0)
+		for _, p := range tb.parties[1:] {
+			p.Hear(0, State{Round: round, Value: []byte("first")})
+		}
+		for range 2 + roundsLater/4 { // They prepare, and then commit.
+			tb.poll(round, true, 1, 2, 3)
+		}
+		p := New(tb.parties[1].cfg, State{})
+		p.Hear(2, tb.parties[2].State())
+		round += roundsLater
+		p.Recover(round)
+		p.Hear(3, State{Round: round})
+		p.Hear(0, State{Round: round, Value: []byte("second")})
+		if p.Step(round, true, own("")); p.State().Prepare != nil {
+			t.Errorf("%s, it prepared %q", name, p.State().Value)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package change
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,8 +18,8 @@ const ballotDomain sig.Domain = "ballot"
 const (
 	MaxChanges = 2000
 	MaxAbsent  = 250_000
-	// MaxBallotSize is in bytes of JSON.
-	MaxBallotSize = 8 << 20
+	// MaxBallotSize is in bytes of JSON. It has room for both, with the longest addresses.
+	MaxBallotSize = 5 << 20
 )
 
 // Ballot is what one authority wants in the next version.
@@ -30,6 +31,36 @@ type Ballot struct {
 	Reseed    bool   `json:"reseed,omitempty"`
 	Signature []byte `json:"signature,omitempty"`
 }
+
+// UnmarshalJSON refuses a ballot that is over the limits before it takes any memory. Three bytes can make a Change of hundreds.
+func (b *Ballot) UnmarshalJSON(data []byte) error {
+	if len(data) > MaxBallotSize {
+		return fmt.Errorf("%d bytes is too long for a ballot", len(data))
+	}
+	var lists struct{ Changes, Absent length }
+	if err := json.Unmarshal(data, &lists); err != nil {
+		return err
+	}
+	if lists.Changes > MaxChanges || lists.Absent > MaxAbsent {
+		return fmt.Errorf("%d changes and %d absent peers are too many for a ballot", lists.Changes, lists.Absent)
+	}
+	type plain Ballot
+	return json.Unmarshal(data, (*plain)(b))
+}
+
+// length counts the elements of a list in JSON, and keeps none. It adds up the lists of a name that is repeated.
+type length int
+
+func (n *length) UnmarshalJSON(data []byte) error {
+	var elements []ignored
+	err := json.Unmarshal(data, &elements)
+	*n += length(len(elements))
+	return err
+}
+
+type ignored struct{}
+
+func (*ignored) UnmarshalJSON([]byte) error { return nil }
 
 // Sign returns the ballot as cast by the authority with this key, for the version after b.
 func (b *Base) Sign(key *sig.PrivateKey, ballot Ballot) Ballot {
@@ -49,11 +80,10 @@ func (b *Base) Verify(ballot Ballot) bool {
 	if ballot.Authority < 0 || ballot.Authority >= len(b.Policy.Authorities) {
 		return false
 	}
-	body := b.body(ballot)
-	if len(ballot.Changes) > MaxChanges || len(ballot.Absent) > MaxAbsent || len(body) > MaxBallotSize {
+	if len(ballot.Changes) > MaxChanges || len(ballot.Absent) > MaxAbsent || len(encode(ballot)) > MaxBallotSize {
 		return false
 	}
-	return b.Network.Verify(b.Policy.Authorities[ballot.Authority], ballotDomain, body, ballot.Signature)
+	return b.Network.Verify(b.Policy.Authorities[ballot.Authority], ballotDomain, b.body(ballot), ballot.Signature)
 }
 
 // Outcome is what a set of ballots make of a version.
@@ -67,12 +97,9 @@ func Bundle(ballots []Ballot) []byte { return encode(ballots) }
 
 // Count returns the outcome of a Bundle. It fails unless the ballots are true, and call for a new version.
 func (b *Base) Count(bundle []byte) (*Outcome, error) {
-	var ballots []Ballot
-	if len(bundle) > MaxBallotSize*len(b.Policy.Authorities) {
-		return nil, fmt.Errorf("%d bytes is too long for the ballots", len(bundle))
-	}
-	if err := json.Unmarshal(bundle, &ballots); err != nil {
-		return nil, fmt.Errorf("malformed ballots: %w", err)
+	ballots, err := b.unbundle(bundle)
+	if err != nil {
+		return nil, err
 	}
 	reseeds := 0
 	for i, ballot := range ballots {
@@ -97,6 +124,23 @@ func (b *Base) Count(bundle []byte) (*Outcome, error) {
 	return outcome, err
 }
 
+func (b *Base) unbundle(bundle []byte) (ballots []Ballot, err error) {
+	most, count := len(b.Policy.Authorities), length(0)
+	if len(bundle) > (MaxBallotSize+2)*most {
+		return nil, fmt.Errorf("%d bytes is too long for the ballots", len(bundle))
+	}
+	if err := json.Unmarshal(bundle, &count); err != nil || int(count) > most {
+		return nil, fmt.Errorf("that is not a list of at most %d ballots", most)
+	}
+	if err := json.Unmarshal(bundle, &ballots); err != nil {
+		return nil, fmt.Errorf("malformed ballots: %w", err)
+	}
+	if !bytes.Equal(bundle, Bundle(ballots)) { // Every authority would store any padding, and show it.
+		return nil, errors.New("the bundle has more than its ballots")
+	}
+	return ballots, nil
+}
+
 var errNoCall = errors.New("the ballots call for no new version")
 
 func removes(c Change) bool { return c.Kind == Leave || c.Kind == Drop || c.Kind == Expel }
@@ -112,14 +156,40 @@ func (b *Base) carried(ballots []Ballot) (carried []Change) {
 			}
 		}
 	}
+	room := b.room(ballots)
 	for _, name := range slices.Sorted(maps.Keys(changes)) {
 		c := changes[name]
 		unapproved := c.Pass != nil && c.Pass.Approval && !slices.Contains(supporters[name], c.Pass.Giver)
-		if len(supporters[name]) >= Quorum(b.Policy) && !unapproved {
-			carried = append(carried, c)
+		if len(supporters[name]) < Quorum(b.Policy) || unapproved {
+			continue
 		}
+		if c.Pass != nil {
+			if room[c.Pass.Giver]--; room[c.Pass.Giver] < 0 {
+				continue
+			}
+		}
+		carried = append(carried, c)
 	}
 	return carried
+}
+
+// room returns, by giver, the most applicants that each of a quorum of the ballots has. An honest ballot has no more than
+// its authority's quota allows. But the ballots need not have the same ones, and so together could carry more.
+func (b *Base) room(ballots []Ballot) map[sig.PublicKey]int {
+	room := map[sig.PublicKey]int{}
+	for _, giver := range b.Policy.Authorities {
+		counts := make([]int, len(b.Policy.Authorities))
+		for _, ballot := range ballots {
+			for _, c := range ballot.Changes {
+				if c.Pass != nil && c.Pass.Giver == giver {
+					counts[ballot.Authority]++
+				}
+			}
+		}
+		slices.Sort(counts)
+		room[giver] = counts[len(counts)-Quorum(b.Policy)]
+	}
+	return room
 }
 
 // dropped returns a Drop for each peer that a quorum find absent.

@@ -3,6 +3,8 @@ package change_test
 import (
 	"fmt"
 	"reflect"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -115,6 +117,31 @@ func TestFullBallotsFit(t *testing.T) {
 	const longestLine, rest = 4 + 32 + 96 + 1 + roster.MaxAddress, 32 << 10
 	if size := change.MaxChanges*longestLine + change.MaxAbsent*4 + rest; size > roster.MaxDifference {
 		t.Fatalf("a difference can have %d bytes", size)
+	}
+}
+
+func TestTheFullestBallotIsCounted(t *testing.T) {
+	w, longest := authoritytest.New(t, 1, 5), authoritytest.Card("new")
+	longest.Address = strings.Repeat("a", roster.MaxAddress-len(":7400")) + ":7400"
+	ballot := w.Sign(w.Authorities[0], change.Ballot{
+		Changes: slices.Repeat([]change.Change{w.Invite(0, "a").Apply(w.Network, longest)}, change.MaxChanges),
+		Absent:  slices.Repeat([]roster.ID{99_999_999}, change.MaxAbsent),
+	})
+	_, err := w.Count(change.Bundle([]change.Ballot{ballot}))
+	authoritytest.Check(t, err)
+}
+
+func TestALiarsBundleCostsLittleMemory(t *testing.T) {
+	w := authoritytest.New(t, 4, 5)
+	many := strings.Repeat("{},", 1_500_000) + "{}"
+	for _, bundle := range []string{"[" + many + "]", `[{"changes":[` + many + `]}]`, `[{"CHANGES":[` + many + `],"changes":[]}]`} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		_, err := w.Count([]byte(bundle))
+		runtime.ReadMemStats(&after)
+		if took := int(after.TotalAlloc - before.TotalAlloc); err == nil || took > 4*len(bundle) {
+			t.Errorf("%.20s... of %d MB took %d MB, and gave %v", bundle, len(bundle)/1e6, took/1e6, err)
+		}
 	}
 }
 

@@ -105,11 +105,24 @@ func (c *Council) Hear(authority sig.PublicKey, s State) {
 	c.heard[from] = State{Draw: s.Draw, Signature: s.Signature}
 }
 
+// round returns the number of the round, and whether its first quarter is over.
+func (c *Council) round(now time.Time) (number uint64, late bool) {
+	length := int64(Round(c.cfg.Genesis))
+	return uint64(now.UnixNano() / length), now.UnixNano()%length >= length/4
+}
+
+// Recover is for an authority whose saved votes may be old, once it has heard the others.
+func (c *Council) Recover(now time.Time) {
+	round, _ := c.round(now)
+	c.members.Recover(round)
+	c.seed.Recover(round)
+}
+
 // Step does what is due. It fails only if too many authorities have lied.
 func (c *Council) Step(now time.Time) (err error) {
-	round := uint64(now.UnixNano() / int64(Round(c.cfg.Genesis)))
+	round, late := c.round(now)
 	if c.outcome == nil && !now.Before(c.cfg.NotBefore) {
-		c.members.Step(round, membersJudge{c})
+		c.members.Step(round, late, membersJudge{c})
 	}
 	if bundle := c.members.Decided(); c.outcome == nil && bundle != nil {
 		if c.outcome, err = c.cfg.Base.Count(bundle); err != nil {
@@ -122,7 +135,7 @@ func (c *Council) Step(now time.Time) (err error) {
 	if err := c.draw(); err != nil {
 		return err
 	}
-	c.seed.Step(round, seedJudge{c, c.cfg.Genesis.EpochAt(now)})
+	c.seed.Step(round, late, seedJudge{c, c.cfg.Genesis.EpochAt(now)})
 	if c.seed.Decided() == nil {
 		return nil
 	}

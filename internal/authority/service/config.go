@@ -31,8 +31,9 @@ type Config struct {
 	Reseed  Duration `toml:"reseed" comment:"After how long it votes for a version that brings only a new seed."`
 	Absence Duration `toml:"absence" comment:"After how long without a check-in it votes to drop a peer."`
 
-	Quota   int  `toml:"quota" comment:"How many peers it will admit, in all, on the invitations of any one authority."`
-	Approve bool `toml:"approve" comment:"If true, it votes to admit only those whom you name to 'tallyfold authority approve',\nand the invitations that it gives from now on need its vote."`
+	Quota       int  `toml:"quota" comment:"How many peers it will admit, in all, on the invitations of any one authority."`
+	UnderAThird bool `toml:"under_a_third" comment:"If true, it also admits no more than keeps the peers invited by the authorities who may lie under a third of the roster.\nIf false, it trusts every authority with the whole quota."`
+	Approve     bool `toml:"approve" comment:"If true, it votes to admit only those whom you name to 'tallyfold authority approve',\nand the invitations that it gives from now on need its vote."`
 }
 
 // Duration is written as in "72h".
@@ -49,7 +50,7 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 
 // DefaultConfig lacks only the addresses.
 func DefaultConfig() Config {
-	return Config{Gap: Duration{time.Hour}, Reseed: Duration{24 * time.Hour}, Absence: Duration{72 * time.Hour}, Quota: 1000}
+	return Config{Gap: Duration{time.Hour}, Reseed: Duration{24 * time.Hour}, Absence: Duration{72 * time.Hour}, Quota: 1000, UnderAThird: true}
 }
 
 // ReadConfig reads the authority.toml in dir.

@@ -7,16 +7,12 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/council"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // One authority of four is down. Another's clock is a year ahead for a single poll, while nothing waits for a vote.
 // The clock is put right, and that authority is restarted too.
-func TestBugR11AClockThatWasPutRightStopsNothing(t *testing.T) {
-	if knownbug.Open(t, "R11", `a quorum with right clocks made no version in`) {
-		return
-	}
+func TestAClockThatWasPutRightStopsNothing(t *testing.T) {
 	w := authoritytest.New(t, 4, 10)
 	var seats []*seat
 	for _, key := range w.Authorities[:3] {

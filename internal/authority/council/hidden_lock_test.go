@@ -11,7 +11,6 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/council"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -21,10 +20,7 @@ import (
 // The liar never shows a prepare vote. It adds its own to two honest ones, which makes a lock that only it has.
 // In the next round, once the leader has proposed, it shows that lock to one honest authority, which then refuses
 // the proposal. The other two prepare, which gives the liar its next lock. It needs only its own key and what it is shown.
-func TestBugR1OneLiarOfFourCannotStopEveryVersion(t *testing.T) {
-	if knownbug.Open(t, "R1", `had an honest leader and a quorum that heard each other`) {
-		return
-	}
+func TestOneLiarOfFourCannotStopEveryVersion(t *testing.T) {
 	const (
 		liar   = 3
 		polls  = 16

@@ -6,14 +6,10 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/registry"
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // Authority 3 lies. Each of its applicants asks only two of the three honest authorities, and its own ballot makes the quorum.
-func TestBugR8ALyingAuthorityAdmitsNoMoreThanTheQuota(t *testing.T) {
-	if knownbug.Open(t, "R8", `on one authority's invitations`) {
-		return
-	}
+func TestALyingAuthorityAdmitsNoMoreThanTheQuota(t *testing.T) {
 	const quota, liar = 10, 3
 	w := authoritytest.New(t, 4, 100)
 	now := w.Genesis.Start
@@ -44,10 +40,7 @@ func TestBugR8ALyingAuthorityAdmitsNoMoreThanTheQuota(t *testing.T) {
 }
 
 // Requests that were within the quota when they came are not counted again once a version has admitted others.
-func TestBugR8WaitingRequestsStayWithinTheQuota(t *testing.T) {
-	if knownbug.Open(t, "R8", `admitted, it votes for`) {
-		return
-	}
+func TestWaitingRequestsStayWithinTheQuota(t *testing.T) {
 	const quota, liar = 10, 3
 	w := authoritytest.New(t, 4, 100)
 	now, r := w.Genesis.Start, registry.New(quota)
