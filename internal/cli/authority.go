@@ -27,7 +27,7 @@ func newAuthority() *cobra.Command {
 docs/roster.md has the steps, and the settings in authority.toml.`,
 	}
 	dir := cmd.PersistentFlags().String("dir", "authority", "the authority's folder")
-	cmd.AddCommand(newAuthorityRun(dir), newInvite(dir), newApprove(dir), newVote(dir), newAuthorityStatus(dir), newAbsent(dir))
+	cmd.AddCommand(newAuthorityRun(dir), newInvite(dir), newApprove(dir), newVote(dir), newAuthorityStatus(dir), newAbsent(dir), newResume(dir))
 	return cmd
 }
 

@@ -39,13 +39,19 @@ func newAuthorityStatus(dir *string) *cobra.Command {
 
 func describeAuthority(out io.Writer, status service.Status) {
 	if status.Version == 0 {
-		fmt.Fprintln(out, "The first roster is not signed yet. It waits for a quorum of the authorities to run.")
+		fmt.Fprintln(out, "The first roster is not signed yet. It waits for a quorum of the authorities to run, or for all if there are under four.")
 		return
 	}
 	fmt.Fprintf(out, "Roster %d has %d peers, of which %d are silent.\n", status.Version, status.Peers, len(status.Silent))
 	fmt.Fprintf(out, "The next takes %d of %d authorities, and this one votes from %s.\n", status.Quorum, len(status.Authorities), status.NextVote.UTC().Format(time.RFC3339))
 	if status.CutOff {
 		fmt.Fprintln(out, cutOffWarning)
+	}
+	if status.Waking {
+		fmt.Fprintln(out, "It does not vote yet: after a start it waits to hear the others. See `tallyfold authority resume --help`.")
+	}
+	if status.LacksRecords {
+		fmt.Fprintln(out, "It lacks a record, and votes on no joining or returning until another authority gives it. See `tallyfold authority resume --help`.")
 	}
 	if status.Crowded {
 		fmt.Fprintln(out, crowdedWarning)
@@ -72,6 +78,26 @@ func describeAuthority(out io.Writer, status service.Status) {
 			fmt.Fprint(out, "; needs your approval")
 		}
 		fmt.Fprintln(out)
+	}
+}
+
+func newResume(dir *string) *cobra.Command {
+	return &cobra.Command{
+		Use:   "resume",
+		Short: "Have the running authority vote without waiting for the others, or for a lost record",
+		Long: `An authority cannot tell its folder from an old copy. So after a start, one of two or three
+waits until it has heard all the others. Resume gives your word that the folder was not
+restored from a backup or a snapshot. If it was, this can split the network.
+
+It also gives up any record that the authority still lacks. The invitations that were spent in
+that version can then be used again, and the peers that it dropped need new ones.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if _, err := service.Ask(cmd.Context(), *dir); err != nil {
+				return err
+			}
+			return service.Resume(*dir)
+		},
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -52,6 +53,7 @@ func newVote(dir *string) *cobra.Command {
 		Long: `The changes are:
 
   expel ID                  remove a peer, which cannot return without an invitation
+  expel KEY                 the same, even for one that was dropped long ago
   add-authority CARD        the quorum follows from the number of authorities
   remove-authority KEY
   add-source CARD
@@ -81,7 +83,7 @@ A CARD may stand for its KEY.`,
 			if latest == nil {
 				return errors.New("the first roster is not signed yet; vote once it is")
 			}
-			if err := change.NewBase(folder.Genesis, folder.Network, latest).CheckMotion(c); err != nil {
+			if err := change.NewBase(folder.Genesis, folder.Network, latest).CheckMotion(c); err != nil && c.Kind != change.Expel { // It may be one that was dropped.
 				return err
 			}
 			if err := service.Vote(*dir, c); err != nil {
@@ -133,17 +135,22 @@ func parsePPM(text string) (int, error) {
 	return int(math.Round(share * roster.Million)), nil
 }
 
-func keyOfPeer(folder *remote.Folder, text string) (sig.PublicKey, error) {
+func keyOfPeer(folder *remote.Folder, text string) (key sig.PublicKey, err error) {
+	if key.UnmarshalText([]byte(text)) == nil {
+		return key, nil
+	}
 	id, err := parsePeerID(text)
 	if err != nil {
-		return sig.PublicKey{}, err
+		return key, err
 	}
-	if latest := folder.Roster(0); latest != nil {
-		if key, enrolled := latest.Key(id); enrolled {
-			return key, nil
+	if chain := folder.Chain(); chain != nil {
+		for _, r := range slices.Backward(chain.Versions()) {
+			if key, enrolled := r.Key(id); enrolled {
+				return key, nil
+			}
 		}
 	}
-	return sig.PublicKey{}, errors.New("that peer is not on the latest roster")
+	return key, errors.New("that peer is not on the latest rosters; if it was dropped before those, name its key")
 }
 
 func keyOrCard(text string, role card.Role) (key sig.PublicKey, err error) {

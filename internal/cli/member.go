@@ -129,7 +129,7 @@ func newRekey() *cobra.Command {
 		if err := home.WriteKey(m.folder.Dir, key); err != nil {
 			return err
 		}
-		r, err := m.ask(change.Change{Kind: change.Rekey, Card: &c}, func(line roster.Member) bool { return line.Key == c.Key })
+		r, err := m.ask(change.NewRekey(m.folder.Network, m.Key, key, c), func(line roster.Member) bool { return line.Key == c.Key })
 		if err == nil {
 			fmt.Fprintf(m.OutOrStdout(), "Peer %d has key %v from %s. Delete %s after %s.\n", m.ID, c.Key, describeStart(m.folder, r), home.KeyPath(m.folder.Dir, m.Key), m.timeOf(r.FromEpoch+4))
 		}

@@ -90,6 +90,7 @@ func (b *Base) Verify(ballot Ballot) bool {
 type Outcome struct {
 	Draft   *roster.Roster // its first epoch is yet to be chosen
 	Changes []Change       // those that were made
+	Records [][]byte       // of those, encoded; whoever signs the version must have them on its disk
 }
 
 // Bundle encodes ballots, which are by ascending authority, for Count.

@@ -24,7 +24,7 @@ const (
 	Return Kind = "return" // with a Card, after a Drop
 	Leave  Kind = "leave"
 	Move   Kind = "move"  // to Address
-	Rekey  Kind = "rekey" // to the keys on Card
+	Rekey  Kind = "rekey" // to the keys on Card, with their Consent
 )
 
 // Drop removes the peer at Address for its absence.
@@ -46,11 +46,13 @@ const (
 
 // Change is one difference between a version and the next.
 type Change struct {
-	Kind    Kind          `json:"kind"`
-	Key     sig.PublicKey `json:"key,omitzero"` // of the peer, authority or source concerned
-	Card    *card.Card    `json:"card,omitempty"`
-	Pass    *Pass         `json:"pass,omitempty"`
-	Address string        `json:"address,omitempty"`
+	Kind Kind          `json:"kind"`
+	Key  sig.PublicKey `json:"key,omitzero"` // of the peer, authority or source concerned
+	Card *card.Card    `json:"card,omitempty"`
+	Pass *Pass         `json:"pass,omitempty"`
+	// Consent is the new key's signature over the old. A card is public, and so shows no wish to take this peer's place.
+	Consent *sig.Signature `json:"consent,omitempty"`
+	Address string         `json:"address,omitempty"`
 
 	Number  int    `json:"number,omitempty"`
 	Size    string `json:"size,omitempty"`    // a name among roster.Sizes.Fields
@@ -58,6 +60,19 @@ type Change struct {
 	// These are as for roster.DefaultSizes, but in millionths.
 	PopularPPM int `json:"popular_ppm,omitempty"`
 	RarePPM    int `json:"rare_ppm,omitempty"`
+}
+
+const consentDomain sig.Domain = "rekey"
+
+// NewRekey returns the change by which a peer takes the next key, whose card that is.
+func NewRekey(net *sig.Network, peer sig.PublicKey, next *sig.PrivateKey, c card.Card) Change {
+	consent := sig.Signature(net.Sign(next, consentDomain, peer[:]))
+	return Change{Kind: Rekey, Key: peer, Card: &c, Consent: &consent}
+}
+
+// Consented reports whether the holder of the key on a Rekey's card is for it.
+func (c Change) Consented(net *sig.Network) bool {
+	return c.Consent != nil && net.Verify(c.Card.Key, consentDomain, c.Key[:], c.Consent[:])
 }
 
 // Encode returns the change as JSON, which is the same for equal changes.

@@ -31,11 +31,17 @@ func (b *Base) enact(changes []Change) (*Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
+	records := e.record(made)
 	r, err := e.draft.Roster()
-	return &Outcome{r, append(made, resized...)}, err
+	return &Outcome{r, append(made, resized...), records}, err
 }
 
 func (e enactment) changeMembers(c Change) bool {
+	id, enrolled := e.Find(c.Key)
+	if c.Kind == Expel && !enrolled && !e.touched[c.Key] { // It was dropped, and may now never return.
+		e.touched[c.Key] = true
+		return true
+	}
 	if e.Check(c) != nil || e.touched[c.Key] {
 		return false
 	}
@@ -46,7 +52,7 @@ func (e enactment) changeMembers(c Change) bool {
 		e.touched[c.Card.Key], e.voteTook[c.Card.VoteKey] = true, true
 	}
 	e.touched[c.Key] = true
-	switch id, _ := e.Find(c.Key); c.Kind {
+	switch c.Kind {
 	case Join, Return:
 		e.draft.Join(c.Key, c.Card.VoteKey, c.Card.Address)
 	case Move:

@@ -136,7 +136,7 @@ func (d *day) version(period time.Duration) {
 	d.fetched, d.written = d.fetched+len(difference), d.written+len(signed.Encode())
 	timed(&d.authorityTime, func() {
 		d.Base = change.NewBase(d.Genesis, d.Network, d.chain.Latest())
-		d.registry.Record(signed.Version, registry.Events(changes))
+		d.registry.Record(signed.Version, change.Events(changes))
 		d.registry.Follow(d.Base, d.now)
 		d.attendance.Follow(d.Roster)
 	})

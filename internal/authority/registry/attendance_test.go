@@ -34,3 +34,20 @@ func TestACutDoesNotHandTheRosterToTheLiars(t *testing.T) {
 		t.Errorf("with no operator asked, the next version has %d peers, of which %d lie", outcome.Draft.Len(), liars)
 	}
 }
+
+// Of nine peers, two have gone for good. The operator lowers the setting.
+func TestLoweringAbsenceStillDropsThoseWhoHaveGone(t *testing.T) {
+	var a registry.Attendance
+	a.Follow(authoritytest.New(t, 1, 9).Roster)
+	a.Expect(72*time.Hour, 10*time.Minute)
+	a.Expect(time.Hour, 5*time.Minute)
+	for range 71 {
+		a.Advance(time.Minute, time.Hour)
+		for id := range roster.ID(7) {
+			a.Hear(id)
+		}
+	}
+	if absent := a.Silent(time.Hour); len(absent) != 2 {
+		t.Errorf("after the old wait and the new absence, it finds %v absent", absent)
+	}
+}

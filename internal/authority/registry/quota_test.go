@@ -52,7 +52,7 @@ func TestWaitingRequestsStayWithinTheQuota(t *testing.T) {
 		r.Hold(request, now)
 		admitted = append(admitted, w.Invite(liar, "earlier", i).Apply(w.Network, authoritytest.Card("earlier", i)))
 	}
-	r.Record(2, registry.Events(admitted[:quota-1]))
+	r.Record(2, change.Events(admitted[:quota-1]))
 	if have, more := r.Admitted(w.Authorities[liar].Public()), len(r.Waiting(now)); have+more > quota {
 		t.Errorf("with a quota of %d and %d admitted, it votes for %d more", quota, have, more)
 	}

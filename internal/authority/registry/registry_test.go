@@ -31,8 +31,8 @@ func TestScreen(t *testing.T) {
 
 	r := registry.New(2)
 	r.Follow(w.Base, now)
-	r.Record(4, registry.Events([]change.Change{gone(change.Rekey, "rekeyed")}))
-	r.Record(2, registry.Events([]change.Change{join(1, "used"), gone(change.Drop, "dropped"), gone(change.Drop, "rekeyed"), gone(change.Expel, "expelled")}))
+	r.Record(4, change.Events([]change.Change{gone(change.Rekey, "rekeyed")}))
+	r.Record(2, change.Events([]change.Change{join(1, "used"), gone(change.Drop, "dropped"), gone(change.Drop, "rekeyed"), gone(change.Expel, "expelled")}))
 	r.Hold(join(1, "waiting"), now)
 
 	for _, tc := range []struct {
@@ -94,5 +94,15 @@ func TestAttendance(t *testing.T) {
 		if got := a.Silent(absence); !slices.Equal(got, tc.want) {
 			t.Errorf("%s: got %v, want %v", tc.name, got, tc.want)
 		}
+	}
+}
+
+func TestAClockAheadForgetsNoSpentInvitation(t *testing.T) {
+	w, r := authoritytest.New(t, 4, 5), registry.New(10)
+	use := func(name string) change.Change { return w.Invite(0, "a").Apply(w.Network, authoritytest.Card(name)) }
+	r.Record(2, change.Events([]change.Change{use("first")}))
+	r.Follow(w.Base, w.Genesis.Start.AddDate(1, 0, 0))
+	if r.Screen(use("second"), w.Genesis.Start) == nil {
+		t.Error("once the clock is right, the invitation is good again")
 	}
 }

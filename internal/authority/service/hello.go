@@ -25,7 +25,7 @@ func (s *service) hello(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "that is not a hello", http.StatusBadRequest)
 		return
 	}
-	if hello.Contact != nil && s.isAuthority(caller(r)) {
+	if hello.Contact != nil && s.isAuthority(caller(r)) && s.takeTurn(caller(r)) {
 		if err := s.Directory.Learn(s.Roster(0), *hello.Contact); err != nil {
 			s.log.Error("could not keep an authority's address", "error", err)
 		}
@@ -53,6 +53,17 @@ func (s *service) withdraw(key sig.PublicKey) {
 	s.registry.Withdraw(key)
 }
 
+// takeTurn lets an authority tell of an address once in a poll, since each new one is written to the disk.
+func (s *service) takeTurn(authority sig.PublicKey) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, busy := s.checking[authority]
+	if !busy {
+		s.checking[authority] = time.Now()
+	}
+	return !busy
+}
+
 func (s *service) checkIn(key sig.PublicKey) remote.Answer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -64,7 +75,7 @@ func (s *service) checkIn(key sig.PublicKey) remote.Answer {
 		s.attendance.Hear(id)
 	}
 	answer.Latest, answer.Dropped = s.Roster(0).Version, s.registry.LastAddress(key)
-	answer.Next = registry.CheckInEvery(s.base.Roster.Len(), s.Genesis.Epoch, s.config.Absence.Duration)
+	answer.Next = s.checkInEvery()
 	return answer
 }
 
@@ -78,6 +89,9 @@ func (s *service) consider(ctx context.Context, from sig.PublicKey, c change.Cha
 	defer s.mu.Unlock()
 	if s.base == nil {
 		return "waiting for the first roster to be signed", nil
+	}
+	if s.needsRecords(c) {
+		return "fetching its records from the other authorities", nil
 	}
 	if c.Kind == change.Join && s.registry.Dropped(c.Key) {
 		c.Kind, c.Pass = change.Return, nil
@@ -115,9 +129,12 @@ func (s *service) examine(ctx context.Context, c change.Change) error {
 	if c.Kind != change.Join {
 		return nil
 	}
-	// Why it failed stays here, or an applicant could use the authority to look into its network.
+	// Why it failed stays here, and so does how soon, or an applicant could use the authority to look into its network.
+	ctx, cancel := context.WithTimeout(ctx, remote.Timeout/2)
+	defer cancel()
 	if err := remote.Probe(ctx, s.key, c.Key, c.Card.Address); err != nil {
-		s.log.Info("could not reach an applicant", "address", c.Card.Address, "error", err)
+		<-ctx.Done()
+		s.log.Debug("could not reach an applicant", "address", c.Card.Address, "error", err) // A lying authority could fill the log.
 		return fmt.Errorf("cannot reach you at %s; open that port, or name another address with --address", c.Card.Address)
 	}
 	return nil

@@ -15,7 +15,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// The paths that only authorities may call. The first two end in a version.
+// The paths that only authorities may call. The first ends in a version, and the second in a digest.
 const (
 	councilPath = remote.Prefix + "/council/"
 	recordsPath = remote.Prefix + "/records/"
@@ -38,7 +38,7 @@ func (s *service) serve(ctx context.Context) error {
 	mux.HandleFunc("GET "+remote.VersionsPath+"{version}", s.giveVersion)
 	mux.HandleFunc("POST "+remote.VersionsPath, s.takeVersion)
 	mux.HandleFunc("GET "+councilPath+"{version}", s.forAuthorities(s.giveState))
-	mux.HandleFunc("GET "+recordsPath+"{version}", s.forAuthorities(s.giveRecord))
+	mux.HandleFunc("GET "+recordsPath+"{digest}", s.forAuthorities(s.giveRecord))
 	mux.HandleFunc("GET "+statusPath, s.giveStatus)
 	mux.HandleFunc(remote.FormerPrefix+"/", func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "this authority no longer speaks your protocol; install a newer tallyfold", http.StatusUpgradeRequired)

@@ -16,7 +16,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
-	"tallyfold.org/tallyfold/internal/authority/registry"
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/founding"
@@ -84,6 +83,7 @@ func (b *bench) start(i int, approve bool) (stop func()) {
 	}
 	b.t.Cleanup(stop)
 	b.await("the authority to answer", func() bool { return b.status(i).Version > 0 })
+	check(b.t, Resume(home.AuthorityDir(b.dir, i))) // Most tests never start the third, for which it would wait.
 	return stop
 }
 
@@ -184,29 +184,6 @@ func TestAnAuthorityCatchesUpBeyondTheKeptVersions(t *testing.T) {
 		status := b.status(2)
 		return status.Version == folder.Roster(0).Version && status.Authorities[0].Admitted == 1
 	})
-}
-
-func TestOneOfFourCannotMakeUpARecord(t *testing.T) {
-	w, dir := authoritytest.New(t, 4, 5), t.TempDir()
-	s := &service{
-		Folder: &remote.Folder{Dir: dir, Genesis: w.Genesis}, registry: registry.New(1),
-		recorded: map[uint64]bool{}, witnesses: map[uint64]map[sig.PublicKey][32]byte{},
-	}
-	s.registry.Follow(w.Base, time.Now())
-	dropped, madeUp := authoritytest.Key("dropped").Public(), authoritytest.Key("made up").Public()
-	for _, from := range []struct {
-		authority int
-		gone      sig.PublicKey
-	}{{1, madeUp}, {1, madeUp}, {2, dropped}, {3, dropped}} {
-		if s.recorded[2] {
-			t.Fatal("it believed a single authority")
-		}
-		v := visitor{service: s, other: remote.Contact{Key: w.Authorities[from.authority].Public()}}
-		check(t, v.witness(2, encode([]registry.Event{{Gone: from.gone, Dropped: "mx.example.org:7400"}})))
-	}
-	if !s.registry.Dropped(dropped) || s.registry.Dropped(madeUp) {
-		t.Error("it should have the record that two gave, and only that")
-	}
 }
 
 // TestRestartsInMidVote restarts one of the only two authorities that are up, again and again, until they have signed.

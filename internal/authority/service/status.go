@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
-	"tallyfold.org/tallyfold/internal/authority/registry"
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -17,12 +16,14 @@ import (
 
 // Status is what an authority tells its operator.
 type Status struct {
-	Version  uint64 // the latest; 0 before the first, and then the rest is empty
-	Peers    int
-	NextVote time.Time
-	Quorum   int
-	CutOff   bool // it hears too few peers to judge any absent
-	Crowded  bool // it is closing connections, and so judges none absent either
+	Version      uint64 // the latest; 0 before the first, and then the rest is empty
+	Peers        int
+	NextVote     time.Time
+	Quorum       int
+	CutOff       bool // it hears too few peers to judge any absent
+	Crowded      bool // it is closing connections, and so judges none absent either
+	Waking       bool // it has not heard enough of the others since it started, and does not vote
+	LacksRecords bool // so it votes on nobody's joining or returning
 
 	Authorities []Colleague
 	Motions     []change.Change
@@ -81,6 +82,7 @@ func (s *service) status(now time.Time) Status {
 	}
 	r, absence := s.base.Roster, s.config.Absence.Duration
 	status := Status{Version: r.Version, Peers: r.Len(), NextVote: s.nextVote(s.applicantWaits), Quorum: change.Quorum(s.base.Policy), CutOff: s.attendance.CutOff(absence), Crowded: s.crowded}
+	status.Waking, status.LacksRecords = !s.awake && s.session != nil, !s.history.whole()
 	s.heardAt[s.key.Public()] = now
 	for _, key := range s.base.Policy.Authorities {
 		status.Authorities = append(status.Authorities, Colleague{key, s.heardAt[key], s.registry.Admitted(key)})
@@ -89,7 +91,7 @@ func (s *service) status(now time.Time) Status {
 	for _, c := range s.registry.Waiting(now) {
 		status.Requests = append(status.Requests, Request{c, s.needsApproval(c)})
 	}
-	for _, id := range s.attendance.Silent(2 * registry.CheckInEvery(r.Len(), s.Genesis.Epoch, absence)) {
+	for _, id := range s.attendance.Silent(2 * s.checkInEvery()) {
 		m, _ := r.Member(id)
 		status.Silent = append(status.Silent, Silent{id, m.Address, s.attendance.Silence(id), s.attendance.Silence(id) > absence})
 	}

@@ -91,3 +91,14 @@ func TestALargeVersionReachesAService(t *testing.T) {
 		t.Error("the service did not take it")
 	}
 }
+
+// A closed port refuses at once, and a filtered one never answers.
+func TestAProbeDoesNotTellAClosedPortByItsSpeed(t *testing.T) {
+	t.Parallel()
+	h, key, closed := newHall(t, 1, 1, time.Minute), authoritytest.Key("applicant"), listen(t)
+	closed.Close()
+	request, began := h.invitation(0, "invitation").Apply(h.net, h.card(key, closed.Addr().String())), time.Now()
+	if _, err := h.reopen().consider(t.Context(), key.Public(), request); err == nil || time.Since(began) < remote.Timeout/2 {
+		t.Errorf("after %v it says: %v", time.Since(began), err)
+	}
+}

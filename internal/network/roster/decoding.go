@@ -76,7 +76,7 @@ func (r *Roster) readHeader(in *reader) error {
 		return errors.New("it does not begin as a roster does")
 	}
 	form := in.number(1)
-	if form > withPolicy|withChosen {
+	if form > withPolicy|withChosen|withRecords {
 		return fmt.Errorf("it is of form %d, which this program does not know", form)
 	}
 	if form&withPolicy != 0 {
@@ -85,6 +85,11 @@ func (r *Roster) readHeader(in *reader) error {
 	if form&withChosen != 0 {
 		if r.Sizes.Chosen = (Thresholds{uint32(in.number(4)), uint32(in.number(4))}); r.Sizes.Chosen == (Thresholds{}) {
 			return errors.New("it names chosen thresholds, and has none")
+		}
+	}
+	if form&withRecords != 0 {
+		if copy(r.Records[:], in.take(32)); r.Records == [32]byte{} {
+			return errors.New("it names a record, and has none")
 		}
 	}
 	r.Version = in.number(8)

@@ -32,6 +32,7 @@ const (
 const (
 	withPolicy = 1 << iota
 	withChosen
+	withRecords
 )
 
 // New returns a roster without draws or signatures. The members may be in any order.
@@ -67,6 +68,10 @@ func (h Header) appendTo(b []byte) []byte {
 	if t := h.Sizes.Chosen; t != (Thresholds{}) {
 		b[form] |= withChosen
 		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, t.PopularPPM), t.RarePPM)
+	}
+	if h.Records != [32]byte{} {
+		b[form] |= withRecords
+		b = append(b, h.Records[:]...)
 	}
 	b = binary.BigEndian.AppendUint64(b, h.Version)
 	b = append(b, h.Previous[:]...)

@@ -36,6 +36,8 @@ type Header struct {
 	FromEpoch uint64   // the first epoch that it governs; 1 for version 1
 	Previous  [32]byte // the digest of the version before
 	NextID    ID       // above every id ever given; New raises it to that
+	// Records is the digest of the latest record that the authorities' services have made of who came and went, or zero.
+	Records [32]byte
 
 	Sizes Sizes
 	// Policy is nil as long as that of genesis holds. Read it through PolicyUnder.

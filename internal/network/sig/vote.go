@@ -47,17 +47,18 @@ func (k *VoteKey) UnmarshalText(text []byte) error {
 // VoteKey returns the public key that checks k's votes.
 func (k *PrivateKey) VoteKey() VoteKey { return k.voteKey() }
 
-// ProvePossession shows that k's owner knows the secret of its vote key.
-func (k *PrivateKey) ProvePossession() []byte {
-	key := k.VoteKey()
-	return signPoint(k, hashToPoint(key[:], possessionSuite))
+// ProvePossession shows that k's owner knows the secret of its vote key. It names k, so that nobody can copy it to another.
+func (k *PrivateKey) ProvePossession() []byte { return signPoint(k, k.VoteKey().heldBy(k.Public())) }
+
+// VerifyPossession reports whether proof shows that someone knows the key's secret, and means it for owner.
+// A key without one may be made from other peers' keys, so as to forge their votes.
+func (k VoteKey) VerifyPossession(owner PublicKey, proof []byte) bool {
+	var key bls.G2Affine
+	return decodePoint(k[:], &key) && verifyPoint(&key, k.heldBy(owner), proof)
 }
 
-// VerifyPossession reports whether proof shows that someone knows the key's secret.
-// A key without one may be made from other peers' keys, so as to forge their votes.
-func (k VoteKey) VerifyPossession(proof []byte) bool {
-	var key bls.G2Affine
-	return decodePoint(k[:], &key) && verifyPoint(&key, hashToPoint(k[:], possessionSuite), proof)
+func (k VoteKey) heldBy(owner PublicKey) bls.G1Affine {
+	return hashToPoint(append(k[:], owner[:]...), possessionSuite)
 }
 
 // keyGen is the standard's KeyGen, with an empty key_info.

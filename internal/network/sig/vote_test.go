@@ -22,14 +22,18 @@ func TestKeyGenMatchesAPublishedVector(t *testing.T) {
 
 func TestPossession(t *testing.T) {
 	key := alice.VoteKey()
-	if !key.VerifyPossession(alice.ProvePossession()) || key.VerifyPossession(bob.ProvePossession()) {
+	if !key.VerifyPossession(alice.Public(), alice.ProvePossession()) || key.VerifyPossession(bob.Public(), bob.ProvePossession()) {
 		t.Error("a proof does not tell its key from another")
 	}
-	if key.VerifyPossession(new(blsVotes).Vote(alice, key[:])) {
+	owner := alice.Public()
+	if key.VerifyPossession(bob.Public(), alice.ProvePossession()) {
+		t.Error("a proof can be copied to another owner")
+	}
+	if key.VerifyPossession(owner, new(blsVotes).Vote(alice, append(key[:], owner[:]...))) {
 		t.Error("a vote passes for a proof")
 	}
 	zero := new(bls.G1Affine).Bytes()
-	if VoteKey(new(bls.G2Affine).Bytes()).VerifyPossession(zero[:]) {
+	if VoteKey(new(bls.G2Affine).Bytes()).VerifyPossession(owner, zero[:]) {
 		t.Error("the zero key has a proof")
 	}
 }
@@ -45,7 +49,7 @@ func TestARogueKeyForgesButHasNoProof(t *testing.T) {
 	if !net.VerifyVotes([]VoteKey{victimKey, rogue}, "test", body, net.Vote(bob, "test", body)) {
 		t.Error("the forgery fails")
 	}
-	if rogue.VerifyPossession(signPoint(bob, hashToPoint(rogue[:], possessionSuite))) {
+	if rogue.VerifyPossession(bob.Public(), signPoint(bob, rogue.heldBy(bob.Public()))) {
 		t.Error("the rogue key has a proof")
 	}
 }

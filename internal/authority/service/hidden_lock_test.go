@@ -1,5 +1,3 @@
-//go:build livebugs
-
 package service
 
 import (
@@ -17,15 +15,15 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/council"
 	"tallyfold.org/tallyfold/internal/authority/remote"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// This is the attack of council.TestBugR1... on three real services. It takes five minutes, and depends on timing.
+// This is the attack of the same test in package council, on three real services. On a busy machine the liar may miss its moments.
 // The liar uses only its key and the services' ports. It keeps each one's poll waiting until it has something to say.
-func TestBugR1Live(t *testing.T) {
-	if knownbug.Open(t, "R1", `no version in`) {
-		return
+func TestOneLiarOfFourCannotStopEveryVersion(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("it waits for several rounds of eight seconds")
 	}
 	const liar, rounds = 3, 32
 	h := newHall(t, 4, 4, 32*time.Second)
@@ -37,6 +35,7 @@ func TestBugR1Live(t *testing.T) {
 	say, mux := map[sig.PublicKey]chan council.State{}, http.NewServeMux()
 	for _, key := range h.keys[:liar] {
 		say[key.Public()] = make(chan council.State, 1)
+		say[key.Public()] <- council.State{} // So that they do not wait to hear it.
 	}
 	mux.HandleFunc(remote.HelloPath, func(w http.ResponseWriter, _ *http.Request) { w.Write(encode(remote.Answer{Latest: 1})) })
 	mux.HandleFunc(councilPath, func(w http.ResponseWriter, r *http.Request) {
@@ -94,6 +93,7 @@ func TestBugR1Live(t *testing.T) {
 	move := change.Change{Kind: change.Move, Key: h.peers[0].Public(), Address: "elsewhere.invalid:7400"}
 	h.hello(0, h.peers[0], remote.Hello{Request: &move})
 	h.hello(1, h.peers[0], remote.Hello{Request: &move})
+	h.await("their ballots", func() bool { return seen()[0].Ballot != nil && seen()[1].Ballot != nil })
 	first := now() + 2
 	for leader(first) != liar {
 		first++
@@ -101,6 +101,9 @@ func TestBugR1Live(t *testing.T) {
 	var hidden *agree.Certificate
 	for round := first; round < first+rounds; round++ {
 		time.Sleep(time.Until(time.Unix(0, int64(round)*int64(length))))
+		if h.latest(0).Version > 1 {
+			return
+		}
 		if round == first {
 			own := base.Sign(h.keys[liar], change.Ballot{Changes: []change.Change{move}})
 			proposal := council.State{Votes: council.Votes{Members: agree.State{Round: round, Value: change.Bundle([]change.Ballot{*seen()[0].Ballot, *seen()[1].Ballot, own})}}}
@@ -110,7 +113,7 @@ func TestBugR1Live(t *testing.T) {
 				check(t, Vote(h.folder(i), change.Change{Kind: change.RemoveAuthority, Key: h.keys[liar].Public()}))
 			}
 		}
-		if !within(length*3/4, func() bool { time.Sleep(0); return len(prepared(round)) >= 2 }) {
+		if !within(length*3/4, func() bool { return len(prepared(round)) >= 2 }) {
 			continue
 		}
 		who, lock := prepared(round), &agree.Certificate{Round: round, Votes: make([][]byte, 4)}
@@ -118,16 +121,16 @@ func TestBugR1Live(t *testing.T) {
 			if s := seen()[i].Votes.Members; slices.Contains(who, i) {
 				lock.Value, lock.Votes[i] = s.Value, s.Prepare
 			} else if hidden != nil {
-				say[h.keys[i].Public()] <- council.State{Votes: council.Votes{Members: agree.State{Lock: hidden}}}
+				select {
+				case say[h.keys[i].Public()] <- council.State{Votes: council.Votes{Members: agree.State{Lock: hidden}}}:
+				default: // It has yet to ask for the last.
+				}
 			}
 		}
 		digest := sha256.Sum256(lock.Value)
 		lock.Votes[liar] = h.net.Sign(h.keys[liar], "agree-prepare", slices.Concat(question[:], binary.BigEndian.AppendUint64(nil, round), digest[:]))
 		hidden = lock
 		t.Logf("round %d, led by %d: %v prepared %.4x", round-first, leader(round), who, digest)
-		if h.latest(0).Version > 1 {
-			return
-		}
 	}
 	if h.latest(0).Version == 1 {
 		t.Errorf("no version in %d rounds, though three honest authorities voted to remove the fourth", rounds)

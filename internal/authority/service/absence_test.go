@@ -10,17 +10,13 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/registry"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 // Every peer of 9,000 checks in exactly as it is told to, and the third that lie do so every ten minutes.
 // After a day the operators lower `absence` from 72h to 1h, and restart.
-func TestBugR10LoweringAbsenceDropsNoPeerThatChecksIn(t *testing.T) {
-	if knownbug.Open(t, "R10", `honest peers were told to check in every`) {
-		return
-	}
+func TestLoweringAbsenceDropsNoPeerThatChecksIn(t *testing.T) {
 	const peers, liars = 9000, 3000
 	w, random := authoritytest.New(t, 4, peers), rand.New(rand.NewPCG(1, 2))
 	config := DefaultConfig()

@@ -8,17 +8,14 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
+	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/remote"
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // Three authorities have heard each other. 0 and 1 sign version 2 while 2 is down.
 // Then 0 is down, 2 comes back, and 1 comes back with yesterday's disk. Nobody lies.
-func TestBugR12AnAuthorityWithAnOldDiskSignsNoSecondRoster(t *testing.T) {
+func TestAnAuthorityWithAnOldDiskSignsNoSecondRoster(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "R12", `there are two signed rosters of version`) {
-		return
-	}
 	h, first, second := newHall(t, 3, 3, 2*time.Second), authoritytest.Key("first"), authoritytest.Key("second")
 	h.start(1)()
 	backup := filepath.Join(t.TempDir(), "backup")
@@ -52,5 +49,25 @@ func TestBugR12AnAuthorityWithAnOldDiskSignsNoSecondRoster(t *testing.T) {
 	_ = h.ask(second, h.application(second, h.invitation(2, "two")), has(second)) // To wait is right.
 	if other := h.latest(2); other.Version == 2 && other.Digest() != signed.Digest() {
 		t.Errorf("there are two signed rosters of version 2: %.8x and %.8x", signed.Digest(), other.Digest())
+	}
+	h.start(0)
+	third := authoritytest.Key("third")
+	if err := h.ask(third, h.application(third, h.invitation(2, "three")), has(third)); err != nil || !has(first)(h.outside.Roster(0)) {
+		t.Errorf("with all three back, they should go on from the first version 2: %v", err)
+	}
+}
+
+// The only authority comes back with a disk from before version 2, and a vote waiting. A peer checks in within the epoch.
+func TestALoneAuthorityWithAnOldDiskHearsThePeersFirst(t *testing.T) {
+	h := newHall(t, 1, 1, time.Minute)
+	check(t, Vote(h.folder(0), change.Change{Kind: change.Expel, Key: h.peers[5].Public()}))
+	s, now := h.reopen(), time.Now()
+	for end := now.Add(h.genesis.Epoch); now.Before(end); now = now.Add(s.poll) {
+		if check(t, s.step(now)); s.Roster(0).Version > 1 {
+			t.Fatalf("it signed a version %v before a peer need have checked in", end.Sub(now))
+		}
+	}
+	if check(t, s.step(now)); s.Roster(0).Version != 2 {
+		t.Error("it does not sign after an epoch")
 	}
 }

@@ -5,16 +5,13 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // A peer was once dropped, and came back. Later the authorities remove it with `roster draft --leave`.
-func TestBugR7APeerThatWasRemovedOfflineCannotReturn(t *testing.T) {
+func TestAPeerThatWasRemovedOfflineCannotReturn(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "R7", `has it again as peer`) {
-		return
-	}
 	h := newHall(t, 4, 4, 2*time.Second)
 	h.adjust = func(c *Config) { c.Absence.Duration = minAbsenceEpochs * h.genesis.Epoch }
 	for i := range 4 {
@@ -44,5 +41,28 @@ func TestBugR7APeerThatWasRemovedOfflineCannotReturn(t *testing.T) {
 	if h.ask(liar, comeBack, has(liar)) == nil {
 		again, _ := h.outside.Roster(0).Find(liar.Public())
 		t.Errorf("version %d removed peer %d, and version %d has it again as peer %d, with no invitation", without.Version, id, h.outside.Roster(0).Version, again)
+	}
+}
+
+func TestAPeerThatWasBroughtBackAndRemovedOfflineCannotReturn(t *testing.T) {
+	h := newHall(t, 4, 4, time.Minute)
+	records, c := h.enact(change.Ballot{Absent: []roster.ID{5}}), h.card(h.peers[5], "peer.invalid:7400")
+	h.reopen(records...)
+	offline := func(edit func(*roster.Draft)) {
+		draft := h.latest(0).Next(h.latest(0).FromEpoch + 1)
+		edit(draft)
+		r, err := draft.Roster()
+		check(t, err)
+		h.signOffline(r)
+	}
+	offline(func(d *roster.Draft) { d.Join(c.Key, c.VoteKey, c.Address) })
+	offline(func(d *roster.Draft) { check(t, d.Leave(6)) })
+	for range roster.Kept + 1 {
+		s := h.reopen()
+		if s.registry.Dropped(c.Key) {
+			t.Fatalf("at version %d it may return", h.latest(0).Version)
+		}
+		offline(func(*roster.Draft) {})
+		check(t, s.AddRoster(h.latest(0))) // It forgets the oldest.
 	}
 }
