@@ -1,0 +1,14 @@
+# Lying members crowded applicants out of the ballots (R17)
+
+Tests: `service.TestLyingMembersCannotCrowdOutApplicants`. **Still open:** `TestLyingMembersCannotCrowdOutOtherMembers`.
+
+**How it showed.** With 20,000 liars asking to move, the ballot had 14 of 100 applicants.
+
+**Cause.** A ballot has 2,000 requests, and took them in random order.
+
+**Fix.** The kinds of request take turns, and so do the givers of invitations. Putting joins and returns first would have let dropped liars, or a lying giver, crowd out the rest.
+
+**What remains.** Over 2,000 liars can still delay an honest member's request of the kind that they make. Putting last those who were lately granted one does not help:
+a liar that asks too few authorities is never granted anything, and still takes a place on their ballots.
+
+**Cost.** None that we measured.
