@@ -177,11 +177,12 @@ type Tally struct {
 	TallyEpoch    uint64         `json:"tally_epoch"`
 	RosterVersion uint64         `json:"roster_version" doc:"The roster from which the committee was drawn, which each tally's signature covers."`
 	Nonce         Hex            `json:"nonce" doc:"The 8 random bytes of this node's question, which each tally's signature covers."`
-	Count         *int           `json:"count" doc:"The median of the tallies; null unless a majority of the committee answered."`
+	Count         *int           `json:"count" doc:"The number of reports, which this node has verified. It is null, and the answer stale, unless a majority of the committee signed counts that they bear out."`
 	Committee     []uint32       `json:"committee"`
 	Tallies       []SignedTally  `json:"tallies"`
 	Holders       []uint32       `json:"holders" doc:"The peers whose valid report any member has, in ascending order."`
 	Reports       []HolderReport `json:"reports"`
+	CutShort      bool           `json:"cut_short,omitempty" doc:"There are 8,192 holders or more, and some may be left out. The count is then the highest that a majority signed, if that is more."`
 }
 
 // SignedTally is one member's count.

@@ -50,6 +50,7 @@ const (
 	Missing // those of them that a member lacks
 	Offer   // the entry and holders of a long proof
 	Request // the item of an offered proof that a juror wants
+	Roll    // asks a mate to announce at once all that it has; or says that it has done so
 
 	// Kinds is one more than the last kind.
 	Kinds
@@ -58,7 +59,7 @@ const (
 var kindNames = [Kinds]string{
 	"", "observation", "reports", "retries", "copies", "share", "batch", "signature", "receipt",
 	"proof", "recount", "proposal", "vote", "update", "announce", "fetch", "summary", "inventory",
-	"question", "answer", "heartbeat", "roster", "probe", "missing", "offer", "request",
+	"question", "answer", "heartbeat", "roster", "probe", "missing", "offer", "request", "roll",
 }
 
 func (k Kind) String() string {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/gossip"
@@ -63,10 +64,12 @@ func (s *stage) Start() {
 
 func (s *stage) Replay(m wire.Message, ref store.Ref) { s.m.Replay(m, ref) }
 
+func (s *stage) heard(mate roster.ID) bool {
+	return s.Now.Connected && !slices.Contains(s.silent, slices.Index(seats, mate))
+}
+
 func (s *stage) Tick() (lines []string) {
-	out := s.m.Tick(s.Now, func(mate roster.ID) bool {
-		return s.Now.Connected && !slices.Contains(s.silent, slices.Index(seats, mate))
-	})
+	out := s.m.Tick(s.Now, s.heard)
 	for _, g := range out.Grown {
 		lines = append(lines, fmt.Sprintf("to the prover: item %d has grown in epoch %d", roletest.Number(g.Item), g.Epoch))
 	}
@@ -151,14 +154,25 @@ func (s *stage) sign(c *transcript.Command) {
 	}
 }
 
-// ask ITEM brings a question down the member's path, or from the mate at the end of path=N.
+// ask ITEM brings a question down the member's path, or from the mate at the end of path=N. Two ticks follow,
+// between which the mates that it hears answer its roll.
 func (s *stage) ask(c *transcript.Command) {
 	q, asker := inquiry.Question{Nonce: 7, Item: roletest.Item(c.Int("1", 0))}, network.Layout.At(0, 0)
 	question := wire.Message{Kind: wire.Question, Period: network.Period(s.Epoch(c)), Body: q.Pack()}
+	s.Now.Time = s.Now.Add(time.Millisecond)
+	sent, _ := s.m.TakeQuestion(s.Now, question.Along(c.Int("path", 0), asker, s.Seat.Self))
+	mate := gossip.NewSet(gossip.Batches, wire.Batch, 1, nil, nil)
+	for _, m := range s.m.Tick(s.Now, s.heard).Messages {
+		if m.Kind == wire.Roll && s.heard(m.To) {
+			s.m.Batches.Handle(s.Now.Mono, m.To, mate.Handle(s.Now.Mono, s.Seat.Self, m)[0])
+		}
+	}
 	count, reports, passed := "no count", "", ""
-	for _, m := range s.m.Answer(question.Along(c.Int("path", 0), asker, s.Seat.Self)) {
+	for _, m := range append(sent, s.m.Tick(s.Now, s.heard).Messages...) {
 		if m.Kind == wire.Question {
 			passed = "; passes the question to its mates"
+		}
+		if m.Kind != wire.Answer {
 			continue
 		}
 		a := rulestest.Must(inquiry.ReadAnswer(m.Body))

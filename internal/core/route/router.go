@@ -16,7 +16,7 @@ import (
 // message that is sent on several is lost only if each has a liar on it.
 //
 // A detour leaves the holder's committee out: it goes from the holder to a neighbour
-// in another, and takes the path from there. Only probes and what answers them may take one.
+// in another, and takes the path from there. Only probes, questions and what answers them may take one.
 //
 // Routed messages are not signed. A peer takes one only from the neighbour that comes
 // before it on the way, so a message is its origin's, or there is a liar on its path.
@@ -63,11 +63,14 @@ func ends(m wire.Message) (first, last roster.ID, allowed bool) {
 	switch {
 	case !m.Detoured:
 		return m.Origin, m.To, true
-	case m.Kind == wire.Missing:
+	case returns(m.Kind):
 		return m.Origin, m.Via, true
 	}
-	return m.Via, m.To, m.Kind == wire.Probe || m.Kind == wire.Copies
+	return m.Via, m.To, m.Kind == wire.Probe || m.Kind == wire.Copies || m.Kind == wire.Question
 }
+
+// returns says whether a kind takes a detour backwards, with its via last.
+func returns(kind wire.Kind) bool { return kind == wire.Missing || kind == wire.Answer }
 
 // Way appends the peers that a message passes, its origin first. It adds none if there is no such way.
 func Way(hops []roster.ID, l *overlay.Layout, m wire.Message) []roster.ID {
@@ -88,7 +91,7 @@ func Way(hops []roster.ID, l *overlay.Layout, m wire.Message) []roster.ID {
 // Lane returns which share of a link's queue a routed message takes: that of the seat where it began.
 // Past its via, a detour has a share for the via's seat instead. A via can make up origins, and must crowd out nobody by that.
 func (r *Router) Lane(from roster.ID, m wire.Message) int {
-	if m.Detoured && m.Kind != wire.Missing && from != m.Via {
+	if m.Detoured && !returns(m.Kind) && from != m.Via {
 		via, _ := r.layout.Place(m.Via)
 		return r.layout.Paths() + via.Seat
 	}

@@ -317,6 +317,12 @@ func TestATallyAskedWhileCutOffIsStale(t *testing.T) {
 	}
 }
 
+func TestATallyThatNoMajorityAnsweredIsStale(t *testing.T) {
+	if got := newFake().call("GET /v1/items/$B/tally").Body.String(); !strings.Contains(got, `"stale":true`) {
+		t.Errorf("got %s, which reads as if those were all the holders", got)
+	}
+}
+
 func TestATallyThatNobodyAnsweredIsStale(t *testing.T) {
 	if got := newFake().call("GET /v1/items/$C/tally").Body.String(); !strings.Contains(got, `"stale":true`) {
 		t.Errorf("got %s, which reads as if the item had no holders", got)

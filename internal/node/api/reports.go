@@ -56,10 +56,8 @@ func (s *server) tally(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, fmt.Errorf("asking for the tally of epoch %d: %w", epoch, err)
 	}
-	// Questions are sent once, and a cut or a pause can lose them, however well the node is by now.
-	unanswered := len(tally.Tallies) == 0 && len(tally.Reports) == 0
 	standing := s.standing()
-	standing.Stale = standing.Stale || askedStale || unanswered
+	standing.Stale = standing.Stale || askedStale
 	return answer.Tally(standing, tally), nil
 }
 

@@ -5,18 +5,13 @@ import (
 	"net/http"
 	"slices"
 	"testing"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
+	"time"
 )
 
-// These are seeds of the ordinary soak, which pass. The checker excuses a tally's count if liars gave half of the
-// answers, even where they are a minority of the committee, and it never asks whether that count is too low.
+// These are seeds of the ordinary soak in which liars are half of those who answer, though a minority of the committee.
 // A count may be as high as an honest member's, or as the number of holders that the asker has verified.
-func TestBugK1ATallysCountIsOneThatAnHonestMemberCouldGive(t *testing.T) {
+func TestATallysCountIsOneThatAnHonestMemberCouldGive(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "K1", `tallies in which a lying minority signed too high a count`) {
-		return
-	}
 	for _, seed := range []uint64{10, 14, 38} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -54,5 +49,32 @@ func TestBugK1ATallysCountIsOneThatAnHonestMemberCouldGive(t *testing.T) {
 			}
 			needCases(t, "tallies in which a lying minority signed too high a count", cases, 1)
 		})
+	}
+}
+
+// In this seed of the ordinary soak, liars hold a committee and are on all of an asker's paths to its honest members.
+// security.md says of a committee that liars hold: "Its holders, and the list, stay true."
+// Any change may make the seed's run drift away from that tally, so package ambush sets the same scene by hand.
+func TestATallyThatIsNotStaleHasEverySavedReport(t *testing.T) {
+	t.Parallel()
+	h, err := RunSeed(t.Context(), 326)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, tally := range h.Tallies {
+		b := tally.Body
+		if tally.Code != http.StatusOK || tally.Stale || 2*len(b.Tallies) <= len(b.Committee) || slices.Contains(h.Header.Liars, tally.Peer) {
+			continue
+		}
+		var missing []int
+		for _, r := range h.Reports {
+			saved := r.Item == tally.Item && r.Body.State == "saved" && r.Body.ReportEpoch == b.TallyEpoch && r.Received+5*time.Second < tally.Sent
+			if saved && !slices.Contains(b.Holders, r.Peer) && !slices.Contains(missing, r.Peer) {
+				missing = append(missing, r.Peer)
+			}
+		}
+		if len(missing) > 0 {
+			t.Errorf("at %v peer %d, not stale, gave the holders %v. The reports of %v had been saved for over 5 s", tally.Received, tally.Peer, b.Holders, missing)
+		}
 	}
 }

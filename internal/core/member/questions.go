@@ -1,0 +1,125 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// questions are those that wait for the member's count.
+//
+// It may have been paused or cut off a moment ago, and a majority may have saved reports without it. So it signs only once
+// a majority, itself included, has answered a roll that it called after the question came. One roll serves all that wait.
+type questions struct {
+	waiting  flow.FIFO[question]
+	calledAt time.Duration
+	// uncalled says that some have come since then.
+	uncalled bool
+}
+
+type question struct {
+	inquiry.Question
+	came wire.Message // without its body
+	at   time.Duration
+	// atEnd says that this member is the one that was addressed, and shown is how many holders it had then.
+	atEnd bool
+	shown int
+}
+
+// maxWaitingQuestions is about as many as their class of work admits in a question's life. Any more get no count.
+const maxWaitingQuestions = 1 << 14
+
+// TakeQuestion returns the messages that a Question calls for at once, and the work that it causes besides sending those.
+// The member at the end of its path sends its reports. At the item's home it passes the question
+// to its mates, whose own paths may have liars on them, and each signs its count in a later tick.
+func (m *Member) TakeQuestion(now role.Moment, came wire.Message) (out []wire.Message, work params.Work) {
+	asked, err := inquiry.ReadQuestion(came.Body)
+	if err != nil {
+		return nil, 0
+	}
+	holders := m.Holders(asked.Item, came.Epoch)
+	q := question{Question: asked, came: came, at: now.Mono, atEnd: slices.Contains(m.seat.Router.Serves, came.Path), shown: len(holders)}
+	q.came.Body = nil
+	if q.atEnd {
+		out = m.show(q, holders)
+	}
+	atHome := m.seat.Rules.Assign(q.Item).Home == m.seat.Committee()
+	if atHome && m.CaughtUp(came.Epoch) && m.questions.waiting.Len() < maxWaitingQuestions {
+		m.questions.waiting.Push(q)
+		m.questions.uncalled = true
+	}
+	for _, mate := range m.seat.Router.Mates {
+		if q.atEnd && atHome && mate != came.Origin && !came.Detoured {
+			out = append(out, came.Along(came.Path, came.Origin, mate))
+		}
+	}
+	return out, params.SignatureWork + params.MessageWork + 2*params.NameWork*params.Work(len(holders))
+}
+
+// show returns the answers that carry some holders' reports. Each member begins with
+// another part, since the asker of a hot item has no time to read all that all of them send.
+func (m *Member) show(q question, holders []Holder) (out []wire.Message) {
+	const reportsInAPart = params.MaxCarriedBytes / evidence.MaxReportBytes
+	parts := slices.Collect(slices.Chunk(m.Reports(q.Item, holders[:min(len(holders), params.MaxAnswerReports)]), reportsInAPart))
+	for i := range parts {
+		out = append(out, m.reply(q, inquiry.Answer{Question: q.Question, Reports: parts[(i+q.came.Path)%len(parts)]}))
+	}
+	return out
+}
+
+// reply sends an answer back the way that its question came.
+func (m *Member) reply(q question, a inquiry.Answer) wire.Message {
+	reply := wire.Message{Kind: wire.Answer, Period: q.came.Period, Via: q.came.Via, Detoured: q.came.Detoured, Body: a.Pack()}
+	return reply.Along(q.came.Path, m.seat.Self, q.came.Origin)
+}
+
+// signCounts answers the questions that have waited for a roll, and calls the next.
+func (m *Member) signCounts(now role.Moment) {
+	qs := &m.questions
+	for room := now.Budget(params.TickReports); room > 0 && qs.waiting.Len() > 0; {
+		q := qs.waiting.Front()
+		expired := now.Mono > q.at+params.QuestionLife
+		if !expired && !m.rolledSince(now, q.at) {
+			break
+		}
+		if q := qs.waiting.Pop(); !expired && m.CaughtUp(q.came.Epoch) {
+			room -= m.signCount(q)
+		}
+	}
+	// A roll is called again for mates whose links were down.
+	if qs.waiting.Len() > 0 && (qs.uncalled || now.Mono >= qs.calledAt+params.Heartbeat/2) {
+		m.send(m.Batches.CallRoll(now.Mono)...)
+		qs.calledAt, qs.uncalled = now.Mono, false
+	}
+}
+
+// rolledSince says whether a majority has answered a roll since some time, and the member has what they had.
+func (m *Member) rolledSince(now role.Moment, since time.Duration) bool {
+	present, lacking := 1, false
+	for _, mate := range m.seat.Router.Mates {
+		if answered, fetched := m.Batches.Answered(mate, since); answered {
+			present, lacking = present+1, lacking || !fetched
+		}
+	}
+	return present >= m.seat.Rules.Layout.Majority(m.seat.Committee()) && (!lacking || now.Mono >= since+params.RollPatience)
+}
+
+// signCount sends a count, after the reports if there are more by now: the asker believes no count that it has not seen borne out.
+// It returns its work, in reports.
+func (m *Member) signCount(q question) (work int) {
+	holders := m.Holders(q.Item, q.came.Epoch)
+	if q.atEnd && len(holders) > q.shown && q.shown < params.MaxAnswerReports {
+		m.send(m.show(q, holders)...)
+		work = len(holders)
+	}
+	body := rules.TallyBody(q.Nonce, m.seat.Rules.Period(q.came.Epoch), len(holders), q.Item)
+	m.send(m.reply(q, inquiry.Answer{Question: q.Question, Count: len(holders), Signature: m.seat.Rules.Network.Sign(m.seat.Key, rules.TallyDomain, body)}))
+	return 1 + work
+}

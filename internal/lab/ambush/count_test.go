@@ -1,0 +1,142 @@
+package ambush
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// A third of a committee lies, and a third has crashed. Those that answer are a majority, and half of them are liars.
+func TestAThirdOfACommitteeCannotSetATallysCount(t *testing.T) {
+	const holders, lie = 5, 1_000_000
+	a := newArena(t, 34, time.Minute)
+	members := a.Layout.Members(0)
+	third := len(members) / 3
+	a.liars = members[:third]
+	asker := a.Layout.At(1, 0)
+	item := a.item(evidence.Stamp, 0)
+	a.deliver(item, a.Layout.Members(2)[:holders]...)
+	a.run(10 * time.Second)
+	a.kill(members[third : 2*third]...)
+
+	a.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind != wire.Answer || !a.lies(m.Origin) || from != m.Origin {
+			return true
+		}
+		answer := inquiry.Answer{Question: rulestest.Must(inquiry.ReadAnswer(m.Body)).Question, Count: lie}
+		answer.Signature = a.Network.Network.Sign(a.Key(from), rules.TallyDomain, rules.TallyBody(answer.Nonce, m.Period, lie, item))
+		m.Body = answer.Pack()
+		a.say(from, m, to)
+		return false
+	}
+	rulestest.Must(a.peers[asker].AskTally(a.now(asker), item, 1))
+	if !a.until(5*time.Second, func() bool { return len(a.peers[asker].tallies) > 0 }) {
+		t.Fatal("no tally came")
+	}
+	if tally := a.peers[asker].tallies[0]; tally.Majority && tally.Count != holders {
+		t.Errorf("with %d liars and %d down in a committee of %d, the count is %d, and there are %d holders", third, third, len(members), tally.Count, len(tally.Reports))
+	}
+}
+
+// tallySpy keeps the tallies that a peer's ticks return.
+type tallySpy struct {
+	peer.Machine
+	tallies []peer.Tally
+}
+
+func (s *tallySpy) Tick(now clock.Time) peer.Effects {
+	fx := s.Machine.Tick(now)
+	s.tallies = append(s.tallies, fx.Tallies...)
+	return fx
+}
+
+// A committee of 12 has 4 liars, and so an honest majority. Some honest members are down for a moment.
+// The tally may have no count. If it has one, that must be the true one.
+func TestALyingThirdCannotChooseATallysCount(t *testing.T) {
+	for name, tc := range map[string]struct{ down, lie int }{
+		"a third is down, and the liars say 1000": {4, 1000},
+		"five are down, and the liars say 0":      {5, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			members, asker := n.Layout.Members(0), n.Layout.At(2, 0)
+			third := len(members) / 3
+			liars, down := members[:third], members[third:third+tc.down]
+			item, holders := n.item(evidence.Stamp, 0), n.Layout.Members(1)[:3]
+			n.deliver(item, holders...)
+			n.await("the reports to be saved", 20*time.Second, func() bool {
+				return !slices.ContainsFunc(holders, func(id roster.ID) bool { return n.status(id).Counters["reports_saved"] == 0 })
+			})
+			n.run(5 * time.Second)
+
+			for _, id := range down {
+				n.link(id, false)
+			}
+			n.tap = func(from, to roster.ID, m wire.Message) bool {
+				ownAnswer := m.Kind == wire.Answer && slices.Contains(liars, m.Origin)
+				return !slices.Contains(down, from) && !slices.Contains(down, to) && !ownAnswer
+			}
+			n.run(time.Second)
+			spy := &tallySpy{Machine: n.nodes[asker].Machine}
+			n.nodes[asker].Machine = spy
+			nonce := rulestest.Must(spy.AskTally(n.now(asker), item, epoch))
+			for _, liar := range liars {
+				place, _ := n.Layout.Place(liar)
+				a := inquiry.Answer{Question: inquiry.Question{Nonce: nonce, Item: item}, Count: tc.lie}
+				a.Signature = n.Network.Network.Sign(n.Key(liar), rules.TallyDomain, rules.TallyBody(nonce, n.Period(epoch), tc.lie, item))
+				n.say(liar, n.message(wire.Answer, a.Pack()).Along(place.Seat, liar, asker), asker)
+			}
+			n.await("the tally", 5*time.Second, func() bool { return len(spy.tallies) > 0 })
+			if got := spy.tallies[0]; got.Majority && !n.stale(asker) && got.Count != len(holders) {
+				t.Errorf("%d of %d members lie and %d are down. The asker is not stale, has %d true reports, and gives the count %d, from %d tallies",
+					len(liars), len(members), len(down), len(got.Reports), got.Count, len(got.Tallies))
+			}
+		})
+	}
+}
+
+// Six members of sixteen lie, which is far from a majority. Five honest ones are down, which is under a third.
+func TestALyingMinorityCannotSetTheCount(t *testing.T) {
+	for _, lie := range []int{0, 64} {
+		t.Run(fmt.Sprint(lie), func(t *testing.T) {
+			w := newTown(t, 64, 20*time.Second)
+			item, home := w.item(0), w.Layout.Members(0)
+			liars, down, outside := home[:6], home[6:11], w.others(4, home)
+			w.save(item, outside[:3]...)
+			w.run(5 * time.Second)
+			w.miscount(liars, lie)
+			w.kill(down...)
+			if got := w.tally(outside[3], item, 1); got.Majority && got.Count != 3 && !w.stale(outside[3]) {
+				t.Errorf("three reports are saved, and the count is %d. Honest members signed %v, and the holders are %v",
+					got.Count, townCounts(got, liars), townHolders(got))
+			}
+		})
+	}
+}
+
+// Ten members of sixteen lie, and so hold the committee. They can keep a count from being given, as they could by silence, but they cannot choose it.
+func TestACommitteeOfLiarsCannotSetTheCount(t *testing.T) {
+	for lie, given := range map[int]bool{0: true, 2: true, 64: false} {
+		t.Run(fmt.Sprint(lie), func(t *testing.T) {
+			w := newTown(t, 64, 20*time.Second)
+			item, home := w.item(0), w.Layout.Members(0)
+			outside := w.others(4, home)
+			w.save(item, outside[:3]...)
+			w.run(5 * time.Second)
+			w.miscount(home[:10], lie)
+			if got := w.tally(outside[3], item, 1); got.Majority != given || got.Majority && got.Count != 3 || len(got.Reports) != 3 {
+				t.Errorf("three reports are saved. The count is %d (by a majority: %v), and the holders are %v", got.Count, got.Majority, townHolders(got))
+			}
+		})
+	}
+}

@@ -1,0 +1,125 @@
+package ambush
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Three members lie. Each answers with a count of 0, and then with one forged report 8,192 times over. That is 630 kB, which
+// takes a link three ticks. The honest members are 200 ms farther from the asker. Nobody is down.
+func TestLongAnswersHideNoHolder(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	liars, outside := home[:3], w.others(2, home)
+	holder, asker := outside[0], outside[1]
+	w.save(item, holder)
+	w.run(5 * time.Second)
+
+	due := map[time.Duration][]func(){}
+	after := func(delay time.Duration, from roster.ID, m wire.Message) {
+		due[w.elapsed+delay] = append(due[w.elapsed+delay], func() { w.say(from, asker, m) })
+	}
+	w.acts = func() {
+		for _, do := range due[w.elapsed] {
+			do()
+		}
+	}
+	w.tap = func(from, to roster.ID, m wire.Message) bool {
+		switch {
+		case m.Kind == wire.Answer && to == asker:
+			after(200*time.Millisecond, from, m)
+			return false
+		case m.Kind != wire.Question || !slices.Contains(liars, to):
+			return true
+		case from == asker:
+			forged := []evidence.Report{rulestest.Forged(w.ReportAt(item, to, w.wall()))}
+			long := w.signedCount(to, m, 0)
+			w.say(to, asker, long)
+			long.Body = inquiry.Answer{Question: rulestest.Must(inquiry.ReadQuestion(m.Body)), Reports: slices.Repeat(forged, params.MaxAnswerReports)}.Pack()
+			after(150*time.Millisecond, to, long)
+		}
+		return false
+	}
+	if got := w.tally(asker, item, 1); !slices.Contains(townHolders(got), holder) {
+		t.Errorf("promise 3: a report is saved, and the holders are %v. %d members' counts were taken, of which %d honest; stale: %v",
+			townHolders(got), len(got.Tallies), len(townCounts(got, liars)), w.stale(asker))
+	}
+}
+
+// Liars are a bare majority of the home, and are on the asker's path to each of its honest members, who all have the report.
+// The asker has dozens of other neighbours through which it could reach them.
+// security.md says of a committee that liars hold: "Its holders, and the list, stay true."
+func TestLiarsOnTheAskersPathsHideNoSavedReport(t *testing.T) {
+	for name, onPaths := range map[string]bool{"control": false, "liars on the paths": true} {
+		t.Run(name, func(t *testing.T) {
+			const home, own = 2, 3
+			w := newTown(t, 130, 20*time.Second)
+			item, asker := w.item(home), w.Layout.At(own, 0)
+			seats := w.strangers(asker, home)
+			seats = seats[:min(len(seats), w.Layout.Size(home)-w.Layout.Majority(home))]
+			honest, crew := w.seated(home, seats)
+			liars := slices.Clone(crew)
+			if carriers, _ := w.seated(own, seats); onPaths {
+				liars = append(liars, carriers...)
+			}
+			w.wantAThirdAtMost(liars)
+			holder := w.others(1, w.Layout.Members(home), w.Layout.Members(own))[0]
+			w.save(item, holder)
+			w.run(6 * time.Second)
+
+			// Liars in the home sign 0, and send no reports. No liar carries a question to an honest peer, or an honest peer's answer.
+			w.tap = func(from, to roster.ID, m wire.Message) bool {
+				switch {
+				case !slices.Contains(liars, to):
+					return true
+				case m.Kind == wire.Answer:
+					return slices.Contains(liars, m.Origin)
+				case m.Kind != wire.Question:
+					return true
+				case m.To == to && slices.Contains(crew, to):
+					w.say(to, from, w.signedCount(to, m, 0))
+					return false
+				}
+				return slices.Contains(crew, m.To)
+			}
+			got := w.tally(asker, item, 1)
+			if len(got.Tallies) < len(crew) {
+				t.Fatalf("setting up: %d members signed, and the liars alone are %d", len(got.Tallies), len(crew))
+			}
+			if holders := townHolders(got); !w.stale(asker) && !slices.Contains(holders, holder) {
+				t.Errorf("peer %d's report had been saved for 6 s, and %d of the home's %d members are honest and up. Peer %d, not stale, gave the holders %v, from %d tallies",
+					holder, len(honest), len(got.Committee), asker, holders, len(got.Tallies))
+			}
+		})
+	}
+}
+
+// A liar sends forged answers in each home member's name, through each of its mates, to an asker that has lost its own paths.
+func TestForgedAnswersCloseNoDetour(t *testing.T) {
+	const home, own = 2, 3
+	w := newTown(t, 130, 20*time.Second)
+	item, asker := w.item(home), w.Layout.At(own, 0)
+	holder := w.others(1, w.Layout.Members(home), w.Layout.Members(own))[0]
+	w.save(item, holder)
+	w.run(6 * time.Second)
+	w.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Question || m.Detoured }
+
+	nonce := rulestest.Must(w.peers[asker].AskTally(w.now(asker), item, 1))
+	forged := inquiry.Answer{Question: inquiry.Question{Nonce: nonce, Item: item}, Reports: []evidence.Report{rulestest.Forged(w.ReportAt(item, asker, w.wall()))}}
+	for _, via := range w.Layout.Neighbours(asker) {
+		for _, member := range w.Layout.Members(home) {
+			w.say(via, asker, wire.Message{Kind: wire.Answer, Period: w.Period(1), Body: forged.Pack()}.Along(1, member, asker).Through(via))
+		}
+	}
+	if got := w.answer(asker); !slices.Contains(townHolders(got), holder) {
+		t.Errorf("the holders are %v, from %d tallies", townHolders(got), len(got.Tallies))
+	}
+}

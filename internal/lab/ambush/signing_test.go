@@ -1,0 +1,215 @@
+package ambush
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// wantNoLowCount fails if a tally's count, or that of one of some members, leaves out the one report that was saved before it was asked for.
+func (w *town) wantNoLowCount(asker roster.ID, liars []roster.ID, members ...roster.ID) {
+	w.Helper()
+	got := w.answer(asker)
+	signedLow := slices.ContainsFunc(got.Tallies, func(s inquiry.SignedTally) bool { return s.Count == 0 && slices.Contains(members, s.Member) })
+	if !w.stale(asker) && (signedLow || got.Majority && got.Count == 0) {
+		w.Errorf("one report is saved. Honest members signed %v; the count is %d (by a majority: %v); the holders are %v; the asker is not stale",
+			townCounts(got, liars), got.Count, got.Majority, townHolders(got))
+	}
+}
+
+// saveQuickly saves a report within a short hardship.
+func (w *town) saveQuickly(item evidence.Item, holder roster.ID) {
+	w.Helper()
+	w.deliver(item, holder)
+	w.await("the receipt", 2*time.Second, func() bool { return w.saved(item, holder) })
+}
+
+// Five members of sixteen are paused for under 2 s, and five lie. A report is saved meanwhile, and then asked for.
+func TestAMemberThatWakesSignsNoLowCount(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	paused, liars, outside := home[:5], home[5:10], w.others(2, home)
+	w.miscount(liars, 0)
+	w.pause(true, paused...)
+	w.saveQuickly(item, outside[0])
+	w.ask(outside[1], item, 1)
+	w.run(100 * time.Millisecond)
+	w.pause(false, paused...)
+	w.wantNoLowCount(outside[1], liars, paused...)
+}
+
+// Five members have just been cut off from all honest peers but the asker. Five members lie.
+// Those that are cut off cannot know better, so only the count is judged.
+func TestMembersThatAreCutOffMakeNoLowCount(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	cut, liars, outside := home[:5], home[5:10], w.others(2, home)
+	both := append(slices.Clone(liars), outside[1])
+	w.miscount(liars, 0)
+	w.withhold(liars)
+	w.silence(func(a, b roster.ID) bool {
+		return slices.Contains(cut, a) != slices.Contains(cut, b) && !slices.Contains(both, a) && !slices.Contains(both, b)
+	})
+	w.saveQuickly(item, outside[0])
+	w.ask(outside[1], item, 1)
+	w.wantNoLowCount(outside[1], liars)
+}
+
+// Eight members of sixteen lie, which is no majority. One honest member restarts with an empty disk, and the liars link to it first.
+func TestAWipedMemberWaitsForAnHonestMate(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	wiped, liars, outside := home[0], home[8:], w.others(2, home)
+	w.save(item, outside[0])
+	w.run(6 * time.Second)
+	w.miscount(liars, 0)
+	w.withhold(liars)
+	w.parted = func(a, b roster.ID) bool { return a == wiped && slices.Contains(home[1:8], b) }
+	w.wipe(wiped)
+	w.run(time.Second)
+	w.ask(outside[1], item, 1)
+	w.wantNoLowCount(outside[1], liars, wiped)
+}
+
+// A wipe is no excuse for a count below a member's receipts, since it can say nothing.
+// Nobody lies here, and the holders stay up, with their reports and receipts.
+func TestAWipedCommitteeSignsNoLowCount(t *testing.T) {
+	n := start(t)
+	item, holders, asker := n.item(evidence.Stamp, 0), n.Layout.Members(1)[:3], n.Layout.At(2, 0)
+	n.deliver(item, holders...)
+	n.await("the reports to be saved", 20*time.Second, func() bool {
+		return !slices.ContainsFunc(holders, func(id roster.ID) bool { return n.status(id).Counters["reports_saved"] == 0 })
+	})
+	n.run(10 * time.Second)
+	for _, id := range n.Layout.Members(0) {
+		n.boot(id)
+	}
+	low := map[roster.ID]int{}
+	n.tap = func(_, _ roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Answer {
+			if a := rulestest.Must(inquiry.ReadAnswer(m.Body)); len(a.Signature) > 0 && a.Count < len(holders) {
+				low[m.Origin] = a.Count
+			}
+		}
+		return true
+	}
+	n.run(8 * time.Second)
+	rulestest.Must(n.nodes[asker].AskTally(n.now(asker), item, epoch))
+	if n.run(3 * time.Second); len(low) > 0 {
+		t.Errorf("%d of %d members signed counts below the %d saved reports: %v", len(low), n.Layout.Size(0), len(holders), low)
+	}
+}
+
+// Nobody lies. Five members have just lost their mates, and the rest save a report. The five still hear the asker.
+func TestAMemberThatHasJustLostItsMatesSignsNoLowCount(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	cut, outside := home[:5], w.others(2, home)
+	w.silence(func(a, b roster.ID) bool {
+		return slices.Contains(cut, a) != slices.Contains(cut, b) && a != outside[1] && b != outside[1]
+	})
+	w.saveQuickly(item, outside[0])
+	w.ask(outside[1], item, 1)
+	w.wantNoLowCount(outside[1], nil, cut...)
+	if got := w.answer(outside[1]); !got.Majority {
+		t.Errorf("only %d of the other eleven signed", len(got.Tallies))
+	}
+}
+
+// behindLiars has a member lose its disk, and then reach only the lying members of its committee for 8 s. They say that they have nothing.
+func behindLiars(t *testing.T, lying int) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	wiped, liars, outside := home[0], home[len(home)-lying:], w.others(2, home)
+	w.save(item, outside[0])
+	w.run(6 * time.Second)
+	w.kill(outside[0])
+	w.miscount(liars, 0)
+	w.withhold(liars)
+	w.parted = func(a, b roster.ID) bool { return a == wiped && slices.Contains(home[1:len(home)-lying], b) }
+	w.wipe(wiped)
+	w.run(8 * time.Second)
+	w.ask(outside[1], item, 1)
+	w.wantNoLowCount(outside[1], liars, wiped)
+
+	w.parted = func(roster.ID, roster.ID) bool { return false }
+	w.relink()
+	w.run(5 * time.Second)
+	if got := w.tally(outside[1], item, 1); len(townCounts(got, liars)) != len(home)-lying {
+		t.Errorf("after the heal the honest members signed %v", townCounts(got, liars))
+	}
+}
+
+func TestAWipedMemberNeverTakesHalfOfItsCommitteesWord(t *testing.T) { behindLiars(t, 8) }
+
+// It sees just what it would if the nine were honest, and the rest were down.
+func TestAWipedMemberSignsNoLowCountWhereLiarsHoldItsCommittee(t *testing.T) {
+	if knownbug.Open(t, "P5", `Honest members signed \[0 1 .*the count is 1`) {
+		return
+	}
+	behindLiars(t, 9)
+}
+
+// The holder is gone, so the report is lost. The members restart again, now with logs, and must still say nothing
+// of the epochs that it counts in. They sign again for those that they have seen whole.
+func TestAWipedCommitteeStaysSilentAcrossARestart(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	outside := w.others(2, home)
+	w.save(item, outside[0])
+	w.kill(outside[0])
+	w.run(4 * time.Second)
+	w.wipe(home...)
+	w.run(4 * time.Second)
+	w.restart(home...)
+	w.run(8 * time.Second)
+	w.ask(outside[1], item, 1)
+	w.wantNoLowCount(outside[1], nil, home...)
+	w.run(62*time.Second - w.elapsed)
+	if got := w.tally(outside[1], item, 4); len(got.Tallies) != len(home) {
+		t.Errorf("in epoch 4, %d members signed", len(got.Tallies))
+	}
+}
+
+// A member whose disk has failed stores no more reports.
+func TestAMemberWithAFailedDiskNeitherSignsNorVouches(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	failed, outside := home[0], w.others(2, home)
+	w.peers[failed].Synced(errors.New("no space left on device"))
+	w.save(item, outside[0])
+	w.tap = func(from, _ roster.ID, m wire.Message) bool {
+		if from == failed && m.Kind == wire.Inventory && gossip.TopicOf(m) == gossip.Batches && m.Body[1] == 1 {
+			t.Error("it tells a mate that it has caught up")
+		}
+		return true
+	}
+	w.restart(home[1])
+	w.run(time.Second)
+	w.ask(outside[1], item, 1)
+	w.wantNoLowCount(outside[1], nil, failed)
+}
+
+// No peer lies. Every member of the home loses its disk. The holder is up, and has both its reports and their receipts.
+func TestASavedReportOutlivesAWipedHome(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	holders := w.others(5, home)
+	w.save(item, holders[0])
+	w.save(w.item(0), holders[0])
+	w.run(6 * time.Second)
+	w.wipe(home...)
+	w.run(3 * time.Second)
+	w.save(item, holders[1:4]...)
+	w.wantListed(item, holders[4], 4)
+	w.wantHolder(holders[4], item, 1, holders[0])
+}
