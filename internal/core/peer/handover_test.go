@@ -5,15 +5,11 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // Peers 0 and 1 report an item in epoch 1, are told that it is saved, and are then cut off. Peers 2 and 3 report it
 // in epoch 2, in which the saved reports still count. A listing takes four. It is run with no new roster, and with one that brings only a new seed.
-func TestBugR15ASavedReportCountsAcrossARosterChange(t *testing.T) {
-	if knownbug.Open(t, "R15", `four reports are saved for epoch`) {
-		return
-	}
+func TestASavedReportCountsAcrossARosterChange(t *testing.T) {
 	for _, reseed := range []bool{false, true} {
 		t.Run(fmt.Sprint("reseed=", reseed), func(t *testing.T) {
 			c, item := newCluster(seven), itemOf(1)

@@ -1,0 +1,91 @@
+package member
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// handover is how far a member has got in giving its batches to a later roster version's committees.
+// A holder sends its own reports there, but one that was told "saved" may be gone.
+//
+// Nothing acknowledges a handover, and liars could forge whatever did. So the member goes round the circle of
+// its batches' names until their epochs close, each seat from another place. A report thus leaves some member
+// params.Handovers times in an epoch, on a new path each time.
+type handover struct {
+	// sweptTo is when the part of the circle that is due was last worked out.
+	sweptTo time.Duration
+	due     flow.FIFO[gossip.Offer]
+	passing flow.Bucket
+}
+
+// HandOver returns the Copies that are due to the committees of a later version, under which the peer has a seat.
+func (m *Member) HandOver(now role.Moment, to role.Seat) (out []wire.Message) {
+	if m.handover == nil {
+		// Four times what the planned mail needs at a committee that is a fallback for as much as it is the home of.
+		rate := 4 * 2 * params.Handovers * float64(m.seat.Sizes().PlannedMail) * m.seat.Rules.Rate()
+		m.handover = &handover{sweptTo: now.Mono, passing: flow.NewBucket(rate, rules.MaxBatchReports)}
+	}
+	h := m.handover
+	if h.due.Len() == 0 && now.Connected && now.Mono >= h.sweptTo+params.Heartbeat/4 {
+		m.sweep(now, rules.Before(to.Rules.Roster.FromEpoch, rules.Hold-1))
+	}
+	for h.due.Len() > 0 && h.passing.Tokens(now.Mono) > 0 {
+		next := h.due.Pop()
+		if batch, intact := m.Batches.Read(next.Period, next.ID); intact && now.Open(next.Epoch) {
+			reports, _ := evidence.Unpack(batch.Body) // These are the bytes that keep was given.
+			h.passing.Spend(now.Mono, float64(len(reports)))
+			out = append(out, m.copiesFor(to, next.Epoch, reports)...)
+		}
+	}
+	return out
+}
+
+// sweep queues the batches, of the open epochs from one on, whose names the member has passed since it last did.
+func (m *Member) sweep(now role.Moment, firstEpoch uint64) {
+	h, seats := m.handover, float64(len(m.seat.Router.Mates)+1)
+	lap := seats * float64(m.seat.EpochLength()) / params.Handovers
+	// The wall clock keeps the seats apart, whenever each has started.
+	here := float64(now.Wall.Sub(m.seat.Rules.Genesis.Start))/lap + float64(m.seat.Router.Place.Seat)/seats
+	passed := float64(now.Mono-h.sweptTo) / lap
+	h.sweptTo = now.Mono
+	for _, period := range m.Batches.Periods() {
+		if period.Epoch < firstEpoch || !now.Open(period.Epoch) {
+			continue
+		}
+		for _, id := range m.Batches.IDs(period) {
+			behind := here - float64(binary.BigEndian.Uint32(id[:]))/(1<<32)
+			if behind-math.Floor(behind) < passed {
+				h.due.Push(gossip.Offer{Period: period, ID: id})
+			}
+		}
+	}
+}
+
+// copiesFor addresses those reports that are true under the later version too. Every other
+// seat sends them to the first fallback, so that they meet the rest if the new home is down.
+func (m *Member) copiesFor(to role.Seat, epoch uint64, reports []evidence.Report) (out []wire.Message) {
+	path, places := to.Router.Place.Seat, map[int]int{}
+	for _, r := range reports {
+		if !to.Rules.Inherits(m.seat.Rules, r) {
+			continue
+		}
+		assigned := to.Rules.Assign(r.Item)
+		committee := assigned.Committee(m.seat.Router.Place.Seat % min(2, assigned.Choices()))
+		if _, begun := places[committee]; !begun {
+			copies := wire.Message{Kind: wire.Copies, Period: to.Rules.Period(epoch), Lazy: true}
+			places[committee], out = len(out), append(out, copies.Along(path, to.Self, to.Rules.Layout.At(committee, path)))
+		}
+		body := &out[places[committee]].Body
+		*body = r.Pack(*body)
+	}
+	return out
+}

@@ -1,0 +1,142 @@
+package ambush
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+// No peer lies. A report is saved in the last epoch of a roster version, and its holder goes down.
+// It counts in the next epoch too, as it does where the roster stays the same.
+func TestASavedReportOutlivesARosterChange(t *testing.T) {
+	for name, changes := range map[string]bool{"control": false, "new roster": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 34, 20*time.Second)
+			item, holders, asker, newcomer := w.item(0), []roster.ID{0, 1, 2, 3}, roster.ID(4), roster.ID(5)
+			if changes {
+				key := sig.FromSeed([32]byte{1})
+				next := w.Next(3, func(d *roster.Draft) { d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400") })
+				for _, p := range w.peers {
+					if err := p.AddRoster(next.Roster); err != nil {
+						t.Fatal(err)
+					}
+				}
+				newcomer = w.add(key, w.Roster, next.Roster)
+			}
+			w.run(30*time.Second - w.elapsed)
+			w.save(item, holders[0])
+			w.kill(holders[0])
+			w.run(45*time.Second - w.elapsed)
+			w.save(item, holders[1:]...)
+			w.run(5 * time.Second)
+			if got := w.tally(asker, item, 3); got.Majority && got.Count != 4 {
+				t.Errorf("promise 3: four reports are saved, the holders are %v, and the count is %d", townHolders(got), got.Count)
+			}
+			if _, err := w.peers[newcomer].AskTally(w.now(newcomer), item, 3); err == nil { // It may decline.
+				w.run(peer.TallyTimeout + step)
+				w.wantHolder(newcomer, item, 3, holders[0])
+			}
+			if !w.within(2*w.Genesis.Epoch, func() bool { _, listed := w.peers[asker].List().Lookup(item); return listed }) {
+				t.Error("an item with four saved reports is not listed")
+			}
+		})
+	}
+}
+
+// change gives every peer a roster version.
+func (w *town) change(next *rulestest.Network) {
+	for _, p := range w.peers {
+		if err := p.AddRoster(next.Roster); err != nil {
+			w.Fatal(err)
+		}
+	}
+}
+
+// The item's holders are one that has gone, and three that are not on the old roster. Its new home is down for half of their first epoch.
+func TestANewcomersReportsMeetThoseSavedBefore(t *testing.T) {
+	w := newTown(t, 34, 20*time.Second)
+	keys := []*sig.PrivateKey{sig.FromSeed([32]byte{1}), sig.FromSeed([32]byte{2}), sig.FromSeed([32]byte{3})}
+	next := w.Next(3, func(d *roster.Draft) {
+		for i, key := range keys {
+			d.Join(key.Public(), w.Version.Network.VoteKey(key), fmt.Sprintf("newcomer%d.invalid:7400", i))
+		}
+	})
+	w.change(next)
+	var newcomers []roster.ID
+	for _, key := range keys {
+		newcomers = append(newcomers, w.add(key, w.Roster, next.Roster))
+	}
+	item := w.item(0)
+	home := next.Layout.Members(next.Assign(item).Home)
+	down, outside := slices.DeleteFunc(home, func(id roster.ID) bool { return slices.Contains(newcomers, id) }), w.others(2, home)
+	w.run(30*time.Second - w.elapsed)
+	w.save(item, outside[0])
+	w.kill(outside[0])
+	w.run(39*time.Second - w.elapsed)
+	w.kill(down...)
+	w.run(11 * time.Second)
+	w.restart(down...)
+	w.deliver(item, newcomers...)
+	w.wantListed(item, outside[1], 4)
+}
+
+// A holder that has gone has also changed its key, and another has left. Their reports are false under the new version, and whoever sent them on would be banned.
+func TestOnlyWhatIsStillTrueIsHandedOver(t *testing.T) {
+	const rekeyed, left = 0, 1
+	w := newTown(t, 34, 20*time.Second)
+	key := sig.FromSeed([32]byte{1})
+	w.change(w.Next(3, func(d *roster.Draft) {
+		if err := errors.Join(d.Rekey(rekeyed, key.Public(), w.Version.Network.VoteKey(key)), d.Leave(left)); err != nil {
+			t.Fatal(err)
+		}
+	}))
+	w.run(30*time.Second - w.elapsed)
+	w.save(w.item(0), rekeyed, left)
+	w.kill(rekeyed, left)
+	w.run(30 * time.Second)
+	for _, id := range w.others(32, []roster.ID{rekeyed, left}) {
+		if bans := w.status(id).Counters["bans"]; bans > 0 {
+			t.Errorf("peer %d has given %d bans", id, bans)
+		}
+	}
+}
+
+// Nobody lies. The only peer that has a new version is cut off for six epochs, and files its report under that. The four other holders are saved under the old.
+func TestAReportCountsThoughOnlyItsHolderHadTheNewRoster(t *testing.T) {
+	for name, gone := range map[string]bool{"the holders stay": false, "the others go": true} {
+		t.Run(name, func(t *testing.T) {
+			const bearer, asker, late = 0, 5, 7
+			w := newTown(t, 24, 20*time.Second)
+			item, others := w.item(0), []roster.ID{1, 2, 3, 4}
+			w.parted = func(a, _ roster.ID) bool { return a == bearer }
+			w.relink()
+			if err := w.peers[bearer].AddRoster(w.Next(3).Roster); err != nil {
+				t.Fatal(err)
+			}
+			w.run(w.Genesis.StartOf(late).Sub(w.wall()) + 12*time.Second)
+			w.deliver(item, bearer)
+			if w.save(item, others...); gone {
+				w.kill(others...)
+			}
+			w.run(w.Genesis.StartOf(late + 1).Sub(w.wall()))
+			w.parted = func(roster.ID, roster.ID) bool { return false }
+			w.relink()
+			w.run(10 * time.Second)
+			for _, epoch := range []uint64{late, late + 1} {
+				if got := w.tally(asker, item, epoch); !got.Majority || got.Count != 5 {
+					t.Errorf("in epoch %d the holders are %v, and the count is %d (by a majority: %v)", epoch, townHolders(got), got.Count, got.Majority)
+				}
+			}
+			if !w.within(2*w.Genesis.Epoch, func() bool { e, _ := w.peers[asker].List().Lookup(item); return e.Count == 5 }) {
+				t.Error("the item is not listed with its five holders")
+			}
+		})
+	}
+}
