@@ -89,12 +89,27 @@ func TestSaved(t *testing.T) {
 		{"the honest signer was wiped", Untested, func(s *story) { s.unanswered(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
 		{"and then signs a count of 0", Broken, func(s *story) { s.audit(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
 		{"all but one honest member were wiped", Broken, zeroAfterWipe(1, 2, 3)},
-		{"all were", Untested, zeroAfterWipe(1, 2, 3, 4)},
+		{"all were, and liars hold the committee", Untested, zeroAfterWipe(1, 2, 3, 4)},
+		{"all were, and liars do not", Broken, func(s *story) {
+			rep := s.saved(1, 2, 3, 4, 80)
+			rep.Body.Committee = []int{1, 2, 3, 4, 5, 80, 81, 82, 83}
+			s.Report(rep)
+			s.fault(6, history.Wipe, 1, 2, 3, 4, 5)
+			s.Tally(s.tally(9, 0, committee))
+		}},
 		{"all were, the signer too soon after the others", Untested, zeroAfterTurns(15)},
 		{"and an epoch after them", Broken, zeroAfterTurns(18)},
 		{"a count of 0, asked for before the receipt was seen", Untested, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(5, 0, committee)) }},
 		{"and after", Broken, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(5.001, 0, committee)) }},
-		{"from liars, and members that gave none", Untested, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(6, 0, committee[1:])) }},
+		{"from liars, and members that gave none", Broken, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(6, 0, committee[1:])) }},
+		{"while its honest signer is down", Untested, func(s *story) {
+			s.Report(s.saved(majority...))
+			s.fault(5.5, history.Kill, 1)
+			s.Tally(s.tally(6, 0, committee[1:]))
+		}},
+		{"from too few, so that it is stale", Untested, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(6, 0, committee[5:])) }},
+		{"liars gave every receipt, and the sender has had an epoch", Broken, func(s *story) { s.Report(s.saved(committee[4:]...)); s.Tally(s.tally(15, 0, committee)) }},
+		{"or less", Untested, func(s *story) { s.Report(s.saved(committee[4:]...)); s.Tally(s.tally(14.999, 0, committee)) }},
 		{"lost in the last epoch that keeps it", Broken, func(s *story) { s.unanswered(s.saved(majority...), third, 37.999) }},
 		{"after that", Untested, func(s *story) { s.unanswered(s.saved(majority...), third, 38) }},
 		{"a signer denies it, and then time runs out", Broken, sought(committee, 37, 40)},
@@ -126,7 +141,13 @@ func TestOnce(t *testing.T) {
 		{"a holder twice", Broken, tally(3, committee, 0, 5, 5)},
 		{"a holder that never got it", Broken, tally(3, committee, 0, 5, 91)},
 		{"an honest member counts one more", Broken, tally(4, []int{1, 80, 81}, 0)},
-		{"liars do", Kept, tally(4, []int{80, 81}, 0)},
+		{"liars do", Kept, func(s *story) { s.deliver(1, 0); t := s.tally(8, 4, []int{80, 81}, 0); t.Body.Count = 0; s.Tally(t) }},
+		{"and are believed, since they hold the committee", Broken, tally(4, committee[4:], 0)},
+		{"a count below the holders", Broken, tally(2, committee, 0, 5, 90)},
+		{"a count above them", Broken, tally(3, committee, 0, 5)},
+		{"a bare majority", Kept, tally(3, committee[:5], 0, 5, 90)},
+		{"one fewer, and not stale", Broken, func(s *story) { s.deliver(1, 0); t := s.tally(8, 1, committee[:4], 0); t.Stale = false; s.Tally(t) }},
+		{"counts that the holders do not bear out", Broken, func(s *story) { s.deliver(1, 0, 5); t := s.tally(8, 2, committee, 0); t.Body.Count = 1; s.Tally(t) }},
 		{"an honest member counts a framer's report", Broken, func(s *story) { tally(4, committee, 0)(s); s.attack(2, "frame", 91) }},
 		{"a forged tally", Broken, func(s *story) { t := s.tally(8, 0, committee); t.Body.Tallies[0].Member = 9; s.Tally(t) }},
 		{"a tally signed for another question", Broken, func(s *story) { t := s.tally(8, 0, committee); t.Body.Nonce = "01"; s.Tally(t) }},

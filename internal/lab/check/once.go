@@ -10,7 +10,7 @@ import (
 // checkTallies checks that no tally counts a report twice, or one never made.
 func (r *run) checkTallies(res *Result) {
 	tallies := slices.DeleteFunc(r.allTallies(), func(t history.Tally) bool {
-		empty := t.Body.Count == 0 && len(t.Body.Holders) == 0 && len(t.Body.Tallies) == 0
+		empty := t.Stale && t.Body.Count == 0 && len(t.Body.Holders) == 0 && len(t.Body.Tallies) == 0
 		return !r.answered(t.Answer) || empty
 	})
 	for i, err := range each(len(tallies), func(i int) error { return r.verifyTally(tallies[i]) }) {
@@ -50,25 +50,31 @@ func (r *run) verifyTally(t history.Tally) error {
 	return r.verifyCounts(t, possible)
 }
 
-// verifyCounts holds honest members to the number of possible reporters, and
-// the median too unless liars gave half of the tallies.
+// verifyCounts holds honest members and the count to the number of possible reporters, whoever holds the committee.
+// A tally that is not stale must have a majority's signatures, and the count that its holders make.
 func (r *run) verifyCounts(t history.Tally, reporters []int) error {
-	var members []int
-	honest := 0
-	for _, st := range t.Body.Tallies {
-		message := tallyMessage(r.Header.Network, t.Body, st.Count, r.Items[t.Item])
+	b, members, answered := t.Body, []int{}, 0
+	for _, st := range b.Tallies {
+		message := tallyMessage(r.Header.Network, b, st.Count, r.Items[t.Item])
 		switch {
 		case slices.Contains(members, st.Member) || !r.signed(st.Member, message, st.Signature):
 			return fmt.Errorf("member %d's tally is repeated or badly signed", st.Member)
 		case !r.liar[st.Member] && st.Count > len(reporters):
 			return fmt.Errorf("honest member %d counts %d, but only %s can have reported it", st.Member, st.Count, some(reporters))
-		case !r.liar[st.Member]:
-			honest++
+		case slices.Contains(b.Committee, st.Member) && (st.Count <= b.Count || len(b.Holders) >= mostHolders):
+			answered++
 		}
 		members = append(members, st.Member)
 	}
-	if captured := len(members) > 0 && 2*honest <= len(members); !captured && t.Body.Count > len(reporters) {
-		return fmt.Errorf("the count is %d, but only %s can have reported it", t.Body.Count, some(reporters))
+	switch {
+	case b.Count > len(reporters):
+		return fmt.Errorf("the count is %d, but only %s can have reported it", b.Count, some(reporters))
+	case t.Stale:
+		return nil
+	case b.Count < len(b.Holders) || b.Count > len(b.Holders) && len(b.Holders) < mostHolders:
+		return fmt.Errorf("the count is %d, and the holders are %s", b.Count, some(b.Holders))
+	case 2*answered <= len(b.Committee):
+		return fmt.Errorf("it is not stale, though only %d of its committee %v signed a count of at most %d", answered, b.Committee, b.Count)
 	}
 	return nil
 }

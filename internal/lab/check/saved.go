@@ -98,7 +98,7 @@ func (r *run) checkAudits(res *Result) {
 		case !r.shows(t, a):
 			violation = fmt.Sprintf("%s was saved for epoch %d at %s; after %v of its committee %v crashed, %s gave code %d and holders %s without the sender, though %v had it and were reachable",
 				r.name(rep.Item), audited(a), asked(rep.Answer), crashed, rep.Body.Committee,
-				asked(t.Answer), t.Code, some(t.Body.Holders), r.owing(a, t.Answer))
+				asked(t.Answer), t.Code, some(t.Body.Holders), r.owing(a, t))
 		case rep.Body.Attempt == 0 && !slices.Equal(sorted(rep.Body.Committee), sorted(t.Body.Committee)):
 			violation = fmt.Sprintf("%s has committee %v in epoch %d by %s, and %v by %s",
 				r.name(rep.Item), rep.Body.Committee, rep.Body.ReportEpoch, asked(rep.Answer), t.Body.Committee, asked(t.Answer))
@@ -126,7 +126,7 @@ func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
 		if r.shows(t, a) {
 			return t, true
 		}
-		owing := r.owing(a, t.Answer)
+		owing := r.owing(a, t)
 		if len(owing) == 0 {
 			continue
 		}
@@ -140,27 +140,42 @@ func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
 	return last, ok
 }
 
-// owing returns the honest peers that owe a tally this report: the sender
-// and the members that signed for it, unless they lost their disks or are out
-// of reach. Nobody owes it once a sound clock may say that its epoch is dropped.
-func (r *run) owing(a history.Audit, tally history.Answer) []int {
-	rep := a.Report
-	inReach := func(p int) bool { return r.caughtUp(p, tally.Sent, tally.Received) }
-	if r.liar[tally.Peer] || !inReach(tally.Peer) || tally.Received+clockBound >= r.endOf(audited(a)+keptEpochs) {
+// owing returns the honest peers that owe an audit's tally its report: the keepers, and the sender while it holds the report.
+func (r *run) owing(a history.Audit, t history.Tally) []int {
+	if !r.mayAsk(t.Answer, audited(a)) {
 		return nil
 	}
-	var peers []int
-	if tally.Received < r.endOf(audited(a)) {
-		peers = append(peers, rep.Peer)
+	peers := r.keepers(a.Report, t)
+	if t.Received < r.endOf(audited(a)) && r.stillHas(a.Report.Peer, a.Report, t) {
+		peers = append(peers, a.Report.Peer)
 	}
+	return sorted(peers)
+}
+
+// mayAsk reports whether an asker is owed anything. It is not once a sound clock may say that the epoch is dropped.
+func (r *run) mayAsk(tally history.Answer, epoch uint64) bool {
+	return !r.liar[tally.Peer] && r.caughtUp(tally.Peer, tally.Sent, tally.Received) && tally.Received+clockBound < r.endOf(epoch+keptEpochs)
+}
+
+// keepers returns the honest members that must have a saved report, and that a tally can reach. They are those that signed for
+// it, and, since the signers may all be liars, those of its home that the sender has since had an epoch to reach.
+func (r *run) keepers(rep history.Report, t history.Tally) (peers []int) {
 	for _, rc := range rep.Body.Receipts {
 		peers = append(peers, rc.Member)
 	}
-	// A receipt may be as old as the report's epoch.
-	since := r.endOf(rep.Body.ReportEpoch) - r.Header.Epoch - clockBound
-	return slices.DeleteFunc(sorted(peers), func(p int) bool {
-		return p < 0 || p >= r.Header.Nodes || r.liar[p] || !inReach(p) || r.reach.wipes[p].touches(since, tally.Received)
-	})
+	from, to := rep.Received, rep.Received+r.Header.Epoch
+	inReach := func(p int) bool { return p >= 0 && p < r.Header.Nodes && !r.reach.out[p].touches(from, to) }
+	open := to+clockBound < r.endOf(rep.Body.ReportEpoch+listingEpochs)
+	if open && to <= t.Sent && inReach(rep.Peer) && !r.reach.unchecked.touches(from, to) {
+		peers = append(peers, slices.DeleteFunc(slices.Clone(t.Body.Committee), func(p int) bool { return !inReach(p) })...)
+	}
+	return slices.DeleteFunc(sorted(peers), func(p int) bool { return !r.stillHas(p, rep, t) })
+}
+
+// stillHas reports whether a peer that once had a report is honest, has kept its disk, and is within a tally's reach.
+func (r *run) stillHas(p int, rep history.Report, t history.Tally) bool {
+	since := r.endOf(rep.Body.ReportEpoch) - r.Header.Epoch - clockBound // A receipt may be as old as the report's epoch.
+	return p >= 0 && p < r.Header.Nodes && !r.liar[p] && r.caughtUp(p, t.Sent, t.Received) && !r.reach.wipes[p].touches(since, t.Received)
 }
 
 // caughtUp reports whether a peer was reachable from from to to, and had been

@@ -145,7 +145,9 @@ func (s *story) tally(t float64, count int, members []int, holders ...int) histo
 		signature := sign(p, tallyMessage(s.header.Network, b, count, s.name))
 		b.Tallies = append(b.Tallies, history.SignedTally{Member: p, Count: count, Signature: signature})
 	}
-	return history.Tally{Answer: answer(9, t, t), Item: s.item, Body: b}
+	a := answer(9, t, t)
+	a.Stale = 2*len(members) <= len(committee)
+	return history.Tally{Answer: a, Item: s.item, Body: b}
 }
 
 // audit delivers to peer 0, kills it, restarts some members and asks at time t.

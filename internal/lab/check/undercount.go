@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,9 +10,9 @@ import (
 
 // checkUndercounts checks that no honest member signs a count below the reports that it has
 // given receipts for. A lost disk is no excuse: a member that has not caught up can say nothing.
+// It also checks that a tally which is not stale has every saved report that anyone owes it.
 //
-// But if every honest member has lost its disk at about one time, they cannot know that they have not caught up. They see
-// just what they would if the other members were honest, and had nothing; and then they must answer.
+// Only if liars hold a committee, and every honest member has lost its disk, is there nothing to catch up from and no way to know it.
 func (r *run) checkUndercounts(res *Result) {
 	reports := map[history.ItemID][]history.Report{}
 	add := func(rep history.Report) {
@@ -27,13 +28,13 @@ func (r *run) checkUndercounts(res *Result) {
 	}
 	for _, t := range r.allTallies() {
 		if r.answered(t.Answer) {
-			res.blame(Saved, r.judgeUndercount(t, reports[t.Item]))
+			res.blame(Saved, cmp.Or(r.judgeUndercount(t, reports[t.Item]), r.judgeHolders(t, reports[t.Item])))
 		}
 	}
 }
 
 func (r *run) judgeUndercount(t history.Tally, reports []history.Report) string {
-	reports = slices.DeleteFunc(slices.Clone(reports), func(rep history.Report) bool { return r.lostByAll(rep, t) })
+	reports = slices.DeleteFunc(slices.Clone(reports), func(rep history.Report) bool { return r.liarsHold(rep.Body.Committee) && r.lostByAll(rep, t) })
 	for _, st := range t.Body.Tallies {
 		if slices.Contains(r.Header.Liars, st.Member) {
 			continue
@@ -44,6 +45,33 @@ func (r *run) judgeUndercount(t history.Tally, reports []history.Report) string 
 		}
 	}
 	return ""
+}
+
+// judgeHolders is the audit's rule, for the first answer to any question.
+func (r *run) judgeHolders(t history.Tally, reports []history.Report) string {
+	if t.Stale || len(t.Body.Holders) >= mostHolders {
+		return ""
+	}
+	for _, rep := range reports {
+		if !shownFor(rep, t) || slices.Contains(t.Body.Holders, rep.Peer) {
+			continue
+		}
+		if keepers := r.keepers(rep, t); len(keepers) > 0 && r.mayAsk(t.Answer, t.Body.TallyEpoch) {
+			return fmt.Sprintf("%s was saved for epoch %d at %s; %s was not stale, and gave holders %s without the sender, though %v had it and were reachable",
+				r.name(rep.Item), t.Body.TallyEpoch, asked(rep.Answer), asked(t.Answer), some(t.Body.Holders), keepers)
+		}
+	}
+	return ""
+}
+
+func (r *run) liarsHold(committee []int) bool {
+	liars := slices.DeleteFunc(slices.Clone(committee), func(p int) bool { return !slices.Contains(r.Header.Liars, p) })
+	return 2*len(liars) > len(committee)
+}
+
+// shownFor reports whether a report's receipts had been shown, for a tally's epoch, before that was asked for.
+func shownFor(rep history.Report, t history.Tally) bool {
+	return (rep.Body.ReportEpoch == t.Body.TallyEpoch || rep.About == t.Body.TallyEpoch) && rep.Received < t.Sent
 }
 
 // lostByAll reports whether each honest member of a report's committee was wiped after its receipt was shown, and before
@@ -86,9 +114,8 @@ func (r *run) couldFetch(member int, rep history.Report, from, before Time) bool
 func receipted(member int, t history.Tally, reports []history.Report) []int {
 	var holders []int
 	for _, rep := range reports {
-		counts := rep.Body.ReportEpoch == t.Body.TallyEpoch || rep.About == t.Body.TallyEpoch
 		signed := slices.ContainsFunc(rep.Body.Receipts, func(rc history.Receipt) bool { return rc.Member == member })
-		if counts && signed && rep.Received < t.Sent {
+		if signed && shownFor(rep, t) {
 			holders = append(holders, rep.Peer)
 		}
 	}

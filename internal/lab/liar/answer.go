@@ -24,6 +24,7 @@ func (l *Liar) falseCount(p *plot, item evidence.Item) (int, bool) {
 }
 
 // hearQuestion gives a false tally, and keeps the question from the honest members further down the path.
+// One that deflates carries it, so as to pass their counts on without their reports.
 func (l *Liar) hearQuestion(p *plot, m wire.Message) bool {
 	q, err := inquiry.ReadQuestion(m.Body)
 	if err != nil {
@@ -31,14 +32,36 @@ func (l *Liar) hearQuestion(p *plot, m wire.Message) bool {
 	}
 	count, lies := l.falseCount(p, q.Item)
 	if !lies || m.To != l.self || p.Rules.Assign(q.Item).Home != p.Committee() {
-		return !lies
+		return !lies || m.To != l.self && l.Does(trace.Deflate)
 	}
 	a := inquiry.Answer{Question: q, Count: count}
 	a.Signature = l.cfg.Network.Sign(p.Key, rules.TallyDomain, rules.TallyBody(q.Nonce, p.Period, count, q.Item))
-	l.postAlong(p, p.message(wire.Answer, a.Pack()).Along(m.Path, l.self, m.Origin))
+	reply := p.message(wire.Answer, a.Pack()).Along(m.Path, l.self, m.Origin)
+	reply.Via, reply.Detoured = m.Via, m.Detoured
+	l.postAlong(p, reply)
 	if count > 0 && l.reckless {
 		a.Reports = l.padded(p, q.Item, l.den.loot[q.Item], p.Sizes().Need)
-		l.postAlong(p, p.message(wire.Answer, a.Pack()).Along(m.Path, l.self, m.Origin))
+		reply.Body = a.Pack()
+		l.postAlong(p, reply)
 	}
 	return false
+}
+
+// hearAnswer takes the reports out of an answer that a deflating liar carries.
+func (l *Liar) hearAnswer(m *wire.Message) bool {
+	a, err := inquiry.ReadAnswer(m.Body)
+	if err != nil || !l.Does(trace.Deflate) || l.den.has(m.To) {
+		return true
+	}
+	a.Reports = nil
+	m.Body = a.Pack()
+	return len(a.Signature) > 0
+}
+
+// spoil gives a receipt that an equivocating liar carries a place in a larger tree, which leads to the same root.
+func (l *Liar) spoil(m *wire.Message) {
+	if r, err := rules.ReadReceipt(m.Epoch, m.Body); err == nil && l.Does(trace.Equivocate) && !l.den.has(m.To) && r.Leaves == 2 && r.Index == 1 {
+		r.Index, r.Leaves = 1024, 1025
+		m.Body = r.Pack()
+	}
 }

@@ -62,6 +62,7 @@ func (l *Liar) incoming(from roster.ID, m *wire.Message) bool {
 	case wire.Batch:
 		l.hearBatch(p, from, *m)
 	case wire.Receipt:
+		l.spoil(m)
 		return m.To == l.self || !l.Does(trace.Preempt)
 	case wire.Proof, wire.Recount:
 		return l.hearProof(p, *m)
@@ -71,6 +72,8 @@ func (l *Liar) incoming(from roster.ID, m *wire.Message) bool {
 		return l.hearVote(p, from, *m)
 	case wire.Question:
 		return l.hearQuestion(p, *m)
+	case wire.Answer:
+		return l.hearAnswer(m)
 	}
 	return true
 }
