@@ -22,6 +22,8 @@ type questions struct {
 	calledAt time.Duration
 	// uncalled says that some have come since then.
 	uncalled bool
+	// oldest is the first epoch whose reports are kept. It can move on while a question waits.
+	oldest uint64
 }
 
 type question struct {
@@ -89,7 +91,8 @@ func (m *Member) signCounts(now role.Moment) {
 		if !expired && !m.rolledSince(now, q.at) {
 			break
 		}
-		if q := qs.waiting.Pop(); !expired && m.CaughtUp(q.came.Epoch) {
+		qs.waiting.Pop()
+		if whole := max(1, rules.Before(q.came.Epoch, rules.Hold-1)) >= qs.oldest; whole && !expired && m.CaughtUp(q.came.Epoch) {
 			room -= m.signCount(q)
 		}
 	}
