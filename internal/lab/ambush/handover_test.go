@@ -85,6 +85,8 @@ func TestANewcomersReportsMeetThoseSavedBefore(t *testing.T) {
 	w.restart(down...)
 	w.deliver(item, newcomers...)
 	w.wantListed(item, outside[1], 4)
+	w.run(65*time.Second - w.elapsed)
+	w.wantHolder(newcomers[0], item, 3, outside[0])
 }
 
 // A holder that has gone has also changed its key, and another has left. Their reports are false under the new version, and whoever sent them on would be banned.
