@@ -30,8 +30,8 @@ type handover struct {
 // HandOver returns the Copies that are due to the committees of a later version, under which the peer has a seat.
 func (m *Member) HandOver(now role.Moment, to role.Seat) (out []wire.Message) {
 	if m.handover == nil {
-		// Four times what the planned mail needs at a committee that is a fallback for as much as it is the home of.
-		rate := 4 * 2 * params.Handovers * float64(m.seat.Sizes().PlannedMail) * m.seat.Rules.Rate()
+		const headroom = 4 // times what the planned mail needs
+		rate := headroom * rules.Keepers * params.Handovers * float64(m.seat.Sizes().PlannedMail) * m.seat.Rules.Rate()
 		m.handover = &handover{sweptTo: now.Mono, passing: flow.NewBucket(rate, rules.MaxBatchReports)}
 	}
 	h := m.handover
@@ -71,7 +71,7 @@ func (m *Member) sweep(now role.Moment, firstEpoch uint64) {
 }
 
 // copiesFor addresses those reports that are true under the later version too. Every other
-// seat sends them to the first fallback, so that they meet the rest if the new home is down.
+// seat sends them to the twin, so that they meet the rest if the new home is down.
 func (m *Member) copiesFor(to role.Seat, epoch uint64, reports []evidence.Report) (out []wire.Message) {
 	path, places := to.Router.Place.Seat, map[int]int{}
 	for _, r := range reports {
@@ -79,7 +79,7 @@ func (m *Member) copiesFor(to role.Seat, epoch uint64, reports []evidence.Report
 			continue
 		}
 		assigned := to.Rules.Assign(r.Item)
-		committee := assigned.Committee(m.seat.Router.Place.Seat % min(2, assigned.Choices()))
+		committee := assigned.Committee(m.seat.Router.Place.Seat % min(rules.Keepers, assigned.Choices()))
 		if _, begun := places[committee]; !begun {
 			copies := wire.Message{Kind: wire.Copies, Period: to.Rules.Period(epoch), Lazy: true}
 			places[committee], out = len(out), append(out, copies.Along(path, to.Self, to.Rules.Layout.At(committee, path)))

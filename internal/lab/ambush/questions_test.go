@@ -58,7 +58,7 @@ func TestLongAnswersHideNoHolder(t *testing.T) {
 // The asker has dozens of other neighbours through which it could reach them.
 // security.md says of a committee that liars hold: "Its holders, and the list, stay true."
 func TestLiarsOnTheAskersPathsHideNoSavedReport(t *testing.T) {
-	for name, onPaths := range map[string]bool{"control": false, "liars on the paths": true} {
+	for name, onPaths := range map[string]bool{"control": false, "liars on the paths": true, "and the twin is down": true} {
 		t.Run(name, func(t *testing.T) {
 			const home, own = 2, 3
 			w := newTown(t, 130, 20*time.Second)
@@ -74,6 +74,9 @@ func TestLiarsOnTheAskersPathsHideNoSavedReport(t *testing.T) {
 			holder := w.others(1, w.Layout.Members(home), w.Layout.Members(own))[0]
 			w.save(item, holder)
 			w.run(6 * time.Second)
+			if twin := w.Assign(item).Committee(1); name == "and the twin is down" {
+				w.kill(slices.DeleteFunc(w.Layout.Members(twin), func(id roster.ID) bool { return id == asker })...)
+			}
 
 			// Liars in the home sign 0, and send no reports. No liar carries a question to an honest peer, or an honest peer's answer.
 			w.tap = func(from, to roster.ID, m wire.Message) bool {
