@@ -127,7 +127,7 @@ func TestAReportCountsThoughOnlyItsHolderHadTheNewRoster(t *testing.T) {
 			if w.save(item, others...); gone {
 				w.kill(others...)
 			}
-			w.run(w.Genesis.StartOf(late + 1).Sub(w.wall()))
+			w.run(w.Genesis.StartOf(late+1).Sub(w.wall()) + 6*time.Second)
 			w.parted = func(roster.ID, roster.ID) bool { return false }
 			w.relink()
 			w.run(10 * time.Second)

@@ -63,6 +63,10 @@ func TestLiarsOnTheAskersPathsHideNoSavedReport(t *testing.T) {
 			const home, own = 2, 3
 			w := newTown(t, 130, 20*time.Second)
 			item, asker := w.item(home), w.Layout.At(own, 0)
+			twinDown := name == "and the twin is down"
+			for twinDown && w.Assign(item).Committee(1) == own {
+				item = w.item(home)
+			}
 			seats := w.strangers(asker, home)
 			seats = seats[:min(len(seats), w.Layout.Size(home)-w.Layout.Majority(home))]
 			honest, crew := w.seated(home, seats)
@@ -74,8 +78,8 @@ func TestLiarsOnTheAskersPathsHideNoSavedReport(t *testing.T) {
 			holder := w.others(1, w.Layout.Members(home), w.Layout.Members(own))[0]
 			w.save(item, holder)
 			w.run(6 * time.Second)
-			if twin := w.Assign(item).Committee(1); name == "and the twin is down" {
-				w.kill(slices.DeleteFunc(w.Layout.Members(twin), func(id roster.ID) bool { return id == asker })...)
+			if twinDown {
+				w.kill(w.Layout.Members(w.Assign(item).Committee(1))...)
 			}
 
 			// Liars in the home sign 0, and send no reports. No liar carries a question to an honest peer, or an honest peer's answer.
@@ -105,14 +109,18 @@ func TestLiarsOnTheAskersPathsHideNoSavedReport(t *testing.T) {
 	}
 }
 
-// A liar sends forged answers in each home member's name, through each of its mates, to an asker that has lost its own paths.
+// The asker has lost its own paths, and the twin is down. Every via brings it forged answers in each home member's name, as a lying mate of that via can arrange.
 func TestForgedAnswersCloseNoDetour(t *testing.T) {
 	const home, own = 2, 3
 	w := newTown(t, 130, 20*time.Second)
 	item, asker := w.item(home), w.Layout.At(own, 0)
+	for w.Assign(item).Committee(1) == own {
+		item = w.item(home)
+	}
 	holder := w.others(1, w.Layout.Members(home), w.Layout.Members(own))[0]
 	w.save(item, holder)
 	w.run(6 * time.Second)
+	w.kill(w.Layout.Members(w.Assign(item).Committee(1))...)
 	w.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Question || m.Detoured }
 
 	nonce := rulestest.Must(w.peers[asker].AskTally(w.now(asker), item, 1))
