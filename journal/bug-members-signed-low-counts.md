@@ -1,0 +1,24 @@
+# Members that had lost their disks, or just woken, signed counts below their receipts (K4, S4, P5, N6, N8)
+
+**Narrowed.** `TestAWipedMemberSignsNoLowCountWhereLiarsHoldItsCommittee` is expected to fail.
+**Tests:** the rest of `internal/lab/ambush/signing_test.go`, and `roll.txt` in `internal/core/member`.
+
+**How it showed.** A committee that had all lost their disks signed 0 for three saved reports. So did one wiped member whose lying mates linked first,
+members that had just been paused or cut off, and one whose disk had failed.
+
+**Causes, and fixes.**
+- A member caught up from half of its committee, which liars can be. It now takes a majority without itself.
+- It counted mates that were behind too, as under a third can have lost their disks. One that has lost its own now counts none of them. It tells that from a network's
+  first start by an update from before it started. A note in the log says that it has caught up, or a second restart would pass for a kept disk.
+- It took 4.5 s to notice a cut, and answered questions ahead of the batches that had come first. Now it calls a roll after each question, and signs once a majority has answered
+  and it has fetched what they announced. That replaces the rule about being bypassed. One roll serves all the questions that wait, so liars cannot multiply it.
+- With a failed disk it wanted no batches, so it seemed level with everyone. It now neither signs nor vouches.
+
+**What failed on the way.** A question can now wait while its epoch expires. Soak seed 30 had members sign 0 for that; they now sign nothing.
+
+**Cost.** A new kind of message, one more round trip for a tally, and one small record an epoch. A committee of even size needs one more mate to catch up.
+If half of one start on empty disks in a working network, founders who are late included, they sign nothing for two epochs, and are not `ready` for five.
+
+**What remains.** An honest member can sign too low if liars are a majority of its committee and it reaches no honest mate, or a majority together with those cut off beside it. So can a whole committee with old disks.
+It sees just what it would if those were honest and the rest were down, or after a power cut, and then it must sign. A liar can also hold up a fetch for longer than the second that a member waits.
+The tally's count does not rest on any of these signatures.

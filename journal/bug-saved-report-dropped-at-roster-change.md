@@ -1,0 +1,20 @@
+# A saved report stopped counting at a roster change if its holder was down (S10, R15)
+
+**Tests:** `internal/lab/ambush/handover_test.go`, and `TestASavedReportCountsAcrossARosterChange` in `internal/core/peer`.
+
+**How it showed.** Nobody lied. A report was saved in a version's last epoch, and its holder went down. Three more came in the next: the count was 3, and the item was never listed.
+And where only one holder had had the new roster, for six epochs, the count was 4 for 5 holders.
+
+**Cause.** Only its holder took a report to the new committees. The count was one committee's median, and a newcomer cannot ask the old ones at all.
+
+**Fix.** The old members hand over their batches, as Copies to the new home or its twin, until their epoch closes. Nothing acknowledges that, so each goes round the batches
+from its own place, and a report leaves some member of a committee ten times an epoch. Only what is true under the new version goes, or the sender would be banned.
+The count is that of the reports under all versions. A newcomer gives no tally of its first epoch until that has ended.
+
+A trial had holders file their new reports under the old version too. That leaves out newcomers, who are not on it, and versions that spread late.
+Refusing a newcomer's tally for good failed `TestRosterChangesUnderLoad`.
+
+**Cost.** For two epochs after a change a member sends on about 280 reports a second at the planned mail, about as many as holders send it. It is capped at four times that.
+
+**What remains.** A claim whose holder has changed its key, or whose ticket is drawn from the roster's seed, is false under the new version, and only its holder can make it anew.
+If that is down, the report is in the tally, and does not help to list its item.
