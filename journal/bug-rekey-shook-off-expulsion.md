@@ -6,7 +6,7 @@ Tests: `service.TestAPeerCannotShakeOffVotesToExpelIt`, `TestAVoteToExpelFollows
 
 **Cause.** A vote named a key, and was deleted when that key left the roster.
 
-**Fix.** The record of a rekey names the next key, and the vote follows it, however long the authority was down. A vote stands while the peer may return.
+**Fix.** The record of a rekey names the next key, and the vote follows it, even if the authority was down for 64 versions. One that was signed offline is followed by the peer's id. A vote stands while the peer may return.
 A dropped peer can be expelled, by its id or its key, which ends its right to return.
 
-**Cost.** About 80 bytes in the record of each rekey. A change of keys that the authorities sign offline has no record, so they must vote again after it.
+**Cost.** About 80 bytes in the record of each rekey.

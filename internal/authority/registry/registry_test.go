@@ -1,6 +1,8 @@
 package registry_test
 
 import (
+	"encoding/binary"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -104,5 +106,28 @@ func TestAClockAheadForgetsNoSpentInvitation(t *testing.T) {
 	r.Follow(w.Base, w.Genesis.Start.AddDate(1, 0, 0))
 	if r.Screen(use("second"), w.Genesis.Start) == nil {
 		t.Error("once the clock is right, the invitation is good again")
+	}
+}
+
+// Liars change 200 keys in each of 4,000 versions.
+func TestOldKeysAreForgotten(t *testing.T) {
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	r, dropped := registry.New(1), authoritytest.Card("dropped")
+	r.Follow(authoritytest.New(t, 4, 5).Base, time.Time{})
+	r.Record(2, []change.Event{{Peer: dropped.Key, Dropped: dropped.Address}})
+	before, events := heap(), make([]change.Event, 200)
+	for version := uint64(3); version < 4000; version++ {
+		for i := range events {
+			binary.BigEndian.PutUint64(events[i].Peer[:], version<<8|uint64(i))
+		}
+		r.Record(version, events)
+	}
+	if grown := heap() - before; grown > 20e6 || !r.Dropped(dropped.Key) {
+		t.Errorf("it has grown by %d MB; a peer that was dropped before may return: %v", grown/1e6, r.Dropped(dropped.Key))
 	}
 }

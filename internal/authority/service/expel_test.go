@@ -61,3 +61,16 @@ func TestAVoteToExpelFollowsAPeerThatIsDropped(t *testing.T) {
 		t.Errorf("after the vote there are %d peers; it may return: %v; the votes that stand are %v", s.base.Roster.Len(), s.registry.Dropped(key), motions)
 	}
 }
+
+func TestAVoteToExpelFollowsAKeyThatWasChangedOffline(t *testing.T) {
+	h, next := newHall(t, 4, 4, time.Minute), authoritytest.Card("next")
+	check(t, Vote(h.folder(0), change.Change{Kind: change.Expel, Key: h.peers[5].Public()}))
+	draft := h.first.Next(2)
+	check(t, draft.Rekey(5, next.Key, next.VoteKey))
+	second, err := draft.Roster()
+	check(t, err)
+	h.signOffline(second)
+	if motions, err := h.reopen().motions(); err != nil || len(motions) != 1 || motions[0].Key != next.Key {
+		t.Errorf("its votes are %v (%v), and the liar has key %v", motions, err, next.Key)
+	}
+}

@@ -12,7 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/network/founding"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // An authority of four reads up to 73 MB of another's state, every 4.7 s.
@@ -65,5 +68,50 @@ func hearLiar(t *testing.T, state []byte, times int64) {
 	}
 	if peak > times*int64(len(state)) {
 		t.Errorf("hearing a state of %d MB took %d MB of memory", len(state)/1e6, peak/1e6)
+	}
+}
+
+// The network's only founder can sign any history from genesis on. It offers one without end.
+func TestAFormerQuorumCannotSendAChainWithoutEnd(t *testing.T) {
+	h := newHall(t, 1, 1, time.Minute)
+	signers := &h.genesis.Policy
+	after := func(r *roster.Roster) *roster.Roster {
+		next, err := r.Next(r.FromEpoch + 1).Roster()
+		check(t, err)
+		next, err = founding.SignWith(next, signers, h.net, h.keys)
+		check(t, err)
+		return next
+	}
+	receive := func(parts [][]byte) (unread int) {
+		var offer bytes.Buffer
+		check(t, roster.WriteParts(&offer, parts...))
+		_, _ = roster.Receive(&offer, h.genesis, h.net, 1) // The offer has no end, so it fails anyway.
+		return offer.Len()
+	}
+	versions := [][]byte{h.first.Seal().Encode(), nil, h.first.Encode()}
+	for r := h.first; len(versions) < 100; {
+		next := after(r)
+		versions, r = append(versions, next.Difference(r)), next
+	}
+	if receive(versions) == 0 {
+		t.Error("it read a hundred versions")
+	}
+
+	// Many sources make a seal large.
+	policy := h.genesis.Policy.Clone()
+	for i := range 200 {
+		policy.Sources = append(policy.Sources, authoritytest.Card(i).Key)
+	}
+	var seals [][]byte
+	for r, size := h.first, 0; size < 5<<20; size += len(seals[0]) {
+		draft := r.Amend()
+		draft.Policy = policy
+		large, err := draft.Roster()
+		check(t, err)
+		r, signers = after(large), policy
+		seals = append(seals, r.Seal().Encode())
+	}
+	if receive(seals) == 0 {
+		t.Errorf("it kept %d seals", len(seals))
 	}
 }

@@ -36,11 +36,14 @@ func (c *Chain) Send(w io.Writer) error {
 	return WriteParts(w, nil)
 }
 
+// maxSealsSize has room for thousands of changes of policy. Whoever was once a quorum, as a lone founder was, can sign any number.
+const maxSealsSize = 4 << 20
+
 // Receive is the inverse of Send. It believes only what follows from genesis. Unless the seals
 // prove that there is a version from wanted on, it fails with ErrOld before it reads any roster.
 func Receive(from io.Reader, g *genesis.Genesis, net *sig.Network, wanted uint64) (*Chain, error) {
 	proof := &Chain{genesis: g, net: net}
-	if err := eachPart(from, MaxSealSize, DecodeSeal, proof.addChange); err != nil {
+	if err := eachPart(io.LimitReader(from, maxSealsSize), MaxSealSize, DecodeSeal, proof.addChange); err != nil {
 		return nil, err
 	}
 	if len(proof.changes) == 0 || proof.changes[len(proof.changes)-1].Version < wanted {
@@ -58,7 +61,13 @@ func Receive(from io.Reader, g *genesis.Genesis, net *sig.Network, wanted uint64
 	if err != nil {
 		return nil, err
 	}
-	if err := eachPart(from, MaxDifference, c.Rebuild, c.Add); err != nil {
+	add := func(r *Roster) error {
+		if len(c.versions) == Kept {
+			return fmt.Errorf("it offers over %d versions", Kept)
+		}
+		return c.Add(r)
+	}
+	if err := eachPart(from, MaxDifference, c.Rebuild, add); err != nil {
 		return nil, err
 	}
 	if sealed := proof.changes[len(proof.changes)-1]; c.Latest().digest != sealed.digest {
