@@ -8,6 +8,7 @@ Tests: `TestOneLiarOfFourCannotStopEveryVersion`, in `council` and on real servi
 
 **Fix.** As in Tendermint, a party is bound only by a lock that it committed to, and follows a proposal that comes with a lock no older than that.
 The leader waits until it has heard all in its round, or a quarter of the round is over. It then keeps the lock that it proposed with, so a state needs no second certificate.
+Our first version lost a lock that a leader heard just before its round began (`agree.TestALeaderUsesALockThatItHeardInTheRoundBefore`).
 Both agreements use this code, so the liar cannot hold back the choice of a first epoch either.
 
 **Cost.** One more hearing in each agreement, about 5 s with epochs of five minutes. With an authority down, a round's first 19 s are idle.

@@ -280,3 +280,40 @@ func TestAPartyThatRecoversCastsNoSecondVote(t *testing.T) {
 		}
 	}
 }
+
+// lockOf returns a lock with the votes of all.
+func (tb *table) lockOf(round uint64, value string) *Certificate {
+	lock := &Certificate{Round: round, Value: []byte(value)}
+	for i := range tb.parties {
+		lock.Votes = append(lock.Votes, tb.forge(i, prepareDomain, round, lock.Value))
+	}
+	return lock
+}
+
+func TestABoundPartyFollowsOnlyALaterLock(t *testing.T) {
+	for lockedIn, follows := range map[uint64]bool{1: false, 3: true} {
+		tb := newTable(1, 4, 1)
+		p, round := tb.parties[1], tb.ledBy(0)
+		p.Hear(2, State{Lock: tb.lockOf(2, "committed")})
+		p.Step(2, true, own(""))
+		p.Hear(2, State{Round: round})
+		p.Hear(0, State{Round: round, Value: []byte("other"), Lock: tb.lockOf(lockedIn, "other")})
+		if p.Step(round, true, own("")); (p.State().Prepare != nil) != follows {
+			t.Errorf("bound in round 2, and shown a lock of round %d, it prepared %q", lockedIn, p.State().Value)
+		}
+	}
+}
+
+// A service hears a state only once, and the others may be in a round before its leader is.
+func TestALeaderUsesALockThatItHeardInTheRoundBefore(t *testing.T) {
+	tb := newTable(1, 4, 1)
+	p, round := tb.parties[1], tb.ledBy(0)
+	p.Hear(0, State{Round: round, Value: []byte("lie")})
+	p.Hear(2, State{Round: round})
+	p.Step(round, true, own(""))
+	p.Hear(2, State{Round: round + 1, Lock: tb.lockOf(round-1, "locked")})
+	p.Hear(3, State{Round: round + 1})
+	if p.Step(round+1, true, own("its own")); string(p.State().Value) != "locked" {
+		t.Errorf("it proposed %q", p.State().Value)
+	}
+}
