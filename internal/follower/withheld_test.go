@@ -50,3 +50,27 @@ func TestAFollowerIsNotCurrentUntilItHasTheList(t *testing.T) {
 		t.Errorf("in the end it has %d of %d entries (current: %v)", w.List().Len(), updates, w.current())
 	}
 }
+
+func TestAFollowerThatWakesIsStaleUntilItHasWhatItMissed(t *testing.T) {
+	w := newWorld(t, 40)
+	w.within(5*time.Second, "current", w.current)
+	w.clock = w.clock.Add(2500 * time.Millisecond)
+	w.give(w.update(1), w.members...)
+	w.within(5*time.Second, "current again", w.current)
+	if !w.lists(1) {
+		t.Error("it is current without what was listed while it slept")
+	}
+}
+
+// Its clock falls 6 s behind. At the start of an epoch it would then refuse updates.
+func TestAFollowerIsStaleWhileItsClockIsWrong(t *testing.T) {
+	w := newWorld(t, 40)
+	w.within(5*time.Second, "current", w.current)
+	w.pass(10 * time.Second)
+	slow := w.clock
+	slow.Wall = slow.Wall.Add(-6 * time.Second)
+	if w.Tick(slow); w.Standing().Stale(slow) == "" {
+		t.Error("it is current")
+	}
+	w.within(10*time.Second, "current with its clock put right", w.current)
+}

@@ -105,9 +105,6 @@ func (f Facts) whyUnheard(required int) *client.Trouble {
 
 // Warnings returns what has not stopped the node, but may stop it or its network.
 func Warnings(f Facts) (warnings []client.Trouble) {
-	if f.ClockIsWrong && !f.Status.Stale {
-		warnings = append(warnings, *wrongClock())
-	}
 	for _, w := range []*client.Trouble{f.absence(), f.comingProtocol(), f.leaving(), f.oldSeed(), f.fewAuthorities()} {
 		if w != nil {
 			warnings = append(warnings, *w)

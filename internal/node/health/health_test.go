@@ -38,7 +38,6 @@ func TestFindings(t *testing.T) {
 		"half of the network is down": func(f *Facts) { stale(f, 14) },
 		"no jury is signing":          func(f *Facts) { stale(f, 15) },
 		"clock is far":                func(f *Facts) { stale(f, 29); f.ClockIsWrong = true },
-		"machine's clock":             func(f *Facts) { f.ClockIsWrong = true },
 		"20s after their time":        func(f *Facts) { stale(f, 29); f.UpdateAge, f.Status.UpdateLagMS = time.Second, 20_000 },
 		"fetching what it missed":     func(f *Facts) { stale(f, 29); f.UpdateAge = time.Second },
 	} {

@@ -1,0 +1,90 @@
+package ambush
+
+import (
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// A peer's clock falls 10 s behind. Its neighbours' heartbeats tell it so, and it refuses claims for that reason.
+// It also refuses each epoch's first updates, and must not meanwhile deny what they list.
+func TestAPeerThatKnowsItsClockIsSlowDeniesNothingThatItRefused(t *testing.T) {
+	const epoch = 30 * time.Second
+	a := newArena(t, 34, epoch)
+	slow, others := a.honest[0], a.honest[1:]
+	a.run(15 * time.Second)
+	a.peers[slow].ahead = -10 * time.Second
+	a.run(epoch - a.elapsed)
+	if !a.peers[slow].Status(a.now(slow)).ClockIsWrong {
+		t.Fatal("it does not know that its clock is wrong")
+	}
+	item := a.item(evidence.Stamp)
+	a.deliver(item, others...)
+	var wrong time.Duration
+	a.until(epoch/2, func() bool {
+		if a.flagged(item, others...) && a.verdicts(item, slow)["not_popular"] > 0 {
+			wrong += params.Tick
+		}
+		return false
+	})
+	if wrong > time.Second {
+		t.Errorf("for %v after the others listed the item, it answered not_popular", wrong)
+	}
+	a.peers[slow].ahead = 0
+	if !a.until(10*time.Second, func() bool { return a.flagged(item, slow) }) {
+		t.Errorf("with its clock put right, it says %v", a.verdicts(item, slow))
+	}
+}
+
+// A peer is paused for too short a time to think its neighbours silent. What they sent
+// meanwhile reaches it only some ticks after it wakes, and a lookup may come before the first.
+func TestAPeerThatWakesDeniesNothingThatWasListedMeanwhile(t *testing.T) {
+	a := newArena(t, 34, time.Minute)
+	sleeper, others, item := a.honest[0], a.honest[1:], a.item(evidence.Stamp)
+	a.run(3 * time.Second)
+	var late []func()
+	a.tap = func(from, to roster.ID, m wire.Message) bool {
+		if to == sleeper {
+			late = append(late, func() { a.say(from, m, to) })
+		}
+		return to != sleeper
+	}
+	a.peers[sleeper].down = true // Its links stay up.
+	a.deliver(item, others...)
+	if a.run(2500 * time.Millisecond); !a.flagged(item, others...) {
+		t.Fatalf("the others say %v", a.verdicts(item, others...))
+	}
+	a.peers[sleeper].down = false
+	denies := func() bool { return a.verdicts(item, sleeper)["not_popular"] > 0 }
+	if a.until(10*params.Tick, denies) {
+		t.Fatal("it denies the item as it wakes")
+	}
+	a.tap = nil
+	for _, arrive := range late {
+		arrive()
+	}
+	if !a.until(5*time.Second, func() bool { return denies() || a.flagged(item, sleeper) }) || denies() {
+		t.Errorf("once it has read its links, it says %v", a.verdicts(item, sleeper))
+	}
+}
+
+// A lookup asks nobody, and a silent link cannot at once be told from an idle one.
+func TestAPeerDeniesNothingThatIsListedEarlyInACut(t *testing.T) {
+	if knownbug.Open(t, "P11", `into its cut, it denies a listed item`) {
+		return
+	}
+	a := newArena(t, 34, time.Minute)
+	alone, others, item := a.honest[0], a.honest[1:], a.item(evidence.Stamp)
+	a.run(3 * time.Second)
+	a.tap = func(from, to roster.ID, _ wire.Message) bool { return from != alone && to != alone }
+	cutAt := a.elapsed
+	a.deliver(item, others...)
+	if a.until(10*time.Second, func() bool { return a.flagged(item, others...) && a.verdicts(item, alone)["not_popular"] > 0 }) {
+		t.Errorf("%v into its cut, it denies a listed item", a.elapsed-cutAt)
+	}
+}
