@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -62,8 +61,5 @@ func TestHurryingLiarsKeepNoHealedPeerStale(t *testing.T) {
 
 // In each of these a peer with a slow core is wiped, and must fetch the whole list while its other work goes on.
 func TestSeedsWithASlowPeerCatchingUp(t *testing.T) {
-	if !testing.Short() && knownbug.Open(t, "L2", `stale or silent`) {
-		return
-	}
 	needSeedsToPass(t, 102397, 104161, 108753, 108757)
 }
