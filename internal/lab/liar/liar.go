@@ -55,6 +55,7 @@ type Liar struct {
 	// tainted says, for the updates and batches sent in this tick, whether they hold a buried item.
 	tainted   map[string]bool
 	falseVote []byte
+	named     []rules.Name // by the latest checkpoint that it knows to have been proposed
 	late      []lateFrame
 	echoes    []wire.Message
 	twin      *twin
@@ -182,7 +183,7 @@ func oneOf[T any](l *Liar, choices ...T) T { return choices[l.random.IntN(len(ch
 type plot struct {
 	role.Seat
 	wire.Period
-	juries []*rules.Jury
+	juries []*rules.Jury // and the stand-by
 	// crew and honest are the members of its committee, in the order of seats.
 	crew, honest []roster.ID
 	// bench is nil unless it is a juror.
@@ -225,7 +226,7 @@ func (l *Liar) plot(period wire.Period) *plot {
 		return nil
 	}
 	maps.DeleteFunc(l.plots, distant)
-	p := &plot{Seat: seats[i], Period: period, juries: seats[i].Rules.Juries(period.Epoch), snubbed: map[[32]byte]bool{}}
+	p := &plot{Seat: seats[i], Period: period, juries: seats[i].Rules.WithStandBy(period.Epoch), snubbed: map[[32]byte]bool{}}
 	p.crew, p.honest = l.den.split(p.Rules.Layout.Members(p.Committee()))
 	p.bench = l.newBench(p)
 	l.plots[period] = p
