@@ -6,6 +6,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Version 2 drops most of version 1's members, and has one liar. It is at work.
@@ -61,4 +62,67 @@ func signAsFormerMembers(t *testing.T, epochsLater uint64) {
 		t.Errorf("in epoch %d, %d peers that left in epoch %d have listed a stamped item with %d holders; it has none", p.Epoch, len(votes), change, e.Count)
 	}
 	check(t, c.until(members, c.fresh))
+}
+
+// A version that spreads late drops a juror, whose vote completes an update. The peers that lack
+// that version take the update, and the others refuse it. Checkpoints must go on all the same.
+func TestAnUpdateThatOnlySomeTookStopsNoCheckpoints(t *testing.T) {
+	t.Run("neither side is a majority", func(t *testing.T) {
+		c, _ := disputeAnUpdate(t, 4, []int{8, 9, 10, 11})
+		for range 400 {
+			if check(t, c.tick()); !c.fresh(c.nodes[0]) {
+				t.Fatalf("a peer that has every update is stale: %+v", c.nodes[0].Standing())
+			}
+		}
+	})
+	t.Run("most took it", func(t *testing.T) {
+		c, entry := disputeAnUpdate(t, 8, []int{11})
+		for range 100 {
+			check(t, c.tick())
+		}
+		for _, n := range c.nodes[:11] {
+			if !c.fresh(n) || !lists(entry.Item, entry.Count)(n) {
+				t.Errorf("peer %d is stale, or lacks the entry: %+v", n.id, n.Standing())
+			}
+		}
+	})
+}
+
+// disputeAnUpdate has the first few of twelve peers take one that the rest refuse, and then runs for twelve seconds.
+func disputeAnUpdate(t *testing.T, takers int, down []int) (*cluster, rules.Entry) {
+	const dropped = 11
+	first := rulestest.New(12)
+	c := newCluster(first)
+	check(t, c.until(c.nodes, c.fresh))
+	epoch := first.Genesis.EpochAt(c.wall) + 1
+	second := first.Next(epoch, func(d *roster.Draft) {
+		check(t, d.Leave(dropped))
+		d.Sizes = roster.DefaultSizes(dropped, 0, 0)
+	})
+	c.lose, c.cut = wire.Roster, down
+	for c.wall.Before(first.Genesis.StartOf(epoch)) {
+		check(t, c.tick())
+	}
+	c.relink()
+	for _, n := range c.nodes[takers:] {
+		check(t, n.AddRoster(second.Roster))
+	}
+	entry := rules.Entry{Item: itemOf(1), Count: 4, CountedIn: epoch}
+	p := first.Proposal(c.wall, entry)
+	jury, votes := first.Juries(epoch)[0], map[int][]byte{}
+	for rank, id := range jury.Jurors {
+		if int(id) > dropped-jury.Majority() {
+			votes[rank] = first.Vote(id, p)
+		}
+	}
+	certificate, _ := first.Certify(jury, votes)
+	c.inject(1, 0, rules.Update{Proposal: p, Certificate: certificate}.Message())
+	check(t, c.until(c.nodes[:takers], lists(entry.Item, entry.Count)))
+	for _, n := range c.nodes[:takers] {
+		check(t, n.AddRoster(second.Roster))
+	}
+	for range 240 {
+		check(t, c.tick())
+	}
+	return c, entry
 }
