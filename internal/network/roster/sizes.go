@@ -103,13 +103,16 @@ func DefaultSizes(n int, popular, rare float64) Sizes {
 		RarePPM:         int(math.Floor(rare*Million + floatSlack)),
 		CommitteeSize:   min(n, max(1, int(math.Ceil(2.1*math.Log2(float64(n)))))),
 		Links:           defaultLinks,
-		JurySize:        min(n, interpolate(n, point{1000, 160}, point{400_000, 320})),
+		JurySize:        min(n, interpolate(n, point{1000, 180}, point{400_000, 360})),
 		PlannedListings: 167,
 		PlannedMail:     14,
 	}
 	s.Hops = defaultHops(n, s.CommitteeSize)
 	s.Paths = min(s.CommitteeSize, interpolate(n, point{10_000, 12}, point{100_000, 16}))
 	s.Juries = interpolate(n, point{1000, 1}, point{10_000, 3}, point{100_000, 6}, point{400_000, 8})
+	if !s.juriesFit(n, s.Juries+1) { // With no stand-by, knocking out half of the jury must take over 38% of the peers.
+		s.JurySize = max(s.JurySize, 4*n/5)
+	}
 	return s.WithRate(n, defaultRatePPM(float64(n)*share(s.PopularPPM)*2/3))
 }
 
@@ -219,7 +222,7 @@ func (s Sizes) Validate(n int) error {
 		return fmt.Errorf("the chosen thresholds, %d and %d millionths, are not shares", s.Chosen.PopularPPM, s.Chosen.RarePPM)
 	case s.CommitteeSize > n:
 		return fmt.Errorf("%d peers cannot fill a committee of %d", n, s.CommitteeSize)
-	case !s.juriesFit(n):
+	case !s.juriesFit(n, s.Juries):
 		return fmt.Errorf("%d peers cannot fill the juries with whole committees: %d of %d each", n, s.Juries, s.JurySize)
 	case s.Sample < s.Need:
 		return fmt.Errorf("a listing takes %d reports, but a proof holds only %d; raise sample", s.Need, s.Sample)
@@ -232,13 +235,13 @@ func (s Sizes) Validate(n int) error {
 	return nil
 }
 
-// juriesFit says whether every jury reaches its size, though each takes whole committees.
-func (s Sizes) juriesFit(n int) bool {
-	if s.Juries == 1 {
+// juriesFit says whether so many juries all reach their size, though each takes whole committees.
+func (s Sizes) juriesFit(n, juries int) bool {
+	if juries == 1 {
 		return s.JurySize <= n
 	}
 	committees := n / s.CommitteeSize
-	return s.Juries*ceilDiv(int64(s.JurySize), int64(n/committees)) <= committees
+	return juries*ceilDiv(int64(s.JurySize), int64(n/committees)) <= committees
 }
 
 func share[T int | uint32](ppm T) float64 { return float64(ppm) / Million }

@@ -12,10 +12,10 @@ import (
 func TestDefaultSizes(t *testing.T) {
 	for n, want := range map[int]string{
 		5:       "committee 5, hops 1, paths 5, 1 of 5, rate 1000000, need 4, sample 5, threshold 4",
-		1000:    "committee 21, hops 1, paths 12, 1 of 160, rate 1000000, need 4, sample 1000, threshold 4",
-		10_000:  "committee 28, hops 2, paths 12, 3 of 221, rate 1000000, need 31, sample 384, threshold 31",
-		100_000: "committee 35, hops 3, paths 16, 6 of 283, rate 500000, need 128, sample 384, threshold 256",
-		400_000: "committee 40, hops 3, paths 16, 8 of 320, rate 200000, need 206, sample 384, threshold 1030",
+		1000:    "committee 21, hops 1, paths 12, 1 of 180, rate 1000000, need 4, sample 1000, threshold 4",
+		10_000:  "committee 28, hops 2, paths 12, 3 of 249, rate 1000000, need 31, sample 384, threshold 31",
+		100_000: "committee 35, hops 3, paths 16, 6 of 318, rate 500000, need 128, sample 384, threshold 256",
+		400_000: "committee 40, hops 3, paths 16, 8 of 360, rate 200000, need 206, sample 384, threshold 1030",
 	} {
 		s := roster.DefaultSizes(n, 0, 0)
 		got := fmt.Sprintf("committee %d, hops %d, paths %d, %d of %d, rate %d, need %d, sample %d, threshold %d",
@@ -101,6 +101,18 @@ func TestValidateRefuses(t *testing.T) {
 		change(&s)
 		if err := s.Validate(100); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+// Whoever knocks out half of a jury, and of its stand-by if it has one, stops its listings.
+func TestWithNoStandByHalfOfAJuryIsMoreThanPromiseOneAllows(t *testing.T) {
+	for n := 5; n <= 500; n++ {
+		s := roster.DefaultSizes(n, 0, 0)
+		committees := n / s.CommitteeSize
+		least := n / committees
+		if standBy := 2*((s.JurySize+least-1)/least) <= committees; !standBy && 100*((s.JurySize+1)/2) <= 38*n {
+			t.Errorf("%d peers have a jury of %d", n, s.JurySize)
 		}
 	}
 }
