@@ -5,8 +5,8 @@ from math import comb, expm1, log1p
 EPOCHS_A_YEAR = 365 * 288
 
 # The default sizes: peers, members of a committee, jurors of a jury, juries, hops, and neighbours.
-# A jury is made of whole committees, so at 1,000 peers it has 168 jurors and not 160.
-NETWORKS = [(1_000, 21, 168, 1, 1, 66), (400_000, 40, 320, 8, 3, 102)]
+# A jury is made of whole committees, so at 1,000 peers it has 189 jurors and not 180. Each epoch has a stand-by jury too.
+NETWORKS = [(1_000, 21, 189, 1, 1, 66), (400_000, 40, 360, 8, 3, 102)]
 FIRST_PROPOSERS = 12
 FALLBACKS = 5
 DETOURS = 2
@@ -76,9 +76,10 @@ def show_yearly(name, chance):
 for n, committee, jury, juries, hops, neighbours in NETWORKS:
     print(f"{n:,} peers: in an epoch, and in a year")
     for share in (1 / 3, 0.25, 0.3, 0.38):
-        show_yearly(f"a jury is captured, if {share:.0%} lie", juries * captured(jury, n, share))
-    show_yearly("a jury of 240 or more is", juries * captured(max(jury, 240), n))
+        show_yearly(f"a jury is captured, if {share:.0%} lie", (juries + 1) * captured(jury, n, share))
+    show_yearly("a jury of 240 or more is", (juries + 1) * captured(max(jury, 240), n))
     show_yearly("a jury has no live honest majority", juries * stalled(jury, n))
+    show_yearly("nor has the stand-by", juries * stalled(jury, n) ** 2)
     show_yearly("none of its first proposers is live and honest", juries * at_least(FIRST_PROPOSERS, FIRST_PROPOSERS, absent(n), n))
 
     print("for a given one, and for some in a roster version")
@@ -103,4 +104,4 @@ for n, committee, jury, juries, hops, neighbours in NETWORKS:
     show("a peer hears under half of its neighbours", at_least(neighbours // 2 + 1, neighbours, absent(n), n))
 
     spans = [("an epoch", 1), ("a day", 288), ("a week", 7 * 288), ("a year", EPOCHS_A_YEAR)]
-    print("jurors that liars lack, in the best jury of", ", ".join(f"{name}: {lacking(jury, n, juries * epochs)}" for name, epochs in spans))
+    print("jurors that liars lack, in the best jury of", ", ".join(f"{name}: {lacking(jury, n, (juries + 1) * epochs)}" for name, epochs in spans))
