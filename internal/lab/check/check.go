@@ -34,6 +34,7 @@ func Run(h *history.History) *Result {
 	r.checkEntries(res)
 	r.checkLookups(res)
 	r.checkDenials(res)
+	r.checkWhole(res)
 	r.checkReceipts(res)
 	r.checkDisowned(res)
 	r.checkUnsampled(res)

@@ -47,6 +47,13 @@ func (r *run) checkHeals(res *Result) {
 			}
 		}
 	}
+	for _, p := range r.honest {
+		for _, s := range r.reach.oneWay[p] {
+			if c := (comeback{p, s.To}); r.unhindered(c) {
+				healed = append(healed, c)
+			}
+		}
+	}
 	if len(healed) == 0 {
 		return
 	}

@@ -74,3 +74,47 @@ func TestWithheld(t *testing.T) {
 		}
 	}
 }
+
+// Most honest peers list the item at t=2. Peer 0 never does, and is cut off by liars or by nothing.
+func TestAListThatIsNotStaleIsWhole(t *testing.T) {
+	for _, tc := range []struct {
+		name   string
+		shown  int // by so many
+		broken int
+		tell   func(*story)
+	}{
+		{"it lacks the entry", 41, 1, func(s *story) { s.poll(23, false, 0) }},
+		{"a checkpoint may yet lack it", 41, 0, func(s *story) { s.poll(22.999, false, 0) }},
+		{"it is stale", 41, 0, func(s *story) { s.poll(23, true, 0) }},
+		{"only half have shown it", 40, 0, func(s *story) { s.poll(23, false, 0) }},
+		{"it has the entry", 41, 0, func(s *story) { s.list(23, 5, 1, 0) }},
+		{"with a lower count", 41, 1, func(s *story) { s.list(23, 4, 1, 0) }},
+		{"the entry has expired", 41, 0, func(s *story) { s.poll(40, false, 0) }},
+		{"it was wiped", 41, 1, func(s *story) { s.fault(20, history.Wipe, 0); s.poll(23, false, 0) }},
+		{"one of the others was", 41, 0, func(s *story) { s.fault(20, history.Wipe, 1); s.poll(23, false, 0) }},
+	} {
+		s := newStory("stamp")
+		s.list(2, 5, 1, peers(1, 1+tc.shown)...)
+		tc.tell(s)
+		if res := Run(s.History()); said(res, "which most honest peers had shown") != tc.broken {
+			t.Errorf("%s: want %d broken\n%v", tc.name, tc.broken, res.Violations)
+		}
+	}
+}
+
+// Peer 0 lists the item at t=1, and can only send from t=2 to t=10.
+func TestAOneWayCutIsACutAndExcusesNoDenial(t *testing.T) {
+	for want, tell := range map[string]func(*story){
+		"did not say stale":    func(s *story) { s.poll(7, false, 0) },
+		"had shown an entry":   func(s *story) { s.lookup(11, 0, "not_popular", 0, 0) },
+		"stale or silent ever": func(s *story) { s.poll(21, true, 0) },
+	} {
+		s := newStory("stamp")
+		s.list(1, 5, 1, 0)
+		s.Trouble(history.Trouble{From: sec(2), To: sec(10), Kind: history.Deaf, Peers: []int{0}})
+		tell(s)
+		if res := Run(s.History()); said(res, want) != 1 {
+			t.Errorf("no violation says %q\n%v", want, res.Violations)
+		}
+	}
+}

@@ -110,8 +110,10 @@ func (m *memory) deny(item history.ItemID, a history.Answer, how string) {
 	}
 }
 
+// lostDisk allows for a machine whose history ends early, and so may lack a wipe.
 func (r *run) lostDisk(peer int, from, to Time) bool {
-	return r.reach.wipes[peer].touches(from, to) || r.reach.troubled[peer].touches(from, to)
+	unrecorded := func(l history.Loss) bool { return l.From <= to && slices.Contains(l.Peers, peer) }
+	return r.reach.wipes[peer].touches(from, to) || slices.ContainsFunc(r.Losses, unrecorded)
 }
 
 // keptByMost reports whether a peer that lost its disk could have had an entry back

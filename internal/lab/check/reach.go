@@ -15,6 +15,7 @@ type reach struct {
 	stopped   []spans // may have been down or paused
 	gone      []spans // surely was down or paused
 	troubled  []spans
+	oneWay    []spans // could only send, or only receive
 	unable    []spans // may have been stopped or in trouble, and so unable to take mail
 	crashes   [][]outage
 	wipes     []spans // while each wipe was under way
@@ -65,7 +66,7 @@ func newReach(r *run) *reach {
 	n := r.Header.Nodes
 	re := &reach{
 		out: make([]spans, n), stopped: make([]spans, n), gone: make([]spans, n),
-		troubled: make([]spans, n), unable: make([]spans, n), wipes: make([]spans, n), crashes: make([][]outage, n),
+		troubled: make([]spans, n), oneWay: make([]spans, n), unable: make([]spans, n), wipes: make([]spans, n), crashes: make([][]outage, n),
 	}
 	faults := slices.Clone(r.Faults)
 	slices.SortStableFunc(faults, func(a, b history.Fault) int { return cmp.Compare(a.Began, b.Began) })
@@ -74,6 +75,9 @@ func newReach(r *run) *reach {
 	for _, t := range r.Troubles {
 		for _, p := range t.Peers {
 			re.troubled[p] = append(re.troubled[p], Span{t.From, t.To})
+			if t.Kind == history.Deaf || t.Kind == history.Mute {
+				re.oneWay[p] = append(re.oneWay[p], Span{t.From, t.To})
+			}
 		}
 	}
 	for _, loss := range r.Losses {

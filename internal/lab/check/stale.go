@@ -47,7 +47,7 @@ func (r *run) cuts() []spans {
 		}
 	}
 	for p := range cuts {
-		cuts[p] = cuts[p].merged()
+		cuts[p] = append(cuts[p], r.reach.oneWay[p]...).merged()
 	}
 	return cuts
 }

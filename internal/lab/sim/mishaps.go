@@ -21,11 +21,11 @@ type mishap struct {
 }
 
 var mishaps = []mishap{
-	{"a cut of incoming packets", true, func(n *node) func() {
+	{history.Deaf, true, func(n *node) func() {
 		n.deaf = true
 		return func() { n.deaf = false }
 	}},
-	{"a cut of outgoing packets", true, func(n *node) func() {
+	{history.Mute, true, func(n *node) func() {
 		n.mute = true
 		return func() { n.mute = false }
 	}},

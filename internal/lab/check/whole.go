@@ -1,0 +1,77 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+)
+
+// wholeWithin is how far a list that is not stale may be behind most others: what a
+// checkpoint may leave out, the time for which it is fresh, and the error of two clocks.
+const wholeWithin = 8*time.Second + 9*time.Second + 2*clockBound
+
+// common is an entry, and when most honest peers had shown it.
+type common struct {
+	history.Entry
+	at Time
+}
+
+// checkWhole checks that a list which is not stale has what most honest peers have long shown. No
+// fault excuses that, and no attack, unless most of those peers have lost their disks. A peer is blamed once.
+func (r *run) checkWhole(res *Result) {
+	entries := r.commonEntries()
+	for _, violation := range each(len(r.honest), func(i int) string { return r.judgeWhole(r.honest[i], entries) }) {
+		res.blame(Listed, violation)
+	}
+}
+
+// commonEntries returns them in order of time.
+func (r *run) commonEntries() (entries []common) {
+	type view struct {
+		entry history.EntryID
+		peer  int
+	}
+	for item := range history.ItemID(len(r.Items)) {
+		sightings := r.feed.sightings.of(item)
+		if 2*len(sightings) <= len(r.honest) {
+			continue
+		}
+		seen, peers := map[view]bool{}, map[history.EntryID]int{}
+		for _, s := range sightings {
+			l, e := r.feed.lists[s.list], r.Entries[s.entry]
+			if e.Count == 0 || seen[view{s.entry, l.Peer}] {
+				continue
+			}
+			seen[view{s.entry, l.Peer}] = true
+			if peers[s.entry]++; peers[s.entry] == len(r.honest)/2+1 {
+				entries = append(entries, common{e, l.Received})
+			}
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b common) int { return cmp.Compare(a.at, b.at) })
+	return entries
+}
+
+func (r *run) judgeWhole(peer int, entries []common) string {
+	counts, judged := map[history.ItemID]int{}, 0
+	for _, l := range r.feed.listsOf[peer] {
+		if l.Whole {
+			clear(counts)
+			judged = 0
+		}
+		for _, id := range l.Entries {
+			counts[r.Entries[id].Item] = r.Entries[id].Count
+		}
+		for ; !l.Stale && judged < len(entries) && entries[judged].at+wholeWithin <= l.Sent; judged++ {
+			e := entries[judged]
+			if counts[e.Item] < e.Count && !r.expired(e.Entry, l.Epoch) && r.keptByMost(e.Item, e.CountedIn, l.Answer) {
+				return fmt.Sprintf("%s was not stale, and had count %d for %s, which most honest peers had shown with count %d by %s",
+					asked(l.Answer), counts[e.Item], r.name(e.Item), e.Count, at(e.at))
+			}
+		}
+	}
+	return ""
+}
