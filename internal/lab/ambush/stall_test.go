@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -116,5 +117,36 @@ func TestAJuryThatListsOnlyTheLiarsItemsKeepsNoPeerCurrent(t *testing.T) {
 		if !a.until(epoch, func() bool { return a.flagged(item, up...) }) {
 			t.Errorf("with the liars' votes, the peers say %v", a.verdicts(item, up...))
 		}
+	}
+}
+
+// knockOut takes down half of each of the first juries of an epoch, and says whether the rest then list an item and are current.
+func knockOut(t *testing.T, juries int) (a *arena, down int, works bool) {
+	a = newArena(t, 72, time.Minute, func(s *roster.Sizes) { s.CommitteeSize, s.JurySize = 12, 24 })
+	up := slices.Clone(a.Roster.IDs())
+	for _, jury := range a.WithStandBy(a.epoch())[:juries] {
+		half := jury.Jurors[jury.Majority()-1:]
+		a.kill(half...)
+		up = slices.DeleteFunc(up, func(id roster.ID) bool { return slices.Contains(half, id) })
+	}
+	item := a.item(evidence.Stamp)
+	a.deliver(item, up...)
+	a.run(30 * time.Second)
+	return a, len(a.peers) - len(up), a.flagged(item, up...)
+}
+
+func TestTheStandByListsForAJuryThatIsKnockedOut(t *testing.T) {
+	if a, down, works := knockOut(t, 1); !works {
+		t.Errorf("with %d of %d peers down, nothing is listed", down, len(a.peers))
+	}
+}
+
+// Juries are known in advance, and promise 1 is owed with up to 38% of the peers out of play.
+func TestKnockingOutAJuryAndItsStandByDoesNotStopTheRest(t *testing.T) {
+	if knownbug.Open(t, "K7", `with 24 of 72 peers down, nothing is listed`) {
+		return
+	}
+	if a, down, works := knockOut(t, 2); !works {
+		t.Errorf("with %d of %d peers down, nothing is listed", down, len(a.peers))
 	}
 }
