@@ -45,7 +45,7 @@ func TestOneLiarCannotHideAFailedHome(t *testing.T) {
 // gives receipts at once, but one in ten fails for good just after its first. Their reports should all reach another committee.
 func TestAHolderInALargeNetworkFollowsItsFailedHomes(t *testing.T) {
 	t.Parallel()
-	w := townRules(400_000, 5*time.Minute)
+	w := townRules(400_000, 5*time.Minute, func(s *roster.Sizes) { s.JurySize = 320 }) // It has no jury, but the sizes go into the seed.
 	failed, signedFor, followed := map[int]bool{}, map[evidence.Item]bool{}, map[evidence.Item]bool{}
 	loneReporter(w, w.Roster.Sizes.PlannedMail, 3*w.Genesis.Epoch, 0, func(at time.Duration, item evidence.Item, committee int) bool {
 		if failed[committee] {
