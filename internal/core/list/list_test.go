@@ -148,3 +148,24 @@ func TestItemsOfEveryLengthAreKeptApart(t *testing.T) {
 		t.Errorf("the pages have %d entries and the list %d, which are not the %d added", len(got), l.Len(), len(want))
 	}
 }
+
+func TestSettledEntriesAreAListOfTheirOwn(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	draw := func() list.Entry {
+		return list.Entry{Item: rulestest.Item(random.IntN(200)), Count: 1 + random.IntN(9), CountedIn: 1 + random.Uint64N(3)}
+	}
+	l, settled := list.New(), list.New()
+	var added []list.Entry
+	for range 5000 {
+		added = append(added, draw())
+		l.Add(added[len(added)-1])
+		if e := added[random.IntN(len(added))]; random.IntN(2) == 0 {
+			l.Settle(e)
+			settled.Add(e)
+		}
+		e := draw()
+		if best, _ := settled.LookupSince(e.Item, e.CountedIn); l.Settled(e) != (best.Count >= e.Count) {
+			t.Fatalf("%+v is settled: %v; the highest is %d", e, l.Settled(e), best.Count)
+		}
+	}
+}

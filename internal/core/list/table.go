@@ -26,6 +26,8 @@ type key struct {
 
 func keyOf(item evidence.Item) key { return key{item, maphash.String(seed, string(item))} }
 
+func (k key) tag() byte { return byte(k.hash) &^ 1 }
+
 // A table is one epoch's counts. It takes half the memory of a map, and has
 // next to nothing in it for the collector to follow. It only grows.
 type table struct {
@@ -35,20 +37,27 @@ type table struct {
 	last   strings.Builder // of the last chunk
 	slots  []slot          // open-addressed, and at most four fifths full
 	used   int
+	// lower has, by place, the settled count of each item that is raised above one.
+	lower map[uint32]int
 }
 
-// A slot has 32 bits of an item's place in the chunks, 8 of its hash, and 24 of its count. An empty one is 0.
+// A slot has 32 bits of an item's place in the chunks, 7 of its hash, the bit raised, and 24 of its count. An empty one is 0.
 type slot uint64
 
+// raised says that a slot's count is not settled.
+const raised slot = 1 << 24
+
 func (s slot) place() uint32 { return uint32(s >> 32) }
-func (s slot) tag() byte     { return byte(s >> 24) }
+func (s slot) tag() byte     { return byte(s>>24) &^ 1 }
 func (s slot) count() int    { return int(s & maxCount) }
 
 func newSlot(place uint32, k key, count int) slot {
-	return slot(place)<<32 | slot(byte(k.hash))<<24 | slot(min(count, maxCount))
+	return slot(place)<<32 | slot(k.tag())<<24 | raised | slot(min(count, maxCount))
 }
 
-func newTable(epoch uint64) *table { return &table{epoch: epoch, slots: make([]slot, minSlots)} }
+func newTable(epoch uint64) *table {
+	return &table{epoch: epoch, slots: make([]slot, minSlots), lower: map[uint32]int{}}
+}
 
 // find returns the item's slot, or the empty one where it belongs.
 func (t *table) find(k key) *slot {
@@ -56,7 +65,7 @@ func (t *table) find(k key) *slot {
 		if i == len(t.slots) {
 			i = 0
 		}
-		if s := t.slots[i]; s == 0 || s.tag() == byte(k.hash) && t.itemAt(s.place()) == k.item {
+		if s := t.slots[i]; s == 0 || s.tag() == k.tag() && t.itemAt(s.place()) == k.item {
 			return &t.slots[i]
 		}
 	}
@@ -71,10 +80,33 @@ func (t *table) raise(k key, count int) evidence.Item {
 	s := t.find(k)
 	if *s == 0 {
 		*s = newSlot(t.store(k.item), k, count)
-	} else {
-		*s = newSlot(s.place(), k, max(count, s.count()))
+	} else if count > s.count() {
+		if *s&raised == 0 {
+			t.lower[s.place()] = s.count()
+		}
+		*s = newSlot(s.place(), k, count)
 	}
 	return t.itemAt(s.place())
+}
+
+// settle makes an item's settled count at least the given one, but no higher than its count.
+func (t *table) settle(k key, count int) {
+	switch s := t.find(k); {
+	case *s&raised == 0:
+	case count >= s.count():
+		*s &^= raised
+		delete(t.lower, s.place())
+	default:
+		t.lower[s.place()] = max(t.lower[s.place()], count)
+	}
+}
+
+func (t *table) settled(k key) int {
+	s := *t.find(k)
+	if s&raised != 0 {
+		return t.lower[s.place()]
+	}
+	return s.count()
 }
 
 func (t *table) grow() {
