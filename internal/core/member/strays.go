@@ -45,6 +45,7 @@ func (m *Member) noteAsked(epoch uint64, r evidence.Report) {
 	}
 	if s, stored := m.indexes[epoch].get(store.Key(r.Item), r.Holder); stored && !s.stray {
 		s.stray = true
+		m.indexes[epoch].strays++
 		m.indexes[epoch].put(store.Key(r.Item), s)
 		m.strays.fresh = append(m.strays.fresh, stray{epoch: epoch, holder: r.Holder, ref: s.ref})
 	}
