@@ -1,0 +1,100 @@
+package ambush
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+// A node that has just started "already takes mail" (docs/api.md), and the milter does not try again. So the holder must take the claim, and it must count.
+func TestAClaimTakenAtAStartWithAWrongClockCounts(t *testing.T) {
+	const holder = 0
+	for name, ahead := range map[string]time.Duration{"fast": 3 * rulestest.Epoch, "slow": -3 * rulestest.Epoch} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t)
+			n.run(-ahead) // So that a slow clock is not from before the network began.
+			item := n.item(evidence.Claim, 0)
+			n.deliver(item, span(1, 4)...)
+
+			n.bootAhead(holder, ahead)
+			dated, err := n.nodes[holder].Observe(n.now(holder), item, nil)
+			if err != nil {
+				t.Fatalf("the holder refused the claim: %v", err)
+			}
+			n.run(2 * time.Second)
+			n.nodes[holder].ahead = 0
+			n.run(2 * time.Second)
+			t.Logf("in epoch %d the holder dated its claim in epoch %d", n.Genesis.EpochAt(n.wall()), dated)
+			n.await("the listing", 2*rulestest.Epoch, func() bool { return n.count(item) > 0 })
+		})
+	}
+}
+
+// It does not matter by how little the clock was wrong, or that the epoch that it named has begun when it is put right.
+// Nor may the claim count in that epoch too, even after a restart.
+func TestAClaimTakenAtAStartCountsInItsOwnEpochAlone(t *testing.T) {
+	const holder, early, length = 0, 2 * time.Second, 20 * time.Second
+	for _, tc := range []struct{ ahead, lasting time.Duration }{
+		{5 * time.Second, time.Second}, {5 * time.Second, 5 * time.Second}, {2 * length, 5 * time.Second}, {24 * time.Hour, 5 * time.Second}, {-length, 5 * time.Second},
+	} {
+		t.Run(fmt.Sprint(tc), func(t *testing.T) {
+			w := newTown(t, 34, length)
+			item := w.item(0)
+			w.run(2*length - early - w.elapsed)
+			w.peers[holder].ahead = tc.ahead
+			w.restart(holder)
+			w.deliver(item, holder)
+			w.run(tc.lasting)
+			w.peers[holder].ahead = 0
+			w.run(2 * time.Second)
+			for range 2 {
+				if r, _ := w.peers[holder].Report(item, 2); r.Epoch != 2 {
+					t.Fatalf("the claim came in epoch 2, and is dated in epoch %d", r.Epoch)
+				}
+				w.restart(holder)
+				w.run(length)
+			}
+			w.wantHolder(1, item, 3, holder)
+			if holders := townHolders(w.tally(1, item, 4)); len(holders) > 0 {
+				t.Errorf("the holders of epoch 4 are %v", holders)
+			}
+		})
+	}
+}
+
+// The holder crashes before it has compared its clock. One of its two starts has a wrong one.
+func TestAnUndatedClaimOutlivesACrash(t *testing.T) {
+	const holder = 0
+	for _, ahead := range [][2]time.Duration{{0, 0}, {time.Hour, 0}, {0, time.Hour}} {
+		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
+			w := newTown(t, 34, 20*time.Second)
+			item := w.item(0)
+			w.peers[holder].ahead = ahead[0]
+			w.restart(holder)
+			w.deliver(item, holder)
+			w.peers[holder].log.Sync()
+			w.peers[holder].ahead = ahead[1]
+			w.restart(holder)
+			w.run(2 * time.Second)
+			w.peers[holder].ahead = 0
+			w.save(item, 1, 2, 3)
+			w.wantListed(item, 4, 4)
+		})
+	}
+}
+
+// Since its start the holder has heard too few neighbours to compare its clock with.
+func TestAClaimCountsThoughTheClockIsNeverCompared(t *testing.T) {
+	w := newTown(t, 34, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	holders := w.others(5, home)
+	w.parted = func(a, b roster.ID) bool { return a == holders[0] && !slices.Contains(home, b) }
+	w.restart(holders[0])
+	w.deliver(item, holders[:4]...)
+	w.wantListed(item, holders[4], 4)
+}
