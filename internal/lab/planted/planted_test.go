@@ -1,6 +1,7 @@
 package planted
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,8 +30,14 @@ const root = "../../.."
 type bug struct {
 	Name, Says, Test, In string
 	Breaks               check.Key
-	Package, Old, New    string
+	edit
+	// Also takes out the rules that would make up for the bug.
+	Also []edit
 }
+
+type edit struct{ Package, Old, New string }
+
+func (b bug) edits() []edit { return append([]edit{b.edit}, b.Also...) }
 
 func readBugs(t *testing.T, name string) []bug {
 	var file struct{ Bug []bug }
@@ -53,8 +60,10 @@ func TestEveryKeyHasABug(t *testing.T) {
 // This takes no time, so it can be run after any change: go test -run StillFits ./internal/lab/planted
 func TestEveryBugStillFitsTheCode(t *testing.T) {
 	for _, b := range slices.Concat(readBugs(t, "bugs.toml"), readBugs(t, "hardships.toml")) {
-		if _, _, err := b.find(); err != nil {
-			t.Errorf("%s: %v", b.Name, err)
+		for _, e := range b.edits() {
+			if _, _, err := e.find(); err != nil {
+				t.Errorf("%s: %v", b.Name, err)
+			}
 		}
 	}
 }
@@ -128,16 +137,24 @@ func play(t *testing.T, bin string) *check.Result {
 
 // plant writes into dir an overlay that gives the go command the bug, and returns its path.
 func (b bug) plant(dir string) (string, error) {
-	path, source, err := b.find()
-	if err != nil {
-		return "", err
+	sources := map[string]string{}
+	for _, e := range b.edits() {
+		path, source, err := e.find()
+		if err != nil {
+			return "", err
+		}
+		sources[path] = strings.Replace(cmp.Or(sources[path], source), e.Old, e.New, 1)
 	}
-	planted, overlayPath := filepath.Join(dir, "planted.go"), filepath.Join(dir, "overlay.json")
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: planted}})
-	return overlayPath, errors.Join(err,
-		os.WriteFile(planted, []byte(strings.Replace(source, b.Old, b.New, 1)), 0o600),
-		os.WriteFile(overlayPath, overlay, 0o600),
-	)
+	replace := map[string]string{}
+	for path, source := range sources {
+		replace[path] = filepath.Join(dir, fmt.Sprintf("planted%d.go", len(replace)))
+		if err := os.WriteFile(replace[path], []byte(source), 0o600); err != nil {
+			return "", err
+		}
+	}
+	overlayPath := filepath.Join(dir, "overlay.json")
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	return overlayPath, errors.Join(err, os.WriteFile(overlayPath, overlay, 0o600))
 }
 
 // build puts a tallyfold that has the bug into dir, beside a sound tallylab.
@@ -163,8 +180,8 @@ func goCommand(ctx context.Context, args ...string) *exec.Cmd {
 }
 
 // find returns the file that has the text to replace, and its contents.
-func (b bug) find() (path, source string, err error) {
-	files, err := filepath.Glob(filepath.Join(root, b.Package, "*.go"))
+func (e edit) find() (path, source string, err error) {
+	files, err := filepath.Glob(filepath.Join(root, e.Package, "*.go"))
 	if err != nil {
 		return "", "", err
 	}
@@ -174,12 +191,12 @@ func (b bug) find() (path, source string, err error) {
 		if err != nil {
 			return "", "", err
 		}
-		if n := strings.Count(string(text), b.Old); n > 0 && !strings.HasSuffix(file, "_test.go") {
+		if n := strings.Count(string(text), e.Old); n > 0 && !strings.HasSuffix(file, "_test.go") {
 			path, source, found = file, string(text), found+n
 		}
 	}
 	if found != 1 {
-		return "", "", fmt.Errorf("%s has %q %d times, not once: move the bug in testdata along with the code", b.Package, b.Old, found)
+		return "", "", fmt.Errorf("%s has %q %d times, not once: move the bug in testdata along with the code", e.Package, e.Old, found)
 	}
 	path, err = filepath.Abs(path)
 	return path, source, err
