@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// This is TestProbesAreMadeAgainAfterAnOutage of 3af02e5, with its limits. It was retired when there were no probes, and
-// not brought back with them. Nothing answers a probe that is lost. The holder stays in touch, and knows of the outage only because updates stop.
+// Nothing answers a probe that is lost. The holder stays in touch, and knows of the outage only because updates stop.
 func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) {
 	for name, tc := range map[string]struct {
 		renews bool
@@ -46,6 +46,60 @@ func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) {
 				}
 				return slices.ContainsFunc(honest, func(id roster.ID) bool { return n.status(id).TalliedReports > 0 })
 			})
+		})
+	}
+}
+
+// Only the probes and what follows them are lost. The holder knows of no outage, or of one that began after they were sent.
+func TestProbesThatWereLostUnnoticedAreMadeAgain(t *testing.T) {
+	for name, stall := range map[string]time.Duration{"no stall": 0, "before a stall": 12 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			n, liar, holder := swallowed(t)
+			r := n.deliver(n.item(evidence.Stamp, 0), holder)
+			outage, stalled := true, false
+			n.tap = func(_, to roster.ID, m wire.Message) bool {
+				lost := isReports(m) || m.Kind == wire.Probe || stalled && to == holder && m.Kind == wire.Update
+				return !(lost && outage) && !(isReports(m) && to == liar)
+			}
+			n.run(step)
+			n.receipt(liar, n.Layout.Majority(0), r)
+			n.run(18 * time.Second)
+			stalled = true
+			n.run(stall)
+			outage = false
+			n.awaitTallied(n.mates(liar)[0], 1, 14*time.Second)
+		})
+	}
+}
+
+// Liars on the paths answer every probe in the members' names, ahead of them, and drop what is sent in reply.
+// Only what a member's own answer brings is let through, so that no retry hides its loss.
+func TestAForgedMissingDoesNotUseUpADirectProbe(t *testing.T) {
+	for name, firstLost := range map[string]bool{"the first probes": false, "a round": true} {
+		t.Run(name, func(t *testing.T) {
+			n, liar, holder := swallowed(t)
+			r := n.deliver(n.item(evidence.Stamp, 0), holder)
+			// The liars are the holder's mates, and carry all but its own path, which ends at the one that swallows.
+			asked, began := map[roster.ID]bool{}, n.elapsed
+			n.tap = func(from, to roster.ID, m wire.Message) bool {
+				switch {
+				case from == holder && m.Kind == wire.Probe && n.committee(m.To) == 0:
+					forged := m.Along(m.Path, m.To, holder)
+					if forged.Kind = wire.Missing; len(m.Body) == len(rules.Sums{}.Pack()) {
+						forged.Body = rules.Differences(0).Pack()
+					}
+					n.say(n.Layout.At(1, m.Path), forged, holder)
+					return !firstLost || n.elapsed > began+5*time.Second
+				case m.Kind == wire.Missing && from == m.Origin && len(m.Body) == len(evidence.Name{}):
+					asked[from] = true
+				case isReports(m):
+					return to != liar && asked[to]
+				}
+				return true
+			}
+			n.run(step)
+			n.receipt(liar, n.Layout.Majority(0), r)
+			n.awaitTallied(n.mates(liar)[0], 1, 26*time.Second)
 		})
 	}
 }
