@@ -9,6 +9,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -247,6 +248,27 @@ func (s *stage) checkList() {
 	}
 	if _, listed := list.Lookup(s.rare); listed {
 		s.Error("the rare item is listed")
+	}
+}
+
+// A third of the peers answer the rounds falsely: that nothing differs, or that everything does.
+func TestLiarsAnswerTheRoundsFalsely(t *testing.T) {
+	for attack, differs := range map[string]bool{trace.Bury: false, trace.Drop: false, trace.Repeat: true} {
+		t.Run(attack, func(t *testing.T) {
+			t.Parallel()
+			s := play(t, trace.Line{Attack: attack})
+			s.run(params.RoundEvery(rulestest.Epoch))
+			says := func(differs bool) func(wire.Message) bool {
+				return func(m wire.Message) bool {
+					differences, ok := rules.ReadDifferences(m.Body)
+					return ok && s.lies(m.Origin) && differences.Has(0) == differs
+				}
+			}
+			if lies, others := s.saying(says(differs), wire.Missing), s.saying(says(!differs), wire.Missing); lies == 0 || others > 0 {
+				t.Errorf("liars gave %d answers that suit the attack, and %d others", lies, others)
+			}
+			s.checkList()
+		})
 	}
 }
 

@@ -92,6 +92,29 @@ func (l *Liar) reassure(p *plot, came wire.Message, committee int, lost []eviden
 	l.postAlong(p, p.message(wire.Receipt, receipt.Pack()).Along(came.Path, came.To, came.Origin))
 }
 
+// hearProbe answers an honest holder's probe in the name of the member that it is for, from anywhere on its way.
+// Liars that lose reports say that all is well, so that the holder neither sends them again nor turns to a fallback.
+// Liars that repeat say that every sum differs, and that every report is missing.
+func (l *Liar) hearProbe(p *plot, probe wire.Message) bool {
+	if !probe.Routed || l.den.has(probe.Origin) {
+		return true
+	}
+	answer := probe.Along(probe.Path, probe.To, probe.Origin)
+	answer.Kind, answer.Lazy = wire.Missing, true
+	_, isSums := rules.ReadSums(probe.Body)
+	switch {
+	case l.Does(trace.Repeat) && isSums:
+		answer.Body = (^rules.Differences(0)).Pack()
+	case l.Does(trace.Repeat):
+	case isSums && (l.Does(trace.Drop) || len(l.plan.buried) > 0):
+		answer.Body = rules.Differences(0).Pack()
+	default:
+		return true
+	}
+	l.postAlong(p, answer)
+	return false
+}
+
 func (l *Liar) hearShare(p *plot, m *wire.Message) bool {
 	_, rest := l.sift(m)
 	l.note(p, rest)

@@ -57,6 +57,8 @@ func (l *Liar) incoming(from roster.ID, m *wire.Message) bool {
 	switch m.Kind {
 	case wire.Reports, wire.Retries, wire.Copies:
 		return l.hearReports(p, m)
+	case wire.Probe:
+		return l.hearProbe(p, *m)
 	case wire.Share:
 		return l.hearShare(p, m)
 	case wire.Batch:
