@@ -4,16 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // No peer lies. One relay has 30 times the planned mail, and its ticks come every 150 ms. It is never stale.
-// Each second it and three quiet peers get a new item. As in seed 9102, those of the end of an epoch are never listed.
-func TestBugS6ABusyRelaysReportsAreAllSent(t *testing.T) {
-	if knownbug.Open(t, "S6", `the items of these seconds of epoch`) {
-		return
-	}
+// Each second it and three quiet peers get a new item. Those of the end of an epoch must be listed too.
+func TestABusyRelaysReportsAreAllSent(t *testing.T) {
 	for name, every := range map[string]time.Duration{"control": 100 * time.Millisecond, "late ticks": 150 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
 			const relay, watcher = 0, 4
