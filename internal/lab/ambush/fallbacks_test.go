@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -105,6 +106,28 @@ func TestAnEarlyHolderFollowsTheLaterOnes(t *testing.T) {
 			w.wantListed(item, holders[4], 4)
 		})
 	}
+}
+
+// The same with both keepers down, but for five liars in the home. They sign nothing, and tell every round that all is well.
+func TestLiarsCannotHideThatBothKeepersHaveFailed(t *testing.T) {
+	if knownbug.Open(t, "S3", `honest, running holders is not listed after two epochs`) {
+		return
+	}
+	w := newTown(t, 130, 20*time.Second)
+	item := w.item(0)
+	keepers := w.firstCommittees(item, 2)
+	liars, holders := keepers[:5], w.others(5, keepers)
+	w.save(item, holders[0])
+	w.run(5 * time.Second)
+	w.kill(keepers[5:]...)
+	w.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Probe && to == m.To && slices.Contains(liars, to) && !m.Detoured {
+			w.say(to, from, wire.Message{Kind: wire.Missing, Period: m.Period, Body: []byte{0}}.Along(m.Path, to, m.Origin))
+		}
+		return !slices.Contains(liars, to) || !m.Routed || to != m.To
+	}
+	w.save(item, holders[1:4]...)
+	w.wantListed(item, holders[4], 4)
 }
 
 // Liars hold a home, and sign for what they bury. Its honest members are down for good.

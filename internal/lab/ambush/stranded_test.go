@@ -1,8 +1,12 @@
 package ambush
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Liars are on the holder's path and both its detours to each honest member of a home that they hold.
@@ -16,6 +20,26 @@ func TestAStrandedHolderIsCounted(t *testing.T) {
 	w.save(item, others[:3]...)
 	w.wantListed(item, others[3], 4)
 	w.wantHolder(others[3], item, 1, holder)
+}
+
+// The same with all lost that is for the twin, so that only a new detour can help.
+func TestAStrandedHolderFindsANewDetour(t *testing.T) {
+	w := newTown(t, 130, 20*time.Second)
+	item, holder, liars, _ := w.strand()
+	for w.Assign(item).Committee(1) == 3 { // That is the holder's own.
+		item = w.item(2)
+	}
+	twin := w.Layout.Members(w.Assign(item).Committee(1))
+	others := w.others(4, liars, twin, w.Layout.Members(2), w.Layout.Members(3))
+	w.bury(item, liars)
+	burying := w.tap
+	w.tap = func(from, to roster.ID, m wire.Message) bool {
+		lost := (isReports(m) || m.Kind == wire.Probe) && slices.Contains(twin, m.To)
+		return !lost && burying(from, to, m)
+	}
+	w.save(item, holder)
+	w.save(item, others[:3]...)
+	w.wantListed(item, others[3], 4)
 }
 
 // As in seed 6360 of the soak, but with the default sizes: every member of the home lies. All other peers hold the item.
