@@ -45,11 +45,11 @@ func TestOneLiarCannotHideAFailedHome(t *testing.T) {
 // gives receipts at once, but one in ten fails for good just after its first. Their reports should all reach another committee.
 func TestAHolderInALargeNetworkFollowsItsFailedHomes(t *testing.T) {
 	t.Parallel()
-	w := townRules(400_000, 5*time.Minute, func(s *roster.Sizes) { s.JurySize = 320 }) // It has no jury, but the sizes go into the seed.
+	w := townRules(400_000, 5*time.Minute)
 	failed, signedFor, followed := map[int]bool{}, map[evidence.Item]bool{}, map[evidence.Item]bool{}
 	loneReporter(w, w.Roster.Sizes.PlannedMail, 3*w.Genesis.Epoch, 0, func(at time.Duration, item evidence.Item, committee int) bool {
-		if failed[committee] {
-			return false
+		if failed[committee] || item == "" {
+			return !failed[committee]
 		}
 		atHome := w.Assign(item).Home == committee
 		followed[item] = followed[item] || !atHome
