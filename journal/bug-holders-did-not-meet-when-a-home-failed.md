@@ -1,0 +1,27 @@
+# Holders did not meet when a home failed (S3, P6)
+
+**Narrowed.** `TestLiarsCannotHideThatBothKeepersHaveFailed` is expected to fail.
+
+**Tests,** in `internal/lab/ambush`: `TestOneLiarCannotHideAFailedHome`, `TestAHolderInALargeNetworkFollowsItsFailedHomes`, `TestLiarsReceiptsKeepNoReportFromBeingCounted`, `TestAnEarlyHolderFollowsTheLaterOnes`. Scene: `held_home`.
+
+**How it showed.** A home's honest members were down, and its items were never listed. Liars' receipts, new or replayed, kept holders from the fallbacks. At 400,000 peers holders could not afford to ask at all.
+
+**Cause.** Each holder had to notice the failure by itself, from receipts, which liars can make.
+
+**Fix.** Every report also goes to its first fallback, the home's twin, which counts and proves as the home does. So nobody has to notice one failed committee, and `homes.go` is gone.
+If hardly any member of either answers a round, the holder adds the next fallback. A fallback waits up to two seconds before it proves, or the jury would get every proof twice.
+
+**On the way.** With the twin alone, an early holder was lost when both failed, which the old rule had handled in small networks; and the large network's test passed only by the luck of its seed.
+So members answer every round, and a silent committee is asked more widely. That test's stand-ins now answer rounds.
+
+**What is left.** If both have no honest member up, liars on a quarter of the paths to either can answer in their place. No threshold tells that from a working committee with silent liars, where under half answer.
+More keepers would only lower the odds, at 70 kB/s each.
+
+**Cost,** of this and the rounds, on one simulated run of 130 peers each, before and after:
+
+| | kB/s received | CPU | time to flag, p99 | `saved_share` | `stale_share` |
+|---|--:|--:|--:|--:|--:|
+| `steady` | 117, 187 | 3.00%, 3.44% | 1.68 s, 1.60 s | 1, 1 | 0, 0 |
+| `hostile` | 260, 323 | 4.33%, 4.75% | 3.48 s, 3.45 s | 0.9990, 0.9985 | 0.0375, 0.0385 |
+
+Those runs were made before fallbacks waited to prove. Members store twice as many honest reports.

@@ -1,0 +1,14 @@
+# A busy relay with late ticks never sent the end of an epoch (S6)
+
+**Test:** `TestABusyRelaysReportsAreAllSent` in `internal/lab/ambush`.
+
+**How it showed.** A relay had 30 times the planned mail, and its ticks came every 150 ms. It was never stale and refused nothing, but the items of most of each epoch were never listed.
+
+**Cause.** Any steady gap over 100 ms cut the reporter's room to a sixteenth, whether or not work was what made the ticks late. The newest epoch goes first, so the rest of the older one never went.
+
+**Fix.** That limit applies only while the peer's ticks average 5 ms of reckoned work, which could explain the lateness on a machine twenty times slower. Otherwise the limit is 250 ms, as for all other budgets.
+A limit of 250 ms throughout had been tried, and fails `TestOverloadedMachinesGoOnListing`.
+
+**What is left.** A relay whose ticks are both late and that busy is treated as overloaded, and still holds reports back.
+
+**Cost.** None seen: that test's overloaded machines list 189 items a second, against 180 before.
