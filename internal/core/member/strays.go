@@ -58,12 +58,12 @@ func (m *Member) passStrays(now role.Moment) {
 	for ; looks > 0 && s.turns.Due(now.Mono) && s.passing.Tokens(now.Mono) > 0; looks-- {
 		holder := s.turns.Pop()
 		queue := s.byHolder[holder]
-		if next := queue.Pop(); m.indexes[next.epoch] != nil {
+		if next := queue.Pop(); !m.isOver(now, next.epoch) {
 			m.passStray(now, next)
 			next.due = due
 			queue.Push(next)
 		}
-		for queue.Len() > 0 && m.indexes[queue.Front().epoch] == nil {
+		for queue.Len() > 0 && m.isOver(now, queue.Front().epoch) {
 			queue.Pop()
 		}
 		if queue.Len() == 0 {
@@ -73,6 +73,9 @@ func (m *Member) passStrays(now role.Moment) {
 		}
 	}
 	for _, fresh := range s.fresh {
+		if m.isOver(now, fresh.epoch) {
+			continue
+		}
 		if looks--; looks > 0 && s.passing.Tokens(now.Mono) > 0 {
 			m.passStray(now, fresh)
 		}
@@ -84,6 +87,11 @@ func (m *Member) passStrays(now role.Moment) {
 		s.byHolder[fresh.holder].Push(fresh)
 	}
 	s.fresh = nil
+}
+
+// isOver says whether an epoch has surely closed. A clock that the neighbours do not bear out may yet be put back.
+func (m *Member) isOver(now role.Moment, epoch uint64) bool {
+	return m.indexes[epoch] == nil || !now.Open(epoch) && now.Connected && !now.ClockIsWrong
 }
 
 func (m *Member) passStray(now role.Moment, s stray) {
