@@ -1,5 +1,7 @@
 # Former members could list anything for twelve epochs (A13)
 
+**Narrowed.**
+
 **How it showed.** A version dropped 9 of 17 peers. Six epochs later those nine signed an update as the old jury, and every member
 listed a stamped item with a million holders. It had none, and the roster in force had one liar.
 
@@ -18,7 +20,9 @@ Merely ignoring the update struck out the neighbour's offer too, so a follower w
 With half of a jury holding such an update, neither half would vote for the other's checkpoints, and everyone was stale. So no juror insists on it.
 
 **What remains.** Former members can still sign for an epoch in which they were members, until its listings lapse three epochs later.
-That takes a majority of a jury of that time, which is more than a third of that roster. And a peer that has not yet heard of the new version believes them.
+That takes a majority of a jury of that time, which is more than a third of that roster. And **this is still open**: a peer that starts with the old roster takes
+their update before it hears of the new version, and keeps it until it lapses (`TestAPeerWithAnOldRosterDoesNotKeepWhatFormerMembersList`, expected to fail).
+Dropping such updates when the version comes would also lose the honest listings of a version that spread late.
 
 **Tests.** `TestFormerMembersCannotListAnything` (internal/core/peer), `TestAFormerMembersVoteListsNothing` (internal/follower),
 `TestAVoteCountsOnlyWhileItsKeyIsOnTheRoster` (internal/verify), `TestAnUpdateThatALateVersionDisputesStopsNobody` (internal/lab/ambush).

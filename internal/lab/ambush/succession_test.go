@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -123,5 +124,42 @@ func TestAnUpdateThatALateVersionDisputesStopsNobody(t *testing.T) {
 				t.Errorf("the update has lapsed, and %d honest peers are still stale", a.stale(a.honest...))
 			}
 		})
+	}
+}
+
+// Version 2 drops 18 of 34. Peer 0 starts afterwards with version 1 alone, and a liar hands it an update of those 18 before it hears of version 2.
+func TestAPeerWithAnOldRosterDoesNotKeepWhatFormerMembersList(t *testing.T) {
+	if knownbug.Open(t, "A13", `has the new roster, and still answers popular`) {
+		return
+	}
+	const change, stay, victim, liar = 3, 16, 0, 2
+	a := newArena(t, 34, 20*time.Second)
+	former := a.Roster.IDs()[stay:]
+	next := a.Next(change, func(d *roster.Draft) {
+		for _, id := range former {
+			rulestest.Must(0, d.Leave(id))
+		}
+	})
+	for _, p := range a.peers {
+		rulestest.Must(0, p.AddRoster(next.Roster))
+	}
+	a.until(time.Hour, func() bool { return a.epoch() == change+1 })
+	a.kill(former...)
+	a.boot(victim)
+	a.until(time.Second, func() bool { return a.peers[victim].up[liar] })
+
+	entry := rules.Entry{Item: a.item(evidence.Stamp), CountedIn: a.epoch(), Count: 1000}
+	p, jury, votes := a.Proposal(a.wall(), entry), a.Juries(a.epoch())[0], map[int][]byte{}
+	for _, id := range former {
+		rank, _ := jury.Rank(id)
+		votes[rank] = a.Vote(id, p)
+	}
+	certificate, _ := a.Certify(jury, votes)
+	a.say(liar, rules.Update{Proposal: p, Certificate: certificate}.Message(), victim)
+	if !a.until(2*a.Genesis.Epoch, func() bool { return a.stale(victim) == 0 }) {
+		t.Fatal("the peer did not catch up")
+	}
+	if a.verdicts(entry.Item, victim)["popular"] > 0 {
+		t.Error("the peer has the new roster, and still answers popular for an item that nobody has")
 	}
 }
