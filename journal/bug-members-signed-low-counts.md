@@ -15,6 +15,7 @@ members that had just been paused or cut off, and one whose disk had failed.
 - With a failed disk it wanted no batches, so it seemed level with everyone. It now neither signs nor vouches.
 
 **What failed on the way.** A question can now wait while its epoch expires. Soak seed 30 had members sign 0 for that; they now sign nothing.
+The scene `blinks` still showed one low count: the second that a member waits for a fetch ran from the question, so a late roll left none of it. It now runs from the roll, and mates that missed the roll are passed over.
 
 **Cost.** A new kind of message, one more round trip for a tally, and one small record an epoch. A committee of even size needs one more mate to catch up.
 If half of one start on empty disks in a working network, founders who are late included, they sign nothing for two epochs, and are not `ready` for five.

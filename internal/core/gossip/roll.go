@@ -52,3 +52,17 @@ func (s *Set) Answered(peer roster.ID, since time.Duration) (answered, fetched b
 	offers := s.fetcher.source(peer).offers
 	return true, len(offers) == 0 || offers[0].Since > s.partners[i].echoAt
 }
+
+// PassOver has others asked too for what is awaited from partners that have answered no roll since some time. They may be gone.
+func (s *Set) PassOver(since time.Duration) {
+	for _, p := range s.partners {
+		asks := s.fetcher.source(p.peer).asks
+		for i, a := range asks {
+			if a.exclusive && p.echo < since {
+				s.fetcher.release(a)
+				asks[i].exclusive = false
+				s.fetcher.chanced[a.stem]++
+			}
+		}
+	}
+}

@@ -22,6 +22,9 @@ type questions struct {
 	calledAt time.Duration
 	// uncalled says that some have come since then.
 	uncalled bool
+	// fetching says that a majority has answered, and the member waits until patientUntil for what they have announced.
+	fetching     bool
+	patientUntil time.Duration
 	// oldest is the first epoch whose reports are kept. It can move on while a question waits.
 	oldest uint64
 }
@@ -96,6 +99,7 @@ func (m *Member) signCounts(now role.Moment) {
 			room -= m.signCount(q)
 		}
 	}
+	qs.fetching = qs.fetching && qs.waiting.Len() > 0
 	// A roll is called again for mates whose links were down.
 	if qs.waiting.Len() > 0 && (qs.uncalled || now.Mono >= qs.calledAt+params.Heartbeat/2) {
 		m.send(m.Batches.CallRoll(now.Mono)...)
@@ -111,7 +115,18 @@ func (m *Member) rolledSince(now role.Moment, since time.Duration) bool {
 			present, lacking = present+1, lacking || !fetched
 		}
 	}
-	return present >= m.seat.Rules.Layout.Majority(m.seat.Committee()) && (!lacking || now.Mono >= since+params.RollPatience)
+	majority := present >= m.seat.Rules.Layout.Majority(m.seat.Committee())
+	if !majority || !lacking {
+		m.questions.fetching = false
+		return majority
+	}
+	if !m.questions.fetching {
+		m.questions.fetching, m.questions.patientUntil = true, now.Mono+params.RollPatience
+	}
+	if now.Mono >= since+params.RollPatience/2 {
+		m.Batches.PassOver(since)
+	}
+	return now.Mono >= m.questions.patientUntil
 }
 
 // signCount sends a count, after the reports if there are more by now: the asker believes no count that it has not seen borne out.

@@ -213,3 +213,43 @@ func TestASavedReportOutlivesAWipedHome(t *testing.T) {
 	w.wantListed(item, holders[4], 4)
 	w.wantHolder(holders[4], item, 1, holders[0])
 }
+
+// Nobody lies. A member is cut off from its mates while they save a report, whose batch it then has to fetch. The cut heals while a question waits.
+func TestAMemberThatIsBackFetchesBeforeItSigns(t *testing.T) {
+	for name, firstFallsSilent := range map[string]bool{"every mate serves": false, "the first that it asks falls silent": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 64, 20*time.Second)
+			item, home := w.item(0), w.Layout.Members(0)
+			member, outside := home[0], w.others(2, home)
+			var held []func()
+			cut, silent := true, member
+			w.tap = func(from, to roster.ID, m wire.Message) bool {
+				if firstFallsSilent && from == member && silent == member && m.Kind == wire.Fetch && gossip.TopicOf(m) == gossip.Batches {
+					silent = to
+				}
+				switch {
+				case to != member || from == outside[1]:
+					return true
+				case m.Kind == wire.Announce && firstFallsSilent:
+					return true
+				case from == silent, isReports(m), m.Kind == wire.Batch && cut:
+					return false
+				case cut:
+					held = append(held, func() { w.say(from, to, m) })
+				}
+				return !cut
+			}
+			w.saveQuickly(item, outside[0])
+			w.run(time.Second)
+			w.ask(outside[1], item, 1)
+			w.run(1200 * time.Millisecond)
+			cut = false
+			for _, deliver := range held {
+				deliver()
+			}
+			if got := w.answer(outside[1]); !slices.ContainsFunc(got.Tallies, func(s inquiry.SignedTally) bool { return s.Member == member && s.Count == 1 }) {
+				t.Errorf("one report is saved, and the %d members signed %v", len(home), townCounts(got, nil))
+			}
+		})
+	}
+}
