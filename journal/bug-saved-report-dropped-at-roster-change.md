@@ -1,6 +1,6 @@
 # A saved report stopped counting at a roster change if its holder was down (S10, R15)
 
-**Tests:** `internal/lab/ambush/handover_test.go`, and `TestASavedReportCountsAcrossARosterChange` in `internal/core/peer`.
+**Narrowed.** **Tests:** `internal/lab/ambush/handover_test.go`, and `TestASavedReportCountsAcrossARosterChange` in `internal/core/peer`.
 
 **How it showed.** Nobody lied. A report was saved in a version's last epoch, and its holder went down. Three more came in the next: the count was 3, and the item was never listed.
 And where only one holder had had the new roster, for six epochs, the count was 4 for 5 holders.
@@ -16,5 +16,7 @@ Refusing a newcomer's tally for good failed `TestRosterChangesUnderLoad`.
 
 **Cost.** For two epochs after a change a member sends on about 280 reports a second at the planned mail, about as many as holders send it. It is capped at four times that.
 
-**What remains.** A claim whose holder has changed its key, or whose ticket is drawn from the roster's seed, is false under the new version, and only its holder can make it anew.
-If that is down, the report is in the tally, and does not help to list its item.
+A claim that is drawn, or whose holder has changed its key, is false under the new version. Where there can be such, holders also copy their claims of the first epoch back to the old committees, once.
+
+**What remains.** Such a claim meets no newcomer's, nor any if the version spreads late. If its holder is down it is in the tally, and does not help to list its item.
+No one version takes both as evidence. `TestAClaimUnderAReplacedKeyMeetsANewcomers` is expected to fail.

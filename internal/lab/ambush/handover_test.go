@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -141,4 +142,43 @@ func TestAReportCountsThoughOnlyItsHolderHadTheNewRoster(t *testing.T) {
 			}
 		})
 	}
+}
+
+// underAReplacedKey has a holder go down as its key changes. The new version knows only the new key. Three more holders come, the last of whom may be new.
+func underAReplacedKey(t *testing.T, withNewcomer bool) {
+	const rekeyed, asker = 0, 4
+	w := newTown(t, 34, 20*time.Second)
+	item, key, newcomers := w.item(0), sig.FromSeed([32]byte{1}), sig.FromSeed([32]byte{2})
+	next := w.Next(3, func(d *roster.Draft) {
+		d.Join(newcomers.Public(), w.Version.Network.VoteKey(newcomers), "newcomer.invalid:7400")
+		if err := d.Rekey(rekeyed, key.Public(), w.Version.Network.VoteKey(key)); err != nil {
+			t.Fatal(err)
+		}
+	})
+	w.change(next)
+	last := w.add(newcomers, w.Roster, next.Roster)
+	if !withNewcomer {
+		last = 3
+	}
+	w.run(30*time.Second - w.elapsed)
+	w.save(item, rekeyed)
+	w.kill(rekeyed)
+	w.run(45*time.Second - w.elapsed)
+	w.save(item, 1, 2, last)
+	if got := w.tally(asker, item, 3); !got.Majority || got.Count != 4 {
+		t.Fatalf("the holders are %v", townHolders(got))
+	}
+	w.wantListed(item, asker, 4)
+}
+
+func TestAClaimCountsThoughItsHolderHasGoneAndChangedItsKey(t *testing.T) {
+	underAReplacedKey(t, false)
+}
+
+// The old version has no newcomer, and the new one no old key, so no proof can have both.
+func TestAClaimUnderAReplacedKeyMeetsANewcomers(t *testing.T) {
+	if knownbug.Open(t, "S10", `is not listed after two epochs`) {
+		return
+	}
+	underAReplacedKey(t, true)
 }
