@@ -12,3 +12,5 @@ And a node that started again by itself to change its role exited on a bad line;
 **Cost.** When a disk hangs, one lookup waits 0.2 s.
 
 **Tests.** `TestAnEditIsReadOnceItCanBe` and `TestALookupDoesNotWaitForAHungDisk` in `internal/mail/allow`; `TestABadLineInTheAllowListStopsNoChangeOfRole` in `internal/node`.
+
+**Attacked.** By reading, with errors of `stat` and of the read, and an addition during a slow look. It held, and its test fails with the fix undone.

@@ -5,11 +5,12 @@
 **Cause.** An addition read the file and replaced it.
 
 **Fix.** It appends. If the disk fills midway, the half line is cut off again.
-A file that the node may not write, as after `sudo tee`, must still be replaced, once. The copy is private unless the file was public, and whatever
-reaches the old file in the next half second is carried over.
+A file that the node may not write was at first replaced by a copy, with half a second's grace for other writers. A slower one still lost his line.
+So no file is ever replaced. The node makes an empty list when it starts, which stays its own under `sudo tee -a` or an editor.
 
-**What remains.** A program that holds root's file open for longer than that, across that one addition, writes to a file that is gone.
+**Cost.** If the operator puts a file of root's in its place, an addition fails, and says to use `chown` or to add the line by hand.
 
-**Cost.** The first addition to a file of root's takes half a second.
+**Tests.** `TestAnAdditionLosesNoLineThatIsAppendedMeanwhile`, `TestAnAdditionLeavesAPrivateListPrivate` and `TestAListThatTheNodeMayNotWriteLosesNoLineAndIsShownToNobody` in `internal/mail/allow`;
+`TestANodeMakesItsOwnAllowList` in `internal/node`.
 
-**Tests.** `TestAnAdditionLosesNoLineThatIsAppendedMeanwhile`, `TestAnAdditionLeavesAPrivateListPrivate` and `TestTakingOverRootsListLosesNoLineAndShowsItToNobody` in `internal/mail/allow`.
+**Attacked.** As a user who may not write the file, with a writer that held it open: his line was lost. Mended as above.

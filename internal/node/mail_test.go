@@ -109,3 +109,14 @@ func TestABadLineInTheAllowListStopsNoChangeOfRole(t *testing.T) {
 		t.Error("the operator started it with a bad line, and was not told")
 	}
 }
+
+// The guide's `sudo tee -a` would otherwise make a file of root's, to which the node could not add.
+func TestANodeMakesItsOwnAllowList(t *testing.T) {
+	tr := newTrial(t, time.Minute, time.Second)
+	dir := home.NodeDir(tr.dir, 0)
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	tr.must(Run(stopped, dir, Options{Log: slog.New(slog.DiscardHandler)}))
+	_, err := os.Stat(filepath.Join(dir, allow.FileName))
+	tr.must(err)
+}

@@ -81,29 +81,6 @@ func TestAnAdditionLeavesAPrivateListPrivate(t *testing.T) {
 	}
 }
 
-// Root may write any file, so this calls what Add does with one that it may not.
-func TestTakingOverRootsListLosesNoLineAndShowsItToNobody(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		path := filepath.Join(t.TempDir(), FileName)
-		tee, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o640)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer tee.Close()
-		fmt.Fprintln(tee, "signer old.example")
-		time.AfterFunc(lateWriter/2, func() { fmt.Fprintln(tee, "signer late.example") })
-		failed := takeOver(path, []byte("signer added.example\n"))
-		f, err := Open(path, slog.New(slog.DiscardHandler))
-		info, missing := os.Stat(path)
-		if err := errors.Join(failed, err, missing); err != nil {
-			t.Fatal(err)
-		}
-		if f.List().Len() != 3 || info.Mode().Perm() != 0o600 {
-			t.Errorf("it has %d entries of 3, and the mode %v", f.List().Len(), info.Mode())
-		}
-	})
-}
-
 // hungLog stands in for the disk: a look at an edited file cannot end until it has been logged.
 type hungLog chan struct{}
 
