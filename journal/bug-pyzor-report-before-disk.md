@@ -11,3 +11,5 @@ At most 1,024 wait; further ones get 429. A `check`, a DNS query and `wait=none`
 
 **Tests.** `TestPyzorsReportIsInTheLogWhenItIsAnswered` in `internal/node`; `TestASaveSucceedsOnlyOnceItIsOnDisk` and `TestOnlySoManySavesWait` in `internal/mail/inlet`;
 `TestALateAnswerGoesToWhoeverAsked` in `internal/node/datagram`.
+
+**Attacked.** A follower, and a newcomer that does not count yet, answered OK and discarded the report. They now answer 403: `TestAFollowerSaysThatItSavesNothing` in `internal/mail/inlet`.

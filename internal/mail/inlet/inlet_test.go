@@ -25,6 +25,8 @@ type fakeNode struct {
 	standing peer.Standing
 	now      clock.Time
 	refusal  error
+	// follows has it discard sightings, as a follower does.
+	follows  bool
 	observed []evidence.Item
 	// synced is closed once the disk has all that was observed.
 	synced chan struct{}
@@ -49,10 +51,11 @@ type machine struct{ *fakeNode }
 func (m machine) Standing() peer.Standing { return m.standing }
 
 func (m machine) Observe(_ clock.Time, item evidence.Item, _ []byte) (uint64, error) {
-	if m.refusal == nil {
-		m.observed = append(m.observed, item)
+	if m.refusal != nil || m.follows {
+		return 0, m.refusal
 	}
-	return 0, m.refusal
+	m.observed = append(m.observed, item)
+	return 1, nil
 }
 
 func (n *fakeNode) Standing() (peer.Standing, clock.Time) { return n.standing, n.now }
@@ -190,6 +193,19 @@ func TestASaveSucceedsOnlyOnceItIsOnDisk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFollowerSaysThatItSavesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, n := newInlet()
+		n.follows = true
+		go in.Run(t.Context())
+		done := make(chan error, 1)
+		in.Save([]evidence.Item{item(1)}, func(err error) { done <- err })
+		if err := <-done; err != ErrNotMember {
+			t.Errorf("it discarded the sighting, and said %v", err)
+		}
+	})
 }
 
 func TestOnlySoManySavesWait(t *testing.T) {

@@ -12,6 +12,7 @@ package pyzor
 import (
 	"bytes"
 	"crypto/sha1"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -148,7 +149,9 @@ func (s *Server) report(r *request) response {
 	answer, thread := s.later(), r.thread
 	err := s.inlet.Save(items, func(err error) {
 		saved := ok()
-		if err != nil {
+		if errors.Is(err, inlet.ErrNotMember) {
+			saved = response{code: 403, diag: "Not saved, since this node is not a member"}
+		} else if err != nil {
 			saved = response{code: 503, diag: "Not saved, try again shortly"}
 		}
 		answer(saved.appendTo(nil, thread))

@@ -67,6 +67,7 @@ func TestAnswers(t *testing.T) {
 		{name: "a check with no room", request: ask("check", many), full: true, code: 200, count: 77},
 		{name: "a report with no room", request: ask("report", many), full: true, code: 429},
 		{name: "a report that is not saved", request: ask("report", many), unsaved: io.ErrShortWrite, code: 503, sighted: []string{many}},
+		{name: "a report to a follower", request: ask("report", many), unsaved: inlet.ErrNotMember, code: 403, sighted: []string{many}},
 		{name: "CRLF", request: strings.ReplaceAll(ask("info", many), "\n", "\r\n"), code: 200, count: 77},
 		{name: "whitelist", request: ask("whitelist", many), code: 403},
 		{name: "unknown", request: ask("shutdown"), code: 501},
