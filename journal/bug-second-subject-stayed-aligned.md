@@ -7,8 +7,10 @@ Under a second From it was not aligned, but still matched a `signer` entry.
 
 **Fix.** A signature does not count if the message has more From, Subject, Reply-To or Content-Type fields than one, and than it covers.
 
-**What remains.** A field that the signer did not sign at all can be added or changed, as DKIM allows.
+**What remains.** [A field that the signer did not sign at all](bug-unsigned-reply-to.md) can be added or changed, as DKIM allows.
 
 **Cost.** None for well-formed mail.
 
 **Tests.** `TestASecondSubjectIsNotTheSignersMail` and `TestNoSignatureCountsUnderADoubledField` in `internal/mail/scan`.
+
+**Attacked.** A second Subject behind a tab, a NUL, a bare CR or a mailbox's `From` line did not pass Postfix or Exim as the signer's. [One that was never signed](bug-unsigned-subject.md) did.

@@ -9,3 +9,5 @@
 **Cost.** Such a message is taken as unsigned.
 
 **Tests.** `TestASignatureCostsLittleMemory` in `internal/mail/scan`.
+
+**Attacked.** Both halves are needed for the test to pass, but so would checking no large message at all. `TestALargeMessageKeepsItsSignature` now rules that out.

@@ -54,7 +54,7 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 	in := s.Receive()
 	defer in.Reset()
 	in.SetClient(r.Header.Get("Client-IP"))
-	if recipients := r.Header.Get("Recipients"); recipients != "" {
+	for _, recipients := range r.Header.Values("Recipients") {
 		for address := range strings.SplitSeq(recipients, ",") {
 			in.AddRecipient(address)
 		}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -213,6 +214,15 @@ func TestTheScanPortServesFiltersAndNoWebPage(t *testing.T) {
 		if answer.Body.Close(); answer.StatusCode != tc.want {
 			t.Errorf("%s: %s", name, answer.Status)
 		}
+	}
+}
+
+// HTTP lets a client write a list as several headers.
+func TestTheScanPortReadsEveryRecipientsHeader(t *testing.T) {
+	node, request := &fakeNode{}, httptest.NewRequest(http.MethodPost, "/scan", strings.NewReader(plain))
+	request.Header["Recipients"] = []string{"abuse@relay.example", "reader@relay.example"}
+	if New(configFor(node)).answer(httptest.NewRecorder(), request, quiet); len(node.told.Recipients) != 2 {
+		t.Errorf("the node is told that it is for %v alone", node.told.Recipients)
 	}
 }
 

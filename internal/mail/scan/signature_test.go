@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/emersion/go-msgauth/dkim"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 )
 
@@ -55,6 +58,16 @@ func TestASignatureCostsLittleMemory(t *testing.T) {
 	}
 }
 
+// The body is hashed in pieces, which may end anywhere in a line's end or a run of blank lines.
+func TestALargeMessageKeepsItsSignature(t *testing.T) {
+	message := signedBy("bank.example", "From: news@bank.example\r\n\r\n"+text+strings.Repeat("a \r\n\r\n\r\n\r\nb\r\n", 1<<18)+strings.Repeat("\r\n", 30_000))
+	for _, lineEnd := range []string{"\r\n", "\n"} {
+		if got := scanWith(configFor(&fakeNode{}), strings.ReplaceAll(message, "\r\n", lineEnd)); got.Signer == "" {
+			t.Errorf("with lines that end in %q: %v", lineEnd, got)
+		}
+	}
+}
+
 func TestAMalformedFromHasOneAuthorOrNone(t *testing.T) {
 	for field, want := range map[string]string{
 		"Bank <Alerts> <news@bank.example>":                                      "bank.example",
@@ -89,5 +102,36 @@ func TestNoSignatureCountsUnderADoubledField(t *testing.T) {
 	}
 	if got := scanWith(configFor(&fakeNode{}), signedBy("watches.example", "Content-Type: text/plain\r\n"+own)); got.Signer == "" {
 		t.Errorf("a field that the sender doubled and signed: %v", got)
+	}
+}
+
+// signedOnly signs those of a message's fields, as many signers do.
+func signedOnly(t *testing.T, message string, fields ...string) string {
+	var out strings.Builder
+	if err := dkim.Sign(&out, strings.NewReader(message), &dkim.SignOptions{Domain: "bank.example", Selector: "mail", Signer: signingKey, HeaderKeys: fields}); err != nil {
+		t.Fatal(err)
+	}
+	return out.String()
+}
+
+func TestASubjectThatWasNeverSignedIsNotTheSignersMail(t *testing.T) {
+	message, node := signedOnly(t, "From: news@bank.example\r\n\r\n"+text, "From"), &fakeNode{}
+	if got := scanWith(configFor(node), message); got.Signer != "bank.example" {
+		t.Errorf("as it was signed, with no subject: %v", got)
+	}
+	if scanWith(configFor(node), "Subject: Your account is locked: call 555 0100\r\n"+message); node.told.Signers != nil {
+		t.Errorf("a message with the subject %q is taken as signed by %v", node.told.Subject, node.told.Signers)
+	}
+}
+
+// Some large signers leave out the Reply-To, To or Content-Type that their own mail has, so
+// a relay cannot tell one that was added. To refuse them all would let such a sender be marked.
+func TestAReplyToThatWasNeverSignedIsNotTheSignersMail(t *testing.T) {
+	if knownbug.Open(t, "M16", `replies go to a stranger, and it is taken as signed`) {
+		return
+	}
+	message := signedOnly(t, "From: news@bank.example\r\nSubject: News\r\n\r\n"+text, "From", "Subject")
+	if got := scanWith(configFor(&fakeNode{}), "Reply-To: eve@thief.example\r\n"+message); got.Signer != "" {
+		t.Errorf("replies go to a stranger, and it is taken as signed by %s", got.Signer)
 	}
 }
