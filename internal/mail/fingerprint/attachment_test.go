@@ -26,13 +26,16 @@ func TestNoKeyDependsOnAnAttachment(t *testing.T) {
 func TestWhatIsAnAttachment(t *testing.T) {
 	const letter, named = "--b\r\n\r\n" + sentence, "--b\r\nContent-Type: text/html; name=terms.html\r\n\r\n"
 	for name, tc := range map[string]struct{ message, text string }{
-		"a named file":         {multipart + letter + named + punctuated, sentence},
-		"an inline file":       {multipart + letter + "--b\r\nContent-Disposition: inline; filename*0=terms\r\n\r\n" + punctuated, sentence},
-		"a malformed name":     {multipart + letter + "--b\r\nContent-Disposition: Attachment; filename=a b\r\n\r\n" + punctuated, sentence},
-		"an attached archive":  {multipart + letter + "--b\r\nContent-Disposition: attachment\r\nContent-Type: multipart/related; boundary=c\r\n\r\n--c\r\n\r\n" + punctuated, sentence},
-		"nothing but a file":   {"Content-Disposition: attachment\r\n\r\n" + punctuated, ""},
-		"a letter with a name": {multipart + named + sentence, sentence},
-		"a named alternative":  {"Content-Type: multipart/alternative; boundary=b\r\n\r\n" + letter + named + punctuated, punctuated},
+		"a named file":          {multipart + letter + named + punctuated, sentence},
+		"an inline file":        {multipart + letter + "--b\r\nContent-Disposition: inline; filename*0=terms\r\n\r\n" + punctuated, sentence},
+		"a malformed name":      {multipart + letter + "--b\r\nContent-Disposition: Attachment; filename=a b\r\n\r\n" + punctuated, sentence},
+		"an attached archive":   {multipart + letter + "--b\r\nContent-Disposition: attachment\r\nContent-Type: multipart/related; boundary=c\r\n\r\n--c\r\n\r\n" + punctuated, sentence},
+		"a file in a wrapper":   {multipart + letter + "--b\r\nContent-Type: multipart/mixed; boundary=c\r\n\r\n--c\r\nContent-Type: text/html; name=terms.html\r\n\r\n" + punctuated, sentence},
+		"nothing but a file":    {"Content-Disposition: attachment\r\n\r\n" + punctuated, ""},
+		"a whole message":       {"Content-Disposition: attachment\r\n" + multipart + letter, sentence},
+		"a letter after a logo": {multipart + "--b\r\nContent-Type: image/png\r\n\r\nAAAA\r\n" + named + sentence, sentence},
+		"a letter with a name":  {multipart + named + sentence, sentence},
+		"a named alternative":   {"Content-Type: multipart/alternative; boundary=b\r\n\r\n" + letter + named + punctuated, punctuated},
 	} {
 		if got, want := unsigned([]byte(tc.message)), unsigned([]byte("\r\n"+tc.text)); !slices.EqualFunc(got, want, bytes.Equal) {
 			t.Errorf("%s: got %.4x, want %.4x", name, got, want)
