@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `TestSeedingLeavesOutWhatWasMarkedThroughSpamAssassin` and `TestSeedingLeavesOutWhatADigestMarked` in `internal/mail/known`.
+
+**Attacked.** With the guide's plainest use of the Pyzor port, the only mark is SpamAssassin's stock `PYZOR_CHECK`, and seeding learnt from such mail. It now leaves that out too.

@@ -71,6 +71,7 @@ func TestSeedingJoinsTwoHistoriesUnlessAYearLiesBetween(t *testing.T) {
 func TestSeedingLeavesOutWhatADigestMarked(t *testing.T) {
 	for field, known := range map[string]bool{
 		"X-Spam-Status: No, score=2.0 tests=PYZOR_CHECK,\n\tTALLYFOLD_BULK\n":  false,
+		"X-Spam-Status: No, score=2.0 tests=PYZOR_CHECK\n":                     false,
 		"X-Spamd-Result: default: False;\n\tTALLYFOLD_BULK_REMEMBERED(2.00)\n": false,
 		"X-Spamd-Result: default: False;\n\tTALLYFOLD_BULK_FAIL(0.00)\n":       true,
 	} {
