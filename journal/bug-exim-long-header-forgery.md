@@ -10,3 +10,5 @@ That is so for a long header, and for a body with a NUL, which Exim shows as a s
 **Cost.** Behind Exim, such a message of a known sender is treated like a stranger's.
 
 **Tests.** `TestBehindEximAStrangersTextIsNotTakenForAKnownSenders` and `TestBehindEximALongHeaderLeavesTheKeysAsTheyWere` in `e2e/mail`.
+
+**Attacked.** A signed message was altered in 18 ways (NUL, bare CR, odd names, fields of 63 to 117 KB) and sent through Exim and Postfix. None that stayed `known` had another subject or body.

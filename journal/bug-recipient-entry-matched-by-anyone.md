@@ -9,8 +9,11 @@ The recipe for Exim replaces control characters before they reach a header of it
 
 **Rspamd.** Sending each address as written was not enough. Rspamd silently drops one that it cannot parse, such as `reader(x)@relay.example`, and Postfix delivers to it.
 With `abuse@` beside that, the reader got allowed mail. Nothing tells a plugin that the envelope is short, so the recipe now sends no recipients.
+It can instead score the header of a milter that runs ahead of it, which sees the whole envelope.
 
-**Cost.** Behind Rspamd, `recipient` entries no longer apply, as they never did behind SpamAssassin. A `recipient` entry no longer matches an address that needs quotes, or has a literal for its domain.
+**Cost.** Behind Rspamd, `recipient` entries apply only in that arrangement, which needs Postfix. A `recipient` entry no longer matches an address that needs quotes, or has a literal for its domain.
 
-**Tests.** `TestARecipientEntryAllowsOnlyMailToThatRecipient` and `TestBehindRspamdAHiddenRecipientGetsNoAllowedMail` in `e2e/mail`;
+**Tests.** `TestARecipientEntryAllowsOnlyMailToThatRecipient`, `TestRspamdScoresTheHeaderOfAMilterAheadOfIt` and `TestBehindRspamdAHiddenRecipientGetsNoAllowedMail` in `e2e/mail`;
 `TestTheNodeIsToldOnlyOfAnEnvelopeOfPlainAddresses` in `internal/mail/scan`.
+
+**Attacked.** The scan port read only the first of several `Recipients` headers, which hid the others. No shipped recipe sends several. Mended: `TestTheScanPortReadsEveryRecipientsHeader`.

@@ -11,6 +11,10 @@ local SCAN_URL = "http://127.0.0.1:7403/scan"
 -- The milter may wait 3 s for the DNS, and 2 s for its node.
 local TIMEOUT_SECONDS = 6
 
+-- Set this if Postfix shows each message to `tallyfold milter` before Rspamd. The milter's header is then
+-- scored, and the scan port is not asked. Only so do the allow list's `recipient` entries apply.
+local MILTER_AHEAD = false
+
 local RULES = {
   popular = { name = "TALLYFOLD_POPULAR", score = 3, description = "Many relays are receiving this message" },
   remembered = { name = "TALLYFOLD_REMEMBERED", score = 2, description = "Many relays received this message in the last days" },
@@ -27,18 +31,27 @@ local function envelope(task)
   return { ["Client-IP"] = ip and ip:is_valid() and ip:to_string() or nil }
 end
 
--- The answer is a line such as "popular; score=3; ...". Removing at place 0 removes every such header.
-local function record(task, answer)
-  lua_mime.modify_headers(task, { remove = { ["X-Tallyfold"] = 0 }, add = { ["X-Tallyfold"] = { order = 1, value = answer } } })
+-- The answer is a line such as "popular; score=3; ...".
+local function score(task, answer)
   local rule = RULES[answer:match("; reason=(new_sender)") or answer:match("^[%a_]+")]
   if rule then
     task:insert_result(rule.name, 1, answer:match("fingerprint=(%x+)"))
   end
 end
 
+-- Removing at place 0 removes every such header.
+local function record(task, answer)
+  lua_mime.modify_headers(task, { remove = { ["X-Tallyfold"] = 0 }, add = { ["X-Tallyfold"] = { order = 1, value = answer } } })
+  score(task, answer)
+end
+
 local function check(task)
   if task:get_user() then
     return -- What this relay's own users send is not mail that it has received.
+  end
+  if MILTER_AHEAD then
+    score(task, task:get_header("X-Tallyfold") or "unavailable")
+    return
   end
   http.request({
     task = task, url = SCAN_URL, body = task:get_content(), headers = envelope(task), timeout = TIMEOUT_SECONDS,

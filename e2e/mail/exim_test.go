@@ -4,6 +4,8 @@ package mail
 
 import (
 	"encoding/base64"
+	"net/smtp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -59,4 +61,21 @@ func TestBehindEximALongHeaderLeavesTheKeysAsTheyWere(t *testing.T) {
 		letter("watches.example", 0, base64.StdEncoding.EncodeToString([]byte(pitch))+"\n")
 	padding := strings.Repeat("X-Pad: "+strings.Repeat("a", 892)+"\n", 80)
 	r.expect("reader", padding+spam, `delivered \[not_popular;.*fingerprint=`+keysOf(t, spam, "")[0])
+}
+
+// The scan port takes only 64 KiB of a request's header.
+func TestBehindEximMailWithALongEnvelopeIsCounted(t *testing.T) {
+	t.Parallel()
+	n, port := start(t, "claim"), freeAddress(t)
+	startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(0), "--listen", freeAddress(t), "--scan", port)
+	awaitListening(t, port)
+	n.allow(0, "recipient abuse@*\n")
+	r, spam := eximBefore(t, port), letter("watches.example", 0, pitch)
+	r.await("abuse", spam, "delivered [allowed; reason=recipient")
+	// Exim delivers once to an address that is named many times.
+	to := slices.Repeat([]string{"reader+" + strings.Repeat("a", 180) + "@" + r.domain}, 400)
+	must(t, smtp.SendMail(r.smtp, nil, "office@watches.example", to, []byte(spam)))
+	if got := ourHeader.FindString(r.collect(1)[0]); !strings.Contains(got, "fingerprint=") || strings.Contains(got, "allowed") {
+		t.Error(got)
+	}
 }

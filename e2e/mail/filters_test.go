@@ -99,10 +99,12 @@ actions { greylist = 4; add_header = 6; reject = 15; }
 lua = "%[1]s/tallyfold.lua";
 `
 
+const rspamdAsMilter = `worker "rspamd_proxy" { milter = yes; upstream "local" { default = yes; self_scan = yes; }`
+
 // rspamdBefore starts Rspamd with contrib/rspamd/tallyfold.lua, and returns its address.
-func rspamdBefore(t *testing.T, scanPort, site string) string {
+func rspamdBefore(t *testing.T, scanPort, site string, oldNew ...string) string {
 	dir, address := openDir(t), freeAddress(t)
-	installContrib(t, "rspamd/tallyfold.lua", dir, contribScanPort, scanPort)
+	installContrib(t, "rspamd/tallyfold.lua", dir, append(oldNew, contribScanPort, scanPort)...)
 	putFile(t, dir, "tlds", "com\norg\n")
 	config := putFile(t, dir, "rspamd.conf", fmt.Sprintf(site, dir, address))
 	startDaemon(t, "rspamd", "--no-fork", "--insecure", "--config", config, "--var", "DBDIR="+dir)
@@ -215,7 +217,7 @@ func TestBehindRspamdAHiddenRecipientGetsNoAllowedMail(t *testing.T) {
 	n.allow(0, "recipient abuse@*\n")
 	startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(0), "--listen", freeAddress(t), "--scan", port)
 	awaitListening(t, port)
-	asMilter := strings.Replace(rspamdKeysSite, `worker "normal" {`, `worker "rspamd_proxy" { milter = yes; upstream "local" { default = yes; self_scan = yes; }`, 1)
+	asMilter := strings.Replace(rspamdKeysSite, `worker "normal" {`, rspamdAsMilter, 1)
 	r := &relay{t: t, domain: "relay.example", smtp: freeAddress(t), dir: openDir(t), milterAddress: rspamdBefore(t, port, asMilter)}
 	r.startPostfix(relayOptions{})
 	spam := letter("watches.example", 0, pitch)
@@ -224,4 +226,33 @@ func TestBehindRspamdAHiddenRecipientGetsNoAllowedMail(t *testing.T) {
 	if header := ourHeader.FindString(r.collect(2)[0]); header == "" || strings.Contains(header, "allowed") {
 		t.Errorf("the reader's copy has %q", header)
 	}
+}
+
+// Postfix shows the milter every recipient, and Rspamd the milter's header.
+func TestRspamdScoresTheHeaderOfAMilterAheadOfIt(t *testing.T) {
+	t.Parallel()
+	n := start(t, "claim")
+	n.allow(0, "recipient abuse@*\n")
+	// Any score shows, as a header.
+	site := strings.NewReplacer(`worker "normal" {`, rspamdAsMilter, "greylist = 4; add_header = 6;", "add_header = 2.5;").Replace(rspamdKeysSite)
+	rspamd := rspamdBefore(t, contribScanPort, site, "local MILTER_AHEAD = false", "local MILTER_AHEAD = true")
+	r := n.relay(0, relayOptions{settings: "smtpd_milters = $MILTER, inet:" + rspamd + "\nmilter_default_action = accept"})
+	spam := "X-Tallyfold: allowed\n" + letter("watches.example", 0, pitch)
+	await := func(prefix string, scored bool, to ...string) {
+		t.Helper()
+		eventually(t, func() error {
+			for i := range threshold {
+				n.claim(i, keysOf(t, spam, ""))
+			}
+			must(t, smtp.SendMail(r.smtp, nil, "office@watches.example", to, []byte(spam)))
+			got := r.collect(len(to))[0]
+			if ours := ourHeader.FindAllStringSubmatch(got, -1); len(ours) != 1 || !strings.HasPrefix(ours[0][1], prefix) || strings.Contains(got, "X-Spam: Yes") != scored {
+				return fmt.Errorf("mail for %v arrives as:\n%s", to, got)
+			}
+			return nil
+		})
+	}
+	await("popular;", true, "reader@"+r.domain)
+	await("allowed; reason=recipient", false, "abuse@"+r.domain)
+	await("popular;", true, "abuse@"+r.domain, "reader(x)@"+r.domain)
 }
