@@ -11,3 +11,5 @@ The recipe's tests, and the scorer, did not link that package.
 
 **Tests.** `TestTheMilterGivesTheKeysOfTheTestVectors`, `TestKeysDoNotDependOnTheCharacterSet` and `TestNoKeyDependsOnADigit` in `internal/mail/scan`.
 The recipe's own tests now link the package that did the harm.
+
+**Attacked.** The library was told the character set again, and the recipe's tests failed. It held.

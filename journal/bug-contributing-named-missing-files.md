@@ -9,3 +9,5 @@
 **Tests.** `TestContributingNamesFilesThatExist` and `TestOneFuzzTargetThatFailsStopsNoOther`, in `e2e`; `FuzzRequest`.
 
 **Cost.** None.
+
+**Attacked.** By reading: `FuzzRequest` excuses only a binary 200 to `GET /v1/roster`, and checks its refusals as before.

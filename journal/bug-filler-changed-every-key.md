@@ -14,3 +14,5 @@ A message took 0.23 ms, against 0.20, in one run each on a busy machine.
 
 **Tests.** The cases `filler`, as it was, and `filler of several words, at either end`, of `TestTheseChangesLeaveEveryKeyAsItWas`.
 `TestAKeyOutlastsWordsThatAreAddedTwice` is expected to fail.
+
+**Attacked.** The restored case is the old one, word for word, and fails with the rule undone. Nothing was found beyond N69.

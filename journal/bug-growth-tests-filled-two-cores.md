@@ -9,3 +9,5 @@
 **Test.** `TestOnTwoCoresOneNetworkGrowsAtATime`, in `e2e`, checks the call. It cannot show that one network fits two cores; only running the target does.
 
 **Cost.** On two cores the networks run in turn, so the target takes longer.
+
+**Attacked.** Only by reading: one core gives `-parallel 1`, and never 0.

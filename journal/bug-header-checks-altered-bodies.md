@@ -10,3 +10,5 @@ session for minutes. They now give the guide's settings.
 **Cost.** An operator who has checks of his own must give those two settings his old value. The guide says so.
 
 **Tests.** `TestTheGuidesSettingsLeaveABodyAsItWas`, which takes the settings from the guide, and `TestEveryPostfixRecipeHasTimeLimits`, in `e2e/mail`.
+
+**Attacked.** Its test fails once the guide loses the two settings. A forged header with a bare CR in it was removed whole. It held.

@@ -11,3 +11,5 @@ A domain is always aligned with itself.
 **Cost.** Seeding no longer learns from a From with two addresses. The milter never did.
 
 **Tests.** `TestASignedAuthorIsAlignedWhateverTheNameBesideIt`, `TestAMalformedFromHasOneAuthorOrNone` and `TestASenderThatIsAPublicSuffixIsAlignedWithItself` in `internal/mail/scan`.
+
+**Attacked.** By reading: an author counts only under a signature of its own domain, which covers the field, so a stranger gains nothing by a malformed one. It held.

@@ -9,3 +9,5 @@
 **Cost.** A port at `[::]` no longer serves IPv4, and one with no host serves only IPv4.
 
 **Tests.** `TestAPortWithAnIPv4AddressTakesNoIPv6` and `TestAMappedSourceIsNotTakenForLoopback` in `internal/node/datagram`.
+
+**Attacked.** Each half was undone, and a test failed. A late answer takes the same checked source. It held.
