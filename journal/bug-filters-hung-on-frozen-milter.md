@@ -14,4 +14,4 @@ The program takes the whole request before it calls the milter, and ends after 6
 
 **Tests.** `TestEximGoesOnWhileTheMilterIsFrozen`, `TestEximGoesOnIfTheMilterFreezesWithinAMessage` and `TestSpamAssassinGoesOnWhileTheMilterIsFrozen` in `e2e/mail`.
 
-**Attacked.** 45 messages went through Exim, 15 at a time, and each got its answer. The tests fail with either time limit lifted. Next door, [a long envelope](bug-exim-long-envelope.md) went uncounted.
+**Attacked.** 45 messages went through Exim, 15 at a time, and each got its answer. Nothing checked that the Perl program ends; a test now does. Next door, [a long envelope](bug-exim-long-envelope.md) went uncounted.

@@ -3,9 +3,11 @@
 package mail
 
 import (
+	"fmt"
 	"net"
 	"net/http"
 	"net/smtp"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -90,4 +92,14 @@ func TestEximGoesOnIfTheMilterFreezesWithinAMessage(t *testing.T) {
 	if got := ourHeader.FindString(r.collect(1)[0]); got != "X-Tallyfold: unavailable" {
 		t.Error(got)
 	}
+	// Or a process that holds the whole message would be left for each.
+	eventually(t, func() error {
+		commands, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+		for _, path := range commands {
+			if command, _ := os.ReadFile(path); strings.Contains(string(command), filepath.Join(r.dir, "tallyfold-courier.pl")) {
+				return fmt.Errorf("still running: %q", command)
+			}
+		}
+		return nil
+	})
 }
