@@ -13,18 +13,23 @@ among those on the roster, and the keys of those who left may be anyone's.
 other does. A proposer leaves such votes out.
 
 An honest update can have such a vote, if its proposer lacked the new version. So it is refused without blame, and not dismissed:
-if most neighbours have it, the peer is behind them, and stale, until a checkpoint names it. Then it takes it.
+if most neighbours have it, the peer is behind them, and stale, until a checkpoint names it, or enough of its own jurors have sent it to make up the majority.
+
+A peer with an old roster cannot tell, and takes it. When the version comes, it takes the entries off its list and doubts their items,
+until an undisputed checkpoint leads to the update. So a forgery is not affirmed, and a true listing is not denied.
 
 **What failed.** Dismissing the updates of juries that have retired left three epochs open, and a wiped peer cannot tell who has retired.
 Merely ignoring the update struck out the neighbour's offer too, so a follower was current without it. Now that neighbour is doubted.
 With half of a jury holding such an update, neither half would vote for the other's checkpoints, and everyone was stale. So no juror insists on it.
 
 **What remains.** Former members can still sign for an epoch in which they were members, until its listings lapse three epochs later.
-That takes a majority of a jury of that time, which is more than a third of that roster. And **this is still open**: a peer that starts with the old roster takes
-their update before it hears of the new version, and keeps it until it lapses (`TestAPeerWithAnOldRosterDoesNotKeepWhatFormerMembersList`, expected to fail).
-Dropping such updates when the version comes would also lose the honest listings of a version that spread late.
+That takes a majority of a jury of that time, which is more than a third of that roster. A peer that hears only former members and liars never learns of the version.
+And **this is still open**: what a peer has listed for a moment under an old roster, its milter may remember for a week.
 
 **Tests.** `TestFormerMembersCannotListAnything` (internal/core/peer), `TestAFormerMembersVoteListsNothing` (internal/follower),
-`TestAVoteCountsOnlyWhileItsKeyIsOnTheRoster` (internal/verify), `TestAnUpdateThatALateVersionDisputesStopsNobody` (internal/lab/ambush).
+`TestAVoteCountsOnlyWhileItsKeyIsOnTheRoster` (internal/verify), `TestAnUpdateThatALateVersionDisputesStopsNobody`, `TestAPeerWithAnOldRosterDoesNotKeepWhatFormerMembersList` (internal/lab/ambush).
 
-**Cost.** If a version drops a running juror, and is late at about half of the peers, the other half can be stale for up to four epochs.
+**Attacked.** A peer with an old roster kept a forgery, also twelve epochs on and under a forged checkpoint; and a late version left half of the peers stale. Both are mended as above.
+
+**Cost.** Where a late version drops a running juror, the items of updates with its vote are `stale` until the next checkpoint, and the peer reads its log once.
+If it drops many running jurors of one jury, those who refused such an update can still be stale for up to four epochs.

@@ -26,3 +26,23 @@ func TestAFormerMembersVoteListsNothing(t *testing.T) {
 		}
 	}
 }
+
+// The follower takes such an update from one host while it lacks version 2. No later checkpoint names it.
+func TestAFollowerWithAnOldRosterDoesNotKeepWhatAFormerMemberLists(t *testing.T) {
+	w := newWorld(t, 9)
+	first, epoch := w.network, w.network.Genesis.EpochAt(w.clock.Wall)
+	w.stalled = true
+	w.give(first.UpdateBy(first.Proposal(w.clock.Wall, rules.Entry{Item: rulestest.Item(1), Count: 9, CountedIn: epoch}), 5), w.members[0])
+	if w.pass(5 * time.Second); !w.lists(1) {
+		t.Fatal("setting up: it did not take the update")
+	}
+	w.network = first.Next(epoch, func(d *roster.Draft) { rulestest.Must(0, d.Leave(first.Juries(epoch)[0].Jurors[0])) })
+	w.stalled, w.unnamed = false, nil
+	rulestest.Must(0, w.AddRoster(w.network.Roster))
+	for _, when := range []string{"once it has version 2", "after a restart"} {
+		if w.pass(15 * time.Second); w.lists(1) || w.stale() || !w.List().Doubt().Covers(rulestest.Item(1)) {
+			t.Errorf("%s, it should doubt the item and be current. Listed: %v; stale: %v", when, w.lists(1), w.stale())
+		}
+		w.restart(first.Roster)
+	}
+}

@@ -52,6 +52,7 @@ func (f *Feed) Postpone(now role.Moment, from roster.ID, m wire.Message, u rules
 func (f *Feed) enterPostponed(name rules.Name, since time.Duration) {
 	if m, has := f.postponed.byName[name]; has && f.records[name] == nil {
 		u, _ := rules.ReadUpdate(m.Message) // It has been read before.
+		u.Certificate = rules.Certificate{}
 		f.enter(arrival{update: u, name: name, since: since})
 	}
 }

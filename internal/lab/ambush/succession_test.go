@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -77,11 +76,10 @@ func TestExpelledMembersClaimsListNothing(t *testing.T) {
 }
 
 // A version that drops a juror spreads late. Meanwhile those who lack it take an update with that juror's vote, which the others refuse.
-// Then all have the version, and the liars fall silent. However the honest are divided, checkpoints must go on. If most took it, the rest
-// do so too. If about half did, the rest cannot tell it from a forgery that a third of liars offer, and may be stale until it lapses.
+// Then all have the version, and the liars fall silent. However the honest are divided, nobody may be stale, and the listing must stand.
 func TestAnUpdateThatALateVersionDisputesStopsNobody(t *testing.T) {
 	const change = 3
-	for _, early := range []int{2, 11, 20} {
+	for _, early := range []int{2, 7, 11, 15, 20} {
 		t.Run(fmt.Sprint(early, " of 23 had it in time"), func(t *testing.T) {
 			a := newArena(t, 34, time.Minute)
 			leaver := a.liars[0]
@@ -110,18 +108,11 @@ func TestAnUpdateThatALateVersionDisputesStopsNobody(t *testing.T) {
 			a.kill(a.liars...)
 
 			a.run(a.Genesis.Epoch / 2)
-			sure := a.honest
-			if early == len(a.honest)/2 {
-				sure = a.honest[early:]
+			if a.until(a.Genesis.Epoch, func() bool { return a.stale(a.honest...) > 0 }) {
+				t.Errorf("in epoch %d, %d of %d honest peers are stale", a.epoch(), a.stale(a.honest...), len(a.honest))
 			}
-			if a.until(a.Genesis.Epoch, func() bool { return a.stale(sure...) > 0 }) {
-				t.Errorf("in epoch %d, %d of %d honest peers are stale", a.epoch(), a.stale(sure...), len(sure))
-			}
-			if got := a.verdicts(entry.Item, a.honest...); early < len(a.honest)/3 && got["popular"] < len(a.honest) {
-				t.Errorf("nearly all took the update, and now the honest peers say %v", got)
-			}
-			if !a.until(rules.Retain*a.Genesis.Epoch, func() bool { return a.stale(a.honest...) == 0 }) {
-				t.Errorf("the update has lapsed, and %d honest peers are still stale", a.stale(a.honest...))
+			if got := a.verdicts(entry.Item, a.honest...); got["popular"] < len(a.honest) {
+				t.Errorf("%d took the update, and now the honest peers say %v", len(a.honest)-early, got)
 			}
 		})
 	}
@@ -129,9 +120,11 @@ func TestAnUpdateThatALateVersionDisputesStopsNobody(t *testing.T) {
 
 // Version 2 drops 18 of 34. Peer 0 starts afterwards with version 1 alone, and a liar hands it an update of those 18 before it hears of version 2.
 func TestAPeerWithAnOldRosterDoesNotKeepWhatFormerMembersList(t *testing.T) {
-	if knownbug.Open(t, "A13", `has the new roster, and still answers popular`) {
-		return
-	}
+	t.Run("while the old juries may sign", func(t *testing.T) { startWithAnOldRoster(t, 1) })
+	t.Run("long afterwards", func(t *testing.T) { startWithAnOldRoster(t, rules.Handover) })
+}
+
+func startWithAnOldRoster(t *testing.T, epochsLater uint64) {
 	const change, stay, victim, liar = 3, 16, 0, 2
 	a := newArena(t, 34, 20*time.Second)
 	former := a.Roster.IDs()[stay:]
@@ -143,7 +136,7 @@ func TestAPeerWithAnOldRosterDoesNotKeepWhatFormerMembersList(t *testing.T) {
 	for _, p := range a.peers {
 		rulestest.Must(0, p.AddRoster(next.Roster))
 	}
-	a.until(time.Hour, func() bool { return a.epoch() == change+1 })
+	a.until(time.Hour, func() bool { return a.epoch() == change+epochsLater })
 	a.kill(former...)
 	a.boot(victim)
 	a.until(time.Second, func() bool { return a.peers[victim].up[liar] })
@@ -156,10 +149,28 @@ func TestAPeerWithAnOldRosterDoesNotKeepWhatFormerMembersList(t *testing.T) {
 	}
 	certificate, _ := a.Certify(jury, votes)
 	a.say(liar, rules.Update{Proposal: p, Certificate: certificate}.Message(), victim)
+	// They also sign a checkpoint that names it.
+	digest := p.Digest()
+	checkpoint := a.Proposal(a.wall())
+	checkpoint.Names = []rules.Name{{Period: p.Period, ID: [16]byte(digest[:])}}
+	for _, id := range former {
+		rank, _ := jury.Rank(id)
+		votes[rank] = a.Vote(id, checkpoint)
+	}
+	certificate, _ = a.Certify(jury, votes)
+	a.say(liar, rules.Update{Proposal: checkpoint, Certificate: certificate}.Message(), victim)
+	if !a.until(time.Second, func() bool { _, listed := a.peers[victim].List().Lookup(entry.Item); return listed }) {
+		t.Fatal("setting up: the peer did not take the update")
+	}
 	if !a.until(2*a.Genesis.Epoch, func() bool { return a.stale(victim) == 0 }) {
 		t.Fatal("the peer did not catch up")
 	}
-	if a.verdicts(entry.Item, victim)["popular"] > 0 {
-		t.Error("the peer has the new roster, and still answers popular for an item that nobody has")
+	a.run(a.Genesis.Epoch / 2)
+	members := a.Roster.IDs()[:stay]
+	if got := a.verdicts(entry.Item, members...); got["popular"] > 0 {
+		t.Errorf("the peer has the new roster. Of an item that nobody has, the members say %v", got)
+	}
+	if got := a.verdicts(a.item(evidence.Stamp), victim); got["not_popular"] == 0 {
+		t.Errorf("of another item, the peer says %v", got)
 	}
 }

@@ -1,0 +1,128 @@
+package feed
+
+// This file is for updates that owe their majority to keys which had left the roster by their epoch. Honest
+// jurors make such while a version spreads late, and former members can make them up.
+//
+// Invariant: a disputed update is listed only if a whole checkpoint that is not disputed leads to it.
+// Until then its items are in doubt, so the peer neither affirms a forgery nor denies a listing.
+
+import (
+	"maps"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// maxSeconded bounds the updates whose seconders are remembered.
+const maxSeconded = 4096
+
+type disputes struct {
+	// unlisted has the entries of the disputed updates that are not listed.
+	unlisted map[rules.Name][]rules.Entry
+	// seconded has, for disputed updates that are not here, a bit for each juror that has signed or sent one.
+	seconded map[rules.Name][]byte
+}
+
+func (d *disputes) expire(before uint64) {
+	maps.DeleteFunc(d.unlisted, func(n rules.Name, _ []rules.Entry) bool { return n.Epoch < before })
+	maps.DeleteFunc(d.seconded, func(n rules.Name, _ []byte) bool { return n.Epoch < before })
+}
+
+// Seconded notes that the juror of a rank has sent a disputed update, and says whether those who
+// have sent or signed it are a majority that nobody disputes. Some honest member then took it in good faith.
+func (f *Feed) Seconded(u rules.Update, id gossip.ID, rank int) bool {
+	name := nameOf(u.Period, id)
+	backers := f.seconded[name]
+	if backers == nil && len(f.seconded) >= maxSeconded {
+		return false
+	}
+	if backers == nil {
+		backers = slices.Clone(u.Signers)
+	}
+	backers = append(backers, make([]byte, max(0, rank/8+1-len(backers)))...)
+	backers[rank/8] |= 1 << (rank % 8)
+	f.seconded[name] = backers
+	return !f.Disputed(u.Period, u.Jury, backers)
+}
+
+func (f *Feed) inDispute(r *record) bool { return f.Disputed(r.name.Period, r.jury, r.signers) }
+
+// confirms says whether a record is a checkpoint on whose word a disputed update is listed.
+func (f *Feed) confirms(r *record) bool {
+	return r.checkpoint && r.whole() && r.signers != nil && !f.inDispute(r)
+}
+
+// list adds an update's entries to the list, or puts them in doubt.
+func (f *Feed) list(a arrival) {
+	if u := a.update; u.IsCheckpoint() || !f.Disputed(u.Period, u.Jury, u.Signers) {
+		f.List.Add(u.Entries...)
+	} else {
+		f.unlisted[a.name] = u.Entries
+		f.List.Dispute(u.Entries...)
+	}
+}
+
+// confirm lists the disputed updates that a whole checkpoint leads to, unless that is disputed too.
+func (f *Feed) confirm(checkpoint *record) {
+	if len(f.unlisted) == 0 || !f.confirms(checkpoint) {
+		return
+	}
+	f.visit++
+	f.cover(checkpoint.name)
+	for _, name := range slices.SortedFunc(maps.Keys(f.unlisted), compareNames) {
+		if r := f.records[name]; r != nil && r.visited == f.visit {
+			f.List.Add(f.unlisted[name]...)
+			f.List.Settle(f.unlisted[name]...)
+			delete(f.unlisted, name)
+		}
+	}
+}
+
+// Review is for when a roster version has come. It takes off the list what that disputes. If there is any, it reads the log, and so is slow.
+func (f *Feed) Review() {
+	f.visit++
+	var listed []*record
+	for _, name := range slices.SortedFunc(maps.Keys(f.records), compareNames) {
+		if r := f.records[name]; f.confirms(r) {
+			f.cover(name)
+		} else if !r.checkpoint && r.signers != nil && f.unlisted[name] == nil {
+			listed = append(listed, r)
+		}
+	}
+	var withdrawn []rules.Entry
+	items := map[evidence.Item]bool{}
+	listed = slices.DeleteFunc(listed, func(r *record) bool {
+		if r.visited == f.visit || !f.inDispute(r) {
+			return false
+		}
+		f.unlisted[r.name] = f.read(r)
+		for _, e := range f.unlisted[r.name] {
+			withdrawn, items[e.Item] = append(withdrawn, e), true
+		}
+		return true
+	})
+	if withdrawn == nil {
+		return
+	}
+	others := list.New()
+	for _, r := range listed {
+		others.Add(slices.DeleteFunc(f.read(r), func(e rules.Entry) bool { return !items[e.Item] })...)
+	}
+	f.List.Withdraw(withdrawn, others)
+}
+
+// read returns a record's entries from the log. If they are damaged, it returns none, and the update is fetched again.
+func (f *Feed) read(r *record) []rules.Entry {
+	m, _ := f.Updates.Read(r.name.Period, r.name.ID)
+	if r.aside != (store.Ref{}) {
+		m = wire.Message{Kind: wire.Update, Period: r.name.Period}
+		m.Body, _ = f.disk.Read(r.name.Epoch, r.aside)
+	}
+	u, _ := rules.ReadUpdate(m)
+	return u.Entries
+}

@@ -1,0 +1,102 @@
+package list
+
+import (
+	"maps"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// disputes is the items of entries that may be true, but are kept off the list for now. Each has the latest epoch of such an entry.
+type disputes struct {
+	// open has those that are not listed from that epoch on. all keeps the others too, for a reader that looked before they were.
+	open, all map[evidence.Item]uint64
+}
+
+// Dispute puts the items of some entries in doubt, until they are listed or those entries would have expired.
+func (l *List) Dispute(entries ...Entry) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.dispute(entries)
+}
+
+func (l *List) dispute(entries []Entry) {
+	for _, e := range entries {
+		if _, listed := l.best(keyOf(e.Item), e.CountedIn); !listed && e.CountedIn >= l.oldest {
+			l.disputes.add(e)
+		}
+	}
+}
+
+// Withdraw is Dispute for entries that have been added. Their items keep the counts that others has for the same epochs.
+func (l *List) Withdraw(entries []Entry, others *List) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before, lowered := map[evidence.Item]Entry{}, map[uint64]map[evidence.Item]int{}
+	for _, e := range entries {
+		before[e.Item], _ = l.best(keyOf(e.Item), 0)
+		if lowered[e.CountedIn] == nil {
+			lowered[e.CountedIn] = map[evidence.Item]int{}
+		}
+		lowered[e.CountedIn][e.Item] = others.tableOf(e.CountedIn).find(keyOf(e.Item)).count()
+	}
+	for i, t := range l.epochs {
+		if lowered[t.epoch] != nil {
+			l.epochs[i] = t.with(lowered[t.epoch])
+		}
+	}
+	for _, item := range slices.Sorted(maps.Keys(before)) {
+		if after, listed := l.best(keyOf(item), 0); after != before[item] {
+			if l.changed(after); !listed {
+				l.items--
+			}
+		}
+	}
+	l.dispute(entries)
+}
+
+func (d *disputes) add(e Entry) {
+	if d.all == nil {
+		d.open, d.all = map[evidence.Item]uint64{}, map[evidence.Item]uint64{}
+	}
+	d.open[e.Item], d.all[e.Item] = max(d.open[e.Item], e.CountedIn), max(d.all[e.Item], e.CountedIn)
+}
+
+// close is for an entry that has been listed.
+func (d *disputes) close(e Entry) {
+	if epoch, open := d.open[e.Item]; open && epoch <= e.CountedIn {
+		delete(d.open, e.Item)
+	}
+}
+
+func (d *disputes) expire(before uint64) {
+	expired := func(_ evidence.Item, epoch uint64) bool { return epoch < before }
+	maps.DeleteFunc(d.open, expired)
+	maps.DeleteFunc(d.all, expired)
+}
+
+func (l *List) disputed(item evidence.Item) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	_, found := l.disputes.all[item]
+	return found
+}
+
+// with returns a copy of a table in which some items have lower counts, or none.
+func (t *table) with(counts map[evidence.Item]int) *table {
+	c := newTable(t.epoch)
+	for item := range t.items {
+		k := keyOf(item)
+		count, lowered := counts[item]
+		if !lowered {
+			count = t.find(k).count()
+		}
+		if count > 0 {
+			c.raise(k, count)
+		}
+		if settled := t.settled(k); count > 0 && settled > 0 {
+			c.settle(k, settled)
+		}
+	}
+	return c
+}
