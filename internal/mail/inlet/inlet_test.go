@@ -103,6 +103,10 @@ func TestVerdicts(t *testing.T) {
 			t.Errorf("item %d: %+v, want %+v", i, got, want)
 		}
 	}
+	n.List().SetDoubt(list.Doubt{Why: "a jury is not at work", Of: func(evidence.Item) bool { return true }})
+	if listed, unlisted := in.Look(item(1)), in.Look(item(99)); listed.Count == 0 || unlisted.Stale == "" {
+		t.Errorf("a node in doubt said %+v and %+v", listed, unlisted)
+	}
 	n.now.Mono = time.Second
 	if got := in.Look(item(1)); got.Stale == "" || got.Count != 0 {
 		t.Errorf("a stale node said %+v", got)

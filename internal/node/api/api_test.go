@@ -17,6 +17,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 var update = flag.Bool("update", false, "rewrite docs/openapi.json")
@@ -25,6 +26,10 @@ func stale(f *fake)      { f.standing.HeardUntil = time.Second }
 func noEpoch(f *fake)    { f.standing = peer.Standing{} }
 func overloaded(f *fake) { f.observeErr = peer.ErrOverloaded }
 func diskFailed(f *fake) { f.diskErr = peer.ErrDisk }
+
+func doubting(f *fake) {
+	f.List().SetDoubt(list.Doubt{Why: "a jury is not at work", Of: func(item evidence.Item) bool { return item.Scheme() == evidence.Stamp }})
+}
 
 const observeA = `{"observations":[{"fingerprint":"$A","evidence":"b2s="}]}`
 
@@ -48,6 +53,15 @@ var calls = []struct {
 	{"no such path", nil, "GET /v2/items", 404, "openapi.json"},
 	{"unclean path", nil, "GET /v1//popular", 404, "openapi.json"},
 	{"wrong method", nil, "GET /v1/observations", 405, "takes POST"},
+
+	{"listed, in doubt", doubting, "GET /v1/items/$A", 200, `"stale":false,"fingerprint":"$A","scheme":"stamp","status":"popular"`},
+	{"not listed, in doubt", doubting, "GET /v1/items/$C", 200, `"stale":true,"fingerprint":"$C","scheme":"stamp","status":"stale"}`},
+	{"beside the doubt", doubting, "GET /v1/items/$C?scheme=claim", 200, `"stale":false,"fingerprint":"$C","scheme":"claim","status":"not_popular"}`},
+	{"batch in doubt", doubting, `POST /v1/lookups {"fingerprints":["$A","$C"]}`, 200, `"stale":true,"results":[{"fingerprint":"$A","scheme":"stamp","status":"popular"`},
+	{"page in doubt", doubting, "GET /v1/popular", 200, `"stale":true,"items":[{`},
+	{"search in doubt", doubting, "GET /v1/search", 200, `"stale":true`},
+	{"changes in doubt", doubting, "GET /v1/changes", 200, `"stale":true`},
+	{"not ready in doubt", doubting, "GET /v1/ready", 503, "a jury is not at work"},
 
 	{"certificate", stale, "GET /v1/items/$A/certificate", 200, `"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6,"network"`},
 	{"certificate, lost", nil, "GET /v1/items/$B/certificate", 404, "ask another node"},

@@ -87,6 +87,7 @@ func (s *server) judge(r *http.Request) (any, error) {
 		return nil, cmp.Or(unreported, errTakenWithoutEpoch)
 	}
 	judgement := client.Judgement{Standing: view.standing, Finding: finding}
+	judgement.Stale = judgement.Stale || finding.Status == client.Stale
 	if unreported != nil {
 		judgement.Unreported = unreported.Error()
 	}
