@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -207,4 +208,46 @@ func TestAProofShownToLateRanksMakesNobodyStale(t *testing.T) {
 			s.say(s.crew[0], s.Message(s.proof(s.item(evidence.Stamp, 0), span(0, 4)), epoch), late...)
 		}
 	})
+}
+
+// The first rank asks in every tick, and shows nobody the updates that it gets. So each time, its proposal seems to be needed.
+func TestARankThatHidesItsUpdatesGetsFewVotesForNothingNew(t *testing.T) {
+	for _, what := range []string{"a checkpoint", "an entry"} {
+		t.Run(what, func(t *testing.T) { hideUpdates(t, what) })
+	}
+}
+
+func hideUpdates(t *testing.T, what string) {
+	const lasting = 15 * time.Second
+	s := besiege(t)
+	proof := s.proof(s.item(evidence.Stamp, 0), span(0, 4))
+	s.say(s.crew[0], s.Message(proof, epoch), s.honest...)
+	s.run(3 * time.Second) // An honest rank has it listed.
+	listed, silent := false, s.tap
+	var names []rules.Name
+	s.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Proposal && !slices.Contains(s.crew, from) {
+			p := rulestest.Must(rules.ReadProposal(m.Period, m.Body))
+			if names, listed = p.Names, true; what == "an entry" && !p.IsCheckpoint() {
+				return false
+			}
+		}
+		return silent(from, to, m)
+	}
+	s.await("an honest checkpoint", 5*time.Second, func() bool { return listed && len(names) > 0 })
+	proof = s.proof(s.item(evidence.Stamp, 0), span(0, 4))
+	if what == "an entry" {
+		s.say(s.crew[0], s.Message(proof, epoch), s.honest...)
+	}
+	s.votes = 0
+	s.during(lasting, func() {
+		p := rules.Proposal{Period: s.Period(epoch), Time: s.wall(), Names: names}
+		if what == "an entry" {
+			p.Names, p.Entries = nil, []rules.Entry{s.EntryOf(proof)}
+		}
+		s.say(s.crew[0], s.message(wire.Proposal, p.Pack()), s.honest...)
+	})
+	if each := s.votes / len(s.honest); each == 0 || each > int(lasting/time.Second) {
+		t.Errorf("in %v each juror voted %d times for %s", lasting, each, what)
+	}
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/feed"
+	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -127,6 +129,51 @@ func TestAWipedPeerThatLiarsVouchForDeniesNoListedItem(t *testing.T) {
 		a.relink()
 		if !a.until(10*time.Second, func() bool { return denies() || a.flagged(item, victim) }) || denies() {
 			t.Fatalf("with all its neighbours it says %v", a.verdicts(item, victim))
+		}
+	}
+}
+
+// A peer that catches up puts off checking old checkpoints. Liars serve it true ones with false certificates.
+func TestAFalseCertificateThatWasNotYetCheckedIsServedToNobody(t *testing.T) {
+	a := newArena(t, 34, 5*time.Minute)
+	victim, next := a.honest[0], a.honest[1]
+	var items []evidence.Item
+	for range 20 {
+		items = append(items, a.item(evidence.Stamp))
+		a.deliver(items[len(items)-1], a.honest...)
+		a.run(2 * time.Second)
+	}
+	forged, served := map[[32]byte]bool{}, map[[32]byte]bool{}
+	a.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind != wire.Update {
+			return true
+		}
+		u := rulestest.Must(rules.ReadUpdate(m))
+		if _, err := a.VerifyUpdate(a.Juries(u.Epoch)[0], u); err != nil {
+			t.Fatalf("peer %d has served an update that is false: %v", from, err)
+		}
+		if a.lies(from) && to == victim && u.IsCheckpoint() && a.wall().Sub(u.Time) > 10*time.Second {
+			u.Signature, forged[u.Digest()] = a.Vote(from, u.Proposal), true
+			a.say(from, u.Message(), to)
+			return false
+		}
+		served[u.Digest()] = served[u.Digest()] || from == victim
+		return true
+	}
+	a.boot(victim)
+	if a.run(3 * time.Second); len(forged) == 0 {
+		t.Fatal("no liar was asked for an old checkpoint")
+	}
+	a.boot(next)
+	a.run(30 * time.Second)
+	if !a.flagged(items[0], victim, next) {
+		t.Errorf("the two wiped peers say %v", a.verdicts(items[0], victim, next))
+	}
+	// By now it has fetched the true certificates.
+	for digest := range forged {
+		a.say(next, gossip.Names(wire.Fetch, gossip.Updates, a.Period(1), []gossip.ID{feed.NameOf(digest)}), victim)
+		if !a.until(time.Second, func() bool { return served[digest] }) {
+			t.Fatal("it still lacks a checkpoint that it was given a false copy of")
 		}
 	}
 }
