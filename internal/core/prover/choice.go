@@ -10,14 +10,15 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// offerChoice returns what goes with a proof that is being retried: an offer of all the item's holders, if there is any choice among them.
-func (p *Prover) offerChoice(w *watch, proof wire.Message, jurors []roster.ID) []wire.Message {
-	if w.choosers = nil; w.tries < 2 {
-		return nil
+// withChoice returns what jurors are sent of a proof, or of its offer. With every other try they are offered all the item's
+// holders, if there is any choice among them. That takes the place of an offer, or a juror that is behind would request two proofs.
+func (p *Prover) withChoice(w *watch, proof wire.Message, jurors []roster.ID) []wire.Message {
+	if w.choosers = nil; w.tries%2 == 1 {
+		return []wire.Message{proof}
 	}
 	holders := p.tally.Holders(w.item, w.sent.CountedIn)
 	if len(holders) <= p.seat.Sizes().Need {
-		return nil
+		return []wire.Message{proof}
 	}
 	if len(holders) > rules.MaxChoice {
 		slices.SortFunc(holders, byTicket)
@@ -27,7 +28,10 @@ func (p *Prover) offerChoice(w *watch, proof wire.Message, jurors []roster.ID) [
 	entry.Count = max(entry.Count, p.seat.Sizes().Threshold())
 	choice := p.seat.Rules.PackOffer(rules.Offer{Entry: entry, Holders: slices.Sorted(slices.Values(ids(holders))), Choice: true}, proof.Epoch)
 	choice.Loud, w.choosers = proof.Loud, slices.Clone(jurors)
-	return []wire.Message{choice}
+	if proof.Kind == wire.Offer {
+		return []wire.Message{choice}
+	}
+	return []wire.Message{proof, choice}
 }
 
 // TakeRequest returns the proof that a juror requests, once for each offer, and how many holders it looked at.

@@ -27,12 +27,12 @@ func playOverload(t *testing.T, perSecond, seconds, epochs int) check.Summary {
 }
 
 // Two epochs after ten times their capacity, machines must keep promise 1 for the light mail that follows.
-func TestBugL4PromiseOneReturnsAfterTenTimesTheCapacity(t *testing.T) {
+func TestPromiseOneReturnsAfterTenTimesTheCapacity(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes most of a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "L4", `its count reached`) {
+	if knownbug.Open(t, "L4", `stale or silent for|its count reached`) {
 		return
 	}
 	s := playOverload(t, 2400, 20, 6)

@@ -32,14 +32,11 @@ func (hs *hardship) runCalm(t *testing.T) check.Summary {
 
 // One committee, of the size that 5,000 peers have, gets the planned mail and under half of the planned listings.
 // Nobody lies, and nothing fails. That takes about a third of each line, if each report is batched once.
-func TestBugL3ThePlannedMailFitsLinesThatCanCarryIt(t *testing.T) {
+func TestThePlannedMailFitsLinesThatCanCarryIt(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "L3", `of reports were saved`) {
-		return
-	}
 	const peers, holders, plannedMail = 26, 5, 14
 	hs := newHardship(t, "steady", workload.Options{Nodes: peers, Epochs: 4, Sizes: map[string]int{"committee_size": peers}})
 	hs.header.Limits, hs.lines = trace.Limits{MbitPerS: 3}, nil
@@ -52,9 +49,17 @@ func TestBugL3ThePlannedMailFitsLinesThatCanCarryIt(t *testing.T) {
 	}
 }
 
-// The run at 5,000 processes, made small: two hops, first proofs that are offered, and nodes that share cores.
+// The machines have little to spare. If late batches, proposals or retries multiplied, they would fall behind for good.
+func TestBusyMachinesCarryTheirUsualLoad(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes")
+	}
+	t.Parallel()
+	playBusy(t, false)
+}
+
 // The machines carry the load, until they are slowed for 15 s. Two epochs after the relief all must be well again.
-func TestBugL3BusyMachinesRecoverFromAnOverload(t *testing.T) {
+func TestBusyMachinesRecoverFromAnOverload(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes minutes")
 	}
@@ -62,38 +67,38 @@ func TestBugL3BusyMachinesRecoverFromAnOverload(t *testing.T) {
 	if knownbug.Open(t, "L3", `violations: `) {
 		return
 	}
-	for _, slowed := range []bool{false, true} {
-		t.Run(fmt.Sprint("slowed=", slowed), func(t *testing.T) {
-			t.Parallel()
-			hs := newHardship(t, "steady", workload.Options{
-				Nodes: 108, Epoch: 20 * time.Second, Epochs: 4, Popular: 0.47,
-				Sizes: map[string]int{"committee_size": 12, "hops": 2, "links": 20, "paths": 6, "jury_size": 36},
-			})
-			// No relay is a giant: one that needs several shares of a full machine is slow for that reason alone.
-			random := rand.New(rand.NewPCG(1, 1))
-			copies := map[string]int{}
-			for _, l := range hs.lines {
-				copies[l.Deliver] += len(l.To)
-			}
-			for i, l := range hs.lines {
-				if copies[l.Deliver] == 1 {
-					hs.lines[i].To = []int{random.IntN(hs.header.Nodes)}
-				}
-			}
-			usual := trace.Limits{Cores: 2, Speed: 0.42}
-			hs.header.PerMachine, hs.header.Limits = 36, usual
-			if slowed {
-				all := make([]int, hs.header.Nodes)
-				for i := range all {
-					all[i] = i
-				}
-				hs.header.Overload = &trace.Overload{From: 5, To: 20}
-				hs.add(
-					trace.Line{T: 5, Fault: trace.Limit, Peers: all, Limits: trace.Limits{Cores: 2, Speed: 0.1}},
-					trace.Line{T: 20, Fault: trace.Limit, Peers: all, Limits: usual},
-				)
-			}
-			needCases(t, "items that fell due", hs.runCalm(t).Checked.Listed, 10)
-		})
+	playBusy(t, true)
+}
+
+// playBusy is the run at 5,000 processes, made small: two hops, first proofs that are offered, and nodes that share cores.
+func playBusy(t *testing.T, slowed bool) {
+	hs := newHardship(t, "steady", workload.Options{
+		Nodes: 108, Epoch: 20 * time.Second, Epochs: 4, Popular: 0.47,
+		Sizes: map[string]int{"committee_size": 12, "hops": 2, "links": 20, "paths": 6, "jury_size": 36},
+	})
+	// No relay is a giant: one that needs several shares of a full machine is slow for that reason alone.
+	random := rand.New(rand.NewPCG(1, 1))
+	copies := map[string]int{}
+	for _, l := range hs.lines {
+		copies[l.Deliver] += len(l.To)
 	}
+	for i, l := range hs.lines {
+		if copies[l.Deliver] == 1 {
+			hs.lines[i].To = []int{random.IntN(hs.header.Nodes)}
+		}
+	}
+	usual := trace.Limits{Cores: 2, Speed: 0.42}
+	hs.header.PerMachine, hs.header.Limits = 36, usual
+	if slowed {
+		all := make([]int, hs.header.Nodes)
+		for i := range all {
+			all[i] = i
+		}
+		hs.header.Overload = &trace.Overload{From: 5, To: 20}
+		hs.add(
+			trace.Line{T: 5, Fault: trace.Limit, Peers: all, Limits: trace.Limits{Cores: 2, Speed: 0.1}},
+			trace.Line{T: 20, Fault: trace.Limit, Peers: all, Limits: usual},
+		)
+	}
+	needCases(t, "items that fell due", hs.runCalm(t).Checked.Listed, 10)
 }

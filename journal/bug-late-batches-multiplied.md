@@ -1,0 +1,24 @@
+# Late batches multiplied, and the network stayed down (L3): narrowed
+
+**Tests,** in `internal/lab/sim`: `TestThePlannedMailFitsLinesThatCanCarryIt` and `TestBusyMachinesCarryTheirUsualLoad` pass.
+`TestBusyMachinesRecoverFromAnOverload` is **expected to fail**.
+
+**How it showed.** 26 peers on lines of 3 Mbit/s saved 30% of their reports. 108 busy peers that were slowed for 15 s never recovered:
+3 of 117 later items were not listed, 113 had low counts, and 25% of reports were saved. Once homes had twins, they failed without being slowed.
+
+**Cause.** Work was repeated because it was late. Members batched what a mate's late batch already had. Receipts and recounts
+waited behind new reports, so holders and provers tried again. Every rank of a slow jury proposed the same entries.
+
+**Fix.** Work that is under way weighs more than new reports, and recounts have a queue of their own. Once over a third of a committee's
+batches overlap, each report is left to one member, and the others step in one by one. A peer whose ticks are too long waits
+up to four times as long before it proposes or retries.
+
+**What failed.** Skipping turns, and fetching nothing, while batches wait unread: they gained little, and a liar could have prolonged both.
+Standing back after one overlapping batch let one liar delay a committee's receipts. Holding proposals while updates wait unread,
+and putting the twin's batches off, each gained too little to keep.
+
+**What is open.** After the 15 s all 117 items are listed, and 91% of reports are saved, but about a fifth of the counts are late.
+These machines have only a few percent to spare, so their backlog drains slowly.
+
+**Cost.** Retries, probes and copies have a smaller share of a full machine or line. In a crowded committee, a report whose
+member lies waits a turn and a half, or more, for its receipt.
