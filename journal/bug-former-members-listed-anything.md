@@ -24,9 +24,9 @@ With half of a jury holding such an update, neither half would vote for the othe
 
 **What remains.** Former members can still sign for an epoch in which they were members, until its listings lapse three epochs later.
 That takes a majority of a jury of that time, which is more than a third of that roster. A peer that hears only former members and liars never learns of the version.
-And **this is still open**: what a peer has listed for a moment under an old roster, its milter may remember for a week.
+If it is current under its old roster when it takes a forgery, it remembers that for a week; a stale one waits before it takes notes.
 
-**Tests.** `TestFormerMembersCannotListAnything` (internal/core/peer), `TestAFormerMembersVoteListsNothing` (internal/follower),
+**Tests.** `TestFormerMembersCannotListAnything` (internal/core/peer), `TestAFormerMembersVoteListsNothing` (internal/follower), `TestWhatIsWithdrawnBeforeTheNodeIsCurrentIsNotRemembered` (internal/node/remember),
 `TestAVoteCountsOnlyWhileItsKeyIsOnTheRoster` (internal/verify), `TestAnUpdateThatALateVersionDisputesStopsNobody`, `TestAPeerWithAnOldRosterDoesNotKeepWhatFormerMembersList` (internal/lab/ambush).
 
 **Attacked.** A peer with an old roster kept a forgery, also twelve epochs on and under a forged checkpoint; and a late version left half of the peers stale. Both are mended as above.

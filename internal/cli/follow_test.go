@@ -62,20 +62,43 @@ func TestAMemberCannotGiveAFollowerAnotherHistory(t *testing.T) {
 	old, err := roster.NewChain(w.Genesis, sig.NewNetwork(w.Genesis.ID()), w.Roster)
 	authoritytest.Check(t, err)
 	for name, chain := range map[string]*roster.Chain{"true": truth, "forged": forged, "old": old} {
-		member, err := net.Listen("tcp", "127.0.0.1:0")
-		authoritytest.Check(t, err)
-		defer member.Close()
-		go func() {
-			if guest, err := member.Accept(); err == nil {
-				defer guest.Close()
-				_, _ = io.ReadFull(guest, make([]byte, 4)) // its greeting
-				_ = follower.WriteFiles(guest, w.Genesis, chain)
+		for _, folder := range []string{"new", "old"} {
+			dir := t.TempDir()
+			if folder == "old" { // It was off for long, and is given a fresh argument, as the guide says.
+				authoritytest.Check(t, errors.Join(keepNetwork(dir, w.Genesis, old), home.WriteConfig(dir, home.Config{Follower: true, API: home.DefaultAPI})))
 			}
-		}()
-		id, digest := w.Genesis.ID(), truth.Latest().Digest()
-		argument := followArgument(client.Status{Network: id[:], Address: member.Addr().String(), RosterDigest: digest[:]})
-		if err := (followOptions{dir: t.TempDir()}).prepare(t.Context(), io.Discard, argument); (err == nil) != (chain == truth) {
-			t.Errorf("given the %s chain: %v", name, err)
+			if err := followOnce(t, dir, w.Genesis, chain, truth.Latest()); (err == nil) != (chain == truth) {
+				t.Errorf("a follower with a %s folder, given the %s chain: %v", folder, name, err)
+			}
 		}
 	}
+}
+
+// The compose file gives the same argument at every start, long after members have forgotten its roster.
+func TestAFollowerStartsOnAnArgumentThatHasAged(t *testing.T) {
+	w, _ := foundFive(t, time.Minute, "127.0.0.1:1")
+	chain, dir := extend(t, w, func(*roster.Draft) {}), t.TempDir()
+	for range roster.Kept + 1 {
+		authoritytest.Check(t, followOnce(t, dir, w.Genesis, chain, w.Roster))
+		next, err := w.Next(chain.Latest(), chain.Latest().FromEpoch+5)
+		authoritytest.Check(t, errors.Join(err, chain.Add(next)))
+	}
+}
+
+// followOnce prepares a folder from a member that gives a chain, with the argument that names a roster.
+func followOnce(t *testing.T, dir string, g *genesis.Genesis, given *roster.Chain, named *roster.Roster) error {
+	member, err := net.Listen("tcp", "127.0.0.1:0")
+	authoritytest.Check(t, err)
+	defer member.Close()
+	given = given.Clone()
+	go func() {
+		if guest, err := member.Accept(); err == nil {
+			defer guest.Close()
+			_, _ = io.ReadFull(guest, make([]byte, 4)) // its greeting
+			_ = follower.WriteFiles(guest, g, given)
+		}
+	}()
+	id, digest := g.ID(), named.Digest()
+	argument := followArgument(client.Status{Network: id[:], Address: member.Addr().String(), RosterVersion: named.Version, RosterDigest: digest[:]})
+	return followOptions{dir: dir}.prepare(t.Context(), io.Discard, argument)
 }

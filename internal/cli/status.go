@@ -75,7 +75,7 @@ func describeProtocols(s client.Status) string {
 func followArgument(s client.Status) string {
 	argument := fmt.Sprintf("%x@%s", []byte(s.Network), s.Address)
 	if len(s.RosterDigest) == sha256.Size {
-		argument += "/" + markOf([32]byte(s.RosterDigest))
+		argument += "/" + markOf(s.RosterVersion, [32]byte(s.RosterDigest))
 	}
 	return argument
 }

@@ -2,12 +2,17 @@ package node
 
 import (
 	"crypto/tls"
+	"encoding/binary"
+	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/follower"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -42,6 +47,46 @@ func TestAMemberThatIsNobodysNeighbourFetchesTheRosters(t *testing.T) {
 	tr.awaitReady(1, 2, 3, 4)
 	tr.start(0)
 	tr.awaitReady(0)
+}
+
+// Peer 0 has no links. The first member that it asks for the rosters answers with a byte a second.
+func TestASlowMemberKeepsNobodyFromTheRosters(t *testing.T) {
+	t.Parallel()
+	tr := newTrial(t, time.Minute, 0)
+	chain, err := roster.NewChain(tr.Genesis, sig.NewNetwork(tr.Genesis.ID()), tr.Roster)
+	tr.must(err)
+	next, err := tr.Next(tr.Roster, 10)
+	tr.must(err)
+	tr.must(chain.Add(next))
+	var asked atomic.Int32
+	answer := func(guest net.Conn) {
+		defer guest.Close()
+		greeting := make([]byte, 4)
+		if _, err := io.ReadFull(guest, greeting); err != nil || string(greeting) != "tlyG" {
+			return
+		}
+		if asked.Add(1) > 1 {
+			_ = follower.WriteFiles(guest, tr.Genesis, chain)
+			return
+		}
+		for err := binary.Write(guest, binary.BigEndian, uint32(genesis.MaxSize)); err == nil; time.Sleep(time.Second) {
+			_, err = guest.Write([]byte(" "))
+		}
+	}
+	for _, id := range tr.Roster.IDs()[1:] {
+		member, _ := tr.Roster.Member(id)
+		listener, err := net.Listen("tcp", member.Address)
+		tr.must(err)
+		defer listener.Close()
+		go func() {
+			for guest, err := listener.Accept(); err == nil; guest, err = listener.Accept() {
+				go answer(guest)
+			}
+		}()
+	}
+	tr.start(0)
+	tr.until("peer 0 to ask", func() bool { return asked.Load() > 0 })
+	tr.until("peer 0 to have version 2", func() bool { _, err := tr.client(0).Roster(t.Context(), 2); return err == nil })
 }
 
 // Peer 0 was installed from genesis.json and rosters/ alone.

@@ -30,7 +30,11 @@ func openLocal(h *home.Home, allowed *allow.File) (api.Local, error) {
 
 // startLocal keeps both up to date on disk, until ctx is done.
 func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
-	follow := n.local.Past.Follow(n.driver.List(), n.home.Genesis.StartOf, n.log)
+	stale := func() bool {
+		standing, now := n.driver.Standing()
+		return standing.Stale(now) != ""
+	}
+	follow := n.local.Past.Follow(n.driver.List(), stale, n.home.Genesis.StartOf, n.log)
 	running.Go(func() { follow(ctx) })
 	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders, n.log) })
 }

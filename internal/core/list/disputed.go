@@ -82,6 +82,12 @@ func (l *List) disputed(item evidence.Item) bool {
 	return found
 }
 
+// Withdrawn says whether an item is disputed, and not listed.
+func (l *List) Withdrawn(item evidence.Item) bool {
+	_, listed := l.Lookup(item)
+	return !listed && l.disputed(item)
+}
+
 // with returns a copy of a table in which some items have lower counts, or none.
 func (t *table) with(counts map[evidence.Item]int) *table {
 	c := newTable(t.epoch)

@@ -1,6 +1,7 @@
 package remember
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -17,6 +18,7 @@ const pollEvery = time.Second
 type List interface {
 	Changes(cursor uint64, limit int) (changes []list.Entry, next uint64, ok bool)
 	Counted(yield func(item evidence.Item, epoch uint64) bool)
+	Withdrawn(item evidence.Item) bool
 }
 
 // Follow loads the store, and writes down all that a list lists. Then run goes on doing so until its ctx is done. A listing is
@@ -24,20 +26,22 @@ type List interface {
 //
 // A listing outlasts an epoch, so it is on disk before it lapses. The notes that a crash loses are of listings
 // that the log still has, so the caller must give the list as the log has left it, before anything can expire.
-func (s *Store) Follow(l List, startOf func(epoch uint64) time.Time, log *slog.Logger) (run func(context.Context)) {
+//
+// A stale node may lack the roster that shows a listing to be forged, so its notes wait until it is current, or for an epoch.
+func (s *Store) Follow(l List, stale func() bool, startOf func(epoch uint64) time.Time, log *slog.Logger) (run func(context.Context)) {
 	if err := s.Load(); err != nil {
 		log.Warn("some past listings cannot be read", "error", err)
 	}
 	f := &follower{store: s, list: l, startOf: startOf, log: log, cursor: math.MaxUint64}
 	f.poll()
 	f.flush()
+	f.stale = stale
 	return f.run
 }
 
 func (f *follower) run(ctx context.Context) {
 	defer f.store.Close()
-	epoch := f.startOf(2).Sub(f.startOf(1))
-	polls, flushes := time.NewTicker(pollEvery), time.NewTicker(epoch)
+	polls, flushes := time.NewTicker(pollEvery), time.NewTicker(f.epoch())
 	defer polls.Stop()
 	defer flushes.Stop()
 	for {
@@ -60,20 +64,30 @@ type follower struct {
 	startOf func(epoch uint64) time.Time
 	log     *slog.Logger
 	cursor  uint64
+	// stale is nil for the first poll. heldSince is when changes began to wait for it.
+	stale     func() bool
+	heldSince time.Time
 	// failing keeps a full disk from being tried before the next flush is due.
 	failing bool
 }
 
+func (f *follower) epoch() time.Duration { return f.startOf(2).Sub(f.startOf(1)) }
+
 func (f *follower) poll() {
 	changes, next, ok := f.list.Changes(f.cursor, math.MaxInt)
-	f.cursor = next
+	if next != f.cursor && f.stale != nil && f.stale() {
+		if f.heldSince = cmp.Or(f.heldSince, time.Now()); time.Since(f.heldSince) < f.epoch() {
+			return
+		}
+	}
+	f.cursor, f.heldSince = next, time.Time{}
 	if !ok { // Changes were missed.
 		for item, epoch := range f.list.Counted {
 			f.note(item, epoch)
 		}
 	}
 	for _, e := range changes {
-		if e.Count > 0 { // One that was dropped has been noted before.
+		if e.Count > 0 && !f.list.Withdrawn(e.Item) { // One that was dropped has been noted before.
 			f.note(e.Item, e.CountedIn)
 		}
 	}

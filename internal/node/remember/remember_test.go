@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -140,7 +141,7 @@ func TestFollowingAListMissesNothing(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		startOf := func(epoch uint64) time.Time { return noon.Add(time.Duration(epoch-10) * time.Minute) }
-		go New(dir, DefaultBudgetBytes).Follow(l, startOf, slog.New(slog.DiscardHandler))(ctx)
+		go New(dir, DefaultBudgetBytes).Follow(l, func() bool { return false }, startOf, slog.New(slog.DiscardHandler))(ctx)
 		synctest.Wait()
 		l.Expire(2)
 		for i := range burst {
@@ -153,6 +154,30 @@ func TestFollowingAListMissesNothing(t *testing.T) {
 	s := open(t, dir, DefaultBudgetBytes)
 	if age, _ := s.Recall(item(0), noon); age != 9*time.Minute || recalled(s, 0, burst+2) != burst+2 {
 		t.Errorf("the first is %v old, and %d are recalled", age, recalled(s, 0, burst+2))
+	}
+}
+
+// A node starts with an old roster, and lists a true item and a forged one. The next version shows which. Later it is stale for long.
+func TestWhatIsWithdrawnBeforeTheNodeIsCurrentIsNotRemembered(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		l, current := list.New(), new(atomic.Bool)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		startOf := func(epoch uint64) time.Time { return noon.Add(time.Duration(epoch-10) * time.Minute) }
+		go New(dir, DefaultBudgetBytes).Follow(l, func() bool { return !current.Load() }, startOf, slog.New(slog.DiscardHandler))(ctx)
+		forged := list.Entry{Item: item(2), Count: 4, CountedIn: 1}
+		l.Add(list.Entry{Item: item(0), Count: 4, CountedIn: 1}, forged)
+		time.Sleep(5 * pollEvery)
+		l.Withdraw([]list.Entry{forged}, list.New())
+		current.Store(true)
+		time.Sleep(2 * pollEvery)
+		current.Store(false)
+		l.Add(list.Entry{Item: item(1), Count: 4, CountedIn: 1})
+		time.Sleep(2 * time.Minute)
+	})
+	if s := open(t, dir, DefaultBudgetBytes); recalled(s, 0, 2) != 2 || recalled(s, 2, 3) != 0 {
+		t.Errorf("it recalls %d of the two true items, and %d forged", recalled(s, 0, 2), recalled(s, 2, 3))
 	}
 }
 
