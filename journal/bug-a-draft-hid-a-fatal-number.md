@@ -13,3 +13,5 @@ An authority refuses a start over 31 days away. Peers cannot check that, since o
 `TestTheFirstRosterSkipsNoID` (internal/network/roster).
 
 **Cost.** `--within` can be a month at most.
+
+**Attacked.** The checks were read, and the one for skipped ids was taken out, which its test showed. It held.

@@ -10,3 +10,5 @@ with "listen: a follower accepts no links; leave this empty", and no flag got pa
 **Test.** `TestAFollowerCanJoin` (internal/cli), on real processes.
 
 **Cost.** None.
+
+**Attacked.** A follower of the guide's rehearsal joined it from the same folder, on real processes. It held.

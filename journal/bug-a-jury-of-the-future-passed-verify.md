@@ -12,3 +12,5 @@ left with the epochs that really pass, as they are against the network.
 so that it does not depend on the default sizes, and checks that the date alone is what is refused.
 
 **Cost.** A machine whose clock is slow refuses a fresh certificate, and says why.
+
+**Attacked.** The test fails without the check of the date, and the size of its juries does not bear on that check. It held.

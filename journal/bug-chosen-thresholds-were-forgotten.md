@@ -14,3 +14,5 @@ the regression tests' scenes rest.
 **Tests.** `TestChosenThresholdsAreKept` (internal/network/roster), `TestThresholdsOutlastAVersionThatTheyDoNotSuit` (internal/authority/change).
 
 **Cost.** Eight bytes in such a roster, under a new bit of its form, which older programs refuse.
+
+**Attacked.** The test fails when the choice is not written down. It held.

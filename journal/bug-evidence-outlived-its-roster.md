@@ -16,3 +16,5 @@ Putting the roster in each exported file was the other way, but that is 63 MB at
 
 **Cost.** `rosters/` grows for good, at the authorities' pace alone: by arithmetic, 30 MB a year at 1,000 peers, and 700 MB at 400,000.
 Verifying may rebuild up to 1,031 versions.
+
+**Attacked.** The rebuilding was read for gaps and forged files, and taken out, which its test showed. It held.

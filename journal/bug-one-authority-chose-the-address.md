@@ -10,3 +10,5 @@ The liar could then carry all of that peer's links, and cut them at will.
 **Test.** `TestOneLiarOfFourCannotChooseANewcomersAddress` (internal/authority/service), which also demands the true address.
 
 **Cost.** A machine that each authority sees at a different address must be given `--address`. The error says so.
+
+**Attacked.** The test passed when the first answer was believed, since the liar was not the nearest. Now it is, and the fix holds.

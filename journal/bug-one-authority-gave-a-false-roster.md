@@ -19,3 +19,5 @@ now ends with a recent roster's digest, which a new follower demands. One that i
 
 **Cost.** A first `join` waits for the third fastest of four, not the fastest, and fails while only one of four answers.
 It could not have been admitted then in any case.
+
+**Attacked.** It gave way when honest authorities were behind ([R25](bug-authorities-that-were-behind-bore-out-a-forgery.md)), and for a follower with an old folder ([R24](bug-an-old-follower-ignored-its-argument.md)). Both are mended.

@@ -10,3 +10,5 @@ umask 077 it ended with "permission denied", and mail passed unstamped.
 **Test.** `TestRostersArePublicUnderAnyUmask` (internal/cli).
 
 **Cost.** None.
+
+**Attacked.** The test fails when the folder is left to the umask. It held.

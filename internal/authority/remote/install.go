@@ -2,11 +2,13 @@ package remote
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tallyfold.org/tallyfold/internal/authority/agree"
 	"tallyfold.org/tallyfold/internal/authority/change"
@@ -93,7 +95,13 @@ type account struct {
 }
 
 func fetchAccount(ctx context.Context, address string, key *sig.PrivateKey, network [32]byte) (account, error) {
-	c := newClient(address, TLS(key))
+	var speaker atomic.Value
+	config := TLS(key)
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		speaker.Store(KeyOf(&state))
+		return nil
+	}
+	c := newClient(address, config)
 	defer c.Close()
 	a := account{genesis: new(genesis.Genesis)}
 	if err := c.GetJSON(ctx, GenesisPath, MaxMessage, a.genesis); err != nil {
@@ -106,7 +114,17 @@ func fetchAccount(ctx context.Context, address string, key *sig.PrivateKey, netw
 	if a.contacts = answer.Contacts; err == nil && answer.Latest > 0 {
 		a.chain, err = c.receiveChain(ctx, a.genesis, answer.Latest)
 	}
+	if err == nil && !a.names(speaker.Load().(sig.PublicKey)) {
+		err = fmt.Errorf("%s has not yet got the roster that makes it an authority", address)
+	}
 	return a, err
+}
+
+// names says whether a key is or was an authority's, by this account. One that is not in its own
+// account is so far behind that it would bear out whatever those before it have made up.
+func (a account) names(key sig.PublicKey) bool {
+	named := func(s roster.Seal) bool { return slices.Contains(s.PolicyUnder(a.genesis).Authorities, key) }
+	return slices.Contains(a.genesis.Authorities, key) || a.chain != nil && slices.ContainsFunc(a.chain.Changes(), named)
 }
 
 // bearsOut says whether another's chain is a's own, or goes on from it by the word of a's latest authorities.

@@ -14,14 +14,15 @@ func TestOneLiarOfFourCannotChooseANewcomersAddress(t *testing.T) {
 	h, key := newHall(t, 4, 4, time.Minute), authoritytest.Key("newcomer")
 	const liar, liars = 3, "203.0.113.7"
 	link, answer := change.Link{Network: h.net.ID}, remote.Answer{Latest: 1, SeenAs: liars}
-	for _, i := range []int{liar, 0, 1, 2} { // These are true, and public.
-		answer.Contacts = append(answer.Contacts, remote.NewContact(h.net, h.keys[i], h.contacts[i].Address, time.Now()))
+	for _, i := range []int{liar, 0, 1, 2} { // These are true, and public. The liar is nearest, and so answers first.
+		address := h.contacts[i].Address
+		if i != liar {
+			h.start(i)
+			address = h.further(address)
+		}
+		answer.Contacts = append(answer.Contacts, remote.NewContact(h.net, h.keys[i], address, time.Now().Add(time.Minute)))
+		link.Addresses = append(link.Addresses, address)
 	}
-	for i := range liar {
-		h.start(i)
-		link.Addresses = append(link.Addresses, h.further(h.contacts[i].Address))
-	}
-	link.Addresses = append(link.Addresses, h.contacts[liar].Address)
 	h.lie(liar, h.outside.Chain(), answer)
 
 	folder, err := remote.Install(t.Context(), t.TempDir(), key, link)

@@ -20,18 +20,21 @@ func TestOneLiarOfFourCannotGiveANewcomerAFalseRoster(t *testing.T) {
 		name   string
 		latest uint64 // of the liar's chain
 		honest int    // how many of the others run
+		behind int    // how many of those have only version 1, from a copy of the founder's files
 	}{
-		{"another version 2", 2, 3},
-		{"a history that has no version in common", 12, 3},
-		{"only version 1, to go on from later", 1, 3},
-		{"against the word of one", 2, 1},
-		{"while nobody else answers", 2, 0},
+		{"another version 2", 2, 3, 0},
+		{"a history that has no version in common", 12, 3, 0},
+		{"only version 1, to go on from later", 1, 3, 0},
+		{"against the word of one", 2, 1, 0},
+		{"while nobody else answers", 2, 0, 0},
+		{"with one that is behind, while the rest are down", 2, 1, 1},
+		{"with two that are behind", 2, 3, 2},
 	} {
-		t.Run(tc.name, func(t *testing.T) { lieToANewcomer(t, tc.latest, tc.honest) })
+		t.Run(tc.name, func(t *testing.T) { lieToANewcomer(t, tc.latest, tc.honest, tc.behind) })
 	}
 }
 
-func lieToANewcomer(t *testing.T, latest uint64, honest int) {
+func lieToANewcomer(t *testing.T, latest uint64, honest, behind int) {
 	h := newHall(t, 1, 4, time.Minute)
 	second := func(edit func(*roster.Draft)) *roster.Chain {
 		d := h.first.Next(2)
@@ -70,7 +73,9 @@ func lieToANewcomer(t *testing.T, latest uint64, honest int) {
 	link := change.Link{Network: h.net.ID, Addresses: []string{h.contacts[0].Address}}
 	for i := 1; i < 4; i++ {
 		check(t, home.WriteChain(h.folder(i), truth))
-		if i <= honest {
+		if i <= behind {
+			h.lie(i, h.outside.Chain(), remote.Answer{Latest: 1}) // That is no lie: it is what such a service says.
+		} else if i <= honest {
 			h.start(i)
 		}
 		link.Addresses = append(link.Addresses, h.further(h.contacts[i].Address))
@@ -78,7 +83,7 @@ func lieToANewcomer(t *testing.T, latest uint64, honest int) {
 	h.lie(0, forged, remote.Answer{Latest: latest, Contacts: []remote.Contact{remote.NewContact(h.net, h.keys[0], h.contacts[0].Address, time.Now())}})
 
 	folder, err := remote.Install(t.Context(), t.TempDir(), authoritytest.Key("newcomer"), link)
-	if honest == 3 {
+	if honest-behind == 3 {
 		check(t, err)
 	}
 	if err == nil && folder.Roster(0).Digest() != truth.Latest().Digest() {

@@ -39,7 +39,7 @@ func TestARetiredSourceListsNoNewItems(t *testing.T) {
 	}
 	a.say(a.liars[0], a.Message(proof, a.epoch()), a.honest...)
 	a.run(5 * time.Second)
-	if got := a.verdicts(proof.Item, a.honest...); got["popular"] > 0 {
+	if got := a.verdicts(proof.Item, a.honest...); got["not_popular"] < len(a.honest) {
 		t.Errorf("the source was retired from epoch %d. Of an item that it stamped in epoch %d, and that nobody has, the honest peers say %v", change, a.epoch(), got)
 	}
 }
