@@ -33,3 +33,4 @@ If it is current under its old roster when it takes a forgery, it remembers that
 
 **Cost.** Where a late version drops a running juror, the items of updates with its vote are `stale` until the next checkpoint, and the peer reads its log once.
 If it drops many running jurors of one jury, those who refused such an update can still be stale for up to four epochs.
+**That is open**: `TestAnUpdateOfManyJurorsThatALateVersionDropsStopsNobody`, expected to fail.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -78,43 +79,61 @@ func TestExpelledMembersClaimsListNothing(t *testing.T) {
 // A version that drops a juror spreads late. Meanwhile those who lack it take an update with that juror's vote, which the others refuse.
 // Then all have the version, and the liars fall silent. However the honest are divided, nobody may be stale, and the listing must stand.
 func TestAnUpdateThatALateVersionDisputesStopsNobody(t *testing.T) {
-	const change = 3
 	for _, early := range []int{2, 7, 11, 15, 20} {
 		t.Run(fmt.Sprint(early, " of 23 had it in time"), func(t *testing.T) {
 			a := newArena(t, 34, time.Minute)
-			leaver := a.liars[0]
-			next := a.Next(change, func(d *roster.Draft) { rulestest.Must(0, d.Leave(leaver)) })
-			a.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Roster }
-			for _, id := range a.honest[:early] {
-				rulestest.Must(0, a.peers[id].AddRoster(next.Roster))
-			}
-			a.until(time.Hour, func() bool { return a.epoch() == change })
-			a.run(time.Second)
-
-			entry := rules.Entry{Item: a.item(evidence.Stamp), CountedIn: change, Count: 4}
-			p, jury := a.Proposal(a.wall(), entry), a.Juries(change)[0]
-			votes := map[int][]byte{}
-			for _, id := range slices.Concat(a.liars, a.honest)[:jury.Majority()] {
-				rank, _ := jury.Rank(id)
-				votes[rank] = a.Vote(id, p)
-			}
-			certificate, _ := a.Certify(jury, votes)
-			a.say(a.liars[1], rules.Update{Proposal: p, Certificate: certificate}.Message(), a.honest...)
-			a.run(time.Second)
-			a.tap = nil
-			for _, id := range a.honest[early:] {
-				rulestest.Must(0, a.peers[id].AddRoster(next.Roster))
-			}
-			a.kill(a.liars...)
-
-			a.run(a.Genesis.Epoch / 2)
-			if a.until(a.Genesis.Epoch, func() bool { return a.stale(a.honest...) > 0 }) {
-				t.Errorf("in epoch %d, %d of %d honest peers are stale", a.epoch(), a.stale(a.honest...), len(a.honest))
-			}
-			if got := a.verdicts(entry.Item, a.honest...); got["popular"] < len(a.honest) {
-				t.Errorf("%d took the update, and now the honest peers say %v", len(a.honest)-early, got)
-			}
+			a.disputeAnUpdate(t, a.liars[:1], a.honest, early, 0)
 		})
+	}
+}
+
+// The late version drops a third of the jury, who all voted. Just under half of the rest took the update, and two others are down.
+func TestAnUpdateOfManyJurorsThatALateVersionDropsStopsNobody(t *testing.T) {
+	if knownbug.Open(t, "A13", `honest peers are stale`) {
+		return
+	}
+	a := newArena(t, 34, time.Minute)
+	a.disputeAnUpdate(t, a.liars, a.honest[12:], 12, 2)
+}
+
+// disputeAnUpdate gives the version in time to the first few honest peers, of whom some then go down. The liars and the first signers vote.
+func (a *arena) disputeAnUpdate(t *testing.T, leavers, signers []roster.ID, early, down int) {
+	const change = 3
+	next := a.Next(change, func(d *roster.Draft) {
+		for _, id := range leavers {
+			rulestest.Must(0, d.Leave(id))
+		}
+	})
+	a.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Roster }
+	for _, id := range a.honest[:early] {
+		rulestest.Must(0, a.peers[id].AddRoster(next.Roster))
+	}
+	a.until(time.Hour, func() bool { return a.epoch() == change })
+	a.run(time.Second)
+
+	entry := rules.Entry{Item: a.item(evidence.Stamp), CountedIn: change, Count: 4}
+	p, jury := a.Proposal(a.wall(), entry), a.Juries(change)[0]
+	votes := map[int][]byte{}
+	for _, id := range slices.Concat(a.liars, signers)[:jury.Majority()] {
+		rank, _ := jury.Rank(id)
+		votes[rank] = a.Vote(id, p)
+	}
+	certificate, _ := a.Certify(jury, votes)
+	a.say(a.liars[1], rules.Update{Proposal: p, Certificate: certificate}.Message(), a.honest...)
+	a.run(time.Second)
+	a.tap = nil
+	for _, id := range a.honest[early:] {
+		rulestest.Must(0, a.peers[id].AddRoster(next.Roster))
+	}
+	a.kill(slices.Concat(a.liars, a.honest[:down])...)
+	running := a.honest[down:]
+
+	a.run(a.Genesis.Epoch / 2)
+	if a.until(a.Genesis.Epoch, func() bool { return a.stale(running...) > 0 }) {
+		t.Errorf("in epoch %d, %d of %d honest peers are stale", a.epoch(), a.stale(running...), len(running))
+	}
+	if got := a.verdicts(entry.Item, running...); got["popular"] < len(running) {
+		t.Errorf("%d took the update, and now the honest peers say %v", len(a.honest)-early, got)
 	}
 }
 
