@@ -1,6 +1,6 @@
 # A holder that was crowded out of its home was told `saved`, and never counted (S5)
 
-**Tests:** `TestAHolderIsNotCrowdedOut`, `TestAHolderThatIsCrowdedOutOfBothKeepersIsCounted` and `TestReplaysUseUpNoFallback` in `internal/lab/ambush`; `TestGuestsAtMostDoubleWhatIsStored` in `internal/core/member`.
+**Tests:** `TestAHolderIsNotCrowdedOut`, `TestAnItemIsListedThoughMostOfItsHoldersAreCrowdedOut`, `TestAHolderThatIsCrowdedOutOfBothKeepersIsCounted` and `TestReplaysUseUpNoFallback` in `internal/lab/ambush`; `TestGuestsAtMostDoubleWhatIsStored` in `internal/core/member`.
 
 **How it showed.** One liar filled a committee's common room, and a spammer mailed one relay 2,400 messages with that home. The relay's report of the next campaign was refused there, saved at a fallback, and never met the others.
 
@@ -12,6 +12,6 @@ A refused report comes again, by a retry, a round, or from the fallback that sav
 **On the way.** One doubled room for home and twin let liars' replays at the twin crowd out what is at home, which `TestAFullMemberStillStoresALargeRelaysReports` caught.
 To take any report of an item with fewer than `need` holders would let liars store `need` times as much, which is 206 at 400,000 peers.
 
-**What is left.** If a spammer crowds out more than half of an item's holders at both, the rest of those are counted only where a fallback has room for enough of them. Bounded memory must refuse somebody.
+**What is left.** Each member takes one guest for each such report, and batches bring their guests together. That sufficed for three crowded-out holders of four, but is not certain beyond half. Bounded memory must refuse somebody.
 
-**Cost.** Beyond the common room, liars can have a member store about four times as much by paths and shares: twice for the twin, and twice for guests.
+**Cost.** Beyond the common room, liars can have a member store about four times as much by paths and shares: twice for the twin, and twice for guests. Guests in mates' batches fall under the bounds on batches.

@@ -1,5 +1,7 @@
 # A claim taken at a start, under a wrong clock, never counted (K3)
 
+**Narrowed.** `TestAClaimCountsThoughAWrongClockIsNeverCompared` is expected to fail.
+
 **Tests:** `TestAClaimTakenAtAStartWithAWrongClockCounts`, `TestAClaimTakenAtAStartCountsInItsOwnEpochAlone`, `TestAnUndatedClaimOutlivesACrash` and `TestAClaimCountsThoughTheClockIsNeverCompared` in `internal/lab/ambush`; `TestClaimsAreKeptByANodeWithNoEpoch` in `e2e/outside`.
 
 **How it showed.** A node booted with a wrong clock, and took mail before its time service had set it. The claim was signed for another epoch, and counted with no others.

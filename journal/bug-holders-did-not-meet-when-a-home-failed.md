@@ -15,7 +15,7 @@ If hardly any member of either answers a round, the holder adds the next fallbac
 So members answer every round, and a silent committee is asked more widely. That test's stand-ins now answer rounds.
 
 **What is left.** If both have no honest member up, liars on a quarter of the paths to either can answer in their place. No threshold tells that from a working committee with silent liars, where under half answer.
-More keepers would only lower the odds, at 70 kB/s each.
+More keepers would only lower the odds, at some 60 kB/s each.
 
 **Cost,** of this and the rounds, on one simulated run of 130 peers each, before and after:
 
@@ -24,4 +24,4 @@ More keepers would only lower the odds, at 70 kB/s each.
 | `steady` | 117, 187 | 3.00%, 3.44% | 1.68 s, 1.60 s | 1, 1 | 0, 0 |
 | `hostile` | 260, 323 | 4.33%, 4.75% | 3.48 s, 3.45 s | 0.9990, 0.9985 | 0.0375, 0.0385 |
 
-Those runs were made before fallbacks waited to prove. Members store twice as many honest reports.
+Those runs were made before fallbacks waited to prove. With that, and with other fixes of the time, `steady` took 176 kB/s and 3.55%. Members store twice as many honest reports.

@@ -54,14 +54,21 @@ func TestAHolderIsNotCrowdedOut(t *testing.T) {
 }
 
 // The same at both the home and its twin, with a liar in each. The relay's report comes before the others, and is saved at a later fallback.
-func TestAHolderThatIsCrowdedOutOfBothKeepersIsCounted(t *testing.T) {
+func TestAHolderThatIsCrowdedOutOfBothKeepersIsCounted(t *testing.T) { crowdOutOfBothKeepers(t, 1) }
+
+// The one holder that has room makes room for one of the other three at each member, and batches bring those together.
+func TestAnItemIsListedThoughMostOfItsHoldersAreCrowdedOut(t *testing.T) {
+	crowdOutOfBothKeepers(t, 3)
+}
+
+func crowdOutOfBothKeepers(t *testing.T, relays int) {
 	w := newTown(t, 64, 20*time.Second)
 	item := w.item(0)
 	twin := w.Assign(item).Committee(1)
 	holders := w.others(5, w.firstCommittees(item, 2))
 	for sent := 0; sent < 2400; {
 		if spam := w.item(0); w.Assign(spam).Committee(1) == twin {
-			w.deliver(spam, holders[0])
+			w.deliver(spam, holders[:relays]...)
 			sent++
 		}
 	}
@@ -85,11 +92,11 @@ func TestAHolderThatIsCrowdedOutOfBothKeepersIsCounted(t *testing.T) {
 		}
 		w.tick()
 	}
-	w.save(item, holders[0])
+	w.save(item, holders[:relays]...)
 	if r, _ := w.peers[holders[0]].Report(item, 1); r.Attempt < 2 {
 		t.Fatalf("setting up: the relay's report is saved at its committee %d", r.Attempt)
 	}
-	w.deliver(item, holders[1:4]...)
+	w.deliver(item, holders[relays:4]...)
 	w.wantListed(item, holders[4], 4)
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -93,8 +94,26 @@ func TestAClaimCountsThoughTheClockIsNeverCompared(t *testing.T) {
 	w := newTown(t, 34, 20*time.Second)
 	item, home := w.item(0), w.Layout.Members(0)
 	holders := w.others(5, home)
-	w.parted = func(a, b roster.ID) bool { return a == holders[0] && !slices.Contains(home, b) }
+	w.parted = func(a, b roster.ID) bool { return a == holders[0] && !slices.Contains(home[:8], b) }
 	w.restart(holders[0])
 	w.deliver(item, holders[:4]...)
+	w.wantListed(item, holders[4], 4)
+}
+
+// The same with a slow clock, which is put right after the holder has stopped waiting for more neighbours.
+func TestAClaimCountsThoughAWrongClockIsNeverCompared(t *testing.T) {
+	if knownbug.Open(t, "K3", `honest, running holders is not listed after two epochs`) {
+		return
+	}
+	w := newTown(t, 34, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	holders := w.others(5, home)
+	w.run(3 * w.Genesis.Epoch)
+	w.parted = func(a, b roster.ID) bool { return a == holders[0] && !slices.Contains(home[:8], b) }
+	w.peers[holders[0]].ahead = -3 * w.Genesis.Epoch
+	w.restart(holders[0])
+	w.deliver(item, holders[:4]...)
+	w.run(8 * time.Second)
+	w.peers[holders[0]].ahead = 0
 	w.wantListed(item, holders[4], 4)
 }
