@@ -52,7 +52,7 @@ func weight(r client.Result) int {
 	switch {
 	case r.Status == client.Popular, r.Allowed:
 		return 2
-	case r.Remembered != nil, r.Status == client.Stale:
+	case r.Remembered != nil, r.Status == client.Stale, r.MemoryUnread:
 		return 1
 	}
 	return 0

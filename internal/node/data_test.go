@@ -87,7 +87,7 @@ func TestListingsThatACrashLeftInTheLogAreRememberedBeforeAnythingElse(t *testin
 	defer afterAnotherCrash.Close()
 	tr.must(afterAnotherCrash.Load())
 	item := rulestest.Must(evidence.NewItem(evidence.Claim, rulestest.Must(hex.DecodeString(trialPrint))))
-	if _, ok := afterAnotherCrash.Recall(item, time.Now()); !ok {
+	if _, ok, _ := afterAnotherCrash.Search(item, time.Now()); !ok {
 		t.Error("the node is current, and so may have dropped old logs, but the listing is in no other file")
 	}
 }

@@ -76,12 +76,12 @@ func (n *fakeNode) Allowed(fingerprint []byte) bool {
 	return slices.Equal(fingerprint, item(2).Fingerprint()) || slices.Equal(fingerprint, item(4).Fingerprint())
 }
 
-// Recall has every item but the first.
-func (n *fakeNode) Recall(i evidence.Item, _ time.Time) (time.Duration, bool) {
-	if i == item(0) {
-		return 0, false
+// Search has every item but the first, and cannot tell of the sixth.
+func (n *fakeNode) Search(i evidence.Item, _ time.Time) (age time.Duration, ok, whole bool) {
+	if i == item(0) || i == item(5) {
+		return 0, false, i == item(0)
 	}
-	return time.Hour, true
+	return time.Hour, true, true
 }
 
 func (n *fakeNode) Keep(evidence.Item) {}
@@ -110,6 +110,16 @@ func TestVerdicts(t *testing.T) {
 	n.now.Mono = time.Second
 	if got := in.Look(item(1)); got.Stale == "" || got.Count != 0 {
 		t.Errorf("a stale node said %+v", got)
+	}
+}
+
+func TestAnItemIsNotDeniedWhilePastListingsCannotBeRead(t *testing.T) {
+	in, n := newInlet()
+	if got := in.Look(item(5)); got.Stale == "" {
+		t.Errorf("got %+v, which says that it was never listed", got)
+	}
+	if n.list.Add(list.Entry{Item: item(5), Count: 9, CountedIn: 6}); in.Look(item(5)).Count != 9 {
+		t.Error("a listed item needs no disk")
 	}
 }
 

@@ -145,6 +145,8 @@ func findingOf(v client.Verdict) client.Finding {
 		f.Score = popularScore
 	case v.Remembered != nil:
 		f.Status, f.Score, f.AgeSeconds = client.Remembered, rememberedScore, v.Remembered.AgeSeconds
+	case v.MemoryUnread: // It may be remembered, and then its sender must not be learnt.
+		f.Status = client.Stale
 	}
 	return f
 }

@@ -18,7 +18,7 @@ import (
 // fakeNetwork names an item by its scheme and its one-letter key, as "claim:a".
 type fakeNetwork struct {
 	schemes, listed, remembered string
-	stale                       bool
+	stale, unread               bool
 	reported, kept              []string
 }
 
@@ -45,6 +45,8 @@ func (n *fakeNetwork) LookUp(scheme string, key []byte) client.Verdict {
 		v.Status = client.Popular
 	case slices.Contains(strings.Fields(n.remembered), name):
 		v.Remembered = &client.Memory{AgeSeconds: 60}
+	default:
+		v.MemoryUnread = n.unread
 	}
 	return v
 }
@@ -90,6 +92,8 @@ func TestFindings(t *testing.T) {
 		"a refused stamp":     {fakeNetwork{schemes: both}, forged, "not_popular stamp:a", claims},
 		"no gateway":          {fakeNetwork{schemes: "stamp", listed: "stamp:a"}, stranger, "popular stamp:a", ""},
 		"stale":               {fakeNetwork{schemes: "claim", stale: true}, stranger, "stale claim:a", claims},
+		"a slow disk":         {fakeNetwork{schemes: "claim", unread: true}, stranger, "stale claim:a", claims},
+		"listed all the same": {fakeNetwork{schemes: "claim", unread: true, listed: "claim:b"}, stranger, "popular claim:b", claims},
 		"no keys":             {fakeNetwork{schemes: "claim"}, client.Message{}, "uncounted :", ""},
 		"a known sender":      {fakeNetwork{schemes: "claim", listed: claims}, from("x@club.example", true, nil), "known :", ""},
 		"its forged address":  {fakeNetwork{schemes: "claim", listed: claims}, from("x@club.example", false, nil), "popular claim:a", claims},
@@ -104,7 +108,7 @@ func TestFindings(t *testing.T) {
 			t.Errorf("%s: kept %q", name, kept)
 		}
 	}
-	if c := j.Counters(); c["mail_checked"] != 12 || c["mail_marked"] != 6 || c["mail_exempt"] != 2 {
+	if c := j.Counters(); c["mail_checked"] != 14 || c["mail_marked"] != 7 || c["mail_exempt"] != 2 {
 		t.Errorf("counted %v", c)
 	}
 }
@@ -119,6 +123,7 @@ func TestOnlyAlignedMailThatWasFoundUnlistedTeaches(t *testing.T) {
 		"listed":     {fakeNetwork{schemes: "claim", listed: "claim:a"}, true, false},
 		"remembered": {fakeNetwork{schemes: "claim", remembered: "claim:a"}, true, false},
 		"stale":      {fakeNetwork{schemes: "claim", stale: true}, true, false},
+		"unread":     {fakeNetwork{schemes: "claim", unread: true}, true, false},
 	} {
 		j, now := newJudge(t), time.Now()
 		for range 5 {

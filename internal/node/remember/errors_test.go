@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // Past listings cannot be fetched again. A file that is sound must outlast a moment in which it cannot be read.
@@ -68,8 +69,11 @@ func TestAFileThatCouldNotBeReadIsNeitherOverwrittenNorGivenUp(t *testing.T) {
 	defer s.Close()
 	t.Log(s.Load())
 	add(t, s, 100, 200, noon)
-	if _, _, whole := s.Search(item(0), noon); whole || recalled(s, 0, 200) != 100 {
+	if _, _, whole := s.Search(item(0), time.Now()); whole || recalled(s, 0, 200) != 100 {
 		t.Errorf("with a file unread it recalls %d, and says that it has read all: %v", recalled(s, 0, 200), whole)
+	}
+	if _, _, whole := s.Search(item(0), time.Now().Add(MaxAge+time.Hour)); !whole {
+		t.Error("the file is too old to matter, and still leaves lookups in doubt")
 	}
 	if err := errors.Join(os.Rename(aside, paths[0]), s.Flush()); err != nil || recalled(s, 0, 200) != 200 {
 		t.Errorf("once it can be read, %d are recalled: %v", recalled(s, 0, 200), err)

@@ -15,15 +15,10 @@ const (
 	patienceTurn  = 50 * time.Millisecond
 )
 
-// Recall returns how long ago an item was last listed, as far as it can tell without waiting for a slow disk.
-func (s *Store) Recall(item evidence.Item, now time.Time) (age time.Duration, ok bool) {
-	age, ok, _ = s.Search(item, now)
-	return age, ok
-}
-
-// Search is Recall, and also says whether all the files were read. If not, there may be a note, or a later one.
+// Search returns how long ago an item was last listed, as far as it can tell without waiting for a slow disk.
+// Unless it says whole, some file was not read, and there may be a note, or a later one.
 func (s *Store) Search(item evidence.Item, now time.Time) (age time.Duration, ok, whole bool) {
-	at, whole := s.latest(hashOf(item))
+	at, whole := s.latest(hashOf(item), now)
 	if age = now.Sub(time.Unix(int64(at), 0)); at == 0 || age > MaxAge {
 		return 0, false, whole
 	}
@@ -32,13 +27,13 @@ func (s *Store) Search(item evidence.Item, now time.Time) (age time.Duration, ok
 
 // Keep moves an item's note to the newest generation, which is deleted last. Its age stays.
 func (s *Store) Keep(item evidence.Item) {
-	if at, _ := s.latest(hashOf(item)); at > 0 {
+	if at, _ := s.latest(hashOf(item), time.Now()); at > 0 {
 		s.Note(item, time.Unix(int64(at), 0))
 	}
 }
 
 // latest returns 0 for a hash that has no note. While an earlier search is overdue, it does not go to the disk at all.
-func (s *Store) latest(hash uint64) (at uint32, whole bool) {
+func (s *Store) latest(hash uint64, now time.Time) (at uint32, whole bool) {
 	s.mu.RLock()
 	pending, files, unlisted := s.pending[hash], len(s.generations), s.unlisted
 	s.mu.RUnlock()
@@ -50,7 +45,7 @@ func (s *Store) latest(hash uint64) (at uint32, whole bool) {
 	var err error
 	done := make(chan struct{})
 	go func() {
-		if filed, err = s.find(hash); settled.Swap(true) {
+		if filed, err = s.find(hash, now); settled.Swap(true) {
 			s.overdue.Add(-1)
 		}
 		close(done)
@@ -69,13 +64,16 @@ func (s *Store) latest(hash uint64) (at uint32, whole bool) {
 }
 
 // find reads the files, and does so again if a flush has replaced one meanwhile.
-func (s *Store) find(hash uint64) (at uint32, err error) {
+func (s *Store) find(hash uint64, now time.Time) (at uint32, err error) {
 	for tries := 0; tries == 0 || tries < 3 && errors.Is(err, os.ErrClosed); tries++ {
 		s.mu.RLock()
 		generations := s.generations
 		s.mu.RUnlock()
 		err = nil
 		for _, g := range generations {
+			if g.file == nil && !g.written.IsZero() && now.Sub(g.written) > MaxAge {
+				continue // Or one bad sector would leave every lookup in doubt for good.
+			}
 			noted, failure := g.find(hash)
 			at, err = max(at, noted), errors.Join(err, failure)
 		}

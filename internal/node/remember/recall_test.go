@@ -7,9 +7,9 @@ import (
 	"time"
 )
 
-// "Recall names only an item that was listed" (remember.go), and a peer with a bad clock "gives no wrong answer" (clock.go).
+// "Search names only an item that was listed" (remember.go), and a peer with a bad clock "gives no wrong answer" (clock.go).
 func TestAClockAt1970RemembersNothingThatWasNeverListed(t *testing.T) {
-	if age, ok := open(t, t.TempDir(), smallBudget).Recall(item(0), time.Unix(60, 0)); ok {
+	if age, ok, _ := open(t, t.TempDir(), smallBudget).Search(item(0), time.Unix(60, 0)); ok {
 		t.Errorf("an empty store says that the item was listed %v ago", age)
 	}
 }

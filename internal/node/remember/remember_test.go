@@ -45,7 +45,7 @@ func add(t testing.TB, s *Store, from, to int, at time.Time) {
 
 func recalled(s *Store, from, to int) (n int) {
 	for i := from; i < to; i++ {
-		if _, ok := s.Recall(item(i), noon); ok {
+		if _, ok, _ := s.Search(item(i), noon); ok {
 			n++
 		}
 	}
@@ -64,11 +64,11 @@ func TestTheLatestListingSurvivesARestartUntilItIsTooOld(t *testing.T) {
 		if i >= 200 && i < 600 {
 			want = time.Hour
 		}
-		if age, ok := s.Recall(item(i), noon); !ok || age != want {
+		if age, ok, _ := s.Search(item(i), noon); !ok || age != want {
 			t.Fatalf("item %d: %v, %v; want %v", i, age, ok, want)
 		}
 	}
-	if _, ok := s.Recall(item(0), noon.Add(MaxAge)); ok || recalled(s, 2500, 5000) > 0 {
+	if _, ok, _ := s.Search(item(0), noon.Add(MaxAge)); ok || recalled(s, 2500, 5000) > 0 {
 		t.Error("recalled what is too old, or was never listed")
 	}
 }
@@ -90,7 +90,7 @@ func TestAFloodStaysInBudgetAndSparesWhatMatchedMail(t *testing.T) {
 			t.Fatalf("%d bytes leave no room for a rewrite", size)
 		}
 	}
-	if age, _ := s.Recall(item(0), noon); age != time.Hour || recalled(s, 1, 2) > 0 || recalled(s, 20_000, 30_000) != 10_000 {
+	if age, _, _ := s.Search(item(0), noon); age != time.Hour || recalled(s, 1, 2) > 0 || recalled(s, 20_000, 30_000) != 10_000 {
 		t.Errorf("what was kept is %v old; of the latest, %d are left", age, recalled(s, 20_000, 30_000))
 	}
 }
@@ -152,7 +152,7 @@ func TestFollowingAListMissesNothing(t *testing.T) {
 		l.Add(list.Entry{Item: item(1 + burst), Count: 4, CountedIn: 3})
 	})
 	s := open(t, dir, DefaultBudgetBytes)
-	if age, _ := s.Recall(item(0), noon); age != 9*time.Minute || recalled(s, 0, burst+2) != burst+2 {
+	if age, _, _ := s.Search(item(0), noon); age != 9*time.Minute || recalled(s, 0, burst+2) != burst+2 {
 		t.Errorf("the first is %v old, and %d are recalled", age, recalled(s, 0, burst+2))
 	}
 }
@@ -189,7 +189,7 @@ func BenchmarkFull(b *testing.B) {
 	}
 	filling := time.Since(began)
 	for i := -1; b.Loop(); i-- {
-		s.Recall(item(i), noon)
+		s.Search(item(i), noon)
 	}
 	b.ReportMetric(float64(filling.Milliseconds())/float64(flushes), "ms/flush")
 }
