@@ -162,6 +162,9 @@ func adopt(dir string, a account, heard []account) (*Folder, error) {
 		return nil, err
 	}
 	f, err := OpenFolder(dir)
+	if err != nil && a.chain != nil && home.WriteChain(dir, a.chain) == nil { // Its rosters may be damaged.
+		f, err = OpenFolder(dir)
+	}
 	if err == nil && a.chain != nil {
 		err = f.Merge(a.chain)
 	}

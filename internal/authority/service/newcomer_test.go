@@ -1,6 +1,7 @@
 package service
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -90,4 +91,20 @@ func lieToANewcomer(t *testing.T, latest uint64, honest, behind int) {
 		t.Errorf("the newcomer has the liar's version %d (%.8x), and knows %d authorities; three of the four have %.8x",
 			folder.Roster(0).Version, folder.Roster(0).Digest(), len(folder.Directory.Contacts()), truth.Latest().Digest())
 	}
+}
+
+func TestALinkMendsADamagedRoster(t *testing.T) {
+	h, dir, key := newHall(t, 1, 1, time.Minute), t.TempDir(), authoritytest.Key("newcomer")
+	h.start(0)
+	link := change.Link{Network: h.net.ID, Addresses: []string{h.contacts[0].Address}}
+	_, err := remote.Install(t.Context(), dir, key, link)
+	check(t, err)
+	damaged := h.first.Encode()
+	damaged[len(damaged)/2] ^= 1
+	check(t, os.WriteFile(home.RosterPath(dir, 1), damaged, 0o644))
+
+	_, err = remote.Install(t.Context(), dir, key, link)
+	check(t, err)
+	_, _, err = home.ReadChain(dir)
+	check(t, err)
 }
