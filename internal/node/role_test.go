@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"os"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,6 +18,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
@@ -92,9 +95,7 @@ func (m joined) Roster(version uint64) *roster.Roster {
 }
 
 func TestMailIsDiscardedOnlyWhileItSurelyWouldNotCount(t *testing.T) {
-	params := genesis.Defaults()
-	params.Start = time.Now().Truncate(time.Second)
-	w := rulestest.Must(founding.New(rand.Reader, params, roster.DefaultSizes(5, 0, 0), 5, nil))
+	w := rulestest.Must(founding.New(rand.Reader, genesisFromNow(), roster.DefaultSizes(5, 0, 0), 5, nil))
 	key := rulestest.Must(sig.Generate(rand.Reader))
 	second := rulestest.Must(w.Next(w.Roster, 10, func(d *roster.Draft) {
 		d.Join(key.Public(), sig.NewEd25519().VoteKey(key), "joiner.invalid:7400")
@@ -125,4 +126,40 @@ func TestMailIsDiscardedOnlyWhileItSurelyWouldNotCount(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A member is put back from a copy of the rosters that was made before it joined. Until it is current it cannot know that it has no place.
+func TestANodeWithOldRostersDiscardsNoMail(t *testing.T) {
+	w := rulestest.Must(founding.New(rand.Reader, genesisFromNow(), roster.DefaultSizes(5, 0, 0), 5, nil))
+	keys := []*sig.PrivateKey{rulestest.Must(sig.Generate(rand.Reader))}
+	now := clock.Time{Wall: w.Genesis.StartOf(20), Mono: time.Minute}
+	for standing, want := range map[peer.Standing]error{
+		{}:         peer.ErrNoEpoch,
+		{Epoch: 9}: peer.ErrNoEpoch,
+		{Epoch: 20, HeardUntil: time.Hour, CurrentUntil: time.Hour}: nil,
+	} {
+		m := joined{first: w.Roster, second: w.Roster, standing: standing}
+		if _, err := (applicant{m, w.Genesis, keys}).Observe(now, "", nil); !errors.Is(err, want) {
+			t.Errorf("standing at %+v: %v", standing, err)
+		}
+	}
+}
+
+func genesisFromNow() *genesis.Genesis {
+	params := genesis.Defaults()
+	params.Start = time.Now().Truncate(time.Second)
+	return params
+}
+
+// A node that changes its role opens its folder again, as at a start. A hangup then would end this whole process.
+func TestAHangupDoesNotEndANodeThatIsOpeningItsFolder(t *testing.T) {
+	tr := newTrial(t, 5*time.Minute, 0)
+	tr.startWith(0, Options{Disk: func(dir string) wal.FS {
+		if err := syscall.Kill(os.Getpid(), syscall.SIGHUP); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(100 * time.Millisecond)
+		return wal.OS(dir)
+	}})
+	tr.until("the API", func() bool { _, err := tr.client(0).Roster(t.Context(), 1); return err == nil })
 }
