@@ -113,7 +113,7 @@ func mailOf(w *rulestest.Network, epoch uint64) (mail []evidence.Report) {
 
 // logOldMail puts earlier epochs' mail on the node's disk, as most of it is too old to be observed.
 func logOldMail(t *testing.T, w *rulestest.Network, dir string) {
-	log := rulestest.Must(wal.Open(wal.OS(home.DataDir(dir))))
+	log := rulestest.Must(wal.Open(wal.OS(home.DataDir(dir)), w.Genesis.ID()))
 	rulestest.Must(log.Replay(func(uint64, int64, []byte) {}))
 	for epoch := uint64(1); epoch < fullEpoch; epoch++ {
 		for _, r := range mailOf(w, epoch) {

@@ -162,7 +162,7 @@ func TestOldEpochsAreDropped(t *testing.T) {
 			if f.Name() == "remembered" { // Past listings are kept for a week, on purpose.
 				continue
 			}
-			if f.Name() == fmt.Sprintf("network-%x", n.Genesis().ID()) { // It is empty, and of no epoch.
+			if f.Name() == fmt.Sprintf("network-%x", n.Genesis().ID()) { // It says whose the folder is, and is of no epoch.
 				continue
 			}
 			digits, _, _ := strings.Cut(f.Name(), "-")

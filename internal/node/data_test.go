@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -11,35 +12,65 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/remember"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
-// A data folder that is left over from another network, such as a rehearsal, must not put anything on the list.
+// Log files that are left over from another network, such as a rehearsal, must not put anything on the list.
+// Here they come without the file that names their network.
 func TestAnotherNetworksLogListsNothing(t *testing.T) {
 	rehearsal := newTrial(t, 5*time.Minute, 0)
 	rehearsal.start(0, 1, 2, 3, 4)
-	rehearsal.awaitReady(0, 1, 2, 3, 4)
-	for i := range trialPeers {
-		_, err := rehearsal.client(i).Observe(t.Context(), []client.Observation{{Fingerprint: trialPrint}}, client.WaitDisk)
-		rehearsal.must(err)
-	}
-	rehearsal.until("a listing", func() bool {
-		item, _ := rehearsal.client(0).Lookup(t.Context(), trialPrint, "")
-		return item.Status == client.Popular
-	})
+	rehearsal.list(0, 1, 2, 3, 4)
 	rehearsal.stop(0, 1, 2, 3, 4)
 
 	tr := newTrial(t, 5*time.Minute, 0)
-	tr.must(os.Rename(home.DataDir(home.NodeDir(rehearsal.dir, 0)), home.DataDir(home.NodeDir(tr.dir, 0))))
+	tr.must(os.Rename(rehearsal.data(0), tr.data(0)))
+	tr.must(os.Remove(filepath.Join(tr.data(0), fmt.Sprintf("network-%x", rehearsal.Genesis.ID()))))
 	tr.start(0, 1, 2, 3, 4)
-	for end := time.Now().Add(15 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		if item, _ := tr.client(0).Lookup(t.Context(), trialPrint, ""); item.Status == client.Popular {
+	tr.until("an answer", func() bool {
+		item, _ := tr.client(0).Lookup(t.Context(), trialPrint, "")
+		if item.Status == client.Popular {
 			t.Fatalf("an item that no peer of this network holds: %+v", item)
 		}
+		return item.Status == client.NotPopular
+	})
+}
+
+// A machine is cloned, and given the key of another peer. The receipts in its log are not that peer's.
+func TestAnotherPeersDataSavesNothing(t *testing.T) {
+	tr := newTrial(t, 5*time.Minute, 0)
+	tr.start(1, 2, 3, 4)
+	tr.awaitReady(1, 2, 3, 4)
+	all, err := tr.client(1).Observe(t.Context(), []client.Observation{{Fingerprint: trialPrint}}, client.WaitSaved)
+	if tr.must(err); all.Results[0].State != client.Saved {
+		t.Fatalf("peer 1's report: %+v", all)
+	}
+	tr.stop(1)
+	tr.must(os.CopyFS(tr.data(0), os.DirFS(tr.data(1))))
+	tr.start(1)
+
+	done, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := Run(done, home.NodeDir(tr.dir, 0), Options{Log: slog.New(slog.DiscardHandler)}); err != nil {
+		if !strings.Contains(err.Error(), "is peer 1's") {
+			t.Errorf("it does not say why: %v", err)
+		}
+		tr.must(os.RemoveAll(tr.data(0))) // As it advises.
+	}
+	tr.start(0)
+	tr.awaitReady(0)
+	taken, err := tr.observe(client.WaitSaved, time.Minute)
+	if err != nil || taken.State != client.Saved {
+		t.Fatalf("peer 0's report: %+v, %v", taken, err)
+	}
+	if report, err := tr.client(0).Report(t.Context(), trialPrint, "", taken.ReportEpoch); err != nil || report.Holder != 0 {
+		t.Errorf("what peer 0 calls its saved report is peer %d's: %v", report.Holder, err)
 	}
 }
 
@@ -68,17 +99,9 @@ func TestDataThatIsNotItsOwnIsRefusedWithTheCure(t *testing.T) {
 func TestListingsThatACrashLeftInTheLogAreRememberedBeforeAnythingElse(t *testing.T) {
 	tr := newTrial(t, 5*time.Minute, 0)
 	tr.start(0, 1, 2, 3, 4)
-	tr.awaitReady(0, 1, 2, 3, 4)
-	for i := range trialPeers {
-		_, err := tr.client(i).Observe(t.Context(), []client.Observation{{Fingerprint: trialPrint}}, client.WaitDisk)
-		tr.must(err)
-	}
-	tr.until("a listing", func() bool {
-		item, _ := tr.client(0).Lookup(t.Context(), trialPrint, "")
-		return item.Status == client.Popular
-	})
+	tr.list(0, 1, 2, 3, 4)
 	tr.stop(0)
-	notes := filepath.Join(home.DataDir(home.NodeDir(tr.dir, 0)), "remembered")
+	notes := filepath.Join(tr.data(0), "remembered")
 	tr.must(os.RemoveAll(notes)) // A clean stop writes them.
 
 	tr.start(0)
@@ -89,5 +112,29 @@ func TestListingsThatACrashLeftInTheLogAreRememberedBeforeAnythingElse(t *testin
 	item := rulestest.Must(evidence.NewItem(evidence.Claim, rulestest.Must(hex.DecodeString(trialPrint))))
 	if _, ok, _ := afterAnotherCrash.Search(item, time.Now()); !ok {
 		t.Error("the node is current, and so may have dropped old logs, but the listing is in no other file")
+	}
+}
+
+// An item is listed, and lapses, while a node is down. Its campaign is then marked by every relay but that one.
+func TestAListingIsRememberedByANodeThatWasDownForIt(t *testing.T) {
+	if knownbug.Open(t, "N17", `the node that was down says`) {
+		return
+	}
+	tr := newTrial(t, 5*time.Second, 0)
+	tr.start(1, 2, 3, 4)
+	tr.list(1, 2, 3, 4)
+	tr.awaitEpoch(tr.Genesis.EpochAt(time.Now()) + rules.Retain + 1)
+	var lapsed, item client.Item
+	tr.until("the listing to lapse", func() bool {
+		lapsed, _ = tr.client(1).Lookup(t.Context(), trialPrint, "")
+		return lapsed.Remembered != nil
+	})
+	tr.start(0)
+	tr.until("an answer", func() bool {
+		item, _ = tr.client(0).Lookup(t.Context(), trialPrint, "")
+		return item.Status == client.NotPopular && item.Epoch > lapsed.Epoch
+	})
+	if item.Remembered == nil {
+		t.Errorf("the node that was down says %+v", item)
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -43,8 +44,9 @@ func TestWaitSavedAnswersInTimeWhileTheDiskHangs(t *testing.T) {
 	tr.awaitReady(0)
 	stalled.Lock()
 	defer stalled.Unlock()
-	if _, err := tr.observe(client.WaitSaved, 40*time.Second); errors.Is(err, context.DeadlineExceeded) {
-		t.Error("there was no answer in 40 s")
+	taken, err := tr.observe(client.WaitSaved, 40*time.Second)
+	if refusal, refused := errors.AsType[*client.Error](err); !refused || refusal.Code != http.StatusTooManyRequests {
+		t.Errorf("it must refuse within 40 s what is not on disk: %+v, %v", taken, err)
 	}
 	if status, err := tr.client(0).Status(t.Context()); err != nil || status.Cause == nil || status.Cause.Topic != "disk" {
 		t.Errorf("the cause that it gives is %+v, %v", status.Cause, err)

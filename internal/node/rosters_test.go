@@ -27,16 +27,17 @@ func TestReportsSurviveARestartAfterARosterCouldNotBeWritten(t *testing.T) {
 	tr.until("node 0 to have version 2", func() bool { _, err := tr.client(0).Roster(t.Context(), 2); return err == nil })
 	time.Sleep(500 * time.Millisecond)
 	tr.must(os.Remove(blocked))
+	inTime := tr.Genesis.EpochAt(time.Now()) < next.FromEpoch-1
 
 	tr.awaitEpoch(next.FromEpoch)
 	taken, err := tr.observe(client.WaitSaved, time.Minute)
 	refusal, refused := errors.AsType[*client.Error](err)
-	if refused && (refusal.Code == http.StatusInsufficientStorage || refusal.Code == http.StatusServiceUnavailable) {
+	if !inTime && refused && (refusal.Code == http.StatusInsufficientStorage || refusal.Code == http.StatusServiceUnavailable) {
 		t.Logf("it promised nothing: %v", err)
 		return
 	}
 	if err != nil || taken.State != client.Saved {
-		t.Fatalf("it must save the report, or refuse it with 507 or 503: %+v, %v", taken, err)
+		t.Fatalf("it must save the report: %+v, %v", taken, err)
 	}
 
 	tr.stop(0)

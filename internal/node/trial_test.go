@@ -125,3 +125,19 @@ func (tr *trial) observe(wait client.Wait, patience time.Duration) (client.Resul
 	}
 	return all.Results[0], nil
 }
+
+func (tr *trial) data(i int) string { return home.DataDir(home.NodeDir(tr.dir, i)) }
+
+// list delivers trialPrint to some nodes, until the first of them lists it.
+func (tr *trial) list(nodes ...int) {
+	tr.Helper()
+	tr.awaitReady(nodes...)
+	tr.until("a listing", func() bool {
+		for _, i := range nodes {
+			_, err := tr.client(i).Observe(tr.Context(), []client.Observation{{Fingerprint: trialPrint}}, client.WaitDisk)
+			tr.must(err)
+		}
+		item, _ := tr.client(nodes[0]).Lookup(tr.Context(), trialPrint, "")
+		return item.Status == client.Popular
+	})
+}

@@ -40,7 +40,7 @@ func (l *Liar) tickTwin() []peer.Frame {
 }
 
 func (l *Liar) newTwin() *twin {
-	log, err := wal.Open(memfs.New())
+	log, err := wal.Open(memfs.New(), l.cfg.Network.ID)
 	if err != nil {
 		panic(err) // The disk is empty, and in memory.
 	}

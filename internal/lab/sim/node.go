@@ -72,7 +72,7 @@ func (p *process) now() clock.Time {
 
 func (n *node) start() error {
 	w := n.world
-	log, err := wal.Open(n.disk)
+	log, err := wal.Open(n.disk, [32]byte{})
 	if err != nil {
 		return fmt.Errorf("starting peer %d: %w", n.id, err)
 	}

@@ -75,13 +75,13 @@ func (h *Home) read() (err error) {
 	return h.claimData()
 }
 
-// networkMark begins the name of the empty file that says whose data a folder has.
+// networkMark begins the name of the file that says whose data a folder has. It holds the key of the member that last wrote there, if any.
 const networkMark = "network-"
 
 // claimData refuses another network's data. What is in it is believed without a check, since the node wrote it.
 func (h *Home) claimData() error {
-	dir, own := h.DataDir(), fmt.Sprintf("%s%x", networkMark, h.Genesis.ID())
-	if err := disk.MakeDir(dir); err != nil {
+	dir, own := filepath.Split(h.markPath())
+	if err := disk.MakeDir(h.DataDir()); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(dir)
@@ -91,14 +91,35 @@ func (h *Home) claimData() error {
 	marked := false
 	for _, entry := range entries {
 		if id, ok := strings.CutPrefix(entry.Name(), networkMark); ok && entry.Name() != own {
-			return fmt.Errorf("%s is of network %.16s, and this node's is %.8x; move it away, and the node will catch up by itself", dir, id, h.Genesis.ID())
+			return fmt.Errorf("%s is of network %.16s, and this node's is %.8x; move it away, and the node will catch up by itself", h.DataDir(), id, h.Genesis.ID())
 		}
 		marked = marked || entry.Name() == own
 	}
 	if marked {
 		return nil
 	}
-	return disk.Write(filepath.Join(dir, own), nil, disk.Public)
+	return disk.Write(h.markPath(), nil, disk.Public)
+}
+
+func (h *Home) markPath() string {
+	return filepath.Join(h.DataDir(), fmt.Sprintf("%s%x", networkMark, h.Genesis.ID()))
+}
+
+// ClaimDataAs refuses the data of another member, as on a cloned machine: its reports and receipts would pass for this one's.
+// A mark that is empty or damaged, or whose key has left the roster, names nobody.
+func (h *Home) ClaimDataAs(self roster.Member, latest *roster.Roster) error {
+	var writer sig.PublicKey
+	if mark, err := disk.Read(h.markPath(), int64(len(writer))); err == nil {
+		copy(writer[:], mark)
+	}
+	if writer == self.Key {
+		return nil
+	}
+	if id, found := latest.Find(writer); found && id != self.ID && writer != (sig.PublicKey{}) {
+		return fmt.Errorf("%s is peer %d's, and this is peer %d; move it away, and the node will catch up by itself", h.DataDir(), id, self.ID)
+	}
+	_ = disk.Write(h.markPath(), self.Key[:], disk.Public) // A node with a full disk still starts, and says so.
+	return nil
 }
 
 // DataDir returns the folder of the node's log.

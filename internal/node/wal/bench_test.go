@@ -29,7 +29,7 @@ func BenchmarkReplay(b *testing.B) {
 	}
 	must(b, l.Sync())
 	for b.Loop() {
-		l, err := wal.Open(fs)
+		l, err := wal.Open(fs, network)
 		must(b, err)
 		_, err = l.Replay(func(uint64, int64, []byte) {})
 		must(b, err)

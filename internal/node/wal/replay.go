@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"syscall"
 )
 
 const scanBufferBytes = 64 << 10
@@ -16,7 +17,7 @@ const scanBufferBytes = 64 << 10
 // called once, before Append; all that it visits is durable when it returns.
 //
 // A record that the end of its file cuts short was never synced, and is removed.
-// Any other bad bytes may have been a synced record: Replay skips them and
+// Any other bad or unreadable bytes may have been a synced record: Replay skips them and
 // reports damage, at this start and at each later one until their epoch is dropped.
 func (l *Log) Replay(visit func(epoch uint64, offset int64, record []byte)) (damaged bool, err error) {
 	l.disk.Lock()
@@ -85,7 +86,7 @@ type scanner struct {
 
 func (sc *scanner) seek(at int64) {
 	sc.at = at
-	sc.in.Reset(io.NewSectionReader(sc.file, at, sc.synced-at))
+	sc.in.Reset(io.NewSectionReader(salvage{sc.file}, at, sc.synced-at))
 }
 
 func (sc *scanner) next() ([]byte, error) {
@@ -104,7 +105,7 @@ func (sc *scanner) next() ([]byte, error) {
 	case !ok:
 		return nil, errDamaged
 	case int64(length) > left:
-		return nil, errTorn
+		return nil, sc.judgeTear()
 	}
 	record := make([]byte, length)
 	if _, err := io.ReadFull(sc.in, record); err != nil {
@@ -132,6 +133,17 @@ func (sc *scanner) judgeZeros() error {
 	}
 }
 
+// judgeTear keeps a record that was cut short if others follow it, as they do if it once could not be read.
+func (sc *scanner) judgeTear() error {
+	if err := sc.findMarker(sc.at + headerBytes); err != nil {
+		return err
+	}
+	if sc.at < sc.synced {
+		return errDamaged
+	}
+	return errTorn
+}
+
 // findMarker moves to the first marker at or after from, or else to the end.
 func (sc *scanner) findMarker(from int64) error {
 	for {
@@ -149,4 +161,38 @@ func (sc *scanner) findMarker(from int64) error {
 		}
 		from += scanBufferBytes - markerBytes // A marker may straddle two windows.
 	}
+}
+
+const (
+	pageBytes = 4096
+	// pageTries lets a fault that passes cost no record.
+	pageTries = 3
+)
+
+// salvage reads a file in which a page that the disk will not give has bad bytes. They are not zeros, which might be cut off.
+type salvage struct{ File }
+
+func (f salvage) ReadAt(into []byte, at int64) (n int, err error) {
+	if n, err = f.File.ReadAt(into, at); !errors.Is(err, syscall.EIO) {
+		return n, err
+	}
+	for n = 0; n < len(into); {
+		from := at + int64(n)
+		page := into[n:min(len(into), n+pageBytes-int(from%pageBytes))]
+		if err := f.readPage(page, from); err != nil {
+			return n, err
+		}
+		n += len(page)
+	}
+	return n, nil
+}
+
+func (f salvage) readPage(page []byte, at int64) error {
+	for range pageTries {
+		if _, err := f.File.ReadAt(page, at); !errors.Is(err, syscall.EIO) {
+			return err
+		}
+	}
+	copy(page, bytes.Repeat([]byte{0xff}, len(page)))
+	return nil
 }

@@ -1,7 +1,10 @@
 package wal_test
 
 import (
+	"math"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/node/wal"
@@ -29,7 +32,7 @@ func TestWhatIsReplayedAfterAFailedStartIsDurable(t *testing.T) {
 	must(t, l.Sync())
 
 	fs.FailSyncs(memfs.Lost)
-	l, err := wal.Open(fs)
+	l, err := wal.Open(fs, network)
 	must(t, err)
 	if _, err := l.Replay(func(uint64, int64, []byte) {}); err == nil {
 		t.Fatal("the first start should have failed")
@@ -49,7 +52,7 @@ func TestWhatIsReplayedAfterAFailedStartIsDurable(t *testing.T) {
 func TestWhatReplayShowsAfterAFailedSyncIsDurable(t *testing.T) {
 	fs := memfs.New()
 	replay := func() (l *wal.Log, payloads []string) {
-		l, err := wal.Open(fs)
+		l, err := wal.Open(fs, network)
 		must(t, err)
 		_, err = l.Replay(func(_ uint64, _ int64, record []byte) { payloads = append(payloads, string(record)) })
 		must(t, err)
@@ -73,4 +76,51 @@ func TestWhatReplayShowsAfterAFailedSyncIsDurable(t *testing.T) {
 	if _, kept := replay(); !slices.Equal(kept, shown) {
 		t.Errorf("after the restart the log showed %q, and a sync succeeded. After a power cut it has %q", shown, kept)
 	}
+}
+
+// badSector is a disk on which so many reads of some bytes fail.
+type badSector struct {
+	wal.FS
+	from, to int64
+	failures *int
+}
+
+type badSectorFile struct {
+	wal.File
+	badSector
+}
+
+func (d badSector) Open(name string) (wal.File, error) {
+	f, err := d.FS.Open(name)
+	return badSectorFile{f, d}, err
+}
+
+func (f badSectorFile) ReadAt(into []byte, at int64) (int, error) {
+	if *f.failures > 0 && at < f.to && at+int64(len(into)) > f.from {
+		*f.failures--
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(into, at)
+}
+
+func TestAnUnreadableSectorCostsOnlyItsRecords(t *testing.T) {
+	const page = 4096
+	whole, _, records := saved(t, slices.Repeat([]string{strings.Repeat("x", 1000)}, 100)...)
+	for from := int64(0); from < int64(whole.Size()); from += page {
+		fs := whole.Snapshot()
+		expect(t, badSector{fs, from, from + page, new(2)}, records, false) // A fault that passes costs nothing.
+		others := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return r.end() > from && r.end()-page <= from })
+		expect(t, badSector{fs, from, from + page, new(math.MaxInt)}, others, true)
+		expect(t, fs, records, false) // Nothing was cut off.
+	}
+}
+
+// While a torn record cannot be read, it is not cut off, and others are synced behind it.
+func TestATearThatWasUnreadableCutsOffNothingLater(t *testing.T) {
+	fs, file, _ := saved(t, strings.Repeat("x", 9000))
+	must(t, file.Truncate(100))
+	l := expect(t, badSector{fs, 0, 100, new(math.MaxInt)}, nil, true)
+	later := add(t, l, 1, "synced")
+	must(t, l.Sync())
+	expect(t, fs, later, true)
 }

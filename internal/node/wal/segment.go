@@ -26,7 +26,8 @@ var (
 
 // A segment is one epoch's file and what is on its way there.
 type segment struct {
-	epoch uint64
+	network [32]byte
+	epoch   uint64
 	// marker starts every record, so that replay can find the next one after
 	// damage. It is random and never leaves this disk, so no payload can pose
 	// as a record; and it is kept in the file's name, out of damage's way.
@@ -36,8 +37,8 @@ type segment struct {
 	pending []byte // the bytes after those
 }
 
-func newSegment(epoch uint64) *segment {
-	return &segment{epoch: epoch, marker: rand.Text()[:markerBytes]}
+func newSegment(network [32]byte, epoch uint64) *segment {
+	return &segment{network: network, epoch: epoch, marker: rand.Text()[:markerBytes]}
 }
 
 // parseName returns the segment that a file holds, or nil if it is no log's. It refuses another format.
@@ -84,13 +85,14 @@ func (s *segment) parseHeader(at int64, header []byte) (length, sum uint32, ok b
 	return length, sum, ok
 }
 
-// headerSum covers the record's place too, which catches a misdirected write.
+// headerSum covers the record's place too, which catches a misdirected write, and a file of another network.
 func (s *segment) headerSum(at int64, length, sum uint32) uint32 {
-	var b [24]byte
+	var b [24 + len(s.network)]byte
 	binary.BigEndian.PutUint64(b[0:], s.epoch)
 	binary.BigEndian.PutUint64(b[8:], uint64(at))
 	binary.BigEndian.PutUint32(b[16:], length)
 	binary.BigEndian.PutUint32(b[20:], sum)
+	copy(b[24:], s.network[:])
 	return crc32.Checksum(b[:], castagnoli)
 }
 

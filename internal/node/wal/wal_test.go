@@ -11,6 +11,8 @@ import (
 	"tallyfold.org/tallyfold/internal/node/wal/memfs"
 )
 
+var network = [32]byte{1}
+
 type record struct {
 	epoch   uint64
 	offset  int64
@@ -26,7 +28,7 @@ func must(t testing.TB, err error) {
 
 func open(t testing.TB, fs wal.FS) (l *wal.Log, replayed []record, damaged bool) {
 	t.Helper()
-	l, err := wal.Open(fs)
+	l, err := wal.Open(fs, network)
 	must(t, err)
 	t.Cleanup(func() { l.Close() })
 	damaged, err = l.Replay(func(epoch uint64, offset int64, payload []byte) {
@@ -89,7 +91,7 @@ func TestRefusals(t *testing.T) {
 	l := expect(t, memfs.New(), nil, false)
 	r := add(t, l, 5, "abc")[0]
 	must(t, l.Drop(5))
-	unreplayed, _ := wal.Open(memfs.New())
+	unreplayed, _ := wal.Open(memfs.New(), network)
 	second := func(_ any, err error) error { return err }
 	for name, err := range map[string]error{
 		"append before replay":    second(unreplayed.Append(1, nil)),
