@@ -13,6 +13,9 @@ import (
 // maxStrangers bounds the connections to an HTTP port that have yet to be admitted. Each can hold a request's headers.
 const maxStrangers = 1024
 
+// maxFamiliar bounds the addresses that are known to have been admitted. When it is reached, all are forgotten.
+const maxFamiliar = 4096
+
 // Places returns how many connections of one kind to hold: most, or fewer if that is over one
 // of so many equal parts of the process's descriptors. The rest are for its files and its links.
 func Places(most, parts int) int {
@@ -27,8 +30,9 @@ func Places(most, parts int) int {
 //
 // Admitted clients have so many places. When all are taken, one that is between requests gives way, or else the newcomer waits.
 // Any other connection is in a lobby, where the oldest gives way. So a stranger can take neither a client's place nor the process's descriptors.
+// Connections from addresses that have been admitted before wait apart, in half of the lobby at least, where no flood from elsewhere turns them out.
 func (g Gate) Serve(server *http.Server, l net.Listener, places int) error {
-	h := &hall{free: make(chan struct{}, 1), places: places, lobbyPlaces: Places(maxStrangers, 8), visitors: map[net.Conn]*visitor{}}
+	h := &hall{free: make(chan struct{}, 1), places: places, lobbyPlaces: Places(maxStrangers, 8), visitors: map[net.Conn]*visitor{}, familiar: map[netip.Addr]bool{}}
 	next := server.Handler
 	server.Handler = g.Wrap(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !h.seat(r.Context(), r.Context().Value(visitorKey{}).(*visitor)) {
@@ -37,28 +41,31 @@ func (g Gate) Serve(server *http.Server, l net.Listener, places int) error {
 		next.ServeHTTP(w, r)
 	}))
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		v := &visitor{conn: conn}
-		ctx, v.cancel = context.WithCancel(ctx)
 		from, _ := netip.ParseAddrPort(conn.RemoteAddr().String())
-		h.enter(v, g.admitsAddress(from.Addr()))
+		v := &visitor{conn: conn, from: from.Addr()}
+		ctx, v.cancel = context.WithCancel(ctx)
+		h.enter(v, g.admitsAddress(v.from))
 		return context.WithValue(ctx, visitorKey{}, v)
 	}
 	server.ConnState = h.note
 	return server.Serve(l)
 }
 
-// A hall is a port's connections. Each is in one of its three lists, which have the oldest first.
+// A hall is a port's connections. Each is in one of its four lists, which have the oldest first.
 type hall struct {
 	places, lobbyPlaces int
 	free                chan struct{} // a place may be had
 
-	mu                sync.Mutex
-	visitors          map[net.Conn]*visitor
-	lobby, busy, idle list.List
+	mu       sync.Mutex
+	visitors map[net.Conn]*visitor
+	familiar map[netip.Addr]bool
+	// The lobby has strangers and the returning.
+	strangers, returning, busy, idle list.List
 }
 
 type visitor struct {
 	conn   net.Conn
+	from   netip.Addr
 	cancel context.CancelFunc
 	in     *list.List // nil once it has left
 	at     *list.Element
@@ -83,8 +90,17 @@ func (h *hall) enter(v *visitor, admitted bool) {
 		v.move(&h.busy)
 		return
 	}
-	if v.move(&h.lobby); h.lobby.Len() > h.lobbyPlaces {
-		h.dismiss(h.lobby.Front().Value.(*visitor))
+	if h.familiar[v.from] {
+		v.move(&h.returning)
+	} else {
+		v.move(&h.strangers)
+	}
+	if h.strangers.Len()+h.returning.Len() > h.lobbyPlaces {
+		longer := &h.strangers
+		if h.returning.Len() > longer.Len() {
+			longer = &h.returning
+		}
+		h.dismiss(longer.Front().Value.(*visitor))
 	}
 }
 
@@ -92,8 +108,12 @@ func (h *hall) enter(v *visitor, admitted bool) {
 func (h *hall) seat(ctx context.Context, v *visitor) bool {
 	for waited := false; ; waited = true {
 		h.mu.Lock()
+		if len(h.familiar) >= maxFamiliar {
+			clear(h.familiar)
+		}
+		h.familiar[v.from] = true
 		left := v.in == nil
-		seated := !left && (v.in != &h.lobby || h.makeRoom())
+		seated := !left && (v.in == &h.busy || v.in == &h.idle || h.makeRoom())
 		if seated {
 			v.move(&h.busy)
 		}

@@ -9,6 +9,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 const placesToken = "a-token-that-no-stranger-has"
@@ -37,8 +39,10 @@ func openPort(t *testing.T) port {
 	return p
 }
 
-func (p port) dial() net.Conn {
-	conn, err := net.Dial("tcp", p.address)
+func (p port) dial() net.Conn { return p.dialFrom(nil) }
+
+func (p port) dialFrom(from net.IP) net.Conn {
+	conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}).Dial("tcp", p.address)
 	if err != nil {
 		p.Fatal(err)
 	}
@@ -77,6 +81,35 @@ func TestStrangersGiveWayOnlyToEachOther(t *testing.T) {
 	p.closed(first)
 	p.answered(p.ask(regular, "/"))
 	p.answered(p.ask(p.dial(), "/"))
+}
+
+// flood has strangers connect from another address, until the first of them is turned out.
+func (p port) flood() {
+	elsewhere := net.IPv4(127, 0, 0, 2)
+	first := p.dialFrom(elsewhere)
+	for range maxStrangers {
+		p.dialFrom(elsewhere)
+	}
+	p.closed(first)
+}
+
+func TestStrangersDoNotTurnOutAClientWhoseAddressHasShownTheToken(t *testing.T) {
+	p := openPort(t)
+	p.answered(p.ask(p.dial(), "/")).Close()
+	slow := p.dial()
+	p.flood()
+	p.answered(p.ask(slow, "/"))
+}
+
+// Until it has sent anything, such a client cannot be told from a stranger.
+func TestStrangersDoNotTurnOutAClientOnItsFirstVisit(t *testing.T) {
+	if knownbug.Open(t, "D3", `a client got`) {
+		return
+	}
+	p := openPort(t)
+	slow := p.dial()
+	p.flood()
+	p.answered(p.ask(slow, "/"))
 }
 
 func TestClientsBeyondThePlacesWaitTheirTurn(t *testing.T) {
