@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -49,6 +50,10 @@ func besiege(t *testing.T, descriptors uint64, port func(home.Config) string) {
 		if conn, err := net.DialTimeout("tcp", port(config), time.Second); err == nil {
 			held = append(held, conn)
 		}
+	}
+	time.Sleep(time.Second) // It accepts them.
+	if open, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", child.Process.Pid)); uint64(len(open)) > descriptors/2 {
+		t.Errorf("the stranger has made the node open %d of its %d descriptors", len(open), descriptors)
 	}
 	tr.awaitEpoch(tr.Genesis.EpochAt(time.Now()) + 1)
 	time.Sleep(4 * time.Second) // The epoch's first update comes.

@@ -68,3 +68,23 @@ func TestNothingIsOnDiskUnderARosterThatIsNot(t *testing.T) {
 		t.Errorf("under a version that it could never write: %v", err)
 	}
 }
+
+// No record names a version before it takes effect, so no sync asks for it.
+func TestARosterThatCouldNotBeWrittenIsTriedAgain(t *testing.T) {
+	tr := newTrial(t, 5*time.Minute, 0)
+	dir := home.NodeDir(tr.dir, 0)
+	tr.start(0)
+	tr.until("the API", func() bool { _, err := tr.client(0).Roster(t.Context(), 1); return err == nil })
+	tr.must(os.Mkdir(home.RosterPath(dir, 2), 0o700))
+	next, err := tr.Next(tr.Roster, 10)
+	tr.must(err)
+	if _, err := tr.client(0).AddRoster(t.Context(), next.Encode()); err == nil {
+		t.Error("it confirmed a version that is not on its disk")
+	}
+	time.Sleep(500 * time.Millisecond) // Its next tick tries too.
+	tr.must(os.Remove(home.RosterPath(dir, 2)))
+	tr.until("version 2 to be on disk", func() bool {
+		_, chain, err := home.ReadChain(dir)
+		return err == nil && chain.Latest().Version == 2
+	})
+}
