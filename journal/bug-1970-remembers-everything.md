@@ -9,3 +9,5 @@
 **Test.** `TestAClockAt1970RemembersNothingThatWasNeverListed` (`internal/node/remember`).
 
 **Cost.** None.
+
+**Attacked.** The fix was undone, and the test failed for its reason. It held.

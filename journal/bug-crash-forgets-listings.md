@@ -11,5 +11,7 @@ A sync for each listing is then not needed: the log is that sync.
 
 **Cost.** A start waits while up to 256 MiB are read and 16 MiB written.
 
-**Not changed.** A node remembers only what it saw, as the guide says: not what was listed and lapsed while it was down, nor what went with a lost disk. Fetching those from peers would
+**Still open** (`TestAListingIsRememberedByANodeThatWasDownForIt`, marked). A node remembers only what it saw, as the guide says: not what was listed and lapsed while it was down, nor what went with a lost disk. Fetching those from peers would
 need a week of certificates kept and served, or else any liar could plant a memory.
+
+**Attacked.** Without the write at the start the test fails. The fix held; the open half was reproduced on five nodes, and no fix for it was tried.

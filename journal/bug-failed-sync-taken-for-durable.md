@@ -10,3 +10,5 @@ The next start replays the batch, and a member would sign for it. After a power 
 **Tests.** `TestWhatIsReplayedAfterAFailedStartIsDurable`, `TestWhatReplayShowsAfterAFailedSyncIsDurable` (`internal/node/wal`). Both use the model; no real disk was made to fail.
 
 **Cost.** Each start reads its log from the disk, even when it was in the cache. Systems other than Linux have no such call, and keep the hole.
+
+**Attacked.** Without the eviction both tests fail, and the model loses only what a crash would. It held. A read error at a start was [another bug](bug-a-bad-sector-stopped-a-start.md).

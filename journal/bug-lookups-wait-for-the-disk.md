@@ -9,4 +9,6 @@ An answer that lacks the files says `memory_unread`, so that it is not taken for
 
 **Test.** `TestLookupsDoNotWaitForAHungDisk` (`internal/node/remember`).
 
-**Cost.** A goroutine for each such lookup: recalling from one cached file takes 4.3 µs, and took 2.0. While the disk is slow, mail is not marked from memory; the milter and the UDP ports have no way to say so.
+**Cost.** A goroutine for each such lookup: recalling from one cached file takes 4.3 µs, and took 2.0. While the disk is slow, mail is not marked from memory.
+
+**Attacked.** The waiting is gone, but the fix gave mail filters [a wrong answer](bug-a-slow-disk-cleared-remembered-mail.md), now mended.

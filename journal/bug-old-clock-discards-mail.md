@@ -10,3 +10,6 @@ Otherwise a member takes the mail as usual, and one that is still running as a f
 **Tests.** `TestAMemberIsOneAgainOnceItsClockIsPutRight`, `TestMailIsDiscardedOnlyWhileItSurelyWouldNotCount` (`internal/node`).
 
 **Cost.** A newcomer that is stale in the last epochs before it counts answers 503 to observations, where it answered 200 and `stale`.
+
+**Attacked.** The clock's half held. The same loss came of old rosters: a member whose copy was from before it joined did not find its key, and discarded mail with 200 while it was stale.
+A node with keys that runs as a follower now discards only while it is current, and otherwise answers 503: `TestANodeWithOldRostersDiscardsNoMail`.

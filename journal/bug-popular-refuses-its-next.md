@@ -9,3 +9,5 @@
 **Test.** `TestEveryPageCanBeReadAfterASchemeIsDropped` (`internal/node/api`).
 
 **Cost.** None.
+
+**Attacked.** The fix was undone, and the test failed for its reason. Paging by `next`, and by a bare fingerprint, worked on real nodes.

@@ -10,3 +10,5 @@ New notes then begin a new file. Refusing to flush until it could be read, as a 
 **Tests.** `TestASoundFileSurvivesAPassingErrorAtTheStart`, `TestASoundFileSurvivesAPassingErrorInAFlush`, `TestAFileThatCouldNotBeReadIsNeitherOverwrittenNorGivenUp` (`internal/node/remember`).
 
 **Cost.** While a file is unread, lookups say `memory_unread`.
+
+**Attacked.** It held, and its tests fail without it. A file that could never be read would have left lookups in doubt for good; it now stops counting seven days after it was written.

@@ -12,3 +12,5 @@ evidence, and no later than its first epoch. The second bound matters too: a del
 **Tests.** `TestARepeatInTheNextEpochIsNotSavedWithoutReceipts` (`internal/node`), `TestWaitSavedWaitsForThisReport` (`internal/lab/ambush`).
 
 **Cost.** A repeat in a new epoch now waits for its own receipts, as a first delivery does.
+
+**Attacked.** The first bound held. No test of the API failed without the second, so `TestASightingIsSavedOnlyByAReportThatCountsInAllItsEpochs` is new. [Another peer's log](bug-another-peers-data.md) gave the same false `saved`.
