@@ -14,11 +14,14 @@ batches overlap, each report is left to one member, and the others step in one b
 up to four times as long before it proposes or retries.
 
 **What failed.** Skipping turns, and fetching nothing, while batches wait unread: they gained little, and a liar could have prolonged both.
-Standing back after one overlapping batch let one liar delay a committee's receipts. Holding proposals while updates wait unread,
+Standing back after one overlapping batch let one liar delay a committee's receipts; waiting for a third of the mates
+to send batches that were mostly repeats was too late on thin lines. Sixteen repeats now count. Holding proposals while updates wait unread,
 and putting the twin's batches off, each gained too little to keep.
 
 **What is open.** After the 15 s all 117 items are listed, and 91% of reports are saved, but about a fifth of the counts are late.
 These machines have only a few percent to spare, so their backlog drains slowly.
+
+A committee on lines of 3 Mbit/s that has once fallen behind may still not recover.
 
 **Cost.** Retries, probes and copies have a smaller share of a full machine or line. In a crowded committee, a report whose
 member lies waits a turn and a half, or more, for its receipt.
