@@ -6,8 +6,8 @@ peer 0 made no report, answered `saved`, and showed peer 1's report and receipts
 **Cause.** A node believes its log, and the folder's mark named only the network.
 
 **Fix.** The mark holds the public key of the member that last ran there. A member refuses a folder whose mark is the key of another peer on the latest roster, and says to move it away.
-A key, unlike a number, names nobody once it is damaged, so a bad disk cannot stop a start this way.
+A key, unlike a number, names nobody once it is damaged, so a bad disk cannot stop a start this way. And since log files can come without the mark, a replay takes only reports whose holder is this peer.
 
 **Test.** `TestAnotherPeersDataSavesNothing` (`internal/node`). On real processes, the clone was refused and a damaged mark was not.
 
-**Cost.** One small write when the key is new. Log files of another peer that are picked out and copied without the mark are still believed, as are those of a peer whose key has since left the roster.
+**Cost.** One small write when the key is new.

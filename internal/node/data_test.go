@@ -21,6 +21,11 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
+// mark returns the file that says that a node's data is of a network.
+func (tr *trial) mark(i int, of *trial) string {
+	return filepath.Join(tr.data(i), fmt.Sprintf("network-%x", of.Genesis.ID()))
+}
+
 // Log files that are left over from another network, such as a rehearsal, must not put anything on the list.
 // Here they come without the file that names their network.
 func TestAnotherNetworksLogListsNothing(t *testing.T) {
@@ -31,7 +36,7 @@ func TestAnotherNetworksLogListsNothing(t *testing.T) {
 
 	tr := newTrial(t, 5*time.Minute, 0)
 	tr.must(os.Rename(rehearsal.data(0), tr.data(0)))
-	tr.must(os.Remove(filepath.Join(tr.data(0), fmt.Sprintf("network-%x", rehearsal.Genesis.ID()))))
+	tr.must(os.Remove(tr.mark(0, rehearsal)))
 	tr.start(0, 1, 2, 3, 4)
 	tr.until("an answer", func() bool {
 		item, _ := tr.client(0).Lookup(t.Context(), trialPrint, "")
@@ -44,6 +49,11 @@ func TestAnotherNetworksLogListsNothing(t *testing.T) {
 
 // A machine is cloned, and given the key of another peer. The receipts in its log are not that peer's.
 func TestAnotherPeersDataSavesNothing(t *testing.T) {
+	t.Run("the whole folder", func(t *testing.T) { cloneData(t, true) })
+	t.Run("without its mark", func(t *testing.T) { cloneData(t, false) })
+}
+
+func cloneData(t *testing.T, marked bool) {
 	tr := newTrial(t, 5*time.Minute, 0)
 	tr.start(1, 2, 3, 4)
 	tr.awaitReady(1, 2, 3, 4)
@@ -55,13 +65,15 @@ func TestAnotherPeersDataSavesNothing(t *testing.T) {
 	tr.must(os.CopyFS(tr.data(0), os.DirFS(tr.data(1))))
 	tr.start(1)
 
-	done, cancel := context.WithCancel(t.Context())
-	cancel()
-	if err := Run(done, home.NodeDir(tr.dir, 0), Options{Log: slog.New(slog.DiscardHandler)}); err != nil {
-		if !strings.Contains(err.Error(), "is peer 1's") {
-			t.Errorf("it does not say why: %v", err)
+	if marked {
+		done, cancel := context.WithCancel(t.Context())
+		cancel()
+		if err := Run(done, home.NodeDir(tr.dir, 0), Options{Log: slog.New(slog.DiscardHandler)}); err == nil || !strings.Contains(err.Error(), "is peer 1's") {
+			t.Errorf("it must refuse the folder, and say why: %v", err)
 		}
 		tr.must(os.RemoveAll(tr.data(0))) // As it advises.
+	} else {
+		tr.must(os.Remove(tr.mark(0, tr)))
 	}
 	tr.start(0)
 	tr.awaitReady(0)
