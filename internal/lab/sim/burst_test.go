@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -14,14 +13,11 @@ import (
 // This is TestABurstOfCampaignsIsPushedBack of 3af02e5, at its full size. 5a69ac9 replaced it with one that declares an overload, and so owes less.
 // Promise 1 is owed for all that is accepted within an epoch. Nodes may refuse mail, but
 // shutting the gates is no way to pass, since half of the burst must be listed all the same.
-func TestBugK6ABurstOfCampaignsIsPushedBack(t *testing.T) {
+func TestABurstOfCampaignsIsPushedBack(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes over a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "K6", `it was not listed at`) {
-		return
-	}
 	const perSecond, burst = 8000, 32_000
 	hs := newHardship(t, "steady", workload.Options{Nodes: 8, Epochs: 4, Rate: 2})
 	random := rand.New(rand.NewPCG(1, 1))

@@ -6,21 +6,17 @@ import (
 	"slices"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
 // Liars mail each junk item to three honest relays and one of their own. No junk item is popular, no relay
 // gets more than the documented rate, and no machine has a limit. It takes four minutes, and some gigabytes.
-func TestBugK12JunkThatIsMailedToHonestRelaysBuriesNoRealCampaign(t *testing.T) {
+func TestJunkThatIsMailedToHonestRelaysBuriesNoRealCampaign(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes minutes")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "K12", `it was not listed at`) {
-		return
-	}
 	const perSecond, mailed = 3000, 3
 	hs := newHardship(t, "steady", workload.Options{Nodes: 18, Epochs: 3, Rate: 1, Liars: new(1.0 / 3)})
 	random := rand.New(rand.NewPCG(1, 1))

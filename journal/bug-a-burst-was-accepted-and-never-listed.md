@@ -1,0 +1,17 @@
+# A burst was accepted, and never listed (K6 = P12)
+
+**Test:** `TestABurstOfCampaignsIsPushedBack`, in `internal/lab/sim`; `TestMailThatMostPeersGetIsNotHeldBack`, in `internal/core/flow`.
+
+**How it showed.** Eight peers took 32,000 campaigns in four seconds, and 21,024 were not listed in two epochs. No machine was full.
+
+**Cause.** Three constants bound before the hardware did. Once every holder was a few times above the planned level, the ration took
+real items for junk. Voters fetched 16 proofs at a time, so ballots of 512 sank. And new reports had 200 ms of each second.
+
+**Fix.** Where most peers are above the planned level, three quarters of the median peer's takes its place; liars are too few to be the median.
+A juror that serves quiet proofs in time is asked for up to 256 at once. New reports may take 400 ms a second, and
+after a full tick that was on time they get a second budget. All 32,000 are now listed in time, and saved.
+
+**Not taken.** Refusing mail while reports wait: it listed less than no refusal did.
+
+**Cost.** Whoever mails most relays can grow the list at the jury's full speed, and not only at the planned rate.
+Liars can cost a fast machine 0.9 of a core, and not 0.5. A burst beyond the hardware is still accepted, and partly lost.
