@@ -50,6 +50,9 @@ func describeAuthority(out io.Writer, status service.Status) {
 	if status.Waking {
 		fmt.Fprintln(out, "It does not vote yet: after a start it waits to hear the others. See `tallyfold authority resume --help`.")
 	}
+	if status.Copied {
+		fmt.Fprintln(out, "Its folder has been restored, moved or given to another user, and so may be an old copy.")
+	}
 	if status.LacksRecords {
 		fmt.Fprintln(out, "It lacks a record, and votes on no joining or returning until another authority gives it. See `tallyfold authority resume --help`.")
 	}
@@ -85,9 +88,10 @@ func newResume(dir *string) *cobra.Command {
 	return &cobra.Command{
 		Use:   "resume",
 		Short: "Have the running authority vote without waiting for the others, or for a lost record",
-		Long: `An authority cannot tell its folder from an old copy. So after a start, one of two or three
-waits until it has heard all the others. Resume gives your word that the folder was not
-restored from a backup or a snapshot. If it was, this can split the network.
+		Long: `After a start, one of two or three authorities waits until it has heard all the others. So does
+one whose folder is a copy; if that is the only authority, it waits for you. Resume gives your
+word that the folder has every version and vote that the authority ever signed. If it has not,
+this can split the network: first copy rosters/ from a member that is up to date, and restart.
 
 It also gives up any record that the authority still lacks. The invitations that were spent in
 that version can then be used again, and the peers that it dropped need new ones.`,

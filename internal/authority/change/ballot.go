@@ -28,7 +28,9 @@ type Ballot struct {
 	Changes   []Change    `json:"changes,omitempty"`
 	Absent    []roster.ID `json:"absent,omitempty"` // the peers to Drop, ascending
 	// Reseed asks for a version even if no change has a quorum.
-	Reseed    bool   `json:"reseed,omitempty"`
+	Reseed bool `json:"reseed,omitempty"`
+	// Early asks for no version yet. The ballot counts only if a quorum of others do.
+	Early     bool   `json:"early,omitempty"`
 	Signature []byte `json:"signature,omitempty"`
 }
 
@@ -102,7 +104,7 @@ func (b *Base) Count(bundle []byte) (*Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	reseeds := 0
+	reseeds, due := 0, 0
 	for i, ballot := range ballots {
 		if !b.Verify(ballot) || i > 0 && ballot.Authority <= ballots[i-1].Authority {
 			return nil, fmt.Errorf("the ballot of authority %d is false, repeated or out of order", ballot.Authority)
@@ -110,6 +112,12 @@ func (b *Base) Count(bundle []byte) (*Outcome, error) {
 		if ballot.Reseed {
 			reseeds++
 		}
+		if !ballot.Early {
+			due++
+		}
+	}
+	if due < Quorum(b.Policy) {
+		return nil, errNoCall
 	}
 	changes, reseed := append(b.carried(ballots), b.dropped(ballots)...), reseeds >= Quorum(b.Policy)
 	if len(changes) == 0 && !reseed {
@@ -164,8 +172,8 @@ func (b *Base) carried(ballots []Ballot) (carried []Change) {
 		if len(supporters[name]) < Quorum(b.Policy) || unapproved {
 			continue
 		}
-		if c.Pass != nil {
-			if room[c.Pass.Giver]--; room[c.Pass.Giver] < 0 {
+		if giver, adds := c.share(); adds {
+			if room[giver]--; room[giver] < 0 {
 				continue
 			}
 		}
@@ -174,21 +182,26 @@ func (b *Base) carried(ballots []Ballot) (carried []Change) {
 	return carried
 }
 
-// room returns, by giver, the most applicants that each of a quorum of the ballots has. An honest ballot has no more than
+// room returns, by giver, the most applicants and returning peers that each of a quorum of the ballots has. An honest ballot has no more than
 // its authority's quota allows. But the ballots need not have the same ones, and so together could carry more.
 func (b *Base) room(ballots []Ballot) map[sig.PublicKey]int {
-	room := map[sig.PublicKey]int{}
-	for _, giver := range b.Policy.Authorities {
-		counts := make([]int, len(b.Policy.Authorities))
-		for _, ballot := range ballots {
-			for _, c := range ballot.Changes {
-				if c.Pass != nil && c.Pass.Giver == giver {
-					counts[ballot.Authority]++
-				}
+	counts := map[sig.PublicKey][]int{}
+	for _, ballot := range ballots {
+		own := map[sig.PublicKey]int{}
+		for _, c := range ballot.Changes {
+			if giver, adds := c.share(); adds {
+				own[giver]++
 			}
 		}
-		slices.Sort(counts)
-		room[giver] = counts[len(counts)-Quorum(b.Policy)]
+		for giver, count := range own {
+			counts[giver] = append(counts[giver], count)
+		}
+	}
+	room := map[sig.PublicKey]int{}
+	for giver, counts := range counts {
+		if slices.Sort(counts); len(counts) >= Quorum(b.Policy) {
+			room[giver] = counts[len(counts)-Quorum(b.Policy)]
+		}
 	}
 	return room
 }

@@ -53,6 +53,8 @@ type Change struct {
 	// Consent is the new key's signature over the old. A card is public, and so shows no wish to take this peer's place.
 	Consent *sig.Signature `json:"consent,omitempty"`
 	Address string         `json:"address,omitempty"`
+	// Giver is the authority that once invited a peer that returns, if one did. An authority adds it to the request.
+	Giver sig.PublicKey `json:"giver,omitzero"`
 
 	Number  int    `json:"number,omitempty"`
 	Size    string `json:"size,omitempty"`    // a name among roster.Sizes.Fields
@@ -73,6 +75,14 @@ func NewRekey(net *sig.Network, peer sig.PublicKey, next *sig.PrivateKey, c card
 // Consented reports whether the holder of the key on a Rekey's card is for it.
 func (c Change) Consented(net *sig.Network) bool {
 	return c.Consent != nil && net.Verify(c.Card.Key, consentDomain, c.Key[:], c.Consent[:])
+}
+
+// share returns the authority whose share of the roster the change adds to, if any.
+func (c Change) share() (giver sig.PublicKey, adds bool) {
+	if c.Pass != nil {
+		return c.Pass.Giver, true
+	}
+	return c.Giver, c.Giver != sig.PublicKey{}
 }
 
 // Encode returns the change as JSON, which is the same for equal changes.

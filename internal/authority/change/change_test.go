@@ -178,3 +178,22 @@ func FuzzCount(f *testing.F) {
 		}
 	})
 }
+
+// Each honest authority of four has room for two of a giver's peers, and they are not the same two.
+func TestSplitBallotsBringBackNoMoreThanOneHasRoomFor(t *testing.T) {
+	w := authoritytest.New(t, 4, 5)
+	var all []change.Change
+	for i := range 3 {
+		c := authoritytest.Card("dropped", i)
+		all = append(all, change.Change{Kind: change.Return, Key: c.Key, Card: &c, Giver: w.Authorities[3].Public()})
+	}
+	var ballots []change.Ballot
+	for i, changes := range [][]change.Change{all[:2], all[1:], {all[0], all[2]}, all} {
+		ballots = append(ballots, w.Sign(w.Authorities[i], change.Ballot{Changes: changes}))
+	}
+	outcome, err := w.Count(change.Bundle(ballots))
+	authoritytest.Check(t, err)
+	if len(outcome.Changes) != 2 {
+		t.Errorf("%d return", len(outcome.Changes))
+	}
+}

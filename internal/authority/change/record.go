@@ -23,12 +23,13 @@ type Record struct {
 	Events   []Event  `json:"events"`
 }
 
-// Event is what must be remembered of a change: an admission, or else what last became of a peer's key.
+// Event is what must be remembered of a change: what last became of a peer's key.
 type Event struct {
 	Admitted *Terms        `json:"admitted,omitempty"` // on this invitation
 	Peer     sig.PublicKey `json:"peer,omitzero"`
 	Dropped  string        `json:"dropped,omitempty"` // its address, if it went for absence and so may return
 	Became   sig.PublicKey `json:"became,omitzero"`   // its next key
+	Returned bool          `json:"returned,omitempty"`
 }
 
 // Events returns those of a version's changes.
@@ -36,13 +37,13 @@ func Events(changes []Change) (events []Event) {
 	for _, c := range changes {
 		switch {
 		case c.Kind == Join && c.Pass != nil:
-			events = append(events, Event{Admitted: &c.Pass.Terms})
+			events = append(events, Event{Admitted: &c.Pass.Terms, Peer: c.Key})
 		case c.Kind == Drop:
 			events = append(events, Event{Peer: c.Key, Dropped: c.Address})
 		case c.Kind == Rekey && c.Card != nil:
 			events = append(events, Event{Peer: c.Key, Became: c.Card.Key})
 		case c.Kind == Rekey, c.Kind == Leave, c.Kind == Expel, c.Kind == Return:
-			events = append(events, Event{Peer: c.Key})
+			events = append(events, Event{Peer: c.Key, Returned: c.Kind == Return})
 		}
 	}
 	return events

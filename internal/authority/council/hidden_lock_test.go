@@ -3,6 +3,7 @@ package council_test
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -21,6 +22,13 @@ import (
 // In the next round, once the leader has proposed, it shows that lock to one honest authority, which then refuses
 // the proposal. The other two prepare, which gives the liar its next lock. It needs only its own key and what it is shown.
 func TestOneLiarOfFourCannotStopEveryVersion(t *testing.T) {
+	for _, name := range []string{"members", "seed"} {
+		t.Run(name, func(t *testing.T) { hideLocks(t, name) })
+	}
+}
+
+// hideLocks attacks one of the two agreements.
+func hideLocks(t *testing.T, name string) {
 	const (
 		liar   = 3
 		polls  = 16
@@ -28,7 +36,7 @@ func TestOneLiarOfFourCannotStopEveryVersion(t *testing.T) {
 	)
 	w := authoritytest.New(t, 4, 10)
 	previous := w.Roster.Digest()
-	question := sha256.Sum256(append([]byte("members"), previous[:]...))
+	question := sha256.Sum256(append([]byte(name), previous[:]...))
 	leader := func(round uint64) int { return int((uint64(binary.BigEndian.Uint32(question[:])) + round) % 4) }
 	removal := change.Ballot{Changes: []change.Change{{Kind: change.RemoveAuthority, Key: w.Authorities[liar].Public()}}}
 	var honest []*council.Council
@@ -37,14 +45,22 @@ func TestOneLiarOfFourCannotStopEveryVersion(t *testing.T) {
 		c.Cast(removal)
 		honest = append(honest, c)
 	}
+	attacked := func(v *council.Votes) *agree.State {
+		if name == "seed" {
+			return &v.Seed
+		}
+		return &v.Members
+	}
 	tell := func(to int, s agree.State) {
-		honest[to].Hear(w.Authorities[liar].Public(), overWire(t, council.State{Votes: council.Votes{Members: s}}))
+		var state council.State
+		*attacked(&state.Votes) = s
+		honest[to].Hear(w.Authorities[liar].Public(), overWire(t, state))
 	}
 	// lockOf adds the liar's vote to the honest prepare votes of a round, if there are two.
 	lockOf := func(round uint64) *agree.Certificate {
 		lock, votes := &agree.Certificate{Round: round, Votes: make([][]byte, 4)}, 0
 		for i, c := range honest {
-			if s := c.State().Votes.Members; s.Round == round && s.Prepare != nil {
+			if s := attacked(new(c.State().Votes)); s.Round == round && s.Prepare != nil {
 				lock.Value, lock.Votes[i], votes = s.Value, s.Prepare, votes+1
 			}
 		}
@@ -58,6 +74,18 @@ func TestOneLiarOfFourCannotStopEveryVersion(t *testing.T) {
 
 	length := council.Round(w.Genesis)
 	first := uint64(w.Genesis.Start.UnixNano()/int64(length)) + 1
+	for ; name == "seed" && slices.ContainsFunc(honest, func(c *council.Council) bool { return c.Outcome() == nil }); first++ {
+		for range polls { // They agree on the members, and hear no votes on the seed yet.
+			for _, c := range honest {
+				for from, other := range honest {
+					s := other.State()
+					s.Votes.Seed = agree.State{}
+					c.Hear(w.Authorities[from].Public(), s)
+				}
+				authoritytest.Check(t, c.Step(time.Unix(0, int64(first+1)*int64(length)-1)))
+			}
+		}
+	}
 	for leader(first) != liar { // It begins in a round that the liar leads.
 		first++
 	}
@@ -75,6 +103,14 @@ func TestOneLiarOfFourCannotStopEveryVersion(t *testing.T) {
 					ballots = append(ballots, *c.State().Ballot)
 				}
 				proposal := agree.State{Round: round, Value: change.Bundle(append(ballots, w.Sign(w.Authorities[liar], change.Ballot{})))}
+				if name == "seed" { // A later first epoch than an honest leader's.
+					var draws []roster.Draw
+					for i, s := range shown {
+						draws = append(draws, roster.Draw{Authority: i, Proof: *s.Draw})
+					}
+					epoch := w.Genesis.EpochAt(time.Unix(0, int64(round)*int64(length)+int64(length)/polls))
+					proposal.Value, _ = json.Marshal(map[string]any{"from_epoch": epoch + roster.Notice + 2, "draws": draws})
+				}
 				tell(0, proposal)
 				tell(1, proposal)
 			case poll == 1 && leader(round) != liar && hidden != nil:

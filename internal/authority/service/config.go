@@ -66,7 +66,7 @@ func ReadConfig(dir string) (Config, error) {
 	return c, err
 }
 
-// WriteConfig writes the authority.toml in dir.
+// WriteConfig writes the authority.toml in dir. If the folder has none, and no votes, it is new, and so has lost no votes.
 func WriteConfig(dir string, c Config) error {
 	if err := c.validate(); err != nil {
 		return err
@@ -74,6 +74,11 @@ func WriteConfig(dir string, c Config) error {
 	data, err := toml.Marshal(c)
 	if err != nil {
 		return err
+	}
+	if !exists(filepath.Join(dir, configFile)) && !exists(filepath.Join(dir, votesFile)) {
+		if _, err := saveVouched(dir, savedVotes{}, witness{}); err != nil {
+			return err
+		}
 	}
 	const preamble = "# A Tallyfold authority's settings. After a change, restart it.\n\n"
 	return disk.Write(filepath.Join(dir, configFile), append([]byte(preamble), data...), disk.Public)

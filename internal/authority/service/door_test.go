@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // flood opens more connections than the door has room for, from an address, and says the same on each.
@@ -58,15 +59,16 @@ func TestAFloodClosesItsOwnConnections(t *testing.T) {
 	}
 }
 
-// Three peers of six get through a flood that closes the others' connections. Then the flood ends, and those stay away.
-func TestNobodyIsAbsentWhileTheDoorClosesConnections(t *testing.T) {
+// halfAway returns a knock at a door that is full, and a function that lets twice the absence pass, in which three peers
+// of six check in. That returns how many the authority then votes to drop.
+func halfAway(t *testing.T) (knock func(), absentAfter func(meanwhile func()) int) {
 	h := newHall(t, 1, 1, time.Minute)
 	h.adjust = func(c *Config) { c.Absence.Duration = minAbsenceEpochs * h.genesis.Epoch }
 	h.configure(0)
 	s, err := open(h.folder(0), slog.New(slog.DiscardHandler))
 	check(t, err)
 	s.door, s.session = newDoor(listen(t), s.key, 1), nil
-	knock := func() {
+	knock = func() {
 		c, err := net.Dial("tcp", s.door.Addr().String())
 		check(t, err)
 		defer c.Close()
@@ -75,7 +77,7 @@ func TestNobodyIsAbsentWhileTheDoorClosesConnections(t *testing.T) {
 	}
 	knock()
 	now := time.Now()
-	absentAfter := func(meanwhile func()) int {
+	return knock, func(meanwhile func()) int {
 		for end := now.Add(2 * s.config.Absence.Duration); now.Before(end); now = now.Add(s.poll) {
 			for _, near := range h.peers[:3] {
 				s.checkIn(near.Public())
@@ -87,10 +89,26 @@ func TestNobodyIsAbsentWhileTheDoorClosesConnections(t *testing.T) {
 		check(t, err)
 		return len(ballot.Absent)
 	}
+}
+
+// Three peers of six get through a flood that closes the others' connections. Then the flood ends, and those stay away.
+func TestNobodyIsAbsentWhileTheDoorClosesConnections(t *testing.T) {
+	knock, absentAfter := halfAway(t)
 	if absent := absentAfter(knock); absent != 0 {
 		t.Errorf("in a flood, it votes to drop %d of 6", absent)
 	}
 	if absent := absentAfter(func() {}); absent != 3 {
 		t.Errorf("after the flood, it votes to drop %d of the 3 that stay away", absent)
+	}
+}
+
+// Half of the peers have gone for good, and the door closes nobody's connections but the stranger's own.
+func TestAStrangerCannotPutOffTheRecoveryFromAnExodus(t *testing.T) {
+	if knownbug.Open(t, "R43", `it votes to drop 0 of the 3`) {
+		return
+	}
+	knock, absentAfter := halfAway(t)
+	if absent := absentAfter(knock); absent != 3 {
+		t.Errorf("it votes to drop %d of the 3 that have gone", absent)
 	}
 }

@@ -19,6 +19,7 @@ import (
 // These are in an authority's folder, beside what package home describes.
 const (
 	votesFile      = "votes.json"      // its votes on the version in the making
+	witnessFile    = "witness"         // with .1 or .2; it shows that those are no copy
 	attendanceFile = "attendance.json" // when it last heard from each peer
 	foundingFile   = "founding.roster" // the draft of version 1
 	returnsFile    = "returns.json"    // the dropped peers that versions signed offline brought back
@@ -31,6 +32,7 @@ const (
 type savedVotes struct {
 	Version uint64        `json:"version"`
 	Votes   council.Votes `json:"votes"`
+	Witness witness       `json:"witness,omitzero"`
 }
 
 // load reads a file of the authority's own, and reports whether it exists.
@@ -83,6 +85,10 @@ func Approve(dir string, applicant sig.PublicKey) error {
 }
 
 func approved(dir string, applicant sig.PublicKey) bool {
-	_, err := os.Stat(filepath.Join(dir, approvedDir, applicant.String()))
+	return exists(filepath.Join(dir, approvedDir, applicant.String()))
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
 	return err == nil
 }

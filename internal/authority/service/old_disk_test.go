@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // Three authorities have heard each other. 0 and 1 sign version 2 while 2 is down.
@@ -69,5 +70,128 @@ func TestALoneAuthorityWithAnOldDiskHearsThePeersFirst(t *testing.T) {
 	}
 	if check(t, s.step(now)); s.Roster(0).Version != 2 {
 		t.Error("it does not sign after an epoch")
+	}
+}
+
+// forkOfFour has 0, 1 and the liar, 3, sign version 2 while 2 is cut off. Then 1 comes back with an old disk, and 0 is cut off.
+// The liar forgets its votes, and helps 1 and 2 to make another.
+func forkOfFour(t *testing.T, oldDisk func(*meeting) (restore func() *service)) {
+	m := newMeeting(t, 4)
+	s := []*service{m.open(0), m.open(1), m.open(2), m.open(3)}
+	m.sit(1, s...)
+	restore, twin := oldDisk(m), filepath.Join(t.TempDir(), "twin")
+	check(t, os.CopyFS(twin, os.DirFS(m.folder(3))))
+	if m.expel(5, 0, 1, 3); !m.sit(2, s[0], s[1], s[3]) {
+		t.Fatal("the test's setting failed: there is no version 2")
+	}
+	replace(t, m.folder(3), twin)
+	s[1], s[3] = restore(), m.open(3)
+	check(t, Resume(m.folder(3)))
+	if m.expel(4, 1, 2, 3); m.sit(10, s[2], s[1], s[3]) {
+		t.Fatalf("there are two signed rosters of version 2: %.8x and %.8x", s[0].Roster(2).Digest(), s[2].Roster(2).Digest())
+	}
+	m.sit(1, s[1], s[0], s[2], s[3])
+	for range 3 { // The liar says no more than where it is.
+		m.poll(s...)
+	}
+	if m.expel(4, 0); !m.sit(8, s[:3]...) || s[0].Roster(3) == nil {
+		t.Error("having heard them all, they should go on from the first version 2")
+	}
+}
+
+func replace(t *testing.T, dir, with string) {
+	check(t, os.RemoveAll(dir))
+	check(t, os.CopyFS(dir, os.DirFS(with)))
+}
+
+// backUp copies a folder, and returns what puts it back.
+func backUp(t *testing.T, dir string) (restore func()) {
+	backup := filepath.Join(t.TempDir(), "backup")
+	check(t, os.CopyFS(backup, os.DirFS(dir)))
+	return func() { replace(t, dir, backup) }
+}
+
+func TestARestoredAuthorityAndALiarCannotFork(t *testing.T) {
+	t.Parallel()
+	forkOfFour(t, func(m *meeting) func() *service {
+		restore := backUp(t, m.folder(1))
+		return func() *service {
+			restore()
+			return m.open(1)
+		}
+	})
+}
+
+// A snapshot of a whole disk gives back the very files, so the service is as if it had been opened on them before version 2.
+func TestAnAuthorityFromASnapshotAndALiarCannotFork(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "R12", `there are two signed rosters of version 2`) {
+		return
+	}
+	forkOfFour(t, func(m *meeting) func() *service {
+		restore, reopened := backUp(t, m.folder(1)), m.open(1)
+		return func() *service {
+			restore()
+			return reopened
+		}
+	})
+}
+
+// No peer reaches it, or all are too far ahead to bring it what it has lost.
+func TestALoneAuthorityThatWasRestoredWaitsForItsOperator(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 1)
+	s := m.open(0)
+	m.sit(2, s)
+	restore := backUp(t, m.folder(0))
+	if m.expel(5, 0); !m.sit(2, s) {
+		t.Fatal("the test's setting failed: there is no version 2")
+	}
+	restore()
+	m.expel(4, 0)
+	for range 2 { // A restart does not end the doubt.
+		if m.sit(5, m.open(0)) {
+			t.Fatal("it signed a second version 2")
+		}
+	}
+	check(t, os.RemoveAll(filepath.Join(m.folder(0), motionsDir)))
+	restored := m.open(0)
+	check(t, restored.AddRoster(s.Roster(2)))
+	check(t, Resume(m.folder(0)))
+	m.poll(restored)
+	if m.expel(4, 0); !m.sit(8, m.open(0)) {
+		t.Error("it has caught up and had its operator's word, and makes no version")
+	}
+}
+
+// Some tools put back only the files that have changed.
+func TestOldVotesAloneShowACopy(t *testing.T) {
+	m := newMeeting(t, 1)
+	s, path := m.open(0), filepath.Join(m.folder(0), votesFile)
+	m.sit(2, s)
+	old, err := os.ReadFile(path)
+	check(t, err)
+	for range 2 {
+		for range pollsPerRound {
+			m.poll(s)
+		}
+		if m.open(0).copied {
+			t.Fatal("it takes its own folder for a copy")
+		}
+		present, err := os.ReadFile(path)
+		check(t, err)
+		if check(t, os.WriteFile(path, old, 0o600)); !m.open(0).copied {
+			t.Error("it takes old votes for its own")
+		}
+		check(t, os.WriteFile(path, present, 0o600))
+	}
+}
+
+func TestARestartWhileOneOfFourIsDownStopsNothing(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 4)
+	m.sit(2, m.open(0), m.open(1), m.open(2))
+	if m.expel(5, 0, 1, 2); !m.sit(3, m.open(0), m.open(1), m.open(2)) {
+		t.Error("they make no version")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
@@ -44,11 +45,12 @@ func TestAPeerThatWasRemovedOfflineCannotReturn(t *testing.T) {
 	}
 }
 
-func TestAPeerThatWasBroughtBackAndRemovedOfflineCannotReturn(t *testing.T) {
-	h := newHall(t, 4, 4, time.Minute)
+// backAndOut has peer 5 dropped, and then brought back and removed offline. It returns what signs more versions offline.
+func backAndOut(t *testing.T) (h *hall, offline func(edit func(*roster.Draft))) {
+	h = newHall(t, 4, 4, time.Minute)
 	records, c := h.enact(change.Ballot{Absent: []roster.ID{5}}), h.card(h.peers[5], "peer.invalid:7400")
 	h.reopen(records...)
-	offline := func(edit func(*roster.Draft)) {
+	offline = func(edit func(*roster.Draft)) {
 		draft := h.latest(0).Next(h.latest(0).FromEpoch + 1)
 		edit(draft)
 		r, err := draft.Roster()
@@ -57,12 +59,31 @@ func TestAPeerThatWasBroughtBackAndRemovedOfflineCannotReturn(t *testing.T) {
 	}
 	offline(func(d *roster.Draft) { d.Join(c.Key, c.VoteKey, c.Address) })
 	offline(func(d *roster.Draft) { check(t, d.Leave(6)) })
+	return h, offline
+}
+
+func TestAPeerThatWasBroughtBackAndRemovedOfflineCannotReturn(t *testing.T) {
+	h, offline := backAndOut(t)
 	for range roster.Kept + 1 {
 		s := h.reopen()
-		if s.registry.Dropped(c.Key) {
+		if s.registry.Dropped(h.peers[5].Public()) {
 			t.Fatalf("at version %d it may return", h.latest(0).Version)
 		}
 		offline(func(*roster.Draft) {})
 		check(t, s.AddRoster(h.latest(0))) // It forgets the oldest.
+	}
+}
+
+// The service runs again only when no version that is kept has the peer.
+func TestAServiceThatWasAwayKnowsWhoWasRemovedOffline(t *testing.T) {
+	if knownbug.Open(t, "R7", `it may return`) {
+		return
+	}
+	h, offline := backAndOut(t)
+	for range roster.Kept {
+		offline(func(*roster.Draft) {})
+	}
+	if h.reopen().registry.Dropped(h.peers[5].Public()) {
+		t.Errorf("at version %d it may return", h.latest(0).Version)
 	}
 }

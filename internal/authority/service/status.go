@@ -23,6 +23,7 @@ type Status struct {
 	CutOff       bool // it hears too few peers to judge any absent
 	Crowded      bool // it is closing connections, and so judges none absent either
 	Waking       bool // it has not heard enough of the others since it started, and does not vote
+	Copied       bool // nor are its files the ones that it left
 	LacksRecords bool // so it votes on nobody's joining or returning
 
 	Authorities []Colleague
@@ -83,6 +84,7 @@ func (s *service) status(now time.Time) Status {
 	r, absence := s.base.Roster, s.config.Absence.Duration
 	status := Status{Version: r.Version, Peers: r.Len(), NextVote: s.nextVote(s.applicantWaits), Quorum: change.Quorum(s.base.Policy), CutOff: s.attendance.CutOff(absence), Crowded: s.crowded}
 	status.Waking, status.LacksRecords = !s.awake && s.session != nil, !s.history.whole()
+	status.Copied = s.copied && status.Waking
 	s.heardAt[s.key.Public()] = now
 	for _, key := range s.base.Policy.Authorities {
 		status.Authorities = append(status.Authorities, Colleague{key, s.heardAt[key], s.registry.Admitted(key)})

@@ -1,6 +1,6 @@
 package service
 
-// An authority cannot tell whether its disk is the one that it left, or an older copy. So after a start it
+// An authority cannot always tell whether its disk is the one that it left, or an older copy. So after a start it
 // hears what the others have before it votes.
 
 import (
@@ -37,12 +37,18 @@ func (s *service) takeWord() error {
 // Where one may lie, it cannot wait for all: it gives the rest an epoch, and if its disk was old it then counts as that
 // one. With two or three authorities two quorums may share only itself, so it waits for as long as it takes.
 // A lone authority has nobody to ask, and gives the peers an epoch to bring it any versions that it has lost.
+//
+// One that knows its folder for a copy also waits, for as long as it takes, until any quorum that it may have voted
+// with has an honest member that it has heard. A lone one must then have its operator's word.
 func (s *service) wake(now time.Time) bool {
 	if s.awake {
 		return true
 	}
 	c, authorities := s.session, len(s.Policy().Authorities)
 	if len(c.heard)+1 < agree.Quorum(authorities) {
+		return false
+	}
+	if s.copied && (authorities == 1 || authorities-1-len(c.heard) > max(0, agree.Quorum(authorities)-agree.Tolerated(authorities)-2)) {
 		return false
 	}
 	if c.quorumAt.IsZero() {

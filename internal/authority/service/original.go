@@ -1,0 +1,65 @@
+package service
+
+// A backup can put back a file's bytes, but not the time at which it last changed, which only the system sets. So the
+// votes name an empty file, and that time. If it is not there as they say, they have come from somewhere else.
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"tallyfold.org/tallyfold/internal/node/disk"
+)
+
+// witness names one of two files. They take turns, so that a crash leaves the one that the votes on the disk name.
+type witness struct {
+	Second  bool  `json:"second,omitempty"`
+	Changed int64 `json:"changed"` // in nanoseconds since 1970
+}
+
+func (w witness) path(dir string) string {
+	if w.Second {
+		return filepath.Join(dir, witnessFile+".2")
+	}
+	return filepath.Join(dir, witnessFile+".1")
+}
+
+func changedAt(path string) (int64, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return 0, &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return stat.Ctim.Nano(), nil
+}
+
+// readWitness returns that of the votes in dir, and whether they are a copy, or are missing.
+func readWitness(dir string) (w witness, copied bool, err error) {
+	var saved savedVotes
+	if _, err := load(filepath.Join(dir, votesFile), &saved); err != nil {
+		return w, true, err
+	}
+	changed, err := changedAt(saved.Witness.path(dir))
+	return saved.Witness, err != nil || changed != saved.Witness.Changed, nil
+}
+
+// saveVouched saves votes with a new witness, which it returns.
+func saveVouched(dir string, votes savedVotes, last witness) (_ witness, err error) {
+	votes.Witness = witness{Second: !last.Second}
+	path := votes.Witness.path(dir)
+	if err := disk.Write(path, nil, disk.Public); err != nil {
+		return last, err
+	}
+	if votes.Witness.Changed, err = changedAt(path); err != nil {
+		return last, err
+	}
+	if err := save(filepath.Join(dir, votesFile), votes); err != nil {
+		return last, err
+	}
+	if err = os.Remove(last.path(dir)); errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return votes.Witness, err
+}
