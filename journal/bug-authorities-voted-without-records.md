@@ -14,3 +14,5 @@ One that lacks a record knows so, takes it from anyone, and meanwhile votes on n
 We did not take the trial fix, which believed a version's own signers: it fails once that version is no longer kept, and still votes while a record is missing.
 
 **Cost.** The roster's format has 32 more bytes, once there is a record. If every copy of a record is lost, nobody joins until the operators give it up with `authority resume`.
+
+**Attacked.** Without the fetching, the check of a digest or the wait for a record, a test fails. Next door, [a failed read of the votes](bug-a-read-error-silenced-an-authority.md) was never tried again; that is mended.

@@ -13,3 +13,5 @@ A clock ahead also made an authority forget spent invitations. It now goes by th
 If a whole quorum's clocks are ahead together, as a lone authority's is, they can still sign a version for that date.
 
 **Cost.** The hearing that [the leader's wait](bug-hidden-lock-stopped-every-version.md) takes anyway.
+
+**Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.

@@ -9,3 +9,5 @@ Tests: `service.TestALiarCannotKeepADroppedPeerFromReturning`, `TestALiarCannotT
 **Fix.** The proof of possession covers the owner's Ed25519 key. A request to rekey carries the new key's signature over the old.
 
 **Cost.** Cards must be made again, and the proof is no longer the standard's `PopProve` to the letter.
+
+**Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.

@@ -14,3 +14,5 @@ That run depended on the machine's speed, so it is replaced by the two tests abo
 Stopping the clock at two fifths would pass the test, and still leave 100 liars of 121.
 
 **Cost.** A stranger who keeps the door full puts off every drop, and so the recovery from an exodus, for as long as it does. `authority status` says so.
+
+**Attacked.** The fix held. Its cost is a bug of its own (R43), which is open: `service.TestAStrangerCannotPutOffTheRecoveryFromAnExodus`. Stopping the clock only for peers of the networks that lose connections would not stop a stranger who has many.

@@ -12,3 +12,5 @@ Our first version lost a lock that a leader heard just before its round began (`
 Both agreements use this code, so the liar cannot hold back the choice of a first epoch either.
 
 **Cost.** One more hearing in each agreement, about 5 s with epochs of five minutes. With an authority down, a round's first 19 s are idle.
+
+**Attacked.** The test in `council` now hides locks in the agreement on the seed too, and the fix held. It also waits for the proposal before it shows one, since a leader's wait alone had passed it. But a liar could [keep the votes to remove it apart](bug-a-liar-hurried-versions-past-an-authority.md) in another way, which is mended.

@@ -10,8 +10,14 @@ Tests: `service.TestAnAuthorityWithAnOldDiskSignsNoSecondRoster`, `TestALoneAuth
 With two or three authorities it waits for as long as that takes, or until its operator gives `authority resume`: a true disk and an old one look the same, to it and to the third.
 With four or more a liar could make it wait for ever, so it waits an epoch. A lone authority waits an epoch for peers to bring it versions.
 
-**What remains.** Of four, a restored authority that cannot hear one of the others counts as the one liar that is allowed. A lone one is safe only if a peer
-checks in within the epoch, and is under eight versions ahead.
+That still let one of four fork with a liar's help, and a lone one by itself (`TestARestoredAuthorityAndALiarCannotFork`, `TestALoneAuthorityThatWasRestoredWaitsForItsOperator`, `TestOldVotesAloneShowACopy`).
+So the votes now name an empty file, and the time at which it last changed, which no backup can put back. An authority that finds its folder a copy waits until it has heard
+an honest member of every quorum that it may have voted with. That costs one more sync for each vote, and a lone authority whose folder is moved or changes owner needs `authority resume`.
+
+**Still open:** `TestAnAuthorityFromASnapshotAndALiarCannotFork`. A snapshot of a whole disk is the same as a true disk in every bit, and one authority that is cut off looks like one that is down.
+So any rule that stops this also stops every version when one of four restarts while another is down (`TestARestartWhileOneOfFourIsDownStopsNothing`). The operator can delete `witness.*` to have the strict wait.
 
 **Cost.** Of three authorities, one that restarts while another is down makes no version until that returns or its operator acts; and all three must run to found a network.
 Otherwise a restart delays a version by at most an epoch. The tests that only ever start two of three now give that word.
+
+**Attacked.** With a liar, a cut and no peers in reach. Both forked, and are mended as above, but for snapshots. No test noticed if a service left out the recovery of its votes; `TestARestoredAuthorityIsBoundByWhatItMayHaveCommitted` does.

@@ -9,3 +9,5 @@ Tests: `registry.TestALyingAuthorityAdmitsNoMoreThanTheQuota`, `TestWaitingReque
 **Fix.** A ballot stops at the quota. A version admits no more on a giver's invitations than each of a quorum of the ballots has; one of those is honest. So ballots need no new field.
 
 **Cost.** Applicants who reach different authorities may need one more version.
+
+**Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.

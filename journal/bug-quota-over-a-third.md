@@ -9,7 +9,9 @@ Tests: `service.TestLyingAuthoritiesInviteUnderAThirdOfTheRoster`.
 **Fix.** By default each giver's invitations also admit under 1/(3f) of the roster that they make, where f authorities may lie. Honest authorities together can still grow a network without bound, since there are more than 3f of them.
 With under four authorities none may lie, and only the quota applies.
 
-The rule counts all that a giver has ever admitted, and cannot know of liars whom others let in.
+The rule cannot know of liars whom others let in.
 
 **Cost.** One authority of four can add only two peers to five, until others have invited some too. `under_a_third = false` gives the old rule.
 The test of growth sets that, since in it one authority at a time quadruples the network.
+
+**Attacked.** With turnover and an exodus, which [stopped all joining](bug-a-network-could-not-grow-again.md). That is mended.

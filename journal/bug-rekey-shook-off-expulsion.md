@@ -10,3 +10,5 @@ Tests: `service.TestAPeerCannotShakeOffVotesToExpelIt`, `TestAVoteToExpelFollows
 A dropped peer can be expelled, by its id or its key, which ends its right to return.
 
 **Cost.** About 80 bytes in the record of each rekey.
+
+**Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.

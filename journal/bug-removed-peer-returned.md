@@ -11,3 +11,5 @@ Tests: `service.TestAPeerThatWasRemovedOfflineCannotReturn`, `TestAPeerThatWasBr
 An authority misses that only if the peer was both brought back and removed offline, and it saw none of the versions between.
 
 **Cost.** One pass over the members for each version.
+
+**Attacked.** A service that saw none of the versions between does let the peer return, and a quorum of such would admit it. That is open: `service.TestAServiceThatWasAwayKnowsWhoWasRemovedOffline`. A cure needs `roster draft` to write records.

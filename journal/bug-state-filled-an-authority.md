@@ -15,3 +15,5 @@ and eight versions (`service.TestAFormerQuorumCannotSendAChainWithoutEnd`). And 
 **What remains.** A liar of four can still have 73 MB read in each poll, which the test holds to six times that in memory. The limit grows with the number of authorities, and so does the number of liars.
 
 **Cost.** Each ballot is scanned three times, not once.
+
+**Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.

@@ -92,6 +92,7 @@ func (b *Base) Verify(ballot Ballot) bool {
 type Outcome struct {
 	Draft   *roster.Roster // its first epoch is yet to be chosen
 	Changes []Change       // those that were made
+	Voters  []int          // the authorities whose ballots were counted
 	Records [][]byte       // of those, encoded; whoever signs the version must have them on its disk
 }
 
@@ -127,10 +128,16 @@ func (b *Base) Count(bundle []byte) (*Outcome, error) {
 	if err != nil { // Too few peers would be left, so nobody goes.
 		outcome, err = b.enact(slices.DeleteFunc(changes, removes))
 	}
-	if err == nil && len(outcome.Changes) == 0 && !reseed {
+	if err != nil {
+		return nil, err
+	}
+	if len(outcome.Changes) == 0 && !reseed {
 		return nil, errNoCall
 	}
-	return outcome, err
+	for _, ballot := range ballots {
+		outcome.Voters = append(outcome.Voters, ballot.Authority)
+	}
+	return outcome, nil
 }
 
 func (b *Base) unbundle(bundle []byte) (ballots []Ballot, err error) {

@@ -33,7 +33,7 @@ func (b *Base) enact(changes []Change) (*Outcome, error) {
 	}
 	records := e.record(made)
 	r, err := e.draft.Roster()
-	return &Outcome{r, append(made, resized...), records}, err
+	return &Outcome{Draft: r, Changes: append(made, resized...), Records: records}, err
 }
 
 func (e enactment) changeMembers(c Change) bool {

@@ -61,6 +61,8 @@ type Council struct {
 	members, seed *agree.Party
 	ballots       []*change.Ballot // by authority, and true
 	heard         []State          // by authority, its own too; unchecked
+	// dueRounds counts the rounds, up to lastRound, for which its own ballot has not been early.
+	dueRounds, lastRound uint64
 
 	outcome *change.Outcome // once the members are decided
 	seeded  *roster.Roster  // once the seed is
@@ -89,6 +91,17 @@ func New(cfg Config, saved Votes) *Council {
 func (c *Council) Cast(ballot change.Ballot) {
 	ballot = c.cfg.Base.Sign(c.cfg.Key, ballot)
 	c.ballots[c.self] = &ballot
+}
+
+// Hurried reports whether so many others call for a version that liars could make one with them.
+func (c *Council) Hurried() bool {
+	due := 0
+	for i, ballot := range c.ballots {
+		if i != c.self && ballot != nil && !ballot.Early {
+			due++
+		}
+	}
+	return due+agree.Tolerated(len(c.ballots)) >= change.Quorum(c.signers)
 }
 
 // Hear takes the State of another authority, for this version. The caller must know whose it is.
@@ -122,6 +135,11 @@ func (c *Council) Recover(now time.Time) {
 func (c *Council) Step(now time.Time) (err error) {
 	round, late := c.round(now)
 	if c.outcome == nil && !now.Before(c.cfg.NotBefore) {
+		if own := c.ballots[c.self]; own == nil || own.Early {
+			c.dueRounds = 0
+		} else if round != c.lastRound {
+			c.dueRounds, c.lastRound = c.dueRounds+1, round
+		}
 		c.members.Step(round, late, membersJudge{c})
 	}
 	if bundle := c.members.Decided(); c.outcome == nil && bundle != nil {

@@ -23,12 +23,13 @@ import (
 // the proposal. The other two prepare, which gives the liar its next lock. It needs only its own key and what it is shown.
 func TestOneLiarOfFourCannotStopEveryVersion(t *testing.T) {
 	for _, name := range []string{"members", "seed"} {
-		t.Run(name, func(t *testing.T) { hideLocks(t, name) })
+		t.Run(name, func(t *testing.T) { hideLocks(t, name, false) })
+		t.Run(name+", however long the leader waits", func(t *testing.T) { hideLocks(t, name, true) })
 	}
 }
 
-// hideLocks attacks one of the two agreements.
-func hideLocks(t *testing.T, name string) {
+// hideLocks attacks one of the two agreements. A patient liar shows its lock when it sees the proposal, and any other in the round's second poll.
+func hideLocks(t *testing.T, name string, patient bool) {
 	const (
 		liar   = 3
 		polls  = 16
@@ -96,6 +97,10 @@ func hideLocks(t *testing.T, name string) {
 			for _, c := range honest {
 				shown = append(shown, overWire(t, c.State()))
 			}
+			proposed := func() bool {
+				s := attacked(&shown[leader(round)].Votes)
+				return s.Round == round && s.Prepare != nil
+			}
 			switch {
 			case poll == 1 && round == first: // A true bundle, but not the one that an honest leader would make.
 				var ballots []change.Ballot
@@ -113,7 +118,7 @@ func hideLocks(t *testing.T, name string) {
 				}
 				tell(0, proposal)
 				tell(1, proposal)
-			case poll == 1 && leader(round) != liar && hidden != nil:
+			case leader(round) != liar && hidden != nil && (patient && proposed() || !patient && poll == 1):
 				tell((leader(round)+1)%liar, agree.State{Lock: hidden})
 			}
 			for _, c := range honest {

@@ -3,6 +3,7 @@ package council
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -25,9 +26,19 @@ func (j membersJudge) Propose() []byte {
 	return nil
 }
 
+// Valid puts off a bundle that lacks a ballot, or a liar that times the call for each version could lead them all, and leave
+// out the same one. It cannot refuse it for good, since a liar can keep its own from the leaders. So one leader,
+// which is another for each version, has its turn first.
 func (j membersJudge) Valid(bundle []byte) bool {
-	_, err := j.cfg.Base.Count(bundle)
-	return err == nil
+	outcome, err := j.cfg.Base.Count(bundle)
+	if err != nil {
+		return false
+	}
+	all := uint64(len(j.ballots))
+	if j.dueRounds > all+1 || uint64(j.members.Leader()) == j.cfg.Base.Roster.Version%all {
+		return true
+	}
+	return !slices.ContainsFunc(j.ballots, func(b *change.Ballot) bool { return b != nil && !slices.Contains(outcome.Voters, b.Authority) })
 }
 
 // choice is an answer to the second question.

@@ -1,6 +1,9 @@
 package service
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -11,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/council"
+	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
 // meeting steps the services of a hall by a clock of its own. They hear each other without connections.
@@ -71,20 +75,14 @@ func (m *meeting) expel(peer int, by ...int) {
 // has a member ask those two to move. So each version is replaced before the third authority's gap is over. An honest member waits to move too.
 func (m *meeting) hurried(done func(*service) bool) (inThreeHours bool) {
 	const liar = 3
-	m.enact(change.Ballot{Reseed: true}) // Version 1 has no gap.
-	m.adjust = func(c *Config) { c.Gap = DefaultConfig().Gap }
-	var honest []*service
-	for i := range liar {
-		m.configure(i)
-		honest = append(honest, m.open(i))
-	}
+	honest := m.withAGap(liar)
 	applicant := m.invitation(liar, "invitation").Apply(m.net, authoritytest.Card("applicant"))
 	for end := m.now.Add(3 * DefaultConfig().Gap.Duration); m.now.Before(end); m.poll(honest...) {
 		if done(honest[0]) {
 			return true
 		}
 		for i, s := range honest {
-			move := change.Change{Kind: change.Move, Key: m.peers[0].Public(), Address: []string{"here.invalid:7400", "there.invalid:7400"}[s.base.Roster.Version%2]}
+			move := liarsMove(m.peers[0].Public(), s.base)
 			s.registry.Hold(change.Change{Kind: change.Move, Key: m.peers[1].Public(), Address: "moved.invalid:7400"}, m.now)
 			if i < 2 {
 				s.registry.Hold(applicant, m.now)
@@ -123,13 +121,7 @@ func TestALiarCannotKeepAMemberFromMoving(t *testing.T) {
 func TestVotesWaitForTheGap(t *testing.T) {
 	t.Parallel()
 	m := newMeeting(t, 4)
-	m.enact(change.Ballot{Reseed: true})
-	m.adjust = func(c *Config) { c.Gap = DefaultConfig().Gap }
-	var services []*service
-	for i := range 4 {
-		m.configure(i)
-		services = append(services, m.open(i))
-	}
+	services := m.withAGap(4)
 	m.expel(5, 0, 1, 2, 3)
 	if m.sit(12, services...) {
 		t.Error("they made a version within the gap")
@@ -156,4 +148,68 @@ func TestAPassingReadErrorCostsNoVersion(t *testing.T) {
 	if m.expel(5, 0); !m.sit(8, s) {
 		t.Error("the disk is well again, and it makes no version")
 	}
+}
+
+// The same, but the liar keeps its ballot to itself, so that only it can lead a version, and leaves out the third authority's.
+// Its applicant begins to ask some rounds before its turn.
+func TestALiarCannotLeadEveryVersion(t *testing.T) {
+	for before := range uint64(4) {
+		t.Run(fmt.Sprint(before), func(t *testing.T) {
+			t.Parallel()
+			const liar = 3
+			m := newMeeting(t, 4)
+			honest, key := m.withAGap(liar), m.keys[liar]
+			for i := range liar {
+				check(t, Vote(m.folder(i), change.Change{Kind: change.RemoveAuthority, Key: key.Public()}))
+			}
+			applicant := m.invitation(liar, "invitation").Apply(m.net, authoritytest.Card("applicant"))
+			var lying *council.Council
+			var base *change.Base
+			asking := false
+			for end := m.now.Add(3 * DefaultConfig().Gap.Duration); m.now.Before(end); m.poll(honest...) {
+				if base != honest[0].base {
+					if base, asking = honest[0].base, false; !slices.Contains(base.Policy.Authorities, key.Public()) {
+						return
+					}
+					lying = council.New(council.Config{Genesis: m.genesis, Network: m.net, Key: key, Base: base}, council.Votes{})
+				}
+				previous, length := base.Roster.Digest(), int64(council.Round(m.genesis))
+				question := sha256.Sum256(append([]byte("members"), previous[:]...))
+				leads := (uint64(binary.BigEndian.Uint32(question[:]))+uint64(m.now.UnixNano()/length)+before)%4 == liar
+				asking = asking || leads && m.now.After(honest[0].inForceSince()) && m.now.UnixNano()%length < int64(honest[0].poll)
+				move := liarsMove(m.peers[0].Public(), base)
+				lying.Cast(change.Ballot{Changes: []change.Change{move}})
+				for i, s := range honest {
+					state := s.session.State()
+					if i == 2 {
+						state.Ballot = nil
+					} else if asking {
+						s.registry.Hold(applicant, m.now)
+						s.registry.Hold(move, m.now)
+					}
+					if s.session.version == base.Roster.Version+1 {
+						lying.Hear(s.key.Public(), state)
+						s.session.hear(key.Public(), council.State{Votes: lying.State().Votes})
+					}
+				}
+				check(t, lying.Step(m.now))
+			}
+			t.Errorf("three of four have voted for three hours to remove the liar, and version %d still has it", base.Roster.Version)
+		})
+	}
+}
+
+func liarsMove(key sig.PublicKey, base *change.Base) change.Change {
+	return change.Change{Kind: change.Move, Key: key, Address: fmt.Sprintf("v%d.invalid:7400", base.Roster.Version)}
+}
+
+// withAGap opens the first few services, with the default gap, at version 2. Version 1 has none.
+func (m *meeting) withAGap(count int) (services []*service) {
+	m.enact(change.Ballot{Reseed: true})
+	m.adjust = func(c *Config) { c.Gap = DefaultConfig().Gap }
+	for i := range count {
+		m.configure(i)
+		services = append(services, m.open(i))
+	}
+	return services
 }

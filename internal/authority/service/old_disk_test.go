@@ -195,3 +195,25 @@ func TestARestartWhileOneOfFourIsDownStopsNothing(t *testing.T) {
 		t.Error("they make no version")
 	}
 }
+
+// All four commit, and one of them is restored before any has heard that. It may have helped a liar to a decision.
+func TestARestoredAuthorityIsBoundByWhatItMayHaveCommitted(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 4)
+	s := []*service{m.open(0), m.open(1), m.open(2), m.open(3)}
+	m.sit(1, s...)
+	restore := backUp(t, m.folder(1))
+	m.expel(5, 0, 1, 2, 3)
+	bound := func() uint64 { return s[1].session.State().Votes.Members.Bound }
+	for range 4 * pollsPerRound {
+		if m.poll(s...); bound() != 0 {
+			break
+		}
+	}
+	before := bound()
+	restore()
+	s[1], m.now = m.open(1), m.now.Add(m.genesis.Epoch)
+	if m.poll(s...); before == 0 || bound() != before {
+		t.Errorf("it was bound from round %d, and is now from %d", before, bound())
+	}
+}
