@@ -1,4 +1,4 @@
-# A burst was accepted, and never listed (K6 = P12)
+# A burst was accepted, and never listed (K6 = P12): narrowed
 
 **Test:** `TestABurstOfCampaignsIsPushedBack`, in `internal/lab/sim`; `TestMailThatMostPeersGetIsNotHeldBack`, in `internal/core/flow`.
 
@@ -10,6 +10,9 @@ real items for junk. Voters fetched 16 proofs at a time, so ballots of 512 sank.
 **Fix.** Where most peers are above the planned level, three quarters of the median peer's takes its place; liars are too few to be the median.
 A juror that serves quiet proofs in time is asked for up to 256 at once. New reports may take 400 ms a second, and
 after a full tick that was on time they get a second budget. All 32,000 are now listed in time, and saved.
+
+**What is open.** The scene `overload`, with 24 processes on five cores, still never lists 34 of 200 followed campaigns; it had 36 late.
+The cores were half busy over the scene, and the cause is not traced. `TestABurstOnSharedCoresIsListed` is that scene at half its size, and is **expected to fail**.
 
 **Not taken.** Refusing mail while reports wait: it listed less than no refusal did.
 

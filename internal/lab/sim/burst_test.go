@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -52,4 +53,24 @@ func listedByAll(h *history.History, peers int) (items int) {
 		}
 	}
 	return items
+}
+
+// This is the scene `overload` of contrib/promise-check at half its size: the nodes share cores, a sixth of one each, and accept everything.
+func TestABurstOnSharedCoresIsListed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes most of a minute")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "P12", `it was not listed at`) {
+		return
+	}
+	const nodes, perSecond, seconds = 12, 2400, 5
+	hs := newHardship(t, "steady", workload.Options{Nodes: nodes, Epochs: 2, Rate: 1})
+	hs.header.PerMachine, hs.header.Limits = nodes, trace.Limits{Cores: 2}
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range perSecond * seconds {
+		hs.add(trace.Line{T: 6 + float64(i)/perSecond, Deliver: fmt.Sprintf("%032x", i), To: random.Perm(nodes)[:5]})
+	}
+	_, summary := hs.run(t)
+	t.Logf("violations: %+v", summary.Violations)
 }
