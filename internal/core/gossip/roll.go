@@ -42,27 +42,18 @@ func (s *Set) takeRoll(now time.Duration, from *partner, m wire.Message) []wire.
 	return nil
 }
 
-// Answered says whether a partner has answered a roll that was called at some time
-// or later; and if so, whether this peer has fetched all that it had then.
-func (s *Set) Answered(peer roster.ID, since time.Duration) (answered, fetched bool) {
+// Answered says whether a partner has answered a roll that was called at some time or later.
+func (s *Set) Answered(peer roster.ID, since time.Duration) bool {
 	i, found := s.find(peer)
-	if !found || !s.partners[i].listed || s.partners[i].echo < since {
-		return false, false
-	}
-	offers := s.fetcher.source(peer).offers
-	return true, len(offers) == 0 || offers[0].Since > s.partners[i].echoAt
+	return found && s.partners[i].listed && s.partners[i].echo >= since
 }
 
-// PassOver has others asked too for what is awaited from partners that have answered no roll since some time. They may be gone.
-func (s *Set) PassOver(since time.Duration) {
-	for _, p := range s.partners {
-		asks := s.fetcher.source(p.peer).asks
-		for i, a := range asks {
-			if a.exclusive && p.echo < since {
-				s.fetcher.release(a)
-				asks[i].exclusive = false
-				s.fetcher.chanced[a.stem]++
-			}
-		}
-	}
+// Fetched says whether this peer has all that a partner had announced when it last answered a roll, or by some time if that is earlier.
+func (s *Set) Fetched(peer roster.ID, by time.Duration) bool {
+	i, found := s.find(peer)
+	offers := s.fetcher.source(peer).offers
+	return found && (len(offers) == 0 || offers[0].Since > min(by, s.partners[i].echoAt))
 }
+
+// Hurry has the next tick ask one more partner for each thing that was offered before some time. Those that are being asked may be gone, or lying.
+func (s *Set) Hurry(before time.Duration) { s.fetcher.urgentBefore = before }

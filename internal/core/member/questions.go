@@ -18,13 +18,11 @@ import (
 // It may have been paused or cut off a moment ago, and a majority may have saved reports without it. So it signs only once
 // a majority, itself included, has answered a roll that it called after the question came. One roll serves all that wait.
 type questions struct {
-	waiting  flow.FIFO[question]
-	calledAt time.Duration
+	// They wait first for the roll, and then for what its answers have announced.
+	rolling, fetching flow.FIFO[question]
+	calledAt          time.Duration
 	// uncalled says that some have come since then.
 	uncalled bool
-	// fetching says that a majority has answered, and the member waits until patientUntil for what they have announced.
-	fetching     bool
-	patientUntil time.Duration
 	// oldest is the first epoch whose reports are kept. It can move on while a question waits.
 	oldest uint64
 }
@@ -33,6 +31,8 @@ type question struct {
 	inquiry.Question
 	came wire.Message // without its body
 	at   time.Duration
+	// rolledAt is when a majority had answered.
+	rolledAt time.Duration
 	// atEnd says that this member is the one that was addressed, and shown is how many holders it had then.
 	atEnd bool
 	shown int
@@ -56,8 +56,8 @@ func (m *Member) TakeQuestion(now role.Moment, came wire.Message) (out []wire.Me
 		out = m.show(q, holders)
 	}
 	atHome := m.seat.Rules.Assign(q.Item).Home == m.seat.Committee()
-	if atHome && m.CaughtUp(came.Epoch) && m.questions.waiting.Len() < maxWaitingQuestions {
-		m.questions.waiting.Push(q)
+	if atHome && m.CaughtUp(came.Epoch) && m.questions.rolling.Len()+m.questions.fetching.Len() < maxWaitingQuestions {
+		m.questions.rolling.Push(q)
 		m.questions.uncalled = true
 	}
 	for _, mate := range m.seat.Router.Mates {
@@ -85,48 +85,61 @@ func (m *Member) reply(q question, a inquiry.Answer) wire.Message {
 	return reply.Along(q.came.Path, m.seat.Self, q.came.Origin)
 }
 
+func (q question) expired(now role.Moment) bool { return now.Mono > q.at+params.QuestionLife }
+
 // signCounts answers the questions that have waited for a roll, and calls the next.
 func (m *Member) signCounts(now role.Moment) {
 	qs := &m.questions
-	for room := now.Budget(params.TickReports); room > 0 && qs.waiting.Len() > 0; {
-		q := qs.waiting.Front()
-		expired := now.Mono > q.at+params.QuestionLife
-		if !expired && !m.rolledSince(now, q.at) {
+	for qs.rolling.Len() > 0 {
+		q := qs.rolling.Front()
+		if present, _ := m.rollSince(q.at, 0); !q.expired(now) && !m.isMajority(present) {
 			break
 		}
-		qs.waiting.Pop()
-		if whole := max(1, rules.Before(q.came.Epoch, rules.Hold-1)) >= qs.oldest; whole && !expired && m.CaughtUp(q.came.Epoch) {
+		qs.rolling.Pop()
+		q.rolledAt = now.Mono
+		qs.fetching.Push(q)
+	}
+	for room := now.Budget(params.TickReports); room > 0 && qs.fetching.Len() > 0; {
+		q := qs.fetching.Front()
+		if !q.expired(now) && !m.fetchedFor(now, q) {
+			m.Batches.Hurry(now.Mono - params.RollPatience/4)
+			break
+		}
+		qs.fetching.Pop()
+		if whole := max(1, rules.Before(q.came.Epoch, rules.Hold-1)) >= qs.oldest; whole && !q.expired(now) && m.CaughtUp(q.came.Epoch) {
 			room -= m.signCount(q)
 		}
 	}
-	qs.fetching = qs.fetching && qs.waiting.Len() > 0
 	// A roll is called again for mates whose links were down.
-	if qs.waiting.Len() > 0 && (qs.uncalled || now.Mono >= qs.calledAt+params.Heartbeat/2) {
+	if qs.rolling.Len() > 0 && (qs.uncalled || now.Mono >= qs.calledAt+params.Heartbeat/2) {
 		m.send(m.Batches.CallRoll(now.Mono)...)
 		qs.calledAt, qs.uncalled = now.Mono, false
 	}
 }
 
-// rolledSince says whether a majority has answered a roll since some time, and the member has what they had.
-func (m *Member) rolledSince(now role.Moment, since time.Duration) bool {
-	present, lacking := 1, false
+func (m *Member) isMajority(members int) bool {
+	return members >= m.seat.Rules.Layout.Majority(m.seat.Committee())
+}
+
+// rollSince counts the members that have answered a roll since some time, this one
+// included; and those of them from which it has all that they had announced by another.
+func (m *Member) rollSince(since, by time.Duration) (present, fetched int) {
+	present, fetched = 1, 1
 	for _, mate := range m.seat.Router.Mates {
-		if answered, fetched := m.Batches.Answered(mate, since); answered {
-			present, lacking = present+1, lacking || !fetched
+		if m.Batches.Answered(mate, since) {
+			if present++; m.Batches.Fetched(mate, by) {
+				fetched++
+			}
 		}
 	}
-	majority := present >= m.seat.Rules.Layout.Majority(m.seat.Committee())
-	if !majority || !lacking {
-		m.questions.fetching = false
-		return majority
-	}
-	if !m.questions.fetching {
-		m.questions.fetching, m.questions.patientUntil = true, now.Mono+params.RollPatience
-	}
-	if now.Mono >= since+params.RollPatience/2 {
-		m.Batches.PassOver(since)
-	}
-	return now.Mono >= m.questions.patientUntil
+	return present, fetched
+}
+
+// fetchedFor says whether the member has what those who answered the roll had. Liars can announce what does not exist, so
+// after a while a majority will do. With less it knows that it lacks something, for want of room perhaps, and signs nothing.
+func (m *Member) fetchedFor(now role.Moment, q question) bool {
+	present, fetched := m.rollSince(q.at, q.rolledAt+params.RollPatience/2)
+	return m.isMajority(fetched) && (fetched == present || now.Mono >= q.rolledAt+params.RollPatience)
 }
 
 // signCount sends a count, after the reports if there are more by now: the asker believes no count that it has not seen borne out.

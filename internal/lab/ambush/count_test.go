@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -159,4 +160,26 @@ func TestAReportSavedAtAFallbackIsCounted(t *testing.T) {
 	if got := w.tally(holders[4], item, 2); got.Majority && got.Count != 4 {
 		t.Errorf("promise 3: four reports are saved, the holders are %v, and the count is %d", townHolders(got), got.Count)
 	}
+}
+
+// Five members of sixteen lie. They and four honest ones save a report that the others never get. Then the four and the holder go down.
+// The seven see just what they would if the five were honest, and there were no report.
+func TestATallyHasAReportWhoseHonestKeepersAreDown(t *testing.T) {
+	if knownbug.Open(t, "K1", `one report is saved. Honest members signed \[0 0 0 0 0 0 0\]`) {
+		return
+	}
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	liars, keepers, outside := home[:5], home[5:9], w.others(2, home)
+	w.tap = func(_, to roster.ID, m wire.Message) bool {
+		return slices.Contains(home[:9], to) || !isReports(m) && m.Kind != wire.Batch
+	}
+	w.saveQuickly(item, outside[0])
+	w.kill(append(slices.Clone(keepers), outside[0])...)
+	w.tap = func(roster.ID, roster.ID, wire.Message) bool { return true }
+	w.miscount(liars, 0)
+	w.withhold(liars)
+	w.run(5 * time.Second)
+	w.ask(outside[1], item, 1)
+	w.wantNoLowCount(outside[1], liars)
 }

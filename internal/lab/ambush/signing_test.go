@@ -8,6 +8,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/inquiry"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -251,5 +252,69 @@ func TestAMemberThatIsBackFetchesBeforeItSigns(t *testing.T) {
 				t.Errorf("one report is saved, and the %d members signed %v", len(home), townCounts(got, nil))
 			}
 		})
+	}
+}
+
+// A member has missed a report that its mates have saved. Five lying mates announce the batch at once, and never serve it. The others announce it at the roll.
+func TestLiarsWhoHoldUpAFetchGetNoLowCount(t *testing.T) {
+	for name, served := range map[string]bool{"honest mates serve it": true, "nobody does": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 64, 20*time.Second)
+			item, home := w.item(0), w.Layout.Members(0)
+			member, liars, outside := home[0], home[1:6], w.others(2, home)
+			var announcements []func()
+			missed := true
+			w.tap = func(from, to roster.ID, m wire.Message) bool {
+				switch lies := slices.Contains(liars, from); {
+				case to != member:
+					return true
+				case m.Kind == wire.Batch:
+					return served && !missed && !lies
+				case m.Kind == wire.Announce && gossip.TopicOf(m) == gossip.Batches && missed && !lies:
+					announcements = append(announcements, func() { w.say(from, to, m) })
+					return false
+				}
+				return !isReports(m)
+			}
+			w.saveQuickly(item, outside[0])
+			w.run(1200 * time.Millisecond)
+			missed = false
+			for _, announce := range announcements {
+				announce()
+			}
+			got := w.tally(outside[1], item, 1)
+			signed := slices.ContainsFunc(got.Tallies, func(s inquiry.SignedTally) bool { return s.Member == member })
+			if counts := townCounts(got, nil); signed != served || slices.Contains(counts, 0) {
+				t.Errorf("one report is saved, and the %d members signed %v", len(home), counts)
+			}
+		})
+	}
+}
+
+// Five lying mates keep announcing batches that do not exist, while questions come one after another.
+func TestBatchesThatDoNotExistStopNoCount(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	liars, honest, outside := home[:5], home[5:], w.others(2, home)
+	w.save(item, outside[0])
+	w.acts = func() {
+		for _, member := range honest {
+			for _, liar := range liars {
+				name := gossip.ID{byte(liar), byte(w.elapsed / peer.TickEvery)}
+				w.say(liar, member, gossip.Names(wire.Announce, gossip.Batches, w.Period(1), []gossip.ID{name}))
+			}
+		}
+	}
+	const questions = 10
+	asker := w.peers[outside[1]]
+	for range questions {
+		rulestest.Must(asker.AskTally(w.now(asker.id), item, 1))
+		w.run(3 * step)
+	}
+	w.await("the tallies", peer.TallyTimeout, func() bool { return len(asker.tallies) == questions })
+	for _, got := range asker.tallies {
+		if counts := townCounts(got, liars); len(counts) != len(honest) || got.Count != 1 {
+			t.Errorf("the count is %d, and the %d honest members signed %v", got.Count, len(honest), counts)
+		}
 	}
 }
