@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // No peer lies. A report is saved in the last epoch of a roster version, and its holder goes down.
@@ -145,7 +146,8 @@ func TestAReportCountsThoughOnlyItsHolderHadTheNewRoster(t *testing.T) {
 }
 
 // underAReplacedKey has a holder go down as its key changes. The new version knows only the new key. Three more holders come, the last of whom may be new.
-func underAReplacedKey(t *testing.T, withNewcomer bool) {
+// All Copies for the old version are lost until some time.
+func underAReplacedKey(t *testing.T, withNewcomer bool, lostUntil time.Duration) {
 	const rekeyed, asker = 0, 4
 	w := newTown(t, 34, 20*time.Second)
 	item, key, newcomers := w.item(0), sig.FromSeed([32]byte{1}), sig.FromSeed([32]byte{2})
@@ -163,6 +165,9 @@ func underAReplacedKey(t *testing.T, withNewcomer bool) {
 	w.run(30*time.Second - w.elapsed)
 	w.save(item, rekeyed)
 	w.kill(rekeyed)
+	w.tap = func(_, _ roster.ID, m wire.Message) bool {
+		return m.Kind != wire.Copies || m.Version != 1 || w.elapsed >= lostUntil
+	}
 	w.run(45*time.Second - w.elapsed)
 	w.save(item, 1, 2, last)
 	if got := w.tally(asker, item, 3); !got.Majority || got.Count != 4 {
@@ -172,13 +177,15 @@ func underAReplacedKey(t *testing.T, withNewcomer bool) {
 }
 
 func TestAClaimCountsThoughItsHolderHasGoneAndChangedItsKey(t *testing.T) {
-	underAReplacedKey(t, false)
+	underAReplacedKey(t, false, 0)
 }
+
+func TestClaimsAreCopiedBackAgain(t *testing.T) { underAReplacedKey(t, false, 48*time.Second) }
 
 // The old version has no newcomer, and the new one no old key, so no proof can have both.
 func TestAClaimUnderAReplacedKeyMeetsANewcomers(t *testing.T) {
 	if knownbug.Open(t, "S10", `is not listed after two epochs`) {
 		return
 	}
-	underAReplacedKey(t, true)
+	underAReplacedKey(t, true, 0)
 }
