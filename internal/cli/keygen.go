@@ -73,7 +73,9 @@ func (o keygenOptions) run(out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	write := home.WriteKey
 	if role == card.Peer && !o.rotate {
+		write = home.WriteFirstKey
 		o.config.Listen = cmp.Or(o.config.Listen, everyInterface(o.address))
 		if err := home.WriteConfig(o.dir, o.config); err != nil {
 			return err
@@ -93,7 +95,7 @@ func (o keygenOptions) run(out io.Writer) error {
 		}
 		c = card.NewSource(key, secret)
 	}
-	if err := home.WriteKey(o.dir, key); err != nil {
+	if err := write(o.dir, key); err != nil {
 		return err
 	}
 	path := filepath.Join(o.dir, "card.json")

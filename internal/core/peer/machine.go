@@ -93,6 +93,8 @@ type Config struct {
 	Changes []roster.Seal    // of the policy, before those
 	Keys    []*sig.PrivateKey
 	Log     Log
+	// FirstStart says that no peer has run with these keys, so an empty log is not a lost one.
+	FirstStart bool
 	// Seed is the peer's only randomness. It is secret, and new at each start.
 	Seed [32]byte
 	// Layout, if set, replaces overlay.New, so that many peers in one process can share layouts.

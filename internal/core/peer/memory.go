@@ -26,7 +26,7 @@ func started(now clock.Time) time.Time { return now.Wall.Add(-now.Mono) }
 
 // forgetful is Moment.Forgetful. Until the peer has an epoch, such an update may yet come.
 func (p *Peer) forgetful(now clock.Time) bool {
-	return !p.memory.kept && started(now).After(p.cfg.Genesis.Start) && (p.memory.late || p.feed.Standing.Epoch == 0)
+	return !p.memory.kept && !p.cfg.FirstStart && started(now).After(p.cfg.Genesis.Start) && (p.memory.late || p.feed.Standing.Epoch == 0)
 }
 
 func (p *Peer) noteUpdate(made time.Time) {

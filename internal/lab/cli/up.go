@@ -48,6 +48,7 @@ func upCommand() *cobra.Command {
 
 func up(cmd *cobra.Command, o cluster.Options) (err error) {
 	ctx, out := cmd.Context(), cmd.OutOrStdout()
+	o.CaughtUp = true
 	c, err := cluster.Start(ctx, o)
 	if ctx.Err() != nil && err != nil {
 		return nil // Being told to stop is how this command ends.

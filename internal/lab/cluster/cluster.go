@@ -37,6 +37,8 @@ type Options struct {
 	// Start is when epoch 1 begins. If it is zero, an epoch begins soon after
 	// the nodes should be ready.
 	Start time.Time
+	// CaughtUp has Start wait until each node has also caught up with its committee, as /v1/ready asks.
+	CaughtUp bool
 	// Configure, if set, adds to each node's settings.
 	Configure func(*home.Config)
 	// Env adds to each node's environment, and overrides what the lab would choose.
@@ -103,7 +105,7 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 	if err := c.launch(ctx, o.Header, bin); err != nil || o.Resume {
 		return err
 	}
-	return c.awaitReady(ctx, o.ReadyBy)
+	return c.awaitReady(ctx, o)
 }
 
 func (c *Cluster) makeDir(dir string, resume bool) (err error) {

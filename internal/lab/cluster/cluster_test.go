@@ -109,7 +109,7 @@ func TestPartitions(t *testing.T) {
 			check(t, c.Partition([][]int{{0}, {1, 2, 3, 4, 5, 6, 7}}))
 			eventually(t, "node 0 is stale, and node 1 is not", func() bool { return state(t, c, 0) == "stale" && state(t, c, 1) == "fresh" })
 			check(t, c.Heal())
-			check(t, c.awaitReady(t.Context(), time.Time{}))
+			check(t, c.awaitReady(t.Context(), Options{}))
 		})
 	}
 }
@@ -149,7 +149,7 @@ func TestMachinesShareOneNetwork(t *testing.T) {
 		return status.Stale && status.AllLinks == 0 && state(t, shares[0], 2) == "fresh"
 	})
 	check(t, errors.Join(shares[0].Heal(), shares[1].Heal()))
-	check(t, shares[0].awaitReady(t.Context(), time.Time{}))
+	check(t, shares[0].awaitReady(t.Context(), Options{}))
 }
 
 func TestRefusals(t *testing.T) {

@@ -105,7 +105,7 @@ func (c *Cluster) retireNodes() error {
 	return nil
 }
 
-func (c *Cluster) awaitReady(ctx context.Context, readyBy time.Time) error {
+func (c *Cluster) awaitReady(ctx context.Context, o Options) error {
 	patience := time.Minute + 2*c.genesis.Epoch + time.Duration(len(c.nodes))*200*time.Millisecond + max(0, time.Until(c.genesis.Start))
 	deadline := time.Now().Add(patience)
 	via := &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{}}
@@ -113,11 +113,11 @@ func (c *Cluster) awaitReady(ctx context.Context, readyBy time.Time) error {
 
 	for n := range c.localNodes {
 		api := client.New(c.API(n.number), via)
-		for why := ready(ctx, api); why != nil; why = ready(ctx, api) {
+		for why := ready(ctx, api, o); why != nil; why = ready(ctx, api, o) {
 			if err := errors.Join(context.Cause(ctx), c.Deaths()); err != nil {
 				return err
 			}
-			if !readyBy.IsZero() && time.Now().After(readyBy) {
+			if !o.ReadyBy.IsZero() && time.Now().After(o.ReadyBy) {
 				return nil
 			}
 			if time.Now().After(deadline) {
@@ -130,13 +130,15 @@ func (c *Cluster) awaitReady(ctx context.Context, readyBy time.Time) error {
 }
 
 // ready says why a node is not, or returns nil.
-func ready(ctx context.Context, api *client.Client) error {
+func ready(ctx context.Context, api *client.Client, o Options) error {
 	status, err := api.Status(ctx)
 	switch {
 	case status.Stale:
 		return fmt.Errorf("it is stale: %s", status.Why)
 	case err == nil && status.Links < len(status.Neighbours):
 		return fmt.Errorf("it has %d of its %d links", status.Links, len(status.Neighbours))
+	case status.CatchingUp && o.CaughtUp:
+		return errors.New("it is catching up with its committee")
 	}
 	return err
 }

@@ -122,6 +122,35 @@ func (h *Home) ClaimDataAs(self roster.Member, latest *roster.Roster) error {
 	return nil
 }
 
+// unusedMark names the empty file that says that no member has yet run with a folder's key. Whatever loses the log loses this too.
+const unusedMark = "unused"
+
+// WriteFirstKey is WriteKey for a new peer's key, which has just been made.
+func WriteFirstKey(dir string, key *sig.PrivateKey) error {
+	if err := WriteKey(dir, key); err != nil {
+		return err
+	}
+	return markUnused(dir)
+}
+
+func markUnused(dir string) error {
+	return disk.Write(filepath.Join(DataDir(dir), unusedMark), nil, disk.Secret)
+}
+
+// Unused says whether no member has yet run in the folder.
+func (h *Home) Unused() bool {
+	_, err := os.Stat(filepath.Join(h.DataDir(), unusedMark))
+	return err == nil
+}
+
+// MarkUsed must come before a member signs anything.
+func (h *Home) MarkUsed() error {
+	if !h.Unused() {
+		return nil
+	}
+	return errors.Join(os.Remove(filepath.Join(h.DataDir(), unusedMark)), disk.SyncDir(h.DataDir()))
+}
+
 // DataDir returns the folder of the node's log.
 func (h *Home) DataDir() string { return DataDir(h.Dir) }
 
