@@ -134,3 +134,20 @@ func TestForgedAnswersCloseNoDetour(t *testing.T) {
 		t.Errorf("the holders are %v, from %d tallies", townHolders(got), len(got.Tallies))
 	}
 }
+
+// Nobody lies. Each of 2,500 peers holds an item, so its committees answer with some 50 MB, and the asker can read only a part.
+func TestAHotItemsTallyHasEveryHolder(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes over a minute")
+	}
+	const holders, home = 2500, 2
+	w := newTown(t, holders, 20*time.Second)
+	item := w.item(home)
+	w.deliver(item, w.Roster.IDs()...)
+	w.run(6 * time.Second)
+	for _, asker := range []roster.ID{w.Layout.At(3, 0), w.Layout.At(0, 1), w.Layout.At(home, 1)} {
+		if got := w.tally(asker, item, 1); !got.Majority || got.Count != holders {
+			t.Errorf("peer %d has %d reports, and the counts of %d of %d members", asker, len(got.Reports), len(got.Tallies), len(got.Committee))
+		}
+	}
+}
