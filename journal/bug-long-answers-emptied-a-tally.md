@@ -13,3 +13,5 @@ Reading that code showed another fault. An answer was judged only under the vers
 A report under an earlier version now counts only if the one that counts the epoch accepts its source, its holder, and its key at that date.
 
 **Cost.** Signatures are checked in smaller batches.
+
+**Attacked.** It held. But long answers that are true [crowded out the counts](bug-a-hot-item-had-no-tally.md).

@@ -17,9 +17,13 @@ members that had just been paused or cut off, and one whose disk had failed.
 **What failed on the way.** A question can now wait while its epoch expires. Soak seed 30 had members sign 0 for that; they now sign nothing.
 The scene `blinks` still showed one low count: the second that a member waits for a fetch ran from the question, so a late roll left none of it. It now runs from the roll, and mates that missed the roll are passed over.
 
-**Cost.** A new kind of message, one more round trip for a tally, and one small record an epoch. A committee of even size needs one more mate to catch up.
-If half of one start on empty disks in a working network, founders who are late included, they sign nothing for two epochs, and are not `ready` for five.
+**Cost.** A new kind of message, one more round trip for a tally, and one small record an epoch. Unless the network is tiny, a committee of even size needs one more mate to catch up.
+If half of one start on empty disks in a working network, they sign nothing for two epochs, and are not `ready` for five.
 
 **What remains.** An honest member can sign too low if liars are a majority of its committee and it reaches no honest mate, or a majority together with those cut off beside it. So can a whole committee with old disks.
-It sees just what it would if those were honest and the rest were down, or after a power cut, and then it must sign. A liar can also hold up a fetch for longer than the second that a member waits.
+It sees just what it would if those were honest and the rest were down, or after a power cut, and then it must sign.
 The tally's count does not rest on any of these signatures.
+
+**Attacked.** Liars who announced a batch first, and never served it, got a signed 0; so did a member that could get it from nobody (`TestLiarsWhoHoldUpAFetchGetNoLowCount`).
+It now asks one more mate in each tick, and signs only if it has what a majority announced. Each question has its own second: they shared one, so a later question could get none.
+Liars whose batches do not exist now count as silent (`TestBatchesThatDoNotExistStopNoCount`). The stricter catching up had caused [two bugs](bug-members-were-not-ready-for-five-epochs.md).

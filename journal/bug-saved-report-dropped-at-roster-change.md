@@ -16,7 +16,10 @@ Refusing a newcomer's tally for good failed `TestRosterChangesUnderLoad`.
 
 **Cost.** For two epochs after a change a member sends on about 280 reports a second at the planned mail, about as many as holders send it. It is capped at four times that.
 
-A claim that is drawn, or whose holder has changed its key, is false under the new version. Where there can be such, holders also copy their claims of the first epoch back to the old committees, once.
+A claim that is drawn, or whose holder has changed its key, is false under the new version. Where there can be such, holders also copy their claims of the first epoch back to the old committees.
 
 **What remains.** Such a claim meets no newcomer's, nor any if the version spreads late. If its holder is down it is in the tally, and does not help to list its item.
 No one version takes both as evidence. `TestAClaimUnderAReplacedKeyMeetsANewcomers` is expected to fail.
+
+**Attacked.** Claims were copied back once, so three seconds of loss left an item unlisted (`TestClaimsAreCopiedBackAgain`). They now go again every half epoch, on one path to each keeper.
+Where claims are drawn, a tally of the first epoch has the holders of two samples. Each is a true holder, and a listing's count rests on one sample.

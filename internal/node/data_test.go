@@ -150,3 +150,27 @@ func TestAListingIsRememberedByANodeThatWasDownForIt(t *testing.T) {
 		t.Errorf("the node that was down says %+v", item)
 	}
 }
+
+// A folder that passed for unused after its member had run would let that member sign for a lost disk.
+func TestAFolderIsUnusedOnlyUntilItsFirstStart(t *testing.T) {
+	tr := newTrial(t, 5*time.Minute, 0)
+	dir := home.NodeDir(tr.dir, 0)
+	unused := func() bool {
+		h := rulestest.Must(home.Open(dir))
+		defer h.Close()
+		return h.Unused()
+	}
+	if !unused() {
+		t.Error("a founder's new folder passes for a wiped one")
+	}
+	done, cancel := context.WithCancel(t.Context())
+	cancel()
+	tr.must(Run(done, dir, Options{Log: slog.New(slog.DiscardHandler)}))
+	if unused() {
+		t.Error("it is unused after a start")
+	}
+	tr.must(os.RemoveAll(home.DataDir(dir)))
+	if unused() {
+		t.Error("it is unused after a wipe")
+	}
+}

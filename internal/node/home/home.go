@@ -7,6 +7,7 @@
 //	authorities.json  where the authorities' services are; see package remote
 //	data/             its log, which it can do without
 //	lock              held by the running node
+//	unused            there from the making of its key until a member first runs
 //
 // An authority has keys/, genesis.json and rosters/ too, and signed/, its record of
 // what it has signed. A source of stamps has ticket.secret beside its keys/. Every
@@ -122,7 +123,7 @@ func (h *Home) ClaimDataAs(self roster.Member, latest *roster.Roster) error {
 	return nil
 }
 
-// unusedMark names the empty file that says that no member has yet run with a folder's key. Whatever loses the log loses this too.
+// unusedMark names the empty file that says that no member has yet run with a folder's key. Without it, an empty log may be a lost one.
 const unusedMark = "unused"
 
 // WriteFirstKey is WriteKey for a new peer's key, which has just been made.
@@ -134,12 +135,12 @@ func WriteFirstKey(dir string, key *sig.PrivateKey) error {
 }
 
 func markUnused(dir string) error {
-	return disk.Write(filepath.Join(DataDir(dir), unusedMark), nil, disk.Secret)
+	return disk.Write(filepath.Join(dir, unusedMark), nil, disk.Secret)
 }
 
 // Unused says whether no member has yet run in the folder.
 func (h *Home) Unused() bool {
-	_, err := os.Stat(filepath.Join(h.DataDir(), unusedMark))
+	_, err := os.Stat(filepath.Join(h.Dir, unusedMark))
 	return err == nil
 }
 
@@ -148,7 +149,7 @@ func (h *Home) MarkUsed() error {
 	if !h.Unused() {
 		return nil
 	}
-	return errors.Join(os.Remove(filepath.Join(h.DataDir(), unusedMark)), disk.SyncDir(h.DataDir()))
+	return errors.Join(os.Remove(filepath.Join(h.Dir, unusedMark)), disk.SyncDir(h.Dir))
 }
 
 // DataDir returns the folder of the node's log.
