@@ -52,7 +52,7 @@ func countsAcross(t *testing.T, net *rulestest.Network, item evidence.Item, rese
 	_, err := asker.AskTally(c.now(asker), item, 2)
 	check(t, err)
 	check(t, c.until(rest[4:], func(n *node) bool { return len(n.tallies) > 0 }))
-	if tally := asker.tallies[0]; unlisted != nil || tally.Count != 4 {
+	if tally := asker.tallies[0]; unlisted != nil || !tally.Majority || tally.Count != 4 {
 		t.Errorf("four reports are saved for epoch 2. Listed: %v. The tally has %d holders, and a signed count of %d (majority: %v)", unlisted == nil, len(tally.Reports), tally.Count, tally.Majority)
 	}
 }

@@ -44,7 +44,7 @@ func TestAThirdOfACommitteeCannotSetATallysCount(t *testing.T) {
 	if !a.until(5*time.Second, func() bool { return len(a.peers[asker].tallies) > 0 }) {
 		t.Fatal("no tally came")
 	}
-	if tally := a.peers[asker].tallies[0]; tally.Majority && tally.Count != holders {
+	if tally := a.peers[asker].tallies[0]; tally.Count != holders {
 		t.Errorf("with %d liars and %d down in a committee of %d, the count is %d, and there are %d holders", third, third, len(members), tally.Count, len(tally.Reports))
 	}
 }
@@ -62,7 +62,7 @@ func (s *tallySpy) Tick(now clock.Time) peer.Effects {
 }
 
 // A committee of 12 has 4 liars, and so an honest majority. Some honest members are down for a moment.
-// The tally may have no count. If it has one, that must be the true one.
+// The tally has no count if the liars sign too much. Otherwise it has the true one.
 func TestALyingThirdCannotChooseATallysCount(t *testing.T) {
 	for name, tc := range map[string]struct{ down, lie int }{
 		"a third is down, and the liars say 1000": {4, 1000},
@@ -98,7 +98,7 @@ func TestALyingThirdCannotChooseATallysCount(t *testing.T) {
 				n.say(liar, n.message(wire.Answer, a.Pack()).Along(place.Seat, liar, asker), asker)
 			}
 			n.await("the tally", 5*time.Second, func() bool { return len(spy.tallies) > 0 })
-			if got := spy.tallies[0]; got.Majority && !n.stale(asker) && got.Count != len(holders) {
+			if got := spy.tallies[0]; got.Majority != (tc.lie == 0) || got.Count != len(holders) {
 				t.Errorf("%d of %d members lie and %d are down. The asker is not stale, has %d true reports, and gives the count %d, from %d tallies",
 					len(liars), len(members), len(down), len(got.Reports), got.Count, len(got.Tallies))
 			}
@@ -117,7 +117,7 @@ func TestALyingMinorityCannotSetTheCount(t *testing.T) {
 			w.run(5 * time.Second)
 			w.miscount(liars, lie)
 			w.kill(down...)
-			if got := w.tally(outside[3], item, 1); got.Majority && got.Count != 3 && !w.stale(outside[3]) {
+			if got := w.tally(outside[3], item, 1); got.Majority != (lie == 0) || got.Count != 3 {
 				t.Errorf("three reports are saved, and the count is %d. Honest members signed %v, and the holders are %v",
 					got.Count, townCounts(got, liars), townHolders(got))
 			}
@@ -157,7 +157,7 @@ func TestAReportSavedAtAFallbackIsCounted(t *testing.T) {
 	if !w.within(2*w.Genesis.Epoch, func() bool { _, listed := w.peers[holders[4]].List().Lookup(item); return listed }) {
 		t.Error("an item with four saved reports is not listed")
 	}
-	if got := w.tally(holders[4], item, 2); got.Majority && got.Count != 4 {
+	if got := w.tally(holders[4], item, 2); !got.Majority || got.Count != 4 {
 		t.Errorf("promise 3: four reports are saved, the holders are %v, and the count is %d", townHolders(got), got.Count)
 	}
 }

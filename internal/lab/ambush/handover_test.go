@@ -38,7 +38,7 @@ func TestASavedReportOutlivesARosterChange(t *testing.T) {
 			w.run(45*time.Second - w.elapsed)
 			w.save(item, holders[1:]...)
 			w.run(5 * time.Second)
-			if got := w.tally(asker, item, 3); got.Majority && got.Count != 4 {
+			if got := w.tally(asker, item, 3); !got.Majority || got.Count != 4 {
 				t.Errorf("promise 3: four reports are saved, the holders are %v, and the count is %d", townHolders(got), got.Count)
 			}
 			if _, err := w.peers[newcomer].AskTally(w.now(newcomer), item, 3); err == nil { // It may decline.

@@ -75,6 +75,9 @@ func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
 	}
 	n.say(liar, n.message(wire.Receipt, receipt.Pack()).Along(0, liar, holder), holder)
 	n.run(26 * time.Second)
+	if n.status(holder).Counters["reports_saved"] == 0 {
+		t.Fatal("setting up: the holder has not taken the receipt")
+	}
 	twin := n.Assign(r.Item).Committee(1)
 	if resent[0] == 0 || max(resent[0], resent[twin]) > len(n.mates(liar)) || resent[3-twin] > 0 {
 		t.Errorf("one report was sent again so many times, by committee: %v", resent)

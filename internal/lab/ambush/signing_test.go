@@ -46,6 +46,9 @@ func TestAMemberThatWakesSignsNoLowCount(t *testing.T) {
 	w.run(100 * time.Millisecond)
 	w.pause(false, paused...)
 	w.wantNoLowCount(outside[1], liars, paused...)
+	if got := w.answer(outside[1]); len(got.Tallies) != len(home) {
+		t.Errorf("only %d members signed", len(got.Tallies))
+	}
 }
 
 // Five members have just been cut off from all honest peers but the asker. Five members lie.
