@@ -14,3 +14,5 @@ A false receipt was charged for every signature that it claimed, though none was
 `TestALiarCannotHaveAHolderFloodItsCommittee` now names its report 128 times, not 1,000. That is the most that a holder reads, and still far over the 11 sendings that it allows.
 
 **Cost.** None: no honest receipt is refused.
+
+**Attacked.** It held, and its test fails without the bound. The test of a flood now also checks that the holder took the receipt.

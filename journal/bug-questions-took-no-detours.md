@@ -14,3 +14,5 @@ A false answer on a detour earns no ban. Any mate of a via can send one through 
 The first test's old cases also pass by the twin alone, so it has a third, with the twin down.
 
 **Cost.** At 200 peers a question is 292 messages, where it was 114, and each member that has reports sends them up to three times. Networks in which all are neighbours pay nothing.
+
+**Attacked.** It held. The tests fail without detours, and with a ban for a false answer on one.

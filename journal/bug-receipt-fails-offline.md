@@ -10,3 +10,5 @@ that the holder took, and that the verifier refused by a bound of its own.
 **Fix.** The bound is in `Inclusion.Root`, which both use. So the holder refuses such a receipt, and asks again. Pairs within the bound pass at both.
 
 **Cost.** None.
+
+**Attacked.** It held: the holder and the verifier have no bound but the one that they share.

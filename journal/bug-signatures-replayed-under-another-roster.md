@@ -14,3 +14,5 @@ as a report's had, so that its signatures can still be checked. The lab's checke
 The other trial, to sign only under the version that counts the epoch, was not taken: a member cannot know which that is while a version spreads late.
 
 **Cost.** Both formats changed, so older receipts no longer verify. Nothing more goes on the wire.
+
+**Attacked.** It held. Both tests fail if the version is left out of what is signed.

@@ -9,3 +9,5 @@
 **Fix.** A tally is stale unless a majority of the committee signed counts that its reports bear out. The rule is in `answer.Tally`, so the simulator has it too; it had none before.
 
 **Cost.** More tallies are stale: just those that already had no count, and those whose majority signed more than was shown.
+
+**Attacked.** It held. Several tests of counts would have passed if no tally had a count; now they need one.
