@@ -67,11 +67,19 @@ With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 	log, flags := newLogFlags(cmd), cmd.Flags()
 	flags.StringVar(&o.dir, "dir", "", "use the node that runs in this `folder`")
 	flags.StringVar(&o.listen, "listen", "127.0.0.1:7402", "the `address` at which Postfix connects: HOST:PORT, or unix:PATH")
+	// Scanning gives Exim, Rspamd and SpamAssassin the milter's keys and known senders; it was not timed. It is off because
+	// Postfix needs no second port. Turn it on for those three. See journal/relay.md.
 	flags.StringVar(&o.scanPort, "scan", "", "also take messages over HTTP at this `address`, such as 127.0.0.1:7403")
 	flags.StringSliceVar(&o.allowFrom, "allow-from", nil, "the `networks` that may connect, besides loopback")
+	// Deferring or rejecting keeps listed mail out with no filter; the gain was not measured. Both are off because bulk is
+	// not spam: with no liars 0.7% of a corpus's wanted mail was marked, and liars with claims had 96% of their targets
+	// marked. Set --action once the marks have shown no wanted mail for a while, and --claim-action only if you trust
+	// every member. See journal/relay.md.
 	flags.TextVar(&o.config.Action, "action", milter.Header, "the `action` on mail that is listed by stamps: header, defer or reject")
 	flags.TextVar(&o.config.ClaimAction, "claim-action", milter.Header, "the `action` on mail that is listed by claims, which liars can make of anything")
 	flags.DurationVar(&o.timeout, "timeout", 2*time.Second, "how long a message waits for the node")
+	// Stamping makes this relay's mail count in a network of stamps; its cost was not measured by itself. It is off because it
+	// needs a source key that the roster names. Turn it on at a gateway. See journal/bug-claims-were-the-default.md.
 	flags.StringVar(&o.source, "source", "", "stamp deliveries with the source key in this `folder`")
 	flags.StringVar(&o.resolver, "resolver", "", "ask the DNS server at this `address` for DKIM keys (default: the system's)")
 	cmd.MarkFlagsMutuallyExclusive("api", "dir")

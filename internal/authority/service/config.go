@@ -26,14 +26,19 @@ type Config struct {
 	Address string `toml:"address" comment:"Where peers and the other authorities reach this one. They learn of a change by themselves."`
 	Listen  string `toml:"listen" comment:"Where it accepts their connections."`
 
-	Gap     Duration `toml:"gap" comment:"For how long a roster version is in force before this authority votes on the next."`
+	Gap Duration `toml:"gap" comment:"For how long a roster version is in force before this authority votes on the next."`
+	// JoinGap, set to Gap, makes 18 versions a day in place of up to 72, by arithmetic. It is off because an applicant then
+	// waits up to an hour longer. Set it once somebody always waits. See journal/joining.md.
 	JoinGap Duration `toml:"join_gap" comment:"The same, while somebody with an invitation waits. Raise it if the network is so large that somebody always does."`
 	Reseed  Duration `toml:"reseed" comment:"After how long it votes for a version that brings only a new seed."`
 	Absence Duration `toml:"absence" comment:"After how long without a check-in it votes to drop a peer."`
 
 	Quota       int  `toml:"quota" comment:"How many peers it will admit, in all, on the invitations of any one authority."`
 	UnderAThird bool `toml:"under_a_third" comment:"If true, it also admits no more than keeps the peers invited by the authorities who may lie under a third of the roster.\nIf false, it trusts every authority with the whole quota."`
-	Approve     bool `toml:"approve" comment:"If true, it votes to admit only those whom you name to 'tallyfold authority approve',\nand the invitations that it gives from now on need its vote."`
+	// Approve keeps a lying authority from filling its quota with liars; there is no figure for that. It is off because every
+	// applicant then waits for a person. Turn it on if you doubt an authority, or if liars are already near a third.
+	// No journal entry weighs it; journal/bug-quota-over-a-third.md has what the quota alone allows.
+	Approve bool `toml:"approve" comment:"If true, it votes to admit only those whom you name to 'tallyfold authority approve',\nand the invitations that it gives from now on need its vote."`
 }
 
 // Duration is written as in "72h".

@@ -21,6 +21,8 @@ It needs Debian's pyzor and rspamd, and no network. docs/keys.md defines the fig
 		Args:    cobra.MinimumNArgs(1),
 	}
 	alone := cmd.Flags().Bool("alone", false, "leave out Pyzor and Rspamd")
+	// Tuning keeps a recipe from being fitted to the mail that judges it; that gain was not measured. It is off because
+	// published figures are of the later half. Turn it on while changing the recipe. See journal/near-keys.md.
 	tuning := cmd.Flags().Bool("tuning", false, "score the earlier half and leave the later unseen, as is right while changing the recipe")
 	cmd.RunE = func(cmd *cobra.Command, folders []string) error {
 		var corpora []*score.Corpus

@@ -51,6 +51,8 @@ type Options struct {
 	HostIndex int
 	// Resume starts the nodes that an earlier cluster, with these same Options,
 	// left in Dir. Start then does not wait until they are ready.
+	// That keeps a run going after a power cut, and has no gain to measure. It is off because a new run must not
+	// inherit folders. Turn it on when a machine of a run comes back. See journal/many-machines.md.
 	Resume bool
 	// ReadyBy, if set, ends the wait for nodes that are stale or lack links, with
 	// no error: the machines at the other ends may have been lost.

@@ -48,8 +48,12 @@ type Options struct {
 	// its tally once its holding has ended, and recorded as an audit with no crash.
 	Pursue func(history.Report) bool
 	// Revisit has each pursued report sought again, in every epoch that can be asked about, for as long as it can.
+	// With Pursue, it catches a report that is dropped late; the gain was not measured. Both are off because their
+	// questions add load. Turn them on to test that saved reports last. No journal entry weighs them; journal/checker.md has the audit.
 	Revisit bool
 	// Sparing is for a player that takes CPU from the nodes. It tries one that has refused with small posts, and gives a slow one fuller ones.
+	// Refused posts had taken nearly a tenth of a full machine. It is off because it is gentler than a mail queue, and simulated
+	// nodes lose no CPU to the player. The live lab turns it on. See journal/full-machine.md.
 	Sparing bool
 	// Progress, if set, is told of each stage of the run.
 	Progress func(stage string)

@@ -44,11 +44,17 @@ type Options struct {
 	Seed uint64
 	// Mishaps adds a few faults that traces cannot spell: one-way cuts, wrong
 	// clocks, and disks that fail, fill up, are damaged or are old.
+	// What they catch was not measured apart. They are off so that a run has only its trace's faults.
+	// Turn them on to look for bugs, as the soak does. See journal/simulator.md.
 	Mishaps bool
 	// Calm replaces the weather with that of processes on one machine.
+	// It has no gain to measure, and is off because weather finds more bugs.
+	// Turn it on to compare with real processes, as journal/limits.md does.
 	Calm bool
 	// Starve causes the overload that the header declares. Meanwhile each honest
 	// node has a third of the CPU that it has used on average since t=0.
+	// That shows how a network recovers: 100 nodes listed 0.3 items a second meanwhile, of about 20. It is off because
+	// an overload excuses promises. Turn it on to test recovery. See journal/limits.md.
 	Starve bool
 	// Pursue and Revisit are as in play.Options.
 	Pursue  func(history.Report) bool

@@ -30,13 +30,24 @@ const configPreamble = `# A Tallyfold node's settings. After a change, run "tall
 // Config is the part of a node's settings that its operator chooses. Its tags
 // are the comments of node.toml.
 type Config struct {
-	Follower     bool     `toml:"follower,omitempty" comment:"This node is not a member: it takes the list from members, and reports nothing."`
-	Listen       string   `toml:"listen" comment:"Where this node accepts links. Other peers dial its address in the roster,\nwhich differs from this behind a NAT or a proxy."`
-	DialPorts    []uint16 `toml:"dial_ports,omitempty" comment:"The first and last port that it dials its links from, for a firewall that must know them. A dozen will do."`
-	API          string   `toml:"api" comment:"Where it serves its HTTP API, status page and metrics.\nAn address beyond loopback needs one of the next two settings."`
+	// Follower gives the list with no invitation and no open port: one was current in 2.4 s, on 3% of a core.
+	// It is off because a follower's mail counts for nothing. `tallyfold follow` sets it. See journal/followers.md.
+	Follower bool   `toml:"follower,omitempty" comment:"This node is not a member: it takes the list from members, and reports nothing."`
+	Listen   string `toml:"listen" comment:"Where this node accepts links. Other peers dial its address in the roster,\nwhich differs from this behind a NAT or a proxy."`
+	// DialPorts lets a packet filter tell this node's links from others'; it has no gain to measure. It is off because
+	// the kernel picks ports well enough. Set it for a firewall that needs them. See journal/lab-across-machines.md.
+	DialPorts []uint16 `toml:"dial_ports,omitempty" comment:"The first and last port that it dials its links from, for a firewall that must know them. A dozen will do."`
+	API       string   `toml:"api" comment:"Where it serves its HTTP API, status page and metrics.\nAn address beyond loopback needs one of the next two settings."`
+	// APITokenFile and APIAllowFrom let other machines use the API, and the token also keeps out this one's other users;
+	// nothing about them was measured. They are off because plain clients on loopback are promised the API.
+	// Set one when the API listens beyond loopback, and the token behind a proxy. See journal/operating.md.
 	APITokenFile string   `toml:"api_token_file" comment:"A file, such as 'api.token' in this folder, with a token that clients must show,\neven those on loopback. Make it with: (umask 077; head -c 24 /dev/urandom | base64 > api.token)"`
 	APIAllowFrom []string `toml:"api_allow_from" comment:"Clients that need no token, such as ['192.0.2.7', '2001:db8::/32']."`
 
+	// Pyzor and DNS let SpamAssassin and Rspamd count with no plugin. On one core the first answered 100,000 checks a second,
+	// to pyzord's 5,300; the second's gain was not measured. They are off because whoever may ask the first can add
+	// sightings, and both know less than the milter: no known senders, and other keys. Turn one on for a filter that
+	// cannot use the milter. See journal/ports.md.
 	Pyzor MailPort `toml:"pyzor" comment:"A port for Pyzor's clients, such as SpamAssassin: usually listen = '127.0.0.1:24441'."`
 	DNS   DNS      `toml:"dns" comment:"The popular list as a DNS list, for Rspamd and others: usually listen = '127.0.0.1:7453'."`
 }
