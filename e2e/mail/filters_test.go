@@ -135,21 +135,57 @@ func TestRspamdReportsAndScoresKeys(t *testing.T) {
 }
 
 func TestSpamAssassinReportsAndScoresKeys(t *testing.T) {
-	testFilter(t, true, func(t *testing.T, scanPort string) filter {
-		site := spamAssassinSite(t)
-		installContrib(t, "spamassassin/*.*", site, contribScanPort, scanPort)
-		putFile(t, site, "score.cf", "use_pyzor 0\nfold_headers 0\nadd_header all Score _SCORE_\n")
-		return func(message string) (header string, score float64) {
-			output, err := run(t, message, "spamassassin", "--nocreate-prefs",
-				"--siteconfigpath", site, "--configpath", filepath.Join(site, "rules"), "--prefspath", filepath.Join(site, "none"))
-			found := regexp.MustCompile(`(?m)^X-Spam-Tallyfold: (.*)$`).FindStringSubmatch(output)
-			_, scored, _ := strings.Cut(output, "X-Spam-Score: ")
-			if _, bad := fmt.Sscan(scored, &score); err != nil || bad != nil || found == nil {
-				t.Fatalf("spamassassin printed %.2000s (%v)", output, err)
-			}
-			return found[1], score
+	testFilter(t, true, func(t *testing.T, scanPort string) filter { return spamAssassinBefore(t, scanPort, "") })
+}
+
+func spamAssassinBefore(t *testing.T, scanPort, settings string) filter {
+	site := spamAssassinSite(t)
+	installContrib(t, "spamassassin/*.*", site, contribScanPort, scanPort)
+	putFile(t, site, "score.cf", "use_pyzor 0\nfold_headers 0\nadd_header all Score _SCORE_\n"+settings)
+	return func(message string) (header string, score float64) {
+		output, err := run(t, message, "spamassassin", "--nocreate-prefs",
+			"--siteconfigpath", site, "--configpath", filepath.Join(site, "rules"), "--prefspath", filepath.Join(site, "none"))
+		found := regexp.MustCompile(`(?m)^X-Spam-Tallyfold: (.*)$`).FindStringSubmatch(output)
+		_, scored, _ := strings.Cut(output, "X-Spam-Score: ")
+		if _, bad := fmt.Sscan(scored, &score); err != nil || bad != nil || found == nil {
+			t.Fatalf("spamassassin printed %.2000s (%v)", output, err)
 		}
+		return found[1], score
+	}
+}
+
+func TestBehindSpamAssassinAClientEntryAllowsOnlyThatClient(t *testing.T) {
+	t.Parallel()
+	n, port := start(t, "claim"), freeAddress(t)
+	n.allow(0, "client 192.0.2.0/24\n")
+	startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(0), "--listen", freeAddress(t), "--scan", port)
+	awaitListening(t, port)
+	scan := spamAssassinBefore(t, port, "trusted_networks 10.0.0.1\n")
+	received := func(from, to string) string {
+		return "Received: from " + from + "\n\tby mx.relay.example (Postfix) with ESMTP id 123ABC\n\tfor <" + to + "@relay.example>; Mon, 4 Jan 2027 21:00:00 +0000\n"
+	}
+	const stranger = "spam.example (unknown [93.184.216.34])"
+	partners := received("partner.example (partner.example [192.0.2.7])", "reader") + letter("watches.example", 0, pitch)
+	eventually(t, func() error {
+		if got, _ := scan(partners); !strings.HasPrefix(got, "allowed;") {
+			return fmt.Errorf("the partner's own mail gets %q", got)
+		}
+		return nil
 	})
+	for above, allowed := range map[string]bool{
+		received("edge.relay.example (edge.relay.example [10.0.0.1])", "reader"): true,
+		received("localhost (localhost [IPv6:::1])", "reader"):                   true,
+		received("[192.0.2.8] (helo=partner.example)", "reader"):                 true,
+		received(stranger, "reader"):                                             false,
+		received(stranger, `"reader+ with local for "`):                          false,
+		received(stranger, `"reader+ with ESMTPA "`):                             false,
+		received("[192.0.2.7] (unknown [93.184.216.34])", "reader"):              false,
+		received("[93.184.216.34] (helo=[192.0.2.7])", "reader"):                 false,
+	} {
+		if got, _ := scan(above + partners); strings.HasPrefix(got, "allowed;") != allowed || got == "unavailable" {
+			t.Errorf("the header is %q under\n%s", got, above)
+		}
+	}
 }
 
 // eximSite delivers everything to one maildir, as Exim's own user.
