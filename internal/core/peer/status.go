@@ -88,7 +88,7 @@ func (p *Peer) Status(now clock.Time) Status {
 func (p *Peer) describeRoles(s *Status, t *term) {
 	s.Committee, s.Roles = t.seat.Committee(), []string{"member"}
 	s.Held = t.reporter.Held(p.now.Epoch-1) + t.reporter.Held(p.now.Epoch)
-	s.PendingReports, s.TalliedReports, s.CatchingUp = t.reporter.Pending(p.now), t.member.Stored(), !t.member.Batches.Complete
+	s.PendingReports, s.TalliedReports, s.CatchingUp = t.reporter.Pending(p.now)+len(p.undated.has), t.member.Stored(), !t.member.Batches.Complete
 	s.Queues = slices.Concat(s.Queues, t.member.Queues(), t.prover.Queues())
 	if j := t.juror(p.now.Epoch); j != nil {
 		s.Roles, s.Queues = append(s.Roles, "juror"), append(s.Queues, j.Queues()...)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -25,6 +26,8 @@ type undated struct {
 	signedBy Mark
 	// aloneAt is when the peer last heard nobody.
 	aloneAt time.Duration
+	// doubted has the claims that were signed by a clock that had not been compared, with its readings as each came. If it is set, they are signed again.
+	doubted flow.FIFO[undatedClaim]
 }
 
 type holding struct {
@@ -38,6 +41,18 @@ type undatedClaim struct {
 	wall     time.Time
 	mono     time.Duration
 	replayed bool
+	// notBefore is wall, or the time of the newest update that the peer had if that shows its clock to be slow. The claim is in that epoch's file.
+	notBefore time.Time
+}
+
+// claim returns one that comes now.
+func (p *Peer) claim(item evidence.Item) undatedClaim {
+	c := undatedClaim{wall: p.now.Wall, mono: p.now.Mono, notBefore: p.now.Wall}
+	if p.feed.Newest.After(c.wall.Add(2 * clock.Skew)) {
+		c.notBefore = p.feed.Newest
+	}
+	c.holding = holding{item, p.cfg.Genesis.EpochAt(c.notBefore)}
+	return c
 }
 
 // trustsClock says whether claims can be dated. A peer that hears too few neighbours to compare
@@ -51,12 +66,13 @@ func (p *Peer) trustsClock() bool {
 
 // spoolUndated logs a claim to be signed later.
 func (p *Peer) spoolUndated(item evidence.Item) error {
-	c := undatedClaim{holding: holding{item, p.now.Epoch}, wall: p.now.Wall, mono: p.now.Mono}
+	c := p.claim(item)
 	if p.undated.has[c.holding] {
 		return nil
 	}
 	return p.admit(func() bool {
 		body := binary.AppendUvarint(item.Pack(nil), uint64(c.wall.UnixMilli()))
+		body = binary.AppendUvarint(body, uint64(c.notBefore.UnixMilli()))
 		_, ok := p.disk.Append(wire.Message{Kind: wire.Observation, Period: wire.Period{Epoch: c.epoch}, Body: body})
 		if ok {
 			p.undated.add(c)
@@ -77,9 +93,9 @@ func (p *Peer) replayUndated(m wire.Message) {
 		delete(u.files, m.Epoch)
 		return
 	}
-	item, wall := evidence.ReadItem(in), time.UnixMilli(int64(in.Uint64()))
+	item, wall, notBefore := evidence.ReadItem(in), time.UnixMilli(int64(in.Uint64())), time.UnixMilli(int64(in.Uint64()))
 	if in.Err() == nil {
-		u.add(undatedClaim{holding{item, m.Epoch}, wall, p.now.Mono - max(0, p.now.Wall.Sub(wall)), true})
+		u.add(undatedClaim{holding{item, m.Epoch}, wall, p.now.Mono - max(0, p.now.Wall.Sub(wall)), true, notBefore})
 	}
 }
 
@@ -89,10 +105,10 @@ func (p *Peer) dateClaims() {
 	if p.survey.Heard == 0 {
 		u.aloneAt = p.now.Mono
 	}
+	p.redateClaims()
 	for room := p.now.Budget(params.TickReports) / 8; room > 0 && u.waiting.Len() > 0; room-- {
 		c := u.waiting.Front()
-		expired := !c.replayed && p.now.Mono > c.mono+(1+rules.Window)*p.cfg.Genesis.Epoch
-		if u.has[c.holding] && !expired && (!p.trustsClock() || !p.sign(c)) {
+		if u.has[c.holding] && !p.expired(c) && (!p.trustsClock() || !p.sign(c)) {
 			return
 		}
 		delete(u.has, u.waiting.Pop().holding)
@@ -106,22 +122,70 @@ func (p *Peer) dateClaims() {
 	}
 }
 
-// sign dates a claim by how long ago it came, and gives it to the reporter. It returns false if that must be tried again.
-func (p *Peer) sign(c undatedClaim) bool {
+// redateClaims signs some of the doubted claims again, if the clock has been set since.
+func (p *Peer) redateClaims() {
+	doubted := &p.undated.doubted
+	for room := p.now.Budget(params.TickReports) / 8; room > 0 && doubted.Len() > 0; room-- {
+		c := doubted.Front()
+		isSet := p.dateOf(c).Sub(c.wall).Abs() > clock.Skew
+		if !p.expired(c) && (!p.trustsClock() || !isSet && !p.survey.Compared() || isSet && !p.sign(c)) {
+			return
+		}
+		doubted.Pop()
+	}
+}
+
+// doubt notes a claim that has been signed with a date, unless the neighbours have borne that out.
+func (p *Peer) doubt(item evidence.Item, date time.Time) {
+	if !p.survey.Compared() {
+		p.undated.doubted.Push(undatedClaim{holding: holding{item: item}, wall: date, mono: p.now.Mono - p.now.Wall.Sub(date)})
+	}
+}
+
+func (p *Peer) expired(c undatedClaim) bool {
+	return !c.replayed && p.now.Mono > c.mono+(1+rules.Window)*p.cfg.Genesis.Epoch
+}
+
+// dateOf returns when a claim came, by the clock as it is now.
+func (p *Peer) dateOf(c undatedClaim) time.Time {
 	date := p.now.Wall.Add(c.mono - p.now.Mono)
+	if !c.replayed {
+		return date
+	}
 	// Across a restart there is no telling which of two clocks was wrong, so a date that could be right stands.
-	if c.replayed && p.now.Open(c.epoch) && !c.wall.After(p.now.Wall) {
-		date = c.wall
+	wasSlow := c.notBefore.After(c.wall)
+	if (!wasSlow || date.Before(c.notBefore)) && p.now.Open(c.epoch) && !c.notBefore.After(p.now.Wall) {
+		return c.notBefore
 	}
-	epoch := p.cfg.Genesis.EpochAt(date)
-	if epoch == 0 || !p.now.Open(epoch) {
-		return true
+	return date
+}
+
+// sign dates a claim, and gives it to the reporter. It returns false if that must be tried again.
+func (p *Peer) sign(c undatedClaim) bool {
+	date := p.dateOf(c)
+	if epoch := p.cfg.Genesis.EpochAt(date); epoch > 0 && p.now.Open(epoch) {
+		t, report := p.open(p.rosters.At(epoch).Version), evidence.Report{Item: c.item, Holder: p.self}
+		if t.seated() && t.rules.CheckAccepted(report) == nil && !t.reporter.Has(c.item, epoch) {
+			if report.Evidence = t.rules.NewClaim(t.seat.Key, c.item, p.self, date); !t.reporter.TakeOwn(report) {
+				return false
+			}
+		}
 	}
-	t := p.open(p.rosters.At(epoch).Version)
-	report := evidence.Report{Item: c.item, Holder: p.self}
-	if !t.seated() || t.rules.CheckAccepted(report) != nil || t.reporter.Has(c.item, epoch) {
-		return true
+	p.doubt(c.item, date)
+	return true
+}
+
+// undatedReport returns a claim that is yet to be signed, as a report with no evidence.
+func (p *Peer) undatedReport(item evidence.Item) (Report, bool) {
+	t := p.ownTerm()
+	for epoch := range p.undated.files {
+		if p.undated.has[holding{item, epoch}] {
+			home := t.rules.Assign(item).Home
+			return Report{
+				Report: evidence.Report{Item: item, Holder: p.self}, State: Pending, Epoch: p.now.Epoch,
+				RosterVersion: t.version(), CommitteeIndex: home, Committee: t.rules.Layout.Members(home),
+			}, true
+		}
 	}
-	report.Evidence = t.rules.NewClaim(t.seat.Key, c.item, p.self, date)
-	return t.reporter.TakeOwn(report)
+	return Report{}, false
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -100,20 +101,88 @@ func TestAClaimCountsThoughTheClockIsNeverCompared(t *testing.T) {
 	w.wantListed(item, holders[4], 4)
 }
 
-// The same with a slow clock, which is put right after the holder has stopped waiting for more neighbours.
+// The same with a wrong clock, which is put right after the holder has stopped waiting for more neighbours.
 func TestAClaimCountsThoughAWrongClockIsNeverCompared(t *testing.T) {
+	for name, tc := range map[string]struct{ epochsAhead, takenAfter time.Duration }{
+		"slow": {-3, 0}, "fast": {3, 0}, "slow, and taken after the wait": {-3, 7 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 34, 20*time.Second)
+			item, home := w.item(0), w.Layout.Members(0)
+			holders := w.others(5, home)
+			w.run(3 * w.Genesis.Epoch)
+			w.parted = func(a, b roster.ID) bool { return a == holders[0] && !slices.Contains(home[:8], b) }
+			w.peers[holders[0]].ahead = tc.epochsAhead * w.Genesis.Epoch
+			w.restart(holders[0])
+			w.run(tc.takenAfter)
+			w.deliver(item, holders[:4]...)
+			w.run(8 * time.Second)
+			w.peers[holders[0]].ahead = 0
+			w.wantListed(item, holders[4], 4)
+		})
+	}
+}
+
+// The holder's log shows that its clock was slow when the claim came, and about when that was.
+func TestAClaimTakenUnderASlowClockOutlivesCrashes(t *testing.T) {
+	crashUnderASlowClock(t, (*town).restart)
+}
+
+// With an empty disk nothing does. The holder's state is that of one whose clock was right, and which was then down for six epochs.
+func TestAClaimTakenUnderASlowClockOnAnEmptyDiskOutlivesCrashes(t *testing.T) {
 	if knownbug.Open(t, "K3", `honest, running holders is not listed after two epochs`) {
 		return
 	}
-	w := newTown(t, 34, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
-	holders := w.others(5, home)
-	w.run(3 * w.Genesis.Epoch)
-	w.parted = func(a, b roster.ID) bool { return a == holders[0] && !slices.Contains(home[:8], b) }
-	w.peers[holders[0]].ahead = -3 * w.Genesis.Epoch
-	w.restart(holders[0])
-	w.deliver(item, holders[:4]...)
-	w.run(8 * time.Second)
-	w.peers[holders[0]].ahead = 0
-	w.wantListed(item, holders[4], 4)
+	crashUnderASlowClock(t, (*town).wipe)
+}
+
+func crashUnderASlowClock(t *testing.T, start func(*town, ...roster.ID)) {
+	const holder, slow = 0, 6 * 20 * time.Second
+	w := newTown(t, 7, 20*time.Second)
+	item := w.item(0)
+	w.run(slow)
+	w.peers[holder].ahead = -slow
+	start(w, holder)
+	w.deliver(item, holder)
+	w.peers[holder].log.Sync()
+	w.peers[holder].ahead = 0
+	w.restart(holder)
+	w.restart(holder)
+	others := span(1, roster.ID(w.Roster.Sizes.Need))
+	w.deliver(item, others...)
+	w.wantListed(item, 6, 1+len(others))
+}
+
+// The clock was right. A claim whose epochs have passed must not count in later ones.
+func TestAnUndatedClaimExpiresWhileItsHolderIsDown(t *testing.T) {
+	const holder = 0
+	w := newTown(t, 7, 20*time.Second)
+	item := w.item(0)
+	w.restart(holder)
+	w.deliver(item, holder)
+	w.peers[holder].log.Sync()
+	w.kill(holder)
+	w.run(6 * w.Genesis.Epoch)
+	w.restart(holder)
+	w.run(5 * time.Second)
+	if r, found := w.peers[holder].Report(item, w.epoch()); found {
+		t.Errorf("the claim came in epoch 1, and is %s in epoch %d", r.State, r.Epoch)
+	}
+}
+
+// A node that has been cut off since its start has taken the claim, and must not deny that.
+func TestAnUndatedClaimIsPending(t *testing.T) {
+	const holder = 0
+	w := newTown(t, 7, 20*time.Second)
+	item := w.item(0)
+	w.parted = func(a, _ roster.ID) bool { return a == holder }
+	w.restart(holder)
+	w.deliver(item, holder)
+	for range 2 {
+		w.run(5 * time.Second)
+		if r, _ := w.peers[holder].Report(item, 1); r.State != peer.Pending || len(r.Committee) == 0 || w.status(holder).PendingReports != 1 {
+			t.Errorf("its report is %q, and its status has %d pending", r.State, w.status(holder).PendingReports)
+		}
+		w.restart(holder)
+	}
 }
