@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -271,7 +272,30 @@ func TestAFullMemberStillStoresALargeRelaysReports(t *testing.T) {
 }
 
 // Liars fill the member, and then all claim items that one more liar has room for.
-func TestGuestsAtMostDoubleWhatIsStored(t *testing.T) {
+func TestGuestsAtMostDoubleWhatIsStoredOnceMemoryIsTight(t *testing.T) {
+	if guests := guestsBesideOne(t, params.TightBytes); guests != 1 {
+		t.Errorf("one report made room for %d more", guests)
+	}
+}
+
+func TestGuestsMakeUpWhatAListingNeedsAndNoMore(t *testing.T) {
+	if guests := guestsBesideOne(t, 0); 1+guests != network.Roster.Sizes.Need {
+		t.Errorf("one report made room for %d more", guests)
+	}
+}
+
+// The member cannot tell these holders from relays whose rooms a spammer has used up.
+func TestCrowdedOutHoldersAreCountedTogetherThoughMemoryIsTight(t *testing.T) {
+	if knownbug.Open(t, "S5", `of 5 holders, 2 are stored`) {
+		return
+	}
+	if stored := 1 + guestsBesideOne(t, params.TightBytes); stored < network.Roster.Sizes.Need {
+		t.Errorf("of 5 holders, %d are stored", stored)
+	}
+}
+
+// guestsBesideOne returns how many of four holders without room a full member takes beside one that has room.
+func guestsBesideOne(t *testing.T, storedBytes int) int {
 	s, _ := begin()
 	n := 0
 	next := func() evidence.Item {
@@ -291,11 +315,11 @@ func TestGuestsAtMostDoubleWhatIsStored(t *testing.T) {
 			full = share(network.Report(next(), liar, roletest.FirstEpoch)) == 0 && full
 		}
 	}
+	s.Now.StoredBytes = storedBytes
+	s.m.Tick(s.Now, func(roster.ID) bool { return true })
 	reports := network.Reports(next(), liars+1, roletest.FirstEpoch)
 	if share(reports[:liars]...) != 0 || share(reports[liars]) != 1 {
 		t.Fatal("setting up: only the last holder should have room")
 	}
-	if guests := share(reports[:liars]...) + share(reports[:liars]...); guests != 1 {
-		t.Errorf("one report made room for %d more", guests)
-	}
+	return share(reports[:liars]...) + share(reports[:liars]...)
 }

@@ -61,7 +61,27 @@ func TestAnItemIsListedThoughMostOfItsHoldersAreCrowdedOut(t *testing.T) {
 	crowdOutOfBothKeepers(t, 3)
 }
 
+// The same, but the holder that has room comes first, and the others one by one. Every member then takes the same guest.
+func TestAnItemIsListedThoughItsCrowdedOutHoldersComeInTurn(t *testing.T) {
+	w, item, holders := crowdBothKeepers(t, 3)
+	w.save(item, holders[3])
+	w.save(item, holders[0])
+	w.save(item, holders[1:3]...)
+	w.wantListed(item, holders[4], 4)
+}
+
 func crowdOutOfBothKeepers(t *testing.T, relays int) {
+	w, item, holders := crowdBothKeepers(t, relays)
+	w.save(item, holders[:relays]...)
+	if r, _ := w.peers[holders[0]].Report(item, 1); r.Attempt < 2 {
+		t.Fatalf("setting up: the relay's report is saved at its committee %d", r.Attempt)
+	}
+	w.deliver(item, holders[relays:4]...)
+	w.wantListed(item, holders[4], 4)
+}
+
+// crowdBothKeepers returns an item and five peers, of which the first few have no room left at its home and its twin.
+func crowdBothKeepers(t *testing.T, relays int) (*town, evidence.Item, []roster.ID) {
 	w := newTown(t, 64, 20*time.Second)
 	item := w.item(0)
 	twin := w.Assign(item).Committee(1)
@@ -92,12 +112,7 @@ func crowdOutOfBothKeepers(t *testing.T, relays int) {
 		}
 		w.tick()
 	}
-	w.save(item, holders[:relays]...)
-	if r, _ := w.peers[holders[0]].Report(item, 1); r.Attempt < 2 {
-		t.Fatalf("setting up: the relay's report is saved at its committee %d", r.Attempt)
-	}
-	w.deliver(item, holders[relays:4]...)
-	w.wantListed(item, holders[4], 4)
+	return w, item, holders
 }
 
 // One liar fills a committee, and replays there 500 reports that a relay has sent to other homes. Then a home fails.

@@ -74,7 +74,12 @@ func TestAReportSavedAtAFallbackOutlivesItsHolder(t *testing.T) {
 }
 
 // Two holders are saved at the twin while the home is down, and two at the home while the twin is. Each then crashes.
-func TestReportsSavedAtTheHomeAndAtItsTwinMeet(t *testing.T) {
+func TestReportsSavedAtTheHomeAndAtItsTwinMeet(t *testing.T) { meetFromHomeAndTwin(t, false) }
+
+// The same, and the twin's members restart before the home is back.
+func TestARestartedTwinStillPassesHomeWhatItSaved(t *testing.T) { meetFromHomeAndTwin(t, true) }
+
+func meetFromHomeAndTwin(t *testing.T, restarts bool) {
 	w := newTown(t, 64, 20*time.Second)
 	item := w.item(0)
 	home, twin := w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(1))
@@ -82,7 +87,10 @@ func TestReportsSavedAtTheHomeAndAtItsTwinMeet(t *testing.T) {
 	w.kill(home...)
 	w.save(item, holders[:2]...)
 	w.kill(holders[:2]...)
-	w.run(2 * time.Second)
+	if w.run(2 * time.Second); restarts {
+		w.restart(twin...)
+		w.run(2 * time.Second)
+	}
 	w.restart(home...)
 	w.run(2 * time.Second)
 	w.tap = func(_, to roster.ID, m wire.Message) bool { return !isReports(m) || !slices.Contains(twin, to) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -22,7 +23,7 @@ func TestAStrandedHolderIsCounted(t *testing.T) {
 	w.wantHolder(others[3], item, 1, holder)
 }
 
-// The same with all lost that is for the twin, so that only a new detour can help.
+// The same with all lost that is for the twin, and all that takes a round's first detour to each member, so that only a new one can help.
 func TestAStrandedHolderFindsANewDetour(t *testing.T) {
 	w := newTown(t, 130, 20*time.Second)
 	item, holder, liars, _ := w.strand()
@@ -32,9 +33,15 @@ func TestAStrandedHolderFindsANewDetour(t *testing.T) {
 	twin := w.Layout.Members(w.Assign(item).Committee(1))
 	others := w.others(4, liars, twin, w.Layout.Members(2), w.Layout.Members(3))
 	w.bury(item, liars)
-	burying := w.tap
+	burying, firstVia := w.tap, map[roster.ID]roster.ID{}
 	w.tap = func(from, to roster.ID, m wire.Message) bool {
 		lost := (isReports(m) || m.Kind == wire.Probe) && slices.Contains(twin, m.To)
+		if _, isSums := rules.ReadSums(m.Body); isSums && from == holder && m.Detoured {
+			if _, asked := firstVia[m.To]; !asked {
+				firstVia[m.To] = m.Via
+			}
+			lost = lost || m.Via == firstVia[m.To]
+		}
 		return !lost && burying(from, to, m)
 	}
 	w.save(item, holder)
