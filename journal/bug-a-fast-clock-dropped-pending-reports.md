@@ -9,3 +9,5 @@
 **Fix.** Such a report only waits. It is given up with its epoch's file, which the calendar drops only as far as time has really passed.
 
 **Cost.** Reports that were never saved stay in memory for two more epochs.
+
+**Attacked.** Its test fails when a fast clock drops reports again. Reading the rounds and the calendar found no other way for a clock to drop one.

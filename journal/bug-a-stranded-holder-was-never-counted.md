@@ -11,3 +11,5 @@
 **What is left.** Every member of both may lie. Any design with small committees has such odds; the twin squares them.
 
 **Cost.** That of the rounds and the twin.
+
+**Attacked.** `TestAStrandedHolderFindsANewDetour` passed with a round's detours fixed for ever, and now loses the first of each. Seed 6360 still has its committee of liars, and is kept as `TestASeedWithAWholeCommitteeOfLiars`.

@@ -25,3 +25,5 @@ More keepers would only lower the odds, at some 60 kB/s each.
 | `hostile` | 260, 323 | 4.33%, 4.75% | 3.48 s, 3.45 s | 0.9990, 0.9985 | 0.0375, 0.0385 |
 
 Those runs were made before fallbacks waited to prove. With that, and with other fixes of the time, `steady` took 176 kB/s and 3.55%. Members store twice as many honest reports.
+
+**Attacked.** No fix was found for what is left. Answers to rounds are unsigned, so liars on the way can give them for the dead; it would take a majority's signatures on a fresh number in every round.

@@ -63,3 +63,6 @@ func TestHurryingLiarsKeepNoHealedPeerStale(t *testing.T) {
 func TestSeedsWithASlowPeerCatchingUp(t *testing.T) {
 	needSeedsToPass(t, 102397, 104161, 108753, 108757)
 }
+
+// All nine members of one committee lie, and bury its items.
+func TestASeedWithAWholeCommitteeOfLiars(t *testing.T) { needSeedsToPass(t, 6360) }
