@@ -25,21 +25,39 @@ var failures = map[string]struct{ peers, committees int }{"the home": {64, 1}, "
 
 // The first holder's first try is lost to a cut, so it is saved at a later fallback than the other holders are.
 func TestHoldersThatAreSavedAtDifferentFallbacksAreCountedTogether(t *testing.T) {
+	saveAtDifferentFallbacks(t, false)
+}
+
+// The same, but all that fallbacks pass on is lost, and liars answer that holder's rounds for the dead. So only its own keepers can help.
+func TestAHolderKeepsItsReportAtTheFallbacksThatItPassed(t *testing.T) {
+	saveAtDifferentFallbacks(t, true)
+}
+
+func saveAtDifferentFallbacks(t *testing.T, unaided bool) {
 	for name, tc := range failures {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, tc.peers, 20*time.Second)
 			item := w.item(0)
 			down, first := w.firstCommittees(item, tc.committees), w.Assign(item).Committee(tc.committees)
 			holders := w.others(5, down, w.Layout.Members(first))
+			if unaided { // Or a holder would pass its own report on, as a member.
+				holders = w.others(5, w.firstCommittees(item, tc.committees+2))
+			}
 			w.kill(down...)
-			w.tap = func(from, _ roster.ID, m wire.Message) bool {
+			hinder := func(from, to roster.ID, m wire.Message) bool {
+				if unaided && from == holders[0] && m.Kind == wire.Probe && !m.Detoured && slices.Contains(down, m.To) {
+					w.say(to, from, wire.Message{Kind: wire.Missing, Period: m.Period, Body: []byte{0}}.Along(m.Path, m.To, from))
+				}
+				return !unaided || m.Kind != wire.Copies || slices.Contains(holders, m.Origin)
+			}
+			w.tap = func(from, to roster.ID, m wire.Message) bool {
 				end, _ := w.Layout.Place(m.To)
-				return from != holders[0] || !isReports(m) || end.Committee != first
+				return hinder(from, to, m) && (from != holders[0] || !isReports(m) || end.Committee != first)
 			}
 			w.deliver(item, holders[0])
 			w.await("the first report to be saved", 30*time.Second, func() bool { return w.saved(item, holders[0]) })
 			w.run(2 * time.Second)
-			w.tap = func(roster.ID, roster.ID, wire.Message) bool { return true }
+			w.tap = hinder
 			if r, _ := w.peers[holders[0]].Report(item, w.epoch()); r.Attempt != tc.committees+1 {
 				t.Fatalf("setting up: the first report is saved at fallback %d", r.Attempt)
 			}
