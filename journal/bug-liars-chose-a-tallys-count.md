@@ -18,7 +18,7 @@ The attack `deflate` now strips the answers that it carries.
 
 **Cost.** Liars who sign too much now count as silent, so where they and those that are down are half of a committee, the tally is stale. They could always do that by silence.
 
-**What remains.** A report whose honest keepers are all out of the asker's reach is missing, and liars with members that lack it can still be a majority. To be sure would take answers that silent liars withhold. `TestATallyHasAReportWhoseHonestKeepersAreDown` is expected to fail.
+**What remains.** A report whose honest keepers are all out of the asker's reach is missing, and liars with members that lack it can still be a majority. To be sure would take answers that silent liars withhold. That is [P16](bug-a-tally-lacked-a-report-beyond-a-cut.md).
 Where answers are cut short, liars who hold the committee can raise the count to the roster's size. No tally of that size has been tried on a network.
 
 **Attacked.** No liar could choose a count. An item with 2,500 holders had [none at all](bug-a-hot-item-had-no-tally.md).

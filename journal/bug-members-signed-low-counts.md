@@ -1,4 +1,4 @@
-# Members that had lost their disks, or just woken, signed counts below their receipts (K4, S4, P5, N6, N8)
+# Members that had lost their disks, or just woken, signed counts below their receipts (K4, S4, P5, N6, N8, P18)
 
 **Narrowed.** `TestAWipedMemberSignsNoLowCountWhereLiarsHoldItsCommittee` is expected to fail.
 **Tests:** the rest of `internal/lab/ambush/signing_test.go`, and `roll.txt` in `internal/core/member`.
@@ -26,4 +26,5 @@ The tally's count does not rest on any of these signatures.
 
 **Attacked.** Liars who announced a batch first, and never served it, got a signed 0; so did a member that could get it from nobody (`TestLiarsWhoHoldUpAFetchGetNoLowCount`).
 It now asks one more mate in each tick, and signs only if it has what a majority announced. Each question has its own second: they shared one, so a later question could get none.
+That also mends P18, in which a member with a clock 7 s slow refused an epoch's first batches and signed 0 (`TestAMemberWithAWrongClockSignsNoLowCount`).
 Liars whose batches do not exist now count as silent (`TestBatchesThatDoNotExistStopNoCount`). The stricter catching up had caused [two bugs](bug-members-were-not-ready-for-five-epochs.md).

@@ -165,7 +165,7 @@ func TestAReportSavedAtAFallbackIsCounted(t *testing.T) {
 // Five members of sixteen lie. They and four honest ones save a report that the others never get. Then the four and the holder go down.
 // The seven see just what they would if the five were honest, and there were no report.
 func TestATallyHasAReportWhoseHonestKeepersAreDown(t *testing.T) {
-	if knownbug.Open(t, "K1", `one report is saved. Honest members signed \[0 0 0 0 0 0 0\]`) {
+	if knownbug.Open(t, "P16", `one report is saved. Honest members signed \[0 0 0 0 0 0 0\]`) {
 		return
 	}
 	w := newTown(t, 64, 20*time.Second)
@@ -182,4 +182,24 @@ func TestATallyHasAReportWhoseHonestKeepersAreDown(t *testing.T) {
 	w.run(5 * time.Second)
 	w.ask(outside[1], item, 1)
 	w.wantNoLowCount(outside[1], liars)
+}
+
+// Nobody lies. A holder is cut off together with its committee, which is the item's twin or a later fallback. The home cannot know what that saves.
+func TestAHolderThatIsCutOffTakesNoFallbacksReceipt(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item := w.item(0)
+	cut := w.Layout.Members(w.Assign(item).Committee(1))
+	holder, asker := cut[0], w.others(1, cut)[0]
+	w.parted = func(a, b roster.ID) bool { return slices.Contains(cut, a) != slices.Contains(cut, b) }
+	w.relink()
+	w.run(5 * time.Second)
+	w.deliver(item, holder)
+	if w.within(20*time.Second, func() bool { return w.saved(item, holder) }) {
+		w.ask(asker, item, w.epoch())
+		w.wantNoLowCount(asker, nil)
+	}
+	w.parted = func(roster.ID, roster.ID) bool { return false }
+	w.relink()
+	w.await("the receipt", 10*time.Second, func() bool { return w.saved(item, holder) })
+	w.wantHolder(asker, item, 2, holder)
 }

@@ -321,3 +321,19 @@ func TestBatchesThatDoNotExistStopNoCount(t *testing.T) {
 		}
 	}
 }
+
+// Nobody lies. A member's clock is 7 s slow, so it refuses the first reports of an epoch, which its mates save.
+func TestAMemberWithAWrongClockSignsNoLowCount(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	slow, outside := home[0], w.others(2, home)
+	w.peers[slow].ahead = -7 * time.Second
+	w.restart(slow)
+	w.run(20*time.Second - w.elapsed)
+	w.saveQuickly(item, outside[0])
+	w.ask(outside[1], item, 2)
+	w.wantNoLowCount(outside[1], nil, slow)
+	w.run(7 * time.Second)
+	w.ask(outside[1], item, 2)
+	w.wantNoLowCount(outside[1], nil, slow)
+}
