@@ -14,7 +14,7 @@ import (
 // Only a jury knows who is loud at the jury: liars who flood it alone look quiet to every member.
 func (j *Juror) takeChoice(now role.Moment, m wire.Message, o rules.Offer) (out []wire.Message) {
 	k := keyIn(NameOf(j.jury.Epoch, o.Entry))
-	if j.seat.Rules.Assign(o.Item).Jury != j.jury.Index || !j.isNews(k, o.Entry) {
+	if !j.hears(o.Item) || !j.isNews(k, o.Entry) {
 		return nil
 	}
 	holders := j.quietest(now, o)

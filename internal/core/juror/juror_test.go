@@ -10,7 +10,9 @@ import (
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/juror"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
+	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -276,5 +278,21 @@ func TestAnEarlierRankHoldsALaterOneBackOnce(t *testing.T) {
 	}
 	if never, once, always := waits(0), waits(1), waits(20); once <= never || always != once {
 		t.Errorf("it waits %d ticks after no proposal, %d after one, and %d after one in every tick", never, once, always)
+	}
+}
+
+// A member sends a choice in place of an offer, and only a choice gets past liars who are loud at the jury.
+func TestAStandByAtWorkAnswersAChoice(t *testing.T) {
+	net := rulestest.New(200, func(s *roster.Sizes) { s.JurySize, s.Juries = 60, 1 })
+	s, _ := begin()
+	standBy := net.WithStandBy(jury.Epoch)[1]
+	self := standBy.Jurors[0]
+	j := juror.New(role.Seat{Rules: net.Version, Router: route.NewRouter(net.Layout, self), Self: self, Key: net.Key(self)}, standBy, s.List, roletest.Book{}, s.Random, s.Now)
+	choice := rules.Offer{Entry: rules.Entry{Item: rulestest.Item(1), Count: 4, CountedIn: jury.Epoch}, Holders: net.Roster.IDs()[:8], Choice: true}
+	for silent := range 2 {
+		j.Silent = uint64(silent)
+		if requests := len(j.TakeOffer(s.Now, net.PackOffer(choice, jury.Epoch), choice)); requests != silent {
+			t.Errorf("with %d silent juries, the stand-by makes %d requests", silent, requests)
+		}
 	}
 }
