@@ -106,6 +106,9 @@ func TestAVersionCertifiesUntilTheHandoverEnds(t *testing.T) {
 func FuzzReadUpdate(f *testing.F) {
 	jury := small.Juries(5)[0]
 	f.Add(uint64(5), small.Update(proposal(small)).Update().Message().Body)
+	checkpoint := proposal(small)
+	checkpoint.Entries, checkpoint.Names = nil, []rules.Name{{Period: small.Period(4), ID: [16]byte{1}}}
+	f.Add(uint64(5), small.Update(checkpoint).Update().Message().Body)
 	f.Add(uint64(0), []byte{0})
 	f.Fuzz(func(t *testing.T, epoch uint64, body []byte) {
 		u, err := rules.ReadUpdate(wire.Message{Kind: wire.Update, Period: small.Period(epoch), Body: body})

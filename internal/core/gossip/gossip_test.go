@@ -269,7 +269,7 @@ func TestWhatANeighbourCanAskOrOfferIsBounded(t *testing.T) {
 }
 
 func FuzzHandle(f *testing.F) {
-	for _, kind := range []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory} {
+	for _, kind := range []wire.Kind{wire.Announce, wire.Fetch, wire.Summary, wire.Inventory, wire.Roll} {
 		f.Add(gossip.Names(kind, gossip.Updates, thing(1).Period, []gossip.ID{nameOf(thing(1)), {}}).Encode())
 	}
 	f.Fuzz(func(_ *testing.T, encoded []byte) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/member"
 	"tallyfold.org/tallyfold/internal/core/prover"
@@ -117,4 +118,27 @@ func (s *stage) where(c *transcript.Command) {
 // named says whose reports the last proof had.
 func (s *stage) named(c *transcript.Command) {
 	c.Printf("%s", roletest.Describe(rulestest.Must(network.ReadProof(s.sent[0])).Reports))
+}
+
+// FuzzTakeRequest answers an offer of a choice. Whatever a juror asks for, it is sent nothing or a valid proof.
+func FuzzTakeRequest(f *testing.F) {
+	item, need := roletest.Item(1), network.Roster.Sizes.Need
+	f.Add(item.Pack(nil))
+	f.Add(rules.AppendHolders(item.Pack(nil), network.Roster.IDs()[:need]))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		s := &stage{}
+		s.Begin(network.Layout.At(roletest.Home, 3), s, transcript.Verbs{})
+		s.m.TakeShare(s.Now, roletest.Verified(network.Reports(item, 3*need, s.Now.Epoch)))
+		for s.Tick(); s.sent[len(s.sent)-1].Kind != wire.Offer; s.Tick() {
+			s.Now.Time = s.Now.Add(time.Second)
+		}
+		offer := s.sent[len(s.sent)-1]
+		request := wire.Message{Kind: wire.Request, Period: offer.Period, Body: body}
+		sent, _ := s.p.TakeRequest(request.Along(offer.Path, offer.To, offer.Origin))
+		for _, m := range sent {
+			if proof, err := network.ReadProof(m); err != nil || !network.VerifyProofs(proof)[0].Valid() {
+				t.Errorf("%x brings a proof that is false: %v", body, err)
+			}
+		}
+	})
 }
