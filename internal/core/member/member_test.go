@@ -161,7 +161,7 @@ func (s *stage) ask(c *transcript.Command) {
 	q, asker := inquiry.Question{Nonce: 7, Item: roletest.Item(c.Int("1", 0))}, network.Layout.At(0, 0)
 	question := wire.Message{Kind: wire.Question, Period: network.Period(s.Epoch(c)), Body: q.Pack()}
 	s.Now.Time = s.Now.Add(time.Millisecond)
-	sent, _ := s.m.TakeQuestion(s.Now, question.Along(c.Int("path", 0), asker, s.Seat.Self))
+	sent, _ := s.m.TakeQuestion(s.Now, flow.Sender{Link: asker}, question.Along(c.Int("path", 0), asker, s.Seat.Self))
 	mate := gossip.NewSet(gossip.Batches, wire.Batch, 1, nil, nil)
 	for _, m := range s.m.Tick(s.Now, s.heard).Messages {
 		if m.Kind == wire.Roll && s.heard(m.To) {

@@ -1,12 +1,9 @@
 package member
 
 import (
-	"slices"
-
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/rules"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // The most memory that each thing takes which liars can make a member keep.
@@ -33,9 +30,11 @@ func (m *Member) Bytes() int {
 
 // leastRoom returns a holder's room while memory is tight. A third of the peers cannot then use up the rest: not in all
 // the epochs that are open or kept, with a guest for each report, and with items that have just enough holders to be watched.
-func leastRoom(peers int) int {
+// But each roster version has rooms of its own. So once half of the rest has gone, they shrink with what is left.
+func leastRoom(peers, storedBytes int) int {
 	const epochs, parts, dearestBytes = rules.Retain + rules.Hold + 1, 2.25, 200
-	return 1 + int((params.StoredBytes-params.TightBytes)/(epochs*parts*2*dearestBytes*float64(peers)/3))
+	rest := min(params.StoredBytes-params.TightBytes, 2*max(0, params.StoredBytes-storedBytes))
+	return 1 + int(float64(rest)/(epochs*parts*2*dearestBytes*float64(peers)/3))
 }
 
 // excess returns how many of a batch's reports are new and beyond their holders' rooms, if memory is tight.
@@ -52,24 +51,18 @@ func (m *Member) excess(epoch uint64, b *rules.Batch) (reports int) {
 	return reports
 }
 
-// watch says whether the prover should be told of an item that has enough holders, and has just gained a report.
-// That takes over twice the memory of the least proof's reports. So in a flood it is spared the items that only flooders hold.
-func (m *Member) watch(epoch, item uint64, gained evidence.Report) bool {
-	x := m.indexes[epoch]
-	if _, watched := x.watched[item]; watched {
-		return true
-	}
-	modest := func(s slot) bool {
-		p := m.partOf(gained)
-		p.holder = s.holder
-		// A third of the peers who make a flood have three times the mean.
-		return int(x.byPart[p]) <= max(m.limits.least, 2*x.reports/m.seat.Rules.Roster.Len())
-	}
+// hosts returns how many of an item's reports in an index make room for a guest. While memory is tight, those are
+// only the reports of holders who are within their rooms. Otherwise the flood that made it so could be doubled.
+func (m *Member) hosts(x *index, item uint64, choice uint8) (hosts int) {
+	const looks = 256 // for a hot item
 	slots := x.slots(item)
-	few := slots[:min(len(slots), 2*m.seat.Sizes().Need)]
-	if x.reports >= m.limits.common && !modest(slot{holder: gained.Holder}) && !slices.ContainsFunc(few, modest) {
-		return false
+	if !m.limits.tight {
+		return len(slots) - int(x.guests[item])
 	}
-	x.watched[item] = struct{}{}
-	return true
+	for _, s := range slots[:min(len(slots), looks)] {
+		if p := (part{s.holder, choice}); int(x.byPart[p]) <= m.limits.room(p) {
+			hosts++
+		}
+	}
+	return hosts
 }

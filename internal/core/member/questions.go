@@ -20,7 +20,9 @@ import (
 type questions struct {
 	// They wait first for the roll, and then for what its answers have announced.
 	rolling, fetching flow.FIFO[question]
-	calledAt          time.Duration
+	// Then their senders take turns. A count may have to bring more reports than its question was charged for.
+	ready    *flow.Fair[question]
+	calledAt time.Duration
 	// uncalled says that some have come since then.
 	uncalled bool
 	// oldest is the first epoch whose reports are kept. It can move on while a question waits.
@@ -30,6 +32,7 @@ type questions struct {
 type question struct {
 	inquiry.Question
 	came wire.Message // without its body
+	from flow.Sender
 	at   time.Duration
 	// rolledAt is when a majority had answered.
 	rolledAt time.Duration
@@ -44,13 +47,13 @@ const maxWaitingQuestions = 1 << 14
 // TakeQuestion returns the messages that a Question calls for at once, and the work that it causes besides sending those.
 // The member at the end of its path sends its reports. At the item's home it passes the question
 // to its mates, whose own paths may have liars on them, and each signs its count in a later tick.
-func (m *Member) TakeQuestion(now role.Moment, came wire.Message) (out []wire.Message, work params.Work) {
+func (m *Member) TakeQuestion(now role.Moment, from flow.Sender, came wire.Message) (out []wire.Message, work params.Work) {
 	asked, err := inquiry.ReadQuestion(came.Body)
 	if err != nil {
 		return nil, 0
 	}
 	holders := m.Holders(asked.Item, came.Epoch)
-	q := question{Question: asked, came: came, at: now.Mono, atEnd: slices.Contains(m.seat.Router.Serves, came.Path), shown: len(holders)}
+	q := question{Question: asked, came: came, from: from, at: now.Mono, atEnd: slices.Contains(m.seat.Router.Serves, came.Path), shown: len(holders)}
 	q.came.Body = nil
 	if q.atEnd {
 		out = m.show(q, holders)
@@ -99,15 +102,20 @@ func (m *Member) signCounts(now role.Moment) {
 		q.rolledAt = now.Mono
 		qs.fetching.Push(q)
 	}
-	for room := now.Budget(params.TickReports); room > 0 && qs.fetching.Len() > 0; {
+	for qs.fetching.Len() > 0 {
 		q := qs.fetching.Front()
 		if !q.expired(now) && !m.fetchedFor(now, q) {
 			m.Batches.Hurry(now.Mono - params.RollPatience/4)
 			break
 		}
-		qs.fetching.Pop()
+		qs.ready.Push(q.from, qs.fetching.Pop(), waitingBytes)
+	}
+	for room := now.Budget(params.TickReports); room > 0 && qs.ready.Len() > 0; {
+		q := qs.ready.Pop()
 		if whole := max(1, rules.Before(q.came.Epoch, rules.Hold-1)) >= qs.oldest; whole && !q.expired(now) && m.CaughtUp(q.came.Epoch) {
-			room -= m.signCount(q)
+			work := m.signCount(q)
+			qs.ready.Charge(int64(work))
+			room -= work
 		}
 	}
 	// A roll is called again for mates whose links were down.
@@ -145,12 +153,14 @@ func (m *Member) fetchedFor(now role.Moment, q question) bool {
 // signCount sends a count, after the reports if there are more by now: the asker believes no count that it has not seen borne out.
 // It returns its work, in reports.
 func (m *Member) signCount(q question) (work int) {
+	const lookedAt = 256 // holders, in the time of one report
 	holders := m.Holders(q.Item, q.came.Epoch)
+	work = 1 + len(holders)/lookedAt
 	if q.atEnd && len(holders) > q.shown && q.shown < params.MaxAnswerReports {
 		m.send(m.show(q, holders)...)
-		work = len(holders)
+		work += len(holders)
 	}
 	body := rules.TallyBody(q.Nonce, m.seat.Rules.Period(q.came.Epoch), len(holders), q.Item)
 	m.send(m.reply(q, inquiry.Answer{Question: q.Question, Count: len(holders), Signature: m.seat.Rules.Network.Sign(m.seat.Key, rules.TallyDomain, body)}))
-	return 1 + work
+	return work
 }

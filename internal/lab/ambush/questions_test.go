@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -149,5 +151,50 @@ func TestAHotItemsTallyHasEveryHolder(t *testing.T) {
 		if got := w.tally(asker, item, 1); !got.Majority || got.Count != holders {
 			t.Errorf("peer %d has %d reports, and the counts of %d of %d members", asker, len(got.Reports), len(got.Tallies), len(got.Committee))
 		}
+	}
+}
+
+// Lying mates ask about an item that nobody holds, which costs them little. While their questions wait
+// for the roll, they claim it. Each question is then owed all those reports.
+func TestQuestionsOfAnItemThatGrowsStopNoCount(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	liars, honest, outside := home[:5], home[5:], w.others(2+16, home)
+	w.save(item, outside[0])
+	var junk evidence.Item
+	asked := 0
+	w.tap = func(_, to roster.ID, m wire.Message) bool {
+		return m.Kind != wire.Answer || !slices.Contains(liars, to)
+	}
+	w.acts = func() {
+		turn := int(w.elapsed / peer.TickEvery)
+		var claims []evidence.Report
+		if turn%10 == 0 && junk != "" {
+			for _, holder := range slices.Concat(liars, outside[2:]) {
+				claims = append(claims, w.ReportAt(junk, holder, w.wall()))
+			}
+		}
+		if junk == "" || claims != nil {
+			junk = w.item(0)
+		}
+		for _, member := range honest {
+			place, _ := w.Layout.Place(member)
+			for _, liar := range liars {
+				w.say(liar, member, gossip.Names(wire.Announce, gossip.Batches, w.Period(1), []gossip.ID{{byte(liar), byte(turn)}}))
+				for range 20 {
+					asked++
+					q := wire.Message{Kind: wire.Question, Period: w.Period(1), Body: inquiry.Question{Nonce: uint64(asked), Item: junk}.Pack()}
+					w.say(liar, member, q.Along(place.Seat, outside[2], member).Through(liar)) // On a detour it is not passed on.
+				}
+			}
+			if claims != nil {
+				w.say(liars[0], member, wire.Message{Kind: wire.Share, Period: w.Period(1), Body: evidence.PackAll(claims)})
+			}
+		}
+	}
+	w.run(5 * time.Second)
+	got := w.tally(outside[1], item, 1)
+	if counts := townCounts(got, liars); len(counts) != len(honest) || got.Count != 1 {
+		t.Errorf("the count is %d, and the %d honest members signed %v", got.Count, len(honest), counts)
 	}
 }
