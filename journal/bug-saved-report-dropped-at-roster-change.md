@@ -16,10 +16,16 @@ Refusing a newcomer's tally for good failed `TestRosterChangesUnderLoad`.
 
 **Cost.** For two epochs after a change a member sends on about 280 reports a second at the planned mail, about as many as holders send it. It is capped at four times that.
 
-A claim that is drawn, or whose holder has changed its key, is false under the new version. Where there can be such, holders also copy their claims of the first epoch back to the old committees.
+**Claims** needed more, as the new version could not verify them.
 
-**What remains.** Such a claim meets no newcomer's, nor any if the version spreads late. If its holder is down it is in the tally, and does not help to list its item.
-No one version takes both as evidence. `TestAClaimUnderAReplacedKeyMeetsANewcomers` is expected to fail.
+- A claim is now under the key that its holder had at its date, so one under a replaced key is handed over like a stamp (`TestAClaimUnderAReplacedKeyMeetsANewcomers`, `TestAClaimIsUnderTheKeyThatItsHolderHadAtItsDate`).
+  That changes the protocol, and `tallyfold verify` reads one more past roster. A thief of the old key gains nothing: the old version took the same claims.
+- A drawn claim has the old seed. So its holder files it under both versions at once in the old one's last epoch, and not once that is over (`TestADrawnClaimMeetsANewcomersThoughItsHolderHasGone`).
+  That is the same traffic, sooner. Holders also copy their claims of the first epoch back to the old committees.
 
-**Attacked.** Claims were copied back once, so three seconds of loss left an item unlisted (`TestClaimsAreCopiedBackAgain`). They now go again every half epoch, on one path to each keeper.
+**What remains.** Where claims are drawn (by default, from 1,025 peers), a holder may go down before it has had the new version, or before any of what it sent under that has arrived.
+Its claim then meets those of all other holders but newcomers. It is in the tally. `TestADrawnClaimMeetsANewcomersThoughItsHolderNeverHadTheRoster` is expected to fail.
+Nobody else can draw for it. To take both seeds' draws in one proof would give each holder two lots, and nearly double a sampled count; and a seed that never changes lets liars [choose their tickets](bug-liars-chose-their-tickets.md).
+
+**Attacked.** Claims were copied back once, so three seconds of loss left an item unlisted (`TestDrawnClaimsAreCopiedBackAgain`). They now go again every half epoch, on one path to each keeper.
 Where claims are drawn, a tally of the first epoch has the holders of two samples. Each is a true holder, and a listing's count rests on one sample.

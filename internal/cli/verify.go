@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/verify"
@@ -27,10 +28,8 @@ func newVerify() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if version := verify.RosterVersion(data); version > 0 && version < chain.Oldest().Version {
-				if chain, err = home.ReadPast(dir, chain, version); err != nil {
-					return err
-				}
+			if chain, err = chainAround(dir, chain, verify.RosterVersion(data)); err != nil {
+				return err
 			}
 			shown, err := verify.New(g, chain, time.Now()).File(data)
 			if err != nil {
@@ -42,4 +41,18 @@ func newVerify() *cobra.Command {
 	}
 	requireString(cmd, &dir, "dir", "any folder with the network's genesis.json and rosters/")
 	return cmd
+}
+
+// chainAround returns a chain that has a past version and its successor. If the folder
+// has kept the one before, it has that too: a claim may be under a key that only that one names.
+func chainAround(dir string, present *roster.Chain, version uint64) (*roster.Chain, error) {
+	if version > 1 && version <= present.Oldest().Version {
+		if past, err := home.ReadPast(dir, present, version-1); err == nil && past.Latest().Version > version {
+			return past, nil
+		}
+	}
+	if version == 0 || version >= present.Oldest().Version {
+		return present, nil
+	}
+	return home.ReadPast(dir, present, version)
 }

@@ -19,6 +19,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
@@ -52,6 +53,33 @@ func TestEvidenceOutlastsItsRosterVersion(t *testing.T) {
 			if !strings.Contains(string(output), want) {
 				t.Errorf("a %s of version %d: got %q, want %q", kind, version, output, want)
 			}
+		}
+	}
+}
+
+// Peer 2 changes its key in version 2, whose committee saves a claim that it made before.
+func TestAClaimUnderAReplacedKeyPassesInAllLaterVersions(t *testing.T) {
+	g := &genesis.Genesis{Start: time.Now().Add(-24 * time.Hour).Truncate(time.Second), Epoch: time.Minute, Policy: genesis.Policy{Schemes: []string{"claim"}}}
+	founded := rulestest.Must(founding.New(strings.NewReader(strings.Repeat("a network of five", 99)), g, roster.DefaultSizes(5, 0, 0), 5, nil))
+	w := &rulestest.Network{Version: rules.New(founded.Genesis, sig.NewNetwork(founded.Genesis.ID()), founded.Roster), Founded: founded}
+	dir, chain := t.TempDir(), rulestest.Must(roster.NewChain(w.Genesis, w.Network, w.Roster))
+	rulestest.Must(0, home.WriteGenesis(dir, w.Genesis))
+
+	report, key := w.Report(rulestest.ItemOf(evidence.Claim, 1), 2, 4), sig.FromSeed([32]byte{1})
+	w = w.Next(5, func(d *roster.Draft) { rulestest.Must(0, d.Rekey(2, key.Public(), w.Network.VoteKey(key))) })
+	batch := rulestest.Must(rules.NewBatch([]evidence.Report{report}))
+	receipt, path := rules.Receipt{Epoch: 4, Inclusion: batch.Inclusions()[0]}, filepath.Join(dir, "receipt")
+	for _, member := range []roster.ID{0, 1, 3} {
+		receipt.Signatures = append(receipt.Signatures, w.Sign(member, 4, batch))
+	}
+	saved := peer.Report{Report: report, State: peer.Saved, Epoch: 4, RosterVersion: 2, Committee: w.Layout.Members(0), Receipt: &receipt}
+	rulestest.Must(0, os.WriteFile(path, rulestest.Must(json.Marshal(answer.Report(client.Standing{}, saved))), 0o644))
+
+	for ; w.Roster.Version < 2*roster.Kept; w = w.Next(w.Roster.FromEpoch + 4) {
+		rulestest.Must(0, chain.Add(w.Roster))
+		rulestest.Must(0, home.WriteChain(dir, chain))
+		if output, _ := exec.Command("tallyfold", "verify", "--dir", dir, path).CombinedOutput(); !strings.Contains(string(output), "Valid") {
+			t.Errorf("while version %d is the latest: %s", w.Roster.Version, output)
 		}
 	}
 }

@@ -108,6 +108,27 @@ func TestANewVersionTakesReportsThatCountInItsFirstEpoch(t *testing.T) {
 	}
 }
 
+// Whoever has stolen a replaced key gets no later date with it, and no holder has two keys for one date.
+func TestAClaimIsUnderTheKeyThatItsHolderHadAtItsDate(t *testing.T) {
+	const holder, leaver, from = 3, 4, 5
+	claimed, old, replacement := rulestest.ItemOf(evidence.Claim, 1), small.Key(holder), sig.FromSeed([32]byte{1})
+	next := small.Next(from, func(d *roster.Draft) {
+		rulestest.Must(0, d.Rekey(holder, replacement.Public(), small.Network.VoteKey(replacement)))
+		rulestest.Must(0, d.Leave(leaver))
+	})
+	for epoch, want := range map[uint64]*sig.PrivateKey{from - 2: nil, from - 1: old, from: replacement} {
+		for _, key := range []*sig.PrivateKey{old, replacement} {
+			err := next.CheckEvidence(signed(next, key, claimed, evidence.Terms{Date: next.Genesis.StartOf(epoch)}))
+			if (err == nil) != (key == want) {
+				t.Errorf("dated in epoch %d, with the old key (%v): %v", epoch, key == old, err)
+			}
+		}
+	}
+	if next.CheckEvidence(small.Report(claimed, leaver, from-1)) == nil {
+		t.Error("a leaver's claim is taken")
+	}
+}
+
 func TestOnlyLowTicketsCount(t *testing.T) {
 	for ticket, want := range map[evidence.Ticket]bool{0: true, 1<<31 - 1: true, 1 << 31: false} {
 		r := signed(sampled, sampled.Founded.Source, item, evidence.Terms{Date: rulestest.Start, Ticket: ticket})

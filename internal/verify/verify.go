@@ -76,7 +76,9 @@ func (v Verifier) under(version uint64) (*rules.Version, error) {
 	if r == nil {
 		return nil, fmt.Errorf("it needs roster %d, which is not here; try `tallyfold roster fetch`", version)
 	}
-	return rules.New(v.genesis, v.network, r), nil
+	under := rules.New(v.genesis, v.network, r)
+	under.Previous = v.rosters.Version(version - 1)
+	return under, nil
 }
 
 func parseItem(scheme, fingerprint string) (evidence.Item, error) {

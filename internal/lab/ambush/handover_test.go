@@ -91,7 +91,7 @@ func TestANewcomersReportsMeetThoseSavedBefore(t *testing.T) {
 	w.wantHolder(newcomers[0], item, 3, outside[0])
 }
 
-// A holder that has gone has also changed its key, and another has left. Their reports are false under the new version, and whoever sent them on would be banned.
+// A holder that has gone has also changed its key, and another has left. The leaver's report is false under the new version, and whoever sent it on would be banned.
 func TestOnlyWhatIsStillTrueIsHandedOver(t *testing.T) {
 	const rekeyed, left = 0, 1
 	w := newTown(t, 34, 20*time.Second)
@@ -145,9 +145,8 @@ func TestAReportCountsThoughOnlyItsHolderHadTheNewRoster(t *testing.T) {
 	}
 }
 
-// underAReplacedKey has a holder go down as its key changes. The new version knows only the new key. Three more holders come, the last of whom may be new.
-// All Copies for the old version are lost until some time.
-func underAReplacedKey(t *testing.T, withNewcomer bool, lostUntil time.Duration) {
+// underAReplacedKey has a holder go down as its key changes. Three more holders come, the last of whom may be new.
+func underAReplacedKey(t *testing.T, withNewcomer bool) {
 	const rekeyed, asker = 0, 4
 	w := newTown(t, 34, 20*time.Second)
 	item, key, newcomers := w.item(0), sig.FromSeed([32]byte{1}), sig.FromSeed([32]byte{2})
@@ -165,9 +164,6 @@ func underAReplacedKey(t *testing.T, withNewcomer bool, lostUntil time.Duration)
 	w.run(30*time.Second - w.elapsed)
 	w.save(item, rekeyed)
 	w.kill(rekeyed)
-	w.tap = func(_, _ roster.ID, m wire.Message) bool {
-		return m.Kind != wire.Copies || m.Version != 1 || w.elapsed >= lostUntil
-	}
 	w.run(45*time.Second - w.elapsed)
 	w.save(item, 1, 2, last)
 	if got := w.tally(asker, item, 3); !got.Majority || got.Count != 4 {
@@ -177,15 +173,93 @@ func underAReplacedKey(t *testing.T, withNewcomer bool, lostUntil time.Duration)
 }
 
 func TestAClaimCountsThoughItsHolderHasGoneAndChangedItsKey(t *testing.T) {
-	underAReplacedKey(t, false, 0)
+	underAReplacedKey(t, false)
 }
 
-func TestClaimsAreCopiedBackAgain(t *testing.T) { underAReplacedKey(t, false, 48*time.Second) }
+// The old version has no newcomer, so the new one must take the old key's claim.
+func TestAClaimUnderAReplacedKeyMeetsANewcomers(t *testing.T) { underAReplacedKey(t, true) }
 
-// The old version has no newcomer, and the new one no old key, so no proof can have both.
-func TestAClaimUnderAReplacedKeyMeetsANewcomers(t *testing.T) {
+// A holder that stays has both keys, or has deleted the old one early.
+func TestAHolderRefilesItsClaimAsItsKeyChanges(t *testing.T) {
+	for name, keepsOld := range map[string]bool{"both keys": true, "the new key alone": false} {
+		t.Run(name, func(t *testing.T) {
+			const rekeyed, asker = 0, 4
+			w := newTown(t, 34, 20*time.Second)
+			item, keys := w.item(0), []*sig.PrivateKey{sig.FromSeed([32]byte{1})}
+			w.change(w.Next(3, func(d *roster.Draft) {
+				if err := d.Rekey(rekeyed, keys[0].Public(), w.Version.Network.VoteKey(keys[0])); err != nil {
+					t.Fatal(err)
+				}
+			}))
+			w.run(30*time.Second - w.elapsed)
+			w.save(item, rekeyed)
+			if keepsOld {
+				keys = append(keys, w.Key(rekeyed))
+			}
+			w.peers[rekeyed].SetKeys(keys)
+			w.run(45*time.Second - w.elapsed)
+			w.save(item, 1, 2, 3)
+			w.wantListed(item, asker, 4)
+			if !w.within(5*time.Second, func() bool { r, _ := w.peers[rekeyed].Report(item, 3); return r.RosterVersion == 2 }) {
+				t.Error("the holder has no receipt under the new version")
+			}
+		})
+	}
+}
+
+// A redrawing is a change of roster where claims are drawn, so that the old committees can hand none over.
+// One holder is saved in the old version's last epoch, and goes down. Three more come in the next.
+type redrawing struct {
+	// forewarned says that the first holder has the new version, and newcomer that the last is not on the old one.
+	forewarned, newcomer bool
+	// lostUntil is until when all Copies for the old version are lost.
+	lostUntil time.Duration
+}
+
+func (r redrawing) play(t *testing.T) {
+	const gone, asker = 0, 4
+	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
+	item, key := w.item(0), sig.FromSeed([32]byte{2})
+	next := w.Next(3, func(d *roster.Draft) {
+		d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
+		d.Sizes = w.Roster.Sizes
+	})
+	if !w.DrawsTickets() || !next.DrawsTickets() {
+		t.Fatal("setting up: the claims are not drawn")
+	}
+	if r.forewarned {
+		w.change(next)
+	}
+	w.run(30*time.Second - w.elapsed)
+	w.save(item, gone)
+	if w.kill(gone); !r.forewarned {
+		w.change(next)
+	}
+	last := w.add(key, w.Roster, next.Roster)
+	if !r.newcomer {
+		last = 3
+	}
+	w.tap = func(_, _ roster.ID, m wire.Message) bool {
+		return m.Kind != wire.Copies || m.Version != 1 || w.elapsed >= r.lostUntil
+	}
+	w.run(45*time.Second - w.elapsed)
+	w.save(item, 1, 2, last)
+	if got := w.tally(asker, item, 3); !got.Majority || got.Count != 4 {
+		t.Fatalf("the holders are %v", townHolders(got))
+	}
+	w.wantListed(item, asker, 4)
+}
+
+func TestADrawnClaimMeetsANewcomersThoughItsHolderHasGone(t *testing.T) {
+	redrawing{forewarned: true, newcomer: true}.play(t)
+}
+
+func TestDrawnClaimsAreCopiedBackAgain(t *testing.T) { redrawing{lostUntil: 48 * time.Second}.play(t) }
+
+// Only the holder could draw under the new seed, and it never had that.
+func TestADrawnClaimMeetsANewcomersThoughItsHolderNeverHadTheRoster(t *testing.T) {
 	if knownbug.Open(t, "S10", `is not listed after two epochs`) {
 		return
 	}
-	underAReplacedKey(t, true, 0)
+	redrawing{newcomer: true}.play(t)
 }
