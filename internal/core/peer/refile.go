@@ -1,0 +1,118 @@
+package peer
+
+import (
+	"maps"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// refileAll sees that a term's own reports are filed under every later version that governs an epoch in which they count.
+func (p *Peer) refileAll(from *term) {
+	for to := range p.seatedTerms {
+		// Nobody else can make a claim anew, and this peer may be gone by the time that the version is in force. So that does not wait.
+		if to.version() > from.version() && (to.rules.Roster.FromEpoch <= p.now.Epoch || to.rules.VoidsClaims(from.rules)) {
+			p.refile(from, to)
+		}
+	}
+}
+
+func (p *Peer) refile(from, to *term) {
+	first := max(rules.Before(to.rules.Roster.FromEpoch, rules.Hold-1), rules.Before(p.now.Epoch, rules.Window))
+	room := params.TickReports
+	for epoch := first; epoch <= p.now.Epoch && p.rosters.At(epoch).Version <= to.version(); epoch++ {
+		place := to.rules.Period(epoch)
+		for ; from.refiled[place] < from.reporter.Held(epoch) && room > 0; room-- {
+			if report, intact := from.reporter.Own(epoch, from.refiled[place]); intact && !p.file(to, report) {
+				return
+			}
+			from.refiled[place]++
+		}
+	}
+}
+
+// file gives a term's reporter a report that was made under another version, if it can count under this one.
+// It returns false if that must be tried again.
+func (p *Peer) file(t *term, report evidence.Report) bool {
+	epoch := t.rules.EpochOf(report)
+	if t.reporter.Has(report.Item, epoch) || t.rules.CheckAccepted(report) != nil {
+		return true
+	}
+	if report.Item.Scheme() == evidence.Claim { // The peer's key, or the roster's seed, may have changed.
+		if key := p.privateKey(t.rules.ClaimKey(p.self, epoch)); key != nil {
+			report.Evidence = t.rules.NewClaim(key, report.Item, p.self, report.Date())
+		} else if t.rules.CheckEvidence(report) != nil {
+			return true
+		}
+	}
+	return t.reporter.TakeOwn(report)
+}
+
+// A shelf has one epoch's own reports that were logged under a version that the peer no longer serves.
+// A peer that is cut off takes mail under the last version that it has, however many have followed.
+type shelf struct {
+	keys flow.FIFO[uint64]
+	refs map[uint64]store.Ref
+}
+
+func (p *Peer) shelve(epoch, key uint64, ref store.Ref) {
+	if p.shelves[epoch] == nil {
+		p.shelves[epoch] = &shelf{refs: map[uint64]store.Ref{}}
+	}
+	s := p.shelves[epoch]
+	if _, has := s.refs[key]; !has {
+		s.keys.Push(key)
+		s.refs[key] = ref
+	}
+}
+
+// replayShelved takes an Observation from the log.
+func (p *Peer) replayShelved(m wire.Message, ref store.Ref) {
+	if reports, err := evidence.Unpack(m.Body); err == nil && len(reports) == 1 && reports[0].Holder == p.self {
+		p.shelve(m.Epoch, store.Key(reports[0].Item), ref)
+	}
+}
+
+// fileShelved files some shelved reports, the newest first. Those that no term can take wait for their epoch's end: the clock may be wrong.
+func (p *Peer) fileShelved() {
+	room := p.now.Budget(params.TickReports)
+	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(p.shelves))) {
+		s, t := p.shelves[epoch], p.termFor(epoch)
+		for ; t != nil && s.keys.Len() > 0 && room > 0; room-- {
+			if report, intact := p.shelved(epoch, s.keys.Front()); intact && epoch >= p.calendar.oldest && !p.file(t, report) {
+				return
+			}
+			delete(s.refs, s.keys.Pop())
+		}
+		if s.keys.Len() == 0 || epoch < p.calendar.oldest {
+			delete(p.shelves, epoch)
+		}
+	}
+}
+
+// termFor returns the first seated term under which reports of a date count, or nil.
+func (p *Peer) termFor(dated uint64) *term {
+	for epoch := dated; epoch < dated+rules.Hold; epoch++ {
+		if t := p.term(p.rosters.At(epoch).Version); t != nil && t.seated() && t.rules.Roster.FromEpoch <= epoch {
+			return t
+		}
+	}
+	return nil
+}
+
+func (p *Peer) shelved(epoch, key uint64) (evidence.Report, bool) {
+	if s := p.shelves[epoch]; s != nil {
+		if ref, has := s.refs[key]; has {
+			if packed, intact := p.disk.Read(epoch, ref); intact {
+				reports, _ := evidence.Unpack(packed) // These bytes were read before they were shelved.
+				return reports[0], true
+			}
+		}
+	}
+	return evidence.Report{}, false
+}

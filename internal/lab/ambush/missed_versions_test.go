@@ -1,0 +1,95 @@
+package ambush
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// cutOffAcross cuts peer 0 off, and gives the others roster versions that begin in some epochs. It returns all the versions.
+func (w *town) cutOffAcross(firstEpochs ...uint64) []*roster.Roster {
+	w.parted = func(a, _ roster.ID) bool { return a == 0 }
+	w.relink()
+	versions, next := []*roster.Roster{w.Roster}, w.Network
+	for _, epoch := range firstEpochs {
+		w.runInto(epoch-1, 0)
+		next = next.Next(epoch)
+		versions = append(versions, next.Roster)
+		for _, p := range w.peers[1:] {
+			if err := p.AddRoster(next.Roster); err != nil {
+				w.Fatal(err)
+			}
+		}
+	}
+	return versions
+}
+
+func (w *town) runInto(epoch uint64, past time.Duration) {
+	w.run(w.Genesis.StartOf(epoch).Sub(w.wall()) + past)
+}
+
+// healAndWant ends the cut, after which peer 0 must never deny its report, and must have it counted with three others.
+func (w *town) healAndWant(item evidence.Item, dated uint64) {
+	w.parted = func(roster.ID, roster.ID) bool { return false }
+	w.relink()
+	w.acts = func() {
+		if _, found := w.peers[0].Report(item, dated); !found {
+			w.Fatal("the holder denies the report that it accepted")
+		}
+	}
+	w.wantListed(item, 4, 4)
+	w.await("the holder to be current", 10*time.Second, func() bool { return !w.stale(0) })
+	w.wantHolder(4, item, dated, 0)
+}
+
+// Nobody lies. A relay takes mail under the only version that it has, which the others left long ago.
+func TestMailTakenWhileVersionsWereMissedIsCounted(t *testing.T) {
+	for _, tc := range []struct {
+		versions, backlog int
+		restarts          bool
+	}{{1, 0, false}, {1, 9000, false}, {2, 0, false}, {2, 9000, false}, {2, 0, true}, {roster.Kept + 1, 0, true}} {
+		t.Run(fmt.Sprintf("%+v", tc), func(t *testing.T) {
+			w := newTown(t, 8, 20*time.Second)
+			var firstEpochs []uint64
+			for i := range tc.versions {
+				firstEpochs = append(firstEpochs, uint64(3+i))
+			}
+			versions, dated := w.cutOffAcross(firstEpochs...), uint64(tc.versions+8)
+			w.runInto(dated, time.Second)
+			for i := range tc.backlog {
+				if w.deliver(w.item(0), 0); i%50 == 0 {
+					w.tick()
+				}
+			}
+			item := w.item(0)
+			w.deliver(item, 0, 1, 2, 3)
+			if w.run(time.Second); tc.restarts {
+				w.peers[0].rosters = versions[max(0, len(versions)-roster.Kept):]
+				w.restart(0)
+			}
+			w.healAndWant(item, dated)
+		})
+	}
+}
+
+// The report counts only under version 2. Its holder gets that with version 3, which is in force by then.
+func TestMailIsFiledUnderAMissedVersionThatHasEnded(t *testing.T) {
+	w := newTown(t, 8, 20*time.Second)
+	item := w.item(0)
+	versions := w.cutOffAcross(3)
+	w.runInto(3, time.Second)
+	w.deliver(item, 0, 1, 2, 3)
+	third := w.Next(3).Next(5)
+	for _, p := range w.peers[1:] {
+		if err := p.AddRoster(third.Roster); err != nil {
+			t.Fatal(err)
+		}
+	}
+	w.runInto(5, time.Second)
+	w.peers[0].rosters = append(versions, third.Roster)
+	w.restart(0)
+	w.healAndWant(item, 3)
+}
