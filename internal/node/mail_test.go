@@ -120,3 +120,42 @@ func TestANodeMakesItsOwnAllowList(t *testing.T) {
 	_, err := os.Stat(filepath.Join(dir, allow.FileName))
 	tr.must(err)
 }
+
+// watchedLog closes each channel once a line has had its text.
+type watchedLog map[string]chan struct{}
+
+func (w watchedLog) Write(line []byte) (int, error) {
+	for text, seen := range w {
+		select {
+		case <-seen:
+		default:
+			if strings.Contains(string(line), text) {
+				close(seen)
+			}
+		}
+	}
+	return len(line), nil
+}
+
+// Otherwise a later typo would undo the edit, and messages that come together would get the old list.
+func TestAnEditOfTheAllowListIsReadThoughNoMailComes(t *testing.T) {
+	tr := newTrial(t, time.Minute, time.Second)
+	dir, started, read := home.NodeDir(tr.dir, 0), make(chan struct{}), make(chan struct{})
+	log := slog.New(slog.NewTextHandler(watchedLog{"msg=started": started, `msg="read the allow list" entries=1`: read}, nil))
+	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+	defer stop()
+	ended := make(chan error)
+	go func() { ended <- Run(ctx, dir, Options{Log: log}) }()
+	await := func(what string, happened chan struct{}) {
+		select {
+		case <-happened:
+		case err := <-ended:
+			t.Fatalf("the node has not %s (%v)", what, err)
+		}
+	}
+	await("started", started)
+	tr.must(os.WriteFile(filepath.Join(dir, allow.FileName), []byte("signer bank.example\n"), 0o644))
+	await("read the edit", read)
+	stop()
+	tr.must(<-ended)
+}

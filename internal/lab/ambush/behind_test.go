@@ -1,6 +1,7 @@
 package ambush
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -70,6 +71,40 @@ func TestAPeerThatWakesDeniesNothingThatWasListedMeanwhile(t *testing.T) {
 	}
 	if !a.until(5*time.Second, func() bool { return denies() || a.flagged(item, sleeper) }) || denies() {
 		t.Errorf("once it has read its links, it says %v", a.verdicts(item, sleeper))
+	}
+}
+
+func TestAPeerWhoseDiskCannotKeepTheListDeniesNothing(t *testing.T) {
+	for name, tc := range map[string]struct {
+		fails bool
+		grace time.Duration
+	}{"failed": {fails: true}, "hung": {grace: params.Lag + time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			a := newArena(t, 34, time.Minute)
+			victim, others, item := a.honest[0], a.honest[1:], a.item(evidence.Stamp)
+			denies := func() bool { return a.verdicts(item, victim)["not_popular"] > 0 }
+			if a.run(3 * time.Second); !denies() {
+				t.Fatalf("with a sound disk it says %v", a.verdicts(item, victim))
+			}
+			if a.peers[victim].diskHangs = true; tc.fails {
+				a.peers[victim].Synced(errors.New("no space left on device"))
+			}
+			a.deliver(item, others...)
+			if !a.until(5*time.Second, func() bool { return a.flagged(item, others...) }) {
+				t.Fatalf("the others say %v", a.verdicts(item, others...))
+			}
+			if a.run(tc.grace); a.until(10*time.Second, denies) {
+				t.Fatal("it denies an item that the others list")
+			}
+			if tc.fails {
+				return
+			}
+			a.peers[victim].diskHangs = false
+			a.peers[victim].Synced(nil)
+			if !a.until(10*time.Second, func() bool { return a.flagged(item, victim) }) {
+				t.Errorf("with its disk back it says %v", a.verdicts(item, victim))
+			}
+		})
 	}
 }
 

@@ -110,6 +110,7 @@ func TestAFileFollowsGoodEdits(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		go f.Follow(t.Context())
 		for _, step := range []struct {
 			text    string
 			entries int

@@ -23,10 +23,10 @@ func TestAnEditIsReadOnceItCanBe(t *testing.T) {
 		if err := errors.Join(err, os.WriteFile(path, []byte("signer bank.example\n"), 0o644), syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)); err != nil {
 			t.Fatal(err)
 		}
-		time.Sleep(checkEvery)
+		go f.Follow(t.Context())
 		// For a moment the node can open no file.
 		failed := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max})
-		f.List()
+		time.Sleep(checkEvery)
 		if err := errors.Join(failed, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit)); err != nil {
 			t.Fatal(err)
 		}
@@ -93,6 +93,7 @@ func TestALookupDoesNotWaitForAHungDisk(t *testing.T) {
 		if err := errors.Join(err, os.WriteFile(path, []byte("signer bank.example\n"), 0o644)); err != nil {
 			t.Fatal(err)
 		}
+		go f.Follow(t.Context())
 		time.AfterFunc(time.Minute, func() { close(hung) })
 		began := time.Now()
 		for range 10 {

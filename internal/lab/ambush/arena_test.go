@@ -41,14 +41,15 @@ type arena struct {
 
 type arenaPeer struct {
 	*peer.Peer
-	log      rulestest.Log
-	started  time.Duration
-	ahead    time.Duration
-	down     bool
-	dials    map[roster.ID]bool // has every peer that it lets in
-	up       map[roster.ID]bool
-	tickTook time.Duration // in processor time
-	tallies  []peer.Tally
+	log       rulestest.Log
+	started   time.Duration
+	ahead     time.Duration
+	down      bool
+	diskHangs bool
+	dials     map[roster.ID]bool // has every peer that it lets in
+	up        map[roster.ID]bool
+	tickTook  time.Duration // in processor time
+	tallies   []peer.Tally
 }
 
 // newArena founds a network with the default sizes, and returns once every peer is current.
@@ -132,7 +133,7 @@ func (a *arena) tick() {
 		var fx peer.Effects
 		p.tickTook = processorTime(func() { fx = p.Tick(a.now(roster.ID(id))) })
 		p.tallies = append(p.tallies, fx.Tallies...)
-		if frames[id] = fx.Frames; fx.Sync {
+		if frames[id] = fx.Frames; fx.Sync && !p.diskHangs {
 			p.Synced(nil)
 		}
 		if fx.Links != nil {
