@@ -21,7 +21,7 @@ and putting the twin's batches off, each gained too little to keep.
 **What is open.** After the 15 s all 117 items are listed, and 91% of reports are saved, but 33 counts are late.
 These machines have only a few percent to spare, so their backlog drains slowly.
 
-A committee on lines of 3 Mbit/s that has once fallen behind may still not recover.
+Thin lines needed [a further fix](bug-a-full-line-was-filled-with-repeats.md).
 
 **Cost.** Healthy small committees stand back too at times: on `steady` at 24 peers, p99 of `saved` went from 2.4 s to 4.6 s, with a tenth fewer bytes.
 Retries, probes and copies have a smaller share of a full machine or line. In a crowded committee, a report whose

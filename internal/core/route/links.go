@@ -183,6 +183,7 @@ func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 		trip := max(0, now-ours-held)
 		l.earliest, l.latest = wall-now.Milliseconds(), wall-(now-trip).Milliseconds()
 		trip = l.window.echoed(echo, trip)
+		l.window.noteWait(now, trip)
 		if l.heardUntil == never {
 			l.trips[1] = trip
 		}

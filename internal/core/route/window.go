@@ -19,6 +19,8 @@ type window struct {
 	size    int
 	waiting *flow.Fair[parcel]
 	dropped uint64
+	// fullUntil is set when an echo is slow, or a message has waited as long for room.
+	fullUntil time.Duration
 
 	// flying is the bytes that are on their way. Those that no heartbeat has followed yet are unmarked, and the rest are in flights.
 	flying, unmarked int
@@ -74,6 +76,12 @@ func shareOf(m wire.Message) (share flow.Sender, weight int) {
 	return flow.Sender{Link: roster.ID(m.Kind), Seat: flow.ByLength(len(m.Body))}, max(1, params.ClassOf(m.Kind).Weight)
 }
 
+func (w *window) noteWait(now, waited time.Duration) {
+	if waited > params.SlowEcho {
+		w.fullUntil = now + params.Congestion
+	}
+}
+
 func (w *window) fly(m wire.Message) {
 	w.flying += wireBytes(m)
 	w.unmarked += wireBytes(m)
@@ -83,6 +91,7 @@ func (w *window) fly(m wire.Message) {
 func (w *window) release(now time.Duration, send func(wire.Message)) {
 	for w.waiting.Len() > 0 && w.flying < w.size {
 		p := w.waiting.Pop()
+		w.noteWait(now, now-p.since)
 		if now-p.since > params.Lag {
 			w.dropped++
 			continue
