@@ -14,9 +14,11 @@ The next log file could not be opened. The node answered 507 and was stale long 
 **Tests.** `TestStrangersCannotMakeTheDiskFail` (`internal/node`); `TestStrangersGiveWayOnlyToEachOther`, `TestClientsBeyondThePlacesWaitTheirTurn` (`access`);
 `TestALackOfDescriptorsOnlyDelaysASync`, `TestAnOldFileThatWasDeletedByHandDoesNotFailTheDisk` (`wal`).
 
-**Cost.** On its first visit, a client known only by its token is turned out if 1,024 connections arrive between its own and its first request; one on the allow list is not.
+**Cost.** On its first visit, a client known only by its token is turned out if 1,024 connections from many addresses arrive between its own and its first request; one on the allow list is not.
 The scan port takes 64 KiB of headers, not 1 MiB. A write or a sync that fails, as on a full disk, still stops the log until a restart.
 
 **Attacked.** Under 10,000 idle connections a second, a node on one core turned out 4 of 1,055 requests that had the token. Addresses that have shown it now wait apart: `TestStrangersDoNotTurnOutAClientWhoseAddressHasShownTheToken`.
-That only narrows it: a first visit, or one from the strangers' own address, cannot be told from theirs until it speaks (`TestStrangersDoNotTurnOutAClientOnItsFirstVisit`, marked).
+An address that has over a sixteenth of the lobby now loses its own connections first, which spares a first visit too (`TestStrangersDoNotTurnOutAClientOnItsFirstVisit`).
+**Still open:** strangers with sixteen addresses or more, or with the client's own, can turn out a first visit that has yet to speak (`TestStrangersWithManyAddressesDoNotTurnOutAClientOnItsFirstVisit`, marked).
+No rule can spare it: it is one silent connection like each of theirs, and room is bounded. Always taking from the address that has most would let them single out a client that opens two at once.
 The test of the link port passed without its cap, since idle connections end within its patience; it now counts the node's descriptors.

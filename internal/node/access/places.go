@@ -13,6 +13,9 @@ import (
 // maxStrangers bounds the connections to an HTTP port that have yet to be admitted. Each can hold a request's headers.
 const maxStrangers = 1024
 
+// crowdingShare is the part of the lobby beyond which one address's connections are the first to give way.
+const crowdingShare = 16
+
 // maxFamiliar bounds the addresses that are known to have been admitted. When it is reached, all are forgotten.
 const maxFamiliar = 4096
 
@@ -29,10 +32,11 @@ func Places(most, parts int) int {
 // Serve puts the gate before a server's handler, and serves as [http.Server.Serve] does.
 //
 // Admitted clients have so many places. When all are taken, one that is between requests gives way, or else the newcomer waits.
-// Any other connection is in a lobby, where the oldest gives way. So a stranger can take neither a client's place nor the process's descriptors.
+// Any other connection is in a lobby, where the oldest gives way, or the oldest of an address that crowds it.
+// So a stranger can take neither a client's place nor the process's descriptors.
 // Connections from addresses that have been admitted before wait apart, in half of the lobby at least, where no flood from elsewhere turns them out.
 func (g Gate) Serve(server *http.Server, l net.Listener, places int) error {
-	h := &hall{free: make(chan struct{}, 1), places: places, lobbyPlaces: Places(maxStrangers, 8), visitors: map[net.Conn]*visitor{}, familiar: map[netip.Addr]bool{}}
+	h := &hall{free: make(chan struct{}, 1), places: places, lobbyPlaces: Places(maxStrangers, 8), visitors: map[net.Conn]*visitor{}, familiar: map[netip.Addr]bool{}, crowds: map[netip.Addr]int{}}
 	next := server.Handler
 	server.Handler = g.Wrap(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !h.seat(r.Context(), r.Context().Value(visitorKey{}).(*visitor)) {
@@ -59,6 +63,7 @@ type hall struct {
 	mu       sync.Mutex
 	visitors map[net.Conn]*visitor
 	familiar map[netip.Addr]bool
+	crowds   map[netip.Addr]int // the visitors from each address
 	// The lobby has strangers and the returning.
 	strangers, returning, busy, idle list.List
 }
@@ -86,6 +91,7 @@ func (h *hall) enter(v *visitor, admitted bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.visitors[v.conn] = v
+	h.crowds[v.from]++
 	if admitted && h.makeRoom() {
 		v.move(&h.busy)
 		return
@@ -100,8 +106,17 @@ func (h *hall) enter(v *visitor, admitted bool) {
 		if h.returning.Len() > longer.Len() {
 			longer = &h.returning
 		}
-		h.dismiss(longer.Front().Value.(*visitor))
+		h.dismiss(h.firstToGo(longer))
 	}
+}
+
+func (h *hall) firstToGo(waiting *list.List) *visitor {
+	for e := waiting.Front(); e != nil; e = e.Next() {
+		if v := e.Value.(*visitor); h.crowds[v.from] > h.lobbyPlaces/crowdingShare {
+			return v
+		}
+	}
+	return waiting.Front().Value.(*visitor)
 }
 
 // seat waits for a place, and returns false if the connection has ended.
@@ -142,6 +157,9 @@ func (h *hall) makeRoom() bool {
 func (h *hall) dismiss(v *visitor) {
 	v.move(nil)
 	delete(h.visitors, v.conn)
+	if h.crowds[v.from]--; h.crowds[v.from] == 0 {
+		delete(h.crowds, v.from)
+	}
 	v.cancel()
 	v.conn.Close()
 }

@@ -84,11 +84,12 @@ func TestStrangersGiveWayOnlyToEachOther(t *testing.T) {
 }
 
 // flood has strangers connect from another address, until the first of them is turned out.
-func (p port) flood() {
-	elsewhere := net.IPv4(127, 0, 0, 2)
-	first := p.dialFrom(elsewhere)
-	for range maxStrangers {
-		p.dialFrom(elsewhere)
+func (p port) flood() { p.floodFrom(1) }
+
+func (p port) floodFrom(addresses int) {
+	first := p.dialFrom(net.IPv4(127, 0, 0, 2))
+	for i := range maxStrangers {
+		p.dialFrom(net.IPv4(127, 0, 0, byte(2+i%addresses)))
 	}
 	p.closed(first)
 }
@@ -97,18 +98,25 @@ func TestStrangersDoNotTurnOutAClientWhoseAddressHasShownTheToken(t *testing.T) 
 	p := openPort(t)
 	p.answered(p.ask(p.dial(), "/")).Close()
 	slow := p.dial()
+	p.floodFrom(200)
+	p.answered(p.ask(slow, "/"))
+}
+
+func TestStrangersDoNotTurnOutAClientOnItsFirstVisit(t *testing.T) {
+	p := openPort(t)
+	slow := p.dial()
 	p.flood()
 	p.answered(p.ask(slow, "/"))
 }
 
-// Until it has sent anything, such a client cannot be told from a stranger.
-func TestStrangersDoNotTurnOutAClientOnItsFirstVisit(t *testing.T) {
+// Until it has sent anything, such a client cannot be told from one of them.
+func TestStrangersWithManyAddressesDoNotTurnOutAClientOnItsFirstVisit(t *testing.T) {
 	if knownbug.Open(t, "D3", `a client got`) {
 		return
 	}
 	p := openPort(t)
 	slow := p.dial()
-	p.flood()
+	p.floodFrom(200)
 	p.answered(p.ask(slow, "/"))
 }
 
