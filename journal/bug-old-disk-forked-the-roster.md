@@ -6,7 +6,7 @@ Tests: `service.TestAnAuthorityWithAnOldDiskSignsNoSecondRoster`, `TestALoneAuth
 
 **Cause.** An authority voted as soon as it started.
 
-**Fix.** After a start it first hears every other authority that runs a service, and takes itself to have cast whatever votes their states allow for.
+**Fix.** At first: after a start it hears every other authority that runs a service, and takes itself to have cast whatever votes their states allow for.
 With two or three authorities it waits for as long as that takes, or until its operator gives `authority resume`: a true disk and an old one look the same, to it and to the third.
 With four or more a liar could make it wait for ever, so it waits an epoch. A lone authority waits an epoch for peers to bring it versions.
 
@@ -14,10 +14,14 @@ That still let one of four fork with a liar's help, and a lone one by itself (`T
 So the votes now name an empty file, and the time at which it last changed, which no backup can put back. An authority that finds its folder a copy waits until it has heard
 an honest member of every quorum that it may have voted with. That costs one more sync for each vote, and a lone authority whose folder is moved or changes owner needs `authority resume`.
 
-**Still open:** `TestAnAuthorityFromASnapshotAndALiarCannotFork`. A snapshot of a whole disk is the same as a true disk in every bit, and one authority that is cut off looks like one that is down.
-So any rule that stops this also stops every version when one of four restarts while another is down (`TestARestartWhileOneOfFourIsDownStopsNothing`). The operator can delete `witness.*` to have the strict wait.
+A snapshot of a whole disk has those times too (`TestAnAuthorityFromASnapshotAndALiarCannotFork`, `TestNoSnapshotOfADiskPassesForTheLatest`). It lacks only what is in memory.
+So the votes have a random mark, and a memo of the latest is kept in `/dev/shm`. With the right memo an authority votes at once; with a wrong one, or none, it has the strict wait.
+That replaces the epoch's wait of four or more, and the endless wait of two or three after a mere restart. `TestRestartsInMidVote` and its neighbours again run with two of three, and no operator's word.
 
-**Cost.** Of three authorities, one that restarts while another is down makes no version until that returns or its operator acts; and all three must run to found a network.
-Otherwise a restart delays a version by at most an epoch. The tests that only ever start two of three now give that word.
+**Still open:** `TestALoneAuthorityThatBootsFromASnapshotCannotFork`. It has nobody to ask, and sees what it would after any reboot. To be safe it would need its operator after each.
+A snapshot with the machine's memory is a second running copy, which nothing in it can know.
+
+**Cost.** Of up to four authorities, one that is rebooted while another is down, or silent, does not vote until that returns or its operator acts. There is a small file outside the authority's folder.
 
 **Attacked.** With a liar, a cut and no peers in reach. Both forked, and are mended as above, but for snapshots. No test noticed if a service left out the recovery of its votes; `TestARestoredAuthorityIsBoundByWhatItMayHaveCommitted` does.
+The first of those tests once forked because another test's authority, with the same key, had taken the port of one that was down. Each now has a loopback address of its own.

@@ -48,7 +48,7 @@ func describeAuthority(out io.Writer, status service.Status) {
 		fmt.Fprintln(out, cutOffWarning)
 	}
 	if status.Waking {
-		fmt.Fprintln(out, "It does not vote yet: after a start it waits to hear the others. See `tallyfold authority resume --help`.")
+		fmt.Fprintln(out, "It does not vote yet: it cannot tell that its disk is the latest, and waits to hear the others. See `tallyfold authority resume --help`.")
 	}
 	if status.Copied {
 		fmt.Fprintln(out, "Its folder has been restored, moved or given to another user, and so may be an old copy.")
@@ -88,9 +88,9 @@ func newResume(dir *string) *cobra.Command {
 	return &cobra.Command{
 		Use:   "resume",
 		Short: "Have the running authority vote without waiting for the others, or for a lost record",
-		Long: `After a start, one of two or three authorities waits until it has heard all the others. So does
-one whose folder is a copy; if that is the only authority, it waits for you. Resume gives your
-word that the folder has every version and vote that the authority ever signed. If it has not,
+		Long: `After a reboot an authority waits until it has heard the others, since its disk may be a snapshot.
+So does one whose folder is a copy; if that is the only authority, it waits for you.
+Resume gives your word that the folder has every version and vote that it ever signed. If not,
 this can split the network: first copy rosters/ from a member that is up to date, and restart.
 
 It also gives up any record that the authority still lacks. The invitations that were spent in

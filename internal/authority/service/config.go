@@ -81,9 +81,11 @@ func WriteConfig(dir string, c Config) error {
 		return err
 	}
 	if !exists(filepath.Join(dir, configFile)) && !exists(filepath.Join(dir, votesFile)) {
-		if _, err := saveVouched(dir, savedVotes{}, witness{}); err != nil {
+		w, err := saveVouched(dir, savedVotes{}, witness{})
+		if err != nil {
 			return err
 		}
+		writeMemo(dir, w.Mark)
 	}
 	const preamble = "# A Tallyfold authority's settings. After a change, restart it.\n\n"
 	return disk.Write(filepath.Join(dir, configFile), append([]byte(preamble), data...), disk.Public)

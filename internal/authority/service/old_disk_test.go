@@ -125,9 +125,6 @@ func TestARestoredAuthorityAndALiarCannotFork(t *testing.T) {
 // A snapshot of a whole disk gives back the very files, so the service is as if it had been opened on them before version 2.
 func TestAnAuthorityFromASnapshotAndALiarCannotFork(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "R12", `there are two signed rosters of version 2`) {
-		return
-	}
 	forkOfFour(t, func(m *meeting) func() *service {
 		restore, reopened := backUp(t, m.folder(1)), m.open(1)
 		return func() *service {
@@ -135,6 +132,82 @@ func TestAnAuthorityFromASnapshotAndALiarCannotFork(t *testing.T) {
 			return reopened
 		}
 	})
+}
+
+// snapshot returns what gives an authority back the very files that it has now, and starts it, after a reboot or not.
+func (m *meeting) snapshot(i int, reboot bool) (restore func() *service) {
+	putBack := backUp(m.t, m.folder(i))
+	return func() *service {
+		putBack()
+		var saved savedVotes // A test cannot put back the time at which a file changed, so the votes name the new one.
+		path := filepath.Join(m.folder(i), votesFile)
+		_, err := load(path, &saved)
+		check(m.t, err)
+		saved.Witness.Changed, err = changedAt(saved.Witness.path(m.folder(i)))
+		check(m.t, err)
+		if check(m.t, save(path, saved)); reboot {
+			dropMemo(m.folder(i))
+		}
+		s := m.open(i)
+		if s.copied {
+			m.t.Fatal("the test's setting failed: the files show the copy")
+		}
+		m.sit(2, s)
+		return m.open(i) // A restart does not end the doubt.
+	}
+}
+
+func TestNoSnapshotOfADiskPassesForTheLatest(t *testing.T) {
+	for name, reboot := range map[string]bool{"rolled back": false, "booted from": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			forkOfFour(t, func(m *meeting) func() *service { return m.snapshot(1, reboot) })
+		})
+	}
+}
+
+// It sees just what it would after any reboot, while its peers are out of reach.
+func TestALoneAuthorityThatBootsFromASnapshotCannotFork(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "R12", `it signed a second version 2`) {
+		return
+	}
+	m := newMeeting(t, 1)
+	s := m.open(0)
+	m.sit(2, s)
+	restore := m.snapshot(0, true)
+	if m.expel(5, 0); !m.sit(2, s) {
+		t.Fatal("the test's setting failed: there is no version 2")
+	}
+	s = restore()
+	if m.expel(4, 0); m.sit(5, s) {
+		t.Error("it signed a second version 2")
+	}
+}
+
+// Having heard them all once after a reboot, it need not do so after the next restart.
+func TestAnAuthorityVotesAgainAfterAReboot(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 4)
+	for i := range 4 {
+		dropMemo(m.folder(i))
+	}
+	m.sit(1, m.open(0), m.open(1), m.open(2), m.open(3))
+	if m.expel(5, 0, 1, 2); !m.sit(3, m.open(0), m.open(1), m.open(2)) {
+		t.Error("they make no version")
+	}
+}
+
+func TestAKillBeforeTheMemoLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 3)
+	s := m.open(0)
+	m.poll(s)
+	_, err := saveVouched(s.Dir, savedVotes{Version: 2}, s.witness)
+	check(t, err)
+	if m.expel(5, 0, 1); !m.sit(3, m.open(0), m.open(1)) {
+		t.Error("they make no version")
+	}
 }
 
 // No peer reaches it, or all are too far ahead to bring it what it has lost.

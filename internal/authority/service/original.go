@@ -4,6 +4,7 @@ package service
 // votes name an empty file, and that time. If it is not there as they say, they have come from somewhere else.
 
 import (
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
@@ -18,6 +19,9 @@ import (
 type witness struct {
 	Second  bool  `json:"second,omitempty"`
 	Changed int64 `json:"changed"` // in nanoseconds since 1970
+	// Mark is for the memo, and Before is that of the votes which these replaced.
+	Mark   string `json:"mark"`
+	Before string `json:"before,omitempty"`
 }
 
 func (w witness) path(dir string) string {
@@ -47,7 +51,7 @@ func readWitness(dir string) (w witness, copied bool, err error) {
 
 // saveVouched saves votes with a new witness, which it returns.
 func saveVouched(dir string, votes savedVotes, last witness) (_ witness, err error) {
-	votes.Witness = witness{Second: !last.Second}
+	votes.Witness = witness{Second: !last.Second, Mark: rand.Text(), Before: last.Mark}
 	path := votes.Witness.path(dir)
 	if err := disk.Write(path, nil, disk.Public); err != nil {
 		return last, err

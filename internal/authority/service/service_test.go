@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -59,8 +60,14 @@ func newBench(t testing.TB) *bench {
 	return b
 }
 
+// listen takes a loopback address of its own, or another test could take the port of an authority that is down, with the same key.
 func listen(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	var host [3]byte
+	rand.Read(host[:])
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+host[0]%254, host[1], host[2]))
+	if err != nil { // Not every system has those.
+		listener, err = net.Listen("tcp", "127.0.0.1:0")
+	}
 	check(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
@@ -83,7 +90,6 @@ func (b *bench) start(i int, approve bool) (stop func()) {
 	}
 	b.t.Cleanup(stop)
 	b.await("the authority to answer", func() bool { return b.status(i).Version > 0 })
-	check(b.t, Resume(home.AuthorityDir(b.dir, i))) // Most tests never start the third, for which it would wait.
 	return stop
 }
 

@@ -1,6 +1,6 @@
 package service
 
-// An authority cannot always tell whether its disk is the one that it left, or an older copy. So after a start it
+// An authority cannot always tell whether its disk is the one that it left, or an older copy. When it cannot, it
 // hears what the others have before it votes.
 
 import (
@@ -8,11 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/agree"
-	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
@@ -34,33 +32,39 @@ func (s *service) takeWord() error {
 
 // wake reports whether the authority may vote.
 //
-// Where one may lie, it cannot wait for all: it gives the rest an epoch, and if its disk was old it then counts as that
-// one. With two or three authorities two quorums may share only itself, so it waits for as long as it takes.
-// A lone authority has nobody to ask, and gives the peers an epoch to bring it any versions that it has lost.
+// If it cannot show that its votes are the latest, it waits, for as long as it takes, until any quorum that it may have
+// voted with has an honest member that it has heard. It gives any others an epoch.
 //
-// One that knows its folder for a copy also waits, for as long as it takes, until any quorum that it may have voted
-// with has an honest member that it has heard. A lone one must then have its operator's word.
+// A lone authority has nobody to ask, and gives the peers an epoch to bring it any versions that it has lost.
+// If it knows its folder for a copy, it must have its operator's word.
 func (s *service) wake(now time.Time) bool {
 	if s.awake {
 		return true
 	}
+	s.consultMemo()
 	c, authorities := s.session, len(s.Policy().Authorities)
-	if len(c.heard)+1 < agree.Quorum(authorities) {
-		return false
+	if s.latest && authorities > 1 {
+		s.awake = true
+		return true
 	}
-	if s.copied && (authorities == 1 || authorities-1-len(c.heard) > max(0, agree.Quorum(authorities)-agree.Tolerated(authorities)-2)) {
+	unheard := 0
+	for _, other := range s.Directory.Contacts() {
+		if other.Key != s.key.Public() && !c.heard[other.Key] {
+			unheard++
+		}
+	}
+	missing := unheard
+	if s.copied { // It may have lost contacts too.
+		missing = authorities - 1 - len(c.heard)
+	}
+	spared := max(0, agree.Quorum(authorities)-agree.Tolerated(authorities)-2)
+	if len(c.heard)+1 < agree.Quorum(authorities) || missing > spared || s.copied && authorities == 1 {
 		return false
 	}
 	if c.quorumAt.IsZero() {
 		c.quorumAt = now
 	}
-	waited := now.Sub(c.quorumAt) >= s.Genesis.Epoch
-	if authorities == 1 {
-		s.awake = waited || s.base == nil
-	} else {
-		unheard := func(other remote.Contact) bool { return other.Key != s.key.Public() && !c.heard[other.Key] }
-		s.awake = waited && agree.Tolerated(authorities) > 0 || !slices.ContainsFunc(s.Directory.Contacts(), unheard)
-	}
+	s.awake = now.Sub(c.quorumAt) >= s.Genesis.Epoch || unheard == 0 && (authorities > 1 || s.base == nil)
 	if s.awake {
 		c.Recover(now)
 	}

@@ -1,0 +1,55 @@
+package service
+
+// A snapshot of a whole disk puts back the witness too. So the votes also have a random mark, and a memo of the latest
+// is kept in the machine's memory, which outlasts the process and is in no such snapshot. A reboot loses it.
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"tallyfold.org/tallyfold/internal/node/disk"
+)
+
+func memoPath(dir string) string {
+	dir, _ = filepath.Abs(dir) // At worst the memo is not found.
+	return fmt.Sprintf("/dev/shm/tallyfold-authority-%.16x", sha256.Sum256([]byte(dir)))
+}
+
+// readMemo returns "" if there is none. Anyone can write in that folder, so only this user's counts.
+func readMemo(dir string) (mark string) {
+	var stat unix.Stat_t
+	if unix.Lstat(memoPath(dir), &stat) != nil || int(stat.Uid) != os.Geteuid() {
+		return ""
+	}
+	data, _ := disk.Read(memoPath(dir), maxSmallFile)
+	return string(data)
+}
+
+// writeMemo must come before anyone sees the votes with that mark. If it fails, every start is as after a reboot.
+func writeMemo(dir, mark string) {
+	if disk.Write(memoPath(dir), []byte(mark), disk.Secret) != nil {
+		dropMemo(dir)
+	}
+}
+
+func dropMemo(dir string) { _ = os.Remove(memoPath(dir)) } // There may be none.
+
+// consultMemo finds whether the votes are the latest that this authority has shown, or are not, if the memo can tell.
+func (s *service) consultMemo() {
+	if memo := readMemo(s.Dir); memo != "" && !s.copied {
+		s.latest = memo == s.witness.Mark || memo == s.witness.Before // It may have been killed between the two writes.
+		s.copied = !s.latest
+	}
+}
+
+// keepMemo waits until any doubt is over, so that a restart does not end it.
+func (s *service) keepMemo() {
+	if (s.latest || s.awake) && s.memo != s.witness.Mark {
+		s.memo = s.witness.Mark
+		writeMemo(s.Dir, s.memo)
+	}
+}
