@@ -1,4 +1,4 @@
-# A stranger's flood got honest peers dropped (R16)
+# A stranger's flood got honest peers dropped (R16, R43)
 
 Tests: `service.TestAFloodClosesItsOwnConnections`, `TestNobodyIsAbsentWhileTheDoorClosesConnections`. **Still open:** `registry.TestACutDoesNotHandTheRosterToTheLiars`.
 
@@ -11,8 +11,12 @@ The first case, rerun at 7,500 connections a second: the far peers had 45 check-
 That run depended on the machine's speed, so it is replaced by the two tests above, which put a whole flood between a peer's handshake and its check-in.
 
 **What remains.** A cut of three days that spares the liars and one honest peer still drops the rest. It looks the same as an exodus, from which a network must recover by itself.
-Stopping the clock at two fifths would pass the test, and still leave 100 liars of 121.
+Stopping the clock at two fifths would pass the test, and still leave 100 liars of 121. No threshold will do: a cut that spares 100 liars and 50 honest peers of 300 looks in every way like an exodus of half, which must end in the same drops.
 
-**Cost.** A stranger who keeps the door full puts off every drop, and so the recovery from an exodus, for as long as it does. `authority status` says so.
+**Attacked.** The fix held, but a stranger who kept the door full put off every drop, and so the recovery from an exodus (R43: `service.TestAStrangerCannotPutOffTheRecoveryFromAnExodus`).
+Stopping the clock only for peers of the networks that lose connections would not stop a stranger who has many. So an authority in a flood dials every member, and counts that time against those whose ports take no connection.
+It asks for no handshake, which a flood at the member could spoil. The rule for an authority that is cut off holds here too (`registry.TestARollThatReachesFewDropsNobody`).
 
-**Attacked.** The fix held. Its cost is a bug of its own (R43), which is open: `service.TestAStrangerCannotPutOffTheRecoveryFromAnExodus`. Stopping the clock only for peers of the networks that lose connections would not stop a stranger who has many.
+**Cost.** In a flood, one connection to each member every nine hours. A peer that has gone, and at whose address something else listens, is not dropped until the flood ends.
+
+**Found by** a tester of the authorities, on real processes; R43 by a review of its fix.

@@ -14,7 +14,7 @@ import (
 
 const cutOffWarning = "No more than a third of the peers are checking in, so the fault may be this authority's. It does not count this time as anyone's absence."
 
-const crowdedWarning = "This authority has too many connections, and is closing some. It does not count this time as anyone's absence."
+const crowdedWarning = "This authority has too many connections, and is closing some. It counts this time as the absence only of peers that it cannot dial."
 
 func newAuthorityStatus(dir *string) *cobra.Command {
 	return &cobra.Command{

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/disk"
@@ -90,11 +91,11 @@ func (o draftOptions) run(cmd *cobra.Command) error {
 	if d.Sizes, err = o.sizes.Sizes(d.Len()); err != nil {
 		return err
 	}
-	r, err := d.Roster()
+	r, err := change.FinishOffline(latest, d.Draft)
 	if err != nil {
 		return err
 	}
-	if err := chain.Review(r, g.EpochAt(time.Now())); err != nil {
+	if err := change.ReviewOffline(chain, r, g.EpochAt(time.Now())); err != nil {
 		return err
 	}
 	if err := writeDraft(o.out, r, latest, d.cards); err != nil {
@@ -116,14 +117,14 @@ func (o draftOptions) catchUp(ctx context.Context, out io.Writer) error {
 }
 
 func (o draftOptions) edit(d *draft) error {
-	for _, change := range []struct {
+	for _, kind := range []struct {
 		flag  string
 		args  []string
 		apply func(*draft, string) error
 	}{{"leave", o.leave, applyLeave}, {"move", o.move, applyMove}, {"rekey", o.rekey, applyRekey}, {"join", o.join, applyJoin}} {
-		for _, arg := range change.args {
-			if err := change.apply(d, arg); err != nil {
-				return fmt.Errorf("--%s %s: %w", change.flag, arg, err)
+		for _, arg := range kind.args {
+			if err := kind.apply(d, arg); err != nil {
+				return fmt.Errorf("--%s %s: %w", kind.flag, arg, err)
 			}
 		}
 	}

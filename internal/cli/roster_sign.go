@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/service"
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -68,6 +70,11 @@ func (o signOptions) run(out io.Writer, path string) error {
 	if err := checkCards(cmp.Or(o.cards, cardsPath(path)), r, previous); err != nil {
 		return err
 	}
+	if previous != nil {
+		if err := service.SignsOffline(o.dir, previous, r); err != nil {
+			return err
+		}
+	}
 	if r, err = o.endorse(g, signers, r, key); err != nil {
 		return err
 	}
@@ -93,7 +100,7 @@ func (o signOptions) review(g *genesis.Genesis, r *roster.Roster) (*roster.Roste
 	if err != nil {
 		return nil, err
 	}
-	err = chain.Review(r, g.EpochAt(time.Now()))
+	err = change.ReviewOffline(chain, r, g.EpochAt(time.Now()))
 	if errors.Is(err, roster.ErrGap) {
 		err = fmt.Errorf("%w; get it with `tallyfold roster fetch --dir %s`, or `tallyfold install` a newer copy", err, o.dir)
 	}

@@ -31,7 +31,8 @@ func (b *Base) enact(changes []Change) (*Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
-	records := e.record(made)
+	records, last := record(e.draft.Version, e.draft.Records, Events(made))
+	e.draft.Records = last
 	r, err := e.draft.Roster()
 	return &Outcome{Draft: r, Changes: append(made, resized...), Records: records}, err
 }

@@ -49,11 +49,11 @@ func Events(changes []Change) (events []Event) {
 	return events
 }
 
-// record returns the encoded records of the changes that the draft makes, and has it name the last.
-func (e enactment) record(changes []Change) (records [][]byte) {
-	for events := range slices.Chunk(Events(changes), maxEvents) {
-		record := encode(Record{e.draft.Version, e.draft.Records, events})
-		records, e.draft.Records = append(records, record), sha256.Sum256(record)
+// record returns the encoded records of a version's events, which follow the one with a digest, and the digest of the last.
+func record(version uint64, last [32]byte, events []Event) (records [][]byte, _ [32]byte) {
+	for events := range slices.Chunk(events, maxEvents) {
+		record := encode(Record{version, last, events})
+		records, last = append(records, record), sha256.Sum256(record)
 	}
-	return records
+	return records, last
 }

@@ -35,6 +35,19 @@ func TestACutDoesNotHandTheRosterToTheLiars(t *testing.T) {
 	}
 }
 
+// An authority in a flood can dial only the third that lie.
+func TestARollThatReachesFewDropsNobody(t *testing.T) {
+	const absence = 72 * time.Hour
+	var a registry.Attendance
+	a.Follow(authoritytest.New(t, 1, 9).Roster)
+	for range 20 {
+		a.EndRoll([]roster.ID{3, 4, 5, 6, 7, 8}, absence)
+	}
+	if absent := a.Silent(absence); len(absent) > 0 {
+		t.Errorf("it finds %v absent", absent)
+	}
+}
+
 // Of nine peers, two have gone for good. The operator lowers the setting.
 func TestLoweringAbsenceStillDropsThoseWhoHaveGone(t *testing.T) {
 	var a registry.Attendance

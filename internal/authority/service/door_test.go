@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/remote"
-	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // flood opens more connections than the door has room for, from an address, and says the same on each.
@@ -60,10 +60,18 @@ func TestAFloodClosesItsOwnConnections(t *testing.T) {
 }
 
 // halfAway returns a knock at a door that is full, and a function that lets twice the absence pass, in which three peers
-// of six check in. That returns how many the authority then votes to drop.
-func halfAway(t *testing.T) (knock func(), absentAfter func(meanwhile func()) int) {
+// of six check in. That returns how many the authority then votes to drop. So many of the peers are running.
+func halfAway(t *testing.T, running roster.ID) (knock func(), absentAfter func(meanwhile func()) int) {
 	h := newHall(t, 1, 1, time.Minute)
 	h.adjust = func(c *Config) { c.Absence.Duration = minAbsenceEpochs * h.genesis.Epoch }
+	h.offline(func(d *roster.Draft) {
+		for id := range roster.ID(6) {
+			port := listen(t)
+			if check(t, d.Move(id, port.Addr().String())); id >= running {
+				port.Close()
+			}
+		}
+	})
 	h.configure(0)
 	s, err := open(h.folder(0), slog.New(slog.DiscardHandler))
 	check(t, err)
@@ -84,6 +92,7 @@ func halfAway(t *testing.T) (knock func(), absentAfter func(meanwhile func()) in
 			}
 			meanwhile()
 			check(t, s.step(now))
+			check(t, s.callRoll(t.Context()))
 		}
 		ballot, err := s.ballot(now)
 		check(t, err)
@@ -93,7 +102,7 @@ func halfAway(t *testing.T) (knock func(), absentAfter func(meanwhile func()) in
 
 // Three peers of six get through a flood that closes the others' connections. Then the flood ends, and those stay away.
 func TestNobodyIsAbsentWhileTheDoorClosesConnections(t *testing.T) {
-	knock, absentAfter := halfAway(t)
+	knock, absentAfter := halfAway(t, 6)
 	if absent := absentAfter(knock); absent != 0 {
 		t.Errorf("in a flood, it votes to drop %d of 6", absent)
 	}
@@ -104,10 +113,7 @@ func TestNobodyIsAbsentWhileTheDoorClosesConnections(t *testing.T) {
 
 // Half of the peers have gone for good, and the door closes nobody's connections but the stranger's own.
 func TestAStrangerCannotPutOffTheRecoveryFromAnExodus(t *testing.T) {
-	if knownbug.Open(t, "R43", `it votes to drop 0 of the 3`) {
-		return
-	}
-	knock, absentAfter := halfAway(t)
+	knock, absentAfter := halfAway(t, 3)
 	if absent := absentAfter(knock); absent != 3 {
 		t.Errorf("it votes to drop %d of the 3 that have gone", absent)
 	}

@@ -22,7 +22,6 @@ const (
 	witnessFile    = "witness"         // with .1 or .2; it shows that those are no copy
 	attendanceFile = "attendance.json" // when it last heard from each peer
 	foundingFile   = "founding.roster" // the draft of version 1
-	returnsFile    = "returns.json"    // the dropped peers that versions signed offline brought back
 	resumeFile     = "resume"          // its operator's word, until the service has read it
 	recordsDir     = "records"         // who came and went in each version
 	motionsDir     = "motions"         // the changes that its operator has voted for

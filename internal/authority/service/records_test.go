@@ -188,7 +188,7 @@ func TestADraftCannotNameOtherRecords(t *testing.T) {
 		draft.Records = records
 		r, err := draft.Roster()
 		check(t, err)
-		if err := chain.Review(r, 1); (err == nil) != (records == chain.Latest().Records) {
+		if err := change.ReviewOffline(chain, r, 1); (err == nil) != (records == chain.Latest().Records) {
 			t.Errorf("the review of a draft that names %.4x gave %v", records, err)
 		}
 	}

@@ -1,11 +1,11 @@
 package service
 
 import (
+	"os"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
@@ -30,7 +30,7 @@ func TestAPeerThatWasRemovedOfflineCannotReturn(t *testing.T) {
 	id, _ := latest.Find(liar.Public())
 	draft := latest.Next(latest.FromEpoch + 1)
 	check(t, draft.Leave(id))
-	without, err := draft.Roster()
+	without, err := change.FinishOffline(latest, draft)
 	check(t, err)
 	without, err = founding.SignWith(without, &h.genesis.Policy, h.net, h.keys)
 	check(t, err)
@@ -45,45 +45,58 @@ func TestAPeerThatWasRemovedOfflineCannotReturn(t *testing.T) {
 	}
 }
 
-// backAndOut has peer 5 dropped, and then brought back and removed offline. It returns what signs more versions offline.
-func backAndOut(t *testing.T) (h *hall, offline func(edit func(*roster.Draft))) {
-	h = newHall(t, 4, 4, time.Minute)
-	records, c := h.enact(change.Ballot{Absent: []roster.ID{5}}), h.card(h.peers[5], "peer.invalid:7400")
+// offline does as `roster draft` and `roster sign` do. The second authority is a signer, and the first gets only the roster.
+func (h *hall) offline(edit func(*roster.Draft)) {
+	previous := h.latest(0)
+	draft := previous.Next(previous.FromEpoch + 1)
+	edit(draft)
+	r, err := change.FinishOffline(previous, draft)
+	check(h.t, err)
+	check(h.t, SignsOffline(h.folder(1), previous, r))
+	h.signOffline(r)
+}
+
+// backAndOut has peers 4 and 5 dropped, and then 5 brought back and removed offline.
+func backAndOut(t *testing.T) *hall {
+	h := newHall(t, 4, 4, time.Minute)
+	records, c := h.enact(change.Ballot{Absent: []roster.ID{4, 5}}), h.card(h.peers[5], "peer.invalid:7400")
 	h.reopen(records...)
-	offline = func(edit func(*roster.Draft)) {
-		draft := h.latest(0).Next(h.latest(0).FromEpoch + 1)
-		edit(draft)
-		r, err := draft.Roster()
-		check(t, err)
-		h.signOffline(r)
+	h.offline(func(d *roster.Draft) { d.Join(c.Key, c.VoteKey, c.Address) })
+	h.offline(func(d *roster.Draft) { check(t, d.Leave(6)) })
+	return h
+}
+
+func (h *hall) wantOnlyTheDroppedToReturn(s *service) {
+	h.t.Helper()
+	if removed, dropped := s.registry.Dropped(h.peers[5].Public()), s.registry.Dropped(h.peers[4].Public()); removed || !dropped {
+		h.t.Fatalf("at version %d the peer that was removed may return: %v; one that was only dropped: %v", h.latest(0).Version, removed, dropped)
 	}
-	offline(func(d *roster.Draft) { d.Join(c.Key, c.VoteKey, c.Address) })
-	offline(func(d *roster.Draft) { check(t, d.Leave(6)) })
-	return h, offline
 }
 
 func TestAPeerThatWasBroughtBackAndRemovedOfflineCannotReturn(t *testing.T) {
-	h, offline := backAndOut(t)
+	h := backAndOut(t)
 	for range roster.Kept + 1 {
 		s := h.reopen()
-		if s.registry.Dropped(h.peers[5].Public()) {
-			t.Fatalf("at version %d it may return", h.latest(0).Version)
-		}
-		offline(func(*roster.Draft) {})
+		h.wantOnlyTheDroppedToReturn(s)
+		h.offline(func(*roster.Draft) {})
 		check(t, s.AddRoster(h.latest(0))) // It forgets the oldest.
 	}
 }
 
 // The service runs again only when no version that is kept has the peer.
 func TestAServiceThatWasAwayKnowsWhoWasRemovedOffline(t *testing.T) {
-	if knownbug.Open(t, "R7", `it may return`) {
-		return
-	}
-	h, offline := backAndOut(t)
+	h := backAndOut(t)
 	for range roster.Kept {
-		offline(func(*roster.Draft) {})
+		h.offline(func(*roster.Draft) {})
 	}
-	if h.reopen().registry.Dropped(h.peers[5].Public()) {
+	s := h.reopen()
+	if s.registry.Dropped(h.peers[5].Public()) {
 		t.Errorf("at version %d it may return", h.latest(0).Version)
 	}
+	for !s.history.whole() {
+		record, err := os.ReadFile(recordPath(h.folder(1), s.history.missing))
+		check(t, err)
+		check(t, s.takeRecord(s.history.missing, record))
+	}
+	h.wantOnlyTheDroppedToReturn(s)
 }

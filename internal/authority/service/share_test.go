@@ -92,6 +92,14 @@ func TestANetworkGrowsAgainAfterPeersHaveGone(t *testing.T) {
 			}
 			n.make(b)
 		},
+		"were removed offline": func(n *turnover, cards []card.Card) {
+			n.offline(func(d *roster.Draft) {
+				for _, c := range cards {
+					id, _ := n.s.base.Find(c.Key)
+					check(t, d.Leave(id))
+				}
+			})
+		},
 	} {
 		n := newTurnover(t)
 		first := n.grow()

@@ -21,7 +21,7 @@ type Status struct {
 	NextVote     time.Time
 	Quorum       int
 	CutOff       bool // it hears too few peers to judge any absent
-	Crowded      bool // it is closing connections, and so judges none absent either
+	Crowded      bool // it is closing connections, and so judges absent only those that it cannot dial
 	Waking       bool // it has not heard enough of the others since it started, and does not vote
 	Copied       bool // nor are its files the ones that it left
 	LacksRecords bool // so it votes on nobody's joining or returning

@@ -1,0 +1,51 @@
+package change
+
+import (
+	"fmt"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// Offline returns the records of a version that is signed offline, and the digest that it must name. They follow from
+// the two rosters alone. A network that has no records yet needs none: nobody has been invited or dropped.
+func Offline(previous, r *roster.Roster) (records [][]byte, last [32]byte) {
+	if previous.Records == [32]byte{} {
+		return nil, last
+	}
+	var events []Event
+	for _, id := range previous.IDs() {
+		key, _ := previous.Key(id)
+		if _, stays := r.Find(key); !stays {
+			next, _ := r.Key(id) // It is zero if the peer has left.
+			events = append(events, Event{Peer: key, Became: next})
+		}
+	}
+	for _, id := range r.IDs() {
+		key, _ := r.Key(id)
+		if _, was := previous.Find(key); !was { // If it was dropped, it has used its right to return.
+			events = append(events, Event{Peer: key, Returned: true})
+		}
+	}
+	return record(r.Version, previous.Records, events)
+}
+
+// FinishOffline returns a draft of the version after previous as a roster that names its records.
+func FinishOffline(previous *roster.Roster, d *roster.Draft) (*roster.Roster, error) {
+	r, err := d.Roster()
+	if err != nil {
+		return nil, err
+	}
+	_, d.Records = Offline(previous, r)
+	return d.Roster()
+}
+
+// ReviewOffline is [roster.Chain.Review], and also checks the records that r names.
+func ReviewOffline(chain *roster.Chain, r *roster.Roster, epoch uint64) error {
+	if err := chain.Review(r, epoch); err != nil {
+		return err
+	}
+	if _, last := Offline(chain.Latest(), r); r.Records != last {
+		return fmt.Errorf("roster %d names other records than those of its changes; draft it again", r.Version)
+	}
+	return nil
+}
