@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // cutOffAcross cuts peer 0 off, and gives the others roster versions that begin in some epochs. It returns all the versions.
@@ -92,4 +94,34 @@ func TestMailIsFiledUnderAMissedVersionThatHasEnded(t *testing.T) {
 	w.peers[0].rosters = append(versions, third.Roster)
 	w.restart(0)
 	w.healAndWant(item, 3)
+}
+
+// A holder and all of its report's keepers start with their logs, and with rosters from before the version that they were serving.
+func TestALogIsReadOnceItsRosterVersionHasCome(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	next := w.Next(2)
+	w.change(next)
+	w.runInto(3, time.Second)
+	item := w.item(0)
+	var keepers []roster.ID
+	for choice := range rules.Keepers {
+		keepers = append(keepers, next.Layout.Members(next.Assign(item).Committee(choice))...)
+	}
+	others := w.others(3, keepers)
+	holder, gone, asker := others[0], others[1], others[2]
+	w.save(item, holder, gone)
+	w.kill(gone)
+	w.run(time.Second)
+
+	w.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Receipt }
+	for _, id := range append(keepers, holder) {
+		w.peers[id].rosters = []*roster.Roster{w.Roster}
+		w.restart(id)
+	}
+	w.await("the holder to be current", 20*time.Second, func() bool { return !w.stale(holder) })
+	if !w.saved(item, holder) {
+		t.Error("the holder no longer calls its report saved")
+	}
+	w.run(15 * time.Second)
+	w.wantHolder(asker, item, 3, gone)
 }
