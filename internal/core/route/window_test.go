@@ -1,6 +1,7 @@
 package route_test
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -127,5 +128,33 @@ func TestAVoteOvertakesWaitingBatchesOfItsOwnLength(t *testing.T) {
 	got := p.carry(2*params.Tick, 0)
 	if !slices.Contains(got, wire.Vote) || p[0].Queue().Waiting == 0 {
 		t.Errorf("the first echo let %d messages go and left %d; the vote must go while batches wait", len(got), p[0].Queue().Waiting)
+	}
+}
+
+// Liars can be slow to echo, but they are a third of the neighbours at most.
+func TestAPeerIsCongestedOnlyWhileMostOfItsLinksAreSlow(t *testing.T) {
+	neighbours := []roster.ID{1, 2, 3}
+	for slow, want := range []bool{false, false, true, true} {
+		ls, survey := route.NewLinks(), route.NewSurvey()
+		for _, id := range neighbours {
+			ls.Up(id)
+		}
+		congested := func(now, slowTrip time.Duration) bool {
+			for i, id := range neighbours {
+				sent := now - params.Tick
+				if i < slow {
+					sent = now - slowTrip
+				}
+				body := binary.AppendUvarint([]byte{1}, uint64(sent.Milliseconds())+1)
+				_ = ls.Hear(now, id, wire.Message{Kind: wire.Heartbeat, Body: append(body, 0, 1)})
+			}
+			return ls.Survey(now, neighbours, survey).Congested
+		}
+		if got := congested(2*time.Second, 2*params.SlowEcho); got != want {
+			t.Errorf("with %d slow links of 3, congested is %v", slow, got)
+		}
+		if congested(2*time.Second+params.Congestion, params.Tick) {
+			t.Errorf("it is still congested, long after %d slow links", slow)
+		}
 	}
 }
