@@ -3,12 +3,17 @@
 package mail
 
 import (
+	"crypto"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/emersion/go-msgauth/dkim"
 )
 
 // opendkimSigner signs a domain's mail with Debian's settings, and a key of its own.
@@ -45,4 +50,20 @@ func (s opendkimSigner) sign(mail string) string {
 		s.t.Fatalf("opendkim signed nothing: %v\n%s", err, output)
 	}
 	return "DKIM-Signature: " + strings.TrimSpace(field[1]) + "\n" + mail
+}
+
+// signSimply signs the header byte for byte, which is DKIM's default. opendkim's test mode respaces it first.
+func (s opendkimSigner) signSimply(mail string) string {
+	s.t.Helper()
+	text, err := os.ReadFile(filepath.Join(s.dir, "mail.private"))
+	must(s.t, err)
+	block, _ := pem.Decode(text)
+	key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		key, err = x509.ParsePKCS1PrivateKey(block.Bytes)
+	}
+	must(s.t, err)
+	var signed strings.Builder
+	must(s.t, dkim.Sign(&signed, strings.NewReader(strings.ReplaceAll(mail, "\n", "\r\n")), &dkim.SignOptions{Domain: s.domain, Selector: "mail", Signer: key.(crypto.Signer)}))
+	return strings.ReplaceAll(signed.String(), "\r\n", "\n")
 }

@@ -61,3 +61,22 @@ func TestEveryPostfixRecipeHasTimeLimits(t *testing.T) {
 		}
 	}
 }
+
+// Rspamd, as a milter, puts a space after each colon. That breaks a signature whose header is not relaxed.
+func TestBehindPostfixAndRspamdAKnownSenderIsKnownHoweverItFolds(t *testing.T) {
+	t.Parallel()
+	n, choir, port := start(t, "claim"), newOpendkim(t, "choir.example"), freeAddress(t)
+	n.senders(0, "add", choir.domain)
+
+	guide, err := os.ReadFile("../../docs/operating.md")
+	must(t, err)
+	milters, edits := "", []string(nil)
+	if edit := regexp.MustCompile(`sed -i 's/\^(local MILTER_AHEAD.*)/(local .*)/' `).FindStringSubmatch(string(guide)); edit != nil {
+		milters, edits = "$MILTER, ", edit[1:]
+	}
+	milters += "inet:" + rspamdBefore(t, port, strings.Replace(rspamdKeysSite, `worker "normal" {`, rspamdAsMilter, 1), edits...)
+	r := n.relay(0, relayOptions{flags: []string{"--resolver", serveKeys(t, choir), "--scan", port}, settings: "smtpd_milters = " + milters + "\nmilter_default_action = accept"})
+	for _, subject := range []string{"Subject: For you", "Subject:\n For you", "Subject:"} {
+		r.await("reader", choir.signSimply(strings.Replace(letter(choir.domain, 0, pitch), "Subject:  For you", subject, 1)), "delivered [known;")
+	}
+}

@@ -62,7 +62,7 @@ type Directory struct {
 	contacts []Contact // replaced, never changed
 }
 
-// OpenDirectory reads the directory in dir, which is empty if there is none.
+// OpenDirectory reads the directory in dir, which is empty if there is none, or a damaged one: others can tell all that it had.
 func OpenDirectory(dir string, g *genesis.Genesis) (*Directory, error) {
 	d := &Directory{dir: dir, genesis: g}
 	data, err := disk.Read(filepath.Join(dir, directoryFile), MaxMessage)
@@ -72,8 +72,10 @@ func OpenDirectory(dir string, g *genesis.Genesis) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	d.contacts, err = ReadContacts(bytes.NewReader(data))
-	return d, err
+	if contacts, err := ReadContacts(bytes.NewReader(data)); err == nil {
+		d.contacts = contacts
+	}
+	return d, nil
 }
 
 // ReadContacts reads them as authorities.json has them. It leaves out any whose address is not one, and checks no signature.

@@ -1,6 +1,8 @@
 package remote_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -27,5 +29,17 @@ func TestACopiedDirectoryPutsNoShellTextInALink(t *testing.T) {
 	authoritytest.Check(t, remote.WriteDirectory(dir, []remote.Contact{{Key: w.Authorities[0].Public(), Address: "$(id).example.org:7500"}}))
 	if d, err := remote.OpenDirectory(dir, w.Genesis); err == nil && len(d.Addresses()) > 0 {
 		t.Errorf("the link would have %v", d.Addresses())
+	}
+}
+
+func TestADamagedDirectoryIsLearntAgain(t *testing.T) {
+	w, dir := authoritytest.New(t, 1, 5), t.TempDir()
+	authoritytest.Check(t, os.WriteFile(filepath.Join(dir, "authorities.json"), []byte(`[{"key":"`), 0o644))
+	d, err := remote.OpenDirectory(dir, w.Genesis)
+	authoritytest.Check(t, err)
+	authoritytest.Check(t, d.Learn(nil, remote.NewContact(w.Network, w.Authorities[0], "example.org:7500", time.Now())))
+	d, err = remote.OpenDirectory(dir, w.Genesis)
+	if authoritytest.Check(t, err); len(d.Addresses()) != 1 {
+		t.Errorf("the authority is at %v", d.Addresses())
 	}
 }

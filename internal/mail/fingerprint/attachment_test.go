@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+
+	"golang.org/x/text/encoding/charmap"
 )
 
 func TestNoKeyDependsOnAnAttachment(t *testing.T) {
@@ -39,6 +41,35 @@ func TestWhatIsAnAttachment(t *testing.T) {
 	} {
 		if got, want := unsigned([]byte(tc.message)), unsigned([]byte("\r\n"+tc.text)); !slices.EqualFunc(got, want, bytes.Equal) {
 			t.Errorf("%s: got %.4x, want %.4x", name, got, want)
+		}
+	}
+}
+
+func TestASloppyContentTypeHidesNoLetter(t *testing.T) {
+	const parts = "\r\n\r\nThis is a multi-part message in MIME format.\r\n--=_b\r\nContent-Type: text/plain\r\n\r\n" + sentence +
+		"\r\n--=_b\r\nContent-Type: application/pdf\r\nContent-Disposition: attachment\r\n\r\n" + punctuated + "\r\n--=_b--\r\n"
+	want := unsigned([]byte("\r\n" + sentence))
+	for _, field := range []string{`mixed; boundary="=_b" (a comment)`, `related; type=text/plain; boundary="=_b"`, `mixed; boundary==_b`, `mixed; boundary=another`, `mixed`} {
+		if got := unsigned([]byte("Content-Type: multipart/" + field + parts)); !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("%s: got %.4x, want %.4x", field, got, want)
+		}
+	}
+	const russian = "Уважаемые коллеги, завтра утром состоится общее собрание сотрудников нашего отдела, приходите вовремя"
+	encoded, _ := charmap.KOI8R.NewEncoder().String(russian)
+	got, want := unsigned([]byte("Content-Type: text/plain; charset=koi8-r (Russian)\r\n\r\n"+encoded)), unsigned([]byte("\r\n"+russian))
+	if len(want) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
+		t.Errorf("a comment after the character set: got %.4x, want %.4x", got, want)
+	}
+}
+
+func TestNoKeyDependsOnAThaiCodeOrAChineseLink(t *testing.T) {
+	for _, pair := range [][2]string{
+		{"๑๒๓๔๕๖๗๘๙๐๑๒", "๙๘๗๖๕๔๓๒๑๐๙๘"},
+		{"https://shop.example/重置密码/alpha/apple", "https://shop.example/确认订单/omega/melon"},
+	} {
+		one, other := unsigned([]byte("\r\n"+pair[0]+" "+sentence)), unsigned([]byte("\r\n"+pair[1]+" "+sentence))
+		if len(one) == 0 || !slices.EqualFunc(one, other, bytes.Equal) {
+			t.Errorf("%q give %.4x and %.4x", pair, one, other)
 		}
 	}
 }

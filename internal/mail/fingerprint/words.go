@@ -60,6 +60,7 @@ type token struct {
 	consonants  int // At its end.
 	// ignored says that it has a digit, or is a link, an address or gibberish.
 	ignored bool
+	link    bool
 }
 
 // full says that nothing which follows can change the keys.
@@ -108,7 +109,7 @@ func (t *text) add(r rune) {
 	case r < utf8.RuneSelf:
 		t.token.add(r)
 	case r == utf8.RuneError || unicode.In(r, unicode.Cf, unicode.M): // Unseen characters, and accents.
-	case unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai):
+	case isUnspaced(r) && !t.token.goesOnAsLink():
 		t.endToken()
 		t.addUnspaced(r)
 	default:
@@ -116,7 +117,17 @@ func (t *text) add(r rune) {
 	}
 }
 
+func isUnspaced(r rune) bool {
+	return unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai) && !unicode.IsDigit(r)
+}
+
+// goesOnAsLink says whether such a character belongs to a link's path, and not to a sentence that follows it with no space.
+func (k *token) goesOnAsLink() bool {
+	return k.link && (strings.ContainsRune("/?=&#-_", k.last) || isUnspaced(k.last))
+}
+
 func (k *token) add(r rune) {
+	k.link = k.link || r == '/' && k.last == ':'
 	switch {
 	case k.ignored:
 	case unicode.IsLetter(r):

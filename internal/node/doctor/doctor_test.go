@@ -125,6 +125,10 @@ var ailments = []struct {
 	{"no token", nil, func(w *ward) { w.settings.APITokenFile = "api.token"; w.configure() }, "FAIL settings reading the token", "make the token"},
 	{"bad allow list", nil, func(w *ward) { w.write("allow.txt", "? ? ?") }, "FAIL settings", "none will start"},
 
+	{"a newer program's log", nil, func(w *ward) {
+		w.must(os.MkdirAll(home.DataDir(w.dir), 0o700))
+		w.write("data/00000000000000000007-ABCDEFGHIJKL.v99.log", "")
+	}, "FAIL disk", "will not start"},
 	{"no key", nil, func(w *ward) { w.remove("keys") }, "FAIL roster", "restore"},
 	{"not installed", nil, func(w *ward) { w.remove("genesis.json") }, "FAIL roster", "tallyfold install"},
 	{"damaged roster", nil, func(w *ward) { w.write("rosters/1.roster", "x") }, "FAIL roster", "tallyfold install"},

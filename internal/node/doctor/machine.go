@@ -11,6 +11,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/wal"
 )
 
 const (
@@ -66,6 +67,12 @@ func (p *patient) checkDisk() Finding {
 	}
 	if path := unreadable(p.dir); path != "" {
 		return failure(fmt.Sprintf("chown -R --reference=%s %[1]s", p.dir), "%s belongs to another user than the folder does, and the node cannot read it", path)
+	}
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		if err := wal.CheckFormat(file.Name()); err != nil {
+			return failure("do that, or the node will not start", "%s: %v", file.Name(), err)
+		}
 	}
 	free, err := p.freeBytes(dir)
 	if err == nil && free < leastFreeBytes {
