@@ -117,6 +117,39 @@ func meetFromHomeAndTwin(t *testing.T, restarts bool) {
 	w.wantListed(item, holders[4], 4)
 }
 
+// The home is down. The holder has other mail for the twin, whose receipt for that covers its copy of the first too.
+// It crashes as soon as it calls the first saved. Then the home is back, and the twin hears of nothing more.
+func TestAReportOutlivesItsHolderThoughTheTwinSignedUnasked(t *testing.T) {
+	for name, restarts := range map[string]bool{"at once": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 64, 20*time.Second)
+			item := w.item(0)
+			home, other := w.Layout.Members(0), w.item(w.Assign(item).Committee(1))
+			twin := w.Layout.Members(w.Assign(other).Home)
+			holders := w.others(5, home, twin)
+			w.kill(home...)
+			w.deliver(item, holders[0])
+			w.save(other, holders[0])
+			if r, _ := w.peers[holders[0]].Report(other, 1); len(r.Receipt.Digests) != 2 {
+				t.Fatal("setting up: the receipt does not cover both")
+			}
+			if restarts {
+				w.restart(holders[0])
+			}
+			if !w.saved(other, holders[0]) {
+				t.Error("the other report is no longer saved")
+			}
+			w.save(item, holders[0])
+			w.kill(holders[0])
+			w.restart(home...)
+			w.run(2 * time.Second)
+			w.tap = func(_, to roster.ID, m wire.Message) bool { return !isReports(m) || !slices.Contains(twin, to) }
+			w.save(item, holders[1:4]...)
+			w.wantListed(item, holders[4], 4)
+		})
+	}
+}
+
 // The first holder is saved at the home, and has no other mail. The later ones find that the home has failed.
 func TestAnEarlyHolderFollowsTheLaterOnes(t *testing.T) {
 	for name, tc := range failures {

@@ -1,0 +1,15 @@
+# A twin saved a report that it never passed home (P19)
+
+**Test:** `TestAReportOutlivesItsHolderThoughTheTwinSignedUnasked` in `internal/lab/ambush`. Scene: `seesaw`.
+
+**Found by** the promise check.
+
+**How it showed.** Nobody lied. A home was down for a moment. A relay was told `saved` by the twin, and stopped. The home never got the report, and items with four saved holders were not listed.
+
+**Cause.** A twin [passes home](bug-a-report-at-a-fallback-died-with-its-holder.md) only the reports that have asked it for a receipt. But a receipt covers all of a holder's reports in a batch, so one for other mail covered its Copies too. The holder took that, and stopped retrying.
+
+**Fix.** A holder takes the twin's receipt only for a report that it has asked the twin to save. It logs the digests that it declined with the receipt, so that a restart declines them too (`reporter/reporter.go`).
+
+**Not taken.** The batch's author could pass on all that its receipts cover. But an author that lies would not, and an eighth of all reports would be passed on while nothing is wrong.
+
+**Cost.** Those reports wait for their homes' receipts, and the log has a new kind of record.
