@@ -124,8 +124,12 @@ func TestAClaimIsUnderTheKeyThatItsHolderHadAtItsDate(t *testing.T) {
 			}
 		}
 	}
-	if next.CheckEvidence(small.Report(claimed, leaver, from-1)) == nil {
-		t.Error("a leaver's claim is taken")
+	for _, held := range []evidence.Item{item, claimed} {
+		for epoch := uint64(from - 2); epoch <= from; epoch++ {
+			if err := next.CheckEvidence(small.Report(held, leaver, epoch)); (err == nil) != (epoch == from-1) {
+				t.Errorf("a leaver's %v of epoch %d: %v", held.Scheme(), epoch, err)
+			}
+		}
 	}
 }
 

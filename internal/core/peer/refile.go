@@ -44,7 +44,7 @@ func (p *Peer) file(t *term, report evidence.Report) bool {
 		return true
 	}
 	if report.Item.Scheme() == evidence.Claim { // The peer's key, or the roster's seed, may have changed.
-		if key := p.privateKey(t.rules.ClaimKey(p.self, epoch)); key != nil {
+		if key := p.privateKey(t.rules.HolderKey(p.self, epoch)); key != nil {
 			report.Evidence = t.rules.NewClaim(key, report.Item, p.self, report.Date())
 		} else if t.rules.CheckEvidence(report) != nil {
 			return true

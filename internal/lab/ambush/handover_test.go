@@ -91,10 +91,19 @@ func TestANewcomersReportsMeetThoseSavedBefore(t *testing.T) {
 	w.wantHolder(newcomers[0], item, 3, outside[0])
 }
 
-// A holder that has gone has also changed its key, and another has left. The leaver's report is false under the new version, and whoever sent it on would be banned.
+// A holder that has gone has also changed its key, and another has left. Where claims are drawn, theirs are false under the new version, and whoever sent them on would be banned.
 func TestOnlyWhatIsStillTrueIsHandedOver(t *testing.T) {
+	for name, sample := range samples {
+		t.Run(name, func(t *testing.T) { handOverWithoutBans(t, sample) })
+	}
+}
+
+// samples are sizes for a town of about 34.
+var samples = map[string]int{"plain claims": 34, "drawn claims": 30}
+
+func handOverWithoutBans(t *testing.T, sample int) {
 	const rekeyed, left = 0, 1
-	w := newTown(t, 34, 20*time.Second)
+	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = sample })
 	key := sig.FromSeed([32]byte{1})
 	w.change(w.Next(3, func(d *roster.Draft) {
 		if err := errors.Join(d.Rekey(rekeyed, key.Public(), w.Version.Network.VoteKey(key)), d.Leave(left)); err != nil {
@@ -178,6 +187,30 @@ func TestAClaimCountsThoughItsHolderHasGoneAndChangedItsKey(t *testing.T) {
 
 // The old version has no newcomer, so the new one must take the old key's claim.
 func TestAClaimUnderAReplacedKeyMeetsANewcomers(t *testing.T) { underAReplacedKey(t, true) }
+
+// Nobody lies. A report is saved in its holder's last epoch on the roster. Three more come in the next, in which it still counts.
+func TestALeaversSavedReportCountsInBothItsEpochs(t *testing.T) {
+	for name, sample := range samples {
+		t.Run(name, func(t *testing.T) {
+			const leaver, asker = 0, 4
+			w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = sample })
+			item := w.item(0)
+			w.change(w.Next(3, func(d *roster.Draft) {
+				rulestest.Must(0, d.Leave(leaver))
+				d.Sizes = roster.DefaultSizes(33, 0, 0)
+				d.Sizes.Sample = min(sample, d.Sizes.Sample)
+			}))
+			w.run(30*time.Second - w.elapsed)
+			w.save(item, leaver)
+			w.run(45*time.Second - w.elapsed)
+			w.save(item, 1, 2, 3)
+			if got := w.tally(asker, item, 3); !got.Majority || got.Count != 4 {
+				t.Errorf("promise 3: four reports are saved, and the holders are %v (by a majority: %v)", townHolders(got), got.Majority)
+			}
+			w.wantListed(item, asker, 4)
+		})
+	}
+}
 
 // A holder that stays has both keys, or has deleted the old one early.
 func TestAHolderRefilesItsClaimAsItsKeyChanges(t *testing.T) {
