@@ -185,6 +185,9 @@ func (s *server) inOneEpoch(read func(client.Standing)) {
 // client never takes it for an epoch that went backward.
 func (s *server) fail(w http.ResponseWriter, err error) {
 	standing := s.standing()
+	if _, inDoubt := errors.AsType[doubted](err); inDoubt {
+		standing.Stale = true
+	}
 	if standing.Epoch == 0 && !errors.Is(err, peer.ErrNoEpoch) {
 		writeJSON(w, http.StatusServiceUnavailable, client.Failure{
 			Standing: standing, Error: peer.ErrNoEpoch.Error() + "; also, " + err.Error(),

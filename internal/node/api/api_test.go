@@ -65,6 +65,7 @@ var calls = []struct {
 
 	{"certificate", stale, "GET /v1/items/$A/certificate", 200, `"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6,"network"`},
 	{"certificate, lost", nil, "GET /v1/items/$B/certificate", 404, "ask another node"},
+	{"certificate, in doubt", doubting, "GET /v1/items/$C/certificate", 404, `"stale":true`},
 	{"certificate, not listed", nil, "GET /v1/items/$C/certificate", 404, "not on this node's list"},
 
 	{"batch", nil, `POST /v1/lookups {"fingerprints":["zz","$B"]}`, 200, `in hex"},{"fingerprint":"$B","scheme":"stamp","status":"popular","count":4`},

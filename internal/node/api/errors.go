@@ -20,6 +20,11 @@ func refuse(code int, format string, args ...any) error {
 	return refusal{code, fmt.Errorf(format, args...)}
 }
 
+// doubted is a refusal that is stale, though the node is not.
+type doubted struct{ error }
+
+func (d doubted) Unwrap() error { return d.error }
+
 func malformed(format string, args ...any) error {
 	return refuse(http.StatusBadRequest, format, args...)
 }

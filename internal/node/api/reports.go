@@ -34,6 +34,7 @@ func (s *server) certificate(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	doubt := s.node.List().Doubt()
 	var certificate peer.Certificate
 	var found bool
 	s.node.With(func(_ clock.Time, m peer.Machine) { certificate, found = m.Certificate(item) })
@@ -42,6 +43,9 @@ func (s *server) certificate(r *http.Request) (any, error) {
 	}
 	if _, listed := s.node.List().Lookup(item); listed {
 		return nil, refuse(http.StatusNotFound, "this node lists %v, but its log no longer has the update; ask another node", item)
+	}
+	if doubt.Covers(item) {
+		return nil, doubted{refuse(http.StatusNotFound, "%v is not on this node's list, which may lack it: %s", item, doubt.Reason())}
 	}
 	return nil, refuse(http.StatusNotFound, "%v is not on this node's list", item)
 }
