@@ -9,7 +9,7 @@
 **Fix.** A node's standing lapses a second and two round trips after its last tick. That is judged at each request, so it holds before the first tick after waking.
 The node then compares with its neighbours anew, and has gaps until it is level. Followers do the same.
 
-**What failed on the way.** With a flat second, a peer on a thirtieth of a core took one long tick for a pause, and soak seed 102397 failed. A slow peer's round trips are long, so the limit now grows with them.
+**What failed on the way.** With a flat second, a peer on a thirtieth of a core took one long tick for a pause, and soak seed 102397 failed. A slow peer's round trips are long, so the limit now grows with them, [to 2 s](bug-short-pauses-hid-a-long-one.md).
 
 **What is left, and why.** A lookup asks nobody, and a silent link looks like an idle one until a heartbeat is overdue. More heartbeats would shorten that, and never end it.
 A pause of about a second is not noticed either; a running peer's list can be as far behind.

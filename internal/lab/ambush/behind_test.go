@@ -108,6 +108,38 @@ func TestAPeerWhoseDiskCannotKeepTheListDeniesNothing(t *testing.T) {
 	}
 }
 
+// Short pauses make a peer's round trips long, as a slow core does. That must not let a long pause go unnoticed.
+func TestShortPausesDoNotHideALongOne(t *testing.T) {
+	const long = 2*time.Second + params.Tick
+	a := newArena(t, 16, time.Minute)
+	sleeper := a.honest[0]
+	p := a.peers[sleeper]
+	a.run(3 * time.Second)
+	var late []func()
+	a.tap = func(from, to roster.ID, m wire.Message) bool {
+		if to == sleeper && p.down {
+			late = append(late, func() { a.say(from, m, to) })
+		}
+		return to != sleeper || !p.down
+	}
+	for i := range 15 {
+		p.down, late = true, nil
+		a.run(900 * time.Millisecond)
+		p.down = false
+		for _, arrive := range late {
+			arrive()
+		}
+		a.tick()
+		waking := a.now(sleeper)
+		if waking.Wall, waking.Mono = waking.Wall.Add(long), waking.Mono+long; p.Standing().Stale(waking) == "" {
+			t.Fatalf("after %d short pauses, it would be current as it woke from one of %v", i+1, long)
+		}
+	}
+	if !a.until(5*time.Second, func() bool { return a.stale(sleeper) == 0 }) {
+		t.Error("it stays stale")
+	}
+}
+
 // A lookup asks nobody, and a silent link cannot at once be told from an idle one.
 func TestAPeerDeniesNothingThatIsListedEarlyInACut(t *testing.T) {
 	if knownbug.Open(t, "P11", `into its cut, it denies a listed item`) {
