@@ -13,7 +13,7 @@ for 8 s is left out. A peer is current only on a checkpoint of which it has ever
 To stop it a quorum must be over two thirds, and promise 1 is owed with 62% of the peers. So no certificate can stop it. A lookup asks nobody, so nothing else can.
 
 **What failed on the way.** The first test's liars voted by running honest code that lacked the hidden update, so they refused checkpoints on the large side too, and with 53% out of play all were stale.
-They now vote there as the test said. A second copy of the list, for what checkpoints name, broke the memory budget of the largest network; it is now a bit on each entry.
+They now vote there as the test said, and the first form is a second case, in which both sides may be stale until the heal. A second copy of the list, for what checkpoints name, broke the memory budget of the largest network; it is now a bit on each entry.
 
 **Tests.** `TestPeersCutOffBehindLiarsDenyNoListedItem`, and `checkpoint_test.go` beside it. Open: `TestPeersCutOffBehindLiarsWhoVoteOnBothSidesDenyNoListedItem`.
 

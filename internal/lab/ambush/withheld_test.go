@@ -25,6 +25,12 @@ func (a *arena) voteFor(liar, proposer roster.ID, m wire.Message) {
 // A third of the honest peers, such as one site of three, are cut off from all the other honest ones. The liars reach both sides.
 // They give the small side every update but those that list one item. Only a checkpoint shows that one is missing.
 func TestPeersCutOffBehindLiarsDenyNoListedItem(t *testing.T) {
+	t.Run("the liars vote with the large side", func(t *testing.T) { cutOffBehindLiars(t, true) })
+	// Then neither side is a majority, and both may be stale.
+	t.Run("they vote for none of its checkpoints", func(t *testing.T) { cutOffBehindLiars(t, false) })
+}
+
+func cutOffBehindLiars(t *testing.T, vouch bool) {
 	const epoch = 20 * time.Second
 	a := newArena(t, 34, epoch)
 	site, rest := a.honest[:len(a.honest)/3], a.honest[len(a.honest)/3:]
@@ -39,7 +45,7 @@ func TestPeersCutOffBehindLiarsDenyNoListedItem(t *testing.T) {
 			entries := rulestest.Must(rules.ReadUpdate(m)).Entries
 			return !slices.ContainsFunc(entries, func(e rules.Entry) bool { return e.Item == item })
 		}
-		if m.Kind == wire.Proposal && a.lies(to) && slices.Contains(rest, from) {
+		if vouch && m.Kind == wire.Proposal && a.lies(to) && slices.Contains(rest, from) {
 			a.voteFor(to, from, m) // Their honest code, which lacks those updates, would vote for no checkpoint.
 			return false
 		}
@@ -55,9 +61,13 @@ func TestPeersCutOffBehindLiarsDenyNoListedItem(t *testing.T) {
 		t.Fatalf("the large side says %v", a.verdicts(item, rest...))
 	}
 	a.run(2 * epoch)
-	if got := a.verdicts(item, site...); got["not_popular"] > 0 || !listed() {
+	if got := a.verdicts(item, site...); got["not_popular"] > 0 || a.verdicts(item, rest...)["not_popular"] > 0 || vouch && !listed() {
 		t.Errorf("two epochs after the item was listed, the %d peers that are cut off from %d of the %d honest ones say %v; the others say %v",
 			len(site), len(rest), len(a.honest), got, a.verdicts(item, rest...))
+	}
+	a.apart, a.tap = nil, nil
+	if a.relink(); !a.until(10*time.Second, func() bool { return a.flagged(item, a.honest...) }) {
+		t.Errorf("after the heal they say %v", a.verdicts(item, a.honest...))
 	}
 }
 
