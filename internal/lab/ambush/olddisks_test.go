@@ -1,6 +1,7 @@
 package ambush
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // snapshot copies a peer's disk, and returns what starts the peer from that copy.
@@ -85,11 +87,82 @@ func TestPeersThatNeverComeBackAreNotAwaitedForEver(t *testing.T) {
 	}
 }
 
-// So few are absent that they are not waited for: some always are.
+// No more are absent than ordinary churn explains.
 func TestPeersThatNearlyAllHaveOldDisksDenyNothingThatTheAbsentHave(t *testing.T) {
+	a, lost, back, _ := rollBack(t, 34)
+	a.denyNothing(10*time.Second, lost, back)
+}
+
+// A third of the peers lie, and all of those are back.
+func TestLiarsWordDoesNotEndTheWaitForTheAbsent(t *testing.T) {
+	a, lost, back, _ := rollBack(t, 24)
+	liars, honest := back[:len(a.peers)/3], back[len(a.peers)/3:]
+	a.tap = func(from, _ roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Inventory && slices.Contains(liars, from) {
+			m.Body[1] = 1 // It has caught up.
+		}
+		return true
+	}
+	a.denyNothing(15*time.Second, lost, honest)
+	if a.stale(honest...) > 0 {
+		t.Errorf("%d peers are stale altogether, and so flag nothing", a.stale(honest...))
+	}
+}
+
+// Those who are back find no update from before their start, just as the founders of a new network do.
+func TestPeersWithEmptyDisksDenyNothingThatTheAbsentHave(t *testing.T) {
+	a, lost, _, all := rollBack(t, 0)
+	back := a.Roster.IDs()[:24]
+	for _, id := range back {
+		a.boot(id)
+	}
+	a.denyNothing(15*time.Second, lost, back)
+	for _, restore := range all[len(back):] {
+		restore()
+	}
+	a.denyNothing(10*time.Second, lost, back)
+	if rare := a.verdicts(a.item(evidence.Stamp), back...); !a.flagged(lost, back...) || rare["not_popular"] != len(back) {
+		t.Errorf("with all back they say %v, and of an item that nobody has %v", a.verdicts(lost, back...), rare)
+	}
+}
+
+// A third are away, and a third of the others restart together. Those that kept running are too many to be all liars.
+func TestPeersThatKeptRunningEndTheWaitForTheAbsent(t *testing.T) {
+	a := newArena(t, 36, time.Minute)
+	a.deliver(a.item(evidence.Stamp), a.honest...)
+	a.run(5 * time.Second)
+	a.kill(a.liars...)
+	for _, id := range a.honest[:8] {
+		a.snapshot(id)()
+	}
+	rare := a.item(evidence.Stamp)
+	if !a.until(10*time.Second, func() bool { return a.verdicts(rare, a.honest...)["not_popular"] == len(a.honest) }) {
+		t.Errorf("of an item that nobody has, they say %v", a.verdicts(rare, a.honest...))
+	}
+}
+
+// Over a third are cut off while the rest list an item. Those all lose power, and half of them come back with old disks as the cut heals.
+func TestPeersThatWereCutOffDoNotVouchForOldDisks(t *testing.T) {
 	if knownbug.Open(t, "P7", `the peers with old disks say map\[.*not_popular`) {
 		return
 	}
-	a, lost, back, _ := rollBack(t, 34)
-	a.denyNothing(10*time.Second, lost, back)
+	a := newArena(t, 36, time.Minute)
+	cut, rest := a.Roster.IDs()[:13], a.Roster.IDs()[13:]
+	a.apart = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
+	a.relink()
+	var early []func()
+	for _, id := range rest[:12] {
+		early = append(early, a.snapshot(id))
+	}
+	lost := a.item(evidence.Stamp)
+	a.deliver(lost, rest...)
+	if !a.until(30*time.Second, func() bool { return a.flagged(lost, rest...) }) {
+		t.Fatalf("before the outage they say %v", a.verdicts(lost, rest...))
+	}
+	a.kill(rest...)
+	a.apart = nil
+	for _, restore := range early {
+		restore()
+	}
+	a.denyNothing(15*time.Second, lost, rest[:12])
 }

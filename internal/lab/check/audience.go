@@ -11,14 +11,16 @@ import (
 type audience struct {
 	peers     []viewer
 	reachable int
-	speaking  int     // of the reachable
+	current   int     // of the reachable
 	failing   int     // of the reachable: those that have no excuse, and are stale or lack the item
 	levels    []level // in order of count, highest first
 }
 
 type viewer struct {
-	out, excused, speaking bool
-	count                  int
+	out, excused bool
+	// speaking says that its list counts. It is not stale, or is only doubting.
+	speaking, doubting bool
+	count              int
 }
 
 // level is how many reachable peers, not stale, list the item with one count.
@@ -45,7 +47,9 @@ func (a *audience) weigh(v viewer, by int) {
 	if !v.speaking {
 		return
 	}
-	a.speaking += by
+	if !v.doubting {
+		a.current += by
+	}
 	if v.count <= 0 {
 		return
 	}
@@ -65,8 +69,8 @@ func (a *audience) take(t turn) {
 		v.out = t.kind == leaves
 	case excused, obliged:
 		v.excused = t.kind == excused
-	case speaks, falters:
-		v.speaking = t.kind == speaks
+	case speaks, doubts, falters:
+		v.speaking, v.doubting = t.kind != falters, t.kind == doubts
 	case forgets:
 		v.count = 0
 	}
@@ -99,7 +103,7 @@ func (r *run) audiencesBetween() []*audience {
 }
 
 func (a *audience) clone() *audience {
-	return &audience{slices.Clone(a.peers), a.reachable, a.speaking, a.failing, slices.Clone(a.levels)}
+	return &audience{slices.Clone(a.peers), a.reachable, a.current, a.failing, slices.Clone(a.levels)}
 }
 
 // replay plays an item's sightings up to a time. From the first sighting on, or

@@ -16,7 +16,8 @@ type feed struct {
 	sightings groups[sighting]
 	turns     []turn // in order
 	fresh     [][]history.Answer
-	lastAsked []Time // by peer
+	lastAsked []Time  // by peer
+	doubts    []spans // the same: see findDoubts
 }
 
 // sighting is an entry, or its removal, in one answer.
@@ -40,7 +41,8 @@ const (
 	excused                 // has a fault to explain being stale
 	obliged                 // has none
 	speaks                  // answers, and is not stale
-	falters                 // is stale, or does not answer
+	doubts                  // answers, and is stale while it may doubt its whole list
+	falters                 // is stale otherwise, or does not answer
 	forgets                 // has none of its list until it shows it again
 )
 
@@ -69,6 +71,7 @@ func newFeed(r *run) *feed {
 
 func (f *feed) readFaults(r *run) {
 	excuses := r.findExcuses()
+	f.doubts = r.findDoubts(excuses)
 	for _, p := range r.honest {
 		for _, s := range excuses[p] {
 			f.turns = append(f.turns, turn{s.From, p, excused}, turn{s.To, p, obliged})
@@ -83,7 +86,7 @@ func (f *feed) readFaults(r *run) {
 }
 
 func (f *feed) readLists(all []*history.List) {
-	speaking := make([]bool, len(f.fresh))
+	last := slices.Repeat([]turnKind{falters}, len(f.fresh))
 	for _, l := range all {
 		f.lastAsked[l.Peer] = max(f.lastAsked[l.Peer], l.Sent)
 		ok := l.Code == http.StatusOK
@@ -93,17 +96,16 @@ func (f *feed) readLists(all []*history.List) {
 		if ok && l.Whole {
 			f.turns = append(f.turns, turn{l.Received, l.Peer, forgets})
 		}
-		now := ok && !l.Stale
-		if now {
-			f.fresh[l.Peer] = append(f.fresh[l.Peer], l.Answer)
-		}
+		now := turn{falteredAt(l), l.Peer, falters}
 		switch {
-		case now && !speaking[l.Peer]:
-			f.turns = append(f.turns, turn{l.Received, l.Peer, speaks})
-		case !now && speaking[l.Peer]:
-			f.turns = append(f.turns, turn{falteredAt(l), l.Peer, falters})
+		case ok && !l.Stale:
+			f.fresh[l.Peer], now.kind = append(f.fresh[l.Peer], l.Answer), speaks
+		case ok && f.doubts[l.Peer].touches(l.Sent, l.Received):
+			now.kind = doubts
 		}
-		speaking[l.Peer] = now
+		if now.kind != last[l.Peer] {
+			f.turns, last[l.Peer] = append(f.turns, now), now.kind
+		}
 	}
 }
 

@@ -143,7 +143,7 @@ func (r *run) presence() []Presence {
 	steps := []Presence{{-forever, a.reachable, a.reachable}}
 	for _, t := range r.feed.turns {
 		a.take(t)
-		steps = append(steps, Presence{t.at, a.reachable, a.reachable - a.speaking})
+		steps = append(steps, Presence{t.at, a.reachable, a.reachable - a.current})
 	}
 	return steps
 }

@@ -28,3 +28,26 @@ func TestARestartedPeerTakesMailAtOnce(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The silent might be honest, and alone have some listing. So the rest doubt their lists, but list new mail, and are current again in the end.
+func TestAPowerCutWhileAThirdAreSilentStopsNoListing(t *testing.T) {
+	t.Parallel()
+	header := trace.Header{Nodes: 12, Epoch: 10, Epochs: 9, Popular: 0.33, Rare: 0.1, Liars: []int{8, 9, 10, 11}}
+	honest := []int{0, 1, 2, 3, 4, 5, 6, 7}
+	lines := []trace.Line{
+		{T: 1, Attack: trace.Silent, By: header.Liars},
+		{T: 2, Deliver: strings.Repeat("ab", 16), To: honest},
+		{T: 8, Fault: trace.Kill, Peers: honest},
+		{T: 9, Fault: trace.Restart, Peers: honest},
+		{T: 21, Deliver: strings.Repeat("cd", 16), To: honest},
+	}
+	h, err := Run(t.Context(), Options{Header: header, Next: linesOf(lines), Seed: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	res := check.Run(h)
+	needCases(t, "items that fell due", res.Summary.Checked.Listed, 1)
+	if err := firstViolation(res); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,73 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+)
+
+// findDoubts returns when each peer could not rule out that only absent peers had some listing. Its list then says stale,
+// since it may lack entries from before a restart. It must still answer, and still owes all that falls due.
+func (r *run) findDoubts(excuses []spans) []spans {
+	type restart struct {
+		peer, index int
+		at          Time
+	}
+	var restarts []restart
+	doubts := make([]spans, r.Header.Nodes)
+	for p, crashes := range r.reach.crashes {
+		for _, o := range crashes {
+			if t := o.maybe.To; t < forever {
+				caughtUp := max(t+catchUpWithin, excuses[p].after(t))
+				expired := r.endOf(r.epochAt(caughtUp+clockBound) + uint64(r.Header.Retain))
+				restarts = append(restarts, restart{p, len(doubts[p]), t})
+				doubts[p] = append(doubts[p], Span{t, min(expired+catchUpWithin, forever)})
+			}
+		}
+	}
+	slices.SortStableFunc(restarts, func(a, b restart) int { return cmp.Compare(a.at, b.at) })
+	for _, s := range restarts {
+		// The doubt ends once the peer has had its time to catch up, with nothing to keep it unsure.
+		var unsure spans
+		for _, u := range append(r.unvouched(s.peer, doubts), r.reach.out[s.peer]...) {
+			if u.To > s.at {
+				unsure = append(unsure, Span{u.From - catchUpWithin, u.To})
+			}
+		}
+		d := &doubts[s.peer][s.index]
+		if sure := unsure.merged().after(s.at); sure == s.at {
+			d.To = d.From
+		} else {
+			d.To = min(d.To, sure+catchUpWithin)
+		}
+	}
+	for p := range doubts {
+		doubts[p] = doubts[p].merged()
+	}
+	return doubts
+}
+
+// unvouched returns when some of a peer's neighbours were absent or attacking, and
+// those that had caught up were so few that they might all have been liars.
+func (r *run) unvouched(peer int, doubts []spans) (found spans) {
+	const absent, unsure = 0, 1
+	var edges []edge
+	for _, q := range r.neighbours[peer] {
+		attacking := Span{r.attacking[q], forever}
+		for kind, ss := range [...]spans{absent: slices.Clone(r.reach.out[q]), unsure: slices.Concat(r.recovering(q), doubts[q])} {
+			for _, s := range append(ss, attacking).merged() {
+				edges = append(edges, edge{s.From, kind, +1}, edge{s.To, kind, -1})
+			}
+		}
+	}
+	sortEdges(edges)
+	var count [2]int
+	all := len(r.neighbours[peer])
+	for i, e := range edges {
+		count[e.of] += e.step
+		vouching := all - count[unsure]
+		if count[absent] > 0 && 2*vouching < all && 3*vouching <= r.Header.Nodes && i+1 < len(edges) {
+			found = append(found, Span{e.at, edges[i+1].at})
+		}
+	}
+	return found
+}

@@ -1,0 +1,47 @@
+package check
+
+import (
+	"slices"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/lab/history"
+)
+
+// outage has the first peers restart at t=5, while some liars are silent. All are neighbours.
+// Those that restart say stale until a time. A doubt is over when epoch 5 has ended, and 10 s more.
+func (s *story) outage(restarted int, silent []int, until float64) {
+	for _, p := range peers(0, 80) {
+		s.Status(history.Status{Answer: answer(p, 0, 0), Neighbours: slices.Delete(peers(0, 100), p, p+1)})
+	}
+	s.attack(1, "silent", silent...)
+	s.fault(5, history.Restart, peers(0, restarted)...)
+	for t := 6.0; t < until; t++ {
+		s.poll(t, true, peers(0, restarted)...)
+	}
+	s.poll(until, false, peers(0, restarted)...)
+}
+
+func TestADoubtNeedsAbsentPeersAndTooFewWhoKeptRunning(t *testing.T) {
+	judgeStories(t, Stale, "stamp", []scene{
+		{"a liar is silent", Untested, func(s *story) { s.outage(100, []int{99}, 60) }},
+		{"all are back", Broken, func(s *story) { s.outage(100, nil, 60) }},
+		{"a third kept running", Untested, func(s *story) { s.outage(66, []int{99}, 60) }},
+		{"more did", Broken, func(s *story) { s.outage(65, []int{99}, 60) }},
+		{"after all has expired", Broken, func(s *story) { s.outage(100, []int{99}, 90) }},
+	})
+}
+
+func TestAPeerInDoubtStillOwesWhatFallsDue(t *testing.T) {
+	due := func(s *story) { s.outage(100, []int{99}, 60); s.deliver(20, 0, 1, 2, 3) }
+	judgeStories(t, Listed, "stamp", []scene{
+		{"it is not listed", Broken, due},
+		{"stale lists have it", Kept, func(s *story) {
+			due(s)
+			for _, p := range peers(0, 80) {
+				a := answer(p, 21.5, 21.5)
+				a.Stale = true
+				s.List(history.List{Answer: a, Entries: s.entry(4, 3)})
+			}
+		}},
+	})
+}
