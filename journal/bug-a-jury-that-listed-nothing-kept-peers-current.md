@@ -9,10 +9,10 @@ that all of them had, for two epochs. With two juries, one that got no votes was
 nothing listed. An unlisted item is `stale` if its own jury has no fresh checkpoint, and so then are `/v1/popular` and `/v1/changes`.
 
 **What failed on the way.** Liars who also voted for their own items got a fresh start from each epoch's jury, and the item was denied for 46 s of 120.
-Provers now hand what has waited 9 s to the next jury before it sits. A batch of lookups said `"stale": false` above results that were `stale`; the scene `rollback` showed that.
+Provers now [hand what waits](bug-a-new-jury-gave-a-stall-a-fresh-start.md) to the next jury. A batch of lookups said `"stale": false` above results that were `stale`; the scene `rollback` showed that.
 
 **Left.** An item is still denied for up to 12 s after it is proved, or 27 s while the jury lists others. One with loud holders holds no checkpoint up.
-By reading, liars who make their names loud at only some committees of a jury could leave the rest stuck, and peers stale. We have not played that.
+Liars who make their names loud at only some committees of a jury [can leave the rest stuck](bug-names-loud-at-some-jurors-made-all-stale.md), and peers stale.
 
 **Tests.** `TestAJuryThatListsNothingKeepsNoPeerCurrent`, `TestOneJuryOfTwoDoesNotVouchForTheOthersItems`, `TestAJuryThatListsOnlyTheLiarsItemsKeepsNoPeerCurrent`,
 the doubting rows of the API's `TestCalls`, and the scene `stalled_jury`, in which nodes are now stale.

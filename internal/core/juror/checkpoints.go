@@ -31,6 +31,10 @@ type checkpointer struct {
 	// stuck says that a plain listing of ordinary holders waits: for long, or while the jury lists nothing.
 	stuck  bool
 	lookAt time.Duration
+	// worked is its time at work, as of tickedAt. A listing's wait is counted in that, and never begins again: liars can bring a Restart about.
+	worked, tickedAt time.Duration
+	// restedAt is when it was last not at work.
+	restedAt time.Duration
 }
 
 type newCheckpoint struct {
@@ -57,6 +61,35 @@ func (j *Juror) StandsBy() bool { return j.jury.Index == j.seat.Sizes().Juries }
 // resting says that it is on the stand-by, and every jury is at work.
 func (j *Juror) resting() bool { return j.StandsBy() && j.Silent == 0 }
 
+// atWork says that its epoch has begun, it is not cut off, and it is needed.
+func (j *Juror) atWork(now role.Moment) bool {
+	start, _ := j.epochSpan()
+	return !now.Wall.Before(start) && now.Connected && !j.resting()
+}
+
+// keepTime is for the start of a tick.
+func (j *Juror) keepTime(now role.Moment) {
+	if j.atWork(now) {
+		j.worked += now.Mono - j.tickedAt
+	} else {
+		j.restedAt = now.Mono
+	}
+	j.tickedAt = now.Mono
+}
+
+// waitedElsewhere returns for how long a proof that has just come is taken to have waited for the jury whose work this one takes over.
+// Otherwise each would vouch for the list until the item had waited as long again. Too much only has the item go before a checkpoint.
+func (j *Juror) waitedElsewhere(now role.Moment, countedIn uint64) time.Duration {
+	start, _ := j.epochSpan()
+	switch {
+	case now.Wall.Before(start), countedIn < j.jury.Epoch && now.Wall.Before(start.Add(params.JuryLead)):
+		return params.Fresh
+	case j.StandsBy() && now.Mono-j.restedAt < params.JuryLead:
+		return params.Fresh / 2
+	}
+	return 0
+}
+
 // hears says whether an item is this jury's business.
 func (j *Juror) hears(item evidence.Item) bool {
 	own := j.seat.Rules.Assign(item).Jury
@@ -64,8 +97,10 @@ func (j *Juror) hears(item evidence.Item) bool {
 }
 
 // mayJudge says whether a checkpoint need wait no longer for its verdict.
-func (j *Juror) mayJudge(h *hearing) bool {
-	return j.book.CaughtUp() && !j.stuck && j.book.Holds(h.Proposal)
+// A stand-by that has just been called leaves time for the proofs that wait to reach it.
+func (j *Juror) mayJudge(now role.Moment, h *hearing) bool {
+	briefed := !j.StandsBy() || now.Mono-j.restedAt >= params.Heartbeat
+	return briefed && j.book.CaughtUp() && !j.stuck && j.book.Holds(h.Proposal)
 }
 
 // findStuck keeps liars from having a jury look alive, by voting only for checkpoints and for their own items. They might
@@ -78,22 +113,19 @@ func (j *Juror) findStuck(now role.Moment) {
 	var names []gossip.ID
 	looks := rules.MaxEntries
 	for _, c := range j.order {
-		waited := now.Mono - c.since
-		if c.inherited {
-			waited += params.Fresh
-		}
+		waited := j.worked - c.openedAt
 		if c.closed || c.class != listing || waited < params.Stuck {
 			continue
 		}
 		if looks--; looks < 0 {
 			break
 		}
-		if j.isListed(c) || !c.ration.Ordinary(now.Mono, c.ration.Price(now.Mono, c.holders)) {
+		if j.isListed(c) || !j.hasPlainFirst(now, c) {
 			continue
 		}
 		j.stuck = j.stuck || waited >= params.Fresh || now.Mono-j.lastListing >= params.Stuck
-		if !c.pressed && j.rank >= params.Proposers {
-			c.pressed, names = true, append(names, NameOf(j.jury.Epoch, c.proof.Entry()))
+		if now.Mono >= c.pressAt && j.rank >= params.Proposers {
+			c.pressAt, names = now.Mono+params.Stuck, append(names, NameOf(j.jury.Epoch, c.first.proof.Entry()))
 		}
 	}
 	if len(names) > 0 {

@@ -14,10 +14,13 @@ import (
 // Only a jury knows who is loud at the jury: liars who flood it alone look quiet to every member.
 func (j *Juror) takeChoice(now role.Moment, m wire.Message, o rules.Offer) (out []wire.Message) {
 	k := keyIn(NameOf(j.jury.Epoch, o.Entry))
-	if !j.hears(o.Item) || !j.isNews(k, o.Entry) {
+	if !j.hears(o.Item) || !j.isNews(k, o.Entry) && !j.outbid(now, k) {
 		return nil
 	}
 	holders := j.quietest(now, o)
+	if !j.isNews(k, o.Entry) && !j.undercuts(now, k, holders) {
+		return nil
+	}
 	in := j.intakeFor(len(holders))
 	price := in.ration.Price(now.Mono, holders)
 	if c := j.candidates[k]; c != nil && c.intake == in && c.price(now) <= price || !in.ration.Admits(now.Mono, price) {

@@ -1,0 +1,33 @@
+package juror
+
+// Liars who hold a real item too can prove it in their own names, with as high a count or a higher. If those are loud,
+// the item would wait with the junk, and hold no checkpoint up. So a case keeps a first proof beside its highest.
+//
+// Only a first proof can make a juror stuck. Mates do not fetch longer ones, so liars could make
+// the names in those loud at some jurors alone, and leave the others waiting for ever.
+
+import (
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// plain says whether some holders are ordinary, and as many as a first proof has.
+func (j *Juror) plain(now role.Moment, holders []roster.ID) bool {
+	firsts := j.intakes[firstProofs].ration
+	return len(holders) == j.seat.Sizes().Need && firsts.Ordinary(now.Mono, firsts.Price(now.Mono, holders))
+}
+
+func (j *Juror) hasPlainFirst(now role.Moment, c *openCase) bool {
+	return j.plain(now, c.first.holders)
+}
+
+// outbid says whether an unlisted item has a case that is no plain listing, or lacks a plain first proof.
+func (j *Juror) outbid(now role.Moment, k key) bool {
+	c := j.cases[k]
+	return c != nil && c.class&recount == 0 && (c.class != listing || !j.hasPlainFirst(now, c))
+}
+
+// undercuts says whether a proof with these holders would mend that.
+func (j *Juror) undercuts(now role.Moment, k key, holders []roster.ID) bool {
+	return j.outbid(now, k) && j.plain(now, holders)
+}

@@ -1,0 +1,140 @@
+package ambush
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// show has liars give some jurors a true proof, each by a link that it has.
+func (a *arena) show(item evidence.Item, holders []roster.ID, to ...roster.ID) {
+	p := rules.Proof{Item: item, CountedIn: a.epoch()}
+	for _, id := range holders {
+		p.Reports = append(p.Reports, a.ReportAt(item, id, a.wall()))
+	}
+	m := a.Message(p, a.epoch())
+	for _, id := range to {
+		for a.turn++; !a.peers[id].up[a.liars[a.turn%len(a.liars)]]; {
+			a.turn++
+		}
+		a.say(a.liars[a.turn%len(a.liars)], m, id)
+	}
+}
+
+// Liars have the first ranks verify long proofs in a few names, and at once raise their counts in other names, which alone the rest of the
+// jury comes to see. Then they show the last ranks a long proof in the first names. Those wait for it, and the first ranks will not look.
+func TestNamesThatAreLoudOnlyAtTheProposersMakeNobodyStale(t *testing.T) {
+	a := newArena(t, 102, 3*time.Minute, func(s *roster.Sizes) { s.PlannedListings = 10 })
+	a.tap = func(from, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Heartbeat || !a.lies(from) }
+	jury, need := a.Juries(1)[0], a.Roster.Sizes.Need
+	first := slices.DeleteFunc(slices.Clone(jury.Jurors[:params.Proposers]), a.lies)
+	honest := slices.DeleteFunc(slices.Clone(jury.Jurors), a.lies)
+	last, few, others := honest[jury.Majority()-1:], a.liars[:need+1], a.liars[need+1:]
+	some := func(i int) []roster.ID { return others[i%4*(need+2):][:need+2] }
+	a.run(3 * time.Second)
+	for range 20 {
+		var junk []evidence.Item
+		for range 60 {
+			junk = append(junk, a.item(evidence.Claim))
+			a.show(junk[len(junk)-1], few, first...)
+		}
+		a.tick()
+		for i, item := range junk {
+			a.show(item, some(i), first...)
+		}
+		a.tick()
+	}
+	for range 200 { // These are cheaper, and take all that the ration has left.
+		a.show(a.item(evidence.Claim), some(a.items), first...)
+	}
+	a.show(a.item(evidence.Claim), few, last...)
+	for range 30 * time.Second / step {
+		for i := range 4 {
+			a.show(a.item(evidence.Claim), some(i), first...)
+		}
+		if a.run(step); a.stale(a.honest...) == len(a.honest) {
+			t.Fatalf("at %v every honest peer is stale", a.elapsed)
+		}
+	}
+}
+
+// Honest jurors are no majority. The liars hold the item too, and outbid its honest holders with a proof in their own names, which are loud.
+func TestLiarsWhoOutbidAnItemsHoldersDoNotHaveItDenied(t *testing.T) {
+	t.Run("after them", func(t *testing.T) { outbid(t, false) })
+	t.Run("before them", func(t *testing.T) { outbid(t, true) })
+}
+
+func outbid(t *testing.T, first bool) {
+	a := newArena(t, 34, time.Minute)
+	up := a.honest[:len(a.peers)/2]
+	need := a.Roster.Sizes.Need
+	shout := func() { a.show(a.item(evidence.Claim), a.liars[a.items%2*need:][:need], up...) }
+	a.until(10*time.Second, func() bool { shout(); return false })
+	a.kill(a.honest[len(up):]...)
+	a.tap = a.voteOnlyForCheckpoints()
+	item := a.item(evidence.Claim)
+	if first {
+		a.show(item, a.liars[:2*need], up...)
+		a.run(step)
+	}
+	a.deliver(item, up[:2*need-1]...)
+	last := a.lastDenial(40*time.Second, item, up, func() {
+		if shout(); a.elapsed%(time.Second/2) == 0 {
+			a.show(item, a.liars[:2*need], up...)
+		}
+	})
+	if last > params.Stuck+params.Fresh+time.Second {
+		t.Errorf("some peer denied the item %v after its holders had it", last)
+	}
+	if a.tap = nil; !a.until(a.Genesis.Epoch, func() bool { return a.flagged(item, up...) }) {
+		t.Errorf("with the liars' votes, the peers say %v", a.verdicts(item, up...))
+	}
+}
+
+// Lying jurors propose junk in a few names to some committees alone, until those will verify no more in these names. No honest
+// proposer sits there. The rest of the jury is then shown an item in the same names. It waits for that, and is no majority.
+func TestNamesThatAreLoudInSomeCommitteesMakeNobodyStale(t *testing.T) {
+	if knownbug.Open(t, "A24", `every honest peer is stale`) {
+		return
+	}
+	a := newArena(t, 102, time.Minute, func(s *roster.Sizes) { s.PlannedListings = 10 })
+	a.tap = func(from, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Heartbeat || !a.lies(from) }
+	jury, few := a.Juries(1)[0], a.liars[:a.Roster.Sizes.Need]
+	withProposers := map[int]bool{}
+	var flooded, rest []roster.ID
+	for rank, id := range jury.Jurors {
+		committee, _ := a.place(id)
+		switch {
+		case a.lies(id):
+		case rank < params.Proposers || withProposers[committee]:
+			withProposers[committee], rest = true, append(rest, id)
+		default:
+			flooded = append(flooded, id)
+		}
+	}
+	if len(rest) >= jury.Majority() {
+		t.Fatalf("setting up: %d jurors are left alone, and %d are a majority", len(rest), jury.Majority())
+	}
+	proposer := jury.Jurors[slices.IndexFunc(jury.Jurors, a.lies)]
+	for range 4 {
+		p := rules.Proposal{Period: a.Period(1), Time: a.wall()}
+		for range 400 {
+			item := a.item(evidence.Claim)
+			a.show(item, few, flooded...)
+			p.Entries = append(p.Entries, rules.Entry{Item: item, Count: len(few), CountedIn: 1})
+		}
+		a.say(proposer, wire.Message{Kind: wire.Proposal, Period: p.Period, Body: p.Pack()}, flooded...)
+		a.run(time.Second / 2)
+	}
+	a.show(a.item(evidence.Claim), few, rest...)
+	if a.until(20*time.Second, func() bool { return a.stale(a.honest...) == len(a.honest) }) {
+		t.Errorf("at %v every honest peer is stale", a.elapsed)
+	}
+}
