@@ -13,7 +13,7 @@ among those on the roster, and the keys of those who left may be anyone's.
 other does. A proposer leaves such votes out.
 
 An honest update can have such a vote, if its proposer lacked the new version. So it is refused without blame, and not dismissed:
-if most neighbours have it, the peer is behind them, and stale, until a checkpoint names it, or enough of its own jurors have sent it to make up the majority.
+if most neighbours have it, the peer is behind them, and says `stale` of all that it does not list, until a checkpoint names it, or enough of its own jurors have sent it to make up the majority.
 
 A peer with an old roster cannot tell, and takes it. When the version comes, it takes the entries off its list and doubts their items,
 until an undisputed checkpoint leads to the update. So a forgery is not affirmed, and a true listing is not denied.
@@ -32,5 +32,6 @@ If it is current under its old roster when it takes a forgery, it remembers that
 **Attacked.** A peer with an old roster kept a forgery, also twelve epochs on and under a forged checkpoint; and a late version left half of the peers stale. Both are mended as above.
 
 **Cost.** Where a late version drops a running juror, the items of updates with its vote are `stale` until the next checkpoint, and the peer reads its log once.
-If it drops many running jurors of one jury, those who refused such an update can still be stale for up to four epochs.
+If it drops many running jurors of one jury, no checkpoint may ever name such an update. Those who refused it were then stale for up to four epochs. Now they flag what they list, and doubt the rest
+(`TestADisputeThatIsNeverSettledStopsNoListing`). Its items stay in doubt until their holders prove them again: liars and a few peers with old rosters could show just the same of a forgery.
 **That is open**: `TestAnUpdateOfManyJurorsThatALateVersionDropsStopsNobody`, expected to fail.

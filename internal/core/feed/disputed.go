@@ -9,10 +9,13 @@ package feed
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -26,6 +29,23 @@ type disputes struct {
 	unlisted map[rules.Name][]rules.Entry
 	// seconded has, for disputed updates that are not here, a bit for each juror that has signed or sent one.
 	seconded map[rules.Name][]byte
+	// refusedAt is when each neighbour last sent one that was not taken.
+	refusedAt map[roster.ID]time.Duration
+	// outvoted says that for want of such updates the peer is level with too few neighbours, and doubts its whole list.
+	outvoted bool
+}
+
+// Refuse is for a disputed update that is not taken. Its sender may have taken it before it had the roster that
+// drops those signers. So the peer is not level with it, and asks for the update again.
+func (f *Feed) Refuse(now time.Duration, from roster.ID) {
+	f.Updates.Doubt(now, from)
+	maps.DeleteFunc(f.refusedAt, func(id roster.ID, _ time.Duration) bool { return !f.disputing(now, id) })
+	f.refusedAt[from] = now
+}
+
+func (d *disputes) disputing(now time.Duration, id roster.ID) bool {
+	at, found := d.refusedAt[id]
+	return found && now-at < params.Fresh
 }
 
 func (d *disputes) expire(before uint64) {

@@ -82,22 +82,40 @@ func TestAnUpdateThatALateVersionDisputesStopsNobody(t *testing.T) {
 	for _, early := range []int{2, 7, 11, 15, 20} {
 		t.Run(fmt.Sprint(early, " of 23 had it in time"), func(t *testing.T) {
 			a := newArena(t, 34, time.Minute)
-			a.disputeAnUpdate(t, a.liars[:1], a.honest, early, 0)
+			a.needListing(a.disputeAnUpdate(t, a.liars[:1], a.honest, early, 0))
 		})
 	}
 }
 
 // The late version drops a third of the jury, who all voted. Just under half of the rest took the update, and two others are down.
 func TestAnUpdateOfManyJurorsThatALateVersionDropsStopsNobody(t *testing.T) {
-	if knownbug.Open(t, "A13", `honest peers are stale`) {
+	if knownbug.Open(t, "A13", `of the update's item, the honest peers say map\[stale:21\]`) {
 		return
 	}
 	a := newArena(t, 34, time.Minute)
-	a.disputeAnUpdate(t, a.liars, a.honest[12:], 12, 2)
+	a.needListing(a.disputeAnUpdate(t, a.liars, a.honest[12:], 12, 2))
+}
+
+// The same. That update cannot be told from a forgery, but its item is not denied, and is listed once its holders prove it again.
+func TestADisputeThatIsNeverSettledStopsNoListing(t *testing.T) {
+	a := newArena(t, 34, time.Minute)
+	item, running := a.disputeAnUpdate(t, a.liars, a.honest[12:], 12, 2)
+	a.denyNothing(5*time.Second, item, running)
+	a.deliver(item, running...)
+	a.run(5 * time.Second)
+	a.needListing(item, running)
+}
+
+func (a *arena) needListing(item evidence.Item, running []roster.ID) {
+	a.Helper()
+	if got := a.verdicts(item, running...); got["popular"] < len(running) {
+		a.Errorf("of the update's item, the honest peers say %v", got)
+	}
 }
 
 // disputeAnUpdate gives the version in time to the first few honest peers, of whom some then go down. The liars and the first signers vote.
-func (a *arena) disputeAnUpdate(t *testing.T, leavers, signers []roster.ID, early, down int) {
+// Nobody may be stale afterwards. It returns the update's item, and the honest peers that run.
+func (a *arena) disputeAnUpdate(t *testing.T, leavers, signers []roster.ID, early, down int) (evidence.Item, []roster.ID) {
 	const change = 3
 	next := a.Next(change, func(d *roster.Draft) {
 		for _, id := range leavers {
@@ -132,9 +150,7 @@ func (a *arena) disputeAnUpdate(t *testing.T, leavers, signers []roster.ID, earl
 	if a.until(a.Genesis.Epoch, func() bool { return a.stale(running...) > 0 }) {
 		t.Errorf("in epoch %d, %d of %d honest peers are stale", a.epoch(), a.stale(running...), len(running))
 	}
-	if got := a.verdicts(entry.Item, running...); got["popular"] < len(running) {
-		t.Errorf("%d took the update, and now the honest peers say %v", len(a.honest)-early, got)
-	}
+	return entry.Item, running
 }
 
 // Version 2 drops 18 of 34. Peer 0 starts afterwards with version 1 alone, and a liar hands it an update of those 18 before it hears of version 2.
