@@ -4,7 +4,7 @@
 
 **Cause.** A juror kept only an item's highest proof, and took a lower one for no news. An item with loud holders holds no checkpoint up.
 
-**Fix.** While an item is unlisted, a juror keeps a first proof with ordinary holders beside the highest, whichever came first, and proposes it first (`juror/outbid.go`).
+**Fix.** While an item is unlisted, a juror keeps a first proof with ordinary holders beside the highest, whichever came first, and proposes it if the highest is loud or has sunk (`juror/outbid.go`).
 
 **Left.** Liars whose own first proof comes first, in quiet names that they then make loud, gain the time until an honest member's next try. We have not played that.
 

@@ -21,6 +21,14 @@ func (j *Juror) hasPlainFirst(now role.Moment, c *openCase) bool {
 	return j.plain(now, c.first.holders)
 }
 
+// prefersFirst says whether an unlisted item is better proposed with the lowest count: its longer proof may be junk, or has not got it listed.
+func (j *Juror) prefersFirst(now role.Moment, c *openCase) bool {
+	if c.first.count() == c.highest.count() || !j.hasPlainFirst(now, c) {
+		return false
+	}
+	return c.proposed || c.coveredBy != 0 || j.loudness(now, c.highest) != listing
+}
+
 // outbid says whether an unlisted item has a case that is no plain listing, or lacks a plain first proof.
 func (j *Juror) outbid(now role.Moment, k key) bool {
 	c := j.cases[k]
