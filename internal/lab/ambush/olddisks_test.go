@@ -97,12 +97,7 @@ func TestPeersThatNearlyAllHaveOldDisksDenyNothingThatTheAbsentHave(t *testing.T
 func TestLiarsWordDoesNotEndTheWaitForTheAbsent(t *testing.T) {
 	a, lost, back, _ := rollBack(t, 24)
 	liars, honest := back[:len(a.peers)/3], back[len(a.peers)/3:]
-	a.tap = func(from, _ roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Inventory && slices.Contains(liars, from) {
-			m.Body[1] = 1 // It has caught up.
-		}
-		return true
-	}
+	a.vouch(liars)
 	a.denyNothing(15*time.Second, lost, honest)
 	if a.stale(honest...) > 0 {
 		t.Errorf("%d peers are stale altogether, and so flag nothing", a.stale(honest...))
@@ -126,13 +121,13 @@ func TestPeersWithEmptyDisksDenyNothingThatTheAbsentHave(t *testing.T) {
 	}
 }
 
-// A third are away, and a third of the others restart together. Those that kept running are too many to be all liars.
+// A third are away, and a quarter of the others restart together. Those that kept running are half of the network.
 func TestPeersThatKeptRunningEndTheWaitForTheAbsent(t *testing.T) {
 	a := newArena(t, 36, time.Minute)
 	a.deliver(a.item(evidence.Stamp), a.honest...)
 	a.run(5 * time.Second)
 	a.kill(a.liars...)
-	for _, id := range a.honest[:8] {
+	for _, id := range a.honest[:6] {
 		a.snapshot(id)()
 	}
 	rare := a.item(evidence.Stamp)
@@ -141,20 +136,18 @@ func TestPeersThatKeptRunningEndTheWaitForTheAbsent(t *testing.T) {
 	}
 }
 
-// Over a third are cut off while the rest list an item. Those all lose power, and half of them come back with old disks as the cut heals.
-func TestPeersThatWereCutOffDoNotVouchForOldDisks(t *testing.T) {
-	if knownbug.Open(t, "P7", `the peers with old disks say map\[.*not_popular`) {
-		return
-	}
-	a := newArena(t, 36, time.Minute)
-	cut, rest := a.Roster.IDs()[:13], a.Roster.IDs()[13:]
+// missOutage has some peers cut off while the rest list an item. The rest all lose power, and the first of them come back with old disks as the cut heals.
+func missOutage(t *testing.T, cutOff, old int) (a *arena, lost evidence.Item, cut, back []roster.ID) {
+	a = newArena(t, 36, time.Minute)
+	cut, rest := a.Roster.IDs()[:cutOff], a.Roster.IDs()[cutOff:]
 	a.apart = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
 	a.relink()
 	var early []func()
-	for _, id := range rest[:12] {
+	for _, id := range rest[:old] {
 		early = append(early, a.snapshot(id))
 	}
-	lost := a.item(evidence.Stamp)
+	a.run(5 * time.Second)
+	lost = a.item(evidence.Stamp)
 	a.deliver(lost, rest...)
 	if !a.until(30*time.Second, func() bool { return a.flagged(lost, rest...) }) {
 		t.Fatalf("before the outage they say %v", a.verdicts(lost, rest...))
@@ -164,5 +157,77 @@ func TestPeersThatWereCutOffDoNotVouchForOldDisks(t *testing.T) {
 	for _, restore := range early {
 		restore()
 	}
-	a.denyNothing(15*time.Second, lost, rest[:12])
+	return a, lost, cut, rest[:old]
+}
+
+func TestPeersThatWereCutOffDoNotVouchForOldDisks(t *testing.T) {
+	for _, cutOff := range []int{1, 13} {
+		a, lost, cut, back := missOutage(t, cutOff, 25-cutOff)
+		running := slices.Concat(cut, back)
+		a.denyNothing(15*time.Second, lost, running)
+		fresh := a.item(evidence.Stamp)
+		a.deliver(fresh, running...)
+		if a.denyNothing(5*time.Second, lost, running); !a.flagged(fresh, running...) {
+			t.Errorf("meanwhile they say %v of a new item", a.verdicts(fresh, running...))
+		}
+	}
+}
+
+// Together they are half of the network, and nothing tells them from peers that have missed nothing.
+func TestLiarsAndPeersThatWereCutOffDoNotVouchForOldDisks(t *testing.T) {
+	if knownbug.Open(t, "P7", `the peers with old disks say map\[.*not_popular`) {
+		return
+	}
+	a, lost, _, back := missOutage(t, 7, 20)
+	a.vouch(back[:12])
+	a.denyNothing(15*time.Second, lost, back[12:])
+}
+
+// vouch has some liars say that they have caught up.
+func (a *arena) vouch(liars []roster.ID) {
+	a.tap = func(from, _ roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Inventory && slices.Contains(liars, from) {
+			m.Body[1] = 1
+		}
+		return true
+	}
+}
+
+// The backups are so old that all on them has expired, so the one empty disk is offered nothing from before its start.
+func TestAnEmptyDiskDoesNotVouchForExpiredBackups(t *testing.T) {
+	a := newArena(t, 24, 10*time.Second)
+	all := a.Roster.IDs()
+	var early []func()
+	for _, id := range all[1:16] {
+		early = append(early, a.snapshot(id))
+	}
+	a.run((rules.Retain + 2) * a.Genesis.Epoch)
+	lost := a.item(evidence.Stamp)
+	a.deliver(lost, all...)
+	if a.run(3 * time.Second); !a.flagged(lost, all...) {
+		t.Fatalf("before the outage they say %v", a.verdicts(lost, all...))
+	}
+	a.kill(all...)
+	a.boot(all[0])
+	for _, restore := range early {
+		restore()
+	}
+	if a.denyNothing(20*time.Second, lost, all[:16]); a.stale(all[:16]...) > 0 {
+		t.Errorf("%d peers are stale altogether, and so flag nothing", a.stale(all[:16]...))
+	}
+}
+
+// Nobody has restarted, so a third that stay away keep nobody waiting.
+func TestAnEvenSplitLeavesNoDoubt(t *testing.T) {
+	a := newArena(t, 36, time.Minute)
+	a.kill(a.liars...)
+	a.apart = func(x, y roster.ID) bool { return x < 18 != (y < 18) }
+	a.relink()
+	a.run(15 * time.Second)
+	a.apart = nil
+	a.relink()
+	rare := a.item(evidence.Stamp)
+	if !a.until(10*time.Second, func() bool { return a.verdicts(rare, a.honest...)["not_popular"] == len(a.honest) }) {
+		t.Errorf("of an item that nobody has, they say %v", a.verdicts(rare, a.honest...))
+	}
 }

@@ -40,14 +40,20 @@ func (r *run) findDoubts(excuses []spans) []spans {
 			d.To = min(d.To, sure+catchUpWithin)
 		}
 	}
-	for p := range doubts {
-		doubts[p] = doubts[p].merged()
-	}
-	return doubts
+	// A peer that kept running may have lost touch meanwhile, and then waits for those neighbours.
+	return each(len(doubts), func(p int) spans {
+		found := slices.Clone(doubts[p])
+		for _, u := range r.unvouched(p, doubts).merged() {
+			if slices.ContainsFunc(r.neighbours[p], func(q int) bool { return doubts[q].length(u.From, u.To) > 0 }) {
+				found = append(found, spans{u}.prolonged(catchUpWithin)...)
+			}
+		}
+		return found.merged()
+	})
 }
 
 // unvouched returns when some of a peer's neighbours were absent or attacking, and
-// those that had caught up were so few that they might all have been liars.
+// under half had caught up.
 func (r *run) unvouched(peer int, doubts []spans) (found spans) {
 	const absent, unsure = 0, 1
 	var edges []edge
@@ -64,8 +70,7 @@ func (r *run) unvouched(peer int, doubts []spans) (found spans) {
 	all := len(r.neighbours[peer])
 	for i, e := range edges {
 		count[e.of] += e.step
-		vouching := all - count[unsure]
-		if count[absent] > 0 && 2*vouching < all && 3*vouching <= r.Header.Nodes && i+1 < len(edges) {
+		if count[absent] > 0 && 2*count[unsure] > all && i+1 < len(edges) {
 			found = append(found, Span{e.at, edges[i+1].at})
 		}
 	}

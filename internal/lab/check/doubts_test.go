@@ -25,8 +25,8 @@ func TestADoubtNeedsAbsentPeersAndTooFewWhoKeptRunning(t *testing.T) {
 	judgeStories(t, Stale, "stamp", []scene{
 		{"a liar is silent", Untested, func(s *story) { s.outage(100, []int{99}, 60) }},
 		{"all are back", Broken, func(s *story) { s.outage(100, nil, 60) }},
-		{"a third kept running", Untested, func(s *story) { s.outage(66, []int{99}, 60) }},
-		{"more did", Broken, func(s *story) { s.outage(65, []int{99}, 60) }},
+		{"under half kept running", Untested, func(s *story) { s.outage(50, []int{99}, 60) }},
+		{"half did", Broken, func(s *story) { s.outage(49, []int{99}, 60) }},
 		{"after all has expired", Broken, func(s *story) { s.outage(100, []int{99}, 90) }},
 	})
 }
