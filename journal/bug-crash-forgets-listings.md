@@ -11,7 +11,14 @@ A sync for each listing is then not needed: the log is that sync.
 
 **Cost.** A start waits while up to 256 MiB are read and 16 MiB written.
 
-**Still open** (`TestAListingIsRememberedByANodeThatWasDownForIt`, marked). A node remembers only what it saw, as the guide says: not what was listed and lapsed while it was down, nor what went with a lost disk. Fetching those from peers would
-need a week of certificates kept and served, or else any liar could plant a memory.
+**Attacked.** Without the write at the start the test fails. But a node remembered only what it saw: not what was listed and lapsed while it was down or cut off, nor what went with a lost disk (`TestAListingIsRememberedByANodeThatWasDownForIt`).
 
-**Attacked.** Without the write at the start the test fails. The fix held; the open half was reproduced on five nodes, and no fix for it was tried.
+**Fix for that.** The node notes from which epoch on it may lack listings. Once it is current it asks members at random for their notes, and takes those that more of them give than can be lying (`internal/node/remember/missed_test.go`).
+Certificates would need no vote, but a week of them is gigabytes, and former jurors can forge old ones.
+
+**Cost.** A new greeting for guests, and about 1 KB for each listing that is fetched. With a third lying, under one draw in a million has enough liars to plant a memory, which refuses no mail.
+
+**Still open** (`TestAListingThatHasYetToBeFetchedIsNotDenied`, marked). Until the fetch ends, a lookup lacks those listings, and does not say so. A lookup asks nobody, and to admit the doubt would make the milter and the DNS list stale for days after a wipe in a busy network.
+Where a third lie, a few draws in a hundred have too few honest members, and the listings are missed; more, if honest ones were away too. A lower threshold would let liars plant.
+
+**Found by** reading the code; the second half by a review of the fix.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/remember"
@@ -127,11 +126,8 @@ func TestListingsThatACrashLeftInTheLogAreRememberedBeforeAnythingElse(t *testin
 	}
 }
 
-// An item is listed, and lapses, while a node is down. Its campaign is then marked by every relay but that one.
+// An item is listed, and lapses, while a node is down. It must come to mark that campaign as the other relays do.
 func TestAListingIsRememberedByANodeThatWasDownForIt(t *testing.T) {
-	if knownbug.Open(t, "N17", `the node that was down says`) {
-		return
-	}
 	tr := newTrial(t, 5*time.Second, 0)
 	tr.start(1, 2, 3, 4)
 	tr.list(1, 2, 3, 4)
@@ -142,13 +138,10 @@ func TestAListingIsRememberedByANodeThatWasDownForIt(t *testing.T) {
 		return lapsed.Remembered != nil
 	})
 	tr.start(0)
-	tr.until("an answer", func() bool {
+	tr.until("the node that was down to remember it", func() bool {
 		item, _ = tr.client(0).Lookup(t.Context(), trialPrint, "")
-		return item.Status == client.NotPopular && item.Epoch > lapsed.Epoch
+		return item.Status == client.NotPopular && item.Remembered != nil
 	})
-	if item.Remembered == nil {
-		t.Errorf("the node that was down says %+v", item)
-	}
 }
 
 // A folder that passed for unused after its member had run would let that member sign for a lost disk.

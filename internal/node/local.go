@@ -5,6 +5,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"path/filepath"
 	"sync"
 	"time"
@@ -30,13 +31,37 @@ func openLocal(h *home.Home, allowed *allow.File) (api.Local, error) {
 
 // startLocal keeps both up to date on disk, until ctx is done.
 func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
-	stale := func() bool {
+	current := func() (epoch uint64, ok bool) {
 		standing, now := n.driver.Standing()
-		return standing.Stale(now) != ""
+		return standing.Epoch, standing.Stale(now) == ""
+	}
+	stale := func() bool {
+		_, ok := current()
+		return !ok
 	}
 	follow := n.local.Past.Follow(n.driver.List(), stale, n.home.Genesis.StartOf, n.log)
 	running.Go(func() { follow(ctx) })
+	network := remember.Network{Current: current, Draw: n.drawWitnesses, StartOf: n.home.Genesis.StartOf}
+	running.Go(func() { n.local.Past.FetchMissed(ctx, network) })
 	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders, n.log) })
+}
+
+// drawWitnesses is [remember.Network.Draw].
+func (n *node) drawWitnesses() (members []remember.Ask, peers int) {
+	latest := n.Chain().Latest()
+	for _, i := range rand.Perm(latest.Len()) {
+		member, _ := latest.Member(latest.IDs()[i])
+		if n.role.member && member.ID == n.role.id {
+			continue
+		}
+		members = append(members, func(ctx context.Context, query []byte) ([]byte, error) {
+			return n.mesh.FetchPast(ctx, member.Address, member.Key, query)
+		})
+		if len(members) == remember.Witnesses {
+			break
+		}
+	}
+	return members, latest.Len()
 }
 
 func keepSaving(ctx context.Context, senders *known.File, log *slog.Logger) {

@@ -70,7 +70,7 @@ func (m *Mesh) awaitKnock(tcp net.Conn) ([]byte, error) {
 	switch said := string(knock[:keyAt]); {
 	case said == greeting:
 		return knock, readInTime(tcp, knock[keyAt:])
-	case m.guests.files != nil && (said == followerGreeting || said == filesGreeting || said == contactsGreeting):
+	case m.guests.files != nil && (said == followerGreeting || said == filesGreeting || said == contactsGreeting || said == pastGreeting):
 		return knock[:keyAt], nil
 	default:
 		return nil, errHandshake

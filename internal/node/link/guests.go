@@ -25,6 +25,7 @@ const (
 	followerGreeting = "tlyF"
 	filesGreeting    = "tlyG"
 	contactsGreeting = "tlyC"
+	pastGreeting     = "tlyP"
 
 	// MaxGuests is how many a member serves at once, and maxGuestsPerAddress how many from one
 	// IPv4 address or IPv6 /64. Further ones are refused, and try other members.
@@ -49,8 +50,9 @@ const (
 type guests struct {
 	budget *rate.Limiter
 	files  func(io.Writer) error
-	// contacts may be nil.
+	// contacts and past may be nil.
 	contacts func(io.Writer) error
+	past     func(query []byte) ([]byte, error)
 	visit    time.Duration
 
 	mu     sync.Mutex
@@ -94,6 +96,10 @@ func (m *Mesh) host(tcp net.Conn, greeting string) {
 		if m.guests.contacts != nil {
 			_ = m.guests.contacts(conn) // Likewise.
 		}
+		return
+	}
+	if greeting == pastGreeting {
+		m.givePast(conn)
 		return
 	}
 	config := m.tlsConfig()

@@ -85,6 +85,8 @@ type Config struct {
 	Files func(io.Writer) error
 	// Contacts, if set, writes what [Mesh.FetchContacts] reads.
 	Contacts func(io.Writer) error
+	// Past, if set, returns the page that [Mesh.FetchPast] asks for.
+	Past func(query []byte) ([]byte, error)
 }
 
 // A Neighbour is a peer that may have a link. It may use any of its keys, and

@@ -52,7 +52,7 @@ func Listen(cfg Config) (*Mesh, error) {
 		dialer:     dialer{ports: cfg.DialPorts},
 		network:    sig.NewNetwork(cfg.Network),
 		newest:     NewestProtocol,
-		guests:     guests{files: cfg.Files, contacts: cfg.Contacts, visit: guestVisit, budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16)},
+		guests:     guests{files: cfg.Files, contacts: cfg.Contacts, past: cfg.Past, visit: guestVisit, budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16)},
 		arrivals:   make(chan arrival, maxArrivals),
 		neighbours: map[roster.ID]*neighbour{},
 		unsettled:  map[roster.ID]*neighbour{},

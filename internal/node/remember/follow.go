@@ -74,6 +74,7 @@ type follower struct {
 func (f *follower) epoch() time.Duration { return f.startOf(2).Sub(f.startOf(1)) }
 
 func (f *follower) poll() {
+	f.makeRoom() // For the notes that are fetched.
 	changes, next, ok := f.list.Changes(f.cursor, math.MaxInt)
 	if next != f.cursor && f.stale != nil && f.stale() {
 		if f.heldSince = cmp.Or(f.heldSince, time.Now()); time.Since(f.heldSince) < f.epoch() {
@@ -95,6 +96,10 @@ func (f *follower) poll() {
 
 func (f *follower) note(item evidence.Item, countedIn uint64) {
 	f.store.Note(item, f.startOf(countedIn))
+	f.makeRoom()
+}
+
+func (f *follower) makeRoom() {
 	if f.store.crowded() && !f.failing {
 		f.flush()
 	}

@@ -1,0 +1,194 @@
+package remember
+
+// A listing may come and lapse while a node is down or stale, and its certificate is then kept nowhere.
+// So the node asks members at random, and believes a note that more of them give than can be lying.
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+const (
+	// Witnesses is how many members are asked. While a third of the roster lie, enoughWitnesses of them do under once in a million.
+	Witnesses       = 96
+	enoughWitnesses = 56
+
+	// The hashes are judged in so many equal parts, so that a part of the fullest store is little more than a page.
+	parts = 1 << 10
+	// A witness is given up if it takes longer than patience for one part, or has more than maxHeld notes waiting.
+	patience = 15 * time.Second
+	maxHeld  = 3 * pageNotes
+
+	askedAtOnce         = 8
+	fetchBytesPerSecond = 128 << 10
+	// queryBytes is what a query counts for besides its page.
+	queryBytes = 1 << 10
+	maxRetry   = time.Hour
+)
+
+// Ask has one member answer a query with [Store.Page]. It must check that the page is that member's.
+type Ask func(ctx context.Context, query []byte) (page []byte, err error)
+
+// Network is what a store needs in order to fetch what it has missed.
+type Network struct {
+	// Current returns the node's epoch, unless it is stale.
+	Current func() (epoch uint64, ok bool)
+	// Draw returns Witnesses other members at random, or all of them, and the size of the roster.
+	Draw    func() (members []Ask, peers int)
+	StartOf func(epoch uint64) time.Time
+}
+
+// FetchMissed runs beside Follow until ctx is done.
+func (s *Store) FetchMissed(ctx context.Context, net Network) {
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	s.mu.RLock()
+	next := max(1, s.lacksFrom) // the first epoch whose listings it would miss by stopping now
+	s.mu.RUnlock()
+	var missed, asked uint64 // the first epoch of what has yet to be fetched, and of what is being fetched; or 0
+	fetched := make(chan struct{}, 1)
+	for sleep(ctx, pollEvery) {
+		if epoch, ok := net.Current(); ok {
+			if next+rules.Retain < epoch {
+				missed = cmp.Or(missed, next)
+			}
+			next = max(next, rules.Before(epoch, rules.Window))
+		}
+		if len(fetched) > 0 {
+			<-fetched
+			asked = 0
+		}
+		if asked == 0 && missed != 0 {
+			asked, missed = missed, 0
+			since := max(net.StartOf(max(1, asked-1)).Unix(), time.Now().Add(-MaxAge).Unix())
+			fetching.Go(func() {
+				if s.fetch(ctx, net, uint32(since)) {
+					fetched <- struct{}{}
+				}
+			})
+		}
+		s.mu.Lock()
+		s.lacksFrom = cmp.Or(asked, next)
+		s.mu.Unlock()
+	}
+}
+
+// fetch notes what was listed since some time. It draws other witnesses whenever too few are left, and gives up only when ctx is done.
+func (s *Store) fetch(ctx context.Context, net Network, since uint32) (done bool) {
+	part := uint64(0)
+	for retry := pollEvery; ; retry = min(2*retry, maxRetry) {
+		members, peers := net.Draw()
+		enough, witnesses := min(peers/3+1, enoughWitnesses), make([]*witness, len(members))
+		pace := rate.NewLimiter(fetchBytesPerSecond, 2*pageNotes*noteBytes)
+		for i, ask := range members {
+			witnesses[i] = &witness{ask: ask, since: since, from: part * partWidth, pace: pace}
+		}
+		for ; part < parts; part++ {
+			last := part*partWidth + (partWidth - 1)
+			if witnesses = hear(ctx, witnesses, last); len(witnesses) < min(len(members), max(enough, 2*len(members)/3)) {
+				break
+			}
+			for s.crowded() && sleep(ctx, pollEvery) { // Follow makes room.
+			}
+			for _, n := range agreed(witnesses, last, enough) {
+				s.note(n)
+			}
+		}
+		if part == parts || !sleep(ctx, retry) {
+			return ctx.Err() == nil
+		}
+	}
+}
+
+const partWidth = math.MaxUint64/parts + 1
+
+// A witness is a member whose notes have come up to some hash.
+type witness struct {
+	ask   Ask
+	pace  *rate.Limiter
+	since uint32
+
+	held          []note
+	from          uint64 // the first hash that has not come
+	ended, failed bool
+}
+
+// hear has the witnesses' notes come up to a hash, and returns those that gave them.
+func hear(ctx context.Context, witnesses []*witness, last uint64) []*witness {
+	var asking sync.WaitGroup
+	lines := make(chan struct{}, askedAtOnce)
+	for _, w := range witnesses {
+		if w.lacks(last) {
+			lines <- struct{}{}
+			asking.Go(func() {
+				w.failed = w.read(ctx, last) != nil
+				<-lines
+			})
+		}
+	}
+	asking.Wait()
+	return slices.DeleteFunc(witnesses, func(w *witness) bool { return w.failed })
+}
+
+func (w *witness) lacks(last uint64) bool { return !w.ended && w.from <= last }
+
+func (w *witness) read(ctx context.Context, last uint64) error {
+	const maxPages = 8 // An honest one needs three at most.
+	for pages, left := 0, patience; w.lacks(last); pages++ {
+		began := time.Now()
+		asking, cancel := context.WithTimeout(ctx, left)
+		page, err := w.ask(asking, query(w.since, w.from))
+		cancel()
+		if left -= time.Since(began); err != nil {
+			return err
+		}
+		notes, upTo, err := readPage(page, w.from)
+		if w.held = append(w.held, notes...); err != nil || pages == maxPages || len(w.held) > maxHeld {
+			return errPage
+		}
+		w.from, w.ended = upTo+1, upTo == math.MaxUint64
+		if err := w.pace.WaitN(ctx, queryBytes+len(page)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// agreed takes the witnesses' notes up to a hash, and returns those that enough of them gave.
+// Each has the latest time that so many bear out, so liars can make it no later than it was.
+func agreed(witnesses []*witness, last uint64, enough int) (notes []note) {
+	var all []note
+	for _, w := range witnesses {
+		for len(w.held) > 0 && w.held[0].hash <= last {
+			all, w.held = append(all, w.held[0]), w.held[1:]
+		}
+	}
+	slices.SortFunc(all, func(a, b note) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(b.at, a.at)) })
+	given := 0
+	for i, n := range all {
+		if i > 0 && n.hash != all[i-1].hash {
+			given = 0
+		}
+		if given++; given == enough {
+			notes = append(notes, n)
+		}
+	}
+	return notes
+}
+
+// sleep says whether ctx outlasted it.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

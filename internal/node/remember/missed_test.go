@@ -1,0 +1,200 @@
+package remember
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/knownbug"
+)
+
+// absence is a node among nine other members, of which three can lie. Epochs last a minute, and the clock is synctest's.
+type absence struct {
+	*testing.T
+	dir     string
+	began   time.Time
+	members []Ask
+	stale   atomic.Bool
+	queries atomic.Int64
+}
+
+func newAbsence(t *testing.T) *absence {
+	return &absence{T: t, dir: t.TempDir(), began: time.Now().Add(-time.Hour)}
+}
+
+func (a *absence) startOf(epoch uint64) time.Time {
+	return a.began.Add(time.Duration(epoch-1) * time.Minute)
+}
+
+// member returns the store of so many more.
+func (a *absence) member(count, budget int) *Store {
+	s := open(a, a.TempDir(), budget)
+	for range count {
+		a.members = append(a.members, func(_ context.Context, query []byte) ([]byte, error) {
+			a.queries.Add(1)
+			return s.Page(query)
+		})
+	}
+	return s
+}
+
+// run has the node run for a time, and returns what it has on disk then.
+func (a *absence) run(d time.Duration) *Store {
+	ctx, stop := context.WithTimeout(a.Context(), d)
+	defer stop()
+	s := New(a.dir, DefaultBudgetBytes)
+	follow := s.Follow(list.New(), a.stale.Load, a.startOf, slog.New(slog.DiscardHandler))
+	var running sync.WaitGroup
+	running.Go(func() { follow(ctx) })
+	s.FetchMissed(ctx, Network{
+		Current: func() (uint64, bool) { return uint64(time.Since(a.began)/time.Minute) + 1, !a.stale.Load() },
+		Draw:    func() ([]Ask, int) { return a.members, len(a.members) + 1 },
+		StartOf: a.startOf,
+	})
+	running.Wait()
+	return open(a, a.dir, DefaultBudgetBytes)
+}
+
+// known returns how many of some items a store has, of that time.
+func known(s *Store, from, to int, at time.Time) (n int) {
+	for i := from; i < to; i++ {
+		if age, ok, _ := s.Search(item(i), time.Now()); ok && time.Now().Add(-age).Equal(at) {
+			n++
+		}
+	}
+	return n
+}
+
+func TestLiarsNeitherPlantNorHideAMissedListing(t *testing.T) {
+	page := func(last uint64, notes ...note) []byte {
+		b := binary.BigEndian.AppendUint64(nil, last)
+		for _, n := range notes {
+			b = n.appendTo(b)
+		}
+		return b
+	}
+	const late = math.MaxUint32
+	for name, lie := range map[string]Ask{
+		"plant": func(context.Context, []byte) ([]byte, error) {
+			return page(math.MaxUint64, sortedNotes(map[uint64]uint32{hashOf(item(-1)): late, hashOf(item(0)): late})...), nil
+		},
+		"repeat": func(context.Context, []byte) ([]byte, error) {
+			return page(math.MaxUint64, slices.Repeat([]note{{hashOf(item(-1)), late}}, 9)...), nil
+		},
+		"crawl": func(_ context.Context, query []byte) ([]byte, error) { return page(noteOf(query).hash), nil },
+		"hang": func(ctx context.Context, _ []byte) ([]byte, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := newAbsence(t)
+				add(t, a.member(6, DefaultBudgetBytes), 0, 10, a.began)
+				a.members = append(a.members, lie, lie, lie)
+				s := a.run(time.Minute)
+				if _, planted, _ := s.Search(item(-1), time.Now()); planted || known(s, 0, 10, a.began) != 10 {
+					t.Errorf("it has %d of 10 listings with their true times; and one that never was: %v", known(s, 0, 10, a.began), planted)
+				}
+			})
+		})
+	}
+}
+
+// The members' files differ, and so do the ends of their pages. Just enough of them have the notes.
+func TestManyPagesAreFetchedWhole(t *testing.T) {
+	const listings = maxPending + 1000
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		for _, s := range []*Store{a.member(2, DefaultBudgetBytes), a.member(2, 4<<20)} {
+			for from := 0; from < listings; from += listings / 8 {
+				add(t, s, from, from+listings/8, a.began)
+			}
+		}
+		a.member(5, DefaultBudgetBytes)
+		notes := 0
+		for _, g := range a.run(5 * time.Minute).generations {
+			notes += g.notes
+		}
+		if notes != listings {
+			t.Errorf("it has %d of %d", notes, listings)
+		}
+	})
+}
+
+func TestOnlyWhatMayHaveBeenMissedIsAskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		others := a.member(9, DefaultBudgetBytes)
+		a.run(10 * time.Minute)
+		time.Sleep(30 * time.Second)
+		if a.run(10 * time.Minute); a.queries.Load() != 9 {
+			t.Errorf("it started late, and then restarted once; that took %d queries of 9 members", a.queries.Load())
+		}
+		at := time.Now()
+		add(t, others, 0, 1, at)
+		add(t, others, 1, 2, a.began) // It has asked for those days already.
+		time.AfterFunc(10*time.Second, func() { a.stale.Store(true) })
+		time.AfterFunc(5*time.Minute, func() { a.stale.Store(false) })
+		if s := a.run(6 * time.Minute); known(s, 0, 1, at) != 1 || known(s, 1, 2, a.began) != 0 {
+			t.Error("after a cut it should fetch what was listed meanwhile, and only that")
+		}
+	})
+}
+
+// outOfReach has a listing at nine members, of which six do not answer until mend is called.
+func outOfReach(t *testing.T) (a *absence, mend func()) {
+	a = newAbsence(t)
+	add(t, a.member(9, DefaultBudgetBytes), 0, 1, a.began)
+	all := slices.Clone(a.members)
+	for i := range 6 {
+		a.members[i] = func(context.Context, []byte) ([]byte, error) { return nil, errors.New("down") }
+	}
+	return a, func() { a.members = all }
+}
+
+func TestWhatWasMissedIsStillAskedForAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, mend := outOfReach(t)
+		a.run(10 * time.Minute)
+		if mend(); known(a.run(time.Minute), 0, 1, a.began) != 1 {
+			t.Error("it has given the listing up")
+		}
+	})
+}
+
+// To admit the doubt would make the milter stale for as long as a fetch takes, which can be days.
+func TestAListingThatHasYetToBeFetchedIsNotDenied(t *testing.T) {
+	if knownbug.Open(t, "N17", `it is sure that there was no such listing`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		a, _ := outOfReach(t)
+		if _, ok, whole := a.run(time.Minute).Search(item(0), time.Now()); !ok && whole {
+			t.Error("it is sure that there was no such listing")
+		}
+	})
+}
+
+func FuzzPages(f *testing.F) {
+	s := open(f, f.TempDir(), DefaultBudgetBytes)
+	add(f, s, 0, 1000, noon)
+	f.Add(query(0, 1<<63))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _, _ = readPage(data, 1)
+		if page, err := s.Page(data); err == nil {
+			if _, _, err := readPage(page, noteOf(data).hash); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+}
