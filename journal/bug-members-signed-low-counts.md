@@ -23,8 +23,10 @@ If half of one start on empty disks in a working network, they sign nothing for 
 **What remains.** An honest member can sign too low if liars are a majority of its committee and it reaches no honest mate, or a majority together with those cut off beside it. So can a whole committee with old disks.
 It sees just what it would if those were honest and the rest were down, or after a power cut, and then it must sign.
 The tally's count does not rest on any of these signatures.
+We tried having a wiped member sign for earlier epochs only once it has been level with every mate. That passes the marked test. But with no liar and one member down, wipes in turn
+then leave a saved report with no count at all (`TestATallyOutlivesWipesInTurnWhileAMemberIsDown`), so it was undone.
 
 **Attacked.** Liars who announced a batch first, and never served it, got a signed 0; so did a member that could get it from nobody (`TestLiarsWhoHoldUpAFetchGetNoLowCount`).
 It now asks one more mate in each tick, and signs only if it has what a majority announced. Each question has its own second: they shared one, so a later question could get none.
-That also mends P18, in which a member with a clock 7 s slow refused an epoch's first batches and signed 0 (`TestAMemberWithAWrongClockSignsNoLowCount`).
+That also mends P18, in which a member with a clock 7 s slow refused an epoch's first batches and signed 0 (`TestAMemberWithAWrongClockSignsNoLowCount`). The scene `clocks` has since held for four seeds, so a wrong clock needs no rule of its own.
 Liars whose batches do not exist now count as silent (`TestBatchesThatDoNotExistStopNoCount`). The stricter catching up had caused [two bugs](bug-members-were-not-ready-for-five-epochs.md).

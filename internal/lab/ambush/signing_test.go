@@ -337,3 +337,20 @@ func TestAMemberWithAWrongClockSignsNoLowCount(t *testing.T) {
 	w.ask(outside[1], item, 2)
 	w.wantNoLowCount(outside[1], nil, slow)
 }
+
+// Nobody lies. One member is down, and the others lose their disks, five at a time.
+func TestATallyOutlivesWipesInTurnWhileAMemberIsDown(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	outside := w.others(2, home)
+	w.save(item, outside[0])
+	w.run(6 * time.Second)
+	w.kill(outside[0], home[0])
+	for wiped := range slices.Chunk(home[1:], 5) {
+		w.wipe(wiped...)
+		w.run(8 * time.Second)
+	}
+	if got := w.tally(outside[1], item, 1); !got.Majority || got.Count != 1 {
+		t.Errorf("one report is saved, and the members signed %v", townCounts(got, nil))
+	}
+}
