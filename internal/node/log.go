@@ -37,12 +37,14 @@ func (l *peerLog) Drop(before uint64) error {
 	return nil
 }
 
-// sweep deletes the files of dropped epochs until ctx is done.
-func (l *peerLog) sweep(ctx context.Context) {
+// sweep deletes the files of dropped epochs until ctx is done, each time once their listings have been saved elsewhere.
+func (l *peerLog) sweep(ctx context.Context, save func(context.Context) bool) {
 	for {
 		select {
 		case <-l.raised:
-			_ = l.Log.Drop(l.floor.Load()) // A file that stays only takes room, and is dropped again after the next start.
+			if floor := l.floor.Load(); save(ctx) {
+				_ = l.Log.Drop(floor) // A file that stays only takes room, and is dropped again after the next start.
+			}
 		case <-ctx.Done():
 			return
 		}

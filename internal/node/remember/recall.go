@@ -18,7 +18,13 @@ const (
 // Search returns how long ago an item was last listed, as far as it can tell without waiting for a slow disk.
 // Unless it says whole, some file was not read, and there may be a note, or a later one.
 func (s *Store) Search(item evidence.Item, now time.Time) (age time.Duration, ok, whole bool) {
+	s.mu.RLock()
+	held, withdrawn := s.held[item], s.withdrawn // It is read first, as it is noted before it is let go.
+	s.mu.RUnlock()
 	at, whole := s.latest(hashOf(item), now)
+	if held > at && !withdrawn(item) {
+		at = held
+	}
 	if age = now.Sub(time.Unix(int64(at), 0)); at == 0 || age > MaxAge {
 		return 0, false, whole
 	}
