@@ -12,7 +12,9 @@ A juror that serves quiet proofs in time is asked for up to 256 at once. New rep
 after a full tick that was on time they get a second budget. All 32,000 are now listed in time, and saved.
 
 **What is open.** The scene `overload`, with 24 processes on five cores, still never lists 34 of 200 followed campaigns; it had 36 late.
-The cores were half busy over the scene, and the cause is not traced. `TestABurstOnSharedCoresIsListed` is that scene at half its size, and is **expected to fail**.
+The cores were half busy over the whole scene, most of which is idle. Simulated at that size, holders slow their reports to what the cores can take,
+and the last leave just as their epoch closes; all are listed, the last after 25 s. On slightly slower cores some would never leave. That was not confirmed on real processes.
+`TestABurstOnSharedCoresIsListed` is that scene at half its size, and is **expected to fail**.
 
 **Not taken.** Refusing mail while reports wait: it listed less than no refusal did.
 

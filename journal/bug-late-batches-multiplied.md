@@ -18,8 +18,11 @@ Standing back after one overlapping batch let one liar delay a committee's recei
 to send batches that were mostly repeats was too late on thin lines. Sixteen repeats now count. Holding proposals while updates wait unread,
 and putting the twin's batches off, each gained too little to keep.
 
-**What is open.** After the 15 s all 117 items are listed, and 91% of reports are saved, but 33 counts are late.
-These machines have only a few percent to spare, so their backlog drains slowly.
+**What is open.** After the 15 s all 117 items are listed, and 91% of reports are saved, but 41 counts are late.
+These machines have only a few percent to spare, and the work of mending takes that: a minute after the relief, a traced peer still had 8,000 copies, probes and retries waiting.
+
+Three more rules for a congested peer were tried. Blaming no committee for a timeout left 24 counts late. With that, making rounds and passing on strays
+only once an epoch left 4. Doing neither of those at all passed the test. It was not kept: liars can keep slow peers congested, and saved reports would then never be counted.
 
 Thin lines needed [a further fix](bug-a-full-line-was-filled-with-repeats.md).
 

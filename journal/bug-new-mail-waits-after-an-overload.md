@@ -8,7 +8,7 @@
 
 **What was tried.** With [the fix for late batches](bug-late-batches-multiplied.md) alone, the test passed. But jurors now refuse checkpoints while
 an ordinary item has waited 9 s for its listing, so that nobody denies it. During the backlog that is always so. New items are
-listed and counted in time, but every peer answers `stale` for 16 to 20 s beyond the two epochs that the promise allows.
+listed and counted in time, but every peer answers `stale` for about 13 s beyond the two epochs that the promise allows.
 
 **Why it is left.** That answer is true: the list lacks thousands of popular items. To vouch for it would bring back a wrong answer,
 and to list them takes more than the hardware has. Giving up on an item after two epochs would end the staleness, and lose listings after a long cut.
