@@ -3,9 +3,13 @@
 package mail
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
 
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -69,4 +73,28 @@ func TestDig(t *testing.T) {
 
 	n.strand(last)
 	n.dig(last, "status: SERVFAIL", spam, "A")
+}
+
+// Unbound doubles its wait with each timeout, and gives a server up at two minutes.
+func TestUnboundAsksAgainSoonAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	n := startWithPorts(t)
+	resolver := n.startUnbound(0)
+	must(t, n.Kill(0))
+	asker, err := net.Dial("udp", resolver)
+	must(t, err)
+	defer asker.Close()
+	for i := range 250 { // One message a second.
+		name := dnsmessage.MustNewName(fmt.Sprintf("%040d.%s.", i, home.DefaultZone))
+		query, err := (&dnsmessage.Message{
+			Header:    dnsmessage.Header{ID: uint16(i), RecursionDesired: true},
+			Questions: []dnsmessage.Question{{Name: name, Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}},
+		}).Pack()
+		must(t, err)
+		_, err = asker.Write(query)
+		must(t, err)
+		time.Sleep(time.Second)
+	}
+	must(t, n.Restart(0))
+	awaitDig(t, resolver, "status: NXDOMAIN", strings.Repeat("7", 40), "A")
 }

@@ -77,7 +77,9 @@ func (o keygenOptions) run(out io.Writer) error {
 	if role == card.Peer && !o.rotate {
 		write = home.WriteFirstKey
 		o.config.Listen = cmp.Or(o.config.Listen, everyInterface(o.address))
-		if err := home.WriteConfig(o.dir, o.config); err != nil {
+		if kept, err := home.ReadConfig(o.dir); err == nil && !kept.Follower {
+			fmt.Fprintf(out, "Kept the settings in %s, by which the node listens on %s.\n", filepath.Join(o.dir, "node.toml"), kept.Listen)
+		} else if err := home.WriteConfig(o.dir, o.config); err != nil {
 			return err
 		}
 	}

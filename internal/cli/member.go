@@ -97,7 +97,7 @@ func newMove() *cobra.Command {
 	cmd := &cobra.Command{Use: "move HOST:PORT", Short: "Change the address at which other peers reach this one", Long: "Move changes this peer's address in the roster, and listen in node.toml to suit.", Args: cobra.ExactArgs(1)}
 	listen := cmd.Flags().String("listen", "", "where the node is to accept links (default: as now, but on the new port)")
 	return forMember(cmd, func(m member, args []string) error {
-		config, err := home.ReadConfig(m.folder.Dir)
+		_, err := home.ReadConfig(m.folder.Dir)
 		if err := errors.Join(err, card.CheckAddress(args[0])); err != nil {
 			return err
 		}
@@ -106,6 +106,10 @@ func newMove() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(m.OutOrStdout(), "Peer %d is at %s from %s.\n", m.ID, args[0], describeStart(m.folder, r))
+		config, err := home.ReadConfig(m.folder.Dir) // It may have been edited during the wait.
+		if err != nil {
+			return fmt.Errorf("%w; mend that, and give this command again", err)
+		}
 		was := config.Listen
 		if config.Listen = cmp.Or(*listen, listenAfterMove(was, m.addressBefore(args[0]), args[0])); config.Listen == was {
 			return nil

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -100,5 +101,34 @@ func TestMoveGivenAgainMendsTheSettings(t *testing.T) {
 	authoritytest.Check(t, execute(t.Context(), newMove(), "--dir", node, address))
 	if config, err := home.ReadConfig(node); err != nil || !strings.HasSuffix(config.Listen, ":7432") {
 		t.Errorf("the roster has %s, and the node listens on %q (%v)", address, config.Listen, err)
+	}
+}
+
+// editor changes the settings when a command first prints, which move does once it has been granted.
+type editor func()
+
+func (e editor) Write(p []byte) (int, error) { e(); return len(p), nil }
+
+func TestMoveKeepsSettingsThatWereEditedWhileItWaited(t *testing.T) {
+	const address = "mx.example.org:7432"
+	w, dir := foundFive(t, time.Second, "127.0.0.1:1")
+	node, move := home.NodeDir(dir, 0), newMove()
+	authoritytest.Check(t, home.WriteChain(node, extend(t, w, func(d *roster.Draft) { authoritytest.Check(t, d.Move(0, address)) })))
+	move.SetArgs([]string{"--dir", node, address})
+	move.SetOut(editor(sync.OnceFunc(func() {
+		authoritytest.Check(t, home.WriteConfig(node, home.Config{Listen: ":7400", API: home.DefaultAPI, APITokenFile: "api.token"}))
+	})))
+	authoritytest.Check(t, move.ExecuteContext(t.Context()))
+	if config, err := home.ReadConfig(node); err != nil || config.APITokenFile == "" || config.Listen != ":7432" {
+		t.Errorf("the settings are %+v (%v)", config, err)
+	}
+}
+
+func TestANewKeyLeavesTheSettings(t *testing.T) {
+	dir := t.TempDir()
+	authoritytest.Check(t, home.WriteConfig(dir, home.Config{Listen: ":7400", API: home.DefaultAPI, APITokenFile: "api.token"}))
+	authoritytest.Check(t, execute(t.Context(), newKeygen(), "--dir", dir, "--address", "mx.example.org:7400"))
+	if config, err := home.ReadConfig(dir); err != nil || config.APITokenFile == "" {
+		t.Errorf("the settings are %+v (%v)", config, err)
 	}
 }

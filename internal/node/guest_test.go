@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/follower"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -23,12 +24,40 @@ import (
 func TestAMemberThatIsNobodysNeighbourFetchesTheRosters(t *testing.T) {
 	t.Parallel()
 	tr := newTrial(t, time.Minute, time.Hour)
+	tr.moveOn(1)
+	tr.start(1, 2, 3, 4)
+	tr.awaitReady(1, 2, 3, 4)
+	tr.start(0)
+	tr.awaitReady(0)
+}
+
+// Three peers of five hear half of their neighbours, and are most of a jury.
+func TestPeersThatMissedAVersionDoNotGoOnAsANetworkOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	tr := newTrial(t, time.Minute, time.Hour)
+	tr.moveOn(3)
+	await := func(what string, holds func(client.Status) bool) {
+		for i := range 3 {
+			tr.until(what, func() bool {
+				status, err := tr.client(i).Status(t.Context())
+				return err == nil && holds(status)
+			})
+		}
+	}
+	tr.start(0, 1, 2)
+	await("the three to go on by themselves", func(s client.Status) bool { return s.Epoch != 0 })
+	tr.start(3, 4)
+	await("the latest roster", func(s client.Status) bool { return s.RosterVersion == 5 })
+}
+
+// moveOn gives the peers from first on four more versions, and new keys.
+func (tr *trial) moveOn(first int) {
 	net := sig.NewNetwork(tr.Genesis.ID())
 	chain, err := roster.NewChain(tr.Genesis, net, tr.Roster)
 	tr.must(err)
 	for range 4 {
 		d := chain.Latest().Next(chain.Latest().FromEpoch + 5)
-		for i := 1; i < trialPeers && d.Version == 2; i++ {
+		for i := first; i < trialPeers && d.Version == 2; i++ {
 			key := sig.FromSeed([32]byte{byte(i)})
 			tr.must(d.Rekey(roster.ID(i), key.Public(), sig.NewEd25519().VoteKey(key)))
 			tr.must(home.WriteKey(home.NodeDir(tr.dir, i), key))
@@ -40,13 +69,9 @@ func TestAMemberThatIsNobodysNeighbourFetchesTheRosters(t *testing.T) {
 		tr.must(err)
 		tr.must(chain.Add(r))
 	}
-	for i := 1; i < trialPeers; i++ {
+	for i := first; i < trialPeers; i++ {
 		tr.must(home.WriteChain(home.NodeDir(tr.dir, i), chain))
 	}
-	tr.start(1, 2, 3, 4)
-	tr.awaitReady(1, 2, 3, 4)
-	tr.start(0)
-	tr.awaitReady(0)
 }
 
 // Peer 0 has no links. The first member that it asks for the rosters answers with a byte a second.
