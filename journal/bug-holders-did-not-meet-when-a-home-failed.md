@@ -14,8 +14,8 @@ If hardly any member of either answers a round, the holder adds the next fallbac
 **On the way.** With the twin alone, an early holder was lost when both failed, which the old rule had handled in small networks; and the large network's test passed only by the luck of its seed.
 So members answer every round, and a silent committee is asked more widely. That test's stand-ins now answer rounds.
 
-**What is left.** If both have no honest member up, liars on a quarter of the paths to either can answer in their place. No threshold tells that from a working committee with silent liars, where under half answer.
-More keepers would only lower the odds, at some 60 kB/s each.
+**What is left.** If both have no honest member up, liars on a quarter of the paths to either can answer in their place. That misleads only a holder that has since had under three tries at each,
+which is a very quiet relay among a thousand peers, and most relays among hundreds of thousands. More keepers would only lower the odds, at some 60 kB/s each.
 
 **Cost,** of this and the rounds, on one simulated run of 130 peers each, before and after:
 
@@ -26,4 +26,8 @@ More keepers would only lower the odds, at some 60 kB/s each.
 
 Those runs were made before fallbacks waited to prove. With that, and with other fixes of the time, `steady` took 176 kB/s and 3.55%. Members store twice as many honest reports.
 
-**Attacked.** No fix was found for what is left. Answers to rounds are unsigned, so liars on the way can give them for the dead; it would take a majority's signatures on a fresh number in every round.
+**Attacked.** Answers to rounds are unsigned, so liars hid that both keepers had failed. They cannot make receipts for the holder's other mail, so three timeouts in a row now count as silence too
+(`TestLiarsCannotHideFailedKeepersFromARelayWithOtherMail`). At 130 peers that takes `silent` from 125 to 131 kB/s, and `hostile` from 312 to 325.
+
+To call a committee failing unless a majority answers was tried. It passes the marked test, at 161 kB/s under `silent`, but only moves the bound: with a third lying, over half of all paths have a liar who can answer for the dead.
+It would take a majority's signatures on a fresh number in every round, and among 400,000 peers a round can afford to ask two members of forty.

@@ -172,10 +172,24 @@ func TestLiarsCannotHideThatBothKeepersHaveFailed(t *testing.T) {
 	if knownbug.Open(t, "S3", `honest, running holders is not listed after two epochs`) {
 		return
 	}
+	hideFailedKeepers(t, 0)
+}
+
+// The same, but the first holder has other mail, if only a seventh of what is planned. No liar can give it receipts for that.
+func TestLiarsCannotHideFailedKeepersFromARelayWithOtherMail(t *testing.T) {
+	hideFailedKeepers(t, 500*time.Millisecond)
+}
+
+func hideFailedKeepers(t *testing.T, mailEvery time.Duration) {
 	w := newTown(t, 130, 20*time.Second)
 	item := w.item(0)
 	keepers := w.firstCommittees(item, 2)
 	liars, holders := keepers[:5], w.others(5, keepers)
+	w.acts = func() {
+		if mailEvery > 0 && w.elapsed%mailEvery == 0 {
+			w.deliver(w.item(int(w.elapsed/mailEvery)%w.Layout.Committees()), holders[0])
+		}
+	}
 	w.save(item, holders[0])
 	w.run(5 * time.Second)
 	w.kill(keepers[5:]...)
