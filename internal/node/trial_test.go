@@ -5,10 +5,13 @@ package node
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,21 +34,29 @@ type trial struct {
 	stops [trialPeers]func()
 }
 
+// portsGiven is how many ports the trials have had.
+var portsGiven atomic.Int32
+
+// freeAddress returns one that stays free until its node starts. A port that the system picks may go to another
+// test or an outgoing connection meanwhile, so these lie below the system's and the lab's, and each is given once.
+func freeAddress(t *testing.T) string {
+	const first, ports = 2000, 5000
+	for range ports {
+		address := fmt.Sprint("127.0.0.1:", first+(997*os.Getpid()+int(portsGiven.Add(1)))%ports)
+		if l, err := net.Listen("tcp", address); err == nil {
+			l.Close()
+			return address
+		}
+	}
+	t.Fatal("no port is free")
+	return ""
+}
+
 // newTrial founds a network whose first epoch began so long ago, and starts no node.
 func newTrial(t *testing.T, epoch, ago time.Duration) *trial {
 	tr, links := &trial{T: t, dir: t.TempDir()}, [trialPeers]string{}
-	var taken []net.Listener
-	free := func() string {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		tr.must(err)
-		taken = append(taken, l)
-		return l.Addr().String()
-	}
 	for i := range trialPeers {
-		links[i], tr.apis[i] = free(), free()
-	}
-	for _, l := range taken {
-		l.Close()
+		links[i], tr.apis[i] = freeAddress(t), freeAddress(t)
 	}
 	params := genesis.Defaults()
 	params.Start, params.Epoch = time.Now().Add(-ago).Truncate(time.Second), epoch
