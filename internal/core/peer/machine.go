@@ -91,8 +91,10 @@ type Config struct {
 	Network *sig.Network
 	Rosters []*roster.Roster // the latest versions
 	Changes []roster.Seal    // of the policy, before those
-	Keys    []*sig.PrivateKey
-	Log     Log
+	// Past, if set, returns a version from before Rosters, or nil. Only New calls it, and only for one with recent records in the log.
+	Past func(version uint64) *roster.Roster
+	Keys []*sig.PrivateKey
+	Log  Log
 	// FirstStart says that no peer has run with these keys, so an empty log is not a lost one.
 	FirstStart bool
 	// Seed is the peer's only randomness. It is secret, and new at each start.

@@ -2,6 +2,7 @@ package ambush
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -124,4 +125,36 @@ func TestALogIsReadOnceItsRosterVersionHasCome(t *testing.T) {
 	}
 	w.run(15 * time.Second)
 	w.wantHolder(asker, item, 3, gone)
+}
+
+// All work on under version 1 while nine more are made. Each then starts again with the last eight, but for a holder that has gone.
+func TestSavedReportsOutliveMoreLateVersionsThanAreKept(t *testing.T) {
+	const gone, asker, late = 0, 4, 14
+	w := newTown(t, 8, 20*time.Second)
+	var versions []*roster.Roster
+	for next := w.Next(2); len(versions) <= roster.Kept; next = next.Next(next.Roster.FromEpoch + 1) {
+		versions = append(versions, next.Roster)
+	}
+	split, whole := w.item(0), w.item(0)
+	w.runInto(late, time.Second)
+	w.save(split, gone, 1)
+	w.save(whole, 1, 2, 3, 4)
+	w.wantListed(whole, asker, 4)
+	w.kill(gone)
+	w.run(time.Second)
+	for _, p := range w.peers[1:] {
+		p.rosters, p.past = versions[1:], func(uint64) *roster.Roster { return w.Roster }
+		w.restart(p.id)
+	}
+	w.await("the asker to be current", 30*time.Second, func() bool { return !w.stale(asker) })
+	if _, err := w.peers[asker].AskTally(w.now(asker), split, late); err != nil {
+		t.Errorf("it gives no tally: %v", err)
+	} else if got := townHolders(w.answer(asker)); !slices.Contains(got, gone) {
+		t.Errorf("promise 3: peer %d's report was saved, and the holders are %v", gone, got)
+	}
+	if _, found := w.peers[asker].Certificate(whole); !found {
+		t.Error("a listed item has no certificate")
+	}
+	w.save(split, 2, 3)
+	w.wantListed(split, asker, 4)
 }

@@ -52,6 +52,7 @@ type townPeer struct {
 	key          *sig.PrivateKey
 	log          *rulestest.Log
 	rosters      []*roster.Roster
+	past         func(version uint64) *roster.Roster
 	starts       byte
 	started      time.Duration
 	ahead        time.Duration // how far its wall clock is from the truth
@@ -114,7 +115,7 @@ func (w *town) restart(ids ...roster.ID) {
 		p.down, p.started, p.starts = false, w.elapsed, p.starts+1
 		p.Peer = rulestest.Must(peer.New(peer.Config{
 			Genesis: w.Genesis, Network: w.Version.Network, Rosters: p.rosters, Keys: []*sig.PrivateKey{p.key},
-			Log: p.log, FirstStart: p.starts == 1, Seed: [32]byte{byte(id), p.starts}, Layout: w.layoutOf,
+			Log: p.log, FirstStart: p.starts == 1, Seed: [32]byte{byte(id), p.starts}, Layout: w.layoutOf, Past: p.past,
 		}, w.now(id)))
 	}
 }
