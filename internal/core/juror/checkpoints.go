@@ -79,11 +79,15 @@ func (j *Juror) keepTime(now role.Moment) {
 
 // waitedElsewhere returns for how long a proof that has just come is taken to have waited for the jury whose work this one takes over.
 // Otherwise each would vouch for the list until the item had waited as long again. Too much only has the item go before a checkpoint.
-func (j *Juror) waitedElsewhere(now role.Moment, countedIn uint64) time.Duration {
+func (j *Juror) waitedElsewhere(now role.Moment, proof rules.Proof) time.Duration {
 	start, _ := j.epochSpan()
 	switch {
-	case now.Wall.Before(start), countedIn < j.jury.Epoch && now.Wall.Before(start.Add(params.JuryLead)):
-		return params.Fresh
+	case now.Wall.Before(start), proof.CountedIn < j.jury.Epoch && now.Wall.Before(start.Add(params.JuryLead)):
+		waited := params.Stuck
+		for _, r := range proof.Reports { // By the oldest, or a liar's could make it seem new.
+			waited = max(waited, now.Wall.Sub(r.Date()))
+		}
+		return min(waited, params.Fresh)
 	case j.StandsBy() && now.Mono-j.restedAt < params.JuryLead:
 		return params.Fresh / 2
 	}
