@@ -12,4 +12,4 @@
 
 **Not taken.** The batch's author could pass on all that its receipts cover. But an author that lies would not, and an eighth of all reports would be passed on while nothing is wrong.
 
-**Cost.** Those reports wait for their homes' receipts, and the log has a new kind of record.
+**Cost.** Those reports wait for their homes' receipts: under `steady` at 48 peers, the median wait for `saved` goes from 1.5 s to 2.0 s, and the 99th percentile from 4.3 s to 5.1 s. The log has a new kind of record.

@@ -1,6 +1,6 @@
 # Nine roster versions that came late wiped every saved report (S23)
 
-**Test:** `TestSavedReportsOutliveMoreLateVersionsThanAreKept` in `internal/lab/ambush`.
+**Tests:** `TestSavedReportsOutliveMoreLateVersionsThanAreKept` in `internal/lab/ambush`; `TestAListingKeepsItsCertificateThoughItsVersionLeavesTheChain` in `internal/follower`.
 
 **Found by** a tester, on real processes.
 
@@ -10,8 +10,8 @@ Saved reports were in no tally and helped to list nothing, and listed items had 
 **Cause.** The version that they had been serving a moment before was no longer in the chain, so every keeper skipped its records at once.
 
 **Fix.** A start whose log has recent records of such a version rebuilds it from the folder's past rosters, and serves it beside the others, as it would if it had not restarted (`Peer.openPast`).
-So its batches are handed over, and its committees answer for tallies.
+So its batches are handed over, and its committees answer for tallies. A follower does the same for its certificates.
 
-**What is left.** A node whose `rosters/` has lost that version too keeps [only its own reports](bug-mail-taken-across-missed-versions-was-lost.md), and logs a warning. A follower gives no certificate for what was listed under that version.
+**What is left.** A node whose `rosters/` has lost that version too keeps [only its own reports](bug-mail-taken-across-missed-versions-was-lost.md), and logs a warning.
 
 **Cost.** Such a start rebuilds one roster, from up to 1,024 differences.

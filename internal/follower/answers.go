@@ -34,7 +34,7 @@ func (f *Follower) Certificate(item evidence.Item) (peer.Certificate, bool) {
 		return peer.Certificate{}, false
 	}
 	u, found := f.feed.Find(entry)
-	if !found || f.rosters.Version(u.Version) == nil {
+	if !found || f.versions[u.Version] == nil && f.rosters.Version(u.Version) == nil {
 		return peer.Certificate{}, false
 	}
 	return peer.Certificate{Entry: entry, Update: u, Jury: f.juriesOf(u.Period)[u.Jury]}, true
