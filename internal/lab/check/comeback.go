@@ -34,7 +34,7 @@ func (r *run) unhindered(c comeback) bool {
 
 // stuck reports whether a peer stayed stale or silent with no excuse.
 func (r *run) stuck(c comeback) bool {
-	return r.feed.freshAgain(c.peer, c.at) > c.deadline() && r.unhindered(c) && !r.feed.doubts[c.peer].touches(c.at, c.deadline())
+	return r.feed.freshAgain(c.peer, c.at) > c.deadline() && r.unhindered(c)
 }
 
 // checkHeals checks that a peer that was cut off has the full list ten seconds after the heal.

@@ -99,9 +99,12 @@ func (f *feed) readLists(all []*history.List) {
 		now := turn{falteredAt(l), l.Peer, falters}
 		switch {
 		case ok && !l.Stale:
-			f.fresh[l.Peer], now.kind = append(f.fresh[l.Peer], l.Answer), speaks
+			now.kind = speaks
 		case ok && f.doubts[l.Peer].touches(l.Sent, l.Received):
 			now.kind = doubts
+		}
+		if now.kind != falters {
+			f.fresh[l.Peer] = append(f.fresh[l.Peer], l.Answer)
 		}
 		if now.kind != last[l.Peer] {
 			f.turns, last[l.Peer] = append(f.turns, now), now.kind
@@ -118,7 +121,7 @@ func falteredAt(l *history.List) Time {
 	return l.Received
 }
 
-// freshAgain returns when a peer first answered, and was not stale, from t on.
+// freshAgain returns when a peer first answered, and was not stale or only doubting, from t on.
 func (f *feed) freshAgain(peer int, t Time) Time {
 	answers := f.fresh[peer]
 	i, _ := slices.BinarySearchFunc(answers, t, func(a history.Answer, t Time) int { return cmp.Compare(a.Sent, t) })
