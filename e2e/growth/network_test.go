@@ -119,7 +119,7 @@ func (n *network) start(m *machine, args ...string) {
 	n.check(err)
 	defer log.Close()
 	cmd, ended := exec.Command(n.program, append(args, "--dir", m.dir)...), make(chan struct{})
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=1")
+	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=1", "TALLYFOLD_MEMO_DIR="+n.dir)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	n.check(cmd.Start())
 	m.process, m.ended = cmd, ended

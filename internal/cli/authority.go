@@ -51,7 +51,7 @@ A later authority names the network's link, and has a vote once the others have 
 		}
 		return service.Run(cmd.Context(), *dir, log.logger(cmd.ErrOrStderr()))
 	}
-	cmd.Flags().StringVar(&network, "network", "", "the folder that init wrote, or the network's link; ignored once the authority has a network")
+	cmd.Flags().StringVar(&network, "network", "", "the folder that init wrote, or the network's link; ignored once the authority has a network and knows where another authority is")
 	return cmd
 }
 
@@ -59,10 +59,17 @@ func adoptNetwork(ctx context.Context, dir, network string) error {
 	g, err := home.ReadGenesis(dir)
 	switch {
 	case err == nil && change.IsLink(network): // Installing writes genesis first and contacts last, and may have been stopped between.
-		if known, err := remote.OpenDirectory(dir, g); err != nil || len(known.Contacts()) > 0 {
+		known, err := remote.OpenDirectory(dir, g)
+		if err != nil {
 			return err
 		}
-		return installFromLink(ctx, dir, network)
+		if len(known.Contacts()) == 0 {
+			return installFromLink(ctx, dir, network)
+		}
+		if f, err := remote.OpenFolder(dir); err == nil && len(known.Contacts()) == 1 && len(f.Policy().Authorities) > 1 { // It may know only itself.
+			_ = installFromLink(ctx, dir, network) // If nobody answers it must still run, so that others can find it.
+		}
+		return nil
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	case network == "":

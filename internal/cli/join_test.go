@@ -22,7 +22,7 @@ func TestAFollowerCanJoin(t *testing.T) {
 	defer cancel()
 	command := func(args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(ctx, "tallyfold", args...)
-		cmd.Dir = dir
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), "TALLYFOLD_MEMO_DIR="+dir)
 		return cmd
 	}
 	run := func(args ...string) string {

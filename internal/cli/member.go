@@ -56,6 +56,9 @@ func (m member) ask(c change.Change, wanted func(roster.Member) bool) (*roster.R
 	c.Key = m.Key
 	granted := func(r *roster.Roster) bool {
 		line, _ := r.Member(m.ID)
+		if _, back := r.Find(m.Key); back && line == (roster.Member{}) { // It was dropped, and has returned with a new id.
+			return false
+		}
 		return wanted(line)
 	}
 	err := m.folder.Ask(m.Context(), remote.Petition{Key: m.key, Request: &c, Granted: granted, Progress: progressTo(m.OutOrStdout())})

@@ -56,6 +56,7 @@ func execute(ctx context.Context, cmd *cobra.Command, args ...string) error {
 
 // The authority would hold the request for two epochs, which is two minutes.
 func TestAnInterruptedRequestIsTakenBack(t *testing.T) {
+	t.Setenv(service.MemoDirVariable, t.TempDir())
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	authoritytest.Check(t, err)
 	free.Close()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -96,5 +97,26 @@ func TestAnAuthorityThatWasStoppedWhileInstallingAsksAgain(t *testing.T) {
 	link := change.Link{Addresses: []string{other.Addr().String()}, Network: w.Genesis.ID()}
 	if err := adoptNetwork(ctx, dir, link.String()); err == nil || ctx.Err() == nil {
 		t.Errorf("with genesis alone, and no roster or contact, it asked nobody: %v", err)
+	}
+}
+
+func TestAnAuthorityThatKnowsOnlyItselfAsksThoseOfALink(t *testing.T) {
+	w, network := foundFive(t, time.Minute, "127.0.0.1:1")
+	dir := home.AuthorityDir(network, 0)
+	if err := remote.WriteDirectory(dir, []remote.Contact{{Key: w.Authorities[0].Public(), Address: "127.0.0.1:1"}}); err != nil {
+		t.Fatal(err)
+	}
+	other := rulestest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer other.Close()
+	ctx, asked := context.WithCancel(t.Context())
+	go func() {
+		if conn, err := other.Accept(); err == nil {
+			asked()
+			conn.Close()
+		}
+	}()
+	link := change.Link{Addresses: []string{other.Addr().String()}, Network: w.Genesis.ID()}
+	if err := adoptNetwork(ctx, dir, link.String()); err != nil || ctx.Err() == nil {
+		t.Errorf("it should ask, and start even with no answer; asked: %v, error: %v", ctx.Err() != nil, err)
 	}
 }

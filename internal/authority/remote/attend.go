@@ -106,6 +106,12 @@ func (a attendant) checkIn(ctx context.Context, authority Contact, key *sig.Priv
 	c := Dial(key, authority)
 	defer c.Close()
 	answer, err := c.Greet(ctx, Hello{}, a.directory, a.rosters)
+	if authority.Former() { // It is asked only for the way to its successors, and may well have stopped.
+		if len(a.directory.Contacts()) == 0 {
+			return jitter(a.epoch)
+		}
+		return jitter(seekEvery * a.epoch)
+	}
 	if err == nil && answer.Dropped != "" {
 		a.log.Warn("an authority says that this peer was dropped for absence; applying to return", "authority", authority.Address)
 		own, _ := card.New(key, card.Peer, answer.Dropped) // The authority says so if the address will not do.

@@ -2,6 +2,7 @@ package remote
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -30,6 +32,8 @@ type Contact struct {
 	Address   string        `json:"address"`
 	Date      int64         `json:"date,omitempty"` // in seconds since 1970; the latest holds
 	Signature sig.Signature `json:"signature,omitzero"`
+	// GoneIn is the first roster version that the holder of this contact saw without the authority, or 0. It is taken from nobody else.
+	GoneIn uint64 `json:"gone_in,omitempty"`
 }
 
 // NewContact returns an authority's signed word of its address.
@@ -48,12 +52,17 @@ func (c Contact) rank(now time.Time) int64 {
 	return c.Date
 }
 
+// Former says that this is no longer an authority, so that nothing counts on its word alone.
+func (c Contact) Former() bool { return c.GoneIn != 0 }
+
 func (c Contact) body() []byte {
 	return append(binary.BigEndian.AppendUint64(nil, uint64(c.Date)), c.Address...)
 }
 
 // Directory is a folder's authorities.json, which has a contact for each authority
 // that is known to run a service. It is safe for concurrent use.
+//
+// It also keeps former authorities for a while. When one version replaces them all, they alone can tell where their successors are.
 type Directory struct {
 	dir     string
 	genesis *genesis.Genesis
@@ -91,8 +100,12 @@ func WriteDirectory(dir string, contacts []Contact) error {
 	return disk.Write(filepath.Join(dir, directoryFile), append(data, '\n'), disk.Public)
 }
 
-// Contacts returns them all. The caller must not change them.
+// Contacts returns those of the present authorities.
 func (d *Directory) Contacts() []Contact {
+	return slices.DeleteFunc(slices.Clone(d.all()), Contact.Former)
+}
+
+func (d *Directory) all() []Contact {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.contacts
@@ -106,18 +119,27 @@ func (d *Directory) Addresses() (addresses []string) {
 	return addresses
 }
 
-// Learn takes those of the offered contacts that are true and news. It keeps only
-// the authorities of the latest roster, which is nil before the first.
+// Learn takes those of the offered contacts that are true and news. It takes only the authorities of the latest roster,
+// which is nil before the first. It forgets former ones once there is a later version, and it knows a quorum of the present ones.
 func (d *Directory) Learn(latest *roster.Roster, offered ...Contact) error {
-	authorities, net := d.genesis.Authorities, sig.NewNetwork(d.genesis.ID())
+	policy, version, net := &d.genesis.Policy, uint64(1), sig.NewNetwork(d.genesis.ID())
 	if latest != nil {
-		authorities = latest.PolicyUnder(d.genesis).Authorities
+		policy, version = latest.PolicyUnder(d.genesis), latest.Version
 	}
 	now := time.Now()
-	retired := func(c Contact) bool { return !slices.Contains(authorities, c.Key) }
+	retired := func(c Contact) bool { return !slices.Contains(policy.Authorities, c.Key) }
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	contacts := slices.DeleteFunc(slices.Clone(d.contacts), retired)
+	var contacts, former []Contact
+	for _, c := range d.contacts {
+		if retired(c) {
+			c.GoneIn = cmp.Or(c.GoneIn, version)
+			former = append(former, c)
+		} else {
+			c.GoneIn = 0
+			contacts = append(contacts, c)
+		}
+	}
 	for _, c := range offered {
 		at := slices.IndexFunc(contacts, func(held Contact) bool { return held.Key == c.Key })
 		if retired(c) || at >= 0 && contacts[at].rank(now) >= c.rank(now) {
@@ -126,12 +148,16 @@ func (d *Directory) Learn(latest *roster.Roster, offered ...Contact) error {
 		if card.CheckAddress(c.Address) != nil || !net.Verify(c.Key, contactDomain, c.body(), c.Signature[:]) {
 			continue
 		}
-		if at < 0 {
+		if c.GoneIn = 0; at < 0 {
 			contacts = append(contacts, c)
 		} else {
 			contacts[at] = c
 		}
 	}
+	if len(contacts) >= change.Quorum(policy) {
+		former = slices.DeleteFunc(former, func(c Contact) bool { return c.GoneIn < version })
+	}
+	contacts = append(contacts, former[:min(len(former), genesis.MaxAuthorities-len(contacts))]...)
 	if slices.Equal(contacts, d.contacts) {
 		return nil
 	}
@@ -139,7 +165,7 @@ func (d *Directory) Learn(latest *roster.Roster, offered ...Contact) error {
 	return WriteDirectory(d.dir, contacts)
 }
 
-// Each runs visit for each authority at once, so that a slow one holds up no other. A visit
+// Each runs visit for each authority, present or former, at once, so that a slow one holds up no other. A visit
 // lasts until its authority retires or moves, which Each looks for once in a period, or until ctx is done.
 func (d *Directory) Each(ctx context.Context, period time.Duration, visit func(context.Context, Contact)) {
 	var visits sync.WaitGroup
@@ -147,8 +173,8 @@ func (d *Directory) Each(ctx context.Context, period time.Duration, visit func(c
 	running := map[Contact]context.CancelFunc{}
 	for {
 		wanted := map[Contact]bool{}
-		for _, c := range d.Contacts() {
-			place := Contact{Key: c.Key, Address: c.Address}
+		for _, c := range d.all() {
+			place := Contact{Key: c.Key, Address: c.Address, GoneIn: c.GoneIn}
 			if wanted[place] = true; running[place] == nil {
 				visiting, stop := context.WithCancel(ctx)
 				running[place] = stop

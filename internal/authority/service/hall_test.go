@@ -69,7 +69,6 @@ func newHall(t *testing.T, founders, authorities int, epoch time.Duration) *hall
 		check(t, remote.WriteDirectory(h.folder(i), h.contacts[:founders]))
 		if i < authorities {
 			check(t, home.WriteKey(h.folder(i), h.keys[i]))
-			t.Cleanup(func() { dropMemo(h.folder(i)) })
 		}
 	}
 	h.outside, err = remote.OpenFolder(h.folder(authorities))

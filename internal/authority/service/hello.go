@@ -71,10 +71,13 @@ func (s *service) checkIn(key sig.PublicKey) remote.Answer {
 	if s.base == nil {
 		return answer
 	}
+	if err := s.catchUp(); err != nil { // Who was dropped must be as of the version that the answer names.
+		s.log.Error("cannot do its part in the next version", "error", err)
+	}
 	if id, enrolled := s.base.Find(key); enrolled {
 		s.attendance.Hear(id)
 	}
-	answer.Latest, answer.Dropped = s.Roster(0).Version, s.registry.LastAddress(key)
+	answer.Latest, answer.Dropped = s.base.Roster.Version, s.registry.LastAddress(key)
 	answer.Next = s.checkInEvery()
 	return answer
 }

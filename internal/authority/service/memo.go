@@ -4,6 +4,7 @@ package service
 // is kept in the machine's memory, which outlasts the process and is in no such snapshot. A reboot loses it.
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"os"
@@ -14,9 +15,14 @@ import (
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
+// MemoDirVariable is the environment variable that names another folder for the memo. That too must be in memory.
+const MemoDirVariable = "TALLYFOLD_MEMO_DIR"
+
+func memoDir() string { return cmp.Or(os.Getenv(MemoDirVariable), "/dev/shm") }
+
 func memoPath(dir string) string {
 	dir, _ = filepath.Abs(dir) // At worst the memo is not found.
-	return fmt.Sprintf("/dev/shm/tallyfold-authority-%.16x", sha256.Sum256([]byte(dir)))
+	return filepath.Join(memoDir(), fmt.Sprintf("tallyfold-authority-%.16x", sha256.Sum256([]byte(dir))))
 }
 
 // readMemo returns "" if there is none. Anyone can write in that folder, so only this user's counts.
@@ -30,8 +36,9 @@ func readMemo(dir string) (mark string) {
 }
 
 // writeMemo must come before anyone sees the votes with that mark. If it fails, every start is as after a reboot.
+// It makes no folder, which could be on the disk.
 func writeMemo(dir, mark string) {
-	if disk.Write(memoPath(dir), []byte(mark), disk.Secret) != nil {
+	if !exists(memoDir()) || disk.Write(memoPath(dir), []byte(mark), disk.Secret) != nil {
 		dropMemo(dir)
 	}
 }
