@@ -57,7 +57,7 @@ func execute(ctx context.Context, cmd *cobra.Command, args ...string) error {
 // The authority would hold the request for two epochs, which is two minutes.
 func TestAnInterruptedRequestIsTakenBack(t *testing.T) {
 	t.Setenv(service.MemoDirVariable, t.TempDir())
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	free, err := net.Listen("tcp", "127.251.1.1:0") // No other test takes a port of this address.
 	authoritytest.Check(t, err)
 	free.Close()
 	_, dir := foundFive(t, time.Minute, free.Addr().String())
