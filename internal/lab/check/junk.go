@@ -14,10 +14,7 @@ import (
 // list all the same. A holder's level is how many listings it has lately had a part in.
 // An item is covered if its T quietest honest holders average under twice the level of
 // an honest peer at the planned rate. docs/promises.md has the rule in full.
-const (
-	plannedRate = 167 // listings a second
-	levelDecay  = 10 * time.Second
-)
+const levelDecay = 10 * time.Second
 
 // underTrueJunk reports whether liars had more items of their own to list than there were
 // popular ones, or were told to claim the same made-up items where a claim is enough.
@@ -90,7 +87,7 @@ func (r *run) findLoud(order []uint32) map[history.ItemID]Time {
 	if !r.underTrueJunk() {
 		return nil
 	}
-	planned := plannedRate * levelDecay.Seconds() * float64(r.threshold) / float64(len(r.honest))
+	planned := float64(r.Header.PlannedListings) * levelDecay.Seconds() * float64(r.threshold) / float64(len(r.honest))
 	loudUntil, gatherings := map[history.ItemID]Time{}, map[history.ItemID]*gathering{}
 	ls := make(levels, r.Header.Nodes)
 	for _, i := range order {

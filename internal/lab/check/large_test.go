@@ -84,7 +84,7 @@ func makeUp(b *testing.B, share trace.Share, updates [][]history.Listed) *histor
 	t := w.Header
 	r := history.NewRecorder(history.Header{
 		Nodes: t.Nodes, Liars: t.Liars, Keys: make([][32]byte, t.Nodes), Epochs: t.Epochs, Popular: t.Popular, Scheme: *largeScheme,
-		Epoch: t.EpochLength(), Hold: 2, Retain: 3, Links: 64, Machine: share.Machine, Machines: share.Of,
+		Epoch: t.EpochLength(), Hold: 2, Retain: 3, Links: 64, PlannedListings: t.Sizes().PlannedListings, Machine: share.Machine, Machines: share.Of,
 	})
 	jitter := func(at Time) Time { return at + Time(rng.Int64N(int64(largeStep/2))) }
 	mail := make([]map[int][]history.ItemID, len(updates))

@@ -33,7 +33,7 @@ func newStory(scheme string) *story {
 	s := &story{name: history.Item{Scheme: scheme, Fingerprint: "00112233445566778899aabbccddeeff"}}
 	s.header = history.Header{
 		Nodes: 100, Liars: peers(80, 100), Epochs: 8, Popular: 0.05, Rare: 0.02, Network: [32]byte{1},
-		Epoch: 10 * time.Second, Hold: 2, Retain: 3, CommitteeSize: 6, Links: 20,
+		Epoch: 10 * time.Second, Hold: 2, Retain: 3, CommitteeSize: 6, Links: 20, PlannedListings: 167,
 	}
 	for _, k := range keys() {
 		s.header.Keys = append(s.header.Keys, [32]byte(k.Public().(ed25519.PublicKey)))

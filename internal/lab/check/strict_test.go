@@ -225,6 +225,22 @@ func TestTrueJunk(t *testing.T) {
 	}
 }
 
+// A network that plans for more listings owes promise 1 to louder holders.
+func TestLoudnessFollowsTheRostersPlan(t *testing.T) {
+	const planned = 465
+	for items, want := range map[int]Verdict{planned - 1: Broken, planned + 1: Untested} {
+		s := newStory("stamp")
+		s.mail(1, items, 0, 1, 80, 81)
+		s.mail(1, items, 2, 3, 80, 81)
+		s.deliver(1, 0, 1, 2, 3)
+		h := s.History()
+		h.Header.PlannedListings = planned
+		if got := Run(h).Verdict(Listed); got != want {
+			t.Errorf("after %d items of junk for each holder, promise 1 is %s, want %s", items, got, want)
+		}
+	}
+}
+
 func TestJunkListed(t *testing.T) {
 	for holder, want := range map[int]int{83: 1, 0: 0} {
 		s := newStory("stamp")

@@ -19,7 +19,7 @@ import (
 // A file is a series of frames: magic, a big-endian uint32 length, and a gzipped gob
 // of the History added since the frame before. Only the first has the Header.
 const (
-	magic         = "tallyfold history 3\n"
+	magic         = "tallyfold history 4\n"
 	maxFrameBytes = 1 << 30 // before compression, and after
 )
 
