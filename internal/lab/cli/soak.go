@@ -46,7 +46,7 @@ and juries, and whether its hardware is slow or starved. docs/lab.md has the sha
 			}
 			debug.SetGCPercent(soakGCPercent)
 			totals := &soakTotals{out: cmd.OutOrStdout(), began: time.Now(), checked: map[check.Key]int{}, violations: map[check.Key]int{}}
-			sim.Soak(ctx, from, seeds, totals.add)
+			sim.Soak(ctx, from, seeds, totals.add, totals.stopped)
 			return errors.Join(totals.conclude(), context.Cause(cmd.Context()))
 		},
 	}
@@ -89,6 +89,12 @@ func (t *soakTotals) add(seed uint64, h *history.History, err error) {
 	if t.runs++; t.runs%announceEvery == 0 {
 		fmt.Fprintln(t.out, t.progress())
 	}
+}
+
+func (t *soakTotals) stopped(seed uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	fmt.Fprintf(t.out, "seed %d was still running\n  replay%s: tallylab soak --replay %d\n", seed, atCommit(), seed)
 }
 
 func (t *soakTotals) progress() string {

@@ -55,7 +55,7 @@ var regressions = []struct {
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
 	t.Parallel()
-	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) })
+	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) }, func(uint64) {})
 }
 
 func runBasic(t *testing.T, seed uint64) (*history.History, error) {

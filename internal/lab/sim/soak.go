@@ -27,18 +27,22 @@ func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
 }
 
 // Soak runs count seeds from first on, one on each core, until the context
-// ends. It gives each finished run to judge, which must be safe for concurrent use.
-func Soak(ctx context.Context, first, count uint64, judge func(seed uint64, h *history.History, err error)) {
+// ends. It gives each finished run to judge. When the context ends it gives stopped each seed that is
+// running, at once, as one that hangs will never return. Both must be safe for concurrent use.
+func Soak(ctx context.Context, first, count uint64, judge func(seed uint64, h *history.History, err error), stopped func(seed uint64)) {
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := taken.Add(1) - 1; i < count; i = taken.Add(1) - 1 {
-				h, err := RunSeed(ctx, first+i)
-				if ctx.Err() != nil {
+				seed, told := first+i, make(chan struct{})
+				finish := context.AfterFunc(ctx, func() { stopped(seed); close(told) })
+				h, err := RunSeed(ctx, seed)
+				if ctx.Err() != nil || !finish() {
+					<-told
 					return
 				}
-				judge(first+i, h, err)
+				judge(seed, h, err)
 			}
 		})
 	}
