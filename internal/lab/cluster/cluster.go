@@ -35,7 +35,8 @@ type Options struct {
 	// Partitions says how they are imposed.
 	Partitions Partitions
 	// Start is when epoch 1 begins. If it is zero, an epoch begins soon after
-	// the nodes should be ready.
+	// the nodes should be ready. The same Header and Start give the same roster,
+	// and so the same committees, unless another cluster has its addresses.
 	Start time.Time
 	// CaughtUp has Start wait until each node has also caught up with its committee, as /v1/ready asks.
 	CaughtUp bool
@@ -97,6 +98,11 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 	}
 	if err := c.makeDir(o.Dir, o.Resume); err != nil {
 		return err
+	}
+	if o.Start.IsZero() && len(o.Hosts) > 1 {
+		return errors.New("a network across machines needs a start time, the same on each")
+	} else if o.Start.IsZero() {
+		o.Start = time.Now().Add(StartOffset(o.Header, 1)).Truncate(time.Millisecond)
 	}
 	if err := c.wire(o); err != nil {
 		return err

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -116,7 +117,7 @@ func TestPartitions(t *testing.T) {
 
 func TestMachinesShareOneNetwork(t *testing.T) {
 	t.Parallel()
-	pretend, err := takeLease()
+	pretend, err := takeLease(rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	check(t, err)
 	defer pretend.Close()
 	o := Options{

@@ -3,7 +3,6 @@ package cluster
 import (
 	"cmp"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -21,14 +20,9 @@ const folderWriters = 32
 // found makes the network's keys and writes the folders of the local nodes.
 // The keys come from the seed, so that machines agree on them, and are not secret.
 func (c *Cluster) found(o Options) error {
-	h, start := o.Header, o.Start
-	if start.IsZero() && len(o.Hosts) > 1 {
-		return errors.New("a network across machines needs a start time, the same on each")
-	} else if start.IsZero() {
-		start = time.Now().Add(StartOffset(h, 1)).Truncate(time.Millisecond)
-	}
+	h := o.Header
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab keys %d", h.Seed)))
-	w, err := founding.New(random, h.Genesis(start), h.Sizes(), h.Nodes, func(i int) string { return c.layout.places[i].advertised.String() })
+	w, err := founding.New(random, h.Genesis(o.Start), h.Sizes(), h.Nodes, func(i int) string { return c.layout.places[i].advertised.String() })
 	if err != nil {
 		return err
 	}

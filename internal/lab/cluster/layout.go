@@ -52,9 +52,9 @@ type lease struct {
 	block byte
 }
 
-func takeLease() (lease, error) {
+func takeLease(random *rand.Rand) (lease, error) {
 	var err error
-	for _, n := range rand.Perm(250) {
+	for _, n := range random.Perm(250) {
 		block := byte(2 + n) // 127.0 and 127.1 are often in use.
 		var l net.Listener
 		if l, err = net.Listen("tcp4", fmt.Sprintf("127.%d.255.254:%d", block, leasePort)); err == nil {
@@ -70,10 +70,10 @@ func (l lease) address(i int) netip.Addr {
 
 // onLoopback gives each node an address of its own. That tells the packet
 // filter who is speaking, and gives each node a full range of ports to dial from.
-func onLoopback(l lease, nodes int, relayed bool) *layout {
+func onLoopback(l lease, nodes int, relayed bool, random *rand.Rand) *layout {
 	// A node that somebody restarted by hand can outlive an earlier lease of
 	// this block. It is unlikely to have these ports too.
-	port := uint16(firstPort + 3*rand.IntN(portRange/3))
+	port := uint16(firstPort + 3*random.IntN(portRange/3))
 	places := make([]place, nodes)
 	for i := range places {
 		at := func(offset uint16) netip.AddrPort { return netip.AddrPortFrom(l.address(i), port+offset) }

@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"tallyfold.org/tallyfold/internal/lab/cut"
 )
@@ -27,7 +28,9 @@ func (c *Cluster) wire(o Options) error {
 	if nodes > maxLocalNodes {
 		return fmt.Errorf("the lab has addresses for %d nodes, not %d", maxLocalNodes, nodes)
 	}
-	lease, err := takeLease()
+	// The roster's seed depends on the addresses, so a run that is played again needs the same ones.
+	random := rand.New(rand.NewPCG(o.Header.Seed, uint64(o.Start.UnixNano())))
+	lease, err := takeLease(random)
 	if err != nil {
 		return err
 	}
@@ -46,7 +49,7 @@ func (c *Cluster) wire(o Options) error {
 		return err
 	}
 	relayed := o.Partitions == Relay || o.Partitions == Auto && c.cutter == nil && nodes <= maxRelayNodes
-	if c.layout = onLoopback(lease, nodes, relayed); relayed {
+	if c.layout = onLoopback(lease, nodes, relayed, random); relayed {
 		return c.startRelay()
 	}
 	return nil

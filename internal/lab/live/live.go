@@ -67,6 +67,9 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 	}
 	if o.Progress != nil {
 		o.Progress(fmt.Sprintf("ready, %.1f s before an epoch begins", time.Until(zero).Seconds()))
+		if place == nil {
+			o.Progress("for these committees again, give the same trace and --start " + c.Genesis().Start.UTC().Format(time.RFC3339Nano))
+		}
 	}
 	head := play.Describe(o.Cluster.Header, c.Founded(), zero)
 	head.Machine, head.Machines, head.Resumed = o.Cluster.HostIndex, len(o.Cluster.Hosts), o.Earlier != nil
