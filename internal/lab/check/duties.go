@@ -132,7 +132,7 @@ func (r *run) comebacks(takings []history.Answer, since Time) []Time {
 func (r *run) freshDuty(w *window, t Time) duty {
 	holders := 0
 	for _, a := range w.takings {
-		if a.Received <= t && t <= a.Sent+r.Header.Epoch && w.inside[a.Peer] == 0 && r.stays(a, t) {
+		if a.Received <= t && t <= a.Sent+r.Header.Epoch && w.inside[a.Peer] == 0 && r.stays(w.item, a, t) {
 			w.inside[a.Peer]++
 			holders++
 		}
@@ -145,7 +145,7 @@ func (r *run) freshDuty(w *window, t Time) duty {
 // are still held.
 func (r *run) remainingDuty(w *window, t Time) (greatest duty) {
 	w.slide(
-		func(a history.Answer) bool { return a.Received <= t && r.stays(a, t) && r.stillHeld(a, t) },
+		func(a history.Answer) bool { return a.Received <= t && r.stays(w.item, a, t) && r.stillHeld(a, t) },
 		func(_ Time, peers int) {
 			if d := r.dutyAt(t, w, peers); cmp.Or(d.least-greatest.least, d.holders-greatest.holders) > 0 {
 				greatest = d
@@ -157,9 +157,30 @@ func (r *run) remainingDuty(w *window, t Time) (greatest duty) {
 // stays reports whether a taker is in H for a duty that arises at t: it still
 // has its disk, has an unbroken epoch in which to report, and is reachable at
 // the deadline. An outage between those leaves it out for just that long.
-func (r *run) stays(a history.Answer, t Time) bool {
+// One whose report an honest member keeps is in H whatever becomes of it.
+func (r *run) stays(item history.ItemID, a history.Answer, t Time) bool {
 	out, last := r.reach.out[a.Peer], min(r.deadline(t), r.watched-1)
-	return !out.touches(t, min(t+r.Header.Epoch, last)) && !out.touches(last, last) && !r.reach.wipes[a.Peer].touches(a.Sent, t)
+	inReach := !out.touches(t, min(t+r.Header.Epoch, last)) && !out.touches(last, last)
+	return inReach && !r.reach.wipes[a.Peer].touches(a.Sent, t) || r.keptFor(item, a, t, last)
+}
+
+// keptFor reports whether a taking was seen saved within an epoch of t, with the receipt of an honest member
+// that still had its disk at the end, and was reachable until then.
+func (r *run) keptFor(item history.ItemID, a history.Answer, t, end Time) bool {
+	for _, i := range r.savings.of(item) {
+		rep := r.Reports[i]
+		signedFrom := r.endOf(rep.Body.ReportEpoch) - r.Header.Epoch
+		if rep.Peer != a.Peer || rep.Received > t+r.Header.Epoch || rep.Body.ReportEpoch != r.epochAt(a.Sent) {
+			continue
+		}
+		if slices.ContainsFunc(rep.Body.Receipts, func(rc history.Receipt) bool {
+			m := rc.Member
+			return slices.Contains(r.honest, m) && !r.reach.out[m].touches(t, end) && !r.reach.wipes[m].touches(signedFrom-clockBound, end)
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // stillHeld reports whether a peer that is reachable at t gets to report a

@@ -31,6 +31,9 @@ func TestListed(t *testing.T) {
 			s.poll(fresh, false, 0)
 		}
 	}
+	savedAndGone := func(signers ...int) func(*story) {
+		return func(s *story) { run(s); s.Report(s.saved(signers...)); s.fault(6, history.Kill, 0) }
+	}
 	judgeStories(t, Listed, "stamp", []scene{
 		{"76 of 80 list it", Kept, func(s *story) { run(s); s.list(2, 4, 1, peers(0, 76)...) }},
 		{"75 of 80", Broken, func(s *story) { run(s); s.list(2, 4, 1, peers(0, 75)...) }},
@@ -62,6 +65,9 @@ func TestListed(t *testing.T) {
 		{"39%", Untested, paused(19)},
 		{"after a worse period", Broken, func(s *story) { paused(19)(s); s.fault(10, history.Resume, peers(61, 80)...) }},
 		{"a holder stays down", Untested, func(s *story) { run(s); s.fault(2, history.Kill, 0) }},
+		{"after its report was saved", Broken, savedAndGone(10, 80, 81, 82)},
+		{"by liars alone", Untested, savedAndGone(80, 81, 82, 83)},
+		{"by a member that lost its disk", Untested, func(s *story) { savedAndGone(10, 80, 81, 82)(s); s.fault(7, history.Wipe, 10) }},
 		{"down only after a whole epoch", Broken, away(11.001, 21)},
 		{"sooner", Untested, away(11, 21)},
 		{"and at the deadline", Untested, away(11.001, 21.001)},
@@ -134,4 +140,19 @@ func TestNotListed(t *testing.T) {
 		{"one fewer", Broken, flood(80, 81, 82)},
 		{"and another that lies in some other way", Broken, func(s *story) { s.attack(1, "drop", 83); flood(80, 81, 82)(s) }},
 	})
+}
+
+// The brief's own case is a third of the peers lying while 5% restart, which is 38.3% of 1,000.
+func TestPromiseOneIsOwedWithAThirdLyingAndFivePercentDown(t *testing.T) {
+	for _, tc := range []struct{ nodes, liars, down int }{{1000, 333, 50}, {120, 40, 6}, {24, 8, 2}, {6, 2, 0}} {
+		for down, want := range map[int]bool{tc.down: true, tc.down + 1: false} {
+			re := &reach{out: make([]spans, tc.nodes)}
+			for p := range down {
+				re.out[p] = spans{{sec(1), sec(2)}}
+			}
+			if re.findOutOfPlay(tc.nodes, peers(0, tc.nodes-tc.liars)); (len(re.outOfPlay) == 0) != want {
+				t.Errorf("with %d of %d lying and %d down, promise 1 is not judged during %v", tc.liars, tc.nodes, down, re.outOfPlay)
+			}
+		}
+	}
 }

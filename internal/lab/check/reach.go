@@ -162,6 +162,10 @@ func (re *reach) readSplits(faults []history.Fault, liar []bool) {
 	}
 }
 
+// mostOutOfPlay returns how many of n peers may be lying or out of reach while promise 1 holds: a third,
+// and 5% more, rounded up. But half of them never may, since promise 4 then has the rest say stale.
+func mostOutOfPlay(n int) int { return min(n/3+(n*restartPercent+99)/100, (n-1)/2) }
+
 func (re *reach) findOutOfPlay(n int, honest []int) {
 	edges := []edge{{at: -forever}}
 	for _, p := range honest {
@@ -173,7 +177,7 @@ func (re *reach) findOutOfPlay(n int, honest []int) {
 	sortEdges(edges)
 	outOfPlay := n - len(honest)
 	for i, e := range edges[:len(edges)-1] {
-		if outOfPlay += e.step; outOfPlay*100 > outOfPlayPercent*n {
+		if outOfPlay += e.step; outOfPlay > mostOutOfPlay(n) {
 			re.outOfPlay = append(re.outOfPlay, Span{e.at, edges[i+1].at})
 		}
 	}

@@ -256,8 +256,7 @@ func (res *Result) Print(w io.Writer) error {
 			100*by.Rate, by.Need, by.Odds.MissPopular, by.Odds.ListRareWithLiars)
 	}
 	if s.Apart.Items > 0 {
-		fmt.Fprintf(&out, "%d popular items overlap a period with over %d%% of peers lying or unreachable; %d of them were listed\n",
-			s.Apart.Items, outOfPlayPercent, s.Apart.Listed)
+		fmt.Fprintf(&out, "%d popular items overlap a period with too many peers lying or unreachable; %d of them were listed\n", s.Apart.Items, s.Apart.Listed)
 	}
 	if s.Loud.Items > 0 {
 		fmt.Fprintf(&out, "%d popular items were held mostly by loud relays under true junk; %d of them were listed\n", s.Loud.Items, s.Loud.Listed)

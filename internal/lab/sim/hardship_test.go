@@ -73,6 +73,24 @@ func TestACutOffPeerCatchesUp(t *testing.T) {
 	needCases(t, "heals", summary.Heals, 1)
 }
 
+// The brief's own case. Liars give receipts, and keep the reports from honest members.
+func TestPromiseOneHoldsWhileAThirdLieAndFivePercentRestart(t *testing.T) {
+	t.Parallel()
+	hs := newHardship(t, "churn", workload.Options{Nodes: 60, Epochs: int(size(1, 3)), Rate: 1})
+	for _, l := range hs.lines {
+		if l.Fault == trace.Kill && (len(l.Peers) != 3 || slices.ContainsFunc(l.Peers, hs.lies)) {
+			t.Fatalf("%v are not three honest peers", l.Peers)
+		}
+	}
+	hs.dropping()
+	campaigns := hs.campaigns(rand.New(rand.NewPCG(1, 1)))
+	_, summary := hs.run(t)
+	needCases(t, "items that fell due", summary.Checked.Listed, campaigns)
+	if summary.Apart.Items > 0 {
+		t.Errorf("%d items were set apart", summary.Apart.Items)
+	}
+}
+
 // Every other peer of a small network is a neighbour, and goes on sending heartbeats.
 func TestAStarvedPeerSaysStale(t *testing.T) {
 	t.Parallel()

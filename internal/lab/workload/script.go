@@ -12,7 +12,7 @@ const (
 	floodCount   = 10_000 // Fakes from each liar in an epoch, as in the brief.
 	restartShare = 0.05   // Of all peers, as in the brief.
 
-	// checkedPercent bounds liars plus unreachable peers while promise 1 is checked.
+	// checkedPercent is a share of liars plus unreachable peers at which promise 1 is checked in a network of any size.
 	checkedPercent = 38
 )
 
@@ -123,10 +123,11 @@ func (s *script) fewHonest() []int {
 	return pick(s.rng, s.honest, max(1, min(spare, s.fivePercent())))
 }
 
-// churners draws 5% of the network, making up with liars for the honest peers
-// that cannot be spared.
+// churners draws 5% of the network, all honest, beside a third that lie. Liars make up what
+// is added by rounding, and stand in for honest peers where over a third lie.
 func (s *script) churners() []int {
-	peers := s.fewHonest()
+	spare := max(s.Nodes*checkedPercent/100, s.Nodes/3+int(restartShare*float64(s.Nodes))) - len(s.Liars)
+	peers := pick(s.rng, s.honest, max(1, min(spare, s.fivePercent())))
 	return slices.Concat(peers, pick(s.rng, s.Liars, s.fivePercent()-len(peers)))
 }
 
