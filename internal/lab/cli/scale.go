@@ -39,6 +39,7 @@ It fails if promise 2, 3 or 4 is broken. The workloads: ` + strings.Join(sim.Sli
 	flags.Uint64Var(&o.Seed, "seed", 1, "decides all that is left to chance")
 	flags.DurationVar(&o.From, "from", 0, "how far into the first five-minute epoch the peers start")
 	flags.DurationVar(&o.For, "for", 40*time.Second, "how long audited campaigns go on; the run takes 25 s more")
+	flags.DurationVar(&o.Overtime, "overtime", 0, "how much longer the run may go on, while a popular item is unlisted or miscounted")
 	flags.IntVar(&o.Homes, "homes", 6, "committees that run so as to count audited campaigns")
 	flags.Float64Var(&o.Junk, "junk", workload.DefaultJunk, "in the junk workloads, items a second to each liar")
 	flags.StringToIntVar(&o.CustomSizes, "size", nil, "set one of the roster's sizes, as `NAME=N`, as in the command trace")

@@ -28,6 +28,8 @@ type SliceOptions struct {
 	Seed     uint64
 	// From is how far into a five-minute epoch the peers start, and For how long mail then comes.
 	From, For time.Duration
+	// Overtime is for how much longer the other load may go on, while a popular item is unlisted or miscounted.
+	Overtime time.Duration
 	// Homes is how many committees run so as to count campaigns.
 	Homes int
 	// Junk is the items that each liar receives in a second, in the junk workloads.
@@ -129,7 +131,7 @@ func newSlice(o SliceOptions) (*slice, error) {
 func (s *slice) choose() error {
 	layout, taken := s.rules.Layout, map[int]bool{}
 	var jury *rules.Jury
-	for epoch := uint64(1); epoch <= s.founded.Genesis.EpochAt(dawn.Add(s.For+sliceDrain+time.Minute)); epoch++ {
+	for epoch := uint64(1); epoch <= s.founded.Genesis.EpochAt(dawn.Add(s.For+sliceDrain+s.Overtime+time.Minute)); epoch++ {
 		for _, j := range s.juriesOf(epoch) {
 			for _, c := range j.Committees {
 				taken[c], s.runs[c] = true, s.runs[c] || j.Index == 0
@@ -211,5 +213,7 @@ func (s *slice) play() (*SliceResult, error) {
 	s.every(params.Tick, s.watch)
 	s.Sleep(warmUp)
 	costs := s.measure(s.For + sliceDrain - warmUp)
+	for end := s.now + s.Overtime; s.now < end && slices.ContainsFunc(s.followed, s.owed) && s.Sleep(time.Second); {
+	}
 	return s.judge(costs), nil
 }

@@ -70,6 +70,7 @@ type audit struct {
 type auditedItem struct {
 	item                evidence.Item
 	holders, delivered  int // no holders if stand-ins prove it
+	honest              int // of the holders
 	reported            map[roster.ID]evidence.Report
 	saved               []roster.ID
 	popularAt, listedAt time.Duration
@@ -217,11 +218,22 @@ func (s *slice) judge(costs map[string]Cost) *SliceResult {
 	return r
 }
 
+// owed reports whether promise 1 is yet to be kept for an item.
+func (s *slice) owed(f *auditedItem) bool {
+	return f.popularAt != 0 && (f.listedAt == 0 || f.holders > 0 && s.miscounted(f))
+}
+
+// miscounted has the bounds of package check. Liars who hold an item need not report it, so they widen the upper one alone.
+func (s *slice) miscounted(f *auditedItem) bool {
+	entry, listed := s.watchers()[0].process.machine.List().Lookup(f.item)
+	count := float64(entry.Count)
+	return listed && (count < 0.75*float64(f.honest) || count > 1.25*float64(f.holders))
+}
+
 // judgeCount checks promise 2 at every honest peer that runs, and the count at one.
 func (s *slice) judgeCount(f *auditedItem, r *SliceResult) {
 	if f.popularAt != 0 {
-		entry, listed := s.watchers()[0].process.machine.List().Lookup(f.item)
-		if listed && math.Abs(float64(entry.Count)/float64(f.holders)-1) > 0.25 {
+		if s.miscounted(f) {
 			r.Miscounted++
 		}
 		return

@@ -274,6 +274,9 @@ func (s *slice) campaign(home int, holders []roster.ID, length time.Duration) {
 	s.bury(item)
 	c := s.follow(item, len(holders))
 	for _, holder := range holders {
+		if !s.nodes[holder].liar {
+			c.honest++
+		}
 		s.after(s.between(0, length), func() {
 			if c.delivered++; c.delivered == s.popular() {
 				c.popularAt = s.now

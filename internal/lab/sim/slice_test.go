@@ -24,6 +24,9 @@ func TestASliceKeepsThePromisesThroughTheThreeFailures(t *testing.T) {
 			t.Errorf("%s, %d of %d popular items were not listed", name, d.Unlisted, d.Items)
 		}
 	}
+	if r.Miscounted > 0 {
+		t.Errorf("%d counts were over 25%% out", r.Miscounted)
+	}
 	if r.Tallied == 0 {
 		t.Errorf("none of %d saved reports was audited", r.Saved)
 	}
