@@ -10,8 +10,8 @@ import (
 )
 
 // True junk is items that liars really hold, so that a network may list them, and can
-// spend all its time doing so. The guarantee of fairness says which real items it must
-// list all the same. A holder's level is how many listings it has lately had a part in.
+// spend all its time doing so. The guarantee of fairness says which real items are not
+// held back meanwhile. The others are timed apart, though promise 1 is owed to them too. A holder's level is how many listings it has lately had a part in.
 // An item is covered if its T quietest honest holders average under twice the level of
 // an honest peer at the planned rate. docs/promises.md has the rule in full.
 const levelDecay = 10 * time.Second
@@ -82,7 +82,7 @@ type gathering struct {
 
 // findLoud returns the items that the guarantee did not cover when they reached T honest
 // peers, each with the time until which it did not. Levels follow from the trace alone, as if
-// every item were listed on reaching T peers: what a network chooses to list excuses nothing.
+// every item were listed on reaching T peers: what a network chooses to list changes nothing.
 func (r *run) findLoud(order []uint32) map[history.ItemID]Time {
 	if !r.underTrueJunk() {
 		return nil

@@ -20,7 +20,7 @@ type Flag struct {
 // Reason is why an item is reported apart.
 type Reason int
 
-// The reasons for which promise 1 may not have been owed.
+// The reasons for which an item is timed apart. With the first two, promise 1 may not have been owed.
 const (
 	OutOfPlay  Reason = iota + 1 // it overlaps a period with too many peers lying or unreachable
 	Overloaded                   // it overlaps a declared overload, or the recovery from it
@@ -76,7 +76,7 @@ func (r *run) follow(item history.ItemID) outcome {
 	}
 	o := outcome{popular: true}
 	loudUntil, loud := r.loudUntil[item]
-	duties := slices.DeleteFunc(r.duties(w, crowded), func(d duty) bool { return loud && d.from < loudUntil })
+	duties := r.duties(w, crowded)
 	last, most := crowded[0], 1
 	for _, d := range duties {
 		last, most = max(last, d.from), max(most, d.least)

@@ -207,13 +207,22 @@ func TestTrueJunk(t *testing.T) {
 			s.deliver(1, holders...)
 		}
 	}
-	judgeStories(t, Listed, "stamp", []scene{
-		{"junk that only liars hold excuses nothing", Broken, func(s *story) { s.mail(1, 900, 80, 81, 82, 83); s.deliver(1, 0, 1, 2, 3) }},
-		{"its holders were made loud", Untested, loud(167, 0, 1, 2, 3)},
-		{"not loud enough", Broken, loud(166, 0, 1, 2, 3)},
-		{"one of them is quiet", Broken, loud(167, 0, 1, 2, 4)},
-		{"a quiet one joins", Broken, func(s *story) { loud(167, 0, 1, 2, 3)(s); s.deliver(2, 4) }},
-	})
+	for name, tc := range map[string]struct {
+		tell  func(*story)
+		apart int
+	}{
+		"junk that only liars hold":  {func(s *story) { s.mail(1, 900, 80, 81, 82, 83); s.deliver(1, 0, 1, 2, 3) }, 0},
+		"its holders were made loud": {loud(167, 0, 1, 2, 3), 1},
+		"not loud enough":            {loud(166, 0, 1, 2, 3), 0},
+		"one of them is quiet":       {loud(167, 0, 1, 2, 4), 0},
+		"a quiet one joins":          {func(s *story) { loud(167, 0, 1, 2, 3)(s); s.deliver(2, 4) }, 1},
+	} {
+		s := newStory("stamp")
+		tc.tell(s)
+		if res := Run(s.History()); res.Verdict(Listed) != Broken || res.Summary.Loud.Items != tc.apart {
+			t.Errorf("%s: promise 1 is %s for an item that was not listed, and the loud are %+v", name, res.Verdict(Listed), res.Summary.Loud)
+		}
+	}
 	s := newStory("stamp")
 	loud(167, 0, 1, 2, 3)(s)
 	if got := Run(s.History()).Summary; got.Loud.Items != 1 || got.Loud.Listed != 0 {
@@ -225,18 +234,18 @@ func TestTrueJunk(t *testing.T) {
 	}
 }
 
-// A network that plans for more listings owes promise 1 to louder holders.
+// In a network that plans for more listings, it takes more to be loud.
 func TestLoudnessFollowsTheRostersPlan(t *testing.T) {
 	const planned = 465
-	for items, want := range map[int]Verdict{planned - 1: Broken, planned + 1: Untested} {
+	for items, want := range map[int]int{planned - 1: 0, planned + 1: 1} {
 		s := newStory("stamp")
 		s.mail(1, items, 0, 1, 80, 81)
 		s.mail(1, items, 2, 3, 80, 81)
 		s.deliver(1, 0, 1, 2, 3)
 		h := s.History()
 		h.Header.PlannedListings = planned
-		if got := Run(h).Verdict(Listed); got != want {
-			t.Errorf("after %d items of junk for each holder, promise 1 is %s, want %s", items, got, want)
+		if got := Run(h).Summary.Loud.Items; got != want {
+			t.Errorf("after %d items of junk for each holder, %d items are loud, want %d", items, got, want)
 		}
 	}
 }
