@@ -134,9 +134,8 @@ func TestAFloodOfClaimsLeavesSlowPeersCurrent(t *testing.T) {
 	}
 }
 
-// Slow machines get as many campaigns as they can list, and then, in another run, two and a half times as many. The aim is four
-// fifths of the first rate, which is missed (journal/slow-machines.md). This holds what is reached, and the rest of the aim:
-// promises 2 to 4 throughout, bounded queues, and promise 1 again two epochs after the relief.
+// Slow machines get as many campaigns as they can list, and then, in another run, two and a half times as many. They must keep four
+// fifths of the first rate, promises 2 to 4 throughout, bounded queues, and promise 1 again two epochs after the relief.
 func TestOverloadedMachinesGoOnListing(t *testing.T) {
 	t.Parallel()
 	const capacity, from = 240, 2
@@ -156,7 +155,7 @@ func TestOverloadedMachinesGoOnListing(t *testing.T) {
 	h, overloaded := play(capacity * 5 / 2)
 
 	needCases(t, "listings a second at capacity", int(best.Overload.ListingsPerS), capacity*2/3)
-	needCases(t, "listings a second under overload", int(overloaded.Overload.ListingsPerS), int(best.Overload.ListingsPerS/2))
+	needCases(t, "listings a second under overload", int(overloaded.Overload.ListingsPerS), int(best.Overload.ListingsPerS*4/5))
 	needCases(t, "items that fell due after it", overloaded.Checked.Listed, 4)
 	drops := 0
 	for _, s := range h.Statuses {

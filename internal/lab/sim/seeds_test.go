@@ -59,6 +59,12 @@ func TestHurryingLiarsKeepNoHealedPeerStale(t *testing.T) {
 	needCases(t, "heals", summary.Heals, 1)
 }
 
+// Every liar floods with true claims, on thin lines. A peer was stale for too long.
+func TestTheSeedWithAFloodOnThinLines(t *testing.T) { needSeedsToPass(t, 200269) }
+
+// Every member of an item's home lies.
+func TestTheSeedWithAHomeOfLiars(t *testing.T) { needSeedsToPass(t, 6360) }
+
 // In each of these a peer with a slow core is wiped, and must fetch the whole list while its other work goes on.
 func TestSeedsWithASlowPeerCatchingUp(t *testing.T) {
 	needSeedsToPass(t, 102397, 104161, 108753, 108757)
