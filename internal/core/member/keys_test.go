@@ -15,7 +15,7 @@ import (
 // The mean relay gets 50,000 messages an hour, which have 39 keys a second. One with 30 times that is held to
 // what a node takes. Under the default sizes, a flood must leave room for all of that.
 func TestTheDefaultSizesHaveRoomForALargeRelaysThreeKeys(t *testing.T) {
-	if knownbug.Open(t, "N45", `it stored \d+ of the relay's`) {
+	if knownbug.Open(t, "N80", `it stored \d+ of the relay's`) {
 		return
 	}
 	const keysPerSecond = 39
