@@ -16,6 +16,10 @@ func TestASliceKeepsThePromisesThroughTheThreeFailures(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	needPromisesKept(t, r)
+}
+
+func needPromisesKept(t *testing.T, r *SliceResult) {
 	for _, violation := range r.Violations {
 		t.Error(violation)
 	}
@@ -30,4 +34,24 @@ func TestASliceKeepsThePromisesThroughTheThreeFailures(t *testing.T) {
 	if r.Tallied == 0 {
 		t.Errorf("none of %d saved reports was audited", r.Saved)
 	}
+}
+
+// Liars offer the jury several times the long proofs that a juror can verify. A new jury, which knows nobody as loud, takes over in the midst.
+// Promise 1 allows ten minutes, and this test two.
+func TestASliceListsEveryRealItemUnderJunk(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes")
+	}
+	t.Parallel()
+	r, err := RunSlice(t.Context(), SliceOptions{
+		Nodes: 15_000, Workload: "junk", Junk: 33, Seed: 1, From: sliceEpoch - 15*time.Second, For: 17 * time.Second, Overtime: 80 * time.Second, Homes: 1,
+		CustomSizes: map[string]int{"hops": 3, "committee_size": 15, "links": 16, "jury_size": 30, "planned_listings": 20, "planned_mail": 1},
+		Progress:    func(string) {},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	needPromisesKept(t, r)
+	t.Logf("time to flag: %+v, %+v at the target, and %+v from a proof", r.Flag, r.FlagAtTarget, r.FromProof)
+	needCases(t, "proofs that a juror had no room for", int(r.Costs["juror"].Dropped["to_verify"]), 1000)
 }
