@@ -43,6 +43,7 @@ func add(t testing.TB, s *Store, from, to int, at time.Time) {
 	}
 }
 
+// recalled is for a test's own clock. By the real one, a search gives up on a machine that is busy.
 func recalled(s *Store, from, to int) (n int) {
 	for i := from; i < to; i++ {
 		if _, ok, _ := s.Search(item(i), noon); ok {
@@ -53,83 +54,91 @@ func recalled(s *Store, from, to int) (n int) {
 }
 
 func TestTheLatestListingSurvivesARestartUntilItIsTooOld(t *testing.T) {
-	dir := t.TempDir()
-	s := open(t, dir, smallBudget)
-	add(t, s, 0, 400, noon.Add(-3*time.Hour))
-	add(t, s, 200, 600, noon.Add(-time.Hour))
-	add(t, s, 0, 2500, noon.Add(-2*time.Hour))
-	s = open(t, dir, smallBudget)
-	for i := range 2500 {
-		want := 2 * time.Hour
-		if i >= 200 && i < 600 {
-			want = time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		s := open(t, dir, smallBudget)
+		add(t, s, 0, 400, noon.Add(-3*time.Hour))
+		add(t, s, 200, 600, noon.Add(-time.Hour))
+		add(t, s, 0, 2500, noon.Add(-2*time.Hour))
+		s = open(t, dir, smallBudget)
+		for i := range 2500 {
+			want := 2 * time.Hour
+			if i >= 200 && i < 600 {
+				want = time.Hour
+			}
+			if age, ok, _ := s.Search(item(i), noon); !ok || age != want {
+				t.Fatalf("item %d: %v, %v; want %v", i, age, ok, want)
+			}
 		}
-		if age, ok, _ := s.Search(item(i), noon); !ok || age != want {
-			t.Fatalf("item %d: %v, %v; want %v", i, age, ok, want)
+		if _, ok, _ := s.Search(item(0), noon.Add(MaxAge)); ok || recalled(s, 2500, 5000) > 0 {
+			t.Error("recalled what is too old, or was never listed")
 		}
-	}
-	if _, ok, _ := s.Search(item(0), noon.Add(MaxAge)); ok || recalled(s, 2500, 5000) > 0 {
-		t.Error("recalled what is too old, or was never listed")
-	}
+	})
 }
 
 func TestAFloodStaysInBudgetAndSparesWhatMatchedMail(t *testing.T) {
-	dir := t.TempDir()
-	s := open(t, dir, smallBudget)
-	add(t, s, 0, 2, noon.Add(-time.Hour))
-	for from := 1000; from < 30_000; from += 490 {
-		add(t, s, from, from+490, noon)
-		s.Keep(item(0))
-		var size int64
-		files, _ := os.ReadDir(dir)
-		for _, f := range files {
-			info, _ := f.Info()
-			size += info.Size()
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		s := open(t, dir, smallBudget)
+		add(t, s, 0, 2, noon.Add(-time.Hour))
+		for from := 1000; from < 30_000; from += 490 {
+			add(t, s, from, from+490, noon)
+			s.Keep(item(0))
+			var size int64
+			files, _ := os.ReadDir(dir)
+			for _, f := range files {
+				info, _ := f.Info()
+				size += info.Size()
+			}
+			if size > smallBudget-smallBudget/shares {
+				t.Fatalf("%d bytes leave no room for a rewrite", size)
+			}
 		}
-		if size > smallBudget-smallBudget/shares {
-			t.Fatalf("%d bytes leave no room for a rewrite", size)
+		if age, _, _ := s.Search(item(0), noon); age != time.Hour || recalled(s, 1, 2) > 0 || recalled(s, 20_000, 30_000) != 10_000 {
+			t.Errorf("what was kept is %v old; of the latest, %d are left", age, recalled(s, 20_000, 30_000))
 		}
-	}
-	if age, _, _ := s.Search(item(0), noon); age != time.Hour || recalled(s, 1, 2) > 0 || recalled(s, 20_000, 30_000) != 10_000 {
-		t.Errorf("what was kept is %v old; of the latest, %d are left", age, recalled(s, 20_000, 30_000))
-	}
+	})
 }
 
 func TestDamageLosesOnlyItsOwnFile(t *testing.T) {
-	dir := t.TempDir()
-	s := open(t, dir, smallBudget)
-	add(t, s, 0, 900, noon)
-	add(t, s, 900, 1800, noon)
-	files, _ := filepath.Glob(filepath.Join(dir, "*"))
-	for _, path := range []string{files[0], filepath.Join(dir, ".partial-1")} {
-		if err := os.WriteFile(path, make([]byte, 100), 0o600); err != nil {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		s := open(t, dir, smallBudget)
+		add(t, s, 0, 900, noon)
+		add(t, s, 900, 1800, noon)
+		files, _ := filepath.Glob(filepath.Join(dir, "*"))
+		for _, path := range []string{files[0], filepath.Join(dir, ".partial-1")} {
+			if err := os.WriteFile(path, make([]byte, 100), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s = New(dir, smallBudget)
+		defer s.Close()
+		if err := s.Load(); err == nil || recalled(s, 0, 1800) != 900 {
+			t.Errorf("recalled %d, with the error %v", recalled(s, 0, 1800), err)
+		}
+		if err := os.Truncate(files[1], 50); err != nil { // This time while it runs.
 			t.Fatal(err)
 		}
-	}
-	s = New(dir, smallBudget)
-	defer s.Close()
-	if err := s.Load(); err == nil || recalled(s, 0, 1800) != 900 {
-		t.Errorf("recalled %d, with the error %v", recalled(s, 0, 1800), err)
-	}
-	if err := os.Truncate(files[1], 50); err != nil { // This time while it runs.
-		t.Fatal(err)
-	}
-	add(t, s, 2000, 2010, noon)
-	if got := recalled(open(t, dir, smallBudget), 0, 3000); got != 10 {
-		t.Errorf("recalled %d", got)
-	}
+		add(t, s, 2000, 2010, noon)
+		if got := recalled(open(t, dir, smallBudget), 0, 3000); got != 10 {
+			t.Errorf("recalled %d", got)
+		}
+	})
 }
 
 func TestNotesWaitWhileTheDiskFails(t *testing.T) {
-	dir := filepath.Join(t.TempDir(), "blocked")
-	if err := os.WriteFile(dir, nil, 0o600); err != nil {
-		t.Fatal(err)
-	}
-	s := open(t, dir, smallBudget)
-	s.Note(item(0), noon)
-	if err := s.Flush(); err == nil || recalled(s, 0, 1) != 1 {
-		t.Errorf("forgot it, with the error %v", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		dir := filepath.Join(t.TempDir(), "blocked")
+		if err := os.WriteFile(dir, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		s := open(t, dir, smallBudget)
+		s.Note(item(0), noon)
+		if err := s.Flush(); err == nil || recalled(s, 0, 1) != 1 {
+			t.Errorf("forgot it, with the error %v", err)
+		}
+	})
 }
 
 func TestFollowingAListMissesNothing(t *testing.T) {
