@@ -354,3 +354,36 @@ func TestATallyOutlivesWipesInTurnWhileAMemberIsDown(t *testing.T) {
 		t.Errorf("one report is saved, and the members signed %v", townCounts(got, nil))
 	}
 }
+
+// All lose power. The home comes back from backups, but for one member, who is late. So is the holder.
+func TestAHomeThatComesBackFromBackupsWaitsForItsLastMember(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	outside := w.others(2, home)
+	holder, asker := outside[0], outside[1]
+	w.run(6 * time.Second)
+	backups := map[roster.ID]*rulestest.Log{}
+	for _, id := range home[1:] {
+		backups[id] = &rulestest.Log{}
+		rulestest.Must(w.peers[id].log.Replay(func(epoch uint64, _ int64, record []byte) { rulestest.Must(backups[id].Append(epoch, record)) }))
+		backups[id].Sync()
+	}
+	w.save(item, holder)
+	w.run(3 * time.Second)
+	all := w.others(len(w.peers))
+	w.kill(all...)
+	for id, backup := range backups {
+		w.peers[id].log = backup
+	}
+	w.restart(slices.DeleteFunc(all, func(id roster.ID) bool { return id == holder || id == home[0] })...)
+	w.await("the asker to be current", 15*time.Second, func() bool { return !w.stale(asker) })
+	w.run(5 * time.Second)
+	w.ask(asker, item, 1)
+	w.wantNoLowCount(asker, nil, home...)
+
+	w.restart(home[0], holder)
+	w.run(15 * time.Second)
+	if got := w.tally(asker, item, 1); !got.Majority || got.Count != 1 {
+		t.Errorf("with all back, the members signed %v", townCounts(got, nil))
+	}
+}

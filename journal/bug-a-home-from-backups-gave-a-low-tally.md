@@ -1,0 +1,15 @@
+# After an outage, a home that came back from backups gave a tally of 0 (P23)
+
+**Found by** a tester, on real processes.
+
+**How it showed.** All nodes lost power. Eleven members of a home came back from backups, and the twelfth and the holder were late. The tally lacked a saved report and was not stale, though the same node doubted its whole list.
+
+**Cause.** A member with any disk at all supposed that under a third of its mates had lost anything.
+
+**Fix.** While it awaits the absent after an outage, a member takes no word of mates that are behind too, unless it is level with every one of them.
+
+**Cost.** After an outage of the whole network, a committee with a member still away gives no count for the epochs before it.
+
+**What remains.** If only that committee was down, nothing tells it from one that merely restarted: see [P5](bug-members-signed-low-counts.md).
+
+**Test.** `TestAHomeThatComesBackFromBackupsWaitsForItsLastMember` in `internal/lab/ambush`.
