@@ -72,3 +72,6 @@ func TestSeedsWithASlowPeerCatchingUp(t *testing.T) {
 
 // All nine members of one committee lie, and bury its items.
 func TestASeedWithAWholeCommitteeOfLiars(t *testing.T) { needSeedsToPass(t, 6360) }
+
+// Liars flood, and some peers have a thirtieth of a core. They must not go stale while they work on the flood.
+func TestSeedsWithSlowPeersInAFlood(t *testing.T) { needSeedsToPass(t, 510101) }
