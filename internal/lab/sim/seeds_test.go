@@ -75,3 +75,6 @@ func TestASeedWithAWholeCommitteeOfLiars(t *testing.T) { needSeedsToPass(t, 6360
 
 // Liars flood, and some peers have a thirtieth of a core. They must not go stale while they work on the flood.
 func TestSeedsWithSlowPeersInAFlood(t *testing.T) { needSeedsToPass(t, 510101) }
+
+// A proposer that has a thirtieth of a core is sent false votes. Finding them must not make its ticks so long that it says stale.
+func TestSeedsWithFalseVotesForASlowProposer(t *testing.T) { needSeedsToPass(t, 520037) }
