@@ -1,8 +1,6 @@
 # A busy relay with late ticks never sent the end of an epoch (S6)
 
-**Narrowed.** `TestABusyRelaysReportsAreAllSentThoughALiarAddsToItsWork` is expected to fail.
-
-**Test:** `TestABusyRelaysReportsAreAllSent` in `internal/lab/ambush`.
+**Tests:** `TestABusyRelaysReportsAreAllSent` and `TestABusyRelaysReportsAreAllSentThoughALiarAddsToItsWork`, in `internal/lab/ambush`.
 
 **How it showed.** A relay had 30 times the planned mail, and its ticks came every 150 ms. It was never stale and refused nothing, but the items of most of each epoch were never listed.
 
@@ -11,8 +9,8 @@
 **Fix.** That limit applies only while the peer's ticks average 5 ms of reckoned work, which could explain the lateness on a machine twenty times slower. Otherwise the limit is 250 ms, as for all other budgets.
 A limit of 250 ms throughout had been tried, and fails `TestOverloadedMachinesGoOnListing`.
 
-**What is left.** A relay whose ticks are both late and that busy is treated as overloaded, and still holds reports back.
+**What is left.** A relay whose ticks are both late and that busy was still treated as overloaded, until [a further fix](bug-a-flood-kept-a-large-relay-from-reporting.md).
 
 **Cost.** None seen: that test's overloaded machines list 189 items a second, against 180 before.
 
-**Attacked.** One lying mate made the relay that busy, with 2,000 true claims a second, and the same items went unlisted. It is not mended: a relay cannot tell this from an overload, in which it must hold back.
+**Attacked.** One lying mate made the relay that busy, with 2,000 true claims a second, and the same items went unlisted. The further fix mends that: prompt receipts tell it from an overload.

@@ -11,14 +11,14 @@ type Pace struct {
 	tickedAt time.Duration
 }
 
-// maxSlowdown leaves a tick a few times what an empty one costs. With less, a starved machine would do little but tick.
-const maxSlowdown = 16
+// MaxSlowdown leaves a tick a few times what an empty one costs. With less, a starved machine would do little but tick.
+const MaxSlowdown = 16
 
 // Slowdown returns by how much to divide the budgets of a tick that begins now, if ticks should take no longer than some time.
 func (p *Pace) Slowdown(now, longest time.Duration) float64 {
 	const quickest = 0.9
 	change := max(quickest, float64(now-p.tickedAt)/float64(longest))
-	slowdown := min(max(1, (1+p.slowness)*change), maxSlowdown)
+	slowdown := min(max(1, (1+p.slowness)*change), MaxSlowdown)
 	p.slowness, p.tickedAt = slowdown-1, now
 	return slowdown
 }

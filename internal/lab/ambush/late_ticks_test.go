@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -20,9 +19,6 @@ func TestABusyRelaysReportsAreAllSent(t *testing.T) {
 
 // The same, but a mate that lies gives the relay 2,000 true claims a second to verify. So its own work could be why its ticks are late.
 func TestABusyRelaysReportsAreAllSentThoughALiarAddsToItsWork(t *testing.T) {
-	if knownbug.Open(t, "S6", `of epoch 2 are not listed by the end of epoch 4`) {
-		return
-	}
 	relayWithLateTicks(t, 150*time.Millisecond, 100)
 }
 
