@@ -9,6 +9,10 @@ They denied what the members listed, and said `saved` of mail that no member had
 
 **Fix.** Every ten seconds a node that does not hear some neighbour asks that one for later versions, as a guest.
 
+**Attacked.** If the six had been cut off or paused, and not down, they vouched for each other, and denied listings for up to 5 s before they asked.
+Now a member that has had no update for three epochs, which is a version's notice, [doubts as after a start](bug-old-disks-denied-listed-items.md) (`TestPeersThatWereDroppedWhileCutOffDoNotVouchForEachOther`).
+So after a stall or a split of that length, if some neighbour stays away or silent, nodes say `stale` of unlisted items for up to four epochs.
+
 **Cost.** One more connection in ten seconds, while any neighbour is silent. Until the first answer, such peers can still call their mail `saved`; it would not have counted anyway.
 
 **Test.** `TestPeersThatMissedAVersionDoNotGoOnAsANetworkOfTheirOwn` in `internal/node`.

@@ -231,3 +231,33 @@ func TestAnEvenSplitLeavesNoDoubt(t *testing.T) {
 		t.Errorf("of an item that nobody has, they say %v", a.verdicts(rare, a.honest...))
 	}
 }
+
+// Six of eleven are each cut off, and a version drops them. When they return the members no longer let them in, and they are most of the old jury.
+func TestPeersThatWereDroppedWhileCutOffDoNotVouchForEachOther(t *testing.T) {
+	a := newArena(t, 11, 10*time.Second)
+	members, six := a.Roster.IDs()[:5], a.Roster.IDs()[5:]
+	a.apart = func(x, y roster.ID) bool { return slices.Contains(six, x) || slices.Contains(six, y) }
+	a.relink()
+	next := a.Next(a.epoch()+roster.Notice, func(d *roster.Draft) {
+		for _, id := range six {
+			rulestest.Must(0, d.Leave(id))
+		}
+	})
+	for _, id := range members {
+		rulestest.Must(0, a.peers[id].AddRoster(next.Roster))
+	}
+	a.run((roster.Notice + 1) * a.Genesis.Epoch)
+	item := a.item(evidence.Stamp)
+	a.deliver(item, members...)
+	if !a.until(a.Genesis.Epoch, func() bool { return a.flagged(item, members...) }) {
+		t.Fatalf("the members say %v", a.verdicts(item, members...))
+	}
+	a.apart = func(x, y roster.ID) bool { return slices.Contains(six, x) != slices.Contains(six, y) }
+	a.relink()
+	if a.until(2*a.Genesis.Epoch, func() bool { return a.verdicts(item, six...)["not_popular"] > 0 }) {
+		t.Fatalf("of an item that the members list, they say %v", a.verdicts(item, six...))
+	}
+	if a.stale(six...) > 0 {
+		t.Errorf("setting up: %d of them did not go on alone", a.stale(six...))
+	}
+}

@@ -15,8 +15,17 @@ func (r *run) findDoubts(excuses []spans) []spans {
 	var restarts []restart
 	doubts := make([]spans, r.Header.Nodes)
 	for p, crashes := range r.reach.crashes {
+		var starts []Time
 		for _, o := range crashes {
-			if t := o.maybe.To; t < forever {
+			starts = append(starts, o.maybe.To)
+		}
+		for _, s := range excuses[p] { // So long without an update is like a restart.
+			if back := s.To - catchUpWithin; s.To < forever && r.epochAt(back+clockBound) >= r.epochAt(s.From-clockBound)+noticeEpochs {
+				starts = append(starts, back)
+			}
+		}
+		for _, t := range starts {
+			if t < forever {
 				caughtUp := max(t+catchUpWithin, excuses[p].after(t))
 				expired := r.endOf(r.epochAt(caughtUp+clockBound) + uint64(r.Header.Retain))
 				restarts = append(restarts, restart{p, len(doubts[p]), t})
