@@ -13,6 +13,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/authority/service"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -26,6 +27,10 @@ func TestScripts(t *testing.T) {
 		Dir:                 "testdata",
 		RequireExplicitExec: true,
 		Cmds:                map[string]func(*testscript.TestScript, bool, []string){"stubnode": stubNode},
+		Setup: func(env *testscript.Env) error {
+			env.Setenv(service.MemoDirVariable, env.WorkDir)
+			return nil
+		},
 	})
 }
 
