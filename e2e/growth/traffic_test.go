@@ -134,7 +134,11 @@ func (tr *mail) audit(m *machine, fingerprint string, began float64, holders []*
 	epoch := uint64(began) + 1
 	var may []uint32
 	for _, holder := range holders {
-		if id, ok := tr.idIn(tr.at(epoch), holder); ok {
+		id, ok := tr.idIn(tr.at(epoch), holder)
+		if !ok { // A report of a leaver's last epoch counts in the next one too.
+			id, ok = tr.idIn(tr.at(epoch-1), holder)
+		}
+		if ok {
 			may = append(may, uint32(id))
 		}
 	}
