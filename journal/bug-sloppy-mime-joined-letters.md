@@ -13,3 +13,5 @@ Beside that, Thai digits were taken for letters, and a link ended at its first C
 **Cost.** Those messages have other keys. The scores on the SpamAssassin corpus are unchanged.
 
 **Tests.** `TestASloppyContentTypeHidesNoLetter` and `TestNoKeyDependsOnAThaiCodeOrAChineseLink` in `internal/mail/fingerprint`.
+
+**Attacked.** A tester found that letters could still be joined, and that this fix made keys depend on an attachment's size and let keying take a second: [M23 to M25](bug-mime-framing-made-keys.md). Links still [reached keys](bug-names-in-links-reached-keys.md) (M26).

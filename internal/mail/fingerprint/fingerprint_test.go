@@ -157,6 +157,8 @@ func hostile() map[string]func() []byte {
 		"false boundaries": fill(nested+"Content-Type: image/png\r\n\r\n", "\r\n--"),
 		"parts":            fill(multipart, "--b\r\n"+asHTML),
 		"headers":          fill("", "a:\r\n"),
+		"no boundary":      fill(multipart, "--"+strings.Repeat("a", 70)+"\r\n"),
+		"unspaced links":   fill("\r\n", "a.b文/"),
 		"part headers":     fill(multipart+"--b\r\n", "a:\r\n"),
 	}
 }

@@ -22,9 +22,7 @@ type page struct {
 	// designed says that there is a table or a picture. Pages without one are mostly typed by hand, and alike.
 	designed bool
 
-	// hider is the element that hides what is being read, and hiderDepth how many of its name are open.
-	hider      atom.Atom
-	hiderDepth int
+	hiding hiding
 }
 
 func (p *page) read(r io.Reader) {
@@ -35,7 +33,7 @@ func (p *page) read(r io.Reader) {
 		case html.ErrorToken:
 			return
 		case html.TextToken:
-			if p.hiderDepth == 0 {
+			if !p.hiding.hidden {
 				p.text.write(tokens.Text())
 			}
 		case html.StartTagToken, html.SelfClosingTagToken:
@@ -55,17 +53,17 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 	if !code || selfClosing {
 		tokens.NextIsNotRawText() // Or the markup inside a <noscript> or <textarea> would pass for words.
 	}
-	if p.hiderDepth > 0 {
-		if tag == p.hider && encloses {
-			p.hiderDepth++
+	if p.hiding.start(tag); p.hiding.hidden {
+		if encloses {
+			p.hiding.enter(tag, false)
 		}
 		return
 	}
 	styles, hidden := stylesOf(tokens)
+	if encloses {
+		p.hiding.enter(tag, code || hidden)
+	}
 	if code || hidden {
-		if encloses {
-			p.hider, p.hiderDepth = tag, 1
-		}
 		return
 	}
 	if separatesWords(tag) {
@@ -78,10 +76,7 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 }
 
 func (p *page) close(tag atom.Atom) {
-	switch {
-	case p.hiderDepth > 0 && tag == p.hider:
-		p.hiderDepth--
-	case p.hiderDepth == 0 && separatesWords(tag):
+	if p.hiding.end(tag) && separatesWords(tag) {
 		p.text.endToken()
 	}
 }

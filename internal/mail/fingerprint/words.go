@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -23,6 +24,10 @@ const (
 	gibberishConsonants = 4
 	// In a script without spaces, a word is any run of characters that counts for so many letters.
 	unspacedWordLetters, hanLetters = 8, 3
+	// A longer run of such characters is a sentence, even if it touches a link or an address.
+	maxNameRunes = 40
+	// A longer phrase is split as it stands, which bounds the work.
+	maxPhraseRunes = 2048
 	// With this many words, a part has a text of its own, and not just a heading.
 	ownWords = 10
 	// One Arabic ligature would fold to four words, and multiply the work.
@@ -35,7 +40,9 @@ const (
 type text struct {
 	words []word
 
-	token token
+	// phrase is what has been read since the last space or Chinese or Japanese stop, and is not yet split.
+	phrase []rune
+	token  token
 	// shouting says that the last word had capitals after its first letter.
 	shouting bool
 	// unspaced are the latest characters of scripts without spaces.
@@ -60,7 +67,6 @@ type token struct {
 	consonants  int // At its end.
 	// ignored says that it has a digit, or is a link, an address or gibberish.
 	ignored bool
-	link    bool
 }
 
 // full says that nothing which follows can change the keys.
@@ -87,7 +93,10 @@ func (t *text) readPlain(r io.Reader) {
 // write reads on in UTF-8. It folds accented, styled and full-width letters to plain ones.
 func (t *text) write(b []byte) {
 	for len(b) > 0 && !t.full() {
-		_, size := utf8.DecodeRune(b)
+		whole, size := utf8.DecodeRune(b)
+		if size > 1 && strings.ContainsRune("，。、；！？（）「」【】", whole) || len(t.phrase) >= maxPhraseRunes {
+			t.endPhrase()
+		}
 		var plain []byte
 		if size > 1 {
 			plain = norm.NFKD.Properties(b).Decomposition()
@@ -96,7 +105,11 @@ func (t *text) write(b []byte) {
 			plain = b[:size]
 		}
 		for _, r := range string(plain) {
-			t.add(r)
+			if unicode.IsSpace(r) {
+				t.endToken()
+			} else {
+				t.phrase = append(t.phrase, r)
+			}
 		}
 		b = b[size:]
 	}
@@ -104,13 +117,11 @@ func (t *text) write(b []byte) {
 
 func (t *text) add(r rune) {
 	switch {
-	case unicode.IsSpace(r):
-		t.endToken()
 	case r < utf8.RuneSelf:
 		t.token.add(r)
 	case r == utf8.RuneError || unicode.In(r, unicode.Cf, unicode.M): // Unseen characters, and accents.
-	case isUnspaced(r) && !t.token.goesOnAsLink():
-		t.endToken()
+	case isUnspaced(r):
+		t.takeToken()
 		t.addUnspaced(r)
 	default:
 		t.token.add(r)
@@ -118,16 +129,49 @@ func (t *text) add(r rune) {
 }
 
 func isUnspaced(r rune) bool {
-	return unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai) && !unicode.IsDigit(r)
+	return r >= utf8.RuneSelf && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai) && !unicode.IsDigit(r)
 }
 
-// goesOnAsLink says whether such a character belongs to a link's path, and not to a sentence that follows it with no space.
-func (k *token) goesOnAsLink() bool {
-	return k.link && (strings.ContainsRune("/?=&#-_", k.last) || isUnspaced(k.last))
+// endPhrase splits the phrase into words.
+func (t *text) endPhrase() {
+	if slices.ContainsFunc(t.phrase, isUnspaced) {
+		blankLinks(t.phrase)
+	}
+	for i := 0; i < len(t.phrase) && !t.full(); i++ {
+		t.add(t.phrase[i])
+	}
+	t.phrase = t.phrase[:0]
+}
+
+// linkStart is in a link from its start or its path on. Address is in an address.
+var linkStart, address = regexp.MustCompile(`://|(?i:www)\.|\.[A-Za-z]{2,}[/?]`), regexp.MustCompile(`.@[^.]+\.`)
+
+// blankLinks puts digits for the characters without spaces that may belong to a link or an address. Nothing
+// shows where that ends and a sentence goes on, so only a run that is too long for a name is left.
+func blankLinks(phrase []rune) {
+	if s := string(phrase); !strings.Contains(s, "@") || !address.MatchString(s) {
+		if !strings.ContainsAny(s, "./") {
+			return
+		}
+		found := linkStart.FindStringIndex(s)
+		if found == nil {
+			return
+		}
+		phrase = phrase[utf8.RuneCountInString(s[:found[0]]):]
+	}
+	for len(phrase) > 0 {
+		n := slices.IndexFunc(phrase, func(r rune) bool { return !isUnspaced(r) })
+		if n < 0 {
+			n = len(phrase)
+		}
+		for i := 0; i < n && n <= maxNameRunes; i++ {
+			phrase[i] = '0'
+		}
+		phrase = phrase[max(n, 1):]
+	}
 }
 
 func (k *token) add(r rune) {
-	k.link = k.link || r == '/' && k.last == ':'
 	switch {
 	case k.ignored:
 	case unicode.IsLetter(r):
@@ -150,6 +194,11 @@ func (k *token) addLetter(r rune) {
 }
 
 func (t *text) endToken() {
+	t.endPhrase()
+	t.takeToken()
+}
+
+func (t *text) takeToken() {
 	k := t.token
 	t.token = token{letters: k.letters[:0]}
 	if k.ignored || k.letterCount == 0 || k.letterCount > maxWordLetters {

@@ -1,0 +1,148 @@
+package fingerprint
+
+// This file keeps MIME's own words out of the text of a malformed message. All mail has the same ones,
+// so keys that were made of them would join unrelated letters.
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"mime"
+	"regexp"
+	"strings"
+
+	"github.com/emersion/go-message"
+	"github.com/emersion/go-message/textproto"
+)
+
+const (
+	// likeliestType is that of a malformed message, since most plain text reads the same as HTML.
+	likeliestType = "text/html"
+	// maxPreambleBytes has room for what mail programs put before the first part. More is a letter.
+	maxPreambleBytes = 512
+	// maxSearchBytes are searched for a boundary that the header does not name.
+	maxSearchBytes = 4 << 10
+	// maxGuessedFramingBytes keeps a second reading from doubling the cost of hostile headers.
+	maxGuessedFramingBytes = 24 << 10
+)
+
+// split returns a message's header, as its body shows it to have been meant, and the bytes of it that were parsed.
+func split(raw []byte) (header textproto.Header, contents []byte, parsed int) {
+	contents = afterHeader(raw)
+	fields := raw[:len(raw)-len(contents)]
+	if len(fields) > maxFramingBytes {
+		header = salvage(fields[:maxFramingBytes])
+	} else if whole, err := textproto.ReadHeader(bufio.NewReader(bytes.NewReader(fields))); err != nil {
+		header = salvage(fields)
+	} else {
+		header, parsed = whole, len(fields)
+	}
+	kind, _ := contentType(message.Header{Header: header})
+	if !strings.HasPrefix(kind, "text/") || isAttachment(header, false) {
+		return header, contents, parsed
+	}
+	start := contents[:min(len(contents), maxSearchBytes)]
+	switch at, boundary := framingIn(start, strings.HasPrefix(kind, "text/html")); {
+	case at > maxPreambleBytes || at == len(start):
+	case boundary != "": // It has parts, and does not say so.
+		header.Set("Content-Type", mime.FormatMediaType("multipart/mixed", map[string]string{"boundary": boundary}))
+	case len(bytes.TrimSpace(start[:at])) == 0: // A blank line has cut its header in two.
+		rest := afterHeader(contents[at:])
+		header, contents = salvage(start[at:min(len(start), len(contents)-len(rest))]), rest
+	}
+	return header, contents, parsed
+}
+
+// salvage picks out of a malformed header the fields that say how to read the body.
+func salvage(fields []byte) (header textproto.Header) {
+	values, name := map[string][]byte{}, ""
+	for line := range bytes.Lines(fields) {
+		if line[0] != ' ' && line[0] != '\t' {
+			if name = contentField(line); values[name] != nil {
+				name = "" // The first holds.
+			}
+			_, line, _ = bytes.Cut(line, []byte(":"))
+		}
+		if name != "" {
+			values[name] = append(values[name], bytes.TrimRight(line, "\r\n")...)
+		}
+	}
+	for _, name := range contentFields {
+		if value := bytes.TrimSpace(values[name]); len(value) > 0 {
+			header.Set(name, string(value))
+		}
+	}
+	if !header.Has("Content-Type") {
+		header.Set("Content-Type", likeliestType)
+	}
+	return header
+}
+
+// markup is a tag or a comment, and no address in angle brackets.
+var markup = regexp.MustCompile(`<(!|[A-Za-z][A-Za-z0-9]*(\s|/?>|$))`)
+
+var contentFields = []string{"Content-Type", "Content-Transfer-Encoding", "Content-Disposition"}
+
+// contentField returns which of contentFields a line begins, or "".
+func contentField(line []byte) string {
+	for _, name := range contentFields {
+		if n := len(name); len(line) > n && line[n] == ':' && bytes.EqualFold(line[:n], []byte(name)) {
+			return name
+		}
+	}
+	return ""
+}
+
+// framingIn returns where the first header of a part begins, with its delimiter if it has one, or else the text's length.
+// In HTML it must precede the markup, or a sender could put one in a comment, and hide the rest from us alone.
+func framingIn(text []byte, html bool) (at int, boundary string) {
+	end := 0
+	for line := range bytes.Lines(text) {
+		start := end
+		end += len(line)
+		switch line = bytes.TrimSpace(line); {
+		case len(line) == 0:
+			at, boundary = end, ""
+		case isDelimiter(line):
+			at, boundary = start, string(line[2:])
+		case contentField(line) != "":
+			return at, boundary
+		case html && markup.Match(line):
+			return len(text), ""
+		}
+	}
+	return len(text), ""
+}
+
+// beforeFraming cuts off any parts that a text has within it, and their preamble if that is all the rest.
+func beforeFraming(text []byte, html bool) []byte {
+	at, boundary := framingIn(text, html)
+	if boundary != "" && at <= maxPreambleBytes {
+		return nil
+	}
+	return text[:at]
+}
+
+// isDelimiter is false for a ruled line.
+func isDelimiter(line []byte) bool {
+	return len(line) > 2 && line[0] == '-' && line[1] == '-' && line[2] != ' ' && len(bytes.Trim(line, "- \t\r\n")) > 0
+}
+
+func hasDelimiter(text []byte) bool {
+	for line := range bytes.Lines(text) {
+		if isDelimiter(bytes.TrimSpace(line)) {
+			return true
+		}
+	}
+	return false
+}
+
+// shownBoundary returns the boundary before the first header of a part, or else the named one, and the contents unread.
+func shownBoundary(contents io.Reader, named string) (string, io.Reader) {
+	ahead := bufio.NewReaderSize(contents, maxSearchBytes)
+	start, _ := ahead.Peek(maxSearchBytes)
+	if _, shown := framingIn(start, false); shown != "" {
+		return shown, ahead
+	}
+	return named, ahead
+}

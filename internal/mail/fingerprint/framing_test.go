@@ -1,0 +1,87 @@
+package fingerprint
+
+import (
+	"bytes"
+	"encoding/base64"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const preamble = "This message is in MIME format. Since your mail reader does not understand\r\nthis format, some or all of this message may not be legible.\r\n\r\n"
+
+func inBase64Part(text string) string {
+	return "MIME-Version: 1.0\r\nContent-Type: text/plain\r\nContent-Transfer-Encoding: base64\r\n\r\n" + base64.StdEncoding.EncodeToString([]byte(text))
+}
+
+// withFile is a body of a letter and an attachment.
+func withFile(text string, fileLines int) string {
+	return preamble + "--=_b\r\n" + inBase64Part(text) + "\r\n--=_b\r\nMIME-Version: 1.0\r\nContent-Type: application/pdf\r\nContent-Disposition: attachment\r\n\r\n" +
+		strings.Repeat("AAAA\r\n", fileLines) + "--=_b--\r\n"
+}
+
+var sloppyHeaders = []string{
+	"Content-Type: multipart/mixed; boundary='=_b'\r\n", "Content-Type: multipart/mixed; boundary=\"=_b\r\n", "Content-Type: multipart/mixed\r\n",
+	"no colon here\r\nContent-Type: multipart/mixed;\r\n boundary=\"=_b\"\r\n", "no colon here\r\n", "", "Content-Type: text/plain\r\n", "Content-Type: text/html\r\n",
+	"Subject: cut\r\n\r\nContent-Type: multipart/mixed; boundary=\"=_b\"\r\n", multipart + "--b\r\nContent-Type: multipart/mixed; boundary=another\r\n",
+}
+
+func TestTheLetterIsFoundUnderASloppyHeaderWhateverIsAttached(t *testing.T) {
+	want := unsigned([]byte("\r\n" + sentence))
+	for _, header := range sloppyHeaders {
+		for _, fileLines := range []int{1, maxTextBytes} {
+			if got := unsigned([]byte(header + "\r\n" + withFile(sentence, fileLines))); !slices.EqualFunc(got, want, bytes.Equal) {
+				t.Errorf("%q, with a file of %d lines: got %.4x, want %.4x", header, fileLines, got, want)
+			}
+		}
+	}
+	for _, message := range []string{
+		"no colon here\r\n" + inBase64Part(sentence),
+		"Subject: cut\r\n\r\n" + inBase64Part(sentence),
+		strings.Replace(inBase64Part(sentence), "base64", `"base64" (a comment)`, 1),
+	} {
+		if got := unsigned([]byte(message)); !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("%q: got %.4x, want %.4x", message, got, want)
+		}
+	}
+}
+
+func TestNoKeyComesFromFraming(t *testing.T) {
+	body := withFile("Thanks!", 1)
+	for _, header := range append(sloppyHeaders, multipart+"--b\r\n") {
+		for _, body := range []string{body, strings.ReplaceAll(body, "\n--", "\n --"), strings.ReplaceAll(body, "MIME-Version:", "no colon")} {
+			if got := unsigned([]byte(header + "\r\n" + body)); got != nil {
+				t.Errorf("%q has the keys %.4x", header+"\r\n"+body, got)
+			}
+		}
+	}
+}
+
+func TestAHiddenElementEndsWhereABrowserEndsIt(t *testing.T) {
+	want := unsigned([]byte("\r\n" + sentence))
+	for _, start := range []string{
+		"<p $>#<p>", "<p $>#<div>", "<p><span $>#<p>", "<div><span $>#</div>", "<ul><li $>#<ul><li>#</ul>#<li>", "<dl><dt $>#<dd>",
+		"<table><tr><td $>#<td>", "<table><tr $><td>#<td>#<tr><td>", "<table><tr><td><b $>#</table>", "<table><tr><td $><table><tr><td>#</table>#<td>",
+		"<div $>#</p>#</span>#<p>#</div>", "<div><b $>#</div>#</b>", "<span><div $>#</span>#</div>", "<!--\r\nContent-Type: text/plain\r\n-->",
+	} {
+		page := strings.NewReplacer("$", `style="display:none"`, "#", punctuated).Replace(start)
+		if got := Read([]byte(asHTML + page + sentence)).Keys(Sender{}); len(got) == 0 || !slices.EqualFunc(got[:2], want[:2], bytes.Equal) {
+			t.Errorf("%s: got %.4x, want %.4x", start, got, want)
+		}
+	}
+}
+
+func TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress(t *testing.T) {
+	for _, link := range []string{"https://a.example/u1$", "www.a.example/$", "a.example/$", "https://a.example/ユーザー/$", "https://$.example", "$@a.example", "$1@a.example", "a@$.example"} {
+		with := func(name string) [][]byte {
+			return unsigned([]byte("\r\n您好请点击下面链接重置密码，" + strings.Replace(link, "$", name, 1) + "。如果不是本人操作请忽略"))
+		}
+		if one, other := with("张三丰秘密文件"), with("李四光其他东西"); len(one) == 0 || !slices.EqualFunc(one, other, bytes.Equal) {
+			t.Errorf("%s gives %.4x and %.4x", link, one, other)
+		}
+	}
+	const thai = "นาฬิกาทุกเรือนในคลังสินค้าของเราลดราคาพิเศษเฉพาะสัปดาห์นี้เท่านั้นสั่งซื้อวันนี้ส่งฟรี"
+	if got, want := unsigned([]byte("\r\nhttp://a.example/"+thai)), unsigned([]byte("\r\n"+thai)); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
+		t.Errorf("a sentence that touches a link: got %.4x, want %.4x", got, want)
+	}
+}
