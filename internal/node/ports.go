@@ -51,6 +51,9 @@ func openPorts(h *home.Home, n *driver, past inlet.Past) (*ports, error) {
 		p.listen("pyzor", h.Config.Pyzor, func(later datagram.Later) answerer { return pyzor.New(d, later) }),
 		p.listen("dns", h.Config.DNS.MailPort, func(datagram.Later) answerer { return &zone{driver: n, inlet: d, config: h.Config.DNS} }),
 	)
+	for _, port := range p.open {
+		port.MaxWait = h.Genesis.Epoch // A sighting is dated when it is read.
+	}
 	if err != nil {
 		for _, port := range p.open {
 			port.Close()

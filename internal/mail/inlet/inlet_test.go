@@ -235,3 +235,16 @@ func TestOnlySoManySavesWait(t *testing.T) {
 		}
 	})
 }
+
+func TestASightingThatWaitsOutAWrongClockIsNotCountedEpochsLater(t *testing.T) {
+	in, n := newInlet()
+	n.refusal = peer.ErrNoEpoch
+	in.Sight(item(1))
+	in.handOver()
+	n.now = n.now.Add(time.Hour)
+	in.Sight(item(2))
+	n.now, n.refusal = n.now.Add(time.Second), nil
+	if in.handOver(); !slices.Equal(n.observed, []evidence.Item{item(2)}) {
+		t.Errorf("observed %v, want only %v", n.observed, item(2))
+	}
+}

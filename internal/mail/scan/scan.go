@@ -125,6 +125,7 @@ func (s *Scanner) parse(raw []byte) (header, fingerprint.Sketch) {
 func (s *Scanner) ask(m client.Message) (client.Judgement, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.Timeout)
 	defer cancel()
+	m.AskedMS = time.Now().UnixMilli()
 	if s.config.Gateway != nil {
 		node, err := s.describeNode(ctx)
 		if err != nil {

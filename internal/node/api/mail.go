@@ -4,6 +4,7 @@ package api
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -81,7 +82,7 @@ func (s *server) judge(r *http.Request) (any, error) {
 			return nil, malformed("%v", err)
 		}
 	}
-	view := mailView{s, s.standing()}
+	view := mailView{s, s.standing(), m.AskedMS != 0 && time.Since(time.UnixMilli(m.AskedMS)) > s.genesis.Epoch}
 	finding, unreported := s.local.Mail.Judge(view, m, s.dateIn(view.standing.Epoch))
 	if view.standing.Epoch == 0 {
 		return nil, cmp.Or(unreported, errTakenWithoutEpoch)
@@ -109,7 +110,11 @@ func (s *server) dateIn(epoch uint64) time.Time {
 type mailView struct {
 	server   *server
 	standing client.Standing
+	// late says that a claim, which is dated now, would count in an epoch in which the relay had no such mail.
+	late bool
 }
+
+var errLate = errors.New("the request is over an epoch old: the node was paused, or its clock and the filter's differ")
 
 func (v mailView) Schemes() []string { return v.server.node.Policy().Schemes }
 
@@ -118,6 +123,9 @@ func (v mailView) Observe(observations []client.Observation) []error {
 	for i, o := range observations {
 		sightings[i].Observation = o
 		sightings[i].item, sightings[i].err = v.server.item(o.Fingerprint, o.Scheme)
+		if v.late && o.Evidence == nil {
+			sightings[i].err = errLate
+		}
 	}
 	_, err := v.server.submit(sightings)
 	failures := make([]error, len(sightings))

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -78,6 +80,20 @@ func TestAClockThatJumpsAheadMakesNoKnownSenderAStranger(t *testing.T) {
 		w := f.call(`POST /v1/mail {"keys":[{"fingerprint":"$C"}],"from":"news@bank.example","aligned":true}`)
 		if got := f.local.Mail.Senders.Describe("bank.example", g.Start); !got.Known || !strings.Contains(w.Body.String(), `"known"`) {
 			t.Errorf("answered %s, and is left with %+v", w.Body, got)
+		}
+	})
+}
+
+func TestMailThatWaitedOutAPauseIsNotClaimed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for waited, claimed := range map[time.Duration]bool{time.Second: true, time.Hour: false} {
+			f := newFake()
+			f.observeErr = errors.New("the peer was asked")
+			asked := strconv.FormatInt(time.Now().Add(-waited).UnixMilli(), 10)
+			got := f.call(`POST /v1/mail {"keys":[{"fingerprint":"$A"}],"asked_ms":` + asked + `}`).Body.String()
+			if strings.Contains(got, "the peer was asked") != claimed || !strings.Contains(got, `"status":"popular"`) {
+				t.Errorf("after %v: %s", waited, got)
+			}
 		}
 	})
 }

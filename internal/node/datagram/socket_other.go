@@ -5,6 +5,7 @@ package datagram
 import (
 	"errors"
 	"net"
+	"time"
 )
 
 type socket struct {
@@ -13,7 +14,9 @@ type socket struct {
 	reply    []byte
 }
 
-func newSocket(conn *net.UDPConn) (*socket, error) { return &socket{conn: conn}, nil }
+func noteArrivals(*net.UDPConn) {}
+
+func newSocket(conn *net.UDPConn, _ time.Duration) (*socket, error) { return &socket{conn: conn}, nil }
 
 // listenBeside fails, since only Linux spreads clients over sockets.
 func listenBeside(*net.UDPConn) (*net.UDPConn, error) { return nil, errors.ErrUnsupported }
