@@ -11,3 +11,5 @@ A key, unlike a number, names nobody once it is damaged, so a bad disk cannot st
 **Test.** `TestAnotherPeersDataSavesNothing` (`internal/node`). On real processes, the clone was refused and a damaged mark was not.
 
 **Cost.** One small write when the key is new.
+
+**Attacked.** A tester found that `doctor` [passed a node that refuses such data](bug-doctor-passed-cloned-data.md) (D20).

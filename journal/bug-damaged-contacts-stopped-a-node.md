@@ -11,3 +11,5 @@
 **Cost.** None that we know of.
 
 **Test.** `TestADamagedDirectoryIsLearntAgain` in `internal/authority/remote`.
+
+**Attacked.** It held for damaged contents, but a read that failed with `EIO` [still stopped the node](bug-unreadable-contacts-stopped-a-node.md) (D19).

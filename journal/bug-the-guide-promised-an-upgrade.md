@@ -11,3 +11,5 @@
 **Cost.** That is what the change of formats cost: there is no upgrade from version 2.
 
 **Test.** `TestEachAilmentIsFoundWithItsFix` in `internal/node/doctor`, for a log of another format.
+
+**Attacked.** A tester found that `verify` [still called a true old receipt false](bug-an-old-receipt-was-called-false.md) (D21).

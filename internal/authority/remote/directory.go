@@ -71,14 +71,11 @@ type Directory struct {
 	contacts []Contact // replaced, never changed
 }
 
-// OpenDirectory reads the directory in dir, which is empty if there is none, or a damaged one: others can tell all that it had.
+// OpenDirectory reads the directory in dir, which is empty if there is none, or one that is damaged or that the disk cannot give: others can tell all that it had.
 func OpenDirectory(dir string, g *genesis.Genesis) (*Directory, error) {
 	d := &Directory{dir: dir, genesis: g}
 	data, err := disk.Read(filepath.Join(dir, directoryFile), MaxMessage)
-	if errors.Is(err, fs.ErrNotExist) {
-		return d, nil
-	}
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) { // The file is sound, and the user is the wrong one.
 		return nil, err
 	}
 	if contacts, err := ReadContacts(bytes.NewReader(data)); err == nil {

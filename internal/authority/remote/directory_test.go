@@ -43,3 +43,16 @@ func TestADamagedDirectoryIsLearntAgain(t *testing.T) {
 		t.Errorf("the authority is at %v", d.Addresses())
 	}
 }
+
+// A link to itself stands in for a bad sector: it is there, and cannot be read.
+func TestAnUnreadableDirectoryIsLearntAgain(t *testing.T) {
+	w, dir := authoritytest.New(t, 1, 5), t.TempDir()
+	authoritytest.Check(t, os.Symlink("authorities.json", filepath.Join(dir, "authorities.json")))
+	d, err := remote.OpenDirectory(dir, w.Genesis)
+	authoritytest.Check(t, err)
+	authoritytest.Check(t, d.Learn(nil, remote.NewContact(w.Network, w.Authorities[0], "example.org:7500", time.Now())))
+	d, err = remote.OpenDirectory(dir, w.Genesis)
+	if authoritytest.Check(t, err); len(d.Addresses()) != 1 {
+		t.Errorf("the authority is at %v", d.Addresses())
+	}
+}

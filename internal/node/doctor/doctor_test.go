@@ -3,6 +3,7 @@ package doctor
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"net"
@@ -128,6 +129,15 @@ var ailments = []struct {
 	{"a newer program's log", nil, func(w *ward) {
 		w.must(os.MkdirAll(home.DataDir(w.dir), 0o700))
 		w.write("data/00000000000000000007-ABCDEFGHIJKL.v99.log", "")
+	}, "FAIL disk", "will not start"},
+	{"another peer's data", nil, func(w *ward) {
+		key, _ := w.network.Roster.Key(1)
+		w.must(os.MkdirAll(home.DataDir(w.dir), 0o700))
+		w.write(fmt.Sprintf("data/network-%x", w.network.Genesis.ID()), string(key[:]))
+	}, "FAIL disk", "will not start"},
+	{"another network's data", nil, func(w *ward) {
+		w.must(os.MkdirAll(home.DataDir(w.dir), 0o700))
+		w.write("data/network-0123", "")
 	}, "FAIL disk", "will not start"},
 	{"no key", nil, func(w *ward) { w.remove("keys") }, "FAIL roster", "restore"},
 	{"not installed", nil, func(w *ward) { w.remove("genesis.json") }, "FAIL roster", "tallyfold install"},

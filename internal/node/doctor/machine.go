@@ -68,6 +68,9 @@ func (p *patient) checkDisk() Finding {
 	if path := unreadable(p.dir); path != "" {
 		return failure(fmt.Sprintf("chown -R --reference=%s %[1]s", p.dir), "%s belongs to another user than the folder does, and the node cannot read it", path)
 	}
+	if err := home.CheckData(p.dir, p.genesis, p.self, p.latest); err != nil {
+		return failure("put that right, or the node will not start", "%v", err)
+	}
 	files, _ := os.ReadDir(dir)
 	for _, file := range files {
 		if err := wal.CheckFormat(file.Name()); err != nil {

@@ -81,25 +81,38 @@ const networkMark = "network-"
 
 // claimData refuses another network's data. What is in it is believed without a check, since the node wrote it.
 func (h *Home) claimData() error {
-	dir, own := filepath.Split(h.markPath())
 	if err := disk.MakeDir(h.DataDir()); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(dir)
-	if err != nil {
+	if marked, err := h.checkNetwork(); err != nil || marked {
 		return err
 	}
-	marked := false
+	return disk.Write(h.markPath(), nil, disk.Public)
+}
+
+func (h *Home) checkNetwork() (marked bool, err error) {
+	dir, own := filepath.Split(h.markPath())
+	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
 		if id, ok := strings.CutPrefix(entry.Name(), networkMark); ok && entry.Name() != own {
-			return fmt.Errorf("%s is of network %.16s, and this node's is %.8x; move it away, and the node will catch up by itself", h.DataDir(), id, h.Genesis.ID())
+			return false, fmt.Errorf("%s is of network %.16s, and this node's is %.8x; move it away, and the node will catch up by itself", h.DataDir(), id, h.Genesis.ID())
 		}
 		marked = marked || entry.Name() == own
 	}
-	if marked {
+	return marked, err
+}
+
+// CheckData says why the node in dir would refuse its data, and changes nothing. A follower's self is zero.
+func CheckData(dir string, g *genesis.Genesis, self roster.Member, latest *roster.Roster) error {
+	h := &Home{Dir: dir, Genesis: g}
+	if _, err := h.checkNetwork(); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if self.Key == (sig.PublicKey{}) {
 		return nil
 	}
-	return disk.Write(h.markPath(), nil, disk.Public)
+	_, err := h.checkWriter(self, latest)
+	return err
 }
 
 func (h *Home) markPath() string {
@@ -109,18 +122,22 @@ func (h *Home) markPath() string {
 // ClaimDataAs refuses the data of another member, as on a cloned machine: its reports and receipts would pass for this one's.
 // A mark that is empty or damaged, or whose key has left the roster, names nobody.
 func (h *Home) ClaimDataAs(self roster.Member, latest *roster.Roster) error {
+	if marked, err := h.checkWriter(self, latest); err != nil || marked {
+		return err
+	}
+	_ = disk.Write(h.markPath(), self.Key[:], disk.Public) // A node with a full disk still starts, and says so.
+	return nil
+}
+
+func (h *Home) checkWriter(self roster.Member, latest *roster.Roster) (marked bool, err error) {
 	var writer sig.PublicKey
 	if mark, err := disk.Read(h.markPath(), int64(len(writer))); err == nil {
 		copy(writer[:], mark)
 	}
-	if writer == self.Key {
-		return nil
+	if id, found := latest.Find(writer); found && id != self.ID && writer != self.Key && writer != (sig.PublicKey{}) {
+		return false, fmt.Errorf("%s is peer %d's, and this is peer %d; move it away, and the node will catch up by itself", h.DataDir(), id, self.ID)
 	}
-	if id, found := latest.Find(writer); found && id != self.ID && writer != (sig.PublicKey{}) {
-		return fmt.Errorf("%s is peer %d's, and this is peer %d; move it away, and the node will catch up by itself", h.DataDir(), id, self.ID)
-	}
-	_ = disk.Write(h.markPath(), self.Key[:], disk.Public) // A node with a full disk still starts, and says so.
-	return nil
+	return writer == self.Key, nil
 }
 
 // unusedMark names the empty file that says that no member has yet run with a folder's key. Without it, an empty log may be a lost one.
