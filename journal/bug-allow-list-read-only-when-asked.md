@@ -11,3 +11,5 @@
 **Cost.** Two or three calls of `stat` a second, on an idle node too.
 
 **Test.** `TestAnEditOfTheAllowListIsReadThoughNoMailComes` in `internal/node`. The package's own tests now start `Follow`.
+
+**Attacked.** A tester found that the timer could read a file in mid-rewrite and keep it as an empty list, and that some replacements were never read: [M30 and M31](bug-a-rewrite-emptied-the-allow-list.md).

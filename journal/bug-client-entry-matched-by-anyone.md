@@ -11,3 +11,5 @@
 **Cost.** Private addresses are no longer taken for internal unless the settings name them, and `client` entries do not apply under a line of another form.
 
 **Test.** `TestBehindSpamAssassinAClientEntryAllowsOnlyThatClient` in `e2e/mail`.
+
+**Attacked.** It held under Postfix's and Exim's own lines, but [not behind spamass-milter](bug-a-helo-matched-a-client-entry.md) (M27).

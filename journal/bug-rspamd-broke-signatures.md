@@ -11,3 +11,5 @@
 **Cost.** Postfix calls two milters. Whoever sets Rspamd up the old way still has the fault.
 
 **Test.** `TestBehindPostfixAndRspamdAKnownSenderIsKnownHoweverItFolds` in `e2e/mail`, which takes the recipe from the guide.
+
+**Attacked.** It held. The tester noted that the new recipe could [report authenticated users' mail](bug-own-users-mail-was-reported.md) (M33).

@@ -135,7 +135,9 @@ func TestRspamdReportsAndScoresKeys(t *testing.T) {
 }
 
 func TestSpamAssassinReportsAndScoresKeys(t *testing.T) {
-	testFilter(t, true, func(t *testing.T, scanPort string) filter { return spamAssassinBefore(t, scanPort, "") })
+	testFilter(t, true, func(t *testing.T, scanPort string) filter {
+		return spamAssassinBefore(t, scanPort, "tallyfold_trust_received 1\n")
+	})
 }
 
 func spamAssassinBefore(t *testing.T, scanPort, settings string) filter {
@@ -160,7 +162,7 @@ func TestBehindSpamAssassinAClientEntryAllowsOnlyThatClient(t *testing.T) {
 	n.allow(0, "client 192.0.2.0/24\n")
 	startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(0), "--listen", freeAddress(t), "--scan", port)
 	awaitListening(t, port)
-	scan := spamAssassinBefore(t, port, "trusted_networks 10.0.0.1\n")
+	scan := spamAssassinBefore(t, port, "trusted_networks 10.0.0.1\ntallyfold_trust_received 1\n")
 	received := func(from, to string) string {
 		return "Received: from " + from + "\n\tby mx.relay.example (Postfix) with ESMTP id 123ABC\n\tfor <" + to + "@relay.example>; Mon, 4 Jan 2027 21:00:00 +0000\n"
 	}
@@ -185,6 +187,11 @@ func TestBehindSpamAssassinAClientEntryAllowsOnlyThatClient(t *testing.T) {
 		if got, _ := scan(above + partners); strings.HasPrefix(got, "allowed;") != allowed || got == "unavailable" {
 			t.Errorf("the header is %q under\n%s", got, above)
 		}
+	}
+	// As spamass-milter writes it for "EHLO x ([192.0.2.7])", under the settings that are shipped.
+	forged := received("x ([192.0.2.7]) (unknown [93.184.216.34])", "reader") + letter("watches.example", 0, pitch)
+	if got, _ := spamAssassinBefore(t, port, "")(forged); strings.HasPrefix(got, "allowed;") || got == "unavailable" {
+		t.Errorf("a stranger's HELO gets %q", got)
 	}
 }
 

@@ -9,11 +9,11 @@ import (
 	"testing"
 )
 
-// guidesHeaderChecks returns the lines of main.cf that the guide gives for forged headers.
+// guidesHeaderChecks returns the lines of main.cf that the guide gives for forged and signed headers.
 func guidesHeaderChecks(t *testing.T) (settings string) {
 	guide, err := os.ReadFile("../../docs/operating.md")
 	must(t, err)
-	for _, found := range regexp.MustCompile(`'(\w*header_checks =[^']*)'`).FindAllStringSubmatch(string(guide), -1) {
+	for _, found := range regexp.MustCompile(`'((?:\w*header_checks|message_drop_headers) =[^']*)'`).FindAllStringSubmatch(string(guide), -1) {
 		settings += found[1] + "\n"
 	}
 	return settings
@@ -79,4 +79,14 @@ func TestBehindPostfixAndRspamdAKnownSenderIsKnownHoweverItFolds(t *testing.T) {
 	for _, subject := range []string{"Subject: For you", "Subject:\n For you", "Subject:"} {
 		r.await("reader", choir.signSimply(strings.Replace(letter(choir.domain, 0, pitch), "Subject:  For you", subject, 1)), "delivered [known;")
 	}
+}
+
+func TestAKnownSenderThatSignsItsReturnPathIsKnown(t *testing.T) {
+	t.Parallel()
+	n, choir, port := start(t, "claim"), newOpendkim(t, "choir.example"), freeAddress(t)
+	n.senders(0, "add", choir.domain)
+	postfix := n.relay(0, relayOptions{flags: []string{"--resolver", serveKeys(t, choir), "--scan", port}, settings: guidesHeaderChecks(t)})
+	signed := choir.signSimply("Return-Path: <office@choir.example>\n" + letter(choir.domain, 0, news))
+	postfix.await("reader", signed, "delivered [known;")
+	eximBefore(t, port).await("reader", signed, "delivered [known;")
 }

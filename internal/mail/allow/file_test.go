@@ -108,3 +108,53 @@ func TestALookupDoesNotWaitForAHungDisk(t *testing.T) {
 		}
 	})
 }
+
+// followed returns a list of one entry, whose edits are read.
+func followed(t *testing.T) (f *File, write func(text string)) {
+	path := filepath.Join(t.TempDir(), FileName)
+	write = func(text string) {
+		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	write("signer bank.example\n")
+	f, err := Open(path, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	go f.Follow(t.Context())
+	return f, write
+}
+
+func TestASlowRewriteWithABadLineLeavesTheOldList(t *testing.T) {
+	for takes, want := range map[time.Duration]int{600 * time.Millisecond: 1, 10 * time.Second: 1, time.Hour: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f, write := followed(t)
+			write("")
+			if time.Sleep(takes); takes > checkEvery && f.List().Len() != 0 {
+				t.Error("an empty file did not take effect")
+			}
+			write("signer bank.example\ntypo\n")
+			if time.Sleep(checkEvery); f.List().Len() != want {
+				t.Errorf("after being empty for %v it has %d entries, want %d", takes, f.List().Len(), want)
+			}
+		})
+	}
+}
+
+func TestAReplacementOfTheSameSizeAndDateIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, _ := followed(t)
+		old, err := os.Stat(f.path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		next := f.path + ".new"
+		if err := errors.Join(os.WriteFile(next, []byte("signer a.b\nsigner c\n"), 0o644), os.Chtimes(next, old.ModTime(), old.ModTime()), os.Rename(next, f.path)); err != nil {
+			t.Fatal(err)
+		}
+		if time.Sleep(checkEvery); f.List().Len() != 2 {
+			t.Error("the old list is still in force")
+		}
+	})
+}

@@ -4,7 +4,8 @@
 // Promise: a message is refused only on a current node's word that it is
 // listed, or for a flood of forged X-Tallyfold headers. Whatever else goes
 // wrong, with the message, the node or the DNS, it is accepted within a bounded
-// time. Every message that is accepted leaves with one such header, which is ours.
+// time. Every message that is accepted leaves with one such header, which is ours,
+// or with none if an authenticated user sent it.
 package milter
 
 import (

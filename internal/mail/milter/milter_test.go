@@ -112,3 +112,15 @@ func FuzzPackets(f *testing.F) {
 		converse(t, address, opening, input)
 	})
 }
+
+func TestAnAuthenticatedUsersMailIsNotReported(t *testing.T) {
+	node, end := finding(client.Popular, "stamp"), packet('E', "")
+	address := serve(t, configFor(node))
+	got := converse(t, address, opening, packet('D', "M{auth_authen}\x00ada\x00"), packets("X-Tallyfold: known\r\n"+plain), end)
+	if got != "remove 1\naccept" || node.last.Load() != nil {
+		t.Errorf("did %q, and told the node of %v", got, node.last.Load())
+	}
+	if got := converse(t, address, opening, packet('D', "M{auth_authen}\x00\x00"), packets(plain), end); got != "550" {
+		t.Errorf("for a stranger it did %q", got)
+	}
+}

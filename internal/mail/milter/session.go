@@ -22,6 +22,8 @@ type session struct {
 
 	message         *scan.Incoming
 	incomingHeaders int // Those named like ours.
+	// outgoing says that one of the relay's own users sends it, so it is not mail that the relay has received.
+	outgoing bool
 }
 
 func (s *session) reset() {
@@ -34,8 +36,9 @@ func (s *session) Connect(_, _ string, _ uint16, address string, _ protocol.Modi
 	return protocol.RespContinue, nil
 }
 
-func (s *session) MailFrom(_, _ string, _ protocol.Modifier) (*protocol.Response, error) {
+func (s *session) MailFrom(_, _ string, m protocol.Modifier) (*protocol.Response, error) {
 	s.reset()
+	s.outgoing = m.Get(protocol.MacroAuthAuthen) != ""
 	s.message.SetClient(s.client)
 	return protocol.RespContinue, nil
 }
@@ -70,6 +73,9 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 		log.Warn("rejecting a message with too many headers like ours", "headers", s.incomingHeaders)
 		return protocol.RejectWithCodeAndReason(550, "5.6.0 This message has too many "+scan.HeaderName+" headers")
 	}
+	if s.outgoing {
+		return protocol.RespAccept, s.removeHeaders(m)
+	}
 	result := s.config.Scanner.Scan(log, s.message)
 	action := s.config.actionFor(result)
 	log.Info("message", "action", action, "outcome", result.String())
@@ -88,12 +94,19 @@ func refusal(r scan.Result) string {
 }
 
 func (s *session) replaceHeaders(m protocol.Modifier, r scan.Result) error {
+	if err := s.removeHeaders(m); err != nil {
+		return err
+	}
+	return m.InsertHeader(0, scan.HeaderName, " "+r.String())
+}
+
+func (s *session) removeHeaders(m protocol.Modifier) error {
 	for i := s.incomingHeaders; i > 0; i-- { // From the last, so that the others keep their numbers.
 		if err := m.ChangeHeader(i, scan.HeaderName, ""); err != nil {
 			return fmt.Errorf("removing a header: %w", err)
 		}
 	}
-	return m.InsertHeader(0, scan.HeaderName, " "+r.String())
+	return nil
 }
 
 func (s *session) Abort(protocol.Modifier) error {
