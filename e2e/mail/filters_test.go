@@ -143,7 +143,8 @@ func TestSpamAssassinReportsAndScoresKeys(t *testing.T) {
 func spamAssassinBefore(t *testing.T, scanPort, settings string) filter {
 	site := spamAssassinSite(t)
 	installContrib(t, "spamassassin/*.*", site, contribScanPort, scanPort)
-	putFile(t, site, "score.cf", "use_pyzor 0\nfold_headers 0\nadd_header all Score _SCORE_\n"+settings)
+	putFile(t, site, "score.cf", "use_pyzor 0\nfold_headers 0\nadd_header all Score _SCORE_\n")
+	putFile(t, site, "user.cf", settings) // It is read after tallyfold.cf, which loads the plugin.
 	return func(message string) (header string, score float64) {
 		output, err := run(t, message, "spamassassin", "--nocreate-prefs",
 			"--siteconfigpath", site, "--configpath", filepath.Join(site, "rules"), "--prefspath", filepath.Join(site, "none"))

@@ -56,6 +56,7 @@ While the node is stale, slow or down, mail is delivered. In Postfix's main.cf:
   header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }
   mime_header_checks =
   nested_header_checks =
+  message_drop_headers = bcc, content-length, resent-bcc
 
 With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 		Example: `  tallyfold milter --dir node
