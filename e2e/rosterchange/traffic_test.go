@@ -135,13 +135,15 @@ func (tr *mail) audit(m message, epoch uint64) {
 	var must, may []uint32
 	for id, h := range m.holders {
 		p := tr.peer(id)
-		if epoch < h.dated || epoch >= h.dated+rules.Hold || !p.member(epoch) {
+		if epoch < h.dated || epoch >= h.dated+rules.Hold || !p.member(epoch) && !p.member(h.dated) {
 			continue
 		}
 		may = append(may, uint32(id))
 		if !p.down && epoch >= h.promised {
 			must = append(must, uint32(id))
-			tr.Go(func() { tr.awaitSaved(p, m.fingerprint, epoch) })
+			if p.member(epoch) { // A leaver's report is handed over, and gets no second receipt.
+				tr.Go(func() { tr.awaitSaved(p, m.fingerprint, epoch) })
+			}
 		}
 	}
 	for id := range m.unsure {
