@@ -54,6 +54,8 @@ type node struct {
 	ahead time.Duration
 	// tickTook is the real time of its last tick.
 	tickTook time.Duration
+	// tickEvery, if set, makes its ticks late.
+	tickEvery time.Duration
 }
 
 // counting is a backend that counts the signatures that it is asked to check, and the checks that fail.
@@ -150,6 +152,9 @@ func (n *network) tick() {
 	n.elapsed += peer.TickEvery
 	frames := make([][]peer.Frame, peers)
 	for id, p := range n.nodes {
+		if p.tickEvery > 0 && n.elapsed%p.tickEvery >= peer.TickEvery {
+			continue
+		}
 		began := time.Now()
 		fx := p.Tick(n.now(roster.ID(id)))
 		p.tickTook = time.Since(began)

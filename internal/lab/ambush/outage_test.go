@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -70,6 +71,78 @@ func TestProbesThatWereLostUnnoticedAreMadeAgain(t *testing.T) {
 			n.awaitTallied(n.mates(liar)[0], 1, 14*time.Second)
 		})
 	}
+}
+
+func TestACrowdedHolderProbesAgainAfterALongOutage(t *testing.T) { loseACrowdedHoldersProbes(t, 0) }
+
+// The stall is long enough for the holder to say stale, and too short for its list to be old.
+func TestACrowdedHolderMakesAgainTheProbesFromBeforeAStall(t *testing.T) {
+	if knownbug.Open(t, "N84", `waited 14s for the saved report`) {
+		return
+	}
+	loseACrowdedHoldersProbes(t, 7*time.Second)
+}
+
+// loseACrowdedHoldersProbes stops the holder's updates with its probes; or, if given a stall, for that long after them.
+// Its ticks are late and full of a liar's claims, so it holds its own work back as far as it ever does.
+func loseACrowdedHoldersProbes(t *testing.T, stall time.Duration) {
+	n, liar, holder := swallowed(t)
+	r, flooder := n.deliver(n.item(evidence.Stamp, 0), holder), n.mates(holder)[0]
+	outage, stalled := true, stall == 0
+	n.tap = func(_, to roster.ID, m wire.Message) bool {
+		lost := isReports(m) || m.Kind == wire.Probe || stalled && to == holder && m.Kind == wire.Update
+		return !(lost && outage) && !(isReports(m) && to == liar)
+	}
+	crowd := func() {
+		for range 2 {
+			junk := make([]evidence.Report, 100)
+			for i := range junk {
+				junk[i] = n.report(n.item(evidence.Claim, n.committee(holder)), flooder)
+			}
+			n.say(flooder, n.packed(wire.Share, junk...), holder)
+		}
+	}
+	n.run(step)
+	n.receipt(liar, n.Layout.Majority(0), r)
+	n.nodes[holder].tickEvery = 150 * time.Millisecond
+	n.during(18*time.Second, crowd)
+	stalled = true
+	n.during(stall, crowd)
+	if n.status(holder).Counters["reports_saved"] != 1 || !n.stale(holder) {
+		t.Fatal("the holder should have a receipt, and know of the outage")
+	}
+	outage = false
+	n.await("the saved report to reach an honest member", 14*time.Second, func() bool {
+		if n.elapsed%step == 0 {
+			crowd()
+		}
+		return n.status(n.mates(liar)[0]).TalliedReports > 0
+	})
+}
+
+// A reply is as long as its probe. Those to liars must not crowd out the one to an honest holder, who shares their carrier.
+func TestLiarsProbesKeepNoHonestProbeFromItsAnswer(t *testing.T) {
+	n := start(t)
+	carrier, member, holder := n.Layout.At(1, 1), n.Layout.At(0, 1), n.Layout.At(1, 3)
+	probe := func(origin roster.ID, names int) {
+		var body []byte
+		for range names {
+			name := n.item(evidence.Stamp, 0).Name()
+			body = append(body, name[:]...)
+		}
+		n.say(origin, n.message(wire.Probe, body).Along(1, origin, member), carrier)
+	}
+	for range 24 * 4096 / rules.MaxBatchReports {
+		probe(n.Layout.At(1, 0), rules.MaxBatchReports)
+		probe(n.Layout.At(1, 2), rules.MaxBatchReports)
+	}
+	probe(holder, 1)
+	answered := false
+	n.tap = func(_, to roster.ID, m wire.Message) bool {
+		answered = answered || m.Kind == wire.Missing && m.Origin == member && to == holder
+		return true
+	}
+	n.await("the honest probe's answer", 5*time.Second, func() bool { return answered })
 }
 
 // Liars on the paths answer every probe in the members' names, ahead of them, and drop what is sent in reply.

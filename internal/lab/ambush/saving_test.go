@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -192,6 +193,33 @@ func TestARepeatIsBatchedOnlyAsARetry(t *testing.T) {
 	batches = 0
 	n.say(holder, n.packed(wire.Retries, report).Along(0, holder, member), member)
 	n.await("the holder's own retry to be batched", 6*time.Second, func() bool { return batches == 1 })
+}
+
+// A liar on a path can retry in its holder's name, so the holder's word must not buy a batch at every turn.
+func TestARepeatIsBatchedOnceForEachLink(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "N83", `a report and its repeats made \d+ batches, want 2`) {
+		return
+	}
+	n := found(t)
+	n.begin()
+	member, liar, holder := n.Layout.At(0, 0), n.Layout.At(1, 0), n.Layout.At(1, 1)
+	retry, batches := n.packed(wire.Retries, n.report(n.item(evidence.Stamp, 0), holder)).Along(0, holder, member), 0
+	n.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Batch && from == member && to == n.Layout.At(0, 1) {
+			batches++
+		}
+		return true
+	}
+	for range 20 {
+		n.say(liar, retry, member)
+		n.run(time.Second)
+	}
+	if batches != 2 {
+		t.Fatalf("a report and its repeats made %d batches, want 2", batches)
+	}
+	n.say(holder, retry, member)
+	n.await("the holder's own retry to be batched", 6*time.Second, func() bool { return batches == 3 })
 }
 
 // Liars sit on every committee, so they have all of a relay's true reports, and can batch them all for one.

@@ -13,7 +13,10 @@ import (
 // RunSeed simulates one seed of the soak: a random workload, with mishaps. In a quarter
 // of the seeds the honest peers have slow hardware, and in an eighth they are starved for a while.
 func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
-	w := workload.Random(seed)
+	return runSeeded(ctx, workload.Random(seed), seed)
+}
+
+func runSeeded(ctx context.Context, w *workload.Workload, seed uint64) (*history.History, error) {
 	next, stop := w.Lines()
 	defer stop()
 	o := Options{Header: w.Header, Next: next, Seed: seed, Mishaps: true}

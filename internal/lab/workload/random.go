@@ -11,14 +11,19 @@ import (
 
 // Random returns a small, short workload for the simulator's soak. The seed draws the kind
 // of network, its scheme, and attacks and faults. Every fault ends before the trace does.
-func Random(seed uint64) *Workload {
+func Random(seed uint64) *Workload { return random(seed, false) }
+
+// Reckless is Random, but a third of the peers lie even where there are two juries, of which they may then hold one.
+func Reckless(seed uint64) *Workload { return random(seed, true) }
+
+func random(seed uint64, reckless bool) *Workload {
 	rng := stream(seed, "kind")
 	w := Basic(seed)
 	switch rng.IntN(4) {
 	case 0:
 		w.sample(rng)
 	case 1:
-		w = randomWide(seed)
+		w = randomWide(seed, reckless)
 	}
 	if rng.IntN(3) == 0 {
 		w.Header.Schemes = []string{"claim"}
@@ -72,13 +77,13 @@ func (w *Workload) sample(rng *rand.Rand) {
 // randomWide draws a network that is built as the largest are: many peers are not neighbours, paths have
 // up to three hops, and there may be two juries. A third of its peers lie, and it has the fewest links that are safe then.
 // But two juries are so small that a third would often capture one. With those it has a seventh at most, and still fewer links.
-func randomWide(seed uint64) *Workload {
+func randomWide(seed uint64, reckless bool) *Workload {
 	const committee, mostLiars = 9, 6
 	rng := stream(seed, "wide")
 	nodes, juries := 4*committee+rng.IntN(2*committee+1), 1+rng.IntN(2)
 	s := scenario{name: "random", epochs: 3, liars: third}
 	links := roster.SafeLinks(nodes)
-	if juries > 1 {
+	if juries > 1 && !reckless {
 		s.liars, links = min(1.0/7, mostLiars/float64(nodes)), 20
 	}
 	s.script = func(s *script) {
