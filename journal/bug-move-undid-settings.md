@@ -11,3 +11,5 @@
 **Cost.** In such a folder `keygen` ignores `--listen` and `--api`.
 
 **Tests.** `TestMoveKeepsSettingsThatWereEditedWhileItWaited` and `TestANewKeyLeavesTheSettings` in `internal/cli`.
+
+**Attacked.** `keygen` still overwrote three kinds of settings: [D35](bug-keygen-overwrote-other-settings.md).

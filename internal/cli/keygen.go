@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -76,17 +77,12 @@ func (o keygenOptions) run(out io.Writer) error {
 	write := home.WriteKey
 	if role == card.Peer && !o.rotate {
 		write = home.WriteFirstKey
-		o.config.Listen = cmp.Or(o.config.Listen, everyInterface(o.address))
-		if kept, err := home.ReadConfig(o.dir); err == nil && !kept.Follower {
-			fmt.Fprintf(out, "Kept the settings in %s, by which the node listens on %s.\n", filepath.Join(o.dir, "node.toml"), kept.Listen)
-		} else if err := home.WriteConfig(o.dir, o.config); err != nil {
+		if err := o.settleNode(out); err != nil {
 			return err
 		}
 	}
 	if role == card.Authority && o.address != "" {
-		config := service.DefaultConfig()
-		config.Address, config.Listen = o.address, cmp.Or(o.config.Listen, everyInterface(o.address))
-		if err := service.WriteConfig(o.dir, config); err != nil {
+		if err := o.settleAuthority(out); err != nil {
 			return err
 		}
 	}
@@ -109,6 +105,40 @@ func (o keygenOptions) run(out io.Writer) error {
 		fmt.Fprintf(out, "Show %s to the network's other sources, and to nobody else.\n", home.TicketSecretPath(o.dir))
 	}
 	return nil
+}
+
+// settleNode writes a new peer's settings, unless the folder has some. A follower's become a member's.
+func (o keygenOptions) settleNode(out io.Writer) error {
+	o.config.Listen = cmp.Or(o.config.Listen, everyInterface(o.address))
+	kept, err := home.ReadConfig(o.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return home.WriteConfig(o.dir, o.config)
+	}
+	if err == nil && kept.Follower {
+		kept.Follower, kept.Listen = false, o.config.Listen
+		err = home.WriteConfig(o.dir, kept)
+	}
+	if err == nil {
+		fmt.Fprintf(out, "Kept the settings in %s, by which the node listens on %s.\n", filepath.Join(o.dir, "node.toml"), kept.Listen)
+	}
+	return err
+}
+
+// settleAuthority writes a new service's settings, unless the folder has some.
+func (o keygenOptions) settleAuthority(out io.Writer) error {
+	kept, err := service.ReadConfig(o.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		config := service.DefaultConfig()
+		config.Address, config.Listen = o.address, cmp.Or(o.config.Listen, everyInterface(o.address))
+		return service.WriteConfig(o.dir, config)
+	}
+	if err == nil && kept.Address != o.address {
+		err = fmt.Errorf("%s has the address %s; give that with --address, or change it there", filepath.Join(o.dir, "authority.toml"), kept.Address)
+	}
+	if err == nil {
+		fmt.Fprintf(out, "Kept the settings in %s.\n", filepath.Join(o.dir, "authority.toml"))
+	}
+	return err
 }
 
 // keepTicketSecret gives a new source the secret that it was named, or else a new one.

@@ -6,6 +6,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -131,5 +133,25 @@ func TestANewKeyLeavesTheSettings(t *testing.T) {
 	authoritytest.Check(t, execute(t.Context(), newKeygen(), "--dir", dir, "--address", "mx.example.org:7400"))
 	if config, err := home.ReadConfig(dir); err != nil || config.APITokenFile == "" {
 		t.Errorf("the settings are %+v (%v)", config, err)
+	}
+}
+
+func TestANewKeyLeavesSettingsOfEveryKind(t *testing.T) {
+	const token = "api_token_file = 'api.token'\n"
+	for name, tc := range map[string]struct {
+		role, file, others, kept string
+		refused                  bool
+	}{
+		"a follower's":   {"peer", "node.toml", "follower = true\n", token, false},
+		"with a mistake": {"peer", "node.toml", "listen = ':7400'\nbogus = 1\n", token, true},
+		"an authority's": {"authority", "authority.toml", "address = 'mx.example.org:7400'\nlisten = ':7400'\n", "approve = true\n", false},
+	} {
+		dir := t.TempDir()
+		authoritytest.Check(t, os.WriteFile(filepath.Join(dir, tc.file), []byte(tc.others+tc.kept), 0o600))
+		err := execute(t.Context(), newKeygen(), "--dir", dir, "--role", tc.role, "--address", "mx.example.org:7400")
+		text, _ := os.ReadFile(filepath.Join(dir, tc.file))
+		if (err != nil) != tc.refused || !strings.Contains(string(text), tc.kept) || strings.Contains(string(text), "follower = true") {
+			t.Errorf("%s (%v):\n%s", name, err, text)
+		}
 	}
 }
