@@ -18,6 +18,9 @@ Certificates would need no vote, but a week of them is gigabytes, and former jur
 
 **Cost.** A new greeting for guests, and about 1 KB for each listing that is fetched. With a third lying, under one draw in a million has enough liars to plant a memory, which refuses no mail.
 
+**Attacked.** Two liars of seven planted, postdated and erased nothing. But a fetch [ended too soon](bug-a-fetch-of-listings-ended-undecided.md), [was stretched by a liar](bug-a-slow-liar-stretched-a-fetch.md),
+[met incomplete pages](bug-members-denied-notes-that-they-had.md), and [did not follow damage](bug-a-damaged-file-of-listings-was-not-fetched.md).
+
 **Still open** (`TestAListingThatHasYetToBeFetchedIsNotDenied`, marked). Until the fetch ends, a lookup lacks those listings, and does not say so. A lookup asks nobody, and to admit the doubt would make the milter and the DNS list stale for days after a wipe in a busy network.
 Where a third lie, a few draws in a hundred have too few honest members, and the listings are missed; more, if honest ones were away too. A lower threshold would let liars plant.
 

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// Past listings cannot be fetched again. A file that is sound must outlast a moment in which it cannot be read.
+// Past listings may take days to fetch again. A file that is sound must outlast a moment in which it cannot be read.
 func TestASoundFileSurvivesAPassingErrorAtTheStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()

@@ -23,9 +23,11 @@ const (
 
 	// The hashes are judged in so many equal parts, so that a part of the fullest store is little more than a page.
 	parts = 1 << 10
-	// A witness is given up if it takes longer than patience for one part, or has more than maxHeld notes waiting.
-	patience = 15 * time.Second
-	maxHeld  = 3 * pageNotes
+	// A witness has patience for all its pages together, and more for each note that is believed, which no liar can bring about.
+	// It is given up when that is spent, or when it has more than maxHeld notes waiting.
+	patience        = 15 * time.Second
+	patiencePerNote = time.Millisecond
+	maxHeld         = 3 * pageNotes
 
 	askedAtOnce         = 8
 	fetchBytesPerSecond = 128 << 10
@@ -54,56 +56,74 @@ func (s *Store) FetchMissed(ctx context.Context, net Network) {
 	next := max(1, s.lacksFrom) // the first epoch whose listings it would miss by stopping now
 	s.mu.RUnlock()
 	var missed, asked uint64 // the first epoch of what has yet to be fetched, and of what is being fetched; or 0
-	fetched := make(chan struct{}, 1)
+	var retry time.Duration  // the pause after the last fetch, if that left something undecided
+	var retryAt time.Time
+	fetched := make(chan bool, 1)
 	for sleep(ctx, pollEvery) {
+		if len(fetched) > 0 {
+			if <-fetched {
+				retry = 0
+			} else {
+				retry = min(max(2*retry, pollEvery), maxRetry)
+				if missed == 0 {
+					retryAt = time.Now().Add(retry)
+				}
+				missed = earliest(asked, missed)
+			}
+			asked = 0
+		}
 		if epoch, ok := net.Current(); ok {
 			if next+rules.Retain < epoch {
-				missed = cmp.Or(missed, next)
+				missed, retryAt = earliest(missed, next), time.Time{}
 			}
 			next = max(next, rules.Before(epoch, rules.Window))
 		}
-		if len(fetched) > 0 {
-			<-fetched
-			asked = 0
-		}
-		if asked == 0 && missed != 0 {
-			asked, missed = missed, 0
-			since := max(net.StartOf(max(1, asked-1)).Unix(), time.Now().Add(-MaxAge).Unix())
-			fetching.Go(func() {
-				if s.fetch(ctx, net, uint32(since)) {
-					fetched <- struct{}{}
-				}
-			})
-		}
 		s.mu.Lock()
-		s.lacksFrom = cmp.Or(asked, next)
+		if s.lost {
+			s.lost, missed, retryAt = false, 1, time.Time{}
+		}
+		s.lacksFrom = earliest(earliest(asked, missed), next)
 		s.mu.Unlock()
+		if asked == 0 && missed != 0 && !time.Now().Before(retryAt) {
+			asked, missed = missed, 0
+			since, allowed := max(net.StartOf(max(1, asked-1)).Unix(), time.Now().Add(-MaxAge).Unix()), patience+retry
+			fetching.Go(func() { fetched <- s.fetch(ctx, net, uint32(since), allowed) })
+		}
 	}
 }
 
-// fetch notes what was listed since some time. It draws other witnesses whenever too few are left, and gives up only when ctx is done.
-func (s *Store) fetch(ctx context.Context, net Network, since uint32) (done bool) {
-	part := uint64(0)
+// earliest takes 0 for no epoch.
+func earliest(a, b uint64) uint64 { return cmp.Or(min(a, b), a, b) }
+
+// fetch goes once through the hashes, and notes what was listed since some time. It draws other witnesses whenever too few are left.
+// It says whether all was decided: whether those that went unheard could not have made it believe any more.
+func (s *Store) fetch(ctx context.Context, net Network, since uint32, allowed time.Duration) (decided bool) {
+	part, decided := uint64(0), true
 	for retry := pollEvery; ; retry = min(2*retry, maxRetry) {
 		members, peers := net.Draw()
 		enough, witnesses := min(peers/3+1, enoughWitnesses), make([]*witness, len(members))
 		pace := rate.NewLimiter(fetchBytesPerSecond, 2*pageNotes*noteBytes)
 		for i, ask := range members {
-			witnesses[i] = &witness{ask: ask, since: since, from: part * partWidth, pace: pace}
+			witnesses[i] = &witness{ask: ask, since: since, from: part * partWidth, pace: pace, left: allowed + retry}
 		}
 		for ; part < parts; part++ {
 			last := part*partWidth + (partWidth - 1)
-			if witnesses = hear(ctx, witnesses, last); len(witnesses) < min(len(members), max(enough, 2*len(members)/3)) {
+			if witnesses = hear(ctx, witnesses, last); len(witnesses) < min(len(members), enough) {
 				break
 			}
 			for s.crowded() && sleep(ctx, pollEvery) { // Follow makes room.
 			}
-			for _, n := range agreed(witnesses, last, enough) {
+			notes, nearest := agreed(witnesses, last, enough)
+			decided = decided && nearest+len(members)-len(witnesses) < enough
+			for _, n := range notes {
 				s.note(n)
+			}
+			for _, w := range witnesses {
+				w.left += time.Duration(len(notes)) * patiencePerNote
 			}
 		}
 		if part == parts || !sleep(ctx, retry) {
-			return ctx.Err() == nil
+			return part == parts && decided
 		}
 	}
 }
@@ -116,6 +136,7 @@ type witness struct {
 	pace  *rate.Limiter
 	since uint32
 
+	left          time.Duration // of its patience
 	held          []note
 	from          uint64 // the first hash that has not come
 	ended, failed bool
@@ -142,12 +163,12 @@ func (w *witness) lacks(last uint64) bool { return !w.ended && w.from <= last }
 
 func (w *witness) read(ctx context.Context, last uint64) error {
 	const maxPages = 8 // An honest one needs three at most.
-	for pages, left := 0, patience; w.lacks(last); pages++ {
+	for pages := 0; w.lacks(last); pages++ {
 		began := time.Now()
-		asking, cancel := context.WithTimeout(ctx, left)
+		asking, cancel := context.WithTimeout(ctx, min(w.left, patience))
 		page, err := w.ask(asking, query(w.since, w.from))
 		cancel()
-		if left -= time.Since(began); err != nil {
+		if w.left -= time.Since(began); err != nil {
 			return err
 		}
 		notes, upTo, err := readPage(page, w.from)
@@ -164,7 +185,8 @@ func (w *witness) read(ctx context.Context, last uint64) error {
 
 // agreed takes the witnesses' notes up to a hash, and returns those that enough of them gave.
 // Each has the latest time that so many bear out, so liars can make it no later than it was.
-func agreed(witnesses []*witness, last uint64, enough int) (notes []note) {
+// nearest is the most witnesses that any other note had.
+func agreed(witnesses []*witness, last uint64, enough int) (notes []note, nearest int) {
 	var all []note
 	for _, w := range witnesses {
 		for len(w.held) > 0 && w.held[0].hash <= last {
@@ -174,14 +196,17 @@ func agreed(witnesses []*witness, last uint64, enough int) (notes []note) {
 	slices.SortFunc(all, func(a, b note) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(b.at, a.at)) })
 	given := 0
 	for i, n := range all {
-		if i > 0 && n.hash != all[i-1].hash {
-			given = 0
-		}
 		if given++; given == enough {
 			notes = append(notes, n)
 		}
+		if i+1 == len(all) || all[i+1].hash != n.hash {
+			if given < enough {
+				nearest = max(nearest, given)
+			}
+			given = 0
+		}
 	}
-	return notes
+	return notes, nearest
 }
 
 // sleep says whether ctx outlasted it.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -168,6 +169,106 @@ func TestWhatWasMissedIsStillAskedForAfterARestart(t *testing.T) {
 		a.run(10 * time.Minute)
 		if mend(); known(a.run(time.Minute), 0, 1, a.began) != 1 {
 			t.Error("it has given the listing up")
+		}
+	})
+}
+
+// Three members have the listing, three lack it too, and three that have it are out of reach for a time.
+func TestAFetchGoesOnWhileTheUnheardCouldDecideAListing(t *testing.T) {
+	for name, restart := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := newAbsence(t)
+				add(t, a.member(6, DefaultBudgetBytes), 0, 1, a.began)
+				a.member(3, DefaultBudgetBytes)
+				back := time.Now().Add(20 * time.Second)
+				for i, ask := range a.members[:3] {
+					a.members[i] = func(ctx context.Context, query []byte) ([]byte, error) {
+						if time.Now().Before(back) {
+							return nil, errors.New("down")
+						}
+						return ask(ctx, query)
+					}
+				}
+				if restart {
+					a.run(19 * time.Second)
+				}
+				if known(a.run(time.Minute), 0, 1, a.began) != 1 {
+					t.Error("it has given the listing up")
+				}
+			})
+		})
+	}
+}
+
+// Each of the liars' pages is empty, covers one part, and comes just in time.
+func TestSlowLiarsDoNotStretchAFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		add(t, a.member(6, DefaultBudgetBytes), 0, 20, a.began)
+		drip := func(ctx context.Context, query []byte) ([]byte, error) {
+			sleep(ctx, patience-2*time.Second)
+			return binary.BigEndian.AppendUint64(nil, noteOf(query).hash|(partWidth-1)), ctx.Err()
+		}
+		a.members = append(a.members, drip, drip, drip)
+		if got := known(a.run(time.Minute), 0, 20, a.began); got != 20 {
+			t.Errorf("it has %d of 20", got)
+		}
+	})
+}
+
+// The members have fetched those listings themselves, a moment ago.
+func TestNotesAreGivenBeforeTheyAreOnDisk(t *testing.T) {
+	const listings = 2*pageNotes + 1
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		others := a.member(9, DefaultBudgetBytes)
+		for i := range listings {
+			others.Note(item(i), a.began)
+		}
+		if got := known(a.run(time.Minute), 0, listings, a.began); got != listings {
+			t.Errorf("it has %d of %d", got, listings)
+		}
+	})
+}
+
+// fetched has a node that has fetched ten listings, and returns their file.
+func fetched(t *testing.T) (a *absence, path string) {
+	a = newAbsence(t)
+	add(t, a.member(9, DefaultBudgetBytes), 0, 10, a.began)
+	a.run(10 * time.Minute)
+	return a, pathOf(a.dir, 1)
+}
+
+func TestADamagedFileIsFetchedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, path := fetched(t)
+		if err := os.Truncate(path, 5*noteBytes); err != nil {
+			t.Fatal(err)
+		}
+		t.Log(New(a.dir, DefaultBudgetBytes).Load()) // This start deletes the file, and crashes.
+		if got := known(a.run(time.Minute), 0, 10, a.began); got != 10 {
+			t.Errorf("it has %d of 10", got)
+		}
+	})
+}
+
+func TestAnUnreadableFileIsNotDeniedAndIsFetchedAgainOnceDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, path := fetched(t)
+		if err := errors.Join(os.Remove(path), os.Symlink(path, path)); err != nil {
+			t.Fatal(err)
+		}
+		s := New(a.dir, DefaultBudgetBytes)
+		t.Log(s.Load(), s.Flush())
+		if page, err := s.Page(query(0, 0)); err == nil {
+			t.Errorf("it gives the page %x", page)
+		}
+		if err := os.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+		if got := known(a.run(time.Minute), 0, 10, a.began); got != 10 {
+			t.Errorf("it has %d of 10", got)
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 )
 
 const (
@@ -16,20 +17,33 @@ const (
 	pageNotes  = pageBlocks * blockNotes
 )
 
-var errPage = errors.New("that is no page of past listings")
+var (
+	errPage       = errors.New("that is no page of past listings")
+	errIncomplete = errors.New("some past listings cannot be given now")
+)
 
 func query(since uint32, from uint64) []byte { return note{from, since}.appendTo(nil) }
 
-// Page answers another node's query. It leaves out the notes that are not on disk yet, whose items are still listed.
+// Page answers another node's query. A page denies what it leaves out, so a store that cannot give all that it has gives none.
+// One that is itself fetching does answer, or after an outage all would wait for each other: what it may yet learn, others can tell.
 func (s *Store) Page(query []byte) ([]byte, error) {
 	if len(query) != noteBytes {
 		return nil, errPage
 	}
 	asked := noteOf(query)
+	last, found := uint64(math.MaxUint64), map[uint64]uint32{}
 	s.mu.RLock()
+	incomplete := s.unlisted || len(s.held) > 0 || len(s.pending) >= maxPending || s.unreadSince(time.Unix(int64(asked.at), 0))
+	for hash, at := range s.pending {
+		if hash >= asked.hash && at >= asked.at && !incomplete {
+			found[hash] = at
+		}
+	}
 	generations := slices.DeleteFunc(slices.Clone(s.generations), func(g *generation) bool { return g.file == nil || g.newest < asked.at })
 	s.mu.RUnlock()
-	last, found := uint64(math.MaxUint64), map[uint64]uint32{}
+	if incomplete {
+		return nil, errIncomplete
+	}
 	for _, g := range generations {
 		first, exact := slices.BinarySearch(g.firsts, asked.hash)
 		if !exact {
@@ -49,8 +63,12 @@ func (s *Store) Page(query []byte) ([]byte, error) {
 			}
 		}
 	}
+	notes := sortedNotes(found)
+	if len(notes) > pageNotes {
+		last = min(last, notes[pageNotes].hash-1)
+	}
 	page := binary.BigEndian.AppendUint64(nil, last)
-	for _, n := range sortedNotes(found) {
+	for _, n := range notes {
 		if n.hash <= last {
 			page = n.appendTo(page)
 		}
