@@ -16,3 +16,5 @@ So after a stall or a split of that length, if some neighbour stays away or sile
 **Cost.** One more connection in ten seconds, while any neighbour is silent. Until the first answer, such peers can still call their mail `saved`; it would not have counted anyway.
 
 **Test.** `TestPeersThatMissedAVersionDoNotGoOnAsANetworkOfTheirOwn` in `internal/node`.
+
+**Attacked.** On real processes the six still denied items for seconds after a cut, and for as long as strangers liked: [D30](bug-dropped-peers-answered-before-they-had-asked.md).

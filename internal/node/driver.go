@@ -40,6 +40,7 @@ type surroundings struct {
 	saveRosters func() error         // the part of that which a client must wait for
 	allowed     *allow.File
 	log         *slog.Logger
+	absence     *absence // nil for a follower
 }
 
 // driver runs a machine on two goroutines, one that ticks and one that waits
@@ -194,6 +195,9 @@ func (d *driver) sync() {
 // publish shows the machine's standing to the API. The caller holds mu.
 func (d *driver) publish(now clock.Time) {
 	standing := d.machine.Standing()
+	if d.absence != nil && d.absence.doubts(d.machine, *d.standing.Load(), now, d.genesis.EpochAt(now.Wall)) {
+		standing.Gaps = true
+	}
 	d.standing.Store(&standing)
 	was, is := d.announced, news{standing.Epoch, d.list.Cursor(), cmp.Or(standing.Stale(now), d.list.Doubt().Why)}
 	if is == was {

@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -17,6 +18,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/node/link"
 )
 
 // Versions have come while peer 0 was down, and none of the peers that it would dial has it as a neighbour.
@@ -48,6 +50,47 @@ func TestPeersThatMissedAVersionDoNotGoOnAsANetworkOfTheirOwn(t *testing.T) {
 	await("the three to go on by themselves", func(s client.Status) bool { return s.Epoch != 0 })
 	tr.start(3, 4)
 	await("the latest roster", func(s client.Status) bool { return s.RosterVersion == 5 })
+}
+
+// The three have no other way to learn, and the two have no place for a guest.
+func TestStrangersKeepNoPeerFromTheRosters(t *testing.T) {
+	t.Parallel()
+	tr := newTrial(t, time.Minute, time.Hour)
+	tr.moveOn(3)
+	tr.start(3, 4)
+	for _, id := range tr.Roster.IDs()[3:] {
+		member, _ := tr.Roster.Member(id)
+		tr.crowd(member.Address)
+	}
+	tr.start(0, 1, 2)
+	for i := range 3 {
+		tr.until("the latest roster", func() bool {
+			status, err := tr.client(i).Status(t.Context())
+			return err == nil && status.RosterVersion == 5
+		})
+	}
+}
+
+// crowd holds the guests' places that 127.0.0.1 may have at an address, until the test ends.
+func (tr *trial) crowd(address string) {
+	for range 16 {
+		go func() {
+			for ; tr.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+				if c, err := net.Dial("tcp", address); err == nil {
+					for _, err = io.WriteString(c, "tlyP"); err == nil && tr.Context().Err() == nil; _, err = c.Write([]byte{0}) {
+						time.Sleep(time.Second)
+					}
+					c.Close()
+				}
+			}
+		}()
+	}
+	tr.until("the places to be taken", func() bool {
+		return errors.Is(link.FetchFiles(tr.Context(), address, func(from io.Reader) error {
+			_, err := from.Read(make([]byte, 1))
+			return err
+		}), io.EOF)
+	})
 }
 
 // moveOn gives the peers from first on four more versions, and new keys.

@@ -49,6 +49,9 @@ func (m *Mesh) letIn(tcp net.Conn, knock []byte, turns *turns) error {
 		m.host(tcp, string(knock))
 		return nil
 	}
+	if string(knock[:keyAt]) == passGreeting {
+		return m.honourPass(tcp, knock)
+	}
 	id, dated, err := m.checkKnock(knock)
 	if err != nil {
 		return err
@@ -60,15 +63,17 @@ func (m *Mesh) letIn(tcp net.Conn, knock []byte, turns *turns) error {
 	})
 }
 
-// awaitKnock reads a knock, or just the greeting of a guest.
+// awaitKnock reads a knock or a pass, or just the greeting of a guest.
 func (m *Mesh) awaitKnock(tcp net.Conn) ([]byte, error) {
 	defer context.AfterFunc(m.ctx, func() { tcp.Close() })()
-	knock := make([]byte, knockBytes)
+	knock := make([]byte, passBytes)
 	if err := readInTime(tcp, knock[:keyAt]); err != nil {
 		return nil, err
 	}
 	switch said := string(knock[:keyAt]); {
 	case said == greeting:
+		return knock[:knockBytes], readInTime(tcp, knock[keyAt:knockBytes])
+	case said == passGreeting && m.passes.enrolled != nil && m.guests.files != nil:
 		return knock, readInTime(tcp, knock[keyAt:])
 	case m.guests.files != nil && (said == followerGreeting || said == filesGreeting || said == contactsGreeting || said == pastGreeting):
 		return knock[:keyAt], nil

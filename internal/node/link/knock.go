@@ -25,9 +25,13 @@ const (
 )
 
 func newKnock(network *sig.Network, key *sig.PrivateKey, to roster.ID, at time.Time) []byte {
+	return signedGreeting(greeting, knockDomain, network, key, to, at)
+}
+
+func signedGreeting(greeting string, domain sig.Domain, network *sig.Network, key *sig.PrivateKey, to roster.ID, at time.Time) []byte {
 	public, dated := key.Public(), uint64(at.UnixNano())
 	knock := binary.BigEndian.AppendUint64(append([]byte(greeting), public[:]...), dated)
-	return append(knock, network.Sign(key, knockDomain, knockBody(to, dated))...)
+	return append(knock, network.Sign(key, domain, knockBody(to, dated))...)
 }
 
 // knockBody names the peer that is dialled, or a lying neighbour could pass our knocks on to others.

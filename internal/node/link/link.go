@@ -83,6 +83,8 @@ type Config struct {
 	Network [32]byte
 	// Files writes what [FetchFiles] reads. If it is nil, the mesh has no guests.
 	Files func(io.Writer) error
+	// Enrolled, if set, says whether a peer has or lately had a key. No stranger can keep such a peer from [Mesh.FetchFilesAsPeer].
+	Enrolled func(roster.ID, sig.PublicKey) bool
 	// Contacts, if set, writes what [Mesh.FetchContacts] reads.
 	Contacts func(io.Writer) error
 	// Past, if set, returns the page that [Mesh.FetchPast] asks for.

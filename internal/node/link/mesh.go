@@ -29,6 +29,7 @@ type Mesh struct {
 	network     *sig.Network
 	newest      int // protocol version
 	guests      guests
+	passes      passes
 	credentials atomic.Pointer[credentials]
 	arrivals    chan arrival
 	drops       dropCounts
@@ -49,10 +50,14 @@ type Mesh struct {
 // SetNeighbours have been called.
 func Listen(cfg Config) (*Mesh, error) {
 	m := &Mesh{
-		dialer:     dialer{ports: cfg.DialPorts},
-		network:    sig.NewNetwork(cfg.Network),
-		newest:     NewestProtocol,
-		guests:     guests{files: cfg.Files, contacts: cfg.Contacts, past: cfg.Past, visit: guestVisit, budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16)},
+		dialer:  dialer{ports: cfg.DialPorts},
+		network: sig.NewNetwork(cfg.Network),
+		newest:  NewestProtocol,
+		guests:  guests{files: cfg.Files, contacts: cfg.Contacts, past: cfg.Past, visit: guestVisit, budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16)},
+		passes: passes{
+			enrolled: cfg.Enrolled, turns: turns{of: map[roster.ID]*turn{}},
+			places: make(chan struct{}, MaxGuests), budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16),
+		},
 		arrivals:   make(chan arrival, maxArrivals),
 		neighbours: map[roster.ID]*neighbour{},
 		unsettled:  map[roster.ID]*neighbour{},

@@ -1,0 +1,42 @@
+package link
+
+import (
+	"io"
+	"net/netip"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+func TestOnlyAPeersOwnPassGetsPastAFullHouse(t *testing.T) {
+	member, err := Listen(Config{
+		Address:  "127.0.0.1:0",
+		Files:    func(w io.Writer) error { _, err := w.Write([]byte{1}); return err },
+		Enrolled: func(id roster.ID, key sig.PublicKey) bool { return id == 2 && key == keyOf(2).Public() },
+	})
+	must(t, err)
+	defer member.Close()
+	member.SetIdentity(1, keyOf(1))
+	member.SetNeighbours(nil)
+	member.Poll(func(Event) {}) // It accepts from now on.
+	served := func(self, to roster.ID) bool {
+		asker, err := Listen(Config{})
+		must(t, err)
+		defer asker.Close()
+		asker.SetIdentity(self, keyOf(self))
+		return nil == asker.FetchFilesAsPeer(t.Context(), to, member.Addr().String(), func(from io.Reader) error {
+			_, err := io.ReadFull(from, make([]byte, 1))
+			return err
+		})
+	}
+	if !served(3, 1) {
+		t.Error("one whose pass is refused is not served as a guest")
+	}
+	for i := range MaxGuests {
+		member.guests.seat(t.Context(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}))
+	}
+	if peer, stranger, misdirected := served(2, 1), served(3, 1), served(2, 4); !peer || stranger || misdirected {
+		t.Errorf("served a peer: %v; a stranger: %v; a pass for another member: %v", peer, stranger, misdirected)
+	}
+}

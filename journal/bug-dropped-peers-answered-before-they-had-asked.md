@@ -1,0 +1,18 @@
+# Dropped peers answered before they had asked for the roster, and strangers could keep it from them (D30)
+
+**Found by** a tester, on real processes, attacking the fix for R52.
+
+**How it showed.** Six of eleven peers were dropped while cut off or paused. On their return they denied a listed item for up to five seconds, some even after they had the new version.
+With 64 strangers at each member they denied it for good.
+
+**Cause.** They asked on a timer of ten seconds, and were current meanwhile. They asked as guests. And a new version did not at once end the belief in a list that was made under the old one.
+
+**Fix.** After a start or a cut, a member asks up to eight silent neighbours as soon as it would be current, and stays stale until they have answered, or for 1.5 s.
+It shows a pass, signed with a key that is on a kept roster, for which strangers hold no places. If it learns that a version already in force has dropped it, it is stale until an update from after that moment.
+
+**Cost.** A new greeting, `tlyR`; an older member hangs up, and is asked as a guest. Up to 1.5 s more of staleness after a start or a cut, if a neighbour neither answers nor refuses. Up to eight more connections then.
+
+**Limits.** If none of those asked answers within 1.5 s, the peer goes on: it cannot tell them from members that are down. A peer that was dropped eight versions ago has no pass. 64 lying members can hold the places for passes.
+
+**Tests.** `TestStrangersKeepNoPeerFromTheRosters`, `TestAMemberThatWasAwayIsStaleUntilItHasAskedForRosters` and `TestAPeerThatLearnsLateOfItsDropIsStaleUntilTheNextUpdate` in `internal/node`;
+`TestOnlyAPeersOwnPassGetsPastAFullHouse` in `internal/node/link`.
