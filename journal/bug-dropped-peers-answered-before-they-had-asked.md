@@ -1,4 +1,4 @@
-# Dropped peers answered before they had asked for the roster, and strangers could keep it from them (D30)
+# Dropped peers answered before they had asked for the roster, and strangers could keep it from them (D30, D36, D37)
 
 **Found by** a tester, on real processes, attacking the fix for R52.
 
@@ -12,7 +12,10 @@ It shows a pass, signed with a key that is on a kept roster, for which strangers
 
 **Cost.** A new greeting, `tlyR`; an older member hangs up, and is asked as a guest. Up to 1.5 s more of staleness after a start or a cut, if a neighbour neither answers nor refuses. Up to eight more connections then.
 
-**Limits.** If none of those asked answers within 1.5 s, the peer goes on: it cannot tell them from members that are down. A peer that was dropped eight versions ago has no pass. 64 lying members can hold the places for passes.
+**Still open** (D37, `TestPeersThatMissedAVersionAndReachNobodyWhoHasItAreStale`, marked). If none of those asked answers within 1.5 s, the peer goes on: it cannot tell them from members that are down, and while those are down it must answer. So no full fix is possible.
+
+**Still open** (D36, `TestStrangersKeepNoPeerFromTheRostersHoweverManyItHasMissed`, marked). A peer whose key is on none of the eight kept versions has no pass, so strangers can still keep the rosters from it. 64 lying members could likewise hold the places for passes.
+Left to try: give the seal of the latest version to anyone, with no place, and be stale once a later one is proved.
 
 **Tests.** `TestStrangersKeepNoPeerFromTheRosters`, `TestAMemberThatWasAwayIsStaleUntilItHasAskedForRosters` and `TestAPeerThatLearnsLateOfItsDropIsStaleUntilTheNextUpdate` in `internal/node`;
 `TestOnlyAPeersOwnPassGetsPastAFullHouse` in `internal/node/link`.

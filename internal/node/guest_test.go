@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/follower"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -57,6 +58,36 @@ func TestStrangersKeepNoPeerFromTheRosters(t *testing.T) {
 	t.Parallel()
 	tr := newTrial(t, time.Minute, time.Hour)
 	tr.moveOn(3)
+	tr.returnAmongStrangers(5)
+}
+
+func TestStrangersKeepNoPeerFromTheRostersHoweverManyItHasMissed(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "D36", `still waiting for the latest roster`) {
+		return
+	}
+	tr := newTrial(t, time.Minute, time.Hour)
+	tr.moveOnBy(roster.Kept, 0, 3)
+	tr.returnAmongStrangers(1 + roster.Kept)
+}
+
+// To the three, this is the same as a network in which the other two are down.
+func TestPeersThatMissedAVersionAndReachNobodyWhoHasItAreStale(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "D37", `current under version 1`) {
+		return
+	}
+	tr := newTrial(t, time.Minute, time.Hour)
+	tr.moveOn(3)
+	tr.start(0, 1, 2)
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if status, err := tr.client(0).Status(t.Context()); err == nil && !status.Stale {
+			t.Fatalf("it is current under version %d", status.RosterVersion)
+		}
+	}
+}
+
+func (tr *trial) returnAmongStrangers(latest uint64) {
 	tr.start(3, 4)
 	for _, id := range tr.Roster.IDs()[3:] {
 		member, _ := tr.Roster.Member(id)
@@ -65,8 +96,8 @@ func TestStrangersKeepNoPeerFromTheRosters(t *testing.T) {
 	tr.start(0, 1, 2)
 	for i := range 3 {
 		tr.until("the latest roster", func() bool {
-			status, err := tr.client(i).Status(t.Context())
-			return err == nil && status.RosterVersion == 5
+			status, err := tr.client(i).Status(tr.Context())
+			return err == nil && status.RosterVersion == latest
 		})
 	}
 }
@@ -94,15 +125,21 @@ func (tr *trial) crowd(address string) {
 }
 
 // moveOn gives the peers from first on four more versions, and new keys.
-func (tr *trial) moveOn(first int) {
+func (tr *trial) moveOn(first int) { tr.moveOnBy(4, first, first) }
+
+// moveOnBy makes versions that change the keys of the peers from rekeyed on, and gives them to those from first on.
+func (tr *trial) moveOnBy(versions, rekeyed, first int) {
 	net := sig.NewNetwork(tr.Genesis.ID())
 	chain, err := roster.NewChain(tr.Genesis, net, tr.Roster)
 	tr.must(err)
-	for range 4 {
+	for range versions {
 		d := chain.Latest().Next(chain.Latest().FromEpoch + 5)
-		for i := first; i < trialPeers && d.Version == 2; i++ {
+		for i := rekeyed; i < trialPeers && d.Version == 2; i++ {
 			key := sig.FromSeed([32]byte{byte(i)})
 			tr.must(d.Rekey(roster.ID(i), key.Public(), sig.NewEd25519().VoteKey(key)))
+			if i < first {
+				continue
+			}
 			tr.must(home.WriteKey(home.NodeDir(tr.dir, i), key))
 			tr.must(os.Remove(home.KeyPath(home.NodeDir(tr.dir, i), tr.Keys[i].Public())))
 		}

@@ -206,13 +206,17 @@ func TestSlowLiarsDoNotStretchAFetch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAbsence(t)
 		add(t, a.member(6, DefaultBudgetBytes), 0, 20, a.began)
+		var stillAsked atomic.Bool
+		late := time.Now().Add(3 * patience)
 		drip := func(ctx context.Context, query []byte) ([]byte, error) {
-			sleep(ctx, patience-2*time.Second)
+			if sleep(ctx, patience-2*time.Second); time.Now().After(late) {
+				stillAsked.Store(true)
+			}
 			return binary.BigEndian.AppendUint64(nil, noteOf(query).hash|(partWidth-1)), ctx.Err()
 		}
 		a.members = append(a.members, drip, drip, drip)
-		if got := known(a.run(time.Minute), 0, 20, a.began); got != 20 {
-			t.Errorf("it has %d of 20", got)
+		if got := known(a.run(time.Minute), 0, 20, a.began); got != 20 || stillAsked.Load() {
+			t.Errorf("it has %d of 20; it was still waiting for the liars: %v", got, stillAsked.Load())
 		}
 	})
 }
