@@ -104,14 +104,21 @@ func (tr *trial) returnAmongStrangers(latest uint64) {
 
 // crowd holds the guests' places that 127.0.0.1 may have at an address, until the test ends.
 func (tr *trial) crowd(address string) {
-	for range 16 {
+	// A stranger sends its query a byte at a time, which outlasts a test's patience. One that is turned out tries again.
+	stay := func(c net.Conn) {
+		defer c.Close()
+		for _, err := io.WriteString(c, "tlyP"); err == nil && tr.Context().Err() == nil; _, err = c.Write([]byte{0}) {
+			c.SetReadDeadline(time.Now().Add(1500 * time.Millisecond))
+			if _, err := c.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+				return
+			}
+		}
+	}
+	for range 12 {
 		go func() {
-			for ; tr.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			for ; tr.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
 				if c, err := net.Dial("tcp", address); err == nil {
-					for _, err = io.WriteString(c, "tlyP"); err == nil && tr.Context().Err() == nil; _, err = c.Write([]byte{0}) {
-						time.Sleep(time.Second)
-					}
-					c.Close()
+					stay(c)
 				}
 			}
 		}()
