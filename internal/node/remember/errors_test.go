@@ -63,24 +63,27 @@ func TestASoundFileSurvivesAPassingErrorInAFlush(t *testing.T) {
 }
 
 func TestAFileThatCouldNotBeReadIsNeitherOverwrittenNorGivenUp(t *testing.T) {
-	dir := t.TempDir()
-	add(t, open(t, dir, smallBudget), 0, 100, noon)
-	paths, _ := filepath.Glob(filepath.Join(dir, "*"))
-	aside := filepath.Join(t.TempDir(), "aside")
-	if err := errors.Join(os.Rename(paths[0], aside), os.Symlink(paths[0], paths[0])); err != nil {
-		t.Fatal(err)
-	}
-	s := New(dir, smallBudget)
-	defer s.Close()
-	t.Log(s.Load())
-	add(t, s, 100, 200, noon)
-	if _, _, whole := s.Search(item(0), time.Now()); whole || recalled(s, 0, 200) != 100 {
-		t.Errorf("with a file unread it recalls %d, and says that it has read all: %v", recalled(s, 0, 200), whole)
-	}
-	if _, _, whole := s.Search(item(0), time.Now().Add(MaxAge+time.Hour)); !whole {
-		t.Error("the file is too old to matter, and still leaves lookups in doubt")
-	}
-	if err := errors.Join(os.Rename(aside, paths[0]), s.Flush()); err != nil || recalled(s, 0, 200) != 200 {
-		t.Errorf("once it can be read, %d are recalled: %v", recalled(s, 0, 200), err)
-	}
+	now := time.Now() // Files are dated by the real clock.
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		add(t, open(t, dir, smallBudget), 0, 100, noon)
+		paths, _ := filepath.Glob(filepath.Join(dir, "*"))
+		aside := filepath.Join(t.TempDir(), "aside")
+		if err := errors.Join(os.Rename(paths[0], aside), os.Symlink(paths[0], paths[0])); err != nil {
+			t.Fatal(err)
+		}
+		s := New(dir, smallBudget)
+		defer s.Close()
+		t.Log(s.Load())
+		add(t, s, 100, 200, noon)
+		if _, _, whole := s.Search(item(0), now); whole || recalled(s, 0, 200) != 100 {
+			t.Errorf("with a file unread it recalls %d, and says that it has read all: %v", recalled(s, 0, 200), whole)
+		}
+		if _, _, whole := s.Search(item(0), now.Add(MaxAge+time.Hour)); !whole {
+			t.Error("the file is too old to matter, and still leaves lookups in doubt")
+		}
+		if err := errors.Join(os.Rename(aside, paths[0]), s.Flush()); err != nil || recalled(s, 0, 200) != 200 {
+			t.Errorf("once it can be read, %d are recalled: %v", recalled(s, 0, 200), err)
+		}
+	})
 }

@@ -160,10 +160,12 @@ func TestFollowingAListMissesNothing(t *testing.T) {
 		l.Expire(3)
 		l.Add(list.Entry{Item: item(1 + burst), Count: 4, CountedIn: 3})
 	})
-	s := open(t, dir, DefaultBudgetBytes)
-	if age, _, _ := s.Search(item(0), noon); age != 9*time.Minute || recalled(s, 0, burst+2) != burst+2 {
-		t.Errorf("the first is %v old, and %d are recalled", age, recalled(s, 0, burst+2))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, dir, DefaultBudgetBytes)
+		if age, _, _ := s.Search(item(0), noon); age != 9*time.Minute || recalled(s, 0, burst+2) != burst+2 {
+			t.Errorf("the first is %v old, and %d are recalled", age, recalled(s, 0, burst+2))
+		}
+	})
 }
 
 // A node starts with an old roster, and lists a true item and a forged one. The next version shows which. Later it is stale for long.
@@ -185,9 +187,11 @@ func TestWhatIsWithdrawnBeforeTheNodeIsCurrentIsNotRemembered(t *testing.T) {
 		l.Add(list.Entry{Item: item(1), Count: 4, CountedIn: 1})
 		time.Sleep(2 * time.Minute)
 	})
-	if s := open(t, dir, DefaultBudgetBytes); recalled(s, 0, 2) != 2 || recalled(s, 2, 3) != 0 {
-		t.Errorf("it recalls %d of the two true items, and %d forged", recalled(s, 0, 2), recalled(s, 2, 3))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		if s := open(t, dir, DefaultBudgetBytes); recalled(s, 0, 2) != 2 || recalled(s, 2, 3) != 0 {
+			t.Errorf("it recalls %d of the two true items, and %d forged", recalled(s, 0, 2), recalled(s, 2, 3))
+		}
+	})
 }
 
 // BenchmarkFull fills the whole budget, in flushes as large as a busy node's, and looks for what is not there.
