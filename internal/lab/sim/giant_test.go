@@ -20,7 +20,7 @@ func TestAFloodCannotKeepALargeRelayFromReporting(t *testing.T) {
 		t.Skip("it takes half a minute")
 	}
 	t.Parallel()
-	if summary := playBusyGiant(t); summary.SavedShare < 0.99 {
+	if summary := playBusyGiant(t, 0.06); summary.SavedShare < 0.99 {
 		t.Errorf("only %v of reports were saved", summary.SavedShare)
 	}
 }
@@ -34,15 +34,27 @@ func TestLiarsWhoKeepReceiptsCannotKeepALargeRelayFromReporting(t *testing.T) {
 	if knownbug.Open(t, "N81", `it was not listed at 95% of peers`) {
 		return
 	}
-	playBusyGiant(t, trace.Preempt, trace.Drop)
+	playBusyGiant(t, 0.06, trace.Preempt, trace.Drop)
 }
 
-func playBusyGiant(t *testing.T, attacks ...string) check.Summary {
+// With no flood this core carries all of its mail too.
+func TestAFloodCannotKeepALargeRelayOnASlowerCoreFromReporting(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a minute")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "N81", `it was not listed at 95% of peers`) {
+		return
+	}
+	playBusyGiant(t, 0.045)
+}
+
+func playBusyGiant(t *testing.T, speed float64, attacks ...string) check.Summary {
 	hs := newHardship(t, "steady", workload.Options{Nodes: 18, Epoch: 20 * time.Second, Epochs: 2, Rate: 1, Liars: new(1.0 / 3), Scheme: "claim"})
 	giant, random := hs.firstHonest(), rand.New(rand.NewPCG(1, 1))
 	hs.add(
 		trace.Line{Attack: trace.Flood, Count: 10_000, By: hs.header.Liars},
-		trace.Line{Fault: trace.Limit, Peers: []int{giant}, Limits: trace.Limits{Cores: 1, Speed: 0.06}},
+		trace.Line{Fault: trace.Limit, Peers: []int{giant}, Limits: trace.Limits{Cores: 1, Speed: speed}},
 	)
 	hs.relay(giant, 380, random)
 	for _, attack := range attacks {
