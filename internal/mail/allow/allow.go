@@ -61,6 +61,19 @@ func Parse(text []byte) (List, error) {
 	return list, nil
 }
 
+// with returns a list that has the entries of both.
+func (l List) with(other List) List {
+	both, _ := Parse(nil)
+	for _, entries := range []map[entry]bool{l.entries, other.entries} {
+		for e := range entries {
+			if !both.entries[e] {
+				_ = both.add([]string{e.kind, e.value}) // It has been added once before.
+			}
+		}
+	}
+	return both
+}
+
 func (l *List) add(words []string) error {
 	if len(words) != 2 {
 		return fmt.Errorf("write a kind and a value, such as `signer example.org`, not %.80q", strings.Join(words, " "))

@@ -158,3 +158,60 @@ func TestAReplacementOfTheSameSizeAndDateIsRead(t *testing.T) {
 		}
 	})
 }
+
+func TestABadLineLosesNoEntryToARewriteInPlace(t *testing.T) {
+	const first, second = "signer club.example\n", "signer school.example\n"
+	for name, tc := range map[string]struct {
+		states []string
+		apart  time.Duration
+		want   int // the list begins with one entry, which is none of those
+	}{
+		"seen empty":         {[]string{"", first, first + "typo\n"}, checkEvery, 2},
+		"never seen empty":   {[]string{first, first + "typo\n"}, checkEvery, 2},
+		"for minutes":        {[]string{"", first, first + second, first + second + "typo\n"}, 50 * time.Second, 3},
+		"twice":              {[]string{first, first + "typo\n", first, first + "typo\n"}, checkEvery, 2},
+		"and then mended":    {[]string{first, first + "typo\n", first}, checkEvery, 1},
+		"long after an edit": {[]string{first, first + "typo\n"}, time.Hour, 1},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, write := followed(t)
+			time.Sleep(lookEvery / 4) // So that no look falls within a write, and sees one more state.
+			for _, text := range tc.states {
+				write(text)
+				time.Sleep(tc.apart)
+			}
+			if got := f.List().Len(); got != tc.want {
+				t.Errorf("%s: it has %d entries, want %d", name, got, tc.want)
+			}
+		})
+	}
+}
+
+func TestARewriteThatFailsEveryHourNeverLosesTheOldList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, write := followed(t)
+		for hour := range 3 {
+			write("")
+			time.Sleep(10 * time.Second)
+			write("typo\n")
+			if time.Sleep(time.Hour); f.List().Len() != 1 {
+				t.Fatalf("in hour %d it has %d entries, want 1", hour, f.List().Len())
+			}
+		}
+	})
+}
+
+func TestABadLineBringsBackNoEntryThatARenamedFileLacked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, write := followed(t)
+		const next = "signer club.example\nsigner school.example\n"
+		if err := errors.Join(os.WriteFile(f.path+".new", []byte(next), 0o644), os.Rename(f.path+".new", f.path)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(checkEvery)
+		write(next + "typo\n")
+		if time.Sleep(checkEvery); f.List().Len() != 2 {
+			t.Errorf("it has %d entries, want 2", f.List().Len())
+		}
+	})
+}
