@@ -90,6 +90,7 @@ A CARD may stand for its KEY.`,
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "Voted to %v. It takes the votes of %d authorities.\n", c, change.Quorum(folder.Policy()))
+			warnOfSize(cmd.OutOrStdout(), c.Size, c.Number, latest.Len())
 			return nil
 		},
 	}

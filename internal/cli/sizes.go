@@ -42,4 +42,19 @@ func describeSizes(out io.Writer, r *roster.Roster) {
 			fmt.Fprintf(out, "  %s is %d, where the default is %d\n", f.Name, *f.Value, *usual[i].Value)
 		}
 	}
+	if s.JurySize < defaults.JurySize {
+		fmt.Fprintf(out, "  Warning: %s\n", smallJuryRisk)
+	}
+}
+
+// smallJuryRisk is said, and the size is not refused, since trials need small juries.
+const smallJuryRisk = "liars win a majority of a small jury by luck, and can then list anything. " +
+	"With a third lying that is one epoch in 2,400 at 80 jurors, and one in 20 at a single committee. Use such a size only in a trial."
+
+// warnOfSize says what a vote for a size risks among n peers, or among more: the vote stands while the network grows.
+func warnOfSize(out io.Writer, name string, value, n int) {
+	const grown = 1000
+	if usual := max(roster.DefaultSizes(n, 0, 0).JurySize, roster.DefaultSizes(grown, 0, 0).JurySize); name == "jury_size" && value < usual {
+		fmt.Fprintf(out, "Warning: this vote stands as the network grows, and is for fewer than %d jurors: %s\nTo take it back, repeat it with --withdraw.\n", usual, smallJuryRisk)
+	}
 }
