@@ -1,4 +1,4 @@
-# Chinese names in links and addresses reached keys (M26)
+# Chinese names in links and addresses reached keys (M26, M41)
 
 **Found by** a tester who attacked the fix for M21, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Fix.** A whole phrase, up to a space or a stop, is read before it is split. What follows a link's start, or touches an address, is dropped, but for runs of over 40 characters.
 
-**Cost.** A short clause that touches a link is lost, and an unbroken name of over 40 characters in one still counts. No rule can tell the two apart.
+**Cost.** A short clause that touches a link is lost.
 
 **Test.** `TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress` in `internal/mail/fingerprint`.
+
+**Still open (M41).** An unbroken name of over 40 characters in a link still counts: `TestNoKeyDependsOnALongNameWithoutSpacesInALink` is expected to fail. No full fix is possible. A link that ends in such a name is the same bytes as a link with a sentence after it, so to drop the one is to lose the other, and with it every key of a short Thai letter.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 const preamble = "This message is in MIME format. Since your mail reader does not understand\r\nthis format, some or all of this message may not be legible.\r\n\r\n"
@@ -83,5 +85,36 @@ func TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress(t *testing.T) {
 	const thai = "นาฬิกาทุกเรือนในคลังสินค้าของเราลดราคาพิเศษเฉพาะสัปดาห์นี้เท่านั้นสั่งซื้อวันนี้ส่งฟรี"
 	if got, want := unsigned([]byte("\r\nhttp://a.example/"+thai)), unsigned([]byte("\r\n"+thai)); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
 		t.Errorf("a sentence that touches a link: got %.4x, want %.4x", got, want)
+	}
+}
+
+func TestNoKeyDependsOnALongNameWithoutSpacesInALink(t *testing.T) {
+	if knownbug.Open(t, "M41", `the keys change with the link`) {
+		return
+	}
+	with := func(first rune) [][]byte {
+		var name []rune
+		for i := range rune(41) {
+			name = append(name, first+i)
+		}
+		return unsigned([]byte("\r\n您好请点击下面链接重置密码，https://a.example/" + string(name) + "。如果不是本人操作请忽略"))
+	}
+	one, other := with('张'), with('李')
+	if len(one) == 0 {
+		t.Fatal("the letter has no keys")
+	}
+	if !slices.EqualFunc(one, other, bytes.Equal) {
+		t.Errorf("the keys change with the link: %.4x and %.4x", one, other)
+	}
+}
+
+func TestTheSearchForABoundaryReadsLittleOfAHostileMessage(t *testing.T) {
+	const mostBytes = 64 << 10
+	b := readBody(hostile()["no boundary"]())
+	if !b.guessing {
+		t.Fatal("the test's setting failed: no boundary was sought")
+	}
+	if contents := b.in.raw.(*bytes.Reader); contents.Size()-int64(contents.Len()) > mostBytes {
+		t.Errorf("it left only %d of %d bytes unread", contents.Len(), contents.Size())
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -28,6 +29,8 @@ type fakeNode struct {
 	// follows has it discard sightings, as a follower does.
 	follows  bool
 	observed []evidence.Item
+	// dated is the time that the last of those was given.
+	dated time.Time
 	// synced is closed once the disk has all that was observed.
 	synced chan struct{}
 }
@@ -50,11 +53,11 @@ type machine struct{ *fakeNode }
 
 func (m machine) Standing() peer.Standing { return m.standing }
 
-func (m machine) Observe(_ clock.Time, item evidence.Item, _ []byte) (uint64, error) {
+func (m machine) Observe(now clock.Time, item evidence.Item, _ []byte) (uint64, error) {
 	if m.refusal != nil || m.follows {
 		return 0, m.refusal
 	}
-	m.observed = append(m.observed, item)
+	m.observed, m.dated = append(m.observed, item), now.Wall
 	return 1, nil
 }
 
@@ -246,5 +249,22 @@ func TestASightingThatWaitsOutAWrongClockIsNotCountedEpochsLater(t *testing.T) {
 	n.now, n.refusal = n.now.Add(time.Second), nil
 	if in.handOver(); !slices.Equal(n.observed, []evidence.Item{item(2)}) {
 		t.Errorf("observed %v, want only %v", n.observed, item(2))
+	}
+}
+
+func TestASightingThatWaitsIsClaimedInTheEpochInWhichItCame(t *testing.T) {
+	if knownbug.Open(t, "M40", `came in epoch 3, and is claimed in epoch 4`) {
+		return
+	}
+	in, n := newInlet()
+	n.now.Wall, n.refusal = in.genesis.StartOf(4).Add(-time.Second), peer.ErrOverloaded
+	in.Sight(item(1))
+	in.handOver()
+	n.now, n.refusal = n.now.Add(2*time.Second), nil
+	if in.handOver(); len(n.observed) != 1 {
+		t.Fatal("a sighting that waited for two seconds was dropped")
+	}
+	if epoch := in.genesis.EpochAt(n.dated); epoch != 3 {
+		t.Errorf("it came in epoch 3, and is claimed in epoch %d", epoch)
 	}
 }
