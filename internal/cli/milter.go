@@ -71,6 +71,9 @@ With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 	// Scanning gives Exim, Rspamd and SpamAssassin the milter's keys and known senders; it was not timed. It is off because
 	// Postfix needs no second port. Turn it on for those three. See journal/relay.md.
 	flags.StringVar(&o.scanPort, "scan", "", "also take messages over HTTP at this `address`, such as 127.0.0.1:7403")
+	// Allowing networks lets mail servers on other machines share this milter; that gain was not measured. It is off because
+	// whoever may connect can have mail counted in this relay's name. Name your own mail servers, if they run elsewhere.
+	// No journal entry weighs it; journal/relay.md has what the milter does.
 	flags.StringSliceVar(&o.allowFrom, "allow-from", nil, "the `networks` that may connect, besides loopback")
 	// Deferring or rejecting keeps listed mail out with no filter; the gain was not measured. Both are off because bulk is
 	// not spam: with no liars 0.7% of a corpus's wanted mail was marked, and liars with claims had 96% of their targets

@@ -24,6 +24,8 @@ import (
 	"time"
 )
 
+// Setting show has each marked test fail in plain view, and in this process; it has no gain to measure. It is off because CI
+// must pass while bugs are open. Turn it on to work on one. No journal entry weighs it; journal/README.md lists the bugs.
 const show = "TALLYFOLD_SHOW_BUGS"
 
 // Open runs t again in a child process, and fails t unless the child fails with output that matches

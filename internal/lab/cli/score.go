@@ -20,6 +20,8 @@ It needs Debian's pyzor and rspamd, and no network. docs/keys.md defines the fig
 		Example: "  tallylab score out/sa spam=phishing_pot/email ham=$HOME/Maildir",
 		Args:    cobra.MinimumNArgs(1),
 	}
+	// Scoring alone needs neither program; the time that it saves was not measured. It is off because the figures are
+	// meant to be compared. Turn it on where they are not installed. See journal/near-keys.md.
 	alone := cmd.Flags().Bool("alone", false, "leave out Pyzor and Rspamd")
 	// Tuning keeps a recipe from being fitted to the mail that judges it; that gain was not measured. It is off because
 	// published figures are of the later half. Turn it on while changing the recipe. See journal/near-keys.md.

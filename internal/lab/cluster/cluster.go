@@ -39,6 +39,8 @@ type Options struct {
 	// and so the same committees, unless another cluster has its addresses.
 	Start time.Time
 	// CaughtUp has Start wait until each node has also caught up with its committee, as /v1/ready asks.
+	// The first question about a count then has an answer; that gain was not measured. It is off because it lengthens the start.
+	// Turn it on for a network that others will use at once, as `tallylab up` does. No journal entry weighs it.
 	CaughtUp bool
 	// Configure, if set, adds to each node's settings.
 	Configure func(*home.Config)

@@ -89,6 +89,8 @@ func TestRelay(t *testing.T) {
 func TestFilter(t *testing.T) {
 	filter, err := NewFilter()
 	if err != nil {
+		// The variable keeps a broken filter from passing as a missing one, and has no gain to measure. It is off because the
+		// filter needs root. Set it where nftables works, as .ci/run does. See journal/lab.md.
 		if os.Getenv("TALLYLAB_REQUIRE_NFTABLES") != "" {
 			t.Fatal(err)
 		}

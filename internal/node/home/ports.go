@@ -16,7 +16,10 @@ const DefaultZone = "tallyfold.internal"
 
 // MailPort is a UDP port for mail filters.
 type MailPort struct {
-	Listen    string   `toml:"listen" comment:"An address and port, or '' for none."`
+	Listen string `toml:"listen" comment:"An address and port, or '' for none."`
+	// AllowFrom lets filters on other machines use the port; that gain was not measured. It is off because whoever may ask
+	// can add sightings, and a datagram's sender can be forged. Set it for your own filters, on a network that you trust.
+	// No journal entry weighs it; journal/ports.md has the ports' design.
 	AllowFrom []string `toml:"allow_from" comment:"Who may ask besides this machine, such as ['192.0.2.0/24']. Whoever may ask can add sightings."`
 }
 
