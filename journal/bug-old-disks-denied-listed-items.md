@@ -12,6 +12,8 @@ That ends when they are back, or after four epochs, when all that they could hav
 **Attacked.** The first rule still denied listings with under an eighth absent. And one neighbour's word ended the doubt: a liar's; that of a node which had slept through the outage (P20);
 or that of an empty disk, which took the network for a new one (P21). Now it takes half of the neighbours, only a first start is a founder's, and the sleeper doubts too.
 Taking the word of over a third failed: so many can have been cut off.
+Among 120 nodes, those that missed no neighbour vouched for the rest, whose disks were no older than theirs. Now they do so only if all peers are their neighbours (`TestPeersThatMissNoNeighbourDoNotVouchForOldDisks`).
+So for four epochs after a large network's outage, a node that restarts or is cut off doubts while any neighbour is away.
 
 **What is left, and why.** An old disk looks just like a longer outage. So to be sure a node must hear from every peer, and in a large network it hears only its neighbours.
 And liars, with peers that were cut off when the listing was made, can be half. Asking more than half would leave a third of silent liars and ordinary churn enough to keep nodes in doubt.

@@ -261,3 +261,30 @@ func TestPeersThatWereDroppedWhileCutOffDoNotVouchForEachOther(t *testing.T) {
 		t.Errorf("setting up: %d of them did not go on alone", a.stale(six...))
 	}
 }
+
+// All but one come back with old disks. Most do not have that one for a neighbour, and so miss nobody.
+func TestPeersThatMissNoNeighbourDoNotVouchForOldDisks(t *testing.T) {
+	a := newArena(t, 60, time.Minute, func(s *roster.Sizes) { s.Links = 16 })
+	all := a.Roster.IDs()
+	a.run(5 * time.Second)
+	var early []func()
+	for _, id := range all[1:] {
+		early = append(early, a.snapshot(id))
+	}
+	lost := a.item(evidence.Stamp)
+	a.deliver(lost, all...)
+	if a.run(3 * time.Second); !a.flagged(lost, all...) {
+		t.Fatalf("before the outage they say %v", a.verdicts(lost, all...))
+	}
+	late, near := a.snapshot(all[0]), a.Layout.Neighbours(all[0])
+	a.kill(all...)
+	for _, restore := range early {
+		restore()
+	}
+	a.denyNothing(15*time.Second, lost, near)
+	late()
+	a.denyNothing(10*time.Second, lost, near)
+	if rare := a.verdicts(a.item(evidence.Stamp), all...); !a.flagged(lost, all...) || rare["not_popular"] != len(all) {
+		t.Errorf("with all back they say %v, and of an item that nobody has %v", a.verdicts(lost, all...), rare)
+	}
+}

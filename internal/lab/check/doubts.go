@@ -34,26 +34,18 @@ func (r *run) findDoubts(excuses []spans) []spans {
 		}
 	}
 	slices.SortStableFunc(restarts, func(a, b restart) int { return cmp.Compare(a.at, b.at) })
+	// Where not all are neighbours, a peer that has all of its own is out of doubt, but vouches for nobody.
+	wordless := each(len(doubts), func(p int) spans { return slices.Clone(doubts[p]) })
 	for _, s := range restarts {
-		// The doubt ends once the peer has had its time to catch up, with nothing to keep it unsure.
-		var unsure spans
-		for _, u := range append(r.unvouched(s.peer, doubts), r.reach.out[s.peer]...) {
-			if u.To > s.at {
-				unsure = append(unsure, Span{u.From - catchUpWithin, u.To})
-			}
-		}
-		d := &doubts[s.peer][s.index]
-		if sure := unsure.merged().after(s.at); sure == s.at {
-			d.To = d.From
-		} else {
-			d.To = min(d.To, sure+catchUpWithin)
-		}
+		linkedToAll := len(r.neighbours[s.peer]) == r.Header.Nodes-1
+		r.endDoubt(&doubts[s.peer][s.index], s.peer, r.unvouched(s.peer, wordless, true))
+		r.endDoubt(&wordless[s.peer][s.index], s.peer, r.unvouched(s.peer, wordless, linkedToAll))
 	}
 	// A peer that kept running may have lost touch meanwhile, and then waits for those neighbours.
 	return each(len(doubts), func(p int) spans {
 		found := slices.Clone(doubts[p])
-		for _, u := range r.unvouched(p, doubts).merged() {
-			if slices.ContainsFunc(r.neighbours[p], func(q int) bool { return doubts[q].length(u.From, u.To) > 0 }) {
+		for _, u := range r.unvouched(p, wordless, true).merged() {
+			if slices.ContainsFunc(r.neighbours[p], func(q int) bool { return wordless[q].length(u.From, u.To) > 0 }) {
 				found = append(found, spans{u}.prolonged(catchUpWithin)...)
 			}
 		}
@@ -61,14 +53,28 @@ func (r *run) findDoubts(excuses []spans) []spans {
 	})
 }
 
-// unvouched returns when some of a peer's neighbours were absent or attacking, and
-// under half had caught up.
-func (r *run) unvouched(peer int, doubts []spans) (found spans) {
+// endDoubt cuts one short once its peer has had the time to catch up, with nothing to keep it unsure.
+func (r *run) endDoubt(d *Span, peer int, unvouched spans) {
+	var unsure spans
+	for _, u := range append(unvouched, r.reach.out[peer]...) {
+		if u.To > d.From {
+			unsure = append(unsure, Span{u.From - catchUpWithin, u.To})
+		}
+	}
+	if sure := unsure.merged().after(d.From); sure == d.From {
+		d.To = d.From
+	} else {
+		d.To = min(d.To, sure+catchUpWithin)
+	}
+}
+
+// unvouched returns when under half of a peer's neighbours could vouch for it; or of that time, only when some were absent or attacking.
+func (r *run) unvouched(peer int, wordless []spans, onlyIfAbsent bool) (found spans) {
 	const absent, unsure = 0, 1
 	var edges []edge
 	for _, q := range r.neighbours[peer] {
 		attacking := Span{r.attacking[q], forever}
-		for kind, ss := range [...]spans{absent: slices.Clone(r.reach.out[q]), unsure: slices.Concat(r.recovering(q), doubts[q])} {
+		for kind, ss := range [...]spans{absent: slices.Clone(r.reach.out[q]), unsure: slices.Concat(r.recovering(q), wordless[q])} {
 			for _, s := range append(ss, attacking).merged() {
 				edges = append(edges, edge{s.From, kind, +1}, edge{s.To, kind, -1})
 			}
@@ -79,7 +85,7 @@ func (r *run) unvouched(peer int, doubts []spans) (found spans) {
 	all := len(r.neighbours[peer])
 	for i, e := range edges {
 		count[e.of] += e.step
-		if count[absent] > 0 && 2*count[unsure] > all && i+1 < len(edges) {
+		if (count[absent] > 0 || !onlyIfAbsent) && 2*count[unsure] > all && i+1 < len(edges) {
 			found = append(found, Span{e.at, edges[i+1].at})
 		}
 	}
