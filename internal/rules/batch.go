@@ -20,6 +20,9 @@ import (
 // Its root is that of an RFC 6962 tree with a leaf for each holder. All members
 // sign the root, so one signature serves many reports, and a holder learns
 // nothing of the others'.
+//
+// A report that stands twice in a row is pledged: its twin will pass it home. The pledge is
+// under the root, so the holder sees it in its receipt, and so does every member that ever has the batch.
 type Batch struct {
 	Reports []evidence.Report
 	Root    [32]byte
@@ -56,6 +59,11 @@ func ReadBatch(body []byte) (*Batch, error) {
 	}
 	return NewBatch(reports)
 }
+
+// Pledges says whether the i'th report is pledged by the one after it.
+func (b *Batch) Pledges(i int) bool { return pledges(b.digests, i) }
+
+func pledges(digests [][32]byte, i int) bool { return i+1 < len(digests) && digests[i] == digests[i+1] }
 
 func (b *Batch) leaves() int { return len(b.starts) - 1 }
 
@@ -105,6 +113,9 @@ type Inclusion struct {
 	Index, Leaves int
 	Path          [][]byte // an RFC 6962 inclusion proof
 }
+
+// Pledges says whether the i'th digest is pledged by the one after it.
+func (in Inclusion) Pledges(i int) bool { return pledges(in.Digests, i) }
 
 // Inclusions returns one for each holder in the batch.
 func (b *Batch) Inclusions() []Inclusion {

@@ -17,7 +17,7 @@ import (
 // an earlier committee, which was down or out of the holder's reach, and the holder may be gone for good.
 // So a member passes them on to those committees, again and again while their epoch is open.
 //
-// All reports beyond their twins are strays. At a twin, only those that asked for a receipt are.
+// All reports beyond their twins are strays. At a twin, only those that a batch pledges are, and its receipt saves no others.
 type strays struct {
 	fresh    []stray // since the last tick
 	byHolder map[roster.ID]*flow.FIFO[stray]
@@ -38,30 +38,24 @@ func newStrays(seat role.Seat) strays {
 	return strays{byHolder: map[roster.ID]*flow.FIFO[stray]{}, passing: flow.NewBucket(rate, max(rate, rules.MaxBatchReports))}
 }
 
-// noteAsked takes reports whose holder has asked for a receipt. At a fallback that makes them strays, which it logs.
-func (m *Member) noteAsked(epoch uint64, reports []evidence.Report) {
-	var body []byte
-	for _, r := range reports {
-		if m.choice(r.Item) > 0 && m.makeStray(epoch, r) {
-			body = r.Pack(body)
+// takePledges makes strays of the reports that a logged batch pledges.
+func (m *Member) takePledges(epoch uint64, b *rules.Batch) {
+	for i, r := range b.Reports {
+		if !m.isPledge(b, i) {
+			continue
 		}
-	}
-	if body != nil {
-		m.disk.Append(wire.Message{Kind: wire.Reports, Period: m.seat.Rules.Period(epoch), Body: body}) // If it fails, so does the receipt.
+		if s, stored := m.indexes[epoch].get(store.Key(r.Item), r.Holder); stored && !s.stray {
+			s.stray = true
+			m.indexes[epoch].strays++
+			m.indexes[epoch].put(store.Key(r.Item), s)
+			m.strays.fresh = append(m.strays.fresh, stray{epoch: epoch, holder: r.Holder, ref: s.ref})
+		}
 	}
 }
 
-// makeStray returns false if the report is one already, or is not stored.
-func (m *Member) makeStray(epoch uint64, r evidence.Report) bool {
-	s, stored := m.indexes[epoch].get(store.Key(r.Item), r.Holder)
-	if !stored || s.stray {
-		return false
-	}
-	s.stray = true
-	m.indexes[epoch].strays++
-	m.indexes[epoch].put(store.Key(r.Item), s)
-	m.strays.fresh = append(m.strays.fresh, stray{epoch: epoch, holder: r.Holder, ref: s.ref})
-	return true
+// isPledge says whether a batch pledges its i'th report. Elsewhere than at the twin that is a mere repeat.
+func (m *Member) isPledge(b *rules.Batch, i int) bool {
+	return b.Pledges(i) && m.choice(b.Reports[i].Item) == 1
 }
 
 // passStrays passes on those that are due, and the fresh ones at once if that leaves room.

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -148,6 +150,75 @@ func TestAReportOutlivesItsHolderThoughTheTwinSignedUnasked(t *testing.T) {
 			w.wantListed(item, holders[4], 4)
 		})
 	}
+}
+
+// As before, but that receipt is late. It comes when the holder has asked the twin to save the first too, and that was lost.
+func TestAReportOutlivesItsHolderThoughTheTwinNeverHeardItAsk(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item := w.item(0)
+	home, other := w.Layout.Members(0), w.item(w.Assign(item).Committee(1))
+	twin := w.Layout.Members(w.Assign(other).Home)
+	holders := w.others(5, home, twin)
+	w.kill(home...)
+	var late []func()
+	asked := false
+	w.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Receipt && to == holders[0] {
+			late = append(late, func() { w.say(from, to, m) })
+			return false
+		}
+		asked = asked || m.Kind == wire.Retries && slices.Contains(twin, m.To)
+		return m.Kind != wire.Retries
+	}
+	w.deliver(item, holders[0])
+	w.deliver(other, holders[0])
+	w.await("the twin to be asked", 20*time.Second, func() bool { return asked })
+	w.run(100 * time.Millisecond)
+	for _, arrive := range late {
+		arrive()
+	}
+	w.run(100 * time.Millisecond)
+	if r, _ := w.peers[holders[0]].Report(other, 1); r.State != peer.Saved || len(r.Receipt.Digests) != 2 {
+		t.Fatal("setting up: no receipt covers both")
+	}
+	w.tap = func(_, _ roster.ID, _ wire.Message) bool { return true }
+	w.save(item, holders[0])
+	w.kill(holders[0])
+	w.wantAtHome(item, holders[0])
+}
+
+// The home is down, the twin saves a report, and its holder crashes. Then the twin's members lose their disks, a quarter at a time.
+func TestATwinThatLostItsDisksStillPassesHomeWhatItSaved(t *testing.T) {
+	for name, restarts := range map[string]bool{"at once": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 64, 20*time.Second)
+			item := w.item(0)
+			home, twin := w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(1))
+			holder := w.others(1, home, twin)[0]
+			w.kill(home...)
+			w.save(item, holder)
+			w.kill(holder)
+			for some := range slices.Chunk(twin, len(twin)/4) {
+				w.wipe(some...)
+				w.run(4 * time.Second)
+			}
+			if restarts {
+				w.restart(twin...)
+				w.run(2 * time.Second)
+			}
+			w.wantAtHome(item, holder)
+		})
+	}
+}
+
+// wantAtHome starts an item's home, and gives the twin time to pass on. Then the home alone must know the holder's report of epoch 1.
+func (w *town) wantAtHome(item evidence.Item, holder roster.ID) {
+	w.Helper()
+	home, twin := w.Layout.Members(w.Assign(item).Home), w.Layout.Members(w.Assign(item).Committee(1))
+	w.restart(home...)
+	w.run(params.PassEvery(20*time.Second) + 3*time.Second)
+	w.kill(twin...)
+	w.wantHolder(home[0], item, 1, holder)
 }
 
 // The first holder is saved at the home, and has no other mail. The later ones find that the home has failed.

@@ -79,7 +79,14 @@ func (l *Liar) reassure(p *plot, came wire.Message, committee int, lost []eviden
 	if signers == nil || lost[0].Holder != came.Origin {
 		return
 	}
-	b, err := rules.NewBatch(lost)
+	var pledged []evidence.Report
+	for _, r := range lost {
+		if choice, _ := p.Rules.Assign(r.Item).Choice(committee); choice == 1 {
+			pledged = append(pledged, r) // Or the holder would not take the twin's receipt.
+		}
+		pledged = append(pledged, r)
+	}
+	b, err := rules.NewBatch(pledged[:min(len(pledged), rules.MaxBatchReports)])
 	if err != nil {
 		return
 	}
