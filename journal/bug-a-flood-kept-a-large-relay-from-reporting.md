@@ -23,7 +23,7 @@ Earning by the few receipts that are prompt in an overload still cost a quarter 
 In `hostile` one liar in twelve does that; in the test all do. Holding nothing back lists all 26, but is what an overloaded network cannot bear. Left to try: heartbeats that say whether their sender is holding back, so that a peer does so only with most of its neighbours.
 
 **Attacked,** with ten other speeds of that core. On one a quarter slower the flood alone leaves 8 of the 26 unlisted, though with no flood all are listed within 2 s:
-`TestAFloodCannotKeepALargeRelayOnASlowerCoreFromReporting` is **expected to fail**. On one 28% faster, all are listed but an eighth of the reports are never saved. That relay is slowed too little to earn.
+`TestAFloodCannotKeepALargeRelayOnASlowerCoreFromReporting` is **expected to fail**. On one 28% faster, an eighth of the reports were never saved, as that relay was slowed too little to earn. Being slowed by half now does: `TestAFloodCannotKeepALargeRelayOnAFasterCoreFromReporting`.
 
 **Cost.** None seen: those overloaded machines list 198 items a second, and 192 without earnings. A relay loses its earnings whenever its ticks are on time for a second or so, and begins again.
 One whose core cannot both send its mail and take the receipts still loses reports.

@@ -16,13 +16,13 @@ type earnings struct {
 	tries int
 	// late is the share of recent receipts that were not prompt. In an overload some still are, so two thirds must be.
 	late float64
-	// easedAt is when the reporter was last slowed by less than half of the utmost.
+	// easedAt is when the reporter was last slowed by less than an eighth of the utmost.
 	easedAt, tickedAt time.Duration
 }
 
 // tick returns how many earned tries may be spent in a tick.
 func (e *earnings) tick(now time.Duration, slowdown float64) int {
-	if e.tickedAt = now; slowdown < flow.MaxSlowdown/2 {
+	if e.tickedAt = now; slowdown < flow.MaxSlowdown/8 {
 		e.easedAt = now
 	}
 	if now-e.easedAt < params.HeldInVain {

@@ -25,6 +25,17 @@ func TestAFloodCannotKeepALargeRelayFromReporting(t *testing.T) {
 	}
 }
 
+// This one is held back only a little.
+func TestAFloodCannotKeepALargeRelayOnAFasterCoreFromReporting(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a minute")
+	}
+	t.Parallel()
+	if summary := playBusyGiant(t, 0.077); summary.SavedShare < 0.99 {
+		t.Errorf("only %v of reports were saved", summary.SavedShare)
+	}
+}
+
 // The same, while every liar batches reports first and keeps their receipts.
 func TestLiarsWhoKeepReceiptsCannotKeepALargeRelayFromReporting(t *testing.T) {
 	if testing.Short() {
