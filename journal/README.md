@@ -116,3 +116,210 @@ Their measurements of a network are of the first protocol, or of the baseline.
 | [full-machine](full-machine.md), [torn](torn.md), [suspense](suspense.md) | what a healed cut costs with no CPU to spare |
 | [damming](damming.md) | a flood of true claims |
 | [around-the-protocol](around-the-protocol.md) | huge pages, a jam at the disk, lookups, and large histories |
+
+## Bugs
+
+One file for each. Those that are not wholly fixed have a test that is expected to fail, and are among the [known issues](../README.md#known-issues). Most of those have been narrowed.
+
+| | Open |
+|---|---|
+| A13 | [Former members could list anything for twelve epochs](bug-former-members-listed-anything.md) |
+| A24 | [Names that were loud at only some jurors made every peer stale](bug-names-loud-at-some-jurors-made-all-stale.md) |
+| D3 | [A stranger's idle connections made the "disk fail" until a restart](bug-stranger-fails-the-disk.md) |
+| D3 | [Another site's page could probe an API on a LAN address](bug-other-sites-probe-the-api.md) |
+| D30, D36, D37 | [Dropped peers answered before they had asked for the roster, and strangers could keep it from them](bug-dropped-peers-answered-before-they-had-asked.md) |
+| K4, S4, P5, N6, N8, P18 | [Members that had lost their disks, or just woken, signed counts below their receipts](bug-members-signed-low-counts.md) |
+| K6, P12 | [A burst was accepted, and never listed](bug-a-burst-was-accepted-and-never-listed.md) |
+| K7 | [Pausing half of a jury made every peer stale](bug-half-a-jury-stopped-the-network.md) |
+| L3 | [Late batches multiplied, and the network stayed down](bug-late-batches-multiplied.md) |
+| L4 | [After ten times the capacity, new mail waits behind the old](bug-new-mail-waits-after-an-overload.md) |
+| M16 | [A Reply-To that was never signed passes as the signer's](bug-unsigned-reply-to.md) |
+| M32, M40 | [Mail that came during a pause was counted in the epoch of waking](bug-old-mail-counted-on-waking.md) |
+| N17 | [Remembered listings were lost in a crash](bug-crash-forgets-listings.md) |
+| N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bug-loud-holders-campaigns-were-buried.md) |
+| N29, N81 | [A flood kept a large relay from reporting](bug-a-flood-kept-a-large-relay-from-reporting.md) |
+| N33 | [Liars who hold a jury list anything](bug-liars-who-hold-a-jury-list-anything.md) |
+| N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bug-thin-lines-go-stale-under-a-flood.md) |
+| N45, N80 | [The default sizes were too small for real mail's three keys](bug-default-sizes-and-three-keys.md) |
+| N82 | [A running node refuses claims while its clock is wrong](bug-a-running-node-refused-claims-under-a-wrong-clock.md) |
+| N83 | [A repeat is batched at every turn](bug-a-repeat-is-batched-at-every-turn.md) |
+| N84 | [A short stall hurries no round](bug-a-short-stall-hurries-no-round.md) |
+| P7, P20, P21 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
+| R17 | [Lying members crowded applicants out of the ballots](bug-liars-crowded-out-applicants.md) |
+| S3, P6 | [Holders did not meet when a home failed](bug-holders-did-not-meet-when-a-home-failed.md) |
+| S5 | [A holder that was crowded out of its home was told `saved`, and never counted](bug-a-crowded-out-holder-was-never-counted.md) |
+| S10, R15 | [A saved report stopped counting at a roster change if its holder was down](bug-saved-report-dropped-at-roster-change.md) |
+
+| | No full fix is possible |
+|---|---|
+| A6 | [Peers that were cut off behind liars denied listed items](bug-peers-behind-liars-denied-listed-items.md) |
+| K3 | [A claim taken at a start, under a wrong clock, never counted](bug-a-wrong-clock-misdated-claims.md) |
+| K9, N69 | [One word, written 100 times, changed every key](bug-filler-changed-every-key.md) |
+| M26, M41 | [Chinese names in links and addresses reached keys](bug-names-in-links-reached-keys.md) |
+| N85 | [A power cut leaves nodes in doubt for four epochs](bug-a-power-cut-leaves-nodes-in-doubt.md) |
+| P8, N20, N21 | [The default network let four liars list anything](bug-claims-were-the-default.md) |
+| P11 | [A node denied listed items as it woke from a pause](bug-a-node-denied-listings-as-it-woke.md) |
+| P16 | [A tally lacked a report that was saved beyond a cut](bug-a-tally-lacked-a-report-beyond-a-cut.md) |
+| R12, N56 | [An authority with an old disk forked the roster](bug-old-disk-forked-the-roster.md) |
+| R16, R43 | [A stranger's flood got honest peers dropped](bug-flood-got-peers-dropped.md) |
+| S1, K2, P1 | [A saved report was lost with its probes](bug-a-report-was-lost-with-its-probes.md) |
+
+| | Fixed |
+|---|---|
+| A1 | [Two liars kept any peers stale, with short messages that honest peers carried](bug-carried-messages-made-peers-stale.md) |
+| A2 | [One lying mate froze a member with Summaries](bug-summaries-froze-a-member.md) |
+| A3 | [Two lying hosts stopped a follower's rotation](bug-liars-stopped-a-followers-rotation.md) |
+| A4, P15 | [A follower or a wiped node was current while it lacked the list](bug-a-new-node-was-current-without-the-list.md) |
+| A7, S11 | [Tallies and receipts passed under another roster version](bug-signatures-replayed-under-another-roster.md) |
+| A8 | [Lying jurors froze an honest juror with repeated entries](bug-repeated-entries-froze-a-juror.md) |
+| A9 | [One liar spoiled a receipt for offline checking](bug-receipt-fails-offline.md) |
+| A10, P9 | [A jury that listed nothing kept peers current](bug-a-jury-that-listed-nothing-kept-peers-current.md) |
+| A11 | [Hoarded updates made every peer stale for 40 s](bug-hoarded-updates-made-peers-stale.md) |
+| A12 | [Liars kept a real item off the list by claiming it](bug-liars-lent-an-item-their-loudness.md) |
+| A14, K8 | [Receipts of 2 MiB filled a holder's disk](bug-huge-receipts-fill-a-disk.md) |
+| A15 | [A third could forge a certificate that `verify` accepted](bug-a-jury-of-the-future-passed-verify.md) |
+| A16 | [Liars kept a count at 4](bug-liars-kept-a-count-at-four.md) |
+| A17 | [A peer that knew its clock was slow denied listed items](bug-a-slow-clock-denied-listed-items.md) |
+| A18 | [A retired source went on listing for three epochs](bug-a-retired-source-went-on-listing.md) |
+| A20 | [A late checkpoint hid a stall for good](bug-a-late-checkpoint-hid-a-stall.md) |
+| A22 | [Updates that were about to expire made every peer stale](bug-expiring-updates-made-peers-stale.md) |
+| A23 | [Liars outbid an item's holders, and it was denied](bug-liars-outbid-an-items-holders.md) |
+| A25 | [The certificate of a doubted item was denied, and not as stale](bug-a-doubted-certificate-was-denied.md) |
+| A26 | [Short pauses hid a long one](bug-short-pauses-hid-a-long-one.md) |
+| D1, S13 | [`wait=saved` said `saved` of a report that no member had](bug-saved-without-receipts.md) |
+| D2 | [Lying neighbours made a node stale with TLS KeyUpdate records](bug-key-updates.md) |
+| D2 | [Strangers could crowd a neighbour's gossip out](bug-guests-crowd-out-gossip.md) |
+| D4 | [One failed write of a roster lost reports that were on disk, and saved](bug-roster-write-loses-reports.md) |
+| D5 | [A member that booted with an old clock discarded its mail, with 200](bug-old-clock-discards-mail.md) |
+| D6 | [A passing read error deleted remembered listings](bug-read-error-forgets-listings.md) |
+| D7 | [One slow member kept a follower from ever starting](bug-slow-member-stops-a-follower.md) |
+| D9 | [While the disk hung, calls never ended, and lookups were then refused](bug-hung-disk-holds-calls.md) |
+| D10 | [Lookups waited for the disk](bug-lookups-wait-for-the-disk.md) |
+| D11 | [With a clock at 1970, every item was remembered](bug-1970-remembers-everything.md) |
+| D12 | [`/v1/popular` refused its own `next`](bug-popular-refuses-its-next.md) |
+| D13, K10 | [After a failed sync, the log took unwritten records for durable](bug-failed-sync-taken-for-durable.md) |
+| D14 | [A log from another network was believed](bug-another-networks-log.md) |
+| D15 | [A slow disk cleared remembered mail, and taught its sender](bug-a-slow-disk-cleared-remembered-mail.md) |
+| D16 | [Another peer's data made a report seem saved](bug-another-peers-data.md) |
+| D17 | [One unreadable sector in the log kept a node from starting](bug-a-bad-sector-stopped-a-start.md) |
+| D18 | [A node that knew that its disk had failed denied listed items](bug-a-failed-disk-denied-listed-items.md) |
+| D19 | [An unreadable `authorities.json` stopped a node](bug-unreadable-contacts-stopped-a-node.md) |
+| D20 | [`doctor` passed a node that refuses its data](bug-doctor-passed-cloned-data.md) |
+| D21 | [`verify` called a true receipt of protocol 2 false](bug-an-old-receipt-was-called-false.md) |
+| D31 | [A fetch of missed listings ended while some were undecided](bug-a-fetch-of-listings-ended-undecided.md) |
+| D32 | [Members signed pages that lacked notes which they had](bug-members-denied-notes-that-they-had.md) |
+| D33 | [One slow liar stretched a fetch of missed listings to hours](bug-a-slow-liar-stretched-a-fetch.md) |
+| D34 | [A damaged file of past listings was never fetched again](bug-a-damaged-file-of-listings-was-not-fetched.md) |
+| D35 | [`keygen` still overwrote three kinds of settings](bug-keygen-overwrote-other-settings.md) |
+| K1, A5, S7, P4, P10 | [Liars chose a tally's count](bug-liars-chose-a-tallys-count.md) |
+| K5 | [Liars chose their claims' tickets, and proved any count](bug-liars-chose-their-tickets.md) |
+| K11 | [A tally hid saved reports, as questions took no detours](bug-questions-took-no-detours.md) |
+| K12 | [Junk that was mailed to honest relays buried real campaigns](bug-mailed-junk-buried-real-campaigns.md) |
+| K13, K14 | [Members that lacked nothing were not ready for five epochs](bug-members-were-not-ready-for-five-epochs.md) |
+| K15 | [A hot item had no tally](bug-a-hot-item-had-no-tally.md) |
+| K21 | [A node forgot a listing that it had shown, after a pause](bug-a-paused-node-forgot-a-listing.md) |
+| L1 | [Lying jurors had 30 empty updates certified a second](bug-liars-had-empty-updates-certified.md) |
+| L2, P13 | [A slow peer wasted its catching up](bug-a-slow-peer-wasted-its-catching-up.md) |
+| L10 | [A small flood kept a campaign of large relays from being proved](bug-a-flood-hid-large-relays-campaigns.md) |
+| L11, L12 | [Liars filled the memory that was left for honest holders](bug-liars-filled-the-memory-that-was-left.md) |
+| L13 | [The stand-by jury ignored offers of a choice](bug-the-stand-by-ignored-choices.md) |
+| L14 | [Liars' questions kept every honest member from signing a count](bug-liars-questions-stopped-every-count.md) |
+| L15 | [A full line was filled with repeats](bug-a-full-line-was-filled-with-repeats.md) |
+| L16 | [Slow peers went stale while they worked on a flood](bug-slow-peers-went-stale-over-a-flood.md) |
+| L17 | [False votes made a slow proposer stale](bug-false-votes-made-a-slow-proposer-stale.md) |
+| M1 | [The program decoded each body twice](bug-bodies-decoded-twice.md) |
+| M2 | [Behind Exim, any text could pass as a known sender's](bug-exim-long-header-forgery.md) |
+| M3 | [Any sender could match `recipient abuse@*`](bug-recipient-entry-matched-by-anyone.md) |
+| M4 | [The guide's `header_checks` line altered bodies](bug-header-checks-altered-bodies.md) |
+| M5 | [Exim and SpamAssassin hung on large mail while the milter was frozen](bug-filters-hung-on-frozen-milter.md) |
+| M6 | [A stranger passed for loopback on the UDP ports](bug-stranger-passed-for-loopback.md) |
+| M7 | [Keys depended on attachments](bug-keys-from-attachments.md) |
+| M8 | [A known sender with an odd From was taken as unsigned](bug-odd-from-taken-as-unsigned.md) |
+| M9 | [Checking a signature took 13 times the message's size](bug-signature-took-much-memory.md) |
+| M10 | [Seeding made a domain known that had been silent for years](bug-seeding-revived-silent-domains.md) |
+| M11 | [Seeding learnt from mail that was marked through SpamAssassin](bug-seeding-learnt-from-marked-mail.md) |
+| M12 | [An edit of the allow list that once failed to be read was never read](bug-allow-list-edit-never-read.md) |
+| M13 | ["Allow sender" lost lines, and made a private list public](bug-allow-sender-lost-lines.md) |
+| M14 | [A second Subject left a message aligned](bug-second-subject-stayed-aligned.md) |
+| M15 | [A subject that was never signed passed as the signer's](bug-unsigned-subject.md) |
+| M17 | [Behind Exim, a long envelope kept a message from being counted or marked](bug-exim-long-envelope.md) |
+| M18 | [Behind SpamAssassin, any sender could match a `client` entry](bug-client-entry-matched-by-anyone.md) |
+| M19 | [Allowed mail was rejected long after the edit that allowed it](bug-allow-list-read-only-when-asked.md) |
+| M20 | [Behind Postfix and Rspamd, a known sender's mail was marked](bug-rspamd-broke-signatures.md) |
+| M21 | [Unrelated letters with a sloppy `Content-Type` shared keys](bug-sloppy-mime-joined-letters.md) |
+| M22 | [After a short outage, nothing was counted or flagged through Unbound for twelve minutes](bug-unbound-gave-up-on-the-node.md) |
+| M23, M24, M25 | [MIME's framing still made keys, and its first fix had two faults](bug-mime-framing-made-keys.md) |
+| M27 | [Behind spamass-milter, a HELO matched a `client` entry](bug-a-helo-matched-a-client-entry.md) |
+| M28 | [A hidden element with no end tag hid the whole text](bug-a-hidden-element-hid-the-rest.md) |
+| M29 | [A known sender that signs `Return-Path` was marked](bug-a-signed-return-path-was-dropped.md) |
+| M30, M31, M42 | [A slow rewrite emptied the allow list, and some replacements were never read](bug-a-rewrite-emptied-the-allow-list.md) |
+| M33 | [The milter reported authenticated users' mail](bug-own-users-mail-was-reported.md) |
+| N16 | [Pyzor's `report` said OK before the sighting was on disk](bug-pyzor-report-before-disk.md) |
+| N19 | [A receipt or certificate could not be verified once its roster was gone](bug-evidence-outlived-its-roster.md) |
+| N27 | [Floods held items up in a large network](bug-floods-held-items-up-in-a-large-network.md) |
+| N28 | [One count was over 25% out at the end of each `failures` run](bug-a-slices-count-looked-wrong.md) |
+| N47 | [Lying mates made a member hold gigabytes](bug-liars-filled-a-members-memory.md) |
+| N55 | [The default quota let one authority admit over a third](bug-quota-over-a-third.md) |
+| N59 | [A peer that had missed three versions stayed out](bug-a-peer-that-missed-versions-stayed-out.md) |
+| N68 | [Any sender could make claims through a relay's resolver](bug-sightings-through-a-resolver.md) |
+| P2 | [Holders were saved at different fallbacks, and the item was never listed](bug-holders-were-saved-at-different-fallbacks.md) |
+| P3 | [A report saved at a fallback was never counted if its holder crashed](bug-a-report-at-a-fallback-died-with-its-holder.md) |
+| P14 | [A tally that hardly anyone answered was not stale](bug-unanswered-tally-not-stale.md) |
+| P17, A21 | [A new jury gave a stall a fresh start](bug-a-new-jury-gave-a-stall-a-fresh-start.md) |
+| P19 | [A twin saved a report that it never passed home](bug-a-twin-saved-what-it-never-passed-home.md) |
+| P22 | [A slow node stayed stale under a flood](bug-a-slow-node-stayed-stale-under-a-flood.md) |
+| P23 | [After an outage, a home that came back from backups gave a tally of 0](bug-a-home-from-backups-gave-a-low-tally.md) |
+| R1 | [One lying authority of four stopped every version](bug-hidden-lock-stopped-every-version.md) |
+| R2 | [A stranger filled an authority's memory with TLS certificates](bug-certificates-filled-an-authority.md) |
+| R3 | [A draft could hide a number that crashed every node for good](bug-a-draft-hid-a-fatal-number.md) |
+| R3, R4 | [A forkable quorum, an unchecked address, and a key that the node could not read](bug-three-slips-in-signing-and-keys.md) |
+| R4 | [A lying authority put a shell command into honest invitations](bug-shell-command-in-invitations.md) |
+| R5 | [Authorities voted without their records](bug-authorities-voted-without-records.md) |
+| R6 | [A liar shook off the votes to expel it](bug-rekey-shook-off-expulsion.md) |
+| R7, K20 | [A peer that was removed offline returned with no invitation](bug-removed-peer-returned.md) |
+| R8 | [A lying authority exceeded the quota](bug-quota-exceeded.md) |
+| R9 | [A lying authority filled the others' memory](bug-state-filled-an-authority.md) |
+| R10 | [Lowering `absence` dropped most honest peers](bug-lower-absence-dropped-peers.md) |
+| R11 | [One wrong reading of the clock silenced an authority](bug-clock-silenced-an-authority.md) |
+| R13 | [One lying authority could give a newcomer a false roster](bug-one-authority-gave-a-false-roster.md) |
+| R14 | [One lying authority chose a newcomer's address](bug-one-authority-chose-the-address.md) |
+| R18 | [A liar kept a dropped peer from returning](bug-copied-keys-kept-a-peer-out.md) |
+| R19 | [A `move` that was stopped was made anyway](bug-a-stopped-move-was-made.md) |
+| R20 | [A peer that joined offline was dropped while it ran](bug-an-offline-joiner-was-dropped.md) |
+| R21, D8 | [Damaged or half-made folders that giving the command again did not mend](bug-folders-that-no-command-mends.md) |
+| R22 | [Chosen thresholds were forgotten](bug-chosen-thresholds-were-forgotten.md) |
+| R23 | [One slow member kept a returning peer from the rosters for five minutes](bug-a-slow-member-kept-a-peer-from-the-rosters.md) |
+| R24 | [A follower with an old folder could be given an old or a forged history](bug-an-old-follower-ignored-its-argument.md) |
+| R25 | [Authorities that were behind bore out a false roster](bug-authorities-that-were-behind-bore-out-a-forgery.md) |
+| R40 | [A lying authority kept the votes to remove it from meeting](bug-a-liar-hurried-versions-past-an-authority.md) |
+| R41 | [A network that had lost peers could admit no more](bug-a-network-could-not-grow-again.md) |
+| R42 | [One failed read kept an authority out of a whole version](bug-a-read-error-silenced-an-authority.md) |
+| R50 | [A damaged `authorities.json` stopped a node, and `install` did not mend it](bug-damaged-contacts-stopped-a-node.md) |
+| R51 | [The guide described an upgrade that cannot be made](bug-the-guide-promised-an-upgrade.md) |
+| R52 | [Dropped peers that came back ran a second network, and denied listed items](bug-dropped-peers-ran-a-second-network.md) |
+| R53 | [`move` and `keygen` undid an operator's settings](bug-move-undid-settings.md) |
+| R54 | [Authorities that replaced all the others could not find each other](bug-new-authorities-could-not-find-each-other.md) |
+| R55 | [A dropped peer was told that it had left, and then came back](bug-a-dropped-peer-was-told-it-had-left.md) |
+| R56 | [With no `/dev/shm`, an authority's memo could be on its disk](bug-the-memo-could-be-on-the-disk.md) |
+| R70, R71 | [A full disk filled an authority's log, and kept it from starting](bug-a-full-disk-kept-an-authority-down.md) |
+| R72 | [A jury of any size was accepted with no word of its risk](bug-a-tiny-jury-was-accepted-in-silence.md) |
+| S2 | [A stranded holder's saved report was never counted](bug-a-stranded-holder-was-never-counted.md) |
+| S6 | [A busy relay with late ticks never sent the end of an epoch](bug-late-ticks-held-a-relays-reports-back.md) |
+| S8 | [Flapping links, or much mail, stopped all of a holder's retries](bug-probes-starved-retries.md) |
+| S9 | [Three liars emptied a tally](bug-long-answers-emptied-a-tally.md) |
+| S12 | [A clock that was fast for one tick dropped all pending reports](bug-a-fast-clock-dropped-pending-reports.md) |
+| S14 | [A restarted member kept a saved report to itself](bug-a-restarted-member-kept-a-report-to-itself.md) |
+| S15 | [Liars used up a large relay's rounds](bug-liars-used-up-a-relays-rounds.md) |
+| S20 | [A relay that was cut off across two roster versions lost the mail that it had accepted](bug-mail-taken-across-missed-versions-was-lost.md) |
+| S21 | [A node that started with old rosters skipped most of its log](bug-a-log-was-skipped-for-want-of-its-roster.md) |
+| S22 | [A leaver's saved reports of its last epoch stopped counting](bug-a-leavers-saved-reports-stopped-counting.md) |
+| S23 | [Nine roster versions that came late wiped every saved report](bug-nine-late-versions-wiped-saved-reports.md) |
+| S24, S25 | [A twin's receipt did not say what it would pass home](bug-a-twins-receipt-did-not-say-what-it-would-pass-home.md) |
+| T1 | [`make test-growth` failed on two cores](bug-growth-tests-filled-two-cores.md) |
+| T2 | [A follower could not become a member by the guide's steps](bug-a-follower-could-not-join.md) |
+| T3 | [Under umask 077 a gateway's milter could not start](bug-the-umask-hid-the-rosters.md) |
+| T4 | [CONTRIBUTING.md named files that do not exist, and `make fuzz` stopped early](bug-contributing-named-missing-files.md) |
+| T5 | [On busy cores `make test` starved its simulations](bug-simulations-starved-on-busy-cores.md) |
+| | [A clock that jumped made known senders strangers](bug-clock-jump-forgot-senders.md) |
+| | [A gateway kept its node's old id](bug-gateway-kept-old-id.md) |
+| | [An applicant could aim an authority's probe at its private network](bug-a-probe-could-be-aimed-inward.md) |

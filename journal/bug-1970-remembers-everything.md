@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked.** The fix was undone, and the test failed for its reason. It held.
+
+**Found by** an outside review of `2365766`.

@@ -11,3 +11,5 @@
 **Tests.** `TestAnUnreadableSectorCostsOnlyItsRecords`, `TestATearThatWasUnreadableCutsOffNothingLater` (`internal/node/wal`). Both use the model; no real disk was made to fail.
 
 **Cost.** A disk that fails a page three times and then recovers costs that page's records until the next start.
+
+**Found by** a developer who was mending or attacking the code beside it.

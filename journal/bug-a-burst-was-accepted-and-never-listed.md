@@ -21,3 +21,5 @@ and the last leave just as their epoch closes; all are listed, the last after 25
 **Cost.** Whoever mails most relays can grow the list at the jury's full speed, and not only at the planned rate. Beside a lying third, a sixth of the relays will do:
 that looks just like real mail at three quarters of the honest ones, with the liars silent. A lower quantile than the median would bring this bug back whenever a third are down.
 Liars can cost a fast machine 0.9 of a core, and not 0.5. A burst beyond the hardware is still accepted, and partly lost.
+
+**Found by** an outside review of `2365766`.

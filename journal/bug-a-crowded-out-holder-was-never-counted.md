@@ -19,3 +19,5 @@ To take any report of an item with fewer than `need` holders would let liars sto
 **Cost.** Beyond the common room, liars can have a member store about four times as much by paths and shares: twice for the twin, and twice for guests. Until memory is tight, guests can make that `need` times, and at most 8, in place of twice. Guests in mates' batches fall under the bounds on batches.
 
 **Attacked.** Three crowded-out holders of four came one by one, after the fourth. Every member took the same guest, two reports were saved at a fallback, and the item was never listed. So until memory is tight, an item now has room for `need` reports, or 8.
+
+**Found by** an outside review of `2365766`.

@@ -15,3 +15,5 @@ An authority refuses a start over 31 days away. Peers cannot check that, since o
 **Cost.** `--within` can be a month at most.
 
 **Attacked.** The checks were read, and the one for skipped ids was taken out, which its test showed. It held.
+
+**Found by** an outside review of `2365766`.

@@ -11,3 +11,5 @@
 **Cost.** Reports that were never saved stay in memory for two more epochs.
 
 **Attacked.** Its test fails when a fast clock drops reports again. Reading the rounds and the calendar found no other way for a clock to drop one.
+
+**Found by** an outside review of `2365766`.

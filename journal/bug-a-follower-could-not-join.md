@@ -12,3 +12,5 @@ with "listen: a follower accepts no links; leave this empty", and no flag got pa
 **Cost.** None.
 
 **Attacked.** A follower of the guide's rehearsal joined it from the same folder, on real processes. It held.
+
+**Found by** an outside review of `2365766`.

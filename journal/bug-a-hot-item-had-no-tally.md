@@ -14,3 +14,5 @@ And the members answered with some 50 MB, so the asker's queue overflowed. It dr
 **Cost.** Junk answers can take 300 ms a second of a peer that is otherwise idle. Their class has nearly the least weight.
 
 **What remains.** By the same sums, a tally is stale from about 6,000 drawn claims. That is untried, and so are real lines: every member still sends every report.
+
+**Found by** a developer who was mending or attacking the code beside it.

@@ -14,3 +14,5 @@ so that it does not depend on the default sizes, and checks that the date alone 
 **Cost.** A machine whose clock is slow refuses a fresh certificate, and says why.
 
 **Attacked.** The test fails without the check of the date, and the size of its juries does not bear on that check. It held.
+
+**Found by** an outside review of `2365766`.

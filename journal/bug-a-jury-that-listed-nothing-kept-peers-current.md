@@ -18,3 +18,5 @@ Liars who make their names loud at only some committees of a jury [can leave the
 the doubting rows of the API's `TestCalls`, and the scene `stalled_jury`, in which nodes are now stale.
 
 **Cost.** A jury that is far behind now makes peers stale. The rest is [that of checkpoints](bug-peers-behind-liars-denied-listed-items.md).
+
+**Found by** an outside review of `2365766`.

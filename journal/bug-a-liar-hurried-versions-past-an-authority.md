@@ -15,3 +15,5 @@ So an authority is also due once enough others are. And for its first rounds it 
 
 **Cost.** A ballot has one more field. A liar that shows its ballot to some and not to others can delay a version by a round for each authority. A lying leader can use a vote that its operator has withdrawn until the next version, as before, but now also one that was withdrawn within the gap.
 The liar can still have a version made every twenty minutes until it is removed, or `join_gap` is raised.
+
+**Found by** a developer who was mending or attacking the code beside it.

@@ -11,3 +11,5 @@ So a return counts towards the share too, unless it only fills a place that the 
 
 **Cost.** An admission's record names the peer, and a return on a ballot its giver. An authority keeps one more entry in memory for each invited peer. A dropped peer waits for the roster to grow if its giver has
 given its place to another and has its whole share. A peer that is removed offline goes on counting.
+
+**Found by** a developer who was mending or attacking the code beside it.

@@ -15,3 +15,5 @@ Waiting that out would break the promise to be current within 10 s of a restart 
 The followers' stand-in jury now makes checkpoints.
 
 **Cost.** A start takes up to 2 s longer, and up to 4 s while over an eighth of the neighbours are silent.
+
+**Found by** an outside review of `2365766`.

@@ -13,3 +13,5 @@ It dials from the ports of its links, so a firewall, or a partition in the lab, 
 **Cost.** One short connection in ten seconds from each member that is cut off, paid from its host's budget for guests.
 
 **Attacked.** A member that answered slowly held the peer up for five minutes: see [R23](bug-a-slow-member-kept-a-peer-from-the-rosters.md). Strangers who take every member's places for guests still can.
+
+**Found by** an outside review of `2365766`.

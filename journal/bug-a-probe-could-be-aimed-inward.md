@@ -11,3 +11,5 @@ on one machine or one site works as before. An authority behind a proxy sees eve
 **Test.** `TestAnApplicantOnTheInternetCannotAimAProbeInward` (internal/authority/remote).
 
 **Cost.** None.
+
+**Found by** a developer who was mending or attacking the code beside it.

@@ -9,3 +9,5 @@ Tests: `service.TestAPassingReadErrorCostsNoVersion`.
 **Fix.** It tries again in each poll.
 
 **Cost.** None.
+
+**Found by** a developer who was mending or attacking the code beside it.

@@ -12,3 +12,5 @@ Beyond the twin that is every report, found again from the log after a restart. 
 **Cost.** At most eight times a peer's planned mail from each member, and nothing while homes work. Holders take turns at that, so liars' reports cannot use it up.
 
 **Attacked.** The twin restarted before the home was back, and forgot which reports had asked for a receipt, so they never met the home's. Now [its batches say which](bug-a-twins-receipt-did-not-say-what-it-would-pass-home.md) (`TestARestartedTwinStillPassesHomeWhatItSaved`).
+
+**Found by** an outside review of `2365766`.

@@ -23,3 +23,5 @@ The same holds if the holder and every honest member that had the report lose th
 **Cost,** with the twin: see [the failed home](bug-holders-did-not-meet-when-a-home-failed.md). In a large network a round asks only a few members of each committee.
 
 **Attacked.** With restarts, forged answers and large relays. That found [S14](bug-a-restarted-member-kept-a-report-to-itself.md) and [S15](bug-liars-used-up-a-relays-rounds.md). A forged answer could still take a member's place on a detour that skips its path, which is mended (`TestAForgedAnswerTakesThePlaceOfNoneOnADetour`).
+
+**Found by** an outside review of `2365766`.

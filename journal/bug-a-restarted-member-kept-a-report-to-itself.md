@@ -9,3 +9,5 @@
 **Fix.** After a start a member queues all reports of open epochs that are in no batch (`enqueueLeftovers` in `member/batch.go`). Mates that are down then fetch the batch later.
 
 **Cost.** The log does not say which reports came on its path, so it also batches those that mates had shared and nobody batched. The usual limits on batches hold.
+
+**Found by** a developer who was mending or attacking the code beside it.

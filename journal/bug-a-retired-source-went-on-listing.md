@@ -14,3 +14,5 @@ since the saved reports of one who leaves must still count. So expelled members 
 **Cost.** A true stamp of a source that is then retired lists nothing from the version's first epoch, as docs/roster.md says.
 
 **Attacked.** Each half of the rule was taken out, and its test failed. The first test passed on stale peers, and now demands `not_popular`.
+
+**Found by** an outside review of `2365766`.

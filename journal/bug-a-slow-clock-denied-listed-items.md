@@ -12,3 +12,5 @@ So the warning about a wrong clock on a current node is gone: it is now always a
 **Tests.** `TestAPeerThatKnowsItsClockIsSlowDeniesNothingThatItRefused`, `TestAFollowerIsStaleWhileItsClockIsWrong`.
 
 **Cost.** A node whose clock is over 4 s wrong flags no mail until that is put right.
+
+**Found by** an outside review of `2365766`.

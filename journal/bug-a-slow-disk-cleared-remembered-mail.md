@@ -11,3 +11,5 @@ A file that cannot be read at all counts only until its notes would have been to
 **Tests.** `TestFindings`, `TestOnlyAlignedMailThatWasFoundUnlistedTeaches` (`internal/mail/judge`); `TestAnItemIsNotDeniedWhilePastListingsCannotBeRead` (`inlet`); `TestAFileThatCouldNotBeReadIsNeitherOverwrittenNorGivenUp` (`remember`).
 
 **Cost.** No sender is learnt meanwhile. After a bad sector that can last seven days, unless the operator deletes the file.
+
+**Found by** a developer who was mending or attacking the code beside it.

@@ -10,3 +10,5 @@ until five minutes had passed. With a third lying, that befell one in three such
 **Test.** `TestASlowMemberKeepsNobodyFromTheRosters` (internal/node).
 
 **Cost.** A chain that takes over ten seconds to come is fetched from up to three members at once.
+
+**Found by** a developer who was mending or attacking the code beside it.

@@ -15,3 +15,5 @@ An old update that adds nothing to its list is checked only once it has caught u
 The scene `starved_flood` with seed 1 now has no node stale without an excuse, and no late item. That is one run, and its own cause was never traced.
 
 **Cost.** Up to 4 MiB while catching up. A peer that is behind carries proofs and signs batches later.
+
+**Found by** an outside review of `2365766`.

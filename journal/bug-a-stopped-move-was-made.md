@@ -15,3 +15,5 @@ the address on the latest roster, which by then was the new one.
 **Cost.** An interrupted command waits up to 15 s for an authority that does not answer.
 
 **Attacked.** Each half of the fix was taken out, and its test failed. It held.
+
+**Found by** an outside review of `2365766`.

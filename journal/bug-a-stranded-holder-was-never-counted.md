@@ -13,3 +13,5 @@
 **Cost.** That of the rounds and the twin.
 
 **Attacked.** `TestAStrandedHolderFindsANewDetour` passed with a round's detours fixed for ever, and now loses the first of each. Seed 6360 still has its committee of liars, and is kept as `TestASeedWithAWholeCommitteeOfLiars`.
+
+**Found by** an outside review of `2365766`.

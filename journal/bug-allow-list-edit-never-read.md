@@ -14,3 +14,5 @@ And a node that started again by itself to change its role exited on a bad line;
 **Tests.** `TestAnEditIsReadOnceItCanBe` and `TestALookupDoesNotWaitForAHungDisk` in `internal/mail/allow`; `TestABadLineInTheAllowListStopsNoChangeOfRole` in `internal/node`.
 
 **Attacked.** By reading, with errors of `stat` and of the read, and an addition during a slow look. It held, and its test fails with the fix undone.
+
+**Found by** an outside review of `2365766`.

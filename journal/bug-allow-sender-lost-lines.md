@@ -14,3 +14,5 @@ So no file is ever replaced. The node makes an empty list when it starts, which 
 `TestANodeMakesItsOwnAllowList` in `internal/node`.
 
 **Attacked.** As a user who may not write the file, with a writer that held it open: his line was lost. Mended as above.
+
+**Found by** an outside review of `2365766`.

@@ -16,3 +16,5 @@ before, one wrong clock fixed an authority's address until that date.
 **Cost.** Where there are no services, each node makes a short connection four times an epoch at first, and in the end once in 16 epochs.
 
 **Attacked.** 31,000 greetings in 12 s from 20 addresses left a member current, at a third of a core and 23 MB, but few guests got an answer meanwhile.
+
+**Found by** an outside review of `2365766`.

@@ -12,3 +12,5 @@ A digest alone does not say whether it is older than the folder or newer.
 **Tests.** `TestAMemberCannotGiveAFollowerAnotherHistory`, `TestAFollowerStartsOnAnArgumentThatHasAged` (internal/cli).
 
 **Cost.** A follower that is given a newer argument does not start until the member in it has answered.
+
+**Found by** a developer who was mending or attacking the code beside it.

@@ -13,3 +13,5 @@ A key, unlike a number, names nobody once it is damaged, so a bad disk cannot st
 **Cost.** One small write when the key is new.
 
 **Attacked.** A tester found that `doctor` [passed a node that refuses such data](bug-doctor-passed-cloned-data.md) (D20).
+
+**Found by** a developer who was mending or attacking the code beside it.

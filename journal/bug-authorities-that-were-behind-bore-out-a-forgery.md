@@ -12,3 +12,5 @@ The liar's own version 2 goes on from that, so three of four bore it out, and `j
 **Test.** `TestOneLiarOfFourCannotGiveANewcomerAFalseRoster` (internal/authority/service), its last two cases.
 
 **Cost.** `join` cannot count a new authority until that has caught up.
+
+**Found by** a developer who was mending or attacking the code beside it.

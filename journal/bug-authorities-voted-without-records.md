@@ -16,3 +16,5 @@ We did not take the trial fix, which believed a version's own signers: it fails 
 **Cost.** The roster's format has 32 more bytes, once there is a record. If every copy of a record is lost, nobody joins until the operators give it up with `authority resume`.
 
 **Attacked.** Without the fetching, the check of a digest or the wait for a record, a test fails. Next door, [a failed read of the votes](bug-a-read-error-silenced-an-authority.md) was never tried again; that is mended.
+
+**Found by** an outside review of `2365766`.

@@ -13,3 +13,5 @@ The recipe's tests, and the scorer, did not link that package.
 The recipe's own tests now link the package that did the harm.
 
 **Attacked.** The library was told the character set again, and the recipe's tests failed. It held.
+
+**Found by** an outside review of `2365766`.

@@ -15,3 +15,5 @@ Bans of single origins, which a liar on a path can make up, are now capped too.
 **Not taken.** A least price for each carried message: one that kept a carrier under the limit would leave too little for honest probes.
 
 **Cost.** A lying neighbour's frame of short routed messages is now decoded to its end, and not only to its 1,024th.
+
+**Found by** an outside review of `2365766`.

@@ -16,3 +16,5 @@ A failed probe is answered after a fixed time, so that it does not tell a closed
 **Cost.** 32 lying members can keep a large offline version from being pushed to a service; `roster fetch` into its folder still works. An applicant with a closed port hears so after 7.5 s, not at once.
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
+
+**Found by** an outside review of `2365766`.

@@ -16,3 +16,5 @@ the regression tests' scenes rest.
 **Cost.** Eight bytes in such a roster, under a new bit of its form, which older programs refuse.
 
 **Attacked.** The test fails when the choice is not written down. It held.
+
+**Found by** an outside review of `2365766`.

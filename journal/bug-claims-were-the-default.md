@@ -21,3 +21,5 @@ arrange by mailing it to themselves through the gateways (N21). Only knowing who
 **Cost.** Founders must choose gateways to trust, or name `claim`. In a network of stamps a relay with no source key counts no mail.
 
 **Attacked.** The guide's rehearsal, and its trial without Postfix and systemd, were run as printed, with `follow` and `join`. Each gave what the guide says.
+
+**Found by** an outside review of `2365766`.

@@ -9,3 +9,5 @@
 **Cost.** On a node that has been cut off for over a day, all mail has the date of its last epoch.
 
 **Tests.** `TestAClockThatJumpsAheadMakesNoKnownSenderAStranger` in `internal/node/api`.
+
+**Found by** a developer who was mending or attacking the code beside it.

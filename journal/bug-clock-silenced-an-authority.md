@@ -15,3 +15,5 @@ If a whole quorum's clocks are ahead together, as a lone authority's is, they ca
 **Cost.** The hearing that [the leader's wait](bug-hidden-lock-stopped-every-version.md) takes anyway.
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
+
+**Found by** an outside review of `2365766`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Attacked.** By reading: `FuzzRequest` excuses only a binary 200 to `GET /v1/roster`, and checks its refusals as before.
+
+**Found by** an outside review of `2365766`.

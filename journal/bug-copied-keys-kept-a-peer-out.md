@@ -11,3 +11,5 @@ Tests: `service.TestALiarCannotKeepADroppedPeerFromReturning`, `TestALiarCannotT
 **Cost.** Cards must be made again, and the proof is no longer the standard's `PopProve` to the letter.
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
+
+**Found by** an outside review of `2365766`.

@@ -18,3 +18,5 @@ Putting the roster in each exported file was the other way, but that is 63 MB at
 Verifying may rebuild up to 1,031 versions.
 
 **Attacked.** The rebuilding was read for gaps and forged files, and taken out, which its test showed. It held.
+
+**Found by** an outside review of `2365766`.

@@ -9,3 +9,5 @@
 **Cost.** No `recipient` entry allows such a message.
 
 **Tests.** `TestBehindEximMailWithALongEnvelopeIsCounted` in `e2e/mail`.
+
+**Found by** a developer who was mending or attacking the code beside it.

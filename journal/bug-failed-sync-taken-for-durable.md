@@ -12,3 +12,5 @@ The next start replays the batch, and a member would sign for it. After a power 
 **Cost.** Each start reads its log from the disk, even when it was in the cache. Systems other than Linux have no such call, and keep the hole.
 
 **Attacked.** Without the eviction both tests fail, and the model loses only what a crash would. It held. A read error at a start was [another bug](bug-a-bad-sector-stopped-a-start.md).
+
+**Found by** an outside review of `2365766`.

@@ -15,3 +15,5 @@ The program takes the whole request before it calls the milter, and ends after 6
 **Tests.** `TestEximGoesOnWhileTheMilterIsFrozen`, `TestEximGoesOnIfTheMilterFreezesWithinAMessage` and `TestSpamAssassinGoesOnWhileTheMilterIsFrozen` in `e2e/mail`.
 
 **Attacked.** 45 messages went through Exim, 15 at a time, and each got its answer. Nothing checked that the Perl program ends; a test now does. Next door, [a long envelope](bug-exim-long-envelope.md) went uncounted.
+
+**Found by** an outside review of `2365766`.

@@ -11,3 +11,5 @@
 **Cost.** `install`, `follow` and an authority read the kept rosters again whenever they write a chain.
 
 **Attacked.** `install` with a link, and `join`, still failed on a damaged roster, since they opened the folder before they wrote to it. They now write what the authorities attest, and open it again: `TestALinkMendsADamagedRoster` (`authority/service`).
+
+**Found by** an outside review of `2365766`.

@@ -35,3 +35,5 @@ If it is current under its old roster when it takes a forgery, it remembers that
 If it drops many running jurors of one jury, no checkpoint may ever name such an update. Those who refused it were then stale for up to four epochs. Now they flag what they list, and doubt the rest
 (`TestADisputeThatIsNeverSettledStopsNoListing`). Its items stay in doubt until their holders prove them again: liars and a few peers with old rosters could show just the same of a forgery.
 **That is open**: `TestAnUpdateOfManyJurorsThatALateVersionDropsStopsNobody`, expected to fail.
+
+**Found by** an outside review of `2365766`.

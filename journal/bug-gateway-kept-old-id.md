@@ -9,3 +9,5 @@
 **Cost.** At most about one call of `/v1/status` a second.
 
 **Tests.** `TestAGatewayStampsForItsNodesNewId` in `internal/mail/scan`.
+
+**Found by** a developer who was mending or attacking the code beside it.

@@ -11,3 +11,5 @@
 **Cost.** On two cores the networks run in turn, so the target takes longer.
 
 **Attacked.** Only by reading: one core gives `-parallel 1`, and never 0.
+
+**Found by** an outside review of `2365766`.

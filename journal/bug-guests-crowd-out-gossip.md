@@ -13,3 +13,5 @@ but requests that are already queued would then run up a debt that shuts honest 
 **Cost.** On a member that is short of time for gossip, followers wait behind neighbours. Guests can still use what neighbours leave of its 100 ms a second.
 
 **Attacked.** By reading only. Answers that the window drops are still uncharged, but they send no bytes, and their work comes out of the guests' one share.
+
+**Found by** an outside review of `2365766`.

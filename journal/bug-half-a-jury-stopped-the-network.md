@@ -21,3 +21,5 @@ Only juries that cannot be known in advance would end it, and those need a sourc
 Open: `TestKnockingOutAJuryAndItsStandByDoesNotStopTheRest`.
 
 **Cost.** An eighth more jurors. Below 360 peers a jury may have 290, and a proposer links to them all. In `steady` on 400 simulated peers, `flag_s` p50 went from 1.24 to 1.30, and CPU and bytes did not rise.
+
+**Found by** an outside review of `2365766`.

@@ -12,3 +12,5 @@ session for minutes. They now give the guide's settings.
 **Tests.** `TestTheGuidesSettingsLeaveABodyAsItWas`, which takes the settings from the guide, and `TestEveryPostfixRecipeHasTimeLimits`, in `e2e/mail`.
 
 **Attacked.** Its test fails once the guide loses the two settings. A forged header with a bare CR in it was removed whole. It held.
+
+**Found by** an outside review of `2365766`.

@@ -12,3 +12,5 @@ and [a rank is paced](bug-liars-had-empty-updates-certified.md) for those that i
 **Tests.** `TestHoardedUpdatesMakeNoPeerStale`, `TestHoardsShownToSomeJurorsMakeNobodyStale`, `TestMoreUpdatesThanACheckpointCanNameAreWorkedOff`.
 
 **Cost.** A peer logs the old updates that it is sent, as a checkpoint may yet name them.
+
+**Found by** an outside review of `2365766`.

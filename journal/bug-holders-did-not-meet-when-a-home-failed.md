@@ -31,3 +31,5 @@ Those runs were made before fallbacks waited to prove. With that, and with other
 
 To call a committee failing unless a majority answers was tried. It passes the marked test, at 161 kB/s under `silent`, but only moves the bound: with a third lying, over half of all paths have a liar who can answer for the dead.
 It would take a majority's signatures on a fresh number in every round, and among 400,000 peers a round can afford to ask two members of forty.
+
+**Found by** an outside review of `2365766`.

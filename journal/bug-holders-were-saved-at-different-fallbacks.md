@@ -12,3 +12,5 @@ So the earliest committee that saved any of an item's reports is a keeper for ev
 **Cost.** One more set of copies for each fallback that is skipped, and a visit to it in each round. A holder no longer sends the home copies after a fallback's receipt: the rounds do that.
 
 **Attacked.** It held. But its test passed without it, as other rules bring the reports together too. `TestAHolderKeepsItsReportAtTheFallbacksThatItPassed` takes those away.
+
+**Found by** an outside review of `2365766`.

@@ -13,3 +13,5 @@ Once the status could be read, it blamed the juries; it now names a sync that ha
 **Cost.** A goroutine for each call but lookups. A call that was given up on may still take effect when the disk is back, which does no harm: each can be repeated.
 
 **Attacked.** Each half was undone, and its test failed. The test of `wait=saved` took any answer, even `saved`; it now wants the 429. A hung read does stop the ticks: the node is then stale, and says so.
+
+**Found by** an outside review of `2365766`.

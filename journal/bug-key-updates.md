@@ -16,3 +16,5 @@ and a guest that fetches the network's files has the same hour as a follower, wh
 **Cost.** Another implementation must send no KeyUpdate and no session ticket. A handshake makes two reads for each record. Under the same attack the node now ticked every 50 ms, and was never stale.
 
 **Attacked.** Without the screen one poll took 2 s, and both tests failed. By reading, a record with several KeyUpdates, an empty one and one in parts all end the link too. It held.
+
+**Found by** an outside review of `2365766`.

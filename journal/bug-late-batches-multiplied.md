@@ -29,3 +29,5 @@ Thin lines needed [a further fix](bug-a-full-line-was-filled-with-repeats.md).
 **Cost.** Healthy small committees stand back too at times: on `steady` at 24 peers, p99 of `saved` went from 2.4 s to 4.6 s, with a tenth fewer bytes.
 Retries, probes and copies have a smaller share of a full machine or line. In a crowded committee, a report whose
 member lies waits a turn and a half, or more, for its receipt.
+
+**Found by** an outside review of `2365766`.

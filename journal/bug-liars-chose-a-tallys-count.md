@@ -22,3 +22,5 @@ The attack `deflate` now strips the answers that it carries.
 Where answers are cut short, liars who hold the committee can raise the count to the roster's size. No tally of that size has been tried on a network.
 
 **Attacked.** No liar could choose a count. An item with 2,500 holders had [none at all](bug-a-hot-item-had-no-tally.md).
+
+**Found by** an outside review of `2365766`.

@@ -20,3 +20,5 @@ every liar. They cannot do that for anyone else's mail.
 **Cost.** Where claims are drawn, one takes 155 bytes and not 75, 117 µs to verify and not 14, and 109 µs to make and not 13.
 By arithmetic a juror among 400,000 peers could then verify about a third of the planned listings under `claim`.
 Stamps, and default networks of up to 1,024 peers, pay nothing.
+
+**Found by** an outside review of `2365766`.

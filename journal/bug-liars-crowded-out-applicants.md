@@ -14,3 +14,5 @@ a liar that asks too few authorities is never granted anything, and still takes 
 **Cost.** None that we measured.
 
 **Attacked.** We looked for an order that passes the open test, and there is none: the liars' requests and the honest ones are alike in all that an authority sees, and a version has no room for them all. With 20,000 liars an honest move takes ten versions on average.
+
+**Found by** an outside review of `2365766`.

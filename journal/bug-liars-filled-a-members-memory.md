@@ -21,3 +21,5 @@ and liars found [two ways past the rooms](bug-liars-filled-the-memory-that-was-l
 safe before, and the member may sign no tallies. Junk that is delivered to most honest relays can fill the rest.
 The disk is bounded only as before.
 The test measures one peer's heap, and no process was run on a machine of 2 GiB.
+
+**Found by** an outside review of `2365766`.

@@ -15,3 +15,5 @@ asserts that a juror takes their junk. It passes with either fix. The second giv
 and without the juror's choice it fails with a count of 4.
 
 **Cost.** That of the two fixes.
+
+**Found by** an outside review of `2365766`.

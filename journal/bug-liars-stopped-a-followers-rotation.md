@@ -11,3 +11,5 @@ since [checkpoints](bug-peers-behind-liars-denied-listed-items.md) name it.
 **Test.** `TestLyingHostsCannotStopTheRotation`. It now asks for the listing itself, since being stale would have passed it.
 
 **Cost.** A host can be replaced while others are failing, which leaves one fewer for a moment.
+
+**Found by** an outside review of `2365766`.

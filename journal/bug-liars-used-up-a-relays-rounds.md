@@ -11,3 +11,5 @@
 **What is left.** Liars still take their share of the names. One honest way alone does not carry all of a large relay's reports in the time.
 
 **Cost.** None: a report earns no more names than before.
+
+**Found by** a developer who was mending or attacking the code beside it.

@@ -15,3 +15,5 @@ A report under an earlier version now counts only if the one that counts the epo
 **Cost.** Signatures are checked in smaller batches.
 
 **Attacked.** It held. But long answers that are true [crowded out the counts](bug-a-hot-item-had-no-tally.md).
+
+**Found by** an outside review of `2365766`.

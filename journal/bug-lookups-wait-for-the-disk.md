@@ -12,3 +12,5 @@ An answer that lacks the files says `memory_unread`, so that it is not taken for
 **Cost.** A goroutine for each such lookup: recalling from one cached file takes 4.3 µs, and took 2.0. While the disk is slow, mail is not marked from memory.
 
 **Attacked.** The waiting is gone, but the fix gave mail filters [a wrong answer](bug-a-slow-disk-cleared-remembered-mail.md), now mended.
+
+**Found by** an outside review of `2365766`.

@@ -12,3 +12,5 @@ All begin together, so that an authority that is cut off meanwhile still sees th
 **Cost.** Peers that have gone are dropped only after the old wait and the new `absence`: at most ten hours in that example, and about one in a small network.
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
+
+**Found by** an outside review of `2365766`.

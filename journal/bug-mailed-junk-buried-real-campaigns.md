@@ -13,3 +13,5 @@ Copies no longer count against the room for reports that are at home. All 20 are
 **What remains.** Junk that is mailed to under half of the relays still makes those loud. Junk beyond the jury's hardware cannot be told from mail.
 
 **Cost.** That of the burst's fix. The junk is listed too, since it has as many holders as a listing takes.
+
+**Found by** an outside review of `2365766`.

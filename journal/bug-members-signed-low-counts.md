@@ -30,3 +30,5 @@ then leave a saved report with no count at all (`TestATallyOutlivesWipesInTurnWh
 It now asks one more mate in each tick, and signs only if it has what a majority announced. Each question has its own second: they shared one, so a later question could get none.
 That also mends P18, in which a member with a clock 7 s slow refused an epoch's first batches and signed 0 (`TestAMemberWithAWrongClockSignsNoLowCount`). The scene `clocks` has since held for four seeds, so a wrong clock needs no rule of its own.
 Liars whose batches do not exist now count as silent (`TestBatchesThatDoNotExistStopNoCount`). The stricter catching up had caused [two bugs](bug-members-were-not-ready-for-five-epochs.md).
+
+**Found by** an outside review of `2365766`.

@@ -16,3 +16,5 @@ Whatever makes a peer's key leaves the file `unused` beside it, and the node rem
 `tallylab up` also wrote `cluster.json` while nodes were still catching up. It now waits for that.
 
 **Cost.** One more file. A copy of a whole folder from before its first start is, once restored, an old disk and not an empty one.
+
+**Found by** a developer who was mending or attacking the code beside it.

@@ -12,3 +12,5 @@ listed and counted in time, but every peer answers `stale` for about 13 s beyond
 
 **Why it is left.** That answer is true: the list lacks thousands of popular items. To vouch for it would bring back a wrong answer,
 and to list them takes more than the hardware has. Giving up on an item after two epochs would end the staleness, and lose listings after a long cut.
+
+**Found by** an outside review of `2365766`.

@@ -13,3 +13,5 @@ A domain is always aligned with itself.
 **Tests.** `TestASignedAuthorIsAlignedWhateverTheNameBesideIt`, `TestAMalformedFromHasOneAuthorOrNone` and `TestASenderThatIsAPublicSuffixIsAlignedWithItself` in `internal/mail/scan`.
 
 **Attacked.** By reading: an author counts only under a signature of its own domain, which covers the field, so a stranger gains nothing by a malformed one. It held.
+
+**Found by** an outside review of `2365766`.

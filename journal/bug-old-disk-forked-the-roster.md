@@ -25,3 +25,5 @@ A snapshot with the machine's memory is a second running copy, which nothing in 
 
 **Attacked.** With a liar, a cut and no peers in reach. Both forked, and are mended as above, but for snapshots. No test noticed if a service left out the recovery of its votes; `TestARestoredAuthorityIsBoundByWhatItMayHaveCommitted` does.
 The first of those tests once forked because another test's authority, with the same key, had taken the port of one that was down. Each now has a loopback address of its own.
+
+**Found by** an outside review of `2365766`.

@@ -12,3 +12,5 @@ The liar could then carry all of that peer's links, and cut them at will.
 **Cost.** A machine that each authority sees at a different address must be given `--address`. The error says so.
 
 **Attacked.** The test passed when the first answer was believed, since the liar was not the nearest. Now it is, and the fix holds.
+
+**Found by** an outside review of `2365766`.

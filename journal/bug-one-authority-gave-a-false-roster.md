@@ -21,3 +21,5 @@ now ends with a recent roster's digest, which a new follower demands. One that i
 It could not have been admitted then in any case.
 
 **Attacked.** It gave way when honest authorities were behind ([R25](bug-authorities-that-were-behind-bore-out-a-forgery.md)), and for a follower with an old folder ([R24](bug-an-old-follower-ignored-its-argument.md)). Both are mended.
+
+**Found by** an outside review of `2365766`.

@@ -8,3 +8,5 @@ On a LAN address with an allow list, such a page could tell a 200 from a 404, an
 **Test.** `TestBrowsersAreToldToKeepAnswersFromOtherSites` (`internal/node/api`).
 
 **Cost.** Two headers. There such a page can still set the node asking for a tally, without seeing the answer; a token stops that.
+
+**Found by** an outside review of `2365766`.

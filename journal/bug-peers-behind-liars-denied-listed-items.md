@@ -24,3 +24,5 @@ They now vote there as the test said, and the first form is a second case, in wh
 | `hostile`, 100 | 0.038 → 0.034 | 1.60 → 1.54 | 2.03 → 1.90 | 2.69 → 2.04 | 103 → 100 |
 
 That is `09fc76e` against `c1cfd73`, one run each. The wire format changed.
+
+**Found by** an outside review of `2365766`.

@@ -12,3 +12,5 @@ A reporter is no longer told how many neighbours are heard, so the lone reporter
 **Cost.** None. A relay near its limit sends its first probes late or never; its rounds have a budget of their own.
 
 **Attacked.** With probes served first again, the busy relay's test fails. The lone reporter's flapping test does not, as nothing in a reporter now reacts to flapping; the test on whole peers is the one that guards against that.
+
+**Found by** an outside review of `2365766`.

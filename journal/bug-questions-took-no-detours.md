@@ -16,3 +16,5 @@ The first test's old cases also pass by the twin alone, so it has a third, with 
 **Cost.** At 200 peers a question is 292 messages, where it was 114, and each member that has reports sends them up to three times. Networks in which all are neighbours pay nothing.
 
 **Attacked.** It held. The tests fail without detours, and with a ban for a false answer on one.
+
+**Found by** an outside review of `2365766`.

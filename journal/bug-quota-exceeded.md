@@ -11,3 +11,5 @@ Tests: `registry.TestALyingAuthorityAdmitsNoMoreThanTheQuota`, `TestWaitingReque
 **Cost.** Applicants who reach different authorities may need one more version.
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
+
+**Found by** an outside review of `2365766`.

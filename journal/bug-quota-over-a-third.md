@@ -15,3 +15,5 @@ The rule cannot know of liars whom others let in.
 The test of growth sets that, since in it one authority at a time quadruples the network.
 
 **Attacked.** With turnover and an exodus, which [stopped all joining](bug-a-network-could-not-grow-again.md). That is mended.
+
+**Found by** an outside review of `2365766`.

@@ -17,3 +17,5 @@ It can instead score the header of a milter that runs ahead of it, which sees th
 `TestTheNodeIsToldOnlyOfAnEnvelopeOfPlainAddresses` in `internal/mail/scan`.
 
 **Attacked.** The scan port read only the first of several `Recipients` headers, which hid the others. No shipped recipe sends several. Mended: `TestTheScanPortReadsEveryRecipientsHeader`.
+
+**Found by** an outside review of `2365766`.

@@ -12,3 +12,5 @@ A dropped peer can be expelled, by its id or its key, which ends its right to re
 **Cost.** About 80 bytes in the record of each rekey.
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
+
+**Found by** an outside review of `2365766`.

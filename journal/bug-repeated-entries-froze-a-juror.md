@@ -12,3 +12,5 @@ in each of three passes. No budget covered that work.
 whatever the proposals say. Refusing a repeated entry would not have been enough: 520 proposals can each name it once.
 
 **Cost.** None.
+
+**Found by** an outside review of `2365766`.

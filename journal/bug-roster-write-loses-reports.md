@@ -13,3 +13,5 @@ Writing a chain now also syncs its folder when every file is there already, sinc
 **Cost.** A node that still cannot write the version when it first needs it has a failed disk: 507 until it is restarted.
 
 **Attacked.** It held. No test failed without the retry, so `TestARosterThatCouldNotBeWrittenIsTriedAgain` is new, and the first test no longer takes a refusal after a fault that passed in time.
+
+**Found by** an outside review of `2365766`.

@@ -14,3 +14,5 @@ evidence, and no later than its first epoch. The second bound matters too: a del
 **Cost.** A repeat in a new epoch now waits for its own receipts, as a first delivery does.
 
 **Attacked.** The first bound held. No test of the API failed without the second, so `TestASightingIsSavedOnlyByAReportThatCountsInAllItsEpochs` is new. [Another peer's log](bug-another-peers-data.md) gave the same false `saved`.
+
+**Found by** an outside review of `2365766`.

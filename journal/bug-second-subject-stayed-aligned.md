@@ -14,3 +14,5 @@ Under a second From it was not aligned, but still matched a `signer` entry.
 **Tests.** `TestASecondSubjectIsNotTheSignersMail` and `TestNoSignatureCountsUnderADoubledField` in `internal/mail/scan`.
 
 **Attacked.** A second Subject behind a tab, a NUL, a bare CR or a mailbox's `From` line did not pass Postfix or Exim as the signer's. [One that was never signed](bug-unsigned-subject.md) did.
+
+**Found by** an outside review of `2365766`.

@@ -9,3 +9,5 @@ Tests: `service.TestOneAuthorityCannotPutACommandInTheOthersInvitations`, `TestO
 **Fix.** An address has only the characters of host names and IP addresses. A link also leaves out whatever fails that check, since `authorities.json` can be a copy of anyone's.
 
 **Cost.** International names must be written in Punycode, and an IPv6 address cannot have a zone.
+
+**Found by** an outside review of `2365766`.

@@ -12,3 +12,5 @@ A random zone would have done too, but every client that only looks up, and the 
 **Tests.** `TestByDefaultNoQueryOfTheDNSListIsASighting` in `internal/node`. `TestDig` and `TestRspamdCountsAndFlags` in `e2e/mail` use a secret, through Unbound.
 
 **Attacked.** By reading: an empty label and the placeholder `SECRET` count nothing. The test fails once `seen` counts by default. It held.
+
+**Found by** an outside review of `2365766`.

@@ -11,3 +11,5 @@
 **Tests.** `TestASignatureCostsLittleMemory` in `internal/mail/scan`.
 
 **Attacked.** Both halves are needed for the test to pass, but so would checking no large message at all. `TestALargeMessageKeepsItsSignature` now rules that out.
+
+**Found by** an outside review of `2365766`.

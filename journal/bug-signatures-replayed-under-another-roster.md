@@ -16,3 +16,5 @@ The other trial, to sign only under the version that counts the epoch, was not t
 **Cost.** Both formats changed, so older receipts no longer verify. Nothing more goes on the wire.
 
 **Attacked.** It held. Both tests fail if the version is left out of what is signed.
+
+**Found by** an outside review of `2365766`.

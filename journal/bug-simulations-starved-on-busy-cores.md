@@ -12,3 +12,5 @@ A larger machine still runs them meanwhile at `nice 19`, so other work that fill
 **Cost.** On a small machine the simulations no longer use the time in which the timed tests wait.
 
 **Attacked.** With a `go` that fails for one kind of package, `make test` fails, on 2 cores and on 16. It held.
+
+**Found by** an outside review of `2365766`.

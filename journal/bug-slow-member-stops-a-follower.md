@@ -12,3 +12,5 @@ A first run gives the member five minutes, as for any transfer of rosters, and t
 **Cost.** Such a member still delays each start by 15 s. Rosters that take longer to come are fetched once the follower runs.
 
 **Attacked.** Without the limit its test fails. It held. SIGHUP while a node opens its folder had no test, and has `TestAHangupDoesNotEndANodeThatIsOpeningItsFolder`.
+
+**Found by** an outside review of `2365766`.

@@ -17,3 +17,5 @@ and eight versions (`service.TestAFormerQuorumCannotSendAChainWithoutEnd`). And 
 **Cost.** Each ballot is scanned three times, not once.
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
+
+**Found by** an outside review of `2365766`.

@@ -22,3 +22,5 @@ An address that has over a sixteenth of the lobby now loses its own connections 
 **Still open:** strangers with sixteen addresses or more, or with the client's own, can turn out a first visit that has yet to speak (`TestStrangersWithManyAddressesDoNotTurnOutAClientOnItsFirstVisit`, marked).
 No rule can spare it: it is one silent connection like each of theirs, and room is bounded. Always taking from the address that has most would let them single out a client that opens two at once.
 The test of the link port passed without its cap, since idle connections end within its patience; it now counts the node's descriptors.
+
+**Found by** an outside review of `2365766`.

@@ -11,3 +11,5 @@
 **Tests.** `TestAPortWithAnIPv4AddressTakesNoIPv6` and `TestAMappedSourceIsNotTakenForLoopback` in `internal/node/datagram`.
 
 **Attacked.** Each half was undone, and a test failed. A late answer takes the same checked source. It held.
+
+**Found by** an outside review of `2365766`.

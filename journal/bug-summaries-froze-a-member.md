@@ -17,3 +17,5 @@ A search of every kind of message for the same fault found three more:
 - A short offer made a juror price a long waiting proof again. A proof is now priced once in a tick.
 
 **Cost.** 16 more bytes of memory for each batch and update that is kept.
+
+**Found by** an outside review of `2365766`.

@@ -12,3 +12,5 @@ umask 077 it ended with "permission denied", and mail passed unstamped.
 **Cost.** None.
 
 **Attacked.** The test fails when the folder is left to the umask. It held.
+
+**Found by** an outside review of `2365766`.

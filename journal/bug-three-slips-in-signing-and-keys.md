@@ -11,3 +11,5 @@ true address is left out. Tests: `TestADraftCannotPutShellTextInAnAddress` (inte
 A key that root adds now goes to the owner of `keys/`. Test: `TestAKeyThatRootAddsBelongsToTheNode` (internal/node/home), which needs root.
 
 **Cost.** None.
+
+**Found by** an outside review of `2365766`.

@@ -11,3 +11,5 @@
 **Cost.** More tallies are stale: just those that already had no count, and those whose majority signed more than was shown.
 
 **Attacked.** It held. Several tests of counts would have passed if no tally had a count; now they need one.
+
+**Found by** an outside review of `2365766`.

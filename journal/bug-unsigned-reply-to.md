@@ -10,3 +10,5 @@ To distrust both, as is done for [the subject](bug-unsigned-subject.md), would l
 A sender can close the gap for its own mail, by naming the field in its signature even when there is none.
 
 **Tests.** `TestAReplyToThatWasNeverSignedIsNotTheSignersMail`, in `internal/mail/scan`, is expected to fail.
+
+**Found by** a developer who was mending or attacking the code beside it.

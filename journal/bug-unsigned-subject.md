@@ -9,3 +9,5 @@
 **Cost.** Mail from a signer that leaves its own Subject unsigned, against the advice of RFC 6376, is counted as unsigned.
 
 **Tests.** `TestASubjectThatWasNeverSignedIsNotTheSignersMail` in `internal/mail/scan`.
+
+**Found by** a developer who was mending or attacking the code beside it.
