@@ -201,6 +201,21 @@ func TestARewriteThatFailsEveryHourNeverLosesTheOldList(t *testing.T) {
 	})
 }
 
+func TestABadLineBringsBackNoEntryThatARenamedFileCommentedOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, write := followed(t)
+		const next = "# signer club.example\n"
+		if err := errors.Join(os.WriteFile(f.path+".new", []byte(next), 0o644), os.Rename(f.path+".new", f.path)); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(checkEvery)
+		write(next + "typo\n")
+		if time.Sleep(checkEvery); f.List().Len() != 0 {
+			t.Errorf("it has %d entries, want none", f.List().Len())
+		}
+	})
+}
+
 func TestABadLineBringsBackNoEntryThatARenamedFileLacked(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f, write := followed(t)
