@@ -78,8 +78,8 @@ func salvage(fields []byte) (header textproto.Header) {
 	return header
 }
 
-// markup is a tag or a comment, and no address in angle brackets.
-var markup = regexp.MustCompile(`<(!|[A-Za-z][A-Za-z0-9]*(\s|/?>|$))`)
+// markup is what a browser takes for a tag or a comment, but for an address or a link in angle brackets, which hides nothing.
+var markup = regexp.MustCompile(`<([!?/]|[A-Za-z]([A-Za-z0-9]*[/>]|[^\s>]*(\s|$)))`)
 
 var contentFields = []string{"Content-Type", "Content-Transfer-Encoding", "Content-Disposition"}
 
@@ -103,6 +103,8 @@ func framingIn(text []byte, html bool) (at int, boundary string) {
 		switch line = bytes.TrimSpace(line); {
 		case len(line) == 0:
 			at, boundary = end, ""
+		case isRuled(line):
+			at, boundary = start, ""
 		case isDelimiter(line):
 			at, boundary = start, string(line[2:])
 		case contentField(line) != "":
@@ -123,7 +125,15 @@ func beforeFraming(text []byte, html bool) []byte {
 	return text[:at]
 }
 
-// isDelimiter is false for a ruled line.
+// isRuled is true of a line such as "--- Forwarded message ---", above which is a letter and no preamble.
+// Only a boundary has "=_", and some of those have a space.
+func isRuled(line []byte) bool {
+	dashes := bytes.HasPrefix(line, []byte("--")) && bytes.HasSuffix(line, []byte("--"))
+	heading := bytes.HasPrefix(line, []byte("---")) && bytes.ContainsRune(line, ' ')
+	return bytes.HasPrefix(line, []byte("_____")) || (dashes || heading) && !bytes.Contains(line, []byte("=_"))
+}
+
+// isDelimiter is false for a line of dashes alone.
 func isDelimiter(line []byte) bool {
 	return len(line) > 2 && line[0] == '-' && line[1] == '-' && line[2] != ' ' && len(bytes.Trim(line, "- \t\r\n")) > 0
 }

@@ -59,6 +59,56 @@ func TestNoKeyComesFromFraming(t *testing.T) {
 	}
 }
 
+func TestALetterAboveAForwardedMessageKeepsItsOwnKeys(t *testing.T) {
+	const note = "Dear Anna, this arrived yesterday and my mother already entered her password there. Should she telephone the bank tonight?\r\n"
+	want := unsigned([]byte("\r\n" + note))
+	for _, rule := range []string{
+		"-------- Forwarded Message --------", "-----Original Message-----", "------- Forwarded Message", "-----原始邮件-----", "--Original Message--", "________", "--------",
+	} {
+		for _, header := range []string{"Content-Type: text/plain\r\n\r\n", multipart + "--b\r\n\r\n"} {
+			for _, gap := range []string{"\r\n", ""} {
+				message := header + note + gap + rule + "\r\nSubject: Offer\r\nContent-Type: text/plain\r\n\r\n" + sentence + "\r\n--b--\r\n"
+				if got := unsigned([]byte(message)); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
+					t.Errorf("%q: got %.4x, want %.4x", header+gap+rule, got, want)
+				}
+			}
+		}
+	}
+}
+
+func TestAFieldThatABrowserHidesDoesNotEndTheText(t *testing.T) {
+	want := unsigned([]byte("\r\n" + sentence))
+	for _, start := range []string{"<?x", "</x", "<o:p", "<x-y", "<a@b.example", "<x/"} {
+		if got := unsigned([]byte(asHTML + start + "\r\nContent-Type: x\r\n>" + sentence)); !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("%s: got %.4x, want %.4x", start, got, want)
+		}
+	}
+}
+
+func TestALinkOrAnAddressTakesOnlyItsOwnClauseFromAParagraph(t *testing.T) {
+	const paragraph = "上周寄出的样品已经收到#质量基本符合要求#请发到$谢谢#但是颜色比图片略深#我们打算先订购三百件试销"
+	for _, stop := range []string{",", ";", "!", ".", "?", "...", "~", "．", "｡"} {
+		for _, link := range []string{"wang@firm.example", "https://a.example/u1"} {
+			with := func(stop string) [][]byte {
+				return unsigned([]byte("\r\n" + strings.NewReplacer("#", stop, "$", link).Replace(paragraph)))
+			}
+			if got, want := with(stop), with("，"); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
+				t.Errorf("%s between %q: got %.4x, want %.4x", link, stop, got, want)
+			}
+		}
+	}
+}
+
+// To match a pattern, each phrase was copied to a string.
+func TestTheSearchForALinkCopiesNoPhrase(t *testing.T) {
+	for _, start := range []string{"中.", "中@"} {
+		phrase := []rune(start + strings.Repeat("w", maxPhraseRunes))
+		if copies := testing.AllocsPerRun(100, func() { blankLinks(phrase) }); copies > 0 {
+			t.Errorf("%s: %v allocations", start, copies)
+		}
+	}
+}
+
 func TestAHiddenElementEndsWhereABrowserEndsIt(t *testing.T) {
 	want := unsigned([]byte("\r\n" + sentence))
 	for _, start := range []string{
@@ -74,7 +124,7 @@ func TestAHiddenElementEndsWhereABrowserEndsIt(t *testing.T) {
 }
 
 func TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress(t *testing.T) {
-	for _, link := range []string{"https://a.example/u1$", "www.a.example/$", "a.example/$", "https://a.example/ユーザー/$", "https://$.example", "$@a.example", "$1@a.example", "a@$.example"} {
+	for _, link := range []string{"https://a.example/u1$", "www.a.example/$", "a.example/$", "https://a.example/ユーザー/$", "https://$.example", "$@a.example", "$1@a.example", "a@$.example", "a@$.中国", "https://例子.中国/$", "https://a.example/搜索?名=$"} {
 		with := func(name string) [][]byte {
 			return unsigned([]byte("\r\n您好请点击下面链接重置密码，" + strings.Replace(link, "$", name, 1) + "。如果不是本人操作请忽略"))
 		}

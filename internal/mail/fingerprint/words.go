@@ -6,7 +6,6 @@ import (
 	"bufio"
 	"bytes"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -107,12 +106,40 @@ func (t *text) write(b []byte) {
 		for _, r := range string(plain) {
 			if unicode.IsSpace(r) {
 				t.endToken()
-			} else {
-				t.phrase = append(t.phrase, r)
+				continue
 			}
+			if endsClause(t.phrase, r) {
+				t.endPhrase()
+			}
+			t.phrase = append(t.phrase, r)
 		}
 		b = b[size:]
 	}
+}
+
+// endsClause says whether a phrase ends in a narrow stop that serves a script without spaces.
+func endsClause(phrase []rune, next rune) bool {
+	last := len(phrase) - 1
+	if last < 1 {
+		return false
+	}
+	switch phrase[last] {
+	case ',', ';', '!', '。', '、':
+		return isUnspaced(phrase[last-1]) || isUnspaced(next)
+	case '.', '?', ':', '~': // Links have these too, so they must follow a clause, and no name of a host or a file.
+		if !isUnspaced(next) {
+			return false
+		}
+		for last > 0 && phrase[last-1] == phrase[last] {
+			last--
+		}
+		first := last
+		for first > 0 && isUnspaced(phrase[first-1]) {
+			first--
+		}
+		return first < last && (first == 0 || phrase[first-1] != '/' && phrase[first-1] != '@')
+	}
+	return false
 }
 
 func (t *text) add(r rune) {
@@ -143,21 +170,40 @@ func (t *text) endPhrase() {
 	t.phrase = t.phrase[:0]
 }
 
-// linkStart is in a link from its start or its path on. Address is in an address.
-var linkStart, address = regexp.MustCompile(`://|(?i:www)\.|\.[A-Za-z]{2,}[/?]`), regexp.MustCompile(`.@[^.]+\.`)
+// linkStart returns the first place that is in a link, at its start or before its path, or else the phrase's length.
+func linkStart(phrase []rune) int {
+	for i, r := range phrase {
+		switch rest := phrase[i+1:]; {
+		case r == ':' && len(rest) >= 2 && rest[0] == '/' && rest[1] == '/':
+			return i
+		case r != '.':
+		case i >= 3 && strings.EqualFold(string(phrase[i-3:i]), "www"):
+			return i
+		default:
+			n := slices.IndexFunc(rest, func(r rune) bool { return r >= utf8.RuneSelf || !unicode.IsLetter(r) })
+			if n >= 2 && (rest[n] == '/' || rest[n] == '?') {
+				return i
+			}
+		}
+	}
+	return len(phrase)
+}
+
+// hasAddress looks for an @ with something before it, and a name and a dot after it.
+func hasAddress(phrase []rune) bool {
+	for i := 1; i+1 < len(phrase); i++ {
+		if phrase[i] == '@' && phrase[i+1] != '.' {
+			return slices.Contains(phrase[i:], '.')
+		}
+	}
+	return false
+}
 
 // blankLinks puts digits for the characters without spaces that may belong to a link or an address. Nothing
 // shows where that ends and a sentence goes on, so only a run that is too long for a name is left.
 func blankLinks(phrase []rune) {
-	if s := string(phrase); !strings.Contains(s, "@") || !address.MatchString(s) {
-		if !strings.ContainsAny(s, "./") {
-			return
-		}
-		found := linkStart.FindStringIndex(s)
-		if found == nil {
-			return
-		}
-		phrase = phrase[utf8.RuneCountInString(s[:found[0]]):]
+	if !hasAddress(phrase) {
+		phrase = phrase[linkStart(phrase):]
 	}
 	for len(phrase) > 0 {
 		n := slices.IndexFunc(phrase, func(r rune) bool { return !isUnspaced(r) })

@@ -1,0 +1,13 @@
+# A letter was keyed as the message that it forwarded, and an unseen field hid spam (M50, M52)
+
+**Found by** a tester who attacked the fix for M23, on real processes.
+
+**How it showed.** A note above an inline forward of listed spam was rejected, as was the fifth of five different notes above one harmless message (M50). Listed HTML spam had no keys if it began with a `Content-Type` line inside `<?x ... ?>` (M52).
+
+**Cause.** `-------- Forwarded Message --------` was taken for a boundary when a MIME field followed, and the note for a preamble. And markup was known only by `<!` and by names of letters and digits.
+
+**Fix.** A ruled line is no boundary, and begins a paragraph, so the note is the text. Markup is whatever a browser takes for it, but for an address or a link in angle brackets.
+
+**Cost.** A boundary that looks like a ruled line is found only if the header names it. A note of under 512 bytes above pasted source that begins with a true delimiter is still taken for a preamble, since it has just that form. Of the SpamAssassin corpus, one ham has its keys back, and no other keys change.
+
+**Test.** `TestALetterAboveAForwardedMessageKeepsItsOwnKeys` and `TestAFieldThatABrowserHidesDoesNotEndTheText` in `internal/mail/fingerprint`.
