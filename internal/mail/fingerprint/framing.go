@@ -46,7 +46,7 @@ func split(raw []byte) (header textproto.Header, contents []byte, parsed int) {
 	case at > maxPreambleBytes || at == len(start):
 	case boundary != "": // It has parts, and does not say so.
 		header.Set("Content-Type", mime.FormatMediaType("multipart/mixed", map[string]string{"boundary": boundary}))
-	case len(bytes.TrimSpace(start[:at])) == 0: // A blank line has cut its header in two.
+	case len(bytes.TrimSpace(start[:at])) == 0 && beginsWithField.Match(start[at:]): // A blank line has cut its header in two.
 		rest := afterHeader(contents[at:])
 		header, contents = salvage(start[at:min(len(start), len(contents)-len(rest))]), rest
 	}
@@ -80,6 +80,9 @@ func salvage(fields []byte) (header textproto.Header) {
 
 // markup is what a browser takes for a tag or a comment, but for an address or a link in angle brackets, which hides nothing.
 var markup = regexp.MustCompile(`<([!?/]|[A-Za-z]([A-Za-z0-9]*[/>]|[^\s>]*(\s|$)))`)
+
+// beginsWithField tells the rest of a header from a letter that quotes one.
+var beginsWithField = regexp.MustCompile(`^[A-Za-z0-9-]+:`)
 
 var contentFields = []string{"Content-Type", "Content-Transfer-Encoding", "Content-Disposition"}
 

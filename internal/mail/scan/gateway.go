@@ -31,8 +31,8 @@ func NewGateway(network [32]byte, policy *genesis.Policy, key *sig.PrivateKey, t
 }
 
 // stamp signs that each key was delivered to a peer.
-func (g *Gateway) stamp(keys []client.Key, recipient uint32) {
+func (g *Gateway) stamp(keys []client.Key, recipient uint32, at time.Time) {
 	for i, key := range keys {
-		keys[i].Stamp = g.source.Stamp(g.network, key.Fingerprint, roster.ID(recipient), time.Now())
+		keys[i].Stamp = g.source.Stamp(g.network, key.Fingerprint, roster.ID(recipient), at)
 	}
 }

@@ -75,7 +75,7 @@ func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
 		}
 	}()
 	m, unsure := s.read(in)
-	judgement, err := s.ask(m)
+	judgement, err := s.ask(m, time.Now().Add(-in.waited))
 	if err != nil {
 		s.node.Store(nil)
 		log.Warn("no answer from the node; try `tallyfold doctor`", "error", err)
@@ -122,17 +122,17 @@ func (s *Scanner) parse(raw []byte) (header, fingerprint.Sketch) {
 	return readHeader(raw), fingerprint.Read(raw)
 }
 
-func (s *Scanner) ask(m client.Message) (client.Judgement, error) {
+func (s *Scanner) ask(m client.Message, at time.Time) (client.Judgement, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.Timeout)
 	defer cancel()
-	m.AskedMS = time.Now().UnixMilli()
+	m.AskedMS = at.UnixMilli()
 	if s.config.Gateway != nil {
 		node, err := s.describeNode(ctx)
 		if err != nil {
 			return client.Judgement{}, err
 		}
-		s.config.Gateway.stamp(m.Keys, node.Peer)
-		s.config.Gateway.stamp(m.FamiliarKeys, node.Peer)
+		s.config.Gateway.stamp(m.Keys, node.Peer, at)
+		s.config.Gateway.stamp(m.FamiliarKeys, node.Peer, at)
 	}
 	return s.config.Node.Judge(ctx, m)
 }
