@@ -135,6 +135,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L4 | [After ten times the capacity, new mail waits behind the old](bug-new-mail-waits-after-an-overload.md) |
 | M16 | [A Reply-To that was never signed passes as the signer's](bug-unsigned-reply-to.md) |
 | M32, M40 | [Mail that came during a pause was counted in the epoch of waking](bug-old-mail-counted-on-waking.md) |
+| M53, M56 | [A paused milter reported old mail in the epoch of waking](bug-a-paused-milter-reported-old-mail.md) |
 | N17 | [Remembered listings were lost in a crash](bug-crash-forgets-listings.md) |
 | N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bug-loud-holders-campaigns-were-buried.md) |
 | N29, N81 | [A flood kept a large relay from reporting](bug-a-flood-kept-a-large-relay-from-reporting.md) |
@@ -156,6 +157,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | K3 | [A claim taken at a start, under a wrong clock, never counted](bug-a-wrong-clock-misdated-claims.md) |
 | K9, N69 | [One word, written 100 times, changed every key](bug-filler-changed-every-key.md) |
 | M26, M41 | [Chinese names in links and addresses reached keys](bug-names-in-links-reached-keys.md) |
+| M51, M55, M57 | [One address dropped a whole Chinese paragraph, and the search for links was slow](bug-an-address-dropped-a-paragraph.md) |
 | N85 | [A power cut leaves nodes in doubt for four epochs](bug-a-power-cut-leaves-nodes-in-doubt.md) |
 | P8, N20, N21 | [The default network let four liars list anything](bug-claims-were-the-default.md) |
 | P11 | [A node denied listed items as it woke from a pause](bug-a-node-denied-listings-as-it-woke.md) |
@@ -249,10 +251,12 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M21 | [Unrelated letters with a sloppy `Content-Type` shared keys](bug-sloppy-mime-joined-letters.md) |
 | M22 | [After a short outage, nothing was counted or flagged through Unbound for twelve minutes](bug-unbound-gave-up-on-the-node.md) |
 | M23, M24, M25 | [MIME's framing still made keys, and its first fix had two faults](bug-mime-framing-made-keys.md) |
+| M50, M52, M58 | [A letter was keyed as the message that it forwarded, and an unseen field hid spam](bug-a-letter-was-keyed-as-what-it-forwarded.md) |
 | M27 | [Behind spamass-milter, a HELO matched a `client` entry](bug-a-helo-matched-a-client-entry.md) |
 | M28 | [A hidden element with no end tag hid the whole text](bug-a-hidden-element-hid-the-rest.md) |
 | M29 | [A known sender that signs `Return-Path` was marked](bug-a-signed-return-path-was-dropped.md) |
 | M30, M31, M42 | [A slow rewrite emptied the allow list, and some replacements were never read](bug-a-rewrite-emptied-the-allow-list.md) |
+| M54 | [A typo brought back an allow entry that was revoked](bug-a-typo-brought-back-a-revoked-entry.md) |
 | M33 | [The milter reported authenticated users' mail](bug-own-users-mail-was-reported.md) |
 | N16 | [Pyzor's `report` said OK before the sighting was on disk](bug-pyzor-report-before-disk.md) |
 | N19 | [A receipt or certificate could not be verified once its roster was gone](bug-evidence-outlived-its-roster.md) |

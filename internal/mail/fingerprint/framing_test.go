@@ -76,6 +76,35 @@ func TestALetterAboveAForwardedMessageKeepsItsOwnKeys(t *testing.T) {
 	}
 }
 
+func TestALetterThatRunsIntoAQuotedHeaderIsNotKeyedAsWhatFollows(t *testing.T) {
+	got := unsigned([]byte("\r\nDear Anna, is this genuine?\r\nSubject: Offer\r\nContent-Type: text/plain\r\n\r\n" + sentence))
+	if slices.EqualFunc(got, unsigned([]byte("\r\n"+sentence)), bytes.Equal) {
+		t.Errorf("it has the keys of what it quotes: %.4x", got)
+	}
+}
+
+func TestALetterAbovePastedPartsIsNotKeyedAsThem(t *testing.T) {
+	if knownbug.Open(t, "M58", `has the keys of what it quotes`) {
+		return
+	}
+	got := unsigned([]byte("Content-Type: text/plain\r\n\r\nDear Anna, is this genuine?\r\n\r\n--=_b\r\n" + inBase64Part(sentence) + "\r\n--=_b--\r\n"))
+	if slices.EqualFunc(got, unsigned([]byte("\r\n"+sentence)), bytes.Equal) {
+		t.Errorf("it has the keys of what it quotes: %.4x", got)
+	}
+}
+
+func TestNoKeyDependsOnANameAfterAStopInALink(t *testing.T) {
+	if knownbug.Open(t, "M57", `the keys change with the link`) {
+		return
+	}
+	with := func(name string) [][]byte {
+		return unsigned([]byte("\r\n您好请点击下面链接重置密码，https://a.example/u1," + name + "。如果不是本人操作请忽略"))
+	}
+	if one, other := with("张三丰秘密文件"), with("李四光其他东西"); !slices.EqualFunc(one, other, bytes.Equal) {
+		t.Errorf("the keys change with the link: %.4x and %.4x", one, other)
+	}
+}
+
 func TestAFieldThatABrowserHidesDoesNotEndTheText(t *testing.T) {
 	want := unsigned([]byte("\r\n" + sentence))
 	for _, start := range []string{"<?x", "</x", "<o:p", "<x-y", "<a@b.example", "<x/"} {
