@@ -12,4 +12,7 @@
 
 **What remains.** If only that committee was down, nothing tells it from one that merely restarted: see [P5](bug-members-signed-low-counts.md).
 
+**Attacked.** Among 120 nodes, peers that missed none of their own neighbours ended the wait for the rest: see [P7](bug-old-disks-denied-listed-items.md).
+And the wait ended with the list's doubt, an epoch before the last tally could be asked for. It now outlasts that: `TestAHomeFromBackupsSignsNoLowCountWhileOneCanBeAskedFor`.
+
 **Test.** `TestAHomeThatComesBackFromBackupsWaitsForItsLastMember` in `internal/lab/ambush`.

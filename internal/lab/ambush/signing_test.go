@@ -11,6 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -355,12 +356,12 @@ func TestATallyOutlivesWipesInTurnWhileAMemberIsDown(t *testing.T) {
 	}
 }
 
-// All lose power. The home comes back from backups, but for one member, who is late. So is the holder.
-func TestAHomeThatComesBackFromBackupsWaitsForItsLastMember(t *testing.T) {
-	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+// restoreHome has all lose power, with a report saved in epoch 1. The home comes back from backups, but for one member, who is late. So is the holder.
+func restoreHome(t *testing.T) (w *town, item evidence.Item, home []roster.ID, holder, asker roster.ID) {
+	w = newTown(t, 64, 20*time.Second)
+	item, home = w.item(0), w.Layout.Members(0)
 	outside := w.others(2, home)
-	holder, asker := outside[0], outside[1]
+	holder, asker = outside[0], outside[1]
 	w.run(6 * time.Second)
 	backups := map[roster.ID]*rulestest.Log{}
 	for _, id := range home[1:] {
@@ -377,6 +378,25 @@ func TestAHomeThatComesBackFromBackupsWaitsForItsLastMember(t *testing.T) {
 	}
 	w.restart(slices.DeleteFunc(all, func(id roster.ID) bool { return id == holder || id == home[0] })...)
 	w.await("the asker to be current", 15*time.Second, func() bool { return !w.stale(asker) })
+	return w, item, home, holder, asker
+}
+
+// The report counts in epoch 2 as well, which can be asked about for an epoch after the list's doubt has ended.
+func TestAHomeFromBackupsSignsNoLowCountWhileOneCanBeAskedFor(t *testing.T) {
+	w, item, home, _, asker := restoreHome(t)
+	w.run(w.Genesis.StartOf(2+rules.Retain).Sub(w.wall()) + 10*time.Second)
+	if w.stale(asker) {
+		t.Fatal("the asker is stale")
+	}
+	w.ask(asker, item, 2)
+	w.wantNoLowCount(asker, nil, home...)
+	if got := w.tally(asker, item, w.epoch()); !got.Majority {
+		t.Error("the home gives no count of the present epoch")
+	}
+}
+
+func TestAHomeThatComesBackFromBackupsWaitsForItsLastMember(t *testing.T) {
+	w, item, home, holder, asker := restoreHome(t)
 	w.run(5 * time.Second)
 	w.ask(asker, item, 1)
 	w.wantNoLowCount(asker, nil, home...)

@@ -31,7 +31,7 @@ func TestAFloodCannotKeepALargeRelayOnAFasterCoreFromReporting(t *testing.T) {
 		t.Skip("it takes half a minute")
 	}
 	t.Parallel()
-	if summary := playBusyGiant(t, 0.077); summary.SavedShare < 0.99 {
+	if summary := playBusyGiant(t, 0.078); summary.SavedShare < 0.99 {
 		t.Errorf("only %v of reports were saved", summary.SavedShare)
 	}
 }
