@@ -245,6 +245,8 @@ func TestAHolderRefilesItsClaimAsItsKeyChanges(t *testing.T) {
 type redrawing struct {
 	// forewarned says that the first holder has the new version, and newcomer that the last is not on the old one.
 	forewarned, newcomer bool
+	// leaves says that the first holder keeps running, and is not on the new version.
+	leaves bool
 	// lostUntil is until when all Copies for the old version are lost.
 	lostUntil time.Duration
 }
@@ -255,6 +257,9 @@ func (r redrawing) play(t *testing.T) {
 	item, key := w.item(0), sig.FromSeed([32]byte{2})
 	next := w.Next(3, func(d *roster.Draft) {
 		d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
+		if r.leaves {
+			rulestest.Must(0, d.Leave(gone))
+		}
 		d.Sizes = w.Roster.Sizes
 	})
 	if !w.DrawsTickets() || !next.DrawsTickets() {
@@ -265,7 +270,10 @@ func (r redrawing) play(t *testing.T) {
 	}
 	w.run(30*time.Second - w.elapsed)
 	w.save(item, gone)
-	if w.kill(gone); !r.forewarned {
+	if !r.leaves {
+		w.kill(gone)
+	}
+	if !r.forewarned {
 		w.change(next)
 	}
 	last := w.add(key, w.Roster, next.Roster)
@@ -288,6 +296,14 @@ func TestADrawnClaimMeetsANewcomersThoughItsHolderHasGone(t *testing.T) {
 }
 
 func TestDrawnClaimsAreCopiedBackAgain(t *testing.T) { redrawing{lostUntil: 48 * time.Second}.play(t) }
+
+// A leaver could draw under the new seed, but has no seat from which to send that.
+func TestALeaversDrawnClaimMeetsANewcomers(t *testing.T) {
+	if knownbug.Open(t, "S26", `is not listed after two epochs`) {
+		return
+	}
+	redrawing{forewarned: true, newcomer: true, leaves: true}.play(t)
+}
 
 // Only the holder could draw under the new seed, and it never had that.
 func TestADrawnClaimMeetsANewcomersThoughItsHolderNeverHadTheRoster(t *testing.T) {
