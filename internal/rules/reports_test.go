@@ -189,3 +189,41 @@ func TestARetiredSourceSignsNothing(t *testing.T) {
 		t.Errorf("before: %v; after: %v; forged: %v", n.CheckEvidence(stamped), next.CheckEvidence(stamped), next.CheckEvidence(forged))
 	}
 }
+
+// Each report that is not inherited fails one condition alone. Whoever sent it on would be banned.
+func TestAVersionInheritsOnlyWhatIsStillTrue(t *testing.T) {
+	const holder, from = 3, 5
+	claimed, replacement, drawing := rulestest.ItemOf(evidence.Claim, 1), sig.FromSeed([32]byte{1}), rulestest.New(64, sampling)
+	rekey := func(d *roster.Draft) {
+		rulestest.Must(0, d.Rekey(holder, replacement.Public(), small.Network.VoteKey(replacement)))
+	}
+	lowerRate := func(d *roster.Draft) {
+		d.Sizes = sampled.Roster.Sizes
+		d.Sizes.RatePPM = 400_000
+	}
+	stillDrawing := drawing.Next(from, func(d *roster.Draft) { d.Sizes = drawing.Roster.Sizes })
+	stamp := func(ticket evidence.Ticket) evidence.Report {
+		return signed(sampled, sampled.Founded.Source, item, evidence.Terms{Date: sampled.Genesis.StartOf(from), Ticket: ticket})
+	}
+	for name, tc := range map[string]struct {
+		earlier, later *rulestest.Network
+		report         evidence.Report
+		want           bool
+	}{
+		"a claim from before its key changed": {small, small.Next(from, rekey), small.Report(claimed, holder, from-1), true},
+		"a claim under a replaced key":        {small, small.Next(from, rekey), small.Report(claimed, holder, from), false},
+		"a stamp where claims are drawn":      {drawing, stillDrawing, drawing.Report(item, holder, from), true},
+		"a claim drawn from the last seed":    {drawing, stillDrawing, drawing.Report(claimed, holder, from), false},
+		"a ticket under the new rate":         {sampled, sampled.Next(from, lowerRate), stamp(0), true},
+		"a ticket over the new rate":          {sampled, sampled.Next(from, lowerRate), stamp(1<<31 - 1), false},
+		"a report that is too old":            {small, small.Next(from), small.Report(item, holder, from-2), false},
+	} {
+		counts := func(n *rulestest.Network) bool { return n.CheckEvidence(tc.report) == nil && n.Sampled(tc.report) }
+		if !counts(tc.earlier) || counts(tc.later) != tc.want {
+			t.Fatalf("setting up: %s counts before: %v, and after: %v", name, counts(tc.earlier), counts(tc.later))
+		}
+		if got := tc.later.Inherits(tc.earlier.Version, tc.report); got != tc.want {
+			t.Errorf("%s is inherited: %v", name, got)
+		}
+	}
+}
