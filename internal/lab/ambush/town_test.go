@@ -467,7 +467,11 @@ func loneReporter(w *rulestest.Network, perSecond int, span time.Duration, flapp
 			}
 			for _, report := range unpack(m) {
 				if arrives(at, report.Item, end.Committee) && m.Kind != wire.Copies {
-					b := rulestest.Must(rules.NewBatch([]evidence.Report{report}))
+					batched := []evidence.Report{report}
+					if choice, _ := w.Assign(report.Item).Choice(end.Committee); choice == 1 {
+						batched = append(batched, report) // The twin pledges it, or its receipt would be declined.
+					}
+					b := rulestest.Must(rules.NewBatch(batched))
 					receipt := w.Receipts(b, m.Epoch, end.Committee, w.Layout.Majority(end.Committee))[0]
 					r.TakeReceipt(rulestest.Must(w.VerifyReceipt(receipt)))
 				}
