@@ -8,6 +8,15 @@
 
 **Left to try.** Checking the certificates of several waiting updates together.
 
-**Test.** Only the scene shows it, and not in every run.
+**Test.** `TestSlowPeersStayCurrentWhileAFloodIsListed` plays the scene in the simulator, and is expected to fail. The scene itself does not fail in every run.
+The test's peers have a fortieth of a core, since with a thirtieth the simulator just passes. Its list of prices leaves out some of a real node's work.
+
+| simulated share of a core | what happens, in one run of each |
+|---|---|
+| a thirtieth | after the heal "the list is old", then "gaps", for 9.7 s of the 10 that are allowed |
+| a fortieth | over 10 s, and listings miss 95% of the peers |
+| a sixtieth | both slow peers, cut off or not, are stale until well after the trace's end |
+
+The ordinary mail has a part in it. With one delivery a second in place of 14, a thirtieth of a core is back after 3.5 s, and after 4.8 s under a flood half as large again.
 
 **Found by** a tester, on real processes.
