@@ -211,6 +211,38 @@ func TestATwinThatLostItsDisksStillPassesHomeWhatItSaved(t *testing.T) {
 	}
 }
 
+// The home is back for most of an epoch. Every member of the twin passes the same reports first, and may pass only so many a second.
+func TestATwinPassesHomeAllThatItHasSaved(t *testing.T) {
+	if knownbug.Open(t, "P26", `the holders of epoch 1 are`) {
+		return
+	}
+	w := newTown(t, 36, 20*time.Second)
+	first := w.item(0)
+	twinIndex := w.Assign(first).Committee(1)
+	home, twin := w.Layout.Members(0), w.Layout.Members(twinIndex)
+	holder, items := w.others(1, home, twin)[0], []evidence.Item{first}
+	for len(items) < 3500 {
+		if item := w.item(0); w.Assign(item).Committee(1) == twinIndex {
+			items = append(items, item)
+		}
+	}
+	w.kill(home...)
+	for _, item := range items {
+		w.deliver(item, holder)
+	}
+	w.await("the twin's receipts", 25*time.Second, func() bool {
+		return !slices.ContainsFunc(items, func(item evidence.Item) bool { return !w.saved(item, holder) })
+	})
+	w.kill(holder)
+	w.run(25*time.Second - w.elapsed)
+	w.restart(home...)
+	w.run(w.Genesis.StartOf(3).Sub(w.wall()) + 5*time.Second)
+	w.kill(twin...)
+	for i := 0; i < len(items); i += len(items) / 10 {
+		w.wantHolder(home[0], items[i], 1, holder)
+	}
+}
+
 // wantAtHome starts an item's home, and gives the twin time to pass on. Then the home alone must know the holder's report of epoch 1.
 func (w *town) wantAtHome(item evidence.Item, holder roster.ID) {
 	w.Helper()

@@ -356,15 +356,15 @@ func TestATallyOutlivesWipesInTurnWhileAMemberIsDown(t *testing.T) {
 	}
 }
 
-// restoreHome has all lose power, with a report saved in epoch 1. The home comes back from backups, but for one member, who is late. So is the holder.
-func restoreHome(t *testing.T) (w *town, item evidence.Item, home []roster.ID, holder, asker roster.ID) {
+// restoreHome has all lose power, with a report saved in epoch 1. They come back from backups, but for the holder and one member of the home, who are late.
+func restoreHome(t *testing.T, meanwhile ...func(*town)) (w *town, item evidence.Item, home []roster.ID, holder, asker roster.ID) {
 	w = newTown(t, 64, 20*time.Second)
 	item, home = w.item(0), w.Layout.Members(0)
 	outside := w.others(2, home)
 	holder, asker = outside[0], outside[1]
 	w.run(6 * time.Second)
 	backups := map[roster.ID]*rulestest.Log{}
-	for _, id := range home[1:] {
+	for _, id := range w.others(len(w.peers)-2, []roster.ID{holder, home[0]}) {
 		backups[id] = &rulestest.Log{}
 		rulestest.Must(w.peers[id].log.Replay(func(epoch uint64, _ int64, record []byte) { rulestest.Must(backups[id].Append(epoch, record)) }))
 		backups[id].Sync()
@@ -373,6 +373,9 @@ func restoreHome(t *testing.T) (w *town, item evidence.Item, home []roster.ID, h
 	w.run(3 * time.Second)
 	all := w.others(len(w.peers))
 	w.kill(all...)
+	for _, do := range meanwhile {
+		do(w)
+	}
 	for id, backup := range backups {
 		w.peers[id].log = backup
 	}
@@ -404,6 +407,25 @@ func TestAHomeThatComesBackFromBackupsWaitsForItsLastMember(t *testing.T) {
 	w.restart(home[0], holder)
 	w.run(15 * time.Second)
 	if got := w.tally(asker, item, 1); !got.Majority || got.Count != 1 {
+		t.Errorf("with all back, the members signed %v", townCounts(got, nil))
+	}
+}
+
+// The report of epoch 1 counts in epoch 2, under a version whose home has nobody to wait for.
+func TestANewHomeSignsNoLowCountWhileTheOldOneWaitsForItsLastMember(t *testing.T) {
+	w, item, home, holder, asker := restoreHome(t, func(w *town) {
+		next := w.Next(2, func(*roster.Draft) {})
+		for _, p := range w.peers {
+			p.rosters = append(slices.Clone(p.rosters), next.Roster)
+		}
+	})
+	w.run(w.Genesis.StartOf(3).Sub(w.wall()) + 5*time.Second)
+	w.ask(asker, item, 2)
+	w.wantNoLowCount(asker, nil, w.Roster.IDs()...)
+
+	w.restart(home[0], holder)
+	w.run(12 * time.Second)
+	if got := w.tally(asker, item, 2); !got.Majority || got.Count != 1 {
 		t.Errorf("with all back, the members signed %v", townCounts(got, nil))
 	}
 }
