@@ -93,7 +93,7 @@ func (s *slice) startLoad() {
 	}
 	for _, home := range s.homes {
 		for at := warmUp + s.between(0, auditEvery); at < s.For; at += auditEvery {
-			s.after(at, func() { s.auditedCampaign(home) })
+			s.after(at, func() { s.auditedCampaign(home, at < warmUp+auditEvery) })
 		}
 	}
 	for at := warmUp; at < s.For; at += auditEvery {
@@ -259,10 +259,10 @@ func (s *slice) popular() int {
 	return int(math.Ceil(float64(s.Nodes) * 2 / 3 * float64(s.rules.Roster.Sizes.PopularPPM) / roster.Million))
 }
 
-// auditedCampaign is three times in four just popular, and otherwise just rare.
-func (s *slice) auditedCampaign(home int) {
+// auditedCampaign is three times in four just popular, and otherwise just rare. A home's first is popular, or a short run might judge none.
+func (s *slice) auditedCampaign(home int, first bool) {
 	holders := s.draw(s.popular(), isHonest)
-	if s.chance(0.25) {
+	if s.chance(0.25) && !first {
 		holders = s.draw(max(1, s.Nodes*s.rules.Roster.Sizes.RarePPM/roster.Million-1), isAnyone)
 	}
 	s.campaign(home, holders, s.between(0, 2*time.Second))
