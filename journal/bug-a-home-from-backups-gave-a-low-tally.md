@@ -1,4 +1,4 @@
-# After an outage, a home that came back from backups gave a tally of 0 (P23)
+# After an outage, a home that came back from backups gave a tally of 0 (P23, P24, P27)
 
 **Found by** a tester, on real processes.
 
@@ -13,6 +13,8 @@
 **What remains.** If only that committee was down, nothing tells it from one that merely restarted: see [P5](bug-members-signed-low-counts.md).
 
 **Attacked.** Among 120 nodes, peers that missed none of their own neighbours ended the wait for the rest: see [P7](bug-old-disks-denied-listed-items.md).
-And the wait ended with the list's doubt, an epoch before the last tally could be asked for. It now outlasts that: `TestAHomeFromBackupsSignsNoLowCountWhileOneCanBeAskedFor`.
+The wait also ended (P24) with the list's doubt, an epoch before the last tally could be asked for. It now outlasts that: `TestAHomeFromBackupsSignsNoLowCountWhileOneCanBeAskedFor`.
+And if a roster version began just after the outage, the new home had nobody to wait for, and signed 0 (P27). Until the absent are back it now signs no tally of that first epoch:
+`TestANewHomeSignsNoLowCountWhileTheOldOneWaitsForItsLastMember`.
 
 **Test.** `TestAHomeThatComesBackFromBackupsWaitsForItsLastMember` in `internal/lab/ambush`.
