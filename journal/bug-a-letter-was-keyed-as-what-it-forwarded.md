@@ -13,3 +13,6 @@
 **Test.** `TestALetterAboveAForwardedMessageKeepsItsOwnKeys`, `TestALetterThatRunsIntoAQuotedHeaderIsNotKeyedAsWhatFollows` and `TestAFieldThatABrowserHidesDoesNotEndTheText` in `internal/mail/fingerprint`.
 
 **Still open (M58).** A note of under 512 bytes above pasted source that begins at a true delimiter is taken for a preamble: `TestALetterAbovePastedPartsIsNotKeyedAsThem` is expected to fail. A message of several parts that calls itself plain text has just that form. What is left to try is to give both no keys, unless the preamble is empty.
+So is a note that begins like a field, and runs into a quoted header: `TestANoteThatBeginsLikeAFieldIsNotKeyedAsWhatItQuotes`.
+
+**Attacked.** A tester found that, and that a boundary which ends in dashes had become a ruled line, so that its preamble made the keys. That is mended: `TestABoundaryThatEndsInDashesIsNoRuledLine`.

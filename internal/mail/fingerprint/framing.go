@@ -129,9 +129,9 @@ func beforeFraming(text []byte, html bool) []byte {
 }
 
 // isRuled is true of a line such as "--- Forwarded message ---", above which is a letter and no preamble.
-// Only a boundary has "=_", and some of those have a space.
+// Only a boundary has "=_", and some of those have a space. Others end in dashes, as "--Next_Part(...)--" does.
 func isRuled(line []byte) bool {
-	dashes := bytes.HasPrefix(line, []byte("--")) && bytes.HasSuffix(line, []byte("--"))
+	dashes := bytes.HasPrefix(line, []byte("--")) && bytes.HasSuffix(line, []byte("--")) && !bytes.ContainsRune(line, '_')
 	heading := bytes.HasPrefix(line, []byte("---")) && bytes.ContainsRune(line, ' ')
 	return bytes.HasPrefix(line, []byte("_____")) || (dashes || heading) && !bytes.Contains(line, []byte("=_"))
 }

@@ -93,6 +93,25 @@ func TestALetterAbovePastedPartsIsNotKeyedAsThem(t *testing.T) {
 	}
 }
 
+func TestANoteThatBeginsLikeAFieldIsNotKeyedAsWhatItQuotes(t *testing.T) {
+	if knownbug.Open(t, "M58", `has the keys of what it quotes`) {
+		return
+	}
+	got := unsigned([]byte("Content-Type: text/plain\r\n\r\nFYI: is this genuine?\r\nFrom: shop@watches.example\r\nContent-Type: text/plain\r\n\r\n" + sentence))
+	if slices.EqualFunc(got, unsigned([]byte("\r\n"+sentence)), bytes.Equal) {
+		t.Errorf("it has the keys of what it quotes: %.4x", got)
+	}
+}
+
+func TestABoundaryThatEndsInDashesIsNoRuledLine(t *testing.T) {
+	const delimiter = "----Next_Part(Wed_Jan__6_12_00_00_2027_123)--"
+	const preamble = "This message is in MIME format. Since your mail reader does not understand this format, some or all of this message may not be legible."
+	got := unsigned([]byte("\r\n" + preamble + "\r\n\r\n" + delimiter + "\r\nContent-Type: text/plain\r\n\r\n" + sentence + "\r\n" + delimiter + "--\r\n"))
+	if want := unsigned([]byte("\r\n" + sentence)); !slices.EqualFunc(got, want, bytes.Equal) {
+		t.Errorf("got %.4x, want %.4x", got, want)
+	}
+}
+
 func TestNoKeyDependsOnANameAfterAStopInALink(t *testing.T) {
 	if knownbug.Open(t, "M57", `the keys change with the link`) {
 		return
