@@ -11,7 +11,7 @@ each proof that wins makes its holders dearer. A proof that was dropped meanwhil
 **What was done.** The node is unchanged. With `--overtime` a slice goes on until its items are listed. In the test, among 15,000 peers, a juror drops 21,000 proofs
 for want of room, and a new jury takes over in the flood. All 53 real items are listed with the right count, the slowest after 21 s. Its liars do not grind names.
 
-The test once failed with no promise broken: both of its home's campaigns had been drawn rare, as happens in one run of 16, so there was nothing to judge. A home's first is now always popular.
+The test once failed with no promise broken: both of its home's campaigns had been drawn rare, as happens in one run of 16, so there was nothing to judge. A home whose first is rare now gets a popular one too.
 
 **What is not shown.** A run at 400,000, with a jury of 40, still lacked an item 51 s after the last had come. It was stopped there, after half an hour and 8 GiB.
 Ten minutes give a prover 18 tries, and the first three left one item in 18. If tries fail independently, that leaves one in 30 million, which is arithmetic and not a run.

@@ -259,10 +259,13 @@ func (s *slice) popular() int {
 	return int(math.Ceil(float64(s.Nodes) * 2 / 3 * float64(s.rules.Roster.Sizes.PopularPPM) / roster.Million))
 }
 
-// auditedCampaign is three times in four just popular, and otherwise just rare. A home's first is popular, or a short run might judge none.
+// auditedCampaign is three times in four just popular, and otherwise just rare. If a home's first is rare it gets a popular one too, or a short run might judge none.
 func (s *slice) auditedCampaign(home int, first bool) {
 	holders := s.draw(s.popular(), isHonest)
-	if s.chance(0.25) && !first {
+	if s.chance(0.25) {
+		if first {
+			s.campaign(home, holders, s.between(0, 2*time.Second))
+		}
 		holders = s.draw(max(1, s.Nodes*s.rules.Roster.Sizes.RarePPM/roster.Million-1), isAnyone)
 	}
 	s.campaign(home, holders, s.between(0, 2*time.Second))
