@@ -126,15 +126,16 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | A13 | [Former members could list anything for twelve epochs](bug-former-members-listed-anything.md) |
 | A24 | [Names that were loud at only some jurors made every peer stale](bug-names-loud-at-some-jurors-made-all-stale.md) |
 | D3 | [A stranger's idle connections made the "disk fail" until a restart](bug-stranger-fails-the-disk.md) |
-| D3 | [Another site's page could probe an API on a LAN address](bug-other-sites-probe-the-api.md) |
 | D30, D36, D37 | [Dropped peers answered before they had asked for the roster, and strangers could keep it from them](bug-dropped-peers-answered-before-they-had-asked.md) |
 | K4, S4, P5, N6, N8, P18 | [Members that had lost their disks, or just woken, signed counts below their receipts](bug-members-signed-low-counts.md) |
 | K6, P12 | [A burst was accepted, and never listed](bug-a-burst-was-accepted-and-never-listed.md) |
 | K7 | [Pausing half of a jury made every peer stale](bug-half-a-jury-stopped-the-network.md) |
 | L3 | [Late batches multiplied, and the network stayed down](bug-late-batches-multiplied.md) |
 | L4 | [After ten times the capacity, new mail waits behind the old](bug-new-mail-waits-after-an-overload.md) |
+| L30 | [A reset link made a peer stale](bug-a-reset-link-made-a-peer-stale.md) |
 | M16 | [A Reply-To that was never signed passes as the signer's](bug-unsigned-reply-to.md) |
 | M32, M40 | [Mail that came during a pause was counted in the epoch of waking](bug-old-mail-counted-on-waking.md) |
+| M50, M52, M58 | [A letter was keyed as the message that it forwarded, and an unseen field hid spam](bug-a-letter-was-keyed-as-what-it-forwarded.md) |
 | M53, M56 | [A paused milter reported old mail in the epoch of waking](bug-a-paused-milter-reported-old-mail.md) |
 | N17 | [Remembered listings were lost in a crash](bug-crash-forgets-listings.md) |
 | N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bug-loud-holders-campaigns-were-buried.md) |
@@ -146,10 +147,13 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | N83 | [A repeat is batched at every turn](bug-a-repeat-is-batched-at-every-turn.md) |
 | N84 | [A short stall hurries no round](bug-a-short-stall-hurries-no-round.md) |
 | P7, P20, P21 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
+| P22 | [A slow node stayed stale under a flood](bug-a-slow-node-stayed-stale-under-a-flood.md) |
+| P26 | [A twin pledges more reports than it can pass home](bug-a-twin-pledged-more-than-it-passed-home.md) |
 | R17 | [Lying members crowded applicants out of the ballots](bug-liars-crowded-out-applicants.md) |
 | S3, P6 | [Holders did not meet when a home failed](bug-holders-did-not-meet-when-a-home-failed.md) |
 | S5 | [A holder that was crowded out of its home was told `saved`, and never counted](bug-a-crowded-out-holder-was-never-counted.md) |
 | S10, R15 | [A saved report stopped counting at a roster change if its holder was down](bug-saved-report-dropped-at-roster-change.md) |
+| S26 | [A leaver's drawn claim is not counted with a newcomer's](bug-a-leavers-drawn-claim-met-no-newcomers.md) |
 
 | | No full fix is possible |
 |---|---|
@@ -190,7 +194,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | A26 | [Short pauses hid a long one](bug-short-pauses-hid-a-long-one.md) |
 | D1, S13 | [`wait=saved` said `saved` of a report that no member had](bug-saved-without-receipts.md) |
 | D2 | [Lying neighbours made a node stale with TLS KeyUpdate records](bug-key-updates.md) |
-| D2 | [Strangers could crowd a neighbour's gossip out](bug-guests-crowd-out-gossip.md) |
 | D4 | [One failed write of a roster lost reports that were on disk, and saved](bug-roster-write-loses-reports.md) |
 | D5 | [A member that booted with an old clock discarded its mail, with 200](bug-old-clock-discards-mail.md) |
 | D6 | [A passing read error deleted remembered listings](bug-read-error-forgets-listings.md) |
@@ -251,13 +254,12 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M21 | [Unrelated letters with a sloppy `Content-Type` shared keys](bug-sloppy-mime-joined-letters.md) |
 | M22 | [After a short outage, nothing was counted or flagged through Unbound for twelve minutes](bug-unbound-gave-up-on-the-node.md) |
 | M23, M24, M25 | [MIME's framing still made keys, and its first fix had two faults](bug-mime-framing-made-keys.md) |
-| M50, M52, M58 | [A letter was keyed as the message that it forwarded, and an unseen field hid spam](bug-a-letter-was-keyed-as-what-it-forwarded.md) |
 | M27 | [Behind spamass-milter, a HELO matched a `client` entry](bug-a-helo-matched-a-client-entry.md) |
 | M28 | [A hidden element with no end tag hid the whole text](bug-a-hidden-element-hid-the-rest.md) |
 | M29 | [A known sender that signs `Return-Path` was marked](bug-a-signed-return-path-was-dropped.md) |
 | M30, M31, M42 | [A slow rewrite emptied the allow list, and some replacements were never read](bug-a-rewrite-emptied-the-allow-list.md) |
-| M54 | [A typo brought back an allow entry that was revoked](bug-a-typo-brought-back-a-revoked-entry.md) |
 | M33 | [The milter reported authenticated users' mail](bug-own-users-mail-was-reported.md) |
+| M54 | [A typo brought back an allow entry that was revoked](bug-a-typo-brought-back-a-revoked-entry.md) |
 | N16 | [Pyzor's `report` said OK before the sighting was on disk](bug-pyzor-report-before-disk.md) |
 | N19 | [A receipt or certificate could not be verified once its roster was gone](bug-evidence-outlived-its-roster.md) |
 | N27 | [Floods held items up in a large network](bug-floods-held-items-up-in-a-large-network.md) |
@@ -271,12 +273,10 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P14 | [A tally that hardly anyone answered was not stale](bug-unanswered-tally-not-stale.md) |
 | P17, A21 | [A new jury gave a stall a fresh start](bug-a-new-jury-gave-a-stall-a-fresh-start.md) |
 | P19 | [A twin saved a report that it never passed home](bug-a-twin-saved-what-it-never-passed-home.md) |
-| P22 | [A slow node stayed stale under a flood](bug-a-slow-node-stayed-stale-under-a-flood.md) |
-| P23 | [After an outage, a home that came back from backups gave a tally of 0](bug-a-home-from-backups-gave-a-low-tally.md) |
+| P23, P24, P27 | [After an outage, a home that came back from backups gave a tally of 0](bug-a-home-from-backups-gave-a-low-tally.md) |
 | R1 | [One lying authority of four stopped every version](bug-hidden-lock-stopped-every-version.md) |
 | R2 | [A stranger filled an authority's memory with TLS certificates](bug-certificates-filled-an-authority.md) |
 | R3 | [A draft could hide a number that crashed every node for good](bug-a-draft-hid-a-fatal-number.md) |
-| R3, R4 | [A forkable quorum, an unchecked address, and a key that the node could not read](bug-three-slips-in-signing-and-keys.md) |
 | R4 | [A lying authority put a shell command into honest invitations](bug-shell-command-in-invitations.md) |
 | R5 | [Authorities voted without their records](bug-authorities-voted-without-records.md) |
 | R6 | [A liar shook off the votes to expel it](bug-rekey-shook-off-expulsion.md) |
@@ -325,5 +325,8 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | T4 | [CONTRIBUTING.md named files that do not exist, and `make fuzz` stopped early](bug-contributing-named-missing-files.md) |
 | T5 | [On busy cores `make test` starved its simulations](bug-simulations-starved-on-busy-cores.md) |
 | | [A clock that jumped made known senders strangers](bug-clock-jump-forgot-senders.md) |
+| | [A forkable quorum, an unchecked address, and a key that the node could not read](bug-three-slips-in-signing-and-keys.md) |
 | | [A gateway kept its node's old id](bug-gateway-kept-old-id.md) |
 | | [An applicant could aim an authority's probe at its private network](bug-a-probe-could-be-aimed-inward.md) |
+| | [Another site's page could probe an API on a LAN address](bug-other-sites-probe-the-api.md) |
+| | [Strangers could crowd a neighbour's gossip out](bug-guests-crowd-out-gossip.md) |
