@@ -8,7 +8,7 @@
 
 **Fix.** While it awaits the absent after an outage, a member takes no word of mates that are behind too, unless it is level with every one of them.
 
-**Cost.** After an outage of the whole network, a committee with a member still away gives no count for the epochs before it.
+**Cost.** After an outage of the whole network, a committee with a member still away gives no count for the epochs before it. Nor does any for a version's first epoch, while a neighbour is away.
 
 **What remains.** If only that committee was down, nothing tells it from one that merely restarted: see [P5](bug-members-signed-low-counts.md).
 
