@@ -39,10 +39,17 @@ var portsGiven atomic.Int32
 
 // freeAddress returns one that stays free until its node starts. A port that the system picks may go to another
 // test or an outgoing connection meanwhile, so these lie below the system's and the lab's, and each is given once.
+// A marked test runs in a process of its own, so the test also holds the port on another address, as a lease.
 func freeAddress(t *testing.T) string {
 	const first, ports = 2000, 5000
 	for range ports {
-		address := fmt.Sprint("127.0.0.1:", first+(997*os.Getpid()+int(portsGiven.Add(1)))%ports)
+		port := first + (997*os.Getpid()+int(portsGiven.Add(1)))%ports
+		lease, err := net.Listen("tcp", fmt.Sprint("127.0.0.2:", port))
+		if err != nil {
+			continue
+		}
+		t.Cleanup(func() { lease.Close() })
+		address := fmt.Sprint("127.0.0.1:", port)
 		if l, err := net.Listen("tcp", address); err == nil {
 			l.Close()
 			return address
