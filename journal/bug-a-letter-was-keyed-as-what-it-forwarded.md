@@ -12,7 +12,10 @@
 
 **Test.** `TestALetterAboveAForwardedMessageKeepsItsOwnKeys`, `TestALetterThatRunsIntoAQuotedHeaderIsNotKeyedAsWhatFollows` and `TestAFieldThatABrowserHidesDoesNotEndTheText` in `internal/mail/fingerprint`.
 
-**Still open (M58).** A note of under 512 bytes above pasted source that begins at a true delimiter is taken for a preamble: `TestALetterAbovePastedPartsIsNotKeyedAsThem` is expected to fail. A message of several parts that calls itself plain text has just that form. What is left to try is to give both no keys, unless the preamble is empty.
-So is a note that begins like a field, and runs into a quoted header: `TestANoteThatBeginsLikeAFieldIsNotKeyedAsWhatItQuotes`.
+**That fix left two forms (M58).** A note of under 512 bytes above pasted source that begins at a true delimiter was taken for a preamble. And a note that begins like a field, as with `FYI:`, and runs into a quoted header was taken for the rest of a cut header. Postfix rejected both.
+Now a message that calls itself text is read as parts only if nothing precedes them but one of the stock notices, whole, and a cut header must go on with a MIME field. Anything else has no keys: its own could be those of a preamble that we do not know, which would join unrelated letters.
+To allow only an empty preamble would lose the keys of malformed mail that we can read, and to ask that every line be a field lets a note of one line through.
+No key changes in the corpus's 6,046 messages. Malformed spam with a preamble of its own escapes, as it could before with a longer one.
+The tests are `TestALetterAbovePastedPartsIsNotKeyedAsThem`, `TestANoteThatBeginsLikeAFieldIsNotKeyedAsWhatItQuotes` and `TestAnUnknownPreambleJoinsNoLetters`.
 
-**Attacked.** A tester found that, and that a boundary which ends in dashes had become a ruled line, so that its preamble made the keys. That is mended: `TestABoundaryThatEndsInDashesIsNoRuledLine`.
+**Attacked.** A tester found the second of those, and that a boundary which ends in dashes had become a ruled line, so that its preamble made the keys. That is mended: `TestABoundaryThatEndsInDashesIsNoRuledLine`.

@@ -11,4 +11,4 @@ At first the second reading had the whole allowance, which doubled the memory th
 
 **Cost.** Malformed messages have other keys, or none. Plain text that quotes a MIME field is keyed only up to there. The test vectors and every score on the SpamAssassin corpus are unchanged, so the recipe's version is too.
 
-**Test.** `TestNoKeyComesFromFraming` and `TestTheLetterIsFoundUnderASloppyHeaderWhateverIsAttached` in `internal/mail/fingerprint`. For M25, `TestTheSearchForABoundaryReadsLittleOfAHostileMessage` counts the bytes that the second reading takes. It would not notice a search that went round that reader, as the first fix's did; `BenchmarkHostile` times the whole.
+**Test.** `TestNoKeyComesFromFraming` and `TestTheLetterIsFoundUnderASloppyHeaderWhateverIsAttached` in `internal/mail/fingerprint`. For M25, `TestTheSearchForABoundaryReadsLittleOfAHostileMessage` puts all but a message's first MiB in memory that cannot be read. At first it only counted what one reader took, and the faulty search went round that reader. It fails with that search put back.

@@ -44,9 +44,9 @@ func split(raw []byte) (header textproto.Header, contents []byte, parsed int) {
 	start := contents[:min(len(contents), maxSearchBytes)]
 	switch at, boundary := framingIn(start, strings.HasPrefix(kind, "text/html")); {
 	case at > maxPreambleBytes || at == len(start):
-	case boundary != "": // It has parts, and does not say so.
+	case boundary != "" && stockPreamble.Match(bytes.Join(bytes.Fields(start[:at]), []byte(" "))): // It has parts, and does not say so.
 		header.Set("Content-Type", mime.FormatMediaType("multipart/mixed", map[string]string{"boundary": boundary}))
-	case len(bytes.TrimSpace(start[:at])) == 0 && beginsWithField.Match(start[at:]): // A blank line has cut its header in two.
+	case len(bytes.TrimSpace(start[:at])) == 0 && restOfHeader.Match(start[at:]): // A blank line has cut its header in two.
 		rest := afterHeader(contents[at:])
 		header, contents = salvage(start[at:min(len(start), len(contents)-len(rest))]), rest
 	}
@@ -81,8 +81,14 @@ func salvage(fields []byte) (header textproto.Header) {
 // markup is what a browser takes for a tag or a comment, but for an address or a link in angle brackets, which hides nothing.
 var markup = regexp.MustCompile(`<([!?/]|[A-Za-z]([A-Za-z0-9]*[/>]|[^\s>]*(\s|$)))`)
 
-// beginsWithField tells the rest of a header from a letter that quotes one.
-var beginsWithField = regexp.MustCompile(`^[A-Za-z0-9-]+:`)
+// Anything but these may be a person's note above pasted source, which must not have the keys of what it quotes.
+var (
+	// stockPreamble is all that the usual mail programs put before the first part, with single spaces.
+	stockPreamble = regexp.MustCompile(`(?i)^(This is a (multi-?part )?(message in MIME format|MIME([ -][a-z]+ed)? message)\.*|` +
+		`This message is in MIME format\. Since your mail reader does not understand this format, some or all of this message may not be legible\.)?$`)
+	// restOfHeader is the start of a header that a blank line has cut. A note can begin like any other field, as with "FYI:" or "To:".
+	restOfHeader = regexp.MustCompile(`(?i)^(MIME-Version|Content-[a-z-]+):`)
+)
 
 var contentFields = []string{"Content-Type", "Content-Transfer-Encoding", "Content-Disposition"}
 

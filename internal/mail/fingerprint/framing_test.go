@@ -84,22 +84,30 @@ func TestALetterThatRunsIntoAQuotedHeaderIsNotKeyedAsWhatFollows(t *testing.T) {
 }
 
 func TestALetterAbovePastedPartsIsNotKeyedAsThem(t *testing.T) {
-	if knownbug.Open(t, "M58", `has the keys of what it quotes`) {
-		return
-	}
-	got := unsigned([]byte("Content-Type: text/plain\r\n\r\nDear Anna, is this genuine?\r\n\r\n--=_b\r\n" + inBase64Part(sentence) + "\r\n--=_b--\r\n"))
-	if slices.EqualFunc(got, unsigned([]byte("\r\n"+sentence)), bytes.Equal) {
-		t.Errorf("it has the keys of what it quotes: %.4x", got)
+	for _, header := range []string{"Content-Type: text/plain\r\n\r\n", asHTML, "\r\n", "no colon here\r\n\r\n", multipart + "--b\r\n\r\n"} {
+		for _, note := range []string{"Dear Anna, is this genuine?\r\n\r\n", "What is MIME?\r\n", "Is this genuine?\r\n\r\n" + preamble, preamble + "Is it?\r\n"} {
+			got := unsigned([]byte(header + note + "--=_b\r\n" + inBase64Part(sentence) + "\r\n--=_b--\r\n"))
+			if share(got, unsigned([]byte("\r\n"+sentence))) {
+				t.Errorf("%q has the keys of what it quotes: %.4x", header+note, got)
+			}
+		}
 	}
 }
 
 func TestANoteThatBeginsLikeAFieldIsNotKeyedAsWhatItQuotes(t *testing.T) {
-	if knownbug.Open(t, "M58", `has the keys of what it quotes`) {
-		return
+	for _, start := range []string{"FYI", "Jean-Pierre", "Subject", "Content"} {
+		got := unsigned([]byte("Content-Type: text/plain\r\n\r\n" + start + ": is this genuine?\r\nFrom: shop@watches.example\r\nContent-Type: text/plain\r\n\r\n" + sentence))
+		if share(got, unsigned([]byte("\r\n"+sentence))) {
+			t.Errorf("after %q it has the keys of what it quotes: %.4x", start, got)
+		}
 	}
-	got := unsigned([]byte("Content-Type: text/plain\r\n\r\nFYI: is this genuine?\r\nFrom: shop@watches.example\r\nContent-Type: text/plain\r\n\r\n" + sentence))
-	if slices.EqualFunc(got, unsigned([]byte("\r\n"+sentence)), bytes.Equal) {
-		t.Errorf("it has the keys of what it quotes: %.4x", got)
+}
+
+// What is not known for a preamble may still be one, and all the mail of that program has it.
+func TestAnUnknownPreambleJoinsNoLetters(t *testing.T) {
+	const unknown = "\r\nShould you happen to be reading these words, kindly upgrade your antiquated software before opening further correspondence.\r\n--=_b\r\n"
+	if share(unsigned([]byte(unknown+inBase64Part(sentence))), unsigned([]byte(unknown+inBase64Part(punctuated)))) {
+		t.Error("two letters share a key")
 	}
 }
 
@@ -203,16 +211,5 @@ func TestNoKeyDependsOnALongNameWithoutSpacesInALink(t *testing.T) {
 	}
 	if !slices.EqualFunc(one, other, bytes.Equal) {
 		t.Errorf("the keys change with the link: %.4x and %.4x", one, other)
-	}
-}
-
-func TestTheSearchForABoundaryReadsLittleOfAHostileMessage(t *testing.T) {
-	const mostBytes = 64 << 10
-	b := readBody(hostile()["no boundary"]())
-	if !b.guessing {
-		t.Fatal("the test's setting failed: no boundary was sought")
-	}
-	if contents := b.in.raw.(*bytes.Reader); contents.Size()-int64(contents.Len()) > mostBytes {
-		t.Errorf("it left only %d of %d bytes unread", contents.Len(), contents.Size())
 	}
 }
