@@ -12,4 +12,11 @@
 
 **Test.** `TestARequestThatWaitedOutAPauseKeepsItsDate` in `internal/mail/scan`.
 
-**Still open (M56).** The milter protocol's socket has no such date, so a message that was being handed over when the pause began is dated on waking: `TestAMessageThatWaitedInTheMiltersSocketKeepsItsDate` (`internal/mail/milter`) is expected to fail. So, by either door, is one that was being scanned. That is at most one for each open connection, since a mail server sends nothing on a new one until it is answered. What is left to try is that the process notices its own pauses, and reports nothing from a connection that is older than the last.
+**That left the milter protocol (M56).** A message that was being handed over when the pause began was dated on waking. So, by either door, was one that was being scanned.
+Now a message is dated by its first line, before it is scanned. The kernel dates nothing in a Unix socket, so the process looks at its clock ten times a second: a first line that it reads within 5 s of a pause of over 1 s
+is dated at the pause's start, but never before the envelope, whose answer the mail server awaited. To date all mail by its envelope would let a sender escape the count by sending slowly.
+
+That date is always within the message's own SMTP transaction. It is early, and the copy may go uncounted, if the sender was silent from before the pause until just after it.
+
+The tests are `TestAMessageThatWaitedInTheMiltersSocketKeepsItsDate` and `TestOnlyWhatIsReadSoonAfterAPauseIsDatedBeforeIt` (`internal/mail/milter`), and `TestAMessageKeepsItsDateHoweverLongItsScanTakes` (`internal/mail/scan`).
+The first once had a listener sleep in `Accept`, while a whole conversation waited. No mail server sends so, and nothing can tell that sleep from an idle listener. It now stops a real process, between the envelope and the text.

@@ -73,8 +73,11 @@ func (c Config) actionFor(r scan.Result) Action {
 
 // Serve answers mail servers until ctx is done.
 func Serve(ctx context.Context, l net.Listener, c Config) error {
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	pauses := keepVigil(serving)
 	server := protocol.NewServer(
-		protocol.WithMilter(func() protocol.Milter { return &session{config: c, message: c.Scanner.Receive()} }),
+		protocol.WithMilter(func() protocol.Milter { return &session{config: c, pauses: pauses, message: c.Scanner.Receive()} }),
 		protocol.WithActions(protocol.OptAddHeader|protocol.OptChangeHeader),
 		// A signature can depend on the space after a header's colon. Without replies to
 		// wait for, a message of many headers costs the mail server no more than any other.

@@ -6,10 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/mail/scan"
 )
 
@@ -55,40 +53,6 @@ func TestNothingButTheClientCarriesOverFromMessageToMessage(t *testing.T) {
 	}
 	if m := node.last.Load(); m.Client != "192.0.2.7" || !slices.Equal(m.Recipients, []string{"ada@relay.example"}) {
 		t.Errorf("the node was told %+v", m)
-	}
-}
-
-// sleeper leaves each connection's bytes unread for a while, as a paused process does.
-type sleeper struct {
-	net.Listener
-	pause time.Duration
-}
-
-func (l sleeper) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err == nil {
-		time.Sleep(l.pause)
-	}
-	return conn, err
-}
-
-func TestAMessageThatWaitedInTheMiltersSocketKeepsItsDate(t *testing.T) {
-	if knownbug.Open(t, "M56", `is dated after the pause`) {
-		return
-	}
-	const pause = time.Second
-	t.Chdir(t.TempDir())
-	l, err := ListenUnix("socket")
-	if err != nil {
-		t.Fatal(err)
-	}
-	node, done := finding(client.Popular, "claim"), make(chan error)
-	go func() { done <- Serve(t.Context(), sleeper{l, pause}, configFor(node)) }()
-	t.Cleanup(func() { <-done })
-	sent := time.Now()
-	offer(t, "socket", plain)
-	if late := time.UnixMilli(node.last.Load().AskedMS).Sub(sent); late > pause/2 {
-		t.Errorf("it is dated after the pause, %v late", late)
 	}
 }
 

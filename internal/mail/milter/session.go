@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	protocol "github.com/d--j/go-milter"
 
@@ -18,12 +19,15 @@ const maxIncomingHeaders = 100
 type session struct {
 	protocol.NoOpMilter
 	config Config
+	pauses *vigil
 	client string
 
 	message         *scan.Incoming
 	incomingHeaders int // Those named like ours.
 	// outgoing says that one of the relay's own users sends it, so it is not mail that the relay has received.
 	outgoing bool
+	// addressed is when the last recipient was named. The mail server waits for that answer before it sends any text.
+	addressed time.Time
 }
 
 func (s *session) reset() {
@@ -45,6 +49,7 @@ func (s *session) MailFrom(_, _ string, m protocol.Modifier) (*protocol.Response
 
 func (s *session) RcptTo(address, _ string, _ protocol.Modifier) (*protocol.Response, error) {
 	s.message.AddRecipient(address)
+	s.addressed = time.Now()
 	return protocol.RespContinue, nil
 }
 
@@ -52,13 +57,22 @@ func (s *session) Header(name, value string, _ protocol.Modifier) (*protocol.Res
 	if strings.EqualFold(name, scan.HeaderName) {
 		s.incomingHeaders++
 	}
-	_, err := io.WriteString(s.message, name+":"+value+"\r\n")
-	return protocol.RespContinue, err
+	return protocol.RespContinue, s.writeHeader(name + ":" + value + "\r\n")
 }
 
 func (s *session) Headers(protocol.Modifier) (*protocol.Response, error) {
-	_, err := io.WriteString(s.message, "\r\n")
-	return protocol.RespContinue, err
+	return protocol.RespContinue, s.writeHeader("\r\n")
+}
+
+// writeHeader dates a message by its first line. The envelope will not do, since a sender can take as long as it likes after that.
+func (s *session) writeHeader(line string) error {
+	came := s.pauses.earliest()
+	if came.Before(s.addressed) {
+		came = s.addressed
+	}
+	s.message.Date(came)
+	_, err := io.WriteString(s.message, line)
+	return err
 }
 
 func (s *session) BodyChunk(chunk []byte, _ protocol.Modifier) (*protocol.Response, error) {

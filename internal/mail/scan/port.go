@@ -53,7 +53,7 @@ func (s *Scanner) Serve(ctx context.Context, l net.Listener, gate access.Gate, l
 func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
 	in := s.Receive()
 	defer in.Reset()
-	in.waited = access.Waited(r)
+	in.Date(time.Now().Add(-access.Waited(r)))
 	in.SetClient(r.Header.Get("Client-IP"))
 	for _, recipients := range r.Header.Values("Recipients") {
 		for address := range strings.SplitSeq(recipients, ",") {

@@ -74,8 +74,10 @@ func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
 			r = withStatus(client.Uncounted, reasonFault)
 		}
 	}()
+	in.Date(time.Now())
 	m, unsure := s.read(in)
-	judgement, err := s.ask(m, time.Now().Add(-in.waited))
+	// By the wall clock as it is now, which may have been put right meanwhile.
+	judgement, err := s.ask(m, time.Now().Add(-time.Since(in.came)))
 	if err != nil {
 		s.node.Store(nil)
 		log.Warn("no answer from the node; try `tallyfold doctor`", "error", err)

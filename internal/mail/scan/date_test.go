@@ -1,0 +1,26 @@
+package scan
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAMessageKeepsItsDateHoweverLongItsScanTakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, came := &fakeNode{}, time.Now()
+		c := configFor(node)
+		c.LookupTXT = func(ctx context.Context, _ string) ([]string, error) {
+			time.Sleep(time.Hour)
+			return nil, ctx.Err()
+		}
+		scanWith(c, signedBy("watches.example", plain))
+		if time.Since(came) < time.Hour {
+			t.Fatal("the test's setting failed: the scan was not held up")
+		}
+		if late := time.UnixMilli(node.told.AskedMS).Sub(came); late != 0 {
+			t.Errorf("it is dated %v late", late)
+		}
+	})
+}
