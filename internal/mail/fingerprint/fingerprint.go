@@ -56,7 +56,7 @@ func Read(raw []byte) Sketch {
 	s := Sketch{sources: body.sources}
 	s.addSample("words", longWords(words, repeated))
 	s.addSample("opening", pairs(words[:min(len(words), openingWords)], nil))
-	if body.page.designed && distinctPairs(body.page.elements) >= leastElementPairs && len(words) < maxWords {
+	if body.page.ownsLayout() && distinctPairs(body.page.elements) >= leastElementPairs && len(words) < maxWords {
 		s.features = append(s.features, feature{"layout", layoutOf(body.page.elements)})
 	} else {
 		s.addSample("pairs", pairs(words, repeated))

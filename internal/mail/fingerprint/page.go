@@ -11,8 +11,12 @@ import (
 	"golang.org/x/net/html/atom"
 )
 
-// maxElements is how many elements make up a layout.
-const maxElements = 2000
+const (
+	// maxElements is how many elements make up a layout.
+	maxElements = 2000
+	// forwardLabels is the fewest fields that a mail program shows of a message that it forwards.
+	forwardLabels = 3
+)
 
 // page is what has been gathered from HTML.
 type page struct {
@@ -21,8 +25,21 @@ type page struct {
 	elements []uint64
 	// designed says that there is a table or a picture. Pages without one are mostly typed by hand, and alike.
 	designed bool
+	// labels counts the heading cells that end in a colon, as "Subject:" does. The last text ended in one if afterColon is set.
+	labels     int
+	afterColon bool
 
 	hiding hiding
+}
+
+// ownsLayout is false if the table is one of a forwarded message's fields, which is alike in all that one program forwards.
+func (p *page) ownsLayout() bool { return p.designed && p.labels < forwardLabels }
+
+func (p *page) write(shown []byte) {
+	if trimmed := bytes.TrimSpace(shown); len(trimmed) > 0 {
+		p.afterColon = bytes.HasSuffix(trimmed, []byte(":")) || bytes.HasSuffix(trimmed, []byte("："))
+	}
+	p.text.write(shown)
 }
 
 func (p *page) read(r io.Reader) {
@@ -34,7 +51,7 @@ func (p *page) read(r io.Reader) {
 			return
 		case html.TextToken:
 			if !p.hiding.hidden {
-				p.text.write(tokens.Text())
+				p.write(tokens.Text())
 			}
 		case html.StartTagToken, html.SelfClosingTagToken:
 			p.open(tokens, kind == html.SelfClosingTagToken)
@@ -76,9 +93,13 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 }
 
 func (p *page) close(tag atom.Atom) {
-	if p.hiding.end(tag) && separatesWords(tag) {
-		p.text.endToken()
+	if !p.hiding.end(tag) || !separatesWords(tag) {
+		return
 	}
+	if p.text.endToken(); tag == atom.Th && p.afterColon {
+		p.labels++
+	}
+	p.afterColon = false
 }
 
 // stylesOf returns the names of the attributes and CSS properties that style an element, and whether they hide it.

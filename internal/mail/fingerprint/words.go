@@ -33,6 +33,8 @@ const (
 	maxFoldedBytes = 9
 	// So many words in a row, with so few different ones, are filler. No language is that poor, and no key could be made of them.
 	fillerWords, fillerVocabulary = 24, leastMembers - 1
+	// maxArmourPhrases has room for the comments in PGP's armour. What follows them is encoded data, and has no words.
+	maxArmourPhrases = 48
 )
 
 // text gathers hashes of a text's first words, in order.
@@ -48,6 +50,8 @@ type text struct {
 	unspaced []rune
 	// filler has the words of the run that is being skipped, if one is.
 	filler []uint64
+	// armourLeft is how many phrases are still to be skipped.
+	armourLeft int
 }
 
 type word struct {
@@ -161,6 +165,10 @@ func isUnspaced(r rune) bool {
 
 // endPhrase splits the phrase into words.
 func (t *text) endPhrase() {
+	if len(t.phrase) == 0 || t.isArmour() {
+		t.phrase = t.phrase[:0]
+		return
+	}
 	if slices.ContainsFunc(t.phrase, isUnspaced) {
 		blankLinks(t.phrase)
 	}
@@ -168,6 +176,26 @@ func (t *text) endPhrase() {
 		t.add(t.phrase[i])
 	}
 	t.phrase = t.phrase[:0]
+}
+
+// isArmour says whether the phrase belongs to PGP's armour, whose words are the same in all that one program encrypts or signs.
+func (t *text) isArmour() bool {
+	if t.armourLeft == 0 && t.phrase[0] != '-' {
+		return false
+	}
+	switch phrase := string(t.phrase); {
+	case phrase == "-----BEGIN":
+		t.armourLeft = maxArmourPhrases
+	case phrase == "-----END":
+		t.armourLeft = 2 // As in "PGP MESSAGE-----".
+	case t.armourLeft == 0:
+		return false
+	case phrase == "SIGNED":
+		t.armourLeft = 1 // The letter follows this line.
+	default:
+		t.armourLeft--
+	}
+	return true
 }
 
 // linkStart returns the first place that is in a link, at its start or before its path, or else the phrase's length.

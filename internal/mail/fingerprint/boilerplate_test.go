@@ -1,0 +1,32 @@
+package fingerprint
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestWhatAMailProgramWritesJoinsNoLetters(t *testing.T) {
+	const (
+		link    = `<a href="mailto:ada@a.example">ada@a.example</a>`
+		label   = `<tr><th valign="BASELINE" nowrap="nowrap" align="RIGHT">`
+		forward = asHTML + `<p>$<br></p><div class="moz-forward-container">-------- Forwarded Message --------<table cellspacing="0" cellpadding="0" border="0"><tbody>` +
+			label + `Subject: </th><td>Hello</td></tr>` + label + `Date: </th><td>1 Jan 2027</td></tr>` +
+			label + `From: </th><td>` + link + `</td></tr>` + label + `To: </th><td>` + link + `</td></tr></tbody></table><br>$</div>`
+		comments  = "Version: FlowCrypt Email Encryption 8.5.13\nComment: Seamlessly send and receive encrypted email\n\n"
+		encrypted = "-----BEGIN PGP MESSAGE-----\n" + comments + "jA0ECQMC#\n=a1B2\n-----END PGP MESSAGE-----\n"
+		signed    = "-----BEGIN PGP SIGNED MESSAGE-----\nHash: SHA256\n\n#\n-----BEGIN PGP SIGNATURE-----\n" + comments + "jA0ECQMC\n-----END PGP SIGNATURE-----\n"
+	)
+	for name, form := range map[string]string{
+		"a forward": forward, "ciphertext": "\r\n" + encrypted, "ciphertext in HTML": asHTML + strings.ReplaceAll(encrypted, "\n", "<br>"), "a signed word": "\r\n" + signed,
+	} {
+		one, other := strings.NewReplacer("$", sentence, "#", "Yes").Replace(form), strings.NewReplacer("$", punctuated, "#", "No").Replace(form)
+		if share(unsigned([]byte(one)), unsigned([]byte(other))) {
+			t.Errorf("%s: two letters share a key", name)
+		}
+	}
+	for name, message := range map[string]string{"signed": strings.Replace(signed, "#", sentence, 1), "after ciphertext": encrypted + sentence} {
+		if !share(unsigned([]byte("\r\n"+message)), unsigned([]byte("\r\n"+sentence))) {
+			t.Errorf("%s: the letter has lost its keys", name)
+		}
+	}
+}
