@@ -37,7 +37,7 @@ type Message struct {
 // Key is one of the fingerprints under which a message is counted.
 type Key struct {
 	Fingerprint Hex    `json:"fingerprint"`
-	Stamp       []byte `json:"stamp,omitempty" doc:"A gateway's stamp. Without one, the key is reported as a claim."`
+	Stamp       []byte `json:"stamp,omitempty" doc:"A gateway's stamp. With or without one, the key is claimed too, if the network accepts claims."`
 }
 
 // Finding is what a node makes of a message.

@@ -92,23 +92,18 @@ func (j *Judge) count(n Network, m client.Message, domain string, now time.Time)
 	return f, unreported
 }
 
-// report claims a key only if it has no stamp, or its stamp is refused.
+// report claims a key even if it has a stamp. Each scheme is counted apart, so a campaign
+// that reaches both gateways and other relays would otherwise be split between the two.
 func report(n Network, keys []client.Key) error {
 	var stamps, claims []client.Observation
 	for _, key := range keys {
 		name := hex.EncodeToString(key.Fingerprint)
 		if key.Stamp != nil {
 			stamps = append(stamps, client.Observation{Fingerprint: name, Scheme: stamp, Evidence: key.Stamp})
-		} else {
-			claims = append(claims, client.Observation{Fingerprint: name, Scheme: claim})
 		}
+		claims = append(claims, client.Observation{Fingerprint: name, Scheme: claim})
 	}
 	failures := n.Observe(stamps)
-	for i, err := range failures {
-		if err != nil {
-			claims = append(claims, client.Observation{Fingerprint: stamps[i].Fingerprint, Scheme: claim})
-		}
-	}
 	if slices.Contains(n.Schemes(), claim) {
 		failures = append(failures, n.Observe(claims)...)
 	}

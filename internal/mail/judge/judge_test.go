@@ -88,7 +88,7 @@ func TestFindings(t *testing.T) {
 		"any key will do":     {fakeNetwork{schemes: "claim", listed: "claim:b"}, stranger, "popular claim:b", claims},
 		"remembered":          {fakeNetwork{schemes: "claim", remembered: "claim:b"}, stranger, "remembered claim:b", claims},
 		"listed is graver":    {fakeNetwork{schemes: both, remembered: "stamp:a", listed: "claim:b"}, stranger, "popular claim:b", claims},
-		"a stamp comes first": {fakeNetwork{schemes: "claim stamp", listed: "claim:a stamp:b"}, stamped, "popular stamp:b", stamps},
+		"a stamp comes first": {fakeNetwork{schemes: "claim stamp", listed: "claim:a stamp:b"}, stamped, "popular stamp:b", stamps + " " + claims},
 		"a refused stamp":     {fakeNetwork{schemes: both}, forged, "not_popular stamp:a", claims},
 		"no gateway":          {fakeNetwork{schemes: "stamp", listed: "stamp:a"}, stranger, "popular stamp:a", ""},
 		"stale":               {fakeNetwork{schemes: "claim", stale: true}, stranger, "stale claim:a", claims},
@@ -110,6 +110,16 @@ func TestFindings(t *testing.T) {
 	}
 	if c := j.Counters(); c["mail_checked"] != 14 || c["mail_marked"] != 7 || c["mail_exempt"] != 2 {
 		t.Errorf("counted %v", c)
+	}
+}
+
+func TestAGatewaysCopyCountsUnderEverySchemeOfTheNetwork(t *testing.T) {
+	for schemes, want := range map[string]string{"stamp": "stamp:a stamp:b", "stamp claim": "stamp:a stamp:b claim:a claim:b"} {
+		network := fakeNetwork{schemes: schemes}
+		_, err := newJudge(t).Judge(&network, from("x@y.example", false, []byte("ok")), time.Now())
+		if got := strings.Join(network.reported, " "); got != want || err != nil {
+			t.Errorf("under %q it reported %q, want %q: %v", schemes, got, want, err)
+		}
 	}
 }
 
