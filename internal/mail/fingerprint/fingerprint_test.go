@@ -155,6 +155,9 @@ func hostile() map[string]func() []byte {
 		"styles":           fill(asHTML, "<b style="+strings.Repeat(":;", 1000)+">"),
 		"nesting":          fill(multipart, "--b\r\n"+multipart),
 		"false boundaries": fill(nested+"Content-Type: image/png\r\n\r\n", "\r\n--"),
+		"near boundaries":  fill(nested+"Content-Type: image/png\r\n\r\n", "\r\n--0x"),
+		"soft breaks":      fill("Content-Transfer-Encoding: quoted-printable\r\n\r\n", "=\n"),
+		"unspaced filler":  fill("\r\n", "㌔"),
 		"parts":            fill(multipart, "--b\r\n"+asHTML),
 		"headers":          fill("", "a:\r\n"),
 		"no boundary":      fill(multipart, "--"+strings.Repeat("a", 70)+"\r\n"),
@@ -173,6 +176,25 @@ func TestHostileShapesCostLittleMemory(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		if allocated := after.TotalAlloc - before.TotalAlloc; allocated > mostBytes {
 			t.Errorf("%s: allocated %d MiB", name, allocated>>20)
+		}
+	}
+}
+
+// Each took several times as long as any other shape, since all of it was read.
+func TestWhatYieldsNoTextIsReadOnlySoFar(t *testing.T) {
+	const encoded = "Content-Transfer-Encoding: quoted-printable\r\n\r\n"
+	for name, tc := range map[string]struct {
+		start, filler, end string
+		few, many          int
+	}{
+		"soft breaks":     {encoded, "=\n", "", 100_000, 1 << 20},
+		"unspaced filler": {"\r\n", "キロ", "\r\n", 10_000, 50_000},
+		"near boundaries": {multipart + "--b\r\nContent-Type: image/png\r\n\r\n", "--bx\r\n", "--b\r\n\r\n", 5000, 20_000},
+	} {
+		for count, isRead := range map[int]bool{tc.few: true, tc.many: false} {
+			if got := unsigned([]byte(tc.start + strings.Repeat(tc.filler, count) + tc.end + sentence)); (got != nil) != isRead {
+				t.Errorf("after %d %s the keys are %.4x", count, name, got)
+			}
 		}
 	}
 }

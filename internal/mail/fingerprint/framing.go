@@ -20,6 +20,8 @@ const (
 	likeliestType = "text/html"
 	// maxPreambleBytes has room for what mail programs put before the first part. More is a letter.
 	maxPreambleBytes = 512
+	// maxDelimiterBytes is that of RFC 2046.
+	maxDelimiterBytes = 72
 	// maxSearchBytes are searched for a boundary that the header does not name.
 	maxSearchBytes = 4 << 10
 	// maxGuessedFramingBytes keeps a second reading from doubling the cost of hostile headers.
@@ -44,7 +46,7 @@ func split(raw []byte) (header textproto.Header, contents []byte, parsed int) {
 	start := contents[:min(len(contents), maxSearchBytes)]
 	switch at, boundary := framingIn(start, strings.HasPrefix(kind, "text/html")); {
 	case at > maxPreambleBytes || at == len(start):
-	case boundary != "" && stockPreamble.Match(bytes.Join(bytes.Fields(start[:at]), []byte(" "))): // It has parts, and does not say so.
+	case boundary != "" && isStockPreamble(start[:at]): // It has parts, and does not say so.
 		header.Set("Content-Type", mime.FormatMediaType("multipart/mixed", map[string]string{"boundary": boundary}))
 	case len(bytes.TrimSpace(start[:at])) == 0 && restOfHeader.Match(start[at:]): // A blank line has cut its header in two.
 		rest := afterHeader(contents[at:])
@@ -90,6 +92,10 @@ var (
 	restOfHeader = regexp.MustCompile(`(?i)^(MIME-Version|Content-[a-z-]+):`)
 )
 
+func isStockPreamble(text []byte) bool {
+	return len(text) <= maxPreambleBytes && stockPreamble.Match(bytes.Join(bytes.Fields(text), []byte(" ")))
+}
+
 var contentFields = []string{"Content-Type", "Content-Transfer-Encoding", "Content-Disposition"}
 
 // contentField returns which of contentFields a line begins, or "".
@@ -116,13 +122,28 @@ func framingIn(text []byte, html bool) (at int, boundary string) {
 			at, boundary = start, ""
 		case isDelimiter(line):
 			at, boundary = start, string(line[2:])
+		case contentField(line) != "" && boundary == "":
+			return at, ruledBoundary(text, at)
 		case contentField(line) != "":
 			return at, boundary
-		case html && markup.Match(line):
+		case html && len(line) > 1 && bytes.IndexByte(line, '<') >= 0 && markup.Match(line):
 			return len(text), ""
 		}
 	}
 	return len(text), ""
+}
+
+// ruledBoundary returns the boundary of a delimiter that looks like a ruled line, if a stock notice or a closing delimiter gives it away.
+func ruledBoundary(text []byte, at int) string {
+	line, _, _ := bytes.Cut(text[at:], []byte("\n"))
+	if line = bytes.TrimSpace(line); !isDelimiter(line) {
+		return ""
+	}
+	announced := len(bytes.TrimSpace(text[:at])) > 0 && isStockPreamble(text[:at])
+	if announced || len(line) <= maxDelimiterBytes && bytes.Contains(text[at:], []byte(string(line)+"--")) {
+		return string(line[2:])
+	}
+	return ""
 }
 
 // beforeFraming cuts off any parts that a text has within it, and their preamble if that is all the rest.

@@ -120,6 +120,34 @@ func TestABoundaryThatEndsInDashesIsNoRuledLine(t *testing.T) {
 	}
 }
 
+func TestABoundaryThatLooksLikeARuledLineJoinsNoLetters(t *testing.T) {
+	const unknown = "Should you happen to be reading these words, kindly upgrade your antiquated software before opening further correspondence.\r\n"
+	for _, delimiter := range []string{"----NextPart(1)--", "----Next Part 1"} {
+		for start, end := range map[string]string{preamble: "", unknown: delimiter + "--\r\n"} {
+			with := func(text string) [][]byte {
+				return unsigned([]byte("\r\n" + start + delimiter + "\r\nContent-Type: text/plain\r\n\r\n" + text + "\r\n" + end))
+			}
+			if share(with(sentence), with(punctuated)) {
+				t.Errorf("%q: two letters share a key", start+delimiter)
+			}
+		}
+	}
+}
+
+func TestEvenAShortNoteAboveAForwardHasNoneOfItsKeys(t *testing.T) {
+	spam := unsigned([]byte("\r\n" + repetitive))
+	for _, rule := range []string{"-----Original Message-----", "--- Forwarded message ---", "---- Original Message ----", "________"} {
+		for _, fields := range []string{"From: shop@watches.example\r\nSubject: Offer\r\n", "\r\nDe : shop@watches.example\r\nEnvoyé : lundi\r\n", "发件人：shop\r\n主题：Offer\r\n"} {
+			if share(unsigned([]byte("\r\nIs this real?\r\n\r\n"+rule+"\r\n"+fields+"\r\n"+repetitive)), spam) {
+				t.Errorf("above %q it has the keys of what it quotes", rule+fields)
+			}
+		}
+		if !share(unsigned([]byte("\r\nSale!\r\n"+rule+"\r\nNote: "+repetitive)), spam) {
+			t.Errorf("a heading above %q ends the text", rule)
+		}
+	}
+}
+
 func TestNoKeyDependsOnANameAfterAStopInALink(t *testing.T) {
 	if knownbug.Open(t, "M57", `the keys change with the link`) {
 		return

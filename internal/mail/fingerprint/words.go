@@ -3,9 +3,8 @@ package fingerprint
 // This file splits a text into words.
 
 import (
-	"bufio"
 	"bytes"
-	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -25,6 +24,8 @@ const (
 	unspacedWordLetters, hanLetters = 8, 3
 	// A longer run of such characters is a sentence, even if it touches a link or an address.
 	maxNameRunes = 40
+	// So many such characters are read, which only filler can reach. Each costs as much as a word.
+	maxUnspacedRunes = 32 << 10
 	// A longer phrase is split as it stands, which bounds the work.
 	maxPhraseRunes = 2048
 	// With this many words, a part has a text of its own, and not just a heading.
@@ -48,6 +49,8 @@ type text struct {
 	shouting bool
 	// unspaced are the latest characters of scripts without spaces.
 	unspaced []rune
+	// unspacedRead counts them all.
+	unspacedRead int
 	// filler has the words of the run that is being skipped, if one is.
 	filler []uint64
 	// armourLeft is how many phrases are still to be skipped.
@@ -73,17 +76,15 @@ type token struct {
 }
 
 // full says that nothing which follows can change the keys.
-func (t *text) full() bool { return len(t.words) >= maxWords }
+func (t *text) full() bool { return len(t.words) >= maxWords || t.unspacedRead >= maxUnspacedRunes }
 
 // readPlain leaves out quotations, a signature, and what follows a ruled line,
 // since that is where mailing lists and replies put text that many messages share.
-func (t *text) readPlain(r io.Reader) {
-	lines := bufio.NewScanner(r)
-	lines.Buffer(nil, maxTextBytes+1)
-	for !t.full() && lines.Scan() {
-		line := bytes.TrimSpace(lines.Bytes())
+func (t *text) readPlain(source []byte) {
+	for line := range bytes.Lines(source) {
+		source, line = source[len(line):], bytes.TrimSpace(line)
 		ruled := bytes.HasPrefix(line, []byte("-----")) || bytes.HasPrefix(line, []byte("_____"))
-		if string(line) == "--" || ruled && len(t.words) >= ownWords {
+		if t.full() || string(line) == "--" || ruled && len(t.words) >= ownWords || beginsForward(line, source) {
 			return
 		}
 		if !bytes.HasPrefix(line, []byte(">")) {
@@ -91,6 +92,15 @@ func (t *text) readPlain(r io.Reader) {
 			t.endToken()
 		}
 	}
+}
+
+// twoFields begin the header of a forwarded message, in any language.
+var twoFields = regexp.MustCompile(`^\s*\pL[\pL-]* ?[:：].*\n\s*\pL[\pL-]* ?[:：]`)
+
+// beginsForward tells the line above a forward, before which even a few words are a letter of their own, from that under a heading.
+func beginsForward(line, rest []byte) bool {
+	const mostBytes = 512
+	return isRuled(line) && !bytes.HasPrefix(line, []byte("-----BEGIN PGP")) && twoFields.Match(rest[:min(len(rest), mostBytes)])
 }
 
 // write reads on in UTF-8. It folds accented, styled and full-width letters to plain ones.
@@ -288,6 +298,7 @@ func (t *text) takeToken() {
 // addUnspaced adds the word that ends with this character: the shortest that is long enough.
 func (t *text) addUnspaced(r rune) {
 	t.unspaced = append(t.unspaced, r)
+	t.unspacedRead++
 	letters := 0
 	for i, r := range slices.Backward(t.unspaced) {
 		if unicode.Is(unicode.Han, r) {
