@@ -21,6 +21,7 @@ The scan port takes 64 KiB of headers, not 1 MiB. A write or a sync that fails, 
 An address that has over a sixteenth of the lobby now loses its own connections first, which spares a first visit too (`TestStrangersDoNotTurnOutAClientOnItsFirstVisit`).
 **Still open:** strangers with sixteen addresses or more, or with the client's own, can turn out a first visit that has yet to speak (`TestStrangersWithManyAddressesDoNotTurnOutAClientOnItsFirstVisit`, marked).
 No rule can spare it: it is one silent connection like each of theirs, and room is bounded. Always taking from the address that has most would let them single out a client that opens two at once.
+We tried leaving silent connections with the kernel (`TCP_DEFER_ACCEPT`). Its room is bounded too: once 4,096 were waiting it handed over each new one, so that only makes the flood five times as long. An address in `api_allow_from` does not wait in the lobby while there is a place.
 The test of the link port passed without its cap, since idle connections end within its patience; it now counts the node's descriptors.
 
 **Found by** an outside review of `2365766`.

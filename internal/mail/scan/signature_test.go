@@ -135,3 +135,11 @@ func TestAReplyToThatWasNeverSignedIsNotTheSignersMail(t *testing.T) {
 		t.Errorf("replies go to a stranger, and it is taken as signed by %s", got.Signer)
 	}
 }
+
+// No relay can tell this from the forgery above, so a rule that refuses that has a known sender marked.
+func TestAKnownSenderMayLeaveItsOwnReplyToUnsigned(t *testing.T) {
+	message := signedOnly(t, "Reply-To: help@desk.example\r\nFrom: news@bank.example\r\nSubject: News\r\n\r\n"+text, "From", "Subject")
+	if got := scanWith(configFor(&fakeNode{}), message); got.Signer != "bank.example" {
+		t.Errorf("it is taken as unsigned: %v", got)
+	}
+}
