@@ -23,8 +23,11 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
+// minRound has room for the four states that are saved one after another in a decision, which take no less time where epochs are short.
+const minRound = 2 * time.Second
+
 // Round returns how long a leader has to get its proposal decided.
-func Round(g *genesis.Genesis) time.Duration { return g.Epoch / 4 }
+func Round(g *genesis.Genesis) time.Duration { return max(g.Epoch/4, minRound) }
 
 // Config says which version is to be made, and by whom.
 type Config struct {

@@ -95,6 +95,22 @@ func (m *meeting) hurried(done func(*service) bool) (inThreeHours bool) {
 	return false
 }
 
+// A fifth of a second to save a vote and be heard is what a spinning disk and a far link take.
+func TestAuthoritiesWithSlowDisksMakeAVersionWhereEpochsAreShort(t *testing.T) {
+	t.Parallel()
+	m := &meeting{newHall(t, 4, 4, 2*time.Second), time.Now()}
+	var services []*service
+	for i := range 3 {
+		m.configure(i)
+		m.expel(5, i)
+		services = append(services, m.open(i))
+		services[i].poll = 200 * time.Millisecond
+	}
+	if !m.sit(10, services...) || has(m.peers[5])(services[0].Roster(0)) {
+		t.Error("three of four have voted for ten epochs to expel a peer, and it is still a member")
+	}
+}
+
 func TestALiarCannotKeepTheVotesToRemoveItFromMeeting(t *testing.T) {
 	t.Parallel()
 	m := newMeeting(t, 4)

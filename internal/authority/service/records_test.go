@@ -78,7 +78,9 @@ func TestAnInvitationStaysSpentAfterARestart(t *testing.T) {
 		services = append(services, s)
 	}
 	var made *roster.Roster
+	now := time.Now() // They take turns here, so the wall clock would charge each for the others' writes.
 	h.await("the version", func() bool {
+		now = now.Add(min(services[0].poll, time.Since(now)))
 		for _, s := range services {
 			for _, other := range services {
 				if other != s {
@@ -87,7 +89,7 @@ func TestAnInvitationStaysSpentAfterARestart(t *testing.T) {
 			}
 		}
 		for _, s := range services {
-			check(t, s.step(time.Now()))
+			check(t, s.step(now))
 			if made = s.Roster(2); made != nil {
 				return true
 			}
