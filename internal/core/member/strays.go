@@ -1,6 +1,8 @@
 package member
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -20,22 +22,37 @@ import (
 // All reports beyond their twins are strays. At a twin, only those that a batch pledges are, and its receipt saves no others.
 type strays struct {
 	fresh    []stray // since the last tick
-	byHolder map[roster.ID]*flow.FIFO[stray]
+	byHolder map[roster.ID]*circuit
 	// Holders take turns, since liars can make strays faster than they may be passed on.
 	turns   flow.Timers[roster.ID]
 	passing flow.Bucket
 }
 
+// A circuit is one holder's strays, which the member goes through in laps. A lap begins
+// with those whose tickets name its seat, so in a backlog all members are passing on different reports.
+type circuit struct {
+	// lap has those that are left of this lap, and rest those that wait for the next.
+	lap, rest []stray
+	// due is when the next lap may begin.
+	due time.Duration
+}
+
 type stray struct {
-	epoch  uint64
-	due    time.Duration
-	holder roster.ID
-	ref    store.Ref
+	epoch    uint64
+	distance int32
+	holder   roster.ID
+	ref      store.Ref
 }
 
 func newStrays(seat role.Seat) strays {
 	rate := params.PassRate * float64(seat.Sizes().PlannedMail) * seat.Rules.Rate()
-	return strays{byHolder: map[roster.ID]*flow.FIFO[stray]{}, passing: flow.NewBucket(rate, max(rate, rules.MaxBatchReports))}
+	return strays{byHolder: map[roster.ID]*circuit{}, passing: flow.NewBucket(rate, max(rate, rules.MaxBatchReports))}
+}
+
+// addStray takes a report that has just become one.
+func (m *Member) addStray(epoch uint64, r evidence.Report, ref store.Ref) {
+	m.indexes[epoch].strays++
+	m.strays.fresh = append(m.strays.fresh, stray{epoch, int32(m.distance(r)), r.Holder, ref})
 }
 
 // takePledges makes strays of the reports that a logged batch pledges.
@@ -46,9 +63,8 @@ func (m *Member) takePledges(epoch uint64, b *rules.Batch) {
 		}
 		if s, stored := m.indexes[epoch].get(store.Key(r.Item), r.Holder); stored && !s.stray {
 			s.stray = true
-			m.indexes[epoch].strays++
 			m.indexes[epoch].put(store.Key(r.Item), s)
-			m.strays.fresh = append(m.strays.fresh, stray{epoch: epoch, holder: r.Holder, ref: s.ref})
+			m.addStray(epoch, r, s.ref)
 		}
 	}
 }
@@ -64,19 +80,23 @@ func (m *Member) passStrays(now role.Moment) {
 	looks := now.Budget(params.TickReports)
 	for ; looks > 0 && s.turns.Due(now.Mono) && s.passing.Tokens(now.Mono) > 0; looks-- {
 		holder := s.turns.Pop()
-		queue := s.byHolder[holder]
-		if next := queue.Pop(); !m.isOver(now, next.epoch) {
+		c := s.byHolder[holder]
+		if len(c.lap) == 0 {
+			c.lap, c.rest, c.due = c.rest, nil, due
+			slices.SortFunc(c.lap, func(a, b stray) int { return cmp.Compare(a.distance, b.distance) })
+		}
+		if next := c.lap[0]; !m.isOver(now, next.epoch) {
 			m.passStray(now, next)
-			next.due = due
-			queue.Push(next)
+			c.rest = append(c.rest, next)
 		}
-		for queue.Len() > 0 && m.isOver(now, queue.Front().epoch) {
-			queue.Pop()
-		}
-		if queue.Len() == 0 {
+		switch c.lap = c.lap[1:]; {
+		case len(c.lap) > 0:
+			s.turns.Set(now.Mono, holder)
+		case len(c.rest) > 0:
+			c.lap = nil
+			s.turns.Set(max(now.Mono, c.due), holder)
+		default:
 			delete(s.byHolder, holder)
-		} else {
-			s.turns.Set(max(now.Mono, queue.Front().due), holder)
 		}
 	}
 	for _, fresh := range s.fresh {
@@ -87,11 +107,10 @@ func (m *Member) passStrays(now role.Moment) {
 			m.passStray(now, fresh)
 		}
 		if s.byHolder[fresh.holder] == nil {
-			s.byHolder[fresh.holder] = &flow.FIFO[stray]{}
+			s.byHolder[fresh.holder] = &circuit{}
 			s.turns.Set(due, fresh.holder)
 		}
-		fresh.due = due
-		s.byHolder[fresh.holder].Push(fresh)
+		s.byHolder[fresh.holder].rest = append(s.byHolder[fresh.holder].rest, fresh)
 	}
 	s.fresh = nil
 }

@@ -211,11 +211,13 @@ func TestATwinThatLostItsDisksStillPassesHomeWhatItSaved(t *testing.T) {
 	}
 }
 
-// The home is back for most of an epoch. Every member of the twin passes the same reports first, and may pass only so many a second.
-func TestATwinPassesHomeAllThatItHasSaved(t *testing.T) {
-	if knownbug.Open(t, "P26", `the holders of epoch 1 are`) {
-		return
-	}
+// The home is back for most of an epoch. A member of the twin may pass on only so many reports a second, which is too few for one to pass them all.
+func TestATwinPassesHomeAllThatItHasSaved(t *testing.T) { passABacklogHome(t, 0) }
+
+// The members that are down have seats side by side, which leaves the others most to make up for.
+func TestATwinPassesHomeAllThatItHasSavedThoughAThirdOfItIsDown(t *testing.T) { passABacklogHome(t, 4) }
+
+func passABacklogHome(t *testing.T, down int) {
 	w := newTown(t, 36, 20*time.Second)
 	first := w.item(0)
 	twinIndex := w.Assign(first).Committee(1)
@@ -236,10 +238,14 @@ func TestATwinPassesHomeAllThatItHasSaved(t *testing.T) {
 	w.kill(holder)
 	w.run(25*time.Second - w.elapsed)
 	w.restart(home...)
+	w.kill(twin[:down]...)
 	w.run(w.Genesis.StartOf(3).Sub(w.wall()) + 5*time.Second)
 	w.kill(twin...)
 	for i := 0; i < len(items); i += len(items) / 10 {
 		w.wantHolder(home[0], items[i], 1, holder)
+	}
+	if has := w.status(home[0]).TalliedReports; has != len(items) {
+		t.Errorf("the home has %d of %d reports", has, len(items))
 	}
 }
 
