@@ -66,6 +66,29 @@ func TestAnAdditionLosesNoLineThatIsAppendedMeanwhile(t *testing.T) {
 	}
 }
 
+// Linux shows a reader one long append a page at a time. Here each page ends within the first word of a line.
+func TestAnAdditionTakesNoHalfWrittenLineForAMistake(t *testing.T) {
+	lines := strings.Repeat("\n", 509) + strings.Repeat(fmt.Sprintf("%-511s\n", "signer a.example"), 4000)
+	for range 30 {
+		path := filepath.Join(t.TempDir(), FileName)
+		file, failed := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+		f, err := Open(path, slog.New(slog.DiscardHandler))
+		if err := errors.Join(failed, err); err != nil {
+			t.Fatal(err)
+		}
+		appended := make(chan error, 1)
+		go func() {
+			_, err := file.WriteString(lines)
+			appended <- errors.Join(err, file.Close())
+		}()
+		for f.version().size == 0 && len(appended) == 0 {
+		}
+		if err := errors.Join(f.Add("signer added.example"), <-appended); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestAnAdditionLeavesAPrivateListPrivate(t *testing.T) {
 	path := filepath.Join(t.TempDir(), FileName)
 	failed := os.WriteFile(path, []byte("sender doctor@clinic.example\n"), 0o600)
