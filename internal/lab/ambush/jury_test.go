@@ -182,7 +182,7 @@ func newPlot(w *rulestest.Network, seed uint64) *plot {
 			continue
 		}
 		seat := role.Seat{Rules: w.Version, Router: route.NewRouter(w.Layout, id), Self: id, Key: w.Key(id)}
-		now := role.Moment{Time: clock.Time{Wall: rulestest.Start}, Epoch: epoch, RoundTrip: step}
+		now := role.Moment{Time: clock.Time{Wall: rulestest.Start}, Epoch: epoch, Connected: true, RoundTrip: step}
 		j := juror.New(seat, p.jury, list.New(), roletest.Book{}, rand.New(rand.NewPCG(random.Uint64(), 0)), now)
 		p.dupes = append(p.dupes, &dupe{Juror: j, id: id, now: now})
 	}

@@ -1,0 +1,76 @@
+package ambush
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+const halvesEpoch = 20 * time.Second
+
+// splitBetweenJuries cuts 72 peers in two, early in an epoch. Nobody lies, and not all are neighbours.
+// The first side has the given number of them, and most of this epoch's jury. The second has most of the next two.
+func splitBetweenJuries(t *testing.T, size int) (a *arena, first, second []roster.ID) {
+	a = newArena(t, 72, halvesEpoch, func(s *roster.Sizes) { s.Links, s.JurySize = 48, 24 })
+	a.run(halvesEpoch + 2*time.Second - a.elapsed)
+	ids, dice := slices.Clone(a.Roster.IDs()), rand.New(rand.NewPCG(1, 2))
+	first, second = ids[:size], ids[size:]
+	holds := func(side []roster.ID, epoch uint64) bool {
+		jurors := a.Juries(epoch)[0].Jurors
+		elsewhere := slices.DeleteFunc(slices.Clone(jurors), func(id roster.ID) bool { return slices.Contains(side, id) })
+		return 2*len(elsewhere) < len(jurors)-2
+	}
+	for !holds(first, a.epoch()) || !holds(second, a.epoch()+1) || !holds(second, a.epoch()+2) {
+		dice.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	}
+	a.apart = func(x, y roster.ID) bool { return slices.Contains(first, x) != slices.Contains(first, y) }
+	a.tap = func(from, to roster.ID, _ wire.Message) bool { return !a.apart(from, to) } // No link is seen to close.
+	return a, first, second
+}
+
+// deniesWhatIsListed runs on, and says whether a peer denies an item half an epoch or more after another has listed it.
+func (a *arena) deniesWhatIsListed(item evidence.Item, limit time.Duration) bool {
+	says := func(verdict string) func() bool {
+		return func() bool { return a.verdicts(item, a.Roster.IDs()...)[verdict] > 0 }
+	}
+	end := a.elapsed + limit
+	if !a.until(limit, says("popular")) {
+		return false
+	}
+	a.run(halvesEpoch / 2)
+	return a.until(end-a.elapsed, says("not_popular"))
+}
+
+func TestNeitherHalfOfASplitDeniesWhatTheOtherLists(t *testing.T) {
+	for _, size := range []int{36, 34} {
+		a, first, _ := splitBetweenJuries(t, size)
+		a.run(6 * time.Second)
+		item := a.item(evidence.Stamp)
+		if a.deliver(item, first...); a.deniesWhatIsListed(item, 3*halvesEpoch/2) {
+			t.Errorf("with %d peers on the side that has the item, they say %v", size, a.verdicts(item, a.Roster.IDs()...))
+		}
+		a.relink()
+		a.apart, a.tap = nil, nil
+		if a.relink(); !a.until(10*time.Second, func() bool { return a.flagged(item, a.Roster.IDs()...) && a.stale(a.Roster.IDs()...) == 0 }) {
+			t.Errorf("after the heal they say %v", a.verdicts(item, a.Roster.IDs()...))
+		}
+	}
+}
+
+// The smaller side lists before it can know of the cut. The larger sees just what it would if the others had crashed.
+func TestTheLargerSideDeniesNothingThatTheSmallerListedEarlyInASplit(t *testing.T) {
+	if knownbug.Open(t, "A28", `the larger side says map\[not_popular`) {
+		return
+	}
+	a, first, second := splitBetweenJuries(t, 30)
+	item := a.item(evidence.Stamp)
+	if a.deliver(item, first...); a.deniesWhatIsListed(item, 2*halvesEpoch) {
+		t.Errorf("the larger side says %v; the smaller says %v", a.verdicts(item, second...), a.verdicts(item, first...))
+	}
+}

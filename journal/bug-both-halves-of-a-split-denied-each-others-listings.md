@@ -1,0 +1,15 @@
+# Both halves of a split denied each other's listings (A27)
+
+Test: `ambush.TestNeitherHalfOfASplitDeniesWhatTheOtherLists`.
+
+**How it showed.** 72 real nodes, none of which lied, were split into random halves. 21 on each side said `not_popular`, and were not stale, of what the other side had listed up to 29 s before.
+
+**Cause.** Where not all peers are neighbours, about half of each side still hears half of its own. Juries are drawn anew for each epoch, so their majority changes sides.
+A juror voted though it was cut off, so each side in turn certified listings and checkpoints.
+
+**Fix.** A juror votes only while it is connected. In an even split that is about a quarter of the jury on each side. To refuse only checkpoints would not do: the smaller side could still list what the larger then denies.
+What is certified before the cut can be noticed is [A28](bug-the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md).
+
+**Cost.** After a nearly even split both sides are stale, and nothing is listed until the heal. With 38% of the peers out and 96 neighbours, about 0.6% of the live jurors abstain (arithmetic).
+
+**Found by** a tester, on real processes.
