@@ -1,6 +1,6 @@
 # A saved report stopped counting at a roster change if its holder was down (S10, R15)
 
-**Narrowed.** **Tests:** `internal/lab/ambush/handover_test.go`, and `TestASavedReportCountsAcrossARosterChange` in `internal/core/peer`.
+**Tests:** `internal/lab/ambush/handover_test.go`, and `TestASavedReportCountsAcrossARosterChange` in `internal/core/peer`.
 
 **How it showed.** Nobody lied. A report was saved in a version's last epoch, and its holder went down. Three more came in the next: the count was 3, and the item was never listed.
 And where only one holder had had the new roster, for six epochs, the count was 4 for 5 holders.
@@ -23,8 +23,7 @@ Refusing a newcomer's tally for good failed `TestRosterChangesUnderLoad`.
 - A drawn claim has the old seed. So its holder files it under both versions at once in the old one's last epoch, and not once that is over (`TestADrawnClaimMeetsANewcomersThoughItsHolderHasGone`).
   That is the same traffic, sooner. Holders also copy their claims of the first epoch back to the old committees.
 
-**What remains.** Where claims are drawn (by default, from 1,025 peers), a holder may go down before it has had the new version, or before any of what it sent under that has arrived.
-Its claim then meets those of all other holders but newcomers. It is in the tally. `TestADrawnClaimMeetsANewcomersThoughItsHolderNeverHadTheRoster` is expected to fail.
+A holder may go down before it has had the new version. Its drawn claim then meets the others at the old committees, and [so do newcomers' claims](bug-a-leavers-drawn-claim-met-no-newcomers.md).
 Nobody else can draw for it. To take both seeds' draws in one proof would give each holder two lots, and nearly double a sampled count; and a seed that never changes lets liars [choose their tickets](bug-liars-chose-their-tickets.md).
 
 **Attacked.** Claims were copied back once, so three seconds of loss left an item unlisted (`TestDrawnClaimsAreCopiedBackAgain`). They now go again every half epoch, on one path to each keeper.

@@ -227,3 +227,34 @@ func TestAVersionInheritsOnlyWhatIsStillTrue(t *testing.T) {
 		}
 	}
 }
+
+// A newcomer has one lot for an item, from a seed that it could not know when it chose its key.
+func TestAVersionThatDrawsTakesItsSuccessorsNewcomersClaims(t *testing.T) {
+	const from = 5
+	claimed, key := rulestest.ItemOf(evidence.Claim, 1), sig.FromSeed([32]byte{1})
+	for _, n := range []*rulestest.Network{rulestest.New(64, sampling), rulestest.New(64)} {
+		newcomer := n.Roster.NextID
+		next := n.Next(from, func(d *roster.Draft) {
+			d.Join(key.Public(), n.Network.VoteKey(key), "newcomer.invalid:7400")
+			if n.DrawsTickets() {
+				d.Sizes = n.Roster.Sizes
+			}
+		})
+		claim := func(under *rulestest.Network, epoch uint64) evidence.Report {
+			return evidence.Report{Item: claimed, Holder: newcomer, Evidence: under.NewClaim(key, claimed, newcomer, n.Genesis.StartOf(epoch))}
+		}
+		underOldSeed := claim(n, from)
+		if !n.AwaitsSuccessor(claim(next, from)) || n.AwaitsSuccessor(n.Report(claimed, 3, from)) {
+			t.Error("a newcomer's claim, and no other, should await the successor")
+		}
+		n.Successor = next.Roster
+		for epoch := uint64(from - 1); epoch <= from+1; epoch++ {
+			if err := n.CheckEvidence(claim(next, epoch)); (err == nil) != (epoch == from && n.DrawsTickets()) {
+				t.Errorf("a claim of epoch %d, drawn (%v): %v", epoch, n.DrawsTickets(), err)
+			}
+		}
+		if n.CheckEvidence(underOldSeed) == nil || n.CheckEvidence(n.Report(item, newcomer, from)) == nil || n.AwaitsSuccessor(underOldSeed) {
+			t.Error("a draw from the old seed, or a stamp, is not refused")
+		}
+	}
+}

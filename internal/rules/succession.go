@@ -3,7 +3,10 @@ package rules
 // This file is what a version's juries may still do once a later version governs the epoch.
 
 import (
+	"slices"
+
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -34,5 +37,25 @@ func (v *Version) SignedByMembers(j *Jury, c Certificate, governing *roster.Rost
 // Its scheme and source must be that version's too, whatever its date, which a thief chooses.
 // Its holder must have been a member at its date.
 func (v *Version) StillAccepted(r evidence.Report, inForce *Version, rosters *roster.Chain) bool {
-	return inForce.CheckAccepted(r) == nil && v.KeepsKeys(r.Holder, rosters.At(v.EpochOf(r)))
+	_, isNewcomers := v.newcomersKey(r)
+	return inForce.CheckAccepted(r) == nil && (isNewcomers || v.KeepsKeys(r.Holder, rosters.At(v.EpochOf(r))))
+}
+
+// newcomersKey says whether a report is a claim of the successor's first epoch, by a peer that is new there, where this
+// version's claims cannot be handed over. Only this version can count it with those. It returns the key that signs it.
+func (v *Version) newcomersKey(r evidence.Report) (key sig.PublicKey, is bool) {
+	next := v.Successor
+	if next == nil || !v.mayBeNewcomers(r) || v.EpochOf(r) != next.FromEpoch || !v.DrawsTickets() && !drawsTickets(next) {
+		return key, false
+	}
+	return next.Key(r.Holder)
+}
+
+func (v *Version) mayBeNewcomers(r evidence.Report) bool {
+	return r.Item.Scheme() == evidence.Claim && r.Holder >= v.Roster.NextID
+}
+
+// AwaitsSuccessor says whether some reports cannot be judged without the next roster. Their sender may have that, and be honest.
+func (v *Version) AwaitsSuccessor(reports ...evidence.Report) bool {
+	return v.Successor == nil && slices.ContainsFunc(reports, v.mayBeNewcomers)
 }

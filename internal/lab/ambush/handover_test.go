@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -249,11 +248,15 @@ type redrawing struct {
 	leaves bool
 	// lostUntil is until when all Copies for the old version are lost.
 	lostUntil time.Duration
+	// plain is a version under which claims are not drawn.
+	plain uint64
 }
 
 func (r redrawing) play(t *testing.T) {
 	const gone, asker = 0, 4
-	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
+	sample := map[uint64]int{1: 30, 2: 30}
+	sample[r.plain] = 35
+	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = min(sample[1], 34) })
 	item, key := w.item(0), sig.FromSeed([32]byte{2})
 	next := w.Next(3, func(d *roster.Draft) {
 		d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
@@ -261,9 +264,10 @@ func (r redrawing) play(t *testing.T) {
 			rulestest.Must(0, d.Leave(gone))
 		}
 		d.Sizes = w.Roster.Sizes
+		d.Sizes.Sample = sample[2]
 	})
-	if !w.DrawsTickets() || !next.DrawsTickets() {
-		t.Fatal("setting up: the claims are not drawn")
+	if w.DrawsTickets() == (r.plain == 1) || next.DrawsTickets() == (r.plain == 2) {
+		t.Fatal("setting up: the wrong versions draw")
 	}
 	if r.forewarned {
 		w.change(next)
@@ -297,18 +301,54 @@ func TestADrawnClaimMeetsANewcomersThoughItsHolderHasGone(t *testing.T) {
 
 func TestDrawnClaimsAreCopiedBackAgain(t *testing.T) { redrawing{lostUntil: 48 * time.Second}.play(t) }
 
-// A leaver could draw under the new seed, but has no seat from which to send that.
+// A leaver has no seat under the new version, and a newcomer none under the old.
 func TestALeaversDrawnClaimMeetsANewcomers(t *testing.T) {
-	if knownbug.Open(t, "S26", `is not listed after two epochs`) {
-		return
-	}
 	redrawing{forewarned: true, newcomer: true, leaves: true}.play(t)
 }
 
 // Only the holder could draw under the new seed, and it never had that.
 func TestADrawnClaimMeetsANewcomersThoughItsHolderNeverHadTheRoster(t *testing.T) {
-	if knownbug.Open(t, "S10", `is not listed after two epochs`) {
-		return
-	}
 	redrawing{newcomer: true}.play(t)
+}
+
+func TestAClaimMeetsANewcomersAsDrawingBeginsOrEnds(t *testing.T) {
+	t.Run("begins", redrawing{newcomer: true, plain: 1}.play)
+	t.Run("ends", redrawing{newcomer: true, plain: 2}.play)
+}
+
+// Without the new version a newcomer's claims look false. Some peers lack that, and honest ones send them such claims in batches and proofs.
+func TestPeersThatLackARosterBanNobodyForItsNewcomersClaims(t *testing.T) {
+	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
+	item, key := w.item(0), sig.FromSeed([32]byte{2})
+	next := w.Next(3, func(d *roster.Draft) {
+		d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
+		d.Sizes = w.Roster.Sizes
+	})
+	behind := []roster.ID{w.Layout.At(0, 0), w.Layout.At(1, 0)}
+	informed := w.others(32, behind)
+	for _, id := range informed {
+		rulestest.Must(0, w.peers[id].AddRoster(next.Roster))
+	}
+	newcomer, sent := w.add(key, w.Roster, next.Roster), map[wire.Kind]bool{}
+	w.tap = func(_, to roster.ID, m wire.Message) bool {
+		if slices.Contains(behind, to) && m.Version == 1 {
+			sent[m.Kind] = true
+		}
+		return m.Kind != wire.Roster
+	}
+	w.run(30*time.Second - w.elapsed)
+	w.save(item, informed[:3]...)
+	w.kill(informed[:3]...)
+	w.run(45*time.Second - w.elapsed)
+	clear(sent)
+	w.deliver(item, newcomer)
+	w.run(10 * time.Second)
+	if !sent[wire.Batch] || !sent[wire.Proof] {
+		t.Fatalf("setting up: they were sent only %v", sent)
+	}
+	for _, id := range behind {
+		if bans := w.status(id).Counters["bans"]; bans > 0 {
+			t.Errorf("peer %d has given %d bans", id, bans)
+		}
+	}
 }
