@@ -10,6 +10,7 @@ package peer
 
 import (
 	"errors"
+	"fmt"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/feed"
@@ -83,6 +84,8 @@ var (
 	ErrOverloaded = errors.New("this node is being asked for more than its limit; try again shortly")
 	ErrDisk       = errors.New("this node's disk has failed")
 	ErrEpochGone  = errors.New("that epoch is not kept")
+	// ErrHeld refuses one claim, and is an ErrNoEpoch. The caller should go on with its others.
+	ErrHeld = fmt.Errorf("%w: its clock is wrong, so it cannot date a claim; it will try to once that is set, and sending the claim again does no harm", ErrNoEpoch)
 )
 
 // Config is what a peer starts from.

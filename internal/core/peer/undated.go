@@ -2,6 +2,7 @@ package peer
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -79,6 +80,20 @@ func (p *Peer) spoolUndated(item evidence.Item) error {
 		}
 		return ok
 	})
+}
+
+// hold refuses a claim that comes while the clock is known to be wrong, but keeps it to be signed once that is set: its relay may not send it again.
+// It is not logged, and so not confirmed. After a crash nothing could say how long ago it came.
+func (p *Peer) hold(item evidence.Item) error {
+	c := undatedClaim{holding: holding{item, p.cfg.Genesis.EpochAt(p.survey.Wall(p.now.Mono))}, mono: p.now.Mono}
+	if !p.undated.has[c.holding] {
+		if !p.mail.Take(p.now.Mono) {
+			return fmt.Errorf("%w: its clock is wrong, so a claim would be dated in the wrong one", ErrNoEpoch)
+		}
+		p.undated.waiting.Push(c)
+		p.undated.has[c.holding] = true
+	}
+	return ErrHeld
 }
 
 func (u *undated) add(c undatedClaim) {

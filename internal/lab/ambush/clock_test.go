@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -38,12 +37,9 @@ func TestAClaimIsRefusedWhileTheClockIsWrong(t *testing.T) {
 	}
 }
 
-// The milter does not try again, so a claim that is refused never counts. The holder could date it by how long ago it came.
+// A relay may not try again. The holder confirms nothing, but dates the claim by how long ago it came, once its clock is set.
 func TestAClaimThatComesWhileARunningClockIsWrongCounts(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "N82", `its clock is wrong, so a claim would be dated in the wrong one`) {
-		return
-	}
 	const holder, early = 0, 2 * time.Second
 	for _, tc := range []struct{ ahead, lasting time.Duration }{
 		{3 * rulestest.Epoch, 0}, {24 * time.Hour, 5 * time.Second}, {-rulestest.Epoch, 5 * time.Second},
@@ -53,12 +49,18 @@ func TestAClaimThatComesWhileARunningClockIsWrongCounts(t *testing.T) {
 			item := n.item(evidence.Claim, 0)
 			n.run(2*rulestest.Epoch - early - n.elapsed) // So that a slow clock is not from before the network began.
 			n.nodes[holder].ahead = tc.ahead
-			n.deliver(item, span(0, 4)...)
+			n.deliver(item, span(1, 4)...)
+			if _, err := n.nodes[holder].Observe(n.now(holder), item, nil); !errors.Is(err, peer.ErrNoEpoch) {
+				t.Fatalf("the claim is answered with %v", err)
+			}
 			n.run(tc.lasting)
 			n.nodes[holder].ahead = 0
 			n.await("the listing", 24*time.Second, func() bool { return n.count(item) > 0 })
 			if r, _ := n.nodes[holder].Report(item, 2); r.Epoch != 2 {
 				t.Error("there is no report in the epoch of its delivery")
+			}
+			if r, found := n.nodes[holder].Report(item, 3); found && r.Epoch != 2 {
+				t.Errorf("there is a report of epoch %d too", r.Epoch)
 			}
 		})
 	}

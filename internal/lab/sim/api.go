@@ -115,7 +115,7 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 	if err := c.spend(times(len(mail), priceObservation)); err != nil {
 		return client.Results{}, err
 	}
-	results := make([]client.Result, len(mail))
+	results, held := make([]client.Result, len(mail)), false
 	for i, m := range mail {
 		item, proof := parse(m), []byte(nil)
 		if item.Scheme() == evidence.Stamp {
@@ -123,11 +123,16 @@ func (n *node) Deliver(mail []history.Item) (client.Results, error) {
 			proof = source.Stamp(w.signer, item.Fingerprint(), n.id, sent)
 		}
 		results[i].ReportEpoch, err = c.machine.Observe(c.now(), item, proof)
-		if errors.Is(err, peer.ErrNoEpoch) || errors.Is(err, peer.ErrOverloaded) || errors.Is(err, peer.ErrDisk) {
+		if errors.Is(err, peer.ErrHeld) {
+			held = true
+		} else if errors.Is(err, peer.ErrNoEpoch) || errors.Is(err, peer.ErrOverloaded) || errors.Is(err, peer.ErrDisk) {
 			return client.Results{}, c.refuse(err)
 		} else if err != nil {
 			results[i].Error = err.Error()
 		}
+	}
+	if held {
+		return client.Results{}, c.refuse(peer.ErrHeld)
 	}
 	if err := c.awaitDurable(); err != nil {
 		return client.Results{}, err

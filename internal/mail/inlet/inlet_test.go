@@ -163,6 +163,24 @@ func TestSightingsWaitForThePeerAndTheExcessIsCounted(t *testing.T) {
 	}
 }
 
+// The peer can date only those that it has been given.
+func TestEverySightingReachesAPeerWhoseClockIsWrong(t *testing.T) {
+	in, n := newInlet()
+	n.refusal = peer.ErrHeld
+	in.Sight(item(1))
+	in.Sight(item(2))
+	saved := make(chan error)
+	if err := in.Save([]evidence.Item{item(3)}, func(err error) { saved <- err }); err != nil {
+		t.Fatal(err)
+	}
+	if !in.handOver() || in.Counters()["port_sightings"] != 3 {
+		t.Fatalf("some are left: %v", in.Counters())
+	}
+	if err := <-saved; err == nil {
+		t.Error("one that is not on disk is called saved")
+	}
+}
+
 func TestAFailedDiskDropsSightings(t *testing.T) {
 	in, n := newInlet()
 	n.refusal = peer.ErrDisk

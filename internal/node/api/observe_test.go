@@ -1,8 +1,10 @@
 package api
 
 import (
+	"errors"
 	"testing"
 
+	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -23,5 +25,30 @@ func TestASightingIsSavedOnlyByAReportThatCountsInAllItsEpochs(t *testing.T) {
 		if got := new(server).stateOf(savedIn{dated: dated}, &sighting{epoch: 7}); got != want {
 			t.Errorf("with a saved report of epoch %d, a sighting of epoch 7 is %s", dated, got)
 		}
+	}
+}
+
+type wrongClock struct {
+	peer.Machine
+	held int
+}
+
+func (w *wrongClock) Observe(clock.Time, evidence.Item, []byte) (uint64, error) {
+	w.held++
+	return 0, peer.ErrHeld
+}
+
+type wrongClockNode struct {
+	*fake
+	machine *wrongClock
+}
+
+func (n wrongClockNode) With(use func(clock.Time, peer.Machine)) { use(clock.Time{}, n.machine) }
+
+func TestABatchIsRefusedUnderAWrongClockAndAllOfItIsHeld(t *testing.T) {
+	m, sightings := &wrongClock{}, make([]sighting, 2*observationsPerTurn)
+	s := &server{node: wrongClockNode{newFake(), m}}
+	if _, err := s.submit(sightings); !errors.Is(err, peer.ErrNoEpoch) || m.held != len(sightings) {
+		t.Errorf("the peer was given %d of %d, and the error is %v", m.held, len(sightings), err)
 	}
 }
