@@ -352,3 +352,29 @@ func TestPeersThatLackARosterBanNobodyForItsNewcomersClaims(t *testing.T) {
 		}
 	}
 }
+
+// A stamp of a version's last second reaches its relay in the next version's first. Its own epoch is counted under the old one.
+func TestAStampThatCrossesARosterChangeCountsInItsOwnEpoch(t *testing.T) {
+	const late, asker = 0, 4
+	w := newTown(t, 34, 20*time.Second)
+	item := rulestest.Item(1)
+	w.change(w.Next(3))
+	stamp := func(holder roster.ID, age time.Duration) {
+		rulestest.Must(w.peers[holder].Observe(w.now(holder), item, w.ReportAt(item, holder, w.wall().Add(-age)).Evidence))
+	}
+	w.run(15*time.Second - w.elapsed)
+	for _, holder := range []roster.ID{1, 2, 3} {
+		stamp(holder, 0)
+	}
+	w.run(40*time.Second + 300*time.Millisecond - w.elapsed)
+	stamp(late, time.Second)
+	w.await("the receipt", 10*time.Second, func() bool { return w.saved(item, late) })
+	w.run(5 * time.Second)
+	for epoch := uint64(2); epoch <= 3; epoch++ {
+		if r, _ := w.peers[late].Report(item, epoch); r.State != peer.Saved {
+			t.Errorf("in epoch %d its report is %q", epoch, r.State)
+		}
+		w.wantHolder(asker, item, epoch, late)
+	}
+	w.wantListed(item, asker, 4)
+}

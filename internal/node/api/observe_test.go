@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
 // savedIn is a peer whose one report is saved, and dated in an epoch.
@@ -50,5 +51,29 @@ func TestABatchIsRefusedUnderAWrongClockAndAllOfItIsHeld(t *testing.T) {
 	s := &server{node: wrongClockNode{newFake(), m}}
 	if _, err := s.submit(sightings); !errors.Is(err, peer.ErrNoEpoch) || m.held != len(sightings) {
 		t.Errorf("the peer was given %d of %d, and the error is %v", m.held, len(sightings), err)
+	}
+}
+
+// savedFrom is a peer whose report of epoch 6 is saved only from some epoch on: before that, another roster version counts it.
+type savedFrom struct {
+	peer.Machine
+	epoch uint64
+}
+
+func (m savedFrom) Report(_ evidence.Item, epoch uint64) (peer.Report, bool) {
+	if epoch < m.epoch {
+		return peer.Report{State: peer.Pending, Epoch: 6}, true
+	}
+	return peer.Report{State: peer.Saved, Epoch: 6}, true
+}
+
+func TestALateStampIsSavedOnlyOnceItIsForItsOwnEpochToo(t *testing.T) {
+	n := rulestest.New(4)
+	stamp := &sighting{item: rulestest.Item(1), epoch: 7}
+	stamp.Evidence = n.Report(stamp.item, 0, 6).Evidence
+	for from, want := range map[uint64]string{6: peer.Saved, 7: peer.Pending} {
+		if got := (&server{genesis: n.Genesis}).stateOf(savedFrom{epoch: from}, stamp); got != want {
+			t.Errorf("saved from epoch %d on, it is %s", from, got)
+		}
 	}
 }
