@@ -59,7 +59,7 @@ func (m *Member) TakeQuestion(now role.Moment, from flow.Sender, came wire.Messa
 		out = m.show(q, holders)
 	}
 	atHome := m.seat.Rules.Assign(q.Item).Home == m.seat.Committee()
-	if atHome && m.CaughtUp(came.Epoch) && m.questions.rolling.Len()+m.questions.fetching.Len() < maxWaitingQuestions {
+	if atHome && m.maySign(came.Epoch) && m.questions.rolling.Len()+m.questions.fetching.Len() < maxWaitingQuestions {
 		m.questions.rolling.Push(q)
 		m.questions.uncalled = true
 	}
@@ -112,7 +112,7 @@ func (m *Member) signCounts(now role.Moment) {
 	}
 	for room := now.Budget(params.TickReports); room > 0 && qs.ready.Len() > 0; {
 		q := qs.ready.Pop()
-		if whole := max(1, rules.Before(q.came.Epoch, rules.Hold-1)) >= qs.oldest; whole && !q.expired(now) && m.CaughtUp(q.came.Epoch) && !m.awaitsHandover(now, q.came.Epoch) {
+		if whole := max(1, rules.Before(q.came.Epoch, rules.Hold-1)) >= qs.oldest; whole && !q.expired(now) && m.maySign(q.came.Epoch) && !m.awaitsHandover(now, q.came.Epoch) {
 			work := m.signCount(q)
 			qs.ready.Charge(int64(work))
 			room -= work

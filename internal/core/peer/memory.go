@@ -35,9 +35,19 @@ func (p *Peer) noteUpdate(made time.Time) {
 
 func (p *Peer) noteCaughtUp(t *term) {
 	m, epoch := &p.memory, p.feed.Standing.Epoch
-	if m.kept = m.kept || t.member.Batches.Complete; m.kept && epoch > m.notedIn {
+	if m.kept = m.kept || t.member.Batches.Complete; m.kept && epoch > m.notedIn && !p.unconfirmed() {
 		if _, ok := p.disk.Append(wire.Message{Kind: caughtUpNote, Period: t.rules.Period(epoch)}); ok {
 			m.notedIn = epoch
 		}
 	}
+}
+
+// unconfirmed keeps the note out of the log, so that a restart does not end a member's doubt.
+func (p *Peer) unconfirmed() bool {
+	for t := range p.seatedTerms {
+		if t.member.Unconfirmed() {
+			return true
+		}
+	}
+	return false
 }

@@ -131,7 +131,7 @@ func TestAMemberThatHasJustLostItsMatesSignsNoLowCount(t *testing.T) {
 }
 
 // behindLiars has a member lose its disk, and then reach only the lying members of its committee for 8 s. They say that they have nothing.
-func behindLiars(t *testing.T, lying int) {
+func behindLiars(t *testing.T, lying int, restarts bool) {
 	w := newTown(t, 64, 20*time.Second)
 	item, home := w.item(0), w.Layout.Members(0)
 	wiped, liars, outside := home[0], home[len(home)-lying:], w.others(2, home)
@@ -142,7 +142,10 @@ func behindLiars(t *testing.T, lying int) {
 	w.withhold(liars)
 	w.parted = func(a, b roster.ID) bool { return a == wiped && slices.Contains(home[1:len(home)-lying], b) }
 	w.wipe(wiped)
-	w.run(8 * time.Second)
+	if w.run(8 * time.Second); restarts {
+		w.restart(wiped)
+		w.run(5 * time.Second)
+	}
 	w.ask(outside[1], item, 1)
 	w.wantNoLowCount(outside[1], liars, wiped)
 
@@ -154,14 +157,66 @@ func behindLiars(t *testing.T, lying int) {
 	}
 }
 
-func TestAWipedMemberNeverTakesHalfOfItsCommitteesWord(t *testing.T) { behindLiars(t, 8) }
+func TestAWipedMemberNeverTakesHalfOfItsCommitteesWord(t *testing.T) { behindLiars(t, 8, false) }
 
-// It sees just what it would if the nine were honest, and the rest were down.
 func TestAWipedMemberSignsNoLowCountWhereLiarsHoldItsCommittee(t *testing.T) {
-	if knownbug.Open(t, "P5", `Honest members signed \[0 1 .*the count is 1`) {
+	behindLiars(t, 9, false)
+}
+
+func TestARestartDoesNotMakeAWipedMemberBelieveLiars(t *testing.T) { behindLiars(t, 9, true) }
+
+// Nobody lies, and two mates stay down. The others give the count meanwhile.
+func TestAWipedMemberWithAbsentMatesSignsForTheEpochsThatItHasSeen(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	outside := w.others(2, home)
+	w.save(item, outside[0])
+	w.kill(home[1:3]...)
+	w.run(6 * time.Second)
+	w.wipe(home[0])
+	w.run(8 * time.Second)
+	if got := w.tally(outside[1], item, 1); !got.Majority || got.Count != 1 || w.status(home[0]).CatchingUp {
+		t.Errorf("one report is saved, and the members signed %v", townCounts(got, nil))
+	}
+	w.run(w.Genesis.StartOf(4).Sub(w.wall()) + time.Second)
+	if got := w.tally(outside[1], item, 4); len(got.Tallies) != len(home)-2 {
+		t.Errorf("in epoch 4, %d members signed", len(got.Tallies))
+	}
+}
+
+// Nobody lies. A whole home comes back from backups, and the holder is gone. Each
+// member sees just what it would after a power cut, had the report never been made.
+func TestAHomeThatAllComesBackFromBackupsSignsNoLowCount(t *testing.T) {
+	if knownbug.Open(t, "P5", `Honest members signed \[0 0 .*the count is 1`) {
 		return
 	}
-	behindLiars(t, 9)
+	w := newTown(t, 64, 20*time.Second)
+	item, home := w.item(0), w.Layout.Members(0)
+	outside := w.others(2, home)
+	w.run(6 * time.Second)
+	backups := w.backUp(home)
+	w.save(item, outside[0])
+	w.run(3 * time.Second)
+	w.kill(outside[0])
+	w.kill(home...)
+	for id, backup := range backups {
+		w.peers[id].log = backup
+	}
+	w.restart(home...)
+	w.run(8 * time.Second)
+	w.ask(outside[1], item, 1)
+	w.wantNoLowCount(outside[1], nil, home...)
+}
+
+// backUp returns copies of some peers' logs.
+func (w *town) backUp(ids []roster.ID) map[roster.ID]*rulestest.Log {
+	backups := map[roster.ID]*rulestest.Log{}
+	for _, id := range ids {
+		backups[id] = &rulestest.Log{}
+		rulestest.Must(w.peers[id].log.Replay(func(epoch uint64, _ int64, record []byte) { rulestest.Must(backups[id].Append(epoch, record)) }))
+		backups[id].Sync()
+	}
+	return backups
 }
 
 // The holder is gone, so the report is lost. The members restart again, now with logs, and must still say nothing
@@ -363,12 +418,7 @@ func restoreHome(t *testing.T, meanwhile ...func(*town)) (w *town, item evidence
 	outside := w.others(2, home)
 	holder, asker = outside[0], outside[1]
 	w.run(6 * time.Second)
-	backups := map[roster.ID]*rulestest.Log{}
-	for _, id := range w.others(len(w.peers)-2, []roster.ID{holder, home[0]}) {
-		backups[id] = &rulestest.Log{}
-		rulestest.Must(w.peers[id].log.Replay(func(epoch uint64, _ int64, record []byte) { rulestest.Must(backups[id].Append(epoch, record)) }))
-		backups[id].Sync()
-	}
+	backups := w.backUp(w.others(len(w.peers)-2, []roster.ID{holder, home[0]}))
 	w.save(item, holder)
 	w.run(3 * time.Second)
 	all := w.others(len(w.peers))
