@@ -1,8 +1,8 @@
 # A holder that was crowded out of its home was told `saved`, and never counted (S5)
 
-**Narrowed.** `TestCrowdedOutHoldersAreCountedTogetherThoughMemoryIsTight` in `internal/core/member` is expected to fail.
+**Narrowed.** `TestAnItemIsStoredThoughAllItsHoldersAreCrowdedOutAndMemoryIsTight` in `internal/core/member` is expected to fail.
 
-**Tests:** `TestAnItemIsListedThoughItsCrowdedOutHoldersComeInTurn`, `TestAHolderIsNotCrowdedOut`, `TestAnItemIsListedThoughMostOfItsHoldersAreCrowdedOut`, `TestAHolderThatIsCrowdedOutOfBothKeepersIsCounted` and `TestReplaysUseUpNoFallback` in `internal/lab/ambush`; `TestGuestsAtMostDoubleWhatIsStoredOnceMemoryIsTight` and `TestGuestsMakeUpWhatAListingNeedsAndNoMore` in `internal/core/member`.
+**Tests:** `TestAnItemIsListedThoughItsCrowdedOutHoldersComeInTurn`, `TestAHolderIsNotCrowdedOut`, `TestAnItemIsListedThoughMostOfItsHoldersAreCrowdedOut`, `TestAHolderThatIsCrowdedOutOfBothKeepersIsCounted` and `TestReplaysUseUpNoFallback` in `internal/lab/ambush`; `TestCrowdedOutHoldersAreCountedTogetherThoughMemoryIsTight`, `TestLiarsCannotFillMemoryWithGuests` and `TestGuestsMakeUpWhatAListingNeedsAndNoMore` in `internal/core/member`.
 
 **How it showed.** One liar filled a committee's common room, and a spammer mailed one relay 2,400 messages with that home. The relay's report of the next campaign was refused there, saved at a fallback, and never met the others.
 
@@ -14,10 +14,13 @@ A refused report comes again, by a retry, a round, or from the fallback that sav
 **On the way.** One doubled room for home and twin let liars' replays at the twin crowd out what is at home, which `TestAFullMemberStillStoresALargeRelaysReports` caught.
 To take any report of an item with fewer than `need` holders would let liars store `need` times as much, which is 206 at 400,000 peers.
 
-**What is left.** Once memory is tight, or where `need` is over 8, a member takes only one guest for each report within its room. An item with over half of its holders crowded out at both keepers may then stay unlisted. A member cannot tell them from liars, and bounded memory must refuse somebody.
+**What is left, and why no rule ends it.** Once memory is tight, an item stays unlisted if all its holders are crowded out at both keepers; where `need` is over 8, if over half are.
+Such an item is the same bytes as one that liars hold, alone or with one that has room. A member must keep each report until the item's others come, which may be two epochs later, and it cannot tell for which they will.
+333 liars, each within the rate that a node takes, make 200 million reports in that time, and can choose items of one home and twin. That is 8 GB at 40 bytes each. So bounded memory refuses some, and liars' and flooded relays' alike.
 
-**Cost.** Beyond the common room, liars can have a member store about four times as much by paths and shares: twice for the twin, and twice for guests. Until memory is tight, guests can make that `need` times, and at most 8, in place of twice. Guests in mates' batches fall under the bounds on batches.
+**Cost.** Beyond the common room, liars can have a member store about four times as much by paths and shares: twice for the twin, and twice for guests. Guests can make that `need` times, and at most 8, in place of twice. Once memory is tight, rooms shrink as it fills, so liars who bring guests shrink them further. Guests in mates' batches fall under the bounds on batches.
 
 **Attacked.** Three crowded-out holders of four came one by one, after the fourth. Every member took the same guest, two reports were saved at a fallback, and the item was never listed. So until memory is tight, an item now has room for `need` reports, or 8.
+With tight memory the same still happened, since guests were held to one for one, lest they fill the rest. But the rooms shrink with what is left, which bounds guests too. So where `need` is 8 at most, one holder with room is now enough.
 
 **Found by** an outside review of `2365766`.

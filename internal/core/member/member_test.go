@@ -13,7 +13,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/core/store"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -271,25 +270,15 @@ func TestAFullMemberStillStoresALargeRelaysReports(t *testing.T) {
 	}
 }
 
-// Liars fill the member, and then all claim items that one more liar has room for.
-func TestGuestsAtMostDoubleWhatIsStoredOnceMemoryIsTight(t *testing.T) {
-	if guests := guestsBesideOne(t, params.TightBytes); guests != 1 {
-		t.Errorf("one report made room for %d more", guests)
-	}
-}
-
+// The member cannot tell these holders from relays whose rooms a spammer has used up.
 func TestGuestsMakeUpWhatAListingNeedsAndNoMore(t *testing.T) {
 	if guests := guestsBesideOne(t, 0); 1+guests != network.Roster.Sizes.Need {
 		t.Errorf("one report made room for %d more", guests)
 	}
 }
 
-// The member cannot tell these holders from relays whose rooms a spammer has used up.
 func TestCrowdedOutHoldersAreCountedTogetherThoughMemoryIsTight(t *testing.T) {
-	if knownbug.Open(t, "S5", `of 5 holders, 2 are stored`) {
-		return
-	}
-	if stored := 1 + guestsBesideOne(t, params.TightBytes); stored < network.Roster.Sizes.Need {
+	if stored := 1 + guestsBesideOne(t, params.TightBytes); stored != network.Roster.Sizes.Need {
 		t.Errorf("of 5 holders, %d are stored", stored)
 	}
 }

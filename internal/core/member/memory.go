@@ -30,7 +30,7 @@ func (m *Member) Bytes() int {
 
 // leastRoom returns a holder's room while memory is tight. A third of the peers cannot then use up the rest: not in all
 // the epochs that are open or kept, with a guest for each report, and with items that have just enough holders to be watched.
-// But each roster version has rooms of its own. So once half of the rest has gone, they shrink with what is left.
+// But a report can bring a few more guests, and each roster version has rooms of its own. So once half of the rest has gone, they shrink with what is left.
 func leastRoom(peers, storedBytes int) int {
 	const epochs, parts, dearestBytes = rules.Retain + rules.Hold + 1, 2.25, 200
 	rest := min(params.StoredBytes-params.TightBytes, 2*max(0, params.StoredBytes-storedBytes))

@@ -7,6 +7,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/member"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -91,6 +92,41 @@ func TestLiarsCannotFillMemoryThroughManyRosterVersions(t *testing.T) {
 	}
 	if stored := l.hold(l.fresh(plannedMail(), 0), honest); stored != plannedMail() {
 		t.Errorf("with %d MiB taken, it stored %d of an honest holder's %d reports", l.Now.StoredBytes>>20, stored, plannedMail())
+	}
+}
+
+// Each liar spends its room on items of its own, and brings as many guests as it can to each.
+func TestLiarsCannotFillMemoryWithGuests(t *testing.T) {
+	const honest = 0
+	for indexes, wanted := range map[int]int{5: plannedMail(), 2 + 3 + 4 + 5 + 5: plannedMail() / 2} {
+		l, liars := newLarder(), network.Roster.IDs()[1:1+network.Roster.Len()/3]
+		guests, hosts := liars[:params.FewHolders], liars[params.FewHolders:]
+		for stored := 1; stored > 0; {
+			stored = 0
+			for _, host := range hosts {
+				l.tickWith(params.TightBytes + indexes*l.m.Bytes())
+				for choice := range rules.Keepers + 1 {
+					items := l.fresh(32, choice)
+					stored += l.hold(items, host) + l.hold(items, guests...)
+				}
+			}
+		}
+		if stored := l.hold(l.fresh(plannedMail(), 0), honest); stored < wanted {
+			t.Errorf("with %d MiB taken in %d indexes, it stored %d of an honest holder's %d reports", l.Now.StoredBytes>>20, indexes, stored, plannedMail())
+		}
+	}
+}
+
+// These holders send just what as many liars would, who could make more such items than any memory holds.
+func TestAnItemIsStoredThoughAllItsHoldersAreCrowdedOutAndMemoryIsTight(t *testing.T) {
+	if knownbug.Open(t, "S5", `it stored 0 of the campaign's`) {
+		return
+	}
+	l, flooded := newLarder(), network.Roster.IDs()[:network.Roster.Sizes.Need]
+	l.hold(l.fresh(30*plannedMail(), 0), flooded...)
+	l.tickWith(params.TightBytes)
+	if stored := l.hold(l.fresh(1, 0), flooded...); stored != len(flooded) {
+		t.Errorf("it stored %d of the campaign's %d reports", stored, len(flooded))
 	}
 }
 
