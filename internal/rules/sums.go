@@ -62,3 +62,9 @@ func ReadDifferences(body []byte) (Differences, bool) {
 	}
 	return Differences(body[0]), true
 }
+
+// Lookout makes a Probe's names those of a lookout: the member is to miss only the items of which it has other holders' reports.
+func Lookout(names []byte) []byte { return append(names, 0) }
+
+// IsLookout says whether a Probe's body is one.
+func IsLookout(body []byte) bool { return len(body)%len(evidence.Name{}) == 1 }

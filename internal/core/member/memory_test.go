@@ -100,7 +100,7 @@ func TestLiarsCannotFillMemoryWithGuests(t *testing.T) {
 	const honest = 0
 	for indexes, wanted := range map[int]int{5: plannedMail(), 2 + 3 + 4 + 5 + 5: plannedMail() / 2} {
 		l, liars := newLarder(), network.Roster.IDs()[1:1+network.Roster.Len()/3]
-		guests, hosts := liars[:params.FewHolders], liars[params.FewHolders:]
+		guests, hosts := liars[:network.Roster.Sizes.Need], liars[network.Roster.Sizes.Need:]
 		for stored := 1; stored > 0; {
 			stored = 0
 			for _, host := range hosts {

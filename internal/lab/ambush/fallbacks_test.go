@@ -278,9 +278,6 @@ func TestAnEarlyHolderFollowsTheLaterOnes(t *testing.T) {
 
 // The same with both keepers down, but for five liars in the home. They sign nothing, and tell every round that all is well.
 func TestLiarsCannotHideThatBothKeepersHaveFailed(t *testing.T) {
-	if knownbug.Open(t, "S3", `honest, running holders is not listed after two epochs`) {
-		return
-	}
 	hideFailedKeepers(t, 0)
 }
 
@@ -309,6 +306,29 @@ func hideFailedKeepers(t *testing.T, mailEvery time.Duration) {
 		return !slices.Contains(liars, to) || !m.Routed || to != m.To
 	}
 	w.save(item, holders[1:4]...)
+	w.wantListed(item, holders[4], 4)
+}
+
+// Liars hold a home, sign for what they bury, and answer every round. Its honest members are down, and so is its twin.
+// Each holder sees just what it would if the liars were honest, and had the other reports.
+func TestAnItemIsListedThoughOnlyLiarsWhoSignAreLeftOfItsKeepers(t *testing.T) {
+	if knownbug.Open(t, "S3", `honest, running holders is not listed after two epochs`) {
+		return
+	}
+	w := newTown(t, 130, 20*time.Second)
+	item := w.item(0)
+	keepers := w.firstCommittees(item, 2)
+	liars, holders := keepers[:w.Layout.Majority(0)], w.others(5, keepers)
+	w.bury(item, liars)
+	burying := w.tap
+	w.tap = func(from, to roster.ID, m wire.Message) bool {
+		if m.Kind == wire.Probe && to == m.To && slices.Contains(liars, to) && !m.Detoured {
+			w.say(to, from, wire.Message{Kind: wire.Missing, Period: m.Period, Body: []byte{0}}.Along(m.Path, to, m.Origin))
+		}
+		return burying(from, to, m)
+	}
+	w.kill(keepers[len(liars):]...)
+	w.save(item, holders[:4]...)
 	w.wantListed(item, holders[4], 4)
 }
 
