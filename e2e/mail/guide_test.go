@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // guidesHeaderChecks returns the lines of main.cf that the guide gives for forged and signed headers.
@@ -89,4 +91,35 @@ func TestAKnownSenderThatSignsItsReturnPathIsKnown(t *testing.T) {
 	signed := choir.signSimply("Return-Path: <office@choir.example>\n" + letter(choir.domain, 0, news))
 	postfix.await("reader", signed, "delivered [known;")
 	eximBefore(t, port).await("reader", signed, "delivered [known;")
+}
+
+func TestBehindEximAKnownSenderMaySignTheFieldsThatEximRemoves(t *testing.T) {
+	t.Parallel()
+	n, choir, port := start(t, "claim"), newOpendkim(t, "choir.example"), freeAddress(t)
+	n.senders(0, "add", choir.domain)
+	startDaemon(t, "tallyfold", "milter", "--dir", n.nodeDir(0), "--listen", freeAddress(t), "--scan", port, "--resolver", serveKeys(t, choir))
+	awaitListening(t, port)
+	r := eximBefore(t, port)
+	signed := choir.signSimply("Envelope-To: other@relay.example\nDelivery-Date: Wed, 6 Jan 2027 05:00:00 +0000\n" + letter(choir.domain, 0, news))
+	r.await("reader", signed, "delivered [known;")
+	if reply := r.send("reader", signed); !strings.HasPrefix(reply, "250 ") {
+		t.Fatal(reply)
+	}
+	if got := r.collect(1)[0]; regexp.MustCompile(`(?im)^(Envelope-To|Delivery-Date):`).MatchString(got) {
+		t.Errorf("the sender's fields were delivered:\n%s", got)
+	}
+}
+
+func TestBehindPostfixAKnownSenderMaySignItsBcc(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "M69", `with a signed Bcc it is`) {
+		return
+	}
+	n, choir := start(t, "claim"), newOpendkim(t, "choir.example")
+	n.senders(0, "add", choir.domain)
+	r := n.relay(0, relayOptions{flags: []string{"--resolver", serveKeys(t, choir)}, settings: guidesHeaderChecks(t)})
+	r.await("reader", choir.signSimply(letter(choir.domain, 0, news)), "delivered [known;")
+	if got := r.fate("reader", choir.signSimply("Bcc: reader@relay.example\n"+letter(choir.domain, 0, news))); !strings.HasPrefix(got, "delivered [known;") {
+		t.Errorf("with a signed Bcc it is %s", got)
+	}
 }

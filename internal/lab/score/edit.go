@@ -100,10 +100,13 @@ func rewrite(raw []byte, d draft, apply func(*draft)) ([]byte, error) {
 	}
 	var out bytes.Buffer
 	parts := multipart.NewWriter(&out)
-	fmt.Fprintf(&out, "MIME-Version: 1.0\r\nContent-Type: multipart/mixed; boundary=%s\r\n\r\n", parts.Boundary())
+	whole := "multipart/mixed"
 	err = top.Walk(func(_ []int, e *mime.Entity, _ error) error {
 		kind, _, _ := e.Header.ContentType()
 		if kind = strings.ToLower(kind); strings.HasPrefix(kind, "multipart/") {
+			if kind == "multipart/alternative" { // Or its HTML would pass for a footer to its plain text.
+				whole = kind
+			}
 			return nil
 		}
 		text, _ := io.ReadAll(e.Body) // Of a badly encoded part, what comes before the fault.
@@ -117,7 +120,7 @@ func rewrite(raw []byte, d draft, apply func(*draft)) ([]byte, error) {
 		return nil, err
 	}
 	err = parts.Close()
-	return out.Bytes(), err
+	return fmt.Appendf(nil, "MIME-Version: 1.0\r\nContent-Type: %s; boundary=%s\r\n\r\n%s", whole, parts.Boundary(), &out), err
 }
 
 func writePart(parts *multipart.Writer, kind string, contents []byte) error {

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -79,6 +80,9 @@ func (l *List) add(words []string) error {
 		return fmt.Errorf("write a kind and a value, such as `signer example.org`, not %.80q", strings.Join(words, " "))
 	}
 	e := entry{words[0], words[1]}
+	if e.kind == KindSender || e.kind == KindSpoofableSender {
+		e.value = mailbox.WithASCIIDomain(e.value)
+	}
 	if err := e.check(); err != nil {
 		return err
 	}

@@ -3,6 +3,8 @@ package fingerprint
 import (
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/charmap"
 )
 
 func TestWhatAMailProgramWritesJoinsNoLetters(t *testing.T) {
@@ -27,6 +29,29 @@ func TestWhatAMailProgramWritesJoinsNoLetters(t *testing.T) {
 	for name, message := range map[string]string{"signed": strings.Replace(signed, "#", sentence, 1), "after ciphertext": encrypted + sentence} {
 		if !share(unsigned([]byte("\r\n"+message)), unsigned([]byte("\r\n"+sentence))) {
 			t.Errorf("%s: the letter has lost its keys", name)
+		}
+	}
+}
+
+func TestALetterIsNotKeyedByItsFooterAlone(t *testing.T) {
+	const footer = "\r\n\r\nThis email has been checked for viruses by Avast antivirus software.\r\n"
+	const inHTML = multipart + "--b\r\n\r\n$\r\n--b\r\n" + asHTML + designedPage + footer + "--b--\r\n"
+	undeclared := func(text string) string {
+		encoded, _ := charmap.Windows1251.NewEncoder().String(text)
+		return encoded
+	}
+	for name, tc := range map[string]struct{ form, one, other string }{
+		"a footer in HTML": {inHTML, sentence, punctuated},
+		"Khmer": {"\r\n$" + footer,
+			"លទ្ធផលនៃការពិនិត្យសុខភាពរបស់អ្នកបានមកដល់កាលពីម្សិលមិញ ហើយគ្រូពេទ្យណែនាំឱ្យដើរហាត់ប្រាណជារៀងរាល់ថ្ងៃ។",
+			"អ្នកជិតខាងរបស់យើងកំពុងសាងសង់យានដ្ឋានថ្មីមួយទៀត ដែលបាំងពន្លឺព្រះអាទិត្យពេលរសៀលទាំងស្រុងនៅផ្ទះ។"},
+		"no character set": {"\r\n$" + footer, undeclared("Дорогая Анна, результаты обследования пришли вчера."), undeclared("Здравствуй! Наши соседи строят новый гараж.")},
+	} {
+		footers := unsigned([]byte(strings.Replace(tc.form, "$", "", 1)))
+		for _, letter := range []string{tc.one, tc.other} {
+			if len(footers) == 0 || share(unsigned([]byte(strings.Replace(tc.form, "$", letter, 1))), footers) {
+				t.Errorf("%s: the letter has a key of its footer", name)
+			}
 		}
 	}
 }

@@ -47,16 +47,17 @@ type feature struct {
 // Read sketches a message, given with its header. Any input is safe, and its cost is bounded whatever its size.
 func Read(raw []byte) Sketch {
 	body := readBody(raw)
-	words := body.page.text.words
-	if len(words) == 0 {
-		words = body.plain.words
+	shown := &body.page.text
+	if len(shown.words) == 0 {
+		shown = &body.plain
 	}
+	words := shown.legible()
 	repeated := repeatedAmong(words)
 
 	s := Sketch{sources: body.sources}
 	s.addSample("words", longWords(words, repeated))
 	s.addSample("opening", pairs(words[:min(len(words), openingWords)], nil))
-	if body.page.ownsLayout() && distinctPairs(body.page.elements) >= leastElementPairs && len(words) < maxWords {
+	if body.page.ownsLayout() && distinctPairs(body.page.elements) >= leastElementPairs && len(shown.words) < maxWords {
 		s.features = append(s.features, feature{"layout", layoutOf(body.page.elements)})
 	} else {
 		s.addSample("pairs", pairs(words, repeated))

@@ -123,7 +123,7 @@ func TestTheTextIsFound(t *testing.T) {
 		"no last boundary":      multipart + "--b\r\n\r\n" + sentence,
 		"no boundary at all":    multipart + sentence,
 		"a list's footer":       "\r\n" + sentence + "________\r\n" + punctuated,
-		"a decoy plain part":    multipart + "--b\r\n\r\n" + punctuated + "\r\n--b\r\n" + asHTML + sentence + "\r\n--b--",
+		"a decoy plain part":    "Content-Type: multipart/alternative; boundary=b\r\n\r\n" + "--b\r\n\r\n" + punctuated + "\r\n--b\r\n" + asHTML + sentence + "\r\n--b--",
 		"after a large picture": multipart + "--b\r\nContent-Type: image/png\r\n\r\n" + strings.Repeat("AAAA\r\n", maxFramingBytes) + "--b\r\n\r\n" + sentence,
 		"hidden words":          asHTML + `<div style="DISPLAY: none !important"><div>a</div>` + punctuated + "</div>" + sentence,
 		"a hidden picture":      asHTML + `<img style="display:none">` + sentence,

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"golang.org/x/net/idna"
 	"golang.org/x/net/publicsuffix"
 )
 
@@ -48,8 +49,12 @@ func (s Sketch) scope(from Sender) string {
 
 // Names says whether the message's text or markup, with its links, has the domain of this one's organization.
 func (s Sketch) Names(domain string) bool {
-	name := []byte(organization(domain))
-	return slices.ContainsFunc(s.sources, func(source []byte) bool { return bytes.Contains(bytes.ToLower(source), name) })
+	name := organization(domain)
+	shown, _ := idna.Punycode.ToUnicode(name) // If it is malformed, that is the name again.
+	return slices.ContainsFunc(s.sources, func(source []byte) bool {
+		source = bytes.ToLower(source)
+		return bytes.Contains(source, []byte(name)) || shown != name && bytes.Contains(source, []byte(shown))
+	})
 }
 
 // organization is the part of a domain that had to be registered. Names below it cost nothing.

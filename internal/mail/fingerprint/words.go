@@ -53,6 +53,8 @@ type text struct {
 	unspacedRead int
 	// filler has the words of the run that is being skipped, if one is.
 	filler []uint64
+	// undecoded counts the bytes that are no character, as when a character set is not named.
+	undecoded int
 	// armourLeft is how many phrases are still to be skipped.
 	armourLeft int
 }
@@ -77,6 +79,18 @@ type token struct {
 
 // full says that nothing which follows can change the keys.
 func (t *text) full() bool { return len(t.words) >= maxWords || t.unspacedRead >= maxUnspacedRunes }
+
+// legible returns the words, unless much of the text could not be decoded. What is left of it is then mostly a footer.
+func (t *text) legible() []word {
+	letters := 0
+	for _, w := range t.words {
+		letters += w.letters
+	}
+	if t.undecoded > letters/2 {
+		return nil
+	}
+	return t.words
+}
 
 // readPlain leaves out quotations, a signature, and what follows a ruled line,
 // since that is where mailing lists and replies put text that many messages share.
@@ -160,7 +174,9 @@ func (t *text) add(r rune) {
 	switch {
 	case r < utf8.RuneSelf:
 		t.token.add(r)
-	case r == utf8.RuneError || unicode.In(r, unicode.Cf, unicode.M): // Unseen characters, and accents.
+	case r == utf8.RuneError:
+		t.undecoded++
+	case unicode.In(r, unicode.Cf, unicode.M): // Unseen characters, and accents.
 	case isUnspaced(r):
 		t.takeToken()
 		t.addUnspaced(r)
@@ -170,7 +186,7 @@ func (t *text) add(r rune) {
 }
 
 func isUnspaced(r rune) bool {
-	return r >= utf8.RuneSelf && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai) && !unicode.IsDigit(r)
+	return r >= utf8.RuneSelf && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar, unicode.Tibetan) && !unicode.IsDigit(r)
 }
 
 // endPhrase splits the phrase into words.

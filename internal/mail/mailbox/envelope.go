@@ -14,6 +14,7 @@ import (
 
 	"github.com/emersion/go-message/textproto"
 	"golang.org/x/net/html/charset"
+	"golang.org/x/net/idna"
 
 	"tallyfold.org/tallyfold/internal/mail/dkim"
 )
@@ -64,7 +65,7 @@ var (
 // it, so a malformed field has an author too, unless it could be taken for two.
 func Author(field string) string {
 	if parsed, err := addresses.Parse(field); err == nil {
-		return parsed.Address
+		return WithASCIIDomain(parsed.Address)
 	}
 	found := bracketed.FindAllStringSubmatch(field, 2)
 	if found == nil {
@@ -73,7 +74,24 @@ func Author(field string) string {
 	if len(found) != 1 {
 		return ""
 	}
-	return found[0][1]
+	return WithASCIIDomain(found[0][1])
+}
+
+// WithASCIIDomain gives an address's domain as the DNS and a signature have it (RFC 8616).
+// A label that is not in its registered form stays as it is: the Kelvin sign must not become a k.
+func WithASCIIDomain(address string) string {
+	const maxDomainBytes = 1024
+	at := strings.LastIndexByte(address, '@') + 1
+	if len(address)-at > maxDomainBytes {
+		return address
+	}
+	labels := strings.Split(address[at:], ".")
+	for i, label := range labels {
+		if ascii, err := idna.Registration.ToASCII(strings.ToLower(label)); err == nil && strings.HasPrefix(ascii, "xn--") {
+			labels[i] = ascii
+		}
+	}
+	return address[:at] + strings.Join(labels, ".")
 }
 
 func decoded(field string) string {

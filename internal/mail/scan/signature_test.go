@@ -9,6 +9,7 @@ import (
 	"github.com/emersion/go-msgauth/dkim"
 
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 )
 
@@ -141,5 +142,22 @@ func TestAKnownSenderMayLeaveItsOwnReplyToUnsigned(t *testing.T) {
 	message := signedOnly(t, "Reply-To: help@desk.example\r\nFrom: news@bank.example\r\nSubject: News\r\n\r\n"+text, "From", "Subject")
 	if got := scanWith(configFor(&fakeNode{}), message); got.Signer != "bank.example" {
 		t.Errorf("it is taken as unsigned: %v", got)
+	}
+}
+
+func TestAnAuthorsDomainIsAlignedInEitherOfItsForms(t *testing.T) {
+	const domain = "xn--bcher-kva.example"
+	for _, written := range []string{domain, "bücher.example", "Bücher.example"} {
+		node, message := &fakeNode{}, signedBy(domain, "From: news@"+written+"\r\n\r\n"+text+written)
+		seeded := mailbox.Describe([]byte("Authentication-Results: mx.example; dkim=pass header.d=" + domain + "\r\n" + message)).Aligned
+		if got := scanWith(configFor(node), message).Signer; got != domain || seeded != domain || !node.told.Named {
+			t.Errorf("from %s the milter finds the signer %q (named: %v), and `senders seed` %q", written, got, node.told.Named, seeded)
+		}
+		for _, entry := range []string{"sender news@" + domain, "sender *@bücher.example"} {
+			list, _ := allow.Parse([]byte(entry))
+			if _, allowed := list.Match(node.told); !allowed {
+				t.Errorf("%q does not allow mail from %s", entry, written)
+			}
+		}
 	}
 }

@@ -1,0 +1,16 @@
+# A known sender was marked for its domain's letters, or for a field that the server removed (M67, M68, M69)
+
+**Found by** a tester, with real Postfix and Exim.
+
+**How it showed.** Validly signed mail of a known sender was taken as unsigned if it came from `news@bücher.example` (M67); behind Exim, if it signed `Envelope-To` or `Delivery-Date` (M68); and behind Postfix, if it signed `Bcc` or `Content-Length` (M69).
+
+**Cause.** A signature names a domain in its `xn--` form, and the author's was not converted. And the servers remove those fields before a filter sees the message, as they did [`Return-Path`](bug-a-signed-return-path-was-dropped.md).
+
+**Fix.** An author's domain is converted, and so is that of an entry in the allow list. Exim's recipe removes its two fields after the scan.
+
+**Cost.** Exim sites must take the new recipe, which leaves those fields on mail that does not come by SMTP.
+
+**Tests.** `TestAnAuthorsDomainIsAlignedInEitherOfItsForms` (`internal/mail/scan`) and `TestBehindEximAKnownSenderMaySignTheFieldsThatEximRemoves` (`e2e/mail`).
+
+**Still open (M69).** `TestBehindPostfixAKnownSenderMaySignItsBcc` (`e2e/mail`) is expected to fail. It passes with an empty `message_drop_headers`, but Postfix would then show every reader the `Bcc` of the relay's own users, which is worse.
+We know of no signer that does this. What is left to try is a cleanup service of its own for port 25, which drops nothing, with the milter removing those fields after the scan.
