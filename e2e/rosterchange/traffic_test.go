@@ -150,8 +150,8 @@ func (tr *mail) audit(m message, epoch uint64) {
 		may = append(may, uint32(id))
 	}
 
-	// The answers may come in the epoch after next, and a peer that has left by then is rightly stale.
-	askers := slices.DeleteFunc(tr.serving(epoch), func(p peer) bool { return !p.member(epoch + 2) })
+	// The answers may come in the epoch after next, and a peer that has left by then is rightly stale. A newcomer refuses its first epoch.
+	askers := slices.DeleteFunc(tr.serving(epoch), func(p peer) bool { return !p.member(epoch+2) || !p.member(max(1, epoch-1)) })
 	p := askers[rand.IntN(len(askers))]
 	asked := tr.now()
 	tally, err := p.api.Tally(tr.Ctx, m.fingerprint, "", epoch)

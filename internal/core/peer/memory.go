@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
@@ -9,14 +10,19 @@ import (
 
 // memory tells a disk that was lost from one that is new with its network. After a loss the
 // member may have signed for anything, and so may mates that come back as empty as it does.
+//
+// Each roster version has other mates, so a member catches up under each. That is noted in the log in
+// every epoch, since a peer that restarts while it is catching up has a log too.
 type memory struct {
-	// kept says that the member has caught up on this disk. That is noted in the log in
-	// every epoch, since a peer that restarts while it is catching up has a log too.
-	kept    bool
-	notedIn uint64
+	// noted has the versions of the notes that the start found.
+	noted map[uint64]bool
+	// since is the epoch of the first note, or 0. This disk has all that was signed under a version that began later.
+	since uint64
 	// late says that the peer has had an update from before its start.
 	late bool
 }
+
+func (m *memory) takeNote(epoch uint64) { m.since = min(cmp.Or(m.since, epoch), epoch) }
 
 // caughtUpNote is that record's kind.
 const caughtUpNote = wire.Inventory
@@ -25,29 +31,23 @@ const caughtUpNote = wire.Inventory
 func started(now clock.Time) time.Time { return now.Wall.Add(-now.Mono) }
 
 // forgetful is Moment.Forgetful. Until the peer has an epoch, such an update may yet come.
-func (p *Peer) forgetful(now clock.Time) bool {
-	return !p.memory.kept && !p.cfg.FirstStart && started(now).After(p.cfg.Genesis.Start) && (p.memory.late || p.feed.Standing.Epoch == 0)
+func (p *Peer) forgetful(t *term) bool {
+	m := &p.memory
+	kept := t.kept || m.noted[t.version()] || m.since != 0 && m.since < t.rules.Roster.FromEpoch
+	return !kept && !p.cfg.FirstStart && started(p.now.Time).After(p.cfg.Genesis.Start) && (m.late || p.feed.Standing.Epoch == 0)
 }
 
 func (p *Peer) noteUpdate(made time.Time) {
 	p.memory.late = p.memory.late || made.Add(clock.Skew).Before(started(p.now.Time))
 }
 
+// noteCaughtUp makes no note while the member is unconfirmed, so that a restart does not end its doubt.
 func (p *Peer) noteCaughtUp(t *term) {
-	m, epoch := &p.memory, p.feed.Standing.Epoch
-	if m.kept = m.kept || t.member.Batches.Complete; m.kept && epoch > m.notedIn && !p.unconfirmed() {
+	epoch := p.feed.Standing.Epoch
+	if t.kept = t.kept || t.member.Batches.Complete; t.kept && epoch > t.notedIn && !t.member.Unconfirmed() {
 		if _, ok := p.disk.Append(wire.Message{Kind: caughtUpNote, Period: t.rules.Period(epoch)}); ok {
-			m.notedIn = epoch
+			t.notedIn = epoch
+			p.memory.takeNote(epoch)
 		}
 	}
-}
-
-// unconfirmed keeps the note out of the log, so that a restart does not end a member's doubt.
-func (p *Peer) unconfirmed() bool {
-	for t := range p.seatedTerms {
-		if t.member.Unconfirmed() {
-			return true
-		}
-	}
-	return false
 }

@@ -87,7 +87,36 @@ func TestANewcomersReportsMeetThoseSavedBefore(t *testing.T) {
 	w.deliver(item, newcomers...)
 	w.wantListed(item, outside[1], 4)
 	w.run(65*time.Second - w.elapsed)
-	w.wantHolder(newcomers[0], item, 3, outside[0])
+	w.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Question || m.Version == 2 } // Only the new committees are asked.
+	w.wantHolder(outside[1], item, 3, outside[0])
+}
+
+// Nobody lies, and no disk is lost. The network is off for all the time in which the old home would have handed a report over.
+func TestANewcomerDeniesNoReportThatWasNeverHandedOver(t *testing.T) {
+	w := newTown(t, 34, 20*time.Second)
+	key := sig.FromSeed([32]byte{1})
+	next := w.Next(3, func(d *roster.Draft) { d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400") })
+	w.change(next)
+	newcomer, item := w.add(key, w.Roster, next.Roster), w.item(0)
+	for w.Assign(item).Home == next.Assign(item).Home {
+		item = w.item(0)
+	}
+	w.run(30*time.Second - w.elapsed)
+	w.save(item, 0)
+	all := append(slices.Clone(w.Roster.IDs()), newcomer)
+	w.kill(all...)
+	w.run(81*time.Second - w.elapsed)
+	w.restart(all...)
+	w.run(12 * time.Second)
+	w.wantHolder(1, item, 3, 0)
+	if _, err := w.peers[newcomer].AskTally(w.now(newcomer), item, 3); err == nil {
+		if got := w.answer(newcomer); got.Majority && got.Count == 0 {
+			t.Error("one report is saved, and the newcomer's count is 0")
+		}
+	}
+	if got := w.tally(newcomer, item, 4); !got.Majority {
+		t.Error("the newcomer gives no count of its second epoch")
+	}
 }
 
 // A holder that has gone has also changed its key, and another has left. Where claims are drawn, theirs are false under the new version, and whoever sent them on would be banned.

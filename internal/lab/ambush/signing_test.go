@@ -2,6 +2,7 @@ package ambush
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -477,5 +478,68 @@ func TestANewHomeSignsNoLowCountWhileTheOldOneWaitsForItsLastMember(t *testing.T
 	w.run(12 * time.Second)
 	if got := w.tally(asker, item, 2); !got.Majority || got.Count != 1 {
 		t.Errorf("with all back, the members signed %v", townCounts(got, nil))
+	}
+}
+
+// The home's members come back an epoch after the rest, or start again when those have outlived their own doubt.
+func TestAHomeFromBackupsTakesNoWordOfPeersWhoseDoubtHasOnlyJustExpired(t *testing.T) {
+	for _, startsIn := range []uint64{2, 2 + rules.Retain} {
+		t.Run(fmt.Sprint("it starts in epoch ", startsIn), func(t *testing.T) {
+			w, item, home, _, asker := restoreHome(t)
+			w.kill(home...)
+			w.run(w.Genesis.StartOf(startsIn).Sub(w.wall()) + 5*time.Second)
+			w.restart(home[1:]...)
+			w.run(w.Genesis.StartOf(2+rules.Retain).Sub(w.wall()) + 14*time.Second)
+			w.ask(asker, item, 2)
+			w.wantNoLowCount(asker, nil, home...)
+			if slices.ContainsFunc(home[1:], w.stale) {
+				t.Error("a member is stale")
+			}
+			w.run(2 * w.Genesis.Epoch)
+			if got := w.tally(asker, item, w.epoch()); !got.Majority {
+				t.Error("the home gives no count of the present epoch")
+			}
+		})
+	}
+}
+
+// Nobody lies. A home loses its disks, but for one member that stays down. Under the next roster version each has other mates.
+func TestCatchingUpUnderOneVersionEndsNoDoubtUnderAnother(t *testing.T) {
+	for name, restarts := range map[string]bool{"at once": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 64, 20*time.Second)
+			w.change(w.Next(3, func(*roster.Draft) {}))
+			item, home := w.item(0), w.Layout.Members(0)
+			outside := w.others(2, home)
+			w.run(22*time.Second - w.elapsed)
+			w.save(item, outside[0])
+			w.kill(outside[0], home[0])
+			w.wipe(home[1:]...)
+			if w.run(8 * time.Second); restarts {
+				w.restart(home[1:]...)
+				w.run(6 * time.Second)
+			}
+			w.ask(outside[1], item, 2)
+			w.wantNoLowCount(outside[1], nil, home...)
+			w.run(65*time.Second - w.elapsed)
+			if got := w.tally(outside[1], item, 4); !got.Majority {
+				t.Error("the new home gives no count of the present epoch")
+			}
+		})
+	}
+}
+
+// Nobody has lost a disk, but all learn of a version only when it is in force.
+func TestMembersOfALateVersionAreNotTakenForWiped(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	w.run(22*time.Second - w.elapsed)
+	w.restart(w.Roster.IDs()...)
+	w.run(43*time.Second - w.elapsed)
+	w.change(w.Next(3, func(*roster.Draft) {}))
+	w.run(12 * time.Second)
+	item := w.item(0)
+	w.save(item, 0)
+	if got := w.tally(1, item, 3); !got.Majority || got.Count != 1 || got.RosterVersion != 2 {
+		t.Errorf("under version %d the members signed %v", got.RosterVersion, townCounts(got, nil))
 	}
 }
