@@ -14,8 +14,8 @@ import (
 // Each roster version has other mates, so a member catches up under each. That is noted in the log in
 // every epoch, since a peer that restarts while it is catching up has a log too.
 type memory struct {
-	// noted has the versions of the notes that the start found.
-	noted map[uint64]bool
+	// noted has, by version, the epoch of the first note that the start found.
+	noted map[uint64]uint64
 	// since is the epoch of the first note, or 0. This disk has all that was signed under a version that began later.
 	since uint64
 	// late says that the peer has had an update from before its start.
@@ -23,6 +23,11 @@ type memory struct {
 }
 
 func (m *memory) takeNote(epoch uint64) { m.since = min(cmp.Or(m.since, epoch), epoch) }
+
+func (m *memory) replayNote(p wire.Period) {
+	m.noted[p.Version] = min(cmp.Or(m.noted[p.Version], p.Epoch), p.Epoch)
+	m.takeNote(p.Epoch)
+}
 
 // caughtUpNote is that record's kind.
 const caughtUpNote = wire.Inventory
@@ -33,8 +38,13 @@ func started(now clock.Time) time.Time { return now.Wall.Add(-now.Mono) }
 // forgetful is Moment.Forgetful. Until the peer has an epoch, such an update may yet come.
 func (p *Peer) forgetful(t *term) bool {
 	m := &p.memory
-	kept := t.kept || m.noted[t.version()] || m.since != 0 && m.since < t.rules.Roster.FromEpoch
+	kept := t.kept || m.noted[t.version()] != 0 || m.since != 0 && m.since < t.rules.Roster.FromEpoch
 	return !kept && !p.cfg.FirstStart && started(p.now.Time).After(p.cfg.Genesis.Start) && (m.late || p.feed.Standing.Epoch == 0)
+}
+
+// knownIn is Moment.KnownIn.
+func (p *Peer) knownIn(t *term) uint64 {
+	return min(t.openedIn, cmp.Or(p.memory.noted[t.version()], t.openedIn))
 }
 
 func (p *Peer) noteUpdate(made time.Time) {

@@ -414,7 +414,13 @@ func TestATallyOutlivesWipesInTurnWhileAMemberIsDown(t *testing.T) {
 
 // restoreHome has all lose power, with a report saved in epoch 1. They come back from backups, but for the holder and one member of the home, who are late.
 func restoreHome(t *testing.T, meanwhile ...func(*town)) (w *town, item evidence.Item, home []roster.ID, holder, asker roster.ID) {
+	return restoreHomeAt(t, 0, meanwhile...)
+}
+
+// restoreHomeAt is the same, from some time on.
+func restoreHomeAt(t *testing.T, from time.Duration, meanwhile ...func(*town)) (w *town, item evidence.Item, home []roster.ID, holder, asker roster.ID) {
 	w = newTown(t, 64, 20*time.Second)
+	w.run(from - w.elapsed)
 	item, home = w.item(0), w.Layout.Members(0)
 	outside := w.others(2, home)
 	holder, asker = outside[0], outside[1]
@@ -541,5 +547,39 @@ func TestMembersOfALateVersionAreNotTakenForWiped(t *testing.T) {
 	w.save(item, 0)
 	if got := w.tally(1, item, 3); !got.Majority || got.Count != 1 || got.RosterVersion != 2 {
 		t.Errorf("under version %d the members signed %v", got.RosterVersion, townCounts(got, nil))
+	}
+}
+
+// The report is saved under version 1, in an epoch that version 2 governs. That spreads only in the next, after the outage.
+func TestALateVersionsHomeSignsNoLowCountWhileTheOldOneWaitsForItsLastMember(t *testing.T) {
+	for name, restarts := range map[string]bool{"at once": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			w, item, home, holder, asker := restoreHomeAt(t, 22*time.Second)
+			w.run(w.Genesis.StartOf(3).Sub(w.wall()) + time.Second)
+			next := w.Next(2, func(*roster.Draft) {})
+			back := w.others(len(w.peers)-2, []roster.ID{holder, home[0]})
+			for _, p := range w.peers {
+				if p.down {
+					p.rosters = append(slices.Clone(p.rosters), next.Roster)
+				} else if err := p.AddRoster(next.Roster); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if slices.Contains(next.Layout.Members(next.Assign(item).Home), home[0]) || slices.Contains(next.Layout.Members(next.Assign(item).Home), holder) {
+				t.Fatal("setting up: the new home has an absent member")
+			}
+			if w.run(w.Genesis.StartOf(4).Sub(w.wall()) + time.Second); restarts {
+				w.restart(back...)
+			}
+			w.run(12 * time.Second)
+			w.ask(asker, item, 3)
+			w.wantNoLowCount(asker, nil, back...)
+
+			w.restart(home[0], holder)
+			w.run(12 * time.Second)
+			if got := w.tally(asker, item, 3); !got.Majority || got.Count != 1 {
+				t.Errorf("with all back, the members signed %v", townCounts(got, nil))
+			}
+		})
 	}
 }
