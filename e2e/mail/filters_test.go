@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
@@ -241,11 +242,30 @@ func TestEximReportsKeysAndAddsTheHeader(t *testing.T) {
 	})
 }
 
+// eximPackage is fetched once for all the tests. Like .ci/install it tries again, since a mirror can fail, and apt's lists can be old.
+var eximPackage = sync.OnceValues(func() ([]byte, error) {
+	const script = `dir=$(mktemp -d) && trap 'rm -r "$dir"' EXIT && cd "$dir" || exit
+for pause in 0 10 20 30; do
+	[ $pause = 0 ] || { sleep $pause; apt-get -qq update; }
+	apt-get -qq -o Acquire::Retries=5 download exim4-daemon-light && break
+done >&2
+cat *.deb`
+	var complaints strings.Builder
+	fetch := exec.Command("sh", "-c", script)
+	fetch.Stderr = &complaints
+	deb, err := fetch.Output()
+	if err != nil {
+		return nil, fmt.Errorf("fetching Exim: %w\n%s", err, &complaints)
+	}
+	return deb, nil
+})
+
 // unpackExim returns the path of Debian's Exim, which cannot be installed beside Postfix.
 func unpackExim(t *testing.T) string {
 	dir := openDir(t)
-	unpack := exec.CommandContext(t.Context(), "sh", "-c", "apt-get -qq download exim4-daemon-light && dpkg-deb -x *.deb .")
-	unpack.Dir = dir
+	deb, err := eximPackage()
+	must(t, err)
+	unpack := exec.CommandContext(t.Context(), "dpkg-deb", "-x", putFile(t, t.TempDir(), "exim.deb", string(deb)), dir)
 	if output, err := unpack.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
