@@ -21,12 +21,7 @@ func (tr *trial) openMailPorts() home.Config {
 	dir := home.NodeDir(tr.dir, 0)
 	config, err := home.ReadConfig(dir)
 	tr.must(err)
-	for _, listen := range []*string{&config.Pyzor.Listen, &config.DNS.Listen} {
-		free, err := net.ListenPacket("udp", "127.0.0.1:0")
-		tr.must(err)
-		defer free.Close()
-		*listen = free.LocalAddr().String()
-	}
+	config.Pyzor.Listen, config.DNS.Listen = freeAddress(tr.T), freeAddress(tr.T)
 	tr.must(home.WriteConfig(dir, config))
 	return config
 }
