@@ -7,6 +7,7 @@
 **Cause.** A decision needs four states to be saved and heard, one after another, within one round. A round was a quarter of an epoch however short that was: half a second in those tests.
 
 **Fix.** A round takes at least two seconds. The authorities poll as often as before. With 30 ms added, only the first test still failed, because it stepped three authorities in turn and charged each for the others' writes. That part of it now has a clock of its own.
+Two tests that wait an epoch to see that nothing is signed now have epochs of 8 s, so that they still wait four rounds.
 
 **Test.** `TestAuthoritiesWithSlowDisksMakeAVersionWhereEpochsAreShort`.
 

@@ -16,7 +16,12 @@ import (
 
 // The guide puts a follower's service and a member's in the same folder. So a follower
 // that is later invited runs `join` on the folder that `follow` made.
-func TestAFollowerCanJoin(t *testing.T) {
+func TestAFollowerCanJoin(t *testing.T) { joinAsAFollower(t, false) }
+
+// The guide's next command does nothing to a service that is running.
+func TestARunningFollowerBecomesTheMemberThatJoined(t *testing.T) { joinAsAFollower(t, true) }
+
+func joinAsAFollower(t *testing.T, keepRunning bool) {
 	dir := t.TempDir()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
@@ -90,7 +95,9 @@ func TestAFollowerCanJoin(t *testing.T) {
 		_, err := home.ReadConfig(filepath.Join(dir, "node"))
 		return err == nil
 	})
-	stop()
+	if !keepRunning {
+		stop()
+	}
 
 	// "Join a network".
 	invitation := strings.TrimSpace(run("authority", "invite", "--dir", "authority"))
@@ -99,4 +106,8 @@ func TestAFollowerCanJoin(t *testing.T) {
 	if config, err := home.ReadConfig(filepath.Join(dir, "node")); err != nil || config.Follower {
 		t.Errorf("after joining, the settings are %+v (%v)", config, err)
 	}
+	await("the follower to run as a member", func() bool {
+		_, err := os.Stat(filepath.Join(dir, "node", "unused"))
+		return !keepRunning || err != nil
+	})
 }

@@ -96,7 +96,7 @@ func (o keygenOptions) run(out io.Writer) error {
 	if err := write(o.dir, key); err != nil {
 		return err
 	}
-	path := filepath.Join(o.dir, "card.json")
+	path := cardPath(o.dir)
 	if err := disk.Write(path, c.Encode(), disk.Public); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -109,6 +110,13 @@ func newMove() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(m.OutOrStdout(), "Peer %d is at %s from %s.\n", m.ID, args[0], describeStart(m.folder, r))
+		c, err := card.New(m.key, card.Peer, args[0])
+		if err == nil { // A later `join` takes its address from that.
+			err = disk.Write(cardPath(m.folder.Dir), c.Encode(), disk.Public)
+		}
+		if err != nil {
+			return err
+		}
 		config, err := home.ReadConfig(m.folder.Dir) // It may have been edited during the wait.
 		if err != nil {
 			return fmt.Errorf("%w; mend that, and give this command again", err)

@@ -3,9 +3,12 @@ package cli
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"encoding/json"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,12 +19,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
+	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/authority/service"
+	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -104,6 +110,55 @@ func TestMoveGivenAgainMendsTheSettings(t *testing.T) {
 	authoritytest.Check(t, execute(t.Context(), newMove(), "--dir", node, address))
 	if config, err := home.ReadConfig(node); err != nil || !strings.HasSuffix(config.Listen, ":7432") {
 		t.Errorf("the roster has %s, and the node listens on %q (%v)", address, config.Listen, err)
+	}
+}
+
+// A later `join` takes its address from the card.
+func TestMoveRewritesTheCard(t *testing.T) {
+	const address = "mx.example.org:7432"
+	w, dir := foundFive(t, time.Second, "127.0.0.1:1")
+	node := home.NodeDir(dir, 0)
+	authoritytest.Check(t, home.WriteChain(node, extend(t, w, func(d *roster.Draft) { authoritytest.Check(t, d.Move(0, address)) })))
+	authoritytest.Check(t, execute(t.Context(), newMove(), "--dir", node, address))
+	if c, err := disk.Load(filepath.Join(node, "card.json"), card.MaxSize, card.Decode); err != nil || c.Address != address {
+		t.Errorf("the roster has %s, and the card %q (%v)", address, c.Address, err)
+	}
+}
+
+func TestJoinGivenAgainNeedsNoAuthority(t *testing.T) {
+	w, dir := foundFive(t, time.Second, "127.0.0.1:1")
+	link := change.Link{Network: w.Genesis.ID(), Addresses: []string{"127.0.0.1:1"}}
+	if err := execute(t.Context(), newJoin(), "--dir", home.NodeDir(dir, 0), "--no-run", link.String()); err != nil {
+		t.Errorf("a member is refused: %v", err)
+	}
+	if link.Network[0]++; execute(t.Context(), newJoin(), "--dir", home.NodeDir(dir, 0), "--no-run", link.String()) == nil {
+		t.Error("it is taken for a member of another network")
+	}
+}
+
+func TestJoinGivenAgainByADroppedFounderNeedsNoInvitation(t *testing.T) {
+	for answer, returns := range map[string]bool{"peer.invalid:7400": true, "": false} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		authoritytest.Check(t, err)
+		address := listener.Addr().String()
+		w, dir := foundFive(t, time.Second, address)
+		chain := extend(t, w, func(d *roster.Draft) { authoritytest.Check(t, d.Leave(0)) })
+		contact := remote.NewContact(sig.NewNetwork(w.Genesis.ID()), w.Authorities[0], address, time.Now())
+		mux := http.NewServeMux()
+		mux.HandleFunc(remote.GenesisPath, func(out http.ResponseWriter, _ *http.Request) { out.Write(w.Genesis.Encode()) })
+		mux.HandleFunc(remote.ChainPath, func(out http.ResponseWriter, _ *http.Request) { _ = chain.Send(out) })
+		mux.HandleFunc(remote.HelloPath, func(out http.ResponseWriter, _ *http.Request) {
+			_ = json.NewEncoder(out).Encode(remote.Answer{Latest: 2, Dropped: answer, Contacts: []remote.Contact{contact}})
+		})
+		server := &http.Server{Handler: mux}
+		defer server.Close()
+		go server.Serve(tls.NewListener(listener, remote.TLS(w.Authorities[0])))
+
+		link := change.Link{Network: w.Genesis.ID(), Addresses: []string{address}}
+		err = execute(t.Context(), newJoin(), "--dir", home.NodeDir(dir, 0), "--no-run", link.String())
+		if returns && err != nil || !returns && (err == nil || !strings.Contains(err.Error(), "not an invitation")) {
+			t.Errorf("dropped for absence: %v; join gives %v", returns, err)
+		}
 	}
 }
 

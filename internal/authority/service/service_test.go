@@ -39,9 +39,14 @@ type bench struct {
 	peer     *remote.Folder
 }
 
-func newBench(t testing.TB) *bench {
+// fourRounds is the shortest epoch that has that many.
+const fourRounds = 8 * time.Second
+
+func newBench(t testing.TB) *bench { return newBenchWith(t, 2*time.Second) }
+
+func newBenchWith(t testing.TB, epoch time.Duration) *bench {
 	g := genesis.Defaults()
-	g.Start, g.Epoch = time.Now(), 2*time.Second
+	g.Start, g.Epoch = time.Now(), epoch
 	w, err := founding.New(rand.Reader, g, roster.DefaultSizes(5, 0, 0), 5, nil)
 	check(t, err)
 	b := &bench{Network: w, t: t, dir: t.TempDir()}
@@ -130,7 +135,7 @@ func ignore(string) {}
 
 func TestApprovalByHand(t *testing.T) {
 	t.Parallel()
-	b, key := newBench(t), authoritytest.Key("applicant")
+	b, key := newBenchWith(t, fourRounds), authoritytest.Key("applicant")
 	b.start(0, true)
 	b.start(1, false)
 	b.start(2, false)
@@ -234,7 +239,7 @@ func TestOfflineVersionReachesTheServices(t *testing.T) {
 func TestNothingUnsavedIsShown(t *testing.T) {
 	t.Parallel()
 	for _, blocked := range []string{votesFile, "signed"} {
-		b, key := newBench(t), authoritytest.Key("applicant")
+		b, key := newBenchWith(t, fourRounds), authoritytest.Key("applicant")
 		b.start(0, false)
 		b.start(1, false)
 		b.await("the first save", func() bool {

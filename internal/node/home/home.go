@@ -152,7 +152,11 @@ func WriteFirstKey(dir string, key *sig.PrivateKey) error {
 }
 
 func markUnused(dir string) error {
-	return disk.Write(filepath.Join(dir, unusedMark), nil, disk.Secret)
+	path := filepath.Join(dir, unusedMark)
+	if err := disk.Write(path, nil, disk.Secret); err != nil {
+		return err
+	}
+	return giveToOwner(path)
 }
 
 // Unused says whether no member has yet run in the folder.

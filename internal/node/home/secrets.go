@@ -53,10 +53,18 @@ func WriteKey(dir string, key *sig.PrivateKey) error {
 		return err
 	}
 	path := KeyPath(dir, key.Public())
+	_, missing := os.Stat(filepath.Dir(path))
 	if err := disk.Write(path, pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der}), disk.Secret); err != nil {
 		return err
 	}
-	// With sudo, a key that is added to a node's others would be root's alone, and the node could then read none.
+	if missing != nil {
+		err = giveToOwner(filepath.Dir(path))
+	}
+	return errors.Join(err, giveToOwner(path))
+}
+
+// giveToOwner gives a file to the owner of its folder. With sudo it would be root's alone, and the node could not read it.
+func giveToOwner(path string) error {
 	folder, err := os.Stat(filepath.Dir(path))
 	if err != nil || os.Geteuid() != 0 {
 		return err

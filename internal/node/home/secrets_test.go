@@ -28,3 +28,21 @@ func TestAKeyThatRootAddsBelongsToTheNode(t *testing.T) {
 		t.Errorf("the node cannot read its new key (%v)", err)
 	}
 }
+
+// That is `sudo tallyfold join`, on the folder of a packaged follower.
+func TestAFirstKeyThatRootAddsBelongsToTheNode(t *testing.T) {
+	const node = 65532
+	dir, key := t.TempDir(), sig.FromSeed([32]byte{1})
+	if err := os.Chown(dir, node, node); err != nil {
+		t.Skip("this takes root:", err)
+	}
+	if err := home.WriteFirstKey(dir, key); err != nil {
+		t.Fatal(err)
+	}
+	keyPath := home.KeyPath(dir, key.Public())
+	for _, path := range []string{keyPath, filepath.Dir(keyPath), filepath.Join(dir, "unused")} {
+		if info, err := os.Stat(path); err != nil || info.Sys().(*syscall.Stat_t).Uid != node {
+			t.Errorf("%s is not the node's (%v)", path, err)
+		}
+	}
+}
