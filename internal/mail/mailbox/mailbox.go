@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 )
 
@@ -39,7 +40,7 @@ func Walk(path string, visit func(Message) error) error {
 		if start, _ := in.Peek(maxFieldNameBytes); !firstLine.Match(start) {
 			return nil
 		}
-		return Split(in, name, visit)
+		return split(&mbox{Reader: in, file: f}, name, visit)
 	})
 }
 
@@ -97,7 +98,17 @@ var (
 
 // Split calls visit with each message of an mbox. Anything else is taken as one message.
 func Split(r io.Reader, name string, visit func(Message) error) error {
-	in := bufio.NewReader(r)
+	return split(&mbox{Reader: bufio.NewReader(r)}, name, visit)
+}
+
+// mbox is a file that is being read from its start. It has no file if that cannot be looked ahead in.
+type mbox struct {
+	*bufio.Reader
+	file io.ReaderAt
+	read int64
+}
+
+func split(in *mbox, name string, visit func(Message) error) error {
 	if start, _ := in.Peek(len("From ")); string(start) != "From " {
 		raw, err := io.ReadAll(io.LimitReader(in, MaxMessageBytes))
 		if err != nil {
@@ -106,7 +117,7 @@ func Split(r io.Reader, name string, visit func(Message) error) error {
 		return visit(Message{name, raw})
 	}
 	for number := 1; ; number++ {
-		raw, more, err := nextInMbox(in)
+		raw, more, err := in.next()
 		if err != nil {
 			return err
 		}
@@ -120,22 +131,28 @@ func Split(r io.Reader, name string, visit func(Message) error) error {
 	}
 }
 
-// nextInMbox reads up to the next separator, and takes off the ">" that an mbox puts before a line like one.
-func nextInMbox(in *bufio.Reader) (raw []byte, more bool, err error) {
-	atLineStart, afterBlankLine := true, false
-	for {
+// next reads up to the next separator, and takes off the ">" that an mbox puts before a line like one.
+// Dovecot puts none, and gives the body's length instead. Within that, a sender could pass off any number of messages.
+func (in *mbox) next() (raw []byte, more bool, err error) {
+	atLineStart, afterBlankLine, inBody := true, false, false
+	for bodyEnd := int64(0); ; {
+		if afterBlankLine && !inBody {
+			inBody, bodyEnd = true, in.bodyEnd(raw)
+		}
+		pastBody := in.read >= bodyEnd
 		piece, err := in.ReadSlice('\n') // A long line comes in several pieces.
+		in.read += int64(len(piece))
 		switch {
 		case !atLineStart:
 		case len(raw) == 0 && bytes.HasPrefix(piece, []byte("From ")):
 			piece = nil // The file's first line.
-		case afterBlankLine && separator.Match(piece):
+		case afterBlankLine && pastBody && separator.Match(piece):
 			return raw, true, nil
 		case escaped.Match(piece):
 			piece = piece[1:]
 		}
 		raw = append(raw, piece[:min(len(piece), MaxMessageBytes-len(raw))]...)
-		afterBlankLine = atLineStart && len(piece) <= 2 && strings.TrimSpace(string(piece)) == ""
+		afterBlankLine = atLineStart && len(raw) > 0 && len(piece) <= 2 && strings.TrimSpace(string(piece)) == ""
 		atLineStart = err == nil
 		switch err {
 		case nil, bufio.ErrBufferFull:
@@ -145,4 +162,33 @@ func nextInMbox(in *bufio.Reader) (raw []byte, more bool, err error) {
 			return nil, false, err
 		}
 	}
+}
+
+// bodyEnd returns where the body that comes next ends, by the last Content-Length of its header, or 0.
+// Other programs leave a sender's own field there, so it is not believed if it can be seen to be false.
+func (in *mbox) bodyEnd(header []byte) int64 {
+	var length int64
+	for line := range bytes.Lines(header) {
+		if name, value, _ := bytes.Cut(line, []byte(":")); bytes.EqualFold(name, []byte("Content-Length")) {
+			length, _ = strconv.ParseInt(string(bytes.TrimSpace(value)), 10, 48)
+		}
+	}
+	if length <= 0 {
+		return 0
+	}
+	end, ahead := in.read+length, make([]byte, 1<<10)
+	if in.file == nil {
+		return end
+	}
+	n, err := in.file.ReadAt(ahead, end-1)
+	if err != nil && err != io.EOF { // It is a pipe.
+		return end
+	}
+	if n == 0 {
+		return 0
+	}
+	if rest := bytes.TrimLeft(ahead[1:n], "\r\n"); len(rest) > 0 && !separator.Match(rest) {
+		return 0
+	}
+	return end
 }

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -34,6 +35,31 @@ func TestWalk(t *testing.T) {
 	want := []string{"box", "Subject: 1\n\nFrom here on\nFrom there\n\n", "box#2", "Subject: 2\n\n" + long, "a", "Subject: 3\n\n" + separator}
 	if err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestASenderCannotPlantOrHideMessagesInAnMbox(t *testing.T) {
+	const separator = "From ada@one.example Mon Jan  4 21:00:00 2027\n"
+	planted := "Hello.\n\n" + separator + "Subject: planted\n\nHello.\n"
+	message := func(length int, body string) string {
+		return fmt.Sprintf("%sSubject: true\nContent-Length: %d  \n\n%s\n", separator, length, body)
+	}
+	for name, box := range map[string]string{
+		"as Dovecot writes": strings.Repeat(message(len(planted), planted), 3),
+		"false lengths":     message(1<<30, "Hello.\n") + message(30, "Hello.\n") + message(2, "Hello.\n"),
+	} {
+		path := filepath.Join(t.TempDir(), "box")
+		if err := os.WriteFile(path, []byte(box), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		var got []string
+		err := Walk(path, func(m Message) error {
+			got = append(got, Describe(m.Raw).Subject)
+			return nil
+		})
+		if err != nil || !slices.Equal(got, []string{"true", "true", "true"}) {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
 	}
 }
 
