@@ -3,6 +3,8 @@
 package mail
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"regexp"
 	"strings"
@@ -121,5 +123,36 @@ func TestBehindPostfixAKnownSenderMaySignItsBcc(t *testing.T) {
 	r.await("reader", choir.signSimply(letter(choir.domain, 0, news)), "delivered [known;")
 	if got := r.fate("reader", choir.signSimply("Bcc: reader@relay.example\n"+letter(choir.domain, 0, news))); !strings.HasPrefix(got, "delivered [known;") {
 		t.Errorf("with a signed Bcc it is %s", got)
+	}
+}
+
+// spamass-milter puts a space after each field's colon, and leaves a sender's X-Spam-Tallyfold where it is.
+func TestSpamAssassinScoresTheHeaderOfAMilterAheadOfIt(t *testing.T) {
+	t.Parallel()
+	guide, err := os.ReadFile("../../docs/operating.md")
+	must(t, err)
+	checks := regexp.MustCompile(`"(header_checks =.*)"`).FindSubmatch(guide)
+	if checks == nil {
+		t.Fatal("the guide has no header_checks for SpamAssassin")
+	}
+	n, choir, port := start(t, "claim"), newOpendkim(t, "choir.example"), freeAddress(t)
+	n.senders(0, "add", choir.domain)
+	r := n.relay(0, relayOptions{flags: []string{"--resolver", serveKeys(t, choir), "--scan", port}, settings: string(checks[1])})
+	scan, spam := spamAssassinBefore(t, port, "tallyfold_milter_ahead 1\n"), letter(choir.domain, 0, news)
+	for message, want := range map[string]float64{spam: 3, choir.signSimply("Comments:tight\n" + spam): 0} {
+		eventually(t, func() error {
+			for i := range threshold {
+				n.claim(i, keysOf(t, spam, ""))
+			}
+			if reply := r.send("reader", "X-Spam-Tallyfold: forged\n"+message); !strings.HasPrefix(reply, "250 ") {
+				return errors.New(reply)
+			}
+			delivered := r.collect(1)[0]
+			answer, score := scan(strings.Replace(delivered, "Comments:", "Comments: ", 1))
+			if score != want || strings.HasPrefix(answer, "known") != (want == 0) || strings.Contains(delivered, "forged") {
+				return fmt.Errorf("the answer %q scores %v, want %v, for:\n%s", answer, score, want, delivered)
+			}
+			return nil
+		})
 	}
 }
