@@ -2,7 +2,7 @@
 
 import os
 
-from history import History, current
+from history import SETTLE_S, History, current
 from promises import AT_ONCE, CHECKS, cut_off, owed_receipts
 
 
@@ -35,8 +35,13 @@ def list_a_rare_item(h):
 
 
 def forget_an_entry(h):
-    a = next(a for a in calm(h, "list") if a.entries and a.node not in h.lost_disks(0, a.got))
-    del a.entries[min(a.entries, key=lambda item: min(d.asked for d in h.deliveries[item]))]
+    """One that is owed: most nodes had shown it in time, and it is not about to expire."""
+    for a in calm(h, "list"):
+        for item, entry in a.entries.items():
+            known = sum(at < a.asked - SETTLE_S for at in h.shown[item, *entry].values()) > len(h.all) // 2
+            if known and entry[1] + 3 > a.body["epoch"] and a.node not in h.lost_disks(0, a.got):
+                del a.entries[item]
+                return
 
 
 def keep_an_old_entry(h):
