@@ -49,7 +49,7 @@ type Verdict struct {
 	CountedIn    uint64  `json:"counted_in,omitempty" doc:"For a listed item, the epoch of the count."`
 	Allowed      bool    `json:"allowed,omitempty" doc:"The network lists the item, and this node's allow list overrides that."`
 	Remembered   *Memory `json:"remembered,omitempty" doc:"The item is not popular now, but this node remembers that it was listed."`
-	MemoryUnread bool    `json:"memory_unread,omitempty" doc:"The disk was slow or failing, so the node cannot tell whether it remembers the item."`
+	MemoryUnread bool    `json:"memory_unread,omitempty" doc:"The node cannot tell whether the item was listed earlier: its disk was slow or failing, or it has yet to fetch what it missed."`
 }
 
 // Memory is what a node remembers of a listing that has lapsed.

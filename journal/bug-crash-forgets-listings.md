@@ -21,7 +21,17 @@ Certificates would need no vote, but a week of them is gigabytes, and former jur
 **Attacked.** Two liars of seven planted, postdated and erased nothing. But a fetch [ended too soon](bug-a-fetch-of-listings-ended-undecided.md), [was stretched by a liar](bug-a-slow-liar-stretched-a-fetch.md),
 [met incomplete pages](bug-members-denied-notes-that-they-had.md), and [did not follow damage](bug-a-damaged-file-of-listings-was-not-fetched.md).
 
-**Still open** (`TestAListingThatHasYetToBeFetchedIsNotDenied`, marked). Until the fetch ends, a lookup lacks those listings, and does not say so. A lookup asks nobody, and to admit the doubt would make the milter and the DNS list stale for days after a wipe in a busy network.
-Where a third lie, a few draws in a hundred have too few honest members, and the listings are missed; more, if honest ones were away too. A lower threshold would let liars plant.
+**What was left.** Until the fetch ended, a lookup lacked those listings, and did not say so. The milter said `not_popular`, and could learn a spammer's domain as a known sender.
+And where a third lie, 3.5% of the draws of 96 members had under the 56 honest ones that were needed, so the listings were missed for good.
+
+**Fix for that.** From the moment that a node is current with a gap, a lookup that finds no note is answered as if the disk were slow: `memory_unread`, and `stale` for mail.
+The hashes are fetched in 1,024 parts, and the doubt ends for each part as it is decided, or when the gap is a week old. The node asks 199 members and believes 100, so liars plant or hide in under one draw in a million.
+
+**What failed.** One doubt for the whole fetch would keep all unlisted mail `stale` to its end, and a single undecided note would prolong that.
+
+**Tests.** `TestAListingThatHasYetToBeFetchedIsNotDenied`, `TestANodeDoubtsItsMemoryFromItsReturnUntilItHasFetched`, `TestOnlyWhatTheUnheardCouldDecideStaysInDoubt`, `TestLiarsAreSeldomEnoughWitnessesToPlantOrHideAListing`.
+
+**Cost.** A fetch in a large network is twice as long. Meanwhile a shrinking share of unlisted mail is `stale`, and teaches no sender: for a moment in a quiet network, for 15 s if a member is silent, and for days after a wipe in one that is full.
+In a network of under 300 it lasts while over a third are out of reach. Listed mail is marked as ever, and `/v1/ready` does not wait.
 
 **Found by** reading the code; the second half by a review of the fix.

@@ -91,7 +91,7 @@ func describeResult(r client.Result) string {
 			text += fmt.Sprintf(", but remembered: it was listed %v ago", time.Duration(r.Remembered.AgeSeconds)*time.Second)
 		}
 		if r.MemoryUnread {
-			text += "; the node's disk has not told whether it was listed earlier"
+			text += "; the node cannot tell yet whether it was listed earlier"
 		}
 		if r.Allowed {
 			text = "listed, but on this node's allow list"

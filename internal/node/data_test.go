@@ -140,6 +140,9 @@ func TestAListingIsRememberedByANodeThatWasDownForIt(t *testing.T) {
 	tr.start(0)
 	tr.until("the node that was down to remember it", func() bool {
 		item, _ = tr.client(0).Lookup(t.Context(), trialPrint, "")
+		if item.Status == client.NotPopular && item.Remembered == nil && !item.MemoryUnread {
+			t.Fatal("it is sure that there was no such listing")
+		}
 		return item.Status == client.NotPopular && item.Remembered != nil
 	})
 }

@@ -40,9 +40,9 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 		return !ok
 	}
 	follow := n.local.Past.Follow(n.driver.List(), stale, n.home.Genesis.StartOf, n.log)
+	fetch := n.local.Past.FetchMissed(remember.Network{Current: current, Draw: n.drawWitnesses, StartOf: n.home.Genesis.StartOf})
 	running.Go(func() { follow(ctx) })
-	network := remember.Network{Current: current, Draw: n.drawWitnesses, StartOf: n.home.Genesis.StartOf}
-	running.Go(func() { n.local.Past.FetchMissed(ctx, network) })
+	running.Go(func() { fetch(ctx) })
 	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders, n.log) })
 }
 

@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// Witnesses is how many members are asked. While a third of the roster lie, enoughWitnesses of them do under once in a million.
-	Witnesses       = 96
-	enoughWitnesses = 56
+	// Witnesses is how many members are asked. While a third of the roster lie, most of them do under once in a million.
+	// So liars can neither plant a note nor hide one.
+	Witnesses       = 199
+	enoughWitnesses = Witnesses/2 + 1
 
 	// The hashes are judged in so many equal parts, so that a part of the fullest store is little more than a page.
 	parts = 1 << 10
@@ -28,6 +29,9 @@ const (
 	patience        = 15 * time.Second
 	patiencePerNote = time.Millisecond
 	maxHeld         = 3 * pageNotes
+
+	// lookEvery is short, since lookups are in doubt from the moment that a node which was away is current.
+	lookEvery = pollEvery / 10
 
 	askedAtOnce         = 8
 	fetchBytesPerSecond = 128 << 10
@@ -48,18 +52,51 @@ type Network struct {
 	StartOf func(epoch uint64) time.Time
 }
 
-// FetchMissed runs beside Follow until ctx is done.
-func (s *Store) FetchMissed(ctx context.Context, net Network) {
+// gaps is what a store may have missed. Its mu guards it.
+type gaps struct {
+	// current is Network.Current, or nil for a store that fetches nothing.
+	current func() (epoch uint64, ok bool)
+	// next is the first epoch whose listings the node would miss by stopping now.
+	next uint64
+	// lost says that a file has been given up.
+	lost bool
+	// foundAt is when the last gap was found. filled has, for each part, the last that a fetch has filled.
+	foundAt time.Time
+	filled  [parts]time.Time
+}
+
+// found says whether there is a new gap, for a node in some epoch.
+func (g *gaps) found(epoch uint64) bool { return g.lost || g.next+rules.Retain < epoch }
+
+// lacks says whether a hash may have a note that has yet to be fetched.
+func (s *Store) lacks(hash uint64, now time.Time) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	g := &s.gaps
+	if g.current == nil {
+		return false
+	}
+	epoch, _ := g.current()
+	return g.found(epoch) || g.filled[hash/partWidth].Before(g.foundAt) && now.Sub(g.foundAt) <= MaxAge
+}
+
+// FetchMissed comes after Follow, and before any answer: from then on [Store.Search] admits what the store may lack.
+// run fetches that, until its ctx is done.
+func (s *Store) FetchMissed(net Network) (run func(context.Context)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gaps.current, s.gaps.next = net.Current, max(1, s.lacksFrom)
+	return func(ctx context.Context) { s.keepFetching(ctx, net) }
+}
+
+func (s *Store) keepFetching(ctx context.Context, net Network) {
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
-	s.mu.RLock()
-	next := max(1, s.lacksFrom) // the first epoch whose listings it would miss by stopping now
-	s.mu.RUnlock()
 	var missed, asked uint64 // the first epoch of what has yet to be fetched, and of what is being fetched; or 0
 	var retry time.Duration  // the pause after the last fetch, if that left something undecided
 	var retryAt time.Time
 	fetched := make(chan bool, 1)
-	for sleep(ctx, pollEvery) {
+	for sleep(ctx, lookEvery) {
 		if len(fetched) > 0 {
 			if <-fetched {
 				retry = 0
@@ -72,22 +109,25 @@ func (s *Store) FetchMissed(ctx context.Context, net Network) {
 			}
 			asked = 0
 		}
-		if epoch, ok := net.Current(); ok {
-			if next+rules.Retain < epoch {
-				missed, retryAt = earliest(missed, next), time.Time{}
-			}
-			next = max(next, rules.Before(epoch, rules.Window))
-		}
+		epoch, current := net.Current()
 		s.mu.Lock()
-		if s.lost {
-			s.lost, missed, retryAt = false, 1, time.Time{}
+		g := &s.gaps
+		if current {
+			if g.found(epoch) {
+				missed, retryAt, g.foundAt = earliest(missed, g.next), time.Time{}, time.Now()
+			}
+			g.next = max(g.next, rules.Before(epoch, rules.Window))
 		}
-		s.lacksFrom = earliest(earliest(asked, missed), next)
+		if g.lost {
+			g.lost, missed, retryAt, g.foundAt = false, 1, time.Time{}, time.Now()
+		}
+		s.lacksFrom = earliest(earliest(asked, missed), g.next)
+		gap := g.foundAt
 		s.mu.Unlock()
 		if asked == 0 && missed != 0 && !time.Now().Before(retryAt) {
 			asked, missed = missed, 0
 			since, allowed := max(net.StartOf(max(1, asked-1)).Unix(), time.Now().Add(-MaxAge).Unix()), patience+retry
-			fetching.Go(func() { fetched <- s.fetch(ctx, net, uint32(since), allowed) })
+			fetching.Go(func() { fetched <- s.fetch(ctx, net, uint32(since), gap, allowed) })
 		}
 	}
 }
@@ -97,7 +137,8 @@ func earliest(a, b uint64) uint64 { return cmp.Or(min(a, b), a, b) }
 
 // fetch goes once through the hashes, and notes what was listed since some time. It draws other witnesses whenever too few are left.
 // It says whether all was decided: whether those that went unheard could not have made it believe any more.
-func (s *Store) fetch(ctx context.Context, net Network, since uint32, allowed time.Duration) (decided bool) {
+// In each part of which that is so, it has filled the gap.
+func (s *Store) fetch(ctx context.Context, net Network, since uint32, gap time.Time, allowed time.Duration) (decided bool) {
 	part, decided := uint64(0), true
 	for retry := pollEvery; ; retry = min(2*retry, maxRetry) {
 		members, peers := net.Draw()
@@ -114,9 +155,15 @@ func (s *Store) fetch(ctx context.Context, net Network, since uint32, allowed ti
 			for s.crowded() && sleep(ctx, pollEvery) { // Follow makes room.
 			}
 			notes, nearest := agreed(witnesses, last, enough)
-			decided = decided && nearest+len(members)-len(witnesses) < enough
 			for _, n := range notes {
 				s.note(n)
+			}
+			if nearest+len(members)-len(witnesses) < enough {
+				s.mu.Lock()
+				s.gaps.filled[part] = gap
+				s.mu.Unlock()
+			} else {
+				decided = false
 			}
 			for _, w := range witnesses {
 				w.left += time.Duration(len(notes)) * patiencePerNote

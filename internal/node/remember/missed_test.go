@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/list"
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // absence is a node among nine other members, of which three can lie. Epochs last a minute, and the clock is synctest's.
@@ -48,21 +47,33 @@ func (a *absence) member(count, budget int) *Store {
 	return s
 }
 
-// run has the node run for a time, and returns what it has on disk then.
-func (a *absence) run(d time.Duration) *Store {
-	ctx, stop := context.WithTimeout(a.Context(), d)
-	defer stop()
-	s := New(a.dir, DefaultBudgetBytes)
-	follow := s.Follow(list.New(), a.stale.Load, a.startOf, slog.New(slog.DiscardHandler))
-	var running sync.WaitGroup
-	running.Go(func() { follow(ctx) })
-	s.FetchMissed(ctx, Network{
+func (a *absence) network() Network {
+	return Network{
 		Current: func() (uint64, bool) { return uint64(time.Since(a.began)/time.Minute) + 1, !a.stale.Load() },
 		Draw:    func() ([]Ask, int) { return a.members, len(a.members) + 1 },
 		StartOf: a.startOf,
-	})
-	running.Wait()
-	return open(a, a.dir, DefaultBudgetBytes)
+	}
+}
+
+func (a *absence) start() (s *Store, stop func()) {
+	ctx, cancel := context.WithCancel(a.Context())
+	s = New(a.dir, DefaultBudgetBytes)
+	follow := s.Follow(list.New(), a.stale.Load, a.startOf, slog.New(slog.DiscardHandler))
+	fetch := s.FetchMissed(a.network())
+	var running sync.WaitGroup
+	running.Go(func() { follow(ctx) })
+	running.Go(func() { fetch(ctx) })
+	return s, func() { cancel(); running.Wait() }
+}
+
+// run has the node run for a time, and returns its store as the next start finds it.
+func (a *absence) run(d time.Duration) *Store {
+	_, stop := a.start()
+	time.Sleep(d)
+	stop()
+	s := open(a, a.dir, DefaultBudgetBytes)
+	s.FetchMissed(a.network())
+	return s
 }
 
 // known returns how many of some items a store has, of that time.
@@ -277,17 +288,81 @@ func TestAnUnreadableFileIsNotDeniedAndIsFetchedAgainOnceDeleted(t *testing.T) {
 	})
 }
 
-// To admit the doubt would make the milter stale for as long as a fetch takes, which can be days.
 func TestAListingThatHasYetToBeFetchedIsNotDenied(t *testing.T) {
-	if knownbug.Open(t, "N17", `it is sure that there was no such listing`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		a, _ := outOfReach(t)
 		if _, ok, whole := a.run(time.Minute).Search(item(0), time.Now()); !ok && whole {
 			t.Error("it is sure that there was no such listing")
 		}
 	})
+}
+
+// denies says whether a store is sure that an item was never listed.
+func denies(s *Store, i int) bool {
+	_, ok, whole := s.Search(item(i), time.Now())
+	return !ok && whole
+}
+
+func TestANodeDoubtsItsMemoryFromItsReturnUntilItHasFetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		others := a.member(9, DefaultBudgetBytes)
+		add(t, others, 0, 1, a.began)
+		s, stop := a.start()
+		defer stop()
+		for missed, what := range []string{"a late start", "a cut"} {
+			if denies(s, missed) {
+				t.Errorf("right after %s it denies a listing", what)
+			}
+			time.Sleep(time.Second)
+			for range 600 {
+				if time.Sleep(time.Second); denies(s, missed) || !denies(s, -1) {
+					t.Fatalf("after %s it denies a listing: %v; and what never was one: %v", what, denies(s, missed), denies(s, -1))
+				}
+			}
+			a.stale.Store(true)
+			add(t, others, missed+1, missed+2, time.Now())
+			time.Sleep(5 * time.Minute)
+			a.stale.Store(false)
+		}
+	})
+}
+
+// Three members have one listing, three lack it, and three stay out of reach.
+func TestOnlyWhatTheUnheardCouldDecideStaysInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, _ := outOfReach(t)
+		a.members = a.members[3:]
+		a.member(3, DefaultBudgetBytes)
+		s, stop := a.start()
+		defer stop()
+		if time.Sleep(time.Minute); denies(s, 0) || !denies(s, -1) {
+			t.Errorf("it denies the listing: %v; and what never was one: %v", denies(s, 0), denies(s, -1))
+		}
+		if _, _, whole := s.Search(item(0), time.Now().Add(MaxAge)); !whole {
+			t.Error("the doubt outlasts all that the node could have missed")
+		}
+	})
+}
+
+func TestLiarsAreSeldomEnoughWitnessesToPlantOrHideAListing(t *testing.T) {
+	liars := []float64{1} // the odds of each number of them
+	for range Witnesses {
+		liars = append(liars, 0)
+		for i := len(liars) - 1; i > 0; i-- {
+			liars[i] = liars[i]*2/3 + liars[i-1]/3
+		}
+		liars[0] *= 2.0 / 3
+	}
+	for deed, least := range map[string]int{"plant": enoughWitnesses, "hide": Witnesses - enoughWitnesses + 1} {
+		odds := 0.0
+		for _, p := range liars[least:] {
+			odds += p
+		}
+		if odds > 1e-6 {
+			t.Errorf("a third can %s one in %.2g of the draws", deed, odds)
+		}
+	}
 }
 
 func FuzzPages(f *testing.F) {
