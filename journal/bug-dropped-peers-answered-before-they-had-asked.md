@@ -14,8 +14,15 @@ It shows a pass, signed with a key that is on a kept roster, for which strangers
 
 **Still open** (D37, `TestPeersThatMissedAVersionAndReachNobodyWhoHasItAreStale`, marked). If none of those asked answers within 1.5 s, the peer goes on: it cannot tell them from members that are down, and while those are down it must answer. So no full fix is possible.
 
-**Still open** (D36, `TestStrangersKeepNoPeerFromTheRostersHoweverManyItHasMissed`, marked). A peer whose key is on none of the eight kept versions has no pass, so strangers can still keep the rosters from it. 64 lying members could likewise hold the places for passes.
-Left to try: give the seal of the latest version to anyone, with no place, and be stale once a later one is proved.
+**What was left** (D36). A peer whose key is on none of the eight kept versions has no pass, so strangers could still keep the rosters from it, and it went on denying. 64 lying members could likewise hold the places for passes.
 
-**Tests.** `TestStrangersKeepNoPeerFromTheRosters`, `TestAMemberThatWasAwayIsStaleUntilItHasAskedForRosters` and `TestAPeerThatLearnsLateOfItsDropIsStaleUntilTheNextUpdate` in `internal/node`;
-`TestOnlyAPeersOwnPassGetsPastAFullHouse` in `internal/node/link`.
+**Fix for that.** A member gives anyone the seal of a later version (`tlyS`), in one write that waits for nothing, so there is no place to hold. A peer asks for it when the rosters are refused or slow, and is stale until it has that version.
+The seal is that of the next change of policy, if there is one, so one is always enough.
+
+**What cannot be had.** The rosters themselves. Nothing tells such a peer from a stranger, so it gets them when a guest's place is free, as a follower does.
+The marked test had asked for them among the strangers. Its successor asks that the peers stay stale meanwhile, and have the rosters afterwards.
+
+**Cost.** A new greeting, on which an older member hangs up. A liar that has a signed version before the rest can make a peer stale until that spreads.
+
+**Tests.** `TestPeersThatStrangersKeepFromTheRostersAreStale`, `TestStrangersKeepNoPeerFromTheRosters`, `TestAMemberThatWasAwayIsStaleUntilItHasAskedForRosters` and `TestAPeerThatLearnsLateOfItsDropIsStaleUntilTheNextUpdate` in `internal/node`;
+`TestOnlyAPeersOwnPassGetsPastAFullHouse` in `internal/node/link`; `TestOneSealProvesThatThereIsALaterVersion` in `internal/network/roster`.

@@ -19,7 +19,8 @@ type absence struct {
 	unasked bool
 	asking  int
 
-	latest uint64 // version
+	// latest is the machine's latest version, and proved the highest of which it has been shown a seal.
+	latest, proved uint64
 	// droppedAt is when, by Mono, it learnt that it had been dropped some time before; or 0.
 	droppedAt time.Duration
 }
@@ -45,5 +46,5 @@ func (a *absence) doubts(m peer.Machine, shown peer.Standing, now clock.Time, ep
 	}
 	// What it has listed until then may be another network's list.
 	outdated := a.droppedAt != 0 && now.Mono-standing.ListAge(now) <= a.droppedAt
-	return a.unasked || a.asking > 0 || outdated
+	return a.unasked || a.asking > 0 || outdated || a.latest < a.proved
 }

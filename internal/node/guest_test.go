@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -58,17 +59,35 @@ func TestStrangersKeepNoPeerFromTheRosters(t *testing.T) {
 	t.Parallel()
 	tr := newTrial(t, time.Minute, time.Hour)
 	tr.moveOn(3)
-	tr.returnAmongStrangers(5)
+	tr.returnAmongStrangers(t.Context())
+	tr.awaitVersion(5, 0, 1, 2)
 }
 
-func TestStrangersKeepNoPeerFromTheRostersHoweverManyItHasMissed(t *testing.T) {
+// The three have keys that no kept roster has, so they are strangers themselves, and get the rosters only once there is a place.
+func TestPeersThatStrangersKeepFromTheRostersAreStale(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "D36", `still waiting for the latest roster`) {
-		return
-	}
 	tr := newTrial(t, time.Minute, time.Hour)
 	tr.moveOnBy(roster.Kept, 0, 3)
-	tr.returnAmongStrangers(1 + roster.Kept)
+	crowded, disperse := context.WithCancel(t.Context())
+	defer disperse()
+	tr.returnAmongStrangers(crowded)
+	for i := range 3 {
+		tr.until("the three to go on by themselves", func() bool {
+			status, err := tr.client(i).Status(t.Context())
+			return err == nil && status.Epoch != 0
+		})
+	}
+	currentAt := time.Now()
+	tr.until("the three to stay stale", func() bool {
+		for i := range 3 {
+			if status, err := tr.client(i).Status(t.Context()); err == nil && !status.Stale && status.RosterVersion == 1 {
+				currentAt = time.Now()
+			}
+		}
+		return time.Since(currentAt) > 4*waitOnReturn
+	})
+	disperse()
+	tr.awaitVersion(1+roster.Kept, 0, 1, 2)
 }
 
 // To the three, this is the same as a network in which the other two are down.
@@ -87,14 +106,17 @@ func TestPeersThatMissedAVersionAndReachNobodyWhoHasItAreStale(t *testing.T) {
 	}
 }
 
-func (tr *trial) returnAmongStrangers(latest uint64) {
+func (tr *trial) returnAmongStrangers(ctx context.Context) {
 	tr.start(3, 4)
 	for _, id := range tr.Roster.IDs()[3:] {
 		member, _ := tr.Roster.Member(id)
-		tr.crowd(member.Address)
+		tr.crowd(ctx, member.Address)
 	}
 	tr.start(0, 1, 2)
-	for i := range 3 {
+}
+
+func (tr *trial) awaitVersion(latest uint64, nodes ...int) {
+	for _, i := range nodes {
 		tr.until("the latest roster", func() bool {
 			status, err := tr.client(i).Status(tr.Context())
 			return err == nil && status.RosterVersion == latest
@@ -102,12 +124,12 @@ func (tr *trial) returnAmongStrangers(latest uint64) {
 	}
 }
 
-// crowd holds the guests' places that 127.0.0.1 may have at an address, until the test ends.
-func (tr *trial) crowd(address string) {
+// crowd holds the guests' places that 127.0.0.1 may have at an address, until ctx is done.
+func (tr *trial) crowd(ctx context.Context, address string) {
 	// A stranger sends its query a byte at a time, which outlasts a test's patience. One that is turned out tries again.
 	stay := func(c net.Conn) {
 		defer c.Close()
-		for _, err := io.WriteString(c, "tlyP"); err == nil && tr.Context().Err() == nil; _, err = c.Write([]byte{0}) {
+		for _, err := io.WriteString(c, "tlyP"); err == nil && ctx.Err() == nil; _, err = c.Write([]byte{0}) {
 			c.SetReadDeadline(time.Now().Add(1500 * time.Millisecond))
 			if _, err := c.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 				return
@@ -116,7 +138,7 @@ func (tr *trial) crowd(address string) {
 	}
 	for range 12 {
 		go func() {
-			for ; tr.Context().Err() == nil; time.Sleep(20 * time.Millisecond) {
+			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 				if c, err := net.Dial("tcp", address); err == nil {
 					stay(c)
 				}

@@ -38,6 +38,25 @@ func TestEachVersionIsSignedByTheAuthoritiesOfTheOneBefore(t *testing.T) {
 	check(t, chain.Add(byHeir(w.unsigned(second.Next(20)), chain.Signers(3))))
 }
 
+func TestOneSealProvesThatThereIsALaterVersion(t *testing.T) {
+	w := found(t)
+	second := w.signed(w.Roster.Next(10))
+	third := w.signed(second.Next(20), func(d *roster.Draft) { d.ChangePolicy(w.Genesis).Sources = []sig.PublicKey{{}, {7}} })
+	fourth, err := w.Next(third, 30)
+	check(t, err)
+	later := []*roster.Roster{second, third, fourth}
+	for had := range len(later) + 1 {
+		behind := w.chain(later[:had]...)
+		seal, found := w.chain(later...).SealAfter(behind.Latest().Version)
+		if err := behind.CheckLater(seal); found != (had < len(later)) || found != (err == nil) {
+			t.Errorf("after version %d it found one: %v; of that: %v", behind.Latest().Version, found, err)
+		}
+	}
+	if err := w.chain().CheckLater(w.unsigned(w.Roster.Next(10)).Seal()); !errors.Is(err, roster.ErrUnsigned) {
+		t.Errorf("a seal that nobody signed: %v", err)
+	}
+}
+
 func TestAPolicyMustFollowTheOneBefore(t *testing.T) {
 	w := found(t)
 	second := w.signed(w.Roster.Next(10), func(d *roster.Draft) {

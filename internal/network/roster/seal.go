@@ -120,3 +120,21 @@ func (r *Roster) With(signatures ...Signature) *Roster {
 	signed.signatures = byAuthority(slices.Concat(signatures, r.signatures))
 	return &signed
 }
+
+// SealAfter returns what proves, to one whose latest version is given, that there is a later: a seal that its authorities signed.
+func (c *Chain) SealAfter(version uint64) (s Seal, found bool) {
+	for _, change := range c.changes {
+		if change.Version > version {
+			return change, true
+		}
+	}
+	return c.Latest().Seal(), c.Latest().Version > version
+}
+
+// CheckLater returns an error unless s proves that there is a version after c's latest.
+func (c *Chain) CheckLater(s Seal) error {
+	if latest := c.Latest().Version; s.Version <= latest {
+		return fmt.Errorf("%w: got the seal of version %d, and the latest is %d", ErrOld, s.Version, latest)
+	}
+	return s.check(c.Signers(s.Version), c.net)
+}

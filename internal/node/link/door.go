@@ -3,6 +3,7 @@ package link
 import (
 	"container/list"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -45,6 +46,10 @@ func (m *Mesh) accept() {
 }
 
 func (m *Mesh) letIn(tcp net.Conn, knock []byte, turns *turns) error {
+	if string(knock[:keyAt]) == sealGreeting {
+		m.giveSeal(tcp, binary.BigEndian.Uint64(knock[keyAt:]))
+		return nil
+	}
 	if len(knock) < knockBytes {
 		m.host(tcp, string(knock))
 		return nil
@@ -63,7 +68,7 @@ func (m *Mesh) letIn(tcp net.Conn, knock []byte, turns *turns) error {
 	})
 }
 
-// awaitKnock reads a knock or a pass, or just the greeting of a guest.
+// awaitKnock reads a knock, a pass or a request for a seal, or just the greeting of a guest.
 func (m *Mesh) awaitKnock(tcp net.Conn) ([]byte, error) {
 	defer context.AfterFunc(m.ctx, func() { tcp.Close() })()
 	knock := make([]byte, passBytes)
@@ -75,6 +80,8 @@ func (m *Mesh) awaitKnock(tcp net.Conn) ([]byte, error) {
 		return knock[:knockBytes], readInTime(tcp, knock[keyAt:knockBytes])
 	case said == passGreeting && m.passes.enrolled != nil && m.guests.files != nil:
 		return knock, readInTime(tcp, knock[keyAt:])
+	case said == sealGreeting && m.sealAfter != nil:
+		return knock[:askSealBytes], readInTime(tcp, knock[keyAt:askSealBytes])
 	case m.guests.files != nil && (said == followerGreeting || said == filesGreeting || said == contactsGreeting || said == pastGreeting):
 		return knock[:keyAt], nil
 	default:

@@ -85,6 +85,8 @@ type Config struct {
 	Files func(io.Writer) error
 	// Enrolled, if set, says whether a peer has or lately had a key. No stranger can keep such a peer from [Mesh.FetchFilesAsPeer].
 	Enrolled func(roster.ID, sig.PublicKey) bool
+	// SealAfter, if set, returns the seal of a roster version after the one given, or nil. Nobody can keep anyone from [Mesh.FetchSeal].
+	SealAfter func(version uint64) []byte
 	// Contacts, if set, writes what [Mesh.FetchContacts] reads.
 	Contacts func(io.Writer) error
 	// Past, if set, returns the page that [Mesh.FetchPast] asks for.

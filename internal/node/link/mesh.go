@@ -30,6 +30,7 @@ type Mesh struct {
 	newest      int // protocol version
 	guests      guests
 	passes      passes
+	sealAfter   func(version uint64) []byte
 	credentials atomic.Pointer[credentials]
 	arrivals    chan arrival
 	drops       dropCounts
@@ -58,6 +59,7 @@ func Listen(cfg Config) (*Mesh, error) {
 			enrolled: cfg.Enrolled, turns: turns{of: map[roster.ID]*turn{}},
 			places: make(chan struct{}, MaxGuests), budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16),
 		},
+		sealAfter:  cfg.SealAfter,
 		arrivals:   make(chan arrival, maxArrivals),
 		neighbours: map[roster.ID]*neighbour{},
 		unsettled:  map[roster.ID]*neighbour{},
