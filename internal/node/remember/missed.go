@@ -29,6 +29,9 @@ const (
 	patience        = 15 * time.Second
 	patiencePerNote = time.Millisecond
 	maxHeld         = 3 * pageNotes
+	// It has credit for bytes in the same way, since all witnesses wait for what any of them sends.
+	credit        = (maxHeld + pageNotes) * noteBytes
+	creditPerNote = 2 * noteBytes
 
 	// lookEvery is short, since lookups are in doubt from the moment that a node which was away is current.
 	lookEvery = pollEvery / 10
@@ -145,7 +148,7 @@ func (s *Store) fetch(ctx context.Context, net Network, since uint32, gap time.T
 		enough, witnesses := min(peers/3+1, enoughWitnesses), make([]*witness, len(members))
 		pace := rate.NewLimiter(fetchBytesPerSecond, 2*pageNotes*noteBytes)
 		for i, ask := range members {
-			witnesses[i] = &witness{ask: ask, since: since, from: part * partWidth, pace: pace, left: allowed + retry}
+			witnesses[i] = &witness{ask: ask, since: since, from: part * partWidth, pace: pace, left: allowed + retry, credit: credit}
 		}
 		for ; part < parts; part++ {
 			last := part*partWidth + (partWidth - 1)
@@ -167,6 +170,7 @@ func (s *Store) fetch(ctx context.Context, net Network, since uint32, gap time.T
 			}
 			for _, w := range witnesses {
 				w.left += time.Duration(len(notes)) * patiencePerNote
+				w.credit += len(notes) * creditPerNote
 			}
 		}
 		if part == parts || !sleep(ctx, retry) {
@@ -184,6 +188,7 @@ type witness struct {
 	since uint32
 
 	left          time.Duration // of its patience
+	credit        int           // bytes
 	held          []note
 	from          uint64 // the first hash that has not come
 	ended, failed bool
@@ -219,7 +224,8 @@ func (w *witness) read(ctx context.Context, last uint64) error {
 			return err
 		}
 		notes, upTo, err := readPage(page, w.from)
-		if w.held = append(w.held, notes...); err != nil || pages == maxPages || len(w.held) > maxHeld {
+		w.held, w.credit = append(w.held, notes...), w.credit-queryBytes-len(page)
+		if err != nil || pages == maxPages || len(w.held) > maxHeld || w.credit < 0 {
 			return errPage
 		}
 		w.from, w.ended = upTo+1, upTo == math.MaxUint64

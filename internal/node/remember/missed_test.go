@@ -232,6 +232,50 @@ func TestSlowLiarsDoNotStretchAFetch(t *testing.T) {
 	})
 }
 
+// The liars answer at once, with as much junk for each part as may wait, or with an empty page.
+func TestFastLiarsDoNotStretchAFetch(t *testing.T) {
+	for name, notes := range map[string]uint64{"junk": pageNotes, "empty": 0} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := newAbsence(t)
+				add(t, a.member(6, DefaultBudgetBytes), 0, 20, a.began)
+				lie := func(_ context.Context, query []byte) ([]byte, error) {
+					from, width := noteOf(query).hash, uint64(partWidth/8)
+					if notes > 0 {
+						width = partWidth / 2
+					}
+					page := binary.BigEndian.AppendUint64(nil, from|(width-1))
+					for i := range notes {
+						page = note{from + i, math.MaxUint32}.appendTo(page)
+					}
+					return page, nil
+				}
+				a.members = append(a.members, lie, lie, lie)
+				s, stop := a.start()
+				defer stop()
+				if time.Sleep(time.Minute); known(s, 0, 20, a.began) != 20 {
+					t.Errorf("it has %d of 20", known(s, 0, 20, a.began))
+				}
+			})
+		})
+	}
+}
+
+// A node serves guests and its ports a little longer than it follows its list.
+func TestAStoreThatIsNotOpenDeniesNothing(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, DefaultBudgetBytes)
+	add(t, s, 0, 1, time.Now())
+	if s.Close(); denies(s, 0) {
+		t.Error("once closed, it is sure that there was no such listing")
+	}
+	for when, s := range map[string]*Store{"once closed": s, "before it is loaded": New(dir, DefaultBudgetBytes)} {
+		if page, err := s.Page(query(0, 0)); err == nil {
+			t.Errorf("%s, it gives the page %x", when, page)
+		}
+	}
+}
+
 // The members have fetched those listings themselves, a moment ago.
 func TestNotesAreGivenBeforeTheyAreOnDisk(t *testing.T) {
 	const listings = 2*pageNotes + 1

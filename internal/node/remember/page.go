@@ -33,7 +33,7 @@ func (s *Store) Page(query []byte) ([]byte, error) {
 	asked := noteOf(query)
 	last, found := uint64(math.MaxUint64), map[uint64]uint32{}
 	s.mu.RLock()
-	incomplete := s.unlisted || len(s.held) > 0 || len(s.pending) >= maxPending || s.unreadSince(time.Unix(int64(asked.at), 0))
+	incomplete := !s.loaded || s.closed || s.unlisted || len(s.held) > 0 || len(s.pending) >= maxPending || s.unreadSince(time.Unix(int64(asked.at), 0))
 	for hash, at := range s.pending {
 		if hash >= asked.hash && at >= asked.at && !incomplete {
 			found[hash] = at

@@ -44,7 +44,7 @@ func (s *Store) Keep(item evidence.Item) {
 // latest returns 0 for a hash that has no note. While an earlier search is overdue, it does not go to the disk at all.
 func (s *Store) latest(hash uint64, now time.Time) (at uint32, whole bool) {
 	s.mu.RLock()
-	pending, files, unlisted := s.pending[hash], len(s.generations), s.unlisted
+	pending, files, unlisted := s.pending[hash], len(s.generations), s.unlisted || s.closed
 	s.mu.RUnlock()
 	if files == 0 || s.overdue.Load() > 0 {
 		return pending, files == 0 && !unlisted
@@ -76,9 +76,11 @@ func (s *Store) latest(hash uint64, now time.Time) (at uint32, whole bool) {
 func (s *Store) find(hash uint64, now time.Time) (at uint32, err error) {
 	for tries := 0; tries == 0 || tries < 3 && errors.Is(err, os.ErrClosed); tries++ {
 		s.mu.RLock()
-		generations := s.generations
+		generations, closed := s.generations, s.closed
 		s.mu.RUnlock()
-		err = nil
+		if err = nil; closed {
+			return at, os.ErrClosed
+		}
 		for _, g := range generations {
 			if g.file == nil && !g.written.IsZero() && now.Sub(g.written) > MaxAge {
 				continue // Or one bad sector would leave every lookup in doubt for good.
