@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -77,9 +76,6 @@ func TestACrowdedHolderProbesAgainAfterALongOutage(t *testing.T) { loseACrowdedH
 
 // The stall is long enough for the holder to say stale, and too short for its list to be old.
 func TestACrowdedHolderMakesAgainTheProbesFromBeforeAStall(t *testing.T) {
-	if knownbug.Open(t, "N84", `waited 14s for the saved report`) {
-		return
-	}
 	loseACrowdedHoldersProbes(t, 7*time.Second)
 }
 

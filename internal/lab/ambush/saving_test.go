@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -165,7 +164,7 @@ func TestAReportOutlivesTheFarEndsOfTwoPaths(t *testing.T) {
 	n.await("its receipt", 8*time.Second, func() bool { return n.status(holder).Counters["reports_saved"] == 1 })
 }
 
-// A repeat that is batched has every mate store it again. Only a retry is, for the sake of its receipt, and once a turn.
+// A repeat that is batched has every mate store it again. Only a retry is, for the sake of its receipt.
 func TestARepeatIsBatchedOnlyAsARetry(t *testing.T) {
 	n := start(t)
 	member, liar, holder := n.Layout.At(0, 0), n.Layout.At(1, 0), n.Layout.At(1, 1)
@@ -180,7 +179,7 @@ func TestARepeatIsBatchedOnlyAsARetry(t *testing.T) {
 		kind   wire.Kind
 		origin roster.ID
 		want   int
-	}{{wire.Reports, holder, 1}, {wire.Copies, holder, 0}, {wire.Retries, liar, 0}, {wire.Retries, holder, 5}} {
+	}{{wire.Reports, holder, 1}, {wire.Copies, holder, 0}, {wire.Retries, liar, 0}, {wire.Retries, holder, 1}} {
 		batches = 0
 		n.during(20*time.Second, func() { n.say(liar, n.packed(tc.kind, report).Along(0, tc.origin, member), member) })
 		if batches != tc.want {
@@ -198,9 +197,6 @@ func TestARepeatIsBatchedOnlyAsARetry(t *testing.T) {
 // A liar on a path can retry in its holder's name, so the holder's word must not buy a batch at every turn.
 func TestARepeatIsBatchedOnceForEachLink(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "N83", `a report and its repeats made \d+ batches, want 2`) {
-		return
-	}
 	n := found(t)
 	n.begin()
 	member, liar, holder := n.Layout.At(0, 0), n.Layout.At(1, 0), n.Layout.At(1, 1)
@@ -220,6 +216,11 @@ func TestARepeatIsBatchedOnceForEachLink(t *testing.T) {
 	}
 	n.say(holder, retry, member)
 	n.await("the holder's own retry to be batched", 6*time.Second, func() bool { return batches == 3 })
+
+	// The link may be honest, and the receipt lost.
+	n.run(rulestest.Epoch/2 - 10*time.Second)
+	n.say(liar, retry, member)
+	n.await("a much later retry to be batched", 6*time.Second, func() bool { return batches == 4 })
 }
 
 // Liars sit on every committee, so they have all of a relay's true reports, and can batch them all for one.
