@@ -1,6 +1,6 @@
-# A flood kept a large relay from reporting (N29): narrowed, with N81 open
+# A flood kept a large relay from reporting (N29, N81)
 
-**Tests,** in `internal/lab/sim`: `TestAFloodCannotKeepALargeRelayFromReporting` passes. `TestLiarsWhoKeepReceiptsCannotKeepALargeRelayFromReporting` is **expected to fail**.
+**Tests,** in `internal/lab/sim`: `TestAFloodCannotKeepALargeRelayFromReporting`, `TestLiarsWhoKeepReceiptsCannotKeepALargeRelayFromReporting` and `TestAFloodCannotKeepALargeRelayOnASlowerCoreFromReporting`.
 
 **How it showed.** Seed 9102 of `hostile` with claims left 36 and 24 items unlisted among 200 processes. Each had four honest holders, of which one was
 the relay with 380 messages a second, late in an epoch. The test is that made small, with the relay on a slow core. It was never stale and refused nothing,
@@ -19,13 +19,15 @@ So its rate doubles for as long as committees keep up. In a true overload over a
 and were stale for 12 s too long. Earning only while the member's proofs were listed in time noticed that too late, and halved their listings.
 Earning by the few receipts that are prompt in an overload still cost a quarter of them.
 
-**What is open (N81).** Liars who also batch the relay's reports first, and keep the receipts, make its committees look overloaded. It then earns nothing, and 14 of the 26 are not listed.
-In `hostile` one liar in twelve does that; in the test all do. Holding nothing back lists all 26, but is what an overloaded network cannot bear. Left to try: heartbeats that say whether their sender is holding back, so that a peer does so only with most of its neighbours.
+**Attacked (N81).** Liars who also batched the relay's reports first, and kept the receipts, made its committees look overloaded. It earned nothing, and 14 of the 26 were not listed.
+On a core a quarter slower the flood alone left 8 unlisted. On one 28% faster, an eighth of the reports were never saved, as that relay was slowed too little to earn. Being slowed by half now does: `TestAFloodCannotKeepALargeRelayOnAFasterCoreFromReporting`.
 
-**Attacked,** with ten other speeds of that core. On one a quarter slower the flood alone leaves 8 of the 26 unlisted, though with no flood all are listed within 2 s:
-`TestAFloodCannotKeepALargeRelayOnASlowerCoreFromReporting` is **expected to fail**. On one 28% faster, an eighth of the reports were never saved, as that relay was slowed too little to earn. Being slowed by half now does: `TestAFloodCannotKeepALargeRelayOnAFasterCoreFromReporting`.
+**Second fix.** A heartbeat says whether its sender is holding reports back. While most neighbours are not, a peer that has held back in vain needs no receipts, and may retry beyond its room too. Liars are too few to feign that, or to hide it.
+Both cases now list all 26 within 7 s, and save 90% and 83% of the reports. Without the retries the first saved a third. Sending while updates waited made the slower relay stale for 6 s, so those come first.
 
-**Cost.** None seen: those overloaded machines list 198 items a second, and 192 without earnings. A relay loses its earnings whenever its ticks are on time for a second or so, and begins again.
+Of nine more cases, seven list all. The two that do not have cores of 0.04 and 0.035, which cannot carry that mail with no flood either: 85% and 50% of it is then saved. That is [an overload](bug-a-burst-was-accepted-and-never-listed.md).
+
+**Cost.** A byte in a busy peer's heartbeats, which others may ignore. Nothing else was seen: those overloaded machines list 198 items a second, and 192 without earnings. A relay loses its earnings whenever its ticks are on time for a second or so, and begins again.
 One whose core cannot both send its mail and take the receipts still loses reports.
 
 **Found by** a run on real processes.

@@ -18,6 +18,10 @@ A relay with more has its further reports refused, so those of mail that nobody 
 
 **What was tried.** With 39 as the default the member's test passes, and slow peers still bear a flood. But each limit on what liars can store grows 2.8 times:
 `TestAMateCannotFillTheDisk` fails, and memory is tight sooner, when [every holder's room shrinks](bug-liars-filled-a-members-memory.md) to far less than it has now.
-A liar looks just like a large relay, so room for one is room for a third of the peers. Left to try: rooms that follow what a holder sent before the flood.
+A liar looks just like a large relay, so room for one is room for a third of the peers. Rooms that follow what a holder sent before the flood would not help, as liars can flood from the start.
+
+Raising only the rooms, to the 1,050 a second that a node takes, passes all of the member's tests. It was not kept, for two reasons, both by arithmetic. Those reports would be stored, and still not saved:
+batches go quietest first, and liars at 462 a second each fill them all. And a third of 1,000 peers could then fill about 1 GiB of each member through its paths alone. That makes memory tight, and an honest holder's room falls from 2,900 an epoch to 300.
+Nothing is left to try but larger sizes, on larger machines.
 
 **Found by** a run on real processes.

@@ -11,7 +11,8 @@ import (
 //
 // Holding new reports back relieves a network that has too much mail, and its receipts are then late. But if ticks
 // stay late whatever is held back, while most receipts come promptly, it relieves nobody and loses the reports.
-// Each prompt receipt then earns first tries that take none of a tick's room.
+// Each prompt receipt then earns first tries that take none of a tick's room. Liars can keep receipts, so it is
+// enough that most neighbours hold nothing back. Then the tries may be retries too.
 type earnings struct {
 	tries int
 	// late is the share of recent receipts that were not prompt. In an overload some still are, so two thirds must be.
@@ -21,15 +22,20 @@ type earnings struct {
 }
 
 // tick returns how many earned tries may be spent in a tick.
-func (e *earnings) tick(now time.Duration, slowdown float64) int {
+func (e *earnings) tick(now time.Duration, slowdown float64, atEase bool) int {
 	if e.tickedAt = now; slowdown < flow.MaxSlowdown/8 {
 		e.easedAt = now
 	}
 	if now-e.easedAt < params.HeldInVain {
 		e.tries = 0
+	} else if atEase {
+		e.tries = params.MaxEarned
 	}
 	return min(e.tries, params.TickEarned)
 }
+
+// HoldingBack says whether the reporter's room has been cut by half or more.
+func (r *Reporter) HoldingBack() bool { return r.earnings.easedAt < r.earnings.tickedAt }
 
 // noteSaved takes the receipt of a report, which is prompt until some time.
 func (e *earnings) noteSaved(promptUntil time.Duration) {

@@ -29,6 +29,9 @@ type Links struct {
 	links map[roster.ID]*link
 	up    []*link // ascending by peer
 
+	// HoldingBack is what heartbeats say: that this peer is too busy to send all of its new reports.
+	HoldingBack bool
+
 	flushedAt time.Duration
 	dropped   uint64 // by the windows of links that have gone
 }
@@ -52,6 +55,7 @@ type link struct {
 	// Its wall clock was between these, in Unix milliseconds, when our monotonic one was at 0.
 	earliest, latest int64
 	says             wire.Period // its latest roster version, and the epoch that it answers with
+	holdingBack      bool
 }
 
 const never = time.Duration(-1 << 62)
@@ -137,7 +141,7 @@ func (ls *Links) Flush(at clock.Time, says wire.Period, send func(to roster.ID, 
 			continue
 		}
 		if now-l.beatAt >= params.Heartbeat/2 {
-			l.frame, l.beatAt, l.owed = l.heartbeat(at, says).AppendTo(l.frame), now, 0
+			l.frame, l.beatAt, l.owed = l.heartbeat(at, says, ls.HoldingBack).AppendTo(l.frame), now, 0
 			l.window.mark(reading(now))
 		}
 		for _, frame := range l.full {
@@ -153,11 +157,14 @@ func (ls *Links) Flush(at clock.Time, says wire.Period, send func(to roster.ID, 
 // reading is the monotonic clock in milliseconds, from 1.
 func reading(now time.Duration) uint64 { return uint64(now.Milliseconds()) + 1 }
 
-func (l *link) heartbeat(now clock.Time, says wire.Period) wire.Message {
+func (l *link) heartbeat(now clock.Time, says wire.Period, holdingBack bool) wire.Message {
 	b := binary.AppendUvarint(make([]byte, 0, 24), reading(now.Mono))
 	b = binary.AppendUvarint(b, l.echo)
 	b = wire.AppendInt(b, int(min(now.Mono-l.echoAt, params.Silence).Milliseconds()))
 	b = binary.AppendUvarint(b, uint64(now.Wall.UnixMilli()))
+	if holdingBack {
+		b = append(b, 1)
+	}
 	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: b}
 }
 
@@ -176,7 +183,7 @@ func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 	if l.echo == 0 || now-l.echoAt > 2*params.Heartbeat+l.roundTrip() {
 		l.steadyFrom = now
 	}
-	l.echo, l.echoAt, l.says = sent, now, m.Period
+	l.echo, l.echoAt, l.says, l.holdingBack = sent, now, m.Period, in.More()
 	l.owed, l.taken = l.owed+l.taken, 0
 	if echo != 0 && echo <= reading(now) {
 		ours := time.Duration(echo-1) * time.Millisecond

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -42,10 +41,9 @@ func TestLiarsWhoKeepReceiptsCannotKeepALargeRelayFromReporting(t *testing.T) {
 		t.Skip("it takes half a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "N81", `it was not listed at 95% of peers`) {
-		return
+	if summary := playBusyGiant(t, 0.06, trace.Preempt, trace.Drop); summary.SavedShare < 2.0/3 {
+		t.Errorf("only %v of reports were saved", summary.SavedShare)
 	}
-	playBusyGiant(t, 0.06, trace.Preempt, trace.Drop)
 }
 
 // With no flood this core carries all of its mail too.
@@ -54,9 +52,6 @@ func TestAFloodCannotKeepALargeRelayOnASlowerCoreFromReporting(t *testing.T) {
 		t.Skip("it takes half a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "N81", `it was not listed at 95% of peers`) {
-		return
-	}
 	playBusyGiant(t, 0.045)
 }
 
