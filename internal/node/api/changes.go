@@ -15,6 +15,9 @@ import (
 // maxWaitChanges cuts a longer ?wait= short.
 const maxWaitChanges = time.Minute
 
+// lookAgainEvery is for a node that turns stale by the clock alone. While its ticks hang, nothing announces that.
+const lookAgainEvery = 250 * time.Millisecond
+
 func (s *server) changes(r *http.Request) (any, error) {
 	query := r.URL.Query()
 	wait, err := parseWait(query.Get("wait"))
@@ -31,6 +34,7 @@ func (s *server) changes(r *http.Request) (any, error) {
 		}
 		select {
 		case <-changed:
+		case <-time.After(lookAgainEvery):
 		case <-timeout.C:
 			changes, _ := s.changesSince(cursor)
 			return changes, nil

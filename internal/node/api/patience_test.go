@@ -1,12 +1,15 @@
 package api
 
 import (
+	"encoding/json"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -49,6 +52,32 @@ func TestCallsEndAndLookupsAreAnsweredWhileATickHangs(t *testing.T) {
 		time.Sleep(2 * time.Hour)
 		if w := f.call("GET /v1/ready"); w.Code != http.StatusOK {
 			t.Errorf("once the disk is back: %d %s", w.Code, w.Body)
+		}
+	})
+}
+
+// ageing is a node whose clock runs, and which announces nothing.
+type ageing struct {
+	*fake
+	started time.Time
+}
+
+func (a ageing) Standing() (peer.Standing, clock.Time) {
+	return a.standing, clock.Time{Mono: time.Since(a.started)}
+}
+
+func TestALongPollLearnsThatANodeWhoseTickHangsIsStale(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, began := newFake(), time.Now()
+		f.standing.HeardUntil = 4 * time.Second
+		f.handler = New(genesis.Defaults(), ageing{f, began}, f.local)
+		var first client.Changes
+		if err := json.Unmarshal(f.call("GET /v1/changes").Body.Bytes(), &first); err != nil || first.Stale {
+			t.Fatal(first, err)
+		}
+		got := f.call("GET /v1/changes?wait=30s&cursor=" + first.Cursor).Body.String()
+		if took := time.Since(began); took > 5*time.Second || !strings.Contains(got, `"stale":true`) {
+			t.Errorf("after %v: %s", took, got)
 		}
 	})
 }
