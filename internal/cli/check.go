@@ -2,10 +2,13 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"net/http"
 
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 func newCheck() *cobra.Command {
@@ -30,15 +33,23 @@ func lookUp(ctx context.Context, c *client.Client, fingerprints []string, scheme
 	if err != nil || scheme != "" {
 		return answer, err
 	}
-	status, err := c.Status(ctx)
-	if err != nil || len(status.Schemes) < 2 {
-		return answer, err
+	// The status would name the schemes, but unlike a lookup it waits for the protocol.
+	asked := map[string]bool{}
+	for _, r := range answer.Results {
+		asked[r.Scheme] = true
 	}
-	for _, other := range status.Schemes[1:] {
+	for _, other := range []string{evidence.Stamp.String(), evidence.Claim.String()} {
+		if asked[other] {
+			continue
+		}
 		more, err := c.Lookups(ctx, fingerprints, other)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == http.StatusBadRequest {
+			continue // The network does not accept it.
+		}
 		if err != nil {
 			return answer, err
 		}
+		answer.Epoch, answer.Stale = max(answer.Epoch, more.Epoch), answer.Stale || more.Stale
 		for i, r := range more.Results {
 			if weight(r) > weight(answer.Results[i]) {
 				answer.Results[i] = r
