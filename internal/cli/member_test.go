@@ -210,3 +210,13 @@ func TestANewKeyLeavesSettingsOfEveryKind(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveTakesListenToTheNewPortUnlessThatWasSetApart(t *testing.T) {
+	for listen, want := range map[string]string{
+		"": ":7500", ":7400": ":7500", "0.0.0.0:7400": "0.0.0.0:7500", "[::]:7400": "[::]:7500", "10.0.0.5:7400": "10.0.0.5:7500", ":9000": ":9000",
+	} {
+		if got := listenAfterMove(listen, "mx.example.org:7400", "mx.example.org:7500"); got != want {
+			t.Errorf("%q became %q, want %q", listen, got, want)
+		}
+	}
+}
