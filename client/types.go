@@ -243,7 +243,7 @@ type Status struct {
 
 // Trouble is something that is wrong, or soon may be.
 type Trouble struct {
-	Topic string `json:"topic" enum:"disk,protocol,roster,neighbours,clock,catching_up,juries,absence,seed,authorities"`
+	Topic string `json:"topic" enum:"disk,protocol,roster,neighbours,clock,catching_up,juries,absence,seed,authorities,schemes"`
 	Found string `json:"found" doc:"What it is, in words."`
 	Fix   string `json:"fix" doc:"What to do about it."`
 }

@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -23,6 +24,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/mail/milter"
 	"tallyfold.org/tallyfold/internal/mail/scan"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -194,7 +196,21 @@ func (o milterOptions) openGateway() (*scan.Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--source: %w", err)
 	}
-	return scan.NewGateway(g.ID(), chain.Latest().PolicyUnder(g), keys[0], ticketSecret)
+	// A source that has been retired must not keep the milter from starting. It goes on as a running one does: the node
+	// takes its stamps until that version begins, and then says why it does not.
+	policies := []*genesis.Policy{&g.Policy}
+	for _, change := range chain.Changes() {
+		policies = append(policies, change.PolicyUnder(g))
+	}
+	var refusal error
+	for _, policy := range slices.Backward(policies) {
+		gateway, err := scan.NewGateway(g.ID(), policy, keys[0], ticketSecret)
+		if err == nil {
+			return gateway, nil
+		}
+		refusal = cmp.Or(refusal, err)
+	}
+	return nil, refusal
 }
 
 func resolverAt(address string) (*net.Resolver, error) {

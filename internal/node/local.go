@@ -24,8 +24,9 @@ const saveSendersEvery = time.Minute
 func openLocal(h *home.Home, allowed *allow.File) (api.Local, error) {
 	senders, err := known.Open(filepath.Join(h.Dir, known.FileName))
 	return api.Local{
-		Past: remember.New(filepath.Join(h.DataDir(), "remembered"), remember.DefaultBudgetBytes),
-		Mail: &judge.Judge{Allowed: allowed, Senders: senders},
+		Past:  remember.New(filepath.Join(h.DataDir(), "remembered"), remember.DefaultBudgetBytes),
+		Mail:  &judge.Judge{Allowed: allowed, Senders: senders},
+		Pyzor: h.Config.Pyzor.Listen != "",
 	}, err
 }
 

@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/pyzor"
 	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/datagram"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -44,11 +45,15 @@ func openPorts(h *home.Home, n *driver, past inlet.Past) (*ports, error) {
 	d := inlet.New(h.Genesis, n, past)
 	p := &ports{inlet: d}
 	n.portCounters = d.Counters
-	if h.Config.Pyzor.Listen != "" && !slices.Contains(n.Policy().Schemes, evidence.Claim.String()) {
+	if h.Config.Pyzor.Listen != "" && !everAcceptedClaims(h) {
 		return nil, errors.New("this network does not accept claims, and Pyzor's protocol carries no other evidence; empty pyzor.listen in node.toml, and use the milter")
 	}
 	err := errors.Join(
-		p.listen("pyzor", h.Config.Pyzor, func(later datagram.Later) answerer { return pyzor.New(d, later) }),
+		p.listen("pyzor", h.Config.Pyzor, func(later datagram.Later) answerer {
+			server := pyzor.New(d, later)
+			server.NoClaims = func() bool { return !acceptsClaims(n.Policy()) }
+			return server
+		}),
 		p.listen("dns", h.Config.DNS.MailPort, func(datagram.Later) answerer { return &zone{driver: n, inlet: d, config: h.Config.DNS} }),
 	)
 	for _, port := range p.open {
@@ -61,6 +66,17 @@ func openPorts(h *home.Home, n *driver, past inlet.Past) (*ports, error) {
 		return nil, err
 	}
 	return p, nil
+}
+
+func acceptsClaims(p *genesis.Policy) bool {
+	return slices.Contains(p.Schemes, evidence.Claim.String())
+}
+
+// everAcceptedClaims tells a mistake in the settings from a change of policy, which must keep no node from starting.
+func everAcceptedClaims(h *home.Home) bool {
+	return acceptsClaims(&h.Genesis.Policy) ||
+		slices.ContainsFunc(h.Changes, func(s roster.Seal) bool { return acceptsClaims(s.PolicyUnder(h.Genesis)) }) ||
+		slices.ContainsFunc(h.Rosters, func(r *roster.Roster) bool { return acceptsClaims(r.PolicyUnder(h.Genesis)) })
 }
 
 // zone is the DNS list, under the schemes that are in force. It is not safe for concurrent use.

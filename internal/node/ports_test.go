@@ -32,3 +32,21 @@ func TestPyzorNeedsANetworkOfClaims(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestThePyzorPortOpensAndRefusesOnceClaimsAreDropped(t *testing.T) {
+	h := &home.Home{Genesis: &genesis.Genesis{Policy: genesis.Policy{Schemes: []string{"stamp", "claim"}}}}
+	h.Config.Pyzor.Listen = "127.0.0.1:0"
+	d := &driver{}
+	d.policy.Store(&genesis.Policy{Schemes: []string{"stamp"}})
+	p, err := openPorts(h, d, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.open[0].Close()
+	for _, op := range []string{"check", "info", "report"} {
+		question := "Op: " + op + "\nOp-Digest: " + trialPrint + "\nThread: 4711\nPV: 2.1\n\n"
+		if got := p.open[0].newHandler(nil)(nil, []byte(question), netip.MustParseAddr("127.0.0.1")); !strings.HasPrefix(string(got), "Code: 403") {
+			t.Errorf("%s: %q", op, got)
+		}
+	}
+}

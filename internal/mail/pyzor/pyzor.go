@@ -38,6 +38,9 @@ type Inlet interface {
 
 // Server answers one request at a time.
 type Server struct {
+	// NoClaims says whether the network has stopped accepting claims. Digests are then refused.
+	NoClaims func() bool
+
 	inlet Inlet
 	later func() (answer func([]byte))
 	// empty is the digest of all mail that has no line long enough for Pyzor to hash.
@@ -50,7 +53,7 @@ type Server struct {
 func New(d Inlet, later func() (answer func([]byte))) *Server {
 	digest := sha1.Sum(nil)
 	empty, _ := evidence.NewItem(evidence.Claim, digest[:]) // The length is right.
-	return &Server{inlet: d, later: later, empty: empty}
+	return &Server{NoClaims: func() bool { return false }, inlet: d, later: later, empty: empty}
 }
 
 // response has a code as in HTTP, or none if it is to come later. SpamAssassin's own client cuts a diag at any ": ".
@@ -104,6 +107,8 @@ func (s *Server) perform(r *request) response {
 		return response{code: 501, diag: "Not implemented"}
 	case len(r.digests) == 0:
 		return response{code: 400, diag: "Bad request, no digest"}
+	case s.NoClaims():
+		return response{code: 403, diag: "This network does not accept claims"}
 	case op == "check":
 		return s.check(r.digests[0])
 	case op == "info":

@@ -24,6 +24,8 @@ const maxKeys = 32
 type Local struct {
 	Past *remember.Store
 	Mail *judge.Judge
+	// Pyzor says that the Pyzor port is open.
+	Pyzor bool
 }
 
 func mailRoutes() []route {

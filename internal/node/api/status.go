@@ -28,7 +28,7 @@ func (s *server) describe() client.Status {
 	maps.Copy(counters, s.local.Mail.Counters())
 	var own peer.Status
 	var disk error
-	facts := health.Facts{Genesis: s.genesis, OldestProtocol: link.OldestProtocol, Syncing: s.node.Syncing()}
+	facts := health.Facts{Genesis: s.genesis, OldestProtocol: link.OldestProtocol, Syncing: s.node.Syncing(), Pyzor: s.local.Pyzor}
 	s.node.With(func(now clock.Time, m peer.Machine) {
 		own = m.Status(now)
 		maps.Copy(counters, own.Counters)

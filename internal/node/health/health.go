@@ -6,12 +6,14 @@ package health
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // Facts is what a node knows at one moment.
@@ -31,6 +33,8 @@ type Facts struct {
 	UpdateAge time.Duration
 	// Doubt is why a part of the list is in doubt, if that is all that makes the node stale.
 	Doubt string
+	// Pyzor says that the Pyzor port is open.
+	Pyzor bool
 }
 
 // MaxSeedAge is how long a seed should serve. The longer it does, the more juries
@@ -68,6 +72,8 @@ func Cause(f Facts) *client.Trouble {
 		return finding("roster", "wait", "this peer joins with roster %d, at %s", f.Latest.Version, f.start(f.Latest))
 	case !f.enrolled(f.InForce):
 		return finding("roster", "if you did not ask to leave, apply to join again", "this peer is not on roster %d", f.InForce.Version)
+	case all == 0 && !s.Follower && f.InForce.Len() > 1: // Only the key of its place gives it neighbours.
+		return f.lacksKey()
 	case 2*s.Heard < all:
 		return f.whyUnheard(required)
 	case f.ClockIsWrong:
@@ -81,6 +87,14 @@ func Cause(f Facts) *client.Trouble {
 	default:
 		return finding("juries", dropThem, "%d of %d neighbours answer, but no jury is signing: more than half of a jury must be running and honest", s.Heard, all)
 	}
+}
+
+func (f Facts) lacksKey() *client.Trouble {
+	key, _ := f.InForce.Key(roster.ID(f.Status.Peer))
+	if next, stays := f.Latest.Key(roster.ID(f.Status.Peer)); stays && next != key {
+		return finding("roster", "wait, with the new key in the node's keys/", "this node lacks the key that roster %d names for it, and roster %d replaces that at %s", f.InForce.Version, f.Latest.Version, f.start(f.Latest))
+	}
+	return finding("roster", "put that key in the node's keys/ and restart it, or ask the authorities to enrol a new one", "this node lacks the key that roster %d names for it, %v", f.InForce.Version, key)
 }
 
 func wrongClock() *client.Trouble {
@@ -105,7 +119,7 @@ func (f Facts) whyUnheard(required int) *client.Trouble {
 
 // Warnings returns what has not stopped the node, but may stop it or its network.
 func Warnings(f Facts) (warnings []client.Trouble) {
-	for _, w := range []*client.Trouble{f.absence(), f.comingProtocol(), f.leaving(), f.oldSeed(), f.fewAuthorities()} {
+	for _, w := range []*client.Trouble{f.absence(), f.comingProtocol(), f.leaving(), f.noClaims(), f.oldSeed(), f.fewAuthorities()} {
 		if w != nil {
 			warnings = append(warnings, *w)
 		}
@@ -152,6 +166,15 @@ func (f Facts) leaving() *client.Trouble {
 		return nil
 	}
 	return finding("roster", "if you did not ask to leave, tell the authorities", "roster %d drops this peer at %s", f.Latest.Version, f.start(f.Latest))
+}
+
+func (f Facts) noClaims() *client.Trouble {
+	for _, r := range []*roster.Roster{f.InForce, f.Latest} {
+		if f.Pyzor && !slices.Contains(r.PolicyUnder(f.Genesis).Schemes, evidence.Claim.String()) {
+			return finding("schemes", "use the milter, and empty pyzor.listen in node.toml", "roster %d accepts no claims, so from %s the Pyzor port refuses every digest", r.Version, f.start(r))
+		}
+	}
+	return nil
 }
 
 func (f Facts) oldSeed() *client.Trouble {

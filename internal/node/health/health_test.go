@@ -7,6 +7,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
@@ -15,6 +16,7 @@ func TestFindings(t *testing.T) {
 	switching := n.Next(20, func(d *roster.Draft) { d.ChangePolicy(n.Genesis).Protocol = 3 }).Roster
 	dropping := n.Next(20, func(d *roster.Draft) { _ = d.Leave(0) }).Roster
 	fragile := n.Next(20, func(d *roster.Draft) { d.ChangePolicy(n.Genesis).Quorum = 3 }).Roster
+	stampsOnly := n.Next(20, func(d *roster.Draft) { d.ChangePolicy(n.Genesis).Schemes = []string{"stamp"} }).Roster
 	stale := func(f *Facts, heard int) { f.Status.Stale, f.Status.Heard, f.UpdateAge = true, heard, time.Minute }
 
 	for want, change := range map[string]func(*Facts){
@@ -26,6 +28,7 @@ func TestFindings(t *testing.T) {
 		"29 of 29 neighbours do not":  func(f *Facts) { f.Latest, f.Status.Protocol = switching, 3 },
 		"drops this peer":             func(f *Facts) { f.Latest = dropping },
 		"needs every authority":       func(f *Facts) { f.Latest = fragile },
+		"the Pyzor port refuses":      func(f *Facts) { f.Latest, f.Pyzor = stampsOnly, true },
 		"8 days old":                  func(f *Facts) { f.Now = f.Now.Add(8 * 24 * time.Hour) },
 		"the disk has failed":         func(f *Facts) { stale(f, 29); f.Status.DiskError = "full" },
 		"run an older tallyfold":      func(f *Facts) { stale(f, 0); f.OldestProtocol, f.Status.Protocol = 3, 3 },
@@ -56,6 +59,18 @@ func TestFindings(t *testing.T) {
 		}
 		if len(found) != min(1, len(want)) || want != "" && !strings.Contains(found[0].Found, want) {
 			t.Errorf("got %v, want %q", found, want)
+		}
+	}
+}
+
+// A peer has no neighbours under a version whose key for it is not among its own.
+func TestANodeThatLacksItsKeyDoesNotBlameTheNetwork(t *testing.T) {
+	n, key := rulestest.New(30), sig.FromSeed([32]byte{1})
+	rekeyed := n.Next(20, func(d *roster.Draft) { _ = d.Rekey(0, key.Public(), n.Version.Network.VoteKey(key)) }).Roster
+	for want, inForce := range map[string]*roster.Roster{"roster 2 replaces that": n.Roster, key.Public().String(): rekeyed} {
+		status := client.Status{Standing: client.Standing{Stale: true}, Peers: 30, Protocol: 2}
+		if got := Cause(Facts{Status: status, Genesis: n.Genesis, InForce: inForce, Latest: rekeyed}); got.Topic != "roster" || !strings.Contains(got.Found, want) {
+			t.Errorf("got %v, want %q", got, want)
 		}
 	}
 }
