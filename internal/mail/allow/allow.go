@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -35,18 +34,23 @@ const kinds = "fingerprint, signer, sender, spoofable-sender, list-id, spoofable
 // wildcard stands for any run of characters in a domain, an address or a list's name.
 const wildcard = "*"
 
+// Postmaster is the one recipient that needs no domain (RFC 5321, section 4.5.1).
+const Postmaster = "postmaster"
+
 type entry struct{ kind, value string }
 
 // List is a parsed allow list. The zero List allows nothing.
 type List struct {
 	entries  map[entry]bool
-	patterns map[string][]*regexp.Regexp // The entries with wildcards, by kind.
+	patterns map[string][]string // The entries with wildcards, by kind.
 	clients  []netip.Prefix
+	// postmaster says that some domain's is an allowed recipient.
+	postmaster bool
 }
 
 // Parse reads a list. Its error names the line.
 func Parse(text []byte) (List, error) {
-	list := List{entries: map[entry]bool{}, patterns: map[string][]*regexp.Regexp{}}
+	list := List{entries: map[entry]bool{}, patterns: map[string][]string{}}
 	for i, line := range strings.Split(string(text), "\n") {
 		words := strings.Fields(strings.ToLower(line))
 		if comment := slices.IndexFunc(words, func(w string) bool { return w[0] == '#' }); comment >= 0 {
@@ -92,13 +96,26 @@ func (l *List) add(words []string) error {
 		l.clients = append(l.clients, networks...)
 		return err
 	}
-	if !strings.Contains(e.value, wildcard) {
-		return nil
+	if strings.Contains(e.value, wildcard) {
+		l.patterns[e.kind] = append(l.patterns[e.kind], e.value)
 	}
-	expression := strings.ReplaceAll(regexp.QuoteMeta(e.value), regexp.QuoteMeta(wildcard), ".*")
-	pattern, err := regexp.Compile("^" + expression + "$")
-	l.patterns[e.kind] = append(l.patterns[e.kind], pattern)
-	return err
+	l.postmaster = l.postmaster || e.kind == KindRecipient && strings.HasPrefix(e.value, Postmaster+"@")
+	return nil
+}
+
+// matches takes a pattern that has a wildcard.
+func matches(pattern, value string) bool {
+	first, pattern, _ := strings.Cut(pattern, wildcard)
+	value, ok := strings.CutPrefix(value, first)
+	for ok {
+		piece, rest, more := strings.Cut(pattern, wildcard)
+		if !more {
+			return strings.HasSuffix(value, piece)
+		}
+		_, value, ok = strings.Cut(value, piece)
+		pattern = rest
+	}
+	return false
 }
 
 func (e entry) check() error {
@@ -167,13 +184,13 @@ func (l List) has(kind, value string) bool {
 	if value == "" {
 		return false
 	}
-	return l.entries[entry{kind, value}] || slices.ContainsFunc(l.patterns[kind], func(p *regexp.Regexp) bool { return p.MatchString(value) })
+	return l.entries[entry{kind, value}] || slices.ContainsFunc(l.patterns[kind], func(p string) bool { return matches(p, value) })
 }
 
 // hasRecipients wants all of them, or a spammer would add the postmaster to every envelope.
 func (l List) hasRecipients(recipients []string) bool {
 	for _, address := range recipients {
-		if !l.has(KindRecipient, strings.ToLower(address)) {
+		if address = strings.ToLower(address); !l.has(KindRecipient, address) && (address != Postmaster || !l.postmaster) {
 			return false
 		}
 	}

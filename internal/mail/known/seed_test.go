@@ -81,3 +81,16 @@ func TestSeedingLeavesOutWhatADigestMarked(t *testing.T) {
 		}
 	}
 }
+
+func TestSeedingLearnsNothingFromMailThatWasOnlyAllowed(t *testing.T) {
+	for said, want := range map[string]int{"not_popular": 1, "allowed; reason=recipient": 0} {
+		path := filepath.Join(t.TempDir(), "message")
+		message := "X-Tallyfold: " + said + "\nAuthentication-Results: mx; dkim=pass header.d=shop.example\nFrom: a@shop.example\nDate: 4 Jan 2027 21:00:00 +0000\n\n"
+		if err := os.WriteFile(path, []byte(message), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if edits, _, err := Seed([]string{path}, time.Date(2027, 1, 6, 0, 0, 0, 0, time.UTC)); err != nil || len(edits) != want {
+			t.Errorf("from mail that was %s it learns %v: %v", said, edits, err)
+		}
+	}
+}
