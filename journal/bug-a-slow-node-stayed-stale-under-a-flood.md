@@ -1,22 +1,20 @@
 # A slow node stayed stale under a flood (P22)
 
-**Open.**
+**How it showed.** In the scene `starved_flood` a third flood with shared claims, and two nodes have a thirtieth of a core. Those were stale for 13 to 45 s, so listings missed 95% of the peers. No answer was wrong.
 
-**How it showed.** In the scene `starved_flood`, with seeds 8523 and 8745, a third flood with shared claims and two nodes have a thirtieth of a core. Those were stale for 13 to 26 s, with cores to spare. No answer was wrong.
+**Cause.** A profile of such a node, and its queues in each second, showed three things.
 
-**Cause.** Not traced. After a heal the log has "the list is old" for 9 s, and then "gaps" for 4.5 s. So it seems to be what was left of [L2](bug-a-slow-peer-wasted-its-catching-up.md): each update that adds entries takes a pairing, and a flood makes many.
+- Its budgets were cut to a sixteenth, that for updates too. So a tick checked one or two certificates: five or six a second, while the flood made seven. The names and Inventories that it needed to be level waited up to 20 s behind other gossip.
+- A certificate takes over a millisecond, and the tick had about 20 ms in a second. Even with nothing else to do, it gained little on what it had missed in a cut.
+- When the flood and the starving began together, the first tick still had a full budget. It lasted 1.5 s, which counts as a pause.
 
-**Left to try.** Checking the certificates of several waiting updates together.
+**Fix.** Once budgets are under half, updates and gossip have budgets of their own that do not shrink. Up to eight certificates are checked together, in 60% of the time; if that fails, one by one, and the liar is banned.
+While updates wait or the list has gaps, other work waits, but for ballots and one tick in 3 s. A tick spends at most twice what one lately has.
 
-**Test.** `TestSlowPeersStayCurrentWhileAFloodIsListed` plays the scene in the simulator, and is expected to fail. The scene itself does not fail in every run.
-The test's peers have a fortieth of a core, since with a thirtieth the simulator just passes. Its list of prices leaves out some of a real node's work.
+**What failed on the way.** With the budgets alone, the node that was cut off took 13 s to catch up, or never did. It would need no pairing for an update that a checkpoint names, but a name has only 128 bits, so a liar could find two updates with one name.
 
-| simulated share of a core | what happens, in one run of each |
-|---|---|
-| a thirtieth | after the heal "the list is old", then "gaps", for 9.7 s of the 10 that are allowed |
-| a fortieth | over 10 s, and listings miss 95% of the peers |
-| a sixtieth | both slow peers, cut off or not, are stale until well after the trace's end |
+**Tests.** `TestSlowPeersStayCurrentWhileAFloodIsListed`, `TestAFalseCertificateAmongTrueOnesListsNothingAndHidesNothing`, `TestAggregatesHoldTogetherOnlyIfEachDoes`.
 
-The ordinary mail has a part in it. With one delivery a second in place of 14, a thirtieth of a core is back after 3.5 s, and after 4.8 s under a flood half as large again.
+**Cost.** A slow peer's ticks are longer, and it does less as a member while it is behind. After an idle time any peer takes two more ticks to reach its full budget.
 
 **Found by** a tester, on real processes.

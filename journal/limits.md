@@ -32,6 +32,7 @@ each part's time, divided by the number of frames, ticks or requests. The profil
 | BLS: sign; pairing check | 170; 1,000 | receive a frame; each kB | 4; 14 |
 | add a signature to an aggregate; a key | 60; 1 | a sync | 380 |
 | a handshake, at each end | 310 | a request; each observation in it | 290; 55 |
+| check n aggregates together | 550 + 550 n | | |
 
 ## Against real processes
 

@@ -75,6 +75,10 @@ func (c *counting) VerifyVotes(keys []sig.VoteKey, message, aggregate []byte) bo
 	return c.note(c.Backend.VerifyVotes(keys, message, aggregate))
 }
 
+func (c *counting) VerifyAllVotes(batch []sig.Voted) bool {
+	return c.note(c.Backend.VerifyAllVotes(batch))
+}
+
 func (c *counting) note(valid bool) bool {
 	if !valid {
 		c.failed++

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -76,6 +77,17 @@ func BenchmarkBLS(b *testing.B) {
 			}
 		}
 	})
+	backend, voter := sig.NewEd25519(), sig.FromSeed([32]byte{})
+	voted := sig.Voted{Keys: []sig.VoteKey{voter.VoteKey()}, Aggregate: backend.Vote(voter, nil)}
+	for _, n := range []int{1, 8} {
+		b.Run(fmt.Sprint("check together ", n), func(b *testing.B) {
+			for b.Loop() {
+				if !backend.VerifyAllVotes(slices.Repeat([]sig.Voted{voted}, n)) {
+					b.Fatal("true signatures were refused")
+				}
+			}
+		})
+	}
 	b.Run("aggregate", func(b *testing.B) {
 		var sum bls.G1Jac
 		for b.Loop() {

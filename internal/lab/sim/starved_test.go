@@ -4,21 +4,17 @@ import (
 	"slices"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
 // The promise check's scene `starved_flood`. A third flood with shared claims, which are listed.
-// Two peers have a fortieth of a core, and one of them is cut off for 8 s. With the scene's thirtieth it is back just in time here.
+// Two peers have a fortieth of a core, and one of them is cut off for 8 s. The scene's have a thirtieth, but the simulator leaves out some of a real node's work.
 func TestSlowPeersStayCurrentWhileAFloodIsListed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "P22", `was cut off until .* it had been stale or silent ever since`) {
-		return
-	}
 	hs := newHardship(t, "steady", workload.Options{Nodes: 24, Epochs: 4, Rate: 14, Liars: new(1.0 / 3), Scheme: "claim"})
 	var all []int
 	for p := range hs.header.Nodes {

@@ -84,6 +84,15 @@ func (n *Network) VerifyVotes(keys []VoteKey, d Domain, body, aggregate []byte) 
 	return len(keys) > 0 && n.backend.VerifyVotes(keys, n.message(d, body), aggregate)
 }
 
+// VerifyAllVotes reports whether VerifyVotes is true of each, with its Message for the body. Several take little over half the time.
+func (n *Network) VerifyAllVotes(d Domain, batch []Voted) bool {
+	whole := make([]Voted, len(batch))
+	for i, v := range batch {
+		whole[i] = Voted{v.Keys, n.message(d, v.Message), v.Aggregate}
+	}
+	return n.backend.VerifyAllVotes(whole)
+}
+
 func (n *Network) batch(claims []Claim) []Signed {
 	batch := make([]Signed, len(claims))
 	for i, c := range claims {

@@ -3,6 +3,7 @@ package sig
 import (
 	"bytes"
 	"crypto/hkdf"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -112,15 +113,40 @@ func (*blsVotes) Aggregate(votes [][]byte) ([]byte, bool) {
 }
 
 func (b *blsVotes) VerifyVotes(keys []VoteKey, message, aggregate []byte) bool {
+	key, ok := b.sumOf(keys)
+	return ok && verifyPoint(&key, hashToPoint(message, voteSuite), aggregate)
+}
+
+// VerifyAllVotes checks one sum of the equations. Each has a secret weight, or two false aggregates could cancel.
+func (b *blsVotes) VerifyAllVotes(batch []Voted) bool {
+	var sum bls.G1Jac
+	var messages []bls.G1Affine
+	var keys []bls.G2Affine
+	for _, v := range batch {
+		key, ok := b.sumOf(v.Keys)
+		point, sound := decodeSignature(&key, v.Aggregate)
+		if !ok || !sound {
+			return false
+		}
+		secret := [9]byte{1} // and 64 random bits
+		rand.Read(secret[1:])
+		weight, message := new(big.Int).SetBytes(secret[:]), hashToPoint(v.Message, voteSuite)
+		sum.AddMixed(point.ScalarMultiplication(&point, weight))
+		messages, keys = append(messages, *message.ScalarMultiplication(&message, weight)), append(keys, key)
+	}
+	return pairingsHold(*new(bls.G1Affine).FromJacobian(&sum), messages, keys)
+}
+
+func (b *blsVotes) sumOf(keys []VoteKey) (key bls.G2Affine, ok bool) {
 	var sum bls.G2Jac
 	for i := range keys {
 		point, ok := b.decodeKey(&keys[i])
 		if !ok {
-			return false
+			return key, false
 		}
 		sum.AddMixed(point)
 	}
-	return verifyPoint(new(bls.G2Affine).FromJacobian(&sum), hashToPoint(message, voteSuite), aggregate)
+	return *key.FromJacobian(&sum), true
 }
 
 func (b *blsVotes) decodeKey(key *VoteKey) (*bls.G2Affine, bool) {
@@ -144,7 +170,7 @@ func (b *blsVotes) decodeKey(key *VoteKey) (*bls.G2Affine, bool) {
 }
 
 // decodePoint reads a compressed point on the curve. It leaves the costly check of
-// the subgroup to verifyPoint, which makes it once, on the sum.
+// the subgroup to decodeSignature, which makes it once, on the sum.
 func decodePoint[P bls.G1Affine | bls.G2Affine](data []byte, point *P) bool {
 	return bls.NewDecoder(bytes.NewReader(data), bls.NoSubgroupChecks()).Decode(point) == nil
 }
@@ -164,14 +190,19 @@ func signPoint(k *PrivateKey, message bls.G1Affine) []byte {
 
 // verifyPoint is the standard's CoreVerify.
 func verifyPoint(key *bls.G2Affine, message bls.G1Affine, signature []byte) bool {
-	var point bls.G1Affine
-	if len(signature) != VoteSize || !decodePoint(signature, &point) || !point.IsInSubGroup() {
-		return false
-	}
-	if key.IsInfinity() || !key.IsInSubGroup() {
-		return false
-	}
+	point, sound := decodeSignature(key, signature)
+	return sound && pairingsHold(point, []bls.G1Affine{message}, []bls.G2Affine{*key})
+}
+
+// decodeSignature makes the standard's checks of a signature and its key, all but the pairing.
+func decodeSignature(key *bls.G2Affine, signature []byte) (point bls.G1Affine, sound bool) {
+	sound = len(signature) == VoteSize && decodePoint(signature, &point) && point.IsInSubGroup()
+	return point, sound && !key.IsInfinity() && key.IsInSubGroup()
+}
+
+// pairingsHold says whether a signature is the sum of each key's on its message.
+func pairingsHold(signature bls.G1Affine, messages []bls.G1Affine, keys []bls.G2Affine) bool {
 	_, _, _, generator := bls.Generators()
-	ok, err := bls.PairingCheck([]bls.G1Affine{*point.Neg(&point), message}, []bls.G2Affine{generator, *key})
+	ok, err := bls.PairingCheck(append(messages, *signature.Neg(&signature)), append(keys, generator))
 	return ok && err == nil
 }

@@ -67,6 +67,29 @@ func TestAVoteOutsideTheSubgroupIsRefused(t *testing.T) {
 	}
 }
 
+func TestAggregatesHoldTogetherOnlyIfEachDoes(t *testing.T) {
+	voted := func(k *PrivateKey, message string) Voted {
+		return Voted{[]VoteKey{k.VoteKey()}, []byte(message), net.Vote(k, "test", []byte(message))}
+	}
+	a, b := voted(alice, "a"), voted(bob, "b")
+	var vote bls.G1Affine
+	decodePoint(a.Aggregate, &vote)
+	outside := bls.GeneratePointNotInG1(fp.NewElement(7))
+	altered := vote.FromJacobian(outside.AddMixed(&vote)).Bytes()
+	for name, batch := range map[string][]Voted{
+		"":                           {a, b, a},
+		"swapped, with the same sum": {{a.Keys, a.Message, b.Aggregate}, {b.Keys, b.Message, a.Aggregate}},
+		"another message":            {a, {b.Keys, a.Message, b.Aggregate}},
+		"outside the subgroup":       {{a.Keys, a.Message, altered[:]}, b},
+		"no keys":                    {a, {nil, b.Message, b.Aggregate}},
+		"cut short":                  {a, {b.Keys, b.Message, b.Aggregate[1:]}},
+	} {
+		if got := net.VerifyAllVotes("test", batch); got != (name == "") {
+			t.Errorf("%q: got %v", name, got)
+		}
+	}
+}
+
 func TestKeysThatCancelVerifyNothing(t *testing.T) {
 	opposite := voteKeyOf(new(big.Int).Neg(alice.voteSecret()))
 	zero := new(bls.G1Affine).Bytes()
