@@ -1,7 +1,5 @@
 # A reset link made a peer stale (L30)
 
-**Open.**
-
 **How it showed.** `tallylab trace silent --nodes 130 --epochs 4 | tallylab sim -` breaks `stale`: two peers are stale for over 5 s of a minute, with no excuse. One that was traced had 35 live neighbours of 68. No answer was wrong.
 
 **Cause.** A peer must hear half of its neighbours. Where silent liars and peers that are down leave it none to spare, one link that is reset takes it under half, and that seed's weather resets a link at one frame in a thousand.
@@ -15,8 +13,13 @@ With the resets taken out of the same run, nothing is violated.
 **It is not new.** At `2365766` the twelve peers are stale in the same way, for 6.4% of their time against 8.4%. That checker excused them, as it took five of twelve for too many out of play.
 The 130 peers pass there, with the same kind of spells but less time in them: 0.08% of their time without an excuse, against 0.21%. That is one run each, and the difference was not traced.
 
-**Left to try.** Let a neighbour stay heard, and level, for the rest of its 4.5 s when its link closes. That must not lengthen [the time in which a peer that is cut off denies a listed item](../README.md#known-issues) (P11).
+**Fix.** A neighbour that was heard and level when its link closed still counts, for as long as it would have if the link had fallen silent: until 3 s after its last heartbeat, or after its oldest announcement that is not yet fetched.
+That keeps a peer current, but ends no gaps. Once more than an eighth of the links, and more than two, have closed together, none of them counts.
 
-**Test.** `TestLinksThatAreResetKeepNoPeerStaleForLong`, which is expected to fail.
+**What was not taken.** Counting every closed link for its whole 4.5 s would have lengthened the time in which a peer that is cut off denies a listed item (P11).
+
+**Tests.** `TestLinksThatAreResetKeepNoPeerStaleForLong`, and `TestAClosedLinkCountsNoLongerThanASilentOne` for the bound.
+
+**Cost.** A peer that hears barely half of its neighbours, and loses a few of them for good, says so up to 3 s later. That is as after a silent cut.
 
 **Found by** a tester, in the simulator.

@@ -4,6 +4,7 @@ package route
 
 import (
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ const fullFrameBytes = 1 << 20
 type Links struct {
 	links map[roster.ID]*link
 	up    []*link // ascending by peer
+	// closed has the links that a Survey still counts, each until its heardUntil.
+	closed map[roster.ID]*link
 
 	// HoldingBack is what heartbeats say: that this peer is too busy to send all of its new reports.
 	HoldingBack bool
@@ -61,7 +64,7 @@ type link struct {
 const never = time.Duration(-1 << 62)
 
 // NewLinks returns a set with no links.
-func NewLinks() *Links { return &Links{links: map[roster.ID]*link{}} }
+func NewLinks() *Links { return &Links{links: map[roster.ID]*link{}, closed: map[roster.ID]*link{}} }
 
 // Up starts a link afresh.
 func (ls *Links) Up(id roster.ID) {
@@ -78,6 +81,37 @@ func (ls *Links) Down(id roster.ID) {
 	}
 	delete(ls.links, id)
 	ls.up = slices.DeleteFunc(ls.up, func(l *link) bool { return l.peer == id })
+}
+
+// Linger comes just before Down. The neighbour then counts as connected for as long as it would have if its link had
+// fallen silent, but not past some time. That is for a reset: once more than a few links have closed, none of them counts.
+func (ls *Links) Linger(now, until time.Duration, id roster.ID, few int) {
+	maps.DeleteFunc(ls.closed, func(_ roster.ID, l *link) bool { return now > l.echoAt+params.Silence })
+	if !ls.Heard(now, id) {
+		return
+	}
+	l := ls.links[id]
+	ls.closed[id] = &link{
+		heardUntil: min(until, l.heardUntil, l.echoAt+params.Linger),
+		steadyFrom: l.steadyFrom, echoAt: l.echoAt, trips: l.trips, earliest: l.earliest, latest: l.latest, says: l.says, holdingBack: l.holdingBack,
+	}
+	away := 0
+	for peer := range ls.closed {
+		if peer == id || !ls.Heard(now, peer) {
+			away++
+		}
+	}
+	if away > few {
+		for _, l := range ls.closed {
+			l.heardUntil = never
+		}
+	}
+}
+
+// Lingers says whether a neighbour counts so.
+func (ls *Links) Lingers(now time.Duration, id roster.ID) bool {
+	l := ls.closed[id]
+	return l != nil && now <= l.heardUntil
 }
 
 // Len returns how many links are up.

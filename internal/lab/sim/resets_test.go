@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
@@ -13,9 +12,6 @@ import (
 // In this seed's weather one frame in a thousand ends its link, which is back within about a second.
 func TestLinksThatAreResetKeepNoPeerStaleForLong(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L30", `was stale or silent for .* with no fault to explain it`) {
-		return
-	}
 	hs := newHardship(t, "silent", workload.Options{Nodes: 12, Epoch: 20 * time.Second, Epochs: 4})
 	hs.add(trace.Line{Fault: trace.Kill, Peers: []int{hs.firstHonest()}})
 	_, summary := hs.run(t)
