@@ -33,7 +33,13 @@ If it is current under its old roster when it takes a forgery, it remembers that
 
 **Cost.** Where a late version drops a running juror, the items of updates with its vote are `stale` until the next checkpoint, and the peer reads its log once.
 If it drops many running jurors of one jury, no checkpoint may ever name such an update. Those who refused it were then stale for up to four epochs. Now they flag what they list, and doubt the rest
-(`TestADisputeThatIsNeverSettledStopsNoListing`). Its items stay in doubt until their holders prove them again: liars and a few peers with old rosters could show just the same of a forgery.
-**That is open**: `TestAnUpdateOfManyJurorsThatALateVersionDropsStopsNobody`, expected to fail.
+(`TestADisputeThatIsNeverSettledStopsNoListing`).
+
+**Narrowed again.** A true item of such an update is proved anew under the new version, with no new mail. But those who had refused the update went on doubting every unlisted item for four epochs, since most of their neighbours had something that they lacked.
+Now a peer in that state notes the update, and doubts only its items, until they are listed. It takes the update if a checkpoint names it. Taking it at once would have been simpler, but the peer would then pass a forgery on, and vote for naming it.
+Tests: `TestATrueItemOfAnUnsettledDisputeIsListedAnew`, `TestAFollowerThatIsOutvotedDoubtsOnlyTheDisputedItem`. It costs up to 4 MiB.
+
+**No fix is possible for the rest** (`TestAnUpdateOfManyJurorsThatALateVersionDropsStopsNobody`, expected to fail). There no report of the item is left. Of the 23 present members 7 signed the update and 11 took it.
+Seven liars, the former members and four peers with an old roster could show just the same of a forgery. So the item may be neither listed nor denied.
 
 **Found by** an outside review of `2365766`.

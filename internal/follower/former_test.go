@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -45,4 +46,21 @@ func TestAFollowerWithAnOldRosterDoesNotKeepWhatAFormerMemberLists(t *testing.T)
 		}
 		w.restart(first.Roster)
 	}
+}
+
+// Most hosts took the update before they had the version that drops one of its signers.
+func TestAFollowerThatIsOutvotedDoubtsOnlyTheDisputedItem(t *testing.T) {
+	w := newWorld(t, 9)
+	w.within(5*time.Second, "current", w.current)
+	first, epoch := w.network, w.network.Genesis.EpochAt(w.clock.Wall)
+	w.network = first.Next(epoch, func(d *roster.Draft) { rulestest.Must(0, d.Leave(first.Juries(epoch)[0].Jurors[0])) })
+	rulestest.Must(0, w.AddRoster(w.network.Roster))
+	u := first.UpdateBy(first.Proposal(w.clock.Wall, rules.Entry{Item: rulestest.Item(1), Count: 9, CountedIn: epoch}), 5)
+	w.give(u, w.members[:6]...)
+	w.pass(20 * time.Second)
+	if doubt := w.List().Doubt(); w.stale() || w.lists(1) || !doubt.Covers(rulestest.Item(1)) || doubt.Covers(rulestest.Item(2)) {
+		t.Errorf("stale: %v; listed: %v; in doubt: %v; another in doubt: %v", w.stale(), w.lists(1), doubt.Covers(rulestest.Item(1)), doubt.Covers(rulestest.Item(2)))
+	}
+	w.unnamed = append(w.unnamed, rules.Name{Period: u.Period, ID: feed.NameOf(u.Digest())})
+	w.within(5*time.Second, "listed on a checkpoint's word", func() bool { return w.lists(1) && w.current() })
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -33,14 +34,49 @@ type disputes struct {
 	refusedAt map[roster.ID]time.Duration
 	// outvoted says that for want of such updates the peer is level with too few neighbours, and doubts its whole list.
 	outvoted bool
+	// noted has those that came again meanwhile, and notedBytes their size.
+	noted      map[rules.Name]rules.VerifiedUpdate
+	notedBytes int
 }
 
 // Refuse is for a disputed update that is not taken. Its sender may have taken it before it had the roster that
 // drops those signers. So the peer is not level with it, and asks for the update again.
-func (f *Feed) Refuse(now time.Duration, from roster.ID) {
+//
+// A peer that is outvoted notes the update instead, up to params.WaitingBytes, and so need doubt only its items.
+// It does not offer it or vote for naming it, which would help a forgery onto the list.
+func (f *Feed) Refuse(now time.Duration, from roster.ID, verified rules.VerifiedUpdate) {
+	if u := verified.Update(); f.outvoted && f.notedBytes < params.WaitingBytes {
+		name := nameOf(u.Period, NameOf(verified.Digest()))
+		f.List.Dispute(u.Entries...)
+		f.Updates.Dismiss(name.Period, name.ID)
+		f.noted[name], f.notedBytes = verified, f.notedBytes+sizeOf(verified)
+		return
+	}
 	f.Updates.Doubt(now, from)
 	maps.DeleteFunc(f.refusedAt, func(id roster.ID, _ time.Duration) bool { return !f.disputing(now, id) })
 	f.refusedAt[from] = now
+}
+
+func sizeOf(u rules.VerifiedUpdate) int { return flow.Overhead + len(u.Update().Message().Body) }
+
+func (d *disputes) forgetNoted(name rules.Name) {
+	d.notedBytes -= sizeOf(d.noted[name])
+	delete(d.noted, name)
+}
+
+// Awaited gives back the noted updates that a checkpoint has since named, to be taken.
+func (f *Feed) Awaited() (named []rules.VerifiedUpdate) {
+	if len(f.noted) == 0 {
+		return nil
+	}
+	for _, name := range slices.SortedFunc(maps.Keys(f.waiting), compareNames) {
+		if u, found := f.noted[name]; found {
+			named = append(named, u)
+			f.forgetNoted(name)
+			f.Updates.Forget(name.Period, name.ID)
+		}
+	}
+	return named
 }
 
 func (d *disputes) disputing(now time.Duration, id roster.ID) bool {
@@ -49,6 +85,11 @@ func (d *disputes) disputing(now time.Duration, id roster.ID) bool {
 }
 
 func (d *disputes) expire(before uint64) {
+	for name := range d.noted {
+		if name.Epoch < before {
+			d.forgetNoted(name)
+		}
+	}
 	maps.DeleteFunc(d.unlisted, func(n rules.Name, _ []rules.Entry) bool { return n.Epoch < before })
 	maps.DeleteFunc(d.seconded, func(n rules.Name, _ []byte) bool { return n.Epoch < before })
 }

@@ -82,7 +82,7 @@ func TestAnUpdateThatALateVersionDisputesStopsNobody(t *testing.T) {
 	for _, early := range []int{2, 7, 11, 15, 20} {
 		t.Run(fmt.Sprint(early, " of 23 had it in time"), func(t *testing.T) {
 			a := newArena(t, 34, time.Minute)
-			a.needListing(a.disputeAnUpdate(t, a.liars[:1], a.honest, early, 0))
+			a.needListing(a.disputeAnUpdate(t, a.liars[:1], a.honest, early, 0, nil))
 		})
 	}
 }
@@ -93,17 +93,31 @@ func TestAnUpdateOfManyJurorsThatALateVersionDropsStopsNobody(t *testing.T) {
 		return
 	}
 	a := newArena(t, 34, time.Minute)
-	a.needListing(a.disputeAnUpdate(t, a.liars, a.honest[12:], 12, 2))
+	a.needListing(a.disputeAnUpdate(t, a.liars, a.honest[12:], 12, 2, nil))
 }
 
 // The same. That update cannot be told from a forgery, but its item is not denied, and is listed once its holders prove it again.
 func TestADisputeThatIsNeverSettledStopsNoListing(t *testing.T) {
 	a := newArena(t, 34, time.Minute)
-	item, running := a.disputeAnUpdate(t, a.liars, a.honest[12:], 12, 2)
+	item, running := a.disputeAnUpdate(t, a.liars, a.honest[12:], 12, 2, nil)
 	a.denyNothing(5*time.Second, item, running)
 	a.deliver(item, running...)
 	a.run(5 * time.Second)
 	a.needListing(item, running)
+}
+
+// The same, but the update is true. Nobody gets the item again, and those who refused the update must not go on doubting all else.
+func TestATrueItemOfAnUnsettledDisputeIsListedAnew(t *testing.T) {
+	for name, first := range map[string]int{"its holders refused the update": 2, "its holders took it": 12} {
+		t.Run(name, func(t *testing.T) {
+			a := newArena(t, 34, time.Minute)
+			item, running := a.disputeAnUpdate(t, a.liars, a.honest[12:], 12, 2, a.honest[first:][:4])
+			a.needListing(item, running)
+			if rare := a.verdicts(a.item(evidence.Stamp), running...); rare["not_popular"] < len(running) {
+				t.Errorf("of an item that nobody has, the honest peers say %v", rare)
+			}
+		})
+	}
 }
 
 func (a *arena) needListing(item evidence.Item, running []roster.ID) {
@@ -114,8 +128,8 @@ func (a *arena) needListing(item evidence.Item, running []roster.ID) {
 }
 
 // disputeAnUpdate gives the version in time to the first few honest peers, of whom some then go down. The liars and the first signers vote.
-// Nobody may be stale afterwards. It returns the update's item, and the honest peers that run.
-func (a *arena) disputeAnUpdate(t *testing.T, leavers, signers []roster.ID, early, down int) (evidence.Item, []roster.ID) {
+// The holders get the item just after that. Nobody may be stale afterwards. It returns the update's item, and the honest peers that run.
+func (a *arena) disputeAnUpdate(t *testing.T, leavers, signers []roster.ID, early, down int, holders []roster.ID) (evidence.Item, []roster.ID) {
 	const change = 3
 	next := a.Next(change, func(d *roster.Draft) {
 		for _, id := range leavers {
@@ -138,6 +152,7 @@ func (a *arena) disputeAnUpdate(t *testing.T, leavers, signers []roster.ID, earl
 	}
 	certificate, _ := a.Certify(jury, votes)
 	a.say(a.liars[1], rules.Update{Proposal: p, Certificate: certificate}.Message(), a.honest...)
+	a.deliver(entry.Item, holders...)
 	a.run(time.Second)
 	a.tap = nil
 	for _, id := range a.honest[early:] {
