@@ -18,6 +18,10 @@ So for four epochs after a large network's outage, a node that restarts or is cu
 **What is left, and why.** An old disk looks just like a longer outage. So to be sure a node must hear from every peer, and in a large network it hears only its neighbours.
 And liars, with peers that were cut off when the listing was made, can be half. Asking more than half would leave a third of silent liars and ordinary churn enough to keep nodes in doubt.
 
+**Tried again, and taken out.** A peer that had been out of touch said so in its Inventories for four epochs, unless half of its neighbours had not been. A peer that had restarted did not take such a word.
+The marked test then passed, but the seven peers that had been cut off denied the item as before. With the liars they are half, which is [A6](bug-peers-behind-liars-denied-listed-items.md), and needs no old disk.
+And it broke the 10 s in which a restarted peer must catch up, with no liar and no outage: after a three-way split of 36 peers, of which one stays down, a single restart left that peer in doubt. That would last up to four epochs, after any split that leaves no majority.
+
 **Tests.** `TestPeersWithOldDisksDenyNothingThatTheAbsentHave`, `TestPeersThatNearlyAllHaveOldDisksDenyNothingThatTheAbsentHave`, `TestLiarsWordDoesNotEndTheWaitForTheAbsent`,
 `TestPeersWithEmptyDisksDenyNothingThatTheAbsentHave`, `TestAnEmptyDiskDoesNotVouchForExpiredBackups`, `TestPeersThatWereCutOffDoNotVouchForOldDisks`, and the scene `rollback`. That the doubt ends: `TestPeersThatNeverComeBackAreNotAwaitedForEver`,
 `TestPeersThatKeptRunningEndTheWaitForTheAbsent`, `TestAnEvenSplitLeavesNoDoubt`, `TestAPowerCutWhileAThirdAreSilentStopsNoListing`.
