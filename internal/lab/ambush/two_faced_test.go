@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -101,14 +100,50 @@ func outbid(t *testing.T, first bool) {
 // Lying jurors propose junk in a few names to some committees alone, until those will verify no more in these names. No honest
 // proposer sits there. The rest of the jury is then shown an item in the same names. It waits for that, and is no majority.
 func TestNamesThatAreLoudInSomeCommitteesMakeNobodyStale(t *testing.T) {
-	if knownbug.Open(t, "A24", `every honest peer is stale`) {
-		return
+	a, rest, flood := floodSomeCommittees(t)
+	few := a.liars[:a.Roster.Sizes.Need]
+	for range 4 {
+		flood(400, func() []roster.ID { return few })
+		a.run(time.Second / 2)
 	}
-	a := newArena(t, 102, time.Minute, func(s *roster.Sizes) { s.PlannedListings = 10 })
+	a.show(a.item(evidence.Claim), few, rest...)
+	if a.until(20*time.Second, func() bool { return a.stale(a.honest...) == len(a.honest) }) {
+		t.Errorf("at %v every honest peer is stale", a.elapsed)
+	}
+}
+
+// The same, without end, and in the names of nearly all liars. The rest are shown two thirds of the planned rate.
+func TestAStreamInNamesThatAreLoudInSomeCommitteesMakesNobodyStale(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a minute")
+	}
+	a, rest, flood := floodSomeCommittees(t)
+	need := a.Roster.Sizes.Need
+	some := func() []roster.ID { return a.liars[a.items%8*need:][:need] }
+	for range 4 {
+		flood(400, some)
+		a.run(time.Second / 2)
+	}
+	if a.until(20*time.Second, func() bool {
+		if a.elapsed%(150*time.Millisecond) == 0 {
+			a.show(a.item(evidence.Claim), some(), rest...)
+		}
+		if a.elapsed%time.Second == 0 {
+			flood(256, some)
+		}
+		return a.stale(a.honest...) == len(a.honest)
+	}) {
+		t.Errorf("at %v every honest peer is stale", a.elapsed)
+	}
+}
+
+// floodSomeCommittees returns the honest jurors that are left alone, and what proposes junk to the others.
+func floodSomeCommittees(t *testing.T) (a *arena, rest []roster.ID, flood func(items int, holders func() []roster.ID)) {
+	a = newArena(t, 102, time.Minute, func(s *roster.Sizes) { s.PlannedListings = 10 })
 	a.tap = func(from, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Heartbeat || !a.lies(from) }
-	jury, few := a.Juries(1)[0], a.liars[:a.Roster.Sizes.Need]
+	jury := a.Juries(1)[0]
 	withProposers := map[int]bool{}
-	var flooded, rest []roster.ID
+	var flooded []roster.ID
 	for rank, id := range jury.Jurors {
 		committee, _ := a.place(id)
 		switch {
@@ -123,18 +158,13 @@ func TestNamesThatAreLoudInSomeCommitteesMakeNobodyStale(t *testing.T) {
 		t.Fatalf("setting up: %d jurors are left alone, and %d are a majority", len(rest), jury.Majority())
 	}
 	proposer := jury.Jurors[slices.IndexFunc(jury.Jurors, a.lies)]
-	for range 4 {
+	return a, rest, func(items int, holders func() []roster.ID) {
 		p := rules.Proposal{Period: a.Period(1), Time: a.wall()}
-		for range 400 {
+		for range items {
 			item := a.item(evidence.Claim)
-			a.show(item, few, flooded...)
-			p.Entries = append(p.Entries, rules.Entry{Item: item, Count: len(few), CountedIn: 1})
+			a.show(item, holders(), flooded...)
+			p.Entries = append(p.Entries, rules.Entry{Item: item, Count: a.Roster.Sizes.Need, CountedIn: 1})
 		}
 		a.say(proposer, wire.Message{Kind: wire.Proposal, Period: p.Period, Body: p.Pack()}, flooded...)
-		a.run(time.Second / 2)
-	}
-	a.show(a.item(evidence.Claim), few, rest...)
-	if a.until(20*time.Second, func() bool { return a.stale(a.honest...) == len(a.honest) }) {
-		t.Errorf("at %v every honest peer is stale", a.elapsed)
 	}
 }
