@@ -31,7 +31,8 @@ type Message struct {
 	ListSigned   bool     `json:"list_signed,omitempty" doc:"The list's domain has signed that header."`
 	Recipients   []string `json:"recipients,omitempty" doc:"All those of the envelope, or none."`
 	Client       string   `json:"client,omitempty" doc:"The IP address that delivered it."`
-	AskedMS      int64    `json:"asked_ms,omitempty" doc:"When the filter asked, in milliseconds since 1970. If that is over an epoch ago, as after a pause, no key is claimed."`
+	AskedMS      int64    `json:"asked_ms,omitempty" doc:"When the filter was given the message, in milliseconds since 1970. If that is over an epoch ago, as after a pause, no key is claimed."`
+	WaitedMS     uint32   `json:"waited_ms,omitempty" doc:"For how long the filter has had the message. A claim is dated so much before this request arrived."`
 }
 
 // Key is one of the fingerprints under which a message is counted.

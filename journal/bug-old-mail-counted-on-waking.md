@@ -12,4 +12,10 @@
 
 **Test.** `TestAQuestionThatWaitedOutAPauseIsDropped` (`internal/node/datagram`), `TestMailThatWaitedOutAPauseIsNotClaimed` (`internal/node/api`) and `TestASightingThatWaitsOutAWrongClockIsNotCountedEpochsLater` (`internal/mail/inlet`).
 
-**Still open (M40).** A shorter wait can move a claim into the next epoch: `TestASightingThatWaitsIsClaimedInTheEpochInWhichItCame` (`internal/mail/inlet`) is expected to fail. To drop such copies would lose true mail at every epoch's end. What is left to try is that the peer takes a claim with its time of arrival.
+**That left shorter waits (M40),** which could move a claim into the next epoch. To drop such copies would lose true mail at every epoch's end, so the peer now takes a claim with how long it has waited, and dates it when it came.
+That is the sum of its waits in the milter (`waited_ms`), in the node's socket, in the inlet and for the peer. It is filed under the roster version of its date, or discarded if the peer did not count then.
+`asked_ms` would have been simpler, but a milter on another machine with a slow clock would then have given claims wrong dates. Time on the way between two machines is not seen.
+`POST /v1/observations` is as it was: it says nothing of when the mail came, and its answer names the epoch.
+
+The tests are `TestASightingThatWaitsIsClaimedInTheEpochInWhichItCame` and `TestASightingThatWaitedInTheSocketIsClaimedInTheEpochInWhichItCame` (`internal/mail/inlet`), `TestAQuestionThatWaitedIsDatedWhenItCame` (`internal/node/datagram`),
+`TestAClaimIsDatedByTheFiltersWaitAndNotByItsClock` (`internal/node/api`), `TestAClaimThatWaitedCountsAcrossARosterChange` (`internal/core/peer`) and `TestAClaimThatWaitedCountsInItsOwnEpochsAlone` (`internal/lab/ambush`).

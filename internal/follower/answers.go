@@ -3,6 +3,7 @@ package follower
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
@@ -15,6 +16,11 @@ var ErrNotMember = errors.New("this node is a follower; ask a member")
 // Observe discards a sighting, which counts in no epoch. It does not refuse
 // it, since mail filters report and look up in one call.
 func (*Follower) Observe(clock.Time, evidence.Item, []byte) (epoch uint64, err error) { return 0, nil }
+
+// Claim discards one too.
+func (*Follower) Claim(clock.Time, evidence.Item, time.Duration) (epoch uint64, err error) {
+	return 0, nil
+}
 
 // Appended returns a mark that is always durable.
 func (*Follower) Appended() peer.Mark { return 0 }

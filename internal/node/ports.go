@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/mail/dnslist"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
@@ -49,15 +50,17 @@ func openPorts(h *home.Home, n *driver, past inlet.Past) (*ports, error) {
 		return nil, errors.New("this network does not accept claims, and Pyzor's protocol carries no other evidence; empty pyzor.listen in node.toml, and use the milter")
 	}
 	err := errors.Join(
-		p.listen("pyzor", h.Config.Pyzor, func(later datagram.Later) answerer {
-			server := pyzor.New(d, later)
+		p.listen("pyzor", h.Config.Pyzor, func(door *inlet.Door, later datagram.Later) answerer {
+			server := pyzor.New(door, later)
 			server.NoClaims = func() bool { return !acceptsClaims(n.Policy()) }
 			return server
 		}),
-		p.listen("dns", h.Config.DNS.MailPort, func(datagram.Later) answerer { return &zone{driver: n, inlet: d, config: h.Config.DNS} }),
+		p.listen("dns", h.Config.DNS.MailPort, func(door *inlet.Door, _ datagram.Later) answerer {
+			return &zone{driver: n, inlet: door, config: h.Config.DNS}
+		}),
 	)
 	for _, port := range p.open {
-		port.MaxWait = h.Genesis.Epoch // A sighting is dated when it is read.
+		port.MaxWait = h.Genesis.Epoch // No older sighting is claimed.
 	}
 	if err != nil {
 		for _, port := range p.open {
@@ -82,7 +85,7 @@ func everAcceptedClaims(h *home.Home) bool {
 // zone is the DNS list, under the schemes that are in force. It is not safe for concurrent use.
 type zone struct {
 	driver *driver
-	inlet  *inlet.Inlet
+	inlet  *inlet.Door
 	config home.DNS
 
 	policy *genesis.Policy
@@ -100,7 +103,7 @@ func (z *zone) Answer(reply, question []byte) []byte {
 	return z.server.Answer(reply, question)
 }
 
-func (p *ports) listen(table string, config home.MailPort, newAnswerer func(datagram.Later) answerer) error {
+func (p *ports) listen(table string, config home.MailPort, newAnswerer func(*inlet.Door, datagram.Later) answerer) error {
 	if config.Listen == "" {
 		return nil
 	}
@@ -112,15 +115,19 @@ func (p *ports) listen(table string, config home.MailPort, newAnswerer func(data
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or change %s.listen in node.toml", err, table)
 	}
-	p.open = append(p.open, port{udp, table, func(later datagram.Later) datagram.Handler { return guard(clients, newAnswerer(later)) }})
+	p.open = append(p.open, port{udp, table, func(later datagram.Later) datagram.Handler {
+		door := &inlet.Door{Inlet: p.inlet}
+		return guard(clients, door, newAnswerer(door, later))
+	}})
 	return nil
 }
 
-func guard(clients access.Networks, a answerer) datagram.Handler {
-	return func(reply, question []byte, from netip.Addr) []byte {
+func guard(clients access.Networks, door *inlet.Door, a answerer) datagram.Handler {
+	return func(reply, question []byte, from netip.Addr, came time.Time) []byte {
 		if !clients.Admits(from) {
 			return reply // Not even a refusal: the address may be a victim's.
 		}
+		door.Came = came
 		return a.Answer(reply, question)
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
+	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -15,9 +17,9 @@ type echo struct{}
 func (echo) Answer(reply, question []byte) []byte { return append(reply, question...) }
 
 func TestAPortAnswersOnlyItsClients(t *testing.T) {
-	handle := guard(access.Networks{netip.MustParsePrefix("192.0.2.0/24")}, echo{})
+	handle := guard(access.Networks{netip.MustParsePrefix("192.0.2.0/24")}, &inlet.Door{}, echo{})
 	for from, want := range map[string]string{"127.0.0.1": "hello", "192.0.2.7": "hello", "198.51.100.7": ""} {
-		if got := handle(nil, []byte("hello"), netip.MustParseAddr(from)); string(got) != want {
+		if got := handle(nil, []byte("hello"), netip.MustParseAddr(from), time.Now()); string(got) != want {
 			t.Errorf("%s got %q, want %q", from, got, want)
 		}
 	}
@@ -45,7 +47,7 @@ func TestThePyzorPortOpensAndRefusesOnceClaimsAreDropped(t *testing.T) {
 	defer p.open[0].Close()
 	for _, op := range []string{"check", "info", "report"} {
 		question := "Op: " + op + "\nOp-Digest: " + trialPrint + "\nThread: 4711\nPV: 2.1\n\n"
-		if got := p.open[0].newHandler(nil)(nil, []byte(question), netip.MustParseAddr("127.0.0.1")); !strings.HasPrefix(string(got), "Code: 403") {
+		if got := p.open[0].newHandler(nil)(nil, []byte(question), netip.MustParseAddr("127.0.0.1"), time.Now()); !strings.HasPrefix(string(got), "Code: 403") {
 			t.Errorf("%s: %q", op, got)
 		}
 	}

@@ -90,6 +90,10 @@ var errPassedOn = errors.New("the member has it")
 func (m joined) Standing() peer.Standing                                   { return m.standing }
 func (m joined) Observe(clock.Time, evidence.Item, []byte) (uint64, error) { return 0, errPassedOn }
 
+func (m joined) Claim(clock.Time, evidence.Item, time.Duration) (uint64, error) {
+	return 0, errPassedOn
+}
+
 func (m joined) Roster(version uint64) *roster.Roster {
 	return map[uint64]*roster.Roster{0: m.second, 1: m.first, 2: m.second}[version]
 }
@@ -123,6 +127,9 @@ func TestMailIsDiscardedOnlyWhileItSurelyWouldNotCount(t *testing.T) {
 		} {
 			if _, err := as.Observe(now, "", nil); tc.discards && err != nil || !tc.discards && !errors.Is(err, refusal) {
 				t.Errorf("%s, as %T: %v", tc.name, as, err)
+			}
+			if _, err := as.Claim(now, "", 0); tc.discards && err != nil || !tc.discards && !errors.Is(err, refusal) {
+				t.Errorf("%s, a claim, as %T: %v", tc.name, as, err)
 			}
 		}
 	}

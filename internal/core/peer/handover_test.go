@@ -56,3 +56,27 @@ func countsAcross(t *testing.T, net *rulestest.Network, item evidence.Item, rese
 		t.Errorf("four reports are saved for epoch 2. Listed: %v. The tally has %d holders, and a signed count of %d (majority: %v)", unlisted == nil, len(tally.Reports), tally.Count, tally.Majority)
 	}
 }
+
+// Peer 0's claim came in epoch 1, and waited until a new version was in force.
+func TestAClaimThatWaitedCountsAcrossARosterChange(t *testing.T) {
+	drawn := rulestest.New(7, func(s *roster.Sizes) { s.CommitteeSize, s.Paths, s.JurySize, s.Need, s.Sample = 7, 4, 7, 4, 6 })
+	for _, net := range []*rulestest.Network{seven, drawn} {
+		c, item := newCluster(net), rulestest.ItemOf(evidence.Claim, 1)
+		check(t, c.until(c.nodes, c.fresh))
+		for _, n := range c.nodes {
+			check(t, n.AddRoster(net.Next(2).Roster))
+		}
+		check(t, c.until(c.nodes, func(n *node) bool { return n.Standing().Epoch == 2 && c.fresh(n) }))
+		late := c.nodes[0]
+		if epoch, err := late.Claim(c.now(late), item, rulestest.Epoch); epoch != 2 || err != nil {
+			t.Fatalf("it counts from epoch %d: %v", epoch, err)
+		}
+		for _, n := range c.nodes[1:4] {
+			check(t, c.observe(n, item))
+		}
+		check(t, c.until(c.nodes, lists(item, 4)))
+		if r, _ := late.Report(item, 2); r.Epoch != 1 {
+			t.Errorf("it came in epoch 1, and is dated in epoch %d", r.Epoch)
+		}
+	}
+}

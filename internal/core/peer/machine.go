@@ -11,6 +11,7 @@ package peer
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/feed"
@@ -46,6 +47,8 @@ type Machine interface {
 	// Observe takes a sighting, and returns the first epoch in which it counts. It is on disk once
 	// Durable reaches the Appended of just after. It needs no network, and works before the peer has an epoch.
 	Observe(now clock.Time, item evidence.Item, proof []byte) (epoch uint64, err error)
+	// Claim is Observe for a claim that has waited for the peer, for up to an epoch. It is dated when it came.
+	Claim(now clock.Time, item evidence.Item, waited time.Duration) (epoch uint64, err error)
 	Appended() Mark
 	// Durable returns an error, for good, once the disk has failed.
 	Durable() (Mark, error)

@@ -46,11 +46,11 @@ type undatedClaim struct {
 	notBefore time.Time
 }
 
-// claim returns one that comes now.
-func (p *Peer) claim(item evidence.Item) undatedClaim {
-	c := undatedClaim{wall: p.now.Wall, mono: p.now.Mono, notBefore: p.now.Wall}
-	if p.feed.Newest.After(c.wall.Add(2 * clock.Skew)) {
-		c.notBefore = p.feed.Newest
+// claim returns one that the peer is given now.
+func (p *Peer) claim(item evidence.Item, came clock.Time) undatedClaim {
+	c := undatedClaim{wall: came.Wall, mono: came.Mono, notBefore: came.Wall}
+	if p.feed.Newest.After(p.now.Wall.Add(2 * clock.Skew)) {
+		c.notBefore = p.feed.Newest.Add(came.Mono - p.now.Mono)
 	}
 	c.holding = holding{item, p.cfg.Genesis.EpochAt(c.notBefore)}
 	return c
@@ -66,8 +66,8 @@ func (p *Peer) trustsClock() bool {
 }
 
 // spoolUndated logs a claim to be signed later.
-func (p *Peer) spoolUndated(item evidence.Item) error {
-	c := p.claim(item)
+func (p *Peer) spoolUndated(item evidence.Item, came clock.Time) error {
+	c := p.claim(item, came)
 	if p.undated.has[c.holding] {
 		return nil
 	}
@@ -84,8 +84,8 @@ func (p *Peer) spoolUndated(item evidence.Item) error {
 
 // hold refuses a claim that comes while the clock is known to be wrong, but keeps it to be signed once that is set: its relay may not send it again.
 // It is not logged, and so not confirmed. After a crash nothing could say how long ago it came.
-func (p *Peer) hold(item evidence.Item) error {
-	c := undatedClaim{holding: holding{item, p.cfg.Genesis.EpochAt(p.survey.Wall(p.now.Mono))}, mono: p.now.Mono}
+func (p *Peer) hold(item evidence.Item, came time.Duration) error {
+	c := undatedClaim{holding: holding{item, p.cfg.Genesis.EpochAt(p.survey.Wall(came))}, mono: came}
 	if !p.undated.has[c.holding] {
 		if !p.mail.Take(p.now.Mono) {
 			return fmt.Errorf("%w: its clock is wrong, so a claim would be dated in the wrong one", ErrNoEpoch)

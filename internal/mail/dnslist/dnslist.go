@@ -34,7 +34,7 @@ const (
 	maxLabel     = 63
 )
 
-// Inlet is what the server needs of a [inlet.Inlet].
+// Inlet is what the server needs of a [inlet.Door].
 type Inlet interface {
 	Look(evidence.Item) inlet.Verdict
 	Sight(evidence.Item) bool

@@ -12,7 +12,6 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -53,11 +52,11 @@ type machine struct{ *fakeNode }
 
 func (m machine) Standing() peer.Standing { return m.standing }
 
-func (m machine) Observe(now clock.Time, item evidence.Item, _ []byte) (uint64, error) {
+func (m machine) Claim(now clock.Time, item evidence.Item, waited time.Duration) (uint64, error) {
 	if m.refusal != nil || m.follows {
 		return 0, m.refusal
 	}
-	m.observed, m.dated = append(m.observed, item), now.Wall
+	m.observed, m.dated = append(m.observed, item), now.Wall.Add(-waited)
 	return 1, nil
 }
 
@@ -129,11 +128,11 @@ func TestAnItemIsNotDeniedWhilePastListingsCannotBeRead(t *testing.T) {
 func TestASightingIsPassedOnOnceAnEpoch(t *testing.T) {
 	in, n := newInlet()
 	for _, i := range []int{1, 1, 2, 1} {
-		in.Sight(item(i))
+		in.Sight(item(i), 0)
 		in.handOver()
 	}
 	n.now.Wall = n.now.Wall.Add(time.Minute)
-	in.Sight(item(1))
+	in.Sight(item(1), 0)
 	in.handOver()
 	if want := []evidence.Item{item(1), item(2), item(1)}; !slices.Equal(n.observed, want) {
 		t.Errorf("observed %v, want %v", n.observed, want)
@@ -147,14 +146,14 @@ func TestSightingsWaitForThePeerAndTheExcessIsCounted(t *testing.T) {
 			n.refusal = refusal
 			go in.Run(t.Context())
 			for i := range maxQueued + 3 {
-				if room := in.Sight(item(i)); room != (i < maxQueued) {
+				if room := in.Sight(item(i), 0); room != (i < maxQueued) {
 					t.Fatalf("sighting %d: room is %v", i, room)
 				}
 			}
 			time.Sleep(time.Second)
 			n.With(func(clock.Time, peer.Machine) { n.refusal = nil })
 			time.Sleep(time.Second)
-			in.Sight(item(maxQueued)) // It was dropped, so this is no repeat.
+			in.Sight(item(maxQueued), 0) // It was dropped, so this is no repeat.
 			synctest.Wait()
 			if c := in.Counters(); c["port_sightings"] != maxQueued+1 || c["port_sightings_dropped"] != 3 {
 				t.Errorf("after %v: %v", refusal, c)
@@ -167,10 +166,10 @@ func TestSightingsWaitForThePeerAndTheExcessIsCounted(t *testing.T) {
 func TestEverySightingReachesAPeerWhoseClockIsWrong(t *testing.T) {
 	in, n := newInlet()
 	n.refusal = peer.ErrHeld
-	in.Sight(item(1))
-	in.Sight(item(2))
+	in.Sight(item(1), 0)
+	in.Sight(item(2), 0)
 	saved := make(chan error)
-	if err := in.Save([]evidence.Item{item(3)}, func(err error) { saved <- err }); err != nil {
+	if err := in.Save([]evidence.Item{item(3)}, 0, func(err error) { saved <- err }); err != nil {
 		t.Fatal(err)
 	}
 	if !in.handOver() || in.Counters()["port_sightings"] != 3 {
@@ -184,7 +183,7 @@ func TestEverySightingReachesAPeerWhoseClockIsWrong(t *testing.T) {
 func TestAFailedDiskDropsSightings(t *testing.T) {
 	in, n := newInlet()
 	n.refusal = peer.ErrDisk
-	in.Sight(item(1))
+	in.Sight(item(1), 0)
 	if !in.handOver() || in.Counters()["port_sightings_dropped"] != 1 {
 		t.Errorf("counters: %v", in.Counters())
 	}
@@ -192,7 +191,7 @@ func TestAFailedDiskDropsSightings(t *testing.T) {
 
 func TestStoppingEmptiesTheQueue(t *testing.T) {
 	in, n := newInlet()
-	in.Sight(item(1))
+	in.Sight(item(1), 0)
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	if in.Run(stopped); len(n.observed) != 1 {
@@ -214,9 +213,9 @@ func TestASaveSucceedsOnlyOnceItIsOnDisk(t *testing.T) {
 			in, n := newInlet()
 			n.refusal, n.synced = tc.refusal, make(chan struct{})
 			go in.Run(t.Context())
-			in.Sight(item(1)) // A repeat must wait too.
+			in.Sight(item(1), 0) // A repeat must wait too.
 			done := make(chan error, 1)
-			in.Save([]evidence.Item{item(1)}, func(err error) { done <- err })
+			in.Save([]evidence.Item{item(1)}, 0, func(err error) { done <- err })
 			if time.Sleep(time.Second); tc.want == nil && len(done) > 0 {
 				t.Errorf("%s: it did not wait", name)
 			}
@@ -236,7 +235,7 @@ func TestAFollowerSaysThatItSavesNothing(t *testing.T) {
 		n.follows = true
 		go in.Run(t.Context())
 		done := make(chan error, 1)
-		in.Save([]evidence.Item{item(1)}, func(err error) { done <- err })
+		in.Save([]evidence.Item{item(1)}, 0, func(err error) { done <- err })
 		if err := <-done; err != ErrNotMember {
 			t.Errorf("it discarded the sighting, and said %v", err)
 		}
@@ -248,7 +247,7 @@ func TestOnlySoManySavesWait(t *testing.T) {
 		in, _ := newInlet()
 		for range 2 {
 			for i := range maxSaves + 1 {
-				if err := in.Save([]evidence.Item{item(i)}, func(error) {}); (err == nil) != (i < maxSaves) {
+				if err := in.Save([]evidence.Item{item(i)}, 0, func(error) {}); (err == nil) != (i < maxSaves) {
 					t.Fatalf("save %d: %v", i, err)
 				}
 			}
@@ -260,10 +259,10 @@ func TestOnlySoManySavesWait(t *testing.T) {
 func TestASightingThatWaitsOutAWrongClockIsNotCountedEpochsLater(t *testing.T) {
 	in, n := newInlet()
 	n.refusal = peer.ErrNoEpoch
-	in.Sight(item(1))
+	in.Sight(item(1), 0)
 	in.handOver()
 	n.now = n.now.Add(time.Hour)
-	in.Sight(item(2))
+	in.Sight(item(2), 0)
 	n.now, n.refusal = n.now.Add(time.Second), nil
 	if in.handOver(); !slices.Equal(n.observed, []evidence.Item{item(2)}) {
 		t.Errorf("observed %v, want only %v", n.observed, item(2))
@@ -271,12 +270,9 @@ func TestASightingThatWaitsOutAWrongClockIsNotCountedEpochsLater(t *testing.T) {
 }
 
 func TestASightingThatWaitsIsClaimedInTheEpochInWhichItCame(t *testing.T) {
-	if knownbug.Open(t, "M40", `came in epoch 3, and is claimed in epoch 4`) {
-		return
-	}
 	in, n := newInlet()
 	n.now.Wall, n.refusal = in.genesis.StartOf(4).Add(-time.Second), peer.ErrOverloaded
-	in.Sight(item(1))
+	in.Sight(item(1), 0)
 	in.handOver()
 	n.now, n.refusal = n.now.Add(2*time.Second), nil
 	if in.handOver(); len(n.observed) != 1 {
@@ -285,4 +281,26 @@ func TestASightingThatWaitsIsClaimedInTheEpochInWhichItCame(t *testing.T) {
 	if epoch := in.genesis.EpochAt(n.dated); epoch != 3 {
 		t.Errorf("it came in epoch 3, and is claimed in epoch %d", epoch)
 	}
+}
+
+func TestASightingThatWaitedInTheSocketIsClaimedInTheEpochInWhichItCame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, n := newInlet()
+		n.now.Wall = in.genesis.StartOf(4).Add(time.Second)
+		late, prompt := &Door{in, time.Now().Add(-2 * time.Second)}, &Door{in, time.Now()}
+		for i, step := range []struct {
+			take  func()
+			epoch uint64
+		}{
+			{func() { late.Sight(item(1)) }, 3},
+			{func() { prompt.Sight(item(1)) }, 4}, // It is no repeat.
+			{func() { late.Save([]evidence.Item{item(2)}, func(error) {}) }, 3},
+		} {
+			step.take()
+			if in.handOver(); in.genesis.EpochAt(n.dated) != step.epoch {
+				t.Errorf("sighting %d came in epoch %d, and is claimed in epoch %d", i, step.epoch, in.genesis.EpochAt(n.dated))
+			}
+		}
+		time.Sleep(savePatience)
+	})
 }

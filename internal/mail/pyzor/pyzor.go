@@ -29,7 +29,7 @@ const (
 	mostHit  = 999_999
 )
 
-// Inlet is what the server needs of a [inlet.Inlet].
+// Inlet is what the server needs of a [inlet.Door].
 type Inlet interface {
 	Look(evidence.Item) inlet.Verdict
 	Sight(evidence.Item) bool

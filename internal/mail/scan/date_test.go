@@ -22,5 +22,8 @@ func TestAMessageKeepsItsDateHoweverLongItsScanTakes(t *testing.T) {
 		if late := time.UnixMilli(node.told.AskedMS).Sub(came); late != 0 {
 			t.Errorf("it is dated %v late", late)
 		}
+		if waited := time.Duration(node.told.WaitedMS) * time.Millisecond; waited != time.Since(came) {
+			t.Errorf("it waited for %v, and the node is told of %v", time.Since(came), waited)
+		}
 	})
 }

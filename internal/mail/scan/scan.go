@@ -127,7 +127,6 @@ func (s *Scanner) parse(raw []byte) (header, fingerprint.Sketch) {
 func (s *Scanner) ask(m client.Message, at time.Time) (client.Judgement, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.Timeout)
 	defer cancel()
-	m.AskedMS = at.UnixMilli()
 	if s.config.Gateway != nil {
 		node, err := s.describeNode(ctx)
 		if err != nil {
@@ -136,6 +135,7 @@ func (s *Scanner) ask(m client.Message, at time.Time) (client.Judgement, error) 
 		s.config.Gateway.stamp(m.Keys, node.Peer, at)
 		s.config.Gateway.stamp(m.FamiliarKeys, node.Peer, at)
 	}
+	m.AskedMS, m.WaitedMS = at.UnixMilli(), uint32(time.Since(at).Milliseconds())
 	return s.config.Node.Judge(ctx, m)
 }
 

@@ -35,6 +35,7 @@ type fake struct {
 	changed  chan struct{}
 	roster   *roster.Roster
 	accepted bool
+	waited   time.Duration // by the last claim
 	// meanwhile runs while a tally is awaited.
 	meanwhile func()
 	// The errors that the machine and the disk give.
@@ -140,6 +141,11 @@ func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64
 	}
 	m.f.accepted = true
 	return 7, m.f.observeErr
+}
+
+func (m machine) Claim(now clock.Time, item evidence.Item, waited time.Duration) (uint64, error) {
+	m.f.waited = waited
+	return m.Observe(now, item, nil)
 }
 
 func (m machine) Certificate(item evidence.Item) (peer.Certificate, bool) {

@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/judge"
+	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/remember"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -84,7 +85,10 @@ func (s *server) judge(r *http.Request) (any, error) {
 			return nil, malformed("%v", err)
 		}
 	}
-	view := mailView{s, s.standing(), m.AskedMS != 0 && time.Since(time.UnixMilli(m.AskedMS)) > s.genesis.Epoch}
+	// The filter's clock can only keep a claim from being made. If it gave the date, it could give a wrong one.
+	waited := access.Waited(r) + time.Duration(m.WaitedMS)*time.Millisecond
+	view := mailView{server: s, came: time.Now().Add(-waited), late: m.AskedMS != 0 && time.Since(time.UnixMilli(m.AskedMS)) > s.genesis.Epoch}
+	view.standing = s.standing()
 	finding, unreported := s.local.Mail.Judge(view, m, s.dateIn(view.standing.Epoch))
 	if view.standing.Epoch == 0 {
 		return nil, cmp.Or(unreported, errTakenWithoutEpoch)
@@ -112,7 +116,8 @@ func (s *server) dateIn(epoch uint64) time.Time {
 type mailView struct {
 	server   *server
 	standing client.Standing
-	// late says that a claim, which is dated now, would count in an epoch in which the relay had no such mail.
+	// came is when the relay had the message, and late says that the filter's clock puts that over an epoch ago.
+	came time.Time
 	late bool
 }
 
@@ -125,7 +130,10 @@ func (v mailView) Observe(observations []client.Observation) []error {
 	for i, o := range observations {
 		sightings[i].Observation = o
 		sightings[i].item, sightings[i].err = v.server.item(o.Fingerprint, o.Scheme)
-		if v.late && o.Evidence == nil {
+		if o.Evidence != nil {
+			continue
+		}
+		if sightings[i].came = v.came; v.late {
 			sightings[i].err = errLate
 		}
 	}

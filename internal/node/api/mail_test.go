@@ -97,3 +97,13 @@ func TestMailThatWaitedOutAPauseIsNotClaimed(t *testing.T) {
 		}
 	})
 }
+
+func TestAClaimIsDatedByTheFiltersWaitAndNotByItsClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, slowClock := newFake(), strconv.FormatInt(time.Now().Add(-5*time.Second).UnixMilli(), 10)
+		f.call(`POST /v1/mail {"keys":[{"fingerprint":"$A"}],"waited_ms":2000,"asked_ms":` + slowClock + `}`)
+		if f.waited != 2*time.Second {
+			t.Errorf("it waited for 2s, and the peer is told of %v", f.waited)
+		}
+	})
+}

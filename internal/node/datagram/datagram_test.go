@@ -11,7 +11,7 @@ import (
 )
 
 // greet answers with the client's address and the question's length, unless that is "hush".
-func greet(reply, question []byte, from netip.Addr) []byte {
+func greet(reply, question []byte, from netip.Addr, _ time.Time) []byte {
 	if bytes.Equal(question, []byte("hush")) {
 		return reply
 	}
@@ -74,7 +74,7 @@ func TestAPortWithAnIPv4AddressTakesNoIPv6(t *testing.T) {
 	done := make(chan error)
 	go func() {
 		done <- port.Serve(t.Context(), func(Later) Handler {
-			return func(reply, question []byte, _ netip.Addr) []byte { return append(reply, question...) }
+			return func(reply, question []byte, _ netip.Addr, _ time.Time) []byte { return append(reply, question...) }
 		})
 	}()
 	t.Cleanup(func() { <-done })
@@ -100,7 +100,7 @@ func TestALateAnswerGoesToWhoeverAsked(t *testing.T) {
 		answers, done := make(chan func(), clients), make(chan error)
 		go func() {
 			done <- port.Serve(t.Context(), func(later Later) Handler {
-				return func(reply, question []byte, _ netip.Addr) []byte {
+				return func(reply, question []byte, _ netip.Addr, _ time.Time) []byte {
 					answer, text := later(), bytes.Clone(question)
 					answers <- func() { answer(text) }
 					return reply

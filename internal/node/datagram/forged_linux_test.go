@@ -34,7 +34,7 @@ func TestAMappedSourceIsNotTakenForLoopback(t *testing.T) {
 	senders, done := make(chan netip.Addr, 1), make(chan error)
 	go func() {
 		done <- port.Serve(t.Context(), func(Later) Handler {
-			return func(reply, _ []byte, from netip.Addr) []byte {
+			return func(reply, _ []byte, from netip.Addr, _ time.Time) []byte {
 				select {
 				case senders <- from:
 				default:

@@ -22,7 +22,7 @@ func TestAQuestionThatWaitedOutAPauseIsDropped(t *testing.T) {
 	client.Write([]byte("old"))
 	time.Sleep(2 * port.MaxWait)
 	go port.Serve(t.Context(), func(Later) Handler {
-		return func(reply, question []byte, _ netip.Addr) []byte { return append(reply, question...) }
+		return func(reply, question []byte, _ netip.Addr, _ time.Time) []byte { return append(reply, question...) }
 	})
 	for range 60 {
 		client.Write([]byte("new"))
@@ -36,4 +36,26 @@ func TestAQuestionThatWaitedOutAPauseIsDropped(t *testing.T) {
 		}
 	}
 	t.Error("it answers no question")
+}
+
+func TestAQuestionThatWaitedIsDatedWhenItCame(t *testing.T) {
+	port, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	client, err := net.Dial("udp", port.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	time.Sleep(2 * time.Second) // As above.
+	client.Write([]byte("old"))
+	time.Sleep(time.Second)
+	woke, dates := time.Now(), make(chan time.Time, 1)
+	go port.Serve(t.Context(), func(Later) Handler {
+		return func(reply, _ []byte, _ netip.Addr, came time.Time) []byte { dates <- came; return reply }
+	})
+	if came := <-dates; came.After(woke) {
+		t.Errorf("it is dated %v after the port began to read", came.Sub(woke))
+	}
 }

@@ -27,7 +27,7 @@ func (s *socket) exchange(handle responder) error {
 	if err != nil || n > MaxBytes {
 		return err
 	}
-	if s.reply = handle(s.reply[:0], s.question[:n], from); len(s.reply) > 0 {
+	if s.reply = handle(s.reply[:0], s.question[:n], from, time.Now()); len(s.reply) > 0 {
 		_, _ = s.conn.WriteToUDPAddrPort(s.reply, from) // The client will ask again.
 	}
 	return nil

@@ -33,7 +33,7 @@ func (in *Inlet) Look(item evidence.Item) inlet.Verdict {
 	return in.Standing()
 }
 
-// Sight is as [inlet.Inlet.Sight].
+// Sight is as [inlet.Door.Sight].
 func (in *Inlet) Sight(item evidence.Item) bool {
 	if !in.Full {
 		in.Sighted = append(in.Sighted, item.String())
@@ -41,7 +41,7 @@ func (in *Inlet) Sight(item evidence.Item) bool {
 	return !in.Full
 }
 
-// Save is as [inlet.Inlet.Save], but calls done before it returns.
+// Save is as [inlet.Door.Save], but calls done before it returns.
 func (in *Inlet) Save(items []evidence.Item, done func(error)) error {
 	for _, item := range items {
 		if !in.Sight(item) {
