@@ -29,7 +29,7 @@ func serve(ctx context.Context, clients net.Listener, gate access.Gate, handler 
 	waits, cutShort := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cutShort(errStopping)
 	server := &http.Server{
-		Handler: handler, BaseContext: func(net.Listener) context.Context { return waits },
+		Handler: handler, BaseContext: func(net.Listener) context.Context { return api.BaseContext(waits) },
 		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: slowClient,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelError),
 	}

@@ -14,9 +14,11 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/api"
+	"tallyfold.org/tallyfold/internal/node/remember"
 )
 
 // townNode puts the real API in front of a town's peer 0. It has only what an observation needs.
@@ -59,5 +61,39 @@ func TestWaitSavedWaitsForThisReport(t *testing.T) {
 			got.Results[0].State, got.Results[0].ReportEpoch, townHolders(w.tally(1, item, 3)))
 	} else if ctx.Err() == nil && len(got.Results) == 0 {
 		t.Fatalf("setting up: %d %s", answer.Code, answer.Body)
+	}
+}
+
+// Epochs are 10 s, the burst is spent, and 400 other claims come each second. A batch is sent again after each 429.
+func TestALargeBatchThatIsSentAgainIsAcceptedInTheEnd(t *testing.T) {
+	if knownbug.Open(t, "D56", "still gets 429") {
+		return
+	}
+	w := newTown(t, 5, 10*time.Second)
+	w.parted = func(a, _ roster.ID) bool { return a == 0 } // The network plays no part.
+	w.relink()
+	handler := api.New(w.Genesis, townNode{w: w}, api.Local{Past: remember.New(t.TempDir(), remember.DefaultBudgetBytes)})
+	batch := func(size int) string {
+		observations := make([]string, size)
+		for i := range observations {
+			w.items++
+			observations[i] = fmt.Sprintf(`{"fingerprint": "%040x", "scheme": "claim"}`, w.items)
+		}
+		return `{"observations": [` + strings.Join(observations, ",") + `]}`
+	}
+	post := func(body string) int {
+		answer := httptest.NewRecorder()
+		handler.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/v1/observations?wait=none", strings.NewReader(body)))
+		return answer.Code
+	}
+	post(batch(10_000))
+	large, code := batch(10_000), 0
+	for try := 0; try < 35 && code != http.StatusOK; try++ {
+		w.run(time.Second)
+		post(batch(400))
+		code = post(large)
+	}
+	if code != http.StatusOK {
+		t.Errorf("after three epochs the batch still gets %d", code)
 	}
 }

@@ -4,6 +4,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"net/http"
 	"runtime/debug"
@@ -30,6 +31,16 @@ type callCounts struct {
 	maxWaiting       int64
 }
 
+// crowded says that only a quarter of the places is left. That is kept for calls whose end does not depend on the network.
+func (c *callCounts) crowded() bool { return 4*c.waiting.Load() > 3*c.maxWaiting }
+
+type servingKey struct{}
+
+// BaseContext returns the one for a server whose calls are to be cut short when serving is done.
+func BaseContext(serving context.Context) context.Context {
+	return context.WithValue(serving, servingKey{}, serving)
+}
+
 // call runs a route's handler. One that may wait has a goroutine of its own, since neither a lock nor a system call can be
 // cancelled. If that is left behind it keeps its place among the calls, but not its connection.
 func (s *server) call(rt route, r *http.Request) (any, error) {
@@ -43,6 +54,10 @@ func (s *server) call(rt route, r *http.Request) (any, error) {
 	if s.calls.waiting.Add(1) > s.calls.maxWaiting {
 		s.calls.waiting.Add(-1)
 		return nil, peer.ErrOverloaded
+	}
+	// A request's own context ends when its client shuts the sending side, though it may still be reading.
+	if serving, ok := r.Context().Value(servingKey{}).(context.Context); ok && !s.calls.crowded() {
+		r = r.WithContext(serving)
 	}
 	var body any
 	var err error

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // hung is a node whose tick is reading from a disk that does not answer.
@@ -78,6 +81,44 @@ func TestALongPollLearnsThatANodeWhoseTickHangsIsStale(t *testing.T) {
 		got := f.call("GET /v1/changes?wait=30s&cursor=" + first.Cursor).Body.String()
 		if took := time.Since(began); took > 5*time.Second || !strings.Contains(got, `"stale":true`) {
 			t.Errorf("after %v: %s", took, got)
+		}
+	})
+}
+
+// cutOff is a node that gets no receipts.
+type cutOff struct{ *fake }
+
+func (c cutOff) With(use func(clock.Time, peer.Machine)) { use(clock.Time{}, unsaved{}) }
+
+func (cutOff) AwaitDurable(context.Context, peer.Mark) error { return nil }
+
+type unsaved struct{ machine }
+
+func (unsaved) Observe(clock.Time, evidence.Item, []byte) (uint64, error) { return 7, nil }
+
+func (unsaved) Report(evidence.Item, uint64) (peer.Report, bool) {
+	return peer.Report{State: peer.Pending, Epoch: 7}, true
+}
+
+func TestWaitsForReceiptsLeaveRoomForMail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake()
+		f.handler = New(genesis.Defaults(), cutOff{f}, f.local)
+		var clients sync.WaitGroup
+		var refused atomic.Int64
+		for range maxRequests + 1 {
+			clients.Go(func() {
+				if w := f.call("POST /v1/observations?wait=saved " + observeA); !strings.Contains(w.Body.String(), `"state":"pending"`) {
+					refused.Add(1)
+				}
+			})
+			synctest.Wait()
+		}
+		if w := f.call(`POST /v1/mail {"keys": []}`); w.Code != http.StatusOK {
+			t.Errorf("mail, beside calls that wait for receipts: %d %s", w.Code, w.Body)
+		}
+		if clients.Wait(); refused.Load() > 0 {
+			t.Errorf("%d observations were refused", refused.Load())
 		}
 	})
 }
