@@ -12,6 +12,7 @@
 To them this looks just like a founding at which the rest have yet to appear. Without their word, one absent or silent founder would keep every new network `stale` of unlisted items for its first four epochs.
 
 **Tests.** `TestNewcomersDoNotVouchForEachOthersEmptyLists`. Open: `TestLateFoundersDoNotVouchForAnEmptyDisk`.
+`TestAMemberThatIsNobodysNeighbourFetchesTheRosters` had relied on the bug: it wanted four peers with new keys and empty disks to be ready while the fifth was away. Now they must have an epoch then, and be ready once it is back.
 
 **Cost.** Where newcomers and absent peers together are over half of a newcomer's neighbours, and some are absent, it says `stale` of unlisted items for up to four epochs, as after an outage (N85).
 

@@ -30,9 +30,14 @@ func TestAMemberThatIsNobodysNeighbourFetchesTheRosters(t *testing.T) {
 	tr := newTrial(t, time.Minute, time.Hour)
 	tr.moveOn(1)
 	tr.start(1, 2, 3, 4)
-	tr.awaitReady(1, 2, 3, 4)
+	for i := 1; i < trialPeers; i++ { // Their disks are empty, so they are not ready while peer 0 may have more.
+		tr.until("the four to go on by themselves", func() bool {
+			status, err := tr.client(i).Status(t.Context())
+			return err == nil && status.Epoch != 0
+		})
+	}
 	tr.start(0)
-	tr.awaitReady(0)
+	tr.awaitReady(0, 1, 2, 3, 4)
 }
 
 // Three peers of five hear half of their neighbours, and are most of a jury.
