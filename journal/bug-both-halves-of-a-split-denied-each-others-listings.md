@@ -9,7 +9,8 @@ A juror voted though it was cut off, so each side in turn certified listings and
 
 **Fix.** A juror votes only while it is connected. In an even split that is about a quarter of the jury on each side. To refuse only checkpoints would not do: the smaller side could still list what the larger then denies.
 What is certified before the cut can be noticed is [A28](bug-the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md).
+A cut that is chosen from the roster is [A29](bug-the-halves-of-a-chosen-split-deny-each-others-listings.md).
 
-**Cost.** After a nearly even split both sides are stale, and nothing is listed until the heal. With 38% of the peers out and 96 neighbours, about 0.6% of the live jurors abstain (arithmetic).
+**Cost.** After a nearly even split both sides are stale, and nothing is listed until the heal. With 38% of 1,000 peers out, 1.3% of the live ones are not connected, and abstain (counted on the layout). The odds of a stalled jury in security.md leave that out.
 
 **Found by** a tester, on real processes.
