@@ -10,4 +10,6 @@
 
 **Cost.** One more read for each message that has the field. A relay that was seeded from such an mbox should look over `tallyfold senders`.
 
+**Attacked.** A tester got round the first fix with a folded line of one space, which was taken for the header's end, before the length. Now only an empty line is. The test has that case.
+
 **Test.** `TestASenderCannotPlantOrHideMessagesInAnMbox` in `internal/mail/mailbox`.

@@ -55,3 +55,26 @@ func TestALetterIsNotKeyedByItsFooterAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartThatAGatewayAddsJoinsNoLetters(t *testing.T) {
+	const (
+		added   = "CAUTION: This email originated from outside of the organization. Do not click links or open attachments unless you recognize the sender.\r\n"
+		forward = "FYI\r\n\r\n---------- Forwarded message ---------\r\nFrom: Ada\r\nDate: Tuesday\r\n\r\n$"
+	)
+	for name, tc := range map[string]struct {
+		first, second string
+		counted       bool
+	}{
+		"a banner above HTML":         {"\r\n" + added, asHTML + "$", true},
+		"a footer in HTML":            {"\r\n$", asHTML + added, true},
+		"a footer below a forward":    {"\r\n" + forward, "\r\n" + added, false},
+		"one in HTML below a forward": {"\r\n" + forward, asHTML + added, false},
+	} {
+		with := func(letter string) [][]byte {
+			return unsigned([]byte(strings.Replace(multipart+"--b\r\n"+tc.first+"\r\n--b\r\n"+tc.second+"\r\n--b--\r\n", "$", letter, 1)))
+		}
+		if share(with(sentence), with(punctuated)) || tc.counted && with(sentence) == nil {
+			t.Errorf("%s: two letters have the keys %.4x and %.4x", name, with(sentence), with(punctuated))
+		}
+	}
+}

@@ -62,6 +62,11 @@ func Read(raw []byte) Sketch {
 	} else {
 		s.addSample("pairs", pairs(words, repeated))
 	}
+	for i := range s.features { // So copies share a key only if they agree in both parts.
+		for _, w := range body.above {
+			s.features[i].hashes = append(s.features[i].hashes, w.hash)
+		}
+	}
 	return s
 }
 

@@ -55,6 +55,8 @@ type text struct {
 	filler []uint64
 	// undecoded counts the bytes that are no character, as when a character set is not named.
 	undecoded int
+	// forwards says that a forward has ended the text. A later part is a footer, and must not make up for a short note.
+	forwards bool
 	// armourLeft is how many phrases are still to be skipped.
 	armourLeft int
 }
@@ -98,7 +100,8 @@ func (t *text) readPlain(source []byte) {
 	for line := range bytes.Lines(source) {
 		source, line = source[len(line):], bytes.TrimSpace(line)
 		ruled := bytes.HasPrefix(line, []byte("-----")) || bytes.HasPrefix(line, []byte("_____"))
-		if t.full() || string(line) == "--" || ruled && len(t.words) >= ownWords || beginsForward(line, source) {
+		t.forwards = t.forwards || beginsForward(line, source)
+		if t.full() || t.forwards || string(line) == "--" || ruled && len(t.words) >= ownWords {
 			return
 		}
 		if !bytes.HasPrefix(line, []byte(">")) {

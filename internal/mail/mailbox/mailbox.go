@@ -13,7 +13,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 )
 
 // MaxMessageBytes is how much of a message is kept. The rest is skipped.
@@ -152,7 +151,7 @@ func (in *mbox) next() (raw []byte, more bool, err error) {
 			piece = piece[1:]
 		}
 		raw = append(raw, piece[:min(len(piece), MaxMessageBytes-len(raw))]...)
-		afterBlankLine = atLineStart && len(raw) > 0 && len(piece) <= 2 && strings.TrimSpace(string(piece)) == ""
+		afterBlankLine = atLineStart && (string(piece) == "\n" || string(piece) == "\r\n") // A space would continue a field.
 		atLineStart = err == nil
 		switch err {
 		case nil, bufio.ErrBufferFull:
@@ -187,7 +186,7 @@ func (in *mbox) bodyEnd(header []byte) int64 {
 	if n == 0 {
 		return 0
 	}
-	if rest := bytes.TrimLeft(ahead[1:n], "\r\n"); len(rest) > 0 && !separator.Match(rest) {
+	if rest := bytes.TrimLeft(ahead[1:n], "\r\n"); len(rest) > 0 && !bytes.HasPrefix(rest, []byte("From ")) {
 		return 0
 	}
 	return end

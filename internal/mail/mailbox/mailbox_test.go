@@ -46,6 +46,7 @@ func TestASenderCannotPlantOrHideMessagesInAnMbox(t *testing.T) {
 	}
 	for name, box := range map[string]string{
 		"as Dovecot writes": strings.Repeat(message(len(planted), planted), 3),
+		"a folded space":    strings.Repeat(strings.Replace(message(len(planted), planted), "Content-Length", "X-Note: a\n \nContent-Length", 1), 3),
 		"false lengths":     message(1<<30, "Hello.\n") + message(30, "Hello.\n") + message(2, "Hello.\n"),
 	} {
 		path := filepath.Join(t.TempDir(), "box")
