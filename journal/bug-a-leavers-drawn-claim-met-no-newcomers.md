@@ -10,7 +10,7 @@ It was the same for [a holder that went down before it had the new roster](bug-s
 
 **Cause.** A drawn claim is false under the next seed, and only its holder can draw anew. So members copy their claims of the first epoch back to the old committees. A newcomer could not, as it is not on that version.
 
-**Fix.** Where either version draws, the old one takes newcomers' claims of the new one's first epoch (`Version.newcomersKey`). A newcomer has no seat there, and sends them on detours.
+**Fix.** Where either version draws, the old one takes newcomers' claims of the new one's first epochs, [up to twelve](bug-drawn-claims-did-not-meet-after-a-late-version.md) (`Version.newcomersKey`). A newcomer has no seat there, and sends them on detours.
 Its ticket is from the new seed: it knew the old one when it chose its key, and could have [chosen its tickets](bug-liars-chose-their-tickets.md). Every holder still has one lot under each version.
 The same trial on real processes now lists 117 of 117.
 

@@ -248,8 +248,8 @@ func TestAVersionThatDrawsTakesItsSuccessorsNewcomersClaims(t *testing.T) {
 			t.Error("a newcomer's claim, and no other, should await the successor")
 		}
 		n.Successor = next.Roster
-		for epoch := uint64(from - 1); epoch <= from+1; epoch++ {
-			if err := n.CheckEvidence(claim(next, epoch)); (err == nil) != (epoch == from && n.DrawsTickets()) {
+		for epoch := uint64(from - 1); epoch <= from+rules.Handover; epoch++ {
+			if err := n.CheckEvidence(claim(next, epoch)); (err == nil) != (epoch >= from && epoch < from+rules.Handover && n.DrawsTickets()) {
 				t.Errorf("a claim of epoch %d, drawn (%v): %v", epoch, n.DrawsTickets(), err)
 			}
 		}

@@ -37,15 +37,17 @@ func (v *Version) SignedByMembers(j *Jury, c Certificate, governing *roster.Rost
 // Its scheme and source must be that version's too, whatever its date, which a thief chooses.
 // Its holder must have been a member at its date.
 func (v *Version) StillAccepted(r evidence.Report, inForce *Version, rosters *roster.Chain) bool {
-	_, isNewcomers := v.newcomersKey(r)
-	return inForce.CheckAccepted(r) == nil && (isNewcomers || v.KeepsKeys(r.Holder, rosters.At(v.EpochOf(r))))
+	governing := rosters.At(v.EpochOf(r))
+	key, isNewcomers := v.newcomersKey(r)
+	kept, _ := governing.Key(r.Holder)
+	return inForce.CheckAccepted(r) == nil && (isNewcomers && key == kept || v.KeepsKeys(r.Holder, governing))
 }
 
-// newcomersKey says whether a report is a claim of the successor's first epoch, by a peer that is new there, where this
+// newcomersKey says whether a report is a claim of the successor's first Handover epochs, by a peer that is new there, where this
 // version's claims cannot be handed over. Only this version can count it with those. It returns the key that signs it.
 func (v *Version) newcomersKey(r evidence.Report) (key sig.PublicKey, is bool) {
 	next := v.Successor
-	if next == nil || !v.mayBeNewcomers(r) || v.EpochOf(r) != next.FromEpoch || !v.DrawsTickets() && !drawsTickets(next) {
+	if next == nil || !v.mayBeNewcomers(r) || !MayCertify(v.EpochOf(r), next.FromEpoch, next.FromEpoch) || !v.DrawsTickets() && !drawsTickets(next) {
 		return key, false
 	}
 	return next.Key(r.Holder)

@@ -407,3 +407,30 @@ func TestAStampThatCrossesARosterChangeCountsInItsOwnEpoch(t *testing.T) {
 	}
 	w.wantListed(item, asker, 4)
 }
+
+// The new version spreads some seconds into an epoch, in which the old committees have saved a claim. Its holder is gone, and three more come in the next.
+func TestDrawnClaimsMeetThoughTheVersionSpreadsLate(t *testing.T) {
+	for _, tc := range []struct {
+		spreadsIn uint64
+		newcomer  bool
+	}{{3, false}, {3, true}, {5, false}, {5, true}} {
+		t.Run(fmt.Sprint(tc), func(t *testing.T) {
+			const gone, asker = 0, 4
+			w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
+			item, key, last := w.item(0), sig.FromSeed([32]byte{2}), roster.ID(3)
+			next := w.Next(3, func(d *roster.Draft) {
+				d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
+				d.Sizes = w.Roster.Sizes
+			})
+			w.run(w.Genesis.StartOf(tc.spreadsIn).Sub(w.wall()) + time.Second)
+			w.save(item, gone)
+			w.kill(gone)
+			if w.change(next); tc.newcomer {
+				last = w.add(key, w.Roster, next.Roster)
+			}
+			w.run(w.Genesis.StartOf(tc.spreadsIn+1).Sub(w.wall()) + 5*time.Second)
+			w.save(item, 1, 2, last)
+			w.wantListed(item, asker, 4)
+		})
+	}
+}
