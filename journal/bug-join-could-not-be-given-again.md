@@ -9,6 +9,8 @@ A member did not start while the authorities were down.
 
 **Fix.** `move` rewrites the card. `join` runs a member whose authorities do not answer, and one that more of them say was dropped than can be lying; that returns by itself, as under `run`.
 
+**Attacked.** The first fix left a dropped peer that had restored only its key with no settings, or with a follower's. `join` now writes those for any peer that has a place, with the address of that place.
+
 **Cost.** An applicant asks the authorities one more question.
 
 **Found by** a tester, on real processes.

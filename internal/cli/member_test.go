@@ -125,12 +125,25 @@ func TestMoveRewritesTheCard(t *testing.T) {
 	}
 }
 
+// wantJoinToMakeSettings has a peer lose its settings, and then has it follow, before it joins again.
+func wantJoinToMakeSettings(t *testing.T, node string, link change.Link) {
+	authoritytest.Check(t, os.Remove(filepath.Join(node, "node.toml")))
+	for range 2 {
+		authoritytest.Check(t, execute(t.Context(), newJoin(), "--dir", node, "--no-run", link.String()))
+		if config, err := home.ReadConfig(node); err != nil || config.Follower || config.Listen == "" {
+			t.Errorf("the settings are %+v (%v)", config, err)
+		}
+		authoritytest.Check(t, home.WriteConfig(node, home.Config{Follower: true, API: home.DefaultAPI}))
+	}
+}
+
 func TestJoinGivenAgainNeedsNoAuthority(t *testing.T) {
 	w, dir := foundFive(t, time.Second, "127.0.0.1:1")
 	link := change.Link{Network: w.Genesis.ID(), Addresses: []string{"127.0.0.1:1"}}
 	if err := execute(t.Context(), newJoin(), "--dir", home.NodeDir(dir, 0), "--no-run", link.String()); err != nil {
 		t.Errorf("a member is refused: %v", err)
 	}
+	wantJoinToMakeSettings(t, home.NodeDir(dir, 0), link)
 	if link.Network[0]++; execute(t.Context(), newJoin(), "--dir", home.NodeDir(dir, 0), "--no-run", link.String()) == nil {
 		t.Error("it is taken for a member of another network")
 	}
@@ -158,6 +171,9 @@ func TestJoinGivenAgainByADroppedFounderNeedsNoInvitation(t *testing.T) {
 		err = execute(t.Context(), newJoin(), "--dir", home.NodeDir(dir, 0), "--no-run", link.String())
 		if returns && err != nil || !returns && (err == nil || !strings.Contains(err.Error(), "not an invitation")) {
 			t.Errorf("dropped for absence: %v; join gives %v", returns, err)
+		}
+		if returns {
+			wantJoinToMakeSettings(t, home.NodeDir(dir, 0), link)
 		}
 	}
 }
