@@ -1,5 +1,7 @@
 # A slow node stayed stale under a flood (P22)
 
+**Narrowed.**
+
 **How it showed.** In the scene `starved_flood` a third flood with shared claims, and two nodes have a thirtieth of a core. Those were stale for 13 to 45 s, so listings missed 95% of the peers. No answer was wrong.
 
 **Cause.** A profile of such a node, and its queues in each second, showed three things.
@@ -12,6 +14,17 @@
 While updates wait or the list has gaps, other work waits, but for ballots and one tick in 3 s. A tick spends at most twice what one lately has.
 
 **What failed on the way.** With the budgets alone, the node that was cut off took 13 s to catch up, or never did. It would need no pairing for an update that a checkpoint names, but a name has only 128 bits, so a liar could find two updates with one name.
+
+**What is left.** A node must still check what it missed, and the flood's seven a second besides. So no limit of 10 s holds for every speed of core: `TestSlowerPeersCatchUpWhileAFloodIsListed`, with a hundredth, is expected to fail.
+The scene was run only on a machine that other work had filled, with its own cores 80 to 95% busy. There a thirtieth is near the limit.
+
+| the scene's cores | runs that held | in the others, the longest time stale without an excuse |
+|---|---|---|
+| three, before | 0 of 7 | 16 to 45 s |
+| three, after | 0 of 3 | 6 to 13 s |
+| six, after | 2 of 3 | 10 s |
+
+Left to try: in the last seconds of catching up, a few updates wait for fetches that time out, and a sync takes up to 3 s. Those could be asked of several neighbours at once. A peer that is behind could also skip its roles' own work, which is a tenth of its time.
 
 **Tests.** `TestSlowPeersStayCurrentWhileAFloodIsListed`, `TestAFalseCertificateAmongTrueOnesListsNothingAndHidesNothing`, `TestAggregatesHoldTogetherOnlyIfEachDoes`.
 

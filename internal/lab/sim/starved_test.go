@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
@@ -15,6 +16,22 @@ func TestSlowPeersStayCurrentWhileAFloodIsListed(t *testing.T) {
 		t.Skip("it takes a minute")
 	}
 	t.Parallel()
+	starveInAFlood(t, 1.0/40)
+}
+
+// A real node with a thirtieth of a core is as slow, if the machine is full besides.
+func TestSlowerPeersCatchUpWhileAFloodIsListed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "P22", `was cut off until .* it had been stale or silent ever since`) {
+		return
+	}
+	starveInAFlood(t, 1.0/100)
+}
+
+func starveInAFlood(t *testing.T, speed float64) {
 	hs := newHardship(t, "steady", workload.Options{Nodes: 24, Epochs: 4, Rate: 14, Liars: new(1.0 / 3), Scheme: "claim"})
 	var all []int
 	for p := range hs.header.Nodes {
@@ -23,7 +40,7 @@ func TestSlowPeersStayCurrentWhileAFloodIsListed(t *testing.T) {
 	slow := slices.DeleteFunc(slices.Clone(all), hs.lies)[:2]
 	hs.add(
 		trace.Line{Attack: trace.Flood, Count: 1000, Shared: true, By: hs.header.Liars},
-		trace.Line{Fault: trace.Limit, Peers: slow, Limits: trace.Limits{Cores: 1, Speed: 1.0 / 40}},
+		trace.Line{Fault: trace.Limit, Peers: slow, Limits: trace.Limits{Cores: 1, Speed: speed}},
 		trace.Line{T: 10, Fault: trace.Partition, Sides: [][]int{slow[:1], slices.Delete(all, slow[0], slow[0]+1)}},
 		trace.Line{T: 18, Fault: trace.Heal},
 	)
