@@ -97,6 +97,9 @@ func (l *List) add(words []string) error {
 		return err
 	}
 	if strings.Contains(e.value, wildcard) {
+		if e.kind == KindSender || e.kind == KindSpoofableSender {
+			e.value = mailbox.WithUnicodeDomain(e.value) // A part of a label has no ASCII form.
+		}
 		l.patterns[e.kind] = append(l.patterns[e.kind], e.value)
 	}
 	l.postmaster = l.postmaster || e.kind == KindRecipient && strings.HasPrefix(e.value, Postmaster+"@")
@@ -184,7 +187,13 @@ func (l List) has(kind, value string) bool {
 	if value == "" {
 		return false
 	}
-	return l.entries[entry{kind, value}] || slices.ContainsFunc(l.patterns[kind], func(p string) bool { return matches(p, value) })
+	if l.entries[entry{kind, value}] {
+		return true
+	}
+	if kind == KindSender || kind == KindSpoofableSender {
+		value = mailbox.WithUnicodeDomain(value)
+	}
+	return slices.ContainsFunc(l.patterns[kind], func(p string) bool { return matches(p, value) })
 }
 
 // hasRecipients wants all of them, or a spammer would add the postmaster to every envelope.

@@ -135,3 +135,15 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAWildcardMatchesWithinAnInternationalLabel(t *testing.T) {
+	for pattern, want := range map[string]bool{
+		"*@*bücher.example": true, "*@bücher*.example": true, "*@bücher.example": true, "*@xn--bcher-kva.example": true,
+		"*@*kva.example": false, "*@*bächer.example": false,
+	} {
+		list, err := Parse([]byte("spoofable-sender " + pattern))
+		if _, got := list.Match(client.Message{From: "news@xn--bcher-kva.example"}); err != nil || got != want {
+			t.Errorf("%s matches: %v (%v)", pattern, got, err)
+		}
+	}
+}

@@ -80,6 +80,24 @@ func Author(field string) string {
 // WithASCIIDomain gives an address's domain as the DNS and a signature have it (RFC 8616).
 // A label that is not in its registered form stays as it is: the Kelvin sign must not become a k.
 func WithASCIIDomain(address string) string {
+	return mapLabels(address, func(label string) (string, bool) {
+		ascii, err := idna.Registration.ToASCII(strings.ToLower(label))
+		return ascii, err == nil && strings.HasPrefix(ascii, "xn--")
+	})
+}
+
+// WithUnicodeDomain undoes WithASCIIDomain.
+func WithUnicodeDomain(address string) string {
+	return mapLabels(address, func(label string) (string, bool) {
+		if !strings.HasPrefix(label, "xn--") {
+			return "", false
+		}
+		text, err := idna.Registration.ToUnicode(label)
+		return text, err == nil && WithASCIIDomain(text) == label
+	})
+}
+
+func mapLabels(address string, convert func(label string) (_ string, ok bool)) string {
 	const maxDomainBytes = 1024
 	at := strings.LastIndexByte(address, '@') + 1
 	if len(address)-at > maxDomainBytes {
@@ -87,8 +105,8 @@ func WithASCIIDomain(address string) string {
 	}
 	labels := strings.Split(address[at:], ".")
 	for i, label := range labels {
-		if ascii, err := idna.Registration.ToASCII(strings.ToLower(label)); err == nil && strings.HasPrefix(ascii, "xn--") {
-			labels[i] = ascii
+		if converted, ok := convert(label); ok {
+			labels[i] = converted
 		}
 	}
 	return address[:at] + strings.Join(labels, ".")
