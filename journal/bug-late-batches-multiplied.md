@@ -1,7 +1,6 @@
-# Late batches multiplied, and the network stayed down (L3): narrowed
+# Late batches multiplied, and the network stayed down (L3)
 
-**Tests,** in `internal/lab/sim`: `TestThePlannedMailFitsLinesThatCanCarryIt` and `TestBusyMachinesCarryTheirUsualLoad` pass.
-`TestBusyMachinesRecoverFromAnOverload` is **expected to fail**.
+**Tests,** in `internal/lab/sim`: `TestThePlannedMailFitsLinesThatCanCarryIt`, `TestBusyMachinesCarryTheirUsualLoad` and `TestBusyMachinesRecoverFromAnOverload`.
 
 **How it showed.** 26 peers on lines of 3 Mbit/s saved 30% of their reports. 108 busy peers that were slowed for 15 s never recovered:
 3 of 117 later items were not listed, 113 had low counts, and 25% of reports were saved. Once homes had twins, they failed without being slowed.
@@ -18,15 +17,20 @@ Standing back after one overlapping batch let one liar delay a committee's recei
 to send batches that were mostly repeats was too late on thin lines. Sixteen repeats now count. Holding proposals while updates wait unread,
 and putting the twin's batches off, each gained too little to keep.
 
-**What is open.** After the 15 s all 117 items are listed, and 91% of reports are saved, but 41 counts are late.
-These machines have only a few percent to spare, and the work of mending takes that: a minute after the relief, a traced peer still had 8,000 copies, probes and retries waiting.
+**Recovery.** After the 15 s all 117 items were then listed, and 91% of reports saved, but 41 counts were late.
+These machines have only a few percent to spare, and the work of mending took that: a minute after the relief, a traced peer still had 8,000 copies, probes and retries waiting.
 
 Three more rules for a congested peer were tried. Blaming no committee for a timeout left 24 counts late. With that, making rounds and passing on strays
 only once an epoch left 4. Doing neither of those at all passed the test. It was not kept: liars can keep slow peers congested, and saved reports would then never be counted.
 
+Two smaller rules did it. A congested member [puts off small recounts](bug-a-burst-was-accepted-and-never-listed.md), which left 4 counts late.
+And a congested holder lets each report wait once more before its first retry, as receipts took about as long as the wait for them. No count is now late, and 86% of reports are saved; the queue of repeats is still long.
+Making rounds only once an epoch, in place of that second rule, left 5.
+
 Thin lines needed [a further fix](bug-a-full-line-was-filled-with-repeats.md).
 
 **Cost.** Healthy small committees stand back too at times: on `steady` at 24 peers, p99 of `saved` went from 2.4 s to 4.6 s, with a tenth fewer bytes.
+At a congested peer, a report whose receipt a liar has kept is retried up to three quarters of an epoch later.
 Retries, probes and copies have a smaller share of a full machine or line. In a crowded committee, a report whose
 member lies waits a turn and a half, or more, for its receipt.
 

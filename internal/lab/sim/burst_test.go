@@ -61,9 +61,6 @@ func TestABurstOnSharedCoresIsListed(t *testing.T) {
 		t.Skip("it takes most of a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "P12", `it was not listed at`) {
-		return
-	}
 	const nodes, perSecond, seconds = 12, 2400, 5
 	hs := newHardship(t, "steady", workload.Options{Nodes: nodes, Epochs: 2, Rate: 1})
 	hs.header.PerMachine, hs.header.Limits = nodes, trace.Limits{Cores: 2}
@@ -73,4 +70,23 @@ func TestABurstOnSharedCoresIsListed(t *testing.T) {
 	}
 	_, summary := hs.run(t)
 	t.Logf("violations: %+v", summary.Violations)
+}
+
+// Each node takes its part within its documented rate. Only to verify each report once would take these machines over two epochs.
+func TestABurstBeyondTheHardwareIsListed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes some seconds")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "P12", `it was not listed at`) {
+		return
+	}
+	const nodes, perSecond, seconds = 8, 1500, 6
+	hs := newHardship(t, "steady", workload.Options{Nodes: nodes, Epochs: 1, Rate: 1})
+	hs.header.Limits.Speed = 0.03
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range perSecond * seconds {
+		hs.add(trace.Line{T: 1 + float64(i)/perSecond, Deliver: fmt.Sprintf("%032x", i), To: random.Perm(nodes)[:5]})
+	}
+	hs.run(t)
 }

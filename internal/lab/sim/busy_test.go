@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -64,9 +63,6 @@ func TestBusyMachinesRecoverFromAnOverload(t *testing.T) {
 		t.Skip("it takes minutes")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "L3", `violations: `) {
-		return
-	}
 	playBusy(t, true)
 }
 
@@ -101,4 +97,21 @@ func playBusy(t *testing.T, slowed bool) {
 		)
 	}
 	needCases(t, "items that fell due", hs.runCalm(t).Checked.Listed, 10)
+}
+
+// Lines that the mail fills must not fall further behind after a short restart of a quarter of the peers.
+func TestFullLinesKeepPromiseOneThroughARestart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute")
+	}
+	t.Parallel()
+	const peers, holders, perSecond = 24, 5, 100
+	hs := newHardship(t, "steady", workload.Options{Nodes: peers, Epochs: 4, Rate: 10})
+	hs.header.Limits = trace.Limits{MbitPerS: 3.8}
+	random, some := rand.New(rand.NewPCG(1, 1)), []int{0, 1, 2, 3, 4, 5}
+	for i := range int(hs.header.Length().Seconds()) * perSecond {
+		hs.add(trace.Line{T: float64(i) / perSecond, Deliver: fmt.Sprintf("%040x", i), To: random.Perm(peers)[:holders]})
+	}
+	hs.add(trace.Line{T: 6, Fault: trace.Kill, Peers: some}, trace.Line{T: 8, Fault: trace.Restart, Peers: some})
+	needCases(t, "items that fell due", hs.runCalm(t).Checked.Listed, 4000)
 }
