@@ -23,14 +23,15 @@ These machines have only a few percent to spare, and the work of mending took th
 Three more rules for a congested peer were tried. Blaming no committee for a timeout left 24 counts late. With that, making rounds and passing on strays
 only once an epoch left 4. Doing neither of those at all passed the test. It was not kept: liars can keep slow peers congested, and saved reports would then never be counted.
 
-Two smaller rules did it. A congested member [puts off small recounts](bug-a-burst-was-accepted-and-never-listed.md), which left 4 counts late.
-And a congested holder lets each report wait once more before its first retry, as receipts took about as long as the wait for them. No count is now late, and 86% of reports are saved; the queue of repeats is still long.
-Making rounds only once an epoch, in place of that second rule, left 5.
+Four smaller rules did it together. A congested member [puts off small recounts](bug-a-burst-was-accepted-and-never-listed.md), which left 4 counts late.
+A congested holder lets each report wait once more before its first retry, as receipts took about as long as the wait for them. That left one or none, by luck.
+It also blames no committee for a timeout, which [lookouts](bug-holders-did-not-meet-when-a-home-failed.md) have made safe, and makes its rounds once an epoch. No count is now late.
+The margin is small: these machines still save under nine reports in ten in time.
 
 Thin lines needed [a further fix](bug-a-full-line-was-filled-with-repeats.md).
 
 **Cost.** Healthy small committees stand back too at times: on `steady` at 24 peers, p99 of `saved` went from 2.4 s to 4.6 s, with a tenth fewer bytes.
-At a congested peer, a report whose receipt a liar has kept is retried up to three quarters of an epoch later.
+At a congested peer, a report whose receipt a liar has kept is retried up to three quarters of an epoch later, and one that its keepers have lost is found up to an epoch later.
 Retries, probes and copies have a smaller share of a full machine or line. In a crowded committee, a report whose
 member lies waits a turn and a half, or more, for its receipt.
 
