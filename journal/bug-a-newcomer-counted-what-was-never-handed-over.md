@@ -10,5 +10,6 @@ They do so only while they run, and while the reports' epoch is open.
 **Fix.** A newcomer refuses the tallies of its first epoch for good, as it did where claims are drawn. Nothing that it can see shows a handover to be whole: an outage of only the old keepers and the holder is enough.
 
 **Cost.** A client must ask an older member for that one epoch. `TestANewcomersReportsMeetThoseSavedBefore` now does so, with its questions to the old committees dropped, and so does `e2e/rosterchange`.
+That alone let `e2e/rosterchange` pass with no handover at all, as a reviewer showed. It now also demands that a member of the new home signs the whole count.
 
 **Found by** a tester, on real processes.

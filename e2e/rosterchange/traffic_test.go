@@ -159,7 +159,9 @@ func (tr *mail) audit(m message, epoch uint64) {
 	if tally.Count != nil {
 		count = *tally.Count
 	}
-	whole := err == nil && within(must, tally.Holders) && count >= len(must)
+	// The asker hears the old committees too. Only the home's own counts show that it was handed their reports.
+	handed := slices.DeleteFunc(slices.Clone(tally.Tallies), func(t client.SignedTally) bool { return t.Count < len(must) })
+	whole := err == nil && within(must, tally.Holders) && count >= len(must) && len(handed) > 0
 	once := within(tally.Holders, may) && len(slices.Compact(slices.Clone(tally.Holders))) == len(tally.Holders) && count <= len(tally.Holders)
 	tr.expect("tally", p, whole && once, "%.8s, delivered by %.2f and asked for at %.2f, in epoch %d has count %d and holders %v; it must have %v, and may have %v (%v)",
 		m.fingerprint, m.delivered, asked, epoch, count, tally.Holders, must, may, err)
