@@ -1,5 +1,7 @@
 # Remembered listings were lost in a crash (N17)
 
+**Narrowed.**
+
 **How it showed.** By reading, and then in a test. Notes are written once an epoch. Those that a crash loses are of listings that the log still has, and the next start did note them again,
 but only in memory, for up to another epoch, and only if it had loaded its files before the listings lapsed. Meanwhile it deleted the old logs. So a slow load, or a second crash, lost them for good.
 Until the load ended, lookups also missed what was in the files.
@@ -31,7 +33,9 @@ The hashes are fetched in 1,024 parts, and the doubt ends for each part as it is
 
 **Tests.** `TestAListingThatHasYetToBeFetchedIsNotDenied`, `TestANodeDoubtsItsMemoryFromItsReturnUntilItHasFetched`, `TestOnlyWhatTheUnheardCouldDecideStaysInDoubt`, `TestLiarsAreSeldomEnoughWitnessesToPlantOrHideAListing`.
 
-**Cost.** A fetch in a large network is twice as long. Meanwhile a shrinking share of unlisted mail is `stale`, and teaches no sender: for a moment in a quiet network, for 15 s if a member is silent, and for days after a wipe in one that is full.
-In a network of under 300 it lasts while over a third are out of reach. Listed mail is marked as ever, and `/v1/ready` does not wait.
+**Cost.** A fetch in a large network is twice as long. For up to 30 s of it, unlisted mail is `stale`, and teaches no sender. Listed mail is marked as ever, and `/v1/ready` does not wait.
+
+**Still open** (`TestMailIsNotClearedWhileALongFetchMayYetBringItsListing`, marked). After those 30 s only the API admits the doubt, since [others could keep mail stale for a week](bug-liars-kept-a-returned-nodes-mail-stale.md).
+Left to try: fetch first the part that a lookup needs; let members use their pass for pages; ask again when a neighbour returns.
 
 **Found by** reading the code; the second half by a review of the fix.

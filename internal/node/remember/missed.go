@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 const (
@@ -33,6 +34,8 @@ const (
 	credit        = (maxHeld + pageNotes) * noteBytes
 	creditPerNote = 2 * noteBytes
 
+	// maxDoubt is for how long a gap keeps a search from being whole, and so unlisted mail stale. A quiet network's fetch takes less, with a member silent.
+	maxDoubt = 2 * patience
 	// lookEvery is short, since lookups are in doubt from the moment that a node which was away is current.
 	lookEvery = pollEvery / 10
 
@@ -71,8 +74,14 @@ type gaps struct {
 // found says whether there is a new gap, for a node in some epoch.
 func (g *gaps) found(epoch uint64) bool { return g.lost || g.next+rules.Retain < epoch }
 
-// lacks says whether a hash may have a note that has yet to be fetched.
-func (s *Store) lacks(hash uint64, now time.Time) bool {
+// Lacks says whether an item may have a note that has yet to be fetched. It must be asked before [Store.Search].
+// Liars and strangers can keep that so for a week, so no mail must depend on it.
+func (s *Store) Lacks(item evidence.Item, now time.Time) bool {
+	return s.lacks(hashOf(item), now, MaxAge)
+}
+
+// lacks leaves aside a gap that was found longer ago than some time.
+func (s *Store) lacks(hash uint64, now time.Time, within time.Duration) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	g := &s.gaps
@@ -80,7 +89,7 @@ func (s *Store) lacks(hash uint64, now time.Time) bool {
 		return false
 	}
 	epoch, _ := g.current()
-	return g.found(epoch) || g.filled[hash/partWidth].Before(g.foundAt) && now.Sub(g.foundAt) <= MaxAge
+	return g.found(epoch) || g.filled[hash/partWidth].Before(g.foundAt) && now.Sub(g.foundAt) <= within
 }
 
 // FetchMissed comes after Follow, and before any answer: from then on [Store.Search] admits what the store may lack.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // absence is a node among nine other members, of which three can lie. Epochs last a minute, and the clock is synctest's.
@@ -343,8 +344,9 @@ func TestAListingThatHasYetToBeFetchedIsNotDenied(t *testing.T) {
 
 // denies says whether a store is sure that an item was never listed.
 func denies(s *Store, i int) bool {
+	lacks := s.Lacks(item(i), time.Now())
 	_, ok, whole := s.Search(item(i), time.Now())
-	return !ok && whole
+	return !ok && whole && !lacks
 }
 
 func TestANodeDoubtsItsMemoryFromItsReturnUntilItHasFetched(t *testing.T) {
@@ -383,8 +385,49 @@ func TestOnlyWhatTheUnheardCouldDecideStaysInDoubt(t *testing.T) {
 		if time.Sleep(time.Minute); denies(s, 0) || !denies(s, -1) {
 			t.Errorf("it denies the listing: %v; and what never was one: %v", denies(s, 0), denies(s, -1))
 		}
-		if _, _, whole := s.Search(item(0), time.Now().Add(MaxAge)); !whole {
+		if s.Lacks(item(0), time.Now().Add(MaxAge)) {
 			t.Error("the doubt outlasts all that the node could have missed")
+		}
+	})
+}
+
+// One member is down. Three lie, each with a made-up note in every part, so that no part is ever decided.
+func TestLiarsKeepUnlistedMailStaleOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		a.member(5, DefaultBudgetBytes)
+		lie := func(context.Context, []byte) ([]byte, error) {
+			page := binary.BigEndian.AppendUint64(nil, math.MaxUint64)
+			for part := range uint64(parts) {
+				page = note{part * partWidth, math.MaxUint32}.appendTo(page)
+			}
+			return page, nil
+		}
+		a.members = append(a.members, lie, lie, lie, func(context.Context, []byte) ([]byte, error) { return nil, errors.New("down") })
+		s, stop := a.start()
+		defer stop()
+		time.Sleep(maxDoubt)
+		for range 100 {
+			time.Sleep(3 * time.Second)
+			if _, _, whole := s.Search(item(0), time.Now()); !whole || !s.Lacks(item(0), time.Now()) {
+				t.Fatalf("mail gets an answer: %v; a lookup admits the doubt: %v", whole, s.Lacks(item(0), time.Now()))
+			}
+		}
+	})
+}
+
+// The node cannot tell this from the liars above.
+func TestMailIsNotClearedWhileALongFetchMayYetBringItsListing(t *testing.T) {
+	if knownbug.Open(t, "N17", `mail is told that there was no such listing`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		a, _ := outOfReach(t)
+		s, stop := a.start()
+		defer stop()
+		time.Sleep(time.Minute)
+		if _, ok, whole := s.Search(item(0), time.Now()); !ok && whole {
+			t.Error("mail is told that there was no such listing")
 		}
 	})
 }

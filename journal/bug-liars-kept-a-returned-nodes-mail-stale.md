@@ -1,0 +1,13 @@
+# Liars or strangers kept a node that had been away stale of all unlisted mail (L33)
+
+**How it showed.** With two liars of seven and one member down, 50 of 50 letters were `stale`, for as long as that lasted. Strangers who held three members' places for guests did the same, and so did a staggered return from an outage, for two minutes.
+
+**Cause.** It came with the fix for [N17](bug-crash-forgets-listings.md), which doubts each part of the hashes until a fetch has decided it. One made-up note in each part leaves all undecided while the liars and the unheard are enough witnesses together.
+
+**Fix.** Mail is `stale` for at most 30 s from the node's return. The API goes on saying `memory_unread`, beside a status that does not depend on it.
+
+**Test.** `TestLiarsKeepUnlistedMailStaleOnlyBriefly` in `internal/node/remember`.
+
+**Cost.** N17 is open again for mail, where a fetch takes longer. The node cannot tell made-up notes from true ones that the unheard would confirm.
+
+**Found by** a tester, on real processes, attacking the fix for N17.
