@@ -57,7 +57,10 @@ func (s *server) call(rt route, r *http.Request) (any, error) {
 	}
 	// A request's own context ends when its client shuts the sending side, though it may still be reading.
 	if serving, ok := r.Context().Value(servingKey{}).(context.Context); ok && !s.calls.crowded() {
-		r = r.WithContext(serving)
+		ctx, cancel := context.WithCancelCause(context.WithoutCancel(r.Context()))
+		defer cancel(nil)
+		defer context.AfterFunc(serving, func() { cancel(context.Cause(serving)) })()
+		r = r.WithContext(ctx)
 	}
 	var body any
 	var err error

@@ -122,3 +122,22 @@ func TestWaitsForReceiptsLeaveRoomForMail(t *testing.T) {
 		}
 	})
 }
+
+// How long a request has waited in its socket is among those values.
+func TestACallKeepsItsRequestsValuesAndEndsOnlyWithTheServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		type key struct{}
+		serving, stop := context.WithCancelCause(t.Context())
+		ctx, leave := context.WithCancel(context.WithValue(BaseContext(serving), key{}, "kept"))
+		leave()
+		time.AfterFunc(time.Second, func() { stop(http.ErrServerClosed) })
+		s := &server{calls: callCounts{maxWaiting: maxRequests}}
+		value, err := s.call(route{handle: func(_ *server, r *http.Request) (any, error) {
+			<-r.Context().Done()
+			return r.Context().Value(key{}), context.Cause(r.Context())
+		}}, new(http.Request).WithContext(ctx))
+		if value != "kept" || err != http.ErrServerClosed {
+			t.Errorf("the value is %v, and the call ended with %v", value, err)
+		}
+	})
+}
