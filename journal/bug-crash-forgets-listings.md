@@ -36,6 +36,6 @@ The hashes are fetched in 1,024 parts, and the doubt ends for each part as it is
 **Cost.** A fetch in a large network is twice as long. For up to 30 s of it, unlisted mail is `stale`, and teaches no sender. Listed mail is marked as ever, and `/v1/ready` does not wait.
 
 **Still open** (`TestMailIsNotClearedWhileALongFetchMayYetBringItsListing`, marked). After those 30 s only the API admits the doubt, since [others could keep mail stale for a week](bug-liars-kept-a-returned-nodes-mail-stale.md).
-Left to try: fetch first the part that a lookup needs; let members use their pass for pages; ask again when a neighbour returns.
+Left to try: fetch first the part that a lookup needs; let members use their pass for pages.
 
 **Found by** reading the code; the second half by a review of the fix.

@@ -5,8 +5,9 @@
 **Cause.** It came with the fix for [N17](bug-crash-forgets-listings.md), which doubts each part of the hashes until a fetch has decided it. One made-up note in each part leaves all undecided while the liars and the unheard are enough witnesses together.
 
 **Fix.** Mail is `stale` for at most 30 s from the node's return. The API goes on saying `memory_unread`, beside a status that does not depend on it.
+An undecided fetch is made again within 5 s, or twenty times as long as it took, where the pause had doubled up to an hour.
 
-**Test.** `TestLiarsKeepUnlistedMailStaleOnlyBriefly` in `internal/node/remember`.
+**Tests.** `TestLiarsKeepUnlistedMailStaleOnlyBriefly` and `TestAnUndecidedFetchEndsSoonAfterTheUnheardAreBack` in `internal/node/remember`.
 
 **Cost.** N17 is open again for mail, where a fetch takes longer. The node cannot tell made-up notes from true ones that the unheard would confirm.
 

@@ -43,6 +43,7 @@ const (
 	fetchBytesPerSecond = 128 << 10
 	// queryBytes is what a query counts for besides its page.
 	queryBytes = 1 << 10
+	quickRetry = 5 * time.Second
 	maxRetry   = time.Hour
 )
 
@@ -106,7 +107,7 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 	defer fetching.Wait()
 	var missed, asked uint64 // the first epoch of what has yet to be fetched, and of what is being fetched; or 0
 	var retry time.Duration  // the pause after the last fetch, if that left something undecided
-	var retryAt time.Time
+	var retryAt, askedAt time.Time
 	fetched := make(chan bool, 1)
 	for sleep(ctx, lookEvery) {
 		if len(fetched) > 0 {
@@ -115,7 +116,8 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 			} else {
 				retry = min(max(2*retry, pollEvery), maxRetry)
 				if missed == 0 {
-					retryAt = time.Now().Add(retry)
+					// A fetch that costs little is soon made again, as the unheard may be back.
+					retryAt = time.Now().Add(min(retry, max(quickRetry, 20*time.Since(askedAt))))
 				}
 				missed = earliest(asked, missed)
 			}
@@ -137,7 +139,7 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 		gap := g.foundAt
 		s.mu.Unlock()
 		if asked == 0 && missed != 0 && !time.Now().Before(retryAt) {
-			asked, missed = missed, 0
+			asked, missed, askedAt = missed, 0, time.Now()
 			since, allowed := max(net.StartOf(max(1, asked-1)).Unix(), time.Now().Add(-MaxAge).Unix()), patience+retry
 			fetching.Go(func() { fetched <- s.fetch(ctx, net, uint32(since), gap, allowed) })
 		}

@@ -416,6 +416,29 @@ func TestLiarsKeepUnlistedMailStaleOnlyBriefly(t *testing.T) {
 	})
 }
 
+// Four members have the listing, and are down for ten minutes. The other five lack it.
+func TestAnUndecidedFetchEndsSoonAfterTheUnheardAreBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		add(t, a.member(4, DefaultBudgetBytes), 0, 1, a.began)
+		back := time.Now().Add(10 * time.Minute)
+		for i, ask := range a.members {
+			a.members[i] = func(ctx context.Context, query []byte) ([]byte, error) {
+				if time.Now().Before(back) {
+					return nil, errors.New("down")
+				}
+				return ask(ctx, query)
+			}
+		}
+		a.member(5, DefaultBudgetBytes)
+		s, stop := a.start()
+		defer stop()
+		if time.Sleep(time.Until(back) + 2*quickRetry); known(s, 0, 1, a.began) != 1 || !denies(s, -1) {
+			t.Error("it has yet to ask again")
+		}
+	})
+}
+
 // The node cannot tell this from the liars above.
 func TestMailIsNotClearedWhileALongFetchMayYetBringItsListing(t *testing.T) {
 	if knownbug.Open(t, "N17", `mail is told that there was no such listing`) {
