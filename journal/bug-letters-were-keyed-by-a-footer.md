@@ -14,5 +14,6 @@ A spammer can put a fresh plain part above his HTML, which the reader then sees 
 
 **Attacked (M79).** The first fix took such HTML for a footer, and did not read it. A tester showed that a gateway's plain banner above an HTML letter then made all the keys. Either part can be the letter, so now both count.
 The fix for [M64](bug-ruled-lines-were-misread.md) had a like fault: it cut a note to a word or two, and a footer in the next part made the keys. After a forward no later part is now read. The test is `TestAPartThatAGatewayAddsJoinsNoLetters`.
+[One rule](bug-a-banner-made-all-of-a-letters-keys.md) has since replaced both.
 
 **Test.** `TestALetterIsNotKeyedByItsFooterAlone` in `internal/mail/fingerprint`. The decoy of `TestTheTextIsFound`, and the scorer's edited copies, had plain text and HTML as `multipart/mixed`, which is just the form of a letter and its footer. They are now alternatives.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/charmap"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 func TestWhatAMailProgramWritesJoinsNoLetters(t *testing.T) {
@@ -75,6 +77,62 @@ func TestAPartThatAGatewayAddsJoinsNoLetters(t *testing.T) {
 		}
 		if share(with(sentence), with(punctuated)) || tc.counted && with(sentence) == nil {
 			t.Errorf("%s: two letters have the keys %.4x and %.4x", name, with(sentence), with(punctuated))
+		}
+	}
+}
+
+// Every order of a banner and a letter, in every form, whichever is the longer.
+func TestABannerJoinsNoLettersWhereverItStands(t *testing.T) {
+	const (
+		banner  = "CAUTION: This email originated from outside of the organization. Do not click links or open attachments unless you recognize the sender and know the content is safe.\r\n"
+		forward = "FYI\r\n\r\n---------- Forwarded message ---------\r\nFrom: Ada\r\nDate: Tuesday\r\n\r\n"
+		both    = "Content-Type: multipart/alternative; boundary=c\r\n\r\n--c\r\n\r\n" + forward + "$\r\n--c\r\n" + asHTML + "$\r\n--c--"
+	)
+	var forms []string
+	for _, between := range []string{"________\r\n", "--------\r\n", "-- \r\n", "> ", forward} {
+		forms = append(forms, "\r\n#"+between+"$")
+	}
+	for _, added := range []string{"\r\n#", asHTML + "#", asHTML + designedPage + "#", asHTML + designedPage} {
+		for _, letter := range []string{"\r\n$", asHTML + "$", "\r\n" + forward + "$", both} {
+			forms = append(forms, multipart+"--b\r\n"+added+"\r\n--b\r\n"+letter+"\r\n--b--\r\n", multipart+"--b\r\n"+letter+"\r\n--b\r\n"+added+"\r\n--b--\r\n")
+		}
+	}
+	for _, form := range forms {
+		for _, size := range []struct{ banner, letter int }{{1, 1}, {1, 10}, {5, 10}} {
+			with := func(letter string) [][]byte {
+				letter = strings.Repeat(strings.TrimSpace(letter)+" ", size.letter)
+				return unsigned([]byte(strings.NewReplacer("#", strings.Repeat(banner, size.banner), "$", letter).Replace(form)))
+			}
+			if share(with(sentence), with(punctuated)) || strings.Contains(form, "#") && with(sentence) == nil {
+				t.Errorf("%q, at sizes %v: two letters have the keys %.4x and %.4x", form, size, with(sentence), with(punctuated))
+			}
+		}
+	}
+}
+
+func TestABannersTableIsNotTheLayoutOfATypedLetter(t *testing.T) {
+	const table = `<table width="100%"><tr><td style="background:#fb0"></td><td width="100%"><div style="color:#222"><span style="font-size:9pt">` +
+		`<b>Caution:</b> this is an external email. Take care when clicking links.</span></div></td></tr></table>`
+	for _, form := range []string{table + "<div>$</div>", "<div>$</div>" + table} {
+		with := func(letter string) [][]byte { return unsigned([]byte(asHTML + strings.Replace(form, "$", letter, 1))) }
+		if one, other := with(sentence), with(punctuated); one == nil || share(one, other) {
+			t.Errorf("two letters have the keys %.4x and %.4x", one, other)
+		}
+	}
+}
+
+func TestNoBannerInTheLettersOwnPartJoinsLetters(t *testing.T) {
+	if knownbug.Open(t, "M82", `two letters share a key`) {
+		return
+	}
+	const banner = "This email originated from outside of the organization. Do not click links or open attachments unless you recognize the sender.\r\n"
+	for name, start := range map[string]string{
+		"a picture":    asHTML + designedPage + banner,
+		"100 words":    "\r\n" + strings.Repeat(banner, 6) + "________\r\n",
+		"a MIME field": "\r\n" + banner + "-----Original Message-----\r\nSubject: Hello\r\nContent-Type: text/plain\r\n\r\n",
+	} {
+		if share(unsigned([]byte(start+sentence)), unsigned([]byte(start+punctuated))) {
+			t.Errorf("%s: two letters share a key", name)
 		}
 	}
 }

@@ -47,25 +47,20 @@ type feature struct {
 // Read sketches a message, given with its header. Any input is safe, and its cost is bounded whatever its size.
 func Read(raw []byte) Sketch {
 	body := readBody(raw)
-	shown := &body.page.text
-	if len(shown.words) == 0 {
-		shown = &body.plain
-	}
-	words := shown.legible()
+	shown, others := divide(body.pieces)
+	words := shown.text.legible()
 	repeated := repeatedAmong(words)
 
 	s := Sketch{sources: body.sources}
 	s.addSample("words", longWords(words, repeated))
 	s.addSample("opening", pairs(words[:min(len(words), openingWords)], nil))
-	if body.page.ownsLayout() && distinctPairs(body.page.elements) >= leastElementPairs && len(shown.words) < maxWords {
-		s.features = append(s.features, feature{"layout", layoutOf(body.page.elements)})
+	if shown.ownsLayout() && distinctPairs(shown.elements) >= leastElementPairs && len(shown.text.words) < maxWords {
+		s.features = append(s.features, feature{"layout", layoutOf(shown.elements)})
 	} else {
 		s.addSample("pairs", pairs(words, repeated))
 	}
-	for i := range s.features { // So copies share a key only if they agree in both parts.
-		for _, w := range body.above {
-			s.features[i].hashes = append(s.features[i].hashes, w.hash)
-		}
+	for i := range s.features {
+		s.features[i].hashes = append(s.features[i].hashes, others...)
 	}
 	return s
 }

@@ -122,7 +122,6 @@ func TestTheTextIsFound(t *testing.T) {
 		"a bad header":          "no colon here\r\n\r\n" + sentence,
 		"no last boundary":      multipart + "--b\r\n\r\n" + sentence,
 		"no boundary at all":    multipart + sentence,
-		"a list's footer":       "\r\n" + sentence + "________\r\n" + punctuated,
 		"a decoy plain part":    "Content-Type: multipart/alternative; boundary=b\r\n\r\n" + "--b\r\n\r\n" + punctuated + "\r\n--b\r\n" + asHTML + sentence + "\r\n--b--",
 		"after a large picture": multipart + "--b\r\nContent-Type: image/png\r\n\r\n" + strings.Repeat("AAAA\r\n", maxFramingBytes) + "--b\r\n\r\n" + sentence,
 		"hidden words":          asHTML + `<div style="DISPLAY: none !important"><div>a</div>` + punctuated + "</div>" + sentence,
@@ -131,6 +130,17 @@ func TestTheTextIsFound(t *testing.T) {
 	} {
 		if got := unsigned([]byte(message)); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
 			t.Errorf("%s: got %x, want %x", name, got, want)
+		}
+	}
+}
+
+// Below a shorter text, the same lines could be a letter under a banner.
+func TestAListsFooterChangesNoKeyOfALongLetter(t *testing.T) {
+	letter := "\r\n" + strings.Repeat(sentence, 5)
+	want := unsigned([]byte(letter))
+	for _, start := range []string{"________\r\n", "-- \r\n", "> "} {
+		if got := unsigned([]byte(letter + start + punctuated)); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("after %q: got %x, want %x", start, got, want)
 		}
 	}
 }

@@ -23,8 +23,10 @@ type page struct {
 	text text
 	// elements has a hash of each element's name and of the names of its styles. Their values are left out.
 	elements []uint64
-	// designed says that there is a table or a picture. Pages without one are mostly typed by hand, and alike.
-	designed bool
+	// Pages without a table or a picture are mostly typed by hand, and alike.
+	hasTable, hasPicture bool
+	// loose counts the words that are in no table.
+	loose int
 	// labels counts the heading cells that end in a colon, as "Subject:" does. The last text ended in one if afterColon is set.
 	labels     int
 	afterColon bool
@@ -33,7 +35,10 @@ type page struct {
 }
 
 // ownsLayout is false if the table is one of a forwarded message's fields, which is alike in all that one program forwards.
-func (p *page) ownsLayout() bool { return p.designed && p.labels < forwardLabels }
+// So it is if there is no picture and most words are outside the tables, as under a gateway's banner.
+func (p *page) ownsLayout() bool {
+	return p.labels < forwardLabels && (p.hasPicture || p.hasTable && 2*p.loose <= len(p.text.words))
+}
 
 func (p *page) write(shown []byte) {
 	if trimmed := bytes.TrimSpace(shown); len(trimmed) > 0 {
@@ -44,11 +49,12 @@ func (p *page) write(shown []byte) {
 
 func (p *page) read(r io.Reader) {
 	tokens := html.NewTokenizer(r)
-	defer p.text.endToken()
 	for !p.text.full() {
-		switch kind := tokens.Next(); kind {
+		before, inTable := len(p.text.words), p.hiding.around[atom.Table] > 0
+		kind := tokens.Next()
+		switch kind {
 		case html.ErrorToken:
-			return
+			p.text.endToken()
 		case html.TextToken:
 			if !p.hiding.hidden {
 				p.write(tokens.Text())
@@ -58,6 +64,12 @@ func (p *page) read(r io.Reader) {
 		case html.EndTagToken:
 			name, _ := tokens.TagName()
 			p.close(atom.Lookup(name))
+		}
+		if !inTable {
+			p.loose += len(p.text.words) - before
+		}
+		if kind == html.ErrorToken {
+			return
 		}
 	}
 }
@@ -88,7 +100,8 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 	}
 	if isLayout(tag, len(styles) > 0) && len(p.elements) < maxElements {
 		p.elements = append(p.elements, hash(append(styles, tag.String()...)))
-		p.designed = p.designed || tag == atom.Table || tag == atom.Img || tag == atom.Image
+		p.hasTable = p.hasTable || tag == atom.Table
+		p.hasPicture = p.hasPicture || tag == atom.Img || tag == atom.Image
 	}
 }
 

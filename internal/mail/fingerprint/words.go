@@ -55,8 +55,6 @@ type text struct {
 	filler []uint64
 	// undecoded counts the bytes that are no character, as when a character set is not named.
 	undecoded int
-	// forwards says that a forward has ended the text. A later part is a footer, and must not make up for a short note.
-	forwards bool
 	// armourLeft is how many phrases are still to be skipped.
 	armourLeft int
 }
@@ -94,21 +92,30 @@ func (t *text) legible() []word {
 	return t.words
 }
 
-// readPlain leaves out quotations, a signature, and what follows a ruled line,
+// readPlain sets aside quotations, a signature, and what follows a ruled line,
 // since that is where mailing lists and replies put text that many messages share.
-func (t *text) readPlain(source []byte) {
-	for line := range bytes.Lines(source) {
-		source, line = source[len(line):], bytes.TrimSpace(line)
+func (t *text) readPlain(source []byte) (aside text) {
+	var quoted []byte
+	for whole := range bytes.Lines(source) {
+		line := bytes.TrimSpace(whole)
 		ruled := bytes.HasPrefix(line, []byte("-----")) || bytes.HasPrefix(line, []byte("_____"))
-		t.forwards = t.forwards || beginsForward(line, source)
-		if t.full() || t.forwards || string(line) == "--" || ruled && len(t.words) >= ownWords {
-			return
+		if t.full() || string(line) == "--" || ruled && len(t.words) >= ownWords || beginsForward(line, source[len(whole):]) {
+			break
 		}
-		if !bytes.HasPrefix(line, []byte(">")) {
+		if source = source[len(whole):]; bytes.HasPrefix(line, []byte(">")) {
+			quoted = append(quoted, whole...)
+		} else {
 			t.write(line)
 			t.endToken()
 		}
 	}
+	if aside.unspacedRead = t.unspacedRead; !t.full() {
+		aside.write(source)
+		aside.endToken()
+		aside.write(quoted)
+		aside.endToken()
+	}
+	return aside
 }
 
 // twoFields begin the header of a forwarded message, in any language.
