@@ -8,6 +8,8 @@ Tests: `cli.TestARunningFollowerBecomesTheMemberThatJoined`, `home.TestAFirstKey
 
 **Fix.** A follower starts again once its settings are a member's and its key is on the roster. A new `keys/`, and the file `unused`, go to the owner of the node's folder.
 
+**Attacked.** A `join` that was paused kept the port, and the node exited when it came to bind that. It now goes on following until the port is free (`TestAFollowerGoesOnWhileJoinHasItsPort`).
+
 **Cost.** A follower reads `node.toml` every second.
 
 **Found by** a tester, on real processes, with systemd's handing over of the folder imitated.

@@ -8,7 +8,7 @@
 
 **Fix.** An author's domain is converted, and so is that of an entry in the allow list. Exim's recipe removes its two fields after the scan.
 
-**Attacked.** An entry such as `*@*bücher.example` then matched nothing, since a part of a label has no ASCII form. Senders' patterns are now matched in Unicode (`TestAWildcardMatchesWithinAnInternationalLabel`).
+**Attacked.** An entry such as `*@*bücher.example` then matched nothing, since a part of a label has no ASCII form. Senders' patterns are now matched in Unicode, unless they have a part of an `xn--` label (`TestAWildcardMatchesWithinAnInternationalLabel`).
 
 **Cost.** Exim sites must take the new recipe, which leaves those fields on mail that does not come by SMTP.
 

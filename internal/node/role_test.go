@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"net"
 	"os"
 	"syscall"
 	"testing"
@@ -169,4 +170,31 @@ func TestAHangupDoesNotEndANodeThatIsOpeningItsFolder(t *testing.T) {
 		return wal.OS(dir)
 	}})
 	tr.until("the API", func() bool { _, err := tr.client(0).Roster(t.Context(), 1); return err == nil })
+}
+
+func TestAFollowerGoesOnWhileJoinHasItsPort(t *testing.T) {
+	dir, params := t.TempDir(), genesis.Defaults()
+	params.Start = time.Now()
+	w := rulestest.Must(founding.New(rand.Reader, params, roster.DefaultSizes(5, 0, 0), 5, nil))
+	chain := rulestest.Must(roster.NewChain(w.Genesis, sig.NewNetwork(w.Genesis.ID()), w.Roster))
+	held := rulestest.Must(net.Listen("tcp", "127.251.2.1:0")) // No other test takes a port of this address.
+	defer held.Close()
+	config := home.Config{Listen: held.Addr().String(), API: home.DefaultAPI}
+	if err := errors.Join(home.WriteKey(dir, w.Keys[0]), home.WriteConfig(dir, config)); err != nil {
+		t.Fatal(err)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		n := &node{home: &home.Home{Dir: dir}, log: slog.New(slog.DiscardHandler), driver: &driver{surroundings: surroundings{now: newClock()}, machine: machineWithChain{chain: chain}}}
+		var ctx context.Context
+		ctx, n.stop = context.WithCancelCause(t.Context())
+		defer n.stop(nil)
+		go n.watchForJoin(ctx)
+		if time.Sleep(time.Minute); ctx.Err() != nil {
+			t.Fatal("it has started again, though it cannot listen")
+		}
+		held.Close()
+		if time.Sleep(time.Minute); !errors.Is(context.Cause(ctx), errStartAgain) {
+			t.Error("the port is free, and it is still a follower")
+		}
+	})
 }

@@ -98,7 +98,9 @@ func (l *List) add(words []string) error {
 	}
 	if strings.Contains(e.value, wildcard) {
 		if e.kind == KindSender || e.kind == KindSpoofableSender {
-			e.value = mailbox.WithUnicodeDomain(e.value) // A part of a label has no ASCII form.
+			if text := mailbox.WithUnicodeDomain(e.value); !isPunycode(text) {
+				e.value = text // A part of a label has no ASCII form.
+			}
 		}
 		l.patterns[e.kind] = append(l.patterns[e.kind], e.value)
 	}
@@ -190,11 +192,14 @@ func (l List) has(kind, value string) bool {
 	if l.entries[entry{kind, value}] {
 		return true
 	}
+	text := value
 	if kind == KindSender || kind == KindSpoofableSender {
-		value = mailbox.WithUnicodeDomain(value)
+		text = mailbox.WithUnicodeDomain(value)
 	}
-	return slices.ContainsFunc(l.patterns[kind], func(p string) bool { return matches(p, value) })
+	return slices.ContainsFunc(l.patterns[kind], func(p string) bool { return matches(p, text) || text != value && isPunycode(p) && matches(p, value) })
 }
+
+func isPunycode(pattern string) bool { return strings.Contains(pattern, "xn--") }
 
 // hasRecipients wants all of them, or a spammer would add the postmaster to every envelope.
 func (l List) hasRecipients(recipients []string) bool {

@@ -139,7 +139,7 @@ func FuzzParse(f *testing.F) {
 func TestAWildcardMatchesWithinAnInternationalLabel(t *testing.T) {
 	for pattern, want := range map[string]bool{
 		"*@*bücher.example": true, "*@bücher*.example": true, "*@bücher.example": true, "*@xn--bcher-kva.example": true,
-		"*@*kva.example": false, "*@*bächer.example": false,
+		"*@xn--*": true, "*@xn--bcher-kva*.example": true, "*@*kva.example": false, "*@*bächer.example": false,
 	} {
 		list, err := Parse([]byte("spoofable-sender " + pattern))
 		if _, got := list.Match(client.Message{From: "news@xn--bcher-kva.example"}); err != nil || got != want {
