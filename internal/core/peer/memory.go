@@ -2,9 +2,11 @@ package peer
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -38,8 +40,18 @@ func started(now clock.Time) time.Time { return now.Wall.Add(-now.Mono) }
 // forgetful is Moment.Forgetful. Until the peer has an epoch, such an update may yet come.
 func (p *Peer) forgetful(t *term) bool {
 	m := &p.memory
-	kept := t.kept || m.noted[t.version()] != 0 || m.since != 0 && m.since < t.rules.Roster.FromEpoch
+	first := t.rules.Roster.FromEpoch
+	if p.mayHaveSavedEarly(t) {
+		first = rules.Before(first, rules.Hold-1)
+	}
+	kept := t.kept || m.noted[t.version()] != 0 || m.since != 0 && m.since < first
 	return !kept && !p.cfg.FirstStart && started(p.now.Time).After(p.cfg.Genesis.Start) && (m.late || p.feed.Standing.Epoch == 0)
+}
+
+// mayHaveSavedEarly says whether, before this start, a term's member may have saved reports ahead of its version's first epoch: see refileAll.
+func (p *Peer) mayHaveSavedEarly(t *term) bool {
+	voids := func(old *term) bool { return old.version() < t.version() && t.rules.VoidsClaims(old.rules) }
+	return slices.ContainsFunc(p.terms, voids) && p.cfg.Genesis.EpochAt(started(p.now.Time).Add(2*clock.Skew))+rules.Hold > t.rules.Roster.FromEpoch
 }
 
 // knownIn is Moment.KnownIn.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -431,6 +432,103 @@ func TestDrawnClaimsMeetThoughTheVersionSpreadsLate(t *testing.T) {
 			w.run(w.Genesis.StartOf(tc.spreadsIn+1).Sub(w.wall()) + 5*time.Second)
 			w.save(item, 1, 2, last)
 			w.wantListed(item, asker, 4)
+		})
+	}
+}
+
+// lateNewcomer has a version spread some time into its first epoch, in which a report is saved under the old one. Its keepers are then down until it can no longer be handed over.
+func lateNewcomer(t *testing.T, late time.Duration) {
+	w := newTown(t, 54, 20*time.Second, func(s *roster.Sizes) { s.CommitteeSize = 6 })
+	item, key := w.item(0), sig.FromSeed([32]byte{1})
+	next := w.Next(3, func(d *roster.Draft) {
+		d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
+		d.Sizes = w.Roster.Sizes
+	})
+	keepers := slices.Concat(w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(1)))
+	outside := w.others(2, keepers)
+	down := append(keepers, outside[0])
+	w.run(w.Genesis.StartOf(3).Sub(w.wall()))
+	w.save(item, outside[0])
+	w.kill(down...)
+	w.run(w.Genesis.StartOf(3).Sub(w.wall()) + late)
+	for _, id := range w.others(len(w.peers)-len(down), down) {
+		rulestest.Must(0, w.peers[id].AddRoster(next.Roster))
+	}
+	newcomer := w.add(key, w.Roster, next.Roster)
+	w.run(w.Genesis.StartOf(6).Sub(w.wall()) + time.Second)
+	w.restart(down...)
+	w.run(12 * time.Second)
+	w.wantHolder(outside[1], item, 4, outside[0])
+	if _, err := w.peers[newcomer].AskTally(w.now(newcomer), item, 4); err == nil {
+		if got := w.answer(newcomer); got.Majority && got.Count == 0 {
+			t.Error("one report is saved, and the newcomer's count is 0")
+		}
+	}
+	if got := w.tally(newcomer, item, 5); !got.Majority {
+		t.Error("the newcomer gives no count of its third epoch")
+	}
+}
+
+func TestANewcomerDeniesNoReportThatWasSavedBeforeItsVersionSpread(t *testing.T) {
+	lateNewcomer(t, 5*time.Second)
+}
+
+func TestANewcomerDeniesNoReportThoughItsVersionWasOnlyAMomentLate(t *testing.T) {
+	if knownbug.Open(t, "T18", `the newcomer's count is 0`) {
+		return
+	}
+	lateNewcomer(t, 0)
+}
+
+// twoLateVersions has versions 2 and 3, of epochs 3 and 4, spread together. A claim is saved under version 1 just before. Its holder is gone, and three more come in the next epoch.
+func twoLateVersions(t *testing.T, spreadIn uint64, newcomer bool) {
+	const gone, asker = 0, 4
+	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
+	item, key, last := w.item(0), sig.FromSeed([32]byte{2}), roster.ID(3)
+	second := w.Next(3, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes })
+	third := second.Next(4, func(d *roster.Draft) {
+		d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
+		d.Sizes = w.Roster.Sizes
+	})
+	w.run(w.Genesis.StartOf(spreadIn).Sub(w.wall()) + time.Second)
+	w.save(item, gone)
+	w.kill(gone)
+	w.change(second)
+	if w.change(third); newcomer {
+		last = w.add(key, w.Roster, second.Roster, third.Roster)
+	}
+	w.run(w.Genesis.StartOf(spreadIn+1).Sub(w.wall()) + 5*time.Second)
+	w.save(item, 1, 2, last)
+	w.wantListed(item, asker, 4)
+}
+
+func TestDrawnClaimsMeetThoughTwoVersionsSpreadLate(t *testing.T) {
+	for _, epoch := range []uint64{3, 4} {
+		t.Run(fmt.Sprint("in epoch ", epoch), func(t *testing.T) { twoLateVersions(t, epoch, false) })
+	}
+}
+
+func TestANewcomersDrawnClaimMeetsThoseOfTwoVersionsBefore(t *testing.T) {
+	if knownbug.Open(t, "T19", `is not listed after two epochs`) {
+		return
+	}
+	twoLateVersions(t, 4, true)
+}
+
+// The version is in time. The newcomer starts before its first epoch, or well into it.
+func TestANewcomerCountsItsSecondEpoch(t *testing.T) {
+	for _, starts := range []time.Duration{30 * time.Second, 52 * time.Second} {
+		t.Run(fmt.Sprint("it starts at ", starts), func(t *testing.T) {
+			w := newTown(t, 34, 20*time.Second)
+			item, key := w.item(0), sig.FromSeed([32]byte{1})
+			next := w.Next(3, func(d *roster.Draft) { d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400") })
+			w.change(next)
+			w.run(starts - w.elapsed)
+			newcomer := w.add(key, w.Roster, next.Roster)
+			w.run(56*time.Second - w.elapsed)
+			w.save(item, 0)
+			w.run(62*time.Second - w.elapsed)
+			w.wantHolder(newcomer, item, 4, 0)
 		})
 	}
 }

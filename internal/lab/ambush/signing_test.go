@@ -583,3 +583,51 @@ func TestALateVersionsHomeSignsNoLowCountWhileTheOldOneWaitsForItsLastMember(t *
 		})
 	}
 }
+
+// Claims are drawn, so the next version's home saves them an epoch early. In that epoch it loses its disks, but for one member that stays down.
+func TestANewHomeThatIsWipedBeforeItsFirstEpochSignsNoLowCount(t *testing.T) {
+	w := newTown(t, 48, 20*time.Second, func(s *roster.Sizes) { s.Sample = 40 })
+	next := w.Next(3, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes })
+	w.change(next)
+	item := w.item(0)
+	home := next.Layout.Members(next.Assign(item).Home)
+	outside := w.others(2, home)
+	w.run(21*time.Second - w.elapsed)
+	w.deliver(item, outside[0])
+	w.await("the new home's receipt", 5*time.Second, func() bool {
+		r, _ := w.peers[outside[0]].Report(item, 3)
+		return r.State == peer.Saved && r.RosterVersion == 2
+	})
+	w.kill(outside[0], home[0])
+	w.wipe(home[1:]...)
+	w.run(48*time.Second - w.elapsed)
+	w.ask(outside[1], item, 3)
+	w.wantNoLowCount(outside[1], nil, home...)
+	w.run(65*time.Second - w.elapsed)
+	if got := w.tally(outside[1], item, 4); !got.Majority {
+		t.Error("the new home gives no count of its second epoch")
+	}
+}
+
+// All come back from backups but for one signer, whose mates start late. Most of their neighbours are not the signer's, and so await nobody.
+func TestAHomeFromBackupsTakesNoEarlyWordOfPeersThatAwaitedNobody(t *testing.T) {
+	w := newTown(t, 140, 10*time.Second, func(s *roster.Sizes) { s.Links, s.CommitteeSize = 20, 7 })
+	item, home := w.item(0), w.Layout.Members(0)
+	outside, all := w.others(2, home, w.Layout.Neighbours(home[0])), w.Roster.IDs()
+	w.run(w.Genesis.StartOf(2).Sub(w.wall()))
+	backups := w.backUp(w.others(len(all)-1, home[:1]))
+	w.save(item, outside[0])
+	w.kill(all...)
+	for id, backup := range backups {
+		w.peers[id].log = backup
+	}
+	w.restart(w.others(len(all)-len(home), home)...)
+	w.run(w.Genesis.StartOf(4).Sub(w.wall()) + time.Second)
+	w.restart(home[1:]...)
+	w.run(w.Genesis.StartOf(3+rules.Retain).Sub(w.wall()) + 4*time.Second)
+	w.ask(outside[1], item, 3)
+	w.wantNoLowCount(outside[1], nil, home...)
+	if got := w.tally(outside[1], item, w.epoch()); !got.Majority {
+		t.Error("the home gives no count of the present epoch")
+	}
+}
