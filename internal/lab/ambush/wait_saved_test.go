@@ -52,7 +52,7 @@ func TestWaitSavedWaitsForThisReport(t *testing.T) {
 	body := fmt.Sprintf(`{"observations": [{"fingerprint": "%x", "scheme": "claim"}]}`, item.Fingerprint())
 	answer := httptest.NewRecorder()
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/observations?wait=saved", strings.NewReader(body))
-	api.New(w.Genesis, townNode{w: w}, api.Local{}).ServeHTTP(answer, request)
+	api.New(w.Genesis, townNode{w: w}, api.Local{Past: remember.New(t.TempDir(), remember.DefaultBudgetBytes)}).ServeHTTP(answer, request)
 	var got client.Results
 	_ = json.Unmarshal(answer.Body.Bytes(), &got)
 	if len(got.Results) == 1 && got.Results[0].State == peer.Saved {
