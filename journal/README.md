@@ -123,52 +123,47 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 
 | | Open |
 |---|---|
-| A13 | [Former members could list anything for twelve epochs](bug-former-members-listed-anything.md) |
-| A24 | [Names that were loud at only some jurors made every peer stale](bug-names-loud-at-some-jurors-made-all-stale.md) |
-| D3 | [A stranger's idle connections made the "disk fail" until a restart](bug-stranger-fails-the-disk.md) |
-| D30, D36, D37 | [Dropped peers answered before they had asked for the roster, and strangers could keep it from them](bug-dropped-peers-answered-before-they-had-asked.md) |
-| K4, S4, P5, N6, N8, P18 | [Members that had lost their disks, or just woken, signed counts below their receipts](bug-members-signed-low-counts.md) |
-| K6, P12 | [A burst was accepted, and never listed](bug-a-burst-was-accepted-and-never-listed.md) |
+| A29 | [The halves of a split that is chosen from the roster deny each other's listings](bug-the-halves-of-a-chosen-split-deny-each-others-listings.md) |
+| D56 | [A large batch of claims never gets through](bug-a-large-batch-never-got-through.md) |
 | K7 | [Pausing half of a jury made every peer stale](bug-half-a-jury-stopped-the-network.md) |
 | L3 | [Late batches multiplied, and the network stayed down](bug-late-batches-multiplied.md) |
-| L4 | [After ten times the capacity, new mail waits behind the old](bug-new-mail-waits-after-an-overload.md) |
-| L30 | [A reset link made a peer stale](bug-a-reset-link-made-a-peer-stale.md) |
-| M16 | [A Reply-To that was never signed passes as the signer's](bug-unsigned-reply-to.md) |
-| M32, M40 | [Mail that came during a pause was counted in the epoch of waking](bug-old-mail-counted-on-waking.md) |
-| M50, M52, M58 | [A letter was keyed as the message that it forwarded, and an unseen field hid spam](bug-a-letter-was-keyed-as-what-it-forwarded.md) |
-| M53, M56 | [A paused milter reported old mail in the epoch of waking](bug-a-paused-milter-reported-old-mail.md) |
+| M67, M68, M69 | [A known sender was marked for its domain's letters, or for a field that the server removed](bug-more-valid-signatures-were-refused.md) |
+| M80, M81, M82 | [A gateway's banner made all of a letter's keys](bug-a-banner-made-all-of-a-letters-keys.md) |
 | N17 | [Remembered listings were lost in a crash](bug-crash-forgets-listings.md) |
-| N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bug-loud-holders-campaigns-were-buried.md) |
-| N29, N81 | [A flood kept a large relay from reporting](bug-a-flood-kept-a-large-relay-from-reporting.md) |
 | N33 | [Liars who hold a jury list anything](bug-liars-who-hold-a-jury-list-anything.md) |
 | N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bug-thin-lines-go-stale-under-a-flood.md) |
 | N45, N80 | [The default sizes were too small for real mail's three keys](bug-default-sizes-and-three-keys.md) |
-| N82 | [A running node refuses claims while its clock is wrong](bug-a-running-node-refused-claims-under-a-wrong-clock.md) |
-| N83 | [A repeat is batched at every turn](bug-a-repeat-is-batched-at-every-turn.md) |
-| N84 | [A short stall hurries no round](bug-a-short-stall-hurries-no-round.md) |
 | P7, P20, P21 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
 | P22 | [A slow node stayed stale under a flood](bug-a-slow-node-stayed-stale-under-a-flood.md) |
-| P26 | [A twin pledges more reports than it can pass home](bug-a-twin-pledged-more-than-it-passed-home.md) |
-| R17 | [Lying members crowded applicants out of the ballots](bug-liars-crowded-out-applicants.md) |
-| S3, P6 | [Holders did not meet when a home failed](bug-holders-did-not-meet-when-a-home-failed.md) |
-| S5 | [A holder that was crowded out of its home was told `saved`, and never counted](bug-a-crowded-out-holder-was-never-counted.md) |
-| S10, R15 | [A saved report stopped counting at a roster change if its holder was down](bug-saved-report-dropped-at-roster-change.md) |
-| S26 | [A leaver's drawn claim is not counted with a newcomer's](bug-a-leavers-drawn-claim-met-no-newcomers.md) |
+| S32, T19 | [Drawn claims did not meet after two versions that spread late together](bug-drawn-claims-did-not-meet-after-two-late-versions.md) |
+| T15, T18 | [After a late version, a newcomer gave a count of 0 for saved reports](bug-a-newcomer-counted-an-epoch-that-began-without-it.md) |
 
 | | No full fix is possible |
 |---|---|
 | A6 | [Peers that were cut off behind liars denied listed items](bug-peers-behind-liars-denied-listed-items.md) |
+| A13 | [Former members could list anything for twelve epochs](bug-former-members-listed-anything.md) |
+| A28 | [The larger side of a split denies what the smaller listed just after it](bug-the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md) |
+| D3 | [A stranger's idle connections made the "disk fail" until a restart](bug-stranger-fails-the-disk.md) |
+| D30, D36, D37 | [Dropped peers answered before they had asked for the roster, and strangers could keep it from them](bug-dropped-peers-answered-before-they-had-asked.md) |
+| D45, D46 | [Newcomers vouched for each other's empty lists](bug-newcomers-vouched-for-empty-lists.md) |
 | K3 | [A claim taken at a start, under a wrong clock, never counted](bug-a-wrong-clock-misdated-claims.md) |
+| K4, S4, P5, N6, N8, P18 | [Members that had lost their disks, or just woken, signed counts below their receipts](bug-members-signed-low-counts.md) |
+| K6, P12 | [A burst was accepted, and never listed](bug-a-burst-was-accepted-and-never-listed.md) |
 | K9, N69 | [One word, written 100 times, changed every key](bug-filler-changed-every-key.md) |
+| M16 | [A Reply-To that was never signed passes as the signer's](bug-unsigned-reply-to.md) |
 | M26, M41 | [Chinese names in links and addresses reached keys](bug-names-in-links-reached-keys.md) |
 | M51, M55, M57 | [One address dropped a whole Chinese paragraph, and the search for links was slow](bug-an-address-dropped-a-paragraph.md) |
+| N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bug-loud-holders-campaigns-were-buried.md) |
 | N85 | [A power cut leaves nodes in doubt for four epochs](bug-a-power-cut-leaves-nodes-in-doubt.md) |
 | P8, N20, N21 | [The default network let four liars list anything](bug-claims-were-the-default.md) |
 | P11 | [A node denied listed items as it woke from a pause](bug-a-node-denied-listings-as-it-woke.md) |
 | P16 | [A tally lacked a report that was saved beyond a cut](bug-a-tally-lacked-a-report-beyond-a-cut.md) |
 | R12, N56 | [An authority with an old disk forked the roster](bug-old-disk-forked-the-roster.md) |
 | R16, R43 | [A stranger's flood got honest peers dropped](bug-flood-got-peers-dropped.md) |
+| R17 | [Lying members crowded applicants out of the ballots](bug-liars-crowded-out-applicants.md) |
 | S1, K2, P1 | [A saved report was lost with its probes](bug-a-report-was-lost-with-its-probes.md) |
+| S3, P6 | [Holders did not meet when a home failed](bug-holders-did-not-meet-when-a-home-failed.md) |
+| S5 | [A holder that was crowded out of its home was told `saved`, and never counted](bug-a-crowded-out-holder-was-never-counted.md) |
 
 | | Fixed |
 |---|---|
@@ -190,8 +185,10 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | A20 | [A late checkpoint hid a stall for good](bug-a-late-checkpoint-hid-a-stall.md) |
 | A22 | [Updates that were about to expire made every peer stale](bug-expiring-updates-made-peers-stale.md) |
 | A23 | [Liars outbid an item's holders, and it was denied](bug-liars-outbid-an-items-holders.md) |
+| A24 | [Names that were loud at only some jurors made every peer stale](bug-names-loud-at-some-jurors-made-all-stale.md) |
 | A25 | [The certificate of a doubted item was denied, and not as stale](bug-a-doubted-certificate-was-denied.md) |
 | A26 | [Short pauses hid a long one](bug-short-pauses-hid-a-long-one.md) |
+| A27 | [Both halves of a split denied each other's listings](bug-both-halves-of-a-split-denied-each-others-listings.md) |
 | D1, S13 | [`wait=saved` said `saved` of a report that no member had](bug-saved-without-receipts.md) |
 | D2 | [Lying neighbours made a node stale with TLS KeyUpdate records](bug-key-updates.md) |
 | D4 | [One failed write of a roster lost reports that were on disk, and saved](bug-roster-write-loses-reports.md) |
@@ -216,6 +213,15 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | D33 | [One slow liar stretched a fetch of missed listings to hours](bug-a-slow-liar-stretched-a-fetch.md) |
 | D34 | [A damaged file of past listings was never fetched again](bug-a-damaged-file-of-listings-was-not-fetched.md) |
 | D35 | [`keygen` still overwrote three kinds of settings](bug-keygen-overwrote-other-settings.md) |
+| D40 | [A packaged follower that joined never counted, and could not restart](bug-a-follower-that-joined-never-counted.md) |
+| D41 | [`join` could not always be given again, as its help says](bug-join-could-not-be-given-again.md) |
+| D47, D48 | [A change of policy kept nodes and milters from starting](bug-a-change-of-policy-kept-programs-from-starting.md) |
+| D49 | [While the disk hung, a long poll was not told that the node was stale](bug-a-long-poll-was-not-told-of-staleness.md) |
+| D50, D51 | [`check` waited for the status, and lost the second scheme's staleness](bug-check-waited-for-the-status.md) |
+| D52 | [`move` left `listen` on the old port](bug-move-left-listen-on-the-old-port.md) |
+| D53 | [A missing key was blamed on the network](bug-a-missing-key-was-blamed-on-the-network.md) |
+| D54 | [In a cut, waits for receipts crowded out the milter's mail](bug-waits-for-receipts-crowded-out-mail.md) |
+| D55, D57 | [A client that shut its sending side got 503](bug-a-half-closed-client-got-503.md) |
 | K1, A5, S7, P4, P10 | [Liars chose a tally's count](bug-liars-chose-a-tallys-count.md) |
 | K5 | [Liars chose their claims' tickets, and proved any count](bug-liars-chose-their-tickets.md) |
 | K11 | [A tally hid saved reports, as questions took no detours](bug-questions-took-no-detours.md) |
@@ -223,8 +229,10 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | K13, K14 | [Members that lacked nothing were not ready for five epochs](bug-members-were-not-ready-for-five-epochs.md) |
 | K15 | [A hot item had no tally](bug-a-hot-item-had-no-tally.md) |
 | K21 | [A node forgot a listing that it had shown, after a pause](bug-a-paused-node-forgot-a-listing.md) |
+| K30 | [A line that was being appended stopped an addition to the allow list](bug-a-half-written-line-stopped-an-addition.md) |
 | L1 | [Lying jurors had 30 empty updates certified a second](bug-liars-had-empty-updates-certified.md) |
 | L2, P13 | [A slow peer wasted its catching up](bug-a-slow-peer-wasted-its-catching-up.md) |
+| L4 | [After ten times the capacity, new mail waited behind the old](bug-new-mail-waits-after-an-overload.md) |
 | L10 | [A small flood kept a campaign of large relays from being proved](bug-a-flood-hid-large-relays-campaigns.md) |
 | L11, L12 | [Liars filled the memory that was left for honest holders](bug-liars-filled-the-memory-that-was-left.md) |
 | L13 | [The stand-by jury ignored offers of a choice](bug-the-stand-by-ignored-choices.md) |
@@ -232,6 +240,11 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L15 | [A full line was filled with repeats](bug-a-full-line-was-filled-with-repeats.md) |
 | L16 | [Slow peers went stale while they worked on a flood](bug-slow-peers-went-stale-over-a-flood.md) |
 | L17 | [False votes made a slow proposer stale](bug-false-votes-made-a-slow-proposer-stale.md) |
+| L30 | [A reset link made a peer stale](bug-a-reset-link-made-a-peer-stale.md) |
+| L31 | [A member that was stopping signed a page with no notes](bug-a-stopping-member-denied-its-notes.md) |
+| L32 | [A fast liar stretched a fetch of missed listings](bug-a-fast-liar-stretched-a-fetch.md) |
+| L33 | [Liars or strangers kept a node that had been away stale of all unlisted mail](bug-liars-kept-a-returned-nodes-mail-stale.md) |
+| L40, L41 | [A congested holder's reports did not reach a fallback in time](bug-a-congested-holder-did-not-follow-its-keepers.md) |
 | M1 | [The program decoded each body twice](bug-bodies-decoded-twice.md) |
 | M2 | [Behind Exim, any text could pass as a known sender's](bug-exim-long-header-forgery.md) |
 | M3 | [Any sender could match `recipient abuse@*`](bug-recipient-entry-matched-by-anyone.md) |
@@ -258,22 +271,39 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M28 | [A hidden element with no end tag hid the whole text](bug-a-hidden-element-hid-the-rest.md) |
 | M29 | [A known sender that signs `Return-Path` was marked](bug-a-signed-return-path-was-dropped.md) |
 | M30, M31, M42 | [A slow rewrite emptied the allow list, and some replacements were never read](bug-a-rewrite-emptied-the-allow-list.md) |
+| M32, M40 | [Mail that came during a pause was counted in the epoch of waking](bug-old-mail-counted-on-waking.md) |
 | M33 | [The milter reported authenticated users' mail](bug-own-users-mail-was-reported.md) |
+| M50, M52, M58 | [A letter was keyed as the message that it forwarded, and an unseen field hid spam](bug-a-letter-was-keyed-as-what-it-forwarded.md) |
+| M53, M56 | [A paused milter reported old mail in the epoch of waking](bug-a-paused-milter-reported-old-mail.md) |
 | M54 | [A typo brought back an allow entry that was revoked](bug-a-typo-brought-back-a-revoked-entry.md) |
+| M60 | [What a mail program writes gave unrelated letters a key in common](bug-a-mail-programs-words-joined-letters.md) |
+| M61 | [A valid signature failed if it had a copy of the subject](bug-a-copied-field-broke-a-signature.md) |
+| M62 | [In a network of both schemes, a campaign was split between them](bug-two-schemes-split-a-campaign.md) |
+| M63 | [Some shapes of mail took ten times the stated time to key](bug-some-shapes-were-slow-to-key.md) |
+| M64, M65 | [A short note had the keys of a forward, and a boundary was taken for a ruled line](bug-ruled-lines-were-misread.md) |
+| M66 | [Letters were keyed by their footer alone](bug-letters-were-keyed-by-a-footer.md) |
+| M70 | [One unsigned message in an mbox made any domain known](bug-one-message-seeded-a-known-sender.md) |
+| M74, M75 | [Behind spamass-milter a known sender was marked, and a forged answer stayed](bug-spamass-milter-broke-signatures.md) |
+| M76, M77, M78 | [The bare postmaster was not allowed, allowed spam was learnt, and wildcards were slow](bug-small-faults-of-the-allow-list.md) |
 | N16 | [Pyzor's `report` said OK before the sighting was on disk](bug-pyzor-report-before-disk.md) |
 | N19 | [A receipt or certificate could not be verified once its roster was gone](bug-evidence-outlived-its-roster.md) |
 | N27 | [Floods held items up in a large network](bug-floods-held-items-up-in-a-large-network.md) |
 | N28 | [One count was over 25% out at the end of each `failures` run](bug-a-slices-count-looked-wrong.md) |
+| N29, N81 | [A flood kept a large relay from reporting](bug-a-flood-kept-a-large-relay-from-reporting.md) |
 | N47 | [Lying mates made a member hold gigabytes](bug-liars-filled-a-members-memory.md) |
 | N55 | [The default quota let one authority admit over a third](bug-quota-over-a-third.md) |
 | N59 | [A peer that had missed three versions stayed out](bug-a-peer-that-missed-versions-stayed-out.md) |
 | N68 | [Any sender could make claims through a relay's resolver](bug-sightings-through-a-resolver.md) |
+| N82 | [Claims that came while a running node's clock was wrong never counted](bug-a-running-node-refused-claims-under-a-wrong-clock.md) |
+| N83 | [A repeat was batched at every turn](bug-a-repeat-is-batched-at-every-turn.md) |
+| N84 | [A short stall hurried no round](bug-a-short-stall-hurries-no-round.md) |
 | P2 | [Holders were saved at different fallbacks, and the item was never listed](bug-holders-were-saved-at-different-fallbacks.md) |
 | P3 | [A report saved at a fallback was never counted if its holder crashed](bug-a-report-at-a-fallback-died-with-its-holder.md) |
 | P14 | [A tally that hardly anyone answered was not stale](bug-unanswered-tally-not-stale.md) |
 | P17, A21 | [A new jury gave a stall a fresh start](bug-a-new-jury-gave-a-stall-a-fresh-start.md) |
 | P19 | [A twin saved a report that it never passed home](bug-a-twin-saved-what-it-never-passed-home.md) |
 | P23, P24, P27 | [After an outage, a home that came back from backups gave a tally of 0](bug-a-home-from-backups-gave-a-low-tally.md) |
+| P26 | [A twin pledged more reports than it passed home](bug-a-twin-pledged-more-than-it-passed-home.md) |
 | R1 | [One lying authority of four stopped every version](bug-hidden-lock-stopped-every-version.md) |
 | R2 | [A stranger filled an authority's memory with TLS certificates](bug-certificates-filled-an-authority.md) |
 | R3 | [A draft could hide a number that crashed every node for good](bug-a-draft-hid-a-fatal-number.md) |
@@ -307,10 +337,12 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | R56 | [With no `/dev/shm`, an authority's memo could be on its disk](bug-the-memo-could-be-on-the-disk.md) |
 | R70, R71 | [A full disk filled an authority's log, and kept it from starting](bug-a-full-disk-kept-an-authority-down.md) |
 | R72 | [A jury of any size was accepted with no word of its risk](bug-a-tiny-jury-was-accepted-in-silence.md) |
+| R73 | [Where epochs are short, authorities with slow disks never made a version](bug-authorities-with-slow-disks-never-made-a-version.md) |
 | S2 | [A stranded holder's saved report was never counted](bug-a-stranded-holder-was-never-counted.md) |
 | S6 | [A busy relay with late ticks never sent the end of an epoch](bug-late-ticks-held-a-relays-reports-back.md) |
 | S8 | [Flapping links, or much mail, stopped all of a holder's retries](bug-probes-starved-retries.md) |
 | S9 | [Three liars emptied a tally](bug-long-answers-emptied-a-tally.md) |
+| S10, R15 | [A saved report stopped counting at a roster change if its holder was down](bug-saved-report-dropped-at-roster-change.md) |
 | S12 | [A clock that was fast for one tick dropped all pending reports](bug-a-fast-clock-dropped-pending-reports.md) |
 | S14 | [A restarted member kept a saved report to itself](bug-a-restarted-member-kept-a-report-to-itself.md) |
 | S15 | [Liars used up a large relay's rounds](bug-liars-used-up-a-relays-rounds.md) |
@@ -319,11 +351,21 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | S22 | [A leaver's saved reports of its last epoch stopped counting](bug-a-leavers-saved-reports-stopped-counting.md) |
 | S23 | [Nine roster versions that came late wiped every saved report](bug-nine-late-versions-wiped-saved-reports.md) |
 | S24, S25 | [A twin's receipt did not say what it would pass home](bug-a-twins-receipt-did-not-say-what-it-would-pass-home.md) |
+| S26, S10 | [A drawn claim was not counted with a newcomer's](bug-a-leavers-drawn-claim-met-no-newcomers.md) |
+| S30 | [A stamp that crossed a roster change did not count in its own epoch](bug-a-late-stamp-missed-the-old-version.md) |
+| S31 | [Drawn claims did not meet after a version that spread late](bug-drawn-claims-did-not-meet-after-a-late-version.md) |
 | T1 | [`make test-growth` failed on two cores](bug-growth-tests-filled-two-cores.md) |
 | T2 | [A follower could not become a member by the guide's steps](bug-a-follower-could-not-join.md) |
 | T3 | [Under umask 077 a gateway's milter could not start](bug-the-umask-hid-the-rosters.md) |
 | T4 | [CONTRIBUTING.md named files that do not exist, and `make fuzz` stopped early](bug-contributing-named-missing-files.md) |
 | T5 | [On busy cores `make test` starved its simulations](bug-simulations-starved-on-busy-cores.md) |
+| T10 | [Near a roster change, wiped members signed 0 for reports that they had saved](bug-catching-up-under-one-version-ended-doubt-under-another.md) |
+| T11 | [After an outage, a newcomer gave a count of 0 for saved reports](bug-a-newcomer-counted-what-was-never-handed-over.md) |
+| T12 | [A home that came back late from backups gave a tally of 0](bug-a-late-home-took-an-expired-doubt-for-a-word.md) |
+| T13 | [After an outage, the home under a late roster version gave a tally of 0](bug-a-late-versions-home-gave-a-low-tally.md) |
+| T14 | [On busy lines, one short restart made the whole network collapse](bug-a-short-restart-collapsed-busy-lines.md) |
+| T16 | [Where not all peers are neighbours, a late home from backups gave a tally of 0](bug-peers-that-awaited-nobody-vouched-too-soon.md) |
+| T17 | [A new home that was wiped before its first epoch signed 0 for drawn claims that it had saved](bug-a-new-home-that-was-wiped-early-signed-low-counts.md) |
 | | [A clock that jumped made known senders strangers](bug-clock-jump-forgot-senders.md) |
 | | [A forkable quorum, an unchecked address, and a key that the node could not read](bug-three-slips-in-signing-and-keys.md) |
 | | [A gateway kept its node's old id](bug-gateway-kept-old-id.md) |

@@ -1,5 +1,7 @@
 # Late batches multiplied, and the network stayed down (L3)
 
+**Narrowed.** `TestBusyMachinesRecoverFromAnOverload` is expected to fail, by one late count.
+
 **Tests,** in `internal/lab/sim`: `TestThePlannedMailFitsLinesThatCanCarryIt`, `TestBusyMachinesCarryTheirUsualLoad` and `TestBusyMachinesRecoverFromAnOverload`.
 
 **How it showed.** 26 peers on lines of 3 Mbit/s saved 30% of their reports. 108 busy peers that were slowed for 15 s never recovered:
@@ -23,15 +25,15 @@ These machines have only a few percent to spare, and the work of mending took th
 Three more rules for a congested peer were tried. Blaming no committee for a timeout left 24 counts late. With that, making rounds and passing on strays
 only once an epoch left 4. Doing neither of those at all passed the test. It was not kept: liars can keep slow peers congested, and saved reports would then never be counted.
 
-Four smaller rules did it together. A congested member [puts off small recounts](bug-a-burst-was-accepted-and-never-listed.md), which left 4 counts late.
-A congested holder lets each report wait once more before its first retry, as receipts took about as long as the wait for them. That left one or none, by luck.
-It also blames no committee for a timeout, which [lookouts](bug-holders-did-not-meet-when-a-home-failed.md) have made safe, and makes its rounds once an epoch. No count is now late.
-The margin is small: these machines still save under nine reports in ten in time.
+Three smaller rules leave one late count. A congested member [puts off small recounts](bug-a-burst-was-accepted-and-never-listed.md), which left 4 counts late.
+A congested holder that has lately been overloaded lets each report wait once more before its first retry, as receipts took about as long as the wait for them. That left one or none, by luck.
+It also blames no committee for a timeout, which [lookouts](bug-holders-did-not-meet-when-a-home-failed.md) have made safe.
+These machines still save under nine reports in ten in time. To make rounds only once an epoch as well passed the test, but [lost saved reports](bug-a-congested-holder-did-not-follow-its-keepers.md), and was undone.
 
 Thin lines needed [a further fix](bug-a-full-line-was-filled-with-repeats.md).
 
 **Cost.** Healthy small committees stand back too at times: on `steady` at 24 peers, p99 of `saved` went from 2.4 s to 4.6 s, with a tenth fewer bytes.
-At a congested peer, a report whose receipt a liar has kept is retried up to three quarters of an epoch later, and one that its keepers have lost is found up to an epoch later.
+After an overload, a report whose receipt a liar has kept is retried up to three quarters of an epoch later.
 Retries, probes and copies have a smaller share of a full machine or line. In a crowded committee, a report whose
 member lies waits a turn and a half, or more, for its receipt.
 

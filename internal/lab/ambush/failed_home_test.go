@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -62,6 +65,37 @@ func TestAHolderInALargeNetworkFollowsItsFailedHomes(t *testing.T) {
 	maps.DeleteFunc(signedFor, func(item evidence.Item, _ bool) bool { return followed[item] })
 	if len(signedFor) > 0 || all == 0 {
 		t.Errorf("of %d reports whose homes failed in epoch 1, %d have reached no other committee by the end of epoch 3", all, len(signedFor))
+	}
+}
+
+// The first report is saved, and its home and twin then fail. It counts for only another epoch, so its holder cannot wait for its links to drain.
+func TestACongestedHolderFollowsItsFailedKeepersWithinAnEpoch(t *testing.T) {
+	const epoch, failure = 20 * time.Second, 8 * time.Second
+	w, first, followed := townRules(1000, epoch), rulestest.Item(0), false
+	loneReporter(w, 1, failure+epoch, 0, func(at time.Duration, item evidence.Item, committee int) bool {
+		choice, belongs := w.Assign(first).Choice(committee)
+		followed = followed || item == first && choice >= rules.Keepers
+		return at < failure || !belongs || choice >= rules.Keepers
+	}, func(now *role.Moment) { now.Congested, now.ListIsOld = true, true })
+	if !followed {
+		t.Error("an epoch after its keepers failed, the report has reached no other committee")
+	}
+}
+
+// Its home is down, and its links have a long queue, but it has sent them little.
+func TestAHolderWithSlowLinksRetriesAboutAsSoonAsOthers(t *testing.T) {
+	w, first := townRules(1000, 20*time.Second), rulestest.Item(0)
+	retriedAt := func(congested bool) (retried time.Duration) {
+		loneReporter(w, 1, 30*time.Second, 0, func(at time.Duration, item evidence.Item, committee int) bool {
+			if item == first && at > 2*time.Second && retried == 0 {
+				retried = at
+			}
+			return committee != w.Assign(first).Home
+		}, func(now *role.Moment) { now.Congested = congested })
+		return retried
+	}
+	if slow, usual := retriedAt(true), retriedAt(false); slow == 0 || slow > usual*3/2 {
+		t.Errorf("it tries again after %v, and others after %v", slow, usual)
 	}
 }
 

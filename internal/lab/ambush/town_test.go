@@ -442,7 +442,7 @@ func (w *town) silence(apart func(a, b roster.ID) bool) {
 // So many of its neighbours are flapping: they are not heard for one second in four.
 // arrives sees each report that it sends to a committee, and says whether that committee takes it. If so, a receipt comes at once.
 // It also sees each question of a round, with no item, and says whether that is answered.
-func loneReporter(w *rulestest.Network, perSecond int, span time.Duration, flapping int, arrives func(at time.Duration, item evidence.Item, committee int) bool) {
+func loneReporter(w *rulestest.Network, perSecond int, span time.Duration, flapping int, arrives func(at time.Duration, item evidence.Item, committee int) bool, changes ...func(*role.Moment)) {
 	const holder = 0
 	seat := role.Seat{Rules: w.Version, Router: route.NewRouter(w.Layout, holder), Self: holder, Key: w.Key(holder)}
 	disk := store.New(&rulestest.Log{})
@@ -450,6 +450,9 @@ func loneReporter(w *rulestest.Network, perSecond int, span time.Duration, flapp
 	for at, items := peer.TickEvery, 0; at < span; at += peer.TickEvery {
 		now := role.Moment{Time: clock.Time{Wall: w.Genesis.Start.Add(at), Mono: at}, Connected: true, RoundTrip: step}
 		now.Epoch = w.Genesis.EpochAt(now.Wall)
+		for _, change := range changes {
+			change(&now)
+		}
 		heard := func(id roster.ID) bool {
 			return at%(4*time.Second) >= time.Second || !slices.Contains(seat.Router.Neighbours[:flapping], id)
 		}

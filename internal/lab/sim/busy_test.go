@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -63,6 +64,9 @@ func TestBusyMachinesRecoverFromAnOverload(t *testing.T) {
 		t.Skip("it takes minutes")
 	}
 	t.Parallel()
+	if knownbug.Open(t, "L3", `violations: `) {
+		return
+	}
 	playBusy(t, true)
 }
 
