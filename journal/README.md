@@ -245,6 +245,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L32 | [A fast liar stretched a fetch of missed listings](bug-a-fast-liar-stretched-a-fetch.md) |
 | L33 | [Liars or strangers kept a node that had been away stale of all unlisted mail](bug-liars-kept-a-returned-nodes-mail-stale.md) |
 | L40, L41 | [A congested holder's reports did not reach a fallback in time](bug-a-congested-holder-did-not-follow-its-keepers.md) |
+| L42 | [A recount that was put off held up larger ones, and the next epoch's entry](bug-a-recount-that-was-put-off-held-up-more.md) |
 | M1 | [The program decoded each body twice](bug-bodies-decoded-twice.md) |
 | M2 | [Behind Exim, any text could pass as a known sender's](bug-exim-long-header-forgery.md) |
 | M3 | [Any sender could match `recipient abuse@*`](bug-recipient-entry-matched-by-anyone.md) |

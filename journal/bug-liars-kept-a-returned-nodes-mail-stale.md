@@ -11,4 +11,6 @@ An undecided fetch is made again within 5 s, or twenty times as long as it took,
 
 **Cost.** N17 is open again for mail, where a fetch takes longer. The node cannot tell made-up notes from true ones that the unheard would confirm.
 
+A reader noticed that in `tallyfold check` one scheme's doubt could hide a listing that is remembered under the other. That now comes first (`TestADoubtUnderOneSchemeHidesNoListingThatIsRememberedUnderTheOther`).
+
 **Found by** a tester, on real processes, attacking the fix for N17.

@@ -50,3 +50,11 @@ func TestCheckIsStaleIfItsAnswerUnderEitherSchemeIs(t *testing.T) {
 		t.Errorf("%+v, %v", got, err)
 	}
 }
+
+func TestADoubtUnderOneSchemeHidesNoListingThatIsRememberedUnderTheOther(t *testing.T) {
+	remembered := client.Result{Verdict: client.Verdict{Status: client.NotPopular, Remembered: new(client.Memory)}}
+	unread := client.Result{Verdict: client.Verdict{Status: client.NotPopular, MemoryUnread: true}}
+	if weight(remembered) <= weight(unread) {
+		t.Error("whichever scheme is asked first would be shown")
+	}
+}
