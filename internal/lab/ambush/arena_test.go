@@ -46,6 +46,7 @@ type arenaPeer struct {
 	ahead     time.Duration
 	down      bool
 	diskHangs bool
+	syncing   bool               // a sync has begun, and hangs
 	dials     map[roster.ID]bool // has every peer that it lets in
 	up        map[roster.ID]bool
 	tickTook  time.Duration // in processor time
@@ -135,6 +136,8 @@ func (a *arena) tick() {
 		p.tallies = append(p.tallies, fx.Tallies...)
 		if frames[id] = fx.Frames; fx.Sync && !p.diskHangs {
 			p.Synced(nil)
+		} else if fx.Sync {
+			p.syncing = true
 		}
 		if fx.Links != nil {
 			p.dials, relink = map[roster.ID]bool{}, true

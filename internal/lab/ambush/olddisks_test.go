@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -286,5 +287,34 @@ func TestPeersThatMissNoNeighbourDoNotVouchForOldDisks(t *testing.T) {
 	a.denyNothing(10*time.Second, lost, near)
 	if rare := a.verdicts(a.item(evidence.Stamp), all...); !a.flagged(lost, all...) || rare["not_popular"] != len(all) {
 		t.Errorf("with all back they say %v, and of an item that nobody has %v", a.verdicts(lost, all...), rare)
+	}
+}
+
+// A driver publishes the Standing after each tick, and its readers see the list change during that tick.
+func TestALookupDuringTheTickThatEndsADoubtDeniesNothing(t *testing.T) {
+	a, lost, back, late := rollBack(t, 24)
+	a.run(8 * time.Second)
+	for _, restore := range late {
+		restore()
+	}
+	for end := a.elapsed + 10*time.Second; a.elapsed < end; {
+		before := map[roster.ID]peer.Standing{}
+		for _, id := range back {
+			// A sync takes half a second, so what has just been fetched is not yet listed.
+			before[id], a.peers[id].diskHangs = a.peers[id].Standing(), true
+			if a.elapsed%(time.Second/2) == 0 && a.peers[id].syncing {
+				a.peers[id].Synced(nil)
+				a.peers[id].syncing = false
+			}
+		}
+		a.tick()
+		for _, id := range back {
+			if answer.Verdict(answer.Standing(before[id], a.now(id)), a.peers[id].List(), lost).Status == "not_popular" {
+				t.Fatalf("peer %d denies an item that it has yet to list", id)
+			}
+		}
+	}
+	if !a.flagged(lost, back...) {
+		t.Errorf("in the end they say %v", a.verdicts(lost, back...))
 	}
 }
