@@ -127,6 +127,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | D56 | [A large batch of claims never gets through](bug-a-large-batch-never-got-through.md) |
 | K7 | [Pausing half of a jury made every peer stale](bug-half-a-jury-stopped-the-network.md) |
 | L3 | [Late batches multiplied, and the network stayed down](bug-late-batches-multiplied.md) |
+| M63 | [Some shapes of mail took ten times the stated time to key](bug-some-shapes-were-slow-to-key.md) |
 | M67, M68, M69 | [A known sender was marked for its domain's letters, or for a field that the server removed](bug-more-valid-signatures-were-refused.md) |
 | M80, M81, M82 | [A gateway's banner made all of a letter's keys](bug-a-banner-made-all-of-a-letters-keys.md) |
 | N17 | [Remembered listings were lost in a crash](bug-crash-forgets-listings.md) |
@@ -135,6 +136,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | N45, N80 | [The default sizes were too small for real mail's three keys](bug-default-sizes-and-three-keys.md) |
 | P7, P20, P21 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
 | P22 | [A slow node stayed stale under a flood](bug-a-slow-node-stayed-stale-under-a-flood.md) |
+| P29 | [Under steady restarts, too many nodes are stale at once](bug-restarts-in-churn-kept-a-count-from-enough-nodes.md) |
 | S32, T19 | [Drawn claims did not meet after two versions that spread late together](bug-drawn-claims-did-not-meet-after-two-late-versions.md) |
 | T15, T18 | [After a late version, a newcomer gave a count of 0 for saved reports](bug-a-newcomer-counted-an-epoch-that-began-without-it.md) |
 
@@ -280,7 +282,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M60 | [What a mail program writes gave unrelated letters a key in common](bug-a-mail-programs-words-joined-letters.md) |
 | M61 | [A valid signature failed if it had a copy of the subject](bug-a-copied-field-broke-a-signature.md) |
 | M62 | [In a network of both schemes, a campaign was split between them](bug-two-schemes-split-a-campaign.md) |
-| M63 | [Some shapes of mail took ten times the stated time to key](bug-some-shapes-were-slow-to-key.md) |
 | M64, M65 | [A short note had the keys of a forward, and a boundary was taken for a ruled line](bug-ruled-lines-were-misread.md) |
 | M66 | [Letters were keyed by their footer alone](bug-letters-were-keyed-by-a-footer.md) |
 | M70 | [One unsigned message in an mbox made any domain known](bug-one-message-seeded-a-known-sender.md) |
@@ -305,6 +306,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P19 | [A twin saved a report that it never passed home](bug-a-twin-saved-what-it-never-passed-home.md) |
 | P23, P24, P27 | [After an outage, a home that came back from backups gave a tally of 0](bug-a-home-from-backups-gave-a-low-tally.md) |
 | P26 | [A twin pledged more reports than it passed home](bug-a-twin-pledged-more-than-it-passed-home.md) |
+| P28 | [For a moment between a doubt and gaps, a node denied listed items](bug-a-doubt-ended-before-the-gaps-were-shown.md) |
 | R1 | [One lying authority of four stopped every version](bug-hidden-lock-stopped-every-version.md) |
 | R2 | [A stranger filled an authority's memory with TLS certificates](bug-certificates-filled-an-authority.md) |
 | R3 | [A draft could hide a number that crashed every node for good](bug-a-draft-hid-a-fatal-number.md) |
