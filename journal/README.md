@@ -125,11 +125,13 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 |---|---|
 | A29 | [The halves of a split that is chosen from the roster deny each other's listings](bug-the-halves-of-a-chosen-split-deny-each-others-listings.md) |
 | D56 | [A large batch of claims never gets through](bug-a-large-batch-never-got-through.md) |
+| D58 | [Some answers mix two moments](bug-some-answers-mix-two-moments.md) |
 | K7 | [Pausing half of a jury made every peer stale](bug-half-a-jury-stopped-the-network.md) |
 | L3 | [Late batches multiplied, and the network stayed down](bug-late-batches-multiplied.md) |
 | M63 | [Some shapes of mail took ten times the stated time to key](bug-some-shapes-were-slow-to-key.md) |
 | M67, M68, M69 | [A known sender was marked for its domain's letters, or for a field that the server removed](bug-more-valid-signatures-were-refused.md) |
 | M80, M81, M82 | [A gateway's banner made all of a letter's keys](bug-a-banner-made-all-of-a-letters-keys.md) |
+| M83 | [A banner that is all of the HTML alternative joins letters](bug-a-banner-as-the-html-alternative-joins-letters.md) |
 | N17 | [Remembered listings were lost in a crash](bug-crash-forgets-listings.md) |
 | N33 | [Liars who hold a jury list anything](bug-liars-who-hold-a-jury-list-anything.md) |
 | N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bug-thin-lines-go-stale-under-a-flood.md) |

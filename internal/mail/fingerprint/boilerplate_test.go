@@ -136,3 +136,15 @@ func TestNoBannerInTheLettersOwnPartJoinsLetters(t *testing.T) {
 		}
 	}
 }
+
+func TestABannerAsTheHTMLAlternativeJoinsNoLetters(t *testing.T) {
+	if knownbug.Open(t, "M83", `two letters share a key`) {
+		return
+	}
+	const form = "Content-Type: multipart/alternative; boundary=c\r\n\r\n--c\r\n\r\n$\r\n--c\r\n" + asHTML +
+		"This email originated from outside of the organization. Do not click links or open attachments unless you recognize the sender.\r\n--c--"
+	with := func(letter string) [][]byte { return unsigned([]byte(strings.Replace(form, "$", letter, 1))) }
+	if share(with(sentence), with(punctuated)) {
+		t.Error("two letters share a key")
+	}
+}
