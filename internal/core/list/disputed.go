@@ -32,6 +32,7 @@ func (l *List) dispute(entries []Entry) {
 func (l *List) Withdraw(entries []Entry, others *List) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.losses++
 	before, lowered := map[evidence.Item]Entry{}, map[uint64]map[evidence.Item]int{}
 	for _, e := range entries {
 		before[e.Item], _ = l.best(keyOf(e.Item), 0)

@@ -45,6 +45,8 @@ type Network interface {
 	// Observe does not wait for the disk: one sighting is not worth delaying mail for.
 	// It returns an error, or nil, for each observation.
 	Observe([]client.Observation) []error
+	// Read calls read until its lookups are all of one moment.
+	Read(read func())
 	LookUp(scheme string, fingerprint []byte) client.Verdict
 	// Keep asks that a remembered listing be among the last to be forgotten.
 	Keep(scheme string, fingerprint []byte)
@@ -85,7 +87,7 @@ func (j *Judge) count(n Network, m client.Message, domain string, now time.Time)
 		keys = m.FamiliarKeys
 	}
 	unreported = report(n, keys)
-	f = lookUp(n, keys)
+	n.Read(func() { f = lookUp(n, keys) })
 	if f.Marked() && m.Named && !familiar && !j.Senders.Shared(domain) {
 		f.Score, f.Reason = newSenderScore, client.NewSender
 	}

@@ -36,6 +36,8 @@ func (n *fakeNetwork) Observe(observations []client.Observation) (failures []err
 	return failures
 }
 
+func (n *fakeNetwork) Read(read func()) { read() }
+
 func (n *fakeNetwork) LookUp(scheme string, key []byte) client.Verdict {
 	v := client.Verdict{Scheme: scheme, Fingerprint: string(key), Status: client.NotPopular}
 	switch name := scheme + ":" + string(key); {

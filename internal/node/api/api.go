@@ -20,21 +20,17 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
-	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/page"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // Node is the running peer behind the API. It is safe for concurrent use.
 type Node interface {
-	// Standing returns the latest published standing, and the time to judge it by.
-	Standing() (peer.Standing, clock.Time)
-	List() *list.List
+	answer.Node
 	// Policy returns that of the roster version in force.
 	Policy() *genesis.Policy
 	// Links returns the protocol version of each neighbour that has shown one, and how many followers are being served.
@@ -161,32 +157,15 @@ func writeJSON(w http.ResponseWriter, code int, body any) {
 	_ = json.NewEncoder(w).Encode(body) // A failure means that the client has left.
 }
 
-// standing gives the epoch that the list has reached. Entries expire in a tick, a moment before the node publishes its new epoch.
-func (s *server) standing() client.Standing {
-	standing := answer.Standing(s.node.Standing())
-	if oldest := s.node.List().Oldest(); oldest > 0 && standing.Epoch > 0 {
-		standing.Epoch = max(standing.Epoch, oldest+rules.Retain)
-	}
-	return standing
-}
-
-// inOneEpoch reads the list, and does so again if the epoch changed meanwhile. Otherwise
-// an answer could lack an entry that had not expired in the epoch that it names.
-func (s *server) inOneEpoch(read func(client.Standing)) {
-	for {
-		before := s.standing()
-		if read(before); s.standing().Epoch == before.Epoch {
-			return
-		}
-	}
-}
+// standing is for an answer that has nothing from the list. Any other comes from [answer.Read].
+func (s *server) standing() client.Standing { return answer.Now(s.node).Standing }
 
 // fail answers with an error. Epoch 0 comes only with code 503, so that a
 // client never takes it for an epoch that went backward.
 func (s *server) fail(w http.ResponseWriter, err error) {
 	standing := s.standing()
-	if _, inDoubt := errors.AsType[doubted](err); inDoubt {
-		standing.Stale = true
+	if d, ok := errors.AsType[denial](err); ok {
+		standing = d.standing
 	}
 	if standing.Epoch == 0 && !errors.Is(err, peer.ErrNoEpoch) {
 		writeJSON(w, http.StatusServiceUnavailable, client.Failure{

@@ -56,8 +56,8 @@ func parseWait(text string) (time.Duration, error) {
 }
 
 func (s *server) changesSince(cursor string) (l listing, news bool) {
-	s.inOneEpoch(func(standing client.Standing) {
-		standing = answer.OfList(standing, s.node.List())
+	answer.Read(s.node, func(at answer.Moment) {
+		standing := at.OfList()
 		// All changes come at once: "stale": false would be untrue of a part of them.
 		entries, next, ok := s.node.List().Changes(s.place(cursor), math.MaxInt)
 		changes := client.Changes{Standing: standing, Cursor: s.cursor(next, standing), Reset: !ok}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/follower"
 )
@@ -20,10 +21,13 @@ func refuse(code int, format string, args ...any) error {
 	return refusal{code, fmt.Errorf(format, args...)}
 }
 
-// doubted is a refusal that is stale, though the node is not.
-type doubted struct{ error }
+// denial is a refusal that rests on the list, with the standing under which that was read.
+type denial struct {
+	standing client.Standing
+	error
+}
 
-func (d doubted) Unwrap() error { return d.error }
+func (d denial) Unwrap() error { return d.error }
 
 func malformed(format string, args ...any) error {
 	return refuse(http.StatusBadRequest, format, args...)

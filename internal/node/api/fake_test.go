@@ -130,7 +130,7 @@ func (m machine) Roster(version uint64) *roster.Roster {
 
 func (m machine) Status(clock.Time) peer.Status {
 	return peer.Status{
-		Self: 3, Neighbours: []roster.ID{1, 2}, Linked: 2, Sizes: roster.DefaultSizes(5, 0, 0),
+		Listed: m.f.list.Len(), Self: 3, Neighbours: []roster.ID{1, 2}, Linked: 2, Sizes: roster.DefaultSizes(5, 0, 0),
 		Queues: []flow.Queue{{Name: "reports", Waiting: 2, Bytes: 300, Dropped: 4}}, Counters: map[string]uint64{"bans": 1},
 	}
 }
@@ -149,8 +149,8 @@ func (m machine) Claim(now clock.Time, item evidence.Item, waited time.Duration)
 }
 
 func (m machine) Certificate(item evidence.Item) (peer.Certificate, bool) {
-	entry, _ := m.f.list.Lookup(item)
-	return peer.Certificate{Entry: entry, Jury: &rules.Jury{}}, item == stamped(0xaa)
+	entry, listed := m.f.list.Lookup(item)
+	return peer.Certificate{Entry: entry, Jury: &rules.Jury{}}, listed && item == stamped(0xaa)
 }
 
 func (m machine) Report(item evidence.Item, epoch uint64) (peer.Report, bool) {

@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/node/access"
+	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/remember"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -87,13 +88,13 @@ func (s *server) judge(r *http.Request) (any, error) {
 	}
 	// The filter's clock can only keep a claim from being made. If it gave the date, it could give a wrong one.
 	waited := access.Waited(r) + time.Duration(m.WaitedMS)*time.Millisecond
-	view := mailView{server: s, came: time.Now().Add(-waited), late: m.AskedMS != 0 && time.Since(time.UnixMilli(m.AskedMS)) > s.genesis.Epoch}
-	view.standing = s.standing()
-	finding, unreported := s.local.Mail.Judge(view, m, s.dateIn(view.standing.Epoch))
-	if view.standing.Epoch == 0 {
+	view := &mailView{server: s, came: time.Now().Add(-waited), late: m.AskedMS != 0 && time.Since(time.UnixMilli(m.AskedMS)) > s.genesis.Epoch}
+	view.at = answer.Now(s.node)
+	finding, unreported := s.local.Mail.Judge(view, m, s.dateIn(view.at.Epoch))
+	if view.at.Epoch == 0 {
 		return nil, cmp.Or(unreported, errTakenWithoutEpoch)
 	}
-	judgement := client.Judgement{Standing: view.standing, Finding: finding}
+	judgement := client.Judgement{Standing: view.at.Standing, Finding: finding}
 	judgement.Stale = judgement.Stale || finding.Status == client.Stale
 	if unreported != nil {
 		judgement.Unreported = unreported.Error()
@@ -114,8 +115,8 @@ func (s *server) dateIn(epoch uint64) time.Time {
 
 // mailView is the [judge.Network] of one request.
 type mailView struct {
-	server   *server
-	standing client.Standing
+	server *server
+	at     answer.Moment
 	// came is when the relay had the message, and late says that the filter's clock puts that over an epoch ago.
 	came time.Time
 	late bool
@@ -123,9 +124,9 @@ type mailView struct {
 
 var errLate = errors.New("the request is over an epoch old: the node was paused, or its clock and the filter's differ")
 
-func (v mailView) Schemes() []string { return v.server.node.Policy().Schemes }
+func (v *mailView) Schemes() []string { return v.server.node.Policy().Schemes }
 
-func (v mailView) Observe(observations []client.Observation) []error {
+func (v *mailView) Observe(observations []client.Observation) []error {
 	sightings := make([]sighting, len(observations))
 	for i, o := range observations {
 		sightings[i].Observation = o
@@ -145,11 +146,19 @@ func (v mailView) Observe(observations []client.Observation) []error {
 	return failures
 }
 
-func (v mailView) LookUp(scheme string, fingerprint []byte) client.Verdict {
-	return v.server.networksVerdict(v.standing, checkedItem(scheme, fingerprint))
+func (v *mailView) Read(read func()) {
+	answer.Read(v.server.node, func(at answer.Moment) {
+		v.at = at
+		read()
+	})
 }
 
-func (v mailView) Keep(scheme string, fingerprint []byte) {
+func (v *mailView) LookUp(scheme string, fingerprint []byte) client.Verdict {
+	item := checkedItem(scheme, fingerprint)
+	return v.server.recall(v.at.Verdict(item), item)
+}
+
+func (v *mailView) Keep(scheme string, fingerprint []byte) {
 	v.server.local.Past.Keep(checkedItem(scheme, fingerprint))
 }
 

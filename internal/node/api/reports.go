@@ -34,20 +34,29 @@ func (s *server) certificate(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	doubt := s.node.List().Doubt()
+	var body any
+	answer.Read(s.node, func(at answer.Moment) { body, err = s.certify(at, item) })
+	return body, err
+}
+
+func (s *server) certify(at answer.Moment, item evidence.Item) (any, error) {
 	var certificate peer.Certificate
-	var found bool
-	s.node.With(func(_ clock.Time, m peer.Machine) { certificate, found = m.Certificate(item) })
-	if found {
-		return answer.Certificate(s.standing(), s.genesis.ID(), certificate), nil
+	var found, listed bool
+	l := s.node.List()
+	s.node.With(func(_ clock.Time, m peer.Machine) {
+		certificate, found = m.Certificate(item)
+		_, listed = l.Lookup(item)
+	})
+	switch {
+	case found:
+		return answer.Certificate(at.Standing, s.genesis.ID(), certificate), nil
+	case listed:
+		return nil, denial{at.Standing, refuse(http.StatusNotFound, "this node lists %v, but its log no longer has the update; ask another node", item)}
+	case at.Doubt.Covers(item):
+		at.Stale = true
+		return nil, denial{at.Standing, refuse(http.StatusNotFound, "%v is not on this node's list, which may lack it: %s", item, at.Doubt.Reason())}
 	}
-	if _, listed := s.node.List().Lookup(item); listed {
-		return nil, refuse(http.StatusNotFound, "this node lists %v, but its log no longer has the update; ask another node", item)
-	}
-	if doubt.Covers(item) {
-		return nil, doubted{refuse(http.StatusNotFound, "%v is not on this node's list, which may lack it: %s", item, doubt.Reason())}
-	}
-	return nil, refuse(http.StatusNotFound, "%v is not on this node's list", item)
+	return nil, denial{at.Standing, refuse(http.StatusNotFound, "%v is not on this node's list", item)}
 }
 
 func (s *server) tally(r *http.Request) (any, error) {

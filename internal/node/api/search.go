@@ -23,9 +23,12 @@ func (s *server) search(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	standing := answer.OfList(s.standing(), s.node.List())
-	top, matches := s.node.List().Top(match, int(min(limit, maxMatches)))
-	return listing{client.Matches{Standing: standing, Matches: matches}, top}, nil
+	var found listing
+	answer.Read(s.node, func(at answer.Moment) {
+		top, matches := s.node.List().Top(match, int(min(limit, maxMatches)))
+		found = listing{client.Matches{Standing: at.OfList(), Matches: matches}, top}
+	})
+	return found, nil
 }
 
 // matcher selects the items that contain some hex digits, under one scheme or, for "", any.

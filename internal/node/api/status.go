@@ -23,7 +23,12 @@ func (s *server) load(*http.Request) (any, error) {
 	return client.Load{Standing: s.standing(), Samples: s.node.Load()}, nil
 }
 
-func (s *server) describe() client.Status {
+func (s *server) describe() (status client.Status) {
+	answer.Read(s.node, func(at answer.Moment) { status = s.describeAt(at) })
+	return status
+}
+
+func (s *server) describeAt(at answer.Moment) client.Status {
 	counters := s.node.Counters()
 	maps.Copy(counters, s.local.Mail.Counters())
 	var own peer.Status
@@ -35,14 +40,13 @@ func (s *server) describe() client.Status {
 		_, disk = m.Durable()
 		facts.Now, facts.InForce, facts.Latest = now.Wall, peer.RosterAt(m, s.genesis.EpochAt(now.Wall)), m.Roster(0)
 	})
-	standing, now := s.node.Standing()
-	status := answer.Status(answer.Standing(standing, now), own)
+	status := answer.Status(at.OfList(), own)
 	network := s.genesis.ID()
-	doubt := s.node.List().Doubt().Why
-	status.Why, status.Counters = cmp.Or(standing.Stale(now), doubt), counters
-	if status.Stale = status.Why != ""; status.Why == doubt {
-		facts.Doubt = doubt
+	status.Why, status.Counters = cmp.Or(at.Why, at.Doubt.Why), counters
+	if !at.Stale {
+		facts.Doubt = at.Doubt.Why
 	}
+	standing, now := s.node.Standing()
 	status.Network, status.Schemes = network[:], s.node.Policy().Schemes
 	status.EpochSeconds, status.ListAgeSeconds = s.genesis.Epoch.Seconds(), standing.ListAge(now).Seconds()
 	if disk != nil {

@@ -1,0 +1,61 @@
+package answer
+
+import (
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Node is a running peer, which goes on ticking while it is read.
+type Node interface {
+	// Standing returns the latest published standing, and the time to judge it by.
+	Standing() (peer.Standing, clock.Time)
+	List() *list.List
+}
+
+// A Moment is what a node could say of its list at some time.
+type Moment struct {
+	client.Standing
+	// Why is the reason for Stale.
+	Why   string
+	Doubt list.Doubt
+
+	list   *list.List
+	losses uint64
+}
+
+// Now is enough for an answer that has nothing from the list. Any other needs [Read].
+func Now(n Node) Moment {
+	standing, now := n.Standing() // First, or it could vouch for a list that was still incomplete.
+	l := n.List()
+	m := Moment{Standing: Standing(standing, now), Why: standing.Stale(now), list: l, losses: l.Losses(), Doubt: l.Doubt()}
+	// Entries expire in a tick, a moment before the node publishes its new epoch.
+	if oldest := l.Oldest(); oldest > 0 && m.Epoch > 0 {
+		m.Epoch = max(m.Epoch, oldest+rules.Retain)
+	}
+	return m
+}
+
+// Read has read look at the list, and again if the list lost an entry or the standing changed meanwhile.
+// So what it last saw has all that the list had at its Moment, and was listed under that standing.
+func Read(n Node, read func(Moment)) {
+	for before := Now(n); ; {
+		read(before)
+		after := Now(n)
+		if after.Standing == before.Standing && after.losses == before.losses {
+			return
+		}
+		before = after
+	}
+}
+
+// OfList is the standing of an answer about the whole list: that is stale while any part of it is in doubt.
+func (m Moment) OfList() client.Standing { return ofList(m.Standing, m.Doubt) }
+
+// Verdict looks an item up. A stale peer does not guess, even about an item that it lists.
+func (m Moment) Verdict(item evidence.Item) client.Verdict {
+	return verdict(m.Standing, m.Doubt, m.list, item)
+}
