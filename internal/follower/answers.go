@@ -22,6 +22,9 @@ func (*Follower) Claim(clock.Time, evidence.Item, time.Duration) (epoch uint64, 
 	return 0, nil
 }
 
+// HasRoom is always so, since nothing is kept.
+func (*Follower) HasRoom(clock.Time, []evidence.Item) bool { return true }
+
 // Appended returns a mark that is always durable.
 func (*Follower) Appended() peer.Mark { return 0 }
 

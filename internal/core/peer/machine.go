@@ -49,6 +49,8 @@ type Machine interface {
 	Observe(now clock.Time, item evidence.Item, proof []byte) (epoch uint64, err error)
 	// Claim is Observe for a claim that has waited for the peer, for up to an epoch. It is dated when it came.
 	Claim(now clock.Time, item evidence.Item, waited time.Duration) (epoch uint64, err error)
+	// HasRoom says whether the rate allows all of a batch of claims now. If not, none should be made.
+	HasRoom(now clock.Time, claims []evidence.Item) bool
 	Appended() Mark
 	// Durable returns an error, for good, once the disk has failed.
 	Durable() (Mark, error)

@@ -14,7 +14,6 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/api"
@@ -66,9 +65,6 @@ func TestWaitSavedWaitsForThisReport(t *testing.T) {
 
 // Epochs are 10 s, the burst is spent, and 400 other claims come each second. A batch is sent again after each 429.
 func TestALargeBatchThatIsSentAgainIsAcceptedInTheEnd(t *testing.T) {
-	if knownbug.Open(t, "D56", "still gets 429") {
-		return
-	}
 	w := newTown(t, 5, 10*time.Second)
 	w.parted = func(a, _ roster.ID) bool { return a == 0 } // The network plays no part.
 	w.relink()
@@ -90,10 +86,15 @@ func TestALargeBatchThatIsSentAgainIsAcceptedInTheEnd(t *testing.T) {
 	large, code := batch(10_000), 0
 	for try := 0; try < 35 && code != http.StatusOK; try++ {
 		w.run(time.Second)
-		post(batch(400))
+		if others := post(batch(400)); others != http.StatusOK {
+			t.Fatalf("the other claims get %d", others)
+		}
 		code = post(large)
 	}
 	if code != http.StatusOK {
 		t.Errorf("after three epochs the batch still gets %d", code)
+	}
+	if repeated, fresh := post(large), post(batch(1000)); repeated != http.StatusOK || fresh != http.StatusTooManyRequests {
+		t.Errorf("with the rate spent, a repeat gets %d and a new batch %d", repeated, fresh)
 	}
 }
