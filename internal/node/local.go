@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/known"
+	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/node/api"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/remember"
@@ -33,8 +34,8 @@ func openLocal(h *home.Home, allowed *allow.File) (api.Local, error) {
 // startLocal keeps both up to date on disk, until ctx is done.
 func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 	current := func() (epoch uint64, ok bool) {
-		standing, now := n.driver.Standing()
-		return standing.Epoch, standing.Stale(now) == ""
+		at := answer.Now(n.driver)
+		return at.Epoch, !at.Stale
 	}
 	stale := func() bool {
 		_, ok := current()

@@ -39,13 +39,13 @@ func Now(n Node) Moment {
 	return m
 }
 
-// Read has read look at the list, and again if the list lost an entry or the standing changed meanwhile.
+// Read has read look at the list, and again if the list lost an entry or the standing or the doubt changed meanwhile.
 // So what it last saw has all that the list had at its Moment, and was listed under that standing.
 func Read(n Node, read func(Moment)) {
 	for before := Now(n); ; {
 		read(before)
 		after := Now(n)
-		if after.Standing == before.Standing && after.losses == before.losses {
+		if after.Standing == before.Standing && after.Doubt.Why == before.Doubt.Why && after.losses == before.losses {
 			return
 		}
 		before = after

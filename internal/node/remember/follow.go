@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"sync"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/list"
@@ -19,6 +20,8 @@ type List interface {
 	Changes(cursor uint64, limit int) (changes []list.Entry, next uint64, ok bool)
 	Counted(yield func(item evidence.Item, epoch uint64) bool)
 	Withdrawn(item evidence.Item) bool
+	Oldest() uint64
+	Doubt() list.Doubt
 }
 
 // Follow loads the store, and writes down all that a list lists. Then run goes on doing so until its ctx is done. A listing is
@@ -32,10 +35,8 @@ func (s *Store) Follow(l List, stale func() bool, startOf func(epoch uint64) tim
 	if err := s.Load(); err != nil {
 		log.Warn("some past listings cannot be read", "error", err)
 	}
-	f := &follower{store: s, list: l, startOf: startOf, log: log, cursor: math.MaxUint64}
-	s.mu.Lock()
-	s.withdrawn = l.Withdrawn
-	s.mu.Unlock()
+	f := &follower{store: s, list: l, startOf: startOf, log: log, cursor: math.MaxUint64, taken: map[evidence.Item]uint32{}}
+	s.follower.Store(f)
 	f.poll()
 	f.flush()
 	f.stale = stale
@@ -92,31 +93,75 @@ type follower struct {
 	list    List
 	startOf func(epoch uint64) time.Time
 	log     *slog.Logger
-	cursor  uint64
 	// stale is nil for the first poll. heldSince is when changes began to wait for it.
 	stale     func() bool
 	heldSince time.Time
-	// missed says that the list no longer had all the changes since the last poll.
-	missed bool
 	// failing keeps a full disk from being tried before the next flush is due.
 	failing bool
+
+	// mu guards the rest. It is never held while the disk is used.
+	mu sync.Mutex
+	// taken has the listings up to cursor that no poll has seen yet. oldest is the list's, as they were taken.
+	taken          map[evidence.Item]uint32
+	cursor, oldest uint64
+	// missed counts the times that the list no longer had all the changes, since it was last read whole.
+	missed int
+}
+
+// take is called with mu held. Changes are taken even while stale: the list does not keep them, and they may be expiring.
+func (f *follower) take() {
+	f.oldest = f.list.Oldest()
+	changes, next, ok := f.list.Changes(f.cursor, math.MaxInt)
+	if f.cursor = next; !ok {
+		f.missed++
+	}
+	for _, e := range changes {
+		if e.Count > 0 { // One that was dropped has been noted before.
+			f.taken[e.Item] = max(f.taken[e.Item], uint32(max(f.startOf(e.CountedIn).Unix(), 0)))
+		}
+	}
+}
+
+// level says whether the store has all that the list has now.
+func (f *follower) level() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.take()
+	return f.missed == 0
+}
+
+// unnoted returns the time of a listing that has no note yet, or 0. It may have come and expired since the last poll.
+func (f *follower) unnoted(item evidence.Item) uint32 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.oldest != f.list.Oldest() {
+		f.take()
+	}
+	f.store.mu.RLock()
+	defer f.store.mu.RUnlock()
+	return max(f.taken[item], f.store.held[item])
+}
+
+// hold has the store hold what was taken.
+func (f *follower) hold() (held map[evidence.Item]uint32, missed int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.take()
+	f.store.mu.Lock()
+	defer f.store.mu.Unlock()
+	for item, at := range f.taken {
+		f.store.held[item] = max(f.store.held[item], at)
+	}
+	f.taken = map[evidence.Item]uint32{}
+	return f.store.held, f.missed
 }
 
 func (f *follower) epoch() time.Duration { return f.startOf(2).Sub(f.startOf(1)) }
 
 func (f *follower) poll() {
 	f.makeRoom() // For the notes that are fetched.
-	changes, next, ok := f.list.Changes(f.cursor, math.MaxInt)
-	f.cursor, f.missed = next, f.missed || !ok
-	f.store.mu.Lock() // They are taken even while stale: the list does not keep them, and they may be expiring.
-	held := f.store.held
-	for _, e := range changes {
-		if e.Count > 0 { // One that was dropped has been noted before.
-			held[e.Item] = max(held[e.Item], uint32(max(f.startOf(e.CountedIn).Unix(), 0)))
-		}
-	}
-	f.store.mu.Unlock()
-	if len(held) == 0 && !f.missed {
+	held, missed := f.hold()
+	if len(held) == 0 && missed == 0 {
 		return
 	}
 	if f.stale != nil && f.stale() {
@@ -124,7 +169,7 @@ func (f *follower) poll() {
 			return
 		}
 	}
-	if f.missed {
+	if missed > 0 {
 		for item, epoch := range f.list.Counted {
 			f.note(item, f.startOf(epoch))
 		}
@@ -134,7 +179,10 @@ func (f *follower) poll() {
 			f.note(item, time.Unix(int64(at), 0))
 		}
 	}
-	f.missed, f.heldSince = false, time.Time{}
+	f.heldSince = time.Time{}
+	f.mu.Lock()
+	f.missed -= missed
+	f.mu.Unlock()
 	f.store.mu.Lock()
 	defer f.store.mu.Unlock()
 	f.store.held = map[evidence.Item]uint32{}

@@ -41,3 +41,45 @@ func TestAListingThatExpiresAsTheNodeWakesIsRemembered(t *testing.T) {
 		}
 	})
 }
+
+// A node fetches an entry in the last moment of its life.
+func TestAListingThatExpiresBetweenTwoPollsIsRemembered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		a.member(9, DefaultBudgetBytes)
+		s, stop := a.start()
+		defer stop()
+		time.Sleep(time.Minute + pollEvery/20)
+		a.list.Add(list.Entry{Item: item(0), Count: 4, CountedIn: 58})
+		if a.list.Expire(59); known(s, 0, 1, a.startOf(58)) != 1 || !denies(s, -1) {
+			t.Errorf("it denies the listing: %v; and what never was one: %v", denies(s, 0), denies(s, -1))
+		}
+	})
+}
+
+// A node returns just before an epoch ends. It fetches more entries than the list keeps changes of, and one expires before the next poll.
+func TestAListingThatExpiresUnseenInABurstIsFetched(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		others := a.member(9, DefaultBudgetBytes)
+		time.Sleep(pollEvery / 2)
+		s, stop := a.start()
+		defer stop()
+		time.Sleep(10 * time.Second)
+		a.stale.Store(true)
+		add(t, others, 0, 1, a.startOf(59))
+		time.Sleep(time.Until(a.startOf(63)) - pollEvery/3)
+		a.list.Add(list.Entry{Item: item(0), Count: 4, CountedIn: 59})
+		for i := range 10_000 {
+			a.list.Add(list.Entry{Item: item(1 + i), Count: 4, CountedIn: 61})
+		}
+		a.stale.Store(false)
+		time.Sleep(pollEvery / 3)
+		if a.list.Expire(60); denies(s, 0) {
+			t.Error("as it expires, the node denies the listing")
+		}
+		if time.Sleep(10 * time.Second); known(s, 0, 1, a.startOf(59)) != 1 || !denies(s, -1) {
+			t.Errorf("in the end it denies the listing: %v; and what never was one: %v", denies(s, 0), denies(s, -1))
+		}
+	})
+}

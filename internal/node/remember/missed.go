@@ -65,6 +65,10 @@ type gaps struct {
 	current func() (epoch uint64, ok bool)
 	// next is the first epoch whose listings the node would miss by stopping now.
 	next uint64
+	// doubt is why the list was in doubt when next last moved, and doubtedFrom what next was when that began, or 0.
+	// What expires in a doubt is fetched as that ends: until then, lookups of such items are stale anyway.
+	doubt       string
+	doubtedFrom uint64
 	// lost says that a file has been given up.
 	lost bool
 	// foundAt is when the last gap was found. filled has, for each part, the last that a fetch has filled.
@@ -72,8 +76,29 @@ type gaps struct {
 	filled  [parts]time.Time
 }
 
-// found says whether there is a new gap, for a node in some epoch.
-func (g *gaps) found(epoch uint64) bool { return g.lost || g.next+rules.Retain < epoch }
+// found says whether there is a new gap, for a node in some epoch whose list has some doubt.
+func (g *gaps) found(epoch uint64, doubt string) bool {
+	return g.lost || g.next+rules.Retain < epoch || doubt != g.doubt && g.first()+rules.Retain < epoch
+}
+
+// first returns the epoch with which a new gap would begin.
+func (g *gaps) first() uint64 { return earliest(g.doubtedFrom, g.next) }
+
+// pass is for a node that is current in an epoch, and whose store has all that its list has.
+func (g *gaps) pass(epoch uint64, doubt string) {
+	if g.doubt, g.doubtedFrom = doubt, g.first(); doubt == "" {
+		g.doubtedFrom = 0
+	}
+	g.next = max(g.next, rules.Before(epoch, rules.Window))
+}
+
+// doubt returns why the list is in doubt, or "".
+func (s *Store) doubt() string {
+	if f := s.follower.Load(); f != nil {
+		return f.list.Doubt().Why
+	}
+	return ""
+}
 
 // Lacks says whether an item may have a note that has yet to be fetched. It must be asked before [Store.Search].
 // Liars and strangers can keep that so for a week, so no mail must depend on it.
@@ -90,7 +115,7 @@ func (s *Store) lacks(hash uint64, now time.Time, within time.Duration) bool {
 		return false
 	}
 	epoch, _ := g.current()
-	return g.found(epoch) || g.filled[hash/partWidth].Before(g.foundAt) && now.Sub(g.foundAt) <= within
+	return g.found(epoch, s.doubt()) || g.filled[hash/partWidth].Before(g.foundAt) && now.Sub(g.foundAt) <= within
 }
 
 // FetchMissed comes after Follow, and before any answer: from then on [Store.Search] admits what the store may lack.
@@ -124,18 +149,22 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 			asked = 0
 		}
 		epoch, current := net.Current()
+		doubt, level := s.doubt(), s.follower.Load().level()
 		s.mu.Lock()
 		g := &s.gaps
-		if current {
-			if g.found(epoch) {
-				missed, retryAt, g.foundAt = earliest(missed, g.next), time.Time{}, time.Now()
+		if later, _ := net.Current(); current && later == epoch { // Or something may have expired before the store had it.
+			if g.found(epoch, doubt) {
+				missed, retryAt, g.foundAt = earliest(missed, g.first()), time.Time{}, time.Now()
+				g.next, g.doubtedFrom = max(1, rules.Before(epoch, rules.Retain)), 0
 			}
-			g.next = max(g.next, rules.Before(epoch, rules.Window))
+			if level {
+				g.pass(epoch, doubt)
+			}
 		}
 		if g.lost {
 			g.lost, missed, retryAt, g.foundAt = false, 1, time.Time{}, time.Now()
 		}
-		s.lacksFrom = earliest(earliest(asked, missed), g.next)
+		s.lacksFrom = earliest(earliest(asked, missed), g.first())
 		gap := g.foundAt
 		s.mu.Unlock()
 		if asked == 0 && missed != 0 && !time.Now().Before(retryAt) {

@@ -24,12 +24,13 @@ type absence struct {
 	dir     string
 	began   time.Time
 	members []Ask
+	list    *list.List
 	stale   atomic.Bool
 	queries atomic.Int64
 }
 
 func newAbsence(t *testing.T) *absence {
-	return &absence{T: t, dir: t.TempDir(), began: time.Now().Add(-time.Hour)}
+	return &absence{T: t, dir: t.TempDir(), list: list.New(), began: time.Now().Add(-time.Hour)}
 }
 
 func (a *absence) startOf(epoch uint64) time.Time {
@@ -59,7 +60,7 @@ func (a *absence) network() Network {
 func (a *absence) start() (s *Store, stop func()) {
 	ctx, cancel := context.WithCancel(a.Context())
 	s = New(a.dir, DefaultBudgetBytes)
-	follow := s.Follow(list.New(), a.stale.Load, a.startOf, slog.New(slog.DiscardHandler))
+	follow := s.Follow(a.list, a.stale.Load, a.startOf, slog.New(slog.DiscardHandler))
 	fetch := s.FetchMissed(a.network())
 	var running sync.WaitGroup
 	running.Go(func() { follow(ctx) })
@@ -372,6 +373,40 @@ func TestANodeDoubtsItsMemoryFromItsReturnUntilItHasFetched(t *testing.T) {
 			a.stale.Store(false)
 		}
 	})
+}
+
+// The node is current, but doubts its list, while an entry that others have expires. Then the doubt ends, or it gives way to another.
+func TestAListingThatExpiredWhileTheListWasInDoubtIsFetched(t *testing.T) {
+	for name, story := range map[string]struct {
+		next    string
+		restart bool
+	}{"it ends": {}, "another follows": {next: "a jury is not at work"}, "a restart ends it": {restart: true}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a := newAbsence(t)
+				others := a.member(9, DefaultBudgetBytes)
+				s, stop := a.start()
+				defer func() { stop() }()
+				time.Sleep(time.Minute)
+				at, asked := time.Now(), a.queries.Load()
+				add(t, others, 0, 1, at)
+				a.list.SetDoubt(list.Doubt{Why: "some peers are not back from an outage"})
+				if time.Sleep(10 * time.Minute); a.queries.Load() != asked || !denies(s, -1) {
+					t.Error("a doubt of a part of the list must not keep it fetching, or all its memory in doubt")
+				}
+				if story.restart {
+					stop()
+					s, stop = a.start()
+				}
+				if a.list.SetDoubt(list.Doubt{Why: story.next}); denies(s, 0) {
+					t.Error("as the doubt ends, it denies the listing")
+				}
+				if time.Sleep(time.Second); known(s, 0, 1, at) != 1 || !denies(s, -1) {
+					t.Errorf("in the end it denies the listing: %v; and what never was one: %v", denies(s, 0), denies(s, -1))
+				}
+			})
+		})
+	}
 }
 
 // Three members have one listing, three lack it, and three stay out of reach.

@@ -20,14 +20,14 @@ const (
 func (s *Store) Search(item evidence.Item, now time.Time) (age time.Duration, ok, whole bool) {
 	hash := hashOf(item)
 	lacks := s.lacks(hash, now, maxDoubt) // A note is taken before its gap is called filled.
-	s.mu.RLock()
-	held, withdrawn := s.held[item], s.withdrawn // It is read first, as it is noted before it is let go.
-	s.mu.RUnlock()
-	at, whole := s.latest(hash, now)
-	whole = whole && !lacks
-	if held > at && !withdrawn(item) {
-		at = held
+	var unnoted uint32
+	if f := s.follower.Load(); f != nil { // It is read first, as it is noted before it is let go.
+		if unnoted = f.unnoted(item); unnoted > 0 && f.list.Withdrawn(item) {
+			unnoted = 0
+		}
 	}
+	at, whole := s.latest(hash, now)
+	at, whole = max(at, unnoted), whole && !lacks
 	if age = now.Sub(time.Unix(int64(at), 0)); at == 0 || age > MaxAge {
 		return 0, false, whole
 	}
