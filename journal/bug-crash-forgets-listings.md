@@ -35,7 +35,21 @@ The hashes are fetched in 1,024 parts, and the doubt ends for each part as it is
 
 **Cost.** A fetch in a large network is twice as long. For up to 30 s of it, unlisted mail is `stale`, and teaches no sender. Listed mail is marked as ever, and `/v1/ready` does not wait.
 
-**Still open** (`TestMailIsNotClearedWhileALongFetchMayYetBringItsListing`, marked). After those 30 s only the API admits the doubt, since [others could keep mail stale for a week](bug-liars-kept-a-returned-nodes-mail-stale.md).
-Left to try: fetch first the part that a lookup needs; let members use their pass for pages.
+**What was left.** After those 30 s only the API admitted the doubt, since [others could keep mail stale for a week](bug-liars-kept-a-returned-nodes-mail-stale.md).
+A node that had fetched half of 120,000 listings after a minute told mail that the other half never were.
+
+**Fix for that.** Mail is `stale` until half of the witnesses have answered for its part, and after that if one of them gave its very hash and the unheard could decide it. So a made-up note holds up only its own hash.
+To hold up all mail, liars must silence half of the members, which would stop the network anyway. Members ask with their pass, which strangers cannot crowd out.
+Since mail now waits for the fetch, that asks again within seconds, draws anew when half have dropped out, and gives up a repeat for a new gap.
+
+**Tests.** `TestMailIsNotClearedWhileALongFetchMayYetBringItsListing`, `TestMailIsNotClearedWhileABusyNetworksListingsAreFetched`, `TestALongFetchIsHeardToItsEndUnderChurn`,
+`TestSilentLiarsKeepUnlistedMailStaleOnlyBriefly`, `TestARepeatedFetchDoesNotHoldUpThatOfANewGap`; and `TestOnlyAPeersOwnPassGetsPastAFullHouse` in `internal/node/link`.
+
+**Cost.** A shrinking share of unlisted mail is `stale`, and teaches no sender, for as long as the fetch takes: days, for a new node in the busiest network. Each slow liar among the witnesses can add 16 s.
+It stays so while 64 lying members hold the places for passes and guests at half of the members. There is a new greeting, `tlyQ`; an older member hangs up, and is asked as by a guest. Undecided hashes take up to 8 MiB.
+Fetching first the part that a lookup needs would not help: nearly every letter has new keys, and none can wait for 199 answers.
+
+**Still open** (`TestMailIsNotClearedOfWhatOnlyAbsentMembersRemember`, marked). Of nine others, four that have a listing are down, and five answer without it. The node sees just the same if nothing was listed, and three liars are silent while one member is down.
+So it must either clear the first, or in the second keep all unlisted mail `stale` for a week. Witnesses that said whether they have gaps themselves would not settle it, since after an outage all have.
 
 **Found by** reading the code; the second half by a review of the fix.

@@ -9,7 +9,7 @@ An undecided fetch is made again within 5 s, or twenty times as long as it took,
 
 **Tests.** `TestLiarsKeepUnlistedMailStaleOnlyBriefly` and `TestAnUndecidedFetchEndsSoonAfterTheUnheardAreBack` in `internal/node/remember`.
 
-**Cost.** N17 is open again for mail, where a fetch takes longer. The node cannot tell made-up notes from true ones that the unheard would confirm.
+**Cost.** N17 was open again for mail, where a fetch took longer. [Its later fix](bug-crash-forgets-listings.md) doubts a made-up note's own hash, and keeps the 30 s only for a minority that is unheard.
 
 A reader noticed that in `tallyfold check` one scheme's doubt could hide a listing that is remembered under the other. That now comes first (`TestADoubtUnderOneSchemeHidesNoListingThatIsRememberedUnderTheOther`).
 

@@ -57,7 +57,7 @@ func (n *node) drawWitnesses() (members []remember.Ask, peers int) {
 			continue
 		}
 		members = append(members, func(ctx context.Context, query []byte) ([]byte, error) {
-			return n.mesh.FetchPast(ctx, member.Address, member.Key, query)
+			return n.mesh.FetchPast(ctx, member.ID, member.Address, member.Key, query)
 		})
 		if len(members) == remember.Witnesses {
 			break

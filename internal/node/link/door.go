@@ -54,7 +54,7 @@ func (m *Mesh) letIn(tcp net.Conn, knock []byte, turns *turns) error {
 		m.host(tcp, string(knock))
 		return nil
 	}
-	if string(knock[:keyAt]) == passGreeting {
+	if len(knock) == passBytes {
 		return m.honourPass(tcp, knock)
 	}
 	id, dated, err := m.checkKnock(knock)
@@ -78,7 +78,7 @@ func (m *Mesh) awaitKnock(tcp net.Conn) ([]byte, error) {
 	switch said := string(knock[:keyAt]); {
 	case said == greeting:
 		return knock[:knockBytes], readInTime(tcp, knock[keyAt:knockBytes])
-	case said == passGreeting && m.passes.enrolled != nil && m.guests.files != nil:
+	case (said == passGreeting || said == pastPassGreeting) && m.passes.enrolled != nil && m.guests.files != nil:
 		return knock, readInTime(tcp, knock[keyAt:])
 	case said == sealGreeting && m.sealAfter != nil:
 		return knock[:askSealBytes], readInTime(tcp, knock[keyAt:askSealBytes])

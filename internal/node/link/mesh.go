@@ -56,7 +56,7 @@ func Listen(cfg Config) (*Mesh, error) {
 		newest:  NewestProtocol,
 		guests:  guests{files: cfg.Files, contacts: cfg.Contacts, past: cfg.Past, visit: guestVisit, budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16)},
 		passes: passes{
-			enrolled: cfg.Enrolled, turns: turns{of: map[roster.ID]*turn{}},
+			enrolled: cfg.Enrolled, turns: turns{of: map[roster.ID]*turn{}}, pastTurns: turns{of: map[roster.ID]*turn{}},
 			places: make(chan struct{}, MaxGuests), budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16),
 		},
 		sealAfter:  cfg.SealAfter,

@@ -14,19 +14,21 @@ import (
 )
 
 // A peer that has missed a roster may be nobody's neighbour, and strangers may hold every guest's place.
-// So it shows a pass, which is laid out as a knock and then its id, and is given the files from places and a budget that only peers share.
+// So it shows a pass, which is laid out as a knock and then its id, and is given the files, or a page of past listings, from places and a budget that only peers share.
 const (
-	passGreeting            = "tlyR"
-	passDomain   sig.Domain = "pass"
-	passBytes               = knockBytes + 4
+	passGreeting                = "tlyR"
+	pastPassGreeting            = "tlyQ"
+	passDomain       sig.Domain = "pass"
+	passBytes                   = knockBytes + 4
 )
 
 // passes is what a mesh has for those who show one.
 type passes struct {
 	enrolled func(roster.ID, sig.PublicKey) bool
-	turns    turns
-	places   chan struct{}
-	budget   *rate.Limiter
+	// Pages have turns of their own, since a later pass ends the visit of an earlier one.
+	turns, pastTurns turns
+	places           chan struct{}
+	budget           *rate.Limiter
 }
 
 func (m *Mesh) honourPass(tcp net.Conn, pass []byte) error {
@@ -35,7 +37,11 @@ func (m *Mesh) honourPass(tcp net.Conn, pass []byte) error {
 	if !m.passes.enrolled(id, key) || !m.network.Verify(key, passDomain, knockBody(m.credentials.Load().self, dated), pass[signatureAt:knockBytes]) {
 		return errStranger
 	}
-	return m.passes.turns.take(m.ctx, id, dated, func(ctx context.Context) {
+	turns, give := &m.passes.turns, func(conn paced) { _ = m.guests.files(conn) } // The peer sees that they are cut short.
+	if string(pass[:keyAt]) == pastPassGreeting {
+		turns, give = &m.passes.pastTurns, m.givePast
+	}
+	return turns.take(m.ctx, id, dated, func(ctx context.Context) {
 		defer tcp.Close()
 		select {
 		case m.passes.places <- struct{}{}:
@@ -48,20 +54,25 @@ func (m *Mesh) honourPass(tcp net.Conn, pass []byte) error {
 		defer cancel()
 		context.AfterFunc(ctx, func() { tcp.Close() })
 		if m.passes.budget.WaitN(ctx, guestHandshakeCost) == nil {
-			_ = m.guests.files(paced{tcp, ctx, m.passes.budget}) // The peer sees that they are cut short.
+			give(paced{tcp, ctx, m.passes.budget})
 		}
 	})
 }
 
 // FetchFilesAsPeer is [Mesh.FetchFiles] with a pass. It asks as a guest if the member gives nothing for that.
 func (m *Mesh) FetchFilesAsPeer(ctx context.Context, id roster.ID, address string, read func(io.Reader) error) error {
+	return m.fetchAsPeer(ctx, id, address, passGreeting, filesGreeting, "", read)
+}
+
+// fetchAsPeer sends a request after a pass with one greeting, or else after a guest's.
+func (m *Mesh) fetchAsPeer(ctx context.Context, id roster.ID, address, asPeer, asGuest, request string, read func(io.Reader) error) error {
 	own := m.credentials.Load()
 	if own.key == nil {
-		return m.FetchFiles(ctx, address, read)
+		return m.dialer.fetch(ctx, address, asGuest+request, read)
 	}
-	pass := binary.BigEndian.AppendUint32(signedGreeting(passGreeting, passDomain, m.network, own.key, id, time.Now()), uint32(own.self))
+	pass := binary.BigEndian.AppendUint32(signedGreeting(asPeer, passDomain, m.network, own.key, id, time.Now()), uint32(own.self))
 	refused := false
-	err := m.dialer.fetch(ctx, address, string(pass), func(from io.Reader) error {
+	err := m.dialer.fetch(ctx, address, string(pass)+request, func(from io.Reader) error {
 		refused = true
 		return read(readerFunc(func(p []byte) (int, error) {
 			n, err := from.Read(p)
@@ -70,7 +81,7 @@ func (m *Mesh) FetchFilesAsPeer(ctx context.Context, id roster.ID, address strin
 		}))
 	})
 	if err != nil && refused {
-		return m.FetchFiles(ctx, address, read)
+		return m.dialer.fetch(ctx, address, asGuest+request, read)
 	}
 	return err
 }

@@ -13,6 +13,7 @@ func TestOnlyAPeersOwnPassGetsPastAFullHouse(t *testing.T) {
 	member, err := Listen(Config{
 		Address:  "127.0.0.1:0",
 		Files:    func(w io.Writer) error { _, err := w.Write([]byte{1}); return err },
+		Past:     func(query []byte) ([]byte, error) { return query, nil },
 		Enrolled: func(id roster.ID, key sig.PublicKey) bool { return id == 2 && key == keyOf(2).Public() },
 	})
 	must(t, err)
@@ -25,10 +26,15 @@ func TestOnlyAPeersOwnPassGetsPastAFullHouse(t *testing.T) {
 		must(t, err)
 		defer asker.Close()
 		asker.SetIdentity(self, keyOf(self))
-		return nil == asker.FetchFilesAsPeer(t.Context(), to, member.Addr().String(), func(from io.Reader) error {
+		_, noPage := asker.FetchPast(t.Context(), to, member.Addr().String(), keyOf(1).Public(), make([]byte, queryBytes))
+		noFiles := asker.FetchFilesAsPeer(t.Context(), to, member.Addr().String(), func(from io.Reader) error {
 			_, err := io.ReadFull(from, make([]byte, 1))
 			return err
 		})
+		if (noPage == nil) != (noFiles == nil) {
+			t.Errorf("for a page of past listings peer %d gets %v, and for the files %v", self, noPage, noFiles)
+		}
+		return noFiles == nil
 	}
 	if !served(3, 1) {
 		t.Error("one whose pass is refused is not served as a guest")

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
@@ -29,11 +30,11 @@ func (m *Mesh) givePast(conn paced) {
 	}
 }
 
-// FetchPast returns what Config.Past gives for a query, at the member with an address and a key.
-func (m *Mesh) FetchPast(ctx context.Context, address string, key sig.PublicKey, query []byte) (page []byte, err error) {
+// FetchPast returns what Config.Past gives for a query, at a member. A peer shows its pass, as mail waits for these pages.
+func (m *Mesh) FetchPast(ctx context.Context, id roster.ID, address string, key sig.PublicKey, query []byte) (page []byte, err error) {
 	asked := append(make([]byte, nonceBytes), query...)
 	rand.Read(asked[:nonceBytes])
-	err = m.dialer.fetch(ctx, address, pastGreeting+string(asked), func(from io.Reader) error {
+	err = m.fetchAsPeer(ctx, id, address, pastPassGreeting, pastGreeting, string(asked), func(from io.Reader) error {
 		answer, err := io.ReadAll(io.LimitReader(from, sig.SignatureSize+maxPageBytes))
 		if err != nil {
 			return err

@@ -22,10 +22,10 @@ func TestOnlyTheMemberThatWasAskedCanGiveAPage(t *testing.T) {
 	must(t, err)
 	defer guest.Close()
 	address, query := member.listener.Addr().String(), bytes.Repeat([]byte{7}, queryBytes)
-	if page, err := guest.FetchPast(t.Context(), address, key.Public(), query); err != nil || !bytes.Equal(page, query) {
+	if page, err := guest.FetchPast(t.Context(), 1, address, key.Public(), query); err != nil || !bytes.Equal(page, query) {
 		t.Errorf("the member gave %v, %v", page, err)
 	}
-	if page, err := guest.FetchPast(t.Context(), address, guest.credentials.Load().key.Public(), query); err == nil {
+	if page, err := guest.FetchPast(t.Context(), 1, address, guest.credentials.Load().key.Public(), query); err == nil {
 		t.Errorf("it took %v for another's page", page)
 	}
 }

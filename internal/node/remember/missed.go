@@ -34,8 +34,10 @@ const (
 	credit        = (maxHeld + pageNotes) * noteBytes
 	creditPerNote = 2 * noteBytes
 
-	// maxDoubt is for how long a gap keeps a search from being whole, and so unlisted mail stale. A quiet network's fetch takes less, with a member silent.
+	// maxDoubt is for how long mail waits for the unheard, once half of the witnesses have answered. A quiet network's fetch takes less, with a member silent.
 	maxDoubt = 2 * patience
+	// maxNamed bounds the undecided hashes that are kept. A part whose own do not fit stays in doubt as a whole.
+	maxNamed = 1 << 20
 	// lookEvery is short, since lookups are in doubt from the moment that a node which was away is current.
 	lookEvery = pollEvery / 10
 
@@ -71,9 +73,25 @@ type gaps struct {
 	doubtedFrom uint64
 	// lost says that a file has been given up.
 	lost bool
-	// foundAt is when the last gap was found. filled has, for each part, the last that a fetch has filled.
+	// foundAt is when the last gap was found.
 	foundAt time.Time
-	filled  [parts]time.Time
+	parts   [parts]progress
+	named   int // in all parts
+}
+
+// progress is how far the fetches have come in one part of the hashes.
+type progress struct {
+	// filled is the last gap in which all was decided, and heard the last for which half of the witnesses answered.
+	filled, heard time.Time
+	// named has, in order, the hashes that some of those gave, and that the unheard could yet decide.
+	named []uint64
+}
+
+func (g *gaps) noteHeard(part uint64, gap time.Time, named []uint64) {
+	p := &g.parts[part]
+	if all := g.named - len(p.named) + len(named); all <= maxNamed {
+		g.named, p.heard, p.named = all, gap, named
+	}
 }
 
 // found says whether there is a new gap, for a node in some epoch whose list has some doubt.
@@ -103,19 +121,26 @@ func (s *Store) doubt() string {
 // Lacks says whether an item may have a note that has yet to be fetched. It must be asked before [Store.Search].
 // Liars and strangers can keep that so for a week, so no mail must depend on it.
 func (s *Store) Lacks(item evidence.Item, now time.Time) bool {
-	return s.lacks(hashOf(item), now, MaxAge)
+	possibly, _ := s.lacks(hashOf(item), now)
+	return possibly
 }
 
-// lacks leaves aside a gap that was found longer ago than some time.
-func (s *Store) lacks(hash uint64, now time.Time, within time.Duration) bool {
+// lacks says possibly until the hash's part is decided. Mail goes by likely, which ends sooner if half of the witnesses
+// have answered, and none of them gave that hash. To keep all mail stale, liars must then silence as many as would stop the network.
+func (s *Store) lacks(hash uint64, now time.Time) (possibly, likely bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	g := &s.gaps
 	if g.current == nil {
-		return false
+		return false, false
 	}
-	epoch, _ := g.current()
-	return g.found(epoch, s.doubt()) || g.filled[hash/partWidth].Before(g.foundAt) && now.Sub(g.foundAt) <= within
+	if epoch, _ := g.current(); g.found(epoch, s.doubt()) {
+		return true, true
+	}
+	p, age := &g.parts[hash/partWidth], now.Sub(g.foundAt)
+	_, named := slices.BinarySearch(p.named, hash)
+	possibly = p.filled.Before(g.foundAt) && age <= MaxAge
+	return possibly, possibly && (p.heard.Before(g.foundAt) || named || age <= maxDoubt)
 }
 
 // FetchMissed comes after Follow, and before any answer: from then on [Store.Search] admits what the store may lack.
@@ -132,8 +157,8 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 	defer fetching.Wait()
 	var missed, asked uint64 // the first epoch of what has yet to be fetched, and of what is being fetched; or 0
 	var retry time.Duration  // the pause after the last fetch, if that left something undecided
-	var retryAt, askedAt time.Time
-	fetched := make(chan bool, 1)
+	var retryAt, askedAt, gap time.Time
+	fetched, abandon := make(chan bool, 1), func() {}
 	for sleep(ctx, lookEvery) {
 		if len(fetched) > 0 {
 			if <-fetched {
@@ -165,12 +190,26 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 			g.lost, missed, retryAt, g.foundAt = false, 1, time.Time{}, time.Now()
 		}
 		s.lacksFrom = earliest(earliest(asked, missed), g.first())
-		gap := g.foundAt
+		isNew := g.foundAt != gap
+		gap = g.foundAt
 		s.mu.Unlock()
+		if isNew && retry > 0 { // Mail waits for the new gap's fetch, and a repeated one may allow liars an hour.
+			if retry = 0; asked != 0 {
+				abandon()
+				<-fetched
+				missed, asked = earliest(asked, missed), 0
+			}
+		}
 		if asked == 0 && missed != 0 && !time.Now().Before(retryAt) {
 			asked, missed, askedAt = missed, 0, time.Now()
+			found := gap
 			since, allowed := max(net.StartOf(max(1, asked-1)).Unix(), time.Now().Add(-MaxAge).Unix()), patience+retry
-			fetching.Go(func() { fetched <- s.fetch(ctx, net, uint32(since), gap, allowed) })
+			asking, cancel := context.WithCancel(ctx)
+			abandon = cancel
+			fetching.Go(func() {
+				defer cancel()
+				fetched <- s.fetch(asking, net, uint32(since), found, allowed)
+			})
 		}
 	}
 }
@@ -183,37 +222,45 @@ func earliest(a, b uint64) uint64 { return cmp.Or(min(a, b), a, b) }
 // In each part of which that is so, it has filled the gap.
 func (s *Store) fetch(ctx context.Context, net Network, since uint32, gap time.Time, allowed time.Duration) (decided bool) {
 	part, decided := uint64(0), true
-	for retry := pollEvery; ; retry = min(2*retry, maxRetry) {
+	for retry := pollEvery; ; {
+		began := time.Now()
 		members, peers := net.Draw()
 		enough, witnesses := min(peers/3+1, enoughWitnesses), make([]*witness, len(members))
 		pace := rate.NewLimiter(fetchBytesPerSecond, 2*pageNotes*noteBytes)
 		for i, ask := range members {
 			witnesses[i] = &witness{ask: ask, since: since, from: part * partWidth, pace: pace, left: allowed + retry, credit: credit}
 		}
-		for ; part < parts; part++ {
+		for first := part; part < parts; part++ {
 			last := part*partWidth + (partWidth - 1)
-			if witnesses = hear(ctx, witnesses, last); len(witnesses) < min(len(members), enough) {
+			hadHalf := part > first && 2*len(witnesses) >= len(members)
+			witnesses = hear(ctx, witnesses, last)
+			unheard := len(members) - len(witnesses)
+			if len(witnesses) < min(len(members), enough) || hadHalf && unheard > len(witnesses) {
 				break
 			}
 			for s.crowded() && sleep(ctx, pollEvery) { // Follow makes room.
 			}
-			notes, nearest := agreed(witnesses, last, enough)
+			notes, named := agreed(witnesses, last, enough, unheard)
 			for _, n := range notes {
 				s.note(n)
 			}
-			if nearest+len(members)-len(witnesses) < enough {
-				s.mu.Lock()
-				s.gaps.filled[part] = gap
-				s.mu.Unlock()
+			s.mu.Lock()
+			if unheard <= len(witnesses) {
+				s.gaps.noteHeard(part, gap, named)
+			}
+			if unheard < enough && len(named) == 0 {
+				s.gaps.parts[part].filled = gap
 			} else {
 				decided = false
 			}
+			s.mu.Unlock()
 			for _, w := range witnesses {
 				w.left += time.Duration(len(notes)) * patiencePerNote
 				w.credit += len(notes) * creditPerNote
 			}
 		}
-		if part == parts || !sleep(ctx, retry) {
+		retry = min(retry+min(retry, time.Since(began)), maxRetry) // Witnesses that refused at once need no more patience.
+		if part == parts || !sleep(ctx, quickRetry/2) {
 			return part == parts && decided
 		}
 	}
@@ -278,8 +325,8 @@ func (w *witness) read(ctx context.Context, last uint64) error {
 
 // agreed takes the witnesses' notes up to a hash, and returns those that enough of them gave.
 // Each has the latest time that so many bear out, so liars can make it no later than it was.
-// nearest is the most witnesses that any other note had.
-func agreed(witnesses []*witness, last uint64, enough int) (notes []note, nearest int) {
+// named has the hashes of the others that would have enough with the unheard.
+func agreed(witnesses []*witness, last uint64, enough, unheard int) (notes []note, named []uint64) {
 	var all []note
 	for _, w := range witnesses {
 		for len(w.held) > 0 && w.held[0].hash <= last {
@@ -293,13 +340,13 @@ func agreed(witnesses []*witness, last uint64, enough int) (notes []note, neares
 			notes = append(notes, n)
 		}
 		if i+1 == len(all) || all[i+1].hash != n.hash {
-			if given < enough {
-				nearest = max(nearest, given)
+			if given < enough && given+unheard >= enough {
+				named = append(named, n.hash)
 			}
 			given = 0
 		}
 	}
-	return notes, nearest
+	return notes, named
 }
 
 // sleep says whether ctx outlasted it.

@@ -474,17 +474,173 @@ func TestAnUndecidedFetchEndsSoonAfterTheUnheardAreBack(t *testing.T) {
 	})
 }
 
-// The node cannot tell this from the liars above.
+// cleared says whether mail is told that an item was never listed.
+func cleared(s *Store, i int) bool {
+	_, ok, whole := s.Search(item(i), time.Now())
+	return !ok && whole
+}
+
+// down has some members refuse, or hang, until a time.
+func (a *absence) down(from, to int, hang bool, back time.Time) {
+	for i := from; i < to; i++ {
+		ask := a.members[i]
+		a.members[i] = func(ctx context.Context, query []byte) ([]byte, error) {
+			if !time.Now().Before(back) {
+				return ask(ctx, query)
+			}
+			if hang {
+				<-ctx.Done()
+			}
+			return nil, errors.New("down")
+		}
+	}
+}
+
+// The first members have the listing, and some of those are out of reach for twenty minutes.
 func TestMailIsNotClearedWhileALongFetchMayYetBringItsListing(t *testing.T) {
+	for name, story := range map[string]struct {
+		have, down int
+		hang       bool
+		// rest says that other mail is answered meanwhile.
+		rest bool
+	}{
+		"most refuse":             {have: 9, down: 6},
+		"most hang":               {have: 9, down: 6, hang: true},
+		"all that have it refuse": {have: 5, down: 5},
+		"only one has given it":   {have: 5, down: 4, rest: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				a, back := newAbsence(t), time.Now().Add(20*time.Minute)
+				add(t, a.member(story.have, DefaultBudgetBytes), 0, 1, a.began)
+				a.member(9-story.have, DefaultBudgetBytes)
+				a.down(0, story.down, story.hang, back)
+				s, stop := a.start()
+				defer stop()
+				for time.Sleep(time.Minute); time.Now().Before(back); time.Sleep(7 * time.Second) {
+					if cleared(s, 0) || cleared(s, -1) != story.rest {
+						t.Fatalf("mail is told that there was no such listing: %v; other mail is answered: %v", cleared(s, 0), cleared(s, -1))
+					}
+				}
+				if time.Sleep(2 * patience); known(s, 0, 1, a.began) != 1 || !cleared(s, -1) {
+					t.Error("they are back, and it has yet to ask again")
+				}
+			})
+		})
+	}
+}
+
+// All answer, but the notes take minutes to come.
+func TestMailIsNotClearedWhileABusyNetworksListingsAreFetched(t *testing.T) {
+	const listings, sample = 120_000, 200
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		add(t, a.member(9, DefaultBudgetBytes), 0, listings, a.began)
+		s, stop := a.start()
+		defer stop()
+		time.Sleep(time.Minute)
+		denied, answered := 0, 0
+		for i := range sample {
+			if cleared(s, i) {
+				denied++
+			}
+			if cleared(s, -1-i) {
+				answered++
+			}
+		}
+		if have := known(s, 0, sample, a.began); denied > 0 || have == sample || answered < sample/4 {
+			t.Errorf("of %d listings it has %d, and denies %d; it answers %d other letters", sample, have, denied, answered)
+		}
+	})
+}
+
+// Five members each fail one query in four, and so drop out of a fetch before it has come halfway.
+func TestALongFetchIsHeardToItsEndUnderChurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		add(t, a.member(9, DefaultBudgetBytes), 0, 120_000, a.began)
+		for i, ask := range a.members[:5] {
+			queries := 0
+			a.members[i] = func(ctx context.Context, query []byte) ([]byte, error) {
+				if queries++; queries%4 == 0 {
+					return nil, errors.New("down")
+				}
+				return ask(ctx, query)
+			}
+		}
+		s, stop := a.start()
+		defer stop()
+		time.Sleep(5 * time.Minute)
+		for i := range 100 {
+			if !cleared(s, -1-i) {
+				t.Fatal("mail gets no answer")
+			}
+		}
+	})
+}
+
+// A third of the members hang, and one more is down, for good. That is enough to decide any note.
+func TestSilentLiarsKeepUnlistedMailStaleOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, never := newAbsence(t), time.Now().Add(MaxAge)
+		a.member(9, DefaultBudgetBytes)
+		a.down(0, 3, true, never)
+		a.down(3, 4, false, never)
+		s, stop := a.start()
+		defer stop()
+		for _, after := range []string{"a start", "a cut"} {
+			time.Sleep(maxDoubt + pollEvery)
+			for range 1000 {
+				if time.Sleep(3 * time.Second); !cleared(s, 0) {
+					t.Fatalf("after %s, mail gets no answer", after)
+				}
+			}
+			a.stale.Store(true)
+			time.Sleep(5 * time.Minute)
+			a.stale.Store(false)
+		}
+	})
+}
+
+// Liars keep a fetch undecided until it allows them an hour, and then spend that. Meanwhile the node is cut off, and returns.
+func TestARepeatedFetchDoesNotHoldUpThatOfANewGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, slow := newAbsence(t), time.Now().Add(10*time.Minute)
+		a.member(6, DefaultBudgetBytes)
+		a.down(0, 1, false, time.Now().Add(MaxAge))
+		lie := func(ctx context.Context, query []byte) ([]byte, error) {
+			if time.Now().Before(slow) {
+				return nil, errors.New("down")
+			}
+			sleep(ctx, patience-2*time.Second)
+			return binary.BigEndian.AppendUint64(nil, noteOf(query).hash|(partWidth-1)), ctx.Err()
+		}
+		a.members = append(a.members, lie, lie, lie)
+		s, stop := a.start()
+		defer stop()
+		time.Sleep(time.Until(slow))
+		a.stale.Store(true)
+		time.Sleep(5 * time.Minute)
+		a.stale.Store(false)
+		if time.Sleep(time.Minute); !cleared(s, 0) {
+			t.Error("mail gets no answer")
+		}
+	})
+}
+
+// Four members have the listing, and are down. The node cannot tell this from the silent liars above.
+func TestMailIsNotClearedOfWhatOnlyAbsentMembersRemember(t *testing.T) {
 	if knownbug.Open(t, "N17", `mail is told that there was no such listing`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
-		a, _ := outOfReach(t)
+		a := newAbsence(t)
+		add(t, a.member(4, DefaultBudgetBytes), 0, 1, a.began)
+		a.member(5, DefaultBudgetBytes)
+		a.down(0, 4, false, time.Now().Add(time.Hour))
 		s, stop := a.start()
 		defer stop()
-		time.Sleep(time.Minute)
-		if _, ok, whole := s.Search(item(0), time.Now()); !ok && whole {
+		if time.Sleep(time.Minute); cleared(s, 0) {
 			t.Error("mail is told that there was no such listing")
 		}
 	})

@@ -16,10 +16,10 @@ const (
 )
 
 // Search returns how long ago an item was last listed, as far as it can tell without waiting for a slow disk.
-// Unless it says whole, some file was not read or a fetch has just begun, and there may be a note, or a later one.
+// Unless it says whole, some file was not read or a fetch has yet to settle it, and there may be a note, or a later one.
 func (s *Store) Search(item evidence.Item, now time.Time) (age time.Duration, ok, whole bool) {
 	hash := hashOf(item)
-	lacks := s.lacks(hash, now, maxDoubt) // A note is taken before its gap is called filled.
+	_, lacks := s.lacks(hash, now) // A note is taken before its gap is called filled.
 	var unnoted uint32
 	if f := s.follower.Load(); f != nil { // It is read first, as it is noted before it is let go.
 		if unnoted = f.unnoted(item); unnoted > 0 && f.list.Withdrawn(item) {
