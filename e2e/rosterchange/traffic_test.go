@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -156,12 +155,6 @@ func (tr *mail) audit(m message, epoch uint64) {
 	p := askers[rand.IntN(len(askers))]
 	asked := tr.now()
 	tally, err := p.api.Tally(tr.Ctx, m.fingerprint, "", epoch)
-	// It refuses its second too if the version's first update was slow to come, as it is when a version spreads late.
-	if older := slices.IndexFunc(askers, func(p peer) bool { return p.member(max(3, epoch) - 2) }); older >= 0 &&
-		!p.member(max(3, epoch)-2) && err != nil && strings.Contains(err.Error(), "joined too lately") {
-		p = askers[older]
-		tally, err = p.api.Tally(tr.Ctx, m.fingerprint, "", epoch)
-	}
 	count := -1
 	if tally.Count != nil {
 		count = *tally.Count

@@ -11,6 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -437,7 +438,7 @@ func TestDrawnClaimsMeetThoughTheVersionSpreadsLate(t *testing.T) {
 }
 
 // lateNewcomer has a version spread some time into its first epoch, in which a report is saved under the old one. Its keepers are then down until it can no longer be handed over.
-func lateNewcomer(t *testing.T, late time.Duration) {
+func lateNewcomer(t *testing.T, late time.Duration, then ...func(w *town, newcomer roster.ID)) {
 	w := newTown(t, 54, 20*time.Second, func(s *roster.Sizes) { s.CommitteeSize = 6 })
 	item, key := w.item(0), sig.FromSeed([32]byte{1})
 	next := w.Next(3, func(d *roster.Draft) {
@@ -458,12 +459,11 @@ func lateNewcomer(t *testing.T, late time.Duration) {
 	w.run(w.Genesis.StartOf(6).Sub(w.wall()) + time.Second)
 	w.restart(down...)
 	w.run(12 * time.Second)
-	w.wantHolder(outside[1], item, 4, outside[0])
-	if _, err := w.peers[newcomer].AskTally(w.now(newcomer), item, 4); err == nil {
-		if got := w.answer(newcomer); got.Majority && got.Count == 0 {
-			t.Error("one report is saved, and the newcomer's count is 0")
-		}
+	for _, do := range then {
+		do(w, newcomer)
 	}
+	w.wantHolder(outside[1], item, 4, outside[0])
+	w.wantHolder(newcomer, item, 4, outside[0])
 	if got := w.tally(newcomer, item, 5); !got.Majority {
 		t.Error("the newcomer gives no count of its third epoch")
 	}
@@ -474,10 +474,49 @@ func TestANewcomerDeniesNoReportThatWasSavedBeforeItsVersionSpread(t *testing.T)
 }
 
 func TestANewcomerDeniesNoReportThoughItsVersionWasOnlyAMomentLate(t *testing.T) {
-	if knownbug.Open(t, "T18", `the newcomer's count is 0`) {
-		return
-	}
 	lateNewcomer(t, 0)
+}
+
+// It is asked in the last epoch in which it can be. An empty disk is not given the updates of the epoch in which the version spread.
+func TestANewcomerThatStartsAgainDeniesNoReportOfALateVersion(t *testing.T) {
+	for name, start := range map[string]func(*town, ...roster.ID){"restart": (*town).restart, "wipe": (*town).wipe} {
+		t.Run(name, func(t *testing.T) {
+			lateNewcomer(t, 5*time.Second, func(w *town, newcomer roster.ID) {
+				w.run(w.Genesis.StartOf(4+rules.Retain).Sub(w.wall()) + time.Second)
+				start(w, newcomer)
+				w.await("the newcomer", 8*time.Second, func() bool { return !w.stale(newcomer) })
+			})
+		})
+	}
+}
+
+// Only the newcomers and one founder are left. That founder could keep the old committees' reports from them.
+func TestANewcomerGivesNoTallyThroughTooFewOldMembers(t *testing.T) {
+	w := newTown(t, 6, 20*time.Second)
+	keys := []*sig.PrivateKey{sig.FromSeed([32]byte{1}), sig.FromSeed([32]byte{2}), sig.FromSeed([32]byte{3}), sig.FromSeed([32]byte{4})}
+	leavers := w.Roster.IDs()[1:]
+	next := w.Next(3, func(d *roster.Draft) {
+		for i, key := range keys {
+			d.Join(key.Public(), w.Version.Network.VoteKey(key), fmt.Sprintf("newcomer%d.invalid:7400", i))
+		}
+		for _, id := range leavers {
+			rulestest.Must(0, d.Leave(id))
+		}
+	})
+	w.change(next)
+	var newcomer roster.ID
+	for _, key := range keys {
+		newcomer = w.add(key, w.Roster, next.Roster)
+	}
+	item := w.item(0)
+	w.run(w.Genesis.StartOf(4).Sub(w.wall()) + 5*time.Second)
+	if _, err := w.peers[newcomer].AskTally(w.now(newcomer), item, 4); !errors.Is(err, peer.ErrEpochGone) {
+		t.Errorf("it should refuse, and says %v", err)
+	}
+	w.run(w.Genesis.StartOf(10).Sub(w.wall()) + 5*time.Second)
+	if w.save(item, 0); w.tally(newcomer, item, 10).Count != 1 {
+		t.Error("it gives no count once the old version has closed")
+	}
 }
 
 // twoLateVersions has versions 2 and 3, of epochs 3 and 4, spread together. A claim is saved under version 1 just before. Its holder is gone, and three more come in the next epoch.
