@@ -247,7 +247,7 @@ func TestAVersionThatDrawsTakesItsSuccessorsNewcomersClaims(t *testing.T) {
 		if !n.AwaitsSuccessor(claim(next, from)) || n.AwaitsSuccessor(n.Report(claimed, 3, from)) {
 			t.Error("a newcomer's claim, and no other, should await the successor")
 		}
-		n.Successor = next.Roster
+		n.Later = []*roster.Roster{next.Roster}
 		for epoch := uint64(from - 1); epoch <= from+rules.Handover; epoch++ {
 			if err := n.CheckEvidence(claim(next, epoch)); (err == nil) != (epoch >= from && epoch < from+rules.Handover && n.DrawsTickets()) {
 				t.Errorf("a claim of epoch %d, drawn (%v): %v", epoch, n.DrawsTickets(), err)
@@ -256,5 +256,31 @@ func TestAVersionThatDrawsTakesItsSuccessorsNewcomersClaims(t *testing.T) {
 		if n.CheckEvidence(underOldSeed) == nil || n.CheckEvidence(n.Report(item, newcomer, from)) == nil || n.AwaitsSuccessor(underOldSeed) {
 			t.Error("a draw from the old seed, or a stamp, is not refused")
 		}
+	}
+}
+
+func TestAVersionThatDrawsTakesTheNewcomersClaimsOfAnyLaterOne(t *testing.T) {
+	const secondFrom, thirdFrom = 5, 7
+	n, claimed, key := rulestest.New(64, sampling), rulestest.ItemOf(evidence.Claim, 1), sig.FromSeed([32]byte{1})
+	newcomer := n.Roster.NextID
+	second := n.Next(secondFrom, func(d *roster.Draft) { d.Sizes = n.Roster.Sizes })
+	third := second.Next(thirdFrom, func(d *roster.Draft) {
+		d.Join(key.Public(), n.Network.VoteKey(key), "newcomer.invalid:7400")
+		d.Sizes = n.Roster.Sizes
+	})
+	claim := func(under *rulestest.Network, epoch uint64) evidence.Report {
+		return evidence.Report{Item: claimed, Holder: newcomer, Evidence: under.NewClaim(key, claimed, newcomer, n.Genesis.StartOf(epoch))}
+	}
+	if n.Later = []*roster.Roster{second.Roster}; !n.AwaitsSuccessor(claim(third, thirdFrom)) {
+		t.Error("the claim should await the third version")
+	}
+	n.Later = append(n.Later, third.Roster)
+	for epoch := uint64(secondFrom); epoch <= secondFrom+rules.Handover; epoch++ {
+		if err := n.CheckEvidence(claim(third, epoch)); (err == nil) != (epoch >= thirdFrom && epoch < secondFrom+rules.Handover) {
+			t.Errorf("a claim of epoch %d: %v", epoch, err)
+		}
+	}
+	if underOldSeed := claim(second, thirdFrom); n.CheckEvidence(underOldSeed) == nil || n.AwaitsSuccessor(underOldSeed) {
+		t.Error("a draw from the second version's seed is not refused")
 	}
 }

@@ -43,21 +43,38 @@ func (v *Version) StillAccepted(r evidence.Report, inForce *Version, rosters *ro
 	return inForce.CheckAccepted(r) == nil && (isNewcomers && key == kept || v.KeepsKeys(r.Holder, governing))
 }
 
-// newcomersKey says whether a report is a claim of the successor's first Handover epochs, by a peer that is new there, where this
-// version's claims cannot be handed over. Only this version can count it with those. It returns the key that signs it.
-func (v *Version) newcomersKey(r evidence.Report) (key sig.PublicKey, is bool) {
-	next := v.Successor
-	if next == nil || !v.mayBeNewcomers(r) || !MayCertify(v.EpochOf(r), next.FromEpoch, next.FromEpoch) || !v.DrawsTickets() && !drawsTickets(next) {
+// joinedIn returns the later version that gave out an id, or nil.
+func (v *Version) joinedIn(id roster.ID) *roster.Roster {
+	for _, r := range v.Later {
+		if v.Roster.NextID <= id && id < r.NextID {
+			return r
+		}
+	}
+	return nil
+}
+
+// NewcomersKey says whether this version takes an epoch's claims from a peer that is new in a later one, and returns the key that signs them.
+// It does so while it may certify, if its own claims cannot be handed over to that one. Only this version can then count them together.
+func (v *Version) NewcomersKey(holder roster.ID, epoch uint64) (key sig.PublicKey, takes bool) {
+	joined := v.joinedIn(holder)
+	if joined == nil || !MayCertify(epoch, joined.FromEpoch, v.Later[0].FromEpoch) || !v.DrawsTickets() && !drawsTickets(joined) {
 		return key, false
 	}
-	return next.Key(r.Holder)
+	return joined.Key(holder)
 }
 
-func (v *Version) mayBeNewcomers(r evidence.Report) bool {
-	return r.Item.Scheme() == evidence.Claim && r.Holder >= v.Roster.NextID
+func (v *Version) newcomersKey(r evidence.Report) (key sig.PublicKey, is bool) {
+	if r.Item.Scheme() != evidence.Claim {
+		return key, false
+	}
+	return v.NewcomersKey(r.Holder, v.EpochOf(r))
 }
 
-// AwaitsSuccessor says whether some reports cannot be judged without the next roster. Their sender may have that, and be honest.
+// AwaitsSuccessor says whether some reports cannot be judged without a roster that is not yet known. Their sender may have that, and be honest.
 func (v *Version) AwaitsSuccessor(reports ...evidence.Report) bool {
-	return v.Successor == nil && slices.ContainsFunc(reports, v.mayBeNewcomers)
+	latest := v.Roster
+	if len(v.Later) > 0 {
+		latest = v.Later[len(v.Later)-1]
+	}
+	return slices.ContainsFunc(reports, func(r evidence.Report) bool { return r.Item.Scheme() == evidence.Claim && r.Holder >= latest.NextID })
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -548,9 +547,6 @@ func TestDrawnClaimsMeetThoughTwoVersionsSpreadLate(t *testing.T) {
 }
 
 func TestANewcomersDrawnClaimMeetsThoseOfTwoVersionsBefore(t *testing.T) {
-	if knownbug.Open(t, "T19", `is not listed after two epochs`) {
-		return
-	}
 	twoLateVersions(t, 4, true)
 }
 
