@@ -14,6 +14,7 @@ import (
 
 // Book is what a juror may know of its peer's updates. feed.Book says what each method means.
 type Book interface {
+	Stores() bool
 	CaughtUp() bool
 	Names(now time.Duration, epoch uint64) []rules.Name
 	Holds(checkpoint rules.Proposal) bool

@@ -245,6 +245,9 @@ func (g *Groups) Lines(describe func([]int) string) (lines []string) {
 // Book is that of a juror whose peer has caught up, and has no updates.
 type Book struct{}
 
+// Stores is true.
+func (Book) Stores() bool { return true }
+
 // CaughtUp is true.
 func (Book) CaughtUp() bool { return true }
 
