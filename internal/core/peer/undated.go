@@ -123,7 +123,7 @@ func (p *Peer) dateClaims() {
 	p.redateClaims()
 	for room := p.now.Budget(params.TickReports) / 8; room > 0 && u.waiting.Len() > 0; room-- {
 		c := u.waiting.Front()
-		if u.has[c.holding] && !p.expired(c) && (!p.trustsClock() || !p.sign(c)) {
+		if u.has[c.holding] && !p.outlived(c, keptEpochs) && (!p.trustsClock() || !p.sign(c)) {
 			return
 		}
 		delete(u.has, u.waiting.Pop().holding)
@@ -143,7 +143,7 @@ func (p *Peer) redateClaims() {
 	for room := p.now.Budget(params.TickReports) / 8; room > 0 && doubted.Len() > 0; room-- {
 		c := doubted.Front()
 		isSet := p.dateOf(c).Sub(c.wall).Abs() > clock.Skew
-		if !p.expired(c) && (!p.trustsClock() || !isSet && !p.survey.Compared() || isSet && !p.sign(c)) {
+		if !p.outlived(c, rules.Window) && (!p.trustsClock() || !isSet && !p.survey.Compared() || isSet && !p.sign(c)) {
 			return
 		}
 		doubted.Pop()
@@ -157,8 +157,9 @@ func (p *Peer) doubt(item evidence.Item, date time.Time) {
 	}
 }
 
-func (p *Peer) expired(c undatedClaim) bool {
-	return !c.replayed && p.now.Mono > c.mono+(1+rules.Window)*p.cfg.Genesis.Epoch
+// outlived says that a claim's epoch, and so many after it, are over.
+func (p *Peer) outlived(c undatedClaim, epochs time.Duration) bool {
+	return !c.replayed && p.now.Mono > c.mono+(1+epochs)*p.cfg.Genesis.Epoch
 }
 
 // dateOf returns when a claim came, by the clock as it is now.
@@ -178,7 +179,7 @@ func (p *Peer) dateOf(c undatedClaim) time.Time {
 // sign dates a claim, and gives it to the reporter. It returns false if that must be tried again.
 func (p *Peer) sign(c undatedClaim) bool {
 	date := p.dateOf(c)
-	if epoch := p.cfg.Genesis.EpochAt(date); epoch > 0 && p.now.Open(epoch) {
+	if epoch := p.cfg.Genesis.EpochAt(date); p.keeps(epoch) {
 		t, report := p.open(p.rosters.At(epoch).Version), evidence.Report{Item: c.item, Holder: p.self}
 		if t.seated() && t.rules.CheckAccepted(report) == nil && !t.reporter.Has(c.item, epoch) {
 			if report.Evidence = t.rules.NewClaim(t.seat.Key, c.item, p.self, date); !t.reporter.TakeOwn(report) {
@@ -190,14 +191,18 @@ func (p *Peer) sign(c undatedClaim) bool {
 	return true
 }
 
-// undatedReport returns a claim that is yet to be signed, as a report with no evidence.
-func (p *Peer) undatedReport(item evidence.Item) (Report, bool) {
-	t := p.ownTerm()
-	for epoch := range p.undated.files {
-		if p.undated.has[holding{item, epoch}] {
+// undatedReport returns a claim that is yet to be signed, as a report with no evidence. Its date is in doubt, so it may count in the present epoch too.
+func (p *Peer) undatedReport(item evidence.Item, epoch uint64) (Report, bool) {
+	t, present := p.ownTerm(), epoch >= min(p.feed.Standing.Epoch, p.now.Epoch)
+	for _, dated := range slices.Sorted(maps.Keys(p.undated.files)) {
+		counts := dated <= epoch && epoch < dated+rules.Hold
+		if p.undated.has[holding{item, dated}] && (counts || present) {
+			if !counts {
+				dated = p.now.Epoch
+			}
 			home := t.rules.Assign(item).Home
 			return Report{
-				Report: evidence.Report{Item: item, Holder: p.self}, State: Pending, Epoch: p.now.Epoch,
+				Report: evidence.Report{Item: item, Holder: p.self}, State: Pending, Epoch: dated,
 				RosterVersion: t.version(), CommitteeIndex: home, Committee: t.rules.Layout.Members(home),
 			}, true
 		}

@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
@@ -184,5 +185,36 @@ func TestAnUndatedClaimIsPending(t *testing.T) {
 			t.Errorf("its report is %q, and its status has %d pending", r.State, w.status(holder).PendingReports)
 		}
 		w.restart(holder)
+	}
+}
+
+// The claim can no longer be sent when the cut heals, but its epochs are still answered for.
+func TestAClaimTakenAtAStartInACutLeavesAReport(t *testing.T) {
+	const holder, backlog = 0, 600
+	a := newArena(t, 9, 10*time.Second)
+	a.apart = func(x, y roster.ID) bool { return x == holder || y == holder }
+	a.snapshot(holder)()
+	a.run(time.Second)
+	taken := a.epoch()
+	var items []evidence.Item
+	for range backlog {
+		items = append(items, a.item(evidence.Claim))
+		a.deliver(items[len(items)-1], holder)
+	}
+	a.run(rules.Retain * a.Genesis.Epoch)
+	a.apart = nil
+	a.relink()
+	for range 100 {
+		if a.tick(); a.peers[holder].Standing().Epoch > taken+rules.Retain {
+			t.Fatal("the epoch is no longer kept")
+		}
+		for _, item := range items {
+			if r, found := a.peers[holder].Report(item, taken); !found || r.Epoch != taken {
+				t.Fatalf("of a claim that it took in epoch %d, the holder has a report: %v, of epoch %d", taken, found, r.Epoch)
+			}
+		}
+	}
+	if r, _ := a.peers[holder].Report(items[backlog-1], taken); r.Evidence == nil || a.stale(holder) > 0 {
+		t.Errorf("in the end the holder is stale, or has no evidence: %+v", r)
 	}
 }
