@@ -1,6 +1,6 @@
-# Lying members crowded applicants out of the ballots (R17)
+# Lying members crowded applicants out of the ballots (R17, D62)
 
-Tests: `service.TestLyingMembersCannotCrowdOutApplicants`. **Still open:** `TestLyingMembersCannotCrowdOutOtherMembers`.
+Tests: `service.TestLyingMembersCannotCrowdOutApplicants`, `registry.TestLyingMembersDelayARequestOnlySoLong`. **Still open:** `TestLyingMembersCannotCrowdOutOtherMembers`.
 
 **How it showed.** With 20,000 liars asking to move, the ballot had 14 of 100 applicants.
 
@@ -13,9 +13,14 @@ a liar that asks too few authorities is never granted anything, and still takes 
 
 **Cost.** None that we measured.
 
-**Attacked.** We looked for an order that passes the open test, and there is none: the liars' requests and the honest ones are alike in all that an authority sees, and a version has no room for them all. With 20,000 liars an honest move takes ten versions on average.
+**Attacked.** The order was that of the keys, masked by the version's digest, and so the wait had no bound: among 20,000 liars the unluckiest of 100 honest moves missed 53 versions in a row.
+Liars can also choose their keys (D62). With a ballot's worth that first differ from the victim's at each of seven bits, it is ahead of them all in one version of 128. In the test it missed all 200.
 
-**No full fix is possible.** With no order to go by, only a ballot with room for every request would do. A move takes about 160 bytes of a version's difference, so the test's 20,100 need 3.2 MB, and a difference may have 2 MiB. A third of 400,000 peers would need ten times that.
-To take the longest waiting first would bound the wait, but each authority has its own times of arrival. Liars who ask different authorities, and so are never granted anything, would then head every ballot for good. In the present order nobody can stay ahead.
+**Fix for that.** Members stand on a circle by a hash of their ids, and each version begins 0.618 of a turn further on. The longest wait among 20,000 liars is now 12 versions, where taking strict turns would give 10, and chosen keys gain nothing.
+Authorities of different releases cut a list of over 2,000 differently, and then grant fewer.
 
-**Found by** an outside review of `2365766`.
+**No full fix is possible.** The liars' requests and the honest ones are alike in all that an authority sees, so only a ballot with room for every request would do.
+We tried that: with room for 20,100 the open test passes, but the version cannot travel. Its difference has 3.2 MB, or 7.7 MB if the liars choose long addresses, and the limit is 2 MiB. A third of 400,000 peers would need 50 MB, at every peer and in every version.
+To take the longest waiting first would not do either, since each authority has its own times of arrival. Liars who ask different authorities, and so are never granted anything, would head every ballot for good.
+
+**Found by** an outside review of `2365766`; D62 by reading the code.
