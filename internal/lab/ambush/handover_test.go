@@ -518,6 +518,25 @@ func TestANewcomerGivesNoTallyThroughTooFewOldMembers(t *testing.T) {
 	}
 }
 
+// The version spreads over an epoch late, so its first epoch is counted under the old one. A newcomer had it in time, and took mail.
+func TestANewcomersReportCountsInAnEpochThatItsVersionMissed(t *testing.T) {
+	w := newTown(t, 34, 20*time.Second)
+	item, key := rulestest.Item(1), sig.FromSeed([32]byte{1})
+	next := w.Next(3, func(d *roster.Draft) { d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400") })
+	newcomer := w.add(key, w.Roster, next.Roster)
+	w.run(w.Genesis.StartOf(3).Sub(w.wall()) + 10*time.Second)
+	rulestest.Must(w.peers[newcomer].Observe(w.now(newcomer), item, w.ReportAt(item, newcomer, w.wall()).Evidence))
+	w.run(w.Genesis.StartOf(4).Sub(w.wall()) + 10*time.Second)
+	rulestest.Must(0, w.peers[0].AddRoster(next.Roster))
+	w.await("the receipt", 15*time.Second, func() bool { r, _ := w.peers[newcomer].Report(item, 3); return r.State == peer.Saved })
+	w.await("the asker", 10*time.Second, func() bool { return !w.stale(0) })
+	for epoch := uint64(3); epoch <= 4; epoch++ {
+		if got := w.tally(0, item, epoch); !got.Majority || got.Count != 1 {
+			t.Errorf("one report is saved, and the holders of epoch %d are %v (by a majority: %v)", epoch, townHolders(got), got.Majority)
+		}
+	}
+}
+
 // twoLateVersions has versions 2 and 3, of epochs 3 and 4, spread together. A claim is saved under version 1 just before. Its holder is gone, and three more come in the next epoch.
 func twoLateVersions(t *testing.T, spreadIn uint64, newcomer bool) {
 	const gone, asker = 0, 4
