@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -99,6 +100,9 @@ func (tr *mail) deliver(fingerprint []byte, to []peer) message {
 		answer, err := p.api.Observe(tr.Ctx, []client.Observation{observation}, client.WaitDisk)
 		accepted := err == nil && answer.Results[0].Error == ""
 		dated := tr.Genesis().EpochAt(now)
+		if err != nil && !p.member(tr.epoch()) && strings.Contains(err.Error(), "is not a member") {
+			continue // Its last epoch ended while the request was on its way.
+		}
 		tr.expect("accepted", p, accepted, "%+v, %v", answer, err)
 		if accepted {
 			promised := answer.Results[0].ReportEpoch
