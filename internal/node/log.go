@@ -2,8 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -16,9 +20,43 @@ type peerLog struct {
 	version atomic.Uint64
 	floor   atomic.Uint64
 	raised  chan struct{}
+	// unreadable is the read that was given up, if any.
+	unreadable atomic.Pointer[error]
+	logger     *slog.Logger
 }
 
-func newPeerLog(log *wal.Log) *peerLog { return &peerLog{Log: log, raised: make(chan struct{}, 1)} }
+func newPeerLog(log *wal.Log, logger *slog.Logger) *peerLog {
+	return &peerLog{Log: log, raised: make(chan struct{}, 1), logger: logger}
+}
+
+// A read that the disk fails is tried again so often, for so long.
+const rereadEvery, rereadFor = 100 * time.Millisecond, 30 * time.Second
+
+// Read waits for a disk that gives errors, so that to the machine they are a pause: it takes what it cannot read to be lost.
+// If they last, the disk has failed, and the next start finds out what is left.
+func (l *peerLog) Read(epoch uint64, offset int64, into []byte) error {
+	for waited := time.Duration(0); ; waited += rereadEvery {
+		err := l.Log.Read(epoch, offset, into)
+		if _, ofDisk := errors.AsType[syscall.Errno](err); !ofDisk || l.unreadable.Load() != nil {
+			return err
+		}
+		if waited == 0 {
+			l.logger.Warn("the log cannot be read; waiting for the disk", "error", err)
+		} else if waited >= rereadFor {
+			l.unreadable.Store(&err)
+			return err
+		}
+		time.Sleep(rereadEvery)
+	}
+}
+
+// Sync fails for good once a read has been given up.
+func (l *peerLog) Sync() error {
+	if err := l.unreadable.Load(); err != nil {
+		return fmt.Errorf("the log cannot be read; mend or replace the disk, then restart: %w", *err)
+	}
+	return l.Log.Sync()
+}
 
 func (l *peerLog) Append(epoch uint64, record []byte) (offset int64, err error) {
 	if m, err := wire.Decode(record); err == nil && m.Version > l.version.Load() {
