@@ -47,6 +47,8 @@ type State struct {
 	Votes     Votes          `json:"votes"`
 	Draw      *sig.Draw      `json:"draw,omitempty"`
 	Signature *sig.Signature `json:"signature,omitempty"`
+	// Restored says that it comes from an old copy, which may have forgotten votes and versions.
+	Restored bool `json:"restored,omitempty"`
 }
 
 // Votes is what an authority must remember through a restart.

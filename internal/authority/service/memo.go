@@ -50,10 +50,18 @@ func dropMemo(dir string) { _ = os.Remove(memoPath(dir)) } // There may be none.
 
 // consultMemo finds whether the votes are the latest that this authority has shown, or are not, if the memo can tell.
 func (s *service) consultMemo() {
-	if memo := readMemo(s.Dir); memo != "" && !s.copied {
-		s.latest = memo == s.witness.Mark || memo == s.witness.Before // It may have been killed between the two writes.
-		s.copied = !s.latest
+	if latest, old := s.askMemo(); (latest || old) && !s.copied {
+		s.latest, s.copied = latest, old
 	}
+}
+
+func (s *service) askMemo() (latest, old bool) {
+	memo := readMemo(s.Dir)
+	if memo == "" {
+		return false, false
+	}
+	latest = memo == s.witness.Mark || memo == s.witness.Before // It may have been killed between the two writes.
+	return latest, !latest
 }
 
 // keepMemo waits until any doubt is over, so that a restart does not end it.

@@ -290,3 +290,39 @@ func TestARestoredAuthorityIsBoundByWhatItMayHaveCommitted(t *testing.T) {
 		t.Errorf("it was bound from round %d, and is now from %d", before, bound())
 	}
 }
+
+// The three that signed version 2 are all restored from backups. The fourth has kept its folder, but was away; or is restored too.
+func TestRestoredAuthoritiesDoNotVouchForEachOther(t *testing.T) {
+	t.Parallel()
+	for _, restored := range []int{3, 4} {
+		m := newMeeting(t, 4)
+		openAll := func() []*service { return []*service{m.open(0), m.open(1), m.open(2), m.open(3)} }
+		s := openAll()
+		m.sit(1, s...)
+		var restores []func()
+		for i := range restored {
+			restores = append(restores, backUp(t, m.folder(i)))
+		}
+		if m.expel(5, 0, 1, 2); !m.sit(2, s[:3]...) {
+			t.Fatal("the test's setting failed: there is no version 2")
+		}
+		signed := s[0].Roster(2)
+		for _, restore := range restores {
+			restore()
+		}
+		m.expel(4, 0, 1, 2, 3)
+		for range 2 { // A restart does not end the doubt.
+			if s = openAll(); m.sit(3, s...) {
+				t.Fatalf("with %d restored, there are two signed rosters of version 2", restored)
+			}
+		}
+		check(t, s[0].AddRoster(signed)) // From a member.
+		m.poll(s...)
+		for i := range restored - 1 { // The last can then believe the rest.
+			check(t, Resume(m.folder(i)))
+		}
+		if !m.sit(8, s...) || s[0].Roster(3) == nil || !s[restored-1].awake {
+			t.Errorf("with %d restored, they do not go on from the first version 2 on their operators' word", restored)
+		}
+	}
+}

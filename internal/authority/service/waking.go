@@ -30,10 +30,19 @@ func (s *service) takeWord() error {
 	return disk.Write(lostPath(s.Dir, s.history.missing), nil, disk.Public)
 }
 
+// restored says that the authority has run before, and may have done more since than its folder shows. One that has never run is like any founder.
+func (s *service) restored() bool {
+	if s.awake || s.witness.Mark == "" {
+		return false
+	}
+	_, old := s.askMemo()
+	return s.copied || old
+}
+
 // wake reports whether the authority may vote.
 //
 // If it cannot show that its votes are the latest, it waits, for as long as it takes, until any quorum that it may have
-// voted with has an honest member that it has heard. It gives any others an epoch.
+// voted with has an honest member that it has heard, and that is not restored too. It gives any others an epoch.
 //
 // A lone authority has nobody to ask, and gives the peers an epoch to bring it any versions that it has lost.
 // If it knows its folder for a copy, it must have its operator's word.

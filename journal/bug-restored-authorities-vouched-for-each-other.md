@@ -1,0 +1,14 @@
+# Authorities that were all restored from backups signed a second roster (R80)
+
+Test: `service.TestRestoredAuthoritiesDoNotVouchForEachOther`.
+
+**How it showed.** Four real authorities were restored from backups that lacked version 2. Each knew its folder for a copy, and within 2 s they signed another version 2. Half of the peers had each, and all stayed stale.
+
+**Cause.** A copy waits until it has heard the others, but it counted those that were copies too.
+
+**Fix.** An authority's state says whether it is restored and has yet to wake. Such a one counts as unheard. One intact authority is not enough, since it may have been away while the rest signed.
+A folder from before the authority first ran is like a founder's, and cannot be told from one.
+
+**Cost.** If two of four are restored, moved or given to another user together, no version is made until one's operator gives `tallyfold authority resume`.
+
+**Found by** a tester, on real processes.
