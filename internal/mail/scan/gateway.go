@@ -30,9 +30,13 @@ func NewGateway(network [32]byte, policy *genesis.Policy, key *sig.PrivateKey, t
 	return &Gateway{sig.NewNetwork(network), evidence.Source{Index: source, Key: key, TicketSecret: ticketSecret}}, nil
 }
 
-// stamp signs that each key was delivered to a peer.
-func (g *Gateway) stamp(keys []client.Key, recipient uint32, at time.Time) {
-	for i, key := range keys {
-		keys[i].Stamp = g.source.Stamp(g.network, key.Fingerprint, roster.ID(recipient), at)
+// stamped signs that each key of a message was delivered to a peer.
+func (g *Gateway) stamped(m client.Message, recipient uint32, at time.Time) client.Message {
+	m.Keys, m.FamiliarKeys = slices.Clone(m.Keys), slices.Clone(m.FamiliarKeys)
+	for _, keys := range [][]client.Key{m.Keys, m.FamiliarKeys} {
+		for i, key := range keys {
+			keys[i].Stamp = g.source.Stamp(g.network, key.Fingerprint, roster.ID(recipient), at)
+		}
 	}
+	return m
 }

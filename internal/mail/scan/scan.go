@@ -28,6 +28,13 @@ const maxParsers = 4
 // describeEvery is less than an epoch, for which a node has its new id before its mail counts.
 const describeEvery = time.Second
 
+const (
+	// maxLate messages of a gateway wait for its node to give its id, for up to latePatience: a stamp's life, with the default epochs.
+	maxLate      = 4096
+	latePatience = 10 * time.Minute
+	lateAtOnce   = 8
+)
+
 // Node is what a scanner uses of a [client.Client].
 type Node interface {
 	Status(ctx context.Context) (client.Status, error)
@@ -53,6 +60,8 @@ type Scanner struct {
 	// node has the id to which stamps are made out. It is forgotten whenever the
 	// node fails or refuses a key, as another may have taken its place.
 	node atomic.Pointer[description]
+	// late has a token for each message that waits for that id, and lateTurns for each that is asking.
+	late, lateTurns chan struct{}
 }
 
 type description struct {
@@ -62,7 +71,10 @@ type description struct {
 
 // New returns a scanner. It does not call the node, which may come up later.
 func New(c Config) *Scanner {
-	return &Scanner{config: c, room: semaphore.NewWeighted(maxHeldBytes), parsers: make(chan struct{}, maxParsers)}
+	return &Scanner{
+		config: c, room: semaphore.NewWeighted(maxHeldBytes), parsers: make(chan struct{}, maxParsers),
+		late: make(chan struct{}, maxLate), lateTurns: make(chan struct{}, lateAtOnce),
+	}
 }
 
 // Scan reports a message's keys to the node, and returns what is to be said of it.
@@ -127,16 +139,43 @@ func (s *Scanner) parse(raw []byte) (header, fingerprint.Sketch) {
 func (s *Scanner) ask(m client.Message, at time.Time) (client.Judgement, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.Timeout)
 	defer cancel()
-	if s.config.Gateway != nil {
-		node, err := s.describeNode(ctx)
-		if err != nil {
-			return client.Judgement{}, err
-		}
-		s.config.Gateway.stamp(m.Keys, node.Peer, at)
-		s.config.Gateway.stamp(m.FamiliarKeys, node.Peer, at)
+	if s.config.Gateway == nil {
+		return s.judge(ctx, m, at)
 	}
+	began := time.Now()
+	node, err := s.describeNode(ctx)
+	slow := time.Since(began) > s.config.Timeout/2
+	var judgement client.Judgement
+	if err == nil {
+		judgement, err = s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at)
+	}
+	if err != nil && slow { // Once sent, it would have waited in the node's socket.
+		select {
+		case s.late <- struct{}{}:
+			go s.reportLate(m, at)
+		default:
+		}
+	}
+	return judgement, err
+}
+
+func (s *Scanner) judge(ctx context.Context, m client.Message, at time.Time) (client.Judgement, error) {
 	m.AskedMS, m.WaitedMS = at.UnixMilli(), uint32(time.Since(at).Milliseconds())
 	return s.config.Node.Judge(ctx, m)
+}
+
+// reportLate sends a message that has had its result, once the node gives its id. It keeps its date.
+func (s *Scanner) reportLate(m client.Message, at time.Time) {
+	s.lateTurns <- struct{}{}
+	defer func() { _, _ = <-s.lateTurns, <-s.late }()
+	ctx, cancel := context.WithDeadline(context.Background(), at.Add(latePatience))
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(describeEvery) {
+		if node, err := s.describeNode(ctx); err == nil {
+			_, _ = s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at) // The log already says that the node did not answer.
+			return
+		}
+	}
 }
 
 // describeNode asks again from time to time, since a follower becomes a member without refusing anything.

@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -287,4 +289,52 @@ func TestAGatewayStampsForItsNodesNewId(t *testing.T) {
 			t.Error("the stamp is still made out to the follower")
 		}
 	})
+}
+
+// pausedNode is peer 9, and describes itself only once it has woken. It notes each message's date and stamp.
+type pausedNode struct {
+	wakesAt time.Time
+	mu      sync.Mutex
+	told    []string
+}
+
+func (n *pausedNode) Status(ctx context.Context) (client.Status, error) {
+	select {
+	case <-time.After(time.Until(n.wakesAt)):
+		return client.Status{Peer: 9}, nil
+	case <-ctx.Done():
+		return client.Status{}, ctx.Err()
+	}
+}
+
+func (n *pausedNode) Judge(ctx context.Context, m client.Message) (client.Judgement, error) {
+	if time.Sleep(10 * time.Millisecond); ctx.Err() == nil { // The request is on its way.
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.told = append(n.told, fmt.Sprint(m.AskedMS, m.Keys[0].Stamp))
+	}
+	return client.Judgement{}, ctx.Err()
+}
+
+func TestAGatewayReportsWhatCameWhileItsNodeWasPaused(t *testing.T) {
+	const timeout = 2 * time.Second
+	key := sig.FromSeed([32]byte{1})
+	gateway, _ := NewGateway([32]byte{}, &genesis.Policy{Schemes: []string{"stamp"}, Sources: []sig.PublicKey{key.Public()}}, key, [32]byte{2})
+	var unpaused []string
+	for _, pause := range []time.Duration{0, timeout - time.Millisecond, 2 * timeout, 4 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			node, began := &pausedNode{wakesAt: time.Now().Add(pause)}, time.Now()
+			scanWith(Config{Node: node, Timeout: timeout, LookupTXT: everyDomainsKey, Gateway: gateway}, plain)
+			took := time.Since(began)
+			time.Sleep(pause + time.Second)
+			node.mu.Lock()
+			defer node.mu.Unlock()
+			if pause == 0 {
+				unpaused = node.told
+			}
+			if len(node.told) != 1 || node.told[0] != unpaused[0] || took > timeout+10*time.Millisecond {
+				t.Errorf("in a pause of %v the mail waited for %v, and the node was told %v", pause, took, node.told)
+			}
+		})
+	}
 }
