@@ -6,8 +6,8 @@
 
 **Cause.** The file was deleted, and `lacks-from` still said that nothing was lacking.
 
-**Fix.** `lacks-from` is removed before a file is given up, and everything is fetched again. While a file cannot be read it says 0, since the operator may delete that file.
+**Fix.** `lacks-from` is removed before a file is given up, and everything is fetched again. A file that is deleted is [found missing](bug-a-deleted-file-of-listings-was-not-fetched.md).
 
-**Cost.** A whole fetch for one damaged file, and at a restart that follows a file's being unreadable.
+**Cost.** A whole fetch for one damaged file.
 
 **Tests.** `TestADamagedFileIsFetchedAgain` and `TestAnUnreadableFileIsNotDeniedAndIsFetchedAgainOnceDeleted` in `internal/node/remember`.

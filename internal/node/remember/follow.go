@@ -201,6 +201,9 @@ func (f *follower) makeRoom() {
 
 func (f *follower) flush() {
 	err := f.store.Flush()
+	if f.store.unread != nil {
+		f.log.Warn("some past listings cannot be read; if that lasts, delete their file, and they are fetched again", "error", f.store.unread)
+	}
 	if f.failing = err != nil; f.failing {
 		f.log.Warn("new listings will be forgotten at a restart; free some space", "error", err)
 	}

@@ -14,6 +14,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/knownbug"
 )
@@ -332,6 +334,66 @@ func TestAnUnreadableFileIsNotDeniedAndIsFetchedAgainOnceDeleted(t *testing.T) {
 			t.Errorf("it has %d of 10", got)
 		}
 	})
+}
+
+func TestADeletedFileIsFetchedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, path := fetched(t)
+		if err := os.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+		s := New(a.dir, DefaultBudgetBytes) // This start makes a file of the same name, and crashes.
+		defer s.Close()
+		t.Log(s.Load())
+		add(t, s, 10, 11, a.began)
+		if got := known(a.run(time.Minute), 0, 10, a.began); got != 10 {
+			t.Errorf("it has %d of 10", got)
+		}
+	})
+}
+
+func TestAFileThatGoesBadInUseStopsNoFlushAndIsFetchedAgainOnceDeleted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, path := fetched(t)
+		s, stop := a.start()
+		defer stop()
+		time.Sleep(pollEvery / 2)
+		synctest.Wait()
+		// Reads of the open file fail from now on, and it cannot be opened again.
+		bad, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err = errors.Join(err, unix.Dup2(int(bad.Fd()), int(s.generations[0].file.Fd())), bad.Close(), os.Remove(path), os.Symlink(path, path)); err != nil {
+			t.Fatal(err)
+		}
+		s.Note(item(10), a.began)
+		time.Sleep(3 * time.Minute)
+		if _, err := os.Stat(pathOf(a.dir, 2)); err != nil || cleared(s, 0) {
+			t.Errorf("the new note's file: %v; it denies an old listing: %v", err, cleared(s, 0))
+		}
+		if _, _, whole := s.Search(item(0), time.Now().Add(MaxAge)); !whole {
+			t.Error("the file is too old to matter, and still leaves lookups in doubt")
+		}
+		if err := os.Remove(path); err != nil {
+			t.Fatal(err)
+		}
+		if time.Sleep(3 * time.Minute); known(s, 0, 11, a.began) != 11 || !denies(s, -1) {
+			t.Errorf("it has %d of 11", known(s, 0, 11, a.began))
+		}
+	})
+}
+
+func TestMakingRoomIsNoReasonToFetch(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir, smallBudget)
+	s.lacksFrom = 7
+	for from := 0; from < 2*shares*900; from += 900 {
+		add(t, s, from, from+900, noon)
+	}
+	if err := s.makeRoom(); err != nil { // A crash follows.
+		t.Fatal(err)
+	}
+	if again := open(t, dir, smallBudget); again.lacksFrom != 7 || again.gaps.lost {
+		t.Errorf("it would fetch from epoch %d", again.lacksFrom)
+	}
 }
 
 func TestAListingThatHasYetToBeFetchedIsNotDenied(t *testing.T) {

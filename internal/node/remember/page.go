@@ -55,6 +55,7 @@ func (s *Store) Page(query []byte) ([]byte, error) {
 		}
 		blocks := make([]byte, (min(end*blockNotes, g.notes)-first*blockNotes)*noteBytes)
 		if _, err := g.blocks.ReadAt(blocks, int64(first*blockNotes*noteBytes)); err != nil {
+			g.failed.Store(true)
 			return nil, err
 		}
 		for b := range slices.Chunk(blocks, noteBytes) {

@@ -82,7 +82,7 @@ func (s *Store) find(hash uint64, now time.Time) (at uint32, err error) {
 			return at, os.ErrClosed
 		}
 		for _, g := range generations {
-			if g.file == nil && !g.written.IsZero() && now.Sub(g.written) > MaxAge {
+			if g.file == nil && !g.written.IsZero() && now.Sub(g.written) > MaxAge || g.file != nil && now.Sub(time.Unix(int64(g.newest), 0)) > MaxAge {
 				continue // Or one bad sector would leave every lookup in doubt for good.
 			}
 			noted, failure := g.find(hash)
