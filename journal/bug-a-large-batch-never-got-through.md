@@ -10,6 +10,7 @@
 Letting last epoch's claim stand for the new one would drop an epoch in which the sighting should count. Making renewals free would let claims pile up beyond any rate.
 
 **Cost.** A batch of claims takes one more turn at the node's lock. A client that does not send it again after a 429 loses its head too. Small batches go before large ones, which wait for as long as the small ones use the whole rate.
+One of 10,000 needs the burst within 500 of full, so it must not always come right after other batches.
 
 **Test.** `TestALargeBatchThatIsSentAgainIsAcceptedInTheEnd`, in `internal/lab/ambush`.
 
