@@ -6,17 +6,17 @@
 
 **Cause.** When no neighbour had caught up, a node waited 3 s and then believed its list. Checkpoints do not help: those two thirds are a majority, and make their own.
 
-**Fix.** After a start or a cut, while any neighbour is absent and under half have caught up, a node doubts its whole list. It votes, and says `popular` of what it lists, but `stale` of all else.
+**Fix.** After a start or a cut, while any peer is absent and under half of its neighbours have caught up, a node doubts its whole list. It votes, and says `popular` of what it lists, but `stale` of all else.
 That ends when they are back, or after four epochs, when all that they could have has expired. A follower waits for half of its hosts to have caught up.
 
 **Attacked.** The first rule still denied listings with under an eighth absent. And one neighbour's word ended the doubt: a liar's; that of a node which had slept through the outage (P20);
 or that of an empty disk, which took the network for a new one (P21). Now it takes half of the neighbours, only a first start is a founder's, and the sleeper doubts too.
 Taking the word of over a third failed: so many can have been cut off.
-Among 120 nodes, those that missed no neighbour vouched for the rest, whose disks were no older than theirs. Now they do so only if all peers are their neighbours (`TestPeersThatMissNoNeighbourDoNotVouchForOldDisks`).
-So for four epochs after a large network's outage, a node that restarts or is cut off doubts while any neighbour is away.
+Among 120 nodes, those that missed no neighbour vouched for the rest, whose disks were no older than theirs. They also denied the listings themselves.
+Now word of an absent peer [spreads to all](bug-restarts-in-churn-kept-a-count-from-enough-nodes.md) (`TestPeersThatMissNoNeighbourDoNotVouchForOldDisks`, `TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas`).
 
-**What is left, and why.** An old disk looks just like a longer outage. So to be sure a node must hear from every peer, and in a large network it hears only its neighbours.
-And liars, with peers that were cut off when the listing was made, can be half. Asking more than half would leave a third of silent liars and ordinary churn enough to keep nodes in doubt.
+**What is left, and why.** An old disk looks just like a longer outage. So a node that cannot hear of every peer takes the word of half of its neighbours.
+Liars, with peers that were cut off when the listing was made, can be half. Asking more than half would leave a third of silent liars and ordinary churn enough to keep nodes in doubt.
 
 **Tried again, and taken out.** A peer that had been out of touch said so in its Inventories for four epochs, unless half of its neighbours had not been. A peer that had restarted did not take such a word.
 The marked test then passed, but the seven peers that had been cut off denied the item as before. With the liars they are half, which is [A6](bug-peers-behind-liars-denied-listed-items.md), and needs no old disk.
@@ -27,7 +27,7 @@ And it broke the 10 s in which a restarted peer must catch up, with no liar and 
 `TestPeersThatKeptRunningEndTheWaitForTheAbsent`, `TestAnEvenSplitLeavesNoDoubt`, `TestAPowerCutWhileAThirdAreSilentStopsNoListing`.
 Open: `TestLiarsAndPeersThatWereCutOffDoNotVouchForOldDisks`.
 
-**Cost.** If some neighbour stays away or silent, and with those that have just restarted such are over half, nodes say `stale` of unlisted items, and are not `ready`, for up to four epochs.
+**Cost.** If some peer stays away or silent, and with those that have just restarted such are over half, nodes say `stale` of unlisted items, and are not `ready`, for up to four epochs.
 Listed mail is still flagged. No rule can spare them that: a silent liar looks just like an honest peer that alone has a listing.
 So the lab's checker takes a list that says `stale` in just that time, and holds it to promise 1 all the same (`TestADoubtNeedsAbsentPeersAndTooFewWhoKeptRunning`, `TestAPeerInDoubtStillOwesWhatFallsDue`).
 

@@ -1,9 +1,17 @@
-# Under steady restarts, too many nodes are stale at once (P29)
+# Under steady restarts, too many nodes were stale at once (P29)
 
-**Open, and it has no test yet.** `contrib/outside-check/check.py --seed 93318` shows it.
+Test: `ambush.TestPeersThatRestartInChurnSoonAfterAnOutageAreSoonSure`.
 
-**How it showed.** Three of 70 real nodes were restarted about every 2 s. Each stayed stale for 4 to 12 s, and twelve were at once. So 3 counts of 1,918 did not reach 95% of the nodes in time. Every current node had the right count within 8 s.
+**How it showed.** `contrib/outside-check/check.py --seed 93318` killed all 70 real nodes, and 21 s later began to restart three about every 2 s. Each stayed stale for 4 to 12 s, and twelve were at once.
+So 3 counts of 1,918 did not reach 95% of the nodes in time. Before the outage, and from four epochs after it, a restart took 0.7 s.
 
-**Cause.** Not traced. The cores were 55% busy, and the whole network had been killed half a minute before. No fix has been tried, and it is not known whether older commits do the same with that seed.
+**Cause.** A fix for [P7](bug-old-disks-denied-listed-items.md). Where not all are neighbours, no node could tell that all were back from an outage, so for four epochs none said that it had caught up.
+A node that restarted meanwhile waited 3 s for such words, and then doubted its list until none of its neighbours was down.
+
+**Fix.** Nodes work out together that all are back. Each tells its neighbours its *radius*: 0 until it has been level with each of them, and then one more than the least of theirs.
+At `hops` + 2 it has all that anyone had, and says that it has caught up. That also replaces the rule that having every neighbour ends a doubt, which was the part of P7 that needed no liar.
+
+**Cost.** Inventories and Rolls carry the radius. After an outage of most of the network, a member that stays away or lies keeps every node in doubt for up to four epochs, and not only its neighbours ([N85](bug-a-power-cut-leaves-nodes-in-doubt.md)).
+The lab's checker follows: it excuses that, and no longer excuses the doubt of this bug.
 
 **Found by** the outside check.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -263,31 +264,67 @@ func TestPeersThatWereDroppedWhileCutOffDoNotVouchForEachOther(t *testing.T) {
 	}
 }
 
-// All but one come back with old disks. Most do not have that one for a neighbour, and so miss nobody.
-func TestPeersThatMissNoNeighbourDoNotVouchForOldDisks(t *testing.T) {
-	a := newArena(t, 60, time.Minute, func(s *roster.Sizes) { s.Links = 16 })
+// rollBackAllButOne is rollBack in a network where most peers do not have the absent one for a neighbour. That is the first.
+func rollBackAllButOne(t *testing.T) (a *arena, lost evidence.Item, late func()) {
+	a = newArena(t, 60, time.Minute, func(s *roster.Sizes) { s.Links = 16 })
 	all := a.Roster.IDs()
 	a.run(5 * time.Second)
 	var early []func()
 	for _, id := range all[1:] {
 		early = append(early, a.snapshot(id))
 	}
-	lost := a.item(evidence.Stamp)
+	lost = a.item(evidence.Stamp)
 	a.deliver(lost, all...)
 	if a.run(3 * time.Second); !a.flagged(lost, all...) {
 		t.Fatalf("before the outage they say %v", a.verdicts(lost, all...))
 	}
-	late, near := a.snapshot(all[0]), a.Layout.Neighbours(all[0])
+	late = a.snapshot(all[0])
 	a.kill(all...)
 	for _, restore := range early {
 		restore()
 	}
+	return a, lost, late
+}
+
+// All but one come back with old disks. Most do not have that one for a neighbour, and so miss nobody.
+func TestPeersThatMissNoNeighbourDoNotVouchForOldDisks(t *testing.T) {
+	a, lost, late := rollBackAllButOne(t)
+	all := a.Roster.IDs()
+	near := a.Layout.Neighbours(all[0])
 	a.denyNothing(15*time.Second, lost, near)
 	late()
 	a.denyNothing(10*time.Second, lost, near)
 	if rare := a.verdicts(a.item(evidence.Stamp), all...); !a.flagged(lost, all...) || rare["not_popular"] != len(all) {
 		t.Errorf("with all back they say %v, and of an item that nobody has %v", a.verdicts(lost, all...), rare)
 	}
+}
+
+// In the second case a third lie, and say that nobody is absent.
+func TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas(t *testing.T) {
+	for _, lying := range []bool{false, true} {
+		a, lost, late := rollBackAllButOne(t)
+		back := a.Roster.IDs()[1:]
+		if lying {
+			back, a.tap = a.honest[1:], a.sayingThatAllAreBack
+		}
+		a.denyNothing(15*time.Second, lost, back)
+		late()
+		a.denyNothing(5*time.Second, lost, back)
+		if rare := a.verdicts(a.item(evidence.Stamp), back...); !a.flagged(lost, back...) || rare["not_popular"] != len(back) {
+			t.Errorf("with all back they say %v, and of an item that nobody has %v", a.verdicts(lost, back...), rare)
+		}
+	}
+}
+
+// sayingThatAllAreBack is a tap that has each liar follow its Inventories with the widest radius.
+func (a *arena) sayingThatAllAreBack(from, to roster.ID, m wire.Message) bool {
+	if !a.lies(from) || gossip.TopicOf(m) != gossip.Updates || m.Kind != wire.Inventory && m.Kind != wire.Roll {
+		return true
+	}
+	const radius, widest = 2, 100
+	a.say(from, m, to)
+	a.say(from, wire.Message{Kind: wire.Roll, Body: []byte{byte(gossip.Updates), radius, widest}}, to)
+	return false
 }
 
 // A driver publishes the Standing after each tick, and its readers see the list change during that tick.
@@ -316,5 +353,29 @@ func TestALookupDuringTheTickThatEndsADoubtDeniesNothing(t *testing.T) {
 	}
 	if !a.flagged(lost, back...) {
 		t.Errorf("in the end they say %v", a.verdicts(lost, back...))
+	}
+}
+
+// Not all are neighbours, so no peer sees for itself that all are back. From then on some peer is always down.
+func TestPeersThatRestartInChurnSoonAfterAnOutageAreSoonSure(t *testing.T) {
+	a := newArena(t, 60, time.Minute, func(s *roster.Sizes) { s.Links = 16 })
+	all := a.Roster.IDs()
+	a.run(5 * time.Second)
+	var restores []func()
+	for _, id := range all {
+		restores = append(restores, a.snapshot(id))
+	}
+	a.kill(all...)
+	for _, restore := range restores {
+		restore()
+	}
+	a.run(15 * time.Second)
+	a.kill(all[0])
+	rare := a.item(evidence.Stamp)
+	for _, id := range a.Layout.Neighbours(all[0])[:3] {
+		a.snapshot(id)()
+		if !a.until(10*time.Second, func() bool { return a.verdicts(rare, all[1:]...)["not_popular"] == len(all)-1 }) {
+			t.Fatalf("of an item that nobody has, they say %v", a.verdicts(rare, all[1:]...))
+		}
 	}
 }

@@ -34,18 +34,19 @@ func (r *run) findDoubts(excuses []spans) []spans {
 		}
 	}
 	slices.SortStableFunc(restarts, func(a, b restart) int { return cmp.Compare(a.at, b.at) })
-	// Where not all are neighbours, a peer that has all of its own is out of doubt, but vouches for nobody.
-	wordless := each(len(doubts), func(p int) spans { return slices.Clone(doubts[p]) })
+	var absent spans // when any peer was, or was attacking
+	for q := range doubts {
+		absent = append(append(absent, r.reach.out[q]...), Span{r.attacking[q], forever})
+	}
+	absent = absent.merged()
 	for _, s := range restarts {
-		linkedToAll := len(r.neighbours[s.peer]) == r.Header.Nodes-1
-		r.endDoubt(&doubts[s.peer][s.index], s.peer, r.unvouched(s.peer, wordless, true))
-		r.endDoubt(&wordless[s.peer][s.index], s.peer, r.unvouched(s.peer, wordless, linkedToAll))
+		r.endDoubt(&doubts[s.peer][s.index], s.peer, r.unvouched(s.peer, doubts, absent))
 	}
 	// A peer that kept running may have lost touch meanwhile, and then waits for those neighbours.
 	return each(len(doubts), func(p int) spans {
 		found := slices.Clone(doubts[p])
-		for _, u := range r.unvouched(p, wordless, true).merged() {
-			if slices.ContainsFunc(r.neighbours[p], func(q int) bool { return wordless[q].length(u.From, u.To) > 0 }) {
+		for _, u := range r.unvouched(p, doubts, absent).merged() {
+			if slices.ContainsFunc(r.neighbours[p], func(q int) bool { return doubts[q].length(u.From, u.To) > 0 }) {
 				found = append(found, spans{u}.prolonged(catchUpWithin)...)
 			}
 		}
@@ -68,24 +69,25 @@ func (r *run) endDoubt(d *Span, peer int, unvouched spans) {
 	}
 }
 
-// unvouched returns when under half of a peer's neighbours could vouch for it; or of that time, only when some were absent or attacking.
-func (r *run) unvouched(peer int, wordless []spans, onlyIfAbsent bool) (found spans) {
+// unvouched returns when some peer was absent, and under half of this one's neighbours could vouch for it.
+func (r *run) unvouched(peer int, doubts []spans, anyAbsent spans) (found spans) {
 	const absent, unsure = 0, 1
 	var edges []edge
-	for _, q := range r.neighbours[peer] {
-		attacking := Span{r.attacking[q], forever}
-		for kind, ss := range [...]spans{absent: slices.Clone(r.reach.out[q]), unsure: slices.Concat(r.recovering(q), wordless[q])} {
-			for _, s := range append(ss, attacking).merged() {
-				edges = append(edges, edge{s.From, kind, +1}, edge{s.To, kind, -1})
-			}
+	add := func(kind int, ss spans) {
+		for _, s := range ss {
+			edges = append(edges, edge{s.From, kind, +1}, edge{s.To, kind, -1})
 		}
+	}
+	add(absent, anyAbsent)
+	for _, q := range r.neighbours[peer] {
+		add(unsure, slices.Concat(r.recovering(q), doubts[q], spans{{r.attacking[q], forever}}).merged())
 	}
 	sortEdges(edges)
 	var count [2]int
 	all := len(r.neighbours[peer])
 	for i, e := range edges {
 		count[e.of] += e.step
-		if (count[absent] > 0 || !onlyIfAbsent) && 2*count[unsure] > all && i+1 < len(edges) {
+		if count[absent] > 0 && 2*count[unsure] > all && i+1 < len(edges) {
 			found = append(found, Span{e.at, edges[i+1].at})
 		}
 	}
