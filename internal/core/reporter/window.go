@@ -16,12 +16,18 @@ type window struct {
 	// saved counts the reports that have lately had receipts. So the window widens as far as the committees keep up.
 	saved           float64
 	tickedAt, until time.Duration
+	// overloadedUntil is as until, but for an overload alone. Any cut makes a list old.
+	overloadedUntil time.Duration
 }
 
 func (w *window) tick(now role.Moment, epoch time.Duration) {
 	w.saved *= math.Exp(-float64(now.Mono-w.tickedAt) / float64(2*params.BatchEvery(epoch)))
-	if w.tickedAt = now.Mono; now.ListIsOld || now.Slowdown >= flow.MaxSlowdown/2 {
-		w.until = now.Mono + (1+rules.Window)*epoch // for as long as a backlog can last
+	w.tickedAt = now.Mono
+	backlogEnds := now.Mono + (1+rules.Window)*epoch
+	if now.Slowdown >= flow.MaxSlowdown/2 {
+		w.until, w.overloadedUntil = backlogEnds, backlogEnds
+	} else if now.ListIsOld {
+		w.until = backlogEnds
 	}
 }
 

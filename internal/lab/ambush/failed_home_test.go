@@ -84,19 +84,32 @@ func TestACongestedHolderFollowsItsFailedKeepersWithinAnEpoch(t *testing.T) {
 
 // Its home is down, and its links have a long queue, but it has sent them little.
 func TestAHolderWithSlowLinksRetriesAboutAsSoonAsOthers(t *testing.T) {
-	w, first := townRules(1000, 20*time.Second), rulestest.Item(0)
-	retriedAt := func(congested bool) (retried time.Duration) {
-		loneReporter(w, 1, 30*time.Second, 0, func(at time.Duration, item evidence.Item, committee int) bool {
-			if item == first && at > 2*time.Second && retried == 0 {
-				retried = at
-			}
-			return committee != w.Assign(first).Home
-		}, func(now *role.Moment) { now.Congested = congested })
-		return retried
+	retriedAt := func(congested bool) time.Duration {
+		return firstRetry(func(now *role.Moment) { now.Congested = congested })
 	}
 	if slow, usual := retriedAt(true), retriedAt(false); slow == 0 || slow > usual*3/2 {
 		t.Errorf("it tries again after %v, and others after %v", slow, usual)
 	}
+}
+
+// As above, but it has just been cut off for long enough that its list was old. That is no overload.
+func TestAHolderWithSlowLinksRetriesAsSoonAfterItsListWasOld(t *testing.T) {
+	slow := firstRetry(func(now *role.Moment) { now.Congested, now.ListIsOld = true, now.Mono < time.Second })
+	if usual := firstRetry(func(*role.Moment) {}); slow == 0 || slow > usual*3/2 {
+		t.Errorf("it tries again after %v, and others after %v", slow, usual)
+	}
+}
+
+// firstRetry returns when a holder first tries again with a report whose home is down.
+func firstRetry(change func(*role.Moment)) (retried time.Duration) {
+	w, first := townRules(1000, 20*time.Second), rulestest.Item(0)
+	loneReporter(w, 1, 30*time.Second, 0, func(at time.Duration, item evidence.Item, committee int) bool {
+		if item == first && at > 2*time.Second && retried == 0 {
+			retried = at
+		}
+		return committee != w.Assign(first).Home
+	}, change)
+	return retried
 }
 
 // No peer lies. One holder once had three timeouts from a committee, which has long been well again.
