@@ -14,6 +14,9 @@ The node then compares with its neighbours anew, and has gaps until it is level.
 **What is left, and why.** A lookup asks nobody, and a silent link looks like an idle one until a heartbeat is overdue. More heartbeats would shorten that, and never end it.
 A pause of about a second is not noticed either; a running peer's list can be as far behind.
 
+The promise check once printed 5.0 s, in `one_way`. That is counted from before the command that makes the cut, and its clients were up to 1.2 s late in that run.
+A neighbour is heard for 4.5 s from the sending of a heartbeat that it has echoed, and none that is sent during a cut is echoed, in whichever direction that is (`TestACutInOneDirectionIsNoticedAsSoonAsAnyOther`).
+
 **Tests.** `TestAPeerThatWakesDeniesNothingThatWasListedMeanwhile`, `TestAFollowerThatWakesIsStaleUntilItHasWhatItMissed`, and the scene `blinks`.
 Open: `TestAPeerDeniesNothingThatIsListedEarlyInACut`.
 

@@ -140,6 +140,23 @@ func TestShortPausesDoNotHideALongOne(t *testing.T) {
 	}
 }
 
+// It hears a neighbour only through the echo of its own heartbeat, which needs both directions.
+func TestACutInOneDirectionIsNoticedAsSoonAsAnyOther(t *testing.T) {
+	for _, inward := range []bool{true, false} {
+		a := newArena(t, 34, time.Minute)
+		alone := a.honest[0]
+		if a.run(3 * time.Second); a.stale(alone) > 0 {
+			t.Fatal("it is stale before the cut")
+		}
+		a.tap = func(from, to roster.ID, _ wire.Message) bool {
+			return inward && to != alone || !inward && from != alone
+		}
+		if a.run(params.Silence + params.Tick); a.stale(alone) == 0 {
+			t.Errorf("with an inward cut: %v, it is still current", inward)
+		}
+	}
+}
+
 // A lookup asks nobody, and a silent link cannot at once be told from an idle one.
 func TestAPeerDeniesNothingThatIsListedEarlyInACut(t *testing.T) {
 	if knownbug.Open(t, "P11", `into its cut, it denies a listed item`) {
