@@ -11,6 +11,6 @@ A juror voted though it was cut off, so each side in turn certified listings and
 What is certified before the cut can be noticed is [A28](bug-the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md).
 A cut that is chosen from the roster is [A29](bug-the-halves-of-a-chosen-split-deny-each-others-listings.md).
 
-**Cost.** After a nearly even split both sides are stale, and nothing is listed until the heal. With 38% of 1,000 peers out, 1.3% of the live ones are not connected, and abstain (counted on the layout). The odds of a stalled jury in security.md leave that out.
+**Cost.** After a nearly even split both sides are stale, and nothing is listed until the heal. With 38% of 1,000 peers out, 1.3% of the live ones are not connected, and abstain (counted on the layout). That makes a stalled jury sixteen times as likely there: [2.2e-4 in an epoch](../docs/security.md), against 1.4e-5.
 
 **Found by** a tester, on real processes.

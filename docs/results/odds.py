@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
 """Prints the chances of failure in docs/security.md. It needs only Python."""
+import random
+from collections import Counter
 from math import comb, expm1, log1p
 
 EPOCHS_A_YEAR = 365 * 288
@@ -29,6 +31,31 @@ def captured(size, n, share=1 / 3):
 
 def stalled(size, n):
     return at_least(size - size // 2, size, absent(n), n)
+
+
+def jury_stalled(size, n, committee, hops, neighbours, trials=1000):
+    """The chance that under a majority of a jury are live, honest and connected. The others do not vote.
+
+    It is exact in how many jurors are absent, and sampled in where they and the other absent peers sit.
+    A juror's neighbours are its mates and others. With one hop those are the peers in its seat, who are the same for a juror of each committee.
+    """
+    dice, others, too_many = random.Random(1), neighbours - (committee - 1), neighbours // 2 + 1
+    cut_off = [at_least(max(0, too_many - mates), others, absent(n), n) for mates in range(committee + 1)]
+
+    def stalls(gone):
+        away = set(dice.sample(range(size), gone))
+        by_committee, by_seat = Counter(j // committee for j in away), Counter(j % committee for j in away)
+        live = [j for j in range(size) if j not in away]
+        if hops > 1:
+            return sum(dice.random() >= cut_off[by_committee[j // committee]] for j in live) <= size // 2
+        by_seat.update(j % committee for j in dice.sample(range(size, n), absent(n) - gone) if j < (others + 1) * committee)
+        return sum(by_committee[j // committee] + by_seat[j % committee] < too_many for j in live) <= size // 2
+
+    chance = stalled(size, n)
+    for gone in range(size // 3, size - size // 2):
+        exactly = comb(absent(n), gone) * comb(n - absent(n), size - gone) / comb(n, size)
+        chance += exactly * sum(stalls(gone) for _ in range(trials)) / trials
+    return chance
 
 
 def some(chance, draws):
@@ -78,8 +105,9 @@ for n, committee, jury, juries, hops, neighbours in NETWORKS:
     for share in (1 / 3, 0.25, 0.3, 0.38):
         show_yearly(f"a jury is captured, if {share:.0%} lie", (juries + 1) * captured(jury, n, share))
     show_yearly("a jury of 240 or more is", (juries + 1) * captured(max(jury, 240), n))
-    show_yearly("a jury has no live honest majority", juries * stalled(jury, n))
-    show_yearly("nor has the stand-by", juries * stalled(jury, n) ** 2)
+    stall = jury_stalled(jury, n, committee, hops, neighbours)
+    show_yearly("a jury has no live, honest and connected majority", juries * stall)
+    show_yearly("nor has the stand-by", juries * stall**2)
     show_yearly("none of its first proposers is live and honest", juries * at_least(FIRST_PROPOSERS, FIRST_PROPOSERS, absent(n), n))
 
     print("for a given one, and for some in a roster version")

@@ -34,6 +34,8 @@ type Links struct {
 
 	// HoldingBack is what heartbeats say: that this peer is too busy to send all of its new reports.
 	HoldingBack bool
+	// Count is the census that they carry.
+	Count Census
 
 	flushedAt time.Duration
 	dropped   uint64 // by the windows of links that have gone
@@ -59,6 +61,7 @@ type link struct {
 	earliest, latest int64
 	says             wire.Period // its latest roster version, and the epoch that it answers with
 	holdingBack      bool
+	census           []byte
 }
 
 const never = time.Duration(-1 << 62)
@@ -175,7 +178,7 @@ func (ls *Links) Flush(at clock.Time, says wire.Period, send func(to roster.ID, 
 			continue
 		}
 		if now-l.beatAt >= params.Heartbeat/2 {
-			l.frame, l.beatAt, l.owed = l.heartbeat(at, says, ls.HoldingBack).AppendTo(l.frame), now, 0
+			l.frame, l.beatAt, l.owed = ls.heartbeat(l, at, says).AppendTo(l.frame), now, 0
 			l.window.mark(reading(now))
 		}
 		for _, frame := range l.full {
@@ -191,15 +194,17 @@ func (ls *Links) Flush(at clock.Time, says wire.Period, send func(to roster.ID, 
 // reading is the monotonic clock in milliseconds, from 1.
 func reading(now time.Duration) uint64 { return uint64(now.Milliseconds()) + 1 }
 
-func (l *link) heartbeat(now clock.Time, says wire.Period, holdingBack bool) wire.Message {
+func (ls *Links) heartbeat(l *link, now clock.Time, says wire.Period) wire.Message {
 	b := binary.AppendUvarint(make([]byte, 0, 24), reading(now.Mono))
 	b = binary.AppendUvarint(b, l.echo)
 	b = wire.AppendInt(b, int(min(now.Mono-l.echoAt, params.Silence).Milliseconds()))
 	b = binary.AppendUvarint(b, uint64(now.Wall.UnixMilli()))
-	if holdingBack {
+	if ls.HoldingBack {
 		b = append(b, 1)
+	} else if ls.Count.totals != nil {
+		b = append(b, 0)
 	}
-	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: b}
+	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: ls.Count.appendFor(b, l.peer)}
 }
 
 // Hear takes a neighbour's heartbeat.
@@ -217,7 +222,9 @@ func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 	if l.echo == 0 || now-l.echoAt > 2*params.Heartbeat+l.roundTrip() {
 		l.steadyFrom = now
 	}
-	l.echo, l.echoAt, l.says, l.holdingBack = sent, now, m.Period, in.More()
+	l.echo, l.echoAt, l.says, l.holdingBack = sent, now, m.Period, in.More() && in.Byte() == 1
+	census := in.Rest()
+	l.census = append(l.census[:0], census[:min(len(census), maxCensusBytes)]...)
 	l.owed, l.taken = l.owed+l.taken, 0
 	if echo != 0 && echo <= reading(now) {
 		ours := time.Duration(echo-1) * time.Millisecond

@@ -98,13 +98,15 @@ func TestTheLargerSideDeniesNothingThatTheSmallerListedEarlyInASplit(t *testing.
 
 // A peer whose mates are all on its side hears most of its neighbours, so both sides are connected.
 func TestNeitherHalfOfAChosenSplitDeniesWhatTheOtherLists(t *testing.T) {
-	if knownbug.Open(t, "A29", `they say map\[not_popular`) {
-		return
-	}
 	a, first, _ := splitBetweenJuries(t, 36, true)
 	a.run(6 * time.Second)
 	item := a.item(evidence.Stamp)
 	if a.deliver(item, first...); a.deniesWhatIsListed(item, 3*halvesEpoch/2) {
 		t.Errorf("they say %v", a.verdicts(item, a.Roster.IDs()...))
+	}
+	a.relink()
+	a.apart, a.tap = nil, nil
+	if a.relink(); !a.until(10*time.Second, func() bool { return a.flagged(item, a.Roster.IDs()...) && a.stale(a.Roster.IDs()...) == 0 }) {
+		t.Errorf("after the heal they say %v", a.verdicts(item, a.Roster.IDs()...))
 	}
 }

@@ -1,0 +1,93 @@
+package route_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/network/overlay"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// majorities has heartbeats pass within each side of a cut, and returns how many on each find a majority.
+func majorities(routers []*route.Router, hops int, first func(roster.ID) bool) (found map[bool]int) {
+	links := make([]*route.Links, len(routers))
+	for id, r := range routers {
+		links[id] = route.NewLinks()
+		for _, neighbour := range r.Neighbours {
+			if first(neighbour) == first(roster.ID(id)) {
+				links[id].Up(neighbour)
+			}
+		}
+	}
+	for round := range 3 + 2*hops {
+		now := time.Duration(round) * params.Heartbeat
+		found = map[bool]int{}
+		for id, r := range routers {
+			if links[id].Count = links[id].Census(now, r); !links[id].Count.Minority {
+				found[first(roster.ID(id))]++
+			}
+		}
+		for id := range routers {
+			links[id].Flush(clock.Time{Mono: now}, wire.Period{}, func(to roster.ID, frame []byte) {
+				_ = wire.Each(frame, func(m wire.Message) { _ = links[to].Hear(now, roster.ID(id), m) })
+			})
+		}
+	}
+	return found
+}
+
+// The cuts keep committees whole, or seats, and so leave each peer as many of its neighbours as any can.
+func TestOnlyOneSideOfACutFindsAMajority(t *testing.T) {
+	eachOverlay(func(l *overlay.Layout, routers []*route.Router) {
+		if l.Meshed() {
+			return
+		}
+		for at := range max(l.Committees(), l.Paths()) + 1 {
+			for _, bySeat := range []bool{false, true} {
+				found := majorities(routers, l.Hops(), func(id roster.ID) bool {
+					place, _ := l.Place(id)
+					return bySeat && place.Seat < at || !bySeat && place.Committee < at
+				})
+				if found[true] > 0 && found[false] > 0 || at == 0 && found[false] != len(routers) {
+					t.Errorf("of %d peers, cut at %d (by seat: %v), a majority is found by %v", len(routers), at, bySeat, found)
+				}
+			}
+		}
+	})
+}
+
+// That is as many as promise 1 allows to be out. With two hops, the last block of committees is not full.
+func TestNearlyAllFindAMajorityWhile38PercentAreOut(t *testing.T) {
+	for _, shape := range [][2]int{{70, 1}, {200, 1}, {1000, 1}, {1150, 2}, {1200, 3}} {
+		n, hops := shape[0], shape[1]
+		l := rulestest.New(n, func(s *roster.Sizes) { s.Hops = hops }).Layout
+		var routers []*route.Router
+		for _, id := range l.Roster.IDs() {
+			routers = append(routers, route.NewRouter(l, id))
+		}
+		places, up := rand.New(rand.NewPCG(1, 2)).Perm(n), n*62/100
+		found := majorities(routers, hops, func(id roster.ID) bool { return places[id] < up })
+		if 100*found[true] < 99*up || found[false] > 0 {
+			t.Errorf("with %d of %d peers on the first side, a majority is found by %v", up, n, found)
+		}
+	}
+}
+
+// A neighbour's clock may have put it under another roster version.
+func TestNeighboursThatGiveNoCensusLeaveNoPeerInAMinority(t *testing.T) {
+	r := route.NewRouter(rulestest.New(200).Layout, 0)
+	links := route.NewLinks()
+	for _, id := range r.Neighbours {
+		links.Up(id)
+		_ = links.Hear(0, id, wire.Message{Kind: wire.Heartbeat, Body: []byte{1, 1, 0, 0}})
+	}
+	if links.Census(0, r).Minority {
+		t.Error("it hears them all, and is in a minority")
+	}
+}
