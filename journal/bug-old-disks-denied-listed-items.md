@@ -1,6 +1,6 @@
 # Nodes with old disks denied listed items (P7, P20, P21)
 
-**Narrowed.**
+**Fixed where nobody lies. With liars, no full fix is possible.**
 
 **How it showed.** Every node lost power. Two thirds came back with disks 12 s old, and the rest 8 s later. Meanwhile the first said `not_popular` of what they had listed, and were not stale.
 
@@ -21,6 +21,11 @@ Liars, with peers that were cut off when the listing was made, can be half. Aski
 **Tried again, and taken out.** A peer that had been out of touch said so in its Inventories for four epochs, unless half of its neighbours had not been. A peer that had restarted did not take such a word.
 The marked test then passed, but the seven peers that had been cut off denied the item as before. With the liars they are half, which is [A6](bug-peers-behind-liars-denied-listed-items.md), and needs no old disk.
 And it broke the 10 s in which a restarted peer must catch up, with no liar and no outage: after a three-way split of 36 peers, of which one stays down, a single restart left that peer in doubt. That would last up to four epochs, after any split that leaves no majority.
+
+**Why no rule can do better.** Take 36 peers. One restarts, and finds 12 away and 23 that have kept running, have lately been cut off, and have no listing.
+In one run the 12 are silent liars, and an even split has just healed. Promise 4 has that peer current in 10 s (`TestAPeerThatRestartsAfterAnEvenSplitIsSoonSure`).
+In another the 12 are honest. They listed an item with this peer and 12 liars while 11 were cut off, and then crashed. Its disk is an old one, and the liars act as if they had been cut off too.
+It has the same disk and gets the same messages in both. So it denies the item in the second, or breaks that promise in the first.
 
 **Tests.** `TestPeersWithOldDisksDenyNothingThatTheAbsentHave`, `TestPeersThatNearlyAllHaveOldDisksDenyNothingThatTheAbsentHave`, `TestLiarsWordDoesNotEndTheWaitForTheAbsent`,
 `TestPeersWithEmptyDisksDenyNothingThatTheAbsentHave`, `TestAnEmptyDiskDoesNotVouchForExpiredBackups`, `TestPeersThatWereCutOffDoNotVouchForOldDisks`, and the scene `rollback`. That the doubt ends: `TestPeersThatNeverComeBackAreNotAwaitedForEver`,

@@ -12,7 +12,7 @@ Liars can raise the count, and so bring back what [they could do anyway](bug-pee
 **What failed on the way.** Having a juror also hear half of the neighbours that are not its mates: among 1,000 peers a search still found halves with 100 such jurors each, where 97 are needed.
 Any rule about a juror's own links meets the same search. A fixed body that every checkpoint needs was not taken, since knocking that out would stop the network until the next roster.
 
-**Cost.** The heartbeat's format changed. Where not all peers are neighbours it has 3 bytes more, and to a mate one more for each committee: about 50 among 1,000 peers.
+**Cost.** The heartbeat's format changed. Where not all peers are neighbours it has 4 bytes more, and to a mate one more for each committee: about 50 among 1,000 peers.
 The count takes two heartbeats for each hop. So after a heal of a split that left no majority, votes can begin that much later; and in a chosen split they go on that much longer than 4.5 s.
 
 **Found by** a tester of the fix for A27, on real processes.

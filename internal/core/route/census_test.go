@@ -29,7 +29,7 @@ func majorities(routers []*route.Router, hops int, first func(roster.ID) bool) (
 		now := time.Duration(round) * params.Heartbeat
 		found = map[bool]int{}
 		for id, r := range routers {
-			if links[id].Count = links[id].Census(now, r); !links[id].Count.Minority {
+			if links[id].Count = links[id].Census(now, r, true, false); !links[id].Count.Minority {
 				found[first(roster.ID(id))]++
 			}
 		}
@@ -87,7 +87,7 @@ func TestNeighboursThatGiveNoCensusLeaveNoPeerInAMinority(t *testing.T) {
 		links.Up(id)
 		_ = links.Hear(0, id, wire.Message{Kind: wire.Heartbeat, Body: []byte{1, 1, 0, 0}})
 	}
-	if links.Census(0, r).Minority {
+	if links.Census(0, r, true, false).Minority {
 		t.Error("it hears them all, and is in a minority")
 	}
 }

@@ -61,7 +61,8 @@ type link struct {
 	earliest, latest int64
 	says             wire.Period // its latest roster version, and the epoch that it answers with
 	holdingBack      bool
-	census           []byte
+	unsure           bool
+	counts           [2][]byte // its census
 }
 
 const never = time.Duration(-1 << 62)
@@ -199,12 +200,7 @@ func (ls *Links) heartbeat(l *link, now clock.Time, says wire.Period) wire.Messa
 	b = binary.AppendUvarint(b, l.echo)
 	b = wire.AppendInt(b, int(min(now.Mono-l.echoAt, params.Silence).Milliseconds()))
 	b = binary.AppendUvarint(b, uint64(now.Wall.UnixMilli()))
-	if ls.HoldingBack {
-		b = append(b, 1)
-	} else if ls.Count.totals != nil {
-		b = append(b, 0)
-	}
-	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: ls.Count.appendFor(b, l.peer)}
+	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: ls.appendNews(b, l.peer)}
 }
 
 // Hear takes a neighbour's heartbeat.
@@ -222,9 +218,8 @@ func (ls *Links) Hear(now time.Duration, from roster.ID, m wire.Message) error {
 	if l.echo == 0 || now-l.echoAt > 2*params.Heartbeat+l.roundTrip() {
 		l.steadyFrom = now
 	}
-	l.echo, l.echoAt, l.says, l.holdingBack = sent, now, m.Period, in.More() && in.Byte() == 1
-	census := in.Rest()
-	l.census = append(l.census[:0], census[:min(len(census), maxCensusBytes)]...)
+	l.echo, l.echoAt, l.says = sent, now, m.Period
+	l.takeNews(in)
 	l.owed, l.taken = l.owed+l.taken, 0
 	if echo != 0 && echo <= reading(now) {
 		ours := time.Duration(echo-1) * time.Millisecond

@@ -53,22 +53,61 @@ func TestNewcomersDoNotVouchForEachOthersEmptyLists(t *testing.T) {
 	}
 }
 
-// Seven founders of thirteen list an item, and go down. The other six then start for the first time, with one of the seven on an empty disk.
+// foundLate has the first founders list an item, and go down. The others have yet to start.
+func foundLate(t *testing.T, peers, first int, changes ...func(*roster.Sizes)) (w *town, listed evidence.Item) {
+	w = emptyTown(t, peers, 20*time.Second, changes...)
+	early := w.Roster.IDs()[:first]
+	w.restart(early...)
+	w.runInto(2, time.Second)
+	listed = w.item(0)
+	w.deliver(listed, early...)
+	w.await("the listing", 30*time.Second, func() bool { return w.someSay("popular", listed, early) })
+	w.run(time.Second)
+	w.kill(early...)
+	return w, listed
+}
+
+// The others then start for the first time, with so many of the first on empty disks that they can make checkpoints.
 func TestLateFoundersDoNotVouchForAnEmptyDisk(t *testing.T) {
+	for _, tc := range []struct{ peers, first, wiped, links int }{{13, 7, 1, 64}, {60, 36, 16, 16}} {
+		w, listed := foundLate(t, tc.peers, tc.first, func(s *roster.Sizes) { s.Links = tc.links })
+		all := w.Roster.IDs()
+		absent, back := all[:tc.first-tc.wiped], all[tc.first-tc.wiped:]
+		w.wipe(back...)
+		if w.within(20*time.Second, func() bool { return w.someSay("not_popular", listed, back) }) {
+			t.Fatalf("among %d, a peer denies a listed item", tc.peers)
+		}
+		w.restart(absent...)
+		w.run(10 * time.Second)
+		if w.someSay("stale", w.item(0), all) || w.someSay("not_popular", listed, all) {
+			t.Errorf("with all %d back, a peer is stale or lacks the item", tc.peers)
+		}
+	}
+}
+
+// A third of the founders never come.
+func TestANetworkIsFoundedWithoutAThirdOfItsFounders(t *testing.T) {
+	for _, links := range []int{64, 40} {
+		w := emptyTown(t, 60, time.Minute, func(s *roster.Sizes) { s.Links = links })
+		w.run(10 * time.Second)
+		founders, rare := w.Roster.IDs()[:40], w.item(0)
+		w.restart(founders...)
+		if !w.within(10*time.Second, func() bool { return !w.someSay("stale", rare, founders) }) {
+			t.Errorf("with %d links, a founder is still stale", links)
+		}
+	}
+}
+
+// One of the first says that it has never run. To the others that is just a founding at which the rest have yet to appear.
+func TestALiarDoesNotMakeLateFoundersAMajority(t *testing.T) {
 	if knownbug.Open(t, "D46", "denies a listed item") {
 		return
 	}
-	w := emptyTown(t, 13, 20*time.Second)
+	w, listed := foundLate(t, 13, 7)
 	all := w.Roster.IDs()
-	w.restart(all[:7]...)
-	w.runInto(2, time.Second)
-	listed := w.item(0)
-	w.deliver(listed, all[:7]...)
-	w.await("the listing", 30*time.Second, func() bool { return w.someSay("popular", listed, all[:7]) })
-	w.run(time.Second)
-	w.kill(all[:7]...)
+	w.peers[6].starts = 0
 	w.wipe(all[6:]...)
-	if w.within(20*time.Second, func() bool { return w.someSay("not_popular", listed, all[6:]) }) {
+	if w.within(20*time.Second, func() bool { return w.someSay("not_popular", listed, all[7:]) }) {
 		t.Error("a peer denies a listed item")
 	}
 }

@@ -234,6 +234,21 @@ func TestAnEvenSplitLeavesNoDoubt(t *testing.T) {
 	}
 }
 
+// As above, and then one restarts. It sees just what it would if liars and peers that were cut off hid a listing from its old disk.
+func TestAPeerThatRestartsAfterAnEvenSplitIsSoonSure(t *testing.T) {
+	a := newArena(t, 36, time.Minute)
+	a.kill(a.liars...)
+	a.apart = func(x, y roster.ID) bool { return x < 18 != (y < 18) }
+	a.relink()
+	a.run(15 * time.Second)
+	a.apart = nil
+	a.snapshot(a.honest[0])()
+	rare := a.item(evidence.Stamp)
+	if !a.until(10*time.Second, func() bool { return a.verdicts(rare, a.honest...)["not_popular"] == len(a.honest) }) {
+		t.Errorf("of an item that nobody has, they say %v", a.verdicts(rare, a.honest...))
+	}
+}
+
 // Six of eleven are each cut off, and a version drops them. When they return the members no longer let them in, and they are most of the old jury.
 func TestPeersThatWereDroppedWhileCutOffDoNotVouchForEachOther(t *testing.T) {
 	a := newArena(t, 11, 10*time.Second)
