@@ -83,6 +83,11 @@ A CARD may stand for its KEY.`,
 			if latest == nil {
 				return errors.New("the first roster is not signed yet; vote once it is")
 			}
+			if c.Kind == change.RaiseProtocol {
+				if err := checkProtocol(c.Number); err != nil {
+					return err
+				}
+			}
 			if err := change.NewBase(folder.Genesis, folder.Network, latest).CheckMotion(c); err != nil && c.Kind != change.Expel { // It may be one that was dropped.
 				return err
 			}

@@ -15,6 +15,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/link"
 )
 
 // policyOptions are the changes that a version makes to its network's policy.
@@ -75,7 +76,7 @@ func (o policyOptions) apply(g *genesis.Genesis, d *roster.Draft) error {
 	if len(policyChanges(before, p)) > 0 {
 		d.Policy = p
 	}
-	return cmp.Or(p.Validate(), checkQuorum(before, p))
+	return cmp.Or(checkProtocol(o.protocol), p.Validate(), checkQuorum(before, p))
 }
 
 // checkQuorum refuses a new quorum with which those who may lie could fork the roster. before is nil at the founding.
@@ -138,4 +139,12 @@ func describePolicyChanges(out io.Writer, before, after *genesis.Policy) {
 	for _, change := range policyChanges(before, after) {
 		fmt.Fprintf(out, "  %s\n", change)
 	}
+}
+
+// checkProtocol refuses to switch on one that may not exist. That cannot be undone, and no node would have a link.
+func checkProtocol(protocol int) error {
+	if protocol > link.NewestProtocol {
+		return fmt.Errorf("this program speaks only up to protocol %d; upgrade it, and the nodes, before you switch on %d", link.NewestProtocol, protocol)
+	}
+	return nil
 }

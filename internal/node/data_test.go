@@ -159,6 +159,16 @@ func TestAFolderIsUnusedOnlyUntilItsFirstStart(t *testing.T) {
 	if !unused() {
 		t.Error("a founder's new folder passes for a wiped one")
 	}
+	restored := home.KeyPath(dir, tr.Keys[1].Public())
+	if tr.must(home.WriteKey(dir, tr.Keys[1])); unused() {
+		t.Error("it is unused with a key from a backup beside its own")
+	}
+	own := home.KeyPath(dir, tr.Keys[0].Public())
+	if tr.must(os.Remove(own)); unused() {
+		t.Error("it is unused with a key from a backup in place of its own")
+	}
+	tr.must(os.Remove(restored))
+	tr.must(home.WriteKey(dir, tr.Keys[0]))
 	done, cancel := context.WithCancel(t.Context())
 	cancel()
 	tr.must(Run(done, dir, Options{Log: slog.New(slog.DiscardHandler)}))

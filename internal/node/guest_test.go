@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,6 +40,39 @@ func TestAMemberThatIsNobodysNeighbourFetchesTheRosters(t *testing.T) {
 	}
 	tr.start(0)
 	tr.awaitReady(0, 1, 2, 3, 4)
+}
+
+// It has only the old keys of its hosts, so none of them can give it the next version on a link.
+func TestAFollowerFetchesTheRostersThatChangedAllKeys(t *testing.T) {
+	t.Parallel()
+	tr := newTrial(t, time.Minute, time.Hour)
+	tr.moveOnBy(1, 1, 1)
+	tr.makeFollower(0)
+	tr.start(0, 1, 2, 3, 4)
+	tr.until("version 2", func() bool { _, err := tr.client(0).Roster(t.Context(), 2); return err == nil })
+}
+
+func TestAFollowerRefusesARosterThatItCannotSpread(t *testing.T) {
+	t.Parallel()
+	tr := newTrial(t, time.Minute, 0)
+	tr.makeFollower(0)
+	tr.start(0, 1)
+	for i := range 2 {
+		tr.until("the API", func() bool { _, err := tr.client(i).Roster(t.Context(), 1); return err == nil })
+	}
+	next, err := tr.Next(tr.Roster, 10)
+	tr.must(err)
+	if _, err := tr.client(0).AddRoster(t.Context(), next.Encode()); err == nil || !strings.Contains(err.Error(), "ask a member") {
+		t.Errorf("the follower answers: %v", err)
+	}
+	_, err = tr.client(1).AddRoster(t.Context(), next.Encode())
+	tr.must(err)
+}
+
+func (tr *trial) makeFollower(i int) {
+	dir := home.NodeDir(tr.dir, i)
+	tr.must(os.RemoveAll(filepath.Dir(home.KeyPath(dir, tr.Keys[i].Public()))))
+	tr.must(home.WriteConfig(dir, home.Config{API: tr.apis[i], Follower: true}))
 }
 
 // Three peers of five hear half of their neighbours, and are most of a jury.

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/follower"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -35,8 +37,10 @@ func (s *server) addRoster(r *http.Request) (any, error) {
 		return nil, malformed("the body is not a roster: %v", err)
 	}
 	standing := s.standing()
-	s.node.With(func(_ clock.Time, m peer.Machine) {
-		if err = inTime(next, m.Roster(0), standing); err == nil {
+	s.node.With(func(now clock.Time, m peer.Machine) {
+		if slices.Contains(m.Status(now).Roles, "follower") { // It could pass it on to nobody.
+			err = follower.ErrNotMember
+		} else if err = inTime(next, m.Roster(0), standing); err == nil {
 			err = m.AddRoster(next)
 		}
 	})

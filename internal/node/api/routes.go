@@ -124,7 +124,7 @@ func routes() []route {
 	}, {
 		method: http.MethodPost, path: "/v1/roster", handle: (*server).addRoster, waits: maxUpload, beforeEpoch: true, ownCodes: true,
 		id: "addRoster", summary: "Give the network a new roster",
-		description: "The node checks the authorities' signatures and passes the roster on. A node that is stale, or has no epoch, takes it however late it is. Repeating the call does no harm.",
+		description: "A member checks the authorities' signatures and passes the roster on; a follower refuses it with 400. A node that is stale, or has no epoch, takes it however late it is. Repeating the call does no harm.",
 		request:     document{contentType: binaryType}, answer: client.RosterAccepted{},
 		refusals: map[int]string{http.StatusConflict: "The roster is old, comes too late, conflicts with a known one, or skips a version."},
 	}, {

@@ -40,7 +40,7 @@ func FoundNode(dir string, w *founding.Network, i int, config Config) error {
 	if err := writeIdentity(dir, w, w.Keys[i]); err != nil {
 		return err
 	}
-	return errors.Join(markUnused(dir), WriteConfig(dir, config))
+	return errors.Join(markUnused(dir, w.Keys[i]), WriteConfig(dir, config))
 }
 
 func writeIdentity(dir string, w *founding.Network, key *sig.PrivateKey) error {

@@ -17,6 +17,7 @@ package home
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -140,7 +141,7 @@ func (h *Home) checkWriter(self roster.Member, latest *roster.Roster) (marked bo
 	return writer == self.Key, nil
 }
 
-// unusedMark names the empty file that says that no member has yet run with a folder's key. Without it, an empty log may be a lost one.
+// unusedMark names the file that has a key with which no member has yet run. Without it, an empty log may be a lost one.
 const unusedMark = "unused"
 
 // WriteFirstKey is WriteKey for a new peer's key, which has just been made.
@@ -148,29 +149,26 @@ func WriteFirstKey(dir string, key *sig.PrivateKey) error {
 	if err := WriteKey(dir, key); err != nil {
 		return err
 	}
-	return markUnused(dir)
+	return markUnused(dir, key)
 }
 
-func markUnused(dir string) error {
-	path := filepath.Join(dir, unusedMark)
-	if err := disk.Write(path, nil, disk.Secret); err != nil {
-		return err
-	}
-	return giveToOwner(path)
+func markUnused(dir string, key *sig.PrivateKey) error {
+	return disk.Write(filepath.Join(dir, unusedMark), []byte(key.Public().String()), disk.Secret)
 }
 
-// Unused says whether no member has yet run in the folder.
+// Unused says whether no member has yet run with any of the folder's keys. One that has been put there since the mark may be from a backup.
 func (h *Home) Unused() bool {
-	_, err := os.Stat(filepath.Join(h.Dir, unusedMark))
-	return err == nil
+	marked, err := disk.Read(filepath.Join(h.Dir, unusedMark), maxSmallFile)
+	return err == nil && len(h.Keys) == 1 && h.Keys[0].Public().String() == string(marked)
 }
 
 // MarkUsed must come before a member signs anything.
 func (h *Home) MarkUsed() error {
-	if !h.Unused() {
+	path := filepath.Join(h.Dir, unusedMark)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	return errors.Join(os.Remove(filepath.Join(h.Dir, unusedMark)), disk.SyncDir(h.Dir))
+	return errors.Join(os.Remove(path), disk.SyncDir(h.Dir))
 }
 
 // DataDir returns the folder of the node's log.

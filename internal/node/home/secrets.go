@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"syscall"
 
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
@@ -52,25 +51,7 @@ func WriteKey(dir string, key *sig.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	path := KeyPath(dir, key.Public())
-	_, missing := os.Stat(filepath.Dir(path))
-	if err := disk.Write(path, pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der}), disk.Secret); err != nil {
-		return err
-	}
-	if missing != nil {
-		err = giveToOwner(filepath.Dir(path))
-	}
-	return errors.Join(err, giveToOwner(path))
-}
-
-// giveToOwner gives a file to the owner of its folder. With sudo it would be root's alone, and the node could not read it.
-func giveToOwner(path string) error {
-	folder, err := os.Stat(filepath.Dir(path))
-	if err != nil || os.Geteuid() != 0 {
-		return err
-	}
-	owner := folder.Sys().(*syscall.Stat_t)
-	return os.Lchown(path, int(owner.Uid), int(owner.Gid))
+	return disk.Write(KeyPath(dir, key.Public()), pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: der}), disk.Secret)
 }
 
 // TicketSecretPath returns where a source's folder keeps the secret that all sources share.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -41,6 +42,24 @@ func TestAFirstKeyThatRootAddsBelongsToTheNode(t *testing.T) {
 	}
 	keyPath := home.KeyPath(dir, key.Public())
 	for _, path := range []string{keyPath, filepath.Dir(keyPath), filepath.Join(dir, "unused")} {
+		if info, err := os.Stat(path); err != nil || info.Sys().(*syscall.Stat_t).Uid != node {
+			t.Errorf("%s is not the node's (%v)", path, err)
+		}
+	}
+}
+
+// That is `sudo tallyfold install`, on a packaged node that has lost its rosters.
+func TestFoldersThatRootAddsBelongToTheNode(t *testing.T) {
+	const node = 65532
+	dir := t.TempDir()
+	if err := os.Chown(dir, node, node); err != nil {
+		t.Skip("this takes root:", err)
+	}
+	path := home.RosterPath(dir, 1)
+	if err := disk.Write(path, nil, disk.Public); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range []string{path, filepath.Dir(path)} {
 		if info, err := os.Stat(path); err != nil || info.Sys().(*syscall.Stat_t).Uid != node {
 			t.Errorf("%s is not the node's (%v)", path, err)
 		}
