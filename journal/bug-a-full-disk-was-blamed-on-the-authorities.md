@@ -6,7 +6,7 @@ Test: `service.TestAnApplicantIsToldThatItsOwnFolderCannotKeepTheRoster`.
 
 **Cause.** Every error in greeting an authority was given as that, also one in writing the new roster.
 
-**Fix.** It names the file and the error, says that the request may have been granted, and goes on trying. `join`, `move` and `rekey` share the code.
+**Fix.** It names the file and the error, says that the request may have been granted, and goes on trying: it ends once there is room, and not before. `join`, `move` and `rekey` share the code.
 
 **Cost.** None.
 

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -175,6 +176,43 @@ func TestJoinGivenAgainByADroppedFounderNeedsNoInvitation(t *testing.T) {
 		if returns {
 			wantJoinToMakeSettings(t, home.NodeDir(dir, 0), link)
 		}
+	}
+}
+
+func TestADroppedPeerReturnsAtANewAddressBeforeItsNodeRuns(t *testing.T) {
+	const moved = "new.invalid:7400"
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	authoritytest.Check(t, err)
+	address := listener.Addr().String()
+	w, dir := foundFive(t, time.Second, address)
+	chain := extend(t, w, func(d *roster.Draft) { authoritytest.Check(t, d.Leave(0)) })
+	contact := remote.NewContact(sig.NewNetwork(w.Genesis.ID()), w.Authorities[0], address, time.Now())
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var asked atomic.Int32
+	mux := http.NewServeMux()
+	mux.HandleFunc(remote.GenesisPath, func(out http.ResponseWriter, _ *http.Request) { out.Write(w.Genesis.Encode()) })
+	mux.HandleFunc(remote.ChainPath, func(out http.ResponseWriter, _ *http.Request) { _ = chain.Send(out) })
+	mux.HandleFunc(remote.HelloPath, func(out http.ResponseWriter, in *http.Request) {
+		var hello remote.Hello
+		if json.NewDecoder(in.Body).Decode(&hello) == nil && hello.Request != nil {
+			if r := hello.Request; r.Kind != change.Return || r.Card.Address != moved {
+				t.Errorf("it asks to %v", r)
+			}
+			if asked.Add(1) == 8 { // Two epochs, in which a running node would have checked in.
+				cancel()
+			}
+		}
+		_ = json.NewEncoder(out).Encode(remote.Answer{Latest: 2, Dropped: "old.invalid:7400", Contacts: []remote.Contact{contact}})
+	})
+	server := &http.Server{Handler: mux}
+	defer server.Close()
+	go server.Serve(tls.NewListener(listener, remote.TLS(w.Authorities[0])))
+
+	link := change.Link{Network: w.Genesis.ID(), Addresses: []string{address}}
+	err = execute(ctx, newJoin(), "--dir", home.NodeDir(dir, 0), "--address", moved, "--listen", "127.251.1.2:7400", link.String())
+	if asked.Load() < 8 {
+		t.Errorf("it does not apply to return: %v", err)
 	}
 }
 
