@@ -586,3 +586,49 @@ func TestANewcomerCountsItsSecondEpoch(t *testing.T) {
 		})
 	}
 }
+
+// Over half of the peers are gone for good, so no jury works, but one committee still saves a report. The version that drops them spreads five epochs late.
+func TestAReportThatWasSavedWithoutAJuryOutlivesALateVersion(t *testing.T) {
+	w := newTown(t, 36, 20*time.Second, func(s *roster.Sizes) { s.CommitteeSize = 6 })
+	item, home := rulestest.Item(1), w.Layout.Members(w.Assign(rulestest.Item(1)).Home)
+	gone := w.others(19, home)
+	outside := w.others(2, home, gone)
+	holder, asker := outside[0], outside[1]
+	next := w.Next(3, func(d *roster.Draft) {
+		for _, id := range gone {
+			rulestest.Must(0, d.Leave(id))
+		}
+	})
+	w.kill(gone...)
+	w.run(w.Genesis.StartOf(8).Sub(w.wall()) + time.Second)
+	rulestest.Must(w.peers[holder].Observe(w.now(holder), item, w.ReportAt(item, holder, w.wall()).Evidence))
+	w.await("the receipt", 10*time.Second, func() bool { return w.saved(item, holder) })
+	w.kill(holder)
+	rulestest.Must(0, w.peers[asker].AddRoster(next.Roster))
+	w.run(w.Genesis.StartOf(9).Sub(w.wall()) + 15*time.Second)
+	for epoch := uint64(8); epoch <= 9; epoch++ {
+		w.wantHolder(asker, item, epoch, holder)
+	}
+}
+
+// A version spreads late, just before an outage that outlasts its handover. The asker loses its disk in the last epoch in which the tally can be asked for.
+func TestAnEmptyDiskDeniesNoReportOfAVersionThatItHasNoUpdateOf(t *testing.T) {
+	w := newTown(t, 54, 20*time.Second, func(s *roster.Sizes) { s.CommitteeSize = 6 })
+	item, all := w.item(0), w.Roster.IDs()
+	keepers := slices.Concat(w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(1)))
+	outside := w.others(3, keepers)
+	holder, asker, wiped := outside[0], outside[1], outside[2]
+	w.run(w.Genesis.StartOf(4).Sub(w.wall()) + time.Second)
+	w.save(item, holder)
+	w.kill(append(keepers, holder)...)
+	rulestest.Must(0, w.peers[asker].AddRoster(w.Next(3, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes }).Roster))
+	w.run(10 * time.Second)
+	w.kill(all...)
+	w.run(w.Genesis.StartOf(7).Sub(w.wall()) + 5*time.Second)
+	w.restart(all...)
+	w.run(w.Genesis.StartOf(5+rules.Retain).Sub(w.wall()) + time.Second)
+	w.wipe(wiped)
+	w.run(8 * time.Second)
+	w.wantHolder(asker, item, 5, holder)
+	w.wantHolder(wiped, item, 5, holder)
+}
