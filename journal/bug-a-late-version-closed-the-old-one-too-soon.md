@@ -8,7 +8,7 @@ Or a version was one epoch late, an outage outlasted its handover, and an asker 
 **Cause.** A peer took the old version's updates for the only sign that it had been at work past its time. Without any, it closed that version at the new one's first update: as a member it handed nothing over, and as an asker it did not ask.
 But committees save while no jury works, and an empty disk is not given the oldest epoch's updates.
 
-**Fix.** A peer that has no update of the oldest epoch that it keeps, keeps every version that may certify that epoch (`Peer.keepTerms`).
+**Fix.** A peer that has no update of the oldest epoch that it keeps, keeps every version that may certify that epoch, and any that it was serving before it had the one in force (`Peer.keepTerms`).
 
 **Cost.** Within 16 epochs of a roster change, a peer that is new, wiped or long away serves the earlier versions too, with their links, until the epoch ends. After an outage all do, for as many epochs as had no update.
 

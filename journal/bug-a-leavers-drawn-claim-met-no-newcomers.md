@@ -1,7 +1,7 @@
 # A drawn claim was not counted with a newcomer's (S26, and the rest of S10)
 
 **Tests,** in `internal/lab/ambush`: `TestALeaversDrawnClaimMeetsANewcomers`, `TestADrawnClaimMeetsANewcomersThoughItsHolderNeverHadTheRoster`, `TestAClaimMeetsANewcomersAsDrawingBeginsOrEnds`
-and `TestPeersThatLackARosterBanNobodyForItsNewcomersClaims`. In `internal/rules`: `TestAVersionThatDrawsTakesItsSuccessorsNewcomersClaims`.
+and `TestPeersThatLackARosterBanNobodyForItsNewcomersClaims`. In `internal/rules`: `TestAVersionTakesItsSuccessorsNewcomersClaims`.
 
 **Found by** a tester, on real processes.
 

@@ -229,7 +229,7 @@ func TestAVersionInheritsOnlyWhatIsStillTrue(t *testing.T) {
 }
 
 // A newcomer has one lot for an item, from a seed that it could not know when it chose its key.
-func TestAVersionThatDrawsTakesItsSuccessorsNewcomersClaims(t *testing.T) {
+func TestAVersionTakesItsSuccessorsNewcomersClaims(t *testing.T) {
 	const from = 5
 	claimed, key := rulestest.ItemOf(evidence.Claim, 1), sig.FromSeed([32]byte{1})
 	for _, n := range []*rulestest.Network{rulestest.New(64, sampling), rulestest.New(64)} {
@@ -249,11 +249,11 @@ func TestAVersionThatDrawsTakesItsSuccessorsNewcomersClaims(t *testing.T) {
 		}
 		n.Later = []*roster.Roster{next.Roster}
 		for epoch := uint64(from - 1); epoch <= from+rules.Handover; epoch++ {
-			if err := n.CheckEvidence(claim(next, epoch)); (err == nil) != (epoch >= from && epoch < from+rules.Handover && n.DrawsTickets()) {
+			if err := n.CheckEvidence(claim(next, epoch)); (err == nil) != (epoch >= from && epoch < from+rules.Handover) {
 				t.Errorf("a claim of epoch %d, drawn (%v): %v", epoch, n.DrawsTickets(), err)
 			}
 		}
-		if n.CheckEvidence(underOldSeed) == nil || n.CheckEvidence(n.Report(item, newcomer, from)) == nil || n.AwaitsSuccessor(underOldSeed) {
+		if n.DrawsTickets() && n.CheckEvidence(underOldSeed) == nil || n.CheckEvidence(n.Report(item, newcomer, from)) == nil || n.AwaitsSuccessor(underOldSeed) {
 			t.Error("a draw from the old seed, or a stamp, is not refused")
 		}
 	}

@@ -3,6 +3,7 @@ package rules
 // This file is what a version's juries may still do once a later version governs the epoch.
 
 import (
+	"math"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -43,6 +44,24 @@ func (v *Version) StillAccepted(r evidence.Report, inForce *Version, rosters *ro
 	return inForce.CheckAccepted(r) == nil && (isNewcomers && key == kept || v.KeepsKeys(r.Holder, governing))
 }
 
+// Least returns how many reports this version must prove to list an item that is counted in an epoch, and the least count that its jurors hear.
+// Those are its own, unless a later version governs that epoch and has raised the threshold.
+func (v *Version) Least(countedIn uint64) (reports, count int) {
+	own := v.Roster.Sizes
+	governing := own
+	for _, r := range v.Later {
+		if r.FromEpoch <= countedIn {
+			governing = r.Sizes
+		}
+	}
+	reports = max(own.Need, int(int64(governing.Need)*int64(own.RatePPM)/int64(governing.RatePPM)))
+	if reports > own.Sample {
+		return own.Sample, governing.Threshold()
+	}
+	count, _ = v.Count(reports, math.MaxUint32)
+	return reports, count
+}
+
 // joinedIn returns the later version that gave out an id, or nil.
 func (v *Version) joinedIn(id roster.ID) *roster.Roster {
 	for _, r := range v.Later {
@@ -54,10 +73,10 @@ func (v *Version) joinedIn(id roster.ID) *roster.Roster {
 }
 
 // NewcomersKey says whether this version takes an epoch's claims from a peer that is new in a later one, and returns the key that signs them.
-// It does so while it may certify, if its own claims cannot be handed over to that one. Only this version can then count them together.
+// It does so while it may certify. If any version in between draws, its own claims cannot be handed over, and only it can count them together.
 func (v *Version) NewcomersKey(holder roster.ID, epoch uint64) (key sig.PublicKey, takes bool) {
 	joined := v.joinedIn(holder)
-	if joined == nil || !MayCertify(epoch, joined.FromEpoch, v.Later[0].FromEpoch) || !v.DrawsTickets() && !drawsTickets(joined) {
+	if joined == nil || !MayCertify(epoch, joined.FromEpoch, v.Later[0].FromEpoch) {
 		return key, false
 	}
 	return joined.Key(holder)

@@ -50,7 +50,7 @@ func (p *Peer) forgetful(t *term) bool {
 
 // mayHaveSavedEarly says whether, before this start, a term's member may have saved reports ahead of its version's first epoch: see refileAll.
 func (p *Peer) mayHaveSavedEarly(t *term) bool {
-	voids := func(old *term) bool { return old.version() < t.version() && t.rules.VoidsClaims(old.rules) }
+	voids := func(old *term) bool { return old.version() < t.version() && t.rules.VoidsReports(old.rules) }
 	return slices.ContainsFunc(p.terms, voids) && p.cfg.Genesis.EpochAt(started(p.now.Time).Add(2*clock.Skew))+rules.Hold > t.rules.Roster.FromEpoch
 }
 

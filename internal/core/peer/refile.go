@@ -15,8 +15,8 @@ import (
 // refileAll sees that a term's own reports are filed under every later version that governs an epoch in which they count.
 func (p *Peer) refileAll(from *term) {
 	for to := range p.seatedTerms {
-		// Nobody else can make a claim anew, and this peer may be gone by the time that the version is in force. So that does not wait.
-		if to.version() > from.version() && (to.rules.Roster.FromEpoch <= p.now.Epoch || to.rules.VoidsClaims(from.rules)) {
+		// Nobody else can make a claim anew, or has a spare stamp, and this peer may be gone by the time that the version is in force. So that does not wait.
+		if to.version() > from.version() && (to.rules.Roster.FromEpoch <= p.now.Epoch || to.rules.VoidsReports(from.rules)) {
 			p.refile(from, to)
 		}
 	}
@@ -32,6 +32,12 @@ func (p *Peer) refile(from, to *term) {
 				return
 			}
 			from.refiled[place]++
+		}
+		for ; from.sparesFiled[place] < from.reporter.Spares(epoch) && room > 0; room-- {
+			if report, intact := from.reporter.Spare(epoch, from.sparesFiled[place]); intact && !p.file(to, report) {
+				return
+			}
+			from.sparesFiled[place]++
 		}
 	}
 }

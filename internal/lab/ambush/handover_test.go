@@ -569,6 +569,27 @@ func TestANewcomersDrawnClaimMeetsThoseOfTwoVersionsBefore(t *testing.T) {
 	twoLateVersions(t, 4, true)
 }
 
+// Versions 2 and 3 spread late together. The newcomer joins in the first of them, and only the last draws.
+func TestANewcomersClaimMeetsThoseBeforeThoughOnlyALaterVersionDraws(t *testing.T) {
+	const gone, asker = 0, 4
+	w := newTown(t, 34, 20*time.Second)
+	item, key := w.item(0), sig.FromSeed([32]byte{2})
+	second := w.Next(3, func(d *roster.Draft) { d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400") })
+	third := second.Next(4, func(d *roster.Draft) {
+		d.Sizes = second.Roster.Sizes
+		d.Sizes.Sample = 30
+	})
+	w.run(w.Genesis.StartOf(4).Sub(w.wall()) + time.Second)
+	w.save(item, gone)
+	w.kill(gone)
+	w.change(second)
+	w.change(third)
+	newcomer := w.add(key, w.Roster, second.Roster, third.Roster)
+	w.run(w.Genesis.StartOf(5).Sub(w.wall()) + 5*time.Second)
+	w.save(item, 1, 2, newcomer)
+	w.wantListed(item, asker, 4)
+}
+
 // The version is in time. The newcomer starts before its first epoch, or well into it.
 func TestANewcomerCountsItsSecondEpoch(t *testing.T) {
 	for _, starts := range []time.Duration{30 * time.Second, 52 * time.Second} {
@@ -587,8 +608,14 @@ func TestANewcomerCountsItsSecondEpoch(t *testing.T) {
 	}
 }
 
-// Over half of the peers are gone for good, so no jury works, but one committee still saves a report. The version that drops them spreads five epochs late.
+// Over half of the peers are gone for good, so no jury works, but one committee still saves a report. The version that drops them spreads many epochs late.
 func TestAReportThatWasSavedWithoutAJuryOutlivesALateVersion(t *testing.T) {
+	for _, epoch := range []uint64{8, 8 + rules.Handover} {
+		t.Run(fmt.Sprint("in epoch ", epoch), func(t *testing.T) { saveWithoutAJury(t, epoch) })
+	}
+}
+
+func saveWithoutAJury(t *testing.T, spreadsIn uint64) {
 	w := newTown(t, 36, 20*time.Second, func(s *roster.Sizes) { s.CommitteeSize = 6 })
 	item, home := rulestest.Item(1), w.Layout.Members(w.Assign(rulestest.Item(1)).Home)
 	gone := w.others(19, home)
@@ -600,13 +627,13 @@ func TestAReportThatWasSavedWithoutAJuryOutlivesALateVersion(t *testing.T) {
 		}
 	})
 	w.kill(gone...)
-	w.run(w.Genesis.StartOf(8).Sub(w.wall()) + time.Second)
+	w.run(w.Genesis.StartOf(spreadsIn).Sub(w.wall()) + time.Second)
 	rulestest.Must(w.peers[holder].Observe(w.now(holder), item, w.ReportAt(item, holder, w.wall()).Evidence))
 	w.await("the receipt", 10*time.Second, func() bool { return w.saved(item, holder) })
 	w.kill(holder)
 	rulestest.Must(0, w.peers[asker].AddRoster(next.Roster))
-	w.run(w.Genesis.StartOf(9).Sub(w.wall()) + 15*time.Second)
-	for epoch := uint64(8); epoch <= 9; epoch++ {
+	w.run(w.Genesis.StartOf(spreadsIn+1).Sub(w.wall()) + 15*time.Second)
+	for epoch := spreadsIn; epoch <= spreadsIn+1; epoch++ {
 		w.wantHolder(asker, item, epoch, holder)
 	}
 }

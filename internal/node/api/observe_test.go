@@ -6,6 +6,8 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -74,6 +76,43 @@ func TestALateStampIsSavedOnlyOnceItIsForItsOwnEpochToo(t *testing.T) {
 	for from, want := range map[uint64]string{6: peer.Saved, 7: peer.Pending} {
 		if got := (&server{genesis: n.Genesis}).stateOf(savedFrom{epoch: from}, stamp); got != want {
 			t.Errorf("saved from epoch %d on, it is %s", from, got)
+		}
+	}
+}
+
+// retiring is a peer that has saved source 0's stamp of epoch 6, and knows that epoch 7 takes only source 1's.
+type retiring struct {
+	peer.Machine
+	next   *roster.Roster
+	held   evidence.Report
+	second string // the state of its report for epoch 7
+}
+
+func (m retiring) Roster(version uint64) *roster.Roster {
+	if version == 0 {
+		return m.next
+	}
+	return nil
+}
+
+func (m retiring) Report(_ evidence.Item, epoch uint64) (peer.Report, bool) {
+	if epoch == 6 {
+		return peer.Report{Report: m.held, State: peer.Saved, Epoch: 6}, true
+	}
+	return peer.Report{State: m.second, Epoch: 6}, m.second != ""
+}
+
+func TestAStampIsNotSavedByOneOfASourceThatRetires(t *testing.T) {
+	n := rulestest.New(4)
+	source := n.Source()
+	source.Index, source.Key = 1, sig.FromSeed([32]byte{1})
+	next := n.Next(7, func(d *roster.Draft) { d.ChangePolicy(n.Genesis).Sources = []sig.PublicKey{{}, source.Key.Public()} })
+	stamp := &sighting{item: rulestest.Item(1), epoch: 6}
+	stamp.Evidence = source.Stamp(n.Network, stamp.item.Fingerprint(), 0, n.Genesis.StartOf(6))
+	for second, want := range map[string]string{"": peer.Pending, peer.Pending: peer.Pending, peer.Saved: peer.Saved} {
+		m := retiring{next: next.Roster, held: n.Report(stamp.item, 0, 6), second: second}
+		if got := (&server{genesis: n.Genesis}).stateOf(m, stamp); got != want {
+			t.Errorf("its report for the next epoch is %q, and it is %s", second, got)
 		}
 	}
 }

@@ -1,0 +1,58 @@
+package peer
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// oldMajorityIsAway is Feed.OldMajorityIsAway. A majority of one version need not meet a majority of the next.
+// So for as long as an earlier version's entries can be live, the peer wants to have been level with half of it, once, under the later one.
+func (p *Peer) oldMajorityIsAway() bool {
+	t := p.inForce()
+	if !t.seated() {
+		return false
+	}
+	for version := t.version(); ; version-- {
+		old, next := p.rosters.Version(version-1), p.rosters.Version(version)
+		if old == nil || p.now.Epoch >= next.FromEpoch+rules.Handover+rules.Retain {
+			return false
+		}
+		if p.crossed[version] {
+			continue
+		}
+		stayed, _ := slices.BinarySearch(t.rules.Roster.IDs(), old.NextID)
+		away, left := p.awayOf(old, stayed), old.Len()-stayed
+		if 2*(away+left) <= old.Len() {
+			p.crossed[version] = true
+		} else if 2*away > old.Len() || p.stoppedJustBefore(old, next) {
+			return true
+		}
+	}
+}
+
+// awayOf returns about how many of those who have stayed since an earlier version the peer is not level with. Its neighbours are its sample.
+func (p *Peer) awayOf(old *roster.Roster, stayed int) int {
+	sample, away := 0, 0
+	if p.self < old.NextID {
+		sample++
+	}
+	for _, id := range p.neighbours() {
+		if id < old.NextID {
+			if sample++; !p.heard(id) || !p.feed.Updates.Level(p.now.Mono, id) {
+				away++
+			}
+		}
+	}
+	return stayed * away / max(1, sample)
+}
+
+// stoppedJustBefore says that a version's updates stopped coming after the next must have been made, and that its last entries may be live.
+// Those who have left may then have been at work behind a cut. A version that is made during an outage is the authorities' word that they were not.
+func (p *Peer) stoppedJustBefore(old, next *roster.Roster) bool {
+	g, last := p.cfg.Genesis, p.feed.Last[old.Version]
+	return p.now.Epoch <= next.FromEpoch+rules.Retain && last.Before(g.StartOf(next.FromEpoch).Add(-params.Fresh/2)) &&
+		!last.Before(g.StartOf(max(1, rules.Before(next.FromEpoch, roster.Notice-1))))
+}

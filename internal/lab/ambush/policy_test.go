@@ -1,0 +1,187 @@
+package ambush
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+// Version 2 adds a source, and version 3 retires the first. In the epoch before, two holders get an item from both. Two more get it in the next.
+func TestAStampCountsThoughItRepeatsOneOfASourceThatRetires(t *testing.T) {
+	for _, name := range []string{"the holders go down once it is saved", "they restart before they have the version"} {
+		t.Run(name, func(t *testing.T) {
+			const asker = 4
+			w := newTown(t, 34, 20*time.Second)
+			item, early, source := rulestest.Item(1), []roster.ID{0, 1}, w.Source()
+			source.Index, source.Key = 1, sig.FromSeed([32]byte{1})
+			second := w.Next(2, func(d *roster.Draft) {
+				policy := d.ChangePolicy(w.Genesis)
+				policy.Sources = append(policy.Sources, source.Key.Public())
+			})
+			third := second.Next(4, func(d *roster.Draft) { d.ChangePolicy(w.Genesis).Sources[0] = sig.PublicKey{} })
+			stampAnew := func(id roster.ID) {
+				rulestest.Must(w.peers[id].Observe(w.now(id), item, source.Stamp(w.Version.Network, item.Fingerprint(), id, w.wall())))
+			}
+			forewarned := name == "the holders go down once it is saved"
+			if w.change(second); forewarned {
+				w.change(third)
+			}
+			w.run(w.Genesis.StartOf(3).Sub(w.wall()) + 2*time.Second)
+			for _, id := range early {
+				rulestest.Must(w.peers[id].Observe(w.now(id), item, w.ReportAt(item, id, w.wall()).Evidence))
+				w.await("the receipt", 5*time.Second, func() bool { return w.saved(item, id) })
+				if stampAnew(id); forewarned {
+					w.await("a receipt for epoch 4", 5*time.Second, func() bool { r, _ := w.peers[id].Report(item, 4); return r.State == peer.Saved })
+					w.kill(id)
+				}
+			}
+			if w.run(time.Second); !forewarned {
+				w.restart(early...)
+				w.change(third)
+			}
+			w.run(w.Genesis.StartOf(4).Sub(w.wall()) + 2*time.Second)
+			stampAnew(2)
+			stampAnew(3)
+			w.wantListed(item, asker, 4)
+			if got := w.tally(asker, item, 4); got.Count != 4 {
+				t.Errorf("the holders are %v", townHolders(got))
+			}
+		})
+	}
+}
+
+// Claims are drawn, so the old version's committees get those of the new one's first epochs. Only they can have the claim of a holder that has gone.
+func TestAnOldJuryListsByTheThresholdInForce(t *testing.T) {
+	const gone, asker, raised = 0, 20, 10
+	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
+	rare, popular := w.item(0), w.item(0)
+	w.run(30*time.Second - w.elapsed)
+	w.save(popular, gone)
+	w.kill(gone)
+	w.change(w.Next(3, func(d *roster.Draft) {
+		d.Sizes = w.Roster.Sizes
+		d.Sizes.Need, d.Sizes.PopularPPM, d.Sizes.RarePPM = raised, 500_000, 200_000
+	}))
+	w.run(45*time.Second - w.elapsed)
+	w.save(rare, w.others(w.Roster.Sizes.Need, []roster.ID{gone})...)
+	w.save(popular, w.others(raised-1, []roster.ID{gone})...)
+	w.wantListed(popular, asker, raised)
+	if w.run(w.Genesis.Epoch); w.says(rare, asker)["not_popular"] == 0 {
+		t.Errorf("the threshold is %d. Of an item with %d holders a peer says %v", raised, w.Roster.Sizes.Need, w.says(rare, asker))
+	}
+}
+
+// A crossing is a split of nine members, five to four, across the start of a version that gives the four a majority.
+type crossing struct {
+	// joins says that two join beside the four. Otherwise two of the five leave.
+	joins bool
+	// madeInCut says that only the four get the version.
+	madeInCut bool
+}
+
+// play returns in the version's first epoch. The five have listed the item, in the cut.
+func (c crossing) play(t *testing.T) (w *town, item evidence.Item, five, rest []roster.ID) {
+	w = newTown(t, 9, 20*time.Second)
+	five, rest = []roster.ID{0, 1, 2, 3, 4}, []roster.ID{5, 6, 7, 8}
+	var keys []*sig.PrivateKey
+	next := w.Next(4, func(d *roster.Draft) {
+		for i := range 2 {
+			if key := sig.FromSeed([32]byte{1, byte(i)}); c.joins {
+				d.Join(key.Public(), w.Version.Network.VoteKey(key), fmt.Sprintf("newcomer%d.invalid:7400", i))
+				keys = append(keys, key)
+			} else {
+				rulestest.Must(0, d.Leave(five[i]))
+			}
+		}
+	})
+	cut := func() {
+		w.parted = func(a, b roster.ID) bool { return slices.Contains(five, a) != slices.Contains(five, b) }
+		w.relink()
+	}
+	if c.madeInCut {
+		cut()
+	}
+	rulestest.Must(0, w.peers[rest[0]].AddRoster(next.Roster))
+	for _, key := range keys {
+		rest = append(rest, w.add(key, w.Roster, next.Roster))
+	}
+	w.run(w.Genesis.StartOf(3).Sub(w.wall()) + 5*time.Second)
+	cut()
+	w.run(7 * time.Second)
+	item = w.item(0)
+	w.deliver(item, five...)
+	w.await("the listing", 5*time.Second, func() bool { return w.says(item, five...)["popular"] == len(five) })
+	w.run(w.Genesis.StartOf(4).Sub(w.wall()))
+	return w, item, five, rest
+}
+
+func TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger(t *testing.T) {
+	for name, c := range map[string]crossing{"two leave": {}, "two join": {joins: true}, "two join in the cut": {joins: true, madeInCut: true}} {
+		t.Run(name, func(t *testing.T) {
+			w, item, five, rest := c.play(t)
+			span := 3*w.Genesis.Epoch - time.Second
+			if c.madeInCut { // The five go on listing.
+				span = 8 * w.Genesis.Epoch
+			}
+			if w.within(span, func() bool { return w.says(item, rest...)["not_popular"] > 0 }) {
+				t.Fatalf("in epoch %d, of an item that the five have listed, the rest say %v", w.epoch(), w.says(item, rest...))
+			}
+			own := w.item(0)
+			w.deliver(own, rest...)
+			w.wantListed(own, rest[0], len(rest))
+			w.parted = func(roster.ID, roster.ID) bool { return false }
+			w.relink()
+			if rare, stayers := w.item(0), slices.Concat(five[2:], rest); !w.within(w.Genesis.Epoch, func() bool { return w.says(rare, stayers...)["not_popular"] == len(stayers) }) {
+				t.Errorf("after the heal, of an item that nobody has, the members say %v", w.says(rare, stayers...))
+			}
+		})
+	}
+}
+
+// The five see just what they would if the four were down.
+func TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists(t *testing.T) {
+	if knownbug.Open(t, "T27", `the five say map\[not_popular:5\]`) {
+		return
+	}
+	w, _, five, rest := crossing{joins: true, madeInCut: true}.play(t)
+	item := w.item(0)
+	w.deliver(item, rest...)
+	if w.run(30 * time.Second); w.says(item, rest...)["popular"] > 0 && w.says(item, five...)["not_popular"] > 0 {
+		t.Errorf("of an item that the rest list, the five say %v", w.says(item, five...))
+	}
+}
+
+// Five of nine are gone for good, and a version drops them.
+func TestAVersionThatDropsALostMajorityEndsTheDoubtAtOnce(t *testing.T) {
+	w := newTown(t, 9, 20*time.Second)
+	gone, rest := w.Roster.IDs()[:5], w.Roster.IDs()[5:]
+	w.kill(gone...)
+	rulestest.Must(0, w.peers[rest[0]].AddRoster(w.Next(w.epoch()+roster.Notice, func(d *roster.Draft) {
+		for _, id := range gone {
+			rulestest.Must(0, d.Leave(id))
+		}
+	}).Roster))
+	w.run(w.Genesis.StartOf(w.epoch()+roster.Notice).Sub(w.wall()) + 10*time.Second)
+	if got := w.says(w.item(0), rest...); got["not_popular"] < len(rest) {
+		t.Errorf("of an item that nobody has, the rest say %v", got)
+	}
+}
+
+// says counts what some peers answer of an item.
+func (w *town) says(item evidence.Item, ids ...roster.ID) map[string]int {
+	counts := map[string]int{}
+	for _, id := range ids {
+		p := w.peers[id]
+		counts[string(answer.Verdict(answer.Standing(p.Standing(), w.now(id)), p.List(), item).Status)]++
+	}
+	return counts
+}

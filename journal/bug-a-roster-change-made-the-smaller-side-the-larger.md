@@ -1,0 +1,22 @@
+# A roster change made the smaller side of a split the larger, and it denied listings (T26, T27)
+
+**Tests:** `TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger` and `TestAVersionThatDropsALostMajorityEndsTheDoubtAtOnce`, in `internal/lab/ambush`.
+T27 is open: `TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists`.
+
+**How it showed.** Nine members were split five to four, and the five listed a campaign. A version then began in which two of the five had left, or two had joined beside the four.
+The smaller side became current, and said `not_popular` until the heal. If the five had not got the version, both sides went on for good, and denied each other's listings.
+
+**Cause.** A majority of one version need not meet a majority of the next. From the new version's first moment, a peer counted only its new neighbours.
+
+**Fix.** A peer doubts its list while members who have stayed, and are most of an earlier version, are away (`Peer.oldMajorityIsAway`). That lasts until it has once been level with half of that version, or the last entry that they may certify has expired.
+Those who have left count as away too, for four epochs, if the old version's updates stopped after the new one must have been made. It still lists, and answers `popular`.
+A version that is made during an outage, and drops the absent, revives the network as soon as before.
+
+**Cost.** A network that is revived by admitting members, without dropping a lost majority, says `stale` of unlisted items for 15 epochs.
+So does one for four epochs, if it stops just before a version that most members leave, or that leaves most away.
+
+**Still open (T27).** The five see just what they would if the four were down and no version had been made, and must then answer. So they deny what the rest list, as in [D37](bug-dropped-peers-answered-before-they-had-asked.md).
+The rest could refuse to list, but they see just what they would if the five were gone for good, and then no version could revive a network.
+For the same reason the rest deny the five's listings if the version drops some of those and begins three epochs or more into the cut. Followers do not share their hosts' doubt.
+
+**Found by** a tester, on real processes.
