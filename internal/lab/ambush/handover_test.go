@@ -11,6 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -617,7 +618,7 @@ func TestAReportThatWasSavedWithoutAJuryOutlivesALateVersion(t *testing.T) {
 
 func saveWithoutAJury(t *testing.T, spreadsIn uint64) {
 	w := newTown(t, 36, 20*time.Second, func(s *roster.Sizes) { s.CommitteeSize = 6 })
-	item, home := rulestest.Item(1), w.Layout.Members(w.Assign(rulestest.Item(1)).Home)
+	items, home := []evidence.Item{w.item(0), w.item(0), w.item(0), w.item(0)}, w.Layout.Members(0)
 	gone := w.others(19, home)
 	outside := w.others(2, home, gone)
 	holder, asker := outside[0], outside[1]
@@ -628,13 +629,14 @@ func saveWithoutAJury(t *testing.T, spreadsIn uint64) {
 	})
 	w.kill(gone...)
 	w.run(w.Genesis.StartOf(spreadsIn).Sub(w.wall()) + time.Second)
-	rulestest.Must(w.peers[holder].Observe(w.now(holder), item, w.ReportAt(item, holder, w.wall()).Evidence))
-	w.await("the receipt", 10*time.Second, func() bool { return w.saved(item, holder) })
+	for _, item := range items { // Each has a batch of its own, and so is handed over at another time.
+		w.save(item, holder)
+	}
 	w.kill(holder)
 	rulestest.Must(0, w.peers[asker].AddRoster(next.Roster))
 	w.run(w.Genesis.StartOf(spreadsIn+1).Sub(w.wall()) + 15*time.Second)
-	for epoch := spreadsIn; epoch <= spreadsIn+1; epoch++ {
-		w.wantHolder(asker, item, epoch, holder)
+	for i, item := range items {
+		w.wantHolder(asker, item, spreadsIn+uint64(i%2), holder)
 	}
 }
 
