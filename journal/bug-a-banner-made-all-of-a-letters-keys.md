@@ -27,5 +27,12 @@ The test vectors are unchanged, and so is the recipe's version. Until all relays
 **Tests.** `TestABannerJoinsNoLettersWhereverItStands` and `TestABannersTableIsNotTheLayoutOfATypedLetter` in `internal/mail/fingerprint`.
 `TestTheTextIsFound` asked that 19 words below a rule change no key of 20 above it, which is this bug. That case is now `TestAListsFooterChangesNoKeyOfALongLetter`.
 
-**Still open (M82).** `TestNoBannerInTheLettersOwnPartJoinsLetters` is expected to fail. A banner in the letter's own part still makes a key if it has a picture and a layout, or 100 words above a rule and a shorter letter, or if a forward with a MIME field follows.
-With no rule between them, a sample can also fall wholly in the banner by chance. What is left to try is to learn, at each relay, the lines that most of its mail has, and to give no key that they alone make.
+**In the letter's own part (M82),** a banner still made a key in three ways, which version 5 of the recipe ends. `TestNoBannerInTheLettersOwnPartJoinsLetters` has them.
+
+- It had a picture and a layout. That is [M85](bug-a-signatures-layout-joined-letters.md), whose rule replaces the one above on half of the words.
+- It had 100 words, above a rule and a shorter letter. What follows a rule is now always hashed into the keys. A long spam that comes through two mailing lists has two sets of keys, so recall on SpamAssassin's corpus falls by 1.2 points.
+  A limit of 200 words cost as much. Only a signature or a quotation is still left out: `TestASignatureOrAQuotationChangesNoKeyOfALongLetter`.
+- A forward with a MIME field followed, where the reading ended. What follows that is hashed in too, and no score changed. `TestALetterAboveAForwardedMessageKeepsItsOwnKeys` asked that it change no key;
+  it now asks that the letter have three keys, none of them the forwarded text's or another letter's.
+
+With no rule between them, a long banner [can still make a key](bug-stock-lines-joined-short-letters.md) (M87).

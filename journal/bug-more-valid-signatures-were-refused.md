@@ -14,5 +14,6 @@
 
 **Tests.** `TestAnAuthorsDomainIsAlignedInEitherOfItsForms` (`internal/mail/scan`) and `TestBehindEximAKnownSenderMaySignTheFieldsThatEximRemoves` (`e2e/mail`).
 
-**Still open (M69).** `TestBehindPostfixAKnownSenderMaySignItsBcc` (`e2e/mail`) is expected to fail. It passes with an empty `message_drop_headers`, but Postfix would then show every reader the `Bcc` of the relay's own users, which is worse.
-We know of no signer that does this. What is left to try is a cleanup service of its own for port 25, which drops nothing, with the milter removing those fields after the scan.
+**Postfix (M69).** An empty `message_drop_headers` would show every reader the `Bcc` of the relay's own users. So the recipe gives port 25 a cleanup service of its own, which drops nothing, and the milter removes those fields after the scan.
+Postfix sites must take the new recipe. While the milter is down, mail that comes by port 25 keeps its `Bcc` and `Content-Length`. A message with over 100 of one is rejected, as for our own header.
+`TestBehindPostfixAKnownSenderMaySignItsBcc` (`e2e/mail`) runs the guide's commands.

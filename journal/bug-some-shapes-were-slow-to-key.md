@@ -6,11 +6,12 @@
 
 **Cause.** The limits were on the text that came out. These shapes yield none, so all of each was worked through.
 
-**Fix.** There are limits on encoded bytes, on lines that begin with `--`, and on characters of the scripts without spaces. A line that cannot be markup is not matched against the pattern.
+**The first fix** put limits on encoded bytes, on lines that begin with `--`, and on characters of the scripts without spaces. But limits add up: a message that reached them all took 105 ms.
+Among 80 more shapes, some took as long alone: boundaries of 69 characters eight parts deep, 112 ms; one Cyrillic letter over and over, 91 ms; a `Content-Type` of 250 KiB, 87 ms.
 
-**Cost.** Text that lies behind so much padding has no keys; 512 KiB of other padding already did that. No key changes in the SpamAssassin corpus.
+**Fix.** Every kind of work is counted in steps, against one limit, which replaces the four on text and its encoding. A kind's weight is the time of its worst shape, so no mixture takes longer than that.
+Only 8 KiB of a `Content-Type` is parsed. The tests of a character's script, and of a line for markup, give the same answers for less, so that the limit still has room for 512 KiB of text. The worst shape now takes 53 ms.
 
-**What remains.** Each shape alone now takes under 50 ms, but for 8 MiB of one-letter header lines, at 70 ms. The limits add up, and the worst that we could make of them together takes 105 ms, on an idle core.
-To halve that would take lower limits on text, which would change the keys of large, honest pages.
+**Cost.** Plain text and HTML share that room. Text that lies behind so much padding has no keys. Of 13,954 real messages one, of 540 KB, lost its key, and no other changed.
 
-**Test.** `TestWhatYieldsNoTextIsReadOnlySoFar` in `internal/mail/fingerprint`. `BenchmarkHostile` times the shapes.
+**Tests.** `TestEveryKindOfWorkCountsAgainstOneLimit` and `TestWhatYieldsNoTextIsReadOnlySoFar` in `internal/mail/fingerprint` count bytes. `BenchmarkHostile` times the shapes.

@@ -9,24 +9,26 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
-// guidesHeaderChecks returns the lines of main.cf that the guide gives for forged and signed headers.
-func guidesHeaderChecks(t *testing.T) (settings string) {
+// byTheGuide adds what the guide has postconf set for forged and signed headers.
+func byTheGuide(t *testing.T, flags ...string) relayOptions {
 	guide, err := os.ReadFile("../../docs/operating.md")
 	must(t, err)
-	for _, found := range regexp.MustCompile(`'((?:\w*header_checks|message_drop_headers) =[^']*)'`).FindAllStringSubmatch(string(guide), -1) {
-		settings += found[1] + "\n"
+	o := relayOptions{flags: flags}
+	for _, found := range regexp.MustCompile(`'(\w*header_checks =[^']*)'`).FindAllStringSubmatch(string(guide), -1) {
+		o.settings += found[1] + "\n"
 	}
-	return settings
+	for _, found := range regexp.MustCompile(`postconf (-[MP]) '([^']*)'`).FindAllStringSubmatch(string(guide), -1) {
+		o.services = append(o.services, found[1:])
+	}
+	return o
 }
 
 func TestTheGuidesSettingsLeaveABodyAsItWas(t *testing.T) {
 	n, choir := start(t, "claim"), newOpendkim(t, "choir.example")
 	n.senders(0, "add", choir.domain)
-	r := n.relay(0, relayOptions{flags: []string{"--resolver", serveKeys(t, choir)}, settings: guidesHeaderChecks(t)})
+	r := n.relay(0, byTheGuide(t, "--resolver", serveKeys(t, choir)))
 	r.await("reader", choir.sign(letter(choir.domain, 0, news)), "delivered [known;")
 
 	// Every message that has passed a relay has our header. This one is forwarded as an attachment.
@@ -89,7 +91,7 @@ func TestAKnownSenderThatSignsItsReturnPathIsKnown(t *testing.T) {
 	t.Parallel()
 	n, choir, port := start(t, "claim"), newOpendkim(t, "choir.example"), freeAddress(t)
 	n.senders(0, "add", choir.domain)
-	postfix := n.relay(0, relayOptions{flags: []string{"--resolver", serveKeys(t, choir), "--scan", port}, settings: guidesHeaderChecks(t)})
+	postfix := n.relay(0, byTheGuide(t, "--resolver", serveKeys(t, choir), "--scan", port))
 	signed := choir.signSimply("Return-Path: <office@choir.example>\n" + letter(choir.domain, 0, news))
 	postfix.await("reader", signed, "delivered [known;")
 	eximBefore(t, port).await("reader", signed, "delivered [known;")
@@ -114,15 +116,19 @@ func TestBehindEximAKnownSenderMaySignTheFieldsThatEximRemoves(t *testing.T) {
 
 func TestBehindPostfixAKnownSenderMaySignItsBcc(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "M69", `with a signed Bcc it is`) {
-		return
-	}
 	n, choir := start(t, "claim"), newOpendkim(t, "choir.example")
 	n.senders(0, "add", choir.domain)
-	r := n.relay(0, relayOptions{flags: []string{"--resolver", serveKeys(t, choir)}, settings: guidesHeaderChecks(t)})
+	r := n.relay(0, byTheGuide(t, "--resolver", serveKeys(t, choir)))
 	r.await("reader", choir.signSimply(letter(choir.domain, 0, news)), "delivered [known;")
-	if got := r.fate("reader", choir.signSimply("Bcc: reader@relay.example\n"+letter(choir.domain, 0, news))); !strings.HasPrefix(got, "delivered [known;") {
-		t.Errorf("with a signed Bcc it is %s", got)
+	for _, field := range []string{"Bcc: reader@relay.example", "Resent-Bcc: reader@relay.example", "Content-Length: 5"} {
+		signed := choir.signSimply(field + "\n" + letter(choir.domain, 0, news))
+		r.expect("reader", signed, `delivered \[known;`)
+		if reply := r.send("reader", field+"\n"+signed); !strings.HasPrefix(reply, "250 ") {
+			t.Fatal(reply)
+		}
+		if got := r.collect(1)[0]; strings.Contains(got, field) {
+			t.Errorf("%q was delivered:\n%s", field, got)
+		}
 	}
 }
 

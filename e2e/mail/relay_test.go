@@ -62,10 +62,11 @@ type relay struct {
 }
 
 type relayOptions struct {
-	flags    []string // The milter's.
-	settings string   // Further lines of main.cf.
-	unix     bool     // The milter listens on a Unix socket.
-	wait     string   // How long Postfix waits for the milter; by default, longer than a test does.
+	flags    []string   // The milter's.
+	settings string     // Further lines of main.cf.
+	services [][]string // The arguments of each postconf that edits master.cf.
+	unix     bool       // The milter listens on a Unix socket.
+	wait     string     // How long Postfix waits for the milter; by default, longer than a test does.
 }
 
 // relay starts node i's mail server. Unless a flag says otherwise, the milter has patience with its node.
@@ -95,10 +96,19 @@ func (r *relay) startPostfix(o relayOptions) {
 	}
 	fill := strings.NewReplacer("$DIR", r.dir, "$DOMAIN", r.domain, "$SMTP", r.smtp, "$MILTER", milter, "$WAIT", cmp.Or(o.wait, "100s"))
 	for name, text := range map[string]string{"main.cf": postfixMain + o.settings + "\n", "master.cf": postfixMaster} {
-		path := filepath.Join(r.dir, name)
-		must(r.t, os.WriteFile(path, []byte(fill.Replace(text)), 0o644))
-		// Postfix waits for a file that is new to settle.
-		must(r.t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
+		must(r.t, os.WriteFile(filepath.Join(r.dir, name), []byte(fill.Replace(text)), 0o644))
+	}
+	settle := func() { // Postfix waits for a file that is new to settle.
+		for _, name := range []string{"main.cf", "master.cf"} {
+			must(r.t, os.Chtimes(filepath.Join(r.dir, name), time.Time{}, time.Now().Add(-time.Hour)))
+		}
+	}
+	settle()
+	for _, edit := range o.services {
+		if output, err := run(r.t, "", "/usr/sbin/postconf", "-c", r.dir, edit[0], strings.Replace(edit[1], "smtp/inet", r.smtp+"/inet", 1)); err != nil {
+			r.t.Fatalf("postconf: %v\n%s", err, output)
+		}
+		settle()
 	}
 	owner, err := user.Lookup("postfix")
 	must(r.t, err)

@@ -58,7 +58,11 @@ While the node is stale, slow or down, mail is delivered. In Postfix's main.cf:
   header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }
   mime_header_checks =
   nested_header_checks =
-  message_drop_headers = bcc, content-length, resent-bcc
+
+And in master.cf, so that it sees every field that a sender may have signed:
+
+  smtp     inet  n - y - - smtpd -o cleanup_service_name=inbound
+  inbound  unix  n - n - 0 cleanup -o message_drop_headers=
 
 With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 		Example: `  tallyfold milter --dir node

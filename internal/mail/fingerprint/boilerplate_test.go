@@ -1,6 +1,7 @@
 package fingerprint
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -121,30 +122,137 @@ func TestABannersTableIsNotTheLayoutOfATypedLetter(t *testing.T) {
 	}
 }
 
-func TestNoBannerInTheLettersOwnPartJoinsLetters(t *testing.T) {
-	if knownbug.Open(t, "M82", `two letters share a key`) {
-		return
+const caution = "This email originated from outside of the organization. Do not click links or open attachments unless you recognize the sender.\r\n"
+
+// joined counts the letters that have a key of an earlier one, when each takes the place of "$".
+func joined(t *testing.T, form string, letters ...string) (count int) {
+	t.Helper()
+	var earlier [][]byte
+	for _, letter := range letters {
+		keys := unsigned([]byte(strings.ReplaceAll(form, "$", letter)))
+		if keys == nil {
+			t.Fatalf("%q has no keys in %q", letter, form)
+		}
+		if share(keys, earlier) {
+			count++
+		}
+		earlier = append(earlier, keys...)
 	}
-	const banner = "This email originated from outside of the organization. Do not click links or open attachments unless you recognize the sender.\r\n"
+	return count
+}
+
+// madeUp returns 200 unrelated letters of so many words.
+func madeUp(words int, word func(*draft) string) []string {
+	d, letters := newDraft(rand.New(rand.NewPCG(1, 2)), ""), make([]string, 200)
+	for i := range letters {
+		for range words {
+			letters[i] += word(d) + " "
+		}
+	}
+	return letters
+}
+
+func latinWord(d *draft) (word string) {
+	for range 1 + d.IntN(4) {
+		word += d.token(1, "bcdfgklmnprst") + d.token(1, "aeiou")
+	}
+	return word
+}
+
+func TestNoBannerInTheLettersOwnPartJoinsLetters(t *testing.T) {
 	for name, start := range map[string]string{
-		"a picture":    asHTML + designedPage + banner,
-		"100 words":    "\r\n" + strings.Repeat(banner, 6) + "________\r\n",
-		"a MIME field": "\r\n" + banner + "-----Original Message-----\r\nSubject: Hello\r\nContent-Type: text/plain\r\n\r\n",
+		"a picture":            asHTML + designedPage + caution,
+		"100 words":            "\r\n" + strings.Repeat(caution, 6) + "________\r\n",
+		"a MIME field":         "\r\n" + caution + "-----Original Message-----\r\nSubject: Hello\r\nContent-Type: text/plain\r\n\r\n",
+		"a MIME field in HTML": asHTML + caution + "\r\nContent-Type: text/plain\r\n\r\n",
 	} {
-		if share(unsigned([]byte(start+sentence)), unsigned([]byte(start+punctuated))) {
+		if joined(t, start+"$", sentence, punctuated) > 0 {
 			t.Errorf("%s: two letters share a key", name)
 		}
 	}
 }
 
 func TestABannerAsTheHTMLAlternativeJoinsNoLetters(t *testing.T) {
-	if knownbug.Open(t, "M83", `two letters share a key`) {
+	const picture = `<table width="600"><tr><td><img src="a.png"><h1></h1><a href="b"><b></b></a></td></tr></table>`
+	for _, plain := range []string{"$", caution + "$", "> $\r\n" + caution} {
+		for _, html := range []string{caution, strings.Replace(picture, "<b>", "<b>"+caution, 1), picture} {
+			if joined(t, alternatives(plain, html), sentence, punctuated) > 0 {
+				t.Errorf("%q beside %q: two letters share a key", plain, html)
+			}
+		}
+	}
+	for _, html := range []string{caution, strings.Repeat(caution, 10)} {
+		if joined(t, alternatives("$", html), sentence, punctuated, "Yes, gladly.", "No, never.") > 0 {
+			t.Errorf("beside %d bytes of HTML, two letters share a key", len(html))
+		}
+	}
+}
+
+func alternatives(plain, html string) string {
+	return "Content-Type: multipart/alternative; boundary=c\r\n\r\n--c\r\n\r\n" + plain + "\r\n--c\r\n" + asHTML + html + "\r\n--c--"
+}
+
+func TestTheLayoutOfASignatureOrAThreadJoinsNoTypedLetters(t *testing.T) {
+	const (
+		typed  = `<div style="font-size:12pt">$</div>`
+		icon   = `<a href="https://a.example/"><img width="20" src="cid:a"></a>`
+		quoted = `<hr style="width:98%"><div><font face="Calibri"><b>From:</b> p@a.example<br><b>Sent:</b> 4</font></div>` + typed + `<a href="b">a.example</a>`
+	)
+	for name, page := range map[string]string{
+		"a signature with a logo": typed + `<div style="color:red"><b>Ada Example</b><i>Solicitor</i><img src="cid:logo"></div>` + icon + icon,
+		"a thread with a picture": typed + `<img style="max-width:100%" src="cid:shot">` + quoted + quoted,
+		"a longer table":          typed + `<table width="600"><tr><td style="color:red"><p style="margin:0"><b>Note</b> <i>` + caution + `</i><a href="b"></a></table>`,
+	} {
+		if joined(t, asHTML+page, sentence, punctuated) > 0 {
+			t.Errorf("%s: two letters share a key", name)
+		}
+	}
+}
+
+func TestStockLinesAtItsEndsJoinNoLetters(t *testing.T) {
+	const footer = "\r\n$\r\nPlease consider the environment before printing this email."
+	korean := func(d *draft) string { return string([]rune{'가' + d.Int32N(2000), '가' + d.Int32N(2000), '다'}) }
+	for name, tc := range map[string]struct {
+		form    string
+		letters []string
+	}{
+		"polite phrases":    {"\r\nHi, I hope this email finds you well. $ Please let me know if you have any questions. Best regards", madeUp(30, latinWord)},
+		"a footer":          {footer, madeUp(15, latinWord)},
+		"one below Korean":  {footer, madeUp(100, korean)},
+		"a banner":          {"\r\n" + caution + "$", madeUp(20, latinWord)},
+		"one above a story": {"\r\n" + caution + "$", madeUp(150, latinWord)},
+	} {
+		if n := joined(t, tc.form, tc.letters...); n > 0 {
+			t.Errorf("%s: %d of %d letters have a key of another", name, n, len(tc.letters))
+		}
+	}
+}
+
+// Its few syllables of five letters or more are its commonest, and every letter repeats them.
+func TestVietnameseLettersShareNoKey(t *testing.T) {
+	short := func(d *draft) string {
+		return pick(d, "b", "c", "d", "h", "l", "m", "n", "s", "t", "v") + pick(d, "à", "ế", "ì", "ộ", "ư") + pick(d, "", "c", "m", "n", "ng", "t")
+	}
+	letters, ends := madeUp(100, func(d *draft) string {
+		if d.IntN(6) > 0 {
+			return short(d)
+		}
+		return pick(d, "không", "người", "những", "chúng", "trong", "nhiều", "thường", "trường", "nhanh", "chuyện", "thành")
+	}), madeUp(endWords, short)
+	for i := range letters {
+		letters[i] = ends[i] + letters[i] + ends[len(ends)-1-i]
+	}
+	if n := joined(t, "\r\n$", letters...); n > 0 {
+		t.Errorf("%d of %d letters have a key of another", n, len(letters))
+	}
+}
+
+// With nothing between them, a letter and a long disclaimer are one text to us, as a spam and its padding are.
+func TestALongDisclaimerInTheSameTextJoinsNoLetters(t *testing.T) {
+	if knownbug.Open(t, "M87", `letters have a key of another`) {
 		return
 	}
-	const form = "Content-Type: multipart/alternative; boundary=c\r\n\r\n--c\r\n\r\n$\r\n--c\r\n" + asHTML +
-		"This email originated from outside of the organization. Do not click links or open attachments unless you recognize the sender.\r\n--c--"
-	with := func(letter string) [][]byte { return unsigned([]byte(strings.Replace(form, "$", letter, 1))) }
-	if share(with(sentence), with(punctuated)) {
-		t.Error("two letters share a key")
+	if n := joined(t, "\r\n$"+madeUp(200, latinWord)[199], madeUp(20, latinWord)...); n > 0 {
+		t.Errorf("%d letters have a key of another", n)
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// Version names the recipe, and is hashed into every key.
-	Version = "tallyfold mail 4"
+	Version = "tallyfold mail 5"
 	// Size is the length of a key. In hex it fits one DNS label.
 	Size = 20
 	// MaxKeys is the most keys that a message has.
@@ -49,15 +49,16 @@ func Read(raw []byte) Sketch {
 	body := readBody(raw)
 	shown, others := divide(body.pieces)
 	words := shown.text.legible()
-	repeated := repeatedAmong(words)
+	repeated, ends := repeatedAmong(words), endsOf(words)
 
 	s := Sketch{sources: body.sources}
-	s.addSample("words", longWords(words, repeated))
-	s.addSample("opening", pairs(words[:min(len(words), openingWords)], nil))
+	s.add(draw{kind: "words", members: longWords, repeated: repeated, leastInner: 1, leastLetters: leastSampleLetters}, words, ends)
+	// These members are not weighed, so one of them may be a pair that many texts have.
+	s.add(draw{kind: "opening", members: pairs, leastInner: 2}, words[:min(len(words), openingWords)], ends)
 	if shown.ownsLayout() && distinctPairs(shown.elements) >= leastElementPairs && len(shown.text.words) < maxWords {
 		s.features = append(s.features, feature{"layout", layoutOf(shown.elements)})
 	} else {
-		s.addSample("pairs", pairs(words, repeated))
+		s.add(draw{kind: "pairs", members: pairs, repeated: repeated, leastInner: 1}, words, ends)
 	}
 	for i := range s.features {
 		s.features[i].hashes = append(s.features[i].hashes, others...)
@@ -73,9 +74,9 @@ func layoutOf(elements []uint64) []uint64 {
 	return elements
 }
 
-func (s *Sketch) addSample(kind string, from weighted) {
-	if len(from) >= leastMembers {
-		s.features = append(s.features, feature{kind, from.sample(hash([]byte(kind)))})
+func (s *Sketch) add(d draw, words []word, ends [2][]word) {
+	if drawn := d.from(words, ends); drawn != nil {
+		s.features = append(s.features, feature{d.kind, drawn})
 	}
 }
 

@@ -122,7 +122,7 @@ func TestTheTextIsFound(t *testing.T) {
 		"a bad header":          "no colon here\r\n\r\n" + sentence,
 		"no last boundary":      multipart + "--b\r\n\r\n" + sentence,
 		"no boundary at all":    multipart + sentence,
-		"a decoy plain part":    "Content-Type: multipart/alternative; boundary=b\r\n\r\n" + "--b\r\n\r\n" + punctuated + "\r\n--b\r\n" + asHTML + sentence + "\r\n--b--",
+		"a plain alternative":   alternatives("View this online. "+sentence, sentence),
 		"after a large picture": multipart + "--b\r\nContent-Type: image/png\r\n\r\n" + strings.Repeat("AAAA\r\n", maxFramingBytes) + "--b\r\n\r\n" + sentence,
 		"hidden words":          asHTML + `<div style="DISPLAY: none !important"><div>a</div>` + punctuated + "</div>" + sentence,
 		"a hidden picture":      asHTML + `<img style="display:none">` + sentence,
@@ -134,11 +134,11 @@ func TestTheTextIsFound(t *testing.T) {
 	}
 }
 
-// Below a shorter text, the same lines could be a letter under a banner.
-func TestAListsFooterChangesNoKeyOfALongLetter(t *testing.T) {
+// Beside a shorter text, or below a ruled line, the same words could be a letter under a banner.
+func TestASignatureOrAQuotationChangesNoKeyOfALongLetter(t *testing.T) {
 	letter := "\r\n" + strings.Repeat(sentence, 5)
 	want := unsigned([]byte(letter))
-	for _, start := range []string{"________\r\n", "-- \r\n", "> "} {
+	for _, start := range []string{"-- \r\n", "> "} {
 		if got := unsigned([]byte(letter + start + punctuated)); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
 			t.Errorf("after %q: got %x, want %x", start, got, want)
 		}
@@ -150,10 +150,6 @@ func hostile() map[string]func() []byte {
 	fill := func(start, repeated string) func() []byte {
 		return func() []byte { return []byte(start + strings.Repeat(repeated, 32<<20/len(repeated))) }
 	}
-	nested := ""
-	for depth := range maxDepth {
-		nested += fmt.Sprintf("Content-Type: multipart/mixed; boundary=%d\r\n\r\n--%[1]d\r\n", depth)
-	}
 	return map[string]func() []byte{
 		"one word":         fill("\r\n", "a"),
 		"tiny words":       fill("\r\n", "A "),
@@ -164,15 +160,62 @@ func hostile() map[string]func() []byte {
 		"elements":         fill(asHTML, "<b style=A:b>"),
 		"styles":           fill(asHTML, "<b style="+strings.Repeat(":;", 1000)+">"),
 		"nesting":          fill(multipart, "--b\r\n"+multipart),
-		"false boundaries": fill(nested+"Content-Type: image/png\r\n\r\n", "\r\n--"),
-		"near boundaries":  fill(nested+"Content-Type: image/png\r\n\r\n", "\r\n--0x"),
-		"soft breaks":      fill("Content-Transfer-Encoding: quoted-printable\r\n\r\n", "=\n"),
+		"false boundaries": fill(nesting(""), "\r\n--"),
+		"near boundaries":  fill(nesting(""), "\r\n--0x"),
+		"soft breaks":      fill(quotedPrintable, "=\n"),
 		"unspaced filler":  fill("\r\n", "㌔"),
 		"parts":            fill(multipart, "--b\r\n"+asHTML),
 		"headers":          fill("", "a:\r\n"),
 		"no boundary":      fill(multipart, "--"+strings.Repeat("a", 70)+"\r\n"),
 		"unspaced links":   fill("\r\n", "a.b文/"),
 		"part headers":     fill(multipart+"--b\r\n", "a:\r\n"),
+		"long boundaries":  fill(nesting(strings.Repeat("a", 68)), "\r\n-x"),
+		"a long type":      fill("Content-Type: multipart/a;"+strings.Repeat("b ", 120<<10)+"\r\n\r\n", "a"),
+		"angle brackets":   fill(asHTML, "<"),
+		"Cyrillic":         fill("\r\n", "й"),
+		"a mixture": fill(strings.Repeat("a:\r\n", 20_000)+multipart+"--b\r\n"+quotedPrintable+strings.Repeat("=\n", 200_000)+
+			"\r\n--b\r\n\r\n"+strings.Repeat("й", 100_000)+"\r\n--b\r\n"+asHTML, "\u0301"),
+	}
+}
+
+const quotedPrintable = "Content-Transfer-Encoding: quoted-printable\r\n\r\n"
+
+// nesting begins a picture that is as deep in parts as can be.
+func nesting(boundary string) (start string) {
+	for depth := range maxDepth {
+		start += fmt.Sprintf("Content-Type: multipart/mixed; boundary=%s%d\r\n\r\n--%[1]s%[2]d\r\n", boundary, depth)
+	}
+	return start + "Content-Type: image/png\r\n\r\n"
+}
+
+// Each kind of padding here is over half of the work that a message may cause. So after any two, nothing may be read.
+func TestEveryKindOfWorkCountsAgainstOneLimit(t *testing.T) {
+	deep := "Content-Type: image/png\r\n\r\n" + strings.Repeat("AAAAAAAA", 250<<10)
+	for depth := range maxDepth - 1 {
+		deep = fmt.Sprintf("Content-Type: multipart/mixed; boundary=%d\r\n\r\n--%[1]d\r\n%s\r\n--%[1]d--", depth, deep)
+	}
+	paddings := map[string]string{
+		"fields":      strings.Repeat("a:\r\n", 55<<10),
+		"nesting":     deep,
+		"soft breaks": quotedPrintable + strings.Repeat("=\n", 450<<10),
+		"plain text":  "\r\n" + strings.Repeat("1 ", 150<<10),
+		"HTML":        asHTML + strings.Repeat("<b>", 100<<10),
+	}
+	isRead := func(parts ...string) bool {
+		return unsigned([]byte(multipart+"--b\r\n"+strings.Join(append(parts, "\r\n"+sentence), "\r\n--b\r\n"))) != nil
+	}
+	for one, first := range paddings {
+		if !isRead(first) {
+			t.Errorf("%s alone hides a letter", one)
+		}
+		for other, second := range paddings {
+			if isRead(first, second) {
+				t.Errorf("it read on after %s and %s", one, other)
+			}
+		}
+	}
+	if unsigned([]byte(strings.Repeat("a\n", 3<<20)+"\n"+sentence)) != nil {
+		t.Error("it read on after three million lines of header")
 	}
 }
 
@@ -192,12 +235,11 @@ func TestHostileShapesCostLittleMemory(t *testing.T) {
 
 // Each took several times as long as any other shape, since all of it was read.
 func TestWhatYieldsNoTextIsReadOnlySoFar(t *testing.T) {
-	const encoded = "Content-Transfer-Encoding: quoted-printable\r\n\r\n"
 	for name, tc := range map[string]struct {
 		start, filler, end string
 		few, many          int
 	}{
-		"soft breaks":     {encoded, "=\n", "", 100_000, 1 << 20},
+		"soft breaks":     {quotedPrintable, "=\n", "", 100_000, 1 << 20},
 		"unspaced filler": {"\r\n", "キロ", "\r\n", 10_000, 50_000},
 		"near boundaries": {multipart + "--b\r\nContent-Type: image/png\r\n\r\n", "--bx\r\n", "--b\r\n\r\n", 5000, 20_000},
 	} {

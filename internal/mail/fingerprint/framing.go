@@ -9,6 +9,7 @@ import (
 	"io"
 	"mime"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/emersion/go-message"
@@ -29,9 +30,10 @@ const (
 )
 
 // split returns a message's header, as its body shows it to have been meant, and the bytes of it that were parsed.
-func split(raw []byte) (header textproto.Header, contents []byte, parsed int) {
-	contents = afterHeader(raw)
+func split(raw []byte, spent *work) (header textproto.Header, contents []byte, parsed int) {
+	contents = afterHeader(raw, spent)
 	fields := raw[:len(raw)-len(contents)]
+	spent.spend(min(len(fields), maxFramingBytes) * framingByteSteps)
 	if len(fields) > maxFramingBytes {
 		header = salvage(fields[:maxFramingBytes])
 	} else if whole, err := textproto.ReadHeader(bufio.NewReader(bytes.NewReader(fields))); err != nil {
@@ -49,7 +51,7 @@ func split(raw []byte) (header textproto.Header, contents []byte, parsed int) {
 	case boundary != "" && isStockPreamble(start[:at]): // It has parts, and does not say so.
 		header.Set("Content-Type", mime.FormatMediaType("multipart/mixed", map[string]string{"boundary": boundary}))
 	case len(bytes.TrimSpace(start[:at])) == 0 && restOfHeader.Match(start[at:]): // A blank line has cut its header in two.
-		rest := afterHeader(contents[at:])
+		rest := afterHeader(contents[at:], spent)
 		header, contents = salvage(start[at:min(len(start), len(contents)-len(rest))]), rest
 	}
 	return header, contents, parsed
@@ -80,8 +82,33 @@ func salvage(fields []byte) (header textproto.Header) {
 	return header
 }
 
-// markup is what a browser takes for a tag or a comment, but for an address or a link in angle brackets, which hides nothing.
-var markup = regexp.MustCompile(`<([!?/]|[A-Za-z]([A-Za-z0-9]*[/>]|[^\s>]*(\s|$)))`)
+// hasMarkup looks for what a browser takes for a tag or a comment, but for an address or a link in angle brackets, which hides nothing.
+func hasMarkup(line []byte) bool {
+	for closed := 0; ; { // So many bytes are known to have no space, and to end in ">".
+		at := bytes.IndexByte(line, '<') + 1
+		if at == 0 || at == len(line) {
+			return false
+		}
+		line, closed = line[at:], closed-at
+		if line[0] == '!' || line[0] == '?' || line[0] == '/' {
+			return true
+		}
+		if !isASCIILetter(line[0]) {
+			continue
+		}
+		name := slices.IndexFunc(line, func(c byte) bool { return !isASCIILetter(c) && (c < '0' || c > '9') })
+		if name < 0 || line[name] == '/' || line[name] == '>' {
+			return true
+		}
+		if closed <= 0 {
+			if closed = bytes.IndexAny(line, "> \t\r\n\f") + 1; closed == 0 || line[closed-1] != '>' {
+				return true
+			}
+		}
+	}
+}
+
+func isASCIILetter(c byte) bool { return 'A' <= c && c <= 'Z' || 'a' <= c && c <= 'z' }
 
 // Anything but these may be a person's note above pasted source, which must not have the keys of what it quotes.
 var (
@@ -126,7 +153,7 @@ func framingIn(text []byte, html bool) (at int, boundary string) {
 			return at, ruledBoundary(text, at)
 		case contentField(line) != "":
 			return at, boundary
-		case html && len(line) > 1 && bytes.IndexByte(line, '<') >= 0 && markup.Match(line):
+		case html && hasMarkup(line):
 			return len(text), ""
 		}
 	}

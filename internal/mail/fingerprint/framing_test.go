@@ -31,7 +31,7 @@ var sloppyHeaders = []string{
 func TestTheLetterIsFoundUnderASloppyHeaderWhateverIsAttached(t *testing.T) {
 	want := unsigned([]byte("\r\n" + sentence))
 	for _, header := range sloppyHeaders {
-		for _, fileLines := range []int{1, maxTextBytes} {
+		for _, fileLines := range []int{1, 512 << 10} {
 			if got := unsigned([]byte(header + "\r\n" + withFile(sentence, fileLines))); !slices.EqualFunc(got, want, bytes.Equal) {
 				t.Errorf("%q, with a file of %d lines: got %.4x, want %.4x", header, fileLines, got, want)
 			}
@@ -61,15 +61,16 @@ func TestNoKeyComesFromFraming(t *testing.T) {
 
 func TestALetterAboveAForwardedMessageKeepsItsOwnKeys(t *testing.T) {
 	const note = "Dear Anna, this arrived yesterday and my mother already entered her password there. Should she telephone the bank tonight?\r\n"
-	want := unsigned([]byte("\r\n" + note))
+	forwarded := unsigned([]byte("\r\n" + sentence))
 	for _, rule := range []string{
 		"-------- Forwarded Message --------", "-----Original Message-----", "------- Forwarded Message", "-----原始邮件-----", "--Original Message--", "________", "--------",
 	} {
 		for _, header := range []string{"Content-Type: text/plain\r\n\r\n", multipart + "--b\r\n\r\n"} {
 			for _, gap := range []string{"\r\n", ""} {
-				message := header + note + gap + rule + "\r\nSubject: Offer\r\nContent-Type: text/plain\r\n\r\n" + sentence + "\r\n--b--\r\n"
-				if got := unsigned([]byte(message)); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
-					t.Errorf("%q: got %.4x, want %.4x", header+gap+rule, got, want)
+				form := header + "$" + gap + rule + "\r\nSubject: Offer\r\nContent-Type: text/plain\r\n\r\n" + sentence + "\r\n--b--\r\n"
+				got := unsigned([]byte(strings.Replace(form, "$", note, 1)))
+				if len(got) != MaxKeys || share(got, forwarded) || joined(t, form, note, punctuated+"\r\n") > 0 {
+					t.Errorf("%q: the keys %.4x are not the letter's own", header+gap+rule, got)
 				}
 			}
 		}

@@ -11,12 +11,8 @@ import (
 	"golang.org/x/net/html/atom"
 )
 
-const (
-	// maxElements is how many elements make up a layout.
-	maxElements = 2000
-	// forwardLabels is the fewest fields that a mail program shows of a message that it forwards.
-	forwardLabels = 3
-)
+// maxElements is how many elements make up a layout.
+const maxElements = 2000
 
 // page is what has been gathered from HTML.
 type page struct {
@@ -24,40 +20,34 @@ type page struct {
 	// elements has a hash of each element's name and of the names of its styles. Their values are left out.
 	elements []uint64
 	// Pages without a table or a picture are mostly typed by hand, and alike.
-	hasTable, hasPicture bool
-	// loose counts the words that are in no table.
-	loose int
-	// labels counts the heading cells that end in a colon, as "Subject:" does. The last text ended in one if afterColon is set.
-	labels     int
-	afterColon bool
+	hasTableOrPicture bool
+	// typed counts the words that stand where a letter's do: in no table, link, heading or centred block.
+	typed int
 
 	hiding hiding
 }
 
-// ownsLayout is false if the table is one of a forwarded message's fields, which is alike in all that one program forwards.
-// So it is if there is no picture and most words are outside the tables, as under a gateway's banner.
-func (p *page) ownsLayout() bool {
-	return p.labels < forwardLabels && (p.hasPicture || p.hasTable && 2*p.loose <= len(p.text.words))
-}
+// ownsLayout is false if any word may have been typed. The layout may then be that of a signature,
+// a banner or a mail program, which unrelated letters have too.
+func (p *page) ownsLayout() bool { return p.hasTableOrPicture && p.typed <= 0 }
 
-func (p *page) write(shown []byte) {
-	if trimmed := bytes.TrimSpace(shown); len(trimmed) > 0 {
-		p.afterColon = bytes.HasSuffix(trimmed, []byte(":")) || bytes.HasSuffix(trimmed, []byte("："))
-	}
-	p.text.write(shown)
+// inDesign says whether an element is open that nobody types a letter in.
+func (p *page) inDesign() bool {
+	open := p.hiding.around
+	return open[atom.Table]+open[atom.A]+open[atom.Center]+open[atom.H1]+open[atom.H2]+open[atom.H3]+open[atom.H4] > 0
 }
 
 func (p *page) read(r io.Reader) {
 	tokens := html.NewTokenizer(r)
 	for !p.text.full() {
-		before, inTable := len(p.text.words), p.hiding.around[atom.Table] > 0
+		before, inDesign := len(p.text.words), p.inDesign()
 		kind := tokens.Next()
 		switch kind {
 		case html.ErrorToken:
 			p.text.endToken()
 		case html.TextToken:
 			if !p.hiding.hidden {
-				p.write(tokens.Text())
+				p.text.write(tokens.Text())
 			}
 		case html.StartTagToken, html.SelfClosingTagToken:
 			p.open(tokens, kind == html.SelfClosingTagToken)
@@ -65,8 +55,8 @@ func (p *page) read(r io.Reader) {
 			name, _ := tokens.TagName()
 			p.close(atom.Lookup(name))
 		}
-		if !inTable {
-			p.loose += len(p.text.words) - before
+		if !inDesign {
+			p.typed += len(p.text.words) - before
 		}
 		if kind == html.ErrorToken {
 			return
@@ -100,19 +90,14 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 	}
 	if isLayout(tag, len(styles) > 0) && len(p.elements) < maxElements {
 		p.elements = append(p.elements, hash(append(styles, tag.String()...)))
-		p.hasTable = p.hasTable || tag == atom.Table
-		p.hasPicture = p.hasPicture || tag == atom.Img || tag == atom.Image
+		p.hasTableOrPicture = p.hasTableOrPicture || tag == atom.Table || tag == atom.Img || tag == atom.Image
 	}
 }
 
 func (p *page) close(tag atom.Atom) {
-	if !p.hiding.end(tag) || !separatesWords(tag) {
-		return
+	if p.hiding.end(tag) && separatesWords(tag) {
+		p.text.endToken()
 	}
-	if p.text.endToken(); tag == atom.Th && p.afterColon {
-		p.labels++
-	}
-	p.afterColon = false
 }
 
 // stylesOf returns the names of the attributes and CSS properties that style an element, and whether they hide it.

@@ -10,15 +10,17 @@ import (
 	"slices"
 )
 
-// letterWords is more than a banner has. So many words, above a shorter aside, are the letter.
+// letterWords is more than most banners have. So many words, beside a shorter aside, are the letter.
 const letterWords = 100
 
 // piece is one text part. A plain one has no elements.
 type piece struct {
 	page
 	html bool
-	// aside is what a plain part has besides its text: quotations, a signature, and what follows a ruled line.
+	// aside has a plain part's quotations and signature.
 	aside text
+	// rest follows a ruled line or a MIME field. It may be the letter, however much stands above it.
+	rest text
 }
 
 func (p *piece) isPlain() bool   { return !p.html }
@@ -27,15 +29,35 @@ func (p *piece) showsHTML() bool { return p.html && len(p.text.words) > 0 }
 
 // shownOf returns what counts among alternatives: the HTML, which takes the plain text's words if it has none.
 func shownOf(alternatives []*piece) []*piece {
-	if slices.ContainsFunc(alternatives, (*piece).showsHTML) {
-		return slices.DeleteFunc(alternatives, (*piece).isPlain)
-	}
 	html, plain := slices.IndexFunc(alternatives, (*piece).isHTML), slices.IndexFunc(alternatives, (*piece).isPlain)
 	if html < 0 || plain < 0 {
 		return alternatives
 	}
-	alternatives[html].text, alternatives[html].aside = alternatives[plain].text, alternatives[plain].aside
+	if shown := slices.IndexFunc(alternatives, (*piece).showsHTML); shown >= 0 {
+		for _, p := range alternatives {
+			if p.isPlain() {
+				alternatives[shown].keepUnshown(p)
+			}
+		}
+		return slices.DeleteFunc(alternatives, (*piece).isPlain)
+	}
+	to, from := alternatives[html], alternatives[plain]
+	to.text, to.aside, to.rest, to.typed = from.text, from.aside, from.rest, len(from.text.words)
 	return slices.Delete(alternatives, plain, plain+1)
+}
+
+// keepUnshown adds to the rest those words of a plain alternative that p lacks, if they may be a letter and p its banner.
+func (p *piece) keepUnshown(plain *piece) {
+	shown := make(map[uint64]bool, len(p.text.words))
+	for _, w := range p.text.words {
+		shown[w.hash] = true
+	}
+	all := slices.Concat(plain.text.words, plain.aside.words, plain.rest.words)
+	count := len(all)
+	lacked := slices.DeleteFunc(all, func(w word) bool { return shown[w.hash] })
+	if 2*len(lacked) > count || len(lacked) >= leastMembers && len(p.text.words) < letterWords {
+		p.rest.words = append(p.rest.words, lacked...)
+	}
 }
 
 // divide returns the page to sample, and the hashes of all the other words. Bytes that are no characters count against that page wherever they are.
@@ -60,6 +82,7 @@ func divide(pieces []*piece) (sampled page, others []uint64) {
 		if len(p.text.words) < max(letterWords, len(p.aside.words)) {
 			bind(&p.aside)
 		}
+		bind(&p.rest)
 	}
 	return sampled, others
 }

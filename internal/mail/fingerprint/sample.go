@@ -19,7 +19,69 @@ const (
 	// repeatWeight puts a word that the text repeats far ahead of the others. What is
 	// added to make a copy differ is seldom repeated, so it is then seldom drawn.
 	repeatWeight = 1 << 12
+
+	// endWords at each end of a text may be a greeting, a banner or a footer, which unrelated letters have too.
+	endWords = 30
+	// Words with fewer letters than this together are common ones. In Vietnamese, which writes each syllable apart, all are.
+	leastSampleLetters = 20
+	// thirdSampleSize members of each third of a text are added to a sample that says too little.
+	thirdSampleSize = 2
 )
+
+// draw is one way to sample a text.
+type draw struct {
+	kind     string
+	members  func(words []word, repeated map[uint64]bool) weighted
+	repeated map[uint64]bool
+	// A sample says enough if so many of its members are not at the text's ends, and its words have so many letters.
+	leastInner, leastLetters int
+}
+
+func endsOf(words []word) [2][]word {
+	n := min(len(words), endWords)
+	return [2][]word{words[:n], words[len(words)-n:]}
+}
+
+// from returns the members that are drawn, sorted, or nil if there are too few to draw from.
+func (d draw) from(words []word, ends [2][]word) []uint64 {
+	set, seed := d.members(words, d.repeated), hash([]byte(d.kind))
+	if len(set) < leastMembers {
+		return nil
+	}
+	drawn := set.sample(seed, sampleSize)
+	common := lettersOf(drawn, words) < d.leastLetters
+	if common || d.innerAmong(drawn, ends) < d.leastInner {
+		for i := range 3 {
+			third := words[i*len(words)/3 : (i+1)*len(words)/3]
+			if set = d.members(third, d.repeated); common || len(set) < sampleSize {
+				set = allPairs(third)
+			}
+			drawn = append(drawn, set.sample(seed, thirdSampleSize)...)
+		}
+	}
+	slices.Sort(drawn) // A change of weight must not matter if the same members are drawn.
+	return slices.Compact(drawn)
+}
+
+func (d draw) innerAmong(drawn []uint64, ends [2][]word) (count int) {
+	first, last := d.members(ends[0], nil), d.members(ends[1], nil)
+	for _, member := range drawn {
+		if first[member] == 0 && last[member] == 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// lettersOf counts the letters of those members that are words.
+func lettersOf(drawn []uint64, words []word) (letters int) {
+	for _, member := range drawn {
+		if i := slices.IndexFunc(words, func(w word) bool { return w.hash == member }); i >= 0 {
+			letters += words[i].letters
+		}
+	}
+	return letters
+}
 
 // weighted is a set of hashes, with the weight of each.
 type weighted map[uint64]uint64
@@ -62,23 +124,31 @@ func pairs(words []word, repeated map[uint64]bool) weighted {
 	return set
 }
 
+// allPairs has the short pairs too, since some scripts have few others.
+func allPairs(words []word) weighted {
+	set := make(weighted, len(words))
+	for i := 1; i < len(words); i++ {
+		set[pairOf(words[i-1].hash, words[i].hash)] = 1
+	}
+	return set
+}
+
 // sample is a priority sample. The seed gives each member a random number, which is divided by its weight,
 // and the least are drawn. The more of their weight two sets have in common, the likelier they draw the same.
-func (set weighted) sample(seed uint64) []uint64 {
+func (set weighted) sample(seed uint64, size int) []uint64 {
 	type candidate struct{ member, rank uint64 }
 	byRank := func(a, b candidate) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.member, b.member)) }
-	least := make([]candidate, 0, sampleSize+1)
+	least := make([]candidate, 0, size+1)
 	for member, weight := range set {
 		c := candidate{member, scramble(member^seed) / weight}
 		at, _ := slices.BinarySearchFunc(least, c, byRank)
 		least = slices.Insert(least, at, c)
-		least = least[:min(len(least), sampleSize)]
+		least = least[:min(len(least), size)]
 	}
 	var drawn []uint64
 	for _, c := range least {
 		drawn = append(drawn, c.member)
 	}
-	slices.Sort(drawn) // A change of weight must not matter if the same members are drawn.
 	return drawn
 }
 

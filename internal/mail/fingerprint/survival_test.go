@@ -105,7 +105,11 @@ func TestAKeyOutlastsWordsPutInFront(t *testing.T) {
 	for range 100 {
 		salad += d.token(1, "bcdfgklmnprst") + d.token(2, "aeiou") + d.token(2, "bcdfgklmnprst") + pick(d, "a ", "o, ")
 	}
-	for name, format := range map[string]string{"layout": asHTML + "<p>%s</p>" + designedPage, "repeated words": "\r\n%s" + repetitive} {
+	// Above the table, or above a shorter text, the words could be a letter, and the rest its signature.
+	long := madeUp(endWords+10, latinWord)
+	for name, format := range map[string]string{
+		"layout": asHTML + strings.Replace(designedPage, "<h1>", "<p>%s</p><h1>", 1), "repeated words": "\r\n%s" + long[0] + repetitive + long[1],
+	} {
 		if !share(unsigned(fmt.Appendf(nil, format, "")), unsigned(fmt.Appendf(nil, format, salad))) {
 			t.Errorf("the key of its %s was lost", name)
 		}
@@ -142,5 +146,40 @@ func TestAKeyOutlastsWordsThatAreAddedTwice(t *testing.T) {
 	}
 	if lost > 0 {
 		t.Errorf("%d texts keep no key", lost)
+	}
+}
+
+// These are the targets of docs/keys.md. A short text with words around it is also a letter with a signature or a banner.
+func TestEditedCopiesMeetTheTargets(t *testing.T) {
+	if knownbug.Open(t, "M88", `keep a key, want`) {
+		return
+	}
+	paddings := madeUp(100, latinWord)
+	for name, tc := range map[string]struct {
+		edit    func(*draft)
+		percent int
+	}{
+		"100 words in front": {func(d *draft) { d.text = pick(d, paddings...) + d.text }, 80},
+		"100 words behind":   {func(d *draft) { d.text += pick(d, paddings...) }, 80},
+		"5% of words replaced": {func(d *draft) {
+			words := strings.Fields(d.text)
+			for _, i := range d.Perm(len(words))[:(len(words)+19)/20] {
+				words[i] = latinWord(d)
+			}
+			d.text = strings.Join(words, " ")
+		}, 90},
+	} {
+		random, kept, all := rand.New(rand.NewPCG(1, 2)), 0, 0
+		for _, m := range readTemplates(t, "mailings.txt") {
+			original := unsigned(mailing(m, random, func(*draft) {}))
+			for range copies {
+				if all++; share(original, unsigned(mailing(m, random, tc.edit))) {
+					kept++
+				}
+			}
+		}
+		if 100*kept < tc.percent*all {
+			t.Errorf("with %s, %d%% of copies keep a key, want %d%%", name, 100*kept/all, tc.percent)
+		}
 	}
 }

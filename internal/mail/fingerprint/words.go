@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
+	"golang.org/x/text/unicode/rangetable"
 )
 
 const (
@@ -92,30 +93,28 @@ func (t *text) legible() []word {
 	return t.words
 }
 
-// readPlain sets aside quotations, a signature, and what follows a ruled line,
+// readPlain sets apart quotations, a signature, and what follows a ruled line,
 // since that is where mailing lists and replies put text that many messages share.
-func (t *text) readPlain(source []byte) (aside text) {
-	var quoted []byte
+func (t *text) readPlain(source []byte) (aside, rest []byte) {
 	for whole := range bytes.Lines(source) {
 		line := bytes.TrimSpace(whole)
 		ruled := bytes.HasPrefix(line, []byte("-----")) || bytes.HasPrefix(line, []byte("_____"))
-		if t.full() || string(line) == "--" || ruled && len(t.words) >= ownWords || beginsForward(line, source[len(whole):]) {
-			break
-		}
-		if source = source[len(whole):]; bytes.HasPrefix(line, []byte(">")) {
-			quoted = append(quoted, whole...)
-		} else {
+		switch {
+		case t.full():
+			return nil, nil
+		case string(line) == "--":
+			return append(aside, source...), nil
+		case ruled && len(t.words) >= ownWords || beginsForward(line, source[len(whole):]):
+			return aside, source
+		case bytes.HasPrefix(line, []byte(">")):
+			aside = append(aside, whole...)
+		default:
 			t.write(line)
 			t.endToken()
 		}
+		source = source[len(whole):]
 	}
-	if aside.unspacedRead = t.unspacedRead; !t.full() {
-		aside.write(source)
-		aside.endToken()
-		aside.write(quoted)
-		aside.endToken()
-	}
-	return aside
+	return aside, nil
 }
 
 // twoFields begin the header of a forwarded message, in any language.
@@ -131,7 +130,7 @@ func beginsForward(line, rest []byte) bool {
 func (t *text) write(b []byte) {
 	for len(b) > 0 && !t.full() {
 		whole, size := utf8.DecodeRune(b)
-		if size > 1 && strings.ContainsRune("，。、；！？（）「」【】", whole) || len(t.phrase) >= maxPhraseRunes {
+		if whole >= '、' && strings.ContainsRune("，。、；！？（）「」【】", whole) || len(t.phrase) >= maxPhraseRunes {
 			t.endPhrase()
 		}
 		var plain []byte
@@ -186,7 +185,7 @@ func (t *text) add(r rune) {
 		t.token.add(r)
 	case r == utf8.RuneError:
 		t.undecoded++
-	case unicode.In(r, unicode.Cf, unicode.M): // Unseen characters, and accents.
+	case unicode.Is(unseenOrAccent, r):
 	case isUnspaced(r):
 		t.takeToken()
 		t.addUnspaced(r)
@@ -195,8 +194,14 @@ func (t *text) add(r rune) {
 	}
 }
 
+var (
+	unseenOrAccent  = rangetable.Merge(unicode.Cf, unicode.M)
+	unspacedScripts = rangetable.Merge(unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar, unicode.Tibetan)
+)
+
 func isUnspaced(r rune) bool {
-	return r >= utf8.RuneSelf && unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar, unicode.Tibetan) && !unicode.IsDigit(r)
+	const first = '\u0e00' // Thai comes first.
+	return r >= first && unicode.Is(unspacedScripts, r) && !unicode.IsDigit(r)
 }
 
 // endPhrase splits the phrase into words.

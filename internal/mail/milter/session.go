@@ -15,6 +15,10 @@ import (
 // removal has it read all the headers again, so a message with more is rejected.
 const maxIncomingHeaders = 100
 
+// removedFields are taken off every message: our own, and those that Postfix drops unless
+// it is told to keep them for us. A sender may have signed them, so they go only after the scan.
+var removedFields = [...]string{scan.HeaderName, "Bcc", "Resent-Bcc", "Content-Length"}
+
 // session is one connection of a mail server, which brings one message after another.
 type session struct {
 	protocol.NoOpMilter
@@ -23,7 +27,7 @@ type session struct {
 	client string
 
 	message         *scan.Incoming
-	incomingHeaders int // Those named like ours.
+	incomingHeaders [len(removedFields)]int // How many it has of each.
 	// outgoing says that one of the relay's own users sends it, so it is not mail that the relay has received.
 	outgoing bool
 	// addressed is when the last recipient was named. The mail server waits for that answer before it sends any text.
@@ -32,7 +36,7 @@ type session struct {
 
 func (s *session) reset() {
 	s.message.Reset()
-	s.incomingHeaders = 0
+	clear(s.incomingHeaders[:])
 }
 
 func (s *session) Connect(_, _ string, _ uint16, address string, _ protocol.Modifier) (*protocol.Response, error) {
@@ -54,8 +58,10 @@ func (s *session) RcptTo(address, _ string, _ protocol.Modifier) (*protocol.Resp
 }
 
 func (s *session) Header(name, value string, _ protocol.Modifier) (*protocol.Response, error) {
-	if strings.EqualFold(name, scan.HeaderName) {
-		s.incomingHeaders++
+	for i, removed := range removedFields {
+		if strings.EqualFold(name, removed) {
+			s.incomingHeaders[i]++
+		}
 	}
 	return protocol.RespContinue, s.writeHeader(name + ":" + value + "\r\n")
 }
@@ -83,9 +89,11 @@ func (s *session) BodyChunk(chunk []byte, _ protocol.Modifier) (*protocol.Respon
 func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) {
 	defer s.reset()
 	log := s.config.Log.With("queue_id", m.Get(protocol.MacroQueueId))
-	if s.incomingHeaders > maxIncomingHeaders {
-		log.Warn("rejecting a message with too many headers like ours", "headers", s.incomingHeaders)
-		return protocol.RejectWithCodeAndReason(550, "5.6.0 This message has too many "+scan.HeaderName+" headers")
+	for i, count := range s.incomingHeaders {
+		if count > maxIncomingHeaders {
+			log.Warn("rejecting a message with too many headers to remove", "name", removedFields[i], "headers", count)
+			return protocol.RejectWithCodeAndReason(550, "5.6.0 This message has too many "+removedFields[i]+" headers")
+		}
 	}
 	if s.outgoing {
 		return protocol.RespAccept, s.removeHeaders(m)
@@ -115,9 +123,11 @@ func (s *session) replaceHeaders(m protocol.Modifier, r scan.Result) error {
 }
 
 func (s *session) removeHeaders(m protocol.Modifier) error {
-	for i := s.incomingHeaders; i > 0; i-- { // From the last, so that the others keep their numbers.
-		if err := m.ChangeHeader(i, scan.HeaderName, ""); err != nil {
-			return fmt.Errorf("removing a header: %w", err)
+	for field, name := range removedFields {
+		for i := s.incomingHeaders[field]; i > 0; i-- { // From the last, so that the others keep their numbers.
+			if err := m.ChangeHeader(i, name, ""); err != nil {
+				return fmt.Errorf("removing a header: %w", err)
+			}
 		}
 	}
 	return nil
