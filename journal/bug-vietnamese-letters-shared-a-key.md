@@ -9,7 +9,7 @@
 **Fix.** If a sample's three words have under 20 letters together, two pairs from each third of the text are added. The rule names no language.
 Of 803 passages of six sentences, 146 shared a key with another, and now none does.
 
-We then tried the news of the NTREX corpus in 128 languages, as 999 letters of two sentences each. Before, over ten shared a key in Arabic, Hmong, Māori, Swahili and others; now only in Dzongkha, with 63, where stock phrases fill the overlapping words. In Lao and Burmese none does, and all but one have keys.
+We then tried the news of the NTREX corpus in 128 languages, as 999 letters of two sentences each. Before, over ten shared a key in Arabic, Hmong, Māori, Swahili and others; now only in Dzongkha, where the matches that we read had whole clauses in common. In Lao and Burmese none does, and all but one have keys.
 
 **Cost.** About a tenth of a point of recall.
 

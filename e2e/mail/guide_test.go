@@ -68,6 +68,15 @@ func TestEveryPostfixRecipeHasTimeLimits(t *testing.T) {
 	}
 }
 
+// Only the heavy Exim can call them, and these tests have the light one. With it they show what the recipe does for signed and forged fields.
+func TestTheGuideHasEximsRecipeGoWithRspamdsAndSpamAssassins(t *testing.T) {
+	guide, err := os.ReadFile("../../docs/operating.md")
+	must(t, err)
+	if !strings.Contains(string(guide), "If Exim calls Rspamd or SpamAssassin, add this recipe") {
+		t.Error("by the guide, Exim may call a filter, remove signed fields first, and deliver a forged header")
+	}
+}
+
 // Rspamd, as a milter, puts a space after each colon. That breaks a signature whose header is not relaxed.
 func TestBehindPostfixAndRspamdAKnownSenderIsKnownHoweverItFolds(t *testing.T) {
 	t.Parallel()

@@ -138,7 +138,7 @@ func (s *Server) resolve(m *dns.Message, q dns.Question) {
 }
 
 func (s *Server) judge(subject subject) inlet.Verdict {
-	if subject.item == "" {
+	if subject.item == "" || subject.item == inlet.EmptyMail {
 		return s.inlet.Standing()
 	}
 	if subject.seen {

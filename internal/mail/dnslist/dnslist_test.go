@@ -106,6 +106,17 @@ func TestAnswers(t *testing.T) {
 	}
 }
 
+func TestTheDigestOfEmptyMailIsNeverCountedOrFlagged(t *testing.T) {
+	const empty = "da39a3ee5e6b4b0d3255bfef95601890afd80709"
+	s, d := newServer(t, "claim")
+	d.Verdicts["claim:"+empty] = inlet.Verdict{Count: 500}
+	for _, label := range []string{"", "claim.", "seen."} {
+		if got := resolve(t, s, empty+"."+label+"bulk.example.", dns.TypeA); got != "NameError serial 7" || d.Sighted != nil {
+			t.Errorf("under %q: %s; sighted %v", label, got, d.Sighted)
+		}
+	}
+}
+
 func TestAResolverMayAskOneLabelAtATime(t *testing.T) {
 	s, d := newServer(t, "claim")
 	for digits := 32; digits <= len(longest); digits += 2 {

@@ -48,6 +48,16 @@ func TestSeedingLeavesOutWhatWasMarkedThroughSpamAssassin(t *testing.T) {
 	}
 }
 
+// Thunderbird leaves what was deleted, or moved to the junk folder, in its file until that is compacted.
+func TestSeedingLeavesOutWhatThunderbirdHasDeleted(t *testing.T) {
+	for status, known := range map[string]bool{"0001": true, "8011": true, "0008": false, "0009": false, "001B": false} {
+		s := New()
+		if seeded(t, s, "X-Mozilla-Status: "+status+"\n", enough, 40); s.Knows("club.example", on(40)) != known {
+			t.Errorf("with the status %s: %+v", status, s.Describe("club.example", on(40)))
+		}
+	}
+}
+
 func TestSeedingJoinsTwoHistoriesUnlessAYearLiesBetween(t *testing.T) {
 	for _, tc := range []struct {
 		earlier, later int

@@ -90,8 +90,8 @@ const maxFieldNameBytes = 100
 
 var (
 	firstLine = regexp.MustCompile(`^(From |(\x{feff})?[A-Za-z][\w-]* ?:)`)
-	// A separator has a time of day, which tells it from a sentence that begins with "From".
-	separator = regexp.MustCompile(`^From \S.* \d?\d:\d\d.* \d{4}\b`)
+	// A separator has a time of day, which tells it from a sentence that begins with "From". Thunderbird's may have the year first, or no date.
+	separator = regexp.MustCompile(`^From (\S.* \d?\d:\d\d.* \d{4}\b|- .* \d{4} \d\d:\d\d|-? ?\r?\n)`)
 	escaped   = regexp.MustCompile(`^>+From `)
 )
 

@@ -38,6 +38,20 @@ func TestWalk(t *testing.T) {
 	}
 }
 
+func TestThunderbirdsSeparatorsDivideAnMbox(t *testing.T) {
+	for _, separator := range []string{"From - Mon Jan 04 21:00:00 2027", "From - Mon Jan 04 2027 21:00:00", "From - ", "From "} {
+		const message = "Subject: Hello\r\n\r\nFrom - or so it says - Ada.\r\n\r\n"
+		var got []string
+		err := Split(strings.NewReader(strings.Repeat(separator+"\r\n"+message, 2)), "", func(m Message) error {
+			got = append(got, string(m.Raw))
+			return nil
+		})
+		if err != nil || !slices.Equal(got, []string{message, message}) {
+			t.Errorf("%q: got %q, %v", separator, got, err)
+		}
+	}
+}
+
 func TestASenderCannotPlantOrHideMessagesInAnMbox(t *testing.T) {
 	const separator = "From ada@one.example Mon Jan  4 21:00:00 2027\n"
 	planted := "Hello.\n\n" + separator + "Subject: planted\n\nHello.\n"

@@ -11,7 +11,6 @@ package pyzor
 
 import (
 	"bytes"
-	"crypto/sha1"
 	"errors"
 	"fmt"
 	"math"
@@ -41,19 +40,15 @@ type Server struct {
 	// NoClaims says whether the network has stopped accepting claims. Digests are then refused.
 	NoClaims func() bool
 
-	inlet Inlet
-	later func() (answer func([]byte))
-	// empty is the digest of all mail that has no line long enough for Pyzor to hash.
-	empty   evidence.Item
+	inlet   Inlet
+	later   func() (answer func([]byte))
 	request request
 }
 
 // New returns a server for a network that accepts claims. Later returns
 // a way to answer the request in hand, from any goroutine.
 func New(d Inlet, later func() (answer func([]byte))) *Server {
-	digest := sha1.Sum(nil)
-	empty, _ := evidence.NewItem(evidence.Claim, digest[:]) // The length is right.
-	return &Server{NoClaims: func() bool { return false }, inlet: d, later: later, empty: empty}
+	return &Server{NoClaims: func() bool { return false }, inlet: d, later: later}
 }
 
 // response has a code as in HTTP, or none if it is to come later. SpamAssassin's own client cuts a diag at any ": ".
@@ -120,7 +115,7 @@ func (s *Server) perform(r *request) response {
 
 // check answers even if there is no room for the sighting: the list is as good as ever.
 func (s *Server) check(item evidence.Item) response {
-	if item != s.empty {
+	if item != inlet.EmptyMail {
 		s.inlet.Sight(item)
 	}
 	r := s.info(item)
@@ -139,7 +134,7 @@ func (s *Server) info(item evidence.Item) response {
 		r.code, r.diag = 503, "Stale, "+v.Stale
 	case v.Allowed:
 		r.allowed = 1
-	case item == s.empty: // Liars can list that one too.
+	case item == inlet.EmptyMail: // Liars can list that one too.
 	case v.Remembered: // Its count was not kept.
 		r.count, r.diag = 1, fmt.Sprintf("Remembered from %d s ago", int64(v.Age.Seconds()))
 	default:
@@ -150,7 +145,7 @@ func (s *Server) info(item evidence.Item) response {
 
 // report is answered later, since its OK says that the digests are on disk.
 func (s *Server) report(r *request) response {
-	items := slices.DeleteFunc(r.digests, func(item evidence.Item) bool { return item == s.empty })
+	items := slices.DeleteFunc(r.digests, func(item evidence.Item) bool { return item == inlet.EmptyMail })
 	answer, thread := s.later(), r.thread
 	err := s.inlet.Save(items, func(err error) {
 		saved := ok()

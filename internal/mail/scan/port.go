@@ -1,12 +1,14 @@
 package scan
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -60,7 +62,7 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 			in.AddRecipient(address)
 		}
 	}
-	if _, err := io.Copy(in, r.Body); err != nil {
+	if err := copyMessage(in, r.Body); err != nil {
 		http.Error(w, "the message was cut short", http.StatusBadRequest)
 		return
 	}
@@ -68,4 +70,19 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 	log.Info("message", "outcome", result.String())
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	fmt.Fprintln(w, result)
+}
+
+// mailboxLine begins a message that procmail pipes, or that comes from an mbox. "From :" would be a field, and must stay.
+var mailboxLine = regexp.MustCompile(`^From [^\s:].*\n`)
+
+func copyMessage(to io.Writer, message io.Reader) error {
+	const mostLineBytes = 1 << 10
+	ahead := bufio.NewReader(message)
+	start, err := ahead.Peek(mostLineBytes)
+	if err != nil && err != io.EOF {
+		return err
+	}
+	_, _ = ahead.Discard(len(mailboxLine.Find(start))) // So much is in the buffer.
+	_, err = io.Copy(to, ahead)
+	return err
 }

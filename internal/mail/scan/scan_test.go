@@ -228,6 +228,19 @@ func TestTheScanPortReadsEveryRecipientsHeader(t *testing.T) {
 	}
 }
 
+func TestTheScanPortPassesOverAMailboxsFirstLine(t *testing.T) {
+	for line, aligned := range map[string]bool{
+		"From shop@watches.example Wed Jan  6 05:00:00 2027\n": true,
+		"From : eve@thief.example\r\n":                         false, // That is a second From field.
+		"From \t: eve@thief.example\r\n":                       false,
+	} {
+		node, request := &fakeNode{}, httptest.NewRequest(http.MethodPost, "/scan", strings.NewReader(line+signedBy("watches.example", plain)))
+		if New(configFor(node)).answer(httptest.NewRecorder(), request, quiet); node.told.Aligned != aligned {
+			t.Errorf("after %q, aligned is %v", line, node.told.Aligned)
+		}
+	}
+}
+
 func unprintable(r rune) bool { return r < ' ' || r > '~' }
 
 // FuzzScan checks that no message causes a fault, or gets anything but printable ASCII into our header.
