@@ -14,7 +14,8 @@ Version 5 of the recipe has those rules, so every key changed. Each row adds to 
 | [M82](bug-a-banner-made-all-of-a-letters-keys.md), and [M83](bug-a-banner-as-the-html-alternative-joins-letters.md) for short pages without a picture | 21.9, 37.4 | 95.6 | 85.8 | 87.2, 80.5 | 77.1, 63.8 |
 | [M85](bug-a-signatures-layout-joined-letters.md), layouts | 22.1, 36.9 | 95.5 | 84.6 | 81.0, 65.8 | 65.8, 33.6 |
 | [M84](bug-vietnamese-letters-shared-a-key.md) and [M86](bug-stock-lines-joined-short-letters.md), wider samples | 19.4, 34.1 | 94.1 | 82.3 | 69.1, 50.6 | 62.1, 27.4 |
-| M83 for all pages: version 5 | 19.1, 33.4 | 90.3 | 76.5 | 58.6, 43.8 | 55.6, 23.5 |
+| M83 for all pages | 19.1, 33.4 | 90.3 | 76.5 | 58.6, 43.8 | 55.6, 23.5 |
+| [M95](bug-a-note-was-keyed-by-what-followed-a-rule.md), notes above a rule: version 5 | 19.0, 33.2 | 90.0 | 74.9 | 56.5, 40.2 | 53.7, 22.2 |
 
 The scorer edits a plain alternative apart from its page, which is why M83 costs it so much.
 

@@ -209,6 +209,15 @@ func TestTheLayoutOfASignatureOrAThreadJoinsNoTypedLetters(t *testing.T) {
 	}
 }
 
+func TestANoteAboveARuleIsNotKeyedByWhatFollows(t *testing.T) {
+	below := madeUp(200, latinWord)[0]
+	for _, form := range []string{"\r\n$\r\n________\r\n", asHTML + "<div>$</div><hr>", asHTML + "<div>$</div><blockquote>"} {
+		if n := joined(t, form+below, "Is this real?", "Thanks, Ada", sentence, punctuated); n > 0 {
+			t.Errorf("%q: %d notes have a key of another", form, n)
+		}
+	}
+}
+
 func TestStockLinesAtItsEndsJoinNoLetters(t *testing.T) {
 	const footer = "\r\n$\r\nPlease consider the environment before printing this email."
 	korean := func(d *draft) string { return string([]rune{'가' + d.Int32N(2000), '가' + d.Int32N(2000), '다'}) }

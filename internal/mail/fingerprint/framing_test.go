@@ -143,7 +143,8 @@ func TestEvenAShortNoteAboveAForwardHasNoneOfItsKeys(t *testing.T) {
 				t.Errorf("above %q it has the keys of what it quotes", rule+fields)
 			}
 		}
-		if !share(unsigned([]byte("\r\nSale!\r\n"+rule+"\r\nNote: "+repetitive)), spam) {
+		headed := "\r\nSale!\r\n" + rule + "\r\nNote: " + repetitive
+		if !share(unsigned([]byte(headed)), unsigned([]byte(headed+" Hurry."))) {
 			t.Errorf("a heading above %q ends the text", rule)
 		}
 	}

@@ -88,6 +88,9 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 	if separatesWords(tag) {
 		p.text.endToken()
 	}
+	if (tag == atom.Hr || tag == atom.Blockquote) && !p.inDesign() {
+		p.text.rule()
+	}
 	if isLayout(tag, len(styles) > 0) && len(p.elements) < maxElements {
 		p.elements = append(p.elements, hash(append(styles, tag.String()...)))
 		p.hasTableOrPicture = p.hasTableOrPicture || tag == atom.Table || tag == atom.Img || tag == atom.Image

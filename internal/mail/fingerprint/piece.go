@@ -75,6 +75,9 @@ func divide(pieces []*piece) (sampled page, others []uint64) {
 			others = append(others, w.hash)
 		}
 	}
+	if t := &sampled.text; 2*t.above < len(t.words) { // So few words may be a note, above a disclaimer or what it answers.
+		bind(&text{words: t.words[:t.above]})
+	}
 	for _, p := range pieces {
 		if p != longest {
 			bind(&p.text)

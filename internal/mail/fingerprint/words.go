@@ -42,6 +42,8 @@ const (
 // text gathers hashes of a text's first words, in order.
 type text struct {
 	words []word
+	// above counts the words before the first rule that has any before it.
+	above int
 
 	// phrase is what has been read since the last space or Chinese or Japanese stop, and is not yet split.
 	phrase []rune
@@ -109,12 +111,22 @@ func (t *text) readPlain(source []byte) (aside, rest []byte) {
 		case bytes.HasPrefix(line, []byte(">")):
 			aside = append(aside, whole...)
 		default:
+			if ruled {
+				t.rule()
+			}
 			t.write(line)
 			t.endToken()
 		}
 		source = source[len(whole):]
 	}
 	return aside, nil
+}
+
+// rule notes a line across the text, or the start of a quotation in HTML.
+func (t *text) rule() {
+	if t.above == 0 {
+		t.above = len(t.words)
+	}
 }
 
 // twoFields begin the header of a forwarded message, in any language.
