@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,12 +9,14 @@ import (
 func TestAMessageKeepsItsDateHoweverLongItsScanTakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, came := &fakeNode{}, time.Now()
-		c := configFor(node)
-		c.LookupTXT = func(ctx context.Context, _ string) ([]string, error) {
-			time.Sleep(time.Hour)
-			return nil, ctx.Err()
+		s := New(configFor(node))
+		for range maxParsers {
+			s.parsers <- struct{}{}
 		}
-		scanWith(c, signedBy("watches.example", plain))
+		time.AfterFunc(time.Hour, func() { <-s.parsers })
+		in := s.Receive()
+		in.Write([]byte(signedBy("watches.example", plain)))
+		s.Scan(quiet, in)
 		if time.Since(came) < time.Hour {
 			t.Fatal("the test's setting failed: the scan was not held up")
 		}

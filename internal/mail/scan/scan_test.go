@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -161,6 +162,40 @@ func TestSlownessIsBounded(t *testing.T) {
 			got := scanWith(c, signedBy("service.example", signedBy("watches.example", plain)))
 			if got.Status != tc.status || time.Since(began) != tc.took {
 				t.Errorf("%s: %v after %v; want %+v", name, got, time.Since(began), tc)
+			}
+		})
+	}
+}
+
+func TestASignatureCountsWhileItsOwnDNSAnswers(t *testing.T) {
+	for name, tc := range map[string]struct {
+		lost  func(name string, asked int32) bool
+		delay time.Duration
+	}{
+		"one query is lost":        {lost: func(_ string, asked int32) bool { return asked == 1 }},
+		"another signer is silent": {lost: func(name string, _ int32) bool { return strings.Contains(name, "service") }},
+		"both are slow":            {lost: func(string, int32) bool { return false }, delay: 2500 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var own, other atomic.Int32
+			c := configFor(&fakeNode{})
+			c.LookupTXT = func(ctx context.Context, name string) ([]string, error) {
+				asked, answered := &own, time.After(tc.delay)
+				if strings.Contains(name, "service") {
+					asked = &other
+				}
+				if tc.lost(name, asked.Add(1)) {
+					answered = nil
+				}
+				select {
+				case <-answered:
+					return everyDomainsKey(ctx, name)
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			}
+			if got := scanWith(c, signedBy("service.example", signedBy("watches.example", plain))); got.Signer == "" {
+				t.Errorf("%s: %v", name, got)
 			}
 		})
 	}
