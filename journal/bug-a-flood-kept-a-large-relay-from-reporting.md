@@ -9,7 +9,16 @@ yet 80% of the followed reports were never saved, and 17 of 26 items were not li
 **Cause.** A peer whose ticks are late and busy holds its own new reports back, down to five a tick, since in an overload that relieves everyone. Here the work was
 the liars' flood, so it relieved nobody. The newest epoch goes first, and the end of each was never sent. [The fix for late ticks](bug-late-ticks-held-a-relays-reports-back.md) had left out ticks that are busy.
 
-That this is what happened in seed 9102 is inference: the signs are the same, but nobody recorded that relay's ticks. Those runs cannot be played again,
+**The seed itself** is too large to simulate in 8 GiB, so we folded it: `hostile` with that seed among 30 peers for three epochs, with the large relay's own mail from the trace of 200, and its 459 campaigns that have three other honest holders.
+
+| the relay's core | `5cb41b9`, which failed | the same, but holding nothing back | `0163709` |
+|---|--:|--:|--:|
+| 0.17 | 0 items late | | |
+| 0.135 | 223 | 0 | |
+| 0.1 | 381 | | 0 |
+
+Those that we read had four holders, one of them that relay, and at 0.135 nearly all came in the second half of an epoch. So that one rule makes the seed's fault, and it is gone.
+Nobody recorded the real relay's ticks, and the first failure, which saved 99.8% of reports, may have been [S5](bug-a-crowded-out-holder-was-never-counted.md). Those runs cannot be played again,
 as their rosters followed from addresses that were drawn at random. A run's roster now follows from its trace and its start, which it prints.
 
 **Fix.** Once five seconds of holding back have not mended its ticks, each prompt receipt earns a peer two first tries that take none of a tick's room (`reporter/earnings.go`).

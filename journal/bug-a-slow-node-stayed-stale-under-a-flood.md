@@ -24,6 +24,8 @@ The scene was run only on a machine that other work had filled, with its own cor
 | three, after | 0 of 3 | 6 to 13 s |
 | six, after | 2 of 3 | 10 s |
 
+With a hundredth, a traced peer took one batch of eight certificates a second, and had 200 updates waiting 20 s after the heal. [Having neighbours spare it their junk](bug-thin-lines-go-stale-under-a-flood.md) left 171 items late, not 194.
+
 Left to try: in the last seconds of catching up, a few updates wait for fetches that time out, and a sync takes up to 3 s. Those could be asked of several neighbours at once. A peer that is behind could also skip its roles' own work, which is a tenth of its time.
 
 **Tests.** `TestSlowPeersStayCurrentWhileAFloodIsListed`, `TestAFalseCertificateAmongTrueOnesListsNothingAndHidesNothing`, `TestAggregatesHoldTogetherOnlyIfEachDoes`.

@@ -20,8 +20,22 @@ A relay with more has its further reports refused, so those of mail that nobody 
 `TestAMateCannotFillTheDisk` fails, and memory is tight sooner, when [every holder's room shrinks](bug-liars-filled-a-members-memory.md) to far less than it has now.
 A liar looks just like a large relay, so room for one is room for a third of the peers. Rooms that follow what a holder sent before the flood would not help, as liars can flood from the start.
 
-Raising only the rooms, to the 1,050 a second that a node takes, passes all of the member's tests. It was not kept, for two reasons, both by arithmetic. Those reports would be stored, and still not saved:
-batches go quietest first, and liars at 462 a second each fill them all. And a third of 1,000 peers could then fill about 1 GiB of each member through its paths alone. That makes memory tight, and an honest holder's room falls from 2,900 an epoch to 300.
-Nothing is left to try but larger sizes, on larger machines.
+**Simulated since.** The liars ran the honest program, as relays with a little less mail than the large one. Batches go quietest first, so theirs went first.
+
+| peers | keys a second: the relay, each liar | change | followed reports saved |
+|--:|--:|---|--:|
+| 24 | 1,000, 900 | none | 52% |
+| | | rooms of 1,050 a second | 52% |
+| | | `planned_mail=39` | 95% |
+| 48 | 440, 400 | none | 84% |
+| | | twice the rate of batching | 100% |
+
+So the limit that binds is that on batches, and it binds below 462. Since homes have twins every report is batched twice, and by arithmetic liars can fill the batches from 231 a second each.
+
+**Twice the rate** was not kept. Three tests of floods on slow peers pass with it, but it doubles what any flood costs every member in work and disk, and `TestAMateCannotFillTheDisk` fails.
+That trades a rare relay's receipts for every slow peer's staying current, and has not been measured on real processes. Batching loud holders' copies last would cost nothing, but liars can send only what is at home.
+
+**Why room for one is room for all.** Such a liar sends what an honest relay with its mail would. So to save all of one relay at 1,050 a second, a committee must save as much for a third of the peers.
+Among 1,000 that is 15,000 reports a second at each member: a third of a core, 1.6 MB/s, and 850 MiB at the least, which makes memory tight. Only larger sizes, on larger machines, can do that.
 
 **Found by** a run on real processes.

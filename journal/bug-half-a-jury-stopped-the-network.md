@@ -17,6 +17,8 @@
 **What is left, and why.** Knocking out half of both still stops the network: 190 peers of 1,000. Each further stand-by raises that by 95, and needs larger juries again.
 Only juries that cannot be known in advance would end it, and those need a source of randomness that the network lacks. It costs time, and no right answer.
 
+Each further stand-by is also one more jury that liars may hold, which would buy time with wrong answers. One jury of four fifths of the peers ends both faults, [at a cost](bug-liars-who-hold-a-jury-list-anything.md) that only small networks can bear.
+
 **Tests.** `TestPausingHalfOfAJuryDoesNotStopTheRest`, `TestTheStandByListsForAJuryThatIsKnockedOut`, `TestWithNoStandByHalfOfAJuryIsMoreThanPromiseOneAllows`.
 Open: `TestKnockingOutAJuryAndItsStandByDoesNotStopTheRest`.
 

@@ -1,6 +1,6 @@
 # Late batches multiplied, and the network stayed down (L3)
 
-**Narrowed.** `TestBusyMachinesRecoverFromAnOverload` is expected to fail, by one late count.
+**Narrowed.** `TestBusyMachinesRecoverFromAnOverload` is expected to fail: 7% of the last epoch's reports are not saved.
 
 **Tests,** in `internal/lab/sim`: `TestThePlannedMailFitsLinesThatCanCarryIt`, `TestBusyMachinesCarryTheirUsualLoad` and `TestBusyMachinesRecoverFromAnOverload`.
 
@@ -29,6 +29,10 @@ Three smaller rules leave one late count. A congested member [puts off small rec
 A congested holder that has lately been overloaded lets each report wait once more before its first retry, as receipts took about as long as the wait for them. That left one or none, by luck.
 It also blames no committee for a timeout, which [lookouts](bug-holders-did-not-meet-when-a-home-failed.md) have made safe.
 These machines still save under nine reports in ten in time. To make rounds only once an epoch as well passed the test, but [lost saved reports](bug-a-congested-holder-did-not-follow-its-keepers.md), and was undone.
+
+**What is left is want of room.** Even with no overload these machines are congested from 45 s on, as campaigns grow. After one, a traced peer still had 200 reports pending and 8,000 repeats waiting a minute later.
+With cores 19% faster those repeats were gone 33 s after the relief, and 99% of all reports were saved. Dropping probes and retries that had waited 5 s saved 84%, and dropping copies too 87%, against 86% with neither.
+Both passed the test as it then was, and so did two changes to the jury that hardly act in it. So the late count is luck, and the test now also asks that the last epoch's reports are saved, as they all are with no overload.
 
 Thin lines needed [a further fix](bug-a-full-line-was-filled-with-repeats.md).
 

@@ -89,7 +89,7 @@ func TestSaved(t *testing.T) {
 		{"the honest signer was wiped", Untested, func(s *story) { s.unanswered(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
 		{"and then signs a count of 0", Broken, func(s *story) { s.audit(s.saved(majority...), third, 9); s.fault(8, history.Wipe, 1) }},
 		{"all but one honest member were wiped", Broken, zeroAfterWipe(1, 2, 3)},
-		{"all were, and liars hold the committee", Untested, zeroAfterWipe(1, 2, 3, 4)},
+		{"all were, and liars hold the committee", Broken, zeroAfterWipe(1, 2, 3, 4)},
 		{"all were, and liars do not", Broken, func(s *story) {
 			rep := s.saved(1, 2, 3, 4, 80)
 			rep.Body.Committee = []int{1, 2, 3, 4, 5, 80, 81, 82, 83}
@@ -97,7 +97,7 @@ func TestSaved(t *testing.T) {
 			s.fault(6, history.Wipe, 1, 2, 3, 4, 5)
 			s.Tally(s.tally(9, 0, committee))
 		}},
-		{"all were, the signer too soon after the others", Untested, zeroAfterTurns(15)},
+		{"all were, the signer too soon after the others", Broken, zeroAfterTurns(15)},
 		{"and an epoch after them", Broken, zeroAfterTurns(18)},
 		{"a count of 0, asked for before the receipt was seen", Untested, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(5, 0, committee)) }},
 		{"and after", Broken, func(s *story) { s.Report(s.saved(majority...)); s.Tally(s.tally(5.001, 0, committee)) }},

@@ -42,12 +42,16 @@ func (r *run) findDoubts(excuses []spans) []spans {
 	for _, s := range restarts {
 		r.endDoubt(&doubts[s.peer][s.index], s.peer, r.unvouched(s.peer, doubts, absent))
 	}
-	// A peer that kept running may have lost touch meanwhile, and then waits for those neighbours.
+	// A peer that kept running may have lost touch meanwhile, and then waits for those neighbours: from their restart on, and no sooner.
 	return each(len(doubts), func(p int) spans {
 		found := slices.Clone(doubts[p])
 		for _, u := range r.unvouched(p, doubts, absent).merged() {
-			if slices.ContainsFunc(r.neighbours[p], func(q int) bool { return doubts[q].length(u.From, u.To) > 0 }) {
-				found = append(found, spans{u}.prolonged(catchUpWithin)...)
+			for _, q := range r.neighbours[p] {
+				for _, s := range doubts[q] {
+					if from := max(u.From, s.From); from < min(u.To, s.To) {
+						found = append(found, spans{{from, u.To}}.prolonged(catchUpWithin)...)
+					}
+				}
 			}
 		}
 		return found.merged()

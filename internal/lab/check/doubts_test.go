@@ -45,3 +45,22 @@ func TestAPeerInDoubtStillOwesWhatFallsDue(t *testing.T) {
 		}},
 	})
 }
+
+// Five peers have only liars for neighbours, but for one honest peer. That one restarts long after the item was due.
+func TestALaterRestartExcusesNoStalePeer(t *testing.T) {
+	judgeStories(t, Listed, "stamp", []scene{
+		{"their stale lists have it", Broken, func(s *story) {
+			s.attack(1, "silent", peers(80, 100)...)
+			s.fault(90, history.Restart, 79)
+			s.Status(history.Status{Answer: answer(79, 0, 0), Neighbours: peers(80, 100)})
+			s.deliver(20, 10, 11, 12, 13)
+			for _, p := range peers(0, 80) {
+				a := answer(p, 21.5, 21.5)
+				if a.Stale = p < 5; a.Stale {
+					s.Status(history.Status{Answer: answer(p, 0, 0), Neighbours: peers(79, 100)})
+				}
+				s.List(history.List{Answer: a, Entries: s.entry(4, 3)})
+			}
+		}},
+	})
+}

@@ -17,8 +17,12 @@ type duty struct {
 
 // dutyAt returns the duty to the peers that are now inside a window, of whom there are so many.
 func (r *run) dutyAt(t Time, w *window, holders int) duty {
+	least := (holders*(100-countPercent) + 99) / 100
 	if !r.estimates(holders) {
-		return duty{t, holders, (holders*(100-countPercent) + 99) / 100}
+		return duty{t, holders, least}
+	}
+	if !r.owesMargin() {
+		least = 0
 	}
 	var peers []int
 	for p, takings := range w.inside {
@@ -26,7 +30,7 @@ func (r *run) dutyAt(t Time, w *window, holders int) duty {
 			peers = append(peers, p)
 		}
 	}
-	return duty{t, holders, r.estimate(w.item, peers)}
+	return duty{t, holders, max(least, r.estimate(w.item, peers))}
 }
 
 // window tells how many peers took an item within one epoch's length, for

@@ -11,8 +11,6 @@ import (
 // checkUndercounts checks that no honest member signs a count below the reports that it has
 // given receipts for. A lost disk is no excuse: a member that has not caught up can say nothing.
 // It also checks that a tally which is not stale has every saved report that anyone owes it.
-//
-// Only if liars hold a committee, and every honest member has lost its disk, is there nothing to catch up from and no way to know it.
 func (r *run) checkUndercounts(res *Result) {
 	reports := map[history.ItemID][]history.Report{}
 	add := func(rep history.Report) {
@@ -34,7 +32,6 @@ func (r *run) checkUndercounts(res *Result) {
 }
 
 func (r *run) judgeUndercount(t history.Tally, reports []history.Report) string {
-	reports = slices.DeleteFunc(slices.Clone(reports), func(rep history.Report) bool { return r.liarsHold(rep.Body.Committee) && r.lostByAll(rep, t) })
 	for _, st := range t.Body.Tallies {
 		if slices.Contains(r.Header.Liars, st.Member) {
 			continue
@@ -64,50 +61,9 @@ func (r *run) judgeHolders(t history.Tally, reports []history.Report) string {
 	return ""
 }
 
-func (r *run) liarsHold(committee []int) bool {
-	liars := slices.DeleteFunc(slices.Clone(committee), func(p int) bool { return !slices.Contains(r.Header.Liars, p) })
-	return 2*len(liars) > len(committee)
-}
-
 // shownFor reports whether a report's receipts had been shown, for a tally's epoch, before that was asked for.
 func shownFor(rep history.Report, t history.Tally) bool {
 	return (rep.Body.ReportEpoch == t.Body.TallyEpoch || rep.About == t.Body.TallyEpoch) && rep.Received < t.Sent
-}
-
-// lostByAll reports whether each honest member of a report's committee was wiped after its receipt was shown, and before
-// a tally. Wipes that take turns lose nothing, if a member had time to get the report back between them.
-func (r *run) lostByAll(rep history.Report, t history.Tally) bool {
-	return !slices.ContainsFunc(rep.Body.Committee, func(member int) bool {
-		if !slices.Contains(r.honest, member) {
-			return false
-		}
-		wipedAt, wiped := r.lastWipe(member, rep.Received, t.Received)
-		return !wiped || r.couldFetch(member, rep, wipedAt, t.Sent)
-	})
-}
-
-// lastWipe returns when the last of a peer's wipes between two times was over.
-func (r *run) lastWipe(peer int, from, to Time) (at Time, wiped bool) {
-	for _, s := range r.reach.wipes[peer] {
-		if s.touches(from, to) {
-			at, wiped = s.To, true
-		}
-	}
-	return at, wiped
-}
-
-// couldFetch reports whether, for an epoch from one time and before another, a member
-// could reach an honest signer of a report that still had its disk.
-func (r *run) couldFetch(member int, rep history.Report, from, before Time) bool {
-	to := from + r.Header.Epoch
-	if to > before || r.reach.out[member].touches(from, to) {
-		return false
-	}
-	signedFrom := r.endOf(rep.Body.ReportEpoch) - r.Header.Epoch - clockBound
-	return slices.ContainsFunc(rep.Body.Receipts, func(rc history.Receipt) bool {
-		signer := rc.Member
-		return slices.Contains(r.honest, signer) && !r.reach.out[signer].touches(from, to) && !r.reach.wipes[signer].touches(signedFrom, to)
-	})
 }
 
 // receipted returns the holders that had shown a member's receipt, for a tally's epoch, before it was asked for.

@@ -23,6 +23,7 @@ func soakCommand() *cobra.Command {
 	var from, seeds, replay uint64
 	var limit time.Duration
 	var out string
+	var reckless bool
 	cmd := &cobra.Command{
 		Use:   "soak",
 		Short: "Simulate many random traces, and print the replay command of any failure",
@@ -35,9 +36,12 @@ and juries, and whether its hardware is slow or starved. docs/lab.md has the sha
 		Example: "  tallylab soak --seeds 200\n  tallylab soak --replay 137 --out seed-137",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			ctx := cmd.Context()
+			ctx, run, command := cmd.Context(), sim.RunSeed, "tallylab soak"
+			if reckless {
+				run, command = sim.RunRecklessSeed, command+" --reckless"
+			}
 			if cmd.Flags().Changed("replay") {
-				return simulate(cmd, out, func() (*history.History, error) { return sim.RunSeed(ctx, replay) })
+				return simulate(cmd, out, func() (*history.History, error) { return run(ctx, replay) })
 			}
 			if limit > 0 {
 				var cancel context.CancelFunc
@@ -45,8 +49,8 @@ and juries, and whether its hardware is slow or starved. docs/lab.md has the sha
 				defer cancel()
 			}
 			debug.SetGCPercent(soakGCPercent)
-			totals := &soakTotals{out: cmd.OutOrStdout(), began: time.Now(), checked: map[check.Key]int{}, violations: map[check.Key]int{}}
-			sim.Soak(ctx, from, seeds, totals.add, totals.stopped)
+			totals := &soakTotals{out: cmd.OutOrStdout(), command: command, began: time.Now(), checked: map[check.Key]int{}, violations: map[check.Key]int{}}
+			sim.Soak(ctx, from, seeds, run, totals.add, totals.stopped)
 			return errors.Join(totals.conclude(), context.Cause(cmd.Context()))
 		},
 	}
@@ -56,12 +60,17 @@ and juries, and whether its hardware is slow or starved. docs/lab.md has the sha
 	flags.DurationVar(&limit, "for", 0, "stop after this long, even with seeds left")
 	flags.Uint64Var(&replay, "replay", 0, "run this one `seed`, and write its history and report")
 	flags.StringVar(&out, "out", "", "with --replay, the "+outHelp)
+	// This gains the hardest small networks. It is off because a few of them fail by luck alone, as N33 and N51 do.
+	// Turn it on to look for bugs that only those have. See journal/bug-liars-surround-a-few-of-a-sparse-network.md.
+	flags.BoolVar(&reckless, "reckless", false, "give every sparse network 20 links and a third of liars, though luck may then break a promise")
 	return cmd
 }
 
 type soakTotals struct {
 	out   io.Writer
 	began time.Time
+	// command replays a seed, given --replay.
+	command string
 
 	mu                  sync.Mutex
 	runs, failed        int
@@ -84,7 +93,7 @@ func (t *soakTotals) add(seed uint64, h *history.History, err error) {
 	}
 	if err != nil {
 		t.failed++
-		fmt.Fprintf(t.out, "FAILED %v\n  replay%s: tallylab soak --replay %d\n", err, atCommit(), seed)
+		fmt.Fprintf(t.out, "FAILED %v\n  replay%s: %s --replay %d\n", err, atCommit(), t.command, seed)
 	}
 	if t.runs++; t.runs%announceEvery == 0 {
 		fmt.Fprintln(t.out, t.progress())
@@ -94,7 +103,7 @@ func (t *soakTotals) add(seed uint64, h *history.History, err error) {
 func (t *soakTotals) stopped(seed uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	fmt.Fprintf(t.out, "seed %d was still running\n  replay%s: tallylab soak --replay %d\n", seed, atCommit(), seed)
+	fmt.Fprintf(t.out, "seed %d was still running\n  replay%s: %s --replay %d\n", seed, atCommit(), t.command, seed)
 }
 
 func (t *soakTotals) progress() string {

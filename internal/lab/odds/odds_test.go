@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -113,5 +114,22 @@ func TestThePublishedOddsKeepTheBrief(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+// The brief allows luck only in what is not listed. A popular item's count is owed always.
+func TestLuckGetsNoPopularItemWrong(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes long under the race detector")
+	}
+	if knownbug.Open(t, "N35", `holders has the count`) {
+		return
+	}
+	n := newNetwork(t, 400_000)
+	holders := int(math.Ceil(popularShare * float64(n.honest)))
+	for range 1_000_000 {
+		if count := n.count(holders); math.Abs(float64(count-holders)) > countError*float64(holders) {
+			t.Fatalf("an item with %d holders has the count %d", holders, count)
+		}
 	}
 }

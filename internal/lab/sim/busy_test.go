@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,12 +11,18 @@ import (
 
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
+	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
 // runCalm is run with no loss, no wrong clocks and hardly any delay. It reports few of the violations.
 func (hs *hardship) runCalm(t *testing.T) check.Summary {
+	_, summary := hs.recordCalm(t)
+	return summary
+}
+
+func (hs *hardship) recordCalm(t *testing.T) (*history.History, check.Summary) {
 	slices.SortStableFunc(hs.lines, func(a, b trace.Line) int { return cmp.Compare(a.T, b.T) })
 	h, err := Run(t.Context(), Options{Header: hs.header, Next: linesOf(hs.lines), Seed: 1, Calm: true})
 	if err != nil {
@@ -27,7 +34,20 @@ func (hs *hardship) runCalm(t *testing.T) check.Summary {
 	if len(res.Violations) > 0 {
 		t.Errorf("violations: %+v; the first is: %v", s.Violations, res.Violations[0])
 	}
-	return s
+	return h, s
+}
+
+// savedShareFrom returns the share that was saved of the reports that were first asked after from some time on.
+func savedShareFrom(h *history.History, from time.Duration) float64 {
+	later := followed(h)
+	for _, r := range h.Reports {
+		if r.Sent < from {
+			delete(later, holding{r.Peer, r.Item})
+		}
+	}
+	all := len(later)
+	maps.DeleteFunc(later, func(_ holding, saved bool) bool { return !saved })
+	return float64(len(later)) / float64(max(1, all))
 }
 
 // One committee, of the size that 5,000 peers have, gets the planned mail and under half of the planned listings.
@@ -64,7 +84,7 @@ func TestBusyMachinesRecoverFromAnOverload(t *testing.T) {
 		t.Skip("it takes minutes")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "L3", `violations: `) {
+	if knownbug.Open(t, "L3", `of the last epoch's reports were saved`) {
 		return
 	}
 	playBusy(t, true)
@@ -100,7 +120,11 @@ func playBusy(t *testing.T, slowed bool) {
 			trace.Line{T: 20, Fault: trace.Limit, Peers: all, Limits: usual},
 		)
 	}
-	needCases(t, "items that fell due", hs.runCalm(t).Checked.Listed, 10)
+	h, summary := hs.recordCalm(t)
+	needCases(t, "items that fell due", summary.Checked.Listed, 10)
+	if share := savedShareFrom(h, time.Minute); share < 0.99 {
+		t.Errorf("only %.3f of the last epoch's reports were saved", share)
+	}
 }
 
 // Lines that the mail fills must not fall further behind after a short restart of a quarter of the peers.

@@ -39,7 +39,8 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// regressions are seeds of workload.Basic that broke a promise under the first protocol.
+// regressions are seeds of workload.Basic that broke a promise under the first protocol. They no longer meet
+// those accidents. journal/bug-old-seeds-guarded-nothing.md names the tests that set each up.
 var regressions = []struct {
 	seed uint64
 	what string
@@ -55,7 +56,7 @@ var regressions = []struct {
 
 func TestFixedSeedsKeepEveryPromise(t *testing.T) {
 	t.Parallel()
-	Soak(t.Context(), 1, size(2, 48), func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) }, func(uint64) {})
+	Soak(t.Context(), 1, size(2, 48), RunSeed, func(seed uint64, h *history.History, err error) { judge(t, seed, h, err) }, func(uint64) {})
 }
 
 func runBasic(t *testing.T, seed uint64) (*history.History, error) {

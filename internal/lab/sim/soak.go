@@ -16,6 +16,11 @@ func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
 	return runSeeded(ctx, workload.Random(seed), seed)
 }
 
+// RunRecklessSeed is RunSeed with workload.Reckless.
+func RunRecklessSeed(ctx context.Context, seed uint64) (*history.History, error) {
+	return runSeeded(ctx, workload.Reckless(seed), seed)
+}
+
 func runSeeded(ctx context.Context, w *workload.Workload, seed uint64) (*history.History, error) {
 	next, stop := w.Lines()
 	defer stop()
@@ -32,7 +37,8 @@ func runSeeded(ctx context.Context, w *workload.Workload, seed uint64) (*history
 // Soak runs count seeds from first on, one on each core, until the context
 // ends. It gives each finished run to judge. When the context ends it gives stopped each seed that is
 // running, at once, as one that hangs will never return. Both must be safe for concurrent use.
-func Soak(ctx context.Context, first, count uint64, judge func(seed uint64, h *history.History, err error), stopped func(seed uint64)) {
+func Soak(ctx context.Context, first, count uint64, run func(context.Context, uint64) (*history.History, error),
+	judge func(seed uint64, h *history.History, err error), stopped func(seed uint64)) {
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
@@ -40,7 +46,7 @@ func Soak(ctx context.Context, first, count uint64, judge func(seed uint64, h *h
 			for i := taken.Add(1) - 1; i < count; i = taken.Add(1) - 1 {
 				seed, told := first+i, make(chan struct{})
 				finish := context.AfterFunc(ctx, func() { stopped(seed); close(told) })
-				h, err := RunSeed(ctx, seed)
+				h, err := run(ctx, seed)
 				if ctx.Err() != nil || !finish() {
 					<-told
 					return

@@ -13,7 +13,8 @@ import (
 // of network, its scheme, and attacks and faults. Every fault ends before the trace does.
 func Random(seed uint64) *Workload { return random(seed, false) }
 
-// Reckless is Random, but a third of the peers lie even where there are two juries, of which they may then hold one.
+// Reckless is Random, but every wide network has 20 links and a third of liars. By luck those may
+// then hold one of two juries, or be most of the neighbours of over 5% of the honest peers.
 func Reckless(seed uint64) *Workload { return random(seed, true) }
 
 func random(seed uint64, reckless bool) *Workload {
@@ -83,7 +84,9 @@ func randomWide(seed uint64, reckless bool) *Workload {
 	nodes, juries := 4*committee+rng.IntN(2*committee+1), 1+rng.IntN(2)
 	s := scenario{name: "random", epochs: 3, liars: third}
 	links := roster.SafeLinks(nodes)
-	if juries > 1 && !reckless {
+	if reckless {
+		links = 20
+	} else if juries > 1 {
 		s.liars, links = min(1.0/7, mostLiars/float64(nodes)), 20
 	}
 	s.script = func(s *script) {
