@@ -138,6 +138,7 @@ func TestBehindPostfixAKnownSenderMaySignItsBcc(t *testing.T) {
 		if got := r.collect(1)[0]; strings.Contains(got, field) {
 			t.Errorf("%q was delivered:\n%s", field, got)
 		}
+		r.expect("reader", strings.Repeat(field+"\n", 500)+letter(choir.domain, 0, news), `delivered \[not_popular;`)
 	}
 }
 

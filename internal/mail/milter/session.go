@@ -15,9 +15,11 @@ import (
 // removal has it read all the headers again, so a message with more is rejected.
 const maxIncomingHeaders = 100
 
-// removedFields are taken off every message: our own, and those that Postfix drops unless
-// it is told to keep them for us. A sender may have signed them, so they go only after the scan.
-var removedFields = [...]string{scan.HeaderName, "Bcc", "Resent-Bcc", "Content-Length"}
+// droppedFields are those that Postfix drops, unless it is told to keep them for us. A sender may have signed them,
+// so they go only after the scan. Beyond maxDropped of a name they stay: no honest message has so many, and they forge nothing.
+var droppedFields = [...]string{"Bcc", "Resent-Bcc", "Content-Length"}
+
+const maxDropped = 8
 
 // session is one connection of a mail server, which brings one message after another.
 type session struct {
@@ -27,7 +29,8 @@ type session struct {
 	client string
 
 	message         *scan.Incoming
-	incomingHeaders [len(removedFields)]int // How many it has of each.
+	incomingHeaders int // Those named like ours.
+	dropped         [len(droppedFields)]int
 	// outgoing says that one of the relay's own users sends it, so it is not mail that the relay has received.
 	outgoing bool
 	// addressed is when the last recipient was named. The mail server waits for that answer before it sends any text.
@@ -36,7 +39,8 @@ type session struct {
 
 func (s *session) reset() {
 	s.message.Reset()
-	clear(s.incomingHeaders[:])
+	s.incomingHeaders = 0
+	clear(s.dropped[:])
 }
 
 func (s *session) Connect(_, _ string, _ uint16, address string, _ protocol.Modifier) (*protocol.Response, error) {
@@ -58,9 +62,12 @@ func (s *session) RcptTo(address, _ string, _ protocol.Modifier) (*protocol.Resp
 }
 
 func (s *session) Header(name, value string, _ protocol.Modifier) (*protocol.Response, error) {
-	for i, removed := range removedFields {
-		if strings.EqualFold(name, removed) {
-			s.incomingHeaders[i]++
+	if strings.EqualFold(name, scan.HeaderName) {
+		s.incomingHeaders++
+	}
+	for i, field := range droppedFields {
+		if strings.EqualFold(name, field) {
+			s.dropped[i] = min(s.dropped[i]+1, maxDropped)
 		}
 	}
 	return protocol.RespContinue, s.writeHeader(name + ":" + value + "\r\n")
@@ -89,11 +96,9 @@ func (s *session) BodyChunk(chunk []byte, _ protocol.Modifier) (*protocol.Respon
 func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) {
 	defer s.reset()
 	log := s.config.Log.With("queue_id", m.Get(protocol.MacroQueueId))
-	for i, count := range s.incomingHeaders {
-		if count > maxIncomingHeaders {
-			log.Warn("rejecting a message with too many headers to remove", "name", removedFields[i], "headers", count)
-			return protocol.RejectWithCodeAndReason(550, "5.6.0 This message has too many "+removedFields[i]+" headers")
-		}
+	if s.incomingHeaders > maxIncomingHeaders {
+		log.Warn("rejecting a message with too many headers like ours", "headers", s.incomingHeaders)
+		return protocol.RejectWithCodeAndReason(550, "5.6.0 This message has too many "+scan.HeaderName+" headers")
 	}
 	if s.outgoing {
 		return protocol.RespAccept, s.removeHeaders(m)
@@ -123,11 +128,18 @@ func (s *session) replaceHeaders(m protocol.Modifier, r scan.Result) error {
 }
 
 func (s *session) removeHeaders(m protocol.Modifier) error {
-	for field, name := range removedFields {
-		for i := s.incomingHeaders[field]; i > 0; i-- { // From the last, so that the others keep their numbers.
-			if err := m.ChangeHeader(i, name, ""); err != nil {
-				return fmt.Errorf("removing a header: %w", err)
-			}
+	for i, name := range droppedFields {
+		if err := remove(m, name, s.dropped[i]); err != nil {
+			return err
+		}
+	}
+	return remove(m, scan.HeaderName, s.incomingHeaders)
+}
+
+func remove(m protocol.Modifier, name string, count int) error {
+	for i := count; i > 0; i-- { // From the last, so that the others keep their numbers.
+		if err := m.ChangeHeader(i, name, ""); err != nil {
+			return fmt.Errorf("removing a header: %w", err)
 		}
 	}
 	return nil
