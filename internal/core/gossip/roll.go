@@ -82,10 +82,11 @@ func (s *Set) Answered(peer roster.ID, since time.Duration) bool {
 }
 
 // Fetched says whether this peer has all that a partner had announced when it last answered a roll, or by some time if that is earlier.
+// Its last Inventory counts in any case, as that announces old things anew.
 func (s *Set) Fetched(peer roster.ID, by time.Duration) bool {
 	i, found := s.find(peer)
 	offers := s.fetcher.source(peer).offers
-	return found && (len(offers) == 0 || offers[0].Since > min(by, s.partners[i].echoAt))
+	return found && (len(offers) == 0 || offers[0].Since > max(min(by, s.partners[i].echoAt), s.partners[i].inventoryAt))
 }
 
 // Hurry has the next tick ask one more partner for each thing that was offered before some time. Those that are being asked may be gone, or lying.

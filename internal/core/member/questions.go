@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -34,8 +35,9 @@ type question struct {
 	came wire.Message // without its body
 	from flow.Sender
 	at   time.Duration
-	// rolledAt is when a majority had answered.
+	// rolledAt is when a majority had answered, and rolled the mates among those.
 	rolledAt time.Duration
+	rolled   []roster.ID
 	// atEnd says that this member is the one that was addressed, and shown is how many holders it had then.
 	atEnd bool
 	shown int
@@ -95,7 +97,7 @@ func (m *Member) signCounts(now role.Moment) {
 	qs := &m.questions
 	for qs.rolling.Len() > 0 {
 		q := qs.rolling.Front()
-		if present, _ := m.rollSince(q.at, 0); !q.expired(now) && !m.isMajority(present) {
+		if q.rolled = m.answeredSince(q.at); !q.expired(now) && !m.isMajority(1+len(q.rolled)) {
 			break
 		}
 		qs.rolling.Pop()
@@ -129,24 +131,24 @@ func (m *Member) isMajority(members int) bool {
 	return members >= m.seat.Rules.Layout.Majority(m.seat.Committee())
 }
 
-// rollSince counts the members that have answered a roll since some time, this one
-// included; and those of them from which it has all that they had announced by another.
-func (m *Member) rollSince(since, by time.Duration) (present, fetched int) {
-	present, fetched = 1, 1
-	for _, mate := range m.seat.Router.Mates {
-		if m.Batches.Answered(mate, since) {
-			if present++; m.Batches.Fetched(mate, by) {
-				fetched++
-			}
-		}
-	}
-	return present, fetched
+// answeredSince returns the mates that have answered a roll since some time.
+func (m *Member) answeredSince(since time.Duration) []roster.ID {
+	return slices.DeleteFunc(slices.Clone(m.seat.Router.Mates), func(mate roster.ID) bool { return !m.Batches.Answered(mate, since) })
 }
 
 // fetchedFor says whether the member has what those who answered the roll had. Liars can announce what does not exist, so
 // after a while a majority will do. With less it knows that it lacks something, for want of room perhaps, and signs nothing.
 func (m *Member) fetchedFor(now role.Moment, q question) bool {
-	present, fetched := m.rollSince(q.at, q.rolledAt+params.RollPatience/2)
+	present, fetched := 1, 1
+	for _, mate := range m.answeredSince(q.at) {
+		by := now.Mono
+		if slices.Contains(q.rolled, mate) { // What it has announced well after its answer need not be waited for.
+			by = q.rolledAt + params.RollPatience/2
+		}
+		if present++; m.Batches.Fetched(mate, by) {
+			fetched++
+		}
+	}
 	return m.isMajority(fetched) && (fetched == present || now.Mono >= q.rolledAt+params.RollPatience)
 }
 

@@ -131,6 +131,45 @@ func TestAMemberThatHasJustLostItsMatesSignsNoLowCount(t *testing.T) {
 	}
 }
 
+// Five members are cut off from their mates, who save a report. The links come back in two steps while a question waits, and batches are slow to follow.
+// In the second case the first four links are reset at the second step.
+func TestAMemberWhoseMatesComeBackInTurnSignsNoLowCount(t *testing.T) {
+	for name, reset := range map[string]bool{"late answers": false, "links that are reset": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 64, 20*time.Second)
+			item, home := w.item(0), w.Layout.Members(0)
+			cut, outside := home[:5], w.others(3, home)
+			partFrom := func(mates []roster.ID) {
+				w.parted = func(a, b roster.ID) bool { return slices.Contains(cut, a) && slices.Contains(mates, b) }
+				w.relink()
+			}
+			partFrom(home[5:])
+			w.tap = func(_, to roster.ID, m wire.Message) bool {
+				return !slices.Contains(cut, to) || !slices.Contains([]wire.Kind{wire.Reports, wire.Retries, wire.Copies, wire.Share, wire.Batch}, m.Kind)
+			}
+			w.save(item, outside[0])
+			partFrom(home[9:])
+			w.run(300 * time.Millisecond)
+			w.ask(outside[1], item, 1)
+			w.run(800 * time.Millisecond)
+			if reset {
+				partFrom(home[5:])
+				partFrom(home[9:])
+			} else {
+				partFrom(nil)
+			}
+			w.ask(outside[2], item, 1) // Its roll is answered on the new links.
+			w.wantNoLowCount(outside[1], nil, cut...)
+			w.tap = func(roster.ID, roster.ID, wire.Message) bool { return true }
+			partFrom(nil)
+			w.run(10 * time.Second)
+			if got := w.tally(outside[1], item, 1); len(got.Tallies) != len(home) || got.Count != 1 {
+				t.Errorf("in the end they sign %v", townCounts(got, nil))
+			}
+		})
+	}
+}
+
 // behindLiars has a member lose its disk, and then reach only the lying members of its committee for 8 s. They say that they have nothing.
 func behindLiars(t *testing.T, lying int, restarts bool) {
 	w := newTown(t, 64, 20*time.Second)
