@@ -220,6 +220,7 @@ func TestANoteAboveARuleIsNotKeyedByWhatFollows(t *testing.T) {
 
 func TestStockLinesAtItsEndsJoinNoLetters(t *testing.T) {
 	const footer = "\r\n$\r\nPlease consider the environment before printing this email."
+	const warning = "注意：このメールは組織の外部から送信されたものです。送信者に心当たりがなく、内容が安全であると確認できない場合は、リンクをクリックしたり添付ファイルを開いたりしないでください。"
 	korean := func(d *draft) string { return string([]rune{'가' + d.Int32N(2000), '가' + d.Int32N(2000), '다'}) }
 	for name, tc := range map[string]struct {
 		form    string
@@ -228,6 +229,7 @@ func TestStockLinesAtItsEndsJoinNoLetters(t *testing.T) {
 		"polite phrases":    {"\r\nHi, I hope this email finds you well. $ Please let me know if you have any questions. Best regards", madeUp(30, latinWord)},
 		"a footer":          {footer, madeUp(15, latinWord)},
 		"one below Korean":  {footer, madeUp(100, korean)},
+		"a Japanese banner": {"\r\n" + warning + "$", madeUp(80, func(d *draft) string { return string('一' + d.Int32N(2000)) })},
 		"a banner":          {"\r\n" + caution + "$", madeUp(20, latinWord)},
 		"one above a story": {"\r\n" + caution + "$", madeUp(150, latinWord)},
 	} {

@@ -54,7 +54,7 @@ func Read(raw []byte) Sketch {
 	s := Sketch{sources: body.sources}
 	s.add(draw{kind: "words", members: longWords, repeated: repeated, leastInner: 1, leastLetters: leastSampleLetters}, words, ends)
 	// These members are not weighed, so one of them may be a pair that many texts have.
-	s.add(draw{kind: "opening", members: pairs, leastInner: 2}, words[:min(len(words), openingWords)], ends)
+	s.add(draw{kind: "opening", members: pairs, leastInner: 2}, words[:span(slices.All(words), openingWords)], ends)
 	if shown.ownsLayout() && distinctPairs(shown.elements) >= leastElementPairs && len(shown.text.words) < maxWords {
 		s.features = append(s.features, feature{"layout", layoutOf(shown.elements)})
 	} else {

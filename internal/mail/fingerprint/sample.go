@@ -4,6 +4,7 @@ package fingerprint
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 )
 
@@ -22,6 +23,8 @@ const (
 
 	// endWords at each end of a text may be a greeting, a banner or a footer, which unrelated letters have too.
 	endWords = 30
+	// In a script without spaces each character ends a word, and so many of those count as one in a text's ends and its opening.
+	overlapsPerWord = 3
 	// Words with fewer letters than this together are common ones. In Vietnamese, which writes each syllable apart, all are.
 	leastSampleLetters = 20
 	// thirdSampleSize members of each third of a text are added to a sample that says too little.
@@ -38,8 +41,25 @@ type draw struct {
 }
 
 func endsOf(words []word) [2][]word {
-	n := min(len(words), endWords)
-	return [2][]word{words[:n], words[len(words)-n:]}
+	first, last := span(slices.All(words), endWords), span(slices.Backward(words), endWords)
+	return [2][]word{words[:first], words[len(words)-last:]}
+}
+
+// span returns how many of the words make up so many spaced ones.
+func span(words iter.Seq2[int, word], spaced int) (length int) {
+	left := spaced * overlapsPerWord
+	for _, w := range words {
+		if w.overlaps {
+			left--
+		} else {
+			left -= overlapsPerWord
+		}
+		if left < 0 {
+			break
+		}
+		length++
+	}
+	return length
 }
 
 // from returns the members that are drawn, sorted, or nil if there are too few to draw from.
