@@ -1,4 +1,4 @@
-# Authorities that were all restored from backups signed a second roster (R80)
+# Authorities that were all restored from backups signed a second roster (R80, R89)
 
 Test: `service.TestRestoredAuthoritiesDoNotVouchForEachOther`.
 
@@ -9,6 +9,9 @@ Test: `service.TestRestoredAuthoritiesDoNotVouchForEachOther`.
 **Fix.** An authority's state says whether it is restored and has yet to wake. Such a one counts as unheard. One intact authority is not enough, since it may have been away while the rest signed.
 A folder from before the authority first ran is like a founder's, and cannot be told from one.
 
-**Cost.** If two of four are restored, moved or given to another user together, no version is made until one's operator gives `tallyfold authority resume`.
+**On the way** (R89, found by a tester of this fix). A change of owner looked like a restore, so founders who made services of their authorities at the same hour waited for each other for good.
+The witness now also has its time of birth and its owner, and the same file with another owner is no copy. Test: `TestAuthoritiesWhoseFoldersChangeHandsGoOn`.
+
+**Cost.** If two of four are restored or moved together, no version is made until one's operator gives `tallyfold authority resume`.
 
 **Found by** a tester, on real processes.

@@ -51,7 +51,7 @@ func describeAuthority(out io.Writer, status service.Status) {
 		fmt.Fprintln(out, "It does not vote yet: it cannot tell that its disk is the latest, and waits to hear the others. See `tallyfold authority resume --help`.")
 	}
 	if status.Copied {
-		fmt.Fprintln(out, "Its folder has been restored, moved or given to another user, and so may be an old copy.")
+		fmt.Fprintln(out, "Its folder seems to have been restored or moved, and so may be an old copy.")
 	}
 	if status.LacksRecords {
 		fmt.Fprintln(out, "It lacks a record, and votes on no joining or returning until another authority gives it. See `tallyfold authority resume --help`.")

@@ -326,3 +326,33 @@ func TestRestoredAuthoritiesDoNotVouchForEachOther(t *testing.T) {
 		}
 	}
 }
+
+// systemd gives each folder to the service's user, and founders take that step at the same hour.
+func TestAuthoritiesWhoseFoldersChangeHandsGoOn(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 4)
+	m.sit(1, m.open(0), m.open(1), m.open(2), m.open(3))
+	handOver := func(i int) {
+		check(t, filepath.WalkDir(m.folder(i), func(path string, _ os.DirEntry, err error) error {
+			if err := os.Chown(path, 65532, 65532); err != nil {
+				t.Skip("this takes root:", err)
+			}
+			return err
+		}))
+	}
+	if saved, _, _ := readWitness(m.folder(0)); saved.Born == 0 {
+		t.Skip("this file system does not say when a file was made")
+	}
+	time.Sleep(20 * time.Millisecond) // Files' times are coarse.
+	backUp(t, m.folder(3))()
+	for i := range 4 {
+		handOver(i)
+	}
+	s := []*service{m.open(0), m.open(1), m.open(2), m.open(3)}
+	if !s[3].copied {
+		t.Error("a copy passes for the original once it has changed hands")
+	}
+	if m.expel(5, 0, 1, 2); !m.sit(3, s...) {
+		t.Error("they make no version")
+	}
+}

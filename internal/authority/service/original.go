@@ -19,6 +19,9 @@ import (
 type witness struct {
 	Second  bool  `json:"second,omitempty"`
 	Changed int64 `json:"changed"` // in nanoseconds since 1970
+	// Born and Owner tell a file that has only changed hands, which changes it too.
+	Born  int64  `json:"born,omitempty"`
+	Owner uint32 `json:"owner,omitempty"`
 	// Mark is for the memo, and Before is that of the votes which these replaced.
 	Mark   string `json:"mark"`
 	Before string `json:"before,omitempty"`
@@ -39,6 +42,17 @@ func changedAt(path string) (int64, error) {
 	return stat.Ctim.Nano(), nil
 }
 
+func ownerOf(path string) uint32 {
+	var stat unix.Stat_t
+	_ = unix.Stat(path, &stat) // changedAt reports it.
+	return stat.Uid
+}
+
+// changedHands says that the very file is there, with another owner.
+func (w witness) changedHands(dir string) bool {
+	return w.Born != 0 && bornAt(w.path(dir)) == w.Born && ownerOf(w.path(dir)) != w.Owner
+}
+
 // readWitness returns that of the votes in dir, and whether they are a copy, or are missing.
 func readWitness(dir string) (w witness, copied bool, err error) {
 	var saved savedVotes
@@ -46,7 +60,7 @@ func readWitness(dir string) (w witness, copied bool, err error) {
 		return w, true, err
 	}
 	changed, err := changedAt(saved.Witness.path(dir))
-	return saved.Witness, err != nil || changed != saved.Witness.Changed, nil
+	return saved.Witness, err != nil || changed != saved.Witness.Changed && !saved.Witness.changedHands(dir), nil
 }
 
 // saveVouched saves votes with a new witness, which it returns.
@@ -59,6 +73,7 @@ func saveVouched(dir string, votes savedVotes, last witness) (_ witness, err err
 	if votes.Witness.Changed, err = changedAt(path); err != nil {
 		return last, err
 	}
+	votes.Witness.Born, votes.Witness.Owner = bornAt(path), ownerOf(path)
 	if err := save(filepath.Join(dir, votesFile), votes); err != nil {
 		return last, err
 	}
