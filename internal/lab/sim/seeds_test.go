@@ -78,3 +78,6 @@ func TestSeedsWithSlowPeersInAFlood(t *testing.T) { needSeedsToPass(t, 510101) }
 
 // A proposer that has a thirtieth of a core is sent false votes. Finding them must not make its ticks so long that it says stale.
 func TestSeedsWithFalseVotesForASlowProposer(t *testing.T) { needSeedsToPass(t, 520037) }
+
+// A peer whose disk writes 0.3 MiB a second is wiped during a flood, and fetches its committee's batches.
+func TestTheSeedWithAWipedSlowDiskInAFlood(t *testing.T) { needSeedsToPass(t, 730281) }
