@@ -96,7 +96,7 @@ func (m retiring) Roster(version uint64) *roster.Roster {
 }
 
 func (m retiring) Report(_ evidence.Item, epoch uint64) (peer.Report, bool) {
-	if epoch == 6 {
+	if epoch == 6 || m.second == "the first again" {
 		return peer.Report{Report: m.held, State: peer.Saved, Epoch: 6}, true
 	}
 	return peer.Report{State: m.second, Epoch: 6}, m.second != ""
@@ -109,7 +109,7 @@ func TestAStampIsNotSavedByOneOfASourceThatRetires(t *testing.T) {
 	next := n.Next(7, func(d *roster.Draft) { d.ChangePolicy(n.Genesis).Sources = []sig.PublicKey{{}, source.Key.Public()} })
 	stamp := &sighting{item: rulestest.Item(1), epoch: 6}
 	stamp.Evidence = source.Stamp(n.Network, stamp.item.Fingerprint(), 0, n.Genesis.StartOf(6))
-	for second, want := range map[string]string{"": peer.Pending, peer.Pending: peer.Pending, peer.Saved: peer.Saved} {
+	for second, want := range map[string]string{"": peer.Pending, "the first again": peer.Pending, peer.Pending: peer.Pending, peer.Saved: peer.Saved} {
 		m := retiring{next: next.Roster, held: n.Report(stamp.item, 0, 6), second: second}
 		if got := (&server{genesis: n.Genesis}).stateOf(m, stamp); got != want {
 			t.Errorf("its report for the next epoch is %q, and it is %s", second, got)
