@@ -185,3 +185,24 @@ func (w *town) says(item evidence.Item, ids ...roster.ID) map[string]int {
 	}
 	return counts
 }
+
+// Only the old committees have the drawn claim of a holder that has gone. One of the three that come in the next epoch has just changed its key, and has both.
+func TestADrawnClaimMeetsThatOfAHolderWithANewKey(t *testing.T) {
+	if knownbug.Open(t, "T29", `is not listed after two epochs`) {
+		return
+	}
+	const gone, rekeyed, asker = 0, 1, 4
+	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
+	item, key := w.item(0), sig.FromSeed([32]byte{1})
+	w.run(30*time.Second - w.elapsed)
+	w.save(item, gone)
+	w.kill(gone)
+	w.peers[rekeyed].SetKeys([]*sig.PrivateKey{key, w.Key(rekeyed)})
+	w.change(w.Next(3, func(d *roster.Draft) {
+		rulestest.Must(0, d.Rekey(rekeyed, key.Public(), w.Version.Network.VoteKey(key)))
+		d.Sizes = w.Roster.Sizes
+	}))
+	w.run(45*time.Second - w.elapsed)
+	w.save(item, rekeyed, 2, 3)
+	w.wantListed(item, asker, 4)
+}
