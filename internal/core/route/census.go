@@ -1,116 +1,115 @@
 package route
 
 import (
+	"bytes"
 	"encoding/binary"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// maxCountBytes is what is kept of a neighbour's count. It has room for a row of 4,000 committees.
-const maxCountBytes = 4 << 10
+const (
+	// counted is how many committees a census covers, from the first on. In a larger network they are a sample.
+	counted = 64
+	// maxReach is reach for the most hops that a roster may have.
+	maxReach = 2*6 + 1
+	// A figure is a distance, a committee, and how many of it are present and sure.
+	figureBytes    = 4
+	maxCensusBytes = binary.MaxVarintLen64 + maxReach*counted*figureBytes
+)
 
 // Census is a peer's count of those on its side of any cut. Its own neighbours are no fair sample of them.
-// Heartbeats carry the count, which is added up one digit of a committee's number at a time.
+// Each peer counts its own committee, and heartbeats pass those figures on, by any link. They go only so far, so old ones die out.
 //
 // Invariant: once heartbeats have had their time, and where nobody lies, nobody is counted twice or from beyond a cut. So only one side
-// has a majority. Liars can raise a count, but lower it only where they are on every path between two committees.
+// has a majority. Liars can raise a count, but lower it only where they are on every short way to a committee.
 type Census struct {
 	// Minority says that it has found no more than half of the network.
 	Minority bool
 	// FewAreSure says the same of those that are sure to have lost nothing. It matters only until the peer has caught up.
 	FewAreSure bool
 
-	router *Router
 	unsure bool
-	counts [2]figures
+	// figures is what heartbeats say: the roster's version, and each figure that is higher than those from less far.
+	figures []byte
 }
 
-// What a census counts.
-const (
-	present = iota
-	sure
-)
+// A headcount is of those that are present, and of those among them that are sure.
+type headcount struct{ present, sure uint8 }
 
-// figures is what heartbeats say of one count. totals is for every neighbour: the roster's version, and for each digit, how many the peer
-// has found in its block of committees. Mates are told rows as well: for each digit, the same of each block in the row.
-type figures struct{ totals, rows []byte }
+func (h *headcount) raise(to headcount) {
+	h.present, h.sure = max(h.present, to.present), max(h.sure, to.sure)
+}
 
 // Census returns what heartbeats now show. The peer is sure if it has caught up, or has never run before.
 func (ls *Links) Census(now time.Duration, r *Router, caughtUp, firstStart bool) Census {
 	if r == nil {
 		return Census{}
 	}
-	c := Census{router: r, unsure: !caughtUp && !firstStart}
-	if r.layout.Meshed() { // To be connected is then to have a majority.
-		c.FewAreSure = 2*ls.among(now, c, r.Neighbours, sure) <= r.layout.Roster.Len()
+	c, layout := Census{unsure: !caughtUp && !firstStart}, r.layout
+	if layout.Meshed() { // To be connected is then to have a majority.
+		_, sure := ls.among(now, c, r.Neighbours)
+		c.FewAreSure = 2*sure <= layout.Roster.Len()
 		return c
 	}
-	if c.counts[present], c.Minority = ls.count(now, c, present); !caughtUp {
-		c.counts[sure], c.FewAreSure = ls.count(now, c, sure)
+	// That is a path's hops with a step to a mate after each, and one link more for a way round.
+	reach, committees := 2*layout.Hops()+1, min(counted, layout.Committees())
+	var from [maxReach + 1][counted]headcount // by how many links away the figure was made
+	if own := r.Place.Committee; own < committees {
+		present, sure := ls.among(now, c, r.Mates)
+		from[0][own] = headcount{uint8(present), uint8(sure)}
+	}
+	heard, mute := 0, 0
+	for _, id := range r.Neighbours {
+		if !ls.Heard(now, id) {
+			continue
+		}
+		heard++
+		in := wire.NewReader(ls.links[id].census)
+		if in.Uint64() != layout.Roster.Version {
+			mute++
+			continue
+		}
+		for told := in.Rest(); len(told) >= figureBytes; told = told[figureBytes:] {
+			if distance, committee := int(told[0])+1, int(told[1]); distance <= reach && committee < committees {
+				from[distance][committee].raise(headcount{told[2], told[3]})
+			}
+		}
+	}
+	c.figures = binary.AppendUvarint(nil, layout.Roster.Version)
+	all, present, sure := 0, 0, 0
+	for committee := range committees {
+		var best headcount
+		for distance := range reach + 1 {
+			nearer := best
+			if best.raise(from[distance][committee]); best != nearer && distance < reach {
+				c.figures = append(c.figures, byte(distance), byte(committee), best.present, best.sure)
+			}
+		}
+		size := layout.Size(committee)
+		all, present, sure = all+size, present+min(size, int(best.present)), sure+min(size, int(best.sure))
+	}
+	if 2*mute <= heard { // Otherwise its clock has put it under another version than most, which must not stop a jury.
+		c.Minority, c.FewAreSure = 2*present <= all, 2*sure <= all
 	}
 	return c
 }
 
 // among counts some neighbours, and the peer itself.
-func (ls *Links) among(now time.Duration, c Census, neighbours []roster.ID, what int) (found int) {
-	if what == present || !c.unsure {
-		found++
+func (ls *Links) among(now time.Duration, c Census, neighbours []roster.ID) (present, sure int) {
+	if present = 1; !c.unsure {
+		sure = 1
 	}
 	for _, id := range neighbours {
-		if ls.Heard(now, id) && (what == present || !ls.links[id].unsure) {
-			found++
-		}
-	}
-	return found
-}
-
-func (ls *Links) count(now time.Duration, c Census, what int) (own figures, minority bool) {
-	layout, place := c.router.layout, c.router.Place
-	// told reads a neighbour's count from after so many of its totals. It is nil if that has none under this version.
-	told := func(id roster.ID, skip int) *wire.Reader {
-		in := wire.NewReader(ls.links[id].counts[what])
-		if in.Uint64() != layout.Roster.Version {
-			return nil
-		}
-		for range skip {
-			in.Uint64()
-		}
-		return in
-	}
-	var matesRows []*wire.Reader
-	for _, id := range c.router.Mates {
-		if ls.Heard(now, id) && told(id, 0) != nil {
-			matesRows = append(matesRows, told(id, layout.Hops()))
-		}
-	}
-	own.totals = binary.AppendUvarint(nil, layout.Roster.Version)
-	found := ls.among(now, c, c.router.Mates, what)
-	for digit := range layout.Hops() {
-		own.totals = wire.AppendInt(own.totals, found)
-		row, most := layout.Row(place.Committee, digit)
-		total := 0
-		for _, committee := range row {
-			there := 0
-			switch id := layout.At(committee, place.Seat); {
-			case committee == place.Committee:
-				there = found
-			case !ls.Heard(now, id):
-			case told(id, 0) == nil: // It has caught up, or its clock has put it under another version. Neither must hold this peer up.
-				there = most
-			default:
-				there = told(id, digit).Int()
+		if ls.Heard(now, id) {
+			if present++; !ls.links[id].unsure {
+				sure++
 			}
-			own.rows = wire.AppendInt(own.rows, min(there, most))
-			for _, mate := range matesRows {
-				there = max(there, mate.Int())
-			}
-			total += min(there, most)
 		}
-		found = total
 	}
-	return own, 2*found <= layout.Counted()
+	return present, sure
 }
 
 // The bits of a heartbeat's flags.
@@ -119,36 +118,31 @@ const (
 	unsureFlag
 )
 
-// appendNews ends a heartbeat with what it has to say beyond the time, if anything.
-func (ls *Links) appendNews(b []byte, to roster.ID) []byte {
-	c, flags := ls.Count, byte(0)
+// appendNews ends a heartbeat with what it has to say beyond the time, if anything. A census that has not changed is repeated only now and then.
+func (ls *Links) appendNews(b []byte, l *link, now time.Duration) []byte {
+	figures, flags := ls.Count.figures, byte(0)
 	if ls.HoldingBack {
 		flags |= holdingBackFlag
 	}
-	if c.unsure {
+	if ls.Count.unsure {
 		flags |= unsureFlag
 	}
-	if flags != 0 || c.counts[present].totals != nil {
-		b = append(b, flags)
+	if bytes.Equal(figures, l.told) && now < l.toldAt+params.Silence {
+		figures = nil
+	} else {
+		l.told, l.toldAt = figures, now
 	}
-	for _, own := range c.counts {
-		if own.totals == nil {
-			break
-		}
-		if !c.router.IsMate(to) {
-			own.rows = nil
-		}
-		b = append(append(wire.AppendInt(b, len(own.totals)+len(own.rows)), own.totals...), own.rows...)
+	if flags == 0 && figures == nil {
+		return b
 	}
-	return b
+	return append(append(b, flags), figures...)
 }
 
-// takeNews is the inverse of appendNews. What is left out reads as empty.
+// takeNews is the inverse of appendNews.
 func (l *link) takeNews(in *wire.Reader) {
 	flags := in.Byte()
 	l.holdingBack, l.unsure = flags&holdingBackFlag != 0, flags&unsureFlag != 0
-	for what := range l.counts {
-		told := in.Sized()
-		l.counts[what] = append(l.counts[what][:0], told[:min(len(told), maxCountBytes)]...)
+	if told := in.Rest(); len(told) > 0 {
+		l.census = append(l.census[:0], told[:min(len(told), maxCensusBytes)]...)
 	}
 }

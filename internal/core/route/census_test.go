@@ -91,3 +91,43 @@ func TestNeighboursThatGiveNoCensusLeaveNoPeerInAMinority(t *testing.T) {
 		t.Error("it hears them all, and is in a minority")
 	}
 }
+
+// Two pairs of committees have no seat up in common, and so no path between them. Only a third are down.
+func TestAllFindAMajorityThoughSomeCommitteesShareNoPath(t *testing.T) {
+	l := rulestest.New(84).Layout
+	found := majorities(routersOf(l), 1, func(id roster.ID) bool {
+		place, _ := l.Place(id)
+		return place.Committee >= 4 || place.Committee < 2 == (place.Seat < 7)
+	})
+	if found[true] != 56 {
+		t.Errorf("of the 56 that are up, %d find a majority", found[true])
+	}
+}
+
+// With two hops the committees make no full square, and all must count alike.
+func TestTheLastCommitteesCountToo(t *testing.T) {
+	l := rulestest.New(70, func(s *roster.Sizes) { s.Hops = 2 }).Layout
+	found := majorities(routersOf(l), 2, func(id roster.ID) bool {
+		place, _ := l.Place(id)
+		return place.Committee >= 3 || place.Seat%2 == 0
+	})
+	if found[true] != 49 {
+		t.Errorf("of the 49 that are up, %d find a majority", found[true])
+	}
+}
+
+// Only the first 64 committees are counted, and the others hear of them.
+func TestALargeNetworkCountsASample(t *testing.T) {
+	l := rulestest.New(900, func(s *roster.Sizes) { s.CommitteeSize, s.Paths, s.Hops, s.Links = 9, 9, 3, 20 }).Layout
+	places := rand.New(rand.NewPCG(1, 2)).Perm(900)
+	if found := majorities(routersOf(l), 3, func(id roster.ID) bool { return places[id] < 558 }); found[true] < 553 || found[false] > 0 {
+		t.Errorf("with 558 of 900 peers on the first side, a majority is found by %v", found)
+	}
+}
+
+func routersOf(l *overlay.Layout) (routers []*route.Router) {
+	for _, id := range l.Roster.IDs() {
+		routers = append(routers, route.NewRouter(l, id))
+	}
+	return routers
+}

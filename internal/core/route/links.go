@@ -62,7 +62,9 @@ type link struct {
 	says             wire.Period // its latest roster version, and the epoch that it answers with
 	holdingBack      bool
 	unsure           bool
-	counts           [2][]byte // its census
+	// census is its last, and told ours, as of toldAt.
+	census, told []byte
+	toldAt       time.Duration
 }
 
 const never = time.Duration(-1 << 62)
@@ -200,7 +202,7 @@ func (ls *Links) heartbeat(l *link, now clock.Time, says wire.Period) wire.Messa
 	b = binary.AppendUvarint(b, l.echo)
 	b = wire.AppendInt(b, int(min(now.Mono-l.echoAt, params.Silence).Milliseconds()))
 	b = binary.AppendUvarint(b, uint64(now.Wall.UnixMilli()))
-	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: ls.appendNews(b, l.peer)}
+	return wire.Message{Kind: wire.Heartbeat, Period: says, Body: ls.appendNews(b, l, now.Mono)}
 }
 
 // Hear takes a neighbour's heartbeat.

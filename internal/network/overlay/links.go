@@ -50,35 +50,6 @@ func (l *Layout) Adjacent(committee int) []int {
 	return adjacent
 }
 
-// Row returns, in order, the committees that differ from one in a given digit alone, itself included. Each stands for a block: all that
-// differ from it only in lower digits. most bounds the peers of a block. In the last digit it leaves out a block that is not Counted.
-func (l *Layout) Row(committee, digit int) (row []int, most int) {
-	unit, end := pow(l.radix, digit), l.committees
-	if digit == l.hops-1 {
-		end = l.countedCommittees()
-	}
-	for d := range l.radix {
-		if c := committee + (d-committee/unit%l.radix)*unit; c < end {
-			row = append(row, c)
-		}
-	}
-	return row, unit * l.Paths()
-}
-
-// countedCommittees leaves out the last block of the last digit if it is not full, as it has no committee in some rows.
-func (l *Layout) countedCommittees() int {
-	if unit := pow(l.radix, l.hops-1); unit <= l.committees {
-		return l.committees / unit * unit
-	}
-	return l.committees
-}
-
-// Counted returns how many peers a census can find from every committee. With one hop, that is all.
-func (l *Layout) Counted() int {
-	committees, n := l.countedCommittees(), len(l.order)
-	return n/l.committees*committees + min(n%l.committees, committees)
-}
-
 // Neighbours returns, in ascending order, the peers that one links to: its
 // committee, its paths' members in adjacent committees, and its part of the ring.
 func (l *Layout) Neighbours(id roster.ID) []roster.ID {
