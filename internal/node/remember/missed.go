@@ -235,7 +235,7 @@ func (s *Store) fetch(ctx context.Context, net Network, since uint32, gap time.T
 			hadHalf := part > first && 2*len(witnesses) >= len(members)
 			witnesses = hear(ctx, witnesses, last)
 			unheard := len(members) - len(witnesses)
-			if len(witnesses) < min(len(members), enough) || hadHalf && unheard > len(witnesses) {
+			if unheard > len(witnesses) && (len(witnesses) < enough || hadHalf) {
 				break
 			}
 			for s.crowded() && sleep(ctx, pollEvery) { // Follow makes room.

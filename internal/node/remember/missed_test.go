@@ -741,3 +741,46 @@ func FuzzPages(f *testing.F) {
 		}
 	})
 }
+
+// Among three members a note takes both others. One is down, and the other has a listing.
+func TestOneOfThreeMembersKeepsOnlyNamedMailStaleByItsAbsence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, back := newAbsence(t), time.Now().Add(time.Hour)
+		add(t, a.member(2, DefaultBudgetBytes), 0, 1, a.began)
+		a.down(0, 1, false, back)
+		s, stop := a.start()
+		defer stop()
+		if time.Sleep(maxDoubt + pollEvery); cleared(s, 0) || !cleared(s, 1) {
+			t.Errorf("cleared: the listed mail %v, other mail %v", cleared(s, 0), cleared(s, 1))
+		}
+		if time.Sleep(time.Until(back) + time.Minute); known(s, 0, 1, a.began) != 1 {
+			t.Error("it lacks the listing, though the member is back")
+		}
+	})
+}
+
+// A bit flips in a file that the running store has open, and does not write again.
+func TestAFileThatRotsWhileItIsOpenDeniesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		add(t, a.member(9, DefaultBudgetBytes), 0, 1, a.began)
+		a.run(time.Minute)
+		s, stop := a.start()
+		defer stop()
+		time.Sleep(2*time.Minute + time.Second)
+		file, err := os.OpenFile(pathOf(a.dir, 1), os.O_WRONLY, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer file.Close()
+		if _, err := file.WriteAt([]byte{^byte(hashOf(item(0)))}, 7); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := s.Page(query(0, 0)); err == nil || cleared(s, 0) {
+			t.Errorf("a page: %v; the listed mail is cleared: %v", err, cleared(s, 0))
+		}
+		if time.Sleep(3 * time.Minute); known(s, 0, 1, a.began) != 1 || !cleared(s, 1) {
+			t.Error("the listing was not fetched again, or other mail gets no answer")
+		}
+	})
+}

@@ -54,8 +54,7 @@ func (s *Store) Page(query []byte) ([]byte, error) {
 			last = min(last, g.firsts[end]-1)
 		}
 		blocks := make([]byte, (min(end*blockNotes, g.notes)-first*blockNotes)*noteBytes)
-		if _, err := g.blocks.ReadAt(blocks, int64(first*blockNotes*noteBytes)); err != nil {
-			g.failed.Store(true)
+		if err := g.read(blocks, first); err != nil {
 			return nil, err
 		}
 		for b := range slices.Chunk(blocks, noteBytes) {
