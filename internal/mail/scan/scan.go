@@ -10,14 +10,20 @@ package scan
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
+	"net/http"
 	"runtime/debug"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/mail/dkim"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
@@ -33,6 +39,9 @@ const (
 	maxLate      = 4096
 	latePatience = 10 * time.Minute
 	lateAtOnce   = 8
+	// They use only so many of the sightings that a node takes, and leave the rest to live mail.
+	latePerSecond = params.MailPerSecond / 3
+	lateBurst     = params.MailBurst / 2
 )
 
 // Node is what a scanner uses of a [client.Client].
@@ -62,6 +71,7 @@ type Scanner struct {
 	node atomic.Pointer[description]
 	// late has a token for each message that waits for that id, and lateTurns for each that is asking.
 	late, lateTurns chan struct{}
+	latePace        *rate.Limiter
 }
 
 type description struct {
@@ -73,7 +83,7 @@ type description struct {
 func New(c Config) *Scanner {
 	return &Scanner{
 		config: c, room: semaphore.NewWeighted(maxHeldBytes), parsers: make(chan struct{}, maxParsers),
-		late: make(chan struct{}, maxLate), lateTurns: make(chan struct{}, lateAtOnce),
+		late: make(chan struct{}, maxLate), lateTurns: make(chan struct{}, lateAtOnce), latePace: rate.NewLimiter(latePerSecond, lateBurst),
 	}
 }
 
@@ -89,7 +99,7 @@ func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
 	in.Date(time.Now())
 	m, unsure := s.read(in)
 	// By the wall clock as it is now, which may have been put right meanwhile.
-	judgement, err := s.ask(m, time.Now().Add(-time.Since(in.came)))
+	judgement, err := s.ask(log, m, time.Now().Add(-time.Since(in.came)))
 	if err != nil {
 		s.node.Store(nil)
 		log.Warn("no answer from the node; try `tallyfold doctor`", "error", err)
@@ -136,7 +146,7 @@ func (s *Scanner) parse(raw []byte) (header, fingerprint.Sketch) {
 	return readHeader(raw), fingerprint.Read(raw)
 }
 
-func (s *Scanner) ask(m client.Message, at time.Time) (client.Judgement, error) {
+func (s *Scanner) ask(log *slog.Logger, m client.Message, at time.Time) (client.Judgement, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), s.config.Timeout)
 	defer cancel()
 	if s.config.Gateway == nil {
@@ -152,7 +162,7 @@ func (s *Scanner) ask(m client.Message, at time.Time) (client.Judgement, error) 
 	if err != nil && slow { // Once sent, it would have waited in the node's socket.
 		select {
 		case s.late <- struct{}{}:
-			go s.reportLate(m, at)
+			go s.reportLate(log, m, at)
 		default:
 		}
 	}
@@ -164,18 +174,40 @@ func (s *Scanner) judge(ctx context.Context, m client.Message, at time.Time) (cl
 	return s.config.Node.Judge(ctx, m)
 }
 
-// reportLate sends a message that has had its result, once the node gives its id. It keeps its date.
-func (s *Scanner) reportLate(m client.Message, at time.Time) {
+// reportLate sends a message that has had its result, until the node has taken it. It keeps its date.
+func (s *Scanner) reportLate(log *slog.Logger, m client.Message, at time.Time) {
 	s.lateTurns <- struct{}{}
 	defer func() { _, _ = <-s.lateTurns, <-s.late }()
 	ctx, cancel := context.WithDeadline(context.Background(), at.Add(latePatience))
 	defer cancel()
-	for ; ctx.Err() == nil; time.Sleep(describeEvery) {
-		if node, err := s.describeNode(ctx); err == nil {
-			_, _ = s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at) // The log already says that the node did not answer.
-			return
-		}
+	again, err := s.tryLate(ctx, m, at)
+	for again && ctx.Err() == nil {
+		time.Sleep(describeEvery) // It keeps its turn, so that all wait while the node is over its rate.
+		again, err = s.tryLate(ctx, m, at)
 	}
+	if err != nil {
+		log.Warn("the node did not report a key of a message that had waited for it", "error", err)
+	}
+}
+
+// tryLate says again if the node did not answer, or was over its rate.
+func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (again bool, err error) {
+	node, err := s.describeNode(ctx)
+	if err != nil {
+		return true, err
+	}
+	const sightingsPerKey = 2 // a stamp and a claim
+	if err := s.latePace.WaitN(ctx, sightingsPerKey*max(len(m.Keys), len(m.FamiliarKeys))); err != nil {
+		return false, err
+	}
+	judgement, err := s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at)
+	if refusal, answered := errors.AsType[*client.Error](err); err != nil {
+		return !answered || refusal.Code == http.StatusTooManyRequests, err
+	}
+	if judgement.Unreported != "" {
+		return strings.Contains(judgement.Unreported, peer.ErrOverloaded.Error()), errors.New(judgement.Unreported)
+	}
+	return false, nil
 }
 
 // describeNode asks again from time to time, since a follower becomes a member without refusing anything.

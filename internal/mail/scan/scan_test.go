@@ -19,8 +19,11 @@ import (
 
 	"github.com/emersion/go-msgauth/dkim"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/access"
@@ -382,6 +385,55 @@ func TestAGatewayReportsWhatCameWhileItsNodeWasPaused(t *testing.T) {
 			}
 			if len(node.told) != 1 || node.told[0] != unpaused[0] || took > timeout+10*time.Millisecond {
 				t.Errorf("in a pause of %v the mail waited for %v, and the node was told %v", pause, took, node.told)
+			}
+		})
+	}
+}
+
+// limitedNode is a pausedNode that takes sightings at a node's rate, and notes the dates of the messages that it took.
+type limitedNode struct {
+	pausedNode
+	rate  *rate.Limiter
+	taken map[int64]bool
+}
+
+func (n *limitedNode) Judge(_ context.Context, m client.Message) (client.Judgement, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.rate.AllowN(time.Now(), 2*len(m.Keys)) {
+		return client.Judgement{Unreported: peer.ErrOverloaded.Error()}, nil
+	}
+	n.taken[m.AskedMS] = true
+	return client.Judgement{}, nil
+}
+
+// A gateway gets 80 letters a second, of three keys, during a pause of 50 s and after it.
+func TestMailThatWaitedIsAllReportedAndCrowdsOutNone(t *testing.T) {
+	key := sig.FromSeed([32]byte{1})
+	gateway, _ := NewGateway([32]byte{}, &genesis.Policy{Schemes: []string{"stamp"}, Sources: []sig.PublicKey{key.Public()}}, key, [32]byte{2})
+	m := client.Message{Keys: []client.Key{{Fingerprint: []byte("one")}, {Fingerprint: []byte("two")}, {Fingerprint: []byte("three")}}}
+	for name, story := range map[string]struct{ waiting, live, spent int }{
+		"beside live mail":              {waiting: 4000, live: 800},
+		"at a node whose rate is spent": {waiting: 100, spent: params.MailBurst},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const gap = time.Second / 80
+			node := &limitedNode{rate: rate.NewLimiter(params.MailPerSecond, params.MailBurst), taken: map[int64]bool{}}
+			node.wakesAt = time.Now().Add(time.Duration(story.waiting)*gap + 2*time.Second)
+			node.rate.AllowN(node.wakesAt, story.spent)
+			s := New(Config{Node: node, Timeout: time.Second, Gateway: gateway})
+			for i := range story.waiting + story.live {
+				if i == story.waiting {
+					time.Sleep(time.Until(node.wakesAt))
+				}
+				go s.ask(slog.New(slog.DiscardHandler), m, time.Now())
+				time.Sleep(gap)
+			}
+			time.Sleep(latePatience + time.Minute)
+			node.mu.Lock()
+			defer node.mu.Unlock()
+			if len(node.taken) != story.waiting+story.live {
+				t.Errorf("%s: %d of %d letters were reported", name, len(node.taken), story.waiting+story.live)
 			}
 		})
 	}

@@ -1,0 +1,13 @@
+# A gateway's waiting mail was sent in one burst, and what was refused was dropped (D74)
+
+**How it showed.** A node was paused for 50 s while its gateway got 80 letters a second. Up to 35% of them were never reported, with no word in the log, and so were 10% of the next ten seconds' letters.
+
+**Cause.** The fix for [D64](bug-a-gateway-lost-mail-in-a-pause.md) sent each message once, as fast as it could, and ignored the answer. 4,000 letters are more than twice what a node takes in a burst.
+
+**Fix.** Waiting mail uses at most half of a node's burst and a third of its rate. It is sent again while the node is over its rate or does not answer, and what is given up is logged.
+
+**Test.** `TestMailThatWaitedIsAllReportedAndCrowdsOutNone`, in `internal/mail/scan`. Before, 2,549 of its 4,800 letters were reported.
+
+**Cost.** A full queue of letters with three keys takes a minute to send. With epochs so short that stamps expire in that time, the last are lost.
+
+**Found by** a tester, on real processes, attacking the fix for D64.
