@@ -9,6 +9,7 @@
 # the network's ticket secret (user 65532 must be able to read it),
 # have the authorities add its card.json, and start its milter instead:
 #   docker compose run --rm -v "$PWD/ticket.secret:/ticket.secret:ro" member keygen --dir /data/source --role source --ticket-secret /ticket.secret
+#   docker compose --profile member rm --stop --force milter   # if it runs: both use port 7402
 #   docker compose --profile gateway up -d
 #
 # They share the host's network, so every address is as in the guide: the API on

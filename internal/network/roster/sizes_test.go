@@ -116,3 +116,9 @@ func TestWithNoStandByHalfOfAJuryIsMoreThanPromiseOneAllows(t *testing.T) {
 		}
 	}
 }
+
+func TestARateThatIsTooLowIsNotBlamedOnTheShare(t *testing.T) {
+	if err := roster.DefaultSizes(10, 0, 0).WithRate(10, 900_000).Validate(10); err == nil || !strings.Contains(err.Error(), "raise rate_ppm") {
+		t.Error(err)
+	}
+}
