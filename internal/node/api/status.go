@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
@@ -57,6 +58,7 @@ func (s *server) describeAt(at answer.Moment) client.Status {
 	}
 	s.describeLinks(&status, facts.InForce)
 	facts.Status, facts.ClockIsWrong, facts.UpdateAge = status, own.ClockIsWrong, own.UpdateAge
+	facts.PastUnreadable, facts.PastUnfetched = s.local.Past.Doubts(time.Now())
 	status.Cause, status.Warnings = health.Cause(facts), health.Warnings(facts)
 	return status
 }

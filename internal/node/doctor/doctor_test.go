@@ -130,6 +130,11 @@ var ailments = []struct {
 		w.must(os.MkdirAll(home.DataDir(w.dir), 0o700))
 		w.write("data/00000000000000000007-ABCDEFGHIJKL.v99.log", "")
 	}, "FAIL disk", "will not start"},
+	{"two logs", nil, func(w *ward) {
+		w.must(os.MkdirAll(home.DataDir(w.dir), 0o700))
+		w.write("data/00000000000000000007-ABCDEFGHIJKL.v3.log", "")
+		w.write("data/00000000000000000007-BCDEFGHIJKLM.v3.log", "")
+	}, "FAIL disk 00000000000000000007-BCDEFGHIJKLM.v3.log: its epoch has two files", "will not start"},
 	{"another peer's data", nil, func(w *ward) {
 		key, _ := w.network.Roster.Key(1)
 		w.must(os.MkdirAll(home.DataDir(w.dir), 0o700))
@@ -216,5 +221,15 @@ func TestMeasuringTheDiskLeavesNothingOnIt(t *testing.T) {
 	}
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
 		t.Errorf("it left %v", left)
+	}
+}
+
+func TestAMountedDisksOwnFolderIsNoFault(t *testing.T) {
+	dir := t.TempDir()
+	if err := errors.Join(os.Mkdir(filepath.Join(dir, "lost+found"), 0o700), os.Chown(dir, 4242, 4242)); err != nil {
+		t.Skip("it takes root:", err)
+	}
+	if path := unreadable(dir); path != "" {
+		t.Errorf("it blames %s", path)
 	}
 }

@@ -72,10 +72,12 @@ func (p *patient) checkDisk() Finding {
 		return failure("put that right, or the node will not start", "%v", err)
 	}
 	files, _ := os.ReadDir(dir)
+	var names []string
 	for _, file := range files {
-		if err := wal.CheckFormat(file.Name()); err != nil {
-			return failure("do that, or the node will not start", "%s: %v", file.Name(), err)
-		}
+		names = append(names, file.Name())
+	}
+	if err := wal.CheckNames(names); err != nil {
+		return failure("do that, or the node will not start", "%v", err)
 	}
 	free, err := p.freeBytes(dir)
 	if err == nil && free < leastFreeBytes {
@@ -107,6 +109,9 @@ func unreadable(dir string) (path string) {
 	_ = fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, _ error) error {
 		if entry == nil {
 			return nil
+		}
+		if entry.IsDir() && entry.Name() == "lost+found" { // A mounted disk has one, which is root's.
+			return fs.SkipDir
 		}
 		if info, err := entry.Info(); err == nil && owner(folder) != 0 && owner(info) != owner(folder) && info.Mode()&0o044 == 0 {
 			path = filepath.Join(dir, name)

@@ -35,6 +35,9 @@ type Facts struct {
 	Doubt string
 	// Pyzor says that the Pyzor port is open.
 	Pyzor bool
+	// PastUnreadable says that a file of past listings cannot be read, and PastUnfetched what percentage of them a long fetch has yet to bring.
+	PastUnreadable bool
+	PastUnfetched  int
 }
 
 // MaxSeedAge is how long a seed should serve. The longer it does, the more juries
@@ -119,7 +122,7 @@ func (f Facts) whyUnheard(required int) *client.Trouble {
 
 // Warnings returns what has not stopped the node, but may stop it or its network.
 func Warnings(f Facts) (warnings []client.Trouble) {
-	for _, w := range []*client.Trouble{f.absence(), f.comingProtocol(), f.leaving(), f.noClaims(), f.oldSeed(), f.fewAuthorities()} {
+	for _, w := range []*client.Trouble{f.absence(), f.comingProtocol(), f.leaving(), f.noClaims(), f.oldSeed(), f.fewAuthorities(), f.pastInDoubt()} {
 		if w != nil {
 			warnings = append(warnings, *w)
 		}
@@ -143,6 +146,16 @@ func (f Facts) absence() *client.Trouble {
 		return finding("absence", fix, "%d of %d neighbours are silent; when half of the peers are, the network stops", silent, all)
 	case 6*silent >= all+1:
 		return finding("absence", fix, "%d of %d neighbours are silent; if a third of the peers lie, they can now stop the network", silent, all)
+	}
+	return nil
+}
+
+func (f Facts) pastInDoubt() *client.Trouble {
+	switch {
+	case f.PastUnreadable:
+		return finding("disk", "the node's log names the file in data/remembered; if this lasts, delete it, and its listings are fetched again", "some past listings cannot be read, so unlisted mail may be stale")
+	case f.PastUnfetched > 0 && !f.Status.Stale:
+		return finding("catching_up", "wait; if that share does not fall, see that half of the members can be reached", "past listings are being fetched, and until then %d%% of unlisted keys are stale", f.PastUnfetched)
 	}
 	return nil
 }

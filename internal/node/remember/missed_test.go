@@ -779,8 +779,27 @@ func TestAFileThatRotsWhileItIsOpenDeniesNothing(t *testing.T) {
 		if _, err := s.Page(query(0, 0)); err == nil || cleared(s, 0) {
 			t.Errorf("a page: %v; the listed mail is cleared: %v", err, cleared(s, 0))
 		}
+		if unreadable, _ := s.Doubts(time.Now()); !unreadable {
+			t.Error("the operator is not told")
+		}
 		if time.Sleep(3 * time.Minute); known(s, 0, 1, a.began) != 1 || !cleared(s, 1) {
 			t.Error("the listing was not fetched again, or other mail gets no answer")
+		}
+	})
+}
+
+func TestAFetchThatKeepsMailStaleIsShownUntilItEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		a.member(9, DefaultBudgetBytes)
+		a.down(0, 6, false, time.Now().Add(3*time.Minute))
+		s, stop := a.start()
+		defer stop()
+		for _, want := range []int{100, 0} {
+			time.Sleep(2 * time.Minute)
+			if unreadable, unfetched := s.Doubts(time.Now()); unreadable || unfetched != want || cleared(s, 0) != (want == 0) {
+				t.Errorf("unreadable: %v; %d%% unfetched, want %d%%", unreadable, unfetched, want)
+			}
 		}
 	})
 }
