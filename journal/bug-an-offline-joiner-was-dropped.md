@@ -9,7 +9,7 @@ never checked in, was dropped for absence, and could not return. So would a node
 Each contact is signed by its authority, so a liar can only withhold. A contact that is dated over a day ahead now gives way to any other:
 before, one wrong clock fixed an authority's address until that date.
 
-**Limit.** If the only authority moves, no member knows where to. Someone must `install` its new link.
+**Limit.** If the only authority moves, no member knew where to, [until it told them](bug-a-lone-authority-that-moved-was-lost.md).
 
 **Tests.** `TestAPeerLearnsFromMembersWhereToCheckIn` (internal/node), `TestAContactFromAClockThatWasAheadCanBeReplaced` (internal/authority/remote).
 

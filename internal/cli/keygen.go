@@ -82,7 +82,7 @@ func (o keygenOptions) run(out io.Writer) error {
 		}
 	}
 	if role == card.Authority && o.address != "" {
-		if err := o.settleAuthority(out); err != nil {
+		if err := o.settleAuthority(out, c.Key); err != nil {
 			return err
 		}
 	}
@@ -125,12 +125,12 @@ func (o keygenOptions) settleNode(out io.Writer) error {
 }
 
 // settleAuthority writes a new service's settings, unless the folder has some.
-func (o keygenOptions) settleAuthority(out io.Writer) error {
+func (o keygenOptions) settleAuthority(out io.Writer, key sig.PublicKey) error {
 	kept, err := service.ReadConfig(o.dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		config := service.DefaultConfig()
 		config.Address, config.Listen = o.address, cmp.Or(o.config.Listen, everyInterface(o.address))
-		return service.WriteConfig(o.dir, config)
+		return service.WriteConfigFor(o.dir, config, key)
 	}
 	if err == nil && kept.Address != o.address {
 		err = fmt.Errorf("%s has the address %s; give that with --address, or change it there", filepath.Join(o.dir, "authority.toml"), kept.Address)

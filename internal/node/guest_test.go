@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,6 +18,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/authority/service"
 	"tallyfold.org/tallyfold/internal/follower"
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -287,4 +290,34 @@ func TestAPeerLearnsFromMembersWhereToCheckIn(t *testing.T) {
 		caller = remote.KeyOf(&state)
 		c.Close()
 	}
+}
+
+// The peers know only where the authority was. One is away until it has stopped again, and so must hear from the others.
+func TestPeersFindTheOnlyAuthorityAfterItHasMoved(t *testing.T) {
+	t.Parallel()
+	tr, dir, address := newTrial(t, 2*time.Second, 0), t.TempDir(), freeAddress(t)
+	former := []remote.Contact{remote.NewContact(sig.NewNetwork(tr.Genesis.ID()), tr.Authorities[0], freeAddress(t), time.Now().Add(-time.Hour))}
+	for i := range trialPeers {
+		tr.must(remote.WriteDirectory(home.NodeDir(tr.dir, i), former))
+	}
+	tr.must(errors.Join(home.WriteGenesis(dir, tr.Genesis), home.WriteRoster(dir, tr.Roster), home.WriteKey(dir, tr.Authorities[0])))
+	// With no votes it makes none, and leaves no memo.
+	tr.must(os.WriteFile(filepath.Join(dir, "authority.toml"), []byte("address = '"+address+"'\nlisten = '"+address+"'\n"), 0o644))
+	awaitFound := func(nodes ...int) {
+		for _, i := range nodes {
+			tr.until("a peer to have the new address", func() bool {
+				known, err := remote.OpenDirectory(home.NodeDir(tr.dir, i), tr.Genesis)
+				return err == nil && slices.Equal(known.Addresses(), []string{address})
+			})
+		}
+	}
+	tr.start(0, 1, 2, 3)
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- service.Run(ctx, dir, slog.New(slog.DiscardHandler)) }()
+	awaitFound(0, 1, 2, 3)
+	cancel()
+	tr.must(<-ended)
+	tr.start(4)
+	awaitFound(4)
 }

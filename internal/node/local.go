@@ -48,22 +48,29 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders, n.log) })
 }
 
-// drawWitnesses is [remember.Network.Draw].
+// drawWitnesses is [remember.Network.Draw]. It draws from the roster in force, since newcomers answer nobody before their time.
 func (n *node) drawWitnesses() (members []remember.Ask, peers int) {
-	latest := n.Chain().Latest()
-	for _, i := range rand.Perm(latest.Len()) {
-		member, _ := latest.Member(latest.IDs()[i])
+	standing, now := n.driver.Standing()
+	chain := n.Chain()
+	inForce := chain.At(max(standing.Epoch, n.home.Genesis.EpochAt(now.Wall)))
+	for _, i := range rand.Perm(inForce.Len()) {
+		member, _ := inForce.Member(inForce.IDs()[i])
 		if n.role.member && member.ID == n.role.id {
 			continue
 		}
 		members = append(members, func(ctx context.Context, query []byte) ([]byte, error) {
-			return n.mesh.FetchPast(ctx, member.ID, member.Address, member.Key, query)
+			page, err := n.mesh.FetchPast(ctx, member.ID, member.Address, member.Key, query)
+			// It may have changed over already.
+			if next, stays := n.chain.Load().Latest().Member(member.ID); err != nil && stays && (next.Address != member.Address || next.Key != member.Key) {
+				return n.mesh.FetchPast(ctx, next.ID, next.Address, next.Key, query)
+			}
+			return page, err
 		})
 		if len(members) == remember.Witnesses {
 			break
 		}
 	}
-	return members, latest.Len()
+	return members, inForce.Len()
 }
 
 func keepSaving(ctx context.Context, senders *known.File, log *slog.Logger) {

@@ -136,6 +136,40 @@ func TestMailIsDiscardedOnlyWhileItSurelyWouldNotCount(t *testing.T) {
 	}
 }
 
+func TestANewcomerKeepsAStampOfItsFirstEpochThatComesJustBeforeIt(t *testing.T) {
+	w := rulestest.Must(founding.New(rand.Reader, genesisFromNow(), roster.DefaultSizes(5, 0, 0), 5, nil))
+	key := rulestest.Must(sig.Generate(rand.Reader))
+	second := rulestest.Must(w.Next(w.Roster, 10, func(d *roster.Draft) {
+		d.Join(key.Public(), sig.NewEd25519().VoteKey(key), "joiner.invalid:7400")
+	}))
+	m := role{member: true, id: 5}.welcome(joined{first: w.Roster, second: second, standing: peer.Standing{Epoch: 9, HeardUntil: time.Hour, CurrentUntil: time.Hour}}, w.Genesis, 9)
+	now := clock.Time{Wall: w.Genesis.StartOf(10).Add(-time.Second), Mono: time.Minute}
+	source, item := evidence.Source{Key: key}, rulestest.Must(evidence.NewItem(evidence.Stamp, make([]byte, 20)))
+	for ahead, want := range map[time.Duration]error{0: nil, 2 * time.Second: errPassedOn} {
+		stamp := source.Stamp(sig.NewNetwork(w.Genesis.ID()), make([]byte, 20), 5, now.Wall.Add(ahead))
+		if _, err := m.Observe(now, item, stamp); !errors.Is(err, want) {
+			t.Errorf("from a gateway that is %v ahead: %v", ahead, err)
+		}
+	}
+}
+
+func TestNewcomersAreNoWitnessesBeforeTheirTime(t *testing.T) {
+	w := rulestest.Must(founding.New(rand.Reader, genesisFromNow(), roster.DefaultSizes(5, 0, 0), 5, nil))
+	key := rulestest.Must(sig.Generate(rand.Reader))
+	second := rulestest.Must(w.Next(w.Roster, 10, func(d *roster.Draft) {
+		d.Join(key.Public(), sig.NewEd25519().VoteKey(key), "joiner.invalid:7400")
+	}))
+	chain := rulestest.Must(roster.NewChain(w.Genesis, sig.NewNetwork(w.Genesis.ID()), w.Roster, second))
+	for epoch, want := range map[uint64]int{9: 5, 10: 6} {
+		now := func() clock.Time { return clock.Time{Wall: w.Genesis.StartOf(epoch)} }
+		n := &node{home: &home.Home{Genesis: w.Genesis}, driver: &driver{surroundings: surroundings{now: now}, machine: machineWithChain{chain: chain}}}
+		n.driver.standing.Store(&peer.Standing{})
+		if members, peers := n.drawWitnesses(); len(members) != want || peers != want {
+			t.Errorf("in epoch %d it asks %d of %d", epoch, len(members), peers)
+		}
+	}
+}
+
 // A member is put back from a copy of the rosters that was made before it joined. Until it is current it cannot know that it has no place.
 func TestANodeWithOldRostersDiscardsNoMail(t *testing.T) {
 	w := rulestest.Must(founding.New(rand.Reader, genesisFromNow(), roster.DefaultSizes(5, 0, 0), 5, nil))

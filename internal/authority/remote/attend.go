@@ -43,8 +43,8 @@ type attendant struct {
 
 // Attend checks in with each authority for the running node in dir, as often as that authority
 // asks, and takes any roster versions that the node lacks. If the node has been dropped,
-// it applies to return. It asks other members where the authorities are that it cannot find. It ends when ctx is done.
-func Attend(ctx context.Context, dir string, g *genesis.Genesis, rosters Rosters, askMember func(context.Context) ([]Contact, error), log *slog.Logger) error {
+// it applies to return. It asks other members where the authorities are that it cannot find, and takes those that inbox has. It ends when ctx is done.
+func Attend(ctx context.Context, dir string, g *genesis.Genesis, rosters Rosters, inbox *Directory, askMember func(context.Context) ([]Contact, error), log *slog.Logger) error {
 	directory, err := OpenDirectory(dir, g)
 	if err != nil {
 		return err
@@ -53,6 +53,13 @@ func Attend(ctx context.Context, dir string, g *genesis.Genesis, rosters Rosters
 	var seeking sync.WaitGroup
 	defer seeking.Wait()
 	seeking.Go(func() { a.seek(ctx, askMember) })
+	seeking.Go(func() {
+		for Sleep(ctx, g.Epoch/4) {
+			if offered := inbox.Contacts(); len(offered) > 0 {
+				_ = directory.Learn(rosters.Chain().Latest(), offered...) // If the disk fails, it has them until it stops.
+			}
+		}
+	})
 	directory.Each(ctx, g.Epoch/4, func(ctx context.Context, authority Contact) {
 		for wait := time.Duration(0); Sleep(ctx, wait); {
 			var waits []time.Duration

@@ -66,6 +66,8 @@ func (c Contact) body() []byte {
 type Directory struct {
 	dir     string
 	genesis *genesis.Genesis
+	// inMemory says that it has no file.
+	inMemory bool
 
 	mu       sync.Mutex
 	contacts []Contact // replaced, never changed
@@ -83,6 +85,9 @@ func OpenDirectory(dir string, g *genesis.Genesis) (*Directory, error) {
 	}
 	return d, nil
 }
+
+// NewInbox returns a directory with no file, for the contacts that strangers offer. So none of them can make a node write.
+func NewInbox(g *genesis.Genesis) *Directory { return &Directory{genesis: g, inMemory: true} }
 
 // ReadContacts reads them as authorities.json has them. It leaves out any whose address is not one, and checks no signature.
 func ReadContacts(from io.Reader) (contacts []Contact, err error) {
@@ -158,7 +163,9 @@ func (d *Directory) Learn(latest *roster.Roster, offered ...Contact) error {
 	if slices.Equal(contacts, d.contacts) {
 		return nil
 	}
-	d.contacts = contacts
+	if d.contacts = contacts; d.inMemory {
+		return nil
+	}
 	return WriteDirectory(d.dir, contacts)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/settings"
@@ -72,7 +73,10 @@ func ReadConfig(dir string) (Config, error) {
 }
 
 // WriteConfig writes the authority.toml in dir. If the folder has none, and no votes, it is new, and so has lost no votes.
-func WriteConfig(dir string, c Config) error {
+func WriteConfig(dir string, c Config) error { return WriteConfigFor(dir, c, sig.PublicKey{}) }
+
+// WriteConfigFor is WriteConfig for a folder whose key has yet to be put there. With any other key it will be taken for a copy.
+func WriteConfigFor(dir string, c Config, key sig.PublicKey) error {
 	if err := c.validate(); err != nil {
 		return err
 	}
@@ -81,7 +85,7 @@ func WriteConfig(dir string, c Config) error {
 		return err
 	}
 	if !exists(filepath.Join(dir, configFile)) && !exists(filepath.Join(dir, votesFile)) {
-		w, err := saveVouched(dir, savedVotes{}, witness{})
+		w, err := saveVouched(dir, savedVotes{Witness: witness{NewKey: key}}, witness{})
 		if err != nil {
 			return err
 		}

@@ -237,6 +237,30 @@ func TestALoneAuthorityThatWasRestoredWaitsForItsOperator(t *testing.T) {
 	}
 }
 
+// Its disk is lost. The operator has `keygen` make a new folder, and puts the old key in place of the new one.
+func TestANewFolderWithAnOldKeyIsTakenForACopy(t *testing.T) {
+	t.Parallel()
+	for _, old := range []bool{false, true} {
+		m, config := &meeting{newHall(t, 1, 1, 5*time.Minute), time.Now()}, DefaultConfig()
+		config.Address, config.Listen = m.contacts[0].Address, m.contacts[0].Address
+		made := m.keys[0]
+		if old {
+			made = m.peers[0]
+		}
+		check(t, WriteConfigFor(m.folder(0), config, made.Public()))
+		m.expel(5, 0)
+		for range 2 { // A restart does not end the doubt.
+			if m.sit(5, m.open(0)); (m.latest(0).Version == 1) != old {
+				t.Fatalf("with an old key (%v) it has come to version %d", old, m.latest(0).Version)
+			}
+		}
+		s := m.open(0)
+		if check(t, Resume(m.folder(0))); old && !m.sit(8, s) {
+			t.Error("it has had its operator's word, and makes no version")
+		}
+	}
+}
+
 // Some tools put back only the files that have changed.
 func TestOldVotesAloneShowACopy(t *testing.T) {
 	m := newMeeting(t, 1)

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
@@ -25,6 +26,8 @@ type witness struct {
 	// Mark is for the memo, and Before is that of the votes which these replaced.
 	Mark   string `json:"mark"`
 	Before string `json:"before,omitempty"`
+	// NewKey is the key that was made with a new folder. Any other may have voted elsewhere.
+	NewKey sig.PublicKey `json:"new_key,omitzero"`
 }
 
 func (w witness) path(dir string) string {
@@ -65,7 +68,7 @@ func readWitness(dir string) (w witness, copied bool, err error) {
 
 // saveVouched saves votes with a new witness, which it returns.
 func saveVouched(dir string, votes savedVotes, last witness) (_ witness, err error) {
-	votes.Witness = witness{Second: !last.Second, Mark: rand.Text(), Before: last.Mark}
+	votes.Witness = witness{Second: !last.Second, Mark: rand.Text(), Before: last.Mark, NewKey: votes.Witness.NewKey}
 	path := votes.Witness.path(dir)
 	if err := disk.Write(path, nil, disk.Public); err != nil {
 		return last, err

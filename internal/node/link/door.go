@@ -82,7 +82,7 @@ func (m *Mesh) awaitKnock(tcp net.Conn) ([]byte, error) {
 		return knock, readInTime(tcp, knock[keyAt:])
 	case said == sealGreeting && m.sealAfter != nil:
 		return knock[:askSealBytes], readInTime(tcp, knock[keyAt:askSealBytes])
-	case m.guests.files != nil && (said == followerGreeting || said == filesGreeting || said == contactsGreeting || said == pastGreeting):
+	case m.guests.files != nil && (said == followerGreeting || said == filesGreeting || said == contactsGreeting || said == offerGreeting || said == pastGreeting):
 		return knock[:keyAt], nil
 	default:
 		return nil, errHandshake

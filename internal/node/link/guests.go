@@ -25,6 +25,7 @@ const (
 	followerGreeting = "tlyF"
 	filesGreeting    = "tlyG"
 	contactsGreeting = "tlyC"
+	offerGreeting    = "tlyA"
 	pastGreeting     = "tlyP"
 
 	// MaxGuests is how many a member serves at once, and maxGuestsPerAddress how many from one
@@ -50,7 +51,8 @@ const (
 type guests struct {
 	budget *rate.Limiter
 	files  func(io.Writer) error
-	// contacts and past may be nil.
+	// These may be nil.
+	offered  func(io.Reader)
 	contacts func(io.Writer) error
 	past     func(query []byte) ([]byte, error)
 	visit    time.Duration
@@ -92,7 +94,11 @@ func (m *Mesh) host(tcp net.Conn, greeting string) {
 		_ = m.guests.files(conn) // The guest sees that they are cut short.
 		return
 	}
-	if greeting == contactsGreeting {
+	if greeting == offerGreeting && m.guests.offered != nil {
+		defer time.AfterFunc(handshakeTimeout, g.cancel).Stop()
+		m.guests.offered(io.LimitReader(conn, maxGuestFrameBytes))
+	}
+	if greeting == contactsGreeting || greeting == offerGreeting {
 		if m.guests.contacts != nil {
 			_ = m.guests.contacts(conn) // Likewise.
 		}
@@ -334,6 +340,11 @@ func (m *Mesh) FetchFiles(ctx context.Context, address string, read func(io.Read
 // FetchContacts is FetchFiles for what the member knows of where the authorities are.
 func (m *Mesh) FetchContacts(ctx context.Context, address string, read func(io.Reader) error) error {
 	return m.dialer.fetch(ctx, address, contactsGreeting, read)
+}
+
+// OfferContact is [Mesh.FetchContacts] for an authority, which first says where it is.
+func OfferContact(ctx context.Context, address string, contact []byte, read func(io.Reader) error) error {
+	return dialer{}.fetch(ctx, address, offerGreeting+string(contact), read)
 }
 
 func (d dialer) fetch(ctx context.Context, address, greeting string, read func(io.Reader) error) error {

@@ -89,6 +89,8 @@ type Config struct {
 	SealAfter func(version uint64) []byte
 	// Contacts, if set, writes what [Mesh.FetchContacts] reads.
 	Contacts func(io.Writer) error
+	// Offered, if set, reads what anyone sends with [OfferContact].
+	Offered func(io.Reader)
 	// Past, if set, returns the page that [Mesh.FetchPast] asks for.
 	Past func(query []byte) ([]byte, error)
 }

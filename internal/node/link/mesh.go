@@ -54,7 +54,7 @@ func Listen(cfg Config) (*Mesh, error) {
 		dialer:  dialer{ports: cfg.DialPorts},
 		network: sig.NewNetwork(cfg.Network),
 		newest:  NewestProtocol,
-		guests:  guests{files: cfg.Files, contacts: cfg.Contacts, past: cfg.Past, visit: guestVisit, budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16)},
+		guests:  guests{files: cfg.Files, contacts: cfg.Contacts, offered: cfg.Offered, past: cfg.Past, visit: guestVisit, budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16)},
 		passes: passes{
 			enrolled: cfg.Enrolled, turns: turns{of: map[roster.ID]*turn{}}, pastTurns: turns{of: map[roster.ID]*turn{}},
 			places: make(chan struct{}, MaxGuests), budget: rate.NewLimiter(guestBytesPerSecond, guestBytesPerSecond/16),
