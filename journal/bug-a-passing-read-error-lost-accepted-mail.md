@@ -1,4 +1,4 @@
-# A passing read error lost accepted mail (D71)
+# A passing read error lost accepted mail (D71, D86)
 
 Tests: `node.TestAFailedReadLosesNothingInSilence`, and the end of the reporter's transcript `spool.txt`.
 
@@ -8,6 +8,8 @@ Tests: `node.TestAFailedReadLosesNothingInSilence`, and the end of the reporter'
 
 **Fix.** The daemon waits for such a read, so the core sees only a pause. After 30 s it gives up, and the disk counts as failed: 507 and `stale` until a restart, which keeps all that can be read.
 A report whose bytes have really changed can be sent again.
+
+**On the way** (D86, found by the promise check). A tally waited as long as the read did, and not 3 s. It now answers `stale`. Test: `TestATallyDoesNotWaitForADiskThatFailsReads`.
 
 **Cost.** The node stands still while reads fail. One that meets a bad sector needs a restart, where it used to lose the sector's records in silence.
 

@@ -36,6 +36,7 @@ type surroundings struct {
 	now         func() clock.Time
 	mesh        mesh
 	syncLog     func() error
+	awaitsRead  func() bool          // the machine waits for a disk that gives errors
 	keepRoster  func(*roster.Roster) // for each new version
 	saveRosters func() error         // the part of that which a client must wait for
 	allowed     *allow.File

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,6 +28,8 @@ type rig struct {
 	driver *driver
 	disk   chan error // Each sync waits for its result here.
 
+	rereading atomic.Bool
+
 	// The driver's lock guards these.
 	list     *list.List
 	standing peer.Standing
@@ -46,7 +49,7 @@ func withRig(t *testing.T, test func(*testing.T, *rig)) {
 		r.driver = newDriver(r, surroundings{
 			now:     func() clock.Time { return clock.Time{Wall: time.Now(), Mono: time.Since(start)} },
 			genesis: genesis.Defaults(), mesh: r, syncLog: func() error { return <-r.disk }, log: slog.New(slog.DiscardHandler),
-			keepRoster: func(*roster.Roster) { r.note("keep roster") },
+			keepRoster: func(*roster.Roster) { r.note("keep roster") }, awaitsRead: r.rereading.Load,
 		})
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
@@ -197,6 +200,17 @@ func TestFollowersWakeOnlyForNews(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestATallyDoesNotWaitForADiskThatFailsReads(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		time.AfterFunc(time.Second, func() { r.rereading.Store(true) })
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		if tally, err := r.driver.Tally(ctx, "x", 1); err != nil || tally.Majority || tally.Epoch != 1 {
+			t.Errorf("got %+v, %v", tally, err)
+		}
+	})
 }
 
 func TestTallyReachesItsAsker(t *testing.T) {

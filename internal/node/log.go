@@ -22,7 +22,9 @@ type peerLog struct {
 	raised  chan struct{}
 	// unreadable is the read that was given up, if any.
 	unreadable atomic.Pointer[error]
-	logger     *slog.Logger
+	// rereading is set while a read waits.
+	rereading atomic.Bool
+	logger    *slog.Logger
 }
 
 func newPeerLog(log *wal.Log, logger *slog.Logger) *peerLog {
@@ -41,6 +43,8 @@ func (l *peerLog) Read(epoch uint64, offset int64, into []byte) error {
 			return err
 		}
 		if waited == 0 {
+			l.rereading.Store(true)
+			defer l.rereading.Store(false)
 			l.logger.Warn("the log cannot be read; waiting for the disk", "error", err)
 		} else if waited >= rereadFor {
 			l.unreadable.Store(&err)

@@ -60,21 +60,27 @@ func (d *driver) Syncing() time.Duration {
 func (d *driver) KeepRosters() error { return d.saveRosters() }
 
 func (d *driver) Tally(ctx context.Context, item evidence.Item, epoch uint64) (peer.Tally, error) {
-	answer := make(chan peer.Tally, 1) // The tick never waits for an asker.
-	d.mu.Lock()
-	question, err := d.machine.AskTally(d.now(), item, epoch)
-	if err == nil {
-		d.questions[question] = answer
-	}
-	d.mu.Unlock()
-	if err != nil {
-		return peer.Tally{}, err
-	}
-	select {
-	case tally := <-answer:
-		return tally, nil
-	case <-ctx.Done():
-		return peer.Tally{}, context.Cause(ctx)
+	answer, refused := make(chan peer.Tally, 1), make(chan error, 1) // The tick never waits for an asker.
+	go d.With(func(now clock.Time, m peer.Machine) {
+		if question, err := m.AskTally(now, item, epoch); err != nil {
+			refused <- err
+		} else {
+			d.questions[question] = answer
+		}
+	})
+	for {
+		select {
+		case tally := <-answer:
+			return tally, nil
+		case err := <-refused:
+			return peer.Tally{}, err
+		case <-time.After(time.Second):
+			if d.awaitsRead() { // That can last far longer than a tally may. Nobody has answered, so it is stale.
+				return peer.Tally{Epoch: epoch}, nil
+			}
+		case <-ctx.Done():
+			return peer.Tally{}, context.Cause(ctx)
+		}
 	}
 }
 

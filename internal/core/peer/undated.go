@@ -21,7 +21,9 @@ import (
 // In the log each is an Observation of version 0. An empty one says that those before it in its file have been signed.
 type undated struct {
 	waiting flow.FIFO[undatedClaim]
-	has     map[holding]bool
+	// closed has those that can no longer be sent. They are still answered for, and are signed last.
+	closed flow.FIFO[undatedClaim]
+	has    map[holding]bool
 	// files has the epochs whose files have claims that are not yet marked as signed. They may be once signedBy is durable.
 	files    map[uint64]bool
 	signedBy Mark
@@ -121,15 +123,23 @@ func (p *Peer) dateClaims() {
 		u.aloneAt = p.now.Mono
 	}
 	p.redateClaims()
-	for room := p.now.Budget(params.TickReports) / 8; room > 0 && u.waiting.Len() > 0; room-- {
-		c := u.waiting.Front()
-		if u.has[c.holding] && !p.outlived(c, keptEpochs) && (!p.trustsClock() || !p.sign(c)) {
-			return
-		}
-		delete(u.has, u.waiting.Pop().holding)
-		u.signedBy = p.disk.Appended()
+	for u.waiting.Len() > 0 && p.outlived(u.waiting.Front(), rules.Window) {
+		u.closed.Push(u.waiting.Pop())
 	}
-	if u.waiting.Len() == 0 && len(u.files) > 0 && p.disk.Safe(u.signedBy) {
+	for u.closed.Len() > 0 && p.outlived(u.closed.Front(), keptEpochs) {
+		delete(u.has, u.closed.Pop().holding)
+	}
+	room := p.now.Budget(params.TickReports) / 8
+	for _, claims := range []*flow.FIFO[undatedClaim]{&u.waiting, &u.closed} {
+		for ; room > 0 && claims.Len() > 0; room-- {
+			if c := claims.Front(); u.has[c.holding] && (!p.trustsClock() || !p.sign(c)) {
+				return
+			}
+			delete(u.has, claims.Pop().holding)
+			u.signedBy = p.disk.Appended()
+		}
+	}
+	if u.waiting.Len()+u.closed.Len() == 0 && len(u.files) > 0 && p.disk.Safe(u.signedBy) {
 		for _, epoch := range slices.Sorted(maps.Keys(u.files)) {
 			p.disk.Append(wire.Message{Kind: wire.Observation, Period: wire.Period{Epoch: epoch}}) // It fails if the file is gone.
 		}

@@ -218,3 +218,25 @@ func TestAClaimTakenAtAStartInACutLeavesAReport(t *testing.T) {
 		t.Errorf("in the end the holder is stale, or has no evidence: %+v", r)
 	}
 }
+
+// Behind it are two epochs of claims that can no longer be sent, which would take longer to sign than it has left.
+func TestClaimsThatCanStillCountAreSignedFirst(t *testing.T) {
+	const holder, perTick = 0, 50
+	a := newArena(t, 9, 10*time.Second)
+	a.apart = func(x, y roster.ID) bool { return x == holder || y == holder }
+	a.snapshot(holder)()
+	for a.epoch() < 4 {
+		for range perTick {
+			a.deliver(a.item(evidence.Claim), holder)
+		}
+		a.tick()
+	}
+	a.run(a.Genesis.Epoch / 2)
+	item := a.item(evidence.Claim)
+	a.deliver(item, a.Roster.IDs()[:a.Roster.Sizes.Need]...)
+	a.run(2*a.Genesis.Epoch + time.Second)
+	a.apart = nil
+	if a.relink(); !a.until(2*a.Genesis.Epoch, func() bool { return a.flagged(item, a.Roster.IDs()...) }) {
+		t.Errorf("they say %v", a.verdicts(item, a.Roster.IDs()...))
+	}
+}
