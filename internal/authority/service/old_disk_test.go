@@ -2,6 +2,7 @@ package service
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -368,7 +369,11 @@ func TestAuthoritiesWhoseFoldersChangeHandsGoOn(t *testing.T) {
 		t.Skip("this file system does not say when a file was made")
 	}
 	time.Sleep(20 * time.Millisecond) // Files' times are coarse.
-	backUp(t, m.folder(3))()
+	// The last is put back from a backup by hard links.
+	linked := m.folder(3) + ".linked"
+	check(t, exec.Command("cp", "-al", m.folder(3), linked).Run())
+	check(t, os.RemoveAll(m.folder(3)))
+	check(t, os.Rename(linked, m.folder(3)))
 	for i := range 4 {
 		handOver(i)
 	}

@@ -21,8 +21,9 @@ type witness struct {
 	Second  bool  `json:"second,omitempty"`
 	Changed int64 `json:"changed"` // in nanoseconds since 1970
 	// Born and Owner tell a file that has only changed hands, which changes it too.
-	Born  int64  `json:"born,omitempty"`
-	Owner uint32 `json:"owner,omitempty"`
+	Born       int64  `json:"born,omitempty"`
+	FolderBorn int64  `json:"folder_born,omitempty"` // A backup by hard links has the very file.
+	Owner      uint32 `json:"owner,omitempty"`
 	// Mark is for the memo, and Before is that of the votes which these replaced.
 	Mark   string `json:"mark"`
 	Before string `json:"before,omitempty"`
@@ -53,7 +54,7 @@ func ownerOf(path string) uint32 {
 
 // changedHands says that the very file is there, with another owner.
 func (w witness) changedHands(dir string) bool {
-	return w.Born != 0 && bornAt(w.path(dir)) == w.Born && ownerOf(w.path(dir)) != w.Owner
+	return w.Born != 0 && bornAt(w.path(dir)) == w.Born && bornAt(dir) == w.FolderBorn && ownerOf(w.path(dir)) != w.Owner
 }
 
 // readWitness returns that of the votes in dir, and whether they are a copy, or are missing.
@@ -76,7 +77,7 @@ func saveVouched(dir string, votes savedVotes, last witness) (_ witness, err err
 	if votes.Witness.Changed, err = changedAt(path); err != nil {
 		return last, err
 	}
-	votes.Witness.Born, votes.Witness.Owner = bornAt(path), ownerOf(path)
+	votes.Witness.Born, votes.Witness.FolderBorn, votes.Witness.Owner = bornAt(path), bornAt(dir), ownerOf(path)
 	if err := save(filepath.Join(dir, votesFile), votes); err != nil {
 		return last, err
 	}
