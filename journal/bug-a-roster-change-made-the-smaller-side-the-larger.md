@@ -1,4 +1,4 @@
-# A roster change made the smaller side of a split the larger, and it denied listings (T26, T27)
+# A roster change made the smaller side of a split the larger, and it denied listings (T26, T27, T30, T31)
 
 **Tests:** `TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger` and `TestAVersionThatDropsALostMajorityEndsTheDoubtAtOnce`, in `internal/lab/ambush`.
 T27 is open: `TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists`.
@@ -12,7 +12,11 @@ The smaller side became current, and said `not_popular` until the heal. If the f
 Those who have left count as away too, for four epochs, if the old version's updates stopped after the new one must have been made. It still lists, and answers `popular`.
 A version that is made during an outage, and drops the absent, revives the network as soon as before.
 
-**Cost.** A network that is revived by admitting members, without dropping a lost majority, says `stale` of unlisted items for 15 epochs.
+**On the way,** found by a tester of this fix. A peer forgot at a restart that it had been level, and after growth was stale for 15 epochs if most founders were down (T30). And one with an empty disk on the smaller side believed its doubting neighbours (T31).
+Now a peer in this doubt does not vouch, and one that starts under a version takes the word of those that do. Tests: `TestAPeerThatRestartsAfterGrowthTakesItsNeighboursWord`, `TestAnEmptyDiskOnTheSmallerSideOfASplitSharesTheDoubt`.
+
+**Cost.** If most peers restart together within 15 epochs of a version, while most of the one before are away, they say `stale` of unlisted items for the rest of that time.
+ A network that is revived by admitting members, without dropping a lost majority, says `stale` of unlisted items for 15 epochs.
 So does one for four epochs, if it stops just before a version that most members leave, or that leaves most away.
 
 **Still open (T27).** The five see just what they would if the four were down and no version had been made, and must then answer. So they deny what the rest list, as in [D37](bug-dropped-peers-answered-before-they-had-asked.md).

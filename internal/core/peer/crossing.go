@@ -10,6 +10,7 @@ import (
 
 // oldMajorityIsAway is Feed.OldMajorityIsAway. A majority of one version need not meet a majority of the next.
 // So for as long as an earlier version's entries can be live, the peer wants to have been level with half of it, once, under the later one.
+// For a version that had begun before its start, it takes its neighbours' word that they have been. An older word might be from before the version.
 func (p *Peer) oldMajorityIsAway() bool {
 	t := p.inForce()
 	if !t.seated() {
@@ -25,7 +26,7 @@ func (p *Peer) oldMajorityIsAway() bool {
 		}
 		stayed, _ := slices.BinarySearch(t.rules.Roster.IDs(), old.NextID)
 		away, left := p.awayOf(old, stayed), old.Len()-stayed
-		if 2*(away+left) <= old.Len() {
+		if 2*(away+left) <= old.Len() || version <= p.startedUnder && p.feed.Vouched {
 			p.crossed[version] = true
 		} else if 2*away > old.Len() || p.stoppedJustBefore(old, next) {
 			return true

@@ -206,3 +206,50 @@ func TestADrawnClaimMeetsThatOfAHolderWithANewKey(t *testing.T) {
 	w.save(item, rekeyed, 2, 3)
 	w.wantListed(item, asker, 4)
 }
+
+// It is given no update of the old version that would show when that stopped, so it has only its neighbours' word.
+func TestAnEmptyDiskOnTheSmallerSideOfASplitSharesTheDoubt(t *testing.T) {
+	w := newTown(t, 9, 20*time.Second)
+	five, four := w.Roster.IDs()[:5], w.Roster.IDs()[5:]
+	w.change(w.Next(4, func(d *roster.Draft) {
+		for _, id := range five[:3] {
+			rulestest.Must(0, d.Leave(id))
+		}
+	}))
+	w.run(w.Genesis.StartOf(2).Sub(w.wall()) + 15*time.Second)
+	w.parted = func(a, b roster.ID) bool { return slices.Contains(five, a) != slices.Contains(five, b) }
+	w.relink()
+	w.run(8 * time.Second)
+	item := w.item(0)
+	w.deliver(item, five...)
+	w.await("the listing", 5*time.Second, func() bool { return w.says(item, five...)["popular"] == len(five) })
+	w.run(w.Genesis.StartOf(6).Sub(w.wall()))
+	if w.wipe(four[0]); w.within(w.Genesis.Epoch-time.Second, func() bool { return w.says(item, four...)["not_popular"] > 0 }) {
+		t.Fatalf("of an item that the five have listed, the rest say %v", w.says(item, four...))
+	}
+	if rare := w.item(0); !w.within(5*w.Genesis.Epoch, func() bool { return w.says(rare, four...)["not_popular"] == len(four) }) {
+		t.Errorf("once that has expired, they say %v of an item that nobody has", w.says(rare, four...))
+	}
+}
+
+// Five founders have admitted eight, and three founders then go down.
+func TestAPeerThatRestartsAfterGrowthTakesItsNeighboursWord(t *testing.T) {
+	w := newTown(t, 5, 20*time.Second)
+	var keys []*sig.PrivateKey
+	next := w.Next(4, func(d *roster.Draft) {
+		for i := range 8 {
+			keys = append(keys, sig.FromSeed([32]byte{1, byte(i)}))
+			d.Join(keys[i].Public(), w.Version.Network.VoteKey(keys[i]), fmt.Sprintf("newcomer%d.invalid:7400", i))
+		}
+	})
+	w.change(next)
+	for _, key := range keys {
+		w.add(key, w.Roster, next.Roster)
+	}
+	w.run(w.Genesis.StartOf(8).Sub(w.wall()))
+	w.kill(0, 1, 2)
+	w.restart(4, 5)
+	if rare := w.item(0); !w.within(10*time.Second, func() bool { return w.says(rare, 4, 5)["not_popular"] == 2 }) {
+		t.Errorf("of an item that nobody has, they say %v", w.says(rare, 4, 5))
+	}
+}
