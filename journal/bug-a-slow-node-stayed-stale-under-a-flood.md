@@ -26,6 +26,9 @@ The scene was run only on a machine that other work had filled, with its own cor
 
 With a hundredth, a traced peer took one batch of eight certificates a second, and had 200 updates waiting 20 s after the heal. [Having neighbours spare it their junk](bug-thin-lines-go-stale-under-a-flood.md) left 171 items late, not 194.
 
+In seed 730645 of the soak claims have draws, which cost eight times as much to check, and a flood overloads the honest peers' slow cores. Those that we traced had 3,000 loud messages waiting, and no update came for 6 s.
+Counts are late and some peers stale: `TestTheSeedWithAFloodOfDrawnClaimsOnSlowCores` is expected to fail. Nothing was tried for it.
+
 Left to try: in the last seconds of catching up, a few updates wait for fetches that time out, and a sync takes up to 3 s. Those could be asked of several neighbours at once. A peer that is behind could also skip its roles' own work, which is a tenth of its time.
 
 **Tests.** `TestSlowPeersStayCurrentWhileAFloodIsListed`, `TestAFalseCertificateAmongTrueOnesListsNothingAndHidesNothing`, `TestAggregatesHoldTogetherOnlyIfEachDoes`.

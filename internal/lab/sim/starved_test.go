@@ -46,3 +46,16 @@ func starveInAFlood(t *testing.T, speed float64) {
 	)
 	needCases(t, "heals", hs.runCalm(t).Heals, 1)
 }
+
+// Seed 730645 of the soak. The honest peers have slow cores and claims have draws, so a flood overloads them all, and the jury with them.
+func TestTheSeedWithAFloodOfDrawnClaimsOnSlowCores(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "P22", `NotListed:0 Saved:0 Once:0 Epoch:0 `) {
+		return
+	}
+	h, err := RunSeed(t.Context(), 730645)
+	needNoViolation(t, h, err)
+}
