@@ -1,4 +1,4 @@
-# Nodes with old disks denied listed items (P7, P20, P21)
+# Nodes with old disks denied listed items (P7, P20, P21, P33)
 
 **Fixed where nobody lies. With liars, no full fix is possible.**
 
@@ -14,6 +14,8 @@ or that of an empty disk, which took the network for a new one (P21). Now it tak
 Taking the word of over a third failed: so many can have been cut off.
 Among 120 nodes, those that missed no neighbour vouched for the rest, whose disks were no older than theirs. They also denied the listings themselves.
 Now word of an absent peer [spreads to all](bug-restarts-in-churn-kept-a-count-from-enough-nodes.md) (`TestPeersThatMissNoNeighbourDoNotVouchForOldDisks`, `TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas`).
+Among 84, a random 36 that had been cut off were half of one node's neighbours; it vouched for the next, and 48 of 50 denied a listing (P33, found by a tester of these fixes).
+Now half of the neighbours count only while the census finds most of the network sure (`TestAMinorityThatWasCutOffDoesNotVouchThroughOnePeer`).
 
 **What is left, and why.** An old disk looks just like a longer outage. So a node that cannot hear of every peer takes the word of half of its neighbours.
 Liars, with peers that were cut off when the listing was made, can be half. Asking more than half would leave a third of silent liars and ordinary churn enough to keep nodes in doubt.

@@ -28,8 +28,10 @@ const (
 type Census struct {
 	// Minority says that it has found no more than half of the network.
 	Minority bool
-	// FewAreSure says the same of those that are sure to have lost nothing. It matters only until the peer has caught up.
+	// FewAreSure says the same of those that are sure to have lost nothing.
 	FewAreSure bool
+	// Partial says that the peer's neighbours are only a part of the network.
+	Partial bool
 
 	unsure bool
 	// figures is what heartbeats say: the roster's version, and each figure that is higher than those from less far.
@@ -54,6 +56,7 @@ func (ls *Links) Census(now time.Duration, r *Router, caughtUp, firstStart bool)
 		c.FewAreSure = 2*sure <= layout.Roster.Len()
 		return c
 	}
+	c.Partial = true
 	// That is a path's hops with a step to a mate after each, and one link more for a way round.
 	reach, committees := 2*layout.Hops()+1, min(counted, layout.Committees())
 	var from [maxReach + 1][counted]headcount // by how many links away the figure was made

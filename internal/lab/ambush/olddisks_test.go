@@ -1,6 +1,7 @@
 package ambush
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -392,5 +393,38 @@ func TestPeersThatRestartInChurnSoonAfterAnOutageAreSoonSure(t *testing.T) {
 		if !a.until(10*time.Second, func() bool { return a.verdicts(rare, all[1:]...)["not_popular"] == len(all)-1 }) {
 			t.Fatalf("of an item that nobody has, they say %v", a.verdicts(rare, all[1:]...))
 		}
+	}
+}
+
+// Those that were cut off are a minority of the network, but half of one peer's neighbours. Its word would then tip the next.
+func TestAMinorityThatWasCutOffDoesNotVouchThroughOnePeer(t *testing.T) {
+	a := newArena(t, 84, time.Minute)
+	ids, dice := slices.Clone(a.Roster.IDs()), rand.New(rand.NewPCG(1, 2))
+	cut, rest := ids[:36], ids[36:]
+	beyond := func(id roster.ID) int { return 2*among(a.Layout.Neighbours(id), cut) - len(a.Layout.Neighbours(id)) }
+	for first := true; first || beyond(rest[0]) < 0 || beyond(rest[3]) >= 0; first = false {
+		dice.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+		slices.SortStableFunc(rest, func(x, y roster.ID) int { return beyond(y) - beyond(x) })
+	}
+	a.apart = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
+	a.relink()
+	var restores []func()
+	for _, id := range rest[:14] {
+		restores = append(restores, a.snapshot(id))
+	}
+	a.run(8 * time.Second)
+	lost := a.item(evidence.Stamp)
+	a.deliver(lost, rest...)
+	if !a.until(20*time.Second, func() bool { return a.verdicts(lost, rest...)["popular"] > 42 }) {
+		t.Fatalf("before the outage they say %v", a.verdicts(lost, rest...))
+	}
+	a.kill(rest...)
+	a.apart = nil
+	for _, restore := range restores {
+		restore()
+	}
+	running := slices.Concat(cut, rest[:14])
+	if a.denyNothing(20*time.Second, lost, running); a.stale(running...) > len(running)/2 {
+		t.Errorf("%d peers are stale altogether, and so flag nothing", a.stale(running...))
 	}
 }
