@@ -11,3 +11,8 @@ Frames, signatures and log records changed together, and no network is deployed.
 
 `e2e/upgrade_test.go` builds the version after the newest, whichever that is, and so now rolls a network from 3 to 4.
 `TestTheVersionBeforeTheOldestIsRefusedByName`, `TestAnOlderProgramIsRefusedByName` and `TestDataThatIsNotItsOwnIsRefusedWithTheCure` cover the rest.
+
+## Protocol 4
+
+Heartbeats gained a census, Inventories a radius, and a version takes the claims of more newcomers. A node of version 3 would misread the first, and take the last for forgeries.
+So 4 replaces 3 on links, in the same way. The log's format and the authorities' paths are unchanged.
