@@ -4,10 +4,12 @@
 
 **Cause.** The fix for [D64](bug-a-gateway-lost-mail-in-a-pause.md) sent each message once, as fast as it could, and ignored the answer. 4,000 letters are more than twice what a node takes in a burst.
 
-**Fix.** Waiting mail uses at most half of a node's burst and a third of its rate. It is sent again while the node is over its rate or does not answer, and what is given up is logged.
+**Fix.** Waiting mail uses what live mail leaves of two thirds of a node's burst and four fifths of its rate. It is sent again while the node is over its rate or does not answer, and what is given up is logged.
+
+**What failed.** A fixed third of the rate was too slow beside little live mail, with 22% still waiting after half a minute, and too fast beside much.
 
 **Test.** `TestMailThatWaitedIsAllReportedAndCrowdsOutNone`, in `internal/mail/scan`. Before, 2,549 of its 4,800 letters were reported.
 
-**Cost.** A full queue of letters with three keys takes a minute to send. With epochs so short that stamps expire in that time, the last are lost.
+**Cost.** A full queue of letters with three keys takes 20 s or more to send. What is still waiting when its stamps expire is lost, and logged: so if live mail takes the whole rate for ten minutes.
 
 **Found by** a tester, on real processes, attacking the fix for D64.

@@ -39,9 +39,9 @@ const (
 	maxLate      = 4096
 	latePatience = 10 * time.Minute
 	lateAtOnce   = 8
-	// They use only so many of the sightings that a node takes, and leave the rest to live mail.
-	latePerSecond = params.MailPerSecond / 3
-	lateBurst     = params.MailBurst / 2
+	// They use what live mail leaves of so many sightings. The rest of what a node takes is for its other clients.
+	latePerSecond = params.MailPerSecond * 4 / 5
+	lateBurst     = params.MailBurst * 2 / 3
 )
 
 // Node is what a scanner uses of a [client.Client].
@@ -159,6 +159,9 @@ func (s *Scanner) ask(log *slog.Logger, m client.Message, at time.Time) (client.
 	if err == nil {
 		judgement, err = s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at)
 	}
+	if err == nil && s.latePace.Tokens() > -lateBurst {
+		s.latePace.ReserveN(time.Now(), sightings(m))
+	}
 	if err != nil && slow { // Once sent, it would have waited in the node's socket.
 		select {
 		case s.late <- struct{}{}:
@@ -196,8 +199,7 @@ func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (
 	if err != nil {
 		return true, err
 	}
-	const sightingsPerKey = 2 // a stamp and a claim
-	if err := s.latePace.WaitN(ctx, sightingsPerKey*max(len(m.Keys), len(m.FamiliarKeys))); err != nil {
+	if err := s.latePace.WaitN(ctx, sightings(m)); err != nil {
 		return false, err
 	}
 	judgement, err := s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at)
@@ -209,6 +211,9 @@ func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (
 	}
 	return false, nil
 }
+
+// sightings returns the most that a gateway's message is to a node: a stamp and a claim of each key.
+func sightings(m client.Message) int { return 2 * max(len(m.Keys), len(m.FamiliarKeys)) }
 
 // describeNode asks again from time to time, since a follower becomes a member without refusing anything.
 func (s *Scanner) describeNode(ctx context.Context) (*client.Status, error) {

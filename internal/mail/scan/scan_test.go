@@ -407,17 +407,18 @@ func (n *limitedNode) Judge(_ context.Context, m client.Message) (client.Judgeme
 	return client.Judgement{}, nil
 }
 
-// A gateway gets 80 letters a second, of three keys, during a pause of 50 s and after it.
+// A gateway gets letters of three keys, during a pause and after it.
 func TestMailThatWaitedIsAllReportedAndCrowdsOutNone(t *testing.T) {
 	key := sig.FromSeed([32]byte{1})
 	gateway, _ := NewGateway([32]byte{}, &genesis.Policy{Schemes: []string{"stamp"}, Sources: []sig.PublicKey{key.Public()}}, key, [32]byte{2})
 	m := client.Message{Keys: []client.Key{{Fingerprint: []byte("one")}, {Fingerprint: []byte("two")}, {Fingerprint: []byte("three")}}}
-	for name, story := range map[string]struct{ waiting, live, spent int }{
-		"beside live mail":              {waiting: 4000, live: 800},
-		"at a node whose rate is spent": {waiting: 100, spent: params.MailBurst},
+	for name, story := range map[string]struct{ waiting, live, spent, perSecond int }{
+		"beside live mail":                          {waiting: 4000, live: 800, perSecond: 80},
+		"beside live mail at nearly the whole rate": {waiting: 4000, live: 16000, perSecond: 160},
+		"at a node whose rate is spent":             {waiting: 100, spent: params.MailBurst, perSecond: 80},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			const gap = time.Second / 80
+			gap := time.Second / time.Duration(story.perSecond)
 			node := &limitedNode{rate: rate.NewLimiter(params.MailPerSecond, params.MailBurst), taken: map[int64]bool{}}
 			node.wakesAt = time.Now().Add(time.Duration(story.waiting)*gap + 2*time.Second)
 			node.rate.AllowN(node.wakesAt, story.spent)
