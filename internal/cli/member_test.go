@@ -210,8 +210,16 @@ func TestADroppedPeerReturnsAtANewAddressBeforeItsNodeRuns(t *testing.T) {
 	go server.Serve(tls.NewListener(listener, remote.TLS(w.Authorities[0])))
 
 	link := change.Link{Network: w.Genesis.ID(), Addresses: []string{address}}
-	err = execute(ctx, newJoin(), "--dir", home.NodeDir(dir, 0), "--address", moved, "--listen", "127.251.1.2:7400", link.String())
-	if asked.Load() < 8 {
+	join := func() error {
+		return execute(ctx, newJoin(), "--dir", home.NodeDir(dir, 0), "--address", moved, "--listen", "127.251.1.2:7400", link.String())
+	}
+	running, err := home.Lock(home.NodeDir(dir, 0))
+	authoritytest.Check(t, err)
+	if err := join(); err == nil || asked.Load() > 0 {
+		t.Errorf("beside a running node it applied %d times, and ended with %v", asked.Load(), err)
+	}
+	running.Close()
+	if err := join(); asked.Load() < 8 {
 		t.Errorf("it does not apply to return: %v", err)
 	}
 }
