@@ -1,4 +1,4 @@
-# A change of source lost saved stamps of the new one (T24)
+# A change of source lost saved stamps of the new one (T24, T33)
 
 **Tests:** `TestAStampCountsThoughItRepeatsOneOfASourceThatRetires`, in `internal/lab/ambush`, and `TestAStampIsNotSavedByOneOfASourceThatRetires`, in `internal/node/api`.
 
@@ -13,4 +13,7 @@ Two more got it in the next epoch. The tally had only those two, and the item wa
 **Cost.** A stamp from a second source is logged, and charged to the node's rate. In the last epoch before a source is retired, every report is sent twice.
 A spare is on its holder's disk alone until the holder has the version, which is three epochs early unless it spreads late.
 
-**Found by** a tester, on real processes.
+**Still open (T33):** `TestASpareStampCountsInItsSourcesLastEpoch`. A spare is filed only under the new version. If an item also needs a report that only the old committees have, and its last stamp comes after the change,
+their proof has the retired stamps, and the jury refuses it. Left to try: send the spare under the old version too, and have members prefer it.
+
+**Found by** a tester, on real processes; T33 by a tester of the fix.

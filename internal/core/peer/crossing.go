@@ -27,7 +27,7 @@ func (p *Peer) oldMajorityIsAway() bool {
 		stayed, _ := slices.BinarySearch(t.rules.Roster.IDs(), old.NextID)
 		away, left := p.awayOf(old, stayed), old.Len()-stayed
 		if 2*(away+left) <= old.Len() || version <= p.startedUnder && p.feed.Vouched {
-			p.crossed[version] = true
+			p.crossed[version] = p.now.Wall.After(p.cfg.Genesis.StartOf(next.FromEpoch).Add(params.Silence)) // A cut takes so long to show.
 		} else if 2*away > old.Len() || p.stoppedJustBefore(old, next) {
 			return true
 		}

@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Version 2 adds a source, and version 3 retires the first. In the epoch before, two holders get an item from both. Two more get it in the next.
@@ -86,6 +87,8 @@ type crossing struct {
 	joins bool
 	// madeInCut says that only the four get the version.
 	madeInCut bool
+	// late says that the cut begins 2.5 s before the version, and the item comes at once.
+	late bool
 }
 
 // play returns in the version's first epoch. The five have listed the item, in the cut.
@@ -114,9 +117,17 @@ func (c crossing) play(t *testing.T) (w *town, item evidence.Item, five, rest []
 	for _, key := range keys {
 		rest = append(rest, w.add(key, w.Roster, next.Roster))
 	}
-	w.run(w.Genesis.StartOf(3).Sub(w.wall()) + 5*time.Second)
-	cut()
-	w.run(7 * time.Second)
+	if w.run(w.Genesis.StartOf(3).Sub(w.wall()) + 5*time.Second); c.late {
+		w.run(w.Genesis.StartOf(4).Sub(w.wall()) - 2500*time.Millisecond)
+	}
+	if c.late { // No link is seen to close.
+		w.tap = func(from, to roster.ID, _ wire.Message) bool {
+			return slices.Contains(five, from) == slices.Contains(five, to)
+		}
+	} else {
+		cut()
+		w.run(7 * time.Second)
+	}
 	item = w.item(0)
 	w.deliver(item, five...)
 	w.await("the listing", 5*time.Second, func() bool { return w.says(item, five...)["popular"] == len(five) })
@@ -252,4 +263,42 @@ func TestAPeerThatRestartsAfterGrowthTakesItsNeighboursWord(t *testing.T) {
 	if rare := w.item(0); !w.within(10*time.Second, func() bool { return w.says(rare, 4, 5)["not_popular"] == 2 }) {
 		t.Errorf("of an item that nobody has, they say %v", w.says(rare, 4, 5))
 	}
+}
+
+// In the version's first moments the five still count as level, as silence takes time to show.
+func TestACutJustBeforeAVersionIsNoticedAfterIt(t *testing.T) {
+	w, item, _, rest := crossing{joins: true, late: true}.play(t)
+	if w.run(5 * time.Second); w.within(2*w.Genesis.Epoch, func() bool { return w.says(item, rest...)["not_popular"] > 0 }) {
+		t.Errorf("of an item that the five have listed, the rest say %v", w.says(item, rest...))
+	}
+}
+
+// The first source retires in epoch 4. Two holders have stamps of epoch 3 from both, and only the old committees have the report of epoch 2.
+func TestASpareStampCountsInItsSourcesLastEpoch(t *testing.T) {
+	if knownbug.Open(t, "T33", `is not listed after two epochs`) {
+		return
+	}
+	const asker = 4
+	w := newTown(t, 34, 20*time.Second)
+	item, source := rulestest.Item(1), w.Source()
+	source.Index, source.Key = 1, sig.FromSeed([32]byte{1})
+	second := w.Next(2, func(d *roster.Draft) {
+		policy := d.ChangePolicy(w.Genesis)
+		policy.Sources = append(policy.Sources, source.Key.Public())
+	})
+	w.change(second)
+	w.change(second.Next(4, func(d *roster.Draft) { d.ChangePolicy(w.Genesis).Sources[0] = sig.PublicKey{} }))
+	stampAnew := func(id roster.ID, at time.Time) {
+		rulestest.Must(w.peers[id].Observe(w.now(id), item, source.Stamp(w.Version.Network, item.Fingerprint(), id, at)))
+	}
+	w.run(w.Genesis.StartOf(2).Sub(w.wall()) + 10*time.Second)
+	stampAnew(2, w.wall())
+	w.run(w.Genesis.Epoch)
+	for id := range roster.ID(2) {
+		rulestest.Must(w.peers[id].Observe(w.now(id), item, w.ReportAt(item, id, w.wall()).Evidence))
+		stampAnew(id, w.wall())
+	}
+	w.run(w.Genesis.StartOf(4).Sub(w.wall()) + time.Second)
+	stampAnew(3, w.wall().Add(-1500*time.Millisecond))
+	w.wantListed(item, asker, 4)
 }
