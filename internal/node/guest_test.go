@@ -49,10 +49,15 @@ func TestAMemberThatIsNobodysNeighbourFetchesTheRosters(t *testing.T) {
 func TestAFollowerFetchesTheRostersThatChangedAllKeys(t *testing.T) {
 	t.Parallel()
 	tr := newTrial(t, time.Minute, time.Hour)
-	tr.moveOnBy(1, 1, 1)
-	tr.makeFollower(0)
+	follower := &trial{T: t, dir: t.TempDir(), Network: tr.Network}
+	follower.apis[0] = freeAddress(t)
+	tr.must(os.CopyFS(home.NodeDir(follower.dir, 0), os.DirFS(home.NodeDir(tr.dir, 0))))
+	follower.makeFollower(0)
+	tr.moveOnBy(1, 0, 0)
 	tr.start(0, 1, 2, 3, 4)
-	tr.until("version 2", func() bool { _, err := tr.client(0).Roster(t.Context(), 2); return err == nil })
+	follower.start(0)
+	defer follower.stop(0)
+	tr.until("version 2", func() bool { _, err := follower.client(0).Roster(t.Context(), 2); return err == nil })
 }
 
 func TestAFollowerRefusesARosterThatItCannotSpread(t *testing.T) {

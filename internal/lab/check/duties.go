@@ -165,7 +165,7 @@ func (r *run) remainingDuty(w *window, t Time) (greatest duty) {
 func (r *run) stays(item history.ItemID, a history.Answer, t Time) bool {
 	out, last := r.reach.out[a.Peer], min(r.deadline(t), r.watched-1)
 	inReach := !out.touches(t, min(t+r.Header.Epoch, last)) && !out.touches(last, last)
-	return inReach && !r.reach.wipes[a.Peer].touches(a.Sent, t) || r.keptFor(item, a, t, last)
+	return inReach && !r.reach.wipes[a.Peer].touches(a.Sent, min(t+r.Header.Epoch, last)) || r.keptFor(item, a, t, last)
 }
 
 // keptFor reports whether a taking was seen saved within an epoch of t, with the receipt of an honest member

@@ -65,6 +65,8 @@ func TestListed(t *testing.T) {
 		{"39%", Untested, paused(19)},
 		{"after a worse period", Broken, func(s *story) { paused(19)(s); s.fault(10, history.Resume, peers(61, 80)...) }},
 		{"a holder stays down", Untested, func(s *story) { run(s); s.fault(2, history.Kill, 0) }},
+		{"a holder is wiped in no time", Untested, func(s *story) { run(s); s.fault(2, history.Wipe, 0) }},
+		{"but only after a whole epoch", Broken, func(s *story) { run(s); s.fault(11.001, history.Wipe, 0) }},
 		{"after its report was saved", Broken, savedAndGone(10, 80, 81, 82)},
 		{"by liars alone", Untested, savedAndGone(80, 81, 82, 83)},
 		{"by a member that lost its disk", Untested, func(s *story) { savedAndGone(10, 80, 81, 82)(s); s.fault(7, history.Wipe, 10) }},
