@@ -16,6 +16,7 @@ Among 120 nodes, those that missed no neighbour vouched for the rest, whose disk
 Now word of an absent peer [spreads to all](bug-restarts-in-churn-kept-a-count-from-enough-nodes.md) (`TestPeersThatMissNoNeighbourDoNotVouchForOldDisks`, `TestPeersWithOldDisksDenyNothingThatAnAbsentStrangerHas`).
 Among 84, a random 36 that had been cut off were half of one node's neighbours; it vouched for the next, and 48 of 50 denied a listing (P33, found by a tester of these fixes).
 Now half of the neighbours count only while the census finds most of the network sure (`TestAMinorityThatWasCutOffDoesNotVouchThroughOnePeer`).
+So sparse networks now pay the cost below in full, where a few lucky peers' word used to spread. Soak seed 740986, in which half restart and liars are silent, showed that; the checker's rule for a doubt now has the same condition.
 
 **What is left, and why.** An old disk looks just like a longer outage. So a node that cannot hear of every peer takes the word of half of its neighbours.
 Liars, with peers that were cut off when the listing was made, can be half. Asking more than half would leave a third of silent liars and ordinary churn enough to keep nodes in doubt.

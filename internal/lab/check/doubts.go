@@ -73,9 +73,10 @@ func (r *run) endDoubt(d *Span, peer int, unvouched spans) {
 	}
 }
 
-// unvouched returns when some peer was absent, and under half of this one's neighbours could vouch for it.
+// unvouched returns when some peer was absent, and under half of this one's neighbours could vouch for it;
+// or, where not all are its neighbours, no more than half of the network could.
 func (r *run) unvouched(peer int, doubts []spans, anyAbsent spans) (found spans) {
-	const absent, unsure = 0, 1
+	const absent, unsure, unsureAnywhere = 0, 1, 2
 	var edges []edge
 	add := func(kind int, ss spans) {
 		for _, s := range ss {
@@ -83,15 +84,23 @@ func (r *run) unvouched(peer int, doubts []spans, anyAbsent spans) (found spans)
 		}
 	}
 	add(absent, anyAbsent)
+	cannotVouch := func(q int) spans {
+		return slices.Concat(r.recovering(q), doubts[q], spans{{r.attacking[q], forever}}).merged()
+	}
 	for _, q := range r.neighbours[peer] {
-		add(unsure, slices.Concat(r.recovering(q), doubts[q], spans{{r.attacking[q], forever}}).merged())
+		add(unsure, cannotVouch(q))
+	}
+	all := len(r.neighbours[peer])
+	if all > 0 && all < len(doubts)-1 {
+		for q := range doubts {
+			add(unsureAnywhere, cannotVouch(q))
+		}
 	}
 	sortEdges(edges)
-	var count [2]int
-	all := len(r.neighbours[peer])
+	var count [3]int
 	for i, e := range edges {
 		count[e.of] += e.step
-		if count[absent] > 0 && 2*count[unsure] > all && i+1 < len(edges) {
+		if count[absent] > 0 && (2*count[unsure] > all || 2*count[unsureAnywhere] >= len(doubts)) && i+1 < len(edges) {
 			found = append(found, Span{e.at, edges[i+1].at})
 		}
 	}

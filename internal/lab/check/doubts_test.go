@@ -31,6 +31,30 @@ func TestADoubtNeedsAbsentPeersAndTooFewWhoKeptRunning(t *testing.T) {
 	})
 }
 
+// Peer 0's neighbours have all kept running, but they are only a part of the network.
+func TestADoubtMayLastWhileHalfOfTheNetworkCannotVouch(t *testing.T) {
+	outage := func(others int) func(*story) {
+		return func(s *story) {
+			s.Status(history.Status{Answer: answer(0, 0, 0), Neighbours: peers(60, 80)})
+			s.attack(1, "silent", 99)
+			s.fault(5, history.Restart, 0)
+			s.fault(5, history.Kill, peers(1, 1+others)...)
+			for t := 6.0; t < 60; t++ {
+				s.poll(t, true, 0)
+			}
+			s.poll(60, false, 0)
+		}
+	}
+	for others, excused := range map[int]bool{47: false, 48: true} {
+		s := newStory("stamp")
+		outage(others)(s)
+		r := newRun(s.History())
+		if doubt := r.findDoubts(make([]spans, 100))[0]; doubt.touches(sec(40), sec(41)) != excused {
+			t.Errorf("with %d others down, its doubt is %v", others, doubt)
+		}
+	}
+}
+
 func TestAPeerInDoubtStillOwesWhatFallsDue(t *testing.T) {
 	due := func(s *story) { s.outage(100, []int{99}, 60); s.deliver(20, 0, 1, 2, 3) }
 	judgeStories(t, Listed, "stamp", []scene{
