@@ -73,10 +73,8 @@ type Disk struct {
 	appended, syncing, durable Mark
 	busy                       bool
 	waitingBytes               int // appended since the last sync began
-	// The latest sync began then, and was last seen under way so much later.
-	began, lasted, lastedBefore time.Duration
-	nextSync                    time.Duration
-	err                         error
+	nextSync                   time.Duration
+	err                        error
 	// Damaged is set once any bytes have been found changed.
 	Damaged bool
 }
@@ -141,27 +139,18 @@ func (d *Disk) Durable() (Mark, error) { return d.durable, d.err }
 // Safe says whether the records up to a mark would survive a crash.
 func (d *Disk) Safe(m Mark) bool { return m <= d.durable }
 
-// Behind says whether the next sync has as much to write as one should. That is less while syncs are slow.
-func (d *Disk) Behind() bool {
-	most := params.SyncBytes
-	if max(d.lasted, d.lastedBefore) > params.SlowSync {
-		most = params.SlowSyncBytes
-	}
-	return d.err == nil && d.waitingBytes >= most
-}
+// Behind says whether the next sync has as much to write as one should.
+func (d *Disk) Behind() bool { return d.err == nil && d.waitingBytes >= params.SyncBytes }
 
 // StartSync says whether the driver should sync now. If so, EndSync must follow.
 func (d *Disk) StartSync(now time.Duration) bool {
-	if d.busy {
-		d.lasted = now - d.began
-	}
 	if d.busy || d.err != nil {
 		return false
 	}
 	if d.appended == d.durable || now < d.nextSync {
 		return false
 	}
-	d.waitingBytes, d.began, d.lasted, d.lastedBefore = 0, now, 0, d.lasted
+	d.waitingBytes = 0
 	// Half a tick less, so that a tick which comes a little early does not put the sync off by a whole one.
 	d.busy, d.syncing, d.nextSync = true, d.appended, now+params.SyncGap-params.Tick/2
 	return true

@@ -51,25 +51,6 @@ func TestADiskIsBehindUntilItsBacklogIsBeingSynced(t *testing.T) {
 	}
 }
 
-func TestADiskIsBehindSoonerOnlyWhileItsSyncsAreSlow(t *testing.T) {
-	d, now := store.New(&rulestest.Log{}), time.Duration(0)
-	d.Append(message(1, "first"))
-	for i, sync := range []struct {
-		lasts  time.Duration
-		behind bool
-	}{{params.SyncGap, false}, {params.Lag / 2, true}, {params.SyncGap, true}, {params.SyncGap, false}} {
-		if !d.StartSync(now) {
-			t.Fatal("no sync began")
-		}
-		d.Append(message(1, string(make([]byte, params.SyncBytes/2))))
-		now += sync.lasts
-		if d.StartSync(now); d.Behind() != sync.behind {
-			t.Errorf("at the end of sync %d, which lasted %v, behind is %v", i, sync.lasts, d.Behind())
-		}
-		d.EndSync(nil)
-	}
-}
-
 // farLog puts every record a terabyte into its file.
 type farLog struct{ rulestest.Log }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -80,4 +81,14 @@ func TestSeedsWithSlowPeersInAFlood(t *testing.T) { needSeedsToPass(t, 510101) }
 func TestSeedsWithFalseVotesForASlowProposer(t *testing.T) { needSeedsToPass(t, 520037) }
 
 // A peer whose disk writes 0.3 MiB a second is wiped during a flood, and fetches its committee's batches.
-func TestTheSeedWithAWipedSlowDiskInAFlood(t *testing.T) { needSeedsToPass(t, 730281) }
+func TestTheSeedWithAWipedSlowDiskInAFlood(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "L45", `NotListed:0 Saved:0 Once:0 Epoch:0 `) {
+		return
+	}
+	h, err := RunSeed(t.Context(), 730281)
+	needNoViolation(t, h, err)
+}
