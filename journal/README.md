@@ -123,24 +123,17 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 
 | | Open |
 |---|---|
-| A29 | [The halves of a split that is chosen from the roster deny each other's listings](bug-the-halves-of-a-chosen-split-deny-each-others-listings.md) |
-| D56 | [A large batch of claims never gets through](bug-a-large-batch-never-got-through.md) |
-| D58 | [Some answers mix two moments](bug-some-answers-mix-two-moments.md) |
 | K7 | [Pausing half of a jury made every peer stale](bug-half-a-jury-stopped-the-network.md) |
 | L3 | [Late batches multiplied, and the network stayed down](bug-late-batches-multiplied.md) |
-| M63 | [Some shapes of mail took ten times the stated time to key](bug-some-shapes-were-slow-to-key.md) |
-| M67, M68, M69 | [A known sender was marked for its domain's letters, or for a field that the server removed](bug-more-valid-signatures-were-refused.md) |
-| M80, M81, M82 | [A gateway's banner made all of a letter's keys](bug-a-banner-made-all-of-a-letters-keys.md) |
-| M83 | [A banner that is all of the HTML alternative joins letters](bug-a-banner-as-the-html-alternative-joins-letters.md) |
-| N17 | [Remembered listings were lost in a crash](bug-crash-forgets-listings.md) |
-| N33 | [Liars who hold a jury list anything](bug-liars-who-hold-a-jury-list-anything.md) |
+| L45 | [Batches kept a slow disk behind](bug-batches-kept-a-slow-disk-behind.md) |
+| L47 | [A long list took over ten seconds to fetch](bug-a-long-list-took-over-ten-seconds-to-fetch.md) |
+| M88 | [Edited spam escapes more often than our targets allow](bug-edited-spam-escapes-more-often.md) |
 | N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bug-thin-lines-go-stale-under-a-flood.md) |
 | N45, N80 | [The default sizes were too small for real mail's three keys](bug-default-sizes-and-three-keys.md) |
-| P7, P20, P21 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
+| N53 | [A node of the largest network misses its memory target](bug-the-largest-node-misses-its-memory-target.md) |
 | P22 | [A slow node stayed stale under a flood](bug-a-slow-node-stayed-stale-under-a-flood.md) |
-| P29 | [Under steady restarts, too many nodes are stale at once](bug-restarts-in-churn-kept-a-count-from-enough-nodes.md) |
-| S32, T19 | [Drawn claims did not meet after two versions that spread late together](bug-drawn-claims-did-not-meet-after-two-late-versions.md) |
-| T15, T18 | [After a late version, a newcomer gave a count of 0 for saved reports](bug-a-newcomer-counted-an-epoch-that-began-without-it.md) |
+| T24, T33 | [A change of source lost saved stamps of the new one](bug-a-second-sources-stamp-was-taken-for-a-repeat.md) |
+| T29 | [A drawn claim does not meet that of a holder with a new key](bug-a-drawn-claim-meets-none-under-a-new-key.md) |
 
 | | No full fix is possible |
 |---|---|
@@ -157,17 +150,24 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M16 | [A Reply-To that was never signed passes as the signer's](bug-unsigned-reply-to.md) |
 | M26, M41 | [Chinese names in links and addresses reached keys](bug-names-in-links-reached-keys.md) |
 | M51, M55, M57 | [One address dropped a whole Chinese paragraph, and the search for links was slow](bug-an-address-dropped-a-paragraph.md) |
+| M86, M87 | [Polite phrases, or one line of footer, joined short letters](bug-stock-lines-joined-short-letters.md) |
+| N17 | [Remembered listings were lost in a crash](bug-crash-forgets-listings.md) |
 | N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bug-loud-holders-campaigns-were-buried.md) |
+| N33 | [Liars who hold a jury list anything](bug-liars-who-hold-a-jury-list-anything.md) |
+| N35 | [Luck gets a sampled count wrong](bug-luck-gets-a-sampled-count-wrong.md) |
+| N51 | [Liars surround a few peers of a sparse network](bug-liars-surround-a-few-of-a-sparse-network.md) |
 | N85 | [A power cut leaves nodes in doubt for four epochs](bug-a-power-cut-leaves-nodes-in-doubt.md) |
+| P7, P20, P21, P33 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
 | P8, N20, N21 | [The default network let four liars list anything](bug-claims-were-the-default.md) |
 | P11 | [A node denied listed items as it woke from a pause](bug-a-node-denied-listings-as-it-woke.md) |
 | P16 | [A tally lacked a report that was saved beyond a cut](bug-a-tally-lacked-a-report-beyond-a-cut.md) |
 | R12, N56 | [An authority with an old disk forked the roster](bug-old-disk-forked-the-roster.md) |
 | R16, R43 | [A stranger's flood got honest peers dropped](bug-flood-got-peers-dropped.md) |
-| R17 | [Lying members crowded applicants out of the ballots](bug-liars-crowded-out-applicants.md) |
+| R17, D62 | [Lying members crowded applicants out of the ballots](bug-liars-crowded-out-applicants.md) |
 | S1, K2, P1 | [A saved report was lost with its probes](bug-a-report-was-lost-with-its-probes.md) |
 | S3, P6 | [Holders did not meet when a home failed](bug-holders-did-not-meet-when-a-home-failed.md) |
 | S5 | [A holder that was crowded out of its home was told `saved`, and never counted](bug-a-crowded-out-holder-was-never-counted.md) |
+| T26, T27, T30, T31, T32 | [A roster change made the smaller side of a split the larger, and it denied listings](bug-a-roster-change-made-the-smaller-side-the-larger.md) |
 
 | | Fixed |
 |---|---|
@@ -193,6 +193,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | A25 | [The certificate of a doubted item was denied, and not as stale](bug-a-doubted-certificate-was-denied.md) |
 | A26 | [Short pauses hid a long one](bug-short-pauses-hid-a-long-one.md) |
 | A27 | [Both halves of a split denied each other's listings](bug-both-halves-of-a-split-denied-each-others-listings.md) |
+| A29, A35 | [The halves of a split that was chosen from the roster denied each other's listings](bug-the-halves-of-a-chosen-split-deny-each-others-listings.md) |
 | D1, S13 | [`wait=saved` said `saved` of a report that no member had](bug-saved-without-receipts.md) |
 | D2 | [Lying neighbours made a node stale with TLS KeyUpdate records](bug-key-updates.md) |
 | D4 | [One failed write of a roster lost reports that were on disk, and saved](bug-roster-write-loses-reports.md) |
@@ -226,6 +227,25 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | D53 | [A missing key was blamed on the network](bug-a-missing-key-was-blamed-on-the-network.md) |
 | D54 | [In a cut, waits for receipts crowded out the milter's mail](bug-waits-for-receipts-crowded-out-mail.md) |
 | D55, D57 | [A client that shut its sending side got 503](bug-a-half-closed-client-got-503.md) |
+| D56 | [A large batch of claims never got through](bug-a-large-batch-never-got-through.md) |
+| D58 | [Some answers mixed two moments](bug-some-answers-mix-two-moments.md) |
+| D60 | [A listing that lapsed during a doubt was never remembered](bug-a-listing-lapsed-in-a-doubt.md) |
+| D61 | [A listing that expired between two polls was denied](bug-a-listing-expired-between-two-polls.md) |
+| D63 | [A file of past listings that went bad in use, or was deleted, was never fetched again](bug-a-deleted-file-of-listings-was-not-fetched.md) |
+| D64 | [A gateway lost the mail that came while its node was paused](bug-a-gateway-lost-mail-in-a-pause.md) |
+| D70 | [A juror with a full disk voted, forgot, and vouched](bug-a-juror-with-a-full-disk-voted.md) |
+| D71, D86 | [A passing read error lost accepted mail](bug-a-passing-read-error-lost-accepted-mail.md) |
+| D72 | [With one of three members down, a returned node's mail was stale for a week](bug-one-of-three-away-kept-mail-stale.md) |
+| D73 | [A file of past listings that rotted while it was open gave wrong answers](bug-an-open-file-of-listings-rotted-unseen.md) |
+| D74 | [A gateway's waiting mail was sent in one burst, and what was refused was dropped](bug-a-gateways-waiting-mail-was-sent-in-a-burst.md) |
+| D75 | [A request that spanned a pause was refused for a slow disk](bug-a-pause-was-taken-for-a-slow-disk.md) |
+| D76 | [Peers never found a lone authority that had moved](bug-a-lone-authority-that-moved-was-lost.md) |
+| D77 | [An authority's new folder, given its old key, voted at once](bug-a-new-folder-with-an-old-key-voted-at-once.md) |
+| D78 | [A newcomer discarded stamps of its first epoch that came just before it](bug-a-newcomer-discarded-its-first-stamps.md) |
+| D79 | [Past listings were asked of members whose version had not begun](bug-newcomers-were-asked-before-their-time.md) |
+| D80 | [`doctor` missed three faults, and made one up](bug-doctor-missed-three-faults.md) |
+| D81 | [Three texts misled an operator](bug-three-texts-misled.md) |
+| D83 | [`join --address` raced a running node's return, and reported success](bug-join-raced-a-running-nodes-return.md) |
 | K1, A5, S7, P4, P10 | [Liars chose a tally's count](bug-liars-chose-a-tallys-count.md) |
 | K5 | [Liars chose their claims' tickets, and proved any count](bug-liars-chose-their-tickets.md) |
 | K11 | [A tally hid saved reports, as questions took no detours](bug-questions-took-no-detours.md) |
@@ -234,6 +254,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | K15 | [A hot item had no tally](bug-a-hot-item-had-no-tally.md) |
 | K21 | [A node forgot a listing that it had shown, after a pause](bug-a-paused-node-forgot-a-listing.md) |
 | K30 | [A line that was being appended stopped an addition to the allow list](bug-a-half-written-line-stopped-an-addition.md) |
+| K36, K37 | [A claim taken after a restart in a cut left no report](bug-a-claim-taken-in-a-cut-left-no-report.md) |
 | L1 | [Lying jurors had 30 empty updates certified a second](bug-liars-had-empty-updates-certified.md) |
 | L2, P13 | [A slow peer wasted its catching up](bug-a-slow-peer-wasted-its-catching-up.md) |
 | L4 | [After ten times the capacity, new mail waited behind the old](bug-new-mail-waits-after-an-overload.md) |
@@ -250,6 +271,11 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L33 | [Liars or strangers kept a node that had been away stale of all unlisted mail](bug-liars-kept-a-returned-nodes-mail-stale.md) |
 | L40, L41 | [A congested holder's reports did not reach a fallback in time](bug-a-congested-holder-did-not-follow-its-keepers.md) |
 | L42 | [A recount that was put off held up larger ones, and the next epoch's entry](bug-a-recount-that-was-put-off-held-up-more.md) |
+| L43 | [A later restart excused stale peers in the checker](bug-a-later-restart-excused-stale-peers.md) |
+| L44 | [The old regression seeds guarded nothing](bug-old-seeds-guarded-nothing.md) |
+| L46 | [A seed with a restart did not replay exactly](bug-a-seed-with-a-restart-did-not-replay.md) |
+| L48 | [A member put last what its mates left to it](bug-a-member-dropped-what-its-mates-left-to-it.md) |
+| L53 | [The lab's checker counted a holder that had just been wiped](bug-the-checker-counted-a-wiped-holder.md) |
 | M1 | [The program decoded each body twice](bug-bodies-decoded-twice.md) |
 | M2 | [Behind Exim, any text could pass as a known sender's](bug-exim-long-header-forgery.md) |
 | M3 | [Any sender could match `recipient abuse@*`](bug-recipient-entry-matched-by-anyone.md) |
@@ -284,11 +310,23 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M60 | [What a mail program writes gave unrelated letters a key in common](bug-a-mail-programs-words-joined-letters.md) |
 | M61 | [A valid signature failed if it had a copy of the subject](bug-a-copied-field-broke-a-signature.md) |
 | M62 | [In a network of both schemes, a campaign was split between them](bug-two-schemes-split-a-campaign.md) |
+| M63 | [Some shapes of mail took ten times the stated time to key](bug-some-shapes-were-slow-to-key.md) |
 | M64, M65 | [A short note had the keys of a forward, and a boundary was taken for a ruled line](bug-ruled-lines-were-misread.md) |
 | M66 | [Letters were keyed by their footer alone](bug-letters-were-keyed-by-a-footer.md) |
+| M67, M68, M69 | [A known sender was marked for its domain's letters, or for a field that the server removed](bug-more-valid-signatures-were-refused.md) |
 | M70 | [One unsigned message in an mbox made any domain known](bug-one-message-seeded-a-known-sender.md) |
 | M74, M75 | [Behind spamass-milter a known sender was marked, and a forged answer stayed](bug-spamass-milter-broke-signatures.md) |
 | M76, M77, M78 | [The bare postmaster was not allowed, allowed spam was learnt, and wildcards were slow](bug-small-faults-of-the-allow-list.md) |
+| M80, M81, M82 | [A gateway's banner made all of a letter's keys](bug-a-banner-made-all-of-a-letters-keys.md) |
+| M83 | [A banner that was all of the HTML alternative joined letters](bug-a-banner-as-the-html-alternative-joins-letters.md) |
+| M84 | [Unrelated Vietnamese letters shared a key](bug-vietnamese-letters-shared-a-key.md) |
+| M85 | [The layout of a signature or a thread joined typed letters](bug-a-signatures-layout-joined-letters.md) |
+| M89 | [The scan port marked a known sender's mail that began with an mbox's line](bug-the-scan-port-took-a-mailbox-line-for-a-field.md) |
+| M90 | [The DNS list counted and flagged the digest of empty mail](bug-the-dns-list-flagged-empty-mail.md) |
+| M91, M92 | [Seeding learnt from mail that Thunderbird had deleted, and took some of its files for one message](bug-seeding-misread-thunderbirds-mbox.md) |
+| M93 | [Behind Exim, the recipes for Rspamd and SpamAssassin marked a known sender, and let a forged header pass](bug-exim-undid-the-filters-recipes.md) |
+| M94 | [A known sender was marked while its DNS worked](bug-a-known-sender-was-marked-while-its-dns-worked.md) |
+| M95 | [A short note was keyed by the disclaimer or the message below it](bug-a-note-was-keyed-by-what-followed-a-rule.md) |
 | N16 | [Pyzor's `report` said OK before the sighting was on disk](bug-pyzor-report-before-disk.md) |
 | N19 | [A receipt or certificate could not be verified once its roster was gone](bug-evidence-outlived-its-roster.md) |
 | N27 | [Floods held items up in a large network](bug-floods-held-items-up-in-a-large-network.md) |
@@ -309,6 +347,10 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P23, P24, P27 | [After an outage, a home that came back from backups gave a tally of 0](bug-a-home-from-backups-gave-a-low-tally.md) |
 | P26 | [A twin pledged more reports than it passed home](bug-a-twin-pledged-more-than-it-passed-home.md) |
 | P28 | [For a moment between a doubt and gaps, a node denied listed items](bug-a-doubt-ended-before-the-gaps-were-shown.md) |
+| P29 | [Under steady restarts, too many nodes were stale at once](bug-restarts-in-churn-kept-a-count-from-enough-nodes.md) |
+| P30 | [Just after a heal, a member signed a count without a saved report](bug-a-member-took-late-answers-for-fetched.md) |
+| P31 | [After a cut, a congested holder put off its retries again](bug-an-old-list-put-off-a-holders-retries.md) |
+| P32 | [A peer that had been outvoted could believe its list before it was synced](bug-an-outvoted-peer-believed-its-list-before-a-sync.md) |
 | R1 | [One lying authority of four stopped every version](bug-hidden-lock-stopped-every-version.md) |
 | R2 | [A stranger filled an authority's memory with TLS certificates](bug-certificates-filled-an-authority.md) |
 | R3 | [A draft could hide a number that crashed every node for good](bug-a-draft-hid-a-fatal-number.md) |
@@ -343,6 +385,13 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | R70, R71 | [A full disk filled an authority's log, and kept it from starting](bug-a-full-disk-kept-an-authority-down.md) |
 | R72 | [A jury of any size was accepted with no word of its risk](bug-a-tiny-jury-was-accepted-in-silence.md) |
 | R73 | [Where epochs are short, authorities with slow disks never made a version](bug-authorities-with-slow-disks-never-made-a-version.md) |
+| R80, R89 | [Authorities that were all restored from backups signed a second roster](bug-restored-authorities-vouched-for-each-other.md) |
+| R81 | [A restored key passed for a new one, so wiped founders denied listed items](bug-a-restored-key-passed-for-a-new-one.md) |
+| R82 | [`sudo tallyfold install` left folders that the node could not write in](bug-sudo-left-folders-that-the-node-could-not-write.md) |
+| R83, R84 | [A follower accepted a roster and kept it to itself, and missed one that changed all keys](bug-a-follower-accepted-a-roster-and-kept-it-to-itself.md) |
+| R85 | [`leave` blamed a full disk on the authorities](bug-a-full-disk-was-blamed-on-the-authorities.md) |
+| R86, R87 | [The guide's milter steps undid each other, and one printed vote ended the network](bug-the-guides-steps-undid-each-other.md) |
+| R88 | [A dropped peer that came back at a new address was put back at the old one](bug-a-dropped-peer-was-put-back-at-its-old-address.md) |
 | S2 | [A stranded holder's saved report was never counted](bug-a-stranded-holder-was-never-counted.md) |
 | S6 | [A busy relay with late ticks never sent the end of an epoch](bug-late-ticks-held-a-relays-reports-back.md) |
 | S8 | [Flapping links, or much mail, stopped all of a holder's retries](bug-probes-starved-retries.md) |
@@ -359,6 +408,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | S26, S10 | [A drawn claim was not counted with a newcomer's](bug-a-leavers-drawn-claim-met-no-newcomers.md) |
 | S30 | [A stamp that crossed a roster change did not count in its own epoch](bug-a-late-stamp-missed-the-old-version.md) |
 | S31 | [Drawn claims did not meet after a version that spread late](bug-drawn-claims-did-not-meet-after-a-late-version.md) |
+| S32 | [Drawn claims did not meet after two versions that spread late together](bug-drawn-claims-did-not-meet-after-two-late-versions.md) |
 | T1 | [`make test-growth` failed on two cores](bug-growth-tests-filled-two-cores.md) |
 | T2 | [A follower could not become a member by the guide's steps](bug-a-follower-could-not-join.md) |
 | T3 | [Under umask 077 a gateway's milter could not start](bug-the-umask-hid-the-rosters.md) |
@@ -369,8 +419,14 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | T12 | [A home that came back late from backups gave a tally of 0](bug-a-late-home-took-an-expired-doubt-for-a-word.md) |
 | T13 | [After an outage, the home under a late roster version gave a tally of 0](bug-a-late-versions-home-gave-a-low-tally.md) |
 | T14 | [On busy lines, one short restart made the whole network collapse](bug-a-short-restart-collapsed-busy-lines.md) |
+| T15 | [After a late version, a newcomer gave a count of 0 for saved reports](bug-a-newcomer-counted-an-epoch-that-began-without-it.md) |
 | T16 | [Where not all peers are neighbours, a late home from backups gave a tally of 0](bug-peers-that-awaited-nobody-vouched-too-soon.md) |
 | T17 | [A new home that was wiped before its first epoch signed 0 for drawn claims that it had saved](bug-a-new-home-that-was-wiped-early-signed-low-counts.md) |
+| T18, T20 | [A newcomer could not tell that its version had been late, and gave a count of 0](bug-a-newcomer-could-not-tell-that-its-version-was-late.md) |
+| T19, T28 | [A newcomer's drawn claim met none of two versions before](bug-a-newcomers-claim-met-none-of-two-versions-before.md) |
+| T21 | [A newcomer's saved report was left out of an epoch that its version had missed](bug-a-late-versions-newcomer-was-left-out-of-a-tally.md) |
+| T22, T23 | [A late version closed the old one too soon, and saved reports were lost](bug-a-late-version-closed-the-old-one-too-soon.md) |
+| T25 | [After the threshold was raised, the old jury listed rare items](bug-an-old-jury-listed-under-a-raised-threshold.md) |
 | | [A clock that jumped made known senders strangers](bug-clock-jump-forgot-senders.md) |
 | | [A forkable quorum, an unchecked address, and a key that the node could not read](bug-three-slips-in-signing-and-keys.md) |
 | | [A gateway kept its node's old id](bug-gateway-kept-old-id.md) |

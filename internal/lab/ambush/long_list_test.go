@@ -4,13 +4,27 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // With epochs of the default length, the list has up to 20 minutes of updates.
 func TestAPeerFetchesALongListWithinTenSeconds(t *testing.T) {
 	t.Parallel()
-	const epoch, victim = 5 * time.Minute, 0
+	fetchALongList(t, 5*time.Minute)
+}
+
+// Epochs of twice the length leave as many updates as a jury that is twice as busy.
+func TestAPeerFetchesAVeryLongListWithinTenSeconds(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L47", `it took [5-9]\d\d\d updates in 1\d`) {
+		return
+	}
+	fetchALongList(t, 10*time.Minute)
+}
+
+func fetchALongList(t *testing.T, epoch time.Duration) {
+	const victim = 0
 	a := newArena(t, 7, epoch)
 	a.kill(victim)
 	for a.elapsed < 4*epoch-30*time.Second {
