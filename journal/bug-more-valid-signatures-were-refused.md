@@ -15,5 +15,5 @@
 **Tests.** `TestAnAuthorsDomainIsAlignedInEitherOfItsForms` (`internal/mail/scan`) and `TestBehindEximAKnownSenderMaySignTheFieldsThatEximRemoves` (`e2e/mail`).
 
 **Postfix (M69).** An empty `message_drop_headers` would show every reader the `Bcc` of the relay's own users. So the recipe gives port 25 a cleanup service of its own, which drops nothing, and the milter removes those fields after the scan.
-Postfix sites must take the new recipe. While the milter is down, mail that comes by port 25 keeps its `Bcc` and `Content-Length`. Only eight of each are removed, since each removal has Postfix read the header again; our first version rejected mail with over 100.
+Postfix sites must take the new recipe. While the milter is down, mail that comes by port 25 keeps its `Bcc` and `Content-Length`. [Only so many](bug-readers-saw-the-ninth-bcc.md) are removed, since each removal has Postfix read the header again; our first version rejected mail with over 100.
 `TestBehindPostfixAKnownSenderMaySignItsBcc` (`e2e/mail`) runs the guide's commands.

@@ -132,7 +132,7 @@ func TestBehindPostfixAKnownSenderMaySignItsBcc(t *testing.T) {
 	for _, field := range []string{"Bcc: reader@relay.example", "Resent-Bcc: reader@relay.example", "Content-Length: 5"} {
 		signed := choir.signSimply(field + "\n" + letter(choir.domain, 0, news))
 		r.expect("reader", signed, `delivered \[known;`)
-		if reply := r.send("reader", field+"\n"+signed); !strings.HasPrefix(reply, "250 ") {
+		if reply := r.send("reader", strings.Repeat(field+"\n", 1000)+signed); !strings.HasPrefix(reply, "250 ") {
 			t.Fatal(reply)
 		}
 		if got := r.collect(1)[0]; strings.Contains(got, field) {
@@ -140,6 +140,8 @@ func TestBehindPostfixAKnownSenderMaySignItsBcc(t *testing.T) {
 		}
 		r.expect("reader", strings.Repeat(field+"\n", 500)+letter(choir.domain, 0, news), `delivered \[not_popular;`)
 	}
+	// Postfix aborts if it is told to remove so many.
+	r.expect("reader", strings.Repeat("Bcc:\n", 11_000)+letter(choir.domain, 0, news), `delivered \[not_popular;`)
 }
 
 // spamass-milter puts a space after each field's colon, and leaves a sender's X-Spam-Tallyfold where it is.

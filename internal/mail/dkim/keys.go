@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"runtime/debug"
 	"time"
 )
@@ -59,9 +58,10 @@ func fetch(names map[string]bool, lookupTXT LookupTXT) map[string]answer {
 		r.expired = r.err != nil && time.Since(began) >= lookupTimeout
 	}
 
-	answers, waiting := map[string]answer{}, maps.Clone(names)
+	// waiting counts the open queries for each name that has no answer yet.
+	answers, waiting := map[string]answer{}, map[string]int{}
 	for name := range names {
-		answers[name] = answer{err: errNoAnswer}
+		answers[name], waiting[name] = answer{err: errNoAnswer}, 1
 		go ask(name)
 	}
 	ticker := time.NewTicker(turn)
@@ -71,6 +71,7 @@ func fetch(names map[string]bool, lookupTXT LookupTXT) map[string]answer {
 		case <-ticker.C:
 			if turns++; turns == againTurn {
 				for name := range waiting {
+					waiting[name]++
 					go ask(name)
 				}
 			}
@@ -78,9 +79,12 @@ func fetch(names map[string]bool, lookupTXT LookupTXT) map[string]answer {
 			switch {
 			case r.fault != nil:
 				panic(r.fault)
-			case !waiting[r.name]:
+			case waiting[r.name] == 0:
 			case r.expired && turns < maxTurns-1: // Its time ran out in a pause.
 				go ask(r.name)
+			case r.err != nil && !notFound(r.err) && waiting[r.name] > 1: // The other query may still bring the key.
+				answers[r.name] = r.answer
+				waiting[r.name]--
 			default:
 				answers[r.name] = r.answer
 				delete(waiting, r.name)

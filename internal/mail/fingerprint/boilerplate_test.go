@@ -201,10 +201,58 @@ func TestTheLayoutOfASignatureOrAThreadJoinsNoTypedLetters(t *testing.T) {
 	for name, page := range map[string]string{
 		"a signature with a logo": typed + `<div style="color:red"><b>Ada Example</b><i>Solicitor</i><img src="cid:logo"></div>` + icon + icon,
 		"a thread with a picture": typed + `<img style="max-width:100%" src="cid:shot">` + quoted + quoted,
+		"a bookmark":              `<a name="_MailEndCompose">$</a>` + designedPage,
 		"a longer table":          typed + `<table width="600"><tr><td style="color:red"><p style="margin:0"><b>Note</b> <i>` + caution + `</i><a href="b"></a></table>`,
 	} {
 		if joined(t, asHTML+page, sentence, punctuated) > 0 {
 			t.Errorf("%s: two letters share a key", name)
+		}
+	}
+}
+
+// webForm has a row for each label, and then one for the letter.
+func webForm(cell string, labels ...string) string {
+	form := asHTML + `<h2>New enquiry</h2><table border="1">`
+	for _, label := range labels {
+		form += `<tr>` + strings.Replace(cell, "#", label, 1) + `<td><a href="mailto:a@b.example">a@b.example</a></td></tr>`
+	}
+	return form + `<tr><td><p style="margin:0">$</p></td></tr></table>`
+}
+
+func TestTheLayoutOfAWebFormJoinsNoEnquiries(t *testing.T) {
+	for _, cell := range []string{`<th align="left">#:</th>`, "<td><b>#</b>：\r\n</td>"} {
+		if joined(t, webForm(cell, "Name", "Email", "Message"), sentence, punctuated) > 0 {
+			t.Errorf("with %q, two enquiries share a key", cell)
+		}
+	}
+}
+
+// A layout key has nothing of the words, so that it outlasts a spammer's edits.
+func TestATemplateThatHoldsAllTheWordsJoinsNoLetters(t *testing.T) {
+	if knownbug.Open(t, "M99", `two letters share a key`) {
+		return
+	}
+	for _, form := range []string{webForm("<td><b>#</b></td>", "Name", "Email", "Message"), asHTML + strings.Replace(designedPage, "<h1>", "$<h1>", 1)} {
+		if joined(t, form, sentence, punctuated) > 0 {
+			t.Errorf("in %q, two letters share a key", form)
+		}
+	}
+}
+
+func TestPicturesWithAFewWordsAreCountedWithTheSameWordsOnly(t *testing.T) {
+	const pictures = `<table width="600"><tr><td><a href="a"><img src="a.png"></a></td></tr><tr><td bgcolor="red"><center><img src="b.png"></center></td></tr></table>`
+	for _, form := range []string{asHTML + pictures + "<p>$</p>", alternatives("$", pictures)} {
+		if n := joined(t, form, "To unsubscribe click here", "View online", "Thanks, Ada", "View online"); n != 1 {
+			t.Errorf("%q: %d have a key of another, want the one copy", form, n)
+		}
+	}
+	for name, message := range map[string]string{
+		"a note above a logo":       asHTML + "<div>Thanks!</div>" + pictures,
+		"one that touches it":       asHTML + `Thanks!<img src="c.png">` + pictures,
+		"a letter that is not read": asHTML + pictures + "Hello " + strings.Repeat("\xe0\xe1 ", 50),
+	} {
+		if got := unsigned([]byte(message)); got != nil {
+			t.Errorf("%s: %.4x", name, got)
 		}
 	}
 }
@@ -214,6 +262,24 @@ func TestANoteAboveARuleIsNotKeyedByWhatFollows(t *testing.T) {
 	for _, form := range []string{"\r\n$\r\n________\r\n", asHTML + "<div>$</div><hr>", asHTML + "<div>$</div><blockquote>"} {
 		if n := joined(t, form+below, "Is this real?", "Thanks, Ada", sentence, punctuated); n > 0 {
 			t.Errorf("%q: %d notes have a key of another", form, n)
+		}
+	}
+}
+
+func TestALetterAboveAnyRuleIsNotKeyedByWhatFollows(t *testing.T) {
+	below := strings.Repeat(caution, 3) + madeUp(endWords, latinWord)[199] // As in any disclaimer, words are repeated.
+	for name, tc := range map[string]struct {
+		form  string
+		words int
+	}{
+		"longer than its disclaimer": {asHTML + "<div>$</div><hr>", 150},
+		"above asterisks":            {"\r\n$\r\n********************\r\n", 50},
+		"above underscores in HTML":  {asHTML + "$<br>____________________<br>", 50},
+		"below a banner":             {asHTML + "External email<hr>$<hr>", 50},
+		"below one in plain text":    {"\r\nExternal email\r\n________\r\n$\r\n________\r\n", 4},
+	} {
+		if n := joined(t, tc.form+below, madeUp(tc.words, latinWord)...); n > 0 {
+			t.Errorf("%s: %d letters have a key of another", name, n)
 		}
 	}
 }
@@ -253,8 +319,37 @@ func TestVietnameseLettersShareNoKey(t *testing.T) {
 	for i := range letters {
 		letters[i] = ends[i] + letters[i] + ends[len(ends)-1-i]
 	}
-	if n := joined(t, "\r\n$", letters...); n > 0 {
-		t.Errorf("%d of %d letters have a key of another", n, len(letters))
+	// Above a footer, a pair of repeated words can still make the third key (M104).
+	for footer, most := range map[string]int{"": 0, notice: len(letters) / 100} {
+		if n := joined(t, "\r\n$"+footer, letters...); n > most {
+			t.Errorf("above %q, %d of %d letters have a key of another", footer, n, len(letters))
+		}
+	}
+}
+
+const notice = "Confidentiality notice: this message is confidential and intended only for the intended recipient. If you are not the intended recipient, please delete it."
+
+// joinedBy counts the joins among letters above a notice, which have nothing else in common but one repeated word.
+func joinedBy(t *testing.T, words ...string) (count int) {
+	texts := madeUp(50, latinWord)
+	for _, word := range words {
+		count += joined(t, "\r\n$"+notice, strings.Join(texts[:3], word+" "), strings.Join(texts[3:6], word+" "))
+	}
+	return count
+}
+
+func TestAFooterAndOneShortWordJoinNoLetters(t *testing.T) {
+	if n := joinedBy(t, "about", "people", "there", "really", "think", "would", "going", "little"); n > 0 {
+		t.Errorf("%d letters have a key of another", n)
+	}
+}
+
+func TestAFooterAndOneLongWordJoinNoLetters(t *testing.T) {
+	if knownbug.Open(t, "M104", `letters have a key of another`) {
+		return
+	}
+	if n := joinedBy(t, "something", "because", "actually", "different", "important", "everything"); n > 0 {
+		t.Errorf("%d letters have a key of another", n)
 	}
 }
 

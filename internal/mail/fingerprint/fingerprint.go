@@ -55,10 +55,16 @@ func Read(raw []byte) Sketch {
 	s.add(draw{kind: "words", members: longWords, repeated: repeated, leastInner: 1, leastLetters: leastSampleLetters}, words, ends)
 	// These members are not weighed, so one of them may be a pair that many texts have.
 	s.add(draw{kind: "opening", members: pairs, leastInner: 2}, words[:span(slices.All(words), openingWords)], ends)
-	if shown.ownsLayout() && distinctPairs(shown.elements) >= leastElementPairs && len(shown.text.words) < maxWords {
+	// If any word may have been typed, the layout may be that of a signature, a banner or a mail program, which unrelated letters have too.
+	designed := shown.isDesigned()
+	if designed && shown.typed <= 0 && len(shown.text.words) < maxWords {
 		s.features = append(s.features, feature{"layout", layoutOf(shown.elements)})
 	} else {
 		s.add(draw{kind: "pairs", members: pairs, repeated: repeated, leastInner: 1}, words, ends)
+	}
+	// Pictures with too few words to sample are still counted, with copies that have the very same words.
+	if designed && len(s.features) == 0 && len(words) > 0 && !shown.typedFirst {
+		s.features = []feature{{"layout", appendHashes(layoutOf(shown.elements), words)}}
 	}
 	for i := range s.features {
 		s.features[i].hashes = append(s.features[i].hashes, others...)
@@ -72,6 +78,13 @@ func layoutOf(elements []uint64) []uint64 {
 		return merged
 	}
 	return elements
+}
+
+func appendHashes(hashes []uint64, words []word) []uint64 {
+	for _, w := range words {
+		hashes = append(hashes, w.hash)
+	}
+	return hashes
 }
 
 func (s *Sketch) add(d draw, words []word, ends [2][]word) {

@@ -11,8 +11,12 @@ import (
 	"golang.org/x/net/html/atom"
 )
 
-// maxElements is how many elements make up a layout.
-const maxElements = 2000
+const (
+	// maxElements is how many elements make up a layout.
+	maxElements = 2000
+	// formLabels is the fewest fields that make a table a form, which each sender fills in with other words.
+	formLabels = 3
+)
 
 // page is what has been gathered from HTML.
 type page struct {
@@ -23,18 +27,33 @@ type page struct {
 	hasTableOrPicture bool
 	// typed counts the words that stand where a letter's do: in no table, link, heading or centred block.
 	typed int
+	// typedFirst says that one of them comes before any table or picture, as a note does above a signature.
+	typedFirst bool
+	// labels counts the cells that end in a colon, as "Name:" does. The last text ended in one if afterColon is set.
+	labels     int
+	afterColon bool
+	// linked says that the open anchor is a link. Outlook puts typed words in one that is only a bookmark.
+	linked bool
 
 	hiding hiding
 }
 
-// ownsLayout is false if any word may have been typed. The layout may then be that of a signature,
-// a banner or a mail program, which unrelated letters have too.
-func (p *page) ownsLayout() bool { return p.hasTableOrPicture && p.typed <= 0 }
+// isDesigned says whether there is layout enough to tell the page from others, and it is no form.
+func (p *page) isDesigned() bool {
+	return p.hasTableOrPicture && p.labels < formLabels && distinctPairs(p.elements) >= leastElementPairs
+}
+
+func (p *page) write(shown []byte) {
+	if trimmed := bytes.TrimSpace(shown); len(trimmed) > 0 {
+		p.afterColon = bytes.HasSuffix(trimmed, []byte(":")) || bytes.HasSuffix(trimmed, []byte("："))
+	}
+	p.text.write(shown)
+}
 
 // inDesign says whether an element is open that nobody types a letter in.
 func (p *page) inDesign() bool {
 	open := p.hiding.around
-	return open[atom.Table]+open[atom.A]+open[atom.Center]+open[atom.H1]+open[atom.H2]+open[atom.H3]+open[atom.H4] > 0
+	return p.linked && open[atom.A] > 0 || open[atom.Table]+open[atom.Center]+open[atom.H1]+open[atom.H2]+open[atom.H3]+open[atom.H4] > 0
 }
 
 func (p *page) read(r io.Reader) {
@@ -47,7 +66,7 @@ func (p *page) read(r io.Reader) {
 			p.text.endToken()
 		case html.TextToken:
 			if !p.hiding.hidden {
-				p.text.write(tokens.Text())
+				p.write(tokens.Text())
 			}
 		case html.StartTagToken, html.SelfClosingTagToken:
 			p.open(tokens, kind == html.SelfClosingTagToken)
@@ -78,7 +97,7 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 		}
 		return
 	}
-	styles, hidden := stylesOf(tokens)
+	styles, hidden, linked := stylesOf(tokens)
 	if encloses {
 		p.hiding.enter(tag, code || hidden)
 	}
@@ -88,29 +107,42 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 	if separatesWords(tag) {
 		p.text.endToken()
 	}
+	if tag == atom.A {
+		p.linked = linked
+	}
 	if (tag == atom.Hr || tag == atom.Blockquote) && !p.inDesign() {
 		p.text.rule()
 	}
 	if isLayout(tag, len(styles) > 0) && len(p.elements) < maxElements {
 		p.elements = append(p.elements, hash(append(styles, tag.String()...)))
-		p.hasTableOrPicture = p.hasTableOrPicture || tag == atom.Table || tag == atom.Img || tag == atom.Image
+		if !p.hasTableOrPicture && (tag == atom.Table || tag == atom.Img || tag == atom.Image) {
+			p.hasTableOrPicture, p.typedFirst = true, p.typed > 0 || !p.inDesign() && len(p.text.phrase) > 0
+		}
 	}
 }
 
 func (p *page) close(tag atom.Atom) {
-	if p.hiding.end(tag) && separatesWords(tag) {
-		p.text.endToken()
+	if !p.hiding.end(tag) || !separatesWords(tag) {
+		return
+	}
+	p.text.endToken()
+	p.linked = p.linked && tag != atom.A
+	if p.afterColon && (tag == atom.Th || tag == atom.Td) {
+		p.labels++
+		p.afterColon = false
 	}
 }
 
-// stylesOf returns the names of the attributes and CSS properties that style an element, and whether they hide it.
-func stylesOf(element *html.Tokenizer) (names []byte, hidden bool) {
+// stylesOf returns the names of the attributes and CSS properties that style an element, whether they hide it, and whether it links.
+func stylesOf(element *html.Tokenizer) (names []byte, hidden, linked bool) {
 	for more := true; more; {
 		var name, value []byte
 		name, value, more = element.TagAttr()
 		switch string(name) {
 		case "align", "valign", "width", "height", "color", "bgcolor", "size", "face", "border", "cellpadding", "cellspacing":
 			names = append(append(names, name...), ' ')
+		case "href":
+			linked = true
 		case "style":
 			for declaration := range bytes.SplitSeq(bytes.ToLower(value), []byte(";")) {
 				if property, setting, ok := bytes.Cut(declaration, []byte(":")); ok {
@@ -121,7 +153,7 @@ func stylesOf(element *html.Tokenizer) (names []byte, hidden bool) {
 			}
 		}
 	}
-	return names, hidden
+	return names, hidden, linked
 }
 
 func hides(property, setting []byte) bool {

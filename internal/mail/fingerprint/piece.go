@@ -68,15 +68,10 @@ func divide(pieces []*piece) (sampled page, others []uint64) {
 	longest := slices.MaxFunc(pieces, func(a, b *piece) int {
 		return cmp.Or(cmp.Compare(len(a.text.words), len(b.text.words)), cmp.Compare(len(a.elements), len(b.elements)))
 	})
-	sampled = longest.page
+	sampled, others = longest.page, longest.text.aboveRules()
 	bind := func(t *text) {
 		sampled.text.undecoded += t.undecoded
-		for _, w := range t.words {
-			others = append(others, w.hash)
-		}
-	}
-	if t := &sampled.text; 2*t.above < len(t.words) { // So few words may be a note, above a disclaimer or what it answers.
-		bind(&text{words: t.words[:t.above]})
+		others = appendHashes(others, t.words)
 	}
 	for _, p := range pieces {
 		if p != longest {
@@ -88,4 +83,26 @@ func divide(pieces []*piece) (sampled page, others []uint64) {
 		bind(&p.rest)
 	}
 	return sampled, others
+}
+
+// aboveRules returns something of each section that has a rule and more words below it. Any of them may be the letter,
+// above a disclaimer or what it answers. A short one is taken whole, and of another a pair from each third.
+func (t *text) aboveRules() (hashes []uint64) {
+	start := 0
+	for _, end := range t.rules {
+		below := len(t.words) - end
+		if below <= min(end, endWords) {
+			break // So short a footer is one of the text's ends.
+		}
+		section := t.words[start:end]
+		if len(section) < leastMembers || start == 0 && end < below {
+			hashes = appendHashes(hashes, section)
+		} else {
+			for _, third := range thirdsOf(section) {
+				hashes = append(hashes, allPairs(third).sample(hash([]byte("section")), 1)...)
+			}
+		}
+		start = end
+	}
+	return hashes
 }

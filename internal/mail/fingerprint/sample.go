@@ -27,6 +27,8 @@ const (
 	overlapsPerWord = 3
 	// Words with fewer letters than this together are common ones. In Vietnamese, which writes each syllable apart, all are.
 	leastSampleLetters = 20
+	// A sample's one word that is not at the ends is a common one if it has fewer letters.
+	leastInnerLetters = 7
 	// thirdSampleSize members of each third of a text are added to a sample that says too little.
 	thirdSampleSize = 2
 )
@@ -69,10 +71,10 @@ func (d draw) from(words []word, ends [2][]word) []uint64 {
 		return nil
 	}
 	drawn := set.sample(seed, sampleSize)
-	common := lettersOf(drawn, words) < d.leastLetters
-	if common || d.innerAmong(drawn, ends) < d.leastInner {
-		for i := range 3 {
-			third := words[i*len(words)/3 : (i+1)*len(words)/3]
+	inner := d.innerAmong(drawn, ends)
+	common := d.leastLetters > 0 && d.isCommon(drawn, inner, words, ends)
+	if common || len(inner) < d.leastInner {
+		for _, third := range thirdsOf(words) {
 			if set = d.members(third, d.repeated); common || len(set) < sampleSize {
 				set = allPairs(third)
 			}
@@ -83,14 +85,31 @@ func (d draw) from(words []word, ends [2][]word) []uint64 {
 	return slices.Compact(drawn)
 }
 
-func (d draw) innerAmong(drawn []uint64, ends [2][]word) (count int) {
+func thirdsOf(words []word) [3][]word {
+	n := len(words)
+	return [3][]word{words[:n/3], words[n/3 : 2*n/3], words[2*n/3:]}
+}
+
+// isCommon says whether a sample's words are too short to tell texts apart. The long words
+// of a footer must not make up for that, so the text between the ends is judged alone too.
+func (d draw) isCommon(drawn, inner []uint64, words []word, ends [2][]word) bool {
+	if lettersOf(drawn, words) < d.leastLetters || inner != nil && lettersOf(inner, words) < leastInnerLetters {
+		return true
+	}
+	start := len(ends[0])
+	middle := words[start:max(start, len(words)-len(ends[1]))]
+	own := d.members(middle, d.repeated).sample(hash([]byte(d.kind)), sampleSize)
+	return len(own) == sampleSize && lettersOf(own, middle) < d.leastLetters
+}
+
+func (d draw) innerAmong(drawn []uint64, ends [2][]word) (inner []uint64) {
 	first, last := d.members(ends[0], nil), d.members(ends[1], nil)
 	for _, member := range drawn {
 		if first[member] == 0 && last[member] == 0 {
-			count++
+			inner = append(inner, member)
 		}
 	}
-	return count
+	return inner
 }
 
 // lettersOf counts the letters of those members that are words.

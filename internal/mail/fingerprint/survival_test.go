@@ -149,6 +149,23 @@ func TestAKeyOutlastsWordsThatAreAddedTwice(t *testing.T) {
 	}
 }
 
+// Each is also the form of a banner or a disclaimer, beside notes that differ in one word.
+func TestAMailMergesNameApartFromItsTextLeavesAKey(t *testing.T) {
+	if knownbug.Open(t, "M101", `share no key`) {
+		return
+	}
+	text := madeUp(150, latinWord)[0]
+	for name, form := range map[string]string{
+		"above a rule":    asHTML + "<p>Dear $,</p><hr>" + text,
+		"below one":       "\r\n" + text + "\r\n----------\r\nThis message was sent to $.",
+		"in a plain stub": alternatives("Hello $, your email client cannot display HTML.", text),
+	} {
+		if joined(t, form, "Anna", "Peter") == 0 {
+			t.Errorf("with a name %s, two copies share no key", name)
+		}
+	}
+}
+
 // These are the targets of docs/keys.md. A short text with words around it is also a letter with a signature or a banner.
 func TestEditedCopiesMeetTheTargets(t *testing.T) {
 	if knownbug.Open(t, "M88", `keep a key, want`) {

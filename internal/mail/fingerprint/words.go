@@ -31,6 +31,8 @@ const (
 	maxPhraseRunes = 2048
 	// With this many words, a part has a text of its own, and not just a heading.
 	ownWords = 10
+	// So many signs in a row are a rule.
+	leastRowSigns = 10
 	// One Arabic ligature would fold to four words, and multiply the work.
 	maxFoldedBytes = 9
 	// So many words in a row, with so few different ones, are filler. No language is that poor, and no key could be made of them.
@@ -42,8 +44,8 @@ const (
 // text gathers hashes of a text's first words, in order.
 type text struct {
 	words []word
-	// above counts the words before the first rule that has any before it.
-	above int
+	// rules has the number of words before each rule that ends a section with any.
+	rules []int
 
 	// phrase is what has been read since the last space or Chinese or Japanese stop, and is not yet split.
 	phrase []rune
@@ -124,8 +126,8 @@ func (t *text) readPlain(source []byte) (aside, rest []byte) {
 
 // rule notes a line across the text, or the start of a quotation in HTML.
 func (t *text) rule() {
-	if t.above == 0 {
-		t.above = len(t.words)
+	if n := len(t.words); n > 0 && (t.rules == nil || n > t.rules[len(t.rules)-1]) {
+		t.rules = append(t.rules, n)
 	}
 }
 
@@ -221,6 +223,9 @@ func (t *text) endPhrase() {
 	if len(t.phrase) == 0 || t.isArmour() {
 		t.phrase = t.phrase[:0]
 		return
+	}
+	if len(t.phrase) >= leastRowSigns && !slices.ContainsFunc(t.phrase, func(r rune) bool { return !strings.ContainsRune("*=_-~#", r) }) {
+		t.rule()
 	}
 	if slices.ContainsFunc(t.phrase, isUnspaced) {
 		blankLinks(t.phrase)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/mail/scan"
 )
 
@@ -53,6 +54,35 @@ func TestNothingButTheClientCarriesOverFromMessageToMessage(t *testing.T) {
 	}
 	if m := node.last.Load(); m.Client != "192.0.2.7" || !slices.Equal(m.Recipients, []string{"ada@relay.example"}) {
 		t.Errorf("the node was told %+v", m)
+	}
+}
+
+func TestEveryBccIsRemovedUpToTheLimitsOfPostfix(t *testing.T) {
+	address := serve(t, configFor(finding(client.Stale, "")))
+	removed := func(fields string) int { return strings.Count(offer(t, address, fields+plain), "remove") }
+	const bcc = "Bcc: a.member.of.the.club@members.example\r\n"
+	for _, lines := range []int{9, maxDropped} {
+		if got := removed(strings.Repeat(bcc, lines)); got != lines {
+			t.Errorf("removed %d of %d", got, lines)
+		}
+	}
+	if got := removed(strings.Repeat("Bcc:\r\nResent-Bcc:\r\n", 6000)); got >= 10_000 {
+		t.Errorf("removed %d, which Postfix does not survive", got)
+	}
+	padding := strings.Repeat("A: "+strings.Repeat("a", 64<<10)+"\r\n", 16)
+	if got := removed(padding + strings.Repeat(bcc, 1000)); got == 0 || got*len(padding) > maxRereadBytes {
+		t.Errorf("removed %d from a header of %d bytes", got, len(padding))
+	}
+}
+
+func TestNoReaderSeesABccHoweverManyThereAre(t *testing.T) {
+	if knownbug.Open(t, "M98", `are left`) {
+		return
+	}
+	const lines = 12_000
+	did := offer(t, serve(t, configFor(finding(client.Stale, ""))), strings.Repeat("Bcc: ada@a.example\r\n", lines)+plain)
+	if left := lines - strings.Count(did, "remove"); left > 0 {
+		t.Errorf("%d are left", left)
 	}
 }
 

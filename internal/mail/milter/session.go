@@ -16,10 +16,16 @@ import (
 const maxIncomingHeaders = 100
 
 // droppedFields are those that Postfix drops, unless it is told to keep them for us. A sender may have signed them,
-// so they go only after the scan. Beyond maxDropped of a name they stay: no honest message has so many, and they forge nothing.
+// so they go only after the scan.
 var droppedFields = [...]string{"Bcc", "Resent-Bcc", "Content-Length"}
 
-const maxDropped = 8
+// A script may write a Bcc line for each recipient. Beyond these limits the fields stay, since they forge nothing.
+const (
+	// maxDropped is twice the recipients that Postfix allows. Its cleanup service aborts after 10,000 removals.
+	maxDropped = 2000
+	// maxRereadBytes bounds its work, since it reads the header again for each.
+	maxRereadBytes = 256 << 20
+)
 
 // session is one connection of a mail server, which brings one message after another.
 type session struct {
@@ -31,6 +37,7 @@ type session struct {
 	message         *scan.Incoming
 	incomingHeaders int // Those named like ours.
 	dropped         [len(droppedFields)]int
+	headerBytes     int
 	// outgoing says that one of the relay's own users sends it, so it is not mail that the relay has received.
 	outgoing bool
 	// addressed is when the last recipient was named. The mail server waits for that answer before it sends any text.
@@ -39,7 +46,7 @@ type session struct {
 
 func (s *session) reset() {
 	s.message.Reset()
-	s.incomingHeaders = 0
+	s.incomingHeaders, s.headerBytes = 0, 0
 	clear(s.dropped[:])
 }
 
@@ -67,7 +74,7 @@ func (s *session) Header(name, value string, _ protocol.Modifier) (*protocol.Res
 	}
 	for i, field := range droppedFields {
 		if strings.EqualFold(name, field) {
-			s.dropped[i] = min(s.dropped[i]+1, maxDropped)
+			s.dropped[i]++
 		}
 	}
 	return protocol.RespContinue, s.writeHeader(name + ":" + value + "\r\n")
@@ -84,6 +91,7 @@ func (s *session) writeHeader(line string) error {
 		came = s.addressed
 	}
 	s.message.Date(came)
+	s.headerBytes += len(line)
 	_, err := io.WriteString(s.message, line)
 	return err
 }
@@ -128,10 +136,13 @@ func (s *session) replaceHeaders(m protocol.Modifier, r scan.Result) error {
 }
 
 func (s *session) removeHeaders(m protocol.Modifier) error {
+	left := min(maxDropped, maxRereadBytes/max(s.headerBytes, 1))
 	for i, name := range droppedFields {
-		if err := remove(m, name, s.dropped[i]); err != nil {
+		count := min(s.dropped[i], left)
+		if err := remove(m, name, count); err != nil {
 			return err
 		}
+		left -= count
 	}
 	return remove(m, scan.HeaderName, s.incomingHeaders)
 }

@@ -73,7 +73,7 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 }
 
 // mailboxLine begins a message that procmail pipes, or that comes from an mbox. "From :" would be a field, and must stay.
-var mailboxLine = regexp.MustCompile(`^From [^\s:].*\n`)
+var mailboxLine = regexp.MustCompile(`^From [ \t]*(?:[^\s:].*|\r)?\n`)
 
 func copyMessage(to io.Writer, message io.Reader) error {
 	const mostLineBytes = 1 << 10

@@ -204,6 +204,26 @@ func TestASignatureCountsWhileItsOwnDNSAnswers(t *testing.T) {
 	}
 }
 
+func TestAnErrorForARepeatedQueryDoesNotBeatTheKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var asked atomic.Int32
+		c := configFor(&fakeNode{})
+		c.LookupTXT = func(ctx context.Context, name string) ([]string, error) {
+			if asked.Add(1) > 1 {
+				return nil, &net.DNSError{IsTemporary: true}
+			}
+			select {
+			case <-time.After(1500 * time.Millisecond):
+			case <-ctx.Done():
+			}
+			return everyDomainsKey(ctx, name)
+		}
+		if got := scanWith(c, signedBy("watches.example", plain)); got.Signer == "" {
+			t.Errorf("it is taken as unsigned: %v", got)
+		}
+	})
+}
+
 func TestAFaultCostsOneMessage(t *testing.T) {
 	c := configFor(&fakeNode{})
 	c.LookupTXT = func(context.Context, string) ([]string, error) { panic("a bug") }
@@ -269,6 +289,9 @@ func TestTheScanPortReadsEveryRecipientsHeader(t *testing.T) {
 func TestTheScanPortPassesOverAMailboxsFirstLine(t *testing.T) {
 	for line, aligned := range map[string]bool{
 		"From shop@watches.example Wed Jan  6 05:00:00 2027\n": true,
+		"From  Wed Jan  6 05:00:00 2027\n":                     true,
+		"From \r\n":                                            true,
+		"From \r\n : eve@thief.example\r\n":                    false,
 		"From : eve@thief.example\r\n":                         false, // That is a second From field.
 		"From \t: eve@thief.example\r\n":                       false,
 	} {
