@@ -1,4 +1,4 @@
-# Nodes with old disks denied listed items (P7, P20, P21, P33)
+# Nodes with old disks denied listed items (P7, P20, P21, P33, P34)
 
 **Fixed where nobody lies. With liars, no full fix is possible.**
 
@@ -17,6 +17,8 @@ Now word of an absent peer [spreads to all](bug-restarts-in-churn-kept-a-count-f
 Among 84, a random 36 that had been cut off were half of one node's neighbours; it vouched for the next, and 48 of 50 denied a listing (P33, found by a tester of these fixes).
 Now half of the neighbours count only while the census finds most of the network sure (`TestAMinorityThatWasCutOffDoesNotVouchThroughOnePeer`).
 So sparse networks now pay the cost below in full, where a few lucky peers' word used to spread. Soak seed 740986, in which half restart and liars are silent, showed that; the checker's rule for a doubt now has the same condition.
+A peer that was cut off along with half of its neighbours never began to doubt (P34, the same tester). It now does once its census finds a minority and its list is old (`TestAPeerThatKeptItsNeighboursInAMinorityAwaitsTheAbsent`).
+At a version's start, when most neighbours' figures are of the one before, the last count of the sure stands (by reading; `TestFewStaySureWhileMostNeighboursAreUnderAnotherVersion`). One liar can raise every figure of the census, which leaves only the rule about neighbours.
 
 **What is left, and why.** An old disk looks just like a longer outage. So a node that cannot hear of every peer takes the word of half of its neighbours.
 Liars, with peers that were cut off when the listing was made, can be half. Asking more than half would leave a third of silent liars and ordinary churn enough to keep nodes in doubt.

@@ -34,6 +34,8 @@ type Census struct {
 	Partial bool
 
 	unsure bool
+	// informed says that FewAreSure rests on what neighbours have said.
+	informed bool
 	// figures is what heartbeats say: the roster's version, and each figure that is higher than those from less far.
 	figures []byte
 }
@@ -94,8 +96,10 @@ func (ls *Links) Census(now time.Duration, r *Router, caughtUp, firstStart bool)
 		size := layout.Size(committee)
 		all, present, sure = all+size, present+min(size, int(best.present)), sure+min(size, int(best.sure))
 	}
-	if 2*mute <= heard { // Otherwise its clock has put it under another version than most, which must not stop a jury.
-		c.Minority, c.FewAreSure = 2*present <= all, 2*sure <= all
+	if 2*mute <= heard {
+		c.Minority, c.FewAreSure, c.informed = 2*present <= all, 2*sure <= all, heard > 0
+	} else if ls.Count.informed { // Its clock has put it under another version than most. That must neither stop a jury, nor end a doubt.
+		c.FewAreSure, c.informed = ls.Count.FewAreSure, true
 	}
 	return c
 }

@@ -131,3 +131,20 @@ func routersOf(l *overlay.Layout) (routers []*route.Router) {
 	}
 	return routers
 }
+
+// At a version's start most neighbours' figures are still of the one before. That says nothing new of who is sure.
+func TestFewStaySureWhileMostNeighboursAreUnderAnotherVersion(t *testing.T) {
+	r := route.NewRouter(rulestest.New(200).Layout, 0)
+	links := route.NewLinks()
+	for _, version := range []byte{1, 2} {
+		for _, id := range r.Neighbours {
+			if version == 1 {
+				links.Up(id)
+			}
+			_ = links.Hear(0, id, wire.Message{Kind: wire.Heartbeat, Body: []byte{1, 1, 0, 0, 2, version}})
+		}
+		if links.Count = links.Census(0, r, false, false); !links.Count.FewAreSure {
+			t.Errorf("its neighbours are under version %d, and none is sure, but it finds that most are", version)
+		}
+	}
+}

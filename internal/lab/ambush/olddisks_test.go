@@ -406,13 +406,26 @@ func TestAMinorityThatWasCutOffDoesNotVouchThroughOnePeer(t *testing.T) {
 		dice.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 		slices.SortStableFunc(rest, func(x, y roster.ID) int { return beyond(y) - beyond(x) })
 	}
+	a.loseTheMajority(cut, rest, 8*time.Second)
+}
+
+// One peer is cut off along with most of its neighbours, so it never hears too few of them.
+func TestAPeerThatKeptItsNeighboursInAMinorityAwaitsTheAbsent(t *testing.T) {
+	a := newArena(t, 84, time.Minute)
+	cut := append(slices.Clone(a.Layout.Neighbours(0)[:35]), 0)
+	a.loseTheMajority(cut, slices.DeleteFunc(slices.Clone(a.Roster.IDs()), func(id roster.ID) bool { return slices.Contains(cut, id) }), 12*time.Second)
+}
+
+// loseTheMajority has the rest list an item during a cut, and crash. As it heals, 14 of them come back with old disks.
+func (a *arena) loseTheMajority(cut, rest []roster.ID, after time.Duration) {
+	t := a.T
 	a.apart = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
 	a.relink()
 	var restores []func()
 	for _, id := range rest[:14] {
 		restores = append(restores, a.snapshot(id))
 	}
-	a.run(8 * time.Second)
+	a.run(after)
 	lost := a.item(evidence.Stamp)
 	a.deliver(lost, rest...)
 	if !a.until(20*time.Second, func() bool { return a.verdicts(lost, rest...)["popular"] > 42 }) {
@@ -426,5 +439,46 @@ func TestAMinorityThatWasCutOffDoesNotVouchThroughOnePeer(t *testing.T) {
 	running := slices.Concat(cut, rest[:14])
 	if a.denyNothing(20*time.Second, lost, running); a.stale(running...) > len(running)/2 {
 		t.Errorf("%d peers are stale altogether, and so flag nothing", a.stale(running...))
+	}
+}
+
+// The checker excuses these two doubts as well. Nobody has lost anything, and each peer that is asked has 15 s.
+func TestPeersThatMissNoNeighbourAreSoonSureAfterAPowerCut(t *testing.T) {
+	if knownbug.Open(t, "N85", `they say map\[.*stale`) {
+		return
+	}
+	a := newArena(t, 60, time.Minute, func(s *roster.Sizes) { s.Links = 16 })
+	back := a.Roster.IDs()[1:]
+	a.restartWithout(back, []roster.ID{0}, func(id roster.ID) bool { return !slices.Contains(a.Layout.Neighbours(0), id) })
+}
+
+func TestPeersWhoseNeighboursKeptRunningAreSoonSureThoughHalfOfAllDidNot(t *testing.T) {
+	if knownbug.Open(t, "N85", `they say map\[.*stale`) {
+		return
+	}
+	a := newArena(t, 84, time.Minute)
+	ids := a.Roster.IDs()
+	a.restartWithout(ids[:38], ids[38:42], func(id roster.ID) bool {
+		return 2*among(a.Layout.Neighbours(id), ids[42:]) > len(a.Layout.Neighbours(id))
+	})
+}
+
+// restartWithout restarts some peers on their own disks, as others go down, and wants those of them that are asked to be sure of their lists.
+func (a *arena) restartWithout(back, absent []roster.ID, isAsked func(roster.ID) bool) {
+	a.run(5 * time.Second)
+	var restarts []func()
+	var asked []roster.ID
+	for _, id := range back {
+		if restarts = append(restarts, a.snapshot(id)); isAsked(id) {
+			asked = append(asked, id)
+		}
+	}
+	a.kill(slices.Concat(back, absent)...)
+	for _, restart := range restarts {
+		restart()
+	}
+	rare := a.item(evidence.Stamp)
+	if !a.until(15*time.Second, func() bool { return a.verdicts(rare, asked...)["not_popular"] == len(asked) }) {
+		a.Errorf("of an item that nobody has, they say %v", a.verdicts(rare, asked...))
 	}
 }
