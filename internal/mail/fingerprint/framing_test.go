@@ -136,11 +136,11 @@ func TestABoundaryThatLooksLikeARuledLineJoinsNoLetters(t *testing.T) {
 }
 
 func TestEvenAShortNoteAboveAForwardHasNoneOfItsKeys(t *testing.T) {
-	spam := unsigned([]byte("\r\n" + repetitive))
 	for _, rule := range []string{"-----Original Message-----", "--- Forwarded message ---", "---- Original Message ----", "________"} {
 		for _, fields := range []string{"From: shop@watches.example\r\nSubject: Offer\r\n", "\r\nDe : shop@watches.example\r\nEnvoyé : lundi\r\n", "发件人：shop\r\n主题：Offer\r\n"} {
-			if share(unsigned([]byte("\r\nIs this real?\r\n\r\n"+rule+"\r\n"+fields+"\r\n"+repetitive)), spam) {
-				t.Errorf("above %q it has the keys of what it quotes", rule+fields)
+			// Any key would be drawn from what it quotes, and would join all who ask the same about that.
+			if got := unsigned([]byte("\r\nIs this real?\r\n\r\n" + rule + "\r\n" + fields + "\r\n" + repetitive)); got != nil {
+				t.Errorf("above %q it has the keys %.4x", rule+fields, got)
 			}
 		}
 		headed := "\r\nSale!\r\n" + rule + "\r\nNote: " + repetitive
