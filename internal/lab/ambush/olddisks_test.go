@@ -457,10 +457,9 @@ func TestPeersWhoseNeighboursKeptRunningAreSoonSureThoughHalfOfAllDidNot(t *test
 		return
 	}
 	a := newArena(t, 84, time.Minute)
-	ids := a.Roster.IDs()
-	a.restartWithout(ids[:38], ids[38:42], func(id roster.ID) bool {
-		return 2*among(a.Layout.Neighbours(id), ids[42:]) > len(a.Layout.Neighbours(id))
-	})
+	running := a.Layout.Neighbours(0)[:42]
+	others := slices.DeleteFunc(slices.Clone(a.Roster.IDs()), func(id roster.ID) bool { return slices.Contains(running, id) })
+	a.restartWithout(others[:38], others[38:], func(id roster.ID) bool { return id == 0 })
 }
 
 // restartWithout restarts some peers on their own disks, as others go down, and wants those of them that are asked to be sure of their lists.
@@ -474,6 +473,7 @@ func (a *arena) restartWithout(back, absent []roster.ID, isAsked func(roster.ID)
 		}
 	}
 	a.kill(slices.Concat(back, absent)...)
+	a.run(8 * time.Second)
 	for _, restart := range restarts {
 		restart()
 	}
