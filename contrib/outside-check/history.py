@@ -48,11 +48,14 @@ class History:
     def lost_disks(self, since, until):
         return {loss.node for loss in self.record.disk_losses if since <= loss.at <= until}
 
-    def list_of(self, node, at):
-        """The entries that a node last gave by this time, unless it was stale or has been silent."""
+    def view(self, node, at):
+        """The list that a node last gave by this time; None if it was stale or has been silent."""
         place = bisect.bisect(self.lists[node], at, key=lambda a: a.got)
         answer = self.lists[node][max(place - 1, 0)]
-        return answer.entries if current(answer) and at - 2 < answer.got <= at else {}
+        return answer.entries if current(answer) and at - 2 < answer.got <= at else None
+
+    def list_of(self, node, at):
+        return self.view(node, at) or {}
 
     def may_hold(self, item, epoch, until):
         """Every node that was sent the item, with a date that counts in this epoch."""

@@ -248,11 +248,12 @@ def stale(h):
 
 @promise
 def available(h):
-    """A node is stale or silent for 5 s a minute at most, apart from outages and the 10 s after them."""
+    """A node is stale or silent for 5 s a minute at most, from when it is first asked, apart from outages and the 10 s after them."""
     seconds = range(int(h.record.start) + 10, int(h.record.end))
     excused = {s: h.all if h.crippled(s - SETTLE_S - 1, s) else h.out(s - SETTLE_S - 1, s) for s in seconds}
     for node in h.all:
-        lapses = [s for s in seconds if node not in excused[s] and not h.list_of(node, s)]
+        first_asked = min(a.asked for a in h.lists[node])
+        lapses = [s for s in seconds if s >= first_asked and node not in excused[s] and h.view(node, s) is None]
         for start in seconds[::10]:
             minute = [round(s - h.record.start) for s in lapses if start <= s < start + 60]
             yield unless(len(minute) <= 5, f"node {node} was stale at {minute} s")
