@@ -18,6 +18,7 @@ Among 84, a random 36 that had been cut off were half of one node's neighbours; 
 Now half of the neighbours count only while the census finds most of the network sure (`TestAMinorityThatWasCutOffDoesNotVouchThroughOnePeer`).
 So sparse networks now pay the cost below in full, where a few lucky peers' word used to spread. Soak seed 740986, in which half restart and liars are silent, showed that; the checker's rule for a doubt now has the same condition.
 A peer that was cut off along with half of its neighbours never began to doubt (P34, the same tester). It now does once its census finds a minority and its list is old (`TestAPeerThatKeptItsNeighboursInAMinorityAwaitsTheAbsent`).
+It must then forget its radius too, or it saw all once its own neighbours were back (found by the next tester).
 At a version's start, when most neighbours' figures are of the one before, the last count of the sure stands (by reading; `TestFewStaySureWhileMostNeighboursAreUnderAnotherVersion`). One liar can raise every figure of the census, which leaves only the rule about neighbours.
 
 **What is left, and why.** An old disk looks just like a longer outage. So a node that cannot hear of every peer takes the word of half of its neighbours.

@@ -1,4 +1,4 @@
-# Pictures with a few words had no key (M100, M101)
+# Pictures with a few words had no key (M100, M101, M108)
 
 **Found by** a tester of the fixes for M83 and M85, with real Postfix.
 
@@ -6,7 +6,8 @@
 
 **Cause.** One word that may be typed takes away the layout key, and under seven give no other.
 
-**Fix.** Such a page keeps its layout, with its words hashed in, so different notes stay apart. A note that comes before any table or picture still has no key: that is "Thanks" above a logo, which one person sends to many.
+**Fix.** Such a page keeps its layout, with its words hashed in, so different notes stay apart. A note that comes before any picture still has no key: that is "Thanks" above a logo, which one person sends to many.
+At first a table did for a picture, so different people's "Please see attached" below a gateway's banner were rejected (M108, found by a tester of this fix). Below a banner that has a picture, they still are: see M99.
 
 **Cost.** A sender's identical short notes below one picture now count as copies, as the picture alone did. Recall is the same on our corpora.
 

@@ -123,7 +123,7 @@ func (p *Peer) dateClaims() {
 		u.aloneAt = p.now.Mono
 	}
 	p.redateClaims()
-	for u.waiting.Len() > 0 && p.outlived(u.waiting.Front(), rules.Window) {
+	for u.waiting.Len() > 0 && p.aged(u.waiting.Front(), rules.Window) {
 		u.closed.Push(u.waiting.Pop())
 	}
 	for u.closed.Len() > 0 && p.outlived(u.closed.Front(), keptEpochs) {
@@ -167,9 +167,14 @@ func (p *Peer) doubt(item evidence.Item, date time.Time) {
 	}
 }
 
-// outlived says that a claim's epoch, and so many after it, are over.
+// outlived is aged, where that is certain. The age of a claim from before this start rests on the wall clock.
 func (p *Peer) outlived(c undatedClaim, epochs time.Duration) bool {
-	return !c.replayed && p.now.Mono > c.mono+(1+epochs)*p.cfg.Genesis.Epoch
+	return !c.replayed && p.aged(c, epochs)
+}
+
+// aged says that a claim's epoch, and so many after it, seem to be over.
+func (p *Peer) aged(c undatedClaim, epochs time.Duration) bool {
+	return p.now.Mono > c.mono+(1+epochs)*p.cfg.Genesis.Epoch
 }
 
 // dateOf returns when a claim came, by the clock as it is now.

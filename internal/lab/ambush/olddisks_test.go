@@ -406,23 +406,27 @@ func TestAMinorityThatWasCutOffDoesNotVouchThroughOnePeer(t *testing.T) {
 		dice.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 		slices.SortStableFunc(rest, func(x, y roster.ID) int { return beyond(y) - beyond(x) })
 	}
-	a.loseTheMajority(cut, rest, 8*time.Second)
+	a.loseTheMajority(cut, rest, 14, 8*time.Second)
 }
 
 // One peer is cut off along with most of its neighbours, so it never hears too few of them.
 func TestAPeerThatKeptItsNeighboursInAMinorityAwaitsTheAbsent(t *testing.T) {
-	a := newArena(t, 84, time.Minute)
-	cut := append(slices.Clone(a.Layout.Neighbours(0)[:35]), 0)
-	a.loseTheMajority(cut, slices.DeleteFunc(slices.Clone(a.Roster.IDs()), func(id roster.ID) bool { return slices.Contains(cut, id) }), 12*time.Second)
+	for _, back := range []int{14, 47} {
+		a := newArena(t, 84, time.Minute)
+		near := a.Layout.Neighbours(0)
+		cut := append(slices.Clone(near[:35]), 0)
+		strangers := slices.DeleteFunc(slices.Clone(a.Roster.IDs()[1:]), func(id roster.ID) bool { return slices.Contains(near, id) })
+		a.loseTheMajority(cut, slices.Concat(near[35:], strangers), back, 12*time.Second)
+	}
 }
 
-// loseTheMajority has the rest list an item during a cut, and crash. As it heals, 14 of them come back with old disks.
-func (a *arena) loseTheMajority(cut, rest []roster.ID, after time.Duration) {
+// loseTheMajority has the rest list an item during a cut, and crash. As it heals, the first of them come back with old disks.
+func (a *arena) loseTheMajority(cut, rest []roster.ID, back int, after time.Duration) {
 	t := a.T
 	a.apart = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
 	a.relink()
 	var restores []func()
-	for _, id := range rest[:14] {
+	for _, id := range rest[:back] {
 		restores = append(restores, a.snapshot(id))
 	}
 	a.run(after)
@@ -436,7 +440,7 @@ func (a *arena) loseTheMajority(cut, rest []roster.ID, after time.Duration) {
 	for _, restore := range restores {
 		restore()
 	}
-	running := slices.Concat(cut, rest[:14])
+	running := slices.Concat(cut, rest[:back])
 	if a.denyNothing(20*time.Second, lost, running); a.stale(running...) > len(running)/2 {
 		t.Errorf("%d peers are stale altogether, and so flag nothing", a.stale(running...))
 	}

@@ -221,6 +221,12 @@ func TestAClaimTakenAtAStartInACutLeavesAReport(t *testing.T) {
 
 // Behind it are two epochs of claims that can no longer be sent, which would take longer to sign than it has left.
 func TestClaimsThatCanStillCountAreSignedFirst(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		signLiveClaimsFirst(t, restarts)
+	}
+}
+
+func signLiveClaimsFirst(t *testing.T, restarts bool) {
 	const holder, perTick = 0, 50
 	a := newArena(t, 9, 10*time.Second)
 	a.apart = func(x, y roster.ID) bool { return x == holder || y == holder }
@@ -234,7 +240,9 @@ func TestClaimsThatCanStillCountAreSignedFirst(t *testing.T) {
 	a.run(a.Genesis.Epoch / 2)
 	item := a.item(evidence.Claim)
 	a.deliver(item, a.Roster.IDs()[:a.Roster.Sizes.Need]...)
-	a.run(2*a.Genesis.Epoch + time.Second)
+	if a.run(2*a.Genesis.Epoch + time.Second); restarts {
+		a.snapshot(holder)()
+	}
 	a.apart = nil
 	if a.relink(); !a.until(2*a.Genesis.Epoch, func() bool { return a.flagged(item, a.Roster.IDs()...) }) {
 		t.Errorf("they say %v", a.verdicts(item, a.Roster.IDs()...))

@@ -248,6 +248,8 @@ func TestPicturesWithAFewWordsAreCountedWithTheSameWordsOnly(t *testing.T) {
 	}
 	for name, message := range map[string]string{
 		"a note above a logo":       asHTML + "<div>Thanks!</div>" + pictures,
+		"a note below a banner":     asHTML + strings.ReplaceAll(pictures, "<img", "<br") + "<div>Please see attached.</div>",
+		"and above a logo":          asHTML + strings.ReplaceAll(pictures, "<img", "<br") + `<div>Thanks!</div><img src="c.png">`,
 		"one that touches it":       asHTML + `Thanks!<img src="c.png">` + pictures,
 		"a letter that is not read": asHTML + pictures + "Hello " + strings.Repeat("\xe0\xe1 ", 50),
 	} {

@@ -63,7 +63,7 @@ func Read(raw []byte) Sketch {
 		s.add(draw{kind: "pairs", members: pairs, repeated: repeated, leastInner: 1}, words, ends)
 	}
 	// Pictures with too few words to sample are still counted, with copies that have the very same words.
-	if designed && len(s.features) == 0 && len(words) > 0 && !shown.typedFirst {
+	if designed && len(s.features) == 0 && len(words) > 0 && shown.picturesFirst {
 		s.features = []feature{{"layout", appendHashes(layoutOf(shown.elements), words)}}
 	}
 	for i := range s.features {

@@ -27,8 +27,8 @@ type page struct {
 	hasTableOrPicture bool
 	// typed counts the words that stand where a letter's do: in no table, link, heading or centred block.
 	typed int
-	// typedFirst says that one of them comes before any table or picture, as a note does above a signature.
-	typedFirst bool
+	// picturesFirst says that a picture comes before all of them. A note comes before its signature's.
+	picturesFirst, hasPicture bool
 	// labels counts the cells that end in a colon, as "Name:" does. The last text ended in one if afterColon is set.
 	labels     int
 	afterColon bool
@@ -115,8 +115,9 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 	}
 	if isLayout(tag, len(styles) > 0) && len(p.elements) < maxElements {
 		p.elements = append(p.elements, hash(append(styles, tag.String()...)))
-		if !p.hasTableOrPicture && (tag == atom.Table || tag == atom.Img || tag == atom.Image) {
-			p.hasTableOrPicture, p.typedFirst = true, p.typed > 0 || !p.inDesign() && len(p.text.phrase) > 0
+		isPicture := tag == atom.Img || tag == atom.Image
+		if p.hasTableOrPicture = p.hasTableOrPicture || isPicture || tag == atom.Table; isPicture && !p.hasPicture {
+			p.hasPicture, p.picturesFirst = true, p.typed <= 0 && (p.inDesign() || len(p.text.phrase) == 0)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/crc32"
 	"log/slog"
 	"net/http"
 	"runtime/debug"
@@ -72,6 +73,8 @@ type Scanner struct {
 	// late has a token for each message that waits for that id, and lateTurns for each that is asking.
 	late, lateTurns chan struct{}
 	latePace        *rate.Limiter
+	// lately has hashes of recent live messages' keys. A repeat takes nothing of the node's rate.
+	lately [1024]atomic.Uint32
 }
 
 type description struct {
@@ -159,8 +162,8 @@ func (s *Scanner) ask(log *slog.Logger, m client.Message, at time.Time) (client.
 	if err == nil {
 		judgement, err = s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at)
 	}
-	if err == nil && s.latePace.Tokens() > -lateBurst {
-		s.latePace.ReserveN(time.Now(), sightings(m))
+	if err == nil && !s.repeats(m) && s.latePace.Tokens() > -lateBurst {
+		s.latePace.ReserveN(time.Now(), sightings(m, node))
 	}
 	if err != nil && slow { // Once sent, it would have waited in the node's socket.
 		select {
@@ -199,7 +202,7 @@ func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (
 	if err != nil {
 		return true, err
 	}
-	if err := s.latePace.WaitN(ctx, sightings(m)); err != nil {
+	if err := s.latePace.WaitN(ctx, sightings(m, node)); err != nil {
 		return false, err
 	}
 	judgement, err := s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at)
@@ -212,8 +215,19 @@ func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (
 	return false, nil
 }
 
-// sightings returns the most that a gateway's message is to a node: a stamp and a claim of each key.
-func sightings(m client.Message) int { return 2 * max(len(m.Keys), len(m.FamiliarKeys)) }
+// sightings returns the most that a gateway's message is to a node: one of each key under each scheme.
+func sightings(m client.Message, node *client.Status) int {
+	return min(2, cmp.Or(len(node.Schemes), 2)) * max(len(m.Keys), len(m.FamiliarKeys))
+}
+
+// repeats notes a live message, and says whether one with the very same keys has just been sent.
+func (s *Scanner) repeats(m client.Message) bool {
+	var hash uint32
+	for _, key := range m.Keys {
+		hash = crc32.Update(hash, crc32.IEEETable, key.Fingerprint)
+	}
+	return s.lately[hash%uint32(len(s.lately))].Swap(hash) == hash
+}
 
 // describeNode asks again from time to time, since a follower becomes a member without refusing anything.
 func (s *Scanner) describeNode(ctx context.Context) (*client.Status, error) {

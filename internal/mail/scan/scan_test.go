@@ -434,7 +434,6 @@ func (n *limitedNode) Judge(_ context.Context, m client.Message) (client.Judgeme
 func TestMailThatWaitedIsAllReportedAndCrowdsOutNone(t *testing.T) {
 	key := sig.FromSeed([32]byte{1})
 	gateway, _ := NewGateway([32]byte{}, &genesis.Policy{Schemes: []string{"stamp"}, Sources: []sig.PublicKey{key.Public()}}, key, [32]byte{2})
-	m := client.Message{Keys: []client.Key{{Fingerprint: []byte("one")}, {Fingerprint: []byte("two")}, {Fingerprint: []byte("three")}}}
 	for name, story := range map[string]struct{ waiting, live, spent, perSecond int }{
 		"beside live mail":                          {waiting: 4000, live: 800, perSecond: 80},
 		"beside live mail at nearly the whole rate": {waiting: 4000, live: 16000, perSecond: 160},
@@ -450,6 +449,7 @@ func TestMailThatWaitedIsAllReportedAndCrowdsOutNone(t *testing.T) {
 				if i == story.waiting {
 					time.Sleep(time.Until(node.wakesAt))
 				}
+				m := client.Message{Keys: []client.Key{{Fingerprint: fmt.Append(nil, i)}, {Fingerprint: []byte("two")}, {Fingerprint: []byte("three")}}}
 				go s.ask(slog.New(slog.DiscardHandler), m, time.Now())
 				time.Sleep(gap)
 			}
@@ -459,6 +459,61 @@ func TestMailThatWaitedIsAllReportedAndCrowdsOutNone(t *testing.T) {
 			if len(node.taken) != story.waiting+story.live {
 				t.Errorf("%s: %d of %d letters were reported", name, len(node.taken), story.waiting+story.live)
 			}
+		})
+	}
+}
+
+// frugalNode takes only stamps, or both schemes. As on a real one, a repeat costs nothing.
+type frugalNode struct {
+	limitedNode
+	schemes []string
+	seen    map[string]bool
+}
+
+func (n *frugalNode) Status(ctx context.Context) (client.Status, error) {
+	status, err := n.limitedNode.Status(ctx)
+	status.Schemes = n.schemes
+	return status, err
+}
+
+func (n *frugalNode) Judge(_ context.Context, m client.Message) (client.Judgement, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	key := string(m.Keys[0].Fingerprint)
+	if !n.seen[key] && !n.rate.AllowN(time.Now(), len(n.schemes)*len(m.Keys)) {
+		return client.Judgement{Unreported: peer.ErrOverloaded.Error()}, nil
+	}
+	n.seen[key] = true
+	return client.Judgement{}, nil
+}
+
+// Live mail comes at 160 letters a second, and leaves half of the node's rate or more.
+func TestMailThatWaitedUsesWhatLiveMailReallyLeaves(t *testing.T) {
+	const waiting, gap = 2800, time.Second / 160
+	key := sig.FromSeed([32]byte{1})
+	gateway, _ := NewGateway([32]byte{}, &genesis.Policy{Schemes: []string{"stamp"}, Sources: []sig.PublicKey{key.Public()}}, key, [32]byte{2})
+	for _, oneCampaign := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			node := &frugalNode{schemes: []string{"stamp"}, seen: map[string]bool{}}
+			if node.rate = rate.NewLimiter(params.MailPerSecond, params.MailBurst); oneCampaign {
+				node.schemes = append(node.schemes, "claim")
+			}
+			node.wakesAt = time.Now().Add(waiting*gap + 2*time.Second)
+			s := New(Config{Node: node, Timeout: time.Second, Gateway: gateway})
+			for i := range waiting + int(30*time.Second/gap) {
+				if i == waiting {
+					time.Sleep(time.Until(node.wakesAt))
+				} else if i > waiting && oneCampaign {
+					i = waiting
+				}
+				letter := client.Key{Fingerprint: fmt.Append(nil, i)}
+				go s.ask(slog.New(slog.DiscardHandler), client.Message{Keys: []client.Key{letter, letter, letter}}, time.Now())
+				time.Sleep(gap)
+			}
+			if left := len(s.late); left > 0 {
+				t.Errorf("one campaign: %v. After 30 s, %d letters still wait", oneCampaign, left)
+			}
+			time.Sleep(latePatience + time.Minute)
 		})
 	}
 }
