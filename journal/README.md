@@ -128,6 +128,9 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L45 | [Batches kept a slow disk behind](bug-batches-kept-a-slow-disk-behind.md) |
 | L47 | [A long list took over ten seconds to fetch](bug-a-long-list-took-over-ten-seconds-to-fetch.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bug-edited-spam-escapes-more-often.md) |
+| M96, M99 | [The layout of a web form joined different people's enquiries](bug-a-web-forms-layout-joined-enquiries.md) |
+| M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bug-readers-saw-the-ninth-bcc.md) |
+| M103, M104 | [A footer and one common word made a key](bug-a-footer-and-one-common-word-made-a-key.md) |
 | N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bug-thin-lines-go-stale-under-a-flood.md) |
 | N45, N80 | [The default sizes were too small for real mail's three keys](bug-default-sizes-and-three-keys.md) |
 | N53 | [A node of the largest network misses its memory target](bug-the-largest-node-misses-its-memory-target.md) |
@@ -151,13 +154,14 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M26, M41 | [Chinese names in links and addresses reached keys](bug-names-in-links-reached-keys.md) |
 | M51, M55, M57 | [One address dropped a whole Chinese paragraph, and the search for links was slow](bug-an-address-dropped-a-paragraph.md) |
 | M86, M87 | [Polite phrases, or one line of footer, joined short letters](bug-stock-lines-joined-short-letters.md) |
+| M100, M101, M108 | [Pictures with a few words had no key](bug-pictures-with-a-few-words-had-no-key.md) |
 | N17 | [Remembered listings were lost in a crash](bug-crash-forgets-listings.md) |
 | N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bug-loud-holders-campaigns-were-buried.md) |
 | N33 | [Liars who hold a jury list anything](bug-liars-who-hold-a-jury-list-anything.md) |
 | N35 | [Luck gets a sampled count wrong](bug-luck-gets-a-sampled-count-wrong.md) |
 | N51 | [Liars surround a few peers of a sparse network](bug-liars-surround-a-few-of-a-sparse-network.md) |
 | N85 | [A power cut leaves nodes in doubt for four epochs](bug-a-power-cut-leaves-nodes-in-doubt.md) |
-| P7, P20, P21, P33 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
+| P7, P20, P21, P33, P34 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
 | P8, N20, N21 | [The default network let four liars list anything](bug-claims-were-the-default.md) |
 | P11 | [A node denied listed items as it woke from a pause](bug-a-node-denied-listings-as-it-woke.md) |
 | P16 | [A tally lacked a report that was saved beyond a cut](bug-a-tally-lacked-a-report-beyond-a-cut.md) |
@@ -237,7 +241,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | D71, D86 | [A passing read error lost accepted mail](bug-a-passing-read-error-lost-accepted-mail.md) |
 | D72 | [With one of three members down, a returned node's mail was stale for a week](bug-one-of-three-away-kept-mail-stale.md) |
 | D73 | [A file of past listings that rotted while it was open gave wrong answers](bug-an-open-file-of-listings-rotted-unseen.md) |
-| D74 | [A gateway's waiting mail was sent in one burst, and what was refused was dropped](bug-a-gateways-waiting-mail-was-sent-in-a-burst.md) |
+| D74, D87 | [A gateway's waiting mail was sent in one burst, and what was refused was dropped](bug-a-gateways-waiting-mail-was-sent-in-a-burst.md) |
 | D75 | [A request that spanned a pause was refused for a slow disk](bug-a-pause-was-taken-for-a-slow-disk.md) |
 | D76 | [Peers never found a lone authority that had moved](bug-a-lone-authority-that-moved-was-lost.md) |
 | D77 | [An authority's new folder, given its old key, voted at once](bug-a-new-folder-with-an-old-key-voted-at-once.md) |
@@ -327,6 +331,10 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M93 | [Behind Exim, the recipes for Rspamd and SpamAssassin marked a known sender, and let a forged header pass](bug-exim-undid-the-filters-recipes.md) |
 | M94 | [A known sender was marked while its DNS worked](bug-a-known-sender-was-marked-while-its-dns-worked.md) |
 | M95 | [A short note was keyed by the disclaimer or the message below it](bug-a-note-was-keyed-by-what-followed-a-rule.md) |
+| M102, M109 | [A letter above a rule was still keyed by its disclaimer](bug-only-the-first-rule-kept-letters-apart.md) |
+| M105 | [An error for a repeated query beat the first one's key](bug-a-second-querys-error-beat-the-key.md) |
+| M106 | [The scan port kept an mbox's first line if it named no sender](bug-an-mbox-line-without-a-sender-was-kept.md) |
+| M107 | [A test's stopped milter was hung up on](bug-a-stopped-milter-was-hung-up-on.md) |
 | N16 | [Pyzor's `report` said OK before the sighting was on disk](bug-pyzor-report-before-disk.md) |
 | N19 | [A receipt or certificate could not be verified once its roster was gone](bug-evidence-outlived-its-roster.md) |
 | N27 | [Floods held items up in a large network](bug-floods-held-items-up-in-a-large-network.md) |

@@ -286,6 +286,13 @@ func TestALetterAboveAnyRuleIsNotKeyedByWhatFollows(t *testing.T) {
 	}
 }
 
+func TestANoteBelowALabelAndARuleIsNotKeyedByItsSignature(t *testing.T) {
+	form := asHTML + "Classification: Public<br>********************<div>$</div><div>" + madeUp(40, latinWord)[198] + "</div><hr>" + strings.Repeat(caution, 3)
+	if n := joined(t, form, madeUp(3, latinWord)...); n > 0 {
+		t.Errorf("%d notes have a key of another", n)
+	}
+}
+
 func TestStockLinesAtItsEndsJoinNoLetters(t *testing.T) {
 	const footer = "\r\n$\r\nPlease consider the environment before printing this email."
 	const warning = "注意：このメールは組織の外部から送信されたものです。送信者に心当たりがなく、内容が安全であると確認できない場合は、リンクをクリックしたり添付ファイルを開いたりしないでください。"

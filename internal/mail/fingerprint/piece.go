@@ -95,7 +95,7 @@ func (t *text) aboveRules() (hashes []uint64) {
 			break // So short a footer is one of the text's ends.
 		}
 		section := t.words[start:end]
-		if len(section) < leastMembers || start == 0 && end < below {
+		if len(section) < leastMembers || start <= endWords && end < below {
 			hashes = appendHashes(hashes, section)
 		} else {
 			for _, third := range thirdsOf(section) {
