@@ -420,6 +420,37 @@ func TestAPeerThatKeptItsNeighboursInAMinorityAwaitsTheAbsent(t *testing.T) {
 	}
 }
 
+// The cut is over before that peer's list is old. What it says in the next 9 s is excused, as after any cut.
+func TestAPeerThatWasBrieflyInAMinorityAwaitsTheAbsent(t *testing.T) {
+	if knownbug.Open(t, "P35", `they say map\[not_popular`) {
+		return
+	}
+	a := newArena(t, 84, time.Minute)
+	near := a.Layout.Neighbours(0)
+	cut := append(slices.Clone(near[:35]), 0)
+	rest := slices.DeleteFunc(slices.Clone(a.Roster.IDs()), func(id roster.ID) bool { return slices.Contains(cut, id) })
+	var restores []func()
+	for _, id := range rest[:14] {
+		restores = append(restores, a.snapshot(id))
+	}
+	a.run(4 * time.Second)
+	a.apart = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
+	a.relink()
+	a.run(4500 * time.Millisecond)
+	lost := a.item(evidence.Stamp)
+	if a.deliver(lost, rest...); !a.until(5*time.Second, func() bool { return a.verdicts(lost, rest...)["popular"] > 0 }) {
+		t.Fatal("the rest list nothing")
+	}
+	a.kill(rest...)
+	a.apart = nil
+	for _, restore := range restores {
+		restore()
+	}
+	if a.run(21 * time.Second); a.verdicts(lost, cut...)["not_popular"] > 0 {
+		t.Errorf("of an item that the absent have listed, they say %v", a.verdicts(lost, cut...))
+	}
+}
+
 // loseTheMajority has the rest list an item during a cut, and crash. As it heals, the first of them come back with old disks.
 func (a *arena) loseTheMajority(cut, rest []roster.ID, back int, after time.Duration) {
 	t := a.T
