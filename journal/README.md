@@ -134,7 +134,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bug-thin-lines-go-stale-under-a-flood.md) |
 | N45, N80 | [The default sizes were too small for real mail's three keys](bug-default-sizes-and-three-keys.md) |
 | N53 | [A node of the largest network misses its memory target](bug-the-largest-node-misses-its-memory-target.md) |
-| P7, P20, P21, P33, P34, P35 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
 | P22 | [A slow node stayed stale under a flood](bug-a-slow-node-stayed-stale-under-a-flood.md) |
 | T24, T33 | [A change of source lost saved stamps of the new one](bug-a-second-sources-stamp-was-taken-for-a-repeat.md) |
 | T29 | [A drawn claim does not meet that of a holder with a new key](bug-a-drawn-claim-meets-none-under-a-new-key.md) |
@@ -162,6 +161,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | N35 | [Luck gets a sampled count wrong](bug-luck-gets-a-sampled-count-wrong.md) |
 | N51 | [Liars surround a few peers of a sparse network](bug-liars-surround-a-few-of-a-sparse-network.md) |
 | N85 | [A power cut leaves nodes in doubt for four epochs](bug-a-power-cut-leaves-nodes-in-doubt.md) |
+| P7, P20, P21, P33, P34, P35 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
 | P8, N20, N21 | [The default network let four liars list anything](bug-claims-were-the-default.md) |
 | P11 | [A node denied listed items as it woke from a pause](bug-a-node-denied-listings-as-it-woke.md) |
 | P16 | [A tally lacked a report that was saved beyond a cut](bug-a-tally-lacked-a-report-beyond-a-cut.md) |

@@ -1,6 +1,6 @@
 # Nodes with old disks denied listed items (P7, P20, P21, P33, P34, P35)
 
-**Fixed where nobody lies, but for P35. With liars, no full fix is possible.**
+**Fixed where nobody lies. With liars, no full fix is possible.**
 
 **How it showed.** Every node lost power. Two thirds came back with disks 12 s old, and the rest 8 s later. Meanwhile the first said `not_popular` of what they had listed, and were not stale.
 
@@ -20,8 +20,8 @@ So sparse networks now pay the cost below in full, where a few lucky peers' word
 A peer that was cut off along with half of its neighbours never began to doubt (P34, the same tester). It now does once its census finds a minority and its list is old (`TestAPeerThatKeptItsNeighboursInAMinorityAwaitsTheAbsent`).
 It must then forget its radius too, or it saw all once its own neighbours were back (found by the next tester).
 At a version's start, when most neighbours' figures are of the one before, the last count of the sure stands (by reading; `TestFewStaySureWhileMostNeighboursAreUnderAnotherVersion`). One liar can raise every figure of the census, which leaves only the rule about neighbours.
-**Still open (P35):** `TestAPeerThatWasBrieflyInAMinorityAwaitsTheAbsent`. If the cut is over before its list is old, that peer never doubts. To begin the doubt also when the list is old and few are sure passed a tester's script;
-what that costs in time spent stale is not yet measured, and a yet shorter cut would pass it.
+After a cut of six seconds the minority was over before the list was old (P35, that tester again). So the doubt also begins if the list is old while few are sure (`TestAPeerThatWasBrieflyInAMinorityAwaitsTheAbsent`).
+Peers that kept running then share the cost below. A cut and an outage that are both over within the 9 s for which a list is fresh still pass unseen.
 
 **What is left, and why.** An old disk looks just like a longer outage. So a node that cannot hear of every peer takes the word of half of its neighbours.
 Liars, with peers that were cut off when the listing was made, can be half. Asking more than half would leave a third of silent liars and ordinary churn enough to keep nodes in doubt.

@@ -420,11 +420,8 @@ func TestAPeerThatKeptItsNeighboursInAMinorityAwaitsTheAbsent(t *testing.T) {
 	}
 }
 
-// The cut is over before that peer's list is old. What it says in the next 9 s is excused, as after any cut.
+// The cut is over before that peer's list is old. What it says at first is excused, as after any cut.
 func TestAPeerThatWasBrieflyInAMinorityAwaitsTheAbsent(t *testing.T) {
-	if knownbug.Open(t, "P35", `they say map\[not_popular`) {
-		return
-	}
 	a := newArena(t, 84, time.Minute)
 	near := a.Layout.Neighbours(0)
 	cut := append(slices.Clone(near[:35]), 0)
