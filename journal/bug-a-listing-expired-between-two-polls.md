@@ -10,4 +10,6 @@
 
 **Tests.** `TestAListingThatExpiresBetweenTwoPollsIsRemembered` and `TestAListingThatExpiresUnseenInABurstIsFetched`, in `internal/node/remember`.
 
+**On the way.** A stale node then held 13 MiB more of a full list's changes, and failed `TestANodeOfTheLargestNetworkHoldsAFullList`. Beyond 65,536 they are now noted at once, as they are after an epoch; one that is withdrawn later may then be remembered.
+
 **Found by** a review of the fix for [P28](bug-a-doubt-ended-before-the-gaps-were-shown.md).

@@ -15,6 +15,9 @@ import (
 // pollEvery is well within what the list keeps of its changes, and far less than a listing lasts.
 const pollEvery = time.Second
 
+// maxWaiting bounds the listings that wait in memory while a node is stale. That is more than the largest network plans for an epoch.
+const maxWaiting = 1 << 16
+
 // List is what a store needs of a [list.List].
 type List interface {
 	Changes(cursor uint64, limit int) (changes []list.Entry, next uint64, ok bool)
@@ -165,7 +168,7 @@ func (f *follower) poll() {
 		return
 	}
 	if f.stale != nil && f.stale() {
-		if f.heldSince = cmp.Or(f.heldSince, time.Now()); time.Since(f.heldSince) < f.epoch() {
+		if f.heldSince = cmp.Or(f.heldSince, time.Now()); time.Since(f.heldSince) < f.epoch() && len(held) < maxWaiting {
 			return
 		}
 	}
