@@ -10,7 +10,7 @@ Test: `service.TestRestoredAuthoritiesDoNotVouchForEachOther`.
 A folder from before the authority first ran is like a founder's, and cannot be told from one.
 
 **On the way** (R89, found by a tester of this fix). A change of owner looked like a restore, so founders who made services of their authorities at the same hour waited for each other for good.
-The witness now also has its time of birth and its owner, and the same file with another owner is no copy. Its folder must be the same too, or a backup by hard links passes; such a backup that is moved back file by file, and then given to another user, still does. Test: `TestAuthoritiesWhoseFoldersChangeHandsGoOn`.
+The witness now also has its time of birth and its owner, and the same file with another owner is no copy. Its folder must be the same too, or a backup by hard links passes; one that was moved back file by file [still did](bug-a-backup-by-hard-links-passed-for-the-original.md). Test: `TestAuthoritiesWhoseFoldersChangeHandsGoOn`.
 
 **Cost.** If two of four are restored or moved together, no version is made until one's operator gives `tallyfold authority resume`.
 

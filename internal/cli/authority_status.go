@@ -38,6 +38,10 @@ func newAuthorityStatus(dir *string) *cobra.Command {
 }
 
 func describeAuthority(out io.Writer, status service.Status) {
+	if status.Version == 0 && status.Copied {
+		fmt.Fprintln(out, "It has no roster, and its folder or its key seems to have been restored or moved. It signs nothing until it has heard the others, if there are any, or has your word. See `tallyfold authority resume --help`.")
+		return
+	}
 	if status.Version == 0 {
 		fmt.Fprintln(out, "The first roster is not signed yet. It waits for a quorum of the authorities to run, or for all if there are under four.")
 		return

@@ -23,15 +23,24 @@ const MemoDirVariable = "TALLYFOLD_MEMO_DIR"
 
 func memoDir() string { return cmp.Or(os.Getenv(MemoDirVariable), "/dev/shm") }
 
-func memoPath(dir string) string {
-	dir, _ = filepath.Abs(dir) // At worst the memo is not found.
-	return filepath.Join(memoDir(), fmt.Sprintf("tallyfold-authority-%.16x", sha256.Sum256([]byte(dir))))
+// memoUser is whose the memo is. Root keeps that of the folder's owner, who may be the next to run there.
+func memoUser(dir string) int {
+	if user := os.Geteuid(); user != 0 {
+		return user
+	}
+	return int(ownerOf(dir))
 }
 
-// readMemo returns "" if there is none. Anyone can write in that folder, so only this user's counts.
+// memoPath names the user, since nobody can replace what a former owner has left in /dev/shm.
+func memoPath(dir string) string {
+	dir, _ = filepath.Abs(dir) // At worst the memo is not found.
+	return filepath.Join(memoDir(), fmt.Sprintf("tallyfold-authority-%d-%.16x", memoUser(dir), sha256.Sum256([]byte(dir))))
+}
+
+// readMemo returns "" if there is none. Anyone can write in that folder, so only its user's counts, or this one's.
 func readMemo(dir string) (mark string) {
 	var stat unix.Stat_t
-	if unix.Lstat(memoPath(dir), &stat) != nil || int(stat.Uid) != os.Geteuid() {
+	if unix.Lstat(memoPath(dir), &stat) != nil || int(stat.Uid) != memoUser(dir) && int(stat.Uid) != os.Geteuid() {
 		return ""
 	}
 	data, _ := disk.Read(memoPath(dir), maxSmallFile)
@@ -43,6 +52,8 @@ func readMemo(dir string) (mark string) {
 func writeMemo(dir, mark string) {
 	if !exists(memoDir()) || disk.Write(memoPath(dir), []byte(mark), disk.Secret) != nil {
 		dropMemo(dir)
+	} else if user := memoUser(dir); user != os.Geteuid() {
+		_ = os.Lchown(memoPath(dir), user, -1) // A root that may not still has its memo.
 	}
 }
 

@@ -357,17 +357,6 @@ func TestAuthoritiesWhoseFoldersChangeHandsGoOn(t *testing.T) {
 	t.Parallel()
 	m := newMeeting(t, 4)
 	m.sit(1, m.open(0), m.open(1), m.open(2), m.open(3))
-	handOver := func(i int) {
-		check(t, filepath.WalkDir(m.folder(i), func(path string, _ os.DirEntry, err error) error {
-			if err := os.Chown(path, 65532, 65532); err != nil {
-				t.Skip("this takes root:", err)
-			}
-			return err
-		}))
-	}
-	if saved, _, _ := readWitness(m.folder(0)); saved.Born == 0 {
-		t.Skip("this file system does not say when a file was made")
-	}
 	time.Sleep(20 * time.Millisecond) // Files' times are coarse.
 	// The last is put back from a backup by hard links.
 	linked := m.folder(3) + ".linked"
@@ -375,7 +364,7 @@ func TestAuthoritiesWhoseFoldersChangeHandsGoOn(t *testing.T) {
 	check(t, os.RemoveAll(m.folder(3)))
 	check(t, os.Rename(linked, m.folder(3)))
 	for i := range 4 {
-		handOver(i)
+		m.handOver(i)
 	}
 	s := []*service{m.open(0), m.open(1), m.open(2), m.open(3)}
 	if !s[3].copied {
@@ -383,5 +372,51 @@ func TestAuthoritiesWhoseFoldersChangeHandsGoOn(t *testing.T) {
 	}
 	if m.expel(5, 0, 1, 2); !m.sit(3, s...) {
 		t.Error("they make no version")
+	}
+}
+
+// The backup is from before the folder changed hands, and its files are the very ones. After a reboot they are moved back into the same folder.
+func TestABackupByHardLinksIsACopyThoughItIsPutBackFileByFile(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 1)
+	m.sit(2, m.open(0))
+	dir, linked := m.folder(0), m.folder(0)+".linked"
+	time.Sleep(20 * time.Millisecond) // Files' times are coarse.
+	check(t, exec.Command("cp", "-al", dir, linked).Run())
+	m.handOver(0)
+	if m.expel(5, 0); !m.sit(4, m.open(0)) {
+		t.Fatal("the test's setting failed: there is no version 2")
+	}
+	check(t, exec.Command("sh", "-c", `rm -r "$1"/* && mv "$2"/* "$1"`, "sh", dir, linked).Run())
+	m.handOver(0)
+	dropMemo(dir)
+	if m.expel(4, 0); m.sit(5, m.open(0)) {
+		t.Error("it signed a second version 2")
+	}
+}
+
+// handOver gives an authority's folder to another user.
+func (m *meeting) handOver(i int) {
+	if bornAt(m.folder(i)) == 0 {
+		m.t.Skip("this file system does not say when a file was made")
+	}
+	check(m.t, filepath.WalkDir(m.folder(i), func(path string, _ os.DirEntry, err error) error {
+		if err := os.Chown(path, 65532, 65532); err != nil {
+			m.t.Skip("this takes root:", err)
+		}
+		return err
+	}))
+}
+
+// Its new folder has the old key, and has been given the network as a founder's is.
+func TestACopyThatHasNoRosterSaysThatItIsOne(t *testing.T) {
+	t.Parallel()
+	m, config := &meeting{newHall(t, 1, 1, 5*time.Minute), time.Now()}, DefaultConfig()
+	config.Address, config.Listen = m.contacts[0].Address, m.contacts[0].Address
+	check(t, WriteConfigFor(m.folder(0), config, m.peers[0].Public()))
+	check(t, os.RemoveAll(filepath.Join(m.folder(0), "rosters")))
+	check(t, os.WriteFile(filepath.Join(m.folder(0), foundingFile), m.first.Encode(), 0o600))
+	if status := m.open(0).status(m.now); status.Version != 0 || !status.Copied {
+		t.Errorf("its status is %+v", status)
 	}
 }

@@ -1,11 +1,11 @@
 package service
 
 // A backup can put back a file's bytes, but not the time at which it last changed, which only the system sets. So the
-// votes name an empty file, and that time. If it is not there as they say, they have come from somewhere else.
+// votes name an empty folder, and that time. If it is not there as they say, they have come from somewhere else.
+// It is a folder because a backup by hard links would have the very file, and no folder can be linked.
 
 import (
 	"crypto/rand"
-	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,13 +16,13 @@ import (
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
-// witness names one of two files. They take turns, so that a crash leaves the one that the votes on the disk name.
+// witness names one of two folders. They take turns, so that a crash leaves the one that the votes on the disk name.
 type witness struct {
 	Second  bool  `json:"second,omitempty"`
 	Changed int64 `json:"changed"` // in nanoseconds since 1970
-	// Born and Owner tell a file that has only changed hands, which changes it too.
+	// Born and Owner tell one that has only changed hands, which changes it too.
 	Born       int64  `json:"born,omitempty"`
-	FolderBorn int64  `json:"folder_born,omitempty"` // A backup by hard links has the very file.
+	FolderBorn int64  `json:"folder_born,omitempty"` // of the authority's
 	Owner      uint32 `json:"owner,omitempty"`
 	// Mark is for the memo, and Before is that of the votes which these replaced.
 	Mark   string `json:"mark"`
@@ -52,9 +52,10 @@ func ownerOf(path string) uint32 {
 	return stat.Uid
 }
 
-// changedHands says that the very file is there, with another owner.
+// changedHands says that the very witness is there, with another owner. An earlier program's is a file, which cannot show that.
 func (w witness) changedHands(dir string) bool {
-	return w.Born != 0 && bornAt(w.path(dir)) == w.Born && bornAt(dir) == w.FolderBorn && ownerOf(w.path(dir)) != w.Owner
+	info, err := os.Stat(w.path(dir))
+	return err == nil && info.IsDir() && w.Born != 0 && bornAt(w.path(dir)) == w.Born && bornAt(dir) == w.FolderBorn && ownerOf(w.path(dir)) != w.Owner
 }
 
 // readWitness returns that of the votes in dir, and whether they are a copy, or are missing.
@@ -71,7 +72,7 @@ func readWitness(dir string) (w witness, copied bool, err error) {
 func saveVouched(dir string, votes savedVotes, last witness) (_ witness, err error) {
 	votes.Witness = witness{Second: !last.Second, Mark: rand.Text(), Before: last.Mark, NewKey: votes.Witness.NewKey}
 	path := votes.Witness.path(dir)
-	if err := disk.Write(path, nil, disk.Public); err != nil {
+	if err := renew(path); err != nil {
 		return last, err
 	}
 	if votes.Witness.Changed, err = changedAt(path); err != nil {
@@ -81,8 +82,16 @@ func saveVouched(dir string, votes savedVotes, last witness) (_ witness, err err
 	if err := save(filepath.Join(dir, votesFile), votes); err != nil {
 		return last, err
 	}
-	if err = os.Remove(last.path(dir)); errors.Is(err, fs.ErrNotExist) {
-		err = nil
+	return votes.Witness, os.RemoveAll(last.path(dir))
+}
+
+// renew puts a new, empty folder at path, whose times are on the disk.
+func renew(path string) error {
+	if err := os.RemoveAll(path); err != nil {
+		return err
 	}
-	return votes.Witness, err
+	if err := disk.MakeDir(path); err != nil {
+		return err
+	}
+	return disk.SyncDir(path)
 }

@@ -16,7 +16,7 @@ import (
 
 // Status is what an authority tells its operator.
 type Status struct {
-	Version      uint64 // the latest; 0 before the first, and then the rest is empty
+	Version      uint64 // the latest; 0 before the first, and then the rest is empty, but for Waking and Copied
 	Peers        int
 	NextVote     time.Time
 	Quorum       int
@@ -78,13 +78,13 @@ func Ask(ctx context.Context, dir string) (status Status, err error) {
 func (s *service) status(now time.Time) Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	waking := !s.awake && s.session != nil
 	if s.base == nil {
-		return Status{}
+		return Status{Waking: waking, Copied: s.copied && waking}
 	}
 	r, absence := s.base.Roster, s.config.Absence.Duration
 	status := Status{Version: r.Version, Peers: r.Len(), NextVote: s.nextVote(s.applicantWaits), Quorum: change.Quorum(s.base.Policy), CutOff: s.attendance.CutOff(absence), Crowded: s.crowded}
-	status.Waking, status.LacksRecords = !s.awake && s.session != nil, !s.history.whole()
-	status.Copied = s.copied && status.Waking
+	status.Waking, status.Copied, status.LacksRecords = waking, s.copied && waking, !s.history.whole()
 	s.heardAt[s.key.Public()] = now
 	for _, key := range s.base.Policy.Authorities {
 		status.Authorities = append(status.Authorities, Colleague{key, s.heardAt[key], s.registry.Admitted(key)})

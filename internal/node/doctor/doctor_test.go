@@ -176,6 +176,10 @@ var ailments = []struct {
 	{"a bare majority", []int{1, 2, 3}, stale, "warn juries only 4 of 7", "--leave"},
 	{"stale for another reason", []int{1, 2}, stale, "ok juries 5 of 7", ""},
 	{"shunned", nil, func(w *ward) { w.answer.Heard = 2 }, "FAIL neighbours 6 of 6 can be reached, but only 2", "rosters"},
+	{"shunned for its protocol", nil, func(w *ward) {
+		stale(w)
+		w.answer.Heard, w.answer.Cause = 0, &client.Trouble{Topic: "protocol", Found: "most neighbours no longer speak protocol 4", Fix: "upgrade"}
+	}, "FAIL neighbours 6 of 6 can be reached, but most neighbours no longer speak protocol 4", "upgrade"},
 
 	{"newcomer", nil, newcomer, "ok roster peer 7 joins with version 2", ""},
 	{"newcomer, not yet let in", nil, newcomer, "ok neighbours 7 of 7 can be reached", ""},

@@ -103,6 +103,8 @@ func (p *patient) checkNeighbours(ctx context.Context) Finding {
 	switch {
 	case 2*reached < all:
 		return failure(fix, "a node needs half, but %s", found)
+	case s != nil && s.Cause != nil && s.Cause.Topic == "protocol":
+		return failure(s.Cause.Fix, "%s, but %s", found, s.Cause.Found)
 	case s != nil && 2*s.Heard < len(s.Neighbours):
 		return failure("wait a few seconds; then tallyfold install a fresh copy of the rosters, in case this node missed some", "%s, but only %d are answering", found, s.Heard)
 	case s != nil || 3*reached < 2*all:
