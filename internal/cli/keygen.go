@@ -74,6 +74,9 @@ func (o keygenOptions) run(out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if err := disk.MakeOwnDir(o.dir); err != nil {
+		return err
+	}
 	write := home.WriteKey
 	if role == card.Peer && !o.rotate {
 		write = home.WriteFirstKey
