@@ -2,7 +2,7 @@
 
 **Test:** `TestABackupByHardLinksIsACopyThoughItIsPutBackFileByFile`, in `internal/authority/service`. It needs root.
 
-**How it showed.** An operator keeps a copy with `cp -al`, and then gives the folder to the service's user. Version 2 is signed. After a reboot the copy's files are moved back into the same folder, and the authority signs another version 2.
+**How it showed.** An operator keeps a copy with `cp -al`, and then gives the folder to the service's user. Version 2 is signed. After a reboot the copy's files are moved back into the same folder, and the authority signs another version 2. With four real authorities that all did so, half of the peers had each.
 
 **Cause.** [A witness that has only changed hands](bug-restored-authorities-vouched-for-each-other.md) is no sign of a copy, and is known by its time of birth. A hard link kept the very file alive after the authority had removed it.
 
