@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -142,6 +143,36 @@ func TestBehindPostfixAKnownSenderMaySignItsBcc(t *testing.T) {
 	}
 	// Postfix aborts if it is told to remove so many.
 	r.expect("reader", strings.Repeat("Bcc:\n", 11_000)+letter(choir.domain, 0, news), `delivered \[not_popular;`)
+}
+
+// Postfix's own sink stands for the next server, and files what it gets in the relay's mailbox.
+func TestMailThatPostfixHandsOnHasNoBccHoweverManyThereWere(t *testing.T) {
+	t.Parallel()
+	n := start(t, "claim")
+	for protocol, flags := range map[string][]string{"smtp": nil, "lmtp": {"-L"}} {
+		o, next := byTheGuide(t), freeAddress(t)
+		o.settings += "virtual_transport = onward:[" + strings.Replace(next, ":", "]:", 1) + "\n"
+		o.services = append(o.services, []string{"-M", "onward/unix = onward unix - - n - - " + protocol})
+		r := n.relay(0, o)
+		startDaemon(t, "/usr/sbin/smtp-sink", append(flags, "-u", "nobody", "-d", r.dir+"/data/inbox/new/", next, "10")...)
+		awaitListening(t, next)
+		if reply := r.send("reader", strings.Repeat("Bcc: ada@a.example\nresent-bcc : ada@a.example\n", 6000)+letter("choir.example", 0, news)); !strings.HasPrefix(reply, "250 ") {
+			t.Fatal(reply)
+		}
+		var got []byte
+		eventually(t, func() error { // The sink writes in place.
+			if arrived, _ := filepath.Glob(r.dir + "/data/inbox/new/*"); len(arrived) > 0 {
+				got, _ = os.ReadFile(arrived[0])
+			}
+			if !strings.Contains(string(got), news) {
+				return fmt.Errorf("by %s, %d bytes have come", protocol, len(got))
+			}
+			return nil
+		})
+		if left := strings.Count(string(got), "ada@a.example"); left > 0 || !ourHeader.Match(got) {
+			t.Errorf("by %s, %d are left; it has our header: %v", protocol, left, ourHeader.Match(got))
+		}
+	}
 }
 
 // spamass-milter puts a space after each field's colon, and leaves a sender's X-Spam-Tallyfold where it is.

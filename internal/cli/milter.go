@@ -58,6 +58,8 @@ While the node is stale, slow or down, mail is delivered. In Postfix's main.cf:
   header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }
   mime_header_checks =
   nested_header_checks =
+  smtp_header_checks = regexp:{ { /^(Resent-)?Bcc:/ IGNORE } }
+  lmtp_header_checks = $smtp_header_checks
 
 And in master.cf, so that it sees every field that a sender may have signed:
 
