@@ -170,6 +170,7 @@ func (s *Scanner) ask(log *slog.Logger, m client.Message, at time.Time) (client.
 		case s.late <- struct{}{}:
 			go s.reportLate(log, m, at)
 		default:
+			log.Warn("too many messages are waiting for the node; this one may never be reported", "waiting", maxLate)
 		}
 	}
 	return judgement, err

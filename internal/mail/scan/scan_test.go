@@ -463,6 +463,27 @@ func TestMailThatWaitedIsAllReportedAndCrowdsOutNone(t *testing.T) {
 	}
 }
 
+func TestMailThatFindsNoRoomToWaitIsLogged(t *testing.T) {
+	const extra = 10
+	key := sig.FromSeed([32]byte{1})
+	gateway, _ := NewGateway([32]byte{}, &genesis.Policy{Schemes: []string{"stamp"}, Sources: []sig.PublicKey{key.Public()}}, key, [32]byte{2})
+	synctest.Test(t, func(t *testing.T) {
+		node := &limitedNode{rate: rate.NewLimiter(rate.Inf, 0), taken: map[int64]bool{}}
+		node.wakesAt = time.Now().Add(time.Minute)
+		var logged strings.Builder
+		s, log := New(Config{Node: node, Timeout: time.Millisecond, Gateway: gateway}), slog.New(slog.NewTextHandler(&logged, nil))
+		for range maxLate + extra {
+			s.ask(log, client.Message{Keys: []client.Key{{Fingerprint: []byte("one")}}}, time.Now())
+		}
+		time.Sleep(latePatience + time.Minute)
+		node.mu.Lock()
+		defer node.mu.Unlock()
+		if warnings := strings.Count(logged.String(), "may never be reported"); len(node.taken) != maxLate || warnings != extra {
+			t.Errorf("of %d letters, %d were reported, and the log warns of %d", maxLate+extra, len(node.taken), warnings)
+		}
+	})
+}
+
 // frugalNode takes only stamps, or both schemes. As on a real one, a repeat costs nothing.
 type frugalNode struct {
 	limitedNode
