@@ -1,10 +1,14 @@
 package link
 
 import (
+	"encoding/binary"
 	"io"
+	"net"
 	"net/netip"
 	"testing"
+	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
@@ -44,5 +48,43 @@ func TestOnlyAPeersOwnPassGetsPastAFullHouse(t *testing.T) {
 	}
 	if peer, stranger, misdirected := served(2, 1), served(3, 1), served(2, 4); !peer || stranger || misdirected {
 		t.Errorf("served a peer: %v; a stranger: %v; a pass for another member: %v", peer, stranger, misdirected)
+	}
+}
+
+// Each liar asks for the files with its pass, and is slow to read them. An honest peer's mail waits for the page.
+func TestLyingMembersKeepNoPeerFromPastListings(t *testing.T) {
+	if knownbug.Open(t, "D91", `gets no page`) {
+		return
+	}
+	done := make(chan struct{})
+	member, err := Listen(Config{
+		Address:  "127.0.0.1:0",
+		Files:    func(w io.Writer) error { _, err := w.Write([]byte{1}); <-done; return err },
+		Past:     func(query []byte) ([]byte, error) { return query, nil },
+		Enrolled: func(id roster.ID, key sig.PublicKey) bool { return key == keyOf(id).Public() },
+	})
+	must(t, err)
+	defer member.Close()
+	defer close(done)
+	member.SetIdentity(1, keyOf(1))
+	member.SetNeighbours(nil)
+	member.Poll(func(Event) {})
+	honest, err := Listen(Config{})
+	must(t, err)
+	defer honest.Close()
+	honest.SetIdentity(2, keyOf(2))
+	for i := range MaxGuests {
+		member.guests.seat(t.Context(), netip.AddrFrom4([4]byte{192, 0, 2, byte(i)}))
+	}
+	for liar := roster.ID(3); len(member.passes.places) < cap(member.passes.places); liar++ {
+		conn, err := net.Dial("tcp", member.Addr().String())
+		must(t, err)
+		defer conn.Close()
+		_, err = conn.Write(binary.BigEndian.AppendUint32(signedGreeting(passGreeting, passDomain, member.network, keyOf(liar), 1, time.Now()), uint32(liar)))
+		must(t, err)
+		_, _ = conn.Read(make([]byte, 1)) // It has a place, or was too slow for the lobby.
+	}
+	if _, err := honest.FetchPast(t.Context(), 1, member.Addr().String(), keyOf(1).Public(), make([]byte, queryBytes)); err != nil {
+		t.Errorf("an honest peer gets no page: %v", err)
 	}
 }

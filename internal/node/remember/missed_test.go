@@ -664,6 +664,34 @@ func TestSilentLiarsKeepUnlistedMailStaleOnlyBriefly(t *testing.T) {
 	})
 }
 
+// A third of a full draw lie. Each gives an empty page up to a part of its own, and hangs there, so that their delays add up.
+func TestLiarsWhoHangInTurnKeepMailStaleOnlyBriefly(t *testing.T) {
+	if knownbug.Open(t, "D91", `mail gets no answer`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		a.member(Witnesses-Witnesses/3, DefaultBudgetBytes)
+		for part := range uint64(Witnesses / 3) {
+			a.members = append(a.members, func(ctx context.Context, query []byte) ([]byte, error) {
+				if noteOf(query).hash > 0 {
+					<-ctx.Done()
+				}
+				return binary.BigEndian.AppendUint64(nil, part*partWidth+(partWidth-1)), ctx.Err()
+			})
+		}
+		s, stop := a.start()
+		defer stop()
+		began := time.Now()
+		for !cleared(s, 0) && time.Since(began) < time.Hour {
+			time.Sleep(pollEvery)
+		}
+		if took := time.Since(began); took > 2*maxDoubt {
+			t.Errorf("mail gets no answer for %v", took)
+		}
+	})
+}
+
 // Liars keep a fetch undecided until it allows them an hour, and then spend that. Meanwhile the node is cut off, and returns.
 func TestARepeatedFetchDoesNotHoldUpThatOfANewGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
