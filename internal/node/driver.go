@@ -44,12 +44,14 @@ type surroundings struct {
 	absence     *absence // nil for a follower
 }
 
-// driver runs a machine on two goroutines, one that ticks and one that waits
+// driver runs a machine on one goroutine that ticks and others that wait
 // for the disk, and lends it to the API in between.
 type driver struct {
 	surroundings
 	list       *list.List
 	syncWanted chan struct{}
+	// writing has all that waits for the disk. A tick must not: a long one counts as a pause, which makes the node stale.
+	writing sync.WaitGroup
 	// portCounters is nil unless a port for mail filters is open.
 	portCounters func() map[string]uint64
 
@@ -87,12 +89,11 @@ func newDriver(m peer.Machine, s surroundings) *driver {
 	return d
 }
 
-// run returns once ctx is done and no sync is in progress.
+// run returns once ctx is done and no write is in progress.
 func (d *driver) run(ctx context.Context) {
-	var disk sync.WaitGroup
-	defer disk.Wait()
+	defer d.writing.Wait()
 	defer close(d.syncWanted)
-	disk.Go(func() {
+	d.writing.Go(func() {
 		for range d.syncWanted {
 			d.sync()
 		}
@@ -107,8 +108,12 @@ func (d *driver) run(ctx context.Context) {
 
 func (d *driver) tick() {
 	fx := d.step()
-	for _, r := range fx.Rosters {
-		d.keepRoster(r)
+	if rosters := fx.Rosters; len(rosters) > 0 { // No sync succeeds for a record whose version is not on disk.
+		d.writing.Go(func() {
+			for _, r := range rosters {
+				d.keepRoster(r)
+			}
+		})
 	}
 	if fx.Links != nil {
 		d.relink(fx.Links)

@@ -26,7 +26,8 @@ import (
 type rig struct {
 	peer.Machine
 	driver *driver
-	disk   chan error // Each sync waits for its result here.
+	stop   func()     // It returns once the driver has.
+	disk   chan error // Each sync waits for its result here, and so does the write of a roster.
 
 	rereading atomic.Bool
 
@@ -49,13 +50,13 @@ func withRig(t *testing.T, test func(*testing.T, *rig)) {
 		r.driver = newDriver(r, surroundings{
 			now:     func() clock.Time { return clock.Time{Wall: time.Now(), Mono: time.Since(start)} },
 			genesis: genesis.Defaults(), mesh: r, syncLog: func() error { return <-r.disk }, log: slog.New(slog.DiscardHandler),
-			keepRoster: func(*roster.Roster) { r.note("keep roster") }, awaitsRead: r.rereading.Load,
+			keepRoster: func(*roster.Roster) { <-r.disk; r.note("keep roster") }, awaitsRead: r.rereading.Load,
 		})
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
 		running.Go(func() { r.driver.run(ctx) })
-		defer running.Wait()
-		defer stop()
+		r.stop = func() { stop(); running.Wait() }
+		defer r.stop()
 		time.Sleep(peer.TickEvery / 2)
 		test(t, r)
 	})
@@ -112,19 +113,37 @@ func TestTickDeliversEventsThenPerformsEffects(t *testing.T) {
 		r.tick(func() {
 			r.events = []link.Event{{Peer: 1, Kind: link.Up}, {Peer: 1, Kind: link.Frame, Frame: []byte("in")}, {Peer: 1, Kind: link.Down}}
 			r.effects = peer.Effects{
-				Frames:  []peer.Frame{{To: 2, Bytes: []byte("out")}},
-				Links:   &peer.Links{Self: 9, Key: sig.FromSeed([32]byte{9}), Neighbours: []peer.Neighbour{{ID: 2}}},
-				Rosters: []*roster.Roster{nil},
+				Frames: []peer.Frame{{To: 2, Bytes: []byte("out")}},
+				Links:  &peer.Links{Self: 9, Key: sig.FromSeed([32]byte{9}), Neighbours: []peer.Neighbour{{ID: 2}}},
 			}
 		})
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		want := []string{"up 1", "receive 1 in", "down 1", "keep roster", "be 9", "admit 2", "send 2 out"}
+		want := []string{"up 1", "receive 1 in", "down 1", "be 9", "admit 2", "send 2 out"}
 		if !slices.Equal(r.transcript, want) {
 			t.Errorf("got %q, want %q", r.transcript, want)
 		}
 		if n := r.driver.Counters()["malformed_frames"]; n != 1 {
 			t.Errorf("counted %d malformed frames, want 1", n)
+		}
+	})
+}
+
+func TestTicksGoOnWhileARosterIsBeingWritten(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.tick(func() { r.effects.Rosters = []*roster.Roster{nil, nil} })
+		r.tick(func() { r.effects.Frames = []peer.Frame{{To: 2, Bytes: []byte("out")}} })
+		go func() {
+			for range 2 {
+				time.Sleep(time.Minute)
+				r.disk <- nil
+			}
+		}()
+		r.stop() // The node may start again at once, and must then find the rosters.
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if want := []string{"send 2 out", "keep roster", "keep roster"}; !slices.Equal(r.transcript, want) {
+			t.Errorf("got %q, want %q", r.transcript, want)
 		}
 	})
 }
