@@ -9,6 +9,6 @@
 **Fix.** The witness is an empty folder, which cannot be linked: a backup has another, born later. An earlier program's witness is a file, and is not excused for a change of owner.
 Spoiling the old file through its link was considered, but misses one that the operator has deleted.
 
-**Cost.** Two more syncs of a folder for each vote, in place of a file's and a folder's. Deleting the witness by hand takes `rm -r`. A folder that changes hands before its first run with this program is taken for a copy.
+**Cost.** Deleting the witness by hand takes `rm -r`. A folder that changes hands before its first run with this program is taken for a copy.
 
 **Found by** a tester of the fix for R89.

@@ -15,6 +15,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/council"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
 // meeting steps the services of a hall by a clock of its own. They hear each other without connections.
@@ -108,6 +109,23 @@ func TestAuthoritiesWithSlowDisksMakeAVersionWhereEpochsAreShort(t *testing.T) {
 	}
 	if !m.sit(10, services...) || has(m.peers[5])(services[0].Roster(0)) {
 		t.Error("three of four have voted for ten epochs to expel a peer, and it is still a member")
+	}
+}
+
+// Four states are saved one after another within a round, so each sync more stops a network whose disks are that much less slow.
+// It is not parallel, since the count is the whole process's.
+func TestAVoteWaitsForTheDiskTwice(t *testing.T) {
+	m := newMeeting(t, 4)
+	s := m.open(0)
+	m.poll(s)
+	s.session.savedVotes = nil
+	mark, before := s.witness.Mark, disk.Syncs()
+	check(t, s.sit(m.now))
+	if syncs := disk.Syncs() - before; syncs != 2 {
+		t.Errorf("it waited %d times, and not once for its votes and once for their folder", syncs)
+	}
+	if again := m.open(0); again.copied || again.witness.Mark == mark || readMemo(s.Dir) != again.witness.Mark {
+		t.Error("the votes have no new witness, or no memo")
 	}
 }
 

@@ -6,6 +6,7 @@ package service
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -48,12 +49,17 @@ func readMemo(dir string) (mark string) {
 }
 
 // writeMemo must come before anyone sees the votes with that mark. If it fails, every start is as after a reboot.
-// It makes no folder, which could be on the disk.
+// It makes no folder, which could be on the disk, and has nothing to sync.
 func writeMemo(dir, mark string) {
-	if !exists(memoDir()) || disk.Write(memoPath(dir), []byte(mark), disk.Secret) != nil {
+	f, err := os.CreateTemp(memoDir(), ".partial-*")
+	if err == nil {
+		defer os.Remove(f.Name())
+		_ = f.Chown(memoUser(dir), -1) // A root that may not still has its memo.
+		_, err = f.WriteString(mark)
+		err = errors.Join(err, f.Close())
+	}
+	if err != nil || os.Rename(f.Name(), memoPath(dir)) != nil {
 		dropMemo(dir)
-	} else if user := memoUser(dir); user != os.Geteuid() {
-		_ = os.Lchown(memoPath(dir), user, -1) // A root that may not still has its memo.
 	}
 }
 

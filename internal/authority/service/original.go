@@ -6,6 +6,7 @@ package service
 
 import (
 	"crypto/rand"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -72,7 +73,7 @@ func readWitness(dir string) (w witness, copied bool, err error) {
 func saveVouched(dir string, votes savedVotes, last witness) (_ witness, err error) {
 	votes.Witness = witness{Second: !last.Second, Mark: rand.Text(), Before: last.Mark, NewKey: votes.Witness.NewKey}
 	path := votes.Witness.path(dir)
-	if err := renew(path); err != nil {
+	if err := errors.Join(disk.MakeDir(dir), renew(path)); err != nil {
 		return last, err
 	}
 	if votes.Witness.Changed, err = changedAt(path); err != nil {
@@ -85,13 +86,11 @@ func saveVouched(dir string, votes savedVotes, last witness) (_ witness, err err
 	return votes.Witness, os.RemoveAll(last.path(dir))
 }
 
-// renew puts a new, empty folder at path, whose times are on the disk.
+// renew puts a new, empty folder at path. The sync of the votes' folder serves for it too, since four saves must fit in a round.
+// At worst a power cut in mid-save keeps the votes and loses this, and they are taken for a copy.
 func renew(path string) error {
 	if err := os.RemoveAll(path); err != nil {
 		return err
 	}
-	if err := disk.MakeDir(path); err != nil {
-		return err
-	}
-	return disk.SyncDir(path)
+	return disk.AddDir(path)
 }
