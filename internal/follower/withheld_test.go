@@ -74,3 +74,44 @@ func TestAFollowerIsStaleWhileItsClockIsWrong(t *testing.T) {
 	}
 	w.within(10*time.Second, "current with its clock put right", w.current)
 }
+
+// Its hosts are on the smaller side of a cut, and then await members that have crashed. It never loses a link, and they have lost nothing.
+func TestAFollowerDoubtsWhileItsHostsAwaitTheAbsent(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := newWorld(t, 40)
+		sure := func() bool { return w.current() && w.List().Doubt().Why == "" }
+		w.within(5*time.Second, "sure", sure)
+		w.stalled = true
+		w.within(15*time.Second, "stale", w.stale)
+		for _, m := range w.members {
+			m.updates.Unsure = true
+		}
+		if w.stalled = false; restarts {
+			w.restart()
+		}
+		for range 20 * time.Second / params.Tick {
+			if w.tick(); sure() {
+				t.Fatalf("it believes its list, and its hosts do not believe theirs (restarted: %v)", restarts)
+			}
+		}
+		if w.give(w.update(1), w.members...); w.stale() {
+			t.Errorf("it is stale altogether, and so flags nothing (restarted: %v)", restarts)
+		}
+		for _, m := range w.members {
+			m.updates.Unsure = false
+		}
+		w.within(10*time.Second, "sure with its hosts", sure)
+	}
+}
+
+// Nobody has lost anything, so a stall costs it no more than a comparison.
+func TestAFollowerIsSoonSureAfterAStall(t *testing.T) {
+	w := newWorld(t, 40)
+	sure := func() bool { return w.current() && w.List().Doubt().Why == "" }
+	for range 3 {
+		w.within(10*time.Second, "sure", sure)
+		w.stalled = true
+		w.within(15*time.Second, "stale", w.stale)
+		w.stalled = false
+	}
+}

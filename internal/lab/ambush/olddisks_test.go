@@ -142,6 +142,11 @@ func TestPeersThatKeptRunningEndTheWaitForTheAbsent(t *testing.T) {
 // missOutage has some peers cut off while the rest list an item. The rest all lose power, and the first of them come back with old disks as the cut heals.
 func missOutage(t *testing.T, cutOff, old int) (a *arena, lost evidence.Item, cut, back []roster.ID) {
 	a = newArena(t, 36, time.Minute)
+	lost, cut, back = a.missOutage(cutOff, old)
+	return a, lost, cut, back
+}
+
+func (a *arena) missOutage(cutOff, old int) (lost evidence.Item, cut, back []roster.ID) {
 	cut, rest := a.Roster.IDs()[:cutOff], a.Roster.IDs()[cutOff:]
 	a.apart = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
 	a.relink()
@@ -153,14 +158,66 @@ func missOutage(t *testing.T, cutOff, old int) (a *arena, lost evidence.Item, cu
 	lost = a.item(evidence.Stamp)
 	a.deliver(lost, rest...)
 	if !a.until(30*time.Second, func() bool { return a.flagged(lost, rest...) }) {
-		t.Fatalf("before the outage they say %v", a.verdicts(lost, rest...))
+		a.Fatalf("before the outage they say %v", a.verdicts(lost, rest...))
 	}
 	a.kill(rest...)
 	a.apart = nil
 	for _, restore := range early {
 		restore()
 	}
-	return a, lost, cut, rest[:old]
+	return lost, cut, rest[:old]
+}
+
+// Three of seven are half of the fourth's neighbours, but no majority.
+func TestAMinorityOfAnOddNetworkDoesNotVouchForAnOldDisk(t *testing.T) {
+	a := newArena(t, 7, time.Minute)
+	lost, cut, back := a.missOutage(3, 1)
+	running := slices.Concat(cut, back)
+	a.denyNothing(15*time.Second, lost, running)
+	fresh := a.item(evidence.Stamp)
+	a.deliver(fresh, running...)
+	if a.denyNothing(10*time.Second, lost, running); !a.flagged(fresh, running...) {
+		t.Errorf("meanwhile they say %v of a new item", a.verdicts(fresh, running...))
+	}
+}
+
+// One peer is away throughout, so the first outage leaves a doubt. The second comes just before that would expire.
+func TestASecondOutageRenewsADoubt(t *testing.T) {
+	a := newArena(t, 12, 20*time.Second)
+	all := a.Roster.IDs()
+	a.run(5 * time.Second)
+	var restarts []func()
+	for _, id := range all[:11] {
+		restarts = append(restarts, a.snapshot(id))
+	}
+	a.kill(all...)
+	for _, restart := range restarts {
+		restart()
+	}
+	a.run(a.Genesis.StartOf(1 + rules.Retain).Sub(a.wall()))
+	cut, rest := all[:3], all[3:11]
+	a.apart = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
+	a.relink()
+	restarts = nil
+	for _, id := range rest[:4] {
+		restarts = append(restarts, a.snapshot(id))
+	}
+	a.run(6 * time.Second)
+	lost := a.item(evidence.Stamp)
+	if a.deliver(lost, rest...); !a.until(10*time.Second, func() bool { return a.flagged(lost, rest...) }) {
+		t.Fatalf("before the second outage they say %v", a.verdicts(lost, rest...))
+	}
+	expires := a.Genesis.StartOf(a.epoch() + rules.Retain + 1)
+	a.kill(rest...)
+	a.apart = nil
+	for _, restart := range restarts {
+		restart()
+	}
+	running := all[:7]
+	a.denyNothing(expires.Sub(a.wall()), lost, running)
+	if !a.until(2*a.Genesis.Epoch, func() bool { return a.verdicts(lost, running...)["not_popular"] == len(running) }) {
+		t.Errorf("once the entry has expired they say %v", a.verdicts(lost, running...))
+	}
 }
 
 func TestPeersThatWereCutOffDoNotVouchForOldDisks(t *testing.T) {
