@@ -20,10 +20,11 @@ import (
 //
 // In the log each is an Observation of version 0. An empty one says that those before it in its file have been signed.
 type undated struct {
-	waiting flow.FIFO[undatedClaim]
+	waiting flow.FIFO[*undatedClaim]
 	// closed has those that can no longer be sent. They are still answered for, and are signed last.
-	closed flow.FIFO[undatedClaim]
-	has    map[holding]bool
+	// So are those from the log that seem so, but they are never dropped unsigned.
+	closed, closedInLog flow.FIFO[*undatedClaim]
+	has                 map[holding]*undatedClaim
 	// files has the epochs whose files have claims that are not yet marked as signed. They may be once signedBy is durable.
 	files    map[uint64]bool
 	signedBy Mark
@@ -70,7 +71,7 @@ func (p *Peer) trustsClock() bool {
 // spoolUndated logs a claim to be signed later.
 func (p *Peer) spoolUndated(item evidence.Item, came clock.Time) error {
 	c := p.claim(item, came)
-	if p.undated.has[c.holding] {
+	if p.undated.has[c.holding] != nil {
 		return nil
 	}
 	return p.admit(func() bool {
@@ -88,25 +89,25 @@ func (p *Peer) spoolUndated(item evidence.Item, came clock.Time) error {
 // It is not logged, and so not confirmed. After a crash nothing could say how long ago it came.
 func (p *Peer) hold(item evidence.Item, came time.Duration) error {
 	c := undatedClaim{holding: holding{item, p.cfg.Genesis.EpochAt(p.survey.Wall(came))}, mono: came}
-	if !p.undated.has[c.holding] {
+	if p.undated.has[c.holding] == nil {
 		if !p.mail.Take(p.now.Mono) {
 			return fmt.Errorf("%w: its clock is wrong, so a claim would be dated in the wrong one", ErrNoEpoch)
 		}
-		p.undated.waiting.Push(c)
-		p.undated.has[c.holding] = true
+		p.undated.waiting.Push(&c)
+		p.undated.has[c.holding] = &c
 	}
 	return ErrHeld
 }
 
 func (u *undated) add(c undatedClaim) {
-	u.waiting.Push(c)
-	u.has[c.holding], u.files[c.epoch] = true, true
+	u.waiting.Push(&c)
+	u.has[c.holding], u.files[c.epoch] = &c, true
 }
 
 func (p *Peer) replayUndated(m wire.Message) {
 	u, in := &p.undated, wire.NewReader(m.Body)
 	if !in.More() {
-		maps.DeleteFunc(u.has, func(h holding, _ bool) bool { return h.epoch == m.Epoch })
+		maps.DeleteFunc(u.has, func(h holding, _ *undatedClaim) bool { return h.epoch == m.Epoch })
 		delete(u.files, m.Epoch)
 		return
 	}
@@ -123,23 +124,27 @@ func (p *Peer) dateClaims() {
 		u.aloneAt = p.now.Mono
 	}
 	p.redateClaims()
-	for u.waiting.Len() > 0 && p.aged(u.waiting.Front(), rules.Window) {
-		u.closed.Push(u.waiting.Pop())
+	for u.waiting.Len() > 0 && p.aged(*u.waiting.Front(), rules.Window) {
+		if c := u.waiting.Pop(); c.replayed {
+			u.closedInLog.Push(c)
+		} else {
+			u.closed.Push(c)
+		}
 	}
-	for u.closed.Len() > 0 && p.outlived(u.closed.Front(), keptEpochs) {
+	for u.closed.Len() > 0 && p.aged(*u.closed.Front(), keptEpochs) {
 		delete(u.has, u.closed.Pop().holding)
 	}
 	room := p.now.Budget(params.TickReports) / 8
-	for _, claims := range []*flow.FIFO[undatedClaim]{&u.waiting, &u.closed} {
+	for _, claims := range []*flow.FIFO[*undatedClaim]{&u.waiting, &u.closed, &u.closedInLog} {
 		for ; room > 0 && claims.Len() > 0; room-- {
-			if c := claims.Front(); u.has[c.holding] && (!p.trustsClock() || !p.sign(c)) {
+			if c := claims.Front(); u.has[c.holding] != nil && (!p.trustsClock() || !p.sign(*c)) {
 				return
 			}
 			delete(u.has, claims.Pop().holding)
 			u.signedBy = p.disk.Appended()
 		}
 	}
-	if u.waiting.Len()+u.closed.Len() == 0 && len(u.files) > 0 && p.disk.Safe(u.signedBy) {
+	if u.waiting.Len()+u.closed.Len()+u.closedInLog.Len() == 0 && len(u.files) > 0 && p.disk.Safe(u.signedBy) {
 		for _, epoch := range slices.Sorted(maps.Keys(u.files)) {
 			p.disk.Append(wire.Message{Kind: wire.Observation, Period: wire.Period{Epoch: epoch}}) // It fails if the file is gone.
 		}
@@ -206,12 +211,16 @@ func (p *Peer) sign(c undatedClaim) bool {
 	return true
 }
 
-// undatedReport returns a claim that is yet to be signed, as a report with no evidence. Its date is in doubt, so it may count in the present epoch too.
+// undatedReport returns a claim that is yet to be signed, as a report with no evidence. While its date is in doubt, it may count in the present epoch too.
 func (p *Peer) undatedReport(item evidence.Item, epoch uint64) (Report, bool) {
 	t, present := p.ownTerm(), epoch >= min(p.feed.Standing.Epoch, p.now.Epoch)
 	for _, dated := range slices.Sorted(maps.Keys(p.undated.files)) {
+		c := p.undated.has[holding{item, dated}]
+		if c != nil && p.trustsClock() {
+			dated, present = p.cfg.Genesis.EpochAt(p.dateOf(*c)), false
+		}
 		counts := dated <= epoch && epoch < dated+rules.Hold
-		if p.undated.has[holding{item, dated}] && (counts || present) {
+		if c != nil && (counts || present) {
 			if !counts {
 				dated = p.now.Epoch
 			}

@@ -248,3 +248,46 @@ func signLiveClaimsFirst(t *testing.T, restarts bool) {
 		t.Errorf("they say %v", a.verdicts(item, a.Roster.IDs()...))
 	}
 }
+
+// A node restarts twice in a long cut, so that its oldest claim is from the log. The others take it some ticks to sign once it is back.
+func TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch(t *testing.T) {
+	const holder, backlog = 0, 6000
+	a := newArena(t, 9, 10*time.Second)
+	a.apart = func(x, y roster.ID) bool { return x == holder || y == holder }
+	a.snapshot(holder)()
+	a.deliver(a.item(evidence.Claim), holder)
+	a.run(time.Second)
+	a.snapshot(holder)()
+	take := func() (items []evidence.Item) {
+		for len(items) < backlog {
+			items = append(items, a.item(evidence.Claim))
+			a.deliver(items[len(items)-1], holder)
+		}
+		return items
+	}
+	take()
+	a.run(8 * a.Genesis.Epoch)
+	if pending := a.peers[holder].Status(a.now(holder)).PendingReports; pending > 1 {
+		t.Errorf("after eight epochs it holds %d claims", pending)
+	}
+	last, taken := take()[backlog-1], a.epoch()
+	a.run(rules.Retain * a.Genesis.Epoch)
+	a.apart = nil
+	a.relink()
+	unsigned := false
+	for range 100 {
+		if a.tick(); a.stale(holder) > 0 {
+			continue
+		}
+		r, _ := a.peers[holder].Report(last, taken)
+		if unsigned = unsigned || r.Evidence == nil; r.Epoch != taken {
+			t.Fatalf("of a claim that it took in epoch %d, the holder has a report of epoch %d", taken, r.Epoch)
+		}
+		if r, found := a.peers[holder].Report(last, a.epoch()); found {
+			t.Fatalf("of a claim that it took in epoch %d, the holder has a report of epoch %d", taken, r.Epoch)
+		}
+	}
+	if !unsigned {
+		t.Error("setting up: the holder was never current before it had signed the claim")
+	}
+}
