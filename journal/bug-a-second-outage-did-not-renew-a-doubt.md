@@ -1,0 +1,14 @@
+# A second outage did not renew a doubt (P38)
+
+Test: `ambush.TestASecondOutageRenewsADoubt`.
+
+**How it showed.** Eleven of twelve came back from a power cut, and [doubted their lists](bug-old-disks-denied-listed-items.md). Two epochs later three were cut off, and the rest listed a campaign and lost their disks.
+When the first doubt expired, the three said `not_popular`.
+
+**Cause.** The four epochs of a doubt counted from the start, or from a lapse of three epochs. A shorter cut began a doubt, but not a new count.
+
+**Fix.** They count from when the peer was last out of touch, or had no epoch yet.
+
+**Cost.** Each cut during such a doubt makes it last four epochs from then.
+
+**Found by** a tester, on real processes.
