@@ -3,7 +3,7 @@
 Test: `ambush.TestASecondOutageRenewsADoubt`.
 
 **How it showed.** Eleven of twelve came back from a power cut, and [doubted their lists](bug-old-disks-denied-listed-items.md). Two epochs later three were cut off, and the rest listed a campaign and lost their disks.
-When the first doubt expired, the three said `not_popular`.
+When the first doubt expired, the three said `not_popular`. So did a peer that restarted in a minority, and had no epoch for four.
 
 **Cause.** The four epochs of a doubt counted from the start, or from a lapse of three epochs. A shorter cut began a doubt, but not a new count.
 
