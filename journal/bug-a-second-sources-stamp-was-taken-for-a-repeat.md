@@ -1,4 +1,4 @@
-# A change of source lost saved stamps of the new one (T24, T33)
+# A change of source lost saved stamps of the new one (T24)
 
 **Tests:** `TestAStampCountsThoughItRepeatsOneOfASourceThatRetires`, in `internal/lab/ambush`, and `TestAStampIsNotSavedByOneOfASourceThatRetires`, in `internal/node/api`.
 
@@ -13,7 +13,6 @@ Two more got it in the next epoch. The tally had only those two, and the item wa
 **Cost.** A stamp from a second source is logged, and charged to the node's rate. In the last epoch before a source is retired, every report is sent twice.
 A spare is on its holder's disk alone until the holder has the version, which is three epochs early unless it spreads late.
 
-**Still open (T33):** `TestASpareStampCountsInItsSourcesLastEpoch`. A spare is filed only under the new version. If an item also needs a report that only the old committees have, and its last stamp comes after the change,
-their proof has the retired stamps, and the jury refuses it. Left to try: send the spare under the old version too, and have members prefer it.
+The old committees can need a spare too: that is [T33](bug-the-old-committees-proved-with-reports-that-their-jury-refused.md).
 
-**Found by** a tester, on real processes; T33 by a tester of the fix.
+**Found by** a tester, on real processes.

@@ -34,26 +34,70 @@ func (v *Version) SignedByMembers(j *Jury, c Certificate, governing *roster.Rost
 	return signers >= j.Majority()
 }
 
+// A Signing is all of a true report that decides whether later versions accept it.
+type Signing struct {
+	Scheme evidence.Scheme
+	Holder roster.ID
+	Source int // the evidence's first byte
+	Dated  uint64
+}
+
+// SigningOf returns a report's.
+func (v *Version) SigningOf(r evidence.Report) Signing {
+	return Signing{r.Item.Scheme(), r.Holder, r.Source(), v.EpochOf(r)}
+}
+
 // StillAccepted says whether a report that is true under this version counts while a later one is in force.
 // Its scheme and source must be that version's too, whatever its date, which a thief chooses.
 // Its holder must have been a member at its date.
 func (v *Version) StillAccepted(r evidence.Report, inForce *Version, rosters *roster.Chain) bool {
-	governing := rosters.At(v.EpochOf(r))
-	key, isNewcomers := v.newcomersKey(r)
-	kept, _ := governing.Key(r.Holder)
-	return inForce.CheckAccepted(r) == nil && (isNewcomers && key == kept || v.KeepsKeys(r.Holder, governing))
+	return v.accepts(v.SigningOf(r), inForce.Roster, rosters.At(v.EpochOf(r)))
+}
+
+func (v *Version) accepts(s Signing, inForce, governing *roster.Roster) bool {
+	key, isNewcomers := v.newcomersKey(s)
+	kept, _ := governing.Key(s.Holder)
+	return v.checkPolicy(inForce, s.Scheme, s.Source) == nil && (isNewcomers && key == kept || v.KeepsKeys(s.Holder, governing))
+}
+
+// governing returns the version that governs an epoch, or this one if no later one is known to.
+func (v *Version) governing(epoch uint64) *roster.Roster {
+	for _, r := range slices.Backward(v.Later) {
+		if r.FromEpoch <= epoch {
+			return r
+		}
+	}
+	return v.Roster
+}
+
+// Hears says whether this version's juries take a true report during an epoch, as far as later versions are known.
+func (v *Version) Hears(s Signing, epoch uint64) bool {
+	inForce := v.governing(epoch)
+	return inForce == v.Roster || v.accepts(s, inForce, v.governing(s.Dated))
+}
+
+// lastHeard is the last epoch in which a proof can have a report of some date.
+func lastHeard(dated uint64) uint64 { return dated + Hold - 1 + Window }
+
+// Outlasts says whether juries will take one of a holder's reports of an item and epoch after they have begun to refuse another.
+func (v *Version) Outlasts(a, b Signing) bool {
+	for epoch := a.Dated; epoch <= lastHeard(a.Dated); epoch++ {
+		if hearsA, hearsB := v.Hears(a, epoch), v.Hears(b, epoch); !hearsA || !hearsB {
+			return hearsA
+		}
+	}
+	return false
+}
+
+// RetiresSource says whether a later version does so while stamps of some date can still be in a proof.
+func (v *Version) RetiresSource(dated uint64) bool {
+	return v.losesSourceIn(v.governing(lastHeard(dated)))
 }
 
 // Least returns how many reports this version must prove to list an item that is counted in an epoch, and the least count that its jurors hear.
 // Those are its own, unless a later version governs that epoch and has raised the threshold.
 func (v *Version) Least(countedIn uint64) (reports, count int) {
-	own := v.Roster.Sizes
-	governing := own
-	for _, r := range v.Later {
-		if r.FromEpoch <= countedIn {
-			governing = r.Sizes
-		}
-	}
+	own, governing := v.Roster.Sizes, v.governing(countedIn).Sizes
 	reports = max(own.Need, int(int64(governing.Need)*int64(own.RatePPM)/int64(governing.RatePPM)))
 	if reports > own.Sample {
 		return own.Sample, governing.Threshold()
@@ -82,11 +126,11 @@ func (v *Version) NewcomersKey(holder roster.ID, epoch uint64) (key sig.PublicKe
 	return joined.Key(holder)
 }
 
-func (v *Version) newcomersKey(r evidence.Report) (key sig.PublicKey, is bool) {
-	if r.Item.Scheme() != evidence.Claim {
+func (v *Version) newcomersKey(s Signing) (key sig.PublicKey, is bool) {
+	if s.Scheme != evidence.Claim {
 		return key, false
 	}
-	return v.NewcomersKey(r.Holder, v.EpochOf(r))
+	return v.NewcomersKey(s.Holder, s.Dated)
 }
 
 // AwaitsSuccessor says whether some reports cannot be judged without a roster that is not yet known. Their sender may have that, and be honest.

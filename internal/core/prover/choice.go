@@ -16,7 +16,7 @@ func (p *Prover) withChoice(w *watch, proof wire.Message, jurors []roster.ID) []
 	if w.choosers = nil; w.tries%2 == 1 {
 		return []wire.Message{proof}
 	}
-	holders := p.tally.Holders(w.item, w.sent.CountedIn)
+	holders := p.tally.Provable(w.item, w.sent.CountedIn)
 	if len(holders) <= p.seat.Sizes().Need {
 		return []wire.Message{proof}
 	}
@@ -46,7 +46,7 @@ func (p *Prover) TakeRequest(request wire.Message) (out []wire.Message, looked i
 		return nil, 0
 	}
 	w.choosers = slices.DeleteFunc(w.choosers, func(id roster.ID) bool { return id == request.Origin })
-	chosen, holders := rules.ReadHolders(in, rules.MaxChoice), p.tally.Holders(w.item, w.sent.CountedIn)
+	chosen, holders := rules.ReadHolders(in, rules.MaxChoice), p.tally.Provable(w.item, w.sent.CountedIn)
 	looked = len(holders)
 	holders = slices.DeleteFunc(holders, func(h member.Holder) bool {
 		_, found := slices.BinarySearch(chosen, h.ID)

@@ -272,33 +272,3 @@ func TestACutJustBeforeAVersionIsNoticedAfterIt(t *testing.T) {
 		t.Errorf("of an item that the five have listed, the rest say %v", w.says(item, rest...))
 	}
 }
-
-// The first source retires in epoch 4. Two holders have stamps of epoch 3 from both, and only the old committees have the report of epoch 2.
-func TestASpareStampCountsInItsSourcesLastEpoch(t *testing.T) {
-	if knownbug.Open(t, "T33", `is not listed after two epochs`) {
-		return
-	}
-	const asker = 4
-	w := newTown(t, 34, 20*time.Second)
-	item, source := rulestest.Item(1), w.Source()
-	source.Index, source.Key = 1, sig.FromSeed([32]byte{1})
-	second := w.Next(2, func(d *roster.Draft) {
-		policy := d.ChangePolicy(w.Genesis)
-		policy.Sources = append(policy.Sources, source.Key.Public())
-	})
-	w.change(second)
-	w.change(second.Next(4, func(d *roster.Draft) { d.ChangePolicy(w.Genesis).Sources[0] = sig.PublicKey{} }))
-	stampAnew := func(id roster.ID, at time.Time) {
-		rulestest.Must(w.peers[id].Observe(w.now(id), item, source.Stamp(w.Version.Network, item.Fingerprint(), id, at)))
-	}
-	w.run(w.Genesis.StartOf(2).Sub(w.wall()) + 10*time.Second)
-	stampAnew(2, w.wall())
-	w.run(w.Genesis.Epoch)
-	for id := range roster.ID(2) {
-		rulestest.Must(w.peers[id].Observe(w.now(id), item, w.ReportAt(item, id, w.wall()).Evidence))
-		stampAnew(id, w.wall())
-	}
-	w.run(w.Genesis.StartOf(4).Sub(w.wall()) + time.Second)
-	stampAnew(3, w.wall().Add(-1500*time.Millisecond))
-	w.wantListed(item, asker, 4)
-}
