@@ -284,3 +284,52 @@ func TestAVersionThatDrawsTakesTheNewcomersClaimsOfAnyLaterOne(t *testing.T) {
 		t.Error("a draw from the second version's seed is not refused")
 	}
 }
+
+func TestAVersionTakesAClaimUnderALaterKeyButNoSecondDraw(t *testing.T) {
+	const holder, secondFrom, thirdFrom = 3, 5, 7
+	claimed, second, third := rulestest.ItemOf(evidence.Claim, 1), sig.FromSeed([32]byte{1}), sig.FromSeed([32]byte{2})
+	for _, n := range []*rulestest.Network{rulestest.New(64, sampling), rulestest.New(64)} {
+		rekey := func(from *rulestest.Network, epoch uint64, key *sig.PrivateKey) *rulestest.Network {
+			return from.Next(epoch, func(d *roster.Draft) {
+				rulestest.Must(0, d.Rekey(holder, key.Public(), n.Network.VoteKey(key)))
+				d.Sizes = n.Roster.Sizes
+			})
+		}
+		claim := func(id roster.ID, drawnBy, signedBy *sig.PrivateKey, ahead int, epoch uint64) evidence.Report {
+			r := evidence.Report{Item: claimed, Holder: id, Evidence: n.NewClaim(drawnBy, claimed, id, n.Genesis.StartOf(epoch))}
+			r.Evidence = r.UnderLaterKey(n.Network, signedBy, ahead)
+			return r
+		}
+		first, next := n.Key(holder), rekey(n, secondFrom, second)
+		if n.Later = []*roster.Roster{next.Roster}; !n.AwaitsSuccessor(claim(holder, first, third, 2, thirdFrom)) || n.AwaitsSuccessor(claim(holder, first, second, 1, thirdFrom)) {
+			t.Error("only the claim under the third key should await a successor")
+		}
+		n.Later = append(n.Later, rekey(next, thirdFrom, third).Roster)
+		for epoch := uint64(secondFrom - 1); epoch <= secondFrom+rules.Handover; epoch++ {
+			r := claim(holder, first, second, 1, epoch)
+			err := n.CheckEvidence(r)
+			if (err == nil) != (epoch >= secondFrom && epoch < secondFrom+rules.Handover) || r.Ticket() != n.Report(claimed, holder, epoch).Ticket() {
+				t.Errorf("a claim of epoch %d, drawn (%v): %v", epoch, n.DrawsTickets(), err)
+			}
+			if heard := n.Hears(n.SigningOf(r), epoch); err == nil && heard != (epoch < thirdFrom) {
+				t.Errorf("the second key is replaced in epoch %d. Its claim of epoch %d is heard: %v", thirdFrom, epoch, heard)
+			}
+		}
+		if r := claim(holder, first, third, 2, thirdFrom); n.CheckEvidence(r) != nil || !n.Hears(n.SigningOf(r), thirdFrom) {
+			t.Error("the third key's claim is refused")
+		}
+		for name, r := range map[string]evidence.Report{
+			"signed by the old key":        claim(holder, first, first, 1, secondFrom),
+			"that names the wrong version": claim(holder, first, second, 2, thirdFrom),
+			"that names an unknown one":    claim(holder, first, third, 3, thirdFrom),
+			"by one that has kept its key": claim(4, n.Key(4), n.Key(4), 1, secondFrom),
+		} {
+			if n.CheckEvidence(r) == nil {
+				t.Errorf("a claim %s is taken", name)
+			}
+		}
+		if n.DrawsTickets() && n.CheckEvidence(claim(holder, second, second, 1, secondFrom)) == nil {
+			t.Error("the new key gives a second ticket")
+		}
+	}
+}

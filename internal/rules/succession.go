@@ -47,6 +47,8 @@ func (v *Version) SigningOf(r evidence.Report) Signing {
 	return Signing{r.Item.Scheme(), r.Holder, r.Source(), v.EpochOf(r)}
 }
 
+func (s Signing) keyAhead() int { return evidence.KeyAhead(s.Scheme, s.Source) }
+
 // StillAccepted says whether a report that is true under this version counts while a later one is in force.
 // Its scheme and source must be that version's too, whatever its date, which a thief chooses.
 // Its holder must have been a member at its date.
@@ -55,9 +57,16 @@ func (v *Version) StillAccepted(r evidence.Report, inForce *Version, rosters *ro
 }
 
 func (v *Version) accepts(s Signing, inForce, governing *roster.Roster) bool {
-	key, isNewcomers := v.newcomersKey(s)
+	if v.checkPolicy(inForce, s.Scheme, s.Source) != nil {
+		return false
+	}
 	kept, _ := governing.Key(s.Holder)
-	return v.checkPolicy(inForce, s.Scheme, s.Source) == nil && (isNewcomers && key == kept || v.KeepsKeys(s.Holder, governing))
+	if s.keyAhead() > 0 {
+		key, takes := v.laterKey(s)
+		return takes && key == kept
+	}
+	key, isNewcomers := v.newcomersKey(s)
+	return isNewcomers && key == kept || v.KeepsKeys(s.Holder, governing)
 }
 
 // governing returns the version that governs an epoch, or this one if no later one is known to.
@@ -133,11 +142,34 @@ func (v *Version) newcomersKey(s Signing) (key sig.PublicKey, is bool) {
 	return v.NewcomersKey(s.Holder, s.Dated)
 }
 
+// firstKey says whether this version takes a holder's reports, and returns the first key by which it knows that holder.
+// Every draw is under that key, whichever signs the claim: a second key must not give a second ticket.
+func (v *Version) firstKey(s Signing) (key sig.PublicKey, enrolled bool) {
+	if key, enrolled = v.HolderKey(s.Holder, s.Dated); enrolled {
+		return key, true
+	}
+	return v.newcomersKey(s)
+}
+
+// laterKey says whether this version takes a claim under the later key that its first byte names, and returns that key.
+// The first key will not do once it is replaced, as it may then be anyone's. The dates are those of a newcomer's claims.
+func (v *Version) laterKey(s Signing) (key sig.PublicKey, takes bool) {
+	if s.keyAhead() > len(v.Later) {
+		return key, false
+	}
+	later := v.Later[s.keyAhead()-1]
+	first, _ := v.firstKey(s)
+	key, takes = later.Key(s.Holder)
+	return key, takes && key != first && MayCertify(s.Dated, later.FromEpoch, v.Later[0].FromEpoch)
+}
+
 // AwaitsSuccessor says whether some reports cannot be judged without a roster that is not yet known. Their sender may have that, and be honest.
 func (v *Version) AwaitsSuccessor(reports ...evidence.Report) bool {
 	latest := v.Roster
 	if len(v.Later) > 0 {
 		latest = v.Later[len(v.Later)-1]
 	}
-	return slices.ContainsFunc(reports, func(r evidence.Report) bool { return r.Item.Scheme() == evidence.Claim && r.Holder >= latest.NextID })
+	return slices.ContainsFunc(reports, func(r evidence.Report) bool {
+		return r.Item.Scheme() == evidence.Claim && (r.Holder >= latest.NextID || evidence.KeyAhead(evidence.Claim, r.Source()) > len(v.Later))
+	})
 }

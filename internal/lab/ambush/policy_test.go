@@ -197,12 +197,9 @@ func (w *town) says(item evidence.Item, ids ...roster.ID) map[string]int {
 	return counts
 }
 
-// Only the old committees have the drawn claim of a holder that has gone. One of the three that come in the next epoch has just changed its key, and has both.
-func TestADrawnClaimMeetsThatOfAHolderWithANewKey(t *testing.T) {
-	if knownbug.Open(t, "T29", `is not listed after two epochs`) {
-		return
-	}
-	const gone, rekeyed, asker = 0, 1, 4
+// changeKey has a holder save a drawn claim, which only the old committees have, and go down. Peer 1 then changes its key in epoch 3.
+func changeKey(t *testing.T, keepsOldKey bool) (*town, evidence.Item) {
+	const gone, rekeyed = 0, 1
 	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
 	item, key := w.item(0), sig.FromSeed([32]byte{1})
 	w.run(30*time.Second - w.elapsed)
@@ -213,9 +210,49 @@ func TestADrawnClaimMeetsThatOfAHolderWithANewKey(t *testing.T) {
 		rulestest.Must(0, d.Rekey(rekeyed, key.Public(), w.Version.Network.VoteKey(key)))
 		d.Sizes = w.Roster.Sizes
 	}))
+	if w.run(time.Second); !keepsOldKey {
+		w.peers[rekeyed].key = key
+		w.wipe(rekeyed)
+	}
 	w.run(45*time.Second - w.elapsed)
-	w.save(item, rekeyed, 2, 3)
-	w.wantListed(item, asker, 4)
+	return w, item
+}
+
+func TestADrawnClaimMeetsThatOfAHolderWithANewKey(t *testing.T) {
+	w, item := changeKey(t, true)
+	w.save(item, 1, 2, 3)
+	w.wantListed(item, 4, 4)
+}
+
+// It can make no draw that the old version takes.
+func TestADrawnClaimMeetsThatOfAHolderThatHasLostItsOldKey(t *testing.T) {
+	if knownbug.Open(t, "T40", `is not listed after two epochs`) {
+		return
+	}
+	w, item := changeKey(t, false)
+	w.save(item, 1, 2, 3)
+	w.wantListed(item, 4, 4)
+}
+
+// The old committees get three claims of one holder: two under its old key, from before and after the change, and one under its new key.
+func TestAHolderWithTwoKeysCountsOnce(t *testing.T) {
+	w, item := changeKey(t, true)
+	for _, at := range []time.Time{w.Genesis.StartOf(2), w.wall()} {
+		claim := w.ReportAt(item, 1, at)
+		mates := w.Layout.Members(0)
+		for _, mate := range mates {
+			w.say(mates[0], mate, wire.Message{Kind: wire.Share, Period: w.Period(w.EpochOf(claim)), Body: claim.Pack(nil)})
+		}
+	}
+	w.save(item, 1, 2)
+	if w.within(w.Genesis.Epoch/2, func() bool { return w.says(item, 4)["popular"] > 0 }) {
+		t.Fatal("an item with three holders is listed")
+	}
+	if got := w.tally(4, item, 3); got.Count != 3 || !got.Majority {
+		t.Errorf("the holders are %v (majority: %v)", townHolders(got), got.Majority)
+	}
+	w.save(item, 3)
+	w.wantListed(item, 4, 4)
 }
 
 // It is given no update of the old version that would show when that stopped, so it has only its neighbours' word.
