@@ -34,11 +34,12 @@ func (j *Juror) takeChoice(now role.Moment, m wire.Message, o rules.Offer) (out 
 // quietest returns as many holders as a listing takes. For a recount it returns all that are quiet, with as many others as those can pay for.
 func (j *Juror) quietest(now role.Moment, o rules.Offer) []roster.ID {
 	sizes := j.seat.Sizes()
-	if o.Count <= sizes.Threshold() {
+	least, _ := j.seat.Rules.Least(o.CountedIn) // If a later version has raised it, a first proof is as long as a recount.
+	if o.Count <= sizes.Threshold() && least == sizes.Need {
 		holders, _ := j.intakes[firstProofs].ration.Quietest(now.Mono, o.Holders)
 		return holders[:sizes.Need]
 	}
 	holders, quiet := j.intakes[recountProofs].ration.Quietest(now.Mono, o.Holders)
-	paidFor := max(quiet, min(max(quiet, sizes.Need)*params.ReportsPerPayer, sizes.Sample))
+	paidFor := max(least, quiet, min(max(quiet, sizes.Need)*params.ReportsPerPayer, sizes.Sample))
 	return holders[:min(paidFor, len(holders))]
 }

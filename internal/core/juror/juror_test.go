@@ -296,3 +296,28 @@ func TestAStandByAtWorkAnswersAChoice(t *testing.T) {
 		}
 	}
 }
+
+// The jury would refuse a proof of as many as its own version needs.
+func TestAnOldJurorChoosesAsManyHoldersAsARaisedThresholdTakes(t *testing.T) {
+	const raised = 30
+	net := rulestest.New(200)
+	next := net.Next(jury.Epoch+2, func(d *roster.Draft) {
+		d.Sizes = net.Roster.Sizes
+		d.Sizes.Need, d.Sizes.PopularPPM, d.Sizes.RarePPM = raised, 500_000, 100_000
+	})
+	net.Later = []*roster.Roster{next.Roster}
+	s, _ := begin()
+	old := net.Juries(next.Roster.FromEpoch)[0]
+	self := old.Jurors[0]
+	j := juror.New(role.Seat{Rules: net.Version, Router: route.NewRouter(net.Layout, self), Self: self, Key: net.Key(self)}, old, s.List, roletest.Book{}, s.Random, s.Now)
+	entry := rules.Entry{Item: rulestest.Item(1), Count: net.Roster.Sizes.Threshold(), CountedIn: old.Epoch}
+	choice := rules.Offer{Entry: entry, Holders: net.Roster.IDs()[:2*raised], Choice: true}
+	requests := j.TakeOffer(s.Now, net.PackOffer(choice, old.Epoch), choice)
+	if len(requests) != 1 {
+		t.Fatalf("it makes %d requests", len(requests))
+	}
+	in := wire.NewReader(requests[0].Body)
+	if evidence.ReadItem(in); len(rules.ReadHolders(in, rules.MaxChoice)) < raised {
+		t.Errorf("it requests under %d holders", raised)
+	}
+}
