@@ -7,7 +7,7 @@ Test: `service.TestRestoredAuthoritiesDoNotVouchForEachOther`.
 **Cause.** A copy waits until it has heard the others, but it counted those that were copies too.
 
 **Fix.** An authority's state says whether it is restored and has yet to wake. Such a one counts as unheard. One intact authority is not enough, since it may have been away while the rest signed.
-A folder from before the authority first ran is like a founder's, and cannot be told from one.
+A folder from before the authority first ran was still taken for a founder's, [and so was one with no votes](bug-authorities-restored-with-no-votes-vouched-for-each-other.md).
 
 **On the way** (R89, found by a tester of this fix). A change of owner looked like a restore, so founders who made services of their authorities at the same hour waited for each other for good.
 The witness now also has its time of birth and its owner, and the same file with another owner is no copy. Its folder must be the same too, or a backup by hard links passes; one that was moved back file by file [still did](bug-a-backup-by-hard-links-passed-for-the-original.md). Test: `TestAuthoritiesWhoseFoldersChangeHandsGoOn`.

@@ -352,6 +352,41 @@ func TestRestoredAuthoritiesDoNotVouchForEachOther(t *testing.T) {
 	}
 }
 
+// The backups have all but the votes, as when an operator saves only the key, signed/ and the settings, and installs the network.
+func TestAuthoritiesThatAreRestoredWithNoVotesDoNotVouchForEachOther(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 4)
+	openAll := func() []*service { return []*service{m.open(0), m.open(1), m.open(2), m.open(3)} }
+	s := openAll()
+	m.sit(1, s...)
+	var restores []func()
+	for i := range 4 {
+		restores = append(restores, backUp(t, m.folder(i)))
+	}
+	if m.expel(5, 0, 1, 2); !m.sit(2, s...) {
+		t.Fatal("the test's setting failed: there is no version 2")
+	}
+	signed := s[0].Roster(2)
+	for i, restore := range restores {
+		restore()
+		check(t, os.Remove(filepath.Join(m.folder(i), votesFile)))
+	}
+	m.expel(4, 0, 1, 2, 3)
+	for range 2 { // A restart does not end the doubt.
+		if s = openAll(); m.sit(3, s...) {
+			t.Fatal("there are two signed rosters of version 2")
+		}
+	}
+	check(t, s[0].AddRoster(signed)) // From a member.
+	m.poll(s...)
+	for i := range 3 {
+		check(t, Resume(m.folder(i)))
+	}
+	if !m.sit(8, s...) || s[0].Roster(3) == nil || !s[3].awake {
+		t.Error("they do not go on from the first version 2 on their operators' word")
+	}
+}
+
 // systemd gives each folder to the service's user, and founders take that step at the same hour.
 func TestAuthoritiesWhoseFoldersChangeHandsGoOn(t *testing.T) {
 	t.Parallel()

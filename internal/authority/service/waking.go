@@ -30,9 +30,9 @@ func (s *service) takeWord() error {
 	return disk.Write(lostPath(s.Dir, s.history.missing), nil, disk.Public)
 }
 
-// restored says that the authority has run before, and may have done more since than its folder shows. One that has never run is like any founder.
+// restored says that the authority may have done more than its folder shows. So may one with no votes at all, since `keygen` gives a new folder some.
 func (s *service) restored() bool {
-	if s.awake || s.witness.Mark == "" {
+	if s.awake {
 		return false
 	}
 	_, old := s.askMemo()
