@@ -19,9 +19,9 @@ Now half of the neighbours count only while the census finds most of the network
 So sparse networks now pay the cost below in full, where a few lucky peers' word used to spread. Soak seed 740986, in which half restart and liars are silent, showed that; the checker's rule for a doubt now has the same condition.
 A peer that was cut off along with half of its neighbours never began to doubt (P34, the same tester). It now does once its census finds a minority and its list is old (`TestAPeerThatKeptItsNeighboursInAMinorityAwaitsTheAbsent`).
 It must then forget its radius too, or it saw all once its own neighbours were back (found by the next tester).
-At a version's start, when most neighbours' figures are of the one before, the last count of the sure stands (by reading; `TestFewStaySureWhileMostNeighboursAreUnderAnotherVersion`). One liar can raise every figure of the census, which leaves only the rule about neighbours.
+At a version's start, when most neighbours' figures are of the one before, the last count of the sure stands (by reading; `TestFewStaySureWhileMostNeighboursAreUnderAnotherVersion`). One liar can [raise every figure](bug-one-liar-raises-the-census.md) of the census, which leaves only the rule about neighbours.
 After a cut of six seconds the minority was over before the list was old (P35, that tester again). So the doubt also begins if the list is old while few are sure (`TestAPeerThatWasBrieflyInAMinorityAwaitsTheAbsent`).
-Peers that kept running then share the cost below. A cut and an outage that are both over within the 9 s for which a list is fresh still pass unseen.
+Peers that kept running then share the cost below. A cut and an outage that are both over within the 9 s for which a list is fresh still pass unseen (P41, open: `TestAPeerAwaitsTheAbsentThoughACutAndAnOutageWereBothShort`).
 
 **What is left, and why.** An old disk looks just like a longer outage. So a node that cannot hear of every peer takes the word of half of its neighbours.
 Liars, with peers that were cut off when the listing was made, can be half. Asking more than half would leave a third of silent liars and ordinary churn enough to keep nodes in doubt.

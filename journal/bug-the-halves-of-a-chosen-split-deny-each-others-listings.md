@@ -7,7 +7,7 @@ Tests: `ambush.TestNeitherHalfOfAChosenSplitDeniesWhatTheOtherLists`, and `censu
 **Cause.** The fix for [A27](bug-both-halves-of-a-split-denied-each-others-listings.md) took a juror's neighbours for a fair sample of the network. One whose mates are all on its side hears about 60% of them, on either side.
 
 **Fix.** Heartbeats carry a *census*. Each peer says how many of its committee it hears, and those figures are passed on for a few links. A juror votes only while that finds more than half of the network, which only one side can have.
-Liars can raise the count, and so bring back what [they could do anyway](bug-peers-behind-liars-denied-listed-items.md) by voting on both sides (A6), with fewer of them. To lower it they must be on every short way to a committee.
+Liars can [raise the count](bug-one-liar-raises-the-census.md), and so bring back what [they could do anyway](bug-peers-behind-liars-denied-listed-items.md) by voting on both sides (A6), with fewer of them. To lower it they must be on every short way to a committee.
 
 **What failed on the way.** Having a juror also hear half of the neighbours that are not its mates: among 1,000 peers a search still found halves with 100 such jurors each, where 97 are needed.
 Any rule about a juror's own links meets the same search.

@@ -456,14 +456,20 @@ func TestPeersThatRestartInChurnSoonAfterAnOutageAreSoonSure(t *testing.T) {
 // Those that were cut off are a minority of the network, but half of one peer's neighbours. Its word would then tip the next.
 func TestAMinorityThatWasCutOffDoesNotVouchThroughOnePeer(t *testing.T) {
 	a := newArena(t, 84, time.Minute)
+	cut, rest := a.minorityAroundOne()
+	a.loseTheMajority(cut, rest, 14, 8*time.Second)
+}
+
+// minorityAroundOne returns 36 peers that are half of the neighbours of the first of the rest, and of hardly any other.
+func (a *arena) minorityAroundOne() (cut, rest []roster.ID) {
 	ids, dice := slices.Clone(a.Roster.IDs()), rand.New(rand.NewPCG(1, 2))
-	cut, rest := ids[:36], ids[36:]
+	cut, rest = ids[:36], ids[36:]
 	beyond := func(id roster.ID) int { return 2*among(a.Layout.Neighbours(id), cut) - len(a.Layout.Neighbours(id)) }
 	for first := true; first || beyond(rest[0]) < 0 || beyond(rest[3]) >= 0; first = false {
 		dice.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 		slices.SortStableFunc(rest, func(x, y roster.ID) int { return beyond(y) - beyond(x) })
 	}
-	a.loseTheMajority(cut, rest, 14, 8*time.Second)
+	return cut, rest
 }
 
 // One peer is cut off along with most of its neighbours, so it never hears too few of them.

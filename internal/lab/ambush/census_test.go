@@ -1,0 +1,91 @@
+package ambush
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// raiseCensus has one liar's heartbeats say that every committee is present and sure. It tells no other lie.
+func (a *arena) raiseCensus(liar roster.ID) {
+	arrives := a.tap
+	a.tap = func(from, to roster.ID, m wire.Message) bool {
+		if arrives != nil && !arrives(from, to, m) {
+			return false
+		}
+		if from != liar || m.Kind != wire.Heartbeat {
+			return true
+		}
+		in := wire.NewReader(m.Body)
+		m.Body = nil
+		for range 4 { // its times
+			m.Body = binary.AppendUvarint(m.Body, in.Uint64())
+		}
+		m.Body = binary.AppendUvarint(append(m.Body, 0), a.Roster.Version)
+		for committee := range a.Layout.Committees() {
+			size := byte(a.Layout.Size(committee))
+			m.Body = append(m.Body, 0, byte(committee), size, size)
+		}
+		a.say(liar, m, to)
+		return false
+	}
+}
+
+// The liar is on the smaller side, and has no link to the larger.
+func TestOneLiarsCensusDoesNotLetBothSidesOfAChosenSplitVote(t *testing.T) {
+	if knownbug.Open(t, "A40", `they say map\[.*not_popular`) {
+		return
+	}
+	a, first, _ := splitBetweenJuries(t, 35, true)
+	a.raiseCensus(first[0])
+	a.run(10 * time.Second)
+	item := a.item(evidence.Stamp)
+	if a.deliver(item, first...); a.deniesWhatIsListed(item, 3*halvesEpoch/2) {
+		t.Errorf("they say %v", a.verdicts(item, a.Roster.IDs()...))
+	}
+}
+
+func TestOneLiarsCensusDoesNotLetAMinorityVouchForOldDisks(t *testing.T) {
+	if knownbug.Open(t, "P40", `the peers with old disks say map\[.*not_popular`) {
+		return
+	}
+	a := newArena(t, 84, time.Minute)
+	cut, rest := a.minorityAroundOne()
+	a.raiseCensus(cut[0])
+	a.loseTheMajority(cut, rest, 14, 8*time.Second)
+}
+
+// One peer is cut off along with most of its neighbours. All but four of the rest are back, with old disks, before its list is old.
+func TestAPeerAwaitsTheAbsentThoughACutAndAnOutageWereBothShort(t *testing.T) {
+	if knownbug.Open(t, "P41", `they say map\[not_popular`) {
+		return
+	}
+	a := newArena(t, 84, time.Minute)
+	cut := append(slices.Clone(a.Layout.Neighbours(0)[:35]), 0)
+	rest := slices.DeleteFunc(slices.Clone(a.Roster.IDs()), func(id roster.ID) bool { return slices.Contains(cut, id) })
+	a.run(4 * time.Second)
+	var restores []func()
+	for _, id := range rest[4:] {
+		restores = append(restores, a.snapshot(id))
+	}
+	a.apart = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
+	a.relink()
+	lost := a.item(evidence.Stamp)
+	if a.deliver(lost, rest...); !a.until(5*time.Second, func() bool { return a.flagged(lost, rest...) }) {
+		t.Fatal("the rest list nothing")
+	}
+	a.kill(rest...)
+	a.apart = nil
+	for _, restore := range restores {
+		restore()
+	}
+	if a.run(22 * time.Second); a.verdicts(lost, cut...)["not_popular"] > 0 {
+		t.Errorf("of an item that the absent have listed, they say %v", a.verdicts(lost, cut...))
+	}
+}
