@@ -21,7 +21,7 @@ const packagedDir = "/var/lib/tallyfold/node"
 func newDoctor() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "doctor",
-		Short: "Check a node's settings, roster, seed, keys, disk, clock, ports, juries and neighbours",
+		Short: "Check a node's settings, roster, authorities, seed, keys, disk, clock, ports, juries and neighbours",
 		Long: `Doctor says what is wrong with a node, running or not, and how to put it right. It
 changes nothing. It exits with 1 if a check fails, but not for a warning.`,
 		Args: cobra.NoArgs,

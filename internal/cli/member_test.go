@@ -224,6 +224,20 @@ func TestADroppedPeerReturnsAtANewAddressBeforeItsNodeRuns(t *testing.T) {
 	}
 }
 
+// It is no error, since the same command may start the node each time, and after a move too.
+func TestAMemberThatJoinsAtAnotherAddressIsToldToMove(t *testing.T) {
+	w, dir := foundFive(t, time.Minute, "127.0.0.1:1")
+	link := change.Link{Network: w.Genesis.ID(), Addresses: []string{"127.0.0.1:1"}}
+	own, _ := w.Roster.Member(0)
+	for address, told := range map[string]bool{"": false, own.Address: false, "new.invalid:7400": true} {
+		var out strings.Builder
+		_, err := joinOptions{dir: home.NodeDir(dir, 0), address: address}.prepare(t.Context(), &out, link.String())
+		if err != nil || strings.Contains(out.String(), "tallyfold move") != told {
+			t.Errorf("with the address %q: %v, %s", address, err, &out)
+		}
+	}
+}
+
 // editor changes the settings when a command first prints, which move does once it has been granted.
 type editor func()
 

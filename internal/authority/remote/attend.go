@@ -61,10 +61,11 @@ func Attend(ctx context.Context, dir string, g *genesis.Genesis, rosters Rosters
 		}
 	})
 	directory.Each(ctx, g.Epoch/4, func(ctx context.Context, authority Contact) {
+		failures := 0
 		for wait := time.Duration(0); Sleep(ctx, wait); {
 			var waits []time.Duration
 			for _, key := range a.keys() {
-				waits = append(waits, a.checkIn(ctx, authority, key))
+				waits = append(waits, a.checkIn(ctx, authority, key, &failures))
 			}
 			if wait = a.epoch; waits != nil {
 				wait = slices.Min(waits)
@@ -108,8 +109,11 @@ func (a attendant) keys() []*sig.PrivateKey {
 	return keys
 }
 
-// checkIn returns how long to wait before the next.
-func (a attendant) checkIn(ctx context.Context, authority Contact, key *sig.PrivateKey) time.Duration {
+// warnAfter is how many check-ins with one authority must fail in a row, about an epoch apart, before the operator is told.
+const warnAfter = 3
+
+// checkIn returns how long to wait before the next. It counts the failures in a row.
+func (a attendant) checkIn(ctx context.Context, authority Contact, key *sig.PrivateKey, failures *int) time.Duration {
 	c := Dial(key, authority)
 	defer c.Close()
 	answer, err := c.Greet(ctx, Hello{}, a.directory, a.rosters)
@@ -126,9 +130,13 @@ func (a attendant) checkIn(ctx context.Context, authority Contact, key *sig.Priv
 	}
 	if err != nil {
 		a.log.Debug("could not check in", "authority", authority.Address, "error", err)
+		if *failures++; *failures == warnAfter {
+			a.log.Warn("cannot check in with an authority; a peer that a quorum of them do not hear is dropped, so see `tallyfold doctor`", "authority", authority.Address, "error", err)
+		}
 		a.missed.Store(true)
 		return jitter(a.epoch)
 	}
+	*failures = 0
 	if answer.Dropped != "" {
 		return a.epoch / 2 // The request must be repeated.
 	}

@@ -208,7 +208,7 @@ func (s Sizes) rareHolders(n int) int {
 // Validate reports the first reason why n peers could not keep their promises with
 // these sizes. It uses whole numbers only, so that every peer agrees.
 func (s Sizes) Validate(n int) error {
-	if s.Need == 1 && int64(n)*int64(s.PopularPPM) >= 5*Million { // The share is not to blame.
+	if s.Need == 1 && int64(n)*int64(s.PopularPPM) >= int64(min(n, 5))*Million { // The share is not to blame.
 		return fmt.Errorf("cannot separate popular from rare: among %d peers, need = 1 with rate_ppm = %d would list an item with one report; raise rate_ppm, or need", n, s.RatePPM)
 	}
 	if s.Need == 1 {

@@ -118,7 +118,9 @@ func TestWithNoStandByHalfOfAJuryIsMoreThanPromiseOneAllows(t *testing.T) {
 }
 
 func TestARateThatIsTooLowIsNotBlamedOnTheShare(t *testing.T) {
-	if err := roster.DefaultSizes(10, 0, 0).WithRate(10, 900_000).Validate(10); err == nil || !strings.Contains(err.Error(), "raise rate_ppm") {
-		t.Error(err)
+	for _, n := range []int{4, 10} {
+		if err := roster.DefaultSizes(n, 0, 0).WithRate(n, 900_000).Validate(n); err == nil || !strings.Contains(err.Error(), "raise rate_ppm") {
+			t.Error(err)
+		}
 	}
 }

@@ -86,7 +86,15 @@ func (p *patient) examine(ctx context.Context) (findings []Finding) {
 		findings = append(findings, f)
 		return f.Verdict != Failure
 	}
-	if !note("settings", p.checkSettings()) || !note("roster", p.checkRoster(ctx)) {
+	if !note("settings", p.checkSettings()) {
+		return findings
+	}
+	member := !p.config.Follower
+	usable := note("roster", p.checkRoster(ctx))
+	if services := p.services(); member && len(services) > 0 { // They may be why it is off the roster.
+		note("authorities", p.checkAuthorities(ctx, services))
+	}
+	if !usable {
 		return findings
 	}
 	p.ask(ctx)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -115,6 +116,12 @@ func applicant(w *ward) {
 	w.answer.Follower = true
 }
 
+func knowsAuthority(w *ward, address string) {
+	w.must(remote.WriteDirectory(w.dir, []remote.Contact{{Key: w.network.Authorities[0].Public(), Address: address}}))
+}
+
+func walledOff(w *ward) { knowsAuthority(w, nowhere) }
+
 var ailments = []struct {
 	name  string
 	down  []int
@@ -180,6 +187,10 @@ var ailments = []struct {
 		stale(w)
 		w.answer.Heard, w.answer.Cause = 0, &client.Trouble{Topic: "protocol", Found: "most neighbours no longer speak protocol 4", Fix: "upgrade"}
 	}, "FAIL neighbours 6 of 6 can be reached, but most neighbours no longer speak protocol 4", "upgrade"},
+
+	{"walled off from the authorities", nil, walledOff, "warn authorities only 0 of 1 can be reached", "outgoing"},
+	{"dropped behind that wall", nil, func(w *ward) { walledOff(w); applicant(w); stopped(w) }, "warn authorities only 0 of 1", "outgoing"},
+	{"within their reach", nil, func(w *ward) { knowsAuthority(w, w.settings.API) }, "ok authorities 1 of 1", ""},
 
 	{"newcomer", nil, newcomer, "ok roster peer 7 joins with version 2", ""},
 	{"newcomer, not yet let in", nil, newcomer, "ok neighbours 7 of 7 can be reached", ""},

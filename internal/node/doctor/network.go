@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tallyfold.org/tallyfold/internal/authority/change"
+	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
@@ -114,15 +116,47 @@ func (p *patient) checkNeighbours(ctx context.Context) Finding {
 	}
 }
 
+// services returns the addresses of the authorities' services, as far as the node knows them.
+func (p *patient) services() []string {
+	if p.genesis == nil {
+		return nil
+	}
+	directory, err := remote.OpenDirectory(p.dir, p.genesis)
+	if err != nil {
+		return nil // Only another user cannot read it, and the check of the disk says so.
+	}
+	return directory.Addresses()
+}
+
+// checkAuthorities only doubts, since the authorities may be the ones that are down.
+func (p *patient) checkAuthorities(ctx context.Context, services []string) Finding {
+	unreached := dialAll(ctx, services)
+	reached := len(services) - len(unreached)
+	if reached >= min(len(services), change.Quorum(p.latest.PolicyUnder(p.genesis))) {
+		return good("%d of %d can be reached", reached, len(services))
+	}
+	return doubt("let outgoing TCP through to them, and check DNS; a peer that was dropped for absence then returns by itself while it runs",
+		"only %d of %d can be reached, and a peer that does not check in is dropped; not %s", reached, len(services), strings.Join(unreached[:min(maxNamed, len(unreached))], ", "))
+}
+
 // dial returns the addresses of those peers that cannot be reached.
 func (p *patient) dial(ctx context.Context, ids []roster.ID) (unreached []string) {
-	failed := make([]string, len(ids))
+	addresses := make([]string, len(ids))
+	for i, id := range ids {
+		m, _ := p.roster.Member(id)
+		addresses[i] = m.Address
+	}
+	return dialAll(ctx, addresses)
+}
+
+func dialAll(ctx context.Context, addresses []string) (unreached []string) {
+	failed := make([]string, len(addresses))
 	var dials errgroup.Group
 	dials.SetLimit(maxDials)
-	for i, id := range ids {
+	for i, address := range addresses {
 		dials.Go(func() error {
-			if m, _ := p.roster.Member(id); tryDial(ctx, m.Address) != nil {
-				failed[i] = m.Address
+			if tryDial(ctx, address) != nil {
+				failed[i] = address
 			}
 			return nil
 		})
