@@ -1,4 +1,4 @@
-# In a network of odd size, a minority and one empty disk vouched for each other (P37)
+# In a network of odd size, a minority and one empty disk vouched for each other (P37, P42)
 
 Test: `ambush.TestAMinorityOfAnOddNetworkDoesNotVouchForAnOldDisk`.
 
@@ -9,5 +9,8 @@ Test: `ambush.TestAMinorityOfAnOddNetworkDoesNotVouchForAnOldDisk`.
 **Fix.** Exactly half count only while most of the network is sure, as any half must in a sparse network.
 
 **Cost.** A node that restarts while just under half of an odd network are away doubts its list until one returns, or for four epochs. With three members, that is while one is away.
+So do followers; and if it was down for some seconds, so do all the members, since they had no majority meanwhile.
+That breaks promise 4's 10 s in networks of three, five or seven (P42: `TestAPeerThatRestartsWhileTwoOfFiveAreAwayIsSoonSure`, expected to fail).
+No rule avoids both: with an old disk the node has the same disk and gets the same messages as after a longer stop.
 
-**Found by** a tester, on real processes.
+**Found by** a tester, on real processes; the cost by two testers of the fix.

@@ -115,3 +115,17 @@ func TestAFollowerIsSoonSureAfterAStall(t *testing.T) {
 		w.stalled = false
 	}
 }
+
+// It starts before its hosts have noticed their cut, so they vouch for it. It then has no epoch until that is over.
+func TestAFollowerThatStartsAsACutBeginsDoubtsWithItsHosts(t *testing.T) {
+	w := newWorld(t, 40)
+	w.stalled = true
+	w.pass(15 * time.Second)
+	for _, m := range w.members {
+		m.updates.Unsure = true
+	}
+	w.stalled = false
+	if w.within(10*time.Second, "current", w.current); w.List().Doubt().Why == "" {
+		t.Error("it believes its list, and its hosts do not believe theirs")
+	}
+}

@@ -483,6 +483,25 @@ func TestAPeerThatKeptItsNeighboursInAMinorityAwaitsTheAbsent(t *testing.T) {
 	}
 }
 
+// It has no epoch until the cut is over. In the first case its neighbours have vouched for it just before; in the second the cut outlasts a doubt.
+func TestAPeerThatRestartsInAMinorityAwaitsTheAbsent(t *testing.T) {
+	for vouching, lasts := range map[time.Duration]time.Duration{3 * time.Second: 12 * time.Second, 0: (rules.Retain + 2) * 20 * time.Second} {
+		a := newArena(t, 84, 20*time.Second)
+		near := a.Layout.Neighbours(0)
+		cut := append(slices.Clone(near[:len(near)/2+1]), 0)
+		rest := slices.DeleteFunc(slices.Clone(a.Roster.IDs()), func(id roster.ID) bool { return slices.Contains(cut, id) })
+		a.run(5 * time.Second)
+		a.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Proposal }
+		a.run(time.Second)
+		a.snapshot(0)()
+		a.run(vouching)
+		if a.tap = nil; a.peers[0].Standing().Epoch != 0 {
+			t.Fatal("setting up: it has an epoch")
+		}
+		a.loseTheMajority(cut, rest, len(rest)-1, lasts)
+	}
+}
+
 // The cut is over before that peer's list is old. What it says at first is excused, as after any cut.
 func TestAPeerThatWasBrieflyInAMinorityAwaitsTheAbsent(t *testing.T) {
 	a := newArena(t, 84, time.Minute)
@@ -576,4 +595,13 @@ func (a *arena) restartWithout(back, absent []roster.ID, isAsked func(roster.ID)
 	if !a.until(15*time.Second, func() bool { return a.verdicts(rare, asked...)["not_popular"] == len(asked) }) {
 		a.Errorf("of an item that nobody has, they say %v", a.verdicts(rare, asked...))
 	}
+}
+
+// It sees just what it would if the two that are away had listed something with it, and its disk were an old one.
+func TestAPeerThatRestartsWhileTwoOfFiveAreAwayIsSoonSure(t *testing.T) {
+	if knownbug.Open(t, "P42", `they say map\[.*stale`) {
+		return
+	}
+	a := newArena(t, 5, time.Minute)
+	a.restartWithout([]roster.ID{0}, []roster.ID{3, 4}, func(roster.ID) bool { return true })
 }
