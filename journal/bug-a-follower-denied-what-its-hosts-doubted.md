@@ -9,6 +9,9 @@ A follower replaces dead hosts, so its twelve are a sample of those who are pres
 
 **Fix.** A member that doubts its list vouches to no guest. A follower whose list has been old forgets what its hosts said, and asks again.
 
+**On the way.** A tester of this fix found that after a cut of 4 s a follower's list was never old, so it never asked. Now its hosts' heartbeats say that they doubt, and it doubts while over half of them do (`TestAFollowerThatMissedNoCheckpointDoubtsWithItsHosts`).
+Exactly half would let six lying hosts keep it in doubt. One that started as a cut began is [P39](bug-a-second-outage-did-not-renew-a-doubt.md).
+
 **Cost.** A follower now doubts for as long as half of its hosts do. After a stall it is stale for one more comparison, of up to 3 s.
 
 **Found by** two testers, on real processes.

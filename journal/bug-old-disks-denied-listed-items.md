@@ -1,4 +1,4 @@
-# Nodes with old disks denied listed items (P7, P20, P21, P33, P34, P35)
+# Nodes with old disks denied listed items (P7, P20, P21, P33, P34, P35, P41)
 
 **Fixed where nobody lies. With liars, no full fix is possible.**
 
@@ -21,7 +21,10 @@ A peer that was cut off along with half of its neighbours never began to doubt (
 It must then forget its radius too, or it saw all once its own neighbours were back (found by the next tester).
 At a version's start, when most neighbours' figures are of the one before, the last count of the sure stands (by reading; `TestFewStaySureWhileMostNeighboursAreUnderAnotherVersion`). One liar can [raise every figure](bug-one-liar-raises-the-census.md) of the census, which leaves only the rule about neighbours.
 After a cut of six seconds the minority was over before the list was old (P35, that tester again). So the doubt also begins if the list is old while few are sure (`TestAPeerThatWasBrieflyInAMinorityAwaitsTheAbsent`).
-Peers that kept running then share the cost below. A cut and an outage that are both over within the 9 s for which a list is fresh still pass unseen (P41, open: `TestAPeerAwaitsTheAbsentThoughACutAndAnOutageWereBothShort`).
+Peers that kept running then share the cost below.
+A cut and an outage that were both over within the 9 s for which a list is fresh still passed unseen (P41). So a peer that kept running now doubts as soon as few are sure (`TestAPeerAwaitsTheAbsentThoughACutAndAnOutageWereBothShort`).
+A tester of these fixes showed the same where all are neighbours, after a cut of 2.5 s (`TestPeersAwaitTheAbsentAfterACutThatTheyNeverNoticed`).
+One that has restarted must not begin its doubt anew for that, or no doubt would ever expire. With 28 of 84 peers away and 15 more down for 4 s, all 41 that kept running then doubt for four epochs, where 31 did.
 
 **What is left, and why.** An old disk looks just like a longer outage. So a node that cannot hear of every peer takes the word of half of its neighbours.
 Liars, with peers that were cut off when the listing was made, can be half. Asking more than half would leave a third of silent liars and ordinary churn enough to keep nodes in doubt.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // Six of a follower's twelve hosts lie, as they do for one follower in six. They pass on only empty updates. The six honest hosts
@@ -128,4 +129,27 @@ func TestAFollowerThatStartsAsACutBeginsDoubtsWithItsHosts(t *testing.T) {
 	if w.within(10*time.Second, "current", w.current); w.List().Doubt().Why == "" {
 		t.Error("it believes its list, and its hosts do not believe theirs")
 	}
+}
+
+// The cut and the outage were too short for its list to be old. Half of its hosts may lie, so their word is not enough.
+func TestAFollowerThatMissedNoCheckpointDoubtsWithItsHosts(t *testing.T) {
+	w := newWorld(t, 40)
+	sure := func() bool { return w.current() && w.List().Doubt().Why == "" }
+	doubt := func(hosts []roster.ID, doubts bool) {
+		for _, id := range hosts {
+			w.members[id].updates.Unsure, w.members[id].links.Doubting = doubts, doubts
+		}
+	}
+	w.within(5*time.Second, "sure", sure)
+	hosts := w.hosts.ids()
+	doubt(hosts[:Hosts/2], true)
+	if w.pass(5 * time.Second); !sure() {
+		t.Error("half of its hosts make it doubt")
+	}
+	doubt(hosts, true)
+	if w.pass(2 * time.Second); sure() || w.stale() {
+		t.Errorf("while its hosts doubt, it is sure: %v, and stale: %v", sure(), w.stale())
+	}
+	doubt(hosts, false)
+	w.within(10*time.Second, "sure with its hosts", sure)
 }

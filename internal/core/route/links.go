@@ -34,6 +34,8 @@ type Links struct {
 
 	// HoldingBack is what heartbeats say: that this peer is too busy to send all of its new reports.
 	HoldingBack bool
+	// Doubting says that this peer doubts its whole list. Its heartbeats then tell guests that it is not sure.
+	Doubting bool
 	// Count is the census that they carry.
 	Count Census
 

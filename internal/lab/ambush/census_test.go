@@ -63,9 +63,6 @@ func TestOneLiarsCensusDoesNotLetAMinorityVouchForOldDisks(t *testing.T) {
 
 // One peer is cut off along with most of its neighbours. All but four of the rest are back, with old disks, before its list is old.
 func TestAPeerAwaitsTheAbsentThoughACutAndAnOutageWereBothShort(t *testing.T) {
-	if knownbug.Open(t, "P41", `they say map\[not_popular`) {
-		return
-	}
 	a := newArena(t, 84, time.Minute)
 	cut := append(slices.Clone(a.Layout.Neighbours(0)[:35]), 0)
 	rest := slices.DeleteFunc(slices.Clone(a.Roster.IDs()), func(id roster.ID) bool { return slices.Contains(cut, id) })

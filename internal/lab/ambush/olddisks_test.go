@@ -605,3 +605,27 @@ func TestAPeerThatRestartsWhileTwoOfFiveAreAwayIsSoonSure(t *testing.T) {
 	a := newArena(t, 5, time.Minute)
 	a.restartWithout([]roster.ID{0}, []roster.ID{3, 4}, func(roster.ID) bool { return true })
 }
+
+// All are neighbours. Five of the larger side are back, with empty disks, before the rest count as silent.
+func TestPeersAwaitTheAbsentAfterACutThatTheyNeverNoticed(t *testing.T) {
+	a := newArena(t, 24, time.Minute)
+	cut, rest := a.Roster.IDs()[:11], a.Roster.IDs()[11:]
+	a.run(5 * time.Second)
+	a.tap = func(from, to roster.ID, _ wire.Message) bool {
+		return slices.Contains(cut, from) == slices.Contains(cut, to)
+	}
+	lost := a.item(evidence.Stamp)
+	if a.deliver(lost, rest...); !a.until(2500*time.Millisecond, func() bool { return a.verdicts(lost, rest...)["popular"] > 0 }) {
+		t.Fatal("the rest list nothing")
+	}
+	a.kill(rest...)
+	a.tap = nil
+	for _, id := range rest[:5] {
+		a.boot(id)
+	}
+	a.run(5 * time.Second)
+	running := slices.Concat(cut, rest[:5])
+	if a.denyNothing(15*time.Second, lost, running); a.stale(running...) > 0 {
+		t.Errorf("%d peers are stale altogether, and so flag nothing", a.stale(running...))
+	}
+}
