@@ -1,6 +1,6 @@
 # A drawn claim did not meet that of a holder with a new key (T29; T40, open)
 
-**Tests:** `TestADrawnClaimMeetsThatOfAHolderWithANewKey` and `TestAHolderWithTwoKeysCountsOnce`, in `internal/lab/ambush`, and `TestAVersionTakesAClaimUnderALaterKeyButNoSecondDraw`, in `internal/rules`.
+**Tests:** `TestADrawnClaimMeetsThatOfAHolderWithANewKey`, `TestAClaimUnderANewKeyTakesThePlaceOfOneThatTheOldKeyMadeTooLate` and `TestAHolderWithTwoKeysCountsOnce`, in `internal/lab/ambush`, and `TestAVersionTakesAClaimUnderALaterKeyButNoSecondDraw`, in `internal/rules`.
 
 **How it showed.** Nobody lied. A holder saved a drawn claim, and went down before it had the next version. Three more holders came in that version's first epoch, and one of them had changed its key in it.
 Four is the threshold, and the item was never listed.

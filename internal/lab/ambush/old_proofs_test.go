@@ -117,3 +117,21 @@ func TestExpelledLiarsClaimsSpoilNoProofOfTheOldCommittees(t *testing.T) {
 	w.save(item, honest[3])
 	w.wantListed(item, asker, 4)
 }
+
+// The version comes late, so the old committees already have a claim that the old key dated in its first epoch.
+func TestAClaimUnderANewKeyTakesThePlaceOfOneThatTheOldKeyMadeTooLate(t *testing.T) {
+	const gone, rekeyed, asker = 0, 1, 4
+	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
+	item, key := w.item(0), sig.FromSeed([32]byte{1})
+	w.runInto(3, 2*time.Second)
+	w.save(item, gone, rekeyed)
+	w.kill(gone)
+	w.peers[rekeyed].SetKeys([]*sig.PrivateKey{key, w.Key(rekeyed)})
+	w.change(w.Next(3, func(d *roster.Draft) {
+		rulestest.Must(0, d.Rekey(rekeyed, key.Public(), w.Version.Network.VoteKey(key)))
+		d.Sizes = w.Roster.Sizes
+	}))
+	w.run(8 * time.Second)
+	w.save(item, 2, 3)
+	w.wantListed(item, asker, 4)
+}
