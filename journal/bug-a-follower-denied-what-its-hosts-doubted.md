@@ -2,7 +2,7 @@
 
 Tests: `follower.TestAFollowerDoubtsWhileItsHostsAwaitTheAbsent`, and `TestAFollowerIsSoonSureAfterAStall` for the cost.
 
-**How it showed.** Eight of 24 members and a follower were cut off. The rest listed a campaign and crashed, and five came back with old disks. Every member said `stale`, and the follower `not_popular`.
+**How it showed.** Eight of 24 members and a follower were cut off. The rest listed a campaign and crashed, and five came back with old disks. Every member said `stale`, and the follower `not_popular`. So it did after one split and a roster change, with no disk lost.
 
 **Cause.** A member that kept running says that it has lost nothing, [even while it doubts its list](bug-old-disks-denied-listed-items.md). Members weigh that against the whole network.
 A follower replaces dead hosts, so its twelve are a sample of those who are present.

@@ -23,6 +23,6 @@ So does one for four epochs, if it stops just before a version that most members
 
 **Still open (T27).** The five see just what they would if the four were down and no version had been made, and must then answer. So they deny what the rest list, as in [D37](bug-dropped-peers-answered-before-they-had-asked.md).
 The rest could refuse to list, but they see just what they would if the five were gone for good, and then no version could revive a network.
-For the same reason the rest deny the five's listings if the version drops some of those and begins three epochs or more into the cut. They also do so once their 15 epochs of doubt are over, if the split lasts that long. A follower that is already running shares its hosts' doubt only once it has asked them again.
+For the same reason the rest deny the five's listings if the version drops some of those and begins three epochs or more into the cut. They also do so once their 15 epochs of doubt are over, if the split lasts that long. A follower [shares its hosts' doubt](bug-a-follower-denied-what-its-hosts-doubted.md).
 
 **Found by** a tester, on real processes.

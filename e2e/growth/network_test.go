@@ -72,6 +72,7 @@ func newNetwork(t *testing.T, period time.Duration) *network {
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("the folders and logs are in %s", n.dir)
+			n.showStaleness()
 		} else {
 			n.check(os.RemoveAll(n.dir))
 		}
@@ -85,6 +86,16 @@ func newNetwork(t *testing.T, period time.Duration) *network {
 	}
 	t.Fatal("no block of 127.0.0.0/8 is free")
 	return nil
+}
+
+// showStaleness prints when and why nodes were stale, for a reader who cannot get at their logs.
+func (n *network) showStaleness() {
+	for _, m := range n.peers {
+		log, _ := os.ReadFile(m.dir + ".log")
+		if lines := regexp.MustCompile(`\d\d:\S+ level=WARN msg=stale .*`).FindAllString(string(log), 5); lines != nil {
+			n.t.Logf("%s: %s", m.name, strings.Join(lines, "; "))
+		}
+	}
 }
 
 func (n *network) check(err error) {
