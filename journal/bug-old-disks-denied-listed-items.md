@@ -1,4 +1,4 @@
-# Nodes with old disks denied listed items (P7, P20, P21, P33, P34, P35, P41)
+# Nodes with old disks denied listed items (P7, P20, P21, P33, P34, P35, P41, P43)
 
 **Fixed where nobody lies. With liars, no full fix is possible.**
 
@@ -24,6 +24,7 @@ After a cut of six seconds the minority was over before the list was old (P35, t
 Peers that kept running then share the cost below.
 A cut and an outage that were both over within the 9 s for which a list is fresh still passed unseen (P41). So a peer that kept running now doubts as soon as few are sure (`TestAPeerAwaitsTheAbsentThoughACutAndAnOutageWereBothShort`).
 A tester of these fixes showed the same where all are neighbours, after a cut of 2.5 s (`TestPeersAwaitTheAbsentAfterACutThatTheyNeverNoticed`).
+That fix made the six members of a network doubt when seven joined, of whom one never started (P43, the same tester). So it holds only once most of a roster version have been sure (`TestNewcomersWhoAreNotYetSureMakeNoElderDoubt`).
 One that has restarted must not begin its doubt anew for that, or no doubt would ever expire. With 28 of 84 peers away and 15 more down for 4 s, all 41 that kept running then doubt for four epochs, where 31 did.
 
 **What is left, and why.** An old disk looks just like a longer outage. So a node that cannot hear of every peer takes the word of half of its neighbours.

@@ -111,3 +111,25 @@ func TestALiarDoesNotMakeLateFoundersAMajority(t *testing.T) {
 		t.Error("a peer denies a listed item")
 	}
 }
+
+// Seven join six, and one of them never starts. So the other newcomers doubt their lists, and under half of the network is sure.
+func TestNewcomersWhoAreNotYetSureMakeNoElderDoubt(t *testing.T) {
+	w := newTown(t, 6, 20*time.Second)
+	old := w.Roster.IDs()
+	var keys []*sig.PrivateKey
+	next := w.Next(3, func(d *roster.Draft) {
+		for i := range 7 {
+			keys = append(keys, sig.FromSeed([32]byte{byte(1 + i)}))
+			d.Join(keys[i].Public(), w.Version.Network.VoteKey(keys[i]), fmt.Sprintf("newcomer%d.invalid:7400", i))
+		}
+	})
+	w.change(next)
+	w.runInto(2, time.Second)
+	for _, key := range keys[1:] {
+		w.add(key, w.Roster, next.Roster)
+	}
+	rare := w.item(0)
+	if w.within(time.Minute, func() bool { return w.someSay("stale", rare, old) }) {
+		t.Error("a member that has missed nothing is stale")
+	}
+}
