@@ -25,6 +25,7 @@ Peers that kept running then share the cost below.
 A cut and an outage that were both over within the 9 s for which a list is fresh still passed unseen (P41). So a peer that kept running now doubts as soon as few are sure (`TestAPeerAwaitsTheAbsentThoughACutAndAnOutageWereBothShort`).
 A tester of these fixes showed the same where all are neighbours, after a cut of 2.5 s (`TestPeersAwaitTheAbsentAfterACutThatTheyNeverNoticed`).
 That fix made the six members of a network doubt when seven joined, of whom one never started (P43, the same tester). So it holds only once most of a roster version have been sure (`TestNewcomersWhoAreNotYetSureMakeNoElderDoubt`).
+It also undid [L30](bug-a-reset-link-made-a-peer-stale.md), whose test failed: with none to spare, one reset link began a doubt. A neighbour that lingers now still counts as sure.
 One that has restarted must not begin its doubt anew for that, or no doubt would ever expire. With 28 of 84 peers away and 15 more down for 4 s, all 41 that kept running then doubt for four epochs, where 31 did.
 
 **What is left, and why.** An old disk looks just like a longer outage. So a node that cannot hear of every peer takes the word of half of its neighbours.

@@ -55,6 +55,11 @@ func (ls *Links) Census(now time.Duration, r *Router, caughtUp, firstStart bool)
 	c, layout := Census{unsure: !caughtUp && !firstStart}, r.layout
 	if layout.Meshed() { // To be connected is then to have a majority.
 		_, sure := ls.among(now, c, r.Neighbours)
+		for _, id := range r.Neighbours { // One link that is reset must begin no doubt.
+			if !ls.Heard(now, id) && ls.Lingers(now, id) && !ls.closed[id].unsure {
+				sure++
+			}
+		}
 		c.FewAreSure = 2*sure <= layout.Roster.Len()
 		return c
 	}
