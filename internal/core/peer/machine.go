@@ -124,7 +124,7 @@ type Effects struct {
 	Sync bool
 	// Links is set when the peer's identity or neighbours have changed, and on the first tick.
 	Links *Links
-	// Rosters are new versions, to be kept for the next start before any of this tick's other effects.
+	// Rosters are new versions, to be kept for the next start. No sync may succeed for a record of a version that is not kept.
 	Rosters []*roster.Roster
 	Tallies []Tally
 }

@@ -140,6 +140,35 @@ func TestShortPausesDoNotHideALongOne(t *testing.T) {
 	}
 }
 
+// A busy machine stalls again and again. A peer that asked nobody after a stall, since it had asked after the last, would be stale throughout.
+func TestAPeerComparesAtOnceAfterEachPause(t *testing.T) {
+	a := newArena(t, 16, time.Minute)
+	sleeper := a.honest[0]
+	p := a.peers[sleeper]
+	a.run(3 * time.Second)
+	var late []func()
+	a.tap = func(from, to roster.ID, m wire.Message) bool {
+		if to == sleeper && p.down {
+			late = append(late, func() { a.say(from, m, to) })
+		}
+		return to != sleeper || !p.down
+	}
+	for i := range 6 {
+		p.down, late = true, nil
+		a.run(1500 * time.Millisecond)
+		p.down = false
+		for _, arrive := range late {
+			arrive()
+		}
+		if a.tick(); a.stale(sleeper) == 0 {
+			t.Fatalf("it did not notice pause %d", i+1)
+		}
+		if !a.until(time.Second, func() bool { return a.stale(sleeper) == 0 }) {
+			t.Fatalf("a second after pause %d it is still stale", i+1)
+		}
+	}
+}
+
 // It hears a neighbour only through the echo of its own heartbeat, which needs both directions.
 func TestACutInOneDirectionIsNoticedAsSoonAsAnyOther(t *testing.T) {
 	for _, inward := range []bool{true, false} {
