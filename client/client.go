@@ -57,6 +57,9 @@ func (e *Error) Error() string {
 	return fmt.Sprintf("%s (%d %s)", e.Message, e.Code, http.StatusText(e.Code))
 }
 
+// TakenWithoutEpoch is in the Message of a node that has taken mail, and answers 503 only for want of a verdict.
+const TakenWithoutEpoch = "it has taken what was valid"
+
 // Wait says when a node answers [Client.Observe].
 type Wait string
 

@@ -36,7 +36,7 @@ const maxParsers = 4
 const describeEvery = time.Second
 
 const (
-	// maxLate messages of a gateway wait for its node to give its id, for up to latePatience: a stamp's life, with the default epochs.
+	// maxLate messages of a gateway wait for its node to give its id or have room, for up to latePatience: a stamp's life, with the default epochs.
 	maxLate      = 4096
 	latePatience = 10 * time.Minute
 	lateAtOnce   = 8
@@ -162,10 +162,11 @@ func (s *Scanner) ask(log *slog.Logger, m client.Message, at time.Time) (client.
 	if err == nil {
 		judgement, err = s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at)
 	}
-	if err == nil && !s.repeats(m) && s.latePace.Tokens() > -lateBurst {
+	if (err == nil || unavailable(err)) && node != nil && !s.repeats(m) && s.latePace.Tokens() > -lateBurst {
 		s.latePace.ReserveN(time.Now(), sightings(m, node))
 	}
-	if err != nil && slow { // Once sent, it would have waited in the node's socket.
+	// Once sent, a slow one would have waited in the node's socket. Another gateway's waiting mail may have taken the node's rate.
+	if err != nil && slow || overloaded(judgement, err) {
 		select {
 		case s.late <- struct{}{}:
 			go s.reportLate(log, m, at)
@@ -207,13 +208,28 @@ func (s *Scanner) tryLate(ctx context.Context, m client.Message, at time.Time) (
 		return false, err
 	}
 	judgement, err := s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at)
-	if refusal, answered := errors.AsType[*client.Error](err); err != nil {
-		return !answered || refusal.Code == http.StatusTooManyRequests, err
+	refusal, answered := errors.AsType[*client.Error](err)
+	switch again = overloaded(judgement, err); {
+	case answered && strings.Contains(refusal.Message, client.TakenWithoutEpoch):
+		return false, nil
+	case judgement.Unreported != "":
+		return again, errors.New(judgement.Unreported)
 	}
-	if judgement.Unreported != "" {
-		return strings.Contains(judgement.Unreported, peer.ErrOverloaded.Error()), errors.New(judgement.Unreported)
+	return again || err != nil && !answered, err
+}
+
+// unavailable is how a node with no epoch answers, though it takes mail as ever.
+func unavailable(err error) bool {
+	refusal, answered := errors.AsType[*client.Error](err)
+	return answered && refusal.Code == http.StatusServiceUnavailable
+}
+
+// overloaded says whether a key was refused for the node's rate. One with no epoch says so only in words.
+func overloaded(judgement client.Judgement, err error) bool {
+	if refusal, answered := errors.AsType[*client.Error](err); answered {
+		return refusal.Code == http.StatusTooManyRequests || strings.Contains(refusal.Message, peer.ErrOverloaded.Error())
 	}
-	return false, nil
+	return strings.Contains(judgement.Unreported, peer.ErrOverloaded.Error())
 }
 
 // sightings returns the most that a gateway's message is to a node: one of each key under each scheme.

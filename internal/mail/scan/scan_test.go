@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
@@ -458,6 +459,45 @@ func TestMailThatWaitedIsAllReportedAndCrowdsOutNone(t *testing.T) {
 			defer node.mu.Unlock()
 			if len(node.taken) != story.waiting+story.live {
 				t.Errorf("%s: %d of %d letters were reported", name, len(node.taken), story.waiting+story.live)
+			}
+		})
+	}
+}
+
+// epochlessNode is a limitedNode that answers everything with 503, as a real one does until it has an epoch.
+type epochlessNode struct{ *limitedNode }
+
+func (n epochlessNode) Judge(ctx context.Context, m client.Message) (client.Judgement, error) {
+	judgement, _ := n.limitedNode.Judge(ctx, m)
+	why := cmp.Or(judgement.Unreported, client.TakenWithoutEpoch)
+	return client.Judgement{}, &client.Error{Code: http.StatusServiceUnavailable, Message: peer.ErrNoEpoch.Error() + "; " + why}
+}
+
+// Letters come at 100 a second, during a pause of 40 s and for as long after it.
+func TestNoLetterIsLostAfterAPauseAtANodeThatIsSharedOrHasNoEpoch(t *testing.T) {
+	const waiting, gap = 4000, time.Second / 100
+	key := sig.FromSeed([32]byte{1})
+	gateway, _ := NewGateway([32]byte{}, &genesis.Policy{Schemes: []string{"stamp"}, Sources: []sig.PublicKey{key.Public()}}, key, [32]byte{2})
+	for _, shared := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			node := &limitedNode{rate: rate.NewLimiter(params.MailPerSecond, params.MailBurst), taken: map[int64]bool{}}
+			node.wakesAt = time.Now().Add(waiting * gap)
+			c := Config{Node: node, Timeout: time.Second, Gateway: gateway}
+			scanners := []*Scanner{New(c), New(c)}
+			if c.Node = (epochlessNode{node}); !shared {
+				scanners = []*Scanner{New(c)}
+			}
+			var logged strings.Builder
+			log := slog.New(slog.NewTextHandler(&logged, nil))
+			for i := range 2 * waiting {
+				letter := client.Key{Fingerprint: fmt.Append(nil, i)}
+				go scanners[i%len(scanners)].ask(log, client.Message{Keys: []client.Key{letter, letter, letter}}, time.Now())
+				time.Sleep(gap)
+			}
+			time.Sleep(latePatience + time.Minute)
+			synctest.Wait()
+			if len(node.taken) != 2*waiting || logged.Len() > 0 {
+				t.Errorf("shared: %v. %d of %d letters were reported, and the log has %.200q", shared, len(node.taken), 2*waiting, &logged)
 			}
 		})
 	}
