@@ -11,11 +11,12 @@ import (
 
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/api"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 const (
 	maxHeaderBytes = 16 << 10
-	// slowClient is how long a client may take over a request, or stay idle.
+	// slowClient is how long a client may take over a request, or stay idle, besides a pause of the node.
 	slowClient = 2 * time.Minute
 	// drain is long enough for a tick and a sync, so that an observation in
 	// progress gets its answer. Longer waits are then cut short.
@@ -24,13 +25,14 @@ const (
 
 var errStopping = fmt.Errorf("this node is stopping: %w", context.Canceled)
 
-// serve answers clients until ctx is done.
-func serve(ctx context.Context, clients net.Listener, gate access.Gate, handler http.Handler, log *slog.Logger) error {
+// serve answers clients until ctx is done. A limit that ran out during a pause would close connections with mail
+// unread in them, so it allows for as long a pause as mail can outlast. The gate turns idle clients out when it needs room.
+func serve(ctx context.Context, clients net.Listener, gate access.Gate, handler http.Handler, epoch time.Duration, log *slog.Logger) error {
 	waits, cutShort := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer cutShort(errStopping)
 	server := &http.Server{
 		Handler: handler, BaseContext: func(net.Listener) context.Context { return api.BaseContext(waits) },
-		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: slowClient,
+		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: slowClient + rules.Hold*epoch,
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelError),
 	}
 	defer server.Close()
