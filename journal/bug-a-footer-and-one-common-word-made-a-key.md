@@ -18,5 +18,20 @@
 
 **Tests.** `TestVietnameseLettersShareNoKey` and `TestAFooterAndOneShortWordJoinNoLetters` in `internal/mail/fingerprint`.
 
-**Still open (M104).** `TestAFooterAndOneLongWordJoinNoLetters` is expected to fail. The letter's one member can still be a long word, or in key 3 a pair, that other letters repeat too.
-To ask 20 letters of the inner words alone left 4 of those 11, and cost 1.5 points of recall on each corpus, and 11 against prepended words.
+**One long word (M104).** The letter's one member could still be a long word, or in key 3 a pair, that other letters repeat too.
+A sample is now also widened if two members each occur at one end and nowhere else, and a third whose own words are short gives pairs.
+Among letters of 40 to 300 words in four languages, above a footer with or without a banner, joins fell from 69 to 13.
+That cost 0.15 points of recall on pot, none on sa, and up to 3 against padding. Tests: `TestAFooterAndOneLongWordJoinNoLetters` and `TestShortVietnameseLettersAboveAFooterShareNoKey`.
+To ask 20 letters of the inner words alone had cost 1.5 points of recall on each corpus.
+
+**Still open.** `TestABannerAndAFooterJoinNoLettersThatAreHardlyLonger` is expected to fail. In a text of under 90 words a footer can reach into the middle third, and the words that it repeats win there too.
+Between a banner of 12 words and a footer of 25, 36 of 100 English letters of 28 words are joined, as 37 were before; of the test's made-up ones, 175 of 200. For that middle third we tried:
+
+| | of those 100 | recall: sa, pot |
+|---|--:|--:|
+| as it is | 36 | 18.2, 33.0 |
+| pairs of any length | 0 | 18.0, 32.4 |
+| no weight for repeats | 21 | 18.0, 32.5 |
+| pairs, if both members occur in the last 30 words | 2 | 18.2, 32.3 |
+
+Under three other random orders the first of those lost 0.25 to 0.6 points on pot, so the loss is no accident. It is the fix to take if that price is thought fair.

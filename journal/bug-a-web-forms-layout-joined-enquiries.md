@@ -12,5 +12,17 @@
 
 **Tests.** `TestTheLayoutOfAWebFormJoinsNoEnquiries` and `TestTheLayoutOfASignatureOrAThreadJoinsNoTypedLetters` in `internal/mail/fingerprint`.
 
-**Still open (M99).** `TestATemplateThatHoldsAllTheWordsJoinsNoLetters` is expected to fail. Letters on stationery, or in a form with other labels, have the form of a spam whose words vary in one design, which is what the layout key is for.
-What is left to try is to let that key add to a score, and never refuse mail.
+**Labels with no colon (M99).** A page is a form too if three rows have one to three words before their second cell. That cost 0.1 points of recall on pot, and none on sa.
+
+**Still open.** `TestATemplateThatHoldsAllTheWordsJoinsNoLetters` is expected to fail. Letters on stationery, or in a form with its labels above the fields, have the form of a spam whose words vary in one design, which is what the layout key is for.
+Each wider rule that we tried lost recall:
+
+| | keeps apart | recall: sa, pot |
+|---|---|--:|
+| before | | 18.2, 33.1 |
+| no layout key where the words give keys | all | 18.6, 28.7 |
+| one sampled word hashed into it | nearly all | 18.2, 31.1 |
+| none without a picture, where the words give keys | forms with no logo | 18.4, 32.6 |
+| none with under twelve pairs of elements, likewise | plain templates | 18.2, 32.4 |
+
+To let that key only add to a score would leave the letters marked, and about as few spams refused as in the second row.

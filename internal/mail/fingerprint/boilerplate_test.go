@@ -220,7 +220,7 @@ func webForm(cell string, labels ...string) string {
 }
 
 func TestTheLayoutOfAWebFormJoinsNoEnquiries(t *testing.T) {
-	for _, cell := range []string{`<th align="left">#:</th>`, "<td><b>#</b>：\r\n</td>"} {
+	for _, cell := range []string{`<th align="left">#:</th>`, "<td><b>#</b>：\r\n</td>", "<td><b>Your #</b></td>"} {
 		if joined(t, webForm(cell, "Name", "Email", "Message"), sentence, punctuated) > 0 {
 			t.Errorf("with %q, two enquiries share a key", cell)
 		}
@@ -232,7 +232,7 @@ func TestATemplateThatHoldsAllTheWordsJoinsNoLetters(t *testing.T) {
 	if knownbug.Open(t, "M99", `two letters share a key`) {
 		return
 	}
-	for _, form := range []string{webForm("<td><b>#</b></td>", "Name", "Email", "Message"), asHTML + strings.Replace(designedPage, "<h1>", "$<h1>", 1)} {
+	for _, form := range []string{webForm("<td><b>#</b></td></tr><tr>", "Name", "Email", "Message"), asHTML + strings.Replace(designedPage, "<h1>", "$<h1>", 1)} {
 		if joined(t, form, sentence, punctuated) > 0 {
 			t.Errorf("in %q, two letters share a key", form)
 		}
@@ -354,10 +354,61 @@ func TestAFooterAndOneShortWordJoinNoLetters(t *testing.T) {
 }
 
 func TestAFooterAndOneLongWordJoinNoLetters(t *testing.T) {
+	if n := joinedBy(t, "something", "because", "actually", "different", "important", "everything"); n > 0 {
+		t.Errorf("%d letters have a key of another", n)
+	}
+}
+
+// The footer reaches into the middle third of so short a text, and the words that it repeats are drawn there too.
+func TestABannerAndAFooterJoinNoLettersThatAreHardlyLonger(t *testing.T) {
 	if knownbug.Open(t, "M104", `letters have a key of another`) {
 		return
 	}
-	if n := joinedBy(t, "something", "because", "actually", "different", "important", "everything"); n > 0 {
+	if n := joined(t, "\r\n"+firstWords(caution, 12)+" $"+shortNotice, madeUp(26, latinWord)...); n > 0 {
+		t.Errorf("%d letters have a key of another", n)
+	}
+}
+
+const shortNotice = "This email is confidential and intended solely for the named recipient. If you have received it in error, please notify the sender and delete it."
+
+func firstWords(text string, count int) string {
+	return strings.Join(strings.Fields(text)[:count], " ")
+}
+
+func TestALetterBetweenTwoRulesIsNotKeyedByItsBannerAndFooter(t *testing.T) {
+	for _, banner := range []int{4, 12, 20} {
+		for _, footer := range []int{4, 12, 25} {
+			form := asHTML + firstWords(caution, banner) + "<hr>$<hr>" + firstWords(shortNotice, footer)
+			for _, words := range []int{6, 15, 30} {
+				if n := joined(t, form, madeUp(words, latinWord)...); n > 0 {
+					t.Errorf("between %d words and %d, %d letters of %d have a key of another", banner, footer, n, words)
+				}
+			}
+		}
+	}
+}
+
+func TestAMailMergeBelowALineAndARuleSharesAKey(t *testing.T) {
+	const campaigns = 20
+	tops, bottoms, shared := madeUp(100, latinWord), madeUp(150, latinWord), 0
+	for i := range campaigns {
+		form := asHTML + "View this message in your browser<hr>Dear $, " + tops[i] + "<hr>" + bottoms[len(bottoms)-1-i]
+		shared += joined(t, form, "Anna", "Peter")
+	}
+	if shared < campaigns*3/4 {
+		t.Errorf("the copies of only %d campaigns of %d share a key", shared, campaigns)
+	}
+}
+
+// Each third has few words of five letters, and they are the language's commonest.
+func TestShortVietnameseLettersAboveAFooterShareNoKey(t *testing.T) {
+	letters := madeUp(40, func(d *draft) string {
+		if d.IntN(3) > 0 {
+			return pick(d, "b", "c", "d", "h", "l", "m", "n", "s", "t", "v") + pick(d, "à", "ế", "ì", "ộ", "ư") + pick(d, "", "c", "m", "n", "ng", "t")
+		}
+		return pick(d, "không", "người", "những", "chúng", "trong", "nhiều", "nhanh", "thành")
+	})
+	if n := joined(t, "\r\n$"+notice, letters...); n > len(letters)/100 {
 		t.Errorf("%d letters have a key of another", n)
 	}
 }

@@ -16,6 +16,8 @@ const (
 	maxElements = 2000
 	// formLabels is the fewest fields that make a table a form, which each sender fills in with other words.
 	formLabels = 3
+	// captionWords is the most that a field's name has, where no colon marks it.
+	captionWords = 3
 )
 
 // page is what has been gathered from HTML.
@@ -32,6 +34,8 @@ type page struct {
 	// labels counts the cells that end in a colon, as "Name:" does. The last text ended in one if afterColon is set.
 	labels     int
 	afterColon bool
+	// captions counts the rows whose first cell has only a few words, and another beside it. The last row began at the word rowAt, and has had so many cells.
+	captions, rowAt, cells int
 	// linked says that the open anchor is a link. Outlook puts typed words in one that is only a bookmark.
 	linked bool
 
@@ -40,7 +44,7 @@ type page struct {
 
 // isDesigned says whether there is layout enough to tell the page from others, and it is no form.
 func (p *page) isDesigned() bool {
-	return p.hasTableOrPicture && p.labels < formLabels && distinctPairs(p.elements) >= leastElementPairs
+	return p.hasTableOrPicture && max(p.labels, p.captions) < formLabels && distinctPairs(p.elements) >= leastElementPairs
 }
 
 func (p *page) write(shown []byte) {
@@ -107,6 +111,7 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 	if separatesWords(tag) {
 		p.text.endToken()
 	}
+	p.countCaptions(tag)
 	if tag == atom.A {
 		p.linked = linked
 	}
@@ -118,6 +123,18 @@ func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 		isPicture := tag == atom.Img || tag == atom.Image
 		if p.hasTableOrPicture = p.hasTableOrPicture || isPicture || tag == atom.Table; isPicture && !p.hasPicture {
 			p.hasPicture, p.picturesFirst = true, p.typed <= 0 && (p.inDesign() || len(p.text.phrase) == 0)
+		}
+	}
+}
+
+func (p *page) countCaptions(opened atom.Atom) {
+	switch opened {
+	case atom.Tr:
+		p.rowAt, p.cells = len(p.text.words), 0
+	case atom.Td, atom.Th:
+		words := len(p.text.words) - p.rowAt
+		if p.cells++; p.cells == 2 && words > 0 && words <= captionWords {
+			p.captions++
 		}
 	}
 }

@@ -13,6 +13,9 @@ import (
 // letterWords is more than most banners have. So many words, beside a shorter aside, are the letter.
 const letterWords = 100
 
+// noteWords is enough for a note and its signature. A longer section below a label may be a mail merge, with the reader's name in it.
+const noteWords = 2 * endWords
+
 // piece is one text part. A plain one has no elements.
 type piece struct {
 	page
@@ -91,13 +94,17 @@ func (t *text) aboveRules() (hashes []uint64) {
 	start := 0
 	for _, end := range t.rules {
 		below := len(t.words) - end
-		if below <= min(end, endWords) {
-			break // So short a footer is one of the text's ends.
+		if below <= 0 {
+			break
 		}
 		section := t.words[start:end]
-		if len(section) < leastMembers || start <= endWords && end < below {
+		note := start > 0 && start <= endWords && len(section) <= noteWords // below a label or a banner
+		switch {
+		case below <= min(end, endWords) && !note:
+			// So short a footer is one of the text's ends. With a banner, it could outweigh a note.
+		case len(section) < leastMembers, end < below && (start == 0 || note):
 			hashes = appendHashes(hashes, section)
-		} else {
+		default:
 			for _, third := range thirdsOf(section) {
 				hashes = append(hashes, allPairs(third).sample(hash([]byte("section")), 1)...)
 			}

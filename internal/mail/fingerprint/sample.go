@@ -73,9 +73,9 @@ func (d draw) from(words []word, ends [2][]word) []uint64 {
 	drawn := set.sample(seed, sampleSize)
 	inner := d.innerAmong(drawn, ends)
 	common := d.leastLetters > 0 && d.isCommon(drawn, inner, words, ends)
-	if common || len(inner) < d.leastInner {
+	if common || len(inner) < d.leastInner || d.restsOnEnds(drawn, words, ends) {
 		for _, third := range thirdsOf(words) {
-			if set = d.members(third, d.repeated); common || len(set) < sampleSize {
+			if set = d.members(third, d.repeated); common || len(set) < sampleSize || d.hasShortWords(third) {
 				set = allPairs(third)
 			}
 			drawn = append(drawn, set.sample(seed, thirdSampleSize)...)
@@ -96,10 +96,37 @@ func (d draw) isCommon(drawn, inner []uint64, words []word, ends [2][]word) bool
 	if lettersOf(drawn, words) < d.leastLetters || inner != nil && lettersOf(inner, words) < leastInnerLetters {
 		return true
 	}
+	return d.hasShortWords(middleOf(words, ends))
+}
+
+// hasShortWords judges a stretch of a text by its own sample.
+func (d draw) hasShortWords(words []word) bool {
+	if d.leastLetters == 0 {
+		return false
+	}
+	own := d.members(words, d.repeated).sample(hash([]byte(d.kind)), sampleSize)
+	return len(own) == sampleSize && lettersOf(own, words) < d.leastLetters
+}
+
+func middleOf(words []word, ends [2][]word) []word {
 	start := len(ends[0])
-	middle := words[start:max(start, len(words)-len(ends[1]))]
-	own := d.members(middle, d.repeated).sample(hash([]byte(d.kind)), sampleSize)
-	return len(own) == sampleSize && lettersOf(own, middle) < d.leastLetters
+	return words[start:max(start, len(words)-len(ends[1]))]
+}
+
+// restsOnEnds says whether two members each occur at one end, and nowhere else. A footer repeats its words, and so
+// wins a weighed sample. One more member, however long, may be one that unrelated letters repeat too.
+func (d draw) restsOnEnds(drawn []uint64, words []word, ends [2][]word) bool {
+	if d.repeated == nil {
+		return false
+	}
+	first, middle, last := d.members(ends[0], nil), d.members(middleOf(words, ends), nil), d.members(ends[1], nil)
+	stock := 0
+	for _, member := range drawn {
+		if middle[member] == 0 && (first[member] > 0) != (last[member] > 0) {
+			stock++
+		}
+	}
+	return stock >= sampleSize-1
 }
 
 func (d draw) innerAmong(drawn []uint64, ends [2][]word) (inner []uint64) {
