@@ -1,4 +1,4 @@
-# A roster change made the smaller side of a split the larger, and it denied listings (T26, T27, T30, T31, T32)
+# A roster change made the smaller side of a split the larger, and it denied listings (T26, T27, T30, T31, T32, T43)
 
 **Tests:** `TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger` and `TestAVersionThatDropsALostMajorityEndsTheDoubtAtOnce`, in `internal/lab/ambush`.
 T27 is open: `TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists`.
@@ -15,11 +15,14 @@ A version that is made during an outage, and drops the absent, revives the netwo
 **On the way,** found by a tester of this fix. A peer forgot at a restart that it had been level, and after growth was stale for 15 epochs if most founders were down (T30). And one with an empty disk on the smaller side believed its doubting neighbours (T31).
 Now a peer in this doubt does not vouch, and one that starts under a version takes the word of those that do. Tests: `TestAPeerThatRestartsAfterGrowthTakesItsNeighboursWord`, `TestAnEmptyDiskOnTheSmallerSideOfASplitSharesTheDoubt`.
 A cut in the last seconds before the version passed unnoticed, as the five still seemed level at its start (T32). Only being level 4.5 s into the version now counts for good: `TestACutJustBeforeAVersionIsNoticedAfterIt`.
+One of the five that came back with an empty disk counted as present, and so ended the doubt of all (T43). Now only those count that are sure to have lost nothing.
+That was not enough where two leave: with that disk the old jury was a majority again, and its updates hid that it had stopped. A peer now remembers the stop while any who has stayed is away.
+Tests: `TestAnEmptyDiskDoesNotEndTheDoubtOfTheSmallerSideOfASplit`, and `TestAPowerCutJustAfterAVersionLeavesNoDoubtOnceAllAreBack` for the cost.
 If the five lose their majority by leaving, such a cut still goes unnoticed. The four then see just what they would after any version that most members leave, as in [A28](bug-the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md).
 
 **Cost.** If most peers restart together within 15 epochs of a version, while most of the one before are away, they say `stale` of unlisted items for the rest of that time.
  A network that is revived by admitting members, without dropping a lost majority, says `stale` of unlisted items for 15 epochs.
-So does one for four epochs, if it stops just before a version that most members leave, or that leaves most away.
+So does one for four epochs, if most of the old version's members restart as the new one begins while any member is away; or if it stops just before a version that most members leave, or that leaves most away.
 
 **Still open (T27).** The five see just what they would if the four were down and no version had been made, and must then answer. So they deny what the rest list, as in [D37](bug-dropped-peers-answered-before-they-had-asked.md).
 The rest could refuse to list, but they see just what they would if the five were gone for good, and then no version could revive a network.

@@ -109,6 +109,12 @@ func (ls *Links) Census(now time.Duration, r *Router, caughtUp, firstStart bool)
 	return c
 }
 
+// Unsure says whether a neighbour's last heartbeat said that it may have lost something.
+func (ls *Links) Unsure(id roster.ID) bool {
+	l := ls.links[id]
+	return l != nil && l.unsure
+}
+
 // among counts some neighbours, and the peer itself.
 func (ls *Links) among(now time.Duration, c Census, neighbours []roster.ID) (present, sure int) {
 	if present = 1; !c.unsure {

@@ -158,6 +158,37 @@ func TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger(t *test
 	}
 }
 
+// The five crash, and one that stays comes back with an empty disk. With the four it is most of the old version.
+func TestAnEmptyDiskDoesNotEndTheDoubtOfTheSmallerSideOfASplit(t *testing.T) {
+	for name, c := range map[string]crossing{"two leave": {}, "two join": {joins: true}} {
+		t.Run(name, func(t *testing.T) {
+			w, item, five, rest := c.play(t)
+			w.kill(five...)
+			w.parted = func(roster.ID, roster.ID) bool { return false }
+			w.run(5 * time.Second)
+			w.wipe(five[4])
+			running := append(slices.Clone(rest), five[4])
+			if w.within(2*w.Genesis.Epoch, func() bool { return w.says(item, running...)["not_popular"] > 0 }) {
+				t.Fatalf("of an item that the five have listed, they say %v", w.says(item, running...))
+			}
+			if rare := w.item(0); !w.within(3*w.Genesis.Epoch, func() bool { return w.says(rare, running...)["not_popular"] == len(running) }) {
+				t.Errorf("once that has expired, they say %v of an item that nobody has", w.says(rare, running...))
+			}
+		})
+	}
+}
+
+func TestAPowerCutJustAfterAVersionLeavesNoDoubtOnceAllAreBack(t *testing.T) {
+	w := newTown(t, 9, 20*time.Second)
+	all := w.Roster.IDs()
+	w.change(w.Next(3))
+	w.runInto(3, time.Second)
+	w.restart(all...)
+	if rare := w.item(0); !w.within(10*time.Second, func() bool { return w.says(rare, all...)["not_popular"] == len(all) }) {
+		t.Errorf("of an item that nobody has, they say %v", w.says(rare, all...))
+	}
+}
+
 // The five see just what they would if the four were down.
 func TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists(t *testing.T) {
 	if knownbug.Open(t, "T27", `the five say map\[not_popular:5\]`) {
