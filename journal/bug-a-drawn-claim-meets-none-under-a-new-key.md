@@ -16,7 +16,7 @@ Its draw is still the old key's, so the holder has one ticket. At a member it [t
 Taking the draw under the new key and seed too, as a [newcomer's](bug-a-newcomers-claim-met-none-of-two-versions-before.md) is. In the first epoch after the change a liar then has two tickets, one dated on each side of it, and shows the lower.
 Among 1,500 peers, 500 that changed their keys proved counts of 636 to 717 for five items. With one ticket each they proved 471 to 500.
 
-**Cost.** A claim's first byte has a new meaning, which all peers must know before a key changes.
+**Cost.** A claim's first byte has a new meaning, so the [protocol is now 5](protocol-version.md#protocol-5).
 
 **Still open (T40):** `TestADrawnClaimMeetsThatOfAHolderThatHasLostItsOldKey`. Without the old key there is no such draw. The second attempt above passes this test, but no peer can tell a lost key from one that a liar has kept.
 Left to try: a roster that records which keys the authorities replaced as lost, and takes a new draw only for those. Until then they can enrol such a member under a new id.
