@@ -162,7 +162,8 @@ func (s *Scanner) ask(log *slog.Logger, m client.Message, at time.Time) (client.
 	if err == nil {
 		judgement, err = s.judge(ctx, s.config.Gateway.stamped(m, node.Peer, at), at)
 	}
-	if (err == nil || unavailable(err)) && node != nil && !s.repeats(m) && s.latePace.Tokens() > -lateBurst {
+	counted := err == nil && judgement.Status != client.Known || unavailable(err) && node != nil
+	if counted && !s.repeats(m) && s.latePace.Tokens() > -lateBurst {
 		s.latePace.ReserveN(time.Now(), sightings(m, node))
 	}
 	// Once sent, a slow one would have waited in the node's socket. Another gateway's waiting mail may have taken the node's rate.

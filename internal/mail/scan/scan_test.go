@@ -464,6 +464,40 @@ func TestMailThatWaitedIsAllReportedAndCrowdsOutNone(t *testing.T) {
 	}
 }
 
+// friendlyNode is a limitedNode that knows every sender that has an address, and so reports none of its mail.
+type friendlyNode struct{ *limitedNode }
+
+func (n friendlyNode) Judge(ctx context.Context, m client.Message) (client.Judgement, error) {
+	if m.From != "" {
+		return client.Judgement{Finding: client.Finding{Status: client.Known}}, nil
+	}
+	return n.limitedNode.Judge(ctx, m)
+}
+
+func TestAKnownSendersMailHoldsUpNoneThatWaited(t *testing.T) {
+	const waiting, gap = 3000, time.Second / 160
+	key := sig.FromSeed([32]byte{1})
+	gateway, _ := NewGateway([32]byte{}, &genesis.Policy{Schemes: []string{"stamp"}, Sources: []sig.PublicKey{key.Public()}}, key, [32]byte{2})
+	synctest.Test(t, func(t *testing.T) {
+		node := &limitedNode{rate: rate.NewLimiter(params.MailPerSecond, params.MailBurst), taken: map[int64]bool{}}
+		node.wakesAt = time.Now().Add(waiting * gap)
+		s := New(Config{Node: friendlyNode{node}, Timeout: time.Second, Gateway: gateway})
+		for i := range waiting + int(30*time.Second/gap) {
+			letter := client.Key{Fingerprint: fmt.Append(nil, i)}
+			m := client.Message{Keys: []client.Key{letter, letter, letter}}
+			if i >= waiting {
+				m.From = "news@club.example"
+			}
+			go s.ask(slog.New(slog.DiscardHandler), m, time.Now())
+			time.Sleep(gap)
+		}
+		if synctest.Wait(); len(node.taken) != waiting {
+			t.Errorf("after 30 s, %d of %d letters have been reported", len(node.taken), waiting)
+		}
+		time.Sleep(latePatience + time.Minute)
+	})
+}
+
 // epochlessNode is a limitedNode that answers everything with 503, as a real one does until it has an epoch.
 type epochlessNode struct{ *limitedNode }
 
