@@ -7,6 +7,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -16,13 +17,19 @@ func (s *server) report(r *http.Request) (any, error) {
 		return nil, err
 	}
 	var report peer.Report
-	var found bool
-	s.node.With(func(_ clock.Time, m peer.Machine) {
+	var found, dropped bool
+	s.node.With(func(now clock.Time, m peer.Machine) {
+		dropped = epoch < rules.Before(s.genesis.EpochAt(now.Wall), rules.Retain)
 		if report, found = m.Report(item, epoch); !found && r.URL.Query().Get("epoch") == "" {
 			// Evidence is dated by the clock, which enters an epoch before the node's answers do.
 			report, found = m.Report(item, epoch+1)
 		}
 	})
+	// Reports expire by the clock, which can be ahead of the epoch that the answer gives.
+	if at := s.standing(); !found && dropped && epoch >= rules.Before(at.Epoch, rules.Retain) {
+		at.Stale = true
+		return nil, denial{at, refuse(http.StatusNotFound, "this node no longer keeps all its reports of epoch %d", epoch)}
+	}
 	if !found {
 		return nil, refuse(http.StatusNotFound, "this node has no report of %v in epoch %d", item, epoch)
 	}
