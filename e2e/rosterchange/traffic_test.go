@@ -177,7 +177,14 @@ func (tr *mail) audit(m message, epoch uint64) {
 	item, err := p.api.Lookup(tr.Ctx, m.fingerprint, "")
 	switch most := len(m.holders) + len(m.unsure); {
 	case len(must) >= threshold:
-		tr.expect("listed", p, item.Status == client.Popular && 4*item.Count >= 3*len(must) && item.Count <= most, "%d holders in epoch %d gave %+v (%v)", len(must), epoch, item, err)
+		tr.expect("listed", p, item.Status == client.Popular && item.Count <= most, "%d holders in epoch %d gave %+v (%v)", len(must), epoch, item, err)
+		// A recount is put off on purpose, for over half of such an epoch. Promise 1 gives it two.
+		for item.Status == client.Popular && 4*item.Count < 3*len(must) && tr.now() < m.delivered+2 {
+			time.Sleep(watchEvery)
+			item, err = p.api.Lookup(tr.Ctx, m.fingerprint, "")
+		}
+		near := item.Status == client.Popular && 4*item.Count >= 3*len(must) && item.Count <= most
+		tr.expect("count", p, near, "%d holders in epoch %d, delivered by %.2f, gave %+v (%v)", len(must), epoch, m.delivered, item, err)
 	case most < threshold:
 		tr.expect("not listed", p, err == nil && item.Status != client.Popular, "%d holders gave %+v (%v)", most, item, err)
 	}
