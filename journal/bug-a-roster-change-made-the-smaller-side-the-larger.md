@@ -1,4 +1,4 @@
-# A roster change made the smaller side of a split the larger, and it denied listings (T26, T27, T30, T31, T32, T43)
+# A roster change made the smaller side of a split the larger, and it denied listings (T26, T27, T30, T31, T32, T43, T44)
 
 **Tests:** `TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger` and `TestAVersionThatDropsALostMajorityEndsTheDoubtAtOnce`, in `internal/lab/ambush`.
 T27 is open: `TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists`.
@@ -18,6 +18,9 @@ A cut in the last seconds before the version passed unnoticed, as the five still
 One of the five that came back with an empty disk counted as present, and so ended the doubt of all (T43). Now only those count that are sure to have lost nothing.
 That was not enough where two leave: with that disk the old jury was a majority again, and its updates hid that it had stopped. A peer now remembers the stop while any who has stayed is away.
 Tests: `TestAnEmptyDiskDoesNotEndTheDoubtOfTheSmallerSideOfASplit`, and `TestAPowerCutJustAfterAVersionLeavesNoDoubtOnceAllAreBack` for the cost.
+The same tester then had that disk return before the version began (T44). The old jury never stopped, the version ended the doubt, and words from before it made the empty disk sure. Newcomers had not doubted at all.
+Now a doubt that is open as a version begins counts as a stop, no word makes a peer sure while its old majority is away, and a newcomer looks for that majority before its version too: `TestADoubtThatIsOpenAsAVersionBeginsOutlastsIt`.
+So a version that drops a lost majority ends the doubt at once only if all who stay are there.
 If the five lose their majority by leaving, such a cut still goes unnoticed. The four then see just what they would after any version that most members leave, as in [A28](bug-the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md).
 
 **Cost.** If most peers restart together within 15 epochs of a version, while most of the one before are away, they say `stale` of unlisted items for the rest of that time.

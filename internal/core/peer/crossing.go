@@ -13,8 +13,11 @@ import (
 // For a version that had begun before its start, it takes its neighbours' word that they have been. An older word might be from before the version.
 func (p *Peer) oldMajorityIsAway() bool {
 	t := p.inForce()
-	if !t.seated() {
-		return false
+	p.stopped[t.version()+1] = p.feed.Updates.Unsure // The next version must not end a doubt by taking the absent out of the count.
+	if own, old := p.ownTerm(), t.rules.Roster; !t.seated() {
+		// A newcomer's neighbours are those of its own version, before that has begun.
+		stayed, _ := slices.BinarySearch(own.rules.Roster.IDs(), old.NextID)
+		return own.seated() && own.version() > t.version() && 2*p.awayOf(old, stayed) > old.Len()
 	}
 	for version := t.version(); ; version-- {
 		old, next := p.rosters.Version(version-1), p.rosters.Version(version)

@@ -89,6 +89,8 @@ type crossing struct {
 	madeInCut bool
 	// late says that the cut begins 2.5 s before the version, and the item comes at once.
 	late bool
+	// stopsEarly says that play returns as soon as the item is listed.
+	stopsEarly bool
 }
 
 // play returns in the version's first epoch. The five have listed the item, in the cut.
@@ -131,7 +133,9 @@ func (c crossing) play(t *testing.T) (w *town, item evidence.Item, five, rest []
 	item = w.item(0)
 	w.deliver(item, five...)
 	w.await("the listing", 5*time.Second, func() bool { return w.says(item, five...)["popular"] == len(five) })
-	w.run(w.Genesis.StartOf(4).Sub(w.wall()))
+	if !c.stopsEarly {
+		w.run(w.Genesis.StartOf(4).Sub(w.wall()))
+	}
 	return w, item, five, rest
 }
 
@@ -170,6 +174,25 @@ func TestAnEmptyDiskDoesNotEndTheDoubtOfTheSmallerSideOfASplit(t *testing.T) {
 			running := append(slices.Clone(rest), five[4])
 			if w.within(2*w.Genesis.Epoch, func() bool { return w.says(item, running...)["not_popular"] > 0 }) {
 				t.Fatalf("of an item that the five have listed, they say %v", w.says(item, running...))
+			}
+			if rare := w.item(0); !w.within(3*w.Genesis.Epoch, func() bool { return w.says(rare, running...)["not_popular"] == len(running) }) {
+				t.Errorf("once that has expired, they say %v of an item that nobody has", w.says(rare, running...))
+			}
+		})
+	}
+}
+
+// As above, but it is back before the version begins, so the old jury is not seen to stop.
+func TestADoubtThatIsOpenAsAVersionBeginsOutlastsIt(t *testing.T) {
+	for name, joins := range map[string]bool{"two leave": false, "two join": true} {
+		t.Run(name, func(t *testing.T) {
+			w, item, five, rest := crossing{joins: joins, stopsEarly: true}.play(t)
+			w.kill(five...)
+			w.parted = func(roster.ID, roster.ID) bool { return false }
+			w.wipe(five[4])
+			running := append(slices.Clone(rest), five[4])
+			if w.within(3*w.Genesis.Epoch, func() bool { return w.says(item, running...)["not_popular"] > 0 }) {
+				t.Fatalf("in epoch %d, of an item that the five have listed, they say %v", w.epoch(), w.says(item, running...))
 			}
 			if rare := w.item(0); !w.within(3*w.Genesis.Epoch, func() bool { return w.says(rare, running...)["not_popular"] == len(running) }) {
 				t.Errorf("once that has expired, they say %v of an item that nobody has", w.says(rare, running...))
