@@ -10,6 +10,7 @@
 Live mail was then charged for both schemes, and for repeats, so from 140 letters a second the waiting mail starved beside a node that was half idle (D87, found by a tester of this fix). Test: `TestMailThatWaitedUsesWhatLiveMailReallyLeaves`.
 
 **Test.** `TestMailThatWaitedIsAllReportedAndCrowdsOutNone`, in `internal/mail/scan`. Before, 2,549 of its 4,800 letters were reported.
+Since D87 its letters differ, as its stand-in for a node charges for repeats, which a real one does not. A second reader found it as strict: both versions catch the same five planted faults of pacing and retrying.
 
 **Cost.** A full queue of letters with three keys takes 20 s or more to send. What is still waiting when its stamps expire is lost, and logged: so if live mail takes the whole rate for ten minutes.
 

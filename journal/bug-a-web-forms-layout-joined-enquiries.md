@@ -1,4 +1,4 @@
-# The layout of a web form joined different people's enquiries (M96, M99)
+# The layout of a web form joined different people's enquiries (M96, M99, M114)
 
 **Found by** a tester of the fix for M85, with real Postfix.
 
@@ -13,6 +13,7 @@
 **Tests.** `TestTheLayoutOfAWebFormJoinsNoEnquiries` and `TestTheLayoutOfASignatureOrAThreadJoinsNoTypedLetters` in `internal/mail/fingerprint`.
 
 **Labels with no colon (M99).** A page is a form too if three rows have one to three words before their second cell. That cost 0.1 points of recall on pot, and none on sa.
+At first it also left pictures with a button beside each without any key (M114, found by a tester of this fix). Those keep their layout, with all their words: `TestPicturesBesideButtonsAreCounted`.
 
 **Still open.** `TestATemplateThatHoldsAllTheWordsJoinsNoLetters` is expected to fail. Letters on stationery, or in a form with its labels above the fields, have the form of a spam whose words vary in one design, which is what the layout key is for.
 Each wider rule that we tried lost recall:

@@ -259,6 +259,14 @@ func TestPicturesWithAFewWordsAreCountedWithTheSameWordsOnly(t *testing.T) {
 	}
 }
 
+func TestPicturesBesideButtonsAreCounted(t *testing.T) {
+	const row = `<tr><td align="left"><a href="a"><b>$</b></a></td><td width="300"><a href="b"><img src="b.png"></a></td></tr>`
+	page := asHTML + `<center><img src="a.png"><table width="600">` + strings.Repeat(row, formLabels) + `</table></center>`
+	if n := joined(t, page, "Shop now", "Read more", "Shop now"); n != 1 {
+		t.Errorf("%d have a key of another, want the one copy", n)
+	}
+}
+
 func TestANoteAboveARuleIsNotKeyedByWhatFollows(t *testing.T) {
 	below := madeUp(200, latinWord)[0]
 	for _, form := range []string{"\r\n$\r\n________\r\n", asHTML + "<div>$</div><hr>", asHTML + "<div>$</div><blockquote>"} {
@@ -376,15 +384,25 @@ func firstWords(text string, count int) string {
 }
 
 func TestALetterBetweenTwoRulesIsNotKeyedByItsBannerAndFooter(t *testing.T) {
-	for _, banner := range []int{4, 12, 20} {
+	for _, banner := range []int{4, 12, 20, 40} {
 		for _, footer := range []int{4, 12, 25} {
-			form := asHTML + firstWords(caution, banner) + "<hr>$<hr>" + firstWords(shortNotice, footer)
+			form := asHTML + firstWords(caution+caution, banner) + "<hr>$<hr>" + firstWords(shortNotice, footer)
 			for _, words := range []int{6, 15, 30} {
 				if n := joined(t, form, madeUp(words, latinWord)...); n > 0 {
 					t.Errorf("between %d words and %d, %d letters of %d have a key of another", banner, footer, n, words)
 				}
 			}
 		}
+	}
+}
+
+// This is also the form of a spam with a line of its own for each copy, between rules near its end.
+func TestAVeryLongBannerAndAShortFooterJoinNoLettersBetweenRules(t *testing.T) {
+	if knownbug.Open(t, "M116", `letters have a key of another`) {
+		return
+	}
+	if n := joined(t, asHTML+strings.Repeat(caution, 4)+"<hr>$<hr>"+shortNotice, madeUp(6, latinWord)...); n > 0 {
+		t.Errorf("%d letters have a key of another", n)
 	}
 }
 

@@ -57,7 +57,8 @@ func Read(raw []byte) Sketch {
 	s.add(draw{kind: "opening", members: pairs, leastInner: 2}, words[:span(slices.All(words), openingWords)], ends)
 	// If any word may have been typed, the layout may be that of a signature, a banner or a mail program, which unrelated letters have too.
 	designed := shown.isDesigned()
-	if designed && shown.typed <= 0 && len(shown.text.words) < maxWords {
+	// Captions may be a form's labels, or only buttons. So they rule out the layout alone, and not with all the words.
+	if designed && shown.captions < formLabels && shown.typed <= 0 && len(shown.text.words) < maxWords {
 		s.features = append(s.features, feature{"layout", layoutOf(shown.elements)})
 	} else {
 		s.add(draw{kind: "pairs", members: pairs, repeated: repeated, leastInner: 1}, words, ends)

@@ -44,7 +44,7 @@ type page struct {
 
 // isDesigned says whether there is layout enough to tell the page from others, and it is no form.
 func (p *page) isDesigned() bool {
-	return p.hasTableOrPicture && max(p.labels, p.captions) < formLabels && distinctPairs(p.elements) >= leastElementPairs
+	return p.hasTableOrPicture && p.labels < formLabels && distinctPairs(p.elements) >= leastElementPairs
 }
 
 func (p *page) write(shown []byte) {

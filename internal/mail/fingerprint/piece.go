@@ -13,7 +13,7 @@ import (
 // letterWords is more than most banners have. So many words, beside a shorter aside, are the letter.
 const letterWords = 100
 
-// noteWords is enough for a note and its signature. A longer section below a label may be a mail merge, with the reader's name in it.
+// noteWords is enough for a note and its signature, or for a gateway's banners. A longer section below a label may be a mail merge, with the reader's name in it.
 const noteWords = 2 * endWords
 
 // piece is one text part. A plain one has no elements.
@@ -98,7 +98,7 @@ func (t *text) aboveRules() (hashes []uint64) {
 			break
 		}
 		section := t.words[start:end]
-		note := start > 0 && start <= endWords && len(section) <= noteWords // below a label or a banner
+		note := start > 0 && start <= noteWords && len(section) <= noteWords // below a label or a banner
 		switch {
 		case below <= min(end, endWords) && !note:
 			// So short a footer is one of the text's ends. With a banner, it could outweigh a note.
