@@ -220,7 +220,7 @@ func webForm(cell string, labels ...string) string {
 }
 
 func TestTheLayoutOfAWebFormJoinsNoEnquiries(t *testing.T) {
-	for _, cell := range []string{`<th align="left">#:</th>`, "<td><b>#</b>：\r\n</td>", "<td><b>Your #</b></td>"} {
+	for _, cell := range []string{`<th align="left">#:</th>`, "<td><b>#</b>：\r\n</td>", "<td><b>#</b></td>", "<td><b>Your #</b></td>"} {
 		if joined(t, webForm(cell, "Name", "Email", "Message"), sentence, punctuated) > 0 {
 			t.Errorf("with %q, two enquiries share a key", cell)
 		}
