@@ -8,8 +8,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -34,8 +36,32 @@ func memoUser(dir string) int {
 
 // memoPath names the user, since nobody can replace what a former owner has left in /dev/shm.
 func memoPath(dir string) string {
+	return filepath.Join(memoDir(), memoName(dir, fmt.Sprint(memoUser(dir), "-")))
+}
+
+func memoName(dir, user string) string {
 	dir, _ = filepath.Abs(dir) // At worst the memo is not found.
-	return filepath.Join(memoDir(), fmt.Sprintf("tallyfold-authority-%d-%.16x", memoUser(dir), sha256.Sum256([]byte(dir))))
+	return fmt.Sprintf("tallyfold-authority-%s%.16x", user, sha256.Sum256([]byte(dir)))
+}
+
+// otherMemos returns the folder's other users' memos, and an earlier program's, which names no user.
+func otherMemos(dir string) (paths []string) {
+	names, _ := fs.Glob(os.DirFS(memoDir()), memoName(dir, "*")) // The pattern is well formed.
+	for _, name := range names {
+		if path := filepath.Join(memoDir(), name); path != memoPath(dir) {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// memoOvertaken says that somebody else has run in the folder since the memo was written. A stranger who feigns that makes a start like a reboot.
+func memoOvertaken(dir string) bool {
+	own, _ := changedAt(memoPath(dir)) // If it has gone, any other is later.
+	return slices.ContainsFunc(otherMemos(dir), func(path string) bool {
+		other, err := changedAt(path)
+		return err == nil && other >= own
+	})
 }
 
 // readMemo returns "" if there is none. Anyone can write in that folder, so only its user's counts, or this one's.
@@ -51,6 +77,9 @@ func readMemo(dir string) (mark string) {
 // writeMemo must come before anyone sees the votes with that mark. If it fails, every start is as after a reboot.
 // It makes no folder, which could be on the disk, and has nothing to sync.
 func writeMemo(dir, mark string) {
+	for _, path := range otherMemos(dir) {
+		_ = os.Remove(path) // It would vouch for a snapshot. One that is another user's is overtaken.
+	}
 	f, err := os.CreateTemp(memoDir(), ".partial-*")
 	if err == nil {
 		defer os.Remove(f.Name())
@@ -74,7 +103,7 @@ func (s *service) consultMemo() {
 
 func (s *service) askMemo() (latest, old bool) {
 	memo := readMemo(s.Dir)
-	if memo == "" {
+	if memo == "" || memoOvertaken(s.Dir) {
 		return false, false
 	}
 	latest = memo == s.witness.Mark || memo == s.witness.Before // It may have been killed between the two writes.

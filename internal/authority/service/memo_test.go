@@ -1,6 +1,8 @@
 package service
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"log"
 	"os"
 	"path/filepath"
@@ -59,4 +61,45 @@ func TestARunByRootLeavesTheServiceItsMemo(t *testing.T) {
 	finds("the service's")
 	writeMemo(dir, "root's second")
 	asService(func() { finds("root's second") })
+}
+
+// The folder is rolled back to before an upgrade, or before a run by another user, who could not remove this memo.
+func TestAMemoUnderAnotherNameVouchesForNoSnapshot(t *testing.T) {
+	m := newMeeting(t, 3)
+	s := m.open(0)
+	named := func(user string) string {
+		return filepath.Join(memoDir(), fmt.Sprintf("tallyfold-authority-%s%.16x", user, sha256.Sum256([]byte(s.Dir))))
+	}
+	check(t, os.WriteFile(named(""), []byte(s.witness.Mark), 0o600))
+	check(t, Resume(s.Dir))
+	if m.poll(s); exists(named("")) {
+		t.Error("an earlier program would still find its memo")
+	}
+	if latest, _ := s.askMemo(); !latest {
+		t.Error("its own memo does not count")
+	}
+	check(t, os.WriteFile(named("4242-"), []byte("later"), 0o600))
+	for _, s.witness.Mark = range []string{s.witness.Mark, "later"} { // The second is no rollback.
+		if latest, old := s.askMemo(); latest || old {
+			t.Errorf("another user has run since, and it finds its votes the latest (%v), or old (%v)", latest, old)
+		}
+	}
+}
+
+// A memo may be one save behind. If the next save too came first, a second kill would leave it two behind.
+func TestTheMemoCatchesUpBeforeTheNextSave(t *testing.T) {
+	m := newMeeting(t, 3)
+	s := m.open(0)
+	m.poll(s)
+	_, err := saveVouched(s.Dir, savedVotes{Version: 2}, s.witness)
+	check(t, err)
+	s, votes := m.open(0), filepath.Join(s.Dir, votesFile)
+	check(t, os.Remove(votes))
+	check(t, os.Mkdir(votes, 0o700)) // So it gets no further than the save.
+	if s.step(m.now) == nil {
+		t.Fatal("the test's setting failed: it could save its votes")
+	}
+	if readMemo(s.Dir) != s.witness.Mark {
+		t.Error("it began a save with its memo still behind")
+	}
 }
