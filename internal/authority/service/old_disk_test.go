@@ -455,3 +455,25 @@ func TestACopyThatHasNoRosterSaysThatItIsOne(t *testing.T) {
 		t.Errorf("its status is %+v", status)
 	}
 }
+
+// A start script sets the owner or the modes of the whole folder each time, to what they are already.
+func TestAFolderWhoseModesAreSetAgainIsNoCopy(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "R97", `it takes its own folder for a copy`) {
+		return
+	}
+	m := newMeeting(t, 1)
+	s := m.open(0)
+	m.poll(s)
+	path := s.witness.path(s.Dir)
+	for changed := s.witness.Changed; changed == s.witness.Changed; { // Files' times are coarse.
+		info, err := os.Stat(path)
+		check(t, err)
+		check(t, os.Chmod(path, info.Mode()))
+		changed, err = changedAt(path)
+		check(t, err)
+	}
+	if m.open(0).copied {
+		t.Error("it takes its own folder for a copy")
+	}
+}
