@@ -24,14 +24,27 @@ Among letters of 40 to 300 words in four languages, above a footer with or witho
 That cost 0.15 points of recall on pot, none on sa, and up to 3 against padding. Tests: `TestAFooterAndOneLongWordJoinNoLetters` and `TestShortVietnameseLettersAboveAFooterShareNoKey`.
 To ask 20 letters of the inner words alone had cost 1.5 points of recall on each corpus.
 
-**Still open.** `TestABannerAndAFooterJoinNoLettersThatAreHardlyLonger` is expected to fail. In a text of under 90 words a footer can reach into the middle third, and the words that it repeats win there too.
-Between a banner of 12 words and a footer of 25, 36 of 100 English letters of 28 words are joined, as 37 were before; of the test's made-up ones, 175 of 200. For that middle third we tried:
+**A short middle third (M104).** In a text of under 90 words a footer can reach into the middle third, and the words that it repeated won there too.
+Between a banner of 12 words and a footer of 25, 36 of 100 English letters of 28 words were still joined, as 37 were before; of the made-up ones in `TestABannerAndAFooterJoinNoLettersThatAreHardlyLonger`, 175 of 200. For that middle third we tried:
 
 | | of those 100 | recall: sa, pot |
 |---|--:|--:|
-| as it is | 36 | 18.2, 33.0 |
+| drawn like the other thirds | 36 | 18.2, 33.0 |
 | pairs of any length | 0 | 18.0, 32.4 |
 | no weight for repeats | 21 | 18.0, 32.5 |
 | pairs, if both members occur in the last 30 words | 2 | 18.2, 32.3 |
 
-Under three other random orders the first of those lost 0.25 to 0.6 points on pot, so the loss is no accident. It is the fix to take if that price is thought fair.
+We took pairs of any length, for a middle third of under 30 words, and that test passes. Under three other random orders it lost 0.25 to 0.6 points on pot, so the loss is no accident.
+With the other rules of version 5, recall falls from 18.2 and 32.9 to 18.0 and 32.3, and 1.5 points fewer copies outlast having 5% of their words replaced.
+Three of the five test vectors changed. Version 5 had not been released, so it keeps its number.
+
+**Still open.** `TestALongBannerAndAShortFooterJoinNoLettersThatAreHardlyLonger` is expected to fail: 56 of its 200 letters are joined, where 196 were.
+Both pairs of the middle third can still be drawn from a banner or a footer that reaches into it. We put 100 English letters in each of 48 forms, with banners of 0 to 27 words and footers of 0 to 23:
+
+| words in a letter | 20 | 25 | 30 | 35 | 40 | 50 |
+|---|--:|--:|--:|--:|--:|--:|
+| joined, of 4,800: before; after | 795; 302 | 406; 206 | 218; 81 | 151; 45 | 41; 31 | 12; 8 |
+| in the worst form, of 100 | 95; 55 | 88; 44 | 82; 29 | 67; 18 | 14; 12 | 4; 4 |
+
+Which forms suffer is the luck of the order, and some got worse: made-up letters of 20 words, between a banner of 27 and a footer of 25, went from 1 join in 200 to 53.
+To draw more pairs from that third has not been tried.

@@ -17,7 +17,8 @@ Version 5 of the recipe has those rules, so every key changed. Each row adds to 
 | M83 for all pages | 19.1, 33.4 | 90.3 | 76.5 | 58.6, 43.8 | 55.6, 23.5 |
 | [M95](bug-a-note-was-keyed-by-what-followed-a-rule.md), notes above a rule | 19.0, 33.2 | 90.0 | 74.9 | 56.5, 40.2 | 53.7, 22.2 |
 | [M96](bug-a-web-forms-layout-joined-enquiries.md), [M100](bug-pictures-with-a-few-words-had-no-key.md), [M102](bug-only-the-first-rule-kept-letters-apart.md) and [M103](bug-a-footer-and-one-common-word-made-a-key.md) | 18.2, 33.1 | 88.4 | 73.7 | 54.5, 37.5 | 50.1, 20.3 |
-| parts of [M99](bug-a-web-forms-layout-joined-enquiries.md) and [M104](bug-a-footer-and-one-common-word-made-a-key.md), and [M111](bug-a-letter-between-two-rules-was-keyed-by-its-ends.md): version 5 | 18.2, 32.9 | 87.9 | 72.3 | 52.2, 34.9 | 50.1, 18.7 |
+| parts of [M99](bug-a-web-forms-layout-joined-enquiries.md) and [M104](bug-a-footer-and-one-common-word-made-a-key.md), and [M111](bug-a-letter-between-two-rules-was-keyed-by-its-ends.md) | 18.2, 32.9 | 87.9 | 72.3 | 52.2, 34.9 | 50.1, 18.7 |
+| more of M104, pairs from a short middle third: version 5 | 18.0, 32.3 | 87.5 | 70.8 | 52.9, 35.1 | 50.7, 18.6 |
 
 The scorer edits a plain alternative apart from its page, which is why M83 costs it so much.
 

@@ -367,12 +367,19 @@ func TestAFooterAndOneLongWordJoinNoLetters(t *testing.T) {
 	}
 }
 
-// The footer reaches into the middle third of so short a text, and the words that it repeats are drawn there too.
+// The footer reaches into the middle third of so short a text, where the words that it repeats must not be favoured.
 func TestABannerAndAFooterJoinNoLettersThatAreHardlyLonger(t *testing.T) {
+	if n := joined(t, "\r\n"+firstWords(caution, 12)+" $"+shortNotice, madeUp(26, latinWord)...); n > 0 {
+		t.Errorf("%d letters have a key of another", n)
+	}
+}
+
+// Over a third of this text is its banner, so even pairs of one weight may all be drawn from the banner and the footer.
+func TestALongBannerAndAShortFooterJoinNoLettersThatAreHardlyLonger(t *testing.T) {
 	if knownbug.Open(t, "M104", `letters have a key of another`) {
 		return
 	}
-	if n := joined(t, "\r\n"+firstWords(caution, 12)+" $"+shortNotice, madeUp(26, latinWord)...); n > 0 {
+	if n := joined(t, "\r\n"+firstWords(caution+caution, 27)+" $"+firstWords(shortNotice, 12), madeUp(30, latinWord)...); n > 0 {
 		t.Errorf("%d letters have a key of another", n)
 	}
 }

@@ -74,8 +74,10 @@ func (d draw) from(words []word, ends [2][]word) []uint64 {
 	inner := d.innerAmong(drawn, ends)
 	common := d.leastLetters > 0 && d.isCommon(drawn, inner, words, ends)
 	if common || len(inner) < d.leastInner || d.restsOnEnds(drawn, words, ends) {
-		for _, third := range thirdsOf(words) {
-			if set = d.members(third, d.repeated); common || len(set) < sampleSize || d.hasShortWords(third) {
+		for i, third := range thirdsOf(words) {
+			// A footer can reach into so short a middle third, and its long or repeated words would be drawn there too.
+			shortMiddle := i == 1 && len(third) < endWords
+			if set = d.members(third, d.repeated); common || shortMiddle || len(set) < sampleSize || d.hasShortWords(third) {
 				set = allPairs(third)
 			}
 			drawn = append(drawn, set.sample(seed, thirdSampleSize)...)
