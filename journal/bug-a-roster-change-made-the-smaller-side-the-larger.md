@@ -1,4 +1,4 @@
-# A roster change made the smaller side of a split the larger, and it denied listings (T26, T27, T30, T31, T32, T43, T44)
+# A roster change made the smaller side of a split the larger, and it denied listings (T26, T27, T30, T31, T32, T43, T44, T45, T46)
 
 **Tests:** `TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger` and `TestAVersionThatDropsALostMajorityEndsTheDoubtAtOnce`, in `internal/lab/ambush`.
 T27 is open: `TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists`.
@@ -21,6 +21,9 @@ Tests: `TestAnEmptyDiskDoesNotEndTheDoubtOfTheSmallerSideOfASplit`, and `TestAPo
 The same tester then had that disk return before the version began (T44). The old jury never stopped, the version ended the doubt, and words from before it made the empty disk sure. Newcomers had not doubted at all.
 Now a doubt that is open as a version begins counts as a stop, no word makes a peer sure while its old majority is away, and a newcomer looks for that majority before its version too: `TestADoubtThatIsOpenAsAVersionBeginsOutlastsIt`.
 So a version that drops a lost majority ends the doubt at once only if all who stay are there.
+Where some left and others joined, the newcomers still denied the item, since leavers are not their neighbours (T45, found by a tester of that fix; the same test). Members who doubt now tell newcomers so.
+These rules cost time while some member is away (T46, open, the same tester: `TestASecondVersionMakesNoElderDoubtWhileNewcomersDo`). Unsure members count as away, so all doubt for up to four epochs if a version begins while
+the unsure and the absent are most of the one before: after growth, or a few restarts. A member that is cut off as a version begins that many leave does so alone. To count the unsure as present is T43 again.
 If the five lose their majority by leaving, such a cut still goes unnoticed. The four then see just what they would after any version that most members leave, as in [A28](bug-the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md).
 
 **Cost.** If most peers restart together within 15 epochs of a version, while most of the one before are away, they say `stale` of unlisted items for the rest of that time.

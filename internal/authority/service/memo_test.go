@@ -103,3 +103,21 @@ func TestTheMemoCatchesUpBeforeTheNextSave(t *testing.T) {
 		t.Error("it began a save with its memo still behind")
 	}
 }
+
+// It has heard the others after a reboot, and stops before it has saved what they said.
+func TestNoMemoVouchesForTheVotesFromBeforeAnAuthorityWoke(t *testing.T) {
+	m := newMeeting(t, 3)
+	s := m.open(0)
+	m.poll(s)
+	dropMemo(s.Dir)
+	s, votes := m.open(0), filepath.Join(s.Dir, votesFile)
+	s.awake = true
+	check(t, os.Remove(votes))
+	check(t, os.Mkdir(votes, 0o700))
+	if s.step(m.now) == nil || s.latest {
+		t.Fatal("the test's setting failed: it could save its votes, or knew them for the latest")
+	}
+	if readMemo(s.Dir) != "" {
+		t.Error("after a restart it would vote at once, without what it has heard")
+	}
+}

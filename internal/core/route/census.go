@@ -142,7 +142,7 @@ func (ls *Links) appendNews(b []byte, l *link, now time.Duration) []byte {
 	if ls.HoldingBack {
 		flags |= holdingBackFlag
 	}
-	if ls.Count.unsure || ls.Doubting && l.peer >= params.FirstGuest {
+	if ls.Count.unsure || ls.Doubting && l.peer >= ls.FirstOutsider {
 		flags |= unsureFlag
 	}
 	if bytes.Equal(figures, l.told) && now < l.toldAt+params.Silence {

@@ -34,8 +34,10 @@ type Links struct {
 
 	// HoldingBack is what heartbeats say: that this peer is too busy to send all of its new reports.
 	HoldingBack bool
-	// Doubting says that this peer doubts its whole list. Its heartbeats then tell guests that it is not sure.
+	// Doubting says that this peer doubts its whole list. Its heartbeats then tell guests and newcomers that it is not sure.
 	Doubting bool
+	// FirstOutsider is the lowest id of those.
+	FirstOutsider roster.ID
 	// Count is the census that they carry.
 	Count Census
 

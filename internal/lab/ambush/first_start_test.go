@@ -133,3 +133,29 @@ func TestNewcomersWhoAreNotYetSureMakeNoElderDoubt(t *testing.T) {
 		t.Error("a member that has missed nothing is stale")
 	}
 }
+
+// Six join five, and one of them never starts. The next version comes while the others still doubt their lists.
+func TestASecondVersionMakesNoElderDoubtWhileNewcomersDo(t *testing.T) {
+	if knownbug.Open(t, "T46", "a member that has missed nothing is stale in epoch 4") {
+		return
+	}
+	w := newTown(t, 5, 20*time.Second)
+	old := w.Roster.IDs()
+	var keys []*sig.PrivateKey
+	next := w.Next(3, func(d *roster.Draft) {
+		for i := range 6 {
+			keys = append(keys, sig.FromSeed([32]byte{byte(1 + i)}))
+			d.Join(keys[i].Public(), w.Version.Network.VoteKey(keys[i]), fmt.Sprintf("newcomer%d.invalid:7400", i))
+		}
+	})
+	last := next.Next(4)
+	w.change(next)
+	w.change(last)
+	w.runInto(2, time.Second)
+	for _, key := range keys[1:] {
+		w.add(key, w.Roster, next.Roster, last.Roster)
+	}
+	if rare := w.item(0); w.within(time.Minute, func() bool { return w.someSay("stale", rare, old) }) {
+		t.Errorf("a member that has missed nothing is stale in epoch %d", w.epoch())
+	}
+}

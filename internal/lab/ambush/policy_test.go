@@ -85,6 +85,8 @@ func TestAnOldJuryListsByTheThresholdInForce(t *testing.T) {
 type crossing struct {
 	// joins says that two join beside the four. Otherwise two of the five leave.
 	joins bool
+	// leaveToo says that two of the five leave as those join.
+	leaveToo bool
 	// madeInCut says that only the four get the version.
 	madeInCut bool
 	// late says that the cut begins 2.5 s before the version, and the item comes at once.
@@ -103,7 +105,8 @@ func (c crossing) play(t *testing.T) (w *town, item evidence.Item, five, rest []
 			if key := sig.FromSeed([32]byte{1, byte(i)}); c.joins {
 				d.Join(key.Public(), w.Version.Network.VoteKey(key), fmt.Sprintf("newcomer%d.invalid:7400", i))
 				keys = append(keys, key)
-			} else {
+			}
+			if !c.joins || c.leaveToo {
 				rulestest.Must(0, d.Leave(five[i]))
 			}
 		}
@@ -184,9 +187,10 @@ func TestAnEmptyDiskDoesNotEndTheDoubtOfTheSmallerSideOfASplit(t *testing.T) {
 
 // As above, but it is back before the version begins, so the old jury is not seen to stop.
 func TestADoubtThatIsOpenAsAVersionBeginsOutlastsIt(t *testing.T) {
-	for name, joins := range map[string]bool{"two leave": false, "two join": true} {
+	for name, c := range map[string]crossing{"two leave": {}, "two join": {joins: true}, "both": {joins: true, leaveToo: true}} {
 		t.Run(name, func(t *testing.T) {
-			w, item, five, rest := crossing{joins: joins, stopsEarly: true}.play(t)
+			c.stopsEarly = true
+			w, item, five, rest := c.play(t)
 			w.kill(five...)
 			w.parted = func(roster.ID, roster.ID) bool { return false }
 			w.wipe(five[4])
