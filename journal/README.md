@@ -123,20 +123,24 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 
 | | Open |
 |---|---|
+| A40, P40 | [One liar can raise the census](bug-one-liar-raises-the-census.md) |
+| D91 | [Liars stretch the fetch that mail waits for](bug-liars-stretch-the-fetch-that-mail-waits-for.md) |
 | K7 | [Pausing half of a jury made every peer stale](bug-half-a-jury-stopped-the-network.md) |
 | L3 | [Late batches multiplied, and the network stayed down](bug-late-batches-multiplied.md) |
 | L45 | [Batches kept a slow disk behind](bug-batches-kept-a-slow-disk-behind.md) |
 | L47 | [A long list took over ten seconds to fetch](bug-a-long-list-took-over-ten-seconds-to-fetch.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bug-edited-spam-escapes-more-often.md) |
-| M96, M99 | [The layout of a web form joined different people's enquiries](bug-a-web-forms-layout-joined-enquiries.md) |
+| M96, M99, M114 | [The layout of a web form joined different people's enquiries](bug-a-web-forms-layout-joined-enquiries.md) |
 | M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bug-readers-saw-the-ninth-bcc.md) |
 | M103, M104 | [A footer and one common word made a key](bug-a-footer-and-one-common-word-made-a-key.md) |
+| M111, M112, M115, M116 | [A letter between two rules was keyed by its banner and footer, and a mail merge there had no common key](bug-a-letter-between-two-rules-was-keyed-by-its-ends.md) |
 | N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bug-thin-lines-go-stale-under-a-flood.md) |
 | N45, N80 | [The default sizes were too small for real mail's three keys](bug-default-sizes-and-three-keys.md) |
 | N53 | [A node of the largest network misses its memory target](bug-the-largest-node-misses-its-memory-target.md) |
 | P22 | [A slow node stayed stale under a flood](bug-a-slow-node-stayed-stale-under-a-flood.md) |
-| T24, T33 | [A change of source lost saved stamps of the new one](bug-a-second-sources-stamp-was-taken-for-a-repeat.md) |
-| T29 | [A drawn claim does not meet that of a holder with a new key](bug-a-drawn-claim-meets-none-under-a-new-key.md) |
+| R97 | [Setting its modes or its owner again makes an authority's folder seem a copy](bug-setting-modes-again-makes-an-authority-seem-a-copy.md) |
+| T26, T27, T30, T31, T32, T43, T44, T45, T46 | [A roster change made the smaller side of a split the larger, and it denied listings](bug-a-roster-change-made-the-smaller-side-the-larger.md) |
+| T29, T40 | [A drawn claim did not meet that of a holder with a new key](bug-a-drawn-claim-meets-none-under-a-new-key.md) |
 
 | | No full fix is possible |
 |---|---|
@@ -161,17 +165,17 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | N35 | [Luck gets a sampled count wrong](bug-luck-gets-a-sampled-count-wrong.md) |
 | N51 | [Liars surround a few peers of a sparse network](bug-liars-surround-a-few-of-a-sparse-network.md) |
 | N85 | [A power cut leaves nodes in doubt for four epochs](bug-a-power-cut-leaves-nodes-in-doubt.md) |
-| P7, P20, P21, P33, P34, P35 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
+| P7, P20, P21, P33, P34, P35, P41, P43 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
 | P8, N20, N21 | [The default network let four liars list anything](bug-claims-were-the-default.md) |
 | P11 | [A node denied listed items as it woke from a pause](bug-a-node-denied-listings-as-it-woke.md) |
 | P16 | [A tally lacked a report that was saved beyond a cut](bug-a-tally-lacked-a-report-beyond-a-cut.md) |
+| P37, P42 | [In a network of odd size, a minority and one empty disk vouched for each other](bug-half-of-the-neighbours-were-no-majority.md) |
 | R12, N56 | [An authority with an old disk forked the roster](bug-old-disk-forked-the-roster.md) |
 | R16, R43 | [A stranger's flood got honest peers dropped](bug-flood-got-peers-dropped.md) |
 | R17, D62 | [Lying members crowded applicants out of the ballots](bug-liars-crowded-out-applicants.md) |
 | S1, K2, P1 | [A saved report was lost with its probes](bug-a-report-was-lost-with-its-probes.md) |
 | S3, P6 | [Holders did not meet when a home failed](bug-holders-did-not-meet-when-a-home-failed.md) |
 | S5 | [A holder that was crowded out of its home was told `saved`, and never counted](bug-a-crowded-out-holder-was-never-counted.md) |
-| T26, T27, T30, T31, T32 | [A roster change made the smaller side of a split the larger, and it denied listings](bug-a-roster-change-made-the-smaller-side-the-larger.md) |
 
 | | Fixed |
 |---|---|
@@ -250,6 +254,12 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | D80 | [`doctor` missed three faults, and made one up](bug-doctor-missed-three-faults.md) |
 | D81 | [Three texts misled an operator](bug-three-texts-misled.md) |
 | D83 | [`join --address` raced a running node's return, and reported success](bug-join-raced-a-running-nodes-return.md) |
+| D90 | [A gateway's full queue dropped keys without a word](bug-a-gateways-full-queue-was-silent.md) |
+| D92, D93 | [A gateway lost mail after a pause, if its node had no epoch or served another gateway too](bug-a-gateway-overran-a-node-with-no-epoch.md) |
+| D94 | [A pause of over two minutes closed connections with mail in them](bug-a-long-pause-closed-connections-with-mail-in-them.md) |
+| D95, D96 | [`doctor` and `authority status` named the wrong cure](bug-two-tools-named-the-wrong-cure.md) |
+| D97 | [A member that could not check in was dropped with no warning](bug-a-member-that-could-not-check-in-had-no-warning.md) |
+| D98 | [Three more texts misled an operator](bug-three-more-texts-misled-an-operator.md) |
 | K1, A5, S7, P4, P10 | [Liars chose a tally's count](bug-liars-chose-a-tallys-count.md) |
 | K5 | [Liars chose their claims' tickets, and proved any count](bug-liars-chose-their-tickets.md) |
 | K11 | [A tally hid saved reports, as questions took no detours](bug-questions-took-no-detours.md) |
@@ -259,6 +269,8 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | K21 | [A node forgot a listing that it had shown, after a pause](bug-a-paused-node-forgot-a-listing.md) |
 | K30 | [A line that was being appended stopped an addition to the allow list](bug-a-half-written-line-stopped-an-addition.md) |
 | K36, K37 | [A claim taken after a restart in a cut left no report](bug-a-claim-taken-in-a-cut-left-no-report.md) |
+| K38 | [Unsigned claims were kept for ever, and answered as the present epoch's](bug-expired-claims-were-kept-and-misdated.md) |
+| K39 | [A node denied a saved report in the last seconds of its life](bug-a-report-expired-before-its-epoch-did.md) |
 | L1 | [Lying jurors had 30 empty updates certified a second](bug-liars-had-empty-updates-certified.md) |
 | L2, P13 | [A slow peer wasted its catching up](bug-a-slow-peer-wasted-its-catching-up.md) |
 | L4 | [After ten times the capacity, new mail waited behind the old](bug-new-mail-waits-after-an-overload.md) |
@@ -280,6 +292,9 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L46 | [A seed with a restart did not replay exactly](bug-a-seed-with-a-restart-did-not-replay.md) |
 | L48 | [A member put last what its mates left to it](bug-a-member-dropped-what-its-mates-left-to-it.md) |
 | L53 | [The lab's checker counted a holder that had just been wiped](bug-the-checker-counted-a-wiped-holder.md) |
+| L60 | [Writing a new roster stopped the ticks, and so made nodes stale](bug-writing-a-roster-stopped-the-ticks.md) |
+| L61 | [After a second pause a node asked nobody, and stayed stale](bug-a-second-pause-left-a-node-waiting.md) |
+| L62 | [The test of roster changes asked for a recount before it was due](bug-a-test-asked-for-a-recount-too-soon.md) |
 | M1 | [The program decoded each body twice](bug-bodies-decoded-twice.md) |
 | M2 | [Behind Exim, any text could pass as a known sender's](bug-exim-long-header-forgery.md) |
 | M3 | [Any sender could match `recipient abuse@*`](bug-recipient-entry-matched-by-anyone.md) |
@@ -335,6 +350,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M105 | [An error for a repeated query beat the first one's key](bug-a-second-querys-error-beat-the-key.md) |
 | M106 | [The scan port kept an mbox's first line if it named no sender](bug-an-mbox-line-without-a-sender-was-kept.md) |
 | M107 | [A test's stopped milter was hung up on](bug-a-stopped-milter-was-hung-up-on.md) |
+| M113 | [A known sender's mail starved a gateway's waiting mail](bug-known-senders-starved-a-gateways-waiting-mail.md) |
 | N16 | [Pyzor's `report` said OK before the sighting was on disk](bug-pyzor-report-before-disk.md) |
 | N19 | [A receipt or certificate could not be verified once its roster was gone](bug-evidence-outlived-its-roster.md) |
 | N27 | [Floods held items up in a large network](bug-floods-held-items-up-in-a-large-network.md) |
@@ -359,6 +375,8 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P30 | [Just after a heal, a member signed a count without a saved report](bug-a-member-took-late-answers-for-fetched.md) |
 | P31 | [After a cut, a congested holder put off its retries again](bug-an-old-list-put-off-a-holders-retries.md) |
 | P32 | [A peer that had been outvoted could believe its list before it was synced](bug-an-outvoted-peer-believed-its-list-before-a-sync.md) |
+| P36 | [A follower denied a listing while all its hosts said `stale`](bug-a-follower-denied-what-its-hosts-doubted.md) |
+| P38, P39 | [A second outage did not renew a doubt](bug-a-second-outage-did-not-renew-a-doubt.md) |
 | R1 | [One lying authority of four stopped every version](bug-hidden-lock-stopped-every-version.md) |
 | R2 | [A stranger filled an authority's memory with TLS certificates](bug-certificates-filled-an-authority.md) |
 | R3 | [A draft could hide a number that crashed every node for good](bug-a-draft-hid-a-fatal-number.md) |
@@ -400,6 +418,12 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | R85 | [`leave` blamed a full disk on the authorities](bug-a-full-disk-was-blamed-on-the-authorities.md) |
 | R86, R87 | [The guide's milter steps undid each other, and one printed vote ended the network](bug-the-guides-steps-undid-each-other.md) |
 | R88 | [A dropped peer that came back at a new address was put back at the old one](bug-a-dropped-peer-was-put-back-at-its-old-address.md) |
+| R90 | [An authority's backup by hard links passed for the original](bug-a-backup-by-hard-links-passed-for-the-original.md) |
+| R91, R95 | [A memo that root had written stood in the service's way until a reboot](bug-roots-memo-stood-in-the-services-way.md) |
+| R92 | [Root gave a new key to whoever owned the folder above](bug-root-gave-a-new-key-to-whoever-owned-the-folder-above.md) |
+| R93 | [Each vote waited for the disk four or six times, and slow disks made no version](bug-each-vote-waited-for-the-disk-six-times.md) |
+| R94 | [Authorities that were restored with no votes vouched for each other](bug-authorities-restored-with-no-votes-vouched-for-each-other.md) |
+| R96, R98 | [Two kills in a row made an authority take itself for a copy](bug-two-kills-made-an-authority-seem-a-copy.md) |
 | S2 | [A stranded holder's saved report was never counted](bug-a-stranded-holder-was-never-counted.md) |
 | S6 | [A busy relay with late ticks never sent the end of an epoch](bug-late-ticks-held-a-relays-reports-back.md) |
 | S8 | [Flapping links, or much mail, stopped all of a holder's retries](bug-probes-starved-retries.md) |
@@ -434,10 +458,13 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | T19, T28 | [A newcomer's drawn claim met none of two versions before](bug-a-newcomers-claim-met-none-of-two-versions-before.md) |
 | T21 | [A newcomer's saved report was left out of an epoch that its version had missed](bug-a-late-versions-newcomer-was-left-out-of-a-tally.md) |
 | T22, T23 | [A late version closed the old one too soon, and saved reports were lost](bug-a-late-version-closed-the-old-one-too-soon.md) |
-| T25 | [After the threshold was raised, the old jury listed rare items](bug-an-old-jury-listed-under-a-raised-threshold.md) |
+| T24 | [A change of source lost saved stamps of the new one](bug-a-second-sources-stamp-was-taken-for-a-repeat.md) |
+| T25, T42 | [After the threshold was raised, the old jury listed rare items](bug-an-old-jury-listed-under-a-raised-threshold.md) |
+| T33, T41 | [The old committees proved with reports that their jury refused](bug-the-old-committees-proved-with-reports-that-their-jury-refused.md) |
 | | [A clock that jumped made known senders strangers](bug-clock-jump-forgot-senders.md) |
 | | [A forkable quorum, an unchecked address, and a key that the node could not read](bug-three-slips-in-signing-and-keys.md) |
 | | [A gateway kept its node's old id](bug-gateway-kept-old-id.md) |
 | | [An applicant could aim an authority's probe at its private network](bug-a-probe-could-be-aimed-inward.md) |
 | | [Another site's page could probe an API on a LAN address](bug-other-sites-probe-the-api.md) |
 | | [Strangers could crowd a neighbour's gossip out](bug-guests-crowd-out-gossip.md) |
+| | [The growth test failed in CI, beside other heavy tests](bug-the-growth-test-failed-in-ci.md) |
