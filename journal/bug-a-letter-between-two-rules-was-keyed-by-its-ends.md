@@ -17,3 +17,4 @@ The first fix allowed a banner only 30 words, and the tester's next had 41 (M115
 **Tests.** `TestALetterBetweenTwoRulesIsNotKeyedByItsBannerAndFooter` and `TestAMailMergeBelowALineAndARuleSharesAKey`, in `internal/mail/fingerprint`. In the tester's cases no letter is now rejected, and 18 campaigns are listed.
 
 **Still open (M116).** `TestAVeryLongBannerAndAShortFooterJoinNoLettersBetweenRules` is expected to fail. To take a short section for a note however much precedes it lowered recall on SpamAssassin's corpus from 18.2% to 17.0%.
+A tester showed the same with a banner of 41 words and no rule below it: `TestALongBannerWithNoRuleAndAShortFooterJoinNoLetters`.

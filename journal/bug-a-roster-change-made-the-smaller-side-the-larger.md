@@ -1,4 +1,4 @@
-# A roster change made the smaller side of a split the larger, and it denied listings (T26, T27, T30, T31, T32, T43, T44, T45, T46)
+# A roster change made the smaller side of a split the larger, and it denied listings (T26, T27, T30, T31, T32, T43, T44, T45, T46, T47)
 
 **Tests:** `TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger` and `TestAVersionThatDropsALostMajorityEndsTheDoubtAtOnce`, in `internal/lab/ambush`.
 T27 is open: `TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists`.
@@ -29,6 +29,9 @@ If the five lose their majority by leaving, such a cut still goes unnoticed. The
 **Cost.** If most peers restart together within 15 epochs of a version, while most of the one before are away, they say `stale` of unlisted items for the rest of that time.
  A network that is revived by admitting members, without dropping a lost majority, says `stale` of unlisted items for 15 epochs.
 So does one for four epochs, if most of the old version's members restart as the new one begins while any member is away; or if it stops just before a version that most members leave, or that leaves most away.
+
+**Still open (T47).** If all the absent leave, and the one who stays returns with an empty disk, the doubt ends as the version begins: `TestADoubtOutlastsAVersionThatAllTheAbsentLeave`.
+Left to try: end it so only if it began before the version was made. That has not been tried, and each earlier change here made a new case or a new cost.
 
 **Still open (T27).** The five see just what they would if the four were down and no version had been made, and must then answer. So they deny what the rest list, as in [D37](bug-dropped-peers-answered-before-they-had-asked.md).
 The rest could refuse to list, but they see just what they would if the five were gone for good, and then no version could revive a network.

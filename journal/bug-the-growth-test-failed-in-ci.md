@@ -1,4 +1,4 @@
-# The growth test failed in CI, beside other heavy tests (L70)
+# The growth test failed in CI while other heavy tests ran (L70)
 
 **How it showed.** In one run of CI, two networks of `e2e/growth` drew three and four complaints, from thousands of checks. The one that was kept is of a founder that said `stale`, with no fault played.
 The nodes' logs were not kept, so the cause of that run is not proved.

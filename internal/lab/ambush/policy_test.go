@@ -87,6 +87,8 @@ type crossing struct {
 	joins bool
 	// leaveToo says that two of the five leave as those join.
 	leaveToo bool
+	// fourLeave says that two more of them do.
+	fourLeave bool
 	// madeInCut says that only the four get the version.
 	madeInCut bool
 	// late says that the cut begins 2.5 s before the version, and the item comes at once.
@@ -108,6 +110,9 @@ func (c crossing) play(t *testing.T) (w *town, item evidence.Item, five, rest []
 			}
 			if !c.joins || c.leaveToo {
 				rulestest.Must(0, d.Leave(five[i]))
+			}
+			if c.fourLeave {
+				rulestest.Must(0, d.Leave(five[2+i]))
 			}
 		}
 	})
@@ -202,6 +207,21 @@ func TestADoubtThatIsOpenAsAVersionBeginsOutlastsIt(t *testing.T) {
 				t.Errorf("once that has expired, they say %v of an item that nobody has", w.says(rare, running...))
 			}
 		})
+	}
+}
+
+// As above, but that one is all that stays of the five. So nobody is away.
+func TestADoubtOutlastsAVersionThatAllTheAbsentLeave(t *testing.T) {
+	if knownbug.Open(t, "T47", `in epoch 4, .* they say map\[not_popular`) {
+		return
+	}
+	w, item, five, rest := crossing{fourLeave: true, stopsEarly: true}.play(t)
+	w.kill(five...)
+	w.parted = func(roster.ID, roster.ID) bool { return false }
+	w.wipe(five[4])
+	running := append(slices.Clone(rest), five[4])
+	if w.within(2*w.Genesis.Epoch, func() bool { return w.says(item, running...)["not_popular"] > 0 }) {
+		t.Errorf("in epoch %d, of an item that the five have listed, they say %v", w.epoch(), w.says(item, running...))
 	}
 }
 

@@ -413,6 +413,15 @@ func TestAVeryLongBannerAndAShortFooterJoinNoLettersBetweenRules(t *testing.T) {
 	}
 }
 
+func TestALongBannerWithNoRuleAndAShortFooterJoinNoLetters(t *testing.T) {
+	if knownbug.Open(t, "M116", `letters have a key of another`) {
+		return
+	}
+	if n := joined(t, asHTML+strings.Repeat(caution, 3)+"<p>$<hr>"+shortNotice, madeUp(6, latinWord)...); n > 0 {
+		t.Errorf("%d letters have a key of another", n)
+	}
+}
+
 func TestAMailMergeBelowALineAndARuleSharesAKey(t *testing.T) {
 	const campaigns = 20
 	tops, bottoms, shared := madeUp(100, latinWord), madeUp(150, latinWord), 0
