@@ -31,7 +31,8 @@ If the five lose their majority by leaving, such a cut still goes unnoticed. The
 So does one for four epochs, if most of the old version's members restart as the new one begins while any member is away; or if it stops just before a version that most members leave, or that leaves most away.
 
 **Still open (T47).** If all the absent leave, and the one who stays returns with an empty disk, the doubt ends as the version begins: `TestADoubtOutlastsAVersionThatAllTheAbsentLeave`.
-Left to try: end it so only if it began before the version was made. That has not been tried, and each earlier change here made a new case or a new cost.
+The empty disk sees all who are now members, and so is sure. We tried not to let that count while some have left. The test then passed, but a version that drops a lost majority no longer ended the doubt at once.
+With the rule only where the old version had updates in its last two epochs, both passed. But a peer that learns late that most have left was then stale (`TestAPeerWithAnOldRosterDoesNotKeepWhatFormerMembersList`), so it was taken out. A narrower rule may exist.
 
 **Still open (T27).** The five see just what they would if the four were down and no version had been made, and must then answer. So they deny what the rest list, as in [D37](bug-dropped-peers-answered-before-they-had-asked.md).
 The rest could refuse to list, but they see just what they would if the five were gone for good, and then no version could revive a network.
