@@ -139,7 +139,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | N53 | [A node of the largest network misses its memory target](bug-the-largest-node-misses-its-memory-target.md) |
 | P22 | [A slow node stayed stale under a flood](bug-a-slow-node-stayed-stale-under-a-flood.md) |
 | R97 | [Setting its modes or its owner again makes an authority's folder seem a copy](bug-setting-modes-again-makes-an-authority-seem-a-copy.md) |
-| T26, T27, T30, T31, T32, T43, T44, T45, T46 | [A roster change made the smaller side of a split the larger, and it denied listings](bug-a-roster-change-made-the-smaller-side-the-larger.md) |
+| T26, T27, T30, T31, T32, T43, T44, T45, T46, T47 | [A roster change made the smaller side of a split the larger, and it denied listings](bug-a-roster-change-made-the-smaller-side-the-larger.md) |
 | T29, T40 | [A drawn claim did not meet that of a holder with a new key](bug-a-drawn-claim-meets-none-under-a-new-key.md) |
 
 | | No full fix is possible |
@@ -295,6 +295,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L60 | [Writing a new roster stopped the ticks, and so made nodes stale](bug-writing-a-roster-stopped-the-ticks.md) |
 | L61 | [After a second pause a node asked nobody, and stayed stale](bug-a-second-pause-left-a-node-waiting.md) |
 | L62 | [The test of roster changes asked for a recount before it was due](bug-a-test-asked-for-a-recount-too-soon.md) |
+| L70 | [The growth test failed in CI while other heavy tests ran](bug-the-growth-test-failed-in-ci.md) |
 | M1 | [The program decoded each body twice](bug-bodies-decoded-twice.md) |
 | M2 | [Behind Exim, any text could pass as a known sender's](bug-exim-long-header-forgery.md) |
 | M3 | [Any sender could match `recipient abuse@*`](bug-recipient-entry-matched-by-anyone.md) |
@@ -467,4 +468,3 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | [An applicant could aim an authority's probe at its private network](bug-a-probe-could-be-aimed-inward.md) |
 | | [Another site's page could probe an API on a LAN address](bug-other-sites-probe-the-api.md) |
 | | [Strangers could crowd a neighbour's gossip out](bug-guests-crowd-out-gossip.md) |
-| | [The growth test failed in CI, beside other heavy tests](bug-the-growth-test-failed-in-ci.md) |
