@@ -119,352 +119,352 @@ Their measurements of a network are of the first protocol, or of the baseline.
 
 ## Bugs
 
-One file for each. Those that are not wholly fixed have a test that is expected to fail, and are among the [known issues](../README.md#known-issues). Most of those have been narrowed.
+One file for each. Those that are not wholly fixed have a test that is expected to fail, and are among the [known issues](../docs/known-issues.md). Most of those have been narrowed.
 
 | | Open |
 |---|---|
-| A40, P40 | [One liar can raise the census](bug-one-liar-raises-the-census.md) |
-| D91 | [Liars stretch the fetch that mail waits for](bug-liars-stretch-the-fetch-that-mail-waits-for.md) |
-| K7 | [Pausing half of a jury made every peer stale](bug-half-a-jury-stopped-the-network.md) |
-| L3 | [Late batches multiplied, and the network stayed down](bug-late-batches-multiplied.md) |
-| L45 | [Batches kept a slow disk behind](bug-batches-kept-a-slow-disk-behind.md) |
-| L47 | [A long list took over ten seconds to fetch](bug-a-long-list-took-over-ten-seconds-to-fetch.md) |
-| M88 | [Edited spam escapes more often than our targets allow](bug-edited-spam-escapes-more-often.md) |
-| M96, M99, M114 | [The layout of a web form joined different people's enquiries](bug-a-web-forms-layout-joined-enquiries.md) |
-| M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bug-readers-saw-the-ninth-bcc.md) |
-| M103, M104 | [A footer and one common word made a key](bug-a-footer-and-one-common-word-made-a-key.md) |
-| M111, M112, M115, M116 | [A letter between two rules was keyed by its banner and footer, and a mail merge there had no common key](bug-a-letter-between-two-rules-was-keyed-by-its-ends.md) |
-| N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bug-thin-lines-go-stale-under-a-flood.md) |
-| N45, N80 | [The default sizes were too small for real mail's three keys](bug-default-sizes-and-three-keys.md) |
-| N53 | [A node of the largest network misses its memory target](bug-the-largest-node-misses-its-memory-target.md) |
-| P22 | [A slow node stayed stale under a flood](bug-a-slow-node-stayed-stale-under-a-flood.md) |
-| R97 | [Setting its modes or its owner again makes an authority's folder seem a copy](bug-setting-modes-again-makes-an-authority-seem-a-copy.md) |
-| T26, T27, T30, T31, T32, T43, T44, T45, T46, T47 | [A roster change made the smaller side of a split the larger, and it denied listings](bug-a-roster-change-made-the-smaller-side-the-larger.md) |
-| T29, T40 | [A drawn claim did not meet that of a holder with a new key](bug-a-drawn-claim-meets-none-under-a-new-key.md) |
+| A40, P40 | [One liar can raise the census](bugs/one-liar-raises-the-census.md) |
+| D91 | [Liars stretch the fetch that mail waits for](bugs/liars-stretch-the-fetch-that-mail-waits-for.md) |
+| K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
+| L3 | [Late batches multiplied, and the network stayed down](bugs/late-batches-multiplied.md) |
+| L45 | [Batches kept a slow disk behind](bugs/batches-kept-a-slow-disk-behind.md) |
+| L47 | [A long list took over ten seconds to fetch](bugs/a-long-list-took-over-ten-seconds-to-fetch.md) |
+| M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
+| M96, M99, M114 | [The layout of a web form joined different people's enquiries](bugs/a-web-forms-layout-joined-enquiries.md) |
+| M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bugs/readers-saw-the-ninth-bcc.md) |
+| M103, M104 | [A footer and one common word made a key](bugs/a-footer-and-one-common-word-made-a-key.md) |
+| M111, M112, M115, M116 | [A letter between two rules was keyed by its banner and footer, and a mail merge there had no common key](bugs/a-letter-between-two-rules-was-keyed-by-its-ends.md) |
+| N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bugs/thin-lines-go-stale-under-a-flood.md) |
+| N45, N80 | [The default sizes were too small for real mail's three keys](bugs/default-sizes-and-three-keys.md) |
+| N53 | [A node of the largest network misses its memory target](bugs/the-largest-node-misses-its-memory-target.md) |
+| P22 | [A slow node stayed stale under a flood](bugs/a-slow-node-stayed-stale-under-a-flood.md) |
+| R97 | [Setting its modes or its owner again makes an authority's folder seem a copy](bugs/setting-modes-again-makes-an-authority-seem-a-copy.md) |
+| T26, T27, T30, T31, T32, T43, T44, T45, T46, T47 | [A roster change made the smaller side of a split the larger, and it denied listings](bugs/a-roster-change-made-the-smaller-side-the-larger.md) |
+| T29, T40 | [A drawn claim did not meet that of a holder with a new key](bugs/a-drawn-claim-meets-none-under-a-new-key.md) |
 
 | | No full fix is possible |
 |---|---|
-| A6 | [Peers that were cut off behind liars denied listed items](bug-peers-behind-liars-denied-listed-items.md) |
-| A13 | [Former members could list anything for twelve epochs](bug-former-members-listed-anything.md) |
-| A28 | [The larger side of a split denies what the smaller listed just after it](bug-the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md) |
-| D3 | [A stranger's idle connections made the "disk fail" until a restart](bug-stranger-fails-the-disk.md) |
-| D30, D36, D37 | [Dropped peers answered before they had asked for the roster, and strangers could keep it from them](bug-dropped-peers-answered-before-they-had-asked.md) |
-| D45, D46 | [Newcomers vouched for each other's empty lists](bug-newcomers-vouched-for-empty-lists.md) |
-| K3 | [A claim taken at a start, under a wrong clock, never counted](bug-a-wrong-clock-misdated-claims.md) |
-| K4, S4, P5, N6, N8, P18 | [Members that had lost their disks, or just woken, signed counts below their receipts](bug-members-signed-low-counts.md) |
-| K6, P12 | [A burst was accepted, and never listed](bug-a-burst-was-accepted-and-never-listed.md) |
-| K9, N69 | [One word, written 100 times, changed every key](bug-filler-changed-every-key.md) |
-| M16 | [A Reply-To that was never signed passes as the signer's](bug-unsigned-reply-to.md) |
-| M26, M41 | [Chinese names in links and addresses reached keys](bug-names-in-links-reached-keys.md) |
-| M51, M55, M57 | [One address dropped a whole Chinese paragraph, and the search for links was slow](bug-an-address-dropped-a-paragraph.md) |
-| M86, M87 | [Polite phrases, or one line of footer, joined short letters](bug-stock-lines-joined-short-letters.md) |
-| M100, M101, M108 | [Pictures with a few words had no key](bug-pictures-with-a-few-words-had-no-key.md) |
-| N17 | [Remembered listings were lost in a crash](bug-crash-forgets-listings.md) |
-| N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bug-loud-holders-campaigns-were-buried.md) |
-| N33 | [Liars who hold a jury list anything](bug-liars-who-hold-a-jury-list-anything.md) |
-| N35 | [Luck gets a sampled count wrong](bug-luck-gets-a-sampled-count-wrong.md) |
-| N51 | [Liars surround a few peers of a sparse network](bug-liars-surround-a-few-of-a-sparse-network.md) |
-| N85 | [A power cut leaves nodes in doubt for four epochs](bug-a-power-cut-leaves-nodes-in-doubt.md) |
-| P7, P20, P21, P33, P34, P35, P41, P43 | [Nodes with old disks denied listed items](bug-old-disks-denied-listed-items.md) |
-| P8, N20, N21 | [The default network let four liars list anything](bug-claims-were-the-default.md) |
-| P11 | [A node denied listed items as it woke from a pause](bug-a-node-denied-listings-as-it-woke.md) |
-| P16 | [A tally lacked a report that was saved beyond a cut](bug-a-tally-lacked-a-report-beyond-a-cut.md) |
-| P37, P42 | [In a network of odd size, a minority and one empty disk vouched for each other](bug-half-of-the-neighbours-were-no-majority.md) |
-| R12, N56 | [An authority with an old disk forked the roster](bug-old-disk-forked-the-roster.md) |
-| R16, R43 | [A stranger's flood got honest peers dropped](bug-flood-got-peers-dropped.md) |
-| R17, D62 | [Lying members crowded applicants out of the ballots](bug-liars-crowded-out-applicants.md) |
-| S1, K2, P1 | [A saved report was lost with its probes](bug-a-report-was-lost-with-its-probes.md) |
-| S3, P6 | [Holders did not meet when a home failed](bug-holders-did-not-meet-when-a-home-failed.md) |
-| S5 | [A holder that was crowded out of its home was told `saved`, and never counted](bug-a-crowded-out-holder-was-never-counted.md) |
+| A6 | [Peers that were cut off behind liars denied listed items](bugs/peers-behind-liars-denied-listed-items.md) |
+| A13 | [Former members could list anything for twelve epochs](bugs/former-members-listed-anything.md) |
+| A28 | [The larger side of a split denies what the smaller listed just after it](bugs/the-larger-side-denies-what-the-smaller-listed-early-in-a-split.md) |
+| D3 | [A stranger's idle connections made the "disk fail" until a restart](bugs/stranger-fails-the-disk.md) |
+| D30, D36, D37 | [Dropped peers answered before they had asked for the roster, and strangers could keep it from them](bugs/dropped-peers-answered-before-they-had-asked.md) |
+| D45, D46 | [Newcomers vouched for each other's empty lists](bugs/newcomers-vouched-for-empty-lists.md) |
+| K3 | [A claim taken at a start, under a wrong clock, never counted](bugs/a-wrong-clock-misdated-claims.md) |
+| K4, S4, P5, N6, N8, P18 | [Members that had lost their disks, or just woken, signed counts below their receipts](bugs/members-signed-low-counts.md) |
+| K6, P12 | [A burst was accepted, and never listed](bugs/a-burst-was-accepted-and-never-listed.md) |
+| K9, N69 | [One word, written 100 times, changed every key](bugs/filler-changed-every-key.md) |
+| M16 | [A Reply-To that was never signed passes as the signer's](bugs/unsigned-reply-to.md) |
+| M26, M41 | [Chinese names in links and addresses reached keys](bugs/names-in-links-reached-keys.md) |
+| M51, M55, M57 | [One address dropped a whole Chinese paragraph, and the search for links was slow](bugs/an-address-dropped-a-paragraph.md) |
+| M86, M87 | [Polite phrases, or one line of footer, joined short letters](bugs/stock-lines-joined-short-letters.md) |
+| M100, M101, M108 | [Pictures with a few words had no key](bugs/pictures-with-a-few-words-had-no-key.md) |
+| N17 | [Remembered listings were lost in a crash](bugs/crash-forgets-listings.md) |
+| N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bugs/loud-holders-campaigns-were-buried.md) |
+| N33 | [Liars who hold a jury list anything](bugs/liars-who-hold-a-jury-list-anything.md) |
+| N35 | [Luck gets a sampled count wrong](bugs/luck-gets-a-sampled-count-wrong.md) |
+| N51 | [Liars surround a few peers of a sparse network](bugs/liars-surround-a-few-of-a-sparse-network.md) |
+| N85 | [A power cut leaves nodes in doubt for four epochs](bugs/a-power-cut-leaves-nodes-in-doubt.md) |
+| P7, P20, P21, P33, P34, P35, P41, P43 | [Nodes with old disks denied listed items](bugs/old-disks-denied-listed-items.md) |
+| P8, N20, N21 | [The default network let four liars list anything](bugs/claims-were-the-default.md) |
+| P11 | [A node denied listed items as it woke from a pause](bugs/a-node-denied-listings-as-it-woke.md) |
+| P16 | [A tally lacked a report that was saved beyond a cut](bugs/a-tally-lacked-a-report-beyond-a-cut.md) |
+| P37, P42 | [In a network of odd size, a minority and one empty disk vouched for each other](bugs/half-of-the-neighbours-were-no-majority.md) |
+| R12, N56 | [An authority with an old disk forked the roster](bugs/old-disk-forked-the-roster.md) |
+| R16, R43 | [A stranger's flood got honest peers dropped](bugs/flood-got-peers-dropped.md) |
+| R17, D62 | [Lying members crowded applicants out of the ballots](bugs/liars-crowded-out-applicants.md) |
+| S1, K2, P1 | [A saved report was lost with its probes](bugs/a-report-was-lost-with-its-probes.md) |
+| S3, P6 | [Holders did not meet when a home failed](bugs/holders-did-not-meet-when-a-home-failed.md) |
+| S5 | [A holder that was crowded out of its home was told `saved`, and never counted](bugs/a-crowded-out-holder-was-never-counted.md) |
 
 | | Fixed |
 |---|---|
-| A1 | [Two liars kept any peers stale, with short messages that honest peers carried](bug-carried-messages-made-peers-stale.md) |
-| A2 | [One lying mate froze a member with Summaries](bug-summaries-froze-a-member.md) |
-| A3 | [Two lying hosts stopped a follower's rotation](bug-liars-stopped-a-followers-rotation.md) |
-| A4, P15 | [A follower or a wiped node was current while it lacked the list](bug-a-new-node-was-current-without-the-list.md) |
-| A7, S11 | [Tallies and receipts passed under another roster version](bug-signatures-replayed-under-another-roster.md) |
-| A8 | [Lying jurors froze an honest juror with repeated entries](bug-repeated-entries-froze-a-juror.md) |
-| A9 | [One liar spoiled a receipt for offline checking](bug-receipt-fails-offline.md) |
-| A10, P9 | [A jury that listed nothing kept peers current](bug-a-jury-that-listed-nothing-kept-peers-current.md) |
-| A11 | [Hoarded updates made every peer stale for 40 s](bug-hoarded-updates-made-peers-stale.md) |
-| A12 | [Liars kept a real item off the list by claiming it](bug-liars-lent-an-item-their-loudness.md) |
-| A14, K8 | [Receipts of 2 MiB filled a holder's disk](bug-huge-receipts-fill-a-disk.md) |
-| A15 | [A third could forge a certificate that `verify` accepted](bug-a-jury-of-the-future-passed-verify.md) |
-| A16 | [Liars kept a count at 4](bug-liars-kept-a-count-at-four.md) |
-| A17 | [A peer that knew its clock was slow denied listed items](bug-a-slow-clock-denied-listed-items.md) |
-| A18 | [A retired source went on listing for three epochs](bug-a-retired-source-went-on-listing.md) |
-| A20 | [A late checkpoint hid a stall for good](bug-a-late-checkpoint-hid-a-stall.md) |
-| A22 | [Updates that were about to expire made every peer stale](bug-expiring-updates-made-peers-stale.md) |
-| A23 | [Liars outbid an item's holders, and it was denied](bug-liars-outbid-an-items-holders.md) |
-| A24 | [Names that were loud at only some jurors made every peer stale](bug-names-loud-at-some-jurors-made-all-stale.md) |
-| A25 | [The certificate of a doubted item was denied, and not as stale](bug-a-doubted-certificate-was-denied.md) |
-| A26 | [Short pauses hid a long one](bug-short-pauses-hid-a-long-one.md) |
-| A27 | [Both halves of a split denied each other's listings](bug-both-halves-of-a-split-denied-each-others-listings.md) |
-| A29, A35 | [The halves of a split that was chosen from the roster denied each other's listings](bug-the-halves-of-a-chosen-split-deny-each-others-listings.md) |
-| D1, S13 | [`wait=saved` said `saved` of a report that no member had](bug-saved-without-receipts.md) |
-| D2 | [Lying neighbours made a node stale with TLS KeyUpdate records](bug-key-updates.md) |
-| D4 | [One failed write of a roster lost reports that were on disk, and saved](bug-roster-write-loses-reports.md) |
-| D5 | [A member that booted with an old clock discarded its mail, with 200](bug-old-clock-discards-mail.md) |
-| D6 | [A passing read error deleted remembered listings](bug-read-error-forgets-listings.md) |
-| D7 | [One slow member kept a follower from ever starting](bug-slow-member-stops-a-follower.md) |
-| D9 | [While the disk hung, calls never ended, and lookups were then refused](bug-hung-disk-holds-calls.md) |
-| D10 | [Lookups waited for the disk](bug-lookups-wait-for-the-disk.md) |
-| D11 | [With a clock at 1970, every item was remembered](bug-1970-remembers-everything.md) |
-| D12 | [`/v1/popular` refused its own `next`](bug-popular-refuses-its-next.md) |
-| D13, K10 | [After a failed sync, the log took unwritten records for durable](bug-failed-sync-taken-for-durable.md) |
-| D14 | [A log from another network was believed](bug-another-networks-log.md) |
-| D15 | [A slow disk cleared remembered mail, and taught its sender](bug-a-slow-disk-cleared-remembered-mail.md) |
-| D16 | [Another peer's data made a report seem saved](bug-another-peers-data.md) |
-| D17 | [One unreadable sector in the log kept a node from starting](bug-a-bad-sector-stopped-a-start.md) |
-| D18 | [A node that knew that its disk had failed denied listed items](bug-a-failed-disk-denied-listed-items.md) |
-| D19 | [An unreadable `authorities.json` stopped a node](bug-unreadable-contacts-stopped-a-node.md) |
-| D20 | [`doctor` passed a node that refuses its data](bug-doctor-passed-cloned-data.md) |
-| D21 | [`verify` called a true receipt of protocol 2 false](bug-an-old-receipt-was-called-false.md) |
-| D31 | [A fetch of missed listings ended while some were undecided](bug-a-fetch-of-listings-ended-undecided.md) |
-| D32 | [Members signed pages that lacked notes which they had](bug-members-denied-notes-that-they-had.md) |
-| D33 | [One slow liar stretched a fetch of missed listings to hours](bug-a-slow-liar-stretched-a-fetch.md) |
-| D34 | [A damaged file of past listings was never fetched again](bug-a-damaged-file-of-listings-was-not-fetched.md) |
-| D35 | [`keygen` still overwrote three kinds of settings](bug-keygen-overwrote-other-settings.md) |
-| D40 | [A packaged follower that joined never counted, and could not restart](bug-a-follower-that-joined-never-counted.md) |
-| D41 | [`join` could not always be given again, as its help says](bug-join-could-not-be-given-again.md) |
-| D47, D48 | [A change of policy kept nodes and milters from starting](bug-a-change-of-policy-kept-programs-from-starting.md) |
-| D49 | [While the disk hung, a long poll was not told that the node was stale](bug-a-long-poll-was-not-told-of-staleness.md) |
-| D50, D51 | [`check` waited for the status, and lost the second scheme's staleness](bug-check-waited-for-the-status.md) |
-| D52 | [`move` left `listen` on the old port](bug-move-left-listen-on-the-old-port.md) |
-| D53 | [A missing key was blamed on the network](bug-a-missing-key-was-blamed-on-the-network.md) |
-| D54 | [In a cut, waits for receipts crowded out the milter's mail](bug-waits-for-receipts-crowded-out-mail.md) |
-| D55, D57 | [A client that shut its sending side got 503](bug-a-half-closed-client-got-503.md) |
-| D56 | [A large batch of claims never got through](bug-a-large-batch-never-got-through.md) |
-| D58 | [Some answers mixed two moments](bug-some-answers-mix-two-moments.md) |
-| D60 | [A listing that lapsed during a doubt was never remembered](bug-a-listing-lapsed-in-a-doubt.md) |
-| D61 | [A listing that expired between two polls was denied](bug-a-listing-expired-between-two-polls.md) |
-| D63 | [A file of past listings that went bad in use, or was deleted, was never fetched again](bug-a-deleted-file-of-listings-was-not-fetched.md) |
-| D64 | [A gateway lost the mail that came while its node was paused](bug-a-gateway-lost-mail-in-a-pause.md) |
-| D70 | [A juror with a full disk voted, forgot, and vouched](bug-a-juror-with-a-full-disk-voted.md) |
-| D71, D86 | [A passing read error lost accepted mail](bug-a-passing-read-error-lost-accepted-mail.md) |
-| D72 | [With one of three members down, a returned node's mail was stale for a week](bug-one-of-three-away-kept-mail-stale.md) |
-| D73 | [A file of past listings that rotted while it was open gave wrong answers](bug-an-open-file-of-listings-rotted-unseen.md) |
-| D74, D87 | [A gateway's waiting mail was sent in one burst, and what was refused was dropped](bug-a-gateways-waiting-mail-was-sent-in-a-burst.md) |
-| D75 | [A request that spanned a pause was refused for a slow disk](bug-a-pause-was-taken-for-a-slow-disk.md) |
-| D76 | [Peers never found a lone authority that had moved](bug-a-lone-authority-that-moved-was-lost.md) |
-| D77 | [An authority's new folder, given its old key, voted at once](bug-a-new-folder-with-an-old-key-voted-at-once.md) |
-| D78 | [A newcomer discarded stamps of its first epoch that came just before it](bug-a-newcomer-discarded-its-first-stamps.md) |
-| D79 | [Past listings were asked of members whose version had not begun](bug-newcomers-were-asked-before-their-time.md) |
-| D80 | [`doctor` missed three faults, and made one up](bug-doctor-missed-three-faults.md) |
-| D81 | [Three texts misled an operator](bug-three-texts-misled.md) |
-| D83 | [`join --address` raced a running node's return, and reported success](bug-join-raced-a-running-nodes-return.md) |
-| D90 | [A gateway's full queue dropped keys without a word](bug-a-gateways-full-queue-was-silent.md) |
-| D92, D93 | [A gateway lost mail after a pause, if its node had no epoch or served another gateway too](bug-a-gateway-overran-a-node-with-no-epoch.md) |
-| D94 | [A pause of over two minutes closed connections with mail in them](bug-a-long-pause-closed-connections-with-mail-in-them.md) |
-| D95, D96 | [`doctor` and `authority status` named the wrong cure](bug-two-tools-named-the-wrong-cure.md) |
-| D97 | [A member that could not check in was dropped with no warning](bug-a-member-that-could-not-check-in-had-no-warning.md) |
-| D98 | [Three more texts misled an operator](bug-three-more-texts-misled-an-operator.md) |
-| K1, A5, S7, P4, P10 | [Liars chose a tally's count](bug-liars-chose-a-tallys-count.md) |
-| K5 | [Liars chose their claims' tickets, and proved any count](bug-liars-chose-their-tickets.md) |
-| K11 | [A tally hid saved reports, as questions took no detours](bug-questions-took-no-detours.md) |
-| K12 | [Junk that was mailed to honest relays buried real campaigns](bug-mailed-junk-buried-real-campaigns.md) |
-| K13, K14 | [Members that lacked nothing were not ready for five epochs](bug-members-were-not-ready-for-five-epochs.md) |
-| K15 | [A hot item had no tally](bug-a-hot-item-had-no-tally.md) |
-| K21 | [A node forgot a listing that it had shown, after a pause](bug-a-paused-node-forgot-a-listing.md) |
-| K30 | [A line that was being appended stopped an addition to the allow list](bug-a-half-written-line-stopped-an-addition.md) |
-| K36, K37 | [A claim taken after a restart in a cut left no report](bug-a-claim-taken-in-a-cut-left-no-report.md) |
-| K38 | [Unsigned claims were kept for ever, and answered as the present epoch's](bug-expired-claims-were-kept-and-misdated.md) |
-| K39 | [A node denied a saved report in the last seconds of its life](bug-a-report-expired-before-its-epoch-did.md) |
-| L1 | [Lying jurors had 30 empty updates certified a second](bug-liars-had-empty-updates-certified.md) |
-| L2, P13 | [A slow peer wasted its catching up](bug-a-slow-peer-wasted-its-catching-up.md) |
-| L4 | [After ten times the capacity, new mail waited behind the old](bug-new-mail-waits-after-an-overload.md) |
-| L10 | [A small flood kept a campaign of large relays from being proved](bug-a-flood-hid-large-relays-campaigns.md) |
-| L11, L12 | [Liars filled the memory that was left for honest holders](bug-liars-filled-the-memory-that-was-left.md) |
-| L13 | [The stand-by jury ignored offers of a choice](bug-the-stand-by-ignored-choices.md) |
-| L14 | [Liars' questions kept every honest member from signing a count](bug-liars-questions-stopped-every-count.md) |
-| L15 | [A full line was filled with repeats](bug-a-full-line-was-filled-with-repeats.md) |
-| L16 | [Slow peers went stale while they worked on a flood](bug-slow-peers-went-stale-over-a-flood.md) |
-| L17 | [False votes made a slow proposer stale](bug-false-votes-made-a-slow-proposer-stale.md) |
-| L30 | [A reset link made a peer stale](bug-a-reset-link-made-a-peer-stale.md) |
-| L31 | [A member that was stopping signed a page with no notes](bug-a-stopping-member-denied-its-notes.md) |
-| L32 | [A fast liar stretched a fetch of missed listings](bug-a-fast-liar-stretched-a-fetch.md) |
-| L33 | [Liars or strangers kept a node that had been away stale of all unlisted mail](bug-liars-kept-a-returned-nodes-mail-stale.md) |
-| L40, L41 | [A congested holder's reports did not reach a fallback in time](bug-a-congested-holder-did-not-follow-its-keepers.md) |
-| L42 | [A recount that was put off held up larger ones, and the next epoch's entry](bug-a-recount-that-was-put-off-held-up-more.md) |
-| L43 | [A later restart excused stale peers in the checker](bug-a-later-restart-excused-stale-peers.md) |
-| L44 | [The old regression seeds guarded nothing](bug-old-seeds-guarded-nothing.md) |
-| L46 | [A seed with a restart did not replay exactly](bug-a-seed-with-a-restart-did-not-replay.md) |
-| L48 | [A member put last what its mates left to it](bug-a-member-dropped-what-its-mates-left-to-it.md) |
-| L53 | [The lab's checker counted a holder that had just been wiped](bug-the-checker-counted-a-wiped-holder.md) |
-| L60 | [Writing a new roster stopped the ticks, and so made nodes stale](bug-writing-a-roster-stopped-the-ticks.md) |
-| L61 | [After a second pause a node asked nobody, and stayed stale](bug-a-second-pause-left-a-node-waiting.md) |
-| L62 | [The test of roster changes asked for a recount before it was due](bug-a-test-asked-for-a-recount-too-soon.md) |
-| L70 | [The growth test failed in CI while other heavy tests ran](bug-the-growth-test-failed-in-ci.md) |
-| M1 | [The program decoded each body twice](bug-bodies-decoded-twice.md) |
-| M2 | [Behind Exim, any text could pass as a known sender's](bug-exim-long-header-forgery.md) |
-| M3 | [Any sender could match `recipient abuse@*`](bug-recipient-entry-matched-by-anyone.md) |
-| M4 | [The guide's `header_checks` line altered bodies](bug-header-checks-altered-bodies.md) |
-| M5 | [Exim and SpamAssassin hung on large mail while the milter was frozen](bug-filters-hung-on-frozen-milter.md) |
-| M6 | [A stranger passed for loopback on the UDP ports](bug-stranger-passed-for-loopback.md) |
-| M7 | [Keys depended on attachments](bug-keys-from-attachments.md) |
-| M8 | [A known sender with an odd From was taken as unsigned](bug-odd-from-taken-as-unsigned.md) |
-| M9 | [Checking a signature took 13 times the message's size](bug-signature-took-much-memory.md) |
-| M10 | [Seeding made a domain known that had been silent for years](bug-seeding-revived-silent-domains.md) |
-| M11 | [Seeding learnt from mail that was marked through SpamAssassin](bug-seeding-learnt-from-marked-mail.md) |
-| M12 | [An edit of the allow list that once failed to be read was never read](bug-allow-list-edit-never-read.md) |
-| M13 | ["Allow sender" lost lines, and made a private list public](bug-allow-sender-lost-lines.md) |
-| M14 | [A second Subject left a message aligned](bug-second-subject-stayed-aligned.md) |
-| M15 | [A subject that was never signed passed as the signer's](bug-unsigned-subject.md) |
-| M17 | [Behind Exim, a long envelope kept a message from being counted or marked](bug-exim-long-envelope.md) |
-| M18 | [Behind SpamAssassin, any sender could match a `client` entry](bug-client-entry-matched-by-anyone.md) |
-| M19 | [Allowed mail was rejected long after the edit that allowed it](bug-allow-list-read-only-when-asked.md) |
-| M20 | [Behind Postfix and Rspamd, a known sender's mail was marked](bug-rspamd-broke-signatures.md) |
-| M21 | [Unrelated letters with a sloppy `Content-Type` shared keys](bug-sloppy-mime-joined-letters.md) |
-| M22 | [After a short outage, nothing was counted or flagged through Unbound for twelve minutes](bug-unbound-gave-up-on-the-node.md) |
-| M23, M24, M25 | [MIME's framing still made keys, and its first fix had two faults](bug-mime-framing-made-keys.md) |
-| M27 | [Behind spamass-milter, a HELO matched a `client` entry](bug-a-helo-matched-a-client-entry.md) |
-| M28 | [A hidden element with no end tag hid the whole text](bug-a-hidden-element-hid-the-rest.md) |
-| M29 | [A known sender that signs `Return-Path` was marked](bug-a-signed-return-path-was-dropped.md) |
-| M30, M31, M42 | [A slow rewrite emptied the allow list, and some replacements were never read](bug-a-rewrite-emptied-the-allow-list.md) |
-| M32, M40 | [Mail that came during a pause was counted in the epoch of waking](bug-old-mail-counted-on-waking.md) |
-| M33 | [The milter reported authenticated users' mail](bug-own-users-mail-was-reported.md) |
-| M50, M52, M58 | [A letter was keyed as the message that it forwarded, and an unseen field hid spam](bug-a-letter-was-keyed-as-what-it-forwarded.md) |
-| M53, M56 | [A paused milter reported old mail in the epoch of waking](bug-a-paused-milter-reported-old-mail.md) |
-| M54 | [A typo brought back an allow entry that was revoked](bug-a-typo-brought-back-a-revoked-entry.md) |
-| M60 | [What a mail program writes gave unrelated letters a key in common](bug-a-mail-programs-words-joined-letters.md) |
-| M61 | [A valid signature failed if it had a copy of the subject](bug-a-copied-field-broke-a-signature.md) |
-| M62 | [In a network of both schemes, a campaign was split between them](bug-two-schemes-split-a-campaign.md) |
-| M63 | [Some shapes of mail took ten times the stated time to key](bug-some-shapes-were-slow-to-key.md) |
-| M64, M65 | [A short note had the keys of a forward, and a boundary was taken for a ruled line](bug-ruled-lines-were-misread.md) |
-| M66 | [Letters were keyed by their footer alone](bug-letters-were-keyed-by-a-footer.md) |
-| M67, M68, M69 | [A known sender was marked for its domain's letters, or for a field that the server removed](bug-more-valid-signatures-were-refused.md) |
-| M70 | [One unsigned message in an mbox made any domain known](bug-one-message-seeded-a-known-sender.md) |
-| M74, M75 | [Behind spamass-milter a known sender was marked, and a forged answer stayed](bug-spamass-milter-broke-signatures.md) |
-| M76, M77, M78 | [The bare postmaster was not allowed, allowed spam was learnt, and wildcards were slow](bug-small-faults-of-the-allow-list.md) |
-| M80, M81, M82 | [A gateway's banner made all of a letter's keys](bug-a-banner-made-all-of-a-letters-keys.md) |
-| M83 | [A banner that was all of the HTML alternative joined letters](bug-a-banner-as-the-html-alternative-joins-letters.md) |
-| M84 | [Unrelated Vietnamese letters shared a key](bug-vietnamese-letters-shared-a-key.md) |
-| M85 | [The layout of a signature or a thread joined typed letters](bug-a-signatures-layout-joined-letters.md) |
-| M89 | [The scan port marked a known sender's mail that began with an mbox's line](bug-the-scan-port-took-a-mailbox-line-for-a-field.md) |
-| M90 | [The DNS list counted and flagged the digest of empty mail](bug-the-dns-list-flagged-empty-mail.md) |
-| M91, M92 | [Seeding learnt from mail that Thunderbird had deleted, and took some of its files for one message](bug-seeding-misread-thunderbirds-mbox.md) |
-| M93 | [Behind Exim, the recipes for Rspamd and SpamAssassin marked a known sender, and let a forged header pass](bug-exim-undid-the-filters-recipes.md) |
-| M94 | [A known sender was marked while its DNS worked](bug-a-known-sender-was-marked-while-its-dns-worked.md) |
-| M95 | [A short note was keyed by the disclaimer or the message below it](bug-a-note-was-keyed-by-what-followed-a-rule.md) |
-| M102, M109 | [A letter above a rule was still keyed by its disclaimer](bug-only-the-first-rule-kept-letters-apart.md) |
-| M105 | [An error for a repeated query beat the first one's key](bug-a-second-querys-error-beat-the-key.md) |
-| M106 | [The scan port kept an mbox's first line if it named no sender](bug-an-mbox-line-without-a-sender-was-kept.md) |
-| M107 | [A test's stopped milter was hung up on](bug-a-stopped-milter-was-hung-up-on.md) |
-| M113 | [A known sender's mail starved a gateway's waiting mail](bug-known-senders-starved-a-gateways-waiting-mail.md) |
-| N16 | [Pyzor's `report` said OK before the sighting was on disk](bug-pyzor-report-before-disk.md) |
-| N19 | [A receipt or certificate could not be verified once its roster was gone](bug-evidence-outlived-its-roster.md) |
-| N27 | [Floods held items up in a large network](bug-floods-held-items-up-in-a-large-network.md) |
-| N28 | [One count was over 25% out at the end of each `failures` run](bug-a-slices-count-looked-wrong.md) |
-| N29, N81 | [A flood kept a large relay from reporting](bug-a-flood-kept-a-large-relay-from-reporting.md) |
-| N47 | [Lying mates made a member hold gigabytes](bug-liars-filled-a-members-memory.md) |
-| N55 | [The default quota let one authority admit over a third](bug-quota-over-a-third.md) |
-| N59 | [A peer that had missed three versions stayed out](bug-a-peer-that-missed-versions-stayed-out.md) |
-| N68 | [Any sender could make claims through a relay's resolver](bug-sightings-through-a-resolver.md) |
-| N82 | [Claims that came while a running node's clock was wrong never counted](bug-a-running-node-refused-claims-under-a-wrong-clock.md) |
-| N83 | [A repeat was batched at every turn](bug-a-repeat-is-batched-at-every-turn.md) |
-| N84 | [A short stall hurried no round](bug-a-short-stall-hurries-no-round.md) |
-| P2 | [Holders were saved at different fallbacks, and the item was never listed](bug-holders-were-saved-at-different-fallbacks.md) |
-| P3 | [A report saved at a fallback was never counted if its holder crashed](bug-a-report-at-a-fallback-died-with-its-holder.md) |
-| P14 | [A tally that hardly anyone answered was not stale](bug-unanswered-tally-not-stale.md) |
-| P17, A21 | [A new jury gave a stall a fresh start](bug-a-new-jury-gave-a-stall-a-fresh-start.md) |
-| P19 | [A twin saved a report that it never passed home](bug-a-twin-saved-what-it-never-passed-home.md) |
-| P23, P24, P27 | [After an outage, a home that came back from backups gave a tally of 0](bug-a-home-from-backups-gave-a-low-tally.md) |
-| P26 | [A twin pledged more reports than it passed home](bug-a-twin-pledged-more-than-it-passed-home.md) |
-| P28 | [For a moment between a doubt and gaps, a node denied listed items](bug-a-doubt-ended-before-the-gaps-were-shown.md) |
-| P29 | [Under steady restarts, too many nodes were stale at once](bug-restarts-in-churn-kept-a-count-from-enough-nodes.md) |
-| P30 | [Just after a heal, a member signed a count without a saved report](bug-a-member-took-late-answers-for-fetched.md) |
-| P31 | [After a cut, a congested holder put off its retries again](bug-an-old-list-put-off-a-holders-retries.md) |
-| P32 | [A peer that had been outvoted could believe its list before it was synced](bug-an-outvoted-peer-believed-its-list-before-a-sync.md) |
-| P36 | [A follower denied a listing while all its hosts said `stale`](bug-a-follower-denied-what-its-hosts-doubted.md) |
-| P38, P39 | [A second outage did not renew a doubt](bug-a-second-outage-did-not-renew-a-doubt.md) |
-| R1 | [One lying authority of four stopped every version](bug-hidden-lock-stopped-every-version.md) |
-| R2 | [A stranger filled an authority's memory with TLS certificates](bug-certificates-filled-an-authority.md) |
-| R3 | [A draft could hide a number that crashed every node for good](bug-a-draft-hid-a-fatal-number.md) |
-| R4 | [A lying authority put a shell command into honest invitations](bug-shell-command-in-invitations.md) |
-| R5 | [Authorities voted without their records](bug-authorities-voted-without-records.md) |
-| R6 | [A liar shook off the votes to expel it](bug-rekey-shook-off-expulsion.md) |
-| R7, K20 | [A peer that was removed offline returned with no invitation](bug-removed-peer-returned.md) |
-| R8 | [A lying authority exceeded the quota](bug-quota-exceeded.md) |
-| R9 | [A lying authority filled the others' memory](bug-state-filled-an-authority.md) |
-| R10 | [Lowering `absence` dropped most honest peers](bug-lower-absence-dropped-peers.md) |
-| R11 | [One wrong reading of the clock silenced an authority](bug-clock-silenced-an-authority.md) |
-| R13 | [One lying authority could give a newcomer a false roster](bug-one-authority-gave-a-false-roster.md) |
-| R14 | [One lying authority chose a newcomer's address](bug-one-authority-chose-the-address.md) |
-| R18 | [A liar kept a dropped peer from returning](bug-copied-keys-kept-a-peer-out.md) |
-| R19 | [A `move` that was stopped was made anyway](bug-a-stopped-move-was-made.md) |
-| R20 | [A peer that joined offline was dropped while it ran](bug-an-offline-joiner-was-dropped.md) |
-| R21, D8 | [Damaged or half-made folders that giving the command again did not mend](bug-folders-that-no-command-mends.md) |
-| R22 | [Chosen thresholds were forgotten](bug-chosen-thresholds-were-forgotten.md) |
-| R23 | [One slow member kept a returning peer from the rosters for five minutes](bug-a-slow-member-kept-a-peer-from-the-rosters.md) |
-| R24 | [A follower with an old folder could be given an old or a forged history](bug-an-old-follower-ignored-its-argument.md) |
-| R25 | [Authorities that were behind bore out a false roster](bug-authorities-that-were-behind-bore-out-a-forgery.md) |
-| R40 | [A lying authority kept the votes to remove it from meeting](bug-a-liar-hurried-versions-past-an-authority.md) |
-| R41 | [A network that had lost peers could admit no more](bug-a-network-could-not-grow-again.md) |
-| R42 | [One failed read kept an authority out of a whole version](bug-a-read-error-silenced-an-authority.md) |
-| R50 | [A damaged `authorities.json` stopped a node, and `install` did not mend it](bug-damaged-contacts-stopped-a-node.md) |
-| R51 | [The guide described an upgrade that cannot be made](bug-the-guide-promised-an-upgrade.md) |
-| R52 | [Dropped peers that came back ran a second network, and denied listed items](bug-dropped-peers-ran-a-second-network.md) |
-| R53 | [`move` and `keygen` undid an operator's settings](bug-move-undid-settings.md) |
-| R54 | [Authorities that replaced all the others could not find each other](bug-new-authorities-could-not-find-each-other.md) |
-| R55 | [A dropped peer was told that it had left, and then came back](bug-a-dropped-peer-was-told-it-had-left.md) |
-| R56 | [With no `/dev/shm`, an authority's memo could be on its disk](bug-the-memo-could-be-on-the-disk.md) |
-| R70, R71 | [A full disk filled an authority's log, and kept it from starting](bug-a-full-disk-kept-an-authority-down.md) |
-| R72 | [A jury of any size was accepted with no word of its risk](bug-a-tiny-jury-was-accepted-in-silence.md) |
-| R73 | [Where epochs are short, authorities with slow disks never made a version](bug-authorities-with-slow-disks-never-made-a-version.md) |
-| R80, R89 | [Authorities that were all restored from backups signed a second roster](bug-restored-authorities-vouched-for-each-other.md) |
-| R81 | [A restored key passed for a new one, so wiped founders denied listed items](bug-a-restored-key-passed-for-a-new-one.md) |
-| R82 | [`sudo tallyfold install` left folders that the node could not write in](bug-sudo-left-folders-that-the-node-could-not-write.md) |
-| R83, R84 | [A follower accepted a roster and kept it to itself, and missed one that changed all keys](bug-a-follower-accepted-a-roster-and-kept-it-to-itself.md) |
-| R85 | [`leave` blamed a full disk on the authorities](bug-a-full-disk-was-blamed-on-the-authorities.md) |
-| R86, R87 | [The guide's milter steps undid each other, and one printed vote ended the network](bug-the-guides-steps-undid-each-other.md) |
-| R88 | [A dropped peer that came back at a new address was put back at the old one](bug-a-dropped-peer-was-put-back-at-its-old-address.md) |
-| R90 | [An authority's backup by hard links passed for the original](bug-a-backup-by-hard-links-passed-for-the-original.md) |
-| R91, R95 | [A memo that root had written stood in the service's way until a reboot](bug-roots-memo-stood-in-the-services-way.md) |
-| R92 | [Root gave a new key to whoever owned the folder above](bug-root-gave-a-new-key-to-whoever-owned-the-folder-above.md) |
-| R93 | [Each vote waited for the disk four or six times, and slow disks made no version](bug-each-vote-waited-for-the-disk-six-times.md) |
-| R94 | [Authorities that were restored with no votes vouched for each other](bug-authorities-restored-with-no-votes-vouched-for-each-other.md) |
-| R96, R98 | [Two kills in a row made an authority take itself for a copy](bug-two-kills-made-an-authority-seem-a-copy.md) |
-| S2 | [A stranded holder's saved report was never counted](bug-a-stranded-holder-was-never-counted.md) |
-| S6 | [A busy relay with late ticks never sent the end of an epoch](bug-late-ticks-held-a-relays-reports-back.md) |
-| S8 | [Flapping links, or much mail, stopped all of a holder's retries](bug-probes-starved-retries.md) |
-| S9 | [Three liars emptied a tally](bug-long-answers-emptied-a-tally.md) |
-| S10, R15 | [A saved report stopped counting at a roster change if its holder was down](bug-saved-report-dropped-at-roster-change.md) |
-| S12 | [A clock that was fast for one tick dropped all pending reports](bug-a-fast-clock-dropped-pending-reports.md) |
-| S14 | [A restarted member kept a saved report to itself](bug-a-restarted-member-kept-a-report-to-itself.md) |
-| S15 | [Liars used up a large relay's rounds](bug-liars-used-up-a-relays-rounds.md) |
-| S20 | [A relay that was cut off across two roster versions lost the mail that it had accepted](bug-mail-taken-across-missed-versions-was-lost.md) |
-| S21 | [A node that started with old rosters skipped most of its log](bug-a-log-was-skipped-for-want-of-its-roster.md) |
-| S22 | [A leaver's saved reports of its last epoch stopped counting](bug-a-leavers-saved-reports-stopped-counting.md) |
-| S23 | [Nine roster versions that came late wiped every saved report](bug-nine-late-versions-wiped-saved-reports.md) |
-| S24, S25 | [A twin's receipt did not say what it would pass home](bug-a-twins-receipt-did-not-say-what-it-would-pass-home.md) |
-| S26, S10 | [A drawn claim was not counted with a newcomer's](bug-a-leavers-drawn-claim-met-no-newcomers.md) |
-| S30 | [A stamp that crossed a roster change did not count in its own epoch](bug-a-late-stamp-missed-the-old-version.md) |
-| S31 | [Drawn claims did not meet after a version that spread late](bug-drawn-claims-did-not-meet-after-a-late-version.md) |
-| S32 | [Drawn claims did not meet after two versions that spread late together](bug-drawn-claims-did-not-meet-after-two-late-versions.md) |
-| T1 | [`make test-growth` failed on two cores](bug-growth-tests-filled-two-cores.md) |
-| T2 | [A follower could not become a member by the guide's steps](bug-a-follower-could-not-join.md) |
-| T3 | [Under umask 077 a gateway's milter could not start](bug-the-umask-hid-the-rosters.md) |
-| T4 | [CONTRIBUTING.md named files that do not exist, and `make fuzz` stopped early](bug-contributing-named-missing-files.md) |
-| T5 | [On busy cores `make test` starved its simulations](bug-simulations-starved-on-busy-cores.md) |
-| T10 | [Near a roster change, wiped members signed 0 for reports that they had saved](bug-catching-up-under-one-version-ended-doubt-under-another.md) |
-| T11 | [After an outage, a newcomer gave a count of 0 for saved reports](bug-a-newcomer-counted-what-was-never-handed-over.md) |
-| T12 | [A home that came back late from backups gave a tally of 0](bug-a-late-home-took-an-expired-doubt-for-a-word.md) |
-| T13 | [After an outage, the home under a late roster version gave a tally of 0](bug-a-late-versions-home-gave-a-low-tally.md) |
-| T14 | [On busy lines, one short restart made the whole network collapse](bug-a-short-restart-collapsed-busy-lines.md) |
-| T15 | [After a late version, a newcomer gave a count of 0 for saved reports](bug-a-newcomer-counted-an-epoch-that-began-without-it.md) |
-| T16 | [Where not all peers are neighbours, a late home from backups gave a tally of 0](bug-peers-that-awaited-nobody-vouched-too-soon.md) |
-| T17 | [A new home that was wiped before its first epoch signed 0 for drawn claims that it had saved](bug-a-new-home-that-was-wiped-early-signed-low-counts.md) |
-| T18, T20 | [A newcomer could not tell that its version had been late, and gave a count of 0](bug-a-newcomer-could-not-tell-that-its-version-was-late.md) |
-| T19, T28 | [A newcomer's drawn claim met none of two versions before](bug-a-newcomers-claim-met-none-of-two-versions-before.md) |
-| T21 | [A newcomer's saved report was left out of an epoch that its version had missed](bug-a-late-versions-newcomer-was-left-out-of-a-tally.md) |
-| T22, T23 | [A late version closed the old one too soon, and saved reports were lost](bug-a-late-version-closed-the-old-one-too-soon.md) |
-| T24 | [A change of source lost saved stamps of the new one](bug-a-second-sources-stamp-was-taken-for-a-repeat.md) |
-| T25, T42 | [After the threshold was raised, the old jury listed rare items](bug-an-old-jury-listed-under-a-raised-threshold.md) |
-| T33, T41 | [The old committees proved with reports that their jury refused](bug-the-old-committees-proved-with-reports-that-their-jury-refused.md) |
-| | [A clock that jumped made known senders strangers](bug-clock-jump-forgot-senders.md) |
-| | [A forkable quorum, an unchecked address, and a key that the node could not read](bug-three-slips-in-signing-and-keys.md) |
-| | [A gateway kept its node's old id](bug-gateway-kept-old-id.md) |
-| | [An applicant could aim an authority's probe at its private network](bug-a-probe-could-be-aimed-inward.md) |
-| | [Another site's page could probe an API on a LAN address](bug-other-sites-probe-the-api.md) |
-| | [Strangers could crowd a neighbour's gossip out](bug-guests-crowd-out-gossip.md) |
+| A1 | [Two liars kept any peers stale, with short messages that honest peers carried](bugs/carried-messages-made-peers-stale.md) |
+| A2 | [One lying mate froze a member with Summaries](bugs/summaries-froze-a-member.md) |
+| A3 | [Two lying hosts stopped a follower's rotation](bugs/liars-stopped-a-followers-rotation.md) |
+| A4, P15 | [A follower or a wiped node was current while it lacked the list](bugs/a-new-node-was-current-without-the-list.md) |
+| A7, S11 | [Tallies and receipts passed under another roster version](bugs/signatures-replayed-under-another-roster.md) |
+| A8 | [Lying jurors froze an honest juror with repeated entries](bugs/repeated-entries-froze-a-juror.md) |
+| A9 | [One liar spoiled a receipt for offline checking](bugs/receipt-fails-offline.md) |
+| A10, P9 | [A jury that listed nothing kept peers current](bugs/a-jury-that-listed-nothing-kept-peers-current.md) |
+| A11 | [Hoarded updates made every peer stale for 40 s](bugs/hoarded-updates-made-peers-stale.md) |
+| A12 | [Liars kept a real item off the list by claiming it](bugs/liars-lent-an-item-their-loudness.md) |
+| A14, K8 | [Receipts of 2 MiB filled a holder's disk](bugs/huge-receipts-fill-a-disk.md) |
+| A15 | [A third could forge a certificate that `verify` accepted](bugs/a-jury-of-the-future-passed-verify.md) |
+| A16 | [Liars kept a count at 4](bugs/liars-kept-a-count-at-four.md) |
+| A17 | [A peer that knew its clock was slow denied listed items](bugs/a-slow-clock-denied-listed-items.md) |
+| A18 | [A retired source went on listing for three epochs](bugs/a-retired-source-went-on-listing.md) |
+| A20 | [A late checkpoint hid a stall for good](bugs/a-late-checkpoint-hid-a-stall.md) |
+| A22 | [Updates that were about to expire made every peer stale](bugs/expiring-updates-made-peers-stale.md) |
+| A23 | [Liars outbid an item's holders, and it was denied](bugs/liars-outbid-an-items-holders.md) |
+| A24 | [Names that were loud at only some jurors made every peer stale](bugs/names-loud-at-some-jurors-made-all-stale.md) |
+| A25 | [The certificate of a doubted item was denied, and not as stale](bugs/a-doubted-certificate-was-denied.md) |
+| A26 | [Short pauses hid a long one](bugs/short-pauses-hid-a-long-one.md) |
+| A27 | [Both halves of a split denied each other's listings](bugs/both-halves-of-a-split-denied-each-others-listings.md) |
+| A29, A35 | [The halves of a split that was chosen from the roster denied each other's listings](bugs/the-halves-of-a-chosen-split-deny-each-others-listings.md) |
+| D1, S13 | [`wait=saved` said `saved` of a report that no member had](bugs/saved-without-receipts.md) |
+| D2 | [Lying neighbours made a node stale with TLS KeyUpdate records](bugs/key-updates.md) |
+| D4 | [One failed write of a roster lost reports that were on disk, and saved](bugs/roster-write-loses-reports.md) |
+| D5 | [A member that booted with an old clock discarded its mail, with 200](bugs/old-clock-discards-mail.md) |
+| D6 | [A passing read error deleted remembered listings](bugs/read-error-forgets-listings.md) |
+| D7 | [One slow member kept a follower from ever starting](bugs/slow-member-stops-a-follower.md) |
+| D9 | [While the disk hung, calls never ended, and lookups were then refused](bugs/hung-disk-holds-calls.md) |
+| D10 | [Lookups waited for the disk](bugs/lookups-wait-for-the-disk.md) |
+| D11 | [With a clock at 1970, every item was remembered](bugs/1970-remembers-everything.md) |
+| D12 | [`/v1/popular` refused its own `next`](bugs/popular-refuses-its-next.md) |
+| D13, K10 | [After a failed sync, the log took unwritten records for durable](bugs/failed-sync-taken-for-durable.md) |
+| D14 | [A log from another network was believed](bugs/another-networks-log.md) |
+| D15 | [A slow disk cleared remembered mail, and taught its sender](bugs/a-slow-disk-cleared-remembered-mail.md) |
+| D16 | [Another peer's data made a report seem saved](bugs/another-peers-data.md) |
+| D17 | [One unreadable sector in the log kept a node from starting](bugs/a-bad-sector-stopped-a-start.md) |
+| D18 | [A node that knew that its disk had failed denied listed items](bugs/a-failed-disk-denied-listed-items.md) |
+| D19 | [An unreadable `authorities.json` stopped a node](bugs/unreadable-contacts-stopped-a-node.md) |
+| D20 | [`doctor` passed a node that refuses its data](bugs/doctor-passed-cloned-data.md) |
+| D21 | [`verify` called a true receipt of protocol 2 false](bugs/an-old-receipt-was-called-false.md) |
+| D31 | [A fetch of missed listings ended while some were undecided](bugs/a-fetch-of-listings-ended-undecided.md) |
+| D32 | [Members signed pages that lacked notes which they had](bugs/members-denied-notes-that-they-had.md) |
+| D33 | [One slow liar stretched a fetch of missed listings to hours](bugs/a-slow-liar-stretched-a-fetch.md) |
+| D34 | [A damaged file of past listings was never fetched again](bugs/a-damaged-file-of-listings-was-not-fetched.md) |
+| D35 | [`keygen` still overwrote three kinds of settings](bugs/keygen-overwrote-other-settings.md) |
+| D40 | [A packaged follower that joined never counted, and could not restart](bugs/a-follower-that-joined-never-counted.md) |
+| D41 | [`join` could not always be given again, as its help says](bugs/join-could-not-be-given-again.md) |
+| D47, D48 | [A change of policy kept nodes and milters from starting](bugs/a-change-of-policy-kept-programs-from-starting.md) |
+| D49 | [While the disk hung, a long poll was not told that the node was stale](bugs/a-long-poll-was-not-told-of-staleness.md) |
+| D50, D51 | [`check` waited for the status, and lost the second scheme's staleness](bugs/check-waited-for-the-status.md) |
+| D52 | [`move` left `listen` on the old port](bugs/move-left-listen-on-the-old-port.md) |
+| D53 | [A missing key was blamed on the network](bugs/a-missing-key-was-blamed-on-the-network.md) |
+| D54 | [In a cut, waits for receipts crowded out the milter's mail](bugs/waits-for-receipts-crowded-out-mail.md) |
+| D55, D57 | [A client that shut its sending side got 503](bugs/a-half-closed-client-got-503.md) |
+| D56 | [A large batch of claims never got through](bugs/a-large-batch-never-got-through.md) |
+| D58 | [Some answers mixed two moments](bugs/some-answers-mix-two-moments.md) |
+| D60 | [A listing that lapsed during a doubt was never remembered](bugs/a-listing-lapsed-in-a-doubt.md) |
+| D61 | [A listing that expired between two polls was denied](bugs/a-listing-expired-between-two-polls.md) |
+| D63 | [A file of past listings that went bad in use, or was deleted, was never fetched again](bugs/a-deleted-file-of-listings-was-not-fetched.md) |
+| D64 | [A gateway lost the mail that came while its node was paused](bugs/a-gateway-lost-mail-in-a-pause.md) |
+| D70 | [A juror with a full disk voted, forgot, and vouched](bugs/a-juror-with-a-full-disk-voted.md) |
+| D71, D86 | [A passing read error lost accepted mail](bugs/a-passing-read-error-lost-accepted-mail.md) |
+| D72 | [With one of three members down, a returned node's mail was stale for a week](bugs/one-of-three-away-kept-mail-stale.md) |
+| D73 | [A file of past listings that rotted while it was open gave wrong answers](bugs/an-open-file-of-listings-rotted-unseen.md) |
+| D74, D87 | [A gateway's waiting mail was sent in one burst, and what was refused was dropped](bugs/a-gateways-waiting-mail-was-sent-in-a-burst.md) |
+| D75 | [A request that spanned a pause was refused for a slow disk](bugs/a-pause-was-taken-for-a-slow-disk.md) |
+| D76 | [Peers never found a lone authority that had moved](bugs/a-lone-authority-that-moved-was-lost.md) |
+| D77 | [An authority's new folder, given its old key, voted at once](bugs/a-new-folder-with-an-old-key-voted-at-once.md) |
+| D78 | [A newcomer discarded stamps of its first epoch that came just before it](bugs/a-newcomer-discarded-its-first-stamps.md) |
+| D79 | [Past listings were asked of members whose version had not begun](bugs/newcomers-were-asked-before-their-time.md) |
+| D80 | [`doctor` missed three faults, and made one up](bugs/doctor-missed-three-faults.md) |
+| D81 | [Three texts misled an operator](bugs/three-texts-misled.md) |
+| D83 | [`join --address` raced a running node's return, and reported success](bugs/join-raced-a-running-nodes-return.md) |
+| D90 | [A gateway's full queue dropped keys without a word](bugs/a-gateways-full-queue-was-silent.md) |
+| D92, D93 | [A gateway lost mail after a pause, if its node had no epoch or served another gateway too](bugs/a-gateway-overran-a-node-with-no-epoch.md) |
+| D94 | [A pause of over two minutes closed connections with mail in them](bugs/a-long-pause-closed-connections-with-mail-in-them.md) |
+| D95, D96 | [`doctor` and `authority status` named the wrong cure](bugs/two-tools-named-the-wrong-cure.md) |
+| D97 | [A member that could not check in was dropped with no warning](bugs/a-member-that-could-not-check-in-had-no-warning.md) |
+| D98 | [Three more texts misled an operator](bugs/three-more-texts-misled-an-operator.md) |
+| K1, A5, S7, P4, P10 | [Liars chose a tally's count](bugs/liars-chose-a-tallys-count.md) |
+| K5 | [Liars chose their claims' tickets, and proved any count](bugs/liars-chose-their-tickets.md) |
+| K11 | [A tally hid saved reports, as questions took no detours](bugs/questions-took-no-detours.md) |
+| K12 | [Junk that was mailed to honest relays buried real campaigns](bugs/mailed-junk-buried-real-campaigns.md) |
+| K13, K14 | [Members that lacked nothing were not ready for five epochs](bugs/members-were-not-ready-for-five-epochs.md) |
+| K15 | [A hot item had no tally](bugs/a-hot-item-had-no-tally.md) |
+| K21 | [A node forgot a listing that it had shown, after a pause](bugs/a-paused-node-forgot-a-listing.md) |
+| K30 | [A line that was being appended stopped an addition to the allow list](bugs/a-half-written-line-stopped-an-addition.md) |
+| K36, K37 | [A claim taken after a restart in a cut left no report](bugs/a-claim-taken-in-a-cut-left-no-report.md) |
+| K38 | [Unsigned claims were kept for ever, and answered as the present epoch's](bugs/expired-claims-were-kept-and-misdated.md) |
+| K39 | [A node denied a saved report in the last seconds of its life](bugs/a-report-expired-before-its-epoch-did.md) |
+| L1 | [Lying jurors had 30 empty updates certified a second](bugs/liars-had-empty-updates-certified.md) |
+| L2, P13 | [A slow peer wasted its catching up](bugs/a-slow-peer-wasted-its-catching-up.md) |
+| L4 | [After ten times the capacity, new mail waited behind the old](bugs/new-mail-waits-after-an-overload.md) |
+| L10 | [A small flood kept a campaign of large relays from being proved](bugs/a-flood-hid-large-relays-campaigns.md) |
+| L11, L12 | [Liars filled the memory that was left for honest holders](bugs/liars-filled-the-memory-that-was-left.md) |
+| L13 | [The stand-by jury ignored offers of a choice](bugs/the-stand-by-ignored-choices.md) |
+| L14 | [Liars' questions kept every honest member from signing a count](bugs/liars-questions-stopped-every-count.md) |
+| L15 | [A full line was filled with repeats](bugs/a-full-line-was-filled-with-repeats.md) |
+| L16 | [Slow peers went stale while they worked on a flood](bugs/slow-peers-went-stale-over-a-flood.md) |
+| L17 | [False votes made a slow proposer stale](bugs/false-votes-made-a-slow-proposer-stale.md) |
+| L30 | [A reset link made a peer stale](bugs/a-reset-link-made-a-peer-stale.md) |
+| L31 | [A member that was stopping signed a page with no notes](bugs/a-stopping-member-denied-its-notes.md) |
+| L32 | [A fast liar stretched a fetch of missed listings](bugs/a-fast-liar-stretched-a-fetch.md) |
+| L33 | [Liars or strangers kept a node that had been away stale of all unlisted mail](bugs/liars-kept-a-returned-nodes-mail-stale.md) |
+| L40, L41 | [A congested holder's reports did not reach a fallback in time](bugs/a-congested-holder-did-not-follow-its-keepers.md) |
+| L42 | [A recount that was put off held up larger ones, and the next epoch's entry](bugs/a-recount-that-was-put-off-held-up-more.md) |
+| L43 | [A later restart excused stale peers in the checker](bugs/a-later-restart-excused-stale-peers.md) |
+| L44 | [The old regression seeds guarded nothing](bugs/old-seeds-guarded-nothing.md) |
+| L46 | [A seed with a restart did not replay exactly](bugs/a-seed-with-a-restart-did-not-replay.md) |
+| L48 | [A member put last what its mates left to it](bugs/a-member-dropped-what-its-mates-left-to-it.md) |
+| L53 | [The lab's checker counted a holder that had just been wiped](bugs/the-checker-counted-a-wiped-holder.md) |
+| L60 | [Writing a new roster stopped the ticks, and so made nodes stale](bugs/writing-a-roster-stopped-the-ticks.md) |
+| L61 | [After a second pause a node asked nobody, and stayed stale](bugs/a-second-pause-left-a-node-waiting.md) |
+| L62 | [The test of roster changes asked for a recount before it was due](bugs/a-test-asked-for-a-recount-too-soon.md) |
+| L70 | [The growth test failed in CI while other heavy tests ran](bugs/the-growth-test-failed-in-ci.md) |
+| M1 | [The program decoded each body twice](bugs/bodies-decoded-twice.md) |
+| M2 | [Behind Exim, any text could pass as a known sender's](bugs/exim-long-header-forgery.md) |
+| M3 | [Any sender could match `recipient abuse@*`](bugs/recipient-entry-matched-by-anyone.md) |
+| M4 | [The guide's `header_checks` line altered bodies](bugs/header-checks-altered-bodies.md) |
+| M5 | [Exim and SpamAssassin hung on large mail while the milter was frozen](bugs/filters-hung-on-frozen-milter.md) |
+| M6 | [A stranger passed for loopback on the UDP ports](bugs/stranger-passed-for-loopback.md) |
+| M7 | [Keys depended on attachments](bugs/keys-from-attachments.md) |
+| M8 | [A known sender with an odd From was taken as unsigned](bugs/odd-from-taken-as-unsigned.md) |
+| M9 | [Checking a signature took 13 times the message's size](bugs/signature-took-much-memory.md) |
+| M10 | [Seeding made a domain known that had been silent for years](bugs/seeding-revived-silent-domains.md) |
+| M11 | [Seeding learnt from mail that was marked through SpamAssassin](bugs/seeding-learnt-from-marked-mail.md) |
+| M12 | [An edit of the allow list that once failed to be read was never read](bugs/allow-list-edit-never-read.md) |
+| M13 | ["Allow sender" lost lines, and made a private list public](bugs/allow-sender-lost-lines.md) |
+| M14 | [A second Subject left a message aligned](bugs/second-subject-stayed-aligned.md) |
+| M15 | [A subject that was never signed passed as the signer's](bugs/unsigned-subject.md) |
+| M17 | [Behind Exim, a long envelope kept a message from being counted or marked](bugs/exim-long-envelope.md) |
+| M18 | [Behind SpamAssassin, any sender could match a `client` entry](bugs/client-entry-matched-by-anyone.md) |
+| M19 | [Allowed mail was rejected long after the edit that allowed it](bugs/allow-list-read-only-when-asked.md) |
+| M20 | [Behind Postfix and Rspamd, a known sender's mail was marked](bugs/rspamd-broke-signatures.md) |
+| M21 | [Unrelated letters with a sloppy `Content-Type` shared keys](bugs/sloppy-mime-joined-letters.md) |
+| M22 | [After a short outage, nothing was counted or flagged through Unbound for twelve minutes](bugs/unbound-gave-up-on-the-node.md) |
+| M23, M24, M25 | [MIME's framing still made keys, and its first fix had two faults](bugs/mime-framing-made-keys.md) |
+| M27 | [Behind spamass-milter, a HELO matched a `client` entry](bugs/a-helo-matched-a-client-entry.md) |
+| M28 | [A hidden element with no end tag hid the whole text](bugs/a-hidden-element-hid-the-rest.md) |
+| M29 | [A known sender that signs `Return-Path` was marked](bugs/a-signed-return-path-was-dropped.md) |
+| M30, M31, M42 | [A slow rewrite emptied the allow list, and some replacements were never read](bugs/a-rewrite-emptied-the-allow-list.md) |
+| M32, M40 | [Mail that came during a pause was counted in the epoch of waking](bugs/old-mail-counted-on-waking.md) |
+| M33 | [The milter reported authenticated users' mail](bugs/own-users-mail-was-reported.md) |
+| M50, M52, M58 | [A letter was keyed as the message that it forwarded, and an unseen field hid spam](bugs/a-letter-was-keyed-as-what-it-forwarded.md) |
+| M53, M56 | [A paused milter reported old mail in the epoch of waking](bugs/a-paused-milter-reported-old-mail.md) |
+| M54 | [A typo brought back an allow entry that was revoked](bugs/a-typo-brought-back-a-revoked-entry.md) |
+| M60 | [What a mail program writes gave unrelated letters a key in common](bugs/a-mail-programs-words-joined-letters.md) |
+| M61 | [A valid signature failed if it had a copy of the subject](bugs/a-copied-field-broke-a-signature.md) |
+| M62 | [In a network of both schemes, a campaign was split between them](bugs/two-schemes-split-a-campaign.md) |
+| M63 | [Some shapes of mail took ten times the stated time to key](bugs/some-shapes-were-slow-to-key.md) |
+| M64, M65 | [A short note had the keys of a forward, and a boundary was taken for a ruled line](bugs/ruled-lines-were-misread.md) |
+| M66 | [Letters were keyed by their footer alone](bugs/letters-were-keyed-by-a-footer.md) |
+| M67, M68, M69 | [A known sender was marked for its domain's letters, or for a field that the server removed](bugs/more-valid-signatures-were-refused.md) |
+| M70 | [One unsigned message in an mbox made any domain known](bugs/one-message-seeded-a-known-sender.md) |
+| M74, M75 | [Behind spamass-milter a known sender was marked, and a forged answer stayed](bugs/spamass-milter-broke-signatures.md) |
+| M76, M77, M78 | [The bare postmaster was not allowed, allowed spam was learnt, and wildcards were slow](bugs/small-faults-of-the-allow-list.md) |
+| M80, M81, M82 | [A gateway's banner made all of a letter's keys](bugs/a-banner-made-all-of-a-letters-keys.md) |
+| M83 | [A banner that was all of the HTML alternative joined letters](bugs/a-banner-as-the-html-alternative-joins-letters.md) |
+| M84 | [Unrelated Vietnamese letters shared a key](bugs/vietnamese-letters-shared-a-key.md) |
+| M85 | [The layout of a signature or a thread joined typed letters](bugs/a-signatures-layout-joined-letters.md) |
+| M89 | [The scan port marked a known sender's mail that began with an mbox's line](bugs/the-scan-port-took-a-mailbox-line-for-a-field.md) |
+| M90 | [The DNS list counted and flagged the digest of empty mail](bugs/the-dns-list-flagged-empty-mail.md) |
+| M91, M92 | [Seeding learnt from mail that Thunderbird had deleted, and took some of its files for one message](bugs/seeding-misread-thunderbirds-mbox.md) |
+| M93 | [Behind Exim, the recipes for Rspamd and SpamAssassin marked a known sender, and let a forged header pass](bugs/exim-undid-the-filters-recipes.md) |
+| M94 | [A known sender was marked while its DNS worked](bugs/a-known-sender-was-marked-while-its-dns-worked.md) |
+| M95 | [A short note was keyed by the disclaimer or the message below it](bugs/a-note-was-keyed-by-what-followed-a-rule.md) |
+| M102, M109 | [A letter above a rule was still keyed by its disclaimer](bugs/only-the-first-rule-kept-letters-apart.md) |
+| M105 | [An error for a repeated query beat the first one's key](bugs/a-second-querys-error-beat-the-key.md) |
+| M106 | [The scan port kept an mbox's first line if it named no sender](bugs/an-mbox-line-without-a-sender-was-kept.md) |
+| M107 | [A test's stopped milter was hung up on](bugs/a-stopped-milter-was-hung-up-on.md) |
+| M113 | [A known sender's mail starved a gateway's waiting mail](bugs/known-senders-starved-a-gateways-waiting-mail.md) |
+| N16 | [Pyzor's `report` said OK before the sighting was on disk](bugs/pyzor-report-before-disk.md) |
+| N19 | [A receipt or certificate could not be verified once its roster was gone](bugs/evidence-outlived-its-roster.md) |
+| N27 | [Floods held items up in a large network](bugs/floods-held-items-up-in-a-large-network.md) |
+| N28 | [One count was over 25% out at the end of each `failures` run](bugs/a-slices-count-looked-wrong.md) |
+| N29, N81 | [A flood kept a large relay from reporting](bugs/a-flood-kept-a-large-relay-from-reporting.md) |
+| N47 | [Lying mates made a member hold gigabytes](bugs/liars-filled-a-members-memory.md) |
+| N55 | [The default quota let one authority admit over a third](bugs/quota-over-a-third.md) |
+| N59 | [A peer that had missed three versions stayed out](bugs/a-peer-that-missed-versions-stayed-out.md) |
+| N68 | [Any sender could make claims through a relay's resolver](bugs/sightings-through-a-resolver.md) |
+| N82 | [Claims that came while a running node's clock was wrong never counted](bugs/a-running-node-refused-claims-under-a-wrong-clock.md) |
+| N83 | [A repeat was batched at every turn](bugs/a-repeat-is-batched-at-every-turn.md) |
+| N84 | [A short stall hurried no round](bugs/a-short-stall-hurries-no-round.md) |
+| P2 | [Holders were saved at different fallbacks, and the item was never listed](bugs/holders-were-saved-at-different-fallbacks.md) |
+| P3 | [A report saved at a fallback was never counted if its holder crashed](bugs/a-report-at-a-fallback-died-with-its-holder.md) |
+| P14 | [A tally that hardly anyone answered was not stale](bugs/unanswered-tally-not-stale.md) |
+| P17, A21 | [A new jury gave a stall a fresh start](bugs/a-new-jury-gave-a-stall-a-fresh-start.md) |
+| P19 | [A twin saved a report that it never passed home](bugs/a-twin-saved-what-it-never-passed-home.md) |
+| P23, P24, P27 | [After an outage, a home that came back from backups gave a tally of 0](bugs/a-home-from-backups-gave-a-low-tally.md) |
+| P26 | [A twin pledged more reports than it passed home](bugs/a-twin-pledged-more-than-it-passed-home.md) |
+| P28 | [For a moment between a doubt and gaps, a node denied listed items](bugs/a-doubt-ended-before-the-gaps-were-shown.md) |
+| P29 | [Under steady restarts, too many nodes were stale at once](bugs/restarts-in-churn-kept-a-count-from-enough-nodes.md) |
+| P30 | [Just after a heal, a member signed a count without a saved report](bugs/a-member-took-late-answers-for-fetched.md) |
+| P31 | [After a cut, a congested holder put off its retries again](bugs/an-old-list-put-off-a-holders-retries.md) |
+| P32 | [A peer that had been outvoted could believe its list before it was synced](bugs/an-outvoted-peer-believed-its-list-before-a-sync.md) |
+| P36 | [A follower denied a listing while all its hosts said `stale`](bugs/a-follower-denied-what-its-hosts-doubted.md) |
+| P38, P39 | [A second outage did not renew a doubt](bugs/a-second-outage-did-not-renew-a-doubt.md) |
+| R1 | [One lying authority of four stopped every version](bugs/hidden-lock-stopped-every-version.md) |
+| R2 | [A stranger filled an authority's memory with TLS certificates](bugs/certificates-filled-an-authority.md) |
+| R3 | [A draft could hide a number that crashed every node for good](bugs/a-draft-hid-a-fatal-number.md) |
+| R4 | [A lying authority put a shell command into honest invitations](bugs/shell-command-in-invitations.md) |
+| R5 | [Authorities voted without their records](bugs/authorities-voted-without-records.md) |
+| R6 | [A liar shook off the votes to expel it](bugs/rekey-shook-off-expulsion.md) |
+| R7, K20 | [A peer that was removed offline returned with no invitation](bugs/removed-peer-returned.md) |
+| R8 | [A lying authority exceeded the quota](bugs/quota-exceeded.md) |
+| R9 | [A lying authority filled the others' memory](bugs/state-filled-an-authority.md) |
+| R10 | [Lowering `absence` dropped most honest peers](bugs/lower-absence-dropped-peers.md) |
+| R11 | [One wrong reading of the clock silenced an authority](bugs/clock-silenced-an-authority.md) |
+| R13 | [One lying authority could give a newcomer a false roster](bugs/one-authority-gave-a-false-roster.md) |
+| R14 | [One lying authority chose a newcomer's address](bugs/one-authority-chose-the-address.md) |
+| R18 | [A liar kept a dropped peer from returning](bugs/copied-keys-kept-a-peer-out.md) |
+| R19 | [A `move` that was stopped was made anyway](bugs/a-stopped-move-was-made.md) |
+| R20 | [A peer that joined offline was dropped while it ran](bugs/an-offline-joiner-was-dropped.md) |
+| R21, D8 | [Damaged or half-made folders that giving the command again did not mend](bugs/folders-that-no-command-mends.md) |
+| R22 | [Chosen thresholds were forgotten](bugs/chosen-thresholds-were-forgotten.md) |
+| R23 | [One slow member kept a returning peer from the rosters for five minutes](bugs/a-slow-member-kept-a-peer-from-the-rosters.md) |
+| R24 | [A follower with an old folder could be given an old or a forged history](bugs/an-old-follower-ignored-its-argument.md) |
+| R25 | [Authorities that were behind bore out a false roster](bugs/authorities-that-were-behind-bore-out-a-forgery.md) |
+| R40 | [A lying authority kept the votes to remove it from meeting](bugs/a-liar-hurried-versions-past-an-authority.md) |
+| R41 | [A network that had lost peers could admit no more](bugs/a-network-could-not-grow-again.md) |
+| R42 | [One failed read kept an authority out of a whole version](bugs/a-read-error-silenced-an-authority.md) |
+| R50 | [A damaged `authorities.json` stopped a node, and `install` did not mend it](bugs/damaged-contacts-stopped-a-node.md) |
+| R51 | [The guide described an upgrade that cannot be made](bugs/the-guide-promised-an-upgrade.md) |
+| R52 | [Dropped peers that came back ran a second network, and denied listed items](bugs/dropped-peers-ran-a-second-network.md) |
+| R53 | [`move` and `keygen` undid an operator's settings](bugs/move-undid-settings.md) |
+| R54 | [Authorities that replaced all the others could not find each other](bugs/new-authorities-could-not-find-each-other.md) |
+| R55 | [A dropped peer was told that it had left, and then came back](bugs/a-dropped-peer-was-told-it-had-left.md) |
+| R56 | [With no `/dev/shm`, an authority's memo could be on its disk](bugs/the-memo-could-be-on-the-disk.md) |
+| R70, R71 | [A full disk filled an authority's log, and kept it from starting](bugs/a-full-disk-kept-an-authority-down.md) |
+| R72 | [A jury of any size was accepted with no word of its risk](bugs/a-tiny-jury-was-accepted-in-silence.md) |
+| R73 | [Where epochs are short, authorities with slow disks never made a version](bugs/authorities-with-slow-disks-never-made-a-version.md) |
+| R80, R89 | [Authorities that were all restored from backups signed a second roster](bugs/restored-authorities-vouched-for-each-other.md) |
+| R81 | [A restored key passed for a new one, so wiped founders denied listed items](bugs/a-restored-key-passed-for-a-new-one.md) |
+| R82 | [`sudo tallyfold install` left folders that the node could not write in](bugs/sudo-left-folders-that-the-node-could-not-write.md) |
+| R83, R84 | [A follower accepted a roster and kept it to itself, and missed one that changed all keys](bugs/a-follower-accepted-a-roster-and-kept-it-to-itself.md) |
+| R85 | [`leave` blamed a full disk on the authorities](bugs/a-full-disk-was-blamed-on-the-authorities.md) |
+| R86, R87 | [The guide's milter steps undid each other, and one printed vote ended the network](bugs/the-guides-steps-undid-each-other.md) |
+| R88 | [A dropped peer that came back at a new address was put back at the old one](bugs/a-dropped-peer-was-put-back-at-its-old-address.md) |
+| R90 | [An authority's backup by hard links passed for the original](bugs/a-backup-by-hard-links-passed-for-the-original.md) |
+| R91, R95 | [A memo that root had written stood in the service's way until a reboot](bugs/roots-memo-stood-in-the-services-way.md) |
+| R92 | [Root gave a new key to whoever owned the folder above](bugs/root-gave-a-new-key-to-whoever-owned-the-folder-above.md) |
+| R93 | [Each vote waited for the disk four or six times, and slow disks made no version](bugs/each-vote-waited-for-the-disk-six-times.md) |
+| R94 | [Authorities that were restored with no votes vouched for each other](bugs/authorities-restored-with-no-votes-vouched-for-each-other.md) |
+| R96, R98 | [Two kills in a row made an authority take itself for a copy](bugs/two-kills-made-an-authority-seem-a-copy.md) |
+| S2 | [A stranded holder's saved report was never counted](bugs/a-stranded-holder-was-never-counted.md) |
+| S6 | [A busy relay with late ticks never sent the end of an epoch](bugs/late-ticks-held-a-relays-reports-back.md) |
+| S8 | [Flapping links, or much mail, stopped all of a holder's retries](bugs/probes-starved-retries.md) |
+| S9 | [Three liars emptied a tally](bugs/long-answers-emptied-a-tally.md) |
+| S10, R15 | [A saved report stopped counting at a roster change if its holder was down](bugs/saved-report-dropped-at-roster-change.md) |
+| S12 | [A clock that was fast for one tick dropped all pending reports](bugs/a-fast-clock-dropped-pending-reports.md) |
+| S14 | [A restarted member kept a saved report to itself](bugs/a-restarted-member-kept-a-report-to-itself.md) |
+| S15 | [Liars used up a large relay's rounds](bugs/liars-used-up-a-relays-rounds.md) |
+| S20 | [A relay that was cut off across two roster versions lost the mail that it had accepted](bugs/mail-taken-across-missed-versions-was-lost.md) |
+| S21 | [A node that started with old rosters skipped most of its log](bugs/a-log-was-skipped-for-want-of-its-roster.md) |
+| S22 | [A leaver's saved reports of its last epoch stopped counting](bugs/a-leavers-saved-reports-stopped-counting.md) |
+| S23 | [Nine roster versions that came late wiped every saved report](bugs/nine-late-versions-wiped-saved-reports.md) |
+| S24, S25 | [A twin's receipt did not say what it would pass home](bugs/a-twins-receipt-did-not-say-what-it-would-pass-home.md) |
+| S26, S10 | [A drawn claim was not counted with a newcomer's](bugs/a-leavers-drawn-claim-met-no-newcomers.md) |
+| S30 | [A stamp that crossed a roster change did not count in its own epoch](bugs/a-late-stamp-missed-the-old-version.md) |
+| S31 | [Drawn claims did not meet after a version that spread late](bugs/drawn-claims-did-not-meet-after-a-late-version.md) |
+| S32 | [Drawn claims did not meet after two versions that spread late together](bugs/drawn-claims-did-not-meet-after-two-late-versions.md) |
+| T1 | [`make test-growth` failed on two cores](bugs/growth-tests-filled-two-cores.md) |
+| T2 | [A follower could not become a member by the guide's steps](bugs/a-follower-could-not-join.md) |
+| T3 | [Under umask 077 a gateway's milter could not start](bugs/the-umask-hid-the-rosters.md) |
+| T4 | [CONTRIBUTING.md named files that do not exist, and `make fuzz` stopped early](bugs/contributing-named-missing-files.md) |
+| T5 | [On busy cores `make test` starved its simulations](bugs/simulations-starved-on-busy-cores.md) |
+| T10 | [Near a roster change, wiped members signed 0 for reports that they had saved](bugs/catching-up-under-one-version-ended-doubt-under-another.md) |
+| T11 | [After an outage, a newcomer gave a count of 0 for saved reports](bugs/a-newcomer-counted-what-was-never-handed-over.md) |
+| T12 | [A home that came back late from backups gave a tally of 0](bugs/a-late-home-took-an-expired-doubt-for-a-word.md) |
+| T13 | [After an outage, the home under a late roster version gave a tally of 0](bugs/a-late-versions-home-gave-a-low-tally.md) |
+| T14 | [On busy lines, one short restart made the whole network collapse](bugs/a-short-restart-collapsed-busy-lines.md) |
+| T15 | [After a late version, a newcomer gave a count of 0 for saved reports](bugs/a-newcomer-counted-an-epoch-that-began-without-it.md) |
+| T16 | [Where not all peers are neighbours, a late home from backups gave a tally of 0](bugs/peers-that-awaited-nobody-vouched-too-soon.md) |
+| T17 | [A new home that was wiped before its first epoch signed 0 for drawn claims that it had saved](bugs/a-new-home-that-was-wiped-early-signed-low-counts.md) |
+| T18, T20 | [A newcomer could not tell that its version had been late, and gave a count of 0](bugs/a-newcomer-could-not-tell-that-its-version-was-late.md) |
+| T19, T28 | [A newcomer's drawn claim met none of two versions before](bugs/a-newcomers-claim-met-none-of-two-versions-before.md) |
+| T21 | [A newcomer's saved report was left out of an epoch that its version had missed](bugs/a-late-versions-newcomer-was-left-out-of-a-tally.md) |
+| T22, T23 | [A late version closed the old one too soon, and saved reports were lost](bugs/a-late-version-closed-the-old-one-too-soon.md) |
+| T24 | [A change of source lost saved stamps of the new one](bugs/a-second-sources-stamp-was-taken-for-a-repeat.md) |
+| T25, T42 | [After the threshold was raised, the old jury listed rare items](bugs/an-old-jury-listed-under-a-raised-threshold.md) |
+| T33, T41 | [The old committees proved with reports that their jury refused](bugs/the-old-committees-proved-with-reports-that-their-jury-refused.md) |
+| | [A clock that jumped made known senders strangers](bugs/clock-jump-forgot-senders.md) |
+| | [A forkable quorum, an unchecked address, and a key that the node could not read](bugs/three-slips-in-signing-and-keys.md) |
+| | [A gateway kept its node's old id](bugs/gateway-kept-old-id.md) |
+| | [An applicant could aim an authority's probe at its private network](bugs/a-probe-could-be-aimed-inward.md) |
+| | [Another site's page could probe an API on a LAN address](bugs/other-sites-probe-the-api.md) |
+| | [Strangers could crowd a neighbour's gossip out](bugs/guests-crowd-out-gossip.md) |

@@ -19,5 +19,5 @@ So 4 replaces 3 on links, in the same way. The log's format and the authorities'
 
 ## Protocol 5
 
-A claim's first byte can now name [a later key](bug-a-drawn-claim-meets-none-under-a-new-key.md). In a tester's run with both programs, each node of version 4 took such claims for malformed, and banned honest neighbours 3 to 10 times.
+A claim's first byte can now name [a later key](bugs/a-drawn-claim-meets-none-under-a-new-key.md). In a tester's run with both programs, each node of version 4 took such claims for malformed, and banned honest neighbours 3 to 10 times.
 So 5 replaces 4 on links, in the same way.

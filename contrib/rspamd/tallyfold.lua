@@ -14,7 +14,7 @@ local TIMEOUT_SECONDS = 6
 -- Set this behind Postfix, and have Postfix show each message to `tallyfold milter` before Rspamd. The milter's header is then
 -- scored, and the scan port is not asked. Only so do all valid signatures verify, and the allow list's `recipient` entries apply;
 -- how much mail that concerns was not measured. It is off because with no milter ahead a sender could write the header.
--- See journal/bug-rspamd-broke-signatures.md.
+-- See journal/bugs/rspamd-broke-signatures.md.
 local MILTER_AHEAD = false
 
 local RULES = {

@@ -69,7 +69,7 @@ The network accepts stamps, unless --schemes says otherwise.
 	sizeFlags(cmd, &o.sizes)
 	// With claims every member's mail counts, and no gateway need be trusted; that gain has no figure. They are off because
 	// four liars can then list anything: over 11,000 items in one run. Name them for a trial, or where a listing is only
-	// advice. See journal/bug-claims-were-the-default.md.
+	// advice. See journal/bugs/claims-were-the-default.md.
 	flags.StringSliceVar(&o.schemes, "schemes", []string{"stamp"}, "the evidence to accept: stamp, claim or both; a call that names none means the first")
 	flags.IntVar(&o.quorum, "quorum", 0, "how many authorities must sign a roster (default: 2 of 3, 3 of 4, 4 of 5 or 6, 5 of 7, and so on)")
 	flags.IntVar(&o.local, "local", 0, "make a trial network of this many nodes on loopback")

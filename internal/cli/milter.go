@@ -91,7 +91,7 @@ With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 	flags.TextVar(&o.config.ClaimAction, "claim-action", milter.Header, "the `action` on mail that is listed by claims, which liars can make of anything")
 	flags.DurationVar(&o.timeout, "timeout", 2*time.Second, "how long a message waits for the node")
 	// Stamping makes this relay's mail count in a network of stamps; its cost was not measured by itself. It is off because it
-	// needs a source key that the roster names. Turn it on at a gateway. See journal/bug-claims-were-the-default.md.
+	// needs a source key that the roster names. Turn it on at a gateway. See journal/bugs/claims-were-the-default.md.
 	flags.StringVar(&o.source, "source", "", "stamp deliveries with the source key in this `folder`")
 	flags.StringVar(&o.resolver, "resolver", "", "ask the DNS server at this `address` for DKIM keys (default: the system's)")
 	cmd.MarkFlagsMutuallyExclusive("api", "dir")

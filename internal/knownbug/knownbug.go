@@ -1,7 +1,7 @@
 // Package knownbug marks a test as expected to fail, because it shows a bug that is still open.
 //
 // Such a test is not skipped. It runs in a process of its own, and passes only while that process fails
-// for the named reason. Once the bug is fixed the test fails, until its mark and the README's known issue are removed.
+// for the named reason. Once the bug is fixed the test fails, until its mark and its known issue are removed.
 //
 //	func TestWhatShouldHold(t *testing.T) {
 //		if knownbug.Open(t, "S1", `is not listed after two epochs`) {
@@ -71,7 +71,7 @@ func child(t *testing.T) *exec.Cmd {
 func judge(output string, failed bool, reason *regexp.Regexp) error {
 	switch {
 	case !failed:
-		return errors.New("no longer fails. If the bug is fixed, remove the mark and the known issue in README.md")
+		return errors.New("no longer fails. If the bug is fixed, remove the mark and the known issue in docs/known-issues.md")
 	case strings.Contains(output, "WARNING: DATA RACE"):
 		return errors.New("has a data race")
 	case strings.Contains("\n"+output, "\npanic: "):

@@ -38,7 +38,7 @@ type Config struct {
 	UnderAThird bool `toml:"under_a_third" comment:"If true, it also admits no more than keeps the peers invited by the authorities who may lie under a third of the roster.\nIf false, it trusts every authority with the whole quota."`
 	// Approve keeps a lying authority from filling its quota with liars; there is no figure for that. It is off because every
 	// applicant then waits for a person. Turn it on if you doubt an authority, or if liars are already near a third.
-	// No journal entry weighs it; journal/bug-quota-over-a-third.md has what the quota alone allows.
+	// No journal entry weighs it; journal/bugs/quota-over-a-third.md has what the quota alone allows.
 	Approve bool `toml:"approve" comment:"If true, it votes to admit only those whom you name to 'tallyfold authority approve',\nand the invitations that it gives from now on need its vote."`
 }
 

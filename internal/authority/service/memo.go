@@ -21,7 +21,7 @@ import (
 // MemoDirVariable is the environment variable that names another folder for the memo. That too must be in memory.
 // With it an authority that has no /dev/shm votes at once after a restart; that gain was not measured. It is off because
 // nothing checks that the folder is in memory, and a memo on the disk lets a snapshot pass for the latest state.
-// Set it where /dev/shm is missing, and in tests. See journal/bug-the-memo-could-be-on-the-disk.md.
+// Set it where /dev/shm is missing, and in tests. See journal/bugs/the-memo-could-be-on-the-disk.md.
 const MemoDirVariable = "TALLYFOLD_MEMO_DIR"
 
 func memoDir() string { return cmp.Or(os.Getenv(MemoDirVariable), "/dev/shm") }

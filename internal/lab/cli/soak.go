@@ -61,7 +61,7 @@ and juries, and whether its hardware is slow or starved. docs/lab.md has the sha
 	flags.Uint64Var(&replay, "replay", 0, "run this one `seed`, and write its history and report")
 	flags.StringVar(&out, "out", "", "with --replay, the "+outHelp)
 	// This gains the hardest small networks. It is off because a few of them fail by luck alone, as N33 and N51 do.
-	// Turn it on to look for bugs that only those have. See journal/bug-liars-surround-a-few-of-a-sparse-network.md.
+	// Turn it on to look for bugs that only those have. See journal/bugs/liars-surround-a-few-of-a-sparse-network.md.
 	flags.BoolVar(&reckless, "reckless", false, "give every sparse network 20 links and a third of liars, though luck may then break a promise")
 	return cmd
 }

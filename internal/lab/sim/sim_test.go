@@ -40,7 +40,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 // regressions are seeds of workload.Basic that broke a promise under the first protocol. They no longer meet
-// those accidents. journal/bug-old-seeds-guarded-nothing.md names the tests that set each up.
+// those accidents. journal/bugs/old-seeds-guarded-nothing.md names the tests that set each up.
 var regressions = []struct {
 	seed uint64
 	what string

@@ -30,7 +30,7 @@ type SliceOptions struct {
 	From, For time.Duration
 	// Overtime is for how much longer the other load may go on, while a popular item is unlisted or miscounted.
 	// That tells a late item from a lost one; the gain has no figure. It is off because a run then takes longer. Set it to
-	// judge listings or counts. See journal/bug-floods-held-items-up-in-a-large-network.md.
+	// judge listings or counts. See journal/bugs/floods-held-items-up-in-a-large-network.md.
 	Overtime time.Duration
 	// Homes is how many committees run so as to count campaigns.
 	Homes int

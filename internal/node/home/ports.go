@@ -28,7 +28,7 @@ type DNS struct {
 	MailPort
 	Zone string `toml:"zone" comment:"The list's domain. '' means tallyfold.internal."`
 	// Secret lets a filter count its mail by DNS queries; the gain was not measured. It is off because any sender can have
-	// a resolver look up a name that it knows. Set it if Rspamd counts this way. See journal/bug-sightings-through-a-resolver.md.
+	// a resolver look up a name that it knows. Set it if Rspamd counts this way. See journal/bugs/sightings-through-a-resolver.md.
 	Secret string `toml:"secret" comment:"A query for FINGERPRINT.seen-SECRET.ZONE adds a sighting. With '' none does. Make one with: openssl rand -hex 12"`
 }
 

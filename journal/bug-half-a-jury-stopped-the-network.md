@@ -1,27 +1,0 @@
-# Pausing half of a jury made every peer stale (K7)
-
-**Narrowed.**
-
-**How it showed.** With no liars, 87 of 500 peers were paused in each epoch, and everybody was stale for 27 s of a minute. By luck alone, with a silent third, that was 7 epochs a year.
-
-**Cause.** An item had one jury, which is known in advance, and nothing stood in for it.
-
-**Fix.** Each epoch has a stand-by jury, which takes a jury's proofs after 4.5 s without its checkpoint. That is one more jury that liars might hold, so the default
-`jury_size` went from 160 to 180, and from 320 to 360 at 400,000 peers. Below 360 peers there is no room for a stand-by, and the jury has four fifths of them: half of that is over 38%.
-
-| 1,000 peers, a third lying | before | after |
-|---|--:|--:|
-| a captured jury, in an epoch | 2.7e-7 | 1.2e-7 |
-| epochs a year with no listings, by luck | 7.2 | 0.00002 |
-
-**What is left, and why.** Knocking out half of both still stops the network: 190 peers of 1,000. Each further stand-by raises that by 95, and needs larger juries again.
-Only juries that cannot be known in advance would end it, and those need a source of randomness that the network lacks. It costs time, and no right answer.
-
-Each further stand-by is also one more jury that liars may hold, which would buy time with wrong answers. One jury of four fifths of the peers ends both faults, [at a cost](bug-liars-who-hold-a-jury-list-anything.md) that only small networks can bear.
-
-**Tests.** `TestPausingHalfOfAJuryDoesNotStopTheRest`, `TestTheStandByListsForAJuryThatIsKnockedOut`, `TestWithNoStandByHalfOfAJuryIsMoreThanPromiseOneAllows`.
-Open: `TestKnockingOutAJuryAndItsStandByDoesNotStopTheRest`.
-
-**Cost.** An eighth more jurors. Below 360 peers a jury may have 290, and a proposer links to them all. In `steady` on 400 simulated peers, `flag_s` p50 went from 1.24 to 1.30, and CPU and bytes did not rise.
-
-**Found by** an outside review of `2365766`.
