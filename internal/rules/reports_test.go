@@ -331,5 +331,12 @@ func TestAVersionTakesAClaimUnderALaterKeyButNoSecondDraw(t *testing.T) {
 		if n.DrawsTickets() && n.CheckEvidence(claim(holder, second, second, 1, secondFrom)) == nil {
 			t.Error("the new key gives a second ticket")
 		}
+		for ahead, key := range []*sig.PrivateKey{first, second} {
+			r := claim(holder, key, key, ahead, secondFrom).WithoutDraw()
+			r.Evidence = r.UnderLaterKey(n.Network, key, ahead)
+			if err := n.CheckEvidence(r); n.DrawsTickets() && (err == nil) != (ahead > 0) {
+				t.Errorf("a claim without a draw, under the key of %d versions later: %v", ahead, err)
+			}
+		}
 	}
 }

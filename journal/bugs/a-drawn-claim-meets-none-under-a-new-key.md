@@ -1,4 +1,4 @@
-# A drawn claim did not meet that of a holder with a new key (T29; T40, open)
+# A drawn claim did not meet that of a holder with a new key (T29; T40, open in part)
 
 **Tests:** `TestADrawnClaimMeetsThatOfAHolderWithANewKey`, `TestAClaimUnderANewKeyTakesThePlaceOfOneThatTheOldKeyMadeTooLate` and `TestAHolderWithTwoKeysCountsOnce`, in `internal/lab/ambush`, and `TestAVersionTakesAClaimUnderALaterKeyButNoSecondDraw`, in `internal/rules`.
 
@@ -18,7 +18,11 @@ Among 1,500 peers, 500 that changed their keys proved counts of 636 to 717 for f
 
 **Cost.** A claim's first byte has a new meaning, so the [protocol is now 5](../protocol-version.md#protocol-5).
 
-**Still open (T40):** `TestADrawnClaimMeetsThatOfAHolderThatHasLostItsOldKey`. Without the old key there is no such draw. The second attempt above passes this test, but no peer can tell a lost key from one that a liar has kept.
-Left to try: a roster that records which keys the authorities replaced as lost, and takes a new draw only for those. Until then they can enrol such a member under a new id.
+**A lost key (T40):** `TestADrawnClaimMeetsThatOfAHolderThatHasLostItsOldKey`. Without the old key there is no such draw. The second attempt above passes this test, but no peer can tell a lost key from one that a liar has kept.
+We had assumed that the copy needs some draw. It needs none if it takes the highest ticket (`Report.WithoutDraw`): that counts as one holder where all report, and can only lower an estimate, as silence does.
+
+**What remains:** `TestASampledClaimMeetsThatOfAHolderThatHasLostItsOldKey`. Where only a sample reports, by default beyond 35,000 members, the highest ticket is outside it.
+Any rule that gives this holder a chance of being in the sample gives the same chance to a liar who says that its key is lost, beside the one that its old key has had. A mark of "lost" in the roster does not help, as the authorities cannot tell either.
+So the choice is between one missing report in a proof of about 200, and counts that liars can raise.
 
 **Found by** a simulation of random roster changes (T29), and a review of its fix (T40).

@@ -276,9 +276,9 @@ func (w *town) says(item evidence.Item, ids ...roster.ID) map[string]int {
 }
 
 // changeKey has a holder save a drawn claim, which only the old committees have, and go down. Peer 1 then changes its key in epoch 3.
-func changeKey(t *testing.T, keepsOldKey bool) (*town, evidence.Item) {
+func changeKey(t *testing.T, keepsOldKey bool, changes ...func(*roster.Sizes)) (*town, evidence.Item) {
 	const gone, rekeyed = 0, 1
-	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
+	w := newTown(t, 34, 20*time.Second, append(changes, func(s *roster.Sizes) { s.Sample = 30 })...)
 	item, key := w.item(0), sig.FromSeed([32]byte{1})
 	w.run(30*time.Second - w.elapsed)
 	w.save(item, gone)
@@ -304,10 +304,25 @@ func TestADrawnClaimMeetsThatOfAHolderWithANewKey(t *testing.T) {
 
 // It can make no draw that the old version takes.
 func TestADrawnClaimMeetsThatOfAHolderThatHasLostItsOldKey(t *testing.T) {
+	w, item := changeKey(t, false)
+	w.save(item, 1, 2, 3)
+	w.wantListed(item, 4, 4)
+}
+
+func nearlyAllReport(s *roster.Sizes) { s.RatePPM, s.PopularPPM = 990_000, 250_000 }
+
+func TestASampledClaimMeetsThatOfAHolderWithANewKey(t *testing.T) {
+	w, item := changeKey(t, true, nearlyAllReport)
+	w.save(item, 1, 2, 3)
+	w.wantListed(item, 4, 4)
+}
+
+// A claim without a draw has the highest ticket, which is in no sample.
+func TestASampledClaimMeetsThatOfAHolderThatHasLostItsOldKey(t *testing.T) {
 	if knownbug.Open(t, "T40", `is not listed after two epochs`) {
 		return
 	}
-	w, item := changeKey(t, false)
+	w, item := changeKey(t, false, nearlyAllReport)
 	w.save(item, 1, 2, 3)
 	w.wantListed(item, 4, 4)
 }
