@@ -43,17 +43,19 @@ type Key struct {
 
 // Finding is what a node makes of a message.
 type Finding struct {
-	Status      string  `json:"status" enum:"popular,remembered,not_popular,stale,known,allowed,uncounted"`
+	Status      string  `json:"status" enum:"popular,remembered,reported,not_popular,stale,known,allowed,uncounted"`
 	Score       float64 `json:"score,omitempty" doc:"What a filter should add to the message's spam score."`
 	Reason      string  `json:"reason,omitempty" doc:"If it is allowed, the kind of entry; if uncounted, why; if marked, new_sender or nothing."`
 	Fingerprint string  `json:"fingerprint,omitempty" doc:"The key that is or was listed, or else the first."`
 	Scheme      string  `json:"scheme,omitempty"`
-	Count       int     `json:"count,omitempty" doc:"If it is popular, the key's number of holders."`
-	AgeSeconds  int64   `json:"age_s,omitempty" doc:"If it is remembered, how long ago the key was last counted."`
+	Count       int     `json:"count,omitempty" doc:"If it is listed now, the key's number of holders."`
+	AgeSeconds  int64   `json:"age_s,omitempty" doc:"If it was listed earlier, how long ago the key was last counted."`
 }
 
 // Marked says whether the message is taken for bulk.
-func (f Finding) Marked() bool { return f.Status == Popular || f.Status == Remembered }
+func (f Finding) Marked() bool {
+	return f.Status == Popular || f.Status == Remembered || f.Status == Reported
+}
 
 // Judgement answers POST /v1/mail.
 type Judgement struct {

@@ -28,7 +28,8 @@ type Failure struct {
 
 // The values of [Verdict.Status].
 const (
-	Popular    = "popular"
+	Popular    = "popular"  // It is listed, on more evidence than liars alone could give.
+	Reported   = "reported" // It is listed by so few claims that all may be lies. Score it, and never refuse mail for it.
 	NotPopular = "not_popular"
 	Stale      = "stale"
 )
@@ -44,17 +45,21 @@ const (
 type Verdict struct {
 	Fingerprint  string  `json:"fingerprint,omitempty" doc:"In hex."`
 	Scheme       string  `json:"scheme,omitempty" doc:"The evidence that the verdict rests on."`
-	Status       string  `json:"status,omitempty" enum:"popular,not_popular,stale"`
+	Status       string  `json:"status,omitempty" enum:"popular,reported,not_popular,stale"`
 	Count        int     `json:"count,omitempty" doc:"For a listed item, its number of holders."`
 	CountedIn    uint64  `json:"counted_in,omitempty" doc:"For a listed item, the epoch of the count."`
 	Allowed      bool    `json:"allowed,omitempty" doc:"The network lists the item, and this node's allow list overrides that."`
-	Remembered   *Memory `json:"remembered,omitempty" doc:"The item is not popular now, but this node remembers that it was listed."`
+	Remembered   *Memory `json:"remembered,omitempty" doc:"The item is not listed now, but this node remembers that it was listed."`
 	MemoryUnread bool    `json:"memory_unread,omitempty" doc:"The node cannot tell whether the item was listed earlier: its disk was slow or failing, or it has yet to fetch what it missed."`
 }
+
+// Listed says whether the item is on the list, with either status.
+func (v Verdict) Listed() bool { return v.Status == Popular || v.Status == Reported }
 
 // Memory is what a node remembers of a listing that has lapsed.
 type Memory struct {
 	AgeSeconds int64 `json:"age_s" doc:"The time since the start of the last epoch in which it was counted."`
+	Reported   bool  `json:"reported,omitempty" doc:"It was only reported, and never popular. It weighs no more than it did then."`
 }
 
 // Item answers GET /v1/items/{fingerprint}.
