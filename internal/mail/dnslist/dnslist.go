@@ -90,16 +90,23 @@ func (s *Server) Answer(reply, datagram []byte) []byte {
 		return reply
 	}
 	m := dns.Message{Header: dns.Header{ID: h.ID, Response: true, OpCode: h.OpCode, RecursionDesired: h.RecursionDesired}}
+	m.CheckingDisabled = h.CheckingDisabled
 	q, err := query.Question()
 	_, more := query.Question()
+	offer, wellFormed := readOPT(&query)
 	switch {
 	case h.OpCode != 0:
 		m.RCode = dns.RCodeNotImplemented
-	case err != nil || more != dns.ErrSectionDone:
+	case err != nil || more != dns.ErrSectionDone || !wellFormed:
 		m.RCode = dns.RCodeFormatError
+	case offer != nil && ednsVersion(offer) > 0:
+		m.Questions, m.RCode = []dns.Question{q}, badVersion
 	default:
 		m.Questions = []dns.Question{q}
 		s.resolve(&m, q)
+	}
+	if offer != nil {
+		addOPT(&m, offer)
 	}
 	packed, err := m.AppendPack(reply)
 	if err != nil {
