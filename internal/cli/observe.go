@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/plaintext"
 )
 
 func newObserve() *cobra.Command {
@@ -49,7 +50,7 @@ With no fingerprint, the body of a POST /v1/observations is read from standard i
 
 func readObservations(r io.Reader) ([]client.Observation, error) {
 	var body client.Observations
-	if err := json.NewDecoder(r).Decode(&body); err != nil {
+	if err := json.NewDecoder(plaintext.Reader(r)).Decode(&body); err != nil {
 		return nil, fmt.Errorf(`reading standard input: %w; give fingerprints as arguments, or {"observations": [...]} as input`, err)
 	}
 	return body.Observations, nil

@@ -12,6 +12,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/known"
+	"tallyfold.org/tallyfold/internal/mail/mailbox"
 )
 
 // editsPerCall stays well within the size of a request.
@@ -48,7 +49,7 @@ func newSenderEdit(verb, short string, edit client.SenderEdit) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, domains []string) error {
 		var edits []client.SenderEdit
 		for _, domain := range domains {
-			edit.Domain = strings.ToLower(domain)
+			edit.Domain = mailbox.WithASCIIDomain(strings.ToLower(domain))
 			edits = append(edits, edit)
 		}
 		return editSenders(cmd, a, edits)

@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/plaintext"
 	"tallyfold.org/tallyfold/internal/verify"
 )
 
@@ -28,6 +29,7 @@ func newVerify() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			data = plaintext.Decode(data)
 			if chain, err = chainAround(dir, chain, verify.RosterVersion(data)); err != nil {
 				return err
 			}

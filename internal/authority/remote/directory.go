@@ -20,6 +20,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/plaintext"
 )
 
 const contactDomain sig.Domain = "contact"
@@ -80,7 +81,7 @@ func OpenDirectory(dir string, g *genesis.Genesis) (*Directory, error) {
 	if errors.Is(err, fs.ErrPermission) { // The file is sound, and the user is the wrong one.
 		return nil, err
 	}
-	if contacts, err := ReadContacts(bytes.NewReader(data)); err == nil {
+	if contacts, err := ReadContacts(bytes.NewReader(plaintext.Decode(data))); err == nil {
 		d.contacts = contacts
 	}
 	return d, nil

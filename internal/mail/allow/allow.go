@@ -14,7 +14,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/node/access"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/plaintext"
 )
 
 // The kinds of entry. Each line of a list is a kind and a value.
@@ -37,8 +37,6 @@ const wildcard = "*"
 // Postmaster is the one recipient that needs no domain (RFC 5321, section 4.5.1).
 const Postmaster = "postmaster"
 
-type entry struct{ kind, value string }
-
 // List is a parsed allow list. The zero List allows nothing.
 type List struct {
 	entries  map[entry]bool
@@ -51,8 +49,8 @@ type List struct {
 // Parse reads a list. Its error names the line.
 func Parse(text []byte) (List, error) {
 	list := List{entries: map[entry]bool{}, patterns: map[string][]string{}}
-	for i, line := range strings.Split(string(text), "\n") {
-		words := strings.Fields(strings.ToLower(line))
+	for i, line := range strings.Split(string(plaintext.Decode(text)), "\n") {
+		words := strings.Fields(line)
 		if comment := slices.IndexFunc(words, func(w string) bool { return w[0] == '#' }); comment >= 0 {
 			words = words[:comment]
 		}
@@ -80,14 +78,8 @@ func (l List) with(other List) List {
 }
 
 func (l *List) add(words []string) error {
-	if len(words) != 2 {
-		return fmt.Errorf("write a kind and a value, such as `signer example.org`, not %.80q", strings.Join(words, " "))
-	}
-	e := entry{words[0], words[1]}
-	if e.kind == KindSender || e.kind == KindSpoofableSender {
-		e.value = mailbox.WithASCIIDomain(e.value)
-	}
-	if err := e.check(); err != nil {
+	e, err := parseEntry(words)
+	if err != nil {
 		return err
 	}
 	l.entries[e] = true
@@ -97,10 +89,8 @@ func (l *List) add(words []string) error {
 		return err
 	}
 	if strings.Contains(e.value, wildcard) {
-		if e.kind == KindSender || e.kind == KindSpoofableSender {
-			if text := mailbox.WithUnicodeDomain(e.value); !isPunycode(text) {
-				e.value = text // A part of a label has no ASCII form.
-			}
+		if text := mailbox.WithUnicodeDomain(e.value); !isPunycode(text) {
+			e.value = text // A part of a label has no ASCII form.
 		}
 		l.patterns[e.kind] = append(l.patterns[e.kind], e.value)
 	}
@@ -123,36 +113,6 @@ func matches(pattern, value string) bool {
 	return false
 }
 
-func (e entry) check() error {
-	switch e.kind {
-	case KindFingerprint:
-		raw, err := hex.DecodeString(e.value)
-		if err != nil || len(raw) < evidence.MinFingerprintBytes || len(raw) > evidence.MaxFingerprintBytes {
-			return fmt.Errorf("%.80q is not a fingerprint; copy one from a message's X-Tallyfold header", e.value)
-		}
-	case KindSigner:
-		if !isDomain(e.value) {
-			return fmt.Errorf("%.80q is not a domain; copy the d= of the message's DKIM-Signature", e.value)
-		}
-	case KindListID, KindSpoofableListID:
-		if !isDomain(e.value) {
-			return fmt.Errorf("%.80q is not a list's name; copy what is between < and > in the message's List-Id", e.value)
-		}
-	case KindSender, KindSpoofableSender, KindRecipient:
-		if local, domain, _ := strings.Cut(e.value, "@"); local == "" || !isDomain(domain) {
-			return fmt.Errorf("%.80q is not an address such as news@example.org; for a whole domain, write *@example.org", e.value)
-		}
-	case KindClient:
-	default:
-		return fmt.Errorf("%.40q is no kind of entry; use %s", e.kind, kinds)
-	}
-	return nil
-}
-
-func isDomain(name string) bool {
-	return !strings.ContainsAny(name, "@<>,;") && !slices.Contains(strings.Split(name, "."), "")
-}
-
 // Len returns the number of entries.
 func (l List) Len() int { return len(l.entries) }
 
@@ -161,8 +121,7 @@ func (l List) Fingerprint(fingerprint []byte) bool {
 	return l.has(KindFingerprint, hex.EncodeToString(fingerprint))
 }
 
-// Match returns the kind of an entry that allows the message, if one does. Its names must be in lower case,
-// but for its recipients'.
+// Match returns the kind of an entry that allows the message, if one does.
 func (l List) Match(m client.Message) (kind string, ok bool) {
 	switch {
 	case slices.ContainsFunc(slices.Concat(m.Keys, m.FamiliarKeys), func(k client.Key) bool { return l.Fingerprint(k.Fingerprint) }):
@@ -186,16 +145,13 @@ func (l List) Match(m client.Message) (kind string, ok bool) {
 }
 
 func (l List) has(kind, value string) bool {
-	if value == "" {
+	if value == "" || len(l.entries) == 0 {
 		return false
 	}
-	if l.entries[entry{kind, value}] {
+	if value = spelling(value); l.entries[entry{kind, value}] {
 		return true
 	}
-	text := value
-	if kind == KindSender || kind == KindSpoofableSender {
-		text = mailbox.WithUnicodeDomain(value)
-	}
+	text := mailbox.WithUnicodeDomain(value)
 	return slices.ContainsFunc(l.patterns[kind], func(p string) bool { return matches(p, text) || text != value && isPunycode(p) && matches(p, value) })
 }
 
@@ -204,7 +160,7 @@ func isPunycode(pattern string) bool { return strings.Contains(pattern, "xn--") 
 // hasRecipients wants all of them, or a spammer would add the postmaster to every envelope.
 func (l List) hasRecipients(recipients []string) bool {
 	for _, address := range recipients {
-		if address = strings.ToLower(address); !l.has(KindRecipient, address) && (address != Postmaster || !l.postmaster) {
+		if !l.has(KindRecipient, address) && (spelling(address) != Postmaster || !l.postmaster) {
 			return false
 		}
 	}
@@ -225,7 +181,7 @@ func SenderEntry(from string, aligned bool) (line string, ok bool) {
 	}
 	line = kind + " " + from
 	list, err := Parse([]byte(line))
-	if err != nil || strings.Contains(from, wildcard) || !list.entries[entry{kind, from}] {
+	if err != nil || strings.Contains(from, wildcard) || !list.entries[entry{kind, spelling(from)}] {
 		return "", false
 	}
 	return line, true

@@ -13,6 +13,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/plaintext"
 )
 
 // FileName is where a node's folder keeps its senders.
@@ -79,7 +80,7 @@ func encode(records map[string]record) []byte {
 
 func decode(text []byte) (*Senders, error) {
 	s := New()
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range strings.Split(string(plaintext.Decode(text)), "\n") {
 		words := strings.Fields(line)
 		if len(words) == 0 || words[0][0] == '#' {
 			continue

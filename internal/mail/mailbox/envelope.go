@@ -15,8 +15,6 @@ import (
 	"github.com/emersion/go-message/textproto"
 	"golang.org/x/net/html/charset"
 	"golang.org/x/net/idna"
-
-	"tallyfold.org/tallyfold/internal/mail/dkim"
 )
 
 const maxHeaderBytes = 256 << 10
@@ -30,7 +28,7 @@ type Envelope struct {
 	ID      string
 	// Arrived is by the receiver's clock if that is on record, since spammers forge Date.
 	Arrived time.Time
-	// Aligned is the domain of From, if the topmost Authentication-Results has a valid DKIM signature
+	// Aligned is the domain of From, if the receiving server's Authentication-Results have a valid DKIM signature
 	// that is aligned with it. That header can be believed only if the receiving server always adds one.
 	Aligned string
 }
@@ -46,7 +44,7 @@ func Describe(raw []byte) Envelope {
 	}
 	domain := e.From[strings.LastIndexByte(e.From, '@')+1:]
 	// A reader may be shown another From than the one that was checked.
-	if len(h.Values("From")) == 1 && hasAlignedSignature(h.Get("Authentication-Results"), domain) {
+	if len(h.Values("From")) == 1 && hasAlignedSignature(h, domain) {
 		e.Aligned = domain
 	}
 	return e
@@ -81,6 +79,9 @@ func Author(field string) string {
 // A label that is not in its registered form stays as it is: the Kelvin sign must not become a k.
 func WithASCIIDomain(address string) string {
 	return mapLabels(address, func(label string) (string, bool) {
+		if !strings.ContainsFunc(label, func(r rune) bool { return r > 'z' || r == '-' }) {
+			return "", false // Most are so, and the library is slow.
+		}
 		ascii, err := idna.Registration.ToASCII(strings.ToLower(label))
 		return ascii, err == nil && strings.HasPrefix(ascii, "xn--")
 	})
@@ -142,22 +143,4 @@ func firstDate(fields []string) time.Time {
 		}
 	}
 	return time.Time{}
-}
-
-var (
-	// Comments and quoted strings may hold what the sender chose.
-	aside      = regexp.MustCompile(`\([^)]*\)|"(\\.|[^"\\])*"`)
-	passedDKIM = regexp.MustCompile(`^\s*dkim\s*=\s*pass\s`)
-	signer     = regexp.MustCompile(`\sheader\.(?:d=|i=[^\s@]*@)([\w.-]+)`)
-)
-
-// hasAlignedSignature reads the results itself: Microsoft's servers write a form that strict parsers refuse.
-func hasAlignedSignature(results, from string) bool {
-	for result := range strings.SplitSeq(aside.ReplaceAllString(strings.ToLower(results), " "), ";") {
-		found := signer.FindStringSubmatch(result)
-		if found != nil && passedDKIM.MatchString(result) && dkim.Aligned(found[1], from) {
-			return true
-		}
-	}
-	return false
 }

@@ -12,7 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
+	"strings"
 )
 
 // MaxMessageBytes is how much of a message is kept. The rest is skipped.
@@ -24,10 +24,22 @@ type Message struct {
 	Name string
 	// Raw is its header and body.
 	Raw []byte
+	// Folders are the names under which it is filed, from that of the mailbox that was walked.
+	Folders []string
 }
 
-// Walk calls visit with each message at or under path, and stops at the first error.
-// It passes over files that are not mail, such as a mail server's indexes.
+// Deleted says whether a Maildir has flagged the message for removal.
+func (m Message) Deleted() bool { return trashFlag.MatchString(m.Name) }
+
+var (
+	trashFlag = regexp.MustCompile(`[:;!]2,[A-S]*T[A-Za-z]*$`)
+	field     = regexp.MustCompile(`^[A-Za-z][\w.-]* ?:`)
+	// index is a file that a mail program keeps beside a mailbox, and that a shell's * would name too.
+	index = regexp.MustCompile(`^(\.|dovecot|courier|maildir|subscriptions$)|\.(msf|dat|lock)$`)
+)
+
+// Walk calls visit with each message at or under path, and stops at the first error. Files may be compressed by gzip
+// or bzip2. It passes over those that are not mail, such as a mail server's indexes, but fails if one should have been.
 func Walk(path string, visit func(Message) error) error {
 	return walkFiles(path, func(name string) error {
 		f, err := os.Open(name)
@@ -35,12 +47,37 @@ func Walk(path string, visit func(Message) error) error {
 			return err
 		}
 		defer f.Close()
-		in := bufio.NewReader(f)
-		if start, _ := in.Peek(maxFieldNameBytes); !firstLine.Match(start) {
-			return nil
+		in, err := unpack(f)
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
 		}
-		return split(&mbox{Reader: in, file: f}, name, visit)
+		switch start, _ := in.Peek(startBytes); {
+		case isMbox(start) || field.Match(start):
+			return split(in, Message{Name: name, Folders: folders(path, name)}, visit)
+		case len(start) > 0 && (name == path || inMaildir(name)) && !index.MatchString(filepath.Base(name)):
+			return fmt.Errorf("%s is not mail: its first line, %.30q, is neither a header's nor an mbox's \"From \"", name, start)
+		}
+		return nil
 	})
+}
+
+func isMbox(start []byte) bool { return bytes.HasPrefix(start, []byte("From ")) && !field.Match(start) }
+
+func inMaildir(name string) bool {
+	folder := filepath.Base(filepath.Dir(name))
+	return folder == "cur" || folder == "new"
+}
+
+// folders leaves out those above root, which are not the mail program's. A Maildir joins its folders' names with dots.
+func folders(root, name string) []string {
+	below, _ := filepath.Rel(root, name) // It was found there.
+	root, _ = filepath.Abs(root)
+	name = filepath.Join(root, below)
+	filed := filepath.Join(filepath.Base(root), below)
+	if inMaildir(name) {
+		filed = filepath.Join(filepath.Dir(filed), filepath.Base(filepath.Dir(filepath.Dir(name))))
+	}
+	return strings.FieldsFunc(filed, func(r rune) bool { return r == '.' || r == filepath.Separator })
 }
 
 // Bytes returns the size of the files that Walk opens, by which to show progress.
@@ -70,7 +107,7 @@ func walkFiles(path string, visit func(name string) error) error {
 			return err
 		case entry.IsDir() && isMaildirSpool(name):
 			return fs.SkipDir
-		case entry.Type().IsRegular():
+		case entry.Type().IsRegular() || linksToFileOutside(name, path):
 			return visit(name)
 		}
 		return nil
@@ -86,108 +123,44 @@ func isMaildirSpool(folder string) bool {
 	return err == nil
 }
 
-const maxFieldNameBytes = 100
-
-var (
-	firstLine = regexp.MustCompile(`^(From |(\x{feff})?[A-Za-z][\w-]* ?:)`)
-	// A separator has a time of day, which tells it from a sentence that begins with "From". Thunderbird's may have the year first, or no date.
-	separator = regexp.MustCompile(`^From (\S.* \d?\d:\d\d.* \d{4}\b|- .* \d{4} \d\d:\d\d|-? ?\r?\n)`)
-	escaped   = regexp.MustCompile(`^>+From `)
-)
+// linksToFileOutside is true of the messages in a search's folder of results. A file inside root is read by its own name.
+func linksToFileOutside(name, root string) bool {
+	resolved := func(path string) string {
+		path, _ = filepath.Abs(path)
+		path, _ = filepath.EvalSymlinks(path)
+		return path
+	}
+	info, err := os.Stat(name)
+	return err == nil && info.Mode().IsRegular() && !strings.HasPrefix(resolved(name), resolved(root)+string(filepath.Separator))
+}
 
 // Split calls visit with each message of an mbox. Anything else is taken as one message.
 func Split(r io.Reader, name string, visit func(Message) error) error {
-	return split(&mbox{Reader: bufio.NewReader(r)}, name, visit)
-}
-
-// mbox is a file that is being read from its start. It has no file if that cannot be looked ahead in.
-type mbox struct {
-	*bufio.Reader
-	file io.ReaderAt
-	read int64
-}
-
-func split(in *mbox, name string, visit func(Message) error) error {
-	if start, _ := in.Peek(len("From ")); string(start) != "From " {
-		raw, err := io.ReadAll(io.LimitReader(in, MaxMessageBytes))
-		if err != nil {
-			return err
-		}
-		return visit(Message{name, raw})
+	in, err := unpack(r)
+	if err != nil {
+		return fmt.Errorf("reading the message: %w", err)
 	}
-	for number := 1; ; number++ {
-		raw, more, err := in.next()
-		if err != nil {
-			return err
+	return split(in, Message{Name: name}, visit)
+}
+
+func split(in *bufio.Reader, m Message, visit func(Message) error) (err error) {
+	next := (&mbox{in}).next
+	if start, _ := in.Peek(startBytes); !isMbox(start) {
+		next = func() (raw []byte, more bool, err error) {
+			raw, err = io.ReadAll(io.LimitReader(in, MaxMessageBytes))
+			return raw, false, err
 		}
-		m := Message{name, raw}
+	}
+	for file, number, more := m.Name, 1, true; more; number++ {
 		if number > 1 {
-			m.Name = fmt.Sprintf("%s#%d", name, number)
+			m.Name = fmt.Sprintf("%s#%d", file, number)
 		}
-		if err := visit(m); err != nil || !more {
+		if m.Raw, more, err = next(); err != nil {
+			return fmt.Errorf("reading message %d of %q: %w", number, file, err)
+		}
+		if err := visit(m); err != nil {
 			return err
 		}
 	}
-}
-
-// next reads up to the next separator, and takes off the ">" that an mbox puts before a line like one.
-// Dovecot puts none, and gives the body's length instead. Within that, a sender could pass off any number of messages.
-func (in *mbox) next() (raw []byte, more bool, err error) {
-	atLineStart, afterBlankLine, inBody := true, false, false
-	for bodyEnd := int64(0); ; {
-		if afterBlankLine && !inBody {
-			inBody, bodyEnd = true, in.bodyEnd(raw)
-		}
-		pastBody := in.read >= bodyEnd
-		piece, err := in.ReadSlice('\n') // A long line comes in several pieces.
-		in.read += int64(len(piece))
-		switch {
-		case !atLineStart:
-		case len(raw) == 0 && bytes.HasPrefix(piece, []byte("From ")):
-			piece = nil // The file's first line.
-		case afterBlankLine && pastBody && separator.Match(piece):
-			return raw, true, nil
-		case escaped.Match(piece):
-			piece = piece[1:]
-		}
-		raw = append(raw, piece[:min(len(piece), MaxMessageBytes-len(raw))]...)
-		afterBlankLine = atLineStart && (string(piece) == "\n" || string(piece) == "\r\n") // A space would continue a field.
-		atLineStart = err == nil
-		switch err {
-		case nil, bufio.ErrBufferFull:
-		case io.EOF:
-			return raw, false, nil
-		default:
-			return nil, false, err
-		}
-	}
-}
-
-// bodyEnd returns where the body that comes next ends, by the last Content-Length of its header, or 0.
-// Other programs leave a sender's own field there, so it is not believed if it can be seen to be false.
-func (in *mbox) bodyEnd(header []byte) int64 {
-	var length int64
-	for line := range bytes.Lines(header) {
-		if name, value, _ := bytes.Cut(line, []byte(":")); bytes.EqualFold(name, []byte("Content-Length")) {
-			length, _ = strconv.ParseInt(string(bytes.TrimSpace(value)), 10, 48)
-		}
-	}
-	if length <= 0 {
-		return 0
-	}
-	end, ahead := in.read+length, make([]byte, 1<<10)
-	if in.file == nil {
-		return end
-	}
-	n, err := in.file.ReadAt(ahead, end-1)
-	if err != nil && err != io.EOF { // It is a pipe.
-		return end
-	}
-	if n == 0 {
-		return 0
-	}
-	if rest := bytes.TrimLeft(ahead[1:n], "\r\n"); len(rest) > 0 && !bytes.HasPrefix(rest, []byte("From ")) {
-		return 0
-	}
-	return end
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/plaintext"
 )
 
 // EncodeAll returns cards one to a line, as they go to the authorities with a draft.
@@ -20,10 +21,14 @@ func EncodeAll(cards []Card) []byte {
 // DecodeAll reads cards, one to a line, and checks their proofs.
 func DecodeAll(data []byte) ([]Card, error) {
 	var cards []Card
-	for line := range bytes.Lines(data) {
+	number := 0
+	for line := range bytes.Lines(plaintext.Decode(data)) {
+		if number++; len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
 		c, err := Decode(line)
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", len(cards)+1, err)
+			return nil, fmt.Errorf("line %d: %w", number, err)
 		}
 		cards = append(cards, c)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/plaintext"
 )
 
 // MaxSize is the most bytes in a genesis.json.
@@ -80,7 +81,7 @@ func Decode(data []byte) (*Genesis, error) {
 		return nil, fmt.Errorf("genesis: %d bytes is over the limit of %d", len(data), MaxSize)
 	}
 	g := new(Genesis)
-	if err := json.Unmarshal(data, g); err != nil {
+	if err := json.Unmarshal(plaintext.Decode(data), g); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	return g, nil

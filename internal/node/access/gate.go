@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/plaintext"
 )
 
 const (
@@ -26,7 +27,7 @@ func ReadToken(path string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("reading the token: %w; "+fix, err, path)
 	}
-	token := strings.TrimSpace(string(data))
+	token := strings.TrimSpace(string(plaintext.Decode(data)))
 	if len(token) < minTokenBytes || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return "", fmt.Errorf("a token is one word of %d characters or more; "+fix, minTokenBytes, path)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/plaintext"
 )
 
 // maxSmallFile is the most bytes in a key, a secret or node.toml.
@@ -95,7 +96,7 @@ func decodeTicketSecret(data []byte) (secret [32]byte, err error) {
 }
 
 func decodePEM(data []byte, blockType string) ([]byte, error) {
-	block, _ := pem.Decode(data)
+	block, _ := pem.Decode(plaintext.Decode(data))
 	if block == nil || block.Type != blockType {
 		return nil, fmt.Errorf("not a PEM block of type %s", blockType)
 	}

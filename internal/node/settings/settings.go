@@ -14,6 +14,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
+
+	"tallyfold.org/tallyfold/internal/plaintext"
 )
 
 // mistake is a setting's fault.
@@ -33,6 +35,7 @@ func Blame(key string, err error) error {
 
 // Decode reads data over the defaults in *into, and then calls check on the result.
 func Decode[T any](data []byte, into *T, check func(T) error) error {
+	data = plaintext.Decode(data)
 	err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(into)
 	known := fields(reflect.TypeFor[T](), "")
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {

@@ -1,0 +1,78 @@
+package known
+
+// This file tells the stored mail that nobody wanted.
+
+import (
+	"bytes"
+	"mime"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tallyfold.org/tallyfold/internal/mail/mailbox"
+)
+
+// junkFolder has the names that mail programs give to the folders for spam and for deleted mail.
+// Those that begin with & are Russian, Chinese and Japanese, as IMAP servers store them.
+var junkFolder = regexp.MustCompile(`(?i)(^|[^\pL\pN])(spam|junk|junkmail|bulk mail|^bulk$|trash|^bin$|deleted|quarantine|` +
+	`spamverdacht|papierkorb|gel(ö|&APY-)scht\pL*|ind(é|&AOk-)sirables?|pourriels?|corbeille|supprim(é|&AOk-)s|` +
+	`no deseado|papelera|eliminados|indesiderata|cestino|eliminata|lixo|lixeira|ongewenste|prullenbak|verwijderde|` +
+	`skr(ä|&AOQ-)ppost|papperskorg\pL*|kosz|спам|корзина|垃圾邮件|迷惑メール|ゴミ箱|` +
+	`&BCEEPwQwBDw-|&BBoEPgRABDcEOAQ9BDA-|&V4NXPpCuTvY-|&j,dg0TDhMPww6w-)($|[^\pL\pN])`)
+
+// junkField is a field, as "name: value", that says so.
+var junkField = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
+	// Mail that was only allowed may have been listed too, and anyone can write to an allowed recipient.
+	`X-(Spam-)?Tallyfold:\s*(popular|remembered|allowed)`,
+	`X-Spam(-Flag|-Status)?:\s*(yes|true)`,
+	`X-(Rspamd|Spam)-Action:\s*(reject|add header|rewrite subject)`,
+	`X-(Bogosity|DSPAM-Result):\s*spam`,
+	`X-MS-Exchange-Organization-SCL:\s*[5-9]`,
+	`X-(Mozilla-Keys|Keywords):(.*[\s,])?\$?junk\b`,
+	// Mail that was deleted or moved, as junk is, and is still in the file.
+	`X-Mozilla-Status:\s*[0-9a-f]{3}[89a-f]\b`,
+	`X-Status:\s*[AFT]*D[AFT]*\s*$`,
+}, "|") + `)`)
+
+// ourRule is one of a filter's that scored on our word.
+var ourRule = regexp.MustCompile(`\b(TALLYFOLD_(POPULAR|NEW_SENDER|BULK|(BULK_)?REMEMBERED)|PYZOR_CHECK)\b`)
+
+// SaysJunk says whether a field of a header is a filter's or a reader's word that the message is not wanted.
+func SaysJunk(name, value string) bool {
+	if len(name) < 2 || !strings.EqualFold(name[:2], "X-") {
+		return false
+	}
+	if strings.EqualFold(name, "X-Gmail-Labels") {
+		labels, _ := new(mime.WordDecoder).DecodeHeader(strings.TrimSpace(value)) // Gmail writes only UTF-8.
+		return slices.ContainsFunc(strings.Split(labels, ","), isJunkFolder)
+	}
+	return junkField.MatchString(name+":"+value) || ourRule.MatchString(value)
+}
+
+// notJunk is how people name a folder of mail that their filter has misjudged, and Gmail its export of all mail.
+var notJunk = regexp.MustCompile(`(?i)\b(no[nt]?|kein)[ _-](spam|junk)|` +
+	`spam.+(trash|bin|papierkorb|papelera|corbeille|cestino|lixeira|prullenbak)`)
+
+func isJunkFolder(name string) bool {
+	return junkFolder.MatchString(name) && !notJunk.MatchString(name)
+}
+
+func unwanted(m mailbox.Message) bool {
+	if m.Deleted() || slices.ContainsFunc(m.Folders, isJunkFolder) {
+		return true
+	}
+	var name string
+	for line := range bytes.Lines(m.Raw) { // A parser would stop at a malformed field, and miss a verdict below it.
+		value := string(bytes.TrimRight(line, "\r\n"))
+		if value == "" {
+			break
+		}
+		if value[0] != ' ' && value[0] != '\t' {
+			name, value, _ = strings.Cut(value, ":")
+		}
+		if SaysJunk(name, value) {
+			return true
+		}
+	}
+	return false
+}
