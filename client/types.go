@@ -216,6 +216,7 @@ type Status struct {
 	Follower       bool              `json:"follower,omitempty" doc:"The node is not a member. Its neighbours are the members that it takes the list from."`
 	Followers      int               `json:"followers" doc:"How many followers it is serving."`
 	Address        string            `json:"address,omitempty" doc:"A member's address on the roster."`
+	Ports          []string          `json:"ports,omitempty" doc:"Those that it was started with, such as udp/7453."`
 	Network        Hex               `json:"network" doc:"The network's id."`
 	Peer           uint32            `json:"peer" doc:"This peer's id."`
 	Peers          int               `json:"peers" doc:"The size of the roster."`

@@ -16,6 +16,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/agree"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/remote"
+	"tallyfold.org/tallyfold/internal/authority/service"
 	"tallyfold.org/tallyfold/internal/network/card"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -65,7 +66,7 @@ The network accepts stamps, unless --schemes says otherwise.
 	}
 	requireString(cmd, &o.out, "out", "the folder to write, which must be empty or absent")
 	flags := cmd.Flags()
-	flags.DurationVar(&o.epoch, "epoch", genesis.Defaults().Epoch, "the length of an epoch")
+	flags.DurationVar(&o.epoch, "epoch", genesis.Defaults().Epoch, "the length of an epoch, at most 1h")
 	sizeFlags(cmd, &o.sizes)
 	// With claims every member's mail counts, and no gateway need be trusted; that gain has no figure. They are off because
 	// four liars can then list anything: over 11,000 items in one run. Name them for a trial, or where a listing is only
@@ -81,6 +82,9 @@ The network accepts stamps, unless --schemes says otherwise.
 func (o initOptions) run(out io.Writer, cards []string) error {
 	if entries, _ := os.ReadDir(o.out); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; found the network in a new folder", o.out)
+	}
+	if err := service.CheckEpoch(o.epoch); err != nil {
+		return fmt.Errorf("--epoch: %w", err)
 	}
 	switch {
 	case (o.local > 0) == (len(cards) > 0):

@@ -27,6 +27,7 @@ func openLocal(h *home.Home, allowed *allow.File) (api.Local, error) {
 	return api.Local{
 		Past:  remember.New(filepath.Join(h.DataDir(), "remembered"), remember.DefaultBudgetBytes),
 		Mail:  &judge.Judge{Allowed: allowed, Senders: senders},
+		Ports: h.Config.PortNames(),
 		Pyzor: h.Config.Pyzor.Listen != "",
 	}, err
 }

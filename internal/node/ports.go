@@ -14,7 +14,6 @@ import (
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/pyzor"
 	"tallyfold.org/tallyfold/internal/network/genesis"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/datagram"
 	"tallyfold.org/tallyfold/internal/node/home"
@@ -46,9 +45,6 @@ func openPorts(h *home.Home, n *driver, past inlet.Past) (*ports, error) {
 	d := inlet.New(h.Genesis, n, past)
 	p := &ports{inlet: d}
 	n.portCounters = d.Counters
-	if h.Config.Pyzor.Listen != "" && !everAcceptedClaims(h) {
-		return nil, errors.New("this network does not accept claims, and Pyzor's protocol carries no other evidence; empty pyzor.listen in node.toml, and use the milter")
-	}
 	err := errors.Join(
 		p.listen("pyzor", h.Config.Pyzor, func(door *inlet.Door, later datagram.Later) answerer {
 			server := pyzor.New(door, later)
@@ -73,13 +69,6 @@ func openPorts(h *home.Home, n *driver, past inlet.Past) (*ports, error) {
 
 func acceptsClaims(p *genesis.Policy) bool {
 	return slices.Contains(p.Schemes, evidence.Claim.String())
-}
-
-// everAcceptedClaims tells a mistake in the settings from a change of policy, which must keep no node from starting.
-func everAcceptedClaims(h *home.Home) bool {
-	return acceptsClaims(&h.Genesis.Policy) ||
-		slices.ContainsFunc(h.Changes, func(s roster.Seal) bool { return acceptsClaims(s.PolicyUnder(h.Genesis)) }) ||
-		slices.ContainsFunc(h.Rosters, func(r *roster.Roster) bool { return acceptsClaims(r.PolicyUnder(h.Genesis)) })
 }
 
 // zone is the DNS list, under the schemes that are in force. It is not safe for concurrent use.

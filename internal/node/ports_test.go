@@ -25,16 +25,6 @@ func TestAPortAnswersOnlyItsClients(t *testing.T) {
 	}
 }
 
-func TestPyzorNeedsANetworkOfClaims(t *testing.T) {
-	h := &home.Home{Genesis: &genesis.Genesis{Policy: genesis.Policy{Schemes: []string{"stamp"}}}}
-	h.Config.Pyzor.Listen = "127.0.0.1:0"
-	d := &driver{}
-	d.policy.Store(&h.Genesis.Policy)
-	if _, err := openPorts(h, d, nil); err == nil || !strings.Contains(err.Error(), "does not accept claims") {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestThePyzorPortOpensAndRefusesOnceClaimsAreDropped(t *testing.T) {
 	h := &home.Home{Genesis: &genesis.Genesis{Policy: genesis.Policy{Schemes: []string{"stamp", "claim"}}}}
 	h.Config.Pyzor.Listen = "127.0.0.1:0"

@@ -26,6 +26,8 @@ const maxKeys = 32
 type Local struct {
 	Past *remember.Store
 	Mail *judge.Judge
+	// Ports are those that the node was started with.
+	Ports []string
 	// Pyzor says that the Pyzor port is open.
 	Pyzor bool
 }

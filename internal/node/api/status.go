@@ -68,6 +68,7 @@ func (s *server) describeLinks(status *client.Status, inForce *roster.Roster) {
 	status.Follower = slices.Contains(status.Roles, "follower")
 	status.Followers, status.AllLinks = followers, max(0, status.AllLinks-followers)
 	status.Release, status.Protocol = program.Version(), link.NewestProtocol
+	status.Ports = s.local.Ports
 	digest := inForce.Digest()
 	status.RosterDigest = digest[:]
 	if self, enrolled := inForce.Member(roster.ID(status.Peer)); enrolled && !status.Follower {

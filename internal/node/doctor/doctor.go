@@ -122,6 +122,9 @@ func (p *patient) checkSettings() Finding {
 		return failure("make the token, or empty api_token_file in node.toml", "%v", err)
 	}
 	p.token = gate.Token
+	if err := home.CheckSettings(p.dir); err != nil {
+		return failure("put that right; a running node keeps to its old settings, but none will start", "%v", err)
+	}
 	if _, err := allow.Open(filepath.Join(p.dir, allow.FileName), slog.New(slog.DiscardHandler)); err != nil {
 		return failure("put that right; a running node keeps to the last good list, but none will start", "%v", err)
 	}

@@ -61,6 +61,7 @@ func newWard(t *testing.T, down []int) *ward {
 
 	id := w.network.Genesis.ID()
 	w.answer = client.Status{Standing: client.Standing{Epoch: 1}, Network: id[:], Neighbours: make([]uint32, 6), Heard: 6, UpdateLagMS: 200}
+	w.answer.Ports = w.settings.PortNames()
 	w.clockKept = func() bool { return true }
 	w.freeBytes = func(string) (uint64, error) { return 5 << 30, nil }
 	w.timeSync = func(string) (time.Duration, error) { return time.Millisecond, nil }
@@ -120,6 +121,15 @@ func knowsAuthority(w *ward, address string) {
 	w.must(remote.WriteDirectory(w.dir, []remote.Contact{{Key: w.network.Authorities[0].Public(), Address: address}}))
 }
 
+func pyzorWithStamps(w *ward) {
+	params := genesis.Defaults()
+	params.Start, params.Schemes = time.Now(), []string{"stamp"}
+	stamps, err := founding.New(rand.NewChaCha8([32]byte{}), params, w.network.Roster.Sizes, 7, func(int) string { return nowhere })
+	w.must(err)
+	w.dir, w.settings.Pyzor.Listen = w.TempDir(), "127.0.0.1:0"
+	w.must(home.FoundNode(w.dir, stamps, 0, w.settings))
+}
+
 func walledOff(w *ward) { knowsAuthority(w, nowhere) }
 
 var ailments = []struct {
@@ -131,6 +141,15 @@ var ailments = []struct {
 }{
 	{"typo", nil, func(w *ward) { w.write("node.toml", "\nlisen = ':1'") }, "FAIL settings", "again"},
 	{"no token", nil, func(w *ward) { w.settings.APITokenFile = "api.token"; w.configure() }, "FAIL settings reading the token", "make the token"},
+	{"Pyzor without claims", nil, pyzorWithStamps, "FAIL settings", "none will start"},
+	{"one port twice", nil, func(w *ward) { w.write("node.toml", "listen = ':7401'") }, "FAIL settings", "again"},
+	{"a new port that is taken", nil, func(w *ward) {
+		other, err := net.ListenPacket("udp", "127.0.0.1:0")
+		w.must(err)
+		w.Cleanup(func() { other.Close() })
+		w.settings.DNS.Listen = other.LocalAddr().String()
+		w.configure()
+	}, "FAIL ports", "change dns.listen"},
 	{"bad allow list", nil, func(w *ward) { w.write("allow.txt", "? ? ?") }, "FAIL settings", "none will start"},
 
 	{"a newer program's log", nil, func(w *ward) {

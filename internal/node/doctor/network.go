@@ -24,12 +24,14 @@ const (
 )
 
 func (p *patient) checkPorts(ctx context.Context) Finding {
-	if p.status == nil && !p.wantsToken() {
-		for _, port := range p.config.Ports() {
-			if err := tryListen(port.Network, port.Address); err != nil {
-				_, number, _ := net.SplitHostPort(port.Address)
-				return failure(fmt.Sprintf("change %s in node.toml, or stop what has the port: ss -lntup 'sport = :%s' names it", port.Setting, number), "%v", err)
-			}
+	for _, port := range p.config.Ports() {
+		if p.wantsToken() || p.status != nil && slices.Contains(p.status.Ports, port.Name()) {
+			host, _, _ := net.SplitHostPort(port.Address)
+			port.Address = net.JoinHostPort(host, "0") // The node itself has the port, but the host may be new.
+		}
+		if err := tryListen(port.Network, port.Address); err != nil {
+			_, number, _ := net.SplitHostPort(port.Address)
+			return failure(fmt.Sprintf("change %s in node.toml, or stop what has the port: ss -lntup 'sport = :%s' names it", port.Setting, number), "%v", err)
 		}
 	}
 	if p.config.Follower {

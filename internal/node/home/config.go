@@ -53,8 +53,11 @@ type Config struct {
 }
 
 // ReadConfig reads the node.toml in dir.
-func ReadConfig(dir string) (Config, error) {
-	c, err := disk.Load(filepath.Join(dir, configFile), maxSmallFile, decodeConfig)
+func ReadConfig(dir string) (Config, error) { return readConfig(dir) }
+
+func readConfig(dir string, checks ...func(Config) error) (Config, error) {
+	decode := func(data []byte) (Config, error) { return decodeConfig(data, checks...) }
+	c, err := disk.Load(filepath.Join(dir, configFile), maxSmallFile, decode)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%s is not a node's folder; name one with --dir, or make one with `tallyfold join`, `follow` or `keygen` (%w)", dir, err)
 	}
@@ -74,9 +77,15 @@ func WriteConfig(dir string, c Config) error {
 	return disk.Write(filepath.Join(dir, configFile), append([]byte(configPreamble), data...), disk.Public)
 }
 
-func decodeConfig(data []byte) (Config, error) {
+func decodeConfig(data []byte, checks ...func(Config) error) (Config, error) {
 	c := Config{API: DefaultAPI}
-	err := settings.Decode(data, &c, Config.validate)
+	err := settings.Decode(data, &c, func(c Config) error {
+		err := c.validate()
+		for _, check := range checks {
+			err = cmp.Or(err, check(c))
+		}
+		return err
+	})
 	return c, err
 }
 
@@ -90,7 +99,18 @@ func (c Config) validate() error {
 		settings.Blame("api_allow_from", badNetwork),
 		c.Pyzor.validate("pyzor"),
 		c.DNS.validate(),
+		c.checkPortsDiffer(),
 	)
+}
+
+func (c Config) checkPortsDiffer() error {
+	ports := c.Ports()
+	for i, port := range ports {
+		if at := slices.IndexFunc(ports[:i], port.overlaps); at >= 0 {
+			return settings.Blame(port.Setting, fmt.Errorf("%s has that port already; choose another", ports[at].Setting))
+		}
+	}
+	return nil
 }
 
 func (c Config) checkListen() error {
@@ -142,7 +162,7 @@ func (c Config) Gate(dir string) (gate access.Gate, err error) {
 
 // LocalAPI returns where a client on the node's own machine finds the API.
 func (c Config) LocalAPI() string {
-	if host, port, _ := net.SplitHostPort(c.API); host == "" || net.ParseIP(host).IsUnspecified() {
+	if host, port, _ := net.SplitHostPort(c.API); isEveryHost(host) {
 		return net.JoinHostPort("127.0.0.1", port)
 	}
 	return c.API
@@ -150,6 +170,29 @@ func (c Config) LocalAPI() string {
 
 // Port is a socket that a node opens, with the setting that places it.
 type Port struct{ Setting, Network, Address string }
+
+// Name returns its protocol and number, such as "udp/7453".
+func (p Port) Name() string {
+	_, number, _ := net.SplitHostPort(p.Address)
+	return p.Network + "/" + number
+}
+
+func (p Port) overlaps(other Port) bool {
+	host, number, _ := net.SplitHostPort(p.Address)
+	otherHost, _, _ := net.SplitHostPort(other.Address)
+	sameHost := host == otherHost || isEveryHost(host) || isEveryHost(otherHost)
+	return p.Name() == other.Name() && number != "0" && sameHost
+}
+
+func isEveryHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }
+
+// PortNames has the name of each of the Ports.
+func (c Config) PortNames() (names []string) {
+	for _, port := range c.Ports() {
+		names = append(names, port.Name())
+	}
+	return names
+}
 
 // Ports lists them all.
 func (c Config) Ports() []Port {

@@ -60,13 +60,10 @@ func Open(dir string) (*Home, error) {
 }
 
 func (h *Home) read() (err error) {
-	if h.Config, err = ReadConfig(h.Dir); err != nil {
-		return err
-	}
-	if h.Gate, err = h.Config.Gate(h.Dir); err != nil {
-		return err
-	}
 	if h.Changes, h.Rosters, err = ReadRosters(h.Dir); err != nil {
+		return err
+	}
+	if err := h.readSettings(); err != nil {
 		return err
 	}
 	if !h.Config.Follower {
