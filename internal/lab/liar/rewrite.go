@@ -40,6 +40,7 @@ func (l *Liar) hear(from roster.ID, frame []byte) {
 
 // incoming tampers with a message that has come for this liar, or for it to carry.
 func (l *Liar) incoming(from roster.ID, m *wire.Message) bool {
+	hear := ruleFor(m.Kind).hear
 	switch {
 	case m.Kind == wire.Heartbeat:
 		return true
@@ -51,33 +52,7 @@ func (l *Liar) incoming(from roster.ID, m *wire.Message) bool {
 		return l.hearFetch(from, *m)
 	}
 	p := l.plot(m.Period)
-	if p == nil {
-		return true
-	}
-	switch m.Kind {
-	case wire.Reports, wire.Retries, wire.Copies:
-		return l.hearReports(p, m)
-	case wire.Probe:
-		return l.hearProbe(p, *m)
-	case wire.Share:
-		return l.hearShare(p, m)
-	case wire.Batch:
-		l.hearBatch(p, from, *m)
-	case wire.Receipt:
-		l.spoil(m)
-		return m.To == l.self || !l.Does(trace.Preempt)
-	case wire.Proof, wire.Recount:
-		return l.hearProof(p, *m)
-	case wire.Proposal:
-		return l.hearProposal(p, from, *m)
-	case wire.Vote:
-		return l.hearVote(p, from, *m)
-	case wire.Question:
-		return l.hearQuestion(p, *m)
-	case wire.Answer:
-		return l.hearAnswer(m)
-	}
-	return true
+	return p == nil || hear == nil || hear(l, p, from, m)
 }
 
 func (l *Liar) concernsVictim(m wire.Message) bool {
@@ -106,6 +81,7 @@ func (l *Liar) say(frames []peer.Frame) []peer.Frame {
 
 // outgoing tampers with a message that a core sends to a neighbour.
 func (l *Liar) outgoing(to roster.ID, m *wire.Message) bool {
+	r := ruleFor(m.Kind)
 	switch {
 	case m.Kind == wire.Heartbeat:
 		l.misstate(to, m)
@@ -113,44 +89,12 @@ func (l *Liar) outgoing(to roster.ID, m *wire.Message) bool {
 	case l.plan.victims[to], l.concernsVictim(*m):
 		return false
 	case m.Routed:
-		return m.Origin != l.self || l.sayAlongPath(m) // Others' were seen to on their way in.
+		return m.Origin != l.self || r.sayAlong == nil || r.sayAlong(l, m) // Others' were seen to on their way in.
 	case l.den.has(to):
 		return true
 	}
 	l.remember(*m)
-	switch m.Kind {
-	case wire.Share:
-		_, rest := l.sift(m)
-		return len(rest) > 0
-	case wire.Batch:
-		return l.sayBatch(to, m)
-	case wire.Signature:
-		p := l.plot(m.Period)
-		return p == nil || !p.snubbed[[32]byte(m.Body)]
-	case wire.Proof, wire.Recount:
-		return !l.withholdsProof(*m)
-	case wire.Proposal:
-		return l.sayProposal(to, m)
-	case wire.Update:
-		return l.sayUpdate(to, *m)
-	case wire.Announce:
-		return !l.Does(trace.Vouch)
-	}
-	return true
-}
-
-func (l *Liar) sayAlongPath(m *wire.Message) bool {
-	switch m.Kind {
-	case wire.Reports, wire.Retries, wire.Copies:
-		_, rest := l.sift(m)
-		if p := l.plot(m.Period); p != nil {
-			l.learn(p, *m, rest)
-		}
-		return len(rest) > 0
-	case wire.Proof, wire.Recount:
-		return !l.withholdsProof(*m) && !l.provesByItself()
-	}
-	return true
+	return r.say == nil || r.say(l, to, m)
 }
 
 func (l *Liar) takeForged(id roster.ID) []byte {
