@@ -47,11 +47,31 @@ func (r *run) measure(res *Result) {
 		}
 	}
 	res.Machines, res.Queues = r.machines(), r.queues()
-	res.Loads = r.loads()
-	s.CPUPercent = spread(res.Loads, func(l Load) float64 { return l.CPUPercent })
-	s.RxKBPerS = spread(res.Loads, func(l Load) float64 { return l.RxKBPerS })
+	res.Loads = r.loads(Span{0, r.watched})
+	s.Costs = costs(res.Loads)
+	if flow := r.mailFlow(); flow.From <= flow.To {
+		s.Loaded = costs(r.loads(flow))
+	}
 	s.RSSMiB.Mean = spread(res.Loads, func(l Load) float64 { return l.RSSMiB }).Mean
 	s.RSSMiB.Max = spread(res.Loads, func(l Load) float64 { return l.PeakRSSMiB }).Max
+}
+
+func costs(loads []Load) Costs {
+	return Costs{
+		CPUPercent: spread(loads, func(l Load) float64 { return l.CPUPercent }),
+		RxKBPerS:   spread(loads, func(l Load) float64 { return l.RxKBPerS }),
+	}
+}
+
+// mailFlow is from the trace's first delivery, on any machine, to its last. The audit's own mail is no part of it.
+func (r *run) mailFlow() Span {
+	flow := Span{forever, 0}
+	for _, o := range r.Offers {
+		if o.At < r.watched {
+			flow = Span{min(flow.From, o.At), max(flow.To, o.At)}
+		}
+	}
+	return flow
 }
 
 func summarize(flags []Flag) Group {
@@ -162,7 +182,8 @@ func (r *run) staleShare(steps []Presence) float64 {
 	return ratio(stale, reachable)
 }
 
-func (r *run) loads() []Load {
+// loads gives each peer's rates during a span, and its memory during the whole watch.
+func (r *run) loads(during Span) []Load {
 	samples := make([][]history.Usage, r.Header.Nodes)
 	for _, u := range r.Usages {
 		if u.At >= 0 && u.At <= r.watched {
@@ -172,24 +193,49 @@ func (r *run) loads() []Load {
 	var loads []Load
 	for _, p := range r.honest {
 		if len(samples[p]) >= 2 {
-			loads = append(loads, load(samples[p]))
+			loads = append(loads, load(samples[p], during))
 		}
 	}
 	return loads
 }
 
-func load(samples []history.Usage) Load {
+// reading is a counter's value at a time.
+type reading struct {
+	at    Time
+	value float64
+}
+
+// rate is how fast a counter rose between the two readings that are nearest to the ends of a span.
+func rate(readings []reading, during Span) float64 {
+	first := nearest(readings[:len(readings)-1], during.From)
+	last := first + 1 + nearest(readings[first+1:], during.To)
+	rose := growth(readings[first:last+1], func(r reading) float64 { return r.value })
+	return ratio(rose, (readings[last].at - readings[first].at).Seconds())
+}
+
+func nearest(readings []reading, t Time) (best int) {
+	for i, r := range readings {
+		if (r.at - t).Abs() <= (readings[best].at - t).Abs() {
+			best = i
+		}
+	}
+	return best
+}
+
+func load(samples []history.Usage, during Span) Load {
 	slices.SortStableFunc(samples, func(a, b history.Usage) int { return cmp.Compare(a.At, b.At) })
-	first, last := samples[0], samples[len(samples)-1]
-	seconds := (last.At - first.At).Seconds()
-	cpu := growth(samples, func(u history.Usage) float64 { return u.CPU.Seconds() })
-	received := growth(samples, func(u history.Usage) float64 { return float64(u.RxBytes) })
+	peer := samples[0].Peer
+	var cpu, received []reading
+	for _, u := range samples {
+		cpu = append(cpu, reading{u.At, 100 * u.CPU.Seconds()})
+		received = append(received, reading{u.At - u.RxAge, float64(u.RxBytes) / 1000})
+	}
 	running := slices.DeleteFunc(samples, func(u history.Usage) bool { return u.RSSBytes == 0 })
 	rss := spread(running, func(u history.Usage) float64 { return float64(u.RSSBytes) / (1 << 20) })
 	return Load{
-		Peer:       first.Peer,
-		CPUPercent: ratio(100*cpu, seconds),
-		RxKBPerS:   ratio(received/1000, seconds),
+		Peer:       peer,
+		CPUPercent: rate(cpu, during),
+		RxKBPerS:   rate(received, during),
 		RSSMiB:     rss.Mean, PeakRSSMiB: rss.Max,
 	}
 }

@@ -87,6 +87,12 @@ type Spread struct {
 	Max  float64 `json:"max"`
 }
 
+// Costs are those of an honest peer.
+type Costs struct {
+	CPUPercent Spread `json:"cpu_percent"`
+	RxKBPerS   Spread `json:"rx_kb_s"`
+}
+
 // Summary is the last line that tallylab prints.
 type Summary struct {
 	Nodes        int         `json:"nodes"`
@@ -103,9 +109,11 @@ type Summary struct {
 	AcceptedPerS float64     `json:"accepted_per_s"`
 	StaleShare   float64     `json:"stale_share"`
 	LinksMax     int         `json:"links_max"`
-	CPUPercent   Spread      `json:"cpu_percent"`
 	RSSMiB       Spread      `json:"rss_mib"`
-	RxKBPerS     Spread      `json:"rx_kb_s"`
+	Costs                    // over the whole watch
+
+	// Loaded is the costs from the trace's first delivery to its last.
+	Loaded Costs `json:"loaded"`
 
 	// Audits is how many of the saved cases crashed a third of a committee and
 	// kept the sender down.

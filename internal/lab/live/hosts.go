@@ -111,6 +111,7 @@ func persist(w io.Writer) error {
 type odometer struct {
 	mu           sync.Mutex
 	before, last uint64
+	readAt       time.Time
 }
 
 func (o *odometer) read(counter uint64) {
@@ -119,7 +120,17 @@ func (o *odometer) read(counter uint64) {
 	if counter < o.last/2 { // Not just an answer that another has overtaken.
 		o.before, o.last = o.before+o.last, 0
 	}
-	o.last = max(o.last, counter)
+	o.last, o.readAt = max(o.last, counter), time.Now()
+}
+
+// age returns how old the total is.
+func (o *odometer) age() time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.readAt.IsZero() {
+		return 0
+	}
+	return time.Since(o.readAt)
 }
 
 func (o *odometer) total() uint64 {

@@ -215,10 +215,12 @@ func (n *network) Fault(line trace.Line) error {
 
 func (n *network) Usage(peer int) (history.Usage, bool) {
 	u := n.cluster.Usage(peer)
+	usage := history.Usage{CPU: u.CPU, RSSBytes: int64(u.RSS), RxBytes: int64(u.Received)}
 	if n.shared { // The kernel's count is not to be had.
-		u.Received = n.nodes[peer].received.total()
+		received := &n.nodes[peer].received
+		usage.RxBytes, usage.RxAge = int64(received.total()), received.age()
 	}
-	return history.Usage{CPU: u.CPU, RSSBytes: int64(u.RSS), RxBytes: int64(u.Received)}, u.Running
+	return usage, u.Running
 }
 
 // sampleEffort records how busy the machine is, from t=0.
