@@ -22,3 +22,6 @@ func (p *Pace) Slowdown(now, longest time.Duration) float64 {
 	p.slowness, p.tickedAt = slowdown-1, now
 	return slowdown
 }
+
+// TickedAt returns when the last tick began.
+func (p *Pace) TickedAt() time.Duration { return p.tickedAt }
