@@ -140,6 +140,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P22 | [A slow node stayed stale under a flood](bugs/a-slow-node-stayed-stale-under-a-flood.md) |
 | R97 | [Setting its modes or its owner again makes an authority's folder seem a copy](bugs/setting-modes-again-makes-an-authority-seem-a-copy.md) |
 | T26, T27, T30, T31, T32, T43, T44, T45, T46, T47 | [A roster change made the smaller side of a split the larger, and it denied listings](bugs/a-roster-change-made-the-smaller-side-the-larger.md) |
+| T50, T51 | [A member signed fewer than it had saved, and a question came too soon](bugs/a-member-signed-fewer-than-it-had-saved.md) |
 | T29, T40 | [A drawn claim did not meet that of a holder with a new key](bugs/a-drawn-claim-meets-none-under-a-new-key.md) |
 
 | | No full fix is possible |

@@ -162,7 +162,8 @@ func (m *Member) signCount(q question) (work int) {
 		m.send(m.show(q, holders)...)
 		work += len(holders)
 	}
-	body := rules.TallyBody(q.Nonce, m.seat.Rules.Period(q.came.Epoch), len(holders), q.Item)
-	m.send(m.reply(q, inquiry.Answer{Question: q.Question, Count: len(holders), Signature: m.seat.Rules.Network.Sign(m.seat.Key, rules.TallyDomain, body)}))
-	return work
+	count, read := m.countWithOtherSeats(q.Item, q.came.Epoch, holders)
+	body := rules.TallyBody(q.Nonce, m.seat.Rules.Period(q.came.Epoch), count, q.Item)
+	m.send(m.reply(q, inquiry.Answer{Question: q.Question, Count: count, Signature: m.seat.Rules.Network.Sign(m.seat.Key, rules.TallyDomain, body)}))
+	return work + read
 }
