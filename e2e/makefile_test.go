@@ -37,10 +37,9 @@ func goCalls(t *testing.T, target string, goFails bool) (string, error) {
 }
 
 func TestOnTwoCoresNoTestYieldsToOtherWork(t *testing.T) {
-	for _, target := range []string{"test", "test-long", "race"} {
-		if calls, err := goCalls(t, target, false); err != nil || !strings.Contains(calls, "go test") || strings.Contains(calls, "nice") {
-			t.Errorf("make %s: %v\n%s", target, err, calls)
-		}
+	calls, err := goCalls(t, "test", false)
+	if err != nil || !strings.Contains(calls, "go test") || strings.Contains(calls, "nice") {
+		t.Errorf("%v\n%s", err, calls)
 	}
 }
 

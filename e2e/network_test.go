@@ -54,6 +54,7 @@ func start(t testing.TB, epoch time.Duration) network {
 			t.Error(err)
 		}
 	})
+	clustertest.ShowLogsOnFailure(t, c.Dir())
 	return network{c, t}
 }
 

@@ -22,18 +22,18 @@ var scenarios = []struct{ name, workload string }{
 	{"a third lying in every way, and every fault", "hostile --epoch 10s"},
 }
 
-// coresPerNetwork leaves room for the other packages' tests, which run meanwhile.
-const coresPerNetwork = 8
+// coresPerNetwork is about twice what the largest network uses.
+const coresPerNetwork = 6
 
 // TestScenarios goes through tallylab's command line, as a tool outside the repository would.
 func TestScenarios(t *testing.T) {
-	cores, played := runtime.NumCPU(), scenarios
+	cores, played := clustertest.MachineCores(), scenarios
 	nodes, rate := min(48, 22+cores), min(14, 2*cores)
 	if testing.Short() {
 		nodes, rate, played = 12, 2, scenarios[:1]
 	}
 	tallylab := filepath.Join(clustertest.Bin(t), "tallylab")
-	turns := make(chan struct{}, max(1, cores/coresPerNetwork))
+	turns := make(chan struct{}, max(1, runtime.NumCPU()/coresPerNetwork))
 	for _, tc := range played {
 		t.Run(tc.name, func(t *testing.T) {
 			t.Parallel()
@@ -43,7 +43,9 @@ func TestScenarios(t *testing.T) {
 			workload := fmt.Sprintf("trace %s --nodes %d --rate %d", tc.workload, nodes, rate)
 			t.Logf("tallylab %s | tallylab run -", workload)
 			trace, out := run(t, tallylab, nil, strings.Fields(workload)...), t.ArtifactDir()
-			played := summary(t, run(t, tallylab, trace, "run", "-", "--out", out))
+			dir := t.TempDir()
+			clustertest.ShowLogsOnFailure(t, dir)
+			played := summary(t, run(t, tallylab, trace, "run", "-", "--out", out, "--dir", dir))
 			t.Logf("%+v", played)
 			if played.Nodes != nodes || played.Audits == 0 {
 				t.Errorf("the summary has %d of %d nodes, and %d audits", played.Nodes, nodes, played.Audits)

@@ -5,3 +5,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 
 | test at 958722a | what it protected | what does so now, and what changed | as strict? |
 |---|---|---|---|
+| `e2e.TestOnTwoCoresNoTestYieldsToOtherWork` | tests that yield the processor starve on a busy machine | It still checks `make test`. `make test-long` and `make race` now go through `internal/ci`, where `TestSimulationsYieldOnlyBesideTimedJobs` checks that simulations yield only if timed jobs run beside them, as they do in `make race`. | not yet read |
+| all tests on real processes | the promises, on real sockets and files | The same tests. In CI their folders are now in memory, so a sync takes no time; `make test` by hand and `make test-growth` still use the disk. `TestScenarios` and `TestRosterChangesUnderLoad` take their size from the machine's cores and not the job's, so it is as before. | not yet read |

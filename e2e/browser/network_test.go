@@ -44,6 +44,7 @@ func start(t *testing.T, peers, popular int) network {
 	})
 	must(t, err)
 	t.Cleanup(func() { must(t, errors.Join(c.Deaths(), c.Close())) })
+	clustertest.ShowLogsOnFailure(t, c.Dir())
 	return network{c, t}
 }
 

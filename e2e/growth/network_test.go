@@ -72,11 +72,11 @@ func newNetwork(t *testing.T, period time.Duration) *network {
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("the folders and logs are in %s", n.dir)
-			n.showStaleness()
 		} else {
 			n.check(os.RemoveAll(n.dir))
 		}
 	})
+	clustertest.ShowLogsOnFailure(t, n.dir)
 	for _, block := range rand.Perm(250) {
 		if lease, err := net.Listen("tcp", fmt.Sprintf("127.%d.255.254:17400", 2+block)); err == nil {
 			t.Cleanup(func() { lease.Close() })
@@ -86,16 +86,6 @@ func newNetwork(t *testing.T, period time.Duration) *network {
 	}
 	t.Fatal("no block of 127.0.0.0/8 is free")
 	return nil
-}
-
-// showStaleness prints when and why nodes were stale, for a reader who cannot get at their logs.
-func (n *network) showStaleness() {
-	for _, m := range n.peers {
-		log, _ := os.ReadFile(m.dir + ".log")
-		if lines := regexp.MustCompile(`\d\d:\S+ level=WARN msg=stale .*`).FindAllString(string(log), 5); lines != nil {
-			n.t.Logf("%s: %s", m.name, strings.Join(lines, "; "))
-		}
-	}
 }
 
 func (n *network) check(err error) {

@@ -54,6 +54,7 @@ func startWith(t testing.TB, o cluster.Options) network {
 			t.Error(err)
 		}
 	})
+	clustertest.ShowLogsOnFailure(t, c.Dir())
 	return network{c, t}
 }
 

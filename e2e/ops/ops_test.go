@@ -68,6 +68,7 @@ func start(t *testing.T) *cluster.Cluster {
 	})
 	must(t, err)
 	t.Cleanup(func() { must(t, errors.Join(c.Deaths(), c.Close())) })
+	clustertest.ShowLogsOnFailure(t, c.Dir())
 	return c
 }
 

@@ -45,6 +45,7 @@ type network struct {
 func newNetwork(t *testing.T, dir string, epoch time.Duration) *network {
 	via := &http.Client{Timeout: patience, Transport: &http.Transport{}}
 	t.Cleanup(via.CloseIdleConnections)
+	clustertest.ShowLogsOnFailure(t, dir)
 	return &network{t: t, program: filepath.Join(clustertest.Bin(t), "tallyfold"), dir: dir, epoch: epoch, via: via}
 }
 

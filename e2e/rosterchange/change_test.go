@@ -6,15 +6,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"testing"
 
+	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
-var founders = flag.Int("peers", min(40, max(16, 2*runtime.NumCPU())), "the size of the network in TestRosterChangesUnderLoad")
+var founders = flag.Int("peers", min(40, max(16, 2*clustertest.MachineCores())), "the size of the network in TestRosterChangesUnderLoad")
 
 // The founders with a part to play. Two more peers join.
 const (

@@ -65,6 +65,7 @@ func startNetwork(t *testing.T, size int) *network {
 		}
 		n.check(c.Close())
 	})
+	clustertest.ShowLogsOnFailure(t, c.Dir())
 	for id := range size {
 		n.peers = append(n.peers, peer{id: id, dir: home.NodeDir(c.Dir(), id), api: client.New(c.API(id), n.via), until: math.MaxUint64})
 	}

@@ -2,6 +2,7 @@ package planted
 
 import (
 	"cmp"
+	"os/exec"
 	"strings"
 	"testing"
 )
@@ -18,7 +19,7 @@ func TestHardshipsCatchPlantedBugs(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			test := goCommand(t.Context(), "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", b.Test, root+"/internal/lab/"+cmp.Or(b.In, "sim"))
+			test := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout=0", "-overlay", overlay, "-run", b.Test, root+"/internal/lab/"+cmp.Or(b.In, "sim"))
 			if output, err := test.CombinedOutput(); err == nil || !strings.Contains(string(output), b.Says) {
 				t.Errorf("%s did not fail saying %q:\n%.2000s", b.Test, b.Says, output)
 			}

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -126,8 +125,10 @@ func play(t *testing.T, bin string) *check.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
+	dir := t.TempDir()
+	clustertest.ShowLogsOnFailure(t, dir)
 	h, err := live.Run(t.Context(), live.Options{
-		Cluster: cluster.Options{Header: lines.Header, Bin: bin}, Next: lines.Next, History: io.Discard,
+		Cluster: cluster.Options{Header: lines.Header, Bin: bin, Dir: dir}, Next: lines.Next, History: io.Discard,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -163,20 +164,11 @@ func (b bug) build(ctx context.Context, dir, sound string) error {
 	if err = errors.Join(err, os.Symlink(filepath.Join(sound, "tallylab"), filepath.Join(dir, "tallylab"))); err != nil {
 		return err
 	}
-	build := goCommand(ctx, "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", dir, root+"/cmd/tallyfold")
+	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-ldflags=-s -w", "-overlay", overlayPath, "-o", dir, root+"/cmd/tallyfold")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w\n%s", err, output)
 	}
 	return nil
-}
-
-// goCommand yields the processor to other packages' nodes, which run meanwhile on a large machine.
-// On a small one the Makefile runs packages in turn, and to yield would only be to starve.
-func goCommand(ctx context.Context, args ...string) *exec.Cmd {
-	if runtime.NumCPU() < 8 {
-		return exec.CommandContext(ctx, "go", args...)
-	}
-	return exec.CommandContext(ctx, "nice", append([]string{"-n", "19", "go"}, args...)...)
 }
 
 // find returns the file that has the text to replace, and its contents.

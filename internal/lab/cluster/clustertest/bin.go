@@ -1,4 +1,4 @@
-// Package clustertest builds the programs for tests that run real processes.
+// Package clustertest builds the programs for tests that run real processes, and shows their logs.
 package clustertest
 
 import (
