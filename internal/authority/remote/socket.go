@@ -8,6 +8,8 @@ import (
 	"math"
 	"net"
 	"sync/atomic"
+
+	"tallyfold.org/tallyfold/internal/network/wires"
 )
 
 const (
@@ -56,7 +58,7 @@ func onlyAKey(chain [][]byte, _ [][]*x509.Certificate) error {
 func connect(ctx context.Context, via *net.Dialer, address string, config *tls.Config) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	tcp, err := via.DialContext(ctx, "tcp", address)
+	tcp, err := wires.Dial(ctx, via, address)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,6 @@
 package service
 
-// This file has what many of the tests share: real services on loopback, any number of them.
+// This file has what many of the tests share: real services, any number of them.
 
 import (
 	"context"
@@ -23,6 +23,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/network/wires"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -93,7 +94,7 @@ func (h *hall) configure(i int) {
 
 func (h *hall) start(i int) (stop func()) {
 	h.configure(i)
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(wired(context.Background(), h.t))
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := Run(ctx, h.folder(i), slog.New(slog.DiscardHandler)); err != nil {
@@ -110,7 +111,7 @@ func (h *hall) start(i int) (stop func()) {
 }
 
 func (h *hall) status(i int) Status {
-	status, _ := Ask(h.t.Context(), h.folder(i))
+	status, _ := Ask(contextOf(h.t), h.folder(i))
 	return status
 }
 
@@ -152,7 +153,7 @@ func (h *hall) invitation(giver int, name ...any) *change.Invitation {
 
 // ask makes a request as the commands do, for at most ten epochs.
 func (h *hall) ask(key *sig.PrivateKey, request *change.Change, granted func(*roster.Roster) bool) error {
-	ctx, cancel := context.WithTimeout(h.t.Context(), 10*h.genesis.Epoch)
+	ctx, cancel := context.WithTimeout(contextOf(h.t), 10*h.genesis.Epoch)
 	defer cancel()
 	return h.outside.Ask(ctx, remote.Petition{Key: key, Request: request, Progress: ignore, Granted: granted})
 }
@@ -161,7 +162,7 @@ func (h *hall) ask(key *sig.PrivateKey, request *change.Change, granted func(*ro
 func (h *hall) hello(i int, key *sig.PrivateKey, hello remote.Hello) remote.Answer {
 	c := remote.Dial(key, h.contacts[i])
 	defer c.Close()
-	answer, _ := c.Greet(h.t.Context(), hello, h.outside.Directory, h.outside) // The authority may be down.
+	answer, _ := c.Greet(contextOf(h.t), hello, h.outside.Directory, h.outside) // The authority may be down.
 	return answer
 }
 
@@ -170,7 +171,7 @@ func (h *hall) checkIn(authorities int, peers ...*sig.PrivateKey) {
 	var running sync.WaitGroup
 	h.t.Cleanup(running.Wait)
 	running.Go(func() {
-		for remote.Sleep(h.t.Context(), h.genesis.Epoch/4) {
+		for remote.Sleep(contextOf(h.t), h.genesis.Epoch/4) {
 			for i := range authorities {
 				for _, key := range peers {
 					h.hello(i, key, remote.Hello{})
@@ -193,7 +194,7 @@ func (h *hall) lie(i int, chain *roster.Chain, answer remote.Answer) {
 	mux.HandleFunc(remote.GenesisPath, func(w http.ResponseWriter, _ *http.Request) { w.Write(h.genesis.Encode()) })
 	mux.HandleFunc(remote.ChainPath, func(w http.ResponseWriter, _ *http.Request) { _ = chain.Send(w) })
 	mux.HandleFunc(remote.HelloPath, func(w http.ResponseWriter, _ *http.Request) { w.Write(encode(answer)) })
-	listener, err := net.Listen("tcp", h.contacts[i].Address)
+	listener, err := wires.Listen(contextOf(h.t), h.contacts[i].Address)
 	check(h.t, err)
 	server := &http.Server{Handler: mux}
 	h.t.Cleanup(func() { server.Close() })
@@ -212,7 +213,7 @@ func (h *hall) further(address string) string {
 			go func() {
 				defer in.Close()
 				time.Sleep(300 * time.Millisecond)
-				if out, err := net.Dial("tcp", address); err == nil {
+				if out, err := wires.Dial(contextOf(h.t), new(net.Dialer), address); err == nil {
 					defer out.Close()
 					go io.Copy(out, in)
 					io.Copy(in, out)

@@ -31,7 +31,9 @@ func TestOneLiarOfFourCannotGiveANewcomerAFalseRoster(t *testing.T) {
 		{"with one that is behind, while the rest are down", 2, 1, 1},
 		{"with two that are behind", 2, 3, 2},
 	} {
-		t.Run(tc.name, func(t *testing.T) { lieToANewcomer(t, tc.latest, tc.honest, tc.behind) })
+		t.Run(tc.name, func(t *testing.T) {
+			inVirtualTime(t, func(t *testing.T) { lieToANewcomer(t, tc.latest, tc.honest, tc.behind) })
+		})
 	}
 }
 
@@ -83,7 +85,7 @@ func lieToANewcomer(t *testing.T, latest uint64, honest, behind int) {
 	}
 	h.lie(0, forged, remote.Answer{Latest: latest, Contacts: []remote.Contact{remote.NewContact(h.net, h.keys[0], h.contacts[0].Address, time.Now())}})
 
-	folder, err := remote.Install(t.Context(), t.TempDir(), authoritytest.Key("newcomer"), link)
+	folder, err := remote.Install(contextOf(t), t.TempDir(), authoritytest.Key("newcomer"), link)
 	if honest-behind == 3 {
 		check(t, err)
 	}
@@ -94,17 +96,19 @@ func lieToANewcomer(t *testing.T, latest uint64, honest, behind int) {
 }
 
 func TestALinkMendsADamagedRoster(t *testing.T) {
-	h, dir, key := newHall(t, 1, 1, time.Minute), t.TempDir(), authoritytest.Key("newcomer")
-	h.start(0)
-	link := change.Link{Network: h.net.ID, Addresses: []string{h.contacts[0].Address}}
-	_, err := remote.Install(t.Context(), dir, key, link)
-	check(t, err)
-	damaged := h.first.Encode()
-	damaged[len(damaged)/2] ^= 1
-	check(t, os.WriteFile(home.RosterPath(dir, 1), damaged, 0o644))
+	inVirtualTime(t, func(t *testing.T) {
+		h, dir, key := newHall(t, 1, 1, time.Minute), t.TempDir(), authoritytest.Key("newcomer")
+		h.start(0)
+		link := change.Link{Network: h.net.ID, Addresses: []string{h.contacts[0].Address}}
+		_, err := remote.Install(contextOf(t), dir, key, link)
+		check(t, err)
+		damaged := h.first.Encode()
+		damaged[len(damaged)/2] ^= 1
+		check(t, os.WriteFile(home.RosterPath(dir, 1), damaged, 0o644))
 
-	_, err = remote.Install(t.Context(), dir, key, link)
-	check(t, err)
-	_, _, err = home.ReadChain(dir)
-	check(t, err)
+		_, err = remote.Install(contextOf(t), dir, key, link)
+		check(t, err)
+		_, _, err = home.ReadChain(dir)
+		check(t, err)
+	})
 }

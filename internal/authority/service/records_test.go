@@ -37,79 +37,85 @@ func growToFour(h *hall, stop func()) {
 // Nobody lies or crashes here.
 func TestAnInvitationStaysSpentWhenOneAuthorityBecomesFour(t *testing.T) {
 	t.Parallel()
-	h, first, second := newHall(t, 1, 4, 2*time.Second), authoritytest.Key("first"), authoritytest.Key("second")
-	stop, invitation := h.start(0), h.invitation(0, "the only one")
-	check(t, h.ask(first, h.application(first, invitation), has(first)))
-	growToFour(h, stop)
-	if err := h.ask(second, h.application(second, invitation), has(second)); err == nil {
-		t.Errorf("one invitation has admitted two peers; the authorities count %d, %d, %d and %d on it",
-			h.status(0).Authorities[0].Admitted, h.status(1).Authorities[0].Admitted, h.status(2).Authorities[0].Admitted, h.status(3).Authorities[0].Admitted)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		h, first, second := newHall(t, 1, 4, 2*time.Second), authoritytest.Key("first"), authoritytest.Key("second")
+		stop, invitation := h.start(0), h.invitation(0, "the only one")
+		check(t, h.ask(first, h.application(first, invitation), has(first)))
+		growToFour(h, stop)
+		if err := h.ask(second, h.application(second, invitation), has(second)); err == nil {
+			t.Errorf("one invitation has admitted two peers; the authorities count %d, %d, %d and %d on it",
+				h.status(0).Authorities[0].Admitted, h.status(1).Authorities[0].Admitted, h.status(2).Authorities[0].Admitted, h.status(3).Authorities[0].Admitted)
+		}
+	})
 }
 
 func TestADroppedPeerReturnsWhenOneAuthorityBecomesFour(t *testing.T) {
 	t.Parallel()
-	h := newHall(t, 1, 4, 2*time.Second)
-	h.adjust = func(c *Config) { c.Absence.Duration = minAbsenceEpochs * h.genesis.Epoch }
-	stop, sleeper := h.start(0), h.peers[5]
-	h.checkIn(4, h.peers[:5]...)
-	h.await("the drop", func() bool { return !has(sleeper)(h.latest(0)) })
-	growToFour(h, stop)
-	own := h.card(sleeper, "peer.invalid:7400")
-	if err := h.ask(sleeper, &change.Change{Kind: change.Return, Key: own.Key, Card: &own}, has(sleeper)); err != nil {
-		t.Errorf("a peer that was dropped for absence cannot return: %v", err)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		h := newHall(t, 1, 4, 2*time.Second)
+		h.adjust = func(c *Config) { c.Absence.Duration = minAbsenceEpochs * h.genesis.Epoch }
+		stop, sleeper := h.start(0), h.peers[5]
+		h.checkIn(4, h.peers[:5]...)
+		h.await("the drop", func() bool { return !has(sleeper)(h.latest(0)) })
+		growToFour(h, stop)
+		own := h.card(sleeper, "peer.invalid:7400")
+		if err := h.ask(sleeper, &change.Change{Kind: change.Return, Key: own.Key, Card: &own}, has(sleeper)); err != nil {
+			t.Errorf("a peer that was dropped for absence cannot return: %v", err)
+		}
+	})
 }
 
 // Authority 3 is down. The others sign a version. Authority 0 has all three signatures first, and 1 and 2
 // fetch the roster from it. They are restarted before their next step, up to 4.7 s later with epochs of five minutes.
 func TestAnInvitationStaysSpentAfterARestart(t *testing.T) {
 	t.Parallel()
-	h, first, second := newHall(t, 4, 4, 2*time.Second), authoritytest.Key("first"), authoritytest.Key("second")
-	invitation := h.invitation(0, "the only one")
-	request := h.application(first, invitation)
-	var services []*service
-	for i := range 3 {
-		h.configure(i)
-		s, err := open(h.folder(i), slog.New(slog.DiscardHandler))
-		check(t, err)
-		_, err = s.consider(t.Context(), first.Public(), *request)
-		check(t, err)
-		services = append(services, s)
-	}
-	var made *roster.Roster
-	now := time.Now() // They take turns here, so the wall clock would charge each for the others' writes.
-	h.await("the version", func() bool {
-		now = now.Add(min(services[0].poll, time.Since(now)))
-		for _, s := range services {
-			for _, other := range services {
-				if other != s {
-					s.session.hear(other.key.Public(), other.session.State())
+	inVirtualTime(t, func(t *testing.T) {
+		h, first, second := newHall(t, 4, 4, 2*time.Second), authoritytest.Key("first"), authoritytest.Key("second")
+		invitation := h.invitation(0, "the only one")
+		request := h.application(first, invitation)
+		var services []*service
+		for i := range 3 {
+			h.configure(i)
+			s, err := open(h.folder(i), slog.New(slog.DiscardHandler))
+			check(t, err)
+			_, err = s.consider(contextOf(t), first.Public(), *request)
+			check(t, err)
+			services = append(services, s)
+		}
+		var made *roster.Roster
+		now := time.Now() // They take turns here, so the wall clock would charge each for the others' writes.
+		h.await("the version", func() bool {
+			now = now.Add(min(services[0].poll, time.Since(now)))
+			for _, s := range services {
+				for _, other := range services {
+					if other != s {
+						s.session.hear(other.key.Public(), other.session.State())
+					}
 				}
 			}
-		}
+			for _, s := range services {
+				check(t, s.step(now))
+				if made = s.Roster(2); made != nil {
+					return true
+				}
+			}
+			return false
+		})
 		for _, s := range services {
-			check(t, s.step(now))
-			if made = s.Roster(2); made != nil {
-				return true
+			if s.Roster(2) == nil {
+				check(t, s.AddRoster(made)) // As Greet does.
 			}
 		}
-		return false
-	})
-	for _, s := range services {
-		if s.Roster(2) == nil {
-			check(t, s.AddRoster(made)) // As Greet does.
+		for i := range 4 {
+			h.start(i)
 		}
-	}
-	for i := range 4 {
-		h.start(i)
-	}
-	h.await("all to have the version", func() bool { return h.status(3).Version == 2 })
-	time.Sleep(h.genesis.Epoch)
-	if err := h.ask(second, h.application(second, invitation), has(second)); err == nil {
-		t.Errorf("one invitation has admitted two peers; the authorities count %d, %d, %d and %d on it",
-			h.status(0).Authorities[0].Admitted, h.status(1).Authorities[0].Admitted, h.status(2).Authorities[0].Admitted, h.status(3).Authorities[0].Admitted)
-	}
+		h.await("all to have the version", func() bool { return h.status(3).Version == 2 })
+		time.Sleep(h.genesis.Epoch)
+		if err := h.ask(second, h.application(second, invitation), has(second)); err == nil {
+			t.Errorf("one invitation has admitted two peers; the authorities count %d, %d, %d and %d on it",
+				h.status(0).Authorities[0].Admitted, h.status(1).Authorities[0].Admitted, h.status(2).Authorities[0].Admitted, h.status(3).Authorities[0].Admitted)
+		}
+	})
 }
 
 // enact has the authorities of a hall, which are not running, make some changes in a version. It gives them the roster, and not the records.
@@ -161,7 +167,7 @@ func TestNobodyCanMakeUpARecord(t *testing.T) {
 func TestNobodyIsAdmittedWhileARecordIsMissing(t *testing.T) {
 	h, key := newHall(t, 4, 4, time.Minute), authoritytest.Key("applicant")
 	s := h.reopen(h.enact(change.Ballot{Absent: []roster.ID{5}})...)
-	_, err := s.consider(t.Context(), key.Public(), *h.application(key, h.invitation(0, "invitation")))
+	_, err := s.consider(contextOf(t), key.Public(), *h.application(key, h.invitation(0, "invitation")))
 	check(t, err)
 	h.enact(change.Ballot{Absent: []roster.ID{4}})
 	check(t, s.AddRoster(h.latest(0)))

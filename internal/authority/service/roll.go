@@ -11,6 +11,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/wires"
 )
 
 // maxCalls is how many members are dialled at once.
@@ -50,7 +51,7 @@ func (s *service) callRoll(ctx context.Context) error {
 
 // nobodyAt asks no more than a connection, since a stranger can fill a member's door too. A failure that may be this machine's proves nothing.
 func nobodyAt(ctx context.Context, address string) bool {
-	c, err := (&net.Dialer{Timeout: remote.Timeout / 2}).DialContext(ctx, "tcp", address)
+	c, err := wires.Dial(ctx, &net.Dialer{Timeout: remote.Timeout / 2}, address)
 	if err == nil {
 		c.Close()
 		return false

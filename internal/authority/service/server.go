@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -48,6 +49,7 @@ func (s *service) serve(ctx context.Context) error {
 			s.door.used(r, s.isAuthority(caller(r)))
 			mux.ServeHTTP(w, r)
 		}),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ConnContext:       withGuest,
 		ReadHeaderTimeout: remote.Timeout, ReadTimeout: 4 * remote.Timeout, WriteTimeout: remote.TransferTimeout,
 		IdleTimeout: remote.Timeout + 2*s.poll, MaxHeaderBytes: 4 << 10,

@@ -14,23 +14,25 @@ import (
 // While a peer is dropped, a lying member changes to a card that has the peer's vote key, and the proof of possession from its public card.
 func TestALiarCannotKeepADroppedPeerFromReturning(t *testing.T) {
 	t.Parallel()
-	h := newHall(t, 4, 4, 2*time.Second)
-	h.adjust = func(c *Config) { c.Absence.Duration = minAbsenceEpochs * h.genesis.Epoch }
-	for i := range 4 {
-		h.start(i)
-	}
-	sleeper, liar, next := h.peers[5], h.peers[0], authoritytest.Key("the liar's next key")
-	h.checkIn(4, append(h.peers[:5:5], next)...)
-	h.await("the drop", func() bool { return !has(sleeper)(h.outside.Roster(0)) })
+	inVirtualTime(t, func(t *testing.T) {
+		h := newHall(t, 4, 4, 2*time.Second)
+		h.adjust = func(c *Config) { c.Absence.Duration = minAbsenceEpochs * h.genesis.Epoch }
+		for i := range 4 {
+			h.start(i)
+		}
+		sleeper, liar, next := h.peers[5], h.peers[0], authoritytest.Key("the liar's next key")
+		h.checkIn(4, append(h.peers[:5:5], next)...)
+		h.await("the drop", func() bool { return !has(sleeper)(h.outside.Roster(0)) })
 
-	public := h.card(sleeper, "peer.invalid:7400")
-	stolen := card.Card{Role: card.Peer, Key: next.Public(), Address: "liar.invalid:7400", VoteKey: public.VoteKey, Possession: public.Possession}
-	stolen.Proof = sig.NewNetwork([32]byte{}).Sign(next, "card", slices.Concat([]byte("peer\x00"), stolen.VoteKey[:], []byte(stolen.Address)))
-	_ = h.ask(liar, new(change.NewRekey(h.net, liar.Public(), next, stolen)), has(next)) // To refuse is right.
+		public := h.card(sleeper, "peer.invalid:7400")
+		stolen := card.Card{Role: card.Peer, Key: next.Public(), Address: "liar.invalid:7400", VoteKey: public.VoteKey, Possession: public.Possession}
+		stolen.Proof = sig.NewNetwork([32]byte{}).Sign(next, "card", slices.Concat([]byte("peer\x00"), stolen.VoteKey[:], []byte(stolen.Address)))
+		_ = h.ask(liar, new(change.NewRekey(h.net, liar.Public(), next, stolen)), has(next)) // To refuse is right.
 
-	if err := h.ask(sleeper, &change.Change{Kind: change.Return, Key: public.Key, Card: &public}, has(sleeper)); err != nil {
-		t.Errorf("the dropped peer cannot return: %v", err)
-	}
+		if err := h.ask(sleeper, &change.Change{Kind: change.Return, Key: public.Key, Card: &public}, has(sleeper)); err != nil {
+			t.Errorf("the dropped peer cannot return: %v", err)
+		}
+	})
 }
 
 // The liar asks to change to another's whole card, which is public and true.
@@ -43,10 +45,10 @@ func TestALiarCannotTakeAnothersCard(t *testing.T) {
 		"with one given to another": change.NewRekey(h.net, h.peers[1].Public(), victim, public),
 	} {
 		request.Key = liar.Public()
-		if _, err := s.consider(t.Context(), liar.Public(), request); err == nil {
+		if _, err := s.consider(contextOf(t), liar.Public(), request); err == nil {
 			t.Errorf("%s, it is accepted", name)
 		}
 	}
-	_, err := s.consider(t.Context(), liar.Public(), change.NewRekey(h.net, liar.Public(), victim, public))
+	_, err := s.consider(contextOf(t), liar.Public(), change.NewRekey(h.net, liar.Public(), victim, public))
 	check(t, err)
 }

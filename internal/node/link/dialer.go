@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"syscall"
+
+	"tallyfold.org/tallyfold/internal/network/wires"
 )
 
 // portTries is how many ports one dial tries. A port is refused only while an earlier connection to the same place has it.
@@ -32,7 +34,7 @@ func (d dialer) dialFromRange(ctx context.Context, address string) (tcp net.Conn
 		via.LocalAddr = &d.from
 	}
 	if len(d.ports) == 0 {
-		return via.DialContext(ctx, "tcp", address)
+		return wires.Dial(ctx, &via, address)
 	}
 	via.Control = sharePort
 	first, count := int(d.ports[0]), int(d.ports[1]-d.ports[0])+1
