@@ -8,3 +8,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `e2e.TestOnTwoCoresNoTestYieldsToOtherWork` | tests that yield the processor starve on a busy machine | It still checks `make test`. `make test-long` and `make race` now go through `internal/ci`, where `TestSimulationsYieldOnlyBesideTimedJobs` checks that simulations yield only if timed jobs run beside them, as they do in `make race`. | not yet read |
 | all tests on real processes | the promises, on real sockets and files | The same tests. In CI their folders are now in memory, so a sync takes no time; `make test` by hand and `make test-growth` still use the disk. `TestScenarios` and `TestRosterChangesUnderLoad` take their size from the machine's cores and not the job's, so it is as before. | not yet read |
 | `authority/service`: the 20 tests that now call `inVirtualTime` | votes, restarts, old disks, liars and records, among real services | The same bodies, deadlines and assertions, under `testing/synctest`, with TLS and HTTP over connections in memory that take 0.2 ms. Work and syncs now take no time; `e2e/growth` still has them. The tests of floods, memory and probes keep real sockets. | not yet read |
+| `service.TestAnOlderProgramIsRefusedByName`, `verify.TestAReceiptOfProtocol2IsNotCalledFalse` | the wording with which never-released programs and their receipts were refused | Removed with those wordings. Both are still refused. | not yet read |
+| `service.TestAMemoUnderAnotherNameVouchesForNoSnapshot` | a memo under another name must not vouch for a snapshot | The same, but the first memo is another user's, and not a never-released program's. | not yet read |

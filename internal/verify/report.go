@@ -3,7 +3,6 @@ package verify
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,14 +83,5 @@ func receipted(version *rules.Version, item evidence.Item, in rules.Inclusion, r
 		receipt.Signatures = append(receipt.Signatures, rules.Signature{Member: roster.ID(signed.Member), Bytes: signed.Signature})
 	}
 	_, err := version.VerifyReceipt(receipt)
-	if err != nil && ofProtocol2(version, receipt, [32]byte(r.Inclusion.Root)) {
-		return errors.New("the receipt is of another protocol, version 2, which this program cannot judge; check it with the program that saved it")
-	}
 	return err
-}
-
-// ofProtocol2 says whether all its signers signed what they did then, which named no roster version.
-func ofProtocol2(version *rules.Version, r rules.Receipt, root [32]byte) bool {
-	body := append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, r.Epoch), uint32(r.Committee)), root[:]...)
-	return len(r.Signatures) > 0 && !slices.ContainsFunc(r.Signatures, func(s rules.Signature) bool { return !version.SignedBy(s, rules.ReceiptDomain, body) })
 }

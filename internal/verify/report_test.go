@@ -2,7 +2,6 @@ package verify_test
 
 import (
 	"encoding/json"
-	"strings"
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
@@ -34,25 +33,5 @@ func TestAReceiptThatAHolderAcceptsPassesOffline(t *testing.T) {
 	})
 	if _, err := newVerifier().File(rulestest.Must(json.Marshal(saved))); err != nil {
 		t.Errorf("the holder calls the report saved, and the verifier says: %v", err)
-	}
-}
-
-func TestAReceiptOfProtocol2IsNotCalledFalse(t *testing.T) {
-	w, _ := versions()
-	item := rulestest.Item(1)
-	batch, home := rulestest.Must(rules.NewBatch(w.Reports(item, 2, epoch))), w.Assign(item).Home
-	receipt := w.Receipts(batch, epoch, home, 3)[1]
-	body := rules.ReceiptBody(w.Period(epoch), home, rulestest.Must(receipt.Root()))
-	for want, signed := range map[string][]byte{"another protocol": body[8:], "is false": body[1:]} { // It had no roster version.
-		for i, s := range receipt.Signatures {
-			receipt.Signatures[i].Bytes = w.Network.Sign(w.Key(s.Member), rules.ReceiptDomain, signed)
-		}
-		saved := answer.Report(client.Standing{}, peer.Report{
-			Report: batch.Reports[1], State: peer.Saved, Epoch: epoch, RosterVersion: w.Roster.Version,
-			CommitteeIndex: home, Committee: w.Layout.Members(home), Receipt: &receipt,
-		})
-		if _, err := newVerifier().File(rulestest.Must(json.Marshal(saved))); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
-		}
 	}
 }

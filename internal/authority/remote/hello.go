@@ -14,8 +14,8 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// Prefix begins every path. It names the protocol version that last changed what is said here. FormerPrefix is that of older programs.
-const Prefix, FormerPrefix = "/v3", "/v1"
+// Prefix begins every path. It names the protocol version that last changed what is said here.
+const Prefix = "/v3"
 
 // The paths that anyone may call.
 const (

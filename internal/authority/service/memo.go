@@ -36,15 +36,15 @@ func memoUser(dir string) int {
 
 // memoPath names the user, since nobody can replace what a former owner has left in /dev/shm.
 func memoPath(dir string) string {
-	return filepath.Join(memoDir(), memoName(dir, fmt.Sprint(memoUser(dir), "-")))
+	return filepath.Join(memoDir(), memoName(dir, fmt.Sprint(memoUser(dir))))
 }
 
 func memoName(dir, user string) string {
 	dir, _ = filepath.Abs(dir) // At worst the memo is not found.
-	return fmt.Sprintf("tallyfold-authority-%s%.16x", user, sha256.Sum256([]byte(dir)))
+	return fmt.Sprintf("tallyfold-authority-%s-%.16x", user, sha256.Sum256([]byte(dir)))
 }
 
-// otherMemos returns the folder's other users' memos, and an earlier program's, which names no user.
+// otherMemos returns the folder's other users' memos.
 func otherMemos(dir string) (paths []string) {
 	names, _ := fs.Glob(os.DirFS(memoDir()), memoName(dir, "*")) // The pattern is well formed.
 	for _, name := range names {

@@ -63,17 +63,17 @@ func TestARunByRootLeavesTheServiceItsMemo(t *testing.T) {
 	asService(func() { finds("root's second") })
 }
 
-// The folder is rolled back to before an upgrade, or before a run by another user, who could not remove this memo.
+// The folder is rolled back to before a run by another user, who could not remove this memo.
 func TestAMemoUnderAnotherNameVouchesForNoSnapshot(t *testing.T) {
 	m := newMeeting(t, 3)
 	s := m.open(0)
 	named := func(user string) string {
 		return filepath.Join(memoDir(), fmt.Sprintf("tallyfold-authority-%s%.16x", user, sha256.Sum256([]byte(s.Dir))))
 	}
-	check(t, os.WriteFile(named(""), []byte(s.witness.Mark), 0o600))
+	check(t, os.WriteFile(named("4141-"), []byte(s.witness.Mark), 0o600))
 	check(t, Resume(s.Dir))
-	if m.poll(s); exists(named("")) {
-		t.Error("an earlier program would still find its memo")
+	if m.poll(s); exists(named("4141-")) {
+		t.Error("an earlier user would still find its memo")
 	}
 	if latest, _ := s.askMemo(); !latest {
 		t.Error("its own memo does not count")

@@ -53,10 +53,10 @@ func ownerOf(path string) uint32 {
 	return stat.Uid
 }
 
-// changedHands says that the very witness is there, with another owner. An earlier program's is a file, which cannot show that.
+// changedHands says that the very witness is there, with another owner.
 func (w witness) changedHands(dir string) bool {
-	info, err := os.Stat(w.path(dir))
-	return err == nil && info.IsDir() && w.Born != 0 && bornAt(w.path(dir)) == w.Born && bornAt(dir) == w.FolderBorn && ownerOf(w.path(dir)) != w.Owner
+	theVeryOne := w.Born != 0 && bornAt(w.path(dir)) == w.Born && bornAt(dir) == w.FolderBorn
+	return theVeryOne && ownerOf(w.path(dir)) != w.Owner
 }
 
 // readWitness returns that of the votes in dir, and whether they are a copy, or are missing.

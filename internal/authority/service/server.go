@@ -41,9 +41,6 @@ func (s *service) serve(ctx context.Context) error {
 	mux.HandleFunc("GET "+councilPath+"{version}", s.forAuthorities(s.giveState))
 	mux.HandleFunc("GET "+recordsPath+"{digest}", s.forAuthorities(s.giveRecord))
 	mux.HandleFunc("GET "+statusPath, s.giveStatus)
-	mux.HandleFunc(remote.FormerPrefix+"/", func(w http.ResponseWriter, _ *http.Request) {
-		http.Error(w, "this authority no longer speaks your protocol; install a newer tallyfold", http.StatusUpgradeRequired)
-	})
 	server := &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			s.door.used(r, s.isAuthority(caller(r)))
