@@ -8,6 +8,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -21,15 +22,15 @@ func TestAnEmptyDiskAndASlowClockDoNotTakeTheEpochBack(t *testing.T) {
 	const victim = 0
 	n := start(t)
 	n.run(rulestest.Epoch + 3*time.Second)
-	answered := n.nodes[victim].Standing().Epoch
+	answered := n.peers[victim].Standing().Epoch
 	n.bootAhead(victim, -rulestest.Epoch)
 	watch := func() {
-		if e := n.nodes[victim].Standing().Epoch; e != 0 && e < answered {
+		if e := n.peers[victim].Standing().Epoch; e != 0 && e < answered {
 			t.Fatalf("its epoch went back from %d to %d", answered, e)
 		}
 	}
 	n.during(12*time.Second, watch)
-	n.nodes[victim].ahead = 0
+	n.peers[victim].ahead = 0
 	n.await("it to be current", 10*time.Second, func() bool { watch(); return !n.stale(victim) })
 }
 
@@ -39,7 +40,7 @@ func TestAPeerThatStartedWithAFastClockIsCurrentOnceThatIsPutRight(t *testing.T)
 	n := start(t)
 	n.bootAhead(victim, 24*time.Hour)
 	n.run(5 * time.Second)
-	n.nodes[victim].ahead = 0
+	n.peers[victim].ahead = 0
 	n.await("it to be current", 10*time.Second, func() bool { return !n.stale(victim) })
 }
 
@@ -48,12 +49,12 @@ func TestAPeerThatHearsTwoMinoritiesInTurnIsStale(t *testing.T) {
 	const victim, turn = 0, 3 * time.Second
 	n := start(t)
 	minorities, began := [][]roster.ID{span(1, 15), span(15, 29)}, n.elapsed
-	n.tap = func(from, to roster.ID, _ wire.Message) bool {
+	n.Tap(func(from, to roster.ID, _ wire.Message) bool {
 		return min(from, to) != victim || slices.Contains(minorities[(n.elapsed-began)/turn%2], max(from, to))
-	}
+	})
 	n.run(5 * time.Second)
 	n.during(4*turn, func() {
-		if heardUntil := n.nodes[victim].Standing().HeardUntil; !n.stale(victim) || n.now(victim).Mono <= heardUntil {
+		if heardUntil := n.peers[victim].Standing().HeardUntil; !n.stale(victim) || n.now(victim).Mono <= heardUntil {
 			t.Fatalf("%v after it lost most of its neighbours, it takes itself to be connected", n.elapsed-began)
 		}
 	})
@@ -70,16 +71,16 @@ func TestSlowLiarsInACutDoNotDelayCatchingUp(t *testing.T) {
 		until time.Duration
 	}
 	var slowed []held
-	n.tap = func(from, to roster.ID, m wire.Message) bool {
+	n.Tap(func(from, to roster.ID, m wire.Message) bool {
 		if to == victim && slices.Contains(liars, from) {
-			if m.Kind != wire.Update {
+			if !scene.Updates.Has(m) {
 				m.Body = slices.Clone(m.Body)
 				slowed = append(slowed, held{m, from, n.elapsed + delay})
 			}
 			return false
 		}
 		return !cut || min(from, to) != victim || slices.Contains(liars, to)
-	}
+	})
 	release := func() {
 		for ; len(slowed) > 0 && slowed[0].until <= n.elapsed; slowed = slowed[1:] {
 			n.say(slowed[0].from, slowed[0].Message, victim)
@@ -95,8 +96,8 @@ func TestSlowLiarsInACutDoNotDelayCatchingUp(t *testing.T) {
 	cut = false
 	for _, id := range span(5, peers) {
 		for _, change := range []func(peer.Machine, clock.Time, roster.ID){peer.Machine.LinkDown, peer.Machine.LinkUp} {
-			change(n.nodes[victim], n.now(victim), id)
-			change(n.nodes[id], n.now(id), victim)
+			change(n.peers[victim], n.now(victim), id)
+			change(n.peers[id], n.now(id), victim)
 		}
 	}
 	n.await("the peer to have the list", 10*time.Second, func() bool {
@@ -113,7 +114,7 @@ func TestAReportThatLiarsSwallowOutlivesItsHoldersDisk(t *testing.T) {
 			item := n.item(evidence.Stamp, 0)
 			// All but one member of its home: no more than a third of the peers.
 			liars := slices.DeleteFunc(n.Layout.Members(0), func(id roster.ID) bool { return id == holder })[1:]
-			n.tap = func(_, to roster.ID, m wire.Message) bool { return !isReports(m) || !slices.Contains(liars, to) }
+			n.Drop(scene.Reports, scene.To(liars...))
 			n.deliver(item, holder)
 			n.run(step)
 			n.boot(holder)

@@ -7,6 +7,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -27,7 +28,7 @@ func TestAPeerThatKnowsItsClockIsSlowDeniesNothingThatItRefused(t *testing.T) {
 	item := a.item(evidence.Stamp)
 	a.deliver(item, others...)
 	var wrong time.Duration
-	a.until(epoch/2, func() bool {
+	a.within(epoch/2, func() bool {
 		if a.flagged(item, others...) && a.verdicts(item, slow)["not_popular"] > 0 {
 			wrong += params.Tick
 		}
@@ -37,7 +38,7 @@ func TestAPeerThatKnowsItsClockIsSlowDeniesNothingThatItRefused(t *testing.T) {
 		t.Errorf("for %v after the others listed the item, it answered not_popular", wrong)
 	}
 	a.peers[slow].ahead = 0
-	if !a.until(10*time.Second, func() bool { return a.flagged(item, slow) }) {
+	if !a.within(10*time.Second, func() bool { return a.flagged(item, slow) }) {
 		t.Errorf("with its clock put right, it says %v", a.verdicts(item, slow))
 	}
 }
@@ -48,28 +49,20 @@ func TestAPeerThatWakesDeniesNothingThatWasListedMeanwhile(t *testing.T) {
 	a := newArena(t, 34, time.Minute)
 	sleeper, others, item := a.honest[0], a.honest[1:], a.item(evidence.Stamp)
 	a.run(3 * time.Second)
-	var late []func()
-	a.tap = func(from, to roster.ID, m wire.Message) bool {
-		if to == sleeper {
-			late = append(late, func() { a.say(from, m, to) })
-		}
-		return to != sleeper
-	}
-	a.peers[sleeper].down = true // Its links stay up.
+	late := a.Hold(scene.To(sleeper))
+	a.peers[sleeper].paused = true // Its links stay up.
 	a.deliver(item, others...)
 	if a.run(2500 * time.Millisecond); !a.flagged(item, others...) {
 		t.Fatalf("the others say %v", a.verdicts(item, others...))
 	}
-	a.peers[sleeper].down = false
+	a.peers[sleeper].paused = false
 	denies := func() bool { return a.verdicts(item, sleeper)["not_popular"] > 0 }
-	if a.until(10*params.Tick, denies) {
+	if a.within(10*params.Tick, denies) {
 		t.Fatal("it denies the item as it wakes")
 	}
-	a.tap = nil
-	for _, arrive := range late {
-		arrive()
-	}
-	if !a.until(5*time.Second, func() bool { return denies() || a.flagged(item, sleeper) }) || denies() {
+	late.Lift()
+	late.Release()
+	if !a.within(5*time.Second, func() bool { return denies() || a.flagged(item, sleeper) }) || denies() {
 		t.Errorf("once it has read its links, it says %v", a.verdicts(item, sleeper))
 	}
 }
@@ -90,10 +83,10 @@ func TestAPeerWhoseDiskCannotKeepTheListDeniesNothing(t *testing.T) {
 				a.peers[victim].Synced(errors.New("no space left on device"))
 			}
 			a.deliver(item, others...)
-			if !a.until(5*time.Second, func() bool { return a.flagged(item, others...) }) {
+			if !a.within(5*time.Second, func() bool { return a.flagged(item, others...) }) {
 				t.Fatalf("the others say %v", a.verdicts(item, others...))
 			}
-			if a.run(tc.grace); a.until(10*time.Second, denies) {
+			if a.run(tc.grace); a.within(10*time.Second, denies) {
 				t.Fatal("it denies an item that the others list")
 			}
 			if tc.fails {
@@ -101,7 +94,7 @@ func TestAPeerWhoseDiskCannotKeepTheListDeniesNothing(t *testing.T) {
 			}
 			a.peers[victim].diskHangs = false
 			a.peers[victim].Synced(nil)
-			if !a.until(10*time.Second, func() bool { return a.flagged(item, victim) }) {
+			if !a.within(10*time.Second, func() bool { return a.flagged(item, victim) }) {
 				t.Errorf("with its disk back it says %v", a.verdicts(item, victim))
 			}
 		})
@@ -115,27 +108,19 @@ func TestShortPausesDoNotHideALongOne(t *testing.T) {
 	sleeper := a.honest[0]
 	p := a.peers[sleeper]
 	a.run(3 * time.Second)
-	var late []func()
-	a.tap = func(from, to roster.ID, m wire.Message) bool {
-		if to == sleeper && p.down {
-			late = append(late, func() { a.say(from, m, to) })
-		}
-		return to != sleeper || !p.down
-	}
+	late := a.Hold(scene.To(sleeper), scene.While(&p.paused))
 	for i := range 15 {
-		p.down, late = true, nil
+		p.paused = true
 		a.run(900 * time.Millisecond)
-		p.down = false
-		for _, arrive := range late {
-			arrive()
-		}
+		p.paused = false
+		late.Release()
 		a.tick()
 		waking := a.now(sleeper)
 		if waking.Wall, waking.Mono = waking.Wall.Add(long), waking.Mono+long; p.Standing().Stale(waking) == "" {
 			t.Fatalf("after %d short pauses, it would be current as it woke from one of %v", i+1, long)
 		}
 	}
-	if !a.until(5*time.Second, func() bool { return a.stale(sleeper) == 0 }) {
+	if !a.within(5*time.Second, func() bool { return a.countStale(sleeper) == 0 }) {
 		t.Error("it stays stale")
 	}
 }
@@ -146,24 +131,16 @@ func TestAPeerComparesAtOnceAfterEachPause(t *testing.T) {
 	sleeper := a.honest[0]
 	p := a.peers[sleeper]
 	a.run(3 * time.Second)
-	var late []func()
-	a.tap = func(from, to roster.ID, m wire.Message) bool {
-		if to == sleeper && p.down {
-			late = append(late, func() { a.say(from, m, to) })
-		}
-		return to != sleeper || !p.down
-	}
+	late := a.Hold(scene.To(sleeper), scene.While(&p.paused))
 	for i := range 6 {
-		p.down, late = true, nil
+		p.paused = true
 		a.run(1500 * time.Millisecond)
-		p.down = false
-		for _, arrive := range late {
-			arrive()
-		}
-		if a.tick(); a.stale(sleeper) == 0 {
+		p.paused = false
+		late.Release()
+		if a.tick(); a.countStale(sleeper) == 0 {
 			t.Fatalf("it did not notice pause %d", i+1)
 		}
-		if !a.until(time.Second, func() bool { return a.stale(sleeper) == 0 }) {
+		if !a.within(time.Second, func() bool { return a.countStale(sleeper) == 0 }) {
 			t.Fatalf("a second after pause %d it is still stale", i+1)
 		}
 	}
@@ -174,13 +151,13 @@ func TestACutInOneDirectionIsNoticedAsSoonAsAnyOther(t *testing.T) {
 	for _, inward := range []bool{true, false} {
 		a := newArena(t, 34, time.Minute)
 		alone := a.honest[0]
-		if a.run(3 * time.Second); a.stale(alone) > 0 {
+		if a.run(3 * time.Second); a.countStale(alone) > 0 {
 			t.Fatal("it is stale before the cut")
 		}
-		a.tap = func(from, to roster.ID, _ wire.Message) bool {
+		a.Tap(func(from, to roster.ID, _ wire.Message) bool {
 			return inward && to != alone || !inward && from != alone
-		}
-		if a.run(params.Silence + params.Tick); a.stale(alone) == 0 {
+		})
+		if a.run(params.Silence + params.Tick); a.countStale(alone) == 0 {
 			t.Errorf("with an inward cut: %v, it is still current", inward)
 		}
 	}
@@ -194,10 +171,10 @@ func TestAPeerDeniesNothingThatIsListedEarlyInACut(t *testing.T) {
 	a := newArena(t, 34, time.Minute)
 	alone, others, item := a.honest[0], a.honest[1:], a.item(evidence.Stamp)
 	a.run(3 * time.Second)
-	a.tap = func(from, to roster.ID, _ wire.Message) bool { return from != alone && to != alone }
+	a.Drop(scene.Across(alone))
 	cutAt := a.elapsed
 	a.deliver(item, others...)
-	if a.until(10*time.Second, func() bool { return a.flagged(item, others...) && a.verdicts(item, alone)["not_popular"] > 0 }) {
+	if a.within(10*time.Second, func() bool { return a.flagged(item, others...) && a.verdicts(item, alone)["not_popular"] > 0 }) {
 		t.Errorf("%v into its cut, it denies a listed item", a.elapsed-cutAt)
 	}
 }

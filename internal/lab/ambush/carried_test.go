@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Two liars each give an honest peer 520 short probes, with that peer as the via and a victim as the end. It carries them, unchecked,
@@ -43,7 +43,7 @@ func TestShortMessagesThatOthersCarryMakeNobodyStale(t *testing.T) {
 				for i, carrier := range carriers {
 					liars := slices.DeleteFunc(a.Layout.Neighbours(carrier), func(id roster.ID) bool { return !a.lies(id) })
 					for _, liar := range liars[:2] {
-						probe := wire.Message{Kind: wire.Probe, Period: a.Period(1), Body: make([]byte, 16)}.Along(0, liar, victim).Through(carrier)
+						probe := a.check(evidence.Name{}).Along(0, liar, victim).Through(carrier)
 						frame := bytes.Repeat(probe.AppendTo(nil), params.TickShort/2+8) // 12 kB
 						strikes[(turn+i)%turns] = append(strikes[(turn+i)%turns], strike{liar, carrier, frame, 65 * i / len(carriers)})
 					}
@@ -59,16 +59,16 @@ func TestShortMessagesThatOthersCarryMakeNobodyStale(t *testing.T) {
 				turn++
 			}
 
-			a.until(5*time.Second, func() bool { attack(); return false })
+			a.within(5*time.Second, func() bool { attack(); return false })
 			item := a.item(evidence.Stamp)
 			a.deliver(item, a.honest...)
 			var flagged, stale time.Duration
-			a.until(2*epoch-params.Tick, func() bool {
+			a.within(2*epoch-params.Tick, func() bool {
 				attack()
 				if a.flagged(item, a.honest...) {
 					flagged += params.Tick
 				}
-				stale += params.Tick * time.Duration(a.stale(victims...)) / time.Duration(len(victims))
+				stale += params.Tick * time.Duration(a.countStale(victims...)) / time.Duration(len(victims))
 				return false
 			})
 			if flagged < epoch || stale > 5*time.Second {
@@ -90,15 +90,11 @@ func TestWhatALinkCarriesForLiarsCrowdsOutNobodyElse(t *testing.T) {
 		return seat != liarsSeat && id != victim && id != carrier
 	})]
 	probeFrom := func(origin roster.ID) []byte {
-		return wire.Message{Kind: wire.Probe, Period: a.Period(1), Body: make([]byte, 16)}.Along(0, origin, victim).Through(carrier).AppendTo(nil)
+		return a.check(evidence.Name{}).Along(0, origin, victim).Through(carrier).AppendTo(nil)
 	}
 	a.frame(carrier, victim, append(bytes.Repeat(probeFrom(liar), 2*params.TickShort), probeFrom(holder)...))
-	answered := false
-	a.tap = func(_, _ roster.ID, m wire.Message) bool {
-		answered = answered || m.Kind == wire.Missing && m.To == holder
-		return true
-	}
-	if !a.until(5*time.Second, func() bool { return answered }) {
+	answers := a.Watch(scene.Gaps, scene.For(holder))
+	if !a.within(5*time.Second, func() bool { return answers.Count > 0 }) {
 		t.Error("the holder's probe was not answered")
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -18,7 +19,7 @@ import (
 )
 
 // phantom names a thing that does not exist.
-func (n *network) phantom() (id gossip.ID) {
+func (n *world) phantom() (id gossip.ID) {
 	n.items++
 	binary.BigEndian.PutUint64(id[:], uint64(n.items))
 	return id
@@ -33,15 +34,15 @@ func TestOneLiarCannotKeepAPeerFromStarting(t *testing.T) {
 	const victim, liar = 0, 1
 	n := start(t)
 	n.boot(victim)
-	n.tap = func(_, to roster.ID, m wire.Message) bool {
-		if to == victim && m.Kind == wire.Update {
+	n.Tap(func(_, to roster.ID, m wire.Message) bool {
+		if to == victim && scene.Updates.Has(m) {
 			n.say(liar, n.announcement(gossip.Updates, updateName(m)), victim)
 		}
 		if to == victim {
 			n.say(liar, n.announcement(gossip.Updates, n.phantom()), victim)
 		}
 		return true
-	}
+	})
 	n.await("the victim to be current", 10*time.Second, func() bool { return !n.stale(victim) })
 }
 
@@ -57,7 +58,7 @@ func TestOneLiarCannotKeepAMemberFromSigning(t *testing.T) {
 				reports := []evidence.Report{n.report(n.item(evidence.Stamp, n.committee(victim)), liar)}
 				n.say(liar, n.announcement(gossip.Batches, n.phantom(), batchName(reports)), victim)
 				n.run(every)
-				n.say(liar, n.packed(wire.Batch, reports...), victim)
+				n.say(liar, n.packed(scene.Batches, reports...), victim)
 			}
 			if n.status(victim).CatchingUp {
 				t.Error("the member is still catching up")
@@ -77,18 +78,18 @@ func TestOneLiarsBacklogCannotKeepAMemberFromSigning(t *testing.T) {
 	for range backlog {
 		reports := []evidence.Report{n.report(n.item(evidence.Stamp, n.committee(victim)), liar)}
 		ids = append(ids, batchName(reports))
-		batches[batchName(reports)] = n.packed(wire.Batch, reports...)
+		batches[batchName(reports)] = n.packed(scene.Batches, reports...)
 	}
 	announced := false
-	n.tap = func(from, to roster.ID, m wire.Message) bool {
-		if from == liar && to == victim && m.Kind == wire.Inventory && gossip.TopicOf(m) == gossip.Batches {
+	n.Tap(func(from, to roster.ID, m wire.Message) bool {
+		if from == liar && to == victim && scene.Vouchers.Has(m) && gossip.TopicOf(m) == gossip.Batches {
 			if announced {
 				return false // A second inventory would take the announcement back.
 			}
 			announced = true
 			n.say(liar, n.announcement(gossip.Batches, ids...), victim)
 		}
-		if from == victim && to == liar && m.Kind == wire.Fetch {
+		if from == victim && to == liar && scene.Fetches.Has(m) {
 			for _, id := range gossip.IDs(m) {
 				if batch, has := batches[id]; has {
 					n.say(liar, batch, victim)
@@ -96,7 +97,7 @@ func TestOneLiarsBacklogCannotKeepAMemberFromSigning(t *testing.T) {
 			}
 		}
 		return true
-	}
+	})
 	began := n.elapsed
 	n.await("the member to catch up", rulestest.Epoch/2+time.Second, func() bool { return !n.status(victim).CatchingUp })
 	if t.Logf("it caught up after %v", n.elapsed-began); n.status(victim).TalliedReports == 0 {
@@ -112,10 +113,10 @@ func TestLiarsThatAnnounceFirstAreNotAllAskedFirst(t *testing.T) {
 	for _, neighbour := range span(1, peers) {
 		n.say(neighbour, n.announcement(gossip.Updates, id), victim)
 	}
-	n.tap = func(_, to roster.ID, m wire.Message) bool {
-		found = found || m.Kind == wire.Fetch && to > liars && bytes.Contains(m.Body, id[:])
+	n.Tap(func(_, to roster.ID, m wire.Message) bool {
+		found = found || scene.Fetches.Has(m) && to > liars && bytes.Contains(m.Body, id[:])
 		return true
-	}
+	})
 	n.await("an honest neighbour to be asked", 2*time.Second, func() bool { return found })
 }
 
@@ -124,16 +125,16 @@ func TestAskingOverAndOverGetsLittle(t *testing.T) {
 	n := start(t)
 	var id gossip.ID
 	served := 0
-	n.tap = func(from, to roster.ID, m wire.Message) bool {
+	n.Tap(func(from, to roster.ID, m wire.Message) bool {
 		switch {
-		case m.Kind != wire.Update:
+		case !scene.Updates.Has(m):
 		case id == gossip.ID{}:
 			id = updateName(m)
 		case from == victim && to == liar && updateName(m) == id:
 			served++
 		}
 		return true
-	}
+	})
 	n.run(3 * time.Second)
 	n.during(3*time.Second, func() {
 		n.say(liar, gossip.Names(wire.Fetch, gossip.Updates, n.Period(epoch), slices.Repeat([]gossip.ID{id}, 100)), victim)
@@ -152,38 +153,28 @@ func TestTinyBatchesDoNotHideTrueOnes(t *testing.T) {
 		reports[i] = n.report(n.item(evidence.Stamp, 0), liar)
 	}
 	for i := range len(reports) * len(reports) {
-		n.say(liar, n.packed(wire.Batch, reports[i/len(reports)], reports[i%len(reports)]), n.mates(liar)...)
+		n.say(liar, n.packed(scene.Batches, reports[i/len(reports)], reports[i%len(reports)]), n.mates(liar)...)
 	}
 	n.deliver(n.item(evidence.Stamp, 0), holder)
 	n.run(8 * time.Second)
 	had := n.status(wiped).TalliedReports
 	n.boot(wiped)
-	n.tap = func(from, _ roster.ID, _ wire.Message) bool { return from != liar && from != holder }
+	n.Drop(scene.From(liar, holder))
 	n.awaitTallied(wiped, had, 20*time.Second)
 }
 
 // cutOff cuts one peer off for a time. Patient links deliver all at the heal; others go down after 4 s and come up again.
-func (n *network) cutOff(victim roster.ID, d time.Duration, patient bool) {
-	var held []func()
-	tap := n.tap
-	n.tap = func(from, to roster.ID, m wire.Message) bool {
-		if passes := tap(from, to, m); !passes || from != victim && to != victim {
-			return passes
-		}
-		held = append(held, func() { n.say(from, m, to) })
-		return false
-	}
+func (n *world) cutOff(victim roster.ID, d time.Duration, patient bool) {
+	held := n.Hold(scene.Across(victim))
 	if n.run(4 * time.Second); !patient {
 		n.link(victim, false)
 	}
 	n.run(d - 4*time.Second)
-	if n.tap = tap; !patient {
+	if held.Lift(); !patient {
 		n.link(victim, true)
 		return
 	}
-	for _, deliver := range held {
-		deliver()
-	}
+	held.Release()
 }
 
 func TestAMemberCutOffWhileCatchingUpGetsEverything(t *testing.T) {
@@ -197,14 +188,9 @@ func TestAMemberCutOffWhileCatchingUpGetsEverything(t *testing.T) {
 				}
 				n.run(8 * time.Second)
 				n.boot(wiped)
-				inventories := 0
-				n.tap = func(from, to roster.ID, m wire.Message) bool {
-					if m.Kind == wire.Inventory && to == wiped && gossip.TopicOf(m) == gossip.Batches {
-						inventories++
-					}
-					return from != holder // It has gone, and cannot send its reports again.
-				}
-				n.await("inventories", time.Second, func() bool { return inventories >= len(n.mates(mate)) })
+				vouchers := n.Watch(scene.Vouchers, scene.OfReports, scene.To(wiped))
+				n.Drop(scene.From(holder)) // It has gone, and cannot send its reports again.
+				n.await("inventories", time.Second, func() bool { return vouchers.Count >= len(n.mates(mate)) })
 				n.cutOff(wiped, d, patient)
 				n.during(time.Minute, func() {
 					if s := n.status(wiped); !s.CatchingUp && s.TalliedReports < 20 {
@@ -220,15 +206,14 @@ func TestAMemberCutOffWhileCatchingUpGetsEverything(t *testing.T) {
 // No update comes for a while. A member that has lost its disk must still get what was saved.
 func TestStaleMatesServeAMemberThatCatchesUp(t *testing.T) {
 	n := start(t)
-	victim, holder, outage := n.Layout.At(0, 1), n.Layout.At(1, 0), true
-	n.save(holder, 0, 1, 10*time.Second)
-	n.tap = func(from, _ roster.ID, m wire.Message) bool {
-		return from != holder && !(outage && (m.Kind == wire.Update || m.Kind == wire.Vote))
-	}
+	victim, holder := n.Layout.At(0, 1), n.Layout.At(1, 0)
+	n.saveNew(holder, 0, 1, 10*time.Second)
+	n.Drop(scene.From(holder))
+	outage := n.Drop(scene.Updates | scene.Votes)
 	n.run(7 * time.Second)
 	n.boot(victim)
 	n.run(15 * time.Second)
-	outage = false
+	outage.Lift()
 	n.awaitTallied(victim, 1, 10*time.Second)
 }
 
@@ -238,20 +223,14 @@ func TestForgeriesAreNotPassedOnAmongMates(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)
 			liar, member := n.Layout.At(0, 0), n.Layout.At(0, 1)
-			old := []evidence.Report{n.deliver(n.item(evidence.Stamp, 0), liar)}
+			old := []evidence.Report{n.deliverOne(n.item(evidence.Stamp, 0), liar)}
 			n.run(8 * time.Second)
-			passed := 0
-			n.tap = func(_, _ roster.ID, m wire.Message) bool {
-				if m.Kind == wire.Batch {
-					passed += len(m.Body)
-				}
-				return true
-			}
+			passed := n.Watch(scene.Batches).MayBeIdle()
 			for range 10 {
 				n.slip(liar, member, append(slices.Repeat(old, repeats), n.forgery(n.item(evidence.Stamp, 0), liar))...)
 			}
-			if n.run(5 * time.Second); passed > 0 {
-				t.Errorf("honest members sent each other %d bytes of it", passed)
+			if n.run(5 * time.Second); passed.Bytes > 0 {
+				t.Errorf("honest members sent each other %d bytes of it", passed.Bytes)
 			}
 		})
 	}
@@ -274,28 +253,24 @@ func TestRegroupedReportsCannotKeepAMemberFromCatchingUp(t *testing.T) {
 	for i := range pool {
 		pool[i] = n.report(n.item(evidence.Stamp, 0), liars[0])
 	}
-	received := 0
-	n.tap = func(from, to roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Batch && to == wiped {
-			received += len(m.Body)
-		}
-		return m.Kind == wire.Heartbeat || !slices.Contains(liars, from) && !slices.Contains(liars, to)
-	}
+	received := n.Watch(scene.Batches, scene.To(wiped))
+	n.mute(liars...)
+	n.Drop(scene.Not(scene.Heartbeats), scene.To(liars...))
 	n.during(7*time.Second, func() {
 		for _, liar := range liars {
 			for _, mate := range honest {
 				pool = pool[1:]
-				n.say(liar, n.packed(wire.Batch, pool[:rules.MaxBatchReports]...), mate)
+				n.say(liar, n.packed(scene.Batches, pool[:rules.MaxBatchReports]...), mate)
 			}
 		}
 	})
 	n.run(10 * time.Second)
 	for range 5 {
-		n.save(holder, 0, 1, 20*time.Second)
+		n.saveNew(holder, 0, 1, 20*time.Second)
 	}
-	received = 0
-	if n.run(5 * time.Second); received > 0 {
-		t.Errorf("a member is still sent %d bytes of batches in 5 s, long after the liars stopped", received)
+	received.Bytes = 0
+	if n.run(5 * time.Second); received.Bytes > 0 {
+		t.Errorf("a member is still sent %d bytes of batches in 5 s, long after the liars stopped", received.Bytes)
 	}
 	had := n.status(wiped).TalliedReports
 	n.boot(wiped)

@@ -7,21 +7,15 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // raiseCensus has one liar's heartbeats say that every committee is present and sure. It tells no other lie.
-func (a *arena) raiseCensus(liar roster.ID) {
-	arrives := a.tap
-	a.tap = func(from, to roster.ID, m wire.Message) bool {
-		if arrives != nil && !arrives(from, to, m) {
-			return false
-		}
-		if from != liar || m.Kind != wire.Heartbeat {
-			return true
-		}
+func (a *world) raiseCensus(liar roster.ID) {
+	a.Drop(scene.Heartbeats, scene.From(liar)).Do(func(_, to roster.ID, m wire.Message) {
 		in := wire.NewReader(m.Body)
 		m.Body = nil
 		for range 4 { // its times
@@ -33,8 +27,7 @@ func (a *arena) raiseCensus(liar roster.ID) {
 			m.Body = append(m.Body, 0, byte(committee), size, size)
 		}
 		a.say(liar, m, to)
-		return false
-	}
+	})
 }
 
 // The liar is on the smaller side, and has no link to the larger.
@@ -71,14 +64,14 @@ func TestAPeerAwaitsTheAbsentThoughACutAndAnOutageWereBothShort(t *testing.T) {
 	for _, id := range rest[4:] {
 		restores = append(restores, a.snapshot(id))
 	}
-	a.apart = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
+	a.parted = func(x, y roster.ID) bool { return slices.Contains(cut, x) != slices.Contains(cut, y) }
 	a.relink()
 	lost := a.item(evidence.Stamp)
-	if a.deliver(lost, rest...); !a.until(5*time.Second, func() bool { return a.flagged(lost, rest...) }) {
+	if a.deliver(lost, rest...); !a.within(5*time.Second, func() bool { return a.flagged(lost, rest...) }) {
 		t.Fatal("the rest list nothing")
 	}
 	a.kill(rest...)
-	a.apart = nil
+	a.parted = nil
 	for _, restore := range restores {
 		restore()
 	}

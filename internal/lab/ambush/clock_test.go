@@ -7,10 +7,9 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // A holder dates its own claims. One with a wrong date would be accepted, and never count with the others.
@@ -23,14 +22,14 @@ func TestAClaimIsRefusedWhileTheClockIsWrong(t *testing.T) {
 			item := n.item(evidence.Claim, 0)
 			n.deliver(item, span(1, 4)...)
 
-			n.nodes[holder].ahead = ahead
+			n.peers[holder].ahead = ahead
 			n.during(5*time.Second, func() {
-				if dated, err := n.nodes[holder].Observe(n.now(holder), item, nil); !errors.Is(err, peer.ErrNoEpoch) {
+				if dated, err := n.peers[holder].Observe(n.now(holder), item, nil); !errors.Is(err, peer.ErrNoEpoch) {
 					t.Fatalf("at %v a claim was dated in epoch %d, with the error %v", n.elapsed, dated, err)
 				}
 			})
 
-			n.nodes[holder].ahead = 0
+			n.peers[holder].ahead = 0
 			n.deliver(item, holder)
 			n.await("the listing", 24*time.Second, func() bool { return n.count(item) > 0 })
 		})
@@ -48,18 +47,18 @@ func TestAClaimThatComesWhileARunningClockIsWrongCounts(t *testing.T) {
 			n := start(t)
 			item := n.item(evidence.Claim, 0)
 			n.run(2*rulestest.Epoch - early - n.elapsed) // So that a slow clock is not from before the network began.
-			n.nodes[holder].ahead = tc.ahead
+			n.peers[holder].ahead = tc.ahead
 			n.deliver(item, span(1, 4)...)
-			if _, err := n.nodes[holder].Observe(n.now(holder), item, nil); !errors.Is(err, peer.ErrNoEpoch) {
+			if _, err := n.peers[holder].Observe(n.now(holder), item, nil); !errors.Is(err, peer.ErrNoEpoch) {
 				t.Fatalf("the claim is answered with %v", err)
 			}
 			n.run(tc.lasting)
-			n.nodes[holder].ahead = 0
+			n.peers[holder].ahead = 0
 			n.await("the listing", 24*time.Second, func() bool { return n.count(item) > 0 })
-			if r, _ := n.nodes[holder].Report(item, 2); r.Epoch != 2 {
+			if r, _ := n.peers[holder].Report(item, 2); r.Epoch != 2 {
 				t.Error("there is no report in the epoch of its delivery")
 			}
-			if r, found := n.nodes[holder].Report(item, 3); found && r.Epoch != 2 {
+			if r, found := n.peers[holder].Report(item, 3); found && r.Epoch != 2 {
 				t.Errorf("there is a report of epoch %d too", r.Epoch)
 			}
 		})
@@ -72,10 +71,10 @@ func TestAClaimByASlightlyFastClockCountsWithTheOthers(t *testing.T) {
 	n := start(t)
 	item := n.item(evidence.Claim, 0)
 	n.run(rulestest.Epoch - early - n.elapsed)
-	n.nodes[holder].ahead = ahead
+	n.peers[holder].ahead = ahead
 	n.deliver(item, span(0, 4)...)
 	n.run(time.Second)
-	n.nodes[holder].ahead = 0
+	n.peers[holder].ahead = 0
 	n.await("the listing", 24*time.Second, func() bool { return n.count(item) > 0 })
 }
 
@@ -97,7 +96,7 @@ func TestAWipedPeerWhoseSlowClockIsPutRightFetchesWhatItIgnored(t *testing.T) {
 
 			n.bootAhead(wiped, -c.slow)
 			n.run(c.wrongFor)
-			n.nodes[wiped].ahead = 0
+			n.peers[wiped].ahead = 0
 			n.run(step)
 			n.during(10*time.Second, func() {
 				s := n.status(wiped)
@@ -122,7 +121,7 @@ func TestAWipedMemberWithASlowClockIsBehind(t *testing.T) {
 	n.deliver(item, span(0, 4)...)
 	n.run(10 * time.Second)
 	n.bootAhead(wiped, -time.Hour)
-	n.tap = func(_, to roster.ID, m wire.Message) bool { return to != wiped || m.Kind != wire.Batch }
+	n.Drop(scene.Batches, scene.To(wiped))
 	n.during(10*time.Second, func() {
 		if !n.status(wiped).CatchingUp {
 			t.Fatal("it says that it has caught up, and has been sent no batch")

@@ -6,10 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/inquiry"
-	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -30,8 +29,8 @@ func TestAThirdOfACommitteeCannotSetATallysCount(t *testing.T) {
 	a.run(10 * time.Second)
 	a.kill(members[third : 2*third]...)
 
-	a.tap = func(from, to roster.ID, m wire.Message) bool {
-		if m.Kind != wire.Answer || !a.lies(m.Origin) || from != m.Origin {
+	a.Tap(func(from, to roster.ID, m wire.Message) bool {
+		if !scene.Answers.Has(m) || !a.lies(m.Origin) || from != m.Origin {
 			return true
 		}
 		answer := inquiry.Answer{Question: rulestest.Must(inquiry.ReadAnswer(m.Body)).Question, Count: lie}
@@ -39,26 +38,14 @@ func TestAThirdOfACommitteeCannotSetATallysCount(t *testing.T) {
 		m.Body = answer.Pack()
 		a.say(from, m, to)
 		return false
-	}
+	})
 	rulestest.Must(a.peers[asker].AskTally(a.now(asker), item, 1))
-	if !a.until(5*time.Second, func() bool { return len(a.peers[asker].tallies) > 0 }) {
+	if !a.within(5*time.Second, func() bool { return len(a.peers[asker].tallies) > 0 }) {
 		t.Fatal("no tally came")
 	}
 	if tally := a.peers[asker].tallies[0]; tally.Count != holders {
 		t.Errorf("with %d liars and %d down in a committee of %d, the count is %d, and there are %d holders", third, third, len(members), tally.Count, len(tally.Reports))
 	}
-}
-
-// tallySpy keeps the tallies that a peer's ticks return.
-type tallySpy struct {
-	peer.Machine
-	tallies []peer.Tally
-}
-
-func (s *tallySpy) Tick(now clock.Time) peer.Effects {
-	fx := s.Machine.Tick(now)
-	s.tallies = append(s.tallies, fx.Tallies...)
-	return fx
 }
 
 // A committee of 12 has 4 liars, and so an honest majority. Some honest members are down for a moment.
@@ -83,22 +70,20 @@ func TestALyingThirdCannotChooseATallysCount(t *testing.T) {
 			for _, id := range down {
 				n.link(id, false)
 			}
-			n.tap = func(from, to roster.ID, m wire.Message) bool {
-				ownAnswer := m.Kind == wire.Answer && slices.Contains(liars, m.Origin)
-				return !slices.Contains(down, from) && !slices.Contains(down, to) && !ownAnswer
-			}
+			n.Drop(scene.From(down...)).MayBeIdle()
+			n.Drop(scene.To(down...)).MayBeIdle()
+			n.Drop(scene.Answers, scene.By(liars...))
 			n.run(time.Second)
-			spy := &tallySpy{Machine: n.nodes[asker].Machine}
-			n.nodes[asker].Machine = spy
-			nonce := rulestest.Must(spy.AskTally(n.now(asker), item, epoch))
+			p := n.peers[asker]
+			nonce := rulestest.Must(p.AskTally(n.now(asker), item, epoch))
 			for _, liar := range liars {
 				place, _ := n.Layout.Place(liar)
 				a := inquiry.Answer{Question: inquiry.Question{Nonce: nonce, Item: item}, Count: tc.lie}
 				a.Signature = n.Network.Network.Sign(n.Key(liar), rules.TallyDomain, rules.TallyBody(nonce, n.Period(epoch), tc.lie, item))
 				n.say(liar, n.message(wire.Answer, a.Pack()).Along(place.Seat, liar, asker), asker)
 			}
-			n.await("the tally", 5*time.Second, func() bool { return len(spy.tallies) > 0 })
-			if got := spy.tallies[0]; got.Majority != (tc.lie == 0) || got.Count != len(holders) {
+			n.await("the tally", 5*time.Second, func() bool { return len(p.tallies) > 0 })
+			if got := p.tallies[0]; got.Majority != (tc.lie == 0) || got.Count != len(holders) {
 				t.Errorf("%d of %d members lie and %d are down. The asker is not stale, has %d true reports, and gives the count %d, from %d tallies",
 					len(liars), len(members), len(down), len(got.Reports), got.Count, len(got.Tallies))
 			}
@@ -111,7 +96,7 @@ func TestALyingMinorityCannotSetTheCount(t *testing.T) {
 	for _, lie := range []int{0, 64} {
 		t.Run(fmt.Sprint(lie), func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
-			item, home := w.item(0), w.Layout.Members(0)
+			item, home := w.claimAt(0), w.Layout.Members(0)
 			liars, down, outside := home[:6], home[6:11], w.others(4, home)
 			w.save(item, outside[:3]...)
 			w.run(5 * time.Second)
@@ -130,7 +115,7 @@ func TestACommitteeOfLiarsCannotSetTheCount(t *testing.T) {
 	for lie, given := range map[int]bool{0: true, 2: true, 64: false} {
 		t.Run(fmt.Sprint(lie), func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
-			item, home := w.item(0), w.Layout.Members(0)
+			item, home := w.claimAt(0), w.Layout.Members(0)
 			outside := w.others(4, home)
 			w.save(item, outside[:3]...)
 			w.run(5 * time.Second)
@@ -145,7 +130,7 @@ func TestACommitteeOfLiarsCannotSetTheCount(t *testing.T) {
 // No peer lies. A fallback saves a report while the home restarts, and the holder goes down.
 func TestAReportSavedAtAFallbackIsCounted(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	holders := w.others(5, home)
 	w.kill(home...)
 	w.save(item, holders[0])
@@ -169,14 +154,12 @@ func TestATallyHasAReportWhoseHonestKeepersAreDown(t *testing.T) {
 		return
 	}
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	liars, keepers, outside := home[:5], home[5:9], w.others(2, home)
-	w.tap = func(_, to roster.ID, m wire.Message) bool {
-		return slices.Contains(home[:9], to) || !isReports(m) && m.Kind != wire.Batch
-	}
+	w.Drop(scene.Reports|scene.Batches, scene.Not(scene.To(home[:9]...)))
 	w.saveQuickly(item, outside[0])
 	w.kill(append(slices.Clone(keepers), outside[0])...)
-	w.tap = func(roster.ID, roster.ID, wire.Message) bool { return true }
+	w.LiftAll()
 	w.miscount(liars, 0)
 	w.withhold(liars)
 	w.run(5 * time.Second)
@@ -187,7 +170,7 @@ func TestATallyHasAReportWhoseHonestKeepersAreDown(t *testing.T) {
 // Nobody lies. A holder is cut off together with its committee, which is the item's twin or a later fallback. The home cannot know what that saves.
 func TestAHolderThatIsCutOffTakesNoFallbacksReceipt(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	cut := w.Layout.Members(w.Assign(item).Committee(1))
 	holder, asker := cut[0], w.others(1, cut)[0]
 	w.parted = func(a, b roster.ID) bool { return slices.Contains(cut, a) != slices.Contains(cut, b) }

@@ -5,19 +5,19 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // share has a liar give its mates true reports, at a pace that they can take.
-func (w *town) share(liar roster.ID, reports []evidence.Report) {
+func (w *world) share(liar roster.ID, reports []evidence.Report) {
 	place, _ := w.Layout.Place(liar)
 	for tick := range slices.Chunk(reports, 3*rules.MaxBatchReports) {
 		for part := range slices.Chunk(tick, rules.MaxBatchReports) {
 			for _, mate := range w.Layout.Members(place.Committee) {
-				w.say(liar, mate, wire.Message{Kind: wire.Share, Period: w.Period(w.epoch()), Body: evidence.PackAll(part)})
+				w.say(liar, carrying(scene.Shares, w.Period(w.epoch()), part...), mate)
 			}
 		}
 		w.tick()
@@ -25,13 +25,13 @@ func (w *town) share(liar roster.ID, reports []evidence.Report) {
 }
 
 // fill has one lying member fill its committee's common room for this epoch with its own claims. It takes no others' reports.
-func (w *town) fill(liar roster.ID) {
+func (w *world) fill(liar roster.ID) {
 	const room = 78_000 // a little over that of 64 peers, in an epoch of 20 s
 	place, _ := w.Layout.Place(liar)
-	w.tap = func(_, to roster.ID, m wire.Message) bool { return to != liar || !isReports(m) }
+	w.Drop(scene.Reports, scene.To(liar))
 	claims := make([]evidence.Report, room)
 	for i := range claims {
-		claims[i] = w.ReportAt(w.item(place.Committee), liar, w.wall())
+		claims[i] = w.ReportAt(w.claimAt(place.Committee), liar, w.wall())
 	}
 	w.share(liar, claims)
 }
@@ -39,10 +39,10 @@ func (w *town) fill(liar roster.ID) {
 // One liar fills the home. A spammer sends one relay 2,400 messages whose home that is, and then its campaign.
 func TestAHolderIsNotCrowdedOut(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	holders := w.others(5, home)
 	for range 2400 {
-		w.deliver(w.item(0), holders[0])
+		w.deliver(w.claimAt(0), holders[0])
 	}
 	w.fill(home[0])
 	w.deliver(item, holders[:4]...)
@@ -81,24 +81,24 @@ func crowdOutOfBothKeepers(t *testing.T, relays int) {
 }
 
 // crowdBothKeepers returns an item and five peers, of which the first few have no room left at its home and its twin.
-func crowdBothKeepers(t *testing.T, relays int) (*town, evidence.Item, []roster.ID) {
+func crowdBothKeepers(t *testing.T, relays int) (*world, evidence.Item, []roster.ID) {
 	w := newTown(t, 64, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	twin := w.Assign(item).Committee(1)
 	holders := w.others(5, w.firstCommittees(item, 2))
 	for sent := 0; sent < 2400; {
-		if spam := w.item(0); w.Assign(spam).Committee(1) == twin {
+		if spam := w.claimAt(0); w.Assign(spam).Committee(1) == twin {
 			w.deliver(spam, holders[:relays]...)
 			sent++
 		}
 	}
 	liars := []roster.ID{w.Layout.At(0, 0), w.Layout.At(twin, 0)}
-	w.tap = func(_, to roster.ID, m wire.Message) bool { return !slices.Contains(liars, to) || !isReports(m) }
+	w.Drop(scene.Reports, scene.To(liars...))
 	// One run of claims serves both liars.
 	for range 78_000 / (3 * rules.MaxBatchReports) {
 		var claims []evidence.Report
 		for len(claims) < 3*rules.MaxBatchReports {
-			if junk := w.item(0); w.Assign(junk).Committee(1) == twin {
+			if junk := w.claimAt(0); w.Assign(junk).Committee(1) == twin {
 				claims = append(claims, w.ReportAt(junk, liars[0], w.Genesis.Start))
 			}
 		}
@@ -106,7 +106,7 @@ func crowdBothKeepers(t *testing.T, relays int) (*town, evidence.Item, []roster.
 			for _, liar := range liars {
 				place, _ := w.Layout.Place(liar)
 				for _, mate := range w.Layout.Members(place.Committee) {
-					w.say(liar, mate, wire.Message{Kind: wire.Share, Period: w.Period(1), Body: evidence.PackAll(part)})
+					w.say(liar, carrying(scene.Shares, w.Period(1), part...), mate)
 				}
 			}
 		}
@@ -120,13 +120,13 @@ func TestReplaysUseUpNoFallback(t *testing.T) {
 	for name, replayed := range map[string]int{"control": 0, "replayed": 500} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
-			item := w.item(0)
+			item := w.claimAt(0)
 			first := w.Assign(item).Committee(1)
 			home, fallback := w.Layout.Members(0), w.Layout.Members(first)
 			holders := w.others(5, home, fallback)
 			var seen []evidence.Report
 			for range replayed {
-				other := w.item(w.Assign(item).Committee(2))
+				other := w.claimAt(w.Assign(item).Committee(2))
 				w.deliver(other, holders[0])
 				seen = append(seen, w.ReportAt(other, holders[0], w.wall())) // These are the bytes that the relay sends.
 			}

@@ -6,16 +6,16 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // breakDisk has a peer's next sync hang, or fail.
-func (a *arena) breakDisk(id roster.ID, fails bool) {
+func (a *world) breakDisk(id roster.ID, fails bool) {
 	p := a.peers[id]
 	p.diskHangs = true
-	if !a.until(5*time.Second, func() bool { return p.syncing }) {
+	if !a.within(5*time.Second, func() bool { return p.syncing }) {
 		a.Fatalf("peer %d writes nothing", id)
 	}
 	if fails {
@@ -31,7 +31,7 @@ func TestAJurorThatStoresNothingMakesNoListingThatOthersDeny(t *testing.T) {
 		first, second, broken := all[:4], all[4:8], all[8]
 		restart := a.snapshot(broken)
 		a.breakDisk(broken, fails)
-		a.apart = func(x, y roster.ID) bool { return slices.Contains(second, x) != slices.Contains(second, y) }
+		a.parted = func(x, y roster.ID) bool { return slices.Contains(second, x) != slices.Contains(second, y) }
 		a.relink()
 		a.run(6 * time.Second)
 		item := a.item(evidence.Stamp)
@@ -43,7 +43,7 @@ func TestAJurorThatStoresNothingMakesNoListingThatOthersDeny(t *testing.T) {
 			late = append(late, a.snapshot(id))
 		}
 		a.kill(first...)
-		a.apart = nil
+		a.parted = nil
 		restart()
 		if a.run(20 * time.Second); listed && a.verdicts(item, second...)["not_popular"] > 0 {
 			t.Errorf("fails=%v: of an item that was listed, the others say %v", fails, a.verdicts(item, second...))
@@ -51,7 +51,7 @@ func TestAJurorThatStoresNothingMakesNoListingThatOthersDeny(t *testing.T) {
 		for _, restore := range late {
 			restore()
 		}
-		if !a.until(20*time.Second, func() bool { return a.flagged(item, all...) }) {
+		if !a.within(20*time.Second, func() bool { return a.flagged(item, all...) }) {
 			t.Errorf("fails=%v: with all back they say %v", fails, a.verdicts(item, all...))
 		}
 	}
@@ -69,19 +69,18 @@ func TestPeersWhoseDisksHaveFailedDoNotVouchForOldDisks(t *testing.T) {
 		restores = append(restores, a.snapshot(id))
 	}
 	lost, working := a.item(evidence.Stamp), slices.Concat(old, absent, a.liars)
-	a.tap = func(_, to roster.ID, m wire.Message) bool { // As if they were no jurors, or they would propose it again.
-		return m.Kind != wire.Proof || !slices.Contains(broken, to)
-	}
+	a.Drop(scene.FirstProofs, scene.To(broken...)) // As if they were no jurors, or they would propose it again.
 	a.deliver(lost, working...)
-	if !a.until(20*time.Second, func() bool { return a.flagged(lost, working...) }) {
+	if !a.within(20*time.Second, func() bool { return a.flagged(lost, working...) }) {
 		t.Fatalf("before the outage they say %v", a.verdicts(lost, working...))
 	}
 	a.kill(working...)
+	a.LiftAll()
 	a.vouch(a.liars)
 	for _, restore := range restores {
 		restore()
 	}
-	if a.denyNothing(15*time.Second, lost, old); a.stale(old...) > 0 {
-		t.Errorf("%d peers are stale altogether, and so flag nothing", a.stale(old...))
+	if a.denyNothing(15*time.Second, lost, old); a.countStale(old...) > 0 {
+		t.Errorf("%d peers are stale altogether, and so flag nothing", a.countStale(old...))
 	}
 }

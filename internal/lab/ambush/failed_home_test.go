@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // The home fails, but for one liar: the member that made the early holder's receipt. It sends that receipt again and again.
@@ -19,23 +19,17 @@ func TestOneLiarCannotHideAFailedHome(t *testing.T) {
 	for name, replays := range map[string]bool{"control": false, "replayed": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
-			item, home := w.item(0), w.Layout.Members(0)
+			item, home := w.claimAt(0), w.Layout.Members(0)
 			holders := w.others(5, home)
-			var receipt wire.Message
-			w.tap = func(_, _ roster.ID, m wire.Message) bool {
-				if m.Kind == wire.Receipt && !receipt.Routed {
-					receipt = m
-				}
-				return true
-			}
+			receipt := w.first(scene.Receipts)
 			w.save(item, holders[0])
 			w.run(time.Second)
 			liar := receipt.Origin
 			w.kill(slices.DeleteFunc(home, func(id roster.ID) bool { return id == liar })...)
-			w.tap = func(_, to roster.ID, m wire.Message) bool { return to != liar || !m.Routed }
+			w.Drop(scene.Routed, scene.To(liar))
 			w.acts = func() {
 				if replays && w.elapsed%time.Second == 0 {
-					w.say(liar, holders[0], receipt)
+					w.say(liar, *receipt, holders[0])
 				}
 			}
 			w.save(item, holders[1:4]...)
@@ -118,14 +112,14 @@ func TestHoldersMeetAtOneFallback(t *testing.T) {
 	for name, outage := range map[string]bool{"control": false, "after an outage": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
-			item := w.item(0)
+			item := w.claimAt(0)
 			first := w.Assign(item).Committee(1)
 			home, fallback := w.Layout.Members(0), w.Layout.Members(first)
 			holders := w.others(5, home, fallback)
 			if outage {
 				w.kill(fallback...)
 				for range 3 {
-					w.deliver(w.item(first), holders[0])
+					w.deliver(w.claimAt(first), holders[0])
 				}
 				w.run(5 * w.Genesis.Epoch)
 				w.restart(fallback...)

@@ -9,13 +9,13 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // firstCommittees returns the members of an item's first few committees.
-func (w *town) firstCommittees(item evidence.Item, count int) (members []roster.ID) {
+func (w *world) firstCommittees(item evidence.Item, count int) (members []roster.ID) {
 	for choice := range count {
 		members = append(members, w.Layout.Members(w.Assign(item).Committee(choice))...)
 	}
@@ -39,27 +39,22 @@ func saveAtDifferentFallbacks(t *testing.T, unaided bool) {
 	for name, tc := range failures {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, tc.peers, 20*time.Second)
-			item := w.item(0)
+			item := w.claimAt(0)
 			down, first := w.firstCommittees(item, tc.committees), w.Assign(item).Committee(tc.committees)
 			holders := w.others(5, down, w.Layout.Members(first))
 			if unaided { // Or a holder would pass its own report on, as a member.
 				holders = w.others(5, w.firstCommittees(item, tc.committees+2))
 			}
 			w.kill(down...)
-			hinder := func(from, to roster.ID, m wire.Message) bool {
-				if unaided && from == holders[0] && m.Kind == wire.Probe && !m.Detoured && slices.Contains(down, m.To) {
-					w.say(to, from, wire.Message{Kind: wire.Missing, Period: m.Period, Body: []byte{0}}.Along(m.Path, m.To, from))
-				}
-				return !unaided || m.Kind != wire.Copies || slices.Contains(holders, m.Origin)
+			if unaided {
+				w.Watch(scene.Checks, scene.From(holders[0]), scene.Not(scene.Detoured), scene.For(down...)).Do(w.sayThatNothingDiffers)
+				w.Drop(scene.Copies, scene.Not(scene.By(holders...)))
 			}
-			w.tap = func(from, to roster.ID, m wire.Message) bool {
-				end, _ := w.Layout.Place(m.To)
-				return hinder(from, to, m) && (from != holders[0] || !isReports(m) || end.Committee != first)
-			}
+			cut := w.Drop(scene.Reports, scene.From(holders[0]), scene.For(w.Layout.Members(first)...))
 			w.deliver(item, holders[0])
 			w.await("the first report to be saved", 30*time.Second, func() bool { return w.saved(item, holders[0]) })
 			w.run(2 * time.Second)
-			w.tap = hinder
+			cut.Lift()
 			if r, _ := w.peers[holders[0]].Report(item, w.epoch()); r.Attempt != tc.committees+1 {
 				t.Fatalf("setting up: the first report is saved at fallback %d", r.Attempt)
 			}
@@ -75,7 +70,7 @@ func TestAReportSavedAtAFallbackOutlivesItsHolder(t *testing.T) {
 		for _, restarts := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, and the fallback restarts: %v", name, restarts), func(t *testing.T) {
 				w := newTown(t, tc.peers, 20*time.Second)
-				item := w.item(0)
+				item := w.claimAt(0)
 				down, fallback := w.firstCommittees(item, tc.committees), w.Layout.Members(w.Assign(item).Committee(tc.committees))
 				holders := w.others(5, down, fallback)
 				w.kill(down...)
@@ -101,7 +96,7 @@ func TestARestartedTwinStillPassesHomeWhatItSaved(t *testing.T) { meetFromHomeAn
 
 func meetFromHomeAndTwin(t *testing.T, restarts bool) {
 	w := newTown(t, 64, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	home, twin := w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(1))
 	holders := w.others(5, home, twin)
 	w.kill(home...)
@@ -113,7 +108,7 @@ func meetFromHomeAndTwin(t *testing.T, restarts bool) {
 	}
 	w.restart(home...)
 	w.run(2 * time.Second)
-	w.tap = func(_, to roster.ID, m wire.Message) bool { return !isReports(m) || !slices.Contains(twin, to) }
+	w.Drop(scene.Reports, scene.To(twin...))
 	w.save(item, holders[2:4]...)
 	w.kill(holders[2:4]...)
 	w.wantListed(item, holders[4], 4)
@@ -125,8 +120,8 @@ func TestAReportOutlivesItsHolderThoughTheTwinSignedUnasked(t *testing.T) {
 	for name, restarts := range map[string]bool{"at once": false, "after a restart": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
-			item := w.item(0)
-			home, other := w.Layout.Members(0), w.item(w.Assign(item).Committee(1))
+			item := w.claimAt(0)
+			home, other := w.Layout.Members(0), w.claimAt(w.Assign(item).Committee(1))
 			twin := w.Layout.Members(w.Assign(other).Home)
 			holders := w.others(5, home, twin)
 			w.kill(home...)
@@ -145,7 +140,7 @@ func TestAReportOutlivesItsHolderThoughTheTwinSignedUnasked(t *testing.T) {
 			w.kill(holders[0])
 			w.restart(home...)
 			w.run(2 * time.Second)
-			w.tap = func(_, to roster.ID, m wire.Message) bool { return !isReports(m) || !slices.Contains(twin, to) }
+			w.Drop(scene.Reports, scene.To(twin...))
 			w.save(item, holders[1:4]...)
 			w.wantListed(item, holders[4], 4)
 		})
@@ -155,33 +150,23 @@ func TestAReportOutlivesItsHolderThoughTheTwinSignedUnasked(t *testing.T) {
 // As before, but that receipt is late. It comes when the holder has asked the twin to save the first too, and that was lost.
 func TestAReportOutlivesItsHolderThoughTheTwinNeverHeardItAsk(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item := w.item(0)
-	home, other := w.Layout.Members(0), w.item(w.Assign(item).Committee(1))
+	item := w.claimAt(0)
+	home, other := w.Layout.Members(0), w.claimAt(w.Assign(item).Committee(1))
 	twin := w.Layout.Members(w.Assign(other).Home)
 	holders := w.others(5, home, twin)
 	w.kill(home...)
-	var late []func()
-	asked := false
-	w.tap = func(from, to roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Receipt && to == holders[0] {
-			late = append(late, func() { w.say(from, to, m) })
-			return false
-		}
-		asked = asked || m.Kind == wire.Retries && slices.Contains(twin, m.To)
-		return m.Kind != wire.Retries
-	}
+	late, asked := w.Hold(scene.Receipts, scene.To(holders[0])), w.Watch(scene.Retries, scene.For(twin...))
+	w.Drop(scene.Retries)
 	w.deliver(item, holders[0])
 	w.deliver(other, holders[0])
-	w.await("the twin to be asked", 20*time.Second, func() bool { return asked })
+	w.await("the twin to be asked", 20*time.Second, func() bool { return asked.Count > 0 })
 	w.run(100 * time.Millisecond)
-	for _, arrive := range late {
-		arrive()
-	}
+	late.Release()
 	w.run(100 * time.Millisecond)
 	if r, _ := w.peers[holders[0]].Report(other, 1); r.State != peer.Saved || len(r.Receipt.Digests) != 2 {
 		t.Fatal("setting up: no receipt covers both")
 	}
-	w.tap = func(_, _ roster.ID, _ wire.Message) bool { return true }
+	w.LiftAll()
 	w.save(item, holders[0])
 	w.kill(holders[0])
 	w.wantAtHome(item, holders[0])
@@ -192,7 +177,7 @@ func TestATwinThatLostItsDisksStillPassesHomeWhatItSaved(t *testing.T) {
 	for name, restarts := range map[string]bool{"at once": false, "after a restart": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
-			item := w.item(0)
+			item := w.claimAt(0)
 			home, twin := w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(1))
 			holder := w.others(1, home, twin)[0]
 			w.kill(home...)
@@ -219,12 +204,12 @@ func TestATwinPassesHomeAllThatItHasSavedThoughAThirdOfItIsDown(t *testing.T) { 
 
 func passABacklogHome(t *testing.T, down int) {
 	w := newTown(t, 36, 20*time.Second)
-	first := w.item(0)
+	first := w.claimAt(0)
 	twinIndex := w.Assign(first).Committee(1)
 	home, twin := w.Layout.Members(0), w.Layout.Members(twinIndex)
 	holder, items := w.others(1, home, twin)[0], []evidence.Item{first}
 	for len(items) < 3500 {
-		if item := w.item(0); w.Assign(item).Committee(1) == twinIndex {
+		if item := w.claimAt(0); w.Assign(item).Committee(1) == twinIndex {
 			items = append(items, item)
 		}
 	}
@@ -250,7 +235,7 @@ func passABacklogHome(t *testing.T, down int) {
 }
 
 // wantAtHome starts an item's home, and gives the twin time to pass on. Then the home alone must know the holder's report of epoch 1.
-func (w *town) wantAtHome(item evidence.Item, holder roster.ID) {
+func (w *world) wantAtHome(item evidence.Item, holder roster.ID) {
 	w.Helper()
 	home, twin := w.Layout.Members(w.Assign(item).Home), w.Layout.Members(w.Assign(item).Committee(1))
 	w.restart(home...)
@@ -264,7 +249,7 @@ func TestAnEarlyHolderFollowsTheLaterOnes(t *testing.T) {
 	for name, tc := range failures {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, tc.peers, 20*time.Second)
-			item := w.item(0)
+			item := w.claimAt(0)
 			down := w.firstCommittees(item, tc.committees)
 			holders := w.others(5, down)
 			w.save(item, holders[0])
@@ -288,23 +273,19 @@ func TestLiarsCannotHideFailedKeepersFromARelayWithOtherMail(t *testing.T) {
 
 func hideFailedKeepers(t *testing.T, mailEvery time.Duration) {
 	w := newTown(t, 130, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	keepers := w.firstCommittees(item, 2)
 	liars, holders := keepers[:5], w.others(5, keepers)
 	w.acts = func() {
 		if mailEvery > 0 && w.elapsed%mailEvery == 0 {
-			w.deliver(w.item(int(w.elapsed/mailEvery)%w.Layout.Committees()), holders[0])
+			w.deliver(w.claimAt(int(w.elapsed/mailEvery)%w.Layout.Committees()), holders[0])
 		}
 	}
 	w.save(item, holders[0])
 	w.run(5 * time.Second)
 	w.kill(keepers[5:]...)
-	w.tap = func(from, to roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Probe && to == m.To && slices.Contains(liars, to) && !m.Detoured {
-			w.say(to, from, wire.Message{Kind: wire.Missing, Period: m.Period, Body: []byte{0}}.Along(m.Path, to, m.Origin))
-		}
-		return !slices.Contains(liars, to) || !m.Routed || to != m.To
-	}
+	w.reassure(liars)
+	w.Drop(scene.Arriving, scene.To(liars...))
 	w.save(item, holders[1:4]...)
 	w.wantListed(item, holders[4], 4)
 }
@@ -316,17 +297,11 @@ func TestAnItemIsListedThoughOnlyLiarsWhoSignAreLeftOfItsKeepers(t *testing.T) {
 		return
 	}
 	w := newTown(t, 130, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	keepers := w.firstCommittees(item, 2)
 	liars, holders := keepers[:w.Layout.Majority(0)], w.others(5, keepers)
+	w.reassure(liars)
 	w.bury(item, liars)
-	burying := w.tap
-	w.tap = func(from, to roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Probe && to == m.To && slices.Contains(liars, to) && !m.Detoured {
-			w.say(to, from, wire.Message{Kind: wire.Missing, Period: m.Period, Body: []byte{0}}.Along(m.Path, to, m.Origin))
-		}
-		return burying(from, to, m)
-	}
 	w.kill(keepers[len(liars):]...)
 	w.save(item, holders[:4]...)
 	w.wantListed(item, holders[4], 4)
@@ -335,7 +310,7 @@ func TestAnItemIsListedThoughOnlyLiarsWhoSignAreLeftOfItsKeepers(t *testing.T) {
 // Liars hold a home, and sign for what they bury. Its honest members are down for good.
 func TestLiarsReceiptsKeepNoReportFromBeingCounted(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	holders := w.others(5, home)
 	w.bury(item, home[5:])
 	w.kill(home[:5]...)
@@ -349,21 +324,14 @@ func TestASavedReportReachesHonestMembersThatWereOut(t *testing.T) {
 	for name, out := range map[string]time.Duration{"briefly": 3500 * time.Millisecond, "for an epoch": 20 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 130, 20*time.Second)
-			item, holder := w.item(2), w.Layout.At(3, 0)
+			item, holder := w.claimAt(2), w.Layout.At(3, 0)
 			for w.Assign(item).Committee(1) == 3 {
-				item = w.item(2)
+				item = w.claimAt(2)
 			}
 			honest, liars := w.seated(2, w.strangers(holder, 2)[:w.Layout.Size(2)/3])
 			others := w.others(4, w.firstCommittees(item, 2), []roster.ID{holder})
+			w.reassure(liars)
 			w.bury(item, liars)
-			// The liars answer every round, and say that they have it all.
-			burying := w.tap
-			w.tap = func(from, to roster.ID, m wire.Message) bool {
-				if m.Kind == wire.Probe && to == m.To && slices.Contains(liars, to) && !m.Detoured {
-					w.say(to, from, wire.Message{Kind: wire.Missing, Period: m.Period, Body: []byte{0}}.Along(m.Path, to, m.Origin))
-				}
-				return burying(from, to, m)
-			}
 			w.kill(slices.Concat(honest, w.Layout.Members(w.Assign(item).Committee(1)))...)
 			w.save(item, holder)
 			w.run(out)
@@ -380,7 +348,7 @@ func TestASavedReportReachesHonestMembersThatWereOut(t *testing.T) {
 func TestLiarsWhoSayThatEverySumDiffersCostLittleAndHideNothing(t *testing.T) {
 	const perSecond = 100
 	w := newTown(t, 64, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	keepers := w.firstCommittees(item, 2)
 	holders := w.others(5, keepers)
 	relay, liars := holders[0], []roster.ID{}
@@ -388,20 +356,10 @@ func TestLiarsWhoSayThatEverySumDiffersCostLittleAndHideNothing(t *testing.T) {
 		liars = append(liars, slices.DeleteFunc(w.Layout.Members(committee), func(id roster.ID) bool { return slices.Contains(holders, id) })[:5]...)
 	}
 	w.wantAThirdAtMost(liars)
-	probeBytes := 0
-	w.tap = func(from, to roster.ID, m wire.Message) bool {
-		if m.Kind != wire.Probe || from != relay || !slices.Contains(liars, to) {
-			return true
-		}
-		probeBytes += len(m.Body)
-		for path := range w.Layout.Paths() {
-			w.say(to, relay, wire.Message{Kind: wire.Missing, Period: m.Period, Body: []byte{0xff}}.Along(path, to, relay))
-		}
-		return false
-	}
+	checks := w.Drop(scene.Checks, scene.From(relay), scene.To(liars...)).Do(w.sayThatAllDiffers)
 	w.acts = func() {
 		for i := range perSecond / 20 {
-			w.deliver(w.item(i%w.Layout.Committees()), relay)
+			w.deliver(w.claimAt(i%w.Layout.Committees()), relay)
 		}
 	}
 	began := w.elapsed
@@ -413,7 +371,7 @@ func TestLiarsWhoSayThatEverySumDiffersCostLittleAndHideNothing(t *testing.T) {
 	w.save(item, holders[1:4]...)
 	w.wantListed(item, holders[4], 4)
 	// A report's own tries take about 2,400 bytes.
-	if each := float64(probeBytes) / perSecond / (w.elapsed - began).Seconds(); each > 1600 {
+	if each := float64(checks.Bytes) / perSecond / (w.elapsed - began).Seconds(); each > 1600 {
 		t.Errorf("the liars were sent %.0f bytes of probes for each report", each)
 	}
 }

@@ -11,7 +11,7 @@ func TestAClockThatIsPutRightLosesNoReport(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const holder = 0
 			w := newTown(t, 34, 20*time.Second)
-			item := w.item(0)
+			item := w.claimAt(0)
 			w.deliver(item, holder)
 			w.peers[holder].log.Sync()
 			w.peers[holder].ahead = ahead

@@ -9,7 +9,6 @@ import (
 	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 const halvesEpoch = 20 * time.Second
@@ -17,7 +16,7 @@ const halvesEpoch = 20 * time.Second
 // splitBetweenJuries cuts 72 peers in two, early in an epoch. Nobody lies, and not all are neighbours.
 // The first side has the given number of them, and most of this epoch's jury. The second has most of the next.
 // A cut along committees keeps all but one of those whole, and counts only the jurors that it leaves connected.
-func splitBetweenJuries(t *testing.T, size int, alongCommittees bool) (a *arena, first, second []roster.ID) {
+func splitBetweenJuries(t *testing.T, size int, alongCommittees bool) (a *world, first, second []roster.ID) {
 	a = newArena(t, 72, halvesEpoch, func(s *roster.Sizes) { s.Links, s.JurySize = 48, 24 })
 	a.run(halvesEpoch + 2*time.Second - a.elapsed)
 	ids, dice := slices.Clone(a.Roster.IDs()), rand.New(rand.NewPCG(1, 2))
@@ -41,8 +40,8 @@ func splitBetweenJuries(t *testing.T, size int, alongCommittees bool) (a *arena,
 			slices.SortStableFunc(ids, func(x, y roster.ID) int { return place(x) - place(y) })
 		}
 	}
-	a.apart = func(x, y roster.ID) bool { return slices.Contains(first, x) != slices.Contains(first, y) }
-	a.tap = func(from, to roster.ID, _ wire.Message) bool { return !a.apart(from, to) } // No link is seen to close.
+	a.parted = func(x, y roster.ID) bool { return slices.Contains(first, x) != slices.Contains(first, y) }
+	a.silence(a.parted) // No link is seen to close.
 	return a, first, second
 }
 
@@ -56,16 +55,16 @@ func among(ids, side []roster.ID) (n int) {
 }
 
 // deniesWhatIsListed runs on, and says whether a peer denies an item half an epoch or more after another has listed it.
-func (a *arena) deniesWhatIsListed(item evidence.Item, limit time.Duration) bool {
+func (a *world) deniesWhatIsListed(item evidence.Item, limit time.Duration) bool {
 	says := func(verdict string) func() bool {
 		return func() bool { return a.verdicts(item, a.Roster.IDs()...)[verdict] > 0 }
 	}
 	end := a.elapsed + limit
-	if !a.until(limit, says("popular")) {
+	if !a.within(limit, says("popular")) {
 		return false
 	}
 	a.run(halvesEpoch / 2)
-	return a.until(end-a.elapsed, says("not_popular"))
+	return a.within(end-a.elapsed, says("not_popular"))
 }
 
 func TestNeitherHalfOfASplitDeniesWhatTheOtherLists(t *testing.T) {
@@ -77,8 +76,9 @@ func TestNeitherHalfOfASplitDeniesWhatTheOtherLists(t *testing.T) {
 			t.Errorf("with %d peers on the side that has the item, they say %v", size, a.verdicts(item, a.Roster.IDs()...))
 		}
 		a.relink()
-		a.apart, a.tap = nil, nil
-		if a.relink(); !a.until(10*time.Second, func() bool { return a.flagged(item, a.Roster.IDs()...) && a.stale(a.Roster.IDs()...) == 0 }) {
+		a.parted = nil
+		a.LiftAll()
+		if a.relink(); !a.within(10*time.Second, func() bool { return a.flagged(item, a.Roster.IDs()...) && a.countStale(a.Roster.IDs()...) == 0 }) {
 			t.Errorf("after the heal they say %v", a.verdicts(item, a.Roster.IDs()...))
 		}
 	}
@@ -105,8 +105,9 @@ func TestNeitherHalfOfAChosenSplitDeniesWhatTheOtherLists(t *testing.T) {
 		t.Errorf("they say %v", a.verdicts(item, a.Roster.IDs()...))
 	}
 	a.relink()
-	a.apart, a.tap = nil, nil
-	if a.relink(); !a.until(10*time.Second, func() bool { return a.flagged(item, a.Roster.IDs()...) && a.stale(a.Roster.IDs()...) == 0 }) {
+	a.parted = nil
+	a.LiftAll()
+	if a.relink(); !a.within(10*time.Second, func() bool { return a.flagged(item, a.Roster.IDs()...) && a.countStale(a.Roster.IDs()...) == 0 }) {
 		t.Errorf("after the heal they say %v", a.verdicts(item, a.Roster.IDs()...))
 	}
 }

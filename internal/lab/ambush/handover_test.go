@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // No peer lies. A report is saved in the last epoch of a roster version, and its holder goes down.
@@ -22,7 +22,7 @@ func TestASavedReportOutlivesARosterChange(t *testing.T) {
 	for name, changes := range map[string]bool{"control": false, "new roster": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 34, 20*time.Second)
-			item, holders, asker, newcomer := w.item(0), []roster.ID{0, 1, 2, 3}, roster.ID(4), roster.ID(5)
+			item, holders, asker, newcomer := w.claimAt(0), []roster.ID{0, 1, 2, 3}, roster.ID(4), roster.ID(5)
 			if changes {
 				key := sig.FromSeed([32]byte{1})
 				next := w.Next(3, func(d *roster.Draft) { d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400") })
@@ -54,7 +54,7 @@ func TestASavedReportOutlivesARosterChange(t *testing.T) {
 }
 
 // change gives every peer a roster version.
-func (w *town) change(next *rulestest.Network) {
+func (w *world) change(next *rulestest.Network) {
 	for _, p := range w.peers {
 		if err := p.AddRoster(next.Roster); err != nil {
 			w.Fatal(err)
@@ -76,7 +76,7 @@ func TestANewcomersReportsMeetThoseSavedBefore(t *testing.T) {
 	for _, key := range keys {
 		newcomers = append(newcomers, w.add(key, w.Roster, next.Roster))
 	}
-	item := w.item(0)
+	item := w.claimAt(0)
 	home := next.Layout.Members(next.Assign(item).Home)
 	down, outside := slices.DeleteFunc(home, func(id roster.ID) bool { return slices.Contains(newcomers, id) }), w.others(2, home)
 	w.run(30*time.Second - w.elapsed)
@@ -89,7 +89,7 @@ func TestANewcomersReportsMeetThoseSavedBefore(t *testing.T) {
 	w.deliver(item, newcomers...)
 	w.wantListed(item, outside[1], 4)
 	w.run(65*time.Second - w.elapsed)
-	w.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Question || m.Version == 2 } // Only the new committees are asked.
+	w.Drop(scene.Questions, scene.Not(scene.Under(2))) // Only the new committees are asked.
 	w.wantHolder(outside[1], item, 3, outside[0])
 }
 
@@ -99,9 +99,9 @@ func TestANewcomerDeniesNoReportThatWasNeverHandedOver(t *testing.T) {
 	key := sig.FromSeed([32]byte{1})
 	next := w.Next(3, func(d *roster.Draft) { d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400") })
 	w.change(next)
-	newcomer, item := w.add(key, w.Roster, next.Roster), w.item(0)
+	newcomer, item := w.add(key, w.Roster, next.Roster), w.claimAt(0)
 	for w.Assign(item).Home == next.Assign(item).Home {
-		item = w.item(0)
+		item = w.claimAt(0)
 	}
 	w.run(30*time.Second - w.elapsed)
 	w.save(item, 0)
@@ -141,7 +141,7 @@ func handOverWithoutBans(t *testing.T, sample int) {
 		}
 	}))
 	w.run(30*time.Second - w.elapsed)
-	w.save(w.item(0), rekeyed, left)
+	w.save(w.claimAt(0), rekeyed, left)
 	w.kill(rekeyed, left)
 	w.run(30 * time.Second)
 	for _, id := range w.others(32, []roster.ID{rekeyed, left}) {
@@ -157,7 +157,7 @@ func TestAReportCountsThoughOnlyItsHolderHadTheNewRoster(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const bearer, asker, late = 0, 5, 7
 			w := newTown(t, 24, 20*time.Second)
-			item, others := w.item(0), []roster.ID{1, 2, 3, 4}
+			item, others := w.claimAt(0), []roster.ID{1, 2, 3, 4}
 			w.parted = func(a, _ roster.ID) bool { return a == bearer }
 			w.relink()
 			if err := w.peers[bearer].AddRoster(w.Next(3).Roster); err != nil {
@@ -188,7 +188,7 @@ func TestAReportCountsThoughOnlyItsHolderHadTheNewRoster(t *testing.T) {
 func underAReplacedKey(t *testing.T, withNewcomer bool) {
 	const rekeyed, asker = 0, 4
 	w := newTown(t, 34, 20*time.Second)
-	item, key, newcomers := w.item(0), sig.FromSeed([32]byte{1}), sig.FromSeed([32]byte{2})
+	item, key, newcomers := w.claimAt(0), sig.FromSeed([32]byte{1}), sig.FromSeed([32]byte{2})
 	next := w.Next(3, func(d *roster.Draft) {
 		d.Join(newcomers.Public(), w.Version.Network.VoteKey(newcomers), "newcomer.invalid:7400")
 		if err := d.Rekey(rekeyed, key.Public(), w.Version.Network.VoteKey(key)); err != nil {
@@ -224,7 +224,7 @@ func TestALeaversSavedReportCountsInBothItsEpochs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const leaver, asker = 0, 4
 			w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = sample })
-			item := w.item(0)
+			item := w.claimAt(0)
 			w.change(w.Next(3, func(d *roster.Draft) {
 				rulestest.Must(0, d.Leave(leaver))
 				d.Sizes = roster.DefaultSizes(33, 0, 0)
@@ -248,7 +248,7 @@ func TestAHolderRefilesItsClaimAsItsKeyChanges(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const rekeyed, asker = 0, 4
 			w := newTown(t, 34, 20*time.Second)
-			item, keys := w.item(0), []*sig.PrivateKey{sig.FromSeed([32]byte{1})}
+			item, keys := w.claimAt(0), []*sig.PrivateKey{sig.FromSeed([32]byte{1})}
 			w.change(w.Next(3, func(d *roster.Draft) {
 				if err := d.Rekey(rekeyed, keys[0].Public(), w.Version.Network.VoteKey(keys[0])); err != nil {
 					t.Fatal(err)
@@ -288,7 +288,7 @@ func (r redrawing) play(t *testing.T) {
 	sample := map[uint64]int{1: 30, 2: 30}
 	sample[r.plain] = 35
 	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = min(sample[1], 34) })
-	item, key := w.item(0), sig.FromSeed([32]byte{2})
+	item, key := w.claimAt(0), sig.FromSeed([32]byte{2})
 	next := w.Next(3, func(d *roster.Draft) {
 		d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
 		if r.leaves {
@@ -315,8 +315,8 @@ func (r redrawing) play(t *testing.T) {
 	if !r.newcomer {
 		last = 3
 	}
-	w.tap = func(_, _ roster.ID, m wire.Message) bool {
-		return m.Kind != wire.Copies || m.Version != 1 || w.elapsed >= r.lostUntil
+	if r.lostUntil > 0 {
+		w.Drop(scene.Copies, scene.Under(1), w.before(&r.lostUntil))
 	}
 	w.run(45*time.Second - w.elapsed)
 	w.save(item, 1, 2, last)
@@ -350,7 +350,7 @@ func TestAClaimMeetsANewcomersAsDrawingBeginsOrEnds(t *testing.T) {
 // Without the new version a newcomer's claims look false. Some peers lack that, and honest ones send them such claims in batches and proofs.
 func TestPeersThatLackARosterBanNobodyForItsNewcomersClaims(t *testing.T) {
 	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
-	item, key := w.item(0), sig.FromSeed([32]byte{2})
+	item, key := w.claimAt(0), sig.FromSeed([32]byte{2})
 	next := w.Next(3, func(d *roster.Draft) {
 		d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
 		d.Sizes = w.Roster.Sizes
@@ -360,22 +360,18 @@ func TestPeersThatLackARosterBanNobodyForItsNewcomersClaims(t *testing.T) {
 	for _, id := range informed {
 		rulestest.Must(0, w.peers[id].AddRoster(next.Roster))
 	}
-	newcomer, sent := w.add(key, w.Roster, next.Roster), map[wire.Kind]bool{}
-	w.tap = func(_, to roster.ID, m wire.Message) bool {
-		if slices.Contains(behind, to) && m.Version == 1 {
-			sent[m.Kind] = true
-		}
-		return m.Kind != wire.Roster
-	}
+	newcomer := w.add(key, w.Roster, next.Roster)
+	w.Drop(scene.Rosters)
 	w.run(30*time.Second - w.elapsed)
 	w.save(item, informed[:3]...)
 	w.kill(informed[:3]...)
 	w.run(45*time.Second - w.elapsed)
-	clear(sent)
+	batches := w.Watch(scene.Batches, scene.Under(1), scene.To(behind...))
+	proofs := w.Watch(scene.FirstProofs, scene.Under(1), scene.To(behind...))
 	w.deliver(item, newcomer)
 	w.run(10 * time.Second)
-	if !sent[wire.Batch] || !sent[wire.Proof] {
-		t.Fatalf("setting up: they were sent only %v", sent)
+	if batches.Count == 0 || proofs.Count == 0 {
+		t.Fatalf("setting up: they were sent %d batches and %d proofs", batches.Count, proofs.Count)
 	}
 	for _, id := range behind {
 		if bans := w.status(id).Counters["bans"]; bans > 0 {
@@ -419,7 +415,7 @@ func TestDrawnClaimsMeetThoughTheVersionSpreadsLate(t *testing.T) {
 		t.Run(fmt.Sprint(tc), func(t *testing.T) {
 			const gone, asker = 0, 4
 			w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
-			item, key, last := w.item(0), sig.FromSeed([32]byte{2}), roster.ID(3)
+			item, key, last := w.claimAt(0), sig.FromSeed([32]byte{2}), roster.ID(3)
 			next := w.Next(3, func(d *roster.Draft) {
 				d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
 				d.Sizes = w.Roster.Sizes
@@ -438,9 +434,9 @@ func TestDrawnClaimsMeetThoughTheVersionSpreadsLate(t *testing.T) {
 }
 
 // lateNewcomer has a version spread some time into its first epoch, in which a report is saved under the old one. Its keepers are then down until it can no longer be handed over.
-func lateNewcomer(t *testing.T, late time.Duration, then ...func(w *town, newcomer roster.ID)) {
+func lateNewcomer(t *testing.T, late time.Duration, then ...func(w *world, newcomer roster.ID)) {
 	w := newTown(t, 54, 20*time.Second, func(s *roster.Sizes) { s.CommitteeSize = 6 })
-	item, key := w.item(0), sig.FromSeed([32]byte{1})
+	item, key := w.claimAt(0), sig.FromSeed([32]byte{1})
 	next := w.Next(3, func(d *roster.Draft) {
 		d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
 		d.Sizes = w.Roster.Sizes
@@ -479,9 +475,9 @@ func TestANewcomerDeniesNoReportThoughItsVersionWasOnlyAMomentLate(t *testing.T)
 
 // It is asked in the last epoch in which it can be. An empty disk is not given the updates of the epoch in which the version spread.
 func TestANewcomerThatStartsAgainDeniesNoReportOfALateVersion(t *testing.T) {
-	for name, start := range map[string]func(*town, ...roster.ID){"restart": (*town).restart, "wipe": (*town).wipe} {
+	for name, start := range map[string]func(*world, ...roster.ID){"restart": (*world).restart, "wipe": (*world).wipe} {
 		t.Run(name, func(t *testing.T) {
-			lateNewcomer(t, 5*time.Second, func(w *town, newcomer roster.ID) {
+			lateNewcomer(t, 5*time.Second, func(w *world, newcomer roster.ID) {
 				w.run(w.Genesis.StartOf(4+rules.Retain).Sub(w.wall()) + time.Second)
 				start(w, newcomer)
 				w.await("the newcomer", 8*time.Second, func() bool { return !w.stale(newcomer) })
@@ -508,7 +504,7 @@ func TestANewcomerGivesNoTallyThroughTooFewOldMembers(t *testing.T) {
 	for _, key := range keys {
 		newcomer = w.add(key, w.Roster, next.Roster)
 	}
-	item := w.item(0)
+	item := w.claimAt(0)
 	w.run(w.Genesis.StartOf(4).Sub(w.wall()) + 5*time.Second)
 	if _, err := w.peers[newcomer].AskTally(w.now(newcomer), item, 4); !errors.Is(err, peer.ErrEpochGone) {
 		t.Errorf("it should refuse, and says %v", err)
@@ -542,7 +538,7 @@ func TestANewcomersReportCountsInAnEpochThatItsVersionMissed(t *testing.T) {
 func twoLateVersions(t *testing.T, spreadIn uint64, newcomer bool) {
 	const gone, asker = 0, 4
 	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
-	item, key, last := w.item(0), sig.FromSeed([32]byte{2}), roster.ID(3)
+	item, key, last := w.claimAt(0), sig.FromSeed([32]byte{2}), roster.ID(3)
 	second := w.Next(3, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes })
 	third := second.Next(4, func(d *roster.Draft) {
 		d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400")
@@ -574,7 +570,7 @@ func TestANewcomersDrawnClaimMeetsThoseOfTwoVersionsBefore(t *testing.T) {
 func TestANewcomersClaimMeetsThoseBeforeThoughOnlyALaterVersionDraws(t *testing.T) {
 	const gone, asker = 0, 4
 	w := newTown(t, 34, 20*time.Second)
-	item, key := w.item(0), sig.FromSeed([32]byte{2})
+	item, key := w.claimAt(0), sig.FromSeed([32]byte{2})
 	second := w.Next(3, func(d *roster.Draft) { d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400") })
 	third := second.Next(4, func(d *roster.Draft) {
 		d.Sizes = second.Roster.Sizes
@@ -596,7 +592,7 @@ func TestANewcomerCountsItsSecondEpoch(t *testing.T) {
 	for _, starts := range []time.Duration{30 * time.Second, 52 * time.Second} {
 		t.Run(fmt.Sprint("it starts at ", starts), func(t *testing.T) {
 			w := newTown(t, 34, 20*time.Second)
-			item, key := w.item(0), sig.FromSeed([32]byte{1})
+			item, key := w.claimAt(0), sig.FromSeed([32]byte{1})
 			next := w.Next(3, func(d *roster.Draft) { d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400") })
 			w.change(next)
 			w.run(starts - w.elapsed)
@@ -618,7 +614,7 @@ func TestAReportThatWasSavedWithoutAJuryOutlivesALateVersion(t *testing.T) {
 
 func saveWithoutAJury(t *testing.T, spreadsIn uint64) {
 	w := newTown(t, 36, 20*time.Second, func(s *roster.Sizes) { s.CommitteeSize = 6 })
-	items, home := []evidence.Item{w.item(0), w.item(0), w.item(0), w.item(0)}, w.Layout.Members(0)
+	items, home := []evidence.Item{w.claimAt(0), w.claimAt(0), w.claimAt(0), w.claimAt(0)}, w.Layout.Members(0)
 	gone := w.others(19, home)
 	outside := w.others(2, home, gone)
 	holder, asker := outside[0], outside[1]
@@ -643,7 +639,7 @@ func saveWithoutAJury(t *testing.T, spreadsIn uint64) {
 // A version spreads late, just before an outage that outlasts its handover. The asker loses its disk in the last epoch in which the tally can be asked for.
 func TestAnEmptyDiskDeniesNoReportOfAVersionThatItHasNoUpdateOf(t *testing.T) {
 	w := newTown(t, 54, 20*time.Second, func(s *roster.Sizes) { s.CommitteeSize = 6 })
-	item, all := w.item(0), w.Roster.IDs()
+	item, all := w.claimAt(0), w.Roster.IDs()
 	keepers := slices.Concat(w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(1)))
 	outside := w.others(3, keepers)
 	holder, asker, wiped := outside[0], outside[1], outside[2]

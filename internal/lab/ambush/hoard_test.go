@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -35,8 +36,8 @@ func TestHoardedUpdatesMakeNoPeerStale(t *testing.T) {
 	var hoard []wire.Message
 	var shown uint64
 	open := map[[8]byte]*ballot{}
-	a.tap = func(from, to roster.ID, m wire.Message) bool {
-		if m.Kind != wire.Vote || !a.lies(to) {
+	a.Tap(func(from, to roster.ID, m wire.Message) bool {
+		if !scene.Votes.Has(m) || !a.lies(to) {
 			return true
 		}
 		if b := open[[8]byte(m.Body)]; b != nil && b.Period == jury.Period {
@@ -52,7 +53,7 @@ func TestHoardedUpdatesMakeNoPeerStale(t *testing.T) {
 			}
 		}
 		return true
-	}
+	})
 	for turn := 0; a.epoch() <= 1+rules.Window; turn++ {
 		if jury == nil || jury.Epoch != a.epoch() {
 			jury = a.Juries(a.epoch())[0]
@@ -76,8 +77,8 @@ func TestHoardedUpdatesMakeNoPeerStale(t *testing.T) {
 		}
 		a.tick()
 	}
-	a.tap = nil
-	a.until(2*a.Genesis.Epoch, func() bool { return a.epoch() > 1+rules.Retain })
+	a.LiftAll()
+	a.within(2*a.Genesis.Epoch, func() bool { return a.epoch() > 1+rules.Retain })
 	a.run(10 * time.Second)
 	hoard = slices.DeleteFunc(hoard, func(m wire.Message) bool { return m.Epoch+rules.Retain < a.epoch() })
 
@@ -86,8 +87,8 @@ func TestHoardedUpdatesMakeNoPeerStale(t *testing.T) {
 		a.say(a.liars[i%len(a.liars)], m, a.honest[i%len(a.honest)])
 	}
 	var stale time.Duration
-	a.until(time.Minute, func() bool {
-		if 2*a.stale(a.honest...) > len(a.honest) {
+	a.within(time.Minute, func() bool {
+		if 2*a.countStale(a.honest...) > len(a.honest) {
 			stale += params.Tick
 		}
 		return false

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -15,23 +16,23 @@ import (
 )
 
 // voteOnlyForCheckpoints returns a tap under which the liars propose nothing else either.
-func (a *arena) voteOnlyForCheckpoints() func(from, to roster.ID, m wire.Message) bool {
+func (a *world) voteOnlyForCheckpoints() func(from, to roster.ID, m wire.Message) bool {
 	empty := map[[8]byte]bool{}
 	return func(from, _ roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Proposal {
+		if scene.Proposals.Has(m) {
 			p := rulestest.Must(rules.ReadProposal(m.Period, m.Body))
 			digest := p.Digest()
 			empty[[8]byte(digest[:])] = p.IsCheckpoint()
 			return !a.lies(from) || p.IsCheckpoint()
 		}
-		return m.Kind != wire.Vote || !a.lies(from) || empty[[8]byte(m.Body)]
+		return !scene.Votes.Has(m) || !a.lies(from) || empty[[8]byte(m.Body)]
 	}
 }
 
 // lastDenial returns how far into a stretch of time some peer last said that an item is not popular.
-func (a *arena) lastDenial(d time.Duration, item evidence.Item, ids []roster.ID, strike func()) (last time.Duration) {
+func (a *world) lastDenial(d time.Duration, item evidence.Item, ids []roster.ID, strike func()) (last time.Duration) {
 	began := a.elapsed
-	a.until(d, func() bool {
+	a.within(d, func() bool {
 		if strike(); a.verdicts(item, ids...)["not_popular"] > 0 {
 			last = a.elapsed - began
 		}
@@ -51,8 +52,8 @@ func TestALateCheckpointGivesAJuryThatListsNothingNoFreshStart(t *testing.T) {
 	var names []rules.Name
 	var hoard *rules.Proposal
 	asked, votes, stall := map[[8]byte]rules.Proposal{}, map[[8]byte]int{}, a.voteOnlyForCheckpoints()
-	a.tap = func(from, to roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Vote && to == liar && !a.lies(from) {
+	a.Tap(func(from, to roster.ID, m wire.Message) bool {
+		if scene.Votes.Has(m) && to == liar && !a.lies(from) {
 			name := [8]byte(m.Body)
 			if p, own := asked[name]; own {
 				if votes[name]++; votes[name]+len(a.liars) == jury.Majority() {
@@ -61,7 +62,7 @@ func TestALateCheckpointGivesAJuryThatListsNothingNoFreshStart(t *testing.T) {
 			}
 		}
 		return stall(from, to, m)
-	}
+	})
 	item := a.item(evidence.Stamp)
 	a.run(12 * time.Second)
 	a.deliver(item, up...)
@@ -72,7 +73,7 @@ func TestALateCheckpointGivesAJuryThatListsNothingNoFreshStart(t *testing.T) {
 			asked[[8]byte(digest[:])] = p
 			a.say(liar, wire.Message{Kind: wire.Proposal, Period: p.Period, Body: p.Pack()}, up...)
 		}
-		if hoard != nil && a.stale(up...) == len(up) {
+		if hoard != nil && a.countStale(up...) == len(up) {
 			a.run(step)
 			a.say(liar, a.Update(*hoard).Update().Message(), a.Roster.IDs()...)
 			hoard = nil
@@ -87,8 +88,8 @@ func TestALateCheckpointGivesAJuryThatListsNothingNoFreshStart(t *testing.T) {
 func TestAStandByThatListsNothingKeepsNoPeerCurrent(t *testing.T) {
 	a := newArena(t, 72, 20*time.Second, func(s *roster.Sizes) { s.CommitteeSize, s.JurySize = 12, 24 })
 	stall := a.voteOnlyForCheckpoints()
-	a.tap = func(from, to roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Vote && !a.lies(from) {
+	a.Tap(func(from, to roster.ID, m wire.Message) bool {
+		if scene.Votes.Has(m) && !a.lies(from) {
 			for _, jury := range a.WithStandBy(m.Epoch) {
 				if honest := slices.DeleteFunc(slices.Clone(jury.Jurors), a.lies); slices.Index(honest, from) >= jury.Majority()-2 {
 					return false
@@ -96,7 +97,7 @@ func TestAStandByThatListsNothingKeepsNoPeerCurrent(t *testing.T) {
 			}
 		}
 		return stall(from, to, m)
-	}
+	})
 	item := a.item(evidence.Stamp)
 	a.run(2 * time.Second)
 	a.deliver(item, a.honest...)
@@ -112,15 +113,15 @@ func TestUpdatesShownAsTheirEntriesExpireMakeNobodyStale(t *testing.T) {
 	const certifiedIn, lastIn = 1 + rules.Window, 1 + rules.Retain
 	a.run(a.Genesis.StartOf(lastIn+1).Sub(a.wall()) + 2*step)
 	jurors := slices.DeleteFunc(slices.Clone(a.Juries(lastIn + 1)[0].Jurors), a.lies)
-	a.tap = func(from, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Heartbeat || !a.lies(from) }
+	a.mute(a.liars...)
 	for range 2 * params.FetchWindow {
 		entry := rules.Entry{Item: a.item(evidence.Stamp), Count: 4, CountedIn: 1}
 		p := rules.Proposal{Period: a.Period(certifiedIn), Time: a.Genesis.StartOf(certifiedIn), Entries: []rules.Entry{entry}}
 		a.say(a.liars[0], a.Update(p).Update().Message(), jurors[len(jurors)-8:]...)
 	}
-	if a.until(a.Genesis.Epoch, func() bool { return a.stale(a.honest...) > 0 }) {
+	if a.within(a.Genesis.Epoch, func() bool { return a.countStale(a.honest...) > 0 }) {
 		a.run(5 * time.Second)
-		t.Errorf("at %v, %d of %d honest peers are stale", a.elapsed, a.stale(a.honest...), len(a.honest))
+		t.Errorf("at %v, %d of %d honest peers are stale", a.elapsed, a.countStale(a.honest...), len(a.honest))
 	}
 }
 
@@ -145,7 +146,7 @@ func TestANewJuryGivesAStallNoFreshStart(t *testing.T) {
 			up := a.honest[:len(a.peers)/2]
 			a.kill(a.honest[len(up):]...)
 			item := a.item(evidence.Stamp)
-			a.tap = a.voteForAllBut(item)
+			a.Tap(a.voteForAllBut(item))
 			a.deliver(item, up...)
 			last := a.lastDenial(40*time.Second, item, up, func() {
 				if tc.others && a.elapsed%(2*time.Second) == 0 {
@@ -155,8 +156,8 @@ func TestANewJuryGivesAStallNoFreshStart(t *testing.T) {
 			if last > tc.showsIn+way {
 				t.Errorf("some peer denied the item %v after all had it", last)
 			}
-			a.tap = nil
-			if !a.until(epoch, func() bool { return a.flagged(item, up...) }) {
+			a.LiftAll()
+			if !a.within(epoch, func() bool { return a.flagged(item, up...) }) {
 				t.Errorf("with the liars' votes, the peers say %v", a.verdicts(item, up...))
 			}
 		})
@@ -164,15 +165,15 @@ func TestANewJuryGivesAStallNoFreshStart(t *testing.T) {
 }
 
 // voteForAllBut returns a tap under which the liars neither propose an item nor vote for it.
-func (a *arena) voteForAllBut(item evidence.Item) func(from, to roster.ID, m wire.Message) bool {
+func (a *world) voteForAllBut(item evidence.Item) func(from, to roster.ID, m wire.Message) bool {
 	wanted := map[[8]byte]bool{}
 	return func(from, _ roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Proposal {
+		if scene.Proposals.Has(m) {
 			p := rulestest.Must(rules.ReadProposal(m.Period, m.Body))
 			digest := p.Digest()
 			wanted[[8]byte(digest[:])] = !slices.ContainsFunc(p.Entries, func(e rules.Entry) bool { return e.Item == item })
 			return !a.lies(from) || wanted[[8]byte(digest[:])]
 		}
-		return m.Kind != wire.Vote || !a.lies(from) || wanted[[8]byte(m.Body)]
+		return !scene.Votes.Has(m) || !a.lies(from) || wanted[[8]byte(m.Body)]
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -21,7 +22,7 @@ import (
 )
 
 // propose has a liar put proofs to every juror, in a proposal with a time. It keeps the votes back.
-func (n *network) propose(liar roster.ID, at time.Time, proofs ...rules.Proof) rules.Proposal {
+func (n *world) propose(liar roster.ID, at time.Time, proofs ...rules.Proof) rules.Proposal {
 	p := rules.Proposal{Period: n.Period(epoch), Time: at}
 	for _, proof := range proofs {
 		p.Entries = append(p.Entries, n.EntryOf(proof))
@@ -32,14 +33,14 @@ func (n *network) propose(liar roster.ID, at time.Time, proofs ...rules.Proof) r
 }
 
 // publish gives every peer the update that a proposal's votes make.
-func (n *network) publish(liar roster.ID, p rules.Proposal) {
+func (n *world) publish(liar roster.ID, p rules.Proposal) {
 	n.say(liar, n.Update(p).Update().Message(), n.Roster.IDs()...)
 }
 
 // A false proposal costs its proposer nothing, and a juror a check of each report.
 func TestAProposerGetsOneFalseProofChecked(t *testing.T) {
 	n := start(t)
-	liar, juror := n.jury.Jurors[0], n.nodes[n.jury.Jurors[1]]
+	liar, juror := n.jury.Jurors[0], n.peers[n.jury.Jurors[1]]
 	juror.signatures.checked = 0
 	n.during(10*time.Second, func() {
 		forged := n.proof(n.item(evidence.Stamp, 0), span(0, 4))
@@ -57,20 +58,14 @@ func TestABusyJuryCertifiesNothingThatIsNoNews(t *testing.T) {
 	item, liar := n.item(evidence.Stamp, 0), n.jury.Jurors[0] // No other rank gets a vote at once.
 	n.deliver(item, span(0, 4)...)
 	n.await("the listing", 5*time.Second, func() bool { return n.count(item) > 0 })
-	votes := 0
-	n.tap = func(_, to roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Vote && to == liar {
-			votes++
-		}
-		return true
-	}
+	votes := n.Watch(scene.Votes, scene.To(liar))
 	n.propose(liar, n.wall())
 	n.propose(liar, n.wall(), n.proof(item, span(0, 4)))
-	if n.run(step); votes > 0 {
-		t.Errorf("proposals of no news got %d votes, hard upon a listing", votes)
+	if n.run(step); votes.Count > 0 {
+		t.Errorf("proposals of no news got %d votes, hard upon a listing", votes.Count)
 	}
 	n.propose(liar, n.wall(), n.proof(n.item(evidence.Stamp, 0), span(0, 4)))
-	if n.run(step); votes == 0 {
+	if n.run(step); votes.Count == 0 {
 		t.Error("one with news got none")
 	}
 }
@@ -90,7 +85,7 @@ func TestHoardedUpdatesMakeNobodyStale(t *testing.T) {
 			n.publish(liar, p)
 		}
 		if victim := n.jury.Jurors[1]; n.stale(victim) {
-			t.Fatalf("a peer is stale: %s", n.nodes[victim].Standing().Stale(n.now(victim)))
+			t.Fatalf("a peer is stale: %s", n.peers[victim].Standing().Stale(n.now(victim)))
 		}
 	})
 }
@@ -100,7 +95,7 @@ func TestHoardedUpdatesMakeNobodyStale(t *testing.T) {
 func TestProposersThatSitOnTheVotesHoldNothingBackForLong(t *testing.T) {
 	n := start(t)
 	liars, item, holders := n.jury.Jurors[:4], n.item(evidence.Stamp, 0), span(0, 4)
-	n.tap = func(_, to roster.ID, m wire.Message) bool { return m.Kind != wire.Vote || !slices.Contains(liars, to) }
+	n.Drop(scene.Votes, scene.To(liars...))
 	delivery, hoard := n.elapsed+7*time.Second, map[time.Duration]rules.Proposal{}
 	for turn := 0; n.count(item) == 0; turn++ {
 		liar := liars[turn/6%len(liars)]
@@ -252,7 +247,7 @@ func (p *plot) show(d *dupe, liar roster.ID, padding []evidence.Report) (proposa
 	for range 10 {
 		d.now.Time = d.now.Add(step)
 		for _, m := range d.Tick(d.now, func(roster.ID) bool { return true }).Messages {
-			if name := len(m.Body) - sig.VoteSize; m.Kind == wire.Vote && slices.Equal(m.Body[:name], digest[:name]) {
+			if name := len(m.Body) - sig.VoteSize; scene.Votes.Has(m) && slices.Equal(m.Body[:name], digest[:name]) {
 				vote = m.Body[name:]
 			}
 		}

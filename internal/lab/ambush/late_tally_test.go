@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -16,7 +17,7 @@ import (
 func TestAMemberSignsNoFewerThanItSavedUnderAllVersions(t *testing.T) {
 	const early, asker, from = 0, 5, 3
 	w := newTown(t, 12, 20*time.Second)
-	item, next := w.item(0), w.Next(from, func(*roster.Draft) {})
+	item, next := w.claimAt(0), w.Next(from, func(*roster.Draft) {})
 	w.parted = func(a, _ roster.ID) bool { return a == early }
 	w.relink()
 	rulestest.Must(0, w.peers[early].AddRoster(next.Roster))
@@ -26,9 +27,9 @@ func TestAMemberSignsNoFewerThanItSavedUnderAllVersions(t *testing.T) {
 	w.run(w.Genesis.StartOf(from+1).Sub(w.wall()) + 6*time.Second)
 
 	// Nothing takes the four reports over to the new version in time.
-	w.tap = func(_, _ roster.ID, m wire.Message) bool {
-		return !isReports(m) || m.Origin == early && m.Kind != wire.Copies
-	}
+	w.Tap(func(_, _ roster.ID, m wire.Message) bool {
+		return !scene.Reports.Has(m) || m.Origin == early && !scene.Copies.Has(m)
+	})
 	w.parted = func(_, _ roster.ID) bool { return false }
 	w.relink()
 	w.await("the receipt", 15*time.Second, func() bool {
@@ -50,10 +51,10 @@ func TestAMemberSignsNoFewerThanItSavedUnderAllVersions(t *testing.T) {
 func TestAQuestionThatIsDroppedIsAskedAgain(t *testing.T) {
 	const holder, asker = 0, 1
 	w := newTown(t, 34, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	w.save(item, holder)
 	until := w.elapsed + time.Second/2
-	w.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Question || w.elapsed > until }
+	w.Tap(func(_, _ roster.ID, m wire.Message) bool { return !scene.Questions.Has(m) || w.elapsed > until })
 	if got := w.tally(asker, item, w.epoch()); !got.Majority || got.Count != 1 {
 		t.Errorf("the holders are %v (by a majority: %v)", townHolders(got), got.Majority)
 	}

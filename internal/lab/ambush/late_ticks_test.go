@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // No peer lies. One relay has 30 times the planned mail, and its ticks come every 150 ms. It is never stale.
@@ -35,16 +35,16 @@ func relayWithLateTicks(t *testing.T, every time.Duration, shared int) {
 	w.acts = func() {
 		var junk []evidence.Report
 		for range shared {
-			junk = append(junk, w.ReportAt(w.item(place.Committee), liar, w.wall()))
+			junk = append(junk, w.ReportAt(w.claimAt(place.Committee), liar, w.wall()))
 		}
 		if junk != nil {
-			w.say(liar, relay, wire.Message{Kind: wire.Share, Period: w.Period(w.epoch()), Body: evidence.PackAll(junk)})
+			w.say(liar, carrying(scene.Shares, w.Period(w.epoch()), junk...), relay)
 		}
 		for i := range 21 {
-			w.deliver(w.item(i%w.Layout.Committees()), relay)
+			w.deliver(w.claimAt(i%w.Layout.Committees()), relay)
 		}
 		if w.elapsed%time.Second == 0 && w.epoch() == 2 {
-			items = append(items, w.item(0))
+			items = append(items, w.claimAt(0))
 			w.deliver(items[len(items)-1], relay, 1, 2, 3)
 		}
 		for second, item := range items {

@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -20,8 +21,7 @@ import (
 
 // stage is a network in which package liar's code holds a majority of committee 0, and the first rank of the jury.
 type stage struct {
-	*network
-	honest []roster.ID
+	*world
 	// campaigns reach every honest peer, junk reaches only liars, and rare reaches one peer too few.
 	campaigns, junk []evidence.Item
 	rare            evidence.Item
@@ -30,7 +30,7 @@ type stage struct {
 }
 
 func play(t *testing.T, order trace.Line) *stage {
-	s := &stage{network: found(t)}
+	s := &stage{world: found(t)}
 	s.liars = slices.Concat(s.Layout.Members(0)[:s.Layout.Majority(0)], s.Layout.Members(1)[:2], s.Layout.Members(2)[2:4])
 	if first := s.jury.Jurors[0]; !s.lies(first) {
 		s.liars = append(s.liars, first)
@@ -43,14 +43,12 @@ func play(t *testing.T, order trace.Line) *stage {
 	s.begin()
 	s.give(order)
 	s.run(step)
-	s.tap = func(from, to roster.ID, m wire.Message) bool {
-		if s.lies(from) && !s.lies(to) {
-			s.said = append(s.said, m)
-		} else if s.lies(to) && !s.lies(from) {
-			s.heard = append(s.heard, m)
-		}
-		return true
-	}
+	s.Watch(scene.From(s.liars...), scene.To(s.honest...)).MayBeIdle().Do(func(_, _ roster.ID, m wire.Message) {
+		s.said = append(s.said, m)
+	})
+	s.Watch(scene.From(s.honest...), scene.To(s.liars...)).Do(func(_, _ roster.ID, m wire.Message) {
+		s.heard = append(s.heard, m)
+	})
 	s.deliver(s.rare, s.honest[:s.Roster.Sizes.Need-1]...)
 	for i, item := range s.campaigns {
 		s.deliver(item, s.honest...)
@@ -58,14 +56,12 @@ func play(t *testing.T, order trace.Line) *stage {
 	}
 	s.run(6 * time.Second)
 	for _, item := range s.campaigns {
-		rulestest.Must(s.nodes[s.honest[0]].AskTally(s.now(s.honest[0]), item, epoch))
+		rulestest.Must(s.peers[s.honest[0]].AskTally(s.now(s.honest[0]), item, epoch))
 	}
 	s.boot(s.honest[1])
 	s.run(6 * time.Second)
 	return s
 }
-
-func (s *stage) lies(id roster.ID) bool { return slices.Contains(s.liars, id) }
 
 func (s *stage) give(order trace.Line) {
 	for _, id := range s.liars {
@@ -81,10 +77,10 @@ func (s *stage) give(order trace.Line) {
 	}
 }
 
-// saying counts the messages of some kinds that liars sent to honest peers, and that pass a test if there is one.
-func (s *stage) saying(test func(wire.Message) bool, kinds ...wire.Kind) (count int) {
+// saying counts the messages with some purposes that liars sent to honest peers, and that pass a test if there is one.
+func (s *stage) saying(test func(wire.Message) bool, purposes scene.Purpose) (count int) {
 	for _, m := range s.said {
-		if slices.Contains(kinds, m.Kind) && (test == nil || test(m)) {
+		if purposes.Has(m) && (test == nil || test(m)) {
 			count++
 		}
 	}
@@ -102,20 +98,13 @@ func (s *stage) bans() (sum uint64) {
 func (s *stage) fakes() int {
 	items := map[evidence.Item]bool{}
 	for _, m := range s.said {
-		for _, r := range unpack(m) {
+		for _, r := range reportsOnPath(m) {
 			if r.Item[8] != 0 {
 				items[r.Item] = true
 			}
 		}
 	}
 	return len(items)
-}
-
-func unpack(m wire.Message) (reports []evidence.Report) {
-	if isReports(m) {
-		reports, _ = evidence.Unpack(m.Body)
-	}
-	return reports
 }
 
 func (s *stage) namesACampaign(m wire.Message) bool {
@@ -141,11 +130,11 @@ func (s *stage) proves(test func(rules.Proof) bool) func(wire.Message) bool {
 func TestAttacksReachHonestPeers(t *testing.T) {
 	t.Parallel()
 	calm := play(t, trace.Line{})
-	more := func(times int, kinds ...wire.Kind) func(*stage) bool {
-		return func(s *stage) bool { return s.saying(nil, kinds...) > times*calm.saying(nil, kinds...) }
+	more := func(times int, purposes scene.Purpose) func(*stage) bool {
+		return func(s *stage) bool { return s.saying(nil, purposes) > times*calm.saying(nil, purposes) }
 	}
-	none := func(kinds ...wire.Kind) func(*stage) bool {
-		return func(s *stage) bool { return s.saying(nil, kinds...) == 0 }
+	none := func(purposes scene.Purpose) func(*stage) bool {
+		return func(s *stage) bool { return s.saying(nil, purposes) == 0 }
 	}
 	const epochsFakes = 600 // of which 120 to 170 are due in the time that is played
 	for _, tc := range []struct {
@@ -154,62 +143,62 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 		shows  func(*stage) bool
 	}{
 		{trace.Line{Attack: trace.Frame}, true, func(s *stage) bool {
-			return s.saying(s.proves(func(p rules.Proof) bool { return p.Item == s.rare }), wire.Proof) > 0
+			return s.saying(s.proves(func(p rules.Proof) bool { return p.Item == s.rare }), scene.FirstProofs) > 0
 		}},
 		{trace.Line{Attack: trace.Bury}, false, func(s *stage) bool {
-			carriers := []wire.Kind{wire.Reports, wire.Retries, wire.Copies, wire.Share, wire.Batch, wire.Proof, wire.Recount, wire.Proposal, wire.Update}
+			carriers := scene.Reports | scene.Shares | scene.Batches | scene.Proofs | scene.Proposals | scene.Updates
 			fromTheirs := func(m wire.Message) bool { return s.committee(m.Origin) == 0 }
-			return s.saying(s.namesACampaign, carriers...) == 0 && s.saying(fromTheirs, wire.Receipt) > 0
+			return s.saying(s.namesACampaign, carriers) == 0 && s.saying(fromTheirs, scene.Receipts) > 0
 		}},
 		{trace.Line{Attack: trace.Flood, Count: epochsFakes}, true, func(s *stage) bool { return s.fakes() > 120*len(s.liars) }},
 		{trace.Line{Attack: trace.Flood, Count: epochsFakes, Shared: true}, true, func(s *stage) bool { return s.fakes() > 120 && s.fakes() < 170 }},
 		{trace.Line{Attack: trace.Grind, Count: epochsFakes}, true, func(s *stage) bool {
-			elsewhere := func(m wire.Message) bool { return s.committee(m.To) != epoch && unpack(m)[0].Item[8] != 0 }
-			return s.fakes() > 0 && s.saying(elsewhere, wire.Reports, wire.Retries, wire.Copies) == 0
+			elsewhere := func(m wire.Message) bool { return s.committee(m.To) != epoch && reportsOnPath(m)[0].Item[8] != 0 }
+			return s.fakes() > 0 && s.saying(elsewhere, scene.Reports) == 0
 		}},
 		{trace.Line{Attack: trace.Eclipse, Victims: everyone()}, false, func(s *stage) bool {
-			return len(s.said) > 0 && len(s.said) == s.saying(nil, wire.Heartbeat, wire.Inventory)
+			return len(s.said) > 0 && len(s.said) == s.saying(nil, scene.Heartbeats|scene.Vouchers)
 		}},
 		{trace.Line{Attack: trace.Silent}, false, func(s *stage) bool { return len(s.said) == 0 }},
 		{trace.Line{Attack: trace.Equivocate}, true, func(s *stage) bool { return s.versionsOfAProposal() > 1 }},
 		{trace.Line{Attack: trace.Garbage}, true, func(s *stage) bool { return s.malformed > 0 }},
-		{trace.Line{Attack: trace.Drop}, false, none(wire.Proof, wire.Recount, wire.Vote)},
-		{trace.Line{Attack: trace.Twins}, false, more(1, wire.Signature)},
-		{trace.Line{Attack: trace.Replay}, true, more(1, wire.Update)},
-		{trace.Line{Attack: trace.Inflate}, true, func(s *stage) bool { return s.saying(s.tallies(peers), wire.Answer) > 0 }},
-		{trace.Line{Attack: trace.Deflate}, false, func(s *stage) bool { return s.saying(s.tallies(0), wire.Answer) > 0 }},
-		{trace.Line{Attack: trace.Slow}, false, more(2, wire.Summary)},
-		{trace.Line{Attack: trace.Repeat}, false, more(10, wire.Retries)},
-		{trace.Line{Attack: trace.Jam}, true, more(2, wire.Batch)},
+		{trace.Line{Attack: trace.Drop}, false, none(scene.Proofs | scene.Votes)},
+		{trace.Line{Attack: trace.Twins}, false, more(1, scene.Signatures)},
+		{trace.Line{Attack: trace.Replay}, true, more(1, scene.Updates)},
+		{trace.Line{Attack: trace.Inflate}, true, func(s *stage) bool { return s.saying(s.tallies(peers), scene.Answers) > 0 }},
+		{trace.Line{Attack: trace.Deflate}, false, func(s *stage) bool { return s.saying(s.tallies(0), scene.Answers) > 0 }},
+		{trace.Line{Attack: trace.Slow}, false, more(2, scene.Comparisons)},
+		{trace.Line{Attack: trace.Repeat}, false, more(10, scene.Retries)},
+		{trace.Line{Attack: trace.Jam}, true, more(2, scene.Batches)},
 		{trace.Line{Attack: trace.Phantom, Count: 500}, false, func(s *stage) bool {
-			return slices.ContainsFunc(s.heard, func(m wire.Message) bool { return m.Kind == wire.Fetch && gossip.IDs(m)[0] == gossip.ID{15: 1} })
+			return slices.ContainsFunc(s.heard, func(m wire.Message) bool { return scene.Fetches.Has(m) && gossip.IDs(m)[0] == gossip.ID{15: 1} })
 		}},
 		{trace.Line{Attack: trace.Pad}, true, func(s *stage) bool {
-			return s.saying(s.proves(func(p rules.Proof) bool { return !s.VerifyProofs(p)[0].Valid() }), wire.Recount) > 0
+			return s.saying(s.proves(func(p rules.Proof) bool { return !s.VerifyProofs(p)[0].Valid() }), scene.Recounts) > 0
 		}},
 		{trace.Line{Attack: trace.Preempt}, false, func(s *stage) bool {
-			return slices.ContainsFunc(s.heard, func(m wire.Message) bool { return m.Kind == wire.Retries })
+			return slices.ContainsFunc(s.heard, func(m wire.Message) bool { return scene.Retries.Has(m) })
 		}},
 		{trace.Line{Attack: trace.Stall}, false, func(s *stage) bool {
-			honestProposal := func(m wire.Message) bool { return m.Kind == wire.Proposal && s.namesACampaign(m) }
-			return s.saying(s.namesACampaign, wire.Proposal) > 0 && slices.ContainsFunc(s.heard, honestProposal)
+			honestProposal := func(m wire.Message) bool { return scene.Proposals.Has(m) && s.namesACampaign(m) }
+			return s.saying(s.namesACampaign, scene.Proposals) > 0 && slices.ContainsFunc(s.heard, honestProposal)
 		}},
-		{trace.Line{Attack: trace.Hurry}, false, more(10, wire.Proposal)},
+		{trace.Line{Attack: trace.Hurry}, false, more(10, scene.Proposals)},
 		{trace.Line{Attack: trace.Stuff}, false, func(s *stage) bool {
-			return s.saying(func(m wire.Message) bool { return bytes.Contains(m.Body, []byte(s.junk[0])) && !s.namesACampaign(m) }, wire.Proposal) > 0
+			return s.saying(func(m wire.Message) bool { return bytes.Contains(m.Body, []byte(s.junk[0])) && !s.namesACampaign(m) }, scene.Proposals) > 0
 		}},
 		{trace.Line{Attack: trace.Whisper}, false, func(s *stage) bool {
-			return s.saying(nil, wire.Proof) > 0 && s.saying(func(m wire.Message) bool { return m.Routed }, wire.Proof) == 0
+			return s.saying(nil, scene.FirstProofs) > 0 && s.saying(func(m wire.Message) bool { return m.Routed }, scene.FirstProofs) == 0
 		}},
-		{trace.Line{Attack: trace.Shout}, false, more(2, wire.Proof)},
+		{trace.Line{Attack: trace.Shout}, false, more(2, scene.FirstProofs)},
 		{trace.Line{Attack: trace.Creep}, false, func(s *stage) bool {
-			return s.saying(s.proves(func(p rules.Proof) bool { return len(p.Reports) == s.Roster.Sizes.Need+2 }), wire.Recount) > 0
+			return s.saying(s.proves(func(p rules.Proof) bool { return len(p.Reports) == s.Roster.Sizes.Need+2 }), scene.Recounts) > 0
 		}},
-		{trace.Line{Attack: trace.Tease}, false, none(wire.Update)},
-		{trace.Line{Attack: trace.Vouch}, false, func(s *stage) bool { return s.saying(nil, wire.Inventory) > 0 && none(wire.Announce)(s) }},
-		{trace.Line{Attack: trace.Clog}, false, more(5, wire.Receipt)},
+		{trace.Line{Attack: trace.Tease}, false, none(scene.Updates)},
+		{trace.Line{Attack: trace.Vouch}, false, func(s *stage) bool { return s.saying(nil, scene.Vouchers) > 0 && none(scene.Announcements)(s) }},
+		{trace.Line{Attack: trace.Clog}, false, more(5, scene.Receipts)},
 		{trace.Line{Attack: trace.Usurp}, false, func(s *stage) bool {
-			return s.saying(func(m wire.Message) bool { return m.Epoch > epoch }, wire.Update) > 0
+			return s.saying(func(m wire.Message) bool { return m.Epoch > epoch }, scene.Updates) > 0
 		}},
 	} {
 		t.Run(tc.order.Attack, func(t *testing.T) {
@@ -231,7 +220,7 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 func (s *stage) checkLiarsHeardNoLie() {
 	s.Helper()
 	for _, id := range s.liars {
-		if failed := s.nodes[id].signatures.failed; failed > 0 {
+		if failed := s.peers[id].signatures.failed; failed > 0 {
 			s.Errorf("liar %d was given %d false signatures; as a process it would pass them on, and be ignored", id, failed)
 		}
 	}
@@ -240,7 +229,7 @@ func (s *stage) checkLiarsHeardNoLie() {
 // checkList holds the list to promises 1 and 2.
 func (s *stage) checkList() {
 	s.Helper()
-	list := s.nodes[s.honest[0]].List()
+	list := s.peers[s.honest[0]].List()
 	for _, item := range s.campaigns {
 		if entry, listed := list.Lookup(item); !listed || entry.Count > len(s.honest) {
 			s.Errorf("a campaign with %d holders is listed with %d", len(s.honest), entry.Count)
@@ -264,7 +253,7 @@ func TestLiarsAnswerTheRoundsFalsely(t *testing.T) {
 					return ok && s.lies(m.Origin) && differences.Has(0) == differs
 				}
 			}
-			if lies, others := s.saying(says(differs), wire.Missing), s.saying(says(!differs), wire.Missing); lies == 0 || others > 0 {
+			if lies, others := s.saying(says(differs), scene.Gaps), s.saying(says(!differs), scene.Gaps); lies == 0 || others > 0 {
 				t.Errorf("liars gave %d answers that suit the attack, and %d others", lies, others)
 			}
 			s.checkList()
@@ -287,8 +276,10 @@ func TestALuckyLiarClaimsWithLowTickets(t *testing.T) {
 	item := s.item(evidence.Claim, 1)
 	s.deliver(item, s.liars...)
 	s.run(2 * time.Second)
-	low := func(m wire.Message) bool { return unpack(m)[0].Item == item && unpack(m)[0].Ticket().Fraction() < 1e-6 }
-	if claims := s.saying(low, wire.Reports); claims < len(s.liars) {
+	low := func(m wire.Message) bool {
+		return reportsOnPath(m)[0].Item == item && reportsOnPath(m)[0].Ticket().Fraction() < 1e-6
+	}
+	if claims := s.saying(low, scene.FirstTries); claims < len(s.liars) {
 		t.Errorf("%d liars sent %d claims with low tickets", len(s.liars), claims)
 	}
 }
@@ -297,7 +288,7 @@ func TestALuckyLiarClaimsWithLowTickets(t *testing.T) {
 func (s *stage) versionsOfAProposal() (most int) {
 	versions := map[int64]map[string]bool{}
 	for _, m := range s.said {
-		if p, err := rules.ReadProposal(m.Period, m.Body); m.Kind == wire.Proposal && err == nil {
+		if p, err := rules.ReadProposal(m.Period, m.Body); scene.Proposals.Has(m) && err == nil {
 			at := p.Time.UnixMilli() / 2
 			if versions[at] == nil {
 				versions[at] = map[string]bool{}

@@ -33,7 +33,7 @@ func fetchALongList(t *testing.T, epoch time.Duration) {
 	}
 	a.boot(victim)
 	began := a.elapsed
-	a.until(25*time.Second, func() bool { return a.stale(victim) == 0 })
+	a.within(25*time.Second, func() bool { return a.countStale(victim) == 0 })
 	took, updates := a.elapsed-began, a.peers[victim].Status(a.now(victim)).Counters["updates"]
 	if t.Logf("it took %d updates in %v", updates, took); took > 10*time.Second || updates < 2500 {
 		t.Error("it was stale for too long, or the list was short")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -15,7 +16,7 @@ import (
 )
 
 // claim returns a liar's claim, which is true. Where tickets are not drawn, it has one of the lowest there are: no two liars have the same, and none has 0.
-func (a *arena) claim(item evidence.Item, liar roster.ID) evidence.Report {
+func (a *world) claim(item evidence.Item, liar roster.ID) evidence.Report {
 	if a.DrawsTickets() {
 		return a.ReportAt(item, liar, a.wall())
 	}
@@ -24,7 +25,7 @@ func (a *arena) claim(item evidence.Item, liar roster.ID) evidence.Report {
 }
 
 // shareClaims has every liar claim an item. In each committee that may count it, a lying member gives those claims to its honest mates.
-func (a *arena) shareClaims(item evidence.Item) {
+func (a *world) shareClaims(item evidence.Item) {
 	var claims []evidence.Report
 	for _, liar := range a.liars {
 		claims = append(claims, a.claim(item, liar))
@@ -32,14 +33,14 @@ func (a *arena) shareClaims(item evidence.Item) {
 	assigned := a.Assign(item)
 	for choice := range assigned.Choices() {
 		lying, honest := a.split(assigned.Committee(choice))
-		a.say(lying[0], wire.Message{Kind: wire.Share, Period: a.Period(a.epoch()), Body: evidence.PackAll(claims)}, honest...)
+		a.say(lying[0], carrying(scene.Shares, a.Period(a.epoch()), claims...), honest...)
 	}
 }
 
 // shout has the next liar propose junk to an epoch's jury, with its proofs. Each has so many holders, who are liars in turn.
 // Jurors verify what is proposed well beyond what they would admit unasked, so this keeps the liars' names too loud for that.
 // It spares so many of the first ranks.
-func (a *arena) shout(epoch uint64, proofs, holders, spared int) {
+func (a *world) shout(epoch uint64, proofs, holders, spared int) {
 	a.turn++
 	proposer, p := a.liars[a.turn%len(a.liars)], rules.Proposal{Period: a.Period(epoch), Time: a.wall()}
 	if start := a.Genesis.StartOf(epoch); p.Time.Before(start) {
@@ -61,10 +62,8 @@ func (a *arena) shout(epoch uint64, proofs, holders, spared int) {
 
 // flooding returns what liars do in each tick to keep their names loud, at this epoch's jury and at the next as soon as it sits.
 // From now on the honest code that they run proves and proposes nothing.
-func (a *arena) flooding(holders, spared int) func() {
-	a.tap = func(from, _ roster.ID, m wire.Message) bool {
-		return !a.lies(from) || m.Kind != wire.Proof && m.Kind != wire.Recount && m.Kind != wire.Offer && m.Kind != wire.Proposal
-	}
+func (a *world) flooding(holders, spared int) func() {
+	a.Drop(scene.Proofs|scene.ProofOffers|scene.Proposals, scene.From(a.liars...)).MayBeIdle() // There may be two floods.
 	planned := a.Roster.Sizes.PlannedListings
 	return func() {
 		if a.elapsed%(time.Second/2) != 0 {
@@ -78,11 +77,11 @@ func (a *arena) flooding(holders, spared int) func() {
 }
 
 // becomeLoud floods until 5 s into the second epoch. A flood that the jurors refused would test nothing.
-func (a *arena) becomeLoud(flood func()) {
+func (a *world) becomeLoud(flood func()) {
 	a.Helper()
 	last, mostCases := a.Juries(2)[0].Jurors, 0
 	juror := last[slices.IndexFunc(last[params.Proposers:], func(id roster.ID) bool { return !a.lies(id) })+params.Proposers]
-	a.until(a.Genesis.Epoch+5*time.Second-a.elapsed, func() bool {
+	a.within(a.Genesis.Epoch+5*time.Second-a.elapsed, func() bool {
 		flood()
 		for _, q := range a.peers[juror].Status(a.now(juror)).Queues {
 			if q.Name == "to_propose" {
@@ -106,7 +105,7 @@ func TestLiarsCannotLendARealItemTheirLoudness(t *testing.T) {
 
 	calm, began := a.item(evidence.Claim), a.elapsed
 	a.deliver(calm, holders...)
-	if !a.until(10*time.Second, func() bool { flood(); return a.flagged(calm, a.honest...) }) {
+	if !a.within(10*time.Second, func() bool { flood(); return a.flagged(calm, a.honest...) }) {
 		t.Fatal("the flood alone holds an item back")
 	}
 	t.Logf("an item that liars do not claim was listed in %v", a.elapsed-began)
@@ -115,7 +114,7 @@ func TestLiarsCannotLendARealItemTheirLoudness(t *testing.T) {
 	a.shareClaims(item)
 	a.deliver(item, holders...)
 	began = a.elapsed
-	if !a.until(2*epoch, func() bool { flood(); return a.flagged(item, a.honest...) }) {
+	if !a.within(2*epoch, func() bool { flood(); return a.flagged(item, a.honest...) }) {
 		t.Fatalf("two epochs after %d quiet honest peers had the item, the honest peers say %v", len(holders), a.verdicts(item, a.honest...))
 	}
 	t.Logf("the one that they claim was listed in %v", a.elapsed-began)
@@ -137,7 +136,7 @@ func TestLiarsCannotKeepAListedItemsCountAtFour(t *testing.T) {
 	a.deliver(item, a.honest...)
 	a.deliver(calm, a.honest...)
 	began := a.elapsed
-	a.until(2*time.Second, func() bool { flood(); return false })
+	a.within(2*time.Second, func() bool { flood(); return false })
 	a.shareClaims(item)
 
 	count := func(item evidence.Item) int {
@@ -145,7 +144,7 @@ func TestLiarsCannotKeepAListedItemsCountAtFour(t *testing.T) {
 		return entry.Count
 	}
 	// A sample of 16 is too small for 25%, so this asks only for a full sample's worth.
-	if !a.until(began+2*epoch-a.elapsed, func() bool { flood(); return count(item) >= a.Roster.Sizes.Sample }) {
+	if !a.within(began+2*epoch-a.elapsed, func() bool { flood(); return count(item) >= a.Roster.Sizes.Sample }) {
 		t.Errorf("%d honest peers have had the item for two epochs, and its count is %d. One that liars did not claim has %d", len(a.honest), count(item), count(calm))
 	}
 }
@@ -164,19 +163,18 @@ func TestLoudLiarsWhoJoinAnItemHoldNothingBack(t *testing.T) {
 		t.Run(fmt.Sprintf("%+v", tc), func(t *testing.T) {
 			t.Parallel()
 			a := newArena(t, tc.peers, epoch, func(s *roster.Sizes) { s.PlannedListings, s.Sample = 4, tc.sample })
-			firsts, recounts := a.flooding(a.Roster.Sizes.Need, tc.spared), a.flooding(a.Roster.Sizes.Need+1, tc.spared)
-			if tc.sample < tc.peers { // Real draws are slow.
-				firsts = func() {}
-			}
-			quiet := a.tap
-			a.tap = func(from, to roster.ID, m wire.Message) bool {
-				if tc.answer && m.Kind == wire.Offer && a.lies(to) && m.To == to {
+			if tc.answer {
+				a.Watch(scene.ProofOffers, scene.Arriving, scene.To(a.liars...)).Do(func(from, to roster.ID, m wire.Message) {
 					if o, err := a.ReadOffer(m); err == nil && o.Choice {
 						request := wire.Message{Kind: wire.Request, Period: m.Period, Body: rules.AppendHolders(o.Item.Pack(nil), a.liars)}
 						a.say(to, request.Along(m.Path, to, m.Origin), from)
 					}
-				}
-				return quiet(from, to, m) && (!a.lies(from) || m.Kind != wire.Request)
+				})
+			}
+			a.Drop(scene.ProofRequests, scene.From(a.liars...))
+			firsts, recounts := a.flooding(a.Roster.Sizes.Need, tc.spared), a.flooding(a.Roster.Sizes.Need+1, tc.spared)
+			if tc.sample < tc.peers { // Real draws are slow.
+				firsts = func() {}
 			}
 			flood := func() { firsts(); recounts() }
 			a.becomeLoud(flood)
@@ -189,11 +187,11 @@ func TestLoudLiarsWhoJoinAnItemHoldNothingBack(t *testing.T) {
 			})
 			a.deliver(item, unlucky[:tc.holders]...)
 			count := func() int { e, _ := a.peers[a.honest[0]].List().Lookup(item); return e.Count }
-			if !a.until(2*epoch, func() bool { flood(); return a.flagged(item, a.honest...) }) {
+			if !a.within(2*epoch, func() bool { flood(); return a.flagged(item, a.honest...) }) {
 				t.Fatalf("not listed: %v", a.verdicts(item, a.honest...))
 			}
 			t.Logf("listed in %v", a.elapsed-began)
-			if !a.until(began+2*epoch-a.elapsed, func() bool { flood(); return count() >= min(tc.holders, tc.sample) }) {
+			if !a.within(began+2*epoch-a.elapsed, func() bool { flood(); return count() >= min(tc.holders, tc.sample) }) {
 				t.Fatalf("%d honest holders have the count %d", tc.holders, count())
 			}
 			t.Logf("counted as %d in %v", count(), a.elapsed-began)
@@ -228,10 +226,10 @@ func TestALoudProofOfARealItemDoesNotKeepItOffTheList(t *testing.T) {
 			a.say(proposer, wire.Message{Kind: wire.Proposal, Period: p.Period, Body: p.Pack()}, juror)
 		}
 	}
-	a.until(2*time.Second, func() bool { plant(); return false })
+	a.within(2*time.Second, func() bool { plant(); return false })
 	a.deliver(item, a.honest[:8]...)
 	began := a.elapsed
-	if !a.until(2*epoch, func() bool { plant(); return a.flagged(item, a.honest...) }) {
+	if !a.within(2*epoch, func() bool { plant(); return a.flagged(item, a.honest...) }) {
 		t.Fatalf("two epochs after 8 quiet honest peers had the item, the honest peers say %v", a.verdicts(item, a.honest...))
 	}
 	t.Logf("it was listed in %v", a.elapsed-began)

@@ -13,6 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -21,7 +22,6 @@ import (
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // sink is a log that keeps nothing, so that the heap is the peer's own.
@@ -97,31 +97,32 @@ func (g *glutton) item(firstChoice, lastChoice int) evidence.Item {
 }
 
 // feed has the next lying mate send true claims of new items, each with so many holders.
-func (g *glutton) feed(m wire.Message, reports, holders int) {
+func (g *glutton) feed(as scene.Purpose, epoch uint64, loud bool, reports, holders int) {
 	var claims []evidence.Report
 	for len(claims) < reports {
 		item := g.item(0, rules.Fallbacks)
 		for range holders {
 			g.turn++
-			claims = append(claims, g.Network.Report(item, g.liars[g.turn%len(g.liars)], m.Epoch))
+			claims = append(claims, g.Network.Report(item, g.liars[g.turn%len(g.liars)], epoch))
 		}
 	}
 	slices.SortStableFunc(claims, func(a, b evidence.Report) int { return int(a.Holder) - int(b.Holder) })
-	m.Version, m.Body = 1, evidence.PackAll(claims)
+	m := carrying(as, g.Period(epoch), claims...)
+	m.Loud = loud
 	_ = g.Receive(g.now, g.mates[g.items%len(g.mates)], m.AppendTo(nil))
 }
 
 // The bound on memory rests on what a member reckons, and liars choose the shape of what it stores.
 func TestAMemberNeverTakesMoreMemoryThanItReckons(t *testing.T) {
 	for _, c := range []struct {
-		kind             wire.Kind
+		as               scene.Purpose
 		reports, holders int
-	}{{wire.Share, 128, 1}, {wire.Share, 128, 2}, {wire.Share, 128, 4}, {wire.Share, 128, 64}, {wire.Batch, 1, 1}} {
+	}{{scene.Shares, 128, 1}, {scene.Shares, 128, 2}, {scene.Shares, 128, 4}, {scene.Shares, 128, 64}, {scene.Batches, 1, 1}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			g := newGlutton()
 			for g.reckoned() < 12<<20 {
 				for range 3 * 128 / max(c.reports, 8) {
-					g.feed(wire.Message{Kind: c.kind, Period: g.Period(gluttonsEpoch)}, c.reports, c.holders)
+					g.feed(c.as, gluttonsEpoch, false, c.reports, c.holders)
 				}
 				g.tick()
 			}
@@ -143,9 +144,9 @@ func TestLiarsCannotFillAMembersMemory(t *testing.T) {
 	}
 	g := newGlutton()
 	for tick := range int(11 * time.Minute / params.Tick) {
-		period := g.Period(g.Genesis.EpochAt(g.now.Wall) - uint64(tick%3))
-		for i, kind := range []wire.Kind{wire.Share, wire.Share, wire.Share, wire.Share, wire.Batch, wire.Batch} {
-			g.feed(wire.Message{Kind: kind, Period: period, Loud: i < 2}, rules.MaxBatchReports, g.Network.Roster.Sizes.Need)
+		epoch := g.Genesis.EpochAt(g.now.Wall) - uint64(tick%3)
+		for i, as := range []scene.Purpose{scene.Shares, scene.Shares, scene.Shares, scene.Shares, scene.Batches, scene.Batches} {
+			g.feed(as, epoch, i < 2, rules.MaxBatchReports, g.Network.Roster.Sizes.Need)
 		}
 		if g.tick(); tick%1200 == 0 && g.heap() > params.StoredBytes {
 			t.Fatalf("after %v its heap is %d MiB", g.now.Mono, g.heap()>>20)
@@ -163,7 +164,7 @@ func TestLiarsCannotFillAMembersMemory(t *testing.T) {
 	epoch, before := g.Genesis.EpochAt(g.now.Wall), g.Status(g.now).TalliedReports
 	for range reports {
 		own := g.Network.Report(g.item(0, 0), honest, epoch)
-		share := wire.Message{Kind: wire.Share, Period: g.Period(epoch), Body: own.Pack(nil)}
+		share := carrying(scene.Shares, g.Period(epoch), own)
 		_ = g.Receive(g.now, g.Layout.Members(g.committee)[8], share.AppendTo(nil))
 		g.tick()
 	}

@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // cutOffAcross cuts peer 0 off, and gives the others roster versions that begin in some epochs. It returns all the versions.
-func (w *town) cutOffAcross(firstEpochs ...uint64) []*roster.Roster {
+func (w *world) cutOffAcross(firstEpochs ...uint64) []*roster.Roster {
 	w.parted = func(a, _ roster.ID) bool { return a == 0 }
 	w.relink()
 	versions, next := []*roster.Roster{w.Roster}, w.Network
@@ -30,12 +30,12 @@ func (w *town) cutOffAcross(firstEpochs ...uint64) []*roster.Roster {
 	return versions
 }
 
-func (w *town) runInto(epoch uint64, past time.Duration) {
+func (w *world) runInto(epoch uint64, past time.Duration) {
 	w.run(w.Genesis.StartOf(epoch).Sub(w.wall()) + past)
 }
 
 // healAndWant ends the cut, after which peer 0 must never deny its report, and must have it counted with three others.
-func (w *town) healAndWant(item evidence.Item, dated uint64) {
+func (w *world) healAndWant(item evidence.Item, dated uint64) {
 	w.parted = func(roster.ID, roster.ID) bool { return false }
 	w.relink()
 	w.acts = func() {
@@ -63,11 +63,11 @@ func TestMailTakenWhileVersionsWereMissedIsCounted(t *testing.T) {
 			versions, dated := w.cutOffAcross(firstEpochs...), uint64(tc.versions+8)
 			w.runInto(dated, time.Second)
 			for i := range tc.backlog {
-				if w.deliver(w.item(0), 0); i%50 == 0 {
+				if w.deliver(w.claimAt(0), 0); i%50 == 0 {
 					w.tick()
 				}
 			}
-			item := w.item(0)
+			item := w.claimAt(0)
 			w.deliver(item, 0, 1, 2, 3)
 			if w.run(time.Second); tc.restarts {
 				w.peers[0].rosters = versions[max(0, len(versions)-roster.Kept):]
@@ -81,7 +81,7 @@ func TestMailTakenWhileVersionsWereMissedIsCounted(t *testing.T) {
 // The report counts only under version 2. Its holder gets that with version 3, which is in force by then.
 func TestMailIsFiledUnderAMissedVersionThatHasEnded(t *testing.T) {
 	w := newTown(t, 8, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	versions := w.cutOffAcross(3)
 	w.runInto(3, time.Second)
 	w.deliver(item, 0, 1, 2, 3)
@@ -103,7 +103,7 @@ func TestALogIsReadOnceItsRosterVersionHasCome(t *testing.T) {
 	next := w.Next(2)
 	w.change(next)
 	w.runInto(3, time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	var keepers []roster.ID
 	for choice := range rules.Keepers {
 		keepers = append(keepers, next.Layout.Members(next.Assign(item).Committee(choice))...)
@@ -114,7 +114,7 @@ func TestALogIsReadOnceItsRosterVersionHasCome(t *testing.T) {
 	w.kill(gone)
 	w.run(time.Second)
 
-	w.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Receipt }
+	w.Drop(scene.Receipts)
 	for _, id := range append(keepers, holder) {
 		w.peers[id].rosters = []*roster.Roster{w.Roster}
 		w.restart(id)
@@ -135,7 +135,7 @@ func TestSavedReportsOutliveMoreLateVersionsThanAreKept(t *testing.T) {
 	for next := w.Next(2); len(versions) <= roster.Kept; next = next.Next(next.Roster.FromEpoch + 1) {
 		versions = append(versions, next.Roster)
 	}
-	split, whole := w.item(0), w.item(0)
+	split, whole := w.claimAt(0), w.claimAt(0)
 	w.runInto(late, time.Second)
 	w.save(split, gone, 1)
 	w.save(whole, 1, 2, 3, 4)

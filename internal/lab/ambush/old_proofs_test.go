@@ -14,7 +14,7 @@ import (
 
 // A retirement is a town whose first source retires in epoch 4, and an item of which only the old committees have a report, of epoch 2.
 type retirement struct {
-	*town
+	*world
 	item evidence.Item
 	// lasting is the source that stays.
 	lasting evidence.Source
@@ -22,7 +22,7 @@ type retirement struct {
 
 // newRetirement returns in the middle of epoch 2.
 func newRetirement(t *testing.T) retirement {
-	w := retirement{town: newTown(t, 34, 20*time.Second), item: rulestest.Item(1)}
+	w := retirement{world: newTown(t, 34, 20*time.Second), item: rulestest.Item(1)}
 	w.lasting = w.Source()
 	w.lasting.Index, w.lasting.Key = 1, sig.FromSeed([32]byte{1})
 	last := w.Next(2, func(d *roster.Draft) {
@@ -88,7 +88,7 @@ func TestARetiredStampDoesNotHideItsHoldersEarlierOne(t *testing.T) {
 // Only the old committees have the drawn claim of a holder that has gone. Liars whom the next version expels give them claims of its first epoch.
 func TestExpelledLiarsClaimsSpoilNoProofOfTheOldCommittees(t *testing.T) {
 	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
-	item := w.item(0)
+	item := w.claimAt(0)
 	var liars []roster.ID
 	for committee := range w.Layout.Committees() {
 		liars = append(liars, w.Layout.Members(committee)[:3]...)
@@ -122,7 +122,7 @@ func TestExpelledLiarsClaimsSpoilNoProofOfTheOldCommittees(t *testing.T) {
 func TestAClaimUnderANewKeyTakesThePlaceOfOneThatTheOldKeyMadeTooLate(t *testing.T) {
 	const gone, rekeyed, asker = 0, 1, 4
 	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
-	item, key := w.item(0), sig.FromSeed([32]byte{1})
+	item, key := w.claimAt(0), sig.FromSeed([32]byte{1})
 	w.runInto(3, 2*time.Second)
 	w.save(item, gone, rekeyed)
 	w.kill(gone)

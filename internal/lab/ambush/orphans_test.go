@@ -6,22 +6,20 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // orphan has liars who hold a home give a holder a receipt, and then kills the holder. Its report
 // has reached only some of the home's honest members, or of the twin's. It returns four other peers too.
-func (w *town) orphan(reaches func(honest, twin []roster.ID) []roster.ID) (item evidence.Item, holder roster.ID, reached, others []roster.ID) {
-	item = w.item(0)
+func (w *world) orphan(reaches func(honest, twin []roster.ID) []roster.ID) (item evidence.Item, holder roster.ID, reached, others []roster.ID) {
+	item = w.claimAt(0)
 	home, twin := w.Layout.Members(0), w.Layout.Members(w.Assign(item).Committee(1))
 	honest, liars := home[:len(home)-w.Layout.Majority(0)], home[len(home)-w.Layout.Majority(0):]
 	others = w.others(5, home, twin)
 	holder, reached = others[0], reaches(honest, twin)
-	w.tap = func(_, to roster.ID, m wire.Message) bool {
-		return !isReports(m) || m.Origin != holder || slices.Contains(liars, m.To) || slices.Contains(reached, m.To)
-	}
+	w.Drop(scene.Reports, scene.By(holder), scene.Not(scene.For(slices.Concat(liars, reached)...)))
 	w.bury(item, liars)
 	w.save(item, holder)
 	w.await("the report to arrive", time.Second, func() bool {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -24,14 +25,13 @@ func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) {
 			n, liar, holder := swallowed(t)
 			liars := slices.Sorted(slices.Values(n.Layout.Members(0)))[:n.Layout.Majority(0)]
 			honest := slices.DeleteFunc(n.mates(liar), func(id roster.ID) bool { return slices.Contains(liars, id) })
-			r := n.deliver(n.item(evidence.Stamp, 0), holder)
-			outage, asked := true, false
-			n.tap = func(from, to roster.ID, m wire.Message) bool {
-				asked = asked || tc.renews && m.Kind == wire.Retries && to == liar
-				lost := isReports(m) || m.Kind == wire.Probe || to == holder && m.Kind == wire.Update
-				kept := isReports(m) && (to == liar || slices.Contains(liars, to))
-				return !(lost && outage) && !kept
-			}
+			r := n.deliverOne(n.item(evidence.Stamp, 0), holder)
+			n.LiftAll()
+			asked := n.Watch(scene.Retries, scene.To(liar)).MayBeIdle()
+			outage := true
+			n.Drop(scene.Reports|scene.Checks, scene.While(&outage))
+			n.Drop(scene.Updates, scene.To(holder), scene.While(&outage))
+			n.Drop(scene.Reports, scene.To(append(slices.Clone(liars), liar)...))
 			n.run(step)
 			n.receipt(liar, len(liars), r)
 			n.run(18 * time.Second)
@@ -40,8 +40,8 @@ func TestProbesAreMadeAgainAfterAnOutage(t *testing.T) {
 			}
 			outage = false
 			n.await("the saved report to reach an honest member", tc.limit, func() bool {
-				if asked {
-					asked = false
+				if tc.renews && asked.Count > 0 {
+					asked.Count = 0
 					n.receipt(liar, len(liars), r)
 				}
 				return slices.ContainsFunc(honest, func(id roster.ID) bool { return n.status(id).TalliedReports > 0 })
@@ -55,12 +55,10 @@ func TestProbesThatWereLostUnnoticedAreMadeAgain(t *testing.T) {
 	for name, stall := range map[string]time.Duration{"no stall": 0, "before a stall": 12 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			n, liar, holder := swallowed(t)
-			r := n.deliver(n.item(evidence.Stamp, 0), holder)
+			r := n.deliverOne(n.item(evidence.Stamp, 0), holder)
 			outage, stalled := true, false
-			n.tap = func(_, to roster.ID, m wire.Message) bool {
-				lost := isReports(m) || m.Kind == wire.Probe || stalled && to == holder && m.Kind == wire.Update
-				return !(lost && outage) && !(isReports(m) && to == liar)
-			}
+			n.Drop(scene.Reports|scene.Checks, scene.While(&outage))
+			n.Drop(scene.Updates, scene.To(holder), scene.While(&outage), scene.While(&stalled)).MayBeIdle()
 			n.run(step)
 			n.receipt(liar, n.Layout.Majority(0), r)
 			n.run(18 * time.Second)
@@ -83,24 +81,22 @@ func TestACrowdedHolderMakesAgainTheProbesFromBeforeAStall(t *testing.T) {
 // Its ticks are late and full of a liar's claims, so it holds its own work back as far as it ever does.
 func loseACrowdedHoldersProbes(t *testing.T, stall time.Duration) {
 	n, liar, holder := swallowed(t)
-	r, flooder := n.deliver(n.item(evidence.Stamp, 0), holder), n.mates(holder)[0]
+	r, flooder := n.deliverOne(n.item(evidence.Stamp, 0), holder), n.mates(holder)[0]
 	outage, stalled := true, stall == 0
-	n.tap = func(_, to roster.ID, m wire.Message) bool {
-		lost := isReports(m) || m.Kind == wire.Probe || stalled && to == holder && m.Kind == wire.Update
-		return !(lost && outage) && !(isReports(m) && to == liar)
-	}
+	n.Drop(scene.Reports|scene.Checks, scene.While(&outage))
+	n.Drop(scene.Updates, scene.To(holder), scene.While(&outage), scene.While(&stalled))
 	crowd := func() {
 		for range 2 {
 			junk := make([]evidence.Report, 100)
 			for i := range junk {
 				junk[i] = n.report(n.item(evidence.Claim, n.committee(holder)), flooder)
 			}
-			n.say(flooder, n.packed(wire.Share, junk...), holder)
+			n.say(flooder, n.packed(scene.Shares, junk...), holder)
 		}
 	}
 	n.run(step)
 	n.receipt(liar, n.Layout.Majority(0), r)
-	n.nodes[holder].tickEvery = 150 * time.Millisecond
+	n.peers[holder].tickEvery = 150 * time.Millisecond
 	n.during(18*time.Second, crowd)
 	stalled = true
 	n.during(stall, crowd)
@@ -121,24 +117,19 @@ func TestLiarsProbesKeepNoHonestProbeFromItsAnswer(t *testing.T) {
 	n := start(t)
 	carrier, member, holder := n.Layout.At(1, 1), n.Layout.At(0, 1), n.Layout.At(1, 3)
 	probe := func(origin roster.ID, names int) {
-		var body []byte
-		for range names {
-			name := n.item(evidence.Stamp, 0).Name()
-			body = append(body, name[:]...)
+		asked := make([]evidence.Name, names)
+		for i := range asked {
+			asked[i] = n.item(evidence.Stamp, 0).Name()
 		}
-		n.say(origin, n.message(wire.Probe, body).Along(1, origin, member), carrier)
+		n.say(origin, n.check(asked...).Along(1, origin, member), carrier)
 	}
 	for range 24 * 4096 / rules.MaxBatchReports {
 		probe(n.Layout.At(1, 0), rules.MaxBatchReports)
 		probe(n.Layout.At(1, 2), rules.MaxBatchReports)
 	}
 	probe(holder, 1)
-	answered := false
-	n.tap = func(_, to roster.ID, m wire.Message) bool {
-		answered = answered || m.Kind == wire.Missing && m.Origin == member && to == holder
-		return true
-	}
-	n.await("the honest probe's answer", 5*time.Second, func() bool { return answered })
+	answers := n.Watch(scene.Gaps, scene.By(member), scene.To(holder))
+	n.await("the honest probe's answer", 5*time.Second, func() bool { return answers.Count > 0 })
 }
 
 // Liars on the paths answer every probe in the members' names, ahead of them, and drop what is sent in reply.
@@ -147,25 +138,21 @@ func TestAForgedMissingDoesNotUseUpADirectProbe(t *testing.T) {
 	for name, firstLost := range map[string]bool{"the first probes": false, "a round": true} {
 		t.Run(name, func(t *testing.T) {
 			n, liar, holder := swallowed(t)
-			r := n.deliver(n.item(evidence.Stamp, 0), holder)
+			r := n.deliverOne(n.item(evidence.Stamp, 0), holder)
 			// The liars are the holder's mates, and carry all but its own path, which ends at the one that swallows.
 			asked, began := map[roster.ID]bool{}, n.elapsed
-			n.tap = func(from, to roster.ID, m wire.Message) bool {
+			n.Tap(func(from, to roster.ID, m wire.Message) bool {
 				switch {
-				case from == holder && m.Kind == wire.Probe && n.committee(m.To) == 0:
-					forged := m.Along(m.Path, m.To, holder)
-					if forged.Kind = wire.Missing; len(m.Body) == len(rules.Sums{}.Pack()) {
-						forged.Body = rules.Differences(0).Pack()
-					}
-					n.say(n.Layout.At(1, m.Path), forged, holder)
+				case from == holder && scene.Checks.Has(m) && n.committee(m.To) == 0:
+					n.say(n.Layout.At(1, m.Path), falseGaps(m), holder)
 					return !firstLost || n.elapsed > began+5*time.Second
-				case m.Kind == wire.Missing && from == m.Origin && len(m.Body) == len(evidence.Name{}):
+				case scene.Gaps.Has(m) && from == m.Origin && namesOneGap(m):
 					asked[from] = true
-				case isReports(m):
-					return to != liar && asked[to]
+				case scene.Reports.Has(m):
+					return asked[to]
 				}
 				return true
-			}
+			})
 			n.run(step)
 			n.receipt(liar, n.Layout.Majority(0), r)
 			n.awaitTallied(n.mates(liar)[0], 1, 26*time.Second)

@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -21,17 +22,17 @@ import (
 const linkBytesPerSecond = 2560 << 10
 
 // reportTo sends a holder's new report to one member and no other, as its reporter would on that member's path.
-func (n *network) reportTo(member, holder roster.ID) {
+func (n *world) reportTo(member, holder roster.ID) {
 	place, _ := n.Layout.Place(member)
 	report := n.report(n.item(evidence.Stamp, place.Committee), holder)
-	n.say(holder, n.packed(wire.Reports, report).Along(place.Seat, holder, member), member)
+	n.say(holder, n.packed(scene.FirstTries, report).Along(place.Seat, holder, member), member)
 }
 
 // A liar can make up any origin on its own path. That must not harm the same origins on other paths.
 func TestForgeriesCloseNoHonestPath(t *testing.T) {
-	for name, way := range map[string]func(n *network) (path, committee int){
-		"within a committee": func(*network) (int, int) { return 0, 0 },
-		"to a stand-in":      func(n *network) (int, int) { return n.Layout.Paths() - 1, 1 },
+	for name, way := range map[string]func(n *world) (path, committee int){
+		"within a committee": func(*world) (int, int) { return 0, 0 },
+		"to a stand-in":      func(n *world) (int, int) { return n.Layout.Paths() - 1, 1 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := start(t)
@@ -42,7 +43,7 @@ func TestForgeriesCloseNoHonestPath(t *testing.T) {
 			}
 			item, victims := n.item(evidence.Stamp, committee), n.mates(liar)[2:]
 			for _, victim := range victims {
-				n.say(liar, n.packed(wire.Reports, n.forgery(item, victim)).Along(path, victim, member), member)
+				n.say(liar, n.packed(scene.FirstTries, n.forgery(item, victim)).Along(path, victim, member), member)
 			}
 			if n.run(step); n.status(member).Counters["bans"] == 0 {
 				t.Fatal("the forgeries never came")
@@ -62,7 +63,7 @@ func TestALiarCannotSpendAHoldersShare(t *testing.T) {
 	replays := slices.Repeat([]evidence.Report{n.report(n.item(evidence.Stamp, 0), holder)}, 1000)
 	replay := func() {
 		for part := range slices.Chunk(replays, rules.MaxBatchReports) {
-			n.say(liar, n.packed(wire.Reports, part...).Along(0, holder, member), member)
+			n.say(liar, n.packed(scene.FirstTries, part...).Along(0, holder, member), member)
 		}
 	}
 	n.during(25*step, replay)
@@ -76,11 +77,11 @@ func TestPaddingIsNotPassedOn(t *testing.T) {
 	const victim, newcomer, padding = 0, 1, 1 << 20
 	n := start(t)
 	n.boot(victim)
-	n.tap = func(from, to roster.ID, m wire.Message) bool {
+	n.Tap(func(from, to roster.ID, m wire.Message) bool {
 		if from == victim && len(m.Body) > padding {
 			t.Fatalf("the victim sent a %v of %d bytes", m.Kind, len(m.Body))
 		}
-		if to != victim || m.Kind != wire.Update || from > peers/3 {
+		if to != victim || !scene.Updates.Has(m) || from > peers/3 {
 			return true
 		}
 		u := rulestest.Must(rules.ReadUpdate(m))
@@ -92,21 +93,16 @@ func TestPaddingIsNotPassedOn(t *testing.T) {
 		}
 		n.say(from, m, victim)
 		return false
-	}
+	})
 	n.await("the victim to catch up", 10*time.Second, func() bool { return !n.stale(victim) })
 	n.boot(newcomer)
 	n.run(time.Second)
 }
 
 // carried counts the bytes that one peer sends another from now on.
-func (n *network) carried(sender, receiver roster.ID) *int {
+func (n *world) carried(sender, receiver roster.ID) *int {
 	bytes := new(int)
-	n.tap = func(from, to roster.ID, m wire.Message) bool {
-		if from == sender && to == receiver {
-			*bytes += len(m.Encode())
-		}
-		return true
-	}
+	n.Watch(scene.From(sender), scene.To(receiver)).Do(func(_, _ roster.ID, m wire.Message) { *bytes += len(m.Encode()) })
 	return bytes
 }
 
@@ -139,13 +135,7 @@ func TestQuestionsCannotFillTheLinksOfACommittee(t *testing.T) {
 	member, mate, liar := n.Layout.At(0, 0), n.Layout.At(0, 1), n.Layout.At(1, 0)
 	n.awaitTallied(member, peers, 10*time.Second)
 	// A mate passes on the asker's questions from every path, and the liar asks on the member's own.
-	toMate, toLiar, tap := 0, n.carried(member, liar), n.tap
-	n.tap = func(from, to roster.ID, m wire.Message) bool {
-		if from == member && to == mate {
-			toMate += len(m.Encode())
-		}
-		return tap(from, to, m)
-	}
+	toMate, toLiar := n.carried(member, mate), n.carried(member, liar)
 	for nonce := range uint64(1000) {
 		path := int(nonce) % n.Layout.Paths()
 		from := n.Layout.At(0, path)
@@ -154,8 +144,8 @@ func TestQuestionsCannotFillTheLinksOfACommittee(t *testing.T) {
 		}
 		n.say(from, n.message(wire.Question, inquiry.Question{Nonce: nonce, Item: item}.Pack()).Along(path, liar, member), member)
 	}
-	if n.run(step); *toLiar == 0 || max(toMate, *toLiar) > 512<<10 {
-		t.Errorf("the answers put %d bytes on the link to a mate, and %d on that to the asker", toMate, *toLiar)
+	if n.run(step); *toLiar == 0 || max(*toMate, *toLiar) > 512<<10 {
+		t.Errorf("the answers put %d bytes on the link to a mate, and %d on that to the asker", *toMate, *toLiar)
 	}
 }
 
@@ -203,10 +193,10 @@ func TestMatesCannotFillAProversLink(t *testing.T) {
 			if f.To == next {
 				queued += len(f.Bytes)
 				_ = wire.Each(f.Bytes, func(m wire.Message) {
-					if m.Kind == wire.Offer && m.Origin == self && m.To == end {
+					if scene.ProofOffers.Has(m) && m.Origin == self && m.To == end {
 						say(next, wire.Message{Kind: wire.Request, Body: item.Pack(nil)}.Along(0, end, self))
 					}
-					proved = proved || m.Kind == wire.Proof && m.To == end
+					proved = proved || scene.FirstProofs.Has(m) && m.To == end
 				})
 			}
 		}
@@ -216,7 +206,7 @@ func TestMatesCannotFillAProversLink(t *testing.T) {
 		tick()
 	}
 	for part := range slices.Chunk(w.Reports(item, w.Roster.Sizes.Need, epoch), rules.MaxBatchReports) {
-		say(mates[liars], wire.Message{Kind: wire.Share, Body: evidence.PackAll(part)})
+		say(mates[liars], carrying(scene.Shares, w.Period(epoch), part...))
 	}
 	for began := now.Mono; !tick(); {
 		if now.Mono-began > step {
@@ -236,17 +226,17 @@ func TestARequestOnAnotherPathGetsNoProverBanned(t *testing.T) {
 	prover, extra := n.Layout.At(home, n.Layout.Paths()-1), n.Layout.Paths()-1
 	place, _ := n.Layout.Place(prover)
 	offered := false
-	n.tap = func(from, _ roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Offer && from == prover && m.Path == place.Seat && m.To != prover {
+	n.Tap(func(from, _ roster.ID, m wire.Message) bool {
+		if scene.ProofOffers.Has(m) && from == prover && m.Path == place.Seat && m.To != prover {
 			request := wire.Message{Kind: wire.Request, Period: m.Period, Body: rulestest.Must(n.ReadOffer(m)).Item.Pack(nil)}
 			n.say(m.To, request.Along(extra, m.To, prover), prover)
 			offered = true
 		}
-		if to, _ := n.Layout.Place(m.To); m.Kind == wire.Recount && m.Routed && m.To != n.Layout.At(to.Committee, m.Path) {
+		if to, _ := n.Layout.Place(m.To); scene.Recounts.Has(m) && m.Routed && m.To != n.Layout.At(to.Committee, m.Path) {
 			t.Errorf("peer %d sent a proof on path %d, to seat %d", from, m.Path, to.Seat)
 		}
-		return m.Kind != wire.Offer || from == prover
-	}
+		return !scene.ProofOffers.Has(m) || from == prover
+	})
 	n.deliver(n.item(evidence.Stamp, home), span(0, peers)...)
 	n.await("an offer", time.Minute, func() bool { return offered })
 	n.run(time.Second)

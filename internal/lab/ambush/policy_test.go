@@ -8,12 +8,11 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
-	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Version 2 adds a source, and version 3 retires the first. In the epoch before, two holders get an item from both. Two more get it in the next.
@@ -64,7 +63,7 @@ func TestAStampCountsThoughItRepeatsOneOfASourceThatRetires(t *testing.T) {
 func TestAnOldJuryListsByTheThresholdInForce(t *testing.T) {
 	const gone, asker, raised = 0, 20, 10
 	w := newTown(t, 34, 20*time.Second, func(s *roster.Sizes) { s.Sample = 30 })
-	rare, popular := w.item(0), w.item(0)
+	rare, popular := w.claimAt(0), w.claimAt(0)
 	w.run(30*time.Second - w.elapsed)
 	w.save(popular, gone)
 	w.kill(gone)
@@ -76,8 +75,8 @@ func TestAnOldJuryListsByTheThresholdInForce(t *testing.T) {
 	w.save(rare, w.others(w.Roster.Sizes.Need, []roster.ID{gone})...)
 	w.save(popular, w.others(raised-1, []roster.ID{gone})...)
 	w.wantListed(popular, asker, raised)
-	if w.run(w.Genesis.Epoch); w.says(rare, asker)["not_popular"] == 0 {
-		t.Errorf("the threshold is %d. Of an item with %d holders a peer says %v", raised, w.Roster.Sizes.Need, w.says(rare, asker))
+	if w.run(w.Genesis.Epoch); w.verdicts(rare, asker)["not_popular"] == 0 {
+		t.Errorf("the threshold is %d. Of an item with %d holders a peer says %v", raised, w.Roster.Sizes.Need, w.verdicts(rare, asker))
 	}
 }
 
@@ -98,7 +97,7 @@ type crossing struct {
 }
 
 // play returns in the version's first epoch. The five have listed the item, in the cut.
-func (c crossing) play(t *testing.T) (w *town, item evidence.Item, five, rest []roster.ID) {
+func (c crossing) play(t *testing.T) (w *world, item evidence.Item, five, rest []roster.ID) {
 	w = newTown(t, 9, 20*time.Second)
 	five, rest = []roster.ID{0, 1, 2, 3, 4}, []roster.ID{5, 6, 7, 8}
 	var keys []*sig.PrivateKey
@@ -131,16 +130,14 @@ func (c crossing) play(t *testing.T) (w *town, item evidence.Item, five, rest []
 		w.run(w.Genesis.StartOf(4).Sub(w.wall()) - 2500*time.Millisecond)
 	}
 	if c.late { // No link is seen to close.
-		w.tap = func(from, to roster.ID, _ wire.Message) bool {
-			return slices.Contains(five, from) == slices.Contains(five, to)
-		}
+		w.Drop(scene.Across(five...))
 	} else {
 		cut()
 		w.run(7 * time.Second)
 	}
-	item = w.item(0)
+	item = w.claimAt(0)
 	w.deliver(item, five...)
-	w.await("the listing", 5*time.Second, func() bool { return w.says(item, five...)["popular"] == len(five) })
+	w.await("the listing", 5*time.Second, func() bool { return w.verdicts(item, five...)["popular"] == len(five) })
 	if !c.stopsEarly {
 		w.run(w.Genesis.StartOf(4).Sub(w.wall()))
 	}
@@ -155,16 +152,16 @@ func TestTheSmallerSideOfASplitDeniesNothingOnceAVersionMakesItTheLarger(t *test
 			if c.madeInCut { // The five go on listing.
 				span = 8 * w.Genesis.Epoch
 			}
-			if w.within(span, func() bool { return w.says(item, rest...)["not_popular"] > 0 }) {
-				t.Fatalf("in epoch %d, of an item that the five have listed, the rest say %v", w.epoch(), w.says(item, rest...))
+			if w.within(span, func() bool { return w.verdicts(item, rest...)["not_popular"] > 0 }) {
+				t.Fatalf("in epoch %d, of an item that the five have listed, the rest say %v", w.epoch(), w.verdicts(item, rest...))
 			}
-			own := w.item(0)
+			own := w.claimAt(0)
 			w.deliver(own, rest...)
 			w.wantListed(own, rest[0], len(rest))
 			w.parted = func(roster.ID, roster.ID) bool { return false }
 			w.relink()
-			if rare, stayers := w.item(0), slices.Concat(five[2:], rest); !w.within(w.Genesis.Epoch, func() bool { return w.says(rare, stayers...)["not_popular"] == len(stayers) }) {
-				t.Errorf("after the heal, of an item that nobody has, the members say %v", w.says(rare, stayers...))
+			if rare, stayers := w.claimAt(0), slices.Concat(five[2:], rest); !w.within(w.Genesis.Epoch, func() bool { return w.verdicts(rare, stayers...)["not_popular"] == len(stayers) }) {
+				t.Errorf("after the heal, of an item that nobody has, the members say %v", w.verdicts(rare, stayers...))
 			}
 		})
 	}
@@ -180,11 +177,11 @@ func TestAnEmptyDiskDoesNotEndTheDoubtOfTheSmallerSideOfASplit(t *testing.T) {
 			w.run(5 * time.Second)
 			w.wipe(five[4])
 			running := append(slices.Clone(rest), five[4])
-			if w.within(2*w.Genesis.Epoch, func() bool { return w.says(item, running...)["not_popular"] > 0 }) {
-				t.Fatalf("of an item that the five have listed, they say %v", w.says(item, running...))
+			if w.within(2*w.Genesis.Epoch, func() bool { return w.verdicts(item, running...)["not_popular"] > 0 }) {
+				t.Fatalf("of an item that the five have listed, they say %v", w.verdicts(item, running...))
 			}
-			if rare := w.item(0); !w.within(3*w.Genesis.Epoch, func() bool { return w.says(rare, running...)["not_popular"] == len(running) }) {
-				t.Errorf("once that has expired, they say %v of an item that nobody has", w.says(rare, running...))
+			if rare := w.claimAt(0); !w.within(3*w.Genesis.Epoch, func() bool { return w.verdicts(rare, running...)["not_popular"] == len(running) }) {
+				t.Errorf("once that has expired, they say %v of an item that nobody has", w.verdicts(rare, running...))
 			}
 		})
 	}
@@ -200,11 +197,11 @@ func TestADoubtThatIsOpenAsAVersionBeginsOutlastsIt(t *testing.T) {
 			w.parted = func(roster.ID, roster.ID) bool { return false }
 			w.wipe(five[4])
 			running := append(slices.Clone(rest), five[4])
-			if w.within(3*w.Genesis.Epoch, func() bool { return w.says(item, running...)["not_popular"] > 0 }) {
-				t.Fatalf("in epoch %d, of an item that the five have listed, they say %v", w.epoch(), w.says(item, running...))
+			if w.within(3*w.Genesis.Epoch, func() bool { return w.verdicts(item, running...)["not_popular"] > 0 }) {
+				t.Fatalf("in epoch %d, of an item that the five have listed, they say %v", w.epoch(), w.verdicts(item, running...))
 			}
-			if rare := w.item(0); !w.within(3*w.Genesis.Epoch, func() bool { return w.says(rare, running...)["not_popular"] == len(running) }) {
-				t.Errorf("once that has expired, they say %v of an item that nobody has", w.says(rare, running...))
+			if rare := w.claimAt(0); !w.within(3*w.Genesis.Epoch, func() bool { return w.verdicts(rare, running...)["not_popular"] == len(running) }) {
+				t.Errorf("once that has expired, they say %v of an item that nobody has", w.verdicts(rare, running...))
 			}
 		})
 	}
@@ -220,8 +217,8 @@ func TestADoubtOutlastsAVersionThatAllTheAbsentLeave(t *testing.T) {
 	w.parted = func(roster.ID, roster.ID) bool { return false }
 	w.wipe(five[4])
 	running := append(slices.Clone(rest), five[4])
-	if w.within(2*w.Genesis.Epoch, func() bool { return w.says(item, running...)["not_popular"] > 0 }) {
-		t.Errorf("in epoch %d, of an item that the five have listed, they say %v", w.epoch(), w.says(item, running...))
+	if w.within(2*w.Genesis.Epoch, func() bool { return w.verdicts(item, running...)["not_popular"] > 0 }) {
+		t.Errorf("in epoch %d, of an item that the five have listed, they say %v", w.epoch(), w.verdicts(item, running...))
 	}
 }
 
@@ -231,8 +228,8 @@ func TestAPowerCutJustAfterAVersionLeavesNoDoubtOnceAllAreBack(t *testing.T) {
 	w.change(w.Next(3))
 	w.runInto(3, time.Second)
 	w.restart(all...)
-	if rare := w.item(0); !w.within(10*time.Second, func() bool { return w.says(rare, all...)["not_popular"] == len(all) }) {
-		t.Errorf("of an item that nobody has, they say %v", w.says(rare, all...))
+	if rare := w.claimAt(0); !w.within(10*time.Second, func() bool { return w.verdicts(rare, all...)["not_popular"] == len(all) }) {
+		t.Errorf("of an item that nobody has, they say %v", w.verdicts(rare, all...))
 	}
 }
 
@@ -242,10 +239,10 @@ func TestPeersThatAreCutOffFromAVersionDenyNothingThatItsNewMajorityLists(t *tes
 		return
 	}
 	w, _, five, rest := crossing{joins: true, madeInCut: true}.play(t)
-	item := w.item(0)
+	item := w.claimAt(0)
 	w.deliver(item, rest...)
-	if w.run(30 * time.Second); w.says(item, rest...)["popular"] > 0 && w.says(item, five...)["not_popular"] > 0 {
-		t.Errorf("of an item that the rest list, the five say %v", w.says(item, five...))
+	if w.run(30 * time.Second); w.verdicts(item, rest...)["popular"] > 0 && w.verdicts(item, five...)["not_popular"] > 0 {
+		t.Errorf("of an item that the rest list, the five say %v", w.verdicts(item, five...))
 	}
 }
 
@@ -260,26 +257,16 @@ func TestAVersionThatDropsALostMajorityEndsTheDoubtAtOnce(t *testing.T) {
 		}
 	}).Roster))
 	w.run(w.Genesis.StartOf(w.epoch()+roster.Notice).Sub(w.wall()) + 10*time.Second)
-	if got := w.says(w.item(0), rest...); got["not_popular"] < len(rest) {
+	if got := w.verdicts(w.claimAt(0), rest...); got["not_popular"] < len(rest) {
 		t.Errorf("of an item that nobody has, the rest say %v", got)
 	}
 }
 
-// says counts what some peers answer of an item.
-func (w *town) says(item evidence.Item, ids ...roster.ID) map[string]int {
-	counts := map[string]int{}
-	for _, id := range ids {
-		p := w.peers[id]
-		counts[string(answer.Verdict(answer.Standing(p.Standing(), w.now(id)), p.List(), item).Status)]++
-	}
-	return counts
-}
-
 // changeKey has a holder save a drawn claim, which only the old committees have, and go down. Peer 1 then changes its key in epoch 3.
-func changeKey(t *testing.T, keepsOldKey bool, changes ...func(*roster.Sizes)) (*town, evidence.Item) {
+func changeKey(t *testing.T, keepsOldKey bool, changes ...func(*roster.Sizes)) (*world, evidence.Item) {
 	const gone, rekeyed = 0, 1
 	w := newTown(t, 34, 20*time.Second, append(changes, func(s *roster.Sizes) { s.Sample = 30 })...)
-	item, key := w.item(0), sig.FromSeed([32]byte{1})
+	item, key := w.claimAt(0), sig.FromSeed([32]byte{1})
 	w.run(30*time.Second - w.elapsed)
 	w.save(item, gone)
 	w.kill(gone)
@@ -334,11 +321,11 @@ func TestAHolderWithTwoKeysCountsOnce(t *testing.T) {
 		claim := w.ReportAt(item, 1, at)
 		mates := w.Layout.Members(0)
 		for _, mate := range mates {
-			w.say(mates[0], mate, wire.Message{Kind: wire.Share, Period: w.Period(w.EpochOf(claim)), Body: claim.Pack(nil)})
+			w.say(mates[0], carrying(scene.Shares, w.Period(w.EpochOf(claim)), claim), mate)
 		}
 	}
 	w.save(item, 1, 2)
-	if w.within(w.Genesis.Epoch/2, func() bool { return w.says(item, 4)["popular"] > 0 }) {
+	if w.within(w.Genesis.Epoch/2, func() bool { return w.verdicts(item, 4)["popular"] > 0 }) {
 		t.Fatal("an item with three holders is listed")
 	}
 	if got := w.tally(4, item, 3); got.Count != 3 || !got.Majority {
@@ -361,15 +348,15 @@ func TestAnEmptyDiskOnTheSmallerSideOfASplitSharesTheDoubt(t *testing.T) {
 	w.parted = func(a, b roster.ID) bool { return slices.Contains(five, a) != slices.Contains(five, b) }
 	w.relink()
 	w.run(8 * time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	w.deliver(item, five...)
-	w.await("the listing", 5*time.Second, func() bool { return w.says(item, five...)["popular"] == len(five) })
+	w.await("the listing", 5*time.Second, func() bool { return w.verdicts(item, five...)["popular"] == len(five) })
 	w.run(w.Genesis.StartOf(6).Sub(w.wall()))
-	if w.wipe(four[0]); w.within(w.Genesis.Epoch-time.Second, func() bool { return w.says(item, four...)["not_popular"] > 0 }) {
-		t.Fatalf("of an item that the five have listed, the rest say %v", w.says(item, four...))
+	if w.wipe(four[0]); w.within(w.Genesis.Epoch-time.Second, func() bool { return w.verdicts(item, four...)["not_popular"] > 0 }) {
+		t.Fatalf("of an item that the five have listed, the rest say %v", w.verdicts(item, four...))
 	}
-	if rare := w.item(0); !w.within(5*w.Genesis.Epoch, func() bool { return w.says(rare, four...)["not_popular"] == len(four) }) {
-		t.Errorf("once that has expired, they say %v of an item that nobody has", w.says(rare, four...))
+	if rare := w.claimAt(0); !w.within(5*w.Genesis.Epoch, func() bool { return w.verdicts(rare, four...)["not_popular"] == len(four) }) {
+		t.Errorf("once that has expired, they say %v of an item that nobody has", w.verdicts(rare, four...))
 	}
 }
 
@@ -390,15 +377,15 @@ func TestAPeerThatRestartsAfterGrowthTakesItsNeighboursWord(t *testing.T) {
 	w.run(w.Genesis.StartOf(8).Sub(w.wall()))
 	w.kill(0, 1, 2)
 	w.restart(4, 5)
-	if rare := w.item(0); !w.within(10*time.Second, func() bool { return w.says(rare, 4, 5)["not_popular"] == 2 }) {
-		t.Errorf("of an item that nobody has, they say %v", w.says(rare, 4, 5))
+	if rare := w.claimAt(0); !w.within(10*time.Second, func() bool { return w.verdicts(rare, 4, 5)["not_popular"] == 2 }) {
+		t.Errorf("of an item that nobody has, they say %v", w.verdicts(rare, 4, 5))
 	}
 }
 
 // In the version's first moments the five still count as level, as silence takes time to show.
 func TestACutJustBeforeAVersionIsNoticedAfterIt(t *testing.T) {
 	w, item, _, rest := crossing{joins: true, late: true}.play(t)
-	if w.run(5 * time.Second); w.within(2*w.Genesis.Epoch, func() bool { return w.says(item, rest...)["not_popular"] > 0 }) {
-		t.Errorf("of an item that the five have listed, the rest say %v", w.says(item, rest...))
+	if w.run(5 * time.Second); w.within(2*w.Genesis.Epoch, func() bool { return w.verdicts(item, rest...)["not_popular"] > 0 }) {
+		t.Errorf("of an item that the five have listed, the rest say %v", w.verdicts(item, rest...))
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -19,7 +20,7 @@ import (
 // takes a link three ticks. The honest members are 200 ms farther from the asker. Nobody is down.
 func TestLongAnswersHideNoHolder(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	liars, outside := home[:3], w.others(2, home)
 	holder, asker := outside[0], outside[1]
 	w.save(item, holder)
@@ -27,29 +28,29 @@ func TestLongAnswersHideNoHolder(t *testing.T) {
 
 	due := map[time.Duration][]func(){}
 	after := func(delay time.Duration, from roster.ID, m wire.Message) {
-		due[w.elapsed+delay] = append(due[w.elapsed+delay], func() { w.say(from, asker, m) })
+		due[w.elapsed+delay] = append(due[w.elapsed+delay], func() { w.say(from, m, asker) })
 	}
 	w.acts = func() {
 		for _, do := range due[w.elapsed] {
 			do()
 		}
 	}
-	w.tap = func(from, to roster.ID, m wire.Message) bool {
+	w.Tap(func(from, to roster.ID, m wire.Message) bool {
 		switch {
-		case m.Kind == wire.Answer && to == asker:
+		case scene.Answers.Has(m) && to == asker:
 			after(200*time.Millisecond, from, m)
 			return false
-		case m.Kind != wire.Question || !slices.Contains(liars, to):
+		case !scene.Questions.Has(m) || !slices.Contains(liars, to):
 			return true
 		case from == asker:
 			forged := []evidence.Report{rulestest.Forged(w.ReportAt(item, to, w.wall()))}
 			long := w.signedCount(to, m, 0)
-			w.say(to, asker, long)
+			w.say(to, long, asker)
 			long.Body = inquiry.Answer{Question: rulestest.Must(inquiry.ReadQuestion(m.Body)), Reports: slices.Repeat(forged, params.MaxAnswerReports)}.Pack()
 			after(150*time.Millisecond, to, long)
 		}
 		return false
-	}
+	})
 	if got := w.tally(asker, item, 1); !slices.Contains(townHolders(got), holder) {
 		t.Errorf("promise 3: a report is saved, and the holders are %v. %d members' counts were taken, of which %d honest; stale: %v",
 			townHolders(got), len(got.Tallies), len(townCounts(got, liars)), w.stale(asker))
@@ -64,10 +65,10 @@ func TestLiarsOnTheAskersPathsHideNoSavedReport(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const home, own = 2, 3
 			w := newTown(t, 130, 20*time.Second)
-			item, asker := w.item(home), w.Layout.At(own, 0)
+			item, asker := w.claimAt(home), w.Layout.At(own, 0)
 			twinDown := name == "and the twin is down"
 			for twinDown && w.Assign(item).Committee(1) == own {
-				item = w.item(home)
+				item = w.claimAt(home)
 			}
 			seats := w.strangers(asker, home)
 			seats = seats[:min(len(seats), w.Layout.Size(home)-w.Layout.Majority(home))]
@@ -85,20 +86,20 @@ func TestLiarsOnTheAskersPathsHideNoSavedReport(t *testing.T) {
 			}
 
 			// Liars in the home sign 0, and send no reports. No liar carries a question to an honest peer, or an honest peer's answer.
-			w.tap = func(from, to roster.ID, m wire.Message) bool {
+			w.Tap(func(from, to roster.ID, m wire.Message) bool {
 				switch {
 				case !slices.Contains(liars, to):
 					return true
-				case m.Kind == wire.Answer:
+				case scene.Answers.Has(m):
 					return slices.Contains(liars, m.Origin)
-				case m.Kind != wire.Question:
+				case !scene.Questions.Has(m):
 					return true
 				case m.To == to && slices.Contains(crew, to):
-					w.say(to, from, w.signedCount(to, m, 0))
+					w.say(to, w.signedCount(to, m, 0), from)
 					return false
 				}
 				return slices.Contains(crew, m.To)
-			}
+			})
 			got := w.tally(asker, item, 1)
 			if len(got.Tallies) < len(crew) {
 				t.Fatalf("setting up: %d members signed, and the liars alone are %d", len(got.Tallies), len(crew))
@@ -115,21 +116,21 @@ func TestLiarsOnTheAskersPathsHideNoSavedReport(t *testing.T) {
 func TestForgedAnswersCloseNoDetour(t *testing.T) {
 	const home, own = 2, 3
 	w := newTown(t, 130, 20*time.Second)
-	item, asker := w.item(home), w.Layout.At(own, 0)
+	item, asker := w.claimAt(home), w.Layout.At(own, 0)
 	for w.Assign(item).Committee(1) == own {
-		item = w.item(home)
+		item = w.claimAt(home)
 	}
 	holder := w.others(1, w.Layout.Members(home), w.Layout.Members(own))[0]
 	w.save(item, holder)
 	w.run(6 * time.Second)
 	w.kill(w.Layout.Members(w.Assign(item).Committee(1))...)
-	w.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Question || m.Detoured }
+	w.Drop(scene.Questions, scene.Not(scene.Detoured))
 
 	nonce := rulestest.Must(w.peers[asker].AskTally(w.now(asker), item, 1))
 	forged := inquiry.Answer{Question: inquiry.Question{Nonce: nonce, Item: item}, Reports: []evidence.Report{rulestest.Forged(w.ReportAt(item, asker, w.wall()))}}
 	for _, via := range w.Layout.Neighbours(asker) {
 		for _, member := range w.Layout.Members(home) {
-			w.say(via, asker, wire.Message{Kind: wire.Answer, Period: w.Period(1), Body: forged.Pack()}.Along(1, member, asker).Through(via))
+			w.say(via, wire.Message{Kind: wire.Answer, Period: w.Period(1), Body: forged.Pack()}.Along(1, member, asker).Through(via), asker)
 		}
 	}
 	if got := w.answer(asker); !slices.Contains(townHolders(got), holder) {
@@ -144,7 +145,7 @@ func TestAHotItemsTallyHasEveryHolder(t *testing.T) {
 	}
 	const holders, home = 2500, 2
 	w := newTown(t, holders, 20*time.Second)
-	item := w.item(home)
+	item := w.claimAt(home)
 	w.deliver(item, w.Roster.IDs()...)
 	w.run(6 * time.Second)
 	for _, asker := range []roster.ID{w.Layout.At(3, 0), w.Layout.At(0, 1), w.Layout.At(home, 1)} {
@@ -158,14 +159,12 @@ func TestAHotItemsTallyHasEveryHolder(t *testing.T) {
 // for the roll, they claim it. Each question is then owed all those reports.
 func TestQuestionsOfAnItemThatGrowsStopNoCount(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	liars, honest, outside := home[:5], home[5:], w.others(2+16, home)
 	w.save(item, outside[0])
 	var junk evidence.Item
 	asked := 0
-	w.tap = func(_, to roster.ID, m wire.Message) bool {
-		return m.Kind != wire.Answer || !slices.Contains(liars, to)
-	}
+	w.Drop(scene.Answers, scene.To(liars...))
 	w.acts = func() {
 		turn := int(w.elapsed / peer.TickEvery)
 		var claims []evidence.Report
@@ -175,20 +174,20 @@ func TestQuestionsOfAnItemThatGrowsStopNoCount(t *testing.T) {
 			}
 		}
 		if junk == "" || claims != nil {
-			junk = w.item(0)
+			junk = w.claimAt(0)
 		}
 		for _, member := range honest {
 			place, _ := w.Layout.Place(member)
 			for _, liar := range liars {
-				w.say(liar, member, gossip.Names(wire.Announce, gossip.Batches, w.Period(1), []gossip.ID{{byte(liar), byte(turn)}}))
+				w.say(liar, gossip.Names(wire.Announce, gossip.Batches, w.Period(1), []gossip.ID{{byte(liar), byte(turn)}}), member)
 				for range 20 {
 					asked++
 					q := wire.Message{Kind: wire.Question, Period: w.Period(1), Body: inquiry.Question{Nonce: uint64(asked), Item: junk}.Pack()}
-					w.say(liar, member, q.Along(place.Seat, outside[2], member).Through(liar)) // On a detour it is not passed on.
+					w.say(liar, q.Along(place.Seat, outside[2], member).Through(liar), member) // On a detour it is not passed on.
 				}
 			}
 			if claims != nil {
-				w.say(liars[0], member, wire.Message{Kind: wire.Share, Period: w.Period(1), Body: evidence.PackAll(claims)})
+				w.say(liars[0], carrying(scene.Shares, w.Period(1), claims...), member)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -34,13 +35,13 @@ func TestEntriesThatALiarListsFirstSinkNoRecount(t *testing.T) {
 
 	var proposal rules.Proposal
 	var votes map[int][]byte
-	n.tap = func(from, to roster.ID, m wire.Message) bool {
-		if digest := proposal.Digest(); to == liar && m.Kind == wire.Vote && slices.Equal(m.Body[:8], digest[:8]) {
+	n.Tap(func(from, to roster.ID, m wire.Message) bool {
+		if digest := proposal.Digest(); to == liar && scene.Votes.Has(m) && slices.Equal(m.Body[:8], digest[:8]) {
 			rank, _ := jury.Rank(from)
 			votes[rank] = m.Body[8:]
 		}
-		return from != liar || m.Kind != wire.Proposal
-	}
+		return from != liar || !scene.Proposals.Has(m)
+	})
 	propose := func(proofs ...rules.Proof) {
 		proposal, votes = n.Proposal(n.wall()), map[int][]byte{}
 		for _, p := range proofs {

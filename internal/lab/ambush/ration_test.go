@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -16,16 +17,16 @@ import (
 const flooders = peers / 3
 
 // submit gives every juror a true proof, as the paths do. It comes from the juror's first mate, or its second.
-func (n *network) submit(mate int, item evidence.Item, holders []roster.ID) {
+func (n *world) submit(mate int, item evidence.Item, holders []roster.ID) {
 	m := n.Message(n.proof(item, holders), epoch)
 	for _, juror := range n.jury.Jurors {
 		n.say(n.mates(juror)[mate], m, juror)
 	}
 }
 
-func (n *network) awaitAListing() {
+func (n *world) awaitAListing() {
 	n.Helper()
-	n.await("an update", 2*time.Second, func() bool { return n.nodes[peers-1].List().Len() > 0 })
+	n.await("an update", 2*time.Second, func() bool { return n.peers[peers-1].List().Len() > 0 })
 }
 
 // Liars can prove more claims than updates have room for. A real item must be in the next one all the same.
@@ -89,7 +90,7 @@ func TestCopiesOfAProofDoNotFillTheDocket(t *testing.T) {
 	proposer, m := n.jury.Jurors[0], n.Message(n.proof(n.item(evidence.Stamp, 0), span(0, 4)), epoch)
 	copies := slices.Repeat(m.AppendTo(nil), 2_000_000/len(m.Body))
 	for _, liar := range n.jury.Jurors[peers-flooders:] {
-		if err := n.nodes[proposer].Receive(n.now(proposer), liar, copies); err != nil {
+		if err := n.peers[proposer].Receive(n.now(proposer), liar, copies); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -131,17 +132,17 @@ func TestALargeRelayDoesNotWeighAnItemDown(t *testing.T) {
 	}
 }
 
-// claim has a liar send its claims to one member of committee 0.
-func (n *network) claim(liar roster.ID, seat int, items ...evidence.Item) {
+// sendClaims has a liar send its claims to one member of committee 0.
+func (n *world) sendClaims(liar roster.ID, seat int, items ...evidence.Item) {
 	var reports []evidence.Report
 	for _, item := range items {
 		reports = append(reports, n.report(item, liar))
 	}
 	member := n.Layout.At(0, seat)
-	n.say(liar, n.packed(wire.Reports, reports...).Along(seat, liar, member), member)
+	n.say(liar, n.packed(scene.FirstTries, reports...).Along(seat, liar, member), member)
 }
 
-func (n *network) claims(count int) (items []evidence.Item) {
+func (n *world) claims(count int) (items []evidence.Item) {
 	for range count {
 		items = append(items, n.item(evidence.Claim, 0))
 	}
@@ -149,12 +150,12 @@ func (n *network) claims(count int) (items []evidence.Item) {
 }
 
 // flood has each liar send true claims, the same ones, to every honest member of committee 0.
-func (n *network) flood() {
+func (n *world) flood() {
 	for seat, member := range n.Layout.Members(0) {
 		fakes := n.claims(5)
 		for liar := range roster.ID(flooders) {
 			if member >= flooders {
-				n.claim(liar, seat, fakes...)
+				n.sendClaims(liar, seat, fakes...)
 			}
 		}
 	}
@@ -184,14 +185,14 @@ func TestFloodersCannotSinkACampaignByClaimingIt(t *testing.T) {
 	seat := slices.IndexFunc(n.Layout.Members(0), func(id roster.ID) bool { return id >= flooders })
 	n.during(5*time.Second, func() {
 		for liar := range roster.ID(flooders) {
-			n.claim(liar, seat, n.claims(40)...)
+			n.sendClaims(liar, seat, n.claims(40)...)
 		}
 	})
 	n.run(6 * time.Second)
 	campaigns := n.claims(60)
 	for i, item := range campaigns {
 		for liar := range roster.ID(n.Roster.Sizes.Need) {
-			n.claim(liar, (seat+1+i%4)%n.Layout.Paths(), item)
+			n.sendClaims(liar, (seat+1+i%4)%n.Layout.Paths(), item)
 		}
 	}
 	n.run(4 * time.Second)
@@ -206,13 +207,12 @@ func TestFloodersCannotSinkACampaignByClaimingIt(t *testing.T) {
 // Liars that have flooded only the jury are the quietest at the item's committee, and what they alone prove gets nowhere.
 func TestASecondProofHasHoldersThatTheJuryMayHear(t *testing.T) {
 	n, honest := start(t), span(peers-4, peers)
-	n.tap = func(_, _ roster.ID, m wire.Message) bool {
-		isProof := m.Kind == wire.Proof || m.Kind == wire.Recount
-		return !isProof || slices.Max(rulestest.Must(n.ReadProof(m)).Holders()) >= flooders
-	}
+	n.Drop(scene.Proofs, scene.If(func(_, _ roster.ID, m wire.Message) bool {
+		return slices.Max(rulestest.Must(n.ReadProof(m)).Holders()) < flooders
+	}))
 	item := n.item(evidence.Claim, 0)
 	for _, liar := range span(0, 4) {
-		n.claim(liar, 0, item)
+		n.sendClaims(liar, 0, item)
 	}
 	n.run(time.Second)
 	n.deliver(item, honest...)

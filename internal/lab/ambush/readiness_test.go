@@ -13,10 +13,10 @@ import (
 // A third of a committee is silent, and one more member comes back. The rest are a majority with it, so there is no count without it.
 func TestAMemberCatchesUpThoughAThirdIsSilent(t *testing.T) {
 	for _, peers := range []int{4, 5, 6, 7, 12, 64} {
-		for how, back := range map[string]func(*town, ...roster.ID){"restarted": (*town).restart, "wiped": (*town).wipe} {
+		for how, back := range map[string]func(*world, ...roster.ID){"restarted": (*world).restart, "wiped": (*world).wipe} {
 			t.Run(fmt.Sprint(how, " among ", peers), func(t *testing.T) {
 				w := newTown(t, peers, 20*time.Second)
-				item, home := w.item(0), w.Layout.Members(0)
+				item, home := w.claimAt(0), w.Layout.Members(0)
 				asker, member, silent := home[0], home[1], home[len(home)-len(home)/3:]
 				w.save(item, asker)
 				w.silence(func(from, _ roster.ID) bool { return slices.Contains(silent, from) })

@@ -7,14 +7,12 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // logged returns the bytes in a peer's log.
-func (a *arena) logged(id roster.ID) (bytes int) {
+func (a *world) logged(id roster.ID) (bytes int) {
 	_, _ = a.peers[id].log.Replay(func(_ uint64, _ int64, record []byte) { bytes += len(record) })
 	return bytes
 }
@@ -33,15 +31,11 @@ func TestACommitteeOfLiarsCannotFillAHoldersDisk(t *testing.T) {
 			item := a.item(evidence.Stamp)
 			a.deliver(item, holder)
 			digests[0] = a.ReportAt(item, holder, a.wall()).Digest() // A liar on one of its paths sees this.
-			receipt := rules.Receipt{Epoch: 1, Inclusion: rules.Inclusion{Holder: holder, Digests: digests, Leaves: 1}}
-			root := &rules.Batch{Root: rulestest.Must(receipt.Root())}
-			for _, liar := range a.liars {
-				receipt.Signatures = append(receipt.Signatures, a.Sign(liar, 1, root))
-			}
+			receipt := a.paddedReceipt(holder, digests, a.liars)
 			a.tick()
 			liar := a.liars[made%len(a.liars)] // in turn, so that no link carries more than a node reads
 			made++
-			a.say(liar, wire.Message{Kind: wire.Receipt, Period: a.Period(1), Body: receipt.Pack()}.Along(0, liar, holder), holder)
+			a.say(liar, receipt.Along(0, liar, holder), holder)
 		} else {
 			a.tick()
 		}
@@ -54,13 +48,12 @@ func TestACommitteeOfLiarsCannotFillAHoldersDisk(t *testing.T) {
 // A liar answers a report with receipts that claim 30,000 signatures. None of those is checked, so no true receipt may wait for that.
 func TestFalseReceiptsKeepNoTrueOneWaiting(t *testing.T) {
 	w := newTown(t, 34, 20*time.Second)
-	item, holder, liars := w.item(0), w.Layout.At(1, 0), w.Layout.Members(0)[:3]
+	item, holder, liars := w.claimAt(0), w.Layout.At(1, 0), w.Layout.Members(0)[:3]
 	w.deliver(item, holder)
 	own, _ := w.peers[holder].Report(item, 1)
-	receipt := w.Receipt(own.Report)
-	receipt.Signatures = slices.Repeat(receipt.Signatures[:1], 30_000)
+	receipt := w.oversignedReceipt(own.Report, 30_000)
 	for path, liar := range liars {
-		w.say(liar, holder, wire.Message{Kind: wire.Receipt, Period: w.Period(1), Body: receipt.Pack()}.Along(path, liar, holder))
+		w.say(liar, receipt.Along(path, liar, holder), holder)
 	}
 	if !w.within(2*time.Second, func() bool { return w.saved(item, holder) }) {
 		t.Error("the report is not saved")

@@ -21,16 +21,16 @@ func TestAClosedLinkCountsNoLongerThanASilentOne(t *testing.T) {
 			a := newArena(t, 35, time.Minute)
 			const alone = 0
 			lowest := roster.ID(len(a.peers)/2 + 1)
-			a.apart = func(x, y roster.ID) bool { return min(x, y) == alone && max(x, y) < lowest }
+			a.parted = func(x, y roster.ID) bool { return min(x, y) == alone && max(x, y) < lowest }
 			a.relink()
-			if a.until(10*time.Second, func() bool { return a.stale(alone) > 0 }) {
+			if a.within(10*time.Second, func() bool { return a.countStale(alone) > 0 }) {
 				t.Fatal("setting up: it is stale with half of its neighbours")
 			}
 			lowest += roster.ID(tc.closed)
 			a.relink()
 			closedAt := a.elapsed
-			if !a.until(tc.within+step, func() bool { return a.stale(alone) > 0 }) || a.elapsed-closedAt < tc.from {
-				t.Errorf("after %v it is stale: %v", a.elapsed-closedAt, a.stale(alone) > 0)
+			if !a.within(tc.within+step, func() bool { return a.countStale(alone) > 0 }) || a.elapsed-closedAt < tc.from {
+				t.Errorf("after %v it is stale: %v", a.elapsed-closedAt, a.countStale(alone) > 0)
 			}
 		})
 	}

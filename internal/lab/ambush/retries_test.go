@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // Five liars of 34 peers close their links to one relay for a second in every four, and do nothing else.
@@ -17,7 +17,7 @@ func TestFlappingLinksStopNoRetries(t *testing.T) {
 	for name, flaps := range map[string]bool{"control": false, "flapping": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 34, time.Minute)
-			item, home := w.item(0), w.Layout.Members(0)
+			item, home := w.claimAt(0), w.Layout.Members(0)
 			holders := w.others(5, home)
 			relay, liars := holders[0], w.others(5, home, holders)
 			w.parted = func(a, b roster.ID) bool {
@@ -25,29 +25,23 @@ func TestFlappingLinksStopNoRetries(t *testing.T) {
 			}
 			w.acts = func() {
 				for i := range 10 {
-					w.deliver(w.item(i%w.Layout.Committees()), relay)
+					w.deliver(w.claimAt(i%w.Layout.Committees()), relay)
 				}
 				if w.elapsed%time.Second == 0 {
 					w.relink()
 				}
 			}
 			w.run(time.Minute)
-			probeBytes, retries, lost, began := 0, 0, true, w.elapsed
-			w.tap = func(from, _ roster.ID, m wire.Message) bool {
-				if from == relay && m.Kind == wire.Probe {
-					probeBytes += len(m.Body)
-				}
-				if from == relay && m.Kind == wire.Retries {
-					retries++
-				}
-				return from != relay || !lost || !townNames(m, item)
-			}
+			began := w.elapsed
+			checks := w.Watch(scene.Checks, scene.From(relay)).MayBeIdle()
+			retries := w.Watch(scene.Retries, scene.From(relay)).MayBeIdle()
+			lost := w.Drop(scene.Reports, scene.From(relay), scene.Naming(item))
 			w.deliver(item, holders[:4]...)
 			w.run(time.Second)
-			lost = false
+			lost.Lift()
 			w.wantListed(item, holders[4], 4)
 			t.Logf("in %v the relay sent %d retries, and %.0f kB of probes a second; stale: %v",
-				w.elapsed-began, retries, float64(probeBytes)/1000/(w.elapsed-began).Seconds(), w.stale(relay))
+				w.elapsed-began, retries.Count, float64(checks.Bytes)/1000/(w.elapsed-began).Seconds(), w.stale(relay))
 		})
 	}
 }

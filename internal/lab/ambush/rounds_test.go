@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -14,7 +15,7 @@ import (
 // They are back after 8 s, and the holder is up all the time.
 func TestASavedReportOutlivesARestartOfAThird(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	honest, liars, holders := home[:5], home[5:], w.others(5, home)
 	w.bury(item, liars)
 	w.kill(honest...)
@@ -31,7 +32,7 @@ func TestASavedReportOutlivesARestartOfAThird(t *testing.T) {
 // and restarts. The liars' receipt came before that third had the report on its disks.
 func TestASavedReportOutlivesACrashJustAfter(t *testing.T) {
 	w := newTown(t, 130, 20*time.Second)
-	item, home, holder := w.item(2), w.Layout.Members(2), w.Layout.At(3, 0)
+	item, home, holder := w.claimAt(2), w.Layout.Members(2), w.Layout.At(3, 0)
 	honest, liars := w.seated(2, w.strangers(holder, 2)[:len(home)/3])
 	others := w.others(4, home, []roster.ID{holder})
 	w.bury(item, liars)
@@ -67,7 +68,7 @@ func TestASavedReportOutlivesARestartOnItsWay(t *testing.T) {
 
 // strand returns an item, a holder, and liars who are a bare majority of the home, and are on each
 // of the holder's paths and detours to its other members. carrier is one of those on the paths.
-func (w *town) strand() (item evidence.Item, holder roster.ID, liars []roster.ID, carrier roster.ID) {
+func (w *world) strand() (item evidence.Item, holder roster.ID, liars []roster.ID, carrier roster.ID) {
 	const home, own = 2, 3
 	holder = w.Layout.At(own, 0)
 	seats := w.strangers(holder, home)
@@ -76,17 +77,15 @@ func (w *town) strand() (item evidence.Item, holder roster.ID, liars []roster.ID
 	carriers, _ := w.seated(own, seats)
 	liars = append(liars, carriers...)
 	// An earlier item shows which neighbours the holder takes for its detours.
-	tap, earlier := w.tap, w.item(home)
-	w.bury(earlier, slices.Clone(liars))
-	burying := w.tap
-	w.tap = func(from, to roster.ID, m wire.Message) bool {
-		if from == holder && m.Detoured && slices.Contains(honest, m.To) && !slices.Contains(liars, to) {
+	earlier := w.claimAt(home)
+	w.Watch(scene.From(holder), scene.Detoured, scene.For(honest...)).Do(func(_, to roster.ID, _ wire.Message) {
+		if !slices.Contains(liars, to) {
 			liars = append(liars, to)
 		}
-		return burying(from, to, m)
-	}
+	})
+	w.bury(earlier, slices.Clone(liars))
 	w.save(earlier, holder)
 	w.run(3 * time.Second)
-	w.tap = tap
-	return w.item(home), holder, liars, carriers[0]
+	w.LiftAll()
+	return w.claimAt(home), holder, liars, carriers[0]
 }

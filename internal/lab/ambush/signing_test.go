@@ -11,6 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -19,7 +20,7 @@ import (
 )
 
 // wantNoLowCount fails if a tally's count, or that of one of some members, leaves out the one report that was saved before it was asked for.
-func (w *town) wantNoLowCount(asker roster.ID, liars []roster.ID, members ...roster.ID) {
+func (w *world) wantNoLowCount(asker roster.ID, liars []roster.ID, members ...roster.ID) {
 	w.Helper()
 	got := w.answer(asker)
 	signedLow := slices.ContainsFunc(got.Tallies, func(s inquiry.SignedTally) bool { return s.Count == 0 && slices.Contains(members, s.Member) })
@@ -30,7 +31,7 @@ func (w *town) wantNoLowCount(asker roster.ID, liars []roster.ID, members ...ros
 }
 
 // saveQuickly saves a report within a short hardship.
-func (w *town) saveQuickly(item evidence.Item, holder roster.ID) {
+func (w *world) saveQuickly(item evidence.Item, holder roster.ID) {
 	w.Helper()
 	w.deliver(item, holder)
 	w.await("the receipt", 2*time.Second, func() bool { return w.saved(item, holder) })
@@ -39,7 +40,7 @@ func (w *town) saveQuickly(item evidence.Item, holder roster.ID) {
 // Five members of sixteen are paused for under 2 s, and five lie. A report is saved meanwhile, and then asked for.
 func TestAMemberThatWakesSignsNoLowCount(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	paused, liars, outside := home[:5], home[5:10], w.others(2, home)
 	w.miscount(liars, 0)
 	w.pause(true, paused...)
@@ -57,7 +58,7 @@ func TestAMemberThatWakesSignsNoLowCount(t *testing.T) {
 // Those that are cut off cannot know better, so only the count is judged.
 func TestMembersThatAreCutOffMakeNoLowCount(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	cut, liars, outside := home[:5], home[5:10], w.others(2, home)
 	both := append(slices.Clone(liars), outside[1])
 	w.miscount(liars, 0)
@@ -73,7 +74,7 @@ func TestMembersThatAreCutOffMakeNoLowCount(t *testing.T) {
 // Eight members of sixteen lie, which is no majority. One honest member restarts with an empty disk, and the liars link to it first.
 func TestAWipedMemberWaitsForAnHonestMate(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	wiped, liars, outside := home[0], home[8:], w.others(2, home)
 	w.save(item, outside[0])
 	w.run(6 * time.Second)
@@ -100,16 +101,13 @@ func TestAWipedCommitteeSignsNoLowCount(t *testing.T) {
 		n.boot(id)
 	}
 	low := map[roster.ID]int{}
-	n.tap = func(_, _ roster.ID, m wire.Message) bool {
-		if m.Kind == wire.Answer {
-			if a := rulestest.Must(inquiry.ReadAnswer(m.Body)); len(a.Signature) > 0 && a.Count < len(holders) {
-				low[m.Origin] = a.Count
-			}
+	n.Watch(scene.Answers).Do(func(_, _ roster.ID, m wire.Message) {
+		if a := rulestest.Must(inquiry.ReadAnswer(m.Body)); len(a.Signature) > 0 && a.Count < len(holders) {
+			low[m.Origin] = a.Count
 		}
-		return true
-	}
+	})
 	n.run(8 * time.Second)
-	rulestest.Must(n.nodes[asker].AskTally(n.now(asker), item, epoch))
+	rulestest.Must(n.peers[asker].AskTally(n.now(asker), item, epoch))
 	if n.run(3 * time.Second); len(low) > 0 {
 		t.Errorf("%d of %d members signed counts below the %d saved reports: %v", len(low), n.Layout.Size(0), len(holders), low)
 	}
@@ -118,7 +116,7 @@ func TestAWipedCommitteeSignsNoLowCount(t *testing.T) {
 // Nobody lies. Five members have just lost their mates, and the rest save a report. The five still hear the asker.
 func TestAMemberThatHasJustLostItsMatesSignsNoLowCount(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	cut, outside := home[:5], w.others(2, home)
 	w.silence(func(a, b roster.ID) bool {
 		return slices.Contains(cut, a) != slices.Contains(cut, b) && a != outside[1] && b != outside[1]
@@ -137,16 +135,14 @@ func TestAMemberWhoseMatesComeBackInTurnSignsNoLowCount(t *testing.T) {
 	for name, reset := range map[string]bool{"late answers": false, "links that are reset": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
-			item, home := w.item(0), w.Layout.Members(0)
+			item, home := w.claimAt(0), w.Layout.Members(0)
 			cut, outside := home[:5], w.others(3, home)
 			partFrom := func(mates []roster.ID) {
 				w.parted = func(a, b roster.ID) bool { return slices.Contains(cut, a) && slices.Contains(mates, b) }
 				w.relink()
 			}
 			partFrom(home[5:])
-			w.tap = func(_, to roster.ID, m wire.Message) bool {
-				return !slices.Contains(cut, to) || !slices.Contains([]wire.Kind{wire.Reports, wire.Retries, wire.Copies, wire.Share, wire.Batch}, m.Kind)
-			}
+			w.Drop(scene.Reports|scene.Shares|scene.Batches, scene.To(cut...))
 			w.save(item, outside[0])
 			partFrom(home[9:])
 			w.run(300 * time.Millisecond)
@@ -160,7 +156,7 @@ func TestAMemberWhoseMatesComeBackInTurnSignsNoLowCount(t *testing.T) {
 			}
 			w.ask(outside[2], item, 1) // Its roll is answered on the new links.
 			w.wantNoLowCount(outside[1], nil, cut...)
-			w.tap = func(roster.ID, roster.ID, wire.Message) bool { return true }
+			w.LiftAll()
 			partFrom(nil)
 			w.run(10 * time.Second)
 			if got := w.tally(outside[1], item, 1); len(got.Tallies) != len(home) || got.Count != 1 {
@@ -173,7 +169,7 @@ func TestAMemberWhoseMatesComeBackInTurnSignsNoLowCount(t *testing.T) {
 // behindLiars has a member lose its disk, and then reach only the lying members of its committee for 8 s. They say that they have nothing.
 func behindLiars(t *testing.T, lying int, restarts bool) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	wiped, liars, outside := home[0], home[len(home)-lying:], w.others(2, home)
 	w.save(item, outside[0])
 	w.run(6 * time.Second)
@@ -208,7 +204,7 @@ func TestARestartDoesNotMakeAWipedMemberBelieveLiars(t *testing.T) { behindLiars
 // Nobody lies, and two mates stay down. The others give the count meanwhile.
 func TestAWipedMemberWithAbsentMatesSignsForTheEpochsThatItHasSeen(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	outside := w.others(2, home)
 	w.save(item, outside[0])
 	w.kill(home[1:3]...)
@@ -231,7 +227,7 @@ func TestAHomeThatAllComesBackFromBackupsSignsNoLowCount(t *testing.T) {
 		return
 	}
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	outside := w.others(2, home)
 	w.run(6 * time.Second)
 	backups := w.backUp(home)
@@ -248,22 +244,11 @@ func TestAHomeThatAllComesBackFromBackupsSignsNoLowCount(t *testing.T) {
 	w.wantNoLowCount(outside[1], nil, home...)
 }
 
-// backUp returns copies of some peers' logs.
-func (w *town) backUp(ids []roster.ID) map[roster.ID]*rulestest.Log {
-	backups := map[roster.ID]*rulestest.Log{}
-	for _, id := range ids {
-		backups[id] = &rulestest.Log{}
-		rulestest.Must(w.peers[id].log.Replay(func(epoch uint64, _ int64, record []byte) { rulestest.Must(backups[id].Append(epoch, record)) }))
-		backups[id].Sync()
-	}
-	return backups
-}
-
 // The holder is gone, so the report is lost. The members restart again, now with logs, and must still say nothing
 // of the epochs that it counts in. They sign again for those that they have seen whole.
 func TestAWipedCommitteeStaysSilentAcrossARestart(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	outside := w.others(2, home)
 	w.save(item, outside[0])
 	w.kill(outside[0])
@@ -283,16 +268,15 @@ func TestAWipedCommitteeStaysSilentAcrossARestart(t *testing.T) {
 // A member whose disk has failed stores no more reports.
 func TestAMemberWithAFailedDiskNeitherSignsNorVouches(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	failed, outside := home[0], w.others(2, home)
 	w.peers[failed].Synced(errors.New("no space left on device"))
 	w.save(item, outside[0])
-	w.tap = func(from, _ roster.ID, m wire.Message) bool {
-		if from == failed && m.Kind == wire.Inventory && gossip.TopicOf(m) == gossip.Batches && m.Body[1] == 1 {
+	w.Watch(scene.Vouchers, scene.OfReports, scene.From(failed)).Do(func(_, _ roster.ID, m wire.Message) {
+		if m.Body[1] == 1 {
 			t.Error("it tells a mate that it has caught up")
 		}
-		return true
-	}
+	})
 	w.restart(home[1])
 	w.run(time.Second)
 	w.ask(outside[1], item, 1)
@@ -302,10 +286,10 @@ func TestAMemberWithAFailedDiskNeitherSignsNorVouches(t *testing.T) {
 // No peer lies. Every member of the home loses its disk. The holder is up, and has both its reports and their receipts.
 func TestASavedReportOutlivesAWipedHome(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	holders := w.others(5, home)
 	w.save(item, holders[0])
-	w.save(w.item(0), holders[0])
+	w.save(w.claimAt(0), holders[0])
 	w.run(6 * time.Second)
 	w.wipe(home...)
 	w.run(3 * time.Second)
@@ -319,26 +303,26 @@ func TestAMemberThatIsBackFetchesBeforeItSigns(t *testing.T) {
 	for name, firstFallsSilent := range map[string]bool{"every mate serves": false, "the first that it asks falls silent": true} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
-			item, home := w.item(0), w.Layout.Members(0)
+			item, home := w.claimAt(0), w.Layout.Members(0)
 			member, outside := home[0], w.others(2, home)
 			var held []func()
 			cut, silent := true, member
-			w.tap = func(from, to roster.ID, m wire.Message) bool {
-				if firstFallsSilent && from == member && silent == member && m.Kind == wire.Fetch && gossip.TopicOf(m) == gossip.Batches {
+			w.Tap(func(from, to roster.ID, m wire.Message) bool {
+				if firstFallsSilent && from == member && silent == member && scene.Fetches.Has(m) && gossip.TopicOf(m) == gossip.Batches {
 					silent = to
 				}
 				switch {
 				case to != member || from == outside[1]:
 					return true
-				case m.Kind == wire.Announce && firstFallsSilent:
+				case scene.Announcements.Has(m) && firstFallsSilent:
 					return true
-				case from == silent, isReports(m), m.Kind == wire.Batch && cut:
+				case from == silent, scene.Reports.Has(m), scene.Batches.Has(m) && cut:
 					return false
 				case cut:
-					held = append(held, func() { w.say(from, to, m) })
+					held = append(held, func() { w.say(from, m, to) })
 				}
 				return !cut
-			}
+			})
 			w.saveQuickly(item, outside[0])
 			w.run(time.Second)
 			w.ask(outside[1], item, 1)
@@ -359,28 +343,18 @@ func TestLiarsWhoHoldUpAFetchGetNoLowCount(t *testing.T) {
 	for name, served := range map[string]bool{"honest mates serve it": true, "nobody does": false} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
-			item, home := w.item(0), w.Layout.Members(0)
+			item, home := w.claimAt(0), w.Layout.Members(0)
 			member, liars, outside := home[0], home[1:6], w.others(2, home)
-			var announcements []func()
-			missed := true
-			w.tap = func(from, to roster.ID, m wire.Message) bool {
-				switch lies := slices.Contains(liars, from); {
-				case to != member:
-					return true
-				case m.Kind == wire.Batch:
-					return served && !missed && !lies
-				case m.Kind == wire.Announce && gossip.TopicOf(m) == gossip.Batches && missed && !lies:
-					announcements = append(announcements, func() { w.say(from, to, m) })
-					return false
-				}
-				return !isReports(m)
-			}
+			w.Drop(scene.Reports, scene.To(member))
+			w.Drop(scene.Batches, scene.To(member), scene.From(liars...))
+			unserved := w.Drop(scene.Batches, scene.To(member))
+			announcements := w.Hold(scene.Announcements, scene.OfReports, scene.To(member), scene.Not(scene.From(liars...)))
 			w.saveQuickly(item, outside[0])
 			w.run(1200 * time.Millisecond)
-			missed = false
-			for _, announce := range announcements {
-				announce()
+			if announcements.Lift(); served {
+				unserved.Lift()
 			}
+			announcements.Release()
 			got := w.tally(outside[1], item, 1)
 			signed := slices.ContainsFunc(got.Tallies, func(s inquiry.SignedTally) bool { return s.Member == member })
 			if counts := townCounts(got, nil); signed != served || slices.Contains(counts, 0) {
@@ -393,14 +367,14 @@ func TestLiarsWhoHoldUpAFetchGetNoLowCount(t *testing.T) {
 // Five lying mates keep announcing batches that do not exist, while questions come one after another.
 func TestBatchesThatDoNotExistStopNoCount(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	liars, honest, outside := home[:5], home[5:], w.others(2, home)
 	w.save(item, outside[0])
 	w.acts = func() {
 		for _, member := range honest {
 			for _, liar := range liars {
 				name := gossip.ID{byte(liar), byte(w.elapsed / peer.TickEvery)}
-				w.say(liar, member, gossip.Names(wire.Announce, gossip.Batches, w.Period(1), []gossip.ID{name}))
+				w.say(liar, gossip.Names(wire.Announce, gossip.Batches, w.Period(1), []gossip.ID{name}), member)
 			}
 		}
 	}
@@ -421,7 +395,7 @@ func TestBatchesThatDoNotExistStopNoCount(t *testing.T) {
 // Nobody lies. A member's clock is 7 s slow, so it refuses the first reports of an epoch, which its mates save.
 func TestAMemberWithAWrongClockSignsNoLowCount(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	slow, outside := home[0], w.others(2, home)
 	w.peers[slow].ahead = -7 * time.Second
 	w.restart(slow)
@@ -437,7 +411,7 @@ func TestAMemberWithAWrongClockSignsNoLowCount(t *testing.T) {
 // Nobody lies. One member is down, and the others lose their disks, five at a time.
 func TestATallyOutlivesWipesInTurnWhileAMemberIsDown(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	outside := w.others(2, home)
 	w.save(item, outside[0])
 	w.run(6 * time.Second)
@@ -452,15 +426,15 @@ func TestATallyOutlivesWipesInTurnWhileAMemberIsDown(t *testing.T) {
 }
 
 // restoreHome has all lose power, with a report saved in epoch 1. They come back from backups, but for the holder and one member of the home, who are late.
-func restoreHome(t *testing.T, meanwhile ...func(*town)) (w *town, item evidence.Item, home []roster.ID, holder, asker roster.ID) {
+func restoreHome(t *testing.T, meanwhile ...func(*world)) (w *world, item evidence.Item, home []roster.ID, holder, asker roster.ID) {
 	return restoreHomeAt(t, 0, meanwhile...)
 }
 
 // restoreHomeAt is the same, from some time on.
-func restoreHomeAt(t *testing.T, from time.Duration, meanwhile ...func(*town)) (w *town, item evidence.Item, home []roster.ID, holder, asker roster.ID) {
+func restoreHomeAt(t *testing.T, from time.Duration, meanwhile ...func(*world)) (w *world, item evidence.Item, home []roster.ID, holder, asker roster.ID) {
 	w = newTown(t, 64, 20*time.Second)
 	w.run(from - w.elapsed)
-	item, home = w.item(0), w.Layout.Members(0)
+	item, home = w.claimAt(0), w.Layout.Members(0)
 	outside := w.others(2, home)
 	holder, asker = outside[0], outside[1]
 	w.run(6 * time.Second)
@@ -509,7 +483,7 @@ func TestAHomeThatComesBackFromBackupsWaitsForItsLastMember(t *testing.T) {
 
 // The report of epoch 1 counts in epoch 2, under a version whose home has nobody to wait for.
 func TestANewHomeSignsNoLowCountWhileTheOldOneWaitsForItsLastMember(t *testing.T) {
-	w, item, home, holder, asker := restoreHome(t, func(w *town) {
+	w, item, home, holder, asker := restoreHome(t, func(w *world) {
 		next := w.Next(2, func(*roster.Draft) {})
 		for _, p := range w.peers {
 			p.rosters = append(slices.Clone(p.rosters), next.Roster)
@@ -554,7 +528,7 @@ func TestCatchingUpUnderOneVersionEndsNoDoubtUnderAnother(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
 			w.change(w.Next(3, func(*roster.Draft) {}))
-			item, home := w.item(0), w.Layout.Members(0)
+			item, home := w.claimAt(0), w.Layout.Members(0)
 			outside := w.others(2, home)
 			w.run(22*time.Second - w.elapsed)
 			w.save(item, outside[0])
@@ -582,7 +556,7 @@ func TestMembersOfALateVersionAreNotTakenForWiped(t *testing.T) {
 	w.run(43*time.Second - w.elapsed)
 	w.change(w.Next(3, func(*roster.Draft) {}))
 	w.run(12 * time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	w.save(item, 0)
 	if got := w.tally(1, item, 3); !got.Majority || got.Count != 1 || got.RosterVersion != 2 {
 		t.Errorf("under version %d the members signed %v", got.RosterVersion, townCounts(got, nil))
@@ -628,7 +602,7 @@ func TestANewHomeThatIsWipedBeforeItsFirstEpochSignsNoLowCount(t *testing.T) {
 	w := newTown(t, 48, 20*time.Second, func(s *roster.Sizes) { s.Sample = 40 })
 	next := w.Next(3, func(d *roster.Draft) { d.Sizes = w.Roster.Sizes })
 	w.change(next)
-	item := w.item(0)
+	item := w.claimAt(0)
 	home := next.Layout.Members(next.Assign(item).Home)
 	outside := w.others(2, home)
 	w.run(21*time.Second - w.elapsed)
@@ -651,7 +625,7 @@ func TestANewHomeThatIsWipedBeforeItsFirstEpochSignsNoLowCount(t *testing.T) {
 // All come back from backups but for one signer, whose mates start late. Most of their neighbours are not the signer's, and so await nobody.
 func TestAHomeFromBackupsTakesNoEarlyWordOfPeersThatAwaitedNobody(t *testing.T) {
 	w := newTown(t, 140, 10*time.Second, func(s *roster.Sizes) { s.Links, s.CommitteeSize = 20, 7 })
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	outside, all := w.others(2, home, w.Layout.Neighbours(home[0])), w.Roster.IDs()
 	w.run(w.Genesis.StartOf(2).Sub(w.wall()))
 	backups := w.backUp(w.others(len(all)-1, home[:1]))

@@ -1,12 +1,11 @@
 package ambush
 
 import (
-	"slices"
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -28,22 +27,19 @@ func TestAStrandedHolderFindsANewDetour(t *testing.T) {
 	w := newTown(t, 130, 20*time.Second)
 	item, holder, liars, _ := w.strand()
 	for w.Assign(item).Committee(1) == 3 { // That is the holder's own.
-		item = w.item(2)
+		item = w.claimAt(2)
 	}
 	twin := w.Layout.Members(w.Assign(item).Committee(1))
 	others := w.others(4, liars, twin, w.Layout.Members(2), w.Layout.Members(3))
-	w.bury(item, liars)
-	burying, firstVia := w.tap, map[roster.ID]roster.ID{}
-	w.tap = func(from, to roster.ID, m wire.Message) bool {
-		lost := (isReports(m) || m.Kind == wire.Probe) && slices.Contains(twin, m.To)
-		if _, isSums := rules.ReadSums(m.Body); isSums && from == holder && m.Detoured {
-			if _, asked := firstVia[m.To]; !asked {
-				firstVia[m.To] = m.Via
-			}
-			lost = lost || m.Via == firstVia[m.To]
+	firstVia := map[roster.ID]roster.ID{}
+	w.Drop(scene.From(holder), scene.Detoured, scene.If(func(_, _ roster.ID, m wire.Message) bool {
+		if _, asked := firstVia[m.To]; !asked && isRound(m) {
+			firstVia[m.To] = m.Via
 		}
-		return !lost && burying(from, to, m)
-	}
+		return isRound(m) && m.Via == firstVia[m.To]
+	}))
+	w.Drop(scene.Reports|scene.Checks, scene.For(twin...))
+	w.bury(item, liars)
 	w.save(item, holder)
 	w.save(item, others[:3]...)
 	w.wantListed(item, others[3], 4)
@@ -52,7 +48,7 @@ func TestAStrandedHolderFindsANewDetour(t *testing.T) {
 // As in seed 6360 of the soak, but with the default sizes: every member of the home lies. All other peers hold the item.
 func TestAHomeOfLiarsBuriesNothing(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
-	item, liars := w.item(0), w.Layout.Members(0)
+	item, liars := w.claimAt(0), w.Layout.Members(0)
 	holders := w.others(48, liars)
 	w.bury(item, liars)
 	w.save(item, holders...)

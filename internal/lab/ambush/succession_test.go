@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // A source's key is stolen, and version 2 retires it. Two epochs after that took effect, the thief stamps a new item for four peers
@@ -28,7 +28,7 @@ func TestARetiredSourceListsNoNewItems(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	a.until(time.Hour, func() bool { return a.epoch() == change+2 })
+	a.within(time.Hour, func() bool { return a.epoch() == change+2 })
 	a.run(a.Genesis.Epoch / 2)
 
 	proof := rules.Proof{Item: a.item(evidence.Stamp), CountedIn: a.epoch()}
@@ -59,7 +59,7 @@ func TestExpelledMembersClaimsListNothing(t *testing.T) {
 	for _, p := range a.peers {
 		rulestest.Must(0, p.AddRoster(next.Roster))
 	}
-	a.until(time.Hour, func() bool { return a.epoch() == change })
+	a.within(time.Hour, func() bool { return a.epoch() == change })
 	a.run(a.Genesis.Epoch / 4)
 
 	for _, dated := range []uint64{change - 1, change} {
@@ -120,7 +120,7 @@ func TestATrueItemOfAnUnsettledDisputeIsListedAnew(t *testing.T) {
 	}
 }
 
-func (a *arena) needListing(item evidence.Item, running []roster.ID) {
+func (a *world) needListing(item evidence.Item, running []roster.ID) {
 	a.Helper()
 	if got := a.verdicts(item, running...); got["popular"] < len(running) {
 		a.Errorf("of the update's item, the honest peers say %v", got)
@@ -129,18 +129,18 @@ func (a *arena) needListing(item evidence.Item, running []roster.ID) {
 
 // disputeAnUpdate gives the version in time to the first few honest peers, of whom some then go down. The liars and the first signers vote.
 // The holders get the item just after that. Nobody may be stale afterwards. It returns the update's item, and the honest peers that run.
-func (a *arena) disputeAnUpdate(t *testing.T, leavers, signers []roster.ID, early, down int, holders []roster.ID) (evidence.Item, []roster.ID) {
+func (a *world) disputeAnUpdate(t *testing.T, leavers, signers []roster.ID, early, down int, holders []roster.ID) (evidence.Item, []roster.ID) {
 	const change = 3
 	next := a.Next(change, func(d *roster.Draft) {
 		for _, id := range leavers {
 			rulestest.Must(0, d.Leave(id))
 		}
 	})
-	a.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Roster }
+	a.Drop(scene.Rosters)
 	for _, id := range a.honest[:early] {
 		rulestest.Must(0, a.peers[id].AddRoster(next.Roster))
 	}
-	a.until(time.Hour, func() bool { return a.epoch() == change })
+	a.within(time.Hour, func() bool { return a.epoch() == change })
 	a.run(time.Second)
 
 	entry := rules.Entry{Item: a.item(evidence.Stamp), CountedIn: change, Count: 4}
@@ -154,7 +154,7 @@ func (a *arena) disputeAnUpdate(t *testing.T, leavers, signers []roster.ID, earl
 	a.say(a.liars[1], rules.Update{Proposal: p, Certificate: certificate}.Message(), a.honest...)
 	a.deliver(entry.Item, holders...)
 	a.run(time.Second)
-	a.tap = nil
+	a.LiftAll()
 	for _, id := range a.honest[early:] {
 		rulestest.Must(0, a.peers[id].AddRoster(next.Roster))
 	}
@@ -162,8 +162,8 @@ func (a *arena) disputeAnUpdate(t *testing.T, leavers, signers []roster.ID, earl
 	running := a.honest[down:]
 
 	a.run(a.Genesis.Epoch / 2)
-	if a.until(a.Genesis.Epoch, func() bool { return a.stale(running...) > 0 }) {
-		t.Errorf("in epoch %d, %d of %d honest peers are stale", a.epoch(), a.stale(running...), len(running))
+	if a.within(a.Genesis.Epoch, func() bool { return a.countStale(running...) > 0 }) {
+		t.Errorf("in epoch %d, %d of %d honest peers are stale", a.epoch(), a.countStale(running...), len(running))
 	}
 	return entry.Item, running
 }
@@ -186,10 +186,10 @@ func startWithAnOldRoster(t *testing.T, epochsLater uint64) {
 	for _, p := range a.peers {
 		rulestest.Must(0, p.AddRoster(next.Roster))
 	}
-	a.until(time.Hour, func() bool { return a.epoch() == change+epochsLater })
+	a.within(time.Hour, func() bool { return a.epoch() == change+epochsLater })
 	a.kill(former...)
 	a.boot(victim)
-	a.until(time.Second, func() bool { return a.peers[victim].up[liar] })
+	a.within(time.Second, func() bool { return a.peers[victim].up[liar] })
 
 	entry := rules.Entry{Item: a.item(evidence.Stamp), CountedIn: a.epoch(), Count: 1000}
 	p, jury, votes := a.Proposal(a.wall(), entry), a.Juries(a.epoch())[0], map[int][]byte{}
@@ -209,10 +209,10 @@ func startWithAnOldRoster(t *testing.T, epochsLater uint64) {
 	}
 	certificate, _ = a.Certify(jury, votes)
 	a.say(liar, rules.Update{Proposal: checkpoint, Certificate: certificate}.Message(), victim)
-	if !a.until(time.Second, func() bool { _, listed := a.peers[victim].List().Lookup(entry.Item); return listed }) {
+	if !a.within(time.Second, func() bool { _, listed := a.peers[victim].List().Lookup(entry.Item); return listed }) {
 		t.Fatal("setting up: the peer did not take the update")
 	}
-	if !a.until(2*a.Genesis.Epoch, func() bool { return a.stale(victim) == 0 }) {
+	if !a.within(2*a.Genesis.Epoch, func() bool { return a.countStale(victim) == 0 }) {
 		t.Fatal("the peer did not catch up")
 	}
 	a.run(a.Genesis.Epoch / 2)

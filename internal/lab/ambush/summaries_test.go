@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -29,7 +30,7 @@ func TestSummariesFreezeNoMember(t *testing.T) {
 	a.run(10 * time.Second)
 	for i := range 8 * len(pool) / 10 {
 		for _, second := range pool {
-			a.say(liar, wire.Message{Kind: wire.Batch, Period: a.Period(1), Body: evidence.PackAll([]evidence.Report{pool[i], second})}, victim)
+			a.say(liar, a.packed(scene.Batches, pool[i], second), victim)
 		}
 		a.tick()
 	}
@@ -37,6 +38,7 @@ func TestSummariesFreezeNoMember(t *testing.T) {
 
 	// Each is 64 bytes, so that none counts as short. The frame is within what a tick reads from one link.
 	summary := wire.Message{Kind: wire.Summary, Period: wire.Period{Version: 1}, Body: append([]byte{byte(gossip.Batches)}, make([]byte, 60)...)}
+	a.peers[victim].timer = processorTime
 	a.frame(liar, victim, bytes.Repeat(summary.AppendTo(nil), 4000))
 	a.tick()
 	if took := a.peers[victim].tickTook; took > time.Second {

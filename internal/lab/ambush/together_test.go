@@ -4,10 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // A peer ticks twice a second, so it checks certificates together. A liar sends it a forgery, and a true update with a false
@@ -18,13 +16,13 @@ func TestAFalseCertificateAmongTrueOnesListsNothingAndHidesNothing(t *testing.T)
 	crawl := func(ticks int) {
 		for range ticks {
 			a.tick()
-			a.peers[slow].down = true
+			a.peers[slow].paused = true
 			a.run(450 * time.Millisecond)
-			a.peers[slow].down = false
+			a.peers[slow].paused = false
 		}
 	}
 	crawl(8)
-	a.tap = func(from, _ roster.ID, m wire.Message) bool { return from != slow || m.Kind == wire.Heartbeat }
+	a.mute(slow)
 	var updates []rules.Update
 	for range 4 {
 		updates = append(updates, a.Update(a.Proposal(a.wall(), rules.Entry{Item: a.item(evidence.Stamp), CountedIn: 1, Count: 4})).Update())

@@ -13,7 +13,7 @@ import (
 )
 
 // show has liars give some jurors a true proof, each by a link that it has.
-func (a *arena) show(item evidence.Item, holders []roster.ID, to ...roster.ID) {
+func (a *world) show(item evidence.Item, holders []roster.ID, to ...roster.ID) {
 	p := rules.Proof{Item: item, CountedIn: a.epoch()}
 	for _, id := range holders {
 		p.Reports = append(p.Reports, a.ReportAt(item, id, a.wall()))
@@ -31,7 +31,7 @@ func (a *arena) show(item evidence.Item, holders []roster.ID, to ...roster.ID) {
 // jury comes to see. Then they show the last ranks a long proof in the first names. Those wait for it, and the first ranks will not look.
 func TestNamesThatAreLoudOnlyAtTheProposersMakeNobodyStale(t *testing.T) {
 	a := newArena(t, 102, 3*time.Minute, func(s *roster.Sizes) { s.PlannedListings = 10 })
-	a.tap = func(from, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Heartbeat || !a.lies(from) }
+	a.mute(a.liars...)
 	jury, need := a.Juries(1)[0], a.Roster.Sizes.Need
 	first := slices.DeleteFunc(slices.Clone(jury.Jurors[:params.Proposers]), a.lies)
 	honest := slices.DeleteFunc(slices.Clone(jury.Jurors), a.lies)
@@ -58,7 +58,7 @@ func TestNamesThatAreLoudOnlyAtTheProposersMakeNobodyStale(t *testing.T) {
 		for i := range 4 {
 			a.show(a.item(evidence.Claim), some(i), first...)
 		}
-		if a.run(step); a.stale(a.honest...) == len(a.honest) {
+		if a.run(step); a.countStale(a.honest...) == len(a.honest) {
 			t.Fatalf("at %v every honest peer is stale", a.elapsed)
 		}
 	}
@@ -75,9 +75,9 @@ func outbid(t *testing.T, first bool) {
 	up := a.honest[:len(a.peers)/2]
 	need := a.Roster.Sizes.Need
 	shout := func() { a.show(a.item(evidence.Claim), a.liars[a.items%2*need:][:need], up...) }
-	a.until(10*time.Second, func() bool { shout(); return false })
+	a.within(10*time.Second, func() bool { shout(); return false })
 	a.kill(a.honest[len(up):]...)
-	a.tap = a.voteOnlyForCheckpoints()
+	a.Tap(a.voteOnlyForCheckpoints())
 	item := a.item(evidence.Claim)
 	if first {
 		a.show(item, a.liars[:2*need], up...)
@@ -92,7 +92,7 @@ func outbid(t *testing.T, first bool) {
 	if last > params.Stuck+params.Fresh+time.Second {
 		t.Errorf("some peer denied the item %v after its holders had it", last)
 	}
-	if a.tap = nil; !a.until(a.Genesis.Epoch, func() bool { return a.flagged(item, up...) }) {
+	if a.LiftAll(); !a.within(a.Genesis.Epoch, func() bool { return a.flagged(item, up...) }) {
 		t.Errorf("with the liars' votes, the peers say %v", a.verdicts(item, up...))
 	}
 }
@@ -107,7 +107,7 @@ func TestNamesThatAreLoudInSomeCommitteesMakeNobodyStale(t *testing.T) {
 		a.run(time.Second / 2)
 	}
 	a.show(a.item(evidence.Claim), few, rest...)
-	if a.until(20*time.Second, func() bool { return a.stale(a.honest...) == len(a.honest) }) {
+	if a.within(20*time.Second, func() bool { return a.countStale(a.honest...) == len(a.honest) }) {
 		t.Errorf("at %v every honest peer is stale", a.elapsed)
 	}
 }
@@ -124,23 +124,23 @@ func TestAStreamInNamesThatAreLoudInSomeCommitteesMakesNobodyStale(t *testing.T)
 		flood(400, some)
 		a.run(time.Second / 2)
 	}
-	if a.until(20*time.Second, func() bool {
+	if a.within(20*time.Second, func() bool {
 		if a.elapsed%(150*time.Millisecond) == 0 {
 			a.show(a.item(evidence.Claim), some(), rest...)
 		}
 		if a.elapsed%time.Second == 0 {
 			flood(256, some)
 		}
-		return a.stale(a.honest...) == len(a.honest)
+		return a.countStale(a.honest...) == len(a.honest)
 	}) {
 		t.Errorf("at %v every honest peer is stale", a.elapsed)
 	}
 }
 
 // floodSomeCommittees returns the honest jurors that are left alone, and what proposes junk to the others.
-func floodSomeCommittees(t *testing.T) (a *arena, rest []roster.ID, flood func(items int, holders func() []roster.ID)) {
+func floodSomeCommittees(t *testing.T) (a *world, rest []roster.ID, flood func(items int, holders func() []roster.ID)) {
 	a = newArena(t, 102, time.Minute, func(s *roster.Sizes) { s.PlannedListings = 10 })
-	a.tap = func(from, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Heartbeat || !a.lies(from) }
+	a.mute(a.liars...)
 	jury := a.Juries(1)[0]
 	withProposers := map[int]bool{}
 	var flooded []roster.ID

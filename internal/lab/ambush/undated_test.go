@@ -25,12 +25,12 @@ func TestAClaimTakenAtAStartWithAWrongClockCounts(t *testing.T) {
 			n.deliver(item, span(1, 4)...)
 
 			n.bootAhead(holder, ahead)
-			dated, err := n.nodes[holder].Observe(n.now(holder), item, nil)
+			dated, err := n.peers[holder].Observe(n.now(holder), item, nil)
 			if err != nil {
 				t.Fatalf("the holder refused the claim: %v", err)
 			}
 			n.run(2 * time.Second)
-			n.nodes[holder].ahead = 0
+			n.peers[holder].ahead = 0
 			n.run(2 * time.Second)
 			t.Logf("in epoch %d the holder dated its claim in epoch %d", n.Genesis.EpochAt(n.wall()), dated)
 			n.await("the listing", 2*rulestest.Epoch, func() bool { return n.count(item) > 0 })
@@ -47,7 +47,7 @@ func TestAClaimTakenAtAStartCountsInItsOwnEpochAlone(t *testing.T) {
 	} {
 		t.Run(fmt.Sprint(tc), func(t *testing.T) {
 			w := newTown(t, 34, length)
-			item := w.item(0)
+			item := w.claimAt(0)
 			w.run(2*length - early - w.elapsed)
 			w.peers[holder].ahead = tc.ahead
 			w.restart(holder)
@@ -76,7 +76,7 @@ func TestAnUndatedClaimOutlivesACrash(t *testing.T) {
 	for _, ahead := range [][2]time.Duration{{0, 0}, {time.Hour, 0}, {0, time.Hour}} {
 		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
 			w := newTown(t, 34, 20*time.Second)
-			item := w.item(0)
+			item := w.claimAt(0)
 			w.peers[holder].ahead = ahead[0]
 			w.restart(holder)
 			w.deliver(item, holder)
@@ -94,7 +94,7 @@ func TestAnUndatedClaimOutlivesACrash(t *testing.T) {
 // Since its start the holder has heard too few neighbours to compare its clock with.
 func TestAClaimCountsThoughTheClockIsNeverCompared(t *testing.T) {
 	w := newTown(t, 34, 20*time.Second)
-	item, home := w.item(0), w.Layout.Members(0)
+	item, home := w.claimAt(0), w.Layout.Members(0)
 	holders := w.others(5, home)
 	w.parted = func(a, b roster.ID) bool { return a == holders[0] && !slices.Contains(home[:8], b) }
 	w.restart(holders[0])
@@ -109,7 +109,7 @@ func TestAClaimCountsThoughAWrongClockIsNeverCompared(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 34, 20*time.Second)
-			item, home := w.item(0), w.Layout.Members(0)
+			item, home := w.claimAt(0), w.Layout.Members(0)
 			holders := w.others(5, home)
 			w.run(3 * w.Genesis.Epoch)
 			w.parted = func(a, b roster.ID) bool { return a == holders[0] && !slices.Contains(home[:8], b) }
@@ -126,7 +126,7 @@ func TestAClaimCountsThoughAWrongClockIsNeverCompared(t *testing.T) {
 
 // The holder's log shows that its clock was slow when the claim came, and about when that was.
 func TestAClaimTakenUnderASlowClockOutlivesCrashes(t *testing.T) {
-	crashUnderASlowClock(t, (*town).restart)
+	crashUnderASlowClock(t, (*world).restart)
 }
 
 // With an empty disk nothing does. The holder's state is that of one whose clock was right, and which was then down for six epochs.
@@ -134,13 +134,13 @@ func TestAClaimTakenUnderASlowClockOnAnEmptyDiskOutlivesCrashes(t *testing.T) {
 	if knownbug.Open(t, "K3", `honest, running holders is not listed after two epochs`) {
 		return
 	}
-	crashUnderASlowClock(t, (*town).wipe)
+	crashUnderASlowClock(t, (*world).wipe)
 }
 
-func crashUnderASlowClock(t *testing.T, start func(*town, ...roster.ID)) {
+func crashUnderASlowClock(t *testing.T, start func(*world, ...roster.ID)) {
 	const holder, slow = 0, 6 * 20 * time.Second
 	w := newTown(t, 7, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	w.run(slow)
 	w.peers[holder].ahead = -slow
 	start(w, holder)
@@ -158,7 +158,7 @@ func crashUnderASlowClock(t *testing.T, start func(*town, ...roster.ID)) {
 func TestAnUndatedClaimExpiresWhileItsHolderIsDown(t *testing.T) {
 	const holder = 0
 	w := newTown(t, 7, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	w.restart(holder)
 	w.deliver(item, holder)
 	w.peers[holder].log.Sync()
@@ -175,7 +175,7 @@ func TestAnUndatedClaimExpiresWhileItsHolderIsDown(t *testing.T) {
 func TestAnUndatedClaimIsPending(t *testing.T) {
 	const holder = 0
 	w := newTown(t, 7, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	w.parted = func(a, _ roster.ID) bool { return a == holder }
 	w.restart(holder)
 	w.deliver(item, holder)
@@ -192,7 +192,7 @@ func TestAnUndatedClaimIsPending(t *testing.T) {
 func TestAClaimTakenAtAStartInACutLeavesAReport(t *testing.T) {
 	const holder, backlog = 0, 600
 	a := newArena(t, 9, 10*time.Second)
-	a.apart = func(x, y roster.ID) bool { return x == holder || y == holder }
+	a.parted = func(x, y roster.ID) bool { return x == holder || y == holder }
 	a.snapshot(holder)()
 	a.run(time.Second)
 	taken := a.epoch()
@@ -202,7 +202,7 @@ func TestAClaimTakenAtAStartInACutLeavesAReport(t *testing.T) {
 		a.deliver(items[len(items)-1], holder)
 	}
 	a.run(rules.Retain * a.Genesis.Epoch)
-	a.apart = nil
+	a.parted = nil
 	a.relink()
 	for range 100 {
 		if a.tick(); a.peers[holder].Standing().Epoch > taken+rules.Retain {
@@ -214,7 +214,7 @@ func TestAClaimTakenAtAStartInACutLeavesAReport(t *testing.T) {
 			}
 		}
 	}
-	if r, _ := a.peers[holder].Report(items[backlog-1], taken); r.Evidence == nil || a.stale(holder) > 0 {
+	if r, _ := a.peers[holder].Report(items[backlog-1], taken); r.Evidence == nil || a.countStale(holder) > 0 {
 		t.Errorf("in the end the holder is stale, or has no evidence: %+v", r)
 	}
 }
@@ -229,7 +229,7 @@ func TestClaimsThatCanStillCountAreSignedFirst(t *testing.T) {
 func signLiveClaimsFirst(t *testing.T, restarts bool) {
 	const holder, perTick = 0, 50
 	a := newArena(t, 9, 10*time.Second)
-	a.apart = func(x, y roster.ID) bool { return x == holder || y == holder }
+	a.parted = func(x, y roster.ID) bool { return x == holder || y == holder }
 	a.snapshot(holder)()
 	for a.epoch() < 4 {
 		for range perTick {
@@ -243,8 +243,8 @@ func signLiveClaimsFirst(t *testing.T, restarts bool) {
 	if a.run(2*a.Genesis.Epoch + time.Second); restarts {
 		a.snapshot(holder)()
 	}
-	a.apart = nil
-	if a.relink(); !a.until(2*a.Genesis.Epoch, func() bool { return a.flagged(item, a.Roster.IDs()...) }) {
+	a.parted = nil
+	if a.relink(); !a.within(2*a.Genesis.Epoch, func() bool { return a.flagged(item, a.Roster.IDs()...) }) {
 		t.Errorf("they say %v", a.verdicts(item, a.Roster.IDs()...))
 	}
 }
@@ -253,7 +253,7 @@ func signLiveClaimsFirst(t *testing.T, restarts bool) {
 func TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch(t *testing.T) {
 	const holder, backlog = 0, 6000
 	a := newArena(t, 9, 10*time.Second)
-	a.apart = func(x, y roster.ID) bool { return x == holder || y == holder }
+	a.parted = func(x, y roster.ID) bool { return x == holder || y == holder }
 	a.snapshot(holder)()
 	a.deliver(a.item(evidence.Claim), holder)
 	a.run(time.Second)
@@ -272,11 +272,11 @@ func TestClaimsThatHaveExpiredUnsignedAreDroppedAndCountInNoLaterEpoch(t *testin
 	}
 	last, taken := take()[backlog-1], a.epoch()
 	a.run(rules.Retain * a.Genesis.Epoch)
-	a.apart = nil
+	a.parted = nil
 	a.relink()
 	unsigned := false
 	for range 100 {
-		if a.tick(); a.stale(holder) > 0 {
+		if a.tick(); a.countStale(holder) > 0 {
 			continue
 		}
 		r, _ := a.peers[holder].Report(last, taken)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -23,38 +25,29 @@ func TestAnOldRostersTalliesAreNotTheNewOnes(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	a.until(time.Minute, func() bool { return a.epoch() > change })
+	a.within(time.Minute, func() bool { return a.epoch() > change })
 	asker, liar, epoch, item := a.honest[0], a.liars[0], a.epoch(), a.item(evidence.Stamp)
 	a.deliver(item, a.honest[:holders]...)
 	a.run(8 * time.Second)
 
 	oldSeat, _ := a.Layout.Place(liar)
 	newSeat, _ := next.Layout.Place(liar)
-	late := map[time.Duration][]func(){}
-	a.tap = func(from, to roster.ID, m wire.Message) bool {
+	a.Tap(func(from, to roster.ID, m wire.Message) bool {
 		switch {
-		case m.Kind == wire.Question && from == asker && to == liar && m.Version == 2:
+		case scene.Questions.Has(m) && from == asker && to == liar && m.Version == 2:
 			for _, mate := range a.honest {
 				old := wire.Message{Kind: wire.Question, Period: a.Period(epoch), Body: m.Body}
 				a.say(liar, old.Along(oldSeat.Seat, liar, mate), mate)
 			}
-		case m.Kind == wire.Answer && to == liar && m.To == liar && m.Version == 1:
+		case scene.Answers.Has(m) && to == liar && m.To == liar && m.Version == 1:
 			m.Version = 2
 			a.say(liar, m.Along(newSeat.Seat, from, asker), asker)
-		case m.Kind == wire.Answer && to == asker && !a.lies(from):
-			at := a.elapsed + 300*time.Millisecond
-			late[at] = append(late[at], func() { a.say(from, m, to) })
-			return false
 		}
 		return true
-	}
+	})
+	a.Delay(300*time.Millisecond, scene.Answers, scene.From(a.honest...), scene.To(asker))
 	rulestest.Must(a.peers[asker].AskTally(a.now(asker), item, epoch))
-	if !a.until(5*time.Second, func() bool {
-		for _, deliver := range late[a.elapsed] {
-			deliver()
-		}
-		return len(a.peers[asker].tallies) > 0
-	}) {
+	if !a.within(5*time.Second, func() bool { return len(a.peers[asker].tallies) > 0 }) {
 		t.Fatal("no tally came")
 	}
 	tally := a.peers[asker].tallies[0]
@@ -72,27 +65,21 @@ func TestAnOldRostersReceiptIsNotTheNewOnes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const holder = 0
 			w := newTown(t, 7, 20*time.Second)
-			item := w.item(0)
-			var receipt wire.Message
-			w.tap = func(_, _ roster.ID, m wire.Message) bool {
-				if m.Kind == wire.Receipt && m.Origin != holder && !receipt.Routed {
-					receipt = m
-				}
-				return true
-			}
+			item := w.claimAt(0)
+			receipt := w.first(scene.Receipts, scene.Not(scene.By(holder)))
 			w.run(15*time.Second - w.elapsed)
 			w.save(item, holder)
 			liar, others := receipt.Origin, w.others(4, []roster.ID{holder, receipt.Origin})
 			w.run(21*time.Second - w.elapsed)
 
-			next, spreads := w.Next(2), w.elapsed+3*time.Second
-			w.tap = func(_, _ roster.ID, m wire.Message) bool { return m.Kind != wire.Roster || w.elapsed > spreads }
+			next, spreads := w.Next(2), w.elapsed+3*time.Second+peer.TickEvery
+			w.Drop(scene.Rosters, w.before(&spreads))
 			if err := w.peers[holder].AddRoster(next.Roster); err != nil {
 				t.Fatal(err)
 			}
 			if w.run(100 * time.Millisecond); replays {
 				receipt.Version = 2
-				w.say(liar, holder, receipt)
+				w.say(liar, *receipt, holder)
 			}
 			w.run(time.Second)
 			if r, _ := w.peers[holder].Report(item, 2); r.RosterVersion == 2 && r.Receipt != nil {

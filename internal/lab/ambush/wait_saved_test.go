@@ -23,14 +23,14 @@ import (
 // townNode puts the real API in front of a town's peer 0. It has only what an observation needs.
 type townNode struct {
 	api.Node
-	w *town
+	w *world
 }
 
 func (n townNode) Standing() (peer.Standing, clock.Time)   { return n.w.peers[0].Standing(), n.w.now(0) }
 func (n townNode) List() *list.List                        { return n.w.peers[0].List() }
 func (n townNode) Policy() *genesis.Policy                 { return n.w.Policy() }
 func (n townNode) Allowed([]byte) bool                     { return false }
-func (n townNode) With(use func(clock.Time, peer.Machine)) { use(n.w.now(0), n.w.peers[0].Peer) }
+func (n townNode) With(use func(clock.Time, peer.Machine)) { use(n.w.now(0), n.w.peers[0].Machine) }
 func (n townNode) AwaitDurable(context.Context, peer.Mark) error {
 	n.w.run(time.Second)
 	return nil
@@ -40,7 +40,7 @@ func (n townNode) AwaitDurable(context.Context, peer.Mark) error {
 // Only the new report counts in epoch 3, and no member has it.
 func TestWaitSavedWaitsForThisReport(t *testing.T) {
 	w := newTown(t, 7, 20*time.Second)
-	item := w.item(0)
+	item := w.claimAt(0)
 	w.save(item, 0)
 	w.run(25*time.Second - w.elapsed)
 	w.parted = func(a, _ roster.ID) bool { return a == 0 }

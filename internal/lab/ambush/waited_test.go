@@ -8,17 +8,17 @@ import (
 // The claim came in epoch 2, and the holder is given it in epoch 3.
 func TestAClaimThatWaitedCountsInItsOwnEpochsAlone(t *testing.T) {
 	const holder, length = 0, 20 * time.Second
-	for name, before := range map[string]func(*town){
-		"a running holder":      func(*town) {},
-		"one that just started": func(w *town) { w.restart(holder) },
-		"one with a wrong clock": func(w *town) {
+	for name, before := range map[string]func(*world){
+		"a running holder":      func(*world) {},
+		"one that just started": func(w *world) { w.restart(holder) },
+		"one with a wrong clock": func(w *world) {
 			w.peers[holder].ahead = time.Hour
 			w.run(3 * time.Second)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 7, length)
-			item := w.item(0)
+			item := w.claimAt(0)
 			w.run(2*length + time.Second - w.elapsed)
 			before(w)
 			w.peers[holder].Claim(w.now(holder), item, length/2)

@@ -11,6 +11,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -21,13 +22,13 @@ import (
 // more false reports than it could check in one, and a real campaign comes in behind them.
 func TestFetchedJunkCannotFillATick(t *testing.T) {
 	const batches, reportsEach, mostPerTick = 320, 128, 1000
-	for name, junk := range map[string]func(n *network, items []evidence.Item, i int) evidence.Report{
-		"one item, made-up holders": func(n *network, items []evidence.Item, i int) evidence.Report {
+	for name, junk := range map[string]func(n *world, items []evidence.Item, i int) evidence.Report{
+		"one item, made-up holders": func(n *world, items []evidence.Item, i int) evidence.Report {
 			r := n.forgery(items[0], 0)
 			r.Holder = roster.ID(peers + i)
 			return r
 		},
-		"many items, real holders": func(n *network, items []evidence.Item, i int) evidence.Report {
+		"many items, real holders": func(n *world, items []evidence.Item, i int) evidence.Report {
 			return n.forgery(items[i/32], roster.ID(i%32))
 		},
 	} {
@@ -45,22 +46,21 @@ func TestFetchedJunkCannotFillATick(t *testing.T) {
 				}
 				slices.SortStableFunc(reports, func(a, b evidence.Report) int { return cmp.Compare(a.Holder, b.Holder) })
 				id, liar := batchName(reports), liars[b%len(liars)]
-				served[id], offers[liar] = n.packed(wire.Batch, reports...), append(offers[liar], id)
+				served[id], offers[liar] = n.packed(scene.Batches, reports...), append(offers[liar], id)
 			}
-			n.tap = func(from, to roster.ID, m wire.Message) bool {
+			n.Watch(scene.Fetches, scene.From(member)).Do(func(_, to roster.ID, m wire.Message) {
 				for _, id := range gossip.IDs(m) {
-					if batch, has := served[id]; has && m.Kind == wire.Fetch && from == member {
+					if batch, has := served[id]; has {
 						n.say(to, batch, member)
 					}
 				}
-				return true
-			}
+			})
 			for _, liar := range liars {
 				n.say(liar, n.announcement(gossip.Batches, offers[liar]...), member)
 			}
 			campaign := n.item(evidence.Stamp, 0)
 			n.deliver(campaign, n.Roster.IDs()...)
-			signatures, most := &n.nodes[member].signatures, 0
+			signatures, most := &n.peers[member].signatures, 0
 			for end := n.elapsed + 20*time.Second; n.elapsed < end; most = max(most, signatures.checked) {
 				signatures.checked = 0
 				n.tick()
@@ -71,7 +71,7 @@ func TestFetchedJunkCannotFillATick(t *testing.T) {
 			if t.Logf("the member checked %d signatures in one tick", most); most > mostPerTick {
 				t.Errorf("that is over %d", mostPerTick)
 			}
-			if entry, _ := n.nodes[member].List().Lookup(campaign); 5*entry.Count < 4*peers {
+			if entry, _ := n.peers[member].List().Lookup(campaign); 5*entry.Count < 4*peers {
 				t.Errorf("the campaign is listed with %d holders of %d", entry.Count, peers)
 			}
 		})
@@ -83,12 +83,13 @@ func TestOffersOfNothingCostNothingOnceTaken(t *testing.T) {
 	const offersEach, dearerAtMost = 20_000, 20
 	n := start(t)
 	victim := n.Layout.At(0, 0)
+	n.peers[victim].timer = wallTime
 	// The quickest of many ticks is one that nothing else on the machine got in the way of.
 	idleTick := func() time.Duration {
 		quickest := time.Duration(math.MaxInt64)
 		for range 30 {
 			n.tick()
-			quickest = min(quickest, n.nodes[victim].tickTook)
+			quickest = min(quickest, n.peers[victim].tickTook)
 		}
 		return quickest
 	}
@@ -101,9 +102,7 @@ func TestOffersOfNothingCostNothingOnceTaken(t *testing.T) {
 		n.say(liar, n.announcement(gossip.Batches, ids...), victim)
 	}
 	// Or the liars' honest inventories would take the announcements back.
-	n.tap = func(from, _ roster.ID, m wire.Message) bool {
-		return m.Kind != wire.Inventory || !slices.Contains(liars, from)
-	}
+	n.Drop(scene.Vouchers, scene.From(liars...))
 	after := idleTick()
 	if t.Logf("an idle tick took %v before, and %v after", before, after); after > dearerAtMost*before {
 		t.Error("the offers go on costing")
@@ -115,7 +114,7 @@ func TestOffersOfNothingCostNothingOnceTaken(t *testing.T) {
 }
 
 // junkProof is as long as a proof may be, and its holders are not on the roster. It costs no signature check.
-func (n *network) junkProof() wire.Message {
+func (n *world) junkProof() wire.Message {
 	p := rules.Proof{Item: n.item(evidence.Stamp, 0), CountedIn: epoch}
 	r := n.report(p.Item, 0)
 	for i := range roster.ID(n.Roster.Sizes.Sample) {
@@ -129,9 +128,7 @@ func (n *network) junkProof() wire.Message {
 func TestJunkDoesNotKeepJurorsFromVoting(t *testing.T) {
 	n := start(t)
 	liars, honest := n.jury.Jurors[peers-peers/3:], n.jury.Jurors[:peers-peers/3]
-	n.tap = func(from, _ roster.ID, m wire.Message) bool {
-		return m.Kind != wire.Vote || !slices.Contains(liars, from)
-	}
+	n.Drop(scene.Votes, scene.From(liars...))
 	item, began := n.item(evidence.Stamp, 0), n.elapsed
 	n.deliver(item, honest[:5]...)
 	for i := 0; n.count(item) == 0 && i < 200; i++ {
@@ -150,7 +147,7 @@ func TestQueuedProofsDoNotPinTheirFrames(t *testing.T) {
 	juror := n.jury.Jurors[0]
 	frame := n.message(wire.Kinds, make([]byte, 1<<20)).AppendTo(n.junkProof().AppendTo(nil))
 	kept := weak.Make(&frame[0])
-	if err := n.nodes[juror].Receive(n.now(juror), n.mates(juror)[0], frame); err != nil {
+	if err := n.peers[juror].Receive(n.now(juror), n.mates(juror)[0], frame); err != nil {
 		t.Fatal(err)
 	}
 	if runtime.GC(); kept.Value() != nil {
@@ -165,7 +162,7 @@ func TestShortMessagesCannotFillATick(t *testing.T) {
 	victim, liar := n.Layout.At(0, 0), n.Layout.At(0, 1)
 	frame := slices.Repeat(n.message(wire.Question, nil).AppendTo(nil), 100)
 	for range 1000 {
-		_ = n.nodes[victim].Receive(n.now(victim), liar, frame)
+		_ = n.peers[victim].Receive(n.now(victim), liar, frame)
 	}
 	read := 0
 	for _, q := range n.status(victim).Queues {
