@@ -218,7 +218,7 @@ func TestAFollowerGoesOnWhileJoinHasItsPort(t *testing.T) {
 		t.Fatal(err)
 	}
 	synctest.Test(t, func(t *testing.T) {
-		n := &node{home: &home.Home{Dir: dir}, log: slog.New(slog.DiscardHandler), driver: &driver{surroundings: surroundings{now: newClock()}, machine: machineWithChain{chain: chain}}}
+		n := &node{home: &home.Home{Dir: dir}, log: slog.New(slog.DiscardHandler), driver: &driver{surroundings: surroundings{now: newClock(0)}, machine: machineWithChain{chain: chain}}}
 		var ctx context.Context
 		ctx, n.stop = context.WithCancelCause(t.Context())
 		defer n.stop(nil)

@@ -6,6 +6,7 @@
 //	rosters/          the latest versions, such as 9.roster, the seal of each that changed the policy, and what rebuilds past ones
 //	authorities.json  where the authorities' services are; see package remote
 //	data/             its log, which it can do without
+//	formats.json      the version of each kind of file
 //	lock              held by the running node
 //	unused            there from the making of its key until a member first runs
 //
@@ -60,6 +61,9 @@ func Open(dir string) (*Home, error) {
 }
 
 func (h *Home) read() (err error) {
+	if err := ClaimFormats(h.Dir); err != nil {
+		return err
+	}
 	if h.Changes, h.Rosters, err = ReadRosters(h.Dir); err != nil {
 		return err
 	}

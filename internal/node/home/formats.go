@@ -1,0 +1,51 @@
+package home
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+
+	"tallyfold.org/tallyfold/internal/node/disk"
+)
+
+const formatsFile = "formats.json"
+
+// Formats returns the version in which this program stores each kind of file that has no mark of its own, as
+// the log, rosters and genesis have. A folder that lacks formats.json has version 1 of each.
+//
+// Each version is tied to a golden file in e2e/upgrade. A format's next version must take new file
+// names, so that a migration which was killed can tell what is left to do. See journal/stored-formats.md.
+func Formats() map[string]int {
+	return map[string]int{
+		"keys": 1, "settings": 1, "contacts": 1,
+		"allow list": 1, "senders": 1, "past listings": 1, // a node's
+		"votes": 1, "motions": 1, "pledges": 1, "records": 1, "attendance": 1, // an authority's
+	}
+}
+
+// ClaimFormats refuses a folder that has a later format, which this program might misread and overwrite.
+// It marks any other. The caller must hold the folder's lock.
+func ClaimFormats(dir string) error {
+	path, known := filepath.Join(dir, formatsFile), Formats()
+	marked, err := disk.Load(path, maxSmallFile, func(text []byte) (marked map[string]int, err error) {
+		err = json.Unmarshal(text, &marked)
+		return marked, err
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; if no newer tallyfold has run in this folder, remove that file", err)
+	}
+	for format, version := range marked {
+		if version > known[format] {
+			return fmt.Errorf("a newer tallyfold has written the %s in %s, in version %d; install that one again",
+				format, dir, version)
+		}
+	}
+	if !maps.Equal(marked, known) {
+		text, _ := json.Marshal(known)                        // Strings and numbers always encode.
+		_ = disk.Write(path, append(text, '\n'), disk.Public) // A full disk must not stop a start.
+	}
+	return nil
+}
