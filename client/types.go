@@ -107,6 +107,7 @@ type Entry struct {
 	Scheme      string `json:"scheme"`
 	Count       int    `json:"count" doc:"The number of holders. Among changes, 0 means that the entry was dropped."`
 	CountedIn   uint64 `json:"counted_in" doc:"The epoch of the count."`
+	Status      string `json:"status" enum:"popular,reported,not_popular" doc:"The last is only for a change that drops the entry."`
 }
 
 // Page answers GET /v1/popular.
@@ -129,11 +130,12 @@ type Changes struct {
 type Certificate struct {
 	Standing
 	Entry
-	Network       Hex      `json:"network" doc:"The network's id."`
-	RosterVersion uint64   `json:"roster_version" doc:"The roster from which the jury was drawn."`
-	Jurors        int      `json:"jurors" doc:"The size of that jury."`
-	Voters        []uint32 `json:"voters" doc:"The ids of the jurors that signed, by rank."`
-	Update        Update   `json:"update"`
+	Network       Hex            `json:"network" doc:"The network's id."`
+	RosterVersion uint64         `json:"roster_version" doc:"The roster from which the jury was drawn."`
+	Jurors        int            `json:"jurors" doc:"The size of that jury."`
+	Voters        []uint32       `json:"voters" doc:"The ids of the jurors that signed, by rank."`
+	Update        Update         `json:"update"`
+	Stamps        []HolderReport `json:"stamps,omitempty" doc:"Those behind a listing by stamps, from the item's tally. tallyfold explain adds them, and tallyfold verify then checks their sources."`
 }
 
 // Update is some entries of the list, signed by a majority of a jury.
@@ -223,6 +225,8 @@ type Status struct {
 	RosterVersion  uint64            `json:"roster_version"`
 	RosterDigest   Hex               `json:"roster_digest,omitempty" doc:"The digest of that version."`
 	Threshold      int               `json:"threshold" doc:"How many holders a listing takes."`
+	PopularClaims  int               `json:"popular_claims" doc:"How many claims make a listing popular. With fewer it is reported."`
+	SourcesNeeded  int               `json:"sources_needed" doc:"From how many sources a listing's stamps must come."`
 	Schemes        []string          `json:"schemes"`
 	SampleRate     float64           `json:"sample_rate" doc:"The share of holders that report."`
 	UpdateLagMS    int64             `json:"update_lag_ms" doc:"By the node's clock, how long after its time the newest update came. Negative if that clock is slow."`

@@ -37,7 +37,7 @@ func TestClientCommands(t *testing.T) {
 		{command: "observe --dir DIR", stdin: "SPAM", want: `give fingerprints as arguments`, fails: true},
 		{command: "check --api API SPAM LETTER", want: `^SPAM +popular: 4 holders by stamp, counted in epoch \d+\nLETTER +not popular by stamp\n`},
 		{command: "check --api API abcd", want: `16 to 64 bytes`, fails: true},
-		{command: "popular --dir DIR", want: `HOLDERS +COUNTED IN\nSPAM +stamp +4 `},
+		{command: "popular --dir DIR", want: `HOLDERS +COUNTED IN +STATUS\nSPAM +stamp +4 +\d+ +popular`},
 		{command: "popular --dir DIR --json --top 1", want: `"items":\[{"fingerprint":"SPAM","scheme":"stamp","count":4,`},
 		{command: "status --dir DIR", want: `State: +current in epoch(?s:.*)6, with 6 linked`},
 		{command: "status --dir DIR --json", want: `"threshold":4`},

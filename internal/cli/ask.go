@@ -85,11 +85,11 @@ func describeResult(r client.Result) string {
 	switch r.Status {
 	case client.Popular:
 		text = fmt.Sprintf("popular: %d holders by %s, counted in epoch %d", r.Count, r.Scheme, r.CountedIn)
+	case client.Reported:
+		text = fmt.Sprintf("reported: %d holders by %s, counted in epoch %d; too few to rule out liars", r.Count, r.Scheme, r.CountedIn)
+		text += describeMemory(r.Remembered)
 	case client.NotPopular:
-		text = "not popular by " + r.Scheme
-		if r.Remembered != nil {
-			text += fmt.Sprintf(", but remembered: it was listed %v ago", time.Duration(r.Remembered.AgeSeconds)*time.Second)
-		}
+		text = "not popular by " + r.Scheme + describeMemory(r.Remembered)
 		if r.MemoryUnread {
 			text += "; the node cannot tell yet whether it was listed earlier"
 		}
@@ -103,6 +103,17 @@ func describeResult(r client.Result) string {
 		text = fmt.Sprintf("%s for epoch %d; %s", cmp.Or(r.State, "accepted"), r.ReportEpoch, text)
 	}
 	return text
+}
+
+func describeMemory(m *client.Memory) string {
+	if m == nil {
+		return ""
+	}
+	was := "listed"
+	if m.Reported {
+		was = client.Reported
+	}
+	return fmt.Sprintf(", but remembered: it was %s %v ago", was, time.Duration(m.AgeSeconds)*time.Second)
 }
 
 func describeStanding(s client.Standing) string {

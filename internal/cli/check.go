@@ -62,8 +62,10 @@ func lookUp(ctx context.Context, c *client.Client, fingerprints []string, scheme
 func weight(r client.Result) int {
 	switch {
 	case r.Status == client.Popular, r.Allowed:
+		return 4
+	case r.Remembered != nil && !r.Remembered.Reported:
 		return 3
-	case r.Remembered != nil:
+	case r.Status == client.Reported, r.Remembered != nil:
 		return 2
 	case r.Status == client.Stale, r.MemoryUnread:
 		return 1

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -12,12 +14,18 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // schemeMeanings says how far a listing under each scheme can be believed.
 var schemeMeanings = map[string]string{
 	"stamp": "a source that the network trusts signed each delivery",
-	"claim": "the holders' word alone, so enough liars can list anything",
+	"claim": "the holders' word alone",
+}
+
+var statusMeanings = map[string]string{
+	client.Popular:  "it has all the evidence that this network asks for",
+	client.Reported: "liars alone could have made so many claims, so it scores 1 and refuses no mail",
 }
 
 func newExplain() *cobra.Command {
@@ -34,7 +42,11 @@ func newExplain() *cobra.Command {
 			if found, err := lookUp(ctx, c, args, *scheme); err == nil && found.Results[0].Scheme != "" {
 				*scheme = found.Results[0].Scheme
 			}
-			return c.Certificate(ctx, args[0], *scheme)
+			certificate, err := c.Certificate(ctx, args[0], *scheme)
+			if err == nil && *out != "" && certificate.Scheme == evidence.Stamp.String() {
+				certificate.Stamps = stampsBehind(ctx, c, certificate)
+			}
+			return certificate, err
 		}, showCertificate)
 		if err != nil || *out == "" {
 			return err
@@ -48,12 +60,45 @@ func newExplain() *cobra.Command {
 	return cmd
 }
 
+// stampsBehind returns as many stamps as a listing takes, from enough sources. It returns none if the
+// node cannot get them, as a follower cannot: the jurors' signature stands without them.
+func stampsBehind(ctx context.Context, c *client.Client, certificate client.Certificate) []client.HolderReport {
+	status, err := c.Status(ctx)
+	if err != nil || status.SourcesNeeded < 2 || status.RosterVersion != certificate.RosterVersion {
+		return nil
+	}
+	tally, err := c.Tally(ctx, certificate.Fingerprint, certificate.Scheme, certificate.CountedIn)
+	if err != nil || tally.RosterVersion != certificate.RosterVersion {
+		return nil
+	}
+	var firsts, others []client.HolderReport
+	seen := map[int]bool{}
+	for _, r := range tally.Reports {
+		if len(r.Evidence) != evidence.Bytes {
+			return nil
+		}
+		if source := (evidence.Report{Evidence: r.Evidence}).Source(); seen[source] {
+			others = append(others, r)
+		} else {
+			firsts, seen[source] = append(firsts, r), true
+		}
+	}
+	need := int(math.Ceil(float64(status.Threshold) * status.SampleRate))
+	if len(firsts) < status.SourcesNeeded || len(tally.Reports) < need {
+		return nil
+	}
+	stamps := append(firsts, others...)[:need]
+	slices.SortFunc(stamps, func(a, b client.HolderReport) int { return cmp.Compare(a.Holder, b.Holder) })
+	return stamps
+}
+
 func showCertificate(w io.Writer, c client.Certificate) {
 	var jurors []string
 	for _, id := range slices.Sorted(slices.Values(c.Voters)) {
 		jurors = append(jurors, fmt.Sprint(id))
 	}
 	fmt.Fprintf(w, "Item:\t%s\n", c.Fingerprint)
+	fmt.Fprintf(w, "Status:\t%s: %s\n", c.Status, statusMeanings[c.Status])
 	fmt.Fprintf(w, "Scheme:\t%s: %s\n", c.Scheme, schemeMeanings[c.Scheme])
 	fmt.Fprintf(w, "Count:\t%d holders, counted in epoch %d\n", c.Count, c.CountedIn)
 	fmt.Fprintf(w, "Certified by:\t%d of the %d jurors of epoch %d, under roster %d\n", len(jurors), c.Jurors, c.Update.Epoch, c.RosterVersion)

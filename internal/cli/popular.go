@@ -38,10 +38,10 @@ func showPopular(w io.Writer, page client.Page) {
 	if len(page.Items) == 0 {
 		fmt.Fprintln(w, "Nothing is listed.")
 	} else {
-		fmt.Fprintln(w, "FINGERPRINT\tSCHEME\tHOLDERS\tCOUNTED IN")
+		fmt.Fprintln(w, "FINGERPRINT\tSCHEME\tHOLDERS\tCOUNTED IN\tSTATUS")
 	}
 	for _, e := range page.Items {
-		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", e.Fingerprint, e.Scheme, e.Count, e.CountedIn)
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", e.Fingerprint, e.Scheme, e.Count, e.CountedIn, e.Status)
 	}
 	fmt.Fprintln(w, describeStanding(page.Standing))
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -102,6 +103,9 @@ func showStatus(w io.Writer, s client.Status) {
 	fmt.Fprintf(w, "Neighbours:\t%d, with %d linked and %d answering\n", len(s.Neighbours), s.Links, s.Heard)
 	fmt.Fprintf(w, "Protocol:\t%s\n", describeProtocols(s))
 	fmt.Fprintf(w, "Popular:\t%d listed, from %d holders up\n", s.Listed, s.Threshold)
+	if slices.Contains(s.Schemes, "claim") && s.PopularClaims > s.Threshold {
+		fmt.Fprintf(w, "Claims:\t%d make an item popular; with fewer it is only reported\n", s.PopularClaims)
+	}
 	if !s.Follower {
 		fmt.Fprintf(w, "Reports:\t%d items held, %d awaiting receipts, %d kept for others\n", s.Held, s.PendingReports, s.TalliedReports)
 		fmt.Fprintf(w, "Queues:\t%s\n", describeQueues(s.Queues))

@@ -40,7 +40,7 @@ func TestEvidenceOutlastsItsRosterVersion(t *testing.T) {
 		epoch, item := w.Roster.FromEpoch, rulestest.Item(1)
 		entry, report := rules.Entry{Item: item, CountedIn: epoch, Count: 4}, w.Report(item, 2, epoch)
 		update, receipt := w.Update(w.Proposal(w.Genesis.StartOf(epoch), entry)).Update(), w.Receipt(report)
-		keep("certificate", answer.Certificate(client.Standing{}, w.Network.ID, peer.Certificate{Entry: entry, Update: update, Jury: w.Juries(epoch)[0]}))
+		keep("certificate", answer.Certificate(client.Standing{}, w.Network.ID, rules.Bars{}, peer.Certificate{Entry: entry, Update: update, Jury: w.Juries(epoch)[0]}))
 		keep("receipt", answer.Report(client.Standing{}, peer.Report{
 			Report: report, State: peer.Saved, Epoch: epoch, RosterVersion: version, Committee: w.Layout.Members(0), Receipt: &receipt,
 		}))

@@ -35,7 +35,7 @@ func TestAThirdCannotForgeACertificateWithAJuryOfTheFuture(t *testing.T) {
 		}
 	}
 	signed, _ := w.Certify(jury, votes)
-	file := answer.Certificate(client.Standing{}, w.Network.ID, peer.Certificate{Entry: entry, Update: rules.Update{Proposal: p, Certificate: signed}, Jury: jury})
+	file := answer.Certificate(client.Standing{}, w.Network.ID, rules.Bars{}, peer.Certificate{Entry: entry, Update: rules.Update{Proposal: p, Certificate: signed}, Jury: jury})
 
 	verifyIn := func(epoch uint64) (string, error) {
 		chain := rulestest.Must(roster.NewChain(w.Genesis, w.Network, w.Roster))

@@ -46,17 +46,13 @@ func (p *Prover) TakeRequest(request wire.Message) (out []wire.Message, looked i
 		return nil, 0
 	}
 	w.choosers = slices.DeleteFunc(w.choosers, func(id roster.ID) bool { return id == request.Origin })
-	chosen, holders := rules.ReadHolders(in, rules.MaxChoice), p.tally.Provable(w.item, w.sent.CountedIn)
-	looked = len(holders)
-	holders = slices.DeleteFunc(holders, func(h member.Holder) bool {
-		_, found := slices.BinarySearch(chosen, h.ID)
-		return !found
-	})
+	holders, sources := p.provable(w.item, w.sent.CountedIn)
+	holders, looked = among(holders, rules.ReadHolders(in, rules.MaxChoice), sources), len(holders)
 	need := p.seat.Sizes().Need
 	if len(holders) < need {
 		return nil, looked
 	}
-	count, named := p.highest(holders)
+	count, named := p.highest(holders, sources)
 	if count <= p.list.Covered(w.item, w.sent.CountedIn) {
 		return nil, looked
 	}
@@ -67,4 +63,19 @@ func (p *Prover) TakeRequest(request wire.Message) (out []wire.Message, looked i
 	m := p.seat.Rules.Message(proof, request.Epoch)
 	m.Loud = request.Loud
 	return append(out, m.Along(request.Path, request.To, request.Origin)), looked
+}
+
+// among returns the holders that a juror chose. It cannot see their sources, so others replace as few of them as it takes to have enough.
+func among(holders []member.Holder, chosen []roster.ID, sources int) []member.Holder {
+	var in, out []member.Holder
+	for _, h := range holders {
+		if _, found := slices.BinarySearch(chosen, h.ID); found {
+			in = append(in, h)
+		} else {
+			out = append(out, h)
+		}
+	}
+	holders = slices.Concat(in, out)
+	leadWith(sources, holders)
+	return holders[:len(in)]
 }

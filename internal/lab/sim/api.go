@@ -175,7 +175,7 @@ func (n *node) Changes(cursor string, wait time.Duration) (client.Changes, error
 	}
 	entries, next, ok := list.Changes(place, math.MaxInt)
 	changes := client.Changes{
-		Standing: c.listStanding(), Cursor: prefix + strconv.FormatUint(next, 10), Reset: !ok, Items: answer.Entries(entries),
+		Standing: c.listStanding(), Cursor: prefix + strconv.FormatUint(next, 10), Reset: !ok, Items: answer.Entries(c.machine.List().Bars(), entries),
 	}
 	return changes, c.spend(times(len(entries), priceEntry))
 }
@@ -185,7 +185,7 @@ func (n *node) AllPopular() (client.Page, error) {
 	if err != nil {
 		return client.Page{}, err
 	}
-	page := client.Page{Standing: c.listStanding(), Items: answer.Entries(c.machine.List().Page("", math.MaxInt))}
+	page := client.Page{Standing: c.listStanding(), Items: answer.Entries(c.machine.List().Bars(), c.machine.List().Page("", math.MaxInt))}
 	return page, c.spend(times(len(page.Items), priceEntry))
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"slices"
 	"sync"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -14,8 +15,8 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// localAuthorities is how many authorities New makes up.
-const localAuthorities = 3
+// How many authorities New makes up, and how many sources where one is not trusted.
+const localAuthorities, localSources = 3, 3
 
 // Charter is a network founded from public keys alone.
 type Charter struct {
@@ -45,7 +46,8 @@ func Draft(params genesis.Genesis, sizes roster.Sizes, members []roster.Member) 
 type Network struct {
 	Charter
 	Keys         []*sig.PrivateKey // by peer id
-	Source       *sig.PrivateKey   // source 0 of genesis
+	Source       *sig.PrivateKey   // source 0 of genesis, if it has any
+	Sources      []*sig.PrivateKey // all those of genesis
 	TicketSecret [32]byte          // shared by the sources, who put tickets in stamps with it
 	Authorities  []*sig.PrivateKey
 
@@ -73,8 +75,15 @@ func NewWith(backend sig.Backend, rand io.Reader, params *genesis.Genesis, sizes
 		return nil, fmt.Errorf("generate the ticket secret: %w", err)
 	}
 
+	if w.Sources, err = sourcesFor(rand, &params.Policy, w.Source); err != nil {
+		return nil, err
+	}
+
 	g := *params
-	g.Sources, g.Authorities, g.Quorum = []sig.PublicKey{w.Source.Public()}, nil, localAuthorities/2+1
+	g.Sources, g.Authorities, g.Quorum = nil, nil, localAuthorities/2+1
+	for _, key := range w.Sources {
+		g.Sources = append(g.Sources, key.Public())
+	}
 	for _, key := range w.Authorities {
 		g.Authorities = append(g.Authorities, key.Public())
 	}
@@ -90,6 +99,17 @@ func NewWith(backend sig.Backend, rand io.Reader, params *genesis.Genesis, sizes
 	w.Charter, w.net = *charter, sig.NewNetworkWith(charter.Genesis.ID(), backend)
 	w.Roster, err = w.Sign(w.Roster)
 	return w, err
+}
+
+func sourcesFor(rand io.Reader, p *genesis.Policy, first *sig.PrivateKey) ([]*sig.PrivateKey, error) {
+	switch {
+	case p.Trusts(genesis.OneSource):
+		return []*sig.PrivateKey{first}, nil
+	case slices.Contains(p.Schemes, "stamp"):
+		others, err := generate(rand, localSources-1)
+		return append([]*sig.PrivateKey{first}, others...), err
+	}
+	return nil, nil
 }
 
 func generate(rand io.Reader, n int) ([]*sig.PrivateKey, error) {

@@ -22,6 +22,7 @@ type file struct {
 	Start       time.Time       `json:"start"`
 	Epoch       string          `json:"epoch"`
 	Schemes     []string        `json:"schemes"`
+	Distrusts   Trust           `json:"distrusts,omitzero"`
 	Sources     []sig.PublicKey `json:"sources"`
 	Authorities []sig.PublicKey `json:"authorities"`
 	Quorum      int             `json:"quorum"`
@@ -35,7 +36,7 @@ func (g Genesis) MarshalJSON() ([]byte, error) {
 	return json.Marshal(file{
 		Network: hex.EncodeToString(id[:]), Start: g.Start.UTC(), Epoch: g.Epoch.String(),
 		Schemes: g.Schemes, Sources: g.Sources, Authorities: g.Authorities, Quorum: g.Quorum, Protocol: g.Protocol,
-		FirstRoster: hex.EncodeToString(g.FirstRoster[:]),
+		Distrusts: g.Distrusts, FirstRoster: hex.EncodeToString(g.FirstRoster[:]),
 	})
 }
 
@@ -60,6 +61,7 @@ func (g *Genesis) UnmarshalJSON(data []byte) error {
 		Policy:      Policy{Schemes: f.Schemes, Sources: f.Sources, Authorities: f.Authorities, Quorum: f.Quorum, Protocol: f.Protocol},
 		FirstRoster: [32]byte(first),
 	}
+	g.Distrusts = f.Distrusts
 	if id := g.ID(); f.Network != hex.EncodeToString(id[:]) {
 		return errors.New("the parameters do not hash to the network's id; genesis cannot be edited, so fetch a fresh copy")
 	}

@@ -29,12 +29,14 @@ func TestEpochBoundaries(t *testing.T) {
 
 func TestValidateRefuses(t *testing.T) {
 	for want, change := range map[string]func(*Genesis){
-		"quorum is 1":    func(g *Genesis) { g.Quorum = 1 },
-		"named twice":    func(g *Genesis) { g.Authorities[1] = g.Authorities[0] },
-		"needs a source": func(g *Genesis) { g.Sources = nil },
-		"unknown scheme": func(g *Genesis) { g.Schemes = []string{"dkim"} },
-		"epoch is 0s":    func(g *Genesis) { g.Epoch = 0 },
-		"year 1":         func(g *Genesis) { g.Start = time.Time{} },
+		"quorum is 1":        func(g *Genesis) { g.Quorum = 1 },
+		"named twice":        func(g *Genesis) { g.Authorities[1] = g.Authorities[0] },
+		"needs a source":     func(g *Genesis) { g.Sources = nil },
+		"needs two sources":  func(g *Genesis) { g.Distrusts = OneSource },
+		"distrusted parties": func(g *Genesis) { g.Distrusts = Anyone + 1 },
+		"unknown scheme":     func(g *Genesis) { g.Schemes = []string{"dkim"} },
+		"epoch is 0s":        func(g *Genesis) { g.Epoch = 0 },
+		"year 1":             func(g *Genesis) { g.Start = time.Time{} },
 	} {
 		g := example()
 		change(g)
@@ -46,7 +48,7 @@ func TestValidateRefuses(t *testing.T) {
 
 func TestIDAndFileCoverEveryField(t *testing.T) {
 	original := example()
-	original.FirstRoster[0] = 1
+	original.FirstRoster[0], original.Distrusts = 1, AnyClaims
 	if decoded, err := Decode(original.Encode()); err != nil || !reflect.DeepEqual(decoded, original) {
 		t.Errorf("decoded %+v, %v", decoded, err)
 	}

@@ -18,6 +18,8 @@ type Policy struct {
 	Quorum      int             // how many of them must; more than half
 	// Protocol is the lowest protocol version that a link may speak. With 0, any will do.
 	Protocol int
+	// Distrusts is zero in the lab's networks, and in any whose files do not mention it.
+	Distrusts Trust
 }
 
 // Clone returns a copy that may be changed.
@@ -43,8 +45,9 @@ func (p *Policy) ActiveSources() []sig.PublicKey {
 func retired(source sig.PublicKey) bool { return source == sig.PublicKey{} }
 
 // AppendTo appends the encoding that genesis and rosters share, which leaves Protocol out.
+// Distrusts has the upper half of the quorum's four bytes, so a policy without it keeps its hash.
 func (p *Policy) AppendTo(b []byte) []byte {
-	b = appendInts(b, p.Quorum, len(p.Schemes))
+	b = appendInts(b, int(p.Distrusts)<<16|p.Quorum, len(p.Schemes))
 	for _, scheme := range p.Schemes {
 		b = append(appendInts(b, len(scheme)), scheme...)
 	}

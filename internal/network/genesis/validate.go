@@ -36,6 +36,7 @@ func (p *Policy) Validate() error {
 		{"the number of sources", len(p.Sources), 0, MaxSources},
 		{"the number of authorities", len(p.Authorities), 1, MaxAuthorities},
 		{"the protocol version", p.Protocol, 0, math.MaxUint16},
+		{"the set of distrusted parties", int(p.Distrusts), 0, int(Anyone)},
 		// Any two quorums share an authority, who signs one roster of a version.
 		{"quorum", p.Quorum, len(p.Authorities)/2 + 1, len(p.Authorities)},
 	} {
@@ -60,6 +61,9 @@ func (p *Policy) validateSchemes() error {
 	}
 	if slices.Contains(p.Schemes, "stamp") && len(p.ActiveSources()) == 0 {
 		return errors.New("the stamp scheme needs a source to sign stamps; name at least one")
+	}
+	if slices.Contains(p.Schemes, "stamp") && len(p.ActiveSources()) == 1 && !p.Trusts(OneSource) {
+		return fmt.Errorf("a listing by stamps needs two sources, and there would be one; add another, accept only claims, or choose to trust %v", OneSource)
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ func (c *Chain) checkPolicy(h Header) error {
 }
 
 func readPolicy(in *reader) *genesis.Policy {
-	p := &genesis.Policy{Quorum: int(in.number(4))}
+	p := &genesis.Policy{Distrusts: genesis.Trust(in.number(2)), Quorum: int(in.number(2))}
 	for n := in.number(4); n > 0 && in.err == nil; n-- {
 		p.Schemes = append(p.Schemes, string(in.take(in.number(4))))
 		in.limit(len(p.Schemes), maxSchemes)

@@ -63,7 +63,7 @@ var calls = []struct {
 	{"changes in doubt", doubting, "GET /v1/changes", 200, `"stale":true`},
 	{"not ready in doubt", doubting, "GET /v1/ready", 503, "a jury is not at work"},
 
-	{"certificate", stale, "GET /v1/items/$A/certificate", 200, `"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6,"network"`},
+	{"certificate", stale, "GET /v1/items/$A/certificate", 200, `"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6,"status":"popular","network"`},
 	{"certificate, lost", nil, "GET /v1/items/$B/certificate", 404, "ask another node"},
 	{"certificate, in doubt", doubting, "GET /v1/items/$C/certificate", 404, `"stale":true`},
 	{"certificate, not listed", nil, "GET /v1/items/$C/certificate", 404, "not on this node's list"},
@@ -90,13 +90,13 @@ var calls = []struct {
 	{"disk failed", diskFailed, "POST /v1/observations " + observeA, 507, "disk"},
 	{"not waiting for the disk", diskFailed, "POST /v1/observations?wait=none " + observeA, 200, "report_epoch"},
 
-	{"first page", nil, "GET /v1/popular?limit=1", 200, `"items":[{"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6}],"next":"stamp:$A"}`},
-	{"last page", nil, "GET /v1/popular?limit=1&after=stamp:$A", 200, `"items":[{"fingerprint":"$B","scheme":"stamp","count":4,"counted_in":7}]}`},
+	{"first page", nil, "GET /v1/popular?limit=1", 200, `"items":[{"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6,"status":"popular"}],"next":"stamp:$A"}`},
+	{"last page", nil, "GET /v1/popular?limit=1&after=stamp:$A", 200, `"items":[{"fingerprint":"$B","scheme":"stamp","count":4,"counted_in":7,"status":"popular"}]}`},
 	{"past the end", nil, "GET /v1/popular?after=$B", 200, `"items":[]}`},
 	{"stale page", stale, "GET /v1/popular", 200, `"stale":true,"items":[{`},
 	{"bad page", nil, "GET /v1/popular?after=1", 400, "after should be"},
-	{"search", nil, "GET /v1/search?limit=1", 200, `"items":[{"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6}],"matches":2}`},
-	{"search for digits", stale, "GET /v1/search?q=BBb", 200, `"stale":true,"items":[{"fingerprint":"$B","scheme":"stamp","count":4,"counted_in":7}],"matches":1}`},
+	{"search", nil, "GET /v1/search?limit=1", 200, `"items":[{"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6,"status":"popular"}],"matches":2}`},
+	{"search for digits", stale, "GET /v1/search?q=BBb", 200, `"stale":true,"items":[{"fingerprint":"$B","scheme":"stamp","count":4,"counted_in":7,"status":"popular"}],"matches":1}`},
 	{"search in a scheme", nil, "GET /v1/search?scheme=claim", 200, `"items":[],"matches":0}`},
 	{"search for words", nil, "GET /v1/search?q=a+cab", 400, "in hex"},
 	{"load", nil, "GET /v1/load", 200, `"samples":[{"uptime_s":5,`},
@@ -208,7 +208,7 @@ func TestFollowingChanges(t *testing.T) {
 		want            string
 	}{
 		{"nothing", nil, nil, 5 * time.Second, `"reset":false,"items":[]`},
-		{"an entry before", add, nil, 0, `"items":[{"fingerprint":"$C","scheme":"stamp","count":5,"counted_in":7}]`},
+		{"an entry before", add, nil, 0, `"items":[{"fingerprint":"$C","scheme":"stamp","count":5,"counted_in":7,"status":"popular"}]`},
 		{"an entry while waiting", nil, add, time.Second, `"count":5`},
 		{"an entry dropped", func(f *fake) { f.list.Expire(7) }, nil, 0, `"fingerprint":"$A","scheme":"stamp","count":0`},
 		{"stale before", stale, nil, 0, `"stale":true`},

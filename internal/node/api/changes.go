@@ -61,7 +61,7 @@ func (s *server) changesSince(cursor string) (l listing, news bool) {
 		// All changes come at once: "stale": false would be untrue of a part of them.
 		entries, next, ok := s.node.List().Changes(s.place(cursor), math.MaxInt)
 		changes := client.Changes{Standing: standing, Cursor: s.cursor(next, standing), Reset: !ok}
-		l, news = listing{changes, entries}, changes.Cursor != cursor
+		l, news = listing{changes, entries, s.node.List().Bars()}, changes.Cursor != cursor
 	})
 	return l, news
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // listingPieceBytes is how much of a listing is in memory at once.
@@ -21,10 +23,11 @@ var listingPieces = sync.Pool{New: func() any { return new([listingPieceBytes]by
 type listing struct {
 	rest    any // a client type whose Items is nil
 	entries []list.Entry
+	bars    rules.Bars
 }
 
 func (l listing) write(w http.ResponseWriter) {
-	const roomForOne = 256
+	const roomForOne = 320
 	rest, _ := json.Marshal(l.rest) // It has only strings and numbers.
 	before, after, _ := bytes.Cut(rest, []byte(`"items":null`))
 	buffer := listingPieces.Get().(*[listingPieceBytes]byte)
@@ -36,7 +39,7 @@ func (l listing) write(w http.ResponseWriter) {
 		if i > 0 {
 			piece = append(piece, ',')
 		}
-		if piece = appendEntry(piece, e); len(piece) > listingPieceBytes-roomForOne {
+		if piece = appendEntry(piece, e, answer.StatusOf(l.bars, e)); len(piece) > listingPieceBytes-roomForOne {
 			if _, err := w.Write(piece); err != nil {
 				return // The client has left.
 			}
@@ -47,10 +50,10 @@ func (l listing) write(w http.ResponseWriter) {
 }
 
 // appendEntry writes what encoding/json would make of a client.Entry.
-func appendEntry(b []byte, e list.Entry) []byte {
+func appendEntry(b []byte, e list.Entry, status string) []byte {
 	b = hex.AppendEncode(append(b, `{"fingerprint":"`...), e.Item.Fingerprint())
 	b = append(append(b, `","scheme":"`...), e.Item.Scheme().String()...)
 	b = strconv.AppendInt(append(b, `","count":`...), int64(e.Count), 10)
 	b = strconv.AppendUint(append(b, `,"counted_in":`...), e.CountedIn, 10)
-	return append(b, '}')
+	return append(append(append(b, `,"status":"`...), status...), `"}`...)
 }

@@ -18,8 +18,9 @@ func TestAListingIsTheJSONOfItsClientType(t *testing.T) {
 			entries[i] = list.Entry{Item: stamped(byte(i)), Count: i, CountedIn: math.MaxUint64 >> (i % 65)}
 		}
 		got, want, page := httptest.NewRecorder(), httptest.NewRecorder(), client.Page{Next: "stamp:aa"}
-		listing{page, entries}.write(got)
-		page.Items = answer.Entries(entries)
+		l := listing{rest: page, entries: entries}
+		l.write(got)
+		page.Items = answer.Entries(l.bars, entries)
 		if err := json.NewEncoder(want).Encode(page); err != nil || got.Body.String() != want.Body.String() {
 			t.Errorf("%d entries: got %.300s\nwant %.300s, %v", size, got.Body, want.Body, err)
 		}

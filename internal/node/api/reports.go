@@ -56,7 +56,7 @@ func (s *server) certify(at answer.Moment, item evidence.Item) (any, error) {
 	})
 	switch {
 	case found:
-		return answer.Certificate(at.Standing, s.genesis.ID(), certificate), nil
+		return answer.Certificate(at.Standing, s.genesis.ID(), l.Bars(), certificate), nil
 	case listed:
 		return nil, denial{at.Standing, refuse(http.StatusNotFound, "this node lists %v, but its log no longer has the update; ask another node", item)}
 	case at.Doubt.Covers(item):

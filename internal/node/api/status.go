@@ -16,6 +16,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/health"
 	"tallyfold.org/tallyfold/internal/node/link"
 	"tallyfold.org/tallyfold/internal/program"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 func (s *server) status(*http.Request) (any, error) { return s.describe(), nil }
@@ -49,6 +50,8 @@ func (s *server) describeAt(at answer.Moment) client.Status {
 	}
 	standing, now := s.node.Standing()
 	status.Network, status.Schemes = network[:], s.node.Policy().Schemes
+	status.PopularClaims = max(status.Threshold, rules.Bar(s.genesis, facts.InForce, facts.InForce))
+	status.SourcesNeeded = rules.SourcesNeeded(s.genesis, facts.InForce)
 	status.EpochSeconds, status.ListAgeSeconds = s.genesis.Epoch.Seconds(), standing.ListAge(now).Seconds()
 	if disk != nil {
 		status.DiskError = disk.Error()

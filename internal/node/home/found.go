@@ -23,11 +23,18 @@ func Found(dir string, w *founding.Network, config func(i int) Config) error {
 	return nil
 }
 
-// FoundSigners writes the folders of w's authorities and source under dir.
+// FoundSigners writes the folders of w's authorities and sources under dir.
 func FoundSigners(dir string, w *founding.Network) error {
-	err := writeIdentity(SourceDir(dir), w, w.Source)
-	if err == nil {
-		err = WriteTicketSecret(SourceDir(dir), w.TicketSecret)
+	var err error
+	for i, key := range w.Sources {
+		own := SourceDir(dir)
+		if i > 0 {
+			own = fmt.Sprintf("%s-%d", own, i)
+		}
+		if err := writeIdentity(own, w, key); err != nil {
+			return err
+		}
+		err = errors.Join(err, WriteTicketSecret(own, w.TicketSecret))
 	}
 	for i, key := range w.Authorities {
 		err = errors.Join(err, writeIdentity(AuthorityDir(dir, i), w, key))
@@ -58,6 +65,6 @@ func AuthorityDir(dir string, i int) string {
 	return filepath.Join(dir, fmt.Sprintf("authority-%d", i))
 }
 
-// SourceDir returns where Found puts the source of stamps. ReadKeys gives its key,
+// SourceDir returns where Found puts the first source of stamps; any other has its number added. ReadKeys gives its key,
 // and ReadTicketSecret its secret.
 func SourceDir(dir string) string { return filepath.Join(dir, "source") }

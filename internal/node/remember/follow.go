@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -21,8 +22,10 @@ const maxWaiting = 1 << 16
 // List is what a store needs of a [list.List].
 type List interface {
 	Changes(cursor uint64, limit int) (changes []list.Entry, next uint64, ok bool)
-	Counted(yield func(item evidence.Item, epoch uint64) bool)
+	Counted(yield func(list.Entry) bool)
 	Withdrawn(item evidence.Item) bool
+	Lookup(item evidence.Item) (list.Entry, bool)
+	Bars() rules.Bars
 	Oldest() uint64
 	Doubt() list.Doubt
 }
@@ -120,7 +123,8 @@ func (f *follower) take() {
 	}
 	for _, e := range changes {
 		if e.Count > 0 { // One that was dropped has been noted before.
-			f.taken[e.Item] = max(f.taken[e.Item], uint32(max(f.startOf(e.CountedIn).Unix(), 0)))
+			name := f.nameOf(e)
+			f.taken[name] = max(f.taken[name], uint32(max(f.startOf(e.CountedIn).Unix(), 0)))
 		}
 	}
 }
@@ -173,12 +177,12 @@ func (f *follower) poll() {
 		}
 	}
 	if missed > 0 {
-		for item, epoch := range f.list.Counted {
-			f.note(item, f.startOf(epoch))
+		for e := range f.list.Counted {
+			f.note(f.nameOf(e), f.startOf(e.CountedIn))
 		}
 	}
 	for item, at := range held {
-		if !f.list.Withdrawn(item) {
+		if f.stands(item, at) {
 			f.note(item, time.Unix(int64(at), 0))
 		}
 	}

@@ -22,7 +22,7 @@ func (s *Store) Search(item evidence.Item, now time.Time) (age time.Duration, ok
 	_, lacks := s.lacks(hash, now) // A note is taken before its gap is called filled.
 	var unnoted uint32
 	if f := s.follower.Load(); f != nil { // It is read first, as it is noted before it is let go.
-		if unnoted = f.unnoted(item); unnoted > 0 && f.list.Withdrawn(item) {
+		if unnoted = f.unnoted(item); unnoted > 0 && !f.stands(item, unnoted) {
 			unnoted = 0
 		}
 	}

@@ -14,7 +14,7 @@ type Scheme byte
 const (
 	// Stamp is a trusted source's signature that it delivered the item to the holder.
 	Stamp Scheme = 1
-	// Claim is the holder's own word. Enough liars to make a proof can list any claim.
+	// Claim is the holder's own word. Enough liars to make a proof can list any claim, but see rules.Bar.
 	Claim Scheme = 2
 )
 

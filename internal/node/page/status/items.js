@@ -9,7 +9,16 @@ const typingMs = 150;
 const evidence = {
   stamp: ["Stamped by a trusted gateway", "A gateway that the network's founders trust signed each delivery."],
   claim: ["Only claimed, so advisory", "The holders' word alone. Enough liars can list anything this way, so treat it as advice."],
+  crowd: ["Claimed by more than can be lying", "The holders' word alone, but they are over a third of the members."],
+  reported: ["Only reported", "Liars alone could have made so many claims, so it scores 1 and refuses no mail."],
 };
+
+// A network may have chosen to take any claims for popular.
+function evidenceOf(item) {
+  if (item.status === "reported") return evidence.reported;
+  if (item.scheme === "claim" && 3 * status.popular_claims > status.peers) return evidence.crowd;
+  return evidence[item.scheme] ?? [item.scheme, item.scheme];
+}
 
 let status, typing, opened;
 let limit = firstRows;
@@ -56,7 +65,7 @@ function showItems(items, summary, ifEmpty, matches = 0) {
     },
     update(row, item) {
       say(row.querySelector(".count"), number(item.count));
-      say(row.querySelector(".reason"), `${evidence[item.scheme]?.[0] ?? item.scheme}, counted in epoch ${number(item.counted_in)}`);
+      say(row.querySelector(".reason"), `${evidenceOf(item)[0]}, counted in epoch ${number(item.counted_in)}`);
     },
   });
 }
@@ -85,9 +94,10 @@ function troubleWith(certificate, lookup) {
   return "";
 }
 
-function showCertificate({ count, counted_in, scheme, jurors, voters, update }) {
+function showCertificate(certificate) {
+  const { count, counted_in, jurors, voters, update } = certificate;
   say($("why-count"), `${plural(count, "holder")} in epoch ${number(counted_in)}. A listing takes ${number(status.threshold)}.`);
-  say($("why-evidence"), evidence[scheme]?.[1] ?? scheme);
+  say($("why-evidence"), evidenceOf(certificate)[1]);
   say($("why-jury"), `${voters.length} of the ${jurors} jurors of epoch ${number(update.epoch)}.`);
   say($("why-signers"), `Peers ${voters.toSorted((a, b) => a - b).join(", ")}`);
   $("why-facts").hidden = false;

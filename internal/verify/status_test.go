@@ -1,0 +1,62 @@
+package verify_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/verify"
+)
+
+func TestStatusAndSources(t *testing.T) {
+	w := rulestest.NewDistrustful(sig.NewEd25519(), 12)
+	chain := rulestest.Must(roster.NewChain(w.Genesis, w.Network, w.Roster))
+	claimed, stamped := rulestest.ItemOf(evidence.Claim, 1), rulestest.Item(1)
+	stamps := func(item evidence.Item, sources ...int) (stamps []client.HolderReport) {
+		for holder, source := range sources {
+			r := w.StampBy(source, item, roster.ID(holder), epoch)
+			stamps = append(stamps, client.HolderReport{Holder: uint32(holder), Evidence: r.Evidence})
+		}
+		return stamps
+	}
+	for _, tc := range []struct {
+		item   evidence.Item
+		count  int
+		status string
+		stamps []client.HolderReport
+		want   string
+	}{
+		{claimed, 5, client.Reported, nil, "valid: (only reported"},
+		{claimed, 5, "", nil, "valid: (only reported"},
+		{claimed, 6, client.Popular, nil, "valid: (popular)"},
+		{claimed, 5, client.Popular, nil, "refused: it says \"popular\""},
+		{claimed, 6, client.Popular, stamps(stamped, 0, 0, 0, 1), "refused: it has stamps, but lists a claim"},
+		{stamped, 4, client.Popular, stamps(stamped, 0, 0, 0, 1), "valid: (popular; sources of its stamps: 2)"},
+		{stamped, 4, client.Popular, nil, "valid: (popular; the file has no stamps"},
+		{stamped, 4, client.Popular, stamps(stamped, 1, 1, 1, 1), "refused: its stamps: a listing needs the stamps of 2 sources"},
+		{stamped, 4, client.Popular, stamps(rulestest.Item(2), 0, 0, 0, 1), "refused: its stamps: the evidence is not signed"},
+		{stamped, 4, client.Popular, make([]client.HolderReport, 4), "refused: its stamps: evidence is 75 bytes, not 0"},
+	} {
+		entry, jury := rules.Entry{Item: tc.item, Count: tc.count, CountedIn: epoch}, w.Juries(epoch)[0]
+		update := w.UpdateBy(w.Proposal(w.Genesis.StartOf(epoch), entry), jury.Majority())
+		file := answer.Certificate(client.Standing{}, w.Network.ID, rules.Bars{}, peer.Certificate{Entry: entry, Update: update, Jury: jury})
+		file.Status, file.Stamps = tc.status, tc.stamps
+		shown, err := verify.New(w.Genesis, chain, w.Genesis.StartOf(epoch)).File(rulestest.Must(json.Marshal(file)))
+		got := "valid:" + strings.TrimPrefix(shown, fmt.Sprintf("%v was listed with %d holders", tc.item, tc.count))
+		if err != nil {
+			got = fmt.Sprint("refused: ", err)
+		}
+		if !strings.HasPrefix(got, tc.want) {
+			t.Errorf("got %q, want %q", got, tc.want)
+		}
+	}
+}
