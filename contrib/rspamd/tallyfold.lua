@@ -20,7 +20,9 @@ local MILTER_AHEAD = false
 local RULES = {
   popular = { name = "TALLYFOLD_POPULAR", score = 3, description = "Many relays are receiving this message" },
   remembered = { name = "TALLYFOLD_REMEMBERED", score = 2, description = "Many relays received this message in the last days" },
-  new_sender = { name = "TALLYFOLD_NEW_SENDER", score = 1, description = "Many relays have this text, but a new sender may only have been cloned" },
+  similar = { name = "TALLYFOLD_SIMILAR", score = 2, description = "Many relays are receiving messages much like this one" },
+  related = { name = "TALLYFOLD_RELATED", score = 1, description = "This message shares a trait with mail that many relays are receiving" },
+  reported = { name = "TALLYFOLD_REPORTED", score = 1, description = "This message is listed, but on the word of too few operators" },
   known = { name = "TALLYFOLD_KNOWN", score = 0, description = "This relay has long accepted the sender" },
   stale = { name = "TALLYFOLD_STALE", score = 0, description = "The node is out of touch" },
   unavailable = { name = "TALLYFOLD_UNAVAILABLE", score = 0, description = "The milter or its node gave no answer" },
@@ -35,7 +37,7 @@ end
 
 -- The answer is a line such as "popular; score=3; ...".
 local function score(task, answer)
-  local rule = RULES[answer:match("; reason=(new_sender)") or answer:match("^[%a_]+")]
+  local rule = RULES[answer:find("; reason=new_sender") and "related" or answer:match("^[%a_]+")]
   if rule then
     task:insert_result(rule.name, 1, answer:match("fingerprint=(%x+)"))
   end
@@ -44,6 +46,7 @@ end
 -- Removing at place 0 removes every such header.
 local function record(task, answer)
   lua_mime.modify_headers(task, { remove = { ["X-Tallyfold"] = 0 }, add = { ["X-Tallyfold"] = { order = 1, value = answer } } })
+  task:cache_set("tallyfold", answer)
   score(task, answer)
 end
 
@@ -64,7 +67,21 @@ local function check(task)
   })
 end
 
-local parent = rspamd_config:register_symbol({ name = "TALLYFOLD_CHECK", type = "callback", callback = check })
+-- A sender is learnt only from mail that every rule has let in.
+local function confirm(task)
+  local answer = task:cache_get("tallyfold")
+  if answer and answer:find("; signer=") and task:get_metric_action() == "no action" then
+    local url = SCAN_URL:gsub("scan$", "accepted")
+    http.request({ task = task, url = url, body = answer, timeout = TIMEOUT_SECONDS, callback = function() end })
+  end
+end
+
+rspamd_config:register_symbol({ name = "TALLYFOLD_CONFIRM", type = "idempotent", callback = confirm })
+-- Rspamd skips what is left once a message is sure to be refused, and the worst spam would never be counted.
+-- So this comes just after the settings, which can turn it off.
+local parent = rspamd_config:register_symbol({
+  name = "TALLYFOLD_CHECK", type = "prefilter", priority = 9, flags = "fine,ignore_passthrough", callback = check,
+})
 for _, rule in pairs(RULES) do
   rspamd_config:register_symbol({
     name = rule.name, type = "virtual", parent = parent,

@@ -213,6 +213,8 @@ acl_smtp_data = check_data
 begin acl
 check_data:
   .include $DIR/tallyfold-acl.conf
+  deny condition = ${if def:h_X-Refuse:}
+  .include $DIR/tallyfold-accepted.conf
   accept
 
 begin routers
@@ -243,7 +245,11 @@ func TestEximReportsKeysAndAddsTheHeader(t *testing.T) {
 }
 
 // eximPackage is fetched once for all the tests. Like .ci/install it tries again, since a mirror can fail, and apt's lists can be old.
+// With no network, TALLYFOLD_EXIM names a copy.
 var eximPackage = sync.OnceValues(func() ([]byte, error) {
+	if path := os.Getenv("TALLYFOLD_EXIM"); path != "" {
+		return os.ReadFile(path)
+	}
 	const script = `dir=$(mktemp -d) && trap 'rm -r "$dir"' EXIT && cd "$dir" || exit
 for pause in 0 10 20 30; do
 	[ $pause = 0 ] || { sleep $pause; apt-get -qq update; }

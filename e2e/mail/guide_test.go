@@ -12,12 +12,14 @@ import (
 	"testing"
 )
 
-// byTheGuide adds what the guide has postconf set for forged and signed headers.
+// byTheGuide adds what the guide has postconf set, but for the milter's address and how long it is waited for.
 func byTheGuide(t *testing.T, flags ...string) relayOptions {
 	guide, err := os.ReadFile("../../docs/operating.md")
 	must(t, err)
 	o := relayOptions{flags: flags}
-	for _, found := range regexp.MustCompile(`'(\w*header_checks =[^']*)'`).FindAllStringSubmatch(string(guide), -1) {
+	milter := regexp.MustCompile(`'(tallyfold = \{ )inet:[^,]*(.*), connect_timeout`).FindStringSubmatch(string(guide))
+	o.settings = milter[1] + "$MILTER" + milter[2] + ", connect_timeout=$WAIT, command_timeout=$WAIT, content_timeout=$WAIT }\n"
+	for _, found := range regexp.MustCompile(`'((?:\w*header_checks|smtpd_milters) =[^']*)'`).FindAllStringSubmatch(string(guide), -1) {
 		o.settings += found[1] + "\n"
 	}
 	for _, found := range regexp.MustCompile(`postconf (-[MP]) '([^']*)'`).FindAllStringSubmatch(string(guide), -1) {
@@ -58,7 +60,7 @@ func TestEveryPostfixRecipeHasTimeLimits(t *testing.T) {
 		texts[name] = string(text)
 	}
 	for name, text := range texts {
-		for _, line := range regexp.MustCompile(`smtpd_milters = .*`).FindAllString(text, -1) {
+		for _, line := range regexp.MustCompile(`= .*\{ inet:.*`).FindAllString(text, -1) {
 			if !strings.Contains(line, "connect_timeout=5s, command_timeout=10s, content_timeout=30s") {
 				t.Errorf("%s has: %s", name, line)
 			}
@@ -156,7 +158,10 @@ func TestMailThatPostfixHandsOnHasNoBccHoweverManyThereWere(t *testing.T) {
 		r := n.relay(0, o)
 		startDaemon(t, "/usr/sbin/smtp-sink", append(flags, "-u", "nobody", "-d", r.dir+"/data/inbox/new/", next, "10")...)
 		awaitListening(t, next)
-		if reply := r.send("reader", strings.Repeat("Bcc: ada@a.example\nresent-bcc : ada@a.example\n", 6000)+letter("choir.example", 0, news)); !strings.HasPrefix(reply, "250 ") {
+		message := strings.Repeat("Bcc: ada@a.example\nresent-bcc : ada@a.example\n", 6000) + letter("choir.example", 0, news)
+		r.expect("reader", message, "550 5.6.0 This message has too many Bcc")
+		r.milter.stop()
+		if reply := r.send("reader", message); !strings.HasPrefix(reply, "250 ") {
 			t.Fatal(reply)
 		}
 		var got []byte
@@ -169,8 +174,8 @@ func TestMailThatPostfixHandsOnHasNoBccHoweverManyThereWere(t *testing.T) {
 			}
 			return nil
 		})
-		if left := strings.Count(string(got), "ada@a.example"); left > 0 || !ourHeader.Match(got) {
-			t.Errorf("by %s, %d are left; it has our header: %v", protocol, left, ourHeader.Match(got))
+		if left := strings.Count(string(got), "ada@a.example"); left > 0 {
+			t.Errorf("by %s, %d are left", protocol, left)
 		}
 	}
 }
@@ -180,13 +185,15 @@ func TestSpamAssassinScoresTheHeaderOfAMilterAheadOfIt(t *testing.T) {
 	t.Parallel()
 	guide, err := os.ReadFile("../../docs/operating.md")
 	must(t, err)
-	checks := regexp.MustCompile(`"(header_checks =.*)"`).FindSubmatch(guide)
+	checks := regexp.MustCompile(`"(inbound_header_checks =.*)"`).FindSubmatch(guide)
 	if checks == nil {
 		t.Fatal("the guide has no header_checks for SpamAssassin")
 	}
 	n, choir, port := start(t, "claim"), newOpendkim(t, "choir.example"), freeAddress(t)
 	n.senders(0, "add", choir.domain)
-	r := n.relay(0, relayOptions{flags: []string{"--resolver", serveKeys(t, choir), "--scan", port}, settings: string(checks[1])})
+	o := byTheGuide(t, "--resolver", serveKeys(t, choir), "--scan", port)
+	o.settings += string(checks[1])
+	r := n.relay(0, o)
 	scan, spam := spamAssassinBefore(t, port, "tallyfold_milter_ahead 1\n"), letter(choir.domain, 0, news)
 	for message, want := range map[string]float64{spam: 3, choir.signSimply("Comments:tight\n" + spam): 0} {
 		eventually(t, func() error {

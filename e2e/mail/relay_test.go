@@ -105,7 +105,7 @@ func (r *relay) startPostfix(o relayOptions) {
 	}
 	settle()
 	for _, edit := range o.services {
-		if output, err := run(r.t, "", "/usr/sbin/postconf", "-c", r.dir, edit[0], strings.Replace(edit[1], "smtp/inet", r.smtp+"/inet", 1)); err != nil {
+		if output, err := run(r.t, "", "/usr/sbin/postconf", "-c", r.dir, edit[0], strings.Replace(fill.Replace(edit[1]), "smtp/inet", r.smtp+"/inet", 1)); err != nil {
 			r.t.Fatalf("postconf: %v\n%s", err, output)
 		}
 		settle()
@@ -115,7 +115,7 @@ func (r *relay) startPostfix(o relayOptions) {
 	uid, _ := strconv.Atoi(owner.Uid)
 	r.makeDir("data", uid)
 	r.makeDir("data/inbox", 65534)
-	for _, queue := range strings.Fields(". pid public private incoming active deferred defer bounce trace corrupt hold") {
+	for _, queue := range strings.Fields(". pid public private incoming active deferred defer bounce trace corrupt hold maildrop") {
 		r.makeDir("queue/"+queue, uid)
 	}
 	startDaemon(r.t, "/usr/lib/postfix/sbin/master", "-c", r.dir, "-d")

@@ -54,17 +54,19 @@ func newMilter() *cobra.Command {
 It shows a node each message, and writes the answer in an X-Tallyfold header.
 While the node is stale, slow or down, mail is delivered. In Postfix's main.cf:
 
-  smtpd_milters = { inet:127.0.0.1:7402, default_action=accept, connect_timeout=5s, command_timeout=10s, content_timeout=30s }
-  header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }
+  tallyfold = { inet:127.0.0.1:7402, protocol=6, default_action=accept, connect_timeout=5s, command_timeout=10s, content_timeout=30s }
+  smtpd_milters = $tallyfold, $tallyfold
+  inbound_header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }
   mime_header_checks =
   nested_header_checks =
   smtp_header_checks = regexp:{ { /^(Resent-)?Bcc:/ IGNORE } }
   lmtp_header_checks = $smtp_header_checks
 
+Any other milters go between the two: senders are learnt only from mail that gets to the second.
 And in master.cf, so that it sees every field that a sender may have signed:
 
   smtp     inet  n - y - - smtpd -o cleanup_service_name=inbound
-  inbound  unix  n - n - 0 cleanup -o message_drop_headers=
+  inbound  unix  n - n - 0 cleanup -o message_drop_headers= -o header_checks=$inbound_header_checks
 
 With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 		Example: `  tallyfold milter --dir node

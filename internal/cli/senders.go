@@ -63,9 +63,10 @@ func newSendersSeed() *cobra.Command {
 		Short: "Learn senders from mail that was received earlier",
 		Long: `Learn senders from an mbox or a Maildir of wanted mail, as if the relay had seen it arrive.
 
-Alignment is read from each message's topmost Authentication-Results, so the
-mailbox must be from a server that writes one. Mail that Tallyfold or a spam
-filter has marked is left out. Only domains and days are sent to the node.`,
+Alignment is read from the receiving server's Authentication-Results, so the
+mailbox must be from a server that writes them. Folders of junk, deleted mail,
+and mail that Tallyfold or a spam filter has marked are left out.
+Only domains and days are sent to the node.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	a := newAsker(cmd)

@@ -17,9 +17,11 @@
 **Beyond 2,000 (M98).** The recipe now also has Postfix's SMTP and LMTP clients drop `Bcc` and `Resent-Bcc`, which they do in one pass. That covers mail that came while the milter was down too.
 Sites must take the new line. `TestMailThatPostfixHandsOnHasNoBccHoweverManyThereWere` (`e2e/mail`) sends 12,000; without it 11,050 arrived.
 
-**Still open** where `local`, `virtual` or `pipe` delivers, since those have no such checks. `TestNoReaderSeesABccHoweverManyThereAre` is expected to fail.
+That leaves `local`, `virtual` and `pipe`, which have no such checks.
 
 We tried a second pass for such messages alone. The milter added a mark, for which `milter_header_checks` gave `FILTER` to a second `smtpd` on loopback, with the stock cleanup service.
 With real Postfix, none of 2,001 or 12,000 lines arrived, within 0.3 s. But a message has only one filter. With `-o content_filter` on port 25, as virus scanners are often set up, a message with 2,000 lines
 was scanned, and one with 2,001 was delivered unscanned. A way past the scanner for any stranger is worse than a sender's disclosing its own list, so that was dropped.
-What is left is to refuse such a message, which stock Postfix delivers.
+
+So the milter now refuses such a message, and tells its sender why (`TestNoReaderSeesABccHoweverManyThereAre`). Stock Postfix would deliver it, but a sender can send again, and cannot take a list back.
+It has more `Bcc` lines than twice the recipients that Postfix allows. Lines with no address in them cause no refusal. Having Postfix drop `Bcc` first would instead break the signatures of far commoner mail.

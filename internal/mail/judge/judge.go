@@ -68,10 +68,6 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 	} else {
 		f, unreported = j.count(n, m, domain, now)
 	}
-	// Mail that nobody checked, or that is only allowed, may be bulk: it teaches nothing.
-	if m.Aligned && (f.Status == client.Known || f.Status == client.NotPopular) {
-		j.Senders.Learn(domain, now)
-	}
 	if kind, ok := j.Allowed.List().Match(m); ok && f.Status != client.Known {
 		f = client.Finding{Status: client.Allowed, Reason: kind, Scheme: f.Scheme, Fingerprint: f.Fingerprint}
 	}

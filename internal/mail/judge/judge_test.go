@@ -125,13 +125,13 @@ func TestAGatewaysCopyCountsUnderEverySchemeOfTheNetwork(t *testing.T) {
 	}
 }
 
-func TestOnlyAlignedMailThatWasFoundUnlistedTeaches(t *testing.T) {
+func TestOnlyAcceptedMailThatWasFoundUnlistedTeaches(t *testing.T) {
 	for name, tc := range map[string]struct {
-		network        fakeNetwork
-		aligned, learn bool
+		network         fakeNetwork
+		accepted, learn bool
 	}{
 		"unmarked":   {fakeNetwork{schemes: "claim"}, true, true},
-		"unaligned":  {fakeNetwork{schemes: "claim"}, false, false},
+		"refused":    {fakeNetwork{schemes: "claim"}, false, false},
 		"listed":     {fakeNetwork{schemes: "claim", listed: "claim:a"}, true, false},
 		"remembered": {fakeNetwork{schemes: "claim", remembered: "claim:a"}, true, false},
 		"stale":      {fakeNetwork{schemes: "claim", stale: true}, true, false},
@@ -140,7 +140,10 @@ func TestOnlyAlignedMailThatWasFoundUnlistedTeaches(t *testing.T) {
 		j, now := newJudge(t), time.Now()
 		for range 5 {
 			now = now.AddDate(0, 0, 8)
-			j.Judge(&tc.network, from("x@club.example", tc.aligned, nil), now)
+			found, _ := j.Judge(&tc.network, from("x@club.example", true, nil), now)
+			if tc.accepted {
+				j.Accepted(client.Acceptance{Signer: "club.example", Status: found.Status}, now)
+			}
 		}
 		if j.Senders.Knows("club.example", now) != tc.learn {
 			t.Errorf("%s: want %v", name, tc.learn)

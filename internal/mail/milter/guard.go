@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,8 +19,8 @@ import (
 )
 
 const (
-	// maxConnections is five times the sessions that Postfix runs by default. Further ones are closed.
-	maxConnections = 500
+	// maxConnections is for five times the sessions that Postfix runs by default, with two each. Further ones are closed.
+	maxConnections = 1000
 	// maxPacketBytes is the largest that the protocol can agree on.
 	maxPacketBytes = 1 << 20
 	// maxIdle is long, since a connection is silent while a slow client sends its message.
@@ -94,7 +95,23 @@ func readPacket(in *bufio.Reader) ([]byte, error) {
 	if command := packet[lengthBytes]; !complete(command, packet[lengthBytes+1:]) {
 		return nil, fmt.Errorf("the command %q is cut short", command)
 	}
+	if packet[lengthBytes] == 'C' {
+		return withPlainClient(packet), nil
+	}
 	return packet, nil
+}
+
+// withPlainClient takes the packet that opens a session, and calls its client unknown if that has no plain IP address.
+// Postfix gives "unknown" as one, on which the library would hang up.
+func withPlainClient(packet []byte) []byte {
+	const portBytes = 2
+	host, rest, _ := bytes.Cut(packet[lengthBytes:], []byte{0})
+	address := strings.TrimPrefix(string(rest[min(len(rest), 1+portBytes):]), "IPv6:")
+	if net.ParseIP(strings.Trim(address, "[]\x00")) != nil {
+		return packet
+	}
+	data := string(host) + "\x00U"
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(data))), data...)
 }
 
 func complete(command byte, data []byte) bool {

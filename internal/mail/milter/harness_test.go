@@ -55,6 +55,10 @@ func (n *fakeNode) Judge(_ context.Context, m client.Message) (client.Judgement,
 	return client.Judgement{Finding: n.finding}, n.err
 }
 
+func (n *fakeNode) Accepted(context.Context, client.Acceptance) (client.Standing, error) {
+	return client.Standing{}, n.err
+}
+
 func failingDNS(context.Context, string) ([]string, error) {
 	return nil, &net.DNSError{IsTimeout: true}
 }

@@ -2,7 +2,7 @@
 // marks, defers or rejects the ones that the network lists.
 //
 // Promise: a message is refused only on a current node's word that it is
-// listed, or for a flood of forged X-Tallyfold headers. Whatever else goes
+// listed, or for more X-Tallyfold or Bcc fields than can be removed. Whatever else goes
 // wrong, with the message, the node or the DNS, it is accepted within a bounded
 // time. Every message that is accepted leaves with one such header, which is ours,
 // or with none if an authenticated user sent it.
@@ -75,9 +75,12 @@ func (c Config) actionFor(r scan.Result) Action {
 func Serve(ctx context.Context, l net.Listener, c Config) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	pauses := keepVigil(serving)
+	pauses, passed := keepVigil(serving), newPassed()
 	server := protocol.NewServer(
-		protocol.WithMilter(func() protocol.Milter { return &session{config: c, pauses: pauses, message: c.Scanner.Receive()} }),
+		protocol.WithMilter(func() protocol.Milter {
+			return &session{config: c, pauses: pauses, passed: passed, message: c.Scanner.Receive()}
+		}),
+		protocol.WithNegotiationCallback(negotiate),
 		protocol.WithActions(protocol.OptAddHeader|protocol.OptChangeHeader),
 		// A signature can depend on the space after a header's colon. Without replies to
 		// wait for, a message of many headers costs the mail server no more than any other.
@@ -95,4 +98,10 @@ func Serve(ctx context.Context, l net.Listener, c Config) error {
 	defer cancel()
 	_ = server.Shutdown(patience) // It cuts off the sessions that are left, and their mail goes on without us.
 	return nil
+}
+
+// negotiate does without the options that a mail server lacks. The library would hang up, and its mail go unscanned.
+func negotiate(theirs, ours uint32, _, actions protocol.OptAction, offered, wanted protocol.OptProtocol, size protocol.DataSize,
+) (uint32, protocol.OptAction, protocol.OptProtocol, protocol.DataSize, error) {
+	return min(theirs, ours), actions, offered & wanted, size, nil // Every version has those actions.
 }

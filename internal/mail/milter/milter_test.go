@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/mail/scan"
 )
 
@@ -70,19 +69,22 @@ func TestEveryBccIsRemovedUpToTheLimitsOfPostfix(t *testing.T) {
 		t.Errorf("removed %d, which Postfix does not survive", got)
 	}
 	padding := strings.Repeat("A: "+strings.Repeat("a", 64<<10)+"\r\n", 16)
-	if got := removed(padding + strings.Repeat(bcc, 1000)); got == 0 || got*len(padding) > maxRereadBytes {
+	if got := removed(padding + strings.Repeat("Bcc:\r\n", 1000)); got == 0 || got*len(padding) > maxRereadBytes {
 		t.Errorf("removed %d from a header of %d bytes", got, len(padding))
 	}
 }
 
 func TestNoReaderSeesABccHoweverManyThereAre(t *testing.T) {
-	if knownbug.Open(t, "M98", `are left`) {
-		return
-	}
-	const lines = 12_000
-	did := offer(t, serve(t, configFor(finding(client.Stale, ""))), strings.Repeat("Bcc: ada@a.example\r\n", lines)+plain)
-	if left := lines - strings.Count(did, "remove"); left > 0 {
-		t.Errorf("%d are left", left)
+	address := serve(t, configFor(finding(client.Stale, "")))
+	padding := strings.Repeat("A: "+strings.Repeat("a", 64<<10)+"\r\n", 16)
+	for _, fields := range []string{
+		strings.Repeat("Bcc: ada@a.example\r\n", 12_000),
+		strings.Repeat("Bcc:\r\n", maxDropped) + "Resent-Bcc: ada@a.example\r\n",
+		padding + strings.Repeat("Bcc: ada@a.example\r\n", 1000),
+	} {
+		if did := offer(t, address, fields+plain); did != "550" {
+			t.Errorf("with %d bytes of fields, did %.40q", len(fields), did)
+		}
 	}
 }
 

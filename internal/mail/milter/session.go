@@ -8,6 +8,7 @@ import (
 
 	protocol "github.com/d--j/go-milter"
 
+	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/mail/scan"
 )
 
@@ -15,11 +16,14 @@ import (
 // removal has it read all the headers again, so a message with more is rejected.
 const maxIncomingHeaders = 100
 
+// maxSearchedBytes of a header are searched for a filter's verdict. A longer one is taken to have it.
+const maxSearchedBytes = 256 << 10
+
 // droppedFields are those that Postfix drops, unless it is told to keep them for us. A sender may have signed them,
 // so they go only after the scan.
 var droppedFields = [...]string{"Bcc", "Resent-Bcc", "Content-Length"}
 
-// A script may write a Bcc line for each recipient. Beyond these limits the fields stay, since they forge nothing.
+// A script may write a Bcc line for each recipient. A message beyond these limits is rejected, or its readers would see whom else it went to.
 const (
 	// maxDropped is twice the recipients that Postfix allows. Its cleanup service aborts after 10,000 removals.
 	maxDropped = 2000
@@ -32,12 +36,18 @@ type session struct {
 	protocol.NoOpMilter
 	config Config
 	pauses *vigil
+	passed *passed
 	client string
 
 	message         *scan.Incoming
 	incomingHeaders int // Those named like ours.
 	dropped         [len(droppedFields)]int
 	headerBytes     int
+	// blindCopies says that one of the dropped fields has an address.
+	blindCopies bool
+	// result and author are the values of our header and of From. junk says that a filter's field calls it spam.
+	result, author string
+	junk           bool
 	// outgoing says that one of the relay's own users sends it, so it is not mail that the relay has received.
 	outgoing bool
 	// addressed is when the last recipient was named. The mail server waits for that answer before it sends any text.
@@ -47,6 +57,7 @@ type session struct {
 func (s *session) reset() {
 	s.message.Reset()
 	s.incomingHeaders, s.headerBytes = 0, 0
+	s.blindCopies, s.result, s.author, s.junk = false, "", "", false
 	clear(s.dropped[:])
 }
 
@@ -68,17 +79,30 @@ func (s *session) RcptTo(address, _ string, _ protocol.Modifier) (*protocol.Resp
 	return protocol.RespContinue, nil
 }
 
-func (s *session) Header(name, value string, _ protocol.Modifier) (*protocol.Response, error) {
-	if strings.EqualFold(name, scan.HeaderName) {
+func (s *session) Header(name, value string, m protocol.Modifier) (*protocol.Response, error) {
+	switch {
+	case strings.EqualFold(name, scan.HeaderName):
 		s.incomingHeaders++
+		s.result = strings.TrimSpace(value)
+	case strings.EqualFold(name, "From"):
+		s.author = strings.TrimSpace(value)
+	case s.headerBytes+len(value) > maxSearchedBytes || known.SaysJunk(name, value):
+		s.junk = true
 	}
 	for i, field := range droppedFields {
 		if strings.EqualFold(name, field) {
 			s.dropped[i]++
+			s.blindCopies = s.blindCopies || strings.Contains(value, "@")
 		}
+	}
+	if !keepsSpace(m) && value != "" && value[0] != '\r' && value[0] != '\n' {
+		value = " " + value
 	}
 	return protocol.RespContinue, s.writeHeader(name + ":" + value + "\r\n")
 }
+
+// keepsSpace is false of a mail server that takes the space after a field's colon off, and puts one there itself.
+func keepsSpace(m protocol.Modifier) bool { return m.Protocol()&protocol.OptHeaderLeadingSpace != 0 }
 
 func (s *session) Headers(protocol.Modifier) (*protocol.Response, error) {
 	return protocol.RespContinue, s.writeHeader("\r\n")
@@ -108,8 +132,18 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 		log.Warn("rejecting a message with too many headers like ours", "headers", s.incomingHeaders)
 		return protocol.RejectWithCodeAndReason(550, "5.6.0 This message has too many "+scan.HeaderName+" headers")
 	}
+	if s.blindCopies && s.dropped[0]+s.dropped[1] > s.removable() {
+		log.Warn("rejecting a message with more Bcc fields than can be removed", "most", s.removable())
+		return protocol.RejectWithCodeAndReason(550, "5.6.0 This message has too many Bcc fields to hide; send it without them")
+	}
 	if s.outgoing {
 		return protocol.RespAccept, s.removeHeaders(m)
+	}
+	if s.incomingHeaders == 1 && s.passed.has(s.passage(m)) {
+		if !s.junk {
+			s.config.Scanner.Accepted(log, s.result)
+		}
+		return protocol.RespAccept, nil
 	}
 	result := s.config.Scanner.Scan(log, s.message)
 	action := s.config.actionFor(result)
@@ -132,11 +166,22 @@ func (s *session) replaceHeaders(m protocol.Modifier, r scan.Result) error {
 	if err := s.removeHeaders(m); err != nil {
 		return err
 	}
-	return m.InsertHeader(0, scan.HeaderName, " "+r.String())
+	s.result = r.String()
+	s.passed.add(s.passage(m))
+	if keepsSpace(m) {
+		return m.InsertHeader(0, scan.HeaderName, " "+s.result)
+	}
+	return m.InsertHeader(0, scan.HeaderName, s.result)
 }
 
+func (s *session) passage(m protocol.Modifier) passage {
+	return passage{result: s.result, author: s.author, queueID: m.Get(protocol.MacroQueueId), client: s.client}
+}
+
+func (s *session) removable() int { return min(maxDropped, maxRereadBytes/max(s.headerBytes, 1)) }
+
 func (s *session) removeHeaders(m protocol.Modifier) error {
-	left := min(maxDropped, maxRereadBytes/max(s.headerBytes, 1))
+	left := s.removable()
 	for i, name := range droppedFields {
 		count := min(s.dropped[i], left)
 		if err := remove(m, name, count); err != nil {

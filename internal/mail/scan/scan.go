@@ -49,6 +49,7 @@ const (
 type Node interface {
 	Status(ctx context.Context) (client.Status, error)
 	Judge(ctx context.Context, m client.Message) (client.Judgement, error)
+	Accepted(ctx context.Context, a client.Acceptance) (client.Standing, error)
 }
 
 // Config describes a scanner. Only Gateway may be left out.

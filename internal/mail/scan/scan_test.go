@@ -56,6 +56,7 @@ func signedBy(domain, message string) string {
 
 // fakeNode lists whatever has keys, unless it hangs.
 type fakeNode struct {
+	learner
 	hangs bool
 	told  client.Message
 }
@@ -368,6 +369,7 @@ func TestAGatewayStampsForItsNodesNewId(t *testing.T) {
 
 // pausedNode is peer 9, and describes itself only once it has woken. It notes each message's date and stamp.
 type pausedNode struct {
+	learner
 	wakesAt time.Time
 	mu      sync.Mutex
 	told    []string

@@ -78,6 +78,7 @@ func TestAClockThatJumpsAheadMakesNoKnownSenderAStranger(t *testing.T) {
 		}
 		time.Sleep(2 * 365 * 24 * time.Hour) // The network's epoch is still the same.
 		w := f.call(`POST /v1/mail {"keys":[{"fingerprint":"$C"}],"from":"news@bank.example","aligned":true}`)
+		checkAnswer(t, f.call(`POST /v1/mail/accepted {"signer":"bank.example","status":"known"}`))
 		if got := f.local.Mail.Senders.Describe("bank.example", g.Start); !got.Known || !strings.Contains(w.Body.String(), `"known"`) {
 			t.Errorf("answered %s, and is left with %+v", w.Body, got)
 		}
