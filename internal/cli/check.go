@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/plaintext"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -21,10 +23,15 @@ func newCheck() *cobra.Command {
 	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: whichever lists the item)")
 	cmd.RunE = func(cmd *cobra.Command, fingerprints []string) error {
 		return refusals(ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Results, error) {
-			return lookUp(ctx, c, fingerprints, *scheme)
+			return lookUp(ctx, c, asListed(fingerprints), *scheme)
 		}, showResults))
 	}
 	return cmd
+}
+
+// asListed takes off what a shell leaves of a saved list in $(cat FILE): its byte order mark, and its CRs.
+func asListed(arguments []string) []string {
+	return strings.Fields(string(plaintext.Decode([]byte(strings.Join(arguments, "\n")))))
 }
 
 // lookUp asks under one scheme, or for "" under each of the network's, and keeps the most telling answer for each item.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,5 +57,11 @@ func TestADoubtUnderOneSchemeHidesNoListingThatIsRememberedUnderTheOther(t *test
 	unread := client.Result{Verdict: client.Verdict{Status: client.NotPopular, MemoryUnread: true}}
 	if weight(remembered) <= weight(unread) {
 		t.Error("whichever scheme is asked first would be shown")
+	}
+}
+
+func TestAListOfFingerprintsMayComeFromWindows(t *testing.T) {
+	if got := asListed([]string{"\ufeffab\r", "cd\r", "\r"}); !slices.Equal(got, []string{"ab", "cd"}) {
+		t.Errorf("got %q", got)
 	}
 }

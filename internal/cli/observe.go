@@ -33,7 +33,7 @@ With no fingerprint, the body of a POST /v1/observations is read from standard i
 			return errors.New("evidence is for one fingerprint; give several as JSON on standard input")
 		}
 		var observations []client.Observation
-		for _, fingerprint := range fingerprints {
+		for _, fingerprint := range asListed(fingerprints) {
 			observations = append(observations, client.Observation{Fingerprint: fingerprint, Scheme: *scheme, Evidence: *evidence})
 		}
 		if len(fingerprints) == 0 {

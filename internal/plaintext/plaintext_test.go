@@ -19,6 +19,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/plaintext"
 )
 
 func savedForms(text string) map[string]string {
@@ -88,6 +89,14 @@ func TestEveryFileReadsTheSameHoweverItWasSaved(t *testing.T) {
 			if got, err := tc.read(path); err != nil || !reflect.DeepEqual(got, tc.want) {
 				t.Errorf("%s, %s: got %v (%v), want %v", tc.name, form, got, err, tc.want)
 			}
+		}
+	}
+}
+
+func TestAnErrorInJSONNamesItsLine(t *testing.T) {
+	for text, want := range map[string]string{"": "line 1: ", "{\r\n\"a\": 1,\r\n}": "line 3: ", "{\n\"wrap\nped\"}": "line 2: "} {
+		if err := plaintext.Unmarshal([]byte(text), new(any)); err == nil || !strings.HasPrefix(err.Error(), want) {
+			t.Errorf("%q: got %v", text, err)
 		}
 	}
 }

@@ -83,7 +83,7 @@ func Decode(data []byte) (*Genesis, error) {
 		return nil, fmt.Errorf("genesis: %d bytes is over the limit of %d", len(data), MaxSize)
 	}
 	g := new(Genesis)
-	if err := json.Unmarshal(plaintext.Decode(data), g); err != nil {
+	if err := plaintext.Unmarshal(data, g); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	return g, nil

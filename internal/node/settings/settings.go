@@ -11,6 +11,8 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -43,7 +45,10 @@ func Decode[T any](data []byte, into *T, check func(T) error) error {
 		return quote(data, line, misspelt(keyAt(data, line), known))
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
+		line, column := malformed.Position()
+		if r := characterAt(data, line, column); r != utf8.RuneError && r > unicode.MaxASCII { // The library would name its first byte.
+			return quote(data, line, fmt.Errorf("%#U is no plain space, quote or letter; type it again", r))
+		}
 		return quote(data, line, mistyped(malformed, keyAt(data, line), known))
 	}
 	if err != nil {
@@ -63,6 +68,15 @@ func quote(data []byte, line int, err error) error {
 		return err
 	}
 	return fmt.Errorf("line %d: %w\n  %[1]d | %.200[3]s", line, err, bytes.TrimSpace(lines[line-1]))
+}
+
+// characterAt counts lines, and a line's bytes, from 1.
+func characterAt(data []byte, line, column int) rune {
+	for range line - 1 {
+		_, data, _ = bytes.Cut(data, []byte("\n"))
+	}
+	r, _ := utf8.DecodeRune(data[min(max(column-1, 0), len(data)):])
+	return r
 }
 
 func mistyped(err *toml.DecodeError, key string, known []field) error {

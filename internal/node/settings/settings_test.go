@@ -36,6 +36,7 @@ var mistakes = []struct{ file, want string }{
 	{"listen = 'x'\nlisten = 'y'", "line 2: key listen is already defined; write each setting once, as name = 'text', name = 12 or name = ['one', 'two']\n  2 | listen = 'y'"},
 	{"[dns]\nttl = 5\nzone = ''", "line 3: dns.zone: name one\n  3 | zone = ''"},
 	{"dns.ttl = 5\ndns.zone = ''", "line 2: dns.zone: name one\n  2 | dns.zone = ''"},
+	{"\nlisten = ‘x’", "line 2: U+2018 '‘' is no plain space, quote or letter; type it again\n  2 | listen = ‘x’"},
 	{"[dns]\nttl = 5", "dns.zone: name one"},
 }
 
