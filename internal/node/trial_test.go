@@ -3,6 +3,7 @@ package node
 // This file has what the tests of whole nodes share: a network of real nodes on loopback, in this process.
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -85,7 +86,7 @@ func (tr *trial) must(err error) {
 func (tr *trial) startWith(i int, opts Options) {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})
-	opts.Log = slog.New(slog.DiscardHandler)
+	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	go func() {
 		defer close(done)
 		if err := Run(ctx, home.NodeDir(tr.dir, i), opts); err != nil {
