@@ -10,3 +10,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `authority/service`: the 20 tests that now call `inVirtualTime` | votes, restarts, old disks, liars and records, among real services | The same bodies, deadlines and assertions, under `testing/synctest`, with TLS and HTTP over connections in memory that take 0.2 ms. Work and syncs now take no time; `e2e/growth` still has them. The tests of floods, memory and probes keep real sockets. | not yet read |
 | `service.TestAnOlderProgramIsRefusedByName`, `verify.TestAReceiptOfProtocol2IsNotCalledFalse` | the wording with which never-released programs and their receipts were refused | Removed with those wordings. Both are still refused. | not yet read |
 | `service.TestAMemoUnderAnotherNameVouchesForNoSnapshot` | a memo under another name must not vouch for a snapshot | The same, but the first memo is another user's, and not a never-released program's. | not yet read |
+| `ambush.TestOffersOfNothingCostNothingOnceTaken` | offers of nothing must not cost something in every tick | The same scene and limit, by the thread's processor time in place of the wall clock. A count of the fetcher's steps would miss a cost anywhere else in the tick. | not yet read |

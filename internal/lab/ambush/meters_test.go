@@ -53,9 +53,3 @@ func processorTime(call func()) time.Duration {
 	call()
 	return used() - began
 }
-
-func wallTime(call func()) time.Duration {
-	began := time.Now()
-	call()
-	return time.Since(began)
-}

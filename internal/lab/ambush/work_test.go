@@ -83,7 +83,7 @@ func TestOffersOfNothingCostNothingOnceTaken(t *testing.T) {
 	const offersEach, dearerAtMost = 20_000, 20
 	n := start(t)
 	victim := n.Layout.At(0, 0)
-	n.peers[victim].timer = wallTime
+	n.peers[victim].timer = processorTime
 	// The quickest of many ticks is one that nothing else on the machine got in the way of.
 	idleTick := func() time.Duration {
 		quickest := time.Duration(math.MaxInt64)
