@@ -26,7 +26,7 @@ func (r *report) add(o outcome) {
 	if o.err != nil {
 		fmt.Fprintf(r.out, "=== %s %s FAILED; its output is at the end, and in %s\n", at, o.task, logFolder)
 	} else if o.Parts == "" {
-		fmt.Fprintf(r.out, "=== %s %s passed\n%s", at, o.task, o.output)
+		fmt.Fprintf(r.out, "=== %s %s passed, with %s of CPU\n%s", at, o.task, minutes(o.cpu), o.output)
 	}
 }
 
