@@ -35,11 +35,13 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [seed](seed.md) | dropping the beacon, and sizes that follow the roster |
 | [silent-links](silent-links.md) | recovering from a cut on any kernel |
 | [storage](storage.md) | the log |
+| [stored-formats](stored-formats.md) | one file of marks in each folder; golden folders of a release; what opens of protocol 2's |
 | [runtime-tricks](runtime-tricks.md) | leaving the Go runtime alone, and taking mail whatever the state of the network |
 
 | Checking it | |
 |---|---|
 | [lab](lab.md) | addresses, partitions and costs on one machine |
+| [ci-side-by-side](ci-side-by-side.md) | timed tests on their own cores, and simulations in the time that is left |
 | [stricter-checker](stricter-checker.md) | owing what was offered, judging stale time, true junk, and lost machines |
 | [lab-across-machines](lab-across-machines.md) | partitions and the audit with no machine in charge; what the lab cost |
 | [lab-second](lab-second.md) | judging a sample by its tickets, and the tests that were retired |
@@ -297,6 +299,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L61 | [After a second pause a node asked nobody, and stayed stale](bugs/a-second-pause-left-a-node-waiting.md) |
 | L62 | [The test of roster changes asked for a recount before it was due](bugs/a-test-asked-for-a-recount-too-soon.md) |
 | L70 | [The growth test failed in CI while other heavy tests ran](bugs/the-growth-test-failed-in-ci.md) |
+| L100 | [A tick waited for a line of the log](bugs/a-tick-waited-for-the-log.md) |
 | M1 | [The program decoded each body twice](bugs/bodies-decoded-twice.md) |
 | M2 | [Behind Exim, any text could pass as a known sender's](bugs/exim-long-header-forgery.md) |
 | M3 | [Any sender could match `recipient abuse@*`](bugs/recipient-entry-matched-by-anyone.md) |

@@ -13,3 +13,17 @@ Now it takes its turn with the other heavy tests, and the software is installed 
 **Cost.** `.ci/run` takes five minutes longer.
 
 **Found by** CI.
+
+## The cause, as far as it can be shown
+
+Two networks, with no process in common, failed in the same run. They shared the cores and the disk, on which Chromium was being unpacked.
+A node shows only what it has synced, and says "the disk is behind" once an update has waited 3 s for that. So two of the test's networks, of 958722a, were run on one ext4 disk that was frozen at times:
+
+| the disk stood still for | complaints |
+|---|---|
+| 2.8 s | 9, in one network: counts that were raised late. Nobody was stale. |
+| 3.2 s | In both networks, for a third of a second: founders said `stale`, with no fault played. |
+| 3.6 s | the same |
+
+That is how L70 showed, and three or four complaints fit a stall of barely 3 s. The lost logs would have told it from a second without a core, which gives "the list has gaps". In both cases the node is right.
+CI now keeps such tests' folders in memory, [on cores of their own](../ci-side-by-side.md), and a failure prints the logs and the longest stall.
