@@ -42,6 +42,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 |---|---|
 | [lab](lab.md) | addresses, partitions and costs on one machine |
 | [ci-side-by-side](ci-side-by-side.md) | timed tests on their own cores, and simulations in the time that is left |
+| [scenes](scenes.md) | one driver for the ambushes, with messages named by purpose; how the port was checked |
+| [rosters-in-traces](rosters-in-traces.md) | roster changes in traces, and what the checker owes across one |
 | [stricter-checker](stricter-checker.md) | owing what was offered, judging stale time, true junk, and lost machines |
 | [lab-across-machines](lab-across-machines.md) | partitions and the audit with no machine in charge; what the lab cost |
 | [lab-second](lab-second.md) | judging a sample by its tickets, and the tests that were retired |

@@ -11,3 +11,6 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `service.TestAnOlderProgramIsRefusedByName`, `verify.TestAReceiptOfProtocol2IsNotCalledFalse` | the wording with which never-released programs and their receipts were refused | Removed with those wordings. Both are still refused. | not yet read |
 | `service.TestAMemoUnderAnotherNameVouchesForNoSnapshot` | a memo under another name must not vouch for a snapshot | The same, but the first memo is another user's, and not a never-released program's. | not yet read |
 | `ambush.TestOffersOfNothingCostNothingOnceTaken` | offers of nothing must not cost something in every tick | The same scene and limit, by the thread's processor time in place of the wall clock. A count of the fetcher's steps would miss a cost anywhere else in the tick. | not yet read |
+| all of `ambush` on the drivers `network`, `arena` and `town` | each its own weak spot | The same tests, names and limits, on one driver, with rules by purpose. Their peers send the same frames in the same ticks: see [scenes](scenes.md). A rule that meets no message now fails its test | not yet read |
+| `ambush.TestAMemberNeverTakesMoreMemoryThanItReckons` | the bound on a member's memory | The same five cases. Their names now give a purpose, and not a kind | not yet read |
+| `growth.TestNetworkOutlivesItsFounders` | deadlines while a network grows, loses half and recovers | It stays. `sim.TestANetworkOutlivesItsFoundersInTime` also asserts its deadlines for listings, counts, receipts, epochs, waves of `stale` and readiness, at every peer. That has no authorities, change of key or move, and does not check that mail is taken at the first try | not yet read |

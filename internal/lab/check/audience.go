@@ -159,7 +159,7 @@ func (r *run) agreementOn(item history.ItemID, after Time, enough int) agreement
 		if now > metAt+r.Header.Epoch {
 			return false
 		}
-		s := step{now, a.agreed(), a.failing*100 <= (100-listingPercent)*len(r.honest)}
+		s := step{now, a.agreed(), a.failing*100 <= (100-listingPercent)*len(r.eraAt(now).honest)}
 		if last := steps[len(steps)-1]; s.count != last.count || s.held != last.held {
 			steps = append(steps, s)
 		}

@@ -23,7 +23,8 @@ type Time = history.Time
 func Run(h *history.History) *Result {
 	r := newRun(h)
 	res := &Result{Finished: h.Watched > 0, Threshold: r.threshold, Needed: r.needed, Unchecked: r.reach.unchecked}
-	res.Summary.Nodes, res.Summary.Liars = h.Header.Nodes, h.Header.Nodes-len(r.honest)
+	res.Summary.Nodes, res.Summary.Liars = h.Header.Nodes, r.Header.Nodes-len(r.honest)
+	res.Summary.RosterChanges = len(r.eras) - 1
 	res.Summary.LostPeers, res.MailUnknown = len(r.lost), len(r.unknown) >= r.threshold
 	if s := h.Header.Sampling; s != nil {
 		res.Summary.Sampling = &Sampling{float64(s.RatePPM) / million, s.Need, s.Sample, s.Odds}

@@ -22,14 +22,16 @@ func (r *run) unhindered(c comeback) bool {
 	if r.feed.lastAsked[c.peer] < c.deadline() || hindered(r.reach.out[c.peer]) || hindered(r.reach.unchecked) {
 		return false
 	}
-	neighbours := r.neighbours[c.peer]
-	helping := 0
-	for _, q := range neighbours {
-		if r.attacking[q] > c.deadline() && !hindered(r.reach.out[q]) {
-			helping++
+	helped := func(e *era) bool {
+		neighbours, helping := e.neighbours[c.peer], 0
+		for _, q := range neighbours {
+			if r.attacking[q] > c.deadline() && !hindered(r.reach.out[q]) {
+				helping++
+			}
 		}
+		return len(neighbours) == 0 || 2*helping > len(neighbours)
 	}
-	return len(neighbours) == 0 || 2*helping > len(neighbours)
+	return helped(r.eraAt(c.at)) && helped(r.eraAt(c.deadline()))
 }
 
 // stuck reports whether a peer stayed stale or silent with no excuse.

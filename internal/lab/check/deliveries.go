@@ -61,12 +61,14 @@ func (r *run) mayHold(item history.ItemID, within Span) []int {
 		if scheme != stampScheme {
 			from, to = r.claimDates(a)
 		}
-		if within.touches(from, to) {
+		if within.touches(from, to) && from < r.tenure[a.Peer].To {
 			peers = append(peers, a.Peer)
 		}
 	}
 	slices.Sort(peers)
-	return r.inSample(item, slices.Compact(peers))
+	return slices.DeleteFunc(slices.Compact(peers), func(p int) bool {
+		return r.tenure[p].To <= within.From || !r.sampledBy(luckiest, item, p)
+	})
 }
 
 // inDoubt reports whether a failed request may have had its effect all the same.

@@ -122,9 +122,10 @@ func (r *run) keptByMost(item history.ItemID, countedIn uint64, a history.Answer
 	kept := map[int]bool{}
 	for _, s := range r.feed.sightings.of(item) {
 		l, e := r.feed.lists[s.list], r.Entries[s.entry]
-		if e.Count > 0 && e.CountedIn >= countedIn && l.Received < a.Sent && !r.lostDisk(l.Peer, l.Received, a.Received) {
+		shown := e.Count > 0 && e.CountedIn >= countedIn && l.Received < a.Sent
+		if shown && r.isMember(l.Peer, a.Sent) && !r.lostDisk(l.Peer, l.Received, a.Received) {
 			kept[l.Peer] = true
 		}
 	}
-	return 2*len(kept) > len(r.honest)
+	return 2*len(kept) > len(r.eraAt(a.Sent).honest)
 }

@@ -36,7 +36,7 @@ func (r *run) findDoubts(excuses []spans) []spans {
 	slices.SortStableFunc(restarts, func(a, b restart) int { return cmp.Compare(a.at, b.at) })
 	var absent spans // when any peer was, or was attacking
 	for q := range doubts {
-		absent = append(append(absent, r.reach.out[q]...), Span{r.attacking[q], forever})
+		absent = append(absent, slices.Concat(r.reach.out[q], spans{{r.attacking[q], forever}}).within(r.tenure[q])...)
 	}
 	absent = absent.merged()
 	for _, s := range restarts {
@@ -46,7 +46,7 @@ func (r *run) findDoubts(excuses []spans) []spans {
 	return each(len(doubts), func(p int) spans {
 		found := slices.Clone(doubts[p])
 		for _, u := range r.unvouched(p, doubts, absent).merged() {
-			for _, q := range r.neighbours[p] {
+			for _, q := range r.neighboursDuring(p, u.From, u.To) {
 				for _, s := range doubts[q] {
 					if from := max(u.From, s.From); from < min(u.To, s.To) {
 						found = append(found, spans{{from, u.To}}.prolonged(catchUpWithin)...)
@@ -75,7 +75,11 @@ func (r *run) endDoubt(d *Span, peer int, unvouched spans) {
 
 // unvouched returns when some peer was absent, and under half of this one's neighbours could vouch for it;
 // or, where not all are its neighbours, no more than half of the network could.
-func (r *run) unvouched(peer int, doubts []spans, anyAbsent spans) (found spans) {
+func (r *run) unvouched(peer int, doubts []spans, anyAbsent spans) spans {
+	return r.excusedByEra(func(e *era) spans { return r.unvouchedUnder(e, peer, doubts, anyAbsent) })
+}
+
+func (r *run) unvouchedUnder(version *era, peer int, doubts []spans, anyAbsent spans) (found spans) {
 	const absent, unsure, unsureAnywhere = 0, 1, 2
 	var edges []edge
 	add := func(kind int, ss spans) {
@@ -87,20 +91,22 @@ func (r *run) unvouched(peer int, doubts []spans, anyAbsent spans) (found spans)
 	cannotVouch := func(q int) spans {
 		return slices.Concat(r.recovering(q), doubts[q], spans{{r.attacking[q], forever}}).merged()
 	}
-	for _, q := range r.neighbours[peer] {
+	for _, q := range version.neighbours[peer] {
 		add(unsure, cannotVouch(q))
 	}
-	all := len(r.neighbours[peer])
-	if all > 0 && all < len(doubts)-1 {
+	all := len(version.neighbours[peer])
+	if all > 0 && all < version.members-1 {
 		for q := range doubts {
-			add(unsureAnywhere, cannotVouch(q))
+			if r.isMember(q, version.From) {
+				add(unsureAnywhere, cannotVouch(q))
+			}
 		}
 	}
 	sortEdges(edges)
 	var count [3]int
 	for i, e := range edges {
 		count[e.of] += e.step
-		if count[absent] > 0 && (2*count[unsure] > all || 2*count[unsureAnywhere] >= len(doubts)) && i+1 < len(edges) {
+		if count[absent] > 0 && (2*count[unsure] > all || 2*count[unsureAnywhere] >= version.members) && i+1 < len(edges) {
 			found = append(found, Span{e.at, edges[i+1].at})
 		}
 	}

@@ -30,7 +30,7 @@ func (r *run) dutyAt(t Time, w *window, holders int) duty {
 			peers = append(peers, p)
 		}
 	}
-	return duty{t, holders, max(least, r.estimate(w.item, peers))}
+	return duty{t, holders, max(least, r.estimate(unluckiest, w.item, peers))}
 }
 
 // window tells how many peers took an item within one epoch's length, for

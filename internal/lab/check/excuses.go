@@ -22,7 +22,7 @@ func (r *run) findExcuses() []spans {
 		}
 		return slices.Concat(
 			r.recovering(p), r.reach.outOfPlay.prolonged(catchUpWithin),
-			r.reach.unchecked, r.deserted(p),
+			r.reach.unchecked, r.excusedByEra(func(e *era) spans { return r.deserted(e.neighbours[p]) }),
 		).merged()
 	})
 }
@@ -37,9 +37,9 @@ func (r *run) recovering(peer int) spans {
 }
 
 // deserted returns when half of a peer's neighbours, or more, were no help to it.
-func (r *run) deserted(peer int) spans {
+func (r *run) deserted(neighbours []int) spans {
 	var edges []edge
-	for _, q := range r.neighbours[peer] {
+	for _, q := range neighbours {
 		away := append(r.recovering(q), Span{r.attacking[q], forever})
 		for _, s := range away.merged() {
 			edges = append(edges, edge{s.From, q, +1}, edge{s.To, q, -1})
@@ -49,7 +49,7 @@ func (r *run) deserted(peer int) spans {
 	var found spans
 	away := 0
 	for i, e := range edges {
-		if away += e.step; 2*away >= len(r.neighbours[peer]) && i+1 < len(edges) {
+		if away += e.step; 2*away >= len(neighbours) && i+1 < len(edges) {
 			found = append(found, Span{e.at, edges[i+1].at})
 		}
 	}

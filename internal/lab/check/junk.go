@@ -87,7 +87,7 @@ func (r *run) findLoud(order []uint32) map[history.ItemID]Time {
 	if !r.underTrueJunk() {
 		return nil
 	}
-	planned := float64(r.Header.PlannedListings) * levelDecay.Seconds() * float64(r.threshold) / float64(len(r.honest))
+	planned := float64(r.Header.PlannedListings) * levelDecay.Seconds() * float64(r.threshold) / float64(len(r.eras[0].honest))
 	loudUntil, gatherings := map[history.ItemID]Time{}, map[history.ItemID]*gathering{}
 	ls := make(levels, r.Header.Nodes)
 	for _, i := range order {

@@ -152,7 +152,7 @@ func TestPromiseOneIsOwedWithAThirdLyingAndFivePercentDown(t *testing.T) {
 			for p := range down {
 				re.out[p] = spans{{sec(1), sec(2)}}
 			}
-			if re.findOutOfPlay(tc.nodes, peers(0, tc.nodes-tc.liars)); (len(re.outOfPlay) == 0) != want {
+			if re.outOfPlay = re.tooFewAmong(tc.nodes, peers(0, tc.nodes-tc.liars)); (len(re.outOfPlay) == 0) != want {
 				t.Errorf("with %d of %d lying and %d down, promise 1 is not judged during %v", tc.liars, tc.nodes, down, re.outOfPlay)
 			}
 		}

@@ -11,12 +11,12 @@ import (
 // are two readings: what may have been so excuses a node, and only what was
 // surely so obliges it.
 type reach struct {
-	out       []spans // may have been down, paused, cut off or in trouble
+	out       []spans // may have been down, paused, cut off, in trouble or off the roster
 	stopped   []spans // may have been down or paused
 	gone      []spans // surely was down or paused
 	troubled  []spans
 	oneWay    []spans // could only send, or only receive
-	unable    []spans // may have been stopped or in trouble, and so unable to take mail
+	unable    []spans // may have been stopped, in trouble or off the roster, and so unable to take mail
 	crashes   [][]outage
 	wipes     []spans // while each wipe was under way
 	splits    []split
@@ -71,7 +71,7 @@ func newReach(r *run) *reach {
 	faults := slices.Clone(r.Faults)
 	slices.SortStableFunc(faults, func(a, b history.Fault) int { return cmp.Compare(a.Began, b.Began) })
 	re.readStops(faults)
-	re.readSplits(faults, r.liar)
+	re.readSplits(r, faults)
 	for _, t := range r.Troubles {
 		for _, p := range t.Peers {
 			re.troubled[p] = append(re.troubled[p], Span{t.From, t.To})
@@ -87,10 +87,13 @@ func newReach(r *run) *reach {
 	}
 	for p := range n {
 		re.stopped[p], re.gone[p] = re.stopped[p].merged(), re.gone[p].merged()
-		re.unable[p] = slices.Concat(re.stopped[p], re.troubled[p]).merged()
+		outside := spans{{-forever, r.tenure[p].From}, {r.tenure[p].To, forever}}
+		re.unable[p] = slices.Concat(re.stopped[p], re.troubled[p], outside).merged()
 		re.out[p] = slices.Concat(re.out[p], re.unable[p]).merged()
 	}
-	re.findOutOfPlay(n, r.honest)
+	for _, e := range r.eras {
+		re.outOfPlay = append(re.outOfPlay, re.tooFewAmong(e.members, e.honest).within(e.Span)...).merged()
+	}
 	if o := r.Header.Overload; o.From < o.To {
 		re.overload = spans{{o.From, o.To + recoveryEpochs*r.Header.Epoch}}
 	}
@@ -129,7 +132,7 @@ func (re *reach) readStops(faults []history.Fault) {
 }
 
 // readSplits takes as cut off all sides but the one with most honest peers.
-func (re *reach) readSplits(faults []history.Fault, liar []bool) {
+func (re *reach) readSplits(r *run, faults []history.Fault) {
 	var times outages
 	var sides [][][]int
 	for _, f := range faults {
@@ -142,12 +145,12 @@ func (re *reach) readSplits(faults []history.Fault, liar []bool) {
 		}
 	}
 	for i, o := range times {
-		s := split{outage: o, side: make([]int, len(liar))}
+		s := split{outage: o, side: make([]int, len(r.liar))}
 		honest := make([]int, len(sides[i])+1)
 		for j, peers := range sides[i] {
 			for _, p := range peers {
 				s.side[p] = j + 1
-				if !liar[p] {
+				if !r.liar[p] && r.isMember(p, o.maybe.From) {
 					honest[j+1]++
 				}
 			}
@@ -166,7 +169,8 @@ func (re *reach) readSplits(faults []history.Fault, liar []bool) {
 // and 5% more, rounded up. But half of them never may, since promise 4 then has the rest say stale.
 func mostOutOfPlay(n int) int { return min(n/3+(n*restartPercent+99)/100, (n-1)/2) }
 
-func (re *reach) findOutOfPlay(n int, honest []int) {
+// tooFewAmong returns when too many of a roster's n peers were out of play.
+func (re *reach) tooFewAmong(n int, honest []int) (found spans) {
 	edges := []edge{{at: -forever}}
 	for _, p := range honest {
 		for _, s := range re.out[p] {
@@ -178,8 +182,8 @@ func (re *reach) findOutOfPlay(n int, honest []int) {
 	outOfPlay := n - len(honest)
 	for i, e := range edges[:len(edges)-1] {
 		if outOfPlay += e.step; outOfPlay > mostOutOfPlay(n) {
-			re.outOfPlay = append(re.outOfPlay, Span{e.at, edges[i+1].at})
+			found = append(found, Span{e.at, edges[i+1].at})
 		}
 	}
-	re.outOfPlay = re.outOfPlay.merged()
+	return found
 }

@@ -133,6 +133,8 @@ type Summary struct {
 	ListingsPerS float64 `json:"listings_per_s"`
 	// UnexplainedStaleShare is the part of the honest peers' time spent stale with no fault to explain it.
 	UnexplainedStaleShare float64 `json:"unexplained_stale_share"`
+	// RosterChanges is how many versions followed the first. Nodes counts only the founders.
+	RosterChanges int `json:"roster_changes"`
 	// LostPeers is how many peers ran on machines that were lost.
 	LostPeers int `json:"lost_peers"`
 	// Sampling is set if listings or counts rest on a sample.

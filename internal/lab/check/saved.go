@@ -45,8 +45,8 @@ func (r *run) checkReceipts(res *Result) {
 
 func (r *run) verifyReport(rep history.Report) error {
 	b := rep.Body
-	if len(sorted(b.Committee)) != len(b.Committee) || len(b.Committee) < min(r.Header.CommitteeSize, r.Header.Nodes) {
-		return fmt.Errorf("%v is not a committee of %d peers", b.Committee, r.Header.CommitteeSize)
+	if least := r.leastCommittee(b.RosterVersion); len(sorted(b.Committee)) != len(b.Committee) || len(b.Committee) < least {
+		return fmt.Errorf("%v is not a committee of %d peers", b.Committee, least)
 	}
 	if err := verifyInclusion(rep.Peer, reportDigest(rep.Peer, r.Items[rep.Item], b.Evidence), b.Inclusion); err != nil {
 		return err
@@ -99,12 +99,17 @@ func (r *run) checkAudits(res *Result) {
 			violation = fmt.Sprintf("%s was saved for epoch %d at %s; after %v of its committee %v crashed, %s gave code %d and holders %s without the sender, though %v had it and were reachable",
 				r.name(rep.Item), audited(a), asked(rep.Answer), crashed, rep.Body.Committee,
 				asked(t.Answer), t.Code, some(t.Body.Holders), r.owing(a, t))
-		case rep.Body.Attempt == 0 && !slices.Equal(sorted(rep.Body.Committee), sorted(t.Body.Committee)):
+		case rep.Body.Attempt == 0 && r.oneVersion(rep.Body, t.Body) && !slices.Equal(sorted(rep.Body.Committee), sorted(t.Body.Committee)):
 			violation = fmt.Sprintf("%s has committee %v in epoch %d by %s, and %v by %s",
 				r.name(rep.Item), rep.Body.Committee, rep.Body.ReportEpoch, asked(rep.Answer), t.Body.Committee, asked(t.Answer))
 		}
 		res.judge(Saved, violation)
 	}
+}
+
+// oneVersion reports whether a receipt and a tally must have one home: in a run with one roster they do, whatever they say.
+func (r *run) oneVersion(rep history.ReportBody, t history.TallyBody) bool {
+	return len(r.eras) == 1 || rep.RosterVersion == t.RosterVersion
 }
 
 // audited returns the epoch in which a report must be counted: the one that it was called
@@ -142,7 +147,9 @@ func (r *run) decisive(a history.Audit) (last history.Tally, ok bool) {
 
 // owing returns the honest peers that owe an audit's tally its report: the keepers, and the sender while it holds the report.
 func (r *run) owing(a history.Audit, t history.Tally) []int {
-	if !r.mayAsk(t.Answer, audited(a)) {
+	// A newcomer may decline the tallies of its first epoch, and of earlier ones.
+	declined := !r.answered(t.Answer) && r.tenure[t.Peer].From >= r.endOf(audited(a))-r.Header.Epoch
+	if declined || !r.mayAsk(t.Answer, audited(a)) {
 		return nil
 	}
 	peers := r.keepers(a.Report, t)

@@ -64,6 +64,16 @@ func (ss spans) prolonged(by Time) spans {
 	return out
 }
 
+// within returns the part of the set that lies in a span.
+func (ss spans) within(bounds Span) (out spans) {
+	for _, s := range ss {
+		if part := (Span{max(s.From, bounds.From), min(s.To, bounds.To)}); part.From <= part.To {
+			out = append(out, part)
+		}
+	}
+	return out
+}
+
 // length is how much of the time from from to to is in a merged set.
 func (ss spans) length(from, to Time) (total Time) {
 	for _, s := range ss {

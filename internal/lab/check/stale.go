@@ -37,11 +37,12 @@ func (r *run) checkStale(res *Result) {
 // cuts returns, for each honest peer, when it had surely lost most neighbours.
 func (r *run) cuts() []spans {
 	cuts := make([]spans, r.Header.Nodes)
-	times := r.reach.turningPoints()
+	times := r.reach.turningPoints(r.eras)
 	for i, from := range times[:len(times)-1] {
-		net := r.reach.at(from)
-		for _, p := range r.honest {
-			if net.lostMost(p, r.neighbours[p], min(r.Header.Links, r.Header.Nodes-1)) {
+		net, slow, fast := r.reach.at(from), r.eraAt(from-clockBound), r.eraAt(from+clockBound) // by sound clocks
+		lostUnder := func(e *era, p int) bool { return net.lostMost(p, e.neighbours[p], min(e.Links, e.members-1)) }
+		for _, p := range r.eraAt(from).honest {
+			if lostUnder(slow, p) && lostUnder(fast, p) {
 				cuts[p] = append(cuts[p], Span{from, times[i+1]})
 			}
 		}
@@ -53,8 +54,11 @@ func (r *run) cuts() []spans {
 }
 
 // turningPoints returns every time at which what is sure changes, in order.
-func (re *reach) turningPoints() []Time {
+func (re *reach) turningPoints(eras []era) []Time {
 	times := []Time{forever}
+	for _, e := range eras[1:] {
+		times = append(times, e.From-clockBound, e.From, e.From+clockBound)
+	}
 	for _, s := range slices.Concat(re.gone...) {
 		times = append(times, s.From, s.To)
 	}

@@ -36,17 +36,18 @@ func (r *run) commonEntries() (entries []common) {
 	}
 	for item := range history.ItemID(len(r.Items)) {
 		sightings := r.feed.sightings.of(item)
-		if 2*len(sightings) <= len(r.honest) {
+		if !slices.ContainsFunc(r.eras, func(e era) bool { return 2*len(sightings) > len(e.honest) }) {
 			continue
 		}
-		seen, peers := map[view]bool{}, map[history.EntryID]int{}
+		seen, peers, found := map[view]bool{}, map[history.EntryID]int{}, map[history.EntryID]bool{}
 		for _, s := range sightings {
 			l, e := r.feed.lists[s.list], r.Entries[s.entry]
-			if e.Count == 0 || seen[view{s.entry, l.Peer}] {
+			if e.Count == 0 || seen[view{s.entry, l.Peer}] || !r.isMember(l.Peer, l.Received) {
 				continue
 			}
 			seen[view{s.entry, l.Peer}] = true
-			if peers[s.entry]++; peers[s.entry] == len(r.honest)/2+1 {
+			if peers[s.entry]++; !found[s.entry] && 2*peers[s.entry] > len(r.eraAt(l.Received).honest) {
+				found[s.entry] = true
 				entries = append(entries, common{e, l.Received})
 			}
 		}

@@ -29,7 +29,7 @@ func (r *run) checkWithheld(res *Result) {
 func (r *run) starvedSince() []Time {
 	since := slices.Repeat([]Time{forever}, r.Header.Nodes)
 	for _, p := range r.honest {
-		neighbours := r.neighbours[p]
+		neighbours := r.neighboursDuring(p, -forever, forever)
 		if len(neighbours) == 0 || slices.ContainsFunc(neighbours, func(q int) bool { return !r.liar[q] }) {
 			continue
 		}

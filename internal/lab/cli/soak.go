@@ -23,7 +23,7 @@ func soakCommand() *cobra.Command {
 	var from, seeds, replay uint64
 	var limit time.Duration
 	var out string
-	var reckless bool
+	var reckless, rosters bool
 	cmd := &cobra.Command{
 		Use:   "soak",
 		Short: "Simulate many random traces, and print the replay command of any failure",
@@ -39,6 +39,8 @@ and juries, and whether its hardware is slow or starved. docs/lab.md has the sha
 			ctx, run, command := cmd.Context(), sim.RunSeed, "tallylab soak"
 			if reckless {
 				run, command = sim.RunRecklessSeed, command+" --reckless"
+			} else if rosters {
+				run, command = sim.RunRosterSeed, command+" --rosters"
 			}
 			if cmd.Flags().Changed("replay") {
 				return simulate(cmd, out, func() (*history.History, error) { return run(ctx, replay) })
@@ -63,6 +65,10 @@ and juries, and whether its hardware is slow or starved. docs/lab.md has the sha
 	// This gains the hardest small networks. It is off because a few of them fail by luck alone, as N33 and N51 do.
 	// Turn it on to look for bugs that only those have. See journal/bugs/liars-surround-a-few-of-a-sparse-network.md.
 	flags.BoolVar(&reckless, "reckless", false, "give every sparse network 20 links and a third of liars, though luck may then break a promise")
+	// This gains eleven times as many roster changes. It is off because those seeds take twice as long, and tests name the others.
+	// Turn it on after changing how versions take over. See journal/rosters-in-traces.md.
+	flags.BoolVar(&rosters, "rosters", false, "give every seed roster changes, and not one in eleven")
+	cmd.MarkFlagsMutuallyExclusive("reckless", "rosters")
 	return cmd
 }
 

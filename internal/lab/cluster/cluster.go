@@ -42,6 +42,8 @@ type Options struct {
 	// The first question about a count then has an answer; that gain was not measured. It is off because it lengthens the start.
 	// Turn it on for a network that others will use at once, as `tallylab up` does. No journal entry weighs it.
 	CaughtUp bool
+	// Vacancies is how many places are kept for nodes that Join, as far as there is room.
+	Vacancies int
 	// Configure, if set, adds to each node's settings.
 	Configure func(*home.Config)
 	// Env adds to each node's environment, and overrides what the lab would choose.
@@ -65,6 +67,7 @@ type Options struct {
 // Cluster is a running network, or this machine's share of one.
 type Cluster struct {
 	*Stamper
+	options Options
 	dir     string
 	env     []string
 	founded *founding.Network
@@ -83,7 +86,7 @@ type Cluster struct {
 // Start founds a network and starts its nodes. It returns when each has all of
 // its links and is not stale. The context bounds only that wait.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
-	c := &Cluster{env: append(crowdedEnv(), o.Env...)}
+	c := &Cluster{options: o, env: append(crowdedEnv(), o.Env...)}
 	if err := c.start(ctx, o); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -184,7 +187,7 @@ func (c *Cluster) onClose(cleanup func() error) { c.cleanups = append(c.cleanups
 
 func (c *Cluster) localNodes(yield func(*node) bool) {
 	for _, n := range c.nodes {
-		if n != nil && !yield(n) {
+		if n != nil && !n.vacant.Load() && !yield(n) {
 			return
 		}
 	}

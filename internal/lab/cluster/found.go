@@ -22,7 +22,7 @@ const folderWriters = 32
 func (c *Cluster) found(o Options) error {
 	h := o.Header
 	random := rand.NewChaCha8(sha256.Sum256(fmt.Appendf(nil, "tallylab keys %d", h.Seed)))
-	w, err := founding.New(random, h.Genesis(o.Start), h.Sizes(), h.Nodes, func(i int) string { return c.layout.places[i].advertised.String() })
+	w, err := founding.New(random, h.Genesis(o.Start), h.Sizes(), h.Nodes, c.Address)
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (c *Cluster) config(o Options, i int) home.Config {
 
 // reconfigure moves the APIs of an earlier cluster's nodes to this one's lease.
 func (c *Cluster) reconfigure(o Options) error {
-	for i := range c.layout.places {
+	for i := range o.Header.Nodes {
 		if !c.Local(i) {
 			continue
 		}

@@ -61,7 +61,7 @@ func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err e
 	}
 	c.onClose(c.den.attacks.Close)
 
-	c.nodes = make([]*node, h.Nodes)
+	c.nodes = make([]*node, len(c.layout.places))
 	for i := range c.nodes {
 		if !c.Local(i) {
 			continue
@@ -73,6 +73,7 @@ func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err e
 			c.nodes[i].timerSlack, c.nodes[i].twin.timerSlack = liarsTimerSlack, liarsTimerSlack
 		} else {
 			c.nodes[i] = c.newNode(i, dir, filepath.Join(bin, "tallyfold"), "run")
+			c.nodes[i].vacant.Store(i >= h.Nodes)
 		}
 	}
 	c.usage = newTrafficMeter(c.layout)
@@ -106,7 +107,7 @@ func (c *Cluster) retireNodes() error {
 }
 
 func (c *Cluster) awaitReady(ctx context.Context, o Options) error {
-	patience := time.Minute + 2*c.genesis.Epoch + time.Duration(len(c.nodes))*200*time.Millisecond + max(0, time.Until(c.genesis.Start))
+	patience := time.Minute + 2*c.genesis.Epoch + time.Duration(o.Header.Nodes)*200*time.Millisecond + max(0, time.Until(c.genesis.Start))
 	deadline := time.Now().Add(patience)
 	via := &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{}}
 	defer via.CloseIdleConnections()

@@ -16,6 +16,7 @@ const (
 	leasePort = 9999
 	firstPort = 10000
 	portRange = 6000
+	perHost   = portRange / cut.BlockPorts // nodes, in a network across machines
 )
 
 // maxLocalNodes is what a lease has addresses for.
@@ -91,7 +92,6 @@ func onHosts(l lease, nodes int, hosts []string, hostIndex int) (*layout, error)
 	if hostIndex < 0 || hostIndex >= len(hosts) {
 		return nil, fmt.Errorf("the host index is %d; it must be from 0 to %d", hostIndex, len(hosts)-1)
 	}
-	const perHost = portRange / cut.BlockPorts
 	if nodes > perHost*len(hosts) {
 		return nil, fmt.Errorf("a machine has ports for %d nodes; add machines", perHost)
 	}

@@ -27,6 +27,9 @@ type node struct {
 	// timerSlack, if set, is how late the kernel may end its sleeps.
 	timerSlack time.Duration
 
+	// vacant is set for a place that no newcomer has taken yet.
+	vacant atomic.Bool
+
 	// A liar has a twin, which runs once twinned is set.
 	twin    *node
 	twinned atomic.Bool

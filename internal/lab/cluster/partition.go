@@ -44,15 +44,18 @@ func (c *Cluster) wire(o Options) error {
 			return fmt.Errorf("%w; run as root with nftables installed, or use the relay", err)
 		}
 	}
+	upTo := func(room int) int { return max(nodes, min(nodes+o.Vacancies, room)) }
 	if len(o.Hosts) > 0 {
-		c.layout, err = onHosts(lease, nodes, o.Hosts, o.HostIndex)
+		c.layout, err = onHosts(lease, upTo(perHost*len(o.Hosts)), o.Hosts, o.HostIndex)
 		return err
 	}
 	relayed := o.Partitions == Relay || o.Partitions == Auto && c.cutter == nil && nodes <= maxRelayNodes
-	if c.layout = onLoopback(lease, nodes, relayed, random); relayed {
-		return c.startRelay()
+	if !relayed {
+		c.layout = onLoopback(lease, upTo(maxLocalNodes), false, random)
+		return nil
 	}
-	return nil
+	c.layout = onLoopback(lease, upTo(maxRelayNodes), true, random)
+	return c.startRelay()
 }
 
 func (c *Cluster) startRelay() error {

@@ -17,8 +17,8 @@
 //
 //   - Each deliver line as an Offer, and each attempt to hand it over, to
 //     liars too, as a Post.
-//   - Each attack as an Attack, each fault as a Fault, and in the simulator
-//     whatever else impairs a peer as a Trouble.
+//   - Each attack as an Attack, each fault as a Fault, each roster change as a
+//     Version, and in the simulator whatever else impairs a peer as a Trouble.
 //   - At every honest peer, cut off or not, one unbroken chain of
 //     GET /v1/changes?wait=1s, each answer a List. After "reset", read all of
 //     /v1/popular and record it as one Whole List.

@@ -93,6 +93,7 @@ func (h *History) since(old *History) *History {
 		Offers:   h.Offers[len(old.Offers):],
 		Attacks:  h.Attacks[len(old.Attacks):],
 		Faults:   h.Faults[len(old.Faults):],
+		Versions: h.Versions[len(old.Versions):],
 		Troubles: h.Troubles[len(old.Troubles):],
 		Answers:  h.Answers[len(old.Answers):],
 		Posts:    h.Posts[len(old.Posts):],

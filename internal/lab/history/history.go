@@ -18,6 +18,7 @@ type History struct {
 	Offers   []Offer
 	Attacks  []Attack
 	Faults   []Fault
+	Versions []Version
 	Troubles []Trouble
 	Answers  []Answer
 	Posts    []Post
@@ -44,6 +45,7 @@ func concat(parts []*History) *History {
 	h.Offers = gather(parts, func(p *History) *[]Offer { return &p.Offers })
 	h.Attacks = gather(parts, func(p *History) *[]Attack { return &p.Attacks })
 	h.Faults = gather(parts, func(p *History) *[]Fault { return &p.Faults })
+	h.Versions = gather(parts, func(p *History) *[]Version { return &p.Versions })
 	h.Troubles = gather(parts, func(p *History) *[]Trouble { return &p.Troubles })
 	h.Answers = gather(parts, func(p *History) *[]Answer { return &p.Answers })
 	h.Posts = gather(parts, func(p *History) *[]Post { return &p.Posts })
@@ -193,13 +195,13 @@ func (h *History) Validate() error {
 	if s := head.Sampling; s != nil && (s.RatePPM < 1 || s.Need < 1 || s.Sample < s.Need || len(s.KeySeeds) != head.Nodes) {
 		return fmt.Errorf("the header has a rate of %d ppm, need %d, sample %d and %d key seeds", s.RatePPM, s.Need, s.Sample, len(s.KeySeeds))
 	}
-	var err error
+	err, peers := h.validateVersions(), h.Peers()
 	within := func(what string, id, limit int) {
 		if id < 0 || id >= limit {
 			err = fmt.Errorf("a record names %s %d, of %d", what, id, limit)
 		}
 	}
-	h.eachPeer(func(p int) { within("peer", p, head.Nodes) })
+	h.eachPeer(func(p int) { within("peer", p, peers) })
 	h.eachItem(func(id *ItemID) { within("item", int(*id), len(h.Items)) })
 	for _, e := range h.Entries {
 		within("item", int(e.Item), len(h.Items))
@@ -232,6 +234,9 @@ func (h *History) eachPeer(visit func(int)) {
 	for _, f := range h.Faults {
 		all(f.Peers)
 		all(f.Sides...)
+	}
+	for _, v := range h.Versions {
+		all(v.Leave)
 	}
 	for _, t := range h.Troubles {
 		all(t.Peers)

@@ -13,10 +13,11 @@ import (
 // findLosses returns a Loss for each machine that has no record which reaches the end of the
 // watch. If no machine got that far the whole run was cut short, and only the missing are lost.
 func findLosses(parts []*History) []Loss {
-	head := parts[0].Header
+	head, peers := parts[0].Header, 0
 	lastHeard, finished := map[int]Time{}, map[int]bool{}
 	for _, part := range parts {
 		machine := part.Header.Machine
+		peers = max(peers, part.Peers())
 		part.EachAnswer(func(a *Answer) { lastHeard[machine] = max(lastHeard[machine], a.Received) })
 		if part.Watched > 0 {
 			finished[machine] = true
@@ -32,7 +33,7 @@ func findLosses(parts []*History) []Loss {
 		if !heard {
 			loss.From = math.MinInt64
 		}
-		for peer := machine; peer < head.Nodes; peer += head.Machines {
+		for peer := machine; peer < peers; peer += head.Machines {
 			loss.Peers = append(loss.Peers, peer)
 		}
 		losses = append(losses, loss)

@@ -116,6 +116,9 @@ func (r *Recorder) Attack(v Attack) { add(r, &r.kept.Attacks, v) }
 // Fault records a fault.
 func (r *Recorder) Fault(v Fault) { add(r, &r.kept.Faults, v) }
 
+// Version records a roster version.
+func (r *Recorder) Version(v Version) { add(r, &r.kept.Versions, v) }
+
 // Trouble records a span in which peers were impaired.
 func (r *Recorder) Trouble(v Trouble) { add(r, &r.kept.Troubles, v) }
 

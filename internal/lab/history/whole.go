@@ -68,7 +68,7 @@ func requireBeginnings(parts []*History) error {
 }
 
 func (h *History) requirePeers() error {
-	watched := make([]bool, h.Header.Nodes)
+	watched := make([]bool, h.Peers())
 	for _, l := range h.Lists {
 		watched[l.Peer] = true
 	}

@@ -89,29 +89,7 @@ func TestALostMachine(t *testing.T) {
 	for host, block := 1, rand.IntN(250); host <= 4; host++ {
 		network.Hosts = append(network.Hosts, fmt.Sprintf("127.252.%d.%d", block, host))
 	}
-	var paths []string
-	var machines sync.WaitGroup
-	for i := range len(network.Hosts) - 1 {
-		o := network
-		o.HostIndex, o.Dir = i, t.TempDir()
-		file, err := os.Create(filepath.Join(o.Dir, "history"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		paths = append(paths, file.Name())
-		machines.Go(func() {
-			next, stop := w.Lines()
-			defer stop()
-			_, err := Run(t.Context(), Options{Cluster: o, Next: next, History: file})
-			if err = errors.Join(err, file.Close()); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	if machines.Wait(); t.Failed() {
-		return
-	}
-	h, err := history.ReadRun(paths...)
+	h, err := history.ReadRun(playShares(t, w, network, len(network.Hosts)-1)...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -134,6 +112,32 @@ func TestALostMachine(t *testing.T) {
 	if s := res.Summary; len(res.Violations) > 0 || s.LostPeers != 4 || s.Checked.Listed == 0 || res.Verdict(check.NotListed) != check.Kept {
 		t.Errorf("lost %d peers, checked %+v, and found %v", s.LostPeers, s.Checked, res.Violations)
 	}
+}
+
+// playShares runs those of the first few machines, and returns their histories' files.
+func playShares(t *testing.T, w *workload.Workload, network cluster.Options, shares int) (paths []string) {
+	var machines sync.WaitGroup
+	for i := range shares {
+		o := network
+		o.HostIndex, o.Dir = i, t.TempDir()
+		file, err := os.Create(filepath.Join(o.Dir, "history"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		paths = append(paths, file.Name())
+		machines.Go(func() {
+			next, stop := w.Lines()
+			defer stop()
+			_, err := Run(t.Context(), Options{Cluster: o, Next: next, History: file})
+			if err = errors.Join(err, file.Close()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if machines.Wait(); t.Failed() {
+		t.FailNow()
+	}
+	return paths
 }
 
 // mortalFile takes no more once its context has ended.

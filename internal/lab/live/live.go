@@ -21,6 +21,8 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/play"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
 const (
@@ -57,6 +59,7 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 	if o.Earlier != nil {
 		o.Cluster.Resume, o.Cluster.Start, o.Next = true, o.Earlier.Header.Start, readAhead(o)
 	}
+	o.Cluster.Vacancies = trace.MaxNewcomers
 	began := time.Now()
 	c, zero, err := start(ctx, o, place)
 	if c != nil {
@@ -85,7 +88,10 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 			flushErr = errors.Join(rec.Flush(o.History), persist(o.History))
 		}
 	})
-	options := play.Options{Next: o.Next, Genesis: c.Genesis(), Roster: c.Roster(), Seed: o.Cluster.Header.Seed, Sparing: true, Progress: o.Progress}
+	options := play.Options{
+		Next: o.Next, Header: o.Cluster.Header, Founded: c.Founded(), Signer: sig.NewNetwork(head.Network),
+		Seed: o.Cluster.Header.Seed, Sparing: true, Progress: o.Progress,
+	}
 	if place != nil {
 		options.Meet = func(topic string, note any, patience time.Duration) (meeting.Notes, error) {
 			return place.Meet(ctx, topic, note, patience)
@@ -152,19 +158,32 @@ type network struct {
 	zero    time.Time
 	shared  bool // with other machines
 	nodes   []*node
+	entries entryCache
 	tasks   sync.WaitGroup
 }
 
 func newNetwork(ctx context.Context, c *cluster.Cluster, zero time.Time, shared bool) *network {
 	now := time.Now() // Its monotonic reading keeps the record in order if the clock is set.
-	n := &network{ctx: ctx, cluster: c, zero: now.Add(zero.Sub(now)), shared: shared, nodes: make([]*node, c.Roster().Len())}
-	entries := new(entryCache)
-	for peer := range n.nodes {
+	n := &network{ctx: ctx, cluster: c, zero: now.Add(zero.Sub(now)), shared: shared}
+	n.nodes = make([]*node, c.Roster().Len()+trace.MaxNewcomers)
+	for peer := range c.Roster().Len() {
 		if c.Local(peer) {
-			n.nodes[peer] = newNode(ctx, c.API(peer), func(m history.Item) []byte { return attest(c, peer, m) }, entries)
+			n.connect(peer)
 		}
 	}
 	return n
+}
+
+func (n *network) connect(peer int) {
+	stamp := func(m history.Item) []byte { return attest(n.cluster, peer, m) }
+	n.nodes[peer] = newNode(n.ctx, n.cluster.API(peer), stamp, &n.entries)
+}
+
+func (n *network) Address(peer int) string { return n.cluster.Address(peer) }
+
+func (n *network) Join(peer int, key *sig.PrivateKey, rosters []*roster.Roster) error {
+	n.connect(peer)
+	return n.cluster.Join(peer, key, rosters)
 }
 
 func (n *network) Now() history.Time { return time.Since(n.zero) }

@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/play"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -92,4 +93,9 @@ func (n *node) Status() (client.Status, error) {
 		n.received.read(bytes)
 	}
 	return status, err
+}
+
+func (n *node) AddRoster(next *roster.Roster) error {
+	_, err := n.client.AddRoster(n.ctx, next.Encode())
+	return err
 }

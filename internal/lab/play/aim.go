@@ -14,7 +14,7 @@ func (p *player) aimed(line trace.Line) trace.Line {
 		return line
 	}
 	if p.aim == nil {
-		p.aim = liar.Aim(p.Genesis, p.Roster)
+		p.aim = liar.Aim(p.Founded.Genesis, p.Founded.Roster)
 	}
 	fingerprint, _ := hex.DecodeString(line.Deliver) // The trace's reader has checked it.
 	fingerprint, err := p.aim(p.schemeOf(line.Scheme), fingerprint)

@@ -47,7 +47,7 @@ func (p *player) runAudit() bool {
 	return p.net.Sleep(0)
 }
 
-func (p *player) anyHonest() int { return p.honest[p.draw(len(p.honest))] }
+func (p *player) oneOf(peers []int) int { return peers[p.draw(len(peers))] }
 
 // mend undoes what the trace left broken.
 func (p *player) mend() {
@@ -63,7 +63,7 @@ func (p *player) mend() {
 		p.fault(line)
 	}
 	if len(repairs) > 0 {
-		p.awaitFresh(p.honest, deadline)
+		p.awaitFresh(p.members(p.honestHere()), deadline)
 	}
 }
 
@@ -225,7 +225,7 @@ func (p *player) gather(n int, attempt func(i int, enough func() bool) saved) (f
 // result's epoch is 0 if the peer did not accept it.
 func (p *player) deliverNew(label string) holding {
 	fingerprint := sha256.Sum256(fmt.Appendf(p.head.Network[:], "audit %s", label))
-	h := holding{subject: p.subject("", hex.EncodeToString(fingerprint[:])), peer: p.anyHonest()}
+	h := holding{subject: p.subject("", hex.EncodeToString(fingerprint[:])), peer: p.oneOf(p.local(p.team.honest))}
 	p.rec.Offer(history.Offer{At: p.net.Now(), Item: h.id, To: []int{h.peer}})
 	h.epoch = p.deliver(h.peer, []letter{{subject: h.subject}})[0]
 	return h

@@ -10,7 +10,7 @@ import (
 // damage is what the faults so far have left broken.
 type damage struct {
 	killed, paused []bool
-	partitioned    bool
+	sides          [][]int // of the partition, if there is one
 }
 
 func (d *damage) note(line trace.Line) {
@@ -23,14 +23,14 @@ func (d *damage) note(line trace.Line) {
 		}
 	}
 	if line.Fault == trace.Partition || line.Fault == trace.Heal {
-		d.partitioned = line.Fault == trace.Partition
+		d.sides = line.Sides
 	}
 }
 
 // repairs returns the faults that undo the damage.
 func (d *damage) repairs() []trace.Line {
 	var lines []trace.Line
-	if d.partitioned {
+	if len(d.sides) > 0 {
 		lines = append(lines, trace.Line{Fault: trace.Heal})
 	}
 	if peers := marked(d.paused); len(peers) > 0 {
@@ -97,6 +97,9 @@ func (p *player) fault(line trace.Line) {
 }
 
 func (p *player) impose(line trace.Line) error {
+	if line.Fault == trace.Roster {
+		return p.changeRoster(line)
+	}
 	if line.Fault != trace.Partition && line.Fault != trace.Heal {
 		line.Peers = p.local(line.Peers)
 		if len(line.Peers) == 0 {

@@ -34,7 +34,7 @@ func (p *player) subject(scheme, fingerprint string) subject {
 }
 
 // schemeOf fills in the scheme of a line that names none.
-func (p *player) schemeOf(scheme string) string { return cmp.Or(scheme, p.Genesis.Schemes[0]) }
+func (p *player) schemeOf(scheme string) string { return cmp.Or(scheme, p.head.Scheme) }
 
 // letter is one delivery to one peer.
 type letter struct {
@@ -48,6 +48,8 @@ type mailbox struct {
 	sparing bool
 	// killed is here so that thousands of posts a second need not take the lock that the trace does.
 	killed atomic.Bool
+	// early is set until a newcomer's first epoch.
+	early atomic.Bool
 
 	mu       sync.Mutex
 	waiting  []letter
@@ -127,7 +129,7 @@ func (box *mailbox) take(now history.Time) (batch []letter, wait time.Duration) 
 
 func (p *player) post(box *mailbox, batch []letter) {
 	epochs := make([]uint64, len(batch))
-	if !box.killed.Load() {
+	if !box.killed.Load() && !box.early.Load() {
 		epochs = p.deliver(box.peer, batch)
 	}
 	var refused []letter

@@ -18,8 +18,9 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/meeting"
 	"tallyfold.org/tallyfold/internal/lab/trace"
-	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/founding"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
 const (
@@ -33,10 +34,11 @@ var errStopped = errors.New("the run was interrupted")
 // Options says what to play.
 type Options struct {
 	// Next returns the trace's lines, and then io.EOF.
-	Next func() (trace.Line, error)
-	// Genesis and Roster are the network's.
-	Genesis *genesis.Genesis
-	Roster  *roster.Roster
+	Next   func() (trace.Line, error)
+	Header trace.Header
+	// Founded is the network, and Signer makes keys as its peers do.
+	Founded *founding.Network
+	Signer  *sig.Network
 	// Seed picks the samples.
 	Seed uint64
 	// Meet is for a network across machines. It hands in a note on a topic, and returns
@@ -61,20 +63,21 @@ type Options struct {
 
 type player struct {
 	Options
-	net    Network
-	rec    *history.Recorder
-	head   history.Header
-	liar   []bool
-	honest []int      // those on this machine
-	mail   []*mailbox // by peer; nil for one on another machine
-	past   past
-	team   team
+	net  Network
+	rec  *history.Recorder
+	head history.Header
+	liar []bool
+	mail []*mailbox // by peer; nil for one on another machine
+	past past
+	team team
 	// aim is made when it is first needed, by the task that reads the trace.
 	aim func(scheme string, fingerprint []byte) ([]byte, error)
 
 	audit atomic.Bool // set when the watch has ended
 
 	mu       sync.Mutex
+	honest   []int // those on this machine
+	rosters  []*roster.Roster
 	random   *rand.Rand
 	events   []trace.Line // faults and attacks that are due, the first being under way
 	damage   damage
@@ -90,8 +93,7 @@ func Run(net Network, rec *history.Recorder, opts Options) error {
 		p.resume(opts.Resume)
 	}
 	for _, peer := range p.honest {
-		net.Go(func() { p.watchList(peer) })
-		net.Go(func() { p.watchStatus(peer) })
+		p.watch(peer)
 	}
 	net.Go(p.sampleUsage)
 	net.Go(p.sampleLookups)
@@ -118,14 +120,20 @@ func Run(net Network, rec *history.Recorder, opts Options) error {
 	return p.failure()
 }
 
+func (p *player) watch(peer int) {
+	p.net.Go(func() { p.watchList(peer) })
+	p.net.Go(func() { p.watchStatus(peer) })
+}
+
 func newPlayer(net Network, rec *history.Recorder, opts Options) *player {
 	head := rec.History().Header
+	places := head.Nodes + trace.MaxNewcomers
 	p := &player{
-		Options: opts, net: net, rec: rec, head: head,
-		liar:   make([]bool, head.Nodes),
-		mail:   make([]*mailbox, head.Nodes),
+		Options: opts, net: net, rec: rec, head: head, rosters: []*roster.Roster{opts.Founded.Roster},
+		liar:   make([]bool, places),
+		mail:   make([]*mailbox, places),
 		random: rand.New(rand.NewPCG(opts.Seed, 0)),
-		damage: damage{killed: make([]bool, head.Nodes), paused: make([]bool, head.Nodes)},
+		damage: damage{killed: make([]bool, places), paused: make([]bool, places)},
 	}
 	for _, peer := range head.Liars {
 		p.liar[peer] = true
@@ -155,7 +163,7 @@ func (p *player) playLines() error {
 		} else if err != nil {
 			return err
 		}
-		if line.At() < p.past.until {
+		if p.expectNewcomers(line); line.At() < p.past.until {
 			p.replay(line)
 			continue
 		}

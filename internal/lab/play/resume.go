@@ -17,6 +17,7 @@ type Resumption struct {
 type past struct {
 	until     history.Time
 	lastOffer history.Time
+	alive     history.Time // the earlier player's last answer
 	accepted  map[receiver]bool
 	cut       trace.Line // the last partition or heal
 }
@@ -37,23 +38,27 @@ func (p *player) resume(r *Resumption) {
 			p.past.accepted[receiver{post.Peer, r.Earlier.Items[id]}] = true
 		}
 	}
-	var alive history.Time
-	r.Earlier.EachAnswer(func(a *history.Answer) { alive = max(alive, a.Received) })
+	r.Earlier.EachAnswer(func(a *history.Answer) { p.past.alive = max(p.past.alive, a.Received) })
 	var peers []int
 	for peer, box := range p.mail {
 		if box != nil {
 			peers = append(peers, peer)
 		}
 	}
-	p.rec.Fault(history.Fault{Began: alive, Done: r.Restarted, Kind: history.Kill, Peers: peers})
+	p.recordOutage(peers)
+}
+
+func (p *player) recordOutage(peers []int) {
+	r := p.Resume
+	p.rec.Fault(history.Fault{Began: p.past.alive, Done: r.Restarted, Kind: history.Kill, Peers: peers})
 	p.rec.Fault(history.Fault{Began: r.Restarted, Done: p.net.Now(), Kind: history.Restart, Peers: peers})
 }
 
-// replay plays a line that fell due before the resumption. Attacks do not end,
+// replay plays a line that fell due before the resumption. Attacks and rosters do not end,
 // so they begin again; faults at peers are over, now that every node has restarted.
 func (p *player) replay(line trace.Line) {
 	switch {
-	case line.Attack != "":
+	case line.Attack != "" || line.Fault == trace.Roster:
 		p.schedule(line)
 	case line.Deliver != "":
 		p.redeliver(line)

@@ -60,7 +60,7 @@ func (p *player) noteOffer(s subject, to []int) (followed int) {
 	if p.liar[followed] {
 		return -1
 	}
-	all.nextFollow = now + max(minFollowGap, followPerPeer/time.Duration(len(p.honest)))
+	all.nextFollow = now + max(minFollowGap, followPerPeer/time.Duration(max(1, len(p.honest))))
 	return followed
 }
 
@@ -72,7 +72,7 @@ func (p *player) remember(in *pool, h holding) {
 
 // sample asks random honest peers about each pool in turn, until the audit.
 func (p *player) sample(every time.Duration, ask func(peer int, about holding), pools ...*pool) {
-	for turn := 0; len(p.honest) > 0 && p.net.Sleep(every) && !p.audit.Load(); turn++ {
+	for turn := 0; len(p.honestHere()) > 0 && p.net.Sleep(every) && !p.audit.Load(); turn++ {
 		p.mu.Lock()
 		if kept := pools[turn%len(pools)].kept; len(kept) > 0 {
 			peer, about := p.honest[p.random.IntN(len(p.honest))], kept[p.random.IntN(len(kept))]
@@ -111,7 +111,7 @@ func (p *player) follow(h holding) {
 		case client.Saved:
 			p.remember(&p.subjects.saved, h)
 			if p.Pursue != nil && p.Pursue(answer) && p.sleepUntil(end) {
-				p.search(saved{h, answer}, p.honest)
+				p.search(saved{h, answer}, p.honestHere())
 				p.revisit(h)
 			}
 			return
@@ -139,8 +139,8 @@ func (p *player) revisit(first holding) {
 // seek audits a report in an epoch for which it is called saved, and otherwise records that epoch's tally.
 func (p *player) seek(h holding) {
 	if answer := p.report(h); answer.Body.State == client.Saved {
-		p.search(saved{h, answer}, p.honest)
+		p.search(saved{h, answer}, p.honestHere())
 	} else {
-		p.rec.Tally(p.tally(p.anyHonest(), h.subject, h.epoch))
+		p.rec.Tally(p.tally(p.oneOf(p.honestHere()), h.subject, h.epoch))
 	}
 }

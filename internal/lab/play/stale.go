@@ -14,7 +14,7 @@ const cutOffFor = 7 * time.Second
 // pauses just over half of that peer's neighbours.
 func (p *player) auditStale(peer int) {
 	var others []int
-	for other := range p.head.Nodes {
+	for _, other := range p.everyone() {
 		if other != peer {
 			others = append(others, other)
 		}

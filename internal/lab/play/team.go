@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 
 // team is the machines that audit together. It may be just this one.
 type team struct {
-	honest   []int // the peers of those that came to the first meeting
+	honest   []int // the peers of those that came to the first meeting, if they are on the roster to stay
 	meetings int
 	metAt    history.Time // when the last came to the latest, by its own clock
 	broken   bool         // a meeting failed, which ends the audit
@@ -37,7 +38,7 @@ type note[T any] struct {
 // callRoll finds out which machines are left.
 func (p *player) callRoll() {
 	came := meetWithin(p, rollPatience, true)
-	for peer := range p.head.Nodes {
+	for _, peer := range onRoster(p.rosterAt(math.MaxUint64), p.members(p.everyone())) {
 		if !p.liar[peer] && came[p.machineOf(peer)] {
 			p.team.honest = append(p.team.honest, peer)
 		}

@@ -21,7 +21,7 @@ const (
 // watchList follows one peer's list for as long as the network runs.
 func (p *player) watchList(peer int) {
 	cursor := ""
-	final := p.draw(len(p.honest)) < finalLists
+	final := p.draw(len(p.honestHere())) < finalLists
 	for pause := time.Duration(0); p.net.Sleep(pause); {
 		sent := p.net.Now()
 		got, err := p.net.Node(peer).Changes(cursor, history.ChangesWait)
@@ -84,7 +84,7 @@ func (p *player) sampleUsage() {
 }
 
 func (p *player) recordUsage() {
-	for _, peer := range p.honest {
+	for _, peer := range p.honestHere() {
 		if u, ok := p.net.Usage(peer); ok {
 			u.Peer, u.At = peer, p.net.Now()
 			p.rec.Usage(u)

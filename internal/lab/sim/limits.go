@@ -22,11 +22,19 @@ func (w *world) buildMachines(perMachine int) {
 	var shared *hardware
 	for i, n := range w.nodes {
 		if i%max(perMachine, 1) == 0 {
-			shared = &hardware{cores: resource{clock: &w.scheduler}, disk: resource{clock: &w.scheduler}}
+			shared = w.newHardware()
 		}
-		n.hardware = shared
-		n.upload.clock, n.download.clock = &w.scheduler, &w.scheduler
+		n.install(shared)
 	}
+}
+
+func (w *world) newHardware() *hardware {
+	return &hardware{cores: resource{clock: &w.scheduler}, disk: resource{clock: &w.scheduler}}
+}
+
+func (n *node) install(on *hardware) {
+	n.hardware = on
+	n.upload.clock, n.download.clock = &n.world.scheduler, &n.world.scheduler
 }
 
 // limitAll replaces the limits of every node.
@@ -65,7 +73,7 @@ func (w *world) starve(from, to time.Duration) {
 		atZero[i] = n.cpuTime()
 	}
 	w.Sleep(from)
-	for i, n := range w.nodes {
+	for i, n := range w.nodes[:len(atZero)] {
 		if needed := float64(n.cpuTime()-atZero[i]) / float64(from); !n.liar {
 			n.limit(trace.Limits{Speed: needed / 3})
 		}

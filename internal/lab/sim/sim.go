@@ -70,6 +70,10 @@ func Run(ctx context.Context, o Options) (*history.History, error) {
 	if err != nil {
 		return nil, err
 	}
+	return w.run(ctx, o)
+}
+
+func (w *world) run(ctx context.Context, o Options) (*history.History, error) {
 	done := false
 	w.Go(func() {
 		w.fail(w.play(o))
@@ -83,7 +87,7 @@ func Run(ctx context.Context, o Options) (*history.History, error) {
 	if w.record != nil {
 		h = w.record.History()
 	}
-	err = w.err
+	err := w.err
 	for w.stopped = true; w.due.len() > 0; {
 		w.runUntil(func() bool { return false })
 	}
@@ -129,7 +133,7 @@ func newWorld(o Options) (*world, error) {
 	}
 	w := &world{
 		random: rand.New(rand.NewPCG(o.Seed, 1)), founded: founded, signatures: signatures,
-		layouts: map[*roster.Roster]*overlay.Layout{},
+		layouts: map[uint64]*overlay.Layout{}, limits: h.Limits,
 	}
 	w.signer = sig.NewNetworkWith(founded.Genesis.ID(), signatures)
 	for i := range h.Nodes {
@@ -144,6 +148,9 @@ func newWorld(o Options) (*world, error) {
 		w.weather = calm
 	} else {
 		w.drawWeather()
+	}
+	for _, n := range w.nodes {
+		w.sites = append(w.sites, n.site)
 	}
 	return w, nil
 }
@@ -171,7 +178,8 @@ func (w *world) play(o Options) error {
 		w.planMishaps(o.Header.Length())
 	}
 	return play.Run(w, w.record, play.Options{
-		Next: o.Next, Genesis: g, Roster: w.founded.Roster, Seed: o.Seed, Pursue: o.Pursue, Revisit: o.Revisit, Progress: o.Progress,
+		Next: o.Next, Header: o.Header, Founded: w.founded, Signer: w.signer, Seed: o.Seed,
+		Pursue: o.Pursue, Revisit: o.Revisit, Progress: o.Progress,
 	})
 }
 

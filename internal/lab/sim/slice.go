@@ -107,7 +107,7 @@ func newSlice(o SliceOptions) (*slice, error) {
 	}
 	w := &world{
 		random: rand.New(rand.NewPCG(o.Seed, 1)), founded: founded, signatures: signatures, weather: calm,
-		layouts: map[*roster.Roster]*overlay.Layout{}, signer: sig.NewNetworkWith(founded.Genesis.ID(), signatures),
+		layouts: map[uint64]*overlay.Layout{}, signer: sig.NewNetworkWith(founded.Genesis.ID(), signatures),
 	}
 	for i := range o.Nodes {
 		// The layout shuffles ids, so every third is as good as a third at random.

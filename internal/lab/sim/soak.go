@@ -12,8 +12,17 @@ import (
 
 // RunSeed simulates one seed of the soak: a random workload, with mishaps. In a quarter
 // of the seeds the honest peers have slow hardware, and in an eighth they are starved for a while.
+// One in eleven has roster changes: those that no test had named before there were any.
 func RunSeed(ctx context.Context, seed uint64) (*history.History, error) {
+	if seed%11 == 4 && seed > 48 {
+		return RunRosterSeed(ctx, seed)
+	}
 	return runSeeded(ctx, workload.Random(seed), seed)
+}
+
+// RunRosterSeed is RunSeed with roster changes, whatever the seed.
+func RunRosterSeed(ctx context.Context, seed uint64) (*history.History, error) {
+	return runSeeded(ctx, workload.Random(seed).WithRosters(), seed)
 }
 
 // RunRecklessSeed is RunSeed with workload.Reckless.

@@ -28,9 +28,11 @@ type world struct {
 
 	founded    *founding.Network
 	signatures *signatures
-	signer     *sig.Network // for the lab's own signatures, which cost no node anything
-	layouts    map[*roster.Roster]*overlay.Layout
+	signer     *sig.Network               // for the lab's own signatures, which cost no node anything
+	layouts    map[uint64]*overlay.Layout // by roster version
 	nodes      []*node
+	sites      []site       // the founders', before any mishap
+	limits     trace.Limits // the header's
 	den        *liar.Den
 	standIns   *standIns // nil unless only a slice of the nodes runs
 }
@@ -66,10 +68,10 @@ func (w *world) Node(peer int) play.Node { return w.nodes[peer] }
 
 // layout is overlay.New, done once for all the peers.
 func (w *world) layout(network [32]byte, r *roster.Roster) *overlay.Layout {
-	if w.layouts[r] == nil {
-		w.layouts[r] = overlay.New(network, r)
+	if w.layouts[r.Version] == nil {
+		w.layouts[r.Version] = overlay.New(network, r)
 	}
-	return w.layouts[r]
+	return w.layouts[r.Version]
 }
 
 // Usage knows the CPU time charged and the bytes of the frames received, but not memory.

@@ -69,6 +69,9 @@ type Line struct {
 	Fault string  `json:"fault,omitempty"`
 	Peers []int   `json:"peers,omitzero"`
 	Sides [][]int `json:"sides,omitzero"`
+	// Join and Leave are for the fault Roster.
+	Join  []int `json:"join,omitzero"`
+	Leave []int `json:"leave,omitzero"`
 
 	Limits Limits `json:"limits,omitzero"` // For the fault Limit.
 }

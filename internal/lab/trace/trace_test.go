@@ -78,6 +78,11 @@ func TestRefusals(t *testing.T) {
 		{header + `{"t": 1, "fault": "limit", "peers": [1], "limits": {"speed": -1}}`, "the value -1"},
 		{header + `{"t": 1, "fault": "partition", "sides": [[1]]}`, "two or more"},
 		{header + `{"t": 1, "fault": "partition", "sides": [[1], [1]]}`, "twice"},
+		{header + `{"t": 1, "fault": "kill", "peers": [1], "leave": [1]}`, `takes "join" and "leave"`},
+		{header + `{"t": 1, "fault": "roster", "join": [7]}`, "which is 6"},
+		{header + `{"t": 1, "fault": "roster", "join": [6], "leave": [6]}`, "from 0 to 5"},
+		{header + strings.Repeat(`{"t": 1, "fault": "roster", "leave": [1]}`+"\n", 2), "already left"},
+		{header + `{"t": 1, "fault": "roster", "leave": [0, 1, 2, 3, 4, 5]}`, "no peer is left"},
 		{header + strings.Repeat(" ", maxLineBytes+1), "line 2"},
 	} {
 		if _, _, err := readAll(tc.text); err == nil || !strings.Contains(err.Error(), tc.want) {

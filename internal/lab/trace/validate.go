@@ -50,13 +50,15 @@ type validator struct {
 	schemes []string
 	liar    map[int]bool
 	last    float64
+	joined  int // of the nodes
+	left    map[int]bool
 }
 
 func newValidator(h Header) (*validator, error) {
 	if err := h.Validate(); err != nil {
 		return nil, err
 	}
-	v := &validator{nodes: h.Nodes, schemes: h.Schemes, liar: make(map[int]bool, len(h.Liars))}
+	v := &validator{nodes: h.Nodes, schemes: h.Schemes, liar: make(map[int]bool, len(h.Liars)), left: map[int]bool{}}
 	if len(v.schemes) == 0 {
 		v.schemes = []string{"stamp"}
 	}
@@ -78,6 +80,8 @@ func (v *validator) check(l Line) error {
 	switch {
 	case l.Fault != Limit && l.Limits != Limits{}:
 		return errors.New(`only a line with "fault": "limit" takes "limits"`)
+	case l.Fault != Roster && (l.Join != nil || l.Leave != nil):
+		return errors.New(`only a line with "fault": "roster" takes "join" and "leave"`)
 	case delivery && !attack && !fault:
 		return v.checkDelivery(l)
 	case attack && !delivery && !fault:
@@ -126,10 +130,13 @@ func (v *validator) checkAttack(l Line) error {
 }
 
 func (v *validator) checkFault(l Line) error {
-	if l.Fault == Limit {
+	switch l.Fault {
+	case Limit:
 		return v.checkLimit(l)
+	case Roster:
+		return v.checkRoster(l)
 	}
-	if err := oneOf("fault", l.Fault, Faults()); err != nil {
+	if err := oneOf("fault", l.Fault, append(Faults(), Roster, Limit)); err != nil {
 		return err
 	}
 	switch {

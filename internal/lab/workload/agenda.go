@@ -9,12 +9,16 @@ import (
 
 // agenda holds lines until their time. Those of one instant keep their order.
 type agenda struct {
-	share trace.Share // Lines that it does not need are left out.
-	queue queue
-	added int
+	share     trace.Share // Lines that it does not need are left out.
+	newcomers []newcomer
+	queue     queue
+	added     int
 }
 
 func (a *agenda) add(line trace.Line) {
+	for _, n := range a.newcomers {
+		line = n.recast(line)
+	}
 	line, needed := a.share.Part(line)
 	if !needed {
 		return

@@ -37,6 +37,7 @@ var scenarios = []scenario{
 	{"junk-victims", "junk, with one of a few honest victims among each item's holders", 4, third, junkWith(withVictims), nil},
 	{"junk-aimed", "junk, all of which belongs to one committee", 4, third, junkWith(aimed), nil},
 	{"silent", "all liars are silent, and 5% of the honest peers are down", 4, third, silent, nil},
+	{"rosters", "siege, while 5% of the peers join; later as many join and as many leave", 7, third, rosters, nil},
 	{"sampled", "thresholds so high that only a fifth of the holders report (from about 200 nodes)", 5, third, sampled, raiseThresholds},
 }
 

@@ -25,6 +25,8 @@ type script struct {
 	junk   *junkMail // Optional.
 	// fragile is for sizes too small to bear 38% of the peers out of play. Random faults take a few peers, or half.
 	fragile bool
+	// lastVersion is the epoch, from 0, in which the last roster version that is planned begins.
+	lastVersion int
 }
 
 // span is a stretch of the run.

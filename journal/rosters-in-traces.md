@@ -1,0 +1,16 @@
+# Roster changes in traces
+
+## The problem
+
+A history had one roster, and the simulator could not change it. One fault of roster changes had ten bug numbers, and no random run could meet any of them.
+
+## Choices
+
+| question | options | chosen |
+|---|---|---|
+| How does the lab learn of newcomers? | a key in the header; reading the trace twice; keeping places | Keeping 1,024 places. Tools that write traces know of no such key, and a trace is streamed. |
+| Which thresholds has a later version? | the same share; as many holders | As many holders, which is the default below 1,000 peers. The checker keeps one T. So changes of the threshold are tested only by the ambushes and `e2e`. |
+| Who is given a version? | everyone; one peer; a few on each side | Three on each side of a partition. It has to spread, and yet the checker knows when it is in force. Versions that spread late are left to the ambushes. |
+| What is a peer that is off the roster? | a new state in each check; unreachable | Unreachable, but not counted as out of play. Most checks then needed no change. |
+| Which ticket has a drawn claim around a change? | work out which version counted it; allow either | Either. The first would copy the protocol's rules of handover into the checker. So within two epochs of a change, the checks of drawn claims are looser. |
+| Which seeds of the soak? | a share drawn from the seed; a residue | Those over 48 that leave 4 when divided by 11. It was the only residue of 5, 7, 9, 11 or 13 that no named seed has. Six other seeds gave the same summary before and after. |
