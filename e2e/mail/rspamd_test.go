@@ -33,7 +33,7 @@ group "rbl" { .include "%[1]s/local.d/rbl_group.conf" }
 func (n network) startRspamd(i int) (scan func(mail, want string) string) {
 	dir, address := openDir(n.t), freeAddress(n.t)
 	must(n.t, os.Mkdir(filepath.Join(dir, "local.d"), 0o755))
-	installContrib(n.t, "rspamd/digest/r*", filepath.Join(dir, "local.d"), "SECRET", dnsSecret)
+	installContrib(n.t, "rspamd/digest/r*", filepath.Join(dir, "local.d"), "SECRET", dnsSecret, "local hash =", strictRules+"local hash =")
 	putFile(n.t, dir, "tlds", "com\norg\n")
 	config := putFile(n.t, dir, "rspamd.conf", fmt.Sprintf(rspamdSite, dir, address, n.startUnbound(i)))
 	startDaemon(n.t, "rspamd", "--no-fork", "--insecure", "--config", config, "--var", "DBDIR="+dir)
@@ -83,6 +83,7 @@ func TestRspamdCountsAndFlags(t *testing.T) {
 	}
 	n.awaitStatus(last, "claim", pyzorDigest(t, short), client.NotPopular)
 	unaware(bulkMail("lemons"), "Score: 0.00")
+	unaware("X-Refuse: yes\n"+bulkMail("rings"), "Symbol: TALLYFOLD_BULK (3.00)")
 
 	n.strand(last)
 	if result := unaware(bulkMail("rings"), "TALLYFOLD_BULK_FAIL"); !strings.Contains(result, "Score: 0.00") {

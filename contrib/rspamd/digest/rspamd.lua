@@ -92,3 +92,8 @@ selectors.register_extractor(rspamd_config, "tallyfold_digest", {
     end
   end,
 })
+
+-- Rspamd skips the lists once a message has the score to be refused, and the worst spam would never be counted.
+-- This symbol is never skipped for that, and nor is what it depends on.
+rspamd_config:register_symbol({ name = "TALLYFOLD_ALWAYS", type = "callback", flags = "fine", callback = function() end })
+rspamd_config:register_dependency("TALLYFOLD_ALWAYS", "TALLYFOLD_BULK")
