@@ -14,6 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/overlay"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/home"
 )
 
 const (
@@ -25,7 +26,7 @@ const (
 
 func (p *patient) checkPorts(ctx context.Context) Finding {
 	for _, port := range p.config.Ports() {
-		if p.wantsToken() || p.status != nil && slices.Contains(p.status.Ports, port.Name()) {
+		if p.mayHold(port) {
 			host, _, _ := net.SplitHostPort(port.Address)
 			port.Address = net.JoinHostPort(host, "0") // The node itself has the port, but the host may be new.
 		}
@@ -54,6 +55,14 @@ func (p *patient) checkPorts(ctx context.Context) Finding {
 		return doubt(fix, "peers dial %s, which cannot be reached from here: %v", p.self.Address, err)
 	}
 	return good("links at %s, API at %s", p.self.Address, p.config.API)
+}
+
+// mayHold is true of every port if a node is running, but has not named its own.
+func (p *patient) mayHold(port home.Port) bool {
+	if p.status == nil {
+		return p.wantsToken()
+	}
+	return len(p.status.Ports) == 0 || slices.Contains(p.status.Ports, port.Name())
 }
 
 // checkJuries asks whether enough of the roster is left for a jury to have a majority.
