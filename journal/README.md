@@ -58,6 +58,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 |---|---|
 | [near-keys](near-keys.md), [scopes](scopes.md) | three keys that near copies share, scored on real mail; clones against many domains |
 | [repeated-words](repeated-words.md) | keys drawn from the words that a text repeats, so that added words change them less |
+| [accepted-mail](accepted-mail.md) | how a node hears that mail was finally accepted, and how a header survives a content filter |
+| [saved-files](saved-files.md) | reading files and mailboxes as people save them, and which libraries do it |
 | [known-senders](known-senders.md) | whom a relay never marks, and why senders' signatures are not evidence |
 | [remembering](remembering.md) | a week of listings in 256 MiB |
 | [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin |
@@ -135,7 +137,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L47 | [A long list took over ten seconds to fetch](bugs/a-long-list-took-over-ten-seconds-to-fetch.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
 | M96, M99, M114 | [The layout of a web form joined different people's enquiries](bugs/a-web-forms-layout-joined-enquiries.md) |
-| M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bugs/readers-saw-the-ninth-bcc.md) |
 | M103, M104 | [A footer and one common word made a key](bugs/a-footer-and-one-common-word-made-a-key.md) |
 | M111, M112, M115, M116 | [A letter between two rules was keyed by its banner and footer, and a mail merge there had no common key](bugs/a-letter-between-two-rules-was-keyed-by-its-ends.md) |
 | N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bugs/thin-lines-go-stale-under-a-flood.md) |
@@ -354,6 +355,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M94 | [A known sender was marked while its DNS worked](bugs/a-known-sender-was-marked-while-its-dns-worked.md) |
 | M95 | [A short note was keyed by the disclaimer or the message below it](bugs/a-note-was-keyed-by-what-followed-a-rule.md) |
 | M102, M109 | [A letter above a rule was still keyed by its disclaimer](bugs/only-the-first-rule-kept-letters-apart.md) |
+| M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bugs/readers-saw-the-ninth-bcc.md) |
 | M105 | [An error for a repeated query beat the first one's key](bugs/a-second-querys-error-beat-the-key.md) |
 | M106 | [The scan port kept an mbox's first line if it named no sender](bugs/an-mbox-line-without-a-sender-was-kept.md) |
 | M107 | [A test's stopped milter was hung up on](bugs/a-stopped-milter-was-hung-up-on.md) |

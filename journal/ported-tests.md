@@ -14,3 +14,8 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | all of `ambush` on the drivers `network`, `arena` and `town` | each its own weak spot | The same tests, names and limits, on one driver, with rules by purpose. Their peers send the same frames in the same ticks: see [scenes](scenes.md). A rule that meets no message now fails its test | not yet read |
 | `ambush.TestAMemberNeverTakesMoreMemoryThanItReckons` | the bound on a member's memory | The same five cases. Their names now give a purpose, and not a kind | not yet read |
 | `growth.TestNetworkOutlivesItsFounders` | deadlines while a network grows, loses half and recovers | It stays. `sim.TestANetworkOutlivesItsFoundersInTime` also asserts its deadlines for listings, counts, receipts, epochs, waves of `stale` and readiness, at every peer. That has no authorities, change of key or move, and does not check that mail is taken at the first try | not yet read |
+| `milter.TestNoReaderSeesABccHoweverManyThereAre` (M98) | no reader sees a `Bcc` | No longer expected to fail. It wants such a message refused, where it wanted every line removed; two more shapes | not yet read |
+| `milter.TestEveryBccIsRemovedUpToTheLimitsOfPostfix` | removals are bounded | The same, but the padded header's fields are empty, since with addresses it is refused | not yet read |
+| `e2e/mail.TestMailThatPostfixHandsOnHasNoBccHoweverManyThereWere` | Postfix's own checks remove what the milter leaves | The running milter must refuse the message. It is then sent with the milter stopped, so it is not checked for our header | not yet read |
+| `node.TestPyzorNeedsANetworkOfClaims` | that setting stops the node | `cli/testdata/refusals.txtar`, through `run` and `doctor` | not yet read |
+| `judge.TestOnlyAlignedMailThatWasFoundUnlistedTeaches` | what teaches | `TestOnlyAcceptedMailThatWasFoundUnlistedTeaches`. Its unaligned case is in `scan.TestTheNodeIsToldOnlyOfAcceptedMailThatWasAligned` | not yet read |
