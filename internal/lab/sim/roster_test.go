@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 func TestSeedsWithRosterChangesKeepEveryPromise(t *testing.T) {
@@ -52,4 +53,16 @@ func TestNewcomersServeAndLeaversDoNot(t *testing.T) {
 	if again, _ := hs.run(t); !reflect.DeepEqual(h, again) {
 		t.Error("two runs gave different histories")
 	}
+}
+
+func TestPeersRestartAfterMoreVersionsThanAreKept(t *testing.T) {
+	t.Parallel()
+	hs := newHardship(t, "steady", workload.Options{Nodes: 8, Epochs: roster.Kept + 5, Rate: 0.5})
+	hs.add(trace.Line{T: 1, Fault: trace.Roster, Join: []int{8}, Leave: []int{0}})
+	for epoch := 1; epoch <= roster.Kept; epoch++ {
+		hs.add(trace.Line{T: float64(10*epoch + 1), Fault: trace.Roster})
+	}
+	hs.add(trace.Line{T: 10*roster.Kept + 15, Fault: trace.Restart, Peers: []int{0, 1, 8}})
+	_, summary := hs.run(t)
+	needCases(t, "roster changes", summary.RosterChanges, roster.Kept+1)
 }
