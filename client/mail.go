@@ -8,20 +8,30 @@ import (
 // A [Judgement] has one of a [Verdict]'s statuses, or one of these.
 const (
 	Remembered  = "remembered"  // The network listed the message earlier, but does not now.
+	Similar     = "similar"     // A hint: a trait of its header and one of its body are or were listed.
+	Related     = "related"     // A weaker hint: one trait is or was, or the key of a message that is never marked.
 	Known       = "known"       // It is from a known sender, and was neither reported nor looked up.
 	Allowed     = "allowed"     // The operator's allow list has it.
 	Uncounted   = "uncounted"   // It has no keys.
 	Unavailable = "unavailable" // The node gave no answer. Only a filter says this.
 )
 
-// NewSender is the reason of a weak mark. The message's sender signs it and names itself in it, as a
-// newsletter's does, but the relay has not had its mail before. What is listed may be only a clone.
-const NewSender = "new_sender"
+// The kinds of [Trait].
+const (
+	Subject = "subject"
+	ReplyTo = "reply-to"
+	Passage = "passage"
+	Layout  = "layout"
+	Link    = "link"
+)
 
 // Message is the body of POST /v1/mail: what a filter has found out about one message.
 type Message struct {
-	Keys         []Key    `json:"keys,omitempty"`
+	Keys         []Key    `json:"keys,omitempty" doc:"A listing of one marks the message, unless that is aligned or spared."`
 	FamiliarKeys []Key    `json:"familiar_keys,omitempty" doc:"If it is aligned, the keys in its sender's own scope. They replace the others if the relay accepted that sender on an earlier day."`
+	Traits       []Trait  `json:"traits,omitempty" doc:"What near copies tend to share. A listing of these only hints."`
+	Spared       bool     `json:"spared,omitempty" doc:"It may be one person's mail, as a bounce or a code is. Its keys are not reported, and only hint."`
+	Reply        bool     `json:"reply,omitempty" doc:"It names a message that it answers, and is not automatic. Its traits are learnt as stock, and not looked up."`
 	From         string   `json:"from,omitempty" doc:"The address of the author, if there is exactly one."`
 	Aligned      bool     `json:"aligned,omitempty" doc:"A valid DKIM signature is aligned with that address's domain."`
 	Named        bool     `json:"named,omitempty" doc:"It is aligned, and its text or its links name that domain."`
@@ -41,11 +51,19 @@ type Key struct {
 	Stamp       []byte `json:"stamp,omitempty" doc:"A gateway's stamp. With or without one, the key is claimed too, if the network accepts claims."`
 }
 
+// Trait is something that a message may share with others that are not its copies.
+type Trait struct {
+	Kind    string `json:"kind" enum:"subject,reply-to,passage,layout,link"`
+	Members []Hex  `json:"members" doc:"Up to eight hashes of eight bytes, from which the node makes its keys."`
+	Report  bool   `json:"report,omitempty" doc:"Its first key is to be reported, unless that has a member that is stock."`
+	Stamp   []byte `json:"stamp,omitempty" doc:"A gateway's stamp for that key."`
+}
+
 // Finding is what a node makes of a message.
 type Finding struct {
-	Status      string  `json:"status" enum:"popular,remembered,reported,not_popular,stale,known,allowed,uncounted"`
+	Status      string  `json:"status" enum:"popular,remembered,similar,related,reported,not_popular,stale,known,allowed,uncounted"`
 	Score       float64 `json:"score,omitempty" doc:"What a filter should add to the message's spam score."`
-	Reason      string  `json:"reason,omitempty" doc:"If it is allowed, the kind of entry; if uncounted, why; if marked, new_sender or nothing."`
+	Reason      string  `json:"reason,omitempty" doc:"If it is allowed, the kind of entry; if uncounted, why."`
 	Fingerprint string  `json:"fingerprint,omitempty" doc:"The key that is or was listed, or else the first."`
 	Scheme      string  `json:"scheme,omitempty"`
 	Count       int     `json:"count,omitempty" doc:"If it is listed now, the key's number of holders."`
@@ -56,6 +74,9 @@ type Finding struct {
 func (f Finding) Marked() bool {
 	return f.Status == Popular || f.Status == Remembered || f.Status == Reported
 }
+
+// Hinted says whether the message has a score, but no mark.
+func (f Finding) Hinted() bool { return f.Score > 0 && !f.Marked() }
 
 // Judgement answers POST /v1/mail.
 type Judgement struct {

@@ -60,6 +60,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [repeated-words](repeated-words.md) | keys drawn from the words that a text repeats, so that added words change them less |
 | [accepted-mail](accepted-mail.md) | how a node hears that mail was finally accepted, and how a header survives a content filter |
 | [saved-files](saved-files.md) | reading files and mailboxes as people save them, and which libraries do it |
+| [one-key-that-marks](one-key-that-marks.md), [scopes](scopes.md) | one key of all the words, and traits that only hint; clones against many domains |
+| [sparing](sparing.md), [reading-mime](reading-mime.md) | mail that no count may mark; what a library decodes, and what stays ours |
 | [known-senders](known-senders.md) | whom a relay never marks, and why senders' signatures are not evidence |
 | [remembering](remembering.md) | a week of listings in 256 MiB |
 | [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin |
@@ -107,6 +109,7 @@ Their measurements of a network are of the first protocol, or of the baseline.
 | The baseline, and the first protocol's parts | |
 |---|---|
 | [baseline](baseline.md), [baseline-under-attack](baseline-under-attack.md) | the two versions that others are measured against; what liars do to a committee's majority |
+| [near-keys](near-keys.md), [repeated-words](repeated-words.md) | recipes 2 to 5: three sampled keys, any of which marked |
 | [beacon](beacon.md) | one unpredictable value an epoch |
 | [editors](editors.md), [standing-in](standing-in.md) | proposing in time slots, and the slots that liars waste |
 | [tips](tips.md) | a second, quick way to a listing |
@@ -137,6 +140,8 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L47 | [A long list took over ten seconds to fetch](bugs/a-long-list-took-over-ten-seconds-to-fetch.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
 | M96, M99, M114 | [The layout of a web form joined different people's enquiries](bugs/a-web-forms-layout-joined-enquiries.md) |
+| M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bugs/readers-saw-the-ninth-bcc.md) |
+| M120 | [A wrapping with no letter in it can be marked](bugs/a-wrapping-with-no-letter-can-be-marked.md) |
 | M103, M104 | [A footer and one common word made a key](bugs/a-footer-and-one-common-word-made-a-key.md) |
 | M111, M112, M115, M116 | [A letter between two rules was keyed by its banner and footer, and a mail merge there had no common key](bugs/a-letter-between-two-rules-was-keyed-by-its-ends.md) |
 | N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bugs/thin-lines-go-stale-under-a-flood.md) |

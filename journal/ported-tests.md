@@ -19,3 +19,11 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `e2e/mail.TestMailThatPostfixHandsOnHasNoBccHoweverManyThereWere` | Postfix's own checks remove what the milter leaves | The running milter must refuse the message. It is then sent with the milter stopped, so it is not checked for our header | not yet read |
 | `node.TestPyzorNeedsANetworkOfClaims` | that setting stops the node | `cli/testdata/refusals.txtar`, through `run` and `doctor` | not yet read |
 | `judge.TestOnlyAlignedMailThatWasFoundUnlistedTeaches` | what teaches | `TestOnlyAcceptedMailThatWasFoundUnlistedTeaches`. Its unaligned case is in `scan.TestTheNodeIsToldOnlyOfAcceptedMailThatWasAligned` | not yet read |
+| `mail/fingerprint`: the tests that keep letters apart | no shared key between unrelated letters | the same tests, asked of the copy key. Traits may be shared, and only hint | not yet read |
+| `mail/fingerprint`: `survival_test.go`, with M88 and N69 | edited copies share a key | the same edits and limits: what the original reports must be among what the copy looks up | not yet read |
+| `TestASignatureOrAQuotationChangesNoKeyOfALongLetter`, `TestPicturesWithAFewWordsAreCountedWithTheSameWordsOnly`, `TestPicturesBesideButtonsAreCounted` | such copies are counted together | `…LeavesALongLetterItsHints`, `…AreOnlyHinted`, and the last by its name: they share a trait, and no copy key | not yet read |
+| `TestNearlyEmptyMailHasNoKey`, `TestEvenAShortNoteAboveAForwardHasNoneOfItsKeys` | a note is not marked for what follows it | they ask that it cannot be marked, where they asked for no key. The forward has `Fwd:` in its subject for that | not yet read |
+| `TestTheTextIsFound`, `TestWhatIsAnAttachment` | the HTML alternative is read | the plain alternative now differs only by a name, since all its words count | not yet read |
+| `TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress` | a Thai sentence that touches a link is read | it is dropped (M41), and the test asks that its banner cannot mark it | not yet read |
+| `TestTheSearchForABoundaryReadsLittleOfAHostileMessage` | the search for a boundary, and the second reading, are short | the search alone, within 64 KiB. There is no second reading, and the walk is bounded by the limit on work | not yet read |
+| `e2e/mail`: `corpus_test.go`, `milter_test.go`, `filters_test.go`; `mail/judge`; `mail/replay`; `TestActions`; `TestTheRelaysOwnMail` | listed signed mail is marked, refused and not learnt; it is deferred if the DNS fails | listed signed mail must be `related`, delivered and learnt, and is `related` if the DNS fails. Refusal is tested on unsigned mail. Liars frame and bury traits too | not yet read |

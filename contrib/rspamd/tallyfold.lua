@@ -32,12 +32,16 @@ local RULES = {
 -- delivers to it, so mail for anybody could pass as being for allowed recipients alone.
 local function envelope(task)
   local ip = task:get_from_ip()
-  return { ["Client-IP"] = ip and ip:is_valid() and ip:to_string() or nil }
+  local sender = (task:get_from("smtp") or {})[1]
+  return {
+    ["Client-IP"] = ip and ip:is_valid() and ip:to_string() or nil,
+    ["Mail-From"] = sender and sender.addr == "" and "<>" or nil, -- Only that of a bounce matters.
+  }
 end
 
 -- The answer is a line such as "popular; score=3; ...".
 local function score(task, answer)
-  local rule = RULES[answer:find("; reason=new_sender") and "related" or answer:match("^[%a_]+")]
+  local rule = RULES[answer:match("^[%a_]+")]
   if rule then
     task:insert_result(rule.name, 1, answer:match("fingerprint=(%x+)"))
   end

@@ -102,7 +102,7 @@ func TestTheStatusPageShowsMarksAndAllowsASender(t *testing.T) {
 			t.Fatalf("from %s: %+v, %v; want %s", m.From, got, err, want)
 		}
 	}
-	news := client.Message{From: "news@club.example", Aligned: true, Subject: "The January programme"}
+	news := client.Message{From: "news@club.example", Subject: "The January programme"}
 	receive(wanted, client.Message{From: "ada@home.example"}, client.NotPopular)
 	receive(spam, client.Message{From: "*@bank.example", Subject: subject}, client.Popular)
 	receive(spam, client.Message{From: "sales@watches.example", Subject: strings.Repeat("Watches", 40)}, client.Popular)
@@ -113,7 +113,7 @@ func TestTheStatusPageShowsMarksAndAllowsASender(t *testing.T) {
 	b.count("#marks button:not([hidden])", 2) // The address with a wildcard gets none.
 
 	b.click("#marks button")
-	b.see("#allow-result", "Added “sender news@club.example”")
+	b.see("#allow-result", "Added “spoofable-sender news@club.example”")
 	b.see("#marks button", "Allowed")
 	receive(spam, news, client.Allowed)
 	b.see("#mail-exempt", "^1$")

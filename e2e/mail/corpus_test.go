@@ -78,8 +78,15 @@ type delivery struct {
 }
 
 func (d delivery) keys() (keys []string) {
-	for _, key := range fingerprint.Read([]byte(d.text)).Keys(fingerprint.Sender{Domain: d.signer}) {
-		keys = append(keys, hex.EncodeToString(key))
+	m := client.Message{From: "office@" + d.signer, Aligned: d.signer != ""}
+	fingerprint.Read([]byte(d.text)).Describe(&m)
+	for _, key := range m.Keys {
+		keys = append(keys, hex.EncodeToString(key.Fingerprint))
+	}
+	for _, trait := range m.Traits {
+		if trait.Report {
+			keys = append(keys, hex.EncodeToString(fingerprint.ScopeOf(m).Reported(trait)))
+		}
 	}
 	return keys
 }
@@ -136,9 +143,13 @@ func TestTheCorpusThroughPostfixWhileAThirdLie(t *testing.T) {
 		switch marked := (client.Finding{Status: d.status}).Marked(); {
 		case d.kind == framedKnown && d.status != client.Known:
 			t.Errorf("a known sender's message is %s", d.status)
-		case (d.kind == clonedStranger || d.kind == relinkedFamiliar) && marked:
+		case d.signer != "" && marked:
+			t.Errorf("%s: a signed message is %s", d.kind, d.status)
+		case (d.kind == clonedStranger || d.kind == relinkedFamiliar) && d.status != client.NotPopular && d.status != client.Stale:
 			t.Errorf("%s: a message is %s", d.kind, d.status)
-		case slices.Contains([]string{bulkSpam, signedSpam, linkedSpam, clone, forgedKnown}, d.kind) && !marked && d.status != client.Stale:
+		case (d.kind == bulkSpam || d.kind == forgedKnown) && !marked && d.status != client.Stale:
+			t.Errorf("%s: a message is %s", d.kind, d.status)
+		case slices.Contains([]string{signedSpam, linkedSpam, clone}, d.kind) && d.status != client.Related && d.status != client.Stale:
 			t.Errorf("%s: a message is %s", d.kind, d.status)
 		}
 	}
@@ -189,7 +200,7 @@ func plainTexts(t *testing.T, corpus []delivery, kind string, sets int) [][]stri
 		slices.Reverse(words)
 		text := strings.Join(words, "\n") + "\n"
 		keys := delivery{text: "From: a@b.example\n\n" + text}.keys()
-		if len(keys) == 0 || slices.ContainsFunc(keys, func(key string) bool { return taken[key] }) {
+		if len(keys) == 0 || fingerprint.Read([]byte("\n"+text)).Spared != "" || slices.ContainsFunc(keys, func(key string) bool { return taken[key] }) {
 			continue
 		}
 		for _, key := range keys {
@@ -253,11 +264,11 @@ func (n network) attack(name string, mail ...[]delivery) {
 	}
 }
 
-// awaitListed waits until every relay's node lists a key of each message.
+// awaitListed waits until every relay's node lists the copy key of each message.
 func (n network) awaitListed(mail []delivery) {
 	n.t.Helper()
 	for _, d := range mail {
-		keys := d.keys()
+		keys := d.keys()[:1]
 		for i := range corpusRelays {
 			eventually(n.t, func() error {
 				got, err := n.client(i).Lookups(n.t.Context(), keys, "claim")
@@ -333,11 +344,11 @@ func countMarked(mail []delivery) int { return countOf(mail, client.Popular, cli
 func sharesMarked(arrived []delivery) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "mail\tdelivered\tmarked\tshare\tno keys\tno answer")
+	fmt.Fprintln(table, "mail\tdelivered\tmarked\tshare\thinted\tno keys\tno answer")
 	for _, kind := range corpusKinds {
 		mail := ofKind(arrived, kind)
-		fmt.Fprintf(table, "%s\t%d\t%d\t%.1f%%\t%d\t%d\n", kind, len(mail), countMarked(mail), 100*float64(countMarked(mail))/float64(len(mail)),
-			countOf(mail, client.Uncounted), countOf(mail, client.Stale, client.Unavailable))
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.1f%%\t%d\t%d\t%d\n", kind, len(mail), countMarked(mail), 100*float64(countMarked(mail))/float64(len(mail)),
+			countOf(mail, client.Similar, client.Related), countOf(mail, client.Uncounted), countOf(mail, client.Stale, client.Unavailable))
 	}
 	table.Flush()
 	return text.String()

@@ -66,12 +66,27 @@ func testFilter(t *testing.T, scores bool, start func(t *testing.T, scanPort str
 	}
 	await(spam, "popular; score=3;", 3)
 
+	near := letter("watches.example", own, pitch+"Sent to you with our compliments.\n")
+	traits := keysOfKind(t, near, "", "passage")[:1]
+	for score, prefix := range []string{"related; score=1;", "similar; score=2;"} {
+		eventually(t, func() error {
+			for i := range threshold {
+				n.claim(i, traits)
+			}
+			if got, scored := scan(near); !strings.HasPrefix(got, prefix) || scores && scored != float64(score+1) {
+				return fmt.Errorf("a near copy's header is %q and its score %v", got, scored)
+			}
+			return nil
+		})
+		traits = append(traits, keysOfKind(t, near, "", "subject")...)
+	}
+
 	news := choir.sign(letter(choir.domain, own, "The tenors rehearse on Thursday evening, and everybody should bring pencils. https://choir.example/\n"))
 	eventually(t, func() error {
 		for i := range threshold {
 			n.claim(i, keysOf(t, news, choir.domain))
 		}
-		if got, score := scan(news); !strings.HasPrefix(got, "popular; score=1; reason=new_sender;") || scores && score != 1 {
+		if got, score := scan(news); !strings.HasPrefix(got, "related; score=1;") || scores && score != 1 {
 			return fmt.Errorf("the header is %q and the score %v", got, score)
 		}
 		return nil

@@ -99,7 +99,7 @@ func TestAClaimedCampaignIsRefusedOnlyWhereTheOperatorChooses(t *testing.T) {
 	listed, err := n.client(0).AllPopular(t.Context())
 	var campaigns []string
 	for i := range peers {
-		campaigns = append(campaigns, keysOf(t, personalised(i), "")...)
+		campaigns = append(campaigns, keysOfKind(t, personalised(i), "", "", "passage")...)
 	}
 	if err != nil || slices.ContainsFunc(listed.Items, func(e client.Entry) bool { return !slices.Contains(campaigns, e.Fingerprint) }) {
 		t.Errorf("the list is %+v, %v; want the campaign alone", listed, err)
@@ -119,17 +119,18 @@ func TestAStampedCampaignIsRejectedAndItsUnsignedCloneFramesNobody(t *testing.T)
 	// Somebody sends the newsletter's text to every gateway.
 	n.campaign(gateways, "stamp", "", func(i int) string { return letter(choir.domain, i, news) })
 	fresh.expect("reader", letter(choir.domain, 4, news), rejected+"stamp")
+	keyless.expect("reader", letter(choir.domain, 5, news), rejected+"stamp "+oneOf(keysOf(t, letter(choir.domain, 5, news), "")))
 	fresh.expect("reader", choir.sign(letter(choir.domain, 4, news)), marked(client.NotPopular, "stamp"))
 
 	signedCopy := func(i int) string { return watches.sign(letter(watches.domain, i, pitch)) }
 	n.campaign(gateways, "stamp", watches.domain, signedCopy)
-	fresh.expect("reader", signedCopy(4), rejected+"stamp "+oneOf(keysOf(t, signedCopy(4), watches.domain)))
-	keyless.expect("reader", signedCopy(5), rejected+"stamp "+oneOf(keysOf(t, signedCopy(5), watches.domain)))
+	fresh.expect("reader", signedCopy(4), marked(client.Related, "stamp"))
+	keyless.expect("reader", signedCopy(5), marked(client.Related, "stamp"))
 
 	// This one links to its signer, so it could be a newsletter that was cloned.
 	linkedCopy := func(i int) string { return watches.sign(personalised(i)) }
 	n.campaign(gateways, "stamp", watches.domain, linkedCopy)
-	fresh.expect("reader", linkedCopy(4), deferred+"stamp "+oneOf(keysOf(t, personalised(4), watches.domain)))
+	fresh.expect("reader", linkedCopy(4), marked(client.Related, "stamp"))
 }
 
 func TestAKnownSenderIsNeverMarked(t *testing.T) {
@@ -141,7 +142,7 @@ func TestAKnownSenderIsNeverMarked(t *testing.T) {
 	signedCopy := func(i int) string { return choir.sign(letter(choir.domain, i, news)) }
 	n.campaign(relays, "claim", choir.domain, signedCopy)
 	n.campaign(relays, "claim", "", func(i int) string { return letter(choir.domain, i, news) })
-	fresh.expect("reader", signedCopy(4), rejected)
+	fresh.expect("reader", signedCopy(4), marked(client.Related, "claim"))
 
 	n.seed(threshold, choir.domain)
 	must(t, n.Kill(threshold))
@@ -149,10 +150,10 @@ func TestAKnownSenderIsNeverMarked(t *testing.T) {
 	fresh.await("reader", signedCopy(4), "delivered [known;")
 	fresh.await("reader", letter(choir.domain, 4, news), "550 ") // From the same address, but unsigned.
 	fresh.expect("reader", strings.Replace(signedCopy(4), "For you", "Forged", 1), rejected)
-	fresh.expect("reader", lost.sign(letter(lost.domain, 4, news)), deferred) // The DNS fails for its key.
+	fresh.expect("reader", lost.sign(letter(lost.domain, 4, news)), marked(client.Related, "claim")) // The DNS fails for its key.
 
 	n.senders(threshold, "forget", choir.domain)
-	fresh.expect("reader", signedCopy(4), rejected)
+	fresh.expect("reader", signedCopy(4), marked(client.Related, "claim"))
 	for entry, kind := range map[string]string{"sender *@choir.example": "sender", "recipient reader@*": "recipient", "client 127.0.0.0/8": "client"} {
 		n.allow(threshold, entry)
 		fresh.await("reader", signedCopy(4), "delivered [allowed; reason="+kind)

@@ -68,12 +68,23 @@ func (n network) allow(i int, list string) {
 	must(n.t, os.WriteFile(filepath.Join(n.nodeDir(i), allow.FileName), []byte(list), 0o644))
 }
 
-// keysOf returns the keys that are reported for a message, which is aligned if a signer is given.
+// keysOf returns a message's copy key, which only hints if there is a signer.
 func keysOf(t testing.TB, message, signer string) []string {
 	t.Helper()
-	printed, err := run(t, message, "tallyfold", "fingerprint", "--signer", signer)
+	return keysOfKind(t, message, signer, "", "copy")
+}
+
+// keysOfKind returns those that `tallyfold fingerprint --all` prints with one of the kinds.
+func keysOfKind(t testing.TB, message, signer string, kinds ...string) (keys []string) {
+	t.Helper()
+	printed, err := run(t, message, "tallyfold", "fingerprint", "--all", "--signer", signer)
 	must(t, err)
-	return strings.Fields(printed)
+	for line := range strings.Lines(printed) {
+		if key, kind, _ := strings.Cut(strings.TrimSpace(line), " "); slices.Contains(kinds, kind) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // claim has node i report keys, trying again while it is busy.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 )
 
@@ -17,17 +20,21 @@ func newFingerprint() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "fingerprint [FILE]",
 		Short: "Print the keys of a mail message",
-		Long: `Print the keys that a relay would report for a message, one a line, and exit 1 if it has none.
+		Long: `Print the key whose listing would mark a message, and exit 1 if it has none.
+
+Signed mail has none, and nor has mail that may be one person's, such as a bounce or a code.
+With --all, the keys that can only hint are printed too, one a line, each followed by its kind.
 
 The message, with its header, is read from FILE or from standard input. Of an mbox, the first is taken.
 Mail with an aligned DKIM signature has other keys than mail without. No signature is checked here:
-the topmost Authentication-Results is believed. Its keys are others again at a relay that accepted the
+your server's Authentication-Results is believed. Its keys are others again at a relay that accepted the
 sender on an earlier day. The recipe is "` + fingerprint.Version + `".`,
 		Example: `  tallyfold fingerprint message.eml | xargs -n 1 tallyfold check`,
 		Args:    cobra.MaximumNArgs(1),
 	}
 	signer := cmd.Flags().String("signer", "", "take the message as signed by its author's `domain`, whatever its header says")
 	familiar := cmd.Flags().Bool("familiar", false, "print the keys at a relay that accepted the signed sender on an earlier day")
+	all := cmd.Flags().Bool("all", false, "also print the keys that only hint, each followed by its kind")
 	cmd.RunE = func(cmd *cobra.Command, files []string) error {
 		raw, err := firstMessage(cmd.InOrStdin(), files)
 		if errors.Is(err, errMoreMessages) {
@@ -35,22 +42,43 @@ sender on an earlier day. The recipe is "` + fingerprint.Version + `".`,
 		} else if err != nil {
 			return err
 		}
-		from := fingerprint.Sender{Domain: strings.ToLower(*signer), Familiar: *familiar}
-		if from.Domain == "" {
-			from.Domain = mailbox.Describe(raw).Aligned
+		domain := cmp.Or(strings.ToLower(*signer), mailbox.Describe(raw).Aligned)
+		m, sketch := client.Message{From: "@" + domain, Aligned: domain != ""}, fingerprint.Read(raw)
+		sketch.Describe(&m)
+		lines := keyLines(m, *familiar && m.Aligned, *all)
+		if len(lines) == 0 {
+			why := cmp.Or(sketch.Spared, "its sender has signed it")
+			return fmt.Errorf("this message is never marked: %s; --all prints any keys that hint", why)
 		}
-		keys := fingerprint.Read(raw).Keys(from)
-		if len(keys) == 0 {
-			return errors.New("this message is empty or nearly so, and is never counted; was its header left out?")
-		}
-		for _, key := range keys {
-			if _, err := fmt.Fprintf(cmd.OutOrStdout(), "%x\n", key); err != nil {
-				return err
-			}
-		}
-		return nil
+		_, err = cmd.OutOrStdout().Write(lines)
+		return err
 	}
 	return cmd
+}
+
+// keyLines has the keys that a relay with no stock looks up.
+func keyLines(m client.Message, familiar, hints bool) (lines []byte) {
+	traits := m.Traits
+	m.Traits = nil
+	plan := judge.PlanFor(m, familiar, nil)
+	for _, key := range plan.Marks {
+		lines = fmt.Appendf(lines, "%x\n", key)
+	}
+	if !hints {
+		return lines
+	}
+	for _, key := range plan.Body {
+		lines = fmt.Appendf(lines, "%x copy\n", key)
+	}
+	if plan.Trusted {
+		return lines
+	}
+	for _, t := range traits {
+		for _, key := range fingerprint.ScopeOf(m).Sought(t) {
+			lines = fmt.Appendf(lines, "%x %s\n", key, t.Kind)
+		}
+	}
+	return lines
 }
 
 var errMoreMessages = errors.New("there is more than one message")

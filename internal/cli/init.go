@@ -30,7 +30,7 @@ const portsApart = 10
 
 // schemeChoice says what each scheme gives and costs.
 const schemeChoice = `  stamp  A delivery counts once a source, a mail gateway that the network trusts, has signed it.
-         Lying members cannot list a message that was not delivered, so a listing may refuse mail.
+         Lying members cannot list a message that was not delivered.
          But any source can list anything, and mail that passes no source is not counted.
          Each gateway runs "tallyfold keygen --dir source --role source", and sends its card too.
   claim  A member's own word counts, so nobody needs to be trusted with a key.

@@ -86,9 +86,8 @@ With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 	// No journal entry weighs it; journal/relay.md has what the milter does.
 	flags.StringSliceVar(&o.allowFrom, "allow-from", nil, "the `networks` that may connect, besides loopback")
 	// Deferring or rejecting keeps listed mail out with no filter; the gain was not measured. Both are off because bulk is
-	// not spam: with no liars 0.7% of a corpus's wanted mail was marked, and liars with claims had 96% of their targets
-	// marked. Set --action once the marks have shown no wanted mail for a while, and --claim-action only if you trust
-	// every member. See journal/relay.md.
+	// not spam: an unsigned newsletter is marked too, and liars with claims can mark what they like.
+	// Set them only where no mail is wanted, as at a spam trap. See journal/sparing.md.
 	flags.TextVar(&o.config.Action, "action", milter.Header, "the `action` on mail that is listed by stamps: header, defer or reject")
 	flags.TextVar(&o.config.ClaimAction, "claim-action", milter.Header, "the `action` on mail that is listed by claims, which liars can make of anything")
 	flags.DurationVar(&o.timeout, "timeout", 2*time.Second, "how long a message waits for the node")

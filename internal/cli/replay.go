@@ -14,7 +14,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/mail/replay"
-	"tallyfold.org/tallyfold/internal/node/remember"
 )
 
 func newReplay() *cobra.Command {
@@ -25,21 +24,25 @@ func newReplay() *cobra.Command {
 
 A MAILBOX is an mbox file, a Maildir, or a folder of those or of single messages. It is only read,
 and neither a node nor the network is used. Each message stands for a copy that another relay got.
-A real network sees far more mail than you do, so it marks sooner and more, wanted bulk mail included.
+As in a network with the default settings, four copies list a text if they come in two five-minute epochs
+in a row, and it is then marked for seven days. A network also sees the copies that you did not get.
 
 Senders become known as they would at a new relay. No signature is checked: a message counts as
-signed if the topmost Authentication-Results says that DKIM passed for its author's domain.`,
+signed if your server's Authentication-Results says that DKIM passed for its author's domain.`,
 		Example: "  tallyfold replay ~/Maildir\n  tallyfold replay --marked /var/mail/postmaster",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	var rule replay.Rule
-	cmd.Flags().IntVar(&rule.Copies, "copies", 3, "mark a message once this many earlier ones have had one of its keys")
-	cmd.Flags().DurationVar(&rule.Within, "within", remember.MaxAge, "count only the copies that are this recent")
+	cmd.Flags().IntVar(&rule.Copies, "copies", replay.NetworkCopies, "list a text once this many messages have had its key")
+	cmd.Flags().DurationVar(&rule.Within, "within", 0, "count the copies that are this recent (default: the network's 5 to 10 minutes)")
 	top := cmd.Flags().Uint("top", 20, "how many campaigns to show")
 	marked := cmd.Flags().Bool("marked", false, "list every message that would have been marked, instead of the campaigns")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		if rule.Copies < 1 {
 			return errors.New("--copies must be at least 1")
+		}
+		if rule.Within <= 0 && cmd.Flags().Changed("within") {
+			return errors.New("--within must be above zero, such as 24h")
 		}
 		messages, err := readMailboxes(cmd.Context(), paths, cmd.ErrOrStderr())
 		if err != nil {
@@ -83,7 +86,7 @@ func readMailboxes(ctx context.Context, paths []string, progress io.Writer) (mes
 		}
 	}
 	if len(messages) == 0 {
-		return nil, fmt.Errorf("found no mail in %s; give an mbox file or a Maildir, not compressed", strings.Join(paths, ", "))
+		return nil, fmt.Errorf("found no mail in %s; give an mbox file or a Maildir", strings.Join(paths, ", "))
 	}
 	return messages, nil
 }
@@ -97,7 +100,7 @@ func printOutcomes(out io.Writer, messages []*replay.Message) {
 		{replay.Marked, "would have been marked"},
 		{replay.Unmarked, "not marked"},
 		{replay.Exempt, "exempt, from known senders"},
-		{replay.Uncounted, "too short to be counted"},
+		{replay.Uncounted, "signed, personal or too short to mark"},
 	} {
 		n := replay.Count(messages, line.outcome)
 		fmt.Fprintf(out, "  %s\t%d\t%.1f%%\n", line.label, n, 100*float64(n)/float64(len(messages)))

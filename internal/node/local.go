@@ -46,7 +46,13 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 	fetch := n.local.Past.FetchMissed(remember.Network{Current: current, Draw: n.drawWitnesses, StartOf: n.home.Genesis.StartOf})
 	running.Go(func() { follow(ctx) })
 	running.Go(func() { fetch(ctx) })
-	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders, n.log) })
+	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders.Save, n.log) })
+
+	stock, stockFile := &n.local.Mail.Stock, filepath.Join(n.home.DataDir(), "stock.v1")
+	if err := stock.Load(stockFile); err != nil {
+		n.log.Warn("the traits of trusted mail could not be read, and will be learnt anew", "error", err)
+	}
+	running.Go(func() { keepSaving(ctx, func() error { return stock.Save(stockFile) }, n.log) })
 }
 
 // drawWitnesses is [remember.Network.Draw]. It draws from the roster in force, since newcomers answer nobody before their time.
@@ -74,14 +80,14 @@ func (n *node) drawWitnesses() (members []remember.Ask, peers int) {
 	return members, inForce.Len()
 }
 
-func keepSaving(ctx context.Context, senders *known.File, log *slog.Logger) {
+func keepSaving(ctx context.Context, save func() error, log *slog.Logger) {
 	for ctx.Err() == nil {
 		select {
 		case <-time.After(saveSendersEvery):
 		case <-ctx.Done():
 		}
-		if err := senders.Save(); err != nil {
-			log.Warn("what was learnt of senders will be lost at a restart; free some space", "error", err)
+		if err := save(); err != nil {
+			log.Warn("what was learnt of senders and their mail will be lost at a restart; free some space", "error", err)
 		}
 	}
 }

@@ -48,3 +48,5 @@ Both pairs of the middle third can still be drawn from a banner or a footer that
 
 Which forms suffer is the luck of the order, and some got worse: made-up letters of 20 words, between a banner of 27 and a footer of 25, went from 1 join in 200 to 53.
 To draw more pairs from that third has not been tried.
+
+M104 was closed later, with [recipe 6](../one-key-that-marks.md).

@@ -18,3 +18,5 @@ The first fix allowed a banner only 30 words, and the tester's next had 41 (M115
 
 **Still open (M116).** `TestAVeryLongBannerAndAShortFooterJoinNoLettersBetweenRules` is expected to fail. To take a short section for a note however much precedes it lowered recall on SpamAssassin's corpus from 18.2% to 17.0%.
 A tester showed the same with a banner of 41 words and no rule below it: `TestALongBannerWithNoRuleAndAShortFooterJoinNoLetters`.
+
+M116 was closed later, with [recipe 6](../one-key-that-marks.md).

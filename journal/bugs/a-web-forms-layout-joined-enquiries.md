@@ -27,3 +27,5 @@ Each wider rule that we tried lost recall:
 | none with under twelve pairs of elements, likewise | plain templates | 18.2, 32.4 |
 
 To let that key only add to a score would leave the letters marked, and about as few spams refused as in the second row.
+
+M99 was closed later, with [recipe 6](../one-key-that-marks.md).

@@ -13,3 +13,5 @@
 **Test.** `TestALinkOrAnAddressTakesOnlyItsOwnClauseFromAParagraph` in `internal/mail/fingerprint`. For M55, `TestTheSearchForALinkCopiesNoPhrase` counts allocations, since tests assert no speeds; it would not notice a slow search that made none.
 
 **Still open (M57).** Such a stop inside a link is taken for its end, as a full-width one was already, so a name after it can reach a key: `TestNoKeyDependsOnANameAfterAStopInALink` is expected to fail. No full fix is possible, since a link with a clause after it is the same bytes. This is the lesser harm: the other choice gives wanted mail another's keys.
+
+M57 was closed later, with [recipe 6](../one-key-that-marks.md).

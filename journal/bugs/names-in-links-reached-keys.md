@@ -13,3 +13,5 @@
 **Test.** `TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress` in `internal/mail/fingerprint`.
 
 **Still open (M41).** An unbroken name of over 40 characters in a link still counts: `TestNoKeyDependsOnALongNameWithoutSpacesInALink` is expected to fail. No full fix is possible. A link that ends in such a name is the same bytes as a link with a sentence after it, so to drop the one is to lose the other, and with it every key of a short Thai letter.
+
+M41 was closed later, with [recipe 6](../one-key-that-marks.md).

@@ -16,3 +16,5 @@ At first a table did for a picture, so different people's "Please see attached" 
 **Still open (M101).** `TestAMailMergesNameApartFromItsTextLeavesAKey` is expected to fail: a name above a rule, below a ruled line or in a plain stub gives each copy keys of its own.
 No recipe can end that without joining letters. "Dear Anna" and "Dear Peter" above a rule and one text are, in form, "Thanks, Anna" and "Thanks, Peter" above one disclaimer, and a key depends on one message alone.
 The other two are likewise notes below a long banner (M82), and beside one (M83).
+
+M101 was closed later, with [recipe 6](../one-key-that-marks.md).

@@ -24,3 +24,5 @@ In the scripts without spaces three characters count as one of those words. With
 **Still open (M87).** `TestALongDisclaimerInTheSameTextJoinsNoLetters` is expected to fail. A disclaimer of over 30 words, or stock lines that are longer than the letter, can still hold a whole sample.
 No recipe can both end that and count near copies. Two letters of 20 words above one disclaimer of 200 are, word for word, two copies of a spam with 20 words of padding, and a key depends on one message alone.
 A relay could learn which lines most of its own mail has, but that covers only its own gateway's banner, and a large campaign looks the same.
+
+M87 was closed later, with [recipe 6](../one-key-that-marks.md).

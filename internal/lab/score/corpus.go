@@ -20,7 +20,8 @@ type Corpus struct {
 
 type message struct {
 	mailbox.Envelope
-	raw []byte
+	raw  []byte
+	spam bool
 	// topic is the subject without what replies and mailing lists add to it.
 	topic string
 	// scored says that the message is among those that the figures are of. The others only come before it.
@@ -55,7 +56,7 @@ func Load(argument string, tuning bool) (*Corpus, error) {
 		seen[identity] = true
 		switch kindOf(stored.Name, kind) {
 		case "spam":
-			c.spam = append(c.spam, m)
+			c.spam, m.spam = append(c.spam, m), true
 		case "ham":
 			c.ham = append(c.ham, m)
 		}
@@ -85,8 +86,10 @@ func kindOf(path, given string) string {
 	return ""
 }
 
+func byArrival(a, b *message) int { return a.Arrived.Compare(b.Arrived) }
+
 func halve(all []*message, tuning bool) []*message {
-	slices.SortStableFunc(all, func(a, b *message) int { return a.Arrived.Compare(b.Arrived) })
+	slices.SortStableFunc(all, byArrival)
 	scored := all[len(all)/2:]
 	if tuning {
 		all = all[:len(all)/2]

@@ -12,9 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"time"
-
-	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 )
 
 // Method is a way of telling that messages are copies.
@@ -25,8 +22,9 @@ type Method struct {
 
 // reading is what a method makes of one message.
 type reading struct {
-	Keys    []key
-	Seconds float64
+	// Keys are reported, and the sought ones are looked up.
+	Keys, sought []key
+	Seconds      float64
 }
 
 // key matches another with the same digest or, as in Rspamd, with more than half of the same shingles.
@@ -42,29 +40,11 @@ var (
 	rspamdScript []byte
 )
 
-// The methods. Pyzor and Rspamd are Debian's, each called as a library, so that starting it is not timed.
+// Pyzor and Rspamd are Debian's, each called as a library, so that starting it is not timed.
 var (
-	Tallyfold = Method{"Tallyfold", readWithTallyfold}
-	Pyzor     = Method{"Pyzor", readWithScript(pyzorScript, "/usr/bin/python3")}
-	Rspamd    = Method{"Rspamd", readWithScript(rspamdScript, "rspamadm", "lua")}
+	Pyzor  = Method{"Pyzor", readWithScript(pyzorScript, "/usr/bin/python3")}
+	Rspamd = Method{"Rspamd", readWithScript(rspamdScript, "rspamadm", "lua")}
 )
-
-func readWithTallyfold(_ context.Context, messages []*message) ([]reading, error) {
-	readings := make([]reading, len(messages))
-	for i, m := range messages {
-		began := time.Now()
-		keys := fingerprint.Read(m.raw).Keys(fingerprint.Sender{Domain: m.Aligned})
-		readings[i] = reading{asKeys(keys), time.Since(began).Seconds()}
-	}
-	return readings, nil
-}
-
-func asKeys(digests [][]byte) (keys []key) {
-	for _, digest := range digests {
-		keys = append(keys, key{Digest: string(digest)})
-	}
-	return keys
-}
 
 // readWithScript runs a script in a folder that has the messages as files named 0, 1 and so on.
 // The script writes a reading for each, in JSON, to the file "readings".
@@ -102,6 +82,7 @@ func parseReadings(file string, count int) ([]reading, error) {
 		if err := in.Decode(&readings[i]); err != nil {
 			return nil, fmt.Errorf("the reading of message %d of %d: %w", i, count, err)
 		}
+		readings[i].sought = readings[i].Keys
 	}
 	return readings, nil
 }

@@ -5,14 +5,15 @@ import (
 	"fmt"
 	"strings"
 
-	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/known"
+	"tallyfold.org/tallyfold/internal/mail/stock"
 )
 
 // Scopes measures what a spammer gains by signing, and what a clone does to wanted mail that is signed.
 // It leaves out the exemption of known senders.
 func Scopes(corpora []*Corpus) *Sheet {
-	s := &Sheet{Method: Tallyfold.Name}
+	s := &Sheet{Method: "Tallyfold's marks and hints"}
 	for _, c := range corpora {
 		s.signedSpam(c)
 	}
@@ -64,15 +65,13 @@ func (s *Sheet) signedSpam(c *Corpus) {
 		earlier, senders := newIndex(), known.New()
 		for i, m := range c.spam {
 			raw, domain := signing.sign(m, i)
-			keys := keysOf(raw, fingerprint.Sender{Domain: domain, Familiar: senders.Familiar(domain, m.Arrived)})
-			listed := earlier.lists(keys)
+			keys := keysOf(raw, domain, senders.Familiar(domain, m.Arrived))
+			listed := earlier.lists(keys.sought)
 			if m.scored {
 				s.count(signing.name, c, listed)
 			}
-			if !listed {
-				senders.Learn(domain, m.Arrived)
-			}
-			earlier.add(m, keys)
+			senders.Learn(domain, m.Arrived)
+			earlier.add(m, keys.Keys)
 		}
 	}
 }
@@ -92,8 +91,8 @@ func (s *Sheet) clonedHam(c *Corpus) {
 	for _, m := range c.ham {
 		_, domain, _ := strings.Cut(m.From, "@")
 		if m.scored && domain != "" && isNewsletter(m) {
-			s.clone(c, m, "a stranger's newsletter", fingerprint.Sender{Domain: domain})
-			s.clone(c, m, "a newsletter, at the relay that had the earlier ham,", fingerprint.Sender{Domain: domain, Familiar: senders.Familiar(domain, m.Arrived)})
+			s.clone(c, m, "a stranger's newsletter", domain, false)
+			s.clone(c, m, "a newsletter, at the relay that had the earlier ham,", domain, senders.Familiar(domain, m.Arrived))
 		}
 		senders.Learn(domain, m.Arrived)
 	}
@@ -106,15 +105,15 @@ func isNewsletter(m *message) bool {
 	return has("unsubscribe") && !has("\nin-reply-to:") && !has("\nlist-post:") && !has("\nmailing-list:")
 }
 
-func (s *Sheet) clone(c *Corpus, m *message, victim string, from fingerprint.Sender) {
+func (s *Sheet) clone(c *Corpus, m *message, victim, signer string, familiar bool) {
 	for _, cloning := range clonings {
 		raw, domain := cloning.sign(m, 0)
 		clones := newIndex()
-		clones.add(m, keysOf(raw, fingerprint.Sender{Domain: domain}))
-		s.count(victim+" marked after "+cloning.name, c, clones.has(keysOf(m.raw, from), anyMessage))
+		clones.add(m, keysOf(raw, domain, false).Keys)
+		s.count(victim+" scores after "+cloning.name, c, clones.has(keysOf(m.raw, signer, familiar).sought, anyMessage))
 	}
 }
 
-func keysOf(raw []byte, from fingerprint.Sender) []key {
-	return asKeys(fingerprint.Read(raw).Keys(from))
+func keysOf(raw []byte, signer string, familiar bool) reading {
+	return recipe{hints: true}.readingOf(judge.PlanFor(describe(raw, signer), familiar, new(stock.Stock)), 0)
 }

@@ -1,14 +1,17 @@
 // Package score measures how well keys find copies in real mail: Tallyfold's, Pyzor's and Rspamd's.
 //
 // Messages are replayed in order of arrival, and each stands for another relay.
-// No network runs, and nothing is forgotten. docs/keys.md defines each figure.
+// No network runs. docs/keys.md defines each figure.
 package score
 
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/node/remember"
 )
 
 const (
@@ -77,6 +80,8 @@ func Score(ctx context.Context, method Method, corpora []*Corpus) (*Sheet, error
 	for i, m := range all {
 		t.of[m] = readings[i]
 	}
+	t.recallWithin("ten minutes", 10*time.Minute)
+	t.recallWithin("a day", 24*time.Hour)
 	t.recall()
 	t.twins()
 	t.falseMatches()
@@ -95,14 +100,35 @@ func (t trial) recall() {
 		earlier := newIndex()
 		for _, m := range c.spam {
 			if m.scored {
-				t.count("recall", c, earlier.lists(t.of[m].Keys))
+				t.count("recall, counting for ever", c, earlier.lists(t.of[m].sought))
 			}
-			if m.edited != nil && earlier.lists(t.of[m.edited[0]].Keys) {
+			if m.edited != nil && earlier.lists(t.of[m.edited[0]].sought) {
 				for i := 1; i < len(edits); i++ {
-					t.count("still listed after "+edits[i].name, c, earlier.lists(t.of[m.edited[i]].Keys))
+					t.count("still listed after "+edits[i].name, c, earlier.lists(t.of[m.edited[i]].sought))
 				}
 			}
 			earlier.add(m, t.of[m].Keys)
+		}
+	}
+}
+
+// recallWithin lists a key when enough spams have it within the window, and then remembers it as a node does.
+func (t trial) recallWithin(name string, window time.Duration) {
+	for _, c := range t.corpora {
+		earlier, listed := newIndex(), newIndex()
+		for _, m := range c.spam {
+			remembered := func(last *message) bool { return m.Arrived.Sub(last.Arrived) <= remember.MaxAge }
+			if m.scored {
+				t.count("recall, counting for "+name, c, listed.has(t.of[m].sought, remembered))
+			}
+			earlier.add(m, t.of[m].Keys)
+			for _, k := range t.of[m].Keys {
+				copies := earlier.matches(k)
+				maps.DeleteFunc(copies, func(other *message, _ bool) bool { return m.Arrived.Sub(other.Arrived) > window })
+				if len(copies) >= listedAt {
+					listed.add(m, []key{k})
+				}
+			}
 		}
 	}
 }
@@ -118,7 +144,7 @@ func (t trial) twins() {
 			}
 			x := newIndex()
 			x.add(twin, t.of[twin].Keys)
-			t.count("twins that share a key", c, x.has(t.of[m].Keys, anyMessage))
+			t.count("twins that share a key", c, x.has(t.of[m].sought, anyMessage))
 		}
 	}
 }
@@ -140,8 +166,10 @@ func (t trial) falseMatches() {
 		for _, m := range c.ham {
 			if m.scored {
 				unrelated := func(other *message) bool { return other.topic != m.topic && other.From != m.From }
-				t.count("ham that shares a key with spam", c, spam.has(t.of[m].Keys, anyMessage))
-				t.count("ham that shares a key with unrelated ham", c, ham.has(t.of[m].Keys, unrelated))
+				withSpam, withHam := spam.has(t.of[m].sought, anyMessage), ham.has(t.of[m].sought, unrelated)
+				t.count("ham that shares a key with spam", c, withSpam)
+				t.count("ham that shares a key with unrelated ham", c, withHam)
+				t.count("ham that shares a key with either", c, withSpam || withHam)
 			}
 		}
 	}

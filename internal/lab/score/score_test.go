@@ -45,7 +45,7 @@ func TestFiguresOfAKnownCorpus(t *testing.T) {
 		"spam":       {watches, "Hi", watches, "Hi", watches, watches, watches, "Hi"},
 		"easy-ham-1": {choir, "OK", "OK", "OK", choir, watches, "OK", "OK"},
 	})
-	sheet, err := Score(context.Background(), Tallyfold, corpora)
+	sheet, err := Score(context.Background(), Marks, corpora)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,16 +53,17 @@ func TestFiguresOfAKnownCorpus(t *testing.T) {
 	Print(&table, corpora, sheet)
 	Print(&table, corpora, Scopes(corpora))
 	for _, line := range []string{
-		"| recall | ours | 50.00% of 4 |",
+		"| recall, counting for ten minutes | ours | 50.00% of 4 |",
+		"| recall, counting for ever | ours | 50.00% of 4 |",
 		"| still listed after 100 words of real prose prepended | ours | 0.00% of 2 |",
 		"| twins that share a key | ours | 50.00% of 4 |",
 		"| ham that shares a key with spam | ours | 25.00% of 4 |",
 		"| ham that shares a key with unrelated ham | ours | 25.00% of 4 |",
 		"| recall if each spam is signed by a new domain | ours | 50.00% of 4 |",
 		"| recall if each also links to its new domain | ours | 50.00% of 4 |",
-		"| a stranger's newsletter marked after an unsigned clone | ours | 0.00% of 1 |",
-		"| a stranger's newsletter marked after a clone signed by a new domain | ours | 0.00% of 1 |",
-		"| a stranger's newsletter marked after a clone that also links to that domain | ours | 100.00% of 1 |",
+		"| a stranger's newsletter scores after an unsigned clone | ours | 0.00% of 1 |",
+		"| a stranger's newsletter scores after a clone signed by a new domain | ours | 0.00% of 1 |",
+		"| a stranger's newsletter scores after a clone that also links to that domain | ours | 100.00% of 1 |",
 	} {
 		if !strings.Contains(table.String(), line) {
 			t.Errorf("want %q in\n%s", line, &table)

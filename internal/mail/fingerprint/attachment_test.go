@@ -37,7 +37,7 @@ func TestWhatIsAnAttachment(t *testing.T) {
 		"a whole message":       {"Content-Disposition: attachment\r\n" + multipart + letter, sentence},
 		"a letter after a logo": {multipart + "--b\r\nContent-Type: image/png\r\n\r\nAAAA\r\n" + named + sentence, sentence},
 		"a letter with a name":  {multipart + named + sentence, sentence},
-		"a named alternative":   {"Content-Type: multipart/alternative; boundary=b\r\n\r\n" + "--b\r\n\r\nListen, friend!\r\n" + named + punctuated, punctuated},
+		"a named alternative":   {"Content-Type: multipart/alternative; boundary=b\r\n\r\n" + "--b\r\n\r\nListen, Friend!\r\n" + named + punctuated, punctuated},
 	} {
 		if got, want := unsigned([]byte(tc.message)), unsigned([]byte("\r\n"+tc.text)); !slices.EqualFunc(got, want, bytes.Equal) {
 			t.Errorf("%s: got %.4x, want %.4x", name, got, want)

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/charmap"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 func TestWhatAMailProgramWritesJoinsNoLetters(t *testing.T) {
@@ -227,11 +225,7 @@ func TestTheLayoutOfAWebFormJoinsNoEnquiries(t *testing.T) {
 	}
 }
 
-// A layout key has nothing of the words, so that it outlasts a spammer's edits.
 func TestATemplateThatHoldsAllTheWordsJoinsNoLetters(t *testing.T) {
-	if knownbug.Open(t, "M99", `two letters share a key`) {
-		return
-	}
 	for _, form := range []string{webForm("<td><b>#</b></td></tr><tr>", "Name", "Email", "Message"), asHTML + strings.Replace(designedPage, "<h1>", "$<h1>", 1)} {
 		if joined(t, form, sentence, punctuated) > 0 {
 			t.Errorf("in %q, two letters share a key", form)
@@ -239,11 +233,11 @@ func TestATemplateThatHoldsAllTheWordsJoinsNoLetters(t *testing.T) {
 	}
 }
 
-func TestPicturesWithAFewWordsAreCountedWithTheSameWordsOnly(t *testing.T) {
+func TestPicturesWithAFewWordsAreOnlyHinted(t *testing.T) {
 	const pictures = `<table width="600"><tr><td><a href="a"><img src="a.png"></a></td></tr><tr><td bgcolor="red"><center><img src="b.png"></center></td></tr></table>`
 	for _, form := range []string{asHTML + pictures + "<p>$</p>", alternatives("$", pictures)} {
-		if n := joined(t, form, "To unsubscribe click here", "View online", "Thanks, Ada", "View online"); n != 1 {
-			t.Errorf("%q: %d have a key of another, want the one copy", form, n)
+		if page := []byte(strings.Replace(form, "$", "To unsubscribe click here", 1)); unsigned(page) != nil || reported(page) == nil {
+			t.Errorf("%q has the copy key %.4x, and reports %.4x", form, unsigned(page), reported(page))
 		}
 	}
 	for name, message := range map[string]string{
@@ -260,10 +254,10 @@ func TestPicturesWithAFewWordsAreCountedWithTheSameWordsOnly(t *testing.T) {
 }
 
 func TestPicturesBesideButtonsAreCounted(t *testing.T) {
-	const row = `<tr><td align="left"><a href="a"><b>$</b></a></td><td width="300"><a href="b"><img src="b.png"></a></td></tr>`
-	page := asHTML + `<center><img src="a.png"><table width="600">` + strings.Repeat(row, formLabels) + `</table></center>`
-	if n := joined(t, page, "Shop now", "Read more", "Shop now"); n != 1 {
-		t.Errorf("%d have a key of another, want the one copy", n)
+	const row = `<tr><td align="left"><a href="a"><b>Shop now</b></a></td><td width="300"><a href="b"><img src="b.png"></a></td></tr>`
+	page := []byte(asHTML + `<center><img src="a.png"><table width="600">` + strings.Repeat(row, 3) + `</table></center>`)
+	if unsigned(page) != nil || !share(reported(page), sought(page)) {
+		t.Errorf("it has the copy key %.4x, and reports %.4x", unsigned(page), reported(page))
 	}
 }
 
@@ -277,7 +271,7 @@ func TestANoteAboveARuleIsNotKeyedByWhatFollows(t *testing.T) {
 }
 
 func TestALetterAboveAnyRuleIsNotKeyedByWhatFollows(t *testing.T) {
-	below := strings.Repeat(caution, 3) + madeUp(endWords, latinWord)[199] // As in any disclaimer, words are repeated.
+	below := strings.Repeat(caution, 3) + madeUp(30, latinWord)[199] // As in any disclaimer, words are repeated.
 	for name, tc := range map[string]struct {
 		form  string
 		words int
@@ -332,12 +326,11 @@ func TestVietnameseLettersShareNoKey(t *testing.T) {
 			return short(d)
 		}
 		return pick(d, "không", "người", "những", "chúng", "trong", "nhiều", "thường", "trường", "nhanh", "chuyện", "thành")
-	}), madeUp(endWords, short)
+	}), madeUp(30, short)
 	for i := range letters {
 		letters[i] = ends[i] + letters[i] + ends[len(ends)-1-i]
 	}
-	// Above a footer, a pair of repeated words can still make the third key (M104).
-	for footer, most := range map[string]int{"": 0, notice: len(letters) / 100} {
+	for footer, most := range map[string]int{"": 0, notice: 0} {
 		if n := joined(t, "\r\n$"+footer, letters...); n > most {
 			t.Errorf("above %q, %d of %d letters have a key of another", footer, n, len(letters))
 		}
@@ -367,18 +360,13 @@ func TestAFooterAndOneLongWordJoinNoLetters(t *testing.T) {
 	}
 }
 
-// The footer reaches into the middle third of so short a text, where the words that it repeats must not be favoured.
 func TestABannerAndAFooterJoinNoLettersThatAreHardlyLonger(t *testing.T) {
 	if n := joined(t, "\r\n"+firstWords(caution, 12)+" $"+shortNotice, madeUp(26, latinWord)...); n > 0 {
 		t.Errorf("%d letters have a key of another", n)
 	}
 }
 
-// Over a third of this text is its banner, so even pairs of one weight may all be drawn from the banner and the footer.
 func TestALongBannerAndAShortFooterJoinNoLettersThatAreHardlyLonger(t *testing.T) {
-	if knownbug.Open(t, "M104", `letters have a key of another`) {
-		return
-	}
 	if n := joined(t, "\r\n"+firstWords(caution+caution, 27)+" $"+firstWords(shortNotice, 12), madeUp(30, latinWord)...); n > 0 {
 		t.Errorf("%d letters have a key of another", n)
 	}
@@ -405,18 +393,12 @@ func TestALetterBetweenTwoRulesIsNotKeyedByItsBannerAndFooter(t *testing.T) {
 
 // This is also the form of a spam with a line of its own for each copy, between rules near its end.
 func TestAVeryLongBannerAndAShortFooterJoinNoLettersBetweenRules(t *testing.T) {
-	if knownbug.Open(t, "M116", `letters have a key of another`) {
-		return
-	}
 	if n := joined(t, asHTML+strings.Repeat(caution, 4)+"<hr>$<hr>"+shortNotice, madeUp(6, latinWord)...); n > 0 {
 		t.Errorf("%d letters have a key of another", n)
 	}
 }
 
 func TestALongBannerWithNoRuleAndAShortFooterJoinNoLetters(t *testing.T) {
-	if knownbug.Open(t, "M116", `letters have a key of another`) {
-		return
-	}
 	if n := joined(t, asHTML+strings.Repeat(caution, 3)+"<p>$<hr>"+shortNotice, madeUp(6, latinWord)...); n > 0 {
 		t.Errorf("%d letters have a key of another", n)
 	}
@@ -434,7 +416,6 @@ func TestAMailMergeBelowALineAndARuleSharesAKey(t *testing.T) {
 	}
 }
 
-// Each third has few words of five letters, and they are the language's commonest.
 func TestShortVietnameseLettersAboveAFooterShareNoKey(t *testing.T) {
 	letters := madeUp(40, func(d *draft) string {
 		if d.IntN(3) > 0 {
@@ -449,9 +430,6 @@ func TestShortVietnameseLettersAboveAFooterShareNoKey(t *testing.T) {
 
 // With nothing between them, a letter and a long disclaimer are one text to us, as a spam and its padding are.
 func TestALongDisclaimerInTheSameTextJoinsNoLetters(t *testing.T) {
-	if knownbug.Open(t, "M87", `letters have a key of another`) {
-		return
-	}
 	if n := joined(t, "\r\n$"+madeUp(200, latinWord)[199], madeUp(20, latinWord)...); n > 0 {
 		t.Errorf("%d letters have a key of another", n)
 	}

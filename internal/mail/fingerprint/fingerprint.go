@@ -1,113 +1,150 @@
-// Package fingerprint gives a message up to three keys, such that near copies of it share one.
+// Package fingerprint gives a message one key that can mark it, and traits that can only hint.
 //
-// A key is a small sample of the words that a reader sees, or else the message's HTML layout. None depends on
-// the header, on attachments, on how the text was encoded, or on any digit, link or address in it, so a key
-// cannot give away a one-time code or a recipient.
+// The copy key is made of all the words that a reader sees, so no banner, footer or template gives it to two different
+// letters. Traits are what near copies tend to share. Nothing depends on how the text was encoded, on a number in it,
+// or on a link's path, so no key can give away a one-time code.
 //
 // Relays count together only if they agree on every rule here, so a change to one needs a new Version.
 // docs/keys.md has the recipe in full, and what a sender who knows it can do.
 package fingerprint
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
+
+	"tallyfold.org/tallyfold/client"
 )
 
 const (
-	// Version names the recipe, and is hashed into every key.
-	Version = "tallyfold mail 5"
+	// Version names the recipe, and is hashed into every key. It ends in a digest of what the recipe makes of the
+	// test vectors, which a test checks: so their keys cannot change while it stays the same.
+	Version = "tallyfold mail 6.87d05b6f"
 	// Size is the length of a key. In hex it fits one DNS label.
 	Size = 20
-	// MaxKeys is the most keys that a message has.
-	MaxKeys = 3
+	// markBytes end each key, and are the same in all those of one Version.
+	markBytes = 2
 )
 
 const (
-	// maxWords are read. A text that has so many is long, and its layout is a template that other texts are sent in too.
-	maxWords = 500
-	// openingWords make a key of their own, which nothing that is added at the end can change.
-	openingWords = 100
-	// A layout has so many different pairs of elements. A richer one is told from others even without its repeats.
-	leastElementPairs, richElementPairs = 6, 8
+	// maxWords of each part are read.
+	maxWords = 5000
+	// nameWords is the longest run of capitalised words that is taken for a name.
+	nameWords = 3
+	// leastMembers is above what a phone adds to an empty message.
+	leastMembers = 7
 )
+
+var versionDigest = sha256.Sum256([]byte(Version))
+
+// Outdated says that a fingerprint is as long as a key, but was not made by this recipe.
+func Outdated(fingerprint []byte) bool {
+	return len(fingerprint) == Size && !bytes.HasSuffix(fingerprint, versionDigest[:markBytes])
+}
 
 // Sketch is what a message's keys are made from. The zero value gives none.
 type Sketch struct {
-	features []feature
+	// Spared says why the message is never marked, whoever sent it. It is empty if the message can be.
+	Spared string
+
+	// copies has a digest of all its words, and one of those of a message that it returns.
+	copies [][]byte
+	traits []client.Trait
+	reply  bool
 	// sources are the text parts that were read, decoded but with their markup.
 	sources [][]byte
 }
 
-// feature is one trait that near copies tend to share, as a list of hashes.
-type feature struct {
-	kind   string
-	hashes []uint64
-}
-
 // Read sketches a message, given with its header. Any input is safe, and its cost is bounded whatever its size.
 func Read(raw []byte) Sketch {
-	body := readBody(raw)
-	shown, others := divide(body.pieces)
-	words := shown.text.legible()
-	repeated, ends := repeatedAmong(words), endsOf(words)
-
-	s := Sketch{sources: body.sources}
-	s.add(draw{kind: "words", members: longWords, repeated: repeated, leastInner: 1, leastLetters: leastSampleLetters}, words, ends)
-	// These members are not weighed, so one of them may be a pair that many texts have.
-	s.add(draw{kind: "opening", members: pairs, leastInner: 2}, words[:span(slices.All(words), openingWords)], ends)
-	// If any word may have been typed, the layout may be that of a signature, a banner or a mail program, which unrelated letters have too.
-	designed := shown.isDesigned()
-	// Captions may be a form's labels, or only buttons. So they rule out the layout alone, and not with all the words.
-	if designed && shown.captions < formLabels && shown.typed <= 0 && len(shown.text.words) < maxWords {
-		s.features = append(s.features, feature{"layout", layoutOf(shown.elements)})
-	} else {
-		s.add(draw{kind: "pairs", members: pairs, repeated: repeated, leastInner: 1}, words, ends)
+	b := readBody(bytes.TrimPrefix(raw, []byte("\ufeff")), new(work))
+	s := Sketch{Spared: b.spared(), copies: b.copies(), traits: b.traits(), sources: b.sources}
+	// A bounce names the message that it answers too, and must not escape the hints by that.
+	s.reply = (b.header.Get("In-Reply-To") != "" || b.header.Get("References") != "") && !isAutomatic(b.header)
+	if b.enclosed != nil && isAutomatic(b.header) {
+		returned := readBody(b.enclosed, b.work)
+		s.copies = append(s.copies, returned.copies()...)
+		s.traits = append(s.traits, returned.passages(false)...) // It may be a letter of the relay's own user.
 	}
-	// Pictures with too few words to sample are still counted, with copies that have the very same words.
-	if designed && len(s.features) == 0 && len(words) > 0 && shown.picturesFirst {
-		s.features = []feature{{"layout", appendHashes(layoutOf(shown.elements), words)}}
-	}
-	for i := range s.features {
-		s.features[i].hashes = append(s.features[i].hashes, others...)
+	if s.copies == nil && !b.unread {
+		s.Spared = "it is empty or nearly so"
 	}
 	return s
 }
 
-// layoutOf takes an element that comes several times in a row once, if enough is left.
-func layoutOf(elements []uint64) []uint64 {
-	if merged := slices.Compact(slices.Clone(elements)); distinctPairs(merged) >= richElementPairs {
-		return merged
+// Describe fills in a message's keys and traits. Its From and Aligned must have been set.
+func (s Sketch) Describe(m *client.Message) {
+	domain := m.From[strings.LastIndexByte(m.From, '@')+1:]
+	m.Named = m.Aligned && s.names(domain)
+	m.Spared, m.Reply, m.Traits = s.Spared != "", s.reply, slices.Clone(s.traits)
+	for _, digest := range s.copies {
+		m.Keys = append(m.Keys, client.Key{Fingerprint: keyOf(ScopeOf(*m), "copy", digest)})
+		if m.Aligned { // Only the node can tell whether the sender is familiar.
+			m.FamiliarKeys = append(m.FamiliarKeys, client.Key{Fingerprint: keyOf(ownScope(domain), "copy", digest)})
+		}
 	}
-	return elements
 }
 
-func appendHashes(hashes []uint64, words []word) []uint64 {
-	for _, w := range words {
-		hashes = append(hashes, w.hash)
+// copies returns a digest of the triples of every part, without names.
+// There is none if some text was not read, since that may be the letter.
+func (b *body) copies() [][]byte {
+	var triples []uint64
+	for _, p := range b.pages {
+		triples = appendTriples(triples, withoutNames(p.text.words))
+	}
+	if triples = distinct(triples); b.unread || len(triples) < leastMembers {
+		return nil
+	}
+	digest := sha256.New()
+	_ = binary.Write(digest, binary.BigEndian, triples) // A hash takes any write.
+	return [][]byte{digest.Sum(nil)}
+}
+
+func withoutNames(words []word) []word {
+	kept := make([]word, 0, len(words))
+	for len(words) > 0 {
+		run := 1
+		for run < len(words) && words[run].capital == words[0].capital {
+			run++
+		}
+		if !words[0].capital || run > nameWords {
+			kept = append(kept, words[:run]...)
+		}
+		words = words[run:]
+	}
+	return kept
+}
+
+// appendTriples adds a hash of every three words in a row. A shorter text gives a hash for each word.
+func appendTriples(hashes []uint64, words []word) []uint64 {
+	for i, w := range words {
+		if len(words) < 3 {
+			hashes = append(hashes, w.hash)
+		} else if i >= 2 {
+			hashes = append(hashes, pairOf(pairOf(words[i-2].hash, words[i-1].hash), w.hash))
+		}
 	}
 	return hashes
 }
 
-func (s *Sketch) add(d draw, words []word, ends [2][]word) {
-	if drawn := d.from(words, ends); drawn != nil {
-		s.features = append(s.features, feature{d.kind, drawn})
-	}
+func keyOf(scope Scope, kind string, value []byte) []byte {
+	sum := sha256.Sum256(append([]byte(Version+"\x00"+string(scope)+"\x00"+kind+"\x00"), value...))
+	return slices.Concat(sum[:Size-markBytes], versionDigest[:markBytes])
 }
 
-func (f feature) appendTo(b []byte) []byte {
-	b = append(append(b, f.kind...), 0)
-	for _, h := range f.hashes {
-		b = binary.BigEndian.AppendUint64(b, h)
-	}
-	return b
+// distinct sorts in place, and drops repeats.
+func distinct(hashes []uint64) []uint64 {
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
 }
 
-// distinctPairs counts the different pairs of neighbours.
-func distinctPairs(hashes []uint64) int {
-	var all []uint64
-	for i := 1; i < len(hashes); i++ {
-		all = append(all, pairOf(hashes[i-1], hashes[i]))
-	}
-	slices.Sort(all)
-	return len(slices.Compact(all))
+func pairOf(a, b uint64) uint64 { return scramble(scramble(a) + b) }
+
+// scramble is the permutation that ends SplitMix64.
+func scramble(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
 }

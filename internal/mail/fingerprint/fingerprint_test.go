@@ -3,18 +3,14 @@ package fingerprint
 import (
 	"bytes"
 	"encoding/base64"
-	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
-	// This has the MIME library convert character sets, in the whole process. The keys must be the same.
-	_ "github.com/emersion/go-message/charset"
+	"tallyfold.org/tallyfold/client"
 )
 
 const (
@@ -28,7 +24,59 @@ const (
 	multipart = "Content-Type: multipart/mixed; boundary=b\r\n\r\n"
 )
 
-func unsigned(raw []byte) [][]byte { return Read(raw).Keys(Sender{}) }
+func describe(raw []byte, signer string) client.Message {
+	m := client.Message{From: "ada@" + signer, Aligned: signer != ""}
+	Read(raw).Describe(&m)
+	return m
+}
+
+func fingerprints(keys []client.Key) (all [][]byte) {
+	for _, key := range keys {
+		all = append(all, key.Fingerprint)
+	}
+	return all
+}
+
+// unsigned returns the copy key, even if the message is spared.
+func unsigned(raw []byte) [][]byte { return fingerprints(describe(raw, "").Keys) }
+
+// reported returns the keys that a relay with no stock reports, and sought those that it looks up.
+func reported(raw []byte) (keys [][]byte) {
+	m := describe(raw, "")
+	if !m.Spared {
+		keys = fingerprints(m.Keys)
+	}
+	for _, t := range m.Traits {
+		if t.Report {
+			keys = append(keys, ScopeOf(m).Reported(t))
+		}
+	}
+	return keys
+}
+
+// sought leaves out those of links, which never score by themselves.
+func sought(raw []byte) [][]byte {
+	m := describe(raw, "")
+	keys := fingerprints(m.Keys)
+	for _, t := range m.Traits {
+		if t.Kind != client.Link {
+			keys = append(keys, ScopeOf(m).Sought(t)...)
+		}
+	}
+	return keys
+}
+
+// ofWords returns the copy key, and every key of the passages.
+func ofWords(raw []byte) [][]byte {
+	m := describe(raw, "")
+	keys := fingerprints(m.Keys)
+	for _, t := range m.Traits {
+		if t.Kind == client.Passage {
+			keys = append(keys, ScopeOf(m).Sought(t)...)
+		}
+	}
+	return keys
+}
 
 func share(a, b [][]byte) bool {
 	return slices.ContainsFunc(a, func(key []byte) bool {
@@ -40,37 +88,14 @@ func attached(kind, contents string) string {
 	return multipart + "--b\r\nContent-Type: " + kind + "\r\n\r\n" + contents + "\r\n--b--\r\n"
 }
 
-var update = flag.Bool("update", false, "write the test vectors anew, which is right only with a new Version")
-
-// Relays count together only if they all get these keys. Only page.eml names the signer.
-func TestVectors(t *testing.T) {
-	files, _ := filepath.Glob("testdata/vectors/*.eml")
-	got := fmt.Appendln(nil, Version)
-	for _, file := range files {
-		raw, err := os.ReadFile(file)
-		if err != nil {
-			t.Fatal(err)
-		}
-		got = fmt.Appendf(got, "%s unsigned %x\n", filepath.Base(file), unsigned(raw))
-		got = fmt.Appendf(got, "%s signed %x\n", filepath.Base(file), Read(raw).Keys(Sender{Domain: "shop.example"}))
-		got = fmt.Appendf(got, "%s familiar %x\n", filepath.Base(file), Read(raw).Keys(Sender{Domain: "shop.example", Familiar: true}))
-	}
-	const file = "testdata/vectors/keys.txt"
-	if *update {
-		if err := os.WriteFile(file, got, 0o644); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if want, err := os.ReadFile(file); err != nil || !bytes.Equal(got, want) {
-		t.Errorf("%v\ngot\n%swant\n%s", err, got, want)
-	}
-}
-
 func TestScopes(t *testing.T) {
-	// The link is far down, where no word is read any more.
 	copyOf := func(link, signer string, familiar bool) [][]byte {
 		page := asHTML + strings.Repeat(sentence, 100) + `<a href="https://` + link + `/">`
-		return Read([]byte(page)).Keys(Sender{signer, familiar})
+		m := describe([]byte(page), signer)
+		if familiar {
+			return fingerprints(m.FamiliarKeys)
+		}
+		return fingerprints(m.Keys)
 	}
 	newsletter, familiar := copyOf("WWW.Club.example", "news.club.example", false), copyOf("club.example", "news.club.example", true)
 	for name, tc := range map[string]struct {
@@ -106,8 +131,8 @@ func TestNearlyEmptyMailHasNoKey(t *testing.T) {
 		"short parts":        multipart + strings.Repeat("--b\r\n\r\nSent from my phone\r\n", 9) + "--b--",
 		"a bad header":       "no colon here\r\nSubject: " + sentence + "\r\nOK",
 	} {
-		if got := unsigned([]byte(message)); got != nil {
-			t.Errorf("%s: %x", name, got)
+		if canBeMarked(message) {
+			t.Errorf("%s: %x", name, unsigned([]byte(message)))
 		}
 	}
 }
@@ -122,7 +147,7 @@ func TestTheTextIsFound(t *testing.T) {
 		"a bad header":          "no colon here\r\n\r\n" + sentence,
 		"no last boundary":      multipart + "--b\r\n\r\n" + sentence,
 		"no boundary at all":    multipart + sentence,
-		"a plain alternative":   alternatives("View this online. "+sentence, sentence),
+		"a plain alternative":   alternatives("Dear Anna, "+sentence, sentence),
 		"after a large picture": multipart + "--b\r\nContent-Type: image/png\r\n\r\n" + strings.Repeat("AAAA\r\n", maxFramingBytes) + "--b\r\n\r\n" + sentence,
 		"hidden words":          asHTML + `<div style="DISPLAY: none !important"><div>a</div>` + punctuated + "</div>" + sentence,
 		"a hidden picture":      asHTML + `<img style="display:none">` + sentence,
@@ -134,13 +159,13 @@ func TestTheTextIsFound(t *testing.T) {
 	}
 }
 
-// Beside a shorter text, or below a ruled line, the same words could be a letter under a banner.
-func TestASignatureOrAQuotationChangesNoKeyOfALongLetter(t *testing.T) {
-	letter := "\r\n" + strings.Repeat(sentence, 5)
-	want := unsigned([]byte(letter))
+// The words that are added could be a letter under a banner.
+func TestASignatureOrAQuotationLeavesALongLetterItsHints(t *testing.T) {
+	letter := "\r\n" + madeUp(100, latinWord)[0] + "\r\n"
 	for _, start := range []string{"-- \r\n", "> "} {
-		if got := unsigned([]byte(letter + start + punctuated)); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
-			t.Errorf("after %q: got %x, want %x", start, got, want)
+		longer := []byte(letter + start + punctuated)
+		if share(unsigned(longer), unsigned([]byte(letter))) || !share(sought(longer), reported([]byte(letter))) {
+			t.Errorf("after %q it has the letter's copy key, or none of its traits", start)
 		}
 	}
 }
@@ -172,7 +197,19 @@ func hostile() map[string]func() []byte {
 		"long boundaries":  fill(nesting(strings.Repeat("a", 68)), "\r\n-x"),
 		"a long type":      fill("Content-Type: multipart/a;"+strings.Repeat("b ", 120<<10)+"\r\n\r\n", "a"),
 		"angle brackets":   fill(asHTML, "<"),
-		"Cyrillic":         fill("\r\n", "й"),
+		"long types":       fill(multipart, "--b\r\nContent-Type: a/b"+strings.Repeat(";a=\"", 250)+"\r\n\r\n"),
+		"stray lines":      fill(multipart+"--b\r\n", "a\r\n"),
+		"raw bytes":        fill(quotedPrintable, "\xff"),
+		"padding":          fill("Content-Transfer-Encoding: base64\r\n\r\n", "YQ=!"),
+		"UTF-7":            fill(labelled("utf-7", "+"), "BDwEOARA"),
+		"numbers": func() []byte {
+			return []byte(multipart + strings.Repeat("--b\r\n\r\n"+strings.Repeat(strings.Repeat("文.", 60)+"1234 ", 64)+"\r\n", 8))
+		},
+		"cues": func() []byte {
+			return []byte("Subject: " + strings.Repeat("文 ", 250) + "\r\n\r\n" + strings.Repeat("1234 ", 80_000))
+		},
+		"stops":    fill("\r\n", "/,文"),
+		"Cyrillic": fill("\r\n", "й"),
 		"a mixture": fill(strings.Repeat("a:\r\n", 20_000)+multipart+"--b\r\n"+quotedPrintable+strings.Repeat("=\n", 200_000)+
 			"\r\n--b\r\n\r\n"+strings.Repeat("й", 100_000)+"\r\n--b\r\n"+asHTML, "\u0301"),
 	}
@@ -272,8 +309,11 @@ func FuzzRead(f *testing.F) {
 	}
 	f.Add([]byte(asHTML + `<div style="opacity:0">a</div>` + designedPage + punctuated))
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		keys := unsigned(raw)
-		if len(keys) > MaxKeys || slices.ContainsFunc(keys, func(key []byte) bool { return len(key) != Size }) {
+		m := describe(raw, "")
+		if err := CheckTraits(m.Traits); err != nil || len(m.Keys) > 1 && !m.Spared {
+			t.Errorf("got %+v: %v", m, err)
+		}
+		if keys := sought(raw); slices.ContainsFunc(keys, func(key []byte) bool { return len(key) != Size }) {
 			t.Errorf("got %x", keys)
 		}
 	})

@@ -4,16 +4,10 @@ package fingerprint
 // so keys that were made of them would join unrelated letters.
 
 import (
-	"bufio"
 	"bytes"
-	"io"
-	"mime"
 	"regexp"
 	"slices"
 	"strings"
-
-	"github.com/emersion/go-message"
-	"github.com/emersion/go-message/textproto"
 )
 
 const (
@@ -25,61 +19,22 @@ const (
 	maxDelimiterBytes = 72
 	// maxSearchBytes are searched for a boundary that the header does not name.
 	maxSearchBytes = 4 << 10
-	// maxGuessedFramingBytes keeps a second reading from doubling the cost of hostile headers.
-	maxGuessedFramingBytes = 24 << 10
 )
 
-// split returns a message's header, as its body shows it to have been meant, and the bytes of it that were parsed.
-func split(raw []byte, spent *work) (header textproto.Header, contents []byte, parsed int) {
-	contents = afterHeader(raw, spent)
-	fields := raw[:len(raw)-len(contents)]
-	spent.spend(min(len(fields), maxFramingBytes) * framingByteSteps)
-	if len(fields) > maxFramingBytes {
-		header = salvage(fields[:maxFramingBytes])
-	} else if whole, err := textproto.ReadHeader(bufio.NewReader(bytes.NewReader(fields))); err != nil {
-		header = salvage(fields)
-	} else {
-		header, parsed = whole, len(fields)
+// asMeant returns a message as its body shows it to have been meant.
+func (b *body) asMeant(p part) part {
+	if !strings.HasPrefix(p.kind, "text/") || p.isAttachment(false) {
+		return p
 	}
-	kind, _ := contentType(message.Header{Header: header})
-	if !strings.HasPrefix(kind, "text/") || isAttachment(header, false) {
-		return header, contents, parsed
-	}
-	start := contents[:min(len(contents), maxSearchBytes)]
-	switch at, boundary := framingIn(start, strings.HasPrefix(kind, "text/html")); {
+	start := p.contents[:min(len(p.contents), maxSearchBytes)]
+	switch at, boundary := framingIn(start, p.kind == "text/html"); {
 	case at > maxPreambleBytes || at == len(start):
 	case boundary != "" && isStockPreamble(start[:at]): // It has parts, and does not say so.
-		header.Set("Content-Type", mime.FormatMediaType("multipart/mixed", map[string]string{"boundary": boundary}))
+		p.kind, p.params = "multipart/mixed", map[string]string{"boundary": boundary}
 	case len(bytes.TrimSpace(start[:at])) == 0 && restOfHeader.Match(start[at:]): // A blank line has cut its header in two.
-		rest := afterHeader(contents[at:], spent)
-		header, contents = salvage(start[at:min(len(start), len(contents)-len(rest))]), rest
+		return b.parse(p.contents[at:])
 	}
-	return header, contents, parsed
-}
-
-// salvage picks out of a malformed header the fields that say how to read the body.
-func salvage(fields []byte) (header textproto.Header) {
-	values, name := map[string][]byte{}, ""
-	for line := range bytes.Lines(fields) {
-		if line[0] != ' ' && line[0] != '\t' {
-			if name = contentField(line); values[name] != nil {
-				name = "" // The first holds.
-			}
-			_, line, _ = bytes.Cut(line, []byte(":"))
-		}
-		if name != "" {
-			values[name] = append(values[name], bytes.TrimRight(line, "\r\n")...)
-		}
-	}
-	for _, name := range contentFields {
-		if value := bytes.TrimSpace(values[name]); len(value) > 0 {
-			header.Set(name, string(value))
-		}
-	}
-	if !header.Has("Content-Type") {
-		header.Set("Content-Type", likeliestType)
-	}
-	return header
+	return p
 }
 
 // hasMarkup looks for what a browser takes for a tag or a comment, but for an address or a link in angle brackets, which hides nothing.
@@ -173,13 +128,13 @@ func ruledBoundary(text []byte, at int) string {
 	return ""
 }
 
-// beforeFraming cuts off any parts that a text has within it, and their preamble if that is all the rest.
-func beforeFraming(text []byte, html bool) []byte {
+// beforeFraming cuts a text at the first header within it. If there are parts, and a preamble is all the rest, that goes too.
+func beforeFraming(text []byte, html bool) (_ []byte, hasParts bool) {
 	at, boundary := framingIn(text, html)
 	if boundary != "" && at <= maxPreambleBytes {
-		return nil
+		return nil, true
 	}
-	return text[:at]
+	return text[:at], false
 }
 
 // isRuled is true of a line such as "--- Forwarded message ---", above which is a letter and no preamble.
@@ -204,12 +159,8 @@ func hasDelimiter(text []byte) bool {
 	return false
 }
 
-// shownBoundary returns the boundary before the first header of a part, or else the named one, and the contents unread.
-func shownBoundary(contents io.Reader, named string) (string, io.Reader) {
-	ahead := bufio.NewReaderSize(contents, maxSearchBytes)
-	start, _ := ahead.Peek(maxSearchBytes)
-	if _, shown := framingIn(start, false); shown != "" {
-		return shown, ahead
-	}
-	return named, ahead
+// shownBoundary returns the boundary before the first header of a part, or "".
+func shownBoundary(contents []byte) string {
+	_, shown := framingIn(contents[:min(len(contents), maxSearchBytes)], false)
+	return shown
 }

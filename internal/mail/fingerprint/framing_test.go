@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 const preamble = "This message is in MIME format. Since your mail reader does not understand\r\nthis format, some or all of this message may not be legible.\r\n\r\n"
@@ -69,7 +67,7 @@ func TestALetterAboveAForwardedMessageKeepsItsOwnKeys(t *testing.T) {
 			for _, gap := range []string{"\r\n", ""} {
 				form := header + "$" + gap + rule + "\r\nSubject: Offer\r\nContent-Type: text/plain\r\n\r\n" + sentence + "\r\n--b--\r\n"
 				got := unsigned([]byte(strings.Replace(form, "$", note, 1)))
-				if len(got) != MaxKeys || share(got, forwarded) || joined(t, form, note, punctuated+"\r\n") > 0 {
+				if len(got) != 1 || share(got, forwarded) || joined(t, form, note, punctuated+"\r\n") > 0 {
 					t.Errorf("%q: the keys %.4x are not the letter's own", header+gap+rule, got)
 				}
 			}
@@ -138,22 +136,19 @@ func TestABoundaryThatLooksLikeARuledLineJoinsNoLetters(t *testing.T) {
 func TestEvenAShortNoteAboveAForwardHasNoneOfItsKeys(t *testing.T) {
 	for _, rule := range []string{"-----Original Message-----", "--- Forwarded message ---", "---- Original Message ----", "________"} {
 		for _, fields := range []string{"From: shop@watches.example\r\nSubject: Offer\r\n", "\r\nDe : shop@watches.example\r\nEnvoyé : lundi\r\n", "发件人：shop\r\n主题：Offer\r\n"} {
-			// Any key would be drawn from what it quotes, and would join all who ask the same about that.
-			if got := unsigned([]byte("\r\nIs this real?\r\n\r\n" + rule + "\r\n" + fields + "\r\n" + repetitive)); got != nil {
-				t.Errorf("above %q it has the keys %.4x", rule+fields, got)
+			forward := "\r\nIs this real?\r\n\r\n" + rule + "\r\n" + fields + "\r\n" + repetitive
+			if share(unsigned([]byte(forward)), unsigned([]byte("\r\n"+repetitive))) || canBeMarked("Subject: Fwd: Offer\r\n"+forward) {
+				t.Errorf("above %q it has the key of what it quotes, or can be marked with all who ask the same", rule+fields)
 			}
 		}
 		headed := "\r\nSale!\r\n" + rule + "\r\nNote: " + repetitive
-		if !share(unsigned([]byte(headed)), unsigned([]byte(headed+" Hurry."))) {
+		if !share(reported([]byte(headed)), sought([]byte(headed+" Hurry."))) {
 			t.Errorf("a heading above %q ends the text", rule)
 		}
 	}
 }
 
 func TestNoKeyDependsOnANameAfterAStopInALink(t *testing.T) {
-	if knownbug.Open(t, "M57", `the keys change with the link`) {
-		return
-	}
 	with := func(name string) [][]byte {
 		return unsigned([]byte("\r\n您好请点击下面链接重置密码，https://a.example/u1," + name + "。如果不是本人操作请忽略"))
 	}
@@ -203,7 +198,7 @@ func TestAHiddenElementEndsWhereABrowserEndsIt(t *testing.T) {
 		"<div $>#</p>#</span>#<p>#</div>", "<div><b $>#</div>#</b>", "<span><div $>#</span>#</div>", "<!--\r\nContent-Type: text/plain\r\n-->",
 	} {
 		page := strings.NewReplacer("$", `style="display:none"`, "#", punctuated).Replace(start)
-		if got := Read([]byte(asHTML + page + sentence)).Keys(Sender{}); len(got) == 0 || !slices.EqualFunc(got[:2], want[:2], bytes.Equal) {
+		if got := unsigned([]byte(asHTML + page + sentence)); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
 			t.Errorf("%s: got %.4x, want %.4x", start, got, want)
 		}
 	}
@@ -219,15 +214,12 @@ func TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress(t *testing.T) {
 		}
 	}
 	const thai = "นาฬิกาทุกเรือนในคลังสินค้าของเราลดราคาพิเศษเฉพาะสัปดาห์นี้เท่านั้นสั่งซื้อวันนี้ส่งฟรี"
-	if got, want := unsigned([]byte("\r\nhttp://a.example/"+thai)), unsigned([]byte("\r\n"+thai)); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
-		t.Errorf("a sentence that touches a link: got %.4x, want %.4x", got, want)
+	if canBeMarked("\r\n" + caution + "http://a.example/" + thai) {
+		t.Error("a sentence that touches a link is marked by its banner")
 	}
 }
 
 func TestNoKeyDependsOnALongNameWithoutSpacesInALink(t *testing.T) {
-	if knownbug.Open(t, "M41", `the keys change with the link`) {
-		return
-	}
 	with := func(first rune) [][]byte {
 		var name []rune
 		for i := range rune(41) {

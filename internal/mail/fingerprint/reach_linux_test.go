@@ -1,7 +1,6 @@
 package fingerprint
 
 import (
-	"bytes"
 	"runtime/debug"
 	"syscall"
 	"testing"
@@ -9,7 +8,7 @@ import (
 
 // All but the message's start is in memory that cannot be read, so no way of searching it goes unnoticed.
 func TestTheSearchForABoundaryReadsLittleOfAHostileMessage(t *testing.T) {
-	const mostBytes, mostGuessedBytes = 1 << 20, 64 << 10
+	const mostBytes = 64 << 10
 	raw, err := syscall.Mmap(-1, 0, maxMessageBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
 	if err != nil {
 		t.Fatal(err)
@@ -25,11 +24,5 @@ func TestTheSearchForABoundaryReadsLittleOfAHostileMessage(t *testing.T) {
 			t.Errorf("it read beyond the first %d bytes: %v", mostBytes, fault)
 		}
 	}()
-	b := readBody(raw)
-	if !b.guessing {
-		t.Fatal("the test's setting failed: no boundary was sought")
-	}
-	if contents := b.in.raw.(*bytes.Reader); contents.Size()-int64(contents.Len()) > mostGuessedBytes {
-		t.Errorf("the second reading left only %d of %d bytes unread", contents.Len(), contents.Size())
-	}
+	shownBoundary(raw)
 }

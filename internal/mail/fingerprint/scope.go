@@ -4,51 +4,34 @@ package fingerprint
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"slices"
 
 	"golang.org/x/net/idna"
 	"golang.org/x/net/publicsuffix"
+
+	"tallyfold.org/tallyfold/client"
 )
 
-// Sender is what a relay knows of a message's author.
-type Sender struct {
-	// Domain is the From domain, in lower case, if a valid DKIM signature is aligned with it. Otherwise it is empty.
-	Domain string
-	// Familiar says that the relay accepted that domain's aligned mail, unmarked, on an earlier day.
-	Familiar bool
-}
+// Scope is hashed into each key, so that copies in different scopes share none.
+type Scope string
 
-// Keys returns the keys under which to report and look up the message, when it comes from this sender.
-// There are none if it has too little to go by.
-func (s Sketch) Keys(from Sender) (keys [][]byte) {
-	prefix := Version + "\x00" + s.scope(from) + "\x00"
-	for _, f := range s.features {
-		sum := sha256.Sum256(f.appendTo([]byte(prefix)))
-		keys = append(keys, sum[:Size])
-	}
-	return keys
-}
-
-// scope is hashed into each key, so that copies in different scopes share none.
-//
-// A familiar sender has a scope of its own, which no clone can enter. Strangers share theirs, or
-// a spammer would split his count among new domains. They have two: a newsletter names its
-// own domain, and a clone that another domain signs does not, unless it was altered to.
-func (s Sketch) scope(from Sender) string {
+// ScopeOf returns that of a stranger's message. Strangers share theirs, or a spammer would split his count among new domains.
+// Those who sign have two: a newsletter names its own domain, and a clone that another domain signs does not, unless it was altered to.
+func ScopeOf(m client.Message) Scope {
 	switch {
-	case from.Domain == "":
+	case !m.Aligned:
 		return "unsigned"
-	case from.Familiar:
-		return "signed by " + organization(from.Domain)
-	case s.Names(from.Domain):
+	case m.Named:
 		return "signed and named"
 	}
 	return "signed"
 }
 
-// Names says whether the message's text or markup, with its links, has the domain of this one's organization.
-func (s Sketch) Names(domain string) bool {
+// ownScope is that of a familiar sender, which no clone can enter.
+func ownScope(domain string) Scope { return Scope("signed by " + organization(domain)) }
+
+// names says whether the message's text or markup, with its links, has the domain of this one's organization.
+func (s Sketch) names(domain string) bool {
 	name := organization(domain)
 	shown, _ := idna.Punycode.ToUnicode(name) // If it is malformed, that is the name again.
 	return slices.ContainsFunc(s.sources, func(source []byte) bool {

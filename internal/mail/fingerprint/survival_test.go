@@ -58,11 +58,11 @@ func TestTheseChangesLeaveEveryKeyAsItWas(t *testing.T) {
 	} {
 		for _, m := range readTemplates(t, "mailings.txt") {
 			random := rand.New(rand.NewPCG(1, 2))
-			want := unsigned(mailing(m, random, change))
+			want := ofWords(mailing(m, random, change))
 			for range copies {
 				raw := mailing(m, random, change)
-				if got := unsigned(raw); len(got) == 0 || !slices.EqualFunc(got, want, bytes.Equal) {
-					t.Errorf("%s: got %x, want %x, from\n%s", name, got, want, raw)
+				if got := ofWords(raw); unsigned(raw) == nil || !slices.EqualFunc(got, want, bytes.Equal) {
+					t.Errorf("%s: the keys change, or there are none, in\n%s", name, raw)
 					break
 				}
 			}
@@ -73,10 +73,10 @@ func TestTheseChangesLeaveEveryKeyAsItWas(t *testing.T) {
 func TestMostNearCopiesShareAKey(t *testing.T) {
 	random, shared, all := rand.New(rand.NewPCG(1, 2)), 0, 0
 	for _, m := range readTemplates(t, "mailings.txt") {
-		original := unsigned(mailing(m, random, func(*draft) {}))
+		original := reported(mailing(m, random, func(*draft) {}))
 		for range copies {
 			near := mailing(m, random, func(d *draft) { d.text += d.token(6, "abcdefghijklmnopqrstuvwxyz") })
-			if all++; share(original, unsigned(near)) {
+			if all++; share(original, sought(near)) {
 				shared++
 			}
 		}
@@ -90,7 +90,7 @@ func TestDifferentTextsShareNone(t *testing.T) {
 	owners := map[string]string{}
 	for _, m := range readTemplates(t, "mailings.txt") {
 		// They all have the plain markup of mail that is typed by hand.
-		for _, key := range unsigned(mailing(m, rand.New(rand.NewPCG(1, 2)), func(d *draft) { d.html = true })) {
+		for _, key := range sought(mailing(m, rand.New(rand.NewPCG(1, 2)), func(d *draft) { d.html = true })) {
 			if other, ok := owners[string(key)]; ok {
 				t.Errorf("%s shares a key with %s", m.title, other)
 			}
@@ -106,11 +106,11 @@ func TestAKeyOutlastsWordsPutInFront(t *testing.T) {
 		salad += d.token(1, "bcdfgklmnprst") + d.token(2, "aeiou") + d.token(2, "bcdfgklmnprst") + pick(d, "a ", "o, ")
 	}
 	// Above the table, or above a shorter text, the words could be a letter, and the rest its signature.
-	long := madeUp(endWords+10, latinWord)
+	long := madeUp(40, latinWord)
 	for name, format := range map[string]string{
 		"layout": asHTML + strings.Replace(designedPage, "<h1>", "<p>%s</p><h1>", 1), "repeated words": "\r\n%s" + long[0] + repetitive + long[1],
 	} {
-		if !share(unsigned(fmt.Appendf(nil, format, "")), unsigned(fmt.Appendf(nil, format, salad))) {
+		if !share(reported(fmt.Appendf(nil, format, "")), sought(fmt.Appendf(nil, format, salad))) {
 			t.Errorf("the key of its %s was lost", name)
 		}
 	}
@@ -121,7 +121,7 @@ func TestStockPhrasesDoNotJoinTextsWithoutSpaces(t *testing.T) {
 	const stock = "いつもありがとうございます。"
 	one := "\r\n" + stock + "来週の会議は火曜日の午後に変更になりました。資料は前日までに共有します。" + stock
 	other := "\r\n" + stock + "ご注文の商品を本日発送いたしました。到着まで三日ほどお待ち下さい。" + stock
-	if keys := unsigned([]byte(one)); len(keys) != MaxKeys || share(keys, unsigned([]byte(other))) {
+	if keys := unsigned([]byte(one)); len(keys) != 1 || share(keys, unsigned([]byte(other))) {
 		t.Errorf("got %x and %x", keys, unsigned([]byte(other)))
 	}
 }
@@ -140,7 +140,7 @@ func TestAKeyOutlastsWordsThatAreAddedTwice(t *testing.T) {
 			}
 			d.text = salad + salad + d.text
 		})
-		if !share(unsigned(mailing(m, random, func(*draft) {})), unsigned(padded)) {
+		if !share(reported(mailing(m, random, func(*draft) {})), sought(padded)) {
 			lost++
 		}
 	}
@@ -151,9 +151,6 @@ func TestAKeyOutlastsWordsThatAreAddedTwice(t *testing.T) {
 
 // Each is also the form of a banner or a disclaimer, beside notes that differ in one word.
 func TestAMailMergesNameApartFromItsTextLeavesAKey(t *testing.T) {
-	if knownbug.Open(t, "M101", `share no key`) {
-		return
-	}
 	text := madeUp(150, latinWord)[0]
 	for name, form := range map[string]string{
 		"above a rule":    asHTML + "<p>Dear $,</p><hr>" + text,
@@ -188,9 +185,9 @@ func TestEditedCopiesMeetTheTargets(t *testing.T) {
 	} {
 		random, kept, all := rand.New(rand.NewPCG(1, 2)), 0, 0
 		for _, m := range readTemplates(t, "mailings.txt") {
-			original := unsigned(mailing(m, random, func(*draft) {}))
+			original := reported(mailing(m, random, func(*draft) {}))
 			for range copies {
-				if all++; share(original, unsigned(mailing(m, random, tc.edit))) {
+				if all++; share(original, sought(mailing(m, random, tc.edit))) {
 					kept++
 				}
 			}

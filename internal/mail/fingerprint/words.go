@@ -3,8 +3,6 @@ package fingerprint
 // This file splits a text into words.
 
 import (
-	"bytes"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -23,29 +21,30 @@ const (
 	gibberishConsonants = 4
 	// In a script without spaces, a word is any run of characters that counts for so many letters.
 	unspacedWordLetters, hanLetters = 8, 3
-	// A longer run of such characters is a sentence, even if it touches a link or an address.
+	// A longer run of such characters may be a sentence, even if it touches a link or an address.
 	maxNameRunes = 40
 	// So many such characters are read, which only filler can reach. Each costs as much as a word.
 	maxUnspacedRunes = 32 << 10
 	// A longer phrase is split as it stands, which bounds the work.
 	maxPhraseRunes = 2048
-	// With this many words, a part has a text of its own, and not just a heading.
-	ownWords = 10
-	// So many signs in a row are a rule.
-	leastRowSigns = 10
 	// One Arabic ligature would fold to four words, and multiply the work.
 	maxFoldedBytes = 9
 	// So many words in a row, with so few different ones, are filler. No language is that poor, and no key could be made of them.
 	fillerWords, fillerVocabulary = 24, leastMembers - 1
 	// maxArmourPhrases has room for the comments in PGP's armour. What follows them is encoded data, and has no words.
 	maxArmourPhrases = 48
+	// So much noise between two words may be a letter in an encoding that was not taken off.
+	// Noise is the letters and digits that are in no word, number, link or address.
+	maxNoise = 40
+	// So many bytes that are no characters may be a letter too.
+	maxUndecoded = 8
+	// maxStartBytes of a text are kept.
+	maxStartBytes = 8 << 10
 )
 
 // text gathers hashes of a text's first words, in order.
 type text struct {
 	words []word
-	// rules has the number of words before each rule that ends a section with any.
-	rules []int
 
 	// phrase is what has been read since the last space or Chinese or Japanese stop, and is not yet split.
 	phrase []rune
@@ -58,17 +57,27 @@ type text struct {
 	unspacedRead int
 	// filler has the words of the run that is being skipped, if one is.
 	filler []uint64
-	// undecoded counts the bytes that are no character, as when a character set is not named.
-	undecoded int
 	// armourLeft is how many phrases are still to be skipped.
 	armourLeft int
+
+	// noise has been read since the last word.
+	noise     int
+	undecoded int
+	// illegible says that something was skipped that may be a letter.
+	illegible bool
+	// presents says that the words may only go with something else: a link, a picture or a quotation that comes before
+	// any letter could have ended, or a sentence that is in a link or in armour. opensRuled says that a ruled line comes so soon.
+	presents, opensRuled bool
+	// ruledAt is the number of words before the latest ruled line.
+	ruledAt int
+	// start is the text as it was written. It decides only whether the message is spared, and reaches no key.
+	start []byte
 }
 
 type word struct {
-	hash    uint64
-	letters int
-	// overlaps says that it shares characters with the words beside it.
-	overlaps bool
+	hash uint64
+	// capital says that it begins with one.
+	capital bool
 }
 
 // token is what has been read since the last space.
@@ -76,68 +85,43 @@ type token struct {
 	letters     []byte
 	letterCount int
 	last        rune
+	capital     bool
 	lateCapital bool
 	consonants  int // At its end.
 	// ignored says that it has a digit, or is a link, an address or gibberish.
-	ignored bool
+	ignored             bool
+	link, path, address bool
+	// signs are its characters, other than digits, that could be encoded text.
+	signs, digits int
 }
 
 // full says that nothing which follows can change the keys.
 func (t *text) full() bool { return len(t.words) >= maxWords || t.unspacedRead >= maxUnspacedRunes }
 
-// legible returns the words, unless much of the text could not be decoded. What is left of it is then mostly a footer.
-func (t *text) legible() []word {
-	letters := 0
-	for _, w := range t.words {
-		letters += w.letters
-	}
-	if t.undecoded > letters/2 {
-		return nil
-	}
-	return t.words
+func (t *text) isOpening() bool { return len(t.words) < letterWords }
+
+// show notes a link or a picture.
+func (t *text) show() {
+	t.presents = t.presents || t.isOpening() || len(t.words) == t.ruledAt && t.ruledAt < briefWords
 }
 
-// readPlain sets apart quotations, a signature, and what follows a ruled line,
-// since that is where mailing lists and replies put text that many messages share.
-func (t *text) readPlain(source []byte) (aside, rest []byte) {
-	for whole := range bytes.Lines(source) {
-		line := bytes.TrimSpace(whole)
-		ruled := bytes.HasPrefix(line, []byte("-----")) || bytes.HasPrefix(line, []byte("_____"))
-		switch {
-		case t.full():
-			return nil, nil
-		case string(line) == "--":
-			return append(aside, source...), nil
-		case ruled && len(t.words) >= ownWords || beginsForward(line, source[len(whole):]):
-			return aside, source
-		case bytes.HasPrefix(line, []byte(">")):
-			aside = append(aside, whole...)
-		default:
-			if ruled {
-				t.rule()
-			}
-			t.write(line)
-			t.endToken()
-		}
-		source = source[len(whole):]
-	}
-	return aside, nil
-}
-
-// rule notes a line across the text, or the start of a quotation in HTML.
+// rule notes a line across the text. With nothing above it, it may begin a footer.
 func (t *text) rule() {
-	if n := len(t.words); n > 0 && (t.rules == nil || n > t.rules[len(t.rules)-1]) {
-		t.rules = append(t.rules, n)
+	t.presents = t.presents || len(t.words) == 0
+	t.opensRuled, t.ruledAt = t.opensRuled || t.isOpening(), len(t.words)
+}
+
+// keep leaves out accents, and all but the first of a run of spaces.
+func (t *text) keep(r rune) {
+	n := len(t.start)
+	if n < maxStartBytes && (r != ' ' || n > 0 && t.start[n-1] != ' ') && (r < utf8.RuneSelf || !unicode.Is(unseenOrAccent, r)) {
+		t.start = utf8.AppendRune(t.start, r)
 	}
 }
 
-// twoFields begin the header of a forwarded message, in any language.
-var twoFields = regexp.MustCompile(`^\s*\pL[\pL-]* ?[:：].*\n\s*\pL[\pL-]* ?[:：]`)
-
-// beginsForward tells the line above a forward, before which even a few words are a letter of their own, from that under a heading.
-func beginsForward(line, rest []byte) bool {
-	const mostBytes = 512
-	return isRuled(line) && !bytes.HasPrefix(line, []byte("-----BEGIN PGP")) && twoFields.Match(rest[:min(len(rest), mostBytes)])
+func (t *text) addNoise(noise int) {
+	t.noise += noise
+	t.illegible = t.illegible || t.noise >= maxNoise
 }
 
 // write reads on in UTF-8. It folds accented, styled and full-width letters to plain ones.
@@ -156,9 +140,11 @@ func (t *text) write(b []byte) {
 		}
 		for _, r := range string(plain) {
 			if unicode.IsSpace(r) {
+				t.keep(' ')
 				t.endToken()
 				continue
 			}
+			t.keep(r)
 			if endsClause(t.phrase, r) {
 				t.endPhrase()
 			}
@@ -176,7 +162,7 @@ func endsClause(phrase []rune, next rune) bool {
 	}
 	switch phrase[last] {
 	case ',', ';', '!', '。', '、':
-		return isUnspaced(phrase[last-1]) || isUnspaced(next)
+		return isUnspaced(phrase[last-1]) || isUnspaced(next) && !endsInPath(phrase)
 	case '.', '?', ':', '~': // Links have these too, so they must follow a clause, and no name of a host or a file.
 		if !isUnspaced(next) {
 			return false
@@ -193,12 +179,26 @@ func endsClause(phrase []rune, next rune) bool {
 	return false
 }
 
+// endsInPath says that a slash has come since the last character of a script without spaces.
+func endsInPath(phrase []rune) bool {
+	for _, r := range slices.Backward(phrase) {
+		if r == '/' || isUnspaced(r) {
+			return r == '/'
+		}
+	}
+	return false
+}
+
 func (t *text) add(r rune) {
+	const escape, shiftOut = 0x1b, 0x0e
 	switch {
+	case r == escape || r == shiftOut || r == '{' && t.token.last == '~': // What follows is in another character set.
+		t.illegible = true
+	case r == utf8.RuneError || r < ' ' && r != 0:
+		t.undecoded++
+		t.illegible = t.illegible || t.undecoded >= maxUndecoded
 	case r < utf8.RuneSelf:
 		t.token.add(r)
-	case r == utf8.RuneError:
-		t.undecoded++
 	case unicode.Is(unseenOrAccent, r):
 	case isUnspaced(r):
 		t.takeToken()
@@ -224,11 +224,13 @@ func (t *text) endPhrase() {
 		t.phrase = t.phrase[:0]
 		return
 	}
-	if len(t.phrase) >= leastRowSigns && !slices.ContainsFunc(t.phrase, func(r rune) bool { return !strings.ContainsRune("*=_-~#", r) }) {
+	if t.phrase[0] == '>' || slices.Equal(t.phrase, []rune("--")) {
+		t.presents = t.presents || t.isOpening()
+	} else if len(t.phrase) > 2 && t.phrase[0] == t.phrase[2] && strings.ContainsRune("-_=*", t.phrase[0]) {
 		t.rule()
 	}
-	if slices.ContainsFunc(t.phrase, isUnspaced) {
-		blankLinks(t.phrase)
+	if slices.ContainsFunc(t.phrase, isUnspaced) && blankLinks(t.phrase) > maxNameRunes {
+		t.presents = true
 	}
 	for i := 0; i < len(t.phrase) && !t.full(); i++ {
 		t.add(t.phrase[i])
@@ -250,6 +252,9 @@ func (t *text) isArmour() bool {
 		return false
 	case phrase == "SIGNED":
 		t.armourLeft = 1 // The letter follows this line.
+	case t.armourLeft == maxArmourPhrases-1 && phrase != "SIGNATURE-----":
+		t.presents = true // It is the letter that is armoured.
+		fallthrough
 	default:
 		t.armourLeft--
 	}
@@ -285,29 +290,44 @@ func hasAddress(phrase []rune) bool {
 	return false
 }
 
-// blankLinks puts digits for the characters without spaces that may belong to a link or an address. Nothing
-// shows where that ends and a sentence goes on, so only a run that is too long for a name is left.
-func blankLinks(phrase []rune) {
+// blankLinks puts an @ for each character without spaces that may belong to a link or an address, and counts them.
+// Nothing shows where that ends and a sentence goes on.
+func blankLinks(phrase []rune) (blanked int) {
 	if !hasAddress(phrase) {
 		phrase = phrase[linkStart(phrase):]
 	}
-	for len(phrase) > 0 {
-		n := slices.IndexFunc(phrase, func(r rune) bool { return !isUnspaced(r) })
-		if n < 0 {
-			n = len(phrase)
+	for i, r := range phrase {
+		if isUnspaced(r) {
+			phrase[i] = '@'
+			blanked++
 		}
-		for i := 0; i < n && n <= maxNameRunes; i++ {
-			phrase[i] = '0'
-		}
-		phrase = phrase[max(n, 1):]
+	}
+	return blanked
+}
+
+// note keeps what tells a link, an address, a number and encoded text apart.
+func (k *token) note(r rune) {
+	switch {
+	case unicode.IsDigit(r):
+		k.digits++
+	case r == '@':
+		k.address = !k.path
+	case r == '/':
+		k.path, k.link = true, k.link || k.last == ':'
+	case k.last == '.' && k.signs > 1 && unicode.IsLetter(r):
+		k.link = true
+	case r == '?' || unicode.IsLetter(r): // A mail program writes ? for a character that it cannot encode.
+		k.signs++
 	}
 }
 
 func (k *token) add(r rune) {
+	k.note(r)
 	switch {
 	case k.ignored:
 	case unicode.IsLetter(r):
 		k.ignored = k.last == '.' && k.letterCount > 0 // As in shop.example.
+		k.capital = k.capital || k.letterCount == 0 && unicode.IsUpper(r)
 		k.lateCapital = k.lateCapital || k.letterCount > 0 && unicode.IsUpper(r)
 		k.addLetter(unicode.ToLower(r))
 	case unicode.IsDigit(r), r == '@', r == '/' && k.last == ':':
@@ -334,12 +354,23 @@ func (t *text) takeToken() {
 	k := t.token
 	t.token = token{letters: k.letters[:0]}
 	if k.ignored || k.letterCount == 0 || k.letterCount > maxWordLetters {
+		t.skip(k)
 		return
 	}
 	// A word such as KQWZ or kQwz among ordinary ones may be a one-time code that happens to have no digit.
 	code := k.lateCapital && !t.shouting && k.letterCount >= leastCodeLetters
 	if t.shouting = k.lateCapital; !code {
-		t.addWord(word{hash: hash(k.letters), letters: k.letterCount})
+		t.addWord(word{hash: hash(k.letters), capital: k.capital})
+	}
+}
+
+// skip notes a token that is no word.
+func (t *text) skip(k token) {
+	switch {
+	case k.link && !k.address:
+		t.show()
+	case !k.link && k.signs > 0:
+		t.addNoise(k.signs + k.digits)
 	}
 }
 
@@ -356,13 +387,14 @@ func (t *text) addUnspaced(r rune) {
 		}
 		if letters >= unspacedWordLetters {
 			t.unspaced = t.unspaced[i:]
-			t.addWord(word{hash: hash([]byte(string(t.unspaced))), letters: letters, overlaps: true})
+			t.addWord(word{hash: hash([]byte(string(t.unspaced)))})
 			return
 		}
 	}
 }
 
 func (t *text) addWord(w word) {
+	t.noise = 0
 	if t.full() || slices.Contains(t.filler, w.hash) {
 		return
 	}

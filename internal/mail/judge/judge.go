@@ -1,7 +1,8 @@
 // Package judge decides, inside a node, what is said of each message that its relay receives.
 //
 // In order: mail from a known sender is neither reported nor looked up. All other mail is
-// reported: a familiar sender's under keys of its own. It is then marked if one of its keys is listed or remembered, unless the allow list has it.
+// reported: a familiar sender's under keys of its own. It is then marked if its copy key is listed or remembered,
+// unless it is signed or spared, or the allow list has it. A listing of its traits only hints.
 //
 // Senders and subjects are kept only for the latest marks, and only in memory.
 package judge
@@ -16,22 +17,8 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/known"
+	"tallyfold.org/tallyfold/internal/mail/stock"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-)
-
-// The scores are below the 5 at which SpamAssassin calls a message spam, and the 4 at which Rspamd
-// first acts. A memory scores less, since it also prolongs a listing that liars made.
-// A new sender scores least, since its newsletter cannot be told from one more copy of a clone.
-const (
-	popularScore    = 3
-	rememberedScore = 2
-	newSenderScore  = 1
-)
-
-// Why a message is uncounted.
-const (
-	reasonEmpty    = "empty"
-	reasonNoScheme = "no_scheme" // The network accepts neither stamps nor claims.
 )
 
 var (
@@ -56,6 +43,7 @@ type Network interface {
 type Judge struct {
 	Allowed *allow.File
 	Senders *known.File
+	Stock   stock.Stock
 	record  record
 }
 
@@ -65,28 +53,22 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 	domain := m.From[strings.LastIndexByte(m.From, '@')+1:]
 	if m.Aligned && j.Senders.Knows(domain, now) {
 		f.Status = client.Known
+		j.Stock.Learn(m.Traits, now)
 	} else {
-		f, unreported = j.count(n, m, domain, now)
+		plan := PlanFor(m, m.Aligned && j.Senders.Familiar(domain, now), &j.Stock)
+		unreported = report(n, plan.Report)
+		n.Read(func() { f = plan.lookUp(n, m.Named) })
+		if plan.Trusted && f.Score == 0 && f.Status != client.Stale {
+			j.Stock.Learn(m.Traits, now)
+		}
+		if f.Hinted() { // The operator may have allowed any key that a header has shown.
+			m.Keys = slices.Concat(m.Keys, plan.hints())
+		}
 	}
 	if kind, ok := j.Allowed.List().Match(m); ok && f.Status != client.Known {
 		f = client.Finding{Status: client.Allowed, Reason: kind, Scheme: f.Scheme, Fingerprint: f.Fingerprint}
 	}
 	j.record.add(m, f, now)
-	return f, unreported
-}
-
-// count reports and looks up the keys that apply to a sender that is not known.
-func (j *Judge) count(n Network, m client.Message, domain string, now time.Time) (f client.Finding, unreported error) {
-	familiar := m.Aligned && len(m.FamiliarKeys) > 0 && j.Senders.Familiar(domain, now)
-	keys := m.Keys
-	if familiar {
-		keys = m.FamiliarKeys
-	}
-	unreported = report(n, keys)
-	n.Read(func() { f = lookUp(n, keys) })
-	if f.Marked() && m.Named && !familiar && !j.Senders.Shared(domain) {
-		f.Score, f.Reason = newSenderScore, client.NewSender
-	}
 	return f, unreported
 }
 
@@ -107,43 +89,3 @@ func report(n Network, keys []client.Key) error {
 	}
 	return errors.Join(failures...)
 }
-
-// lookUp returns the gravest finding of any key. Among equals, a stamp comes before a claim.
-func lookUp(n Network, keys []client.Key) client.Finding {
-	if len(keys) == 0 {
-		return client.Finding{Status: client.Uncounted, Reason: reasonEmpty}
-	}
-	gravest := client.Finding{Status: client.Uncounted, Reason: reasonNoScheme}
-	for _, scheme := range []string{stamp, claim} {
-		if !slices.Contains(n.Schemes(), scheme) {
-			continue
-		}
-		for _, key := range keys {
-			f := findingOf(n.LookUp(scheme, key.Fingerprint))
-			if f.Status == client.Remembered {
-				n.Keep(scheme, key.Fingerprint)
-			}
-			if gravity(f) > gravity(gravest) {
-				gravest = f
-			}
-		}
-	}
-	return gravest
-}
-
-func findingOf(v client.Verdict) client.Finding {
-	f := client.Finding{Status: v.Status, Scheme: v.Scheme, Fingerprint: v.Fingerprint, Count: v.Count}
-	switch {
-	case v.Status == client.Popular:
-		f.Score = popularScore
-	case v.Remembered != nil:
-		f.Status, f.Score, f.AgeSeconds = client.Remembered, rememberedScore, v.Remembered.AgeSeconds
-	case v.MemoryUnread: // It may be remembered, and then its sender must not be learnt.
-		f.Status = client.Stale
-	}
-	return f
-}
-
-var mildestFirst = []string{client.Uncounted, client.NotPopular, client.Stale, client.Remembered, client.Popular}
-
-func gravity(f client.Finding) int { return slices.Index(mildestFirst, f.Status) }

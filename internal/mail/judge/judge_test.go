@@ -125,15 +125,15 @@ func TestAGatewaysCopyCountsUnderEverySchemeOfTheNetwork(t *testing.T) {
 	}
 }
 
-func TestOnlyAcceptedMailThatWasFoundUnlistedTeaches(t *testing.T) {
+func TestOnlyAcceptedMailThatWasCheckedTeaches(t *testing.T) {
 	for name, tc := range map[string]struct {
 		network         fakeNetwork
 		accepted, learn bool
 	}{
 		"unmarked":   {fakeNetwork{schemes: "claim"}, true, true},
 		"refused":    {fakeNetwork{schemes: "claim"}, false, false},
-		"listed":     {fakeNetwork{schemes: "claim", listed: "claim:a"}, true, false},
-		"remembered": {fakeNetwork{schemes: "claim", remembered: "claim:a"}, true, false},
+		"listed":     {fakeNetwork{schemes: "claim", listed: "claim:a"}, true, true},
+		"remembered": {fakeNetwork{schemes: "claim", remembered: "claim:a"}, true, true},
 		"stale":      {fakeNetwork{schemes: "claim", stale: true}, true, false},
 		"unread":     {fakeNetwork{schemes: "claim", unread: true}, true, false},
 	} {
@@ -155,34 +155,34 @@ func TestAFamiliarSenderIsCountedApartFromItsClones(t *testing.T) {
 	now := time.Date(2027, 1, 5, 12, 0, 0, 0, time.UTC)
 	const never = -1
 	for name, tc := range map[string]struct {
-		domain         string
-		daysAgo        int // When it was accepted.
-		named          bool
-		listed         string
-		score          float64
-		reason, counts string
+		domain  string
+		daysAgo int // When it was accepted.
+		named   bool
+		listed  string
+		score   float64
+		counts  string
 	}{
-		"a stranger":             {"club.example", never, false, "claim:a", popularScore, "", "claim:a claim:b"},
-		"one that names itself":  {"club.example", never, true, "claim:a", newSenderScore, client.NewSender, "claim:a claim:b"},
-		"accepted only today":    {"club.example", 0, true, "claim:a", newSenderScore, client.NewSender, "claim:a claim:b"},
-		"accepted yesterday":     {"club.example", 1, true, "claim:a", 0, "", "claim:own"},
-		"which is itself bulk":   {"club.example", 1, true, "claim:own", popularScore, "", "claim:own"},
-		"accepted two years ago": {"club.example", 730, false, "claim:a", popularScore, "", "claim:a claim:b"},
-		"a shared domain":        {"gmail.com", 1, true, "claim:a", popularScore, "", "claim:a claim:b"},
+		"a stranger":             {"club.example", never, false, "claim:a", relatedScore, "claim:a claim:b"},
+		"one that names itself":  {"club.example", never, true, "claim:a", relatedScore, "claim:a claim:b"},
+		"accepted only today":    {"club.example", 0, true, "claim:a", relatedScore, "claim:a claim:b"},
+		"accepted yesterday":     {"club.example", 1, true, "claim:a", 0, "claim:own"},
+		"which is itself bulk":   {"club.example", 1, true, "claim:own", relatedScore, "claim:own"},
+		"accepted two years ago": {"club.example", 730, false, "claim:a", relatedScore, "claim:a claim:b"},
+		"a shared domain":        {"gmail.com", 1, true, "claim:a", relatedScore, "claim:a claim:b"},
 	} {
 		j, n, m := newJudge(t), &fakeNetwork{schemes: "claim", listed: tc.listed}, from("x@"+tc.domain, true, nil)
 		m.Named, m.FamiliarKeys = tc.named, []client.Key{{Fingerprint: []byte("own")}}
 		if tc.daysAgo != never {
 			j.Senders.Learn(tc.domain, now.AddDate(0, 0, -tc.daysAgo))
 		}
-		if f, _ := j.Judge(n, m, now); f.Score != tc.score || f.Reason != tc.reason || strings.Join(n.reported, " ") != tc.counts {
+		if f, _ := j.Judge(n, m, now); f.Score != tc.score || f.Marked() || strings.Join(n.reported, " ") != tc.counts {
 			t.Errorf("%s: %+v, and reported %q", name, f, n.reported)
 		}
 	}
 }
 
 func TestMarksAreFewAndSafeToShow(t *testing.T) {
-	j, m := newJudge(t), from("x@shop.example", true, nil)
+	j, m := newJudge(t), from("x@shop.example", false, nil)
 	m.Subject = "\x1b[2J\u202e" + strings.Repeat("é", 1000)
 	for range maxMarks + 1 {
 		j.Judge(&fakeNetwork{schemes: "claim", listed: "claim:a"}, m, time.Now())

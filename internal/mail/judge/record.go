@@ -44,7 +44,9 @@ func (r *record) add(m client.Message, f client.Finding, now time.Time) {
 	}
 }
 
-func (r *record) marked() uint64 { return r.byStatus[client.Popular] + r.byStatus[client.Remembered] }
+func (r *record) marked() uint64 {
+	return r.byStatus[client.Popular] + r.byStatus[client.Remembered] + r.byStatus[client.Reported]
+}
 
 // shown cuts a stranger's text short, and blanks the characters that steer a terminal or reverse a line.
 func shown(text string) string {
@@ -87,6 +89,7 @@ func (j *Judge) Counters() map[string]uint64 {
 	return map[string]uint64{
 		"mail_checked":    checked,
 		"mail_marked":     r.marked(),
+		"mail_hinted":     r.byStatus[client.Similar] + r.byStatus[client.Related],
 		"mail_exempt":     r.byStatus[client.Known] + r.byStatus[client.Allowed],
 		"mail_remembered": r.byStatus[client.Remembered],
 		"mail_known":      r.byStatus[client.Known],

@@ -64,10 +64,6 @@ func (c Config) actionFor(r scan.Result) Action {
 	if r.Scheme == evidence.Stamp.String() {
 		action = c.Action
 	}
-	// An unchecked signature might have shown a known sender, and a new sender may only have been cloned.
-	if action == Reject && (r.Unsure || r.Reason == client.NewSender) {
-		return Defer
-	}
 	return action
 }
 

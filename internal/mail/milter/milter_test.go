@@ -16,8 +16,6 @@ const signed = "DKIM-Signature: v=1; a=rsa-sha256; d=watches.example; s=mail; h=
 
 func TestActions(t *testing.T) {
 	stamped, claimed := finding(client.Popular, "stamp"), finding(client.Popular, "claim")
-	newSender := finding(client.Popular, "stamp")
-	newSender.finding.Reason = client.NewSender
 	for name, tc := range map[string]struct {
 		node                *fakeNode
 		action, claimAction Action
@@ -28,8 +26,9 @@ func TestActions(t *testing.T) {
 		"marked":             {stamped, Header, Reject, plain, "X-Tallyfold popular; scheme=stamp\naccept"},
 		"a claim":            {claimed, Reject, Header, plain, "X-Tallyfold popular; scheme=claim\naccept"},
 		"a claim, rejected":  {claimed, Header, Reject, plain, "550"},
-		"the DNS fails":      {stamped, Reject, Reject, signed, "451"},
-		"a new sender":       {newSender, Reject, Reject, plain, "451"},
+		"similar":            {finding(client.Similar, "stamp"), Reject, Reject, plain, "X-Tallyfold similar; scheme=stamp\naccept"},
+		"related":            {finding(client.Related, "stamp"), Reject, Reject, plain, "X-Tallyfold related; scheme=stamp\naccept"},
+		"reported":           {finding(client.Reported, "stamp"), Reject, Reject, plain, "X-Tallyfold reported; scheme=stamp\naccept"},
 		"remembered":         {finding(client.Remembered, "stamp"), Reject, Reject, plain, "X-Tallyfold remembered; scheme=stamp\naccept"},
 		"a stale node":       {finding(client.Stale, ""), Reject, Reject, plain, "X-Tallyfold stale\naccept"},
 		"a node that's down": {&fakeNode{err: net.ErrClosed}, Reject, Reject, plain, "X-Tallyfold unavailable\naccept"},

@@ -66,10 +66,11 @@ func (s *session) Connect(_, _ string, _ uint16, address string, _ protocol.Modi
 	return protocol.RespContinue, nil
 }
 
-func (s *session) MailFrom(_, _ string, m protocol.Modifier) (*protocol.Response, error) {
+func (s *session) MailFrom(sender, _ string, m protocol.Modifier) (*protocol.Response, error) {
 	s.reset()
 	s.outgoing = m.Get(protocol.MacroAuthAuthen) != ""
 	s.message.SetClient(s.client)
+	s.message.SetSender(sender)
 	return protocol.RespContinue, nil
 }
 

@@ -1,7 +1,7 @@
 // Package replay finds the campaigns in stored mail, and says what a relay would have marked.
 //
 // No network runs. Each message stands for a copy that another relay got, and a key is taken as listed once
-// enough recent messages have had it. A real network sees far more mail than one mailbox, so it marks sooner and more.
+// enough recent messages have had it. It shows marks, and no hints.
 package replay
 
 import (
@@ -9,16 +9,26 @@ import (
 	"slices"
 	"time"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/node/remember"
 )
 
 // Rule says when a key is listed: when so many earlier messages had it, within so long.
 type Rule struct {
 	Copies int
+	// Within is zero for the network's rule: in one epoch of the default length, and the epoch before it.
 	Within time.Duration
 }
+
+// NetworkCopies is how many relays it takes to list a key, by default, in a network of up to 1,000.
+const NetworkCopies = 4
+
+var epoch = genesis.Defaults().Epoch
 
 // Outcome is what would have become of a message.
 type Outcome int
@@ -28,7 +38,7 @@ const (
 	Unmarked Outcome = iota
 	Marked
 	Exempt    // It is from a known sender.
-	Uncounted // It has no keys.
+	Uncounted // It has no key that can mark it.
 )
 
 // Message is the little that is kept of each.
@@ -36,8 +46,8 @@ type Message struct {
 	mailbox.Envelope
 	Name    string
 	Outcome Outcome
-	// keys are those of a stranger's mail. They join campaigns, whoever is familiar.
-	keys, familiarKeys []key
+	// told is what a node would be told of it, but for its traits. Its Keys join campaigns.
+	told client.Message
 }
 
 type key [fingerprint.Size]byte
@@ -45,19 +55,10 @@ type key [fingerprint.Size]byte
 // Read takes a message's keys. Its Outcome is set by Run.
 func Read(stored mailbox.Message) *Message {
 	m := &Message{Envelope: mailbox.Describe(stored.Raw), Name: stored.Name}
-	sketch := fingerprint.Read(stored.Raw)
-	m.keys = keysOf(sketch, fingerprint.Sender{Domain: m.Aligned})
-	if m.Aligned != "" {
-		m.familiarKeys = keysOf(sketch, fingerprint.Sender{Domain: m.Aligned, Familiar: true})
-	}
+	m.told = client.Message{From: m.From, Aligned: m.Aligned != ""}
+	fingerprint.Read(stored.Raw).Describe(&m.told)
+	m.told.Traits = nil
 	return m
-}
-
-func keysOf(sketch fingerprint.Sketch, from fingerprint.Sender) (keys []key) {
-	for _, k := range sketch.Keys(from) {
-		keys = append(keys, key(k))
-	}
-	return keys
 }
 
 // Run sorts the messages by arrival, and decides on each. As a new relay does, it begins by knowing no sender.
@@ -69,79 +70,71 @@ func Run(messages []*Message, rule Rule) {
 		}
 	}
 	slices.SortStableFunc(messages, func(a, b *Message) int { return a.Arrived.Compare(b.Arrived) })
-	senders, arrivals := known.New(), map[key][]time.Time{}
+	senders, tallies := known.New(), map[key]tally{}
 	for _, m := range messages {
-		switch {
+		switch marks := judge.PlanFor(m.told, false, nil).Marks; {
 		case m.Aligned != "" && senders.Knows(m.Aligned, m.Arrived):
 			m.Outcome = Exempt
-		case len(m.keys) == 0:
+		case len(marks) == 0:
 			m.Outcome = Uncounted
-		case senders.Familiar(m.Aligned, m.Arrived):
-			m.Outcome = rule.count(m.familiarKeys, m.Arrived, arrivals)
 		default:
-			m.Outcome = rule.count(m.keys, m.Arrived, arrivals)
+			k := key(marks[0])
+			m.Outcome, tallies[k] = tallies[k].outcome(m.Arrived), tallies[k].with(m.Arrived, rule)
 		}
-		if m.Aligned != "" && (m.Outcome == Exempt || m.Outcome == Unmarked) {
+		if m.Aligned != "" {
 			senders.Learn(m.Aligned, m.Arrived)
 		}
 	}
 }
 
-// count looks up a message's keys among the earlier arrivals, and adds its own.
-func (r Rule) count(keys []key, at time.Time, arrivals map[key][]time.Time) Outcome {
-	outcome := Unmarked
-	for _, k := range keys {
-		earlier := arrivals[k]
-		if len(earlier) >= r.Copies && at.Sub(earlier[len(earlier)-r.Copies]) <= r.Within {
-			outcome = Marked
-		}
-		arrivals[k] = append(earlier, at)
-	}
-	return outcome
+// tally has the arrivals of one key, and the latest of them that left it listed.
+type tally struct {
+	arrivals []time.Time
+	listed   *time.Time
 }
 
-// Campaign is messages that are joined by shared keys, directly or through others. They are in order of arrival.
+func (t tally) outcome(at time.Time) Outcome {
+	if t.listed != nil && at.Sub(*t.listed) <= remember.MaxAge {
+		return Marked
+	}
+	return Unmarked
+}
+
+func (t tally) with(at time.Time, r Rule) tally {
+	t.arrivals = append(t.arrivals, at)
+	if first := len(t.arrivals) - r.Copies; first >= 0 && r.joins(t.arrivals[first], at) {
+		t.listed = &at
+	}
+	return t
+}
+
+// joins says whether two copies are counted together.
+func (r Rule) joins(first, last time.Time) bool {
+	if r.Within > 0 {
+		return last.Sub(first) <= r.Within
+	}
+	return last.Truncate(epoch).Sub(first.Truncate(epoch)) <= epoch
+}
+
+// Campaign is messages that have one key, in order of arrival.
 type Campaign []*Message
 
-// Campaigns returns those of more than so many messages, the largest first.
-func Campaigns(messages []*Message, moreThan int) []Campaign {
-	holders := map[key][]*Message{}
+// Campaigns returns those of more than so many messages, the largest first. The messages must be in order of arrival.
+func Campaigns(messages []*Message, moreThan int) (all []Campaign) {
+	places := map[key]int{}
 	for _, m := range messages {
-		for _, k := range m.keys {
-			holders[k] = append(holders[k], m)
-		}
-	}
-	var all []Campaign
-	placed := map[*Message]bool{}
-	for _, first := range messages {
-		if placed[first] {
+		if len(m.told.Keys) == 0 {
 			continue
 		}
-		placed[first] = true
-		c := Campaign{first}
-		for next := 0; next < len(c); next++ {
-			for _, k := range c[next].keys {
-				c = c.join(holders[k], placed)
-				delete(holders, k)
-			}
+		k := key(m.told.Keys[0].Fingerprint)
+		if _, placed := places[k]; !placed {
+			places[k], all = len(all), append(all, nil)
 		}
-		if len(c) > moreThan {
-			slices.SortStableFunc(c, func(a, b *Message) int { return a.Arrived.Compare(b.Arrived) })
-			all = append(all, c)
-		}
+		all[places[k]] = append(all[places[k]], m)
 	}
+	all = slices.DeleteFunc(all, func(c Campaign) bool { return len(c) <= moreThan })
 	slices.SortStableFunc(all, func(a, b Campaign) int { return cmp.Compare(len(b), len(a)) })
 	return all
-}
-
-func (c Campaign) join(messages []*Message, placed map[*Message]bool) Campaign {
-	for _, m := range messages {
-		if !placed[m] {
-			placed[m] = true
-			c = append(c, m)
-		}
-	}
-	return c
 }
 
 // Senders counts the campaign's different From addresses.

@@ -30,17 +30,18 @@ func TestOutcomes(t *testing.T) {
 	}{
 		"three copies":       {mailing("shop.example", "none", 0, 0, 0), "..."},
 		"five, out of order": {mailing("shop.example", "none", 4, 3, 2, 1, 0), "...MM"},
-		"too far apart":      {mailing("shop.example", "none", 0, 3, 6, 9), "...."},
-		"a known sender":     {mailing("shop.example", "pass", monthThenBurst...), ".....EEEE"},
+		"remembered a week":  {mailing("shop.example", "none", 0, 0, 5, 11, 30), "...M."},
+		"too far apart":      {mailing("shop.example", "none", 0, 4, 8, 12), "...."},
+		"a known sender":     {mailing("shop.example", "pass", monthThenBurst...), "UUUUUEEEE"},
 		"a forged sender":    {mailing("shop.example", "fail", monthThenBurst...), ".......MM"},
-		"a shared domain":    {mailing("gmail.com", "pass", monthThenBurst...), ".......MM"},
-		"signed clones":      {slices.Concat(mailing("shop.example", "pass", 0, 20), mailing("clone.example", "pass", 19, 19, 19, 19)), "....M."},
-		"an unsigned clone":  {append(mailing("shop.example", "none", 0, 0, 0, 0), mailing("shop.example", "pass", 1)...), "...M."},
+		"a shared domain":    {mailing("gmail.com", "pass", monthThenBurst...), "UUUUUUUUU"},
+		"signed clones":      {slices.Concat(mailing("shop.example", "pass", 0, 20), mailing("clone.example", "pass", 19, 19, 19, 19)), "UUUUUU"},
+		"an unsigned clone":  {append(mailing("shop.example", "none", 0, 0, 0, 0), mailing("shop.example", "pass", 1)...), "...MU"},
 	} {
 		Run(c.messages, Rule{Copies: 3, Within: 7 * day})
 		got := ""
 		for _, m := range c.messages {
-			got += map[Outcome]string{Unmarked: ".", Marked: "M", Exempt: "E"}[m.Outcome]
+			got += map[Outcome]string{Unmarked: ".", Marked: "M", Exempt: "E", Uncounted: "U"}[m.Outcome]
 		}
 		if got != c.want {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
@@ -48,9 +49,22 @@ func TestOutcomes(t *testing.T) {
 	}
 }
 
-func TestACampaignIsJoinedThroughOthers(t *testing.T) {
-	messages := []*Message{{keys: []key{{1}}}, {keys: []key{{2}}}, {keys: []key{{3}}}, {keys: []key{{2}, {1}}}, {}}
-	if got := Campaigns(messages, 1); len(got) != 1 || len(got[0]) != 3 {
+// A network of seven relays did just this with copies two minutes apart, and three and a half.
+func TestTheDefaultRuleIsTheNetworks(t *testing.T) {
+	for gap, want := range map[time.Duration]int{2 * time.Minute: 4, 210 * time.Second: 0, time.Hour: 0} {
+		copies := mailing("shop.example", "none", make([]int, 8)...)
+		for i, m := range copies {
+			m.Arrived = m.Arrived.Add(time.Duration(i) * gap)
+		}
+		if Run(copies, Rule{Copies: NetworkCopies}); Count(copies, Marked) != want {
+			t.Errorf("of copies %v apart, %d are marked, want %d", gap, Count(copies, Marked), want)
+		}
+	}
+}
+
+func TestACampaignIsTheMessagesOfOneKey(t *testing.T) {
+	messages := slices.Concat(mailing("a.example", "none", 0, 1), mailing("a.example", "pass", 2), mailing("b.example", "none", 3))
+	if got := Campaigns(append(messages, &Message{}), 1); len(got) != 1 || len(got[0]) != 3 {
 		t.Errorf("got %v", got)
 	}
 }

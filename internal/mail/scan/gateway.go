@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -36,6 +37,12 @@ func (g *Gateway) stamped(m client.Message, recipient uint32, at time.Time) clie
 	for _, keys := range [][]client.Key{m.Keys, m.FamiliarKeys} {
 		for i, key := range keys {
 			keys[i].Stamp = g.source.Stamp(g.network, key.Fingerprint, roster.ID(recipient), at)
+		}
+	}
+	m.Traits = slices.Clone(m.Traits)
+	for i, t := range m.Traits {
+		if t.Report && !m.Reply {
+			m.Traits[i].Stamp = g.source.Stamp(g.network, fingerprint.ScopeOf(m).Reported(t), roster.ID(recipient), at)
 		}
 	}
 	return m

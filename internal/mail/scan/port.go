@@ -29,7 +29,8 @@ const (
 // Serve is the scan port, for mail software that speaks no milter protocol. It runs until ctx is done.
 //
 // POST /scan takes a whole message. The request's Client-IP header may give the address that delivered
-// it, and Recipients the envelope's, with commas between. The answer is the value for [HeaderName], on one line.
+// it, Mail-From the envelope's sender, and Recipients its recipients, with commas between.
+// The answer is the value for [HeaderName], on one line.
 // POST /accepted takes that line back, once the message is finally accepted.
 func (s *Scanner) Serve(ctx context.Context, l net.Listener, gate access.Gate, log *slog.Logger) error {
 	mux := http.NewServeMux()
@@ -59,6 +60,9 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 	defer in.Reset()
 	in.Date(time.Now().Add(-access.Waited(r)))
 	in.SetClient(r.Header.Get("Client-IP"))
+	for _, sender := range r.Header.Values("Mail-From") {
+		in.SetSender(sender)
+	}
 	for _, recipients := range r.Header.Values("Recipients") {
 		for address := range strings.SplitSeq(recipients, ",") {
 			in.AddRecipient(address)
@@ -75,7 +79,8 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 }
 
 // mailboxLine begins a message that procmail pipes, or that comes from an mbox. "From :" would be a field, and must stay.
-var mailboxLine = regexp.MustCompile(`^From [ \t]*(?:[^\s:].*|\r)?\n`)
+// An editor may have put a byte order mark before either.
+var mailboxLine = regexp.MustCompile(`^\x{feff}?(?:From [ \t]*(?:[^\s:].*|\r)?\n)?`)
 
 func copyMessage(to io.Writer, message io.Reader) error {
 	const mostLineBytes = 1 << 10

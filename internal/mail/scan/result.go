@@ -22,8 +22,6 @@ type Result struct {
 	client.Judgement
 	// Signer is the author's domain, if a valid signature is aligned with it.
 	Signer string
-	// Unsure says that the DNS kept a signature from being checked.
-	Unsure bool
 }
 
 func withStatus(status, reason string) (r Result) {

@@ -101,7 +101,7 @@ func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
 		}
 	}()
 	in.Date(time.Now())
-	m, unsure := s.read(in)
+	m := s.read(in)
 	// By the wall clock as it is now, which may have been put right meanwhile.
 	judgement, err := s.ask(log, m, time.Now().Add(-time.Since(in.came)))
 	if err != nil {
@@ -116,32 +116,21 @@ func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
 	if judgement.Status == client.Uncounted {
 		return withStatus(client.Uncounted, cmp.Or(in.dropped, judgement.Reason))
 	}
-	return Result{Judgement: judgement, Signer: alignedDomain(m), Unsure: unsure}
+	return Result{Judgement: judgement, Signer: alignedDomain(m)}
 }
 
-// read is unsure if the DNS kept a signature from being checked.
-func (s *Scanner) read(in *Incoming) (m client.Message, unsure bool) {
-	m = client.Message{Recipients: in.allRecipients(), Client: in.client}
+func (s *Scanner) read(in *Incoming) client.Message {
+	m := client.Message{Recipients: in.allRecipients(), Client: in.client}
 	if in.dropped != "" {
-		return m, false
+		return m
 	}
 	header, sketch := s.parse(in.raw)
 	signatures, unsure := dkim.Verify(in.raw, header.Header, s.config.LookupTXT)
 	header.describe(&m, signatures)
-	domain := alignedDomain(m)
-	m.Keys = keysOf(sketch, fingerprint.Sender{Domain: domain})
-	if m.Aligned { // Only the node can tell whether the sender is familiar.
-		m.FamiliarKeys = keysOf(sketch, fingerprint.Sender{Domain: domain, Familiar: true})
-		m.Named = sketch.Names(domain)
-	}
-	return m, unsure
-}
-
-func keysOf(sketch fingerprint.Sketch, from fingerprint.Sender) (keys []client.Key) {
-	for _, key := range sketch.Keys(from) {
-		keys = append(keys, client.Key{Fingerprint: key})
-	}
-	return keys
+	sketch.Describe(&m)
+	// A signature that the DNS kept from being checked may be valid.
+	m.Spared, m.Reply = m.Spared || in.nullSender || unsure && !m.Aligned, m.Reply && !in.nullSender
+	return m
 }
 
 func (s *Scanner) parse(raw []byte) (header, fingerprint.Sketch) {
@@ -236,7 +225,13 @@ func overloaded(judgement client.Judgement, err error) bool {
 
 // sightings returns the most that a gateway's message is to a node: one of each key under each scheme.
 func sightings(m client.Message, node *client.Status) int {
-	return min(2, cmp.Or(len(node.Schemes), 2)) * max(len(m.Keys), len(m.FamiliarKeys))
+	keys := max(len(m.Keys), len(m.FamiliarKeys))
+	for _, t := range m.Traits {
+		if t.Report && !m.Reply {
+			keys++
+		}
+	}
+	return min(2, cmp.Or(len(node.Schemes), 2)) * keys
 }
 
 // repeats notes a live message, and says whether one with the very same keys has just been sent.
@@ -244,6 +239,11 @@ func (s *Scanner) repeats(m client.Message) bool {
 	var hash uint32
 	for _, key := range m.Keys {
 		hash = crc32.Update(hash, crc32.IEEETable, key.Fingerprint)
+	}
+	for _, t := range m.Traits {
+		if t.Report {
+			hash = crc32.Update(hash, crc32.IEEETable, fingerprint.ScopeOf(m).Reported(t))
+		}
 	}
 	return s.lately[hash%uint32(len(s.lately))].Swap(hash) == hash
 }

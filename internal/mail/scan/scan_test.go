@@ -25,6 +25,8 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/mail/judge"
+	"tallyfold.org/tallyfold/internal/mail/stock"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/access"
@@ -67,7 +69,7 @@ func (n *fakeNode) Judge(ctx context.Context, m client.Message) (j client.Judgem
 	if n.told = m; n.hangs {
 		<-ctx.Done()
 	}
-	if j.Status = client.Uncounted; len(m.Keys) > 0 {
+	if j.Status = client.Uncounted; len(m.Keys)+len(m.Traits) > 0 {
 		j.Finding = client.Finding{Status: client.Popular, Score: 3}
 	}
 	return j, ctx.Err()
@@ -144,6 +146,12 @@ func TestAGatewayStampsEveryKey(t *testing.T) {
 	for _, k := range append(node.told.Keys, node.told.FamiliarKeys...) {
 		if k.Stamp == nil {
 			t.Errorf("%+v", k)
+		}
+	}
+	for _, k := range judge.PlanFor(node.told, false, new(stock.Stock)).Report {
+		at := time.UnixMilli(node.told.AskedMS)
+		if want := c.Gateway.source.Stamp(c.Gateway.network, k.Fingerprint, 0, at); !bytes.Equal(k.Stamp, want) {
+			t.Errorf("the judge reports %x with another key's stamp, or none", k.Fingerprint)
 		}
 	}
 }
@@ -292,6 +300,8 @@ func TestTheScanPortPassesOverAMailboxsFirstLine(t *testing.T) {
 	for line, aligned := range map[string]bool{
 		"From shop@watches.example Wed Jan  6 05:00:00 2027\n": true,
 		"From  Wed Jan  6 05:00:00 2027\n":                     true,
+		"\ufeff":                                               true,
+		"\ufeffFrom shop@watches.example\n":                    true,
 		"From \r\n":                                            true,
 		"From \r\n : eve@thief.example\r\n":                    false,
 		"From : eve@thief.example\r\n":                         false, // That is a second From field.

@@ -12,6 +12,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/answer"
@@ -87,6 +88,9 @@ func (s *server) judge(r *http.Request) (any, error) {
 		if _, err := evidence.NewItem(evidence.Claim, key.Fingerprint); err != nil {
 			return nil, malformed("%v", err)
 		}
+	}
+	if err := fingerprint.CheckTraits(m.Traits); err != nil {
+		return nil, malformed("%v", err)
 	}
 	// The filter's clock can only keep a claim from being made. If it gave the date, it could give a wrong one.
 	waited := access.Waited(r) + time.Duration(m.WaitedMS)*time.Millisecond

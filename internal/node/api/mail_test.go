@@ -37,14 +37,18 @@ func TestARememberedItemIsNotPopular(t *testing.T) {
 func TestTheRelaysOwnMail(t *testing.T) {
 	const (
 		here, elsewhere = "127.0.0.1:5", "192.0.2.7:5"
-		spam            = `POST /v1/mail {"keys":[{"fingerprint":"$A"}],"from":"a@shop.example","aligned":true,"subject":"Sale"}`
-		allowIt         = `POST /v1/mail/allow {"entry":"sender a@shop.example"}`
+		spam            = `POST /v1/mail {"keys":[{"fingerprint":"$A"}],"from":"a@shop.example","subject":"Sale"}`
+		signed          = `POST /v1/mail {"keys":[{"fingerprint":"$A"}],"from":"a@shop.example","aligned":true}`
+		allowIt         = `POST /v1/mail/allow {"entry":"spoofable-sender a@shop.example"}`
 	)
 	f := newFakeIn(t.TempDir())
 	for _, step := range []struct{ from, site, request, want string }{
 		{elsewhere, "", spam, `"status":"popular","score":3`},
 		{here, "", `POST /v1/mail {"keys":[{"fingerprint":"aa"}]}`, "16 to 64 bytes"},
-		{here, "", "GET /v1/mail/marks", `"subject":"Sale","entry":"sender a@shop.example","allowed":false`},
+		{here, "", `POST /v1/mail {"traits":[{"kind":"passage","members":["0011223344556677"]}]}`, "4 to 8 members"},
+		{here, "", `POST /v1/mail {"traits":[{"kind":"link","members":["00"]}]}`, "each of 8 bytes"},
+		{here, "", signed, `"status":"related","score":1`},
+		{here, "", "GET /v1/mail/marks", `"subject":"Sale","entry":"spoofable-sender a@shop.example","allowed":false`},
 		{elsewhere, "", "GET /v1/mail/marks", "only on the node's own machine"},
 		{elsewhere, "", "GET /v1/mail/senders", "only on the node's own machine"},
 		{elsewhere, "", allowIt, "only on the node's own machine"},
@@ -53,10 +57,10 @@ func TestTheRelaysOwnMail(t *testing.T) {
 		{here, "", `POST /v1/mail/allow {"entry":"signer a.example\nsigner b.example"}`, "not one entry"},
 		{here, "", spam, `"status":"popular"`},
 		{here, "same-origin", allowIt, `"allowed":true`},
-		{here, "", spam, `"status":"allowed","reason":"sender"`},
+		{here, "", spam, `"status":"allowed","reason":"spoofable-sender"`},
 		{here, "", `POST /v1/mail/senders {"edits":[{"domain":"shop.example","rule":"known"}]}`, `"known":true`},
-		{here, "", spam, `"status":"known"}`},
-		{elsewhere, "", "GET /metrics", "tallyfold_mail_checked_total 4\n"},
+		{here, "", signed, `"status":"known"}`},
+		{elsewhere, "", "GET /metrics", "tallyfold_mail_checked_total 5\n"},
 	} {
 		parts := append(strings.SplitN(fingerprints.Replace(step.request), " ", 3), "")
 		r, w := httptest.NewRequest(parts[0], parts[1], strings.NewReader(parts[2])), httptest.NewRecorder()

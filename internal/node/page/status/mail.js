@@ -57,8 +57,8 @@ function makeRow(mark) {
   return row;
 }
 
-function reasonFor({ status, scheme, count, age_s, fingerprint, reason }) {
-  const key = `${scheme} ${fingerprint.slice(0, 12)}${reason === "new_sender" ? "; a new sender, perhaps only cloned" : ""}`;
+function reasonFor({ status, scheme, count, age_s, fingerprint }) {
+  const key = `${scheme} ${fingerprint.slice(0, 12)}`;
   if (status === "remembered") return `Remembered: listed ${duration(age_s ?? 0)} ago (${key})`;
   if (status === "reported") return `Only reported, ${count ? `by ${plural(count, "relay")}` : `${duration(age_s ?? 0)} ago`} (${key})`;
   return `Listed: ${plural(count, "relay")} have had it (${key})`;

@@ -1,0 +1,74 @@
+package fingerprint
+
+// This file finds the mail whose words are not what it says. Many people get those words, and each gets another
+// message, so no count may mark it. A spammer can imitate all of it, and then still gets hints.
+
+import (
+	"net/textproto"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	// letterWords make a letter. Fewer, above a link, a picture or a signature, only go with that.
+	letterWords = 6
+	// briefWords may be only a banner, or what leads up to a code.
+	briefWords = 60
+)
+
+// spared returns why the message is never marked, or "".
+func (b *body) spared() string {
+	var start []byte
+	for _, p := range b.pages {
+		start = append(append(start, p.text.start...), ' ')
+	}
+	written := string(start[:min(len(start), 2*maxStartBytes)])
+	switch {
+	case b.unread:
+		return "a part of its text cannot be read"
+	case isAutomatic(b.header):
+		return "it is a delivery report or other automatic mail"
+	case b.onlyPresents(written):
+		return "its words may be only what goes with a link, a picture, a file or a quotation"
+	case b.isPersonal(written):
+		return "it may be one person's code or receipt"
+	}
+	return ""
+}
+
+// automaticFields are how a field of automatic mail begins: by RFC 3834 and RFC 6522, or as older programs write it.
+var automaticFields = [][2]string{
+	{"Auto-Submitted", "auto"}, {"Content-Type", "multipart/report"}, {"Return-Path", "<>"},
+	{"Precedence", "auto_reply"}, {"Precedence", "junk"}, {"X-Auto-Response-Suppress", "all"},
+	{"X-Autoreply", ""}, {"X-Autorespond", ""}, {"X-Failed-Recipients", ""},
+}
+
+func isAutomatic(h textproto.MIMEHeader) bool {
+	for _, sign := range automaticFields {
+		if value := strings.ToLower(field(h, sign[0])); value != "" && strings.HasPrefix(value, sign[1]) {
+			return true
+		}
+	}
+	return hasCue(field(h, "From"), []string{"mailer-daemon", "postmaster@"}) || hasCue(folded(subject(h)), automaticCues)
+}
+
+var answerTag = regexp.MustCompile(`(?i)\b(re|fwd?|aw|wg):`)
+
+// onlyPresents says that what the message brings may be something that is not read, and its words a footer.
+func (b *body) onlyPresents(written string) bool {
+	isShown := func(kind string) bool { return !isDocument(kind) }
+	if slices.ContainsFunc(b.files, isShown) || len(b.files) > 0 && hasCue(written, fileCues) {
+		return true
+	}
+	// Otherwise a few words above a rule are a greeting or a heading.
+	bringsMore := len(b.files) > 0 || answerTag.MatchString(subject(b.header))
+	return slices.ContainsFunc(b.pages, func(p *page) bool {
+		return p.text.presents || bringsMore && (p.text.opensRuled || p.text.isOpening())
+	})
+}
+
+// isDocument is false for what a reader shows as the message itself: a photo, a forward, an invitation, or a wrapped letter.
+func isDocument(kind string) bool {
+	return strings.HasPrefix(kind, "application/") && !strings.HasSuffix(kind, "ms-tnef") && !strings.HasSuffix(kind, "pkcs7-mime")
+}

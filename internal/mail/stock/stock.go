@@ -1,0 +1,111 @@
+// Package stock remembers the traits of mail that a relay has reason to trust: replies, and that of known or familiar senders.
+//
+// Banners, footers and templates turn up in such mail, so once they are stock they give no stranger's letter a hint.
+// Stock can be learnt again, and losing it costs only some false hints.
+package stock
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/node/disk"
+)
+
+const (
+	// A generation ends when it is so old or so full, and the one before it is then forgotten.
+	generationAge     = 45 * 24 * time.Hour
+	generationMembers = 1 << 17
+
+	// The file is numbers of eight bytes: when the newer generation began, its size, its members, and then the older's.
+	numberBytes, headNumbers = 8, 2
+	maxFileBytes             = numberBytes * (headNumbers + 2*generationMembers)
+)
+
+// Stock is safe for concurrent use. The zero value is empty. A trait's members have eight bytes each.
+type Stock struct {
+	mu           sync.Mutex
+	newer, older map[uint64]struct{}
+	began        time.Time
+	unsaved      bool
+}
+
+// Learn makes every member of the traits stock.
+func (s *Stock) Learn(traits []client.Trait, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, t := range traits {
+		for _, member := range t.Members {
+			if s.newer == nil || len(s.newer) >= generationMembers || now.Sub(s.began) > generationAge {
+				s.newer, s.older, s.began = map[uint64]struct{}{}, s.newer, now
+			}
+			s.newer[binary.BigEndian.Uint64(member)], s.unsaved = struct{}{}, true
+		}
+	}
+}
+
+// Strip returns a trait without its members that are stock.
+func (s *Stock) Strip(t client.Trait) client.Trait {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t.Members = slices.DeleteFunc(slices.Clone(t.Members), func(member client.Hex) bool {
+		_, newer := s.newer[binary.BigEndian.Uint64(member)]
+		_, older := s.older[binary.BigEndian.Uint64(member)]
+		return newer || older
+	})
+	return t
+}
+
+// Save writes the stock, if it has changed.
+func (s *Stock) Save(path string) error {
+	s.mu.Lock()
+	if !s.unsaved {
+		s.mu.Unlock()
+		return nil
+	}
+	numbers := []uint64{uint64(s.began.Unix()), uint64(len(s.newer))}
+	numbers = slices.AppendSeq(slices.AppendSeq(numbers, maps.Keys(s.newer)), maps.Keys(s.older))
+	s.unsaved = false
+	s.mu.Unlock()
+	encoded, _ := binary.Append(nil, binary.BigEndian, numbers) // They have a fixed size.
+	return disk.Write(path, encoded, disk.Secret)
+}
+
+// Load replaces the stock with what was saved at path, if anything was.
+func (s *Stock) Load(path string) error {
+	numbers, err := disk.Load(path, maxFileBytes, decode)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	began, newer, members := numbers[0], numbers[1], numbers[headNumbers:]
+	s.began, s.newer, s.older = time.Unix(int64(began), 0), setOf(members[:newer]), setOf(members[newer:])
+	return nil
+}
+
+func decode(encoded []byte) ([]uint64, error) {
+	numbers := make([]uint64, len(encoded)/numberBytes)
+	_, err := binary.Decode(encoded, binary.BigEndian, numbers)
+	if err != nil || len(numbers) < headNumbers || numbers[1] > uint64(len(numbers)-headNumbers) {
+		return nil, fmt.Errorf("it is cut short, at %d bytes", len(encoded))
+	}
+	return numbers, nil
+}
+
+func setOf(members []uint64) map[uint64]struct{} {
+	set := make(map[uint64]struct{}, len(members))
+	for _, member := range members {
+		set[member] = struct{}{}
+	}
+	return set
+}
