@@ -27,3 +27,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress` | a Thai sentence that touches a link is read | it is dropped (M41), and the test asks that its banner cannot mark it | not yet read |
 | `TestTheSearchForABoundaryReadsLittleOfAHostileMessage` | the search for a boundary, and the second reading, are short | the search alone, within 64 KiB. There is no second reading, and the walk is bounded by the limit on work | not yet read |
 | `e2e/mail`: `corpus_test.go`, `milter_test.go`, `filters_test.go`; `mail/judge`; `mail/replay`; `TestActions`; `TestTheRelaysOwnMail` | listed signed mail is marked, refused and not learnt; it is deferred if the DNS fails | listed signed mail must be `related`, delivered and learnt, and is `related` if the DNS fails. Refusal is tested on unsigned mail. Liars frame and bury traits too | not yet read |
+| all of `sim` and `ambush` | the promises, in virtual time | The same tests, each in a process of its own. The race detector sees simulations that run at once only within a test, as in `TestFixedSeedsKeepEveryPromise` and `TestASeedReplaysExactly`. | not yet read |

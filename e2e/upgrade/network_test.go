@@ -120,10 +120,13 @@ func (n *network) awaitReady(nodes ...machine) {
 
 // build compiles the tallyfold of a commit, and has new commands run that.
 func (n *network) build(commit string) {
+	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil {
+		n.Skipf("this takes a clone that has commit %s: %v", commit, err)
+	}
 	dir := n.TempDir()
 	const script = `git -C ../.. archive "$1" | tar -xC "$2" && go build -C "$2" -trimpath ./cmd/tallyfold`
 	if output, err := exec.Command("sh", "-c", script, "sh", commit, dir).CombinedOutput(); err != nil {
-		n.Fatalf("building %s, which takes a clone with its history: %v\n%s", commit, err, output)
+		n.Fatalf("building %s: %v\n%s", commit, err, output)
 	}
 	n.program = filepath.Join(dir, "tallyfold")
 }
