@@ -22,6 +22,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 |---|---|
 | [second-protocol](second-protocol.md) | why the first was replaced, and by what |
 | [proposers](proposers.md) | how a jury gets its work |
+| [heads](heads.md) | a list is whole if witnesses have signed for it, whatever the neighbours say |
 | [fairness](fairness.md) | who goes first when liars make true junk; but for its discount for short proofs |
 | [payers](payers.md), [offers](offers.md) | why counts came late under junk; letting a juror choose what it is sent |
 | [one-queue](one-queue.md) | what a peer does when there is too much to do |

@@ -28,3 +28,14 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `TestTheSearchForABoundaryReadsLittleOfAHostileMessage` | the search for a boundary, and the second reading, are short | the search alone, within 64 KiB. There is no second reading, and the walk is bounded by the limit on work | not yet read |
 | `e2e/mail`: `corpus_test.go`, `milter_test.go`, `filters_test.go`; `mail/judge`; `mail/replay`; `TestActions`; `TestTheRelaysOwnMail` | listed signed mail is marked, refused and not learnt; it is deferred if the DNS fails | listed signed mail must be `related`, delivered and learnt, and is `related` if the DNS fails. Refusal is tested on unsigned mail. Liars frame and bury traits too | not yet read |
 | all of `sim` and `ambush` | the promises, in virtual time | The same tests, each in a process of its own. The race detector sees simulations that run at once only within a test, as in `TestFixedSeedsKeepEveryPromise` and `TestASeedReplaysExactly`. | not yet read |
+| `route/census_test.go` (7 tests) | the census finds a majority on one side only, and with 38% out | Removed with the census. `rules.TestWhatEachKindOfHeadTakes` and `TestTheQuorumIsWithinReachWheneverPromiseOneIsOwed`; `ambush.TestHeadsComeThroughCommitteesWhile38PercentAreOut`, and `halves_test.go` unchanged | not yet read |
+| `ambush.TestOneLiarsCensusDoesNotLetBothSidesOfAChosenSplitVote` (A40), `…AMinorityVouchForOldDisks` (P40) | one liar must not make a minority a majority | `TestOneLiarDoesNotLet…`, unmarked. There is no census to raise, so the liar votes as sound for any head | not yet read |
+| `ambush/checkpoint_test.go` (10 tests) | checkpoints that leave out, make up, hoard or repeat | `naming_test.go`, with heads for checkpoints, in names too. The ration is tested for pulses and heads | not yet read |
+| `ambush/hoarded_checkpoint_test.go`, `peer.TestAnUpdateThatOnlySomeTookStopsNoCheckpoints` | a stalled jury | `hoarded_pulse_test.go`; `…StopsNoHeads`. Only names changed | not yet read |
+| `ambush/withheld_test.go`, `TestLiarsAndPeersThatWereCutOffDoNotVouchForOldDisks` (P7), `succession_test.go`'s forged checkpoint | liars who vote for anything, or forge | They now vote for any head too, and forge heads. A6's test is unmarked, and a larger cut is marked | not yet read |
+| `ambush.TestAPeerThatRestartsInAMinorityAwaitsTheAbsent` | a peer that has no epoch until the cut is over | Its set-up drops proposed heads as well as proposals | not yet read |
+| `ambush.TestNewcomersWhoAreNotYetSureMakeNoElderDoubt`, `TestASecondVersionMakesNoElderDoubtWhileNewcomersDo` (T46) | one newcomer never starts | It is now the last that never starts. Leaving out the first gave each of the others another's id, so none of their votes was true | not yet read |
+| `ambush.TestAHomeThatAllComesBackFromBackupsSignsNoLowCount` (P5) | a home that is all restored | Unmarked, with the restore noticed as the mark notices it. The unnoticed one is marked, as `…FromSnapshots…` | not yet read |
+| `ambush.TestANewcomersReportCountsInAnEpochThatItsVersionMissed` | that report is in both epochs' tallies | It asked 2.6 s after one peer got the version, when five of the home's eleven could answer; and failed so with three of six other seeds. It now waits for the home too, within the same 10 s | not yet read |
+| `follower`: the three tests of doubting with hosts | a follower doubts after an outage | The stand-ins make bare heads with unsound votes, where they set flags. The limits are the same | not yet read |
+| `feed.TestAPeerThatWasOutvotedDeniesNothingThatItHasYetToSync` | the end of that doubt | A firm head, not an expired wait, keeps other doubts away | not yet read |

@@ -43,10 +43,13 @@ func (f *Follower) Certificate(item evidence.Item) (peer.Certificate, bool) {
 		return peer.Certificate{}, false
 	}
 	u, found := f.feed.Find(entry)
-	if !found || f.versions[u.Version] == nil && f.rosters.Version(u.Version) == nil {
+	if r := f.rosters.Version(u.Version); r != nil {
+		f.open(r)
+	}
+	if !found || f.versions[u.Version] == nil {
 		return peer.Certificate{}, false
 	}
-	return peer.Certificate{Entry: entry, Update: u, Jury: f.juriesOf(u.Period)[u.Jury]}, true
+	return peer.Certificate{Entry: entry, Update: u, Jury: f.versions[u.Version].panels.Of(u.Epoch, u.Jury)}, true
 }
 
 // Status describes the follower, with its hosts as its neighbours.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
@@ -28,7 +27,7 @@ func TestAFormerMembersVoteListsNothing(t *testing.T) {
 	}
 }
 
-// The follower takes such an update from one host while it lacks version 2. No later checkpoint names it.
+// The follower takes such an update from one host while it lacks version 2. No later head names it.
 func TestAFollowerWithAnOldRosterDoesNotKeepWhatAFormerMemberLists(t *testing.T) {
 	w := newWorld(t, 9)
 	first, epoch := w.network, w.network.Genesis.EpochAt(w.clock.Wall)
@@ -61,6 +60,6 @@ func TestAFollowerThatIsOutvotedDoubtsOnlyTheDisputedItem(t *testing.T) {
 	if doubt := w.List().Doubt(); w.stale() || w.lists(1) || !doubt.Covers(rulestest.Item(1)) || doubt.Covers(rulestest.Item(2)) {
 		t.Errorf("stale: %v; listed: %v; in doubt: %v; another in doubt: %v", w.stale(), w.lists(1), doubt.Covers(rulestest.Item(1)), doubt.Covers(rulestest.Item(2)))
 	}
-	w.unnamed = append(w.unnamed, rules.Name{Period: u.Period, ID: feed.NameOf(u.Digest())})
-	w.within(5*time.Second, "listed on a checkpoint's word", func() bool { return w.lists(1) && w.current() })
+	w.unnamed = append(w.unnamed, u.Name())
+	w.within(5*time.Second, "listed on a head's word", func() bool { return w.lists(1) && w.current() })
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // Six of a follower's twelve hosts lie, as they do for one follower in six. They pass on only empty updates. The six honest hosts
@@ -84,9 +83,7 @@ func TestAFollowerDoubtsWhileItsHostsAwaitTheAbsent(t *testing.T) {
 		w.within(5*time.Second, "sure", sure)
 		w.stalled = true
 		w.within(15*time.Second, "stale", w.stale)
-		for _, m := range w.members {
-			m.updates.Unsure = true
-		}
+		w.afterOutage = true
 		if w.stalled = false; restarts {
 			w.restart()
 		}
@@ -98,9 +95,7 @@ func TestAFollowerDoubtsWhileItsHostsAwaitTheAbsent(t *testing.T) {
 		if w.give(w.update(1), w.members...); w.stale() {
 			t.Errorf("it is stale altogether, and so flags nothing (restarted: %v)", restarts)
 		}
-		for _, m := range w.members {
-			m.updates.Unsure = false
-		}
+		w.afterOutage = false
 		w.within(10*time.Second, "sure with its hosts", sure)
 	}
 }
@@ -122,9 +117,7 @@ func TestAFollowerThatStartsAsACutBeginsDoubtsWithItsHosts(t *testing.T) {
 	w := newWorld(t, 40)
 	w.stalled = true
 	w.pass(15 * time.Second)
-	for _, m := range w.members {
-		m.updates.Unsure = true
-	}
+	w.afterOutage = true
 	w.stalled = false
 	if w.within(10*time.Second, "current", w.current); w.List().Doubt().Why == "" {
 		t.Error("it believes its list, and its hosts do not believe theirs")
@@ -132,24 +125,20 @@ func TestAFollowerThatStartsAsACutBeginsDoubtsWithItsHosts(t *testing.T) {
 }
 
 // The cut and the outage were too short for its list to be old. Half of its hosts may lie, so their word is not enough.
-func TestAFollowerThatMissedNoCheckpointDoubtsWithItsHosts(t *testing.T) {
+func TestAFollowerThatMissedNoHeadDoubtsWithItsHosts(t *testing.T) {
 	w := newWorld(t, 40)
 	sure := func() bool { return w.current() && w.List().Doubt().Why == "" }
-	doubt := func(hosts []roster.ID, doubts bool) {
-		for _, id := range hosts {
-			w.members[id].updates.Unsure, w.members[id].links.Doubting = doubts, doubts
-		}
-	}
 	w.within(5*time.Second, "sure", sure)
-	hosts := w.hosts.ids()
-	doubt(hosts[:Hosts/2], true)
+	for _, id := range w.hosts.ids()[:Hosts/2] {
+		w.members[id].updates.Complete = false
+	}
 	if w.pass(5 * time.Second); !sure() {
 		t.Error("half of its hosts make it doubt")
 	}
-	doubt(hosts, true)
+	w.afterOutage = true
 	if w.pass(2 * time.Second); sure() || w.stale() {
 		t.Errorf("while its hosts doubt, it is sure: %v, and stale: %v", sure(), w.stale())
 	}
-	doubt(hosts, false)
+	w.afterOutage = false
 	w.within(10*time.Second, "sure with its hosts", sure)
 }

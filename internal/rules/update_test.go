@@ -106,9 +106,9 @@ func TestAVersionCertifiesUntilTheHandoverEnds(t *testing.T) {
 func FuzzReadUpdate(f *testing.F) {
 	jury := small.Juries(5)[0]
 	f.Add(uint64(5), small.Update(proposal(small)).Update().Message().Body)
-	checkpoint := proposal(small)
-	checkpoint.Entries, checkpoint.Names = nil, []rules.Name{{Period: small.Period(4), ID: [16]byte{1}}}
-	f.Add(uint64(5), small.Update(checkpoint).Update().Message().Body)
+	head := small.Head(rules.FirmHead, small.Genesis.StartOf(5), rules.Name{Period: small.Period(4), Digest: [32]byte{1}})
+	ids, witnesses := small.Roster.IDs(), small.Witnesses(5)
+	f.Add(uint64(5), head.With(small.HeadVotes(head, ids[1:], ids[:1])).Message().Body)
 	f.Add(uint64(0), []byte{0})
 	f.Fuzz(func(t *testing.T, epoch uint64, body []byte) {
 		u, err := rules.ReadUpdate(wire.Message{Kind: wire.Update, Period: small.Period(epoch), Body: body})
@@ -119,5 +119,6 @@ func FuzzReadUpdate(f *testing.F) {
 			t.Errorf("%x is written again as %x", body, u.Message().Body)
 		}
 		_, _ = small.VerifyUpdate(jury, u)
+		_, _ = small.VerifyUpdate(witnesses, u)
 	})
 }

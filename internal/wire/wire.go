@@ -52,6 +52,9 @@ const (
 	Request // the item of an offered proof that a juror wants
 	Roll    // asks a mate to announce at once all that it has; or says that it has done so
 
+	Head      // a head for the witnesses to vote on
+	HeadVotes // the votes of a witness, or of some in one committee
+
 	// Kinds is one more than the last kind.
 	Kinds
 )
@@ -60,6 +63,7 @@ var kindNames = [Kinds]string{
 	"", "observation", "reports", "retries", "copies", "share", "batch", "signature", "receipt",
 	"proof", "recount", "proposal", "vote", "update", "announce", "fetch", "summary", "inventory",
 	"question", "answer", "heartbeat", "roster", "probe", "missing", "offer", "request", "roll",
+	"head", "head_votes",
 }
 
 func (k Kind) String() string {

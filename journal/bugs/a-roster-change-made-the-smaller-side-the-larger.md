@@ -39,3 +39,7 @@ The rest could refuse to list, but they see just what they would if the five wer
 For the same reason the rest deny the five's listings if the version drops some of those and begins three epochs or more into the cut. They also do so once their 15 epochs of doubt are over, if the split lasts that long. A follower [shares its hosts' doubt](a-follower-denied-what-its-hosts-doubted.md).
 
 **Found by** a tester, on real processes.
+
+## Since then
+
+T46 and T47 are **fixed** by [closing heads](../heads.md), which replace all the rules above. T27 stays.

@@ -22,3 +22,7 @@ They deny the item in the second run, or else absent or silent founders keep eve
 The same holds if half of the founders restart before a majority has ever been up. Until a peer has caught up, its heartbeats carry a second count.
 
 **Found by** a tester, on real processes.
+
+## Since then
+
+[Witnessed heads](../heads.md) narrow D46: among 13 it takes two liars, not one.

@@ -17,3 +17,7 @@ After a cut and an outage among 84, it brought back [P33](old-disks-denied-liste
 Liars could then add only themselves, which is [A6](peers-behind-liars-denied-listed-items.md).
 
 **Found by** the reviews of the fixes for A29 and P33.
+
+## Since then
+
+**Fixed** by [witnessed heads](../heads.md), which replace the census.

@@ -3,7 +3,7 @@ package feed
 // This file is for updates that owe their majority to keys which had left the roster by their epoch. Honest
 // jurors make such while a version spreads late, and former members can make them up.
 //
-// Invariant: a disputed update is listed only if a whole checkpoint that is not disputed leads to it.
+// Invariant: a disputed update is listed only if a whole head that is not disputed leads to it.
 // Until then its items are in doubt, so the peer neither affirms a forgery nor denies a listing.
 
 import (
@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
-	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
@@ -39,6 +38,13 @@ type disputes struct {
 	notedBytes int
 }
 
+// Disputes says whether an update is disputed, and no head has asked for it. A closing head is an anchor all the same:
+// it may have needed the votes of those who leave.
+func (f *Feed) Disputes(verified rules.VerifiedUpdate) bool {
+	u := verified.Update()
+	return u.Jury != rules.ClosingHead && f.Disputed(u.Period, u.Jury, u.Votes().All().Signers) && !f.Awaits(verified.Name())
+}
+
 // Refuse is for a disputed update that is not taken. Its sender may have taken it before it had the roster that
 // drops those signers. So the peer is not level with it, and asks for the update again.
 //
@@ -46,9 +52,9 @@ type disputes struct {
 // It does not offer it or vote for naming it, which would help a forgery onto the list.
 func (f *Feed) Refuse(now time.Duration, from roster.ID, verified rules.VerifiedUpdate) {
 	if u := verified.Update(); f.outvoted && f.notedBytes < params.WaitingBytes {
-		name := nameOf(u.Period, NameOf(verified.Digest()))
+		name := verified.Name()
 		f.List.Dispute(u.Entries...)
-		f.Updates.Dismiss(name.Period, name.ID)
+		f.Updates.Dismiss(name.Period, NameOf(name.Digest))
 		f.noted[name], f.notedBytes = verified, f.notedBytes+sizeOf(verified)
 		return
 	}
@@ -64,16 +70,16 @@ func (d *disputes) forgetNoted(name rules.Name) {
 	delete(d.noted, name)
 }
 
-// Awaited gives back the noted updates that a checkpoint has since named, to be taken.
+// Awaited gives back the noted updates that a head has since named, to be taken.
 func (f *Feed) Awaited() (named []rules.VerifiedUpdate) {
 	if len(f.noted) == 0 {
 		return nil
 	}
 	for _, name := range slices.SortedFunc(maps.Keys(f.waiting), compareNames) {
-		if u, found := f.noted[name]; found {
+		if u, found := f.noted[name]; found && f.Awaits(name) {
 			named = append(named, u)
 			f.forgetNoted(name)
-			f.Updates.Forget(name.Period, name.ID)
+			f.Updates.Forget(name.Period, NameOf(name.Digest))
 		}
 	}
 	return named
@@ -96,14 +102,13 @@ func (d *disputes) expire(before uint64) {
 
 // Seconded notes that the juror of a rank has sent a disputed update, and says whether those who
 // have sent or signed it are a majority that nobody disputes. Some honest member then took it in good faith.
-func (f *Feed) Seconded(u rules.Update, id gossip.ID, rank int) bool {
-	name := nameOf(u.Period, id)
+func (f *Feed) Seconded(u rules.Update, name rules.Name, rank int) bool {
 	backers := f.seconded[name]
 	if backers == nil && len(f.seconded) >= maxSeconded {
 		return false
 	}
 	if backers == nil {
-		backers = slices.Clone(u.Signers)
+		backers = u.Votes().All().Signers
 	}
 	backers = append(backers, make([]byte, max(0, rank/8+1-len(backers)))...)
 	backers[rank/8] |= 1 << (rank % 8)
@@ -113,14 +118,14 @@ func (f *Feed) Seconded(u rules.Update, id gossip.ID, rank int) bool {
 
 func (f *Feed) inDispute(r *record) bool { return f.Disputed(r.name.Period, r.jury, r.signers) }
 
-// confirms says whether a record is a checkpoint on whose word a disputed update is listed.
+// confirms says whether a record is a head on whose word a disputed update is listed.
 func (f *Feed) confirms(r *record) bool {
-	return r.checkpoint && r.whole() && r.signers != nil && !f.inDispute(r)
+	return r.isHead() && r.whole() && r.signers != nil && !f.inDispute(r)
 }
 
 // list adds an update's entries to the list, or puts them in doubt.
 func (f *Feed) list(a arrival) {
-	if u := a.update; u.IsCheckpoint() || !f.Disputed(u.Period, u.Jury, u.Signers) {
+	if u := a.update; len(u.Entries) == 0 || !f.Disputed(u.Period, u.Jury, u.Signers) {
 		f.List.Add(u.Entries...)
 	} else {
 		f.unlisted[a.name] = u.Entries
@@ -128,13 +133,13 @@ func (f *Feed) list(a arrival) {
 	}
 }
 
-// confirm lists the disputed updates that a whole checkpoint leads to, unless that is disputed too.
-func (f *Feed) confirm(checkpoint *record) {
-	if len(f.unlisted) == 0 || !f.confirms(checkpoint) {
+// confirm lists the disputed updates that a whole head leads to, unless that is disputed too.
+func (f *Feed) confirm(head *record) {
+	if len(f.unlisted) == 0 || !f.confirms(head) {
 		return
 	}
 	f.visit++
-	f.cover(checkpoint.name)
+	f.cover(head.name)
 	for _, name := range slices.SortedFunc(maps.Keys(f.unlisted), compareNames) {
 		if r := f.records[name]; r != nil && r.visited == f.visit {
 			f.List.Add(f.unlisted[name]...)
@@ -151,7 +156,7 @@ func (f *Feed) Review() {
 	for _, name := range slices.SortedFunc(maps.Keys(f.records), compareNames) {
 		if r := f.records[name]; f.confirms(r) {
 			f.cover(name)
-		} else if !r.checkpoint && r.signers != nil && f.unlisted[name] == nil {
+		} else if !r.isHead() && r.signers != nil && f.unlisted[name] == nil {
 			listed = append(listed, r)
 		}
 	}
@@ -179,7 +184,7 @@ func (f *Feed) Review() {
 
 // read returns a record's entries from the log. If they are damaged, it returns none, and the update is fetched again.
 func (f *Feed) read(r *record) []rules.Entry {
-	m, _ := f.Updates.Read(r.name.Period, r.name.ID)
+	m, _ := f.Updates.Read(r.name.Period, NameOf(r.name.Digest))
 	if r.aside != (store.Ref{}) {
 		m = wire.Message{Kind: wire.Update, Period: r.name.Period}
 		m.Body, _ = f.disk.Read(r.name.Epoch, r.aside)

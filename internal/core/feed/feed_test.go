@@ -7,6 +7,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/transcript"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -26,14 +27,17 @@ func TestTranscripts(t *testing.T) {
 	transcript.Run(t, func() transcript.Verbs {
 		s := &stage{}
 		return s.Begin(0, s, transcript.Verbs{
-			"update": s.update, "lookup": s.lookup,
-			"current": func(c *transcript.Command) { c.Printf("%v", s.Now.Mono <= s.CurrentUntil) },
+			"update": s.update, "head": s.head, "lookup": s.lookup,
+			"current": func(c *transcript.Command) { c.Printf("%v", s.Now.Mono <= s.CurrentUntil()) },
 			"expire":  func(c *transcript.Command) { s.Expire(uint64(c.Int("before", 0)), 1) },
 		})
 	})
 }
 
-func (s *stage) Start()                               { s.Feed = feed.New(s.Disk, func(wire.Period) bool { return true }) }
+func (s *stage) Start() {
+	s.Feed = feed.New(s.Disk, feed.Owner{Genesis: network.Genesis, Wants: func(wire.Period) bool { return true }})
+}
+
 func (s *stage) Tick() []string                       { return nil }
 func (s *stage) Replay(m wire.Message, ref store.Ref) { s.Feed.Replay(m, ref) }
 
@@ -46,6 +50,11 @@ func (s *stage) update(c *transcript.Command) {
 		inForce = 0
 	}
 	s.Take(s.Now, network.Update(p), inForce)
+}
+
+// head is a firm one that names nothing, with the time now or dated=DURATION from now.
+func (s *stage) head(c *transcript.Command) {
+	s.Take(s.Now, network.Update(network.Head(rules.FirmHead, s.Now.Wall.Add(c.Duration("dated", 0)))), juries)
 }
 
 func (s *stage) lookup(c *transcript.Command) {

@@ -13,10 +13,10 @@ import (
 )
 
 // postponed is the updates whose certificates are to be checked once the peer has caught up. About half of what it
-// fetches is old checkpoints, and entries that later ones have raised. Those matter only to the wholeness of a checkpoint.
+// fetches is old heads and pulses, and entries that later ones have raised. Those matter only to the wholeness of a head.
 //
 // Invariant: such an update is not logged, listed or served. It enters the ledger only
-// if a certified checkpoint leads to its name, which shows that an honest juror had it.
+// if a certified head leads to its name, which shows that an honest witness had it.
 type postponed struct {
 	byName map[rules.Name]unchecked
 	order  flow.FIFO[rules.Name]
@@ -38,21 +38,21 @@ func (f *Feed) Postpone(now role.Moment, from roster.ID, m wire.Message, u rules
 	if now.Wall.Sub(u.Time) < params.Fresh || p.bytes >= params.WaitingBytes || slices.ContainsFunc(u.Entries, adds) {
 		return false
 	}
-	name := nameOf(u.Period, NameOf(u.Digest()))
+	name := u.Name()
 	p.byName[name], p.bytes = unchecked{m, from}, p.bytes+flow.Overhead+len(m.Body)
 	p.order.Push(name)
-	f.Updates.Dismiss(name.Period, name.ID)
+	f.Updates.Dismiss(name.Period, NameOf(name.Digest))
 	if len(f.waiting[name]) > 0 {
 		f.enterPostponed(name, now.Mono-params.OweAfter)
 	}
 	return true
 }
 
-// enterPostponed is for a name that a checkpoint leads to.
+// enterPostponed is for a name that a head leads to.
 func (f *Feed) enterPostponed(name rules.Name, since time.Duration) {
 	if m, has := f.postponed.byName[name]; has && f.records[name] == nil {
 		u, _ := rules.ReadUpdate(m.Message) // It has been read before.
-		u.Certificate = rules.Certificate{}
+		u.Certificate, u.Unsound = rules.Certificate{}, rules.Certificate{}
 		f.enter(arrival{update: u, name: name, since: since})
 	}
 }
@@ -67,6 +67,6 @@ func (f *Feed) Resume() (from roster.ID, m wire.Message, found bool) {
 	u := p.byName[name]
 	delete(p.byName, name)
 	p.bytes -= flow.Overhead + len(u.Body)
-	f.Updates.Forget(name.Period, name.ID)
+	f.Updates.Forget(name.Period, NameOf(name.Digest))
 	return u.from, u.Message, true
 }

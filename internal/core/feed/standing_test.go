@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -17,35 +18,42 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// A peer is outvoted just as its wait for the absent expires, so that no other doubt covers the end of that one.
+// A peer is outvoted while it has firm heads, so that no other doubt covers the end of that one.
 func TestAPeerThatWasOutvotedDeniesNothingThatItHasYetToSync(t *testing.T) {
-	f := feed.New(store.New(&rulestest.Log{}), func(wire.Period) bool { return true })
+	disk := store.New(&rulestest.Log{})
+	f := feed.New(disk, feed.Owner{Genesis: network.Genesis, Founds: true, Wants: func(wire.Period) bool { return true }})
 	now := role.Moment{Time: clock.Time{Wall: network.Genesis.Start}, Epoch: 1}
 	neighbours := []roster.ID{1, 2, 3, 4}
 	tick := func(answering ...roster.ID) {
-		now.Mono += params.Lag + time.Second
+		now.Time, f.Standing.AwakeUntil = now.Add(params.Lag+time.Second), 0
 		for _, id := range answering {
 			f.Updates.Follow(id)
 			f.Updates.Tick(now.Mono, 0)
 			body := binary.AppendUvarint([]byte{byte(gossip.Updates), 0}, uint64(now.Mono))
 			f.Updates.Handle(now.Mono, id, wire.Message{Kind: wire.Inventory, Body: body})
 		}
-		f.FindGaps(now, network.Roster, neighbours, func(roster.ID) bool { return true })
-		f.Doubt(now.Mono, network.Version)
+		f.FindGaps(now, neighbours, func(roster.ID) bool { return true })
+		f.Judge(now, route.Survey{HeardUntil: time.Hour}, network.Version)
 	}
 	for range 3 {
 		tick(1, 2)
 	}
 	listing := network.Update(network.Proposal(now.Wall, rules.Entry{Item: rulestest.Item(0), Count: 4, CountedIn: 1}))
 	f.Refuse(now.Mono, 2, listing)
-	f.Standing.Epoch = 2 + rules.Retain
 	tick(1)
 	tick(1)
 	if f.Standing.Gaps || f.List.Doubt().Why == "" {
 		t.Fatalf("setting up: it has gaps: %v, and the doubt %q", f.Standing.Gaps, f.List.Doubt().Why)
 	}
+	f.Take(now, network.Update(network.Head(rules.FirmHead, now.Wall)), juries)
+	disk.StartSync(now.Mono)
+	disk.EndSync(nil)
+	f.Synced()
 	f.Take(now, listing, juries)
-	if tick(1, 2); !f.Standing.Gaps && f.List.Doubt().Why == "" {
+	if tick(1, 2); f.Verdict.Doubt != "" {
+		t.Fatalf("setting up: it also has the doubt %q", f.Verdict.Doubt)
+	}
+	if !f.Standing.Gaps && f.List.Doubt().Why == "" {
 		t.Error("it believes a list that lacks what has just made it level")
 	}
 }

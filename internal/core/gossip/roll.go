@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"encoding/binary"
-	"math"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -13,8 +12,6 @@ import (
 const (
 	rollCall byte = iota
 	rollAnswer
-	// rollRadius is an answer that nobody called for. It has the sender's Radius in place of a time.
-	rollRadius
 )
 
 // CallRoll asks each partner to announce at once all that it has not yet. Being Level leaves
@@ -39,40 +36,10 @@ func (s *Set) takeRoll(now time.Duration, from *partner, m wire.Message) []wire.
 	switch calledAt := time.Duration(value); {
 	case part == rollCall:
 		return append(s.announce(), s.roll(rollAnswer, value).For(from.peer))
-	case part == rollRadius:
-		from.takeRadius(now, value)
 	case calledAt > from.echo && calledAt <= now:
 		from.echo, from.echoAt = calledAt, now
 	}
 	return nil
-}
-
-// tellRadius passes a new Radius on, after the names of all that it speaks for.
-func (s *Set) tellRadius() (out []wire.Message) {
-	if s.Radius == s.toldRadius {
-		return nil
-	}
-	s.toldRadius, out = s.Radius, s.announce()
-	for _, p := range s.partners {
-		if p.following {
-			out = append(out, s.roll(rollRadius, uint64(s.Radius)).For(p.peer))
-		}
-	}
-	return out
-}
-
-func (p *partner) takeRadius(now time.Duration, radius uint64) {
-	p.radius, p.radiusAt = int(min(radius, math.MaxUint8)), now
-}
-
-// RadiusOf returns a partner's Radius, once this peer has all that the partner had announced when it gave that. Until then it is 0.
-func (s *Set) RadiusOf(peer roster.ID) int {
-	i, found := s.find(peer)
-	offers := s.fetcher.source(peer).offers
-	if !found || len(offers) > 0 && offers[0].Since <= s.partners[i].radiusAt {
-		return 0
-	}
-	return s.partners[i].radius
 }
 
 // Answered says whether a partner has answered a roll that was called at some time or later.

@@ -1,7 +1,6 @@
 package juror
 
 import (
-	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
@@ -16,17 +15,12 @@ import (
 type Book interface {
 	Stores() bool
 	CaughtUp() bool
-	Names(now time.Duration, epoch uint64) []rules.Name
-	Holds(checkpoint rules.Proposal) bool
-	Approve(at time.Duration, checkpoint rules.Proposal) bool
 }
 
 // checkpointer is what a juror knows of whether its jury is at work.
 type checkpointer struct {
 	// lastCheckpoint is when the newest checkpoint was proposed, since that is when lists begin to age.
 	lastCheckpoint time.Duration
-	// checkpoints has those that have lately come, and are not whole here yet.
-	checkpoints []newCheckpoint
 	// lastListing is when the jury last certified one of this juror's cases.
 	lastListing time.Duration
 	// stuck says that a plain listing of ordinary holders waits: for long, or while the jury lists nothing.
@@ -36,24 +30,6 @@ type checkpointer struct {
 	worked, tickedAt time.Duration
 	// restedAt is when it was last not at work.
 	restedAt time.Duration
-}
-
-type newCheckpoint struct {
-	rules.Proposal
-	at time.Duration
-}
-
-// countCheckpoints lets only whole checkpoints put off the next. Any other keeps no peer current.
-func (j *Juror) countCheckpoints(now role.Moment) {
-	j.checkpoints = slices.DeleteFunc(j.checkpoints, func(s newCheckpoint) bool {
-		if !j.book.Holds(s.Proposal) {
-			return s.at < now.Mono-params.Fresh/2
-		}
-		if j.idle = (waiting{}); s.Vouches() {
-			j.lastCheckpoint = max(j.lastCheckpoint, s.at)
-		}
-		return true
-	})
 }
 
 // StandsBy says whether its jury is the stand-by.
@@ -103,9 +79,9 @@ func (j *Juror) hears(item evidence.Item) bool {
 
 // mayJudge says whether a checkpoint need wait no longer for its verdict.
 // A stand-by that has just been called leaves time for the proofs that wait to reach it.
-func (j *Juror) mayJudge(now role.Moment, h *hearing) bool {
+func (j *Juror) mayJudge(now role.Moment) bool {
 	briefed := !j.StandsBy() || now.Mono-j.restedAt >= params.Heartbeat
-	return briefed && j.book.CaughtUp() && !j.stuck && j.book.Holds(h.Proposal)
+	return briefed && j.book.CaughtUp() && !j.stuck
 }
 
 // findStuck keeps liars from having a jury look alive, by voting only for checkpoints and for their own items. They might

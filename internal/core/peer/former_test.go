@@ -65,8 +65,8 @@ func signAsFormerMembers(t *testing.T, epochsLater uint64) {
 }
 
 // A version that spreads late drops a juror, whose vote completes an update. The peers that lack
-// that version take the update, and the others refuse it. Checkpoints must go on all the same.
-func TestAnUpdateThatOnlySomeTookStopsNoCheckpoints(t *testing.T) {
+// that version take the update, and the others refuse it. Heads must go on all the same.
+func TestAnUpdateThatOnlySomeTookStopsNoHeads(t *testing.T) {
 	t.Run("neither side is a majority", func(t *testing.T) {
 		c, _ := disputeAnUpdate(t, 4, []int{8, 9, 10, 11})
 		for range 400 {

@@ -22,6 +22,8 @@ type memory struct {
 	since uint64
 	// late says that the peer has had an update from before its start.
 	late bool
+	// restored is the latest version, and the epoch, of the last start that was Config.Restored.
+	restored wire.Period
 }
 
 func (m *memory) takeNote(epoch uint64) { m.since = min(cmp.Or(m.since, epoch), epoch) }
@@ -33,6 +35,22 @@ func (m *memory) replayNote(p wire.Period) {
 
 // caughtUpNote is that record's kind.
 const caughtUpNote = wire.Inventory
+
+// restoredNote is the kind of the record that keeps memory.restored, so that another start does not end the doubt.
+const restoredNote = wire.Summary
+
+func (p *Peer) noteRestored() {
+	if p.cfg.Restored || p.disk.Damaged {
+		p.memory.restored = wire.Period{Version: p.rosters.Latest().Version, Epoch: p.now.Epoch}
+		p.disk.Append(wire.Message{Kind: restoredNote, Period: p.memory.restored})
+	}
+}
+
+// restored is Moment.Restored.
+func (p *Peer) restored(t *term) bool {
+	at := p.memory.restored
+	return t.version() <= at.Version && p.now.Epoch <= at.Epoch+keptEpochs+1
+}
 
 // started dates the start by the clock as it is now.
 func started(now clock.Time) time.Time { return now.Wall.Add(-now.Mono) }

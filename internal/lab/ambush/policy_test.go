@@ -209,9 +209,6 @@ func TestADoubtThatIsOpenAsAVersionBeginsOutlastsIt(t *testing.T) {
 
 // As above, but that one is all that stays of the five. So nobody is away.
 func TestADoubtOutlastsAVersionThatAllTheAbsentLeave(t *testing.T) {
-	if knownbug.Open(t, "T47", `in epoch 4, .* they say map\[not_popular`) {
-		return
-	}
 	w, item, five, rest := crossing{fourLeave: true, stopsEarly: true}.play(t)
 	w.kill(five...)
 	w.parted = func(roster.ID, roster.ID) bool { return false }

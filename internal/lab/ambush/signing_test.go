@@ -220,12 +220,17 @@ func TestAWipedMemberWithAbsentMatesSignsForTheEpochsThatItHasSeen(t *testing.T)
 	}
 }
 
-// Nobody lies. A whole home comes back from backups, and the holder is gone. Each
-// member sees just what it would after a power cut, had the report never been made.
-func TestAHomeThatAllComesBackFromBackupsSignsNoLowCount(t *testing.T) {
-	if knownbug.Open(t, "P5", `Honest members signed \[0 0 .*the count is 1`) {
-		return
+// Nobody lies. A whole home comes back from backups, and the holder is gone.
+func TestAHomeThatAllComesBackFromBackupsSignsNoLowCount(t *testing.T) { restoreAHome(t, true) }
+
+// A snapshot of a whole disk has the mark too. Each member sees just what it would after a power cut, had the report never been made.
+func TestAHomeThatAllComesBackFromSnapshotsSignsNoLowCount(t *testing.T) {
+	if !knownbug.Open(t, "P5", `Honest members signed \[0 0 .*the count is 1`) {
+		restoreAHome(t, false)
 	}
+}
+
+func restoreAHome(t *testing.T, noticed bool) {
 	w := newTown(t, 64, 20*time.Second)
 	item, home := w.claimAt(0), w.Layout.Members(0)
 	outside := w.others(2, home)
@@ -236,7 +241,7 @@ func TestAHomeThatAllComesBackFromBackupsSignsNoLowCount(t *testing.T) {
 	w.kill(outside[0])
 	w.kill(home...)
 	for id, backup := range backups {
-		w.peers[id].log = backup
+		w.peers[id].log, w.peers[id].restored = backup, noticed
 	}
 	w.restart(home...)
 	w.run(8 * time.Second)

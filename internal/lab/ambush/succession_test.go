@@ -199,16 +199,9 @@ func startWithAnOldRoster(t *testing.T, epochsLater uint64) {
 	}
 	certificate, _ := a.Certify(jury, votes)
 	a.say(liar, rules.Update{Proposal: p, Certificate: certificate}.Message(), victim)
-	// They also sign a checkpoint that names it.
-	digest := p.Digest()
-	checkpoint := a.Proposal(a.wall())
-	checkpoint.Names = []rules.Name{{Period: p.Period, ID: [16]byte(digest[:])}}
-	for _, id := range former {
-		rank, _ := jury.Rank(id)
-		votes[rank] = a.Vote(id, checkpoint)
-	}
-	certificate, _ = a.Certify(jury, votes)
-	a.say(liar, rules.Update{Proposal: checkpoint, Certificate: certificate}.Message(), victim)
+	// They also sign a head that names it.
+	head := a.Head(rules.BareHead, a.wall(), p.Name())
+	a.say(liar, head.With(a.HeadVotes(head, former, nil)).Message(), victim)
 	if !a.within(time.Second, func() bool { _, listed := a.peers[victim].List().Lookup(entry.Item); return listed }) {
 		t.Fatal("setting up: the peer did not take the update")
 	}

@@ -77,7 +77,7 @@ func outbid(t *testing.T, first bool) {
 	shout := func() { a.show(a.item(evidence.Claim), a.liars[a.items%2*need:][:need], up...) }
 	a.within(10*time.Second, func() bool { shout(); return false })
 	a.kill(a.honest[len(up):]...)
-	a.Tap(a.voteOnlyForCheckpoints())
+	a.Tap(a.voteOnlyForPulses())
 	item := a.item(evidence.Claim)
 	if first {
 		a.show(item, a.liars[:2*need], up...)

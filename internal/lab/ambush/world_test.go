@@ -57,6 +57,7 @@ type node struct {
 	// starts counts its restarts, and backup is 1 if it was booted from one. Its seed follows from those.
 	starts, backup byte
 	booted         bool // it is on a new machine, and cannot tell whether it has run before
+	restored       bool // its mark shows that its log is an old copy
 
 	started   time.Duration
 	ahead     time.Duration // how far its wall clock is from the truth
@@ -108,7 +109,7 @@ func (w *world) launch(p *node) {
 	cfg := peer.Config{
 		Genesis: w.Genesis, Network: sig.NewNetworkWith(w.Genesis.ID(), &p.signatures), Layout: w.layoutOf,
 		Rosters: p.rosters, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log,
-		FirstStart: p.starts == 1 && !p.booted, Seed: [32]byte{byte(p.id), p.starts, p.backup},
+		Restored: p.restored, FirstStart: p.starts == 1 && !p.booted, Seed: [32]byte{byte(p.id), p.starts, p.backup},
 	}
 	core := rulestest.Must(peer.New(cfg, w.now(p.id)))
 	if p.Machine = core; w.den != nil && w.lies(p.id) {

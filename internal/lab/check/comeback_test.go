@@ -84,7 +84,7 @@ func TestAListThatIsNotStaleIsWhole(t *testing.T) {
 		tell   func(*story)
 	}{
 		{"it lacks the entry", 41, 1, func(s *story) { s.poll(23, false, 0) }},
-		{"a checkpoint may yet lack it", 41, 0, func(s *story) { s.poll(22.999, false, 0) }},
+		{"a head may yet lack it", 41, 0, func(s *story) { s.poll(22.999, false, 0) }},
 		{"it is stale", 41, 0, func(s *story) { s.poll(23, true, 0) }},
 		{"only half have shown it", 40, 0, func(s *story) { s.poll(23, false, 0) }},
 		{"it has the entry", 41, 0, func(s *story) { s.list(23, 5, 1, 0) }},

@@ -10,7 +10,7 @@ import (
 )
 
 // wholeWithin is how far a list that is not stale may be behind most others: what a
-// checkpoint may leave out, the time for which it is fresh, and the error of two clocks.
+// head may leave out, the time for which it is fresh, and the error of two clocks.
 const wholeWithin = 8*time.Second + 9*time.Second + 2*clockBound
 
 // common is an entry, and when most honest peers had shown it.

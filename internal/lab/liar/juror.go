@@ -120,24 +120,8 @@ func (l *Liar) propose(p *plot, proofs []rules.Proof) {
 		proposal.Entries = append(proposal.Entries, entry)
 		b.served[juror.NameOf(p.Epoch, entry)] = p.Rules.Message(proof, p.Epoch)
 	}
-	if len(proofs) == 0 {
-		proposal.Names = l.checkpointNames(p)
-	}
 	l.open(b, proposal)
 	l.forge(p.message(wire.Proposal, proposal.Pack()), b.honest...)
-}
-
-// checkpointNames returns the names for a checkpoint of the liar's own. Mostly they are those of the latest honest
-// proposal, which leave out as much as voters allow. Otherwise they leave out more, or have one that is made up.
-func (l *Liar) checkpointNames(p *plot) []rules.Name {
-	names := slices.DeleteFunc(slices.Clone(l.named), func(n rules.Name) bool { return n.Epoch > p.Epoch || n.Epoch+rules.Retain < p.Epoch })
-	switch l.random.IntN(8) {
-	case 0:
-		return names[len(names)/2:]
-	case 1:
-		return append(names[:min(len(names), rules.MaxNames-1)], rules.Name{Period: p.Period, ID: [16]byte(l.junk(16))})
-	}
-	return names
 }
 
 func (l *Liar) open(b *bench, proposal rules.Proposal) {
@@ -153,13 +137,9 @@ func (l *Liar) sayProposal(to roster.ID, m *wire.Message) bool {
 	if l.isTainted(*m) && !l.Does(trace.Stall) {
 		return false
 	}
-	if own, _ := rules.ReadProposal(m.Period, m.Body); own.IsCheckpoint() {
-		l.named = own.Names
-	}
 	if p := l.plot(m.Period); p != nil && p.bench != nil && l.Does(trace.Equivocate) && to%2 == 1 {
 		other, _ := rules.ReadProposal(m.Period, m.Body)
 		other.Time, other.Entries = other.Time.Add(time.Millisecond), other.Entries[len(other.Entries)/2:]
-		other.Names = other.Names[:len(other.Names)/2]
 		m.Body = other.Pack()
 		if !l.Does(trace.Stall) {
 			l.open(p.bench, other)
@@ -226,7 +206,7 @@ func (l *Liar) sayUpdate(to roster.ID, m wire.Message) bool {
 	switch {
 	case l.plan.victims[to], l.isTainted(m):
 		return false
-	case l.Does(trace.Vouch) && isCheckpoint(m): // They are all that a peer needs to seem current.
+	case l.Does(trace.Vouch) && listsNothing(m): // They are all that a peer needs to seem current.
 		return true
 	case l.Does(trace.Equivocate), l.Does(trace.Drop), l.Does(trace.Tease), l.Does(trace.Vouch):
 		// Its own updates must reach someone, to cost everyone.
@@ -235,21 +215,19 @@ func (l *Liar) sayUpdate(to roster.ID, m wire.Message) bool {
 	return true
 }
 
-func isCheckpoint(m wire.Message) bool {
+func listsNothing(m wire.Message) bool {
 	u, err := rules.ReadUpdate(m)
-	return err == nil && u.IsCheckpoint()
+	return err == nil && len(u.Entries) == 0
 }
 
 // hearProposal keeps the core from voting for what the liars do not want listed.
 func (l *Liar) hearProposal(p *plot, from roster.ID, m wire.Message) bool {
 	proposal, err := rules.ReadProposal(m.Period, m.Body)
-	if err == nil && proposal.IsCheckpoint() {
-		l.named = proposal.Names
-		if len(l.plan.buried) > 0 { // It votes for any, so that a jury which cannot list the item seems to be at work.
-			digest := proposal.Digest()
-			vote := l.cfg.Network.Vote(l.den.keys[l.self](), rules.VoteDomain, digest[:])
-			l.post(p.message(wire.Vote, append(digest[:voteNameBytes], vote...)), from)
-		}
+	if err == nil && proposal.IsPulse() && len(l.plan.buried) > 0 {
+		// It votes for any, so that a jury which cannot list the item seems to be at work.
+		digest := proposal.Digest()
+		vote := l.cfg.Network.Vote(l.den.keys[l.self](), rules.VoteDomain, digest[:])
+		l.post(p.message(wire.Vote, append(digest[:voteNameBytes], vote...)), from)
 	}
 	if err != nil || l.den.has(from) {
 		return true

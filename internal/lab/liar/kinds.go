@@ -70,6 +70,13 @@ var rulesByKind = map[wire.Kind]rule{
 	wire.Vote:   {hear: func(l *Liar, p *plot, from roster.ID, m *wire.Message) bool { return l.hearVote(p, from, *m) }},
 	wire.Update: {say: func(l *Liar, to roster.ID, m *wire.Message) bool { return l.sayUpdate(to, *m) }},
 
+	wire.Head: {
+		hear:     (*Liar).hearHead,
+		say:      (*Liar).sayHead,
+		sayAlong: func(l *Liar, m *wire.Message) bool { return l.sayHead(m.To, m) },
+	},
+	wire.HeadVotes: {hear: (*Liar).hearHeadVotes},
+
 	wire.Question: {hear: func(l *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return l.hearQuestion(p, *m) }},
 	wire.Answer:   {hear: func(l *Liar, _ *plot, _ roster.ID, m *wire.Message) bool { return l.hearAnswer(m) }},
 

@@ -55,7 +55,7 @@ type Liar struct {
 	// tainted says, for the updates and batches sent in this tick, whether they hold a buried item.
 	tainted   map[string]bool
 	falseVote []byte
-	named     []rules.Name // by the latest checkpoint that it knows to have been proposed
+	named     []rules.Name // by the latest head that it knows to have been proposed
 	late      []lateFrame
 	echoes    []wire.Message
 	twin      *twin
@@ -127,6 +127,8 @@ func (l *Liar) act(p *plot) {
 	l.preempt(p)
 	l.hurry(p)
 	l.certify(p)
+	l.hurryHeads(p)
+	l.certifyHeads(p)
 	if l.now.Mono < l.plotAt {
 		return
 	}
@@ -193,6 +195,8 @@ type plot struct {
 	crew, honest []roster.ID
 	// bench is nil unless it is a juror.
 	bench *bench
+	// stand is made when it is first needed.
+	stand *stand
 
 	framed           int   // how many of the plan's items it has claimed
 	flooded          []int // how many fakes it has sent, for each order

@@ -34,7 +34,9 @@ const (
 	ProofRequests // make that choice
 	Proposals     // ask jurors for votes
 	Votes         // give them
-	Updates       // spread what a jury has certified
+	Heads         // ask witnesses for votes
+	HeadVotes     // give them
+	Updates       // spread what a jury, or the witnesses, have certified
 
 	Announcements // name what their sender has
 	Fetches       // ask for it
@@ -69,6 +71,8 @@ var purposes = map[wire.Kind]Purpose{
 	wire.Request:     ProofRequests,
 	wire.Proposal:    Proposals,
 	wire.Vote:        Votes,
+	wire.Head:        Heads,
+	wire.HeadVotes:   HeadVotes,
 	wire.Update:      Updates,
 	wire.Announce:    Announcements,
 	wire.Fetch:       Fetches,

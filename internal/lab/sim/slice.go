@@ -206,6 +206,7 @@ func (s *slice) play() (*SliceResult, error) {
 		n.keepTicking()
 	}
 	s.every(params.Tick, s.standIns.tick)
+	s.every(params.Idle, s.standIns.makeHead)
 	if err := s.awaitCurrent(s.running); err != nil {
 		return nil, err
 	}

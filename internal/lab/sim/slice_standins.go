@@ -19,7 +19,7 @@ import (
 )
 
 // standIns is a model of all the peers that do not run. They keep up their links to those that do, carry
-// messages along paths, and spread updates. As holders and provers they are in slice_load.go.
+// messages along paths, and spread updates. As holders and provers they are in slice_load.go, and as witnesses in slice_heads.go.
 //
 // Those that lie drop all updates, and whatever concerns a buried item.
 type standIns struct {
@@ -37,6 +37,9 @@ type standIns struct {
 	seen    map[[32]byte]bool
 	listed  map[evidence.Item]int
 
+	// unnamed is what their next head will name.
+	unnamed []rules.Name
+	panels  *rules.Panels
 	// awaiting has the stand-ins' reports that have no receipt, and batched those that a stand-in will give one for.
 	awaiting map[[32]byte]*sentReport
 	batched  map[[32]byte]bool
@@ -56,7 +59,7 @@ func newStandIns(s *slice) *standIns {
 	r := &standIns{
 		slice: s, process: &process{world: s.world}, endOf: map[[2]roster.ID]*standInEnd{}, disk: store.New(new(scratchLog)),
 		seen: map[[32]byte]bool{}, listed: map[evidence.Item]int{}, awaiting: map[[32]byte]*sentReport{}, batched: map[[32]byte]bool{},
-		offers: map[int]*prover.Offers{},
+		offers: map[int]*prover.Offers{}, panels: rules.NewPanels(s.rules),
 	}
 	r.busyUntil = slices.Collect(slices.Chunk(make([]time.Duration, s.Nodes*len(params.Classes)), len(params.Classes)))
 	r.updates = gossip.NewSet(gossip.Updates, wire.Update, 0, r.disk, func(wire.Period) bool { return true })
@@ -295,8 +298,7 @@ func (r *standIns) imitate(p rules.Proposal, jury *rules.Jury, later time.Durati
 // spread pushes an update down the paths from its root to the committees that run. A second later all honest stand-ins have it.
 func (r *standIns) spread(u rules.Update) {
 	m, name := u.Message(), feed.NameOf(u.Digest())
-	committees := r.juriesOf(u.Epoch)[u.Jury].Committees
-	root := committees[int(name[0])%len(committees)]
+	root := r.rules.Root(r.panels.Of(u.Epoch, u.Jury), u.Proposal, u.Digest())
 	for _, to := range r.running {
 		place, _ := r.rules.Layout.Place(to.id)
 		hops := r.way(nil, root, place.Committee, place.Seat)
@@ -319,6 +321,9 @@ func (r *standIns) spread(u rules.Update) {
 		announcement := gossip.Names(wire.Announce, gossip.Updates, u.Period, []gossip.ID{name})
 		announcement.Lazy = true
 		r.news = append(r.news, announcement)
+		if len(u.Entries) > 0 {
+			r.unnamed = append(r.unnamed, u.Name())
+		}
 		for _, e := range u.Entries {
 			r.listed[e.Item] = max(r.listed[e.Item], e.Count)
 		}

@@ -19,7 +19,7 @@ type clocked struct {
 
 func (c clocked) With(use func(clock.Time, peer.Machine)) { use(c.now, machine{f: c.fake}) }
 
-// The node's epoch is 7, so it answers for epoch 4. Its clock enters epoch 8 before a checkpoint comes.
+// The node's epoch is 7, so it answers for epoch 4. Its clock enters epoch 8 before a head comes.
 func TestAReportThatHasJustExpiredIsNotDenied(t *testing.T) {
 	g := rulestest.New(4).Genesis
 	for _, c := range []struct {

@@ -250,12 +250,3 @@ func (Book) Stores() bool { return true }
 
 // CaughtUp is true.
 func (Book) CaughtUp() bool { return true }
-
-// Names has none.
-func (Book) Names(time.Duration, uint64) []rules.Name { return nil }
-
-// Holds is true of a checkpoint that names nothing.
-func (Book) Holds(checkpoint rules.Proposal) bool { return len(checkpoint.Names) == 0 }
-
-// Approve is true, as nothing can be left out.
-func (Book) Approve(time.Duration, rules.Proposal) bool { return true }

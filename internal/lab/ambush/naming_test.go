@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -26,7 +25,7 @@ func besiege(t *testing.T) *siege {
 	s := &siege{world: start(t)}
 	s.crew = slices.Concat(s.jury.Jurors[:4], s.jury.Jurors[5:12])
 	s.honest = slices.Concat(s.jury.Jurors[4:5], s.jury.Jurors[12:])
-	s.votes = s.Watch(scene.Votes, scene.From(s.honest...), scene.To(s.crew...)).MayBeIdle()
+	s.votes = s.Watch(scene.Votes|scene.HeadVotes, scene.From(s.honest...), scene.To(s.crew...)).MayBeIdle()
 	s.mute(s.crew...)
 	s.run(10 * time.Second)
 	return s
@@ -41,19 +40,20 @@ func (s *siege) hoarded(ago time.Duration, entries ...rules.Entry) rules.Update 
 	return s.Update(rules.Proposal{Period: s.Period(epoch), Time: s.wall().Add(-ago), Entries: entries}).Update()
 }
 
-func (s *siege) checkpoint(named ...rules.Update) rules.Proposal {
-	p := rules.Proposal{Period: s.Period(epoch), Time: s.wall()}
+// head returns a firm one that the first rank proposes. The jury is all the witnesses, and ranks them alike.
+func (s *siege) head(named ...rules.Update) rules.Proposal {
+	p := s.Head(rules.FirmHead, s.wall())
 	for _, u := range named {
-		p.Names = append(p.Names, rules.Name{Period: u.Period, ID: feed.NameOf(u.Digest())})
+		p.Names = append(p.Names, u.Name())
 	}
 	return p
 }
 
-// ask has the first rank propose a checkpoint twice a second, and returns how many honest votes it gets.
+// ask has the first rank propose a head twice a second, and returns how many honest votes it gets.
 func (s *siege) ask(d time.Duration, named ...rules.Update) int {
 	s.votes.Count = 0
 	for range 2 * d / time.Second {
-		s.say(s.crew[0], s.message(wire.Proposal, s.checkpoint(named...).Pack()), s.honest...)
+		s.say(s.crew[0], s.proposed(s.head(named...)), s.honest...)
 		s.run(time.Second / 2)
 	}
 	return s.votes.Count
@@ -75,28 +75,28 @@ func (s *siege) awaitCurrent(limit time.Duration) {
 	s.await("every honest peer to be current", limit, func() bool { return !slices.ContainsFunc(s.honest, s.stale) })
 }
 
-func TestACheckpointGetsNoVoteIfItLeavesOutOrMakesUp(t *testing.T) {
+func TestAHeadGetsNoVoteIfItLeavesOutOrMakesUp(t *testing.T) {
 	s := besiege(t)
 	u := s.hoarded(0, s.entry())
 	s.say(s.crew[0], u.Message(), s.honest...)
 	s.run(params.OweAfter + time.Second)
 	if votes := s.ask(4 * time.Second); votes > 0 {
-		t.Errorf("checkpoints that leave an update out got %d votes", votes)
+		t.Errorf("heads that leave an update out got %d votes", votes)
 	}
 	if votes := s.ask(4*time.Second, u, s.hoarded(0, s.entry())); votes > 0 {
-		t.Errorf("checkpoints that name what nobody has got %d votes", votes)
+		t.Errorf("heads that name what nobody has got %d votes", votes)
 	}
 	if s.ask(4*time.Second, u) == 0 {
-		t.Error("true checkpoints got none")
+		t.Error("true heads got none")
 	}
 }
 
 // It takes a captured jury, or the loss of every copy of an update.
-func TestACertifiedCheckpointThatNamesNothingRealMakesNobodyStale(t *testing.T) {
+func TestACertifiedHeadThatNamesNothingRealMakesNobodyStale(t *testing.T) {
 	s := besiege(t)
 	s.withstand(30*time.Second, func() {
-		if s.elapsed%time.Second == 0 {
-			s.say(s.crew[0], s.Update(s.checkpoint(s.hoarded(0, s.entry()))).Update().Message(), s.honest...)
+		if s.elapsed%time.Second < step {
+			s.say(s.crew[0], s.Update(s.head(s.hoarded(0, s.entry()))).Update().Message(), s.honest...)
 		}
 	})
 }
@@ -111,11 +111,11 @@ func TestHoardsShownToSomeJurorsMakeNobodyStale(t *testing.T) {
 		x, y := s.hoarded(params.Fresh, twin), s.hoarded(params.Fresh+time.Millisecond, twin)
 		s.say(s.crew[2], x.Message(), s.honest[:11]...)
 		s.say(s.crew[2], y.Message(), s.honest[11:]...)
-		if s.elapsed%time.Second == 0 { // Each half is also shown an old checkpoint of its own twin.
+		if s.elapsed%time.Second < step { // Each half is also shown an old head of its own twin.
 			for i, u := range []rules.Update{x, y} {
-				checkpoint := s.checkpoint(u)
-				checkpoint.Time = u.Time
-				s.say(s.crew[3], s.Update(checkpoint).Update().Message(), s.honest[11*i:11*i+11]...)
+				head := s.head(u)
+				head.Time = u.Time
+				s.say(s.crew[3], s.Update(head).Update().Message(), s.honest[11*i:11*i+11]...)
 			}
 		}
 	})
@@ -123,13 +123,13 @@ func TestHoardsShownToSomeJurorsMakeNobodyStale(t *testing.T) {
 	s.awaitCurrent(10 * time.Second)
 }
 
-func TestAnUpdateThatAddsNothingIsServedOnceACheckpointNamesIt(t *testing.T) {
+func TestAnUpdateThatAddsNothingIsServedOnceAHeadNamesIt(t *testing.T) {
 	s := besiege(t)
 	e := s.entry()
 	s.say(s.crew[0], s.hoarded(0, e).Message(), s.honest...)
 	s.run(params.OweAfter)
 	useless, news := s.hoarded(params.Fresh, e), s.hoarded(0, s.entry())
-	for _, u := range []rules.Update{useless, news, s.Update(s.checkpoint(useless, news)).Update()} {
+	for _, u := range []rules.Update{useless, news, s.Update(s.head(useless, news)).Update()} {
 		s.say(s.crew[0], u.Message(), s.honest...)
 		s.run(step)
 	}
@@ -139,8 +139,8 @@ func TestAnUpdateThatAddsNothingIsServedOnceACheckpointNamesIt(t *testing.T) {
 	}
 }
 
-// Or liars could gather such checkpoints for twenty minutes, and then have every peer fetch all that they name at once.
-func TestWhatAVotedCheckpointNamesSpreadsAtOnce(t *testing.T) {
+// Or liars could gather such heads for twenty minutes, and then have every peer fetch all that they name at once.
+func TestWhatAVotedHeadNamesSpreadsAtOnce(t *testing.T) {
 	s := besiege(t)
 	e := s.entry()
 	first := s.hoarded(0, e)
@@ -152,14 +152,14 @@ func TestWhatAVotedCheckpointNamesSpreadsAtOnce(t *testing.T) {
 	})
 	s.say(s.crew[0], useless.Message(), s.honest[12:]...)
 	if s.run(4 * time.Second); fetched {
-		t.Fatal("it spread before any checkpoint named it")
+		t.Fatal("it spread before any head named it")
 	}
 	if votes := s.ask(6*time.Second, first, useless); votes == 0 || !fetched {
-		t.Errorf("the checkpoints got %d votes; what they name has spread: %v", votes, fetched)
+		t.Errorf("the heads got %d votes; what they name has spread: %v", votes, fetched)
 	}
 }
 
-func TestMoreUpdatesThanACheckpointCanNameAreWorkedOff(t *testing.T) {
+func TestMoreUpdatesThanAHeadCanNameAreWorkedOff(t *testing.T) {
 	s := besiege(t)
 	stale := 0
 	for i := range 4 * rules.MaxNames {
@@ -178,7 +178,7 @@ func TestMoreUpdatesThanACheckpointCanNameAreWorkedOff(t *testing.T) {
 }
 
 // With the liars, seven wiped jurors would be a majority that knows of no update.
-func TestWipedJurorsVoteForNoCheckpointThatLeavesOut(t *testing.T) {
+func TestWipedWitnessesVoteForNoHeadThatLeavesOut(t *testing.T) {
 	s := besiege(t)
 	s.say(s.crew[0], s.hoarded(0, s.entry()).Message(), s.honest...)
 	s.run(params.OweAfter + time.Second)
@@ -186,18 +186,18 @@ func TestWipedJurorsVoteForNoCheckpointThatLeavesOut(t *testing.T) {
 		s.boot(id)
 	}
 	if votes := s.ask(10 * time.Second); votes > 0 {
-		t.Errorf("checkpoints that leave an update out got %d votes", votes)
+		t.Errorf("heads that leave an update out got %d votes", votes)
 	}
 }
 
-// The proof goes only to late ranks, and their mates are not told of it. They are too many for a checkpoint to do without.
+// The proof goes only to late ranks, and their mates are not told of it. They are too many for a pulse to do without.
 func TestAProofShownToLateRanksMakesNobodyStale(t *testing.T) {
 	s := besiege(t)
 	late := s.honest[13:]
 	toldAt := s.elapsed + time.Second + params.Tick
 	s.Drop(scene.Announcements, scene.OfProofs, s.before(&toldAt))
 	s.withstand(30*time.Second, func() {
-		if s.elapsed%(5*time.Second) == 0 {
+		if s.elapsed%(5*time.Second) < step {
 			toldAt = s.elapsed + time.Second + params.Tick
 			s.say(s.crew[0], s.Message(s.proof(s.item(evidence.Stamp, 0), span(0, 4)), epoch), late...)
 		}
@@ -206,7 +206,7 @@ func TestAProofShownToLateRanksMakesNobodyStale(t *testing.T) {
 
 // The first rank asks in every tick, and shows nobody the updates that it gets. So each time, its proposal seems to be needed.
 func TestARankThatHidesItsUpdatesGetsFewVotesForNothingNew(t *testing.T) {
-	for _, what := range []string{"a checkpoint", "an entry"} {
+	for _, what := range []string{"a pulse", "a head", "an entry"} {
 		t.Run(what, func(t *testing.T) { hideUpdates(t, what) })
 	}
 }
@@ -217,26 +217,27 @@ func hideUpdates(t *testing.T, what string) {
 	proof := s.proof(s.item(evidence.Stamp, 0), span(0, 4))
 	s.say(s.crew[0], s.Message(proof, epoch), s.honest...)
 	s.run(3 * time.Second) // An honest rank has it listed.
-	listed := false
 	var names []rules.Name
 	s.Tap(func(_, _ roster.ID, m wire.Message) bool {
-		if !scene.Proposals.Has(m) {
-			return true
+		if scene.Heads.Has(m) {
+			names = headIn(m).Names
 		}
-		p := rulestest.Must(rules.ReadProposal(m.Period, m.Body))
-		names, listed = p.Names, true
-		return what != "an entry" || p.IsCheckpoint()
+		return what != "an entry" || !scene.Proposals.Has(m) || rulestest.Must(rules.ReadProposal(m.Period, m.Body)).IsPulse()
 	})
-	s.await("an honest checkpoint", 5*time.Second, func() bool { return listed && len(names) > 0 })
+	s.await("an honest head", 5*time.Second, func() bool { return len(names) > 0 })
 	proof = s.proof(s.item(evidence.Stamp, 0), span(0, 4))
 	if what == "an entry" {
 		s.say(s.crew[0], s.Message(proof, epoch), s.honest...)
 	}
 	s.votes.Count = 0
 	s.during(lasting, func() {
-		p := rules.Proposal{Period: s.Period(epoch), Time: s.wall(), Names: names}
+		if what == "a head" {
+			s.say(s.crew[0], s.proposed(s.Head(rules.FirmHead, s.wall(), names...)), s.honest...)
+			return
+		}
+		p := rules.Proposal{Period: s.Period(epoch), Time: s.wall()}
 		if what == "an entry" {
-			p.Names, p.Entries = nil, []rules.Entry{s.EntryOf(proof)}
+			p.Entries = []rules.Entry{s.EntryOf(proof)}
 		}
 		s.say(s.crew[0], s.message(wire.Proposal, p.Pack()), s.honest...)
 	})

@@ -1,42 +1,18 @@
 package ambush
 
 import (
-	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
-	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// raiseCensus has one liar's heartbeats say that every committee is present and sure. It tells no other lie.
-func (a *world) raiseCensus(liar roster.ID) {
-	a.Drop(scene.Heartbeats, scene.From(liar)).Do(func(_, to roster.ID, m wire.Message) {
-		in := wire.NewReader(m.Body)
-		m.Body = nil
-		for range 4 { // its times
-			m.Body = binary.AppendUvarint(m.Body, in.Uint64())
-		}
-		m.Body = binary.AppendUvarint(append(m.Body, 0), a.Roster.Version)
-		for committee := range a.Layout.Committees() {
-			size := byte(a.Layout.Size(committee))
-			m.Body = append(m.Body, 0, byte(committee), size, size)
-		}
-		a.say(liar, m, to)
-	})
-}
-
 // The liar is on the smaller side, and has no link to the larger.
-func TestOneLiarsCensusDoesNotLetBothSidesOfAChosenSplitVote(t *testing.T) {
-	if knownbug.Open(t, "A40", `they say map\[.*not_popular`) {
-		return
-	}
+func TestOneLiarDoesNotLetBothSidesOfAChosenSplitVote(t *testing.T) {
 	a, first, _ := splitBetweenJuries(t, 35, true)
-	a.raiseCensus(first[0])
+	a.voteForAnyHead(first[0])
 	a.run(10 * time.Second)
 	item := a.item(evidence.Stamp)
 	if a.deliver(item, first...); a.deniesWhatIsListed(item, 3*halvesEpoch/2) {
@@ -44,13 +20,10 @@ func TestOneLiarsCensusDoesNotLetBothSidesOfAChosenSplitVote(t *testing.T) {
 	}
 }
 
-func TestOneLiarsCensusDoesNotLetAMinorityVouchForOldDisks(t *testing.T) {
-	if knownbug.Open(t, "P40", `the peers with old disks say map\[.*not_popular`) {
-		return
-	}
+func TestOneLiarDoesNotLetAMinorityVouchForOldDisks(t *testing.T) {
 	a := newArena(t, 84, time.Minute)
 	cut, rest := a.minorityAroundOne()
-	a.raiseCensus(cut[0])
+	a.voteForAnyHead(cut[0])
 	a.loseTheMajority(cut, rest, 14, 8*time.Second)
 }
 

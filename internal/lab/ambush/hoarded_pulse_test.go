@@ -15,15 +15,15 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// voteOnlyForCheckpoints returns a tap under which the liars propose nothing else either.
-func (a *world) voteOnlyForCheckpoints() func(from, to roster.ID, m wire.Message) bool {
+// voteOnlyForPulses returns a tap under which the liars propose nothing else either.
+func (a *world) voteOnlyForPulses() func(from, to roster.ID, m wire.Message) bool {
 	empty := map[[8]byte]bool{}
 	return func(from, _ roster.ID, m wire.Message) bool {
 		if scene.Proposals.Has(m) {
 			p := rulestest.Must(rules.ReadProposal(m.Period, m.Body))
 			digest := p.Digest()
-			empty[[8]byte(digest[:])] = p.IsCheckpoint()
-			return !a.lies(from) || p.IsCheckpoint()
+			empty[[8]byte(digest[:])] = p.IsPulse()
+			return !a.lies(from) || p.IsPulse()
 		}
 		return !scene.Votes.Has(m) || !a.lies(from) || empty[[8]byte(m.Body)]
 	}
@@ -41,17 +41,16 @@ func (a *world) lastDenial(d time.Duration, item evidence.Item, ids []roster.ID,
 	return last
 }
 
-// Honest jurors are no majority. A liar keeps the last checkpoint that they voted for, and lets it out once
+// Honest jurors are no majority. A liar keeps the last pulse that they voted for, and lets it out once
 // every peer is stale. That looks like the end of a stall, after which a juror's waits begin again.
-func TestALateCheckpointGivesAJuryThatListsNothingNoFreshStart(t *testing.T) {
+func TestALatePulseGivesAJuryThatListsNothingNoFreshStart(t *testing.T) {
 	a := newArena(t, 34, 2*time.Minute)
 	up := a.honest[:len(a.peers)/2]
 	a.kill(a.honest[len(up):]...)
 	jury := a.Juries(1)[0]
 	liar := jury.Jurors[slices.IndexFunc(jury.Jurors, a.lies)]
-	var names []rules.Name
 	var hoard *rules.Proposal
-	asked, votes, stall := map[[8]byte]rules.Proposal{}, map[[8]byte]int{}, a.voteOnlyForCheckpoints()
+	asked, votes, stall := map[[8]byte]rules.Proposal{}, map[[8]byte]int{}, a.voteOnlyForPulses()
 	a.Tap(func(from, to roster.ID, m wire.Message) bool {
 		if scene.Votes.Has(m) && to == liar && !a.lies(from) {
 			name := [8]byte(m.Body)
@@ -68,7 +67,7 @@ func TestALateCheckpointGivesAJuryThatListsNothingNoFreshStart(t *testing.T) {
 	a.deliver(item, up...)
 	last := a.lastDenial(90*time.Second, item, up, func() {
 		if a.elapsed%(time.Second/2) == 0 {
-			p := rules.Proposal{Period: a.Period(1), Time: a.wall().Add(3 * time.Second), Names: names}
+			p := rules.Proposal{Period: a.Period(1), Time: a.wall().Add(3 * time.Second)}
 			digest := p.Digest()
 			asked[[8]byte(digest[:])] = p
 			a.say(liar, wire.Message{Kind: wire.Proposal, Period: p.Period, Body: p.Pack()}, up...)
@@ -87,7 +86,7 @@ func TestALateCheckpointGivesAJuryThatListsNothingNoFreshStart(t *testing.T) {
 // A sixth of each jury and of each stand-by gives no votes, so the honest are no majority in either.
 func TestAStandByThatListsNothingKeepsNoPeerCurrent(t *testing.T) {
 	a := newArena(t, 72, 20*time.Second, func(s *roster.Sizes) { s.CommitteeSize, s.JurySize = 12, 24 })
-	stall := a.voteOnlyForCheckpoints()
+	stall := a.voteOnlyForPulses()
 	a.Tap(func(from, to roster.ID, m wire.Message) bool {
 		if scene.Votes.Has(m) && !a.lies(from) {
 			for _, jury := range a.WithStandBy(m.Epoch) {
@@ -125,7 +124,7 @@ func TestUpdatesShownAsTheirEntriesExpireMakeNobodyStale(t *testing.T) {
 	}
 }
 
-// The item comes at some time before an epoch ends. The liars vote for checkpoints, and perhaps for items of their own.
+// The item comes at some time before an epoch ends. The liars vote for pulses, and perhaps for items of their own.
 func TestANewJuryGivesAStallNoFreshStart(t *testing.T) {
 	const epoch, way = time.Minute, time.Second / 2
 	for _, tc := range []struct {

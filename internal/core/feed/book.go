@@ -1,0 +1,96 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Book is what a witness reads of the ledger, in order to propose heads and vote on them.
+type Book struct {
+	*Feed
+	// Valid says whether a period's juries may certify. A late roster version can end that.
+	Valid func(wire.Period) bool
+}
+
+// Stores says whether the disk keeps up with the updates.
+func (b Book) Stores() bool { return !b.Standing.DiskIsBehind }
+
+// CaughtUp says whether the peer has been level with its neighbours since its start. Until then it may lack what it once had.
+func (b Book) CaughtUp() bool { return b.caughtUpIn != 0 }
+
+// due says whether a head of an epoch can name a record, which has been held since a time.
+func (b Book) due(r *record, epoch uint64, since time.Duration) bool {
+	return r.since <= since && r.name.Epoch <= epoch && r.name.Epoch+rules.Retain >= epoch && b.Valid(r.name.Period)
+}
+
+// Names returns what a head must name: all that has been owed since some time.
+func (b Book) Names(since time.Duration, epoch uint64) (names []rules.Name) {
+	b.visit++
+	name := func(r *record) {
+		if r.visited != b.visit && len(names) < rules.MaxNames && b.due(r, epoch, since) {
+			names = append(names, r.name)
+			b.cover(r.name)
+		}
+	}
+	for _, head := range slices.Backward(b.namers) {
+		needed := func(n rules.Name) bool {
+			r := b.records[n]
+			return r != nil && r.namer == head && r.visited != b.visit
+		}
+		if head.visited != b.visit && slices.ContainsFunc(head.names, needed) {
+			name(head)
+		}
+	}
+	for _, r := range b.owed {
+		name(r)
+	}
+	return names
+}
+
+// Holds says whether all that a head names is here, synced and whole.
+func (b Book) Holds(head rules.Proposal) bool {
+	return !slices.ContainsFunc(head.Names, func(n rules.Name) bool { return !b.records[n].whole() || !b.Valid(n.Period) })
+}
+
+// Approve says whether a head which Holds covers all that has been owed since some time, and so deserves a vote.
+// If so, what it names is offered at once. Or a hoard of heads could later have every peer fetch a hoard of updates.
+func (b Book) Approve(since time.Duration, head rules.Proposal) bool {
+	if !b.fair(since, head) {
+		return false
+	}
+	for _, n := range head.Names {
+		b.offer(b.records[n])
+	}
+	return true
+}
+
+func (b Book) fair(since time.Duration, head rules.Proposal) bool {
+	b.visit++
+	aside, unnamed := 0, 0
+	for _, n := range slices.Compact(slices.SortedFunc(slices.Values(head.Names), compareNames)) {
+		b.cover(n)
+		switch r := b.records[n]; {
+		case r.aside != store.Ref{}:
+			aside++
+		case r.isOwed && r.namer == nil:
+			unnamed++
+		}
+	}
+	if aside > params.FetchWindow { // Every peer must fetch what a head names, so only a few may be useless.
+		return false
+	}
+	if !head.Vouches() {
+		return 2*unnamed >= rules.MaxNames
+	}
+	// Jurors that lack a disputed update cannot vote for naming it. If the rest insisted, there might be no majority either way.
+	leftOut := func(r *record) bool {
+		excused := func() bool { return r.namer == nil && b.inDispute(r) }
+		return r.visited != b.visit && b.due(r, head.Epoch, since) && !excused()
+	}
+	return !slices.ContainsFunc(b.owed, leftOut)
+}

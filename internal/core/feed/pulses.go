@@ -1,0 +1,65 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+)
+
+// pulses knows which juries are at work. A head shows that the list has what they have certified, but not that they still certify.
+type pulses struct {
+	benches map[uint64][]pulse // by roster version, then jury; the last is the stand-by
+	// until is when fewer than half of the juries will have a pulse that is fresh, and the stand-by none.
+	until time.Duration
+}
+
+// A pulse is a jury's newest. until is when it is no longer fresh, and silentAt when the stand-by should take over.
+type pulse struct{ until, silentAt time.Duration }
+
+func (ps *pulses) take(a arrival) {
+	if a.juries == 0 {
+		return
+	}
+	version := a.update.Version
+	if ps.benches[version] == nil {
+		ps.benches[version] = append(slices.Repeat([]pulse{ps.inherited()}, a.juries), pulse{until: -1})
+	}
+	bench, freshUntil := ps.benches[version], a.made+params.Fresh
+	own := &bench[a.update.Jury]
+	own.until = max(own.until, freshUntil)
+	own.silentAt = max(own.silentAt, min(a.came+params.Fresh/2, freshUntil-params.Idle))
+	var until []time.Duration
+	for _, jury := range bench[:a.juries] {
+		until = append(until, jury.until)
+	}
+	slices.Sort(until)
+	ps.until = max(ps.until, until[len(until)/2], bench[a.juries].until)
+}
+
+// inherited stands for a jury that has made no pulse since the peer started, or its version began.
+func (ps *pulses) inherited() pulse {
+	return pulse{until: ps.until, silentAt: max(params.Fresh, ps.until-params.Fresh/2)}
+}
+
+// stopped returns a bit for each of a version's juries that has no fresh pulse, unless the stand-by has one.
+func (ps *pulses) stopped(now time.Duration, version uint64) (juries uint64) {
+	bench := ps.benches[version]
+	if bench == nil || now <= bench[len(bench)-1].until {
+		return 0
+	}
+	for i, jury := range bench[:len(bench)-1] {
+		if now > jury.until {
+			juries |= 1 << i
+		}
+	}
+	return juries
+}
+
+// Silent says whether a jury of the version in force needs the stand-by.
+func (f *Feed) Silent(now time.Duration, version uint64, jury int) bool {
+	if bench := f.pulses.benches[version]; bench != nil {
+		return now > bench[jury].silentAt
+	}
+	return now > f.pulses.inherited().silentAt
+}

@@ -1,0 +1,43 @@
+package gossip
+
+import "tallyfold.org/tallyfold/internal/network/roster"
+
+// A word is what the owner of a set says of itself, at the end of an Inventory. The numbers are on the wire.
+type word byte
+
+const (
+	behind word = iota
+	complete
+	completeLately
+	intact
+)
+
+func (w word) vouches() bool { return w == complete || w == completeLately }
+
+func (s *Set) word() word {
+	switch {
+	case s.Complete && s.Lately:
+		return completeLately
+	case s.Complete:
+		return complete
+	case s.Intact:
+		return intact
+	}
+	return behind
+}
+
+func (s *Set) wordOf(peer roster.ID) word {
+	if i, found := s.find(peer); found {
+		return s.partners[i].word
+	}
+	return behind
+}
+
+// Vouches says whether a partner was Complete when it last gave an Inventory.
+func (s *Set) Vouches(peer roster.ID) bool { return s.wordOf(peer).vouches() }
+
+// VouchesLately says whether it was then so only Lately.
+func (s *Set) VouchesLately(peer roster.ID) bool { return s.wordOf(peer) == completeLately }
+
+// LostNothing says whether it was then Complete or Intact.
+func (s *Set) LostNothing(peer roster.ID) bool { return s.Vouches(peer) || s.wordOf(peer) == intact }

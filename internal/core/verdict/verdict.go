@@ -1,0 +1,190 @@
+// Package verdict decides whether a peer may deny what it does not list. Members, followers and tallies all go by it.
+//
+// The whole decision is Reach, which is pure. docs/heads.md gives the argument.
+//
+// Invariant: a peer denies only while it holds a fresh firm head, whole. Whatever its neighbours say can end
+// a wait that such a head would end a little later, or begin one, but is never a reason to deny.
+package verdict
+
+import (
+	"cmp"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// The reasons for a doubt.
+const (
+	NoFirmHead = "too few sound witnesses have signed a head"
+	Unsound    = "no head yet shows that this node has lost nothing"
+	WasCutOff  = "no head has come since this node was cut off"
+)
+
+// Head is a head that has been checked, and is whole on the peer's disk. It never changes.
+type Head struct {
+	rules.VerifiedUpdate
+	// Made and Came are when it was proposed and when it came, by the monotonic clock. Made is never the later.
+	Made, Came time.Duration
+}
+
+// FreshUntil returns when a head, or none, stops keeping a list current.
+func (h *Head) FreshUntil() time.Duration {
+	if h == nil {
+		return -1
+	}
+	return h.Made + params.Fresh
+}
+
+// Evidence is all that a verdict rests on.
+type Evidence struct {
+	Genesis *genesis.Genesis
+	// Roster is the version in force, which need not have Self.
+	Roster *roster.Roster
+	Self   roster.ID
+	Now    clock.Time
+	// Epoch is the one that the peer answers with, or 0.
+	Epoch uint64
+	// Firm is the newest firm head, and Newest that or a later bare one. Each is of the version that governs its epoch, or nil.
+	Firm, Newest *Head
+	// Founds says that the peer is a founder that has not run before, so it can have lost nothing.
+	Founds bool
+
+	// Connected says that most neighbours are heard, and bear the clock out.
+	Connected bool
+	// Vouched says that the peer has synced what most of its neighbours have, and that those say they are sound.
+	// LevelWithAll says that it has synced what every neighbour has.
+	Vouched, LevelWithAll bool
+	// VouchedLately says that too few of those were sound before the last epoch.
+	VouchedLately bool
+}
+
+// Verdict is what a peer may say. The zero value is that of a start, which is unsound: an old disk cannot know that it is.
+type Verdict struct {
+	// Doubt is why the peer may deny nothing, or "".
+	Doubt string
+	// Sound says that the peer has all that it ever signed for or showed, but for what has expired.
+	Sound bool
+	// SoundAt is when it became so. A head that it signs must cover all that it had then.
+	SoundAt time.Duration
+
+	// soundIn is the first epoch for whose heads its votes are sound.
+	soundIn uint64
+	// lostAt is when it last may have lost something, and cutOffAt when it was last not connected.
+	lostAt, cutOffAt time.Duration
+	reachedAt        clock.Time
+	// beganIn is its first epoch, and countsIn the first in which no tally can lack what an outage has lost, or 0.
+	beganIn, countsIn uint64
+}
+
+// Reach returns the verdict that follows the last one.
+func Reach(last Verdict, e Evidence) Verdict {
+	v := last
+	if e.mayHaveLost(last.reachedAt) {
+		v.Sound, v.lostAt = false, e.Now.Mono
+	}
+	if !e.Connected {
+		v.cutOffAt = e.Now.Mono
+	}
+	if !v.Sound {
+		v = v.recover(e)
+	}
+	v.reachedAt, v.beganIn, v.Doubt = e.Now, cmp.Or(v.beganIn, e.Epoch), v.doubt(e)
+	if v.Doubt == "" {
+		v.cutOffAt = -params.Fresh
+		v.countsIn = cmp.Or(v.countsIn, v.firstCount(e))
+	}
+	return v
+}
+
+// mayHaveLost says that it is as if the peer had just started. A machine whose clock leaps may have been resumed from a
+// snapshot. One that has had no update for a version's notice may have been dropped, with enough others to go on alone.
+func (e Evidence) mayHaveLost(since clock.Time) bool {
+	lapsed := e.Epoch != 0 && e.Genesis.EpochAt(e.Now.Wall) >= e.Epoch+roster.Notice
+	return lapsed || e.Now.LeaptSince(since)
+}
+
+// wall dates a moment by the clock as it is now.
+func (e Evidence) wall(mono time.Duration) time.Time { return e.Now.Wall.Add(mono - e.Now.Mono) }
+
+func (v Verdict) recover(e Evidence) Verdict {
+	// What it may have lost has expired after so many epochs. Those in which it is out of touch do not count.
+	if e.Epoch == 0 || !e.Connected || v.lostAt == e.Now.Mono {
+		lostIn := e.Genesis.EpochAt(e.wall(v.lostAt + 2*clock.Skew))
+		v.soundIn = max(lostIn, e.Genesis.EpochAt(e.Now.Wall)) + rules.Retain + 1
+	}
+	beganWithNetwork := !e.wall(0).After(e.Genesis.Start.Add(2 * clock.Skew))
+	switch {
+	case e.Epoch == 0 && (e.Founds || beganWithNetwork):
+		v.Sound, v.soundIn = true, 0
+	case e.restores(v.lostAt):
+		v.Sound, v.soundIn, v.SoundAt = true, min(v.soundIn, e.Firm.Update().Epoch), e.Now.Mono
+	case e.Epoch >= v.soundIn:
+		v.Sound = true
+	}
+	return v
+}
+
+// restores says whether the firm head shows that the peer has again whatever it lost at some time.
+func (e Evidence) restores(lostAt time.Duration) bool {
+	if e.Now.Mono > e.Firm.FreshUntil() || e.Firm.Update().Version != e.Roster.Version || !e.Connected {
+		return false
+	}
+	head := e.Firm.Update()
+	after := head.Time.Sub(e.wall(lostAt))
+	rank, isWitness := e.Firm.Signers().Rank(e.Self)
+	switch {
+	case after <= 0:
+		return false
+	case e.Vouched:
+		return true
+	case !isWitness: // It has signed for nothing, so the head need only be later by every honest clock.
+		return after > 4*clock.Skew
+	}
+	// Its own unsound vote shows that this is no head from before an outage.
+	allAreBack := head.Votes().Count() == e.Roster.Len() && head.Unsound.Signed(rank)
+	return allAreBack && e.LevelWithAll || after > params.Covered
+}
+
+// isFirm says whether the firm head still speaks for the witnesses. A later bare one shows that they can do no better.
+// But liars can leave votes out of that, so unless most are unsound, the next firm head is first given time to come.
+func (e Evidence) isFirm() bool {
+	switch {
+	case e.Now.Mono > e.Firm.FreshUntil():
+		return false
+	case e.Newest == e.Firm:
+		return e.Now.Mono <= e.Firm.Came+params.Firm
+	}
+	mostAreUnsound := e.Newest.Update().Unsound.Count() >= e.Newest.Signers().Majority()
+	return !mostAreUnsound && e.Now.Mono <= e.Firm.Came+params.Silence
+}
+
+func (v Verdict) doubt(e Evidence) string {
+	switch {
+	case !e.isFirm():
+		return NoFirmHead
+	case !v.Sound:
+		return Unsound
+	case e.Firm.Made < v.cutOffAt && !e.Vouched:
+		return WasCutOff
+	}
+	return ""
+}
+
+// firstCount is for a peer's first verdict without a doubt. If it, or its neighbours, had to wait for lost
+// listings to expire, then tallies may still lack their reports: a report counts in the next epoch too.
+func (v Verdict) firstCount(e Evidence) uint64 {
+	if e.Epoch >= v.beganIn+rules.Retain || e.Epoch != 0 && e.VouchedLately {
+		return e.Epoch + rules.Hold
+	}
+	return e.Epoch
+}
+
+// SoundFor says whether the peer's vote for a head of some epoch is sound.
+func (v Verdict) SoundFor(epoch uint64) bool { return epoch >= v.soundIn && !v.reachedAt.Wall.IsZero() }
+
+// AfterOutage says whether, in some epoch, a member must suppose that all of its mates have lost reports too.
+func (v Verdict) AfterOutage(epoch uint64) bool { return v.countsIn == 0 || epoch < v.countsIn }

@@ -1,0 +1,135 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// proposer is this witness's own heads.
+type proposer struct {
+	ballots []*ballot
+	// againAt is, by kind, when it may next propose.
+	againAt map[int]time.Duration
+}
+
+// A ballot is one of this witness's heads, and the votes that have come for it.
+type ballot struct {
+	rules.Proposal
+	box      *box
+	proposed wire.Message
+	opened   time.Duration
+	repeated bool
+}
+
+func (w *Witness) propose(now role.Moment, heard func(roster.ID) bool) {
+	v := w.seat.Rules
+	for _, b := range w.ballots {
+		if !b.repeated && now.Mono >= b.opened+max(params.Idle/2, w.ballotTime(now)) { // Links may have come up since.
+			b.repeated = true
+			w.ask(b.proposed, heard)
+		}
+	}
+	kinds := []int{rules.FirmHead, rules.BareHead}
+	if w.closed {
+		if _, anchored := w.book.Anchor(v.Later[0], v.Roster, now.Epoch+1); anchored {
+			return
+		}
+		kinds = []int{rules.ClosingHead}
+	}
+	rank, _ := w.panels.Witnesses(now.Epoch).Rank(w.seat.Self)
+	for _, kind := range kinds {
+		if w.isDue(now, rank, kind) && w.book.Valid(v.Period(now.Epoch)) && w.open(now, kind, heard) {
+			// The later the rank, the more seldom it tries. Or after a long outage all would, all the time.
+			w.againAt[kind] = now.Mono + params.HeadRation + w.wait(now, rank)*time.Duration(1+rank/params.Proposers)
+		}
+	}
+}
+
+// ballotTime returns about how long a head takes from being proposed to being seen.
+func (w *Witness) ballotTime(now role.Moment) time.Duration {
+	if w.seat.Rules.Layout.Meshed() {
+		return 3 * now.RoundTrip
+	}
+	return 8 * now.RoundTrip
+}
+
+func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
+	due := w.due(kind)
+	if kind == rules.FirmHead && rank >= params.Proposers { // Bare heads show that it is not proposers that are lacking.
+		due = max(due, w.due(rules.BareHead))
+	}
+	if now.Mono < max(due+w.wait(now, rank), w.againAt[kind]) {
+		return false
+	}
+	// An earlier rank that has proposed is left a ballot's time. But only the first is, or liars in turn could make all doubt.
+	for _, h := range w.hearings {
+		if h.Jury == kind && h.rank < rank && h.came > due-params.Idle/2 {
+			behind := w.wait(now, rank) - w.wait(now, h.rank+1)
+			return now.Mono >= h.came+min(w.ballotTime(now), params.Idle/2)+behind
+		}
+	}
+	return true
+}
+
+// open proposes a head, unless it would need an anchor that the witness lacks.
+func (w *Witness) open(now role.Moment, kind int, heard func(roster.ID) bool) bool {
+	v := w.seat.Rules
+	anchor, anchored := w.book.Anchor(v.Roster, v.Previous, now.Epoch)
+	if kind != rules.BareHead && !anchored {
+		return false
+	}
+	head := rules.Proposal{Period: v.Period(now.Epoch), Jury: kind, Time: now.Wall.Truncate(time.Millisecond), Proposer: w.seat.Self}
+	head.Names = w.book.Names(max(now.Mono-params.NameAfter, w.owedSince()), now.Epoch)
+	if kind == rules.ClosingHead { // Others may have closed later.
+		head.Names = w.book.Names(now.Mono, now.Epoch)
+	}
+	if anchor != nil && !slices.Contains(head.Names, anchor[0]) {
+		head.Names = append(head.Names[:min(len(head.Names), rules.MaxNames-1)], anchor...)
+	}
+	b := &ballot{Proposal: head, box: w.newBox(head.Name()), opened: now.Mono}
+	b.proposed, w.ballots = Proposed(v.Network, w.seat.Key, head), append(w.ballots, b)
+	w.ask(b.proposed, heard)
+	return true
+}
+
+// ask sends a proposed head to every witness, or on as many paths to each committee as a report takes.
+func (w *Witness) ask(m wire.Message, heard func(roster.ID) bool) {
+	layout, witnesses := w.seat.Rules.Layout, w.panels.Witnesses(m.Epoch)
+	if layout.Meshed() {
+		w.send(m.ForEach(witnesses.Jurors)...)
+		return
+	}
+	shut := func(path int) bool { return !heard(layout.At(w.seat.Committee(), path)) }
+	for _, committee := range witnesses.Committees {
+		paths := slices.DeleteFunc(w.random.Perm(layout.Size(committee)), shut)
+		for _, path := range paths[:min(len(paths), w.seat.Sizes().Paths)] {
+			w.send(m.Along(path, w.seat.Self, layout.At(committee, path)))
+		}
+	}
+}
+
+// certify makes a head of each ballot that has enough true votes.
+func (w *Witness) certify(now role.Moment, checks *int) {
+	v := w.seat.Rules
+	w.ballots = slices.DeleteFunc(w.ballots, func(b *ballot) bool {
+		overtaken := b.Jury != rules.ClosingHead && w.book.Made(b.Version, b.Jury) > b.opened-params.Idle/2
+		if overtaken || now.Mono > b.opened+params.BallotLife {
+			return true
+		}
+		witnesses := b.box.witnesses
+		votes, enough := b.box.count(checks, func(vs rules.Votes) bool { return v.Suffice(witnesses, b.Jury, vs) })
+		if !enough {
+			return false
+		}
+		if head, err := v.VerifyUpdate(witnesses, b.With(votes)); err == nil {
+			w.out.Certified = append(w.out.Certified, head)
+		}
+		return true
+	})
+}

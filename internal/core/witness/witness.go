@@ -1,0 +1,116 @@
+// Package witness is the role that makes heads, by which every peer knows that its list is whole.
+//
+// Witnesses propose in the order of their ranks, as jurors do. Where all peers are neighbours, a proposer asks each
+// for its vote. Otherwise it asks some members of each committee, along paths, and those gather their mates' votes.
+// So a head takes no link that a peer does not have anyway.
+//
+// Invariant: an honest witness signs a head only if it has synced all that the head covers, and the head covers all
+// that it has long had. Its vote says whether it may have lost something that it signed for before.
+package witness
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/feed"
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// MaxBytes bounds the body of either kind of message.
+const MaxBytes = 128 + 48*rules.MaxNames
+
+// Witness is the role under one roster version.
+type Witness struct {
+	seat   role.Seat
+	panels *rules.Panels
+	book   feed.Book
+	random *rand.Rand
+
+	// closed says that the next version is in force, and closedAt since when. It then signs only closing heads.
+	closed   bool
+	closedAt time.Duration
+	// restedAt is when it was last cut off, or its version had not begun. Every rank's wait begins again then.
+	restedAt time.Duration
+
+	voter
+	proposer
+	out Output
+}
+
+// Output is what a tick gives.
+type Output struct {
+	Messages []wire.Message
+	// Certified has the heads that this witness has made.
+	Certified []rules.VerifiedUpdate
+	// Liars has the ways by which false votes have come.
+	Liars []Source
+}
+
+// Source is the link on which a message came, and its origin if it is routed. The liar may be anywhere between.
+type Source struct{ Link, Origin roster.ID }
+
+// New returns nil if the peer is no witness.
+func New(seat role.Seat, panels *rules.Panels, book feed.Book, random *rand.Rand, now role.Moment) *Witness {
+	if _, sits := panels.Witnesses(now.Epoch).Rank(seat.Self); !sits {
+		return nil
+	}
+	w := &Witness{seat: seat, panels: panels, book: book, random: random, restedAt: now.Mono}
+	w.rations, w.againAt = map[asker]*flow.Bucket{}, map[int]time.Duration{}
+	return w
+}
+
+// Tick does what is due. heard says whether a neighbour, or the peer itself, is answering.
+func (w *Witness) Tick(now role.Moment, heard func(roster.ID) bool) Output {
+	v := w.seat.Rules
+	if closed := len(v.Later) > 0 && now.Epoch >= v.Later[0].FromEpoch; closed != w.closed {
+		w.closed, w.closedAt = closed, now.Mono
+	}
+	w.book.NoteAnchor(v)
+	checks := max(1, now.Budget(params.TickVoteChecks))
+	w.attend(now, heard, &checks)
+	w.certify(now, &checks)
+	if now.Connected && v.Genesis.EpochAt(now.Wall) >= v.Roster.FromEpoch && !now.Wall.Before(v.Genesis.Start) {
+		w.propose(now, heard)
+	} else {
+		w.restedAt = now.Mono
+	}
+	out := w.out
+	w.out = Output{}
+	return out
+}
+
+func (w *Witness) send(messages ...wire.Message) {
+	w.out.Messages = append(w.out.Messages, messages...)
+}
+
+// due returns when the first rank should propose a head of some kind.
+//
+// Only a certified head puts that off, so a liar gains nothing by keeping the votes for its own.
+func (w *Witness) due(kind int) time.Duration {
+	version := w.seat.Rules.Roster.Version
+	firm := max(w.book.Made(version, rules.FirmHead), w.restedAt-params.Idle)
+	switch kind {
+	case rules.FirmHead:
+		return firm + params.Idle
+	case rules.BareHead:
+		return max(firm+params.BareAfter, w.book.Made(version, rules.BareHead)+params.Idle)
+	}
+	return max(w.closedAt, w.restedAt)
+}
+
+// wait returns how much longer than the first a rank waits.
+func (w *Witness) wait(now role.Moment, rank int) time.Duration {
+	if rank == 0 {
+		return 0
+	}
+	step := min(now.RoundTrip, params.HeadStep)
+	if !w.seat.Rules.Layout.Meshed() { // A proposal takes three hops to be heard.
+		step = min(2*now.RoundTrip, params.HeadStep)
+	}
+	return time.Duration(rank+1)*step + time.Duration(rank/params.Proposers)*params.Standby
+}

@@ -1,0 +1,63 @@
+package rules
+
+import (
+	"maps"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Panels remembers a version's juries and witnesses, which are slow to draw. It is not safe for concurrent use.
+type Panels struct {
+	version   *Version
+	juries    map[uint64][]*Jury // by epoch
+	witnesses map[uint64]*Jury
+}
+
+// NewPanels returns those of a version.
+func NewPanels(v *Version) *Panels {
+	return &Panels{v, map[uint64][]*Jury{}, map[uint64]*Jury{}}
+}
+
+// Juries is Version.WithStandBy.
+func (ps *Panels) Juries(epoch uint64) []*Jury {
+	if ps.juries[epoch] == nil {
+		ps.juries[epoch] = ps.version.WithStandBy(epoch)
+	}
+	return ps.juries[epoch]
+}
+
+// Witnesses is Version.Witnesses.
+func (ps *Panels) Witnesses(epoch uint64) *Jury {
+	if ps.witnesses[epoch] == nil {
+		ps.witnesses[epoch] = ps.version.Witnesses(epoch)
+	}
+	return ps.witnesses[epoch]
+}
+
+// Of returns those who sign an epoch's proposals that have some Jury, or nil if there are none.
+func (ps *Panels) Of(epoch uint64, jury int) *Jury {
+	if jury >= BareHead {
+		return ps.Witnesses(epoch)
+	}
+	if juries := ps.Juries(epoch); jury < len(juries) {
+		return juries[jury]
+	}
+	return nil
+}
+
+// Expire forgets the epochs before one.
+func (ps *Panels) Expire(before uint64) {
+	maps.DeleteFunc(ps.juries, func(epoch uint64, _ []*Jury) bool { return epoch < before })
+	maps.DeleteFunc(ps.witnesses, func(epoch uint64, _ *Jury) bool { return epoch < before })
+}
+
+// Certifies is MayCertify by a chain of rosters. It is false of a version that the chain lacks.
+func Certifies(rosters *roster.Chain, period wire.Period) bool {
+	var successorFrom uint64
+	if next := rosters.Version(period.Version + 1); next != nil {
+		successorFrom = next.FromEpoch
+	}
+	r := rosters.Version(period.Version)
+	return r != nil && MayCertify(period.Epoch, r.FromEpoch, successorFrom)
+}
