@@ -211,6 +211,7 @@ type Status struct {
 	Why            string            `json:"why,omitempty" doc:"Why the node is stale or has no epoch."`
 	Error          string            `json:"error,omitempty" doc:"Set with code 503, while the node has no epoch."`
 	Cause          *Trouble          `json:"cause,omitempty" doc:"For a stale node, what brought that about."`
+	NotCounted     *Trouble          `json:"not_counted,omitempty" doc:"Why the node's mail is not being counted, if it is not."`
 	Warnings       []Trouble         `json:"warnings,omitempty" doc:"What may stop the node or its network."`
 	Release        string            `json:"release,omitempty" doc:"The program's version."`
 	Protocol       int               `json:"protocol" doc:"The newest protocol version that it speaks."`
@@ -253,7 +254,7 @@ type Status struct {
 
 // Trouble is something that is wrong, or soon may be.
 type Trouble struct {
-	Topic string `json:"topic" enum:"disk,protocol,roster,neighbours,clock,catching_up,juries,absence,seed,authorities,schemes"`
+	Topic string `json:"topic" enum:"disk,protocol,roster,neighbours,clock,catching_up,juries,absence,seed,authorities,mail,schemes"`
 	Found string `json:"found" doc:"What it is, in words."`
 	Fix   string `json:"fix" doc:"What to do about it."`
 }

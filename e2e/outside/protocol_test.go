@@ -22,7 +22,7 @@ func (n *byHand) charter(cards []string) string {
 	n.t.Helper()
 	public, authority := filepath.Join(n.dir, "public"), n.authorities[0]
 	n.must(n.tallyfold("keygen", "--dir", authority, "--role", "authority"))
-	flags := []string{"init", "--out", public, "--epoch", n.epoch.String(), "--schemes", "claim"}
+	flags := []string{"init", "--out", public, "--epoch", n.epoch.String(), "--schemes", "claim", "--trust", "any-claims,one-source"}
 	n.must(n.tallyfold(slices.Concat(flags, cards, []string{filepath.Join(authority, "card.json")})...))
 	n.must(n.tallyfold("roster", "sign", "--dir", authority, "--network", public, filepath.Join(public, "rosters", "1.roster")))
 	n.must(n.tallyfold("install", "--dir", authority, public))

@@ -37,7 +37,8 @@ func newAuthorityRun(dir *string) *cobra.Command {
 		Use:   "run [--network FOLDER | --network LINK]",
 		Short: "Run the authority's service, until SIGINT or SIGTERM",
 		Long: `The first time, --network says which network to serve. A founder names the folder that
-init wrote, and so agrees to sign its first roster: read that with "tallyfold roster show".
+init wrote, and so agrees to sign its first roster: read "tallyfold roster show FOLDER"
+beforehand, and compare the network's id with the other founders.
 A later authority names the network's link, and has a vote once the others have added it.`,
 		Args: cobra.NoArgs,
 	}

@@ -16,6 +16,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/authority/service"
 	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
@@ -61,6 +62,7 @@ func newVote(dir *string) *cobra.Command {
   protocol NUMBER           the lowest protocol version that a link may speak
   quorum NUMBER             how many authorities must sign a version
   schemes NAME[,NAME]       the evidence to accept, the default first: claim, stamp
+  trust NAME[,NAME]         whose word alone makes an item popular: any-claims, one-source, or none
   thresholds POPULAR[,RARE] as shares, such as 0.01,0.004; 0 is the default
   size NAME=NUMBER          another size; this vote stands for every version, until it is withdrawn
 
@@ -116,6 +118,8 @@ func parseMotion(folder *remote.Folder, kind change.Kind, subject string) (c cha
 		c.Number, err = strconv.Atoi(subject)
 	case change.SetSchemes:
 		c.Schemes = subject
+	case change.SetTrust:
+		c.Trust, err = genesis.ParseTrust(subject)
 	case change.SetThresholds:
 		popular, rare, _ := strings.Cut(subject, ",")
 		if c.PopularPPM, err = parsePPM(popular); err == nil {

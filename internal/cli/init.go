@@ -23,25 +23,26 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/home"
+	"tallyfold.org/tallyfold/internal/plaintext"
 )
 
 // portsApart leaves each node of a trial network room for its milter and its other ports.
 const portsApart = 10
 
 // schemeChoice says what each scheme gives and costs.
-const schemeChoice = `  stamp  A delivery counts once a source, a mail gateway that the network trusts, has signed it.
-         Lying members cannot list a message that was not delivered.
-         But any source can list anything, and mail that passes no source is not counted.
-         Each gateway runs "tallyfold keygen --dir source --role source", and sends its card too.
-  claim  A member's own word counts, so nobody needs to be trusted with a key.
-         But as many liars as a listing takes, 4 among 1,000, can list anything: a listing is only advice.
-         Choose it with --schemes claim.`
+const schemeChoice = `  claim  A member's own word counts, so every member's mail does, and nobody shares a secret.
+         An item is popular once more members claim it than can be lying: 4 of 7, or 14 of 36.
+         With fewer it is only reported, which scores 1 and refuses no mail.
+  stamp  A delivery counts once a source, a mail gateway that the network names, has signed it.
+         An item is popular from 4 holders among 1,000, if over a third of the sources stamped it, and at least two.
+         Each gateway runs "tallyfold keygen --dir source --role source", and sends its card too.`
 
 type initOptions struct {
 	out         string
 	local, port int
 	epoch       time.Duration
 	schemes     []string
+	trust       genesis.Trust
 	quorum      int
 	sizes       roster.Choices
 }
@@ -55,10 +56,10 @@ func newInit() *cobra.Command {
 sign. It needs no private key, and all that it writes is public. Peers are numbered
 from 0 in the order of their cards.
 
-With --local it makes up all the keys instead, a source's too, and writes folders that
-are ready to run on this machine.
+With --local it makes up all the keys instead, and writes folders that are ready to
+run on this machine. For stamps it makes up three sources, or one if that is trusted.
 
-The network accepts stamps, unless --schemes says otherwise.
+The network accepts claims, and stamps too if any card is a source's.
 
 ` + schemeChoice,
 		Example: "  tallyfold init --out network cards/*.json\n  tallyfold init --out trial --local 16 --epoch 10s",
@@ -68,10 +69,11 @@ The network accepts stamps, unless --schemes says otherwise.
 	flags := cmd.Flags()
 	flags.DurationVar(&o.epoch, "epoch", genesis.Defaults().Epoch, "the length of an epoch, at most 1h")
 	sizeFlags(cmd, &o.sizes)
-	// With claims every member's mail counts, and no gateway need be trusted; that gain has no figure. They are off because
-	// four liars can then list anything: over 11,000 items in one run. Name them for a trial, or where a listing is only
-	// advice. See journal/bugs/claims-were-the-default.md.
-	flags.StringSliceVar(&o.schemes, "schemes", []string{"stamp"}, "the evidence to accept: stamp, claim or both; a call that names none means the first")
+	flags.StringSliceVar(&o.schemes, "schemes", nil, "the evidence to accept; a call that names none means the first (default: claim, or with sources stamp,claim)")
+	// Among 1,000, any-claims makes an item popular from 4 holders and not 335, and one-source lets one gateway do for all. They are
+	// off because four liars, or that one key, can then have any mail refused. Name them in a trial, or where one operator runs it all.
+	// See journal/popular-and-reported.md.
+	flags.TextVar(&o.trust, "trust", o.trust, trustUsage)
 	flags.IntVar(&o.quorum, "quorum", 0, "how many authorities must sign a roster (default: 2 of 3, 3 of 4, 4 of 5 or 6, 5 of 7, and so on)")
 	flags.IntVar(&o.local, "local", 0, "make a trial network of this many nodes on loopback")
 	flags.IntVar(&o.port, "port", 7400, "with --local, the first port; nodes are ten apart")
@@ -95,8 +97,18 @@ func (o initOptions) run(out io.Writer, cards []string) error {
 	return o.foundFromCards(out, cards)
 }
 
-func (o initOptions) params() *genesis.Genesis {
-	return &genesis.Genesis{Start: time.Now().Truncate(time.Second), Epoch: o.epoch, Policy: genesis.Policy{Schemes: o.schemes}}
+func (o initOptions) params(hasSources bool) *genesis.Genesis {
+	g := &genesis.Genesis{Start: time.Now().Truncate(time.Second), Epoch: o.epoch}
+	switch {
+	case o.schemes != nil:
+		g.Schemes = o.schemes
+	case hasSources:
+		g.Schemes = []string{"stamp", "claim"}
+	default:
+		g.Schemes = []string{"claim"}
+	}
+	g.TrustOnly(o.trust)
+	return g
 }
 
 func (o initOptions) foundLocal(out io.Writer) error {
@@ -110,7 +122,7 @@ func (o initOptions) foundLocal(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	w, err := founding.New(rand.Reader, o.params(), sizes, o.local, func(i int) string { return config(i).Listen })
+	w, err := founding.New(rand.Reader, o.params(o.trust&genesis.OneSource != 0), sizes, o.local, func(i int) string { return config(i).Listen })
 	if err != nil {
 		return err
 	}
@@ -119,8 +131,8 @@ func (o initOptions) foundLocal(out io.Writer) error {
 	}
 	describeNetwork(out, w.Genesis, w.Roster)
 	fmt.Fprintf(out, "\nNext: for node in %s; do tallyfold run --dir $node 2>$node/log & done\n", filepath.Join(o.out, "node-*"))
-	if slices.Contains(o.schemes, "stamp") {
-		fmt.Fprintf(out, "Mail counts once it is stamped: tallyfold milter --dir %s --source %s\n", home.NodeDir(o.out, 0), home.SourceDir(o.out))
+	if slices.Contains(w.Genesis.Schemes, "stamp") {
+		fmt.Fprintf(out, "To stamp mail, give each milter a source: tallyfold milter --dir %s --source %s\n", home.NodeDir(o.out, 0), home.SourceDir(o.out))
 	}
 	return nil
 }
@@ -128,17 +140,19 @@ func (o initOptions) foundLocal(out io.Writer) error {
 func (o initOptions) foundFromCards(out io.Writer, paths []string) error {
 	cards := map[card.Role][]card.Card{}
 	for _, path := range paths {
-		c, err := disk.Load(path, card.MaxSize, card.Decode)
+		inFile, err := disk.Load(path, maxCardsSize, decodeCards)
 		if err != nil {
 			return err
 		}
-		cards[c.Role] = append(cards[c.Role], c)
+		for _, c := range inFile {
+			cards[c.Role] = append(cards[c.Role], c)
+		}
 	}
 	var members []roster.Member
 	for i, c := range cards[card.Peer] {
 		members = append(members, c.Member(roster.ID(i)))
 	}
-	g := o.params()
+	g := o.params(len(cards[card.Source]) > 0)
 	for _, c := range cards[card.Source] {
 		if !bytes.Equal(c.Tickets, cards[card.Source][0].Tickets) {
 			return errors.New("the sources have different ticket secrets; one keeps its own, and the others make new keys with `tallyfold keygen --role source --ticket-secret FILE`")
@@ -175,34 +189,19 @@ func (o initOptions) foundFromCards(out io.Writer, paths []string) error {
 	if err := home.WriteGenesis(o.out, charter.Genesis); err != nil {
 		return err
 	}
-	describeNetwork(out, charter.Genesis, charter.Roster)
 	if len(services) >= change.Quorum(&g.Policy) {
-		return o.leaveToServices(out, charter.Genesis, services)
+		if err := remote.WriteDirectory(o.out, services); err != nil {
+			return err
+		}
 	}
-	fmt.Fprintf(out, "\nNext, %d of the authorities, until it is signed: tallyfold roster sign --dir AUTHORITY --network %s %s\n", g.Quorum, o.out, home.RosterPath(o.out, 1))
-	fmt.Fprintf(out, "Then everyone: tallyfold install --dir DIR %s\n", o.out)
-	return nil
+	return describeCharter(out, o.out, charter.Genesis, charter.Roster)
 }
 
-func (o initOptions) leaveToServices(out io.Writer, g *genesis.Genesis, services []remote.Contact) error {
-	if err := remote.WriteDirectory(o.out, services); err != nil {
-		return err
+// decodeCards reads a file with one card, or with a founder's two.
+func decodeCards(data []byte) ([]card.Card, error) {
+	c, err := card.Decode(data)
+	if err == nil || !bytes.Contains(plaintext.Decode(data), []byte("\n{")) {
+		return []card.Card{c}, err
 	}
-	link := change.Link{Network: g.ID()}
-	for _, c := range services {
-		link.Addresses = append(link.Addresses, c.Address)
-	}
-	fmt.Fprintf(out, "\nNext, each authority, with a copy of %s: tallyfold authority run --network %[1]s\n", o.out)
-	fmt.Fprintf(out, "And each peer: tallyfold join %v\n", link)
-	return nil
-}
-
-func describeNetwork(out io.Writer, g *genesis.Genesis, r *roster.Roster) {
-	fmt.Fprintf(out, "Network %x\n", g.ID())
-	describeSizes(out, r)
-	p := r.PolicyUnder(g)
-	fmt.Fprintf(out, "  epochs of %v; schemes %v; sources of stamps: %d; rosters need %d of %d authorities\n", g.Epoch, p.Schemes, len(p.ActiveSources()), p.Quorum, len(p.Authorities))
-	if slices.Contains(p.Schemes, "claim") {
-		fmt.Fprintf(out, "  any %d members can list any claim, so such a listing is only advice\n", r.Sizes.Need)
-	}
+	return card.DecodeAll(data)
 }

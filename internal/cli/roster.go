@@ -65,6 +65,7 @@ func describeChanges(out io.Writer, g *genesis.Genesis, previous, r *roster.Rost
 	fmt.Fprintf(out, "  takes effect in epoch %d, at %s; submit it before %s\n", r.FromEpoch,
 		g.StartOf(r.FromEpoch).UTC().Format(time.RFC3339), g.StartOf(r.FromEpoch+1-roster.Notice).UTC().Format(time.RFC3339))
 	describePolicyChanges(out, previous.PolicyUnder(g), r.PolicyUnder(g))
+	describeTrust(out, g, r)
 	for _, id := range previous.IDs() {
 		if _, stays := r.Member(id); !stays {
 			fmt.Fprintf(out, "  peer %d leaves\n", id)

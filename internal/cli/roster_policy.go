@@ -23,6 +23,7 @@ type policyOptions struct {
 	addAuthorities, removeAuthorities []string
 	addSources, retireSources         []string
 	schemes                           []string
+	trust                             string
 	quorum, protocol                  int
 }
 
@@ -34,6 +35,7 @@ func policyFlags(cmd *cobra.Command, o *policyOptions) {
 	flags.StringArrayVar(&o.addSources, "add-source", nil, "accept the stamps of the source with this `CARD`")
 	flags.StringArrayVar(&o.retireSources, "retire-source", nil, "no longer accept those of the source with this `KEY`")
 	flags.StringSliceVar(&o.schemes, "schemes", nil, "the evidence to accept, the default first: claim, stamp")
+	flags.StringVar(&o.trust, "trust", "", trustUsage+" (default: as before)")
 	flags.IntVar(&o.protocol, "protocol", 0, "refuse links that speak a protocol `version` below this")
 }
 
@@ -69,6 +71,13 @@ func (o policyOptions) apply(g *genesis.Genesis, d *roster.Draft) error {
 	}
 	if o.schemes != nil {
 		p.Schemes = o.schemes
+	}
+	if o.trust != "" {
+		trusted, err := genesis.ParseTrust(o.trust)
+		if err != nil {
+			return err
+		}
+		p.TrustOnly(trusted)
 	}
 	if o.protocol != 0 {
 		p.Protocol = o.protocol
@@ -128,6 +137,9 @@ func policyChanges(before, after *genesis.Policy) (changes []string) {
 	}
 	if !slices.Equal(before.Schemes, after.Schemes) {
 		changes = append(changes, fmt.Sprintf("the schemes become %v", after.Schemes))
+	}
+	if before.Distrusts != after.Distrusts {
+		changes = append(changes, fmt.Sprintf("those trusted alone become %v", after.Trusted()))
 	}
 	if before.Protocol != after.Protocol {
 		changes = append(changes, fmt.Sprintf("protocol %d is switched on: nodes that do not speak it lose their links", after.Protocol))

@@ -83,6 +83,9 @@ func (o signOptions) run(out io.Writer, path string) error {
 	}
 	if previous == nil {
 		describeNetwork(out, g, r)
+		if err := listKeys(out, signers, r); err != nil {
+			return err
+		}
 	} else {
 		describeChanges(out, g, previous, r)
 	}

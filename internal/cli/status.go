@@ -110,6 +110,9 @@ func showStatus(w io.Writer, s client.Status) {
 		fmt.Fprintf(w, "Reports:\t%d items held, %d awaiting receipts, %d kept for others\n", s.Held, s.PendingReports, s.TalliedReports)
 		fmt.Fprintf(w, "Queues:\t%s\n", describeQueues(s.Queues))
 	}
+	if t := s.NotCounted; t != nil {
+		fmt.Fprintf(w, "Mail:\tNOT COUNTED: %s; %s\n", t.Found, t.Fix)
+	}
 	if s.Address != "" {
 		fmt.Fprintf(w, "Followers:\t%d; to start one: tallyfold follow %s\n", s.Followers, followArgument(s))
 	}

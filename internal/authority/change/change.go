@@ -11,6 +11,7 @@ import (
 	"fmt"
 
 	"tallyfold.org/tallyfold/internal/network/card"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
@@ -40,6 +41,7 @@ const (
 	RaiseProtocol   Kind = "protocol"   // to Number
 	SetQuorum       Kind = "quorum"     // to Number
 	SetSchemes      Kind = "schemes"    // to Schemes
+	SetTrust        Kind = "trust"      // to Trust
 	SetThresholds   Kind = "thresholds" // to PopularPPM and RarePPM
 	SetSize         Kind = "size"       // the one named Size, to Number
 )
@@ -56,9 +58,10 @@ type Change struct {
 	// Giver is the authority that once invited a peer that returns, if one did. An authority adds it to the request.
 	Giver sig.PublicKey `json:"giver,omitzero"`
 
-	Number  int    `json:"number,omitempty"`
-	Size    string `json:"size,omitempty"`    // a name among roster.Sizes.Fields
-	Schemes string `json:"schemes,omitempty"` // with commas between them
+	Number  int           `json:"number,omitempty"`
+	Size    string        `json:"size,omitempty"`    // a name among roster.Sizes.Fields
+	Schemes string        `json:"schemes,omitempty"` // with commas between them
+	Trust   genesis.Trust `json:"trust,omitzero"`
 	// These are as for roster.DefaultSizes, but in millionths.
 	PopularPPM int `json:"popular_ppm,omitempty"`
 	RarePPM    int `json:"rare_ppm,omitempty"`
@@ -94,6 +97,8 @@ func (c Change) String() string {
 		return fmt.Sprintf("set %s %d", c.Kind, c.Number)
 	case SetSchemes:
 		return fmt.Sprintf("set %s %s", c.Kind, c.Schemes)
+	case SetTrust:
+		return fmt.Sprintf("set %s %v", c.Kind, c.Trust)
 	case SetThresholds:
 		popular, rare := c.thresholds()
 		return fmt.Sprintf("set %s %g,%g", c.Kind, popular, rare)

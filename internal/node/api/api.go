@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
@@ -66,6 +67,8 @@ type server struct {
 	process string
 	started time.Time
 	calls   callCounts
+	// mailRefused points to why no key of the latest message was reported, which is nil if one was.
+	mailRefused atomic.Pointer[error]
 }
 
 // New returns the API of a node of the network that genesis describes.

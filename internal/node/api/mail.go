@@ -97,6 +97,7 @@ func (s *server) judge(r *http.Request) (any, error) {
 	view := &mailView{server: s, came: time.Now().Add(-waited), late: m.AskedMS != 0 && time.Since(time.UnixMilli(m.AskedMS)) > s.genesis.Epoch}
 	view.at = answer.Now(s.node)
 	finding, unreported := s.local.Mail.Judge(view, m, s.dateIn(view.at.Epoch))
+	view.noteRefusal(finding)
 	if view.at.Epoch == 0 {
 		return nil, cmp.Or(unreported, errTakenWithoutEpoch)
 	}
@@ -126,6 +127,8 @@ type mailView struct {
 	// came is when the relay had the message, and late says that the filter's clock puts that over an epoch ago.
 	came time.Time
 	late bool
+	// outcomes has the error, or nil, of each observation.
+	outcomes []error
 }
 
 var errLate = errors.New("the request is over an epoch old: the node was paused, or its clock and the filter's differ")
@@ -149,7 +152,25 @@ func (v *mailView) Observe(observations []client.Observation) []error {
 	for i, o := range sightings {
 		failures[i] = cmp.Or(o.err, err)
 	}
+	v.outcomes = append(v.outcomes, failures...)
 	return failures
+}
+
+var errUnstamped = errors.New("it had no stamp, and this network accepts no claims")
+
+// noteRefusal keeps, for the node's status, whether a message that should have been counted was.
+func (v *mailView) noteRefusal(f client.Finding) {
+	var refusal error
+	switch {
+	case slices.Contains(v.outcomes, nil):
+	case len(v.outcomes) > 0:
+		refusal = v.outcomes[len(v.outcomes)-1]
+	case f.Fingerprint != "" && !slices.Contains(v.Schemes(), evidence.Claim.String()):
+		refusal = errUnstamped
+	default:
+		return // It had nothing to count.
+	}
+	v.server.mailRefused.Store(&refusal)
 }
 
 func (v *mailView) Read(read func()) {

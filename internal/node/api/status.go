@@ -62,6 +62,10 @@ func (s *server) describeAt(at answer.Moment) client.Status {
 	s.describeLinks(&status, facts.InForce)
 	facts.Status, facts.ClockIsWrong, facts.UpdateAge = status, own.ClockIsWrong, own.UpdateAge
 	facts.PastUnreadable, facts.PastUnfetched = s.local.Past.Doubts(time.Now())
+	if refused := s.mailRefused.Load(); refused != nil {
+		facts.MailRefused = *refused
+	}
+	status.NotCounted = health.NotCounted(facts)
 	status.Cause, status.Warnings = health.Cause(facts), health.Warnings(facts)
 	return status
 }

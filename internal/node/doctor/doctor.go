@@ -108,6 +108,9 @@ func (p *patient) examine(ctx context.Context) (findings []Finding) {
 	for _, warning := range p.warnings() {
 		note(warning.Topic, doubt(warning.Fix, "%s", warning.Found))
 	}
+	if f, uncounted := p.checkCounting(); member && uncounted {
+		note("mail", f)
+	}
 	note("node", p.checkNode())
 	return findings
 }

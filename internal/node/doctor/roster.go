@@ -96,3 +96,14 @@ func (p *patient) secrets() []string {
 	}
 	return paths
 }
+
+// checkCounting says whether a member's mail goes uncounted, and why.
+func (p *patient) checkCounting() (f Finding, uncounted bool) {
+	if start := p.genesis.StartOf(p.roster.FromEpoch); start.After(p.now()) && !p.config.Follower {
+		return doubt("keep the node running until then", "this node's mail is not counted until %s", start.UTC().Format(time.RFC3339)), true
+	}
+	if p.status == nil || p.status.NotCounted == nil {
+		return f, false
+	}
+	return doubt(p.status.NotCounted.Fix, "this node's mail is not counted: %s", p.status.NotCounted.Found), true
+}

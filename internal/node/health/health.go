@@ -35,6 +35,8 @@ type Facts struct {
 	Doubt string
 	// Pyzor says that the Pyzor port is open.
 	Pyzor bool
+	// MailRefused is why no key of the latest message was reported.
+	MailRefused error
 	// PastUnreadable says that a file of past listings cannot be read, and PastUnfetched what percentage of them a long fetch has yet to bring.
 	PastUnreadable bool
 	PastUnfetched  int
