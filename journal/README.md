@@ -21,6 +21,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | The protocol | |
 |---|---|
 | [second-protocol](second-protocol.md) | why the first was replaced, and by what |
+| [popular-and-reported](popular-and-reported.md) | why claims are the default, with two statuses; and stamps need several sources |
 | [proposers](proposers.md) | how a jury gets its work |
 | [heads](heads.md) | a list is whole if witnesses have signed for it, whatever the neighbours say |
 | [fairness](fairness.md) | who goes first when liars make true junk; but for its discount for short proofs |
@@ -178,7 +179,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | N51 | [Liars surround a few peers of a sparse network](bugs/liars-surround-a-few-of-a-sparse-network.md) |
 | N85 | [A power cut leaves nodes in doubt for four epochs](bugs/a-power-cut-leaves-nodes-in-doubt.md) |
 | P7, P20, P21, P33, P34, P35, P41, P43 | [Nodes with old disks denied listed items](bugs/old-disks-denied-listed-items.md) |
-| P8, N20, N21 | [The default network let four liars list anything](bugs/claims-were-the-default.md) |
+| P8, N20, N21 | [The default network let four liars list anything](bugs/claims-were-the-default.md); its remedy is replaced by [popular-and-reported](popular-and-reported.md) |
 | P11 | [A node denied listed items as it woke from a pause](bugs/a-node-denied-listings-as-it-woke.md) |
 | P16 | [A tally lacked a report that was saved beyond a cut](bugs/a-tally-lacked-a-report-beyond-a-cut.md) |
 | P37, P42 | [In a network of odd size, a minority and one empty disk vouched for each other](bugs/half-of-the-neighbours-were-no-majority.md) |

@@ -39,3 +39,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestANewcomersReportCountsInAnEpochThatItsVersionMissed` | that report is in both epochs' tallies | It asked 2.6 s after one peer got the version, when five of the home's eleven could answer; and failed so with three of six other seeds. It now waits for the home too, within the same 10 s | not yet read |
 | `follower`: the three tests of doubting with hosts | a follower doubts after an outage | The stand-ins make bare heads with unsound votes, where they set flags. The limits are the same | not yet read |
 | `feed.TestAPeerThatWasOutvotedDeniesNothingThatItHasYetToSync` | the end of that doubt | A firm head, not an expired wait, keeps other doubts away | not yet read |
+| `e2e/growth`, `e2e/outside` | the promises, on networks that `init --schemes claim` founded | The same. They now found them with `--trust`, which names the rule that they had: any `need` claims are popular. | not yet read |

@@ -23,7 +23,7 @@ func NotCounted(f Facts) *client.Trouble {
 		return finding("mail", "see to that; this ends with the next message that counts", "the latest message was refused: %v", f.MailRefused)
 	case f.MailRefused != nil:
 		return finding("mail", becomeGateway, "the latest message was refused: %v", f.MailRefused)
-	case !takesClaims && f.Status.Counters["observations"] == 0 && f.Status.Held == 0:
+	case !takesClaims && f.Status.Counters["observations_taken"] == 0 && f.Status.Held == 0:
 		return finding("mail", becomeGateway, "this network counts only stamped mail, and this node has had none since it started")
 	}
 	return nil
