@@ -1,12 +1,17 @@
-# Setting its modes or its owner again makes an authority's folder seem a copy (R97, open)
+# Setting its modes or its owner again makes an authority's folder seem a copy (R97)
 
-**Test:** `TestAFolderWhoseModesAreSetAgainIsNoCopy`, in `internal/authority/service`, which is expected to fail.
+**Test:** `TestAFolderWhoseModesAreSetAgainIsNoCopy`, in `internal/authority/service`; and `TestAWitnessThatWasMovedAwayAndBackShowsACopy`.
 
 **How it showed.** Two of four real authorities had `chown -R` to the same user, as a start script may give, and were restarted. They waited for each other until one had `authority resume`. No answer is wrong.
 
 **Cause.** That changes the witness's time, which is excused only [with another owner](restored-authorities-vouched-for-each-other.md).
 
-**Left to try.** Since [the witness is a folder](a-backup-by-hard-links-passed-for-the-original.md), go by its time of birth alone.
-That was not done, as it trades a wait for a fork: files that were moved aside with `mv`, while a copy ran in their place, would pass when they were moved back after a reboot.
+**Not chosen.** Since [the witness is a folder](a-backup-by-hard-links-passed-for-the-original.md), go by its time of birth alone.
+That trades a wait for a fork: files that were moved aside with `mv`, while a copy ran in their place, would pass when they were moved back after a reboot.
+
+To excuse it only when the memo matches would still pass files whose copy ran on another machine, and would not help after a reboot.
+
+**Fix.** A move changes the time at which the authority's folder was modified, and `chmod` and `chown` do not. While it runs, and as it stops, the service sets the votes' time of modification to the folder's. If the two are still equal, and the witness is the very one, its new time is excused.
+An authority still waits if both happen while it is stopped: a `chown -R`, and a file added to its folder or replaced there, as some editors do with `authority.toml`.
 
 **Found by** a tester of the fix for R90.

@@ -461,9 +461,6 @@ func TestACopyThatHasNoRosterSaysThatItIsOne(t *testing.T) {
 // A start script sets the owner or the modes of the whole folder each time, to what they are already.
 func TestAFolderWhoseModesAreSetAgainIsNoCopy(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "R97", `it takes its own folder for a copy`) {
-		return
-	}
 	m := newMeeting(t, 1)
 	s := m.open(0)
 	m.poll(s)
@@ -477,5 +474,25 @@ func TestAFolderWhoseModesAreSetAgainIsNoCopy(t *testing.T) {
 	}
 	if m.open(0).copied {
 		t.Error("it takes its own folder for a copy")
+	}
+}
+
+// A copy may have run meanwhile. Setting the modes afterwards must not hide that.
+func TestAWitnessThatWasMovedAwayAndBackShowsACopy(t *testing.T) {
+	t.Parallel()
+	m := newMeeting(t, 1)
+	s := m.open(0)
+	m.poll(s)
+	path, aside := s.witness.path(s.Dir), filepath.Join(t.TempDir(), "aside")
+	for undisturbed(s.Dir) { // Files' times are coarse.
+		check(t, os.Rename(path, aside))
+		check(t, os.Rename(aside, path))
+	}
+	check(t, os.Chmod(path, 0o700))
+	for start := range 2 {
+		if s = m.open(0); !s.copied {
+			t.Fatalf("at start %d it passes for the original", start)
+		}
+		m.poll(s)
 	}
 }

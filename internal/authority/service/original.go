@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -53,10 +54,26 @@ func ownerOf(path string) uint32 {
 	return stat.Uid
 }
 
-// changedHands says that the very witness is there, with another owner.
-func (w witness) changedHands(dir string) bool {
+// onlyTouched says that the very witness is there, and that chown or chmod explains its new time:
+// it has another owner, or it cannot have been moved away and back.
+func (w witness) onlyTouched(dir string) bool {
 	theVeryOne := w.Born != 0 && bornAt(w.path(dir)) == w.Born && bornAt(dir) == w.FolderBorn
-	return theVeryOne && ownerOf(w.path(dir)) != w.Owner
+	return theVeryOne && (ownerOf(w.path(dir)) != w.Owner || undisturbed(dir))
+}
+
+// undisturbed says that nothing has entered or left a folder since the service last called noteFolder.
+func undisturbed(dir string) bool {
+	folder, err := os.Stat(dir)
+	votes, missing := os.Stat(filepath.Join(dir, votesFile))
+	return err == nil && missing == nil && folder.ModTime().Equal(votes.ModTime())
+}
+
+// noteFolder gives the votes the folder's time of modification, which chown and chmod leave alone. To write it
+// in a file would change it. If that fails, the next start only has one excuse less.
+func (s *service) noteFolder() {
+	if folder, err := os.Stat(s.Dir); err == nil && !s.copied && !undisturbed(s.Dir) {
+		_ = os.Chtimes(filepath.Join(s.Dir, votesFile), time.Time{}, folder.ModTime())
+	}
 }
 
 // readWitness returns that of the votes in dir, and whether they are a copy, or are missing.
@@ -66,7 +83,7 @@ func readWitness(dir string) (w witness, copied bool, err error) {
 		return w, true, err
 	}
 	changed, err := changedAt(saved.Witness.path(dir))
-	return saved.Witness, err != nil || changed != saved.Witness.Changed && !saved.Witness.changedHands(dir), nil
+	return saved.Witness, err != nil || changed != saved.Witness.Changed && !saved.Witness.onlyTouched(dir), nil
 }
 
 // saveVouched saves votes with a new witness, which it returns.
