@@ -89,17 +89,19 @@ func TestTheOnlyStampOfASecondSourceIsInEveryProof(t *testing.T) {
 	})
 }
 
-// Among 100 the bar is 35, between the rungs 34 and 36. The last holder comes just after a recount.
+// Among 100 the bar is 35, and the rungs are 32, 34 and 36. The last holder comes when the members have just recounted.
 func TestClaimsArePopularAsSoonAsLiarsCouldNotHaveMadeThem(t *testing.T) {
 	w := distrustful(t, 100)
 	item := w.item(evidence.Claim)
-	w.deliver(item, append(w.liars, w.honest[0])...)
-	w.await("the recount", 20*time.Second, func() bool {
-		if said := w.verdicts(item, w.honest...); said[client.Popular] > 0 {
-			t.Fatalf("with all the liars and one other holder, honest peers say %v", said)
-		}
-		return w.count(item) == 34 && w.allSay(client.Reported, item)
-	})
+	for i, holders := range [][]roster.ID{w.liars, w.honest[:1]} {
+		w.deliver(item, holders...)
+		w.await("the recount", params.RecountEvery(rulestest.Epoch)+5*time.Second, func() bool {
+			if said := w.verdicts(item, w.honest...); said[client.Popular] > 0 {
+				t.Fatalf("with all the liars and %d other holders, honest peers say %v", i, said)
+			}
+			return w.count(item) == 32+2*i && w.allSay(client.Reported, item)
+		})
+	}
 	w.deliver(item, w.honest[1])
 	came := w.elapsed
 	w.await("it to be popular", params.RecountEvery(rulestest.Epoch)/3, func() bool { return w.allSay(client.Popular, item) })
