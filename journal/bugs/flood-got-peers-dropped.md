@@ -13,6 +13,9 @@ That run depended on the machine's speed, so it is replaced by the two tests abo
 **What remains.** A cut of three days that spares the liars and one honest peer still drops the rest. It looks the same as an exodus, from which a network must recover by itself.
 Stopping the clock at two fifths would pass the test, and still leave 100 liars of 121. No threshold will do: a cut that spares 100 liars and 50 honest peers of 300 looks in every way like an exodus of half, which must end in the same drops.
 
+**Left to try.** That holds only of a cut between the members too. Those who are cut off from the authorities alone could have neighbours carry their signed check-ins.
+One honest member that gets through would then speak for all, and if none does, the clock already stops.
+
 **Attacked.** The fix held, but a stranger who kept the door full put off every drop, and so the recovery from an exodus (R43: `service.TestAStrangerCannotPutOffTheRecoveryFromAnExodus`).
 Stopping the clock only for peers of the networks that lose connections would not stop a stranger who has many. So an authority in a flood dials every member, and counts that time against those whose ports take no connection.
 It asks for no handshake, which a flood at the member could spoil. The rule for an authority that is cut off holds here too (`registry.TestARollThatReachesFewDropsNobody`).

@@ -21,6 +21,9 @@ That replaces the epoch's wait of four or more, and the endless wait of two or t
 **Still open:** `TestALoneAuthorityThatBootsFromASnapshotCannotFork`. It has nobody to ask, and sees what it would after any reboot. To be safe it would need its operator after each.
 A snapshot with the machine's memory is a second running copy, which nothing in it can know.
 
+**Left to try.** That argument is too strong: it has the members to ask. With no memo it could wait until over a third of them have checked in since its start, and not merely for an epoch. That would pass the test with no operator.
+It would still fork if only liars had the lost version. And members may have been told not to check in for hours, so it would have to call them.
+
 **Cost.** Of up to four authorities, one that is rebooted while another is down, or silent, does not vote until that returns or its operator acts. There is a small file outside the authority's folder.
 
 **Attacked.** With a liar, a cut and no peers in reach. Both forked, and are mended as above, but for snapshots. No test noticed if a service left out the recovery of its votes; `TestARestoredAuthorityIsBoundByWhatItMayHaveCommitted` does.

@@ -79,6 +79,8 @@ func TestMotionsOnParameters(t *testing.T) {
 		{"sizes that cannot be, beside one that can", []change.Change{size("need", 6), size("girth", 1), size("jury_size", 15)}, "[claim] 3 4 15"},
 		{"stamps without a source", []change.Change{stamps}, ""},
 		{"stamps with one", []change.Change{stamps, source}, "[stamp claim] 3 4 20"},
+		{"trust in nobody", []change.Change{{Kind: change.SetTrust}}, "[claim] 3 4 20"},
+		{"trust in an unknown party", []change.Change{{Kind: change.SetTrust, Trust: 7}}, ""},
 		{"a higher quorum", []change.Change{{Kind: change.SetQuorum, Number: 4}}, "[claim] 4 4 20"},
 		{"one that a liar could fork", []change.Change{{Kind: change.SetQuorum, Number: 2}}, ""},
 	} {

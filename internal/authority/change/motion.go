@@ -54,7 +54,7 @@ func amend(p *genesis.Policy, c Change) (*genesis.Policy, error) {
 		p.Quorum = c.Number
 	case c.Kind == SetSchemes && c.Schemes != strings.Join(p.Schemes, ","):
 		p.Schemes = strings.Split(c.Schemes, ",")
-	case c.Kind == SetTrust && c.Trust != p.Trusted():
+	case c.Kind == SetTrust && c.Trust <= genesis.Anyone && c.Trust != p.Trusted():
 		p.TrustOnly(c.Trust)
 	default:
 		return nil, errNoDifference(c)

@@ -1,0 +1,32 @@
+package api
+
+import (
+	"strings"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+// To say reported is to deny that an item is popular, which a list in doubt cannot.
+func TestAReportedItemInDoubtIsStale(t *testing.T) {
+	w := rulestest.NewDistrustful(sigtest.Backend{}, 12)
+	item := rulestest.Must(evidence.NewItem(evidence.Claim, stamped(0xcc).Fingerprint()))
+	for _, tc := range []struct {
+		count   int
+		doubted bool
+		want    string
+	}{{5, false, "reported"}, {5, true, "stale"}, {6, false, "popular"}, {6, true, "popular"}} {
+		f := newFake()
+		f.list.SetBars(rules.BarsOf(w.Genesis, []*roster.Roster{w.Roster}))
+		f.list.Add(list.Entry{Item: item, Count: tc.count, CountedIn: 7})
+		f.list.SetDoubt(list.Doubt{Of: func(evidence.Item) bool { return tc.doubted }})
+		if got := f.call("GET /v1/items/$C?scheme=claim").Body.String(); !strings.Contains(got, `"status":"`+tc.want+`"`) {
+			t.Errorf("%+v: got %s", tc, got)
+		}
+	}
+}
