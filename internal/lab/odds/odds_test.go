@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -46,7 +47,7 @@ func newNetwork(t *testing.T, peers int) *network {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &network{&rules.Version{Roster: r}, peers - peers/3, rand.New(rand.NewPCG(1, uint64(peers))), 40_000}
+	n := &network{&rules.Version{Genesis: genesis.Defaults(), Roster: r}, peers - peers/3, rand.New(rand.NewPCG(1, uint64(peers))), 40_000}
 	if testing.Short() {
 		n.trials = 1000
 	}
