@@ -165,7 +165,7 @@ func (n *network) refused(why string, args ...string) {
 
 func (n *network) found(authorities, peers int) (founders []*machine) {
 	folder := filepath.Join(n.dir, "network")
-	args := []string{"init", "--out", folder, "--epoch", n.period.String(), "--trust", "any-claims"}
+	args := []string{"init", "--out", folder, "--epoch", n.period.String(), "--schemes", "claim", "--trust", "any-claims,one-source"}
 	for range authorities {
 		args = append(args, n.newAuthority().card())
 	}
