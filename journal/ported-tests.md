@@ -40,3 +40,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `follower`: the three tests of doubting with hosts | a follower doubts after an outage | The stand-ins make bare heads with unsound votes, where they set flags. The limits are the same | not yet read |
 | `feed.TestAPeerThatWasOutvotedDeniesNothingThatItHasYetToSync` | the end of that doubt | A firm head, not an expired wait, keeps other doubts away | not yet read |
 | `e2e/growth`, `e2e/outside` | the promises, on networks that `init --schemes claim` founded | The same. They now found them with `--trust`, which names the rule that they had: any `need` claims are popular. | not yet read |
+| `ambush.TestARepeatIsBatchedOnlyAsARetry`, `TestARepeatIsBatchedOnceForEachLink` | repeats must not buy batches, nor use up the holder's own retry | `TestARepeatIsNeverBatched` sends the same messages. It allows no second batch at all, and at most a receipt a turn. The holder's and a later carried ask must each bring a receipt in the same 6 s. | not yet read |
+| `ambush.TestAnOldRostersReceiptIsNotTheNewOnes` | a receipt of one roster version must not pass under the next | In one committee a holder now seals its own reports, so no receipt crosses a link. The liar replays the one that the holder has. The assertions are the same. | not yet read |
+| `ambush/crowding_test.go`: all five tests | a holder whose room is used up is still counted | Rooms are 75 times the planned mail, not 33. So the spammer sends 5,400 messages, not 2,400, and 1,200 are replayed, not 500. | not yet read |
+| `member.TestAFloodOnOneLinkDelaysNoOtherReport` | a quiet holder is in the first batch | The same assertion. The clock now moves on first, as those reports are spares at that member. | not yet read |

@@ -25,6 +25,9 @@ func (*Follower) Claim(clock.Time, evidence.Item, time.Duration) (epoch uint64, 
 // HasRoom is always so, since nothing is kept.
 func (*Follower) HasRoom(clock.Time, []evidence.Item) bool { return true }
 
+// Hasten does nothing, as a follower makes no reports.
+func (*Follower) Hasten(evidence.Item) {}
+
 // Appended returns a mark that is always durable.
 func (*Follower) Appended() peer.Mark { return 0 }
 

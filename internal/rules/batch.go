@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -15,11 +16,10 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// Batch is reports that a committee stores and signs together, in the order of their holders.
+// Batch is reports that a committee stores together, in the order of their holders.
 //
-// Its root is that of an RFC 6962 tree with a leaf for each holder. All members
-// sign the root, so one signature serves many reports, and a holder learns
-// nothing of the others'.
+// Its root is that of an RFC 6962 tree with a leaf for each holder. Members sign for
+// it in a Seal, so one signature serves many reports, and a holder learns nothing of the others'.
 //
 // A report that stands twice in a row is pledged: its twin will pass it home. The pledge is
 // under the root, so the holder sees it in its receipt, and so does every member that ever has the batch.
@@ -47,7 +47,7 @@ func NewBatch(reports []evidence.Report) (*Batch, error) {
 		b.digests[i] = r.Digest()
 	}
 	b.starts = append(b.starts, len(reports))
-	b.Root = b.hash(nil)
+	b.Root = hashTree(b.leafHashes(), nil)
 	return b, nil
 }
 
@@ -60,10 +60,10 @@ func ReadBatch(body []byte) (*Batch, error) {
 	return NewBatch(reports)
 }
 
-// Pledges says whether the i'th report is pledged by the one after it.
-func (b *Batch) Pledges(i int) bool { return pledges(b.digests, i) }
-
-func pledges(digests [][32]byte, i int) bool { return i+1 < len(digests) && digests[i] == digests[i+1] }
+// Pledges says whether the i'th of a batch's reports is pledged by the one after it.
+func Pledges(reports []evidence.Report, i int) bool {
+	return i+1 < len(reports) && bytes.Equal(reports[i].Evidence, reports[i+1].Evidence)
+}
 
 func (b *Batch) leaves() int { return len(b.starts) - 1 }
 
@@ -71,15 +71,40 @@ func (b *Batch) leaf(i int) (roster.ID, [][32]byte) {
 	return b.Reports[b.starts[i]].Holder, b.digests[b.starts[i]:b.starts[i+1]]
 }
 
-// hash works out the root, and shows visit every node under it.
-func (b *Batch) hash(visit compact.VisitFn) [32]byte {
+func (b *Batch) leafHashes() [][]byte {
+	hashes := make([][]byte, b.leaves())
+	for i := range hashes {
+		hashes[i] = hashLeaf(b.leaf(i))
+	}
+	return hashes
+}
+
+// hashTree works out the root over some leaves' hashes, and shows visit every node under it.
+func hashTree(leaves [][]byte, visit compact.VisitFn) [32]byte {
 	tree := (&compact.RangeFactory{Hash: hashChildren}).NewEmptyRange(0)
-	for i := range b.leaves() {
-		mustBuild(tree.Append(hashLeaf(b.leaf(i)), visit))
+	for _, leaf := range leaves {
+		mustBuild(tree.Append(leaf, visit))
 	}
 	root, err := tree.GetRootHash(nil)
 	mustBuild(err)
 	return [32]byte(root)
+}
+
+// treePaths returns each leaf's inclusion proof.
+func treePaths(leaves [][]byte) [][][]byte {
+	tree, paths := map[compact.NodeID][]byte{}, make([][][]byte, len(leaves))
+	hashTree(leaves, func(id compact.NodeID, hash []byte) { tree[id] = hash })
+	for i := range paths {
+		nodes, err := proof.Inclusion(uint64(i), uint64(len(leaves)))
+		mustBuild(err)
+		path := make([][]byte, len(nodes.IDs))
+		for j, id := range nodes.IDs {
+			path[j] = tree[id]
+		}
+		paths[i], err = nodes.Rehash(path, hashChildren)
+		mustBuild(err)
+	}
+	return paths
 }
 
 // hashLeaf and hashChildren give rfc6962.DefaultHasher's hashes with a third of its allocations.
@@ -106,7 +131,7 @@ func mustBuild(err error) {
 	}
 }
 
-// Inclusion shows that one holder's reports are under a batch's root.
+// Inclusion shows that one holder's reports are under the root of a batch, or of a seal.
 type Inclusion struct {
 	Holder        roster.ID
 	Digests       [][32]byte // of the holder's reports in the batch
@@ -115,22 +140,14 @@ type Inclusion struct {
 }
 
 // Pledges says whether the i'th digest is pledged by the one after it.
-func (in Inclusion) Pledges(i int) bool { return pledges(in.Digests, i) }
+func (in Inclusion) Pledges(i int) bool {
+	return i+1 < len(in.Digests) && in.Digests[i] == in.Digests[i+1]
+}
 
 // Inclusions returns one for each holder in the batch.
 func (b *Batch) Inclusions() []Inclusion {
-	tree := map[compact.NodeID][]byte{}
-	b.hash(func(id compact.NodeID, hash []byte) { tree[id] = hash })
 	inclusions := make([]Inclusion, b.leaves())
-	for i := range inclusions {
-		nodes, err := proof.Inclusion(uint64(i), uint64(b.leaves()))
-		mustBuild(err)
-		path := make([][]byte, len(nodes.IDs))
-		for j, id := range nodes.IDs {
-			path[j] = tree[id]
-		}
-		path, err = nodes.Rehash(path, hashChildren)
-		mustBuild(err)
+	for i, path := range treePaths(b.leafHashes()) {
 		holder, digests := b.leaf(i)
 		inclusions[i] = Inclusion{holder, slices.Clip(digests), i, b.leaves(), path}
 	}
@@ -140,8 +157,8 @@ func (b *Batch) Inclusions() []Inclusion {
 // Root returns the root that the inclusion leads to.
 func (in Inclusion) Root() ([32]byte, error) {
 	// Nobody signs these two numbers, and others lead to the same root.
-	if in.Index < 0 || in.Index >= in.Leaves || in.Leaves > MaxBatchReports {
-		return [32]byte{}, fmt.Errorf("no batch has a leaf %d of %d", in.Index, in.Leaves)
+	if in.Index < 0 || in.Index >= in.Leaves || in.Leaves > MaxLeaves {
+		return [32]byte{}, fmt.Errorf("no seal has a leaf %d of %d", in.Index, in.Leaves)
 	}
 	leaf := hashLeaf(in.Holder, in.Digests)
 	root, err := proof.RootFromInclusionProof(rfc6962.DefaultHasher, uint64(in.Index), uint64(in.Leaves), leaf, in.Path)

@@ -25,11 +25,11 @@ type Kind byte
 const (
 	Observation Kind = iota + 1 // a peer's own report; only in its log
 	Reports                     // reports on their first way to a committee
-	Retries                     // reports whose holder has had no receipt
+	Retries                     // reports whose holder is waiting for a receipt
 	Copies                      // reports that need no haste: their holder has a receipt
 	Share                       // reports that a member shows its mates ahead of any batch
-	Batch                       // reports for every member to store and sign
-	Signature                   // a member's signature on a batch
+	Batch                       // reports for every member to store
+	Signature                   // a member's signature on a seal
 	Receipt                     // a majority of those, for one holder
 	Proof                       // as many reports of one item as a listing takes
 	Recount                     // more reports of one item than that
@@ -55,6 +55,8 @@ const (
 	Head      // a head for the witnesses to vote on
 	HeadVotes // the votes of a witness, or of some in one committee
 
+	Seal // the roots of batches that a member wants its mates to sign for
+
 	// Kinds is one more than the last kind.
 	Kinds
 )
@@ -63,7 +65,7 @@ var kindNames = [Kinds]string{
 	"", "observation", "reports", "retries", "copies", "share", "batch", "signature", "receipt",
 	"proof", "recount", "proposal", "vote", "update", "announce", "fetch", "summary", "inventory",
 	"question", "answer", "heartbeat", "roster", "probe", "missing", "offer", "request", "roll",
-	"head", "head_votes",
+	"head", "head_votes", "seal",
 }
 
 func (k Kind) String() string {

@@ -1,7 +1,7 @@
-# The default sizes were too small for real mail's three keys (N45): narrowed, with N80 open
+# The default sizes were too small for real mail's three keys (N45, N80)
 
 **Tests:** `TestTheDefaultSizesCarryThreeKeysAMessage`, in `internal/lab/sim`, passes.
-`TestTheDefaultSizesHaveRoomForALargeRelaysThreeKeys`, in `internal/core/member`, is **expected to fail**.
+`TestTheDefaultSizesHaveRoomForALargeRelaysThreeKeys`, in `internal/core/member`, and `TestALargeRelayIsSavedThoughLiarsFloodAtJustUnderItsRate`, in `internal/lab/sim`, pass since the last change below.
 
 **How it showed.** The brief's 50,000 messages an hour are 39 keys a second, and the defaults plan for 14. With that much mail and a flood of claims,
 595 of 9,998 items with busy holders were late among 1,000 processes.
@@ -12,7 +12,7 @@
 The test fails at `2365766` and passes now. It plans a third fewer listings for each peer than the default does: at the exact proportion, 18 peers passed at both commits.
 The run at 1,000 has not been repeated. Its machines were 82% busy, and one peer was stale for 15 s, which no size mends.
 
-**What is open (N80).** A flooded member has room for 462 reports a second from one holder. That is 33 times 14, but only 12 times 39.
+**What was left open (N80).** A flooded member has room for 462 reports a second from one holder. That is 33 times 14, but only 12 times 39.
 A relay with more has its further reports refused, so those of mail that nobody else has may never be `saved`. Its reports of campaigns are still
 [taken beside the other holders'](a-crowded-out-holder-was-never-counted.md). A network can set `planned_mail=39`.
 
@@ -37,5 +37,13 @@ That trades a rare relay's receipts for every slow peer's staying current, and h
 
 **Why room for one is room for all.** Such a liar sends what an honest relay with its mail would. So to save all of one relay at 1,050 a second, a committee must save as much for a third of the peers.
 Among 1,000 that is 15,000 reports a second at each member: a third of a core, 1.6 MB/s, and 850 MiB at the least, which makes memory tight. Only larger sizes, on larger machines, can do that.
+
+**Fix of N80.** We took that trade after all, together with [seals](../seals.md), which spare a flooded committee the batches that retries made.
+A holder's room is 75 times the planned mail, which is all that a node takes. A member batches 40 times the planned mail, but its bursts are no larger than before, so `TestAMateCannotFillTheDisk` stands.
+Among 36 simulated peers, with the relay at 440 keys a second and each liar at 400, 75% of the followed reports were saved at 958722a, and peers received 826 kB/s. Now all are, for 423 kB/s.
+We did not measure the larger limits apart from seals. The tests of floods on slow peers and thin lines gave the results that they had.
+
+The limit has moved, and is not gone. By arithmetic, liars who batch nothing fill the honest members' batches from about 530 keys a second each, where it was 231. A relay that is louder still then waits behind them.
+What liars can have a member write grows 2.4 times, up to the same bound on memory.
 
 **Found by** a run on real processes.

@@ -5,7 +5,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role/roletest"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -15,9 +14,6 @@ import (
 // The mean relay gets 50,000 messages an hour, which have 39 keys a second. One with 30 times that is held to
 // what a node takes. Under the default sizes, a flood must leave room for all of that.
 func TestTheDefaultSizesHaveRoomForALargeRelaysThreeKeys(t *testing.T) {
-	if knownbug.Open(t, "N80", `it stored \d+ of the relay's`) {
-		return
-	}
 	const keysPerSecond = 39
 	s, _ := begin()
 	n := 0

@@ -3,6 +3,7 @@ package member_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,7 +33,8 @@ type stage struct {
 	roletest.Stage
 	m       *member.Member
 	batches []*rules.Batch // its own and its mates'
-	own     *rules.Batch   // its latest
+	seals   []rules.Seal   // the same
+	own     rules.Seal     // its latest
 	summary wire.Message   // its latest
 	silent  []int          // the seats that it does not hear
 }
@@ -41,7 +43,7 @@ func begin() (*stage, transcript.Verbs) {
 	s := &stage{}
 	return s, s.Begin(seats[0], s, transcript.Verbs{
 		"reports": s.reports(wire.Reports), "retries": s.reports(wire.Retries), "share": s.share,
-		"batch": s.batch, "sign": s.sign, "ask": s.ask, "announce": s.announce, "inventory": s.inventory,
+		"batch": s.batch, "seal": s.seal, "sign": s.sign, "ask": s.ask, "announce": s.announce, "inventory": s.inventory,
 		"expire": func(c *transcript.Command) { s.m.Expire(uint64(c.Int("before", 0))) },
 		"silent": func(c *transcript.Command) { s.silent = c.Ints("seats") },
 		"stored": func(c *transcript.Command) { c.Printf("reports: %d", s.m.Stored()) },
@@ -80,12 +82,15 @@ func (s *stage) Tick() (lines []string) {
 			reports := rulestest.Must(evidence.Unpack(m.Body))
 			toMates.Add(fmt.Sprintf("%v: %s; to seats", m.Kind, roletest.Describe(reports)), seat)
 			if m.Kind == wire.Batch {
-				s.own = rulestest.Must(rules.NewBatch(reports))
-				s.batches = append(s.batches, s.own)
+				s.batches = append(s.batches, rulestest.Must(rules.NewBatch(reports)))
 			}
+		case wire.Seal:
+			s.own = rulestest.Must(rules.ReadSeal(m.Body))
+			s.seals = append(s.seals, s.own)
+			toMates.Add(fmt.Sprintf("seal: %s; to seats", s.describe(s.own)), seat)
 		case wire.Signature:
-			i := slices.IndexFunc(s.batches, func(b *rules.Batch) bool { return b.Root == [32]byte(m.Body) })
-			toMates.Add(fmt.Sprintf("signature on %s; to seat", roletest.Describe(s.batches[i].Reports)), seat)
+			i := slices.IndexFunc(s.seals, func(seal rules.Seal) bool { return seal.Root == [32]byte(m.Body) })
+			toMates.Add(fmt.Sprintf("signature on %s; to seat", s.describe(s.seals[i])), seat)
 		case wire.Fetch:
 			toMates.Add("fetch from seat", seat)
 		case wire.Receipt:
@@ -98,6 +103,25 @@ func (s *stage) Tick() (lines []string) {
 		}
 	}
 	return append(lines, toMates.Lines(transcript.List)...)
+}
+
+func (s *stage) describe(seal rules.Seal) string {
+	var batches []string
+	for _, root := range seal.Batches() {
+		i := slices.IndexFunc(s.batches, func(b *rules.Batch) bool { return b.Root == [32]byte(root) })
+		batches = append(batches, roletest.Describe(s.batches[i].Reports))
+	}
+	return strings.Join(batches, " and ")
+}
+
+// seal comes from seat=N. It names a batch for each of ITEMS, with the reports of holders=LIST.
+func (s *stage) seal(c *transcript.Command) {
+	var batches []*rules.Batch
+	for _, item := range c.Ints("1") {
+		batches = append(batches, rulestest.Must(rules.NewBatch(roletest.Reports(c, roletest.Item(item), s.Epoch(c)))))
+	}
+	s.batches, s.seals = append(s.batches, batches...), append(s.seals, rules.NewSeal(batches...))
+	s.m.TakeSeal(s.Now, seats[c.Int("seat", 0)], s.Epoch(c), rules.NewSeal(batches...))
 }
 
 // named returns the reports of ITEM holders=LIST, dated in this epoch or in epoch=N.
@@ -141,10 +165,10 @@ func (s *stage) inventory(c *transcript.Command) {
 	}
 }
 
-// sign brings the signatures of seats=LIST on the member's latest batch, true or "forged".
+// sign brings the signatures of seats=LIST on the member's latest seal, true or "forged".
 func (s *stage) sign(c *transcript.Command) {
 	for _, seat := range c.Ints("seats") {
-		signature := network.Sign(seats[seat], network.EpochOf(s.own.Reports[0]), s.own).Bytes
+		signature := network.Sign(seats[seat], roletest.FirstEpoch, &rules.Batch{Root: s.own.Root}).Bytes
 		if c.Word("1") == "forged" {
 			signature[0] ^= 1
 		}
@@ -228,9 +252,8 @@ func TestAFloodOnOneLinkDelaysNoOtherReport(t *testing.T) {
 		}
 	}
 	bring(network.Report(roletest.Item(1), 2, roletest.FirstEpoch))
-	for s.own == nil {
-		s.Tick()
-	}
+	s.Now.Time = s.Now.Add(params.BatchEvery(rulestest.Epoch))
+	s.Tick()
 	if first := s.batches[0].Reports; first[len(first)-1].Holder != 2 {
 		t.Error("the quiet holder's report is not in the first batch")
 	}

@@ -10,7 +10,7 @@ import (
 const (
 	reportBytes = 40
 	strayBytes  = 80
-	nameBytes   = 112 // of a batch
+	nameBytes   = 256 // of a batch
 	entryBytes  = 48  // of a map in an index
 	watchBytes  = 384 // with what the prover keeps
 )

@@ -71,7 +71,7 @@ func (m *Member) takePledges(epoch uint64, b *rules.Batch) {
 
 // isPledge says whether a batch pledges its i'th report. Elsewhere than at the twin that is a mere repeat.
 func (m *Member) isPledge(b *rules.Batch, i int) bool {
-	return b.Pledges(i) && m.choice(b.Reports[i].Item) == 1
+	return rules.Pledges(b.Reports, i) && m.choice(b.Reports[i].Item) == 1
 }
 
 // passStrays passes on those that are due, and the fresh ones at once if that leaves room.

@@ -48,6 +48,15 @@ func batchName(reports []evidence.Report) gossip.ID {
 	return member.NameOf(rulestest.Must(rules.NewBatch(reports)))
 }
 
+// seal returns the message that asks a mate to sign for some batches.
+func (w *world) seal(batches ...[]evidence.Report) wire.Message {
+	var sealed []*rules.Batch
+	for _, reports := range batches {
+		sealed = append(sealed, rulestest.Must(rules.NewBatch(reports)))
+	}
+	return w.message(wire.Seal, rules.NewSeal(sealed...).Body)
+}
+
 // slip has a member fetch a batch from a liar. It takes a step.
 func (w *world) slip(liar, member roster.ID, reports ...evidence.Report) {
 	w.say(liar, w.announcement(gossip.Batches, batchName(reports)), member)
@@ -65,6 +74,12 @@ func (w *world) withhold(liars []roster.ID) {
 func (w *world) receipt(liar roster.ID, signers int, reports ...evidence.Report) {
 	r := w.Receipts(rulestest.Must(rules.NewBatch(reports)), epoch, 0, signers)[0]
 	w.say(liar, w.message(wire.Receipt, r.Pack()).Along(0, liar, r.Holder), r.Holder)
+}
+
+// trueReceipt returns the one that a holder has for a report of the first epoch. Any member can get as much by sealing its batch.
+func (w *world) trueReceipt(item evidence.Item, holder roster.ID) wire.Message {
+	saved, _ := w.peers[holder].Report(item, epoch)
+	return w.message(wire.Receipt, saved.Receipt.Pack())
 }
 
 // paddedReceipt returns one that members of committee 0 have signed, for any digests.

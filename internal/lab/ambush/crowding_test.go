@@ -36,12 +36,12 @@ func (w *world) fill(liar roster.ID) {
 	w.share(liar, claims)
 }
 
-// One liar fills the home. A spammer sends one relay 2,400 messages whose home that is, and then its campaign.
+// One liar fills the home. A spammer sends one relay 5,400 messages whose home that is, and then its campaign.
 func TestAHolderIsNotCrowdedOut(t *testing.T) {
 	w := newTown(t, 64, 20*time.Second)
 	item, home := w.claimAt(0), w.Layout.Members(0)
 	holders := w.others(5, home)
-	for range 2400 {
+	for range 5400 {
 		w.deliver(w.claimAt(0), holders[0])
 	}
 	w.fill(home[0])
@@ -86,7 +86,7 @@ func crowdBothKeepers(t *testing.T, relays int) (*world, evidence.Item, []roster
 	item := w.claimAt(0)
 	twin := w.Assign(item).Committee(1)
 	holders := w.others(5, w.firstCommittees(item, 2))
-	for sent := 0; sent < 2400; {
+	for sent := 0; sent < 5400; {
 		if spam := w.claimAt(0); w.Assign(spam).Committee(1) == twin {
 			w.deliver(spam, holders[:relays]...)
 			sent++
@@ -115,9 +115,9 @@ func crowdBothKeepers(t *testing.T, relays int) (*world, evidence.Item, []roster
 	return w, item, holders
 }
 
-// One liar fills a committee, and replays there 500 reports that a relay has sent to other homes. Then a home fails.
+// One liar fills a committee, and replays there 1,200 reports that a relay has sent to other homes. Then a home fails.
 func TestReplaysUseUpNoFallback(t *testing.T) {
-	for name, replayed := range map[string]int{"control": 0, "replayed": 500} {
+	for name, replayed := range map[string]int{"control": 0, "replayed": 1200} {
 		t.Run(name, func(t *testing.T) {
 			w := newTown(t, 64, 20*time.Second)
 			item := w.claimAt(0)

@@ -9,7 +9,6 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
-	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -145,55 +144,6 @@ func TestAReportOutlivesTheFarEndsOfTwoPaths(t *testing.T) {
 	n.deliver(n.item(evidence.Stamp, 0), holder)
 	n.await("the report to reach a live member", 3*time.Second, func() bool { return arrived })
 	n.await("its receipt", 8*time.Second, func() bool { return n.status(holder).Counters["reports_saved"] == 1 })
-}
-
-// A repeat that is batched has every mate store it again. Only a retry is, for the sake of its receipt.
-func TestARepeatIsBatchedOnlyAsARetry(t *testing.T) {
-	n := start(t)
-	member, liar, holder := n.Layout.At(0, 0), n.Layout.At(1, 0), n.Layout.At(1, 1)
-	report := n.report(n.item(evidence.Stamp, 0), holder)
-	batches := n.Watch(scene.Batches, scene.From(member), scene.To(n.Layout.At(0, 1)))
-	for i, tc := range []struct {
-		as     scene.Purpose
-		origin roster.ID
-		want   int
-	}{{scene.FirstTries, holder, 1}, {scene.Copies, holder, 0}, {scene.Retries, liar, 0}, {scene.Retries, holder, 1}} {
-		batches.Count = 0
-		n.during(20*time.Second, func() { n.say(liar, n.packed(tc.as, report).Along(0, tc.origin, member), member) })
-		if batches.Count != tc.want {
-			t.Errorf("case %d: 200 messages from peer %d made %d batches, want %d", i, tc.origin, batches.Count, tc.want)
-		}
-	}
-
-	// The liar's repeats have not used up the holder's own.
-	n.run(5 * time.Second)
-	batches.Count = 0
-	n.say(holder, n.packed(scene.Retries, report).Along(0, holder, member), member)
-	n.await("the holder's own retry to be batched", 6*time.Second, func() bool { return batches.Count == 1 })
-}
-
-// A liar on a path can retry in its holder's name, so the holder's word must not buy a batch at every turn.
-func TestARepeatIsBatchedOnceForEachLink(t *testing.T) {
-	t.Parallel()
-	n := found(t)
-	n.begin()
-	member, liar, holder := n.Layout.At(0, 0), n.Layout.At(1, 0), n.Layout.At(1, 1)
-	retry := n.packed(scene.Retries, n.report(n.item(evidence.Stamp, 0), holder)).Along(0, holder, member)
-	batches := n.Watch(scene.Batches, scene.From(member), scene.To(n.Layout.At(0, 1)))
-	for range 20 {
-		n.say(liar, retry, member)
-		n.run(time.Second)
-	}
-	if batches.Count != 2 {
-		t.Fatalf("a report and its repeats made %d batches, want 2", batches.Count)
-	}
-	n.say(holder, retry, member)
-	n.await("the holder's own retry to be batched", 6*time.Second, func() bool { return batches.Count == 3 })
-
-	// The link may be honest, and the receipt lost.
-	n.run(rulestest.Epoch/2 - 10*time.Second)
-	n.say(liar, retry, member)
-	n.await("a much later retry to be batched", 6*time.Second, func() bool { return batches.Count == 4 })
 }
 
 // Liars sit on every committee, so they have all of a relay's true reports, and can batch them all for one.

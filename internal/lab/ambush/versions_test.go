@@ -59,17 +59,16 @@ func TestAnOldRostersTalliesAreNotTheNewOnes(t *testing.T) {
 }
 
 // Seven peers are one committee under every roster version. A version comes late, and reaches one holder 3 s before
-// the other honest peers. One liar answers that holder's report under the new version with its receipt under the old.
+// the other honest peers. One liar answers that holder's report under the new version with a receipt under the old.
 func TestAnOldRostersReceiptIsNotTheNewOnes(t *testing.T) {
 	for name, replays := range map[string]bool{"control": false, "replayed": true} {
 		t.Run(name, func(t *testing.T) {
-			const holder = 0
+			const holder, liar = 0, 6
 			w := newTown(t, 7, 20*time.Second)
 			item := w.claimAt(0)
-			receipt := w.first(scene.Receipts, scene.Not(scene.By(holder)))
 			w.run(15*time.Second - w.elapsed)
 			w.save(item, holder)
-			liar, others := receipt.Origin, w.others(4, []roster.ID{holder, receipt.Origin})
+			receipt, others := w.trueReceipt(item, holder).Along(0, liar, holder), w.others(4, []roster.ID{holder, liar})
 			w.run(21*time.Second - w.elapsed)
 
 			next, spreads := w.Next(2), w.elapsed+3*time.Second+peer.TickEvery
@@ -79,7 +78,7 @@ func TestAnOldRostersReceiptIsNotTheNewOnes(t *testing.T) {
 			}
 			if w.run(100 * time.Millisecond); replays {
 				receipt.Version = 2
-				w.say(liar, *receipt, holder)
+				w.say(liar, receipt, holder)
 			}
 			w.run(time.Second)
 			if r, _ := w.peers[holder].Report(item, 2); r.RosterVersion == 2 && r.Receipt != nil {

@@ -61,7 +61,7 @@ func (l *Liar) hearAnswer(m *wire.Message) bool {
 // spoil gives a receipt that an equivocating liar carries a place in a larger tree, which leads to the same root.
 func (l *Liar) spoil(m *wire.Message) {
 	if r, err := rules.ReadReceipt(m.Epoch, m.Body); err == nil && l.Does(trace.Equivocate) && !l.den.has(m.To) && r.Leaves == 2 && r.Index == 1 {
-		r.Index, r.Leaves = 1024, 1025
+		r.Index, r.Leaves = rules.MaxLeaves, rules.MaxLeaves+1
 		m.Body = r.Pack()
 	}
 }

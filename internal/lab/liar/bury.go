@@ -142,6 +142,12 @@ func (l *Liar) hearBatch(p *plot, from roster.ID, m wire.Message) {
 	}
 }
 
+// snubs says whether a seal names any batch that the liar will not sign.
+func (p *plot) snubs(m wire.Message) bool {
+	seal, _ := rules.ReadSeal(m.Body)
+	return slices.ContainsFunc(seal.Batches(), func(root []byte) bool { return p.snubbed[[32]byte(root)] })
+}
+
 // sayBatch decides what an honest mate gets. It is still announced, so the mate waits for what never comes.
 func (l *Liar) sayBatch(to roster.ID, m *wire.Message) bool {
 	switch p := l.plot(m.Period); {
@@ -195,6 +201,8 @@ func (l *Liar) snatch(p *plot, came wire.Message, reports []evidence.Report) {
 func (l *Liar) preempt(p *plot) {
 	if len(p.snatched) > 0 {
 		l.forge(p.batchOf(p.snatched), p.honest...)
+		b, _ := rules.NewBatch(p.snatched) // They are in order by now, and few.
+		l.forge(p.message(wire.Seal, rules.NewSeal(b).Body), p.honest...)
 		p.snatched = nil
 	}
 }

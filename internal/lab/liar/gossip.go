@@ -2,11 +2,13 @@ package liar
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/member"
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -60,7 +62,7 @@ func (l *Liar) vouch(from roster.ID, summary wire.Message) bool {
 	return true
 }
 
-// jam announces batches that bring nothing, for mates to fetch. A reckless liar's are forged.
+// jam announces batches that bring nothing, for mates to fetch and sign. A reckless liar's are forged.
 // The others deal true reports out anew, which every mate then stores and passes on.
 func (l *Liar) jam(p *plot) {
 	if !l.Does(trace.Jam) {
@@ -74,11 +76,16 @@ func (l *Liar) jam(p *plot) {
 		p.jams.batches = map[gossip.ID]wire.Message{}
 	}
 	var names []gossip.ID
+	var batches []*rules.Batch
 	for due := l.due(p, cmp.Or(l.plan.latest[trace.Jam].Count, defaultJam)); p.jams.made < due; p.jams.made++ {
 		reports := l.jamming(p)
 		m := p.batchOf(reports)
 		b, _ := rules.NewBatch(reports) // They are in order, and few.
 		p.jams.batches[member.NameOf(b)], names = m, append(names, member.NameOf(b))
+		batches = append(batches, b)
+	}
+	for some := range slices.Chunk(batches, rules.MaxSealBatches) {
+		l.forge(p.message(wire.Seal, rules.NewSeal(some...).Body), victims...)
 	}
 	if len(names) > 0 {
 		l.forge(gossip.Names(wire.Announce, gossip.Batches, p.Period, names), victims...)
@@ -101,7 +108,7 @@ func (l *Liar) jamming(p *plot) []evidence.Report {
 	return reports
 }
 
-// haunt announces, once an epoch, batches, updates and proofs that do not exist.
+// haunt announces, once an epoch, batches, updates and proofs that do not exist. It seals such batches too.
 func (l *Liar) haunt(p *plot) {
 	if !l.Does(trace.Phantom) || p.haunted {
 		return
@@ -110,6 +117,9 @@ func (l *Liar) haunt(p *plot) {
 	count := cmp.Or(l.plan.latest[trace.Phantom].Count, defaultPhantoms)
 	mates := l.plan.targets(trace.Phantom, p.honest)
 	l.forge(p.phantoms(gossip.Batches, count), mates...)
+	for range 2 * params.MaxSeals {
+		l.forge(p.message(wire.Seal, l.junk(rules.MaxSealBatches*sha256.Size)), mates...)
+	}
 	l.forge(p.phantoms(gossip.Updates, min(count, fewPhantoms)), l.plan.targets(trace.Phantom, p.Router.Neighbours)...)
 	if p.bench != nil {
 		l.forge(p.phantoms(gossip.Proofs, min(count, fewPhantoms)), mates...)

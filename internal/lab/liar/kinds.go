@@ -50,10 +50,8 @@ var rulesByKind = map[wire.Kind]rule{
 		},
 		say: (*Liar).sayBatch,
 	},
-	wire.Signature: {say: func(l *Liar, _ roster.ID, m *wire.Message) bool {
-		p := l.plot(m.Period)
-		return p == nil || !p.snubbed[[32]byte(m.Body)]
-	}},
+	wire.Seal:      {hear: func(_ *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return !p.snubs(*m) }},
+	wire.Signature: {},
 	wire.Receipt: {hear: func(l *Liar, _ *plot, _ roster.ID, m *wire.Message) bool {
 		l.spoil(m)
 		return m.To == l.self || !l.Does(trace.Preempt)

@@ -23,6 +23,7 @@ const (
 	Copies                         // do so for reports that have one
 	Shares                         // show reports to mates before they are saved
 	Batches                        // give mates reports to store
+	Seals                          // ask them to sign for those
 	Signatures                     // say that a member has stored them
 	Receipts                       // tell a holder that its report is saved
 	Checks                         // ask keepers whether they have a holder's reports
@@ -61,6 +62,7 @@ var purposes = map[wire.Kind]Purpose{
 	wire.Copies:      Copies,
 	wire.Share:       Shares,
 	wire.Batch:       Batches,
+	wire.Seal:        Seals,
 	wire.Signature:   Signatures,
 	wire.Receipt:     Receipts,
 	wire.Probe:       Checks,

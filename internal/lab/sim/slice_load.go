@@ -183,6 +183,13 @@ func (s *slice) report(r evidence.Report) {
 		s.after(s.retry(sent.tries), func() { try(wire.Retries) })
 	}
 	try(wire.Reports)
+	s.after(s.retry(1)*2/3, func() { // It asks a few more members first.
+		if own, _ := s.rules.Layout.Place(r.Holder); s.standIns.awaiting[digest] != nil {
+			s.sendOn(wire.Retries, r, assigned.Home, own.Seat, own.Seat+1)
+			s.sendOn(wire.Retries, r, assigned.Home, sent.next, sent.next+params.AskPaths-1)
+			sent.next += params.AskPaths - 1
+		}
+	})
 }
 
 func (s *slice) retry(tries int) time.Duration {

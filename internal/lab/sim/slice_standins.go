@@ -242,8 +242,8 @@ func (r *standIns) arrive(m wire.Message) {
 				r.carry(copies.Along(m.Path, m.To, r.rules.Layout.At(home, m.Path)), m.To)
 			} else if digest := report.Digest(); !r.batched[digest] && report.Holder == m.Origin {
 				r.batched[digest] = true
-				// The first of the members that have it to take its turn batches it, and waits for signatures.
-				wait := r.between(0, params.BatchEvery(sliceEpoch)/2) + 4*params.SyncGap
+				// A member batches it in its turn, and waits for signatures.
+				wait := r.between(0, params.Turn(sliceEpoch)) + 4*params.SyncGap
 				r.after(wait, func() { r.giveReceipt(m, report) })
 			}
 		}

@@ -145,6 +145,8 @@ func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64
 
 func (m machine) HasRoom(clock.Time, []evidence.Item) bool { return true }
 
+func (m machine) Hasten(evidence.Item) {}
+
 func (m machine) Claim(now clock.Time, item evidence.Item, waited time.Duration) (uint64, error) {
 	m.f.waited = waited
 	return m.Observe(now, item, nil)

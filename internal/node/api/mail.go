@@ -147,7 +147,7 @@ func (v *mailView) Observe(observations []client.Observation) []error {
 			sightings[i].err = errLate
 		}
 	}
-	_, err := v.server.submit(sightings)
+	_, err := v.server.submit(sightings, client.WaitDisk)
 	failures := make([]error, len(sightings))
 	for i, o := range sightings {
 		failures[i] = cmp.Or(o.err, err)

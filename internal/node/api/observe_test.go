@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -51,7 +52,7 @@ func (n wrongClockNode) With(use func(clock.Time, peer.Machine)) { use(clock.Tim
 func TestABatchIsRefusedUnderAWrongClockAndAllOfItIsHeld(t *testing.T) {
 	m, sightings := &wrongClock{}, make([]sighting, 2*observationsPerTurn)
 	s := &server{node: wrongClockNode{newFake(), m}}
-	if _, err := s.submit(sightings); !errors.Is(err, peer.ErrNoEpoch) || m.held != len(sightings) {
+	if _, err := s.submit(sightings, client.WaitDisk); !errors.Is(err, peer.ErrNoEpoch) || m.held != len(sightings) {
 		t.Errorf("the peer was given %d of %d, and the error is %v", m.held, len(sightings), err)
 	}
 }

@@ -1,0 +1,156 @@
+package member
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// An arrival is a report that waits for this member's turn: to be batched, or for a receipt.
+//
+// The member on its holder's own path is always sent a report, and batches it. The others' copies are spares.
+type arrival struct {
+	report evidence.Report
+	epoch  uint64
+	path   int
+	// loudness is its holder's price, and price is its place in this member's queue.
+	loudness, price float64
+	// spare is for how long it is left to the members before this one.
+	spare role.Wait
+	want  want
+	// owed says that this member gives a receipt even if the batch is another's.
+	owed bool
+	// pledge says that this is the twin, and that the holder has asked it for a receipt.
+	pledge bool
+}
+
+// want is what a report's sender wants. An arrival that wants more takes the place of one that waits.
+type want uint8
+
+const (
+	wantsNothing want = iota
+	wantsKeeping
+	wantsReceipt // It came from its holder, so one can go back down the path.
+	wantsReceiptSoon
+	wantsOverdueReceipt
+)
+
+// needsBatch says whether none that the member has will do for a report with this slot.
+func (a arrival) needsBatch(s slot) bool { return !s.batched() || a.pledge && !s.stray }
+
+// places returns how many it takes in a batch.
+func (a arrival) places() int {
+	if a.pledge {
+		return 2
+	}
+	return 1
+}
+
+// enqueue has a report wait for this member's turn, if there may be anything to do for it then.
+func (m *Member) enqueue(now role.Moment, link roster.ID, a arrival) {
+	s, known := m.exact(a.epoch, a.report)
+	asked, batched := a.want == wantsReceiptSoon, known && !a.needsBatch(s)
+	// The author of a batch that has only just come is still gathering its signatures.
+	if asked && batched && now.Progress() > m.indexes[a.epoch].batchOf(s.ref).came+params.SealHops*hop(now) {
+		a.want = wantsOverdueReceipt
+	}
+	if stored := s.ref.Len() > 0; !stored || known && s.queued >= a.want {
+		return
+	}
+	rank := m.rank(a.report.Holder)
+	if a.owed = a.want >= wantsReceipt && rank == 0 || a.want == wantsOverdueReceipt; batched && !a.owed {
+		return
+	}
+	a.loudness = m.loudness.Price(now.Mono, []roster.ID{a.report.Holder})
+	if batched || !known {
+		m.repeats.Charge(now.Mono, []roster.ID{link})
+		a.loudness = max(a.loudness, m.repeats.Price(now.Mono, []roster.ID{link}))
+	}
+	if a.price = a.loudness; rank > 0 { // So a full queue drops spares first.
+		a.price += math.Log1p(float64(m.distance(a.report)))
+	}
+	urgent := asked || now.Mono >= m.idleAt
+	if leftover := link == m.seat.Self; !batched && rank > 0 && !leftover {
+		a.spare = m.spareWait(now, rank, urgent)
+	}
+	a.report.Evidence = bytes.Clone(a.report.Evidence) // Or it would keep its whole message in memory.
+	if urgent && known && !batched {
+		m.urgent.Add(a.spare, a)
+	}
+	m.change(a.epoch, a.report, func(s *slot) { s.queued = a.want })
+	for _, dropped := range m.arrivals.Push(a.price, 0, a, waitingBytes) {
+		m.dequeue(dropped)
+	}
+}
+
+func (m *Member) dequeue(a arrival) {
+	m.change(a.epoch, a.report, func(s *slot) {
+		if s.queued == a.want {
+			s.queued = wantsNothing
+		}
+	})
+}
+
+// hop returns about how long a mate takes to act on a message.
+func hop(now role.Moment) time.Duration { return params.Tick + now.RoundTrip/2 }
+
+// rank returns how many seats this member is after the one on a holder's own path.
+func (m *Member) rank(holder roster.ID) int {
+	layout := m.seat.Rules.Layout
+	own, _ := layout.Place(holder)
+	first, _ := layout.Place(layout.At(m.seat.Committee(), own.Seat))
+	return (m.seat.Router.Place.Seat + m.seats() - first.Seat) % m.seats()
+}
+
+func (m *Member) seats() int { return len(m.seat.Router.Mates) + 1 }
+
+// spareWait lasts until the first member's batch should have come. The others then step in one by one,
+// so that few batch the same report however long batches take to arrive.
+func (m *Member) spareWait(now role.Moment, rank int, urgent bool) role.Wait {
+	const seatsPerHop = 3 // About one of those has the report.
+	wait := 2*hop(now) + time.Duration(rank-1)*hop(now)/seatsPerHop
+	first := (m.seat.Router.Place.Seat + m.seats() - rank) % m.seats()
+	if !urgent && m.heard(m.seat.Rules.Layout.At(m.seat.Committee(), first)) {
+		_, untilNext := m.turnOf(now, first)
+		wait += untilNext
+	}
+	return m.seat.Wait(now, wait)
+}
+
+// enqueueLeftovers has some of those wait for a batch again. Liars may have given their holders receipts, and this may be the only honest copy.
+func (m *Member) enqueueLeftovers(now role.Moment) {
+	room := now.Budget(params.TickReports) / 4
+	for _, epoch := range slices.Sorted(maps.Keys(m.leftovers)) {
+		if !now.Open(epoch) {
+			continue
+		}
+		if m.leftovers[epoch] == nil {
+			m.leftovers[epoch] = m.indexes[epoch].unbatched()
+		}
+		refs := m.leftovers[epoch]
+		for ; refs.Len() > 0 && room > 0; room-- {
+			if packed, intact := m.disk.Read(epoch, refs.Pop()); intact {
+				reports, _ := evidence.Unpack(packed) // These are the bytes that index was given.
+				m.loudness.Charge(now.Mono, []roster.ID{reports[0].Holder})
+				m.enqueue(now, m.seat.Self, arrival{report: reports[0], epoch: epoch, want: wantsKeeping})
+			}
+		}
+		if refs.Len() == 0 {
+			delete(m.leftovers, epoch)
+		}
+	}
+}
+
+// distance returns how many seats this member is after the one that a report's ticket names. Most
+// members have the same backlog, and would all batch the same part of it if they all had the same prices.
+func (m *Member) distance(r evidence.Report) int {
+	seats := m.seats()
+	return (m.seat.Router.Place.Seat + seats - int(uint32(r.Ticket())%uint32(seats))) % seats
+}
