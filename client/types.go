@@ -18,6 +18,7 @@ func (h *Hex) UnmarshalText(text []byte) (err error) {
 type Standing struct {
 	Epoch uint64 `json:"epoch" doc:"The node's epoch, which never goes backward; 0 with code 503 while it has none."`
 	Stale bool   `json:"stale" doc:"Whether the node's list may be out of date."`
+	Head  Head   `json:"head,omitzero" required:"false" doc:"The certified point that the answer is true as of. A stale node gives its newest, if it has any."`
 }
 
 // Failure is the body of an answer whose code is not 2xx.

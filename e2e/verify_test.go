@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -33,6 +34,9 @@ func TestExportedFilesAreVerifiedOffline(t *testing.T) {
 	certificate, err := os.ReadFile(path)
 	n.must(err)
 	report := n.download(fmt.Sprintf("%s/v1/reports/%s?epoch=%d", n.API(1), spam.fingerprint, epoch))
+	var denial client.Item
+	n.must(json.Unmarshal(n.download(n.API(2)+"/v1/items/"+newMessage("letter").fingerprint), &denial))
+	head := n.download(fmt.Sprintf("%s/v1/head?digest=%x", n.API(2), denial.Head.Digest))
 	n.each(n.Kill, 0, 1, 2, 3, 4, 5, 6)
 
 	for _, tc := range []struct {
@@ -43,6 +47,8 @@ func TestExportedFilesAreVerifiedOffline(t *testing.T) {
 		{certificate, `"count": 4`, `"count": 40`, `not valid: the update does not list`},
 		{certificate, `"proposal": "`, `"proposal": "AAAA`, `not valid: the update's proposal`},
 		{certificate, `"signature": "`, `"signature": "00`, `not valid: the update's signature is false`},
+		{head, "", "", fmt.Sprintf(`^Valid: %x is a firm head.* of the 7 witnesses`, denial.Head.Digest)},
+		{head, `"votes":`, `"votes":1`, `not valid: the head that it names is not`},
 		{report, "", "", `^Valid: peer 1 held stamp:` + spam.fingerprint},
 		{report, `"holder":1`, `"holder":2`, `not valid: the evidence is not signed`},
 		{report, `"root":"`, `"root":"00`, `not valid: the Merkle path`},

@@ -7,6 +7,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -79,3 +80,6 @@ func (f *Follower) Status(now clock.Time) peer.Status {
 	}
 	return s
 }
+
+// Head returns the head with a digest.
+func (f *Follower) Head(digest [32]byte) (rules.Update, bool) { return f.feed.FindHead(digest) }

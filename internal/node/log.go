@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/node/mark"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -25,6 +26,8 @@ type peerLog struct {
 	// rereading is set while a read waits.
 	rereading atomic.Bool
 	logger    *slog.Logger
+	// mark is a member's.
+	mark *mark.Keeper
 }
 
 func newPeerLog(log *wal.Log, logger *slog.Logger) *peerLog {
@@ -59,7 +62,14 @@ func (l *peerLog) Sync() error {
 	if err := l.unreadable.Load(); err != nil {
 		return fmt.Errorf("the log cannot be read; mend or replace the disk, then restart: %w", *err)
 	}
-	return l.Log.Sync()
+	if err := l.Log.Sync(); err != nil || l.mark == nil {
+		return err
+	}
+	// A mark that lags only notices less, unless the next start is to trust it.
+	if err := l.mark.Note(l.Lengths()); err != nil && l.mark.Exact {
+		return fmt.Errorf("the mark that trust_disk needs cannot be written; mend that, then restart: %w", err)
+	}
+	return nil
 }
 
 func (l *peerLog) Append(epoch uint64, record []byte) (offset int64, err error) {

@@ -7,6 +7,7 @@
 package verify
 
 import (
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -38,9 +39,9 @@ func New(g *genesis.Genesis, rosters *roster.Chain, now time.Time) Verifier {
 	return Verifier{g, sig.NewNetwork(g.ID()), rosters, now}
 }
 
-// File checks a certificate or a saved report, in JSON, and returns in words what it shows.
+// File checks a certificate, a head or a saved report, in JSON, and returns in words what it shows.
 func (v Verifier) File(data []byte) (string, error) {
-	var has struct{ Update, State json.RawMessage }
+	var has struct{ Update, State, Sound, Head json.RawMessage }
 	if err := json.Unmarshal(data, &has); err != nil {
 		return "", fmt.Errorf("it is not a JSON object: %w", err)
 	}
@@ -49,20 +50,25 @@ func (v Verifier) File(data []byte) (string, error) {
 		return decode(data, v.certificate)
 	case has.State != nil && has.Update == nil:
 		return decode(data, v.report)
+	case has.Sound != nil:
+		return decode(data, v.head)
+	case has.Head != nil && has.State == nil:
+		return "", errors.New("it only names a head; GET /v1/head?digest=DIGEST gives that with its signatures")
 	}
-	return "", errors.New("it is neither a certificate from `tallyfold explain --out` nor an answer of GET /v1/reports")
+	return "", errors.New("it is neither a certificate from `tallyfold explain --out` nor an answer of GET /v1/reports or /v1/head")
 }
 
 // RosterVersion returns the version that a file names, or 0.
 func RosterVersion(data []byte) uint64 {
 	var named struct {
 		Version uint64 `json:"roster_version"`
+		Head    client.Head
 	}
 	_ = json.Unmarshal(data, &named) // File says what is wrong with it.
-	return named.Version
+	return cmp.Or(named.Version, named.Head.RosterVersion)
 }
 
-func decode[T client.Certificate | client.Report](data []byte, check func(T) (string, error)) (string, error) {
+func decode[T client.Certificate | client.HeadCertificate | client.Report](data []byte, check func(T) (string, error)) (string, error) {
 	var file T
 	if err := json.Unmarshal(data, &file); err != nil {
 		return "", fmt.Errorf("a field is malformed: %w", err)

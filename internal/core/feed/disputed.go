@@ -166,7 +166,7 @@ func (f *Feed) Review() {
 		if r.visited == f.visit || !f.inDispute(r) {
 			return false
 		}
-		f.unlisted[r.name] = f.read(r)
+		f.unlisted[r.name] = f.read(r).Entries
 		for _, e := range f.unlisted[r.name] {
 			withdrawn, items[e.Item] = append(withdrawn, e), true
 		}
@@ -177,18 +177,18 @@ func (f *Feed) Review() {
 	}
 	others := list.New()
 	for _, r := range listed {
-		others.Add(slices.DeleteFunc(f.read(r), func(e rules.Entry) bool { return !items[e.Item] })...)
+		others.Add(slices.DeleteFunc(f.read(r).Entries, func(e rules.Entry) bool { return !items[e.Item] })...)
 	}
 	f.List.Withdraw(withdrawn, others)
 }
 
-// read returns a record's entries from the log. If they are damaged, it returns none, and the update is fetched again.
-func (f *Feed) read(r *record) []rules.Entry {
+// read returns a record's update from the log. If that is damaged, it returns an empty one, and the update is fetched again.
+func (f *Feed) read(r *record) rules.Update {
 	m, _ := f.Updates.Read(r.name.Period, NameOf(r.name.Digest))
 	if r.aside != (store.Ref{}) {
 		m = wire.Message{Kind: wire.Update, Period: r.name.Period}
 		m.Body, _ = f.disk.Read(r.name.Epoch, r.aside)
 	}
 	u, _ := rules.ReadUpdate(m)
-	return u.Entries
+	return u
 }

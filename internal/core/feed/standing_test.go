@@ -21,7 +21,8 @@ import (
 // A peer is outvoted while it has firm heads, so that no other doubt covers the end of that one.
 func TestAPeerThatWasOutvotedDeniesNothingThatItHasYetToSync(t *testing.T) {
 	disk := store.New(&rulestest.Log{})
-	f := feed.New(disk, feed.Owner{Genesis: network.Genesis, Founds: true, Wants: func(wire.Period) bool { return true }})
+	f := feed.New(disk, feed.Owner{Genesis: network.Genesis, Wants: func(wire.Period) bool { return true }})
+	f.StartsSound = true
 	now := role.Moment{Time: clock.Time{Wall: network.Genesis.Start}, Epoch: 1}
 	neighbours := []roster.ID{1, 2, 3, 4}
 	tick := func(answering ...roster.ID) {

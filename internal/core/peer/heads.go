@@ -5,6 +5,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/witness"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -43,5 +44,39 @@ func (p *Peer) announceClosing(verified rules.VerifiedUpdate) {
 	if next := p.term(u.Version + 1); u.Jury == rules.ClosingHead && next != nil && next.seated() {
 		m := gossip.Names(wire.Announce, gossip.Updates, u.Period, []gossip.ID{feed.NameOf(verified.Digest())})
 		p.send(next, m.ForEach(next.seat.Router.Neighbours)...)
+	}
+}
+
+// Head returns the head with a digest.
+func (p *Peer) Head(digest [32]byte) (rules.Update, bool) { return p.feed.FindHead(digest) }
+
+// soundNote is the kind of the record by which Config.TrustDisk knows whether the last run was sound. If so it has a body.
+const soundNote = wire.HeadVotes
+
+// soundness is the last soundNote.
+type soundness struct {
+	epoch uint64
+	sound bool
+}
+
+// resumesSound is for a start. After a version's notice, the peer may have been dropped.
+func (p *Peer) resumesSound() bool {
+	last := p.memory.soundness
+	recent := last.epoch <= p.now.Epoch && p.now.Epoch < last.epoch+roster.Notice
+	return p.cfg.TrustDisk && p.cfg.Intact && !p.disk.Damaged && last.sound && recent
+}
+
+func (p *Peer) noteSoundness() {
+	is := soundness{p.now.Epoch, p.feed.Verdict.Sound}
+	// A peer that has had no update in this epoch does not renew its note, so that its notice runs out.
+	if !p.cfg.TrustDisk || is == p.memory.soundness || is.sound && p.feed.Standing.Epoch < is.epoch {
+		return
+	}
+	note := wire.Message{Kind: soundNote, Period: p.inForce().rules.Period(is.epoch)}
+	if is.sound {
+		note.Body = []byte{1}
+	}
+	if _, ok := p.disk.Append(note); ok {
+		p.memory.soundness = is
 	}
 }

@@ -23,7 +23,8 @@ type memory struct {
 	// late says that the peer has had an update from before its start.
 	late bool
 	// restored is the latest version, and the epoch, of the last start that was Config.Restored.
-	restored wire.Period
+	restored  wire.Period
+	soundness soundness
 }
 
 func (m *memory) takeNote(epoch uint64) { m.since = min(cmp.Or(m.since, epoch), epoch) }

@@ -50,8 +50,8 @@ type Evidence struct {
 	Epoch uint64
 	// Firm is the newest firm head, and Newest that or a later bare one. Each is of the version that governs its epoch, or nil.
 	Firm, Newest *Head
-	// Founds says that the peer is a founder that has not run before, so it can have lost nothing.
-	Founds bool
+	// StartsSound says that the peer is a founder that has not run before, or has been told to trust a disk that was sound.
+	StartsSound bool
 
 	// Connected says that most neighbours are heard, and bear the clock out.
 	Connected bool
@@ -118,7 +118,7 @@ func (v Verdict) recover(e Evidence) Verdict {
 	}
 	beganWithNetwork := !e.wall(0).After(e.Genesis.Start.Add(2 * clock.Skew))
 	switch {
-	case e.Epoch == 0 && (e.Founds || beganWithNetwork):
+	case e.Epoch == 0 && (e.StartsSound || beganWithNetwork):
 		v.Sound, v.soundIn = true, 0
 	case e.restores(v.lostAt):
 		v.Sound, v.soundIn, v.SoundAt = true, min(v.soundIn, e.Firm.Update().Epoch), e.Now.Mono

@@ -200,3 +200,32 @@ func TestOneSlowPeerMakesNoOtherStale(t *testing.T) {
 		t.Errorf("of an item that nobody has, the others say %v", got)
 	}
 }
+
+// Two of five stay away after a power cut. A restored disk is unsound at its next start too, though it is intact by then.
+func TestTrustedDisksEndAPowerCutAtOnceUnlessTheyWereRestored(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		w := emptyTown(t, 5, time.Minute)
+		all, back, listed := w.Roster.IDs(), w.Roster.IDs()[:3], w.claimAt(0)
+		w.trustDisks = true
+		w.restart(all...)
+		w.run(10 * time.Second)
+		backups := w.backUp(back)
+		w.deliver(listed, all...)
+		w.run(10 * time.Second)
+		w.kill(all...)
+		for _, id := range back {
+			if restored {
+				w.peers[id].log, w.peers[id].restored = backups[id], true
+			}
+			w.restart(id)
+			w.peers[id].restored = false
+		}
+		w.run(time.Second)
+		if w.restart(back...); restored {
+			w.denyNothing(time.Minute, listed, back)
+			continue
+		}
+		rare := w.claimAt(0)
+		w.await("denials", 10*time.Second, func() bool { return w.flagged(listed, back...) && !w.someSay("stale", rare, back) })
+	}
+}

@@ -38,6 +38,8 @@ type world struct {
 	// The liars run the honest code, or package liar's if there is a den.
 	liars, honest []roster.ID
 	den           *liar.Den
+	// trustDisks is every peer's trust_disk.
+	trustDisks bool
 	// malformed counts the liars' frames that could not be read.
 	malformed int
 
@@ -109,7 +111,8 @@ func (w *world) launch(p *node) {
 	cfg := peer.Config{
 		Genesis: w.Genesis, Network: sig.NewNetworkWith(w.Genesis.ID(), &p.signatures), Layout: w.layoutOf,
 		Rosters: p.rosters, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log,
-		Restored: p.restored, FirstStart: p.starts == 1 && !p.booted, Seed: [32]byte{byte(p.id), p.starts, p.backup},
+		Restored: p.restored, TrustDisk: w.trustDisks, Intact: !p.restored && !p.booted,
+		FirstStart: p.starts == 1 && !p.booted, Seed: [32]byte{byte(p.id), p.starts, p.backup},
 	}
 	core := rulestest.Must(peer.New(cfg, w.now(p.id)))
 	if p.Machine = core; w.den != nil && w.lies(p.id) {

@@ -33,6 +33,7 @@ type world struct {
 	nodes      []*node
 	sites      []site       // the founders', before any mishap
 	limits     trace.Limits // the header's
+	oracle     oracle
 	den        *liar.Den
 	standIns   *standIns // nil unless only a slice of the nodes runs
 }
@@ -118,6 +119,7 @@ func (n *node) suffer(line trace.Line) error {
 		n.healDisk()
 		if line.Fault == trace.Wipe {
 			n.disk.Restore(memfs.New())
+			n.diskLostAt = n.world.now
 		}
 		return n.start()
 	}

@@ -45,7 +45,8 @@ func Read(n Node, read func(Moment)) {
 	for before := Now(n); ; {
 		read(before)
 		after := Now(n)
-		if after.Standing == before.Standing && after.Doubt.Why == before.Doubt.Why && after.losses == before.losses {
+		same := after.Epoch == before.Epoch && after.Stale == before.Stale // A newer head takes nothing from the older.
+		if same && after.Doubt.Why == before.Doubt.Why && after.losses == before.losses {
 			return
 		}
 		before = after

@@ -64,6 +64,8 @@ var calls = []struct {
 	{"not ready in doubt", doubting, "GET /v1/ready", 503, "a jury is not at work"},
 
 	{"certificate", stale, "GET /v1/items/$A/certificate", 200, `"fingerprint":"$A","scheme":"stamp","count":9,"counted_in":6,"status":"popular","network"`},
+	{"head, unknown", nil, "GET /v1/head?digest=$A$B", 404, "no head aaaaaaaa"},
+	{"head, malformed", nil, "GET /v1/head?digest=$A", 400, "64 hex digits, not 32"},
 	{"certificate, lost", nil, "GET /v1/items/$B/certificate", 404, "ask another node"},
 	{"certificate, in doubt", doubting, "GET /v1/items/$C/certificate", 404, `"stale":true`},
 	{"certificate, not listed", nil, "GET /v1/items/$C/certificate", 404, "not on this node's list"},

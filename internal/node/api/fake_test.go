@@ -167,3 +167,5 @@ func (m machine) Report(item evidence.Item, epoch uint64) (peer.Report, bool) {
 		},
 	}, item == stamped(0xaa) && epoch == 7
 }
+
+func (machine) Head([32]byte) (rules.Update, bool) { return rules.Update{}, false }

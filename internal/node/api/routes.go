@@ -72,6 +72,13 @@ func routes() []route {
 		params:      []param{fingerprintParam, schemeParam}, answer: client.Certificate{},
 		refusals: map[int]string{http.StatusNotFound: "The node does not list the item, or has lost the update that does."},
 	}, {
+		method: http.MethodGet, path: "/v1/head", handle: (*server).head,
+		id: "head", summary: "Read the witnesses' signatures on a head",
+		description: "tallyfold verify checks the answer offline.",
+		params:      []param{{"query", "digest", "string", "That of an answer's head. Defaults to the node's present one."}},
+		answer:      client.HeadCertificate{},
+		refusals:    map[int]string{http.StatusNotFound: "The node does not have that head."},
+	}, {
 		method: http.MethodPost, path: "/v1/lookups", handle: (*server).lookups, instant: true,
 		id: "lookups", summary: "Ask whether each of many items is popular",
 		request: client.Lookups{}, answer: client.Results{},

@@ -44,6 +44,11 @@ type Config struct {
 	APITokenFile string   `toml:"api_token_file" comment:"A file, such as 'api.token' in this folder, with a token that clients must show,\neven those on loopback. Make it with: (umask 077; head -c 24 /dev/urandom | base64 > api.token)"`
 	APIAllowFrom []string `toml:"api_allow_from" comment:"Clients that need no token, such as ['192.0.2.7', '2001:db8::/32']."`
 
+	// TrustDisk lets a member that finds its log intact start sound. If most do, a power cut with a member away stops denials for
+	// seconds, not four epochs. It is off because a snapshot of a whole disk looks intact, and the node may then deny listed items;
+	// and it doubles the syncs. Turn it on where the disk is never rolled back, as on a machine of its own. See journal/heads.md.
+	TrustDisk bool `toml:"trust_disk,omitempty" comment:"This disk is never restored from a snapshot, so a log that seems intact is."`
+
 	// Pyzor and DNS let SpamAssassin and Rspamd count with no plugin. On one core the first answered 100,000 checks a second,
 	// to pyzord's 5,300; the second's gain was not measured. They are off because whoever may ask the first can add
 	// sightings, and both know less than the milter: no known senders, and other keys. Turn one on for a filter that

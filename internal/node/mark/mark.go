@@ -1,0 +1,121 @@
+// Package mark notices that a member's log has been replaced by an older copy.
+//
+// The mark is a file beside the keys. It says how long the log was when it was last synced, which file
+// the mark itself is, and by when that was last changed. A copy of the log is too short for it, and a copy
+// of the mark is another file, or has changed since. A snapshot of a whole disk goes unnoticed.
+package mark
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// FileName is the mark's, in a node's folder.
+const FileName = "mark"
+
+// Finding is what the mark says of a log.
+type Finding int
+
+// The findings.
+const (
+	// Unknown is for a log without a mark, an empty log, and one that agrees with a mark which may have lagged.
+	Unknown Finding = iota
+	// Restored says that the log, or the mark, is not as the last run left it.
+	Restored
+	// Intact says that the log has all that was ever synced, unless the whole disk is a snapshot.
+	Intact
+)
+
+const (
+	// syncEvery is how far a mark that need not be exact can lag after a power cut. Each sync costs as much as the log's.
+	syncEvery = 10 * time.Second
+	// slack is for the time between reading the clock and writing.
+	slack = 5 * time.Second
+	// fileBytes is one sector, so that a power cut does not tear the file. That has room for maxFiles lengths.
+	fileBytes, maxFiles = 512, 10
+)
+
+type contents struct {
+	Format    int              `json:"mark"`
+	Inode     uint64           `json:"inode"`
+	ChangedBy time.Time        `json:"changed_by"`
+	Exact     bool             `json:"exact"`
+	Lengths   map[uint64]int64 `json:"lengths"` // of the log's files, by epoch
+}
+
+// Check compares the lengths of a log's files with the mark in dir.
+func Check(dir string, lengths map[uint64]int64) Finding {
+	path := filepath.Join(dir, FileName)
+	text, err := disk.Read(path, fileBytes)
+	var c contents
+	var stat unix.Stat_t
+	if err != nil || json.Unmarshal(text, &c) != nil || c.Format != 1 || unix.Stat(path, &stat) != nil {
+		return Unknown
+	}
+	if len(lengths) == 0 { // The peer can see that for itself.
+		return Unknown
+	}
+	// A copy can keep a file's time of writing, but not its time of change.
+	if stat.Ino != c.Inode || stat.Ctim != stat.Mtim || time.Unix(stat.Ctim.Unix()).After(c.ChangedBy) {
+		return Restored
+	}
+	newest := slices.Max(slices.Collect(maps.Keys(lengths)))
+	for epoch, length := range c.Lengths {
+		if expired := epoch+rules.Retain+rules.Hold <= newest; !expired && lengths[epoch] < length {
+			return Restored
+		}
+	}
+	if c.Exact {
+		return Intact
+	}
+	return Unknown
+}
+
+// Keeper keeps a mark up to date. It is not safe for concurrent use.
+type Keeper struct {
+	Dir string
+	// Exact has every change synced, so that the next start may find the log Intact.
+	Exact bool
+
+	syncedAt time.Time
+}
+
+// Note must follow each sync of the log, before the peer is told of that.
+func (k *Keeper) Note(lengths map[uint64]int64) error {
+	f, err := os.OpenFile(filepath.Join(k.Dir, FileName), os.O_WRONLY|os.O_CREATE|unix.O_NONBLOCK, disk.Secret)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	var stat unix.Stat_t
+	if err := unix.Stat(f.Name(), &stat); err != nil {
+		return err
+	}
+	now := time.Now()
+	c := contents{Format: 1, Inode: stat.Ino, ChangedBy: now.Add(slack), Exact: k.Exact, Lengths: map[uint64]int64{}}
+	if !k.Exact { // After a power cut the file's times can be newer than its contents.
+		c.ChangedBy = c.ChangedBy.Add(syncEvery)
+	}
+	epochs := slices.Sorted(maps.Keys(lengths))
+	for _, epoch := range epochs[max(0, len(epochs)-maxFiles):] {
+		c.Lengths[epoch] = lengths[epoch]
+	}
+	text, _ := json.Marshal(c) // Numbers and a time of this era always encode.
+	if _, err := fmt.Fprintf(f, "%-*s\n", fileBytes-1, text); err != nil {
+		return err
+	}
+	if !k.Exact && now.Sub(k.syncedAt) < syncEvery {
+		return nil
+	}
+	k.syncedAt = now
+	return f.Sync()
+}

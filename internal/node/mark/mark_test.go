@@ -1,0 +1,52 @@
+package mark_test
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/node/mark"
+)
+
+type lengths = map[uint64]int64
+
+func TestWhatTheMarkNotices(t *testing.T) {
+	old, last := lengths{5: 100, 6: 40}, lengths{5: 100, 6: 70, 7: 10}
+	for _, tc := range []struct {
+		name, command string
+		log           lengths
+		want          mark.Finding
+	}{
+		{"nothing", "true", last, mark.Intact},
+		{"records that were not yet synced", "true", lengths{5: 100, 6: 70, 7: 30, 8: 5}, mark.Intact},
+		{"an expired file gone", "true", lengths{6: 70, 7: 10, 10: 5}, mark.Intact},
+		{"a renamed folder", "mv node moved && mv moved node", last, mark.Intact},
+		{"a live file gone", "true", lengths{6: 70, 7: 10}, mark.Restored},
+		{"an old log", "true", old, mark.Restored},
+		{"an old folder", "rm -r node && mv backup node", old, mark.Restored},
+		{"old files copied in place", "cp -p backup/mark node/mark", old, mark.Restored},
+		{"an operator's word", "touch -t 200001010000 node/mark", last, mark.Restored},
+		{"an empty log", "true", nil, mark.Unknown},
+		{"no mark", "rm node/mark", last, mark.Unknown},
+		{"a torn mark", "echo '{\"mark' > node/mark", last, mark.Unknown},
+	} {
+		for _, exact := range []bool{true, false} {
+			root := t.TempDir()
+			run := func(command string) error { return exec.Command("sh", "-c", "cd \"$0\" && "+command, root).Run() }
+			k := mark.Keeper{Dir: filepath.Join(root, "node"), Exact: exact}
+			// Files' times move only with the kernel's tick.
+			err := errors.Join(run("mkdir node"), k.Note(old), run("cp -pR node backup && sleep 0.02"), k.Note(last), run(tc.command))
+			if err != nil {
+				t.Fatal(err)
+			}
+			want := tc.want
+			if want == mark.Intact && !exact {
+				want = mark.Unknown
+			}
+			if got := mark.Check(k.Dir, tc.log); got != want {
+				t.Errorf("%s (exact: %v): found %d, want %d", tc.name, exact, got, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+func (v Verifier) head(c client.HeadCertificate) (string, error) {
+	made := time.UnixMilli(c.Head.TimeMS)
+	period := wire.Period{Version: c.Head.RosterVersion, Epoch: v.genesis.EpochAt(made)}
+	version, err := v.certifying(c.Network, period)
+	if err != nil {
+		return "", err
+	}
+	proposal, err := rules.ReadProposal(period, c.Proposal)
+	if err != nil || !proposal.IsHead() {
+		return "", errors.New("its proposal is not that of a head")
+	}
+	if next := v.rosters.Version(period.Version + 1); next != nil {
+		version.Later = []*roster.Roster{next}
+		if proposal.Jury != rules.ClosingHead && period.Epoch >= next.FromEpoch {
+			return "", fmt.Errorf("roster %d had replaced its witnesses by epoch %d", next.Version, period.Epoch)
+		}
+	}
+	head := proposal.With(rules.Votes{
+		Sound:   rules.Certificate{Signers: c.Sound.Signers, Signature: c.Sound.Signature},
+		Unsound: rules.Certificate{Signers: c.Unsound.Signers, Signature: c.Unsound.Signature},
+	})
+	witnesses := version.Witnesses(period.Epoch)
+	verified, err := version.VerifyUpdate(witnesses, head)
+	if err != nil {
+		return "", err
+	}
+	if answer.Head(head, verified.Digest()) != c.Head {
+		return "", errors.New("the head that it names is not the one that was signed")
+	}
+	return fmt.Sprintf("%x is a %s head of %s, in epoch %d; %d of the %d witnesses, %d of them sound, signed that",
+		verified.Digest(), c.Head.Kind, made.UTC().Format(time.RFC3339), period.Epoch,
+		c.Head.Votes, len(witnesses.Jurors), head.Certificate.Count()), nil
+}
