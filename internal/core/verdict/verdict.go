@@ -93,7 +93,7 @@ func Reach(last Verdict, e Evidence) Verdict {
 		v = v.recover(e)
 	}
 	v.reachedAt, v.beganIn, v.Doubt = e.Now, cmp.Or(v.beganIn, e.Epoch), v.doubt(e)
-	if v.Doubt == "" {
+	if v.Doubt == "" && v.Sound {
 		v.cutOffAt = -params.Fresh
 		v.countsIn = cmp.Or(v.countsIn, v.firstCount(e))
 	}
@@ -166,12 +166,18 @@ func (v Verdict) doubt(e Evidence) string {
 	switch {
 	case !e.isFirm():
 		return NoFirmHead
-	case !v.Sound:
+	case !v.Sound && !v.bridges(e):
 		return Unsound
 	case e.Firm.Made < v.cutOffAt && !e.Vouched:
 		return WasCutOff
 	}
 	return ""
+}
+
+// bridges says that a peer which has just started need not wait for the next head. The last one is so new that
+// those who vouch for the peer would not yet have noticed a cut either. Its votes and its word stay unsound.
+func (v Verdict) bridges(e Evidence) bool {
+	return v.lostAt == 0 && e.Epoch != 0 && e.Vouched && e.Now.Mono <= e.Firm.Made+params.Silence
 }
 
 // firstCount is for a peer's first verdict without a doubt. If it, or its neighbours, had to wait for lost
