@@ -20,8 +20,8 @@ type catchUp struct {
 	// A list that has had gaps has none again when it has been level with most neighbours, and has synced what they gave.
 	levelWithMost milestone
 	// These are for verdict.Evidence.
-	vouched, levelWithAll milestone
-	vouchedLately         bool
+	vouched, vouchedByHalf, levelWithAll milestone
+	vouchedLately                        bool
 	// levelWithNearlyAll says that no more neighbours are missing than ordinary churn explains.
 	levelWithNearlyAll bool
 
@@ -51,10 +51,11 @@ func (f *Feed) hasSynced(m milestone) bool {
 // catchUpAgain gives the list gaps, until the peer is level and synced as after a cut.
 func (f *Feed) catchUpAgain() { f.Standing.Gaps, f.levelWithMost = true, milestone{} }
 
-// FindGaps works out whether the list may lack what the neighbours have. A follower's neighbours are its hosts.
-func (f *Feed) FindGaps(now role.Moment, neighbours []roster.ID, heard func(roster.ID) bool) {
+// FindGaps works out whether the list may lack what the neighbours have, on a roster. A follower's neighbours are its hosts.
+func (f *Feed) FindGaps(now role.Moment, r *roster.Roster, neighbours []roster.ID, heard func(roster.ID) bool) {
 	c := f.compare(now, neighbours, heard)
 	f.pass(&f.vouched, now.Mono, 2*c.vouching > c.all)
+	f.pass(&f.vouchedByHalf, now.Mono, f.vouched.reached && 2*c.vouching >= r.Len())
 	f.pass(&f.levelWithAll, now.Mono, c.level == c.all)
 	f.vouchedLately = c.lately > 0 && 2*(c.vouching-c.lately) < c.all
 	f.levelWithNearlyAll = c.all-c.level <= c.all/params.CutShare

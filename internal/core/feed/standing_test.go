@@ -33,7 +33,7 @@ func TestAPeerThatWasOutvotedDeniesNothingThatItHasYetToSync(t *testing.T) {
 			body := binary.AppendUvarint([]byte{byte(gossip.Updates), 0}, uint64(now.Mono))
 			f.Updates.Handle(now.Mono, id, wire.Message{Kind: wire.Inventory, Body: body})
 		}
-		f.FindGaps(now, neighbours, func(roster.ID) bool { return true })
+		f.FindGaps(now, network.Roster, neighbours, func(roster.ID) bool { return true })
 		f.Judge(now, route.Survey{HeardUntil: time.Hour}, network.Version)
 	}
 	for range 3 {

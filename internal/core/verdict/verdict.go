@@ -56,8 +56,8 @@ type Evidence struct {
 	// Connected says that most neighbours are heard, and bear the clock out.
 	Connected bool
 	// Vouched says that the peer has synced what most of its neighbours have, and that those say they are sound.
-	// LevelWithAll says that it has synced what every neighbour has.
-	Vouched, LevelWithAll bool
+	// VouchedByHalf says that they are half of the whole network, and LevelWithAll that it has synced what every neighbour has.
+	Vouched, VouchedByHalf, LevelWithAll bool
 	// VouchedLately says that too few of those were sound before the last epoch.
 	VouchedLately bool
 }
@@ -93,7 +93,7 @@ func Reach(last Verdict, e Evidence) Verdict {
 		v = v.recover(e)
 	}
 	v.reachedAt, v.beganIn, v.Doubt = e.Now, cmp.Or(v.beganIn, e.Epoch), v.doubt(e)
-	if v.Doubt == "" && v.Sound {
+	if v.Doubt == "" {
 		v.cutOffAt = -params.Fresh
 		v.countsIn = cmp.Or(v.countsIn, v.firstCount(e))
 	}
@@ -137,6 +137,8 @@ func (e Evidence) restores(lostAt time.Duration) bool {
 	after := head.Time.Sub(e.wall(lostAt))
 	rank, isWitness := e.Firm.Signers().Rank(e.Self)
 	switch {
+	case lostAt == 0 && e.Epoch != 0 && e.VouchedByHalf: // Their word is from after the start, and one is in every majority.
+		return true
 	case after <= 0:
 		return false
 	case e.Vouched:
@@ -166,18 +168,12 @@ func (v Verdict) doubt(e Evidence) string {
 	switch {
 	case !e.isFirm():
 		return NoFirmHead
-	case !v.Sound && !v.bridges(e):
+	case !v.Sound:
 		return Unsound
 	case e.Firm.Made < v.cutOffAt && !e.Vouched:
 		return WasCutOff
 	}
 	return ""
-}
-
-// bridges says that a peer which has just started need not wait for the next head. The last one is so new that
-// those who vouch for the peer would not yet have noticed a cut either. Its votes and its word stay unsound.
-func (v Verdict) bridges(e Evidence) bool {
-	return v.lostAt == 0 && e.Epoch != 0 && e.Vouched && e.Now.Mono <= e.Firm.Made+params.Silence
 }
 
 // firstCount is for a peer's first verdict without a doubt. If it, or its neighbours, had to wait for lost

@@ -45,14 +45,15 @@ func has(h *verdict.Head) change {
 
 func firm(d time.Duration) change { return has(head(rules.FirmHead, d, ids[1:], nil)) }
 
-func vouched(e *verdict.Evidence)      { e.Vouched = true }
-func alone(e *verdict.Evidence)        { e.Vouched = false }
-func levelWithAll(e *verdict.Evidence) { e.LevelWithAll = true }
-func follows(e *verdict.Evidence)      { e.Self = params.FirstGuest }
-func cutOff(e *verdict.Evidence)       { e.Connected, e.Vouched = false, false }
-func back(e *verdict.Evidence)         { e.Connected = true }
-func leaps(e *verdict.Evidence)        { e.Now.Wall = e.Now.Wall.Add(5 * second) }
-func lapses(e *verdict.Evidence)       { e.Now = e.Now.Add(roster.Notice * rulestest.Epoch) }
+func vouched(e *verdict.Evidence)       { e.Vouched = true }
+func vouchedByHalf(e *verdict.Evidence) { e.Vouched, e.VouchedByHalf = true, true }
+func alone(e *verdict.Evidence)         { e.Vouched = false }
+func levelWithAll(e *verdict.Evidence)  { e.LevelWithAll = true }
+func follows(e *verdict.Evidence)       { e.Self = params.FirstGuest }
+func cutOff(e *verdict.Evidence)        { e.Connected, e.Vouched = false, false }
+func back(e *verdict.Evidence)          { e.Connected = true }
+func leaps(e *verdict.Evidence)         { e.Now.Wall = e.Now.Wall.Add(5 * second) }
+func lapses(e *verdict.Evidence)        { e.Now = e.Now.Add(roster.Notice * rulestest.Epoch) }
 
 func play(changes ...change) (v verdict.Verdict) {
 	e := verdict.Evidence{Genesis: network.Genesis, Roster: network.Roster, Now: start}
@@ -74,6 +75,7 @@ func TestWhenAPeerMayDeny(t *testing.T) {
 		{"a bare head", verdict.NoFirmHead, []change{vouched, has(head(rules.BareHead, s, ids, nil))}},
 		{"a firm head, and their word", "", []change{vouched, firm(s)}},
 		{"a firm head from before the start", verdict.Unsound, []change{vouched, firm(-s)}},
+		{"that, and the word of half of the network", "", []change{vouchedByHalf, firm(-s)}},
 		{"a firm head alone", verdict.Unsound, []change{firm(20 * s)}},
 		{"a late one alone", "", []change{firm(21 * s)}},
 		{"a follower with one alone", verdict.Unsound, []change{follows, firm(8 * s)}},
@@ -89,7 +91,7 @@ func TestWhenAPeerMayDeny(t *testing.T) {
 		{"a cut", verdict.WasCutOff, []change{vouched, firm(s), at(2 * s), cutOff, back}},
 		{"a cut, and their word", "", []change{vouched, firm(s), at(2 * s), cutOff, back, vouched, alone}},
 		{"a cut, and a new head", "", []change{vouched, firm(s), at(2 * s), cutOff, back, firm(3 * s)}},
-		{"a leap of the clock", verdict.Unsound, []change{vouched, firm(s), leaps}},
+		{"a leap of the clock", verdict.Unsound, []change{vouchedByHalf, firm(s), leaps}},
 		{"three epochs without updates", verdict.Unsound, []change{vouched, firm(s), alone, lapses, firm(3*rulestest.Epoch + 2*s)}},
 		{"three epochs' wait", verdict.NoFirmHead, []change{at(2 * rulestest.Epoch), at(3 * rulestest.Epoch)}},
 	} {

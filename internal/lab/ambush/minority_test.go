@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -51,4 +52,38 @@ func TestAPeerAwaitsTheAbsentThoughACutAndAnOutageWereBothShort(t *testing.T) {
 	if a.run(22 * time.Second); a.verdicts(lost, cut...)["not_popular"] > 0 {
 		t.Errorf("of an item that the absent have listed, they say %v", a.verdicts(lost, cut...))
 	}
+}
+
+// One peer has most of its neighbours, and some jurors, behind a silent cut. Its own side lists an item, and all but four of that
+// side are back at once with old disks. The neighbours have noticed nothing, and the last head is still fresh.
+func TestNeighboursThatHaveNoticedNoCutDoNotVouchForAnOldDisk(t *testing.T) {
+	a := newArena(t, 84, time.Minute, func(s *roster.Sizes) { s.JurySize = 14 })
+	victim, cut := a.others(1, a.jury.Jurors)[0], slices.Clone(a.jury.Jurors[8:])
+	for _, id := range a.Layout.Neighbours(victim) {
+		if len(cut) < 40 && !slices.Contains(a.jury.Jurors, id) {
+			cut = append(cut, id)
+		}
+	}
+	rest := a.others(len(a.peers)-len(cut), cut)
+	back := rest[:len(rest)-4]
+	a.run(4500 * time.Millisecond)
+	var restores []func()
+	for _, id := range back {
+		restores = append(restores, a.snapshot(id))
+	}
+	a.Drop(scene.Across(cut...))
+	lost := a.item(evidence.Stamp)
+	a.deliver(lost, rest...)
+	a.await("the listing", 5*time.Second, func() bool { return a.flagged(lost, victim) })
+	a.kill(rest...)
+	a.LiftAll()
+	for _, restore := range restores {
+		restore()
+	}
+	a.during(8*time.Second, func() {
+		a.deliver(a.item(evidence.Stamp), cut[:6]...)
+		if got := a.verdicts(lost, back...); got["not_popular"] > 0 {
+			t.Fatalf("of an item that they had listed, the peers with old disks say %v", got)
+		}
+	})
 }
