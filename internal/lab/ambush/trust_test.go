@@ -15,9 +15,9 @@ import (
 )
 
 // distrustful returns a world that takes nobody's word alone, once all are current. It has three sources, and its last third lie.
-func distrustful(t *testing.T, peers roster.ID) *world {
+func distrustful(t *testing.T, peers roster.ID, changes ...func(*roster.Sizes)) *world {
 	t.Parallel()
-	w := newWorld(t, setting{readsAtTick: true}, rulestest.NewDistrustful(sigtest.Backend{}, int(peers)))
+	w := newWorld(t, setting{readsAtTick: true}, rulestest.NewDistrustful(sigtest.Backend{}, int(peers), changes...))
 	w.honest, w.liars = span(0, peers-peers/3), span(peers-peers/3, peers)
 	w.restart(w.Roster.IDs()...)
 	w.awaitTheStart()

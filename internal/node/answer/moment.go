@@ -1,10 +1,13 @@
 package answer
 
 import (
+	"cmp"
+
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	witnessed "tallyfold.org/tallyfold/internal/core/verdict"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -35,6 +38,10 @@ func Now(n Node) Moment {
 	// Entries expire in a tick, a moment before the node publishes its new epoch.
 	if oldest := l.Oldest(); oldest > 0 && m.Epoch > 0 {
 		m.Epoch = max(m.Epoch, oldest+rules.Retain)
+	}
+	// A doubt ends in a tick too, a moment before the node publishes the head that has ended it.
+	if h := standing.Head; h != nil && h.Update().Jury != rules.FirmHead {
+		m.Doubt.Why, m.Doubt.Of = cmp.Or(m.Doubt.Why, witnessed.NoFirmHead), func(evidence.Item) bool { return true }
 	}
 	return m
 }

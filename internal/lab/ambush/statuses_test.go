@@ -1,0 +1,138 @@
+package ambush
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+// Two sources deliver a campaign to every honest peer. One of them is always the first: it lies, or it is the preferred gateway.
+func TestASourceThatStampsFirstBuriesNothing(t *testing.T) {
+	if knownbug.Open(t, "P60", `is not listed after two epochs`) {
+		return
+	}
+	w := distrustful(t, 36)
+	item := w.item(evidence.Stamp)
+	w.stampFor(0, item, w.honest...)
+	w.run(time.Second)
+	w.stampFor(1, item, w.honest...)
+	w.wantListed(item, w.honest[0], len(w.honest))
+}
+
+// A proof has 17 reports at most, as it has 384 in a large network. One of an item's 60 holders has it from a second source.
+func TestTheOnlyStampOfASecondSourceLowersNoCount(t *testing.T) {
+	if knownbug.Open(t, "P62", `with one stamp of the second`) {
+		return
+	}
+	w := distrustful(t, 60, func(s *roster.Sizes) { s.Sample = 17 })
+	var lone, mixed []evidence.Item
+	for i := range roster.ID(20) {
+		lone, mixed = append(lone, w.item(evidence.Stamp)), append(mixed, w.item(evidence.Stamp))
+		for _, holder := range w.Roster.IDs() {
+			w.stampFor(map[roster.ID]int{i: 1}[holder], lone[i], holder)
+			w.stampFor(int(holder%2), mixed[i], holder)
+		}
+	}
+	w.run(2 * w.Genesis.Epoch)
+	mean := func(items []evidence.Item) (sum int) {
+		for _, item := range items {
+			sum += w.count(item)
+		}
+		return sum / len(items)
+	}
+	if mean(mixed) < 45 {
+		t.Fatalf("setting up: the mean count is %d with both sources alike", mean(mixed))
+	}
+	if mean(lone) < 45 {
+		t.Errorf("60 holders have a mean count of %d with one stamp of the second source, and of %d with 30", mean(lone), mean(mixed))
+	}
+}
+
+// The bar rises with a version, and an item that was popular before gets one more holder.
+func TestAHigherCountLeavesAPopularItemPopular(t *testing.T) {
+	if knownbug.Open(t, "P61", `they say map\[.*reported`) {
+		return
+	}
+	w := newTown(t, 36, 20*time.Second)
+	item, all := w.item(evidence.Claim), w.Roster.IDs()
+	w.change(w.Next(3, func(d *roster.Draft) { d.ChangePolicy(w.Genesis).Distrusts = genesis.AnyClaims }))
+	w.runInto(2, 5*time.Second)
+	w.deliver(item, all[:4]...)
+	w.await("the listing", 5*time.Second, func() bool { return w.verdicts(item, all...)[client.Popular] == len(all) })
+	w.runInto(3, 5*time.Second)
+	w.deliver(item, all[4])
+	if w.within(2*w.Genesis.Epoch, func() bool { return w.someSay(client.Reported, item, all) }) {
+		t.Errorf("in epoch %d, of an item that was popular by its count of epoch 2, they say %v", w.epoch(), w.verdicts(item, all...))
+	}
+}
+
+// Six of 36 are replaced, so the bar is 19 in the version's first epoch, and 14 again in the next.
+// An item has 16 honest holders in both. Two liars claim it in the first.
+func TestAHigherCountThatIsOnlyReportedHidesNoPopularOne(t *testing.T) {
+	if knownbug.Open(t, "P61", `they say map\[reported`) {
+		return
+	}
+	w := distrustful(t, 36)
+	item := w.item(evidence.Claim)
+	var keys []*sig.PrivateKey
+	next := w.Next(4, func(d *roster.Draft) {
+		for i, leaver := range w.honest[18:] {
+			keys = append(keys, sig.FromSeed([32]byte{1, byte(i)}))
+			d.Join(keys[i].Public(), w.Version.Network.VoteKey(keys[i]), fmt.Sprintf("newcomer%d.invalid:7400", i))
+			rulestest.Must(0, d.Leave(leaver))
+		}
+	})
+	w.change(next)
+	for _, key := range keys {
+		w.add(key, w.Roster, next.Roster)
+	}
+	w.honest = w.honest[:18]
+	w.runInto(4, 5*time.Second)
+	w.deliver(item, w.liars[:2]...)
+	w.deliver(item, w.honest[:16]...)
+	w.runInto(5, time.Second)
+	w.deliver(item, w.honest[:16]...)
+	if !w.within(2*w.Genesis.Epoch, func() bool { return w.allSay(client.Popular, item) }) {
+		t.Errorf("two epochs after an item had 16 honest holders, they say %v", w.verdicts(item, w.honest...))
+	}
+}
+
+// midTick is a node as its API sees it at the end of a tick: the list is new, and the standing has yet to be published.
+type midTick struct {
+	peer.Machine
+	published peer.Standing
+	now       clock.Time
+}
+
+func (n midTick) Standing() (peer.Standing, clock.Time) { return n.published, n.now }
+
+// Five of nine run, which makes only bare heads once one of them has restarted. The rest then return.
+func TestEveryDenialNamesAFirmHead(t *testing.T) {
+	w := newTown(t, 9, 20*time.Second)
+	item, all, asked := w.item(evidence.Claim), w.Roster.IDs(), w.peers[0]
+	w.kill(all[5:]...)
+	w.restart(all[4])
+	w.run(15 * time.Second)
+	w.restart(all[5:]...)
+	published := asked.Standing()
+	w.await("a denial", 5*w.Genesis.Epoch, func() (denied bool) {
+		answer.Read(midTick{asked, published, w.now(asked.id)}, func(at answer.Moment) {
+			if denied = at.Verdict(item).Status == client.NotPopular; denied && at.Head.Kind != "firm" {
+				t.Errorf("a peer says not_popular, and names a %s head", at.Head.Kind)
+			}
+		})
+		published = asked.Standing()
+		return denied
+	})
+}
