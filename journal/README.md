@@ -185,7 +185,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P16 | [A tally lacked a report that was saved beyond a cut](bugs/a-tally-lacked-a-report-beyond-a-cut.md) |
 | P37, P42 | [In a network of odd size, a minority and one empty disk vouched for each other](bugs/half-of-the-neighbours-were-no-majority.md) |
 | P60 | [A source that stamps first buries an item](bugs/a-source-that-stamps-first-buries-an-item.md) |
-| P61 | [A higher count made a popular item only reported](bugs/a-higher-count-made-a-popular-item-reported.md) |
 | P62 | [The only stamp of a second source lowered a count](bugs/a-second-sources-only-stamp-lowered-a-count.md) |
 | R12, N56 | [An authority with an old disk forked the roster](bugs/old-disk-forked-the-roster.md) |
 | R16, R43 | [A stranger's flood got honest peers dropped](bugs/flood-got-peers-dropped.md) |
@@ -397,6 +396,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P32 | [A peer that had been outvoted could believe its list before it was synced](bugs/an-outvoted-peer-believed-its-list-before-a-sync.md) |
 | P36 | [A follower denied a listing while all its hosts said `stale`](bugs/a-follower-denied-what-its-hosts-doubted.md) |
 | P38, P39 | [A second outage did not renew a doubt](bugs/a-second-outage-did-not-renew-a-doubt.md) |
+| P61, P64 | [A higher count made a popular item only reported](bugs/a-higher-count-made-a-popular-item-reported.md) |
 | P63 | [A denial named a bare head](bugs/a-denial-named-a-bare-head.md) |
 | R1 | [One lying authority of four stopped every version](bugs/hidden-lock-stopped-every-version.md) |
 | R2 | [A stranger filled an authority's memory with TLS certificates](bugs/certificates-filled-an-authority.md) |

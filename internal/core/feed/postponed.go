@@ -30,10 +30,7 @@ type unchecked struct {
 
 // Postpone takes a fetched update unchecked, and says whether it did. Beyond params.WaitingBytes it takes none.
 func (f *Feed) Postpone(now role.Moment, from roster.ID, m wire.Message, u rules.Update) bool {
-	adds := func(e rules.Entry) bool {
-		listed, _ := f.List.LookupSince(e.Item, e.CountedIn)
-		return listed.Count < e.Count
-	}
+	adds := func(e rules.Entry) bool { return !f.List.Has(e) }
 	p := &f.postponed
 	if now.Wall.Sub(u.Time) < params.Fresh || p.bytes >= params.WaitingBytes || slices.ContainsFunc(u.Entries, adds) {
 		return false

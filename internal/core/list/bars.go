@@ -1,11 +1,19 @@
 package list
 
-import "tallyfold.org/tallyfold/internal/rules"
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/rules"
+)
 
 // SetBars is for the list's owner to call whenever it has a new roster.
 func (l *List) SetBars(b rules.Bars) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	// A version that spreads late can change any entry's status, so readers of Changes must begin again.
+	if slices.ContainsFunc(l.epochs, func(t *table) bool { return b.At(t.epoch) != l.bars.At(t.epoch) }) {
+		l.changes, l.cursor, l.losses = nil, l.cursor+1, l.losses+1
+	}
 	l.bars = b
 }
 
@@ -14,4 +22,21 @@ func (l *List) Bars() rules.Bars {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.bars
+}
+
+// outranks says whether a lookup prefers one entry of an item to another. Where the bar has moved, the higher count may be only reported.
+func (l *List) outranks(a, b Entry) bool {
+	popular := func(e Entry) bool { return e.Count > 0 && !l.bars.Reported(e) }
+	if popular(a) != popular(b) {
+		return popular(a)
+	}
+	return a.Count > b.Count
+}
+
+// worth returns the highest count of some epoch that an entry makes needless. One that is only reported stands for none that is popular.
+func (l *List) worth(e Entry, countedIn uint64) int {
+	if l.bars.Reported(e) {
+		return max(0, min(e.Count, l.bars.At(countedIn)-1))
+	}
+	return e.Count
 }

@@ -164,8 +164,8 @@ func TestSettledEntriesAreAListOfTheirOwn(t *testing.T) {
 			settled.Add(e)
 		}
 		e := draw()
-		if best, _ := settled.LookupSince(e.Item, e.CountedIn); l.Settled(e) != (best.Count >= e.Count) {
-			t.Fatalf("%+v is settled: %v; the highest is %d", e, l.Settled(e), best.Count)
+		if l.Settled(e) != settled.Has(e) {
+			t.Fatalf("%+v is settled: %v", e, l.Settled(e))
 		}
 	}
 }

@@ -61,9 +61,6 @@ func TestTheOnlyStampOfASecondSourceLowersNoCount(t *testing.T) {
 
 // The bar rises with a version, and an item that was popular before gets one more holder.
 func TestAHigherCountLeavesAPopularItemPopular(t *testing.T) {
-	if knownbug.Open(t, "P61", `they say map\[.*reported`) {
-		return
-	}
 	w := newTown(t, 36, 20*time.Second)
 	item, all := w.item(evidence.Claim), w.Roster.IDs()
 	w.change(w.Next(3, func(d *roster.Draft) { d.ChangePolicy(w.Genesis).Distrusts = genesis.AnyClaims }))
@@ -80,9 +77,6 @@ func TestAHigherCountLeavesAPopularItemPopular(t *testing.T) {
 // Six of 36 are replaced, so the bar is 19 in the version's first epoch, and 14 again in the next.
 // An item has 16 honest holders in both. Two liars claim it in the first.
 func TestAHigherCountThatIsOnlyReportedHidesNoPopularOne(t *testing.T) {
-	if knownbug.Open(t, "P61", `they say map\[reported`) {
-		return
-	}
 	w := distrustful(t, 36)
 	item := w.item(evidence.Claim)
 	var keys []*sig.PrivateKey
@@ -105,6 +99,21 @@ func TestAHigherCountThatIsOnlyReportedHidesNoPopularOne(t *testing.T) {
 	w.deliver(item, w.honest[:16]...)
 	if !w.within(2*w.Genesis.Epoch, func() bool { return w.allSay(client.Popular, item) }) {
 		t.Errorf("two epochs after an item had 16 honest holders, they say %v", w.verdicts(item, w.honest...))
+	}
+}
+
+// A peer lists an item as popular, and only then gets the version under which it is not.
+func TestAReaderOfChangesLearnsThatALateVersionHasMovedTheBar(t *testing.T) {
+	w := newTown(t, 36, 20*time.Second)
+	item, l := w.item(evidence.Claim), w.peers[0].List()
+	w.runInto(3, time.Second)
+	w.deliver(item, 0, 1, 2, 3)
+	w.wantListed(item, 0, 4)
+	cursor := l.Cursor()
+	w.change(w.Next(3, func(d *roster.Draft) { d.ChangePolicy(w.Genesis).Distrusts = genesis.AnyClaims }))
+	w.await("its new status", 2*w.Genesis.Epoch, func() bool { return w.verdicts(item, 0)[client.Reported] == 1 })
+	if changes, _, kept := l.Changes(cursor, 1); kept && len(changes) == 0 {
+		t.Error("a copy of the list still has the item as popular")
 	}
 }
 
