@@ -136,6 +136,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | Open |
 |---|---|
 | A40, P40 | [One liar can raise the census](bugs/one-liar-raises-the-census.md) |
+| A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
 | D91 | [Liars stretch the fetch that mail waits for](bugs/liars-stretch-the-fetch-that-mail-waits-for.md) |
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
 | L3 | [Late batches multiplied, and the network stayed down](bugs/late-batches-multiplied.md) |
@@ -488,3 +489,4 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | [An applicant could aim an authority's probe at its private network](bugs/a-probe-could-be-aimed-inward.md) |
 | | [Another site's page could probe an API on a LAN address](bugs/other-sites-probe-the-api.md) |
 | | [Strangers could crowd a neighbour's gossip out](bugs/guests-crowd-out-gossip.md) |
+| A61 to A66 | [Liars disturbed the gathering of votes for heads](bugs/liars-disturbed-the-gathering-of-votes.md) |

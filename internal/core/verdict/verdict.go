@@ -52,6 +52,8 @@ type Evidence struct {
 	Firm, Newest *Head
 	// StartsSound says that the peer is a founder that has not run before, or has been told to trust a disk that was sound.
 	StartsSound bool
+	// Newcomer says that it has not run before, and that it started before the version which enrols it began.
+	Newcomer bool
 
 	// Connected says that most neighbours are heard, and bear the clock out.
 	Connected bool
@@ -104,7 +106,8 @@ func Reach(last Verdict, e Evidence) Verdict {
 // snapshot. One that has had no update for a version's notice may have been dropped, with enough others to go on alone.
 func (e Evidence) mayHaveLost(since clock.Time) bool {
 	lapsed := e.Epoch != 0 && e.Genesis.EpochAt(e.Now.Wall) >= e.Epoch+roster.Notice
-	return lapsed || e.Now.LeaptSince(since)
+	beyondSkew := clock.Time{Wall: e.Now.Wall.Add(-clock.Skew), Mono: e.Now.Mono} // An honest clock may go from slow to fast.
+	return lapsed || beyondSkew.LeaptSince(since)
 }
 
 // wall dates a moment by the clock as it is now.
@@ -137,6 +140,8 @@ func (e Evidence) restores(lostAt time.Duration) bool {
 	after := head.Time.Sub(e.wall(lostAt))
 	rank, isWitness := e.Firm.Signers().Rank(e.Self)
 	switch {
+	case lostAt == 0 && e.Epoch != 0 && e.Newcomer: // It has signed and shown nothing.
+		return true
 	case lostAt == 0 && e.Epoch != 0 && e.VouchedByHalf: // Their word is from after the start, and one is in every majority.
 		return true
 	case after <= 0:

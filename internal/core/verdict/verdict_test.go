@@ -49,6 +49,7 @@ func vouched(e *verdict.Evidence)       { e.Vouched = true }
 func vouchedByHalf(e *verdict.Evidence) { e.Vouched, e.VouchedByHalf = true, true }
 func alone(e *verdict.Evidence)         { e.Vouched = false }
 func levelWithAll(e *verdict.Evidence)  { e.LevelWithAll = true }
+func isNew(e *verdict.Evidence)         { e.Newcomer = true }
 func follows(e *verdict.Evidence)       { e.Self = params.FirstGuest }
 func cutOff(e *verdict.Evidence)        { e.Connected, e.Vouched = false, false }
 func back(e *verdict.Evidence)          { e.Connected = true }
@@ -80,6 +81,8 @@ func TestWhenAPeerMayDeny(t *testing.T) {
 		{"a late one alone", "", []change{firm(21 * s)}},
 		{"a follower with one alone", verdict.Unsound, []change{follows, firm(8 * s)}},
 		{"a follower with a later one", "", []change{follows, firm(9 * s)}},
+		{"a newcomer with one alone", "", []change{isNew, firm(s)}},
+		{"a newcomer whose clock leaps", verdict.Unsound, []change{isNew, firm(s), leaps}},
 		{"all are back", "", []change{levelWithAll, has(head(rules.FirmHead, s, nil, ids))}},
 		{"all signed, but one is not level", verdict.Unsound, []change{has(head(rules.FirmHead, s, nil, ids))}},
 		{"all signed before an outage", verdict.Unsound, []change{levelWithAll, has(head(rules.FirmHead, s, ids, nil))}},

@@ -27,7 +27,7 @@ func sums(head rules.Proposal, lyingPaths int, lie func(liars, honest []roster.I
 			if path == lyingPaths {
 				told = truth
 			}
-			b.add(committee, claim{told, Source{roster.ID(path), members[path]}})
+			b.add(committee, claim{told, Source{roster.ID(path), members[path], true}})
 		}
 	}
 	return b

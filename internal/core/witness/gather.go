@@ -43,18 +43,7 @@ func (w *Witness) gather(now role.Moment, h *hearing, heard func(roster.ID) bool
 
 // TakeVotes takes a neighbour's own vote, or a committee's from along a path. It returns false if no honest peer would have sent them.
 func (w *Witness) TakeVotes(from roster.ID, m wire.Message) (honest bool) {
-	var boxes []*box
-	if m.Routed != w.seat.Rules.Layout.Meshed() {
-		for _, b := range w.ballots {
-			boxes = append(boxes, b.box)
-		}
-	} else if !m.Routed {
-		for _, h := range w.hearings {
-			if h.gathering != nil {
-				boxes = append(boxes, h.gathering.box)
-			}
-		}
-	}
+	boxes, honest := w.boxesFor(from, m)
 	// Sums can be added only if they share no voter. So each is of one group: a committee, or a single witness.
 	sender, groupOf := from, func(id roster.ID) int { return int(id) }
 	if m.Routed {
@@ -66,10 +55,34 @@ func (w *Witness) TakeVotes(from roster.ID, m wire.Message) (honest bool) {
 			if !votes.Fit(b.witnesses) || slices.ContainsFunc(votes.All().Voters(b.witnesses), stranger) {
 				return false
 			}
-			b.add(groupOf(sender), claim{votes, Source{from, m.Origin}})
+			b.add(groupOf(sender), claim{votes, Source{from, m.Origin, m.Routed}})
 		}
 	}
-	return true
+	return honest
+}
+
+// boxesFor returns those that may take a message's votes, or false if no witness asks for votes by that way.
+func (w *Witness) boxesFor(from roster.ID, m wire.Message) (boxes []*box, honest bool) {
+	layout := w.seat.Rules.Layout
+	if !m.Routed && !layout.Meshed() {
+		if w.committeeOf(from) != w.seat.Committee() { // Its vote may be true, but the proposer would refuse a sum that had it.
+			return nil, false
+		}
+		for _, h := range w.hearings {
+			if h.gathering != nil {
+				boxes = append(boxes, h.gathering.box)
+			}
+		}
+		return boxes, true
+	}
+	// A liar on a path could otherwise cost a check in the name of every witness.
+	if m.Routed && (layout.Meshed() || m.Origin != layout.At(w.committeeOf(m.Origin), m.Path)) {
+		return nil, false
+	}
+	for _, b := range w.ballots {
+		boxes = append(boxes, b.box)
+	}
+	return boxes, true
 }
 
 func (w *Witness) committeeOf(id roster.ID) int {

@@ -35,18 +35,11 @@ func (w *Witness) propose(now role.Moment, heard func(roster.ID) bool) {
 			w.ask(b.proposed, heard)
 		}
 	}
-	kinds := []int{rules.FirmHead, rules.BareHead}
-	if w.closed {
-		if _, anchored := w.book.Anchor(v.Later[0], v.Roster, now.Epoch+1); anchored {
-			return
-		}
-		kinds = []int{rules.ClosingHead}
-	}
 	rank, _ := w.panels.Witnesses(now.Epoch).Rank(w.seat.Self)
-	for _, kind := range kinds {
-		if w.isDue(now, rank, kind) && w.book.Valid(v.Period(now.Epoch)) && w.open(now, kind, heard) {
+	for kind := rules.BareHead; kind <= rules.ClosingHead; kind++ {
+		if w.wants(now, kind) && w.isDue(now, rank, kind) && w.book.Valid(v.Period(now.Epoch)) && w.open(now, kind, heard) {
 			// The later the rank, the more seldom it tries. Or after a long outage all would, all the time.
-			w.againAt[kind] = now.Mono + params.HeadRation + w.wait(now, rank)*time.Duration(1+rank/params.Proposers)
+			w.againAt[kind] = now.Mono + params.Idle + w.wait(now, rank)*time.Duration(1+rank/params.Proposers)
 		}
 	}
 }
@@ -60,10 +53,7 @@ func (w *Witness) ballotTime(now role.Moment) time.Duration {
 }
 
 func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
-	due := w.due(kind)
-	if kind == rules.FirmHead && rank >= params.Proposers { // Bare heads show that it is not proposers that are lacking.
-		due = max(due, w.due(rules.BareHead))
-	}
+	due := w.due(now, rank, kind)
 	if now.Mono < max(due+w.wait(now, rank), w.againAt[kind]) {
 		return false
 	}
@@ -118,7 +108,8 @@ func (w *Witness) ask(m wire.Message, heard func(roster.ID) bool) {
 func (w *Witness) certify(now role.Moment, checks *int) {
 	v := w.seat.Rules
 	w.ballots = slices.DeleteFunc(w.ballots, func(b *ballot) bool {
-		overtaken := b.Jury != rules.ClosingHead && w.book.Made(b.Version, b.Jury) > b.opened-params.Idle/2
+		other := w.book.Prompt(b.Version, b.Jury)
+		overtaken := other != nil && other.Made > b.opened-params.Idle/2
 		if overtaken || now.Mono > b.opened+params.BallotLife {
 			return true
 		}

@@ -109,7 +109,7 @@ func (w *Witness) turn(now role.Moment, rank, kind int) time.Duration {
 	if rank == 0 && kind != rules.BareHead {
 		return 0
 	}
-	return w.due(kind) - params.Idle/2 + w.wait(now, rank)/2
+	return w.due(now, rank, kind) - params.Idle/2 + w.wait(now, rank)/2
 }
 
 // attend votes, and gathers votes.
@@ -126,11 +126,11 @@ func (w *Witness) attend(now role.Moment, heard func(roster.ID) bool, checks *in
 		if h.vote == nil && !h.refused && w.mayJudge(h.Proposal) {
 			w.judge(now, h)
 		}
-		if h.vote != nil {
-			w.send(h.vote.ForEach(h.askers)...)
-			h.askers = nil
+		if h.vote == nil { // Nor does it ask its mates, or liars could have each member copy junk to all of them.
+			continue
 		}
-		if h.gathering != nil {
+		w.send(h.vote.ForEach(h.askers)...)
+		if h.askers = nil; h.gathering != nil {
 			w.gather(now, h, heard, checks)
 		}
 	}

@@ -52,7 +52,10 @@ type Output struct {
 }
 
 // Source is the link on which a message came, and its origin if it is routed. The liar may be anywhere between.
-type Source struct{ Link, Origin roster.ID }
+type Source struct {
+	Link, Origin roster.ID
+	Routed       bool
+}
 
 // New returns nil if the peer is no witness.
 func New(seat role.Seat, panels *rules.Panels, book feed.Book, random *rand.Rand, now role.Moment) *Witness {
@@ -88,19 +91,42 @@ func (w *Witness) send(messages ...wire.Message) {
 	w.out.Messages = append(w.out.Messages, messages...)
 }
 
-// due returns when the first rank should propose a head of some kind.
-//
-// Only a certified head puts that off, so a liar gains nothing by keeping the votes for its own.
-func (w *Witness) due(kind int) time.Duration {
-	version := w.seat.Rules.Roster.Version
-	firm := max(w.book.Made(version, rules.FirmHead), w.restedAt-params.Idle)
-	switch kind {
-	case rules.FirmHead:
-		return firm + params.Idle
-	case rules.BareHead:
-		return max(firm+params.BareAfter, w.book.Made(version, rules.BareHead)+params.Idle)
+// wants says whether heads of some kind are of use now.
+func (w *Witness) wants(now role.Moment, kind int) bool {
+	if kind != rules.ClosingHead || !w.closed {
+		return kind != rules.ClosingHead && !w.closed
 	}
-	return max(w.closedAt, w.restedAt)
+	_, anchored := w.book.Anchor(w.seat.Rules.Later[0], w.seat.Rules.Roster, now.Epoch+1)
+	return !anchored
+}
+
+// due returns from when a rank waits to propose a head of some kind. If that is of no use, the wait never begins.
+//
+// Only a certified head puts it off, so a liar gains nothing by keeping the votes for its own.
+func (w *Witness) due(now role.Moment, rank, kind int) time.Duration {
+	firm := max(w.last(now, rank, rules.FirmHead), w.restedAt-params.Idle)
+	switch {
+	case !w.wants(now, kind):
+		return now.Mono
+	case kind == rules.ClosingHead:
+		return max(w.closedAt, w.restedAt)
+	case kind == rules.FirmHead && rank < params.Proposers: // To later ranks, bare heads show that it is not proposers that are lacking.
+		return firm + params.Idle
+	}
+	return max(firm+params.BareAfter, w.last(now, rank, rules.BareHead)+params.Idle)
+}
+
+// last returns when the last head of some kind was proposed. A later rank than its proposer's goes by when it came:
+// on busy machines a ballot takes longer than a rank's wait, and each rank that joined in would add to their load.
+func (w *Witness) last(now role.Moment, rank, kind int) time.Duration {
+	h := w.book.Prompt(w.seat.Rules.Roster.Version, kind)
+	if h == nil {
+		return -params.Fresh
+	}
+	if by, _ := h.Signers().Rank(h.Update().Proposer); by < rank && h.Signers().Epoch == now.Epoch {
+		return h.Came
+	}
+	return max(h.Made, h.Came-params.Idle) // Or several ranks would be overdue at once.
 }
 
 // wait returns how much longer than the first a rank waits.

@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/witness"
 	"tallyfold.org/tallyfold/internal/lab/scene"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -100,4 +101,74 @@ func TestHeadsTakeNoLinksOfTheirOwn(t *testing.T) {
 		}
 	})
 	a.run(2 * params.Idle)
+}
+
+// Each would have a member ask all its mates. No closing head is due, so no other puts a rank's turn off.
+func TestLateRanksHaveNoVotesGathered(t *testing.T) {
+	a := newArena(t, 84, 5*time.Minute)
+	a.run(20 * time.Second)
+	late := a.Witnesses(1).Jurors[2*params.Proposers:][:params.Proposers]
+	a.Watch(scene.Heads).Do(func(from, _ roster.ID, m wire.Message) {
+		if head := headIn(m); slices.Contains(late, head.Proposer) {
+			t.Fatalf("peer %d asks for votes for a late rank's %s head", from, rules.HeadKinds[head.Jury])
+		}
+	})
+	for kind := rules.BareHead; kind <= rules.ClosingHead; kind++ {
+		for _, liar := range late {
+			head, mate := a.Head(kind, a.wall()), a.mates(liar)[0]
+			head.Proposer = liar
+			_, seat := a.place(mate)
+			a.say(liar, a.proposed(head).Along(seat, liar, mate), mate)
+		}
+	}
+	a.run(params.HeadLife)
+}
+
+// Each attack must show its sign on heads, which a run without it does not.
+func TestAttacksOnHeadsReachHonestPeers(t *testing.T) {
+	t.Parallel()
+	calm := play(t, trace.Line{})
+	heads := func(s *stage) (proposed []rules.Proposal) {
+		for _, m := range slices.Concat(s.said, s.heard) {
+			if scene.Heads.Has(m) {
+				proposed = append(proposed, headIn(m))
+			}
+		}
+		return proposed
+	}
+	for attack, shows := range map[string]func(*stage) bool{
+		trace.Hurry: func(s *stage) bool {
+			return s.saying(func(m wire.Message) bool { return headIn(m).Jury == rules.BareHead }, scene.Heads) > 0
+		},
+		trace.Stall: func(s *stage) bool { // The first rank lies, so an honest one has had to propose.
+			return s.saying(nil, scene.Heads) > 0 && slices.ContainsFunc(s.heard, scene.Heads.Has)
+		},
+		trace.Equivocate: func(s *stage) bool {
+			all := heads(s)
+			return slices.ContainsFunc(all, func(h rules.Proposal) bool { return h.Time.Sub(all[0].Time).Abs() == time.Millisecond })
+		},
+	} {
+		if s := play(t, trace.Line{Attack: attack}); !shows(s) || shows(calm) {
+			t.Errorf("%s: the sign shows with it: %v, and without: %v", attack, shows(s), shows(calm))
+		}
+	}
+}
+
+// The liar has just lost its disk, and the head names what nobody has.
+func TestLiarsVoteFalselyForHeads(t *testing.T) {
+	t.Parallel()
+	for attack, holds := range map[string]bool{trace.Vouch: true, trace.Spoil: false} {
+		s := play(t, trace.Line{Attack: attack})
+		liar, head := s.liars[0], s.Head(rules.FirmHead, s.wall(), rules.Name{Period: s.Period(epoch)})
+		head.Proposer, s.said = s.honest[0], nil
+		s.boot(liar)
+		s.during(2*time.Second, func() { s.say(head.Proposer, s.proposed(head), liar) })
+		asSound := func(m wire.Message) bool {
+			votes, _ := witness.ReadVoted(m, head.Name())
+			return votes.Sound.Count() == 1 && s.AllHold(s.Signers(head), votes, head.Digest()) == holds
+		}
+		if s.saying(asSound, scene.HeadVotes) == 0 {
+			t.Errorf("%s: it gave no such vote", attack)
+		}
+	}
 }
