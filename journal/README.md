@@ -187,7 +187,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P37, P42 | [In a network of odd size, a minority and one empty disk vouched for each other](bugs/half-of-the-neighbours-were-no-majority.md) |
 | P60 | [A source that stamps first buries an item](bugs/a-source-that-stamps-first-buries-an-item.md) |
 | P62 | [The only stamp of a second source lowered a count](bugs/a-second-sources-only-stamp-lowered-a-count.md) |
-| R12, N56 | [An authority with an old disk forked the roster](bugs/old-disk-forked-the-roster.md) |
+| R12, N56, R110 | [An authority with an old disk forked the roster](bugs/old-disk-forked-the-roster.md) |
 | R16, R43 | [A stranger's flood got honest peers dropped](bugs/flood-got-peers-dropped.md) |
 | R17, D62 | [Lying members crowded applicants out of the ballots](bugs/liars-crowded-out-applicants.md) |
 | S1, K2, P1 | [A saved report was lost with its probes](bugs/a-report-was-lost-with-its-probes.md) |

@@ -12,7 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/service"
 )
 
-const cutOffWarning = "No more than a third of the peers are checking in, so the fault may be this authority's. It does not count this time as anyone's absence."
+const cutOffWarning = "Under half of the peers have checked in lately, so the fault may be this authority's. It does not count this time as anyone's absence."
 
 const crowdedWarning = "This authority has too many connections, and is closing some. It counts this time as the absence only of peers that it cannot dial."
 
@@ -52,7 +52,7 @@ func describeAuthority(out io.Writer, status service.Status) {
 		fmt.Fprintln(out, cutOffWarning)
 	}
 	if status.Waking {
-		fmt.Fprintln(out, "It does not vote yet: it cannot tell that its disk is the latest, and waits to hear the others. See `tallyfold authority resume --help`.")
+		fmt.Fprintln(out, "It does not vote yet: it cannot tell that its disk is the latest, and waits to hear the other authorities, or half of the members. See `tallyfold authority resume --help`.")
 	}
 	if status.Copied {
 		fmt.Fprintln(out, "Its folder seems to have been restored or moved, and so may be an old copy.")
@@ -93,7 +93,8 @@ func newResume(dir *string) *cobra.Command {
 		Use:   "resume",
 		Short: "Have the running authority vote without waiting for the others, or for a lost record",
 		Long: `After a reboot an authority waits until it has heard the others, since its disk may be a snapshot.
-So does one whose folder is a copy; if that is the only authority, it waits for you.
+If there are none, or they were rebooted too, it waits for half of the members to check in.
+One whose folder is a copy waits likewise; if that is the only authority, it waits for you.
 Resume gives your word that the folder has every version and vote that it ever signed. If not,
 this can split the network: first copy rosters/ from a member that is up to date, and restart.
 

@@ -1,6 +1,7 @@
 # A stranger's flood got honest peers dropped (R16, R43)
 
-Tests: `service.TestAFloodClosesItsOwnConnections`, `TestNobodyIsAbsentWhileTheDoorClosesConnections`. **Still open:** `registry.TestACutDoesNotHandTheRosterToTheLiars`.
+Tests: `service.TestAFloodClosesItsOwnConnections`, `TestNobodyIsAbsentWhileTheDoorClosesConnections`. For cuts: `registry.TestACutDoesNotHandTheRosterToTheLiars`, `service.TestMembersThatOthersCanReachAreNotDropped`, `TestLiarsCannotKeepAbsenceGoingWithoutAnHonestSearch`.
+**Still open:** `registry.TestASplitInHalvesDoesNotHandTheRosterToTheLiars`.
 
 **How it showed.** In a flood of idle connections, peers 300 ms away never finished a check-in, and were dropped. Near ones kept the absence clock going.
 
@@ -10,11 +11,21 @@ Tests: `service.TestAFloodClosesItsOwnConnections`, `TestNobodyIsAbsentWhileTheD
 The first case, rerun at 7,500 connections a second: the far peers had 45 check-ins answered and none failed (at 10,000 it had been none and 54), and nobody was dropped.
 That run depended on the machine's speed, so it is replaced by the two tests above, which put a whole flood between a peer's handshake and its check-in.
 
-**What remains.** A cut of three days that spares the liars and one honest peer still drops the rest. It looks the same as an exodus, from which a network must recover by itself.
-Stopping the clock at two fifths would pass the test, and still leave 100 liars of 121. No threshold will do: a cut that spares 100 liars and 50 honest peers of 300 looks in every way like an exodus of half, which must end in the same drops.
+**A cut did the same.** Three days that spared the liars and one honest peer dropped the rest. The options, weighed by argument:
 
-**Left to try.** That holds only of a cut between the members too. Those who are cut off from the authorities alone could have neighbours carry their signed check-ins.
-One honest member that gets through would then speak for all, and if none does, the clock already stops.
+| option | why not alone |
+|---|---|
+| stop the clock under a half, not a third | a cut at the authorities' own links that spares 50 honest peers of 300 still works |
+| those who are cut off give signed notes to neighbours | they cannot know who gets through, so each must tell all; and every member would do so whenever an authority is down |
+| count a carried note as a check-in | worse than before: with no honest peer getting through, liars carry just enough notes to keep the clock going |
+| the authority names the silent, and callers fetch their notes | whoever makes the cut lets the first hello through, and not the one with the notes |
+
+Built: the first and the last together, and only a check-in that reports on its search keeps the clock going. With half searching, a sixth are honest searchers, and each dials 64 of at most a half.
+So each silent peer is dialled by 21 honest ones in a round of check-ins, on average, at any size; where 64 or fewer are silent, by all. A note is written without waiting, like a seal, so no flood of guests withholds it.
+The price: an exodus of between a half and two thirds now needs the operators, and the address of a peer that has gone is dialled about a hundred times an epoch for each authority until it is dropped.
+
+**What remains.** A cut that parts 150 honest peers from the authorities and from the other 50, while 100 liars keep quiet about them, gives the authorities the very messages of an exodus of half.
+That must end in those drops, if a network is to recover from it by itself. The same holds of fewer peers that are cut off from everybody. They return by themselves after the cut.
 
 **Attacked.** The fix held, but a stranger who kept the door full put off every drop, and so the recovery from an exodus (R43: `service.TestAStrangerCannotPutOffTheRecoveryFromAnExodus`).
 Stopping the clock only for peers of the networks that lose connections would not stop a stranger who has many. So an authority in a flood dials every member, and counts that time against those whose ports take no connection.

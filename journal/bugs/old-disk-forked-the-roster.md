@@ -1,4 +1,4 @@
-# An authority with an old disk forked the roster (R12, N56)
+# An authority with an old disk forked the roster (R12, N56, R110)
 
 Tests: `service.TestAnAuthorityWithAnOldDiskSignsNoSecondRoster`, `TestALoneAuthorityWithAnOldDiskHearsThePeersFirst`, `agree.TestAPartyThatRecoversCastsNoSecondVote`.
 
@@ -18,11 +18,13 @@ A snapshot of a whole disk has those times too (`TestAnAuthorityFromASnapshotAnd
 So the votes have a random mark, and a memo of the latest is kept in `/dev/shm`. With the right memo an authority votes at once; with a wrong one, or none, it has the strict wait.
 That replaces the epoch's wait of four or more, and the endless wait of two or three after a mere restart. `TestRestartsInMidVote` and its neighbours again run with two of three, and no operator's word.
 
-**Still open:** `TestALoneAuthorityThatBootsFromASnapshotCannotFork`. It has nobody to ask, and sees what it would after any reboot. To be safe it would need its operator after each.
-A snapshot with the machine's memory is a second running copy, which nothing in it can know.
+A lone authority that booted from a snapshot still forked, and we had argued that it has nobody to ask. It has the members. And several that all booted from snapshots vouched for each other (R110).
+So a check-in names the member's latest version, and an authority's state says whether it is unsure. One with no memo, and too few sure colleagues, waits until half of the members have named its own version
+(`TestALoneAuthorityThatBootsFromASnapshotCannotFork`, `TestAuthoritiesThatAllBootFromSnapshotsLearnFromTheMembers`). A third would have let the liars and one lagging member do it; over half would stop the recovery from an exodus of half.
+It does not dial them: that would need a second signed exchange, to save a wait of under half an hour among 1,000 peers, and about four hours from 10,000, by arithmetic.
 
-**Left to try.** That argument is too strong: it has the members to ask. With no memo it could wait until over a third of them have checked in since its start, and not merely for an epoch. That would pass the test with no operator.
-It would still fork if only liars had the lost version. And members may have been told not to check in for hours, so it would have to call them.
+**Still open:** `TestASnapshotCannotForkThoughHalfOfTheMembersDenyTheLostVersion`. If the lost version reached only liars and members that are now away, all that the authority hears is as after a plain reboot.
+Even hearing every member would not do, as it may have reached only liars. A snapshot with the machine's memory is a second running copy, which nothing in it can know.
 
 **Cost.** Of up to four authorities, one that is rebooted while another is down, or silent, does not vote until that returns or its operator acts. There is a small file outside the authority's folder.
 

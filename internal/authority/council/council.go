@@ -49,6 +49,8 @@ type State struct {
 	Signature *sig.Signature `json:"signature,omitempty"`
 	// Restored says that it comes from an old copy, which may have forgotten votes and versions.
 	Restored bool `json:"restored,omitempty"`
+	// Unsure says that it has been rebooted, and has yet to find out whether from a snapshot.
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // Votes is what an authority must remember through a restart.

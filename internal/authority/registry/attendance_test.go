@@ -12,17 +12,24 @@ import (
 )
 
 // Of 300 peers 100 lie. For three days the authorities are cut off from all honest peers but one. The liars can still reach them.
-func TestACutDoesNotHandTheRosterToTheLiars(t *testing.T) {
+func TestACutDoesNotHandTheRosterToTheLiars(t *testing.T) { cutSparing(t, 1) }
+
+// The cut leaves the authorities with the liars and 50 honest peers, none of which can reach the other 150.
+func TestASplitInHalvesDoesNotHandTheRosterToTheLiars(t *testing.T) {
 	if knownbug.Open(t, "R16", `with no operator asked, the next version has`) {
 		return
 	}
+	cutSparing(t, 50)
+}
+
+func cutSparing(t *testing.T, honest roster.ID) {
 	const peers, liars, absence = 300, 100, 72 * time.Hour
 	w := authoritytest.New(t, 4, peers)
 	var a registry.Attendance
 	a.Follow(w.Roster)
 	for range 73 {
 		a.Advance(time.Hour, absence)
-		for id := range roster.ID(liars + 1) {
+		for id := range liars + honest {
 			a.Hear(id)
 		}
 	}
@@ -40,7 +47,13 @@ func TestARollThatReachesFewDropsNobody(t *testing.T) {
 	const absence = 72 * time.Hour
 	var a registry.Attendance
 	a.Follow(authoritytest.New(t, 1, 9).Roster)
+	for id := range roster.ID(9) {
+		a.Hear(id)
+	}
 	for range 20 {
+		for liar := range roster.ID(3) {
+			a.Hear(liar)
+		}
 		a.EndRoll([]roster.ID{3, 4, 5, 6, 7, 8}, absence)
 	}
 	if absent := a.Silent(absence); len(absent) > 0 {

@@ -82,7 +82,8 @@ func TestAttendance(t *testing.T) {
 	}{
 		{"not yet absent", 7, 72, nil},
 		{"absent", 7, 73, []roster.ID{7, 8}},
-		{"most are lost", 4, 73, []roster.ID{4, 5, 6, 7, 8}},
+		{"nearly half are lost", 5, 73, []roster.ID{5, 6, 7, 8}},
+		{"the liars and one more get through", 4, 1000, nil},
 		{"only a third get through", 3, 1000, nil},
 	} {
 		var a registry.Attendance

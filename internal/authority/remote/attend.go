@@ -116,7 +116,7 @@ const warnAfter = 3
 func (a attendant) checkIn(ctx context.Context, authority Contact, key *sig.PrivateKey, failures *int) time.Duration {
 	c := Dial(key, authority)
 	defer c.Close()
-	answer, err := c.Greet(ctx, Hello{}, a.directory, a.rosters)
+	answer, err := c.CheckIn(ctx, a.directory, a.rosters)
 	if authority.Former() { // It is asked only for the way to its successors, and may well have stopped.
 		if len(a.directory.Contacts()) == 0 {
 			return jitter(a.epoch)

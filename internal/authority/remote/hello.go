@@ -12,6 +12,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/link"
 )
 
 // Prefix begins every path. It names the protocol version that last changed what is said here.
@@ -32,6 +33,11 @@ type Hello struct {
 	Request  *change.Change `json:"request,omitempty"`
 	Withdraw bool           `json:"withdraw,omitempty"` // a member takes its request back
 	Contact  *Contact       `json:"contact,omitempty"`  // an authority's own
+
+	Latest uint64 `json:"latest,omitempty"` // a running member's latest roster version
+	// Searched says that the caller has just dialled those whom an Answer missed. Notes has what they gave.
+	Searched bool        `json:"searched,omitempty"`
+	Notes    []link.Note `json:"notes,omitempty"`
 }
 
 // Answer is the answer to a Hello.
@@ -41,6 +47,7 @@ type Answer struct {
 	Next     time.Duration `json:"next"`              // when to check in again
 	Dropped  string        `json:"dropped,omitempty"` // the caller's last address, if it was dropped for absence and may return
 	SeenAs   string        `json:"seen_as"`           // the caller's IP address
+	Missing  []roster.ID   `json:"missing,omitempty"` // some silent members, for a member to search for
 
 	// A request gets one of these, in words for a person.
 	Refusal  string `json:"refusal,omitempty"`

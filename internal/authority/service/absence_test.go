@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/registry"
+	"tallyfold.org/tallyfold/internal/authority/remote"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -44,7 +45,7 @@ func TestLoweringAbsenceDropsNoPeerThatChecksIn(t *testing.T) {
 					continue
 				}
 				member, _ := w.Roster.Key(id)
-				next := s.checkIn(member).Next
+				next := s.checkIn(member, remote.Hello{Searched: true}).Next
 				if due[id] = now.Add(next - time.Duration(random.Int64N(int64(next/2)))); id < liars { // The first is as in remote.Attend.
 					due[id] = now.Add(10 * time.Minute)
 				}

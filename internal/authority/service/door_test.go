@@ -88,7 +88,7 @@ func halfAway(t *testing.T, running roster.ID) (knock func(), absentAfter func(m
 	return knock, func(meanwhile func()) int {
 		for end := now.Add(2 * s.config.Absence.Duration); now.Before(end); now = now.Add(s.poll) {
 			for _, near := range h.peers[:3] {
-				s.checkIn(near.Public())
+				s.checkIn(near.Public(), remote.Hello{Searched: true})
 			}
 			meanwhile()
 			check(t, s.step(now))

@@ -174,7 +174,9 @@ func (h *hall) checkIn(authorities int, peers ...*sig.PrivateKey) {
 		for remote.Sleep(contextOf(h.t), h.genesis.Epoch/4) {
 			for i := range authorities {
 				for _, key := range peers {
-					h.hello(i, key, remote.Hello{})
+					c := remote.Dial(key, h.contacts[i])
+					_, _ = c.CheckIn(contextOf(h.t), h.outside.Directory, h.outside) // The authority may be down.
+					c.Close()
 				}
 			}
 		}

@@ -16,7 +16,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
-// maxHello has room for a card and a pass.
+// maxHello has room for a card and a pass, or for the notes of a search.
 const maxHello = 8 << 10
 
 func (s *service) hello(w http.ResponseWriter, r *http.Request) {
@@ -39,7 +39,7 @@ func (s *service) hello(w http.ResponseWriter, r *http.Request) {
 		progress, refusal = s.consider(remote.WithCaller(r.Context(), r.RemoteAddr), caller(r), *hello.Request)
 	}
 	// This comes second, so that a refusal of what has just been granted names the version that did so.
-	answer := s.checkIn(caller(r))
+	answer := s.checkIn(caller(r), hello)
 	answer.SeenAs, _, _ = net.SplitHostPort(r.RemoteAddr)
 	if answer.Progress = progress; refusal != nil {
 		answer.Refusal = refusal.Error()
@@ -64,7 +64,7 @@ func (s *service) takeTurn(authority sig.PublicKey) bool {
 	return !busy
 }
 
-func (s *service) checkIn(key sig.PublicKey) remote.Answer {
+func (s *service) checkIn(key sig.PublicKey, hello remote.Hello) remote.Answer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	answer := remote.Answer{Contacts: s.Directory.Contacts()}
@@ -75,7 +75,7 @@ func (s *service) checkIn(key sig.PublicKey) remote.Answer {
 		s.log.Error("cannot do its part in the next version", "error", err)
 	}
 	if id, enrolled := s.base.Find(key); enrolled {
-		s.attendance.Hear(id)
+		answer.Missing = s.attend(id, hello, time.Now())
 	}
 	answer.Latest, answer.Dropped = s.base.Roster.Version, s.registry.LastAddress(key)
 	answer.Next = s.checkInEvery()

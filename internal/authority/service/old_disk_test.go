@@ -11,7 +11,6 @@ import (
 	"tallyfold.org/tallyfold/internal/authority/authoritytest"
 	"tallyfold.org/tallyfold/internal/authority/change"
 	"tallyfold.org/tallyfold/internal/authority/remote"
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // Three authorities have heard each other. 0 and 1 sign version 2 while 2 is down.
@@ -90,6 +89,7 @@ func forkOfFour(t *testing.T, oldDisk func(*meeting) (restore func() *service)) 
 	replace(t, m.folder(3), twin)
 	s[1], s[3] = restore(), m.open(3)
 	check(t, Resume(m.folder(3)))
+	m.say(1, []int{0, 1, 2}, s...) // So that it is not the members' silence that holds them back.
 	if m.expel(4, 1, 2, 3); m.sit(10, s[2], s[1], s[3]) {
 		t.Fatalf("there are two signed rosters of version 2: %.8x and %.8x", s[0].Roster(2).Digest(), s[2].Roster(2).Digest())
 	}
@@ -172,9 +172,6 @@ func TestNoSnapshotOfADiskPassesForTheLatest(t *testing.T) {
 // It sees just what it would after any reboot, while its peers are out of reach.
 func TestALoneAuthorityThatBootsFromASnapshotCannotFork(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "R12", `it signed a second version 2`) {
-		return
-	}
 	m := newMeeting(t, 1)
 	s := m.open(0)
 	m.sit(2, s)
@@ -195,7 +192,9 @@ func TestAnAuthorityVotesAgainAfterAReboot(t *testing.T) {
 	for i := range 4 {
 		dropMemo(m.folder(i))
 	}
-	m.sit(1, m.open(0), m.open(1), m.open(2), m.open(3))
+	s := []*service{m.open(0), m.open(1), m.open(2), m.open(3)}
+	m.say(1, []int{0, 1, 2}, s...)
+	m.sit(1, s...)
 	if m.expel(5, 0, 1, 2); !m.sit(3, m.open(0), m.open(1), m.open(2)) {
 		t.Error("they make no version")
 	}
@@ -226,7 +225,8 @@ func TestALoneAuthorityThatWasRestoredWaitsForItsOperator(t *testing.T) {
 	restore()
 	m.expel(4, 0)
 	for range 2 { // A restart does not end the doubt.
-		if m.sit(5, m.open(0)) {
+		copied := m.open(0)
+		if m.say(1, []int{0, 1, 2}, copied); m.sit(5, copied) {
 			t.Fatal("it signed a second version 2")
 		}
 	}
@@ -253,7 +253,9 @@ func TestANewFolderWithAnOldKeyIsTakenForACopy(t *testing.T) {
 		check(t, WriteConfigFor(m.folder(0), config, made.Public()))
 		m.expel(5, 0)
 		for range 2 { // A restart does not end the doubt.
-			if m.sit(5, m.open(0)); (m.latest(0).Version == 1) != old {
+			s := m.open(0)
+			m.say(1, []int{0, 1, 2}, s)
+			if m.sit(5, s); (m.latest(0).Version == 1) != old {
 				t.Fatalf("with an old key (%v) it has come to version %d", old, m.latest(0).Version)
 			}
 		}
@@ -339,7 +341,8 @@ func TestRestoredAuthoritiesDoNotVouchForEachOther(t *testing.T) {
 		}
 		m.expel(4, 0, 1, 2, 3)
 		for range 2 { // A restart does not end the doubt.
-			if s = openAll(); m.sit(3, s...) {
+			s = openAll()
+			if m.say(1, []int{0, 1, 2}, s...); m.sit(3, s...) {
 				t.Fatalf("with %d restored, there are two signed rosters of version 2", restored)
 			}
 		}
@@ -375,7 +378,8 @@ func TestAuthoritiesThatAreRestoredWithNoVotesDoNotVouchForEachOther(t *testing.
 	}
 	m.expel(4, 0, 1, 2, 3)
 	for range 2 { // A restart does not end the doubt.
-		if s = openAll(); m.sit(3, s...) {
+		s = openAll()
+		if m.say(1, []int{0, 1, 2}, s...); m.sit(3, s...) {
 			t.Fatal("there are two signed rosters of version 2")
 		}
 	}
@@ -407,6 +411,7 @@ func TestAuthoritiesWhoseFoldersChangeHandsGoOn(t *testing.T) {
 	if !s[3].copied {
 		t.Error("a copy passes for the original once it has changed hands")
 	}
+	m.say(1, []int{0, 1, 2}, s...)
 	if m.expel(5, 0, 1, 2); !m.sit(3, s...) {
 		t.Error("they make no version")
 	}
@@ -421,13 +426,17 @@ func TestABackupByHardLinksIsACopyThoughItIsPutBackFileByFile(t *testing.T) {
 	time.Sleep(20 * time.Millisecond) // Files' times are coarse.
 	check(t, exec.Command("cp", "-al", dir, linked).Run())
 	m.handOver(0)
-	if m.expel(5, 0); !m.sit(4, m.open(0)) {
+	s := m.open(0)
+	m.say(1, []int{0, 1, 2}, s)
+	if m.expel(5, 0); !m.sit(4, s) {
 		t.Fatal("the test's setting failed: there is no version 2")
 	}
 	check(t, exec.Command("sh", "-c", `rm -r "$1"/* && mv "$2"/* "$1"`, "sh", dir, linked).Run())
 	m.handOver(0)
 	dropMemo(dir)
-	if m.expel(4, 0); m.sit(5, m.open(0)) {
+	s = m.open(0)
+	m.say(1, []int{0, 1, 2}, s)
+	if m.expel(4, 0); m.sit(5, s) {
 		t.Error("it signed a second version 2")
 	}
 }

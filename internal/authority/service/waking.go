@@ -39,13 +39,22 @@ func (s *service) restored() bool {
 	return s.copied || old
 }
 
+// unsure says that nothing has yet shown the authority's folder to be the latest.
+func (s *service) unsure() bool {
+	if s.awake {
+		return false
+	}
+	latest, _ := s.askMemo()
+	return !latest
+}
+
 // wake reports whether the authority may vote.
 //
 // If it cannot show that its votes are the latest, it waits, for as long as it takes, until any quorum that it may have
 // voted with has an honest member that it has heard, and that is not restored too. It gives any others an epoch.
 //
-// A lone authority has nobody to ask, and gives the peers an epoch to bring it any versions that it has lost.
-// If it knows its folder for a copy, it must have its operator's word.
+// If it is alone, or those are as unsure as itself, half of the members must also have said that they have no later version.
+// One that has brings it. A lone authority gives the rest an epoch; if it knows its folder for a copy, it must have its operator's word.
 func (s *service) wake(now time.Time) bool {
 	if s.awake {
 		return true
@@ -56,9 +65,14 @@ func (s *service) wake(now time.Time) bool {
 		s.awake = true
 		return true
 	}
-	unheard := 0
+	unheard, unsure := 0, 0
+	for _, doubts := range c.heard {
+		if doubts {
+			unsure++
+		}
+	}
 	for _, other := range s.Directory.Contacts() {
-		if other.Key != s.key.Public() && !c.heard[other.Key] {
+		if _, heard := c.heard[other.Key]; other.Key != s.key.Public() && !heard {
 			unheard++
 		}
 	}
@@ -68,6 +82,10 @@ func (s *service) wake(now time.Time) bool {
 	}
 	spared := max(0, agree.Quorum(authorities)-agree.Tolerated(authorities)-2)
 	if len(c.heard)+1 < agree.Quorum(authorities) || missing > spared || s.copied && authorities == 1 {
+		return false
+	}
+	vouched := s.latest || authorities > 1 && missing+unsure <= spared
+	if !vouched && s.base != nil && 2*len(c.level) < s.base.Roster.Len() {
 		return false
 	}
 	if c.quorumAt.IsZero() {

@@ -47,7 +47,11 @@ func (m *Mesh) accept() {
 
 func (m *Mesh) letIn(tcp net.Conn, knock []byte, turns *turns) error {
 	if string(knock[:keyAt]) == sealGreeting {
-		m.giveSeal(tcp, binary.BigEndian.Uint64(knock[keyAt:]))
+		giveAtOnce(tcp, m.sealAfter(binary.BigEndian.Uint64(knock[keyAt:])))
+		return nil
+	}
+	if string(knock) == noteGreeting {
+		giveAtOnce(tcp, m.ownNote(time.Now()))
 		return nil
 	}
 	if len(knock) < knockBytes {
@@ -82,6 +86,8 @@ func (m *Mesh) awaitKnock(tcp net.Conn) ([]byte, error) {
 		return knock, readInTime(tcp, knock[keyAt:])
 	case said == sealGreeting && m.sealAfter != nil:
 		return knock[:askSealBytes], readInTime(tcp, knock[keyAt:askSealBytes])
+	case said == noteGreeting:
+		return knock[:keyAt], nil
 	case m.guests.files != nil && (said == followerGreeting || said == filesGreeting || said == contactsGreeting || said == offerGreeting || said == pastGreeting):
 		return knock[:keyAt], nil
 	default:

@@ -45,6 +45,9 @@ type Mesh struct {
 	buffers    buffers
 	events     []Event // for the next Poll to deliver
 	stats      Stats
+
+	noting sync.Mutex
+	note   Note // the last that it signed
 }
 
 // Listen opens the port. Connections wait there until both SetIdentity and

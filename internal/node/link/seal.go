@@ -16,11 +16,11 @@ const (
 	askSealBytes = len(sealGreeting) + 8
 )
 
-func (m *Mesh) giveSeal(tcp net.Conn, version uint64) {
+// giveAtOnce writes as much as the socket takes without waiting, and hangs up.
+func giveAtOnce(tcp net.Conn, answer []byte) {
 	defer tcp.Close()
-	seal := m.sealAfter(version)
-	if raw, err := tcp.(*net.TCPConn).SyscallConn(); err == nil && len(seal) > 0 {
-		_ = raw.Control(func(fd uintptr) { _, _ = writeNow(int(fd), seal) }) // The peer sees that it is cut short.
+	if raw, err := tcp.(*net.TCPConn).SyscallConn(); err == nil && len(answer) > 0 {
+		_ = raw.Control(func(fd uintptr) { _, _ = writeNow(int(fd), answer) }) // The peer sees that it is cut short.
 	}
 }
 
