@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
@@ -151,6 +152,38 @@ func TestAnEditOfTheAllowListIsReadThoughNoMailComes(t *testing.T) {
 	await("started", started)
 	tr.must(os.WriteFile(filepath.Join(dir, allow.FileName), []byte("signer bank.example\n"), 0o644))
 	await("read the edit", read)
+	stop()
+	tr.must(<-ended)
+}
+
+// Commit 958722a took each of these lines in silence.
+func TestAnAllowEntryThatCannotMatchIsNamedAndStopsNoNode(t *testing.T) {
+	const saved = "signer d=bank.example\nsigner club.example\nsigner b\xfccher.example\n"
+	tr := newTrial(t, time.Minute, time.Second)
+	dir, named := home.NodeDir(tr.dir, 0), make(chan struct{})
+	path := filepath.Join(dir, allow.FileName)
+	tr.must(os.WriteFile(path, []byte(saved), 0o644))
+	log := slog.NewTextHandler(watchedLog{`error="line 3: `: named}, &slog.HandlerOptions{Level: slog.LevelError})
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	defer stop()
+	ended := make(chan error)
+	go func() { ended <- Run(ctx, dir, Options{Log: slog.New(log)}) }()
+	select {
+	case <-named:
+	case err := <-ended:
+		t.Fatalf("the node has not named the line (%v)", err)
+	}
+	config, err := home.ReadConfig(dir)
+	tr.must(err)
+	awaitWarning := func(text string) {
+		tr.until(text, func() bool {
+			status, _ := client.New(config.LocalAPI(), nil).Status(ctx)
+			return strings.Contains(fmt.Sprint(status.Warnings), text)
+		})
+	}
+	awaitWarning(`allow.txt: line 1: "d=bank.example" is not a domain`)
+	tr.must(os.WriteFile(path, []byte(saved+"sender mailto:a@b.example\n"), 0o644))
+	awaitWarning("allow.txt: line 4: ")
 	stop()
 	tr.must(<-ended)
 }

@@ -29,7 +29,9 @@ const (
 	KindClient          = "client"            // The IP address or network that delivers.
 )
 
-const kinds = "fingerprint, signer, sender, spoofable-sender, list-id, spoofable-list-id, recipient or client"
+var kinds = []string{
+	KindFingerprint, KindSigner, KindSender, KindSpoofableSender, KindListID, KindSpoofableListID, KindRecipient, KindClient,
+}
 
 // wildcard stands for any run of characters in a domain, an address or a list's name.
 const wildcard = "*"
@@ -44,10 +46,21 @@ type List struct {
 	clients  []netip.Prefix
 	// postmaster says that some domain's is an allowed recipient.
 	postmaster bool
+	// idle has the line and the cause of each entry that was left out, since no mail can match it.
+	idle []error
 }
 
-// Parse reads a list. Its error names the line.
+// Parse reads a list, of which every entry must be able to match. Its error names the line.
 func Parse(text []byte) (List, error) {
+	list, err := parseSaved(text)
+	if len(list.idle) > 0 {
+		return List{}, list.idle[0]
+	}
+	return list, err
+}
+
+// parseSaved fails only at a line that is no entry. One that can match nothing costs the others nothing.
+func parseSaved(text []byte) (List, error) {
 	list := List{entries: map[entry]bool{}, patterns: map[string][]string{}}
 	for i, line := range strings.Split(string(plaintext.Decode(text)), "\n") {
 		words := strings.Fields(line)
@@ -58,7 +71,11 @@ func Parse(text []byte) (List, error) {
 			continue
 		}
 		if err := list.add(words); err != nil {
-			return List{}, fmt.Errorf("line %d: %w", i+1, err)
+			err = fmt.Errorf("line %d: %w", i+1, err)
+			if len(words) != 2 || !slices.Contains(kinds, strings.ToLower(words[0])) {
+				return List{}, err
+			}
+			list.idle = append(list.idle, err)
 		}
 	}
 	return list, nil
@@ -82,12 +99,14 @@ func (l *List) add(words []string) error {
 	if err != nil {
 		return err
 	}
-	l.entries[e] = true
 	if e.kind == KindClient {
 		networks, err := access.ParseNetworks([]string{e.value})
+		if err != nil {
+			return err
+		}
 		l.clients = append(l.clients, networks...)
-		return err
 	}
+	l.entries[e] = true
 	if strings.Contains(e.value, wildcard) {
 		if text := mailbox.WithUnicodeDomain(e.value); !isPunycode(text) {
 			e.value = text // A part of a label has no ASCII form.

@@ -63,7 +63,7 @@ func (e entry) check() error {
 		cause, what, fix = e.checkAddress(), "an address such as news@example.org", "for a whole domain, write *@example.org"
 	case KindClient:
 	default:
-		return fmt.Errorf("%.40q is no kind of entry; use %s", e.kind, kinds)
+		return fmt.Errorf("%.40q is no kind of entry; use one of %s", e.kind, strings.Join(kinds, ", "))
 	}
 	if cause != nil {
 		return fmt.Errorf("%.80q is not %s: %w; %s", e.value, what, cause, fix)

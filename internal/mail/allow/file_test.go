@@ -253,3 +253,21 @@ func TestABadLineBringsBackNoEntryThatARenamedFileLacked(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEntryThatCannotMatchCostsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, write := followed(t)
+		write("signer a.example\nsigner d=bank.example\nsender \"a@b.example\"\nclient 192.0.2.*\nsigner b.example\n")
+		time.Sleep(checkEvery)
+		edited, failed := f.List(), f.Add("signer c.example")
+		opened, err := Open(f.path, f.log)
+		if err := errors.Join(failed, err); err != nil {
+			t.Fatal(err)
+		}
+		for i, list := range []List{edited, f.List(), opened.List()} {
+			if list.Len() != min(2+i, 3) || len(list.Warnings()) != 3 || !list.has(KindSigner, "b.example") {
+				t.Errorf("list %d has %d entries, and the warnings %v", i, list.Len(), list.Warnings())
+			}
+		}
+	})
+}

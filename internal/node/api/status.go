@@ -67,6 +67,7 @@ func (s *server) describeAt(at answer.Moment) client.Status {
 	}
 	status.NotCounted = health.NotCounted(facts)
 	status.Cause, status.Warnings = health.Cause(facts), health.Warnings(facts)
+	status.Warnings = append(status.Warnings, s.local.Mail.Allowed.List().Warnings()...)
 	return status
 }
 

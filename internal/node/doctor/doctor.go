@@ -62,6 +62,7 @@ type patient struct {
 
 	config  home.Config
 	token   string
+	allowed *allow.File
 	genesis *genesis.Genesis
 	// roster is the version in effect, or for a newcomer the one that it waits for.
 	roster *roster.Roster
@@ -88,6 +89,9 @@ func (p *patient) examine(ctx context.Context) (findings []Finding) {
 	}
 	if !note("settings", p.checkSettings()) {
 		return findings
+	}
+	for _, idle := range p.allowed.List().Warnings() {
+		note("allow", failure(idle.Fix, "%s", idle.Found))
 	}
 	member := !p.config.Follower
 	usable := note("roster", p.checkRoster(ctx))
@@ -128,7 +132,7 @@ func (p *patient) checkSettings() Finding {
 	if err := home.CheckSettings(p.dir); err != nil {
 		return failure("put that right; a running node keeps to its old settings, but none will start", "%v", err)
 	}
-	if _, err := allow.Open(filepath.Join(p.dir, allow.FileName), slog.New(slog.DiscardHandler)); err != nil {
+	if p.allowed, err = allow.Open(filepath.Join(p.dir, allow.FileName), slog.New(slog.DiscardHandler)); err != nil {
 		return failure("put that right; a running node keeps to the last good list, but none will start", "%v", err)
 	}
 	if _, err := known.Open(filepath.Join(p.dir, known.FileName)); err != nil {
@@ -155,7 +159,10 @@ func (p *patient) warnings() []client.Trouble {
 	if p.status == nil {
 		return nil
 	}
-	return slices.DeleteFunc(p.status.Warnings, func(w client.Trouble) bool { return w.Topic == "seed" || w.Topic == "roster" })
+	idle := p.allowed.List().Warnings()
+	return slices.DeleteFunc(p.status.Warnings, func(w client.Trouble) bool {
+		return w.Topic == "seed" || w.Topic == "roster" || slices.Contains(idle, w)
+	})
 }
 
 // wantsToken reports whether a node answered, but did not take the token in its file.
