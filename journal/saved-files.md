@@ -26,7 +26,8 @@ Errors in JSON lacked a line, and a no-break space in settings was called `Â`; 
 | a DNS answer to a query with EDNS, µs | 1.9, 1.9, 1.9 | 3.5, 2.3, 2.5 |
 
 **Where an mbox is divided.** At a dated `From ` line after a blank one, or at any likely one that a header follows. A writer that escapes only those after a blank line
-thereby lets a sender plant a message. Refusing a file with both kinds would refuse most that lack the blank lines, since some bodies end in one.
+thereby lets a sender plant a message, and every writer does if the line begins with a byte order mark. Five such made a domain known (M162).
+Refusing a file with both kinds would refuse most that lack the blank lines, since some bodies end in one. So only `senders seed` refuses, and only if it would learn from such a message in a file that ends in a blank line.
 A `Content-Length` is now checked by reading ahead, so it is doubted in a compressed file or a pipe too. One over 128 MiB is not believed.
 
 **Whose results are believed.** Those of the topmost field's organisation. RFC 8601 has a server remove forged ones in its name, but not all do.
@@ -35,7 +36,8 @@ So the search ends at a field that found no valid signature, and at a `Received`
 **Junk** is told by the names of folders and labels, and by flags. A list of names cannot be whole, but a folder's special use is kept in the server's settings, not in the mailbox.
 Deleted mail is left out too: to learn a spammer costs more than to miss a shop.
 
-**Allow entries** and mail are compared in one spelling. A value with `mailto:` or quotes is refused, not mended, since a guess could allow more than was meant.
+**Allow entries** and mail are compared in one spelling. A value with `mailto:` or quotes is left out, not mended, since a guess could allow more than was meant.
+It first stopped the node, so a list that 958722a had taken no longer opened (M161). Now only a line that is no kind and value does.
 We first refused a signer with no dot too, but a private resolver can serve its key.
 
 **Smaller faults, from the same trial.**

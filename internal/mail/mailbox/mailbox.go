@@ -26,6 +26,9 @@ type Message struct {
 	Raw []byte
 	// Folders are the names under which it is filed, from that of the mailbox that was walked.
 	Folders []string
+	// Loose says that its separator in an mbox follows no blank line, or has a byte order mark. Some writers do not
+	// escape such a line, so the message may be a part of the one before. Last says that it ends its file.
+	Loose, Last bool
 }
 
 // Deleted says whether a Maildir has flagged the message for removal.
@@ -144,7 +147,8 @@ func Split(r io.Reader, name string, visit func(Message) error) error {
 }
 
 func split(in *bufio.Reader, m Message, visit func(Message) error) (err error) {
-	next := (&mbox{in}).next
+	box := &mbox{Reader: in}
+	next := box.next
 	if start, _ := in.Peek(startBytes); !isMbox(start) {
 		next = func() (raw []byte, more bool, err error) {
 			raw, err = io.ReadAll(io.LimitReader(in, MaxMessageBytes))
@@ -155,9 +159,11 @@ func split(in *bufio.Reader, m Message, visit func(Message) error) (err error) {
 		if number > 1 {
 			m.Name = fmt.Sprintf("%s#%d", file, number)
 		}
+		m.Loose = box.loose
 		if m.Raw, more, err = next(); err != nil {
 			return fmt.Errorf("reading message %d of %q: %w", number, file, err)
 		}
+		m.Last = !more
 		if err := visit(m); err != nil {
 			return err
 		}

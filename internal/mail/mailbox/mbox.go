@@ -22,7 +22,11 @@ var (
 )
 
 // mbox is a file that is being read from its start.
-type mbox struct{ *bufio.Reader }
+type mbox struct {
+	*bufio.Reader
+	// loose is [Message.Loose] of the next message.
+	loose bool
+}
 
 // next reads from one separator up to the next, and takes off the ">" that an mbox puts before a line like one.
 // Dovecot puts none, and gives the body's length instead. Within that, a sender could pass off any number of messages.
@@ -34,6 +38,8 @@ func (in *mbox) next() (raw []byte, more bool, err error) {
 			inBody, bodyLeft = true, in.bodyLength(raw)
 		}
 		if bodyLeft <= 0 && len(raw) > 0 && in.atSeparator(afterBlankLine) {
+			first, _ := in.Peek(1) // It is in the buffer.
+			in.loose = !afterBlankLine || first[0] != 'F'
 			return raw, true, nil
 		}
 		start, read := len(raw), 0
