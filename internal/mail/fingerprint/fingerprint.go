@@ -62,7 +62,7 @@ func Read(raw []byte) Sketch {
 	b := readBody(bytes.TrimPrefix(raw, []byte("\ufeff")), new(work))
 	s := Sketch{Spared: b.spared(), copies: b.copies(), traits: b.traits(), sources: b.sources}
 	// A bounce names the message that it answers too, and must not escape the hints by that.
-	s.reply = (b.header.Get("In-Reply-To") != "" || b.header.Get("References") != "") && !isAutomatic(b.header)
+	s.reply = isReply(b.header) && !isAutomatic(b.header)
 	if b.enclosed != nil && isAutomatic(b.header) {
 		returned := readBody(b.enclosed, b.work)
 		s.copies = append(s.copies, returned.copies()...)

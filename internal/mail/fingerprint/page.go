@@ -23,6 +23,9 @@ type page struct {
 	// elements has a hash of each element's name and of the names of its styles. Their values are left out.
 	elements []uint64
 	hiding   hiding
+	// hiddenWords are hidden by an inline style. insists says that a style sheet overrules such styles.
+	hiddenWords int
+	insists     bool
 }
 
 func (p *page) read(r io.Reader) {
@@ -33,9 +36,7 @@ func (p *page) read(r io.Reader) {
 			p.text.endToken()
 			return
 		case html.TextToken:
-			if !p.hiding.hidden {
-				p.text.write(tokens.Text())
-			}
+			p.write(tokens.Text())
 		case html.StartTagToken, html.SelfClosingTagToken:
 			p.open(tokens, kind == html.SelfClosingTagToken)
 		case html.EndTagToken:
@@ -47,11 +48,26 @@ func (p *page) read(r io.Reader) {
 	}
 }
 
+func (p *page) write(text []byte) {
+	switch {
+	case !p.hiding.hidden:
+		p.text.write(text)
+	case p.hiding.hider == atom.Style:
+		p.insists = p.insists || bytes.Contains(text, []byte("!important"))
+	case !isCode(p.hiding.hider) && p.hiddenWords < letterWords:
+		for range bytes.FieldsSeq(text) {
+			p.hiddenWords++
+		}
+	}
+}
+
+func isCode(tag atom.Atom) bool { return tag == atom.Style || tag == atom.Script || tag == atom.Title }
+
 func (p *page) open(tokens *html.Tokenizer, selfClosing bool) {
 	name, _ := tokens.TagName()
 	tag := atom.Lookup(name)
 	encloses := !selfClosing && !isVoid(tag)
-	code := tag == atom.Style || tag == atom.Script || tag == atom.Title
+	code := isCode(tag)
 	if !code || selfClosing {
 		tokens.NextIsNotRawText() // Or the markup inside a <noscript> or <textarea> would pass for words.
 	}

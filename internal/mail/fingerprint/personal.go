@@ -1,6 +1,6 @@
 package fingerprint
 
-// This file finds codes and receipts.
+// This file finds codes, receipts and links that are for one person.
 
 import (
 	"regexp"
@@ -14,38 +14,66 @@ const maxNumbers, cueWords = 64, 12
 
 var (
 	year   = regexp.MustCompile(`\b20[0-4]\d\b`)
-	amount = regexp.MustCompile(`\d[.,]\d\d\b|\p{Sc}\d`)
+	amount = regexp.MustCompile(`\d[.,]\d{2,3}\b|\p{Sc}\d`)
 	serial = regexp.MustCompile(`(\p{Nd}-?){4}|#\d\d|\b[A-Z\d][A-Z\d-]{4,}\b|\d[a-zA-Z]+\d|[a-zA-Z]\d+[a-zA-Z]`)
-	// bareNumber is no part of a link, a price, a date or a telephone number.
-	bareNumber = regexp.MustCompile(`(?:^[("*]*|[:\P{ASCII}])(\d{4,8})(?:[.,!)"*]*$|,?\P{ASCII})`)
+
+	// A number is one person's if it is a longCode, or comes early and is a reference that is not advertised.
+	longCode   = regexp.MustCompile(`^\p{Nd}{6,8}$`)
+	reference  = regexp.MustCompile(`^[A-Z\p{Nd}][A-Z\p{Nd}.,:-]{3,23}$`)
+	advertised = regexp.MustCompile(`(\d00([.,]00)?|[.,]9[59]|^20[0-4]\d)$`)
+	// label is as in "code:4938".
+	label = regexp.MustCompile(`^\pL+:`)
+	// secretRun is long enough to hold what nobody could guess.
+	secretRun = regexp.MustCompile(`[\w-]{20,}`)
 )
 
-// isPersonal looks for a number that has the form of a code, or that the words around it call a code, an order or a sum paid.
-// If the subject says so, any number or link will do.
+// isPersonal looks for a number that has the form of a code, a reference or a sum paid, or that the words around it call so,
+// and for a link that is for one person. If the subject says so, any number or link will do.
 func (b *body) isPersonal(written string) bool {
 	title := folded(subject(b.header))
 	written = title + " " + written
-	varies := strings.ContainsFunc(written, unicode.IsDigit) || strings.Contains(written, "://") ||
+	varies := hasDigit(written) || strings.Contains(written, "://") ||
 		slices.ContainsFunc(b.pages, func(p *page) bool { return p.linked })
 	if hasCue(title, codeCues) || varies && hasCue(title, subjectCues) {
 		return true
 	}
 	fields := withNumbersJoined(strings.Fields(written))
 	numbers := numbersAmong(fields)
-	return slices.ContainsFunc(numbers, func(at int) bool { return isLikeACode(fields[at], at) }) ||
-		isCued(fields, numbers, serial, serialCues) || isCued(fields, numbers, amount, sumCues)
+	return slices.ContainsFunc(numbers, func(at int) bool { return hasOwnNumber(fields[at], at < briefWords) }) ||
+		isCued(fields, numbers, serial, serialCues) || isCued(fields, numbers, amount, sumCues) ||
+		b.hasOwnLink()
 }
 
-// isLikeACode needs no language. A short number must come early, and be neither round nor a year.
-func isLikeACode(field string, at int) bool {
-	const longDigits = 6
-	found := bareNumber.FindStringSubmatch(field)
-	if found == nil {
-		return false
+// hasOwnNumber needs no language.
+func hasOwnNumber(field string, early bool) bool {
+	parts := func(r rune) bool { return !unicode.IsDigit(r) && (r > 'z' || strings.ContainsRune(`"#$*!()[]`, r)) }
+	for number := range strings.FieldsFuncSeq(label.ReplaceAllString(field, ""), parts) {
+		number = strings.Trim(number, ".,:;")
+		if !hasDigit(number) {
+			continue
+		}
+		if longCode.MatchString(number) || early && reference.MatchString(number) && !advertised.MatchString(number) {
+			return true
+		}
 	}
-	digits := found[1]
-	return len(digits) >= longDigits || at < briefWords && !strings.HasSuffix(digits, "00") && !year.MatchString(digits)
+	return false
 }
+
+// hasOwnLink looks for one with a secret, or with a number and a cue. All bulk mail has a link by which to leave.
+func (b *body) hasOwnLink() bool {
+	for link := range links(b.sources[:min(len(b.sources), 2)]) { // The letter, in both its alternatives.
+		_, path, _ := strings.Cut(string(link), "/")
+		if !hasDigit(path) || hasCue(path, leaveCues) || photoName.MatchString(path) {
+			continue
+		}
+		if hasCue(path, pathCues) || slices.ContainsFunc(secretRun.FindAllString(path, -1), hasDigit) {
+			return true
+		}
+	}
+	return false
+}
+
+func hasDigit(text string) bool { return strings.ContainsFunc(text, unicode.IsDigit) }
 
 // withNumbersJoined makes one field of a code that is written in groups.
 func withNumbersJoined(fields []string) (joined []string) {
@@ -66,7 +94,7 @@ func withNumbersJoined(fields []string) (joined []string) {
 // numbersAmong returns the places of the first fields that may be numbers or codes.
 func numbersAmong(fields []string) (places []int) {
 	for i := 0; i < len(fields) && len(places) < maxNumbers; i++ {
-		if strings.ContainsFunc(fields[i], unicode.IsDigit) && !strings.Contains(fields[i], "://") || isLoneShout(fields, i) {
+		if hasDigit(fields[i]) && !strings.Contains(fields[i], "://") || isLoneShout(fields, i) {
 			places = append(places, i)
 		}
 	}

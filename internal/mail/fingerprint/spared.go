@@ -15,6 +15,8 @@ const (
 	letterWords = 6
 	// briefWords may be only a banner, or what leads up to a code.
 	briefWords = 60
+	// A text's first clause shows that it is a banner or a footer, and its first sentences that it is an automatic reply.
+	clauseBytes, sentencesBytes = 64, 256
 )
 
 // spared returns why the message is never marked, or "".
@@ -27,14 +29,33 @@ func (b *body) spared() string {
 	switch {
 	case b.unread:
 		return "a part of its text cannot be read"
-	case isAutomatic(b.header):
+	case isAutomatic(b.header) || hasCue(opening(written, sentencesBytes), awayCues):
 		return "it is a delivery report or other automatic mail"
+	case isReply(b.header) && strings.Contains(subject(b.header), ":"): // Each language has its own "Re:".
+		return "it is one person's answer to another"
+	case b.mayBeAllWrapping(opening(written, clauseBytes)):
+		return "its words may be only those of a banner, a footer or a template"
 	case b.onlyPresents(written):
 		return "its words may be only what goes with a link, a picture, a file or a quotation"
 	case b.isPersonal(written):
-		return "it may be one person's code or receipt"
+		return "it may be one person's code, receipt or link"
 	}
 	return ""
+}
+
+func opening(written string, length int) string { return written[:min(len(written), length)] }
+
+func isReply(h textproto.MIMEHeader) bool {
+	return h.Get("In-Reply-To") != "" || h.Get("References") != ""
+}
+
+// mayBeAllWrapping says that the text opens as a footer, or as a banner above a link or a picture,
+// or that a style sheet may show words that were not read.
+func (b *body) mayBeAllWrapping(first string) bool {
+	banner := hasCue(first, bannerCues)
+	return hasCue(first, footerCues) || banner && len(b.files) > 0 || slices.ContainsFunc(b.pages, func(p *page) bool {
+		return banner && p.text.showsSoon || p.insists && p.hiddenWords >= letterWords
+	})
 }
 
 // automaticFields are how a field of automatic mail begins: by RFC 3834 and RFC 6522, or as older programs write it.
@@ -70,5 +91,5 @@ func (b *body) onlyPresents(written string) bool {
 
 // isDocument is false for what a reader shows as the message itself: a photo, a forward, an invitation, or a wrapped letter.
 func isDocument(kind string) bool {
-	return strings.HasPrefix(kind, "application/") && !strings.HasSuffix(kind, "ms-tnef") && !strings.HasSuffix(kind, "pkcs7-mime")
+	return strings.HasPrefix(kind, "application/") && !hasCue(kind, []string{"/ics", "ms-tnef", "pkcs7-mime"})
 }

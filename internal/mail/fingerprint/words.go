@@ -68,6 +68,8 @@ type text struct {
 	// presents says that the words may only go with something else: a link, a picture or a quotation that comes before
 	// any letter could have ended, or a sentence that is in a link or in armour. opensRuled says that a ruled line comes so soon.
 	presents, opensRuled bool
+	// showsSoon says that a link or a picture has come within briefWords.
+	showsSoon bool
 	// ruledAt is the number of words before the latest ruled line.
 	ruledAt int
 	// start is the text as it was written. It decides only whether the message is spared, and reaches no key.
@@ -102,6 +104,7 @@ func (t *text) isOpening() bool { return len(t.words) < letterWords }
 
 // show notes a link or a picture.
 func (t *text) show() {
+	t.showsSoon = t.showsSoon || len(t.words) < briefWords
 	t.presents = t.presents || t.isOpening() || len(t.words) == t.ruledAt && t.ruledAt < briefWords
 }
 
