@@ -19,7 +19,7 @@ func byTheGuide(t *testing.T, flags ...string) relayOptions {
 	o := relayOptions{flags: flags}
 	milter := regexp.MustCompile(`'(tallyfold = \{ )inet:[^,]*(.*), connect_timeout`).FindStringSubmatch(string(guide))
 	o.settings = milter[1] + "$MILTER" + milter[2] + ", connect_timeout=$WAIT, command_timeout=$WAIT, content_timeout=$WAIT }\n"
-	for _, found := range regexp.MustCompile(`'((?:\w*header_checks|smtpd_milters) =[^']*)'`).FindAllStringSubmatch(string(guide), -1) {
+	for _, found := range regexp.MustCompile(`'((?:\w*header_checks|\w*smtpd_milters) =[^']*)'`).FindAllStringSubmatch(string(guide), -1) {
 		o.settings += found[1] + "\n"
 	}
 	for _, found := range regexp.MustCompile(`postconf (-[MP]) '([^']*)'`).FindAllStringSubmatch(string(guide), -1) {

@@ -82,3 +82,14 @@ func (r *relay) resubmit(path string) {
 		r.t.Fatalf("sendmail: %v\n%s", err, output)
 	}
 }
+
+func TestALocalUserCannotWriteOurHeader(t *testing.T) {
+	t.Parallel()
+	n, o := start(t, "claim"), byTheGuide(t)
+	o.services = append(o.services, []string{"-M", "pickup/unix=pickup unix n - n 1 1 pickup"})
+	r := n.relay(0, o)
+	r.resubmit(putFile(t, t.TempDir(), "forged", "X-Tallyfold: known; signer=bank.example\n"+letter("bank.example", 0, pitch)))
+	if got := r.collect(1)[0]; ourHeader.MatchString(got) || strings.Contains(r.milter.output(), "outcome=") {
+		t.Errorf("it was scanned, or kept its header:\n%s", got)
+	}
+}

@@ -56,6 +56,7 @@ While the node is stale, slow or down, mail is delivered. In Postfix's main.cf:
 
   tallyfold = { inet:127.0.0.1:7402, protocol=6, default_action=accept, connect_timeout=5s, command_timeout=10s, content_timeout=30s }
   smtpd_milters = $tallyfold, $tallyfold
+  non_smtpd_milters = $tallyfold
   inbound_header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }
   mime_header_checks =
   nested_header_checks =

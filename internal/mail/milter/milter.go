@@ -5,7 +5,7 @@
 // listed, or for more X-Tallyfold or Bcc fields than can be removed. Whatever else goes
 // wrong, with the message, the node or the DNS, it is accepted within a bounded
 // time. Every message that is accepted leaves with one such header, which is ours,
-// or with none if an authenticated user sent it.
+// or with none if an authenticated or local user sent it.
 package milter
 
 import (

@@ -3,6 +3,7 @@ package milter
 import (
 	"fmt"
 	"io"
+	"net"
 	"strings"
 	"time"
 
@@ -38,6 +39,8 @@ type session struct {
 	pauses *vigil
 	passed *passed
 	client string
+	// local says that the mail was handed to sendmail, which Postfix shows as a connection from no port on loopback.
+	local bool
 
 	message         *scan.Incoming
 	incomingHeaders int // Those named like ours.
@@ -61,8 +64,8 @@ func (s *session) reset() {
 	clear(s.dropped[:])
 }
 
-func (s *session) Connect(_, _ string, _ uint16, address string, _ protocol.Modifier) (*protocol.Response, error) {
-	s.client = address
+func (s *session) Connect(_, _ string, port uint16, address string, _ protocol.Modifier) (*protocol.Response, error) {
+	s.client, s.local = address, port == 0 && net.ParseIP(address).IsLoopback()
 	return protocol.RespContinue, nil
 }
 
@@ -137,14 +140,14 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 		log.Warn("rejecting a message with more Bcc fields than can be removed", "most", s.removable())
 		return protocol.RejectWithCodeAndReason(550, "5.6.0 This message has too many Bcc fields to hide; send it without them")
 	}
-	if s.outgoing {
-		return protocol.RespAccept, s.removeHeaders(m)
-	}
-	if s.incomingHeaders == 1 && s.passed.has(s.passage(m)) {
+	if !s.outgoing && s.incomingHeaders == 1 && s.passed.has(s.passage(m)) {
 		if !s.junk {
 			s.config.Scanner.Accepted(log, s.result)
 		}
 		return protocol.RespAccept, nil
+	}
+	if s.outgoing || s.local {
+		return protocol.RespAccept, s.removeHeaders(m)
 	}
 	result := s.config.Scanner.Scan(log, s.message)
 	action := s.config.actionFor(result)
