@@ -146,6 +146,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M96, M99, M114 | [The layout of a web form joined different people's enquiries](bugs/a-web-forms-layout-joined-enquiries.md) |
 | M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bugs/readers-saw-the-ninth-bcc.md) |
 | M120 | [A wrapping with no letter in it can be marked](bugs/a-wrapping-with-no-letter-can-be-marked.md) |
+| M130, M132, M160 | [One person's unsigned mail was marked](bugs/one-persons-unsigned-mail-was-marked.md) |
 | M103, M104 | [A footer and one common word made a key](bugs/a-footer-and-one-common-word-made-a-key.md) |
 | M111, M112, M115, M116 | [A letter between two rules was keyed by its banner and footer, and a mail merge there had no common key](bugs/a-letter-between-two-rules-was-keyed-by-its-ends.md) |
 | N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bugs/thin-lines-go-stale-under-a-flood.md) |
@@ -371,6 +372,8 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M106 | [The scan port kept an mbox's first line if it named no sender](bugs/an-mbox-line-without-a-sender-was-kept.md) |
 | M107 | [A test's stopped milter was hung up on](bugs/a-stopped-milter-was-hung-up-on.md) |
 | M113 | [A known sender's mail starved a gateway's waiting mail](bugs/known-senders-starved-a-gateways-waiting-mail.md) |
+| M131 | [A local user could write our header](bugs/a-local-user-could-write-our-header.md) |
+| M161, M162 | [An idle allow entry stopped the node, and a planted message taught a sender](saved-files.md) |
 | N16 | [Pyzor's `report` said OK before the sighting was on disk](bugs/pyzor-report-before-disk.md) |
 | N19 | [A receipt or certificate could not be verified once its roster was gone](bugs/evidence-outlived-its-roster.md) |
 | N27 | [Floods held items up in a large network](bugs/floods-held-items-up-in-a-large-network.md) |

@@ -14,19 +14,19 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | all of `ambush` on the drivers `network`, `arena` and `town` | each its own weak spot | The same tests, names and limits, on one driver, with rules by purpose. Their peers send the same frames in the same ticks: see [scenes](scenes.md). A rule that meets no message now fails its test | not yet read |
 | `ambush.TestAMemberNeverTakesMoreMemoryThanItReckons` | the bound on a member's memory | The same five cases. Their names now give a purpose, and not a kind | not yet read |
 | `growth.TestNetworkOutlivesItsFounders` | deadlines while a network grows, loses half and recovers | It stays. `sim.TestANetworkOutlivesItsFoundersInTime` also asserts its deadlines for listings, counts, receipts, epochs, waves of `stale` and readiness, at every peer. That has no authorities, change of key or move, and does not check that mail is taken at the first try | not yet read |
-| `milter.TestNoReaderSeesABccHoweverManyThereAre` (M98) | no reader sees a `Bcc` | No longer expected to fail. It wants such a message refused, where it wanted every line removed; two more shapes | not yet read |
-| `milter.TestEveryBccIsRemovedUpToTheLimitsOfPostfix` | removals are bounded | The same, but the padded header's fields are empty, since with addresses it is refused | not yet read |
-| `e2e/mail.TestMailThatPostfixHandsOnHasNoBccHoweverManyThereWere` | Postfix's own checks remove what the milter leaves | The running milter must refuse the message. It is then sent with the milter stopped, so it is not checked for our header | not yet read |
-| `node.TestPyzorNeedsANetworkOfClaims` | that setting stops the node | `cli/testdata/refusals.txtar`, through `run` and `doctor` | not yet read |
-| `judge.TestOnlyAlignedMailThatWasFoundUnlistedTeaches` | what teaches | `TestOnlyAcceptedMailThatWasFoundUnlistedTeaches`. Its unaligned case is in `scan.TestTheNodeIsToldOnlyOfAcceptedMailThatWasAligned` | not yet read |
-| `mail/fingerprint`: the tests that keep letters apart | no shared key between unrelated letters | the same tests, asked of the copy key. Traits may be shared, and only hint | not yet read |
-| `mail/fingerprint`: `survival_test.go`, with M88 and N69 | edited copies share a key | the same edits and limits: what the original reports must be among what the copy looks up | not yet read |
-| `TestASignatureOrAQuotationChangesNoKeyOfALongLetter`, `TestPicturesWithAFewWordsAreCountedWithTheSameWordsOnly`, `TestPicturesBesideButtonsAreCounted` | such copies are counted together | `…LeavesALongLetterItsHints`, `…AreOnlyHinted`, and the last by its name: they share a trait, and no copy key | not yet read |
-| `TestNearlyEmptyMailHasNoKey`, `TestEvenAShortNoteAboveAForwardHasNoneOfItsKeys` | a note is not marked for what follows it | they ask that it cannot be marked, where they asked for no key. The forward has `Fwd:` in its subject for that | not yet read |
-| `TestTheTextIsFound`, `TestWhatIsAnAttachment` | the HTML alternative is read | the plain alternative now differs only by a name, since all its words count | not yet read |
-| `TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress` | a Thai sentence that touches a link is read | it is dropped (M41), and the test asks that its banner cannot mark it | not yet read |
-| `TestTheSearchForABoundaryReadsLittleOfAHostileMessage` | the search for a boundary, and the second reading, are short | the search alone, within 64 KiB. There is no second reading, and the walk is bounded by the limit on work | not yet read |
-| `e2e/mail`: `corpus_test.go`, `milter_test.go`, `filters_test.go`; `mail/judge`; `mail/replay`; `TestActions`; `TestTheRelaysOwnMail` | listed signed mail is marked, refused and not learnt; it is deferred if the DNS fails | listed signed mail must be `related`, delivered and learnt, and is `related` if the DNS fails. Refusal is tested on unsigned mail. Liars frame and bury traits too | not yet read |
+| `milter.TestNoReaderSeesABccHoweverManyThereAre` (M98) | no reader sees a `Bcc` | No longer expected to fail. It wants such a message refused, where it wanted every line removed; two more shapes | read: yes, since a refused message has no reader |
+| `milter.TestEveryBccIsRemovedUpToTheLimitsOfPostfix` | removals are bounded | The same, but the padded header's fields are empty, since with addresses it is refused | read: yes |
+| `e2e/mail.TestMailThatPostfixHandsOnHasNoBccHoweverManyThereWere` | Postfix's own checks remove what the milter leaves | The running milter must refuse the message. It is then sent with the milter stopped, so it is not checked for our header | read: yes; Postfix must now remove all 12,000 lines |
+| `node.TestPyzorNeedsANetworkOfClaims` | that setting stops the node | `cli/testdata/refusals.txtar`, through `run` and `doctor` | read: yes |
+| `judge.TestOnlyAlignedMailThatWasFoundUnlistedTeaches` | what teaches | `TestOnlyAcceptedMailThatWasCheckedTeaches`. Its unaligned case is in `scan.TestTheNodeIsToldOnlyOfAcceptedMailThatWasAligned` | read: yes, but that listed signed mail now teaches, by design |
+| `mail/fingerprint`: the tests that keep letters apart | no shared key between unrelated letters | the same tests, asked of the copy key. Traits may be shared, and only hint | read: weaker for hints, by design. The tests that no key depends on a link or a name had been narrowed to the copy key too; they now cover the passages |
+| `mail/fingerprint`: `survival_test.go`, with M88 and N69 | edited copies share a key | the same edits and limits: what the original reports must be among what the copy looks up | read: yes |
+| `TestASignatureOrAQuotationChangesNoKeyOfALongLetter`, `TestPicturesWithAFewWordsAreCountedWithTheSameWordsOnly`, `TestPicturesBesideButtonsAreCounted` | such copies are counted together | `…LeavesALongLetterItsHints`, `…AreOnlyHinted`, and the last by its name: they share a trait, and no copy key | read: weaker, by design: such copies get a hint and no mark, and pictures with other words share it |
+| `TestNearlyEmptyMailHasNoKey`, `TestEvenAShortNoteAboveAForwardHasNoneOfItsKeys` | a note is not marked for what follows it | they ask that it cannot be marked, where they asked for no key | read: it was weaker, since the forward had been given `Fwd:` in its subject, and others could be marked (M132). It has its old messages again |
+| `TestTheTextIsFound`, `TestWhatIsAnAttachment` | the HTML alternative is read | the plain alternative now differs only by a name, since all its words count | read: weaker, by design: other words in the plain part give another copy key |
+| `TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress` | a Thai sentence that touches a link is read | it is dropped (M41), and the test asks that its banner cannot mark it | read: yes for privacy; that sentence is not counted, by design |
+| `TestTheSearchForABoundaryReadsLittleOfAHostileMessage` | the search for a boundary, and the second reading, are short | the search alone, within 64 KiB. There is no second reading, and the walk is bounded by the limit on work | read: yes for the search, at a sixteenth of the old limit |
+| `e2e/mail`: `corpus_test.go`, `milter_test.go`, `filters_test.go`; `mail/judge`; `mail/replay`; `TestActions`; `TestTheRelaysOwnMail` | listed signed mail is marked, refused and not learnt; it is deferred if the DNS fails | listed signed mail must be `related`, delivered and learnt, and is `related` if the DNS fails. Refusal is tested on unsigned mail. Liars frame and bury traits too | read: yes, for the new rule; the clones must not even give a hint |
 | all of `sim` and `ambush` | the promises, in virtual time | The same tests, each in a process of its own. The race detector sees simulations that run at once only within a test, as in `TestFixedSeedsKeepEveryPromise` and `TestASeedReplaysExactly`. | not yet read |
 | `route/census_test.go` (7 tests) | the census finds a majority on one side only, and with 38% out | Removed with the census. `rules.TestWhatEachKindOfHeadTakes` and `TestTheQuorumIsWithinReachWheneverPromiseOneIsOwed`; `ambush.TestHeadsComeThroughCommitteesWhile38PercentAreOut`, and `halves_test.go` unchanged | not yet read |
 | `ambush.TestOneLiarsCensusDoesNotLetBothSidesOfAChosenSplitVote` (A40), `…AMinorityVouchForOldDisks` (P40) | one liar must not make a minority a majority | `TestOneLiarDoesNotLet…`, unmarked. There is no census to raise, so the liar votes as sound for any head | not yet read |

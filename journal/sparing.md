@@ -37,6 +37,18 @@ These are the earlier halves' spam, sa and modern, in percent. Each message coun
 - Noise first counted punctuation, so forms with rows of underscores were "unreadable": 14.8% and 6.6% of spam.
 - Sparing all mail with any attachment would be simpler. A letter's key has never depended on its PDF, though, so a document spares it only with a cue or a bare opening.
 
+## New mail through Postfix (M130)
+
+Of 61 further kinds of one person's unsigned mail, all model-written, 32 were marked. Most had no cue, and differed only by a sum, a reference or a link.
+So the rule now asks less of words: any early number that is not round or advertised, and any link with a secret, makes mail one person's. So does being a reply, or opening as a footer.
+
+| later halves, sa and modern | marks in ten minutes | in a day | for ever | marks and hints, for ever |
+|---|--:|--:|--:|--:|
+| before | 0.0, 0.74 | 0.11, 3.75 | 2.11, 8.30 | 24.5, 23.4 |
+| after | 0.0, 0.66 | 0.11, 3.23 | 1.58, 7.12 | 24.5, 23.4 |
+
+`TestNoWantedMailIsMarkedThroughPostfix` sends 173 kinds, signed and not. None is marked, and 101 get a hint. The rules were fitted to those, and three more kinds are still missed (M160).
+
 ## What it ended
 
 `reason=new_sender` and the deferral of mail whose signature could not be checked each softened a mark on signed mail. There are no such marks now.

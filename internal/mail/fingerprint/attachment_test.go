@@ -11,10 +11,10 @@ import (
 func TestNoKeyDependsOnAnAttachment(t *testing.T) {
 	const terms = "Goods remain our property until payment arrives, and complaints must reach us within fourteen working days."
 	with := func(letter, kind, file string) [][]byte {
-		return unsigned([]byte(multipart + "--b\r\n\r\n" + letter + "\r\n--b\r\nContent-Type: " + kind +
+		return ofWords([]byte(multipart + "--b\r\n\r\n" + letter + "\r\n--b\r\nContent-Type: " + kind +
 			"\r\nContent-Disposition: attachment; filename=terms\r\n\r\n" + file + "\r\n--b--\r\n"))
 	}
-	want := unsigned([]byte("\r\n" + sentence))
+	want := ofWords([]byte("\r\n" + sentence))
 	for _, kind := range []string{"application/pdf", "text/plain", "text/html"} {
 		if got := with(sentence, kind, terms); !slices.EqualFunc(got, want, bytes.Equal) {
 			t.Errorf("an attachment of %s changes the keys from %.4x to %.4x", kind, want, got)
@@ -67,7 +67,7 @@ func TestNoKeyDependsOnAThaiCodeOrAChineseLink(t *testing.T) {
 		{"๑๒๓๔๕๖๗๘๙๐๑๒", "๙๘๗๖๕๔๓๒๑๐๙๘"},
 		{"https://shop.example/重置密码/alpha/apple", "https://shop.example/确认订单/omega/melon"},
 	} {
-		one, other := unsigned([]byte("\r\n"+pair[0]+" "+sentence)), unsigned([]byte("\r\n"+pair[1]+" "+sentence))
+		one, other := ofWords([]byte("\r\n"+pair[0]+" "+sentence)), ofWords([]byte("\r\n"+pair[1]+" "+sentence))
 		if len(one) == 0 || !slices.EqualFunc(one, other, bytes.Equal) {
 			t.Errorf("%q give %.4x and %.4x", pair, one, other)
 		}

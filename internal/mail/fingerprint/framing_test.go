@@ -50,7 +50,7 @@ func TestNoKeyComesFromFraming(t *testing.T) {
 	body := withFile("Thanks!", 1)
 	for _, header := range append(sloppyHeaders, multipart+"--b\r\n") {
 		for _, body := range []string{body, strings.ReplaceAll(body, "\n--", "\n --"), strings.ReplaceAll(body, "MIME-Version:", "no colon")} {
-			if got := unsigned([]byte(header + "\r\n" + body)); got != nil {
+			if got := ofWords([]byte(header + "\r\n" + body)); got != nil {
 				t.Errorf("%q has the keys %.4x", header+"\r\n"+body, got)
 			}
 		}
@@ -137,7 +137,7 @@ func TestEvenAShortNoteAboveAForwardHasNoneOfItsKeys(t *testing.T) {
 	for _, rule := range []string{"-----Original Message-----", "--- Forwarded message ---", "---- Original Message ----", "________"} {
 		for _, fields := range []string{"From: shop@watches.example\r\nSubject: Offer\r\n", "\r\nDe : shop@watches.example\r\nEnvoyé : lundi\r\n", "发件人：shop\r\n主题：Offer\r\n"} {
 			forward := "\r\nIs this real?\r\n\r\n" + rule + "\r\n" + fields + "\r\n" + repetitive
-			if share(unsigned([]byte(forward)), unsigned([]byte("\r\n"+repetitive))) || canBeMarked("Subject: Fwd: Offer\r\n"+forward) {
+			if share(unsigned([]byte(forward)), unsigned([]byte("\r\n"+repetitive))) || canBeMarked(forward) {
 				t.Errorf("above %q it has the key of what it quotes, or can be marked with all who ask the same", rule+fields)
 			}
 		}
@@ -150,7 +150,7 @@ func TestEvenAShortNoteAboveAForwardHasNoneOfItsKeys(t *testing.T) {
 
 func TestNoKeyDependsOnANameAfterAStopInALink(t *testing.T) {
 	with := func(name string) [][]byte {
-		return unsigned([]byte("\r\n您好请点击下面链接重置密码，https://a.example/u1," + name + "。如果不是本人操作请忽略"))
+		return ofWords([]byte("\r\n您好请点击下面链接重置密码，https://a.example/u1," + name + "。如果不是本人操作请忽略"))
 	}
 	if one, other := with("张三丰秘密文件"), with("李四光其他东西"); !slices.EqualFunc(one, other, bytes.Equal) {
 		t.Errorf("the keys change with the link: %.4x and %.4x", one, other)
@@ -207,7 +207,7 @@ func TestAHiddenElementEndsWhereABrowserEndsIt(t *testing.T) {
 func TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress(t *testing.T) {
 	for _, link := range []string{"https://a.example/u1$", "www.a.example/$", "a.example/$", "https://a.example/ユーザー/$", "https://$.example", "$@a.example", "$1@a.example", "a@$.example", "a@$.中国", "https://例子.中国/$", "https://a.example/搜索?名=$"} {
 		with := func(name string) [][]byte {
-			return unsigned([]byte("\r\n您好请点击下面链接重置密码，" + strings.Replace(link, "$", name, 1) + "。如果不是本人操作请忽略"))
+			return ofWords([]byte("\r\n您好请点击下面链接重置密码，" + strings.Replace(link, "$", name, 1) + "。如果不是本人操作请忽略"))
 		}
 		if one, other := with("张三丰秘密文件"), with("李四光其他东西"); len(one) == 0 || !slices.EqualFunc(one, other, bytes.Equal) {
 			t.Errorf("%s gives %.4x and %.4x", link, one, other)
@@ -225,7 +225,7 @@ func TestNoKeyDependsOnALongNameWithoutSpacesInALink(t *testing.T) {
 		for i := range rune(41) {
 			name = append(name, first+i)
 		}
-		return unsigned([]byte("\r\n您好请点击下面链接重置密码，https://a.example/" + string(name) + "。如果不是本人操作请忽略"))
+		return ofWords([]byte("\r\n您好请点击下面链接重置密码，https://a.example/" + string(name) + "。如果不是本人操作请忽略"))
 	}
 	one, other := with('张'), with('李')
 	if len(one) == 0 {

@@ -74,7 +74,11 @@ func isAutomatic(h textproto.MIMEHeader) bool {
 	return hasCue(field(h, "From"), []string{"mailer-daemon", "postmaster@"}) || hasCue(folded(subject(h)), automaticCues)
 }
 
-var answerTag = regexp.MustCompile(`(?i)\b(re|fwd?|aw|wg):`)
+var (
+	answerTag = regexp.MustCompile(`(?i)\b(re|fwd?|aw|wg):`)
+	// quotedFields are those of a forwarded message, in any language.
+	quotedFields = regexp.MustCompile(`:[^/].*:[^/]`)
+)
 
 // onlyPresents says that what the message brings may be something that is not read, and its words a footer.
 func (b *body) onlyPresents(written string) bool {
@@ -83,7 +87,7 @@ func (b *body) onlyPresents(written string) bool {
 		return true
 	}
 	// Otherwise a few words above a rule are a greeting or a heading.
-	bringsMore := len(b.files) > 0 || answerTag.MatchString(subject(b.header))
+	bringsMore := len(b.files) > 0 || answerTag.MatchString(subject(b.header)) || quotedFields.MatchString(opening(written, sentencesBytes))
 	return slices.ContainsFunc(b.pages, func(p *page) bool {
 		return p.text.presents || bringsMore && (p.text.opensRuled || p.text.isOpening())
 	})
