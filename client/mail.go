@@ -27,6 +27,7 @@ const (
 
 // Message is the body of POST /v1/mail: what a filter has found out about one message.
 type Message struct {
+	Delivery
 	Keys         []Key    `json:"keys,omitempty" doc:"A listing of one marks the message, unless that is aligned or spared."`
 	FamiliarKeys []Key    `json:"familiar_keys,omitempty" doc:"If it is aligned, the keys in its sender's own scope. They replace the others if the relay accepted that sender on an earlier day."`
 	Traits       []Trait  `json:"traits,omitempty" doc:"What near copies tend to share. A listing of these only hints."`

@@ -35,6 +35,7 @@ local function envelope(task)
   local sender = (task:get_from("smtp") or {})[1]
   return {
     ["Client-IP"] = ip and ip:is_valid() and ip:to_string() or nil,
+    ["Queue-Id"] = task:get_queue_id() ~= "undef" and task:get_queue_id() or nil,
     ["Mail-From"] = sender and sender.addr == "" and "<>" or nil, -- Only that of a bounce matters.
   }
 end

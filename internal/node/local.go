@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/mail/copies"
 	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/node/answer"
@@ -26,7 +27,7 @@ func openLocal(h *home.Home, allowed *allow.File) (api.Local, error) {
 	senders, err := known.Open(filepath.Join(h.Dir, known.FileName))
 	return api.Local{
 		Past:  remember.New(filepath.Join(h.DataDir(), "remembered"), remember.DefaultBudgetBytes),
-		Mail:  &judge.Judge{Allowed: allowed, Senders: senders},
+		Mail:  &judge.Judge{Allowed: allowed, Senders: senders, Copies: copies.New(filepath.Join(h.DataDir(), "copies.v1"))},
 		Ports: h.Config.PortNames(),
 		Pyzor: h.Config.Pyzor.Listen != "",
 	}, err
@@ -47,6 +48,7 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { follow(ctx) })
 	running.Go(func() { fetch(ctx) })
 	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders.Save, n.log) })
+	running.Go(func() { n.local.Mail.Copies.Run(ctx, n.log) })
 
 	stock, stockFile := &n.local.Mail.Stock, filepath.Join(n.home.DataDir(), "stock.v1")
 	if err := stock.Load(stockFile); err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/mail/copies"
 	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/mail/stock"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -44,6 +45,7 @@ type Judge struct {
 	Allowed *allow.File
 	Senders *known.File
 	Stock   stock.Stock
+	Copies  *copies.Log
 	record  record
 }
 
@@ -57,6 +59,8 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 	} else {
 		plan := PlanFor(m, m.Aligned && j.Senders.Familiar(domain, now), &j.Stock)
 		unreported = report(n, plan.Report)
+		add := j.Copies.Begin()
+		defer func() { add(copyOf(m, plan, f, now)) }()
 		n.Read(func() { f = plan.lookUp(n, m.Named) })
 		if plan.Trusted && f.Score == 0 && f.Status != client.Stale {
 			j.Stock.Learn(m.Traits, now)

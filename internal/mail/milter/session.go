@@ -149,6 +149,7 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 	if s.outgoing || s.local {
 		return protocol.RespAccept, s.removeHeaders(m)
 	}
+	s.message.SetQueueID(m.Get(protocol.MacroMTAFQDN), m.Get(protocol.MacroQueueId))
 	result := s.config.Scanner.Scan(log, s.message)
 	action := s.config.actionFor(result)
 	log.Info("message", "action", action, "outcome", result.String())

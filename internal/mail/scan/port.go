@@ -29,7 +29,7 @@ const (
 // Serve is the scan port, for mail software that speaks no milter protocol. It runs until ctx is done.
 //
 // POST /scan takes a whole message. The request's Client-IP header may give the address that delivered
-// it, Mail-From the envelope's sender, and Recipients its recipients, with commas between.
+// it, Mail-From the envelope's sender, and Recipients its recipients, with commas between; MTA-Name and Queue-Id say where it is queued.
 // The answer is the value for [HeaderName], on one line.
 // POST /accepted takes that line back, once the message is finally accepted.
 func (s *Scanner) Serve(ctx context.Context, l net.Listener, gate access.Gate, log *slog.Logger) error {
@@ -60,6 +60,7 @@ func (s *Scanner) answer(w http.ResponseWriter, r *http.Request, log *slog.Logge
 	defer in.Reset()
 	in.Date(time.Now().Add(-access.Waited(r)))
 	in.SetClient(r.Header.Get("Client-IP"))
+	in.SetQueueID(r.Header.Get("MTA-Name"), r.Header.Get("Queue-Id"))
 	for _, sender := range r.Header.Values("Mail-From") {
 		in.SetSender(sender)
 	}

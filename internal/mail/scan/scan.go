@@ -121,6 +121,7 @@ func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
 
 func (s *Scanner) read(in *Incoming) client.Message {
 	m := client.Message{Recipients: in.allRecipients(), Client: in.client}
+	m.Server, m.QueueID = in.server, in.queueID
 	if in.dropped != "" {
 		return m
 	}

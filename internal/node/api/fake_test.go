@@ -17,6 +17,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
 	"tallyfold.org/tallyfold/internal/mail/allow"
+	"tallyfold.org/tallyfold/internal/mail/copies"
 	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/known"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -55,7 +56,7 @@ func newFakeIn(dir string) *fake {
 	allowed, _ := allow.Open(filepath.Join(dir, allow.FileName), slog.New(slog.DiscardHandler))
 	senders, _ := known.Open(filepath.Join(dir, known.FileName))
 	f := &fake{
-		local:    Local{Past: remember.New(dir, remember.DefaultBudgetBytes), Mail: &judge.Judge{Allowed: allowed, Senders: senders}},
+		local:    Local{Past: remember.New(dir, remember.DefaultBudgetBytes), Mail: &judge.Judge{Allowed: allowed, Senders: senders, Copies: copies.New(filepath.Join(dir, "copies"))}},
 		standing: peer.Standing{Epoch: 7, HeardUntil: time.Hour, CurrentUntil: time.Hour},
 		list:     list.New(), changed: make(chan struct{}),
 	}

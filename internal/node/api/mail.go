@@ -41,7 +41,7 @@ func mailRoutes() []route {
 		description: "This is the milter's call. It applies the known senders and the whole allow list, and does not wait for the disk. " +
 			"A node with no epoch takes the keys, and answers 503. Domains, the author and the list's name are given in lower case.",
 		request: client.Message{}, answer: client.Judgement{},
-	}, acceptedRoute(), {
+	}, acceptedRoute(), copiesRoute(), {
 		method: http.MethodGet, path: "/v1/mail/marks", handle: onThisMachine((*server).marks),
 		id: "marks", summary: "Read the latest messages that were taken for bulk",
 		answer: client.Marks{}, refusals: private,

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"time"
+)
+
+// Delivery has what a mail server and a mailbox know one message by.
+type Delivery struct {
+	Server    string `json:"server,omitempty" doc:"The name of the mail server that received it."`
+	QueueID   string `json:"queue_id,omitempty" doc:"That server's id for it."`
+	MessageID string `json:"message_id,omitempty" doc:"Its Message-ID, as its sender chose it."`
+}
+
+// Copy is a message that this relay has received, unless from a known or an allowed sender.
+type Copy struct {
+	Delivery
+	At       time.Time `json:"at"`
+	Status   string    `json:"status" doc:"What was said of it then."`
+	Keys     []string  `json:"keys,omitempty" doc:"Those whose listing would mark it, in hex."`
+	ScoredBy string    `json:"scored_by,omitempty" doc:"The key that gave it a score, if any did."`
+}
+
+// CopyQuery is the body of POST /v1/mail/copies.
+type CopyQuery struct {
+	Fingerprints []string `json:"fingerprints" doc:"Asks for the messages that have any of these as a key, or were scored by one. If it is empty, for all."`
+	From         uint64   `json:"from,omitempty" doc:"The next of the page before."`
+}
+
+// Copies answers POST /v1/mail/copies.
+type Copies struct {
+	Standing
+	Copies []Copy `json:"copies" doc:"Oldest first."`
+	Next   uint64 `json:"next,omitempty" doc:"There is a further page."`
+}
+
+// Copies returns the messages of the last week that have any of some keys, or all of them if no key is given.
+func (c *Client) Copies(ctx context.Context, fingerprints ...string) (all []Copy, err error) {
+	for q := (CopyQuery{Fingerprints: append([]string{}, fingerprints...)}); ; {
+		page, err := post[Copies](ctx, c, "/v1/mail/copies", q)
+		if all, q.From = append(all, page.Copies...), page.Next; err != nil || page.Next == 0 {
+			return all, err
+		}
+	}
+}

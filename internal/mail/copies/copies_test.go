@@ -1,0 +1,79 @@
+package copies
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+func key(i int) string { return fmt.Sprintf("%040x", i) }
+
+// receive adds messages, which have so many different keys in turn.
+func receive(l *Log, from, to, keys int) {
+	for i := from; i < to; i++ {
+		id := client.Delivery{Server: "mx.example.org", QueueID: fmt.Sprint(i), MessageID: fmt.Sprintf("<%032d@sender.example>", i)}
+		l.Begin()(client.Copy{Delivery: id, At: time.Now(), Status: client.NotPopular, Keys: []string{key(i % keys)}})
+		if i%500 == 0 {
+			rulestest.Must(l.Parts(0))
+		}
+	}
+}
+
+func find(l *Log, keys ...string) (ids []string) {
+	for q := (client.CopyQuery{Fingerprints: keys}); ; {
+		page := rulestest.Must(l.Find(q))
+		for _, c := range page.Copies {
+			ids = append(ids, c.QueueID)
+		}
+		if q.From = page.Next; page.Next == 0 {
+			return ids
+		}
+	}
+}
+
+func TestCopiesAreFoundAcrossPartsPagesAndRestarts(t *testing.T) {
+	dir := t.TempDir()
+	l := New(dir)
+	receive(l, 0, 7000, 3000)
+	if got := fmt.Sprint(find(l, key(1001), key(5))); got != "[5 1001 3005 4001 6005]" {
+		t.Errorf("found %s", got)
+	}
+	receive(l, 7000, 7002, 3000) // In a part that has an index.
+	for _, l := range []*Log{l, New(dir)} {
+		if got := fmt.Sprint(find(l, key(1001)), len(find(l))); got != "[1001 4001 7001] 7002" {
+			t.Errorf("found %s", got)
+		}
+	}
+}
+
+func TestAMessageThatIsBeingLookedUpIsWaitedFor(t *testing.T) {
+	l, found := New(t.TempDir()), make(chan []string, 1)
+	add := l.Begin()
+	go func() { found <- find(l, key(1)) }()
+	for len(found) == 0 && l.judging.TryRLock() {
+		l.judging.RUnlock()
+	}
+	add(client.Copy{Delivery: client.Delivery{QueueID: "A"}, ScoredBy: key(1)})
+	if ids := <-found; len(ids) != 1 {
+		t.Errorf("found %v", ids)
+	}
+}
+
+func BenchmarkFind(b *testing.B) {
+	for _, messages := range []int{1000, 250_000} {
+		dir := b.TempDir()
+		l := New(dir)
+		receive(l, 0, messages, messages/3)
+		for name, log := range map[string]func() *Log{"first": func() *Log { return New(dir) }, "later": func() *Log { return l }} {
+			b.Run(fmt.Sprint(messages, "/", name), func(b *testing.B) {
+				find(l, key(0))
+				for b.Loop() {
+					find(log(), key(77))
+				}
+			})
+		}
+	}
+}

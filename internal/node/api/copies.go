@@ -1,0 +1,44 @@
+package api
+
+import (
+	"encoding/hex"
+	"net/http"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+func copiesRoute() route {
+	return route{
+		method: http.MethodPost, path: "/v1/mail/copies", handle: onThisMachine((*server).copies),
+		id: "copies", summary: "Find this relay's messages of the last week, by their keys",
+		request: client.CopyQuery{}, answer: client.Copies{},
+		refusals: map[int]string{
+			http.StatusForbidden:           "The client is not on the node's own machine.",
+			http.StatusInsufficientStorage: "The node's disk has failed.",
+		},
+	}
+}
+
+func (s *server) copies(r *http.Request) (any, error) {
+	var q client.CopyQuery
+	if err := readJSON(r, &q); err != nil {
+		return nil, err
+	}
+	if err := checkBatch("fingerprints", q.Fingerprints); err != nil {
+		return nil, err
+	}
+	for i, key := range q.Fingerprints {
+		item, err := parseItem(evidence.Claim, key)
+		if err != nil {
+			return nil, err
+		}
+		q.Fingerprints[i] = hex.EncodeToString(item.Fingerprint())
+	}
+	page, err := s.local.Mail.Copies.Find(q)
+	if err != nil {
+		return nil, refuse(http.StatusInsufficientStorage, "%v", err)
+	}
+	page.Standing = s.standing()
+	return page, nil
+}
