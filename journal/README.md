@@ -30,6 +30,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [signatures](signatures.md), [bls](bls.md) | which kind of signature is used where, and what each costs |
 | [probes](probes.md), [detours](detours.md) | a receipt that only liars signed; and when they are on every path too |
 | [seals](seals.md) | one member batches a report, and any can give its receipt |
+| [slides](slides.md) | on each path, a report goes past keepers that are silent |
 | [turns](turns.md) | why members batched the same reports under load |
 | [slow-machines](slow-machines.md) | floods and overload on slow cores and thin lines: a window for every link, and ticks that stay short |
 | [junk-waits-apart](junk-waits-apart.md) | junk is told from mail by the median peer, and gets what is left of a line, a core and a disk |

@@ -6,7 +6,7 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// Sums is the body of a Probe that asks about all of a holder's reports at one committee. It has the
+// Sums is the body of a Probe that asks about a holder's reports whose home or twin one committee is. It has the
 // sum of their terms for the probe's epoch, and for each before it that is then open, by age.
 // No run of names has its length.
 type Sums [1 + Window]uint64
@@ -39,10 +39,10 @@ func ReadSums(body []byte) (s Sums, ok bool) {
 // Differences is the body of a Missing that answers Sums. It has a bit for each age at which the member's sum is another.
 type Differences byte
 
-// Differences compares two peers' sums.
+// Differences compares a holder's sums with a member's. Those of the holder's that are 0 are left out.
 func (s Sums) Differences(other Sums) (d Differences) {
 	for age := range s {
-		if s[age] != other[age] {
+		if s[age] != 0 && s[age] != other[age] {
 			d |= 1 << age
 		}
 	}
@@ -62,9 +62,3 @@ func ReadDifferences(body []byte) (Differences, bool) {
 	}
 	return Differences(body[0]), true
 }
-
-// Lookout makes a Probe's names those of a lookout: the member is to miss only the items of which it has other holders' reports.
-func Lookout(names []byte) []byte { return append(names, 0) }
-
-// IsLookout says whether a Probe's body is one.
-func IsLookout(body []byte) bool { return len(body)%len(evidence.Name{}) == 1 }

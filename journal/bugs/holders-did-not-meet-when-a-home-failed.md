@@ -35,3 +35,5 @@ in each round whether the item's other holders have come (`reporter/lookout.go`)
 It costs five names of 16 bytes for each such report and round, and nothing while a keeper gives receipts. At 400,000 peers that is, by arithmetic, some 170 short messages a second, beside the rounds' 270.
 
 **Found by** an outside review of `2365766`.
+
+**Closed since.** [Slides](../slides.md) have replaced following and lookouts, and `TestAnItemIsListedThoughOnlyLiarsWhoSignAreLeftOfItsKeepers` passes.

@@ -64,6 +64,9 @@ func (m *Member) enqueue(now role.Moment, link roster.ID, a arrival) {
 	if stored := s.ref.Len() > 0; !stored || known && s.queued >= a.want {
 		return
 	}
+	if a.want == wantsKeeping && m.rests(a.epoch, a.report.Item) {
+		return
+	}
 	rank := m.rank(a.report.Holder)
 	if a.owed = a.want >= wantsReceipt && rank == 0 || a.want == wantsOverdueReceipt; batched && !a.owed {
 		return
@@ -124,26 +127,20 @@ func (m *Member) spareWait(now role.Moment, rank int, urgent bool) role.Wait {
 	return m.seat.Wait(now, wait)
 }
 
-// enqueueLeftovers has some of those wait for a batch again. Liars may have given their holders receipts, and this may be the only honest copy.
+// enqueueLeftovers has some wait for a batch. Liars may have given their holders receipts, and this may be the only honest copy.
 func (m *Member) enqueueLeftovers(now role.Moment) {
 	room := now.Budget(params.TickReports) / 4
-	for _, epoch := range slices.Sorted(maps.Keys(m.leftovers)) {
-		if !now.Open(epoch) {
-			continue
+	for _, epoch := range slices.Sorted(maps.Keys(m.indexes)) {
+		x := m.indexes[epoch]
+		if x.replayed && now.Open(epoch) {
+			x.leftovers, x.replayed = x.unbatched(), false
 		}
-		if m.leftovers[epoch] == nil {
-			m.leftovers[epoch] = m.indexes[epoch].unbatched()
-		}
-		refs := m.leftovers[epoch]
-		for ; refs.Len() > 0 && room > 0; room-- {
-			if packed, intact := m.disk.Read(epoch, refs.Pop()); intact {
+		for ; x.leftovers.Len() > 0 && room > 0 && now.Open(epoch); room-- {
+			if packed, intact := m.disk.Read(epoch, x.leftovers.Pop()); intact {
 				reports, _ := evidence.Unpack(packed) // These are the bytes that index was given.
 				m.loudness.Charge(now.Mono, []roster.ID{reports[0].Holder})
 				m.enqueue(now, m.seat.Self, arrival{report: reports[0], epoch: epoch, want: wantsKeeping})
 			}
-		}
-		if refs.Len() == 0 {
-			delete(m.leftovers, epoch)
 		}
 	}
 }

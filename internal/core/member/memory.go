@@ -23,7 +23,7 @@ func (m *Member) Bytes() int {
 	bytes := nameBytes * m.Batches.Len()
 	for _, x := range m.indexes {
 		bytes += reportBytes*x.reports + strayBytes*x.strays + watchBytes*len(x.watched)
-		bytes += entryBytes * (len(x.byPart) + len(x.sums) + len(x.guests))
+		bytes += entryBytes * (len(x.byPart) + len(x.sums) + len(x.guests) + len(x.awake))
 	}
 	return bytes
 }

@@ -19,7 +19,7 @@ import (
 // an earlier committee, which was down or out of the holder's reach, and the holder may be gone for good.
 // So a member passes them on to those committees, again and again while their epoch is open.
 //
-// All reports beyond their twins are strays. At a twin, only those that a batch pledges are, and its receipt saves no others.
+// All batched reports beyond their twins are strays. At a twin, only those that a batch pledges are, and its receipt saves no others.
 type strays struct {
 	fresh    []stray // since the last tick
 	byHolder map[roster.ID]*circuit
@@ -55,10 +55,10 @@ func (m *Member) addStray(epoch uint64, r evidence.Report, ref store.Ref) {
 	m.strays.fresh = append(m.strays.fresh, stray{epoch, int32(m.distance(r)), r.Holder, ref})
 }
 
-// takePledges makes strays of the reports that a logged batch pledges.
-func (m *Member) takePledges(epoch uint64, b *rules.Batch) {
+// takeStrays finds those of a logged batch.
+func (m *Member) takeStrays(epoch uint64, b *rules.Batch) {
 	for i, r := range b.Reports {
-		if !m.isPledge(b, i) {
+		if !m.isPledge(b, i) && m.choice(r.Item) < rules.Keepers {
 			continue
 		}
 		if s, stored := m.indexes[epoch].get(store.Key(r.Item), r.Holder); stored && !s.stray {

@@ -8,7 +8,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -291,11 +290,7 @@ func hideFailedKeepers(t *testing.T, mailEvery time.Duration) {
 }
 
 // Liars hold a home, sign for what they bury, and answer every round. Its honest members are down, and so is its twin.
-// Each holder sees just what it would if the liars were honest, and had the other reports.
 func TestAnItemIsListedThoughOnlyLiarsWhoSignAreLeftOfItsKeepers(t *testing.T) {
-	if knownbug.Open(t, "S3", `honest, running holders is not listed after two epochs`) {
-		return
-	}
 	w := newTown(t, 130, 20*time.Second)
 	item := w.claimAt(0)
 	keepers := w.firstCommittees(item, 2)

@@ -23,6 +23,7 @@ import (
 // loneReporter runs peer 0's real reporter, with so many new items a second, in a network too large to run.
 // So many of its neighbours are flapping: they are not heard for one second in four.
 // arrives sees each report that it sends to a committee, and says whether that committee takes it. If so, a receipt comes at once.
+// Beyond the twin, a report that is only named is asked for, and arrives too.
 // It also sees each question of a round, with no item, and says whether that is answered.
 func loneReporter(w *rulestest.Network, perSecond int, span time.Duration, flapping int, arrives func(at time.Duration, item evidence.Item, committee int) bool, changes ...func(*role.Moment)) {
 	const holder = 0
@@ -46,6 +47,15 @@ func loneReporter(w *rulestest.Network, perSecond int, span time.Duration, flapp
 			if _, isSums := rules.ReadSums(m.Body); scene.Checks.Has(m) && isSums && !m.Detoured && arrives(at, "", end.Committee) {
 				agreed := wire.Message{Kind: wire.Missing, Period: m.Period, Body: rules.Differences(0).Pack()}
 				r.TakeMissing(agreed.Along(m.Path, m.To, holder))
+			}
+			if scene.Checks.Has(m) && !isRound(m) && !m.Detoured {
+				for _, copies := range r.TakeMissing(falseGaps(m)) {
+					for _, report := range reportsOnPath(copies) {
+						if choice, _ := w.Assign(report.Item).Choice(end.Committee); choice >= rules.Keepers {
+							arrives(at, report.Item, end.Committee)
+						}
+					}
+				}
 			}
 			if m.Path != seat.Router.Place.Seat { // Every try takes this path.
 				continue

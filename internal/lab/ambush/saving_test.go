@@ -56,6 +56,7 @@ func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
 	n.run(step)
 	resent := map[int]int{} // by committee
 	n.LiftAll()
+	n.Delay(3*time.Second, scene.Batches) // So the home's members lack the report when they are probed.
 	n.Watch(scene.Reports, scene.From(holder)).Do(func(_, _ roster.ID, m wire.Message) { resent[n.committee(m.To)] += len(reportsIn(m)) })
 	digests := slices.Repeat([][32]byte{r.Digest()}, rules.MaxBatchReports)
 	n.say(liar, n.paddedReceipt(holder, digests, n.Layout.Members(0)).Along(0, liar, holder), holder)
