@@ -49,3 +49,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `member.TestAFloodOnOneLinkDelaysNoOtherReport` | a quiet holder is in the first batch | The same assertion. The clock now moves on first, as those reports are spares at that member. | not yet read |
 | `registry.TestAttendance`, "most are lost" | five of nine are dropped when four check in | Those four may be three liars and one more, which is R16 itself. Now nobody may be dropped then, and four of nine must be. `TestARollThatReachesFewDropsNobody` has the liars check in too. Other tests' check-ins now report a search. | not yet read |
 | `service.TestAnAuthorityVotesAgainAfterAReboot`, `TestAuthoritiesWhoseFoldersChangeHandsGoOn`, `TestABackupByHardLinksIsACopyThoughItIsPutBackFileByFile` | authorities with no memo go on with no operator | The same, but half of the members check in: with none, the scene is that of R110. They also do so, naming the old version, in the tests of copies and in `forkOfFour`, lest their silence be what prevents the fork. | not yet read |
+| `browser.TestTheStatusPage` | the page says what a listing by claims rests on | The same scene. Four claims among seven are more than can be lying, so it expects those words, and not "advisory" | not yet read |
+| planted bug "a full list takes no more entries" | a flood must not fill the list | The same bug and scene. The invariant of heads now ends the run before the checker speaks, so that is the message expected | not yet read |

@@ -40,7 +40,7 @@ func TestTheStatusPage(t *testing.T) {
 		n.deliver(node, "claim", claimed, claimed)
 	}
 	n.deliver(0, "stamp", rare, rare)
-	b.see("#items", fingerprint(spam)+`\s+[5-7]\s+Stamped by.*\s+`+fingerprint(claimed)+`\s+4\s+Only claimed.*\s*$`)
+	b.see("#items", fingerprint(spam)+`\s+[5-7]\s+Stamped by.*\s+`+fingerprint(claimed)+`\s+4\s+Claimed by more than can be lying.*\s*$`)
 	b.see("#saved", "^[1-9]")
 	b.count("#charts figure", 4)
 	b.await(`document.querySelector("#charts figure").ariaLabel`, `^Observations: .* (0\.[1-9]|[1-9]).* at the peak`)
@@ -126,7 +126,7 @@ func searchByKeyboard(b tab, item string) {
 	b.press(kb.Tab + strings.ToUpper(item[21:33]))
 	b.see("#matches", "^1 found")
 	b.press(kb.Tab + kb.Tab + kb.Enter) // Past the choice of evidence.
-	b.see("#why", `(?s)`+item+`.*4 holders in epoch.*advice.*[4-7] of the 7 jurors`)
+	b.see("#why", `(?s)`+item+`.*4 holders in epoch.*over a third of the members.*[4-7] of the 7 jurors`)
 	b.await(`fetch(document.querySelector("#why-download").href).then((r) => r.text())`, item+`.*"voters"`)
 	b.look("reason")
 	b.press(kb.Escape)
