@@ -71,3 +71,54 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The node keeps restarting. See journalctl -u tallyfold.
+
+  - name: tallyfold-mail
+    rules:
+      - alert: TallyfoldMilterDown
+        expr: up{job="tallyfold-milter"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Mail passes unchecked and uncounted. See journalctl -u tallyfold-milter.
+
+      - alert: TallyfoldMilterGetsNoAnswer
+        # An hour, since a small relay may have no mail for minutes.
+        expr: >
+          sum without (status) (rate(tallyfold_milter_messages_total{status="unavailable"}[1h]))
+          / sum without (status) (rate(tallyfold_milter_messages_total[1h])) > 0.1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The milter cannot reach its node. Its log says why.
+
+      - alert: TallyfoldMailNotCounted
+        expr: >
+          rate(tallyfold_mail_not_counted_total[1h])
+          / (rate(tallyfold_mail_not_counted_total[1h]) + rate(tallyfold_mail_counted_total[1h])) > 0.1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Mail is checked, but adds nothing to the network's counts. tallyfold status says why.
+
+  - name: tallyfold-authority
+    rules:
+      - alert: TallyfoldAuthorityDown
+        expr: up{job="tallyfold-authority"} == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The authority does not answer. See journalctl -u tallyfold-authority.
+
+      - alert: TallyfoldQuorumLost
+        expr: tallyfold_authority_voters < tallyfold_authority_quorum
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Nobody can join, leave or be dropped. tallyfold authority status says who is missing.
+
+      - alert: TallyfoldAuthorityWaiting
+        expr: tallyfold_authority_waking == 1 or tallyfold_authority_cut_off == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The authority hears too few others to vote, or to drop anybody. See tallyfold authority status.

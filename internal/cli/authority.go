@@ -32,7 +32,8 @@ docs/roster.md has the steps, and the settings in authority.toml.`,
 }
 
 func newAuthorityRun(dir *string) *cobra.Command {
-	var network string
+	var network, metricsAddress string
+	var allowFrom []string
 	cmd := &cobra.Command{
 		Use:   "run [--network FOLDER | --network LINK]",
 		Short: "Run the authority's service, until SIGINT or SIGTERM",
@@ -50,8 +51,14 @@ A later authority names the network's link, and has a vote once the others have 
 		if err := adoptNetwork(cmd.Context(), *dir, network); err != nil {
 			return err
 		}
-		return service.Run(cmd.Context(), *dir, log.logger(cmd.ErrOrStderr()))
+		metrics, err := openMetrics(metricsAddress, allowFrom)
+		if err != nil {
+			return err
+		}
+		return service.Run(cmd.Context(), *dir, metrics, log.logger(cmd.ErrOrStderr()))
 	}
+	metricsFlag(cmd, &metricsAddress, "127.0.0.1:7405")
+	cmd.Flags().StringSliceVar(&allowFrom, "allow-from", nil, "the `networks` that may read the metrics, besides loopback")
 	cmd.Flags().StringVar(&network, "network", "", "the folder that init wrote, or the network's link; ignored once the authority has a network and knows where another authority is")
 	return cmd
 }

@@ -48,6 +48,9 @@ func describeAuthority(out io.Writer, status service.Status) {
 	}
 	fmt.Fprintf(out, "Roster %d has %d peers, of which %d are silent.\n", status.Version, status.Peers, len(status.Silent))
 	fmt.Fprintf(out, "The next takes %d of %d authorities, and this one votes from %s.\n", status.Quorum, len(status.Authorities), status.NextVote.UTC().Format(time.RFC3339))
+	if status.Voters < status.Quorum {
+		fmt.Fprintf(out, "NO QUORUM: only %d can vote, so the roster cannot change. The network goes on under this one.\n", status.Voters)
+	}
 	if status.CutOff {
 		fmt.Fprintln(out, cutOffWarning)
 	}
@@ -73,9 +76,18 @@ func describeAuthority(out io.Writer, status service.Status) {
 		fmt.Fprintf(table, "%v\t%s\t%d\n", a.Key, heard, a.Admitted)
 	}
 	table.Flush()
-	for _, c := range status.Motions {
-		fmt.Fprintf(out, "You have voted to %v\n", c)
+	if len(status.Pending) > 0 {
+		fmt.Fprintln(table, "\nMOTION\tVOTES\tYOURS\tWHOSE")
 	}
+	for _, m := range status.Pending {
+		yours := "no"
+		if m.Own {
+			yours = "yes"
+		}
+		// It is quoted, since a lying authority may have worded it.
+		fmt.Fprintf(table, "%.100q\t%d of %d needed\t%s\t%.8s\n", m.Change, len(m.For), status.Quorum, yours, m.For)
+	}
+	table.Flush()
 	for _, r := range status.Requests {
 		fmt.Fprintf(out, "Asked: %v", r.Change)
 		if r.Pass != nil {

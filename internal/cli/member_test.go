@@ -29,6 +29,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/node/disk"
+	"tallyfold.org/tallyfold/internal/node/exposition"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -75,7 +76,7 @@ func TestAnInterruptedRequestIsTakenBack(t *testing.T) {
 	authoritytest.Check(t, service.WriteConfig(authority, config))
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	served := make(chan error)
-	go func() { served <- service.Run(ctx, authority, slog.New(slog.DiscardHandler)) }()
+	go func() { served <- service.Run(ctx, authority, exposition.Port{}, slog.New(slog.DiscardHandler)) }()
 	defer func() { stop(); <-served }()
 	awaitWaiting := func(want int) {
 		t.Helper()

@@ -39,6 +39,7 @@ const (
 type milterOptions struct {
 	api                                     endpoint
 	dir, listen, scanPort, source, resolver string
+	metrics                                 string
 	allowFrom                               []string
 	timeout                                 time.Duration
 	config                                  milter.Config
@@ -96,6 +97,7 @@ With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 	// needs a source key that the roster names. Turn it on at a gateway. See journal/bugs/claims-were-the-default.md.
 	flags.StringVar(&o.source, "source", "", "stamp deliveries with the source key in this `folder`")
 	flags.StringVar(&o.resolver, "resolver", "", "ask the DNS server at this `address` for DKIM keys (default: the system's)")
+	metricsFlag(cmd, &o.metrics, "127.0.0.1:7404")
 	cmd.MarkFlagsMutuallyExclusive("api", "dir")
 	for _, flag := range []string{"action", "claim-action"} {
 		completeWith(cmd, flag, string(milter.Header), string(milter.Defer), string(milter.Reject))
@@ -116,12 +118,16 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 		return err
 	}
 	defer mailServers.Close()
+	metrics, err := openMetrics(o.metrics, o.allowFrom)
+	if err != nil {
+		return err
+	}
 	debug.SetMemoryLimit(milterMemoryBytes)
 	protocol.LogWarning = func(format string, v ...any) { log.Warn("milter protocol", "error", fmt.Sprintf(format, v...)) }
 
 	serving, ctx := errgroup.WithContext(ctx)
 	if o.scanPort != "" {
-		filters, admitted, err := o.listenTCP("--scan", o.scanPort)
+		filters, admitted, err := listenFor("--scan", o.scanPort, o.allowFrom)
 		if err != nil {
 			return err
 		}
@@ -129,6 +135,7 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 			return scanner.Serve(ctx, filters, access.Gate{Allowed: admitted, Address: o.scanPort}, log)
 		})
 	}
+	serving.Go(func() error { return metrics.Serve(ctx, scanner.Describe) })
 	serving.Go(func() error { return milter.Serve(ctx, mailServers, o.config) })
 	log.Info("started", "listen", mailServers.Addr().String(), "scan", o.scanPort,
 		"action", o.config.Action, "claim_action", o.config.ClaimAction, "stamps", o.source != "")
@@ -139,7 +146,7 @@ func (o milterOptions) run(ctx context.Context, log *slog.Logger) error {
 func (o milterOptions) listenForMilter() (net.Listener, error) {
 	path, unix := strings.CutPrefix(o.listen, "unix:")
 	if !unix && !filepath.IsAbs(path) {
-		l, _, err := o.listenTCP("--listen", o.listen)
+		l, _, err := listenFor("--listen", o.listen, o.allowFrom)
 		return l, err
 	}
 	l, err := milter.ListenUnix(path)
@@ -147,21 +154,6 @@ func (o milterOptions) listenForMilter() (net.Listener, error) {
 		return nil, fmt.Errorf("%w; give --listen a free path, in a folder that this user may write", err)
 	}
 	return l, nil
-}
-
-func (o milterOptions) listenTCP(flag, address string) (net.Listener, access.Networks, error) {
-	if access.Exposed(address) && len(o.allowFrom) == 0 {
-		return nil, nil, fmt.Errorf("%s %q is not a port on loopback; use one like 127.0.0.1:7402, or name the mail servers with --allow-from", flag, address)
-	}
-	admitted, err := access.Guard(address, o.allowFrom)
-	if err != nil {
-		return nil, nil, err
-	}
-	l, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%w; free that address, or give another with %s", err, flag)
-	}
-	return admitted.Listener(l), admitted, nil
 }
 
 // newScanner reads the files that the flags name. It does not call the node, which may come up later.

@@ -24,6 +24,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/exposition"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/link"
 )
@@ -319,7 +320,7 @@ func TestPeersFindTheOnlyAuthorityAfterItHasMoved(t *testing.T) {
 	tr.start(0, 1, 2, 3)
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error, 1)
-	go func() { ended <- service.Run(ctx, dir, slog.New(slog.DiscardHandler)) }()
+	go func() { ended <- service.Run(ctx, dir, exposition.Port{}, slog.New(slog.DiscardHandler)) }()
 	awaitFound(0, 1, 2, 3)
 	cancel()
 	tr.must(<-ended)

@@ -30,6 +30,8 @@ func openLocal(h *home.Home, allowed *allow.File) (api.Local, error) {
 		Mail:  &judge.Judge{Allowed: allowed, Senders: senders, Copies: copies.New(filepath.Join(h.DataDir(), "copies.v1"))},
 		Ports: h.Config.PortNames(),
 		Pyzor: h.Config.Pyzor.Listen != "",
+
+		OnlyFollows: h.Config.Follower,
 	}, err
 }
 

@@ -11,6 +11,11 @@ import (
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
 
+// IsMotion says whether c is of a kind that operators vote for.
+func (c Change) IsMotion() bool {
+	return !slices.Contains([]Kind{Join, Return, Leave, Move, Rekey, Drop}, c.Kind)
+}
+
 // CheckMotion reports why a change that an operator votes for would make no difference to this version, or no valid one.
 func (b *Base) CheckMotion(c Change) error {
 	switch c.Kind {

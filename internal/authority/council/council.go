@@ -100,6 +100,14 @@ func (c *Council) Cast(ballot change.Ballot) {
 	c.ballots[c.self] = &ballot
 }
 
+// Wishes returns the changes in the latest ballot of the authority at a place in the policy.
+func (c *Council) Wishes(authority int) []change.Change {
+	if ballot := c.ballots[authority]; ballot != nil {
+		return ballot.Changes
+	}
+	return nil
+}
+
 // Hurried reports whether so many others call for a version that liars could make one with them.
 func (c *Council) Hurried() bool {
 	due := 0

@@ -24,6 +24,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/network/wires"
+	"tallyfold.org/tallyfold/internal/node/exposition"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -97,7 +98,7 @@ func (h *hall) start(i int) (stop func()) {
 	ctx, cancel := context.WithCancel(wired(context.Background(), h.t))
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := Run(ctx, h.folder(i), slog.New(slog.DiscardHandler)); err != nil {
+		if err := Run(ctx, h.folder(i), exposition.Port{}, slog.New(slog.DiscardHandler)); err != nil {
 			h.t.Error(err)
 		}
 	})

@@ -24,6 +24,7 @@ import (
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/network/wires"
+	"tallyfold.org/tallyfold/internal/node/exposition"
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -86,7 +87,7 @@ func (b *bench) start(i int, approve bool) (stop func()) {
 	ctx, cancel := context.WithCancel(wired(context.Background(), b.t))
 	var running sync.WaitGroup
 	running.Go(func() {
-		if err := Run(ctx, home.AuthorityDir(b.dir, i), slog.New(slog.DiscardHandler)); err != nil {
+		if err := Run(ctx, home.AuthorityDir(b.dir, i), exposition.Port{}, slog.New(slog.DiscardHandler)); err != nil {
 			b.t.Error(err)
 		}
 	})

@@ -16,10 +16,11 @@ import (
 
 // Status is what an authority tells its operator.
 type Status struct {
-	Version      uint64 // the latest; 0 before the first, and then the rest is empty, but for Waking and Copied
+	Version      uint64 // the latest; 0 before the first, and then the rest is empty, but for Quorum, Waking and Copied
 	Peers        int
 	NextVote     time.Time
 	Quorum       int
+	Voters       int  // the authorities, this one too, that were heard within an epoch and are not waking
 	CutOff       bool // it hears too few peers to judge any absent
 	Crowded      bool // it is closing connections, and so judges absent only those that it cannot dial
 	Waking       bool // it has not heard enough of the others since it started, and does not vote
@@ -27,7 +28,8 @@ type Status struct {
 	LacksRecords bool // so it votes on nobody's joining or returning
 
 	Authorities []Colleague
-	Motions     []change.Change
+	Motions     []change.Change // its operator's
+	Pending     []Motion
 	Requests    []Request
 	Silent      []Silent
 }
@@ -80,16 +82,20 @@ func (s *service) status(now time.Time) Status {
 	defer s.mu.Unlock()
 	waking := !s.awake && s.session != nil
 	if s.base == nil {
-		return Status{Waking: waking, Copied: s.copied && waking}
+		return Status{Quorum: change.Quorum(s.Policy()), Waking: waking, Copied: s.copied && waking}
 	}
 	r, absence := s.base.Roster, s.config.Absence.Duration
 	status := Status{Version: r.Version, Peers: r.Len(), NextVote: s.nextVote(s.applicantWaits), Quorum: change.Quorum(s.base.Policy), CutOff: s.attendance.CutOff(absence), Crowded: s.crowded}
 	status.Waking, status.Copied, status.LacksRecords = waking, s.copied && waking, !s.history.whole()
-	s.heardAt[s.key.Public()] = now
+	s.heardAt[s.key.Public()], s.waits[s.key.Public()] = now, waking || s.session == nil
 	for _, key := range s.base.Policy.Authorities {
 		status.Authorities = append(status.Authorities, Colleague{key, s.heardAt[key], s.registry.Admitted(key)})
+		if now.Sub(s.heardAt[key]) < s.Genesis.Epoch && !s.waits[key] {
+			status.Voters++
+		}
 	}
 	status.Motions, _ = readMotions(s.Dir) // The log has any failure.
+	status.Pending = s.pending(status.Motions)
 	for _, c := range s.registry.Waiting(now) {
 		status.Requests = append(status.Requests, Request{c, s.needsApproval(c)})
 	}

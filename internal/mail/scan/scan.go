@@ -76,6 +76,7 @@ type Scanner struct {
 	latePace        *rate.Limiter
 	// lately has hashes of recent live messages' keys. A repeat takes nothing of the node's rate.
 	lately [1024]atomic.Uint32
+	tally  *tally
 }
 
 type description struct {
@@ -86,13 +87,14 @@ type description struct {
 // New returns a scanner. It does not call the node, which may come up later.
 func New(c Config) *Scanner {
 	return &Scanner{
-		config: c, room: semaphore.NewWeighted(maxHeldBytes), parsers: make(chan struct{}, maxParsers),
+		config: c, tally: newTally(), room: semaphore.NewWeighted(maxHeldBytes), parsers: make(chan struct{}, maxParsers),
 		late: make(chan struct{}, maxLate), lateTurns: make(chan struct{}, lateAtOnce), latePace: rate.NewLimiter(latePerSecond, lateBurst),
 	}
 }
 
 // Scan reports a message's keys to the node, and returns what is to be said of it.
 func (s *Scanner) Scan(log *slog.Logger, in *Incoming) (r Result) {
+	defer s.tally.add(&r, time.Now())
 	// Strangers choose what the parsers are given. A fault of theirs must cost one count, not the process.
 	defer func() {
 		if fault := recover(); fault != nil {

@@ -69,6 +69,8 @@ type server struct {
 	calls   callCounts
 	// mailRefused points to why no key of the latest message was reported, which is nil if one was.
 	mailRefused atomic.Pointer[error]
+	// Of the messages that a member should have reported, so many had a key that counts, and so many none.
+	mailCounted, mailNotCounted atomic.Uint64
 }
 
 // New returns the API of a node of the network that genesis describes.

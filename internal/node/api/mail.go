@@ -31,6 +31,8 @@ type Local struct {
 	Ports []string
 	// Pyzor says that the Pyzor port is open.
 	Pyzor bool
+	// OnlyFollows says that its operator does not mean its mail to count.
+	OnlyFollows bool
 }
 
 func mailRoutes() []route {
@@ -129,6 +131,8 @@ type mailView struct {
 	late bool
 	// outcomes has the error, or nil, of each observation.
 	outcomes []error
+	// counted says that one was taken for some epoch. A node that is off the roster discards them, with no error.
+	counted bool
 }
 
 var errLate = errors.New("the request is over an epoch old: the node was paused, or its clock and the filter's differ")
@@ -151,6 +155,7 @@ func (v *mailView) Observe(observations []client.Observation) []error {
 	failures := make([]error, len(sightings))
 	for i, o := range sightings {
 		failures[i] = cmp.Or(o.err, err)
+		v.counted = v.counted || o.err == nil && o.epoch != 0
 	}
 	v.outcomes = append(v.outcomes, failures...)
 	return failures
@@ -171,6 +176,11 @@ func (v *mailView) noteRefusal(f client.Finding) {
 		return // It had nothing to count.
 	}
 	v.server.mailRefused.Store(&refusal)
+	if v.counted {
+		v.server.mailCounted.Add(1)
+	} else if !v.server.local.OnlyFollows {
+		v.server.mailNotCounted.Add(1)
+	}
 }
 
 func (v *mailView) Read(read func()) {

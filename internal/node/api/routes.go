@@ -6,12 +6,13 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/node/exposition"
 )
 
 const (
 	jsonType    = "application/json"
 	binaryType  = "application/octet-stream"
-	metricsType = "text/plain; version=0.0.4"
+	metricsType = exposition.ContentType
 )
 
 // maxUpload is how long a roster may take to arrive.

@@ -33,6 +33,7 @@ func (s *server) describe() (status client.Status) {
 func (s *server) describeAt(at answer.Moment) client.Status {
 	counters := s.node.Counters()
 	maps.Copy(counters, s.local.Mail.Counters())
+	counters["mail_counted"], counters["mail_not_counted"] = s.mailCounted.Load(), s.mailNotCounted.Load()
 	var own peer.Status
 	var disk error
 	facts := health.Facts{Genesis: s.genesis, OldestProtocol: link.OldestProtocol, Syncing: s.node.Syncing(), Pyzor: s.local.Pyzor}
