@@ -191,6 +191,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P62 | [The only stamp of a second source lowered a count](bugs/a-second-sources-only-stamp-lowered-a-count.md) |
 | R12, N56, R110 | [An authority with an old disk forked the roster](bugs/old-disk-forked-the-roster.md) |
 | R16, R43 | [A stranger's flood got honest peers dropped](bugs/flood-got-peers-dropped.md) |
+| R111 | [An exodus took two versions to drop](bugs/an-exodus-took-two-versions.md) |
 | R17, D62 | [Lying members crowded applicants out of the ballots](bugs/liars-crowded-out-applicants.md) |
 | S1, K2, P1 | [A saved report was lost with its probes](bugs/a-report-was-lost-with-its-probes.md) |
 | S3, P6 | [Holders did not meet when a home failed](bugs/holders-did-not-meet-when-a-home-failed.md) |

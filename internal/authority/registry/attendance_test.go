@@ -77,3 +77,21 @@ func TestLoweringAbsenceStillDropsThoseWhoHaveGone(t *testing.T) {
 		t.Errorf("after the old wait and the new absence, it finds %v absent", absent)
 	}
 }
+
+// Of 40 peers, some are last heard an hour after each other. However long that goes on, the first waits no more than one check-in.
+func TestPeersThatGoTogetherAreDroppedTogether(t *testing.T) {
+	const absence = 72 * time.Hour
+	for going, want := range map[roster.ID]int{1: 1, 9: 9, 20: 10} {
+		var a registry.Attendance
+		a.Follow(authoritytest.New(t, 1, 40).Roster)
+		for hour := roster.ID(1); len(a.Absent(absence)) == 0 && hour <= 82; hour++ {
+			a.Advance(time.Hour, absence)
+			for id := min(hour, going); id < 40; id++ {
+				a.Hear(id)
+			}
+		}
+		if absent := a.Absent(absence); len(absent) != want {
+			t.Errorf("of %d that go, it first votes to drop %v", going, absent)
+		}
+	}
+}

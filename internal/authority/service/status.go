@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/authority/change"
@@ -99,9 +100,11 @@ func (s *service) status(now time.Time) Status {
 	for _, c := range s.registry.Waiting(now) {
 		status.Requests = append(status.Requests, Request{c, s.needsApproval(c)})
 	}
+	absent := s.attendance.Absent(absence)
 	for _, id := range s.attendance.Silent(2 * s.checkInEvery()) {
 		m, _ := r.Member(id)
-		status.Silent = append(status.Silent, Silent{id, m.Address, s.attendance.Silence(id), s.attendance.Silence(id) > absence})
+		_, drop := slices.BinarySearch(absent, id)
+		status.Silent = append(status.Silent, Silent{id, m.Address, s.attendance.Silence(id), drop})
 	}
 	return status
 }
