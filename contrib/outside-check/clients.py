@@ -157,6 +157,9 @@ class Clients:
             self.net.expect("offline", self.net.verifies(answer.body), f"the certificate of {item} was to verify")
             forged = answer.body | {"count": answer.body["count"] + 1}
             self.net.expect("offline", not self.net.verifies(forged), "a forged certificate was to be refused")
+        answer = self.net.call(node, "head", "/v1/head")
+        if answer.code == 200:
+            self.net.expect("offline", self.net.verifies(answer.body), f"node {node}'s head was to verify")
 
     def probe(self):
         dice = self.dice("probes")

@@ -96,6 +96,7 @@ PLANTS = {
     "once": lambda h: owed_tally(h)["tallies"][0].update(count=3),
     "epoch": go_back,
     "stale": lambda h: next(a for a in h.answers["list"] if a.code == 200 and cut_off(h, a)).body.update(stale=False),
+    "headed": lambda h: next(a for a in calm(h, "lookup") if a.body["status"] == "not_popular").body["head"].update(kind="bare"),
     "available": go_stale,
     "takes_mail": lambda h: setattr(next(calm(h, "observe")), "code", 429),
 } | {key: spoil(key) for key in AT_ONCE}

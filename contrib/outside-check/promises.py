@@ -247,6 +247,15 @@ def stale(h):
 
 
 @promise
+def headed(h):
+    """A denial names a firm head that is under 9 s old, and has the votes of four sevenths."""
+    for a in (a for a in h.answers["lookup"] if a.body.get("status") == "not_popular"):
+        head = a.body.get("head", {})
+        true = head.get("kind") == "firm" and a.asked - 9 <= head["time_ms"] / 1000 <= a.got and 7 * head["votes"] >= 4 * len(h.all)
+        yield unless(true, f"node {a.node} denied {name(a.item)} {h.when(a.asked)} on {head}")
+
+
+@promise
 def available(h):
     """A node is stale or silent for 5 s a minute at most, from when it is first asked, apart from outages and the 10 s after them."""
     seconds = range(int(h.record.start) + 10, int(h.record.end))
