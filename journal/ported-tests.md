@@ -5,15 +5,15 @@ commit 958722a has a line here. The last column gives the finding of a second re
 
 | test at 958722a | what it protected | what does so now, and what changed | as strict? |
 |---|---|---|---|
-| `e2e.TestOnTwoCoresNoTestYieldsToOtherWork` | tests that yield the processor starve on a busy machine | It still checks `make test`. `make test-long` and `make race` now go through `internal/ci`, where `TestSimulationsYieldOnlyBesideTimedJobs` checks that simulations yield only if timed jobs run beside them, as they do in `make race`. | not yet read |
-| all tests on real processes | the promises, on real sockets and files | The same tests. In CI their folders are now in memory, so a sync takes no time; `make test` by hand and `make test-growth` still use the disk. `TestScenarios` and `TestRosterChangesUnderLoad` take their size from the machine's cores and not the job's, so it is as before. | not yet read |
-| `authority/service`: the 20 tests that now call `inVirtualTime` | votes, restarts, old disks, liars and records, among real services | The same bodies, deadlines and assertions, under `testing/synctest`, with TLS and HTTP over connections in memory that take 0.2 ms. Work and syncs now take no time; `e2e/growth` still has them. The tests of floods, memory and probes keep real sockets. | not yet read |
-| `service.TestAnOlderProgramIsRefusedByName`, `verify.TestAReceiptOfProtocol2IsNotCalledFalse` | the wording with which never-released programs and their receipts were refused | Removed with those wordings. Both are still refused. | not yet read |
-| `service.TestAMemoUnderAnotherNameVouchesForNoSnapshot` | a memo under another name must not vouch for a snapshot | The same, but the first memo is another user's, and not a never-released program's. | not yet read |
-| `ambush.TestOffersOfNothingCostNothingOnceTaken` | offers of nothing must not cost something in every tick | The same scene and limit, by the thread's processor time in place of the wall clock. A count of the fetcher's steps would miss a cost anywhere else in the tick. | not yet read |
-| all of `ambush` on the drivers `network`, `arena` and `town` | each its own weak spot | The same tests, names and limits, on one driver, with rules by purpose. Their peers send the same frames in the same ticks: see [scenes](scenes.md). A rule that meets no message now fails its test | not yet read |
-| `ambush.TestAMemberNeverTakesMoreMemoryThanItReckons` | the bound on a member's memory | The same five cases. Their names now give a purpose, and not a kind | not yet read |
-| `growth.TestNetworkOutlivesItsFounders` | deadlines while a network grows, loses half and recovers | It stays. `sim.TestANetworkOutlivesItsFoundersInTime` also asserts its deadlines for listings, counts, receipts, epochs, waves of `stale` and readiness, at every peer. That has no authorities, change of key or move, and does not check that mail is taken at the first try | not yet read |
+| `e2e.TestOnTwoCoresNoTestYieldsToOtherWork` | tests that yield the processor starve on a busy machine | It still checks `make test`. `make test-long` and `make race` now go through `internal/ci`, where `TestSimulationsYieldOnlyBesideTimedJobs` checks that simulations yield only if timed jobs run beside them, as they do in `make race`. | read: yes |
+| all tests on real processes | the promises, on real sockets and files | The same tests. In CI their folders are now in memory, so a sync takes no time; `make test` by hand and `make test-growth` still use the disk. `TestScenarios` and `TestRosterChangesUnderLoad` take their size from the machine's cores and not the job's, so it is as before. | read: weaker in CI: no test there now waits for a real sync. The simulator has slow disks, and the promise check uses the disk. `TestScenarios` also gives a network 6 cores, not 8, which is harder |
+| `authority/service`: the 20 tests that now call `inVirtualTime` | votes, restarts, old disks, liars and records, among real services | The same bodies, deadlines and assertions, under `testing/synctest`, with TLS and HTTP over connections in memory that take 0.2 ms. Work and syncs now take no time; `e2e/growth` still has them. The tests of floods, memory and probes keep real sockets. | read: yes for every assertion and deadline; weaker in that work takes no time |
+| `service.TestAnOlderProgramIsRefusedByName`, `verify.TestAReceiptOfProtocol2IsNotCalledFalse` | the wording with which never-released programs and their receipts were refused | Removed with those wordings. Both are still refused. | read: weaker only for wordings that no release had |
+| `service.TestAMemoUnderAnotherNameVouchesForNoSnapshot` | a memo under another name must not vouch for a snapshot | The same, but the first memo is another user's, and not a never-released program's. | read: yes |
+| `ambush.TestOffersOfNothingCostNothingOnceTaken` | offers of nothing must not cost something in every tick | The same scene and limit, by the thread's processor time in place of the wall clock. A count of the fetcher's steps would miss a cost anywhere else in the tick. | read: yes |
+| all of `ambush` on the drivers `network`, `arena` and `town` | each its own weak spot | The same tests, names and limits, on one driver, with rules by purpose. Their peers send the same frames in the same ticks: see [scenes](scenes.md). A rule that meets no message now fails its test | read: yes. Each function's numbers, durations, comparisons and fatal calls were compared by a program, and no limit differs. The bodies were not all read |
+| `ambush.TestAMemberNeverTakesMoreMemoryThanItReckons` | the bound on a member's memory | The same five cases. Their names now give a purpose, and not a kind | read: yes |
+| `growth.TestNetworkOutlivesItsFounders` | deadlines while a network grows, loses half and recovers | It stays. `sim.TestANetworkOutlivesItsFoundersInTime` also asserts its deadlines for listings, counts, receipts, epochs, waves of `stale` and readiness, at every peer. That has no authorities, change of key or move, and does not check that mail is taken at the first try | read: yes; it is unchanged |
 | `milter.TestNoReaderSeesABccHoweverManyThereAre` (M98) | no reader sees a `Bcc` | No longer expected to fail. It wants such a message refused, where it wanted every line removed; two more shapes | read: yes, since a refused message has no reader |
 | `milter.TestEveryBccIsRemovedUpToTheLimitsOfPostfix` | removals are bounded | The same, but the padded header's fields are empty, since with addresses it is refused | read: yes |
 | `e2e/mail.TestMailThatPostfixHandsOnHasNoBccHoweverManyThereWere` | Postfix's own checks remove what the milter leaves | The running milter must refuse the message. It is then sent with the milter stopped, so it is not checked for our header | read: yes; Postfix must now remove all 12,000 lines |
@@ -27,27 +27,27 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `TestNoKeyDependsOnANameWithoutSpacesInALinkOrAnAddress` | a Thai sentence that touches a link is read | it is dropped (M41), and the test asks that its banner cannot mark it | read: yes for privacy; that sentence is not counted, by design |
 | `TestTheSearchForABoundaryReadsLittleOfAHostileMessage` | the search for a boundary, and the second reading, are short | the search alone, within 64 KiB. There is no second reading, and the walk is bounded by the limit on work | read: yes for the search, at a sixteenth of the old limit |
 | `e2e/mail`: `corpus_test.go`, `milter_test.go`, `filters_test.go`; `mail/judge`; `mail/replay`; `TestActions`; `TestTheRelaysOwnMail` | listed signed mail is marked, refused and not learnt; it is deferred if the DNS fails | listed signed mail must be `related`, delivered and learnt, and is `related` if the DNS fails. Refusal is tested on unsigned mail. Liars frame and bury traits too | read: yes, for the new rule; the clones must not even give a hint |
-| all of `sim` and `ambush` | the promises, in virtual time | The same tests, each in a process of its own. The race detector sees simulations that run at once only within a test, as in `TestFixedSeedsKeepEveryPromise` and `TestASeedReplaysExactly`. | not yet read |
-| `route/census_test.go` (7 tests) | the census finds a majority on one side only, and with 38% out | Removed with the census. `rules.TestWhatEachKindOfHeadTakes` and `TestTheQuorumIsWithinReachWheneverPromiseOneIsOwed`; `ambush.TestHeadsComeThroughCommitteesWhile38PercentAreOut`, and `halves_test.go` unchanged | not yet read |
-| `ambush.TestOneLiarsCensusDoesNotLetBothSidesOfAChosenSplitVote` (A40), `…AMinorityVouchForOldDisks` (P40) | one liar must not make a minority a majority | `TestOneLiarDoesNotLet…`, unmarked. There is no census to raise, so the liar votes as sound for any head | not yet read |
-| `ambush/checkpoint_test.go` (10 tests) | checkpoints that leave out, make up, hoard or repeat | `naming_test.go`, with heads for checkpoints, in names too. The ration is tested for pulses and heads | not yet read |
-| `ambush/hoarded_checkpoint_test.go`, `peer.TestAnUpdateThatOnlySomeTookStopsNoCheckpoints` | a stalled jury | `hoarded_pulse_test.go`; `…StopsNoHeads`. Only names changed | not yet read |
-| `ambush/withheld_test.go`, `TestLiarsAndPeersThatWereCutOffDoNotVouchForOldDisks` (P7), `succession_test.go`'s forged checkpoint | liars who vote for anything, or forge | They now vote for any head too, and forge heads. A6's test is unmarked, and a larger cut is marked | not yet read |
-| `ambush.TestAPeerThatRestartsInAMinorityAwaitsTheAbsent` | a peer that has no epoch until the cut is over | Its set-up drops proposed heads as well as proposals | not yet read |
-| `ambush.TestNewcomersWhoAreNotYetSureMakeNoElderDoubt`, `TestASecondVersionMakesNoElderDoubtWhileNewcomersDo` (T46) | one newcomer never starts | It is now the last that never starts. Leaving out the first gave each of the others another's id, so none of their votes was true | not yet read |
-| `ambush.TestAHomeThatAllComesBackFromBackupsSignsNoLowCount` (P5) | a home that is all restored | Unmarked, with the restore noticed as the mark notices it. The unnoticed one is marked, as `…FromSnapshots…` | not yet read |
-| `ambush.TestANewcomersReportCountsInAnEpochThatItsVersionMissed` | that report is in both epochs' tallies | It asked 2.6 s after one peer got the version, when five of the home's eleven could answer; and failed so with three of six other seeds. It now waits for the home too, within the same 10 s | not yet read |
-| `follower`: the three tests of doubting with hosts | a follower doubts after an outage | The stand-ins make bare heads with unsound votes, where they set flags. The limits are the same | not yet read |
-| `feed.TestAPeerThatWasOutvotedDeniesNothingThatItHasYetToSync` | the end of that doubt | A firm head, not an expired wait, keeps other doubts away | not yet read |
-| `e2e/growth`, `e2e/outside` | the promises, on networks that `init --schemes claim` founded | The same. They now found them with `--trust`, which names the rule that they had: any `need` claims are popular. | not yet read |
-| `ambush.TestARepeatIsBatchedOnlyAsARetry`, `TestARepeatIsBatchedOnceForEachLink` | repeats must not buy batches, nor use up the holder's own retry | `TestARepeatIsNeverBatched` sends the same messages. It allows no second batch at all, and at most a receipt a turn. The holder's and a later carried ask must each bring a receipt in the same 6 s. | not yet read |
-| `ambush.TestAnOldRostersReceiptIsNotTheNewOnes` | a receipt of one roster version must not pass under the next | In one committee a holder now seals its own reports, so no receipt crosses a link. The liar replays the one that the holder has. The assertions are the same. | not yet read |
-| `ambush/crowding_test.go`: all five tests | a holder whose room is used up is still counted | Rooms are 75 times the planned mail, not 33. So the spammer sends 5,400 messages, not 2,400, and 1,200 are replayed, not 500. | not yet read |
+| all of `sim` and `ambush` | the promises, in virtual time | The same tests, each in a process of its own. The race detector sees simulations that run at once only within a test, as in `TestFixedSeedsKeepEveryPromise` and `TestASeedReplaysExactly`. | read: weaker only for races between different tests |
+| `route/census_test.go` (7 tests) | the census finds a majority on one side only, and with 38% out | Removed with the census. `rules.TestWhatEachKindOfHeadTakes` and `TestTheQuorumIsWithinReachWheneverPromiseOneIsOwed`; `ambush.TestHeadsComeThroughCommitteesWhile38PercentAreOut`, and `halves_test.go` unchanged | read: it was weaker: heads were tried among 120 peers with two hops at most. `TestHeadsComeThroughOverlaysOfEveryShape` now has the old shapes, up to 1,200 peers and three hops, and asks it of peers that keep most neighbours. It lacks the one with 20 links among 900: there 12 of 488 such peers were stale, where 1% may be. `init` refuses so few links (N51) |
+| `ambush.TestOneLiarsCensusDoesNotLetBothSidesOfAChosenSplitVote` (A40), `…AMinorityVouchForOldDisks` (P40) | one liar must not make a minority a majority | `TestOneLiarDoesNotLet…`, unmarked. There is no census to raise, so the liar votes as sound for any head | read: yes; they were marked, and now pass |
+| `ambush/checkpoint_test.go` (10 tests) | checkpoints that leave out, make up, hoard or repeat | `naming_test.go`, with heads for checkpoints, in names too. The ration is tested for pulses and heads | read: yes. Strikes that came only if the clock showed a whole second now always do |
+| `ambush/hoarded_checkpoint_test.go`, `peer.TestAnUpdateThatOnlySomeTookStopsNoCheckpoints` | a stalled jury | `hoarded_pulse_test.go`; `…StopsNoHeads`. Only names changed | read: yes |
+| `ambush/withheld_test.go`, `TestLiarsAndPeersThatWereCutOffDoNotVouchForOldDisks` (P7), `succession_test.go`'s forged checkpoint | liars who vote for anything, or forge | They now vote for any head too, and forge heads. A6's test is unmarked, and a larger cut is marked | read: yes |
+| `ambush.TestAPeerThatRestartsInAMinorityAwaitsTheAbsent` | a peer that has no epoch until the cut is over | Its set-up drops proposed heads as well as proposals | read: yes |
+| `ambush.TestNewcomersWhoAreNotYetSureMakeNoElderDoubt`, `TestASecondVersionMakesNoElderDoubtWhileNewcomersDo` (T46) | one newcomer never starts | It is now the last that never starts. Leaving out the first gave each of the others another's id, so none of their votes was true | read: yes; the old set-up was wrong |
+| `ambush.TestAHomeThatAllComesBackFromBackupsSignsNoLowCount` (P5) | a home that is all restored | Unmarked, with the restore noticed as the mark notices it. The unnoticed one is marked, as `…FromSnapshots…` | read: yes; the old scene is the marked one |
+| `ambush.TestANewcomersReportCountsInAnEpochThatItsVersionMissed` | that report is in both epochs' tallies | It asked 2.6 s after one peer got the version, when five of the home's eleven could answer; and failed so with three of six other seeds. It now waits for the home too, within the same 10 s | read: it was weaker, as nothing judged an early tally. `TestNoTallyIsLowWhileALateVersionReachesTheHome` now asks at the old moment, and allows a stale tally but no low one |
+| `follower`: the three tests of doubting with hosts | a follower doubts after an outage | The stand-ins make bare heads with unsound votes, where they set flags. The limits are the same | read: yes |
+| `feed.TestAPeerThatWasOutvotedDeniesNothingThatItHasYetToSync` | the end of that doubt | A firm head, not an expired wait, keeps other doubts away | read: yes |
+| `e2e/growth`, `e2e/outside` | the promises, on networks that `init --schemes claim` founded | The same. They now found them with `--trust`, which names the rule that they had: any `need` claims are popular. | read: yes. But no test that grows a network now has the defaults; `e2e/trust_test.go` and the promise check have them without growth |
+| `ambush.TestARepeatIsBatchedOnlyAsARetry`, `TestARepeatIsBatchedOnceForEachLink` | repeats must not buy batches, nor use up the holder's own retry | `TestARepeatIsNeverBatched` sends the same messages. It allows no second batch at all, and at most a receipt a turn. The holder's and a later carried ask must each bring a receipt in the same 6 s. | read: yes for batches. A liar now gets a receipt sent in each turn, where it got two in 20 s |
+| `ambush.TestAnOldRostersReceiptIsNotTheNewOnes` | a receipt of one roster version must not pass under the next | In one committee a holder now seals its own reports, so no receipt crosses a link. The liar replays the one that the holder has. The assertions are the same. | read: yes |
+| `ambush/crowding_test.go`: all five tests | a holder whose room is used up is still counted | Rooms are 75 times the planned mail, not 33. So the spammer sends 5,400 messages, not 2,400, and 1,200 are replayed, not 500. | read: yes; the floods grew as the rooms did |
 | `ambush.TestALiarCannotHaveAHolderFloodItsCommittee` | a padded receipt must not multiply a holder's copies | The same assertions. The home's batches are delayed by 3 s, since a spare could now reach every member before the probes, and then nothing was sent again at all. | not yet read |
 | `ambush.TestAHolderInALargeNetworkFollowsItsFailedHomes`, `TestACongestedHolderFollowsItsFailedKeepersWithinAnEpoch` | a saved report goes on when its keepers fail | The same bodies. Their driver, `loneReporter`, now answers a probe beyond the twin as an honest member does, since a report that slides is named before it is sent. | not yet read |
 | `reporter`'s transcripts `lookout` and `lost-home` | lookouts and following | Both mechanisms are gone. `lost-home` shows slides, and `TestLiarsCannotHideThatBothKeepersHaveFailed` is unchanged. | not yet read |
-| `member.TestAFloodOnOneLinkDelaysNoOtherReport` | a quiet holder is in the first batch | The same assertion. The clock now moves on first, as those reports are spares at that member. | not yet read |
-| `registry.TestAttendance`, "most are lost" | five of nine are dropped when four check in | Those four may be three liars and one more, which is R16 itself. Now nobody may be dropped then, and four of nine must be. `TestARollThatReachesFewDropsNobody` has the liars check in too. Other tests' check-ins now report a search. | not yet read |
-| `service.TestAnAuthorityVotesAgainAfterAReboot`, `TestAuthoritiesWhoseFoldersChangeHandsGoOn`, `TestABackupByHardLinksIsACopyThoughItIsPutBackFileByFile` | authorities with no memo go on with no operator | The same, but half of the members check in: with none, the scene is that of R110. They also do so, naming the old version, in the tests of copies and in `forkOfFour`, lest their silence be what prevents the fork. | not yet read |
+| `member.TestAFloodOnOneLinkDelaysNoOtherReport` | a quiet holder is in the first batch | The same assertion. The clock now moves on first, as those reports are spares at that member. | read: yes |
+| `registry.TestAttendance`, "most are lost" | five of nine are dropped when four check in | Those four may be three liars and one more, which is R16 itself. Now nobody may be dropped then, and four of nine must be. `TestARollThatReachesFewDropsNobody` has the liars check in too. Other tests' check-ins now report a search. | read: weaker by design: when over half go for good, an operator must now sign a version. The guide says so, and exactly half still recover by themselves |
+| `service.TestAnAuthorityVotesAgainAfterAReboot`, `TestAuthoritiesWhoseFoldersChangeHandsGoOn`, `TestABackupByHardLinksIsACopyThoughItIsPutBackFileByFile` | authorities with no memo go on with no operator | The same, but half of the members check in: with none, the scene is that of R110. They also do so, naming the old version, in the tests of copies and in `forkOfFour`, lest their silence be what prevents the fork. | read: weaker by design, as they now wait for members. The tests of forks are stricter |
 | `browser.TestTheStatusPage` | the page says what a listing by claims rests on | The same scene. Four claims among seven are more than can be lying, so it expects those words, and not "advisory" | not yet read |
 | planted bug "a full list takes no more entries" | a flood must not fill the list | The same bug and scene. The invariant of heads now ends the run before the checker speaks, so that is the message expected | not yet read |

@@ -516,7 +516,7 @@ func TestANewcomerGivesNoTallyThroughTooFewOldMembers(t *testing.T) {
 }
 
 // The version spreads over an epoch late, so its first epoch is counted under the old one. A newcomer had it in time, and took mail.
-func TestANewcomersReportCountsInAnEpochThatItsVersionMissed(t *testing.T) {
+func saveBeforeALateVersion(t *testing.T) (*world, evidence.Item, *rulestest.Network) {
 	w := newTown(t, 34, 20*time.Second)
 	item, key := rulestest.Item(1), sig.FromSeed([32]byte{1})
 	next := w.Next(3, func(d *roster.Draft) { d.Join(key.Public(), w.Version.Network.VoteKey(key), "newcomer.invalid:7400") })
@@ -526,6 +526,19 @@ func TestANewcomersReportCountsInAnEpochThatItsVersionMissed(t *testing.T) {
 	w.run(w.Genesis.StartOf(4).Sub(w.wall()) + 10*time.Second)
 	rulestest.Must(0, w.peers[0].AddRoster(next.Roster))
 	w.await("the receipt", 15*time.Second, func() bool { r, _ := w.peers[newcomer].Report(item, 3); return r.State == peer.Saved })
+	return w, item, next
+}
+
+func TestNoTallyIsLowWhileALateVersionReachesTheHome(t *testing.T) {
+	w, item, _ := saveBeforeALateVersion(t)
+	w.await("the asker", 10*time.Second, func() bool { return !w.stale(0) })
+	if got := w.tally(0, item, 3); got.Majority && got.Count != 1 {
+		t.Errorf("one report is saved, and the holders are %v", townHolders(got))
+	}
+}
+
+func TestANewcomersReportCountsInAnEpochThatItsVersionMissed(t *testing.T) {
+	w, item, next := saveBeforeALateVersion(t)
 	w.await("the asker, and the version at the item's home", 10*time.Second, func() bool {
 		behind := func(id roster.ID) bool { return w.status(id).RosterVersion < 2 || w.status(id).CatchingUp }
 		return !w.stale(0) && !slices.ContainsFunc(next.Layout.Members(next.Assign(item).Home), behind)
