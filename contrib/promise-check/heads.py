@@ -63,7 +63,7 @@ def follow(c: Clients) -> None:
             net.record.updates[name].append((item, 1, a.body["counted_in"]))
 
     def on_view(a: Row) -> None:
-        if "head" in a.body and a.body["head"]["digest"] not in sought:
+        if a.code == 200 and "head" in a.body and a.body["head"]["digest"] not in sought:
             sought.add(a.body["head"]["digest"])
             spawn(fetch_head(a.node, Row(**a.body["head"])))
         for item in a.entries.keys() - sought:
@@ -159,6 +159,7 @@ async def bare_heads(net: Network, c: Clients, dice: Random) -> None:
             net.lose_disks(order[6:7], restore=True)
             net.lose_disks(order[7:8])
         await sleep(2.5 * EPOCH_S)
+    net.record.doubt_until = time()
 
 
 @scene(24)
@@ -177,6 +178,8 @@ async def two_faced(net: Network, c: Clients, dice: Random) -> None:
                 async with net.killed(few[:2]):
                     net.lose_disks(few[:2])
             await sleep(2)
+    # promises.md, "Time spent stale": too many were out into a fourth epoch, and the liars go on attacking (A60).
+    net.record.doubt_until = time() + 4 * EPOCH_S
 
 
 @scene(15)

@@ -11,6 +11,7 @@ from time import time
 
 from clients import Clients, spawn
 from network import EPOCH_S, Network
+from rules import SETTLE_S
 from scenes import saved_and_sought, scene, without
 
 RELEASE = "958722a"
@@ -64,4 +65,5 @@ async def slow_upgrade(net: Network, c: Clients, dice: Random) -> None:
                               [(a, b) for a in alone for b in without(net.all, alone)]):
             await sleep(12)
     await replace(net, last + net.followers, signal.SIGTERM)
+    net.record.doubt_until = time() + SETTLE_S  # All of the larger side have restarted, and the rest were away (N85).
     await sleep(EPOCH_S)
