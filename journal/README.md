@@ -189,7 +189,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P16 | [A tally lacked a report that was saved beyond a cut](bugs/a-tally-lacked-a-report-beyond-a-cut.md) |
 | P37, P42 | [In a network of odd size, a minority and one empty disk vouched for each other](bugs/half-of-the-neighbours-were-no-majority.md) |
 | P60 | [A source that stamps first buries an item](bugs/a-source-that-stamps-first-buries-an-item.md) |
-| P62 | [The only stamp of a second source lowered a count](bugs/a-second-sources-only-stamp-lowered-a-count.md) |
 | R12, N56, R110 | [An authority with an old disk forked the roster](bugs/old-disk-forked-the-roster.md) |
 | R16, R43 | [A stranger's flood got honest peers dropped](bugs/flood-got-peers-dropped.md) |
 | R111 | [An exodus took two versions to drop](bugs/an-exodus-took-two-versions.md) |
@@ -404,6 +403,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P36 | [A follower denied a listing while all its hosts said `stale`](bugs/a-follower-denied-what-its-hosts-doubted.md) |
 | P38, P39 | [A second outage did not renew a doubt](bugs/a-second-outage-did-not-renew-a-doubt.md) |
 | P61, P64 | [A higher count made a popular item only reported](bugs/a-higher-count-made-a-popular-item-reported.md) |
+| P62 | [The only stamp of a second source lowered a count](bugs/a-second-sources-only-stamp-lowered-a-count.md) |
 | P63 | [A denial named a bare head](bugs/a-denial-named-a-bare-head.md) |
 | R1 | [One lying authority of four stopped every version](bugs/hidden-lock-stopped-every-version.md) |
 | R2 | [A stranger filled an authority's memory with TLS certificates](bugs/certificates-filled-an-authority.md) |

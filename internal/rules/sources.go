@@ -4,6 +4,7 @@ package rules
 
 import (
 	"fmt"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -27,6 +28,28 @@ func (v *Version) LeastSources(item evidence.Item, countedIn uint64) int {
 		return 0
 	}
 	return max(SourcesNeeded(v.Genesis, v.Roster), SourcesNeeded(v.Genesis, v.governing(countedIn)))
+}
+
+// LongestProof has room for a stamp of each further source beside the sample, whatever their tickets.
+func (v *Version) LongestProof() int {
+	return v.Roster.Sizes.Sample + SourcesNeeded(v.Genesis, v.Roster) - 1
+}
+
+// CountOf is [Version.Count] for a proof's reports. Beyond the lowest Sample tickets, they only show their sources.
+func CountOf[R any](v *Version, reports []R, ticket func(R) evidence.Ticket) (count, enough int) {
+	sample := v.Roster.Sizes.Sample
+	if len(reports) < sample {
+		return v.Count(len(reports), 0)
+	}
+	tickets := make([]evidence.Ticket, len(reports))
+	for i, r := range reports {
+		tickets[i] = ticket(r)
+	}
+	slices.Sort(tickets)
+	if count, enough = v.Count(sample, tickets[sample-1]); enough == sample {
+		enough = len(reports)
+	}
+	return count, enough
 }
 
 // Sources returns how many different sources a proof's stamps name.

@@ -7,4 +7,7 @@ With the default sizes, an item with 200,000 holders would get under 800 half of
 
 **Cause.** A full proof's count rests on its highest ticket, and the second source's stamp is in it whatever its ticket. The protocol said so, but the promises and the known issues did not.
 
+**Fix.** A proof may have one more report for each further source that it needs. Its count rests on the lowest `sample` tickets, so the odds are as they were.
+Leaving the highest tickets out of a proof of the old length would have shrunk the sample by up to 85.
+
 **Found by** reading the protocol beside promise 1.

@@ -32,9 +32,6 @@ func TestASourceThatStampsFirstBuriesNothing(t *testing.T) {
 
 // A proof has 17 reports at most, as it has 384 in a large network. One of an item's 60 holders has it from a second source.
 func TestTheOnlyStampOfASecondSourceLowersNoCount(t *testing.T) {
-	if knownbug.Open(t, "P62", `with one stamp of the second`) {
-		return
-	}
 	w := distrustful(t, 60, func(s *roster.Sizes) { s.Sample = 17 })
 	var lone, mixed []evidence.Item
 	for i := range roster.ID(20) {
