@@ -62,7 +62,7 @@ type Trait struct {
 
 // Finding is what a node makes of a message.
 type Finding struct {
-	Status      string  `json:"status" enum:"popular,remembered,similar,related,reported,not_popular,stale,known,allowed,uncounted"`
+	Status      string  `json:"status" enum:"popular,remembered,similar,related,reported,not_popular,stale,known,allowed,cleared,uncounted"`
 	Score       float64 `json:"score,omitempty" doc:"What a filter should add to the message's spam score."`
 	Reason      string  `json:"reason,omitempty" doc:"If it is allowed, the kind of entry; if uncounted, why."`
 	Fingerprint string  `json:"fingerprint,omitempty" doc:"The key that is or was listed, or else the first."`

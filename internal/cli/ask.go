@@ -99,6 +99,9 @@ func describeResult(r client.Result) string {
 	default:
 		text = r.Status
 	}
+	if r.Cleared {
+		text += "; cleared, so it scores nothing"
+	}
 	if r.ReportEpoch != 0 {
 		text = fmt.Sprintf("%s for epoch %d; %s", cmp.Or(r.State, "accepted"), r.ReportEpoch, text)
 	}

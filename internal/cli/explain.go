@@ -31,13 +31,22 @@ var statusMeanings = map[string]string{
 func newExplain() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "explain FINGERPRINT",
-		Short: "Ask a node why an item is listed, and export the certificate",
+		Short: "Ask a node why an item is listed or cleared, and export the certificate",
 		Args:  cobra.ExactArgs(1),
 	}
 	a := newAsker(cmd)
 	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: whichever lists the item)")
 	out := cmd.Flags().String("out", "", "write the certificate to this `file`, which tallyfold verify can check")
+	listing := cmd.Flags().Bool("listing", false, "explain the listing, even if the item is cleared")
+	cleared := cmd.Flags().Bool("clearing", false, "say who asks to clear the item, even if they are too few")
+	cmd.MarkFlagsMutuallyExclusive("listing", "clearing")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *cleared || !*listing && isCleared(cmd.Context(), a, args[0]) {
+			certificate, err := ask(cmd, a, func(ctx context.Context, c *client.Client) (client.ClearingCertificate, error) {
+				return c.Clearing(ctx, args[0])
+			}, showClearingCertificate)
+			return writeCertificate(*out, certificate, err)
+		}
 		certificate, err := ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Certificate, error) {
 			if found, err := lookUp(ctx, c, args, *scheme); err == nil && found.Results[0].Scheme != "" {
 				*scheme = found.Results[0].Scheme
@@ -48,16 +57,38 @@ func newExplain() *cobra.Command {
 			}
 			return certificate, err
 		}, showCertificate)
-		if err != nil || *out == "" {
-			return err
-		}
-		text, err := json.MarshalIndent(certificate, "", "  ")
-		if err != nil {
-			return err
-		}
-		return disk.Write(*out, append(text, '\n'), disk.Public)
+		return writeCertificate(*out, certificate, err)
 	}
 	return cmd
+}
+
+// writeCertificate does so if there is one and a file for it.
+func writeCertificate(out string, certificate any, err error) error {
+	if err != nil || out == "" {
+		return err
+	}
+	text, err := json.MarshalIndent(certificate, "", "  ")
+	if err != nil {
+		return err
+	}
+	return disk.Write(out, append(text, '\n'), disk.Public)
+}
+
+// isCleared leaves any error for the call that follows to meet.
+func isCleared(ctx context.Context, a *asker, fingerprint string) bool {
+	node, err := a.connect()
+	if err != nil {
+		return false
+	}
+	c, _ := node.Clearing(ctx, fingerprint)
+	return c.Cleared
+}
+
+func showClearingCertificate(w io.Writer, c client.ClearingCertificate) {
+	fmt.Fprintf(w, "Item:\t%s\n", c.Fingerprint)
+	showClearing(w, c)
+	showAskers(w, c.Askers)
+	fmt.Fprintln(w, describeStanding(c.Standing))
 }
 
 // stampsBehind returns as many stamps as a listing takes, from enough sources. It returns none if the

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/mail/judge"
+	"tallyfold.org/tallyfold/internal/mail/keyset"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 )
 
@@ -42,9 +42,7 @@ sender on an earlier day. The recipe is "` + fingerprint.Version + `".`,
 		} else if err != nil {
 			return err
 		}
-		domain := cmp.Or(strings.ToLower(*signer), mailbox.Describe(raw).Aligned)
-		m, sketch := client.Message{From: "@" + domain, Aligned: domain != ""}, fingerprint.Read(raw)
-		sketch.Describe(&m)
+		m, sketch := keyset.Describe(raw, *signer)
 		lines := keyLines(m, *familiar && m.Aligned, *all)
 		if len(lines) == 0 {
 			why := cmp.Or(sketch.Spared, "its sender has signed it")

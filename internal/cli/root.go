@@ -33,6 +33,7 @@ func Commands() []*cobra.Command {
 		newObserve(),
 		newCheck(),
 		newPopular(),
+		newClear(),
 		newExplain(),
 		newVerify(),
 		newStatus(),

@@ -17,7 +17,7 @@ func newVerify() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
 		Use:   "verify FILE --dir DIR",
-		Short: "Check a certificate, a head, or a saved report's receipts, without asking any node",
+		Short: "Check a certificate, a clearing, a head, or a saved report's receipts, without asking any node",
 		Long:  "FILE is from `tallyfold explain --out`, or is an answer of GET /v1/head or GET /v1/reports/{fingerprint}.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/clearing"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/core/peer"
@@ -159,7 +160,7 @@ func (d *driver) deliver(now clock.Time, e link.Event) {
 	case link.Down:
 		d.machine.LinkDown(now, e.Peer)
 	case link.Frame:
-		if e.Peer >= link.FirstGuest {
+		if e.Peer >= link.FirstGuest && !clearing.Carries(e.Frame) { // Of pleas too, a guest can only ask.
 			e.Frame = follower.Requests(e.Frame)
 		}
 		if err := d.machine.Receive(now, e.Peer, e.Frame); err != nil {

@@ -49,6 +49,7 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 	fetch := n.local.Past.FetchMissed(remember.Network{Current: current, Draw: n.drawWitnesses, StartOf: n.home.Genesis.StartOf})
 	running.Go(func() { follow(ctx) })
 	running.Go(func() { fetch(ctx) })
+	running.Go(func() { n.local.Pleas.Keep(ctx) })
 	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders.Save, n.log) })
 	running.Go(func() { n.local.Mail.Copies.Run(ctx, n.log) })
 

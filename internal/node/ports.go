@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/clearing"
 	"tallyfold.org/tallyfold/internal/mail/dnslist"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
 	"tallyfold.org/tallyfold/internal/mail/pyzor"
@@ -37,12 +38,22 @@ type answerer interface {
 	Answer(reply, question []byte) []byte
 }
 
+// sparing is a node as its ports see it. Their filters know only hit and miss, so what is cleared is as if allowed.
+type sparing struct {
+	*driver
+	clearings *clearing.Book
+}
+
+func (s sparing) Allowed(fingerprint []byte) bool {
+	return s.driver.Allowed(fingerprint) || s.clearings.Cleared(fingerprint)
+}
+
 // openPorts opens those that node.toml asks for.
-func openPorts(h *home.Home, n *driver, past inlet.Past) (*ports, error) {
+func openPorts(h *home.Home, n *driver, past inlet.Past, clearings *clearing.Book) (*ports, error) {
 	if h.Config.Pyzor.Listen == "" && h.Config.DNS.Listen == "" {
 		return &ports{}, nil
 	}
-	d := inlet.New(h.Genesis, n, past)
+	d := inlet.New(h.Genesis, sparing{n, clearings}, past)
 	p := &ports{inlet: d}
 	n.portCounters = d.Counters
 	err := errors.Join(

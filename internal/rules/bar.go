@@ -22,10 +22,13 @@ func Bar(g *genesis.Genesis, before, during *roster.Roster) int {
 	// Liars who leave, and those who take their places, are counted together.
 	joined := int(during.NextID - before.NextID)
 	left := before.Len() + joined - during.Len()
-	had, has := before.Len()/3, during.Len()/3
+	had, has := MayLie(before.Len()), MayLie(during.Len())
 	liars := max(had, has, min(had+has, had+joined, has+left))
 	return max(barAbove(liars, before), barAbove(liars, during))
 }
+
+// MayLie returns how many of so many members may be liars.
+func MayLie(members int) int { return members / 3 }
 
 func barAbove(liars int, r *roster.Roster) int {
 	s, peers := r.Sizes, r.Len()

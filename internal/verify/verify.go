@@ -23,8 +23,8 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// MaxFileBytes has room for the largest update or leaf.
-const MaxFileBytes = 4 << 20
+// MaxFileBytes has room for the pleas behind any clearing.
+const MaxFileBytes = 32 << 20
 
 // Verifier checks one network's files.
 type Verifier struct {
@@ -39,9 +39,9 @@ func New(g *genesis.Genesis, rosters *roster.Chain, now time.Time) Verifier {
 	return Verifier{g, sig.NewNetwork(g.ID()), rosters, now}
 }
 
-// File checks a certificate, a head or a saved report, in JSON, and returns in words what it shows.
+// File checks a certificate, a clearing, a head or a saved report, in JSON, and returns in words what it shows.
 func (v Verifier) File(data []byte) (string, error) {
-	var has struct{ Update, State, Sound, Head json.RawMessage }
+	var has struct{ Update, State, Sound, Head, Pleas json.RawMessage }
 	if err := json.Unmarshal(data, &has); err != nil {
 		return "", fmt.Errorf("it is not a JSON object: %w", err)
 	}
@@ -50,6 +50,8 @@ func (v Verifier) File(data []byte) (string, error) {
 		return decode(data, v.certificate)
 	case has.State != nil && has.Update == nil:
 		return decode(data, v.report)
+	case has.Pleas != nil:
+		return decode(data, v.clearing)
 	case has.Sound != nil:
 		return decode(data, v.head)
 	case has.Head != nil && has.State == nil:
@@ -68,7 +70,7 @@ func RosterVersion(data []byte) uint64 {
 	return cmp.Or(named.Version, named.Head.RosterVersion)
 }
 
-func decode[T client.Certificate | client.HeadCertificate | client.Report](data []byte, check func(T) (string, error)) (string, error) {
+func decode[T any](data []byte, check func(T) (string, error)) (string, error) {
 	var file T
 	if err := json.Unmarshal(data, &file); err != nil {
 		return "", fmt.Errorf("a field is malformed: %w", err)

@@ -27,6 +27,11 @@ const (
 // lookUp finds a mark or else a hint. A stranger that signs and names itself gets only the weaker hint,
 // since its newsletter cannot be told from one more copy of a clone.
 func (p Plan) lookUp(n Network, named bool) client.Finding {
+	if p.own != nil { // Not the key of a message that it returns, or spam would enclose a cleared one.
+		if v := n.LookUp(n.Schemes()[0], p.own); v.Cleared {
+			return client.Finding{Status: client.Cleared, Fingerprint: v.Fingerprint}
+		}
+	}
 	own := gravestOf(n, p.Marks)
 	if isFirm(own) || own.Status == client.Stale {
 		return own
@@ -75,6 +80,8 @@ func gravestOf(n Network, keys [][]byte) client.Finding {
 func findingOf(v client.Verdict) client.Finding {
 	f := client.Finding{Status: v.Status, Scheme: v.Scheme, Fingerprint: v.Fingerprint, Count: v.Count}
 	switch {
+	case v.Cleared:
+		f.Status = client.Cleared
 	case v.Status == client.Popular:
 		f.Score = popularScore
 	case v.Remembered != nil && !v.Remembered.Reported:
@@ -89,7 +96,7 @@ func findingOf(v client.Verdict) client.Finding {
 	return f
 }
 
-var mildestFirst = []string{client.Uncounted, client.NotPopular, client.Stale, client.Reported, client.Remembered, client.Popular}
+var mildestFirst = []string{client.Uncounted, client.Cleared, client.NotPopular, client.Stale, client.Reported, client.Remembered, client.Popular}
 
 // graver returns the first, if they are equal.
 func graver(first, second client.Finding) client.Finding {

@@ -18,6 +18,8 @@ type Plan struct {
 	Marks, Header, Body, Links [][]byte
 	// Trusted says that its traits are to be learnt as stock, and are not looked up.
 	Trusted bool
+	// own is its first copy key. If that is cleared, so is the whole message.
+	own []byte
 }
 
 // PlanFor chooses the keys of a message whose sender is not known. Its traits must pass [fingerprint.CheckTraits].
@@ -27,6 +29,9 @@ func PlanFor(m client.Message, familiar bool, common *stock.Stock) Plan {
 		keys = m.FamiliarKeys
 	}
 	p := Plan{Trusted: familiar || m.Reply}
+	if len(keys) > 0 {
+		p.own = keys[0].Fingerprint
+	}
 	for _, key := range keys {
 		// A count shows that signed mail is bulk, as a bank's codes are, and not that it is unwanted.
 		if m.Aligned || m.Spared {

@@ -97,7 +97,7 @@ func (s *Server) perform(r *request) response {
 	case op == "pong":
 		return response{code: 200, diag: "OK", count: math.MaxInt64}
 	case op == "whitelist":
-		return response{code: 403, diag: "Add the digest to the allow list of this node"}
+		return response{code: 403, diag: "Add the digest to the allow list of this node, or give it to tallyfold clear"}
 	case op != "check" && op != "info" && op != "report":
 		return response{code: 501, diag: "Not implemented"}
 	case len(r.digests) == 0:

@@ -4,18 +4,20 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/node/answer"
 )
 
 // maxWaitChanges cuts a longer ?wait= short.
 const maxWaitChanges = time.Minute
 
-// lookAgainEvery is for a node that turns stale by the clock alone. While its ticks hang, nothing announces that.
+// lookAgainEvery is for what nothing announces: a clearing, and a node that turns stale while its ticks hang.
 const lookAgainEvery = 250 * time.Millisecond
 
 func (s *server) changes(r *http.Request) (any, error) {
@@ -59,28 +61,43 @@ func (s *server) changesSince(cursor string) (l listing, news bool) {
 	answer.Read(s.node, func(at answer.Moment) {
 		standing := at.OfList()
 		// All changes come at once: "stale": false would be untrue of a part of them.
-		entries, next, ok := s.node.List().Changes(s.place(cursor), math.MaxInt)
-		changes := client.Changes{Standing: standing, Cursor: s.cursor(next, standing), Reset: !ok}
-		l, news = listing{changes, entries, s.node.List().Bars()}, changes.Cursor != cursor
+		entries, next, ok := s.node.List().Changes(s.place(cursor, 1), math.MaxInt)
+		flipped, nextFlip, flipsOK := s.local.Clearings.Flips(s.place(cursor, 2))
+		if entries = append(slices.Clip(entries), s.entriesOf(flipped)...); !ok || !flipsOK {
+			entries, ok = nil, false
+		}
+		changes := client.Changes{Standing: standing, Cursor: s.cursor(next, nextFlip, standing), Reset: !ok}
+		l, news = s.listing(changes, entries), changes.Cursor != cursor
 	})
 	return l, news
 }
 
+// entriesOf returns those that the list has for some fingerprints, under any scheme.
+func (s *server) entriesOf(keys []string) (entries []list.Entry) {
+	for _, key := range keys {
+		for _, scheme := range s.node.Policy().Schemes {
+			if e, listed := s.node.List().Lookup(checkedItem(scheme, []byte(key))); listed {
+				entries = append(entries, e)
+			}
+		}
+	}
+	return entries
+}
+
 // cursor includes the standing, so that a change of it between two requests is news too.
-func (s *server) cursor(place uint64, standing client.Standing) string {
+func (s *server) cursor(place, flip uint64, standing client.Standing) string {
 	return strings.Join([]string{
-		s.process, strconv.FormatUint(place, 10),
+		s.process, strconv.FormatUint(place, 10), strconv.FormatUint(flip, 10),
 		strconv.FormatUint(standing.Epoch, 10), strconv.FormatBool(standing.Stale),
 	}, "-")
 }
 
-// place returns a cursor's place among the list's changes. For a cursor that
+// place returns a cursor's place among the list's changes (part 1) or the clearings' (part 2). For a cursor that
 // this process did not make, it is a place that no list has reached.
-func (s *server) place(cursor string) uint64 {
-	process, rest, _ := strings.Cut(cursor, "-")
-	digits, _, _ := strings.Cut(rest, "-")
-	place, err := strconv.ParseUint(digits, 10, 64)
-	if err != nil || process != s.process {
+func (s *server) place(cursor string, part int) uint64 {
+	parts := strings.SplitN(cursor+"--", "-", 4)
+	place, err := strconv.ParseUint(parts[part], 10, 64)
+	if err != nil || parts[0] != s.process {
 		return math.MaxUint64
 	}
 	return place

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync"
 
+	"tallyfold.org/tallyfold/internal/clearing"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/node/answer"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -24,6 +25,11 @@ type listing struct {
 	rest    any // a client type whose Items is nil
 	entries []list.Entry
 	bars    rules.Bars
+	book    *clearing.Book
+}
+
+func (s *server) listing(rest any, entries []list.Entry) listing {
+	return listing{rest, entries, s.node.List().Bars(), s.local.Clearings}
 }
 
 func (l listing) write(w http.ResponseWriter) {
@@ -39,7 +45,7 @@ func (l listing) write(w http.ResponseWriter) {
 		if i > 0 {
 			piece = append(piece, ',')
 		}
-		if piece = appendEntry(piece, e, answer.StatusOf(l.bars, e)); len(piece) > listingPieceBytes-roomForOne {
+		if piece = appendEntry(piece, e, answer.StatusOf(l.bars, e), l.book.Cleared(e.Item.Fingerprint())); len(piece) > listingPieceBytes-roomForOne {
 			if _, err := w.Write(piece); err != nil {
 				return // The client has left.
 			}
@@ -50,10 +56,13 @@ func (l listing) write(w http.ResponseWriter) {
 }
 
 // appendEntry writes what encoding/json would make of a client.Entry.
-func appendEntry(b []byte, e list.Entry, status string) []byte {
+func appendEntry(b []byte, e list.Entry, status string, cleared bool) []byte {
 	b = hex.AppendEncode(append(b, `{"fingerprint":"`...), e.Item.Fingerprint())
 	b = append(append(b, `","scheme":"`...), e.Item.Scheme().String()...)
 	b = strconv.AppendInt(append(b, `","count":`...), int64(e.Count), 10)
 	b = strconv.AppendUint(append(b, `,"counted_in":`...), e.CountedIn, 10)
+	if cleared {
+		b = append(b, `,"cleared":true`...)
+	}
 	return append(append(append(b, `,"status":"`...), status...), `"}`...)
 }

@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/clearing"
 	"tallyfold.org/tallyfold/internal/mail/allow"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/node/access"
 	"tallyfold.org/tallyfold/internal/node/answer"
+	"tallyfold.org/tallyfold/internal/node/pleas"
 	"tallyfold.org/tallyfold/internal/node/remember"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -27,6 +29,9 @@ const maxKeys = 32
 type Local struct {
 	Past *remember.Store
 	Mail *judge.Judge
+	// Clearings has the keys that score nothing, and Pleas keeps that on disk.
+	Clearings *clearing.Book
+	Pleas     *pleas.Store
 	// Ports are those that the node was started with.
 	Ports []string
 	// Pyzor says that the Pyzor port is open.
@@ -69,12 +74,16 @@ type handler = func(*server, *http.Request) (any, error)
 // onThisMachine keeps senders and subjects from the clients elsewhere that may use the rest, such as Prometheus.
 func onThisMachine(handle handler) handler {
 	return func(s *server, r *http.Request) (any, error) {
-		from, _ := netip.ParseAddrPort(r.RemoteAddr)
-		if !from.Addr().Unmap().IsLoopback() {
+		if !fromThisMachine(r) {
 			return nil, refuse(http.StatusForbidden, "senders and subjects are shown only on the node's own machine; reach it on loopback, through ssh if need be")
 		}
 		return handle(s, r)
 	}
+}
+
+func fromThisMachine(r *http.Request) bool {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr)
+	return from.Addr().Unmap().IsLoopback()
 }
 
 func (s *server) judge(r *http.Request) (any, error) {
@@ -192,7 +201,7 @@ func (v *mailView) Read(read func()) {
 
 func (v *mailView) LookUp(scheme string, fingerprint []byte) client.Verdict {
 	item := checkedItem(scheme, fingerprint)
-	return v.server.recall(v.at.Verdict(item), item)
+	return v.server.recall(v.server.withClearing(v.at.Verdict(item), item), item)
 }
 
 func (v *mailView) Keep(scheme string, fingerprint []byte) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
@@ -49,7 +50,7 @@ var (
 )
 
 func routes() []route {
-	return append([]route{{
+	return slices.Concat([]route{{
 		method: http.MethodPost, path: "/v1/observations", handle: (*server).observe, waits: maxWaitSaved, beforeEpoch: true,
 		id: "observe", summary: "Tell the node of messages delivered to it",
 		description: "A bad observation gets an error of its own and does not fail the batch. A stale node takes observations. So does one with no epoch, though it answers 503. " +
@@ -157,5 +158,5 @@ func routes() []route {
 		method: http.MethodGet, path: "/v1/openapi.json", handle: (*server).openAPI, instant: true, beforeEpoch: true,
 		id: "openAPI", summary: "Describe this API",
 		answer: document{contentType: jsonType},
-	}}, mailRoutes()...)
+	}}, mailRoutes(), clearingRoutes())
 }

@@ -26,7 +26,7 @@ func (s *server) search(r *http.Request) (any, error) {
 	var found listing
 	answer.Read(s.node, func(at answer.Moment) {
 		top, matches := s.node.List().Top(match, int(min(limit, maxMatches)))
-		found = listing{client.Matches{Standing: at.OfList(), Matches: matches}, top, s.node.List().Bars()}
+		found = s.listing(client.Matches{Standing: at.OfList(), Matches: matches}, top)
 	})
 	return found, nil
 }

@@ -6,6 +6,7 @@
 //	rosters/          the latest versions, such as 9.roster, the seal of each that changed the policy, and what rebuilds past ones
 //	authorities.json  where the authorities' services are; see package remote
 //	data/             its log, which it can do without
+//	plea.v1           what its operator asks to clear; see package pleas
 //	formats.json      the version of each kind of file
 //	lock              held by the running node
 //	unused            there from the making of its key until a member first runs

@@ -65,7 +65,7 @@ function showItems(items, summary, ifEmpty, matches = 0) {
     },
     update(row, item) {
       say(row.querySelector(".count"), number(item.count));
-      say(row.querySelector(".reason"), `${evidenceOf(item)[0]}, counted in epoch ${number(item.counted_in)}`);
+      say(row.querySelector(".reason"), `${evidenceOf(item)[0]}, counted in epoch ${number(item.counted_in)}${item.cleared ? "; cleared" : ""}`);
     },
   });
 }
@@ -90,6 +90,7 @@ function troubleWith(certificate, lookup) {
   if (!certificate) return "The node is not answering.";
   if (certificate.code !== 200) return `There is no certificate: ${certificate.body.error}.`;
   if (lookup.body.stale) return "The node is stale, so for now it gives no verdict on this item.";
+  if (lookup.body.cleared) return "The network's operators have cleared this item, so it scores nothing. tallyfold explain says who asked.";
   if (lookup.body.allowed) return "The network lists this item, but this node's allow list overrides that.";
   return "";
 }

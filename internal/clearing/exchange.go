@@ -1,0 +1,188 @@
+package clearing
+
+// This file keeps a book level with those of a node's neighbours. A node hears only from those that it has
+// greeted, and is sent only what it asks for. While no plea changes, nothing is sent.
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// A frame is a zero byte, which begins none of the core's, and one of these.
+const (
+	greeting byte = iota + 1 // asks for offers, now and whenever there is news
+	offering                 // signers, each with the edition that the sender has
+	wanting                  // signers whose pleas the sender asks for
+	giving                   // one of those, and its plea unless the sender no longer has any
+)
+
+// Carries says whether a frame is for [Exchange.Receive].
+func Carries(frame []byte) bool { return len(frame) > 0 && frame[0] == 0 }
+
+// hearAll is for how long after a start a node waits for its other neighbours, once it is level with half. Those may have been wiped too.
+const hearAll = 2 * time.Second
+
+// An Exchange is not safe for concurrent use. Its times are by a clock that does not jump.
+type Exchange struct {
+	network *sig.Network
+	book    *Book
+	links   map[roster.ID]*link
+	// neighbours are those that it takes pleas from.
+	neighbours []roster.ID
+	// busy has the links that the next tick must see to, and offered is the book's changes at the last.
+	busy    []roster.ID
+	offered uint64
+
+	intake intake
+	// served outlasts a link, or a new one would bring a new allowance.
+	served map[roster.ID]allowance
+
+	// behind is set from a start or a cut until half of the neighbours have given what they had then.
+	behind, cutOff bool
+	// begun is set once that has first been so. Until then, halfSince is when it became so for half.
+	begun     bool
+	halfSince time.Duration
+}
+
+type link struct {
+	source
+	client
+	busy bool
+}
+
+// NewExchange returns one that has no links, and is behind.
+func NewExchange(network *sig.Network, book *Book) *Exchange {
+	return &Exchange{
+		network: network, book: book, links: map[roster.ID]*link{}, served: map[roster.ID]allowance{},
+		intake: intake{own: map[Signer]allowance{}, askedAt: map[Signer]time.Duration{}}, behind: true,
+	}
+}
+
+// SetNeighbours says whom to take pleas from. Any link may ask for them.
+func (x *Exchange) SetNeighbours(now time.Duration, ids []roster.ID) {
+	x.neighbours = slices.Clone(ids)
+	for _, id := range ids {
+		x.wake(id)
+	}
+	maps.DeleteFunc(x.served, func(_ roster.ID, a allowance) bool { return a.whole(now) })
+	x.intake.forget(now)
+}
+
+// LinkUp starts afresh with a peer or a follower.
+func (x *Exchange) LinkUp(id roster.ID) {
+	x.LinkDown(id)
+	x.links[id] = &link{}
+	x.wake(id)
+}
+
+// LinkDown forgets a link.
+func (x *Exchange) LinkDown(id roster.ID) {
+	delete(x.links, id)
+	x.busy = slices.DeleteFunc(x.busy, func(other roster.ID) bool { return other == id })
+	if id >= params.FirstGuest { // The next in that place is another. All guests share one budget besides.
+		delete(x.served, id)
+	}
+}
+
+func (x *Exchange) wake(id roster.ID) {
+	if l := x.links[id]; l != nil && !l.busy {
+		l.busy, x.busy = true, append(x.busy, id)
+	}
+}
+
+var errUncalledFor = errors.New("a frame about pleas that is unknown, or was not asked for")
+
+// Receive takes a frame that it [Carries]. An error says that no honest node sent it.
+func (x *Exchange) Receive(now time.Duration, from roster.ID, frame []byte) error {
+	l, r := x.links[from], wire.NewReader(frame[1:])
+	if l == nil {
+		return errUncalledFor
+	}
+	x.wake(from)
+	switch r.Byte() {
+	case greeting:
+		l.greetedUs = true
+		return r.End()
+	case offering:
+		return x.takeOffers(&l.source, r)
+	case wanting:
+		return l.takeWants(r)
+	case giving:
+		return x.takePlea(now, &l.source, r)
+	}
+	return errUncalledFor
+}
+
+// Tick sends what is due. While the node is cutOff, as its list shows, all that it is offered is something that it has missed.
+func (x *Exchange) Tick(now time.Duration, cutOff bool, send func(to roster.ID, frame []byte)) {
+	if changes := x.book.Changes(); changes != x.offered {
+		x.offered = changes
+		for _, id := range slices.Sorted(maps.Keys(x.links)) {
+			x.wake(id)
+		}
+	}
+	x.behind, x.intake.room = x.behind || cutOff, tickShares
+	busy := x.busy
+	x.busy = nil
+	for _, id := range busy {
+		l := x.links[id]
+		reply := func(frame []byte) { send(id, frame) }
+		if !l.greeted && slices.Contains(x.neighbours, id) {
+			l.greeted = true
+			reply([]byte{0, greeting})
+		}
+		if cutOff && !x.cutOff { // What came in this tick may have waited through a pause.
+			l.oweAll()
+		}
+		x.serve(now, id, &l.client, reply)
+		x.fetch(now, &l.source, reply)
+		if l.busy = false; len(l.queue) > 0 || len(l.wants) > 0 {
+			x.wake(id)
+		}
+	}
+	if len(x.busy) > 1 { // Links take turns at being asked first.
+		x.busy = append(x.busy[1:], x.busy[0])
+	}
+	if x.cutOff = cutOff; x.behind {
+		x.behind = !x.level(now) || cutOff
+	}
+}
+
+// Behind says that the book may lack what the network has long had. The node must then give no answer.
+func (x *Exchange) Behind() bool { return x.behind }
+
+func (x *Exchange) level(now time.Duration) bool {
+	linked, level := 0, 0
+	for _, id := range x.neighbours {
+		if l := x.links[id]; l != nil {
+			if linked++; l.answered && l.owed == 0 {
+				level++
+			}
+		}
+	}
+	if 2*level < len(x.neighbours) {
+		x.halfSince = now
+		return false
+	}
+	enough := x.begun || level == linked || now >= x.halfSince+hearAll
+	x.begun = x.begun || enough && !x.cutOff
+	return enough
+}
+
+func appendOffer(b []byte, s Signer, e Edition) []byte {
+	return append(binary.AppendUvarint(binary.AppendUvarint(s.appendTo(b), e.Roster), e.Serial), e.Digest[:]...)
+}
+
+func readOffer(r *wire.Reader) (s Signer, e Edition) {
+	s, e = readSigner(r), Edition{Roster: r.Uint64(), Serial: r.Uint64()}
+	r.Fill(e.Digest[:])
+	return s, e
+}

@@ -1,0 +1,104 @@
+package clearing
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+const (
+	// DefaultLife is well beyond the week for which a listing is remembered.
+	DefaultLife = 30 * 24 * time.Hour
+	// MaxLife binds only honest signers. That is enough, as every clearing needs one.
+	MaxLife = 365 * 24 * time.Hour
+
+	maxReasonBytes = 200
+	// lastSecond is in the year 4147. JSON has no time beyond 9999.
+	lastSecond = 1 << 36
+)
+
+// A Request asks that one message be marked no more.
+type Request struct {
+	// Keys are its fingerprints, as raw bytes. The first stands for the message.
+	Keys   []string
+	Reason string
+	// Made and Until are in seconds since 1970.
+	Made, Until int64
+}
+
+func (r Request) check() error {
+	if len(r.Keys) == 0 {
+		return errors.New("a request needs a fingerprint")
+	}
+	if len(r.Reason) > maxReasonBytes || !utf8.ValidString(r.Reason) || strings.ContainsFunc(r.Reason, unicode.IsControl) {
+		return fmt.Errorf("a reason is one line of UTF-8, of at most %d bytes", maxReasonBytes)
+	}
+	for _, key := range r.Keys {
+		if _, err := evidence.NewItem(evidence.Claim, []byte(key)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r Request) appendTo(b []byte) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(r.Made)), uint64(r.Until))
+	b = wire.AppendInt(wire.AppendSized(b, []byte(r.Reason)), len(r.Keys))
+	for _, key := range r.Keys {
+		b = wire.AppendSized(b, []byte(key))
+	}
+	return b
+}
+
+func readRequest(in *wire.Reader) Request {
+	r := Request{Made: int64(min(in.Uint64(), lastSecond)), Until: int64(min(in.Uint64(), lastSecond)), Reason: string(in.Sized())}
+	for n := in.Int(); n > 0 && in.Err() == nil; n-- {
+		r.Keys = append(r.Keys, string(in.Sized()))
+	}
+	return r
+}
+
+// A Change makes a request, or takes one back.
+type Change struct {
+	Request
+	Undo bool
+}
+
+// NewChange checks what an operator has given.
+func NewChange(keys [][]byte, reason string, now time.Time, life time.Duration, undo bool) (Change, error) {
+	if life < time.Second || life > MaxLife {
+		return Change{}, fmt.Errorf("a request lasts from a second to %d days, not %v", MaxLife/(24*time.Hour), life)
+	}
+	c := Change{Request{Reason: reason, Made: now.Unix(), Until: now.Add(life).Unix()}, undo}
+	seen := map[string]bool{}
+	for _, key := range keys {
+		if !seen[string(key)] {
+			c.Keys, seen[string(key)] = append(c.Keys, string(key)), true
+		}
+	}
+	return c, c.check()
+}
+
+// applyTo replaces the requests that this one covers. Undoing takes back all that are for the same message,
+// whether that was named by a copy or by its fingerprint. Another message keeps a key that it shares.
+func (c Change) applyTo(requests []Request) []Request {
+	named := map[string]bool{}
+	for _, key := range c.Keys {
+		named[key] = true
+	}
+	if c.Undo {
+		return slices.DeleteFunc(requests, func(r Request) bool { return named[r.Keys[0]] || slices.Contains(r.Keys, c.Keys[0]) })
+	}
+	covered := func(r Request) bool {
+		return !slices.ContainsFunc(r.Keys, func(key string) bool { return !named[key] })
+	}
+	return append(slices.DeleteFunc(requests, covered), c.Request)
+}

@@ -1,0 +1,131 @@
+package clearing
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// maxVoices is how many members speak for a larger roster. Each version draws them anew, so liars cannot gather there.
+const maxVoices = 1024
+
+// Voices is whose pleas count under one roster version, and whose are kept. It never changes.
+type Voices struct {
+	// Version is the one in force.
+	Version uint64
+	// Needed is how many of either kind clear a key.
+	Needed Count
+
+	rosters *roster.Chain
+	// heard has the signers of the versions around it too, so that a change of roster finds their pleas in place. Those that count are true.
+	heard map[Signer]bool
+}
+
+// Count is a number of signers.
+type Count struct{ Members, Authorities int }
+
+func (c *Count) add(s Signer) {
+	if s.IsAuthority() {
+		c.Authorities++
+	} else {
+		c.Members++
+	}
+}
+
+func (c Count) reaches(needed Count) bool {
+	return c.Members >= needed.Members || c.Authorities >= needed.Authorities
+}
+
+// NewVoices takes a chain that will not change, and its version that is in force.
+func NewVoices(g *genesis.Genesis, rosters *roster.Chain, inForce *roster.Roster) *Voices {
+	v := &Voices{
+		Version: inForce.Version, Needed: Count{membersNeeded(inForce.Len()), inForce.PolicyUnder(g).Quorum},
+		rosters: rosters, heard: map[Signer]bool{},
+	}
+	for _, r := range rosters.Versions() {
+		if r.Version < min(inForce.Version, rosters.Latest().Version-1) {
+			continue
+		}
+		hear := func(s Signer) { v.heard[s] = v.heard[s] || r.Version == inForce.Version }
+		for _, id := range draw(r.IDs(), r.Seed) {
+			hear(Signer{Member: id})
+		}
+		for _, key := range r.PolicyUnder(g).Authorities {
+			hear(Signer{Authority: key})
+		}
+	}
+	return v
+}
+
+// membersNeeded is one more than may lie. Of a sample, it is six standard deviations more: liars fill that once in 10^9 versions.
+func membersNeeded(members int) int {
+	if members <= maxVoices {
+		return rules.MayLie(members) + 1
+	}
+	variance := 2 * maxVoices * float64(members-maxVoices) / (9 * float64(members-1))
+	return min(rules.MayLie(members), rules.MayLie(maxVoices)+1+int(math.Ceil(6*math.Sqrt(variance)))) + 1
+}
+
+func draw(ids []roster.ID, seed []byte) []roster.ID {
+	if len(ids) <= maxVoices {
+		return ids
+	}
+	drawn, taken := make([]roster.ID, 0, maxVoices), map[roster.ID]bool{}
+	for i := uint64(0); len(drawn) < maxVoices; i++ {
+		lot := sha256.Sum256(binary.BigEndian.AppendUint64(slices.Concat([]byte("tallyfold/v1/voices\x00"), seed), i))
+		if id := ids[binary.BigEndian.Uint64(lot[:])%uint64(len(ids))]; !taken[id] {
+			drawn, taken[id] = append(drawn, id), true
+		}
+	}
+	return drawn
+}
+
+// Hears says whether a signer's plea is kept and passed on.
+func (v *Voices) Hears(s Signer) bool {
+	_, heard := v.heard[s]
+	return heard
+}
+
+func (v *Voices) latest() uint64 { return v.rosters.Latest().Version }
+
+// Check returns an error unless a plea is by a signer that is heard, under that signer's key.
+func (v *Voices) Check(p *Plea) error {
+	if !v.Hears(p.Signer) {
+		return fmt.Errorf("%v has no voice under roster %d", p.Signer, v.Version)
+	}
+	if p.Edition.Roster > v.latest() {
+		return fmt.Errorf("the plea of %v is under roster %d, and the latest here is %d", p.Signer, p.Edition.Roster, v.latest())
+	}
+	key, named := p.Signer.Authority, true
+	if !p.Signer.IsAuthority() { // A plea outlasts the versions that are kept, as long as its key does.
+		key, named = v.rosters.Version(max(p.Edition.Roster, v.rosters.Oldest().Version)).Key(p.Signer.Member)
+	}
+	if !named || key != p.Key {
+		return fmt.Errorf("the plea of %v is signed by another's key", p.Signer)
+	}
+	return nil
+}
+
+// Rosters returns the versions under which a member may sign, the best first.
+func (v *Voices) Rosters() []*roster.Roster {
+	return []*roster.Roster{v.rosters.Latest(), v.rosters.Version(v.Version)}
+}
+
+// Outdated says whether a member must sign its last plea again. That may be nil.
+func (v *Voices) Outdated(last *Plea, a Author) bool {
+	if last == nil { // After a change of key it signs an empty one, or whoever finds the old key could speak for it.
+		return slices.ContainsFunc(v.rosters.Versions(), func(r *roster.Roster) bool {
+			key, named := r.Key(a.Signer.Member)
+			return named && r.Version < a.Roster && key != a.Key.Public()
+		})
+	}
+	// Neighbours that have yet to get the version which draws it would take an older plea for that of a former voice.
+	drawnAnew := v.rosters.Latest().NextID > maxVoices && v.Hears(a.Signer) && last.Edition.Roster < a.Roster && len(last.Requests) > 0
+	return last.Signer != a.Signer || last.Key != a.Key.Public() || drawnAnew
+}

@@ -1,0 +1,41 @@
+package judge
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+// clearingNetwork lists every trait, and has cleared some one-letter keys.
+type clearingNetwork struct {
+	fakeNetwork
+	cleared string
+}
+
+func (n *clearingNetwork) LookUp(scheme string, key []byte) client.Verdict {
+	v := n.fakeNetwork.LookUp(scheme, key)
+	if len(key) > 1 {
+		v.Status = client.Popular
+	}
+	v.Cleared = strings.Contains(n.cleared, string(key))
+	return v
+}
+
+func TestAClearedMessageScoresByNoKeyAndIsStillReported(t *testing.T) {
+	m := from("x@y.example", false, nil)
+	m.Traits = []client.Trait{{Kind: client.Layout, Members: []client.Hex{make([]byte, 8)}}}
+	for name, tc := range map[string]struct{ listed, cleared, want string }{
+		"its key is cleared":                    {"claim:a claim:b", "a", client.Cleared},
+		"that also silences its traits":         {"", "a", client.Cleared},
+		"it encloses a cleared message":         {"claim:a claim:b", "b", client.Popular},
+		"only the cleared one inside is listed": {"claim:b", "b", client.Related},
+	} {
+		n := &clearingNetwork{fakeNetwork{schemes: "claim", listed: tc.listed}, tc.cleared}
+		f, err := newJudge(t).Judge(n, m, time.Now())
+		if err != nil || f.Status != tc.want || (f.Score == 0) != (tc.want == client.Cleared) || len(n.reported) != 2 {
+			t.Errorf("%s: got %+v, having reported %v (%v)", name, f, n.reported, err)
+		}
+	}
+}

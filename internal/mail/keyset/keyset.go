@@ -1,0 +1,84 @@
+// Package keyset finds the keys that clear a message: all under which any relay's filter may have had it counted.
+package keyset
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/inlet"
+	"tallyfold.org/tallyfold/internal/mail/mailbox"
+	"tallyfold.org/tallyfold/internal/mail/pyzor"
+)
+
+// Of returns a saved message's keys, its copy key first. It is taken as signed if a signer is given, or its header says so.
+//
+// Its links are left out: they never score by themselves, and spam links to the same sites.
+func Of(raw []byte, signer string) (keys [][]byte) {
+	m, _ := Describe(raw, signer)
+	for _, key := range slices.Concat(m.Keys[:min(1, len(m.Keys))], m.FamiliarKeys[:min(1, len(m.FamiliarKeys))]) {
+		keys = append(keys, key.Fingerprint) // A second one is that of the message which a bounce returns.
+	}
+	for _, t := range m.Traits {
+		switch scope := fingerprint.ScopeOf(m); {
+		case t.Kind == client.Link:
+		case len(m.Keys) > 0: // With its copy key cleared, its traits are not looked up. These spare its near copies.
+			keys = append(keys, scope.Reported(t))
+		default:
+			keys = append(keys, scope.Sought(t)...)
+		}
+	}
+	if digest := pyzor.Digest(raw); !bytes.Equal(digest, inlet.EmptyMail.Fingerprint()) {
+		keys = append(keys, digest)
+	}
+	return keys
+}
+
+// Describe reads a saved message. It checks no signature, and believes the receiving server's word on that.
+func Describe(raw []byte, signer string) (client.Message, fingerprint.Sketch) {
+	domain := cmp.Or(strings.ToLower(signer), mailbox.Describe(raw).Aligned)
+	m, sketch := client.Message{From: "@" + domain, Aligned: domain != ""}, fingerprint.Read(raw)
+	sketch.Describe(&m)
+	return m, sketch
+}
+
+// Named returns the keys that a request names: those of its message, and then its fingerprints.
+func Named(r client.ClearRequest) (keys [][]byte, err error) {
+	if r.Message != nil {
+		if keys, err = ofFile(r.Message, r.Signer); err != nil {
+			return nil, err
+		}
+	}
+	for _, text := range r.Fingerprints {
+		key, err := hex.DecodeString(text)
+		if err != nil {
+			return nil, fmt.Errorf("the fingerprint %.140q is not whole bytes in hex", text)
+		}
+		keys = append(keys, key)
+	}
+	if len(keys) == 0 {
+		return nil, errors.New(`give a "message" or its "fingerprints"`)
+	}
+	return keys, nil
+}
+
+func ofFile(file []byte, signer string) (keys [][]byte, err error) {
+	messages := 0
+	err = mailbox.Split(bytes.NewReader(file), "", func(m mailbox.Message) error {
+		if messages++; messages > 1 {
+			return errors.New("this is a mailbox; save the one message that is to be cleared")
+		}
+		keys = Of(m.Raw, signer)
+		return nil
+	})
+	if err == nil && len(keys) == 0 {
+		err = errors.New("this message has no keys, so it is never marked")
+	}
+	return keys, err
+}

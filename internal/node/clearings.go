@@ -1,0 +1,100 @@
+package node
+
+// This file runs clearing beside the machine, on the same links and ticks.
+
+import (
+	"errors"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clearing"
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/node/pleas"
+)
+
+// withClearings is a member or a follower that also exchanges pleas, and is stale while it may lack some.
+type withClearings struct {
+	peer.Machine
+	genesis  *genesis.Genesis
+	book     *clearing.Book
+	exchange *clearing.Exchange
+	store    *pleas.Store
+	// versions are the one in force and the latest, as the book was last told. changes is the book's count, as the store was.
+	versions [2]uint64
+	changes  uint64
+}
+
+func (n *node) addClearings(m peer.Machine, now clock.Time) peer.Machine {
+	g, network := n.home.Genesis, sig.NewNetwork(n.home.Genesis.ID())
+	book := clearing.NewBook(clearing.NewVoices(g, m.Chain(), peer.RosterAt(m, g.EpochAt(now.Wall))), now.Wall)
+	store := pleas.Open(n.home.Dir, network, book, n, n.log)
+	n.local.Clearings, n.local.Pleas = book, store
+	return &withClearings{Machine: m, genesis: g, book: book, exchange: clearing.NewExchange(network, book), store: store}
+}
+
+// Signer is [pleas.Node.Signer].
+func (n *node) Signer() (clearing.Signer, bool) {
+	return clearing.Signer{Member: n.role.id}, n.role.member
+}
+
+// Current is [pleas.Node.Current].
+func (n *node) Current() (time.Time, error) {
+	standing, now := n.driver.Standing()
+	if why := standing.Stale(now); why != "" {
+		return now.Wall, errors.New(why)
+	}
+	return now.Wall, nil
+}
+
+func (c *withClearings) LinkUp(now clock.Time, id roster.ID) {
+	c.Machine.LinkUp(now, id)
+	c.exchange.LinkUp(id)
+}
+
+func (c *withClearings) LinkDown(now clock.Time, id roster.ID) {
+	c.Machine.LinkDown(now, id)
+	c.exchange.LinkDown(id)
+}
+
+func (c *withClearings) Receive(now clock.Time, from roster.ID, frame []byte) error {
+	if clearing.Carries(frame) {
+		return c.exchange.Receive(now.Mono, from, frame)
+	}
+	return c.Machine.Receive(now, from, frame)
+}
+
+func (c *withClearings) Tick(now clock.Time) peer.Effects {
+	wasStale := c.Machine.Standing().Stale(now) != ""
+	fx := c.Machine.Tick(now)
+	inForce := peer.RosterAt(c, c.genesis.EpochAt(now.Wall))
+	if versions := [2]uint64{inForce.Version, c.Roster(0).Version}; versions != c.versions {
+		c.versions = versions
+		c.book.SetVoices(clearing.NewVoices(c.genesis, c.Chain(), inForce))
+	}
+	if fx.Links != nil {
+		c.exchange.SetNeighbours(now.Mono, c.Status(now).Neighbours)
+	}
+	c.book.Advance(now.Wall)
+	c.exchange.Tick(now.Mono, wasStale || c.Machine.Standing().Stale(now) != "", func(to roster.ID, frame []byte) {
+		fx.Frames = append(fx.Frames, peer.Frame{To: to, Bytes: frame})
+	})
+	if changes := c.book.Changes(); changes != c.changes {
+		c.changes = changes
+		c.store.Changed()
+	}
+	return fx
+}
+
+func (c *withClearings) Standing() peer.Standing {
+	standing := c.Machine.Standing()
+	standing.Gaps = standing.Gaps || c.exchange.Behind()
+	return standing
+}
+
+func (c *withClearings) SetKeys(keys []*sig.PrivateKey) {
+	c.Machine.SetKeys(keys)
+	c.store.Changed()
+}

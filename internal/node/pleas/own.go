@@ -1,0 +1,106 @@
+package pleas
+
+// This file signs a member's own plea.
+
+import (
+	"errors"
+	"fmt"
+
+	"tallyfold.org/tallyfold/internal/clearing"
+	"tallyfold.org/tallyfold/internal/node/home"
+)
+
+// Why a request is refused, besides what is wrong with it.
+var (
+	ErrFollower = errors.New("this node is not a member, and can put nothing into the network; ask at a member, or add the fingerprint to this node's allow.txt")
+	ErrStale    = errors.New("this node is stale, so it may not know what it has asked for before; try again once it is current")
+	ErrDisk     = errors.New("the request could not be saved; free some space, and give it again")
+)
+
+// Ask changes what the member asks for, and returns once that is on disk.
+func (s *Store) Ask(c clearing.Change) error {
+	s.signing.Lock()
+	defer s.signing.Unlock()
+	author, last, err := s.author()
+	if err != nil {
+		return err
+	}
+	return s.sign(author, last, c)
+}
+
+// Own returns the member's plea, or nil. In a large network the book has it only while the member is drawn.
+func (s *Store) Own() *clearing.Plea {
+	s.signing.Lock()
+	defer s.signing.Unlock()
+	_, last, _ := s.author()
+	return last
+}
+
+// renew signs the plea again under a new key or id. If the folder was restored from a backup, it takes the network's later one.
+func (s *Store) renew() error {
+	s.signing.Lock()
+	defer s.signing.Unlock()
+	switch author, last, err := s.author(); {
+	case errors.Is(err, ErrFollower):
+		return nil
+	case err != nil:
+		return err
+	case s.book.Voices().Outdated(last, author):
+		return s.sign(author, last)
+	case last != nil:
+		return s.adopt(last)
+	}
+	return nil
+}
+
+func (s *Store) sign(author clearing.Author, last *clearing.Plea, changes ...clearing.Change) error {
+	now, err := s.node.Current()
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrStale, err)
+	}
+	next, err := author.Revise(clearing.Later(last, s.book.Plea(author.Signer)), now, changes...) // It may only just have caught up.
+	if err != nil {
+		return err
+	}
+	return s.adopt(next)
+}
+
+func (s *Store) adopt(p *clearing.Plea) error {
+	if s.own == nil || s.own.Edition != p.Edition {
+		if err := WriteOwn(s.dir, p); err != nil {
+			return fmt.Errorf("%w: %w", ErrDisk, err)
+		}
+		s.own = p
+	}
+	if !s.book.Voices().Hears(p.Signer) {
+		return nil
+	}
+	return s.book.Put(p)
+}
+
+// author returns who this member is now, and its last plea, which may be nil.
+func (s *Store) author() (clearing.Author, *clearing.Plea, error) {
+	self, member := s.node.Signer()
+	if !member {
+		return clearing.Author{}, nil, ErrFollower
+	}
+	keys, err := home.ReadKeys(s.dir)
+	if err != nil {
+		return clearing.Author{}, nil, err
+	}
+	for _, r := range s.book.Voices().Rosters() {
+		named, _ := r.Key(self.Member)
+		for _, key := range keys {
+			if key.Public() != named {
+				continue
+			}
+			last := s.book.Plea(self)
+			// A member that was dropped returns under another id. With another key too, the file is from a cloned machine.
+			if s.own != nil && (s.own.Signer == self || s.own.Key == named) {
+				last = clearing.Later(last, s.own)
+			}
+			return clearing.Author{Network: s.network, Signer: self, Key: key, Roster: r.Version}, last, nil
+		}
+	}
+	return clearing.Author{}, nil, ErrFollower
+}
