@@ -22,6 +22,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 |---|---|
 | [second-protocol](second-protocol.md) | why the first was replaced, and by what |
 | [popular-and-reported](popular-and-reported.md) | why claims are the default, with two statuses; and stamps need several sources |
+| [clearing](clearing.md) | one signed list for each signer, beside the core, to withdraw a wrong listing |
 | [proposers](proposers.md) | how a jury gets its work |
 | [heads](heads.md) | a list is whole if witnesses have signed for it, whatever the neighbours say |
 | [fairness](fairness.md) | who goes first when liars make true junk; but for its discount for short proofs |

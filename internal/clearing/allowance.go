@@ -12,6 +12,8 @@ func (p pace) timeFor(bytes int) time.Duration {
 	return time.Duration(bytes) * time.Second / time.Duration(p.perSecond)
 }
 
+func (p pace) costOf(plea []byte) allowance { return allowance(p.timeFor(len(plea) + pleaCostBytes)) }
+
 // An allowance is the time by which all that was spent will have been earned. A plea's size is
 // known only once it has come, so unlike a [golang.org/x/time/rate.Limiter] it is asked first and charged later.
 type allowance time.Duration
@@ -21,5 +23,5 @@ func (a allowance) whole(now time.Duration) bool { return time.Duration(a) <= no
 func (a allowance) open(now time.Duration, p pace) bool { return a.whole(now + p.timeFor(p.burst)) }
 
 func (a allowance) after(now time.Duration, p pace, plea []byte) allowance {
-	return max(a, allowance(now)) + allowance(p.timeFor(len(plea)+pleaCostBytes))
+	return max(a, allowance(now)) + p.costOf(plea)
 }

@@ -114,6 +114,22 @@ func TestAThirdOfLiarsClearNothingAndHoldNothingUp(t *testing.T) {
 	}
 }
 
+// The others must take all that from node 0, and so spend what it will send them.
+func TestLiarsWhoFeedOneNodeDoNotHoldUpItsOwnPlea(t *testing.T) {
+	w := newTown(t, 4)
+	w.askEnough(asks(day, "news"))
+	fed, large := w.nodes[0].book, slices.Repeat(padded("spam"), authorityShares)
+	for serial := range uint64(100) {
+		if err := fed.Put(rulestest.Must(w.authority(0).sign(Edition{Roster: 1, Serial: serial}, large))); err != nil {
+			t.Fatal(err)
+		}
+		w.run(time.Second)
+		plead(t, fed, w.member(0), Change{asks(day, "news").Request, serial%2 == 0})
+		w.await("news", serial%2 == 1, 3*time.Second)
+		w.run(6 * time.Second)
+	}
+}
+
 func TestNothingIsSentWhileNoPleaChanges(t *testing.T) {
 	w := newTown(t, 7)
 	w.askEnough(asks(day, "news"))

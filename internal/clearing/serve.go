@@ -11,7 +11,7 @@ import (
 // maxWants is how many pleas may be awaited on one link.
 const maxWants = 16
 
-// servePace is what one link can have us send.
+// servePace is what one link can have us send, besides each new plea once.
 var servePace = pace{perSecond: 16 << 10, burst: 4 << 20}
 
 // client is a link as one that takes pleas from us.
@@ -39,6 +39,9 @@ func (x *Exchange) serve(now time.Duration, id roster.ID, c *client, send func([
 		frame := []byte{0, offering}
 		for _, p := range news {
 			frame = appendOffer(frame, p.Signer, p.Edition)
+			if c.told { // Or liars' news, which an honest link must fetch, would use up its allowance.
+				x.served[id] -= servePace.costOf(p.encoded)
+			}
 		}
 		if len(news) > 0 || !c.told {
 			c.told = true
