@@ -406,6 +406,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P61, P64 | [A higher count made a popular item only reported](bugs/a-higher-count-made-a-popular-item-reported.md) |
 | P62 | [The only stamp of a second source lowered a count](bugs/a-second-sources-only-stamp-lowered-a-count.md) |
 | P63 | [A denial named a bare head](bugs/a-denial-named-a-bare-head.md) |
+| P65 | [A late roster made popular what only liars had claimed](bugs/a-late-roster-made-liars-claims-popular.md) |
 | R1 | [One lying authority of four stopped every version](bugs/hidden-lock-stopped-every-version.md) |
 | R2 | [A stranger filled an authority's memory with TLS certificates](bugs/certificates-filled-an-authority.md) |
 | R3 | [A draft could hide a number that crashed every node for good](bugs/a-draft-hid-a-fatal-number.md) |

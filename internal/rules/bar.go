@@ -5,6 +5,7 @@ package rules
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -14,7 +15,7 @@ import (
 // Bar returns the least count of claims that liars could not reach, even with the honest holders of a rare item.
 // From there a listing is popular, and below it only reported. It is 0 where any claims are trusted.
 //
-// A count has the claims of two epochs, so it takes the rosters that govern each. Those are usually the same.
+// A count can have the claims of an earlier roster's members, so it takes that one too: see lingers. They are usually the same.
 func Bar(g *genesis.Genesis, before, during *roster.Roster) int {
 	if during.PolicyUnder(g).Trusts(genesis.AnyClaims) {
 		return 0
@@ -42,6 +43,10 @@ func barAbove(liars int, r *roster.Roster) int {
 	return bar
 }
 
+// lingers is for how many epochs of a version a count may have claims by the members of the one before. Nobody can
+// tell afterwards whether it spread late, and the old juries may then have certified for Handover epochs.
+const lingers = Handover + Hold - 1
+
 // Bars has the Bar of each epoch. It never changes. The zero value takes every entry for popular.
 type Bars struct{ steps []barStep }
 
@@ -55,8 +60,20 @@ func BarsOf(g *genesis.Genesis, versions []*roster.Roster) (b Bars) {
 	if oldest := versions[0]; Bar(g, oldest, oldest) > 0 {
 		b.steps = []barStep{{0, math.MaxInt}} // Nothing says how many could lie before it.
 	}
-	for i, r := range versions {
-		b.steps = append(b.steps, barStep{r.FromEpoch, Bar(g, versions[max(0, i-1)], r)}, barStep{r.FromEpoch + Hold - 1, Bar(g, r, r)})
+	var changes []uint64
+	for _, r := range versions {
+		changes = append(changes, r.FromEpoch, r.FromEpoch+lingers)
+	}
+	slices.Sort(changes)
+	governing := func(epoch uint64) int {
+		return max(0, sort.Search(len(versions), func(i int) bool { return versions[i].FromEpoch > epoch })-1)
+	}
+	for _, epoch := range changes {
+		step, during := barStep{fromEpoch: epoch}, governing(epoch)
+		for _, before := range versions[governing(Before(epoch, lingers)) : during+1] {
+			step.bar = max(step.bar, Bar(g, before, versions[during]))
+		}
+		b.steps = append(b.steps, step)
 	}
 	return b
 }
@@ -78,7 +95,7 @@ func (e Entry) below(bar int) bool { return e.Count < bar && e.Item.Scheme() == 
 
 // Reported is [Bars.Reported] by the rosters that this version knows.
 func (v *Version) Reported(e Entry) bool {
-	return e.below(Bar(v.Genesis, v.rosterAt(Before(e.CountedIn, Hold-1)), v.rosterAt(e.CountedIn)))
+	return e.below(Bar(v.Genesis, v.rosterAt(Before(e.CountedIn, lingers)), v.rosterAt(e.CountedIn)))
 }
 
 // rosterAt is governing, for an epoch that may be before this version's first.

@@ -87,7 +87,7 @@ func TestTheBarFollowsTheRosters(t *testing.T) {
 	for _, tc := range []struct {
 		name        string
 		leave, join int
-		want        [3]int // in the epoch before the change, its first, and the next
+		want        [3]int // in the epoch before the change, its first thirteen, and the next
 	}{
 		{"the same members", 0, 0, [3]int{6, 6, 6}},
 		{"more", 0, 6, [3]int{6, 8, 8}},
@@ -98,9 +98,9 @@ func TestTheBarFollowsTheRosters(t *testing.T) {
 		second := first.Next(10, replace(tc.leave, tc.join))
 		first.Later = []*roster.Roster{second.Roster}
 		bars := rules.BarsOf(first.Genesis, []*roster.Roster{first.Roster, second.Roster})
-		for i, bar := range tc.want {
+		for epoch, bar := range map[uint64]int{9: tc.want[0], 10: tc.want[1], 22: tc.want[1], 23: tc.want[2]} {
 			for count, want := range map[int]bool{bar - 1: true, bar: false} {
-				e := rules.Entry{Item: rulestest.ItemOf(evidence.Claim, 1), Count: count, CountedIn: uint64(9 + i)}
+				e := rules.Entry{Item: rulestest.ItemOf(evidence.Claim, 1), Count: count, CountedIn: epoch}
 				if bars.Reported(e) != want || first.Reported(e) != want || second.Reported(e) != want {
 					t.Errorf("%s: %d claims in epoch %d: want reported = %v, at a bar of %d", tc.name, count, e.CountedIn, want, bars.At(e.CountedIn))
 				}

@@ -9,6 +9,8 @@ In a network that replaced six of 36 members, the bar was 19 for one epoch and 1
 
 **Fix.** A lookup prefers a popular entry to any that is only reported. One that is only reported makes no popular count needless: for a member, a juror, a head, or a peer that is catching up.
 
+**Cost.** Until the popular entry expires, a lookup gives its count, though a later one may be higher.
+
 **P64.** A version that spread late changed statuses, and `/v1/changes` said nothing, so a copy kept `popular`. Its readers now get a reset: `TestAReaderOfChangesLearnsThatALateVersionHasMovedTheBar`.
 
 **Found by** reading the list beside the rule for the bar.

@@ -71,7 +71,7 @@ func TestAHigherCountLeavesAPopularItemPopular(t *testing.T) {
 	}
 }
 
-// Six of 36 are replaced, so the bar is 19 in the version's first epoch, and 14 again in the next.
+// Six of 36 are replaced, so the bar is 19 until epoch 16, and 14 again in the next.
 // An item has 16 honest holders in both. Two liars claim it in the first.
 func TestAHigherCountThatIsOnlyReportedHidesNoPopularOne(t *testing.T) {
 	w := distrustful(t, 36)
@@ -89,10 +89,10 @@ func TestAHigherCountThatIsOnlyReportedHidesNoPopularOne(t *testing.T) {
 		w.add(key, w.Roster, next.Roster)
 	}
 	w.honest = w.honest[:18]
-	w.runInto(4, 5*time.Second)
+	w.runInto(16, 5*time.Second)
 	w.deliver(item, w.liars[:2]...)
 	w.deliver(item, w.honest[:16]...)
-	w.runInto(5, time.Second)
+	w.runInto(17, time.Second)
 	w.deliver(item, w.honest[:16]...)
 	if !w.within(2*w.Genesis.Epoch, func() bool { return w.allSay(client.Popular, item) }) {
 		t.Errorf("two epochs after an item had 16 honest holders, they say %v", w.verdicts(item, w.honest...))
@@ -141,4 +141,28 @@ func TestEveryDenialNamesAFirmHead(t *testing.T) {
 		published = asked.Standing()
 		return denied
 	})
+}
+
+// Six of 36 leave, two of them liars, so the bar falls from 14 to 12. The version spreads late, and until then all twelve liars' claims count.
+func TestALateVersionMakesNothingPopularThatOnlyLiarsClaimed(t *testing.T) {
+	w := distrustful(t, 36)
+	framed, campaign := w.item(evidence.Claim), w.item(evidence.Claim)
+	next := w.Next(3, func(d *roster.Draft) {
+		for _, leaver := range span(20, 26) {
+			rulestest.Must(0, d.Leave(leaver))
+		}
+	})
+	w.honest = w.honest[:20]
+	w.runInto(4, time.Second)
+	w.deliver(framed, w.liars...)
+	w.await("the count", w.Genesis.Epoch*3/4, func() bool { return w.count(framed) == 12 && w.allSay(client.Reported, framed) })
+	w.change(next)
+	w.run(time.Second)
+	w.restart(0)
+	w.wipe(1)
+	if w.within(2*w.Genesis.Epoch, func() bool { return w.someSay(client.Popular, framed, w.honest) }) {
+		t.Fatalf("in epoch %d, of an item that only liars have claimed, they say %v", w.epoch(), w.verdicts(framed, w.honest...))
+	}
+	w.deliver(campaign, w.honest[:14]...)
+	w.await("the old bar to do", w.Genesis.Epoch, func() bool { return w.allSay(client.Popular, campaign) })
 }
