@@ -1,0 +1,10 @@
+# Empty disks vouched for each other's clearings (P66)
+
+**Tests:** `TestNodesWithEmptyDisksDoNotVouchForEachOthersClearings`, in `internal/clearing`, and the promise check's scene `clearings_rollback`.
+
+**How it showed.** Three of seven members had cleared a message. Four came back with empty disks while the rest, one asker among them, were down. They answered at once, and without the clearing.
+
+**Cause.** A node waits until it is level with half of its neighbours, whether or not those have lost their own pleas. It skips its 2 s for the others if they have no link.
+Heads do not help, since an unsound node still flags. The list had the same fault: [P7](old-disks-denied-listed-items.md).
+
+**Found by** trying clearing against that kind of fault.
