@@ -23,6 +23,7 @@ const (
 	Passage = "passage"
 	Layout  = "layout"
 	Link    = "link"
+	File    = "file"
 )
 
 // Message is the body of POST /v1/mail: what a filter has found out about one message.
@@ -31,6 +32,7 @@ type Message struct {
 	Keys         []Key    `json:"keys,omitempty" doc:"A listing of one marks the message, unless that is aligned or spared."`
 	FamiliarKeys []Key    `json:"familiar_keys,omitempty" doc:"If it is aligned, the keys in its sender's own scope. They replace the others if the relay accepted that sender on an earlier day."`
 	Traits       []Trait  `json:"traits,omitempty" doc:"What near copies tend to share. A listing of these only hints."`
+	Whole        Hex      `json:"whole,omitempty" doc:"A digest of its words, linked domains and files, from which the node makes its key in the count of spam reports."`
 	Spared       bool     `json:"spared,omitempty" doc:"It may be one person's mail, as a bounce or a code is. Its keys are not reported, and only hint."`
 	Reply        bool     `json:"reply,omitempty" doc:"It names a message that it answers, and is not automatic. Its traits are learnt as stock, and not looked up."`
 	From         string   `json:"from,omitempty" doc:"The address of the author, if there is exactly one."`
@@ -54,7 +56,7 @@ type Key struct {
 
 // Trait is something that a message may share with others that are not its copies.
 type Trait struct {
-	Kind    string `json:"kind" enum:"subject,reply-to,passage,layout,link"`
+	Kind    string `json:"kind" enum:"subject,reply-to,passage,layout,link,file"`
 	Members []Hex  `json:"members" doc:"Up to eight hashes of eight bytes, from which the node makes its keys."`
 	Report  bool   `json:"report,omitempty" doc:"Its first key is to be reported, unless that has a member that is stock."`
 	Stamp   []byte `json:"stamp,omitempty" doc:"A gateway's stamp for that key."`
@@ -62,7 +64,7 @@ type Trait struct {
 
 // Finding is what a node makes of a message.
 type Finding struct {
-	Status      string  `json:"status" enum:"popular,remembered,similar,related,reported,not_popular,stale,known,allowed,cleared,uncounted"`
+	Status      string  `json:"status" enum:"spam,popular,remembered,suspect,similar,related,reported,not_popular,stale,known,allowed,cleared,uncounted"`
 	Score       float64 `json:"score,omitempty" doc:"What a filter should add to the message's spam score."`
 	Reason      string  `json:"reason,omitempty" doc:"If it is allowed, the kind of entry; if uncounted, why."`
 	Fingerprint string  `json:"fingerprint,omitempty" doc:"The key that is or was listed, or else the first."`
@@ -71,9 +73,9 @@ type Finding struct {
 	AgeSeconds  int64   `json:"age_s,omitempty" doc:"If it was listed earlier, how long ago the key was last counted."`
 }
 
-// Marked says whether the message is taken for bulk.
+// Marked says whether the message is taken for bulk, or for spam.
 func (f Finding) Marked() bool {
-	return f.Status == Popular || f.Status == Remembered || f.Status == Reported
+	return f.Status == Spam || f.Status == Popular || f.Status == Remembered || f.Status == Reported
 }
 
 // Hinted says whether the message has a score, but no mark.

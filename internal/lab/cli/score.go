@@ -39,7 +39,7 @@ It needs Debian's pyzor and rspamd, and no network. docs/keys.md defines the fig
 			corpora = append(corpora, c)
 		}
 		score.Edit(corpora)
-		methods := []score.Method{score.Marks, score.Hints, score.AllTraits}
+		methods := append([]score.Method{score.Marks, score.Hints}, score.WithReports...)
 		if !*alone {
 			methods = append(methods, score.Pyzor, score.Rspamd)
 		}

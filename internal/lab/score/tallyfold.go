@@ -4,6 +4,7 @@ package score
 
 import (
 	"context"
+	"hash/adler32"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -17,15 +18,24 @@ import (
 // relays share the mail out, and each learns its own stock.
 const relays = 6
 
-// Marks finds what scores 3, and Hints what scores at all.
-// AllTraits is Hints if each spam's subject, reply address and link were reported too.
+// Marks finds what scores 3 by sightings, and Hints what scores at all.
 var (
-	Marks     = Method{"Tallyfold's marks", recipe{}.read}
-	Hints     = Method{"and hints", recipe{hints: true}.read}
-	AllTraits = Method{"if spam reports all traits", recipe{hints: true, guessable: true}.read}
+	Marks = Method{"Tallyfold's marks", recipe{}.read}
+	Hints = Method{"and hints", recipe{hints: true}.read}
 )
 
-type recipe struct{ hints, guessable bool }
+// WithReports are Hints where spam is reported as it arrives, and no wanted mail is. The last two are what a relay does.
+var WithReports = []Method{
+	{"and spam reports", recipe{hints: true, percentReported: 100}.read},
+	{"with subject, reply address and files", recipe{hints: true, guessable: true, percentReported: 100}.read},
+	{"and links", recipe{hints: true, guessable: true, links: true, percentReported: 100}.read},
+	{"if half is reported", recipe{hints: true, guessable: true, links: true, percentReported: 50}.read},
+}
+
+type recipe struct {
+	hints, guessable, links bool
+	percentReported         uint32
+}
 
 func (r recipe) read(_ context.Context, messages []*message) ([]reading, error) {
 	var stocks [relays]stock.Stock
@@ -33,14 +43,20 @@ func (r recipe) read(_ context.Context, messages []*message) ([]reading, error) 
 	for _, m := range slices.SortedStableFunc(slices.Values(messages), byArrival) {
 		began := time.Now()
 		told, common := describe(m.raw, m.Aligned), &stocks[crc32.ChecksumIEEE(m.raw)%relays]
-		for i := range told.Traits {
-			told.Traits[i].Report = told.Traits[i].Report || r.guessable && m.spam
+		if !r.guessable {
+			told.Traits = slices.DeleteFunc(told.Traits, func(t client.Trait) bool { return t.Kind != client.Passage && t.Kind != client.Layout })
 		}
-		plan := judge.PlanFor(told, false, common)
+		common.Meet(told.Traits, m.Arrived, false)
+		plan, spam := judge.PlanFor(told, false, common), judge.SpamPlanFor(told, false, common)
+		if m.spam && adler32.Checksum(m.raw)%100 < r.percentReported {
+			common.Meet(told.Traits, m.Arrived, true)
+		} else {
+			spam.Report = nil
+		}
 		if plan.Trusted {
 			common.Learn(told.Traits, m.Arrived)
 		}
-		of[m] = r.readingOf(plan, time.Since(began))
+		of[m] = r.readingOf(plan, spam, time.Since(began))
 	}
 	readings := make([]reading, len(messages))
 	for i, m := range messages {
@@ -49,14 +65,20 @@ func (r recipe) read(_ context.Context, messages []*message) ([]reading, error) 
 	return readings, nil
 }
 
-func (r recipe) readingOf(plan judge.Plan, took time.Duration) reading {
+func (r recipe) readingOf(plan judge.Plan, spam judge.SpamPlan, took time.Duration) reading {
 	found := reading{Seconds: took.Seconds()}
 	for _, k := range plan.Report {
 		found.Keys = append(found.Keys, key{Digest: string(k.Fingerprint)})
 	}
-	sought := plan.Marks
+	for _, digest := range spam.Report {
+		found.Keys = append(found.Keys, key{Digest: string(digest)})
+	}
+	sought := slices.Concat(plan.Marks, spam.Marks)
 	if r.hints {
-		sought = slices.Concat(sought, plan.Header, plan.Body)
+		sought = slices.Concat(sought, plan.Header, plan.Body, spam.Hints)
+	}
+	if r.links {
+		sought = append(sought, spam.Links...)
 	}
 	for _, digest := range sought {
 		found.sought = append(found.sought, key{Digest: string(digest)})

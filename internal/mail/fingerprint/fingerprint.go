@@ -52,6 +52,7 @@ type Sketch struct {
 	// copies has a digest of all its words, and one of those of a message that it returns.
 	copies [][]byte
 	traits []client.Trait
+	whole  []byte
 	reply  bool
 	// sources are the text parts that were read, decoded but with their markup.
 	sources [][]byte
@@ -61,6 +62,7 @@ type Sketch struct {
 func Read(raw []byte) Sketch {
 	b := readBody(bytes.TrimPrefix(raw, []byte("\ufeff")), new(work))
 	s := Sketch{Spared: b.spared(), copies: b.copies(), traits: b.traits(), sources: b.sources}
+	s.whole = wholeOf(s.copies, s.traits)
 	// A bounce names the message that it answers too, and must not escape the hints by that.
 	s.reply = isReply(b.header) && !isAutomatic(b.header)
 	if b.enclosed != nil && isAutomatic(b.header) {
@@ -76,9 +78,9 @@ func Read(raw []byte) Sketch {
 
 // Describe fills in a message's keys and traits. Its From and Aligned must have been set.
 func (s Sketch) Describe(m *client.Message) {
-	domain := m.From[strings.LastIndexByte(m.From, '@')+1:]
+	domain := domainOf(*m)
 	m.Named = m.Aligned && s.names(domain)
-	m.Spared, m.Reply, m.Traits = s.Spared != "", s.reply, slices.Clone(s.traits)
+	m.Spared, m.Reply, m.Traits, m.Whole = s.Spared != "", s.reply, slices.Clone(s.traits), s.whole
 	for _, digest := range s.copies {
 		m.Keys = append(m.Keys, client.Key{Fingerprint: keyOf(ScopeOf(*m), "copy", digest)})
 		if m.Aligned { // Only the node can tell whether the sender is familiar.
@@ -86,6 +88,8 @@ func (s Sketch) Describe(m *client.Message) {
 		}
 	}
 }
+
+func domainOf(m client.Message) string { return m.From[strings.LastIndexByte(m.From, '@')+1:] }
 
 // copies returns a digest of the triples of every part, without names.
 // There is none if some text was not read, since that may be the letter.

@@ -1,0 +1,30 @@
+package client
+
+import "context"
+
+// A [Judgement] has one of these statuses if relays have called the message spam, or mail like it.
+const (
+	Spam    = "spam"    // Enough relays have reported this very message. No other status justifies refusing it.
+	Suspect = "suspect" // A hint: they have reported one of its traits, or this very message though it is never marked.
+)
+
+// Taken is the status of a [SpamReceipt] whose keys are on the node's disk.
+const Taken = "taken"
+
+// SpamReport is the body of POST /v1/mail/spam: a message that a user, a trap or a filter has called spam.
+type SpamReport struct {
+	Message Message `json:"message"`
+	Stamps  []Key   `json:"stamps,omitempty" doc:"A gateway's, for each key that a relay with no stock would report."`
+}
+
+// SpamReceipt answers POST /v1/mail/spam.
+type SpamReceipt struct {
+	Standing
+	Status string `json:"status" enum:"taken,known,allowed,uncounted" doc:"Nothing is reported of mail that is from a known sender, is allowed, or has no keys."`
+	Keys   []Hex  `json:"keys,omitempty" doc:"Those that were reported."`
+}
+
+// ReportSpam returns once the report is on the node's disk. Sending it again does no harm.
+func (c *Client) ReportSpam(ctx context.Context, r SpamReport) (SpamReceipt, error) {
+	return post[SpamReceipt](ctx, c, "/v1/mail/spam", r)
+}

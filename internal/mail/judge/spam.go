@@ -1,0 +1,104 @@
+package judge
+
+// This file reports the mail that a user, a trap or a filter has called spam, and scores mail by such reports.
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/stock"
+)
+
+// Rspamd greylists what scores 4, and SpamAssassin needs one more point to call it spam.
+const spamScore, suspectScore = 4, 2
+
+// SpamPlan has a message's keys in the count of spam reports.
+type SpamPlan struct {
+	// Report has those that a relay reports, if the message is called spam there. The rest are looked up for all mail.
+	Report [][]byte
+	// A listing of the Marks makes it spam, and one of the Hints suspect. One of the Links is the weakest hint.
+	Marks, Hints, Links [][]byte
+}
+
+// SpamPlanFor is [PlanFor] for that count. Whatever the stock, Report has only keys that it has with none.
+func SpamPlanFor(m client.Message, familiar bool, common *stock.Stock) (p SpamPlan) {
+	whole, own := fingerprint.SpamKeys(m)
+	p.Report = slices.DeleteFunc([][]byte{whole, own}, func(key []byte) bool { return key == nil })
+	switch {
+	case whole == nil:
+	case familiar:
+		p.Hints = [][]byte{own}
+	case m.Aligned || m.Spared: // People call newsletters spam, and codes that they did not ask for.
+		p.Hints = [][]byte{whole}
+	default:
+		p.Marks = [][]byte{whole}
+	}
+	for _, t := range m.Traits {
+		keys := fingerprint.Spam.Sought(common.Strip(t))
+		switch {
+		case t.Kind != client.Passage:
+			p.Report = append(p.Report, keys...)
+		case t.Report && len(keys) > 0 && bytes.Equal(keys[0], fingerprint.Spam.Reported(t)):
+			p.Report = append(p.Report, keys[0])
+		}
+		switch {
+		case familiar || m.Reply:
+		case t.Kind == client.Link:
+			p.Links = append(p.Links, keys...)
+		default:
+			p.Hints = append(p.Hints, keys...)
+		}
+	}
+	return p
+}
+
+// outweigh returns what the reports of spam say of a message, if that is graver than what its sightings do.
+func (p SpamPlan) outweigh(n Network, sighted client.Finding) client.Finding {
+	own := gravestOf(n, p.Marks)
+	switch {
+	case isFirm(own):
+		own.Status, own.Score = client.Spam, spamScore
+		return own
+	case sighted.Marked() && isFirm(sighted) || sighted.Status == client.Stale:
+		return sighted
+	case own.Status == client.Stale:
+		return own
+	}
+	hint := graver(own, gravestOf(n, p.Hints))
+	if isFirm(hint) {
+		hint.Status, hint.Score = client.Suspect, suspectScore
+		return hint
+	}
+	if hint = graver(hint, gravestOf(n, p.Links)); hint.Score > 0 && sighted.Score == 0 {
+		hint.Status, hint.Score = client.Related, relatedScore
+		return hint
+	}
+	return sighted
+}
+
+// Denounce returns the status of a message that has been called spam, and the keys that are to be reported for it.
+func (j *Judge) Denounce(r client.SpamReport, now time.Time) (status string, keys []client.Key) {
+	m := r.Message
+	if m.Aligned && j.Senders.Knows(m.From[strings.LastIndexByte(m.From, '@')+1:], now) {
+		return client.Known, nil
+	}
+	for _, key := range SpamPlanFor(m, false, &j.Stock).Report {
+		if at := slices.IndexFunc(r.Stamps, func(k client.Key) bool { return bytes.Equal(k.Fingerprint, key) }); at >= 0 {
+			keys = append(keys, r.Stamps[at])
+		} else {
+			keys = append(keys, client.Key{Fingerprint: key})
+		}
+	}
+	m.Keys = slices.Concat(m.Keys, keys)
+	if _, allowed := j.Allowed.List().Match(m); allowed {
+		return client.Allowed, nil
+	}
+	if len(keys) == 0 {
+		return client.Uncounted, nil
+	}
+	return client.Taken, keys
+}
