@@ -67,6 +67,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [accepted-mail](accepted-mail.md) | how a node hears that mail was finally accepted, and how a header survives a content filter |
 | [saved-files](saved-files.md) | reading files and mailboxes as people save them, and which libraries do it |
 | [one-key-that-marks](one-key-that-marks.md), [scopes](scopes.md) | one key of all the words, and traits that only hint; clones against many domains |
+| [spam-reports](spam-reports.md) | a second count, under keys of its own; how far links can be trusted |
 | [sparing](sparing.md), [reading-mime](reading-mime.md) | mail that no count may mark; what a library decodes, and what stays ours |
 | [known-senders](known-senders.md) | whom a relay never marks, and why senders' signatures are not evidence |
 | [remembering](remembering.md) | a week of listings in 256 MiB |

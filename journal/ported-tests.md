@@ -51,3 +51,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `service.TestAnAuthorityVotesAgainAfterAReboot`, `TestAuthoritiesWhoseFoldersChangeHandsGoOn`, `TestABackupByHardLinksIsACopyThoughItIsPutBackFileByFile` | authorities with no memo go on with no operator | The same, but half of the members check in: with none, the scene is that of R110. They also do so, naming the old version, in the tests of copies and in `forkOfFour`, lest their silence be what prevents the fork. | read: weaker by design, as they now wait for members. The tests of forks are stricter |
 | `browser.TestTheStatusPage` | the page says what a listing by claims rests on | The same scene. Four claims among seven are more than can be lying, so it expects those words, and not "advisory" | not yet read |
 | planted bug "a full list takes no more entries" | a flood must not fill the list | The same bug and scene. The invariant of heads now ends the run before the checker speaks, so that is the message expected | not yet read |
+| `e2e/mail`: `TestListedMailIsDeliveredWhileTheNodeOrTheMilterFails`, the first three tests of `milter_test.go`, and `TestRspamdReportsAndScoresKeys`; `milter.TestActions` and two more there | listed mail is refused where the operator chooses, and never during a fault | Only reports of spam refuse mail now, so the campaign is reported as spam before a refusal is expected. Faults, waits and assertions are the same. Mail that is only `popular` must be delivered; a signed original of a reported clone is `suspect`; Rspamd may greylist at a score of 4 | not yet read |

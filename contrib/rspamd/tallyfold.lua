@@ -2,7 +2,7 @@
 -- its keys, and scores the answer. Load it with this line in /etc/rspamd/rspamd.local.lua:
 --   dofile("/etc/rspamd/local.d/tallyfold.lua")
 --
--- A few liars can list any claim, so no score is enough to act on alone.
+-- A few liars can list any claim, so no score is enough to refuse mail alone.
 
 local http = require "rspamd_http"
 local lua_mime = require "lua_mime"
@@ -17,7 +17,14 @@ local TIMEOUT_SECONDS = 6
 -- See journal/bugs/rspamd-broke-signatures.md.
 local MILTER_AHEAD = false
 
+-- This reports as spam what Rspamd's other rules would reject. With every spam reported, a network finds a third to two thirds more.
+-- It is off because a report lets whoever guesses a message's subject or links learn that this relay had it.
+-- Turn it on if you accept that for mail which you reject. See journal/spam-reports.md.
+local REPORT_SPAM = false
+
 local RULES = {
+  spam = { name = "TALLYFOLD_SPAM", score = 4, description = "Many relays have reported this message as spam" },
+  suspect = { name = "TALLYFOLD_SUSPECT", score = 2, description = "Many relays have reported mail like this as spam" },
   popular = { name = "TALLYFOLD_POPULAR", score = 3, description = "Many relays are receiving this message" },
   remembered = { name = "TALLYFOLD_REMEMBERED", score = 2, description = "Many relays received this message in the last days" },
   similar = { name = "TALLYFOLD_SIMILAR", score = 2, description = "Many relays are receiving messages much like this one" },
@@ -81,6 +88,22 @@ local function confirm(task)
   end
 end
 
+-- Our own score is left out, or a listing would keep itself alive.
+local function report(task)
+  local scores = task:get_metric_score()
+  local total, limit = scores[1], scores[2]
+  for _, rule in pairs(RULES) do
+    total = total - ((task:get_symbol(rule.name) or {})[1] or { score = 0 }).score
+  end
+  if not task:get_user() and task:get_metric_action() == "reject" and total >= limit then
+    local url = SCAN_URL:gsub("scan$", "spam")
+    http.request({ task = task, url = url, body = task:get_content(), timeout = TIMEOUT_SECONDS, callback = function() end })
+  end
+end
+
+if REPORT_SPAM then
+  rspamd_config:register_symbol({ name = "TALLYFOLD_REPORT", type = "idempotent", callback = report })
+end
 rspamd_config:register_symbol({ name = "TALLYFOLD_CONFIRM", type = "idempotent", callback = confirm })
 -- Rspamd skips what is left once a message is sure to be refused, and the worst spam would never be counted.
 -- So this comes just after the settings, which can turn it off.

@@ -95,6 +95,9 @@ func testFilter(t *testing.T, scores bool, start func(t *testing.T, scanPort str
 	n.senders(own, "add", choir.domain)
 	await(choir.sign(letter(choir.domain, own, strings.Repeat(pitch+".A line with a dot, a $sign, a \\backslash and an é.\n", 2000))), "known;", 0)
 	await(spam, "remembered; score=2;", 2)
+	n.listAsSpam("claim", spam)
+	await(spam, "spam; score=4;", 4)
+	await("Auto-Submitted: auto-replied\n"+spam, "suspect; score=2;", 2)
 	n.allow(own, "client 127.0.0.1\nclient 192.0.2.7")
 	await("Received: from mx.example (mx.example [192.0.2.7]) by relay.example; Mon, 4 Jan 2027 21:00:00 +0000\n"+spam, "allowed; reason=client", 0)
 
@@ -142,7 +145,7 @@ func TestRspamdReportsAndScoresKeys(t *testing.T) {
 				}
 			}
 			err = errors.Join(err, json.Unmarshal([]byte(output), &result))
-			if _, removed := result.Milter.Remove["X-Tallyfold"]; err != nil || !removed || result.Action != "no action" {
+			if _, removed := result.Milter.Remove["X-Tallyfold"]; err != nil || !removed || result.Action != "no action" && (result.Action != "greylist" || result.Score != 4) {
 				t.Fatalf("rspamc printed %s (%v)", output, err)
 			}
 			return result.Milter.Add["X-Tallyfold"].Value, result.Score

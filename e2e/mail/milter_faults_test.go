@@ -22,6 +22,7 @@ func TestListedMailIsDeliveredWhileTheNodeOrTheMilterFails(t *testing.T) {
 	t.Parallel()
 	n := start(t, "claim")
 	n.campaign(n.relays(threshold), "claim", "", personalised)
+	n.listAsSpam("claim", personalised(0))
 	r := n.relay(4, relayOptions{
 		flags: []string{"--claim-action", "reject", "--timeout", "2s"}, wait: "5s",
 		settings: "header_checks = regexp:{ { /^X-Tallyfold:/ IGNORE } }",

@@ -78,9 +78,6 @@ func (n network) campaign(relays []*relay, scheme, signer string, copyFor func(i
 	}
 }
 
-// oneOf is a pattern that matches any of the keys.
-func oneOf(keys []string) string { return "(" + strings.Join(keys, "|") + ")" }
-
 func TestAClaimedCampaignIsRefusedOnlyWhereTheOperatorChooses(t *testing.T) {
 	t.Parallel()
 	n := start(t, "claim")
@@ -92,9 +89,7 @@ func TestAClaimedCampaignIsRefusedOnlyWhereTheOperatorChooses(t *testing.T) {
 	}
 	n.campaign(relays, "claim", "", personalised)
 
-	fingerprint := rejecting.expect("reader", personalised(6), rejected+"claim "+oneOf(keysOf(t, personalised(6), "")))
-	deferring.expect("reader", personalised(5), deferred+"claim "+oneOf(keysOf(t, personalised(5), "")))
-	relays[4].expect("reader", personalised(4), marked(client.Popular, "claim"))
+	rejecting.expect("reader", personalised(6), marked(client.Popular, "claim"))
 	rejecting.expect("reader", letter("choir.example", 6, news), marked(client.NotPopular, "claim"))
 	listed, err := n.client(0).AllPopular(t.Context())
 	var campaigns []string
@@ -104,6 +99,11 @@ func TestAClaimedCampaignIsRefusedOnlyWhereTheOperatorChooses(t *testing.T) {
 	if err != nil || slices.ContainsFunc(listed.Items, func(e client.Entry) bool { return !slices.Contains(campaigns, e.Fingerprint) }) {
 		t.Errorf("the list is %+v, %v; want the campaign alone", listed, err)
 	}
+
+	fingerprint := n.listAsSpam("claim", personalised(0))
+	rejecting.expect("reader", personalised(6), rejected+"claim "+fingerprint)
+	deferring.expect("reader", personalised(5), deferred+"claim "+fingerprint)
+	relays[4].expect("reader", personalised(4), marked(client.Spam, "claim"))
 	n.allow(6, "fingerprint "+fingerprint)
 	rejecting.await("reader", personalised(6), "delivered [allowed; reason=fingerprint")
 }
@@ -118,8 +118,6 @@ func TestAStampedCampaignIsRejectedAndItsUnsignedCloneFramesNobody(t *testing.T)
 
 	// Somebody sends the newsletter's text to every gateway.
 	n.campaign(gateways, "stamp", "", func(i int) string { return letter(choir.domain, i, news) })
-	fresh.expect("reader", letter(choir.domain, 4, news), rejected+"stamp")
-	keyless.expect("reader", letter(choir.domain, 5, news), rejected+"stamp "+oneOf(keysOf(t, letter(choir.domain, 5, news), "")))
 	fresh.expect("reader", choir.sign(letter(choir.domain, 4, news)), marked(client.NotPopular, "stamp"))
 
 	signedCopy := func(i int) string { return watches.sign(letter(watches.domain, i, pitch)) }
@@ -131,6 +129,12 @@ func TestAStampedCampaignIsRejectedAndItsUnsignedCloneFramesNobody(t *testing.T)
 	linkedCopy := func(i int) string { return watches.sign(personalised(i)) }
 	n.campaign(gateways, "stamp", watches.domain, linkedCopy)
 	fresh.expect("reader", linkedCopy(4), marked(client.Related, "stamp"))
+
+	// And then to their traps.
+	clone := n.listAsSpam("stamp", letter(choir.domain, 0, news))
+	fresh.expect("reader", letter(choir.domain, 4, news), rejected+"stamp "+clone)
+	keyless.expect("reader", letter(choir.domain, 5, news), rejected+"stamp "+clone)
+	fresh.expect("reader", choir.sign(letter(choir.domain, 4, news)), marked(client.Suspect, "stamp"))
 }
 
 func TestAKnownSenderIsNeverMarked(t *testing.T) {
@@ -144,16 +148,17 @@ func TestAKnownSenderIsNeverMarked(t *testing.T) {
 	n.campaign(relays, "claim", "", func(i int) string { return letter(choir.domain, i, news) })
 	fresh.expect("reader", signedCopy(4), marked(client.Related, "claim"))
 
+	n.listAsSpam("claim", letter(choir.domain, 0, news))
 	n.seed(threshold, choir.domain)
 	must(t, n.Kill(threshold))
 	must(t, n.Restart(threshold))
 	fresh.await("reader", signedCopy(4), "delivered [known;")
 	fresh.await("reader", letter(choir.domain, 4, news), "550 ") // From the same address, but unsigned.
 	fresh.expect("reader", strings.Replace(signedCopy(4), "For you", "Forged", 1), rejected)
-	fresh.expect("reader", lost.sign(letter(lost.domain, 4, news)), marked(client.Related, "claim")) // The DNS fails for its key.
+	fresh.expect("reader", lost.sign(letter(lost.domain, 4, news)), marked(client.Suspect, "claim")) // The DNS fails for its key.
 
 	n.senders(threshold, "forget", choir.domain)
-	fresh.expect("reader", signedCopy(4), marked(client.Related, "claim"))
+	fresh.expect("reader", signedCopy(4), marked(client.Suspect, "claim"))
 	for entry, kind := range map[string]string{"sender *@choir.example": "sender", "recipient reader@*": "recipient", "client 127.0.0.0/8": "client"} {
 		n.allow(threshold, entry)
 		fresh.await("reader", signedCopy(4), "delivered [allowed; reason="+kind)
@@ -171,10 +176,13 @@ func TestAListingIsRememberedAcrossACrash(t *testing.T) {
 		n.claim(i, []string{key})
 	}
 	n.awaitStatus(6, "claim", key, client.Popular)
+	junk := "Subject: Singing lessons\n\n" + news
+	n.awaitStatus(6, "claim", n.listAsSpam("claim", junk), client.NotPopular)
 	n.awaitStatus(6, "claim", key, client.NotPopular)
 	must(t, n.Kill(6))
 	must(t, n.Restart(6))
 	r.await("reader", personalised(6), "delivered [remembered; score=2; scheme=claim; age_s=")
+	r.await("reader", junk, "delivered [spam; score=4; scheme=claim; age_s=")
 	awaitOutput(t, "but remembered: it was listed", "", "tallyfold", "check", "--dir", n.nodeDir(6), key)
 }
 

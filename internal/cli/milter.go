@@ -87,11 +87,11 @@ With --scan it does the same for Exim, Rspamd and SpamAssassin, over HTTP.`,
 	// whoever may connect can have mail counted in this relay's name. Name your own mail servers, if they run elsewhere.
 	// No journal entry weighs it; journal/relay.md has what the milter does.
 	flags.StringSliceVar(&o.allowFrom, "allow-from", nil, "the `networks` that may connect, besides loopback")
-	// Deferring or rejecting keeps listed mail out with no filter; the gain was not measured. Both are off because bulk is
-	// not spam: an unsigned newsletter is marked too, and liars with claims can mark what they like.
-	// Set them only where no mail is wanted, as at a spam trap. See journal/sparing.md.
-	flags.TextVar(&o.config.Action, "action", milter.Header, "the `action` on mail that is listed by stamps: header, defer or reject")
-	flags.TextVar(&o.config.ClaimAction, "claim-action", milter.Header, "the `action` on mail that is listed by claims, which liars can make of anything")
+	// Deferring or rejecting keeps reported spam out with no filter; the gain was not measured. Both are off because other
+	// relays' users call some unsigned newsletters spam, and anybody can mail a text to their traps.
+	// Set them once you trust what the members report. See journal/spam-reports.md.
+	flags.TextVar(&o.config.Action, "action", milter.Header, "the `action` on mail that is listed as spam by stamps: header, defer or reject")
+	flags.TextVar(&o.config.ClaimAction, "claim-action", milter.Header, "the `action` on mail that is listed as spam by claims")
 	flags.DurationVar(&o.timeout, "timeout", 2*time.Second, "how long a message waits for the node")
 	// Stamping makes this relay's mail count in a network of stamps; its cost was not measured by itself. It is off because it
 	// needs a source key that the roster names. Turn it on at a gateway. See journal/bugs/claims-were-the-default.md.

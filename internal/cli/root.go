@@ -28,6 +28,7 @@ func Commands() []*cobra.Command {
 		newFollow(),
 		newMilter(),
 		newSenders(),
+		newReport(),
 		newFingerprint(),
 		newReplay(),
 		newObserve(),

@@ -4,6 +4,7 @@ package program
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -11,6 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 )
+
+// ErrTemporary ends a program with the code by which a mail server knows to keep a message: EX_TEMPFAIL.
+var ErrTemporary = errors.New("send it again later")
+
+const exitTemporary = 75
 
 // Run runs the command that the process's arguments name, and returns its
 // exit code. SIGINT and SIGTERM cancel the command's context.
@@ -26,6 +32,9 @@ func Run(name, purpose string, commands ...*cobra.Command) int {
 	root.AddCommand(commands...)
 	if err := root.ExecuteContext(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", name, err)
+		if errors.Is(err, ErrTemporary) {
+			return exitTemporary
+		}
 		return 1
 	}
 	return 0

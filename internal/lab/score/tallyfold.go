@@ -26,15 +26,18 @@ var (
 
 // WithReports are Hints where spam is reported as it arrives, and no wanted mail is. The last two are what a relay does.
 var WithReports = []Method{
-	{"and spam reports", recipe{hints: true, percentReported: 100}.read},
-	{"with subject, reply address and files", recipe{hints: true, guessable: true, percentReported: 100}.read},
-	{"and links", recipe{hints: true, guessable: true, links: true, percentReported: 100}.read},
-	{"if half is reported", recipe{hints: true, guessable: true, links: true, percentReported: 50}.read},
+	{"and spam reports, with nothing guessable", recipe{hints: true, percentReported: 100, without: guessable}.read},
+	{"with all but links", recipe{hints: true, percentReported: 100, without: []string{client.Link}}.read},
+	{"with all", recipe{hints: true, percentReported: 100}.read},
+	{"if half is reported", recipe{hints: true, percentReported: 50}.read},
 }
 
+var guessable = []string{client.Subject, client.ReplyTo, client.Link, client.File}
+
 type recipe struct {
-	hints, guessable, links bool
-	percentReported         uint32
+	hints           bool
+	without         []string
+	percentReported uint32
 }
 
 func (r recipe) read(_ context.Context, messages []*message) ([]reading, error) {
@@ -43,14 +46,9 @@ func (r recipe) read(_ context.Context, messages []*message) ([]reading, error) 
 	for _, m := range slices.SortedStableFunc(slices.Values(messages), byArrival) {
 		began := time.Now()
 		told, common := describe(m.raw, m.Aligned), &stocks[crc32.ChecksumIEEE(m.raw)%relays]
-		if !r.guessable {
-			told.Traits = slices.DeleteFunc(told.Traits, func(t client.Trait) bool { return t.Kind != client.Passage && t.Kind != client.Layout })
-		}
-		common.Meet(told.Traits, m.Arrived, false)
+		told.Traits = slices.DeleteFunc(told.Traits, func(t client.Trait) bool { return slices.Contains(r.without, t.Kind) })
 		plan, spam := judge.PlanFor(told, false, common), judge.SpamPlanFor(told, false, common)
-		if m.spam && adler32.Checksum(m.raw)%100 < r.percentReported {
-			common.Meet(told.Traits, m.Arrived, true)
-		} else {
+		if !m.spam || adler32.Checksum(m.raw)%100 >= r.percentReported {
 			spam.Report = nil
 		}
 		if plan.Trusted {
@@ -75,10 +73,7 @@ func (r recipe) readingOf(plan judge.Plan, spam judge.SpamPlan, took time.Durati
 	}
 	sought := slices.Concat(plan.Marks, spam.Marks)
 	if r.hints {
-		sought = slices.Concat(sought, plan.Header, plan.Body, spam.Hints)
-	}
-	if r.links {
-		sought = append(sought, spam.Links...)
+		sought = slices.Concat(sought, plan.Header, plan.Body, spam.Hints, spam.Weak)
 	}
 	for _, digest := range sought {
 		found.sought = append(found.sought, key{Digest: string(digest)})

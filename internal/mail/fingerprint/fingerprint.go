@@ -21,7 +21,7 @@ import (
 const (
 	// Version names the recipe, and is hashed into every key. It ends in a digest of what the recipe makes of the
 	// test vectors, which a test checks: so their keys cannot change while it stays the same.
-	Version = "tallyfold mail 6.87d05b6f"
+	Version = "tallyfold mail 6.a9ec05b2"
 	// Size is the length of a key. In hex it fits one DNS label.
 	Size = 20
 	// markBytes end each key, and are the same in all those of one Version.

@@ -208,6 +208,7 @@ func hostile() map[string]func() []byte {
 		"cues": func() []byte {
 			return []byte("Subject: " + strings.Repeat("文 ", 250) + "\r\n\r\n" + strings.Repeat("1234 ", 80_000))
 		},
+		"files":    fill(multipart, "--b\r\nContent-Type: a/b\r\n\r\n"+strings.Repeat("a\n", 500_000)),
 		"stops":    fill("\r\n", "/,文"),
 		"Cyrillic": fill("\r\n", "й"),
 		"a mixture": fill(strings.Repeat("a:\r\n", 20_000)+multipart+"--b\r\n"+quotedPrintable+strings.Repeat("=\n", 200_000)+

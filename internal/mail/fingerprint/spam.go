@@ -30,6 +30,9 @@ func SpamKeys(m client.Message) (stranger, familiar []byte) {
 	return keyOf(Spam, "whole", m.Whole), familiar
 }
 
+// SpamKeyOfLinks is of all a message's linked domains together, since wanted mail often has one of those that a spam has.
+func SpamKeyOfLinks(t client.Trait) []byte { return keyOf(Spam, t.Kind, slices.Concat(t.Members...)) }
+
 // wholeOf joins a message's words with its links' domains and its files. A phishing clone has only the words of its original.
 func wholeOf(copies [][]byte, traits []client.Trait) []byte {
 	if len(copies) == 0 {
@@ -48,6 +51,10 @@ func wholeOf(copies [][]byte, traits []client.Trait) []byte {
 // digestFile takes a file as it is encoded, but for its line breaks. That spares decoding it.
 func (b *body) digestFile(p part) {
 	if len(b.files) > maxFiles || len(p.contents) > maxFileBytes || strings.HasPrefix(p.kind, "message/") {
+		return
+	}
+	const leastLineBytes = 32 // On average, in the largest file. Base64 has over twice that, and each line costs time.
+	if bytes.Count(p.contents, []byte("\n")) > maxFileBytes/leastLineBytes {
 		return
 	}
 	digest, size := sha256.New(), 0

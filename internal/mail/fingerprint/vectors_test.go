@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tallyfold.org/tallyfold/client"
 )
 
 var update = flag.Bool("update", false, "write the test vectors' keys anew, under a new Version")
@@ -23,13 +25,18 @@ func TestVectors(t *testing.T) {
 			t.Fatal(err)
 		}
 		s, signed := Read(raw), describe(raw, "shop.example")
-		fmt.Fprintf(digest, "%x\n", s.copies)
+		fmt.Fprintf(digest, "%x %x\n", s.copies, s.whole)
+		spam, familiarSpam := SpamKeys(signed)
+		got = fmt.Appendf(got, "%s spam %x %x\n", filepath.Base(file), spam, familiarSpam)
 		got = fmt.Appendf(got, "%s unsigned %x\n", filepath.Base(file), unsigned(raw))
 		got = fmt.Appendf(got, "%s signed %x\n", filepath.Base(file), fingerprints(signed.Keys))
 		got = fmt.Appendf(got, "%s familiar %x\n", filepath.Base(file), fingerprints(signed.FamiliarKeys))
 		for _, trait := range s.traits {
 			fmt.Fprintf(digest, "%s %x\n", trait.Kind, trait.Members)
 			got = fmt.Appendf(got, "%s %s %x\n", filepath.Base(file), trait.Kind, ScopeOf(describe(raw, "")).Reported(trait))
+			if trait.Kind == client.Link {
+				got = fmt.Appendf(got, "%s spam links %x\n", filepath.Base(file), SpamKeyOfLinks(trait))
+			}
 		}
 	}
 	if want := fmt.Sprintf(".%.4x", digest.Sum(nil)); !strings.HasSuffix(Version, want) {

@@ -30,7 +30,7 @@ func TestAClearedMessageScoresByNoKeyAndIsStillReported(t *testing.T) {
 		"its key is cleared":                    {"claim:a claim:b", "a", client.Cleared},
 		"that also silences its traits":         {"", "a", client.Cleared},
 		"it encloses a cleared message":         {"claim:a claim:b", "b", client.Popular},
-		"only the cleared one inside is listed": {"claim:b", "b", client.Related},
+		"only the cleared one inside is listed": {"claim:b", "b", client.Suspect},
 	} {
 		n := &clearingNetwork{fakeNetwork{schemes: "claim", listed: tc.listed}, tc.cleared}
 		f, err := newJudge(t).Judge(n, m, time.Now())

@@ -3,6 +3,7 @@
 // In order: mail from a known sender is neither reported nor looked up. All other mail is
 // reported: a familiar sender's under keys of its own. It is then marked if its copy key is listed or remembered,
 // unless it is signed or spared, or the allow list has it. A listing of its traits only hints.
+// Reports of spam are counted under other keys, and outweigh sightings.
 //
 // Senders and subjects are kept only for the latest marks, and only in memory.
 package judge
@@ -57,16 +58,19 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 		f.Status = client.Known
 		j.Stock.Learn(m.Traits, now)
 	} else {
-		plan := PlanFor(m, m.Aligned && j.Senders.Familiar(domain, now), &j.Stock)
-		unreported = report(n, plan.Report)
+		familiar := m.Aligned && j.Senders.Familiar(domain, now)
+		plan, spam := PlanFor(m, familiar, &j.Stock), SpamPlanFor(m, familiar, &j.Stock)
+		stamps, claims := Observations(n.Schemes(), plan.Report)
+		unreported = errors.Join(append(n.Observe(stamps), n.Observe(claims)...)...)
 		add := j.Copies.Begin()
-		defer func() { add(copyOf(m, plan, f, now)) }()
-		n.Read(func() { f = plan.lookUp(n, m.Named) })
+		defer func() { add(copyOf(m, slices.Concat(plan.Marks, spam.Marks), f, now)) }()
+		n.Read(func() { f = spam.outweigh(n, plan.lookUp(n, m.Named)) })
 		if plan.Trusted && f.Score == 0 && f.Status != client.Stale {
 			j.Stock.Learn(m.Traits, now)
 		}
+		m.Keys = slices.Concat(m.Keys, asKeys(spam.Marks))
 		if f.Hinted() { // The operator may have allowed any key that a header has shown.
-			m.Keys = slices.Concat(m.Keys, plan.hints())
+			m.Keys = slices.Concat(m.Keys, asKeys(plan.Header, plan.Body, spam.Hints, spam.Weak))
 		}
 	}
 	if kind, ok := j.Allowed.List().Match(m); ok && f.Status != client.Known {
@@ -76,10 +80,9 @@ func (j *Judge) Judge(n Network, m client.Message, now time.Time) (f client.Find
 	return f, unreported
 }
 
-// report claims a key even if it has a stamp. Each scheme is counted apart, so a campaign
+// Observations claims a key even if it has a stamp. Each scheme is counted apart, so a campaign
 // that reaches both gateways and other relays would otherwise be split between the two.
-func report(n Network, keys []client.Key) error {
-	var stamps, claims []client.Observation
+func Observations(schemes []string, keys []client.Key) (stamps, claims []client.Observation) {
 	for _, key := range keys {
 		name := hex.EncodeToString(key.Fingerprint)
 		if key.Stamp != nil {
@@ -87,9 +90,8 @@ func report(n Network, keys []client.Key) error {
 		}
 		claims = append(claims, client.Observation{Fingerprint: name, Scheme: claim})
 	}
-	failures := n.Observe(stamps)
-	if slices.Contains(n.Schemes(), claim) {
-		failures = append(failures, n.Observe(claims)...)
+	if slices.Contains(schemes, claim) {
+		return stamps, claims
 	}
-	return errors.Join(failures...)
+	return stamps, nil
 }

@@ -62,14 +62,14 @@ func (p *Plan) addTrait(scope fingerprint.Scope, t client.Trait, common *stock.S
 		p.Header = append(p.Header, keys...)
 	case client.Link:
 		p.Links = append(p.Links, keys...)
+	case client.File: // Only a report of spam has one.
 	default:
 		p.Body = append(p.Body, keys...)
 	}
 }
 
-// hints returns the keys that a hint may name.
-func (p Plan) hints() (keys []client.Key) {
-	for _, key := range slices.Concat(p.Header, p.Body) {
+func asKeys(sets ...[][]byte) (keys []client.Key) {
+	for _, key := range slices.Concat(sets...) {
 		keys = append(keys, client.Key{Fingerprint: key})
 	}
 	return keys

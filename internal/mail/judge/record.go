@@ -20,9 +20,10 @@ const (
 
 // record is what has become of this relay's mail since the node started.
 type record struct {
-	mu       sync.Mutex
-	byStatus map[string]uint64
-	marks    []client.Mark // Oldest first.
+	mu          sync.Mutex
+	byStatus    map[string]uint64
+	marks       []client.Mark // Oldest first.
+	spamReports uint64
 }
 
 func (r *record) add(m client.Message, f client.Finding, now time.Time) {
@@ -45,7 +46,7 @@ func (r *record) add(m client.Message, f client.Finding, now time.Time) {
 }
 
 func (r *record) marked() uint64 {
-	return r.byStatus[client.Popular] + r.byStatus[client.Remembered] + r.byStatus[client.Reported]
+	return r.byStatus[client.Spam] + r.byStatus[client.Popular] + r.byStatus[client.Remembered] + r.byStatus[client.Reported]
 }
 
 // shown cuts a stranger's text short, and blanks the characters that steer a terminal or reverse a line.
@@ -77,6 +78,13 @@ func (j *Judge) Marks() []client.Mark {
 	return marks
 }
 
+// CountSpamReport notes one that is on disk.
+func (j *Judge) CountSpamReport() {
+	j.record.mu.Lock()
+	defer j.record.mu.Unlock()
+	j.record.spamReports++
+}
+
 // Counters returns how many messages were checked, and what became of them.
 func (j *Judge) Counters() map[string]uint64 {
 	r := &j.record
@@ -87,13 +95,15 @@ func (j *Judge) Counters() map[string]uint64 {
 		checked += n
 	}
 	return map[string]uint64{
-		"mail_checked":    checked,
-		"mail_marked":     r.marked(),
-		"mail_hinted":     r.byStatus[client.Similar] + r.byStatus[client.Related],
-		"mail_exempt":     r.byStatus[client.Known] + r.byStatus[client.Allowed],
-		"mail_remembered": r.byStatus[client.Remembered],
-		"mail_known":      r.byStatus[client.Known],
-		"mail_stale":      r.byStatus[client.Stale],
-		"mail_uncounted":  r.byStatus[client.Uncounted],
+		"mail_checked":      checked,
+		"mail_marked":       r.marked(),
+		"mail_hinted":       r.byStatus[client.Suspect] + r.byStatus[client.Similar] + r.byStatus[client.Related],
+		"mail_exempt":       r.byStatus[client.Known] + r.byStatus[client.Allowed],
+		"mail_remembered":   r.byStatus[client.Remembered],
+		"mail_spam":         r.byStatus[client.Spam],
+		"mail_spam_reports": r.spamReports,
+		"mail_known":        r.byStatus[client.Known],
+		"mail_stale":        r.byStatus[client.Stale],
+		"mail_uncounted":    r.byStatus[client.Uncounted],
 	}
 }

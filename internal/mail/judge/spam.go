@@ -16,12 +16,14 @@ import (
 // Rspamd greylists what scores 4, and SpamAssassin needs one more point to call it spam.
 const spamScore, suspectScore = 4, 2
 
+var weakKinds = []string{client.Subject, client.ReplyTo, client.Link}
+
 // SpamPlan has a message's keys in the count of spam reports.
 type SpamPlan struct {
 	// Report has those that a relay reports, if the message is called spam there. The rest are looked up for all mail.
 	Report [][]byte
-	// A listing of the Marks makes it spam, and one of the Hints suspect. One of the Links is the weakest hint.
-	Marks, Hints, Links [][]byte
+	// A listing of the Marks makes it spam, and one of the Hints suspect. One of the Weak makes it only related.
+	Marks, Hints, Weak [][]byte
 }
 
 // SpamPlanFor is [PlanFor] for that count. Whatever the stock, Report has only keys that it has with none.
@@ -38,26 +40,41 @@ func SpamPlanFor(m client.Message, familiar bool, common *stock.Stock) (p SpamPl
 		p.Marks = [][]byte{whole}
 	}
 	for _, t := range m.Traits {
-		keys := fingerprint.Spam.Sought(common.Strip(t))
-		switch {
-		case t.Kind != client.Passage:
-			p.Report = append(p.Report, keys...)
-		case t.Report && len(keys) > 0 && bytes.Equal(keys[0], fingerprint.Spam.Reported(t)):
-			p.Report = append(p.Report, keys[0])
-		}
+		sought, reported := spamKeysOf(t, common)
+		p.Report = append(p.Report, reported...)
 		switch {
 		case familiar || m.Reply:
-		case t.Kind == client.Link:
-			p.Links = append(p.Links, keys...)
+		case m.Named || slices.Contains(weakKinds, t.Kind): // A bank's own mail has all the traits of its phishing clones.
+			p.Weak = append(p.Weak, sought...)
 		default:
-			p.Hints = append(p.Hints, keys...)
+			p.Hints = append(p.Hints, sought...)
 		}
 	}
 	return p
 }
 
+func spamKeysOf(t client.Trait, common *stock.Stock) (sought, reported [][]byte) {
+	fresh := common.Strip(t)
+	if t.Kind == client.Link {
+		if len(fresh.Members) == len(t.Members) {
+			sought = [][]byte{fingerprint.SpamKeyOfLinks(t)}
+		}
+		return sought, sought
+	}
+	switch sought = fingerprint.Spam.Sought(fresh); {
+	case t.Kind != client.Passage:
+		return sought, sought
+	case t.Report && len(sought) > 0 && bytes.Equal(sought[0], fingerprint.Spam.Reported(t)):
+		return sought, sought[:1]
+	}
+	return sought, nil
+}
+
 // outweigh returns what the reports of spam say of a message, if that is graver than what its sightings do.
 func (p SpamPlan) outweigh(n Network, sighted client.Finding) client.Finding {
+	if sighted.Status == client.Cleared {
+		return sighted
+	}
 	own := gravestOf(n, p.Marks)
 	switch {
 	case isFirm(own):
@@ -73,7 +90,7 @@ func (p SpamPlan) outweigh(n Network, sighted client.Finding) client.Finding {
 		hint.Status, hint.Score = client.Suspect, suspectScore
 		return hint
 	}
-	if hint = graver(hint, gravestOf(n, p.Links)); hint.Score > 0 && sighted.Score == 0 {
+	if hint = graver(hint, gravestOf(n, p.Weak)); hint.Score > 0 && sighted.Score == 0 {
 		hint.Status, hint.Score = client.Related, relatedScore
 		return hint
 	}

@@ -13,13 +13,15 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/fingerprint"
 	"tallyfold.org/tallyfold/internal/mail/inlet"
+	"tallyfold.org/tallyfold/internal/mail/judge"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/mail/pyzor"
+	"tallyfold.org/tallyfold/internal/mail/stock"
 )
 
 // Of returns a saved message's keys, its copy key first. It is taken as signed if a signer is given, or its header says so.
 //
-// Its links are left out: they never score by themselves, and spam links to the same sites.
+// Its single links are left out: they never score by themselves, and spam links to the same sites.
 func Of(raw []byte, signer string) (keys [][]byte) {
 	m, _ := Describe(raw, signer)
 	for _, key := range slices.Concat(m.Keys[:min(1, len(m.Keys))], m.FamiliarKeys[:min(1, len(m.FamiliarKeys))]) {
@@ -27,12 +29,18 @@ func Of(raw []byte, signer string) (keys [][]byte) {
 	}
 	for _, t := range m.Traits {
 		switch scope := fingerprint.ScopeOf(m); {
-		case t.Kind == client.Link:
+		case t.Kind == client.Link || t.Kind == client.File:
 		case len(m.Keys) > 0: // With its copy key cleared, its traits are not looked up. These spare its near copies.
 			keys = append(keys, scope.Reported(t))
 		default:
 			keys = append(keys, scope.Sought(t)...)
 		}
+	}
+	spam := judge.SpamPlanFor(m, false, new(stock.Stock))
+	if len(m.Keys) > 0 {
+		keys = append(keys, spam.Report...)
+	} else {
+		keys = slices.Concat(keys, spam.Hints, spam.Weak)
 	}
 	if digest := pyzor.Digest(raw); !bytes.Equal(digest, inlet.EmptyMail.Fingerprint()) {
 		keys = append(keys, digest)

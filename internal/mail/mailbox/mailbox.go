@@ -64,6 +64,9 @@ func Walk(path string, visit func(Message) error) error {
 	})
 }
 
+// IsMessage says that a text begins with a header.
+func IsMessage(raw []byte) bool { return field.Match(raw[:min(len(raw), startBytes)]) }
+
 func isMbox(start []byte) bool { return bytes.HasPrefix(start, []byte("From ")) && !field.Match(start) }
 
 func inMaildir(name string) bool {

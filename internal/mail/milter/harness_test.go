@@ -144,3 +144,11 @@ func converse(t testing.TB, address string, input ...[]byte) string {
 func offer(t testing.TB, address, message string) string {
 	return converse(t, address, opening, packets(message), packet('E', ""))
 }
+
+func (*fakeNode) ReportSpam(context.Context, client.SpamReport) (client.SpamReceipt, error) {
+	return client.SpamReceipt{Status: client.Uncounted}, nil
+}
+
+func listedAsSpam(scheme string) *fakeNode {
+	return &fakeNode{finding: client.Finding{Status: client.Spam, Scheme: scheme, Count: 4}}
+}

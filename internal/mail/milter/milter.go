@@ -1,8 +1,8 @@
 // Package milter has each message that a mail server receives scanned, and
-// marks, defers or rejects the ones that the network lists.
+// marks the ones that the network lists.
 //
 // Promise: a message is refused only on a current node's word that it is
-// listed, or for more X-Tallyfold or Bcc fields than can be removed. Whatever else goes
+// listed as spam, or for more X-Tallyfold or Bcc fields than can be removed. Whatever else goes
 // wrong, with the message, the node or the DNS, it is accepted within a bounded
 // time. Every message that is accepted leaves with one such header, which is ours,
 // or with none if an authenticated or local user sent it.
@@ -25,7 +25,7 @@ import (
 // drain is how long the mail server's sessions get to finish when the milter stops.
 const drain = 5 * time.Second
 
-// Action is what becomes of a listed message.
+// Action is what becomes of a message that is listed as spam.
 type Action string
 
 // The actions, from the mildest.
@@ -55,9 +55,9 @@ type Config struct {
 	Log                 *slog.Logger
 }
 
-// actionFor refuses only what is listed now: a remembered listing is too old to act on alone.
+// actionFor refuses only what is listed as spam now. Sightings show only bulk, and a remembered listing, which has no count, is too old to act on alone.
 func (c Config) actionFor(r scan.Result) Action {
-	if r.Status != client.Popular {
+	if r.Status != client.Spam || r.Count == 0 {
 		return Header
 	}
 	action := c.ClaimAction

@@ -15,7 +15,7 @@ import (
 const signed = "DKIM-Signature: v=1; a=rsa-sha256; d=watches.example; s=mail; h=from:to; bh=AAAA; b=AAAA\r\n" + plain
 
 func TestActions(t *testing.T) {
-	stamped, claimed := finding(client.Popular, "stamp"), finding(client.Popular, "claim")
+	stamped, claimed := listedAsSpam("stamp"), listedAsSpam("claim")
 	for name, tc := range map[string]struct {
 		node                *fakeNode
 		action, claimAction Action
@@ -23,9 +23,12 @@ func TestActions(t *testing.T) {
 	}{
 		"rejected":           {stamped, Reject, Header, plain, "550"},
 		"deferred":           {stamped, Defer, Header, plain, "451"},
-		"marked":             {stamped, Header, Reject, plain, "X-Tallyfold popular; scheme=stamp\naccept"},
-		"a claim":            {claimed, Reject, Header, plain, "X-Tallyfold popular; scheme=claim\naccept"},
+		"marked":             {stamped, Header, Reject, plain, "X-Tallyfold spam; scheme=stamp; count=4\naccept"},
+		"a claim":            {claimed, Reject, Header, plain, "X-Tallyfold spam; scheme=claim; count=4\naccept"},
 		"a claim, rejected":  {claimed, Header, Reject, plain, "550"},
+		"only bulk":          {finding(client.Popular, "stamp"), Reject, Reject, plain, "X-Tallyfold popular; scheme=stamp\naccept"},
+		"remembered as spam": {finding(client.Spam, "stamp"), Reject, Reject, plain, "X-Tallyfold spam; scheme=stamp\naccept"},
+		"suspect":            {finding(client.Suspect, "stamp"), Reject, Reject, plain, "X-Tallyfold suspect; scheme=stamp\naccept"},
 		"similar":            {finding(client.Similar, "stamp"), Reject, Reject, plain, "X-Tallyfold similar; scheme=stamp\naccept"},
 		"related":            {finding(client.Related, "stamp"), Reject, Reject, plain, "X-Tallyfold related; scheme=stamp\naccept"},
 		"reported":           {finding(client.Reported, "stamp"), Reject, Reject, plain, "X-Tallyfold reported; scheme=stamp\naccept"},
@@ -116,7 +119,7 @@ func FuzzMessage(f *testing.F) {
 	for _, seed := range []string{plain, signed, "Content-Type: multipart/mixed; boundary=b\r\n\r\n--b\r\n" + plain + "--b--", "From: =?x?q?=?= <\r\n\r\n" + text} {
 		f.Add(seed)
 	}
-	c := configFor(finding(client.Popular, "stamp"))
+	c := configFor(listedAsSpam("stamp"))
 	c.Action = Header
 	address := serve(f, c)
 	f.Fuzz(func(t *testing.T, message string) {
@@ -145,7 +148,7 @@ func FuzzPackets(f *testing.F) {
 }
 
 func TestAnAuthenticatedUsersMailIsNotReported(t *testing.T) {
-	node, end := finding(client.Popular, "stamp"), packet('E', "")
+	node, end := listedAsSpam("stamp"), packet('E', "")
 	address := serve(t, configFor(node))
 	got := converse(t, address, opening, packet('D', "M{auth_authen}\x00ada\x00"), packets("X-Tallyfold: known\r\n"+plain), end)
 	if got != "remove 1\naccept" || node.last.Load() != nil {

@@ -164,7 +164,7 @@ func (s *session) EndOfMessage(m protocol.Modifier) (*protocol.Response, error) 
 
 // refusal tells a sender enough for the postmaster to look the listing up.
 func refusal(r scan.Result) string {
-	return fmt.Sprintf("This message is listed as bulk mail (Tallyfold %s %s)", r.Scheme, r.Fingerprint)
+	return fmt.Sprintf("This message is listed as spam (Tallyfold %s %s)", r.Scheme, r.Fingerprint)
 }
 
 func (s *session) replaceHeaders(m protocol.Modifier, r scan.Result) error {

@@ -31,11 +31,12 @@ const (
 // POST /scan takes a whole message. The request's Client-IP header may give the address that delivered
 // it, Mail-From the envelope's sender, and Recipients its recipients, with commas between; MTA-Name and Queue-Id say where it is queued.
 // The answer is the value for [HeaderName], on one line.
-// POST /accepted takes that line back, once the message is finally accepted.
+// POST /accepted takes that line back, once the message is finally accepted. POST /spam takes a message for [Scanner.ReportSpam].
 func (s *Scanner) Serve(ctx context.Context, l net.Listener, gate access.Gate, log *slog.Logger) error {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /scan", func(w http.ResponseWriter, r *http.Request) { s.answer(w, r, log) })
 	mux.HandleFunc("POST /accepted", func(w http.ResponseWriter, r *http.Request) { s.takeAcceptance(w, r, log) })
+	mux.HandleFunc("POST /spam", func(w http.ResponseWriter, r *http.Request) { s.takeSpam(w, r, log) })
 	server := &http.Server{
 		// A web page in the operator's browser can reach loopback too.
 		Handler:        http.NewCrossOriginProtection().Handler(mux),

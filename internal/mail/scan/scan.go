@@ -50,6 +50,7 @@ type Node interface {
 	Status(ctx context.Context) (client.Status, error)
 	Judge(ctx context.Context, m client.Message) (client.Judgement, error)
 	Accepted(ctx context.Context, a client.Acceptance) (client.Standing, error)
+	ReportSpam(ctx context.Context, r client.SpamReport) (client.SpamReceipt, error)
 }
 
 // Config describes a scanner. Only Gateway may be left out.

@@ -624,3 +624,7 @@ func TestMailThatWaitedUsesWhatLiveMailReallyLeaves(t *testing.T) {
 		})
 	}
 }
+
+func (*learner) ReportSpam(context.Context, client.SpamReport) (client.SpamReceipt, error) {
+	return client.SpamReceipt{Status: client.Uncounted}, nil
+}

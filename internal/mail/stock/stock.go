@@ -34,7 +34,6 @@ type Stock struct {
 	newer, older map[uint64]struct{}
 	began        time.Time
 	unsaved      bool
-	met          map[uint64]time.Time
 }
 
 // Learn makes every member of the traits stock.

@@ -48,7 +48,7 @@ func mailRoutes() []route {
 		description: "This is the milter's call. It applies the known senders and the whole allow list, and does not wait for the disk. " +
 			"A node with no epoch takes the keys, and answers 503. Domains, the author and the list's name are given in lower case.",
 		request: client.Message{}, answer: client.Judgement{},
-	}, acceptedRoute(), copiesRoute(), {
+	}, acceptedRoute(), spamRoute(), copiesRoute(), {
 		method: http.MethodGet, path: "/v1/mail/marks", handle: onThisMachine((*server).marks),
 		id: "marks", summary: "Read the latest messages that were taken for bulk",
 		answer: client.Marks{}, refusals: private,
@@ -91,17 +91,8 @@ func (s *server) judge(r *http.Request) (any, error) {
 	if err := readJSON(r, &m); err != nil {
 		return nil, err
 	}
-	keys := slices.Concat(m.Keys, m.FamiliarKeys)
-	if len(keys) > maxKeys {
-		return nil, malformed("%d keys are too many; a message has at most %d", len(keys), maxKeys)
-	}
-	for _, key := range keys {
-		if _, err := evidence.NewItem(evidence.Claim, key.Fingerprint); err != nil {
-			return nil, malformed("%v", err)
-		}
-	}
-	if err := fingerprint.CheckTraits(m.Traits); err != nil {
-		return nil, malformed("%v", err)
+	if err := checkMessage(m); err != nil {
+		return nil, err
 	}
 	// The filter's clock can only keep a claim from being made. If it gave the date, it could give a wrong one.
 	waited := access.Waited(r) + time.Duration(m.WaitedMS)*time.Millisecond
@@ -118,6 +109,22 @@ func (s *server) judge(r *http.Request) (any, error) {
 		judgement.Unreported = unreported.Error()
 	}
 	return judgement, nil
+}
+
+func checkMessage(m client.Message) error {
+	keys := slices.Concat(m.Keys, m.FamiliarKeys)
+	if len(keys) > maxKeys {
+		return malformed("%d keys are too many; a message has at most %d", len(keys), maxKeys)
+	}
+	for _, key := range keys {
+		if _, err := evidence.NewItem(evidence.Claim, key.Fingerprint); err != nil {
+			return malformed("%v", err)
+		}
+	}
+	if err := fingerprint.CheckTraits(m.Traits); err != nil {
+		return malformed("%v", err)
+	}
+	return nil
 }
 
 // dateIn is the time of a message. A clock that is a day from the network's epoch is not
@@ -148,11 +155,18 @@ var errLate = errors.New("the request is over an epoch old: the node was paused,
 
 func (v *mailView) Schemes() []string { return v.server.node.Policy().Schemes }
 
-func (v *mailView) Observe(observations []client.Observation) []error {
+func (s *server) sightingsOf(observations []client.Observation) []sighting {
 	sightings := make([]sighting, len(observations))
 	for i, o := range observations {
 		sightings[i].Observation = o
-		sightings[i].item, sightings[i].err = v.server.item(o.Fingerprint, o.Scheme)
+		sightings[i].item, sightings[i].err = s.item(o.Fingerprint, o.Scheme)
+	}
+	return sightings
+}
+
+func (v *mailView) Observe(observations []client.Observation) []error {
+	sightings := v.server.sightingsOf(observations)
+	for i, o := range observations {
 		if o.Evidence != nil {
 			continue
 		}

@@ -59,6 +59,7 @@ function makeRow(mark) {
 
 function reasonFor({ status, scheme, count, age_s, fingerprint }) {
   const key = `${scheme} ${fingerprint.slice(0, 12)}`;
+  if (status === "spam") return `Called spam ${count ? `by ${plural(count, "relay")}` : `${duration(age_s ?? 0)} ago`} (${key})`;
   if (status === "remembered") return `Remembered: listed ${duration(age_s ?? 0)} ago (${key})`;
   if (status === "reported") return `Only reported, ${count ? `by ${plural(count, "relay")}` : `${duration(age_s ?? 0)} ago`} (${key})`;
   return `Listed: ${plural(count, "relay")} have had it (${key})`;

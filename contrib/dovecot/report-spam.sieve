@@ -1,0 +1,4 @@
+# For /etc/dovecot/tallyfold/.
+require ["vnd.dovecot.pipe", "copy"];
+
+pipe :copy "report-spam";

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/mailbox"
+	"tallyfold.org/tallyfold/internal/node/access"
+	"tallyfold.org/tallyfold/internal/program"
+)
+
+// spamReporter returns a line that says what became of a message.
+type spamReporter func(context.Context, io.Reader) (string, error)
+
+func newReport() *cobra.Command {
+	o := milterOptions{timeout: askTimeout}
+	cmd := &cobra.Command{
+		Use:   "report --spam [FILE...]",
+		Short: "Report mail that a user, a trap or a filter has called spam",
+		Long: `Report messages as spam. Each FILE, or else standard input, is a message or an mbox.
+
+Such reports are counted apart from sightings, and a relay counts once however often it reports.
+They include the keys of a message's subject, reply address, links and files. Whoever guesses
+one of those can learn that this relay had it, so report no wanted mail.
+
+A line for each message says "taken" once its report is on the node's disk. Nothing is reported
+of mail that is "known", "allowed" or "uncounted". The exit code is 1 for bad input, and 75 if the report was not taken.`,
+		Example: `  tallyfold report --spam --dir node offer.eml
+  tallyfold report --spam --scan 127.0.0.1:7403 ~/Maildir/.Junk/cur/*`,
+	}
+	apiFlag(cmd, &o.api)
+	flags := cmd.Flags()
+	spam := flags.Bool("spam", false, "say that the messages are spam (required)")
+	flags.StringVar(&o.dir, "dir", "", "use the node that runs in this `folder`")
+	flags.StringVar(&o.source, "source", "", "stamp the reports with the source key in this `folder`")
+	flags.StringVar(&o.resolver, "resolver", "", "ask the DNS server at this `address` for DKIM keys (default: the system's)")
+	flags.StringVar(&o.scanPort, "scan", "", "leave all that to the milter whose scan port has this `address`")
+	for _, flag := range []string{"api", "dir", "source", "resolver"} {
+		cmd.MarkFlagsMutuallyExclusive("scan", flag)
+	}
+	cmd.MarkFlagsMutuallyExclusive("api", "dir")
+	cmd.RunE = func(cmd *cobra.Command, files []string) error {
+		if !*spam {
+			return errors.New("say what the mail is: `tallyfold report --spam FILE`")
+		}
+		report, err := o.newSpamReporter()
+		if err != nil {
+			return err
+		}
+		return eachMessage(cmd.InOrStdin(), files, func(m mailbox.Message) error {
+			line, err := report(cmd.Context(), bytes.NewReader(m.Raw))
+			if refusal, answered := errors.AsType[*client.Error](err); answered && refusal.Code == http.StatusBadRequest {
+				return fmt.Errorf("%s: %w", m.Name, err)
+			} else if err != nil {
+				return fmt.Errorf("%s: %w; %w", m.Name, err, program.ErrTemporary)
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", m.Name, line)
+			return err
+		})
+	}
+	return cmd
+}
+
+// eachMessage takes no folder, since a Maildir keeps the inbox and the junk together, and a report cannot be taken back.
+func eachMessage(in io.Reader, files []string, visit func(mailbox.Message) error) error {
+	if len(files) == 0 {
+		return mailbox.Split(in, "standard input", visit)
+	}
+	for _, file := range files {
+		if info, err := os.Stat(file); err != nil {
+			return err
+		} else if info.IsDir() {
+			return fmt.Errorf("%s is a folder, and may hold wanted mail too; name the messages, as in .Junk/cur/*", file)
+		}
+	}
+	for _, file := range files {
+		f, err := os.Open(file)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(mailbox.Split(f, file, visit), f.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o milterOptions) newSpamReporter() (spamReporter, error) {
+	if o.scanPort == "" {
+		scanner, err := o.newScanner()
+		return scanner.ReportSpam, err
+	}
+	if err := access.CheckAddress(o.scanPort); err != nil {
+		return nil, fmt.Errorf("--scan: %w", err)
+	}
+	direct := &http.Client{Timeout: askTimeout, Transport: &http.Transport{}} // No proxy may see the mail.
+	return func(ctx context.Context, message io.Reader) (string, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+o.scanPort+"/spam", message)
+		if err != nil {
+			return "", err
+		}
+		answer, err := direct.Do(request)
+		if err != nil {
+			return "", fmt.Errorf("%w; see that `tallyfold milter --scan %s` runs", err, o.scanPort)
+		}
+		defer answer.Body.Close()
+		const maxLineBytes = 4 << 10
+		body, err := io.ReadAll(io.LimitReader(answer.Body, maxLineBytes))
+		line := strings.TrimSpace(string(body))
+		if answer.StatusCode != http.StatusOK {
+			return "", &client.Error{Code: answer.StatusCode, Message: line}
+		}
+		return line, err
+	}, nil
+}

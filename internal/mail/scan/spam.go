@@ -1,0 +1,98 @@
+package scan
+
+// This file reports the mail that a user, a trap or a filter has called spam.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/mail/fingerprint"
+	"tallyfold.org/tallyfold/internal/mail/judge"
+	"tallyfold.org/tallyfold/internal/mail/mailbox"
+	"tallyfold.org/tallyfold/internal/mail/stock"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// A report waits for the node's rate and its disk for up to spamPatience.
+const spamPatience, spamRetryEvery = 30 * time.Second, 100 * time.Millisecond
+
+// ReportSpam returns a line such as "taken; keys=6" once the report is on the node's disk, or a status that says why none was made.
+// Bad input is a [client.Error] with the code 400. After any other error, sending the message again does no harm.
+func (s *Scanner) ReportSpam(ctx context.Context, message io.Reader) (string, error) {
+	m, err := s.readSpam(message)
+	if err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, spamPatience)
+	defer cancel()
+	receipt, err := s.sendSpam(ctx, m)
+	for overloaded(client.Judgement{}, err) {
+		time.Sleep(spamRetryEvery)
+		receipt, err = s.sendSpam(ctx, m)
+	}
+	switch {
+	case err != nil:
+		s.node.Store(nil)
+		return "", err
+	case receipt.Status != client.Taken:
+		return receipt.Status, nil
+	}
+	return fmt.Sprintf("%s; keys=%d; fingerprint=%x", receipt.Status, len(receipt.Keys), []byte(receipt.Keys[0])), nil
+}
+
+func (s *Scanner) readSpam(message io.Reader) (m client.Message, err error) {
+	in := s.Receive()
+	defer in.Reset()
+	switch err := copyMessage(in, message); {
+	case err != nil:
+		return m, &client.Error{Code: http.StatusBadRequest, Message: "the message was cut short"}
+	case in.dropped == reasonTooLarge:
+		return m, nil // It has no keys.
+	case in.dropped != "":
+		return m, errors.New("too much other mail is in memory")
+	case !mailbox.IsMessage(in.raw):
+		return m, &client.Error{Code: http.StatusBadRequest, Message: "this is not mail; send the whole message, with its header"}
+	}
+	return s.read(&Incoming{raw: s.unwrapped(in.raw)}), nil
+}
+
+func (s *Scanner) unwrapped(raw []byte) []byte {
+	s.parsers <- struct{}{}
+	defer func() { <-s.parsers }()
+	return fingerprint.Unwrapped(raw)
+}
+
+func (s *Scanner) sendSpam(ctx context.Context, m client.Message) (client.SpamReceipt, error) {
+	report := client.SpamReport{Message: m}
+	if g := s.config.Gateway; g != nil {
+		node, err := s.describeNode(ctx)
+		if err != nil {
+			return client.SpamReceipt{}, err
+		}
+		for _, key := range judge.SpamPlanFor(m, false, new(stock.Stock)).Report {
+			report.Stamps = append(report.Stamps, client.Key{Fingerprint: key, Stamp: g.source.Stamp(g.network, key, roster.ID(node.Peer), time.Now())})
+		}
+	}
+	return s.config.Node.ReportSpam(ctx, report)
+}
+
+func (s *Scanner) takeSpam(w http.ResponseWriter, r *http.Request, log *slog.Logger) {
+	line, err := s.ReportSpam(context.WithoutCancel(r.Context()), r.Body) // A filter need not wait for the answer.
+	if err == nil {
+		log.Info("spam report", "outcome", line)
+		fmt.Fprintln(w, line)
+		return
+	}
+	log.Warn("a spam report was not taken", "error", err)
+	if refusal, answered := errors.AsType[*client.Error](err); answered {
+		http.Error(w, refusal.Message, refusal.Code)
+	} else {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
