@@ -13,6 +13,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -83,6 +84,22 @@ func (c *Client) Lookup(ctx context.Context, fingerprint, scheme string) (Item, 
 // Lookups asks whether each of many items is popular.
 func (c *Client) Lookups(ctx context.Context, fingerprints []string, scheme string) (Results, error) {
 	return post[Results](ctx, c, "/v1/lookups", Lookups{fingerprints, scheme})
+}
+
+// MaxBatch is the most observations or fingerprints in one call.
+const MaxBatch = 10_000
+
+// AllLookups is Lookups for any number. The result has the epoch of the last batch, and is stale if any batch was.
+func (c *Client) AllLookups(ctx context.Context, fingerprints []string, scheme string) (all Results, err error) {
+	for batch := range slices.Chunk(fingerprints, MaxBatch) {
+		found, err := c.Lookups(ctx, batch, scheme)
+		if err != nil {
+			return all, err
+		}
+		found.Results, found.Stale = append(all.Results, found.Results...), found.Stale || all.Stale
+		all = found
+	}
+	return all, nil
 }
 
 // Popular returns the page of the popular list that follows after, which is

@@ -34,6 +34,8 @@ func Commands() []*cobra.Command {
 		newObserve(),
 		newCheck(),
 		newPopular(),
+		newWatch(),
+		newExport(),
 		newClear(),
 		newExplain(),
 		newVerify(),

@@ -51,6 +51,7 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { fetch(ctx) })
 	running.Go(func() { n.local.Pleas.Keep(ctx) })
 	running.Go(func() { keepSaving(ctx, n.local.Mail.Senders.Save, n.log) })
+	running.Go(func() { n.local.Past.KeepNames(ctx, n.log) })
 	running.Go(func() { n.local.Mail.Copies.Run(ctx, n.log) })
 
 	stock, stockFile := &n.local.Mail.Stock, filepath.Join(n.home.DataDir(), "stock.v1")

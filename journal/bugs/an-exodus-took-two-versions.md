@@ -10,4 +10,4 @@ Test: `registry.TestPeersThatGoTogetherAreDroppedTogether`.
 
 **Cost.** A drop can come nine hours later, and liars who fall silent in turn can make it so. The survivors' wait for sound witnesses, which the small version brought on, is as it was.
 
-**Found by** `TestANetworkOutlivesItsFounders`.
+**Found by** `TestNetworkOutlivesItsFounders`.

@@ -83,12 +83,27 @@ local function sample(lines)
   return three(1) .. three(3)
 end
 
+local function digest_of(task)
+  local hashed = sample(lines_of(task))
+  return #hashed >= MIN_HASHED_BYTES and hash.create_specific("sha1", hashed) or nil
+end
+
 selectors.register_extractor(rspamd_config, "tallyfold_digest", {
   description = "The message's Pyzor digest, unless it is nearly empty",
   get_value = function(task)
-    local hashed = sample(lines_of(task))
-    if #hashed >= MIN_HASHED_BYTES then
-      return hash.create_specific("sha1", hashed):hex(), "string"
+    local digest = digest_of(task)
+    if digest then
+      return digest:hex(), "string"
+    end
+  end,
+})
+
+selectors.register_extractor(rspamd_config, "tallyfold_exported", {
+  description = "Both entries that `tallyfold export` may write for that digest",
+  get_value = function(task)
+    local digest = digest_of(task)
+    if digest then
+      return { digest:hex(), hash.create_specific("sha256", "\2" .. digest:bin()):hex():sub(1, 16) }, "string_list"
     end
   end,
 })

@@ -10,12 +10,13 @@ import (
 	"slices"
 	"strconv"
 
+	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // The limits on a request. One beyond them gets a 413.
 const (
-	maxBatch     = 10_000
+	maxBatch     = client.MaxBatch
 	maxJSONBytes = 4 << 20
 )
 

@@ -158,5 +158,5 @@ func routes() []route {
 		method: http.MethodGet, path: "/v1/openapi.json", handle: (*server).openAPI, instant: true, beforeEpoch: true,
 		id: "openAPI", summary: "Describe this API",
 		answer: document{contentType: jsonType},
-	}}, mailRoutes(), clearingRoutes())
+	}}, mailRoutes(), clearingRoutes(), rememberedRoutes())
 }

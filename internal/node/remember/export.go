@@ -1,0 +1,117 @@
+package remember
+
+// Notes have only hashes, and other lists want fingerprints. So a store also spools the name of each item that it notes.
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"log/slog"
+	"math"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+const (
+	namesSuffix = "-names.v1"
+	// namesBudgetBytes holds 780,000. An item takes one for each epoch in which it is counted.
+	namesBudgetBytes = 32 << 20
+	// exportBlocks are read for one page of hashes.
+	exportBlocks = 256
+)
+
+// ErrNotWhole is the error of Hashes while the store may lack some.
+var ErrNotWhole = errors.New("some past listings have yet to be fetched, or cannot be read")
+
+// Hashes returns, ascending, the next hashes of what is remembered. next is 0 after the last.
+func (s *Store) Hashes(from uint64, now time.Time) (hashes []uint64, next uint64, err error) {
+	keep := func(n note) {
+		if n.hash >= from && now.Sub(time.Unix(int64(n.at), 0)) <= MaxAge {
+			hashes = append(hashes, n.hash)
+		}
+	}
+	lacks := s.lacksAny(now)
+	s.mu.RLock()
+	lacks = lacks || !s.loaded || s.closed || s.unlisted || s.unreadSince(now.Add(-MaxAge))
+	for hash, at := range s.pending {
+		keep(note{hash, at})
+	}
+	generations := slices.DeleteFunc(slices.Clone(s.generations), func(g *generation) bool { return g.file == nil })
+	s.mu.RUnlock()
+	if lacks {
+		return nil, 0, ErrNotWhole
+	}
+	last := uint64(math.MaxUint64)
+	for _, g := range generations {
+		first, exact := slices.BinarySearch(g.firsts, from)
+		if !exact {
+			first = max(0, first-1)
+		}
+		end := first + exportBlocks/len(generations)
+		if end < len(g.firsts) {
+			last = min(last, g.firsts[end]-1)
+		}
+		blocks := make([]byte, (min(end*blockNotes, g.notes)-first*blockNotes)*noteBytes)
+		if err := g.read(blocks, first); err != nil { // A flush may have replaced it.
+			return nil, 0, errors.Join(ErrNotWhole, err)
+		}
+		for b := range slices.Chunk(blocks, noteBytes) {
+			keep(noteOf(b))
+		}
+	}
+	hashes = slices.DeleteFunc(hashes, func(hash uint64) bool { return hash > last })
+	slices.Sort(hashes)
+	return slices.Compact(hashes), last + 1, nil
+}
+
+func (s *Store) lacksAny(now time.Time) bool {
+	for part := range uint64(parts) {
+		if possibly, _ := s.lacks(part*partWidth, now); possibly {
+			return true
+		}
+	}
+	return false
+}
+
+// Names returns the next of the names that were noted, as they were given. It lacks those of fetched notes.
+func (s *Store) Names(from uint64) (popular, reported []evidence.Item, next uint64, err error) {
+	parts, err := s.names.Parts(from)
+	if len(parts) == 0 {
+		return nil, nil, 0, err
+	}
+	if len(parts) > 1 {
+		next = parts[1].Number
+	}
+	lines, err := s.names.Read(parts[0])
+	for line := range bytes.Lines(lines) {
+		name, _ := hex.AppendDecode(nil, line[:len(line)-1]) // A damaged one has no note.
+		name, isReported := bytes.CutPrefix(name, []byte(AsReported("")))
+		switch {
+		case len(name) <= evidence.MinFingerprintBytes:
+		case isReported:
+			reported = append(reported, evidence.Item(name))
+		default:
+			popular = append(popular, evidence.Item(name))
+		}
+	}
+	return popular, reported, next, err
+}
+
+// KeepNames writes them, until ctx is done.
+func (s *Store) KeepNames(ctx context.Context, log *slog.Logger) { s.names.Run(ctx, log) }
+
+// name spools an item's, once between two flushes.
+func (s *Store) name(item evidence.Item, hash uint64) {
+	s.mu.RLock()
+	_, named := s.pending[hash]
+	s.mu.RUnlock()
+	if !named {
+		s.names.Append(hex.AppendEncode(nil, []byte(item)))
+	}
+}
+
+// HashOf returns that of an item's note.
+func HashOf(item evidence.Item) uint64 { return hashOf(item) }

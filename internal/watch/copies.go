@@ -1,0 +1,47 @@
+package watch
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+// complete gives events their date and their copies.
+func (w *Watcher) complete(ctx context.Context, events []Event, epoch uint64) error {
+	byKey := map[string][]*Event{}
+	for i := range events {
+		e := &events[i]
+		e.At, e.Epoch, e.Copies = time.Now().UTC().Truncate(time.Millisecond), epoch, []client.Copy{}
+		if !w.NoCopies {
+			byKey[e.Fingerprint] = append(byKey[e.Fingerprint], e)
+		}
+	}
+	for keys := range slices.Chunk(slices.Sorted(maps.Keys(byKey)), client.MaxBatch) {
+		copies, err := w.Node.Copies(ctx, keys...)
+		if err != nil {
+			return err
+		}
+		for _, c := range copies {
+			for _, key := range slices.Compact(slices.Sorted(slices.Values(append([]string{c.ScoredBy}, c.Keys...)))) {
+				_, asked := slices.BinarySearch(keys, key)
+				for _, e := range byKey[key] {
+					if asked && e.concerns(c) {
+						e.Copies = append(e.Copies, c)
+					}
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (e *Event) concerns(c client.Copy) bool {
+	if e.Kind != Listed {
+		return e.Kind == Cleared && c.ScoredBy == e.Fingerprint
+	}
+	alreadySaid := c.ScoredBy == e.Fingerprint && (c.Status != client.Reported || e.Status == client.Reported)
+	return slices.Contains(c.Keys, e.Fingerprint) && !alreadySaid
+}

@@ -1,0 +1,70 @@
+package watch
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+// A gap is a time in which listings may have come and gone unseen. A node remembers only hashes, so it is asked about the keys of this relay's mail.
+type gap struct {
+	since time.Time
+	// open has, by scheme, the keys of which the node has yet to say whether they were listed.
+	open    map[string][]string
+	nextTry time.Time
+}
+
+// openGap may be repeated.
+func (w *Watcher) openGap(ctx context.Context) error {
+	status, err := w.Node.Status(ctx)
+	if err != nil {
+		return err
+	}
+	copies, err := w.Node.Copies(ctx)
+	if err != nil {
+		return err
+	}
+	if len(w.gap.open) == 0 { // A listing is dated by the start of the epoch of its count, which may be the one before it was made.
+		w.gap.since = w.Since.Add(-time.Duration(2 * status.EpochSeconds * float64(time.Second)))
+	}
+	w.gap.open = map[string][]string{}
+	for _, scheme := range status.Schemes {
+		keys := map[string]bool{}
+		for _, c := range copies {
+			for _, key := range c.Keys {
+				if w.listed[item{scheme, key}] != client.Popular {
+					keys[key] = true
+				}
+			}
+		}
+		w.gap.open[scheme] = slices.Sorted(maps.Keys(keys))
+	}
+	return nil
+}
+
+// settle returns the listings that the node remembers, and what is left while it fetches others. That can take days, so it is asked a tenth of the time.
+func (g gap) settle(ctx context.Context, node *client.Client) (events []Event, left gap, err error) {
+	began := time.Now()
+	if began.Before(g.nextTry) {
+		return nil, g, nil
+	}
+	left = gap{since: g.since, open: map[string][]string{}}
+	for scheme, keys := range g.open {
+		found, err := node.AllLookups(ctx, keys, scheme)
+		if err != nil {
+			return nil, g, err
+		}
+		for _, v := range found.Results {
+			if m := v.Remembered; v.Status == client.Stale || v.MemoryUnread {
+				left.open[scheme] = append(left.open[scheme], v.Fingerprint)
+			} else if m != nil && !m.Reported && float64(m.AgeSeconds) <= time.Since(g.since).Seconds() {
+				events = append(events, Event{Kind: Listed, Fingerprint: v.Fingerprint, Scheme: scheme, Status: client.Remembered})
+			}
+		}
+	}
+	left.nextTry = began.Add(10 * time.Since(began))
+	return events, left, nil
+}

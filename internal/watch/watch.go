@@ -1,0 +1,169 @@
+// Package watch follows a node's list, and tells of each new listing and clearing, with this relay's copies of the message.
+//
+// Promise: an event rests on a current node's word. One that falls in an outage of the node comes after it, if the
+// listing is still remembered or the clearing still holds. An outage may repeat an event.
+package watch
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+// pollEvery is how late a clearing may be told, and how soon a failure is tried again.
+const pollEvery = time.Second
+
+// The kinds of Event.
+const (
+	Listed    = "listed" // Or it was only reported, and is now popular.
+	Cleared   = "cleared"
+	Uncleared = "uncleared" // A clearing was undone, or has expired.
+)
+
+// Event is one line of `tallyfold watch --json`.
+type Event struct {
+	Kind        string    `json:"event"`
+	At          time.Time `json:"at"`
+	Epoch       uint64    `json:"epoch"`
+	Fingerprint string    `json:"fingerprint"`
+	Scheme      string    `json:"scheme,omitempty"`
+	Status      string    `json:"status,omitempty"` // popular, reported or remembered
+	Count       int       `json:"count,omitempty"`
+	// Copies has the messages that a listing came too late for, or that a cleared key has scored.
+	Copies []client.Copy `json:"copies"`
+}
+
+// Watcher is what Run needs.
+type Watcher struct {
+	Node *client.Client
+	// Since is from when lapsed listings are wanted, as far as this relay has copies. If it is zero, none are.
+	Since time.Time
+	// NoCopies is for a node on another machine, which does not give them.
+	NoCopies bool
+	Tell     func([]Event) error
+	// Trouble is given the first failure of each outage, and nil at its end.
+	Trouble func(error)
+
+	// All this is as of what has been told.
+	listed  map[item]string
+	cleared map[string]bool
+	cursor  string
+	epoch   uint64
+	gap     gap
+}
+
+type item struct{ scheme, fingerprint string }
+
+var errStale = errors.New("the node is stale")
+
+// Run begins with all that is listed or cleared now. It ends when ctx is done, Tell fails, or the node refuses this client.
+func (w *Watcher) Run(ctx context.Context) error {
+	for troubled := false; ; {
+		events, err := w.poll(ctx)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code < http.StatusTooManyRequests {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		if troubled != (err != nil) {
+			troubled = !troubled
+			w.Trouble(err)
+		}
+		if err != nil {
+			time.Sleep(pollEvery)
+		} else if err := w.Tell(events); err != nil {
+			return err
+		}
+	}
+}
+
+// poll changes nothing if it fails.
+func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
+	began := time.Now()
+	changes, err := w.changes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cleared, err := w.clearings(ctx)
+	if err != nil {
+		return nil, err
+	}
+	listed := map[item]string{}
+	for _, e := range slices.Backward(changes.Items) { // Only an item's last change still holds.
+		it := item{e.Scheme, e.Fingerprint}
+		if _, later := listed[it]; later {
+			continue
+		}
+		if listed[it] = e.Status; e.Count == 0 || e.Cleared {
+			listed[it] = ""
+		} else if w.listed[it] != e.Status && w.listed[it] != client.Popular {
+			events = append(events, Event{Kind: Listed, Fingerprint: e.Fingerprint, Scheme: e.Scheme, Status: e.Status, Count: e.Count})
+		}
+	}
+	slices.Reverse(events)
+	if !w.Since.IsZero() && !w.NoCopies && changes.Epoch > w.epoch+1 { // No listing is so short as to fit in less.
+		if err := w.openGap(ctx); err != nil {
+			return nil, err
+		}
+	}
+	lapsed, left, err := w.gap.settle(ctx, w.Node)
+	if err != nil {
+		return nil, err
+	}
+	events = slices.Concat(missingFrom(cleared, w.cleared, Uncleared), lapsed, events, missingFrom(w.cleared, cleared, Cleared))
+	if err := w.complete(ctx, events, changes.Epoch); err != nil {
+		return nil, err
+	}
+	if changes.Reset {
+		w.listed = map[item]string{}
+	}
+	for it, status := range listed {
+		if w.listed[it] = status; status == "" {
+			delete(w.listed, it)
+		}
+	}
+	w.cleared, w.cursor, w.epoch, w.Since, w.gap = cleared, changes.Cursor, changes.Epoch, began, left
+	return events, nil
+}
+
+// changes returns the whole list after a reset.
+func (w *Watcher) changes(ctx context.Context) (client.Changes, error) {
+	changes, err := w.Node.Changes(ctx, w.cursor, pollEvery)
+	if err == nil && changes.Reset && !changes.Stale {
+		var all client.Page
+		all, err = w.Node.AllPopular(ctx)
+		changes.Items, changes.Stale = all.Items, all.Stale
+	}
+	if err == nil && changes.Stale {
+		err = errStale
+	}
+	return changes, err
+}
+
+func (w *Watcher) clearings(ctx context.Context) (map[string]bool, error) {
+	all, err := w.Node.Clearings(ctx)
+	if err == nil && all.Stale {
+		err = errStale
+	}
+	keys := map[string]bool{}
+	for _, c := range all.Clearings {
+		keys[c.Fingerprint] = true
+	}
+	return keys, err
+}
+
+// missingFrom returns an event for each of some keys that a set lacks.
+func missingFrom(set, keys map[string]bool, kind string) (events []Event) {
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		if !set[key] {
+			events = append(events, Event{Kind: kind, Fingerprint: key})
+		}
+	}
+	return events
+}
