@@ -85,24 +85,6 @@ func (v *Version) Hears(s Signing, epoch uint64) bool {
 	return inForce == v.Roster || v.accepts(s, inForce, v.governing(s.Dated))
 }
 
-// lastHeard is the last epoch in which a proof can have a report of some date.
-func lastHeard(dated uint64) uint64 { return dated + Hold - 1 + Window }
-
-// Outlasts says whether juries will take one of a holder's reports of an item and epoch after they have begun to refuse another.
-func (v *Version) Outlasts(a, b Signing) bool {
-	for epoch := a.Dated; epoch <= lastHeard(a.Dated); epoch++ {
-		if hearsA, hearsB := v.Hears(a, epoch), v.Hears(b, epoch); !hearsA || !hearsB {
-			return hearsA
-		}
-	}
-	return false
-}
-
-// RetiresSource says whether a later version does so while stamps of some date can still be in a proof.
-func (v *Version) RetiresSource(dated uint64) bool {
-	return v.losesSourceIn(v.governing(lastHeard(dated)))
-}
-
 // Least returns how many reports this version must prove to list an item that is counted in an epoch, and the least count that its jurors hear.
 // Those are its own, unless a later version governs that epoch and has raised the threshold.
 func (v *Version) Least(countedIn uint64) (reports, count int) {

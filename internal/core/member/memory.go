@@ -2,7 +2,6 @@ package member
 
 import (
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -44,7 +43,7 @@ func (m *Member) excess(epoch uint64, b *rules.Batch) (reports int) {
 	}
 	x := m.indexOf(epoch)
 	for _, r := range b.Reports {
-		if _, stored := x.get(store.Key(r.Item), r.Holder); !stored && !m.limits.hasRoom(x, m.partOf(r)) {
+		if _, stored := x.get(r.Name(), r.Holder); !stored && !m.limits.hasRoom(x, m.partOf(r)) {
 			reports++
 		}
 	}

@@ -61,7 +61,7 @@ func (m *Member) takeStrays(epoch uint64, b *rules.Batch) {
 		if !m.isPledge(b, i) && m.choice(r.Item) < rules.Keepers {
 			continue
 		}
-		if s, stored := m.indexes[epoch].get(store.Key(r.Item), r.Holder); stored && !s.stray {
+		if s, stored := m.indexes[epoch].get(r.Name(), r.Holder); stored && !s.stray {
 			s.stray = true
 			m.indexes[epoch].put(store.Key(r.Item), s)
 			m.addStray(epoch, r, s.ref)

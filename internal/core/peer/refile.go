@@ -15,7 +15,7 @@ import (
 // refileAll sees that a term's own reports are filed under every later version that governs an epoch in which they count.
 func (p *Peer) refileAll(from *term) {
 	for to := range p.seatedTerms {
-		// Nobody else can make a claim anew, or has a spare stamp, and this peer may be gone by the time that the version is in force. So that does not wait.
+		// Nobody else can make a claim anew, and this peer may be gone by the time that the version is in force. So that does not wait.
 		if to.version() > from.version() && (to.rules.Roster.FromEpoch <= p.now.Epoch || to.rules.VoidsReports(from.rules)) {
 			p.refile(from, to)
 		}
@@ -33,12 +33,6 @@ func (p *Peer) refile(from, to *term) {
 			}
 			from.refiled[place]++
 		}
-		for ; from.sparesFiled[place] < from.reporter.Spares(epoch) && room > 0; room-- {
-			if report, intact := from.reporter.Spare(epoch, from.sparesFiled[place]); intact && !p.file(to, report) {
-				return
-			}
-			from.sparesFiled[place]++
-		}
 	}
 }
 
@@ -46,7 +40,7 @@ func (p *Peer) refile(from, to *term) {
 // It returns false if that must be tried again.
 func (p *Peer) file(t *term, report evidence.Report) bool {
 	epoch := t.rules.EpochOf(report)
-	if t.reporter.Has(report.Item, epoch) || t.rules.CheckAccepted(report) != nil {
+	if report.Item.Scheme() == evidence.Claim && t.reporter.Has(report.Item, epoch) || t.rules.CheckAccepted(report) != nil {
 		return true
 	}
 	if report.Item.Scheme() == evidence.Claim { // The peer's key, or the roster's seed, may have changed.
@@ -63,18 +57,18 @@ func (p *Peer) file(t *term, report evidence.Report) bool {
 // A peer that is cut off takes mail under the last version that it has, however many have followed.
 type shelf struct {
 	keys flow.FIFO[uint64]
-	refs map[uint64]store.Ref
+	refs map[uint64][]store.Ref
 }
 
 func (p *Peer) shelve(epoch, key uint64, ref store.Ref) {
 	if p.shelves[epoch] == nil {
-		p.shelves[epoch] = &shelf{refs: map[uint64]store.Ref{}}
+		p.shelves[epoch] = &shelf{refs: map[uint64][]store.Ref{}}
 	}
 	s := p.shelves[epoch]
 	if _, has := s.refs[key]; !has {
 		s.keys.Push(key)
-		s.refs[key] = ref
 	}
+	s.refs[key] = append(s.refs[key], ref)
 }
 
 // replayShelved takes an Observation from the log.
@@ -90,8 +84,10 @@ func (p *Peer) fileShelved() {
 	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(p.shelves))) {
 		s, t := p.shelves[epoch], p.termFor(epoch)
 		for ; t != nil && s.keys.Len() > 0 && room > 0; room-- {
-			if report, intact := p.shelved(epoch, s.keys.Front()); intact && epoch >= p.calendar.oldest && !p.file(t, report) {
-				return
+			for _, report := range p.shelved(epoch, s.keys.Front()) {
+				if epoch >= p.calendar.oldest && !p.file(t, report) {
+					return
+				}
 			}
 			delete(s.refs, s.keys.Pop())
 		}
@@ -111,14 +107,14 @@ func (p *Peer) termFor(dated uint64) *term {
 	return nil
 }
 
-func (p *Peer) shelved(epoch, key uint64) (evidence.Report, bool) {
+func (p *Peer) shelved(epoch, key uint64) (reports []evidence.Report) {
 	if s := p.shelves[epoch]; s != nil {
-		if ref, has := s.refs[key]; has {
+		for _, ref := range s.refs[key] {
 			if packed, intact := p.disk.Read(epoch, ref); intact {
-				reports, _ := evidence.Unpack(packed) // These bytes were read before they were shelved.
-				return reports[0], true
+				read, _ := evidence.Unpack(packed) // These bytes were read before they were shelved.
+				reports = append(reports, read...)
 			}
 		}
 	}
-	return evidence.Report{}, false
+	return reports
 }

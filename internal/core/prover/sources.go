@@ -16,16 +16,52 @@ func (p *Prover) provable(item evidence.Item, countedIn uint64) (holders []membe
 	return holders, sources
 }
 
-// leadWith moves to the front the first holder of each of so many sources, and says whether there are that many.
+// leadWith moves to the front the first holders that can give stamps of so many sources, one each, and says whether there are that many.
 // The rest keep their order. So whatever a proof prefers, it has its sources however short it is cut.
 func leadWith(sources int, holders []member.Holder) bool {
-	var seen [genesis.MaxSources + 1]bool
-	led := 0
-	for i := 0; i < len(holders) && led < sources; i++ {
-		if h := holders[i]; !seen[h.Source] {
-			copy(holders[led+1:], holders[led:i])
-			holders[led], seen[h.Source], led = h, true, led+1
+	m := matching{holders: holders}
+	var leaders []int
+	for i := 0; i < len(holders) && len(leaders) < sources; i++ {
+		if clear(m.tried[:]); m.place(i) {
+			leaders = append(leaders, i)
 		}
 	}
-	return led == sources
+	for led, i := range leaders {
+		h := holders[i]
+		copy(holders[led+1:], holders[led:i])
+		holders[led] = h
+	}
+	return len(leaders) == sources
+}
+
+// A matching gives some holders a source each.
+type matching struct {
+	holders []member.Holder
+	giver   [genesis.MaxSources + 1]int // one more than its index
+	tried   [genesis.MaxSources + 1]bool
+}
+
+// place finds a holder a source, if need be by having that one's giver turn to another.
+func (m *matching) place(i int) bool {
+	if m.take(m.holders[i].Source, i) {
+		return true
+	}
+	for n, other := range m.holders[i].Others {
+		if m.take(other.Source, i) {
+			m.holders[i] = m.holders[i].With(n)
+			return true
+		}
+	}
+	return false
+}
+
+func (m *matching) take(source uint8, i int) bool {
+	if m.tried[source] {
+		return false
+	}
+	if m.tried[source] = true; m.giver[source] > 0 && !m.place(m.giver[source]-1) {
+		return false
+	}
+	m.giver[source] = i + 1
+	return true
 }

@@ -29,8 +29,8 @@ var secret = maphash.MakeSeed()
 // Key stands for an item in an index that must be small.
 func Key(item evidence.Item) uint64 { return NameKey(item.Name()) }
 
-// NameKey returns the Key of the item that has a name.
-func NameKey(name evidence.Name) uint64 { return maphash.Bytes(secret, name[:]) }
+// NameKey returns the Key of the item of a named report.
+func NameKey(name evidence.Name) uint64 { return maphash.Bytes(secret, name[:len(name)-1]) }
 
 func sum(bytes []byte) uint32 { return uint32(maphash.Bytes(secret, bytes)) }
 

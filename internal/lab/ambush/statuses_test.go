@@ -8,7 +8,6 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/peer"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -19,15 +18,30 @@ import (
 
 // Two sources deliver a campaign to every honest peer. One of them is always the first: it lies, or it is the preferred gateway.
 func TestASourceThatStampsFirstBuriesNothing(t *testing.T) {
-	if knownbug.Open(t, "P60", `is not listed after two epochs`) {
-		return
-	}
 	w := distrustful(t, 36)
 	item := w.item(evidence.Stamp)
 	w.stampFor(0, item, w.honest...)
 	w.run(time.Second)
 	w.stampFor(1, item, w.honest...)
 	w.wantListed(item, w.honest[0], len(w.honest))
+}
+
+// An item has no holder to spare, and only one of them has it from a second source, later. With a holder fewer, two stamps each do not list it.
+func TestAHolderWithTwoSourcesCountsOnceWithEither(t *testing.T) {
+	w := distrustful(t, 36)
+	holders, short := w.honest[:w.Roster.Sizes.Need], w.item(evidence.Stamp)
+	w.stampFor(0, short, holders[1:]...)
+	w.stampFor(1, short, holders[1:]...)
+	for _, both := range holders {
+		item := w.item(evidence.Stamp)
+		w.stampFor(0, item, holders...)
+		w.run(5 * time.Second)
+		w.stampFor(1, item, both)
+		w.wantListed(item, w.honest[0], len(holders))
+	}
+	if count := w.count(short); count != 0 {
+		t.Errorf("an item with %d holders is listed with %d", len(holders)-1, count)
+	}
 }
 
 // A proof has 17 reports at most, as it has 384 in a large network. One of an item's 60 holders has it from a second source.

@@ -51,7 +51,7 @@ func (s *slice) itemWhere(mark byte, wanted func(rules.Assignment) bool) evidenc
 func (s *slice) isBuried(m wire.Message) bool {
 	if m.Kind == wire.Probe || m.Kind == wire.Missing {
 		return slices.ContainsFunc(rules.ReadNames(m.Body), func(name evidence.Name) bool {
-			return s.byName[name] != nil && s.byName[name].item.Fingerprint()[0] == buried
+			return s.byName[name.OfItem()] != nil && s.byName[name.OfItem()].item.Fingerprint()[0] == buried
 		})
 	}
 	const markAt = 2 // after the item's length and scheme
@@ -202,7 +202,7 @@ func (s *slice) sendOn(kind wire.Kind, r evidence.Report, committee, first, next
 	layout := s.rules.Layout
 	m := wire.Message{Kind: kind, Period: s.rules.Period(s.rules.EpochOf(r)), Body: r.Pack(nil)}
 	if kind == wire.Probe {
-		name := r.Item.Name()
+		name := r.Name()
 		m.Body = name[:]
 	}
 	for i := first; i < next; i++ {
@@ -231,7 +231,7 @@ func (r *standIns) takeReceipt(receipt rules.Receipt) {
 
 // detour probes those of a home's members that have not signed, through the holder's neighbours in adjacent committees.
 func (s *slice) detour(r evidence.Report, signatures []rules.Signature) {
-	layout, name := s.rules.Layout, r.Item.Name()
+	layout, name := s.rules.Layout, r.Name()
 	own, _ := layout.Place(r.Holder)
 	adjacent := layout.Adjacent(own.Committee)
 	probe := wire.Message{Kind: wire.Probe, Period: s.rules.Period(s.rules.EpochOf(r)), Body: name[:]}
