@@ -247,6 +247,8 @@ type Status struct {
 	Listed         int               `json:"listed" doc:"Entries in the popular list."`
 	Held           int               `json:"held" doc:"Items that this peer holds."`
 	PendingReports int               `json:"pending_reports" doc:"Its own reports that are not yet saved."`
+	HeldBack       int               `json:"held_back" doc:"Those of them that wait to be sent, since the network cannot carry them yet."`
+	Pace           float64           `json:"pace" doc:"How many reports a second the network now takes from each peer."`
 	TalliedReports int               `json:"tallied_reports" doc:"Others' reports that it keeps as a member."`
 	CatchingUp     bool              `json:"catching_up" doc:"As a member, it may lack saved reports, and signs no count."`
 	LogDamaged     bool              `json:"log_damaged" doc:"Its log was found damaged."`
@@ -257,7 +259,7 @@ type Status struct {
 
 // Trouble is something that is wrong, or soon may be.
 type Trouble struct {
-	Topic string `json:"topic" enum:"disk,protocol,roster,neighbours,clock,catching_up,juries,absence,seed,authorities,mail,schemes"`
+	Topic string `json:"topic" enum:"disk,protocol,roster,neighbours,clock,catching_up,juries,absence,seed,authorities,mail,overload,schemes"`
 	Found string `json:"found" doc:"What it is, in words."`
 	Fix   string `json:"fix" doc:"What to do about it."`
 }

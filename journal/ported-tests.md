@@ -52,3 +52,6 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `browser.TestTheStatusPage` | the page says what a listing by claims rests on | The same scene. Four claims among seven are more than can be lying, so it expects those words, and not "advisory" | not yet read |
 | planted bug "a full list takes no more entries" | a flood must not fill the list | The same bug and scene. The invariant of heads now ends the run before the checker speaks, so that is the message expected | not yet read |
 | `e2e/mail`: `TestListedMailIsDeliveredWhileTheNodeOrTheMilterFails`, the first three tests of `milter_test.go`, and `TestRspamdReportsAndScoresKeys`; `milter.TestActions` and two more there | listed mail is refused where the operator chooses, and never during a fault | Only reports of spam refuse mail now, so the campaign is reported as spam before a refusal is expected. Faults, waits and assertions are the same. Mail that is only `popular` must be delivered; a signed original of a reported clone is `suspect`; Rspamd may greylist at a score of 4 | not yet read |
+| `ambush.TestAHolderWithSlowLinksRetriesAboutAsSoonAsOthers`, `...AsSoonAfterItsListWasOld`; the verb `congest` in transcripts | a holder with full links must not put its retry off | `Pressed` takes the place of `Congested`, with the same limits. The reporter no longer knows whether its list was old, so the second test had become the first, and is gone. | not yet read |
+| `route.TestAPeerIsCongestedOnlyWhileMostOfItsLinksAreSlow` | a third of the links cannot congest a peer | `TestLinksAreFullOnlyWhileMostAreSlow` asks the same of `Load.Full`, which must end after 2 s, not 10. | not yet read |
+| `role.TestAWaitFollowsProgressForHalfAnEpochAtMost` | a wait ends however slow progress is | `...HalfAnEpochMoreAtMost`. The bound is looser: halfway from the wait's length to an epoch's, so that staggered waits stay staggered. | not yet read |

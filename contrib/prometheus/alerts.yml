@@ -52,6 +52,19 @@ groups:
         annotations:
           summary: A queue stays full, from overload or a flood by liars. tallyfold status names it.
 
+      - alert: TallyfoldHoldingMailBack
+        expr: avg_over_time(tallyfold_held_back_reports[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The network cannot carry this node's mail as fast as it comes, so it counts late. Run tallyfold doctor.
+
+      - alert: TallyfoldMailExpiringUnsent
+        expr: increase(tallyfold_reports_expired_unsent_total[15m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Mail was held back until it could no longer count. Run tallyfold doctor.
+
       - alert: TallyfoldRefusingMail
         expr: rate(tallyfold_observations_refused_total[5m]) > 0
         for: 10m

@@ -1,6 +1,6 @@
 # After a cut, a congested holder put off its retries again (P31)
 
-Test: `ambush.TestAHolderWithSlowLinksRetriesAsSoonAfterItsListWasOld`.
+Test: `ambush.TestAHolderWithSlowLinksRetriesAboutAsSoonAsOthers`.
 
 **How it showed.** A holder with a queue on its line, whose list had been old for a second, first retried a report after 14.2 s, where others take 6.4. In epochs of 20 s, such a delay is what left items unlisted in [L41](a-congested-holder-did-not-follow-its-keepers.md).
 

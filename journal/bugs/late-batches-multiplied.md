@@ -1,6 +1,6 @@
 # Late batches multiplied, and the network stayed down (L3)
 
-**Narrowed.** `TestBusyMachinesRecoverFromAnOverload` is expected to fail: 7% of the last epoch's reports are not saved.
+**Fixed** by [the pace](../pace.md). What follows is from before that.
 
 **Tests,** in `internal/lab/sim`: `TestThePlannedMailFitsLinesThatCanCarryIt`, `TestBusyMachinesCarryTheirUsualLoad` and `TestBusyMachinesRecoverFromAnOverload`.
 

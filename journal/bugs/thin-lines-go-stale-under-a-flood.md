@@ -1,6 +1,8 @@
-# Thin lines go stale under a flood, and are slow to recover from a split (N44): open
+# Thin lines go stale under a flood, and are slow to recover from a split (N44)
 
-**Tests,** in `internal/lab/sim`: `TestThinLinesStayCurrentWhileFastPeersListAFlood` and `TestThinLinesRecoverFromASplit` are **expected to fail**.
+**Fixed** by [the pace](../pace.md). What follows is from before that.
+
+**Tests,** in `internal/lab/sim`: `TestThinLinesStayCurrentWhileFastPeersListAFlood` and `TestThinLinesRecoverFromASplit`.
 `TestTheSeedWithAFloodOnThinLines`, which is seed 200269 of the soak, passes.
 
 **How it showed.** Two of 15 peers have lines of 2 Mbit/s, while the others list 500 items of junk a second. The two are stale for 19 and 26 s of a minute.

@@ -18,6 +18,8 @@ tests:
       - {series: 'tallyfold_reports_saved_total{job="tallyfold", instance="well"}', values: '0+800x40'}
       - {series: 'tallyfold_queue_dropped_total{job="tallyfold", instance="well", queue="reports"}', values: '0x28 90x12'}
       - {series: 'tallyfold_observations_refused_total{job="tallyfold", instance="well"}', values: '0x40'}
+      - {series: 'tallyfold_held_back_reports{job="tallyfold", instance="well"}', values: '0x30 700 0x10'}
+      - {series: 'tallyfold_reports_expired_unsent_total{job="tallyfold", instance="well"}', values: '0x40'}
       - {series: 'process_start_time_seconds{job="tallyfold", instance="well"}', values: '1x20 2x20'}
 
       - {series: 'up{job="tallyfold", instance="sick"}', values: '1x20 0x20'}
@@ -32,9 +34,11 @@ tests:
       - {series: 'tallyfold_reports_saved_total{job="tallyfold", instance="sick"}', values: '7x40'}
       - {series: 'tallyfold_queue_dropped_total{job="tallyfold", instance="sick", queue="reports"}', values: '0+90x40'}
       - {series: 'tallyfold_observations_refused_total{job="tallyfold", instance="sick"}', values: '0+90x40'}
+      - {series: 'tallyfold_held_back_reports{job="tallyfold", instance="sick"}', values: '700x40'}
+      - {series: 'tallyfold_reports_expired_unsent_total{job="tallyfold", instance="sick"}', values: '0+90x40'}
       - {series: 'process_start_time_seconds{job="tallyfold", instance="sick"}', values: '0+1x40'}
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 33m
         exp_samples:
-          - {labels: '{instance="sick"}', value: 10}
+          - {labels: '{instance="sick"}', value: 12}

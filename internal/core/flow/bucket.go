@@ -1,8 +1,7 @@
 // Package flow is how the core shares out what is scarce: queues that are fair to
-// their senders, token buckets, and a ranking of items by how loud their holders are.
+// their senders, token buckets, a ranking of items by how loud their holders are, and the pace.
 //
-// It knows nothing of what it carries. No other package asks whether the peer is
-// busy: work that does not fit waits here, and is dropped here.
+// It knows nothing of what it carries.
 package flow
 
 import "time"
@@ -25,6 +24,12 @@ func (b *Bucket) Tokens(now time.Duration) float64 {
 		b.tokens, b.at = min(b.burst, b.tokens+b.perSecond*(now-b.at).Seconds()), now
 	}
 	return b.tokens
+}
+
+// Resize changes the rate, as of the last call, and the burst.
+func (b *Bucket) Resize(now time.Duration, perSecond, burst float64) {
+	b.perSecond, b.burst = perSecond, burst
+	b.Tokens(now)
 }
 
 // Spend takes tokens, whether or not they are there. A negative number gives some.

@@ -1,27 +1,136 @@
 package flow
 
-import "time"
+import (
+	"math"
+	"time"
 
-// Pace keeps ticks short on a machine that is slow or crowded, so that heartbeats stay on time
-// and a flood waits in the fair queues. It needs no clock of its own: a driver starts
-// a late tick as soon as the last has ended, so the gap is what the last one took, reading and sending included.
-type Pace struct {
-	// slowness is by how much the budgets are divided, less one.
-	slowness float64
+	"tallyfold.org/tallyfold/internal/core/params"
+)
+
+// Pace is how many reports a second one holder may send.
+// It counts steps down from params.TopPace, so the greater of two is the slower.
+type Pace uint8
+
+const stepsPerHalving = 16
+
+// PaceOf returns the pace that is nearest to a rate.
+func PaceOf(perSecond float64) Pace {
+	steps := math.Round(stepsPerHalving * math.Log2(params.TopPace/perSecond))
+	return Pace(min(max(0, steps), math.MaxUint8))
+}
+
+// PerSecond returns the pace as a rate.
+func (p Pace) PerSecond() float64 { return params.TopPace * math.Exp2(-float64(p)/stepsPerHalving) }
+
+func (p Pace) slowerBy(steps int) Pace { return Pace(min(max(0, int(p)+steps), math.MaxUint8)) }
+
+// Signs is what a peer has seen in one turn, which lasts params.PaceEvery.
+type Signs struct {
+	// Most is the pace that most neighbours can afford, and Few that which a quarter can.
+	Most, Few Pace
+	// Behind says that the peer has not kept up. CutOff says that it has been spared work, so keeping up shows nothing.
+	Behind, CutOff bool
+	// LateTicks presses a peer. But less mail does not mend all of its causes, so it slows the pace only soon after Behind.
+	LateTicks bool
+	// Punctual says that it has hardly missed a tick, and so has time to spare.
+	Punctual bool
+	// Carried is the reports a second that it has taken from the mean holder, and Planned what the roster expects.
+	Carried, Planned float64
+}
+
+// A Pacer is the flow control. Each peer gives its word for the pace that it can afford, and goes by its neighbours'.
+// So holders slow down alike, which an item with several needs, and a lying third cannot set the pace.
+//
+// The zero value is that of a peer that keeps up.
+type Pacer struct {
+	Pace, Word Pace
+	// Pressed says that the peer has lately been behind, or had late ticks.
+	Pressed bool
+	// Lost is how far the clock of progress has fallen behind the monotonic one.
+	Lost time.Duration
+
+	// behind and calm count turns in a row.
+	behind, calm int
+	// capacity is the mean of Signs.Carried over so many turns in which the peer has been pressed.
+	capacity float64
+	turns    int
 	tickedAt time.Duration
+	// waryUntil is until when late ticks count as being behind.
+	waryUntil, pressedUntil time.Duration
 }
 
-// MaxSlowdown leaves a tick a few times what an empty one costs. With less, a starved machine would do little but tick.
-const MaxSlowdown = 16
-
-// Slowdown returns by how much to divide the budgets of a tick that begins now, if ticks should take no longer than some time.
-func (p *Pace) Slowdown(now, longest time.Duration) float64 {
-	const quickest = 0.9
-	change := max(quickest, float64(now-p.tickedAt)/float64(longest))
-	slowdown := min(max(1, (1+p.slowness)*change), MaxSlowdown)
-	p.slowness, p.tickedAt = slowdown-1, now
-	return slowdown
+// Tick keeps the clock of progress.
+func (p *Pacer) Tick(now time.Duration) {
+	if passed := now - p.tickedAt; p.Pressed {
+		p.Lost += passed - passed/params.MaxStretch
+	}
+	p.tickedAt = now
 }
 
-// TickedAt returns when the last tick began.
-func (p *Pace) TickedAt() time.Duration { return p.tickedAt }
+// Set ends a turn.
+func (p *Pacer) Set(s Signs) {
+	if s.Behind {
+		p.waryUntil = p.tickedAt + params.PressedFor/2
+	}
+	if s.Behind || s.LateTicks || s.CutOff && p.Pressed {
+		p.pressedUntil = p.tickedAt + params.PressedFor
+	}
+	p.Pressed = p.tickedAt < p.pressedUntil
+	switch {
+	case s.Behind, s.LateTicks && p.tickedAt < p.waryUntil:
+		p.behind, p.calm = p.behind+1, 0
+	case !s.CutOff:
+		p.behind, p.calm = 0, p.calm+1
+	default:
+		p.behind = 0
+	}
+	p.gauge(s.Carried)
+
+	least := PaceOf(params.LeastPaceShare * s.Planned)
+	s.Most = min(s.Most, least)
+	p.Word, p.Pace = min(p.nextWord(s), least), s.Most
+	if !p.Pressed { // Liars can be most of one peer's neighbours.
+		p.Pace = min(s.Few, PaceOf(s.Planned))
+	}
+}
+
+func (p *Pacer) gauge(carried float64) {
+	const turnsAveraged = 30
+	if !p.Pressed {
+		p.capacity, p.turns = 0, 0
+		return
+	}
+	p.turns = min(p.turns+1, turnsAveraged)
+	p.capacity += (carried - p.capacity) / float64(p.turns)
+}
+
+// nextWord moves by small steps at first, so that the pace stays near what the network can carry.
+func (p *Pacer) nextWord(s Signs) Pace {
+	if p.behind > 0 {
+		const steepestCut = 2
+		// A pace far above the mean holder's rate holds few back. So the first cuts go straight to so many times that.
+		ceilings := [...]float64{8, 4, 3}
+		ceiling := ceilings[min(p.behind, len(ceilings))-1] * s.Carried
+		return max(s.Most.slowerBy(min(p.behind, steepestCut)), PaceOf(max(ceiling, s.Planned)))
+	}
+	// It rises from the peer's own word, since on a crowded machine peers are behind by turns, and seldom most at once.
+	word := max(s.Most, p.Word)
+	word = word.slowerBy(-min(p.calm, s.steepestRise(word)))
+	// The pace falls too far while a backlog drains. Once that has gone it comes straight back.
+	const drainedAfter, nearCapacity = 2, 0.85
+	if p.calm >= drainedAfter {
+		word = min(word, PaceOf(nearCapacity*p.capacity))
+	}
+	return word
+}
+
+// steepestRise returns by how many steps a word may rise. A backlog goes at any pace, and takes seconds to show as too much.
+func (s Signs) steepestRise(word Pace) int {
+	switch holdsFewBack := word.PerSecond() > 4*s.Carried; {
+	case holdsFewBack:
+		return stepsPerHalving
+	case s.Punctual:
+		return 3
+	}
+	return 1
+}

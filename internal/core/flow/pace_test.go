@@ -1,32 +1,116 @@
 package flow_test
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
-func TestPaceKeepsTicksShortAndComesBack(t *testing.T) {
-	var pace flow.Pace
-	var now time.Duration
-	tick := func(fullBudgetTakes time.Duration) (slowdown float64, took time.Duration) {
-		slowdown = pace.Slowdown(now, params.LongTick)
-		took = time.Duration(float64(fullBudgetTakes) / slowdown)
-		now += max(params.Tick, took)
-		return slowdown, took
+const plannedMail = 14
+
+// A plant is a network of like peers with one queue. Words reach the neighbours a turn late.
+type plant struct {
+	flow.Pacer
+	now     time.Duration
+	heard   flow.Pace
+	backlog float64
+}
+
+// run returns the mean rate that was carried, and the longest backlog in seconds.
+func (p *plant) run(turns int, offered, capacity float64) (mean, longest float64) {
+	for range turns {
+		p.backlog += min(offered, p.Pace.PerSecond())
+		carried := min(p.backlog, capacity)
+		p.backlog = min(p.backlog-carried, capacity*params.Lag.Seconds())
+		mean, longest = mean+carried/float64(turns), max(longest, p.backlog/capacity)
+		p.turn(flow.Signs{Behind: p.backlog > capacity*params.LateMessage.Seconds(), Carried: carried, Punctual: carried < 0.6*capacity})
 	}
-	tick(2 * time.Second)
-	for range 100 {
-		if _, took := tick(2 * time.Second); took > params.LongTick*11/10 || took < params.LongTick/2 {
-			t.Fatalf("a tick of a slow machine took %v", took)
+	return mean, longest
+}
+
+func (p *plant) turn(s flow.Signs) {
+	s.Most, s.Few, s.Planned = max(s.Most, p.heard), max(s.Few, p.heard), plannedMail
+	p.now, p.heard = p.now+params.PaceEvery, p.Word
+	p.Tick(p.now)
+	p.Set(s)
+}
+
+func TestThePaceSettlesNearCapacityAndComesBack(t *testing.T) {
+	for _, capacity := range []float64{6, 50, 400} {
+		for _, times := range []float64{2, 5, 20} {
+			var p plant
+			p.run(40, times*capacity, capacity)
+			if mean, longest := p.run(300, times*capacity, capacity); mean < 0.9*capacity || longest > 2 {
+				t.Errorf("offered %v times %v, it carried %.1f, up to %.1f s late", times, capacity, mean, longest)
+			}
+			if p.run(20, capacity/2, capacity); p.Pressed || p.Pace.PerSecond() < 4*capacity {
+				t.Errorf("20 s after %v times %v, the pace is %.0f", times, capacity, p.Pace.PerSecond())
+			}
 		}
 	}
-	for range 2 * time.Second / params.Tick {
-		tick(params.TickWork)
+}
+
+func TestWordsSlowAPeerThatKeepsUpOnlySoFar(t *testing.T) {
+	const slowest = math.MaxUint8
+	for name, tc := range map[string]struct {
+		signs flow.Signs
+		want  float64
+	}{
+		"most neighbours":         {flow.Signs{Most: slowest}, params.TopPace},
+		"over three quarters":     {flow.Signs{Most: slowest, Few: slowest}, plannedMail},
+		"most, when it is behind": {flow.Signs{Most: slowest, Behind: true}, plannedMail * params.LeastPaceShare},
+		"none, when it is behind": {flow.Signs{Behind: true}, params.TopPace},
+	} {
+		var p flow.Pacer
+		tc.signs.Planned = plannedMail
+		if p.Set(tc.signs); p.Pace != flow.PaceOf(tc.want) {
+			t.Errorf("%s: the pace is %.1f, and should be %v", name, p.Pace.PerSecond(), tc.want)
+		}
 	}
-	if slowdown, _ := tick(params.TickWork); slowdown != 1 {
-		t.Errorf("two seconds after the relief, budgets are still divided by %v", slowdown)
+}
+
+// Liars can keep slow machines busy, and so can other programs.
+func TestLateTicksAloneHoldNothingBack(t *testing.T) {
+	var p plant
+	p.turn(flow.Signs{Behind: true})
+	for range 60 {
+		p.turn(flow.Signs{LateTicks: true})
+	}
+	if p.Pace != 0 {
+		t.Errorf("the pace is still %.0f", p.Pace.PerSecond())
+	}
+}
+
+func TestProgressIsSlowOnlyWhileAPeerIsPressed(t *testing.T) {
+	var p plant
+	p.turn(flow.Signs{Behind: true})
+	p.run(60, 0, 1)
+	if want := params.PressedFor - params.PressedFor/params.MaxStretch; p.Lost != want {
+		t.Errorf("it lost %v, and should %v", p.Lost, want)
+	}
+}
+
+func TestAThirdOfTheLinksCannotBackAPeerUp(t *testing.T) {
+	var got []bool
+	for flooding := range roster.ID(4) {
+		in := flow.Intake{}
+		for link := range roster.ID(3) {
+			in.Came(link)
+			in.Served(link, 0)
+		}
+		for link := range flooding {
+			for range 1000 {
+				in.Came(link)
+			}
+		}
+		got = append(got, in.BackedUp())
+	}
+	if !slices.Equal(got, []bool{false, false, true, true}) {
+		t.Errorf("with 0 to 3 of 3 links flooding, it is backed up: %v", got)
 	}
 }

@@ -92,7 +92,7 @@ func (j *Juror) findStuck(now role.Moment) {
 	}
 	j.stuck, j.lookAt = false, now.Mono+params.Heartbeat/2
 	var names []gossip.ID
-	looks := rules.MaxEntries
+	looks, waiting := rules.MaxEntries, 0
 	for _, c := range j.order {
 		waited := j.worked - c.openedAt
 		if c.closed || c.class != listing || waited < params.Stuck {
@@ -105,6 +105,9 @@ func (j *Juror) findStuck(now role.Moment) {
 			continue
 		}
 		j.stuck = j.stuck || waited >= params.Fresh || now.Mono-j.lastListing >= params.Stuck
+		if waiting++; now.Pressed && waiting > params.FetchWindow { // The first ranks have the same backlog.
+			break
+		}
 		if now.Mono >= c.pressAt && j.rank >= params.Proposers {
 			c.pressAt, names = now.Mono+params.Stuck, append(names, NameOf(j.jury.Epoch, c.first.proof.Entry()))
 		}

@@ -102,7 +102,12 @@ func (m *Member) dequeue(a arrival) {
 }
 
 // hop returns about how long a mate takes to act on a message.
-func hop(now role.Moment) time.Duration { return params.Tick + now.RoundTrip/2 }
+func hop(now role.Moment) time.Duration {
+	if now.Pressed { // Heartbeats pass every queue, so their round trip does not show it.
+		return params.LateMessage + now.RoundTrip/2
+	}
+	return params.Tick + now.RoundTrip/2
+}
 
 // rank returns how many seats this member is after the one on a holder's own path.
 func (m *Member) rank(holder roster.ID) int {

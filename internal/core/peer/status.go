@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -36,8 +37,10 @@ type Status struct {
 	Listed         int
 	Held           int // this peer's reports that count in this epoch
 	PendingReports int
-	TalliedReports int  // others' reports, kept as a member
-	CatchingUp     bool // as a member: it does not yet sign counts
+	HeldBack       int     // of those, for the pace
+	Pace           float64 // in reports a second
+	TalliedReports int     // others' reports, kept as a member
+	CatchingUp     bool    // as a member: it does not yet sign counts
 	LogDamaged     bool
 
 	// Queues is everywhere that work can wait, or be dropped.
@@ -49,6 +52,7 @@ type Status struct {
 type counts struct {
 	updates, bans                        uint64
 	takenMail, refusedMail, savedReports uint64
+	expiredReports                       uint64
 	receivedBytes                        [wire.Kinds + 1]uint64 // of bodies, by kind
 }
 
@@ -63,6 +67,7 @@ func (p *Peer) Status(now clock.Time) Status {
 		Counters: map[string]uint64{
 			"updates": p.counts.updates, "bans": p.counts.bans, "reports_saved": p.counts.savedReports,
 			"observations_taken": p.counts.takenMail, "observations_refused": p.counts.refusedMail,
+			"reports_expired_unsent": p.counts.expiredReports,
 		},
 	}
 	if s.ClockIsWrong = p.survey.ClockIsWrong(now); p.feed.NewestAt > 0 {
@@ -79,6 +84,10 @@ func (p *Peer) Status(now clock.Time) Status {
 			s.Silent = append(s.Silent, id)
 		}
 	}
+	for t := range p.seatedTerms {
+		s.HeldBack += t.reporter.HeldBack()
+	}
+	s.Pace = math.Round(10*p.now.Pace.PerSecond()) / 10
 	if own.seated() {
 		p.describeRoles(&s, own)
 	}

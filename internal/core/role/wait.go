@@ -15,9 +15,10 @@ type Wait struct {
 	progress, mono time.Duration // It ends when either clock gets there.
 }
 
-// Wait begins one of some length, by Progress. However slow that is, it lengthens none beyond half an epoch.
+// Wait begins one of some length, by Progress. However slow that is, it ends halfway from its length to an epoch's.
+// One limit for all would end staggered waits together.
 func (s Seat) Wait(now Moment, length time.Duration) Wait {
-	return Wait{now.Progress() + length, now.Mono + max(length, s.EpochLength()/2)}
+	return Wait{now.Progress() + length, now.Mono + max(length, (length+s.EpochLength())/2)}
 }
 
 // Over says whether the wait has ended.

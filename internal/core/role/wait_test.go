@@ -10,7 +10,7 @@ import (
 )
 
 // An epoch is a minute.
-func TestAWaitFollowsProgressForHalfAnEpochAtMost(t *testing.T) {
+func TestAWaitFollowsProgressForHalfAnEpochMoreAtMost(t *testing.T) {
 	seat := role.Seat{Rules: roletest.Network.Version}
 	for _, tc := range []struct {
 		name                 string
@@ -18,8 +18,8 @@ func TestAWaitFollowsProgressForHalfAnEpochAtMost(t *testing.T) {
 	}{
 		{"keeping up", 5 * time.Second, 1, 5 * time.Second},
 		{"four times slower", 5 * time.Second, 4, 20 * time.Second},
-		{"half an epoch", 10 * time.Second, 4, 30 * time.Second},
-		{"longer than that anyway", 40 * time.Second, 4, 40 * time.Second},
+		{"halfway to an epoch", 10 * time.Second, 4, 35 * time.Second},
+		{"longer than that anyway", 70 * time.Second, 4, 70 * time.Second},
 	} {
 		var now role.Moment
 		var waits role.Waits[string]

@@ -76,9 +76,9 @@ func shareOf(m wire.Message) (share flow.Sender, weight int) {
 	return flow.Sender{Link: roster.ID(m.Kind), Seat: flow.ByLength(len(m.Body))}, max(1, params.ClassOf(m.Kind).Weight)
 }
 
-func (w *window) noteWait(now, waited time.Duration) {
-	if waited > params.SlowEcho {
-		w.fullUntil = now + params.Congestion
+func (w *window) noteWait(now, waited, slow time.Duration) {
+	if waited > slow {
+		w.fullUntil = now + 2*params.PaceEvery
 	}
 }
 
@@ -88,10 +88,10 @@ func (w *window) fly(m wire.Message) {
 }
 
 // release sends what waits, while there is room. It drops what has waited so long that its sender has moved on.
-func (w *window) release(now time.Duration, send func(wire.Message)) {
+func (w *window) release(now, slow time.Duration, send func(wire.Message)) {
 	for w.waiting.Len() > 0 && w.flying < w.size {
 		p := w.waiting.Pop()
-		w.noteWait(now, now-p.since)
+		w.noteWait(now, now-p.since, slow)
 		if now-p.since > params.Lag {
 			w.dropped++
 			continue
@@ -116,7 +116,7 @@ func (w *window) mark(reading uint64) {
 
 // echoed takes the echo of a heartbeat, and how long that was on its way there and back.
 // It returns the round trip of what went before the heartbeat, which may be longer.
-func (w *window) echoed(reading uint64, trip time.Duration) (waited time.Duration) {
+func (w *window) echoed(reading uint64, trip, slow time.Duration) (waited time.Duration) {
 	arrived, waited := 0, trip
 	for w.flights.Len() > 0 && w.flights.Front().reading <= reading {
 		f := w.flights.Pop()
@@ -127,7 +127,7 @@ func (w *window) echoed(reading uint64, trip time.Duration) (waited time.Duratio
 	}
 	w.flying -= arrived
 	switch {
-	case waited > params.SlowEcho:
+	case waited > slow:
 		w.size = max(params.LeastWindow, w.size/2)
 	case w.size < usualWindow || w.waiting.Len() > 0:
 		w.size = min(params.Window, w.size+arrived/4)

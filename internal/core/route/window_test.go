@@ -132,10 +132,10 @@ func TestAVoteOvertakesWaitingBatchesOfItsOwnLength(t *testing.T) {
 }
 
 // Liars can be slow to echo, but they are a third of the neighbours at most.
-func TestAPeerIsCongestedOnlyWhileMostOfItsLinksAreSlow(t *testing.T) {
+func TestLinksAreFullOnlyWhileMostAreSlow(t *testing.T) {
 	neighbours := []roster.ID{1, 2, 3}
 	for slow, want := range []bool{false, false, true, true} {
-		ls, survey := route.NewLinks(), route.NewSurvey()
+		ls := route.NewLinks()
 		for _, id := range neighbours {
 			ls.Up(id)
 		}
@@ -148,12 +148,12 @@ func TestAPeerIsCongestedOnlyWhileMostOfItsLinksAreSlow(t *testing.T) {
 				body := binary.AppendUvarint([]byte{1}, uint64(sent.Milliseconds())+1)
 				_ = ls.Hear(now, id, wire.Message{Kind: wire.Heartbeat, Body: append(body, 0, 1)})
 			}
-			return ls.Survey(now, neighbours, survey).Congested
+			return ls.Load(now, neighbours).Full
 		}
 		if got := congested(2*time.Second, 2*params.SlowEcho); got != want {
 			t.Errorf("with %d slow links of 3, congested is %v", slow, got)
 		}
-		if congested(2*time.Second+params.Congestion, params.Tick) {
+		if congested(2*time.Second+2*params.PaceEvery, params.Tick) {
 			t.Errorf("it is still congested, long after %d slow links", slow)
 		}
 	}

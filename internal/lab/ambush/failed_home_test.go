@@ -70,7 +70,7 @@ func TestACongestedHolderFollowsItsFailedKeepersWithinAnEpoch(t *testing.T) {
 		choice, belongs := w.Assign(first).Choice(committee)
 		followed = followed || item == first && choice >= rules.Keepers
 		return at < failure || !belongs || choice >= rules.Keepers
-	}, func(now *role.Moment) { now.Congested, now.ListIsOld = true, true })
+	}, func(now *role.Moment) { now.Pressed = true })
 	if !followed {
 		t.Error("an epoch after its keepers failed, the report has reached no other committee")
 	}
@@ -79,17 +79,9 @@ func TestACongestedHolderFollowsItsFailedKeepersWithinAnEpoch(t *testing.T) {
 // Its home is down, and its links have a long queue, but it has sent them little.
 func TestAHolderWithSlowLinksRetriesAboutAsSoonAsOthers(t *testing.T) {
 	retriedAt := func(congested bool) time.Duration {
-		return firstRetry(func(now *role.Moment) { now.Congested = congested })
+		return firstRetry(func(now *role.Moment) { now.Pressed = congested })
 	}
 	if slow, usual := retriedAt(true), retriedAt(false); slow == 0 || slow > usual*3/2 {
-		t.Errorf("it tries again after %v, and others after %v", slow, usual)
-	}
-}
-
-// As above, but it has just been cut off for long enough that its list was old. That is no overload.
-func TestAHolderWithSlowLinksRetriesAsSoonAfterItsListWasOld(t *testing.T) {
-	slow := firstRetry(func(now *role.Moment) { now.Congested, now.ListIsOld = true, now.Mono < time.Second })
-	if usual := firstRetry(func(*role.Moment) {}); slow == 0 || slow > usual*3/2 {
 		t.Errorf("it tries again after %v, and others after %v", slow, usual)
 	}
 }

@@ -43,6 +43,7 @@ func (l *Liar) incoming(from roster.ID, m *wire.Message) bool {
 	hear := ruleFor(m.Kind).hear
 	switch {
 	case m.Kind == wire.Heartbeat:
+		l.ignorePace(m)
 		return true
 	case m.Kind == wire.Summary:
 		return !l.vouch(from, *m)
@@ -85,6 +86,7 @@ func (l *Liar) outgoing(to roster.ID, m *wire.Message) bool {
 	switch {
 	case m.Kind == wire.Heartbeat:
 		l.misstate(to, m)
+		l.misstatePace(m)
 		return true
 	case l.plan.victims[to], l.concernsVictim(*m):
 		return false

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
@@ -84,9 +83,6 @@ func TestBusyMachinesRecoverFromAnOverload(t *testing.T) {
 		t.Skip("it takes minutes")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "L3", `of the last epoch's reports were saved`) {
-		return
-	}
 	playBusy(t, true)
 }
 

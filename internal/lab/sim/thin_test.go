@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
@@ -17,9 +16,6 @@ func TestThinLinesStayCurrentWhileFastPeersListAFlood(t *testing.T) {
 		t.Skip("it takes a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "N44", `was stale or silent for`) {
-		return
-	}
 	hs := newHardship(t, "junk", workload.Options{Nodes: 15, Epochs: 2, Rate: 1, Junk: 1000})
 	honest := slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5, 6}, hs.lies)
 	hs.add(trace.Line{Fault: trace.Limit, Peers: honest[:2], Limits: trace.Limits{MbitPerS: 2}})
@@ -34,9 +30,6 @@ func TestThinLinesRecoverFromASplit(t *testing.T) {
 		t.Skip("it takes over a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "N44", `violations: .* were stale or silent \[\d`) {
-		return
-	}
 	const peers, holders, plannedMail = 26, 5, 14
 	hs := newHardship(t, "steady", workload.Options{Nodes: peers, Epochs: 4, Sizes: map[string]int{"committee_size": peers}})
 	hs.header.Limits, hs.lines = trace.Limits{MbitPerS: 2}, nil

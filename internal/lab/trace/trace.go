@@ -121,6 +121,12 @@ const (
 // It is not among Attacks, since it makes sense only with mail that is meant for it.
 const Hoard = "hoard"
 
+// The lies about the pace. They are not among Attacks, from which pinned seeds draw.
+const (
+	Throttle = "throttle" // Say that they can afford next to nothing.
+	Urge     = "urge"     // Say that they can afford anything, and heed no pace.
+)
+
 // Attacks returns the name of every attack that needs no mail of its own.
 func Attacks() []string {
 	return []string{Frame, Bury, Flood, Eclipse, Silent, Equivocate, Garbage,

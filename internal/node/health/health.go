@@ -124,7 +124,7 @@ func (f Facts) whyUnheard(required int) *client.Trouble {
 
 // Warnings returns what has not stopped the node, but may stop it or its network.
 func Warnings(f Facts) (warnings []client.Trouble) {
-	for _, w := range []*client.Trouble{f.absence(), f.comingProtocol(), f.leaving(), f.noClaims(), f.oldSeed(), f.fewAuthorities(), f.pastInDoubt()} {
+	for _, w := range []*client.Trouble{f.absence(), f.overload(), f.comingProtocol(), f.leaving(), f.noClaims(), f.oldSeed(), f.fewAuthorities(), f.pastInDoubt()} {
 		if w != nil {
 			warnings = append(warnings, *w)
 		}

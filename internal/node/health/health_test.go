@@ -22,6 +22,7 @@ func TestFindings(t *testing.T) {
 	for want, change := range map[string]func(*Facts){
 		"":                            func(f *Facts) { f.Status.Heard = 25 },
 		"they can now stop":           func(f *Facts) { f.Status.Heard = 24 },
+		"40 reports are held back":    func(f *Facts) { f.Status.HeldBack, f.Status.Pace = 40, 7.5 },
 		"when half of the peers are":  func(f *Facts) { f.Status.Heard = 19 },
 		"nothing new can be listed":   func(f *Facts) { f.Status.Heard, f.Status.Threshold = 19, 21 },
 		"speaks only up to 2":         func(f *Facts) { f.Latest = switching },

@@ -8,7 +8,7 @@
 //	await [WORD]       ticks pass until the role does something, or something with that word in it
 //	wait 10s           ticks pass for so long; whatever the role does is shown once
 //	epoch 7            the clocks jump to the start of an epoch
-//	congest            most links are full from now on
+//	congest            the peer is pressed from now on
 //	disconnect         most neighbours fall silent, until connect
 //	sync               the disk is synced; or in two steps, start-sync and end-sync
 //	crash              the role starts again from what was synced
@@ -86,7 +86,7 @@ func (s *Stage) Begin(self roster.ID, r Role, own transcript.Verbs) transcript.V
 	}
 	own["connect"] = func(*transcript.Command) { s.Now.Connected = true }
 	own["disconnect"] = func(*transcript.Command) { s.Now.Connected = false }
-	own["congest"] = func(*transcript.Command) { s.Now.Congested = true }
+	own["congest"] = func(*transcript.Command) { s.Now.Pressed = true }
 	own["sync"] = func(*transcript.Command) { s.startSync(); s.endSync() }
 	own["start-sync"] = func(*transcript.Command) { s.startSync() }
 	own["end-sync"] = func(*transcript.Command) { s.endSync() }

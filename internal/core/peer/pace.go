@@ -1,0 +1,106 @@
+package peer
+
+// This file gathers the signs by which flow.Pacer sets the pace.
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+type pacing struct {
+	flow.Pacer
+	// The links to mates carry most, and so are the first to fill.
+	all, mates route.Load
+
+	// These count from setAt. carried is the reports that neighbours have sent of their own.
+	intake         flow.Intake
+	ticks, carried int
+	setAt          time.Duration
+}
+
+// showsLoad says whether a message is of the work that mail makes.
+// Honest neighbours verify those, so liars cannot have them bring any number.
+func showsLoad(m wire.Message) bool {
+	switch m.Kind {
+	case wire.Reports, wire.Retries, wire.Copies, wire.Share, wire.Batch, wire.Proof, wire.Recount:
+		return !m.Loud
+	}
+	return false
+}
+
+// isOverdue says that a holder's message has waited so long that it has come by other paths, or will be sent again.
+// Queues are bounded in bytes, and so could hold minutes of a slow peer's work.
+func (p *Peer) isOverdue(in incoming) bool {
+	switch in.Kind {
+	case wire.Reports, wire.Retries, wire.Copies, wire.Probe, wire.Missing:
+		return p.now.Mono-in.came > params.Lag
+	}
+	return false
+}
+
+// fetchUpdates leaves more time on a full line, where a second copy of an update holds up the next.
+func (p *Peer) fetchUpdates() {
+	updates := p.feed.Updates
+	if updates.Patience = 0; p.pacing.all.Full {
+		updates.Patience = params.SlowEcho
+	}
+	p.send(nil, updates.Tick(p.now.Mono, p.survey.RoundTrip+updates.Patience/2)...)
+}
+
+// keepPace is called in each tick.
+func (p *Peer) keepPace() {
+	c, t := &p.pacing, p.ownTerm()
+	passed := p.now.Mono - c.setAt
+	if c.ticks++; passed < params.PaceEvery {
+		return
+	}
+	sizes, all := t.rules.Roster.Sizes, p.links.Load(p.now.Mono, p.neighbours())
+	copies := sizes.Paths * min(rules.Keepers, t.rules.Layout.Committees())
+	signs := flow.Signs{
+		Most: all.Most, Few: all.Few, CutOff: !p.now.Connected,
+		LateTicks: passed > time.Duration(c.ticks)*params.LateTick,
+		Punctual:  4*passed < 5*time.Duration(c.ticks)*params.Tick,
+		Behind:    c.intake.BackedUp() || all.Full,
+		Carried:   float64(c.carried) / float64(copies) / passed.Seconds(),
+		Planned:   float64(sizes.PlannedMail) * t.rules.Rate(),
+	}
+	if t.seated() {
+		p.addRolesSigns(t, &signs)
+	}
+	c.Set(signs)
+	c.all = all
+	p.links.Word, c.ticks, c.carried, c.setAt = c.Word, 0, 0, p.now.Mono
+	clear(c.intake)
+}
+
+func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
+	p.pacing.mates = p.links.Load(p.now.Mono, t.seat.Router.Mates)
+	overdue := 0
+	for _, j := range t.jurors {
+		overdue += j.Overdue(p.now)
+	}
+	juryIsBehind := overdue > rules.MaxEntries || overdue > 0 && signs.LateTicks // Lying proposers can make a few late.
+	signs.Behind = signs.Behind || p.pacing.mates.Full || juryIsBehind
+	// Jurors are too few to move a median. Among one peer's neighbours liars can be most of them, so their word needs a sign beside it.
+	if t.prover.KeptWaiting(p.now) {
+		jurors := p.links.Load(p.now.Mono, t.neighbouringJurors(p.now.Epoch))
+		signs.Most, signs.Few = max(signs.Most, jurors.Most), max(signs.Few, jurors.Most)
+	}
+}
+
+func (t *term) neighbouringJurors(epoch uint64) (jurors []roster.ID) {
+	for _, jury := range t.juriesOf(epoch)[:t.seat.Sizes().Juries] {
+		for _, id := range t.seat.Router.Neighbours {
+			if _, sits := jury.Rank(id); sits {
+				jurors = append(jurors, id)
+			}
+		}
+	}
+	return jurors
+}

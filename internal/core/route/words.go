@@ -1,0 +1,58 @@
+package route
+
+// This file has what links show of the network's load: neighbours' words for the pace, and full lines.
+
+import (
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Load is what the links to some neighbours show together. It is zero if none of them is heard.
+type Load struct {
+	// Most is the pace that most of them can afford, and Few that which a quarter can.
+	Most, Few flow.Pace
+	// Full says that most of the links are holding messages up.
+	Full      bool
+	RoundTrip time.Duration // the median
+}
+
+// Load returns that of the links to some neighbours.
+func (ls *Links) Load(now time.Duration, neighbours []roster.ID) Load {
+	var heard []*link
+	for _, id := range neighbours {
+		if ls.Heard(now, id) {
+			heard = append(heard, ls.links[id])
+		}
+	}
+	if len(heard) == 0 {
+		return Load{}
+	}
+	most, word := len(heard)/2+1, func(l *link) flow.Pace { return l.word }
+	return Load{
+		Most: highest(heard, most, word), Few: highest(heard, len(heard)*3/4+1, word),
+		Full:      count(heard, func(l *link) bool { return now < l.window.fullUntil }) >= most,
+		RoundTrip: highest(heard, most, (*link).roundTrip),
+	}
+}
+
+// spares says whether a message is kept from a neighbour whose line is full, and who can afford far less than this peer.
+// A line serves its links equally, so one long message on each would leave too little for the one that brings an update.
+func (ls *Links) spares(l *link, m wire.Message) bool {
+	const farLess = 4
+	latelyFull := l.window.fullUntil > 0 && ls.flushedAt < l.window.fullUntil+params.PressedFor
+	if !latelyFull || farLess*l.word.PerSecond() > ls.Word.PerSecond() {
+		return false
+	}
+	keepsCurrent := m.Kind == wire.Update || m.Kind == wire.Head || params.ClassOf(params.QueuedAs(m)).Name == params.Gossip
+	return !keepsCurrent && (m.Loud || len(m.Body) > params.LongBytes)
+}
+
+// Reword returns a heartbeat's body with another word.
+func Reword(body []byte, word flow.Pace) []byte {
+	return append(slices.Clone(body[:max(0, len(body)-1)]), byte(word))
+}
