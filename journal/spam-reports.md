@@ -41,5 +41,7 @@ Its trial is the commit "Score spam reports with a key for each link, less those
 
 - A node's answer for a stranger's letter takes 3.7 to 3.8 ms, where it took 1.6 to 1.7. Each trait is looked up twice, mostly in past listings on disk.
 - The first Dovecot recipe ran `tallyfold report`. No Go program starts within Dovecot's default `vsz_limit`, so it uses curl.
+- One at a time, 500 reports took 46 s, since each waited for the node's next sync. Eight at a time take 6 s, and one alone under 0.1 s.
+  With six kills of nodes meanwhile, all 409 first keys that four nodes had `taken` were listed.
 - Hashing files line by line took the worst hostile message from 59 ms to 89. A file of very short lines now has no digest.
 - Passages include names. Four short copies with four greetings listed their whole, and none of their passages.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
@@ -56,18 +58,42 @@ of mail that is "known", "allowed" or "uncounted". The exit code is 1 for bad in
 		if err != nil {
 			return err
 		}
-		return eachMessage(cmd.InOrStdin(), files, func(m mailbox.Message) error {
-			line, err := report(cmd.Context(), bytes.NewReader(m.Raw))
-			if refusal, answered := errors.AsType[*client.Error](err); answered && refusal.Code == http.StatusBadRequest {
-				return fmt.Errorf("%s: %w", m.Name, err)
-			} else if err != nil {
-				return fmt.Errorf("%s: %w; %w", m.Name, err, program.ErrTemporary)
-			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", m.Name, line)
-			return err
-		})
+		return reportAll(cmd, files, report)
 	}
 	return cmd
+}
+
+// reportAll prints the messages' lines in order, up to the first that fails.
+func reportAll(cmd *cobra.Command, files []string, report spamReporter) error {
+	const atOnce = 8 // They share the node's wait for its disk. So many of the largest fit in a scanner's memory.
+	sending, stopped := errgroup.WithContext(cmd.Context())
+	sending.SetLimit(atOnce)
+	last := make(chan error, 1)
+	last <- nil
+	unread := eachMessage(cmd.InOrStdin(), files, func(m mailbox.Message) error {
+		before, done := last, make(chan error, 1)
+		last = done
+		sending.Go(func() error {
+			line, err := report(cmd.Context(), bytes.NewReader(m.Raw))
+			if err = cmp.Or(<-before, notTaken(m, err)); err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %s\n", m.Name, line)
+			}
+			done <- err
+			return err
+		})
+		return stopped.Err()
+	})
+	return cmp.Or(sending.Wait(), unread)
+}
+
+func notTaken(m mailbox.Message, err error) error {
+	switch refusal, answered := errors.AsType[*client.Error](err); {
+	case err == nil:
+		return nil
+	case answered && refusal.Code == http.StatusBadRequest:
+		return fmt.Errorf("%s: %s", m.Name, refusal.Message)
+	}
+	return fmt.Errorf("%s: %w; %w", m.Name, err, program.ErrTemporary)
 }
 
 // eachMessage takes no folder, since a Maildir keeps the inbox and the junk together, and a report cannot be taken back.
