@@ -47,7 +47,16 @@ So the rule now asks less of words: any early number that is not round or advert
 | before | 0.0, 0.74 | 0.11, 3.75 | 2.11, 8.30 | 24.5, 23.4 |
 | after | 0.0, 0.66 | 0.11, 3.23 | 1.58, 7.12 | 24.5, 23.4 |
 
-`TestNoWantedMailIsMarkedThroughPostfix` sends 173 kinds, signed and not. None is marked, and 101 get a hint. The rules were fitted to those, and three more kinds are still missed (M160).
+`TestNoWantedMailIsMarkedThroughPostfix` then sent 173 kinds, signed and not. None was marked, and 101 got a hint. But the rules were fitted to those.
+**Of 20 kinds that were written afterwards, 7 were marked when unsigned,** and none when signed (M160). Three differ only by a name, as a mail merge does; two by a short number; two by a short link.
+
+| spare all mail with | of those 7 it should spare | marks on the earlier halves, for ever |
+|---|--:|--:|
+| today's signs | 0 | 1.58, 8.33 |
+| any digit in its first 60 words | up to 4 | 0.63, 3.86 |
+| any digit or link | 4 | 0.00, 2.16 |
+
+Neither was taken: each ends most marks, and leaves the fault. Instead a mark by sightings [no longer refuses mail](spam-reports.md), and only adds 3 to a score.
 
 ## What it ended
 
