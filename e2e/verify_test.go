@@ -37,6 +37,13 @@ func TestExportedFilesAreVerifiedOffline(t *testing.T) {
 	var denial client.Item
 	n.must(json.Unmarshal(n.download(n.API(2)+"/v1/items/"+newMessage("letter").fingerprint), &denial))
 	head := n.download(fmt.Sprintf("%s/v1/head?digest=%x", n.API(2), denial.Head.Digest))
+	n.must(n.Kill(0))
+	n.awaitLapse(1, spam)
+	n.must(n.Wipe(0))
+	n.awaitLapse(0, spam)
+	expect(`4 holders, counted in epoch(?s:.*)Remembered(?s:.*)[4-7] witnesses`, false, "explain", spam.fingerprint, "--out", path)
+	memory, err := os.ReadFile(path)
+	n.must(err)
 	n.each(n.Kill, 0, 1, 2, 3, 4, 5, 6)
 
 	for _, tc := range []struct {
@@ -47,6 +54,13 @@ func TestExportedFilesAreVerifiedOffline(t *testing.T) {
 		{certificate, `"count": 4`, `"count": 40`, `not valid: the update does not list`},
 		{certificate, `"proposal": "`, `"proposal": "AAAA`, `not valid: the update's proposal`},
 		{certificate, `"signature": "`, `"signature": "00`, `not valid: the update's signature is false`},
+		{memory, "", "", `^Valid: stamp:` + spam.fingerprint + ` was listed with 4 holders \(popular\).* in the past of a head`},
+		{memory, `"count": 4`, `"count": 40`, `not valid: its last summary has no note`},
+		{memory, `"popular"`, `"reported"`, `not valid: its last summary has no note`},
+		{memory, `"fingerprint": "`, `"fingerprint": "00`, `not valid: its last summary has no note`},
+		{memory, `"listed_ms": `, `"listed_ms": 1`, `not valid: the time that it gives`},
+		{memory, `"summaries": [`, `"summaries": ["AAAA",`, `not valid: the head does not lead to summary 1`},
+		{memory, `"signature": "`, `"signature": "00`, `not valid: the update's signature is false`},
 		{head, "", "", fmt.Sprintf(`^Valid: %x is a firm head.* of the 7 witnesses`, denial.Head.Digest)},
 		{head, `"votes":`, `"votes":1`, `not valid: the head that it names is not`},
 		{report, "", "", `^Valid: peer 1 held stamp:` + spam.fingerprint},
@@ -56,6 +70,18 @@ func TestExportedFilesAreVerifiedOffline(t *testing.T) {
 		n.must(os.WriteFile(path, []byte(strings.Replace(string(tc.file), tc.old, tc.new, 1)), 0o600))
 		expect(tc.want, tc.old != "", "verify", path)
 	}
+}
+
+// awaitLapse waits until a node has only a memory of a listing.
+func (n network) awaitLapse(i int, m message) {
+	n.t.Helper()
+	n.eventually(func() error {
+		got, err := n.client(i).Lookup(n.t.Context(), m.fingerprint, "")
+		if err == nil && (got.Status != client.NotPopular || got.Remembered == nil) {
+			err = fmt.Errorf("node %d says %+v, want a memory", i, got)
+		}
+		return err
+	})
 }
 
 func (n network) download(url string) []byte {

@@ -25,6 +25,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [clearing](clearing.md) | one signed list for each signer, beside the core, to withdraw a wrong listing |
 | [proposers](proposers.md) | how a jury gets its work |
 | [heads](heads.md) | a list is whole if witnesses have signed for it, whatever the neighbours say |
+| [past listings](past-listings.md) | heads vouch for a week of listings, so any one member can give them |
 | [fairness](fairness.md) | who goes first when liars make true junk; but for its discount for short proofs |
 | [payers](payers.md), [offers](offers.md) | why counts came late under junk; letting a juror choose what it is sent |
 | [one-queue](one-queue.md) | what a peer does when there is too much to do |
@@ -143,7 +144,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 |---|---|
 | A40, P40 | [One liar can raise the census](bugs/one-liar-raises-the-census.md) |
 | A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
-| D91 | [Liars stretch the fetch that mail waits for](bugs/liars-stretch-the-fetch-that-mail-waits-for.md) |
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
 | L3 | [Late batches multiplied, and the network stayed down](bugs/late-batches-multiplied.md) |
 | L45 | [Batches kept a slow disk behind](bugs/batches-kept-a-slow-disk-behind.md) |
@@ -502,3 +502,4 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | [Another site's page could probe an API on a LAN address](bugs/other-sites-probe-the-api.md) |
 | | [Strangers could crowd a neighbour's gossip out](bugs/guests-crowd-out-gossip.md) |
 | A61 to A66 | [Liars disturbed the gathering of votes for heads](bugs/liars-disturbed-the-gathering-of-votes.md) |
+| D91 | [Liars stretched the fetch that mail waits for](bugs/liars-stretch-the-fetch-that-mail-waits-for.md) |

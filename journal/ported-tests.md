@@ -55,3 +55,9 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestAHolderWithSlowLinksRetriesAboutAsSoonAsOthers`, `...AsSoonAfterItsListWasOld`; the verb `congest` in transcripts | a holder with full links must not put its retry off | `Pressed` takes the place of `Congested`, with the same limits. The reporter no longer knows whether its list was old, so the second test had become the first, and is gone. | not yet read |
 | `route.TestAPeerIsCongestedOnlyWhileMostOfItsLinksAreSlow` | a third of the links cannot congest a peer | `TestLinksAreFullOnlyWhileMostAreSlow` asks the same of `Load.Full`, which must end after 2 s, not 10. | not yet read |
 | `role.TestAWaitFollowsProgressForHalfAnEpochAtMost` | a wait ends however slow progress is | `...HalfAnEpochMoreAtMost`. The bound is looser: halfway from the wait's length to an epoch's, so that staggered waits stay staggered. | not yet read |
+| `ambush`: `TestAHeadGetsNoVoteIfItLeavesOutOrMakesUp`, `TestWhatAVotedHeadNamesSpreadsAtOnce`, `TestWipedWitnessesVoteForNoHeadThatLeavesOut`, `TestARankThatHidesItsUpdatesGetsFewVotesForNothingNew` | what a head must name, and how often it gets votes | The same assertions. The liar's heads now have a true past, and in the first three a recent parent that covers nothing | not yet read |
+| `remember/missed_test.go`, all that are not named below | a missed listing is fetched, and not denied meanwhile | The same scenes and limits, with members that keep summaries. Those about undecided notes play after an outage, where there is still a poll; those that call `eitherWay` play with and without one. `TestOnlyWhatMayHaveBeenMissedIsAskedFor` wants one query, where it wanted nine | not yet read |
+| `remember`: `TestLiarsNeitherPlantNorHideAMissedListing`, `TestSlowLiarsDoNotStretchAFetch`, `TestFastLiarsDoNotStretchAFetch`, `TestLiarsWhoHangInTurnKeepMailStaleOnlyBriefly` (D91), `TestLiarsKeepUnlistedMailStaleOnlyBriefly`, `TestARepeatedFetchDoesNotHoldUpThatOfANewGap` | liars plant, hide and stretch nothing | The same limits, with the lies written for pages of summaries. In the first four the liars are now asked first, and have a chain to stretch. D91's mark is off | not yet read |
+| `remember.TestMailIsNotClearedWhileABusyNetworksListingsAreFetched` | nothing is denied in a long fetch, and other mail is answered | A million listings, as 120,000 now come in seconds. It wanted a quarter of other mail answered halfway; none is now, and it wants all a minute later | not yet read |
+| `remember`: `TestAStoreThatIsNotOpenDeniesNothing`, `TestAFileThatRotsWhileItIsOpenDeniesNothing`, `TestAnUnreadableFileIsNotDeniedAndIsFetchedAgainOnceDeleted` | a page leaves nothing out | Pages come from the summaries' files. So the first takes a whole page as well as none, the second no longer asks for one, and the third makes both files unreadable. `TestADamagedArchiveIsMendedWhileMailIsAnswered` is new | not yet read |
+| `remember.TestMailIsNotClearedOfWhatOnlyAbsentMembersRemember` (N17) | as named | Its mark is off. The same scene after an outage is a new marked test | not yet read |

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +34,7 @@ var statusMeanings = map[string]string{
 func newExplain() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "explain FINGERPRINT",
-		Short: "Ask a node why an item is listed or cleared, and export the certificate",
+		Short: "Ask a node why an item is listed, remembered or cleared, and export the certificate",
 		Args:  cobra.ExactArgs(1),
 	}
 	a := newAsker(cmd)
@@ -47,16 +50,21 @@ func newExplain() *cobra.Command {
 			}, showClearingCertificate)
 			return writeCertificate(*out, certificate, err)
 		}
-		certificate, err := ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Certificate, error) {
+		certificate, err := ask(cmd, a, func(ctx context.Context, c *client.Client) (any, error) {
 			if found, err := lookUp(ctx, c, args, *scheme); err == nil && found.Results[0].Scheme != "" {
 				*scheme = found.Results[0].Scheme
 			}
 			certificate, err := c.Certificate(ctx, args[0], *scheme)
+			if notFound(err) {
+				if memory, err := c.Memory(ctx, args[0], *scheme); !notFound(err) {
+					return memory, err
+				}
+			}
 			if err == nil && *out != "" && certificate.Scheme == evidence.Stamp.String() {
 				certificate.Stamps = stampsBehind(ctx, c, certificate)
 			}
 			return certificate, err
-		}, showCertificate)
+		}, showExplanation)
 		return writeCertificate(*out, certificate, err)
 	}
 	return cmd
@@ -91,6 +99,11 @@ func showClearingCertificate(w io.Writer, c client.ClearingCertificate) {
 	fmt.Fprintln(w, describeStanding(c.Standing))
 }
 
+func notFound(err error) bool {
+	refusal, refused := errors.AsType[*client.Error](err)
+	return refused && refusal.Code == http.StatusNotFound
+}
+
 // stampsBehind returns as many stamps as a listing takes, from enough sources. It returns none if the
 // node cannot get them, as a follower cannot: the jurors' signature stands without them.
 func stampsBehind(ctx context.Context, c *client.Client, certificate client.Certificate) []client.HolderReport {
@@ -123,15 +136,35 @@ func stampsBehind(ctx context.Context, c *client.Client, certificate client.Cert
 	return stamps
 }
 
+func showExplanation(w io.Writer, certificate any) {
+	switch c := certificate.(type) {
+	case client.Certificate:
+		showCertificate(w, c)
+	case client.MemoryCertificate:
+		showMemory(w, c)
+	}
+}
+
+func showEntry(w io.Writer, c client.Entry) {
+	fmt.Fprintf(w, "Item:\t%s\n", c.Fingerprint)
+	fmt.Fprintf(w, "Status:\t%s: %s\n", c.Status, statusMeanings[c.Status])
+	fmt.Fprintf(w, "Scheme:\t%s: %s\n", c.Scheme, schemeMeanings[c.Scheme])
+	fmt.Fprintf(w, "Count:\t%d holders, counted in epoch %d\n", c.Count, c.CountedIn)
+}
+
+func showMemory(w io.Writer, c client.MemoryCertificate) {
+	showEntry(w, c.Entry)
+	fmt.Fprintf(w, "Remembered:\tit was listed at %s\n", time.UnixMilli(c.ListedMS).UTC().Format(time.RFC3339))
+	fmt.Fprintf(w, "Certified by:\t%d witnesses, under roster %d, in the past of head %.8x\n", c.Head.Votes, c.Head.RosterVersion, c.Head.Digest)
+	fmt.Fprintln(w, describeStanding(c.Standing))
+}
+
 func showCertificate(w io.Writer, c client.Certificate) {
 	var jurors []string
 	for _, id := range slices.Sorted(slices.Values(c.Voters)) {
 		jurors = append(jurors, fmt.Sprint(id))
 	}
-	fmt.Fprintf(w, "Item:\t%s\n", c.Fingerprint)
-	fmt.Fprintf(w, "Status:\t%s: %s\n", c.Status, statusMeanings[c.Status])
-	fmt.Fprintf(w, "Scheme:\t%s: %s\n", c.Scheme, schemeMeanings[c.Scheme])
-	fmt.Fprintf(w, "Count:\t%d holders, counted in epoch %d\n", c.Count, c.CountedIn)
+	showEntry(w, c.Entry)
 	fmt.Fprintf(w, "Certified by:\t%d of the %d jurors of epoch %d, under roster %d\n", len(jurors), c.Jurors, c.Update.Epoch, c.RosterVersion)
 	fmt.Fprintf(w, "Signers:\t%s\n", strings.Join(jurors, " "))
 	fmt.Fprintln(w, describeStanding(c.Standing))

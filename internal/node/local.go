@@ -18,6 +18,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/api"
 	"tallyfold.org/tallyfold/internal/node/home"
 	"tallyfold.org/tallyfold/internal/node/remember"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // saveSendersEvery bounds what a crash loses of what was learnt. An operator's edits are saved at once.
@@ -46,7 +47,13 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 		return !ok
 	}
 	follow := n.local.Past.Follow(n.driver.List(), stale, n.home.Genesis.StartOf, n.log)
-	fetch := n.local.Past.FetchMissed(remember.Network{Current: current, Draw: n.drawWitnesses, StartOf: n.home.Genesis.StartOf})
+	past := func() []rules.Ref {
+		if standing, _ := n.driver.Standing(); standing.Head != nil {
+			return standing.Head.Update().Past
+		}
+		return nil
+	}
+	fetch := n.local.Past.FetchMissed(remember.Network{Current: current, Past: past, Draw: n.drawMembers, StartOf: n.home.Genesis.StartOf})
 	running.Go(func() { follow(ctx) })
 	running.Go(func() { fetch(ctx) })
 	running.Go(func() { n.local.Pleas.Keep(ctx) })
@@ -61,8 +68,8 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { keepSaving(ctx, func() error { return stock.Save(stockFile) }, n.log) })
 }
 
-// drawWitnesses is [remember.Network.Draw]. It draws from the roster in force, since newcomers answer nobody before their time.
-func (n *node) drawWitnesses() (members []remember.Ask, peers int) {
+// drawMembers is [remember.Network.Draw]. It draws from the roster in force, since newcomers answer nobody before their time.
+func (n *node) drawMembers() (members []remember.Ask, peers int) {
 	standing, now := n.driver.Standing()
 	chain := n.Chain()
 	inForce := chain.At(max(standing.Epoch, n.home.Genesis.EpochAt(now.Wall)))
@@ -79,7 +86,7 @@ func (n *node) drawWitnesses() (members []remember.Ask, peers int) {
 			}
 			return page, err
 		})
-		if len(members) == remember.Witnesses {
+		if len(members) == remember.Drawn {
 			break
 		}
 	}

@@ -164,7 +164,7 @@ func TestNewcomersAreNoWitnessesBeforeTheirTime(t *testing.T) {
 		now := func() clock.Time { return clock.Time{Wall: w.Genesis.StartOf(epoch)} }
 		n := &node{home: &home.Home{Genesis: w.Genesis}, driver: &driver{surroundings: surroundings{now: now}, machine: machineWithChain{chain: chain}}}
 		n.driver.standing.Store(&peer.Standing{})
-		if members, peers := n.drawWitnesses(); len(members) != want || peers != want {
+		if members, peers := n.drawMembers(); len(members) != want || peers != want {
 			t.Errorf("in epoch %d it asks %d of %d", epoch, len(members), peers)
 		}
 	}

@@ -13,35 +13,41 @@ import (
 )
 
 func (v Verifier) head(c client.HeadCertificate) (string, error) {
+	_, words, err := v.witnessed(c)
+	return words, err
+}
+
+// witnessed returns a head that its witnesses signed, and says so in words.
+func (v Verifier) witnessed(c client.HeadCertificate) (head rules.Update, words string, err error) {
 	made := time.UnixMilli(c.Head.TimeMS)
 	period := wire.Period{Version: c.Head.RosterVersion, Epoch: v.genesis.EpochAt(made)}
 	version, err := v.certifying(c.Network, period)
 	if err != nil {
-		return "", err
+		return head, "", err
 	}
 	proposal, err := rules.ReadProposal(period, c.Proposal)
 	if err != nil || !proposal.IsHead() {
-		return "", errors.New("its proposal is not that of a head")
+		return head, "", errors.New("its proposal is not that of a head")
 	}
 	if next := v.rosters.Version(period.Version + 1); next != nil {
 		version.Later = []*roster.Roster{next}
 		if proposal.Jury != rules.ClosingHead && period.Epoch >= next.FromEpoch {
-			return "", fmt.Errorf("roster %d had replaced its witnesses by epoch %d", next.Version, period.Epoch)
+			return head, "", fmt.Errorf("roster %d had replaced its witnesses by epoch %d", next.Version, period.Epoch)
 		}
 	}
-	head := proposal.With(rules.Votes{
+	head = proposal.With(rules.Votes{
 		Sound:   rules.Certificate{Signers: c.Sound.Signers, Signature: c.Sound.Signature},
 		Unsound: rules.Certificate{Signers: c.Unsound.Signers, Signature: c.Unsound.Signature},
 	})
 	witnesses := version.Witnesses(period.Epoch)
 	verified, err := version.VerifyUpdate(witnesses, head)
 	if err != nil {
-		return "", err
+		return head, "", err
 	}
 	if answer.Head(head, verified.Digest()) != c.Head {
-		return "", errors.New("the head that it names is not the one that was signed")
+		return head, "", errors.New("the head that it names is not the one that was signed")
 	}
-	return fmt.Sprintf("%x is a %s head of %s, in epoch %d; %d of the %d witnesses, %d of them sound, signed that",
+	return head, fmt.Sprintf("%x is a %s head of %s, in epoch %d; %d of the %d witnesses, %d of them sound, signed that",
 		verified.Digest(), c.Head.Kind, made.UTC().Format(time.RFC3339), period.Epoch,
 		c.Head.Votes, len(witnesses.Jurors), head.Certificate.Count()), nil
 }

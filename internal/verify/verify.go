@@ -41,7 +41,7 @@ func New(g *genesis.Genesis, rosters *roster.Chain, now time.Time) Verifier {
 
 // File checks a certificate, a clearing, a head or a saved report, in JSON, and returns in words what it shows.
 func (v Verifier) File(data []byte) (string, error) {
-	var has struct{ Update, State, Sound, Head, Pleas json.RawMessage }
+	var has struct{ Update, State, Sound, Head, Pleas, Summaries json.RawMessage }
 	if err := json.Unmarshal(data, &has); err != nil {
 		return "", fmt.Errorf("it is not a JSON object: %w", err)
 	}
@@ -52,6 +52,8 @@ func (v Verifier) File(data []byte) (string, error) {
 		return decode(data, v.report)
 	case has.Pleas != nil:
 		return decode(data, v.clearing)
+	case has.Summaries != nil:
+		return decode(data, v.memory)
 	case has.Sound != nil:
 		return decode(data, v.head)
 	case has.Head != nil && has.State == nil:

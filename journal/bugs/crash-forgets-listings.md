@@ -49,7 +49,9 @@ Since mail now waits for the fetch, that asks again within seconds, draws anew w
 It stays so while 64 lying members hold the places for passes and guests at half of the members. There is a new greeting, `tlyQ`; an older member hangs up, and is asked as by a guest. Undecided hashes take up to 8 MiB.
 Fetching first the part that a lookup needs would not help: nearly every letter has new keys, and none can wait for 199 answers.
 
-**Still open** (`TestMailIsNotClearedOfWhatOnlyAbsentMembersRemember`, marked). Of nine others, four that have a listing are down, and five answer without it. The node sees just the same if nothing was listed, and three liars are silent while one member is down.
+**Then** [summaries under heads](../past-listings.md) replaced the poll, and `TestMailIsNotClearedOfWhatOnlyAbsentMembersRemember` passes: the node knows what it lacks.
+
+**Still open** behind an epoch with no heads (`TestMailIsNotClearedOfWhatOnlyAbsentMembersRememberFromBeforeAnOutage`, marked). Of nine others, four that have a listing are down, and five answer without it. The node sees just the same if nothing was listed, and three liars are silent while one member is down.
 So it must either clear the first, or in the second keep all unlisted mail `stale` for a week. Witnesses that said whether they have gaps themselves would not settle it, since after an outage all have.
 
 **Found by** reading the code; the second half by a review of the fix.

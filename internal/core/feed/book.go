@@ -28,7 +28,7 @@ func (b Book) due(r *record, epoch uint64, since time.Duration) bool {
 	return r.since <= since && r.name.Epoch <= epoch && r.name.Epoch+rules.Retain >= epoch && b.Valid(r.name.Period)
 }
 
-// Names returns what a head must name: all that has been owed since some time.
+// Names returns what a head must name: a parent, and all that has been owed since some time.
 func (b Book) Names(since time.Duration, epoch uint64) (names []rules.Name) {
 	b.visit++
 	name := func(r *record) {
@@ -36,6 +36,10 @@ func (b Book) Names(since time.Duration, epoch uint64) (names []rules.Name) {
 			names = append(names, r.name)
 			b.cover(r.name)
 		}
+	}
+	if parent := newest(b.parents, epoch, b.confirms); parent != nil && b.Valid(parent.name.Period) {
+		names = append(names, parent.name)
+		b.cover(parent.name)
 	}
 	for _, head := range slices.Backward(b.namers) {
 		needed := func(n rules.Name) bool {

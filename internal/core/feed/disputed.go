@@ -185,7 +185,9 @@ func (f *Feed) Review() {
 // read returns a record's update from the log. If that is damaged, it returns an empty one, and the update is fetched again.
 func (f *Feed) read(r *record) rules.Update {
 	m, _ := f.Updates.Read(r.name.Period, NameOf(r.name.Digest))
-	if r.aside != (store.Ref{}) {
+	if postponed, is := f.postponed.byName[r.name]; is {
+		m = postponed.Message
+	} else if r.aside != (store.Ref{}) {
 		m = wire.Message{Kind: wire.Update, Period: r.name.Period}
 		m.Body, _ = f.disk.Read(r.name.Epoch, r.aside)
 	}

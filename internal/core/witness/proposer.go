@@ -82,6 +82,7 @@ func (w *Witness) open(now role.Moment, kind int, heard func(roster.ID) bool) bo
 	if anchor != nil && !slices.Contains(head.Names, anchor[0]) {
 		head.Names = append(head.Names[:min(len(head.Names), rules.MaxNames-1)], anchor...)
 	}
+	head.Past = w.book.Past(head)
 	b := &ballot{Proposal: head, box: w.newBox(head.Name()), opened: now.Mono}
 	b.proposed, w.ballots = Proposed(v.Network, w.seat.Key, head), append(w.ballots, b)
 	w.ask(b.proposed, heard)

@@ -158,8 +158,8 @@ func (w *Witness) owedSince() time.Duration { return max(w.closedAt, w.book.Verd
 
 func (w *Witness) judge(now role.Moment, h *hearing) {
 	// One that is dated ahead stays fresh for longer, so it must cover more.
-	at := max(h.came, now.Mono+h.Time.Sub(now.Wall))
-	if h.refused = !w.book.Approve(max(at-params.OweAfter, w.owedSince()), h.Proposal); h.refused {
+	since := max(h.came, now.Mono+h.Time.Sub(now.Wall)) - params.OweAfter
+	if h.refused = !w.book.Continues(since, h.Proposal) || !w.book.Approve(max(since, w.owedSince()), h.Proposal); h.refused {
 		return
 	}
 	sound := w.book.Verdict.SoundFor(h.Epoch)

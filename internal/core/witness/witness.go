@@ -22,7 +22,7 @@ import (
 )
 
 // MaxBytes bounds the body of either kind of message.
-const MaxBytes = 128 + 48*rules.MaxNames
+const MaxBytes = 256 + 48*rules.MaxNames
 
 // Witness is the role under one roster version.
 type Witness struct {

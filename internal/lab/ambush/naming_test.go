@@ -50,13 +50,37 @@ func (s *siege) head(named ...rules.Update) rules.Proposal {
 }
 
 // ask has the first rank propose a head twice a second, and returns how many honest votes it gets.
+// The head's past is true, and its parent is recent but covers nothing. So only its other names can cost it a vote.
 func (s *siege) ask(d time.Duration, named ...rules.Update) int {
+	return s.askFor(d, func() rules.Proposal { return s.child(s.parent(5*time.Second), named...) })
+}
+
+func (s *siege) askFor(d time.Duration, head func() rules.Proposal) int {
 	s.votes.Count = 0
 	for range 2 * d / time.Second {
-		s.say(s.crew[0], s.proposed(s.head(named...)), s.honest...)
+		s.say(s.crew[0], s.proposed(head()), s.honest...)
 		s.run(time.Second / 2)
 	}
 	return s.votes.Count
+}
+
+// parent shows the honest peers a certified head of a while ago, which has a past and names nothing.
+func (s *siege) parent(ago time.Duration) rules.Update {
+	p := s.Head(rules.BareHead, s.wall().Add(-ago))
+	p.Past, _ = rules.Sum(nil, nil, p.Time)
+	u := s.Update(p).Update()
+	s.say(s.crew[0], u.Message(), s.honest...)
+	return u
+}
+
+func (s *siege) child(parent rules.Update, named ...rules.Update) rules.Proposal {
+	head := s.head(append(named, parent)...)
+	var refs []rules.Ref
+	for _, u := range named {
+		refs = append(refs, rules.SummaryOf(u.Proposal, s.peers[s.honest[0]].List().Bars()).Ref())
+	}
+	head.Past, _ = rules.Sum(parent.Past, refs, head.Time)
+	return head
 }
 
 // withstand fails if an honest peer is ever stale.
@@ -217,14 +241,14 @@ func hideUpdates(t *testing.T, what string) {
 	proof := s.proof(s.item(evidence.Stamp, 0), span(0, 4))
 	s.say(s.crew[0], s.Message(proof, epoch), s.honest...)
 	s.run(3 * time.Second) // An honest rank has it listed.
-	var names []rules.Name
+	var honest rules.Proposal
 	s.Tap(func(_, _ roster.ID, m wire.Message) bool {
 		if scene.Heads.Has(m) {
-			names = headIn(m).Names
+			honest = headIn(m)
 		}
 		return what != "an entry" || !scene.Proposals.Has(m) || rulestest.Must(rules.ReadProposal(m.Period, m.Body)).IsPulse()
 	})
-	s.await("an honest head", 5*time.Second, func() bool { return len(names) > 0 })
+	s.await("an honest head", 5*time.Second, func() bool { return len(honest.Names) > 0 })
 	proof = s.proof(s.item(evidence.Stamp, 0), span(0, 4))
 	if what == "an entry" {
 		s.say(s.crew[0], s.Message(proof, epoch), s.honest...)
@@ -232,7 +256,9 @@ func hideUpdates(t *testing.T, what string) {
 	s.votes.Count = 0
 	s.during(lasting, func() {
 		if what == "a head" {
-			s.say(s.crew[0], s.proposed(s.Head(rules.FirmHead, s.wall(), names...)), s.honest...)
+			head := s.Head(rules.FirmHead, s.wall(), honest.Names...)
+			head.Past = honest.Past
+			s.say(s.crew[0], s.proposed(head), s.honest...)
 			return
 		}
 		p := rules.Proposal{Period: s.Period(epoch), Time: s.wall()}

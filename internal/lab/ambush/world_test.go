@@ -40,6 +40,8 @@ type world struct {
 	den           *liar.Den
 	// trustDisks is every peer's trust_disk.
 	trustDisks bool
+	// summed, if set, is given what each peer would keep of the past.
+	summed func(id roster.ID, summaries []rules.Summary)
 	// malformed counts the liars' frames that could not be read.
 	malformed int
 
@@ -113,6 +115,9 @@ func (w *world) launch(p *node) {
 		Rosters: p.rosters, Past: p.past, Keys: []*sig.PrivateKey{p.key}, Log: p.log,
 		Restored: p.restored, TrustDisk: w.trustDisks, Intact: !p.restored && !p.booted,
 		FirstStart: p.starts == 1 && !p.booted, Seed: [32]byte{byte(p.id), p.starts, p.backup},
+	}
+	if w.summed != nil {
+		cfg.Summed = func(_ rules.Update, summaries []rules.Summary) { w.summed(p.id, summaries) }
 	}
 	core := rulestest.Must(peer.New(cfg, w.now(p.id)))
 	if p.Machine = core; w.den != nil && w.lies(p.id) {

@@ -55,7 +55,7 @@ type Liar struct {
 	// tainted says, for the updates and batches sent in this tick, whether they hold a buried item.
 	tainted   map[string]bool
 	falseVote []byte
-	named     []rules.Name // by the latest head that it knows to have been proposed
+	proposed  rules.Proposal // the latest honest head that it knows of
 	late      []lateFrame
 	echoes    []wire.Message
 	twin      *twin

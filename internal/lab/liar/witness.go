@@ -60,7 +60,7 @@ func (l *Liar) hurryHeads(p *plot) {
 		return
 	}
 	kind := oneOf(l, rules.FirmHead, rules.BareHead)
-	m := l.openHead(s, rules.Proposal{Period: p.Period, Jury: kind, Time: at, Proposer: l.self, Names: l.headNames(p)})
+	m := l.openHead(s, rules.Proposal{Period: p.Period, Jury: kind, Time: at, Proposer: l.self, Names: l.headNames(p), Past: l.headPast()})
 	layout := p.Rules.Layout
 	if layout.Meshed() {
 		l.forge(m, s.Jurors...)
@@ -74,7 +74,7 @@ func (l *Liar) hurryHeads(p *plot) {
 // headNames returns the names for a head of the liar's own. Mostly they are those of the latest honest
 // proposal, which leave out as much as voters allow. Otherwise they leave out more, or have one that is made up.
 func (l *Liar) headNames(p *plot) []rules.Name {
-	names := slices.DeleteFunc(slices.Clone(l.named), func(n rules.Name) bool {
+	names := slices.DeleteFunc(slices.Clone(l.proposed.Names), func(n rules.Name) bool {
 		return n.Epoch > p.Epoch || n.Epoch+rules.Retain < p.Epoch
 	})
 	switch l.random.IntN(8) {
@@ -86,6 +86,14 @@ func (l *Liar) headNames(p *plot) []rules.Name {
 	return names
 }
 
+// headPast is mostly the true past of those names. Otherwise it leads to a summary that is made up.
+func (l *Liar) headPast() []rules.Ref {
+	if l.oneIn(16) {
+		return []rules.Ref{{TimeMS: l.now.Wall.UnixMilli(), Digest: [32]byte(l.junk(32))}}
+	}
+	return l.proposed.Past
+}
+
 // openHead awaits votes for a head, and returns the message that asks for them.
 func (l *Liar) openHead(s *stand, head rules.Proposal) wire.Message {
 	name := head.Name()
@@ -95,11 +103,14 @@ func (l *Liar) openHead(s *stand, head rules.Proposal) wire.Message {
 	return witness.Proposed(l.cfg.Network, l.den.keys[l.self](), head)
 }
 
-// sayHead has a liar that equivocates show half of the witnesses another head than its core's, which leaves more out.
+// sayHead has a liar that equivocates show half of the witnesses another head than its core's. A bare one leaves more out.
 func (l *Liar) sayHead(to roster.ID, m *wire.Message) bool {
 	head, _, err := witness.ReadProposed(*m)
 	if p := l.plot(m.Period); p != nil && err == nil && head.Proposer == l.self && l.Does(trace.Equivocate) && to%2 == 1 {
-		if head.Names = head.Names[:len(head.Names)/2]; l.cfg.Genesis.EpochAt(head.Time.Add(time.Millisecond)) == head.Epoch {
+		if head.Jury != rules.FirmHead { // That makes its past false, and a firm one is to get votes.
+			head.Names = head.Names[:len(head.Names)/2]
+		}
+		if l.cfg.Genesis.EpochAt(head.Time.Add(time.Millisecond)) == head.Epoch {
 			head.Time = head.Time.Add(time.Millisecond)
 		}
 		m.Body = l.openHead(l.stand(p), head).Body
@@ -114,7 +125,7 @@ func (l *Liar) hearHead(p *plot, from roster.ID, m *wire.Message) bool {
 	if err != nil || s == nil || l.den.has(head.Proposer) {
 		return true
 	}
-	l.named = head.Names
+	l.proposed = head
 	switch {
 	case l.Does(trace.Spoil), l.Does(trace.Equivocate), l.Does(trace.Garbage):
 		if l.oneIn(4) { // Few at a time: each has the search for false votes begin anew.

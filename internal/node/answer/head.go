@@ -22,3 +22,15 @@ func HeadCertificate(s client.Standing, network [32]byte, u rules.Update) client
 		Unsound: client.Votes{Signers: u.Unsound.Signers, Signature: u.Unsound.Signature},
 	}
 }
+
+// MemoryCertificate converts the way from a head to the note of an entry.
+func MemoryCertificate(head client.HeadCertificate, e rules.Entry, reported bool, way []rules.Summary) client.MemoryCertificate {
+	c := client.MemoryCertificate{HeadCertificate: head, Entry: Entries(rules.Bars{}, []rules.Entry{e})[0]}
+	if reported {
+		c.Status = client.Reported
+	}
+	for _, s := range way {
+		c.Summaries, c.ListedMS = append(c.Summaries, s.Pack()), s.TimeMS
+	}
+	return c
+}

@@ -74,6 +74,15 @@ func routes() []route {
 		params:      []param{fingerprintParam, schemeParam}, answer: client.Certificate{},
 		refusals: map[int]string{http.StatusNotFound: "The node does not list the item, or has lost the update that does."},
 	}, {
+		method: http.MethodGet, path: "/v1/items/{fingerprint}/memory", handle: (*server).memory,
+		id: "memory", summary: "Read the witnesses' certificate of a remembered listing",
+		description: "tallyfold verify checks the answer offline. A stale node gives what it has.",
+		params:      []param{fingerprintParam, schemeParam}, answer: client.MemoryCertificate{},
+		refusals: map[int]string{
+			http.StatusNotFound: "The node remembers no listing of the item.",
+			http.StatusGone:     "It remembers one, but has no head that leads to it.",
+		},
+	}, {
 		method: http.MethodGet, path: "/v1/head", handle: (*server).head,
 		id: "head", summary: "Read the witnesses' signatures on a head",
 		description: "tallyfold verify checks the answer offline.",

@@ -37,9 +37,9 @@ type Facts struct {
 	Pyzor bool
 	// MailRefused is why no key of the latest message was reported.
 	MailRefused error
-	// PastUnreadable says that a file of past listings cannot be read, and PastUnfetched what percentage of them a long fetch has yet to bring.
+	// PastUnreadable says that a file of past listings cannot be read, and PastUnfetched that a long fetch has yet to bring some.
 	PastUnreadable bool
-	PastUnfetched  int
+	PastUnfetched  bool
 }
 
 // MaxSeedAge is how long a seed should serve. The longer it does, the more juries
@@ -156,8 +156,8 @@ func (f Facts) pastInDoubt() *client.Trouble {
 	switch {
 	case f.PastUnreadable:
 		return finding("disk", "the node's log names the file in data/remembered; if this lasts, delete it, and its listings are fetched again", "some past listings cannot be read, so unlisted mail may be stale")
-	case f.PastUnfetched > 0 && !f.Status.Stale:
-		return finding("catching_up", "wait; if that share does not fall, see that half of the members can be reached", "past listings are being fetched, and until then %d%% of unlisted keys are stale", f.PastUnfetched)
+	case f.PastUnfetched && !f.Status.Stale:
+		return finding("catching_up", "wait; a full week's take 35 minutes. If it lasts, bring back the members that are away", "past listings are being fetched, and until then unlisted mail is stale")
 	}
 	return nil
 }

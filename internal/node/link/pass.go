@@ -28,7 +28,18 @@ type passes struct {
 	// Pages have turns of their own, since a later pass ends the visit of an earlier one.
 	turns, pastTurns turns
 	places           chan struct{}
+	desks            desks
 	budget           *rate.Limiter
+}
+
+// takePlace is desks.take for the files. Nobody gives way here: they can take minutes, and are of use only whole.
+func (ps *passes) takePlace(roster.ID, context.CancelFunc) (leave func()) {
+	select {
+	case ps.places <- struct{}{}:
+		return func() { <-ps.places }
+	default:
+		return nil
+	}
 }
 
 func (m *Mesh) honourPass(tcp net.Conn, pass []byte) error {
@@ -37,21 +48,20 @@ func (m *Mesh) honourPass(tcp net.Conn, pass []byte) error {
 	if !m.passes.enrolled(id, key) || !m.network.Verify(key, passDomain, knockBody(m.credentials.Load().self, dated), pass[signatureAt:knockBytes]) {
 		return errStranger
 	}
-	turns, give := &m.passes.turns, func(conn paced) { _ = m.guests.files(conn) } // The peer sees that they are cut short.
+	turns, take, give := &m.passes.turns, m.passes.takePlace, func(conn paced) { _ = m.guests.files(conn) } // The peer sees that they are cut short.
 	if string(pass[:keyAt]) == pastPassGreeting {
-		turns, give = &m.passes.pastTurns, m.givePast
+		turns, take, give = &m.passes.pastTurns, m.passes.desks.take, m.givePast
 	}
 	return turns.take(m.ctx, id, dated, func(ctx context.Context) {
 		defer tcp.Close()
-		select {
-		case m.passes.places <- struct{}{}:
-			defer func() { <-m.passes.places }()
-		default:
+		ctx, cancel := context.WithTimeout(ctx, m.guests.visit)
+		defer cancel()
+		leave := take(id, cancel)
+		if leave == nil {
 			m.drops.count(nil, errGuestsFull)
 			return
 		}
-		ctx, cancel := context.WithTimeout(ctx, m.guests.visit)
-		defer cancel()
+		defer leave()
 		context.AfterFunc(ctx, func() { tcp.Close() })
 		if m.passes.budget.WaitN(ctx, guestHandshakeCost) == nil {
 			give(paced{tcp, ctx, m.passes.budget})

@@ -6,9 +6,9 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 )
@@ -53,9 +53,6 @@ func TestOnlyAPeersOwnPassGetsPastAFullHouse(t *testing.T) {
 
 // Each liar asks for the files with its pass, and is slow to read them. An honest peer's mail waits for the page.
 func TestLyingMembersKeepNoPeerFromPastListings(t *testing.T) {
-	if knownbug.Open(t, "D91", `gets no page`) {
-		return
-	}
 	done := make(chan struct{})
 	member, err := Listen(Config{
 		Address:  "127.0.0.1:0",
@@ -87,4 +84,37 @@ func TestLyingMembersKeepNoPeerFromPastListings(t *testing.T) {
 	if _, err := honest.FetchPast(t.Context(), 1, member.Addr().String(), keyOf(1).Public(), make([]byte, queryBytes)); err != nil {
 		t.Errorf("an honest peer gets no page: %v", err)
 	}
+}
+
+// Five times as many liars as there are desks ask again whenever they have given way. The honest peer needs a second for each page.
+func TestLiarsWhoAskForPagesKeepNoPeerFromThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d desks
+		leave, ousted := map[roster.ID]func(){}, map[roster.ID]bool{}
+		ask := func(id roster.ID) {
+			if ousted[id] {
+				leave[id]()
+			}
+			if leave[id] == nil || ousted[id] {
+				ousted[id], leave[id] = false, d.take(id, func() { ousted[id] = true })
+			}
+		}
+		crowd := func(span time.Duration) {
+			for range span / (100 * time.Millisecond) {
+				for liar := range roster.ID(5 * MaxGuests) {
+					ask(1 + liar)
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		for page := range 10 {
+			crowd(15 * time.Second)
+			ask(0)
+			if crowd(time.Second); leave[0] == nil || ousted[0] {
+				t.Fatalf("it does not get page %d", page)
+			}
+			leave[0]()
+			delete(leave, 0)
+		}
+	})
 }

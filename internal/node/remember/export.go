@@ -68,12 +68,10 @@ func (s *Store) Hashes(from uint64, now time.Time) (hashes []uint64, next uint64
 }
 
 func (s *Store) lacksAny(now time.Time) bool {
-	for part := range uint64(parts) {
-		if possibly, _ := s.lacks(part*partWidth, now); possibly {
-			return true
-		}
-	}
-	return false
+	possibly, _ := s.lacks(0, now)
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return possibly || len(s.gaps.rumours) > 0 && now.Sub(s.gaps.foundAt) <= MaxAge
 }
 
 // Names returns the next of the names that were noted, as they were given. It lacks those of fetched notes.

@@ -208,6 +208,9 @@ func (f *follower) makeRoom() {
 
 func (f *follower) flush() {
 	err := f.store.Flush()
+	if err := f.store.archive.flush(); err != nil {
+		f.log.Warn("some past listings will have no certificate; free some space, or delete a file that cannot be read", "error", err)
+	}
 	if f.store.unread != nil {
 		f.log.Warn("some past listings cannot be read; if that lasts, delete their file, and they are fetched again", "error", f.store.unread)
 	}

@@ -67,7 +67,7 @@ func TestAListingThatExpiresUnseenInABurstIsFetched(t *testing.T) {
 		defer stop()
 		time.Sleep(10 * time.Second)
 		a.stale.Store(true)
-		add(t, others, 0, 1, a.startOf(59))
+		a.add(others, 0, 1, a.startOf(59))
 		time.Sleep(time.Until(a.startOf(63)) - pollEvery/3)
 		a.list.Add(list.Entry{Item: item(0), Count: 4, CountedIn: 59})
 		for i := range 10_000 {

@@ -2,10 +2,8 @@ package remember
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"log/slog"
-	"math"
 	"os"
 	"slices"
 	"sync"
@@ -18,6 +16,8 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/knownbug"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // absence is a node among nine other members, of which three can lie. Epochs last a minute, and the clock is synctest's.
@@ -29,10 +29,82 @@ type absence struct {
 	list    *list.List
 	stale   atomic.Bool
 	queries atomic.Int64
+	// past is that of the network's newest head, and listed has the summaries of each range of items.
+	past   atomic.Pointer[[]rules.Ref]
+	listed map[[2]int][]rules.Summary
 }
 
 func newAbsence(t *testing.T) *absence {
-	return &absence{T: t, dir: t.TempDir(), list: list.New(), began: time.Now().Add(-time.Hour)}
+	a := &absence{T: t, dir: t.TempDir(), list: list.New(), began: time.Now().Add(-time.Hour), listed: map[[2]int][]rules.Summary{}}
+	a.past.Store(&[]rules.Ref{{}}) // Nothing has been listed for over a week.
+	return a
+}
+
+// add has a member keep the summaries of some items. They are listed at a time, unless they have been.
+func (a *absence) add(member *Store, from, to int, at time.Time) {
+	made := a.listed[[2]int{from, to}]
+	if made == nil {
+		var updates []rules.Ref
+		for first := from; first < to; first += rules.MaxEntries {
+			p := rules.Proposal{Time: at}
+			for i := first; i < min(to, first+rules.MaxEntries); i++ {
+				p.Entries = append(p.Entries, rules.Entry{Item: item(i), Count: 4, CountedIn: a.epochAt(at)})
+			}
+			made = append(made, rules.SummaryOf(p, rules.Bars{}))
+			updates = append(updates, made[len(made)-1].Ref())
+		}
+		past, joints := rules.Sum(*a.past.Load(), updates, at)
+		a.past.Store(&past)
+		made = append(made, joints...)
+	}
+	a.listed[[2]int{from, to}] = made
+	member.Summed(a.head(), made)
+}
+
+func (a *absence) head() rules.Update {
+	return rules.Update{Proposal: rules.Proposal{Jury: rules.FirmHead, Time: time.Now(), Past: *a.past.Load()}}
+}
+
+// outage has the network's newest head begin anew, so that no hash leads to what has been listed.
+func (a *absence) outage() {
+	past, made := rules.Sum(nil, nil, time.Now())
+	a.past.Store(&past)
+	own := New(a.dir, DefaultBudgetBytes)
+	if own.Summed(a.head(), made); own.archive.flush() != nil {
+		a.Fatal("the archive cannot be written")
+	}
+}
+
+// eitherWay plays a scene in which the head leads to what was missed, and again with an outage between. The scene calls then once all is listed.
+func eitherWay(t *testing.T, scene func(t *testing.T, then func(*absence))) {
+	for name, then := range map[string]func(*absence){"unbroken": func(*absence) {}, "outage": (*absence).outage} {
+		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { scene(t, then) }) })
+	}
+}
+
+func (a *absence) epochAt(at time.Time) uint64 { return uint64(at.Sub(a.began)/time.Minute) + 1 }
+
+// giving returns a liar that answers every query with some summaries.
+func giving(summaries ...rules.Summary) Ask {
+	page := []byte{0}
+	for _, s := range summaries {
+		page = wire.AppendSized(page, s.Pack())
+	}
+	return func(context.Context, []byte) ([]byte, error) { return page, nil }
+}
+
+// stinting returns a liar that gives only the first KiB of a member's page.
+func stinting(member Ask) Ask {
+	return func(ctx context.Context, query []byte) ([]byte, error) {
+		return member(ctx, append(query[:len(query)-1], 1))
+	}
+}
+
+// addSingly is add with a head for each item.
+func (a *absence) addSingly(member *Store, items int) {
+	for i := range items {
+		a.add(member, i, i+1, a.began)
+	}
 }
 
 func (a *absence) startOf(epoch uint64) time.Time {
@@ -53,7 +125,8 @@ func (a *absence) member(count, budget int) *Store {
 
 func (a *absence) network() Network {
 	return Network{
-		Current: func() (uint64, bool) { return uint64(time.Since(a.began)/time.Minute) + 1, !a.stale.Load() },
+		Current: func() (uint64, bool) { return a.epochAt(time.Now()), !a.stale.Load() },
+		Past:    func() []rules.Ref { return *a.past.Load() },
 		Draw:    func() ([]Ask, int) { return a.members, len(a.members) + 1 },
 		StartOf: a.startOf,
 	}
@@ -83,7 +156,7 @@ func (a *absence) run(d time.Duration) *Store {
 // known returns how many of some items a store has, of that time.
 func known(s *Store, from, to int, at time.Time) (n int) {
 	for i := from; i < to; i++ {
-		if age, ok, _ := s.Search(item(i), time.Now()); ok && time.Now().Add(-age).Equal(at) {
+		if age, ok, _ := s.Search(item(i), time.Now()); ok && time.Now().Add(-age).Equal(at.Truncate(time.Minute)) {
 			n++
 		}
 	}
@@ -91,32 +164,31 @@ func known(s *Store, from, to int, at time.Time) (n int) {
 }
 
 func TestLiarsNeitherPlantNorHideAMissedListing(t *testing.T) {
-	page := func(last uint64, notes ...note) []byte {
-		b := binary.BigEndian.AppendUint64(nil, last)
-		for _, n := range notes {
-			b = n.appendTo(b)
-		}
-		return b
+	planted := func(a *absence) rules.Summary {
+		notes := []rules.Note{{Hash: hashOf(item(-1)), CountedIn: 50}, {Hash: hashOf(item(0)), CountedIn: 50}}
+		return rules.Summary{TimeMS: a.began.UnixMilli(), Notes: notes}
 	}
-	const late = math.MaxUint32
-	for name, lie := range map[string]Ask{
-		"plant": func(context.Context, []byte) ([]byte, error) {
-			return page(math.MaxUint64, sortedNotes(map[uint64]uint32{hashOf(item(-1)): late, hashOf(item(0)): late})...), nil
+	for name, liar := range map[string]func(*absence) Ask{
+		"plant":  func(a *absence) Ask { return giving(planted(a)) },
+		"repeat": func(a *absence) Ask { return giving(slices.Repeat([]rules.Summary{planted(a)}, 9)...) },
+		"deny":   func(*absence) Ask { return giving() },
+		"crawl":  func(a *absence) Ask { return stinting(a.members[0]) },
+		"no room": func(*absence) Ask {
+			return func(context.Context, []byte) ([]byte, error) { return []byte{1}, nil }
 		},
-		"repeat": func(context.Context, []byte) ([]byte, error) {
-			return page(math.MaxUint64, slices.Repeat([]note{{hashOf(item(-1)), late}}, 9)...), nil
-		},
-		"crawl": func(_ context.Context, query []byte) ([]byte, error) { return page(noteOf(query).hash), nil },
-		"hang": func(ctx context.Context, _ []byte) ([]byte, error) {
-			<-ctx.Done()
-			return nil, ctx.Err()
+		"hang": func(*absence) Ask {
+			return func(ctx context.Context, _ []byte) ([]byte, error) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			eitherWay(t, func(t *testing.T, then func(*absence)) {
 				a := newAbsence(t)
-				add(t, a.member(6, DefaultBudgetBytes), 0, 10, a.began)
-				a.members = append(a.members, lie, lie, lie)
+				a.addSingly(a.member(6, DefaultBudgetBytes), 10)
+				a.members = append(slices.Repeat([]Ask{liar(a)}, 3), a.members...)
+				then(a)
 				s := a.run(time.Minute)
 				if _, planted, _ := s.Search(item(-1), time.Now()); planted || known(s, 0, 10, a.began) != 10 {
 					t.Errorf("it has %d of 10 listings with their true times; and one that never was: %v", known(s, 0, 10, a.began), planted)
@@ -129,14 +201,15 @@ func TestLiarsNeitherPlantNorHideAMissedListing(t *testing.T) {
 // The members' files differ, and so do the ends of their pages. Just enough of them have the notes.
 func TestManyPagesAreFetchedWhole(t *testing.T) {
 	const listings = maxPending + 1000
-	synctest.Test(t, func(t *testing.T) {
+	eitherWay(t, func(t *testing.T, then func(*absence)) {
 		a := newAbsence(t)
 		for _, s := range []*Store{a.member(2, DefaultBudgetBytes), a.member(2, 4<<20)} {
 			for from := 0; from < listings; from += listings / 8 {
-				add(t, s, from, from+listings/8, a.began)
+				a.add(s, from, from+listings/8, a.began)
 			}
 		}
 		a.member(5, DefaultBudgetBytes)
+		then(a)
 		notes := 0
 		for _, g := range a.run(5 * time.Minute).generations {
 			notes += g.notes
@@ -151,14 +224,15 @@ func TestOnlyWhatMayHaveBeenMissedIsAskedFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAbsence(t)
 		others := a.member(9, DefaultBudgetBytes)
+		a.add(others, 2, 3, a.began)
 		a.run(10 * time.Minute)
 		time.Sleep(30 * time.Second)
-		if a.run(10 * time.Minute); a.queries.Load() != 9 {
+		if a.run(10 * time.Minute); a.queries.Load() != 1 {
 			t.Errorf("it started late, and then restarted once; that took %d queries of 9 members", a.queries.Load())
 		}
 		at := time.Now()
-		add(t, others, 0, 1, at)
-		add(t, others, 1, 2, a.began) // It has asked for those days already.
+		a.add(others, 0, 1, at)
+		a.add(others, 1, 2, a.began) // It has asked for those days already.
 		time.AfterFunc(10*time.Second, func() { a.stale.Store(true) })
 		time.AfterFunc(5*time.Minute, func() { a.stale.Store(false) })
 		if s := a.run(6 * time.Minute); known(s, 0, 1, at) != 1 || known(s, 1, 2, a.began) != 0 {
@@ -170,7 +244,7 @@ func TestOnlyWhatMayHaveBeenMissedIsAskedFor(t *testing.T) {
 // outOfReach has a listing at nine members, of which six do not answer until mend is called.
 func outOfReach(t *testing.T) (a *absence, mend func()) {
 	a = newAbsence(t)
-	add(t, a.member(9, DefaultBudgetBytes), 0, 1, a.began)
+	a.add(a.member(9, DefaultBudgetBytes), 0, 1, a.began)
 	all := slices.Clone(a.members)
 	for i := range 6 {
 		a.members[i] = func(context.Context, []byte) ([]byte, error) { return nil, errors.New("down") }
@@ -179,8 +253,9 @@ func outOfReach(t *testing.T) (a *absence, mend func()) {
 }
 
 func TestWhatWasMissedIsStillAskedForAfterARestart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	eitherWay(t, func(t *testing.T, then func(*absence)) {
 		a, mend := outOfReach(t)
+		then(a)
 		a.run(10 * time.Minute)
 		if mend(); known(a.run(time.Minute), 0, 1, a.began) != 1 {
 			t.Error("it has given the listing up")
@@ -192,9 +267,9 @@ func TestWhatWasMissedIsStillAskedForAfterARestart(t *testing.T) {
 func TestAFetchGoesOnWhileTheUnheardCouldDecideAListing(t *testing.T) {
 	for name, restart := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			eitherWay(t, func(t *testing.T, then func(*absence)) {
 				a := newAbsence(t)
-				add(t, a.member(6, DefaultBudgetBytes), 0, 1, a.began)
+				a.add(a.member(6, DefaultBudgetBytes), 0, 1, a.began)
 				a.member(3, DefaultBudgetBytes)
 				back := time.Now().Add(20 * time.Second)
 				for i, ask := range a.members[:3] {
@@ -205,6 +280,7 @@ func TestAFetchGoesOnWhileTheUnheardCouldDecideAListing(t *testing.T) {
 						return ask(ctx, query)
 					}
 				}
+				then(a)
 				if restart {
 					a.run(19 * time.Second)
 				}
@@ -216,49 +292,50 @@ func TestAFetchGoesOnWhileTheUnheardCouldDecideAListing(t *testing.T) {
 	}
 }
 
-// Each of the liars' pages is empty, covers one part, and comes just in time.
+// Each of the liars' pages is short, and comes just in time: before the next member is asked, or before it is given up.
 func TestSlowLiarsDoNotStretchAFetch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a := newAbsence(t)
-		add(t, a.member(6, DefaultBudgetBytes), 0, 20, a.began)
-		var stillAsked atomic.Bool
-		late := time.Now().Add(3 * patience)
-		drip := func(ctx context.Context, query []byte) ([]byte, error) {
-			if sleep(ctx, patience-2*time.Second); time.Now().After(late) {
-				stillAsked.Store(true)
+	for _, delay := range []time.Duration{hurry - time.Millisecond, patience - 2*time.Second} {
+		eitherWay(t, func(t *testing.T, then func(*absence)) {
+			a := newAbsence(t)
+			a.addSingly(a.member(6, DefaultBudgetBytes), 5000)
+			var stillAsked atomic.Bool
+			late, short := time.Now().Add(3*patience), stinting(a.members[0])
+			drip := func(ctx context.Context, query []byte) ([]byte, error) {
+				if sleep(ctx, delay); time.Now().After(late) {
+					stillAsked.Store(true)
+				}
+				return short(ctx, query)
 			}
-			return binary.BigEndian.AppendUint64(nil, noteOf(query).hash|(partWidth-1)), ctx.Err()
-		}
-		a.members = append(a.members, drip, drip, drip)
-		if got := known(a.run(time.Minute), 0, 20, a.began); got != 20 || stillAsked.Load() {
-			t.Errorf("it has %d of 20; it was still waiting for the liars: %v", got, stillAsked.Load())
-		}
-	})
+			a.members = append([]Ask{drip, drip, drip}, a.members...)
+			then(a)
+			if got := known(a.run(time.Minute), 0, 20, a.began); got != 20 || stillAsked.Load() {
+				t.Errorf("it has %d of the oldest 20; it was still waiting for the liars: %v", got, stillAsked.Load())
+			}
+		})
+	}
 }
 
-// The liars answer at once, with as much junk for each part as may wait, or with an empty page.
+// The liars answer at once, with a short page and as much junk as a link takes, or with no junk.
 func TestFastLiarsDoNotStretchAFetch(t *testing.T) {
-	for name, notes := range map[string]uint64{"junk": pageNotes, "empty": 0} {
+	for name, junk := range map[string]int64{"junk": 48, "empty": 0} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			eitherWay(t, func(t *testing.T, then func(*absence)) {
 				a := newAbsence(t)
-				add(t, a.member(6, DefaultBudgetBytes), 0, 20, a.began)
-				lie := func(_ context.Context, query []byte) ([]byte, error) {
-					from, width := noteOf(query).hash, uint64(partWidth/8)
-					if notes > 0 {
-						width = partWidth / 2
+				a.addSingly(a.member(6, DefaultBudgetBytes), 5000)
+				short := stinting(a.members[0])
+				lie := func(ctx context.Context, query []byte) ([]byte, error) {
+					page, err := short(ctx, query)
+					for i := range junk {
+						page = wire.AppendSized(page, rules.Summary{TimeMS: a.began.UnixMilli() + i, Notes: make([]rules.Note, rules.MaxEntries)}.Pack())
 					}
-					page := binary.BigEndian.AppendUint64(nil, from|(width-1))
-					for i := range notes {
-						page = note{from + i, math.MaxUint32}.appendTo(page)
-					}
-					return page, nil
+					return page, err
 				}
-				a.members = append(a.members, lie, lie, lie)
+				a.members = append([]Ask{lie, lie, lie}, a.members...)
+				then(a)
 				s, stop := a.start()
 				defer stop()
 				if time.Sleep(time.Minute); known(s, 0, 20, a.began) != 20 {
-					t.Errorf("it has %d of 20", known(s, 0, 20, a.began))
+					t.Errorf("it has %d of the oldest 20", known(s, 0, 20, a.began))
 				}
 			})
 		})
@@ -270,11 +347,15 @@ func TestAStoreThatIsNotOpenDeniesNothing(t *testing.T) {
 	dir := t.TempDir()
 	s := open(t, dir, DefaultBudgetBytes)
 	add(t, s, 0, 1, time.Now())
+	a := newAbsence(t)
+	if a.add(s, 0, 1, time.Now()); s.archive.flush() != nil {
+		t.Fatal("the archive cannot be written")
+	}
 	if s.Close(); denies(s, 0) {
 		t.Error("once closed, it is sure that there was no such listing")
 	}
 	for when, s := range map[string]*Store{"once closed": s, "before it is loaded": New(dir, DefaultBudgetBytes)} {
-		if page, err := s.Page(query(0, 0)); err == nil {
+		if page, err := s.Page(query{a.head().Past[0], pageKiB}.pack()); err == nil && len(page) == 1 {
 			t.Errorf("%s, it gives the page %x", when, page)
 		}
 	}
@@ -282,13 +363,11 @@ func TestAStoreThatIsNotOpenDeniesNothing(t *testing.T) {
 
 // The members have fetched those listings themselves, a moment ago.
 func TestNotesAreGivenBeforeTheyAreOnDisk(t *testing.T) {
-	const listings = 2*pageNotes + 1
+	const listings = 1<<15 + 1
 	synctest.Test(t, func(t *testing.T) {
 		a := newAbsence(t)
 		others := a.member(9, DefaultBudgetBytes)
-		for i := range listings {
-			others.Note(item(i), a.began)
-		}
+		a.add(others, 0, listings, a.began)
 		if got := known(a.run(time.Minute), 0, listings, a.began); got != listings {
 			t.Errorf("it has %d of %d", got, listings)
 		}
@@ -298,7 +377,7 @@ func TestNotesAreGivenBeforeTheyAreOnDisk(t *testing.T) {
 // fetched has a node that has fetched ten listings, and returns their file.
 func fetched(t *testing.T) (a *absence, path string) {
 	a = newAbsence(t)
-	add(t, a.member(9, DefaultBudgetBytes), 0, 10, a.began)
+	a.add(a.member(9, DefaultBudgetBytes), 0, 10, a.began)
 	a.run(10 * time.Minute)
 	return a, pathOf(a.dir, 1)
 }
@@ -319,15 +398,16 @@ func TestADamagedFileIsFetchedAgain(t *testing.T) {
 func TestAnUnreadableFileIsNotDeniedAndIsFetchedAgainOnceDeleted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, path := fetched(t)
-		if err := errors.Join(os.Remove(path), os.Symlink(path, path)); err != nil {
+		volume := New(a.dir, 0).archive.pathOf(volumeOf(a.began.UnixMilli()))
+		if err := errors.Join(os.Remove(path), os.Symlink(path, path), os.Remove(volume), os.Symlink(volume, volume)); err != nil {
 			t.Fatal(err)
 		}
 		s := New(a.dir, DefaultBudgetBytes)
 		t.Log(s.Load(), s.Flush())
-		if page, err := s.Page(query(0, 0)); err == nil {
-			t.Errorf("it gives the page %x", page)
+		if page, err := s.Page(query{a.head().Past[0], pageKiB}.pack()); err == nil || cleared(s, 0) {
+			t.Errorf("it gives the page %x, or denies a listing", page)
 		}
-		if err := os.Remove(path); err != nil {
+		if err := errors.Join(os.Remove(path), os.Remove(volume)); err != nil {
 			t.Fatal(err)
 		}
 		if got := known(a.run(time.Minute), 0, 10, a.began); got != 10 {
@@ -397,8 +477,9 @@ func TestMakingRoomIsNoReasonToFetch(t *testing.T) {
 }
 
 func TestAListingThatHasYetToBeFetchedIsNotDenied(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	eitherWay(t, func(t *testing.T, then func(*absence)) {
 		a, _ := outOfReach(t)
+		then(a)
 		if _, ok, whole := a.run(time.Minute).Search(item(0), time.Now()); !ok && whole {
 			t.Error("it is sure that there was no such listing")
 		}
@@ -416,7 +497,7 @@ func TestANodeDoubtsItsMemoryFromItsReturnUntilItHasFetched(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAbsence(t)
 		others := a.member(9, DefaultBudgetBytes)
-		add(t, others, 0, 1, a.began)
+		a.add(others, 0, 1, a.began)
 		s, stop := a.start()
 		defer stop()
 		for missed, what := range []string{"a late start", "a cut"} {
@@ -430,7 +511,7 @@ func TestANodeDoubtsItsMemoryFromItsReturnUntilItHasFetched(t *testing.T) {
 				}
 			}
 			a.stale.Store(true)
-			add(t, others, missed+1, missed+2, time.Now())
+			a.add(others, missed+1, missed+2, time.Now())
 			time.Sleep(5 * time.Minute)
 			a.stale.Store(false)
 		}
@@ -451,7 +532,7 @@ func TestAListingThatExpiredWhileTheListWasInDoubtIsFetched(t *testing.T) {
 				defer func() { stop() }()
 				time.Sleep(time.Minute)
 				at, asked := time.Now(), a.queries.Load()
-				add(t, others, 0, 1, at)
+				a.add(others, 0, 1, at)
 				a.list.SetDoubt(list.Doubt{Why: "some peers are not back from an outage"})
 				if time.Sleep(10 * time.Minute); a.queries.Load() != asked || !denies(s, -1) {
 					t.Error("a doubt of a part of the list must not keep it fetching, or all its memory in doubt")
@@ -477,6 +558,7 @@ func TestOnlyWhatTheUnheardCouldDecideStaysInDoubt(t *testing.T) {
 		a, _ := outOfReach(t)
 		a.members = a.members[3:]
 		a.member(3, DefaultBudgetBytes)
+		a.outage()
 		s, stop := a.start()
 		defer stop()
 		if time.Sleep(time.Minute); denies(s, 0) || !denies(s, -1) {
@@ -488,18 +570,13 @@ func TestOnlyWhatTheUnheardCouldDecideStaysInDoubt(t *testing.T) {
 	})
 }
 
-// One member is down. Three lie, each with a made-up note in every part, so that no part is ever decided.
+// One member is down. Three lie, with a made-up summary from before an outage, which might lead to any note.
 func TestLiarsKeepUnlistedMailStaleOnlyBriefly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAbsence(t)
 		a.member(5, DefaultBudgetBytes)
-		lie := func(context.Context, []byte) ([]byte, error) {
-			page := binary.BigEndian.AppendUint64(nil, math.MaxUint64)
-			for part := range uint64(parts) {
-				page = note{part * partWidth, math.MaxUint32}.appendTo(page)
-			}
-			return page, nil
-		}
+		a.outage()
+		lie := giving(rules.Summary{TimeMS: a.began.UnixMilli() + 1, Earlier: []rules.Ref{{TimeMS: a.began.UnixMilli()}}})
 		a.members = append(a.members, lie, lie, lie, func(context.Context, []byte) ([]byte, error) { return nil, errors.New("down") })
 		s, stop := a.start()
 		defer stop()
@@ -515,9 +592,9 @@ func TestLiarsKeepUnlistedMailStaleOnlyBriefly(t *testing.T) {
 
 // Four members have the listing, and are down for ten minutes. The other five lack it.
 func TestAnUndecidedFetchEndsSoonAfterTheUnheardAreBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	eitherWay(t, func(t *testing.T, then func(*absence)) {
 		a := newAbsence(t)
-		add(t, a.member(4, DefaultBudgetBytes), 0, 1, a.began)
+		a.add(a.member(4, DefaultBudgetBytes), 0, 1, a.began)
 		back := time.Now().Add(10 * time.Minute)
 		for i, ask := range a.members {
 			a.members[i] = func(ctx context.Context, query []byte) ([]byte, error) {
@@ -528,6 +605,7 @@ func TestAnUndecidedFetchEndsSoonAfterTheUnheardAreBack(t *testing.T) {
 			}
 		}
 		a.member(5, DefaultBudgetBytes)
+		then(a)
 		s, stop := a.start()
 		defer stop()
 		if time.Sleep(time.Until(back) + 2*quickRetry); known(s, 0, 1, a.began) != 1 || !denies(s, -1) {
@@ -574,9 +652,10 @@ func TestMailIsNotClearedWhileALongFetchMayYetBringItsListing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				a, back := newAbsence(t), time.Now().Add(20*time.Minute)
-				add(t, a.member(story.have, DefaultBudgetBytes), 0, 1, a.began)
+				a.add(a.member(story.have, DefaultBudgetBytes), 0, 1, a.began)
 				a.member(9-story.have, DefaultBudgetBytes)
 				a.down(0, story.down, story.hang, back)
+				a.outage()
 				s, stop := a.start()
 				defer stop()
 				for time.Sleep(time.Minute); time.Now().Before(back); time.Sleep(7 * time.Second) {
@@ -594,10 +673,15 @@ func TestMailIsNotClearedWhileALongFetchMayYetBringItsListing(t *testing.T) {
 
 // All answer, but the notes take minutes to come.
 func TestMailIsNotClearedWhileABusyNetworksListingsAreFetched(t *testing.T) {
-	const listings, sample = 120_000, 200
+	const listings, sample = 1_000_000, 200
 	synctest.Test(t, func(t *testing.T) {
 		a := newAbsence(t)
-		add(t, a.member(9, DefaultBudgetBytes), 0, listings, a.began)
+		others := a.member(9, DefaultBudgetBytes)
+		for i := range 50 {
+			if a.add(others, i*listings/50, (i+1)*listings/50, a.startOf(uint64(1+i))); others.archive.flush() != nil {
+				t.Fatal("the archive cannot be written")
+			}
+		}
 		s, stop := a.start()
 		defer stop()
 		time.Sleep(time.Minute)
@@ -606,21 +690,25 @@ func TestMailIsNotClearedWhileABusyNetworksListingsAreFetched(t *testing.T) {
 			if cleared(s, i) {
 				denied++
 			}
+		}
+		have := known(s, 0, sample, a.began)
+		time.Sleep(time.Minute)
+		for i := range sample {
 			if cleared(s, -1-i) {
 				answered++
 			}
 		}
-		if have := known(s, 0, sample, a.began); denied > 0 || have == sample || answered < sample/4 {
-			t.Errorf("of %d listings it has %d, and denies %d; it answers %d other letters", sample, have, denied, answered)
+		if denied > 0 || have == sample || answered < sample {
+			t.Errorf("of %d listings it has %d, and denies %d; a minute later it answers %d other letters", sample, have, denied, answered)
 		}
 	})
 }
 
 // Five members each fail one query in four, and so drop out of a fetch before it has come halfway.
 func TestALongFetchIsHeardToItsEndUnderChurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	eitherWay(t, func(t *testing.T, then func(*absence)) {
 		a := newAbsence(t)
-		add(t, a.member(9, DefaultBudgetBytes), 0, 120_000, a.began)
+		a.add(a.member(9, DefaultBudgetBytes), 0, 120_000, a.began)
 		for i, ask := range a.members[:5] {
 			queries := 0
 			a.members[i] = func(ctx context.Context, query []byte) ([]byte, error) {
@@ -630,6 +718,7 @@ func TestALongFetchIsHeardToItsEndUnderChurn(t *testing.T) {
 				return ask(ctx, query)
 			}
 		}
+		then(a)
 		s, stop := a.start()
 		defer stop()
 		time.Sleep(5 * time.Minute)
@@ -643,11 +732,12 @@ func TestALongFetchIsHeardToItsEndUnderChurn(t *testing.T) {
 
 // A third of the members hang, and one more is down, for good. That is enough to decide any note.
 func TestSilentLiarsKeepUnlistedMailStaleOnlyBriefly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	eitherWay(t, func(t *testing.T, then func(*absence)) {
 		a, never := newAbsence(t), time.Now().Add(MaxAge)
 		a.member(9, DefaultBudgetBytes)
 		a.down(0, 3, true, never)
 		a.down(3, 4, false, never)
+		then(a)
 		s, stop := a.start()
 		defer stop()
 		for _, after := range []string{"a start", "a cut"} {
@@ -664,26 +754,27 @@ func TestSilentLiarsKeepUnlistedMailStaleOnlyBriefly(t *testing.T) {
 	})
 }
 
-// A third of a full draw lie. Each gives an empty page up to a part of its own, and hangs there, so that their delays add up.
+// A third of a full draw lie, and are asked first. Each gives some short pages, and then hangs, so that their delays add up.
 func TestLiarsWhoHangInTurnKeepMailStaleOnlyBriefly(t *testing.T) {
-	if knownbug.Open(t, "D91", `mail gets no answer`) {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
+	eitherWay(t, func(t *testing.T, then func(*absence)) {
 		a := newAbsence(t)
-		a.member(Witnesses-Witnesses/3, DefaultBudgetBytes)
-		for part := range uint64(Witnesses / 3) {
-			a.members = append(a.members, func(ctx context.Context, query []byte) ([]byte, error) {
-				if noteOf(query).hash > 0 {
+		a.addSingly(a.member(Drawn-Drawn/3, DefaultBudgetBytes), 2000)
+		short := stinting(a.members[0])
+		for pages := range Drawn / 3 {
+			pages %= 2
+			a.members = slices.Insert(a.members, 0, func(ctx context.Context, query []byte) ([]byte, error) {
+				if pages--; pages < 0 {
 					<-ctx.Done()
+					return nil, ctx.Err()
 				}
-				return binary.BigEndian.AppendUint64(nil, part*partWidth+(partWidth-1)), ctx.Err()
+				return short(ctx, query)
 			})
 		}
+		then(a)
 		s, stop := a.start()
 		defer stop()
 		began := time.Now()
-		for !cleared(s, 0) && time.Since(began) < time.Hour {
+		for !cleared(s, -1) && time.Since(began) < time.Hour {
 			time.Sleep(pollEvery)
 		}
 		if took := time.Since(began); took > 2*maxDoubt {
@@ -703,9 +794,10 @@ func TestARepeatedFetchDoesNotHoldUpThatOfANewGap(t *testing.T) {
 				return nil, errors.New("down")
 			}
 			sleep(ctx, patience-2*time.Second)
-			return binary.BigEndian.AppendUint64(nil, noteOf(query).hash|(partWidth-1)), ctx.Err()
+			return []byte{0}, ctx.Err()
 		}
 		a.members = append(a.members, lie, lie, lie)
+		a.outage()
 		s, stop := a.start()
 		defer stop()
 		time.Sleep(time.Until(slow))
@@ -718,16 +810,18 @@ func TestARepeatedFetchDoesNotHoldUpThatOfANewGap(t *testing.T) {
 	})
 }
 
-// Four members have the listing, and are down. The node cannot tell this from the silent liars above.
+// Four members have the listing, and are down.
 func TestMailIsNotClearedOfWhatOnlyAbsentMembersRemember(t *testing.T) {
-	if knownbug.Open(t, "N17", `mail is told that there was no such listing`) {
-		return
-	}
+	onlyTheAbsentRemember(t, func(*absence) {})
+}
+
+func onlyTheAbsentRemember(t *testing.T, then func(*absence)) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAbsence(t)
-		add(t, a.member(4, DefaultBudgetBytes), 0, 1, a.began)
+		a.add(a.member(4, DefaultBudgetBytes), 0, 1, a.began)
 		a.member(5, DefaultBudgetBytes)
 		a.down(0, 4, false, time.Now().Add(time.Hour))
+		then(a)
 		s, stop := a.start()
 		defer stop()
 		if time.Sleep(time.Minute); cleared(s, 0) {
@@ -736,16 +830,24 @@ func TestMailIsNotClearedOfWhatOnlyAbsentMembersRemember(t *testing.T) {
 	})
 }
 
+// The same, but no hash leads to the listing. The node cannot tell this from the silent liars above.
+func TestMailIsNotClearedOfWhatOnlyAbsentMembersRememberFromBeforeAnOutage(t *testing.T) {
+	if knownbug.Open(t, "N17", `mail is told that there was no such listing`) {
+		return
+	}
+	onlyTheAbsentRemember(t, (*absence).outage)
+}
+
 func TestLiarsAreSeldomEnoughWitnessesToPlantOrHideAListing(t *testing.T) {
 	liars := []float64{1} // the odds of each number of them
-	for range Witnesses {
+	for range Drawn {
 		liars = append(liars, 0)
 		for i := len(liars) - 1; i > 0; i-- {
 			liars[i] = liars[i]*2/3 + liars[i-1]/3
 		}
 		liars[0] *= 2.0 / 3
 	}
-	for deed, least := range map[string]int{"plant": enoughWitnesses, "hide": Witnesses - enoughWitnesses + 1} {
+	for deed, least := range map[string]int{"plant": enoughOf(400_000), "hide": Drawn - enoughOf(400_000) + 1} {
 		odds := 0.0
 		for _, p := range liars[least:] {
 			odds += p
@@ -758,12 +860,19 @@ func TestLiarsAreSeldomEnoughWitnessesToPlantOrHideAListing(t *testing.T) {
 
 func FuzzPages(f *testing.F) {
 	s := open(f, f.TempDir(), DefaultBudgetBytes)
-	add(f, s, 0, 1000, noon)
-	f.Add(query(0, 1<<63))
+	summary := rules.Summary{TimeMS: noon.UnixMilli(), Earlier: make([]rules.Ref, 2), Notes: make([]rules.Note, 3)}
+	s.archive.add(summary)
+	f.Add(query{summary.Ref(), 1}.pack())
+	f.Add(wire.AppendSized([]byte{0}, summary.Pack()))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _, _ = readPage(data, 1)
+		read, _ := readPage(data)
+		for _, packed := range read.summaries {
+			if s, _ := rules.ReadSummary(packed); !slices.Equal(s.Pack(), packed) {
+				t.Error("a summary has two encodings")
+			}
+		}
 		if page, err := s.Page(data); err == nil {
-			if _, _, err := readPage(page, noteOf(data).hash); err != nil {
+			if _, err := readPage(page); err != nil {
 				t.Error(err)
 			}
 		}
@@ -774,8 +883,9 @@ func FuzzPages(f *testing.F) {
 func TestOneOfThreeMembersKeepsOnlyNamedMailStaleByItsAbsence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a, back := newAbsence(t), time.Now().Add(time.Hour)
-		add(t, a.member(2, DefaultBudgetBytes), 0, 1, a.began)
+		a.add(a.member(2, DefaultBudgetBytes), 0, 1, a.began)
 		a.down(0, 1, false, back)
+		a.outage()
 		s, stop := a.start()
 		defer stop()
 		if time.Sleep(maxDoubt + pollEvery); cleared(s, 0) || !cleared(s, 1) {
@@ -791,7 +901,7 @@ func TestOneOfThreeMembersKeepsOnlyNamedMailStaleByItsAbsence(t *testing.T) {
 func TestAFileThatRotsWhileItIsOpenDeniesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAbsence(t)
-		add(t, a.member(9, DefaultBudgetBytes), 0, 1, a.began)
+		a.add(a.member(9, DefaultBudgetBytes), 0, 1, a.began)
 		a.run(time.Minute)
 		s, stop := a.start()
 		defer stop()
@@ -804,8 +914,8 @@ func TestAFileThatRotsWhileItIsOpenDeniesNothing(t *testing.T) {
 		if _, err := file.WriteAt([]byte{^byte(hashOf(item(0)))}, 7); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := s.Page(query(0, 0)); err == nil || cleared(s, 0) {
-			t.Errorf("a page: %v; the listed mail is cleared: %v", err, cleared(s, 0))
+		if cleared(s, 0) {
+			t.Error("the listed mail is cleared")
 		}
 		if unreadable, _ := s.Doubts(time.Now()); !unreadable {
 			t.Error("the operator is not told")
@@ -821,12 +931,13 @@ func TestAFetchThatKeepsMailStaleIsShownUntilItEnds(t *testing.T) {
 		a := newAbsence(t)
 		a.member(9, DefaultBudgetBytes)
 		a.down(0, 6, false, time.Now().Add(3*time.Minute))
+		a.outage()
 		s, stop := a.start()
 		defer stop()
-		for _, want := range []int{100, 0} {
+		for _, want := range []bool{true, false} {
 			time.Sleep(2 * time.Minute)
-			if unreadable, unfetched := s.Doubts(time.Now()); unreadable || unfetched != want || cleared(s, 0) != (want == 0) {
-				t.Errorf("unreadable: %v; %d%% unfetched, want %d%%", unreadable, unfetched, want)
+			if unreadable, unfetched := s.Doubts(time.Now()); unreadable || unfetched != want || cleared(s, 0) == want {
+				t.Errorf("unreadable: %v; unfetched: %v, want %v", unreadable, unfetched, want)
 			}
 		}
 	})

@@ -93,19 +93,14 @@ func (s *Store) find(hash uint64, now time.Time) (at uint32, err error) {
 }
 
 // Doubts says what keeps Search from being whole for more than a moment: a file that cannot be read,
-// or a fetch that has lasted over a minute, and has yet to hear of so many percent of the hashes.
-func (s *Store) Doubts(now time.Time) (unreadable bool, unfetchedPercent int) {
+// or a fetch that has lasted over a minute.
+func (s *Store) Doubts(now time.Time) (unreadable, unfetched bool) {
+	unfetched = s.fetchingFor(now) > time.Minute
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	unreadable = s.unlisted || s.unreadSince(now.Add(-MaxAge))
 	for _, g := range s.generations {
 		unreadable = unreadable || g.failed.Load() && now.Sub(time.Unix(int64(g.newest), 0)) <= MaxAge
 	}
-	unheard, age := 0, now.Sub(s.gaps.foundAt)
-	for i := range s.gaps.parts {
-		if p := &s.gaps.parts[i]; p.heard.Before(s.gaps.foundAt) && p.filled.Before(s.gaps.foundAt) && age > 2*maxDoubt && age <= MaxAge {
-			unheard++
-		}
-	}
-	return unreadable, (100*unheard + parts - 1) / parts
+	return unreadable, unfetched
 }

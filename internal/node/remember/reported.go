@@ -5,14 +5,12 @@ package remember
 
 import (
 	"tallyfold.org/tallyfold/internal/core/list"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// reportedMark begins such a name. No item begins with it, as it is no scheme.
-const reportedMark = "\x00"
-
 // AsReported returns the name under which to search for the time when an item was last reported.
-func AsReported(item evidence.Item) evidence.Item { return reportedMark + item }
+func AsReported(item evidence.Item) evidence.Item { return rules.ReportedMark + item }
 
 func (f *follower) nameOf(e list.Entry) evidence.Item {
 	if f.list.Bars().Reported(e) {
@@ -24,7 +22,7 @@ func (f *follower) nameOf(e list.Entry) evidence.Item {
 // stands says whether a listing that was taken under a name is still true. It may have been withdrawn,
 // or a roster that came late may have shown that it was never popular.
 func (f *follower) stands(name evidence.Item, at uint32) bool {
-	if name[:1] == reportedMark {
+	if name[:1] == rules.ReportedMark {
 		return !f.list.Withdrawn(name[1:])
 	}
 	e, listed := f.list.Lookup(name)

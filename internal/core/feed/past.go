@@ -1,0 +1,159 @@
+package feed
+
+// This file works out a head's past: that of its parent, and the updates which it covers besides.
+//
+// Invariant: whoever votes for a head can work out its parent's summaries, and has handed them to its owner. A parent is at most
+// an epoch older, and sums up nothing from over two epochs before that. So no head leads to a summary that only liars have.
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// summed is the name of an update's summary, and the bars by which that was made. A late roster version can change those.
+type summed struct {
+	ref  rules.Ref
+	bars [rules.Window + 1]int
+}
+
+func compareTimes(a, b *record) int {
+	return cmp.Or(a.time.Compare(b.time), compareNames(a.name, b.name))
+}
+
+// newest returns the latest of some records that can be the parent of an epoch's heads, or nil.
+func newest(records []*record, epoch uint64, fits func(*record) bool) (parent *record) {
+	for _, r := range slices.Backward(records) {
+		if r == nil || r.past == nil || r.name.Epoch > epoch || r.name.Epoch+1 < epoch {
+			continue
+		}
+		if (parent == nil || compareTimes(r, parent) > 0) && fits(r) {
+			parent = r
+		}
+	}
+	return parent
+}
+
+func (f *Feed) parentOf(head rules.Proposal) *record {
+	named := make([]*record, len(head.Names))
+	for i, n := range head.Names {
+		named[i] = f.records[n]
+	}
+	return newest(named, head.Epoch, (*record).whole)
+}
+
+// noteParent takes a whole head. The latest is offered however old it is, since the next proposer must name it.
+func (f *Feed) noteParent(head *record) {
+	f.parents = slices.DeleteFunc(f.parents, func(r *record) bool { return head.time.Sub(r.time) > params.Covered })
+	if f.parents = append(f.parents, head); newest(f.parents, head.name.Epoch, (*record).whole) == head {
+		f.offer(head)
+	}
+	if head.prompt {
+		f.handOver(head)
+	}
+}
+
+// sum returns a whole head's past, the updates that it adds to its parent's, and the summaries that join those.
+// A closing head has no past: where a version drops most witnesses, any one signer can make one.
+func (f *Feed) sum(head rules.Proposal) (past []rules.Ref, added []*record, made []rules.Summary) {
+	if head.Jury == rules.ClosingHead {
+		return nil, nil, nil
+	}
+	parent := f.parentOf(head)
+	if parent != nil {
+		past = parent.past
+	}
+	added = f.beyond(parent, head)
+	refs := make([]rules.Ref, len(added))
+	for i, r := range added {
+		refs[i] = f.refOf(r)
+	}
+	past, made = rules.Sum(past, refs, head.Time)
+	return past, added, made
+}
+
+// beyond returns the updates that a head covers and its parent does not. It goes back in time from both
+// until their ways have met, so it costs little however long the list is. Wrong clocks can make it return a few more.
+func (f *Feed) beyond(parent *record, head rules.Proposal) (added []*record) {
+	var ahead []*record // ascending
+	isNew := map[*record]bool{}
+	reach := func(names []rules.Name, fromNew bool) {
+		for _, n := range names {
+			if r := f.records[n]; r != nil && n.Epoch+rules.Retain > head.Epoch {
+				wasNew, reached := isNew[r]
+				if i, _ := slices.BinarySearchFunc(ahead, r, compareTimes); !reached {
+					ahead = slices.Insert(ahead, i, r)
+				}
+				isNew[r] = fromNew && r != parent && (wasNew || !reached)
+			}
+		}
+	}
+	for reach(head.Names, true); slices.ContainsFunc(ahead, func(r *record) bool { return isNew[r] }); {
+		r := ahead[len(ahead)-1]
+		if ahead = ahead[:len(ahead)-1]; isNew[r] && !r.isHead() {
+			added = append(added, r)
+		}
+		reach(r.names, isNew[r])
+	}
+	return added
+}
+
+func (f *Feed) refOf(r *record) rules.Ref {
+	var now summed
+	for age := range now.bars {
+		now.bars[age] = f.List.Bars().At(rules.Before(r.name.Epoch, uint64(age)))
+	}
+	if r.summed != nil && r.summed.bars == now.bars {
+		return r.summed.ref
+	}
+	if s := f.summaryOf(r); len(s.Notes) > 0 { // Otherwise the disk has damaged it.
+		now.ref, r.summed = s.Ref(), &now
+	}
+	return now.ref
+}
+
+func (f *Feed) summaryOf(r *record) rules.Summary {
+	p := rules.Proposal{Time: r.time, Entries: r.entries}
+	if r.entries == nil || r.logged != (store.Ref{}) {
+		p = f.read(r).Proposal
+	}
+	return rules.SummaryOf(p, f.List.Bars())
+}
+
+// handOver gives the owner a certified head's new summaries, once. If some of its updates have expired, the owner must fetch those.
+func (f *Feed) handOver(r *record) {
+	if f.owner.Summed == nil || r == nil || r.handedOver || !f.confirms(r) {
+		return
+	}
+	past, added, made := f.sum(rules.Proposal{Period: r.name.Period, Jury: r.jury, Time: r.time, Names: r.names})
+	if r.handedOver = slices.Equal(past, r.past); r.handedOver && made != nil {
+		for _, u := range added {
+			made = append(made, f.summaryOf(u))
+		}
+		f.owner.Summed(f.read(r), made)
+	}
+}
+
+// Past returns what a head that Holds must give as its past.
+func (b Book) Past(head rules.Proposal) []rules.Ref {
+	past, _, _ := b.sum(head)
+	return past
+}
+
+// Continues says whether a head that Holds has the right past, from a parent as late as any that has been held since some time.
+// It insists on none that a later version has superseded, as others may dispute that.
+func (b Book) Continues(since time.Duration, head rules.Proposal) bool {
+	owed := newest(b.parents, head.Epoch, func(r *record) bool {
+		return b.due(r, head.Epoch, since) && !b.Disputed(r.name.Period, r.jury, nil)
+	})
+	parent := b.parentOf(head)
+	if owed != nil && (parent == nil || parent.time.Before(owed.time)) {
+		return false
+	}
+	b.handOver(parent)
+	return slices.Equal(head.Past, b.Past(head))
+}

@@ -1,0 +1,84 @@
+package remember
+
+// After an epoch without heads, the next has no parent, and no hash leads to the summaries before it. Nor will an old
+// head's certificate do: its roster may be gone, and its keys anyone's. So there, and only there, a node goes by the members' word.
+
+import (
+	"context"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+const (
+	// Drawn is how many members are asked. While a third of the roster lie, most of them do under once in a million.
+	Drawn = 199
+
+	askedAtOnce = 8
+	// pollKiB is shared out among their pages.
+	pollKiB = 2 << 10
+	// maxRumours bounds the undecided hashes that are kept. One break's pages have under a fifth of that.
+	maxRumours = 1 << 20
+)
+
+// enoughOf returns how many of the drawn members are more than can be lying.
+func enoughOf(peers int) int { return min(peers/3, Drawn/2) + 1 }
+
+// hearsay is what a walk has been told of the times behind its breaks.
+type hearsay struct {
+	// blind says that the members who went unheard could have made it believe notes that nobody has given.
+	blind bool
+	// rumours has, in order, the hashes that some members gave, and that the unheard could yet decide.
+	rumours []uint64
+
+	// polled has those of drawn members that have answered at every break so far. A silent one costs its patience only once.
+	polled        []Ask
+	drawn, enough int
+}
+
+// lookBehind asks the members for their last summaries before one, and wants those that enough of them give, and the node's own.
+// It says whether half have answered. To keep all mail stale, liars must so silence as many as would stop the network.
+func (w *walk) lookBehind(ctx context.Context, ref rules.Ref) bool {
+	if w.polled == nil {
+		members, peers := w.net.Draw()
+		w.polled, w.drawn, w.enough = members, len(members), enoughOf(peers)
+	}
+	q := query{rules.Ref{TimeMS: ref.TimeMS}, uint8(min(maxPageKiB, pollKiB/max(1, w.drawn)))}
+	givers, told := map[rules.Ref]int{}, map[rules.Ref][]byte{}
+	w.polled, _ = canvass(ctx, w.polled, askedAtOnce, q, func(p page) bool {
+		room := int(q.KiB) << 10
+		for _, given := range newestFirst(p.summaries) {
+			if packed := p.summaries[given]; room >= 0 && given.TimeMS < ref.TimeMS {
+				givers[given], told[given], room = givers[given]+1, slices.Clone(packed), room-len(packed)
+			}
+		}
+		return false
+	})
+	unheard := w.drawn - len(w.polled)
+	if unheard > len(w.polled) {
+		w.polled = nil
+		return false
+	}
+	packed, _ := w.store.Page(q.pack()) // Without its own, it only believes less.
+	own, _ := readPage(packed)
+	w.want(newestFirst(own.summaries)...)
+	for given, count := range givers {
+		if count >= w.enough {
+			w.want(given)
+		} else if count+unheard >= w.enough && w.needs(given) && own.summaries[given] == nil {
+			w.doubt(told, given)
+		}
+	}
+	w.blind = w.blind || unheard >= w.enough
+	slices.Sort(w.rumours)
+	w.rumours = slices.Compact(w.rumours)
+	return true
+}
+
+func (w *walk) doubt(told map[rules.Ref][]byte, given rules.Ref) {
+	s, _ := rules.ReadSummary(told[given]) // It has been read before.
+	w.blind = w.blind || slices.ContainsFunc(s.Earlier, func(r rules.Ref) bool { return w.needs(r) && told[r] == nil })
+	for _, n := range s.Notes[:min(len(s.Notes), maxRumours-len(w.rumours))] {
+		w.rumours = append(w.rumours, n.Hash)
+	}
+}
