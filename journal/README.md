@@ -147,7 +147,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
 | L3 | [Late batches multiplied, and the network stayed down](bugs/late-batches-multiplied.md) |
 | L45 | [Batches kept a slow disk behind](bugs/batches-kept-a-slow-disk-behind.md) |
-| L47 | [A long list took over ten seconds to fetch](bugs/a-long-list-took-over-ten-seconds-to-fetch.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
 | M96, M99, M114 | [The layout of a web form joined different people's enquiries](bugs/a-web-forms-layout-joined-enquiries.md) |
 | M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bugs/readers-saw-the-ninth-bcc.md) |
@@ -503,3 +502,4 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | [Strangers could crowd a neighbour's gossip out](bugs/guests-crowd-out-gossip.md) |
 | A61 to A66 | [Liars disturbed the gathering of votes for heads](bugs/liars-disturbed-the-gathering-of-votes.md) |
 | D91 | [Liars stretched the fetch that mail waits for](bugs/liars-stretch-the-fetch-that-mail-waits-for.md) |
+| L47 | [A long list took over ten seconds to fetch](bugs/a-long-list-took-over-ten-seconds-to-fetch.md) |

@@ -61,3 +61,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `remember.TestMailIsNotClearedWhileABusyNetworksListingsAreFetched` | nothing is denied in a long fetch, and other mail is answered | A million listings, as 120,000 now come in seconds. It wanted a quarter of other mail answered halfway; none is now, and it wants all a minute later | not yet read |
 | `remember`: `TestAStoreThatIsNotOpenDeniesNothing`, `TestAFileThatRotsWhileItIsOpenDeniesNothing`, `TestAnUnreadableFileIsNotDeniedAndIsFetchedAgainOnceDeleted` | a page leaves nothing out | Pages come from the summaries' files. So the first takes a whole page as well as none, the second no longer asks for one, and the third makes both files unreadable. `TestADamagedArchiveIsMendedWhileMailIsAnswered` is new | not yet read |
 | `remember.TestMailIsNotClearedOfWhatOnlyAbsentMembersRemember` (N17) | as named | Its mark is off. The same scene after an outage is a new marked test | not yet read |
+| `ambush`: `TestAPeerFetchesALongListWithinTenSeconds`, `TestAPeerFetchesAVeryLongListWithinTenSeconds` (L47) | catching up in 10 s | The same scenes and limits, and the mark is off. That the list is long is now shown by the updates that the peer is sent, since it checks few of them first | not yet read |

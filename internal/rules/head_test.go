@@ -50,6 +50,15 @@ func TestWhatEachKindOfHeadTakes(t *testing.T) {
 	}
 }
 
+// An absent member that is no witness may have what all the witnesses have lost.
+func TestTheUnsoundVotesOfAllWitnessesAreNotThoseOfAllMembers(t *testing.T) {
+	n := rulestest.New(1500)
+	head, witnesses := n.Head(rules.FirmHead, rulestest.Start), n.Witnesses(1)
+	if n.Suffice(witnesses, rules.FirmHead, n.HeadVotes(head, nil, witnesses.Jurors)) {
+		t.Error("they make a firm head")
+	}
+}
+
 func TestACertificateSignsWhoIsSound(t *testing.T) {
 	n := rulestest.NewWith(sig.NewEd25519(), 7)
 	ids, head := n.Roster.IDs(), n.Head(rules.FirmHead, rulestest.Start)

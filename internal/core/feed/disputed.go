@@ -118,6 +118,9 @@ func (f *Feed) Seconded(u rules.Update, name rules.Name, rank int) bool {
 
 func (f *Feed) inDispute(r *record) bool { return f.Disputed(r.name.Period, r.jury, r.signers) }
 
+// superseded says whether a later version governs a period's epoch. Only then can one of its updates be disputed.
+func (f *Feed) superseded(p wire.Period, jury int) bool { return f.Disputed(p, jury, nil) }
+
 // confirms says whether a record is a head on whose word a disputed update is listed.
 func (f *Feed) confirms(r *record) bool {
 	return r.isHead() && r.whole() && r.signers != nil && !f.inDispute(r)
@@ -156,7 +159,7 @@ func (f *Feed) Review() {
 	for _, name := range slices.SortedFunc(maps.Keys(f.records), compareNames) {
 		if r := f.records[name]; f.confirms(r) {
 			f.cover(name)
-		} else if !r.isHead() && r.signers != nil && f.unlisted[name] == nil {
+		} else if !r.isHead() && f.postponed.byName[name].bytes == 0 && f.unlisted[name] == nil {
 			listed = append(listed, r)
 		}
 	}

@@ -148,7 +148,7 @@ func (b Book) Past(head rules.Proposal) []rules.Ref {
 // It insists on none that a later version has superseded, as others may dispute that.
 func (b Book) Continues(since time.Duration, head rules.Proposal) bool {
 	owed := newest(b.parents, head.Epoch, func(r *record) bool {
-		return b.due(r, head.Epoch, since) && !b.Disputed(r.name.Period, r.jury, nil)
+		return b.due(r, head.Epoch, since) && !b.superseded(r.name.Period, r.jury)
 	})
 	parent := b.parentOf(head)
 	if owed != nil && (parent == nil || parent.time.Before(owed.time)) {

@@ -12,58 +12,87 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// postponed is the updates whose certificates are to be checked once the peer has caught up. About half of what it
-// fetches is old heads and pulses, and entries that later ones have raised. Those matter only to the wholeness of a head.
+// HashedNote is the kind of the record of an update that was taken by its hash. Its certificate may be false.
+const HashedNote = wire.Proposal
+
+// postponed is the old updates whose certificates are to be checked once the peer has caught up.
 //
-// Invariant: such an update is not logged, listed or served. It enters the ledger only
-// if a certified head leads to its name, which shows that an honest witness had it.
+// Invariant: such an update is served to nobody. It enters the ledger only if a certified head leads to its name, which
+// shows that an honest witness had it. If it adds to the list, that head must be trusted, and the update is synced first.
 type postponed struct {
 	byName map[rules.Name]unchecked
 	order  flow.FIFO[rules.Name]
-	bytes  int
+	// bytes leaves out those that are logged. Liars cannot add to them.
+	bytes int
 }
 
 type unchecked struct {
 	wire.Message
 	from roster.ID
+	// bytes is 0 if it is logged.
+	bytes int
 }
 
-// Postpone takes a fetched update unchecked, and says whether it did. Beyond params.WaitingBytes it takes none.
+// Postpone takes a fetched update unchecked, and says whether it did.
 func (f *Feed) Postpone(now role.Moment, from roster.ID, m wire.Message, u rules.Update) bool {
 	adds := func(e rules.Entry) bool { return !f.List.Has(e) }
-	p := &f.postponed
-	if now.Wall.Sub(u.Time) < params.Fresh || p.bytes >= params.WaitingBytes || slices.ContainsFunc(u.Entries, adds) {
+	if now.Wall.Sub(u.Time) < params.Fresh || u.IsHead() && u.Time.After(f.Newest) { // That may lead to all the others.
 		return false
 	}
-	name := u.Name()
-	p.byName[name], p.bytes = unchecked{m, from}, p.bytes+flow.Overhead+len(m.Body)
+	name, since := u.Name(), now.Mono-params.OweAfter
+	trusted := slices.ContainsFunc(f.waiting[name], func(head *record) bool { return head.trusted })
+	switch {
+	case !slices.ContainsFunc(u.Entries, adds) && f.postponed.bytes < params.WaitingBytes:
+		if f.postpone(name, unchecked{m, from, flow.Overhead + len(m.Body)}); len(f.waiting[name]) > 0 {
+			f.enterPostponed(name, since, trusted)
+		}
+		return true
+	case !trusted || f.superseded(u.Period, u.Jury):
+		return false
+	}
+	_, logged := f.disk.Append(wire.Message{Kind: HashedNote, Period: m.Period, Body: m.Body})
+	if logged {
+		f.postpone(name, unchecked{m, from, 0})
+		f.unsynced.Push(arrival{mark: f.disk.Appended(), update: rules.Update{Proposal: u.Proposal}, name: name, came: now.Mono, since: since, trusted: true})
+		f.taken++
+	}
+	return logged
+}
+
+// ReplayHashed takes a HashedNote from the log.
+func (f *Feed) ReplayHashed(m wire.Message) {
+	m.Kind, m.Body = wire.Update, slices.Clone(m.Body)
+	if u, err := rules.ReadUpdate(m); err == nil && f.records[u.Name()] == nil {
+		f.postpone(u.Name(), unchecked{m, f.owner.Self, 0})
+		f.show(arrival{update: rules.Update{Proposal: u.Proposal}, name: u.Name(), since: -params.OweAfter})
+	}
+}
+
+func (f *Feed) postpone(name rules.Name, u unchecked) {
+	p := &f.postponed
+	p.byName[name], p.bytes = u, p.bytes+u.bytes
 	p.order.Push(name)
 	f.Updates.Dismiss(name.Period, NameOf(name.Digest))
-	if len(f.waiting[name]) > 0 {
-		f.enterPostponed(name, now.Mono-params.OweAfter)
-	}
-	return true
 }
 
 // enterPostponed is for a name that a head leads to.
-func (f *Feed) enterPostponed(name rules.Name, since time.Duration) {
-	if m, has := f.postponed.byName[name]; has && f.records[name] == nil {
+func (f *Feed) enterPostponed(name rules.Name, since time.Duration, trusted bool) {
+	if m := f.postponed.byName[name]; m.bytes > 0 && f.records[name] == nil {
 		u, _ := rules.ReadUpdate(m.Message) // It has been read before.
-		u.Certificate, u.Unsound = rules.Certificate{}, rules.Certificate{}
-		f.enter(arrival{update: u, name: name, since: since})
+		f.enter(arrival{update: rules.Update{Proposal: u.Proposal}, name: name, since: since, made: -params.Fresh, trusted: trusted})
 	}
 }
 
 // Resume gives back the update that was postponed first, to be taken as if it had just come. If it is false, it is fetched again.
 func (f *Feed) Resume() (from roster.ID, m wire.Message, found bool) {
-	p := &f.postponed
-	if p.order.Len() == 0 {
-		return 0, m, false
+	for p := &f.postponed; p.order.Len() > 0; {
+		name := p.order.Pop()
+		u := p.byName[name]
+		delete(p.byName, name)
+		if p.bytes -= u.bytes; f.records[name] == nil || f.records[name].signers == nil { // The log may have had a checked copy too.
+			f.Updates.Forget(name.Period, NameOf(name.Digest))
+			return u.from, u.Message, true
+		}
 	}
-	name := p.order.Pop()
-	u := p.byName[name]
-	delete(p.byName, name)
-	p.bytes -= flow.Overhead + len(u.Body)
-	f.Updates.Forget(name.Period, NameOf(name.Digest))
-	return u.from, u.Message, true
+	return 0, m, false
 }

@@ -115,6 +115,23 @@ func TestAHeadGetsNoVoteIfItLeavesOutOrMakesUp(t *testing.T) {
 	}
 }
 
+// Or it could let peers deny an entry for 25 s, and not 21.
+func TestAHeadThatIsDatedAheadMustCoverMore(t *testing.T) {
+	s := besiege(t)
+	s.say(s.crew[0], s.hoarded(0, s.entry()).Message(), s.honest...)
+	s.run(params.OweAfter - 3*time.Second)
+	votes := func(ahead time.Duration) int {
+		return s.askFor(time.Second/2, func() rules.Proposal {
+			head := s.child(s.parent(0))
+			head.Time = head.Time.Add(ahead)
+			return head
+		})
+	}
+	if ahead, timely := votes(3500*time.Millisecond), votes(0); ahead > 0 || timely == 0 {
+		t.Errorf("of two heads that leave a recent update out, the one dated ahead got %d votes, and the other %d", ahead, timely)
+	}
+}
+
 // It takes a captured jury, or the loss of every copy of an update.
 func TestACertifiedHeadThatNamesNothingRealMakesNobodyStale(t *testing.T) {
 	s := besiege(t)
