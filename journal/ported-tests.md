@@ -62,3 +62,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `remember`: `TestAStoreThatIsNotOpenDeniesNothing`, `TestAFileThatRotsWhileItIsOpenDeniesNothing`, `TestAnUnreadableFileIsNotDeniedAndIsFetchedAgainOnceDeleted` | a page leaves nothing out | Pages come from the summaries' files. So the first takes a whole page as well as none, the second no longer asks for one, and the third makes both files unreadable. `TestADamagedArchiveIsMendedWhileMailIsAnswered` is new | not yet read |
 | `remember.TestMailIsNotClearedOfWhatOnlyAbsentMembersRemember` (N17) | as named | Its mark is off. The same scene after an outage is a new marked test | not yet read |
 | `ambush`: `TestAPeerFetchesALongListWithinTenSeconds`, `TestAPeerFetchesAVeryLongListWithinTenSeconds` (L47) | catching up in 10 s | The same scenes and limits, and the mark is off. That the list is long is now shown by the updates that the peer is sent, since it checks few of them first | not yet read |
+| `ambush.TestRestartsInTurnAreNoOutage` (since 958722a) | how long restarts stop denials | The same limits. A small network is now founded 3 s sooner, which moved the faults but not the ends of the epochs. They are pinned to the times that they had | not yet read |

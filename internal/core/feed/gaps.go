@@ -59,7 +59,8 @@ func (f *Feed) FindGaps(now role.Moment, r *roster.Roster, neighbours []roster.I
 	f.pass(&f.levelWithAll, now.Mono, c.level == c.all)
 	f.vouchedLately = c.lately > 0 && 2*(c.vouching-c.lately) < c.all
 	f.levelWithNearlyAll = c.all-c.level <= c.all/params.CutShare
-	f.Standing.Gaps = f.hasGaps(now, c)
+	_, isMember := r.Member(f.owner.Self)
+	f.Standing.Gaps = f.hasGaps(now, c, isMember && c.level == r.Len()-1)
 	wasOutvoted := f.outvoted
 	if f.outvoted = !f.Standing.Gaps && 2*(c.level+c.lingering) < c.all; wasOutvoted && !f.outvoted {
 		f.catchUpAgain() // What has ended the doubt may not be synced yet.
@@ -106,12 +107,12 @@ func (f *Feed) compare(now role.Moment, neighbours []roster.ID, heard func(roste
 // hasGaps wants the peer to be level with most of its neighbours. After a start or a cut those may be liars and
 // peers that are behind too, so then it also waits for every neighbour that is still serving it, and for its own disk.
 //
-// A neighbour that has just started may have an empty disk, and be about to fetch from peers farther off. So a starting peer
+// A neighbour that has just started may have an empty disk, and be about to fetch from peers farther off, if there are any. So a starting peer
 // waits for more while most of its neighbours are such. It cannot wait for ever: after a total outage they all are.
-func (f *Feed) hasGaps(now role.Moment, c comparison) bool {
+func (f *Feed) hasGaps(now role.Moment, c comparison, levelWithEveryMember bool) bool {
 	hadGaps := f.Standing.Gaps
 	most := c.level > 0 && 2*(c.level+c.lingering+c.disputing) >= c.all
-	unsure := f.caughtUpIn == 0 && 2*c.vouching < c.all
+	unsure := f.caughtUpIn == 0 && 2*c.vouching < c.all && !levelWithEveryMember
 	patient := f.patient(now, most)
 	waiting := patient && (c.awaited || unsure)
 	if f.pass(&f.levelWithMost, now.Mono, most && !waiting); !f.levelWithMost.reached {

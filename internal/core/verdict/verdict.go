@@ -157,7 +157,7 @@ func (e Evidence) restores(lostAt time.Duration) bool {
 }
 
 // isFirm says whether the firm head still speaks for the witnesses. A later bare one shows that they can do no better.
-// But liars can leave votes out of that, so unless most are unsound, the next firm head is first given time to come.
+// But liars can leave votes out of that, so unless most have since become unsound, the next firm head is first given time to come.
 func (e Evidence) isFirm() bool {
 	switch {
 	case e.Now.Mono > e.Firm.FreshUntil():
@@ -165,8 +165,8 @@ func (e Evidence) isFirm() bool {
 	case e.Newest == e.Firm:
 		return e.Now.Mono <= e.Firm.Came+params.Firm
 	}
-	mostAreUnsound := e.Newest.Update().Unsound.Count() >= e.Newest.Signers().Majority()
-	return !mostAreUnsound && e.Now.Mono <= e.Firm.Came+params.Silence
+	unsound := func(h *Head) bool { return h.Update().Unsound.Count() >= h.Signers().Majority() }
+	return (unsound(e.Firm) || !unsound(e.Newest)) && e.Now.Mono <= e.Firm.Came+params.Silence
 }
 
 func (v Verdict) doubt(e Evidence) string {

@@ -91,6 +91,7 @@ func TestWhenAPeerMayDeny(t *testing.T) {
 		{"a liar's bare head", "", []change{vouched, firm(s), has(head(rules.BareHead, 3*s, ids[:2], ids[2:4]))}},
 		{"only bare heads since", verdict.NoFirmHead, []change{vouched, firm(s), has(head(rules.BareHead, 6*s, ids[:4], nil))}},
 		{"most have restarted", verdict.NoFirmHead, []change{vouched, firm(s), has(head(rules.BareHead, 3*s, nil, ids[:4]))}},
+		{"a bare head of the same outage", "", []change{levelWithAll, has(head(rules.FirmHead, s, nil, ids)), has(head(rules.BareHead, 2*s, nil, ids[:4]))}},
 		{"a cut", verdict.WasCutOff, []change{vouched, firm(s), at(2 * s), cutOff, back}},
 		{"a cut, and their word", "", []change{vouched, firm(s), at(2 * s), cutOff, back, vouched, alone}},
 		{"a cut, and a new head", "", []change{vouched, firm(s), at(2 * s), cutOff, back, firm(3 * s)}},

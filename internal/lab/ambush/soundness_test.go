@@ -154,6 +154,7 @@ func TestRestartsInTurnAreNoOutage(t *testing.T) {
 	} {
 		t.Run(tc.name, func(t *testing.T) {
 			w := newTown(t, tc.peers, tc.epoch)
+			w.run(5750*time.Millisecond - w.elapsed) // A long outage ends with an epoch, so its length depends on when it begins.
 			honest, rare := w.Roster.IDs()[tc.away:], w.claimAt(0)
 			w.kill(w.Roster.IDs()[:tc.away]...)
 			w.run(10 * s)
