@@ -130,6 +130,22 @@ def witnessed(h: History) -> Cases:
             yield both(a.code == 200, lambda: f"node {a.node} answered {a.code} {a.body.get('error')} {h.when(a.asked)}, for a head that it had just named")
 
 
+@rule
+def recalled(h: History) -> Cases:
+    """head-8. A node remembers each lapsed listing that a head covered, though it was away or lost its disk; or it says that it cannot tell yet."""
+    covers = coverage(h)
+    counted = {item: epoch for name in h.record.heads for item, _, epoch in covers[name]}
+    for a in denials(h):
+        accounted = a.entries.keys() | a.remembered | a.unread | a.cleared | a.doubted
+        missing = [item[:12] for item in a.asking if counted.get(item, math.inf) + 3 < a.epoch and item not in accounted]
+        yield both(not missing, lambda: f"node {a.node} had no memory of {len(missing)} listings {h.when(a.asked)}: {missing[:2]}")
+
+
+@plant("recalled")
+def forget_what_lapsed(h: History) -> None:
+    next(calm(h, "view")).remembered = set()
+
+
 @plant("headed")
 def deny_on_an_old_head(h: History) -> None:
     next(calm(h, "view")).body["head"]["time_ms"] -= 1000 * FRESH_S
@@ -202,3 +218,18 @@ async def shifting(net: Network, c: Clients, dice: Random) -> None:
             await earlier.__aexit__(None, None, None)
         await gather(*(c.look(n) for n in sides[1]))
     await cut.__aexit__(None, None, None)
+
+
+@scene(24)
+async def slept_through(net: Network, c: Clients, dice: Random) -> None:
+    """A sixth lie. Four nodes and a follower miss some listings' whole lives: one is paused, one cut off, and the rest are down. Two of those lose their disks."""
+    await net.corrupt(dice.sample(net.all, 4))
+    await net.follow(1)
+    paused, cut, *down = dice.sample(net.honest, 4) + net.followers
+    c.begin()
+    for name in "vouch", "tease":
+        net.attack(name)
+    await sleep(2)
+    async with net.paused([paused]), net.cut([cut]), net.killed(down):
+        net.lose_disks(down[1:])
+        await sleep(4.3 * EPOCH_S)
