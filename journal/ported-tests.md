@@ -43,23 +43,23 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestARepeatIsBatchedOnlyAsARetry`, `TestARepeatIsBatchedOnceForEachLink` | repeats must not buy batches, nor use up the holder's own retry | `TestARepeatIsNeverBatched` sends the same messages. It allows no second batch at all, and at most a receipt a turn. The holder's and a later carried ask must each bring a receipt in the same 6 s. | read: yes for batches. A liar now gets a receipt sent in each turn, where it got two in 20 s |
 | `ambush.TestAnOldRostersReceiptIsNotTheNewOnes` | a receipt of one roster version must not pass under the next | In one committee a holder now seals its own reports, so no receipt crosses a link. The liar replays the one that the holder has. The assertions are the same. | read: yes |
 | `ambush/crowding_test.go`: all five tests | a holder whose room is used up is still counted | Rooms are 75 times the planned mail, not 33. So the spammer sends 5,400 messages, not 2,400, and 1,200 are replayed, not 500. | read: yes; the floods grew as the rooms did |
-| `ambush.TestALiarCannotHaveAHolderFloodItsCommittee` | a padded receipt must not multiply a holder's copies | The same assertions. The home's batches are delayed by 3 s, since a spare could now reach every member before the probes, and then nothing was sent again at all. | not yet read |
-| `ambush.TestAHolderInALargeNetworkFollowsItsFailedHomes`, `TestACongestedHolderFollowsItsFailedKeepersWithinAnEpoch` | a saved report goes on when its keepers fail | The same bodies. Their driver, `loneReporter`, now answers a probe beyond the twin as an honest member does, since a report that slides is named before it is sent. | not yet read |
-| `reporter`'s transcripts `lookout` and `lost-home` | lookouts and following | Both mechanisms are gone. `lost-home` shows slides, and `TestLiarsCannotHideThatBothKeepersHaveFailed` is unchanged. | not yet read |
+| `ambush.TestALiarCannotHaveAHolderFloodItsCommittee` | a padded receipt must not multiply a holder's copies | The same assertions. The home's batches are delayed by 3 s, since a spare could now reach every member before the probes, and then nothing was sent again at all. | read: yes |
+| `ambush.TestAHolderInALargeNetworkFollowsItsFailedHomes`, `TestACongestedHolderFollowsItsFailedKeepersWithinAnEpoch` | a saved report goes on when its keepers fail | The same bodies. Their driver, `loneReporter`, now answers a probe beyond the twin as an honest member does, since a report that slides is named before it is sent. | read: yes |
+| `reporter`'s transcripts `lookout` and `lost-home` | lookouts and following | Both mechanisms are gone. `lost-home` shows slides, and `TestLiarsCannotHideThatBothKeepersHaveFailed` is unchanged. | read: yes |
 | `member.TestAFloodOnOneLinkDelaysNoOtherReport` | a quiet holder is in the first batch | The same assertion. The clock now moves on first, as those reports are spares at that member. | read: yes |
 | `registry.TestAttendance`, "most are lost" | five of nine are dropped when four check in | Those four may be three liars and one more, which is R16 itself. Now nobody may be dropped then, and four of nine must be. `TestARollThatReachesFewDropsNobody` has the liars check in too. Other tests' check-ins now report a search. | read: weaker by design: when over half go for good, an operator must now sign a version. The guide says so, and exactly half still recover by themselves |
 | `service.TestAnAuthorityVotesAgainAfterAReboot`, `TestAuthoritiesWhoseFoldersChangeHandsGoOn`, `TestABackupByHardLinksIsACopyThoughItIsPutBackFileByFile` | authorities with no memo go on with no operator | The same, but half of the members check in: with none, the scene is that of R110. They also do so, naming the old version, in the tests of copies and in `forkOfFour`, lest their silence be what prevents the fork. | read: weaker by design, as they now wait for members. The tests of forks are stricter |
-| `browser.TestTheStatusPage` | the page says what a listing by claims rests on | The same scene. Four claims among seven are more than can be lying, so it expects those words, and not "advisory" | not yet read |
-| planted bug "a full list takes no more entries" | a flood must not fill the list | The same bug and scene. The invariant of heads now ends the run before the checker speaks, so that is the message expected | not yet read |
-| `e2e/mail`: `TestListedMailIsDeliveredWhileTheNodeOrTheMilterFails`, the first three tests of `milter_test.go`, and `TestRspamdReportsAndScoresKeys`; `milter.TestActions` and two more there | listed mail is refused where the operator chooses, and never during a fault | Only reports of spam refuse mail now, so the campaign is reported as spam before a refusal is expected. Faults, waits and assertions are the same. Mail that is only `popular` must be delivered; a signed original of a reported clone is `suspect`; Rspamd may greylist at a score of 4 | not yet read |
-| `ambush.TestAHolderWithSlowLinksRetriesAboutAsSoonAsOthers`, `...AsSoonAfterItsListWasOld`; the verb `congest` in transcripts | a holder with full links must not put its retry off | `Pressed` takes the place of `Congested`, with the same limits. The reporter no longer knows whether its list was old, so the second test had become the first, and is gone. | not yet read |
-| `route.TestAPeerIsCongestedOnlyWhileMostOfItsLinksAreSlow` | a third of the links cannot congest a peer | `TestLinksAreFullOnlyWhileMostAreSlow` asks the same of `Load.Full`, which must end after 2 s, not 10. | not yet read |
-| `role.TestAWaitFollowsProgressForHalfAnEpochAtMost` | a wait ends however slow progress is | `...HalfAnEpochMoreAtMost`. The bound is looser: halfway from the wait's length to an epoch's, so that staggered waits stay staggered. | not yet read |
-| `ambush`: `TestAHeadGetsNoVoteIfItLeavesOutOrMakesUp`, `TestWhatAVotedHeadNamesSpreadsAtOnce`, `TestWipedWitnessesVoteForNoHeadThatLeavesOut`, `TestARankThatHidesItsUpdatesGetsFewVotesForNothingNew` | what a head must name, and how often it gets votes | The same assertions. The liar's heads now have a true past, and in the first three a recent parent that covers nothing | not yet read |
-| `remember/missed_test.go`, all that are not named below | a missed listing is fetched, and not denied meanwhile | The same scenes and limits, with members that keep summaries. Those about undecided notes play after an outage, where there is still a poll; those that call `eitherWay` play with and without one. `TestOnlyWhatMayHaveBeenMissedIsAskedFor` wants one query, where it wanted nine | not yet read |
-| `remember`: `TestLiarsNeitherPlantNorHideAMissedListing`, `TestSlowLiarsDoNotStretchAFetch`, `TestFastLiarsDoNotStretchAFetch`, `TestLiarsWhoHangInTurnKeepMailStaleOnlyBriefly` (D91), `TestLiarsKeepUnlistedMailStaleOnlyBriefly`, `TestARepeatedFetchDoesNotHoldUpThatOfANewGap` | liars plant, hide and stretch nothing | The same limits, with the lies written for pages of summaries. In the first four the liars are now asked first, and have a chain to stretch. D91's mark is off | not yet read |
-| `remember.TestMailIsNotClearedWhileABusyNetworksListingsAreFetched` | nothing is denied in a long fetch, and other mail is answered | A million listings, as 120,000 now come in seconds. It wanted a quarter of other mail answered halfway; none is now, and it wants all a minute later | not yet read |
-| `remember`: `TestAStoreThatIsNotOpenDeniesNothing`, `TestAFileThatRotsWhileItIsOpenDeniesNothing`, `TestAnUnreadableFileIsNotDeniedAndIsFetchedAgainOnceDeleted` | a page leaves nothing out | Pages come from the summaries' files. So the first takes a whole page as well as none, the second no longer asks for one, and the third makes both files unreadable. `TestADamagedArchiveIsMendedWhileMailIsAnswered` is new | not yet read |
-| `remember.TestMailIsNotClearedOfWhatOnlyAbsentMembersRemember` (N17) | as named | Its mark is off. The same scene after an outage is a new marked test | not yet read |
-| `ambush`: `TestAPeerFetchesALongListWithinTenSeconds`, `TestAPeerFetchesAVeryLongListWithinTenSeconds` (L47) | catching up in 10 s | The same scenes and limits, and the mark is off. That the list is long is now shown by the updates that the peer is sent, since it checks few of them first | not yet read |
-| `ambush.TestRestartsInTurnAreNoOutage` (since 958722a) | how long restarts stop denials | The same limits. A small network is now founded 3 s sooner, which moved the faults but not the ends of the epochs. They are pinned to the times that they had | not yet read |
+| `browser.TestTheStatusPage` | the page says what a listing by claims rests on | The same scene. Four claims among seven are more than can be lying, so it expects those words, and not "advisory" | read: yes |
+| planted bug "a full list takes no more entries" | a flood must not fill the list | The same bug and scene. The invariant of heads now ends the run before the checker speaks, so that is the message expected | read: yes, but that bug no longer shows that the key `listed` can fail under a flood |
+| `e2e/mail`: `TestListedMailIsDeliveredWhileTheNodeOrTheMilterFails`, the first three tests of `milter_test.go`, and `TestRspamdReportsAndScoresKeys`; `milter.TestActions` and two more there | listed mail is refused where the operator chooses, and never during a fault | Only reports of spam refuse mail now, so the campaign is reported as spam before a refusal is expected. Faults, waits and assertions are the same. Mail that is only `popular` must be delivered; a signed original of a reported clone is `suspect`; Rspamd may greylist at a score of 4 | read: yes, for the new rule |
+| `ambush.TestAHolderWithSlowLinksRetriesAboutAsSoonAsOthers`, `...AsSoonAfterItsListWasOld`; the verb `congest` in transcripts | a holder with full links must not put its retry off | `Pressed` takes the place of `Congested`, with the same limits. The reporter no longer knows whether its list was old, so the second test had become the first, and is gone. | read: yes |
+| `route.TestAPeerIsCongestedOnlyWhileMostOfItsLinksAreSlow` | a third of the links cannot congest a peer | `TestLinksAreFullOnlyWhileMostAreSlow` asks the same of `Load.Full`, which must end after 2 s, not 10. | read: yes |
+| `role.TestAWaitFollowsProgressForHalfAnEpochAtMost` | a wait ends however slow progress is | `...HalfAnEpochMoreAtMost`. The bound is looser: halfway from the wait's length to an epoch's, so that staggered waits stay staggered. | read: weaker by design, as it says |
+| `ambush`: `TestAHeadGetsNoVoteIfItLeavesOutOrMakesUp`, `TestWhatAVotedHeadNamesSpreadsAtOnce`, `TestWipedWitnessesVoteForNoHeadThatLeavesOut`, `TestARankThatHidesItsUpdatesGetsFewVotesForNothingNew` | what a head must name, and how often it gets votes | The same assertions. The liar's heads now have a true past, and in the first three a recent parent that covers nothing | read: yes; the true heads still get votes, so the past is not what refuses the others |
+| `remember/missed_test.go`, all that are not named below | a missed listing is fetched, and not denied meanwhile | The same scenes and limits, with members that keep summaries. Those about undecided notes play after an outage, where there is still a poll; those that call `eitherWay` play with and without one. `TestOnlyWhatMayHaveBeenMissedIsAskedFor` wants one query, where it wanted nine | read: yes |
+| `remember`: `TestLiarsNeitherPlantNorHideAMissedListing`, `TestSlowLiarsDoNotStretchAFetch`, `TestFastLiarsDoNotStretchAFetch`, `TestLiarsWhoHangInTurnKeepMailStaleOnlyBriefly` (D91), `TestLiarsKeepUnlistedMailStaleOnlyBriefly`, `TestARepeatedFetchDoesNotHoldUpThatOfANewGap` | liars plant, hide and stretch nothing | The same limits, with the lies written for pages of summaries. In the first four the liars are now asked first, and have a chain to stretch. D91's mark is off | read: yes |
+| `remember.TestMailIsNotClearedWhileABusyNetworksListingsAreFetched` | nothing is denied in a long fetch, and other mail is answered | A million listings, as 120,000 now come in seconds. It wanted a quarter of other mail answered halfway; none is now, and it wants all a minute later | read: weaker: all unlisted mail is stale for the whole of a long fetch. As strict for denials |
+| `remember`: `TestAStoreThatIsNotOpenDeniesNothing`, `TestAFileThatRotsWhileItIsOpenDeniesNothing`, `TestAnUnreadableFileIsNotDeniedAndIsFetchedAgainOnceDeleted` | a page leaves nothing out | Pages come from the summaries' files. So the first takes a whole page as well as none, the second no longer asks for one, and the third makes both files unreadable. `TestADamagedArchiveIsMendedWhileMailIsAnswered` is new | read: yes |
+| `remember.TestMailIsNotClearedOfWhatOnlyAbsentMembersRemember` (N17) | as named | Its mark is off. The same scene after an outage is a new marked test | read: yes |
+| `ambush`: `TestAPeerFetchesALongListWithinTenSeconds`, `TestAPeerFetchesAVeryLongListWithinTenSeconds` (L47) | catching up in 10 s | The same scenes and limits, and the mark is off. That the list is long is now shown by the updates that the peer is sent, since it checks few of them first | read: yes |
+| `ambush.TestRestartsInTurnAreNoOutage` (since 958722a) | how long restarts stop denials | The same limits. A small network is now founded 3 s sooner, which moved the faults but not the ends of the epochs. They are pinned to the times that they had | read: yes; it is the same scene, though its limits then hold only at that phase of an epoch |

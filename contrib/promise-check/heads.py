@@ -12,7 +12,7 @@ from clients import Clients, spawn
 from network import EPOCH_S, Network
 from plants import calm, forget, plant
 from protocol import sha
-from rules import Cases, History, both, complaint, decided, facts, lacking, rule
+from rules import SETTLE_S, Cases, History, both, complaint, decided, facts, lacking, rule
 from scenes import campaign, scene, third_of_each, without
 
 FRESH_S, SKEW_S, COVERED_S = 9, 4, 21
@@ -171,11 +171,12 @@ async def bare_heads(net: Network, c: Clients, dice: Random) -> None:
     net.back_up(order[6:7])
     async with net.killed(order[:6]):
         await sleep(12)
+        restarted = time()
         async with net.killed(order[6:8]):
             net.lose_disks(order[6:7], restore=True)
             net.lose_disks(order[7:8])
         await sleep(2.5 * EPOCH_S)
-    net.record.doubt_until = time()
+    net.record.doubt = restarted, time() + SETTLE_S
 
 
 @scene(24)
@@ -195,7 +196,7 @@ async def two_faced(net: Network, c: Clients, dice: Random) -> None:
                     net.lose_disks(few[:2])
             await sleep(2)
     # promises.md, "Time spent stale": too many were out into a fourth epoch, and the liars go on attacking (A60).
-    net.record.doubt_until = time() + 4 * EPOCH_S
+    net.record.doubt = time(), time() + 4 * EPOCH_S
 
 
 @scene(15)

@@ -133,8 +133,9 @@ async def lying_source(net: Network, c: Clients, dice: Random) -> None:
     """Half of the relays are behind each of two sources. One lies: it stamps newsletters for a third of the members, and is the first to deliver some campaigns."""
     async def stamped_twice(node: int, item: str) -> None:
         for source in gateways:
-            await c.deliver(node, item, source=source)
+            delivery = await c.deliver(node, item, source=source)
             await sleep(1)
+        await c.seek(node, item, delivery.first, dice)
 
     async def lie() -> None:
         while c.sending:

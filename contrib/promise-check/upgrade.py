@@ -61,9 +61,10 @@ async def slow_upgrade(net: Network, c: Clients, dice: Random) -> None:
     order = dice.sample(net.all, 24)
     first, second, last = order[:8], order[8:16], order[16:]
     for wave, alone in (first, first), (second, last + net.followers):
+        began = time()
         async with net.outage("cut", alone, lambda: replace(net, wave, signal.SIGTERM), lambda: None,
                               [(a, b) for a in alone for b in without(net.all, alone)]):
             await sleep(12)
     await replace(net, last + net.followers, signal.SIGTERM)
-    net.record.doubt_until = time() + SETTLE_S  # All of the larger side have restarted, and the rest were away (N85).
+    net.record.doubt = began, time() + SETTLE_S  # All of the larger side have restarted, and the rest were away (N85).
     await sleep(EPOCH_S)
