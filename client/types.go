@@ -49,7 +49,7 @@ type Verdict struct {
 	Status       string  `json:"status,omitempty" enum:"popular,reported,not_popular,stale"`
 	Count        int     `json:"count,omitempty" doc:"For a listed item, its number of holders."`
 	CountedIn    uint64  `json:"counted_in,omitempty" doc:"For a listed item, the epoch of the count."`
-	Cleared      bool    `json:"cleared,omitempty" doc:"The network's operators have asked that it score nothing. Its status and count stay true, and no memory of it is given."`
+	Cleared      bool    `json:"cleared,omitempty" doc:"The network's operators have asked that it score nothing. Its status, count and memory stay true."`
 	Allowed      bool    `json:"allowed,omitempty" doc:"The network lists the item, and this node's allow list overrides that."`
 	Remembered   *Memory `json:"remembered,omitempty" doc:"The item is not listed now, but this node remembers that it was listed."`
 	MemoryUnread bool    `json:"memory_unread,omitempty" doc:"The node cannot tell whether the item was listed earlier: its disk was slow or failing, or it has yet to fetch what it missed."`

@@ -60,7 +60,7 @@ func (n network) lieAboutPleas(i int, spam []byte) *pleaLiar {
 }
 
 func (l *pleaLiar) pester(to roster.ID) {
-	offers, wants := []byte{0, offering}, []byte{0, wanting}
+	offers, wants := []byte{0, offering, 1}, []byte{0, wanting}
 	for member := range byte(peers) {
 		wants = append(wants, 0, member)
 		if member == l.self || to%2 == 0 { // The others are told no lie, so they never stop listening.

@@ -13,13 +13,14 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // A frame is a zero byte, which begins none of the core's, and one of these.
 const (
 	greeting byte = iota + 1 // asks for offers, now and whenever there is news
-	offering                 // signers, each with the edition that the sender has
+	offering                 // whether the sender is whole; then signers, each with the edition that it has
 	wanting                  // signers whose pleas the sender asks for
 	giving                   // one of those, and its plea unless the sender no longer has any
 )
@@ -27,11 +28,16 @@ const (
 // Carries says whether a frame is for [Exchange.Receive].
 func Carries(frame []byte) bool { return len(frame) > 0 && frame[0] == 0 }
 
-// hearAll is for how long after a start a node waits for its other neighbours, once it is level with half. Those may have been wiped too.
+// hearAll is for how long after a start a node waits for its other neighbours, once it is level with half. Those may have been away too.
 const hearAll = 2 * time.Second
 
 // An Exchange is not safe for concurrent use. Its times are by a clock that does not jump.
 type Exchange struct {
+	// Intact says that the node is not known to have lost any plea that it had, and Follows that it is no member. Its owner sets both at the start.
+	Intact, Follows bool
+	// Sound says that the node may deny items: enough others vouch for its list, or it has given up waiting for those who are away.
+	Sound bool
+
 	network *sig.Network
 	book    *Book
 	links   map[roster.ID]*link
@@ -98,6 +104,12 @@ func (x *Exchange) wake(id roster.ID) {
 	}
 }
 
+func (x *Exchange) wakeAll() {
+	for _, id := range slices.Sorted(maps.Keys(x.links)) {
+		x.wake(id)
+	}
+}
+
 var errUncalledFor = errors.New("a frame about pleas that is unknown, or was not asked for")
 
 // Receive takes a frame that it [Carries]. An error says that no honest node sent it.
@@ -125,9 +137,7 @@ func (x *Exchange) Receive(now time.Duration, from roster.ID, frame []byte) erro
 func (x *Exchange) Tick(now time.Duration, cutOff bool, send func(to roster.ID, frame []byte)) {
 	if changes := x.book.Changes(); changes != x.offered {
 		x.offered = changes
-		for _, id := range slices.Sorted(maps.Keys(x.links)) {
-			x.wake(id)
-		}
+		x.wakeAll()
 	}
 	x.behind, x.intake.room = x.behind || cutOff, tickShares
 	busy := x.busy
@@ -151,30 +161,41 @@ func (x *Exchange) Tick(now time.Duration, cutOff bool, send func(to roster.ID, 
 	if len(x.busy) > 1 { // Links take turns at being asked first.
 		x.busy = append(x.busy[1:], x.busy[0])
 	}
+	wasWhole := x.whole()
 	if x.cutOff = cutOff; x.behind {
 		x.behind = !x.level(now) || cutOff
+	}
+	if x.begun = x.begun || !x.behind; x.whole() != wasWhole {
+		x.wakeAll()
 	}
 }
 
 // Behind says that the book may lack what the network has long had. The node must then give no answer.
 func (x *Exchange) Behind() bool { return x.behind }
 
+// whole says that the node has lost nothing, or has caught up since.
+func (x *Exchange) whole() bool { return x.Intact || x.begun }
+
 func (x *Exchange) level(now time.Duration) bool {
-	linked, level := 0, 0
+	all, linked, level, whole := len(x.neighbours), 0, 0, 0
 	for _, id := range x.neighbours {
-		if l := x.links[id]; l != nil {
-			if linked++; l.answered && l.owed == 0 {
-				level++
+		l := x.links[id]
+		if l == nil {
+			continue
+		}
+		if linked++; l.answered && l.owed == 0 {
+			if level++; l.saysWhole {
+				whole++
 			}
 		}
 	}
-	if 2*level < len(x.neighbours) {
+	if 2*level < all {
 		x.halfSince = now
 		return false
 	}
-	enough := x.begun || level == linked || now >= x.halfSince+hearAll
-	x.begun = x.begun || enough && !x.cutOff
-	return enough
+	// Empty disks are level with each other, so one honest neighbour must be whole, unless nobody is missing. A follower replaces the hosts that are.
+	vouched := whole > rules.MayLie(all+1) || level == all && !x.Follows || x.Sound
+	return x.begun || vouched && (level == linked || now >= x.halfSince+hearAll)
 }
 
 func appendOffer(b []byte, s Signer, e Edition) []byte {

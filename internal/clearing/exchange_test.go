@@ -75,7 +75,7 @@ func offersPhantoms(w *town, n *resident) func(func(roster.ID, []byte)) {
 		if w.now%time.Second != 0 {
 			return
 		}
-		frame := []byte{0, offering}
+		frame := newOffering(true)
 		for _, other := range w.nodes {
 			frame = appendOffer(frame, Signer{Member: other.id}, Edition{Roster: 1, Serial: 1<<60 + uint64(w.now)})
 		}
@@ -173,7 +173,7 @@ func TestANodeThatComesBackIsBehindUntilItHasTheClearings(t *testing.T) {
 		"wiped with a neighbour, beside liars who say that there is nothing": func(w *town, n *resident, meanwhile func()) {
 			meanwhile()
 			for _, liar := range w.corrupt() {
-				liar.say = func(frame []byte) []byte { return frame[:2] }
+				liar.say = func(frame []byte) []byte { return newOffering(true) }
 			}
 			w.wipe(w.nodes[3])
 			w.wipe(n)
@@ -225,10 +225,21 @@ func TestAPleaUnderARosterThatHasYetToComeWaitsForIt(t *testing.T) {
 	neverWrong(t, w, late)
 }
 
+func TestANeighbourThatGivesLessThanItOfferedIsLeftToRest(t *testing.T) {
+	w, asked := newTown(t, 4), 0
+	w.run(time.Second)
+	liar := w.corrupt()[0]
+	liar.act = offersPhantoms(w, liar)
+	liar.say = func(frame []byte) []byte { asked++; return frame }
+	if w.run(rest); asked == 0 || asked > 3*4 {
+		t.Errorf("three nodes have asked it for %d pleas of four members", asked)
+	}
+}
+
 func TestALinksOffersAreBounded(t *testing.T) {
 	w := newTown(t, 4)
 	w.run(time.Second)
-	frame := []byte{0, offering}
+	frame := newOffering(true)
 	for id := range roster.ID(2 * maxOffers) {
 		frame = appendOffer(frame, Signer{Member: id}, Edition{Roster: 9})
 	}
@@ -243,7 +254,7 @@ func TestAFollowerCanPutNothingIn(t *testing.T) {
 	n, p := w.nodes[0], rulestest.Must(w.member(1).Revise(nil, start, asks(day, "news")))
 	n.LinkUp(follower)
 	n.Tick(w.now, false, func(roster.ID, []byte) {})
-	for _, frame := range [][]byte{appendOffer([]byte{0, offering}, p.Signer, p.Edition), append(p.Signer.appendTo([]byte{0, giving}), p.encoded...)} {
+	for _, frame := range [][]byte{appendOffer(newOffering(true), p.Signer, p.Edition), append(p.Signer.appendTo([]byte{0, giving}), p.encoded...)} {
 		if err := n.Receive(w.now, follower, frame); err == nil || n.book.Plea(p.Signer) != nil {
 			t.Errorf("frame %d was taken", frame[1])
 		}
@@ -253,7 +264,7 @@ func TestAFollowerCanPutNothingIn(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	r := newRealm(4)
 	p, voices := rulestest.Must(r.member(1).Revise(nil, start, asks(day, "news"))), r.voices()
-	offer := appendOffer([]byte{0, offering}, p.Signer, p.Edition)
+	offer := appendOffer(newOffering(true), p.Signer, p.Edition)
 	f.Add(offer[1:])
 	f.Add(p.Signer.appendTo([]byte{wanting}))
 	f.Add(append(p.Signer.appendTo([]byte{giving}), p.encoded...))

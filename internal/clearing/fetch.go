@@ -52,8 +52,8 @@ func (in *intake) chargeCommon(now time.Duration, plea []byte) {
 
 // source is a link as one that we take pleas from.
 type source struct {
-	greeted, answered bool
-	offers            map[Signer]offer
+	greeted, answered, saysWhole bool
+	offers                       map[Signer]offer
 	// queue has the signers of those offers that are not awaited, and awaited the edition that each of the others must have.
 	queue   []Signer
 	awaited map[Signer]Edition
@@ -91,7 +91,8 @@ func (x *Exchange) takeOffers(s *source, r *wire.Reader) error {
 	if !s.greeted {
 		return errUncalledFor
 	}
-	missed := !s.answered || x.cutOff
+	missed := !s.saysWhole || x.cutOff // Until it is whole, what it offers may be old.
+	s.saysWhole = r.Byte() == 1
 	if !s.answered {
 		s.answered, s.offers, s.awaited = true, map[Signer]offer{}, map[Signer]Edition{}
 	}
@@ -145,7 +146,8 @@ func (x *Exchange) fetch(now time.Duration, s *source, send func([]byte)) {
 // mayAsk says whether a plea is to be asked for now, and if so notes that it is.
 func (x *Exchange) mayAsk(now time.Duration, voices *Voices, signer Signer, o offer) bool {
 	in := &x.intake
-	paid := x.behind && !x.cutOff && o.owed != (Edition{}) || in.own[signer].open(now, ownPace(voices, signer)) || in.common.open(now, commonPace)
+	catchingUp := x.behind && !x.cutOff && now < x.halfSince+hearAll && o.owed != Edition{}
+	paid := catchingUp || in.own[signer].open(now, ownPace(voices, signer)) || in.common.open(now, commonPace)
 	at, asked := in.askedAt[signer]
 	if !paid || in.room <= 0 || asked && now < at+patience {
 		return false

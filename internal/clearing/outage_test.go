@@ -3,15 +3,10 @@ package clearing
 import (
 	"testing"
 	"time"
-
-	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // Three of seven have cleared a message. One of those is down, with two others, when the remaining four come back with empty disks.
 func TestNodesWithEmptyDisksDoNotVouchForEachOthersClearings(t *testing.T) {
-	if knownbug.Open(t, "P66", `answers without the clearing`) {
-		return
-	}
 	w := newTown(t, 7)
 	w.askEnough(asks(day, "news"))
 	w.await("news", true, 5*time.Second)
@@ -30,5 +25,37 @@ func TestNodesWithEmptyDisksDoNotVouchForEachOthersClearings(t *testing.T) {
 		if !n.Behind() && !n.book.Cleared([]byte(key("news"))) {
 			t.Errorf("node %d answers without the clearing", n.id)
 		}
+	}
+}
+
+func TestWhatEndsTheWaitAfterAnOutage(t *testing.T) {
+	for name, relief := range map[string]func(*town, *resident){
+		"the last node returns":          func(w *town, _ *resident) { w.connect(w.nodes[6]) },
+		"the list gives up waiting":      func(_ *town, n *resident) { n.Sound = true },
+		"the disks were whole after all": func(w *town, n *resident) { n.Intact = true; w.connect(n) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 7)
+			for _, n := range w.nodes[:6] {
+				w.wipe(n)
+			}
+			w.disconnect(w.nodes[6])
+			follower := w.nodes[0] // It has replaced the host that is away.
+			follower.Follows = true
+			follower.SetNeighbours(w.now, follower.neighbours[:5])
+			w.run(time.Minute)
+			for _, n := range w.nodes[:6] {
+				if !n.Behind() {
+					t.Errorf("node %d has not waited", n.id)
+				}
+				relief(w, n)
+			}
+			w.run(time.Second)
+			for _, n := range w.nodes[:6] {
+				if n.Behind() {
+					t.Errorf("node %d still waits", n.id)
+				}
+			}
+		})
 	}
 }

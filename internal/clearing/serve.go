@@ -16,7 +16,7 @@ var servePace = pace{perSecond: 16 << 10, burst: 4 << 20}
 
 // client is a link as one that takes pleas from us.
 type client struct {
-	greetedUs, told bool
+	greetedUs, told, toldWhole bool
 	// toldUntil is the book's changes at the last offers.
 	toldUntil uint64
 	wants     []Signer
@@ -32,19 +32,27 @@ func (c *client) takeWants(r *wire.Reader) error {
 	return r.Err()
 }
 
+func newOffering(whole bool) []byte {
+	if whole {
+		return []byte{0, offering, 1}
+	}
+	return []byte{0, offering, 0}
+}
+
 func (x *Exchange) serve(now time.Duration, id roster.ID, c *client, send func([]byte)) {
-	if c.greetedUs && (!c.told || c.toldUntil != x.book.Changes()) {
+	due := !c.told || c.toldWhole != x.whole()
+	if c.greetedUs && (due || c.toldUntil != x.book.Changes()) {
 		var news []*Plea
 		news, c.toldUntil = x.book.Since(c.toldUntil)
-		frame := []byte{0, offering}
+		frame := newOffering(x.whole())
 		for _, p := range news {
 			frame = appendOffer(frame, p.Signer, p.Edition)
 			if c.told { // Or liars' news, which an honest link must fetch, would use up its allowance.
 				x.served[id] -= servePace.costOf(p.encoded)
 			}
 		}
-		if len(news) > 0 || !c.told {
-			c.told = true
+		if len(news) > 0 || due {
+			c.told, c.toldWhole = true, x.whole()
 			send(frame)
 		}
 	}

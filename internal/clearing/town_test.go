@@ -122,6 +122,7 @@ func newTown(t testing.TB, members int) *town {
 		w.nodes = append(w.nodes, &resident{id: id, neighbours: layout.Neighbours(id), Exchange: NewExchange(w.net, NewBook(voices, start))})
 	}
 	for _, n := range w.nodes {
+		n.Intact = true
 		w.connect(n)
 	}
 	return w

@@ -97,7 +97,7 @@ func (v *Voices) latest() uint64 { return v.rosters.Latest().Version }
 // Check returns an error unless a plea is by a signer that is heard, under that signer's key.
 func (v *Voices) Check(p *Plea) error {
 	if !v.Hears(p.Signer) {
-		return fmt.Errorf("%v has no voice under roster %d", p.Signer, v.Version)
+		return fmt.Errorf("%v has no voice under roster %d; `tallyfold roster show` names its members and authorities", p.Signer, v.Version)
 	}
 	if p.Edition.Roster > v.latest() {
 		return fmt.Errorf("the plea of %v is under roster %d, and the latest here is %d", p.Signer, p.Edition.Roster, v.latest())

@@ -32,7 +32,9 @@ func (n *node) addClearings(m peer.Machine, now clock.Time) peer.Machine {
 	book := clearing.NewBook(clearing.NewVoices(g, m.Chain(), peer.RosterAt(m, g.EpochAt(now.Wall))), now.Wall)
 	store := pleas.Open(n.home.Dir, network, book, n, n.log)
 	n.local.Clearings, n.local.Pleas = book, store
-	return &withClearings{Machine: m, genesis: g, book: book, exchange: clearing.NewExchange(network, book), store: store}
+	exchange := clearing.NewExchange(network, book)
+	exchange.Intact, exchange.Follows = store.Intact(n.lostData), !n.role.member
+	return &withClearings{Machine: m, genesis: g, book: book, exchange: exchange, store: store}
 }
 
 // Signer is [pleas.Node.Signer].
@@ -78,7 +80,9 @@ func (c *withClearings) Tick(now clock.Time) peer.Effects {
 		c.exchange.SetNeighbours(now.Mono, c.Status(now).Neighbours)
 	}
 	c.book.Advance(now.Wall)
-	c.exchange.Tick(now.Mono, wasStale || c.Machine.Standing().Stale(now) != "", func(to roster.ID, frame []byte) {
+	stale := c.Machine.Standing().Stale(now) != ""
+	c.exchange.Sound = !stale && c.List().Doubt().Why == ""
+	c.exchange.Tick(now.Mono, wasStale || stale, func(to roster.ID, frame []byte) {
 		fx.Frames = append(fx.Frames, peer.Frame{To: to, Bytes: frame})
 	})
 	if changes := c.book.Changes(); changes != c.changes {

@@ -8,3 +8,9 @@
 Heads do not help, since an unsound node still flags. The list had the same fault: [P7](old-disks-denied-listed-items.md).
 
 **Found by** trying clearing against that kind of fault.
+
+**Fix.** Offers say whether their sender is whole. After a start a node needs more such neighbours than may lie, or else all of them, or a sound list.
+A loss is noted in `data/` until the node has caught up, so a second start does not hide it.
+
+**Not done:** taking every start for a loss, as heads do. An unsound node only stops denying, but one without its clearings must stop flagging.
+Every power cut after which one member stays away would then stop all listing for four epochs. So a snapshot that the mark cannot notice passes for whole.

@@ -52,6 +52,8 @@ type Store struct {
 
 	saving sync.Mutex
 	saved  map[string]clearing.Edition // by path
+	// incomplete says that some copies have been lost, and are not yet back.
+	incomplete bool
 }
 
 // Open fills a book from a node's folder.
@@ -67,6 +69,7 @@ func Open(dir string, network *sig.Network, book *clearing.Book, node Node, log 
 		s.saved[path] = clearing.Edition{}
 		if p, err := read(path, network); err != nil {
 			log.Warn("a copy of a plea is damaged, and will be fetched again", "error", err)
+			s.incomplete = true
 		} else if book.Put(p) == nil {
 			s.saved[path] = p.Edition
 		}
@@ -96,6 +99,32 @@ func WriteOwn(dir string, p *clearing.Plea) error {
 }
 
 func (s *Store) copiesDir() string { return filepath.Join(home.DataDir(s.dir), "pleas") }
+
+func (s *Store) incompleteMark() string { return s.copiesDir() + "-incomplete" }
+
+// Intact takes whether the node knows its folder for old or wiped, and says whether the copies are all that it ever had.
+// A loss is noted on disk until the node has caught up, or a second start would hide it. It must be called before Keep.
+func (s *Store) Intact(lost bool) bool {
+	_, unmarked := os.Stat(s.incompleteMark())
+	if s.incomplete = s.incomplete || lost || unmarked == nil; s.incomplete {
+		_ = disk.Write(s.incompleteMark(), nil, disk.Public) // A full disk must not stop a start.
+	}
+	return !s.incomplete
+}
+
+func (s *Store) noteComplete() error {
+	if !s.incomplete {
+		return nil
+	}
+	if _, err := s.node.Current(); err != nil {
+		return ErrStale
+	}
+	err := s.saveCopies()
+	if s.incomplete = err != nil; !s.incomplete {
+		_ = os.Remove(s.incompleteMark()) // If it stays, the next start only takes more care.
+	}
+	return err
+}
 
 // Submit takes a plea that was signed elsewhere, and returns once it is on disk.
 func (s *Store) Submit(encoded []byte) error {
@@ -127,7 +156,7 @@ func (s *Store) Keep(ctx context.Context) {
 		case <-s.changed:
 		case <-ctx.Done():
 		}
-		err := errors.Join(s.renew(), s.saveCopies())
+		err := errors.Join(s.renew(), s.saveCopies(), s.noteComplete())
 		if err != nil {
 			s.Changed()
 		}

@@ -81,6 +81,17 @@ func TestAnAcknowledgedRequestOutlastsACrashAndAWipe(t *testing.T) {
 	m.offers("a")
 }
 
+func TestALossIsNotForgottenUntilTheNodeHasCaughtUp(t *testing.T) {
+	m := newMember(t, 4)
+	m.Intact(true)
+	for _, m.stale = range []error{errors.New("catching up"), nil} {
+		_ = m.noteComplete() // What it has done shows at the next start.
+		if m.start(); m.Intact(false) != (m.stale == nil) {
+			t.Errorf("after a run that ended with %v, it is incomplete: %v", m.stale, m.incomplete)
+		}
+	}
+}
+
 func TestAnOldOrDamagedFileGivesWayToTheNetworksPlea(t *testing.T) {
 	m := newMember(t, 4)
 	m.must(m.ask('a'))
