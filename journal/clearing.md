@@ -23,7 +23,7 @@ Among 400,000, a third are 133,333 lists. So each version draws 1,024 members, i
 A fixed sample would keep a marginal clearing from flickering, but ids are given in order, so liars could join their way into it.
 
 **Keys.** A message is looked up under about 115 keys, nearly all of them subsets of a passage. Clearing those would fill a list with nine messages, and spare spam that shares a passage.
-So a cleared copy key silences the whole message, and a request has 5 to 9 keys on average. A member's list held 121 messages of the SpamAssassin corpus.
+So a cleared copy key silences the whole message, and a request has 5 to 9 keys on average. A member's list held 121 messages of the SpamAssassin corpus, and 78 once they also had keys as spam.
 The Pyzor digest is worked out here, by the recipe that Pyzor's source follows. It differs from Pyzor's own for 12 of that corpus's 4,150 wanted messages, and 21 of its 1,896 spams.
 
 ## Measured

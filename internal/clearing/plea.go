@@ -27,7 +27,7 @@ const (
 	// pleaFormat is a plea's first byte, on a link and on disk.
 	pleaFormat = 1
 
-	// A member's plea has room for about a hundred messages.
+	// A member's plea has room for about eighty messages.
 	memberKeys, memberBytes = 1024, 32 << 10
 	// An authority's has so many times that.
 	authorityShares = 8
