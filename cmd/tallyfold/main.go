@@ -3,9 +3,18 @@ package main
 
 import (
 	"os"
+	"slices"
 
 	"tallyfold.org/tallyfold/internal/cli"
+	"tallyfold.org/tallyfold/internal/node/thrift"
 )
+
+func init() {
+	if len(os.Args) > 1 && slices.Contains([]string{"run", "join", "follow"}, os.Args[1]) {
+		thrift.Slacken()
+		thrift.Start()
+	}
+}
 
 func main() {
 	os.Exit(cli.Main())

@@ -6,7 +6,15 @@ import (
 	"os"
 
 	"tallyfold.org/tallyfold/internal/lab/cli"
+	"tallyfold.org/tallyfold/internal/node/thrift"
 )
+
+func init() {
+	if len(os.Args) > 1 && os.Args[1] == "liar" {
+		thrift.Slacken()
+		thrift.Start()
+	}
+}
 
 func main() {
 	os.Exit(cli.Main())

@@ -1,16 +1,10 @@
 package cli
 
 import (
-	"os"
-	"runtime/debug"
-
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/internal/node"
 )
-
-// runMemoryBytes has the collector keep a node that liars have filled within a machine of 2 GiB. By default garbage would double it.
-const runMemoryBytes = 1600 << 20
 
 func newRun() *cobra.Command {
 	var (
@@ -28,9 +22,6 @@ SIGHUP makes it read its keys/ again.`,
 	log := newLogFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		opts.Log = log.logger(cmd.ErrOrStderr())
-		if os.Getenv("GOMEMLIMIT") == "" {
-			debug.SetMemoryLimit(runMemoryBytes)
-		}
 		return node.Run(cmd.Context(), dir, opts)
 	}
 	cmd.Flags().StringVar(&dir, "dir", ".", "the node's folder")

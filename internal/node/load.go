@@ -2,11 +2,11 @@ package node
 
 import (
 	"slices"
-	"syscall"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/node/thrift"
 )
 
 const (
@@ -32,7 +32,7 @@ func (d *driver) sampleLoad(now clock.Time) {
 	}
 	counters, links := d.machine.Status(now).Counters, d.mesh.Stats()
 	r.samples = append(r.samples, client.Sample{
-		UptimeSeconds: now.Mono.Round(time.Millisecond).Seconds(), CPUSeconds: cpuTime().Seconds(),
+		UptimeSeconds: now.Mono.Round(time.Millisecond).Seconds(), CPUSeconds: thrift.CPUTime().Seconds(),
 		ReceivedBytes: links.BytesReceived, SentBytes: links.BytesSent,
 		Observations: counters["observations_taken"], ReportsSaved: counters["reports_saved"],
 		Stale: d.announced.whyStale != "",
@@ -43,10 +43,4 @@ func (d *driver) Load() []client.Sample {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return append([]client.Sample{}, d.load.samples...)
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on a bad argument.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -86,7 +86,7 @@ type Cluster struct {
 // Start founds a network and starts its nodes. It returns when each has all of
 // its links and is not stale. The context bounds only that wait.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
-	c := &Cluster{options: o, env: append(crowdedEnv(), o.Env...)}
+	c := &Cluster{options: o, env: o.Env}
 	if err := c.start(ctx, o); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}

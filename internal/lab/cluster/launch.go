@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,24 +18,7 @@ import (
 const (
 	logFolder = "logs"
 	pollEvery = 100 * time.Millisecond
-	// liarsTimerSlack keeps Go's monitor thread from waking every 20 µs while a liar works. Honest
-	// nodes get none, as their costs are measured.
-	liarsTimerSlack = 2 * time.Millisecond
 )
-
-// crowdedEnv fits a node's runtime to a machine that it shares with hundreds of others.
-// The lab's own environment overrides it.
-func crowdedEnv() (env []string) {
-	for _, setting := range []struct{ name, value string }{
-		// The protocol is one goroutine's work. More threads would spend their time looking for some.
-		{"GOMAXPROCS", "1"},
-		// A small heap would otherwise be collected several times a second.
-		{"GOGC", "150"},
-	} {
-		env = append(env, setting.name+"="+cmp.Or(os.Getenv(setting.name), setting.value))
-	}
-	return env
-}
 
 // findPrograms returns the absolute path of the folder with both programs.
 func findPrograms(bin string) (string, error) {
@@ -70,7 +52,6 @@ func (c *Cluster) launch(ctx context.Context, h trace.Header, bin string) (err e
 			liar := []string{filepath.Join(bin, "tallylab"), "liar", "--den", c.den.dir}
 			c.nodes[i] = c.newNode(i, dir, liar...)
 			c.nodes[i].twin = c.newNode(i, c.twinDir(i), liar...)
-			c.nodes[i].timerSlack, c.nodes[i].twin.timerSlack = liarsTimerSlack, liarsTimerSlack
 		} else {
 			c.nodes[i] = c.newNode(i, dir, filepath.Join(bin, "tallyfold"), "run")
 			c.nodes[i].vacant.Store(i >= h.Nodes)

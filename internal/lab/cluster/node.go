@@ -13,8 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
@@ -24,8 +22,6 @@ type node struct {
 	dir, log string
 	command  []string
 	env      []string
-	// timerSlack, if set, is how late the kernel may end its sleeps.
-	timerSlack time.Duration
 
 	// vacant is set for a place that no newcomer has taken yet.
 	vacant atomic.Bool
@@ -76,7 +72,7 @@ func (n *node) restart(disk diskFate) error {
 	defer log.Close()
 	cmd := exec.Command(n.command[0], n.command[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), n.env...)
-	if err := startTethered(cmd, n.timerSlack); err != nil {
+	if err := startTethered(cmd); err != nil {
 		return fmt.Errorf("starting node %d: %w", n.number, err)
 	}
 	n.process = &process{Process: cmd.Process, gone: make(chan struct{})}
@@ -173,12 +169,10 @@ func (n *node) logTail() string {
 
 // startTethered starts a process that the kernel kills when we end. It has a
 // process group of its own, so that Ctrl-C reaches us alone.
-func startTethered(cmd *exec.Cmd, timerSlack time.Duration) error {
+func startTethered(cmd *exec.Cmd) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	done := make(chan error)
 	parentThread() <- func() {
-		// A process inherits its slack from this thread. Zero is the default.
-		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) // It only saves CPU.
 		done <- cmd.Start()
 	}
 	return <-done

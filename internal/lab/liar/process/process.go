@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -25,8 +24,6 @@ import (
 )
 
 const (
-	// gcPercent spends memory, which is measured only of the honest, to leave them more of a shared machine.
-	gcPercent = 250
 	// stallEachTick makes a slow reader's sockets really fill: a node reads them only between ticks.
 	stallEachTick = 700 * time.Millisecond
 	// A neighbour keeps the connection that it has, for as long as that answers. So each
@@ -54,7 +51,6 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 	}
 	defer looted.Close()
 
-	debug.SetGCPercent(gcPercent)
 	return node.Run(ctx, dir, node.Options{Log: log, Signatures: trusting{sig.NewEd25519()}, Disk: newCarelessDisk, Wrap: func(core peer.Machine, cfg peer.Config) (peer.Machine, error) {
 		d, err := readKeys(den)
 		if err != nil {

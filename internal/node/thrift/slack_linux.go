@@ -1,0 +1,29 @@
+package thrift
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// slack is how late the kernel may end a sleep. Without it Go's monitor thread wakes every 20 µs while the node works.
+const slack = 2 * time.Millisecond
+
+// Slacken starts the program again in this process, with slack timers, unless it has them. That is the only way to reach
+// the monitor thread, which starts before any code of ours. It must be called from an init, which runs on the first thread.
+func Slacken() {
+	if isSlack() {
+		return
+	}
+	// A process with a real-time priority is told that this worked, but gets no slack.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
+	if program, err := os.Executable(); err == nil && isSlack() {
+		_ = unix.Exec(program, os.Args, os.Environ()) // If it fails, the node only costs more.
+	}
+}
+
+func isSlack() bool {
+	has, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	return err == nil && time.Duration(has) >= slack
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package thrift
+
+// Slacken does nothing: only Linux has timer slack.
+func Slacken() {}

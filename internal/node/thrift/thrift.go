@@ -1,0 +1,94 @@
+// Package thrift fits Go's runtime to a node, which mostly works for a millisecond and then sleeps.
+// It changes only what the process costs. GOMAXPROCS, GOGC and GOMEMLIMIT override it.
+// journal/thrift.md has what each part gains.
+package thrift
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+)
+
+const (
+	// memoryBytes has the collector keep a node that liars have filled within a machine of 2 GiB.
+	memoryBytes = 1600 << 20
+	// leastGarbageBytes may gather between collections. A small heap would otherwise be collected several times a second.
+	leastGarbageBytes = 12 << 20
+
+	// A node that uses over busyCores gets all of the machine's, until it has used under half of that for calmFor.
+	// Otherwise it has one thread, as more would spend their time looking for work.
+	busyCores = 0.4
+	calmFor   = 10 * time.Second
+	lookEvery = time.Second
+)
+
+// Start lasts for as long as the process.
+func Start() {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memoryBytes)
+	}
+	if os.Getenv("GOGC") == "" {
+		paceCollector(0)
+	}
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+		go fitThreads()
+	}
+}
+
+// paceCollector runs again after each collection.
+func paceCollector(was int) {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
+	metrics.Read(heap)
+	percent := garbagePercent(heap[0].Value.Uint64(), heap[1].Value.Uint64())
+	if percent != was {
+		debug.SetGCPercent(percent)
+	}
+	runtime.AddCleanup(new(*int), paceCollector, percent)
+}
+
+// garbagePercent allows garbage by what a collection costs, which is the bytes that have pointers. A roster or an index has none.
+func garbagePercent(liveBytes, scannedBytes uint64) int {
+	const least, most, step = 10, 300, 10
+	garbage := max(leastGarbageBytes, min(liveBytes, scannedBytes))
+	return int(min(max(least, 100*garbage/max(1, liveBytes)/step*step), most))
+}
+
+func fitThreads() {
+	var t threads
+	used, at := CPUTime(), time.Now()
+	for now := range time.Tick(lookEvery) {
+		before, was := used, t.many
+		used = CPUTime()
+		t.note(used-before, now.Sub(at))
+		switch at = now; {
+		case t.many && !was:
+			runtime.SetDefaultGOMAXPROCS()
+		case was && !t.many:
+			runtime.GOMAXPROCS(1)
+		}
+	}
+}
+
+type threads struct {
+	many bool
+	calm time.Duration
+}
+
+func (t *threads) note(used, during time.Duration) {
+	cores := used.Seconds() / during.Seconds()
+	if t.calm += during; cores > busyCores/2 {
+		t.calm = 0
+	}
+	t.many = cores > busyCores || t.many && t.calm < calmFor
+}
+
+// CPUTime returns what the process has used.
+func CPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on a bad argument.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
