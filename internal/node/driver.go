@@ -93,10 +93,14 @@ func newDriver(m peer.Machine, s surroundings) *driver {
 // run returns once ctx is done and no write is in progress.
 func (d *driver) run(ctx context.Context) {
 	defer d.writing.Wait()
-	defer close(d.syncWanted)
 	d.writing.Go(func() {
-		for range d.syncWanted {
-			d.sync()
+		for {
+			select {
+			case <-d.syncWanted:
+				d.sync()
+			case <-ctx.Done():
+				return
+			}
 		}
 	})
 	ticker := time.NewTicker(peer.TickEvery) // It drops the ticks that are missed.

@@ -94,6 +94,7 @@ func (r *rig) LinkDown(_ clock.Time, id roster.ID) { r.note("down %d", id) }
 func (r *rig) List() *list.List                    { return r.list }
 func (r *rig) Standing() peer.Standing             { return r.standing }
 func (r *rig) Synced(err error)                    { r.durable, r.diskErr = r.durable+1, err }
+func (r *rig) StartSync(clock.Time) bool           { return r.Tick(clock.Time{}).Sync }
 func (r *rig) Durable() (peer.Mark, error)         { return r.durable, r.diskErr }
 
 func (r *rig) AskTally(clock.Time, evidence.Item, uint64) (uint64, error) { return 5, nil }
@@ -177,6 +178,17 @@ func TestAwaitDurable(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAClientsSyncDoesNotWaitForATick(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.driver.With(func(clock.Time, peer.Machine) { r.effects.Sync = true })
+		go func() { r.disk <- nil }()
+		began := time.Now()
+		if err := r.driver.AwaitDurable(t.Context(), 1); err != nil || time.Since(began) > 0 {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
 }
 
 func TestReadersDoNotWaitForTheMachine(t *testing.T) {

@@ -34,6 +34,9 @@ func (d *driver) AwaitDurable(ctx context.Context, mark peer.Mark) error {
 	for {
 		d.mu.Lock()
 		durable, err := d.machine.Durable()
+		if durable < mark && d.machine.StartSync(d.now()) {
+			d.syncWanted <- struct{}{}
+		}
 		synced := d.synced.next()
 		d.mu.Unlock()
 		if err != nil {

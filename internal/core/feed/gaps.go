@@ -40,7 +40,7 @@ type milestone struct {
 
 func (f *Feed) pass(m *milestone, now time.Duration, level bool) {
 	if level != m.reached {
-		*m = milestone{level, now, f.disk.Appended()}
+		*m = milestone{level, now, f.disk.Await()}
 	}
 }
 

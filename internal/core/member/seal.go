@@ -140,7 +140,7 @@ func (m *Member) signSynced(now role.Moment) {
 		if len(s.batches) > 0 {
 			return s.life.Over(now)
 		}
-		s.mark = m.disk.Appended()
+		s.mark = m.disk.Await()
 		m.unsynced.Push(s)
 		return true
 	})

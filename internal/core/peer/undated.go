@@ -141,7 +141,7 @@ func (p *Peer) dateClaims() {
 				return
 			}
 			delete(u.has, claims.Pop().holding)
-			u.signedBy = p.disk.Appended()
+			u.signedBy = p.disk.Await()
 		}
 	}
 	if u.waiting.Len()+u.closed.Len()+u.closedInLog.Len() == 0 && len(u.files) > 0 && p.disk.Safe(u.signedBy) {

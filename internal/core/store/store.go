@@ -71,7 +71,7 @@ type Mark uint64
 type Disk struct {
 	log                        Log
 	appended, syncing, durable Mark
-	busy                       bool
+	busy, awaited              bool
 	waitingBytes               int // appended since the last sync began
 	nextSync                   time.Duration
 	err                        error
@@ -133,6 +133,12 @@ func (d *Disk) Drop(before uint64) {
 // Appended returns the mark that covers every record so far.
 func (d *Disk) Appended() Mark { return d.appended }
 
+// Await is Appended, and has those records synced as soon as can be. Others wait for up to params.SyncGap.
+func (d *Disk) Await() Mark {
+	d.awaited = d.awaited || d.appended > d.syncing
+	return d.appended
+}
+
 // Durable returns the mark up to which records are safe, and the disk's failure if it has failed.
 func (d *Disk) Durable() (Mark, error) { return d.durable, d.err }
 
@@ -147,12 +153,11 @@ func (d *Disk) StartSync(now time.Duration) bool {
 	if d.busy || d.err != nil {
 		return false
 	}
-	if d.appended == d.durable || now < d.nextSync {
+	if d.appended == d.durable || now < d.nextSync && !d.awaited && !d.Behind() {
 		return false
 	}
-	d.waitingBytes = 0
-	// Half a tick less, so that a tick which comes a little early does not put the sync off by a whole one.
-	d.busy, d.syncing, d.nextSync = true, d.appended, now+params.SyncGap-params.Tick/2
+	d.waitingBytes, d.awaited = 0, false
+	d.busy, d.syncing, d.nextSync = true, d.appended, now+params.SyncGap
 	return true
 }
 

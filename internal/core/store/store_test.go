@@ -112,6 +112,24 @@ func TestASyncCoversOnlyWhatCameBeforeIt(t *testing.T) {
 	}
 }
 
+func TestOnlyWhatIsAwaitedIsSyncedBeforeTheGapEnds(t *testing.T) {
+	d := store.New(&rulestest.Log{})
+	d.Append(message(1, "first"))
+	d.StartSync(0)
+	d.Await()
+	d.Append(message(1, "nobody waits for this"))
+	if d.EndSync(nil); d.StartSync(time.Millisecond) {
+		t.Fatal("a wait that the last sync ended has hurried another")
+	}
+	mark := d.Await()
+	if !d.StartSync(time.Millisecond) {
+		t.Fatal("what is awaited is not synced at once")
+	}
+	if d.EndSync(nil); !d.Safe(mark) {
+		t.Error("the sync did not cover it")
+	}
+}
+
 func TestAFailedSyncIsForGoodAndAFailedAppendIsNot(t *testing.T) {
 	log, failure := &rulestest.Log{}, errors.New("no space")
 	d := store.New(log)

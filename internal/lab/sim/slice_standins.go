@@ -243,7 +243,7 @@ func (r *standIns) arrive(m wire.Message) {
 			} else if digest := report.Digest(); !r.batched[digest] && report.Holder == m.Origin {
 				r.batched[digest] = true
 				// A member batches it in its turn, and waits for signatures.
-				wait := r.between(0, params.Turn(sliceEpoch)) + 4*params.SyncGap
+				wait := r.between(0, params.Turn(sliceEpoch)) + 8*params.Tick
 				r.after(wait, func() { r.giveReceipt(m, report) })
 			}
 		}
