@@ -4,3 +4,5 @@ package thrift
 
 // Slacken does nothing: only Linux has timer slack.
 func Slacken() {}
+
+func useHugePages() {}

@@ -37,6 +37,7 @@ func Start() {
 		runtime.GOMAXPROCS(1)
 		go fitThreads()
 	}
+	useHugePages()
 }
 
 // paceCollector runs again after each collection.
