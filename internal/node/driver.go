@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"tallyfold.org/tallyfold/internal/clearing"
 	"tallyfold.org/tallyfold/internal/clock"
@@ -91,7 +90,7 @@ func newDriver(m peer.Machine, s surroundings) *driver {
 }
 
 // run returns once ctx is done and no write is in progress.
-func (d *driver) run(ctx context.Context) {
+func (d *driver) run(ctx context.Context, awaitTick func()) {
 	defer d.writing.Wait()
 	d.writing.Go(func() {
 		for {
@@ -103,11 +102,9 @@ func (d *driver) run(ctx context.Context) {
 			}
 		}
 	})
-	ticker := time.NewTicker(peer.TickEvery) // It drops the ticks that are missed.
-	defer ticker.Stop()
 	for ctx.Err() == nil {
 		d.tick()
-		<-ticker.C
+		awaitTick()
 	}
 }
 
