@@ -3,6 +3,7 @@ package cli
 // This file has what the commands that ask a running node have in common.
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -49,9 +50,10 @@ func ask[T any](cmd *cobra.Command, a *asker, call func(context.Context, *client
 	if a.json {
 		return answer, json.NewEncoder(cmd.OutOrStdout()).Encode(answer)
 	}
-	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	out := bufio.NewWriter(cmd.OutOrStdout()) // A table writes each cell by itself.
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	show(table, answer)
-	return answer, table.Flush()
+	return answer, cmp.Or(table.Flush(), out.Flush())
 }
 
 func advise(err error, address string) error {

@@ -79,6 +79,22 @@ func TestPagesAndLostChanges(t *testing.T) {
 	}
 }
 
+func TestPagesFollowAListThatGrowsBetweenThem(t *testing.T) {
+	l, random := list.New(), rand.New(rand.NewPCG(3, 4))
+	for range 300 {
+		for range random.IntN(5) {
+			l.Add(entry(random.IntN(400), 4, 1+random.Uint64N(3)))
+		}
+		after := rulestest.Item(random.IntN(400))
+		want := slices.DeleteFunc(follow(l), func(e list.Entry) bool { return e.Item <= after })
+		other := make(chan []list.Entry)
+		go func() { other <- l.Page(after, 7) }()
+		if got := l.Page(after, 7); !slices.Equal(got, <-other) || !slices.Equal(got, want[:min(7, len(want))]) {
+			t.Fatalf("after %v come %v, want the first of %v", after, got, want)
+		}
+	}
+}
+
 // BenchmarkAllPages reads a list of four 5-minute epochs at 1,000 peers.
 func BenchmarkAllPages(b *testing.B) {
 	const items, pageSize = 160_000, 5_000

@@ -1,8 +1,12 @@
 package list
 
 import (
+	"cmp"
 	"hash/maphash"
+	"slices"
+	"sort"
 	"strings"
+	"sync"
 
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -39,6 +43,9 @@ type table struct {
 	used   int
 	// lower has, by place, the settled count of each item that is raised above one.
 	lower map[uint32]int
+	// order has places, by item. Readers of pages keep it, so it costs nothing where there are none.
+	order    []uint32
+	ordering sync.Mutex
 }
 
 // A slot has 32 bits of an item's place in the chunks, 7 of its hash, the bit raised, and 24 of its count. An empty one is 0.
@@ -149,4 +156,32 @@ func (t *table) items(yield func(evidence.Item) bool) {
 			}
 		}
 	}
+}
+
+func (t *table) countUpTo(item evidence.Item, order []uint32) int {
+	return sort.Search(len(order), func(i int) bool { return t.itemAt(order[i]) > item })
+}
+
+// ordered returns the order, which is replaced and never changed. It first merges in any new items, whose places are the highest.
+func (t *table) ordered() []uint32 {
+	t.ordering.Lock()
+	defer t.ordering.Unlock()
+	if len(t.order) == t.used {
+		return t.order
+	}
+	var fresh []uint32
+	old, last := t.order, slices.Max(append([]uint32{0}, t.order...))
+	for _, s := range t.slots {
+		if s != 0 && (s.place() > last || old == nil) {
+			fresh = append(fresh, s.place())
+		}
+	}
+	slices.SortFunc(fresh, func(a, b uint32) int { return cmp.Compare(t.itemAt(a), t.itemAt(b)) })
+	t.order = make([]uint32, 0, t.used)
+	for _, place := range fresh {
+		before := t.countUpTo(t.itemAt(place), old)
+		t.order, old = append(append(t.order, old[:before]...), place), old[before:]
+	}
+	t.order = append(t.order, old...)
+	return t.order
 }

@@ -10,7 +10,7 @@ import (
 // Top returns the matching entries with the highest counts, highest first and
 // then in the order of items, and how many match in all.
 //
-// Like Page, it scans the whole list but gathers little more than it returns.
+// It scans the whole list but gathers little more than it returns.
 func (l *List) Top(match func(evidence.Item) bool, limit int) (top []Entry, matches int) {
 	var last Entry // The first to be left out, once there is one.
 	cut := func() {
