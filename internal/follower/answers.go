@@ -26,6 +26,9 @@ func (*Follower) Claim(clock.Time, evidence.Item, time.Duration) (epoch uint64, 
 // HasRoom is always so, since nothing is kept.
 func (*Follower) HasRoom(clock.Time, []evidence.Item) bool { return true }
 
+// Expect does nothing, as no stamp is checked.
+func (*Follower) Expect(clock.Time, []evidence.Report) {}
+
 // Hasten does nothing, as a follower makes no reports.
 func (*Follower) Hasten(evidence.Item) {}
 

@@ -146,6 +146,8 @@ func (m machine) Observe(_ clock.Time, item evidence.Item, proof []byte) (uint64
 
 func (m machine) HasRoom(clock.Time, []evidence.Item) bool { return true }
 
+func (m machine) Expect(clock.Time, []evidence.Report) {}
+
 func (m machine) Hasten(evidence.Item) {}
 
 func (m machine) Claim(now clock.Time, item evidence.Item, waited time.Duration) (uint64, error) {
