@@ -14,6 +14,7 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/node/remember"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -86,7 +87,7 @@ func (l *List) readPopular(ctx context.Context, node *client.Client) error {
 func (l *List) readNames(ctx context.Context, node *client.Client) error {
 	named := make([]bool, len(l.Unnamed))
 	noted := func(name evidence.Item) bool {
-		i, found := slices.BinarySearch(l.Unnamed, remember.HashOf(name))
+		i, found := slices.BinarySearch(l.Unnamed, rules.NoteHash(name))
 		if found {
 			named[i] = true
 		}

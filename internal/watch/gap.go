@@ -60,7 +60,7 @@ func (g gap) settle(ctx context.Context, node *client.Client) (events []Event, l
 		for _, v := range found.Results {
 			if m := v.Remembered; v.Status == client.Stale || v.MemoryUnread {
 				left.open[scheme] = append(left.open[scheme], v.Fingerprint)
-			} else if m != nil && !m.Reported && float64(m.AgeSeconds) <= time.Since(g.since).Seconds() {
+			} else if m != nil && !m.Reported && !v.Cleared && float64(m.AgeSeconds) <= time.Since(g.since).Seconds() {
 				events = append(events, Event{Kind: Listed, Fingerprint: v.Fingerprint, Scheme: scheme, Status: client.Remembered})
 			}
 		}

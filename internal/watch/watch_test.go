@@ -67,6 +67,7 @@ func TestEachListingIsToldOnceAndOnlyOnACurrentNodesWord(t *testing.T) {
 		{"fetching, after an outage", func() { n.changes = change(9, "bb", client.Popular); memory(client.Verdict{MemoryUnread: true}) }, "bb popular hinted"},
 		{"fetched", func() { memory(client.Verdict{Remembered: &client.Memory{}}) }, "cc remembered missed"},
 		{"nothing new", func() { memory(client.Verdict{Remembered: &client.Memory{}}) }, ""},
+		{"cleared in another outage", func() { n.changes.Epoch = 20; memory(client.Verdict{Cleared: true, Remembered: &client.Memory{}}) }, ""},
 	} {
 		step.do()
 		events, err := w.poll(t.Context())

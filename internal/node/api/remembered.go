@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/node/remember"
+	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -39,7 +39,7 @@ func (s *server) remembered(r *http.Request) (any, error) {
 	exempt := map[uint64]bool{}
 	for _, key := range append(s.local.Mail.Allowed.List().Fingerprints(), s.local.Clearings.InForce()...) {
 		for _, scheme := range []evidence.Scheme{evidence.Stamp, evidence.Claim} {
-			exempt[remember.HashOf(checkedItem(scheme.String(), []byte(key)))] = true
+			exempt[rules.NoteHash(checkedItem(scheme.String(), []byte(key)))] = true
 		}
 	}
 	page := client.Hashes{Standing: s.standing(), Hashes: make([]byte, 0, 8*len(hashes)), Next: next}

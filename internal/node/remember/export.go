@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	namesSuffix = "-names.v1"
+	namesFolder = "names.v1"
 	// namesBudgetBytes holds 780,000. An item takes one for each epoch in which it is counted.
 	namesBudgetBytes = 32 << 20
 	// exportBlocks are read for one page of hashes.
@@ -110,6 +110,3 @@ func (s *Store) name(item evidence.Item, hash uint64) {
 		s.names.Append(hex.AppendEncode(nil, []byte(item)))
 	}
 }
-
-// HashOf returns that of an item's note.
-func HashOf(item evidence.Item) uint64 { return hashOf(item) }
