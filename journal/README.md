@@ -113,6 +113,7 @@ Their measurements of a network are of the first protocol, or of the baseline.
 | [breaking-mail](breaking-mail.md) | the faults of the milter and the API | all about signed mail as evidence |
 | [operating](operating.md) | guarding the API; what *ready* means | that heartbeats carry no wall time; the guide that was tried |
 | [watching](watching.md) | earlier copies, exports, metrics and sites with several hosts | that past listings could be read back |
+| [interfaces](interfaces.md) | pages of the list, and batches of stamps | sorting each table's page together |
 
 ## These are history
 
