@@ -39,7 +39,7 @@ func begin() (*stage, transcript.Verbs) {
 	s := &stage{reaches: len(jury.Jurors)}
 	return s, s.Begin(jury.Jurors[0], s, transcript.Verbs{
 		"rank": s.seat, "proof": s.proof, "proposal": s.proposal, "votes": s.votes, "update": s.update,
-		"offer": s.offer, "announce": s.gossip(wire.Announce), "fetch": s.gossip(wire.Fetch),
+		"certified": s.certified, "copied": s.copied, "offer": s.offer, "announce": s.gossip(wire.Announce), "fetch": s.gossip(wire.Fetch),
 		"links": func(c *transcript.Command) { s.reaches = c.Int("1", 0) },
 		"jury": func(c *transcript.Command) {
 			c.Printf("%d jurors; a majority is %d", len(jury.Jurors), jury.Majority())
@@ -165,6 +165,18 @@ func (s *stage) update(c *transcript.Command) {
 	s.j.TakeUpdate(s.Now, network.Update(network.Proposal(s.Now.Wall.Add(c.Duration("dated", 0)), s.Entries(c)...)))
 }
 
+// certified makes an update of the last proposal that came.
+func (s *stage) certified(*transcript.Command) {
+	p := s.heard[len(s.heard)-1]
+	s.j.TakeUpdate(s.Now, network.Update(p))
+	s.List.Add(p.Entries...)
+}
+
+// copied has the last proposal come again, from rank from=N.
+func (s *stage) copied(c *transcript.Command) {
+	s.j.TakeProposal(s.Now, from(c), s.heard[len(s.heard)-1], false)
+}
+
 func (s *stage) gossip(kind wire.Kind) func(*transcript.Command) {
 	return func(c *transcript.Command) {
 		var names []gossip.ID
@@ -184,7 +196,7 @@ func TestOneProposerGetsOnlySoManyVotes(t *testing.T) {
 	s.j.TakeProof(s.Now, 0, network.Message(proof, jury.Epoch), proof)
 	for range proposals {
 		s.Now.Time = s.Now.Add(time.Millisecond)
-		s.j.TakeProposal(s.Now, jury.Jurors[1], network.Proposal(s.Now.Wall, network.EntryOf(proof)), false)
+		s.j.TakeProposal(s.Now, jury.Jurors[0], network.Proposal(s.Now.Wall, network.EntryOf(proof)), false)
 		for _, m := range s.j.Tick(s.Now, func(roster.ID) bool { return true }).Messages {
 			if m.Kind == wire.Vote {
 				votes++
@@ -268,7 +280,7 @@ func TestAnEarlierRankHoldsALaterOneBackOnce(t *testing.T) {
 		proof := network.Proof(roletest.Item(1), 4, jury.Epoch)
 		s.j.TakeProof(s.Now, 0, network.Message(proof, jury.Epoch), proof)
 		for ; len(s.own.Entries) == 0; ticks++ {
-			if s.Now.Time = s.Now.Add(params.Tick); ticks >= int(params.Gap/params.Tick) && len(s.heard) < proposals {
+			if s.Now.Time = s.Now.Add(params.Tick); ticks >= int(params.Beat(1)/params.Tick) && len(s.heard) < proposals {
 				s.heard = append(s.heard, network.Proposal(s.Now.Wall, network.EntryOf(proof)))
 				s.j.TakeProposal(s.Now, jury.Jurors[0], s.heard[len(s.heard)-1], false)
 			}

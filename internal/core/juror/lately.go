@@ -4,33 +4,35 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/store"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// lately has the items that were listed so lately that the proposer of an open ballot may not have known.
-// A liar can arrange that for an entry of every proposal, so such an entry must not sink one.
-type lately struct {
-	newer, older map[uint64]struct{} // by store.Key
+// lately is a map that forgets after one or two spans. A span is how far behind a proposer can be, and the life of its ballot.
+type lately[K comparable, V any] struct {
+	newer, older map[K]V
 	turnAt       time.Duration
 }
 
-// age forgets items after one or two spans. A span is how far behind a proposer can be, and the life of its ballot.
-func (l *lately) age(now time.Duration) {
+func (l *lately[K, V]) age(now time.Duration) {
 	if now >= l.turnAt {
 		l.newer, l.older, l.turnAt = nil, l.newer, now+params.Lag+params.BallotLife
 	}
 }
 
-func (l *lately) add(item evidence.Item) {
+func (l *lately[K, V]) put(key K, value V) {
 	if l.newer == nil {
-		l.newer = map[uint64]struct{}{}
+		l.newer = map[K]V{}
 	}
-	l.newer[store.Key(item)] = struct{}{}
+	l.newer[key] = value
 }
 
-func (l *lately) has(item evidence.Item) bool {
-	_, newer := l.newer[store.Key(item)]
-	_, older := l.older[store.Key(item)]
-	return newer || older
+func (l *lately[K, V]) get(key K) (value V, found bool) {
+	if value, found = l.newer[key]; !found {
+		value, found = l.older[key]
+	}
+	return value, found
+}
+
+func (l *lately[K, V]) has(key K) bool {
+	_, found := l.get(key)
+	return found
 }

@@ -50,7 +50,7 @@ type ballot struct {
 func (l *Liar) newBench(p *plot) *bench {
 	for _, jury := range p.juries {
 		if rank, sits := jury.Rank(l.self); sits {
-			wait := params.Gap*time.Duration(p.Sizes().Juries) + time.Duration(rank)*params.Tick
+			wait := params.Beat(p.Sizes().Juries) + time.Duration(rank)*params.Tick
 			b := &bench{Jury: jury, rank: rank, allowance: flow.NewBucket(2.5/wait.Seconds(), 8), served: map[gossip.ID]wire.Message{}}
 			b.crew, b.honest = l.den.split(jury.Jurors)
 			return b

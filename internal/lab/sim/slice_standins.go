@@ -277,7 +277,7 @@ func (r *standIns) takeUpdate(m wire.Message) {
 	r.seen[u.Digest()] = true
 	r.spread(u)
 	for _, jury := range juries[1:] {
-		later := r.between(0, times(len(juries), params.Gap))
+		later := r.between(0, params.Beat(len(juries)))
 		r.after(later, func() { r.spread(r.imitate(u.Proposal, jury, later)) })
 	}
 }

@@ -1,0 +1,167 @@
+package juror
+
+// Every update costs every peer, so one juror at a time should make them: the lead, once in a beat.
+// That is the first in rank, until another has a plain listing certified, and so shows it to be slow, down or lying.
+//
+// Jurors need not agree on who leads. The others keep the order of their ranks, so a wrong guess costs one wait.
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+)
+
+// turns is what a juror knows of whose turn it is to propose.
+type turns struct {
+	lead int
+	// proposers has the rank from which each proposal came first, by digest: an update does not say.
+	proposers lately[[32]byte, int]
+	// beatAt is when this juror last proposed plain listings.
+	beatAt time.Duration
+}
+
+// waiting is how long something has waited to be proposed.
+type waiting struct {
+	class class
+	since time.Duration
+	// heldUntil is set while a proposal that names it may yet be certified, and ledUntil while the lead's first may.
+	heldUntil, ledUntil time.Duration
+	// coveredBy has a bit for each rank that has had it held. Each can do so once, so
+	// a liar that proposes and then sits on the votes gains one ballot's time.
+	coveredBy uint64
+	proposed  bool
+}
+
+// How many round trips a ballot is given, from when its proposal is heard. In one the votes go
+// and the update comes. A ballot with entries needs more, for jurors to fetch their proofs.
+const (
+	emptyBallotTrips = 1
+	ballotTrips      = 4
+)
+
+// place returns how many jurors have their turns before a rank.
+func (t *turns) place(rank int) int {
+	switch {
+	case rank == t.lead:
+		return 0
+	case rank < t.lead:
+		return rank + 1
+	}
+	return rank
+}
+
+// behind is how much longer than the lead a rank waits. Each leaves the one before it a step's time to have its proposal seen.
+func (t *turns) behind(rank int, step time.Duration) time.Duration {
+	place := t.place(rank)
+	return time.Duration(place)*step + time.Duration(place/params.Proposers)*params.Standby
+}
+
+// gathering is the longest that the lead lets the entries of a class gather.
+func (j *Juror) gathering(of class) time.Duration {
+	if of != listing {
+		return params.SlowBeat(j.seat.Sizes().Juries, j.seat.EpochLength())
+	}
+	return params.Beat(j.seat.Sizes().Juries)
+}
+
+// due returns when this juror should propose a case.
+func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
+	since, wait := w.since, j.gathering(w.class)
+	switch {
+	case j.rank != j.lead && w.class != listing:
+		wait += params.Grace + j.behind(j.rank, 3*now.RoundTrip)
+	case j.rank != j.lead:
+		wait += params.Grace + j.behind(j.rank, now.RoundTrip)
+	case w.class == listing: // So after a lull it does not wait at all.
+		since = min(since, j.beatAt)
+	}
+	return max(w.since, since+now.Stretch(wait), w.heldUntil)
+}
+
+// pulseDue returns when this juror should propose a pulse.
+func (j *Juror) pulseDue(now role.Moment) time.Duration {
+	wait := params.Idle + params.Gap*time.Duration(j.seat.Sizes().Juries) + j.behind(j.rank, now.RoundTrip)
+	return max(j.lastCheckpoint+wait, j.idle.heldUntil)
+}
+
+// cover leaves the proposal of a juror whose turn is earlier the time for a ballot.
+func (j *Juror) cover(now role.Moment, h *hearing) {
+	behind := j.behind(j.rank, now.RoundTrip) - j.behind(h.rank, now.RoundTrip)
+	if behind <= 0 {
+		return
+	}
+	hold := func(w *waiting, roundTrips time.Duration) {
+		ends := now.Mono + roundTrips*now.RoundTrip
+		if bit := uint64(1) << (h.rank % 64); w.coveredBy&bit == 0 {
+			w.coveredBy, w.heldUntil = w.coveredBy|bit, max(w.heldUntil, ends+behind)
+		}
+		if h.rank == j.lead && w.ledUntil == 0 {
+			w.ledUntil = ends
+		}
+	}
+	if h.IsPulse() && j.idle.coveredBy == 0 { // Only once, or a few liars in turn could make every peer stale.
+		hold(&j.idle, emptyBallotTrips)
+	}
+	for _, k := range h.keys {
+		if c := j.cases[k]; c != nil {
+			hold(&c.waiting, ballotTrips)
+		}
+	}
+}
+
+// early says whether a proposal's rank cannot yet have had its turn: the lead is late with nothing in it by half
+// as much as that rank must allow. Otherwise every liar on the jury could have an update certified as often as the lead.
+func (j *Juror) early(now role.Moment, h *hearing) bool {
+	from := h.expires
+	if h.IsPulse() {
+		from = j.lastCheckpoint + params.Idle/2
+	}
+	for _, k := range h.keys {
+		if c := j.cases[k]; c != nil { // It may have been fetched for this ballot, which must outlast the wait.
+			from = min(from, max(c.since+min(j.gathering(c.class), params.Idle)+params.Grace/2, c.ledUntil))
+		}
+	}
+	return h.rank != j.lead && now.Mono < from+j.behind(h.rank, now.RoundTrip)/2
+}
+
+// follow gives a rank the lead. A new lead waits no longer for others' ballots.
+func (j *Juror) follow(rank int) {
+	if rank == j.rank && rank != j.lead {
+		for _, c := range j.order {
+			if !c.proposed {
+				c.heldUntil = 0
+			}
+		}
+	}
+	j.lead = rank
+}
+
+// Restart begins every wait again. After a stall all ranks are overdue, and would all propose the same entries.
+func (j *Juror) Restart(now role.Moment) {
+	j.beatAt = now.Mono
+	for _, c := range j.order {
+		c.waiting = waiting{class: c.class, since: now.Mono}
+	}
+}
+
+// An allowance paces proposals: for each place, so many in its shortest wait, and so many at once.
+type allowance struct {
+	perWait, burst float64
+	byPlace        map[int]*flow.Bucket
+}
+
+func newAllowance(perWait, burst float64) allowance {
+	return allowance{perWait, burst, map[int]*flow.Bucket{}}
+}
+
+// spend takes one of a rank's proposals from an allowance, if one is left.
+func (j *Juror) spend(now role.Moment, a allowance, rank int) bool {
+	place := j.place(rank)
+	if a.byPlace[place] == nil {
+		wait := j.gathering(listing) + j.behind(rank, params.Tick)
+		a.byPlace[place] = new(flow.NewBucket(a.perWait/wait.Seconds(), a.burst))
+	}
+	return a.byPlace[place].Take(now.Mono)
+}
