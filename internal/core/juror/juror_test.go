@@ -33,6 +33,8 @@ type stage struct {
 	reaches int              // it has links to the ranks under this
 	heard   []rules.Proposal // others'
 	own     rules.Proposal   // its latest
+	// toldUntil keeps a name that is told in several ticks running from being shown again.
+	toldUntil map[gossip.ID]time.Duration
 }
 
 func begin() (*stage, transcript.Verbs) {
@@ -56,6 +58,7 @@ func TestTranscripts(t *testing.T) {
 
 // Start makes a juror that has just seen an update, so that it does not begin by saying that the jury is idle.
 func (s *stage) Start() {
+	s.toldUntil = map[gossip.ID]time.Duration{}
 	s.j = juror.New(s.Seat, jury, s.List, roletest.Book{}, s.Random, s.Now)
 	s.j.TakeUpdate(s.Now, network.Update(network.Proposal(s.Now.Wall)))
 }
@@ -86,7 +89,12 @@ func (s *stage) Tick() (lines []string) {
 	for _, m := range out.Messages {
 		switch rank := slices.Index(jury.Jurors, m.To); m.Kind {
 		case wire.Announce:
-			lines = append(lines, fmt.Sprintf("verified %d, and tells some mates", len(gossip.IDs(m))))
+			if news := slices.DeleteFunc(gossip.IDs(m), func(id gossip.ID) bool { return s.Now.Mono < s.toldUntil[id] }); len(news) > 0 {
+				lines = append(lines, fmt.Sprintf("verified %d, and tells some mates", len(news)))
+			}
+			for _, id := range gossip.IDs(m) {
+				s.toldUntil[id] = s.Now.Mono + 2*params.Tick
+			}
 		case wire.Fetch:
 			sent.Add("fetch from rank", rank)
 		case wire.Proposal:
@@ -331,5 +339,26 @@ func TestAnOldJurorChoosesAsManyHoldersAsARaisedThresholdTakes(t *testing.T) {
 	in := wire.NewReader(requests[0].Body)
 	if evidence.ReadItem(in); len(rules.ReadHolders(in, rules.MaxChoice)) < raised {
 		t.Errorf("it requests under %d holders", raised)
+	}
+}
+
+func TestABusyJurorTellsFewMatesInATickAndManyOfEachProof(t *testing.T) {
+	s := &stage{}
+	s.Begin(jury.Jurors[100], s, transcript.Verbs{})
+	first, toldOfFirst := juror.NameOf(jury.Epoch, rules.Entry{Item: rulestest.Item(0), Count: 4, CountedIn: jury.Epoch}), map[roster.ID]bool{}
+	for item := range 20 {
+		p, told := network.Proof(rulestest.Item(item), 4, jury.Epoch), map[roster.ID]bool{}
+		s.j.TakeProof(s.Now, 0, network.Message(p, jury.Epoch), p)
+		for _, m := range s.j.Tick(s.Now, func(roster.ID) bool { return true }).Messages {
+			if told[m.To] = true; slices.Contains(gossip.IDs(m), first) {
+				toldOfFirst[m.To] = true
+			}
+		}
+		if len(told) > params.TellMates {
+			t.Fatalf("one tick tells %d mates", len(told))
+		}
+	}
+	if len(toldOfFirst) < params.Fanout {
+		t.Errorf("%d mates are told of a proof", len(toldOfFirst))
 	}
 }
