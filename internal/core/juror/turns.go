@@ -74,10 +74,10 @@ func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 		wait += params.Grace + j.behind(j.rank, 3*now.RoundTrip)
 	case j.rank != j.lead:
 		wait += params.Grace + j.behind(j.rank, now.RoundTrip)
-	case w.class == listing: // So after a lull it does not wait at all.
+	case w.class == listing: // So after a lull it waits only a gap, for the other members' proofs.
 		since = min(since, j.beatAt)
 	}
-	return max(w.since, since+now.Stretch(wait), w.heldUntil)
+	return max(w.since+params.Gap, since+now.Stretch(wait), w.heldUntil)
 }
 
 // pulseDue returns when this juror should propose a pulse.
