@@ -99,6 +99,15 @@ func bodyOf(offset int64, record []byte, m wire.Message) Ref {
 // Append adds a message to its epoch's file, and returns where its body is. It
 // fails if the disk has failed or fallen far behind, or the epoch has been dropped.
 func (d *Disk) Append(m wire.Message) (Ref, bool) {
+	body, ok := d.Jot(m)
+	if ok {
+		d.appended++
+	}
+	return body, ok
+}
+
+// Jot is Append for what a crash may lose. It asks for no sync, and goes with the next.
+func (d *Disk) Jot(m wire.Message) (Ref, bool) {
 	if d.err != nil {
 		return Ref{}, false
 	}
@@ -107,7 +116,6 @@ func (d *Disk) Append(m wire.Message) (Ref, bool) {
 	if err != nil {
 		return Ref{}, false
 	}
-	d.appended++
 	d.waitingBytes += len(record)
 	return bodyOf(offset, record, m), true
 }

@@ -16,6 +16,10 @@ type proposer struct {
 	ballots []*ballot
 	// againAt is, by kind, when it may next propose.
 	againAt map[int]time.Duration
+	// ends says, of each member that was last asked to gather votes, whether it has answered.
+	ends map[roster.ID]bool
+	// waryUntil is when it stops minding that a ballot had to be repeated.
+	waryUntil time.Duration
 }
 
 // A ballot is one of this witness's heads, and the votes that have come for it.
@@ -31,8 +35,8 @@ func (w *Witness) propose(now role.Moment, heard func(roster.ID) bool) {
 	v := w.seat.Rules
 	for _, b := range w.ballots {
 		if !b.repeated && now.Mono >= b.opened+max(params.Idle/2, w.ballotTime(now)) { // Links may have come up since.
-			b.repeated = true
-			w.ask(b.proposed, heard)
+			b.repeated, w.waryUntil = true, now.Mono+params.Ban
+			w.ask(now, b.proposed, heard)
 		}
 	}
 	rank, _ := w.panels.Witnesses(now.Epoch).Rank(w.seat.Self)
@@ -85,21 +89,39 @@ func (w *Witness) open(now role.Moment, kind int, heard func(roster.ID) bool) bo
 	head.Past = w.book.Past(head)
 	b := &ballot{Proposal: head, box: w.newBox(head.Name()), opened: now.Mono}
 	b.proposed, w.ballots = Proposed(v.Network, w.seat.Key, head), append(w.ballots, b)
-	w.ask(b.proposed, heard)
+	w.ask(now, b.proposed, heard)
 	return true
 }
 
-// ask sends a proposed head to every witness, or on as many paths to each committee as a report takes.
-func (w *Witness) ask(m wire.Message, heard func(roster.ID) bool) {
+// width returns on how many paths to ask each committee: as many as a report takes, unless nearly all have been answering.
+// Each path costs a check at its end, and every member a question and a vote.
+func (w *Witness) width(now role.Moment) int {
+	silent := 0
+	for _, answered := range w.ends {
+		if !answered {
+			silent++
+		}
+	}
+	if now.Mono < w.waryUntil || silent*params.CutShare >= len(w.ends) {
+		return w.seat.Sizes().Paths
+	}
+	return params.FewHeadPaths
+}
+
+// ask sends a proposed head to every witness, or on some paths to each committee.
+func (w *Witness) ask(now role.Moment, m wire.Message, heard func(roster.ID) bool) {
 	layout, witnesses := w.seat.Rules.Layout, w.panels.Witnesses(m.Epoch)
 	if layout.Meshed() {
 		w.send(m.ForEach(witnesses.Jurors)...)
 		return
 	}
 	shut := func(path int) bool { return !heard(layout.At(w.seat.Committee(), path)) }
+	width := w.width(now)
+	w.ends = map[roster.ID]bool{}
 	for _, committee := range witnesses.Committees {
 		paths := slices.DeleteFunc(w.random.Perm(layout.Size(committee)), shut)
-		for _, path := range paths[:min(len(paths), w.seat.Sizes().Paths)] {
+		for _, path := range paths[:min(len(paths), width)] {
+			w.ends[layout.At(committee, path)] = false
 			w.send(m.Along(path, w.seat.Self, layout.At(committee, path)))
 		}
 	}

@@ -104,7 +104,7 @@ func (w *Witness) wants(now role.Moment, kind int) bool {
 //
 // Only a certified head puts it off, so a liar gains nothing by keeping the votes for its own.
 func (w *Witness) due(now role.Moment, rank, kind int) time.Duration {
-	firm := max(w.last(now, rank, rules.FirmHead), w.restedAt-params.Idle)
+	firm := max(w.last(now, rank, rules.FirmHead), w.restedAt-params.Idle*3/2) // After a cut all are stale, so the first few ranks go at once.
 	switch {
 	case !w.wants(now, kind):
 		return now.Mono

@@ -142,3 +142,26 @@ func TestFalseSumsInEveryNameCostOneCheckForEachPath(t *testing.T) {
 		}
 	}
 }
+
+// The liars do their part until proposers ask on few paths, and then drop every head and vote.
+func TestLiarsWhoTurnOnANarrowBallotMakeNobodyDoubt(t *testing.T) {
+	a := inCommittees(t)
+	a.run(10 * time.Second)
+	gatherers := map[string]map[roster.ID]bool{}
+	a.Watch(scene.Heads).Do(func(from, _ roster.ID, m wire.Message) {
+		if gatherers[string(m.Body)] == nil {
+			gatherers[string(m.Body)] = map[roster.ID]bool{}
+		}
+		if !m.Routed {
+			gatherers[string(m.Body)][from] = true
+		}
+	})
+	a.run(2 * params.Idle)
+	for _, those := range gatherers {
+		if len(those) > params.FewHeadPaths*a.Layout.Committees() {
+			t.Fatalf("while all is well, %d members gather votes for one head", len(those))
+		}
+	}
+	a.Drop(scene.Heads|scene.HeadVotes, scene.From(a.liars...))
+	a.keepDenying(15*time.Second, func() {})
+}

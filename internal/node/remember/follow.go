@@ -82,6 +82,7 @@ func (f *follower) run(ctx context.Context) {
 		}
 		select {
 		case <-polls.C:
+			f.store.look()
 		case tried := <-f.store.saves:
 			saving = append(saving, tried)
 		case <-flushes.C:

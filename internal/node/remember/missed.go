@@ -17,7 +17,7 @@ import (
 const (
 	// maxDoubt is for how long mail waits for the members that went unheard at a break.
 	maxDoubt = 2 * patience
-	// lookEvery is short, since lookups are in doubt from the moment that a node which was away is current.
+	// lookEvery is short, since lookups are in doubt from the moment that a node which was away is current. It holds while a node is stale or fetching.
 	lookEvery = pollEvery / 10
 
 	quickRetry = 5 * time.Second
@@ -96,6 +96,7 @@ func (s *Store) lacks(hash uint64, now time.Time) (possibly, likely bool) {
 		return false, false
 	}
 	if epoch, _ := g.current(); g.found(epoch, s.doubt()) {
+		s.look()
 		return true, true
 	}
 	age := now.Sub(g.foundAt)
@@ -150,7 +151,7 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 	var retry time.Duration  // the pause after the last fetch, if that left something undecided
 	var retryAt, askedAt, gap time.Time
 	fetched, abandon := make(chan bool, 1), func() {}
-	for sleep(ctx, lookEvery) {
+	for calm := false; s.awaitLook(ctx, calm); {
 		if len(fetched) > 0 {
 			if <-fetched {
 				retry = 0
@@ -201,6 +202,26 @@ func (s *Store) keepFetching(ctx context.Context, net Network) {
 				fetched <- s.fetch(asking, net, since, found)
 			})
 		}
+		calm = current && doubt == "" && asked == 0
+	}
+}
+
+// awaitLook says whether ctx outlasted the wait. A calm node looks only as it polls its list, since a timer would wake the whole process.
+func (s *Store) awaitLook(ctx context.Context, calm bool) bool {
+	if !calm {
+		return sleep(ctx, lookEvery)
+	}
+	select {
+	case <-s.looks:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func (s *Store) look() {
+	select {
+	case s.looks <- struct{}{}:
+	default:
 	}
 }
 
