@@ -31,6 +31,9 @@ def past_numbers(body: bytes, count: int) -> bytes:
 def names(head: bytes) -> list[str]:
     """The digests in a head's body: protocol.md, section 3."""
     found, rest = [], past_numbers(head, 3)
+    summaries, rest = rest[0], rest[1:]
+    for _ in range(summaries):
+        rest = past_numbers(rest, 1)[32:]
     while rest:
         rest = past_numbers(rest, 2)
         found.append(rest[:32].hex())
@@ -50,7 +53,7 @@ def follow(c: Clients) -> None:
             return sought.remove(head.digest)
         body = base64.b64decode(a.body["proposal"])
         net.record.heads[head.digest] = Row(names=names(body), seen=a.asked)
-        same = a.body["head"] == vars(head) and digest(head.roster_version, net.epoch(head.time_ms / 1000), body) == head.digest
+        same = a.body["head"] == vars(head) and "00" + digest(head.roster_version, net.epoch(head.time_ms / 1000), body)[2:] == head.digest
         net.fact("witnessed", same, f"node {node} gave another head for {head.digest[:12]}")
         if dice.random() < 0.2:
             await c.verify("witnessed", a.body, a.body | {"head": vars(head) | {"time_ms": head.time_ms + 1}})
