@@ -139,7 +139,7 @@ def recalled(h: History) -> Cases:
     covers = coverage(h)
     counted = {item: epoch for name in h.record.heads for item, _, epoch in covers[name]}
     for a in denials(h):
-        accounted = a.entries.keys() | a.remembered | a.unread | a.cleared | a.doubted
+        accounted = a.entries.keys() | a.remembered | a.unread | a.doubted
         missing = [item[:12] for item in a.asking if counted.get(item, math.inf) + 3 < a.epoch and item not in accounted]
         yield both(not missing, lambda: f"node {a.node} had no memory of {len(missing)} listings {h.when(a.asked)}: {missing[:2]}")
 
