@@ -194,6 +194,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P11 | [A node denied listed items as it woke from a pause](bugs/a-node-denied-listings-as-it-woke.md) |
 | P16 | [A tally lacked a report that was saved beyond a cut](bugs/a-tally-lacked-a-report-beyond-a-cut.md) |
 | P37, P42 | [In a network of odd size, a minority and one empty disk vouched for each other](bugs/half-of-the-neighbours-were-no-majority.md) |
+| P67 | [Honest mail gave way to a flood](bugs/honest-mail-gave-way-to-a-flood.md) |
 | P66 | [Empty disks vouched for each other's clearings](bugs/empty-disks-vouched-for-each-others-clearings.md) |
 | P60 | [A source that stamps first buries an item](bugs/a-source-that-stamps-first-buries-an-item.md) |
 | R12, N56, R110 | [An authority with an old disk forked the roster](bugs/old-disk-forked-the-roster.md) |
