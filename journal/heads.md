@@ -21,3 +21,61 @@ One liar could raise the census (A40, P40), and one fault with rosters collected
 | **Heads, signed by overlapping quorums** | Chosen. A fork can only omit, and heals by union. [The rules](../docs/heads.md) |
 
 The figures in that table are from a model and a rough trial, which came before this code.
+
+## Nothing passes by being stale
+
+`stale_share` at 958722a, and with heads, on the same traces. The lab's workloads need six peers, so those for 3 and 5 were written for this: four faults in turn, or two power cuts, in four epochs of 20 s.
+The workloads had `--rate 2`, or 0.05 among 1,000. Simulated figures are means of ten seeds among 3 and 5, eight for `hostile`, and three among 36. The rest are one or two runs.
+
+| peers | trace | simulated | real processes | two followers of those |
+|--:|---|--:|--:|--:|
+| 3 | restarts | .0121, .0110 | .0088, .0081 | 0, 0 |
+| 3 | wipes | .0177, .0168 | .0102, **.0110** | 0, 0 |
+| 3 | pauses | .0082, .0076 | .0056, .0054 | 0, 0 |
+| 3 | cuts | .0124, **.0126** | .0131, **.0134** | 0, 0 |
+| 3 | power cuts | .0738, .0255 | .0685, .0158 | .201, .176 |
+| 5 | restarts | .0073, .0070 | .0051, **.0055** | 0, 0 |
+| 5 | wipes | .0090, .0089 | .0054, .0054 | 0, 0 |
+| 5 | pauses | .0053, .0049 | .0032, .0031 | 0, 0 |
+| 5 | cuts | .0068, .0068 | .0066, .0053 | 0, 0 |
+| 5 | power cuts | .0775, .0286 | .0692, .0159 | .211, .198 |
+| 5 | restarts, while a liar attacks ballots | .0107, **.0115** | .0080, .0070 | 0, 0 |
+| 36 | `churn` | .0016, .0016 | .0013, .0013 | 0, 0 |
+| 36 | `partition` | .0597, **.0602** | .0567, **.0580** | .139, .103 |
+| 36 | `hostile` | .0355, **.0358** | | |
+| 36 | `eclipse`; `silent` | .0004, .0003; 0, 0 | | |
+| 1,000 | `churn` | .0047, **.0048** | | |
+
+Three things were mended on the way. A row was run again only for a change that bore on it, and on real processes not for the last.
+
+- After a power cut, a bare head that had been proposed beside the first firm one renewed the doubt for 2 s. Among 5 the share was .0835.
+- Every starting peer waited 3 s for peers farther off, as at 958722a, even when it was level with every member. Ending that and the bare head's doubt together gave the .0286.
+- After a split, each rank's wait began anew, so the first firm head took up to 2 s. Now the ranks of the first second go at once. `hostile` fell from .0377, and its worst seed from .0474 to .0412.
+
+Beside a liar, a restarted peer that is not level with seven eighths of its neighbours waits for a head timed 2 s after its start. That was not mended.
+
+## What heads and pulses cost
+
+A second, at an honest peer, in the simulator, before and after the changes below. Up to 1,024 peers every ordinary peer is a witness. Each figure is one run of 16 s, from before the jury had a beat.
+
+| | BLS checks | votes | frames sent | syncs |
+|---|--:|--:|--:|--:|
+| 300 idle: witness | 1.54, 1.15 | 0.57, 0.50 | 92, 84 | 1.12, 0.44 |
+| 300 idle: juror | 1.55, 1.16 | 1.07, 1.01 | 122, 114 | 1.15, 0.44 |
+| 150 under `siege`: witness | 8.3, 7.4 | 0.60, 0.57 | 375, 368 | 8.4, 8.5 |
+| 150 under `siege`: juror | 8.3, 7.4 | 7.5, 7.2 | 452, 448 | 8.4, 8.4 |
+
+- Votes are gathered on two paths while those answer. That is the fall in checks and frames.
+- A pulse asks for no sync. That is the fall in syncs.
+- A calm node no longer wakes ten times a second to look for missed listings. That loop was 2.5% of an idle node's profile, besides the scheduler's part.
+
+Together they took 64 idle processes from 2.36 and 2.32% of a core each to 2.08 and 2.09%, on an overloaded machine. They were not timed apart. BLS checks had been 5% of that profile, and the scheduler and the links over half.
+
+These were not built. Their gains are arithmetic, in percent of a core.
+
+| | gain | why not |
+|---|--:|---|
+| A head is the pulse of each jury whose majority signed it | 0.1 | A juror that is stuck needs a third sort of vote, or it stops heads. This is the next to try |
+| Hold a pulse, a head or a recount, and check it with the next update | 0.02 idle, 0.1 loaded | Mates announce it meanwhile, so it is fetched again; and a late pulse calls the stand-by |
+| Check nothing that a later head covers | 0 | A witness must have checked what it votes for, and everyone is one. It is done [in catching up](bugs/a-long-list-took-over-ten-seconds-to-fetch.md) |
+| A head every 3 s | 0.04 | Juries pause 4.5 s after the last, which would leave time for only a few ranks |
