@@ -52,7 +52,7 @@ common() { # ROOT
 		"$1"/usr/share/{bash-completion/completions,zsh/vendor-completions,fish/vendor_completions.d}
 	install -Dm644 -t "$1/lib/systemd/system" contrib/systemd/*.service
 	install -Dm644 contrib/systemd/tallyfold-milter.default "$1/etc/default/tallyfold-milter"
-	install -m644 -t "$doc" README.md
+	install -m644 -t "$doc" README.md CHANGELOG.md
 	install -Dm644 -t "$doc/docs" docs/*.{md,png,json}
 	find docs/results -name '*.svg' -exec install -Dm644 -t "$doc/docs/results" {} +
 	install -Dm644 -t "$doc/journal" journal/*.md

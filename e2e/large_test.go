@@ -39,7 +39,7 @@ type budget struct {
 	env   []string
 }
 
-// docs/operating.md advises this GOGC. Go keeps memory for each core, and its figures are for one.
+// docs/running.md advises this GOGC. Go keeps memory for each core, and its figures are for one.
 var advised = []string{"GOGC=10", "GOMAXPROCS=1"}
 
 func TestANodeOfTheLargestNetwork(t *testing.T) {

@@ -21,11 +21,11 @@ const (
 
 // foundingCommands returns those of the guide, in its order.
 func foundingCommands(t *testing.T) (commands []string) {
-	guide, err := os.ReadFile("../docs/operating.md")
+	guide, err := os.ReadFile("../docs/founding.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(guide), "\n## Found a network\n")
+	_, section, _ := strings.Cut(string(guide), "\n## The commands\n")
 	section, _, _ = strings.Cut(section, "\n#")
 	for _, match := range regexp.MustCompile(`(?m)^    (.+)$`).FindAllStringSubmatch(section, -1) {
 		commands = append(commands, match[1])

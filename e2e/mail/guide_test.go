@@ -14,7 +14,7 @@ import (
 
 // byTheGuide adds what the guide has postconf set, but for the milter's address and how long it is waited for.
 func byTheGuide(t *testing.T, flags ...string) relayOptions {
-	guide, err := os.ReadFile("../../docs/operating.md")
+	guide, err := os.ReadFile("../../docs/postfix.md")
 	must(t, err)
 	o := relayOptions{flags: flags}
 	milter := regexp.MustCompile(`'(tallyfold = \{ )inet:[^,]*(.*), connect_timeout`).FindStringSubmatch(string(guide))
@@ -54,7 +54,7 @@ func TestEveryPostfixRecipeHasTimeLimits(t *testing.T) {
 	help, err := run(t, "", "tallyfold", "milter", "--help")
 	must(t, err)
 	texts := map[string]string{"the help": help}
-	for _, name := range []string{"README.md", "docs/operating.md"} {
+	for _, name := range []string{"README.md", "docs/postfix.md"} {
 		text, err := os.ReadFile("../../" + name)
 		must(t, err)
 		texts[name] = string(text)
@@ -73,7 +73,7 @@ func TestEveryPostfixRecipeHasTimeLimits(t *testing.T) {
 
 // Only the heavy Exim can call them, and these tests have the light one. With it they show what the recipe does for signed and forged fields.
 func TestTheGuideHasEximsRecipeGoWithRspamdsAndSpamAssassins(t *testing.T) {
-	guide, err := os.ReadFile("../../docs/operating.md")
+	guide, err := os.ReadFile("../../docs/filters.md")
 	must(t, err)
 	if !strings.Contains(string(guide), "If Exim calls Rspamd or SpamAssassin, add this recipe") {
 		t.Error("by the guide, Exim may call a filter, remove signed fields first, and deliver a forged header")
@@ -86,7 +86,7 @@ func TestBehindPostfixAndRspamdAKnownSenderIsKnownHoweverItFolds(t *testing.T) {
 	n, choir, port := start(t, "claim"), newOpendkim(t, "choir.example"), freeAddress(t)
 	n.senders(0, "add", choir.domain)
 
-	guide, err := os.ReadFile("../../docs/operating.md")
+	guide, err := os.ReadFile("../../docs/filters.md")
 	must(t, err)
 	milters, edits := "", []string(nil)
 	if edit := regexp.MustCompile(`sed -i 's/\^(local MILTER_AHEAD.*)/(local .*)/' `).FindStringSubmatch(string(guide)); edit != nil {
@@ -183,7 +183,7 @@ func TestMailThatPostfixHandsOnHasNoBccHoweverManyThereWere(t *testing.T) {
 // spamass-milter puts a space after each field's colon, and leaves a sender's X-Spam-Tallyfold where it is.
 func TestSpamAssassinScoresTheHeaderOfAMilterAheadOfIt(t *testing.T) {
 	t.Parallel()
-	guide, err := os.ReadFile("../../docs/operating.md")
+	guide, err := os.ReadFile("../../docs/filters.md")
 	must(t, err)
 	checks := regexp.MustCompile(`"(inbound_header_checks =.*)"`).FindSubmatch(guide)
 	if checks == nil {

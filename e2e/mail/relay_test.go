@@ -17,7 +17,7 @@ import (
 )
 
 // postfixMain delivers all mail for the relay's domain to one maildir. Its last
-// setting is that of docs/operating.md, except for how long it waits.
+// setting is that of docs/postfix.md, except for how long it waits.
 const postfixMain = `compatibility_level = 3.6
 queue_directory = $DIR/queue
 data_directory = $DIR/data

@@ -21,7 +21,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
-// A follower "believes no member" (docs/operating.md), and the compose file runs `follow` at every start. Its folder
+// A follower "believes no member" (docs/joining.md), and the compose file runs `follow` at every start. Its folder
 // has all that it needs, so the one member named there must not be able to keep it from starting.
 func TestOneSlowMemberCannotKeepAFollowerFromStarting(t *testing.T) {
 	params, dir := genesis.Defaults(), t.TempDir()

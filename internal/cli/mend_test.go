@@ -23,7 +23,7 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
-// The cure for lost rosters is "`tallyfold install` anyone's copy" (docs/operating.md). If it says that it worked, the node must start.
+// The cure for lost rosters is "`tallyfold install` anyone's copy" (docs/running.md). If it says that it worked, the node must start.
 func TestInstallMendsADamagedRoster(t *testing.T) {
 	params, dir := genesis.Defaults(), t.TempDir()
 	params.Start = time.Now().Truncate(time.Second)

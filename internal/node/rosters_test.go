@@ -11,7 +11,7 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
-// "A crash loses nothing that it had said was on disk" (docs/operating.md). Here one write of a roster
+// "A crash loses nothing that it had said was on disk" (docs/running.md). Here one write of a roster
 // fails, as on a disk that is full for a moment. The fault is mended long before the delivery.
 func TestReportsSurviveARestartAfterARosterCouldNotBeWritten(t *testing.T) {
 	tr := newTrial(t, 3*time.Second, 0)

@@ -28,7 +28,7 @@ func newServer(t testing.TB, schemes ...string) (*Server, *inlettest.Inlet) {
 	return s, d
 }
 
-// cut makes labels as docs/operating.md advises.
+// cut makes labels as docs/digests.md advises.
 func cut(digits string) string {
 	if len(digits) <= maxLabel {
 		return digits
