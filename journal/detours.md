@@ -72,7 +72,7 @@ The holders are stand-ins, but a real reporter also probes once, unless its own 
 It also sends straight to a member that is its neighbour, and picks its detours with more care, so it would lose somewhat fewer. We have not shown the loss with real holders.
 
 As a trial, the stand-ins probed all paths and fresh detours again after 12 s. Seed 5 of the first row then lost 1 report where it had lost 33, and seed 2 of the third none where it had lost 16. Both listed every item.
-The reporter does not do this: it would more than double the probes, and only helps with outages shorter than the wait. It is a [known break](../docs/promises.md#what-the-checks-found).
+The reporter does not do this: it would more than double the probes, and only helps with outages shorter than the wait. It is a [known break](../docs/promises.md#where-they-break).
 
 ## What it does not mend
 

@@ -154,3 +154,16 @@ In run 8 the plant was at fault: it took out an entry that was 6.7 s old, and `c
 P19, P20, P21 and P23 were also shown on idle networks, where each went away with its trigger left out.
 So were P24, P26, P27 and S26, each at least twice, beside run 7. P24's trial passes at 6db1937, and P27's at 3500aae, in one run each. No whole run has those two fixes.
 Two trials found nothing, in one run each: tallies every 0.1 s as P23's twelfth member returns, and a roster change just after a twin has saved reports.
+
+## Large runs of protocol 2
+
+| check | commit | result |
+|---|---|---|
+| [a client, faults and checker from outside](../contrib/outside-check): 70 real nodes, 17 faults, no liars | `a487669` | nothing broken |
+| 200 real processes in three sites: 14 of the 32 pairs of a workload and a scheme | `5cb41b9` | 13 broke nothing. `hostile` with claims left 24 items unlisted; the same trace passes at `059d26b` |
+| 1,000 real processes: 9 of those pairs, `hostile` included | `f195d0b` | nothing broken |
+| the same with 2.8 times the planned mail, on full machines | `f195d0b` | one peer was stale for 15 s |
+| 5,000 real processes, on full machines | `7b0c6d5` | **promise 1 broke** for one item in nine |
+| the soak, seeds 100,001 to 110,080 | `a487669` | **11 failed**, and one did not finish. All have slow hardware, and peers that were stale for too long. None gave a wrong answer. The eleven pass now, and are [tests](../internal/lab/sim/seeds_test.go) |
+
+The run of 5,000 was a collapse.
