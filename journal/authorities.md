@@ -62,6 +62,6 @@ authority down. It lost its founders and replaced an authority, and then 100 pee
 absence, and two versions, because peers cross the limit at different times and the first to do so set off a vote. It checked 9,594 listings, 9,534 items
 that must not be listed, 12,095 counts and 8,436 saved reports, and found nothing wrong. No peer or authority lies in that test.
 
-[A day of 400,000 peers](../docs/roster.md#what-it-costs) is cheap in time and traffic. What we had not foreseen is the disk: the chain was made for a version a week, and keeps each
+[A day of 400,000 peers](../docs/roster-versions.md#what-it-costs) is cheap in time and traffic. What we had not foreseen is the disk: the chain was made for a version a week, and keeps each
 whole, so 18 a day take 1.2 GB. Keeping differences would cure that, but not the memory, or a newcomer's need to check every version from the first.
 Those need [a way to start from a recent version](short-chain.md).

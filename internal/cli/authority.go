@@ -24,7 +24,7 @@ func newAuthority() *cobra.Command {
 		Use:   "authority",
 		Short: "Run an authority, which admits and drops peers together with the others",
 		Long: `The authorities' services agree on each roster version and sign it by themselves.
-docs/roster.md has the steps, and the settings in authority.toml.`,
+docs/authority.md has the steps, and the settings in authority.toml.`,
 	}
 	dir := cmd.PersistentFlags().String("dir", "authority", "the authority's folder")
 	cmd.AddCommand(newAuthorityRun(dir), newInvite(dir), newApprove(dir), newVote(dir), newAuthorityStatus(dir), newAbsent(dir), newResume(dir))

@@ -18,7 +18,7 @@ func newRoster() *cobra.Command {
 		Use:   "roster",
 		Short: "Change who the peers are, or give the network a new seed",
 		Long: `Anyone drafts the next version of the roster, a quorum of the authorities sign it, and
-anyone submits it to one node, which spreads it. docs/roster.md has the steps.`,
+anyone submits it to one node, which spreads it. docs/signing-offline.md has the steps.`,
 	}
 	cmd.AddCommand(newRosterDraft(), newRosterShow(), newRosterSign(), newRosterMerge(), newRosterSubmit(), newRosterFetch())
 	return cmd

@@ -26,7 +26,7 @@ func Defaults() *Genesis {
 	return &Genesis{Epoch: 5 * time.Minute, Policy: Policy{Schemes: []string{"claim"}}}
 }
 
-// ID returns the network's id: the SHA-256 of the encoding in docs/roster.md.
+// ID returns the network's id: the SHA-256 of the encoding in docs/roster-formats.md.
 func (g *Genesis) ID() [32]byte {
 	b := []byte("tallyfold/v1/genesis\x00")
 	b = binary.BigEndian.AppendUint64(b, uint64(g.Start.UnixNano()))

@@ -19,7 +19,7 @@ type difference struct {
 	left    []ID // ascending
 }
 
-// Difference returns what makes r out of another version. docs/roster.md describes it.
+// Difference returns what makes r out of another version. docs/roster-formats.md describes it.
 func (r *Roster) Difference(from *Roster) []byte {
 	changed, left := r.compare(from)
 	b := binary.BigEndian.AppendUint32(r.appendTo([]byte(magic)), uint32(len(changed)))

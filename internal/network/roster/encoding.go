@@ -98,7 +98,7 @@ func (r *Roster) appendSeed(b []byte) []byte {
 	return b
 }
 
-// Encode returns the roster's one encoding, which docs/roster.md describes.
+// Encode returns the roster's one encoding, which docs/roster-formats.md describes.
 func (r *Roster) Encode() []byte {
 	b := bytes.NewBuffer(make([]byte, 0, r.Size()))
 	_, _ = r.WriteTo(b) // A buffer takes everything.

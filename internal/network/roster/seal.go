@@ -68,7 +68,7 @@ func (s Seal) check(signers *genesis.Policy, net *sig.Network) error {
 	return nil
 }
 
-// Encode returns the seal's one encoding, which docs/roster.md describes.
+// Encode returns the seal's one encoding, which docs/roster-formats.md describes.
 func (s Seal) Encode() []byte {
 	return appendSignatures(append(s.appendTo([]byte(magic)), s.digest[:]...), s.signatures)
 }

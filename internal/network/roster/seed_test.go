@@ -21,7 +21,7 @@ func (w network) drawn(r *roster.Roster, authorities ...int) *roster.Roster {
 
 // forced returns r signed by authorities that do not look at its seed.
 func (w network) forced(r *roster.Roster) *roster.Roster {
-	// This is the body as docs/roster.md gives it. These rosters have no signatures yet, so a seal ends in one zero.
+	// This is the body as docs/roster-formats.md gives it. These rosters have no signatures yet, so a seal ends in one zero.
 	seal := r.Seal().Encode()
 	body := slices.Concat(w.Genesis.AppendTo(nil), []byte{0, 0}, seal[len("tallyfold/v1/roster"):len(seal)-1])
 	for i, key := range w.Authorities {

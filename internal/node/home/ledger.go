@@ -17,7 +17,7 @@ func Pledge(dir string, network [32]byte, r *roster.Roster) error {
 	path := pledgePath(dir, network, r)
 	same, err := recordOnce(path, r.Digest())
 	if err == nil && !same {
-		return fmt.Errorf("this authority has already signed a different version %d (recorded in %s), and a second could split the network; if there is still time to submit that one, do so, and make this change in version %d; if not, see \"If a signed version misses its time\" in docs/roster.md",
+		return fmt.Errorf("this authority has already signed a different version %d (recorded in %s), and a second could split the network; if there is still time to submit that one, do so, and make this change in version %d; if not, see \"If a signed version misses its time\" in docs/signing-offline.md",
 			r.Version, path, r.Version+1)
 	}
 	return err
