@@ -1,6 +1,6 @@
 // Package trace reads and writes the lab's workloads: JSON Lines that say, in
 // order of time, which messages reach which peers, what the liars do, and
-// which faults strike. docs/lab.md describes the format.
+// which faults strike. docs/traces.md describes the format.
 //
 // Both directions stream, since a trace can pass 1 GB, and both validate: a
 // Line that a Reader returns names only peers that exist, and only liars attack.
