@@ -32,6 +32,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [payers](payers.md), [offers](offers.md) | why counts came late under junk; letting a juror choose what it is sent |
 | [one-queue](one-queue.md) | what a peer does when there is too much to do |
 | [pace](pace.md) | holders send no faster than their neighbours can afford |
+| [wheel](wheel.md) | reports and shares wait for their seats' slots, and so share frames |
 | [signatures](signatures.md), [bls](bls.md) | which kind of signature is used where, and what each costs |
 | [probes](probes.md), [detours](detours.md) | a receipt that only liars signed; and when they are on every path too |
 | [seals](seals.md) | one member batches a report, and any can give its receipt |

@@ -1,0 +1,9 @@
+package params
+
+// The wheel: see route/wheel.go. journal/wheel.md has what other values did.
+const (
+	// WheelTurn is how often each path has its slot. A longer one saves few more frames, and the slowest listings wait for most of it.
+	WheelTurn = Heartbeat / 2
+	// WheelFrom is how many messages of reports a second a peer sends before they wait for slots. Fewer would share no frames.
+	WheelFrom = 30
+)
