@@ -151,6 +151,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
 | L3 | [Late batches multiplied, and the network stayed down](bugs/late-batches-multiplied.md) |
 | L45 | [Batches kept a slow disk behind](bugs/batches-kept-a-slow-disk-behind.md) |
+| L110 | [Heads multiplied on starved machines](bugs/heads-multiplied-on-starved-machines.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
 | M96, M99, M114 | [The layout of a web form joined different people's enquiries](bugs/a-web-forms-layout-joined-enquiries.md) |
 | M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bugs/readers-saw-the-ninth-bcc.md) |

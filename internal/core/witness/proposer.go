@@ -65,7 +65,7 @@ func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
 	for _, h := range w.hearings {
 		if h.Jury == kind && h.rank < rank && h.came > due-params.Idle/2 {
 			behind := w.wait(now, rank) - w.wait(now, h.rank+1)
-			return now.Mono >= h.came+min(w.ballotTime(now), params.Idle/2)+behind
+			return now.Mono >= h.came+min(w.ballotTime(now), now.Stretch(params.Idle/2))+behind
 		}
 	}
 	return true

@@ -112,6 +112,8 @@ func (w *Witness) due(now role.Moment, rank, kind int) time.Duration {
 		return max(w.closedAt, w.restedAt)
 	case kind == rules.FirmHead && rank < params.Proposers: // To later ranks, bare heads show that it is not proposers that are lacking.
 		return firm + params.Idle
+	case now.Pressed: // The next firm head is more likely late than impossible, and a bare one would be as late.
+		firm += min(w.ballotTime(now), params.Idle)
 	}
 	return max(firm+params.BareAfter, w.last(now, rank, rules.BareHead)+params.Idle)
 }
@@ -134,9 +136,10 @@ func (w *Witness) wait(now role.Moment, rank int) time.Duration {
 	if rank == 0 {
 		return 0
 	}
-	step := min(now.RoundTrip, params.HeadStep)
+	step := now.RoundTrip
 	if !w.seat.Rules.Layout.Meshed() { // A proposal takes three hops to be heard.
-		step = min(2*now.RoundTrip, params.HeadStep)
+		step *= 2
 	}
+	step = min(step, now.Stretch(params.HeadStep))
 	return time.Duration(rank+1)*step + time.Duration(rank/params.Proposers)*params.Standby
 }
