@@ -416,6 +416,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P62 | [The only stamp of a second source lowered a count](bugs/a-second-sources-only-stamp-lowered-a-count.md) |
 | P63 | [A denial named a bare head](bugs/a-denial-named-a-bare-head.md) |
 | P65 | [A late roster made popular what only liars had claimed](bugs/a-late-roster-made-liars-claims-popular.md) |
+| P68 | [A resumed machine denied on an old head](bugs/a-resumed-machine-denied-on-an-old-head.md) |
 | R1 | [One lying authority of four stopped every version](bugs/hidden-lock-stopped-every-version.md) |
 | R2 | [A stranger filled an authority's memory with TLS certificates](bugs/certificates-filled-an-authority.md) |
 | R3 | [A draft could hide a number that crashed every node for good](bugs/a-draft-hid-a-fatal-number.md) |

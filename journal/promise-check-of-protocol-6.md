@@ -12,3 +12,4 @@ Every run is here, the failing ones too. "Busy" is the share of a scene's cores 
 | 2 | e5642212 | 52 of 58 scenes; stopped for a newer commit | 610902 | 43-99%; from the 14th on, mostly over 88% | **broken:** `rollback` (`available`, 25 of 37; 79% busy). On starved cores: `halves`, `twin_down`, `seesaw`, `anyhow` and `juries`, by late listings, late counts or stale nodes | P8, P11 |
 | 3 | 631524f8 | the two scenes of clearing, beside run 2 | 610903 | 80% | **exit 1:** `clearings_rollback` (P66; `available`, as in run 2); `remembered` in both, since a cleared item then showed no memory | P11 |
 | 4 | 376ff98f | eight new scenes | 610904 | 96-99%: starved | **exit 1:** `clearings_rollback` (P66); `throttled` (P67); `witnessed` in all, since the check did not know a head's new digest | late items |
+| 5 | e7f529c7 | the six scenes that broke in run 2, `clearings_rollback` and `slept_through` | 610905 | 58-78% | **exit 1:** the whole machine stood still for 24 s during `halves` and `slept_through`. Both were stale and late for that, and `halves` showed P68. The other six held | P11, P16 |
