@@ -51,8 +51,8 @@ const (
 	// silenceTimeout ends a link on which nothing has come. Left alone, TCP would back off
 	// for minutes, and miss the end of a partition. A new connection has no such past.
 	silenceTimeout = 3 * time.Second
-	// heartbeatEvery is the longest for which we send nothing on a link.
-	heartbeatEvery = time.Second
+	// heartbeatEvery is the longest for which we send nothing on a link. It is over the second between a peer's own heartbeats, or each would be sent twice.
+	heartbeatEvery = 1250 * time.Millisecond
 	// connectTimeout allows one repeated SYN, so that one goes out every second.
 	connectTimeout = 1900 * time.Millisecond
 	// handshakeTimeout is long because the other end may just be short of CPU,
