@@ -13,3 +13,4 @@ Every run is here, the failing ones too. "Busy" is the share of a scene's cores 
 | 3 | 631524f8 | the two scenes of clearing, beside run 2 | 610903 | 80% | **exit 1:** `clearings_rollback` (P66; `available`, as in run 2); `remembered` in both, since a cleared item then showed no memory | P11 |
 | 4 | 376ff98f | eight new scenes | 610904 | 96-99%: starved | **exit 1:** `clearings_rollback` (P66); `throttled` (P67); `witnessed` in all, since the check did not know a head's new digest | late items |
 | 5 | e7f529c7 | the six scenes that broke in run 2, `clearings_rollback` and `slept_through` | 610905 | 58-78% | **exit 1:** the whole machine stood still for 24 s during `halves` and `slept_through`. Both were stale and late for that, and `halves` showed P68. The other six held | P11, P16 |
+| 6 | 18b30248 | outside check | 610906 | | **did not finish:** `env` in `cluster.json` had become `null`, which stopped it at its first restart. It is a list again | |

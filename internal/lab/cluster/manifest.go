@@ -32,7 +32,7 @@ func (c *Cluster) WriteManifest() error {
 	var m Manifest
 	for n := range c.localNodes {
 		m.Nodes = append(m.Nodes, ManifestNode{
-			Peer: n.number, API: c.API(n.number), PID: n.pid(), Dir: n.dir, Command: n.command, Env: n.env,
+			Peer: n.number, API: c.API(n.number), PID: n.pid(), Dir: n.dir, Command: n.command, Env: append([]string{}, n.env...),
 			Address: c.layout.places[n.number].advertised.String(), Log: n.log,
 		})
 	}
