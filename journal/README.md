@@ -36,6 +36,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [signatures](signatures.md), [bls](bls.md) | which kind of signature is used where, and what each costs |
 | [probes](probes.md), [detours](detours.md) | a receipt that only liars signed; and when they are on every path too |
 | [seals](seals.md) | one member batches a report, and any can give its receipt |
+| [trust](trust.md) | a report is verified when it is used, and spot-checked before |
 | [slides](slides.md) | on each path, a report goes past keepers that are silent |
 | [turns](turns.md) | why members batched the same reports under load |
 | [slow-machines](slow-machines.md) | floods and overload on slow cores and thin lines: a window for every link, and ticks that stay short |

@@ -11,7 +11,7 @@ import (
 func FuzzProbesAndTheirAnswers(f *testing.F) {
 	name := item.Name()
 	f.Add(name[:])
-	f.Add(rules.Sums{1, 2, 3}.Pack())
+	f.Add(rules.Sums{Salt: 4, ByAge: [3]uint64{1, 2, 3}}.Pack())
 	f.Add(rules.Differences(5).Pack())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		sums, areSums := rules.ReadSums(body)

@@ -43,7 +43,7 @@ const (
 )
 
 // needsBatch says whether none that the member has will do for a report with this slot.
-func (a arrival) needsBatch(s slot) bool { return !s.batched() || a.pledge && !s.stray }
+func (a arrival) needsBatch(s *slot) bool { return s == nil || !s.batched() || a.pledge && !s.stray() }
 
 // places returns how many it takes in a batch.
 func (a arrival) places() int {
@@ -55,13 +55,17 @@ func (a arrival) places() int {
 
 // enqueue has a report wait for this member's turn, if there may be anything to do for it then.
 func (m *Member) enqueue(now role.Moment, link roster.ID, a arrival) {
-	s, known := m.exact(a.epoch, a.report)
+	s := m.indexes[a.epoch].get(a.report.Name(), a.report.Holder)
+	if s == nil {
+		return
+	}
+	known := s.holds(a.report)
 	asked, batched := a.want == wantsReceiptSoon, known && !a.needsBatch(s)
 	// The author of a batch that has only just come is still gathering its signatures.
 	if asked && batched && now.Progress() > m.indexes[a.epoch].batchOf(s.ref).came+params.SealHops*hop(now) {
 		a.want = wantsOverdueReceipt
 	}
-	if stored := s.ref.Len() > 0; !stored || known && s.queued >= a.want {
+	if known && s.queued >= a.want {
 		return
 	}
 	if a.want == wantsKeeping && m.rests(a.epoch, a.report.Item) {
@@ -87,18 +91,18 @@ func (m *Member) enqueue(now role.Moment, link roster.ID, a arrival) {
 	if urgent && known && !batched {
 		m.urgent.Add(a.spare, a)
 	}
-	m.change(a.epoch, a.report, func(s *slot) { s.queued = a.want })
+	if known {
+		s.queued = a.want
+	}
 	for _, dropped := range m.arrivals.Push(a.price, 0, a, waitingBytes) {
 		m.dequeue(dropped)
 	}
 }
 
 func (m *Member) dequeue(a arrival) {
-	m.change(a.epoch, a.report, func(s *slot) {
-		if s.queued == a.want {
-			s.queued = wantsNothing
-		}
-	})
+	if s := m.exact(a.epoch, a.report); s != nil && s.queued == a.want {
+		s.queued = wantsNothing
+	}
 }
 
 // hop returns about how long a mate takes to act on a message.
@@ -138,13 +142,12 @@ func (m *Member) enqueueLeftovers(now role.Moment) {
 	for _, epoch := range slices.Sorted(maps.Keys(m.indexes)) {
 		x := m.indexes[epoch]
 		if x.replayed && now.Open(epoch) {
-			x.leftovers, x.replayed = x.unbatched(), false
+			x.leftovers, x.replayed = x.where(func(s slot) bool { return !s.batched() }), false
 		}
-		for ; x.leftovers.Len() > 0 && room > 0 && now.Open(epoch); room-- {
-			if packed, intact := m.disk.Read(epoch, x.leftovers.Pop()); intact {
-				reports, _ := evidence.Unpack(packed) // These are the bytes that index was given.
-				m.loudness.Charge(now.Mono, []roster.ID{reports[0].Holder})
-				m.enqueue(now, m.seat.Self, arrival{report: reports[0], epoch: epoch, want: wantsKeeping})
+		if some := x.leftovers[:min(room, len(x.leftovers))]; len(some) > 0 && now.Open(epoch) {
+			x.leftovers, room = x.leftovers[len(some):], room-len(some)
+			for _, r := range m.charge(now, m.verified(m.recall(epoch, some...))) {
+				m.enqueue(now, m.seat.Self, arrival{report: r, epoch: epoch, want: wantsKeeping})
 			}
 		}
 	}

@@ -43,7 +43,7 @@ func (m *Member) HandOver(now role.Moment, to role.Seat) (out []wire.Message) {
 		if batch, intact := m.Batches.Read(next.Period, next.ID); intact && now.Open(next.Epoch) {
 			reports, _ := evidence.Unpack(batch.Body) // These are the bytes that keep was given.
 			h.passing.Spend(now.Mono, float64(len(reports)))
-			out = append(out, m.copiesFor(to, next.Epoch, reports)...)
+			out = append(out, m.copiesFor(to, next.Epoch, m.verified(hearsay{next.Epoch, reports}))...)
 		}
 	}
 	return out

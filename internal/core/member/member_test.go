@@ -2,6 +2,7 @@ package member_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -58,7 +59,7 @@ func TestTranscripts(t *testing.T) {
 }
 
 func (s *stage) Start() {
-	s.m = member.New(s.Seat, s.Disk, s.List, func(uint64) bool { return true }, s.Now)
+	s.m = member.New(s.Seat, s.Disk, s.List, func(uint64) bool { return true }, rand.New(rand.NewPCG(1, 2)), s.Now)
 	for _, mate := range seats[1:] {
 		s.m.Batches.Follow(mate)
 	}
@@ -147,7 +148,7 @@ func (s *stage) share(c *transcript.Command) {
 func (s *stage) batch(c *transcript.Command) {
 	b := rulestest.Must(rules.NewBatch(s.named(c)))
 	s.batches = append(s.batches, b)
-	s.m.TakeBatch(s.Now, seats[c.Int("seat", 0)], b, roletest.Verified(b.Reports))
+	s.m.TakeBatch(s.Now, seats[c.Int("seat", 0)], s.Epoch(c), b, roletest.Verified(b.Reports))
 }
 
 // announce has seat=N say that it has a batch.
@@ -224,7 +225,7 @@ func TestAMateCannotFillTheDisk(t *testing.T) {
 		for _, item := range items {
 			reports = append(reports, network.Report(item, roster.ID(n), roletest.FirstEpoch))
 		}
-		s.m.TakeBatch(s.Now, mate, rulestest.Must(rules.NewBatch(reports)), roletest.Verified(reports))
+		s.m.TakeBatch(s.Now, mate, roletest.FirstEpoch, rulestest.Must(rules.NewBatch(reports)), roletest.Verified(reports))
 		return s.Disk.Appended() > before
 	}
 	taken := 0

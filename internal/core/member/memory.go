@@ -7,7 +7,7 @@ import (
 
 // The most memory that each thing takes which liars can make a member keep.
 const (
-	reportBytes = 40
+	reportBytes = 50
 	strayBytes  = 80
 	nameBytes   = 256 // of a batch
 	entryBytes  = 48  // of a map in an index
@@ -22,7 +22,7 @@ func (m *Member) Bytes() int {
 	bytes := nameBytes * m.Batches.Len()
 	for _, x := range m.indexes {
 		bytes += reportBytes*x.reports + strayBytes*x.strays + watchBytes*len(x.watched)
-		bytes += entryBytes * (len(x.byPart) + len(x.sums) + len(x.guests) + len(x.awake))
+		bytes += entryBytes * (len(x.byPart) + 2*len(x.terms) + len(x.guests) + len(x.awake))
 	}
 	return bytes
 }
@@ -43,7 +43,7 @@ func (m *Member) excess(epoch uint64, b *rules.Batch) (reports int) {
 	}
 	x := m.indexOf(epoch)
 	for _, r := range b.Reports {
-		if _, stored := x.get(r.Name(), r.Holder); !stored && !m.limits.hasRoom(x, m.partOf(r)) {
+		if m.slotFor(epoch, r) == nil && !m.limits.hasRoom(x, m.partOf(r)) {
 			reports++
 		}
 	}

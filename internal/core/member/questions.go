@@ -54,6 +54,7 @@ func (m *Member) TakeQuestion(now role.Moment, from flow.Sender, came wire.Messa
 	if err != nil {
 		return nil, 0
 	}
+	checked := m.checked
 	holders := m.Holders(asked.Item, came.Epoch)
 	q := question{Question: asked, came: came, from: from, at: now.Mono, atEnd: slices.Contains(m.seat.Router.Serves, came.Path), shown: len(holders)}
 	q.came.Body = nil
@@ -70,7 +71,7 @@ func (m *Member) TakeQuestion(now role.Moment, from flow.Sender, came wire.Messa
 			out = append(out, came.Along(came.Path, came.Origin, mate))
 		}
 	}
-	return out, params.SignatureWork + params.MessageWork + 2*params.NameWork*params.Work(len(holders))
+	return out, m.checked - checked + params.SignatureWork + params.MessageWork + 2*params.NameWork*params.Work(len(holders))
 }
 
 // show returns the answers that carry some holders' reports. Each member begins with

@@ -67,7 +67,10 @@ func (m *Member) sealLogged(now role.Moment, epoch uint64, arrivals []arrival) {
 	}
 	paths := map[store.Ref]map[roster.ID]int{}
 	for _, a := range arrivals {
-		s, _ := m.exact(epoch, a.report)
+		s := m.exact(epoch, a.report)
+		if s == nil { // It has just been found false.
+			continue
+		}
 		b := m.indexes[epoch].batchOf(s.ref)
 		if !b.sealing {
 			b.sealing, b.patience = true, m.seat.Wait(now, m.seat.Retry(now, 1))

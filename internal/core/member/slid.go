@@ -35,7 +35,7 @@ func (m *Member) wakeSlid(now role.Moment, g Growth, known int) {
 		x := m.indexes[epoch]
 		for _, s := range x.slots(item) {
 			if x.awake[item] = struct{}{}; !s.batched() {
-				x.leftovers.Push(s.ref)
+				x.leftovers = append(x.leftovers, s.ref)
 			}
 		}
 	}

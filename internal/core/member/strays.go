@@ -61,9 +61,8 @@ func (m *Member) takeStrays(epoch uint64, b *rules.Batch) {
 		if !m.isPledge(b, i) && m.choice(r.Item) < rules.Keepers {
 			continue
 		}
-		if s, stored := m.indexes[epoch].get(r.Name(), r.Holder); stored && !s.stray {
-			s.stray = true
-			m.indexes[epoch].put(store.Key(r.Item), s)
+		if s := m.indexes[epoch].get(r.Name(), r.Holder); s != nil && !s.stray() {
+			s.spread |= passedOn
 			m.addStray(epoch, r, s.ref)
 		}
 	}
@@ -124,13 +123,12 @@ func (m *Member) passStray(now role.Moment, s stray) {
 	if !now.Open(s.epoch) {
 		return
 	}
-	packed, intact := m.disk.Read(s.epoch, s.ref)
-	if !intact {
+	reports := m.verified(m.recall(s.epoch, s.ref))
+	if len(reports) == 0 {
 		return
 	}
-	reports, _ := evidence.Unpack(packed) // These are the bytes that index was given.
 	assigned, path := m.seat.Rules.Assign(reports[0].Item), m.seat.Router.Place.Seat
-	copies := wire.Message{Kind: wire.Copies, Period: m.seat.Rules.Period(s.epoch), Body: packed, Lazy: true}
+	copies := wire.Message{Kind: wire.Copies, Period: m.seat.Rules.Period(s.epoch), Body: evidence.PackAll(reports), Lazy: true}
 	for earlier := range m.choice(reports[0].Item) {
 		m.strays.passing.Spend(now.Mono, 1)
 		m.send(copies.Along(path, m.seat.Self, m.seat.Rules.Layout.At(assigned.Committee(earlier), path)))

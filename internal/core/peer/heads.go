@@ -34,7 +34,7 @@ func (p *Peer) tickWitness(t *term) {
 		p.publish(t, head)
 	}
 	for _, liar := range out.Liars {
-		p.ban(offence{wire.HeadVotes, liar.Link, liar.Origin, liar.Routed})
+		p.ban(offence{kind: wire.HeadVotes, link: liar.Link, origin: liar.Origin, carried: liar.Routed})
 	}
 }
 

@@ -2,6 +2,7 @@ package prover_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -39,7 +40,7 @@ func TestTranscripts(t *testing.T) {
 }
 
 func (s *stage) Start() {
-	s.m = member.New(s.Seat, s.Disk, s.List, func(uint64) bool { return true }, s.Now)
+	s.m = member.New(s.Seat, s.Disk, s.List, func(uint64) bool { return true }, rand.New(rand.NewPCG(1, 2)), s.Now)
 	s.p = prover.New(s.Seat, s.m, s.List)
 }
 

@@ -32,8 +32,8 @@ func (r *Reporter) isSilent(committee, path int) bool {
 type deposit struct {
 	// parts has the records for which it is the home, the twin, and a later fallback.
 	parts [laterPart + 1][]int32
-	// sum is of the first two. A later fallback's would never agree, as its members have what has slid to them too.
-	sum    uint64
+	// terms has those of the first two. A later fallback's sum would never agree, as its members have what has slid to them too.
+	terms  []uint64
 	grewAt time.Duration
 }
 
@@ -56,7 +56,7 @@ func (r *Reporter) widen(now time.Duration, b *book, index int32, report evidenc
 		}
 		d, part := b.deposits[committee], min(record.keepers, laterPart)
 		if d.parts[part] = append(d.parts[part], index); part < laterPart {
-			d.sum, d.grewAt = d.sum+term, now
+			d.terms, d.grewAt = append(d.terms, term), now
 		}
 	}
 }

@@ -202,7 +202,7 @@ func Reports(c *transcript.Command, item evidence.Item, epoch uint64) (reports [
 }
 
 // Verified returns true reports as a filing at Home.
-func Verified(reports []evidence.Report) rules.VerifiedFiling {
+func Verified(reports []evidence.Report) rules.CheckedFiling {
 	f := rules.Filing{Epoch: Network.EpochOf(reports[0]), Committee: Home, Reports: reports}
 	return Network.VerifyFilings([]rules.Filing{f}, func(uint64, evidence.Report) bool { return false })[0]
 }

@@ -1,0 +1,59 @@
+package member
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// TakeProbe returns the answer to a probe, and its work. That is the items of which this member lacks that holder's
+// report, or the epochs in which its sums differ. That none do is worth saying only on the member's own path.
+func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message, work params.Work) {
+	const added = 1024 // terms, in the time of one message
+	missing := wire.Message{Kind: wire.Missing, Period: probe.Period, Via: probe.Via, Detoured: probe.Detoured}
+	if theirs, ok := rules.ReadSums(probe.Body); ok {
+		own := rules.Sums{Salt: theirs.Salt}
+		for age := range own.ByAge {
+			if x := m.indexes[rules.Before(probe.Epoch, uint64(age))]; x != nil {
+				own.ByAge[age] = own.Salt.Sum(x.terms[probe.Origin]...)
+				work += params.MessageWork * params.Work(len(x.terms[probe.Origin])/added)
+			}
+		}
+		if differences := theirs.Differences(own); differences != 0 || !probe.Detoured {
+			missing.Body, missing.Lazy = differences.Pack(), differences == 0 // A gap takes three more messages to mend.
+		}
+	} else {
+		before := m.checked
+		for _, name := range m.lacked(probe) {
+			missing.Body = append(missing.Body, name[:]...)
+		}
+		work = m.checked - before
+	}
+	if len(missing.Body) > 0 {
+		out = append(out, missing.Along(probe.Path, m.seat.Self, probe.Origin))
+	}
+	return out, work
+}
+
+// lacked returns those of a probe's names for which the member has no true report. If what it has adds up to the probe's sum, that is the holder's own.
+func (m *Member) lacked(probe wire.Message) []evidence.Name {
+	x, names := m.indexes[probe.Epoch], rules.ReadNames(probe.Body)
+	var refs []store.Ref
+	doubtful := false
+	for _, name := range names {
+		if s := x.get(name, probe.Origin); s != nil {
+			refs, doubtful = append(refs, s.ref), doubtful || s.unverified
+		}
+	}
+	if doubtful {
+		m.checked += params.MessageWork * params.Work(len(refs))
+		if has := m.recall(probe.Epoch, refs...); !rules.NamesExactly(probe.Body, has.reports) {
+			m.verified(has)
+		}
+	}
+	return slices.DeleteFunc(names, func(name evidence.Name) bool { return x.get(name, probe.Origin) != nil })
+}

@@ -1,0 +1,147 @@
+package member
+
+// Some 64 peers carry or store each report, and nearly none ever uses it. So they take it on trust, and only
+// spot checks keep liars from sending forgeries in bulk. No count rests on those: whatever a member sends of its own, it verifies first.
+//
+// A forgery that gets in must do no harm meanwhile. It gives up its slot, and the room that it took, when a true report needs them.
+
+import (
+	"maps"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// distrusted is the credit of a lane that has brought a forgery. That lasts as long as the member, so each gets only a few past it.
+const distrusted = -1
+
+// lane tells apart those who send by one link. An honest carrier passes on a few of a liar's forgeries, and must not lose all trust by that.
+func (m *Member) lane(link flow.Sender, came wire.Message) flow.Sender {
+	if link.Seat = -1; came.Routed {
+		link.Seat = m.seat.Router.Lane(link.Link, came)
+	}
+	return link
+}
+
+// Trust returns which of a message's reports need not be verified, or nil if all must be.
+func (m *Member) Trust(from flow.Sender, came wire.Message, reports []evidence.Report) (trusted []bool) {
+	lane, carried := m.lane(from, came), came.Routed && came.To != m.seat.Self
+	switch credit := m.credit[lane]; {
+	case credit == distrusted, came.Detoured, !carried && !m.limits.calm(m.indexOf(came.Epoch)):
+		return nil
+	case credit < params.TrustAfter:
+		m.credit[lane] = int8(min(params.TrustAfter, int(credit)+len(reports)))
+		return nil
+	}
+	trusted = make([]bool, len(reports))
+	for i := range trusted {
+		trusted[i] = m.random.IntN(params.SpotOdds) != 0
+	}
+	if came.Kind == wire.Batch { // A batch spreads, so one of its reports is always picked: a new one, if it has any.
+		at := m.random.IntN(len(reports))
+		for left := len(reports); left > 0 && m.exact(came.Epoch, reports[at]) != nil; left-- {
+			at = (at + 1) % len(reports)
+		}
+		trusted[at] = false
+	}
+	return trusted
+}
+
+// Distrust is for a message that had a false report.
+func (m *Member) Distrust(from flow.Sender, came wire.Message) {
+	m.credit[m.lane(from, came)] = distrusted
+}
+
+// Knows says whether the member has verified these very bytes.
+func (m *Member) Knows(epoch uint64, r evidence.Report) bool {
+	s := m.exact(epoch, r)
+	return s != nil && !s.unverified
+}
+
+// hearsay is reports of one epoch that may be false. Only verified gives them out.
+type hearsay struct {
+	epoch   uint64
+	reports []evidence.Report
+}
+
+// recall reads stored reports back. It leaves out any that the disk has lost.
+func (m *Member) recall(epoch uint64, refs ...store.Ref) hearsay {
+	h := hearsay{epoch: epoch}
+	for _, ref := range refs {
+		if packed, intact := m.disk.Read(epoch, ref); intact {
+			reports, _ := evidence.Unpack(packed) // These are the bytes that index was given.
+			h.reports = append(h.reports, reports[0])
+		}
+	}
+	return h
+}
+
+// verified returns the true reports, in their order. It notes those in their slots, and puts the forgeries out of the index.
+func (m *Member) verified(h hearsay) []evidence.Report {
+	unknown := slices.DeleteFunc(slices.Clone(h.reports), func(r evidence.Report) bool { return m.Knows(h.epoch, r) })
+	for _, r := range unknown {
+		m.checked += params.Verifying(r.Drawn())
+	}
+	forged := m.seat.Rules.Forgeries(rules.Filing{Epoch: h.epoch, Committee: m.seat.Committee(), Reports: unknown})
+	isForged := func(r evidence.Report) bool { return slices.ContainsFunc(forged, r.Equal) }
+	for _, r := range unknown {
+		switch s := m.exact(h.epoch, r); {
+		case s == nil:
+		case !isForged(r):
+			s.unverified = false
+		case !m.seat.Rules.AwaitsSuccessor(r):
+			m.indexes[h.epoch].remove(r, m.partOf(r))
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(h.reports), isForged)
+}
+
+// verifyItem leaves an item no unverified report in some epochs.
+func (m *Member) verifyItem(item uint64, epochs ...uint64) {
+	for _, epoch := range epochs {
+		var refs []store.Ref
+		for _, s := range m.indexes[epoch].slots(item) {
+			if s.unverified {
+				refs = append(refs, s.ref)
+			}
+		}
+		if len(refs) > 0 {
+			m.verified(m.recall(epoch, refs...))
+		}
+	}
+}
+
+// audit verifies a tick's worth of each epoch in which a holder has been refused room. That holder's rounds bring the report again.
+func (m *Member) audit(now role.Moment) {
+	room := now.Budget(params.TickReports) / 4
+	for _, epoch := range slices.Sorted(maps.Keys(m.indexes)) {
+		if x := m.indexes[epoch]; len(x.unaudited) > 0 && now.Open(epoch) {
+			some := min(room, len(x.unaudited))
+			m.verified(m.recall(epoch, x.unaudited[:some]...))
+			x.unaudited, room = x.unaudited[some:], room-some
+		} else {
+			x.unaudited = nil
+		}
+	}
+}
+
+// slotFor returns the slot of a report, or of another that is true and stands in its place. Otherwise that place is free, and it returns nil.
+func (m *Member) slotFor(epoch uint64, r evidence.Report) *slot {
+	x := m.indexes[epoch]
+	s := x.get(r.Name(), r.Holder)
+	if s == nil || !s.unverified || s.holds(r) {
+		return s
+	}
+	if rival := m.recall(epoch, s.ref); len(rival.reports) > 0 {
+		m.verified(rival)
+	} else if len(m.verified(hearsay{epoch, []evidence.Report{r}})) > 0 {
+		x.remove(r, m.partOf(r))
+	}
+	return x.get(r.Name(), r.Holder)
+}

@@ -1,0 +1,93 @@
+package member_test
+
+import (
+	"slices"
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role/roletest"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// unchecked returns reports that have all escaped the spot checks.
+func unchecked(reports ...evidence.Report) rules.CheckedFiling {
+	f := rules.Filing{Epoch: roletest.FirstEpoch, Committee: roletest.Home, Reports: reports, Trusted: slices.Repeat([]bool{true}, len(reports))}
+	return network.VerifyFilings([]rules.Filing{f}, nil)[0]
+}
+
+func (l *larder) takeBatch(verdict rules.CheckedFiling, reports ...evidence.Report) {
+	l.m.TakeBatch(l.Now, seats[1], roletest.FirstEpoch, rulestest.Must(rules.NewBatch(reports)), verdict)
+}
+
+func (l *larder) smuggle(reports ...evidence.Report) { l.takeBatch(unchecked(reports...), reports...) }
+
+func TestAForgeryNeitherCountsNorHidesTheTrueReport(t *testing.T) {
+	for name, come := range map[string]func(l *larder, truth, twin, other evidence.Report){
+		"before it": func(l *larder, truth, twin, other evidence.Report) { l.smuggle(twin, other); l.smuggle(truth) },
+		"after it":  func(l *larder, truth, twin, other evidence.Report) { l.smuggle(truth); l.smuggle(twin, other) },
+		"before its share": func(l *larder, truth, twin, other evidence.Report) {
+			l.smuggle(twin, other)
+			l.m.TakeShare(l.Now, unchecked(truth))
+		},
+		"in its batch, which is nearly all repeats": func(l *larder, truth, twin, other evidence.Report) {
+			l.smuggle(append(slices.Repeat([]evidence.Report{twin}, 100), truth, other)...)
+		},
+		"in its batch, which is found false": func(l *larder, truth, twin, other evidence.Report) {
+			l.takeBatch(rules.CheckedFiling{}, twin, truth, other)
+		},
+	} {
+		for _, restarts := range []bool{false, true} {
+			l := newLarder()
+			item := l.fresh(1, 0)[0]
+			truth := network.Report(item, 1, roletest.FirstEpoch)
+			if come(l, truth, rulestest.Forged(truth), rulestest.Forged(network.Report(item, 2, roletest.FirstEpoch))); restarts {
+				l.Start()
+				if err := l.Disk.Replay(l.Replay); err != nil {
+					t.Fatal(err)
+				}
+			}
+			holders := l.m.Holders(item, roletest.FirstEpoch)
+			if reports := l.m.Reports(item, holders); len(holders) != 1 || len(reports) != 1 || !reports[0].Equal(truth) {
+				t.Errorf("%s (restarted: %v): it counts %d holders, and shows %d reports", name, restarts, len(holders), len(reports))
+			}
+		}
+	}
+}
+
+func TestForgeriesGiveBackTheirVictimsRoom(t *testing.T) {
+	const victim = 1
+	l := newLarder()
+	junk := l.fresh(20*plannedMail(), 0)
+	for _, item := range junk {
+		l.m.TakeShare(l.Now, unchecked(rulestest.Forged(network.Report(item, victim, roletest.FirstEpoch))))
+	}
+	mail := l.fresh(1, 0)
+	for range network.Genesis.Epoch / 4 / params.Tick { // That is the time between two rounds.
+		l.tickWith(params.TightBytes)
+		l.hold(mail, victim)
+	}
+	if l.m.Stored() != 1 {
+		t.Errorf("it has %d reports, of %d forgeries and one of their victim's own", l.m.Stored(), len(junk))
+	}
+}
+
+func TestTrustEndsWithAForgeryOrWithTightMemory(t *testing.T) {
+	l := newLarder()
+	reports := slices.Repeat([]evidence.Report{network.Report(l.fresh(1, 0)[0], 1, roletest.FirstEpoch)}, rules.MaxBatchReports)
+	share := wire.Message{Kind: wire.Share, Period: network.Period(roletest.FirstEpoch)}
+	liar, honest := flow.Sender{Link: seats[1]}, flow.Sender{Link: seats[2]}
+	trusts := func(from flow.Sender) bool { return slices.Contains(l.m.Trust(from, share, reports), true) }
+	if trusts(liar) || trusts(honest) || !trusts(liar) {
+		t.Fatal("trust should begin with a lane's second message")
+	}
+	if l.m.Distrust(liar, share); trusts(liar) || !trusts(honest) {
+		t.Error("only the liar should have lost it")
+	}
+	if l.tickWith(params.TightBytes); trusts(honest) {
+		t.Error("it trusts though memory is tight")
+	}
+}

@@ -1,0 +1,88 @@
+package ambush
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/scene"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// smuggle has a liar win its mates' trust with true reports, and then share forgeries one by one. Most get past the spot checks.
+func (w *world) smuggle(liar roster.ID, item evidence.Item, victims ...roster.ID) {
+	w.Helper()
+	mates := w.mates(liar)
+	stored := func() (reports int) {
+		for _, mate := range mates {
+			reports += w.status(mate).TalliedReports
+		}
+		return reports
+	}
+	for range 4 {
+		w.say(liar, w.packed(scene.Shares, w.report(w.item(evidence.Stamp, w.committee(liar)), liar)), mates...)
+	}
+	w.run(step)
+	before := stored()
+	for _, victim := range victims {
+		w.say(liar, w.packed(scene.Shares, w.forgery(item, victim)), mates...)
+	}
+	if w.run(step); stored()-before < len(mates)*len(victims)/2 {
+		w.Fatalf("setting up: only %d forgeries got in", stored()-before)
+	}
+}
+
+// The holder's own copies are lost, and only a check can find that the members have a forgery in their place.
+func TestASmuggledForgeryDoesNotPassForItsVictimsReport(t *testing.T) {
+	for name, inRound := range map[string]bool{"in a probe": false, "in a round": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 130, 20*time.Second)
+			item, home := w.item(evidence.Stamp, 0), w.Layout.Members(0)
+			liars, honest := home[:w.Layout.Majority(0)], home[w.Layout.Majority(0):]
+			holder := w.others(1, w.firstCommittees(item, 2))[0]
+			w.smuggle(liars[0], item, holder)
+			for _, member := range honest {
+				w.awaitTallied(member, 4+1, step)
+			}
+			w.bury(item, liars)
+			cut, rounds := w.Drop(scene.Reports, scene.To(honest...)), 0
+			checks := w.Watch(scene.Checks, scene.From(holder))
+			checks.Do(func(_, _ roster.ID, m wire.Message) {
+				if isRound(m) {
+					rounds++
+				}
+			})
+			w.deliver(item, holder)
+			w.await("its check", w.Genesis.Epoch, func() bool { return rounds > 0 || !inRound && checks.Count > 0 })
+			if inRound {
+				w.run(w.Genesis.Epoch / 2) // The first probes are long over by then.
+			}
+			cut.Lift()
+			copies := w.Watch(scene.Copies, scene.Arriving, scene.To(honest...), scene.Naming(item))
+			w.await("the report to be sent again", w.Genesis.Epoch/2, func() bool { return copies.Count > 0 && (inRound || rounds == 0) })
+		})
+	}
+}
+
+func TestSmuggledForgeriesListNothingAndRaiseNoCount(t *testing.T) {
+	w := newTown(t, 60, 20*time.Second)
+	liar, others := w.Layout.At(0, 0), w.others(12, w.Layout.Members(0))
+	rare, popular := w.item(evidence.Stamp, 0), w.item(evidence.Stamp, 0)
+	w.Watch(scene.Proofs, scene.Not(scene.From(liar))).Do(func(from, _ roster.ID, m wire.Message) {
+		if proof, err := w.ReadProof(m); err == nil && !w.VerifyProofs(proof)[0].Valid() {
+			t.Errorf("peer %d sends a false proof", from)
+		}
+	})
+	w.save(popular, others[:6]...)
+	w.wantListed(popular, others[0], 6)
+	w.smuggle(liar, popular, others[8:]...)
+	w.smuggle(w.Layout.At(0, 1), rare, others[2:5]...)
+	w.save(rare, others[:2]...)
+	w.save(popular, others[6:8]...)
+	w.run(2 * w.Genesis.Epoch)
+	if counts := []int{w.count(rare), w.count(popular)}; !slices.Equal(counts, []int{0, 8}) {
+		t.Errorf("items with 2 and 8 holders are listed with %v", counts)
+	}
+}
