@@ -47,7 +47,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [silent-links](silent-links.md) | recovering from a cut on any kernel |
 | [storage](storage.md) | the log |
 | [stored-formats](stored-formats.md) | one file of marks in each folder; golden folders of a release; what opens of protocol 2's |
-| [runtime-tricks](runtime-tricks.md) | leaving the Go runtime alone, and taking mail whatever the state of the network |
+| [runtime-tricks](runtime-tricks.md) | leaving the Go runtime alone (since undone), and taking mail whatever the state of the network |
+| [thrift](thrift.md) | what timer slack, a kernel timer, huge pages, syncs on demand and batches by key gain |
 
 | Checking it | |
 |---|---|
