@@ -7,7 +7,9 @@ package mark
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -87,21 +89,18 @@ type Keeper struct {
 	Exact bool
 
 	syncedAt time.Time
+	// file stays open between its syncs, as opening it costs more than writing it.
+	file  *os.File
+	inode uint64
 }
 
 // Note must follow each sync of the log, before the peer is told of that.
 func (k *Keeper) Note(lengths map[uint64]int64) error {
-	f, err := os.OpenFile(filepath.Join(k.Dir, FileName), os.O_WRONLY|os.O_CREATE|unix.O_NONBLOCK, disk.Secret)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	var stat unix.Stat_t
-	if err := unix.Stat(f.Name(), &stat); err != nil {
+	if err := k.open(); err != nil {
 		return err
 	}
 	now := time.Now()
-	c := contents{Format: 1, Inode: stat.Ino, ChangedBy: now.Add(slack), Exact: k.Exact, Lengths: map[uint64]int64{}}
+	c := contents{Format: 1, Inode: k.inode, ChangedBy: now.Add(slack), Exact: k.Exact, Lengths: map[uint64]int64{}}
 	if !k.Exact { // After a power cut the file's times can be newer than its contents.
 		c.ChangedBy = c.ChangedBy.Add(syncEvery)
 	}
@@ -110,12 +109,36 @@ func (k *Keeper) Note(lengths map[uint64]int64) error {
 		c.Lengths[epoch] = lengths[epoch]
 	}
 	text, _ := json.Marshal(c) // Numbers and a time of this era always encode.
-	if _, err := fmt.Fprintf(f, "%-*s\n", fileBytes-1, text); err != nil {
-		return err
+	if _, err := fmt.Fprintf(io.NewOffsetWriter(k.file, 0), "%-*s\n", fileBytes-1, text); err != nil {
+		return errors.Join(err, k.Close())
 	}
 	if !k.Exact && now.Sub(k.syncedAt) < syncEvery {
 		return nil
 	}
 	k.syncedAt = now
-	return f.Sync()
+	return errors.Join(k.file.Sync(), k.Close())
+}
+
+func (k *Keeper) open() error {
+	if k.file != nil {
+		return nil
+	}
+	f, err := os.OpenFile(filepath.Join(k.Dir, FileName), os.O_WRONLY|os.O_CREATE|unix.O_NONBLOCK, disk.Secret)
+	if err != nil {
+		return err
+	}
+	var stat unix.Stat_t
+	if err := unix.Stat(f.Name(), &stat); err != nil {
+		return errors.Join(err, f.Close())
+	}
+	k.file, k.inode = f, stat.Ino
+	return nil
+}
+
+// Close lets go of the file until the next Note.
+func (k *Keeper) Close() (err error) {
+	if k.file != nil {
+		err, k.file = k.file.Close(), nil
+	}
+	return err
 }
