@@ -510,6 +510,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | [Another site's page could probe an API on a LAN address](bugs/other-sites-probe-the-api.md) |
 | | [Strangers could crowd a neighbour's gossip out](bugs/guests-crowd-out-gossip.md) |
 | A61 to A66 | [Liars disturbed the gathering of votes for heads](bugs/liars-disturbed-the-gathering-of-votes.md) |
+| N100 | [Listings in no summary were not fetched](bugs/listings-in-no-summary-are-not-fetched.md) |
 | D91 | [Liars stretched the fetch that mail waits for](bugs/liars-stretch-the-fetch-that-mail-waits-for.md) |
 | L47 | [A long list took over ten seconds to fetch](bugs/a-long-list-took-over-ten-seconds-to-fetch.md) |
 | A67 | [A report skipped one member of a small home](bugs/a-report-skipped-one-member-of-a-small-home.md) |

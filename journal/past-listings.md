@@ -25,7 +25,7 @@ Only the last was built. The figures of the others are arithmetic.
 - All unlisted mail is `stale` until the walk ends. Before, a shrinking share was, for far longer.
 - A head is up to 115 bytes longer, and always names its parent. So a node that catches up needs all heads of four epochs, in an idle network too.
 - The summaries take up to 256 MiB beside the notes, whose files are unchanged.
-- Notes that no summary has are not passed on: those from before the upgrade, those of the last seconds before a long outage, and those of a fork that never merged. The poll passed them on if a third of the members had them.
+- Notes that no summary has were at first not passed on ([N100](bugs/listings-in-no-summary-are-not-fetched.md)): those from before the upgrade, those of the last seconds before a long outage, and those of a fork that never merged. The poll passed them on if a third of the members had them.
 - Behind a break, a key is doubted on one member's word only if it is in that member's first page, of 10 to 224 KiB.
 
 ## Wrong guesses

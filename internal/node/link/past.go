@@ -16,7 +16,7 @@ const (
 	pastDomain sig.Domain = "past"
 
 	nonceBytes   = 16
-	queryBytes   = 8 + 32 + 1
+	queryBytes   = 8 + 32 + 1 + 1
 	maxPageBytes = 256 << 10
 )
 

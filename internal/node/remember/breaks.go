@@ -1,7 +1,7 @@
 package remember
 
 // After an epoch without heads, the next has no parent, and no hash leads to the summaries before it. Nor will an old
-// head's certificate do: its roster may be gone, and its keys anyone's. So there, and only there, a node goes by the members' word.
+// head's certificate do: its roster may be gone, and its keys anyone's. So there a node goes by the members' word.
 
 import (
 	"context"
@@ -24,41 +24,57 @@ const (
 // enoughOf returns how many of the drawn members are more than can be lying.
 func enoughOf(peers int) int { return min(peers/3, Drawn/2) + 1 }
 
-// hearsay is what a walk has been told of the times behind its breaks.
+// hearsay is what a node has been told of the times behind breaks, or of loose notes.
 type hearsay struct {
 	// blind says that the members who went unheard could have made it believe notes that nobody has given.
 	blind bool
-	// rumours has, in order, the hashes that some members gave, and that the unheard could yet decide.
+	// rumours has the hashes that some members gave, and that the unheard could yet decide.
 	rumours []uint64
 
-	// polled has those of drawn members that have answered at every break so far. A silent one costs its patience only once.
+	// polled has those of drawn members that have answered every query so far. A silent one costs its patience only once.
 	polled        []Ask
 	drawn, enough int
+}
+
+// draw has members to poll, and returns the size of their pages.
+func (h *hearsay) draw(net Network) (kiB uint8) {
+	if h.polled == nil {
+		members, peers := net.Draw()
+		h.polled, h.drawn, h.enough = members, len(members), enoughOf(peers)
+	}
+	return uint8(min(maxPageKiB, pollKiB/max(1, h.drawn)))
+}
+
+// hear says whether half of the drawn members have answered. If not, the next draw is a new one.
+func (h *hearsay) hear(ctx context.Context, q query, take func(page)) bool {
+	h.polled, _ = canvass(ctx, h.polled, askedAtOnce, q, func(p page) bool {
+		take(p)
+		return false
+	})
+	if 2*len(h.polled) < h.drawn {
+		h.polled = nil
+		return false
+	}
+	return true
 }
 
 // lookBehind asks the members for their last summaries before one, and wants those that enough of them give, and the node's own.
 // It says whether half have answered. To keep all mail stale, liars must so silence as many as would stop the network.
 func (w *walk) lookBehind(ctx context.Context, ref rules.Ref) bool {
-	if w.polled == nil {
-		members, peers := w.net.Draw()
-		w.polled, w.drawn, w.enough = members, len(members), enoughOf(peers)
-	}
-	q := query{rules.Ref{TimeMS: ref.TimeMS}, uint8(min(maxPageKiB, pollKiB/max(1, w.drawn)))}
+	q := query{From: rules.Ref{TimeMS: ref.TimeMS}, KiB: w.draw(w.net)}
 	givers, told := map[rules.Ref]int{}, map[rules.Ref][]byte{}
-	w.polled, _ = canvass(ctx, w.polled, askedAtOnce, q, func(p page) bool {
+	heard := w.hear(ctx, q, func(p page) {
 		room := int(q.KiB) << 10
 		for _, given := range newestFirst(p.summaries) {
 			if packed := p.summaries[given]; room >= 0 && given.TimeMS < ref.TimeMS {
 				givers[given], told[given], room = givers[given]+1, slices.Clone(packed), room-len(packed)
 			}
 		}
-		return false
 	})
-	unheard := w.drawn - len(w.polled)
-	if unheard > len(w.polled) {
-		w.polled = nil
+	if !heard {
 		return false
 	}
+	unheard := w.drawn - len(w.polled)
 	packed, _ := w.store.Page(q.pack()) // Without its own, it only believes less.
 	own, _ := readPage(packed)
 	w.want(newestFirst(own.summaries)...)

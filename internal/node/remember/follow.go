@@ -197,6 +197,7 @@ func (f *follower) poll() {
 }
 
 func (f *follower) note(item evidence.Item, at time.Time) {
+	f.store.loose.add(note{hashOf(item), seconds(at)})
 	f.store.Note(item, at)
 	f.makeRoom()
 }

@@ -1,7 +1,7 @@
 package remember
 
 // A listing may come and lapse while a node is down or stale. This file notices when that may have been so,
-// and has lookups admit it until a walk has brought what was missed.
+// and has lookups admit it until a walk and a poll have brought what was missed.
 
 import (
 	"cmp"
@@ -37,6 +37,8 @@ type Network struct {
 	Draw    func() (members []Ask, peers int)
 	StartOf func(epoch uint64) time.Time
 }
+
+func (net *Network) noteOf(n rules.Note) note { return note{n.Hash, seconds(net.StartOf(n.CountedIn))} }
 
 // gaps is what a store may have missed. Its mu guards it.
 type gaps struct {
@@ -110,6 +112,7 @@ func (s *Store) lacks(hash uint64, now time.Time) (possibly, likely bool) {
 func (s *Store) FetchMissed(net Network) (run func(context.Context)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.net.Store(&net)
 	s.gaps.current, s.gaps.next = net.Current, max(1, s.lacksFrom)
 	return func(ctx context.Context) {
 		var mending sync.WaitGroup
@@ -130,6 +133,7 @@ func (s *Store) keepMending(ctx context.Context, net Network) {
 		settled := current && s.doubt() == "" && s.fetchingFor(time.Now()) == 0
 		if settled && past != nil && past[0] != mended && w.run(ctx, past) {
 			mended = past[0]
+			s.moveTo(past, time.Now().Add(-(rules.Retain+2)*epoch), true) // A listing may be noted after its summary came.
 		}
 	}
 }
@@ -231,9 +235,14 @@ func earliest(a, b uint64) uint64 { return cmp.Or(min(a, b), a, b) }
 // fetch notes what was listed since some time, and says whether all was decided.
 func (s *Store) fetch(ctx context.Context, net Network, since, gap time.Time) (decided bool) {
 	w := walk{store: s, net: net, since: since, forGap: true}
-	if !w.run(ctx, net.Past()) {
+	past, walked := net.Past(), make(chan bool)
+	go func() { walked <- w.run(ctx, past) && s.moveTo(past, time.Now(), true) }()
+	told, polled := s.poll(ctx, net, since)
+	if !<-walked || !polled {
 		return false
 	}
+	w.blind, w.rumours = w.blind || told.blind, append(w.rumours, told.rumours...)
+	slices.Sort(w.rumours)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.gaps.walked, s.gaps.rumours = gap, w.rumours; !w.blind {

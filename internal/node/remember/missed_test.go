@@ -227,7 +227,7 @@ func TestOnlyWhatMayHaveBeenMissedIsAskedFor(t *testing.T) {
 		a.add(others, 2, 3, a.began)
 		a.run(10 * time.Minute)
 		time.Sleep(30 * time.Second)
-		if a.run(10 * time.Minute); a.queries.Load() != 1 {
+		if a.run(10 * time.Minute); a.queries.Load() != 1+9 { // One page of summaries, and one poll.
 			t.Errorf("it started late, and then restarted once; that took %d queries of 9 members", a.queries.Load())
 		}
 		at := time.Now()
@@ -355,7 +355,7 @@ func TestAStoreThatIsNotOpenDeniesNothing(t *testing.T) {
 		t.Error("once closed, it is sure that there was no such listing")
 	}
 	for when, s := range map[string]*Store{"once closed": s, "before it is loaded": New(dir, DefaultBudgetBytes)} {
-		if page, err := s.Page(query{a.head().Past[0], pageKiB}.pack()); err == nil && len(page) == 1 {
+		if page, err := s.Page(query{From: a.head().Past[0], KiB: pageKiB}.pack()); err == nil && len(page) == 1 {
 			t.Errorf("%s, it gives the page %x", when, page)
 		}
 	}
@@ -404,7 +404,7 @@ func TestAnUnreadableFileIsNotDeniedAndIsFetchedAgainOnceDeleted(t *testing.T) {
 		}
 		s := New(a.dir, DefaultBudgetBytes)
 		t.Log(s.Load(), s.Flush())
-		if page, err := s.Page(query{a.head().Past[0], pageKiB}.pack()); err == nil || cleared(s, 0) {
+		if page, err := s.Page(query{From: a.head().Past[0], KiB: pageKiB}.pack()); err == nil || cleared(s, 0) {
 			t.Errorf("it gives the page %x, or denies a listing", page)
 		}
 		if err := errors.Join(os.Remove(path), os.Remove(volume)); err != nil {
@@ -862,7 +862,7 @@ func FuzzPages(f *testing.F) {
 	s := open(f, f.TempDir(), DefaultBudgetBytes)
 	summary := rules.Summary{TimeMS: noon.UnixMilli(), Earlier: make([]rules.Ref, 2), Notes: make([]rules.Note, 3)}
 	s.archive.add(summary)
-	f.Add(query{summary.Ref(), 1}.pack())
+	f.Add(query{From: summary.Ref(), KiB: 1}.pack())
 	f.Add(wire.AppendSized([]byte{0}, summary.Pack()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		read, _ := readPage(data)

@@ -2,10 +2,12 @@ package remember
 
 // A query is the name of a summary, and a size. Its page has the member's summaries from that one back, each after its length,
 // until they have that size. A byte before them says whether the member has had no room for any so old.
+// A query for loose notes has a time and a hash instead. Its page is loosePage, the first hash that it does not cover or 0, and the notes.
 
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/rules"
@@ -15,11 +17,14 @@ import (
 // maxPageKiB leaves room for the summary that passes it, in what a link takes.
 const maxPageKiB = 224
 
+const loosePage = 2
+
 var errPage = errors.New("that is no page of past listings")
 
 type query struct {
-	From rules.Ref
-	KiB  uint8
+	From  rules.Ref
+	Loose bool
+	KiB   uint8
 }
 
 func (q query) pack() []byte {
@@ -33,6 +38,9 @@ func (s *Store) Page(asked []byte) ([]byte, error) {
 	var q query
 	if size, err := binary.Decode(asked, binary.BigEndian, &q); err != nil || size != len(asked) || q.KiB > maxPageKiB {
 		return nil, errPage
+	}
+	if q.Loose {
+		return s.pageOfLoose(q)
 	}
 	numbers, err := s.archive.numbers()
 	if err != nil {
@@ -64,9 +72,20 @@ type page struct {
 	bytes     int
 	noRoom    bool
 	summaries map[rules.Ref][]byte
+	// notes are the member's loose ones, up to the hash last.
+	notes []note
+	last  uint64
 }
 
 func readPage(b []byte) (page, error) {
+	const header = 1 + 8
+	if len(b) >= header && b[0] == loosePage && (len(b)-header)%noteBytes == 0 {
+		p := page{bytes: len(b), last: binary.BigEndian.Uint64(b[1:]) - 1}
+		for packed := range slices.Chunk(b[header:], noteBytes) {
+			p.notes = append(p.notes, noteOf(packed))
+		}
+		return p, nil
+	}
 	in := wire.NewReader(b)
-	return page{len(b), in.Byte() == 1, unpack(in)}, in.Err()
+	return page{bytes: len(b), noRoom: in.Byte() == 1, summaries: unpack(in), last: math.MaxUint64}, in.Err()
 }

@@ -46,10 +46,9 @@ type walk struct {
 
 // run says whether it came to its end.
 func (w *walk) run(ctx context.Context, from []rules.Ref) bool {
-	w.own, w.pace = w.store.archive.reader(), rate.NewLimiter(fetchBytesPerSecond, 2*maxPageKiB<<10)
+	w.own, w.pace = w.store.archive.reader(), newPace()
 	for w.want(from...); len(w.wanted) > 0 && ctx.Err() == nil; {
-		ref := w.wanted[len(w.wanted)-1]
-		w.wanted = w.wanted[:len(w.wanted)-1]
+		ref := w.next()
 		for tries := 0; w.needs(ref) && !w.visit(ctx, ref, tries > 0); tries++ {
 			if !w.forGap || !sleep(ctx, quickRetry/2) {
 				return false
@@ -58,6 +57,15 @@ func (w *walk) run(ctx context.Context, from []rules.Ref) bool {
 		}
 	}
 	return ctx.Err() == nil
+}
+
+func newPace() *rate.Limiter { return rate.NewLimiter(fetchBytesPerSecond, 2*maxPageKiB<<10) }
+
+// next takes the newest of the wanted summaries.
+func (w *walk) next() rules.Ref {
+	ref := w.wanted[len(w.wanted)-1]
+	w.wanted = w.wanted[:len(w.wanted)-1]
+	return ref
 }
 
 func (w *walk) needs(ref rules.Ref) bool {
@@ -95,8 +103,12 @@ func (w *walk) visit(ctx context.Context, ref rules.Ref, again bool) bool {
 	}
 	for w.store.crowded() && sleep(ctx, pollEvery) { // Follow makes room.
 	}
-	for _, n := range s.Notes {
-		w.store.note(note{n.Hash, uint32(max(w.net.StartOf(n.CountedIn).Unix(), 0))})
+	for _, given := range s.Notes {
+		n := w.net.noteOf(given)
+		if w.drawn > 0 { // It is behind a break.
+			w.store.loose.add(n)
+		}
+		w.store.note(n)
 	}
 	return !s.First || w.lookBehind(ctx, ref)
 }
@@ -124,14 +136,14 @@ func (w *walk) fetch(ctx context.Context, ref rules.Ref) outcome {
 		return w.pace.WaitN(ctx, queryBytes+p.bytes) != nil || p.summaries[ref] != nil
 	}
 	if w.page.summaries[ref] == nil {
-		_, w.members = canvass(ctx, w.members, 1, query{ref, pageKiB}, take)
+		_, w.members = canvass(ctx, w.members, 1, query{From: ref, KiB: pageKiB}, take)
 	}
 	if w.page.summaries[ref] != nil {
 		return given
 	}
 	drawn, peers := w.net.Draw()
 	answers, forgot = 0, 0
-	_, w.members = canvass(ctx, drawn, 1, query{ref, pageKiB}, take)
+	_, w.members = canvass(ctx, drawn, 1, query{From: ref, KiB: pageKiB}, take)
 	switch {
 	case w.page.summaries[ref] != nil:
 		return given
