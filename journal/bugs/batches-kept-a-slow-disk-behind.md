@@ -1,4 +1,6 @@
-# Batches kept a slow disk behind (L45): open
+# Batches kept a slow disk behind (L45)
+
+Its test has passed since [the pace](../pace.md). What follows is from before that.
 
 **Test:** `TestTheSeedWithAWipedSlowDiskInAFlood`, in `internal/lab/sim`, is **expected to fail**.
 

@@ -11,6 +11,11 @@ The simulator then played one trace: 15 peers with the planned mail, the honest 
 | 951c4ecf | 25 | 124 |
 | the same, with `throttle` | 48 | 119 |
 
-**Likely cause.** The flood keeps peers behind, so they lower the pace. Only honest holders keep it, and the flood gets the room that they give up.
+**Cause.** The flood keeps peers behind, so they lower the pace. Only honest holders keep it, and the flood gets the room that they give up.
+
+**Fix.** A peer does not lower its word while most of the reports that it takes come from holders who send over twice the pace, and only by small steps for 10 s after that.
+The pace settles near half of what the flooders get, and the fair queues do the rest. At speed 0.03 all 153 are listed again, with `throttle` too. We did not play 0.01 again.
+
+**Cost.** In a flood the pace is no brake below that level.
 
 **Found by** the promise check.

@@ -11,7 +11,7 @@ import (
 // It goes by most links. The queues are fair, so what liars send makes only their own messages wait.
 type Intake map[roster.ID]traffic
 
-type traffic struct{ came, served, prompt int }
+type traffic struct{ came, served, prompt, own int }
 
 // Came notes a message.
 func (in Intake) Came(link roster.ID) {
@@ -38,4 +38,21 @@ func (in Intake) BackedUp() bool {
 		}
 	}
 	return 2*late > len(in)
+}
+
+// TookOwn notes reports that a neighbour has sent of its own.
+func (in Intake) TookOwn(link roster.ID, reports int) {
+	t := in[link]
+	t.own += reports
+	in[link] = t
+}
+
+// Own returns how many those were in all, and from the neighbours that each sent over some number.
+func (in Intake) Own(over float64) (all, loud int) {
+	for _, t := range in {
+		if all += t.own; float64(t.own) > over {
+			loud += t.own
+		}
+	}
+	return all, loud
 }

@@ -32,6 +32,8 @@ type Signs struct {
 	Behind, CutOff bool
 	// LateTicks presses a peer. But less mail does not mend all of its causes, so it slows the pace only soon after Behind.
 	LateTicks bool
+	// Flooded says that most reports came from holders who send over twice the pace. To slow it would give those the others' share.
+	Flooded bool
 	// Punctual says that it has hardly missed a tick, and so has time to spare.
 	Punctual bool
 	// Carried is the reports a second that it has taken from the mean holder, and Planned what the roster expects.
@@ -56,7 +58,7 @@ type Pacer struct {
 	turns    int
 	tickedAt time.Duration
 	// waryUntil is until when late ticks count as being behind.
-	waryUntil, pressedUntil time.Duration
+	waryUntil, pressedUntil, floodedUntil time.Duration
 }
 
 // Tick keeps the clock of progress.
@@ -75,9 +77,12 @@ func (p *Pacer) Set(s Signs) {
 	if s.Behind || s.LateTicks || s.CutOff && p.Pressed {
 		p.pressedUntil = p.tickedAt + params.PressedFor
 	}
+	if s.Flooded {
+		p.floodedUntil = p.tickedAt + params.PressedFor
+	}
 	p.Pressed = p.tickedAt < p.pressedUntil
-	switch {
-	case s.Behind, s.LateTicks && p.tickedAt < p.waryUntil:
+	switch behind := s.Behind || s.LateTicks && p.tickedAt < p.waryUntil; {
+	case behind && !s.Flooded:
 		p.behind, p.calm = p.behind+1, 0
 	case !s.CutOff:
 		p.behind, p.calm = 0, p.calm+1
@@ -108,10 +113,14 @@ func (p *Pacer) gauge(carried float64) {
 func (p *Pacer) nextWord(s Signs) Pace {
 	if p.behind > 0 {
 		const steepestCut = 2
+		word := s.Most.slowerBy(min(p.behind, steepestCut))
+		if p.tickedAt < p.floodedUntil {
+			return word
+		}
 		// A pace far above the mean holder's rate holds few back. So the first cuts go straight to so many times that.
 		ceilings := [...]float64{8, 4, 3}
 		ceiling := ceilings[min(p.behind, len(ceilings))-1] * s.Carried
-		return max(s.Most.slowerBy(min(p.behind, steepestCut)), PaceOf(max(ceiling, s.Planned)))
+		return max(word, PaceOf(max(ceiling, s.Planned)))
 	}
 	// It rises from the peer's own word, since on a crowded machine peers are behind by turns, and seldom most at once.
 	word := max(s.Most, p.Word)
@@ -127,9 +136,9 @@ func (p *Pacer) nextWord(s Signs) Pace {
 // steepestRise returns by how many steps a word may rise. A backlog goes at any pace, and takes seconds to show as too much.
 func (s Signs) steepestRise(word Pace) int {
 	switch holdsFewBack := word.PerSecond() > 4*s.Carried; {
-	case holdsFewBack:
+	case holdsFewBack && !s.Flooded:
 		return stepsPerHalving
-	case s.Punctual:
+	case s.Punctual, s.Flooded:
 		return 3
 	}
 	return 1

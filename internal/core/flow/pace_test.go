@@ -86,6 +86,17 @@ func TestLateTicksAloneHoldNothingBack(t *testing.T) {
 	}
 }
 
+func TestThePaceStaysNearHalfOfWhatFloodersTake(t *testing.T) {
+	const flood = 120
+	var p plant
+	for turn := range 120 {
+		p.turn(flow.Signs{Behind: true, Carried: 10, Flooded: 2*p.Pace.PerSecond() < flood})
+		if pace := p.Pace.PerSecond(); turn > 60 && (pace < flood/3 || pace > flood) {
+			t.Fatalf("in turn %d it is %.0f", turn, pace)
+		}
+	}
+}
+
 func TestProgressIsSlowOnlyWhileAPeerIsPressed(t *testing.T) {
 	var p plant
 	p.turn(flow.Signs{Behind: true})

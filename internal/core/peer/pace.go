@@ -17,11 +17,12 @@ type pacing struct {
 	flow.Pacer
 	// The links to mates carry most, and so are the first to fill.
 	all, mates route.Load
+	backedUp   bool // in the last turn
 
-	// These count from setAt. carried is the reports that neighbours have sent of their own.
-	intake         flow.Intake
-	ticks, carried int
-	setAt          time.Duration
+	// These count from setAt.
+	intake flow.Intake
+	ticks  int
+	setAt  time.Duration
 }
 
 // showsLoad says whether a message is of the work that mail makes.
@@ -62,12 +63,17 @@ func (p *Peer) keepPace() {
 	}
 	sizes, all := t.rules.Roster.Sizes, p.links.Load(p.now.Mono, p.neighbours())
 	copies := sizes.Paths * min(rules.Keepers, t.rules.Layout.Committees())
+	// A holder that sends one report a second has sent so many copies, spread over its mates.
+	perRate := float64(copies) * passed.Seconds()
+	own, unpaced := c.intake.Own(2 * c.Pace.PerSecond() * perRate / float64(max(sizes.Paths, t.rules.Layout.Paths())))
+	c.backedUp = c.intake.BackedUp()
 	signs := flow.Signs{
 		Most: all.Most, Few: all.Few, CutOff: !p.now.Connected,
 		LateTicks: passed > time.Duration(c.ticks)*params.LateTick,
 		Punctual:  4*passed < 5*time.Duration(c.ticks)*params.Tick,
-		Behind:    c.intake.BackedUp() || all.Full,
-		Carried:   float64(c.carried) / float64(copies) / passed.Seconds(),
+		Behind:    c.backedUp || all.Full,
+		Flooded:   2*unpaced > own,
+		Carried:   float64(own) / perRate,
 		Planned:   float64(sizes.PlannedMail) * t.rules.Rate(),
 	}
 	if t.seated() {
@@ -75,7 +81,7 @@ func (p *Peer) keepPace() {
 	}
 	c.Set(signs)
 	c.all = all
-	p.links.Word, c.ticks, c.carried, c.setAt = c.Word, 0, 0, p.now.Mono
+	p.links.Word, c.ticks, c.setAt = c.Word, 0, p.now.Mono
 	clear(c.intake)
 }
 

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
@@ -15,9 +14,6 @@ func TestAFloodDoesNotSlowThePaceBelowTheHonestMail(t *testing.T) {
 		t.Skip("it takes a minute")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "P67", `Listed:[1-9]`) {
-		return
-	}
 	hs := newHardship(t, "steady", workload.Options{Nodes: 15, Epochs: 3, Rate: 14, Liars: new(1.0 / 3), Scheme: "claim"})
 	honest := slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14}, hs.lies)
 	hs.add(

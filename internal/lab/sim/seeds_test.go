@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -86,9 +85,6 @@ func TestTheSeedWithAWipedSlowDiskInAFlood(t *testing.T) {
 		t.Skip("it takes minutes")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "L45", `NotListed:0 Saved:0 Once:0 Epoch:0 `) {
-		return
-	}
 	h, err := RunSeed(t.Context(), 730281)
 	needNoViolation(t, h, err)
 }
