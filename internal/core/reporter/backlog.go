@@ -1,21 +1,51 @@
 package reporter
 
+// This file has what waits for the pace.
+
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// inTurn returns the epochs in the order in which their reports go. While all can still be in time, that is the oldest first.
-// In a longer backlog it is the newest. So holders who are behind by different amounts still send
-// the same items at about the same time, and new mail does not wait for old once the overload is over.
-func (r *Reporter) inTurn(now role.Moment) []uint64 {
-	epochs := slices.Sorted(maps.Keys(r.books))
-	if float64(r.HeldBack()) > now.Pace.PerSecond()*r.seat.EpochLength().Seconds()/2 {
-		slices.Reverse(epochs)
+// sendFirstTries sends reports in the order in which they came, while all can still be in time.
+//
+// Beyond that some may never go, and an item counts only if several holders send it. So all holders then keep one order:
+// the newest epoch first, and in each the items by their lots. Whatever share of its mail a holder gets out, the others send that share too.
+func (d *dispatch) sendFirstTries() {
+	var books []*book
+	waiting, surplus := 0, 0
+	for _, epoch := range slices.Sorted(maps.Keys(d.books)) {
+		if b := d.books[epoch]; d.now.Open(epoch) {
+			books, waiting, surplus = append(books, b), waiting+b.ready.Len(), surplus+b.surplus.Len()
+		}
 	}
-	return epochs
+	byLots := surplus > 0 || float64(waiting) > d.now.Pace.PerSecond()*d.seat.EpochLength().Seconds()/4
+	for _, b := range books {
+		for b.ready.Len() > 0 && (byLots || d.mayTry()) {
+			if a := b.ready.Pop(); byLots {
+				b.surplus.Set(time.Duration(a.lot), a)
+			} else {
+				d.try(a)
+			}
+		}
+	}
+	for _, b := range slices.Backward(books) {
+		for b.surplus.Len() > 0 && d.mayTry() {
+			d.try(b.surplus.Pop())
+		}
+	}
+}
+
+// lotOf is the same at every holder. It moves on with each epoch, so that no item is always last.
+func lotOf(item evidence.Item, epoch uint64) uint16 {
+	const goldenStep = 40503
+	name := item.Name()
+	return binary.BigEndian.Uint16(name[:]) + goldenStep*uint16(epoch)
 }
 
 // CountBacklog is for the end of a tick. It notes what the pace has held back, and returns how many reports have just expired unsent.
@@ -23,7 +53,7 @@ func (r *Reporter) CountBacklog(now role.Moment) (expired uint64) {
 	for epoch, b := range r.books {
 		switch {
 		case now.Open(epoch):
-			b.heldBack = min(b.ready.Len(), len(b.pending))
+			b.heldBack = min(b.ready.Len()+b.surplus.Len(), len(b.pending))
 		case b.heldBack > 0:
 			b.heldBack = 0
 			expired += b.unsent()
