@@ -65,4 +65,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestRestartsInTurnAreNoOutage` (since 958722a) | how long restarts stop denials | The same limits. A small network is now founded 3 s sooner, which moved the faults but not the ends of the epochs. They are pinned to the times that they had | read: yes; it is the same scene, though its limits then hold only at that phase of an epoch |
 | `feed.TestTranscripts/current` | a list is not current before its updates are synced | A pulse of an epoch that is on the disk no longer asks for a sync. The same lines and results, with an update before that pulse, for which it must wait | read: yes |
 | `juror.TestOneProposerGetsOnlySoManyVotes`, `TestAnEarlierRankHoldsALaterOneBackOnce`, and the transcripts | a proposer gets few votes however often it asks; a rank holds an entry up once | The first now asks as rank 0, which gets most: rank 1 gets none so soon. The second begins at the beat, not the gap. Limits are the same. A name that is told in several ticks running is shown once. | read: yes |
-| `remember.TestOnlyWhatMayHaveBeenMissedIsAskedFor` | a restart with no gap asks nobody | A gap now takes one page and one poll of the nine (N100), so it expects exactly 10 queries and not 1. The restart must still add none | not yet read |
+| `remember.TestOnlyWhatMayHaveBeenMissedIsAskedFor` | a restart with no gap asks nobody | A gap now takes one page and one poll of the nine (N100), so it expects exactly 10 queries and not 1. The restart must still add none | read: yes |
