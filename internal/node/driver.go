@@ -108,8 +108,26 @@ func (d *driver) run(ctx context.Context, awaitTick func()) {
 	}
 }
 
+// tick keeps the lock until its frames have left. They may hold the last copies of reports that the next sync calls saved.
 func (d *driver) tick() {
-	fx := d.step()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	// One reading dates the whole tick. If the process is paused halfway, what
+	// it was polling then seems older than it is, and never fresher.
+	now := d.now()
+	d.keepPolicy(now)
+	d.mesh.Poll(func(e link.Event) { d.deliver(now, e) })
+	d.perform(d.machine.Tick(now))
+	d.counts.ticks++
+	end := d.now()
+	if end.Mono-now.Mono > peer.TickEvery {
+		d.counts.lateTicks++
+	}
+	d.publish(end)
+	d.sampleLoad(end)
+}
+
+func (d *driver) perform(fx peer.Effects) {
 	if rosters := fx.Rosters; len(rosters) > 0 { // No sync succeeds for a record whose version is not on disk.
 		d.writing.Go(func() {
 			for _, r := range rosters {
@@ -123,35 +141,15 @@ func (d *driver) tick() {
 	for _, f := range fx.Frames {
 		d.mesh.Send(f.To, f.Bytes)
 	}
-	if fx.Sync {
-		d.syncWanted <- struct{}{}
-	}
-}
-
-// step is the part of a tick that needs the machine.
-func (d *driver) step() peer.Effects {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	// One reading dates the whole tick. If the process is paused halfway, what
-	// it was polling then seems older than it is, and never fresher.
-	now := d.now()
-	d.keepPolicy(now)
-	d.mesh.Poll(func(e link.Event) { d.deliver(now, e) })
-	fx := d.machine.Tick(now)
 	for _, t := range fx.Tallies {
 		if asker, ok := d.questions[t.Question]; ok {
 			asker <- t
 			delete(d.questions, t.Question)
 		}
 	}
-	d.counts.ticks++
-	end := d.now()
-	if end.Mono-now.Mono > peer.TickEvery {
-		d.counts.lateTicks++
+	if fx.Sync {
+		d.syncWanted <- struct{}{}
 	}
-	d.publish(end)
-	d.sampleLoad(end)
-	return fx
 }
 
 func (d *driver) deliver(now clock.Time, e link.Event) {

@@ -76,11 +76,18 @@ func (r *rig) note(format string, args ...any) {
 
 func (r *rig) SetIdentity(id roster.ID, _ *sig.PrivateKey) { r.note("be %d", id) }
 func (r *rig) SetNeighbours(n []link.Neighbour)            { r.note("admit %d", n[0].ID) }
-func (r *rig) Send(to roster.ID, frame []byte)             { r.note("send %d %s", to, frame) }
 func (r *rig) RequireProtocol(int)                         {}
 func (r *rig) Protocols() map[roster.ID]int                { return nil }
 func (r *rig) Roster(uint64) *roster.Roster                { return &roster.Roster{} }
 func (r *rig) Stats() link.Stats                           { return link.Stats{} }
+
+func (r *rig) Send(to roster.ID, frame []byte) {
+	if r.driver.mu.TryLock() {
+		r.driver.mu.Unlock()
+		r.note("a client could sync now")
+	}
+	r.note("send %d %s", to, frame)
+}
 
 func (r *rig) Poll(handle func(link.Event)) {
 	for _, e := range r.events {
@@ -126,6 +133,18 @@ func TestTickDeliversEventsThenPerformsEffects(t *testing.T) {
 		}
 		if n := r.driver.Counters()["malformed_frames"]; n != 1 {
 			t.Errorf("counted %d malformed frames, want 1", n)
+		}
+	})
+}
+
+// A receipt's tick sends the last copies of its reports. A sync that a client began before that would call them saved.
+func TestNoSyncBeginsBeforeATicksFramesHaveLeft(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.tick(func() { r.effects.Frames = []peer.Frame{{To: 2, Bytes: []byte("copies")}} })
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if want := []string{"send 2 copies"}; !slices.Equal(r.transcript, want) {
+			t.Errorf("got %q, want %q", r.transcript, want)
 		}
 	})
 }

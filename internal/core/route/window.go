@@ -99,6 +99,7 @@ func (w *window) release(now, slow time.Duration, send func(wire.Message)) {
 		_, weight := shareOf(p.Message)
 		w.waiting.Charge(int64(wireBytes(p.Message) / weight))
 		w.fly(p.Message)
+		p.Lazy = false // Its slot may have passed.
 		send(p.Message)
 	}
 }

@@ -158,3 +158,16 @@ func TestLinksAreFullOnlyWhileMostAreSlow(t *testing.T) {
 		}
 	}
 }
+
+// Its slot may have passed meanwhile, and its receipt may have come.
+func TestWhatHasWaitedForRoomWaitsForNoSlot(t *testing.T) {
+	p := newPair()
+	p.carry(0, 1)
+	p[0].Send(1, wire.Message{Kind: wire.Batch, Body: make([]byte, params.Window/16)})
+	p[0].Send(1, wire.Message{Kind: wire.Reports, Lazy: true})
+	p.carry(0, 0)
+	p.carry(params.Tick, 1)
+	if got := p.carry(params.Tick, 0); !slices.Equal(got, []wire.Kind{wire.Reports}) {
+		t.Errorf("once there was room it sent %v", got)
+	}
+}

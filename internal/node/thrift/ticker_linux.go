@@ -3,6 +3,7 @@ package thrift
 import (
 	"errors"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -15,6 +16,7 @@ type Ticker struct {
 	*os.File
 	raw    syscall.RawConn
 	missed uint64
+	slept  bool
 }
 
 // NewTicker starts one, which drops the ticks that are missed.
@@ -33,8 +35,17 @@ func NewTicker(every time.Duration) (*Ticker, error) {
 
 // Wait returns at the next tick.
 func (t *Ticker) Wait() {
-	_ = t.raw.Read(func(fd uintptr) bool { // It fails only after Close.
-		_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&t.missed)), unsafe.Sizeof(t.missed))
-		return errno != unix.EAGAIN
-	})
+	t.slept = false
+	_ = t.raw.Read(t.expired) // It fails only after Close.
+	// After a late tick nothing else would run, and nobody would look at the API's sockets. An ordinary system call wakes the monitor, which does.
+	if !t.slept {
+		_, _, _ = unix.Syscall(unix.SYS_GETPID, 0, 0, 0)
+		runtime.Gosched()
+	}
+}
+
+func (t *Ticker) expired(fd uintptr) bool {
+	_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&t.missed)), unsafe.Sizeof(t.missed))
+	t.slept = t.slept || errno == unix.EAGAIN
+	return errno != unix.EAGAIN
 }
