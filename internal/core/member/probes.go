@@ -27,11 +27,9 @@ func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message, work params.
 			missing.Body, missing.Lazy = differences.Pack(), differences == 0 // A gap takes three more messages to mend.
 		}
 	} else {
-		before := m.checked
 		for _, name := range m.lacked(probe) {
 			missing.Body = append(missing.Body, name[:]...)
 		}
-		work = m.checked - before
 	}
 	if len(missing.Body) > 0 {
 		out = append(out, missing.Along(probe.Path, m.seat.Self, probe.Origin))
@@ -50,7 +48,7 @@ func (m *Member) lacked(probe wire.Message) []evidence.Name {
 		}
 	}
 	if doubtful {
-		m.checked += params.MessageWork * params.Work(len(refs))
+		m.Checked += params.MessageWork * params.Work(len(refs))
 		if has := m.recall(probe.Epoch, refs...); !rules.NamesExactly(probe.Body, has.reports) {
 			m.verified(has)
 		}

@@ -46,7 +46,7 @@ type question struct {
 // maxWaitingQuestions is about as many as their class of work admits in a question's life. Any more get no count.
 const maxWaitingQuestions = 1 << 14
 
-// TakeQuestion returns the messages that a Question calls for at once, and the work that it causes besides sending those.
+// TakeQuestion returns the messages that a Question calls for at once, and the work that it causes besides sending those, and Checked.
 // The member at the end of its path sends its reports. At the item's home it passes the question
 // to its mates, whose own paths may have liars on them, and each signs its count in a later tick.
 func (m *Member) TakeQuestion(now role.Moment, from flow.Sender, came wire.Message) (out []wire.Message, work params.Work) {
@@ -54,7 +54,6 @@ func (m *Member) TakeQuestion(now role.Moment, from flow.Sender, came wire.Messa
 	if err != nil {
 		return nil, 0
 	}
-	checked := m.checked
 	holders := m.Holders(asked.Item, came.Epoch)
 	q := question{Question: asked, came: came, from: from, at: now.Mono, atEnd: slices.Contains(m.seat.Router.Serves, came.Path), shown: len(holders)}
 	q.came.Body = nil
@@ -71,7 +70,7 @@ func (m *Member) TakeQuestion(now role.Moment, from flow.Sender, came wire.Messa
 			out = append(out, came.Along(came.Path, came.Origin, mate))
 		}
 	}
-	return out, m.checked - checked + params.SignatureWork + params.MessageWork + 2*params.NameWork*params.Work(len(holders))
+	return out, params.SignatureWork + params.MessageWork + 2*params.NameWork*params.Work(len(holders))
 }
 
 // show returns the answers that carry some holders' reports. Each member begins with

@@ -85,12 +85,12 @@ func (m *Member) recall(epoch uint64, refs ...store.Ref) hearsay {
 // verified returns the true reports, in their order. It notes those in their slots, and puts the forgeries out of the index.
 func (m *Member) verified(h hearsay) []evidence.Report {
 	unknown := slices.DeleteFunc(slices.Clone(h.reports), func(r evidence.Report) bool { return m.Knows(h.epoch, r) })
-	for _, r := range unknown {
-		m.checked += params.Verifying(r.Drawn())
-	}
 	forged := m.seat.Rules.Forgeries(rules.Filing{Epoch: h.epoch, Committee: m.seat.Committee(), Reports: unknown})
 	isForged := func(r evidence.Report) bool { return slices.ContainsFunc(forged, r.Equal) }
 	for _, r := range unknown {
+		if m.Checked += params.Verifying(r.Drawn()); len(unknown) == 1 || len(forged) > 0 {
+			m.Checked += 2 * params.SignatureWork // It has been checked alone.
+		}
 		switch s := m.exact(h.epoch, r); {
 		case s == nil:
 		case !isForged(r):
