@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
 )
 
 // usurpers returns liars who hold an item's home, and as many seats elsewhere as makes them a third.
@@ -58,6 +59,9 @@ func TestReportsThatHaveSlidAreCountedInFull(t *testing.T) {
 	w.usurp(item, liars, dead)
 	w.save(item, honest[:4]...)
 	w.wantListed(item, honest[0], 4)
+	w.Drop(scene.Copies, scene.If(func(_, _ roster.ID, m wire.Message) bool {
+		return (slices.Index(honest, m.Origin)+m.Path)%3 == 0 // Among so few peers, some paths have no liar.
+	}))
 	w.save(item, honest[4:holders]...)
 	w.await("the full count", 2*w.Genesis.Epoch, func() bool {
 		entry, _ := w.peers[honest[0]].List().Lookup(item)
