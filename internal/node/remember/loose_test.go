@@ -176,3 +176,42 @@ func TestLooseNotesThatFindNoRoomAreGivenToo(t *testing.T) {
 		}
 	})
 }
+
+// The members take the note for loose, and are slow to give its summary.
+func TestAPollDoesNotBringANoteAheadOfItsProof(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		others := a.member(0, DefaultBudgetBytes)
+		a.saw(others, 0, 1)
+		a.add(others, 0, 1, a.began)
+		a.members = slices.Repeat([]Ask{func(ctx context.Context, query []byte) ([]byte, error) {
+			page, err := others.Page(query)
+			if err == nil && page[0] != loosePage {
+				sleep(ctx, 3*time.Second)
+			}
+			return page, err
+		}}, 9)
+		s, stop := a.start()
+		defer stop()
+		for began := time.Now(); known(s, 0, 1, a.began) == 0 && time.Since(began) < time.Minute; {
+			time.Sleep(70 * time.Millisecond)
+		}
+		if _, proven := s.Prove(item(0), 1, a.began, a.head()); !proven {
+			t.Error("it has no proof")
+		}
+	})
+}
+
+func TestANoteThatComesAfterItsSummaryDoesNotStayLoose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAbsence(t)
+		a.add(a.onHead(a.member(9, DefaultBudgetBytes)), 0, 1, time.Now())
+		s, stop := a.start()
+		defer stop()
+		time.Sleep(20 * time.Second)
+		a.saw(s, 0, 1)
+		if time.Sleep(time.Minute); looseAt(t, s) != 0 {
+			t.Error("it still gives the note")
+		}
+	})
+}

@@ -131,7 +131,7 @@ func (s *Store) keepMending(ctx context.Context, net Network) {
 		_, current := net.Current()
 		past, w := net.Past(), walk{store: s, net: net, since: time.UnixMilli(mended.TimeMS).Add(-epoch)}
 		settled := current && s.doubt() == "" && s.fetchingFor(time.Now()) == 0
-		if settled && past != nil && past[0] != mended && w.run(ctx, past) {
+		if settled && past != nil && (past[0] == mended || w.run(ctx, past)) {
 			mended = past[0]
 			s.moveTo(past, time.Now().Add(-(rules.Retain+2)*epoch), true) // A listing may be noted after its summary came.
 		}
@@ -235,9 +235,13 @@ func earliest(a, b uint64) uint64 { return cmp.Or(min(a, b), a, b) }
 // fetch notes what was listed since some time, and says whether all was decided.
 func (s *Store) fetch(ctx context.Context, net Network, since, gap time.Time) (decided bool) {
 	w := walk{store: s, net: net, since: since, forGap: true}
-	past, walked := net.Past(), make(chan bool)
-	go func() { walked <- w.run(ctx, past) && s.moveTo(past, time.Now(), true) }()
-	told, polled := s.poll(ctx, net, since)
+	past, walked := net.Past(), make(chan bool, 1)
+	walking, end := context.WithTimeout(ctx, patience)
+	go func() {
+		defer end()
+		walked <- w.run(ctx, past) && s.moveTo(past, time.Now(), true)
+	}()
+	told, polled := s.poll(ctx, net, since, walking.Done())
 	if !<-walked || !polled {
 		return false
 	}

@@ -99,7 +99,8 @@ func (s *Store) pageOfLoose(q query) ([]byte, error) {
 
 // poll goes once through the hashes, and notes the loose notes since some time that enough members give. It says whether it came to the end.
 // A member that fails is not asked again, until under half are left and others are drawn.
-func (s *Store) poll(ctx context.Context, net Network, since time.Time) (h hearsay, ended bool) {
+// It notes nothing before walked is closed, so that a note which has a certificate comes with it.
+func (s *Store) poll(ctx context.Context, net Network, since time.Time, walked <-chan struct{}) (h hearsay, ended bool) {
 	pace, credit := newPace(), maxUnbelieved
 	net.Draw = impatient(net.Draw)
 	for from := uint64(0); ctx.Err() == nil && len(h.rumours) <= maxRumours; {
@@ -119,6 +120,7 @@ func (s *Store) poll(ctx context.Context, net Network, since time.Time) (h hears
 		}
 		notes, last := h.agreed(pages, from, pacers)
 		credit += 2*len(notes) - q.room()
+		<-walked
 		for s.crowded() && sleep(ctx, pollEvery) { // Follow makes room.
 		}
 		for _, n := range notes {
