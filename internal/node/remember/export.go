@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"log/slog"
-	"math"
 	"slices"
 	"time"
 
@@ -44,23 +43,9 @@ func (s *Store) Hashes(from uint64, now time.Time) (hashes []uint64, next uint64
 	if lacks {
 		return nil, 0, ErrNotWhole
 	}
-	last := uint64(math.MaxUint64)
-	for _, g := range generations {
-		first, exact := slices.BinarySearch(g.firsts, from)
-		if !exact {
-			first = max(0, first-1)
-		}
-		end := first + exportBlocks/len(generations)
-		if end < len(g.firsts) {
-			last = min(last, g.firsts[end]-1)
-		}
-		blocks := make([]byte, (min(end*blockNotes, g.notes)-first*blockNotes)*noteBytes)
-		if err := g.read(blocks, first); err != nil { // A flush may have replaced it.
-			return nil, 0, errors.Join(ErrNotWhole, err)
-		}
-		for b := range slices.Chunk(blocks, noteBytes) {
-			keep(noteOf(b))
-		}
+	last, err := scan(generations, from, exportBlocks, keep)
+	if err != nil { // A flush may have replaced a file.
+		return nil, 0, errors.Join(ErrNotWhole, err)
 	}
 	hashes = slices.DeleteFunc(hashes, func(hash uint64) bool { return hash > last })
 	slices.Sort(hashes)

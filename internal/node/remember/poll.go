@@ -36,7 +36,7 @@ func (q query) room() int { return min(max(1, int(q.KiB)<<10/noteBytes), pageBlo
 
 // pageOfLoose gives all notes while the store cannot tell which of them its head leads to.
 func (s *Store) pageOfLoose(q query) ([]byte, error) {
-	since, from, last := max(seconds(time.UnixMilli(q.From.TimeMS)), oldestKept()), q.firstHash(), uint64(math.MaxUint64)
+	since, from := max(seconds(time.UnixMilli(q.From.TimeMS)), oldestKept()), q.firstHash()
 	var past []rules.Ref
 	if net := s.net.Load(); net != nil {
 		past = net.Past()
@@ -67,22 +67,9 @@ func (s *Store) pageOfLoose(q query) ([]byte, error) {
 	if incomplete {
 		return nil, errIncomplete
 	}
-	for _, g := range generations {
-		first, exact := slices.BinarySearch(g.firsts, from)
-		if !exact {
-			first = max(0, first-1)
-		}
-		end := first + pageBlocks/len(generations)
-		if end < len(g.firsts) {
-			last = min(last, g.firsts[end]-1)
-		}
-		blocks := make([]byte, (min(end*blockNotes, g.notes)-first*blockNotes)*noteBytes)
-		if err := g.read(blocks, first); err != nil {
-			return nil, err
-		}
-		for b := range slices.Chunk(blocks, noteBytes) {
-			take(noteOf(b), all)
-		}
+	last, err := scan(generations, from, pageBlocks, func(n note) { take(n, all) })
+	if err != nil {
+		return nil, err
 	}
 	notes := sortedNotes(found)
 	if room := q.room(); len(notes) > room {
