@@ -1,0 +1,35 @@
+package peer_test
+
+import (
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+func TestAClientThatRepeatsItsMailIsSyncedAtOnce(t *testing.T) {
+	c := newCluster(seven)
+	if err := c.until(c.nodes, c.fresh); err != nil {
+		t.Fatal(err)
+	}
+	waited := 0
+	for item := range 100 {
+		if err := c.observe(c.nodes[0], rulestest.Item(item)); err != nil {
+			t.Fatal(err)
+		}
+		if err := c.tick(); err != nil {
+			t.Fatal(err)
+		}
+		for _, n := range c.nodes {
+			if durable, _ := n.Durable(); durable < n.Appended() {
+				if waited++; !n.StartSync(c.now(n)) {
+					t.Fatalf("peer %d would keep a client waiting for its next sync", n.id)
+				}
+				n.log.Sync()
+				n.Synced(nil)
+			}
+		}
+	}
+	if waited == 0 {
+		t.Error("setting up: nothing was left unsynced")
+	}
+}
