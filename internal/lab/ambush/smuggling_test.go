@@ -8,6 +8,7 @@ import (
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -84,5 +85,59 @@ func TestSmuggledForgeriesListNothingAndRaiseNoCount(t *testing.T) {
 	w.run(2 * w.Genesis.Epoch)
 	if counts := []int{w.count(rare), w.count(popular)}; !slices.Equal(counts, []int{0, 8}) {
 		t.Errorf("items with 2 and 8 holders are listed with %v", counts)
+	}
+}
+
+// A campaign is listed, and then reaches every honest peer. Whenever a member is about to recount it, liars have
+// slipped it another forgery. They take turns, so that none sends as many as a spot check would be likely to find.
+func TestADripOfForgeriesHoldsNoCountDown(t *testing.T) {
+	w := newArena(t, 60, 20*time.Second)
+	item, need := w.item(evidence.Stamp), w.Roster.Sizes.Need
+	toCommittee := func(committee int, liar roster.ID, r evidence.Report) {
+		for seat, member := range w.Layout.Members(committee) {
+			if !w.lies(member) {
+				w.say(liar, w.packed(scene.Copies, r).Along(seat, liar, member), member)
+			}
+		}
+	}
+	keepers := []int{w.Assign(item).Home, w.Assign(item).Committee(1)}
+	for _, liar := range w.liars {
+		for _, committee := range slices.Concat(keepers, keepers) {
+			toCommittee(committee, liar, w.report(w.item(evidence.Stamp, committee), liar))
+		}
+	}
+	w.deliver(item, w.honest[:need]...)
+	w.wantListed(item, w.honest[0], need)
+	w.Drop(scene.Recounts|scene.ProofOffers, scene.From(w.liars...))
+	w.deliver(item, w.honest[need:]...)
+	const every = 500 * time.Millisecond
+	for turn := range int(2 * w.Genesis.Epoch / every) {
+		liar := w.liars[turn%len(w.liars)]
+		for _, committee := range keepers {
+			toCommittee(committee, liar, rulestest.Forged(w.ReportAt(item, liar, w.Genesis.Start)))
+		}
+		w.run(every)
+	}
+	if entry, _ := w.peers[w.honest[0]].List().Lookup(item); 4*entry.Count < 3*len(w.honest) {
+		t.Errorf("promise 1: an item with %d honest holders has a count of %d after two epochs", len(w.honest), entry.Count)
+	}
+}
+
+// An item's holders have it in two epochs. The first one's entry does for the second, but the third needs its own.
+func TestAForgeryOfALaterEpochShortensNoListing(t *testing.T) {
+	w := newTown(t, 9, 20*time.Second)
+	item, holders := w.item(evidence.Stamp), w.Roster.IDs()[:w.Roster.Sizes.Need]
+	w.deliver(item, holders...)
+	w.runInto(2, 15*time.Second)
+	w.deliver(item, holders...)
+	w.runInto(3, 0)
+	for _, liar := range w.Roster.IDs()[6:] {
+		for _, r := range []evidence.Report{w.report(w.item(evidence.Stamp), liar), w.report(w.item(evidence.Stamp), liar), w.forgery(item, liar)} {
+			w.say(liar, carrying(scene.Shares, w.Period(3), r), w.mates(liar)...)
+			w.run(step)
+		}
+	}
+	if w.runInto(5, time.Second); w.count(item) == 0 {
+		t.Error("its reports count in epoch 3, and its listing has lapsed in epoch 5")
 	}
 }
