@@ -483,6 +483,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | S30 | [A stamp that crossed a roster change did not count in its own epoch](bugs/a-late-stamp-missed-the-old-version.md) |
 | S31 | [Drawn claims did not meet after a version that spread late](bugs/drawn-claims-did-not-meet-after-a-late-version.md) |
 | S32 | [Drawn claims did not meet after two versions that spread late together](bugs/drawn-claims-did-not-meet-after-two-late-versions.md) |
+| S40, S41 | [Forgeries that were taken on trust misled the prover](bugs/forgeries-misled-the-prover.md) |
 | T1 | [`make test-growth` failed on two cores](bugs/growth-tests-filled-two-cores.md) |
 | T2 | [A follower could not become a member by the guide's steps](bugs/a-follower-could-not-join.md) |
 | T3 | [Under umask 077 a gateway's milter could not start](bugs/the-umask-hid-the-rosters.md) |

@@ -20,7 +20,7 @@ Trust ends for an epoch that has four times the planned mail, so all the rooms a
 - *Make a round's sum agree.* Forgeries cost nothing to make, and by Wagner's method eight of them give any 64-bit sum for about 2¹⁹ hashes. So sums are salted, and each way has its own salt. The member must then keep every term: 50 bytes for a report, where it took 40.
 - *Spoil a batch that others must fetch.* An honest member may have signed for it. So whoever finds a forgery keeps the true reports, and bans only a sender of which none is true.
 - *Get an honest carrier banned.* A ban on a path is now for one link, path and origin. Reports on detours are still verified at each hop, since a liar can name any origin there.
-- *Delay a listing,* by spoiling the first proof. An item that is not listed has all its reports verified before a proof is planned. A spoilt recount waits for its next try.
+- *Delay a listing,* by spoiling a proof. An item's reports are verified before any proof of it is planned. At first recounts were [exempt](bugs/forgeries-misled-the-prover.md).
 
 **What failed.** At first, what was taken on trust used no holder's room. That gave every holder the whole common room besides its own, and the scenes of crowding could no longer be set up.
 Now it is charged like the rest. An epoch's first refusal has the member verify all of that epoch, 250 reports a tick, and forgeries give their room back.
