@@ -710,9 +710,9 @@ func TestALongFetchIsHeardToItsEndUnderChurn(t *testing.T) {
 		a := newAbsence(t)
 		a.add(a.member(9, DefaultBudgetBytes), 0, 120_000, a.began)
 		for i, ask := range a.members[:5] {
-			queries := 0
+			var queries atomic.Int64 // The walk and the poll ask side by side.
 			a.members[i] = func(ctx context.Context, query []byte) ([]byte, error) {
-				if queries++; queries%4 == 0 {
+				if queries.Add(1)%4 == 0 {
 					return nil, errors.New("down")
 				}
 				return ask(ctx, query)
@@ -760,10 +760,10 @@ func TestLiarsWhoHangInTurnKeepMailStaleOnlyBriefly(t *testing.T) {
 		a := newAbsence(t)
 		a.addSingly(a.member(Drawn-Drawn/3, DefaultBudgetBytes), 2000)
 		short := stinting(a.members[0])
-		for pages := range Drawn / 3 {
-			pages %= 2
+		for liar := range int64(Drawn / 3) {
+			var asked atomic.Int64
 			a.members = slices.Insert(a.members, 0, func(ctx context.Context, query []byte) ([]byte, error) {
-				if pages--; pages < 0 {
+				if asked.Add(1) > liar%2 {
 					<-ctx.Done()
 					return nil, ctx.Err()
 				}
