@@ -14,7 +14,6 @@ import (
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/internal/clock"
 	"tallyfold.org/tallyfold/internal/core/route"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -39,28 +38,21 @@ const (
 	fullEpoch = 7
 )
 
-func TestANodeOfTheLargestNetworkHoldsAFullList(t *testing.T) {
+func TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget(t *testing.T) {
 	if testing.Short() {
 		return // The race detector's memory is not the node's.
 	}
-	fillLargeNode(t, budget{136 << 20, advised})
-}
-
-func TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget(t *testing.T) {
-	if testing.Short() || knownbug.Open(t, "N53", overBudget) {
-		return
-	}
-	fillLargeNode(t, budget{bytes: 112 << 20})
+	fillLargeNode(t, 112<<20)
 }
 
 // One node has all of its links, and is sent all that it keeps: list, tallies and mail. The test plays its neighbours.
-func fillLargeNode(t *testing.T, b budget) {
+func fillLargeNode(t *testing.T, budget int) {
 	dir, config := t.TempDir(), home.Config{Listen: freeAddress(t), API: freeAddress(t)}
 	w := foundLarge(time.Now().Add(-(fullEpoch-1)*genesis.Defaults().Epoch), config.Listen)
 	must(t, home.FoundNode(dir, w.Founded, 0, config))
 	logOldMail(t, w, dir)
 	rare := itemsOfPeer0(w, batchesAnEpoch*reportsABatch)
-	n := runLarge(t, dir, config.API, b)
+	n := runLarge(t, dir, config.API, budget)
 	around := surround(t, w, config.Listen)
 	n.await("every link", func(s client.Status) bool { return s.Heard == len(s.Neighbours) })
 

@@ -15,7 +15,6 @@ import (
 
 	"tallyfold.org/tallyfold/client"
 	"tallyfold.org/tallyfold/e2e/signers"
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/cluster/clustertest"
 	"tallyfold.org/tallyfold/internal/lab/meter"
 	"tallyfold.org/tallyfold/internal/network/founding"
@@ -33,33 +32,15 @@ const (
 	nowhere = "127.100.100.100:1"
 )
 
-// A budget bounds a node's resident bytes, in some environment.
-type budget struct {
-	bytes int
-	env   []string
-}
-
-// docs/running.md advises this GOGC. Go keeps memory for each core, and its figures are for one.
-var advised = []string{"GOGC=10", "GOMAXPROCS=1"}
-
-func TestANodeOfTheLargestNetwork(t *testing.T) {
+func TestANodeOfTheLargestNetworkMeetsItsMemoryTarget(t *testing.T) {
 	if testing.Short() {
 		return // The race detector's memory is not the node's.
 	}
-	changeLargeRoster(t, budget{112 << 20, advised})
+	changeLargeRoster(t, 96<<20)
 }
-
-func TestANodeOfTheLargestNetworkMeetsItsMemoryTarget(t *testing.T) {
-	if testing.Short() || knownbug.Open(t, "N53", overBudget) {
-		return
-	}
-	changeLargeRoster(t, budget{bytes: 96 << 20})
-}
-
-const overBudget = `MiB resident while waiting|over the budget`
 
 // Two neighbours of a network of 400,000 run; the rest are down.
-func changeLargeRoster(t *testing.T, b budget) {
+func changeLargeRoster(t *testing.T, budget int) {
 	configs := [2]home.Config{{Listen: freeAddress(t), API: freeAddress(t)}, {Listen: freeAddress(t), API: freeAddress(t)}}
 	w := foundLarge(time.Now(), configs[0].Listen)
 	ids := [2]roster.ID{0, w.Layout.Neighbours(0)[0]}
@@ -67,7 +48,7 @@ func changeLargeRoster(t *testing.T, b budget) {
 	for i, id := range ids {
 		dir := t.TempDir()
 		must(t, home.FoundNode(dir, w.Founded, int(id), configs[i]))
-		nodes[i] = runLarge(t, dir, configs[i].API, b)
+		nodes[i] = runLarge(t, dir, configs[i].API, budget)
 	}
 	for _, n := range nodes {
 		s := n.await("a link", func(s client.Status) bool { return s.Heard == 1 })
@@ -98,7 +79,7 @@ func changeLargeRoster(t *testing.T, b budget) {
 	// The neighbour has had version 2 from a later tick than the one that lays it out.
 	nodes[0].stop("taking version 2 whole")
 	nodes[1].stop("rebuilding and serving it")
-	runLarge(t, nodes[0].dir, configs[0].API, b).stop("starting with both")
+	runLarge(t, nodes[0].dir, configs[0].API, budget).stop("starting with both")
 }
 
 // foundLarge gives only peer 0 an address. All share its vote key, since those are slow to make.
@@ -151,13 +132,12 @@ type largeNode struct {
 	budget int
 }
 
-func runLarge(t *testing.T, dir, api string, b budget) largeNode {
+func runLarge(t *testing.T, dir, api string, budget int) largeNode {
 	cmd := exec.CommandContext(t.Context(), filepath.Join(clustertest.Bin(t), "tallyfold"), "run", "--dir", dir)
-	cmd.Env = append(os.Environ(), b.env...)
 	started := time.Now()
 	must(t, cmd.Start())
 	t.Cleanup(func() { _ = cmd.Wait() }) // It is killed with the context.
-	n := largeNode{client.New(api, nil), t, cmd, dir, b.bytes}
+	n := largeNode{client.New(api, nil), t, cmd, dir, budget}
 	n.await("a status", func(s client.Status) bool { return len(s.Neighbours) > 0 })
 	t.Logf("it answered %v after it was started", time.Since(started))
 	return n

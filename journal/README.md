@@ -163,7 +163,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M111, M112, M115, M116 | [A letter between two rules was keyed by its banner and footer, and a mail merge there had no common key](bugs/a-letter-between-two-rules-was-keyed-by-its-ends.md) |
 | N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bugs/thin-lines-go-stale-under-a-flood.md) |
 | N45, N80 | [The default sizes were too small for real mail's three keys](bugs/default-sizes-and-three-keys.md) |
-| N53 | [A node of the largest network misses its memory target](bugs/the-largest-node-misses-its-memory-target.md) |
 | P22 | [A slow node stayed stale under a flood](bugs/a-slow-node-stayed-stale-under-a-flood.md) |
 | R97 | [Setting its modes or its owner again makes an authority's folder seem a copy](bugs/setting-modes-again-makes-an-authority-seem-a-copy.md) |
 | T26, T27, T30, T31, T32, T43, T44, T45, T46, T47 | [A roster change made the smaller side of a split the larger, and it denied listings](bugs/a-roster-change-made-the-smaller-side-the-larger.md) |
@@ -394,6 +393,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | N28 | [One count was over 25% out at the end of each `failures` run](bugs/a-slices-count-looked-wrong.md) |
 | N29, N81 | [A flood kept a large relay from reporting](bugs/a-flood-kept-a-large-relay-from-reporting.md) |
 | N47 | [Lying mates made a member hold gigabytes](bugs/liars-filled-a-members-memory.md) |
+| N53 | [A node of the largest network missed its memory target](bugs/the-largest-node-misses-its-memory-target.md) |
 | N55 | [The default quota let one authority admit over a third](bugs/quota-over-a-third.md) |
 | N59 | [A peer that had missed three versions stayed out](bugs/a-peer-that-missed-versions-stayed-out.md) |
 | N68 | [Any sender could make claims through a relay's resolver](bugs/sightings-through-a-resolver.md) |

@@ -1,7 +1,7 @@
-# A node of the largest network misses its memory target (N53): open
+# A node of the largest network missed its memory target (N53): fixed
 
-**Tests,** in `e2e`: `TestANodeOfTheLargestNetworkMeetsItsMemoryTarget` and `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget` are **expected to fail**.
-They have the first limits, 96 and 112 MiB, and Go's default settings. The two tests with [the raised limits](../runtime-tricks.md) stay, and hold the guide to its figures.
+**Tests,** in `e2e`: `TestANodeOfTheLargestNetworkMeetsItsMemoryTarget` and `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget`.
+They have the first limits, 96 and 112 MiB, and Go's default settings.
 
 **Cause.** The roster of 400,000 takes 57 MiB, of which 37 are vote keys, and Go lets as much garbage gather again.
 
@@ -12,8 +12,13 @@ They have the first limits, 96 and 112 MiB, and Go's default settings. The two t
 | taking a new roster version | 96 | 104 | 103 |
 | with a full list and tallies | 112 | 126 | 134 |
 
-So no pacer would do. Left to try: keeping vote keys on the disk, and a pacer as well. Checking a certificate would then wait for the disk, and could fail with it. No promise rests on the target.
+So no pacer would do. Summaries, slides and a larger program then took the full node from 130 to 148 MiB with `GOGC=10`, over even [the raised limit](../runtime-tricks.md) of 136.
+We blamed huge pages, wrongly: without them it was the same. The live heap had grown by 6 MB, in five places, so trimming had little to offer.
 
-**Cost.** The two tests add under a minute of one core.
+**Fix.** The members' records of a large roster are in a file without a name (`roster/records.go`), and [the collector is paced](../thrift.md). With default settings the peaks are **62 and 91 MiB**, one run each.
+A start takes 0.7 s, where it took 0.6. The kernel's cache still holds the file while there is room, but can give it up; a key that it has dropped costs a read in the tick.
+
+Not taken: reading from the stored version itself, which an operator can overwrite, and which goes out of date; and mapping the file, whose pages count as resident once touched, and which Go's collector cannot unmap safely.
+The milter, the authority and the commands still hold a roster in memory.
 
 **Found by** a review of changed tests.

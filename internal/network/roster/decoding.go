@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"hash/maphash"
 	"io"
+	"io/fs"
+	"slices"
 	"strings"
 
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -20,14 +22,17 @@ func Decode(data []byte) (*Roster, error) {
 
 // Read is Decode for a stream of at most size bytes, which it never holds whole.
 // The result is in the memory of base, another version, as far as they agree.
-// With a nil base it sets size bytes aside, so size should then be exact.
+// With a base that is nil or a Shelf it sets size bytes aside, so size should then be exact.
 func Read(from io.Reader, size int64, base *Roster) (*Roster, error) {
 	if size > MaxSize {
 		return nil, fmt.Errorf("roster: %d bytes is over the limit of %d", size, MaxSize)
 	}
 	r, in := new(Roster), newReader(from, size)
 	members := func(in *reader) error { return r.readMembers(in, base) }
-	if err := in.read(r.readHeader, members, r.readSeed, r.readSignatures); err != nil {
+	err := in.read(r.readHeader, members, r.readSeed, r.readSignatures)
+	if _, ofDisk := errors.AsType[*fs.PathError](err); ofDisk {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("malformed roster: %w", err)
 	}
 	r.listDigest = r.hashList()
@@ -50,7 +55,7 @@ func (r *Roster) finish() error {
 		r.recordBytes += len(r.recordAt(i))
 	}
 	// Each version copies its predecessor's own records, and holds on to the shared ones of members who have left.
-	if wasted := len(r.shared) + 2*len(r.own) - r.recordBytes; wasted > r.recordBytes/wasteShare {
+	if wasted := r.shared.size + 2*len(r.own) - r.recordBytes; wasted > r.recordBytes/wasteShare {
 		r.compact()
 	}
 	return r.checkKeys()
@@ -59,16 +64,20 @@ func (r *Roster) finish() error {
 // wasteShare bounds the memory that sharing wastes, to one part in so many for each version.
 const wasteShare = 16
 
-// compact gives r a copy of its records, for later versions to share.
+// compact gives r a copy of its records, for later versions to share. If the disk has no room, the next version tries again.
 func (r *Roster) compact() {
-	var records strings.Builder
-	records.Grow(r.recordBytes)
-	for i := range r.ids {
-		record := r.recordAt(i)
-		r.offsets[i] = uint32(records.Len())
-		records.WriteString(record)
+	copied, err := r.shared.anew(r.recordBytes)
+	if err != nil {
+		return
 	}
-	r.shared, r.own = records.String(), ""
+	offsets, record := make([]uint32, r.Len()), []byte(nil)
+	for i := range offsets {
+		record = append(record[:0], r.recordAt(i)...)
+		offsets[i] = copied.add(record)
+	}
+	if copied.close() == nil {
+		r.shared, r.own, r.offsets = copied, "", offsets
+	}
 }
 
 func (r *Roster) readHeader(in *reader) error {
@@ -101,7 +110,7 @@ func (r *Roster) readHeader(in *reader) error {
 	return nil
 }
 
-func (r *Roster) readMembers(in *reader, base *Roster) error {
+func (r *Roster) readMembers(in *reader, base *Roster) (err error) {
 	n := in.number(4)
 	if n > in.left/minMemberSize {
 		return fmt.Errorf("it claims %d members in %d bytes", n, in.left)
@@ -109,9 +118,13 @@ func (r *Roster) readMembers(in *reader, base *Roster) error {
 	r.ids, r.offsets = make([]ID, n), make([]uint32, n)
 	var own strings.Builder
 	if base == nil {
-		own.Grow(int(in.left))
-	} else {
-		r.shared = base.shared
+		base = Shelf("")
+	}
+	first := base.Len() == 0
+	if r.shared = base.shared; first {
+		if r.shared, err = base.shared.anew(int(in.left)); err != nil {
+			return err
+		}
 	}
 	var record []byte
 	for i := range r.ids {
@@ -125,27 +138,24 @@ func (r *Roster) readMembers(in *reader, base *Roster) error {
 			return fmt.Errorf("id %d is repeated or out of order", r.ids[i])
 		}
 		offset, shared := base.shares(r.ids[i], record)
-		if !shared {
-			offset = uint32(len(r.shared) + own.Len())
+		if first {
+			offset = r.shared.add(record)
+		} else if !shared {
+			offset = uint32(r.shared.size + own.Len())
 			own.Write(record)
 		}
 		r.offsets[i] = offset
 	}
-	if base == nil {
-		r.shared = own.String()
-	} else {
-		r.own = own.String()
+	if r.own = own.String(); first {
+		return r.shared.close()
 	}
 	return nil
 }
 
-// shares returns where a member's record is in r.shared, if it is there. r may be nil.
+// shares returns where a member's record is in r.shared, if it is there.
 func (r *Roster) shares(id ID, record []byte) (offset uint32, ok bool) {
-	if r == nil {
-		return 0, false
-	}
 	i, ok := r.position(id)
-	if !ok || int(r.offsets[i]) >= len(r.shared) || r.recordAt(i) != string(record) {
+	if !ok || int(r.offsets[i]) >= r.shared.size || r.recordAt(i) != string(record) {
 		return 0, false
 	}
 	return r.offsets[i], true
@@ -174,14 +184,23 @@ func (r *Roster) readSignatures(in *reader) (err error) {
 	return in.end()
 }
 
+// checkKeys sorts hashes, so that the records are read in order. The hash is seeded because peers choose their keys.
 func (r *Roster) checkKeys() error {
-	index := keyIndex{make([]uint32, 2*r.Len()), maphash.MakeSeed()}
-	for i, id := range r.ids {
-		entry := r.slot(index, r.keyAt(i))
-		if *entry != 0 {
-			return fmt.Errorf("peers %d and %d have the same key", r.ids[*entry-1], id)
+	const positionMask = 1<<20 - 1 // MaxSize has room for fewer.
+	seed, hashes := maphash.MakeSeed(), make([]uint64, r.Len())
+	for i := range hashes {
+		hashes[i] = maphash.String(seed, r.keyAt(i))&^positionMask | uint64(i)
+	}
+	slices.Sort(hashes)
+	for i, first := range hashes {
+		for _, second := range hashes[i+1:] {
+			if first^second > positionMask {
+				break
+			}
+			if a, b := int(first&positionMask), int(second&positionMask); r.keyAt(a) == r.keyAt(b) {
+				return fmt.Errorf("peers %d and %d have the same key", r.ids[a], r.ids[b])
+			}
 		}
-		*entry = uint32(i) + 1
 	}
 	return nil
 }

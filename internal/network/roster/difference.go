@@ -105,8 +105,8 @@ func (d difference) merge(from *Roster) *Roster {
 	var own strings.Builder
 	add := func(source *Roster, i int) {
 		offset := source.offsets[i]
-		if source != from || int(offset) >= len(from.shared) {
-			offset = uint32(len(r.shared) + own.Len())
+		if source != from || int(offset) >= from.shared.size {
+			offset = uint32(r.shared.size + own.Len())
 			own.WriteString(source.recordAt(i))
 		}
 		r.ids, r.offsets = append(r.ids, source.ids[i]), append(r.offsets, offset)

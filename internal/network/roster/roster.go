@@ -4,15 +4,15 @@
 // it and is signed by a majority of the authorities, so peers never accept two
 // different rosters of one version unless an authority signs both.
 //
-// Every peer holds the whole roster, so members stay in their encoded form, with
-// two small indexes over them. A version travels as its Difference from the one
+// Every peer holds the whole roster, so members stay in their encoded form, on disk if
+// they are many, with two small indexes over them. A version travels as its Difference from the one
 // before, and shares with it the memory of the members that have not changed.
 // Only the latest few are kept: see Chain.
 package roster
 
 import (
-	"hash/maphash"
 	"slices"
+	"strings"
 
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -53,7 +53,8 @@ type Header struct {
 type Roster struct {
 	Header
 	// Members' records are in shared, which earlier versions may use too, and then in own.
-	shared, own string
+	shared      *records
+	own         string
 	recordBytes int // of all the members together
 	listDigest  [32]byte
 	digest      [32]byte
@@ -62,12 +63,6 @@ type Roster struct {
 
 	ids     []ID
 	offsets []uint32 // of each member's record in shared followed by own
-}
-
-// keyIndex is by open addressing. Its hash is seeded because peers choose their keys.
-type keyIndex struct {
-	slots []uint32 // a member's position + 1, or 0
-	seed  maphash.Seed
 }
 
 // Len returns the number of members.
@@ -135,29 +130,21 @@ func (r *Roster) position(id ID) (int, bool) {
 
 // recordAt returns a member's encoding: its id, its two keys, and its address after its length.
 func (r *Roster) recordAt(i int) string {
-	from, at := r.shared, int(r.offsets[i])
-	if at >= len(from) {
-		from, at = r.own, at-len(from)
+	var from string
+	if at := int(r.offsets[i]); at < r.shared.size {
+		from = r.shared.from(at)
+	} else {
+		from = r.own[at-r.shared.size:]
 	}
-	return from[at:][:minMemberSize+int(from[at+minMemberSize-1])]
+	return from[:minMemberSize+int(from[minMemberSize-1])]
 }
 
 func (r *Roster) keyAt(i int) string { return r.recordAt(i)[idSize:][:keySize] }
 
 func (r *Roster) memberAt(i int) Member {
 	record := r.recordAt(i)
-	m := Member{ID: r.ids[i], Address: record[minMemberSize:]}
+	m := Member{ID: r.ids[i], Address: strings.Clone(record[minMemberSize:])}
 	copy(m.Key[:], record[idSize:])
 	copy(m.VoteKey[:], record[idSize+keySize:])
 	return m
-}
-
-// slot returns the entry of an index that holds key, or the empty one where it belongs.
-func (r *Roster) slot(index keyIndex, key string) *uint32 {
-	for h := maphash.String(index.seed, key); ; h++ {
-		entry := &index.slots[h%uint64(len(index.slots))]
-		if *entry == 0 || r.keyAt(int(*entry-1)) == key {
-			return entry
-		}
-	}
 }

@@ -65,7 +65,7 @@ func (h *Home) read() (err error) {
 	if err := ClaimFormats(h.Dir); err != nil {
 		return err
 	}
-	if h.Changes, h.Rosters, err = ReadRosters(h.Dir); err != nil {
+	if h.Changes, h.Rosters, err = readRosters(h.Dir, roster.Shelf(h.Dir)); err != nil {
 		return err
 	}
 	if err := h.readSettings(); err != nil {
