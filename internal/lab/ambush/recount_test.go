@@ -1,0 +1,42 @@
+package ambush
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/scene"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// The lead fails just as it proposes a recount, about when the roster changes. Promise 1 gives a count two epochs.
+// Even the shortest must hold the whole of it, with a second to spare for busy machines.
+func TestARecountHasTimeToFailOnceWithinAnEpoch(t *testing.T) {
+	const epoch, change = 6 * time.Second, 18 * time.Second
+	for _, before := range []time.Duration{time.Second, 2 * time.Second, 3 * time.Second} {
+		t.Run(fmt.Sprint(before), func(t *testing.T) {
+			w := newTown(t, 25, epoch)
+			w.change(w.Next(4, func(d *roster.Draft) { d.LeaveAll(map[roster.ID]bool{0: true, 1: true, 2: true}) }))
+			w.run(change - before - w.elapsed)
+			failed := false
+			w.Watch(scene.Proposals).Do(func(from, _ roster.ID, m wire.Message) {
+				p := rulestest.Must(rules.ReadProposal(m.Period, m.Body))
+				if !failed && slices.ContainsFunc(p.Entries, func(e rules.Entry) bool { return e.Count > 4 }) {
+					failed, w.peers[from].paused = true, true
+				}
+			})
+			item := w.item(evidence.Claim)
+			w.deliver(item, 2, 3, 4, 5, 6, 7, 8, 9)
+			low := func(p *node) bool {
+				e, _ := p.List().Lookup(item)
+				return p.id > 2 && !p.paused && e.Count < 7
+			}
+			w.await("every member to have the count", epoch-time.Second, func() bool { return failed && !slices.ContainsFunc(w.peers, low) })
+		})
+	}
+}
