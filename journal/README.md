@@ -387,6 +387,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M113 | [A known sender's mail starved a gateway's waiting mail](bugs/known-senders-starved-a-gateways-waiting-mail.md) |
 | M131 | [A local user could write our header](bugs/a-local-user-could-write-our-header.md) |
 | M161, M162 | [An idle allow entry stopped the node, and a planted message taught a sender](saved-files.md) |
+| M170 | [`watch` passed over some copies that had gone unmarked](bugs/watch-passed-over-copies-of-what-it-had-told.md) |
 | N16 | [Pyzor's `report` said OK before the sighting was on disk](bugs/pyzor-report-before-disk.md) |
 | N19 | [A receipt or certificate could not be verified once its roster was gone](bugs/evidence-outlived-its-roster.md) |
 | N27 | [Floods held items up in a large network](bugs/floods-held-items-up-in-a-large-network.md) |

@@ -2,11 +2,11 @@ package watch
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // A gap is a time in which listings may have come and gone unseen. A node remembers only hashes, so it is asked about the keys of this relay's mail.
@@ -27,20 +27,17 @@ func (w *Watcher) openGap(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(w.gap.open) == 0 { // A listing is dated by the start of the epoch of its count, which may be the one before it was made.
-		w.gap.since = w.Since.Add(-time.Duration(2 * status.EpochSeconds * float64(time.Second)))
+	if len(w.gap.open) == 0 { // A listing is dated by the start of the epoch of its count, and lasts for some more.
+		w.gap.since = w.Since.Add(-time.Duration((1 + rules.Retain) * status.EpochSeconds * float64(time.Second)))
 	}
-	w.gap.open = map[string][]string{}
+	var keys []string
+	for _, c := range copies {
+		keys = append(keys, c.Keys...)
+	}
+	slices.Sort(keys)
+	keys, w.gap.open = slices.Compact(keys), map[string][]string{}
 	for _, scheme := range status.Schemes {
-		keys := map[string]bool{}
-		for _, c := range copies {
-			for _, key := range c.Keys {
-				if w.listed[item{scheme, key}] != client.Popular {
-					keys[key] = true
-				}
-			}
-		}
-		w.gap.open[scheme] = slices.Sorted(maps.Keys(keys))
+		w.gap.open[scheme] = keys
 	}
 	return nil
 }
@@ -60,7 +57,7 @@ func (g gap) settle(ctx context.Context, node *client.Client) (events []Event, l
 		for _, v := range found.Results {
 			if m := v.Remembered; v.Status == client.Stale || v.MemoryUnread {
 				left.open[scheme] = append(left.open[scheme], v.Fingerprint)
-			} else if m != nil && !m.Reported && !v.Cleared && float64(m.AgeSeconds) <= time.Since(g.since).Seconds() {
+			} else if m != nil && !m.Reported && !v.Cleared && v.Status != client.Popular && float64(m.AgeSeconds) <= time.Since(g.since).Seconds() {
 				events = append(events, Event{Kind: Listed, Fingerprint: v.Fingerprint, Scheme: scheme, Status: client.Remembered})
 			}
 		}

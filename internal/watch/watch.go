@@ -83,10 +83,11 @@ func (w *Watcher) Run(ctx context.Context) error {
 	}
 }
 
-// poll changes nothing if it fails.
+// poll changes nothing if it fails, but that the next reads the whole list: a node that is stale marks no copy of it.
 func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
-	began := time.Now()
-	changes, err := w.changes(ctx)
+	began, cursor := time.Now(), w.cursor
+	w.cursor = ""
+	changes, err := w.changes(ctx, cursor)
 	if err != nil {
 		return nil, err
 	}
@@ -102,12 +103,12 @@ func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
 		}
 		if listed[it] = e.Status; e.Count == 0 || e.Cleared {
 			listed[it] = ""
-		} else if w.listed[it] != e.Status && w.listed[it] != client.Popular {
+		} else if changes.Reset || !w.hasTold(it, e.Status) {
 			events = append(events, Event{Kind: Listed, Fingerprint: e.Fingerprint, Scheme: e.Scheme, Status: e.Status, Count: e.Count})
 		}
 	}
 	slices.Reverse(events)
-	if !w.Since.IsZero() && !w.NoCopies && changes.Epoch > w.epoch+1 { // No listing is so short as to fit in less.
+	if !w.Since.IsZero() && !w.NoCopies && (changes.Reset || changes.Epoch > w.epoch+1) { // No listing is so short as to fit in less.
 		if err := w.openGap(ctx); err != nil {
 			return nil, err
 		}
@@ -116,9 +117,14 @@ func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
 	if err != nil {
 		return nil, err
 	}
-	events = slices.Concat(missingFrom(cleared, w.cleared, Uncleared), lapsed, events, missingFrom(w.cleared, cleared, Cleared))
+	uncleared := missingFrom(cleared, w.cleared, Uncleared)
+	events = slices.Concat(uncleared, lapsed, events, missingFrom(w.cleared, cleared, Cleared))
 	if err := w.complete(ctx, events, changes.Epoch); err != nil {
 		return nil, err
+	}
+	events = slices.DeleteFunc(events, w.isRepeat)
+	if len(uncleared) > 0 { // What was listed while it was cleared has yet to be told.
+		changes.Cursor = ""
 	}
 	if changes.Reset {
 		w.listed = map[item]string{}
@@ -132,9 +138,19 @@ func (w *Watcher) poll(ctx context.Context) (events []Event, err error) {
 	return events, nil
 }
 
+func (w *Watcher) hasTold(it item, status string) bool {
+	return w.listed[it] == status || w.listed[it] == client.Popular
+}
+
+// isRepeat says whether a listing has been told, and no copy has gone unmarked since the last poll.
+func (w *Watcher) isRepeat(e Event) bool {
+	isNew := func(c client.Copy) bool { return !c.At.Before(w.Since.Truncate(time.Second)) }
+	return e.Kind == Listed && w.hasTold(item{e.Scheme, e.Fingerprint}, e.Status) && !slices.ContainsFunc(e.Copies, isNew)
+}
+
 // changes returns the whole list after a reset.
-func (w *Watcher) changes(ctx context.Context) (client.Changes, error) {
-	changes, err := w.Node.Changes(ctx, w.cursor, pollEvery)
+func (w *Watcher) changes(ctx context.Context, cursor string) (client.Changes, error) {
+	changes, err := w.Node.Changes(ctx, cursor, pollEvery)
 	if err == nil && changes.Reset && !changes.Stale {
 		var all client.Page
 		all, err = w.Node.AllPopular(ctx)

@@ -1,0 +1,106 @@
+package watch
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/client"
+)
+
+// keeper is a node with one key, whose feed follows its list. Its epochs last a minute.
+type keeper struct {
+	client.Standing
+	listed, changed, cleared bool
+	memory                   *client.Memory
+	copies                   []client.Copy
+}
+
+func (k *keeper) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	entry, verdict := client.Entry{Fingerprint: "aa", Scheme: "claim"}, client.Verdict{Fingerprint: "aa", Status: client.NotPopular, Remembered: k.memory}
+	page, changes := client.Page{Standing: k.Standing}, client.Changes{Standing: k.Standing, Cursor: "1", Reset: r.FormValue("cursor") == ""}
+	if k.listed {
+		entry.Status, entry.Count, entry.Cleared, verdict.Status = client.Popular, 9, k.cleared, client.Popular
+		page.Items = append(page.Items, entry)
+	}
+	if k.changed && !changes.Reset {
+		changes.Items = append(changes.Items, entry)
+	}
+	var clearings client.Clearings
+	if k.cleared {
+		clearings.Clearings = append(clearings.Clearings, client.Clearing{Fingerprint: "aa"})
+	}
+	json.NewEncoder(w).Encode(map[string]any{
+		"/v1/changes": changes, "/v1/popular": page, "/v1/clearings": clearings, "/v1/mail/copies": client.Copies{Copies: k.copies},
+		"/v1/lookups": client.Results{Results: []client.Result{{Verdict: verdict}}},
+		"/v1/status":  client.Status{Schemes: []string{"claim"}, EpochSeconds: 60},
+	}[r.URL.Path])
+}
+
+func (k *keeper) list(listed bool) { k.listed, k.changed, k.memory = listed, true, &client.Memory{} }
+
+func (k *keeper) deliver(ago time.Duration) {
+	k.copies = append(k.copies, client.Copy{At: time.Now().Add(-ago), Status: client.Stale, Keys: []string{"aa"}})
+}
+
+func TestNoCopyThatWentUnmarkedIsPassedOver(t *testing.T) {
+	listing := func(k *keeper) { k.list(true) }
+	cut := func(k *keeper) { k.Stale = true }
+	mailInACut := func(k *keeper) { k.deliver(0); cut(k) }
+	heal := func(k *keeper) { k.Stale = false }
+	for name, story := range map[string]struct {
+		steps []func(*keeper)
+		want  string // the events that have copies
+	}{
+		"it comes while the node is stale": {[]func(*keeper){listing, mailInACut, heal}, "popular"},
+		"its listing lapses and is made again": {[]func(*keeper){listing, mailInACut, func(k *keeper) {
+			k.Epoch += 9
+			k.list(true)
+			heal(k)
+		}}, "popular"},
+		"its listing lapses": {[]func(*keeper){listing, mailInACut, func(k *keeper) {
+			k.Epoch++
+			k.list(false)
+			k.memory.AgeSeconds = 4*60 - 1
+			heal(k)
+		}}, "remembered"},
+		"it is listed two epochs after its count": {[]func(*keeper){mailInACut, func(k *keeper) {
+			k.Epoch += 2
+			k.memory = &client.Memory{AgeSeconds: 3*60 - 1}
+			heal(k)
+		}}, "remembered"},
+		"it is listed while it is cleared": {[]func(*keeper){
+			func(k *keeper) { k.deliver(time.Hour); k.cleared = true }, listing, func(k *keeper) { k.cleared = false },
+		}, "popular"},
+		"an old one is not told twice": {[]func(*keeper){func(k *keeper) { k.deliver(time.Hour) }, listing, cut, heal}, "popular"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := &keeper{Standing: client.Standing{Epoch: 1}}
+			server := httptest.NewServer(k)
+			defer server.Close()
+			w := Watcher{Node: client.New(server.URL, nil)}
+			var told []string
+			for _, step := range append([]func(*keeper){heal}, story.steps...) {
+				step(k)
+				for range 2 {
+					events, err := w.poll(t.Context())
+					if (err != nil) != k.Stale {
+						t.Fatalf("the node is stale: %v; the error is %v", k.Stale, err)
+					}
+					k.changed = k.changed && k.Stale
+					for _, e := range events {
+						if len(e.Copies) > 0 {
+							told = append(told, e.Status)
+						}
+					}
+				}
+			}
+			if got := strings.Join(told, " "); got != story.want {
+				t.Errorf("it tells of the copy as %q, want %q", got, story.want)
+			}
+		})
+	}
+}
