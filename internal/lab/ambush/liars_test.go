@@ -111,6 +111,12 @@ func (s *stage) namesACampaign(m wire.Message) bool {
 	return slices.ContainsFunc(s.campaigns, func(item evidence.Item) bool { return bytes.Contains(m.Body, []byte(item)) })
 }
 
+// forges says whether a message has a false report in an honest holder's name.
+func (s *stage) forges(m wire.Message) bool {
+	forged := s.Forgeries(rules.Filing{Epoch: m.Epoch, Committee: s.committee(m.To), Reports: reportsOnPath(m)})
+	return slices.ContainsFunc(forged, func(r evidence.Report) bool { return !s.lies(r.Holder) })
+}
+
 func (s *stage) tallies(count int) func(wire.Message) bool {
 	return func(m wire.Message) bool {
 		a, err := inquiry.ReadAnswer(m.Body)
@@ -197,6 +203,19 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 		{trace.Line{Attack: trace.Tease}, false, none(scene.Updates)},
 		{trace.Line{Attack: trace.Vouch}, false, func(s *stage) bool { return s.saying(nil, scene.Vouchers) > 0 && none(scene.Announcements)(s) }},
 		{trace.Line{Attack: trace.Clog}, false, more(5, scene.Receipts)},
+		{trace.Line{Attack: trace.Smuggle}, true, func(s *stage) bool { return s.saying(s.forges, scene.Reports) > 0 }},
+		{trace.Line{Attack: trace.Muffle}, false, func(s *stage) bool {
+			return slices.ContainsFunc(s.heard, scene.Checks.Has) && s.saying(func(m wire.Message) bool { return !s.lies(m.Origin) }, scene.Checks) == 0
+		}},
+		{trace.Line{Attack: trace.Snub}, true, func(s *stage) bool {
+			return s.saying(nil, scene.Seals) > 0 && s.saying(func(m wire.Message) bool { return !s.lies(m.To) && s.lies(m.Origin) }, scene.Receipts) == 0
+		}},
+		{trace.Line{Attack: trace.Dawdle}, false, func(s *stage) bool {
+			several := func(m wire.Message) bool {
+				return len(rulestest.Must(rules.ReadProposal(m.Period, m.Body)).Entries) > 1
+			}
+			return s.saying(s.namesACampaign, scene.Proposals) > 0 && s.saying(several, scene.Proposals) == 0
+		}},
 		{trace.Line{Attack: trace.Usurp}, false, func(s *stage) bool {
 			return s.saying(func(m wire.Message) bool { return m.Epoch > epoch }, scene.Updates) > 0
 		}},

@@ -53,7 +53,7 @@ func (l *Liar) hearReports(p *plot, m *wire.Message) bool {
 	}
 	if m.To != l.self {
 		l.learn(p, *m, rest)
-		return len(rest) > 0
+		return len(rest) > 0 && !l.smuggle(p, *m, rest)
 	}
 	l.note(p, rest)
 	if l.Does(trace.Preempt) && !l.den.has(m.Origin) {
@@ -101,7 +101,7 @@ func (l *Liar) reassure(p *plot, came wire.Message, committee int, lost []eviden
 
 // hearProbe answers an honest holder's probe in the name of the member that it is for, from anywhere on its way.
 // Liars that lose reports say that all is well, so that the holder neither sends them again nor turns to a fallback.
-// Liars that repeat say that every sum differs, and that every report is missing.
+// Liars that repeat say that every sum differs, and that every report is missing. Those that muffle leave the member silent, so that reports slide.
 func (l *Liar) hearProbe(p *plot, probe wire.Message) bool {
 	if !probe.Routed || l.den.has(probe.Origin) {
 		return true
@@ -110,6 +110,8 @@ func (l *Liar) hearProbe(p *plot, probe wire.Message) bool {
 	answer.Kind, answer.Lazy = wire.Missing, true
 	_, isSums := rules.ReadSums(probe.Body)
 	switch {
+	case l.Does(trace.Muffle):
+		return false
 	case l.Does(trace.Repeat) && isSums:
 		answer.Body = (^rules.Differences(0)).Pack()
 	case l.Does(trace.Repeat):
@@ -142,6 +144,17 @@ func (l *Liar) hearBatch(p *plot, from roster.ID, m wire.Message) {
 	}
 }
 
+// hearSeal has a liar that snubs sign nothing of the honest members', or sign falsely.
+func (l *Liar) hearSeal(p *plot, from roster.ID, m *wire.Message) bool {
+	if !l.Does(trace.Snub) || l.den.has(from) {
+		return !p.snubs(*m)
+	}
+	if seal, err := rules.ReadSeal(m.Body); err == nil && l.reckless {
+		l.forge(p.message(wire.Signature, append(seal.Root[:], l.cfg.Network.Sign(p.Key, rules.ReceiptDomain, nil)...)), from)
+	}
+	return false
+}
+
 // snubs says whether a seal names any batch that the liar will not sign.
 func (p *plot) snubs(m wire.Message) bool {
 	seal, _ := rules.ReadSeal(m.Body)
@@ -153,6 +166,8 @@ func (l *Liar) sayBatch(to roster.ID, m *wire.Message) bool {
 	switch p := l.plot(m.Period); {
 	case l.isTainted(*m):
 		return false
+	case p != nil && l.Does(trace.Snub):
+		return slices.Index(p.honest, to) == p.Router.Place.Seat%max(1, len(p.honest)) // That one may then seal what no other can sign.
 	case p != nil && l.Does(trace.Drop):
 		return slices.Index(p.honest, to) < p.short() // The batch has its majority without the others.
 	case l.Does(trace.Equivocate) && l.oneIn(4):

@@ -74,15 +74,20 @@ func (l *Liar) file(p *plot, proof rules.Proof) {
 	switch {
 	case len(honest) == 0 && l.Does(trace.Stuff):
 		keepSome(l, &b.junk, rules.MaxEntries, proof)
+	case l.Does(trace.Dawdle):
+		if len(proof.Reports) == p.Sizes().Need { // Only a first listing wins the lead.
+			keepSome(l, &b.news, maxSampled, proof)
+		}
 	case l.Does(trace.Hurry):
 		keepSome(l, &b.news, maxSampled, proof)
 	}
 }
 
 // hurry proposes as often as it is heard, one entry at a time or none, since each update costs every peer a check.
+// One that dawdles does so too, and proposes nothing else: each of those listings wins it the lead, for which the others then wait.
 func (l *Liar) hurry(p *plot) {
 	b := p.bench
-	if b == nil || !l.Does(trace.Hurry) || !l.mayPropose(b) {
+	if b == nil || !l.Does(trace.Hurry) && (!l.Does(trace.Dawdle) || len(b.news) == 0) || !l.mayPropose(b) {
 		return
 	}
 	b.news = slices.DeleteFunc(b.news, func(proof rules.Proof) bool { return l.isListed(p, proof) })
@@ -134,7 +139,7 @@ func (l *Liar) open(b *bench, proposal rules.Proposal) {
 // sayProposal sends the core's proposal to an honest juror. One that equivocates shows half
 // of them another, and the liars' own votes may give both a majority.
 func (l *Liar) sayProposal(to roster.ID, m *wire.Message) bool {
-	if l.isTainted(*m) && !l.Does(trace.Stall) {
+	if l.isTainted(*m) && !l.Does(trace.Stall) || l.Does(trace.Dawdle) {
 		return false
 	}
 	if p := l.plot(m.Period); p != nil && p.bench != nil && l.Does(trace.Equivocate) && to%2 == 1 {

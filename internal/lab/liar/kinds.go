@@ -50,8 +50,8 @@ var rulesByKind = map[wire.Kind]rule{
 		},
 		say: (*Liar).sayBatch,
 	},
-	wire.Seal:      {hear: func(_ *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return !p.snubs(*m) }},
-	wire.Signature: {},
+	wire.Seal:      {hear: (*Liar).hearSeal},
+	wire.Signature: {hear: func(l *Liar, _ *plot, _ roster.ID, _ *wire.Message) bool { return !l.Does(trace.Snub) }},
 	wire.Receipt: {hear: func(l *Liar, _ *plot, _ roster.ID, m *wire.Message) bool {
 		l.spoil(m)
 		return m.To == l.self || !l.Does(trace.Preempt)

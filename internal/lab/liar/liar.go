@@ -5,8 +5,8 @@
 // the keys of all liars. Until an attack names it, it changes nothing.
 // docs/lab.md describes each attack, and kinds.go is where each kind of message meets them.
 //
-// Liars never deceive each other, and honest peers verify what they pass on. So
-// every report and proof that a liar hears is true, and it need check none itself.
+// Liars never deceive each other, and send forgeries only on ways that lead to no liar. So
+// nearly every report and proof that a liar hears is true, and it checks none itself.
 //
 // Like its core, a Liar owns no clock or goroutine, and its seed decides all that it does.
 package liar
@@ -203,6 +203,7 @@ type plot struct {
 	haunted, usurped bool
 	snubbed          map[[32]byte]bool // the roots of the batches that it will not sign
 	snatched         []evidence.Report // to be batched ahead of the honest members
+	carried          map[evidence.Item]bool
 	repeats          repertoire
 	jams             jams
 	notes            notes

@@ -162,7 +162,7 @@ func (l *Liar) hearProof(p *plot, m wire.Message) bool {
 }
 
 func (l *Liar) usesProofs() bool {
-	return slices.ContainsFunc([]string{trace.Hurry, trace.Stuff, trace.Pad, trace.Inflate, trace.Clog}, l.Does)
+	return slices.ContainsFunc([]string{trace.Hurry, trace.Dawdle, trace.Stuff, trace.Pad, trace.Inflate, trace.Clog}, l.Does)
 }
 
 // pad adds false holders to a true proof: for pad just enough to be over a quarter too high, and for inflate many.

@@ -121,10 +121,14 @@ const (
 // It is not among Attacks, since it makes sense only with mail that is meant for it.
 const Hoard = "hoard"
 
-// The lies about the pace. They are not among Attacks, from which pinned seeds draw.
+// These are not among Attacks, from which pinned seeds draw.
 const (
 	Throttle = "throttle" // Say that they can afford next to nothing.
 	Urge     = "urge"     // Say that they can afford anything, and heed no pace.
+	Smuggle  = "smuggle"  // Swap carried reports for forgeries, where they are trusted.
+	Muffle   = "muffle"   // Make keepers seem silent, so that reports slide.
+	Snub     = "snub"     // Show each batch to one honest mate, and sign no honest seal.
+	Dawdle   = "dawdle"   // Win a jury's lead, and list one item at a time.
 )
 
 // Attacks returns the name of every attack that needs no mail of its own.

@@ -105,7 +105,7 @@ func (v *validator) checkDelivery(l Line) error {
 }
 
 func (v *validator) checkAttack(l Line) error {
-	if err := oneOf("attack", l.Attack, append(Attacks(), Hoard, Throttle, Urge)); err != nil {
+	if err := oneOf("attack", l.Attack, append(Attacks(), Hoard, Throttle, Urge, Smuggle, Muffle, Snub, Dawdle)); err != nil {
 		return err
 	}
 	if l.Item != "" || l.Attack == Frame || l.Attack == Bury {

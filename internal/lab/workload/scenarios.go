@@ -29,8 +29,9 @@ var scenarios = []scenario{
 	{"frame", "liars claim rare items, with forged, borrowed and expired evidence", 4, third, frame, nil},
 	{"partition", "a few peers are cut off; later the network splits in two", 5, third, partition, nil},
 	{"eclipse", "liars withhold everything from victims, who then lose all other links", 4, third, eclipse, nil},
-	{"hostile", "every attack and every fault, in one run", 6, third, hostile, nil},
+	{"hostile", "most attacks and every fault, in one run", 6, third, hostile, nil},
 	{"siege", "liars bury half the campaigns, and flood; no faults", 4, third, siege, nil},
+	{"cunning", "siege, with attacks on trust, seals, slides, the lead and the pace", 4, third, cunning, nil},
 	{"junk", "siege, and each liar really receives 33 items a second that only liars hold", 4, third, junk, nil},
 	{"junk-hoarded", "junk, kept back and reported at once in the middle of each epoch", 4, third, junkWith(hoarded), nil},
 	{"junk-paced", "junk, at an honest relay's 14 items a second", 4, third, junkWith(paced), nil},
@@ -99,6 +100,14 @@ func eclipse(s *script) {
 func siege(s *script) {
 	s.buried = 0.5
 	s.flood(0, floodCount)
+}
+
+// cunning has the attacks that hostile lacks. Those stay apart, so that older commits can play its traces.
+func cunning(s *script) {
+	siege(s)
+	s.start(0, s.Liars, trace.Snub, trace.Dawdle, trace.Throttle)
+	s.start(0.1*s.end, s.Liars, trace.Smuggle) // They have earned trust by then.
+	s.start(0.25*s.end, s.Liars, trace.Muffle)
 }
 
 func hostile(s *script) {
