@@ -1,0 +1,196 @@
+#!/usr/bin/env python3
+"""Plays a workload on real processes, and says in a few lines what each role cost while the mail flowed.
+
+    make build && contrib/bench/measure.py --profile ordinary:packages -- siege --nodes 200 --epochs 2
+
+All after `--` is for `tallylab trace`. Roles are measured in the trace's last epoch, since a jury sits for one.
+A profile needs `perf`, and the right to watch the whole machine.
+"""
+
+import argparse
+import json
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import tomllib
+import urllib.request
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import stacks
+
+ROLES = ("ordinary", "juror", "liar", "lying-juror", "lab")
+# MARGIN_S keeps the measurement inside its epoch.
+MARGIN_S = 1.0
+PROFILE_S = 8
+
+
+@dataclass
+class Reading:
+    """One process's counters at one time."""
+
+    role: str
+    at: float
+    cpu_s: float
+    counters: dict[str, int]
+    why_stale: str = ""
+
+
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def parent(process: Path) -> int:
+    try:
+        return int((process / "stat").read_text().rpartition(")")[2].split()[1])
+    except OSError:
+        return 0
+
+
+def read_node(pid: int) -> Reading | None:
+    """Returns None for a node that is down, or has no answer."""
+    try:
+        command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        api = tomllib.loads(Path(command[command.index("--dir") + 1], "node.toml").read_text())["api"]
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{api}/v1/status", timeout=3) as answer:
+            status = json.load(answer)
+        return Reading("liar" if "liar" in command else "ordinary", time.monotonic(), cpu_seconds(pid), status["counters"], status.get("why", ""))
+    except (OSError, ValueError):
+        return None
+
+
+def read_all(lab: int) -> dict[int, Reading]:
+    nodes = [int(folder.name) for folder in Path("/proc").glob("[0-9]*") if parent(folder) == lab]
+    readings = {lab: Reading("lab", time.monotonic(), cpu_seconds(lab), {})}
+    with ThreadPoolExecutor(32) as pool:
+        readings.update((pid, r) for pid, r in zip(nodes, pool.map(read_node, nodes)) if r)
+    return readings
+
+
+def rates(before: dict[int, Reading], after: dict[int, Reading], *roles: str) -> tuple[int, dict[str, float]]:
+    """Returns how many processes have some roles, and the mean of each of their counters, a second."""
+    pids = [pid for pid, r in after.items() if r.role in roles and pid in before]
+    means: dict[str, float] = {}
+    for pid in pids:
+        first, last = before[pid], after[pid]
+        rises = {name: n - first.counters.get(name, 0) for name, n in last.counters.items()}
+        for name, rise in (rises | {"cpu": last.cpu_s - first.cpu_s}).items():
+            means[name] = means.get(name, 0) + rise / (last.at - first.at) / len(pids)
+    return len(pids), means
+
+
+def describe_roles(before: dict[int, Reading], after: dict[int, Reading]) -> str:
+    parts = []
+    for role in ROLES:
+        count, r = rates(before, after, role)
+        if count:
+            frames = f" {r['link_received_frames']:.0f}/{r['link_sent_frames']:.0f}f" if "link_sent_frames" in r else ""
+            parts.append(f"{count} {role} {100 * r['cpu']:.2f}%{frames}")
+    stale = Counter(re.sub(r"[\d.]+", "N", r.why_stale)[:50] for r in after.values() if r.why_stale)
+    return "; ".join(parts + [f"{n} stale: {why}" for why, n in stale.most_common(2)])
+
+
+def describe_kinds(before: dict[int, Reading], after: dict[int, Reading]) -> str:
+    _, r = rates(before, after, "ordinary", "juror")
+    prefix = "received_bytes_"
+    kinds = sorted(((rate, name.removeprefix(prefix)) for name, rate in r.items() if name.startswith(prefix)), reverse=True)
+    return "kB/s at an honest peer: " + " ".join(f"{name} {rate / 1000:.1f}" for rate, name in kinds if rate >= 50)
+
+
+def describe_summary(s: dict[str, Any]) -> str:
+    broken = {promise: n for promise, n in s["violations"].items() if n}
+    cost = s.get("loaded", s)
+    return (
+        f"flag {s['flag_s']['p50']} {s['flag_s']['p99']} {s['flag_s']['max']} s; saved {s['saved_s']['p50']} {s['saved_s']['p99']} s, share {s['saved_share']}; "
+        f"violations {broken or 'none'} ({s['checked']['listed']} listed, {s['checked']['saved']} saved checked); stale {s['stale_share']}; "
+        f"{'loaded' if 'loaded' in s else 'whole run'} {cost['cpu_percent']['mean']}% {cost['rx_kb_s']['mean']} kB/s; {s['rss_mib']['mean']} MiB"
+    )
+
+
+def name_jurors(before: dict[int, Reading], after: dict[int, Reading]) -> None:
+    """A status calls the idle stand-by jurors too. Those at work are sent a good part of the proposals."""
+    name = "received_bytes_proposal"
+    heard = {pid: r.counters.get(name, 0) - before[pid].counters.get(name, 0) for pid, r in after.items() if pid in before}
+    most = max(heard.values())
+    for pid, proposals in heard.items():
+        if 8 * proposals > most:
+            after[pid].role = "lying-juror" if after[pid].role == "liar" else "juror"
+
+
+def watch(lab: int, begins: float, ends: float, samples: Path | None) -> tuple[dict[int, Reading], dict[int, Reading]]:
+    time.sleep(max(0, begins + MARGIN_S - time.monotonic()))
+    began = time.monotonic()
+    before = read_all(lab)
+    reading_takes = time.monotonic() - began
+    if samples:
+        stacks.record(samples, PROFILE_S)
+    time.sleep(max(0, ends - MARGIN_S - reading_takes - time.monotonic()))
+    after = read_all(lab)
+    name_jurors(before, after)
+    return before, after
+
+
+def play(options: argparse.Namespace, folder: Path) -> int:
+    tallylab, trace, samples = options.bin / "tallylab", folder / "trace", folder / "perf.data"
+    with trace.open("w") as lines:
+        subprocess.run([tallylab, "trace", *options.trace], stdout=lines, check=True)
+    with trace.open() as lines:
+        header = json.loads(lines.readline())
+    before: dict[int, Reading] = {}
+    after: dict[int, Reading] = {}
+    said = []
+    command = [tallylab, "run", trace, "--dir", folder / "nodes", "--out", folder / "out"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as lab:
+        assert lab.stdout
+        if os.geteuid() == 0:
+            os.nice(-20)  # Or a full machine would stretch the readings over several epochs.
+        for line in lab.stdout:
+            said.append(line.strip())
+            if ready := re.search(r"ready, ([\d.]+) s before", line):
+                ends = time.monotonic() + float(ready[1]) + header["epochs"] * header["epoch"]
+                before, after = watch(lab.pid, ends - header["epoch"], ends, samples if options.profile else None)
+            if options.no_audit and line.endswith("auditing\n"):
+                lab.send_signal(signal.SIGINT)
+    if options.verbose:
+        print("\n".join(said))
+    summaries = [line for line in said if line.startswith('{"nodes"')]
+    print(" ".join(options.trace) + ":", describe_summary(json.loads(summaries[-1])) if summaries else "\n".join(said[-8:]))
+    for line in said:
+        if re.search("^machines|^dropped|fell up to|died", line):
+            print(re.sub("the busiest.*in all: ", "", line)[:200])
+    print(describe_roles(before, after))
+    if options.kinds:
+        print(describe_kinds(before, after))
+    if after and options.profile:
+        profile = stacks.Profile(samples, PROFILE_S, {pid: r.role for pid, r in after.items()})
+        for wanted in options.profile:
+            print(profile.describe(*wanted.split(":")))
+    return 0 if options.no_audit and summaries else lab.returncode
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--bin", type=Path, default=Path("bin"), help="the folder with both programs")
+    parser.add_argument("--no-audit", action="store_true", help="stop before the audit; promise 3 is then unchecked, and the exit code judges nothing")
+    parser.add_argument("--kinds", action="store_true", help="show the bytes that honest peers receive, by kind of message")
+    parser.add_argument("--verbose", action="store_true", help="show all that the lab prints")
+    parser.add_argument("--profile", action="append", default=[], metavar="ROLE:VIEW[:ROWS]", help=f"a role of {ROLES}, and a view of {tuple(stacks.VIEWS)}")
+    parser.add_argument("trace", nargs="+")
+    options = parser.parse_args()
+    for wanted in options.profile:
+        if not re.fullmatch(rf"({'|'.join(ROLES)}):({'|'.join(stacks.VIEWS)})(:\d+)?", wanted):
+            parser.error(f"--profile {wanted}: give a role and a view, as in juror:packages")
+    with tempfile.TemporaryDirectory() as folder:
+        return play(options, Path(folder))
+
+
+if __name__ == "__main__":
+    sys.exit(main())
