@@ -10,6 +10,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/inquiry"
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/lab/liar"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -43,12 +44,7 @@ func play(t *testing.T, order trace.Line) *stage {
 	s.begin()
 	s.give(order)
 	s.run(step)
-	s.Watch(scene.From(s.liars...), scene.To(s.honest...)).MayBeIdle().Do(func(_, _ roster.ID, m wire.Message) {
-		s.said = append(s.said, m)
-	})
-	s.Watch(scene.From(s.honest...), scene.To(s.liars...)).Do(func(_, _ roster.ID, m wire.Message) {
-		s.heard = append(s.heard, m)
-	})
+	s.listen()
 	s.deliver(s.rare, s.honest[:s.Roster.Sizes.Need-1]...)
 	for i, item := range s.campaigns {
 		s.deliver(item, s.honest...)
@@ -61,6 +57,15 @@ func play(t *testing.T, order trace.Line) *stage {
 	s.boot(s.honest[1])
 	s.run(6 * time.Second)
 	return s
+}
+
+func (s *stage) listen() {
+	s.Watch(scene.From(s.liars...), scene.To(s.honest...)).MayBeIdle().Do(func(_, _ roster.ID, m wire.Message) {
+		s.said = append(s.said, m)
+	})
+	s.Watch(scene.From(s.honest...), scene.To(s.liars...)).Do(func(_, _ roster.ID, m wire.Message) {
+		s.heard = append(s.heard, m)
+	})
 }
 
 func (s *stage) give(order trace.Line) {
@@ -203,12 +208,8 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 		{trace.Line{Attack: trace.Tease}, false, none(scene.Updates)},
 		{trace.Line{Attack: trace.Vouch}, false, func(s *stage) bool { return s.saying(nil, scene.Vouchers) > 0 && none(scene.Announcements)(s) }},
 		{trace.Line{Attack: trace.Clog}, false, more(5, scene.Receipts)},
-		{trace.Line{Attack: trace.Smuggle}, true, func(s *stage) bool { return s.saying(s.forges, scene.Reports) > 0 }},
-		{trace.Line{Attack: trace.Muffle}, false, func(s *stage) bool {
-			return slices.ContainsFunc(s.heard, scene.Checks.Has) && s.saying(func(m wire.Message) bool { return !s.lies(m.Origin) }, scene.Checks) == 0
-		}},
 		{trace.Line{Attack: trace.Snub}, true, func(s *stage) bool {
-			return s.saying(nil, scene.Seals) > 0 && s.saying(func(m wire.Message) bool { return !s.lies(m.To) && s.lies(m.Origin) }, scene.Receipts) == 0
+			return s.saying(nil, scene.Seals) > 0 && none(scene.Receipts)(s)
 		}},
 		{trace.Line{Attack: trace.Dawdle}, false, func(s *stage) bool {
 			several := func(m wire.Message) bool {
@@ -233,6 +234,55 @@ func TestAttacksReachHonestPeers(t *testing.T) {
 			s.checkLiarsHeardNoLie()
 		})
 	}
+}
+
+// Among the stage's few peers nobody carries anything for another, so these attacks need more.
+func TestCarriersAttacksReachHonestPeers(t *testing.T) {
+	t.Parallel()
+	forHonest := func(s *stage) func(wire.Message) bool {
+		return func(m wire.Message) bool { return !s.lies(m.Origin) }
+	}
+	for attack, shows := range map[string]func(*stage) bool{
+		trace.Smuggle: func(s *stage) bool { return s.saying(s.forges, scene.Reports) > 0 },
+		trace.Muffle: func(s *stage) bool {
+			return slices.ContainsFunc(s.heard, scene.Checks.Has) && s.saying(forHonest(s), scene.Checks) == 0
+		},
+	} {
+		t.Run(attack, func(t *testing.T) {
+			t.Parallel()
+			s := playWide(t, attack)
+			if calm := playWide(t, ""); !shows(s) || shows(calm) {
+				t.Errorf("the attack's sign shows with it: %v, and without: %v", shows(s), shows(calm))
+			}
+			s.checkList()
+			s.checkLiarsHeardNoLie()
+		})
+	}
+}
+
+func playWide(t *testing.T, attack string) *stage {
+	s := &stage{world: newWorld(t, setting{}, townRules(130, 20*time.Second))}
+	s.den = liar.NewDen()
+	for _, id := range s.Roster.IDs() {
+		if id%3 == 2 {
+			s.liars = append(s.liars, id)
+		} else {
+			s.honest = append(s.honest, id)
+		}
+	}
+	s.begin()
+	s.give(trace.Line{Attack: attack})
+	s.run(step)
+	s.listen()
+	s.rare = s.item(evidence.Stamp, 1)
+	s.deliver(s.rare, s.honest[:s.Roster.Sizes.Need-1]...)
+	for i := range 6 {
+		s.campaigns = append(s.campaigns, s.item(evidence.Stamp, i%3))
+		s.deliver(s.campaigns[i], s.honest[:20]...)
+		s.run(time.Second)
+	}
+	s.run(params.RoundEvery(s.Genesis.Epoch))
+	return s
 }
 
 // checkLiarsHeardNoLie tests what lets liars on real processes do without checking signatures.

@@ -107,6 +107,7 @@ func TestWorkloadsKeepEveryPromise(t *testing.T) {
 		{"steady", 6, none},
 		{"partition", 40, none},
 		{"hostile", 70, none},
+		{"cunning", 130, nil},
 	}
 	for _, tc := range cases[:size(1, uint64(len(cases)))] {
 		t.Run(fmt.Sprint(tc.name, tc.nodes), func(t *testing.T) {
