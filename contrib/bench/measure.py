@@ -26,7 +26,7 @@ from typing import Any
 
 import stacks
 
-ROLES = ("ordinary", "juror", "liar", "lying-juror", "lab")
+ROLES = ("ordinary", "juror", "liar", "lab")
 # MARGIN_S keeps the measurement inside its epoch.
 MARGIN_S = 1.0
 PROFILE_S = 8
@@ -121,8 +121,8 @@ def name_jurors(before: dict[int, Reading], after: dict[int, Reading]) -> None:
     heard = {pid: r.counters.get(name, 0) - before[pid].counters.get(name, 0) for pid, r in after.items() if pid in before}
     most = max(heard.values())
     for pid, proposals in heard.items():
-        if 8 * proposals > most:
-            after[pid].role = "lying-juror" if after[pid].role == "liar" else "juror"
+        if 8 * proposals > most and after[pid].role == "ordinary":
+            after[pid].role = "juror"
 
 
 def watch(lab: int, begins: float, ends: float, samples: Path | None) -> tuple[dict[int, Reading], dict[int, Reading]]:

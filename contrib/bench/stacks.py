@@ -25,7 +25,7 @@ WORK = {
         "collector": r"^runtime\.(gcBgMark|gcDrain|gcAssist|bgsweep|bgscavenge|sweepone)",
         "malloc": r"^runtime\.mallocgc",
         "ed25519": r"25519",
-        "bls": r"blst|cgocall|_38[24]|_256$|POINTonE",
+        "bls": r"bls12|gnark",
         "sha": r"sha256|sha512",
         "cipher": r"gcm|/aes|crypto/tls",
         "maps": r"^(internal/runtime/maps|runtime\.map)",
