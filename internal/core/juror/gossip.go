@@ -74,8 +74,12 @@ func (j *Juror) TakeGossip(now role.Moment, from roster.ID, m wire.Message) (out
 	}
 	for _, id := range gossip.IDs(m) {
 		offer := gossip.Offer{Period: j.jury.Period, ID: id, Since: now.Mono}
-		if j.isRecount(id) && !j.demanded[keyIn(id)] {
-			offer.Since += now.RoundTrip // It is long and in no hurry, and may be on its way.
+		switch {
+		case j.demanded[keyIn(id)]:
+		case now.Pressed: // Its own copy is probably in some queue.
+			offer.Since += params.Heartbeat
+		case j.isRecount(id): // It is long and in no hurry, and may be on its way.
+			offer.Since += now.RoundTrip
 		}
 		if c := j.cases[keyIn(id)]; c != nil && m.Kind == wire.Fetch {
 			shown := c.highest
@@ -106,7 +110,7 @@ func (j *Juror) wants(now role.Moment, o gossip.Offer, loud bool) bool {
 	case j.known(k) >= count:
 		return j.linked && !loud && !j.isRecount(o.ID) && j.outbid(now, k)
 	case j.linked:
-		return true
+		return c == nil || !now.Pressed
 	default:
 		return c == nil && !j.isRecount(o.ID)
 	}

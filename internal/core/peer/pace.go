@@ -47,11 +47,11 @@ func (p *Peer) isOverdue(in incoming) bool {
 
 // fetchUpdates leaves more time on a full line, where a second copy of an update holds up the next.
 func (p *Peer) fetchUpdates() {
-	updates := p.feed.Updates
-	if updates.Patience = 0; p.pacing.all.Full {
-		updates.Patience = params.SlowEcho
+	updates, roundTrip := p.feed.Updates, p.survey.RoundTrip
+	if updates.Narrow = p.pacing.all.Full; updates.Narrow {
+		roundTrip += params.SlowEcho / 2
 	}
-	p.send(nil, updates.Tick(p.now.Mono, p.survey.RoundTrip+updates.Patience/2)...)
+	p.send(nil, updates.Tick(p.now.Mono, roundTrip)...)
 }
 
 // keepPace is called in each tick.
