@@ -19,7 +19,11 @@ Only juries that cannot be known in advance would end it, and those need a sourc
 
 Each further stand-by is also one more jury that liars may hold, which would buy time with wrong answers. One jury of four fifths of the peers ends both faults, [at a cost](liars-who-hold-a-jury-list-anything.md) that only small networks can bear.
 
-**Tests.** `TestPausingHalfOfAJuryDoesNotStopTheRest`, `TestTheStandByListsForAJuryThatIsKnockedOut`, `TestWithNoStandByHalfOfAJuryIsMoreThanPromiseOneAllows`.
+**The stand-by came too late for skewed clocks.** The test of 500 peers flipped between builds. We saw no failing run, but in a passing one a fifth of the peers were stale for up to 0.95 s as the stand-by took over,
+and promise 1 needs an epoch with no such wave. A pulse is fresh for 9 s, of which clocks can take 4. The call took 4.5 s, and linking and the ballot 1.9 more.
+The last jury pulses for 4 s into the next epoch, and that put the call off too. Now it does not: the stand-by's first pulse came 3.6 s sooner, and nobody was stale. A jury that fails within its epoch still costs such peers a second.
+
+**Tests.** `TestTheStandByBeginsWhileTheLastJuryCoversForIt`, `TestPausingHalfOfAJuryDoesNotStopTheRest`, `TestTheStandByListsForAJuryThatIsKnockedOut`, `TestWithNoStandByHalfOfAJuryIsMoreThanPromiseOneAllows`.
 Open: `TestKnockingOutAJuryAndItsStandByDoesNotStopTheRest`.
 
 **Cost.** An eighth more jurors. Below 360 peers a jury may have 290, and a proposer links to them all. In `steady` on 400 simulated peers, `flag_s` p50 went from 1.24 to 1.30, and CPU and bytes did not rise.

@@ -17,7 +17,9 @@ type pulses struct {
 // A pulse is a jury's newest. until is when it is no longer fresh, and silentAt when the stand-by should take over.
 type pulse struct{ until, silentAt time.Duration }
 
-func (ps *pulses) take(a arrival) {
+// take is told when the pulse's epoch ends. What its jury does after that keeps peers current, but does not
+// show that the next is at work. So if that one is not, the stand-by begins while the last still covers for it.
+func (ps *pulses) take(a arrival, end time.Time) {
 	if a.juries == 0 {
 		return
 	}
@@ -28,7 +30,8 @@ func (ps *pulses) take(a arrival) {
 	bench, freshUntil := ps.benches[version], a.made+params.Fresh
 	own := &bench[a.update.Jury]
 	own.until = max(own.until, freshUntil)
-	own.silentAt = max(own.silentAt, min(a.came+params.Fresh/2, freshUntil-params.Idle))
+	overtime := max(0, a.update.Time.Sub(end))
+	own.silentAt = max(own.silentAt, min(a.came-overtime+params.Fresh/2, freshUntil-params.Idle))
 	var until []time.Duration
 	for _, jury := range bench[:a.juries] {
 		until = append(until, jury.until)
