@@ -9,3 +9,6 @@ The member's wait, two fifths of an epoch, shrinks with the epoch. The jury's do
 **Fix.** The first recount goes 2 s before half an epoch has passed, if that is sooner, but not before a burst's batches can have come. That is 1.5 s for 2.4 with 6 s epochs, and as before from 20 s on.
 
 **Test.** `TestARecountHasTimeToFailOnceWithinAnEpoch`.
+
+**Reproduced since.** In 100 virtual runs with five random leavers, a new key and 30 campaigns each, 5 had a count that took 6.0 to 6.2 s. The slow ones were mostly mailed at 0.50 to 0.60 of the last epoch, as in the failure:
+their recounts reach the old jury just as its leavers go. With the fix the slowest of the same runs took 5.2 s.
