@@ -15,6 +15,10 @@ after a full tick that was on time they get a second budget. All 32,000 are now 
 Each had been listed with four holders, and the recounts for the fifth took as much of the jury as the listings that still waited. But 4 is within 25% of 5.
 So a congested member puts off a recount that would add a quarter or less, where counts are exact. All 12,000 are now listed in time. The scene has not been run again at its size.
 
+**Under protocol 6** that test passed or failed by chance: its slowest listings took 17 to 22 s, where 20 are allowed. Charging each simulated price to its caller showed
+that 43% of all CPU was jurors verifying reports which the same peer's member had just verified, to prove them. A juror now asks its member first.
+The slowest listings of two seeds went from 21.7 and 20.8 s to 14.0 and 13.7. Among 1,000 peers a juror's member has few of its reports, so there this gains little.
+
 **What is open, and why no rule ends it.** Every honest member must verify a report before it counts it. A node must take 1,000 fingerprints a second, and promise 1 is owed for those that it refuses too.
 So on machines that cannot verify that much in two epochs, some are late or lost whatever is done. `TestABurstBeyondTheHardwareIsListed` is **expected to fail**.
 
