@@ -66,6 +66,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `feed.TestTranscripts/current` | a list is not current before its updates are synced | A pulse of an epoch that is on the disk no longer asks for a sync. The same lines and results, with an update before that pulse, for which it must wait | read: yes |
 | `juror.TestOneProposerGetsOnlySoManyVotes`, `TestAnEarlierRankHoldsALaterOneBackOnce`, and the transcripts | a proposer gets few votes however often it asks; a rank holds an entry up once | The first now asks as rank 0, which gets most: rank 1 gets none so soon. The second begins at the beat, not the gap. Limits are the same. A name that is told in several ticks running is shown once. | read: yes |
 | `remember.TestOnlyWhatMayHaveBeenMissedIsAskedFor` | a restart with no gap asks nobody | A gap now takes one page and one poll of the nine (N100), so it expects exactly 10 queries and not 1. The restart must still add none | read: yes |
-| `ambush.TestReportsThatHaveSlidAreCountedInFull` (since 958722a) | a later fallback batches what has slid, as no one path brings all of it | The same holders, liars, limit and deadline. Two paths happened to have no liar, so their members had all 40 reports, and the planted bug went unseen. Each path now also loses the Copies of a third of the holders | not yet read |
-| `e2e.TestANodeOfTheLargestNetwork`, `TestANodeOfTheLargestNetworkHoldsAFullList` | a node among 400,000 stays under 112 and 136 MiB with `GOGC=10` | Removed with that advice. The same scenes, with default settings and the lower limits of 96 and 112 MiB, have lost their marks (N53): `TestANodeOfTheLargestNetworkMeetsItsMemoryTarget`, `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget` | not yet read |
+| `e2e.TestANodeOfTheLargestNetwork`, `TestANodeOfTheLargestNetworkHoldsAFullList` | a node among 400,000 stays under 112 and 136 MiB with `GOGC=10` | Removed with that advice. The same scenes, with default settings and the lower limits of 96 and 112 MiB, have lost their marks (N53): `TestANodeOfTheLargestNetworkMeetsItsMemoryTarget`, `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget` | read: yes; the limits are lower, and the settings harder |
 | `ambush.TestReportsThatHaveSlidAreCountedInFull` (since 958722a) | a later fallback batches what has slid, as no one path brings all of it | The same holders, liars, limit and deadline. Two paths happened to have no liar, so their members had all 40 reports, and the planted bug went unseen. Each path now also loses the Copies of a third of the holders | read: yes; it only loses more |
