@@ -5,7 +5,6 @@ import collections
 import math
 from asyncio import gather, sleep
 from random import Random
-from time import time
 from types import SimpleNamespace as Row
 
 from clients import Clients, spawn
@@ -14,6 +13,7 @@ from plants import calm, forget, plant
 from protocol import sha
 from rules import SETTLE_S, Cases, History, both, complaint, decided, facts, lacking, rule
 from scenes import campaign, scene, third_of_each, without
+from wall import time
 
 FRESH_S, SKEW_S, COVERED_S = 9, 4, 21
 

@@ -7,12 +7,12 @@ import subprocess
 import tempfile
 from asyncio import gather, sleep
 from random import Random
-from time import time
 
 from clients import Clients, spawn
 from network import EPOCH_S, Network
 from rules import SETTLE_S
 from scenes import saved_and_sought, scene, without
+from wall import time
 
 RELEASE = "958722a"
 
