@@ -178,6 +178,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | D30, D36, D37 | [Dropped peers answered before they had asked for the roster, and strangers could keep it from them](bugs/dropped-peers-answered-before-they-had-asked.md) |
 | D45, D46 | [Newcomers vouched for each other's empty lists](bugs/newcomers-vouched-for-empty-lists.md) |
 | K3 | [A claim taken at a start, under a wrong clock, never counted](bugs/a-wrong-clock-misdated-claims.md) |
+| K40 | [A claim taken just after a start is dated late, if the machine is then paused](bugs/a-paused-machine-dated-an-early-claim-late.md) |
 | K4, S4, P5, N6, N8, P18 | [Members that had lost their disks, or just woken, signed counts below their receipts](bugs/members-signed-low-counts.md) |
 | K6, P12 | [A burst was accepted, and never listed](bugs/a-burst-was-accepted-and-never-listed.md) |
 | K9, N69 | [One word, written 100 times, changed every key](bugs/filler-changed-every-key.md) |

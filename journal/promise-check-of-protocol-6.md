@@ -14,3 +14,6 @@ Every run is here, the failing ones too. "Busy" is the share of a scene's cores 
 | 4 | 376ff98f | eight new scenes | 610904 | 96-99%: starved | **exit 1:** `clearings_rollback` (P66); `throttled` (P67); `witnessed` in all, since the check did not know a head's new digest | late items |
 | 5 | e7f529c7 | the six scenes that broke in run 2, `clearings_rollback` and `slept_through` | 610905 | 58-78% | **exit 1:** the whole machine stood still for 24 s during `halves` and `slept_through`. Both were stale and late for that, and `halves` showed P68. The other six held | P11, P16 |
 | 6 | 18b30248 | outside check | 610906 | | **did not finish:** `env` in `cluster.json` had become `null`, which stopped it at its first restart. It is a list again | |
+| 7 | c8186595 | the new scenes `frozen` and `resumed` | 610907 | 12-17% | **exit 1:** `stale`, `offline` and `witnessed` in `resumed`, all by faults of the new scene: it took neighbours whose clocks had leapt for absent, and ran `verify` on a clock that had not | P11 |
+| 8 | e7f529c7, c8186595 | `halves` and `slept_through`, six times in all, with an undeclared pause or leap of 24 s, to repeat run 5 | 610905 | 13-66% | **exit 1** but for one: late, stale, or mail refused while clocks seemed wrong; P68 at the old commit. [`once` held](bugs/a-paused-machine-dated-an-early-claim-late.md) | P11 |
+| 9 | 747288a0 | `resumed`; and again with restarts in its cut | 610908 | 25-27% | the first held. **The second broke** `rare` and `inflated` (K40) | |

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/knownbug"
 )
 
 // A hypervisor pauses a machine. Its monotonic clock stands still meanwhile, and its wall clock is set as it resumes.
@@ -28,5 +29,26 @@ func TestAMachineThatIsResumedDeniesNothingThatWasListedMeanwhile(t *testing.T) 
 				return said[client.Popular] > 0
 			})
 		})
+	}
+}
+
+// A node that has heard nobody since its start takes a claim. Its machine is then paused, and its wall clock is set as it resumes.
+func TestAClaimTakenBeforeAMachineIsPausedCountsInNoLaterEpoch(t *testing.T) {
+	if knownbug.Open(t, "K40", `the holders of epoch 3 are \[0\]`) {
+		return
+	}
+	const holder, pause = 0, 45 * time.Second
+	w := newTown(t, 9, 20*time.Second)
+	item := w.claimAt(0)
+	w.restart(holder)
+	w.deliver(item, holder)
+	paused := w.peers[holder]
+	w.pause(true, holder)
+	w.run(pause)
+	paused.started, paused.unread = paused.started+pause, nil
+	w.pause(false, holder)
+	w.run(10 * time.Second)
+	if holders := townHolders(w.tally(1, item, 3)); len(holders) > 0 {
+		t.Errorf("the claim came in epoch 1, and the holders of epoch 3 are %v", holders)
 	}
 }
