@@ -43,6 +43,9 @@ func (l *Liar) sift(m *wire.Message) (lost, rest []evidence.Report) {
 
 // hearReports takes reports on a path, at its end or before.
 func (l *Liar) hearReports(p *plot, m *wire.Message) bool {
+	if !l.concernsPlan(*m) {
+		return true
+	}
 	lost, rest := l.sift(m)
 	end, _ := p.Rules.Layout.Place(m.To)
 	if l.Does(trace.Drop) && !l.den.has(m.Origin) && l.majorityOf(p, end.Committee) != nil {
@@ -103,28 +106,32 @@ func (l *Liar) reassure(p *plot, came wire.Message, committee int, lost []eviden
 // Liars that lose reports say that all is well, so that the holder neither sends them again nor turns to a fallback.
 // Liars that repeat say that every sum differs, and that every report is missing. Those that muffle leave the member silent, so that reports slide.
 func (l *Liar) hearProbe(p *plot, probe wire.Message) bool {
+	_, isSums := rules.ReadSums(probe.Body)
+	goesOn := isSums || probe.To != l.self || !l.deniesGaps() // To names, silence says that none is missing.
 	if !probe.Routed || l.den.has(probe.Origin) {
-		return true
+		return goesOn
 	}
 	answer := probe.Along(probe.Path, probe.To, probe.Origin)
 	answer.Kind, answer.Lazy = wire.Missing, true
-	_, isSums := rules.ReadSums(probe.Body)
 	switch {
 	case l.Does(trace.Muffle):
 		return false
 	case l.Does(trace.Repeat) && isSums:
 		answer.Body = (^rules.Differences(0)).Pack()
 	case l.Does(trace.Repeat):
-	case isSums && (l.Does(trace.Drop) || len(l.plan.buried) > 0):
+	case isSums && l.deniesGaps():
 		answer.Body = rules.Differences(0).Pack()
 	default:
-		return true
+		return goesOn
 	}
 	l.postAlong(p, answer)
 	return false
 }
 
 func (l *Liar) hearShare(p *plot, m *wire.Message) bool {
+	if !l.concernsPlan(*m) {
+		return true
+	}
 	_, rest := l.sift(m)
 	l.note(p, rest)
 	return len(rest) > 0
@@ -133,6 +140,9 @@ func (l *Liar) hearShare(p *plot, m *wire.Message) bool {
 // hearBatch notes an honest mate's batch with a suppressed report, so as not to sign it.
 // The core still stores it, or it would ask for it for ever.
 func (l *Liar) hearBatch(p *plot, from roster.ID, m wire.Message) {
+	if !l.concernsPlan(m) {
+		return
+	}
 	whole := m.Body
 	lost, rest := l.sift(&m)
 	l.note(p, rest)

@@ -39,6 +39,9 @@ var rulesByKind = map[wire.Kind]rule{
 	wire.Share: {
 		hear: func(l *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return l.hearShare(p, m) },
 		say: func(l *Liar, _ roster.ID, m *wire.Message) bool {
+			if !l.concernsPlan(*m) {
+				return true
+			}
 			_, rest := l.sift(m)
 			return len(rest) > 0
 		},
@@ -92,6 +95,9 @@ var rulesByKind = map[wire.Kind]rule{
 var reportsRule = rule{
 	hear: func(l *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return l.hearReports(p, m) },
 	sayAlong: func(l *Liar, m *wire.Message) bool {
+		if !l.concernsPlan(*m) {
+			return true
+		}
 		_, rest := l.sift(m)
 		if p := l.plot(m.Period); p != nil {
 			l.learn(p, *m, rest)

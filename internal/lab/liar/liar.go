@@ -51,6 +51,10 @@ type Liar struct {
 	plotAt time.Duration
 
 	outbox
+	// These are rewrite's, and are used again for each message and each frame.
+	filtered wire.Message
+	heard    []byte
+
 	stamps map[evidence.Item][]byte // delivered to this liar
 	// tainted says, for the updates and batches sent in this tick, whether they hold a buried item.
 	tainted   map[string]bool

@@ -19,6 +19,8 @@ type plan struct {
 	frames  []evidence.Item // in the order given
 	victims map[roster.ID]bool
 	floods  []trace.Line
+	// readsReports is set once an attack may look at reports that are not buried.
+	readsReports bool
 }
 
 func newPlan() plan {
@@ -50,6 +52,7 @@ func (l *Liar) readOrders() {
 func (l *Liar) obey(line trace.Line) {
 	p := &l.plan
 	p.attacks[line.Attack], p.latest[line.Attack] = true, line
+	p.readsReports = p.readsReports || line.Attack != trace.Bury && line.Attack != trace.Flood
 	fingerprint, _ := hex.DecodeString(line.Item)
 	item, _ := evidence.NewItem(l.scheme, fingerprint) // A valid trace has one wherever it is needed.
 	switch line.Attack {

@@ -20,13 +20,11 @@ type outbox struct {
 	rushed []roster.ID
 }
 
-// rewrite passes a frame's messages through a filter, which may change one, and says whether to keep it.
-func rewrite(frame []byte, filter func(*wire.Message) bool) []byte {
-	kept := make([]byte, 0, len(frame))
-	var message wire.Message
+// rewrite passes a frame's messages through a filter, which may change one, and says whether to keep it. It appends them to kept.
+func (l *Liar) rewrite(kept, frame []byte, filter func(*wire.Message) bool) []byte {
 	_ = wire.Each(frame, func(m wire.Message) { // Cores make no malformed frames.
-		if message = m; filter(&message) {
-			kept = message.AppendTo(kept)
+		if l.filtered = m; filter(&l.filtered) {
+			kept = l.filtered.AppendTo(kept)
 		}
 	})
 	return kept
@@ -34,8 +32,8 @@ func rewrite(frame []byte, filter func(*wire.Message) bool) []byte {
 
 // hear gives the cores what is left of a frame.
 func (l *Liar) hear(from roster.ID, frame []byte) {
-	frame = rewrite(frame, func(m *wire.Message) bool { return l.incoming(from, m) })
-	l.eachCore(func(p *peer.Peer) { _ = p.Receive(l.now, from, frame) }) // A liar has nobody to complain to.
+	l.heard = l.rewrite(l.heard[:0], frame, func(m *wire.Message) bool { return l.incoming(from, m) })
+	l.eachCore(func(p *peer.Peer) { _ = p.Receive(l.now, from, l.heard) }) // A liar has nobody to complain to.
 }
 
 // incoming tampers with a message that has come for this liar, or for it to carry.
@@ -67,7 +65,7 @@ func (l *Liar) say(frames []peer.Frame) []peer.Frame {
 	}
 	clear(l.tainted)
 	for i, f := range frames {
-		frames[i].Bytes = rewrite(f.Bytes, func(m *wire.Message) bool { return l.outgoing(f.To, m) })
+		frames[i].Bytes = l.rewrite(make([]byte, 0, len(f.Bytes)+len(l.links[f.To])), f.Bytes, func(m *wire.Message) bool { return l.outgoing(f.To, m) })
 	}
 	for i, f := range frames {
 		frames[i].Bytes = append(f.Bytes, l.takeForged(f.To)...)

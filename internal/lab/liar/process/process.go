@@ -2,7 +2,6 @@
 package process
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -57,7 +56,7 @@ func Run(ctx context.Context, dir, den string, log *slog.Logger) error {
 			return nil, err
 		}
 		d.Publish = func(r evidence.Report) { _ = json.NewEncoder(loot).Encode(r.Pack(nil)) } // Lost loot only weakens them.
-		return &process{Liar: liar.New(core.(*peer.Peer), cfg, d), den: d, orders: tail{from: bufio.NewReader(orders)}, loot: tail{from: bufio.NewReader(looted)}}, nil
+		return &process{Liar: liar.New(core.(*peer.Peer), cfg, d), den: d, orders: newTail(orders), loot: newTail(looted)}, nil
 	}})
 }
 
@@ -114,22 +113,4 @@ func (p *process) Tick(now clock.Time) peer.Effects {
 		time.Sleep(twinNap)
 	}
 	return p.Liar.Tick(now)
-}
-
-// tail is a file of JSON Lines that others append to.
-type tail struct {
-	from    *bufio.Reader
-	partial []byte
-}
-
-// follow takes the lines that are new and whole.
-func (t *tail) follow(take func(line []byte)) {
-	for {
-		more, err := t.from.ReadBytes('\n')
-		if t.partial = append(t.partial, more...); err != nil {
-			return
-		}
-		take(t.partial)
-		t.partial = t.partial[:0]
-	}
 }
