@@ -93,8 +93,6 @@ func (j *Juror) findStuck(now role.Moment) {
 	j.stuck, j.lookAt = false, now.Mono+params.Heartbeat/2
 	var names []gossip.ID
 	looks, waiting := rules.MaxEntries, 0
-	// A backlog is no reason to make every peer stale, while it moves.
-	longest := min(now.Stretch(params.Fresh), params.Fresh+j.seat.EpochLength()/2)
 	for _, c := range j.order {
 		waited := j.worked - c.openedAt
 		if c.closed || c.class != listing || waited < params.Stuck {
@@ -106,7 +104,7 @@ func (j *Juror) findStuck(now role.Moment) {
 		if j.isListed(c) || !j.hasPlainFirst(now, c) {
 			continue
 		}
-		j.stuck = j.stuck || waited >= longest || now.Mono-j.lastListing >= params.Stuck
+		j.stuck = j.stuck || waited >= params.Fresh || now.Mono-j.lastListing >= params.Stuck
 		if waiting++; now.Pressed && waiting > params.FetchWindow { // The first ranks have the same backlog.
 			break
 		}
