@@ -122,6 +122,9 @@ func (p *Pacer) nextWord(s Signs) Pace {
 		ceiling := ceilings[min(p.behind, len(ceilings))-1] * s.Carried
 		return max(word, PaceOf(max(ceiling, s.Planned)))
 	}
+	if s.CutOff && p.Pressed { // All that the cut holds up will come at once.
+		return max(p.Word, PaceOf(s.Planned))
+	}
 	// It rises from the peer's own word, since on a crowded machine peers are behind by turns, and seldom most at once.
 	word := max(s.Most, p.Word)
 	word = word.slowerBy(-min(p.calm, s.steepestRise(word)))
