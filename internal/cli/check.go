@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,11 +25,21 @@ func newCheck() *cobra.Command {
 	a := newAsker(cmd)
 	scheme := cmd.Flags().String("scheme", "", "the kind of evidence (default: whichever lists the item)")
 	cmd.RunE = func(cmd *cobra.Command, fingerprints []string) error {
+		for _, name := range fingerprints {
+			if _, err := hex.DecodeString(name); err != nil && isFile(name) {
+				return fmt.Errorf("%s is a file; to ask about the message in it: tallyfold check $(tallyfold fingerprint %[1]s)", name)
+			}
+		}
 		return refusals(ask(cmd, a, func(ctx context.Context, c *client.Client) (client.Results, error) {
 			return lookUp(ctx, c, asListed(fingerprints), *scheme)
 		}, showResults))
 	}
 	return cmd
+}
+
+func isFile(name string) bool {
+	info, err := os.Stat(name)
+	return err == nil && info.Mode().IsRegular()
 }
 
 // asListed takes off what a shell leaves of a saved list in $(cat FILE): its byte order mark, and its CRs.

@@ -83,6 +83,9 @@ func pleadAsAuthority(ctx context.Context, node *client.Client, dir string, chan
 }
 
 func authorIn(ctx context.Context, node *client.Client, dir string) (clearing.Author, error) {
+	if _, err := home.ReadConfig(dir); err == nil {
+		return clearing.Author{}, fmt.Errorf("%s is a node's folder; give --authority the authority's, or leave it out to ask as a member", dir)
+	}
 	keys, err := home.ReadKeys(dir)
 	if err != nil {
 		return clearing.Author{}, err

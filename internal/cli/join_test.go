@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"net"
 	"os"
@@ -110,4 +111,61 @@ func joinAsAFollower(t *testing.T, keepRunning bool) {
 		_, err := os.Stat(filepath.Join(dir, "node", "unused"))
 		return !keepRunning || err != nil
 	})
+}
+
+// Founders give their commands when it suits them, so one may give `join` before any authority runs.
+func TestAFounderWaitsForTheAuthorities(t *testing.T) {
+	dir := t.TempDir()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	command := func(line string) *exec.Cmd {
+		cmd := exec.CommandContext(ctx, "tallyfold", strings.Fields(line)...)
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), "TALLYFOLD_MEMO_DIR="+dir)
+		return cmd
+	}
+	run := func(line string) string {
+		output, err := command(line).CombinedOutput()
+		if err != nil {
+			t.Fatalf("tallyfold %s: %v\n%s", line, err, output)
+		}
+		return string(output)
+	}
+	l, err := net.Listen("tcp", "127.251.1.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address := l.Addr().String()
+	l.Close()
+	run("keygen --dir authority --role authority --address " + address + " --listen " + address)
+	found := "init --out network --epoch 2s authority/card.json"
+	for _, name := range []string{"1", "2", "3", "4", "5"} {
+		run("keygen --dir " + name + " --address 127.251.1.2:741" + name)
+		found += " " + name + "/card.json"
+	}
+	join := command("join --no-run --dir 1 " + regexp.MustCompile(`tallyfold:\S+`).FindString(run(found)))
+	output, err := join.StdoutPipe()
+	if err == nil {
+		err = join.Start()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	lines := bufio.NewScanner(output)
+	await := func(words string) {
+		for !strings.Contains(lines.Text(), words) {
+			if !lines.Scan() {
+				t.Fatalf("join ended (%v) before it said %q", join.Wait(), words)
+			}
+		}
+	}
+	await("Waiting for the other founders")
+	authority := command("authority run --network network")
+	if err := authority.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = authority.Process.Kill(), authority.Wait() }()
+	await("It answers lookups")
+	if err := join.Wait(); err != nil {
+		t.Error(err)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,9 @@ func Run(name, purpose string, commands ...*cobra.Command) int {
 
 	root := &cobra.Command{Use: name, Short: purpose, Version: Version(), SilenceUsage: true, SilenceErrors: true}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		if strings.Contains(err.Error(), "time: ") { // The flag's own error, which has no type.
+			return fmt.Errorf("%w; give hours, minutes or seconds, such as 168h for a week", err)
+		}
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	root.AddCommand(commands...)

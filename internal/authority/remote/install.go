@@ -18,6 +18,9 @@ import (
 	"tallyfold.org/tallyfold/internal/node/home"
 )
 
+// ErrTryLater is in Install's error if too few authorities have answered.
+var ErrTryLater = errors.New("try again later")
+
 // Install gives dir the genesis, rosters and contacts of the network that a link names. Its rosters may not be the latest.
 //
 // That a chain follows from genesis is not enough: those who were once a quorum can sign another history from their
@@ -52,7 +55,7 @@ func Install(ctx context.Context, dir string, key *sig.PrivateKey, link change.L
 		if f, err := OpenFolder(dir); err == nil && f.Chain() != nil && len(f.Directory.Contacts()) > 0 && witnesses > 0 {
 			return f, nil // It was installed before, and takes only what goes on from that.
 		}
-		return nil, fmt.Errorf("only %d of the %d authorities of network %.8x answer; try again later:\n%w", witnesses, len(addresses), link.Network, errors.Join(failures...))
+		return nil, fmt.Errorf("only %d of the %d authorities of network %.8x answer; %w:\n%w", witnesses, len(addresses), link.Network, ErrTryLater, errors.Join(failures...))
 	}
 	f, err := adopt(dir, best, heard)
 	if err == nil && len(f.Directory.Contacts()) == 0 {
