@@ -45,3 +45,17 @@ Its trial is the commit "Score spam reports with a key for each link, less those
   With six kills of nodes meanwhile, all 409 first keys that four nodes had `taken` were listed.
 - Hashing files line by line took the worst hostile message from 59 ms to 89. A file of very short lines now has no digest.
 - Passages include names. Four short copies with four greetings listed their whole, and none of their passages.
+
+## What each kind of trait adds
+
+These are [the same corpora and measures](../docs/keys.md#how-well-it-does) as for sightings, from `make score`. Each pair is sa, modern, in percent, for any score.
+They take each spam to be reported as it arrives, and no wanted mail ever. Real reports are fewer, later and sometimes wrong.
+
+| | sightings | and reports, without subject, reply address, links or files | without links | **as relays report** | if half are reported | Rspamd |
+|---|--:|--:|--:|--:|--:|--:|
+| **recall, counting for ten minutes** | 0.3, 3.4 | 0.3, 3.7 | 0.3, 5.3 | **1.3, 6.0** | 0.3, 3.8 | 0.3, 4.7 |
+| for a day | 3.6, 7.6 | 3.6, 8.0 | 5.2, 8.8 | **8.3, 9.7** | 5.5, 8.2 | 3.8, 7.8 |
+| for ever | 24.5, 23.4 | 24.5, 25.8 | 26.3, 34.4 | **32.4, 38.9** | 28.1, 33.2 | 22.1, 23.2 |
+| ham that shares a key with spam or unrelated ham | 0.05, 0.08 | 0.05, 0.08 | 0.05, 0.08 | **0.43, 0.16** | 0.43, 0.10 | 0.96, 1.14 |
+
+Most of that is hints. Only links joined any ham to spam, and they score 1.
