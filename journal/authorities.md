@@ -65,3 +65,43 @@ that must not be listed, 12,095 counts and 8,436 saved reports, and found nothin
 [A day of 400,000 peers](../docs/roster-versions.md#what-it-costs) is cheap in time and traffic. What we had not foreseen is the disk: the chain was made for a version a week, and keeps each
 whole, so 18 a day take 1.2 GB. Keeping differences would cure that, but not the memory, or a newcomer's need to check every version from the first.
 Those need [a way to start from a recent version](short-chain.md).
+
+## The rules in detail, as the manual had them
+
+1. Each signs a **ballot**: the requests that it has checked itself, its operator's votes, and the peers that it finds absent.
+   Until its gap is over the ballot is **early**: it calls for no version, but counts in one that a quorum of others call for. It then has only the requests that are older than the gap.
+   It stops being early once so many others are not that liars could make a version with them.
+2. They agree on a set of ballots. The next member list follows from those alone, and has each change that a quorum of them support.
+3. Each then shows its [draw](../docs/signing-offline.md#signing) for that list. They agree on a quorum of draws, which make the seed, and on the first epoch.
+4. Each signs that roster, and nodes fetch it when they check in. About a hundred do in each epoch, and spread it to the rest.
+
+Both agreements use the two-phase voting of PBFT and Tendermint ([internal/authority/agree](../internal/authority/agree/agree.go)), with a new leader every quarter of an epoch by the clock, or every two seconds if that is longer. A decision takes four saved states, of two syncs each, and six hearings within one such round.
+Nobody votes in a round until it hears a quorum in it, and the leader waits to hear all, or for a quarter of the round. So the first round with an honest leader decides.
+An authority signs only what has been agreed, so it is never bound to a roster that the others will not sign. Its votes are on its disk before anyone sees them. With a full disk it still starts and serves rosters, and votes again once there is room.
+
+Wrong clocks and slow links can delay a version, and cannot fork it. A lying leader can leave out a ballot, and so put a change off until the next version. It cannot do so for good: for five rounds or so (one more than there are authorities),
+only one leader may leave out a ballot that the others have, and that is another for each version.
+If a quorum go down between steps 3 and 4, the version may [spread late](../docs/roster-versions.md#a-version-that-spreads-late).
+
+The services speak JSON over HTTP and TLS 1.3, where each end proves its Ed25519 key ([internal/authority/remote](../internal/authority/remote/hello.go)).
+A stranger can make one keep nothing: it holds one request for each invitation or peer, and dials back only for a true invitation. A connection may send 4 KiB for its handshake
+and 24 KiB for each request; only 32 members at once may send more, for a version. Of 2,048 connections it closes one to make room, but never another authority's: the longest unused
+of the network that has most, counting those that have sent nothing apart. It has no defence against a flood that fills its link or its processors, which would delay versions, and is like [a cut](../docs/roster.md#absence).
+Another authority can make it read 73 MB in each poll if there are four, and 16 MB more for each further one.
+
+## What a day of versions costs
+
+A simulated day of 400,000 peers, in which about 4,000 join, 2,000 leave and 2,000 are dropped. Somebody always waits to join, so it has 72 versions
+(`go test ./internal/authority/... -run '^$' -bench 'Day|Hello' -timeout 20m`):
+
+| | a peer | an authority, of four |
+|---|--:|--:|
+| processor time, for versions | 20 s | 6 minutes |
+| check-ins, at 0.9 ms for both ends | 14 | 1.4 million |
+| received, for versions | 0.7 MB | 410 MB in votes; by arithmetic, 3 GB more in ballots between them |
+| memory for rosters and requests, by the day's end | 99 MB | 142 MB |
+| written to disk | 4.6 GB | 4.6 GB |
+
+It simulates the authorities' votes and one peer's rosters, not the peers' mail. With so many versions a peer would nearly always serve two, and have twice the links.
+So a network of that size should set `join_gap` to an hour, for 18 versions a day, and a quarter of the writing. A version can grant 2,000 requests.
+The kinds of request take turns for those, as do the givers of invitations. Within a kind members come round in turn, so thousands of liars who ask to move can delay an honest move: 20,000 by about a dozen versions.

@@ -69,3 +69,33 @@ with up to 300 hams of each, and 5,056 hams of usrp-users. It is model-labelled,
 of the list's jargon in its subject, and has an author who never wrote ham. The lists' footers were taken off the spam. So no spam is a reply, which flatters the rule for replies.
 
 The templates are those of `mailchimp/email-blueprints` and `ActiveCampaign/postmark-templates`.
+
+## Reading and judging a message, timed
+
+| cost, on a busy AMD EPYC | | command |
+|---|--:|---|
+| reading a message of sa (below), mean | 0.3 ms | `make score` |
+| the worst of 32 hostile shapes | 55 ms, 4 MB | `go test -bench Hostile ./internal/mail/fingerprint` |
+| a node's answer for a stranger's letter, with 100,000 past listings | 3.8 ms | `go test -run - -bench Judge ./internal/node/api` |
+
+## Wrappings, and a run through Postfix while a third lie
+
+Real letters were also put in 48 arrangements of banner and footer, and in 73 public HTML templates. Of 14,520 letters of 6 to 50 words, none had the
+marking key of its wrapping or of another letter. Of 3,630 of three words, 37 had.
+
+`make test-mail` delivers all of sa to six Postfix relays in 90 seconds, one message to one relay, in a network of 12. Four nodes bury all spam, and **frame** some wanted mail: they claim its keys.
+Sa has no signatures, so the test adds signed senders of its own, with 25 messages of each kind. One run:
+
+| mail | marked | hinted |
+|---|--:|--:|
+| sa's 1,896 spams, each delivered once | 0.3% | 7.2% |
+| sa's 3,735 hams that are not framed | 0.1% | 2.3% |
+| its 415 that are | 12% | 85% |
+| unsigned spam that every relay had before | 100% | 0 |
+| the same, each copy signed by another domain | 0 | 100% |
+| framed, and signed by a stranger or a shared domain | 0 | 100% |
+| framed, and signed by a known sender | 0 | 0 |
+| a stranger's newsletter: after signed clones; after clones that link to their signers | 0; 0 | 0; 100% |
+| a familiar sender's, after those | 0 | 0 |
+
+Ham that is not framed scores if it shares a key with some that is, or with mail that has reached four relays.

@@ -39,3 +39,15 @@ At 400,000 peers with 1% replaced a day: 506 MB of disk; 89 to 168 MB of memory,
 of the members, and the seven before still share the old one. We ran five days, which is more than one such round, and not a year.
 
 The first test of memory failed with seven copies in place of two. A roster made from a draft shares nothing, and that is how authorities had been keeping theirs. They now rebuild it from its difference, as peers do.
+
+## What is kept, as the manual had it
+
+| at 400,000 peers, after a day or a year | |
+|---|--:|
+| disk | 510 MB |
+| memory, or a running node's [further disk](../docs/running.md) | 96 MB, rising to 170 MB for some hours in every three days |
+| what a newcomer fetches | 63 MB, checked in 1.3 s. `join` asks every authority at once |
+
+These are from `go test ./internal/network/roster -run '^$' -bench Kept`, in which 1% of the peers are replaced each day. At 1,000 peers each is a megabyte or so.
+
+An authority also keeps its records for good. By arithmetic, a year at that size adds 500 MB to its disk and 150 MB to its memory, and `signed/` has two small files for each version.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws scale.svg from scale.jsonl, both beside this file, and prints the table of docs/scale.md. No dependencies."""
+"""Draws scale.svg from scale.jsonl, both beside this file, and prints the table of journal/large.md. No dependencies."""
 import json
 from math import log10
 from pathlib import Path
