@@ -63,6 +63,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [many-runs](many-runs.md) | what 200, 1,000 and 5,000 real processes and a third soak found |
 | [failed-home](failed-home.md) | how earlier holders follow an item to its fallback, and up to what size |
 | [promise-check-of-protocol-6](promise-check-of-protocol-6.md), [promise-check-to-958722a](promise-check-to-958722a.md) | every run of the checks from outside, and what each found |
+| [what-checks-each-promise](what-checks-each-promise.md) | the promises beside their tests |
 | [outside-check](outside-check.md) | a second check, by someone who had read neither the node nor the checker |
 | [liars-second](liars-second.md), [attacked](attacked.md) | attacks on the second protocol. Some that they call open have since been closed: [security.md](../docs/security.md#6-what-is-not-stopped) has the rest |
 | [attacked-again](attacked-again.md) | checksums that cancel, and junk that sank every recount |
