@@ -9,7 +9,7 @@ import (
 
 // A Salt makes a sum of reports unforeseeable. Members add up what they have not verified, and eight forgeries
 // can be made to give any plain sum. So each way has its own, which liars elsewhere do not see.
-type Salt uint32
+type Salt uint16
 
 // SumTerm returns what stands for a report in a sum.
 func SumTerm(r evidence.Report) uint64 {
@@ -18,12 +18,12 @@ func SumTerm(r evidence.Report) uint64 {
 }
 
 // Sum adds up terms, in any order. That of none is 0.
-func (s Salt) Sum(terms ...uint64) (sum uint64) {
+func (s Salt) Sum(terms ...uint64) (sum uint32) {
 	const odd = 0x9e3779b97f4a7c15
 	for _, term := range terms {
 		high, low := bits.Mul64(term^uint64(s)*odd, odd)
 		high, low = bits.Mul64(high^low, odd)
-		sum += high ^ low
+		sum += uint32(high ^ low)
 	}
 	return sum
 }
@@ -32,43 +32,43 @@ func (s Salt) Sum(terms ...uint64) (sum uint64) {
 type Sums struct {
 	Salt Salt
 	// ByAge has their sum for the probe's epoch, and for each before it that is then open.
-	ByAge [1 + Window]uint64
+	ByAge [1 + Window]uint32
 }
 
 // Pack returns the body.
 func (s Sums) Pack() []byte {
-	body := binary.BigEndian.AppendUint32(make([]byte, 0, 32), uint32(s.Salt))
+	body := binary.BigEndian.AppendUint16(make([]byte, 0, 16), uint16(s.Salt))
 	for _, sum := range s.ByAge {
-		body = binary.BigEndian.AppendUint64(body, sum)
+		body = binary.BigEndian.AppendUint32(body, sum)
 	}
 	return body
 }
 
 // ReadSums returns false for any other body.
 func ReadSums(body []byte) (s Sums, ok bool) {
-	if len(body) != 4+8*len(s.ByAge) {
+	if len(body) != 2+4*len(s.ByAge) {
 		return s, false
 	}
-	s.Salt = Salt(binary.BigEndian.Uint32(body))
+	s.Salt = Salt(binary.BigEndian.Uint16(body))
 	for age := range s.ByAge {
-		s.ByAge[age] = binary.BigEndian.Uint64(body[4+8*age:])
+		s.ByAge[age] = binary.BigEndian.Uint32(body[2+4*age:])
 	}
 	return s, true
 }
 
-// namesEnd is the length of what follows a Probe's names: a 0, a salt, and the sum of those reports.
-const namesEnd = 1 + 4 + 8
+// namesEnd is the length of what follows a Probe's names: a salt, and the sum of those reports.
+const namesEnd = 2 + 4
 
 // NoNames returns the body of a Probe, for AddName.
-func NoNames(salt Salt) []byte { return endNames(make([]byte, 0, 48), salt, 0) }
+func NoNames(salt Salt) []byte { return endNames(make([]byte, 0, 24), salt, 0) }
 
-func endNames(names []byte, salt Salt, sum uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(append(names, 0), uint32(salt)), sum)
+func endNames(names []byte, salt Salt, sum uint32) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(names, uint16(salt)), sum)
 }
 
-func splitNames(body []byte) (names []byte, salt Salt, sum uint64) {
+func splitNames(body []byte) (names []byte, salt Salt, sum uint32) {
 	at := len(body) - namesEnd
-	return body[:at], Salt(binary.BigEndian.Uint32(body[at+1:])), binary.BigEndian.Uint64(body[at+5:])
+	return body[:at], Salt(binary.BigEndian.Uint16(body[at:])), binary.BigEndian.Uint32(body[at+2:])
 }
 
 // AddName adds a report to the body of a Probe.

@@ -11,7 +11,7 @@ import (
 func FuzzProbesAndTheirAnswers(f *testing.F) {
 	name := item.Name()
 	f.Add(name[:])
-	f.Add(rules.Sums{Salt: 4, ByAge: [3]uint64{1, 2, 3}}.Pack())
+	f.Add(rules.Sums{Salt: 4, ByAge: [3]uint32{1, 2, 3}}.Pack())
 	f.Add(rules.Differences(5).Pack())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		sums, areSums := rules.ReadSums(body)
@@ -24,4 +24,14 @@ func FuzzProbesAndTheirAnswers(f *testing.F) {
 			t.Errorf("%x is read as %d names", body, len(names))
 		}
 	})
+}
+
+// Forgeries whose terms add up to a true report's must not pass for it.
+func TestTermsThatCancelDoSoUnderNoSalt(t *testing.T) {
+	const truth, forged = 0x1234_5678_9abc_def0, 0x0fed_cba9_8765_4321
+	for n := range 1 << 16 {
+		if salt := rules.Salt(n); salt.Sum(truth) == salt.Sum(forged, truth-forged) {
+			t.Fatalf("they agree under the salt %d", salt)
+		}
+	}
 }

@@ -59,7 +59,7 @@ func TestALiarCannotHaveAHolderFloodItsCommittee(t *testing.T) {
 	n.Delay(3*time.Second, scene.Batches) // So the home's members lack the report when they are probed.
 	n.Watch(scene.Reports, scene.From(holder)).Do(func(_, _ roster.ID, m wire.Message) { resent[n.committee(m.To)] += len(reportsIn(m)) })
 	digests := slices.Repeat([][32]byte{r.Digest()}, rules.MaxBatchReports)
-	n.say(liar, n.paddedReceipt(holder, digests, n.Layout.Members(0)).Along(0, liar, holder), holder)
+	n.say(liar, n.paddedReceipt(holder, digests, n.Layout.Members(0)[:n.Layout.Majority(0)]).Along(0, liar, holder), holder)
 	n.run(26 * time.Second)
 	if n.status(holder).Counters["reports_saved"] == 0 {
 		t.Fatal("setting up: the holder has not taken the receipt")
