@@ -16,9 +16,19 @@ const (
 // Seal is some batches of one epoch that a committee signs for together. Its root is
 // that of an RFC 6962 tree that has their roots in place of the leaves' hashes.
 type Seal struct {
-	// Body is that of a Seal message: the batches' roots.
+	// Body has the batches' roots.
 	Body []byte
 	Root [32]byte
+	// Patient says that nobody is waiting, so that no member need sync for its sake.
+	Patient bool
+}
+
+// Pack returns the body of a Seal message.
+func (s Seal) Pack() []byte {
+	if s.Patient {
+		return append(slices.Clip(s.Body), 0)
+	}
+	return s.Body
 }
 
 // NewSeal returns that of from 1 to MaxSealBatches batches.
@@ -32,12 +42,16 @@ func NewSeal(batches ...*Batch) Seal {
 	return s
 }
 
-// ReadSeal reads the body of a Seal message.
+// ReadSeal is the inverse of Pack.
 func ReadSeal(body []byte) (Seal, error) {
+	patient := len(body)%sha256.Size == 1 && body[len(body)-1] == 0
+	if patient {
+		body = body[:len(body)-1]
+	}
 	if len(body) == 0 || len(body) > MaxSealBatches*sha256.Size || len(body)%sha256.Size != 0 {
 		return Seal{}, fmt.Errorf("a seal has from 1 to %d roots, which %d bytes are not", MaxSealBatches, len(body))
 	}
-	s := Seal{Body: body}
+	s := Seal{Body: body, Patient: patient}
 	s.Root = hashTree(s.Batches(), nil)
 	return s, nil
 }

@@ -34,6 +34,8 @@ type debt struct {
 	paths map[roster.ID]int // by holder
 	// logged is where the batch is, if it was not made in this turn.
 	logged store.Ref
+	// patient says that no holder has asked.
+	patient bool
 }
 
 type ownSeal struct {
@@ -51,6 +53,7 @@ type askedSeal struct {
 	// batches has the roots from the first that the member lacks.
 	batches [][]byte
 	life    role.Wait
+	patient bool
 	mark    store.Mark
 }
 
@@ -84,7 +87,7 @@ func (m *Member) sealLogged(now role.Moment, epoch uint64, arrivals []arrival) {
 	for _, ref := range slices.SortedFunc(maps.Keys(paths), store.Ref.Compare) {
 		if body, intact := m.disk.Read(epoch, ref); intact {
 			b, _ := rules.ReadBatch(body) // These are the bytes that keep logged.
-			debts = append(debts, debt{b, paths[ref], ref})
+			debts = append(debts, debt{batch: b, paths: paths[ref], logged: ref})
 		}
 	}
 	m.seal(now, epoch, debts)
@@ -100,6 +103,7 @@ func (m *Member) seal(now role.Moment, epoch uint64, debts []debt) {
 			batches[i] = d.batch
 		}
 		s := &ownSeal{Seal: rules.NewSeal(batches...), epoch: epoch, debts: some, life: m.sealLife(now)}
+		s.Patient = !slices.ContainsFunc(some, func(d debt) bool { return !d.patient })
 		if same := m.own[s.Root]; same != nil && slices.Equal(same.Body, s.Body) {
 			s.signatures = same.signatures
 			for i, d := range same.debts {
@@ -109,7 +113,7 @@ func (m *Member) seal(now role.Moment, epoch uint64, debts []debt) {
 		m.own[s.Root] = s
 		m.batching.Spend(now.Mono, sealPrice(len(some)))
 		m.TakeSeal(now, m.seat.Self, epoch, s.Seal)
-		m.send(wire.Message{Kind: wire.Seal, Period: m.seat.Rules.Period(epoch), Body: s.Body}.ForEach(m.seat.Router.Mates)...)
+		m.send(wire.Message{Kind: wire.Seal, Period: m.seat.Rules.Period(epoch), Body: s.Pack()}.ForEach(m.seat.Router.Mates)...)
 	}
 }
 
@@ -119,7 +123,7 @@ func (m *Member) TakeSeal(now role.Moment, from roster.ID, epoch uint64, s rules
 	if allowance.Tokens(now.Mono) <= 0 {
 		return
 	}
-	asked := &askedSeal{sealer: from, epoch: epoch, root: s.Root, batches: s.Batches(), life: m.sealLife(now)}
+	asked := &askedSeal{sealer: from, epoch: epoch, root: s.Root, batches: s.Batches(), life: m.sealLife(now), patient: s.Patient}
 	allowance.Spend(now.Mono, sealPrice(len(asked.batches)))
 	m.lacking = append(m.lacking, asked)
 	newer := 0
@@ -143,7 +147,9 @@ func (m *Member) signSynced(now role.Moment) {
 		if len(s.batches) > 0 {
 			return s.life.Over(now)
 		}
-		s.mark = m.disk.Await()
+		if s.mark = m.disk.Appended(); !s.patient {
+			m.disk.Await()
+		}
 		m.unsynced.Push(s)
 		return true
 	})
