@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"bytes"
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/rules"
@@ -29,12 +30,12 @@ func TestEveryLeafOfEveryBatchLeadsToItsSealsRoot(t *testing.T) {
 }
 
 func FuzzReadSeal(f *testing.F) {
-	for _, length := range []int{0, 31, 32, 96, 32 * rules.MaxSealBatches, 32*rules.MaxSealBatches + 32} {
+	for _, length := range []int{0, 1, 31, 32, 33, 96, 32 * rules.MaxSealBatches, 32*rules.MaxSealBatches + 32} {
 		f.Add(make([]byte, length))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		seal, err := rules.ReadSeal(body)
-		if count := len(seal.Batches()); err == nil && (32*count != len(body) || count == 0 || count > rules.MaxSealBatches) {
+		if count := len(seal.Batches()); err == nil && (32*count != len(seal.Body) || !bytes.Equal(seal.Pack(), body) || count == 0 || count > rules.MaxSealBatches) {
 			t.Errorf("%d bytes were read as %d roots", len(body), count)
 		}
 	})

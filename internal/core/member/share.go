@@ -44,11 +44,11 @@ func (m *Member) TakeShare(now role.Moment, f rules.CheckedFiling) {
 }
 
 // worthSharing says whether the committee may have enough holders of an item to list it, though no member has them all.
-// Only the home shares: it nearly always lists first, and a fallback's batches come before its proofs are due.
+// The twin does not: its batches come before its proofs are due. A later fallback must, or what has slid there might never wake.
 func (m *Member) worthSharing(g Growth, known int) bool {
 	need := m.seat.Sizes().Need
 	// Most mail has one holder. With twice the need, the mates have enough too.
-	if known < 2 || known >= 2*need || m.choice(g.Item) > 0 || m.list.Covered(g.Item, g.Epoch) > 0 {
+	if known < 2 || known >= 2*need || m.choice(g.Item) == 1 || m.list.Covered(g.Item, g.Epoch) > 0 {
 		return false
 	}
 	item, own := store.Key(g.Item), 0
