@@ -163,9 +163,10 @@ func (m Message) appendHeader(b []byte) []byte {
 }
 
 // Encode returns the message's bytes. The body comes last.
-func (m Message) Encode() []byte {
-	return append(m.appendHeader(make([]byte, 0, 16+len(m.Body))), m.Body...)
-}
+func (m Message) Encode() []byte { return m.AppendEncoded(make([]byte, 0, 16+len(m.Body))) }
+
+// AppendEncoded is Encode into a buffer.
+func (m Message) AppendEncoded(b []byte) []byte { return append(m.appendHeader(b), m.Body...) }
 
 // AppendTo adds the message to a frame, which is a run of messages, each after its length.
 func (m Message) AppendTo(frame []byte) []byte {

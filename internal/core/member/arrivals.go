@@ -55,7 +55,7 @@ func (a arrival) places() int {
 
 // enqueue has a report wait for this member's turn, if there may be anything to do for it then.
 func (m *Member) enqueue(now role.Moment, link roster.ID, a arrival) {
-	s := m.indexes[a.epoch].get(a.report.Name(), a.report.Holder)
+	s := m.slotOf(a.epoch, a.report)
 	if s == nil {
 		return
 	}
@@ -77,7 +77,7 @@ func (m *Member) enqueue(now role.Moment, link roster.ID, a arrival) {
 	}
 	a.loudness = m.loudness.Price(now.Mono, []roster.ID{a.report.Holder})
 	if batched || !known {
-		m.repeats.Charge(now.Mono, []roster.ID{link})
+		m.repeats.Raise(now.Mono, link)
 		a.loudness = max(a.loudness, m.repeats.Price(now.Mono, []roster.ID{link}))
 	}
 	if a.price = a.loudness; rank > 0 { // So a full queue drops spares first.

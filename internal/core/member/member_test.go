@@ -51,6 +51,23 @@ func begin() (*stage, transcript.Verbs) {
 	})
 }
 
+func TestOnlyASealThatAHolderAwaitsCausesASync(t *testing.T) {
+	for _, patient := range []bool{true, false} {
+		l := newLarder()
+		l.hold(l.fresh(1, 0), 1)
+		l.Disk.StartSync(l.Now.Mono)
+		l.Disk.EndSync(nil)
+		b := rulestest.Must(rules.NewBatch([]evidence.Report{network.Report(l.fresh(1, 0)[0], 1, l.Now.Epoch)}))
+		l.m.TakeBatch(l.Now, seats[1], l.Now.Epoch, b, roletest.Verified(b.Reports))
+		seal := rules.NewSeal(b)
+		seal.Patient = patient
+		l.m.TakeSeal(l.Now, seats[1], l.Now.Epoch, rulestest.Must(rules.ReadSeal(seal.Pack())))
+		if l.tickWith(0); l.Disk.StartSync(l.Now.Mono) == patient {
+			t.Errorf("patient: %v, and so was the start of a sync", patient)
+		}
+	}
+}
+
 func TestTranscripts(t *testing.T) {
 	transcript.Run(t, func() transcript.Verbs {
 		_, verbs := begin()

@@ -40,10 +40,11 @@ func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message, work params.
 // lacked returns those of a probe's names for which the member has no true report. If what it has adds up to the probe's sum, that is the holder's own.
 func (m *Member) lacked(probe wire.Message) []evidence.Name {
 	x, names := m.indexes[probe.Epoch], rules.ReadNames(probe.Body)
+	slotOf := func(name evidence.Name) *slot { return x.get(store.NameKey(name), probe.Origin, name.Source()) }
 	var refs []store.Ref
 	doubtful := false
 	for _, name := range names {
-		if s := x.get(name, probe.Origin); s != nil {
+		if s := slotOf(name); s != nil {
 			refs, doubtful = append(refs, s.ref), doubtful || s.unverified
 		}
 	}
@@ -53,5 +54,5 @@ func (m *Member) lacked(probe wire.Message) []evidence.Name {
 			m.verified(has)
 		}
 	}
-	return slices.DeleteFunc(names, func(name evidence.Name) bool { return x.get(name, probe.Origin) != nil })
+	return slices.DeleteFunc(names, func(name evidence.Name) bool { return slotOf(name) != nil })
 }

@@ -51,7 +51,7 @@ func (m *Member) worthSharing(g Growth, known int) bool {
 	if known < 2 || known >= 2*need || m.choice(g.Item) == 1 || m.list.Covered(g.Item, g.Epoch) > 0 {
 		return false
 	}
-	item, own := store.Key(g.Item), 0
+	item, own := m.key(g.Item), 0
 	for epoch := g.Epoch - 1; epoch <= g.Epoch+1; epoch++ {
 		for _, s := range m.indexes[epoch].slots(item) {
 			if s.spread == unshared {
@@ -64,7 +64,7 @@ func (m *Member) worthSharing(g Growth, known int) bool {
 
 // queueShares queues an item's unshared reports, of the epochs that can count with the one that grew.
 func (m *Member) queueShares(now role.Moment, g Growth) {
-	item := store.Key(g.Item)
+	item := m.key(g.Item)
 	for epoch := g.Epoch - 1; epoch <= g.Epoch+1; epoch++ {
 		slots := m.indexes[epoch].slots(item)
 		for i, s := range slots {

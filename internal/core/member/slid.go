@@ -8,21 +8,20 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
-	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
 // rests says whether Copies of an item need no batch.
 func (m *Member) rests(epoch uint64, item evidence.Item) bool {
-	_, awake := m.indexes[epoch].awake[store.Key(item)]
+	_, awake := m.indexes[epoch].awake[m.key(item)]
 	return !awake && m.choice(item) >= rules.Keepers
 }
 
 // wakeSlid wakes an item that this committee may have to count: a mate has batched some of its reports, or this
 // member alone knows of more holders than the list has.
 func (m *Member) wakeSlid(now role.Moment, g Growth, known int) {
-	item := store.Key(g.Item)
+	item := m.key(g.Item)
 	if _, awake := m.indexes[g.Epoch].awake[item]; awake {
 		return
 	}

@@ -61,7 +61,7 @@ func (m *Member) takeStrays(epoch uint64, b *rules.Batch) {
 		if !m.isPledge(b, i) && m.choice(r.Item) < rules.Keepers {
 			continue
 		}
-		if s := m.indexes[epoch].get(r.Name(), r.Holder); s != nil && !s.stray() {
+		if s := m.slotOf(epoch, r); s != nil && !s.stray() {
 			s.spread |= passedOn
 			m.addStray(epoch, r, s.ref)
 		}

@@ -134,7 +134,7 @@ func (m *Member) audit(now role.Moment) {
 // slotFor returns the slot of a report, or of another that is true and stands in its place. Otherwise that place is free, and it returns nil.
 func (m *Member) slotFor(epoch uint64, r evidence.Report) *slot {
 	x := m.indexes[epoch]
-	s := x.get(r.Name(), r.Holder)
+	s := m.slotOf(epoch, r)
 	if s == nil || !s.unverified || s.holds(r) {
 		return s
 	}
@@ -143,5 +143,5 @@ func (m *Member) slotFor(epoch uint64, r evidence.Report) *slot {
 	} else if len(m.verified(hearsay{epoch, []evidence.Report{r}})) > 0 {
 		x.remove(r, m.partOf(r))
 	}
-	return x.get(r.Name(), r.Holder)
+	return m.slotOf(epoch, r)
 }

@@ -14,7 +14,7 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// Log is the disk. Nothing appended is safe until the driver has synced it.
+// Log is the disk. Append copies its record, and nothing that is appended is safe until the driver has synced it.
 type Log interface {
 	Replay(each func(epoch uint64, offset int64, record []byte)) (damaged bool, err error)
 	Append(epoch uint64, record []byte) (offset int64, err error)
@@ -75,6 +75,7 @@ type Disk struct {
 	waitingBytes               int // appended since the last sync began
 	nextSync                   time.Duration
 	err                        error
+	scratch                    [16 << 10]byte // holds a batch while it is appended
 	// Damaged is set once any bytes have been found changed.
 	Damaged bool
 }
@@ -111,7 +112,7 @@ func (d *Disk) Jot(m wire.Message) (Ref, bool) {
 	if d.err != nil {
 		return Ref{}, false
 	}
-	record := m.For(0).Encode()
+	record := m.For(0).AppendEncoded(d.scratch[:0])
 	offset, err := d.log.Append(m.Epoch, record)
 	if err != nil {
 		return Ref{}, false
