@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/chime"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/node/answer"
 )
@@ -18,7 +19,7 @@ import (
 const maxWaitChanges = time.Minute
 
 // lookAgainEvery is for what nothing announces: a clearing, and a node that turns stale while its ticks hang.
-const lookAgainEvery = 250 * time.Millisecond
+const lookAgainEvery = 400 * time.Millisecond
 
 func (s *server) changes(r *http.Request) (any, error) {
 	query := r.URL.Query()
@@ -36,7 +37,7 @@ func (s *server) changes(r *http.Request) (any, error) {
 		}
 		select {
 		case <-changed:
-		case <-time.After(lookAgainEvery):
+		case <-chime.Next(lookAgainEvery):
 		case <-timeout.C:
 			changes, _ := s.changesSince(cursor)
 			return changes, nil

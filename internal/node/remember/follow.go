@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/chime"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -67,8 +68,7 @@ func (s *Store) Save(ctx context.Context) bool {
 
 func (f *follower) run(ctx context.Context) {
 	defer f.store.Close()
-	polls, flushes := time.NewTicker(pollEvery), time.NewTicker(f.epoch())
-	defer polls.Stop()
+	flushes := time.NewTicker(f.epoch())
 	defer flushes.Stop()
 	var saving []chan struct{}
 	for {
@@ -81,7 +81,7 @@ func (f *follower) run(ctx context.Context) {
 			saving = nil
 		}
 		select {
-		case <-polls.C:
+		case <-chime.Next(pollEvery):
 			f.store.look()
 		case tried := <-f.store.saves:
 			saving = append(saving, tried)

@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/chime"
 	"tallyfold.org/tallyfold/internal/node/disk"
 )
 
@@ -71,7 +72,7 @@ func (s *Spool) Append(line []byte) {
 func (s *Spool) Run(ctx context.Context, log *slog.Logger) {
 	for failing := false; ctx.Err() == nil; {
 		select {
-		case <-time.After(flushEvery):
+		case <-chime.Next(flushEvery):
 		case <-ctx.Done():
 		}
 		err := s.flush()

@@ -10,6 +10,8 @@ import (
 	"runtime/metrics"
 	"syscall"
 	"time"
+
+	"tallyfold.org/tallyfold/internal/chime"
 )
 
 const (
@@ -60,8 +62,8 @@ func garbagePercent(liveBytes, scannedBytes uint64) int {
 
 func fitThreads() {
 	var t threads
-	used, at := CPUTime(), time.Now()
-	for now := range time.Tick(lookEvery) {
+	for used, at := CPUTime(), time.Now(); ; {
+		now := <-chime.Next(lookEvery)
 		before, was := used, t.many
 		used = CPUTime()
 		t.note(used-before, now.Sub(at))
