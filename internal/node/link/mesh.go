@@ -41,6 +41,7 @@ type Mesh struct {
 	neighbours map[roster.ID]*neighbour
 	unsettled  map[roster.ID]*neighbour // those with a dial or a challenge to see to
 	due        []*neighbour             // those to read and flush in the next Poll
+	aliveUntil time.Time                // Until then no link is silent or needs a heartbeat.
 	poller     poller
 	buffers    buffers
 	events     []Event // for the next Poll to deliver
@@ -125,7 +126,10 @@ func (m *Mesh) SetNeighbours(list []Neighbour) {
 	for _, listed := range list {
 		n := old[listed.ID]
 		if n == nil {
-			n = &neighbour{id: listed.ID}
+			// A juror's links are all wanted at both ends at once, and would each cost two handshakes.
+			if n = (&neighbour{id: listed.ID}); len(old) > 0 && next.self > n.id {
+				n.dialAt = time.Now().Add(2 * minRedial)
+			}
 			m.unsettled[n.id] = n
 		}
 		n.addresses = slices.Clone(listed.Addresses)
@@ -195,8 +199,11 @@ func (m *Mesh) advance() []Event {
 	now := time.Now() // Before reading, so that a pause of our own never passes for a neighbour's silence.
 	m.serveDue()
 	m.renewOne()
-	for _, n := range m.neighbours {
-		m.keepAlive(n, now)
+	if !now.Before(m.aliveUntil) {
+		m.aliveUntil = now.Add(heartbeatEvery) // No link that comes up meanwhile is due sooner.
+		for _, n := range m.neighbours {
+			m.keepAlive(n, now)
+		}
 	}
 	for range len(m.arrivals) {
 		m.welcome(<-m.arrivals, now)

@@ -121,6 +121,10 @@ func (m *Mesh) keepAlive(n *neighbour, now time.Time) {
 	case now.Sub(n.conn.sentAt) >= heartbeatEvery:
 		m.send(n, signalHere, nil)
 	}
+	if c := n.conn; c != nil {
+		left := min(m.aliveUntil.Sub(now), silenceTimeout-now.Sub(c.heardAt), heartbeatEvery-now.Sub(c.sentAt))
+		m.aliveUntil = now.Add(left)
+	}
 }
 
 // drop ends n's connection, and leaves it to settle to find another.
