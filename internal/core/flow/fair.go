@@ -26,6 +26,7 @@ func ByLength(bytes int) (seat int) { return -1 - bits.Len(uint(bytes))/2 }
 // waiting. So whoever asks for less than an equal share gets all of it, and at once.
 type Fair[T any] struct {
 	maxBytes int
+	little   int // bytes
 	// few has all the items while they are too few for their order to matter, which is nearly always.
 	few      FIFO[unsorted[T]]
 	fewBytes int
@@ -56,14 +57,13 @@ type unsorted[T any] struct {
 	from Sender
 }
 
-// fewBytes is a little: what the narrowest window lets through at once.
-const fewBytes = params.LeastWindow
-
 // Overhead is about what a message takes in a queue, besides its body.
 const Overhead = 128
 
-// NewFair returns a queue that holds so many bytes.
-func NewFair[T any](maxBytes int) *Fair[T] { return &Fair[T]{maxBytes: maxBytes} }
+// NewFair returns a queue that holds so many bytes. A little is what the narrowest window lets through at once.
+func NewFair[T any](maxBytes int) *Fair[T] {
+	return &Fair[T]{maxBytes: maxBytes, little: min(params.LeastWindow, maxBytes/8)}
+}
 
 // Len returns how many items wait.
 func (q *Fair[T]) Len() int { return q.len }
@@ -79,7 +79,7 @@ func (q *Fair[T]) Push(from Sender, item T, bytes int) (dropped []T) {
 	q.len++
 	q.few.Push(unsorted[T]{sized[T]{item, bytes}, from})
 	q.fewBytes += bytes
-	if q.root.bytes == 0 && q.fewBytes <= min(fewBytes, q.maxBytes/8) {
+	if q.root.bytes == 0 && q.fewBytes <= q.little {
 		return nil
 	}
 	q.sort()
