@@ -17,7 +17,7 @@ import (
 // All loud messages together have one share, of the least weight.
 type window struct {
 	size    int
-	waiting *flow.Fair[parcel]
+	waiting flow.Fair[parcel]
 	dropped uint64
 	// fullUntil is set when an echo is slow, or a message has waited as long for room.
 	fullUntil time.Duration
@@ -46,7 +46,7 @@ const (
 )
 
 func newWindow() window {
-	return window{size: firstWindow, waiting: flow.NewFair[parcel](params.WaitingBytes / 4)}
+	return window{size: firstWindow, waiting: *flow.NewFair[parcel](params.WaitingBytes / 4)}
 }
 
 // wireBytes is about what a message takes on the wire.

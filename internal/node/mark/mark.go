@@ -6,14 +6,14 @@
 package mark
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -92,6 +92,7 @@ type Keeper struct {
 	// file stays open between its syncs, as opening it costs more than writing it.
 	file  *os.File
 	inode uint64
+	space [fileBytes]byte
 }
 
 // Note must follow each sync of the log, before the peer is told of that.
@@ -100,16 +101,11 @@ func (k *Keeper) Note(lengths map[uint64]int64) error {
 		return err
 	}
 	now := time.Now()
-	c := contents{Format: 1, Inode: k.inode, ChangedBy: now.Add(slack), Exact: k.Exact, Lengths: map[uint64]int64{}}
+	changedBy := now.Add(slack)
 	if !k.Exact { // After a power cut the file's times can be newer than its contents.
-		c.ChangedBy = c.ChangedBy.Add(syncEvery)
+		changedBy = changedBy.Add(syncEvery)
 	}
-	epochs := slices.Sorted(maps.Keys(lengths))
-	for _, epoch := range epochs[max(0, len(epochs)-maxFiles):] {
-		c.Lengths[epoch] = lengths[epoch]
-	}
-	text, _ := json.Marshal(c) // Numbers and a time of this era always encode.
-	if _, err := fmt.Fprintf(io.NewOffsetWriter(k.file, 0), "%-*s\n", fileBytes-1, text); err != nil {
+	if _, err := k.file.WriteAt(k.text(changedBy, lengths), 0); err != nil {
 		return errors.Join(err, k.Close())
 	}
 	if !k.Exact && now.Sub(k.syncedAt) < syncEvery {
@@ -117,6 +113,23 @@ func (k *Keeper) Note(lengths map[uint64]int64) error {
 	}
 	k.syncedAt = now
 	return errors.Join(k.file.Sync(), k.Close())
+}
+
+// text is the JSON of contents. A node wakes to write it several times a second, and encoding/json then costs as much as the write.
+func (k *Keeper) text(changedBy time.Time, lengths map[uint64]int64) []byte {
+	b := strconv.AppendUint(append(k.space[:0], `{"mark":1,"inode":`...), k.inode, 10)
+	b = changedBy.UTC().AppendFormat(append(b, `,"changed_by":"`...), time.RFC3339Nano)
+	b = append(strconv.AppendBool(append(b, `","exact":`...), k.Exact), `,"lengths":{`...)
+	epochs := slices.Sorted(maps.Keys(lengths))
+	for _, epoch := range epochs[max(0, len(epochs)-maxFiles):] {
+		b = strconv.AppendUint(append(b, '"'), epoch, 10)
+		b = append(strconv.AppendInt(append(b, `":`...), lengths[epoch], 10), ',')
+	}
+	b = append(bytes.TrimSuffix(b, []byte{','}), "}}"...)
+	for len(b) < fileBytes-1 {
+		b = append(b, ' ')
+	}
+	return append(b, '\n')
 }
 
 func (k *Keeper) open() error {
