@@ -24,6 +24,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [popular-and-reported](popular-and-reported.md) | why claims are the default, with two statuses; and stamps need several sources |
 | [clearing](clearing.md) | one signed list for each signer, beside the core, to withdraw a wrong listing |
 | [proposers](proposers.md) | how a jury gets its work |
+| [thousand](thousand.md) | how many peers one machine carries, what stops it, and what liars cost |
 | [beat](beat.md) | one juror leads, and proposes once in 400 ms |
 | [panel](panel.md) | only a majority verifies recounts; less gossip among jurors |
 | [heads](heads.md) | a list is whole if witnesses have signed for it, whatever the neighbours say |

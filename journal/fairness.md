@@ -23,7 +23,7 @@ Jurors keep their own levels, so they disagree. A voter therefore allows twice t
 | `junk` | 54, 48% busy | 2.8 s | 0 | 42,778 of 110,000 |
 | `siege` under `claim`, as first built | 54, 73% busy | 12.9 s | 1,168 | 40,777 |
 
-[performance.md](../docs/performance.md) has the runs after the changes below.
+`958722a:docs/performance.md` has the runs after the changes below.
 
 ## What failed
 

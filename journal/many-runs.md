@@ -1,6 +1,6 @@
 # What real processes and a third soak found
 
-All runs were across machines in three sites. [performance.md](../docs/performance.md) has the figures, and [the summaries](../docs/results/many-machines.jsonl) have every run.
+All runs were across machines in three sites. `958722a:docs/performance.md` has the figures, and [the summaries](../docs/results/many-machines.jsonl) have every run.
 
 ## A large relay's reports, under `hostile` with claims
 

@@ -29,7 +29,7 @@ from the roster's seed; proposers linked straight to their jury; the quietest ho
 The issue asked for the risky parts to be settled by experiment first, and for the new core to be built beside the old. We measured
 [signatures](bls.md) first and had the simulator's [limits](limits.md) first. But the tick and the fairness rule were tried only on the finished core,
 and the specification was attacked after it had been built. Both turned out to need changes, which were cheap because the core is small.
-The two cores never shared a tree: they are compared commit against commit, in [performance.md](../docs/performance.md).
+The two cores never shared a tree: they are compared commit against commit, in `958722a:docs/performance.md`.
 
 ## What was wrong at first
 
