@@ -68,4 +68,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `remember.TestOnlyWhatMayHaveBeenMissedIsAskedFor` | a restart with no gap asks nobody | A gap now takes one page and one poll of the nine (N100), so it expects exactly 10 queries and not 1. The restart must still add none | read: yes |
 | `e2e.TestANodeOfTheLargestNetwork`, `TestANodeOfTheLargestNetworkHoldsAFullList` | a node among 400,000 stays under 112 and 136 MiB with `GOGC=10` | Removed with that advice. The same scenes, with default settings and the lower limits of 96 and 112 MiB, have lost their marks (N53): `TestANodeOfTheLargestNetworkMeetsItsMemoryTarget`, `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget` | read: yes; the limits are lower, and the settings harder |
 | `ambush.TestReportsThatHaveSlidAreCountedInFull` (since 958722a) | a later fallback batches what has slid, as no one path brings all of it | The same holders, liars, limit and deadline. Two paths happened to have no liar, so their members had all 40 reports, and the planted bug went unseen. Each path now also loses the Copies of a third of the holders | read: yes; it only loses more |
-| `ambush.TestALiarCannotHaveAHolderFloodItsCommittee` | a receipt that names a report 128 times has it sent again only once to each member | The same limits. Every member signed the receipt though none had the report, and a holder no longer probes signers, so nothing was sent again. Now a bare majority signs, and the rest are probed | not yet read |
+| `ambush.TestALiarCannotHaveAHolderFloodItsCommittee` | a receipt that names a report 128 times has it sent again only once to each member | The same limits. Every member signed the receipt though none had the report, and a holder no longer probes signers, so nothing was sent again. Now a bare majority signs, and the rest are probed | read: yes; the limit is the same, and some must still be sent again |
