@@ -49,9 +49,6 @@ func (j *Juror) clearShelf(now role.Moment) {
 // panel returns the jurors to whom a proposal of a class goes first, and the rest. It has those who were quickest to
 // sign the last listing, and the other proposers, who must know what has been proposed.
 func (j *Juror) panel(now role.Moment, of class) (asked, rest []roster.ID) {
-	if narrow := j.jury.Narrow; j.rank < narrow && now.Mono >= j.wideUntil {
-		return j.jury.Jurors[:narrow], j.jury.Jurors[narrow:]
-	}
 	if of != recount || j.quickest.Signers == nil || now.Pressed || now.Mono < j.wideUntil {
 		return j.jury.Jurors, nil
 	}
@@ -68,11 +65,7 @@ func (j *Juror) panel(now role.Moment, of class) (asked, rest []roster.ID) {
 // widen puts to the rest of the jury each proposal for which its panel has had time enough.
 func (j *Juror) widen(now role.Moment) {
 	for _, b := range j.ballots {
-		patience := j.patience()
-		if b.class == listing {
-			patience = ballotTrips * now.RoundTrip
-		}
-		if opened := b.expires - params.BallotLife; b.unasked != nil && now.Mono >= opened+patience {
+		if opened := b.expires - params.BallotLife; b.unasked != nil && now.Mono >= opened+j.patience() {
 			j.ask(b, b.unasked)
 			b.unasked, b.expires, j.wideUntil = nil, now.Mono+params.BallotLife, now.Mono+params.Ban
 		}
