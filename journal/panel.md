@@ -9,7 +9,7 @@ First proofs need under 700, so the rest were recounts. It also sent 466 frames 
 
 **Three mates in a tick** are told the news of three ticks, in a circle. So a name still reaches nine. The first twelve ranks tell the lead too. A recount on its path waits for the link's next frame.
 
-**A panel for recounts** (`juror/panel.go`). A certificate takes 95 votes, and all 189 jurors verified every recount. The lead now asks those who signed its last listing, the first twelve ranks, and an eighth of the rest.
+**A panel for recounts** (`83e55ba5`; [the narrow jury](narrow-jury.md) has replaced it). A certificate takes 95 votes, and all 189 jurors verified every recount. The lead now asks those who signed its last listing, the first twelve ranks, and an eighth of the rest.
 The others never verify what is listed within five seconds. No rule of validity changes. A panel that falls short costs two seconds, and its lead then asks everyone for a minute.
 
 By arithmetic that saves 41% of the checks of recounts among 189 honest jurors. If a third never vote, it saves 20% of the honest ones' checks.

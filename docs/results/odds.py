@@ -7,8 +7,9 @@ from math import comb, expm1, log1p
 EPOCHS_A_YEAR = 365 * 288
 
 # The default sizes: peers, members of a committee, jurors of a jury, juries, hops, and neighbours.
-# A jury is made of whole committees, so at 1,000 peers it has 189 jurors and not 180. Each epoch has a stand-by jury too.
-NETWORKS = [(1_000, 21, 189, 1, 1, 66), (400_000, 40, 360, 8, 3, 102)]
+# A jury is made of whole committees, so at 1,000 peers it has 210 jurors and not 201. Each epoch has a stand-by jury too.
+NETWORKS = [(1_000, 21, 210, 1, 1, 66), (400_000, 40, 360, 8, 3, 102)]
+NARROW = {1_000: 105, 400_000: 0}  # the jurors of a narrow part, by peers
 FIRST_PROPOSERS = 12
 FALLBACKS = 5
 DETOURS = 2
@@ -27,6 +28,11 @@ def absent(n):
 
 def captured(size, n, share=1 / 3):
     return at_least(size // 2 + 1, size, int(n * share), n)
+
+
+def narrow_captured(n: int, share: float = 1 / 3, lacking: int = 0) -> float:
+    size = NARROW[n]
+    return at_least((3 * size + 4) // 5 - lacking, size, int(n * share), n) if size else 0.0
 
 
 def stalled(size, n):
@@ -84,12 +90,12 @@ def stranded(size, n, hops, detours):
     return sum(exactly(liars) * cut_off ** (size - liars) for liars in range(size // 2 + 1, size + 1))
 
 
-def lacking(size, n, juries):
-    """How many jurors a lying third lacks of a majority in its best of so many juries: the median."""
-    seats = size // 2 + 1
-    while some(at_least(seats, size, n // 3, n), juries) < 0.5:
-        seats -= 1
-    return size // 2 + 1 - seats
+def lacking(size, n, juries, epochs):
+    """How many jurors a lying third lacks of a certificate in its best of so many epochs: the median."""
+    lack = 0
+    while some(min(0.5, (juries + 1) * at_least(size // 2 + 1 - lack, size, n // 3, n) + juries * narrow_captured(n, lacking=lack)), epochs) < 0.5:
+        lack += 1
+    return lack
 
 
 def show(name, *chances):
@@ -103,7 +109,7 @@ def show_yearly(name, chance):
 for n, committee, jury, juries, hops, neighbours in NETWORKS:
     print(f"{n:,} peers: in an epoch, and in a year")
     for share in (1 / 3, 0.25, 0.3, 0.38):
-        show_yearly(f"a jury is captured, if {share:.0%} lie", (juries + 1) * captured(jury, n, share))
+        show_yearly(f"a jury is captured, if {share:.0%} lie", (juries + 1) * captured(jury, n, share) + juries * narrow_captured(n, share))
     show_yearly("a jury of 240 or more is", (juries + 1) * captured(max(jury, 240), n))
     stall = jury_stalled(jury, n, committee, hops, neighbours)
     show_yearly("a jury has no live, honest and connected majority", juries * stall)
@@ -132,4 +138,4 @@ for n, committee, jury, juries, hops, neighbours in NETWORKS:
     show("a peer hears under half of its neighbours", at_least(neighbours // 2 + 1, neighbours, absent(n), n))
 
     spans = [("an epoch", 1), ("a day", 288), ("a week", 7 * 288), ("a year", EPOCHS_A_YEAR)]
-    print("jurors that liars lack, in the best jury of", ", ".join(f"{name}: {lacking(jury, n, (juries + 1) * epochs)}" for name, epochs in spans))
+    print("jurors that liars lack, in the best jury of", ", ".join(f"{name}: {lacking(jury, n, juries, epochs)}" for name, epochs in spans))

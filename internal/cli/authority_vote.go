@@ -129,7 +129,7 @@ func parseMotion(folder *remote.Folder, kind change.Kind, subject string) (c cha
 		name, number, _ := strings.Cut(subject, "=")
 		c.Size = name
 		if c.Number, err = strconv.Atoi(number); err != nil {
-			err = fmt.Errorf("%q should be NAME=NUMBER, such as jury_size=200", subject)
+			err = fmt.Errorf("%q should be NAME=NUMBER, such as jury_size=240", subject)
 		}
 	default:
 		err = fmt.Errorf("there is no change %q; see `tallyfold authority vote --help`", kind)

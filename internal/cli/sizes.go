@@ -42,10 +42,12 @@ func describeSizes(out io.Writer, r *roster.Roster) {
 			fmt.Fprintf(out, "  %s is %d, where the default is %d\n", f.Name, *f.Value, *usual[i].Value)
 		}
 	}
-	if s.JurySize < defaults.JurySize {
+	if s.JurySize < roster.SafeJury(n) || isSmallPart(s.NarrowSize) {
 		fmt.Fprintf(out, "  Warning: %s\n", smallJuryRisk)
 	}
 }
+
+func isSmallPart(narrowSize int) bool { return 0 < narrowSize && narrowSize < roster.DefaultNarrowSize }
 
 // smallJuryRisk is said, and the size is not refused, since trials need small juries.
 const smallJuryRisk = "liars win a majority of a small jury by luck, and can then list anything. " +
@@ -54,7 +56,8 @@ const smallJuryRisk = "liars win a majority of a small jury by luck, and can the
 // warnOfSize says what a vote for a size risks among n peers, or among more: the vote stands while the network grows.
 func warnOfSize(out io.Writer, name string, value, n int) {
 	const grown = 1000
-	if usual := max(roster.DefaultSizes(n, 0, 0).JurySize, roster.DefaultSizes(grown, 0, 0).JurySize); name == "jury_size" && value < usual {
+	usual := map[string]int{"jury_size": max(roster.SafeJury(n), roster.SafeJury(grown)), "narrow_size": roster.DefaultNarrowSize}[name]
+	if 0 < value && value < usual {
 		fmt.Fprintf(out, "Warning: this vote stands as the network grows, and is for fewer than %d jurors: %s\nTo take it back, repeat it with --withdraw.\n", usual, smallJuryRisk)
 	}
 }

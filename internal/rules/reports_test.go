@@ -18,7 +18,7 @@ var (
 	// sampled has 41 committees and 3 juries. Half of all holders report, and a proof holds 64 at most.
 	sampled = rulestest.New(1000, func(s *roster.Sizes) {
 		s.PopularPPM, s.RatePPM, s.Need, s.Sample = 100_000, 500_000, 20, 64
-		s.CommitteeSize, s.Juries, s.JurySize = 24, 3, 100
+		s.CommitteeSize, s.Juries, s.JurySize, s.NarrowSize = 24, 3, 100, 0
 	})
 	item = rulestest.Item(1)
 )

@@ -25,13 +25,7 @@ func (v *Version) KeepsKeys(id roster.ID, governing *roster.Roster) bool {
 // SignedByMembers says whether a certificate names a majority of its jury without those who have lost their keys.
 // One that does not may be honest, if its jurors did not yet know of the governing version.
 func (v *Version) SignedByMembers(j *Jury, c Certificate, governing *roster.Roster) bool {
-	signers := 0
-	for rank, id := range j.Jurors {
-		if c.Signed(rank) && v.KeepsKeys(id, governing) {
-			signers++
-		}
-	}
-	return signers >= j.Majority()
+	return j.Carries(func(rank int) bool { return c.Signed(rank) && v.KeepsKeys(j.Jurors[rank], governing) })
 }
 
 // A Signing is all of a true report that decides whether later versions accept it.

@@ -94,9 +94,6 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 	}
 	hold := func(w *waiting, roundTrips time.Duration) {
 		ends := now.Mono + roundTrips*now.RoundTrip
-		if w.class == recount && h.rank == j.lead {
-			ends += j.patience()
-		}
 		if bit := uint64(1) << (h.rank % 64); w.coveredBy&bit == 0 {
 			w.coveredBy, w.heldUntil = w.coveredBy|bit, max(w.heldUntil, ends+behind)
 		}

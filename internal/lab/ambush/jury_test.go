@@ -127,7 +127,7 @@ const (
 // add to it two false holders at a time, and keep those that the juror votes for. They see only the votes.
 func TestProposersCannotLearnWhatAJurorChecks(t *testing.T) {
 	t.Parallel()
-	w := rulestest.New(paddedPeers)
+	w := rulestest.New(paddedPeers, func(s *roster.Sizes) { s.JurySize, s.NarrowSize = 180, 0 })
 	for seed := range uint64(4) {
 		p := newPlot(w, seed)
 		if !p.certify(p.liars[1], func(*dupe) []evidence.Report { return nil }) {

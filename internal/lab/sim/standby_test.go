@@ -13,7 +13,7 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 )
 
-// In a network of 36 peers all are on the jury. This one has the default sizes and no liars, and is
+// In a network of 36 peers all are on the jury. This one has no liars and no narrow part, and is
 // larger than its jury. Half of each epoch's jury is paused while that jury sits, which stays under the 38% that promise 1 allows.
 func TestPausingHalfOfAJuryDoesNotStopTheRest(t *testing.T) {
 	if testing.Short() {
@@ -21,7 +21,7 @@ func TestPausingHalfOfAJuryDoesNotStopTheRest(t *testing.T) {
 	}
 	t.Parallel()
 	const firstEpoch, epochs = 2, 3 // The trace begins with epoch 2.
-	w := rulestest.Must(workload.New("steady", workload.Options{Nodes: 500, Epochs: epochs + 1, Epoch: 20 * time.Second, Seed: 1}))
+	w := rulestest.Must(workload.New("steady", workload.Options{Nodes: 500, Epochs: epochs + 1, Epoch: 20 * time.Second, Seed: 1, Sizes: map[string]int{"jury_size": 180}}))
 	hs := &hardship{header: w.Header}
 	founded := rulestest.Must(newWorld(Options{Header: hs.header, Seed: 1})).founded
 	v := &rules.Version{Genesis: founded.Genesis, Roster: founded.Roster, Layout: overlay.New(founded.Genesis.ID(), founded.Roster)}

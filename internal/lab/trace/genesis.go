@@ -29,10 +29,7 @@ func (h Header) Sizes() roster.Sizes {
 		s = s.WithRate(h.Nodes, rate)
 	}
 	s.Paths = min(s.Paths, cmp.Or(h.CustomSizes["committee_size"], s.Paths))
-	for _, f := range s.Fields() {
-		*f.Value = cmp.Or(h.CustomSizes[f.Name], *f.Value)
-	}
-	return s
+	return s.With(h.CustomSizes)
 }
 
 // checkSizes checks each custom size by itself. Whether they fit together is checked when a network is founded.

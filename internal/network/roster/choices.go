@@ -45,11 +45,7 @@ func (c Choices) Sizes(n int) (Sizes, error) {
 	if rate := c.Overrides["rate_ppm"]; rate > 0 && rate <= Million {
 		s = s.WithRate(n, rate)
 	}
-	for _, f := range s.Fields() {
-		if value, ok := c.Overrides[f.Name]; ok {
-			*f.Value = value
-		}
-	}
+	s = s.With(c.Overrides)
 	if err := s.Validate(n); err != nil {
 		return Sizes{}, err
 	}

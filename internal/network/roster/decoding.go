@@ -85,7 +85,7 @@ func (r *Roster) readHeader(in *reader) error {
 		return errors.New("it does not begin as a roster does")
 	}
 	form := in.number(1)
-	if form > withPolicy|withChosen|withRecords {
+	if form > withPolicy|withChosen|withRecords|withNarrow {
 		return fmt.Errorf("it is of form %d, which this program does not know", form)
 	}
 	if form&withPolicy != 0 {
@@ -101,10 +101,15 @@ func (r *Roster) readHeader(in *reader) error {
 			return errors.New("it names a record, and has none")
 		}
 	}
+	if form&withNarrow != 0 {
+		if r.Sizes.NarrowSize = int(in.number(4)); r.Sizes.NarrowSize == 0 {
+			return errors.New("it names a narrow part, and has none")
+		}
+	}
 	r.Version = in.number(8)
 	copy(r.Previous[:], in.take(32))
 	r.NextID = ID(in.number(4))
-	for _, f := range r.Sizes.Fields() {
+	for _, f := range r.Sizes.fixedFields() {
 		*f.Value = int(in.number(4))
 	}
 	return nil

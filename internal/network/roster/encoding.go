@@ -33,6 +33,7 @@ const (
 	withPolicy = 1 << iota
 	withChosen
 	withRecords
+	withNarrow
 )
 
 // New returns a roster without draws or signatures. The members may be in any order.
@@ -73,10 +74,14 @@ func (h Header) appendTo(b []byte) []byte {
 		b[form] |= withRecords
 		b = append(b, h.Records[:]...)
 	}
+	if h.Sizes.NarrowSize != 0 {
+		b[form] |= withNarrow
+		b = binary.BigEndian.AppendUint32(b, uint32(h.Sizes.NarrowSize))
+	}
 	b = binary.BigEndian.AppendUint64(b, h.Version)
 	b = append(b, h.Previous[:]...)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.NextID))
-	for _, f := range h.Sizes.Fields() {
+	for _, f := range h.Sizes.fixedFields() {
 		b = binary.BigEndian.AppendUint32(b, uint32(*f.Value))
 	}
 	return b

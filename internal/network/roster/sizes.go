@@ -18,6 +18,9 @@ const (
 	maxSample        = 1 << 16
 )
 
+// DefaultNarrowSize is about the least at which a lying third holds a narrow part more seldom than a jury of 180.
+const DefaultNarrowSize = 100
+
 // What DefaultSizes aims at.
 const (
 	// linkBudget is the most links that the number of hops leads to.
@@ -45,6 +48,8 @@ type Sizes struct {
 
 	JurySize int // members of a jury
 	Juries   int // juries in an epoch
+	// NarrowSize is the members of a jury's narrow part, which can certify by itself; or 0 for none.
+	NarrowSize int
 
 	RatePPM int // share of holders that report
 	Need    int // reports that a listing takes
@@ -64,8 +69,13 @@ type SizeField struct {
 	Low, High int
 }
 
-// Fields returns the sizes in the order of their encoding.
+// Fields returns the sizes.
 func (s *Sizes) Fields() []SizeField {
+	return append(s.fixedFields(), SizeField{"narrow_size", &s.NarrowSize, 0, MaxJurySize})
+}
+
+// fixedFields returns those that every version has, in the order of their encoding.
+func (s *Sizes) fixedFields() []SizeField {
 	return []SizeField{
 		{"popular_ppm", &s.PopularPPM, 1, Million},
 		{"rare_ppm", &s.RarePPM, 0, Million},
@@ -103,7 +113,7 @@ func DefaultSizes(n int, popular, rare float64) Sizes {
 		RarePPM:         int(math.Floor(rare*Million + floatSlack)),
 		CommitteeSize:   min(n, max(1, int(math.Ceil(2.1*math.Log2(float64(n)))))),
 		Links:           defaultLinks,
-		JurySize:        min(n, interpolate(n, point{1000, 180}, point{400_000, 360})),
+		JurySize:        leastJury(n),
 		PlannedListings: 167,
 		PlannedMail:     14,
 	}
@@ -113,7 +123,36 @@ func DefaultSizes(n int, popular, rare float64) Sizes {
 	if !s.juriesFit(n, s.Juries+1) { // With no stand-by, knocking out half of the jury must take over 38% of the peers.
 		s.JurySize = max(s.JurySize, 4*n/5)
 	}
+	// A narrow part halves the work of judging. It is one more way for liars to win, which one more committee makes up for.
+	// Where there are several juries they are too few of the peers for it to matter: see journal/narrow-jury.md.
+	wider := s
+	if wider.JurySize, wider.NarrowSize = s.JurySize+s.CommitteeSize, DefaultNarrowSize; s.Juries == 1 && wider.juriesFit(n, 2) {
+		s = wider
+	}
 	return s.WithRate(n, defaultRatePPM(float64(n)*share(s.PopularPPM)*2/3))
+}
+
+func leastJury(n int) int { return min(n, interpolate(n, point{1000, 180}, point{400_000, 360})) }
+
+// SafeJury returns the default jury_size for n peers, less the committee that pays for a narrow part.
+func SafeJury(n int) int {
+	if s := DefaultSizes(n, 0, 0); s.NarrowSize == 0 {
+		return s.JurySize
+	}
+	return leastJury(n)
+}
+
+// With returns s with some sizes chosen by name. A jury whose size is chosen has the odds of that size, unless a narrow part is chosen too.
+func (s Sizes) With(chosen map[string]int) Sizes {
+	if _, isChosen := chosen["jury_size"]; isChosen {
+		s.NarrowSize = 0
+	}
+	for _, f := range s.Fields() {
+		if value, isChosen := chosen[f.Name]; isChosen {
+			*f.Value = value
+		}
+	}
+	return s
 }
 
 // WithRate returns s with this share of holders reporting, and with the Need and

@@ -2,6 +2,7 @@ package roster_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -12,7 +13,7 @@ import (
 func TestDefaultSizes(t *testing.T) {
 	for n, want := range map[int]string{
 		5:       "committee 5, hops 1, paths 5, 1 of 5, rate 1000000, need 4, sample 5, threshold 4",
-		1000:    "committee 21, hops 1, paths 12, 1 of 180, rate 1000000, need 4, sample 1000, threshold 4",
+		1000:    "committee 21, hops 1, paths 12, 1 of 201, rate 1000000, need 4, sample 1000, threshold 4",
 		10_000:  "committee 28, hops 2, paths 12, 3 of 249, rate 1000000, need 31, sample 384, threshold 31",
 		100_000: "committee 35, hops 3, paths 16, 6 of 318, rate 500000, need 128, sample 384, threshold 256",
 		400_000: "committee 40, hops 3, paths 16, 8 of 360, rate 200000, need 206, sample 384, threshold 1030",
@@ -122,5 +123,50 @@ func TestARateThatIsTooLowIsNotBlamedOnTheShare(t *testing.T) {
 		if err := roster.DefaultSizes(n, 0, 0).WithRate(n, 900_000).Validate(n); err == nil || !strings.Contains(err.Error(), "raise rate_ppm") {
 			t.Error(err)
 		}
+	}
+}
+
+// chanceOfLiars returns the chance that a lying third of n peers has at least so many of those drawn.
+func chanceOfLiars(least, drawn, n int) (chance float64) {
+	logChoose := func(n, k int) float64 {
+		all, _ := math.Lgamma(float64(n + 1))
+		in, _ := math.Lgamma(float64(k + 1))
+		out, _ := math.Lgamma(float64(n - k + 1))
+		return all - in - out
+	}
+	for liars := least; liars <= min(drawn, n/3); liars++ {
+		chance += math.Exp(logChoose(n/3, liars) + logChoose(n-n/3, drawn-liars) - logChoose(n, drawn))
+	}
+	return chance
+}
+
+func TestANarrowPartMakesAJuryNoEasierToHold(t *testing.T) {
+	narrow := 0
+	for n := 5; n <= 3000; n++ {
+		s := roster.DefaultSizes(n, 0, 0)
+		if s.NarrowSize == 0 {
+			continue
+		}
+		narrow++
+		committee := float64(n) / float64(n/s.CommitteeSize)
+		filled := func(size int) int { return int(math.Round(math.Ceil(float64(size)/committee) * committee)) }
+		plain, whole, part := filled(roster.SafeJury(n)), filled(s.JurySize), filled(s.NarrowSize)
+		without, with := chanceOfLiars(plain/2+1, plain, n), chanceOfLiars(whole/2+1, whole, n)+chanceOfLiars((3*part+4)/5, part, n)
+		if with > without {
+			t.Errorf("among %d peers the odds are %.1e with %d of %d, and %.1e with %d alone", n, with, part, whole, without, plain)
+		}
+	}
+	if narrow < 1000 {
+		t.Errorf("only %d sizes have a narrow part", narrow)
+	}
+}
+
+func TestAJuryOfAChosenSizeHasNoNarrowPartUnasked(t *testing.T) {
+	choices := roster.Choices{}.Override("jury_size", 240)
+	for _, want := range []int{0, 120} {
+		if s, err := choices.Sizes(1000); err != nil || s.NarrowSize != want {
+			t.Errorf("%v: narrow_size is %d: %v", choices.Overrides, s.NarrowSize, err)
+		}
+		choices = choices.Override("narrow_size", 120)
 	}
 }
