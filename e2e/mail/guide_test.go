@@ -57,7 +57,9 @@ func TestEveryPostfixRecipeHasTimeLimits(t *testing.T) {
 	for _, name := range []string{"README.md", "docs/postfix.md"} {
 		text, err := os.ReadFile("../../" + name)
 		must(t, err)
-		texts[name] = string(text)
+		if name != "README.md" || strings.Contains(string(text), "postconf") { // It may link to the recipe instead.
+			texts[name] = string(text)
+		}
 	}
 	for name, text := range texts {
 		for _, line := range regexp.MustCompile(`= .*\{ inet:.*`).FindAllString(text, -1) {
