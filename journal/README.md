@@ -84,6 +84,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin |
 | [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
 | [pages](pages.md) | the status page, and the demo's live view |
+| [manual](manual.md) | what could be cut from the documents; seven founders who follow them; the limit on batches, checked |
 
 | Joining and following | |
 |---|---|

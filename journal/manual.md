@@ -1,0 +1,54 @@
+# Shortening the manual, and founding by it
+
+## The problem
+
+At f4d6724b the README, the changelog, `CONTRIBUTING.md` and `docs/` had 68,700 words. The aim is 40,000, with no promise, limit, format or upgrade step lost.
+Six pages on the protocol and the lab, with 23,000 words, were being rewritten with the code, and were left alone.
+
+## What each cut gained
+
+| pages | before | after | what went |
+|---|--:|--:|---|
+| security | 6,056 | 4,558 | cases that the known issues have; [finer attacks and their measurements](attacked.md) |
+| promises | 5,344 | 4,162 | [the test beside each promise](what-checks-each-promise.md) |
+| the roster's four | 5,810 | 4,472 | [how ballots are timed, and a day's costs](authorities.md); refusals that explain themselves |
+| scale | 1,434 | 484 | [the tables of protocol 2](large.md) |
+| the API | 2,112 | 1,382 | what `openapi.json` says |
+| keys | 2,789 | 2,330 | a second table of scores; [single runs](one-key-that-marks.md) |
+| the guide's seventeen | 13,500 | 11,664 | sample output, the status page's own words, repeats |
+
+**The aim is missed:** about 59,000 words are left. The journal gained 7,200, but most of those are the longer form of something that stayed.
+Nearly all that is left on these pages is a command, a condition of a promise, a limit or a format. To reach 40,000 the product needs fewer rules.
+
+Not taken: moving the checker's exact conditions, or the formats, to the journal. That would lower the count, but the journal is not kept up to date.
+
+## Seven operators, by the documents alone
+
+On loopback, with epochs of ten seconds. A campaign became `popular`, then `spam`, and a newsletter was cleared by three members and uncleared by one.
+Each founder gives four commands: `keygen`, `init` or `roster show`, `authority run` and `join`.
+
+| what went wrong | the fix |
+|---|---|
+| Two of seven founders gave `join` before enough authorities ran. It failed, and took a fifth command. The rehearsal hid that with `sleep 5` | A founder's `join` waits: `TestAFounderWaitsForTheAuthorities` |
+| The guide did not say that two commands each keep a terminal, or what a link looks like | It does |
+| `check FILE`, `clear --authority` with a node's folder, and `--for 90d` failed without saying the fix | They say it |
+| **A slow campaign is not listed.** One copy every 1.2 epochs reached all seven relays, and stayed `not_popular` | None: there is no counting window beyond the epoch. The README's limits say so |
+
+## Two doubtful statements
+
+**"Liars who each flood with over 530 keys a second fill the batches"** holds, for liars who batch nothing. A member batches 40 times `planned_mail`, P, and two thirds of them do so.
+Each report is batched at its home and its twin. So liars at L each fill the batches when 2 × (2P/3 + L/3) = 40P × 2/3, which is L = 38P, or 532.
+No attack of the lab both floods with true reports and batches nothing, so that figure is arithmetic. Liars who batch as usual need about 810.
+
+**"Where a relay takes over 250 fingerprints a second, raise `planned_mail`: 39 gives batches for most of what a node takes"** was out of date.
+The limit is 530, and 28 gives 1,064, which is over the 1,050 that a node takes.
+
+These are single simulated runs of `TestALargeRelayIsSavedThoughLiarsFloodAtJustUnderItsRate` with other numbers, where liars batch as usual:
+
+| peers | keys a second: the relay, each liar | `planned_mail` | followed reports saved | p99 to `saved` |
+|--:|--:|--:|--:|--:|
+| 24 | 580, 530 | 14 | all | 3.4 s |
+| 18 | 1,000, 950 | 14 | 95.8% | 35 s |
+| 18 | 1,000, 950 | 28 | all | 2.5 s |
+
+The second was first tried among 24 peers, and stopped when it had taken 10 GB.
