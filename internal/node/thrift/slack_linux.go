@@ -16,10 +16,20 @@ func Slacken() {
 	if isSlack() {
 		return
 	}
+	runInBatches()
 	// A process with a real-time priority is told that this worked, but gets no slack.
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
 	if program, err := os.Executable(); err == nil && isSlack() {
 		_ = unix.Exec(program, os.Args, os.Environ()) // If it fails, the node only costs more.
+	}
+}
+
+// runInBatches keeps a node that wakes from taking a core at once, unless its operator has chosen a policy.
+// Nodes that share a machine then finish their ticks with warm caches.
+func runInBatches() {
+	if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+		attr.Policy = unix.SCHED_BATCH
+		_ = unix.SchedSetAttr(0, attr, 0) // If it fails, the node only costs more.
 	}
 }
 
