@@ -15,7 +15,7 @@ Six pages on the protocol and the lab, with 23,000 words, were being rewritten w
 | scale | 1,434 | 484 | [the tables of protocol 2](large.md) |
 | the API | 2,112 | 1,382 | what `openapi.json` says |
 | keys | 2,789 | 2,330 | a second table of scores; [single runs](one-key-that-marks.md) |
-| the guide's seventeen | 13,500 | 11,664 | sample output, the status page's own words, repeats |
+| the guide's seventeen | 12,763 | 11,164 | sample output, the status page's own words, repeats |
 
 **The aim is missed:** about 59,000 words are left. The journal gained 7,200, but most of those are the longer form of something that stayed.
 Nearly all that is left on these pages is a command, a condition of a promise, a limit or a format. To reach 40,000 the product needs fewer rules.
