@@ -69,7 +69,6 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `e2e.TestANodeOfTheLargestNetwork`, `TestANodeOfTheLargestNetworkHoldsAFullList` | a node among 400,000 stays under 112 and 136 MiB with `GOGC=10` | Removed with that advice. The same scenes, with default settings and the lower limits of 96 and 112 MiB, have lost their marks (N53): `TestANodeOfTheLargestNetworkMeetsItsMemoryTarget`, `TestAFullNodeOfTheLargestNetworkMeetsItsMemoryTarget` | read: yes; the limits are lower, and the settings harder |
 | `ambush.TestReportsThatHaveSlidAreCountedInFull` (since 958722a) | a later fallback batches what has slid, as no one path brings all of it | The same holders, liars, limit and deadline. Two paths happened to have no liar, so their members had all 40 reports, and the planted bug went unseen. Each path now also loses the Copies of a third of the holders | read: yes; it only loses more |
 | `ambush.TestALiarCannotHaveAHolderFloodItsCommittee` | a receipt that names a report 128 times has it sent again only once to each member | The same limits. Every member signed the receipt though none had the report, and a holder no longer probes signers, so nothing was sent again. Now a bare majority signs, and the rest are probed | read: yes; the limit is the same, and some must still be sent again |
-| `ambush.TestALiarCannotHaveAHolderFloodItsCommittee` | a receipt that names a report 128 times has it sent again only once to each member | The same limits. Every member signed the receipt though none had the report, and a holder no longer probes signers, so nothing was sent again. Now a bare majority signs, and the rest are probed | not yet read |
-| `sim.TestPausingHalfOfAJuryDoesNotStopTheRest` | the stand-by takes over from a jury that is half paused | It now names `jury_size=180`, which was the default, so its network and faults are the same. With today's default the ranks that it spares could certify. `ambush.TestTheStandByListsForANarrowJuryThatIsKnockedOut` has that case | unread |
-| `ambush.TestLiarsOnAPanelKeepNoCountLow`, `juror.TestTranscripts/panel` (since 958722a) | liars on a panel keep no count low | Panels are gone, and the transcript with them. The scene is unchanged, as `TestLiarsWhoSignOnlyListingsKeepNoCountLow` | unread |
-| `ambush.TestProposersCannotLearnWhatAJurorChecks` | padding gets no certificate | It names the former default sizes, so its draws are the same. With today's, one seed's liar has a rank whose turn comes after the second that the test waits; given two seconds it passes | unread |
+| `sim.TestPausingHalfOfAJuryDoesNotStopTheRest` | the stand-by takes over from a jury that is half paused | It now names `jury_size=180`, which was the default, so its network and faults are the same. With today's default the ranks that it spares could certify. `ambush.TestTheStandByListsForANarrowJuryThatIsKnockedOut` has that case | read: yes; it is the same scene. No simulation now pauses a jury of the default sizes |
+| `ambush.TestLiarsOnAPanelKeepNoCountLow`, `juror.TestTranscripts/panel` (since 958722a) | liars on a panel keep no count low | Panels are gone, and the transcript with them. The scene is unchanged, as `TestLiarsWhoSignOnlyListingsKeepNoCountLow` | read: yes; it is the same scene |
+| `ambush.TestProposersCannotLearnWhatAJurorChecks` | padding gets no certificate | It names the former default sizes, so its draws are the same. With today's, one seed's liar has a rank whose turn comes after the second that the test waits; given two seconds it passes | read: yes; it is the same scene |
