@@ -13,6 +13,9 @@ type Pace uint8
 
 const stepsPerHalving = 16
 
+// drainedAfter is how many calm turns show that a backlog has gone.
+const drainedAfter = 2
+
 // PaceOf returns the pace that is nearest to a rate.
 func PaceOf(perSecond float64) Pace {
 	steps := math.Round(stepsPerHalving * math.Log2(params.TopPace/perSecond))
@@ -51,7 +54,7 @@ type Pacer struct {
 	// Lost is how far the clock of progress has fallen behind the monotonic one.
 	Lost time.Duration
 
-	// behind and calm count turns in a row.
+	// calm counts the turns in a row in which it has kept up, and behind the others since it was last drained.
 	behind, calm int
 	// capacity is the mean of Signs.Carried over so many turns in which the peer has been pressed.
 	capacity float64
@@ -81,12 +84,9 @@ func (p *Pacer) Set(s Signs) {
 		p.floodedUntil = p.tickedAt + params.PressedFor
 	}
 	p.Pressed = p.tickedAt < p.pressedUntil
-	switch behind := s.Behind || s.LateTicks && p.tickedAt < p.waryUntil; {
-	case behind && !s.Flooded:
+	if behind := s.Behind || s.LateTicks && p.tickedAt < p.waryUntil; behind && !s.Flooded {
 		p.behind, p.calm = p.behind+1, 0
-	case !s.CutOff:
-		p.behind, p.calm = 0, p.calm+1
-	default:
+	} else if p.calm++; p.calm > drainedAfter {
 		p.behind = 0
 	}
 	p.gauge(s.Carried)
@@ -111,25 +111,24 @@ func (p *Pacer) gauge(carried float64) {
 
 // nextWord moves by small steps at first, so that the pace stays near what the network can carry.
 func (p *Pacer) nextWord(s Signs) Pace {
-	if p.behind > 0 {
+	if s.CutOff && p.Pressed { // All that the cut holds up will come at once.
+		return max(p.Word, PaceOf(s.Planned))
+	}
+	if p.calm == 0 {
 		const steepestCut = 2
 		word := s.Most.slowerBy(min(p.behind, steepestCut))
 		if p.tickedAt < p.floodedUntil {
 			return word
 		}
 		// A pace far above the mean holder's rate holds few back. So the first cuts go straight to so many times that.
-		ceilings := [...]float64{8, 4, 3}
-		ceiling := ceilings[min(p.behind, len(ceilings))-1] * s.Carried
-		return max(word, PaceOf(max(ceiling, s.Planned)))
-	}
-	if s.CutOff && p.Pressed { // All that the cut holds up will come at once.
-		return max(p.Word, PaceOf(s.Planned))
+		ceilings := [...]float64{8, 4, 2, 1.5}
+		return max(word, PaceOf(ceilings[min(p.behind, len(ceilings))-1]*max(s.Carried, params.LeastPaceShare*s.Planned)))
 	}
 	// It rises from the peer's own word, since on a crowded machine peers are behind by turns, and seldom most at once.
 	word := max(s.Most, p.Word)
 	word = word.slowerBy(-min(p.calm, s.steepestRise(word)))
 	// The pace falls too far while a backlog drains. Once that has gone it comes straight back.
-	const drainedAfter, nearCapacity = 2, 0.85
+	const nearCapacity = 0.85
 	if p.calm >= drainedAfter {
 		word = min(word, PaceOf(nearCapacity*p.capacity))
 	}

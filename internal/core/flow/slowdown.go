@@ -20,7 +20,7 @@ const maxSlowdown = 16
 
 // Tick returns by how much to divide the budgets of a tick that begins now.
 func (s *Slowdown) Tick(now time.Duration) float64 {
-	const quickest = 0.9
+	const quickest = 0.5 // On a crowded machine gaps vary much, and the long ones alone must not set it.
 	change := max(quickest, float64(now-s.tickedAt)/float64(params.LongTick))
 	slowdown := min(max(1, (1+s.slowness)*change), maxSlowdown)
 	s.slowness, s.tickedAt = slowdown-1, now

@@ -73,11 +73,7 @@ func shareOf(m wire.Message) (share flow.Sender, weight int) {
 	if m.Loud {
 		return flow.Sender{Link: roster.ID(params.Loud), Seat: int(m.Kind)}, params.ClassOf(params.Loud).Weight
 	}
-	weight = max(1, params.ClassOf(m.Kind).Weight)
-	if m.Kind == wire.Proposal || m.Kind == wire.Vote || m.Kind == wire.Fetch || m.Kind == wire.Proof && !m.Routed {
-		weight = params.ClassOf(wire.Update).Weight // A ballot waits for these, and if it sinks all is done again.
-	}
-	return flow.Sender{Link: roster.ID(m.Kind), Seat: flow.ByLength(len(m.Body))}, weight
+	return flow.Sender{Link: roster.ID(m.Kind), Seat: flow.ByLength(len(m.Body))}, max(1, params.ClassOf(params.QueuedAs(m)).Weight)
 }
 
 func (w *window) noteWait(now, waited, slow time.Duration) {
