@@ -94,8 +94,8 @@ func (p *Pacer) Set(s Signs) {
 	least := PaceOf(params.LeastPaceShare * s.Planned)
 	s.Most = min(s.Most, least)
 	p.Word, p.Pace = min(p.nextWord(s), least), s.Most
-	if !p.Pressed { // Liars can be most of one peer's neighbours.
-		p.Pace = min(s.Few, PaceOf(s.Planned))
+	if !p.Pressed { // Liars can be most of one peer's neighbours, or the quarter that says most.
+		p.Pace = min(max(s.Few, p.Word), PaceOf(s.Planned))
 	}
 }
 
@@ -126,6 +126,9 @@ func (p *Pacer) nextWord(s Signs) Pace {
 	}
 	// It rises from the peer's own word, since on a crowded machine peers are behind by turns, and seldom most at once.
 	word := max(s.Most, p.Word)
+	if !p.Pressed { // Or liars and a few slow peers could be a median that never rises.
+		word = max(s.Few, p.Word)
+	}
 	word = word.slowerBy(-min(p.calm, s.steepestRise(word)))
 	// The pace falls too far while a backlog drains. Once that has gone it comes straight back.
 	const nearCapacity = 0.85

@@ -74,6 +74,20 @@ func TestWordsSlowAPeerThatKeepsUpOnlySoFar(t *testing.T) {
 	}
 }
 
+// A backlog would otherwise go all at once.
+func TestAQuarterWhoUrgeCannotMakeThePaceLeap(t *testing.T) {
+	var p plant
+	p.run(40, 500, 50)
+	for range 30 {
+		before := p.Pace.PerSecond()
+		p.now += params.PaceEvery
+		p.Tick(p.now)
+		if p.Set(flow.Signs{Most: p.Word, Carried: before, Planned: plannedMail}); p.Pace.PerSecond() > 2*before {
+			t.Fatalf("it went from %.0f to %.0f", before, p.Pace.PerSecond())
+		}
+	}
+}
+
 // Liars can keep slow machines busy, and so can other programs.
 func TestLateTicksAloneHoldNothingBack(t *testing.T) {
 	var p plant
