@@ -40,3 +40,32 @@ func TestARecountHasTimeToFailOnceWithinAnEpoch(t *testing.T) {
 		})
 	}
 }
+
+// A campaign grows for an epoch. Its twin has every report too, but has the jury hear of them only if the home does not.
+func TestATwinRecountsOnlyWhatItsHomeHasNot(t *testing.T) {
+	for name, homeProves := range map[string]bool{"the home proves": true, "it stops": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newTown(t, 34, 20*time.Second)
+			item := w.item(evidence.Stamp)
+			home, byTwin := w.Layout.Members(w.Assign(item).Home), 0
+			w.Tap(func(_, _ roster.ID, m wire.Message) bool {
+				if !scene.Recounts.Has(m) || !m.Routed {
+					return homeProves || !scene.Recounts.Has(m) || byTwin > 0
+				}
+				if !slices.Contains(home, m.Origin) {
+					byTwin++
+					return true
+				}
+				return homeProves
+			})
+			for _, holder := range w.Roster.IDs()[:20] {
+				w.deliver(item, holder)
+				w.run(time.Second)
+			}
+			w.await("the whole count", w.Genesis.Epoch, func() bool { return w.allCount(item, 20) })
+			if (byTwin == 0) != homeProves {
+				t.Errorf("the twin sent %d recounts", byTwin)
+			}
+		})
+	}
+}
