@@ -102,7 +102,8 @@ def describe_kinds(before: dict[int, Reading], after: dict[int, Reading]) -> str
     _, r = rates(before, after, "ordinary", "juror")
     prefix = "received_bytes_"
     kinds = sorted(((rate, name.removeprefix(prefix)) for name, rate in r.items() if name.startswith(prefix)), reverse=True)
-    return "kB/s at an honest peer: " + " ".join(f"{name} {rate / 1000:.1f}" for rate, name in kinds if rate >= 50)
+    events = f"{r.get('updates', 0):.1f} updates, {r.get('syncs', 0):.1f} syncs"
+    return f"an honest peer, a second: {events}; kB: " + " ".join(f"{name} {rate / 1000:.1f}" for rate, name in kinds if rate >= 500)
 
 
 def describe_summary(s: dict[str, Any]) -> str:
