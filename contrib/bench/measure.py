@@ -22,6 +22,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 import stacks
@@ -40,7 +41,7 @@ class Reading:
     at: float
     cpu_s: float
     counters: dict[str, int]
-    why_stale: str = ""
+    status: dict[str, Any]
 
 
 def cpu_seconds(pid: int) -> float:
@@ -62,14 +63,14 @@ def read_node(pid: int) -> Reading | None:
         api = tomllib.loads(Path(command[command.index("--dir") + 1], "node.toml").read_text())["api"]
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{api}/v1/status", timeout=3) as answer:
             status = json.load(answer)
-        return Reading("liar" if "liar" in command else "ordinary", time.monotonic(), cpu_seconds(pid), status["counters"], status.get("why", ""))
+        return Reading("liar" if "liar" in command else "ordinary", time.monotonic(), cpu_seconds(pid), status["counters"], status)
     except (OSError, ValueError):
         return None
 
 
 def read_all(lab: int) -> dict[int, Reading]:
     nodes = [int(folder.name) for folder in Path("/proc").glob("[0-9]*") if parent(folder) == lab]
-    readings = {lab: Reading("lab", time.monotonic(), cpu_seconds(lab), {})}
+    readings = {lab: Reading("lab", time.monotonic(), cpu_seconds(lab), {}, {})}
     with ThreadPoolExecutor(32) as pool:
         readings.update((pid, r) for pid, r in zip(nodes, pool.map(read_node, nodes)) if r)
     return readings
@@ -94,8 +95,15 @@ def describe_roles(before: dict[int, Reading], after: dict[int, Reading]) -> str
         if count:
             frames = f" {r['link_received_frames']:.0f}/{r['link_sent_frames']:.0f}f" if "link_sent_frames" in r else ""
             parts.append(f"{count} {role} {100 * r['cpu']:.2f}%{frames}")
-    stale = Counter(re.sub(r"[\d.]+", "N", r.why_stale)[:50] for r in after.values() if r.why_stale)
-    return "; ".join(parts + [f"{n} stale: {why}" for why, n in stale.most_common(2)])
+    busiest = max((r.cpu_s - before[pid].cpu_s) / (r.at - before[pid].at) for pid, r in after.items() if r.status and pid in before)
+    return "; ".join(parts + [f"busiest {100 * busiest:.0f}%"])
+
+
+def describe_strain(readings: dict[int, Reading]) -> str:
+    statuses = [r.status for r in readings.values() if r.role != "liar" and r.status]
+    medians = [f"{name} {median(s.get(name, 0) for s in statuses):.0f}" for name in ("pace", "round_trip_ms", "update_lag_ms")]
+    stale = Counter(s["why"][:30] for s in statuses if "why" in s)
+    return ", ".join(medians + [f"{n} {why}" for why, n in stale.most_common(2)])
 
 
 def describe_kinds(before: dict[int, Reading], after: dict[int, Reading]) -> str:
@@ -167,7 +175,9 @@ def play(options: argparse.Namespace, folder: Path) -> int:
     for line in said:
         if re.search("^machines|^dropped|fell up to|died", line):
             print(re.sub("the busiest.*in all: ", "", line)[:200])
-    print(describe_roles(before, after))
+    if len(before) > 1 and len(after) > 1:
+        print(describe_roles(before, after))
+        print(f"as the epoch began: {describe_strain(before)}; as it ended: {describe_strain(after)}")
     if options.kinds:
         print(describe_kinds(before, after))
     if after and options.profile:
