@@ -2,6 +2,7 @@ package sig
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 )
 
@@ -33,5 +34,32 @@ func BenchmarkSigners(b *testing.B) {
 		run(name+"/bls/cold", func() bool { return NewNetwork(net.ID).VerifyVotes(keys, "test", body, aggregate) })
 		run(name+"/ed25519/verify", func() bool { return net.VerifyAll(claims) })
 		run(name+"/ed25519/cold", func() bool { return NewNetwork(net.ID).VerifyAll(claims) })
+	}
+}
+
+// BenchmarkCertificates checks a narrow jury's certificates, or heads, each signed by nine in ten of those who vote.
+func BenchmarkCertificates(b *testing.B) {
+	for _, voters := range []int{70, 1000} {
+		random, keys, votes := rand.New(rand.NewPCG(1, 1)), make([]VoteKey, voters), make([][]byte, voters)
+		for i := range keys {
+			k := FromSeed([32]byte{byte(i), byte(i >> 8)})
+			keys[i], votes[i] = k.VoteKey(), net.Vote(k, "test", body)
+		}
+		var certificates [8]Voted
+		for c := range certificates {
+			var signed [][]byte
+			for _, i := range random.Perm(voters)[:voters*9/10] {
+				certificates[c].Keys, signed = append(certificates[c].Keys, keys[i]), append(signed, votes[i])
+			}
+			certificates[c].Aggregate, _ = net.Aggregate(signed)
+			net.VerifyVotes(certificates[c].Keys, "test", body, certificates[c].Aggregate) // This decodes the keys.
+		}
+		b.Run(fmt.Sprint(voters), func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				if c := certificates[i%len(certificates)]; !net.VerifyVotes(c.Keys, "test", body, c.Aggregate) {
+					b.Fatal("refused")
+				}
+			}
+		})
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/big"
-	"sync"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
@@ -22,10 +21,6 @@ const (
 	voteSuite       = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 	possessionSuite = "BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 )
-
-// keysPerGeneration is half the bound on decoded vote keys, which take about 350
-// bytes each. It holds all of an epoch's jurors at 400,000 peers.
-const keysPerGeneration = 4096
 
 // VoteKey is a BLS12-381 public key: a compressed point of G2. Its text form is hex.
 type VoteKey [96]byte
@@ -84,11 +79,7 @@ func voteKeyOf(secret *big.Int) VoteKey {
 }
 
 // blsVotes is the half of the real Backend that deals with votes.
-type blsVotes struct {
-	mu sync.Mutex
-	// A key is kept while it is used once in each generation.
-	young, old map[VoteKey]*bls.G2Affine
-}
+type blsVotes struct{ keySums }
 
 func (*blsVotes) VoteKey(k *PrivateKey) VoteKey { return k.VoteKey() }
 
@@ -135,38 +126,6 @@ func (b *blsVotes) VerifyAllVotes(batch []Voted) bool {
 		messages, keys = append(messages, *message.ScalarMultiplication(&message, weight)), append(keys, key)
 	}
 	return pairingsHold(*new(bls.G1Affine).FromJacobian(&sum), messages, keys)
-}
-
-func (b *blsVotes) sumOf(keys []VoteKey) (key bls.G2Affine, ok bool) {
-	var sum bls.G2Jac
-	for i := range keys {
-		point, ok := b.decodeKey(&keys[i])
-		if !ok {
-			return key, false
-		}
-		sum.AddMixed(point)
-	}
-	return *key.FromJacobian(&sum), true
-}
-
-func (b *blsVotes) decodeKey(key *VoteKey) (*bls.G2Affine, bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if point, ok := b.young[*key]; ok {
-		return point, true
-	}
-	point, ok := b.old[*key]
-	if !ok {
-		point = new(bls.G2Affine)
-		if !decodePoint(key[:], point) || point.IsInfinity() {
-			return nil, false
-		}
-	}
-	if b.young == nil || len(b.young) == keysPerGeneration {
-		b.old, b.young = b.young, map[VoteKey]*bls.G2Affine{}
-	}
-	b.young[*key] = point
-	return point, true
 }
 
 // decodePoint reads a compressed point on the curve. It leaves the costly check of

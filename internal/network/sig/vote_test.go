@@ -3,6 +3,7 @@ package sig
 import (
 	"encoding/hex"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -148,4 +149,36 @@ func FuzzVerifyVotes(f *testing.F) {
 			t.Error("a key has more or fewer votes than one")
 		}
 	})
+}
+
+// Each list is a few changes from the last, or all new. Keys come twice, and with their opposites, so that sums pass through zero.
+func TestASumOfKeysDoesNotDependOnEarlierOnes(t *testing.T) {
+	var pool, keys []VoteKey
+	for secret := range int64(12) {
+		pool = append(pool, voteKeyOf(big.NewInt(secret+1)), voteKeyOf(big.NewInt(-secret-1)))
+	}
+	random, sums := rand.New(rand.NewPCG(1, 1)), new(keySums)
+	for round := range 3000 {
+		if random.IntN(10) == 0 {
+			keys = nil
+		}
+		keys = slices.DeleteFunc(keys, func(VoteKey) bool { return random.IntN(8) == 0 })
+		for range random.IntN(6) {
+			keys = append(keys, pool[random.IntN(len(pool))])
+		}
+		var want bls.G2Jac
+		for _, key := range keys {
+			point, _ := sums.decodeKey(&key)
+			want.AddMixed(&point.G2Affine)
+		}
+		if round%100 == 0 {
+			sums.young, sums.old = nil, nil
+			if _, ok := sums.sumOf(append(slices.Clone(keys), VoteKey{})); ok {
+				t.Fatal("a malformed key has a sum")
+			}
+		}
+		if got, ok := sums.sumOf(keys); !ok || !got.Equal(new(bls.G2Affine).FromJacobian(&want)) || len(sums.recent) > maxRecentSums {
+			t.Fatalf("round %d: the sum of %d keys is wrong, or %d are kept", round, len(keys), len(sums.recent))
+		}
+	}
 }
