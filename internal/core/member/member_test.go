@@ -190,8 +190,8 @@ func (s *stage) sign(c *transcript.Command) {
 		if c.Word("1") == "forged" {
 			signature[0] ^= 1
 		}
-		if !s.m.TakeSignature(seats[seat], slices.Concat(s.own.Root[:], signature)) {
-			c.Printf("seat %d is a liar", seat)
+		for _, liar := range s.m.TakeSignature(seats[seat], slices.Concat(s.own.Root[:], signature)) {
+			c.Printf("seat %d is a liar", slices.Index(seats, liar))
 		}
 	}
 }

@@ -178,24 +178,27 @@ func (m *Member) receiptBody(epoch uint64, root [32]byte) []byte {
 }
 
 // TakeSignature takes a signature on one of this member's seals, its own included.
-// With a majority it sends the receipts. It returns false if the signature is false.
-func (m *Member) TakeSignature(from roster.ID, body []byte) bool {
+// With a majority it verifies them together, and sends the receipts; or it returns those who have signed falsely.
+func (m *Member) TakeSignature(from roster.ID, body []byte) (liars []roster.ID) {
 	var root [32]byte
 	in := wire.NewReader(body)
 	in.Fill(root[:])
 	signed := rules.Signature{Member: from, Bytes: in.Bytes(sig.SignatureSize)}
 	s := m.own[root]
 	if s == nil || slices.ContainsFunc(s.signatures, func(had rules.Signature) bool { return had.Member == from }) {
-		return true
+		return nil
 	}
-	if !m.seat.Rules.SignedBy(signed, rules.ReceiptDomain, m.receiptBody(s.epoch, root)) {
-		return false
+	if s.signatures = append(s.signatures, signed); !m.isMajority(len(s.signatures)) {
+		return nil
 	}
-	if s.signatures = append(s.signatures, signed); m.isMajority(len(s.signatures)) {
+	if liars = m.seat.Rules.FalseSigners(s.signatures, rules.ReceiptDomain, m.receiptBody(s.epoch, root)); len(liars) == 0 {
 		delete(m.own, root)
 		m.sendReceipts(s)
+		return nil
 	}
-	return true
+	m.Checked += 3 * params.SignatureWork * params.Work(len(s.signatures))
+	s.signatures = slices.DeleteFunc(s.signatures, func(had rules.Signature) bool { return slices.Contains(liars, had.Member) })
+	return liars
 }
 
 func (m *Member) sendReceipts(s *ownSeal) {
