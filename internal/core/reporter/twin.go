@@ -1,0 +1,48 @@
+package reporter
+
+// A first try takes the same paths to the home and to its twin, and most of those begin with the same mate.
+// That mate makes the twin's copy, so the report crosses the link to it once.
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// TwinsCopies returns the Copies that a peer owes for a message of reports that it carries.
+func TwinsCopies(seat role.Seat, carried wire.Message, reports []evidence.Report) (out []wire.Message) {
+	if carried.Kind != wire.Reports || !seat.Router.IsMate(carried.Origin) {
+		return nil
+	}
+	to, _ := seat.Rules.Layout.Place(carried.To)
+	for _, r := range reports {
+		assigned := seat.Rules.Assign(r.Item)
+		if assigned.Choices() == 1 || assigned.Home != to.Committee || assigned.Committee(1) == seat.Committee() {
+			continue
+		}
+		member := seat.Rules.Layout.At(assigned.Committee(1), carried.Path)
+		at := slices.IndexFunc(out, func(m wire.Message) bool { return m.To == member })
+		if at < 0 {
+			copies := wire.Message{Kind: wire.Copies, Period: carried.Period, Lazy: true}
+			at, out = len(out), append(out, copies.Along(carried.Path, carried.Origin, member))
+		}
+		out[at].Body = r.Pack(slices.Grow(out[at].Body, usualReportBytes))
+	}
+	return out
+}
+
+// copyToTwin ends a first try, which has gone to the home in some kind of message.
+func (d *dispatch) copyToTwin(kind wire.Kind, report evidence.Report, a *attempt, assigned rules.Assignment) {
+	layout, paths := d.seat.Rules.Layout, d.seat.Rules.Layout.Paths()
+	d.onPaths(d.usualPaths(), a.firstPath, func(path int) bool {
+		copies := d.envelope(wire.Copies, a.epoch, assigned.Committee(1), path)
+		tried := kind == wire.Reports && (path-a.firstPath%paths+paths)%paths < a.nextPath-a.firstPath
+		if tried && layout.At(d.seat.Committee(), path) != d.seat.Self && d.isFar(layout.At(assigned.Home, path)) && d.isFar(copies.To) {
+			return d.open(copies)
+		}
+		return d.addTo(copies, report)
+	})
+}
