@@ -28,6 +28,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [beat](beat.md) | one juror leads, and proposes once in 400 ms |
 | [panel](panel.md) | less gossip among jurors; a panel for recounts, since removed |
 | [narrow-jury](narrow-jury.md) | half of a jury does its work, while it has votes to spare |
+| [signature-count](signature-count.md) | who checks what, and what was saved |
 | [heads](heads.md) | a list is whole if witnesses have signed for it, whatever the neighbours say |
 | [past listings](past-listings.md) | heads vouch for a week of listings, so any one member can give them |
 | [fairness](fairness.md) | who goes first when liars make true junk; but for its discount for short proofs |

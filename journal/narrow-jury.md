@@ -4,14 +4,14 @@
 
 Among 1,000 peers a juror took three times the CPU of any other peer, and over half of the difference was signatures.
 It verifies nearly every report of every campaign. It cannot sample them: liars choose whose votes to use, so each juror would have to check over three quarters.
-A check is within a fifth of what the library can do. So only fewer jurors help.
+A check is within a fifth of what the library can do ([the count](signature-count.md)). So only fewer jurors help.
 
 ## Options
 
 | option | outcome |
 |---|---|
 | [A panel](panel.md) for recounts, with the same quorum | Was on main until this. With a third not voting, 95 of the 126 honest jurors must verify, so it saves a quarter at most. Removed, with its shelf |
-| A narrow part that is asked first, with no size of its own (`TRY`) | The same gain in lucky epochs. But liars have over two fifths of it in one epoch of 20, and the first ballots then wait for the rest to fetch every proof. It also changed the ranks and odds of stored rosters |
+| A narrow part that is asked first, with no size of its own (`dcf72d94`) | The same gain in lucky epochs. But liars have over two fifths of it in one epoch of 20, and the first ballots then wait for the rest to fetch every proof. It also changed the ranks and odds of stored rosters |
 | **Each epoch begins wide, and narrows once the narrow part has shown two votes to spare** | Chosen (`role/width.go`). `narrow_size` is in the roster, so a stored one means what it did |
 | Narrow certificates for recounts only | Not built. Whether an update is valid would depend on the list |
 
