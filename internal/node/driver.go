@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/clearing"
 	"tallyfold.org/tallyfold/internal/clock"
@@ -90,7 +91,7 @@ func newDriver(m peer.Machine, s surroundings) *driver {
 }
 
 // run returns once ctx is done and no write is in progress.
-func (d *driver) run(ctx context.Context, awaitTick func()) {
+func (d *driver) run(ctx context.Context, awaitTick func(every time.Duration)) {
 	defer d.writing.Wait()
 	d.writing.Go(func() {
 		for {
@@ -103,13 +104,16 @@ func (d *driver) run(ctx context.Context, awaitTick func()) {
 		}
 	})
 	for ctx.Err() == nil {
-		d.tick()
-		awaitTick()
+		if dozes := d.tick(); dozes {
+			awaitTick(2 * peer.TickEvery)
+		} else {
+			awaitTick(peer.TickEvery)
+		}
 	}
 }
 
 // tick keeps the lock until its frames have left. They may hold the last copies of reports that the next sync calls saved.
-func (d *driver) tick() {
+func (d *driver) tick() (dozes bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	// One reading dates the whole tick. If the process is paused halfway, what
@@ -117,7 +121,8 @@ func (d *driver) tick() {
 	now := d.now()
 	d.keepPolicy(now)
 	d.mesh.Poll(func(e link.Event) { d.deliver(now, e) })
-	d.perform(d.machine.Tick(now))
+	fx := d.machine.Tick(now)
+	d.perform(fx)
 	d.counts.ticks++
 	end := d.now()
 	if end.Mono-now.Mono > peer.TickEvery {
@@ -125,6 +130,7 @@ func (d *driver) tick() {
 	}
 	d.publish(end)
 	d.sampleLoad(end)
+	return fx.Doze
 }
 
 func (d *driver) perform(fx peer.Effects) {

@@ -54,7 +54,7 @@ func withRig(t *testing.T, test func(*testing.T, *rig)) {
 		})
 		ctx, stop := context.WithCancel(t.Context())
 		var running sync.WaitGroup
-		running.Go(func() { r.driver.run(ctx, func() { time.Sleep(peer.TickEvery) }) })
+		running.Go(func() { r.driver.run(ctx, time.Sleep) })
 		r.stop = func() { stop(); running.Wait() }
 		defer r.stop()
 		time.Sleep(peer.TickEvery / 2)

@@ -10,13 +10,22 @@ func Slacken() {}
 func useHugePages() {}
 
 // A Ticker is Go's own.
-type Ticker struct{ *time.Ticker }
+type Ticker struct {
+	*time.Ticker
+	every time.Duration
+}
 
-// NewTicker starts one, which drops the ticks that are missed.
-func NewTicker(every time.Duration) (*Ticker, error) { return &Ticker{time.NewTicker(every)}, nil }
+// NewTicker returns one that drops the ticks that are missed.
+func NewTicker() (*Ticker, error) { return &Ticker{Ticker: time.NewTicker(time.Hour)}, nil }
 
-// Wait returns at the next tick.
-func (t *Ticker) Wait() { <-t.C }
+// Wait returns at the next tick. A new period begins now.
+func (t *Ticker) Wait(every time.Duration) {
+	if every != t.every {
+		t.every = every
+		t.Reset(every)
+	}
+	<-t.C
+}
 
 // Close stops it.
 func (t *Ticker) Close() error {

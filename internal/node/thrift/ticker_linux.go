@@ -14,27 +14,34 @@ import (
 // A Ticker is a timer of the kernel's. One of Go's would also wake the monitor thread, which then polls for as long as the tick lasts.
 type Ticker struct {
 	*os.File
+	fd     int
 	raw    syscall.RawConn
+	every  time.Duration
 	missed uint64
 	slept  bool
 }
 
-// NewTicker starts one, which drops the ticks that are missed.
-func NewTicker(every time.Duration) (*Ticker, error) {
+// NewTicker returns one that drops the ticks that are missed.
+func NewTicker() (*Ticker, error) {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	t, period := &Ticker{File: os.NewFile(uintptr(fd), "ticker")}, unix.NsecToTimespec(int64(every))
-	t.raw, err = t.SyscallConn()
-	if err := errors.Join(err, unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Interval: period, Value: period}, nil)); err != nil {
+	t := &Ticker{File: os.NewFile(uintptr(fd), "ticker"), fd: fd}
+	if t.raw, err = t.SyscallConn(); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
 	return t, nil
 }
 
-// Wait returns at the next tick.
-func (t *Ticker) Wait() {
+// Wait returns at the next tick. A new period begins now.
+func (t *Ticker) Wait(every time.Duration) {
+	if period := unix.NsecToTimespec(int64(every)); every != t.every {
+		t.every = every
+		if err := unix.TimerfdSettime(t.fd, 0, &unix.ItimerSpec{Interval: period, Value: period}, nil); err != nil {
+			panic("thrift: setting the tick: " + err.Error())
+		}
+	}
 	t.slept = false
 	_ = t.raw.Read(t.expired) // It fails only after Close.
 	// After a late tick nothing else would run, and nobody would look at the API's sockets. An ordinary system call wakes the monitor, which does.

@@ -11,18 +11,19 @@ import (
 func TestATickThatIsLateStillGivesWay(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const every = time.Millisecond
-	ticker, err := NewTicker(every)
+	ticker, err := NewTicker()
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer ticker.Close()
+	ticker.Wait(every)
 	time.Sleep(100 * every)
 	var ran atomic.Bool
 	go ran.Store(true)
 	for range 2 {
 		for began := time.Now(); time.Since(began) < 2*every; {
 		}
-		ticker.Wait()
+		ticker.Wait(every)
 	}
 	if !ran.Load() {
 		t.Error("two ticks have passed, and nothing else has run")

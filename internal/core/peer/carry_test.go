@@ -1,0 +1,42 @@
+package peer_test
+
+import (
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/core/peer"
+	"tallyfold.org/tallyfold/internal/core/route"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// A tick of a peer among 1,000, in which three mates each have it carry a probe to 40 committees.
+func BenchmarkCarryingProbes(b *testing.B) {
+	net := rulestest.New(1000)
+	c := &cluster{net: net, wall: rulestest.Start}
+	c.add(net.Key(0), []*roster.Roster{net.Roster})
+	n, router := c.nodes[0], route.NewRouter(net.Layout, 0)
+	frames := map[roster.ID][]byte{}
+	for _, mate := range router.Mates[:3] {
+		for committee := range 40 {
+			probe := wire.Message{Kind: wire.Probe, Period: net.Period(1), Body: make([]byte, 16)}
+			frames[mate] = probe.Along(router.Place.Seat, mate, net.Layout.At(committee, router.Place.Seat)).AppendTo(frames[mate])
+		}
+	}
+	sent := 0
+	for tick := 0; b.Loop(); tick++ {
+		c.wall = c.wall.Add(peer.TickEvery)
+		for i := 0; tick%100 == 0 && i < len(router.Neighbours); i++ { // Nobody echoes, so windows would fill.
+			n.LinkUp(c.now(n), router.Neighbours[i])
+		}
+		for mate, frame := range frames {
+			if err := n.Receive(c.now(n), mate, frame); err != nil {
+				b.Fatal(err)
+			}
+		}
+		for _, f := range n.Tick(c.now(n)).Frames {
+			sent += len(f.Bytes)
+		}
+	}
+	b.ReportMetric(float64(sent)/float64(b.N), "sent-B/op")
+}
