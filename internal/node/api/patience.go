@@ -73,6 +73,7 @@ func (s *server) call(rt route, r *http.Request) (any, error) {
 			}
 			close(ended)
 		}()
+		growStack(0)
 		body, err = rt.handle(s, r)
 	}()
 	// Patience is counted in turns, so that a pause of the whole process uses up only one.
@@ -87,4 +88,12 @@ func (s *server) call(rt route, r *http.Request) (any, error) {
 		}
 	}
 	return nil, refuse(cmp.Or(rt.heldUp, http.StatusTooManyRequests), "this node is held up, probably by its disk; try again shortly")
+}
+
+// growStack gives a new goroutine the stack that a call needs. To copy that later, when it is deep, costs as much as the call's JSON.
+//
+//go:noinline
+func growStack(at int) byte {
+	var frame [8 << 10]byte
+	return frame[at]
 }
