@@ -353,3 +353,18 @@ func guestsBesideOne(t *testing.T, storedBytes int) int {
 	}
 	return share(reports[:liars]...) + share(reports[:liars]...)
 }
+
+// A round may still be on its way as an epoch closes, and must not have its holder name all that epoch's reports.
+func TestSumsAreComparedUntilTheirEpochCloses(t *testing.T) {
+	const holder = 1
+	l := newLarder()
+	l.hold(l.fresh(1, 0), holder)
+	probe := wire.Message{Kind: wire.Probe, Period: network.Period(l.Now.Epoch), Body: rules.Sums{ByAge: [3]uint32{1}}.Pack()}
+	for age := uint64(1); age <= rules.Retain; age++ {
+		l.m.Expire(l.Now.Epoch + age - (rules.Retain + rules.Hold - 1))
+		answers, _ := l.m.TakeProbe(probe.Along(0, holder, l.Seat.Self))
+		if said, _ := rules.ReadDifferences(answers[0].Body); said.Has(0) != (age <= rules.Window) {
+			t.Errorf("%d epochs later, it says that a wrong sum differs: %v", age, said.Has(0))
+		}
+	}
+}

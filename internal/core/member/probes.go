@@ -18,7 +18,11 @@ func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message, work params.
 	if theirs, ok := rules.ReadSums(probe.Body); ok {
 		own := rules.Sums{Salt: theirs.Salt}
 		for age := range own.ByAge {
-			if x := m.indexes[rules.Before(probe.Epoch, uint64(age))]; x != nil && theirs.ByAge[age] != 0 {
+			switch x := m.indexes[rules.Before(probe.Epoch, uint64(age))]; {
+			case x == nil || theirs.ByAge[age] == 0:
+			case x.terms == nil: // The epoch has closed since the probe left.
+				own.ByAge[age] = theirs.ByAge[age]
+			default:
 				own.ByAge[age] = own.Salt.Sum(x.terms[probe.Origin]...)
 				work += params.MessageWork * params.Work(len(x.terms[probe.Origin])/added)
 			}

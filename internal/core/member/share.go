@@ -37,11 +37,7 @@ func newSharer(seat role.Seat) sharer {
 }
 
 // TakeShare takes reports that a mate has shared.
-func (m *Member) TakeShare(now role.Moment, f rules.CheckedFiling) {
-	for _, r := range m.store(now, f, shared) {
-		m.grew(now, f.Epoch(), r)
-	}
-}
+func (m *Member) TakeShare(now role.Moment, f rules.CheckedFiling) { m.store(now, f, shared) }
 
 // worthSharing says whether the committee may have enough holders of an item to list it, though no member has them all.
 // The twin does not: its batches come before its proofs are due. A later fallback must, or what has slid there might never wake.
