@@ -127,8 +127,7 @@ func (m *Member) seats() int { return len(m.seat.Router.Mates) + 1 }
 // so that few batch the same report however long batches take to arrive.
 func (m *Member) spareWait(now role.Moment, rank int, urgent bool) role.Wait {
 	const seatsPerHop = 3 // About one of those has the report.
-	_, place := math.Modf(float64(rank-1) * math.Phi) // A report's paths are consecutive, and its spares must not be.
-	wait := 2*hop(now) + time.Duration(place*float64(m.seats()))*hop(now)/seatsPerHop
+	wait := 2*hop(now) + time.Duration(rank-1)*hop(now)/seatsPerHop
 	first := (m.seat.Router.Place.Seat + m.seats() - rank) % m.seats()
 	if !urgent && m.heard(m.seat.Rules.Layout.At(m.seat.Committee(), first)) {
 		_, untilNext := m.turnOf(now, first)
