@@ -45,6 +45,20 @@ const (
 // needsBatch says whether none that the member has will do for a report with this slot.
 func (a arrival) needsBatch(s *slot) bool { return s == nil || !s.batched() || a.pledge && !s.stray() }
 
+// mayBeOnItsWay says that another member should have batched it, and its holder has not yet asked.
+func (a arrival) mayBeOnItsWay() bool { return a.spare != role.Wait{} && a.want < wantsReceiptSoon }
+
+// lags says that the member lacks batches which most of its mates have. To batch spares then would only make those later.
+func (m *Member) lags(now role.Moment) bool {
+	ahead := 0
+	for _, mate := range m.seat.Router.Mates {
+		if m.heard(mate) && !m.Batches.Level(now.Mono, mate) {
+			ahead++
+		}
+	}
+	return 2*ahead > len(m.seat.Router.Mates)
+}
+
 // places returns how many it takes in a batch.
 func (a arrival) places() int {
 	if a.pledge {
