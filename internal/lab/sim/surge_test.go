@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/check"
+	"tallyfold.org/tallyfold/internal/lab/trace"
+	"tallyfold.org/tallyfold/internal/lab/workload"
+)
+
+// A surge asks too much of a network for two epochs. Two epochs of light mail follow.
+type surge struct {
+	hops int
+	thin bool
+	// lie is what a quarter of the peers say of the pace.
+	lie string
+	// rate is each peer's mail a second meanwhile, and cpu the share of its processor that it is left.
+	rate, cpu float64
+}
+
+const (
+	surgeEpoch = 20 * time.Second
+	surgeEnds  = 2 * surgeEpoch
+	lightMail  = 6
+
+	honestPeers                = 24
+	campaignHolders, otherMail = 5, 20
+)
+
+// Lines of 1 Mbit/s carry 15 reports a second from each peer.
+func TestFullLinesGoOnListingWhileLiarsMisstateThePace(t *testing.T) {
+	const capacity = 15
+	playSurges(t, capacity,
+		surge{hops: 2, thin: true, lie: trace.Urge, rate: 2 * capacity, cpu: 1},
+		surge{hops: 1, thin: true, lie: trace.Throttle, rate: 5 * capacity, cpu: 1},
+		surge{hops: 2, thin: true, lie: trace.Urge, rate: 20 * capacity, cpu: 1},
+	)
+}
+
+// The machines carry their mail with ease, and with a quarter of their cores only half of it.
+func TestAQuarterOfTheCoresGoOnListingWhileLiarsMisstateThePace(t *testing.T) {
+	const capacity = 40
+	playSurges(t, capacity,
+		surge{hops: 1, lie: trace.Throttle, rate: 2 * capacity, cpu: 0.25},
+		surge{hops: 2, lie: trace.Urge, rate: 2 * capacity, cpu: 0.25},
+	)
+}
+
+// playSurges guards against a collapse: journal/pace.md has how far the aim of four fifths is met.
+// The second epoch pays for what the first let in before the pace fell.
+func playSurges(t *testing.T, capacity float64, surges ...surge) {
+	if testing.Short() {
+		t.Skip("it takes minutes")
+	}
+	t.Parallel()
+	best := capacity * honestPeers / (campaignHolders + otherMail)
+	for _, s := range surges {
+		t.Run(fmt.Sprintf("%d hops, %s, %v a second", s.hops, s.lie, s.rate), func(t *testing.T) {
+			t.Parallel()
+			o := s.play(t)
+			t.Logf("%+v", o)
+			needCases(t, "listings in the surge", o.listings[0]+o.listings[1], int(best*2/3*surgeEnds.Seconds()))
+			needCases(t, "listings in its second epoch", o.listings[1], int(best/4*surgeEpoch.Seconds()))
+			if o.staleShare > 0.05 {
+				t.Errorf("%.3f of the answers were stale", o.staleShare)
+			}
+			// Thin lines are still full then, with the mail that was held back.
+			if !s.thin && o.slowestAfter > 3*time.Second {
+				t.Errorf("an epoch after the relief, a listing took %v", o.slowestAfter)
+			}
+		})
+	}
+}
+
+// An outcome has the listings in each of a surge's epochs, and the slowest listing from an epoch after its end.
+type outcome struct {
+	listings     [2]int
+	staleShare   float64
+	slowestAfter time.Duration
+}
+
+func (s surge) play(t *testing.T) (o outcome) {
+	options := workload.Options{
+		Nodes: 32, Epoch: surgeEpoch, Epochs: 4, Liars: new(0.25),
+		Sizes: map[string]int{"committee_size": 8, "links": 16, "paths": 6, "jury_size": 32, "hops": s.hops},
+	}
+	hs := newHardship(t, "steady", options)
+	hs.lines = nil
+	usual, all := trace.Limits{Cores: 2, Speed: 0.4}, rand.New(rand.NewPCG(1, 1)).Perm(options.Nodes)
+	if s.thin {
+		usual.Speed, usual.MbitPerS = 1, 1
+	}
+	hs.header.PerMachine, hs.header.Limits = 8, usual
+	hs.header.Overload = &trace.Overload{From: 0.1, To: surgeEnds.Seconds()}
+	hs.add(
+		trace.Line{Attack: s.lie, By: hs.header.Liars},
+		trace.Line{Fault: trace.Limit, Peers: all, Limits: trace.Limits{Cores: usual.Cores, Speed: s.cpu * usual.Speed, MbitPerS: usual.MbitPerS}},
+		trace.Line{T: surgeEnds.Seconds(), Fault: trace.Limit, Peers: all, Limits: usual},
+	)
+	s.mail(hs, slices.DeleteFunc(slices.Clone(all), hs.lies))
+	h, summary := hs.recordCalm(t)
+	o.staleShare = summary.StaleShare
+	for _, f := range check.Run(h).Flags {
+		if at := f.From + f.Took; f.Listed && at < surgeEnds {
+			o.listings[at/surgeEpoch]++
+		}
+		if f.From >= surgeEnds+surgeEpoch {
+			o.slowestAfter = max(o.slowestAfter, f.Took)
+		}
+	}
+	return o
+}
+
+// mail has a fifth of its deliveries in campaigns, each with five holders.
+func (s surge) mail(hs *hardship, honest []int) {
+	random, items := rand.New(rand.NewPCG(1, 1)), 0
+	deliver := func(at float64, to ...int) {
+		items++
+		hs.add(trace.Line{T: at, Deliver: fmt.Sprintf("%040x", items), To: to})
+	}
+	for at := 0.0; at < hs.header.Length().Seconds(); {
+		var campaign []int
+		for _, i := range random.Perm(len(honest))[:campaignHolders] {
+			campaign = append(campaign, honest[i])
+		}
+		deliver(at, campaign...)
+		for range otherMail {
+			deliver(at, honest[random.IntN(len(honest))])
+		}
+		rate := s.rate
+		if at >= surgeEnds.Seconds() {
+			rate = lightMail
+		}
+		at += (campaignHolders + otherMail) / rate / float64(len(honest))
+	}
+}
