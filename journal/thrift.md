@@ -30,5 +30,6 @@ The machine froze for 24 s after the costs were taken or while they were, which 
 
 ## What is left
 
+[The next round](daemons-share.md) began from here.
 Allocation takes 6 to 18% of a loaded node, mostly to clear memory that has left the cache. A node allocates 2 MB a second: a sixth in the curve library, and the rest in dozens of places.
 An idle node spends about 40% on its hundred frames a second, and 20% on waking.

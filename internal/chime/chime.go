@@ -1,5 +1,5 @@
 // Package chime gives a process's periodic chores one clock, so that they wake it together.
-// A wake-up costs more than most of them do: see journal/thrift.md.
+// A wake-up costs more than most of them do: see journal/daemons-share.md.
 package chime
 
 import (

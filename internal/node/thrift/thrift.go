@@ -1,6 +1,6 @@
 // Package thrift fits Go's runtime to a node, which mostly works for a millisecond and then sleeps.
 // It changes only what the process costs. GOMAXPROCS, GOGC and GOMEMLIMIT override it.
-// journal/thrift.md has what each part gains.
+// journal/thrift.md and daemons-share.md have what each part gains.
 package thrift
 
 import (
