@@ -19,8 +19,6 @@ const (
 	LateTick    = 3 * Tick
 	LateMessage = 2 * LongTick
 	LateListing = Stuck
-	// LateProof is the same for most of a member's first proofs. It is twice the usual time to their listing.
-	LateProof = 2 * time.Second
 	// NamesPerTry is how many names in a probe take as much of the pace as one report.
 	NamesPerTry = 32
 )

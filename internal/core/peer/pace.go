@@ -18,8 +18,6 @@ type pacing struct {
 	// The links to mates carry most, and so are the first to fill.
 	all, mates route.Load
 	backedUp   bool // in the last turn
-	// heedUntil is until when jurors' words count by themselves.
-	heedUntil time.Duration
 
 	// These count from setAt.
 	intake flow.Intake
@@ -94,14 +92,9 @@ func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
 		overdue += j.Overdue(p.now)
 	}
 	juryIsBehind := overdue > rules.MaxEntries || overdue > 0 && signs.LateTicks // Lying proposers can make a few late.
-	keptWaiting := t.prover.KeptWaiting(p.now)
-	if keptWaiting {
-		p.pacing.heedUntil = p.now.Mono + params.PressedFor
-	}
-	// On a machine with time to spare, less mail may not be the cure.
-	signs.Behind = signs.Behind || p.pacing.mates.Full || juryIsBehind || keptWaiting && !signs.Punctual
+	signs.Behind = signs.Behind || p.pacing.mates.Full || juryIsBehind
 	// Jurors are too few to move a median. Among one peer's neighbours liars can be most of them, so their word needs a sign beside it.
-	if p.now.Mono < p.pacing.heedUntil {
+	if t.prover.KeptWaiting(p.now) {
 		jurors := p.links.Load(p.now.Mono, t.neighbouringJurors(p.now.Epoch))
 		signs.Most, signs.Few = max(signs.Most, jurors.Most), max(signs.Few, jurors.Most)
 	}
