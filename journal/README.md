@@ -39,6 +39,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [signatures](signatures.md), [bls](bls.md) | which kind of signature is used where, and what each costs |
 | [probes](probes.md), [detours](detours.md) | a receipt that only liars signed; and when they are on every path too |
 | [seals](seals.md) | one member batches a report, and any can give its receipt |
+| [delivery](delivery.md) | fewer shares, copies and syncs for each report; why rounds, probes and receipts stay |
 | [trust](trust.md) | a report is verified when it is used, and spot-checked before |
 | [slides](slides.md) | on each path, a report goes past keepers that are silent |
 | [turns](turns.md) | why members batched the same reports under load |
