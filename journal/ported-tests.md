@@ -43,7 +43,6 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestARepeatIsBatchedOnlyAsARetry`, `TestARepeatIsBatchedOnceForEachLink` | repeats must not buy batches, nor use up the holder's own retry | `TestARepeatIsNeverBatched` sends the same messages. It allows no second batch at all, and at most a receipt a turn. The holder's and a later carried ask must each bring a receipt in the same 6 s. | read: yes for batches. A liar now gets a receipt sent in each turn, where it got two in 20 s |
 | `ambush.TestAnOldRostersReceiptIsNotTheNewOnes` | a receipt of one roster version must not pass under the next | In one committee a holder now seals its own reports, so no receipt crosses a link. The liar replays the one that the holder has. The assertions are the same. | read: yes |
 | `ambush/crowding_test.go`: all five tests | a holder whose room is used up is still counted | Rooms are 75 times the planned mail, not 33. So the spammer sends 5,400 messages, not 2,400, and 1,200 are replayed, not 500. | read: yes; the floods grew as the rooms did |
-| `ambush.TestALiarCannotHaveAHolderFloodItsCommittee` | a padded receipt must not multiply a holder's copies | The same assertions. The home's batches are delayed by 3 s, since a spare could now reach every member before the probes, and then nothing was sent again at all. | read: yes |
 | `ambush.TestAHolderInALargeNetworkFollowsItsFailedHomes`, `TestACongestedHolderFollowsItsFailedKeepersWithinAnEpoch` | a saved report goes on when its keepers fail | The same bodies. Their driver, `loneReporter`, now answers a probe beyond the twin as an honest member does, since a report that slides is named before it is sent. | read: yes |
 | `reporter`'s transcripts `lookout` and `lost-home` | lookouts and following | Both mechanisms are gone. `lost-home` shows slides, and `TestLiarsCannotHideThatBothKeepersHaveFailed` is unchanged. | read: yes |
 | `member.TestAFloodOnOneLinkDelaysNoOtherReport` | a quiet holder is in the first batch | The same assertion. The clock now moves on first, as those reports are spares at that member. | read: yes |
