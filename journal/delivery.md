@@ -34,7 +34,7 @@ All together, on 84 processes and five cores of a busy machine, in turn. In the 
 
 ## What failed
 
-- **Sharing only at home.** Beyond the twin, shares are how slid reports meet: no one path may bring `need` of them, and only a member that has so many wakes the item. No test showed that. Only the twin is now left out.
+- **Sharing only at home.** Beyond the twin, shares are how slid reports meet: no one path may bring `need` of them, and only a member that has so many wakes the item. No test showed that; `TestReportsThatSlideOnDifferentPathsMeet` now does. Only the twin is now left out.
 - **Serving batches and probes in every fifth tick,** to keep caches warm (`bad797ee`). Spares' waits ran out, so batches went from 63 to 77 kB/s, and CPU from 39 to 43 ms/s.
 - **Spares in golden order** (`bad797ee`), since a report's paths are consecutive. Under `silent` it gave 97.2 kB/s, as before.
 

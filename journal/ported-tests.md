@@ -29,9 +29,9 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `e2e/mail`: `corpus_test.go`, `milter_test.go`, `filters_test.go`; `mail/judge`; `mail/replay`; `TestActions`; `TestTheRelaysOwnMail` | listed signed mail is marked, refused and not learnt; it is deferred if the DNS fails | listed signed mail must be `related`, delivered and learnt, and is `related` if the DNS fails. Refusal is tested on unsigned mail. Liars frame and bury traits too | read: yes, for the new rule; the clones must not even give a hint |
 | all of `sim` and `ambush` | the promises, in virtual time | The same tests, each in a process of its own. The race detector sees simulations that run at once only within a test, as in `TestFixedSeedsKeepEveryPromise` and `TestASeedReplaysExactly`. | read: weaker only for races between different tests |
 | `route/census_test.go` (7 tests) | the census finds a majority on one side only, and with 38% out | Removed with the census. `rules.TestWhatEachKindOfHeadTakes` and `TestTheQuorumIsWithinReachWheneverPromiseOneIsOwed`; `ambush.TestHeadsComeThroughCommitteesWhile38PercentAreOut`, and `halves_test.go` unchanged | read: it was weaker: heads were tried among 120 peers with two hops at most. `TestHeadsComeThroughOverlaysOfEveryShape` now has the old shapes, up to 1,200 peers and three hops, and asks it of peers that keep most neighbours. It lacks the one with 20 links among 900: there 12 of 488 such peers were stale, where 1% may be. `init` refuses so few links (N51) |
-| `ambush.TestOneLiarsCensusDoesNotLetBothSidesOfAChosenSplitVote` (A40), `…AMinorityVouchForOldDisks` (P40) | one liar must not make a minority a majority | `TestOneLiarDoesNotLet…`, unmarked. There is no census to raise, so the liar votes as sound for any head | read: yes; they were marked, and now pass |
-| `ambush/checkpoint_test.go` (10 tests) | checkpoints that leave out, make up, hoard or repeat | `naming_test.go`, with heads for checkpoints, in names too. The ration is tested for pulses and heads | read: yes. Strikes that came only if the clock showed a whole second now always do |
-| `ambush/hoarded_checkpoint_test.go`, `peer.TestAnUpdateThatOnlySomeTookStopsNoCheckpoints` | a stalled jury | `hoarded_pulse_test.go`; `…StopsNoHeads`. Only names changed | read: yes |
+| `ambush.TestOneLiarsCensusDoesNotLetBothSidesOfAChosenSplitVote` (A40), `TestOneLiarsCensusDoesNotLetAMinorityVouchForOldDisks` (P40) | one liar must not make a minority a majority | `TestOneLiarDoesNotLet…`, unmarked. There is no census to raise, so the liar votes as sound for any head | read: yes; they were marked, and now pass |
+| `ambush/checkpoint_test.go`, with `TestACheckpointGetsNoVoteIfItLeavesOutOrMakesUp`, `TestACertifiedCheckpointThatNamesNothingRealMakesNobodyStale`, `TestAnUpdateThatAddsNothingIsServedOnceACheckpointNamesIt`, `TestWhatAVotedCheckpointNamesSpreadsAtOnce`, `TestMoreUpdatesThanACheckpointCanNameAreWorkedOff` and `TestWipedJurorsVoteForNoCheckpointThatLeavesOut` | checkpoints that leave out, make up, hoard or repeat | `naming_test.go`, with heads for checkpoints, in names too. The ration is tested for pulses and heads | read: yes. Strikes that came only if the clock showed a whole second now always do |
+| `ambush/hoarded_checkpoint_test.go`, with `TestALateCheckpointGivesAJuryThatListsNothingNoFreshStart`; `peer.TestAnUpdateThatOnlySomeTookStopsNoCheckpoints` | a stalled jury | `hoarded_pulse_test.go`; `…StopsNoHeads`. Only names changed | read: yes |
 | `ambush/withheld_test.go`, `TestLiarsAndPeersThatWereCutOffDoNotVouchForOldDisks` (P7), `succession_test.go`'s forged checkpoint | liars who vote for anything, or forge | They now vote for any head too, and forge heads. A6's test is unmarked, and a larger cut is marked | read: yes |
 | `ambush.TestAPeerThatRestartsInAMinorityAwaitsTheAbsent` | a peer that has no epoch until the cut is over | Its set-up drops proposed heads as well as proposals | read: yes |
 | `ambush.TestNewcomersWhoAreNotYetSureMakeNoElderDoubt`, `TestASecondVersionMakesNoElderDoubtWhileNewcomersDo` (T46) | one newcomer never starts | It is now the last that never starts. Leaving out the first gave each of the others another's id, so none of their votes was true | read: yes; the old set-up was wrong |
@@ -51,7 +51,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `browser.TestTheStatusPage` | the page says what a listing by claims rests on | The same scene. Four claims among seven are more than can be lying, so it expects those words, and not "advisory" | read: yes |
 | planted bug "a full list takes no more entries" | a flood must not fill the list | The same bug and scene. The invariant of heads now ends the run before the checker speaks, so that is the message expected | read: yes, but that bug no longer shows that the key `listed` can fail under a flood |
 | `e2e/mail`: `TestListedMailIsDeliveredWhileTheNodeOrTheMilterFails`, the first three tests of `milter_test.go`, and `TestRspamdReportsAndScoresKeys`; `milter.TestActions` and two more there | listed mail is refused where the operator chooses, and never during a fault | Only reports of spam refuse mail now, so the campaign is reported as spam before a refusal is expected. Faults, waits and assertions are the same. Mail that is only `popular` must be delivered; a signed original of a reported clone is `suspect`; Rspamd may greylist at a score of 4 | read: yes, for the new rule |
-| `ambush.TestAHolderWithSlowLinksRetriesAboutAsSoonAsOthers`, `...AsSoonAfterItsListWasOld`; the verb `congest` in transcripts | a holder with full links must not put its retry off | `Pressed` takes the place of `Congested`, with the same limits. The reporter no longer knows whether its list was old, so the second test had become the first, and is gone. | read: yes |
+| `ambush.TestAHolderWithSlowLinksRetriesAboutAsSoonAsOthers`, `TestAHolderWithSlowLinksRetriesAsSoonAfterItsListWasOld`; the verb `congest` in transcripts | a holder with full links must not put its retry off | `Pressed` takes the place of `Congested`, with the same limits. The reporter no longer knows whether its list was old, so the second test had become the first, and is gone. | read: yes |
 | `route.TestAPeerIsCongestedOnlyWhileMostOfItsLinksAreSlow` | a third of the links cannot congest a peer | `TestLinksAreFullOnlyWhileMostAreSlow` asks the same of `Load.Full`, which must end after 2 s, not 10. | read: yes |
 | `role.TestAWaitFollowsProgressForHalfAnEpochAtMost` | a wait ends however slow progress is | `...HalfAnEpochMoreAtMost`. The bound is looser: halfway from the wait's length to an epoch's, so that staggered waits stay staggered. | read: weaker by design, as it says |
 | `ambush`: `TestAHeadGetsNoVoteIfItLeavesOutOrMakesUp`, `TestWhatAVotedHeadNamesSpreadsAtOnce`, `TestWipedWitnessesVoteForNoHeadThatLeavesOut`, `TestARankThatHidesItsUpdatesGetsFewVotesForNothingNew` | what a head must name, and how often it gets votes | The same assertions. The liar's heads now have a true past, and in the first three a recent parent that covers nothing | read: yes; the true heads still get votes, so the past is not what refuses the others |
@@ -71,3 +71,4 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `sim.TestPausingHalfOfAJuryDoesNotStopTheRest` | the stand-by takes over from a jury that is half paused | It now names `jury_size=180`, which was the default, so its network and faults are the same. With today's default the ranks that it spares could certify. `ambush.TestTheStandByListsForANarrowJuryThatIsKnockedOut` has that case | read: yes; it is the same scene. No simulation now pauses a jury of the default sizes |
 | `ambush.TestLiarsOnAPanelKeepNoCountLow`, `juror.TestTranscripts/panel` (since 958722a) | liars on a panel keep no count low | Panels are gone, and the transcript with them. The scene is unchanged, as `TestLiarsWhoSignOnlyListingsKeepNoCountLow` | read: yes; it is the same scene |
 | `ambush.TestProposersCannotLearnWhatAJurorChecks` | padding gets no certificate | It names the former default sizes, so its draws are the same. With today's, one seed's liar has a rank whose turn comes after the second that the test waits; given two seconds it passes | read: yes; it is the same scene |
+| `ops.TestARealNodeHasTheMetricsThatAlertsUse` | alerts use only series that exist before any mail, and a busy node's metrics are well formed | The first is in `TestPrometheusNoticesWhatFailsAtASite`, for the milter and the authority too; the second is `TestABusyNodesMetricsAreWellFormed` | read: yes |

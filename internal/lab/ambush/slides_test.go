@@ -83,3 +83,16 @@ func TestReportsThatSlideForNothingAreNotBatched(t *testing.T) {
 		t.Errorf("the next fallback got %d copies, and sent %d batches and shares", copies.Count, batches.Count)
 	}
 }
+
+// Each path brings two of the four holders, so no member alone has enough to wake the item.
+func TestReportsThatSlideOnDifferentPathsMeet(t *testing.T) {
+	w := newTown(t, 130, 20*time.Second)
+	item := w.claimAt(0)
+	liars, dead, honest := w.usurpers(item, 2)
+	w.usurp(item, liars, dead)
+	w.Drop(scene.Copies, scene.If(func(_, _ roster.ID, m wire.Message) bool {
+		return (slices.Index(honest, m.Origin)+m.Path)%2 == 0
+	}))
+	w.save(item, honest[:4]...)
+	w.wantListed(item, honest[4], 4)
+}
