@@ -526,3 +526,5 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | A67 | [A report skipped one member of a small home](bugs/a-report-skipped-one-member-of-a-small-home.md) |
 | W1 to W3 | [Copies could leave after `saved`; a late tick starved the rest; a repeat waited for its sync](bugs/copies-could-leave-after-saved.md) |
 | N111 | [In a short epoch, a recount had no time to fail](bugs/a-recount-had-no-time-to-fail.md) |
+| A111 | [Dawdlers multiplied updates on full machines](bugs/dawdlers-multiplied-updates.md) |
+| | [A proposer starves on a full machine](bugs/a-proposer-starves-on-a-full-machine.md) |

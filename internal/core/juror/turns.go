@@ -1,7 +1,7 @@
 package juror
 
 // Every update costs every peer, so one juror at a time should make them: the lead, once in a beat.
-// That is the first in rank, until another has a plain listing certified, and so shows it to be slow, down or lying.
+// That is the first in rank, until another has a fair part of the plain listings certified, and so shows it to be slow, down or lying.
 //
 // Jurors need not agree on who leads. The others keep the order of their ranks, so a wrong guess costs one wait.
 
@@ -126,9 +126,20 @@ func (j *Juror) early(now role.Moment, h *hearing) bool {
 	return h.rank != j.lead && now.Mono < from+j.behind(h.rank, now.RoundTrip)/2
 }
 
+// earnsLead says whether so many plain listings are a fair part of those that wait. Or a liar could take the lead with any one.
+func (j *Juror) earnsLead(listed int) bool {
+	left := 0
+	for _, c := range j.order {
+		if !c.closed && c.class == listing {
+			left++
+		}
+	}
+	return listed >= max(1, min(params.Overlap, left/4))
+}
+
 // follow gives a rank the lead. A new lead waits no longer for others' ballots.
 func (j *Juror) follow(rank int) {
-	if rank == j.rank && rank != j.lead {
+	if rank == j.rank {
 		for _, c := range j.order {
 			if !c.proposed {
 				c.heldUntil = 0
@@ -146,22 +157,31 @@ func (j *Juror) Restart(now role.Moment) {
 	}
 }
 
-// An allowance paces proposals: for each place, so many in its shortest wait, and so many at once.
+// An allowance paces proposals: so many in a beat for whoever leads, and in params.OthersWait for each other rank; and so many at once.
+// Once anything is overdue it is every liar's turn, and each update that they make slows the lead further.
 type allowance struct {
 	perWait, burst float64
-	byPlace        map[int]*flow.Bucket
+	buckets        map[asker]*flow.Bucket
+}
+
+// An asker is a rank, or -1 for the lead. No entries can use up another's pulses.
+type asker struct {
+	rank  int
+	pulse bool
 }
 
 func newAllowance(perWait, burst float64) allowance {
-	return allowance{perWait, burst, map[int]*flow.Bucket{}}
+	return allowance{perWait, burst, map[asker]*flow.Bucket{}}
 }
 
 // spend takes one of a rank's proposals from an allowance, if one is left.
-func (j *Juror) spend(now role.Moment, a allowance, rank int) bool {
-	place := j.place(rank)
-	if a.byPlace[place] == nil {
-		wait := j.gathering(listing) + j.behind(rank, params.Tick)
-		a.byPlace[place] = new(flow.NewBucket(a.perWait/wait.Seconds(), a.burst))
+func (j *Juror) spend(now role.Moment, a allowance, rank int, pulse bool) bool {
+	by, wait, burst := asker{-1, false}, j.gathering(listing), a.burst
+	if rank != j.lead {
+		by, wait, burst = asker{rank, pulse}, params.OthersWait+j.behind(rank, params.Tick), min(burst, params.ProposalBurst+1)
 	}
-	return a.byPlace[place].Take(now.Mono)
+	if a.buckets[by] == nil {
+		a.buckets[by] = new(flow.NewBucket(a.perWait/wait.Seconds(), burst))
+	}
+	return a.buckets[by].Take(now.Mono)
 }

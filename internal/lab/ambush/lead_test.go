@@ -7,9 +7,11 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/scene"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -63,5 +65,35 @@ func TestRivalsGetNoVotesAndADeadLeadCostsOneWait(t *testing.T) {
 		}
 		a.kill(up[0])
 		up = up[1:]
+	}
+}
+
+// Honest ballots are slow, as on full machines, so something is always overdue. Every liar proposes one new item at a time, as often as it can.
+func TestDawdlersCannotMultiplyUpdates(t *testing.T) {
+	t.Parallel()
+	s := &stage{world: found(t)}
+	for rank, id := range s.jury.Jurors {
+		if rank%3 == 1 {
+			s.liars = append(s.liars, id)
+		} else {
+			s.honest = append(s.honest, id)
+		}
+	}
+	s.begin()
+	s.give(trace.Line{Attack: trace.Dawdle})
+	s.Delay(time.Second, scene.Proposals, scene.From(s.honest...))
+	const lasts = 15 * time.Second
+	updates := map[[32]byte]bool{}
+	s.Watch(scene.Updates, scene.To(s.honest[0])).Do(func(_, _ roster.ID, m wire.Message) {
+		updates[rulestest.Must(rules.ReadUpdate(m)).Digest()] = true
+	})
+	s.acts = func() {
+		for i := 0; i < 3 && s.elapsed < lasts+3*time.Second; i++ {
+			s.deliver(s.item(evidence.Stamp), s.honest[s.items%(len(s.honest)-4):][:4]...)
+		}
+	}
+	slowest := s.slowestListing(lasts, s.honest, func(evidence.Item) {})
+	if perSecond := float64(len(updates)) / lasts.Seconds(); perSecond > 9 || slowest > 3*time.Second {
+		t.Errorf("a peer took %.1f updates a second, and a listing took %v", perSecond, slowest)
 	}
 }

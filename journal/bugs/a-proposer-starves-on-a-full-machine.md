@@ -1,0 +1,19 @@
+# A proposer starves on a full machine
+
+**Open.** It costs time and makes nodes `stale`, and gives no wrong answer.
+
+    tallylab trace siege --nodes 440 --epochs 3 --epoch 15s --seed 77 | tallylab sim - --calm --per-machine 440 --cores 32 --speed 0.32
+
+**How it shows.** About 25 s into the mail, every peer says that its list is old. Real processes did the same from 520 peers on 32 cores.
+
+**Cause, as far as we traced it.** A proposal is a frame to each of 200 jurors, and a vote from each. No budget covers frames, so the proposer's ticks grow long, and its budgets fall to a sixteenth.
+The lead then had 600 votes and 1,400 messages about proofs unread, and proposed a dozen entries while other ranks had 300. Those wait four times as long while they are pressed, and starve in their turn.
+Items wait over 9 s, so jurors refuse pulses, as they should. The stand-by is then called, and doubles the work.
+
+| tried, one run each | commit | outcome |
+|---|---|---|
+| No stand-by for a jury that still lists; no widening while votes come; retries stay narrow | `CALM` | All were stale a few seconds sooner. The stand-by had been of some help |
+| Least budgets for a slow peer's ballots and a proposer's proofs | part of the next | The same |
+| That, and a proposer verifies as if it were four times slower at most | `STARVE` | All were stale as before |
+
+**Left to try.** Send proposals and gather votes through the jury's committees, as heads are, so that a proposer needs no more frames than any juror.
