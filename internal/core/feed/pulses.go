@@ -40,15 +40,6 @@ func (ps *pulses) take(a arrival, end time.Time) {
 	ps.until = max(ps.until, until[len(until)/2], bench[a.juries].until)
 }
 
-// excuse puts off calling the stand-by for a jury that has just listed something. That is for a pressed peer: the
-// jury is then more likely slow than stopped, and a second one would double the work. Its list ages all the same.
-func (ps *pulses) excuse(a arrival) {
-	if bench := ps.benches[a.update.Version]; bench != nil && a.juries > 0 {
-		own := &bench[a.update.Jury]
-		own.silentAt = max(own.silentAt, a.made+params.Fresh/2)
-	}
-}
-
 // inherited stands for a jury that has made no pulse since the peer started, or its version began.
 func (ps *pulses) inherited() pulse {
 	return pulse{until: ps.until, silentAt: max(params.Fresh, ps.until-params.Fresh/2)}
