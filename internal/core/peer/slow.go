@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/core/juror"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -44,13 +43,9 @@ func (p *Peer) serveList() (only bool) {
 	p.slow.gathering = false
 	p.certifyGathered()
 	p.inbox.ServeOnly(wire.Announce, now, params.LeastGossipWork, p.handle)
-	// All may be behind, and need heads. And a proposer's ticks are long for its many links, not for its votes.
-	p.inbox.ServeOnly(wire.Proposal, now, params.PairingWork, p.handle)
-	if slices.ContainsFunc(p.inForce().jurors, (*juror.Juror).Linked) {
-		p.inbox.ServeOnly(wire.Proof, now, 2*params.PairingWork, p.handle)
-	}
 	behind := p.inbox.Waiting(wire.Update) > 0 || p.now.Connected && p.feed.Standing.Gaps
 	if behind && now < p.slow.onlyUntil {
+		p.inbox.ServeOnly(wire.Proposal, now, params.PairingWork, p.handle) // All may be behind, and need heads.
 		return true
 	}
 	p.slow.onlyUntil = now + params.Lag
