@@ -12,8 +12,8 @@ Items wait over 9 s, so jurors refuse pulses, as they should. The stand-by is th
 
 | tried, one run each | commit | outcome |
 |---|---|---|
-| No stand-by for a jury that still lists; no widening while votes come; retries stay narrow | `CALM` | All were stale a few seconds sooner. The stand-by had been of some help |
+| No stand-by for a jury that still lists; no widening while votes come; retries stay narrow | `91d62963` | All were stale a few seconds sooner. Among 600 real processes it gained nothing either |
 | Least budgets for a slow peer's ballots and a proposer's proofs | part of the next | The same |
-| That, and a proposer verifies as if it were four times slower at most | `STARVE` | All were stale as before |
+| That, and a proposer verifies as if it were four times slower at most | `fc2ca59b` | All were stale as before |
 
 **Left to try.** Send proposals and gather votes through the jury's committees, as heads are, so that a proposer needs no more frames than any juror.
