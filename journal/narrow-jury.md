@@ -31,10 +31,18 @@ That gives a jury the 160 listings a second of 1,000 peers. Counters were added 
 
 Jurors are 45% of these peers. Among 1,000 the gain is 0.42 of that, or 0.3% of a core.
 
+With every liar stalling too, at `--rate 2` over 14 epochs, p99 was 1.07 s and the slowest item 1.28. Among 63 peers over 30 epochs, stalling took p99 from 0.94 to 1.10 s, and the slowest from 1.4 to 2.6.
+These times run from the fifth honest holder to 95% of the honest peers' taking the update.
+
+**It gains nothing on a full machine.** Slow ballots widen it. Among 440 simulated peers short of CPU, p99 was 3.8 s with it and 3.2 without, in one run each.
+
+Among 480 real processes with 76% of 32 cores, p99 was 1.78 s. At the median and at p99, a proof reached the lead in 0.16 and 0.54 s, waited 0.17 and 0.50 for the beat, and was shown 0.32 and 1.05 s after it was proposed.
+The ballot took 0.20 and 0.70 of that, probably because the newest entries' proofs are still being fetched.
+
 ## What it costs
 
 - **Whoever can take over chosen peers needs 63, and not 95.** `narrow_size=0` undoes that.
 - Against a third, an epoch's odds go from 1.2e-7 to 1.2e-8, as the jury has one more committee. Against a quarter they go from 6e-17 to 5e-16.
-- Where the narrow part has no votes to spare, 210 jurors work, and not 189. By arithmetic that is one epoch in nine against a third, and one in three if 5% are down too. No measured epoch was so.
+- Where the narrow part has no votes to spare, 210 jurors work, and not 189. By arithmetic that is one epoch in nine against a third, and one in three if 5% are down too.
 - Liars who are over two fifths of a narrow part can have it fall short three times in an epoch. Each time the waiting items take under 3 s.
 - Networks of under 420 or over 1,800 peers have no narrow part by default, and have lost the panel. Below that there is no room for it beside a stand-by, and above it jurors are a smaller share.

@@ -16,4 +16,6 @@ Items wait over 9 s, so jurors refuse pulses, as they should. The stand-by is th
 | Least budgets for a slow peer's ballots and a proposer's proofs | part of the next | The same |
 | That, and a proposer verifies as if it were four times slower at most | `fc2ca59b` | All were stale as before |
 
-**Left to try.** Send proposals and gather votes through the jury's committees, as heads are, so that a proposer needs no more frames than any juror.
+Among 600 real processes, first proofs then took 50 kB/s, three times as much as with room. Members of the home and the twin send each again.
+
+**Left to try.** Have a pressed member repeat only a share of its proofs. Send proposals and gather votes through the jury's committees, as heads are, so that a proposer needs no more frames than any juror.
