@@ -91,7 +91,9 @@ func (p *Pacer) Set(s Signs) {
 	}
 	p.gauge(s.Carried)
 
-	least := PaceOf(params.LeastPaceShare * s.Planned)
+	// A backlog keeps a peer behind while it drains. The pace must not go on falling for all that time.
+	const drainingShare = 0.7
+	least := PaceOf(max(params.LeastPaceShare*s.Planned, drainingShare*p.capacity))
 	s.Most = min(s.Most, least)
 	p.Word, p.Pace = min(p.nextWord(s), least), s.Most
 	if !p.Pressed { // Liars can be most of one peer's neighbours, or the quarter that says most.
