@@ -17,3 +17,7 @@ Every run is here, the failing ones too. "Busy" is the share of a scene's cores 
 | 7 | c8186595 | the new scenes `frozen` and `resumed` | 610907 | 12-17% | **exit 1:** `stale`, `offline` and `witnessed` in `resumed`, all by faults of the new scene: it took neighbours whose clocks had leapt for absent, and ran `verify` on a clock that had not | P11 |
 | 8 | e7f529c7, c8186595 | `halves` and `slept_through`, six times in all, with an undeclared pause or leap of 24 s, to repeat run 5 | 610905 | 13-66% | **exit 1** but for one: late, stale, or mail refused while clocks seemed wrong; P68 at the old commit. [`once` held](bugs/a-paused-machine-dated-an-early-claim-late.md) | P11 |
 | 9 | 747288a0 | `resumed`; and again with restarts in its cut | 610908 | 25-27% | the first held. **The second broke** `rare` and `inflated` (K40) | |
+| 10 | f4d6724b | 40 scenes, each on two cores | 610909 | 9-94% | **exit 1:** `rollback` (`available`, 5 of 37), `halves` (`available`, 1 of 48; 94% busy), `seesaw` (`prompt`, 1 of 8,847). See below | P8, P11, P12, P16 |
+| 11 | 8a23b317 | 14 scenes, with the new `cunning` and `narrow` | 610910 | 56-94% | **exit 1:** `witnessed` in both upgrades, by a slip in the check, which ran the old `verify` | P11 |
+| 12 | c27fd2c1 | 16 scenes | 610911 | 37-89% | held | P8, P11, P12 |
+| 13 | 27b26246 | 7 scenes | 610912 | 56-90% | **exit 1:** `slow_upgrade` and `frozen` (`available`; `prompt` 5 times), while other work held syncs up for over 3 s; `starved_flood` (`available`, 1 of 16: P22) | P8, P11, P12 |
