@@ -155,25 +155,13 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 
 | | Open |
 |---|---|
-| A40, P40 | [One liar can raise the census](bugs/one-liar-raises-the-census.md) |
 | A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
-| L3 | [Late batches multiplied, and the network stayed down](bugs/late-batches-multiplied.md) |
-| L45 | [Batches kept a slow disk behind](bugs/batches-kept-a-slow-disk-behind.md) |
-| L110 | [Heads multiplied on starved machines](bugs/heads-multiplied-on-starved-machines.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
-| M96, M99, M114 | [The layout of a web form joined different people's enquiries](bugs/a-web-forms-layout-joined-enquiries.md) |
-| M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bugs/readers-saw-the-ninth-bcc.md) |
 | M120 | [A wrapping with no letter in it can be marked](bugs/a-wrapping-with-no-letter-can-be-marked.md) |
 | M130, M132, M160 | [One person's unsigned mail was marked](bugs/one-persons-unsigned-mail-was-marked.md) |
-| M103, M104 | [A footer and one common word made a key](bugs/a-footer-and-one-common-word-made-a-key.md) |
-| M111, M112, M115, M116 | [A letter between two rules was keyed by its banner and footer, and a mail merge there had no common key](bugs/a-letter-between-two-rules-was-keyed-by-its-ends.md) |
-| N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bugs/thin-lines-go-stale-under-a-flood.md) |
-| N45, N80 | [The default sizes were too small for real mail's three keys](bugs/default-sizes-and-three-keys.md) |
 | P22 | [A slow node stayed stale under a flood](bugs/a-slow-node-stayed-stale-under-a-flood.md) |
-| R97 | [Setting its modes or its owner again makes an authority's folder seem a copy](bugs/setting-modes-again-makes-an-authority-seem-a-copy.md) |
 | T26, T27, T30, T31, T32, T43, T44, T45, T46, T47 | [A roster change made the smaller side of a split the larger, and it denied listings](bugs/a-roster-change-made-the-smaller-side-the-larger.md) |
-| T50, T51 | [A member signed fewer than it had saved, and a question came too soon](bugs/a-member-signed-fewer-than-it-had-saved.md) |
 | T29, T40 | [A drawn claim did not meet that of a holder with a new key](bugs/a-drawn-claim-meets-none-under-a-new-key.md) |
 
 | | No full fix is possible |
@@ -190,10 +178,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | K6, P12 | [A burst was accepted, and never listed](bugs/a-burst-was-accepted-and-never-listed.md) |
 | K9, N69 | [One word, written 100 times, changed every key](bugs/filler-changed-every-key.md) |
 | M16 | [A Reply-To that was never signed passes as the signer's](bugs/unsigned-reply-to.md) |
-| M26, M41 | [Chinese names in links and addresses reached keys](bugs/names-in-links-reached-keys.md) |
-| M51, M55, M57 | [One address dropped a whole Chinese paragraph, and the search for links was slow](bugs/an-address-dropped-a-paragraph.md) |
-| M86, M87 | [Polite phrases, or one line of footer, joined short letters](bugs/stock-lines-joined-short-letters.md) |
-| M100, M101, M108 | [Pictures with a few words had no key](bugs/pictures-with-a-few-words-had-no-key.md) |
 | N17 | [Remembered listings were lost in a crash](bugs/crash-forgets-listings.md) |
 | N25 | [The campaigns of relays that liars had made loud were buried, and the checker excused it](bugs/loud-holders-campaigns-were-buried.md) |
 | N33 | [Liars who hold a jury list anything](bugs/liars-who-hold-a-jury-list-anything.md) |
@@ -205,15 +189,10 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P11 | [A node denied listed items as it woke from a pause](bugs/a-node-denied-listings-as-it-woke.md) |
 | P16 | [A tally lacked a report that was saved beyond a cut](bugs/a-tally-lacked-a-report-beyond-a-cut.md) |
 | P37, P42 | [In a network of odd size, a minority and one empty disk vouched for each other](bugs/half-of-the-neighbours-were-no-majority.md) |
-| P67 | [Honest mail gave way to a flood](bugs/honest-mail-gave-way-to-a-flood.md) |
-| P66 | [Empty disks vouched for each other's clearings](bugs/empty-disks-vouched-for-each-others-clearings.md) |
-| P60 | [A source that stamps first buries an item](bugs/a-source-that-stamps-first-buries-an-item.md) |
 | R12, N56, R110 | [An authority with an old disk forked the roster](bugs/old-disk-forked-the-roster.md) |
 | R16, R43 | [A stranger's flood got honest peers dropped](bugs/flood-got-peers-dropped.md) |
-| R111 | [An exodus took two versions to drop](bugs/an-exodus-took-two-versions.md) |
 | R17, D62 | [Lying members crowded applicants out of the ballots](bugs/liars-crowded-out-applicants.md) |
 | S1, K2, P1 | [A saved report was lost with its probes](bugs/a-report-was-lost-with-its-probes.md) |
-| S3, P6 | [Holders did not meet when a home failed](bugs/holders-did-not-meet-when-a-home-failed.md) |
 | S5 | [A holder that was crowded out of its home was told `saved`, and never counted](bugs/a-crowded-out-holder-was-never-counted.md) |
 
 | | Fixed |
@@ -241,6 +220,10 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | A26 | [Short pauses hid a long one](bugs/short-pauses-hid-a-long-one.md) |
 | A27 | [Both halves of a split denied each other's listings](bugs/both-halves-of-a-split-denied-each-others-listings.md) |
 | A29, A35 | [The halves of a split that was chosen from the roster denied each other's listings](bugs/the-halves-of-a-chosen-split-deny-each-others-listings.md) |
+| A40, P40 | [One liar can raise the census](bugs/one-liar-raises-the-census.md) |
+| A61 to A66 | [Liars disturbed the gathering of votes for heads](bugs/liars-disturbed-the-gathering-of-votes.md) |
+| A67 | [A report skipped one member of a small home](bugs/a-report-skipped-one-member-of-a-small-home.md) |
+| A111 | [Dawdlers multiplied updates on full machines](bugs/dawdlers-multiplied-updates.md) |
 | D1, S13 | [`wait=saved` said `saved` of a report that no member had](bugs/saved-without-receipts.md) |
 | D2 | [Lying neighbours made a node stale with TLS KeyUpdate records](bugs/key-updates.md) |
 | D4 | [One failed write of a roster lost reports that were on disk, and saved](bugs/roster-write-loses-reports.md) |
@@ -294,6 +277,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | D81 | [Three texts misled an operator](bugs/three-texts-misled.md) |
 | D83 | [`join --address` raced a running node's return, and reported success](bugs/join-raced-a-running-nodes-return.md) |
 | D90 | [A gateway's full queue dropped keys without a word](bugs/a-gateways-full-queue-was-silent.md) |
+| D91 | [Liars stretched the fetch that mail waits for](bugs/liars-stretch-the-fetch-that-mail-waits-for.md) |
 | D92, D93 | [A gateway lost mail after a pause, if its node had no epoch or served another gateway too](bugs/a-gateway-overran-a-node-with-no-epoch.md) |
 | D94 | [A pause of over two minutes closed connections with mail in them](bugs/a-long-pause-closed-connections-with-mail-in-them.md) |
 | D95, D96 | [`doctor` and `authority status` named the wrong cure](bugs/two-tools-named-the-wrong-cure.md) |
@@ -312,6 +296,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | K39 | [A node denied a saved report in the last seconds of its life](bugs/a-report-expired-before-its-epoch-did.md) |
 | L1 | [Lying jurors had 30 empty updates certified a second](bugs/liars-had-empty-updates-certified.md) |
 | L2, P13 | [A slow peer wasted its catching up](bugs/a-slow-peer-wasted-its-catching-up.md) |
+| L3 | [Late batches multiplied, and the network stayed down](bugs/late-batches-multiplied.md) |
 | L4 | [After ten times the capacity, new mail waited behind the old](bugs/new-mail-waits-after-an-overload.md) |
 | L10 | [A small flood kept a campaign of large relays from being proved](bugs/a-flood-hid-large-relays-campaigns.md) |
 | L11, L12 | [Liars filled the memory that was left for honest holders](bugs/liars-filled-the-memory-that-was-left.md) |
@@ -328,7 +313,9 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L42 | [A recount that was put off held up larger ones, and the next epoch's entry](bugs/a-recount-that-was-put-off-held-up-more.md) |
 | L43 | [A later restart excused stale peers in the checker](bugs/a-later-restart-excused-stale-peers.md) |
 | L44 | [The old regression seeds guarded nothing](bugs/old-seeds-guarded-nothing.md) |
+| L45 | [Batches kept a slow disk behind](bugs/batches-kept-a-slow-disk-behind.md) |
 | L46 | [A seed with a restart did not replay exactly](bugs/a-seed-with-a-restart-did-not-replay.md) |
+| L47 | [A long list took over ten seconds to fetch](bugs/a-long-list-took-over-ten-seconds-to-fetch.md) |
 | L48 | [A member put last what its mates left to it](bugs/a-member-dropped-what-its-mates-left-to-it.md) |
 | L53 | [The lab's checker counted a holder that had just been wiped](bugs/the-checker-counted-a-wiped-holder.md) |
 | L60 | [Writing a new roster stopped the ticks, and so made nodes stale](bugs/writing-a-roster-stopped-the-ticks.md) |
@@ -336,6 +323,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L62 | [The test of roster changes asked for a recount before it was due](bugs/a-test-asked-for-a-recount-too-soon.md) |
 | L70 | [The growth test failed in CI while other heavy tests ran](bugs/the-growth-test-failed-in-ci.md) |
 | L100 | [A tick waited for a line of the log](bugs/a-tick-waited-for-the-log.md) |
+| L110 | [Heads multiplied on starved machines](bugs/heads-multiplied-on-starved-machines.md) |
 | M1 | [The program decoded each body twice](bugs/bodies-decoded-twice.md) |
 | M2 | [Behind Exim, any text could pass as a known sender's](bugs/exim-long-header-forgery.md) |
 | M3 | [Any sender could match `recipient abuse@*`](bugs/recipient-entry-matched-by-anyone.md) |
@@ -358,6 +346,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M21 | [Unrelated letters with a sloppy `Content-Type` shared keys](bugs/sloppy-mime-joined-letters.md) |
 | M22 | [After a short outage, nothing was counted or flagged through Unbound for twelve minutes](bugs/unbound-gave-up-on-the-node.md) |
 | M23, M24, M25 | [MIME's framing still made keys, and its first fix had two faults](bugs/mime-framing-made-keys.md) |
+| M26, M41 | [Chinese names in links and addresses reached keys](bugs/names-in-links-reached-keys.md) |
 | M27 | [Behind spamass-milter, a HELO matched a `client` entry](bugs/a-helo-matched-a-client-entry.md) |
 | M28 | [A hidden element with no end tag hid the whole text](bugs/a-hidden-element-hid-the-rest.md) |
 | M29 | [A known sender that signs `Return-Path` was marked](bugs/a-signed-return-path-was-dropped.md) |
@@ -365,6 +354,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M32, M40 | [Mail that came during a pause was counted in the epoch of waking](bugs/old-mail-counted-on-waking.md) |
 | M33 | [The milter reported authenticated users' mail](bugs/own-users-mail-was-reported.md) |
 | M50, M52, M58 | [A letter was keyed as the message that it forwarded, and an unseen field hid spam](bugs/a-letter-was-keyed-as-what-it-forwarded.md) |
+| M51, M55, M57 | [One address dropped a whole Chinese paragraph, and the search for links was slow](bugs/an-address-dropped-a-paragraph.md) |
 | M53, M56 | [A paused milter reported old mail in the epoch of waking](bugs/a-paused-milter-reported-old-mail.md) |
 | M54 | [A typo brought back an allow entry that was revoked](bugs/a-typo-brought-back-a-revoked-entry.md) |
 | M60 | [What a mail program writes gave unrelated letters a key in common](bugs/a-mail-programs-words-joined-letters.md) |
@@ -381,17 +371,22 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | M83 | [A banner that was all of the HTML alternative joined letters](bugs/a-banner-as-the-html-alternative-joins-letters.md) |
 | M84 | [Unrelated Vietnamese letters shared a key](bugs/vietnamese-letters-shared-a-key.md) |
 | M85 | [The layout of a signature or a thread joined typed letters](bugs/a-signatures-layout-joined-letters.md) |
+| M86, M87 | [Polite phrases, or one line of footer, joined short letters](bugs/stock-lines-joined-short-letters.md) |
 | M89 | [The scan port marked a known sender's mail that began with an mbox's line](bugs/the-scan-port-took-a-mailbox-line-for-a-field.md) |
 | M90 | [The DNS list counted and flagged the digest of empty mail](bugs/the-dns-list-flagged-empty-mail.md) |
 | M91, M92 | [Seeding learnt from mail that Thunderbird had deleted, and took some of its files for one message](bugs/seeding-misread-thunderbirds-mbox.md) |
 | M93 | [Behind Exim, the recipes for Rspamd and SpamAssassin marked a known sender, and let a forged header pass](bugs/exim-undid-the-filters-recipes.md) |
 | M94 | [A known sender was marked while its DNS worked](bugs/a-known-sender-was-marked-while-its-dns-worked.md) |
 | M95 | [A short note was keyed by the disclaimer or the message below it](bugs/a-note-was-keyed-by-what-followed-a-rule.md) |
-| M102, M109 | [A letter above a rule was still keyed by its disclaimer](bugs/only-the-first-rule-kept-letters-apart.md) |
+| M96, M99, M114 | [The layout of a web form joined different people's enquiries](bugs/a-web-forms-layout-joined-enquiries.md) |
 | M97, M98 | [Readers saw the ninth Bcc line, and all later ones](bugs/readers-saw-the-ninth-bcc.md) |
+| M100, M101, M108 | [Pictures with a few words had no key](bugs/pictures-with-a-few-words-had-no-key.md) |
+| M102, M109 | [A letter above a rule was still keyed by its disclaimer](bugs/only-the-first-rule-kept-letters-apart.md) |
+| M103, M104 | [A footer and one common word made a key](bugs/a-footer-and-one-common-word-made-a-key.md) |
 | M105 | [An error for a repeated query beat the first one's key](bugs/a-second-querys-error-beat-the-key.md) |
 | M106 | [The scan port kept an mbox's first line if it named no sender](bugs/an-mbox-line-without-a-sender-was-kept.md) |
 | M107 | [A test's stopped milter was hung up on](bugs/a-stopped-milter-was-hung-up-on.md) |
+| M111, M112, M115, M116 | [A letter between two rules was keyed by its banner and footer, and a mail merge there had no common key](bugs/a-letter-between-two-rules-was-keyed-by-its-ends.md) |
 | M113 | [A known sender's mail starved a gateway's waiting mail](bugs/known-senders-starved-a-gateways-waiting-mail.md) |
 | M131 | [A local user could write our header](bugs/a-local-user-could-write-our-header.md) |
 | M161, M162 | [An idle allow entry stopped the node, and a planted message taught a sender](saved-files.md) |
@@ -401,6 +396,8 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | N27 | [Floods held items up in a large network](bugs/floods-held-items-up-in-a-large-network.md) |
 | N28 | [One count was over 25% out at the end of each `failures` run](bugs/a-slices-count-looked-wrong.md) |
 | N29, N81 | [A flood kept a large relay from reporting](bugs/a-flood-kept-a-large-relay-from-reporting.md) |
+| N44 | [Thin lines go stale under a flood, and are slow to recover from a split](bugs/thin-lines-go-stale-under-a-flood.md) |
+| N45, N80 | [The default sizes were too small for real mail's three keys](bugs/default-sizes-and-three-keys.md) |
 | N47 | [Lying mates made a member hold gigabytes](bugs/liars-filled-a-members-memory.md) |
 | N53 | [A node of the largest network missed its memory target](bugs/the-largest-node-misses-its-memory-target.md) |
 | N55 | [The default quota let one authority admit over a third](bugs/quota-over-a-third.md) |
@@ -409,6 +406,8 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | N82 | [Claims that came while a running node's clock was wrong never counted](bugs/a-running-node-refused-claims-under-a-wrong-clock.md) |
 | N83 | [A repeat was batched at every turn](bugs/a-repeat-is-batched-at-every-turn.md) |
 | N84 | [A short stall hurried no round](bugs/a-short-stall-hurries-no-round.md) |
+| N100 | [Listings in no summary were not fetched](bugs/listings-in-no-summary-are-not-fetched.md) |
+| N111 | [In a short epoch, a recount had no time to fail](bugs/a-recount-had-no-time-to-fail.md) |
 | P2 | [Holders were saved at different fallbacks, and the item was never listed](bugs/holders-were-saved-at-different-fallbacks.md) |
 | P3 | [A report saved at a fallback was never counted if its holder crashed](bugs/a-report-at-a-fallback-died-with-its-holder.md) |
 | P14 | [A tally that hardly anyone answered was not stale](bugs/unanswered-tally-not-stale.md) |
@@ -423,10 +422,13 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P32 | [A peer that had been outvoted could believe its list before it was synced](bugs/an-outvoted-peer-believed-its-list-before-a-sync.md) |
 | P36 | [A follower denied a listing while all its hosts said `stale`](bugs/a-follower-denied-what-its-hosts-doubted.md) |
 | P38, P39 | [A second outage did not renew a doubt](bugs/a-second-outage-did-not-renew-a-doubt.md) |
+| P60 | [A source that stamps first buries an item](bugs/a-source-that-stamps-first-buries-an-item.md) |
 | P61, P64 | [A higher count made a popular item only reported](bugs/a-higher-count-made-a-popular-item-reported.md) |
 | P62 | [The only stamp of a second source lowered a count](bugs/a-second-sources-only-stamp-lowered-a-count.md) |
 | P63 | [A denial named a bare head](bugs/a-denial-named-a-bare-head.md) |
 | P65 | [A late roster made popular what only liars had claimed](bugs/a-late-roster-made-liars-claims-popular.md) |
+| P66 | [Empty disks vouched for each other's clearings](bugs/empty-disks-vouched-for-each-others-clearings.md) |
+| P67 | [Honest mail gave way to a flood](bugs/honest-mail-gave-way-to-a-flood.md) |
 | P68 | [A resumed machine denied on an old head](bugs/a-resumed-machine-denied-on-an-old-head.md) |
 | R1 | [One lying authority of four stopped every version](bugs/hidden-lock-stopped-every-version.md) |
 | R2 | [A stranger filled an authority's memory with TLS certificates](bugs/certificates-filled-an-authority.md) |
@@ -475,7 +477,10 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | R93 | [Each vote waited for the disk four or six times, and slow disks made no version](bugs/each-vote-waited-for-the-disk-six-times.md) |
 | R94 | [Authorities that were restored with no votes vouched for each other](bugs/authorities-restored-with-no-votes-vouched-for-each-other.md) |
 | R96, R98 | [Two kills in a row made an authority take itself for a copy](bugs/two-kills-made-an-authority-seem-a-copy.md) |
+| R97 | [Setting its modes or its owner again makes an authority's folder seem a copy](bugs/setting-modes-again-makes-an-authority-seem-a-copy.md) |
+| R111 | [An exodus took two versions to drop](bugs/an-exodus-took-two-versions.md) |
 | S2 | [A stranded holder's saved report was never counted](bugs/a-stranded-holder-was-never-counted.md) |
+| S3, P6 | [Holders did not meet when a home failed](bugs/holders-did-not-meet-when-a-home-failed.md) |
 | S6 | [A busy relay with late ticks never sent the end of an epoch](bugs/late-ticks-held-a-relays-reports-back.md) |
 | S8 | [Flapping links, or much mail, stopped all of a holder's retries](bugs/probes-starved-retries.md) |
 | S9 | [Three liars emptied a tally](bugs/long-answers-emptied-a-tally.md) |
@@ -513,18 +518,12 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | T24 | [A change of source lost saved stamps of the new one](bugs/a-second-sources-stamp-was-taken-for-a-repeat.md) |
 | T25, T42 | [After the threshold was raised, the old jury listed rare items](bugs/an-old-jury-listed-under-a-raised-threshold.md) |
 | T33, T41 | [The old committees proved with reports that their jury refused](bugs/the-old-committees-proved-with-reports-that-their-jury-refused.md) |
+| T50, T51 | [A member signed fewer than it had saved, and a question came too soon](bugs/a-member-signed-fewer-than-it-had-saved.md) |
+| W1 to W3 | [Copies could leave after `saved`; a late tick starved the rest; a repeat waited for its sync](bugs/copies-could-leave-after-saved.md) |
 | | [A clock that jumped made known senders strangers](bugs/clock-jump-forgot-senders.md) |
 | | [A forkable quorum, an unchecked address, and a key that the node could not read](bugs/three-slips-in-signing-and-keys.md) |
 | | [A gateway kept its node's old id](bugs/gateway-kept-old-id.md) |
 | | [An applicant could aim an authority's probe at its private network](bugs/a-probe-could-be-aimed-inward.md) |
 | | [Another site's page could probe an API on a LAN address](bugs/other-sites-probe-the-api.md) |
 | | [Strangers could crowd a neighbour's gossip out](bugs/guests-crowd-out-gossip.md) |
-| A61 to A66 | [Liars disturbed the gathering of votes for heads](bugs/liars-disturbed-the-gathering-of-votes.md) |
-| N100 | [Listings in no summary were not fetched](bugs/listings-in-no-summary-are-not-fetched.md) |
-| D91 | [Liars stretched the fetch that mail waits for](bugs/liars-stretch-the-fetch-that-mail-waits-for.md) |
-| L47 | [A long list took over ten seconds to fetch](bugs/a-long-list-took-over-ten-seconds-to-fetch.md) |
-| A67 | [A report skipped one member of a small home](bugs/a-report-skipped-one-member-of-a-small-home.md) |
-| W1 to W3 | [Copies could leave after `saved`; a late tick starved the rest; a repeat waited for its sync](bugs/copies-could-leave-after-saved.md) |
-| N111 | [In a short epoch, a recount had no time to fail](bugs/a-recount-had-no-time-to-fail.md) |
-| A111 | [Dawdlers multiplied updates on full machines](bugs/dawdlers-multiplied-updates.md) |
 | | [A proposer starves on a full machine](bugs/a-proposer-starves-on-a-full-machine.md) |

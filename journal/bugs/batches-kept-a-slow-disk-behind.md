@@ -2,7 +2,7 @@
 
 Its test has passed since [the pace](../pace.md). What follows is from before that.
 
-**Test:** `TestTheSeedWithAWipedSlowDiskInAFlood`, in `internal/lab/sim`, is **expected to fail**.
+**Test:** `TestTheSeedWithAWipedSlowDiskInAFlood`, in `internal/lab/sim`.
 
 **How it showed.** In seed 730281 a peer with a slow disk was wiped during a flood. For as long as it fetched batches, it said "the disk is behind" about every other second: over 6 s of a minute.
 
@@ -14,3 +14,5 @@ Its test has passed since [the pace](../pace.md). What follows is from before th
 **Left to try.** Lowering the limit only for as long as that shortens syncs.
 
 **Found by** the soak.
+
+**Since then.** The test has passed from `c70611f7` on, with [the pace](../pace.md). No rule was aimed at it, and it is one seed, so the fault may only have become rarer.

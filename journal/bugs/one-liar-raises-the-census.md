@@ -1,4 +1,4 @@
-# One liar can raise the census (A40, P40, open)
+# One liar can raise the census (A40, P40)
 
 **Tests:** `TestOneLiarsCensusDoesNotLetBothSidesOfAChosenSplitVote` and `TestOneLiarsCensusDoesNotLetAMinorityVouchForOldDisks`, in `internal/lab/ambush`. Both are expected to fail.
 
