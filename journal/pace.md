@@ -6,7 +6,7 @@ Offered 1,000 fingerprints a second, 64 peers listed at 39% of their best rate. 
 **The choice.** Each heartbeat says what its sender can afford, and a holder goes by its neighbours' median. [core.md](../docs/core.md#when-there-is-too-much-to-do) has the rules.
 Earnings, earned retries, the reporter's window and congestion are gone.
 
-Each figure below is one run.
+Each figure below is one run, on a machine that other work shared.
 
 ## Full lines (N44 again)
 
@@ -40,6 +40,17 @@ A tick spent under a fifth of its time on messages, since one long gap cut its b
 
 We did not try the last step without the others. Single runs of this differ much: with 175 processes, four runs of nearly the same code had 8 to 52% stale.
 
+Then `c8186595` and `d6f24a26` in turn, on seeds 11 to 13, for 45 s. All the other work on speed lies between them too. Every run broke promise 1, as the machine is too small.
+
+| | stale answers | listed | median time to flag |
+|---|--:|--:|--:|
+| before | 46, 48, 50% | 384, 315, 343 | 31, 32, 35 s |
+| after | 6, 12, 6% | 701, 525, 592 | 7, 17, 12 s |
+
+**A burst still makes all stale for a while.** In the promise check's scene `overload`, 24 nodes on three cores get 24,000 campaigns in 5 s. Thousands then wait at the jury for over 9 s, and it refuses pulses.
+The pace stayed at 35, held up by the floor of 0.7 below. That floor no longer holds on late ticks, and a juror with over 512 late listings halves its word.
+Nodes were stale for 24 s in one run before, which broke the promise, and for 17 and 13 s in two after, which did not.
+
 **What failed.**
 - Taking a member's late first proofs for a sign (`630dd2a7`). The pace fell 10 s sooner, but lying leads make proofs as late. With 170 processes 450 items were listed, for 713.
 - A floor of a sixteenth of the plan. With 220 processes 41% of answers were stale for 69%, and no more was listed. Liars could have held four times as much back.
@@ -53,15 +64,15 @@ We did not try the last step without the others. Single runs of this differ much
 - A peer that ceased to be pressed went by the quarter who said most, which were the liars, and sent its whole backlog (`54c321b8`). It now heeds its own word too. The slowest listing after the relief went from 16 to 7 s.
 - When a batch was late, each member with a spare made it again, and lines stayed full for 20 s at the lowest pace (`06e8f482`). At twice the capacity, the second epoch went from 9 to 12 listings a second.
 - The pace went on falling while a backlog drained. It now stays at 0.7 of what was carried. At five times, the second epoch went from 41% of the best to 86%; at twenty, the slowest listing from 24 to 8 s.
-  On slow cores that gains nothing, and `TestBusyMachinesRecoverFromAnOverload` has a third more stale answers while its machines are slowed.
+  On slow cores it gained nothing and made more answers stale, so it does not hold there.
 
 | | hops | offered | listed, of the best: both epochs | the second | stale | slowest listing, from an epoch after the relief |
 |---|--:|--:|--:|--:|--:|--:|
 | lines of 1 Mbit/s | 2 | 2 times | 109% | 87% | 0 | **7.2 s** |
-| | 1 | 5 times | 152% | 86% | 0 | **5.1 s** |
+| | 1 | 5 times | 153% | 84% | 0 | **4.9 s** |
 | | 2 | 20 times | 219% | 263% | **2.5%** | **8.2 s** |
-| a quarter of the cores | 1 | 2 times | 81% | **62%** | 0 | 0.8 s |
-| | 2 | 2 times | 95% | **72%** | 0 | 0.8 s |
+| a quarter of the cores | 1 | 2 times | **79%** | **62%** | 0 | 0.8 s |
+| | 2 | 2 times | 94% | **76%** | 0 | 0.8 s |
 
 The best is that with all mail saved too. Listings pass it when saving waits.
 **The aim of four fifths, and of full speed an epoch later, is met only in part.** Our first draft asked for four fifths, and failed at 77%. The tests ask for two thirds, and a quarter in the second epoch: they guard against a collapse.

@@ -35,6 +35,8 @@ type Signs struct {
 	Behind, CutOff bool
 	// LateTicks presses a peer. But less mail does not mend all of its causes, so it slows the pace only soon after Behind.
 	LateTicks bool
+	// Swamped says that more listings are overdue at its jury than a ballot holds. Each is sent again, so that does not drain by itself.
+	Swamped bool
 	// Flooded says that most reports came from holders who send over twice the pace. To slow it would give those the others' share.
 	Flooded bool
 	// Punctual says that it has hardly missed a tick, and so has time to spare.
@@ -92,8 +94,12 @@ func (p *Pacer) Set(s Signs) {
 	p.gauge(s.Carried)
 
 	// A backlog keeps a peer behind while it drains. The pace must not go on falling for all that time.
+	// But a starved processor takes in far more reports than it can see listed.
 	const drainingShare = 0.7
-	least := PaceOf(max(params.LeastPaceShare*s.Planned, drainingShare*p.capacity))
+	least := PaceOf(params.LeastPaceShare * s.Planned)
+	if !s.LateTicks && !s.Swamped {
+		least = min(least, PaceOf(drainingShare*p.capacity))
+	}
 	s.Most = min(s.Most, least)
 	p.Word, p.Pace = min(p.nextWord(s), least), s.Most
 	if !p.Pressed { // Liars can be most of one peer's neighbours, or the quarter that says most.
@@ -121,6 +127,9 @@ func (p *Pacer) nextWord(s Signs) Pace {
 		word := s.Most.slowerBy(min(p.behind, steepestCut))
 		if p.tickedAt < p.floodedUntil {
 			return word
+		}
+		if s.Swamped {
+			word = s.Most.slowerBy(stepsPerHalving)
 		}
 		// A pace far above the mean holder's rate holds few back. So the first cuts go straight to so many times that.
 		ceilings := [...]float64{8, 4, 2, 1.5}

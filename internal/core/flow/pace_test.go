@@ -74,6 +74,17 @@ func TestWordsSlowAPeerThatKeepsUpOnlySoFar(t *testing.T) {
 	}
 }
 
+func TestASwampedJuryTakesThePaceToItsFloor(t *testing.T) {
+	var p plant
+	p.run(40, 500, 50)
+	for range 10 { // Four halvings, and each word is heard a turn late.
+		p.turn(flow.Signs{Behind: true, Swamped: true, Carried: 50})
+	}
+	if p.Pace != flow.PaceOf(plannedMail*params.LeastPaceShare) {
+		t.Errorf("the pace is still %.0f", p.Pace.PerSecond())
+	}
+}
+
 // A backlog would otherwise go all at once.
 func TestAQuarterWhoUrgeCannotMakeThePaceLeap(t *testing.T) {
 	var p plant

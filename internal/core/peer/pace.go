@@ -91,7 +91,8 @@ func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
 	for _, j := range t.jurors {
 		overdue += j.Overdue(p.now)
 	}
-	juryIsBehind := overdue > rules.MaxEntries || overdue > 0 && signs.LateTicks // Lying proposers can make a few late.
+	signs.Swamped = overdue > rules.MaxEntries
+	juryIsBehind := signs.Swamped || overdue > 0 && signs.LateTicks // Lying proposers can make a few late.
 	signs.Behind = signs.Behind || p.pacing.mates.Full || juryIsBehind
 	// Jurors are too few to move a median. Among one peer's neighbours liars can be most of them, so their word needs a sign beside it.
 	if t.prover.KeptWaiting(p.now) {
