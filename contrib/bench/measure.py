@@ -27,6 +27,7 @@ from typing import Any
 
 import stacks
 
+OWN_BIN = Path(__file__).resolve().parents[2] / "bin"
 ROLES = ("ordinary", "juror", "liar", "lab")
 # MARGIN_S keeps the measurement inside its epoch.
 MARGIN_S = 1.0
@@ -64,7 +65,7 @@ def read_node(pid: int) -> Reading | None:
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(f"http://{api}/v1/status", timeout=3) as answer:
             status = json.load(answer)
         return Reading("liar" if "liar" in command else "ordinary", time.monotonic(), cpu_seconds(pid), status["counters"], status)
-    except (OSError, ValueError):
+    except (OSError, ValueError, KeyError):
         return None
 
 
@@ -93,7 +94,7 @@ def describe_roles(before: dict[int, Reading], after: dict[int, Reading]) -> str
     for role in ROLES:
         count, r = rates(before, after, role)
         if count:
-            frames = f" {r['link_received_frames']:.0f}/{r['link_sent_frames']:.0f}f" if "link_sent_frames" in r else ""
+            frames = f" {r.get('link_received_frames', 0):.0f}/{r['link_sent_frames']:.0f}f" if "link_sent_frames" in r else ""
             parts.append(f"{count} {role} {100 * r['cpu']:.2f}%{frames}")
     busiest = max((r.cpu_s - before[pid].cpu_s) / (r.at - before[pid].at) for pid, r in after.items() if r.status and pid in before)
     return "; ".join(parts + [f"busiest {100 * busiest:.0f}%"])
@@ -150,7 +151,7 @@ def watch(lab: int, begins: float, ends: float, samples: Path | None) -> tuple[d
 def play(options: argparse.Namespace, folder: Path) -> int:
     tallylab, trace, samples = options.bin / "tallylab", folder / "trace", folder / "perf.data"
     with trace.open("w") as lines:
-        subprocess.run([tallylab, "trace", *options.trace], stdout=lines, check=True)
+        subprocess.run([OWN_BIN / "tallylab", "trace", *options.trace], stdout=lines, check=True)
     with trace.open() as lines:
         header = json.loads(lines.readline())
     before: dict[int, Reading] = {}
@@ -178,7 +179,7 @@ def play(options: argparse.Namespace, folder: Path) -> int:
     if len(before) > 1 and len(after) > 1:
         print(describe_roles(before, after))
         print(f"as the epoch began: {describe_strain(before)}; as it ended: {describe_strain(after)}")
-    if options.kinds:
+    if options.kinds and after:
         print(describe_kinds(before, after))
     if after and options.profile:
         profile = stacks.Profile(samples, PROFILE_S, {pid: r.role for pid, r in after.items()})
@@ -189,7 +190,7 @@ def play(options: argparse.Namespace, folder: Path) -> int:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--bin", type=Path, default=Path("bin"), help="the folder with both programs")
+    parser.add_argument("--bin", type=Path, default=OWN_BIN, help="the folder with another commit's programs, which then play this one's trace")
     parser.add_argument("--no-audit", action="store_true", help="stop before the audit; promise 3 is then unchecked, and the exit code judges nothing")
     parser.add_argument("--kinds", action="store_true", help="show the bytes that honest peers receive, by kind of message")
     parser.add_argument("--verbose", action="store_true", help="show all that the lab prints")
