@@ -25,9 +25,69 @@ One run each, of `siege` for two epochs. Those from `c8186595` on had epochs of 
 | the same, at `--rate 2` | 1,000 | 20, 52 | 3.4%, 3.2% | 97%, 98% | every item late |
 | `35b5514f` | 440 | 4.3 | 6.9% | 88% | |
 | `6eb8f416` | 440 | 2.5 | 6.7% | 84% | |
+| `3259d656` | 520 | 34 | 6.1% | 95% | 997 of 2,141 items late; the host took 125 s |
+| the same, with `SCHED_BATCH` | 520 | 29 | 6.1% | 93% | 45 late; 103 s |
+| | 600 | 48 | 5.6% | 96% | 2,296 of 2,673 late |
+| and at `--rate 2` | 1,000 | 7.8 | 3.3% | 93% | none late; 14 peers stale for too long |
+| `c27fd2c1` with timing lines: the narrow jury | 480 | 1.8 | 5.6% | 76% | |
+| | 540 | 14 | 5.8% | 88% | 10 stale |
+| and at `--rate 3` | 1,000 | 41 | 3.4% | 94% | every item late |
+| `201b33e6` | 540 | 11 | 5.7% | 87% | no violation |
+| | 620 | 35 | 5.3% | 93% | 928 of 2,795 late |
+| | 1,000 | 74 | 3.4% | 99% | three epochs; every item late |
+| `a045d1cc` | 540 | 11 | 5.7% | 88% | 2 stale |
+| `734167c1` | 600 | 33 | 5.6% | 96% | 709 of 2,498 late |
+| | 520 | 59 | 4.4% | 97% | every item late; the host took 756 s, ten cores |
+| `3e79ccca` | 440 | 3.9 | 6.0% | 80% | no violation; the host took 128 s |
+| `929f056c` | 600 | 52 | 5.4% | 96% | 2,438 of 2,461 late; 76 s |
 
 **A seventh of the mail already fills the machine at 1,000.** So what does not shrink with the mail decides: certificates, frames, rounds and the liars' flood.
 Syncs starve first, and nodes say that their disks are behind. Then their lists grow old.
+
+**A full machine still collapses.** Each process costs about 15% more at 540 peers than at 480, so the edge is sharp. Beyond it the pace falls, to 3 a second at 1,000, but the jury gets no relief:
+first proofs take 45 to 73 kB/s where they took 9, updates fall from over four a second to about one, and nearly every node says `stale`.
+
+Other workloads, with epochs of 15 s. The last column is how long the host kept the cores waiting.
+
+| commit | workload | peers | flag p99 (s) | violations | host (s) |
+|---|---|--:|--:|---|--:|
+| `a045d1cc` | `churn`, three epochs | 460 | 2.9 | none | 63 |
+| `734167c1` | `hostile` | 260 | 6.6 | none | 1 |
+| `b401a3a2` | `cunning`, three epochs | 400 | 47 | 513 listed, 339 count, 9 stale | 50 |
+| `3e79ccca` | | 300 | 1.4 | none | 32 |
+| `929f056c` | | 400 | 25 | 1 listed, 1 stale | 176 |
+| `a045d1cc` | `siege --rate 50` | 200 | 1.8 | none | 104 |
+| `a045d1cc` and a try at sparing a slow jury, since removed | | 230 | 1.6 | none | 1 |
+| `3e79ccca` | | 260 | 7.6 | 1 stale | 33 |
+| `b401a3a2` | `siege --scheme claim` | 170 | 43 | 497 listed, 50 count, 85 stale | 24 |
+| `a045d1cc` and that try | | 110 | 2.5 | none | 0 |
+| `929f056c` | | 120 | 23 | 2 count | 141 |
+
+The first run of `cunning` found A111: under `dawdle` each peer checked 25 updates a second, and not four. The simulator, with 130 peers and little mail, had kept every promise.
+
+## Where the time goes
+
+Hundredths of a per cent of a core, among 540 at `201b33e6`, by `contrib/bench/measure.py`. The machine was full.
+
+| | all | protocol logic | Ed25519 | BLS | allocating, collecting | sending | maps | hashing | disk |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| an ordinary peer | 560 | 138 | 100 | 81 | 55 | 37 | 24 | 19 | 27 |
+| a juror | 754 | 180 | 175 | 84 | 81 | 41 | 42 | 29 | not read |
+
+No function has a tenth of an ordinary peer's time. The largest are the checks of reports as they come (46) and as they are used (28), writing frames (38), and receipts (27).
+**The roofline has no line for logic, allocation or maps, and those alone are 2.2% of a core.**
+
+## Beside the first version
+
+`siege --nodes 480 --epochs 2`, in turn, with no audit. Each cell has `9e44b6b`, and then `77118c08`.
+
+| seed | flag p99 (s) | violations | `stale_share` |
+|---|--:|---|--:|
+| 4101 | 75, 8.4 | 1,495, and 2 | 0.37, 0.001 |
+| 4102 | 72, 2.3 | 1,385, and none | 0.38, 0 |
+| 4103 | 73, 1.8 | 1,453, and none | 0.37, 0 |
+
+The two were peers that stayed stale for too long. So 480 is the edge, and we publish 440.
 
 ## The machine's settings
 
@@ -41,6 +101,7 @@ The same trace of 440 peers, at `35b5514f` or `6eb8f416`, which differ only in t
 | folders in memory, only to see what syncs cost | 5.9% | 1.6 |
 
 The host kept the first row's cores waiting for 14 s in all, and the others' for about 2 s. With more garbage, page faults took what the collector had saved.
+We also tried slices of 20 ms, among 520 and 600. Syncs then starved, at under one a second, and both runs were worse.
 
 ## The liars' own cost
 
