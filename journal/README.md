@@ -157,6 +157,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 |---|---|
 | A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
+| L111 | [A proposer starves on a full machine](bugs/a-proposer-starves-on-a-full-machine.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
 | M120 | [A wrapping with no letter in it can be marked](bugs/a-wrapping-with-no-letter-can-be-marked.md) |
 | M130, M132, M160 | [One person's unsigned mail was marked](bugs/one-persons-unsigned-mail-was-marked.md) |
@@ -526,4 +527,3 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | [An applicant could aim an authority's probe at its private network](bugs/a-probe-could-be-aimed-inward.md) |
 | | [Another site's page could probe an API on a LAN address](bugs/other-sites-probe-the-api.md) |
 | | [Strangers could crowd a neighbour's gossip out](bugs/guests-crowd-out-gossip.md) |
-| | [A proposer starves on a full machine](bugs/a-proposer-starves-on-a-full-machine.md) |

@@ -1,6 +1,6 @@
-# A proposer starves on a full machine
+# A proposer starves on a full machine (L111)
 
-**Open.** It costs time and makes nodes `stale`, and gives no wrong answer.
+**Open.** Nodes say `stale`, and items whose epochs close meanwhile are never listed. No node denies one that is. `TestAFullMachineStaysCurrent`, in `internal/lab/sim`, is **expected to fail**. We traced it in a larger run:
 
     tallylab trace siege --nodes 440 --epochs 3 --epoch 15s --seed 77 | tallylab sim - --calm --per-machine 440 --cores 32 --speed 0.32
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -48,6 +49,24 @@ func TestAQuarterOfTheCoresGoOnListingWhileLiarsMisstateThePace(t *testing.T) {
 		surge{hops: 1, lie: trace.Throttle, rate: 2 * capacity, cpu: 0.25},
 		surge{hops: 2, lie: trace.Urge, rate: 2 * capacity, cpu: 0.25},
 	)
+}
+
+// One machine has far too few cores for its peers. The mail should wait, and the peers stay current.
+func TestAFullMachineStaysCurrent(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes minutes")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "L111", `of the answers were stale`) {
+		return
+	}
+	const nodes = 130
+	hs := newHardship(t, "siege", workload.Options{Nodes: nodes, Epoch: 15 * time.Second, Epochs: 3})
+	hs.header.PerMachine, hs.header.Limits = nodes, trace.Limits{Cores: 8, Speed: 0.18}
+	hs.header.Overload = &trace.Overload{From: 0.1, To: hs.header.Length().Seconds()}
+	if _, summary := hs.recordCalm(t); summary.StaleShare > 0.05 {
+		t.Errorf("%.3f of the answers were stale", summary.StaleShare)
+	}
 }
 
 // playSurges guards against a collapse: journal/pace.md has how far the aim of four fifths is met.
