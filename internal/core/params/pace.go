@@ -7,7 +7,7 @@ const (
 	// TopPace is the most reports that a holder sends in a second. It leaves room for a retry of each that it takes.
 	TopPace = 2 * MailPerSecond
 	// LeastPaceShare of the planned mail goes however pressed a network is.
-	LeastPaceShare = 1.0 / 32
+	LeastPaceShare = 0.25
 	// PaceEvery is how often a peer sets its pace. An idle link brings a word no oftener.
 	PaceEvery = Heartbeat
 	// PressedFor is for how long a peer stays pressed after the last sign of it.
