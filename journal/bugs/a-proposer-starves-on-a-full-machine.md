@@ -18,4 +18,15 @@ Items wait over 9 s, so jurors refuse pulses, as they should. The stand-by is th
 
 Among 600 real processes, first proofs then took 50 kB/s, three times as much as with room. Members of the home and the twin send each again.
 
-**Left to try.** Have a pressed member repeat only a share of its proofs. Send proposals and gather votes through the jury's committees, as heads are, so that a proposer needs no more frames than any juror.
+**A second cause is the pace's floor,** a quarter of the planned mail. The test's machine carries half a fingerprint a second from each peer with 0.4% of the answers stale, and at that floor of 3.5 lists 266 items late.
+On its trace, one simulated run each:
+
+| share of stale answers, and items listed late | at the test's speed, 0.18 | at 0.24 |
+|---|--:|--:|
+| as it is | 0.48, 1,127 | 0.045, 779 |
+| a floor of a thirty-second (`e6894a4c`) | 0.09, 1,084 | 0.019, 829 |
+| that, and a pressed member repeats a proof after 4.5 s at the soonest (`a3d1d480`) | 0.09, 1,126 | 0.019, 829 |
+
+Neither is kept. No more is listed in time, and the floor is what bounds how much mail liars can have held back.
+
+**Left to try.** A lower floor only for a peer whose own ticks are late. Send proposals and gather votes through the jury's committees, as heads are, so that a proposer needs no more frames than any juror.
