@@ -23,13 +23,14 @@ Every run is here, the failing ones too. "Busy" is the share of a scene's cores 
 | 13 | 27b26246 | 7 scenes | 610912 | 56-90% | **exit 1:** `slow_upgrade` and `frozen` (`available`; `prompt` 5 times), while other work held syncs up for over 3 s; `starved_flood` (`available`, 1 of 16: P22) | P8, P11, P12 |
 | 14 | 051ece48 | 48 scenes | 610913 | 9-90% | **exit 1:** `overload` (`listed` 5 of 61, `count` 3 of 56, `available` at all 24); `held_home` (`prompt`, 4 of 6,756). See below | P8, P11, P12, P16 |
 | 15 | f02a1a5f | `overload`, three times | 610921 to 610923 | 80-89% | held, with little to spare | P12 |
+| 16 | af9dab0f, whose node is that of 7e3f8715 | **all 67 scenes**, on 24 quiet cores | 610930 | 4-64% | **held,** in 3.7 million cases; each of the 46 rules caught its planted lie. Exit 2 | P8, P11, P12, P16 |
 
 ## What broke, and why
 
 No run gave a wrong answer by the documents, but for K40. These cost time:
 
 - **`overload` (run 14) recovered late.** Every node was stale from 30 s to 54 s, where recovery is owed by 37.5 s, and some mail of that time was never listed. In run 15 they were stale from 30 s to between 45 and 50 s, which the rule just excuses.
-  Heads stayed fresh, so it is pulses that stop. We infer that jurors are stuck on the backlog that the epoch hands over. Letting them bear it longer (fb017bbb) would also let liars hide a stall for longer. **This is open.**
+  Heads stayed fresh, so it is pulses that stop. We infer that jurors are stuck on the backlog that the epoch hands over. Letting them bear it longer (fb017bbb) would also let liars hide a stall for longer. The pace now halves while a jury is swamped, and the scene held in run 16, on idler cores. **This is open.**
 - **`prompt` (runs 10 and 14).** Each slow lookup went to a node that had just started, and took under 3 s. A node listens before it has [written its past listings](bugs/crash-forgets-listings.md), and answers only after. Several such nodes went on in the same instant, so we blame the shared disk.
 - **`rollback` (runs 2 and 10).** After the power cut, nodes flagged but doubted until 6 to 9.5 s after the last came back. The documents allow 10 s. The rule is stricter, since that scene declares no doubt, and we have left it so.
 - **`halves` (run 10).** One node of 48 was current only 19 s after the heal, on full cores.
