@@ -5,7 +5,7 @@ All are of real processes on a virtual machine of 32 EPYC cores that ran nothing
 
 ## The roofline
 
-The machine holds up until it is about 85% busy, and the lab needs two cores. That leaves 25 for 667 honest peers and 333 liars: 2.8% of a core for each, if a liar costs two thirds of that.
+The machine holds up until it is about 85% busy, and we allow the lab two cores. That leaves 25 for 667 honest peers and 333 liars: 2.8% of a core for each, if a liar costs two thirds of that.
 By arithmetic, an honest peer could do with 1.4%: pairings 0.35, Ed25519 0.43, waking 0.38, frames 0.16 and syncs 0.08.
 
 ## Runs on the way
@@ -87,7 +87,7 @@ No function has a tenth of an ordinary peer's time. The largest are the checks o
 | 4102 | 72, 2.3 | 1,385, and none | 0.38, 0 |
 | 4103 | 73, 1.8 | 1,453, and none | 0.37, 0 |
 
-The two were peers that stayed stale for too long. So 480 is the edge, and we publish 440.
+The two were peers that stayed stale for too long. So 480 is the edge, and [we publish 440](../docs/performance.md). In those runs, of `7e3f8715` and `958722a`, the host took 1 to 18 s.
 
 ## The machine's settings
 
@@ -105,7 +105,7 @@ We also tried slices of 20 ms, among 520 and 600. Syncs then starved, at under o
 
 ## The liars' own cost
 
-We wanted a liar under 1% of a core, with the same traffic reaching honest peers. **It went from 4.1% to 3.7%** among 440 (`6eb8f416`; in another pair of runs, from 4.8% to 4.0%).
+We wanted a liar under 1% of a core, with the same traffic reaching honest peers. **It went from 4.1% to 3.7%** among 440 (`6eb8f416`, one pair of runs; in another, from 4.8% to 4.0%).
 A liar already checked no signature and synced nothing. Its links alone take 0.75%, and most of the rest is its honest core, which makes the shares, batches, proofs and votes that honest peers must handle.
 
 | change | outcome |
@@ -130,4 +130,4 @@ Messages from liars to honest peers, among 130 in a scene with `bury` and `flood
 | gossip | 359,949; 17,975 | 361,209; 18,068 |
 | heartbeats | 229,429; 3,185 | 229,430; 3,185 |
 
-The lab itself takes 0.9 cores among 440: a quarter for HTTP, and a sixth for stamps. Cutting a sixth of that would gain half a per cent of the machine, so we left it. **Its target, one core among 1,000, is missed.**
+The lab itself takes 0.9 cores among 440, and 1.1 among 1,000 that list next to nothing: a quarter for HTTP, and a sixth for stamps. Cutting a sixth of that would gain half a per cent of the machine, so we left it. **Its target, one core among 1,000, is missed.**
