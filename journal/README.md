@@ -527,3 +527,4 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | | [An applicant could aim an authority's probe at its private network](bugs/a-probe-could-be-aimed-inward.md) |
 | | [Another site's page could probe an API on a LAN address](bugs/other-sites-probe-the-api.md) |
 | | [Strangers could crowd a neighbour's gossip out](bugs/guests-crowd-out-gossip.md) |
+| | [Two answers came a moment too soon](bugs/two-answers-came-a-moment-too-soon.md) |

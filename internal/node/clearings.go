@@ -25,6 +25,7 @@ type withClearings struct {
 	// versions are the one in force and the latest, as the book was last told. changes is the book's count, as the store was.
 	versions [2]uint64
 	changes  uint64
+	epoch    uint64 // at the last tick
 }
 
 func (n *node) addClearings(m peer.Machine, now clock.Time) peer.Machine {
@@ -34,7 +35,7 @@ func (n *node) addClearings(m peer.Machine, now clock.Time) peer.Machine {
 	n.local.Clearings, n.local.Pleas = book, store
 	exchange := clearing.NewExchange(network, book)
 	exchange.Intact, exchange.Follows = store.Intact(n.lostData), !n.role.member
-	return &withClearings{Machine: m, genesis: g, book: book, exchange: exchange, store: store}
+	return &withClearings{Machine: m, genesis: g, book: book, exchange: exchange, store: store, epoch: g.EpochAt(now.Wall)}
 }
 
 // Signer is [pleas.Node.Signer].
@@ -68,14 +69,25 @@ func (c *withClearings) Receive(now clock.Time, from roster.ID, frame []byte) er
 	return c.Machine.Receive(now, from, frame)
 }
 
-func (c *withClearings) Tick(now clock.Time) peer.Effects {
-	wasStale := c.Machine.Standing().Stale(now) != ""
-	fx := c.Machine.Tick(now)
-	inForce := peer.RosterAt(c, c.genesis.EpochAt(now.Wall))
+// AddRoster gives the version's signers their voices before it is acknowledged.
+func (c *withClearings) AddRoster(r *roster.Roster) error {
+	defer c.followRosters()
+	return c.Machine.AddRoster(r)
+}
+
+func (c *withClearings) followRosters() {
+	inForce := peer.RosterAt(c, c.epoch)
 	if versions := [2]uint64{inForce.Version, c.Roster(0).Version}; versions != c.versions {
 		c.versions = versions
 		c.book.SetVoices(clearing.NewVoices(c.genesis, c.Chain(), inForce))
 	}
+}
+
+func (c *withClearings) Tick(now clock.Time) peer.Effects {
+	wasStale := c.Machine.Standing().Stale(now) != ""
+	fx := c.Machine.Tick(now)
+	c.epoch = c.genesis.EpochAt(now.Wall)
+	c.followRosters()
 	if fx.Links != nil {
 		c.exchange.SetNeighbours(now.Mono, c.Status(now).Neighbours)
 	}
