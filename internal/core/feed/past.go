@@ -147,10 +147,13 @@ func (b Book) Past(head rules.Proposal) []rules.Ref {
 // Continues says whether a head that Holds has the right past, from a parent as late as any that has been held since some time.
 // It insists on none that a later version has superseded, as others may dispute that.
 func (b Book) Continues(since time.Duration, head rules.Proposal) bool {
+	parent := b.parentOf(head)
+	if parent == nil { // That would be a break. As a short epoch begins, no head that could be a parent has been held for so long.
+		since += params.SoonerParent
+	}
 	owed := newest(b.parents, head.Epoch, func(r *record) bool {
 		return b.due(r, head.Epoch, since) && !b.superseded(r.name.Period, r.jury)
 	})
-	parent := b.parentOf(head)
 	if owed != nil && (parent == nil || parent.time.Before(owed.time)) {
 		return false
 	}

@@ -10,28 +10,12 @@ import (
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// A node that has just come back can have a note before the summaries that prove it. They are given a moment to follow.
-const (
-	proofTries = 12
-	proofPause = 250 * time.Millisecond
-)
-
 // memory proves the past listing that a lookup would give.
 func (s *server) memory(r *http.Request) (any, error) {
 	item, err := s.pathItem(r)
 	if err != nil {
 		return nil, err
 	}
-	for try := 1; ; try++ {
-		proof, unproved, err := s.proveMemory(item)
-		if !unproved || try == proofTries || r.Context().Err() != nil {
-			return proof, err
-		}
-		time.Sleep(proofPause)
-	}
-}
-
-func (s *server) proveMemory(item evidence.Item) (_ any, unproved bool, _ error) {
 	own, now := s.node.Standing()
 	standing := answer.Standing(own, now)
 	var head rules.Update
@@ -49,10 +33,10 @@ func (s *server) proveMemory(item evidence.Item) (_ any, unproved bool, _ error)
 		began := s.genesis.StartOf(epoch)
 		if proof, found := s.local.Past.Prove(name, epoch, began, head); found {
 			entry := rules.Entry{Item: item, Count: proof.Note.Count, CountedIn: epoch}
-			return answer.MemoryCertificate(answer.HeadCertificate(standing, s.genesis.ID(), proof.Head), entry, name != item, proof.Summaries), false, nil
+			return answer.MemoryCertificate(answer.HeadCertificate(standing, s.genesis.ID(), proof.Head), entry, name != item, proof.Summaries), nil
 		}
-		return nil, true, denial{standing, refuse(http.StatusGone, "%v was listed in epoch %d, at %s, but no head that this node has leads to that; ask a node that ran at the time",
+		return nil, denial{standing, refuse(http.StatusGone, "%v was listed in epoch %d, at %s, but no head that this node has leads to that; ask a node that ran at the time",
 			item, epoch, began.UTC().Format(time.RFC3339))}
 	}
-	return nil, false, denial{standing, refuse(http.StatusNotFound, "this node remembers no listing of %v", item)}
+	return nil, denial{standing, refuse(http.StatusNotFound, "this node remembers no listing of %v", item)}
 }
