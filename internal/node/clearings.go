@@ -3,6 +3,7 @@ package node
 // This file runs clearing beside the machine, on the same links and ticks.
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -64,7 +65,7 @@ func (c *withClearings) LinkDown(now clock.Time, id roster.ID) {
 
 func (c *withClearings) Receive(now clock.Time, from roster.ID, frame []byte) error {
 	if clearing.Carries(frame) {
-		return c.exchange.Receive(now.Mono, from, frame)
+		return c.exchange.Receive(now.Mono, from, bytes.Clone(frame))
 	}
 	return c.Machine.Receive(now, from, frame)
 }

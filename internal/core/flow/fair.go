@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
@@ -21,18 +20,13 @@ func ByLength(bytes int) (seat int) { return -1 - bits.Len(uint(bytes))/2 }
 
 // Fair is a bounded queue that is fair to links, and within a link to seats.
 //
-// Invariant: once more than a little is waiting, the next item is the oldest of the sender
-// that has been served least, and an item is dropped only from the sender that has most
-// waiting. So whoever asks for less than an equal share gets all of it, and at once.
+// Invariant: the next item is the oldest of the sender that has been served least, and an item is dropped
+// only from the sender that has most waiting. So whoever asks for less than an equal share gets all of it, and at once.
 type Fair[T any] struct {
+	len      int
 	maxBytes int
-	little   int // bytes
-	// few has all the items while they are too few for their order to matter, which is nearly always.
-	few      FIFO[unsorted[T]]
-	fewBytes int
 	root     branch[T]
 	last     [2]*branch[T] // the link and seat of the last item served
-	len      int
 	dropped  uint64
 }
 
@@ -52,18 +46,11 @@ type sized[T any] struct {
 	bytes int
 }
 
-type unsorted[T any] struct {
-	sized[T]
-	from Sender
-}
-
 // Overhead is about what a message takes in a queue, besides its body.
 const Overhead = 128
 
-// NewFair returns a queue that holds so many bytes. A little is what the narrowest window lets through at once.
-func NewFair[T any](maxBytes int) *Fair[T] {
-	return &Fair[T]{maxBytes: maxBytes, little: min(params.LeastWindow, maxBytes/8)}
-}
+// NewFair returns a queue that holds so many bytes.
+func NewFair[T any](maxBytes int) *Fair[T] { return &Fair[T]{maxBytes: maxBytes} }
 
 // Len returns how many items wait.
 func (q *Fair[T]) Len() int { return q.len }
@@ -72,17 +59,12 @@ func (q *Fair[T]) Len() int { return q.len }
 func (q *Fair[T]) Dropped() uint64 { return q.dropped }
 
 // Bytes returns the size of those that wait.
-func (q *Fair[T]) Bytes() int { return q.fewBytes + q.root.bytes }
+func (q *Fair[T]) Bytes() int { return q.root.bytes }
 
 // Push adds an item of a positive size, and returns those that were dropped to make room.
 func (q *Fair[T]) Push(from Sender, item T, bytes int) (dropped []T) {
-	q.len++
-	q.few.Push(unsorted[T]{sized[T]{item, bytes}, from})
-	q.fewBytes += bytes
-	if q.root.bytes == 0 && q.fewBytes <= q.little {
-		return nil
-	}
-	q.sort()
+	q.len, q.root.bytes = q.len+1, q.root.bytes+bytes
+	q.root.enter(int(from.Link), bytes).enter(from.Seat, bytes).items.Push(sized[T]{item, bytes})
 	for q.root.bytes > q.maxBytes {
 		link := q.root.longest()
 		seat := link.longest()
@@ -92,22 +74,8 @@ func (q *Fair[T]) Push(from Sender, item T, bytes int) (dropped []T) {
 	return dropped
 }
 
-// sort gives the few items to their senders, who then take turns.
-func (q *Fair[T]) sort() {
-	for q.few.Len() > 0 {
-		u := q.few.Pop()
-		q.root.enter(int(u.from.Link), u.bytes).enter(u.from.Seat, u.bytes).items.Push(u.sized)
-	}
-	q.root.bytes, q.fewBytes = q.root.bytes+q.fewBytes, 0
-}
-
 // Pop removes the next item. There must be one. The caller then calls Charge.
 func (q *Fair[T]) Pop() T {
-	if q.few.Len() > 0 {
-		u := q.few.Pop()
-		q.len, q.fewBytes, q.last = q.len-1, q.fewBytes-u.bytes, [2]*branch[T]{}
-		return u.item
-	}
 	link := q.root.leastServed()
 	seat := link.leastServed()
 	q.last = [2]*branch[T]{link, seat}
@@ -116,11 +84,8 @@ func (q *Fair[T]) Pop() T {
 
 // Charge counts the cost of the last item against its sender.
 func (q *Fair[T]) Charge(cost int64) {
-	for _, b := range q.last {
-		if b != nil {
-			b.served += cost
-		}
-	}
+	q.last[0].served += cost
+	q.last[1].served += cost
 }
 
 func (q *Fair[T]) remove(link, seat *branch[T], s sized[T]) T {

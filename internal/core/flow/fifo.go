@@ -9,8 +9,6 @@ import (
 type FIFO[T any] struct {
 	items []T
 	head  int
-	// kept is how much room it keeps while empty, if that is over leastKept.
-	kept int
 }
 
 // Len returns how many items wait.
@@ -44,11 +42,11 @@ func (q *FIFO[T]) PopBack() T {
 
 // release frees an item's memory, and the queue's own after a burst.
 func (q *FIFO[T]) release(place *T) (item T) {
-	const leastKept = 64
+	const kept = 64
 	if item, *place = *place, item; q.Len() > 0 {
 		return item
 	}
-	if q.items, q.head = q.items[:0], 0; cap(q.items) > max(leastKept, q.kept) {
+	if q.items, q.head = q.items[:0], 0; cap(q.items) > kept {
 		q.items = nil
 	}
 	return item

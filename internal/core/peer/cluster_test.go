@@ -135,6 +135,7 @@ func (c *cluster) tick() error {
 func (c *cluster) perform(n *node, effects peer.Effects) {
 	n.rosters, n.tallies = append(n.rosters, effects.Rosters...), append(n.tallies, effects.Tallies...)
 	for _, frame := range effects.Frames {
+		frame.Bytes = slices.Clone(frame.Bytes)
 		c.flying = append(c.flying, flight{n.id, frame})
 		c.watch(flight{n.id, frame})
 	}

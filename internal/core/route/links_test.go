@@ -66,7 +66,7 @@ func (s *star) run(length time.Duration) bool {
 		for i, links := range s.links {
 			from := roster.ID(i)
 			links.Flush(clock.Time{Mono: s.now}, wire.Period{Epoch: uint64(from)}, func(to roster.ID, frame []byte) {
-				s.flying = append(s.flying, flight{from, to, s.now + s.delay(from, to), frame})
+				s.flying = append(s.flying, flight{from, to, s.now + s.delay(from, to), slices.Clone(frame)})
 			})
 		}
 	}

@@ -28,7 +28,7 @@ func (ls *Links) SendOnWheel(now clock.Time, r *Router, to roster.ID, m wire.Mes
 	ls.unwheeled.Spend(now.Mono, 1)
 	if l := ls.links[to]; l != nil && ls.unwheeled.Tokens(now.Mono) < 0 {
 		if wait := r.wait(now, l, m); wait > 0 {
-			m.Lazy, l.dueAt = true, min(l.dueAt, now.Mono+wait)
+			m.Lazy, ls.due[l.place] = true, min(ls.due[l.place], now.Mono+wait)
 			if m.Routed && m.Origin == r.self {
 				l.ownSince = min(l.ownSince, now.Mono)
 			}
@@ -59,7 +59,7 @@ func (r *Router) wait(now clock.Time, l *link, m wire.Message) time.Duration {
 func (ls *Links) Hurry(sentAt time.Duration) {
 	for _, l := range ls.up {
 		if l.ownSince <= sentAt {
-			l.dueAt = never
+			ls.due[l.place] = never
 		}
 	}
 }

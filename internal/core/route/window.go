@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -16,15 +17,13 @@ import (
 // It is shared among kinds of message by the weights of their classes, and within a kind among lengths.
 // All loud messages together have one share, of the least weight.
 type window struct {
-	size    int
-	waiting flow.Fair[parcel]
-	dropped uint64
+	// flying is the bytes that are on their way. Those that no heartbeat has followed yet are unmarked, and the rest are in flights.
+	size, flying, unmarked int
 	// fullUntil is set when an echo is slow, or a message has waited as long for room.
 	fullUntil time.Duration
-
-	// flying is the bytes that are on their way. Those that no heartbeat has followed yet are unmarked, and the rest are in flights.
-	flying, unmarked int
-	flights          flow.FIFO[flight]
+	flights   flow.FIFO[flight]
+	waiting   flow.Fair[parcel]
+	dropped   uint64
 }
 
 type parcel struct {
@@ -50,21 +49,24 @@ func newWindow() window {
 }
 
 // wireBytes is about what a message takes on the wire.
-func wireBytes(m wire.Message) int { return 16 + len(m.Body) }
+func wireBytes(m *wire.Message) int { return 16 + len(m.Body) }
 
 // admit says whether a message may go now. Otherwise it waits. Gossip always goes:
 // it is short, and comparing relies on a link to lose none of it, and to keep its order.
-func (w *window) admit(now time.Duration, m wire.Message) bool {
-	if params.ClassOf(params.QueuedAs(m)).Name == params.Gossip {
+func (w *window) admit(now time.Duration, m *wire.Message) bool {
+	if params.ClassOf(params.QueuedAs(*m)).Name == params.Gossip {
 		return true
 	}
 	if w.waiting.Len() == 0 && w.flying < w.size {
 		w.fly(m)
 		return true
 	}
-	share, _ := shareOf(m)
-	dropped := w.waiting.Push(share, parcel{m, now}, flow.Overhead+len(m.Body))
-	w.dropped += uint64(len(dropped))
+	p := parcel{*m, now}
+	if p.Routed { // Its body may only be lent.
+		p.Body = bytes.Clone(p.Body)
+	}
+	share, _ := shareOf(p.Message)
+	w.dropped += uint64(len(w.waiting.Push(share, p, flow.Overhead+len(p.Body))))
 	return false
 }
 
@@ -82,7 +84,7 @@ func (w *window) noteWait(now, waited, slow time.Duration) {
 	}
 }
 
-func (w *window) fly(m wire.Message) {
+func (w *window) fly(m *wire.Message) {
 	w.flying += wireBytes(m)
 	w.unmarked += wireBytes(m)
 }
@@ -97,8 +99,8 @@ func (w *window) release(now, slow time.Duration, send func(wire.Message)) {
 			continue
 		}
 		_, weight := shareOf(p.Message)
-		w.waiting.Charge(int64(wireBytes(p.Message) / weight))
-		w.fly(p.Message)
+		w.waiting.Charge(int64(wireBytes(&p.Message) / weight))
+		w.fly(&p.Message)
 		p.Lazy = false // Its slot may have passed.
 		send(p.Message)
 	}

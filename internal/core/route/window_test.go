@@ -80,7 +80,7 @@ func TestAFloodedLinkIsHeardAndCarriesWhatIsShort(t *testing.T) {
 		}
 		p[0].Flush(clock.Time{Mono: now}, wire.Period{}, func(_ roster.ID, frame []byte) {
 			freeAt = max(freeAt, now) + time.Duration(len(frame))*time.Second/bytesPerSecond
-			line = append(line, flight{lands: freeAt, frame: frame})
+			line = append(line, flight{lands: freeAt, frame: slices.Clone(frame)})
 		})
 		for ; len(line) > 0 && line[0].lands <= now; line = line[1:] {
 			for _, m := range p.take(now, 0, line[0].frame) {

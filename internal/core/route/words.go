@@ -43,17 +43,21 @@ func (ls *Links) Load(now time.Duration, neighbours []roster.ID) Load {
 // LatelyFull says whether a link has held messages up within params.PressedFor.
 func (ls *Links) LatelyFull(id roster.ID) bool {
 	l := ls.links[id]
-	return l != nil && l.window.fullUntil > 0 && ls.flushedAt < l.window.fullUntil+params.PressedFor
+	return l != nil && l.latelyFull(ls.flushedAt)
+}
+
+func (l *link) latelyFull(now time.Duration) bool {
+	return l.window.fullUntil > 0 && now < l.window.fullUntil+params.PressedFor
 }
 
 // spares says whether a message is kept from a neighbour whose line is full, and who can afford far less than this peer.
 // A line serves its links equally, so one long message on each would leave too little for the one that brings an update.
-func (ls *Links) spares(l *link, m wire.Message) bool {
+func (ls *Links) spares(l *link, m *wire.Message) bool {
 	const farLess = 4
-	if !ls.LatelyFull(l.peer) || farLess*l.word.PerSecond() > ls.Word.PerSecond() {
+	if !l.latelyFull(ls.flushedAt) || farLess*l.word.PerSecond() > ls.Word.PerSecond() {
 		return false
 	}
-	keepsCurrent := m.Kind == wire.Update || m.Kind == wire.Head || params.ClassOf(params.QueuedAs(m)).Name == params.Gossip
+	keepsCurrent := m.Kind == wire.Update || m.Kind == wire.Head || params.ClassOf(params.QueuedAs(*m)).Name == params.Gossip
 	return !keepsCurrent && (m.Loud || len(m.Body) > params.LongBytes)
 }
 

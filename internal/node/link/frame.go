@@ -18,7 +18,7 @@ type decoder struct {
 	frame  []byte // grows as bytes come, since a header alone costs its sender nothing
 }
 
-// feed calls emit for each message that data completes. Only a signal has a nil frame.
+// feed calls emit for each message that data completes. Only a signal has a nil frame. One that is whole in data is not copied.
 func (d *decoder) feed(data []byte, emit func(header uint32, frame []byte)) error {
 	for len(data) > 0 {
 		n := copy(d.header[d.filled:], data)
@@ -31,11 +31,11 @@ func (d *decoder) feed(data []byte, emit func(header uint32, frame []byte)) erro
 			if header > MaxFrameBytes {
 				return errMalformed
 			}
-			if d.frame == nil {
-				d.frame = []byte{}
+			if n = min(int(header)-len(d.frame), len(data)); n == int(header) {
+				d.frame, data = data[:n:n], data[n:]
+			} else {
+				d.frame, data = append(d.frame, data[:n]...), data[n:]
 			}
-			n = min(int(header)-len(d.frame), len(data))
-			d.frame, data = append(d.frame, data[:n]...), data[n:]
 			if len(d.frame) < int(header) {
 				return nil
 			}

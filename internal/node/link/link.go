@@ -117,7 +117,7 @@ const (
 type Event struct {
 	Peer  roster.ID
 	Kind  Kind
-	Frame []byte // the receiver may keep it
+	Frame []byte // the receiver's until the next Poll
 }
 
 // Stats counts what has happened since Listen.

@@ -45,6 +45,7 @@ type Mesh struct {
 	poller     poller
 	buffers    buffers
 	events     []Event // for the next Poll to deliver
+	polled     []Event // by the last
 	stats      Stats
 
 	noting sync.Mutex
@@ -167,7 +168,7 @@ func (m *Mesh) admits(c *conn) bool {
 }
 
 // Poll calls handle for all that has happened since the last Poll. handle may
-// call the mesh's other methods.
+// call the mesh's other methods. Only one Poll may run at a time.
 func (m *Mesh) Poll(handle func(Event)) {
 	for _, event := range m.advance() {
 		handle(event)
@@ -197,6 +198,7 @@ func (m *Mesh) advance() []Event {
 		m.workers.Go(m.accept)
 	}
 	now := time.Now() // Before reading, so that a pause of our own never passes for a neighbour's silence.
+	m.buffers.opened = m.buffers.opened[:0]
 	m.serveDue()
 	m.renewOne()
 	if !now.Before(m.aliveUntil) {
@@ -211,9 +213,9 @@ func (m *Mesh) advance() []Event {
 	for _, n := range m.unsettled {
 		m.settle(n, now)
 	}
-	events := m.guests.poll(m.events)
-	m.events = make([]Event, 0, len(events))
-	return events
+	clear(m.polled)
+	m.polled, m.events = m.guests.poll(m.events), m.polled[:0]
+	return m.polled
 }
 
 // serveDue visits only the links that have work, so that a quiet one costs no system call.

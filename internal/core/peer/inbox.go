@@ -1,0 +1,174 @@
+package peer
+
+// This file takes frames apart, and decides which messages are read at all, and in whose share of the inbox.
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/clock"
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// incoming is a message that waits its turn.
+type incoming struct {
+	wire.Message
+	from flow.Sender
+	came time.Duration
+}
+
+// An offence is a kind of message from a neighbour. For the kinds that peers carry without
+// checking them, it has the origin too: the liar may be anywhere on the path.
+type offence struct {
+	link, origin roster.ID
+	path         uint16 // of reports
+	kind         wire.Kind
+	// carried tells what came from peer 0 from what has no origin.
+	carried bool
+}
+
+func (in *incoming) offence() offence {
+	o := offence{kind: in.Kind, link: in.from.Link}
+	switch in.Kind {
+	case wire.Reports, wire.Retries, wire.Copies:
+		if in.Routed && !in.Detoured {
+			o.carried, o.origin, o.path = true, in.Origin, uint16(in.Path)
+		}
+	case wire.Receipt, wire.Answer, wire.Head, wire.HeadVotes:
+		o.carried, o.origin = in.Routed, in.Origin
+	}
+	return o
+}
+
+func (p *Peer) ban(o offence) {
+	p.counts.bans++
+	if !o.carried || len(p.bans) < params.MaxBans { // A liar can name every peer as an origin.
+		p.bans[o] = p.now.Mono + params.Ban
+	}
+}
+
+func (p *Peer) banned(in incoming) bool { return p.now.Mono < p.bans[in.offence()] }
+
+// Receive hears a frame's heartbeats, and leaves the rest for the tick.
+func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) (refused error) {
+	if now != p.now.Time {
+		p.advance(now)
+	}
+	short := p.links.Took(from, len(frame))
+	for messages := wire.NewReader(frame); messages.More(); {
+		encoded := messages.Sized()
+		m, err := wire.Decode(encoded)
+		if err != nil {
+			return errors.Join(messages.Err(), err, refused)
+		}
+		isShort := len(encoded) < params.ShortBytes
+		if isShort && !m.Routed && !short.Own() {
+			return p.leaveUnread(from)
+		}
+		p.counts.receivedBytes[min(m.Kind, wire.Kinds)] += uint64(len(m.Body))
+		switch in := (incoming{m, flow.Sender{Link: from}, now.Mono}); {
+		case m.Kind == wire.Heartbeat && !m.Routed:
+			refused = cmp.Or(p.hear(from, m), refused)
+		case p.banned(in), !p.admits(&in), isShort && m.Routed && !short.Carried(in.from.Seat):
+		default:
+			in.Body = p.copyOf(&m)
+			p.enqueue(in)
+		}
+	}
+	return refused
+}
+
+// leaveUnread gives up on a frame. It may have held an announcement, so the two compare anew.
+func (p *Peer) leaveUnread(from roster.ID) error {
+	p.feed.Updates.Doubt(p.now.Mono, from)
+	for t := range p.seatedTerms {
+		t.member.Batches.Doubt(p.now.Mono, from)
+	}
+	return errors.New("more short messages than a tick reads from one link")
+}
+
+// copyOf takes a body out of its frame. One that is only passed on is lent until the end of the tick, and needs no memory of its own.
+func (p *Peer) copyOf(m *wire.Message) []byte {
+	at := len(p.passing)
+	if !m.Routed || m.To == p.self || !carriedAsItIs(m.Kind) && !isFiling(m.Kind) || len(m.Body) > cap(p.passing)-at {
+		return bytes.Clone(m.Body)
+	}
+	p.passing = append(p.passing, m.Body...)
+	return p.passing[at:len(p.passing):len(p.passing)]
+}
+
+func isFiling(kind wire.Kind) bool {
+	return kind == wire.Reports || kind == wire.Retries || kind == wire.Copies
+}
+
+func carriedAsItIs(kind wire.Kind) bool {
+	switch kind {
+	case wire.Receipt, wire.Probe, wire.Missing, wire.Offer, wire.Request, wire.Question, wire.Answer:
+		return true
+	}
+	return false
+}
+
+func (p *Peer) openInbox() {
+	p.inbox, p.passing = flow.NewScheduler[incoming](), make([]byte, 0, 32<<10)
+	p.inbox.Waits = func(in *incoming) {
+		if in.Routed && in.To != p.self {
+			in.Body = bytes.Clone(in.Body)
+		}
+	}
+	p.inbox.Lost = func(in incoming) { // Whatever else is dropped is sent again by whoever needs it to arrive.
+		if set := p.setOf(in.Message); set != nil && in.Kind == wire.Announce {
+			set.Doubt(p.now.Mono, in.from.Link)
+		}
+	}
+}
+
+// admits says whether a message could honestly have come by its link, and gives a routed one its lane.
+func (p *Peer) admits(in *incoming) bool {
+	switch t := p.term(in.Version); {
+	case in.Kind == params.Carried || in.Kind >= params.Loud: // Those numbers name queues, and are no kinds on the wire.
+		return false
+	case !in.Routed:
+	case t != nil && t.seated() && t.seat.Router.Admits(in.from.Link, in.Message):
+		in.from.Seat = t.seat.Router.Lane(in.from.Link, in.Message)
+	case t != nil && !t.seated() && in.Kind == wire.Answer && in.To == p.self && in.Detoured && in.Via == in.from.Link: // See AskTally.
+		origin, _ := t.rules.Layout.Place(in.Origin)
+		in.from.Seat = origin.Seat
+	default:
+		return false
+	}
+	return true
+}
+
+// enqueue puts a message that has been admitted in the inbox.
+func (p *Peer) enqueue(in incoming) {
+	class := params.QueuedAs(in.Message)
+	switch {
+	case params.ClassOf(class).Name == params.Gossip: // It must keep its order.
+	case in.Loud:
+		in.from.Seat = int(in.Kind)
+	case in.Kind == wire.Answer && len(in.Body) < params.LongBytes: // A count must not wait behind its member's reports, or be dropped with them.
+		in.from.Seat = -1 - in.from.Seat
+	case !in.Routed:
+		in.from.Seat = flow.ByLength(len(in.Body))
+	}
+	if in.Routed && in.To != p.self && carriedAsItIs(in.Kind) {
+		class = params.Carried
+	}
+	if len(in.Body) > params.MaxCarriedBytes && (class == params.Carried || in.Kind == wire.Question || in.Kind == wire.Answer) {
+		return
+	}
+	if showsLoad(in.Message) {
+		p.pacing.intake.Came(in.from.Link)
+	}
+	share := in.from
+	if share.Link >= params.FirstGuest { // All guests together have the share of one link, since anyone can be many of them.
+		share = flow.Sender{Link: params.FirstGuest, Seat: int(share.Link - params.FirstGuest)}
+	}
+	p.inbox.Push(class, share, in, flow.Overhead+len(in.Body))
+}
