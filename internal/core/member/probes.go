@@ -45,16 +45,16 @@ func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message, work params.
 func (m *Member) lacked(probe wire.Message) []evidence.Name {
 	x, names := m.indexes[probe.Epoch], rules.ReadNames(probe.Body)
 	slotOf := func(name evidence.Name) *slot { return x.get(store.NameKey(name), probe.Origin, name.Source()) }
-	var refs []store.Ref
+	var slots []*slot
 	doubtful := false
 	for _, name := range names {
 		if s := slotOf(name); s != nil {
-			refs, doubtful = append(refs, s.ref), doubtful || s.unverified
+			slots, doubtful = append(slots, s), doubtful || s.is(unverified)
 		}
 	}
 	if doubtful {
-		m.Checked += params.MessageWork * params.Work(len(refs))
-		if has := m.recall(probe.Epoch, refs...); !rules.NamesExactly(probe.Body, has.reports) {
+		m.Checked += params.MessageWork * params.Work(len(slots))
+		if has := m.recall(probe.Epoch, slots...); !rules.NamesExactly(probe.Body, has.reports) {
 			m.verified(has)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
@@ -21,11 +20,10 @@ import (
 //
 // Each member has seals of its own. One for the whole committee would wait for any batch that a liar showed only to the sealer.
 type sealer struct {
-	// own has its seals that lack a majority of signatures, by root.
-	own map[[32]byte]*ownSeal
-	// lacking has the seals that it will sign once their batches have come, and unsynced once those are on the disk.
-	lacking  []*askedSeal
-	unsynced flow.FIFO[*askedSeal]
+	// own has its seals that lack a majority of signatures.
+	own []*ownSeal
+	// unsigned has the seals that it will sign once their batches have come, and are on the disk.
+	unsigned []*askedSeal
 }
 
 // A debt is the receipts that the member owes for one batch.
@@ -34,8 +32,6 @@ type debt struct {
 	paths map[roster.ID]int // by holder
 	// logged is where the batch is, if it was not made in this turn.
 	logged store.Ref
-	// patient says that no holder has asked.
-	patient bool
 }
 
 type ownSeal struct {
@@ -47,55 +43,73 @@ type ownSeal struct {
 }
 
 type askedSeal struct {
+	rules.Seal
 	sealer roster.ID
 	epoch  uint64
-	root   [32]byte
-	// batches has the roots from the first that the member lacks.
-	batches [][]byte
-	life    role.Wait
-	patient bool
+	// lacking has the roots from the first that the member lacks. Once it has all, mark covers them.
+	lacking [][]byte
 	mark    store.Mark
+	life    role.Wait
 }
 
 func sealPrice(batches int) float64 { return float64(max(leastPrice, batches)) }
 
 func (m *Member) sealLife(now role.Moment) role.Wait { return m.seat.Wait(now, 2*m.seat.Retry(now, 1)) }
 
-// sealLogged seals the batches that have some arrivals' reports already. A liar may have kept one of those from the mates,
-// so they have a seal apart. If that is not signed in time, their reports are batched anew when they are next asked for.
-func (m *Member) sealLogged(now role.Moment, epoch uint64, arrivals []arrival) {
-	unheard := slices.DeleteFunc(slices.Clone(m.seat.Router.Mates), m.heard)
-	if !m.isMajority(m.seats() - len(unheard)) {
-		return
-	}
-	paths := map[store.Ref]map[roster.ID]int{}
-	for _, a := range arrivals {
-		s := m.exact(epoch, a.report)
-		if s == nil { // It has just been found false.
+// answer seals the batches in which a tick's worth of asks are, and returns the asks that none will do for.
+// A liar may have kept a batch from the mates. So these have a seal apart, and one that is not signed for in time is given up.
+func (m *Member) answer(now role.Moment) (unbatched []arrival) {
+	debts, maySeal := map[uint64][]debt{}, m.asks.Len() > 0 && m.isMajority(1+m.mates(m.heard))
+	for room := now.Budget(params.TickReports); room > 0 && m.asks.Len() > 0; {
+		a := m.asks.Pop()
+		m.asks.Charge(1)
+		if a.slot.marks &^= asked; !maySeal || !now.Open(a.epoch) || m.indexes[a.epoch] == nil {
 			continue
 		}
-		b := m.indexes[epoch].batchOf(s.ref)
-		if !b.sealing {
-			b.sealing, b.patience = true, m.seat.Wait(now, m.seat.Retry(now, 1))
+		b := m.batchFor(now, a)
+		at := slices.IndexFunc(debts[a.epoch], func(d debt) bool { return b != nil && d.logged == b.body })
+		if at >= 0 {
+			if _, owed := debts[a.epoch][at].paths[a.report.Holder]; owed {
+				continue
+			}
 		}
-		if paths[b.body] == nil {
-			paths[b.body] = map[roster.ID]int{}
+		if !m.answering.Take(now.Mono) {
+			continue
 		}
-		paths[b.body][a.report.Holder] = a.path
+		if room -= leastPrice; b == nil {
+			unbatched = append(unbatched, a)
+			m.batching.Spend(now.Mono, 1)
+		} else if at >= 0 {
+			debts[a.epoch][at].paths[a.report.Holder] = a.path
+		} else if body, intact := m.disk.Read(a.epoch, b.body); intact {
+			read, _ := rules.ReadBatch(body) // These are the bytes that keep logged.
+			debts[a.epoch] = append(debts[a.epoch], debt{read, map[roster.ID]int{a.report.Holder: a.path}, b.body})
+		}
+		if b != nil && b.sealing == nil {
+			b.sealing = new(m.seat.Wait(now, m.seat.Retry(now, 1)))
+		}
 	}
-	var debts []debt
-	for _, ref := range slices.SortedFunc(maps.Keys(paths), store.Ref.Compare) {
-		if body, intact := m.disk.Read(epoch, ref); intact {
-			b, _ := rules.ReadBatch(body) // These are the bytes that keep logged.
-			debts = append(debts, debt{batch: b, paths: paths[ref], logged: ref})
-		}
+	for _, epoch := range slices.Sorted(maps.Keys(debts)) {
+		m.seal(now, epoch, debts[epoch], false)
 	}
-	m.seal(now, epoch, debts)
+	return unbatched
 }
 
-// seal asks the committee to sign for those batches for which any receipt is owed.
-func (m *Member) seal(now role.Moment, epoch uint64, debts []debt) {
-	maps.DeleteFunc(m.own, func(_ [32]byte, s *ownSeal) bool { return s.life.Over(now) })
+// batchFor returns the batch that can give an arrival its receipt, or nil if it needs a new one.
+func (m *Member) batchFor(now role.Moment, a arrival) *loggedBatch {
+	if a.needsBatch() || !a.slot.holds(a.report) {
+		return nil
+	}
+	b := m.indexes[a.epoch].batchOf(a.slot.ref)
+	if b.sealing != nil && b.sealing.Over(now) && !now.Pressed { // Pressed mates have more likely yet to get it.
+		return nil
+	}
+	return b
+}
+
+// seal asks the committee to sign for those batches for which any receipt is owed. patient says that no holder is waiting.
+func (m *Member) seal(now role.Moment, epoch uint64, debts []debt, patient bool) {
+	m.own = slices.DeleteFunc(m.own, func(s *ownSeal) bool { return s.life.Over(now) })
 	debts = slices.DeleteFunc(debts, func(d debt) bool { return len(d.paths) == 0 })
 	for some := range slices.Chunk(debts, rules.MaxSealBatches) {
 		batches := make([]*rules.Batch, len(some))
@@ -103,14 +117,7 @@ func (m *Member) seal(now role.Moment, epoch uint64, debts []debt) {
 			batches[i] = d.batch
 		}
 		s := &ownSeal{Seal: rules.NewSeal(batches...), epoch: epoch, debts: some, life: m.sealLife(now)}
-		s.Patient = !slices.ContainsFunc(some, func(d debt) bool { return !d.patient })
-		if same := m.own[s.Root]; same != nil && slices.Equal(same.Body, s.Body) {
-			s.signatures = same.signatures
-			for i, d := range same.debts {
-				maps.Copy(some[i].paths, d.paths)
-			}
-		}
-		m.own[s.Root] = s
+		s.Patient, m.own = patient, append(m.own, s)
 		m.batching.Spend(now.Mono, sealPrice(len(some)))
 		m.TakeSeal(now, m.seat.Self, epoch, s.Seal)
 		m.send(wire.Message{Kind: wire.Seal, Period: m.seat.Rules.Period(epoch), Body: s.Pack()}.ForEach(m.seat.Router.Mates)...)
@@ -119,20 +126,21 @@ func (m *Member) seal(now role.Moment, epoch uint64, debts []debt) {
 
 // TakeSeal takes one that a member of the committee wants signed.
 func (m *Member) TakeSeal(now role.Moment, from roster.ID, epoch uint64, s rules.Seal) {
-	allowance := m.limits.allowance(supply{mate: from})
+	allowance := m.allowance(from, false)
 	if allowance.Tokens(now.Mono) <= 0 {
 		return
 	}
-	asked := &askedSeal{sealer: from, epoch: epoch, root: s.Root, batches: s.Batches(), life: m.sealLife(now), patient: s.Patient}
-	allowance.Spend(now.Mono, sealPrice(len(asked.batches)))
-	m.lacking = append(m.lacking, asked)
+	s.Body = slices.Clone(s.Body)
+	taken := &askedSeal{Seal: s, sealer: from, epoch: epoch, lacking: s.Batches(), life: m.sealLife(now)}
+	allowance.Spend(now.Mono, sealPrice(len(taken.lacking)))
+	m.unsigned = append(m.unsigned, taken)
 	newer := 0
-	for i, waiting := range slices.Backward(m.lacking) {
-		if waiting.sealer != from {
-			continue
+	for i, waiting := range slices.Backward(m.unsigned) {
+		if waiting.sealer == from && len(waiting.lacking) > 0 {
+			newer++
 		}
-		if newer++; newer > params.MaxSeals {
-			m.lacking = slices.Delete(m.lacking, i, i+1)
+		if newer > params.MaxSeals {
+			m.unsigned = slices.Delete(m.unsigned, i, i+1)
 			return
 		}
 	}
@@ -140,25 +148,19 @@ func (m *Member) TakeSeal(now role.Moment, from roster.ID, epoch uint64, s rules
 
 // signSynced signs the seals whose batches are all on the disk.
 func (m *Member) signSynced(now role.Moment) {
-	m.lacking = slices.DeleteFunc(m.lacking, func(s *askedSeal) bool {
-		for len(s.batches) > 0 && m.holds(s.epoch, [32]byte(s.batches[0])) {
-			s.batches = s.batches[1:]
+	m.unsigned = slices.DeleteFunc(m.unsigned, func(s *askedSeal) bool {
+		for len(s.lacking) > 0 && m.holds(s.epoch, [32]byte(s.lacking[0])) {
+			if s.lacking, s.mark = s.lacking[1:], m.disk.Appended(); len(s.lacking) == 0 && !s.Patient {
+				m.disk.Await()
+			}
 		}
-		if len(s.batches) > 0 {
-			return s.life.Over(now)
+		if len(s.lacking) > 0 || !m.disk.Safe(s.mark) {
+			return len(s.lacking) > 0 && s.life.Over(now)
 		}
-		if s.mark = m.disk.Appended(); !s.patient {
-			m.disk.Await()
-		}
-		m.unsynced.Push(s)
+		signature := m.seat.Rules.Network.Sign(m.seat.Key, rules.ReceiptDomain, m.receiptBody(s.epoch, s.Root))
+		m.send(wire.Message{Kind: wire.Signature, Period: m.seat.Rules.Period(s.epoch), Body: append(s.Root[:], signature...)}.For(s.sealer))
 		return true
 	})
-	for m.unsynced.Len() > 0 && m.disk.Safe(m.unsynced.Front().mark) {
-		s := m.unsynced.Pop()
-		signature := m.seat.Rules.Network.Sign(m.seat.Key, rules.ReceiptDomain, m.receiptBody(s.epoch, s.root))
-		signed := wire.Message{Kind: wire.Signature, Period: m.seat.Rules.Period(s.epoch), Body: append(s.root[:], signature...)}
-		m.send(signed.For(s.sealer))
-	}
 }
 
 // holds says whether all of a batch's reports are in the log. A disk that has been found damaged must show that anew.
@@ -183,21 +185,23 @@ func (m *Member) TakeSignature(from roster.ID, body []byte) (liars []roster.ID) 
 	var root [32]byte
 	in := wire.NewReader(body)
 	in.Fill(root[:])
-	signed := rules.Signature{Member: from, Bytes: in.Bytes(sig.SignatureSize)}
-	s := m.own[root]
-	if s == nil || slices.ContainsFunc(s.signatures, func(had rules.Signature) bool { return had.Member == from }) {
-		return nil
-	}
-	if s.signatures = append(s.signatures, signed); !m.isMajority(len(s.signatures)) {
-		return nil
-	}
-	if liars = m.seat.Rules.FalseSigners(s.signatures, rules.ReceiptDomain, m.receiptBody(s.epoch, root)); len(liars) == 0 {
-		delete(m.own, root)
-		m.sendReceipts(s)
-		return nil
-	}
-	m.Checked += 3 * params.SignatureWork * params.Work(len(s.signatures))
-	s.signatures = slices.DeleteFunc(s.signatures, func(had rules.Signature) bool { return slices.Contains(liars, had.Member) })
+	signed := rules.Signature{Member: from, Bytes: slices.Clone(in.Bytes(sig.SignatureSize))}
+	m.own = slices.DeleteFunc(m.own, func(s *ownSeal) bool {
+		if s.Root != root || slices.ContainsFunc(s.signatures, func(had rules.Signature) bool { return had.Member == from }) {
+			return false
+		}
+		if s.signatures = append(s.signatures, signed); !m.isMajority(len(s.signatures)) {
+			return false
+		}
+		forgers := m.seat.Rules.FalseSigners(s.signatures, rules.ReceiptDomain, m.receiptBody(s.epoch, root))
+		if liars = append(liars, forgers...); len(forgers) == 0 {
+			m.sendReceipts(s)
+			return true
+		}
+		m.Checked += 3 * params.SignatureWork * params.Work(len(s.signatures))
+		s.signatures = slices.DeleteFunc(s.signatures, func(had rules.Signature) bool { return slices.Contains(forgers, had.Member) })
+		return false
+	})
 	return liars
 }
 
@@ -207,7 +211,7 @@ func (m *Member) sendReceipts(s *ownSeal) {
 	inclusions := make([][]rules.Inclusion, len(s.debts))
 	for i, d := range s.debts {
 		if x := m.indexes[s.epoch]; x != nil && d.logged.Len() > 0 {
-			x.batchOf(d.logged).sealing = false
+			x.batchOf(d.logged).sealing = nil
 		}
 		for _, in := range d.batch.Inclusions() {
 			if path, owed := d.paths[in.Holder]; owed {

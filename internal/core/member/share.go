@@ -3,13 +3,12 @@ package member
 // A share shows the mates, ahead of any batch, reports that may give their item enough holders. It only saves time.
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
-	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -17,91 +16,77 @@ import (
 )
 
 type sharer struct {
-	// near has the items that became worth sharing in this tick. A mate's share may yet do that for them.
-	near    []Growth
-	sharing *flow.Ranked[share]
-	shares  flow.Bucket
-}
-
-type share struct {
-	until time.Duration // By then its report is in a batch.
-	epoch uint64
-	ref   store.Ref
-	price float64
+	// near has a slot of each item that became worth sharing in this tick. A mate's share may yet do that for them.
+	near     []held
+	shares   flow.Bucket
+	unshared uint64 // reports, for want of those
 }
 
 func newSharer(seat role.Seat) sharer {
 	rate := params.ShareRate * float64(seat.Sizes().PlannedMail) * seat.Rules.Rate()
-	burst := max(rate*seat.EpochLength().Seconds()/2, float64(2*seat.Sizes().Need))
-	return sharer{sharing: flow.NewRanked[share](params.WaitingBytes / 4), shares: flow.NewBucket(rate, burst)}
+	return sharer{shares: flow.NewBucket(rate, max(rate*seat.EpochLength().Seconds()/2, float64(2*seat.Sizes().Need)))}
 }
 
 // TakeShare takes reports that a mate has shared.
-func (m *Member) TakeShare(now role.Moment, f rules.CheckedFiling) { m.store(now, f, shared) }
+func (m *Member) TakeShare(now role.Moment, f rules.CheckedFiling) {
+	marks := doubt(f)
+	for _, r := range f.Reports() {
+		m.store(now, f.Epoch(), r, marks)
+	}
+}
 
 // worthSharing says whether the committee may have enough holders of an item to list it, though no member has them all.
 // The twin does not: its batches come before its proofs are due. A later fallback must, or what has slid there might never wake.
-func (m *Member) worthSharing(g Growth, known int) bool {
+func (m *Member) worthSharing(g Growth, s *slot, known int) bool {
 	need := m.seat.Sizes().Need
-	// Most mail has one holder. With twice the need, the mates have enough too.
-	if known < 2 || known >= 2*need || m.choice(g.Item) == 1 || m.list.Covered(g.Item, g.Epoch) > 0 {
+	if known >= 2*need || s.choice == 1 || m.list.Covered(g.Item, g.Epoch) > 0 { // With twice the need, the mates have enough too.
 		return false
 	}
-	item, own := m.key(g.Item), 0
-	for epoch := g.Epoch - 1; epoch <= g.Epoch+1; epoch++ {
-		for _, s := range m.indexes[epoch].slots(item) {
-			if s.spread == unshared {
-				own++
-			}
-		}
-	}
+	own := len(m.unsharedBeside(held{s, g.Epoch}))
 	return own > 0 && known+params.ShareFactor*own >= need
 }
 
-// queueShares queues an item's unshared reports, of the epochs that can count with the one that grew.
-func (m *Member) queueShares(now role.Moment, g Growth) {
-	item := m.key(g.Item)
-	for epoch := g.Epoch - 1; epoch <= g.Epoch+1; epoch++ {
-		slots := m.indexes[epoch].slots(item)
-		for i, s := range slots {
-			if s.spread == unshared {
-				slots[i].spread = shared
-				price := m.loudness.Price(now.Mono, []roster.ID{s.holder})
-				m.sharing.Push(price, 0, share{now.Mono + params.BatchEvery(m.seat.EpochLength()), epoch, s.ref, price}, waitingBytes)
+// unsharedBeside returns the unshared reports of a slot's item, of the epochs that can count with its own.
+func (m *Member) unsharedBeside(h held) (own []held) {
+	for epoch := h.epoch - 1; epoch <= h.epoch+1; epoch++ {
+		for s := range m.indexes[epoch].of(h.item) {
+			if s.is(unshared) {
+				own = append(own, held{s, epoch})
 			}
 		}
 	}
+	return own
 }
 
+func (m *Member) price(now role.Moment, holder roster.ID) float64 {
+	return m.loudness.Price(now.Mono, []roster.ID{holder})
+}
+
+// share sends what this tick has made worth sharing, the quietest first. What it cannot afford is left to the batches.
 func (m *Member) share(now role.Moment) {
-	for _, g := range m.near {
-		m.queueShares(now, g)
+	var due []held
+	for _, near := range m.near {
+		for _, h := range m.unsharedBeside(near) {
+			h.marks, due = h.marks&^unshared, append(due, h)
+		}
 	}
-	m.near = nil
-	type parcel struct {
-		epoch uint64
-		loud  bool
-		refs  []store.Ref
+	if m.near = nil; len(due) == 0 || now.Pressed { // It would make the batches late.
+		return
 	}
-	var parcels []parcel
-	m.sharing.Serve(rules.MaxBatchReports, func(s share) float64 { return s.price }, func(s share, _ float64) bool {
-		if now.Pressed || now.Mono > s.until { // It would make the batches late.
-			return true
+	slices.SortStableFunc(due, func(a, b held) int { return m.loudness.Quieter(a.holder, b.holder) })
+	afforded := min(len(due), int(m.shares.Tokens(now.Mono)), rules.MaxBatchReports)
+	m.shares.Spend(now.Mono, float64(afforded))
+	m.unshared, due = m.unshared+uint64(len(due)-afforded), due[:afforded]
+
+	slices.SortStableFunc(due, func(a, b held) int { return cmp.Compare(a.epoch, b.epoch) })
+	loud := func(h held) bool { return m.loudness.StandsOut(now.Mono, m.price(now, h.holder)) }
+	for len(due) > 0 {
+		share, slots := wire.Message{Kind: wire.Share, Period: m.seat.Rules.Period(due[0].epoch), Loud: loud(due[0])}, []*slot{}
+		for ; len(due) > 0 && due[0].epoch == share.Epoch && loud(due[0]) == share.Loud; due = due[1:] {
+			slots = append(slots, due[0].slot)
 		}
-		if !m.shares.Take(now.Mono) {
-			return false
-		}
-		loud := m.loudness.StandsOut(now.Mono, s.price)
-		at := slices.IndexFunc(parcels, func(p parcel) bool { return p.epoch == s.epoch && p.loud == loud })
-		if at < 0 {
-			at, parcels = len(parcels), append(parcels, parcel{epoch: s.epoch, loud: loud})
-		}
-		parcels[at].refs = append(parcels[at].refs, s.ref)
-		return true
-	})
-	for _, p := range parcels {
-		if body := evidence.PackAll(m.verified(m.recall(p.epoch, p.refs...))); len(body) > 0 {
-			m.send(wire.Message{Kind: wire.Share, Period: m.seat.Rules.Period(p.epoch), Body: body, Loud: p.loud}.ForEach(m.seat.Router.Mates)...)
+		if share.Body = evidence.PackAll(m.verified(m.recall(share.Epoch, slots...))); len(share.Body) > 0 {
+			m.send(share.ForEach(m.seat.Router.Mates)...)
 		}
 	}
 }

@@ -4,37 +4,36 @@ package member
 // A later fallback's member therefore only logs what no holder has asked it to save. It batches an item's once that wakes.
 
 import (
-	"slices"
+	"math"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/rules"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
-// rests says whether Copies of an item need no batch.
-func (m *Member) rests(epoch uint64, item evidence.Item) bool {
-	_, awake := m.indexes[epoch].awake[m.key(item)]
-	return !awake && m.choice(item) >= rules.Keepers
+// rests says whether Copies of a slot's item need no batch.
+func (m *Member) rests(epoch uint64, s *slot) bool {
+	if s.choice < rules.Keepers {
+		return false
+	}
+	_, c := m.indexes[epoch].find(s.item)
+	return c == nil || !c.awake
 }
 
 // wakeSlid wakes an item that this committee may have to count: a mate has batched some of its reports, or this
 // member alone knows of more holders than the list has.
-func (m *Member) wakeSlid(now role.Moment, g Growth, known int) {
-	item := m.key(g.Item)
-	if _, awake := m.indexes[g.Epoch].awake[item]; awake {
-		return
-	}
-	listed := float64(m.list.Covered(g.Item, g.Epoch)) * m.seat.Rules.Rate()
+func (m *Member) wakeSlid(g Growth, item uint64) {
+	known, listed := m.known(item, g.Epoch, math.MaxInt), float64(m.list.Covered(g.Item, g.Epoch))*m.seat.Rules.Rate()
 	wakes := known >= min(m.seat.Sizes().Need, params.FewHolders) && float64(known) > listed
 	for epoch := g.Epoch - 1; epoch <= g.Epoch+1; epoch++ {
-		wakes = wakes || slices.ContainsFunc(m.indexes[epoch].slots(item), slot.batched)
+		for s := range m.indexes[epoch].of(item) {
+			wakes = wakes || s.is(inBatch)
+		}
 	}
 	for epoch := g.Epoch - 1; epoch <= g.Epoch+1 && wakes; epoch++ {
 		x := m.indexes[epoch]
-		for _, s := range x.slots(item) {
-			if x.awake[item] = struct{}{}; !s.batched() {
-				x.leftovers = append(x.leftovers, s.ref)
+		for s := range x.of(item) {
+			if x.crowdOf(item).awake = true; !s.is(inBatch) {
+				x.leftovers = append(x.leftovers, s)
 			}
 		}
 	}

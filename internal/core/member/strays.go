@@ -1,17 +1,13 @@
 package member
 
 import (
-	"cmp"
-	"slices"
+	"math"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
-	"tallyfold.org/tallyfold/internal/core/store"
-	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -21,116 +17,74 @@ import (
 //
 // All batched reports beyond their twins are strays. At a twin, only those that a batch pledges are, and its receipt saves no others.
 type strays struct {
-	fresh    []stray // since the last tick
-	byHolder map[roster.ID]*circuit
-	// Holders take turns, since liars can make strays faster than they may be passed on.
-	turns   flow.Timers[roster.ID]
+	// Liars can make strays faster than they may be passed on, so those of holders who have few go first.
+	// Of one holder's, each seat begins with those whose tickets name it, so in a backlog all pass on different reports.
+	due     *flow.Ranked[stray]
+	resting flow.FIFO[stray]
 	passing flow.Bucket
 }
 
-// A circuit is one holder's strays, which the member goes through in laps. A lap begins
-// with those whose tickets name its seat, so in a backlog all members are passing on different reports.
-type circuit struct {
-	// lap has those that are left of this lap, and rest those that wait for the next.
-	lap, rest []stray
-	// due is when the next lap may begin.
-	due time.Duration
-}
-
 type stray struct {
-	epoch    uint64
-	distance int32
-	holder   roster.ID
-	ref      store.Ref
+	held
+	passes int
+	due    time.Duration
 }
 
 func newStrays(seat role.Seat) strays {
 	rate := params.PassRate * float64(seat.Sizes().PlannedMail) * seat.Rules.Rate()
-	return strays{byHolder: map[roster.ID]*circuit{}, passing: flow.NewBucket(rate, max(rate, rules.MaxBatchReports))}
+	return strays{due: flow.NewRanked[stray](0), passing: flow.NewBucket(rate, max(rate, rules.MaxBatchReports))}
 }
 
-// addStray takes a report that has just become one.
-func (m *Member) addStray(epoch uint64, r evidence.Report, ref store.Ref) {
-	m.indexes[epoch].strays++
-	m.strays.fresh = append(m.strays.fresh, stray{epoch, int32(m.distance(r)), r.Holder, ref})
-}
-
-// takeStrays finds those of a logged batch.
-func (m *Member) takeStrays(epoch uint64, b *rules.Batch) {
-	for i, r := range b.Reports {
-		if !m.isPledge(b, i) && m.choice(r.Item) < rules.Keepers {
-			continue
-		}
-		if s := m.slotOf(epoch, r); s != nil && !s.stray() {
-			s.spread |= passedOn
-			m.addStray(epoch, r, s.ref)
-		}
+// takeStray takes a report of a logged batch, which may be one. Elsewhere than at the twin a pledge is a mere repeat.
+func (m *Member) takeStray(epoch uint64, s *slot, pledged bool) {
+	if (s.choice >= rules.Keepers || pledged && s.choice == 1) && !s.is(passedOn) {
+		s.marks |= passedOn
+		m.indexes[epoch].strays++
+		m.queueStray(stray{held: held{s, epoch}})
 	}
 }
 
-// isPledge says whether a batch pledges its i'th report. Elsewhere than at the twin that is a mere repeat.
-func (m *Member) isPledge(b *rules.Batch, i int) bool {
-	return rules.Pledges(b.Reports, i) && m.choice(b.Reports[i].Item) == 1
+func (m *Member) queueStray(s stray) { m.strays.due.Push(m.strayPrice(s), 0, s, 0) }
+
+func (m *Member) strayPrice(s stray) float64 {
+	if m.indexes[s.epoch] == nil {
+		return 0
+	}
+	stored, lap := m.indexes[s.epoch].stored[s.holder][min(s.choice, rules.Keepers)], m.distance(s.ticket)+m.seats()*s.passes
+	return math.Log1p(float64(stored))/2 + math.Log1p(float64(lap))
 }
 
-// passStrays passes on those that are due, and the fresh ones at once if that leaves room.
+// passStrays passes on those that are due. It gives one up only once its epoch has surely closed: a clock may be put back.
 func (m *Member) passStrays(now role.Moment) {
-	s, due := &m.strays, now.Mono+params.PassEvery(m.seat.EpochLength())
-	looks := now.Budget(params.TickReports)
-	for ; looks > 0 && s.turns.Due(now.Mono) && s.passing.Tokens(now.Mono) > 0; looks-- {
-		holder := s.turns.Pop()
-		c := s.byHolder[holder]
-		if len(c.lap) == 0 {
-			c.lap, c.rest, c.due = c.rest, nil, due
-			slices.SortFunc(c.lap, func(a, b stray) int { return cmp.Compare(a.distance, b.distance) })
-		}
-		if next := c.lap[0]; !m.isOver(now, next.epoch) {
-			m.passStray(now, next)
-			c.rest = append(c.rest, next)
-		}
-		switch c.lap = c.lap[1:]; {
-		case len(c.lap) > 0:
-			s.turns.Set(now.Mono, holder)
-		case len(c.rest) > 0:
-			c.lap = nil
-			s.turns.Set(max(now.Mono, c.due), holder)
-		default:
-			delete(s.byHolder, holder)
-		}
+	ss := &m.strays
+	for ss.resting.Len() > 0 && ss.resting.Front().due <= now.Mono {
+		m.queueStray(ss.resting.Pop())
 	}
-	for _, fresh := range s.fresh {
-		if m.isOver(now, fresh.epoch) {
-			continue
+	ss.due.Serve(now.Budget(params.TickReports), m.strayPrice, func(s stray, _ float64) bool {
+		if now.Open(s.epoch) && !m.passStray(now, s) {
+			return false
 		}
-		if looks--; looks > 0 && s.passing.Tokens(now.Mono) > 0 {
-			m.passStray(now, fresh)
+		if ss.due.State("").Waiting > rules.MaxBatchReports { // Otherwise all seats have just passed the same ones.
+			s.passes++
 		}
-		if s.byHolder[fresh.holder] == nil {
-			s.byHolder[fresh.holder] = &circuit{}
-			s.turns.Set(due, fresh.holder)
+		if s.due = now.Mono + params.PassEvery(m.seat.EpochLength()); now.Open(s.epoch) || !now.Connected || now.ClockIsWrong {
+			ss.resting.Push(s)
 		}
-		s.byHolder[fresh.holder].rest = append(s.byHolder[fresh.holder].rest, fresh)
-	}
-	s.fresh = nil
+		return true
+	})
 }
 
-// isOver says whether an epoch has surely closed. A clock that the neighbours do not bear out may yet be put back.
-func (m *Member) isOver(now role.Moment, epoch uint64) bool {
-	return m.indexes[epoch] == nil || !now.Open(epoch) && now.Connected && !now.ClockIsWrong
-}
-
-func (m *Member) passStray(now role.Moment, s stray) {
-	if !now.Open(s.epoch) {
-		return
+func (m *Member) passStray(now role.Moment, s stray) (afforded bool) {
+	if m.strays.passing.Tokens(now.Mono) <= 0 {
+		return false
 	}
-	reports := m.verified(m.recall(s.epoch, s.ref))
-	if len(reports) == 0 {
-		return
+	m.strays.passing.Spend(now.Mono, float64(s.choice))
+	for _, r := range m.verified(m.recall(s.epoch, s.slot)) {
+		assigned, path := m.seat.Rules.Assign(r.Item), m.seat.Router.Place.Seat
+		copies := wire.Message{Kind: wire.Copies, Period: m.seat.Rules.Period(s.epoch), Body: r.Pack(nil), Lazy: true}
+		for earlier := range int(s.choice) {
+			m.send(copies.Along(path, m.seat.Self, m.seat.Rules.Layout.At(assigned.Committee(earlier), path)))
+		}
 	}
-	assigned, path := m.seat.Rules.Assign(reports[0].Item), m.seat.Router.Place.Seat
-	copies := wire.Message{Kind: wire.Copies, Period: m.seat.Rules.Period(s.epoch), Body: evidence.PackAll(reports), Lazy: true}
-	for earlier := range m.choice(reports[0].Item) {
-		m.strays.passing.Spend(now.Mono, 1)
-		m.send(copies.Along(path, m.seat.Self, m.seat.Rules.Layout.At(assigned.Committee(earlier), path)))
-	}
+	return true
 }

@@ -6,7 +6,6 @@ package member
 // A forgery that gets in must do no harm meanwhile. It gives up its slot, and the room that it took, when a true report needs them.
 
 import (
-	"maps"
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -33,7 +32,7 @@ func (m *Member) lane(link flow.Sender, came wire.Message) flow.Sender {
 func (m *Member) Trust(from flow.Sender, came wire.Message, reports []evidence.Report) (trusted []bool) {
 	lane, carried := m.lane(from, came), came.Routed && came.To != m.seat.Self
 	switch credit := m.credit[lane]; {
-	case credit == distrusted, came.Detoured, !carried && !m.limits.calm(m.indexOf(came.Epoch)):
+	case credit == distrusted, came.Detoured, !carried && !m.calm(came.Epoch):
 		return nil
 	case credit < params.TrustAfter:
 		m.credit[lane] = int8(min(params.TrustAfter, int(credit)+len(reports)))
@@ -58,10 +57,31 @@ func (m *Member) Distrust(from flow.Sender, came wire.Message) {
 	m.credit[m.lane(from, came)] = distrusted
 }
 
+// calm says whether an epoch has no more than real mail makes, so that its reports may be taken on trust.
+func (m *Member) calm(epoch uint64) bool {
+	return m.indexOf(epoch).reports < m.limits.common && !m.limits.tight
+}
+
+// doubt returns the mark of a filing's reports.
+func doubt(f rules.CheckedFiling) mark {
+	if f.Whole() {
+		return 0
+	}
+	return unverified
+}
+
+// exact returns the slot of these very bytes, or nil.
+func (m *Member) exact(epoch uint64, r evidence.Report) *slot {
+	if s := m.indexes[epoch].get(store.Key(r.Item), r.Holder, r.Source()); s != nil && s.holds(r) {
+		return s
+	}
+	return nil
+}
+
 // Knows says whether the member has verified these very bytes.
 func (m *Member) Knows(epoch uint64, r evidence.Report) bool {
 	s := m.exact(epoch, r)
-	return s != nil && !s.unverified
+	return s != nil && !s.is(unverified)
 }
 
 // hearsay is reports of one epoch that may be false. Only verified gives them out.
@@ -71,10 +91,10 @@ type hearsay struct {
 }
 
 // recall reads stored reports back. It leaves out any that the disk has lost.
-func (m *Member) recall(epoch uint64, refs ...store.Ref) hearsay {
+func (m *Member) recall(epoch uint64, slots ...*slot) hearsay {
 	h := hearsay{epoch: epoch}
-	for _, ref := range refs {
-		if packed, intact := m.disk.Read(epoch, ref); intact {
+	for _, s := range slots {
+		if packed, intact := m.disk.Read(epoch, s.ref); intact {
 			reports, _ := evidence.Unpack(packed) // These are the bytes that index was given.
 			h.reports = append(h.reports, reports[0])
 		}
@@ -94,54 +114,59 @@ func (m *Member) verified(h hearsay) []evidence.Report {
 		switch s := m.exact(h.epoch, r); {
 		case s == nil:
 		case !isForged(r):
-			s.unverified = false
+			s.marks &^= unverified
 		case !m.seat.Rules.AwaitsSuccessor(r):
-			m.indexes[h.epoch].remove(r, m.partOf(r))
+			m.putOut(h.epoch, s, r)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(h.reports), isForged)
 }
 
+func (m *Member) putOut(epoch uint64, s *slot, r evidence.Report) {
+	x := m.indexes[epoch]
+	x.remove(s)
+	x.charge(s, -1)
+	if at := slices.Index(x.terms[r.Holder], rules.SumTerm(r)); at >= 0 {
+		x.terms[r.Holder] = slices.Delete(x.terms[r.Holder], at, at+1)
+	}
+}
+
+// verifySlots leaves none of some slots unverified.
+func (m *Member) verifySlots(epoch uint64, slots []*slot) {
+	if slots = slices.DeleteFunc(slots, func(s *slot) bool { return !s.is(unverified) || s.is(void) }); len(slots) > 0 {
+		m.verified(m.recall(epoch, slots...))
+	}
+}
+
 // verifyItem leaves an item no unverified report in some epochs.
 func (m *Member) verifyItem(item uint64, epochs ...uint64) {
 	for _, epoch := range epochs {
-		var refs []store.Ref
-		for _, s := range m.indexes[epoch].slots(item) {
-			if s.unverified {
-				refs = append(refs, s.ref)
-			}
-		}
-		if len(refs) > 0 {
-			m.verified(m.recall(epoch, refs...))
-		}
+		m.verifySlots(epoch, slices.Collect(m.indexes[epoch].of(item)))
 	}
 }
 
-// audit verifies a tick's worth of each epoch in which a holder has been refused room. That holder's rounds bring the report again.
-func (m *Member) audit(now role.Moment) {
-	room := now.Budget(params.TickReports) / 4
-	for _, epoch := range slices.Sorted(maps.Keys(m.indexes)) {
-		if x := m.indexes[epoch]; len(x.unaudited) > 0 && now.Open(epoch) {
-			some := min(room, len(x.unaudited))
-			m.verified(m.recall(epoch, x.unaudited[:some]...))
-			x.unaudited, room = x.unaudited[some:], room-some
-		} else {
-			x.unaudited = nil
+// audit verifies a tick's worth of an epoch in which a holder has been refused room. That holder's rounds bring the report again.
+func (m *Member) audit(now role.Moment, epoch uint64, x *index) {
+	var slots []*slot
+	for x.crowded && x.audited < x.slots && len(slots) < now.Budget(params.TickReports)/4 {
+		if x.audited++; x.at(uint64(x.audited)).is(unverified) {
+			slots = append(slots, x.at(uint64(x.audited)))
 		}
 	}
+	m.verifySlots(epoch, slots)
 }
 
 // slotFor returns the slot of a report, or of another that is true and stands in its place. Otherwise that place is free, and it returns nil.
-func (m *Member) slotFor(epoch uint64, r evidence.Report) *slot {
-	x := m.indexes[epoch]
-	s := m.slotOf(epoch, r)
-	if s == nil || !s.unverified || s.holds(r) {
+func (m *Member) slotFor(epoch, item uint64, r evidence.Report) *slot {
+	x := m.indexOf(epoch)
+	s := x.get(item, r.Holder, r.Source())
+	if s == nil || !s.is(unverified) || s.holds(r) {
 		return s
 	}
-	if rival := m.recall(epoch, s.ref); len(rival.reports) > 0 {
+	if rival := m.recall(epoch, s); len(rival.reports) > 0 {
 		m.verified(rival)
 	} else if len(m.verified(hearsay{epoch, []evidence.Report{r}})) > 0 {
-		x.remove(r, m.partOf(r))
+		m.putOut(epoch, s, r)
 	}
-	return m.slotOf(epoch, r)
+	return x.get(item, r.Holder, r.Source())
 }
