@@ -66,6 +66,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [lab-second](lab-second.md) | judging a sample by its tickets, and the tests that were retired |
 | [long-soak-second](long-soak-second.md) | two soaks of 9,000 seeds: slow clocks, slow machines, wiped majorities, too few links, lost probes |
 | [many-runs](many-runs.md) | what 200, 1,000 and 5,000 real processes and a third soak found |
+| [three-sites](three-sites.md) | this protocol on many machines, with loss of power, of disks and of a site |
 | [failed-home](failed-home.md) | how earlier holders follow an item to its fallback, and up to what size |
 | [promise-check-of-protocol-6](promise-check-of-protocol-6.md), [promise-check-to-958722a](promise-check-to-958722a.md) | every run of the checks from outside, and what each found |
 | [what-checks-each-promise](what-checks-each-promise.md) | the promises beside their tests |

@@ -55,7 +55,7 @@ type Options struct {
 	Hosts     []string
 	HostIndex int
 	// Resume starts the nodes that an earlier cluster, with these same Options,
-	// left in Dir. Start then does not wait until they are ready.
+	// left in Dir, or with empty disks if it has none. Start then does not wait until they are ready.
 	// That keeps a run going after a power cut, and has no gain to measure. It is off because a new run must not
 	// inherit folders. Turn it on when a machine of a run comes back. See journal/many-machines.md.
 	Resume bool
@@ -75,6 +75,8 @@ type Cluster struct {
 	nodes   []*node // By number; nil for another machine's.
 	den     *den
 	usage   *trafficMeter
+	// replaced is set if the cluster is resumed, and its folders are gone.
+	replaced bool
 
 	cutMu  sync.Mutex
 	cutter cut.Cutter
@@ -131,7 +133,8 @@ func (c *Cluster) makeDir(dir string, resume bool) (err error) {
 	if c.dir, err = filepath.Abs(dir); err != nil {
 		return err
 	}
-	if used, _ := filepath.Glob(filepath.Join(c.dir, "node-*", "genesis.json")); len(used) > 0 && !resume {
+	used, _ := filepath.Glob(filepath.Join(c.dir, "node-*", "genesis.json"))
+	if c.replaced = resume && len(used) == 0; len(used) > 0 && !resume {
 		return fmt.Errorf("%s already holds a network; remove it, or choose another folder", dir)
 	}
 	return os.MkdirAll(filepath.Join(c.dir, logFolder), 0o755)
@@ -148,6 +151,9 @@ func (c *Cluster) Founded() *founding.Network { return c.founded }
 
 // Dir returns the folder that holds the nodes' folders and logs.
 func (c *Cluster) Dir() string { return c.dir }
+
+// Replaced says whether the cluster was resumed without its folders, so that its nodes have empty disks.
+func (c *Cluster) Replaced() bool { return c.replaced }
 
 // Local reports whether node i runs on this machine. The methods that take a
 // node's number are for those that do.

@@ -27,7 +27,7 @@ func (c *Cluster) found(o Options) error {
 		return err
 	}
 	c.Stamper, c.founded = newStamper(w.Genesis, w.Source, w.TicketSecret), w
-	if o.Resume {
+	if o.Resume && !c.replaced {
 		return c.reconfigure(o)
 	}
 
@@ -37,13 +37,22 @@ func (c *Cluster) found(o Options) error {
 		writers.Go(func() {
 			for i := first; i < h.Nodes && errs[first] == nil; i += folderWriters {
 				if c.Local(i) {
-					errs[first] = home.FoundNode(home.NodeDir(c.dir, i), w, i, c.config(o, i))
+					errs[first] = c.foundNode(i, w, i)
 				}
 			}
 		})
 	}
 	writers.Wait()
 	return cmp.Or(cmp.Or(errs...), home.FoundSigners(c.dir, w))
+}
+
+// foundNode writes node i's folder, with one of w's keys. On a new disk that key is as if from a backup: it has been used.
+func (c *Cluster) foundNode(i int, w *founding.Network, key int) error {
+	dir := home.NodeDir(c.dir, i)
+	if err := home.FoundNode(dir, w, key, c.config(c.options, i)); err != nil || !c.replaced {
+		return err
+	}
+	return (&home.Home{Dir: dir}).MarkUsed()
 }
 
 func (c *Cluster) config(o Options, i int) home.Config {

@@ -20,7 +20,7 @@ func (c *Cluster) Join(i int, key *sig.PrivateKey, rosters []*roster.Roster) err
 	n := c.nodes[i]
 	if _, err := home.ReadKeys(n.dir); err != nil {
 		alone := founding.Network{Charter: c.founded.Charter, Keys: []*sig.PrivateKey{key}}
-		if err := home.FoundNode(n.dir, &alone, 0, c.config(c.options, i)); err != nil {
+		if err := c.foundNode(i, &alone, 0); err != nil {
 			return err
 		}
 	} else if err := home.WriteConfig(n.dir, c.config(c.options, i)); err != nil {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -22,7 +23,11 @@ import (
 
 // TestResume runs three machines' shares on loopback. One dies in the middle of
 // the trace, losing the end of its history, and is resumed.
-func TestResume(t *testing.T) {
+func TestResume(t *testing.T) { testResume(t, history.Restart) }
+
+func TestResumeOnANewDisk(t *testing.T) { testResume(t, history.Wipe) }
+
+func testResume(t *testing.T, back string) {
 	t.Parallel()
 	const epoch = 8 * time.Second
 	w, err := workload.New("steady", workload.Options{Nodes: 12, Epoch: epoch, Epochs: 2, Seed: 1})
@@ -60,7 +65,9 @@ func TestResume(t *testing.T) {
 				ctx, cancel := context.WithDeadline(t.Context(), death)
 				defer cancel()
 				earlier = share(ctx, o, nil)
-				parts[i+1] = earlier
+				if parts[i+1] = earlier; back == history.Wipe {
+					o.Dir = t.TempDir()
+				}
 			}
 			parts[i] = share(t.Context(), o, earlier)
 		})
@@ -71,6 +78,9 @@ func TestResume(t *testing.T) {
 	h, err := history.Merge(parts...)
 	if err != nil {
 		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(h.Faults, func(f history.Fault) bool { return f.Kind == back && len(f.Peers) == 4 && f.Began < 3*epoch }) {
+		t.Errorf("the machine's %s is not among the faults: %v", back, h.Faults)
 	}
 	res := check.Run(h)
 	if s := res.Summary; res.Err() != nil {

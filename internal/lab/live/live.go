@@ -98,7 +98,7 @@ func Run(ctx context.Context, o Options) (_ *history.History, err error) {
 		}
 	}
 	if o.Earlier != nil {
-		options.Resume = &play.Resumption{Earlier: o.Earlier, Restarted: began.Sub(zero)}
+		options.Resume = &play.Resumption{Earlier: o.Earlier, Restarted: began.Sub(zero), Wiped: c.Replaced()}
 	}
 	err = play.Run(net, rec, options)
 	if place != nil {

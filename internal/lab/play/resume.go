@@ -11,6 +11,8 @@ type Resumption struct {
 	Earlier *history.History
 	// Restarted is when the nodes began to be started again.
 	Restarted history.Time
+	// Wiped is set if they have lost their disks.
+	Wiped bool
 }
 
 // past is what a resumed player knows of the trace before its own time.
@@ -49,9 +51,12 @@ func (p *player) resume(r *Resumption) {
 }
 
 func (p *player) recordOutage(peers []int) {
-	r := p.Resume
+	r, back := p.Resume, history.Restart
+	if r.Wiped {
+		back = history.Wipe
+	}
 	p.rec.Fault(history.Fault{Began: p.past.alive, Done: r.Restarted, Kind: history.Kill, Peers: peers})
-	p.rec.Fault(history.Fault{Began: r.Restarted, Done: p.net.Now(), Kind: history.Restart, Peers: peers})
+	p.rec.Fault(history.Fault{Began: r.Restarted, Done: p.net.Now(), Kind: back, Peers: peers})
 }
 
 // replay plays a line that fell due before the resumption. Attacks and rosters do not end,

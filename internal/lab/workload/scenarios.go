@@ -32,6 +32,7 @@ var scenarios = []scenario{
 	{"hostile", "most attacks and every fault, in one run", 6, third, hostile, nil},
 	{"siege", "liars bury half the campaigns, and flood; no faults", 4, third, siege, nil},
 	{"cunning", "siege, with attacks on trust, seals, slides, the lead and the pace", 4, third, cunning, nil},
+	{"peak", "siege, with churn's restarts and hot's items in the middle of each epoch", 4, third, peak, nil},
 	{"junk", "siege, and each liar really receives 33 items a second that only liars hold", 4, third, junk, nil},
 	{"junk-hoarded", "junk, kept back and reported at once in the middle of each epoch", 4, third, junkWith(hoarded), nil},
 	{"junk-paced", "junk, at an honest relay's 14 items a second", 4, third, junkWith(paced), nil},
@@ -100,6 +101,12 @@ func eclipse(s *script) {
 func siege(s *script) {
 	s.buried = 0.5
 	s.flood(0, floodCount)
+}
+
+func peak(s *script) {
+	siege(s)
+	churn(s)
+	hot(s)
 }
 
 // cunning has the attacks that hostile lacks. Those stay apart, so that older commits can play its traces.

@@ -1,0 +1,14 @@
+# This protocol in three sites
+
+Every run here is on rented virtual machines of 8 cores, dealt out to three sites, with a round trip of 100 ms and 1% loss each way between any two.
+Their traffic goes through tunnels that use their own cores. Speeds vary between runs, and processors by up to a factor of two between machines.
+
+## The questions, written before each cluster was taken
+
+**First cluster: 14 machines, 1,000 peers, at `e5818cad`.** One machine carries 440, so nothing smaller can answer these.
+
+1. Does `siege` keep every promise at 1,000 peers, given room, over real delay and loss? What does each role cost there?
+2. Is anything lost, or any answer wrong, when at peak load: 5% restart while half of the peers get one item; machines lose power, and with it unsynced writes;
+   a machine is destroyed and its peers return with empty disks; disks are slow; a site is cut off; the roster changes?
+
+Plain `siege` filled those machines, and so a late item could not be put down to a fault. The second question was then asked of 700 peers, with the full mail.
