@@ -7,6 +7,7 @@ package feed
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -148,8 +149,8 @@ func (b Book) Past(head rules.Proposal) []rules.Ref {
 // It insists on none that a later version has superseded, as others may dispute that.
 func (b Book) Continues(since time.Duration, head rules.Proposal) bool {
 	parent := b.parentOf(head)
-	if parent == nil { // That would be a break. As a short epoch begins, no head that could be a parent has been held for so long.
-		since += params.SoonerParent
+	if parent == nil { // A break cannot be mended, so it is refused while there is any parent, however new.
+		since = math.MaxInt64
 	}
 	owed := newest(b.parents, head.Epoch, func(r *record) bool {
 		return b.due(r, head.Epoch, since) && !b.superseded(r.name.Period, r.jury)
