@@ -76,7 +76,7 @@ func (v *Version) governing(epoch uint64) *roster.Roster {
 // Hears says whether this version's juries take a true report during an epoch, as far as later versions are known.
 func (v *Version) Hears(s Signing, epoch uint64) bool {
 	inForce := v.governing(epoch)
-	return inForce == v.Roster || v.accepts(s, inForce, v.governing(s.Dated))
+	return (inForce == v.Roster || v.accepts(s, inForce, v.governing(s.Dated))) && !v.outlivesKey(s, epoch+1)
 }
 
 // Least returns how many reports this version must prove to list an item that is counted in an epoch, and the least count that its jurors hear.

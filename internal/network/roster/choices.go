@@ -11,6 +11,8 @@ import (
 type Choices struct {
 	Popular, Rare float64        // as for DefaultSizes
 	Overrides     map[string]int // by the names of Sizes.Fields
+	// Window is that of the version before. Unlike one among the Overrides, it need not fit.
+	Window Window
 }
 
 // SizeNames returns the names of Sizes.Fields.
@@ -45,8 +47,12 @@ func (c Choices) Sizes(n int) (Sizes, error) {
 	if rate := c.Overrides["rate_ppm"]; rate > 0 && rate <= Million {
 		s = s.WithRate(n, rate)
 	}
+	s.Window = c.Window
 	s = s.With(c.Overrides)
 	if err := s.Validate(n); err != nil {
+		return Sizes{}, err
+	}
+	if err := s.CheckWindow(n); err != nil && c.Overrides["window"] != 0 {
 		return Sizes{}, err
 	}
 	return s.Keeping(n, c.Popular, c.Rare), s.CheckSafe(n)

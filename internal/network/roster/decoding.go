@@ -29,7 +29,7 @@ func Read(from io.Reader, size int64, base *Roster) (*Roster, error) {
 	}
 	r, in := new(Roster), newReader(from, size)
 	members := func(in *reader) error { return r.readMembers(in, base) }
-	err := in.read(r.readHeader, members, r.readSeed, r.readSignatures)
+	err := in.read(r.readHeader, r.readFormer, members, r.readSeed, r.readSignatures)
 	if _, ofDisk := errors.AsType[*fs.PathError](err); ofDisk {
 		return nil, err
 	} else if err != nil {
@@ -85,7 +85,7 @@ func (r *Roster) readHeader(in *reader) error {
 		return errors.New("it does not begin as a roster does")
 	}
 	form := in.number(1)
-	if form > withPolicy|withChosen|withRecords|withNarrow {
+	if form > withPolicy|withChosen|withRecords|withNarrow|withWindow {
 		return fmt.Errorf("it is of form %d, which this program does not know", form)
 	}
 	if form&withPolicy != 0 {
@@ -104,6 +104,11 @@ func (r *Roster) readHeader(in *reader) error {
 	if form&withNarrow != 0 {
 		if r.Sizes.NarrowSize = int(in.number(4)); r.Sizes.NarrowSize == 0 {
 			return errors.New("it names a narrow part, and has none")
+		}
+	}
+	if form&withWindow != 0 {
+		if r.Sizes.Window = (Window{int(in.number(4)), int(in.number(4))}); r.Sizes.Window == (Window{}) {
+			return errors.New("it names a window, and has none")
 		}
 	}
 	r.Version = in.number(8)

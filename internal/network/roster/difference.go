@@ -22,7 +22,7 @@ type difference struct {
 // Difference returns what makes r out of another version. docs/roster-formats.md describes it.
 func (r *Roster) Difference(from *Roster) []byte {
 	changed, left := r.compare(from)
-	b := binary.BigEndian.AppendUint32(r.appendTo([]byte(magic)), uint32(len(changed)))
+	b := binary.BigEndian.AppendUint32(r.appendFormer(r.appendTo([]byte(magic))), uint32(len(changed)))
 	for _, i := range changed {
 		b = append(b, r.recordAt(i)...)
 	}
@@ -67,7 +67,7 @@ func decodeDifference(data []byte) (difference, error) {
 	r, in := new(Roster), newReader(bytes.NewReader(data), int64(len(data)))
 	d := difference{changed: r}
 	members := func(in *reader) error { return r.readMembers(in, nil) }
-	if err := in.read(r.readHeader, members, d.readRest, r.readSeed, r.readSignatures); err != nil {
+	if err := in.read(r.readHeader, r.readFormer, members, d.readRest, r.readSeed, r.readSignatures); err != nil {
 		return d, fmt.Errorf("malformed roster difference: %w", err)
 	}
 	r.digest = r.hashWhole()

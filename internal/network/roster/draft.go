@@ -9,19 +9,22 @@ import (
 )
 
 // Draft is a version in the making. While its Sizes are zero, they follow from its
-// number of members and its thresholds.
+// number of members, its thresholds and its Window.
 type Draft struct {
 	Header
-	Popular, Rare float64  // as for DefaultSizes
+	Popular, Rare float64 // as for DefaultSizes
+	Window        Window
 	members       []Member // ascending by id
+	previous      *Roster  // nil if it amends a draft
 }
 
 // Next returns a draft of the version after r, to govern from that epoch. It has
-// r's members until they are changed, and the thresholds that were chosen.
+// r's members until they are changed, and the thresholds and the window that were chosen.
 func (r *Roster) Next(fromEpoch uint64) *Draft {
 	d := r.Amend()
 	d.Version, d.FromEpoch, d.Previous, d.Sizes = r.Version+1, fromEpoch, r.digest, Sizes{}
 	d.Popular, d.Rare = r.Thresholds()
+	d.Window, d.previous = r.Sizes.Window, r
 	return d
 }
 
@@ -90,6 +93,15 @@ func (d *Draft) Roster() (*Roster, error) {
 	h := d.Header
 	if h.Sizes == (Sizes{}) {
 		h.Sizes = DefaultSizes(d.Len(), d.Popular, d.Rare).Keeping(d.Len(), d.Popular, d.Rare)
+		h.Sizes.Window = d.Window
+	}
+	if d.previous != nil {
+		h.Former = d.previous.formerAfter(h.Sizes, d.key)
 	}
 	return New(h, d.members)
+}
+
+func (d *Draft) key(id ID) (key sig.PublicKey, enrolled bool) {
+	err := d.edit(id, func(i int) { key = d.members[i].Key })
+	return key, err == nil
 }

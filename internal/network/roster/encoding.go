@@ -34,6 +34,7 @@ const (
 	withChosen
 	withRecords
 	withNarrow
+	withWindow
 )
 
 // New returns a roster without draws or signatures. The members may be in any order.
@@ -46,7 +47,7 @@ func New(h Header, members []Member) (*Roster, error) {
 	if len(members) > 0 {
 		h.NextID = max(h.NextID, members[len(members)-1].ID+1)
 	}
-	b := binary.BigEndian.AppendUint32(h.appendTo([]byte(magic)), uint32(len(members)))
+	b := binary.BigEndian.AppendUint32(h.appendFormer(h.appendTo([]byte(magic))), uint32(len(members)))
 	for _, m := range members {
 		if len(m.Address) > MaxAddress {
 			return nil, fmt.Errorf("roster: the address of peer %d is over %d bytes", m.ID, MaxAddress)
@@ -77,6 +78,10 @@ func (h Header) appendTo(b []byte) []byte {
 	if h.Sizes.NarrowSize != 0 {
 		b[form] |= withNarrow
 		b = binary.BigEndian.AppendUint32(b, uint32(h.Sizes.NarrowSize))
+	}
+	if w := h.Sizes.Window; w != (Window{}) {
+		b[form] |= withWindow
+		b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, uint32(w.Seconds)), uint32(w.DailyMail))
 	}
 	b = binary.BigEndian.AppendUint64(b, h.Version)
 	b = append(b, h.Previous[:]...)
@@ -150,5 +155,5 @@ func (r *Roster) write(w io.Writer, tail []byte) (written int64, err error) {
 
 // head returns the encoding up to the first member.
 func (r *Roster) head() []byte {
-	return binary.BigEndian.AppendUint32(r.appendTo([]byte(magic)), uint32(r.Len()))
+	return binary.BigEndian.AppendUint32(r.appendFormer(r.appendTo([]byte(magic))), uint32(r.Len()))
 }

@@ -40,6 +40,8 @@ type Header struct {
 	Records [32]byte
 
 	Sizes Sizes
+	// Former has the keys that have left the roster while it has had a window, oldest first.
+	Former []FormerKey
 	// Policy is nil as long as that of genesis holds. Read it through PolicyUnder.
 	Policy *genesis.Policy
 

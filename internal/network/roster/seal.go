@@ -29,7 +29,7 @@ type Signature struct {
 // Seal is the part of a version that its signatures can be checked by, without its members.
 // It shows which policy the version had, and so who could sign the versions after it.
 type Seal struct {
-	Header     // without FromEpoch and Seed
+	Header     // without FromEpoch, Former and Seed
 	digest     [32]byte
 	signatures []Signature // ascending by authority
 }
@@ -37,7 +37,7 @@ type Seal struct {
 // Seal returns r's seal.
 func (r *Roster) Seal() Seal {
 	h := r.Header
-	h.FromEpoch, h.Seed = 0, nil
+	h.FromEpoch, h.Former, h.Seed = 0, nil, nil
 	return Seal{h, r.digest, r.signatures}
 }
 

@@ -58,6 +58,8 @@ type Sizes struct {
 	PlannedListings int // first listings a second, in the whole network
 	PlannedMail     int // fingerprints a second, at the mean peer
 
+	Window Window
+
 	// Chosen has the authorities' thresholds where the sizes above do not show them: see Keeping.
 	Chosen Thresholds
 }
@@ -71,7 +73,7 @@ type SizeField struct {
 
 // Fields returns the sizes.
 func (s *Sizes) Fields() []SizeField {
-	return append(s.fixedFields(), SizeField{"narrow_size", &s.NarrowSize, 0, MaxJurySize})
+	return append(append(s.fixedFields(), SizeField{"narrow_size", &s.NarrowSize, 0, MaxJurySize}), s.Window.fields()...)
 }
 
 // fixedFields returns those that every version has, in the order of their encoding.

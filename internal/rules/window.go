@@ -1,0 +1,38 @@
+package rules
+
+// This file is what a counting window of more than one epoch changes. See docs/window.md.
+
+import (
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Reach returns the counting window: in how many epochs after that of its date a report counts. It is at least Hold - 1.
+func (v *Version) Reach() uint64 { return v.Roster.WindowEpochs(v.Genesis.Epoch) }
+
+// Counts says whether a report that is dated in one epoch counts in another.
+func (v *Version) Counts(dated, epoch uint64) bool { return dated <= epoch && epoch-dated <= v.Reach() }
+
+// outlivesKey says whether a true claim is of no use to a proof of an epoch, since its key has left the roster.
+// Such a key may be anyone's, and can sign with any date. The bar allows for that only while it lingers.
+func (v *Version) outlivesKey(s Signing, countedIn uint64) bool {
+	if s.Scheme != evidence.Claim || s.Dated+lingers > countedIn || v.Policy().Trusts(genesis.AnyClaims) {
+		return false
+	}
+	_, former := v.Roster.FormerKeyIn(s.Holder, s.Dated)
+	return former
+}
+
+// Truths says of each report, whatever its date and committee, whether it is true.
+func (v *Version) Truths(reports []evidence.Report) []bool {
+	truths, signatures := make([]bool, len(reports)), make([][]check, len(reports))
+	for i, r := range reports {
+		if c, err := v.signature(r); err == nil && v.Sampled(r) {
+			truths[i], signatures[i] = true, []check{{c, r}}
+		}
+	}
+	for _, i := range v.findFalse(signatures) {
+		truths[i] = false
+	}
+	return truths
+}

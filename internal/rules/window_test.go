@@ -1,0 +1,51 @@
+package rules_test
+
+import (
+	"testing"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
+	"tallyfold.org/tallyfold/internal/network/sig/sigtest"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+)
+
+// In each case peer 1 leaves in epoch 20, peer 2 replaces its key then, and two more versions follow. The window is 60 epochs.
+func TestWhatCountsOverAWindow(t *testing.T) {
+	hour := func(s *roster.Sizes) { s.Window.Seconds = 3600 }
+	trusting, distrustful := rulestest.New(9, hour), rulestest.NewDistrustful(sigtest.Backend{}, 9, hour)
+	for _, tc := range []struct {
+		name           string
+		network        *rulestest.Network
+		scheme         evidence.Scheme
+		holder         roster.ID
+		dated          uint64
+		counts, proves bool
+	}{
+		{"the window's first epoch", trusting, evidence.Stamp, 0, 10, true, true},
+		{"the one before", trusting, evidence.Stamp, 0, 9, false, false},
+		{"the one after its last", trusting, evidence.Stamp, 0, 71, false, false},
+		{"a leaver's stamp", trusting, evidence.Stamp, 1, 19, true, true},
+		{"one from after it left", trusting, evidence.Stamp, 1, 20, false, false},
+		{"a leaver's claim", trusting, evidence.Claim, 1, 19, true, true},
+		{"a claim under a replaced key", trusting, evidence.Claim, 2, 19, true, true},
+		{"one from after that", trusting, evidence.Claim, 2, 20, false, false},
+		{"a member's claim, where there is a bar", distrustful, evidence.Claim, 0, 19, true, true},
+		{"a leaver's there", distrustful, evidence.Claim, 1, 19, true, false},
+		{"a replaced key's there", distrustful, evidence.Claim, 2, 19, true, false},
+	} {
+		v := tc.network.Next(20, func(d *roster.Draft) {
+			d.LeaveAll(map[roster.ID]bool{1: true})
+			_ = d.Rekey(2, sig.PublicKey{1}, sig.VoteKey{1})
+		}).Next(40).Next(60)
+		item := rulestest.ItemOf(tc.scheme, 1)
+		proof := rules.Proof{Item: item, CountedIn: 70, Reports: []evidence.Report{
+			v.Report(item, tc.holder, tc.dated), v.Report(item, 3, 30), v.Report(item, 4, 50), v.Report(item, 5, 70),
+		}}
+		counts, proves := v.CheckCounted(70, proof.Reports) == nil, v.VerifyProofs(proof)[0].Valid()
+		if heard := v.Hears(v.SigningOf(proof.Reports[0]), 70); counts != tc.counts || proves != tc.proves || counts && heard != proves {
+			t.Errorf("%s: counts %v, proves %v, is heard %v", tc.name, counts, proves, heard)
+		}
+	}
+}
