@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -19,6 +20,8 @@ type peerLog struct {
 	*wal.Log
 	// version is the highest that a record has named since the start. Only the machine stores it.
 	version atomic.Uint64
+	// present is the highest epoch that one has named. The counting window's reports are in the files of later ones.
+	present atomic.Uint64
 	floor   atomic.Uint64
 	raised  chan struct{}
 	// unreadable is the read that was given up, if any.
@@ -65,16 +68,21 @@ func (l *peerLog) Sync() error {
 	if err := l.Log.Sync(); err != nil || l.mark == nil {
 		return err
 	}
+	lengths := l.Lengths()
+	if present := l.present.Load(); present > 0 {
+		maps.DeleteFunc(lengths, func(epoch uint64, _ int64) bool { return epoch > present+1 })
+	}
 	// A mark that lags only notices less, unless the next start is to trust it.
-	if err := l.mark.Note(l.Lengths()); err != nil && l.mark.Exact {
+	if err := l.mark.Note(lengths); err != nil && l.mark.Exact {
 		return fmt.Errorf("the mark that trust_disk needs cannot be written; mend that, then restart: %w", err)
 	}
 	return nil
 }
 
 func (l *peerLog) Append(epoch uint64, record []byte) (offset int64, err error) {
-	if m, err := wire.Decode(record); err == nil && m.Version > l.version.Load() {
-		l.version.Store(m.Version)
+	if m, err := wire.Decode(record); err == nil && m.Kind != wire.Window {
+		l.version.Store(max(l.version.Load(), m.Version))
+		l.present.Store(max(l.present.Load(), epoch))
 	}
 	return l.Log.Append(epoch, record)
 }

@@ -57,6 +57,8 @@ const (
 
 	Seal // the roots of batches that a member wants its mates to sign for
 
+	Window // asks for reports that are no longer fresh, or gives them
+
 	// Kinds is one more than the last kind.
 	Kinds
 )
@@ -65,7 +67,7 @@ var kindNames = [Kinds]string{
 	"", "observation", "reports", "retries", "copies", "share", "batch", "signature", "receipt",
 	"proof", "recount", "proposal", "vote", "update", "announce", "fetch", "summary", "inventory",
 	"question", "answer", "heartbeat", "roster", "probe", "missing", "offer", "request", "roll",
-	"head", "head_votes", "seal",
+	"head", "head_votes", "seal", "window",
 }
 
 func (k Kind) String() string {

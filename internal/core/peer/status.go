@@ -99,6 +99,10 @@ func (p *Peer) describeRoles(s *Status, t *term) {
 	s.Held = t.reporter.Held(p.now.Epoch-1) + t.reporter.Held(p.now.Epoch)
 	s.PendingReports, s.TalliedReports, s.CatchingUp = t.reporter.Pending(p.now)+len(p.undated.has), t.member.Stored(), !t.member.Batches.Complete
 	s.Queues = slices.Concat(s.Queues, t.member.Queues(), t.prover.Queues())
+	if t.keeper != nil {
+		s.CatchingUp = s.CatchingUp || !t.keeper.CaughtUp()
+		s.Queues = append(s.Queues, flow.Queue{Name: "to_keep", Bytes: p.window.Bytes(), Dropped: t.keeper.Refused})
+	}
 	if j := t.juror(p.now.Epoch); j != nil {
 		s.Roles, s.Queues = append(s.Roles, "juror"), append(s.Queues, j.Queues()...)
 		if j.Linked() {

@@ -89,6 +89,7 @@ var rulesByKind = map[wire.Kind]rule{
 	wire.Announce:  {say: func(l *Liar, _ roster.ID, _ *wire.Message) bool { return !l.Does(trace.Vouch) }},
 	wire.Inventory: {}, // False ones are made as the summary is heard.
 	wire.Roll:      {}, // It becomes a lie when the announcements before it are withheld.
+	wire.Window:    {say: (*Liar).sayPage},
 	wire.Roster:    {}, // The authorities sign it, so it can only be withheld, as all is from a victim.
 }
 

@@ -70,9 +70,10 @@ func Check(dir string, lengths map[uint64]int64) Finding {
 	if stat.Ino != c.Inode || stat.Ctim != stat.Mtim || time.Unix(stat.Ctim.Unix()).After(c.ChangedBy) {
 		return Restored
 	}
-	newest := slices.Max(slices.Collect(maps.Keys(lengths)))
+	epochs := slices.Sorted(maps.Keys(lengths))
+	oldest, newest := epochs[0], epochs[len(epochs)-1]
 	for epoch, length := range c.Lengths {
-		if expired := epoch+rules.Retain+rules.Hold <= newest; !expired && lengths[epoch] < length {
+		if expired := epoch+rules.Retain+rules.Hold <= newest && epoch < oldest; !expired && lengths[epoch] < length {
 			return Restored
 		}
 	}

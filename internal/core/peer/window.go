@@ -1,0 +1,50 @@
+package peer
+
+import (
+	"tallyfold.org/tallyfold/internal/core/member"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/window"
+	"tallyfold.org/tallyfold/internal/rules"
+)
+
+// reach returns the longest window of the versions that the peer serves, or soon will.
+func (p *Peer) reach() (epochs uint64) {
+	for version := p.rosters.At(rules.Before(p.now.Epoch, keptEpochs)).Version; p.rosters.Version(version) != nil; version++ {
+		epochs = max(epochs, p.rosters.Version(version).WindowEpochs(p.cfg.Genesis.Epoch))
+	}
+	return epochs
+}
+
+// seatKeeper gives a term its keeper, if its version has a window.
+func (p *Peer) seatKeeper(t *term) {
+	if t.rules.Reach() == rules.Hold-1 {
+		return
+	}
+	t.keeper = window.NewKeeper(t.seat, p.window, t.member, p.random, p.now)
+	t.member.Window = t.keeper
+	if t.version() == 1 && p.cfg.FirstStart {
+		p.window.MarkWhole()
+	}
+}
+
+func (p *Peer) takeWindow(t *term, in incoming) params.Work {
+	if t.keeper == nil {
+		return 0
+	}
+	out, work := t.keeper.Take(p.now, in.from.Link, in.Message)
+	return work + p.send(t, out...)
+}
+
+func (p *Peer) tickKeeper(t *term) {
+	if t.keeper == nil {
+		if p.current && t == p.inForce() { // Nothing can have been lost while the network keeps nothing.
+			p.window.MarkWhole()
+		}
+		return
+	}
+	kept := t.keeper.Tick(p.now, p.heard, len(p.terms) == 1)
+	p.send(t, kept.Messages...)
+	for _, growth := range kept.Grown {
+		t.prover.TakeGrowth(p.now, member.Growth(growth))
+	}
+}

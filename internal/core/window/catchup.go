@@ -1,0 +1,74 @@
+package window
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+)
+
+// CaughtUp says whether the keeper has its committee's saved reports, but for those that are still fresh.
+func (k *Keeper) CaughtUp() bool { return k.caughtUp && !k.lagging }
+
+// judgeCatchUp finds that the keeper has caught up once it is level with enough of its mates, and a third of its other
+// partners, among whom are the last version's keepers. Or once all that it may have missed has expired.
+func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
+	if !now.Connected || now.ClockIsWrong {
+		k.CatchUpAnew(now)
+	}
+	if k.caughtUp || now.Mono == k.behindAt {
+		return
+	}
+	waited := now.Mono - k.behindAt
+	// Liars can be the first to answer, so it waits for all who are still serving it. But they can do that without end.
+	awaited := count(k.partners, func(p *partner) bool {
+		return !k.isLevel(p) && (heard(p.id) || !k.store.whole) && now.Mono < max(k.behindAt, p.answered)+params.Lag
+	})
+	mates, others := k.partners[:len(k.seat.Router.Mates)], k.partners[len(k.seat.Router.Mates):]
+	fetched := k.enough(mates) && count(others, k.vouches) >= len(others)/3 || count(k.partners, k.isLevel) == len(k.partners)
+	expired := waited > time.Duration(k.seat.Rules.Reach()+keptEpochs)*k.seat.EpochLength()
+	if k.caughtUp = fetched && (awaited == 0 || waited > k.seat.EpochLength()/2) || expired; k.caughtUp {
+		k.store.MarkWhole()
+	}
+}
+
+// CatchUpAnew is for a keeper that has been cut off, or whose clock has made it ignore some epochs.
+func (k *Keeper) CatchUpAnew(now role.Moment) {
+	k.caughtUp, k.behindAt = false, now.Mono
+	for _, p := range k.partners {
+		p.since, p.answered, p.askAt = 0, p.askedAt, 0
+	}
+}
+
+func (k *Keeper) isLevel(p *partner) bool { return p.levelAt > k.behindAt }
+
+func (k *Keeper) vouches(p *partner) bool { return k.isLevel(p) && p.word&isWhole != 0 }
+
+// enough says whether the keeper is level with all its mates, or with so many that have lost nothing that one is in every majority.
+// The keeper may be one of those. A newcomer that has yet to catch up is left out: it has nothing, and has signed for nothing.
+func (k *Keeper) enough(mates []*partner) bool {
+	size, whole := 0, 0
+	weigh := func(id roster.ID, vouches bool) {
+		if previous := k.seat.Rules.Previous; vouches || previous == nil || id < previous.NextID {
+			size++
+		}
+		if vouches {
+			whole++
+		}
+	}
+	weigh(k.seat.Self, k.store.whole)
+	for _, p := range mates {
+		weigh(p.id, k.vouches(p))
+	}
+	return whole > 0 && 2*whole >= size || count(mates, k.isLevel) == len(mates)
+}
+
+func count(partners []*partner, is func(*partner) bool) (n int) {
+	for _, p := range partners {
+		if is(p) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,252 @@
+package window
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// Member is where fresh reports come from.
+type Member interface {
+	StoredEpochs() []uint64
+	// StoredSince returns some of an epoch's reports, from a place in their order. They may be false.
+	StoredSince(epoch uint64, from int) (reports []evidence.Report, next int)
+}
+
+// Keeper is the role under one roster version that has a window.
+type Keeper struct {
+	seat   role.Seat
+	store  *Store
+	member Member
+	random *rand.Rand
+
+	read     map[uint64]int // how far each of the member's epochs has been taken
+	lagging  bool           // there is more of them than the last tick took
+	partners []*partner     // mates first
+	views    map[uint64]*view
+	sweptTo  uint64 // the views of earlier epochs have gone
+
+	caughtUp bool
+	behindAt time.Duration // when it was last started, or cut off
+	shedding place
+	// Refused counts the reports for which there was no room.
+	Refused uint64
+	out     Output
+}
+
+// Output is what a tick gives.
+type Output struct {
+	Messages []wire.Message
+	// Grown has the items that have a fresh report, and may have enough holders for a proof.
+	Grown []Growth
+}
+
+// Growth is an item, and the epoch of its newest report.
+type Growth struct {
+	Item  evidence.Item
+	Epoch uint64
+}
+
+// NewKeeper returns one that has not caught up.
+func NewKeeper(seat role.Seat, s *Store, m Member, random *rand.Rand, now role.Moment) *Keeper {
+	k := &Keeper{seat: seat, store: s, member: m, random: random, read: map[uint64]int{}, views: map[uint64]*view{}, behindAt: now.Mono}
+	s.run = cmp.Or(s.run, random.Uint64())
+	for _, mate := range seat.Router.Mates {
+		k.partners = append(k.partners, &partner{id: mate, committee: seat.Committee()})
+	}
+	for _, c := range seat.Rules.Layout.Adjacent(seat.Committee()) {
+		for _, path := range seat.Router.Serves {
+			if id := seat.Rules.Layout.At(c, path); k.partner(id) == nil {
+				k.partners = append(k.partners, &partner{id: id, committee: c})
+			}
+		}
+	}
+	return k
+}
+
+func (k *Keeper) version() uint64 { return k.seat.Rules.Roster.Version }
+
+// firstKept returns the first epoch whose reports still count in one that is kept.
+func (k *Keeper) firstKept() uint64 { return rules.Before(k.store.oldest, k.seat.Rules.Reach()) }
+
+// Tick does what is due. alone says that the peer serves no other version.
+func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) Output {
+	k.takeStored(now)
+	for _, p := range k.partners {
+		if now.Mono >= p.askAt && now.Connected && !now.ClockIsWrong && !k.retired(now) && heard(p.id) {
+			ask, _ := k.ask(now, p)
+			k.out.Messages = append(k.out.Messages, ask)
+		}
+	}
+	k.judgeCatchUp(now, heard)
+	if alone {
+		k.shed(now)
+	}
+	k.store.tend(now)
+	if first := k.firstKept(); first >= k.sweptTo+k.store.span() {
+		k.sweptTo = first
+		maps.DeleteFunc(k.views, func(epoch uint64, _ *view) bool { return epoch < first })
+		for _, p := range k.partners {
+			maps.DeleteFunc(p.cursors, func(epoch uint64, _ int) bool { return epoch < first })
+		}
+	}
+	out := k.out
+	k.out = Output{}
+	return out
+}
+
+// retired says that the next version's keeper does the asking now.
+func (k *Keeper) retired(now role.Moment) bool {
+	later := k.seat.Rules.Later
+	return k.caughtUp && len(later) > 0 && later[0].FromEpoch <= now.Epoch+1
+}
+
+// takeStored takes what the member has stored since the last tick. So the sync that a receipt waits for usually covers both copies.
+// After a start it takes all again, as a crash may have left only the member's.
+func (k *Keeper) takeStored(now role.Moment) {
+	room := now.Budget(params.TickReports)
+	for _, epoch := range k.member.StoredEpochs() {
+		for {
+			reports, next := k.member.StoredSince(epoch, k.read[epoch])
+			if next == k.read[epoch] {
+				break
+			}
+			if k.lagging = room <= 0; k.lagging {
+				return
+			}
+			k.read[epoch], room = next, room-len(reports)
+			k.take(now, reports)
+			for _, r := range reports {
+				k.noteGrowth(now, r.Item, epoch)
+			}
+		}
+	}
+	k.lagging = false
+	maps.DeleteFunc(k.read, func(epoch uint64, _ int) bool { return epoch < k.store.oldest })
+}
+
+// take keeps those of some reports that are new, true and within their holders' rooms. It returns them, and how many it verified.
+func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*record, verified int) {
+	s, peers := k.store, k.seat.Rules.Roster.Len()
+	var records []*record
+	for _, report := range reports {
+		switch r := s.recordOf(report, k.version()); {
+		case r.epoch < k.firstKept() || r.epoch > now.Epoch+1 || s.has(r):
+		case s.hasRoom(r, peers):
+			records = append(records, r)
+		default:
+			k.Refused++
+		}
+	}
+	k.judge(records)
+	for _, r := range records {
+		if r.isTrue && !s.has(r) && s.hasRoom(r, peers) {
+			s.add(r)
+			kept = append(kept, r)
+		}
+	}
+	for rest := kept; len(rest) > 0; {
+		on, run := s.shelf(rest[0].epoch), 1
+		for run < len(rest) && rest[run].epoch == on.epoch {
+			run++
+		}
+		if !s.log(keptForm, on, k.version(), rest[:run]) {
+			s.unlogged[on] = len(on.entries)
+		}
+		rest = rest[run:]
+	}
+	return kept, len(records)
+}
+
+// judge verifies records under this version.
+func (k *Keeper) judge(records []*record) {
+	if len(records) == 0 {
+		return
+	}
+	for i, isTrue := range k.seat.Rules.Truths(reportsOf(records)) {
+		records[i].judgedBy, records[i].isTrue = uint32(k.version()), isTrue
+	}
+}
+
+func reportsOf(records []*record) []evidence.Report {
+	reports := make([]evidence.Report, len(records))
+	for i, r := range records {
+		reports[i] = r.report()
+	}
+	return reports
+}
+
+// noteGrowth is for an item with a new report of an epoch, which may have had no room here.
+// Only an item with a fresh report is proved, or each would be proved again all through the window.
+func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
+	records, newest := k.store.survey(item)
+	if k.Refused > 0 && records > 0 && newest < epoch {
+		records = k.seat.Sizes().Need // The member may have any number more.
+	}
+	if newest = max(newest, epoch); records >= k.seat.Sizes().Need && now.Open(newest+rules.Hold-1) {
+		k.out.Grown = append(k.out.Grown, Growth{item, newest})
+	}
+}
+
+// Counting returns the true reports of an item that count in an epoch, in the order of holders, and the work of finding them.
+// There is one for each holder and source. What was true under another version is verified again: a key or a source may have gone.
+func (k *Keeper) Counting(item evidence.Item, epoch uint64) (reports []evidence.Report, work params.Work) {
+	version := uint32(k.version())
+	for {
+		found := k.store.latest(item, rules.Before(epoch, k.seat.Rules.Reach()), epoch, version)
+		unjudged := slices.DeleteFunc(slices.Clone(found), func(r *record) bool { return r.judgedBy == version })
+		if work += params.MessageWork * params.Work(len(found)); len(unjudged) == 0 {
+			return reportsOf(found), work
+		}
+		k.judge(unjudged)
+		work += params.SignatureWork * params.Work(len(unjudged))
+	}
+}
+
+// A place is that of an entry in the store.
+type place struct {
+	epoch uint64
+	at    int
+}
+
+// shed lets go of what belongs to other committees under this version, once most partners have taken theirs, and all have had an epoch to.
+// It goes once through the epochs before the version.
+func (k *Keeper) shed(now role.Moment) {
+	next, last := &k.shedding, k.seat.Rules.Roster.FromEpoch-1
+	if next.epoch > last || !k.caughtUp || now.Mono < k.behindAt+k.seat.EpochLength() || k.store.disk.Behind() {
+		return
+	}
+	if 2*count(k.partners, func(p *partner) bool { return p.satisfied }) <= len(k.partners) {
+		return
+	}
+	if next.epoch < k.firstKept() {
+		*next = place{epoch: k.firstKept()}
+	}
+	for room := now.Budget(params.TickReports); room > 0 && next.epoch <= last; room-- {
+		v := k.view(next.epoch)
+		var strays []*record
+		for ; next.at < len(v.keepers) && room > 0; next.at, room = next.at+1, room-1 {
+			if e := &v.entries[next.at]; e.record != nil && !v.isFor(next.at, k.seat.Committee()) {
+				strays, e.record = append(strays, e.record), nil
+			}
+		}
+		if strays != nil {
+			k.store.log(shedForm, v.shelf, 0, strays) // If that fails, they only come back after a start.
+		}
+		for _, r := range strays {
+			k.store.remove(r)
+		}
+		if next.at >= len(v.keepers) {
+			*next = place{epoch: next.epoch + 1}
+		}
+	}
+}

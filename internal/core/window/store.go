@@ -1,0 +1,255 @@
+// Package window keeps reports for as long as they count, where that is longer than an epoch.
+//
+// Delivering a report is over within three epochs, whatever the window. Keeping it is this package's job, and
+// has one rule: a member takes from each partner what that one has for its committee. Its partners are its mates, and
+// those in its own seat of every other committee. That one rule levels mates, refills a lost disk, brings
+// a fallback's reports home, and hands the window over to a new roster's committees.
+//
+// Invariant: every report that is given out to be counted is true under the version that asks.
+package window
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash/maphash"
+	"slices"
+	"sort"
+
+	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// segments is about how many a window is cut into. A lookup tries each, and each is dropped whole.
+const segments = 24
+
+// Store has a peer's kept reports, whichever roster version they came under.
+type Store struct {
+	genesis *genesis.Genesis
+	journal
+	// run tells this start from others, since each has the reports in another order.
+	run uint64
+	// reach is the window in epochs, and oldest the first epoch whose count can be asked for.
+	reach, oldest uint64
+
+	segments []*segment // ascending
+	// changed has every shelf, in the order of their last changes.
+	changed []*shelf
+	changes uint64
+	reports int
+}
+
+// A segment has the reports that are dated in a run of epochs.
+type segment struct {
+	first, last uint64
+	shelves     map[uint64]*shelf
+	items       map[uint64]holding // by a secret hash
+	byHolder    map[roster.ID]int
+}
+
+// A holding is a segment's records of one item, in the order of record.compare.
+type holding struct {
+	records []*record
+	newest  uint64 // epoch
+}
+
+// A shelf has the reports of one epoch, in the order of their coming. A partner's cursor is a place in that order.
+type shelf struct {
+	epoch   uint64
+	entries []entry
+	change  uint64 // the number of its last
+	file    uint64 // the latest of the log that has any of it
+}
+
+type entry struct {
+	term   uint64  // stands for it in sums
+	record *record // nil once it has been shed
+}
+
+type record struct {
+	item     evidence.Item
+	epoch    uint64
+	holder   roster.ID
+	judgedBy uint32 // the roster version under which it isTrue, or is not; or 0
+	isTrue   bool
+	evidence [evidence.Bytes]byte
+}
+
+var secret = maphash.MakeSeed()
+
+func keyOf(item evidence.Item) uint64 { return maphash.String(secret, string(item)) }
+
+func (s *Store) recordOf(r evidence.Report, trueUnder uint64) *record {
+	return &record{r.Item, s.genesis.EpochAt(r.Date()), r.Holder, uint32(trueUnder), true, [evidence.Bytes]byte(r.Evidence)}
+}
+
+func (r *record) report() evidence.Report {
+	return evidence.Report{Item: r.item, Holder: r.holder, Evidence: r.evidence[:]}
+}
+
+// voice is a record's holder and source. An item has one report of each voice in an epoch.
+func (r *record) voice() uint64 { return uint64(r.holder)<<8 | uint64(r.evidence[0]) }
+
+func (r *record) compare(other *record) int {
+	return cmp.Or(cmp.Compare(r.voice(), other.voice()), cmp.Compare(r.epoch, other.epoch))
+}
+
+// term leaves out the evidence, as a liar can give each member another.
+func (r *record) term() uint64 {
+	hash := sha256.Sum256(r.item.Pack(binary.BigEndian.AppendUint64(make([]byte, 0, 80), r.voice())))
+	return binary.BigEndian.Uint64(hash[:])
+}
+
+// span returns the epochs in a new segment.
+func (s *Store) span() uint64 { return s.reach/segments + 1 }
+
+// find returns an epoch's segment, or nil and where that would go.
+func (s *Store) find(epoch uint64) (*segment, int) {
+	i := sort.Search(len(s.segments), func(i int) bool { return s.segments[i].last >= epoch })
+	if i < len(s.segments) && s.segments[i].first <= epoch {
+		return s.segments[i], i
+	}
+	return nil, i
+}
+
+// shelf returns an epoch's, or nil.
+func (s *Store) shelf(epoch uint64) *shelf {
+	if g, _ := s.find(epoch); g != nil {
+		return g.shelves[epoch]
+	}
+	return nil
+}
+
+// open makes an epoch's segment and shelf, if need be. The segments beside it may be of another window's span.
+func (s *Store) open(epoch uint64) (*segment, *shelf) {
+	g, i := s.find(epoch)
+	if g == nil {
+		first := epoch - epoch%s.span()
+		g = &segment{first, first + s.span() - 1, map[uint64]*shelf{}, map[uint64]holding{}, map[roster.ID]int{}}
+		if i > 0 {
+			g.first = max(g.first, s.segments[i-1].last+1)
+		}
+		if i < len(s.segments) {
+			g.last = min(g.last, s.segments[i].first-1)
+		}
+		s.segments = slices.Insert(s.segments, i, g)
+	}
+	if g.shelves[epoch] == nil {
+		g.shelves[epoch] = &shelf{epoch: epoch}
+	}
+	return g, g.shelves[epoch]
+}
+
+// has says whether a record would add nothing: its place has the same evidence, or other evidence that is true under the same version.
+func (s *Store) has(r *record) bool {
+	g, _ := s.find(r.epoch)
+	if g == nil {
+		return false
+	}
+	records := g.items[keyOf(r.item)].records
+	for i, _ := slices.BinarySearchFunc(records, r, (*record).compare); i < len(records) && records[i].compare(r) == 0; i++ {
+		if had := records[i]; had.evidence == r.evidence || had.isTrue && had.judgedBy == r.judgedBy && r.judgedBy != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// hasRoom gives half of the memory to whoever comes first. Liars can fill that, so the other half is shared out among holders and segments.
+func (s *Store) hasRoom(r *record, peers int) bool {
+	const half = roster.WindowBytes / roster.ReportBytes / 2
+	g, _ := s.find(r.epoch)
+	live := int((s.reach+keptEpochs)/s.span()) + 2
+	return s.reports < half || g == nil || g.byHolder[r.holder] < half/peers/live
+}
+
+// add takes a record that the store lacks, and returns its shelf.
+func (s *Store) add(r *record) *shelf {
+	g, on := s.open(r.epoch)
+	h := g.items[keyOf(r.item)]
+	at, _ := slices.BinarySearchFunc(h.records, r, (*record).compare)
+	g.items[keyOf(r.item)] = holding{slices.Insert(h.records, at, r), max(h.newest, r.epoch)}
+	on.entries = append(on.entries, entry{r.term(), r})
+	g.byHolder[r.holder]++
+	s.reports++
+
+	if on.change > 0 {
+		at := len(s.changed) - len(s.changedSince(on.change-1))
+		s.changed = slices.Delete(s.changed, at, at+1)
+	}
+	s.changes++
+	on.change, s.changed = s.changes, append(s.changed, on)
+	return on
+}
+
+func (s *Store) changedSince(change uint64) []*shelf {
+	return s.changed[sort.Search(len(s.changed), func(i int) bool { return s.changed[i].change > change }):]
+}
+
+// remove takes the record with the same evidence out of the index, and empties it.
+func (s *Store) remove(r *record) {
+	g, _ := s.open(r.epoch)
+	key := keyOf(r.item)
+	h := g.items[key]
+	for i, _ := slices.BinarySearchFunc(h.records, r, (*record).compare); i < len(h.records) && h.records[i].compare(r) == 0; i++ {
+		if had := h.records[i]; had.evidence == r.evidence {
+			had.item, h.records = "", slices.Delete(h.records, i, i+1)
+			g.byHolder[r.holder]--
+			s.reports--
+			break
+		}
+	}
+	if g.items[key] = h; len(h.records) == 0 {
+		delete(g.items, key)
+	}
+}
+
+// survey returns how many records an item has, and the epoch of the newest.
+func (s *Store) survey(item evidence.Item) (records int, newest uint64) {
+	key := keyOf(item)
+	for _, g := range s.segments {
+		h := g.items[key]
+		records, newest = records+len(h.records), max(newest, h.newest)
+	}
+	return records, newest
+}
+
+// latest returns, in the order of voices, each one's newest record of an item that is dated from first to last, and is not known to be false under a version.
+// It leaps over a voice's other records, so its cost does not grow with the window.
+func (s *Store) latest(item evidence.Item, first, last uint64, version uint32) (found []*record) {
+	key := keyOf(item)
+	for _, g := range s.segments {
+		for rest := g.items[key].records; len(rest) > 0; {
+			voice := rest[0].voice()
+			end := sort.Search(len(rest), func(i int) bool { return rest[i].voice() > voice })
+			for _, r := range slices.Backward(rest[:end]) {
+				if r.epoch <= last && r.item == item && (r.isTrue || r.judgedBy != version) {
+					found = append(found, r)
+					break
+				}
+			}
+			rest = rest[end:]
+		}
+	}
+	found = slices.DeleteFunc(found, func(r *record) bool { return r.epoch < first })
+	slices.SortFunc(found, func(a, b *record) int { return cmp.Or(cmp.Compare(a.voice(), b.voice()), b.compare(a)) })
+	return slices.CompactFunc(found, func(a, b *record) bool { return a.voice() == b.voice() })
+}
+
+// Expire drops the segments that count in no epoch from the oldest on.
+func (s *Store) Expire(oldest uint64) {
+	for s.oldest = oldest; len(s.segments) > 0 && s.segments[0].last+s.reach < oldest; s.segments = slices.Delete(s.segments, 0, 1) {
+		gone := s.segments[0]
+		for _, reports := range gone.byHolder {
+			s.reports -= reports
+		}
+		s.changed = slices.DeleteFunc(s.changed, func(on *shelf) bool { return on.epoch <= gone.last })
+	}
+}
+
+// Len returns how many reports are kept.
+func (s *Store) Len() int { return s.reports }
+
+// Bytes returns about how much memory they take.
+func (s *Store) Bytes() int { return s.reports * roster.ReportBytes }

@@ -1,0 +1,232 @@
+package window
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/rules/rulestest"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+var item = rulestest.Item(1)
+
+func TestAReportCountsOnceUntilItsWindowEnds(t *testing.T) {
+	w := newTown(t, 7, 50)
+	w.file(w.net.Report(item, 1, 1), w.net.Report(item, 2, 1), rulestest.Forged(w.net.Report(item, 3, 1)))
+	w.passEpochs(20)
+	w.file(w.net.Report(item, 2, 21), w.net.ReportAt(item, 2, w.wall))
+	w.passEpochs(30)
+	w.restartAll()
+	w.needCount(item, 2)
+	w.passEpochs(1)
+	w.needCount(item, 1)
+	if reports, _ := w.houses[3].Counting(item, 20); len(reports) != 2 || w.net.EpochOf(reports[1]) != 1 {
+		t.Errorf("a later report hides an earlier one from an earlier epoch: %v", reports)
+	}
+	w.passEpochs(30)
+	if w.restartAll(); w.kept() != 0 {
+		t.Errorf("%d reports outlast their window on the disk", w.kept())
+	}
+}
+
+func TestReportsFollowTheirCommitteesThroughRosters(t *testing.T) {
+	const items, seats = 200, 2 * 14
+	w := newTown(t, 70, 100)
+	for i := range items {
+		w.file(w.net.Report(rulestest.ItemOf(evidence.Claim, i), 69, 1))
+	}
+	w.passEpochs(3)
+	w.change(func(d *roster.Draft) { d.LeaveAll(map[roster.ID]bool{69: true}) })
+	for day := range 10 {
+		w.pass(5 * time.Second)
+		for i := range items {
+			w.needCount(rulestest.ItemOf(evidence.Claim, i), 1)
+		}
+		w.passEpochs(2)
+		if w.restartAll(); w.kept()-w.houses[69].store.Len() > items*seats {
+			t.Fatalf("on day %d the peers keep %d reports, and %d are theirs", day, w.kept(), items*seats)
+		}
+		for p := 7 * day; p < 7*day+7; p++ {
+			w.wipe(p)
+		}
+		w.passEpochs(1)
+		w.change()
+	}
+}
+
+func TestEmptyDisksDoNotVouchForEachOther(t *testing.T) {
+	w := newTown(t, 7, 50)
+	w.file(w.net.Report(item, 1, 1))
+	w.passEpochs(10)
+	w.stop(0, 1, 2)
+	w.wipe(3, 4, 5)
+	w.start(w.houses[6], true)
+	w.passEpochs(10)
+	for _, h := range w.houses[3:] {
+		w.start(h, false)
+	}
+	w.passEpochs(10)
+	w.needCaughtUp(false, 3, 4, 5, 6)
+	w.restartAll()
+	w.pass(5 * time.Second)
+	w.needCaughtUp(true, 0, 1, 2, 3, 4, 5, 6)
+	w.needCount(item, 1)
+}
+
+func TestAMajorityWithItsDisksNeedsNobodyElse(t *testing.T) {
+	w := newTown(t, 7, 50)
+	w.passEpochs(10)
+	w.wall = w.wall.Add(20 * rulestest.Epoch)
+	w.restartAll()
+	w.stop(0, 1, 2)
+	w.pass(5 * time.Second)
+	w.needCaughtUp(true, 3, 4, 5, 6)
+}
+
+func TestANewCommitteeWaitsForTheOldKeepers(t *testing.T) {
+	w := newTown(t, 400, 50)
+	w.passEpochs(1)
+	w.change()
+	for _, h := range w.houses {
+		h.down = h.seat.Committee() != 0
+	}
+	first := int(w.net.Layout.At(0, 0))
+	w.passEpochs(2)
+	w.needCaughtUp(false, first)
+	w.restartAll()
+	w.pass(5 * time.Second)
+	w.needCaughtUp(true, first)
+}
+
+func TestALongerWindowKeepsWhatTheShorterHad(t *testing.T) {
+	w := newTown(t, 7, 10)
+	w.file(w.net.Report(item, 1, 1))
+	w.passEpochs(8)
+	w.change(func(d *roster.Draft) { d.Window = lasting(100) })
+	w.passEpochs(90)
+	w.restartAll()
+	w.needCount(item, 1)
+	w.change(func(d *roster.Draft) { d.Window = lasting(10) })
+	w.needCount(item, 0)
+}
+
+func TestASchemeThatIsDroppedCountsNoMore(t *testing.T) {
+	w := newTown(t, 7, 50)
+	w.file(w.net.Report(item, 1, 1))
+	w.passEpochs(8)
+	w.needCount(item, 1)
+	w.change(func(d *roster.Draft) {
+		d.Policy = w.net.Policy().Clone()
+		d.Policy.Schemes = []string{"claim"}
+	})
+	w.needCount(item, 0)
+}
+
+func TestAnEpochCostsTheSameInAnyWindow(t *testing.T) {
+	sent := func(windowEpochs int) int {
+		w := newTown(t, 7, windowEpochs)
+		for i := range 500 {
+			w.sent = 0
+			w.file(w.net.Report(rulestest.Item(i), 1, w.epoch()))
+			w.passEpochs(1)
+		}
+		return w.sent
+	}
+	if short, long := sent(5), sent(1000); long > short*21/20 {
+		t.Errorf("an epoch takes %d bytes with a window of 5, and %d with one of 1,000", short, long)
+	}
+}
+
+func TestLevelPartnersSendNoReports(t *testing.T) {
+	const reports = 5000
+	w := newTown(t, 7, 50)
+	for i := range reports {
+		w.file(w.net.Report(rulestest.Item(i), 1, 1))
+	}
+	w.passEpochs(8)
+	w.sent = 0
+	w.restartAll()
+	w.pass(5 * time.Second)
+	if w.needCaughtUp(true, 0, 6); w.sent > 5*reports {
+		t.Errorf("a restart of all took %d bytes", w.sent)
+	}
+}
+
+func TestOnlyAFreshReportIsProved(t *testing.T) {
+	w := newTown(t, 7, 50)
+	w.file(w.net.Reports(item, 5, 1)...)
+	w.passEpochs(10)
+	w.wipe(0)
+	h := w.houses[0]
+	for range 5 {
+		w.wall = w.wall.Add(time.Second)
+		out := h.Tick(w.now(h), w.heard, true)
+		if w.deliver(0, out.Messages); len(out.Grown) > 0 {
+			t.Fatalf("catching up made %v grow", out.Grown)
+		}
+	}
+	w.needCount(item, 5)
+	h.fresh[w.epoch()] = w.net.Reports(item, 1, w.epoch())
+	if grown := h.Tick(w.now(h), w.heard, true).Grown; len(grown) != 1 || grown[0] != (Growth{item, w.epoch()}) {
+		t.Errorf("a new copy made %v grow", grown)
+	}
+}
+
+// fill gives a store a holder's made-up reports of an epoch, with the longest fingerprints, for as long as they have room.
+func fill(s *Store, holder roster.ID, epoch uint64, peers int) (added int) {
+	for ; ; added++ {
+		r := &record{item: rulestest.Item(s.Len()) + item[1:], epoch: epoch, holder: holder}
+		if !s.hasRoom(r, peers) {
+			return added
+		}
+		s.add(r)
+	}
+}
+
+func TestLiarsFillNeitherTheMemoryNorAnotherHoldersRoom(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes 768 MiB")
+	}
+	const peers, week = 7, 2016
+	heap := func() uint64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return m.HeapAlloc
+	}
+	s, before := New(nil, nil, week), heap()
+	for holder := range roster.ID(peers) {
+		added := 0
+		for epoch := range uint64(week + keptEpochs) {
+			added += fill(s, holder, 1+epoch, peers)
+		}
+		if planned := 7 * roster.DefaultDailyMail; added < 4*planned {
+			t.Errorf("holder %d had room for %d reports, where %d are planned", holder, added, planned)
+		}
+	}
+	if took := heap() - before; took > uint64(s.Bytes()) || s.Bytes() > roster.WindowBytes {
+		t.Errorf("the store takes %d MiB, and says %d", took>>20, s.Bytes()>>20)
+	}
+}
+
+func FuzzTake(f *testing.F) {
+	f.Add([]byte{askForm, 1, 0, 0, 0, 1, 0, 0})
+	f.Add(append([]byte{pageForm, 3, 0xff, 0xff, 0xff, 0xff, 0x13, 1, 1, 1, 5, 9, 109}, rulestest.New(7).Report(item, 2, 1).Pack(nil)...))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		w := newTown(t, 7, 50)
+		w.file(w.net.Report(item, 1, 1))
+		for _, h := range w.houses[1:] {
+			h.partner(0).askedAt = time.Hour // So any page seems to answer an ask.
+			w.deliver(0, []wire.Message{{Kind: wire.Window, To: h.id, Body: body}})
+		}
+		w.houses[1].fresh[1] = w.net.Reports(rulestest.Item(2), 1, 1)
+		w.passEpochs(3)
+		w.needCount(rulestest.Item(2), 1)
+		if reports, _ := w.houses[1].Counting(item, 2); len(reports) > 1 {
+			t.Errorf("it counts %v", reports)
+		}
+	})
+}
