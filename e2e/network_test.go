@@ -39,9 +39,14 @@ type network struct {
 
 func start(t testing.TB, epoch time.Duration) network {
 	t.Helper()
+	return startWithWindow(t, epoch, epoch)
+}
+
+func startWithWindow(t testing.TB, epoch, window time.Duration) network {
+	t.Helper()
 	c, err := cluster.Start(t.Context(), cluster.Options{
 		Header: trace.Header{
-			Nodes: peers, Epoch: epoch.Seconds(), Epochs: 1,
+			Nodes: peers, Epoch: epoch.Seconds(), Window: window.Seconds(), Epochs: 1,
 			Popular: 5.0 / peers, Rare: 2.0 / peers, Schemes: []string{"stamp", "claim"},
 		},
 		Bin: clustertest.Bin(t), Partitions: cluster.None,

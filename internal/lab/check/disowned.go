@@ -30,7 +30,7 @@ func (r *run) owesReport(accepted history.Answer, rep history.Report) bool {
 	if r.Items[rep.Item].Scheme != stampScheme {
 		from, to = r.claimDates(accepted)
 	}
-	held := r.covered(rep.About)
+	held := r.held(rep.About)
 	spoilt := func(ss []spans) bool { return ss[rep.Peer].touches(accepted.Sent, rep.Received) }
 	return accepted.Peer == rep.Peer && accepted.Received <= rep.Sent && held.From <= from && to < held.To &&
 		!spoilt(r.reach.wipes) && !spoilt(r.reach.troubled)

@@ -33,9 +33,9 @@ func (r *run) dutyAt(t Time, w *window, holders int) duty {
 	return duty{t, holders, max(least, r.estimate(unluckiest, w.item, peers))}
 }
 
-// window tells how many peers took an item within one epoch's length, for
+// window tells how many peers took an item within the counting window, for
 // every such span. Taking i surely lies in the span that ends at w if it was
-// answered by w, and sent no more than an epoch before w.
+// answered by w, and sent no more than that window before w.
 type window struct {
 	item    history.ItemID
 	takings []history.Answer
@@ -46,7 +46,7 @@ type window struct {
 func (r *run) newWindow(item history.ItemID, takings []history.Answer) *window {
 	w := &window{item: item, takings: takings, inside: make([]int, r.Header.Nodes)}
 	for i, a := range takings {
-		if last := a.Sent + r.Header.Epoch; a.Received <= last {
+		if last := a.Sent + r.together(); a.Received <= last {
 			w.edges = append(w.edges, edge{a.Received, i, +1}, edge{last + 1, i, -1})
 		}
 	}
@@ -134,9 +134,15 @@ func (r *run) comebacks(takings []history.Answer, since Time) []Time {
 
 // freshDuty is that of the span that ends at t.
 func (r *run) freshDuty(w *window, t Time) duty {
-	holders := 0
+	return r.dutyWith(w, t, func(a history.Answer) bool { return t <= a.Sent+r.Header.Epoch })
+}
+
+// dutyWith is that to the recent takings that stay, and, if there are any, to the earlier ones that still count.
+func (r *run) dutyWith(w *window, t Time, recent func(history.Answer) bool) duty {
+	isNew := func(a history.Answer) bool { return a.Received <= t && recent(a) && r.stays(w.item, a, t) }
+	holders, anyNew := 0, slices.ContainsFunc(w.takings, isNew)
 	for _, a := range w.takings {
-		if a.Received <= t && t <= a.Sent+r.Header.Epoch && w.inside[a.Peer] == 0 && r.stays(w.item, a, t) {
+		if anyNew && w.inside[a.Peer] == 0 && (isNew(a) || r.stillCounts(w.item, a, t)) {
 			w.inside[a.Peer]++
 			holders++
 		}
@@ -148,6 +154,9 @@ func (r *run) freshDuty(w *window, t Time) duty {
 // remainingDuty is the greatest of any span before t, in deliveries that
 // are still held.
 func (r *run) remainingDuty(w *window, t Time) (greatest duty) {
+	if r.hasWindow() {
+		return r.dutyWith(w, t, func(a history.Answer) bool { return r.stillHeld(a, t) })
+	}
 	w.slide(
 		func(a history.Answer) bool { return a.Received <= t && r.stays(w.item, a, t) && r.stillHeld(a, t) },
 		func(_ Time, peers int) {

@@ -120,7 +120,7 @@ func (r *run) saving() (took Percentiles, share float64) {
 	for id, saved := range savedAt {
 		delivered := saved
 		for _, d := range r.deliveries.of(id.item) {
-			if p := r.Posts[d.post]; d.accepted && p.Peer == id.peer {
+			if p := r.Posts[d.post]; d.accepted && p.Peer == id.peer && saved < r.endOf(r.epochAt(p.Received)+1+keptEpochs) {
 				delivered = min(delivered, p.Sent)
 			}
 		}

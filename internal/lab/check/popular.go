@@ -158,7 +158,7 @@ func (r *run) timeToFlag(item history.ItemID, accepted Time, agreed agreement) F
 func (r *run) missed(item history.ItemID, takings []history.Answer, d duty, least int, what string) string {
 	var holders, lacking, stale []int
 	for _, a := range takings {
-		if a.Received <= d.from && d.from < r.heldUntil(a.Sent) && r.stays(item, a, d.from) {
+		if a.Received <= d.from && d.from < r.heldUntil(a.Sent) && r.stays(item, a, d.from) || r.stillCounts(item, a, d.from) {
 			holders = append(holders, a.Peer)
 		}
 	}

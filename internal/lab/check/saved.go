@@ -73,7 +73,7 @@ func (r *run) verifyAge(rep history.Report) error {
 		return nil
 	case signed+1 != about:
 		return fmt.Errorf("the question was about epoch %d", about)
-	case !slices.Contains(r.mayHold(rep.Item, Span{r.covered(about).From, r.endOf(signed)}), rep.Peer):
+	case !slices.Contains(r.mayHold(rep.Item, Span{r.held(about).From, r.endOf(signed)}), rep.Peer):
 		return fmt.Errorf("its evidence had expired by epoch %d, which the question was about", about)
 	}
 	return nil
@@ -176,7 +176,8 @@ func (r *run) keepers(rep history.Report, t history.Tally) (peers []int) {
 	if open && to <= t.Sent && inReach(rep.Peer) && !r.reach.unchecked.touches(from, to) {
 		peers = append(peers, slices.DeleteFunc(slices.Clone(t.Body.Committee), func(p int) bool { return !inReach(p) })...)
 	}
-	return slices.DeleteFunc(sorted(peers), func(p int) bool { return !r.stillHas(p, rep, t) })
+	peers = slices.DeleteFunc(peers, func(p int) bool { return !r.stillHas(p, rep, t) })
+	return sorted(append(peers, r.heirs(rep, t)...))
 }
 
 // stillHas reports whether a peer that once had a report is honest, has kept its disk, and is within a tally's reach.

@@ -36,7 +36,7 @@ func (r *run) judgeUndercount(t history.Tally, reports []history.Report) string 
 		if slices.Contains(r.Header.Liars, st.Member) {
 			continue
 		}
-		if holders := receipted(st.Member, t, reports); st.Count < len(holders) {
+		if holders := r.receipted(st.Member, t, reports); st.Count < len(holders) {
 			return fmt.Sprintf("%s in epoch %d, by %s: honest member %d signed a count of %d, after it gave receipts to %s",
 				r.name(t.Item), t.Body.TallyEpoch, asked(t.Answer), st.Member, st.Count, some(holders))
 		}
@@ -50,7 +50,7 @@ func (r *run) judgeHolders(t history.Tally, reports []history.Report) string {
 		return ""
 	}
 	for _, rep := range reports {
-		if !shownFor(rep, t) || slices.Contains(t.Body.Holders, rep.Peer) {
+		if !r.shownFor(rep, t) || slices.Contains(t.Body.Holders, rep.Peer) {
 			continue
 		}
 		if keepers := r.keepers(rep, t); len(keepers) > 0 && r.mayAsk(t.Answer, t.Body.TallyEpoch) {
@@ -62,16 +62,16 @@ func (r *run) judgeHolders(t history.Tally, reports []history.Report) string {
 }
 
 // shownFor reports whether a report's receipts had been shown, for a tally's epoch, before that was asked for.
-func shownFor(rep history.Report, t history.Tally) bool {
-	return (rep.Body.ReportEpoch == t.Body.TallyEpoch || rep.About == t.Body.TallyEpoch) && rep.Received < t.Sent
+func (r *run) shownFor(rep history.Report, t history.Tally) bool {
+	return (rep.Body.ReportEpoch == t.Body.TallyEpoch || rep.About == t.Body.TallyEpoch || r.countsIn(rep, t.Body.TallyEpoch)) && rep.Received < t.Sent
 }
 
 // receipted returns the holders that had shown a member's receipt, for a tally's epoch, before it was asked for.
-func receipted(member int, t history.Tally, reports []history.Report) []int {
+func (r *run) receipted(member int, t history.Tally, reports []history.Report) []int {
 	var holders []int
 	for _, rep := range reports {
 		signed := slices.ContainsFunc(rep.Body.Receipts, func(rc history.Receipt) bool { return rc.Member == member })
-		if signed && shownFor(rep, t) {
+		if signed && r.shownFor(rep, t) {
 			holders = append(holders, rep.Peer)
 		}
 	}

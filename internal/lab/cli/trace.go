@@ -10,6 +10,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 func traceCommand() *cobra.Command {
@@ -45,7 +46,8 @@ func traceCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&o.Nodes, "nodes", workload.DefaultNodes, "number of peers")
 	flags.DurationVar(&o.Epoch, "epoch", workload.DefaultEpoch, "length of an epoch")
-	flags.IntVar(&o.Epochs, "epochs", 0, "number of epochs (default: the workload's, 4 to 6)")
+	flags.Var((*roster.WindowFlag)(&o.Window), "window", windowHelp)
+	flags.IntVar(&o.Epochs, "epochs", 0, "number of epochs (default: the workload's, mostly 4 to 6)")
 	flags.Uint64Var(&o.Seed, "seed", 1, "the same seed gives the same trace")
 	flags.Float64Var(&o.Popular, "popular", 0, popularHelp)
 	flags.Float64Var(&o.Rare, "rare", 0, rareHelp)
@@ -61,6 +63,7 @@ func traceCommand() *cobra.Command {
 const (
 	popularHelp = "share of honest peers from which an item must be listed (default 0.005; 5/N below 1,000 peers)"
 	sizeHelp    = "set one of the roster's sizes, as `NAME=N`: hops, links, paths, committee_size, juries, jury_size, rate_ppm, need, sample..."
+	windowHelp  = "for how long copies count together, up to 7d (default: one epoch)"
 	rareHelp    = "share of honest peers below which it must not be (default two fifths of --popular)"
 )
 

@@ -10,11 +10,12 @@ import (
 
 	"tallyfold.org/tallyfold/internal/lab/cluster"
 	"tallyfold.org/tallyfold/internal/lab/workload"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 func upCommand() *cobra.Command {
 	o := cluster.Options{Partitions: cluster.None}
-	var epoch time.Duration
+	var epoch, window time.Duration
 	cmd := &cobra.Command{
 		Use:   "up --nodes N --dir D",
 		Short: "Run a local network of real nodes until SIGINT or SIGTERM",
@@ -25,7 +26,7 @@ func upCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			h := &o.Header
-			h.Epoch, h.Epochs = epoch.Seconds(), 1
+			h.Epoch, h.Window, h.Epochs = epoch.Seconds(), window.Seconds(), 1
 			h.Popular, h.Rare = workload.Thresholds(h.Nodes, h.Popular, h.Rare)
 			return up(cmd, o)
 		},
@@ -34,6 +35,7 @@ func upCommand() *cobra.Command {
 	flags.IntVar(&o.Header.Nodes, "nodes", 24, "number of peers")
 	flags.StringVar(&o.Dir, "dir", "", "folder for the nodes' folders and logs (required)")
 	flags.DurationVar(&epoch, "epoch", 10*time.Second, "length of an epoch")
+	flags.Var((*roster.WindowFlag)(&window), "window", windowHelp)
 	flags.Float64Var(&o.Header.Popular, "popular", 0, popularHelp)
 	flags.Float64Var(&o.Header.Rare, "rare", 0, rareHelp)
 	flags.StringSliceVar(&o.Header.Schemes, "schemes", nil, "evidence that the network accepts: stamp (the default), claim, or both")

@@ -80,6 +80,9 @@ func (p *player) draft(line trace.Line) (_ *roster.Roster, keys []*sig.PrivateKe
 		d.LeaveAll(gone)
 		d.Sizes = p.Header.SizesFor(d.Len())
 	})
+	if err == nil {
+		err = next.Sizes.CheckWindow(next.Len()) // The checker knows of one window.
+	}
 	return next, keys, err
 }
 

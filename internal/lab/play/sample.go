@@ -110,6 +110,9 @@ func (p *player) follow(h holding) {
 		switch answer := p.report(h); answer.Body.State {
 		case client.Saved:
 			p.remember(&p.subjects.saved, h)
+			if p.head.Window > 0 {
+				p.net.Go(func() { p.recall(saved{h, answer}) })
+			}
 			if p.Pursue != nil && p.Pursue(answer) && p.sleepUntil(end) {
 				p.search(saved{h, answer}, p.honestHere())
 				p.revisit(h)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -29,14 +30,17 @@ func (h Header) Sizes() roster.Sizes {
 		s = s.WithRate(h.Nodes, rate)
 	}
 	s.Paths = min(s.Paths, cmp.Or(h.CustomSizes["committee_size"], s.Paths))
+	if h.Window > h.Epoch {
+		s.Window.Seconds = int(math.Ceil(h.Window))
+	}
 	return s.With(h.CustomSizes)
 }
 
-// checkSizes checks each custom size by itself. Whether they fit together is checked when a network is founded.
+// checkSizes checks each custom size by itself, and the window. Whether the others fit together is checked when a network is founded.
 func (h Header) checkSizes() error {
 	var names []string
 	for _, f := range new(roster.Sizes).Fields() {
-		if f.Name == "popular_ppm" || f.Name == "rare_ppm" {
+		if f.Name == "popular_ppm" || f.Name == "rare_ppm" || f.Name == "window" {
 			continue // The header has keys of its own for these, which the checker reads.
 		}
 		names = append(names, f.Name)
@@ -49,5 +53,5 @@ func (h Header) checkSizes() error {
 			return err
 		}
 	}
-	return nil
+	return h.Sizes().CheckWindow(h.Nodes)
 }

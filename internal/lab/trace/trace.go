@@ -21,6 +21,8 @@ type Header struct {
 	Name    string   `json:"name,omitempty"`    // The workload that made the trace.
 	Seed    uint64   `json:"seed,omitempty"`    // Its seed.
 	Schemes []string `json:"schemes,omitempty"` // As in genesis; the first is the default.
+	// Window is for how many seconds copies count together. It is rounded up to whole epochs, and is at least one.
+	Window float64 `json:"window,omitempty"`
 	// CustomSizes replaces some of the roster's default sizes, by the names of roster.Sizes.Fields.
 	CustomSizes map[string]int `json:"sizes,omitempty"`
 

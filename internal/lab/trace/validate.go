@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 // Limits on what a trace can ask for.
@@ -30,6 +32,8 @@ func (h Header) Validate() error {
 		return fmt.Errorf(`"rare" is %v and "popular" %v; they must satisfy 0 < rare < popular <= 1`, h.Rare, h.Popular)
 	case h.Overload != nil && !(0 <= h.Overload.From && h.Overload.From < h.Overload.To && h.Overload.To <= maxSeconds):
 		return fmt.Errorf(`"overload" is from %v to %v; they must be seconds, with 0 <= from < to`, h.Overload.From, h.Overload.To)
+	case !(0 <= h.Window && h.Window <= roster.MaxWindow.Seconds()):
+		return fmt.Errorf(`"window" is %v; it must be a number of seconds, and a week at most`, h.Window)
 	case h.PerMachine < 0:
 		return fmt.Errorf(`"per_machine" is %d; it may not be negative`, h.PerMachine)
 	}

@@ -34,6 +34,7 @@ const minNodes = 6
 type Options struct {
 	Nodes         int
 	Epoch         time.Duration
+	Window        time.Duration
 	Epochs        int
 	Seed          uint64
 	Popular, Rare float64  // Shares of the honest peers.
@@ -91,7 +92,7 @@ func (s scenario) sized(o Options) (*Workload, error) {
 	}
 	h := trace.Header{
 		Nodes: nodes, Epoch: cmp.Or(o.Epoch, DefaultEpoch).Seconds(), Epochs: cmp.Or(o.Epochs, s.epochs),
-		Popular: o.Popular, Rare: o.Rare, Name: s.name, Seed: o.Seed, CustomSizes: maps.Clone(o.Sizes), Share: o.Share,
+		Window: o.Window.Seconds(), Popular: o.Popular, Rare: o.Rare, Name: s.name, Seed: o.Seed, CustomSizes: maps.Clone(o.Sizes), Share: o.Share,
 		Liars: pick(stream(o.Seed, "liars"), upTo(nodes), int(share*float64(nodes)+1e-9)),
 	}
 	if o.Scheme != "" {
