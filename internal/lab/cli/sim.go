@@ -62,6 +62,8 @@ replace all those of the trace's header.`,
 	flags.Float64Var(&limits.MbitPerS, "mbit", 0, "Mbit a second of each node, each way")
 	flags.DurationSliceVar(&starve, "starve", nil, "declare an overload between two `times`, and give honest nodes a third of the CPU that they need meanwhile")
 	flags.BoolVar(&o.Calm, "calm", false, "no loss, no wrong clocks and hardly any delay, as among processes on one machine")
+	flags.BoolVar(&o.Sites, "sites", false, "three sites, with a round trip of 100 ms and 1% loss between them, and no other weather")
+	cmd.MarkFlagsMutuallyExclusive("calm", "sites")
 	return cmd
 }
 

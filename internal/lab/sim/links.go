@@ -304,10 +304,7 @@ func (e *end) transmit(kind link.Kind, frame []byte) {
 		}
 		return
 	}
-	at := w.now + w.latency(e.near, e.far)
-	for wait := retransmitAfter; wait < silenceTimeout && w.chance(w.weather.loss); wait *= 2 {
-		at += wait
-	}
+	at := w.now + w.latency(e.near, e.far) + w.stall(e.near, e.far)
 	e.lastArrival = max(e.lastArrival, at)
 	e.other.owner.expect(arrival{e.lastArrival, e.other, kind, frame})
 }

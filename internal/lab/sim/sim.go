@@ -51,6 +51,9 @@ type Options struct {
 	// It has no gain to measure, and is off because weather finds more bugs.
 	// Turn it on to compare with real processes, as journal/limits.md does.
 	Calm bool
+	// Sites replaces it with that of three sites, with a round trip of 100 ms and 1% loss between them. It has no gain to measure,
+	// and is off because drawn weather varies more. Turn it on to compare with runs across machines: see journal/three-sites.md.
+	Sites bool
 	// Starve causes the overload that the header declares. Meanwhile each honest
 	// node has a third of the CPU that it has used on average since t=0.
 	// That shows how a network recovers: 100 nodes listed 0.3 items a second meanwhile, of about 20. It is off because
@@ -146,6 +149,8 @@ func newWorld(o Options) (*world, error) {
 	w.gatherLiars()
 	if o.Calm {
 		w.weather = calm
+	} else if o.Sites {
+		w.weather = threeSites
 	} else {
 		w.drawWeather()
 	}

@@ -14,11 +14,18 @@ type weather struct {
 	resets    float64       // of frames, each of which ends its link
 	sync      time.Duration // the longest usual sync
 	slowSyncs float64       // of syncs, which take up to slowSync
+	// sites, if set, is how many the peers are dealt out to. Only frames between two of them are lost, and take betweenSites.
+	sites int
 }
 
-const slowSync = time.Second
+const (
+	slowSync     = time.Second
+	betweenSites = 50 * time.Millisecond
+)
 
 var calm = weather{jitter: 100 * time.Microsecond, sync: 2 * time.Millisecond}
+
+var threeSites = weather{sites: 3, jitter: 10 * time.Millisecond, loss: 0.01, sync: 20 * time.Millisecond}
 
 // drawWeather makes runs differ in kind, and not only in detail: each sort of
 // trouble is absent from some, so that it cannot hide what the others would show.
@@ -38,7 +45,26 @@ func (w *world) drawWeather() {
 }
 
 func (w *world) latency(from, to *node) time.Duration {
-	return from.distance + to.distance + w.between(0, w.weather.jitter)
+	return from.distance + to.distance + w.apart(from, to) + w.between(0, w.weather.jitter)
+}
+
+func (w *world) apart(from, to *node) time.Duration {
+	if sites := w.weather.sites; sites == 0 || int(from.id)%sites == int(to.id)%sites {
+		return 0
+	}
+	return betweenSites
+}
+
+// stall returns for how long a frame is held up by being lost. TCP's timeout is a round trip more than its least.
+func (w *world) stall(from, to *node) (held time.Duration) {
+	roundTrip := 2 * w.apart(from, to)
+	if w.weather.sites > 0 && roundTrip == 0 {
+		return 0
+	}
+	for wait := retransmitAfter + roundTrip; wait < silenceTimeout && w.chance(w.weather.loss); wait *= 2 {
+		held += wait
+	}
+	return held
 }
 
 func (w *world) syncDelay() time.Duration {
