@@ -131,10 +131,9 @@ func (m *Mesh) SetNeighbours(list []Neighbour) {
 			if n = (&neighbour{id: listed.ID}); len(old) > 0 && next.self > n.id {
 				n.dialAt = time.Now().Add(2 * minRedial)
 			}
-			m.unsettled[n.id] = n
 		}
 		n.addresses = slices.Clone(listed.Addresses)
-		m.neighbours[n.id] = n
+		m.neighbours[n.id], m.unsettled[n.id] = n, n
 		for _, key := range listed.Keys {
 			next.admitted[key] = n.id
 		}

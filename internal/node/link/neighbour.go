@@ -156,9 +156,9 @@ func (m *Mesh) settle(n *neighbour, now time.Time) {
 		c := n.challenger
 		n.challenger = nil
 		m.adopt(n, c)
-	case n.conn != nil && n.challenger == nil:
+	case n.challenger == nil && (n.conn != nil || len(n.addresses) == 0):
 		delete(m.unsettled, n.id)
-	case n.conn == nil && !n.dialling && len(n.addresses) > 0 && !now.Before(n.dialAt):
+	case n.conn == nil && !n.dialling && !now.Before(n.dialAt):
 		address := n.addresses[n.dials%len(n.addresses)]
 		n.dialling, n.dials, n.dialAt = true, n.dials+1, now.Add(time.Second)
 		m.stats.Dials++
