@@ -191,7 +191,6 @@ func (around neighbours) echo(ctx context.Context) {
 				if e.Kind == link.Up {
 					ends.Up(id)
 				}
-				ends.Took(id, len(e.Frame))                   // So that it echoes as soon as a real neighbour would.
 				_ = wire.Each(e.Frame, func(m wire.Message) { // The node made it.
 					if m.Kind == wire.Heartbeat {
 						_ = ends.Hear(now, id, m)

@@ -59,7 +59,7 @@ func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) (refused er
 	if now != p.now.Time {
 		p.advance(now)
 	}
-	short := p.links.Took(from, len(frame))
+	short := p.links.Short(from)
 	for messages := wire.NewReader(frame); messages.More(); {
 		encoded := messages.Sized()
 		m, err := wire.Decode(encoded)

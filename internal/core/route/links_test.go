@@ -151,15 +151,16 @@ func testWhenFramesLeave(t *testing.T, lazyKind wire.Kind) {
 	links.Send(1, lazy)
 	expect(1, 0)
 	links.Send(1, urgent)
-	expect(2, 1, lazyKind, wire.Vote)
+	expect(2, 1, lazyKind, wire.Vote, wire.Heartbeat)
 	links.Send(1, lazy)
-	expect(params.Heartbeat, 1, lazyKind, wire.Heartbeat)
+	expect(params.Heartbeat+1, 0)
+	expect(params.Heartbeat+2, 1, lazyKind, wire.Heartbeat)
 	links.Send(1, wire.Message{Kind: wire.Roster, Body: make([]byte, wire.MaxBodyBytes)})
 	links.Send(1, urgent)
-	expect(params.Heartbeat+1, 2, wire.Roster, wire.Vote)
+	expect(params.Heartbeat+3, 2, wire.Roster, wire.Vote, wire.Heartbeat)
 	links.Send(1, urgent)
 	links.Up(1) // A new link starts empty.
-	expect(params.Heartbeat+2, 1, wire.Heartbeat)
+	expect(params.Heartbeat+4, 1, wire.Heartbeat)
 	if links.Down(1); links.IsUp(1) || links.Len() != 0 {
 		t.Error("the link is still up")
 	}

@@ -35,6 +35,7 @@ type parcel struct {
 type flight struct {
 	reading uint64
 	bytes   int
+	urgent  bool
 }
 
 // A new link starts narrow, since after a cut all of a peer's links have much to bring at once.
@@ -106,15 +107,16 @@ func (w *window) release(now, slow time.Duration, send func(wire.Message)) {
 	}
 }
 
-// wantsEcho says whether a heartbeat should go at once, so that the window does not close for want of an echo.
-func (w *window) wantsEcho() bool { return w.unmarked > 0 && w.flying >= w.size/2 }
+// wantsEcho says whether a frame should go at once, and be echoed at once, so that the window does not close.
+func (w *window) wantsEcho() bool { return w.unmarked > 0 && w.flying >= w.size/4 }
 
-// mark notes that a heartbeat is leaving.
-func (w *window) mark(reading uint64) {
-	if w.unmarked > 0 {
-		w.flights.Push(flight{reading, w.unmarked})
+// mark notes that a heartbeat is leaving, and says whether it wants an echo.
+func (w *window) mark(reading uint64) (urgent bool) {
+	if urgent = w.wantsEcho(); w.unmarked > 0 {
+		w.flights.Push(flight{reading, w.unmarked, urgent})
 		w.unmarked = 0
 	}
+	return urgent
 }
 
 // echoed takes the echo of a heartbeat, and how long that was on its way there and back.
@@ -123,8 +125,8 @@ func (w *window) echoed(reading uint64, trip, slow time.Duration) (waited time.D
 	arrived, waited := 0, trip
 	for w.flights.Len() > 0 && w.flights.Front().reading <= reading {
 		f := w.flights.Pop()
-		// So many bytes are echoed at once. If a later heartbeat was echoed instead, it caught up with them in a queue.
-		if arrived += f.bytes; arrived >= params.LeastWindow {
+		// If a later heartbeat was echoed instead, it caught up with this one in a queue.
+		if arrived += f.bytes; f.urgent {
 			waited = max(waited, trip+time.Duration(reading-f.reading)*time.Millisecond)
 		}
 	}

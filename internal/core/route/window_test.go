@@ -26,7 +26,6 @@ func newPair() pair {
 
 // take gives a frame to the end that did not send it, and returns its messages but for heartbeats.
 func (p pair) take(now time.Duration, sender roster.ID, frame []byte) (messages []wire.Message) {
-	p[1-sender].Took(sender, len(frame))
 	_ = wire.Each(frame, func(m wire.Message) {
 		if m.Kind == wire.Heartbeat {
 			_ = p[1-sender].Hear(now, sender, m)

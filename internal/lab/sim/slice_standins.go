@@ -115,7 +115,6 @@ func (r *standIns) tick() {
 
 func (r *standIns) receive(e *standInEnd, frame []byte) {
 	e.other.unread -= len(frame)
-	e.links.Took(e.far.id, len(frame))
 	_ = wire.Each(frame, func(m wire.Message) { // A liar's frame may be malformed.
 		switch {
 		case m.Kind == wire.Heartbeat:
