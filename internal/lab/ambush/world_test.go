@@ -2,6 +2,7 @@ package ambush
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -223,7 +224,7 @@ func (w *world) tickNode(p *node) (fx peer.Effects) {
 // carry delivers what the scene's rules leave of a frame.
 func (w *world) carry(from roster.ID, f peer.Frame) {
 	passed := make([]byte, 0, len(f.Bytes))
-	err := wire.Each(f.Bytes, func(m wire.Message) {
+	err := wire.Each(slices.Clone(f.Bytes), func(m wire.Message) { // A scene may keep them.
 		if w.Passes(from, f.To, m) {
 			passed = m.AppendTo(passed)
 		}
