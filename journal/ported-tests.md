@@ -72,3 +72,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestLiarsOnAPanelKeepNoCountLow`, `juror.TestTranscripts/panel` (since 958722a) | liars on a panel keep no count low | Panels are gone, and the transcript with them. The scene is unchanged, as `TestLiarsWhoSignOnlyListingsKeepNoCountLow` | read: yes; it is the same scene |
 | `ambush.TestProposersCannotLearnWhatAJurorChecks` | padding gets no certificate | It names the former default sizes, so its draws are the same. With today's, one seed's liar has a rank whose turn comes after the second that the test waits; given two seconds it passes | read: yes; it is the same scene |
 | `ops.TestARealNodeHasTheMetricsThatAlertsUse` | alerts use only series that exist before any mail, and a busy node's metrics are well formed | The first is in `TestPrometheusNoticesWhatFailsAtASite`, for the milter and the authority too; the second is `TestABusyNodesMetricsAreWellFormed` | read: yes |
+| `ambush`: the scenes that called `reassure` or `sayThatNothingDiffers`, and `loneReporter` | liars who answer rounds for the dead hide no failed keeper | No answer now means that all is well, so the same liars keep the same probes (`hush`). The lone reporter's dead committees send its probes back, where they were silent. Limits and assertions are unchanged | |
+| `ambush.TestLiarsAnswerTheRoundsFalsely` | the lab's liars really lie in rounds | Liars who say that all is well must now pass on no honest sums, and give no answer. Those who repeat must still say that all differ | |
+| `ambush.TestASmuggledForgeryDoesNotPassForItsVictimsReport` | a forgery in a report's place is found by a probe, and by a round | Its setting up failed whenever one member's spot check caught the forgery, which any change to the random draws could cause. The report must now be sent again to a member that did store it | |
+| `rules.TestTermsThatCancelDoSoUnderNoSalt` | forgeries that add up to a true term do not pass for it | Sums have 16 bits, so any two agree under about one salt. `TestTermsThatCancelDoSoOnlyByChance` allows 150 such salts in 100 cases | |

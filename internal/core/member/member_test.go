@@ -359,12 +359,12 @@ func TestSumsAreComparedUntilTheirEpochCloses(t *testing.T) {
 	const holder = 1
 	l := newLarder()
 	l.hold(l.fresh(1, 0), holder)
-	probe := wire.Message{Kind: wire.Probe, Period: network.Period(l.Now.Epoch), Body: rules.Sums{ByAge: [3]uint32{1}}.Pack()}
+	probe := wire.Message{Kind: wire.Probe, Period: network.Period(l.Now.Epoch), Body: rules.Sums{Ages: 1, ByAge: [3]uint16{1}}.Pack()}
 	for age := uint64(1); age <= rules.Retain; age++ {
 		l.m.Expire(l.Now.Epoch + age - (rules.Retain + rules.Hold - 1))
 		answers, _ := l.m.TakeProbe(probe.Along(0, holder, l.Seat.Self))
-		if said, _ := rules.ReadDifferences(answers[0].Body); said.Has(0) != (age <= rules.Window) {
-			t.Errorf("%d epochs later, it says that a wrong sum differs: %v", age, said.Has(0))
+		if differs := len(answers) > 0 && rules.ReadMissing(answers[0].Body).Ages.Has(0); differs != (age <= rules.Window) {
+			t.Errorf("%d epochs later, it says that a wrong sum differs: %v", age, differs)
 		}
 	}
 }

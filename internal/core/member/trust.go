@@ -126,9 +126,7 @@ func (m *Member) putOut(epoch uint64, s *slot, r evidence.Report) {
 	x := m.indexes[epoch]
 	x.remove(s)
 	x.charge(s, -1)
-	if at := slices.Index(x.terms[r.Holder], rules.SumTerm(r)); at >= 0 {
-		x.terms[r.Holder] = slices.Delete(x.terms[r.Holder], at, at+1)
-	}
+	x.ledger.remove(s.holder, s.choice, rules.SumTerm(r))
 }
 
 // verifySlots leaves none of some slots unverified.

@@ -58,11 +58,12 @@ func TestCopiesKeepNoBatchBack(t *testing.T) {
 	for _, n := range a.honest {
 		check(t, a.observe(n, itemOf(2)))
 	}
-	name := itemOf(2).Name()
-	missing := wire.Message{Kind: wire.Missing, Period: seven.Period(1), Body: bytes.Repeat(name[:], rules.MaxBatchReports)}
 	a.hears = func(_, _ roster.ID, m wire.Message) bool { return m.Kind == wire.Batch || m.Routed }
 	a.acts = func() {
 		for i, holder := range a.honest {
+			own, _ := holder.Report(itemOf(2), 1)
+			terms := bytes.Repeat(rules.AppendTerm(nil, rules.SumTerm(own.Report)), rules.MaxBatchReports)
+			missing := wire.Message{Kind: wire.Missing, Period: seven.Period(1), Body: rules.Missing{Terms: terms}.Pack()}
 			for k := range 2 {
 				mate := a.honest[(i+1+k)%len(a.honest)]
 				a.inject(liar, holder.id, missing.Along(a.seatOf(mate.id), liar, holder.id))

@@ -3,8 +3,8 @@ package reporter
 // This file has what waits for the pace.
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -16,27 +16,24 @@ import (
 //
 // Beyond that some may never go, and an item counts only if several holders send it. So all holders then keep one order:
 // the newest epoch first, and in each the items by their lots. Whatever share of its mail a holder gets out, the others send that share too.
-func (d *dispatch) sendFirstTries() {
-	var books []*book
+func (r *Reporter) sendFirstTries() {
 	waiting, surplus := 0, 0
-	for _, epoch := range slices.Sorted(maps.Keys(d.books)) {
-		if b := d.books[epoch]; d.now.Open(epoch) {
-			books, waiting, surplus = append(books, b), waiting+b.ready.Len(), surplus+b.surplus.Len()
-		}
+	for b := range r.openBooks {
+		waiting, surplus = waiting+b.ready.Len(), surplus+b.surplus.Len()
 	}
-	byLots := surplus > 0 || float64(waiting) > d.now.Pace.PerSecond()*d.seat.EpochLength().Seconds()/4
-	for _, b := range books {
-		for b.ready.Len() > 0 && (byLots || d.mayTry()) {
+	byLots := surplus > 0 || float64(waiting) > r.now.Pace.PerSecond()*r.seat.EpochLength().Seconds()/4
+	for b := range r.openBooks {
+		for b.ready.Len() > 0 && (byLots || r.mayTry()) {
 			if a := b.ready.Pop(); byLots {
 				b.surplus.Set(time.Duration(a.lot), a)
 			} else {
-				d.try(a)
+				r.try(a)
 			}
 		}
 	}
-	for _, b := range slices.Backward(books) {
-		for b.surplus.Len() > 0 && d.mayTry() {
-			d.try(b.surplus.Pop())
+	for _, b := range slices.Backward(r.books) {
+		for b.surplus.Len() > 0 && r.now.Open(b.epoch) && r.mayTry() {
+			r.try(b.surplus.Pop())
 		}
 	}
 }
@@ -44,15 +41,15 @@ func (d *dispatch) sendFirstTries() {
 // lotOf is the same at every holder. It moves on with each epoch, so that no item is always last.
 func lotOf(item evidence.Item, epoch uint64) uint16 {
 	const goldenStep = 40503
-	name := item.Name()
+	name := sha256.Sum256([]byte(item))
 	return binary.BigEndian.Uint16(name[:]) + goldenStep*uint16(epoch)
 }
 
 // CountBacklog is for the end of a tick. It notes what the pace has held back, and returns how many reports have just expired unsent.
 func (r *Reporter) CountBacklog(now role.Moment) (expired uint64) {
-	for epoch, b := range r.books {
+	for _, b := range r.books {
 		switch {
-		case now.Open(epoch):
+		case now.Open(b.epoch):
 			b.heldBack = min(b.ready.Len()+b.surplus.Len(), len(b.pending))
 		case b.heldBack > 0:
 			b.heldBack = 0
@@ -64,7 +61,7 @@ func (r *Reporter) CountBacklog(now role.Moment) (expired uint64) {
 
 func (b *book) unsent() (reports uint64) {
 	for _, a := range b.pending {
-		if !a.sent {
+		if !a.sent() {
 			reports++
 		}
 	}

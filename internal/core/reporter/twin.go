@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"tallyfold.org/tallyfold/internal/core/role"
-	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
@@ -29,20 +28,18 @@ func TwinsCopies(seat role.Seat, carried wire.Message, reports []evidence.Report
 			copies := wire.Message{Kind: wire.Copies, Period: carried.Period, Lazy: true}
 			at, out = len(out), append(out, copies.Along(carried.Path, carried.Origin, member))
 		}
-		out[at].Body = r.Pack(slices.Grow(out[at].Body, usualReportBytes))
+		out[at].Body = r.Pack(slices.Grow(out[at].Body, len(carried.Body)/len(reports)))
 	}
 	return out
 }
 
 // copyToTwin ends a first try, which has gone to the home in some kind of message.
-func (d *dispatch) copyToTwin(kind wire.Kind, report evidence.Report, a *attempt, assigned rules.Assignment) {
-	layout, paths := d.seat.Rules.Layout, d.seat.Rules.Layout.Paths()
-	d.onPaths(d.usualPaths(), a.firstPath, func(path int) bool {
-		copies := d.envelope(wire.Copies, a.epoch, assigned.Committee(1), path)
-		tried := kind == wire.Reports && (path-a.firstPath%paths+paths)%paths < a.nextPath-a.firstPath
-		if tried && layout.At(d.seat.Committee(), path) != d.seat.Self && d.isFar(layout.At(assigned.Home, path)) && d.isFar(copies.To) {
-			return d.open(copies)
+func (r *Reporter) copyToTwin(kind wire.Kind, packed []byte, a *attempt) {
+	r.onPaths(r.usualPaths(), a.firstPath, func(path int) bool {
+		w, tried := along(a.assigned.Committee(atTwin), path), kind == wire.Reports && a.took(path, r.seat.Rules.Layout.Paths())
+		if tried && r.endOf(along(r.seat.Committee(), path)) != r.seat.Self && r.isFar(along(a.assigned.Home, path)) && r.isFar(w) {
+			return r.open(r.envelope(wire.Copies, a.book.epoch, w))
 		}
-		return d.addTo(copies, report)
+		return r.post(wire.Copies, a.book.epoch, w, packed)
 	})
 }

@@ -27,10 +27,7 @@ type Log interface {
 var secret = maphash.MakeSeed()
 
 // Key stands for an item in an index that must be small.
-func Key(item evidence.Item) uint64 { return NameKey(item.Name()) }
-
-// NameKey returns the Key of the item of a named report.
-func NameKey(name evidence.Name) uint64 { return maphash.Bytes(secret, name[:len(name)-1]) }
+func Key(item evidence.Item) uint64 { return maphash.String(secret, string(item)) }
 
 func sum(bytes []byte) uint32 { return uint32(maphash.Bytes(secret, bytes)) }
 

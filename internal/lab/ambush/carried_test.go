@@ -43,7 +43,7 @@ func TestShortMessagesThatOthersCarryMakeNobodyStale(t *testing.T) {
 				for i, carrier := range carriers {
 					liars := slices.DeleteFunc(a.Layout.Neighbours(carrier), func(id roster.ID) bool { return !a.lies(id) })
 					for _, liar := range liars[:2] {
-						probe := a.check(evidence.Name{}).Along(0, liar, victim).Through(carrier)
+						probe := a.check(1).Along(0, liar, victim).Through(carrier)
 						frame := bytes.Repeat(probe.AppendTo(nil), params.TickShort/2+8) // 12 kB
 						strikes[(turn+i)%turns] = append(strikes[(turn+i)%turns], strike{liar, carrier, frame, 65 * i / len(carriers)})
 					}
@@ -90,7 +90,7 @@ func TestWhatALinkCarriesForLiarsCrowdsOutNobodyElse(t *testing.T) {
 		return seat != liarsSeat && id != victim && id != carrier
 	})]
 	probeFrom := func(origin roster.ID) []byte {
-		return a.check(evidence.Name{}).Along(0, origin, victim).Through(carrier).AppendTo(nil)
+		return a.check(1).Along(0, origin, victim).Through(carrier).AppendTo(nil)
 	}
 	a.frame(carrier, victim, append(bytes.Repeat(probeFrom(liar), 2*params.TickShort), probeFrom(holder)...))
 	answers := a.Watch(scene.Gaps, scene.For(holder))

@@ -132,11 +132,11 @@ func reply(to wire.Message, kind wire.Kind, body []byte) wire.Message {
 	return wire.Message{Kind: kind, Period: to.Period, Body: body}.Along(to.Path, to.To, to.Origin)
 }
 
-// check returns a holder's question whether a member has its reports of some items.
-func (w *world) check(items ...evidence.Name) wire.Message {
+// check returns a holder's question whether a member has so many reports, none of which exists.
+func (w *world) check(reports int) wire.Message {
 	var body []byte
-	for _, name := range items {
-		body = append(body, name[:]...)
+	for term := range uint64(reports) {
+		body = rules.AppendTerm(body, 1+term)
 	}
 	return w.message(wire.Probe, body)
 }
@@ -148,31 +148,38 @@ func isRound(m wire.Message) bool {
 }
 
 // namesOneGap says whether the answer to a check says that one report is missing.
-func namesOneGap(m wire.Message) bool { return len(m.Body) == len(evidence.Name{}) }
+func namesOneGap(m wire.Message) bool {
+	missing := rules.ReadMissing(m.Body)
+	return missing.Ages == 0 && len(missing.Terms) == len(rules.AppendTerm(nil, 0))
+}
 
-// falseGaps returns an answer to a check, by the way that it went: all that it names is missing, or no sum differs.
+// gaps returns an answer to a check, by the way that it went.
+func gaps(check wire.Message, says rules.Missing) wire.Message {
+	answer := check.Along(check.Path, check.To, check.Origin)
+	answer.Kind, answer.Body = wire.Missing, says.Pack()
+	return answer
+}
+
+// falseGaps says that all that a check names is missing, or that no sum differs.
 func falseGaps(check wire.Message) wire.Message {
-	forged := check.Along(check.Path, check.To, check.Origin)
-	if forged.Kind = wire.Missing; len(check.Body) == len(rules.Sums{}.Pack()) {
-		forged.Body = rules.Differences(0).Pack()
+	if isRound(check) {
+		return gaps(check, rules.Missing{})
 	}
-	return forged
+	return gaps(check, rules.Missing{Terms: check.Body})
 }
 
-// sayThatNothingDiffers has the peer that is sent a check answer it.
-func (w *world) sayThatNothingDiffers(from, liar roster.ID, check wire.Message) {
-	w.say(liar, reply(check, wire.Missing, []byte{0}), from)
-}
-
-// sayThatAllDiffers has it give the opposite answer, in its own name and on every path.
+// sayThatAllDiffers has the peer that is sent a check answer it so, in its own name and on every path.
 func (w *world) sayThatAllDiffers(holder, liar roster.ID, check wire.Message) {
-	differs := wire.Message{Kind: wire.Missing, Period: check.Period, Body: []byte{0xff}}
+	differs := wire.Message{Kind: wire.Missing, Period: check.Period, Body: rules.Missing{Ages: rules.AllAges}.Pack()}
 	for path := range w.Layout.Paths() {
 		w.say(liar, differs.Along(path, liar, holder), holder)
 	}
 }
 
-// reassure has lying members tell every holder who checks that they have all of its reports.
-func (w *world) reassure(liars []roster.ID) {
-	w.Watch(scene.Checks, scene.Arriving, scene.Not(scene.Detoured), scene.To(liars...)).Do(w.sayThatNothingDiffers)
+// hush has liars make the checks on some paths seem to have found that all is well. They need only keep them, since no answer says so.
+func (w *world) hush(checks ...scene.Matcher) {
+	w.Drop(append(checks, scene.Checks, scene.Not(scene.Detoured))...)
 }
+
+// reassure has lying members let every holder who checks believe that they have all of its reports.
+func (w *world) reassure(liars []roster.ID) { w.hush(scene.Arriving, scene.To(liars...)) }

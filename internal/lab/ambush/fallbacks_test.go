@@ -46,7 +46,7 @@ func saveAtDifferentFallbacks(t *testing.T, unaided bool) {
 			}
 			w.kill(down...)
 			if unaided {
-				w.Watch(scene.Checks, scene.From(holders[0]), scene.Not(scene.Detoured), scene.For(down...)).Do(w.sayThatNothingDiffers)
+				w.hush(scene.From(holders[0]), scene.For(down...))
 				w.Drop(scene.Copies, scene.Not(scene.By(holders...)))
 			}
 			cut := w.Drop(scene.Reports, scene.From(holders[0]), scene.For(w.Layout.Members(first)...))

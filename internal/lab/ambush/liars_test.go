@@ -316,14 +316,16 @@ func TestLiarsAnswerTheRoundsFalsely(t *testing.T) {
 			t.Parallel()
 			s := play(t, trace.Line{Attack: attack})
 			s.run(params.RoundEvery(rulestest.Epoch))
-			says := func(differs bool) func(wire.Message) bool {
-				return func(m wire.Message) bool {
-					differences, ok := rules.ReadDifferences(m.Body)
-					return ok && s.lies(m.Origin) && differences.Has(0) == differs
-				}
+			complaints := s.saying(func(m wire.Message) bool { return s.lies(m.Origin) && rules.ReadMissing(m.Body).Ages == rules.AllAges }, scene.Gaps)
+			answers := s.saying(func(m wire.Message) bool {
+				return s.lies(m.Origin) && !s.lies(m.To) && len(rules.ReadMissing(m.Body).Terms) == 0
+			}, scene.Gaps)
+			isHonestRound := func(m wire.Message) bool { return scene.Checks.Has(m) && isRound(m) && !s.lies(m.Origin) }
+			if carried := s.saying(isHonestRound, scene.Checks); carried > 0 || !slices.ContainsFunc(s.heard, isHonestRound) {
+				t.Errorf("liars heard no round, or passed on %d of its sums", carried)
 			}
-			if lies, others := s.saying(says(differs), scene.Gaps), s.saying(says(!differs), scene.Gaps); lies == 0 || others > 0 {
-				t.Errorf("liars gave %d answers that suit the attack, and %d others", lies, others)
+			if differs != (complaints > 0) || answers != complaints {
+				t.Errorf("liars gave %d answers, of which %d say that every sum differs", answers, complaints)
 			}
 			s.checkList()
 		})

@@ -24,7 +24,7 @@ import (
 // So many of its neighbours are flapping: they are not heard for one second in four.
 // arrives sees each report that it sends to a committee, and says whether that committee takes it. If so, a receipt comes at once.
 // Beyond the twin, a report that is only named is asked for, and arrives too.
-// It also sees each question of a round, with no item, and says whether that is answered.
+// It also sees each question of a round, with no item, and says whether its member is up.
 func loneReporter(w *rulestest.Network, perSecond int, span time.Duration, flapping int, arrives func(at time.Duration, item evidence.Item, committee int) bool, changes ...func(*role.Moment)) {
 	const holder = 0
 	seat := role.Seat{Rules: w.Version, Router: route.NewRouter(w.Layout, holder), Self: holder, Key: w.Key(holder)}
@@ -42,20 +42,10 @@ func loneReporter(w *rulestest.Network, perSecond int, span time.Duration, flapp
 		for ; items < int(at.Seconds()*float64(perSecond)); items++ {
 			r.TakeOwn(w.ReportAt(rulestest.Item(items), holder, now.Wall))
 		}
-		for _, m := range r.Tick(now, func(m wire.Message) bool { return heard(seat.Router.Next(m, heard)) }) {
+		for _, m := range slices.Clone(r.Tick(now, func(m wire.Message) bool { return heard(seat.Router.Next(m, heard)) })) {
 			end, _ := w.Layout.Place(m.To)
-			if _, isSums := rules.ReadSums(m.Body); scene.Checks.Has(m) && isSums && !m.Detoured && arrives(at, "", end.Committee) {
-				agreed := wire.Message{Kind: wire.Missing, Period: m.Period, Body: rules.Differences(0).Pack()}
-				r.TakeMissing(agreed.Along(m.Path, m.To, holder))
-			}
-			if scene.Checks.Has(m) && !isRound(m) && !m.Detoured {
-				for _, copies := range r.TakeMissing(falseGaps(m)) {
-					for _, report := range reportsOnPath(copies) {
-						if choice, _ := w.Assign(report.Item).Choice(end.Committee); choice >= rules.Keepers {
-							arrives(at, report.Item, end.Committee)
-						}
-					}
-				}
+			if scene.Checks.Has(m) && !m.Detoured {
+				answerCheck(w, r, m, func(item evidence.Item, committee int) bool { return arrives(at, item, committee) })
 			}
 			if m.Path != seat.Router.Place.Seat { // Every try takes this path.
 				continue
@@ -79,20 +69,40 @@ func loneReporter(w *rulestest.Network, perSecond int, span time.Duration, flapp
 	}
 }
 
+// answerCheck plays the rest of a path, whose member agrees with any sum, and lacks whatever is named.
+func answerCheck(w *rulestest.Network, r *reporter.Reporter, check wire.Message, arrives func(evidence.Item, int) bool) {
+	end, _ := w.Layout.Place(check.To)
+	answer := falseGaps(check)
+	if !arrives("", end.Committee) {
+		answer = reporter.Bounce(check)
+	}
+	for _, m := range slices.Clone(r.TakeMissing(answer)) {
+		if scene.Checks.Has(m) {
+			answerCheck(w, r, m, arrives)
+		}
+		for _, report := range reportsOnPath(m) {
+			if choice, _ := w.Assign(report.Item).Choice(end.Committee); choice >= rules.Keepers {
+				arrives(report.Item, end.Committee)
+			}
+		}
+	}
+}
+
 func unnamedByRounds(perSecond int) (unnamed, all int) {
 	const holder = 0
 	w := townRules(1000, time.Minute)
 	seat := role.Seat{Rules: w.Version, Router: route.NewRouter(w.Layout, holder), Self: holder, Key: w.Key(holder)}
-	disk, lacked := store.New(&rulestest.Log{}), map[evidence.Name]bool{}
+	disk, lacked := store.New(&rulestest.Log{}), map[uint64]bool{}
 	r := reporter.New(seat, disk, list.New(), rand.New(rand.NewPCG(1, 1)))
 	for at := peer.TickEvery; at < (1+rules.Window)*w.Genesis.Epoch; at += peer.TickEvery {
 		now := role.Moment{Time: clock.Time{Wall: w.Genesis.Start.Add(at), Mono: at}, Connected: true, RoundTrip: step}
 		now.Epoch = w.Genesis.EpochAt(now.Wall)
 		for ; now.Epoch == 1 && all < int(at.Seconds()*float64(perSecond)); all++ {
-			r.TakeOwn(w.ReportAt(rulestest.Item(all), holder, now.Wall))
-			lacked[rulestest.Item(all).Name()] = true
+			report := w.ReportAt(rulestest.Item(all), holder, now.Wall)
+			r.TakeOwn(report)
+			lacked[rules.SumTerm(report)] = true
 		}
-		for _, m := range r.Tick(now, func(wire.Message) bool { return true }) {
+		for _, m := range slices.Clone(r.Tick(now, func(wire.Message) bool { return true })) {
 			end, _ := w.Layout.Place(m.To)
 			lies := slices.ContainsFunc(route.Way(nil, w.Layout, m), func(id roster.ID) bool { return id%3 == 1 })
 			switch _, isSums := rules.ReadSums(m.Body); {
@@ -101,12 +111,10 @@ func unnamedByRounds(perSecond int) (unnamed, all int) {
 				r.TakeReceipt(rulestest.Must(w.VerifyReceipt(w.Receipts(b, m.Epoch, end.Committee, w.Layout.Majority(end.Committee))[0])))
 			case !scene.Checks.Has(m) || !lies && now.Epoch == 1:
 			case isSums:
-				differs := m.Along(m.Path, m.To, holder)
-				differs.Kind, differs.Body = wire.Missing, (^rules.Differences(0)).Pack()
-				r.TakeMissing(differs)
+				r.TakeMissing(gaps(m, rules.Missing{Ages: rules.AllAges}))
 			case !lies:
-				for _, name := range rules.ReadNames(m.Body) {
-					delete(lacked, name)
+				for term := range rules.Terms(m.Body) {
+					delete(lacked, term)
 				}
 			}
 		}

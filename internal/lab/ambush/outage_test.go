@@ -117,11 +117,7 @@ func TestLiarsProbesKeepNoHonestProbeFromItsAnswer(t *testing.T) {
 	n := start(t)
 	carrier, member, holder := n.Layout.At(1, 1), n.Layout.At(0, 1), n.Layout.At(1, 3)
 	probe := func(origin roster.ID, names int) {
-		asked := make([]evidence.Name, names)
-		for i := range asked {
-			asked[i] = n.item(evidence.Stamp, 0).Name()
-		}
-		n.say(origin, n.check(asked...).Along(1, origin, member), carrier)
+		n.say(origin, n.check(names).Along(1, origin, member), carrier)
 	}
 	for range 24 * 4096 / rules.MaxBatchReports {
 		probe(n.Layout.At(1, 0), rules.MaxBatchReports)

@@ -27,7 +27,7 @@ func (w *world) usurpers(item evidence.Item, committees int) (liars, keepers, ot
 
 // usurp has liars bury an item, give receipts for it, and answer every round that passes them, while its honest keepers die.
 func (w *world) usurp(item evidence.Item, liars, keepers []roster.ID) {
-	w.Watch(scene.Checks, scene.Not(scene.Detoured), scene.To(liars...)).Do(w.sayThatNothingDiffers)
+	w.hush(scene.To(liars...))
 	w.bury(item, liars)
 	w.kill(keepers...)
 }

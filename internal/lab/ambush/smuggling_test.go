@@ -44,8 +44,9 @@ func TestASmuggledForgeryDoesNotPassForItsVictimsReport(t *testing.T) {
 			liars, honest := home[:w.Layout.Majority(0)], home[w.Layout.Majority(0):]
 			holder := w.others(1, w.firstCommittees(item, 2))[0]
 			w.smuggle(liars[0], item, holder)
-			for _, member := range honest {
-				w.awaitTallied(member, 4+1, step)
+			duped := slices.DeleteFunc(slices.Clone(honest), func(id roster.ID) bool { return w.status(id).TalliedReports != 4+1 })
+			if len(duped) < len(honest)/2 {
+				t.Fatalf("setting up: only %v have the forgery", duped)
 			}
 			w.bury(item, liars)
 			cut, rounds := w.Drop(scene.Reports, scene.To(honest...)), 0
@@ -61,7 +62,7 @@ func TestASmuggledForgeryDoesNotPassForItsVictimsReport(t *testing.T) {
 				w.run(w.Genesis.Epoch / 2) // The first probes are long over by then.
 			}
 			cut.Lift()
-			copies := w.Watch(scene.Copies, scene.Arriving, scene.To(honest...), scene.Naming(item))
+			copies := w.Watch(scene.Copies, scene.Arriving, scene.To(duped...), scene.Naming(item))
 			w.await("the report to be sent again", w.Genesis.Epoch/2, func() bool { return copies.Count > 0 && (inRound || rounds == 0) })
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tallyfold.org/tallyfold/internal/core/reporter"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -102,27 +103,28 @@ func (l *Liar) reassure(p *plot, came wire.Message, committee int, lost []eviden
 	l.postAlong(p, p.message(wire.Receipt, receipt.Pack()).Along(came.Path, came.To, came.Origin))
 }
 
-// hearProbe answers an honest holder's probe in the name of the member that it is for, from anywhere on its way.
-// Liars that lose reports say that all is well, so that the holder neither sends them again nor turns to a fallback.
-// Liars that repeat say that every sum differs, and that every report is missing. Those that muffle leave the member silent, so that reports slide.
+// hearProbe speaks for the member that an honest holder's probe is for, from anywhere on its way. Liars that lose reports keep
+// quiet, which says that all is well, and end the sums that they carry. So the holder neither sends anything again nor turns to a fallback.
+// Liars that repeat say that every sum differs, and that every report is missing. Those that muffle say that the member is down, so that reports slide.
 func (l *Liar) hearProbe(p *plot, probe wire.Message) bool {
 	_, isSums := rules.ReadSums(probe.Body)
-	goesOn := isSums || probe.To != l.self || !l.deniesGaps() // To names, silence says that none is missing.
+	goesOn := isSums || probe.To != l.self || !l.deniesGaps()
 	if !probe.Routed || l.den.has(probe.Origin) {
 		return goesOn
 	}
 	answer := probe.Along(probe.Path, probe.To, probe.Origin)
 	answer.Kind, answer.Lazy = wire.Missing, true
 	switch {
-	case l.Does(trace.Muffle):
+	case l.Does(trace.Muffle) && probe.Detoured:
 		return false
+	case l.Does(trace.Muffle):
+		answer = reporter.Bounce(probe)
 	case l.Does(trace.Repeat) && isSums:
-		answer.Body = (^rules.Differences(0)).Pack()
+		answer.Body = rules.Missing{Ages: rules.AllAges}.Pack()
 	case l.Does(trace.Repeat):
-	case isSums && l.deniesGaps():
-		answer.Body = rules.Differences(0).Pack()
+		answer.Body = rules.Missing{Terms: probe.Body}.Pack()
 	default:
-		return goesOn
+		return goesOn && !(isSums && l.deniesGaps())
 	}
 	l.postAlong(p, answer)
 	return false

@@ -123,7 +123,7 @@ func newSlice(o SliceOptions) (*slice, error) {
 	}
 	s := &slice{world: w, SliceOptions: o, runs: map[int]bool{}, juries: map[uint64][]*rules.Jury{}}
 	s.rules = &rules.Version{Genesis: founded.Genesis, Network: w.signer, Roster: founded.Roster, Layout: w.layout(w.signer.ID, founded.Roster)}
-	s.byName = map[evidence.Name]*auditedItem{}
+	s.byTerm = map[uint64]evidence.Report{}
 	s.byItem, s.epochs = map[evidence.Item]*auditedItem{}, map[roster.ID]uint64{}
 	w.standIns = newStandIns(s)
 	return s, s.choose()

@@ -59,7 +59,7 @@ type Cost struct {
 type audit struct {
 	followed, unlisted []*auditedItem
 	byItem             map[evidence.Item]*auditedItem
-	byName             map[evidence.Name]*auditedItem
+	byTerm             map[uint64]evidence.Report
 	epochs             map[roster.ID]uint64 // the last that each peer answered with
 	cutAt              time.Duration
 	looks, staleLooks  int
@@ -79,7 +79,6 @@ type auditedItem struct {
 func (a *audit) follow(item evidence.Item, holders int) *auditedItem {
 	f := &auditedItem{item: item, holders: holders, reported: map[roster.ID]evidence.Report{}}
 	a.followed, a.unlisted, a.byItem[item] = append(a.followed, f), append(a.unlisted, f), f
-	a.byName[item.Name()] = f
 	return f
 }
 

@@ -50,8 +50,12 @@ func (s *slice) itemWhere(mark byte, wanted func(rules.Assignment) bool) evidenc
 
 func (s *slice) isBuried(m wire.Message) bool {
 	if m.Kind == wire.Probe || m.Kind == wire.Missing {
-		return slices.ContainsFunc(rules.ReadNames(m.Body), func(name evidence.Name) bool {
-			return s.byName[name.OfItem()] != nil && s.byName[name.OfItem()].item.Fingerprint()[0] == buried
+		if m.Kind == wire.Missing {
+			m.Body = rules.ReadMissing(m.Body).Terms
+		}
+		return slices.ContainsFunc(slices.Collect(rules.Terms(m.Body)), func(term uint64) bool {
+			r, audited := s.byTerm[term]
+			return audited && r.Item.Fingerprint()[0] == buried
 		})
 	}
 	const markAt = 2 // after the item's length and scheme
@@ -202,8 +206,7 @@ func (s *slice) sendOn(kind wire.Kind, r evidence.Report, committee, first, next
 	layout := s.rules.Layout
 	m := wire.Message{Kind: kind, Period: s.rules.Period(s.rules.EpochOf(r)), Body: r.Pack(nil)}
 	if kind == wire.Probe {
-		name := r.Name()
-		m.Body = name[:]
+		m.Body = rules.AppendTerm(nil, rules.SumTerm(r))
 	}
 	for i := first; i < next; i++ {
 		path := i % layout.Paths()
@@ -231,10 +234,10 @@ func (r *standIns) takeReceipt(receipt rules.Receipt) {
 
 // detour probes those of a home's members that have not signed, through the holder's neighbours in adjacent committees.
 func (s *slice) detour(r evidence.Report, signatures []rules.Signature) {
-	layout, name := s.rules.Layout, r.Name()
+	layout := s.rules.Layout
 	own, _ := layout.Place(r.Holder)
 	adjacent := layout.Adjacent(own.Committee)
-	probe := wire.Message{Kind: wire.Probe, Period: s.rules.Period(s.rules.EpochOf(r)), Body: name[:]}
+	probe := wire.Message{Kind: wire.Probe, Period: s.rules.Period(s.rules.EpochOf(r)), Body: rules.AppendTerm(nil, rules.SumTerm(r))}
 	for path, member := range layout.Members(s.rules.Assign(r.Item).Home) {
 		if slices.ContainsFunc(signatures, func(signed rules.Signature) bool { return signed.Member == member }) {
 			continue
@@ -293,7 +296,7 @@ func (s *slice) campaign(home int, holders []roster.ID, length time.Duration) {
 			}
 			r := s.stamp(item, holder, 1)
 			if s.rules.Sampled(r) {
-				c.reported[holder] = r
+				c.reported[holder], s.byTerm[rules.SumTerm(r)] = r, r
 				s.report(r)
 			}
 		})

@@ -227,9 +227,9 @@ func (r *standIns) arrive(m wire.Message) {
 			}
 		}
 	case wire.Missing:
-		for _, name := range rules.ReadNames(m.Body) {
-			if audited := r.byName[name.OfItem()]; audited != nil && audited.reported[m.To].Evidence != nil {
-				copies := wire.Message{Kind: wire.Copies, Period: m.Period, Via: m.Via, Detoured: m.Detoured, Body: audited.reported[m.To].Pack(nil)}
+		for term := range rules.Terms(rules.ReadMissing(m.Body).Terms) {
+			if report, audited := r.byTerm[term]; audited && report.Holder == m.To {
+				copies := wire.Message{Kind: wire.Copies, Period: m.Period, Via: m.Via, Detoured: m.Detoured, Body: report.Pack(nil)}
 				r.carry(copies.Along(m.Path, m.To, m.Origin), m.To)
 			}
 		}

@@ -1,7 +1,6 @@
 package evidence
 
 import (
-	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 )
@@ -69,32 +68,5 @@ func (i Item) Scheme() Scheme { return Scheme(i[0]) }
 
 // Fingerprint returns the item without its scheme.
 func (i Item) Fingerprint() []byte { return []byte(i[1:]) }
-
-// Name stands for one of a holder's reports in a probe: the start of its item's hash, and then its source.
-type Name [16]byte
-
-// Name returns that of the item's stamps from the first source.
-func (i Item) Name() (name Name) {
-	var space [1 + MaxFingerprintBytes]byte
-	sum := sha256.Sum256(append(space[:0], i...))
-	copy(name[:len(name)-1], sum[:])
-	return name
-}
-
-// Name returns the report's.
-func (r Report) Name() Name {
-	name := r.Item.Name()
-	name[len(name)-1] = uint8(r.Source())
-	return name
-}
-
-// OfItem returns the name of the report's item.
-func (n Name) OfItem() Name {
-	n[len(n)-1] = 0
-	return n
-}
-
-// Source returns that of the report.
-func (n Name) Source() int { return int(n[len(n)-1]) }
 
 func (i Item) String() string { return i.Scheme().String() + ":" + hex.EncodeToString(i.Fingerprint()) }
