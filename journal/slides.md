@@ -25,3 +25,5 @@ A later fallback's sums could never agree, as its members have what slid to each
 A twin's pledges, and the passing on of what a fallback has saved. Those are for a holder that is gone for good, which slides nothing.
 
 **Not tested.** Beyond 2,000 peers a round asks only three members of each committee, so slides take longer.
+
+**Since then** a carrier says that a member is down, and silence means nothing: see [one loop](one-loop.md).

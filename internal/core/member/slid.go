@@ -1,6 +1,6 @@
 package member
 
-// Reports slide beyond their twin wherever one of its members is silent, so nearly all do, and nearly all for nothing.
+// Reports slide beyond their twin wherever one of its members is down, so nearly all do, and nearly all for nothing.
 // A later fallback's member therefore only logs what no holder has asked it to save. It batches an item's once that wakes.
 
 import (
