@@ -36,7 +36,7 @@ type Signs struct {
 	// LateTicks presses a peer. But less mail does not mend all of its causes, so it slows the pace only soon after Behind.
 	LateTicks bool
 	// Swamped says that more listings are overdue at its jury than a ballot holds. Each is sent again, so that does not drain by itself.
-	Swamped bool
+	Swamped, Starved bool
 	// Flooded says that most reports came from holders who send over twice the pace. To slow it would give those the others' share.
 	Flooded bool
 	// Punctual says that it has hardly missed a tick, and so has time to spare.
@@ -97,6 +97,9 @@ func (p *Pacer) Set(s Signs) {
 	// But a starved processor takes in far more reports than it can see listed.
 	const drainingShare = 0.7
 	least := PaceOf(params.LeastPaceShare * s.Planned)
+	if s.LateTicks {
+		least = PaceOf(s.Planned / 64)
+	}
 	if !s.LateTicks && !s.Swamped {
 		least = min(least, PaceOf(drainingShare*p.capacity))
 	}
@@ -125,6 +128,9 @@ func (p *Pacer) nextWord(s Signs) Pace {
 	if p.calm == 0 {
 		const steepestCut = 2
 		word := s.Most.slowerBy(min(p.behind, steepestCut))
+		if s.Starved {
+			return max(word, PaceOf(0.5*s.Carried))
+		}
 		if p.tickedAt < p.floodedUntil {
 			return word
 		}

@@ -65,7 +65,7 @@ func (p *Peer) keepPace() {
 	copies := sizes.Paths * min(rules.Keepers, t.rules.Layout.Committees())
 	// A holder that sends one report a second has sent so many copies, spread over its mates.
 	perRate := float64(copies) * passed.Seconds()
-	own, unpaced := c.intake.Own(2 * c.Pace.PerSecond() * perRate / float64(max(sizes.Paths, t.rules.Layout.Paths())))
+	own, unpaced := c.intake.Own(2 * max(3.5, c.Pace.PerSecond()) * perRate / float64(max(sizes.Paths, t.rules.Layout.Paths())))
 	c.backedUp = c.intake.BackedUp()
 	signs := flow.Signs{
 		Most: all.Most, Few: all.Few, CutOff: !p.now.Connected,
@@ -93,7 +93,8 @@ func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
 	}
 	signs.Swamped = overdue > rules.MaxEntries
 	juryIsBehind := signs.Swamped || overdue > 0 && signs.LateTicks // Lying proposers can make a few late.
-	signs.Behind = signs.Behind || p.pacing.mates.Full || juryIsBehind
+	signs.Starved = signs.LateTicks && (overdue > 0 || p.feed.Standing.ListAge(p.now.Time).Seconds() > 4.5)
+	signs.Behind = signs.Behind || p.pacing.mates.Full || juryIsBehind || signs.Starved
 	// Jurors are too few to move a median. Among one peer's neighbours liars can be most of them, so their word needs a sign beside it.
 	if t.prover.KeptWaiting(p.now) {
 		jurors := p.links.Load(p.now.Mono, t.neighbouringJurors(p.now.Epoch))
