@@ -35,6 +35,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [payers](payers.md), [offers](offers.md) | why counts came late under junk; letting a juror choose what it is sent |
 | [one-queue](one-queue.md) | what a peer does when there is too much to do |
 | [pace](pace.md) | holders send no faster than their neighbours can afford |
+| [strain](strain.md) | one measure and one law set the pace |
 | [wheel](wheel.md) | reports and shares wait for their seats' slots, and so share frames |
 | [signatures](signatures.md), [bls](bls.md) | which kind of signature is used where, and what each costs |
 | [probes](probes.md), [detours](detours.md) | a receipt that only liars signed; and when they are on every path too |
@@ -159,7 +160,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 |---|---|
 | A60 | [A long cut leaves nodes in doubt](bugs/a-long-cut-leaves-nodes-in-doubt.md) |
 | K7 | [Pausing half of a jury made every peer stale](bugs/half-a-jury-stopped-the-network.md) |
-| L111 | [A proposer starves on a full machine](bugs/a-proposer-starves-on-a-full-machine.md) |
 | M88 | [Edited spam escapes more often than our targets allow](bugs/edited-spam-escapes-more-often.md) |
 | M120 | [A wrapping with no letter in it can be marked](bugs/a-wrapping-with-no-letter-can-be-marked.md) |
 | M130, M132, M160 | [One person's unsigned mail was marked](bugs/one-persons-unsigned-mail-was-marked.md) |
@@ -327,6 +327,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | L70 | [The growth test failed in CI while other heavy tests ran](bugs/the-growth-test-failed-in-ci.md) |
 | L100 | [A tick waited for a line of the log](bugs/a-tick-waited-for-the-log.md) |
 | L110 | [Heads multiplied on starved machines](bugs/heads-multiplied-on-starved-machines.md) |
+| L111 | [A proposer starves on a full machine](bugs/a-proposer-starves-on-a-full-machine.md) |
 | M1 | [The program decoded each body twice](bugs/bodies-decoded-twice.md) |
 | M2 | [Behind Exim, any text could pass as a known sender's](bugs/exim-long-header-forgery.md) |
 | M3 | [Any sender could match `recipient abuse@*`](bugs/recipient-entry-matched-by-anyone.md) |

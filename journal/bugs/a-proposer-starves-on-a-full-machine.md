@@ -1,6 +1,6 @@
 # A proposer starves on a full machine (L111)
 
-**Open.** Nodes say `stale`, and items whose epochs close meanwhile are never listed. No node denies one that is. `TestAFullMachineStaysCurrent`, in `internal/lab/sim`, is **expected to fail**. We traced it in a larger run:
+**Fixed.** Nodes said `stale`, and items whose epochs closed meanwhile were never listed. `TestAFullMachineStaysCurrent`, in `internal/lab/sim`, guards it. We traced it in a larger run:
 
     tallylab trace siege --nodes 440 --epochs 3 --epoch 15s --seed 77 | tallylab sim - --calm --per-machine 440 --cores 32 --speed 0.32
 
@@ -27,6 +27,25 @@ On its trace, one simulated run each:
 | a floor of a thirty-second (`e6894a4c`) | 0.09, 1,084 | 0.019, 829 |
 | that, and a pressed member repeats a proof after 4.5 s at the soonest (`a3d1d480`) | 0.09, 1,126 | 0.019, 829 |
 
-Neither is kept. No more is listed in time, and the floor is what bounds how much mail liars can have held back.
+Neither was kept then. No more is listed in time, and the floor is what bounds how much mail liars can have held back.
 
-**Left to try.** A lower floor only for a peer whose own ticks are late. Send proposals and gather votes through the jury's committees, as heads are, so that a proposer needs no more frames than any juror.
+**The fix.** A backlog must wait in holders' logs, and never at the jury.
+
+- A peer whose own ticks are late may go down to a sixty-fourth of the planned mail. Neighbours' words cannot make them late.
+- For such a peer the age of its last pulse or head is a sign too, and a cut starts from the rate really sent. The pace falls under 5 in 4 s, where it took 11.
+- A long tick cuts the next budget from the one that was really used. The first tick of a surge has a quarter of the budget, and the cut was from the whole, so the second tick was longer still.
+- Budgets go down to a thirty-second, and a slow peer always reads its ballots.
+
+| one run for each of the simulator's seeds | stale answers, seeds 1, 2, 3 |
+|---|--:|
+| before | 0.48 |
+| the old pace, with the lower floor and one more case ("Try one more case in the pace's table") | 0.063 |
+| that, and a new jury's handshakes spread over 3 s ("Try spreading a new jury's handshakes") | 0.070, 0.20 |
+| that, with both changes to the budgets | 0.041, 0.058, 0.11 |
+| [the pace by strain](../strain.md), with the handshakes spread | 0.041, 0.23 |
+| and cuts from the budget used | 0.034, 0.096 |
+| and budgets down to a thirty-second, with a lower floor under a draining backlog | 0.019, 0.037, 0.022 |
+
+**Wrong guesses.** We blamed the proposers' handshakes for spikes that were the lab's own restarts, after its watch. Budgets that come back slowly gave 0.05 to 0.25.
+
+**What is left.** The test's machine spends nearly all of its time on ticks, heads, the liars' junk and taking mail in. It lists about one item a second as before, and the rest expires in holders' logs, of which they warn.

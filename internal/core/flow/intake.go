@@ -1,43 +1,34 @@
 package flow
 
 import (
+	"slices"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
-// Intake tells whether a peer keeps up with what its links bring.
-// It goes by most links. The queues are fair, so what liars send makes only their own messages wait.
+// Intake is what a peer's links have brought in one turn.
 type Intake map[roster.ID]traffic
 
-type traffic struct{ came, served, prompt, own int }
-
-// Came notes a message.
-func (in Intake) Came(link roster.ID) {
-	t := in[link]
-	t.came++
-	in[link] = t
+type traffic struct {
+	served, own int
+	waited      time.Duration
 }
 
-// Served notes that one has had its turn.
+// Served notes that a message has had its turn.
 func (in Intake) Served(link roster.ID, waited time.Duration) {
 	t := in[link]
-	if t.served++; waited < params.LateMessage {
-		t.prompt++
-	}
-	in[link] = t
+	in[link] = traffic{t.served + 1, t.own, t.waited + waited}
 }
 
-// BackedUp says whether, on most links, over a third of the messages have been late or still wait.
-func (in Intake) BackedUp() bool {
-	late := 0
+// Wait returns the mean wait on the median link. The queues are fair, so what liars send makes only their own messages wait.
+func (in Intake) Wait() time.Duration {
+	means := make([]time.Duration, 1, 1+len(in))
 	for _, t := range in {
-		if 3*t.prompt < 2*max(t.came, t.served) {
-			late++
-		}
+		means = append(means, t.waited/time.Duration(max(1, t.served)))
 	}
-	return 2*late > len(in)
+	slices.Sort(means)
+	return means[len(means)/2]
 }
 
 // TookOwn notes reports that a neighbour has sent of its own.
@@ -47,12 +38,15 @@ func (in Intake) TookOwn(link roster.ID, reports int) {
 	in[link] = t
 }
 
-// Own returns how many those were in all, and from the neighbours that each sent over some number.
-func (in Intake) Own(over float64) (all, loud int) {
+// Own returns how many those were in all, and from the neighbour that sent the median report.
+func (in Intake) Own() (all, loud int) {
+	counts := make([]int, 0, len(in))
 	for _, t := range in {
-		if all += t.own; float64(t.own) > over {
-			loud += t.own
-		}
+		all, counts = all+t.own, append(counts, t.own)
+	}
+	slices.Sort(counts)
+	for i, sum := 0, 0; 2*sum < all; i++ {
+		sum, loud = sum+counts[i], counts[i]
 	}
 	return all, loud
 }

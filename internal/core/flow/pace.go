@@ -13,9 +13,6 @@ type Pace uint8
 
 const stepsPerHalving = 16
 
-// drainedAfter is how many calm turns show that a backlog has gone.
-const drainedAfter = 2
-
 // PaceOf returns the pace that is nearest to a rate.
 func PaceOf(perSecond float64) Pace {
 	steps := math.Round(stepsPerHalving * math.Log2(params.TopPace/perSecond))
@@ -25,45 +22,35 @@ func PaceOf(perSecond float64) Pace {
 // PerSecond returns the pace as a rate.
 func (p Pace) PerSecond() float64 { return params.TopPace * math.Exp2(-float64(p)/stepsPerHalving) }
 
-func (p Pace) slowerBy(steps int) Pace { return Pace(min(max(0, int(p)+steps), math.MaxUint8)) }
-
 // Signs is what a peer has seen in one turn, which lasts params.PaceEvery.
 type Signs struct {
 	// Most is the pace that most neighbours can afford, and Few that which a quarter can.
 	Most, Few Pace
-	// Behind says that the peer has not kept up. CutOff says that it has been spared work, so keeping up shows nothing.
-	Behind, CutOff bool
-	// LateTicks presses a peer. But less mail does not mend all of its causes, so it slows the pace only soon after Behind.
-	LateTicks bool
-	// Swamped says that more listings are overdue at its jury than a ballot holds. Each is sent again, so that does not drain by itself.
-	Swamped, Starved bool
-	// Flooded says that most reports came from holders who send over twice the pace. To slow it would give those the others' share.
-	Flooded bool
-	// Punctual says that it has hardly missed a tick, and so has time to spare.
-	Punctual bool
-	// Carried is the reports a second that it has taken from the mean holder, and Planned what the roster expects.
-	Carried, Planned float64
+	// Strain is the longest that work has waited anywhere in the peer, over how long it may.
+	Strain float64
+	// Starved says that its own ticks are late. CutOff says that it is spared work, so low strain shows nothing.
+	Starved, CutOff bool
+	// These are reports a second. Carried is what it has taken from the mean holder, and Planned what the roster expects.
+	// Half of all came from holders who sent Loud or more.
+	Carried, Planned, Loud float64
 }
 
-// A Pacer is the flow control. Each peer gives its word for the pace that it can afford, and goes by its neighbours'.
-// So holders slow down alike, which an item with several needs, and a lying third cannot set the pace.
+// A Pacer is the flow control. Each peer gives its word for the pace that would bring its strain to one, and goes by
+// its neighbours' words. So holders slow down alike, which an item with several needs, and a lying third cannot set the pace.
 //
 // The zero value is that of a peer that keeps up.
 type Pacer struct {
 	Pace, Word Pace
-	// Pressed says that the peer has lately been behind, or had late ticks.
+	// Pressed says that the peer has lately been strained or starved.
 	Pressed bool
 	// Lost is how far the clock of progress has fallen behind the monotonic one.
 	Lost time.Duration
 
-	// calm counts the turns in a row in which it has kept up, and behind the others since it was last drained.
-	behind, calm int
-	// capacity is the mean of Signs.Carried over so many turns in which the peer has been pressed.
-	capacity float64
-	turns    int
-	tickedAt time.Duration
-	// waryUntil is until when late ticks count as being behind.
-	waryUntil, pressedUntil, floodedUntil time.Duration
+	gap     float64 // the word, as the seconds between a holder's reports
+	strain  float64 // in the last turn
+	carried float64 // the mean of the last few
+
+	tickedAt, pressedUntil, starvedUntil time.Duration
 }
 
 // Tick keeps the clock of progress.
@@ -76,92 +63,51 @@ func (p *Pacer) Tick(now time.Duration) {
 
 // Set ends a turn.
 func (p *Pacer) Set(s Signs) {
-	if s.Behind {
-		p.waryUntil = p.tickedAt + params.PressedFor/2
-	}
-	if s.Behind || s.LateTicks || s.CutOff && p.Pressed {
+	const turnsAveraged = 4
+	p.carried += (s.Carried - p.carried) / turnsAveraged
+	// A peer that keeps up only because work is kept from it stays pressed.
+	spared := s.CutOff || s.Few.PerSecond() < params.LoosePace*p.carried
+	if s.Strain > 1 || s.Starved || p.Pressed && spared {
 		p.pressedUntil = p.tickedAt + params.PressedFor
 	}
-	if s.Flooded {
-		p.floodedUntil = p.tickedAt + params.PressedFor
+	if s.Starved {
+		p.starvedUntil = p.tickedAt + params.PressedFor
 	}
-	p.Pressed = p.tickedAt < p.pressedUntil
-	if behind := s.Behind || s.LateTicks && p.tickedAt < p.waryUntil; behind && !s.Flooded {
-		p.behind, p.calm = p.behind+1, 0
-	} else if p.calm++; p.calm > drainedAfter {
-		p.behind = 0
+	least := params.LeastPaceShare * s.Planned
+	if p.tickedAt < p.starvedUntil {
+		least = params.StarvedPaceShare * s.Planned
 	}
-	p.gauge(s.Carried)
-
-	// A backlog keeps a peer behind while it drains. The pace must not go on falling for all that time.
-	// But a starved processor takes in far more reports than it can see listed.
-	const drainingShare = 0.7
-	least := PaceOf(params.LeastPaceShare * s.Planned)
-	if s.LateTicks {
-		least = PaceOf(s.Planned / 64)
-	}
-	if !s.LateTicks && !s.Swamped {
-		least = min(least, PaceOf(drainingShare*p.capacity))
-	}
-	s.Most = min(s.Most, least)
-	p.Word, p.Pace = min(p.nextWord(s), least), s.Most
-	if !p.Pressed { // Liars can be most of one peer's neighbours, or the quarter that says most.
+	if p.Pressed = p.tickedAt < p.pressedUntil; p.Pressed {
+		p.Pace = min(s.Most, PaceOf(least))
+	} else { // Liars can be most of one peer's neighbours, or the quarter that says most.
 		p.Pace = min(max(s.Few, p.Word), PaceOf(s.Planned))
 	}
-}
-
-func (p *Pacer) gauge(carried float64) {
-	const turnsAveraged = 30
-	if !p.Pressed {
-		p.capacity, p.turns = 0, 0
-		return
-	}
-	p.turns = min(p.turns+1, turnsAveraged)
-	p.capacity += (carried - p.capacity) / float64(p.turns)
-}
-
-// nextWord moves by small steps at first, so that the pace stays near what the network can carry.
-func (p *Pacer) nextWord(s Signs) Pace {
 	if s.CutOff && p.Pressed { // All that the cut holds up will come at once.
-		return max(p.Word, PaceOf(s.Planned))
+		p.gap = max(p.gap, 1/s.Planned)
+	} else {
+		p.steer(s, least)
 	}
-	if p.calm == 0 {
-		const steepestCut = 2
-		word := s.Most.slowerBy(min(p.behind, steepestCut))
-		if s.Starved {
-			return max(word, PaceOf(0.5*s.Carried))
-		}
-		if p.tickedAt < p.floodedUntil {
-			return word
-		}
-		if s.Swamped {
-			word = s.Most.slowerBy(stepsPerHalving)
-		}
-		// A pace far above the mean holder's rate holds few back. So the first cuts go straight to so many times that.
-		ceilings := [...]float64{8, 4, 2, 1.5}
-		return max(word, PaceOf(ceilings[min(p.behind, len(ceilings))-1]*max(s.Carried, params.LeastPaceShare*s.Planned)))
-	}
-	// It rises from the peer's own word, since on a crowded machine peers are behind by turns, and seldom most at once.
-	word := max(s.Most, p.Word)
-	if !p.Pressed { // Or liars and a few slow peers could be a median that never rises.
-		word = max(s.Few, p.Word)
-	}
-	word = word.slowerBy(-min(p.calm, s.steepestRise(word)))
-	// The pace falls too far while a backlog drains. Once that has gone it comes straight back.
-	const nearCapacity = 0.85
-	if p.calm >= drainedAfter {
-		word = min(word, PaceOf(nearCapacity*p.capacity))
-	}
-	return word
+	p.Word = PaceOf(1 / p.gap)
 }
 
-// steepestRise returns by how many steps a word may rise. A backlog goes at any pace, and takes seconds to show as too much.
-func (s Signs) steepestRise(word Pace) int {
-	switch holdsFewBack := word.PerSecond() > 4*s.Carried; {
-	case holdsFewBack && !s.Flooded:
-		return stepsPerHalving
-	case s.Punctual, s.Flooded:
-		return 3
+// steer lengthens the gap while the strain is over one or rising, and shortens it otherwise.
+// Each step is a part of the mean holder's gap, so a pace that holds hardly anyone back falls, and rises, quickly.
+func (p *Pacer) steer(s Signs, least float64) {
+	const perExcess, perRise, easy, mostStrain = 0.08, 0.5, 0.4, 3
+	strain, carried := min(s.Strain, mostStrain), max(p.carried, s.Carried)
+	push := perExcess * (strain - 1)
+	if p.Pressed {
+		push += perRise * (strain - p.strain)
 	}
-	return 1
+	gap := max(p.gap, math.Sqrt(p.gap/p.Pace.PerSecond())) // A word far above the pace has not been tried.
+	gap = max(gap+push/max(p.carried, least), gap/math.Sqrt2, 1.0/params.TopPace)
+	if p.Pressed && s.Strain > easy {
+		gap = max(gap, s.Strain/params.LoosePace/max(carried, least))
+	}
+	// A backlog keeps up the strain while it drains. The pace must not go on falling for all that time.
+	draining := carried * min(0.8, 1.2/(s.Strain*s.Strain))
+	if s.Loud > max(2*s.Planned, 1.5*p.Pace.PerSecond()) { // Liars need not keep the pace. To go far under their rate would give them the others' share.
+		least = s.Loud / 2
+	}
+	p.gap, p.strain = min(gap, 1/max(least, draining)), strain
 }

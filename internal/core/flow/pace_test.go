@@ -22,16 +22,19 @@ type plant struct {
 }
 
 // run returns the mean rate that was carried, and the longest backlog in seconds.
-func (p *plant) run(turns int, offered, capacity float64) (mean, longest float64) {
-	for range turns {
-		p.backlog += min(offered, p.Pace.PerSecond())
-		carried := min(p.backlog, capacity)
+func (p *plant) run(seconds int, offered, capacity float64) (mean, longest float64) {
+	turn := params.PaceEvery.Seconds()
+	for range turnsIn(seconds) {
+		p.backlog += min(offered, p.Pace.PerSecond()) * turn
+		carried := min(p.backlog, capacity*turn)
 		p.backlog = min(p.backlog-carried, capacity*params.Lag.Seconds())
-		mean, longest = mean+carried/float64(turns), max(longest, p.backlog/capacity)
-		p.turn(flow.Signs{Behind: p.backlog > capacity*params.LateMessage.Seconds(), Carried: carried, Punctual: carried < 0.6*capacity})
+		mean, longest = mean+carried/float64(seconds), max(longest, p.backlog/capacity)
+		p.turn(flow.Signs{Strain: p.backlog / capacity / params.LateMessage.Seconds(), Carried: carried / turn})
 	}
 	return mean, longest
 }
+
+func turnsIn(seconds int) int { return seconds * int(time.Second/params.PaceEvery) }
 
 func (p *plant) turn(s flow.Signs) {
 	s.Most, s.Few, s.Planned = max(s.Most, p.heard), max(s.Few, p.heard), plannedMail
@@ -61,10 +64,11 @@ func TestWordsSlowAPeerThatKeepsUpOnlySoFar(t *testing.T) {
 		signs flow.Signs
 		want  float64
 	}{
-		"most neighbours":         {flow.Signs{Most: slowest}, params.TopPace},
-		"over three quarters":     {flow.Signs{Most: slowest, Few: slowest}, plannedMail},
-		"most, when it is behind": {flow.Signs{Most: slowest, Behind: true}, plannedMail * params.LeastPaceShare},
-		"none, when it is behind": {flow.Signs{Behind: true}, params.TopPace},
+		"most neighbours":          {flow.Signs{Most: slowest}, params.TopPace},
+		"over three quarters":      {flow.Signs{Most: slowest, Few: slowest}, plannedMail},
+		"most, when it is behind":  {flow.Signs{Most: slowest, Strain: 2}, plannedMail * params.LeastPaceShare},
+		"most, when it is starved": {flow.Signs{Most: slowest, Starved: true}, plannedMail * params.StarvedPaceShare},
+		"none, when it is behind":  {flow.Signs{Strain: 2}, params.TopPace},
 	} {
 		var p flow.Pacer
 		tc.signs.Planned = plannedMail
@@ -77,8 +81,8 @@ func TestWordsSlowAPeerThatKeepsUpOnlySoFar(t *testing.T) {
 func TestASwampedJuryTakesThePaceToItsFloor(t *testing.T) {
 	var p plant
 	p.run(40, 500, 50)
-	for range 10 { // Four halvings, and each word is heard a turn late.
-		p.turn(flow.Signs{Behind: true, Swamped: true, Carried: 50})
+	for range turnsIn(10) {
+		p.turn(flow.Signs{Strain: 9, Carried: p.Pace.PerSecond()})
 	}
 	if p.Pace != flow.PaceOf(plannedMail*params.LeastPaceShare) {
 		t.Errorf("the pace is still %.0f", p.Pace.PerSecond())
@@ -89,7 +93,7 @@ func TestASwampedJuryTakesThePaceToItsFloor(t *testing.T) {
 func TestAQuarterWhoUrgeCannotMakeThePaceLeap(t *testing.T) {
 	var p plant
 	p.run(40, 500, 50)
-	for range 30 {
+	for range turnsIn(30) {
 		before := p.Pace.PerSecond()
 		p.now += params.PaceEvery
 		p.Tick(p.now)
@@ -102,9 +106,9 @@ func TestAQuarterWhoUrgeCannotMakeThePaceLeap(t *testing.T) {
 // Liars can keep slow machines busy, and so can other programs.
 func TestLateTicksAloneHoldNothingBack(t *testing.T) {
 	var p plant
-	p.turn(flow.Signs{Behind: true})
-	for range 60 {
-		p.turn(flow.Signs{LateTicks: true})
+	p.turn(flow.Signs{Strain: 2})
+	for range turnsIn(60) {
+		p.turn(flow.Signs{Starved: true})
 	}
 	if p.Pace != 0 {
 		t.Errorf("the pace is still %.0f", p.Pace.PerSecond())
@@ -114,9 +118,9 @@ func TestLateTicksAloneHoldNothingBack(t *testing.T) {
 func TestThePaceStaysNearHalfOfWhatFloodersTake(t *testing.T) {
 	const flood = 120
 	var p plant
-	for turn := range 120 {
-		p.turn(flow.Signs{Behind: true, Carried: 10, Flooded: 2*p.Pace.PerSecond() < flood})
-		if pace := p.Pace.PerSecond(); turn > 60 && (pace < flood/3 || pace > flood) {
+	for turn := range turnsIn(120) {
+		p.turn(flow.Signs{Strain: 2, Carried: 10, Loud: flood})
+		if pace := p.Pace.PerSecond(); turn > turnsIn(60) && (pace < flood/3 || pace > flood) {
 			t.Fatalf("in turn %d it is %.0f", turn, pace)
 		}
 	}
@@ -124,7 +128,7 @@ func TestThePaceStaysNearHalfOfWhatFloodersTake(t *testing.T) {
 
 func TestProgressIsSlowOnlyWhileAPeerIsPressed(t *testing.T) {
 	var p plant
-	p.turn(flow.Signs{Behind: true})
+	p.turn(flow.Signs{Strain: 2})
 	p.run(60, 0, 1)
 	if want := params.PressedFor - params.PressedFor/params.MaxStretch; p.Lost != want {
 		t.Errorf("it lost %v, and should %v", p.Lost, want)
@@ -136,15 +140,14 @@ func TestAThirdOfTheLinksCannotBackAPeerUp(t *testing.T) {
 	for flooding := range roster.ID(4) {
 		in := flow.Intake{}
 		for link := range roster.ID(3) {
-			in.Came(link)
 			in.Served(link, 0)
 		}
 		for link := range flooding {
 			for range 1000 {
-				in.Came(link)
+				in.Served(link, params.Lag)
 			}
 		}
-		got = append(got, in.BackedUp())
+		got = append(got, in.Wait() > params.LateMessage)
 	}
 	if !slices.Equal(got, []bool{false, false, true, true}) {
 		t.Errorf("with 0 to 3 of 3 links flooding, it is backed up: %v", got)

@@ -13,7 +13,8 @@ func TestTheSlowdownKeepsTicksShortAndComesBack(t *testing.T) {
 	var now time.Duration
 	tick := func(fullBudgetTakes time.Duration) (slowdown float64, took time.Duration) {
 		slowdown = s.Tick(now)
-		took = time.Duration(float64(fullBudgetTakes) / slowdown)
+		took = fullBudgetTakes * s.Work() / params.TickWork
+		s.Spend(s.Work())
 		now += max(params.Tick, took)
 		return slowdown, took
 	}

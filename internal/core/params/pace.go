@@ -6,19 +6,24 @@ import "time"
 const (
 	// TopPace is the most reports that a holder sends in a second. It leaves room for a retry of each that it takes.
 	TopPace = 2 * MailPerSecond
-	// LeastPaceShare of the planned mail goes however pressed a network is.
-	LeastPaceShare = 0.25
-	// PaceEvery is how often a peer sets its pace. An idle link brings a word no oftener.
-	PaceEvery = Heartbeat
+	// LeastPaceShare of the planned mail goes whatever the neighbours say, or StarvedPaceShare if the peer's own ticks are late.
+	LeastPaceShare   = 1.0 / 4
+	StarvedPaceShare = 1.0 / 64
+	// A pace of LoosePace times the mean holder's rate holds little mail back.
+	LoosePace = 3
+	// PaceEvery is how often a peer sets its pace. A link brings a word no oftener.
+	PaceEvery = Heartbeat / 2
 	// PressedFor is for how long a peer stays pressed after the last sign of it.
 	PressedFor = 10 * time.Second
 	// MaxStretch is how many times slower the clock of progress runs meanwhile.
 	MaxStretch = 4
-	// LateTick, LateMessage and LateListing are those signs: the mean time between ticks, a message's wait
-	// for its turn, and a plain listing's at a juror. Each is well short of what would make a peer stale.
-	LateTick    = 3 * Tick
-	LateMessage = 2 * LongTick
-	LateListing = Stuck
+	// LateTick is the mean time between the ticks of a peer that is starved.
+	LateTick = 3 * Tick
+	// These make a strain of one: a message's wait for its turn, a plain listing's at a juror,
+	// and the age of the last pulse or head. Each is well short of what would make a peer stale.
+	LateMessage = LongTick
+	LateListing = Stuck + Heartbeat/2
+	LateList    = Idle + Heartbeat
 	// NamesPerTry is how many names in a probe take as much of the pace as one report.
 	NamesPerTry = 32
 )

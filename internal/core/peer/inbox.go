@@ -163,9 +163,6 @@ func (p *Peer) enqueue(in incoming) {
 	if len(in.Body) > params.MaxCarriedBytes && (class == params.Carried || in.Kind == wire.Question || in.Kind == wire.Answer) {
 		return
 	}
-	if showsLoad(in.Message) {
-		p.pacing.intake.Came(in.from.Link)
-	}
 	share := in.from
 	if share.Link >= params.FirstGuest { // All guests together have the share of one link, since anyone can be many of them.
 		share = flow.Sender{Link: params.FirstGuest, Seat: int(share.Link - params.FirstGuest)}

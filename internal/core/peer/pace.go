@@ -61,40 +61,40 @@ func (p *Peer) keepPace() {
 	if c.ticks++; passed < params.PaceEvery {
 		return
 	}
-	sizes, all := t.rules.Roster.Sizes, p.links.Load(p.now.Mono, p.neighbours())
-	copies := sizes.Paths * min(rules.Keepers, t.rules.Layout.Committees())
+	sizes := t.rules.Roster.Sizes
 	// A holder that sends one report a second has sent so many copies, spread over its mates.
-	perRate := float64(copies) * passed.Seconds()
-	own, unpaced := c.intake.Own(2 * max(3.5, c.Pace.PerSecond()) * perRate / float64(max(sizes.Paths, t.rules.Layout.Paths())))
-	c.backedUp = c.intake.BackedUp()
+	copies := float64(sizes.Paths*min(rules.Keepers, t.rules.Layout.Committees())) * passed.Seconds()
+	own, loud := c.intake.Own()
+	waited := c.intake.Wait()
+	c.all, c.backedUp = p.links.Load(p.now.Mono, p.neighbours()), waited > params.LateMessage
 	signs := flow.Signs{
-		Most: all.Most, Few: all.Few, CutOff: !p.now.Connected,
-		LateTicks: passed > time.Duration(c.ticks)*params.LateTick,
-		Punctual:  4*passed < 5*time.Duration(c.ticks)*params.Tick,
-		Behind:    c.backedUp || all.Full,
-		Flooded:   2*unpaced > own,
-		Carried:   float64(own) / perRate,
-		Planned:   float64(sizes.PlannedMail) * t.rules.Rate(),
+		Most: c.all.Most, Few: c.all.Few, CutOff: !p.now.Connected,
+		Strain:  max(c.all.Strain, over(waited, params.LateMessage)),
+		Starved: passed > time.Duration(c.ticks)*params.LateTick,
+		Carried: float64(own) / copies, Loud: float64(loud*max(sizes.Paths, t.rules.Layout.Paths())) / copies,
+		Planned: float64(sizes.PlannedMail) * t.rules.Rate(),
+	}
+	if signs.Starved { // Liars can make the list old, but cannot make ticks late on a machine with room.
+		signs.Strain = max(signs.Strain, over(p.feed.Standing.ListAge(p.now.Time), params.LateList))
 	}
 	if t.seated() {
 		p.addRolesSigns(t, &signs)
 	}
 	c.Set(signs)
-	c.all = all
 	p.links.Word, c.ticks, c.setAt = c.Word, 0, p.now.Mono
 	clear(c.intake)
 }
 
+func over(waited, limit time.Duration) float64 { return float64(waited) / float64(limit) }
+
 func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
 	p.pacing.mates = p.links.Load(p.now.Mono, t.seat.Router.Mates)
-	overdue := 0
+	signs.Strain = max(signs.Strain, p.pacing.mates.Strain)
 	for _, j := range t.jurors {
-		overdue += j.Overdue(p.now)
+		if waited, listings := j.Backlog(p.now); signs.Starved || listings > rules.MaxEntries { // Lying proposers can make a few late.
+			signs.Strain = max(signs.Strain, over(waited, params.LateListing))
+		}
 	}
-	signs.Swamped = overdue > rules.MaxEntries
-	juryIsBehind := signs.Swamped || overdue > 0 && signs.LateTicks // Lying proposers can make a few late.
-	signs.Starved = signs.LateTicks && (overdue > 0 || p.feed.Standing.ListAge(p.now.Time).Seconds() > 4.5)
-	signs.Behind = signs.Behind || p.pacing.mates.Full || juryIsBehind || signs.Starved
 	// Jurors are too few to move a median. Among one peer's neighbours liars can be most of them, so their word needs a sign beside it.
 	if t.prover.KeptWaiting(p.now) {
 		jurors := p.links.Load(p.now.Mono, t.neighbouringJurors(p.now.Epoch))

@@ -43,9 +43,9 @@ func (p *Peer) serveList() (only bool) {
 	p.slow.gathering = false
 	p.certifyGathered()
 	p.inbox.ServeOnly(wire.Announce, now, params.LeastGossipWork, p.handle)
+	p.inbox.ServeOnly(wire.Proposal, now, params.PairingWork, p.handle) // All may be behind, and need heads.
 	behind := p.inbox.Waiting(wire.Update) > 0 || p.now.Connected && p.feed.Standing.Gaps
 	if behind && now < p.slow.onlyUntil {
-		p.inbox.ServeOnly(wire.Proposal, now, params.PairingWork, p.handle) // All may be behind, and need heads.
 		return true
 	}
 	p.slow.onlyUntil = now + params.Lag

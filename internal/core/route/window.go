@@ -21,9 +21,11 @@ type window struct {
 	size, flying, unmarked int
 	// fullUntil is set when an echo is slow, or a message has waited as long for room.
 	fullUntil time.Duration
-	flights   flow.FIFO[flight]
-	waiting   flow.Fair[parcel]
-	dropped   uint64
+	// queued is how long the last message waited for room.
+	queued  time.Duration
+	flights flow.FIFO[flight]
+	waiting flow.Fair[parcel]
+	dropped uint64
 }
 
 type parcel struct {
@@ -60,6 +62,7 @@ func (w *window) admit(now time.Duration, m *wire.Message) bool {
 	}
 	if w.waiting.Len() == 0 && w.flying < w.size {
 		w.fly(m)
+		w.queued = 0
 		return true
 	}
 	p := parcel{*m, now}
@@ -81,7 +84,7 @@ func shareOf(m wire.Message) (share flow.Sender, weight int) {
 
 func (w *window) noteWait(now, waited, slow time.Duration) {
 	if waited > slow {
-		w.fullUntil = now + 2*params.PaceEvery
+		w.fullUntil = now + 2*params.Heartbeat
 	}
 }
 
@@ -94,7 +97,8 @@ func (w *window) fly(m *wire.Message) {
 func (w *window) release(now, slow time.Duration, send func(wire.Message)) {
 	for w.waiting.Len() > 0 && w.flying < w.size {
 		p := w.waiting.Pop()
-		w.noteWait(now, now-p.since, slow)
+		w.queued = now - p.since
+		w.noteWait(now, w.queued, slow)
 		if now-p.since > params.Lag {
 			w.dropped++
 			continue

@@ -152,7 +152,7 @@ func TestLinksAreFullOnlyWhileMostAreSlow(t *testing.T) {
 		if got := congested(2*time.Second, 2*params.SlowEcho); got != want {
 			t.Errorf("with %d slow links of 3, congested is %v", slow, got)
 		}
-		if congested(2*time.Second+2*params.PaceEvery, params.Tick) {
+		if congested(2*time.Second+2*params.Heartbeat, params.Tick) {
 			t.Errorf("it is still congested, long after %d slow links", slow)
 		}
 	}

@@ -17,7 +17,9 @@ type Load struct {
 	// Most is the pace that most of them can afford, and Few that which a quarter can.
 	Most, Few flow.Pace
 	// Full says that most of the links are holding messages up.
-	Full      bool
+	Full bool
+	// Strain is the time that a message and its echo take on the median link, over that which shows a full one.
+	Strain    float64
 	RoundTrip time.Duration // the median
 }
 
@@ -36,6 +38,7 @@ func (ls *Links) Load(now time.Duration, neighbours []roster.ID) Load {
 	return Load{
 		Most: highest(heard, most, word), Few: highest(heard, len(heard)*3/4+1, word),
 		Full:      count(heard, func(l *link) bool { return now < l.window.fullUntil }) >= most,
+		Strain:    float64(highest(heard, most, func(l *link) time.Duration { return l.trips[1] + l.window.queued })) / float64(ls.slowEcho()),
 		RoundTrip: highest(heard, most, (*link).roundTrip),
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -57,9 +56,6 @@ func TestAFullMachineStaysCurrent(t *testing.T) {
 		t.Skip("it takes minutes")
 	}
 	t.Parallel()
-	if knownbug.Open(t, "L111", `of the answers were stale`) {
-		return
-	}
 	const nodes = 130
 	hs := newHardship(t, "siege", workload.Options{Nodes: nodes, Epoch: 15 * time.Second, Epochs: 3})
 	hs.header.PerMachine, hs.header.Limits = nodes, trace.Limits{Cores: 8, Speed: 0.18}
