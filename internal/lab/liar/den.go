@@ -16,7 +16,7 @@ const maxLoot = 256
 // Den is what the liars share: their keys, their orders, and the true evidence
 // that they have come by. It is not safe for concurrent use.
 type Den struct {
-	keys   map[roster.ID]func() *sig.PrivateKey
+	keys   []func() *sig.PrivateKey // by id; nil for the honest
 	orders []trace.Line
 	loot   map[evidence.Item][]evidence.Report
 	// Publish tells the other copies of the den, where each liar is a process.
@@ -26,23 +26,26 @@ type Den struct {
 // NewDen returns a den with no members.
 func NewDen() *Den {
 	return &Den{
-		keys: map[roster.ID]func() *sig.PrivateKey{}, loot: map[evidence.Item][]evidence.Report{},
+		loot:    map[evidence.Item][]evidence.Report{},
 		Publish: func(evidence.Report) {},
 	}
 }
 
 // Enrol gives all liars a peer's key.
 func (d *Den) Enrol(id roster.ID, key *sig.PrivateKey) {
-	d.keys[id] = func() *sig.PrivateKey { return key }
+	d.EnrolLazily(id, func() *sig.PrivateKey { return key })
 }
 
 // EnrolLazily is Enrol for a key that is read when it is first needed.
-func (d *Den) EnrolLazily(id roster.ID, key func() *sig.PrivateKey) { d.keys[id] = key }
+func (d *Den) EnrolLazily(id roster.ID, key func() *sig.PrivateKey) {
+	d.keys = append(d.keys, make([]func() *sig.PrivateKey, max(0, int(id)+1-len(d.keys)))...)
+	d.keys[id] = key
+}
 
 // Attack adds a trace's attack line to the orders. Liars read them on their next tick.
 func (d *Den) Attack(line trace.Line) { d.orders = append(d.orders, line) }
 
-func (d *Den) has(id roster.ID) bool { return d.keys[id] != nil }
+func (d *Den) has(id roster.ID) bool { return int(id) < len(d.keys) && d.keys[id] != nil }
 
 func (d *Den) split(ids []roster.ID) (liars, honest []roster.ID) {
 	for _, id := range ids {

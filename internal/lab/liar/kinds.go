@@ -21,14 +21,17 @@ type rule struct {
 // ruleFor panics at a kind of the protocol that nobody has thought about. A liar that
 // passed it on honestly would attack nothing there, and every test would pass.
 func ruleFor(kind wire.Kind) rule {
-	r, found := rulesByKind[kind]
-	if !found && kind > 0 && kind < wire.Kinds { // Honest peers carry other liars' garbage.
+	if kind == 0 || kind >= wire.Kinds { // Honest peers carry other liars' garbage.
+		return rule{}
+	}
+	r := rulesByKind[kind]
+	if r == nil {
 		panic(fmt.Sprintf("liar: no rule for messages of kind %q: add one to kinds.go", kind))
 	}
-	return r
+	return *r
 }
 
-var rulesByKind = map[wire.Kind]rule{
+var rulesByKind = [wire.Kinds]*rule{
 	wire.Observation: {}, // It is never sent.
 
 	wire.Reports: reportsRule,
@@ -93,7 +96,7 @@ var rulesByKind = map[wire.Kind]rule{
 	wire.Roster:    {}, // The authorities sign it, so it can only be withheld, as all is from a victim.
 }
 
-var reportsRule = rule{
+var reportsRule = &rule{
 	hear: func(l *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return l.hearReports(p, m) },
 	sayAlong: func(l *Liar, m *wire.Message) bool {
 		if !l.concernsPlan(*m) {
@@ -107,7 +110,7 @@ var reportsRule = rule{
 	},
 }
 
-var proofRule = rule{
+var proofRule = &rule{
 	hear:     func(l *Liar, p *plot, _ roster.ID, m *wire.Message) bool { return l.hearProof(p, *m) },
 	say:      func(l *Liar, _ roster.ID, m *wire.Message) bool { return !l.withholdsProof(*m) },
 	sayAlong: func(l *Liar, m *wire.Message) bool { return !l.withholdsProof(*m) && !l.provesByItself() },

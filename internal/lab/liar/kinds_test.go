@@ -8,7 +8,7 @@ import (
 
 func TestEveryKindOfMessageHasARule(t *testing.T) {
 	for kind := wire.Kind(1); kind < wire.Kinds; kind++ {
-		if _, found := rulesByKind[kind]; !found {
+		if rulesByKind[kind] == nil {
 			t.Errorf("the liar has no rule for %q", kind)
 		}
 	}
@@ -16,7 +16,7 @@ func TestEveryKindOfMessageHasARule(t *testing.T) {
 
 func TestAKindWithoutARuleIsFatal(t *testing.T) {
 	kept := rulesByKind[wire.Heartbeat]
-	delete(rulesByKind, wire.Heartbeat)
+	rulesByKind[wire.Heartbeat] = nil
 	defer func() { rulesByKind[wire.Heartbeat] = kept }()
 	for name, pass := range map[string]func(*Liar, *wire.Message){
 		"heard": func(l *Liar, m *wire.Message) { l.incoming(0, m) },

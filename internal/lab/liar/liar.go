@@ -13,7 +13,6 @@ package liar
 
 import (
 	"crypto/sha256"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -47,7 +46,7 @@ type Liar struct {
 	trick    trick
 
 	plan   plan
-	plots  map[wire.Period]*plot
+	plots  []*plot
 	plotAt time.Duration
 
 	outbox
@@ -76,7 +75,7 @@ func New(core *peer.Peer, cfg peer.Config, den *Den) *Liar {
 	bytes := rand.NewChaCha8(sha256.Sum256(cfg.Seed[:]))
 	l := &Liar{
 		Peer: core, cfg: cfg, den: den, self: self, scheme: scheme, bytes: bytes, random: rand.New(bytes),
-		plan: newPlan(), plots: map[wire.Period]*plot{}, outbox: outbox{links: map[roster.ID][]byte{}},
+		plan: newPlan(), outbox: outbox{links: map[roster.ID][]byte{}},
 		stamps: map[evidence.Item][]byte{}, tainted: map[string]bool{},
 	}
 	l.reckless, l.trick = l.oneIn(3), trick(l.random.IntN(int(tricks)))
@@ -176,7 +175,7 @@ func (l *Liar) Claim(now clock.Time, item evidence.Item, _ time.Duration) (uint6
 }
 
 // Does says whether an attack has named this liar.
-func (l *Liar) Does(attack string) bool { return l.plan.attacks[attack] }
+func (l *Liar) Does(attack string) bool { return slices.Contains(l.plan.attacks, attack) }
 
 func (l *Liar) epoch() uint64 { return max(1, l.cfg.Genesis.EpochAt(l.now.Wall)) }
 
@@ -228,22 +227,24 @@ func (l *Liar) current() *plot {
 
 // plot returns nil if the liar has no seat in a period, or that is far from the present.
 func (l *Liar) plot(period wire.Period) *plot {
-	if p := l.plots[period]; p != nil {
-		return p
+	for _, p := range slices.Backward(l.plots) {
+		if p.Period == period {
+			return p
+		}
 	}
-	distant := func(period wire.Period, _ *plot) bool {
+	distant := func(period wire.Period) bool {
 		return period.Epoch == 0 || period.Epoch > l.epoch()+1 || period.Epoch+rules.Retain < l.epoch()
 	}
 	seats := l.Seats()
 	i := slices.IndexFunc(seats, func(s role.Seat) bool { return s.Rules.Roster.Version == period.Version })
-	if i < 0 || distant(period, nil) {
+	if i < 0 || distant(period) {
 		return nil
 	}
-	maps.DeleteFunc(l.plots, distant)
+	l.plots = slices.DeleteFunc(l.plots, func(p *plot) bool { return distant(p.Period) })
 	p := &plot{Seat: seats[i], Period: period, juries: seats[i].Rules.WithStandBy(period.Epoch), snubbed: map[[32]byte]bool{}}
 	p.crew, p.honest = l.den.split(p.Rules.Layout.Members(p.Committee()))
 	p.bench = l.newBench(p)
-	l.plots[period] = p
+	l.plots = append(l.plots, p)
 	return p
 }
 

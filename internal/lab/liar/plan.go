@@ -12,9 +12,10 @@ import (
 // plan is the sum of the orders that name a liar.
 type plan struct {
 	read    int // how many of the den's orders
-	attacks map[string]bool
+	attacks []string
 	latest  map[string]trace.Line // of each attack
 	buried  map[evidence.Item]bool
+	graves  sieve // of buried
 	framed  map[evidence.Item]bool
 	frames  []evidence.Item // in the order given
 	victims map[roster.ID]bool
@@ -25,7 +26,7 @@ type plan struct {
 
 func newPlan() plan {
 	return plan{
-		attacks: map[string]bool{}, latest: map[string]trace.Line{}, victims: map[roster.ID]bool{},
+		latest: map[string]trace.Line{}, victims: map[roster.ID]bool{},
 		buried: map[evidence.Item]bool{}, framed: map[evidence.Item]bool{},
 	}
 }
@@ -51,13 +52,16 @@ func (l *Liar) readOrders() {
 
 func (l *Liar) obey(line trace.Line) {
 	p := &l.plan
-	p.attacks[line.Attack], p.latest[line.Attack] = true, line
+	if p.latest[line.Attack] = line; !l.Does(line.Attack) {
+		p.attacks = append(p.attacks, line.Attack)
+	}
 	p.readsReports = p.readsReports || line.Attack != trace.Bury && line.Attack != trace.Flood
 	fingerprint, _ := hex.DecodeString(line.Item)
 	item, _ := evidence.NewItem(l.scheme, fingerprint) // A valid trace has one wherever it is needed.
 	switch line.Attack {
 	case trace.Bury:
 		p.buried[item] = true
+		p.graves.add([]byte(item))
 	case trace.Frame:
 		l.startFraming(item)
 	case trace.Flood, trace.Grind:
@@ -76,7 +80,7 @@ func (l *Liar) wake(p *plot) {
 	if !l.Does(trace.Sleeper) || l.now.Mono < p.EpochLength() || !powerful {
 		return
 	}
-	delete(l.plan.attacks, trace.Sleeper)
+	l.plan.attacks = slices.DeleteFunc(l.plan.attacks, func(attack string) bool { return attack == trace.Sleeper })
 	for _, attack := range []string{trace.Drop, trace.Deflate, trace.Stall} {
 		l.obey(trace.Line{Attack: attack})
 	}
