@@ -109,8 +109,11 @@ func (r *Roster) Key(id ID) (sig.PublicKey, bool) {
 
 // VoteKey returns the vote key of the member with this id.
 func (r *Roster) VoteKey(id ID) (sig.VoteKey, bool) {
-	m, ok := r.Member(id)
-	return m.VoteKey, ok
+	i, ok := r.position(id)
+	if !ok {
+		return sig.VoteKey{}, false
+	}
+	return sig.VoteKey([]byte(r.recordAt(i)[idSize+keySize:])), true
 }
 
 // Find returns the id of the member with this key. It reads them all: a node asks once, and an index would stay in its memory.

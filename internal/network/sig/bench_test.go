@@ -51,9 +51,17 @@ func BenchmarkCertificates(b *testing.B) {
 			for _, i := range random.Perm(voters)[:voters*9/10] {
 				certificates[c].Keys, signed = append(certificates[c].Keys, keys[i]), append(signed, votes[i])
 			}
+			certificates[c].Message = body
 			certificates[c].Aggregate, _ = net.Aggregate(signed)
 			net.VerifyVotes(certificates[c].Keys, "test", body, certificates[c].Aggregate) // This decodes the keys.
 		}
+		b.Run(fmt.Sprint(voters, "/pairs"), func(b *testing.B) {
+			for i := 0; b.Loop(); i += 2 {
+				if !net.VerifyAllVotes("test", certificates[i%len(certificates):][:2]) {
+					b.Fatal("refused")
+				}
+			}
+		})
 		b.Run(fmt.Sprint(voters), func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				if c := certificates[i%len(certificates)]; !net.VerifyVotes(c.Keys, "test", body, c.Aggregate) {

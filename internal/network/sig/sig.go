@@ -84,7 +84,7 @@ func (n *Network) VerifyVotes(keys []VoteKey, d Domain, body, aggregate []byte) 
 	return len(keys) > 0 && n.backend.VerifyVotes(keys, n.message(d, body), aggregate)
 }
 
-// VerifyAllVotes reports whether VerifyVotes is true of each, with its Message for the body. Several take little over half the time.
+// VerifyAllVotes reports whether VerifyVotes is true of each, with its Message for the body. Each after the first takes under half the time.
 func (n *Network) VerifyAllVotes(d Domain, batch []Voted) bool {
 	whole := make([]Voted, len(batch))
 	for i, v := range batch {

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/big"
+	"slices"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
@@ -50,7 +51,9 @@ func (k *PrivateKey) ProvePossession() []byte { return signPoint(k, k.VoteKey().
 // A key without one may be made from other peers' keys, so as to forge their votes.
 func (k VoteKey) VerifyPossession(owner PublicKey, proof []byte) bool {
 	var key bls.G2Affine
-	return decodePoint(k[:], &key) && verifyPoint(&key, k.heldBy(owner), proof)
+	point, sound := decodeSignature(proof)
+	sound = sound && decodePoint(k[:], &key) && !key.IsInfinity() && key.IsInSubGroup()
+	return sound && pairingsHold(point, []bls.G1Affine{k.heldBy(owner)}, []bls.G2Affine{key})
 }
 
 func (k VoteKey) heldBy(owner PublicKey) bls.G1Affine {
@@ -104,28 +107,37 @@ func (*blsVotes) Aggregate(votes [][]byte) ([]byte, bool) {
 }
 
 func (b *blsVotes) VerifyVotes(keys []VoteKey, message, aggregate []byte) bool {
-	key, ok := b.sumOf(keys)
-	return ok && verifyPoint(&key, hashToPoint(message, voteSuite), aggregate)
+	return b.VerifyAllVotes([]Voted{{keys, message, aggregate}})
 }
 
-// VerifyAllVotes checks one sum of the equations. Each has a secret weight, or two false aggregates could cancel.
+// VerifyAllVotes checks one sum of the equations. Each but the first has a secret weight, or two false aggregates could cancel.
+// Those of the same signers share a pairing. A sum of keys is in the subgroup, as each key's proof of possession has shown that it is.
 func (b *blsVotes) VerifyAllVotes(batch []Voted) bool {
-	var sum bls.G1Jac
+	var sum bls.G1Affine
 	var messages []bls.G1Affine
 	var keys []bls.G2Affine
-	for _, v := range batch {
+	for i, v := range batch {
 		key, ok := b.sumOf(v.Keys)
-		point, sound := decodeSignature(&key, v.Aggregate)
-		if !ok || !sound {
+		point, sound := decodeSignature(v.Aggregate)
+		if !ok || !sound || key.IsInfinity() {
 			return false
 		}
-		secret := [9]byte{1} // and 64 random bits
-		rand.Read(secret[1:])
-		weight, message := new(big.Int).SetBytes(secret[:]), hashToPoint(v.Message, voteSuite)
-		sum.AddMixed(point.ScalarMultiplication(&point, weight))
-		messages, keys = append(messages, *message.ScalarMultiplication(&message, weight)), append(keys, key)
+		message := hashToPoint(v.Message, voteSuite)
+		if i > 0 {
+			secret := [9]byte{1} // and 64 random bits
+			rand.Read(secret[1:])
+			weight := new(big.Int).SetBytes(secret[:])
+			point.ScalarMultiplication(&point, weight)
+			message.ScalarMultiplication(&message, weight)
+		}
+		sum.Add(&sum, &point)
+		if same := slices.Index(keys, key); same >= 0 {
+			messages[same].Add(&messages[same], &message)
+		} else {
+			messages, keys = append(messages, message), append(keys, key)
+		}
 	}
-	return pairingsHold(*new(bls.G1Affine).FromJacobian(&sum), messages, keys)
+	return pairingsHold(sum, messages, keys)
 }
 
 // decodePoint reads a compressed point on the curve. It leaves the costly check of
@@ -147,16 +159,10 @@ func signPoint(k *PrivateKey, message bls.G1Affine) []byte {
 	return signature[:]
 }
 
-// verifyPoint is the standard's CoreVerify.
-func verifyPoint(key *bls.G2Affine, message bls.G1Affine, signature []byte) bool {
-	point, sound := decodeSignature(key, signature)
-	return sound && pairingsHold(point, []bls.G1Affine{message}, []bls.G2Affine{*key})
-}
-
-// decodeSignature makes the standard's checks of a signature and its key, all but the pairing.
-func decodeSignature(key *bls.G2Affine, signature []byte) (point bls.G1Affine, sound bool) {
+// decodeSignature makes the standard's checks of a signature, all but the pairing.
+func decodeSignature(signature []byte) (point bls.G1Affine, sound bool) {
 	sound = len(signature) == VoteSize && decodePoint(signature, &point) && point.IsInSubGroup()
-	return point, sound && !key.IsInfinity() && key.IsInSubGroup()
+	return point, sound
 }
 
 // pairingsHold says whether a signature is the sum of each key's on its message.
