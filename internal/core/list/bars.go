@@ -24,6 +24,14 @@ func (l *List) Bars() rules.Bars {
 	return l.bars
 }
 
+// Flags says whether an entry would change its item's status, or keep it from expiring with the oldest epoch.
+func (l *List) Flags(e Entry) bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	held, listed := l.best(keyOf(e.Item), min(e.CountedIn, l.oldest+1))
+	return !listed || l.bars.Reported(held) && !l.bars.Reported(e)
+}
+
 // outranks says whether a lookup prefers one entry of an item to another. Where the bar has moved, the higher count may be only reported.
 func (l *List) outranks(a, b Entry) bool {
 	popular := func(e Entry) bool { return e.Count > 0 && !l.bars.Reported(e) }

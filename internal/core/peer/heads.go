@@ -1,8 +1,6 @@
 package peer
 
 import (
-	"tallyfold.org/tallyfold/internal/core/feed"
-	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/witness"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -42,8 +40,7 @@ func (p *Peer) tickWitness(t *term) {
 func (p *Peer) announceClosing(verified rules.VerifiedUpdate) {
 	u := verified.Update()
 	if next := p.term(u.Version + 1); u.Jury == rules.ClosingHead && next != nil && next.seated() {
-		m := gossip.Names(wire.Announce, gossip.Updates, u.Period, []gossip.ID{feed.NameOf(verified.Digest())})
-		p.send(next, m.ForEach(next.seat.Router.Neighbours)...)
+		p.send(next, announcementOf(verified).ForEach(next.seat.Router.Neighbours)...)
 	}
 }
 
