@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/rules"
 )
 
@@ -119,7 +118,7 @@ func (f *Feed) refOf(r *record) rules.Ref {
 
 func (f *Feed) summaryOf(r *record) rules.Summary {
 	p := rules.Proposal{Time: r.time, Entries: r.entries}
-	if r.entries == nil || r.logged != (store.Ref{}) {
+	if r.entries == nil || r.lean {
 		p = f.read(r).Proposal
 	}
 	return rules.SummaryOf(p, f.List.Bars())

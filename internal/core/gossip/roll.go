@@ -44,17 +44,17 @@ func (s *Set) takeRoll(now time.Duration, from *partner, m wire.Message) []wire.
 
 // Answered says whether a partner has answered a roll that was called at some time or later.
 func (s *Set) Answered(peer roster.ID, since time.Duration) bool {
-	i, found := s.find(peer)
-	return found && s.partners[i].listed && s.partners[i].echo >= since
+	p := s.about(peer)
+	return p.listed && p.echo >= since
 }
 
 // Fetched says whether this peer has all that a partner had announced when it last answered a roll, or by some time if that is earlier.
 // Its last Inventory counts in any case, as that announces old things anew.
 func (s *Set) Fetched(peer roster.ID, by time.Duration) bool {
 	i, found := s.find(peer)
-	offers := s.fetcher.source(peer).offers
+	offers := s.source(peer).offers
 	return found && (len(offers) == 0 || offers[0].Since > max(min(by, s.partners[i].echoAt), s.partners[i].inventoryAt))
 }
 
 // Hurry has the next tick ask one more partner for each thing that was offered before some time. Those that are being asked may be gone, or lying.
-func (s *Set) Hurry(before time.Duration) { s.fetcher.urgentBefore = before }
+func (s *Set) Hurry(before time.Duration) { s.urgentBefore = before }

@@ -26,18 +26,13 @@ func (s *Set) word() word {
 	return behind
 }
 
-func (s *Set) wordOf(peer roster.ID) word {
-	if i, found := s.find(peer); found {
-		return s.partners[i].word
-	}
-	return behind
-}
-
 // Vouches says whether a partner was Complete when it last gave an Inventory.
-func (s *Set) Vouches(peer roster.ID) bool { return s.wordOf(peer).vouches() }
+func (s *Set) Vouches(peer roster.ID) bool { return s.about(peer).word.vouches() }
 
 // VouchesLately says whether it was then so only Lately.
-func (s *Set) VouchesLately(peer roster.ID) bool { return s.wordOf(peer) == completeLately }
+func (s *Set) VouchesLately(peer roster.ID) bool { return s.about(peer).word == completeLately }
 
 // LostNothing says whether it was then Complete or Intact.
-func (s *Set) LostNothing(peer roster.ID) bool { return s.Vouches(peer) || s.wordOf(peer) == intact }
+func (s *Set) LostNothing(peer roster.ID) bool {
+	return s.Vouches(peer) || s.about(peer).word == intact
+}

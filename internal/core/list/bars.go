@@ -12,7 +12,7 @@ func (l *List) SetBars(b rules.Bars) {
 	defer l.mu.Unlock()
 	// A version that spreads late can change any entry's status, so readers of Changes must begin again.
 	if slices.ContainsFunc(l.epochs, func(t *table) bool { return b.At(t.epoch) != l.bars.At(t.epoch) }) {
-		l.changes, l.cursor, l.losses = nil, l.cursor+1, l.losses+1
+		l.changes, l.older, l.cursor, l.losses = nil, 0, l.cursor+1, l.losses+1
 	}
 	l.bars = b
 }
