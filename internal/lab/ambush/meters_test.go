@@ -23,8 +23,8 @@ func (c *counting) VerifyAll(batch []sig.Signed) bool {
 	return c.note(c.Backend.VerifyAll(batch))
 }
 
-func (c *counting) VerifyVotes(keys []sig.VoteKey, message, aggregate []byte) bool {
-	return c.note(c.Backend.VerifyVotes(keys, message, aggregate))
+func (c *counting) VerifyVotes(by sig.Signers, message, aggregate []byte) bool {
+	return c.note(c.Backend.VerifyVotes(by, message, aggregate))
 }
 
 func (c *counting) VerifyAllVotes(batch []sig.Voted) bool {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/big"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -77,12 +76,15 @@ func BenchmarkBLS(b *testing.B) {
 			}
 		}
 	})
-	backend, voter := sig.NewEd25519(), sig.FromSeed([32]byte{})
-	voted := sig.Voted{Keys: []sig.VoteKey{voter.VoteKey()}, Aggregate: backend.Vote(voter, nil)}
+	backend, voted := sig.NewEd25519(), make([]sig.Voted, 8)
+	for i := range voted {
+		voter := sig.FromSeed([32]byte{byte(i)})
+		voted[i] = sig.Voted{By: sig.SignersOf(voter.VoteKey()), Aggregate: backend.Vote(voter, nil)}
+	}
 	for _, n := range []int{1, 8} {
 		b.Run(fmt.Sprint("check together ", n), func(b *testing.B) {
 			for b.Loop() {
-				if !backend.VerifyAllVotes(slices.Repeat([]sig.Voted{voted}, n)) {
+				if !backend.VerifyAllVotes(voted[:n]) {
 					b.Fatal("true signatures were refused")
 				}
 			}

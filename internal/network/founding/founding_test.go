@@ -38,7 +38,7 @@ func TestNew(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 		key, _ := next.VoteKey(7)
-		if !net.VerifyVotes([]sig.VoteKey{key}, "test", nil, net.Vote(w.Keys[7], "test", nil)) {
+		if !net.VerifyVotes(sig.SignersOf(key), "test", nil, net.Vote(w.Keys[7], "test", nil)) {
 			t.Errorf("%s: the roster's vote key does not check its owner's vote", name)
 		}
 	}

@@ -30,8 +30,8 @@ func BenchmarkSigners(b *testing.B) {
 		aggregate, _ := net.Aggregate(votes)
 		name := fmt.Sprint(signers)
 		run(name+"/bls/aggregate", func() bool { _, ok := net.Aggregate(votes); return ok })
-		run(name+"/bls/verify", func() bool { return net.VerifyVotes(keys, "test", body, aggregate) })
-		run(name+"/bls/cold", func() bool { return NewNetwork(net.ID).VerifyVotes(keys, "test", body, aggregate) })
+		run(name+"/bls/verify", func() bool { return net.VerifyVotes(SignersOf(keys...), "test", body, aggregate) })
+		run(name+"/bls/cold", func() bool { return NewNetwork(net.ID).VerifyVotes(SignersOf(keys...), "test", body, aggregate) })
 		run(name+"/ed25519/verify", func() bool { return net.VerifyAll(claims) })
 		run(name+"/ed25519/cold", func() bool { return NewNetwork(net.ID).VerifyAll(claims) })
 	}
@@ -45,15 +45,18 @@ func BenchmarkCertificates(b *testing.B) {
 			k := FromSeed([32]byte{byte(i), byte(i >> 8)})
 			keys[i], votes[i] = k.VoteKey(), net.Vote(k, "test", body)
 		}
+		all := NewVoters(voters, func(rank int) VoteKey { return keys[rank] })
 		var certificates [8]Voted
 		for c := range certificates {
+			set := make([]byte, voters/8+1)
 			var signed [][]byte
 			for _, i := range random.Perm(voters)[:voters*9/10] {
-				certificates[c].Keys, signed = append(certificates[c].Keys, keys[i]), append(signed, votes[i])
+				set[i/8], signed = set[i/8]|1<<(i%8), append(signed, votes[i])
 			}
+			certificates[c].By = all.Some(set)
 			certificates[c].Message = body
 			certificates[c].Aggregate, _ = net.Aggregate(signed)
-			net.VerifyVotes(certificates[c].Keys, "test", body, certificates[c].Aggregate) // This decodes the keys.
+			net.VerifyVotes(certificates[c].By, "test", body, certificates[c].Aggregate) // This decodes the keys.
 		}
 		b.Run(fmt.Sprint(voters, "/pairs"), func(b *testing.B) {
 			for i := 0; b.Loop(); i += 2 {
@@ -64,7 +67,7 @@ func BenchmarkCertificates(b *testing.B) {
 		})
 		b.Run(fmt.Sprint(voters), func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
-				if c := certificates[i%len(certificates)]; !net.VerifyVotes(c.Keys, "test", body, c.Aggregate) {
+				if c := certificates[i%len(certificates)]; !net.VerifyVotes(c.By, "test", body, c.Aggregate) {
 					b.Fatal("refused")
 				}
 			}

@@ -78,17 +78,16 @@ func (n *Network) Vote(k *PrivateKey, d Domain, body []byte) []byte {
 func (n *Network) Aggregate(votes [][]byte) ([]byte, bool) { return n.backend.Aggregate(votes) }
 
 // VerifyVotes reports whether aggregate, of any length, is the sum of one vote by each
-// of the keys for body in domain d. It is false of no keys. The keys must come from a
-// roster, whose authorities have checked their proofs of possession.
-func (n *Network) VerifyVotes(keys []VoteKey, d Domain, body, aggregate []byte) bool {
-	return len(keys) > 0 && n.backend.VerifyVotes(keys, n.message(d, body), aggregate)
+// of the signers for body in domain d. It is false of none.
+func (n *Network) VerifyVotes(by Signers, d Domain, body, aggregate []byte) bool {
+	return by.Len() > 0 && n.backend.VerifyVotes(by, n.message(d, body), aggregate)
 }
 
 // VerifyAllVotes reports whether VerifyVotes is true of each, with its Message for the body. Each after the first takes under half the time.
 func (n *Network) VerifyAllVotes(d Domain, batch []Voted) bool {
 	whole := make([]Voted, len(batch))
 	for i, v := range batch {
-		whole[i] = Voted{v.Keys, n.message(d, v.Message), v.Aggregate}
+		whole[i] = Voted{v.By, n.message(d, v.Message), v.Aggregate}
 	}
 	return n.backend.VerifyAllVotes(whole)
 }

@@ -106,8 +106,8 @@ func (*blsVotes) Aggregate(votes [][]byte) ([]byte, bool) {
 	return aggregate[:], true
 }
 
-func (b *blsVotes) VerifyVotes(keys []VoteKey, message, aggregate []byte) bool {
-	return b.VerifyAllVotes([]Voted{{keys, message, aggregate}})
+func (b *blsVotes) VerifyVotes(by Signers, message, aggregate []byte) bool {
+	return b.VerifyAllVotes([]Voted{{by, message, aggregate}})
 }
 
 // VerifyAllVotes checks one sum of the equations. Each but the first has a secret weight, or two false aggregates could cancel.
@@ -117,7 +117,7 @@ func (b *blsVotes) VerifyAllVotes(batch []Voted) bool {
 	var messages []bls.G1Affine
 	var keys []bls.G2Affine
 	for i, v := range batch {
-		key, ok := b.sumOf(v.Keys)
+		key, ok := b.sumOf(v.By)
 		point, sound := decodeSignature(v.Aggregate)
 		if !ok || !sound || key.IsInfinity() {
 			return false

@@ -1,6 +1,7 @@
 package sig
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"math/big"
 	"math/rand/v2"
@@ -47,7 +48,7 @@ func TestARogueKeyForgesButHasNoProof(t *testing.T) {
 		t.Fatal("true keys do not decode")
 	}
 	rogue := VoteKey(own.Sub(&own, &victim).Bytes())
-	if !net.VerifyVotes([]VoteKey{victimKey, rogue}, "test", body, net.Vote(bob, "test", body)) {
+	if !net.VerifyVotes(SignersOf(victimKey, rogue), "test", body, net.Vote(bob, "test", body)) {
 		t.Error("the forgery fails")
 	}
 	if rogue.VerifyPossession(bob.Public(), signPoint(bob, rogue.heldBy(bob.Public()))) {
@@ -63,27 +64,28 @@ func TestAVoteOutsideTheSubgroupIsRefused(t *testing.T) {
 	}
 	outside := bls.GeneratePointNotInG1(fp.NewElement(7))
 	altered := vote.FromJacobian(outside.AddMixed(&vote)).Bytes()
-	if net.VerifyVotes([]VoteKey{alice.VoteKey()}, "test", body, altered[:]) {
+	if net.VerifyVotes(SignersOf(alice.VoteKey()), "test", body, altered[:]) {
 		t.Error("accepted")
 	}
 }
 
 func TestAggregatesHoldTogetherOnlyIfEachDoes(t *testing.T) {
 	voted := func(k *PrivateKey, message string) Voted {
-		return Voted{[]VoteKey{k.VoteKey()}, []byte(message), net.Vote(k, "test", []byte(message))}
+		return Voted{SignersOf(k.VoteKey()), []byte(message), net.Vote(k, "test", []byte(message))}
 	}
-	a, b := voted(alice, "a"), voted(bob, "b")
+	a, b, c := voted(alice, "a"), voted(bob, "b"), voted(alice, "c")
 	var vote bls.G1Affine
 	decodePoint(a.Aggregate, &vote)
 	outside := bls.GeneratePointNotInG1(fp.NewElement(7))
 	altered := vote.FromJacobian(outside.AddMixed(&vote)).Bytes()
 	for name, batch := range map[string][]Voted{
-		"":                           {a, b, a},
-		"swapped, with the same sum": {{a.Keys, a.Message, b.Aggregate}, {b.Keys, b.Message, a.Aggregate}},
-		"another message":            {a, {b.Keys, a.Message, b.Aggregate}},
-		"outside the subgroup":       {{a.Keys, a.Message, altered[:]}, b},
-		"no keys":                    {a, {nil, b.Message, b.Aggregate}},
-		"cut short":                  {a, {b.Keys, b.Message, b.Aggregate[1:]}},
+		"":                           {a, b, a, c},
+		"swapped, with the same sum": {{a.By, a.Message, b.Aggregate}, {b.By, b.Message, a.Aggregate}},
+		"swapped, by one signer":     {{a.By, a.Message, c.Aggregate}, {c.By, c.Message, a.Aggregate}},
+		"another message":            {a, {b.By, a.Message, b.Aggregate}},
+		"outside the subgroup":       {{a.By, a.Message, altered[:]}, b},
+		"no keys":                    {a, {SignersOf(), b.Message, b.Aggregate}},
+		"cut short":                  {a, {b.By, b.Message, b.Aggregate[1:]}},
 	} {
 		if got := net.VerifyAllVotes("test", batch); got != (name == "") {
 			t.Errorf("%q: got %v", name, got)
@@ -94,7 +96,7 @@ func TestAggregatesHoldTogetherOnlyIfEachDoes(t *testing.T) {
 func TestKeysThatCancelVerifyNothing(t *testing.T) {
 	opposite := voteKeyOf(new(big.Int).Neg(alice.voteSecret()))
 	zero := new(bls.G1Affine).Bytes()
-	if net.VerifyVotes([]VoteKey{alice.VoteKey(), opposite}, "test", body, zero[:]) {
+	if net.VerifyVotes(SignersOf(alice.VoteKey(), opposite), "test", body, zero[:]) {
 		t.Error("accepted")
 	}
 }
@@ -104,7 +106,7 @@ func TestDecodedKeysAreBounded(t *testing.T) {
 	votes, point := new(blsVotes), generator
 	for range 2*keysPerGeneration + 1 {
 		key := VoteKey(point.Add(&point, &generator).Bytes())
-		if got, ok := votes.decodeKey(&key); !ok || !got.Equal(&point) {
+		if got, ok := votes.decodeKey(key); !ok || !got.Equal(&point) {
 			t.Fatal("a key decoded wrongly")
 		}
 	}
@@ -118,7 +120,7 @@ func TestVotingIsSafeForConcurrentUse(t *testing.T) {
 	var voters sync.WaitGroup
 	for range 4 {
 		voters.Go(func() {
-			if !net.VerifyVotes([]VoteKey{key.VoteKey()}, "test", body, net.Vote(key, "test", body)) {
+			if !net.VerifyVotes(SignersOf(key.VoteKey()), "test", body, net.Vote(key, "test", body)) {
 				t.Error("a true vote was refused")
 			}
 		})
@@ -145,7 +147,7 @@ func FuzzVerifyVotes(f *testing.F) {
 	f.Add(make([]byte, VoteSize))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = net.Aggregate([][]byte{data, vote})
-		if net.VerifyVotes([]VoteKey{key}, "test", body, data) != slices.Equal(data, vote) {
+		if net.VerifyVotes(SignersOf(key), "test", body, data) != slices.Equal(data, vote) {
 			t.Error("a key has more or fewer votes than one")
 		}
 	})
@@ -153,32 +155,45 @@ func FuzzVerifyVotes(f *testing.F) {
 
 // Each list is a few changes from the last, or all new. Keys come twice, and with their opposites, so that sums pass through zero.
 func TestASumOfKeysDoesNotDependOnEarlierOnes(t *testing.T) {
-	var pool, keys []VoteKey
-	for secret := range int64(12) {
-		pool = append(pool, voteKeyOf(big.NewInt(secret+1)), voteKeyOf(big.NewInt(-secret-1)))
+	pool := []VoteKey{{}} // The first is malformed.
+	for secret := range int64(22) {
+		pool = append(pool, voteKeyOf(big.NewInt(secret%12+1)), voteKeyOf(big.NewInt(-(secret%12)-1)))
 	}
-	random, sums := rand.New(rand.NewPCG(1, 1)), new(keySums)
+	random, sums, set := rand.New(rand.NewPCG(1, 1)), new(keySums), uint64(0)
+	voters := NewVoters(len(pool), func(rank int) VoteKey { return pool[rank] })
+	some := func(set uint64) Signers { return voters.Some(binary.LittleEndian.AppendUint64(nil, set)) }
 	for round := range 3000 {
 		if random.IntN(10) == 0 {
-			keys = nil
+			set = random.Uint64() & random.Uint64() >> random.IntN(64)
 		}
-		keys = slices.DeleteFunc(keys, func(VoteKey) bool { return random.IntN(8) == 0 })
-		for range random.IntN(6) {
-			keys = append(keys, pool[random.IntN(len(pool))])
-		}
+		set = (set ^ random.Uint64()&random.Uint64()&random.Uint64()) &^ 1
 		var want bls.G2Jac
-		for _, key := range keys {
-			point, _ := sums.decodeKey(&key)
-			want.AddMixed(&point.G2Affine)
+		for rank, key := range pool {
+			if set>>rank&1 == 1 {
+				point, _ := sums.decodeKey(key)
+				want.AddMixed(point)
+			}
 		}
 		if round%100 == 0 {
 			sums.young, sums.old = nil, nil
-			if _, ok := sums.sumOf(append(slices.Clone(keys), VoteKey{})); ok {
+			if _, ok := sums.sumOf(some(set | 1)); ok {
 				t.Fatal("a malformed key has a sum")
 			}
 		}
-		if got, ok := sums.sumOf(keys); !ok || !got.Equal(new(bls.G2Affine).FromJacobian(&want)) || len(sums.recent) > maxRecentSums {
-			t.Fatalf("round %d: the sum of %d keys is wrong, or %d are kept", round, len(keys), len(sums.recent))
+		if got, ok := sums.sumOf(some(set)); !ok || !got.Equal(new(bls.G2Affine).FromJacobian(&want)) {
+			t.Fatalf("round %d: the sum of %d keys is wrong", round, some(set).Len())
 		}
+	}
+}
+
+// Sums of keys are not checked for the subgroup, so this is the only guard.
+func TestAKeyOutsideTheSubgroupHasNoProof(t *testing.T) {
+	var key bls.G2Affine
+	own := alice.VoteKey()
+	decodePoint(own[:], &key)
+	outside := bls.GeneratePointNotInG2(bls.E2{A0: fp.NewElement(7)})
+	altered := VoteKey(key.FromJacobian(outside.AddMixed(&key)).Bytes())
+	if altered.VerifyPossession(alice.Public(), signPoint(alice, altered.heldBy(alice.Public()))) {
+		t.Error("accepted")
 	}
 }

@@ -70,7 +70,7 @@ func TestVotes(t *testing.T) {
 			{"too long", keys(a), append(slices.Clone(va), 0), false},
 			{"a false key", []sig.VoteKey{{1}}, va, false},
 		} {
-			if got := net.VerifyVotes(tc.keys, "test", body, tc.aggregate); got != tc.want {
+			if got := net.VerifyVotes(sig.SignersOf(tc.keys...), "test", body, tc.aggregate); got != tc.want {
 				t.Errorf("%s: got %v", tc.name, got)
 			}
 		}
