@@ -40,8 +40,7 @@ func (j *Juror) resting() bool { return j.StandsBy() && j.Silent == 0 }
 
 // atWork says that its epoch has begun, it is not cut off, and it is needed.
 func (j *Juror) atWork(now role.Moment) bool {
-	start, _ := j.epochSpan()
-	return !now.Wall.Before(start) && now.Connected && !j.resting()
+	return !now.Wall.Before(j.start) && now.Connected && !j.resting()
 }
 
 // keepTime is for the start of a tick.
@@ -49,7 +48,11 @@ func (j *Juror) keepTime(now role.Moment) {
 	if j.atWork(now) {
 		j.worked += now.Mono - j.tickedAt
 	} else {
-		j.restedAt = now.Mono
+		j.restedAt, j.lastCheckpoint, j.idle = now.Mono, now.Mono-params.Idle, waiting{}
+		j.Restart(now)
+	}
+	if !j.book.CaughtUp() || j.stuck { // Or every rank would be overdue at once.
+		j.lastCheckpoint = max(j.lastCheckpoint, now.Mono-params.Idle)
 	}
 	j.tickedAt = now.Mono
 }
@@ -57,9 +60,8 @@ func (j *Juror) keepTime(now role.Moment) {
 // waitedElsewhere returns for how long a proof that has just come is taken to have waited for the jury whose work this one takes over.
 // Otherwise each would vouch for the list until the item had waited as long again. Too much only has the item go before a checkpoint.
 func (j *Juror) waitedElsewhere(now role.Moment, proof rules.Proof) time.Duration {
-	start, _ := j.epochSpan()
 	switch {
-	case now.Wall.Before(start), proof.CountedIn < j.jury.Epoch && now.Wall.Before(start.Add(params.JuryLead)):
+	case now.Wall.Before(j.start), proof.CountedIn < j.jury.Epoch && now.Wall.Before(j.start.Add(params.JuryLead)):
 		waited := params.Stuck
 		for _, r := range proof.Reports { // By the oldest, or a liar's could make it seem new.
 			waited = max(waited, now.Wall.Sub(r.Date()))
@@ -87,10 +89,7 @@ func (j *Juror) mayJudge(now role.Moment) bool {
 // findStuck keeps liars from having a jury look alive, by voting only for checkpoints and for their own items. They might
 // instead show a proof only to late ranks, to have those refuse checkpoints. So the first ranks are told of what waits.
 func (j *Juror) findStuck(now role.Moment) {
-	if !j.stuck && now.Mono < j.lookAt {
-		return
-	}
-	j.stuck, j.lookAt = false, now.Mono+params.Heartbeat/2
+	j.stuck = false
 	var names []gossip.ID
 	looks, waiting := rules.MaxEntries, 0
 	for _, c := range j.order {
@@ -101,7 +100,7 @@ func (j *Juror) findStuck(now role.Moment) {
 		if looks--; looks < 0 {
 			break
 		}
-		if j.isListed(c) || !j.hasPlainFirst(now, c) {
+		if !j.isOwed(now, c) {
 			continue
 		}
 		j.stuck = j.stuck || waited >= params.Fresh || now.Mono-j.lastListing >= params.Stuck
@@ -109,7 +108,7 @@ func (j *Juror) findStuck(now role.Moment) {
 			break
 		}
 		if now.Mono >= c.pressAt && j.rank >= params.Proposers {
-			c.pressAt, names = now.Mono+params.Stuck, append(names, NameOf(j.jury.Epoch, c.first.proof.Entry()))
+			c.pressAt, names = now.Mono+params.Stuck, append(names, c.first.name())
 		}
 	}
 	if len(names) > 0 {

@@ -5,6 +5,7 @@ package juror
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -19,6 +20,16 @@ type teller struct {
 	circle []roster.ID
 	next   int
 	untold [params.TellTicks][]news // this tick's first
+	// Loud proofs are fetched apart. They are many and come late, and so make every neighbour distrusted.
+	quietFetcher, loudFetcher *gossip.Fetcher
+	// notices has what mates have announced in the last round trip. Its own copy is usually on its way, so only a proposal has that fetched.
+	notices []notice
+}
+
+type notice struct {
+	news
+	from roster.ID
+	came time.Duration
 }
 
 type news struct {
@@ -29,11 +40,20 @@ type news struct {
 func newTeller(mates []roster.ID, random *rand.Rand) teller {
 	circle := slices.Clone(mates)
 	random.Shuffle(len(circle), func(a, b int) { circle[a], circle[b] = circle[b], circle[a] })
-	return teller{circle: circle}
+	t := teller{circle: circle, quietFetcher: gossip.NewFetcher(gossip.Proofs), loudFetcher: gossip.NewFetcher(gossip.Proofs)}
+	t.quietFetcher.Widens = true
+	return t
+}
+
+func (t *teller) fetcher(loud bool) *gossip.Fetcher {
+	if loud {
+		return t.loudFetcher
+	}
+	return t.quietFetcher
 }
 
 func (t *teller) announce(c *openCase) {
-	t.untold[0] = append(t.untold[0], news{c.key.with(c.count()), c.class.mayBeJunk()})
+	t.untold[0] = append(t.untold[0], news{c.name(), c.class.mayBeJunk()})
 }
 
 // tell ends a tick. A proposer tells the lead too, or it would have to propose whatever that lacks.
@@ -73,55 +93,76 @@ func (j *Juror) TakeGossip(now role.Moment, from roster.ID, m wire.Message) (out
 		return nil
 	}
 	for _, id := range gossip.IDs(m) {
-		offer := gossip.Offer{Period: j.jury.Period, ID: id, Since: now.Mono}
-		switch {
-		case j.demanded[keyIn(id)]:
-		case now.Pressed: // Its own copy is probably in some queue.
-			offer.Since += params.Heartbeat
-		case j.isRecount(id): // It is long and in no hurry, and may be on its way.
-			offer.Since += now.RoundTrip
-		}
-		if c := j.cases[keyIn(id)]; c != nil && m.Kind == wire.Fetch {
+		p := named(id)
+		if m.Kind == wire.Announce && j.wants(now, p, m.Loud) {
+			j.notices = append(j.notices, notice{news{id, m.Loud}, from, now.Mono})
+		} else if c := j.cases[p.key]; m.Kind == wire.Fetch && c != nil {
 			shown := c.highest
-			if c.first.holders != nil && countOf(id) <= c.first.count() {
+			if c.first != nil && p.count <= c.first.count {
 				shown = c.first
 			}
-			proof := j.seat.Rules.Message(shown.proof.Proof(), j.jury.Epoch)
+			proof := j.seat.Rules.Message(shown.proof, j.jury.Epoch)
 			proof.Loud = c.class.mayBeJunk()
 			out = append(out, proof.For(from))
-		} else if m.Kind == wire.Announce && j.wants(now, offer, m.Loud) {
-			j.fetcher(m.Loud).Offered(from, offer)
 		}
 	}
 	return out
 }
 
-func (j *Juror) isRecount(id gossip.ID) bool { return countOf(id) > j.seat.Sizes().Threshold() }
+func (j *Juror) isRecount(p point) bool { return int(p.count) > j.threshold }
 
 // wants says whether an announced proof is worth fetching. A voter has no need of a second loud
 // proof, or of a recount that may never be proposed. A proposer has: a liar may have named a real item's loudest holders.
-func (j *Juror) wants(now role.Moment, o gossip.Offer, loud bool) bool {
-	k, count := keyIn(o.ID), countOf(o.ID)
-	switch c := j.candidates[k]; {
-	case now.Mono-o.Since > params.BallotLife:
-		return false
-	case j.demanded[k]:
-		return j.cases[k] == nil || j.cases[k].highest.count() < count
-	case j.known(k) >= count:
-		return j.linked && !loud && !j.isRecount(o.ID) && j.outbid(now, k)
+func (j *Juror) wants(now role.Moment, p point, loud bool) bool {
+	switch {
+	case j.records[p.key].proved < p.count && j.demanded(now, p.key):
+		return j.candidates[p.key] == nil || j.candidates[p.key].count < p.count || !loud && !j.isRecount(p)
+	case j.knows(p):
+		return j.linked && !loud && !j.isRecount(p) && j.outbid(now, p.key)
 	case j.linked:
-		return c == nil || !now.Pressed
-	default:
-		return c == nil && !j.isRecount(o.ID)
+		return j.candidates[p.key] == nil || !now.Pressed
 	}
+	return !j.isRecount(p) && j.candidates[p.key] == nil
+}
+
+// askProposer has a proof fetched from its proposer, unless a mate brings it first.
+// The proposer cannot serve the whole jury, so a few seats of each committee go well before the rest.
+func (j *Juror) askProposer(now role.Moment, proposer roster.ID, p point, loud bool) {
+	const firstSeats = 4
+	wait := 2 * now.RoundTrip
+	if (p.lot()/2+uint64(j.seat.Router.Place.Seat))%uint64(1+len(j.circle)) >= firstSeats {
+		wait *= 2
+	}
+	j.fetcher(loud).Offered(proposer, gossip.Offer{Period: j.jury.Period, ID: p.name(), Since: now.Mono + wait})
 }
 
 func (j *Juror) fetch(now role.Moment) {
+	many := len(j.notices) > params.MaxOffers
+	j.notices = slices.DeleteFunc(j.notices, func(n notice) bool {
+		ripe := many || now.Mono >= n.came+j.grace(now, n) || j.demanded(now, named(n.name).key)
+		if ripe {
+			j.fetcher(n.loud).Offered(n.from, gossip.Offer{Period: j.jury.Period, ID: n.name, Since: now.Mono})
+		}
+		return ripe
+	})
 	for _, loud := range []bool{false, true} {
-		wanted := func(o gossip.Offer) bool { return j.wants(now, o, loud) }
+		wanted := func(o gossip.Offer) bool {
+			return now.Mono-o.Since <= params.BallotLife && j.wants(now, named(o.ID), loud)
+		}
 		for _, m := range j.fetcher(loud).Tick(now.Mono, now.Stretch(now.RoundTrip), wanted) {
 			m.Loud = loud
 			j.send(m)
 		}
 	}
+}
+
+// grace is how long a notice waits. A listing waits for whatever the lead does.
+func (j *Juror) grace(now role.Moment, n notice) time.Duration {
+	switch {
+	case j.isRecount(named(n.name)):
+		return params.Ripening(j.seat.EpochLength())
+	case j.rank == j.lead:
+		return 0
+	}
+	return now.RoundTrip
 }

@@ -1,26 +1,20 @@
 package juror
 
-import (
-	"time"
-
-	"tallyfold.org/tallyfold/internal/core/params"
-)
-
-// lately is a map that forgets after one or two spans. A span is how far behind a proposer can be, and the life of its ballot.
+// lately is a map that forgets after one or two spans of some clock.
 type lately[K comparable, V any] struct {
 	newer, older map[K]V
-	turnAt       time.Duration
+	turnAt       int64
 }
 
-func (l *lately[K, V]) age(now time.Duration) {
+func (l *lately[K, V]) age(now, span int64) {
 	if now >= l.turnAt {
-		l.newer, l.older, l.turnAt = nil, l.newer, now+params.Lag+params.BallotLife
+		l.newer, l.older, l.turnAt = nil, l.newer, now+span
 	}
 }
 
 func (l *lately[K, V]) put(key K, value V) {
 	if l.newer == nil {
-		l.newer = map[K]V{}
+		l.newer = make(map[K]V, len(l.older))
 	}
 	l.newer[key] = value
 }
@@ -30,9 +24,4 @@ func (l *lately[K, V]) get(key K) (value V, found bool) {
 		value, found = l.older[key]
 	}
 	return value, found
-}
-
-func (l *lately[K, V]) has(key K) bool {
-	_, found := l.get(key)
-	return found
 }

@@ -13,20 +13,25 @@ import (
 
 // plain says whether some holders are ordinary, and as many as a first proof has.
 func (j *Juror) plain(now role.Moment, holders []roster.ID) bool {
-	firsts := j.intakes[firstProofs].ration
+	firsts := j.firsts.ration
 	return len(holders) == j.seat.Sizes().Need && firsts.Ordinary(now.Mono, firsts.Price(now.Mono, holders))
 }
 
 func (j *Juror) hasPlainFirst(now role.Moment, c *openCase) bool {
-	return j.plain(now, c.first.holders)
+	return c.first != nil && j.plain(now, c.first.holders)
+}
+
+// isOwed says whether a case is one that every honest juror would have listed.
+func (j *Juror) isOwed(now role.Moment, c *openCase) bool {
+	return !c.closed && c.class == listing && !j.isListed(c.point, c.entry()) && j.hasPlainFirst(now, c)
 }
 
 // prefersFirst says whether an unlisted item is better proposed with the lowest count: its longer proof may be junk, or has not got it listed.
 func (j *Juror) prefersFirst(now role.Moment, c *openCase) bool {
-	if c.first.count() == c.highest.count() || !j.hasPlainFirst(now, c) {
+	if c.first == c.highest || !j.hasPlainFirst(now, c) {
 		return false
 	}
-	return c.proposed || c.coveredBy != 0 || j.loudness(now, c.highest) != listing
+	return c.proposed > 0 || c.coveredBy != 0 || j.loudness(now, c.highest) != listing
 }
 
 // outbid says whether an unlisted item has a case that is no plain listing, or lacks a plain first proof.

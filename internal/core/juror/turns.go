@@ -6,20 +6,29 @@ package juror
 // Jurors need not agree on who leads. The others keep the order of their ranks, so a wrong guess costs one wait.
 
 import (
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // turns is what a juror knows of whose turn it is to propose.
 type turns struct {
 	lead int
 	// proposers has the rank from which each proposal came first, by digest: an update does not say.
-	proposers lately[[32]byte, int]
-	// beatAt is when this juror last proposed plain listings.
-	beatAt time.Duration
+	proposers lately[[32]byte, sighting]
+	// ballotTook is how long the lead's last listings took from their proposal, up to a limit: a lying lead can draw that out.
+	ballotTook time.Duration
+	// beatAt is when this juror last proposed each class.
+	beatAt [classes]time.Duration
+}
+
+type sighting struct {
+	rank int
+	at   time.Duration
 }
 
 // waiting is how long something has waited to be proposed.
@@ -31,7 +40,7 @@ type waiting struct {
 	// coveredBy has a bit for each rank that has had it held. Each can do so once, so
 	// a liar that proposes and then sits on the votes gains one ballot's time.
 	coveredBy uint64
-	proposed  bool
+	proposed  int // so many times, by this juror
 }
 
 // How many round trips a ballot is given, from when its proposal is heard. In one the votes go
@@ -68,16 +77,16 @@ func (j *Juror) gathering(of class) time.Duration {
 
 // due returns when this juror should propose a case.
 func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
-	since, wait := w.since, j.gathering(w.class)
+	since, wait := w.since, now.Stretch(j.gathering(w.class))
 	switch {
 	case j.rank != j.lead && w.class != listing:
-		wait += params.Grace + j.behind(j.rank, 3*now.RoundTrip)
-	case j.rank != j.lead:
-		wait += params.Grace + j.behind(j.rank, now.RoundTrip)
-	case w.class == listing: // So after a lull it waits only a gap, for the other members' proofs.
-		since = min(since, j.beatAt)
+		wait += now.Stretch(params.Grace + j.behind(j.rank, 3*now.RoundTrip))
+	case j.rank != j.lead: // Round trips have grown by themselves.
+		wait += now.Stretch(params.Grace) + j.behind(j.rank, now.RoundTrip)
+	case !w.class.mayBeJunk(): // So after a lull it waits only a gap, for the other members' proofs.
+		since = min(since, j.beatAt[w.class])
 	}
-	return max(w.since+params.Gap, since+now.Stretch(wait), w.heldUntil)
+	return max(w.since+params.Gap, since+wait, w.heldUntil)
 }
 
 // pulseDue returns when this juror should propose a pulse.
@@ -92,6 +101,9 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 	if behind <= 0 {
 		return
 	}
+	if h.rank == j.lead && !h.IsPulse() {
+		behind += j.ballotTook
+	}
 	hold := func(w *waiting, roundTrips time.Duration) {
 		ends := now.Mono + roundTrips*now.RoundTrip
 		if bit := uint64(1) << (h.rank % 64); w.coveredBy&bit == 0 {
@@ -104,8 +116,8 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 	if h.IsPulse() && j.idle.coveredBy == 0 { // Only once, or a few liars in turn could make every peer stale.
 		hold(&j.idle, emptyBallotTrips)
 	}
-	for _, k := range h.keys {
-		if c := j.cases[k]; c != nil {
+	for _, p := range h.points {
+		if c := j.cases[p.key]; c != nil {
 			hold(&c.waiting, ballotTrips)
 		}
 	}
@@ -114,16 +126,19 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 // early says whether a proposal's rank cannot yet have had its turn: the lead is late with nothing in it by half
 // as much as that rank must allow. Otherwise every liar on the jury could have an update certified as often as the lead.
 func (j *Juror) early(now role.Moment, h *hearing) bool {
+	if h.rank == j.lead {
+		return false
+	}
 	from := h.expires
 	if h.IsPulse() {
 		from = j.lastCheckpoint + params.Idle/2
 	}
-	for _, k := range h.keys {
-		if c := j.cases[k]; c != nil { // It may have been fetched for this ballot, which must outlast the wait.
+	for _, p := range h.points {
+		if c := j.cases[p.key]; c != nil { // It may have been fetched for this ballot, which must outlast the wait.
 			from = min(from, max(c.since+min(j.gathering(c.class), params.Idle)+params.Grace/2, c.ledUntil))
 		}
 	}
-	return h.rank != j.lead && now.Mono < from+j.behind(h.rank, now.RoundTrip)/2
+	return now.Mono < from+j.behind(h.rank, now.RoundTrip)/2
 }
 
 // earnsLead says whether so many plain listings are a fair part of those that wait. Or a liar could take the lead with any one.
@@ -134,14 +149,14 @@ func (j *Juror) earnsLead(listed int) bool {
 			left++
 		}
 	}
-	return listed >= max(1, min(params.Overlap, left/4))
+	return listed >= max(1, min(rules.MaxEntries/2, left/4))
 }
 
 // follow gives a rank the lead. A new lead waits no longer for others' ballots.
 func (j *Juror) follow(rank int) {
-	if rank == j.rank {
+	if rank == j.rank && rank != j.lead {
 		for _, c := range j.order {
-			if !c.proposed {
+			if c.proposed == 0 {
 				c.heldUntil = 0
 			}
 		}
@@ -151,7 +166,8 @@ func (j *Juror) follow(rank int) {
 
 // Restart begins every wait again. After a stall all ranks are overdue, and would all propose the same entries.
 func (j *Juror) Restart(now role.Moment) {
-	j.beatAt = now.Mono
+	j.order = slices.DeleteFunc(j.order, func(c *openCase) bool { return c.closed })
+	j.beatAt[listing], j.beatAt[recount] = now.Mono, now.Mono
 	for _, c := range j.order {
 		c.waiting = waiting{class: c.class, since: now.Mono}
 	}
@@ -177,7 +193,7 @@ func newAllowance(perWait, burst float64) allowance {
 // spend takes one of a rank's proposals from an allowance, if one is left.
 func (j *Juror) spend(now role.Moment, a allowance, rank int, pulse bool) bool {
 	by, wait, burst := asker{-1, false}, j.gathering(listing), a.burst
-	if rank != j.lead {
+	if rank != j.lead || pulse {
 		by, wait, burst = asker{rank, pulse}, params.OthersWait+j.behind(rank, params.Tick), min(burst, params.ProposalBurst+1)
 	}
 	if a.buckets[by] == nil {

@@ -1,65 +1,71 @@
 package prover
 
+// Only a home's first try of a short proof is sent unasked. Anything else is offered: the jurors are sent its holders, which are a thirtieth
+// of the bytes, and request it if they lack it and have room. So neither a late jury nor junk fills the paths.
+
 import (
 	"slices"
 
-	"tallyfold.org/tallyfold/internal/core/flow"
-	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/member"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// Offers holds the long proofs that a prover has offered, until jurors request them. The zero value holds none.
-//
-// Liars can make more true proofs than the paths to a jury can carry, and only a juror sees enough of them to tell
-// junk from mail. So it is first sent a long proof's holders, which are a thirtieth of the bytes, and requests those that it has room for.
-type Offers struct {
-	byItem map[evidence.Item]*offered // the latest
-	order  flow.FIFO[*offered]
-	bytes  int
-}
-
-type offered struct {
-	item  evidence.Item
-	proof wire.Message
-	// unserved has the jurors that may still request it.
-	unserved []roster.ID
-}
-
-// First returns what some jurors are first sent of a proof: itself if it is short, and otherwise an offer.
-func (o *Offers) First(v *rules.Version, proof rules.Proof, juryEpoch uint64, jurors []roster.ID) wire.Message {
-	m := v.Message(proof, juryEpoch)
-	if len(m.Body) <= params.LongBytes {
-		return m
-	}
-	if o.byItem == nil {
-		o.byItem = map[evidence.Item]*offered{}
-	}
-	o.byItem[proof.Item] = &offered{proof.Item, m, slices.Clone(jurors)}
-	o.order.Push(o.byItem[proof.Item])
-	for o.bytes += len(m.Body); o.bytes > params.WaitingBytes/2; {
-		oldest := o.order.Pop()
-		o.bytes -= len(oldest.proof.Body)
-		if o.byItem[oldest.item] == oldest {
-			delete(o.byItem, oldest.item)
+// offer returns one of a watch's proof. With every other try it has all the item's holders, if there is any choice among them.
+func (p *Prover) offer(w *watch) wire.Message {
+	o, holders := rules.Offer{Entry: w.sent}, w.named
+	if w.tries%2 == 0 {
+		if all := p.tally.Provable(w.item, w.sent.CountedIn); len(all) > p.seat.Sizes().Need {
+			slices.SortFunc(all, byTicket)
+			o.Choice, holders = true, all[:min(len(all), rules.MaxChoice)]
 		}
 	}
-	return v.OfferOf(proof, juryEpoch)
+	o.Count, _ = p.count(w.named)
+	o.Holders = slices.Sorted(slices.Values(ids(holders)))
+	return p.seat.Rules.PackOffer(o, w.sentTo)
 }
 
-// TakeRequest returns the proof that a juror requests, once for each offer.
-func (o *Offers) TakeRequest(request wire.Message) (out []wire.Message) {
-	held := o.byItem[evidence.ReadItem(wire.NewReader(request.Body))]
-	if held == nil {
-		return nil
+// TakeRequest returns the proof that a juror requests, once for each offer, and how many holders it looked at.
+// One that names holders gets the best proof that those give. That is for this juror alone, which may be lying.
+func (p *Prover) TakeRequest(request wire.Message) (out []wire.Message, looked int) {
+	in := wire.NewReader(request.Body)
+	w := p.watches[evidence.ReadItem(in)]
+	if w == nil || !slices.Contains(w.unserved, request.Origin) {
+		return nil, 0
 	}
-	if i := slices.Index(held.unserved, request.Origin); i >= 0 {
-		held.unserved = slices.Delete(held.unserved, i, i+1)
-		proof := held.proof.Along(request.Path, request.To, request.Origin)
-		proof.Loud = request.Loud
-		out = append(out, proof)
+	w.unserved = slices.DeleteFunc(w.unserved, func(id roster.ID) bool { return id == request.Origin })
+	named := w.named
+	if in.More() {
+		holders, sources := p.provable(w.item, w.sent.CountedIn)
+		if named, looked = among(holders, rules.ReadHolders(in, rules.MaxChoice), sources), len(holders); len(named) >= p.seat.Sizes().Need {
+			_, named = p.highest(named, sources)
+		}
 	}
-	return out
+	if m, whole := p.proof(w, named); whole {
+		m.Loud = request.Loud
+		out = append(out, m.Along(request.Path, request.To, request.Origin))
+	}
+	return out, looked
+}
+
+func (p *Prover) proof(w *watch, named []member.Holder) (m wire.Message, whole bool) {
+	proof := rules.Proof{Item: w.item, CountedIn: w.sent.CountedIn, Reports: p.tally.Reports(w.item, named)}
+	return p.seat.Rules.Message(proof, w.sentTo), len(proof.Reports) >= p.seat.Sizes().Need
+}
+
+// among returns the holders that a juror chose. It cannot see their sources, so others replace as few of them as it takes to have enough.
+func among(holders []member.Holder, chosen []roster.ID, sources int) []member.Holder {
+	var in, out []member.Holder
+	for _, h := range holders {
+		if _, found := slices.BinarySearch(chosen, h.ID); found {
+			in = append(in, h)
+		} else {
+			out = append(out, h)
+		}
+	}
+	holders = slices.Concat(in, out)
+	leadWith(sources, holders)
+	return holders[:len(in)]
 }

@@ -19,16 +19,20 @@ type Width struct {
 // Take takes an update of a jury.
 func (w *Width) Take(verified rules.VerifiedUpdate) {
 	u := verified.Update()
-	if u.Epoch < w.epoch {
-		return
+	if narrow := verified.Signers().IsNarrow(u.Certificate); !narrow || !u.IsPulse() { // Liars who bury an item still vote for pulses.
+		w.Set(u.Epoch, narrow)
 	}
-	if u.Epoch > w.epoch {
-		*w = Width{epoch: u.Epoch}
+}
+
+// Set narrows an epoch's jury if it may, or widens it.
+func (w *Width) Set(epoch uint64, narrow bool) {
+	if epoch > w.epoch {
+		*w = Width{epoch: epoch}
 	}
-	if !verified.Signers().IsNarrow(u.Certificate) {
-		w.narrow = false
-	} else if !w.narrow && !u.IsPulse() && w.narrowings < params.MaxNarrowings { // Liars who bury an item still vote for pulses.
-		w.narrow, w.narrowings = true, w.narrowings+1
+	if epoch == w.epoch && narrow != w.narrow {
+		if w.narrow = narrow && w.narrowings < params.MaxNarrowings; w.narrow {
+			w.narrowings++
+		}
 	}
 }
 

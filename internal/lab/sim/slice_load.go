@@ -10,7 +10,6 @@ import (
 
 	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/prover"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -362,12 +361,18 @@ func (s *slice) prove(proof rules.Proof, holders []roster.ID, share float64, rat
 }
 
 func (s *slice) sendProof(home int, proof rules.Proof) {
-	if s.standIns.offers[home] == nil {
-		s.standIns.offers[home] = new(prover.Offers)
+	m := s.rules.Message(proof, s.epoch())
+	if len(m.Body) > params.LongBytes {
+		held := new(m)
+		s.standIns.offered[proof.Item] = held
+		s.after(s.retry(1), func() {
+			if s.standIns.offered[proof.Item] == held {
+				delete(s.standIns.offered, proof.Item)
+			}
+		})
+		m = s.rules.OfferOf(proof, s.epoch())
 	}
-	jurors := s.juriesOf(s.epoch())[0].Jurors
-	m := s.standIns.offers[home].First(s.rules, proof, s.epoch(), jurors)
-	for _, id := range jurors {
+	for _, id := range s.juriesOf(s.epoch())[0].Jurors {
 		juror, _ := s.rules.Layout.Place(id)
 		member := s.rules.Layout.At(home, juror.Seat)
 		s.standIns.carry(m.Along(juror.Seat, member, id), member)

@@ -8,7 +8,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/feed"
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/prover"
 	"tallyfold.org/tallyfold/internal/core/route"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -43,7 +42,7 @@ type standIns struct {
 	// awaiting has the stand-ins' reports that have no receipt, and batched those that a stand-in will give one for.
 	awaiting map[[32]byte]*sentReport
 	batched  map[[32]byte]bool
-	offers   map[int]*prover.Offers // by committee
+	offered  map[evidence.Item]*wire.Message // proofs
 }
 
 type standInEnd struct {
@@ -59,7 +58,7 @@ func newStandIns(s *slice) *standIns {
 	r := &standIns{
 		slice: s, process: &process{world: s.world}, endOf: map[[2]roster.ID]*standInEnd{}, disk: store.New(new(scratchLog)),
 		seen: map[[32]byte]bool{}, listed: map[evidence.Item]int{}, awaiting: map[[32]byte]*sentReport{}, batched: map[[32]byte]bool{},
-		offers: map[int]*prover.Offers{}, panels: rules.NewPanels(s.rules),
+		offered: map[evidence.Item]*wire.Message{}, panels: rules.NewPanels(s.rules),
 	}
 	r.busyUntil = slices.Collect(slices.Chunk(make([]time.Duration, s.Nodes*len(params.Classes)), len(params.Classes)))
 	r.updates = gossip.NewSet(gossip.Updates, wire.Update, 0, r.disk, func(wire.Period) bool { return true })
@@ -221,10 +220,8 @@ func (r *standIns) arrive(m wire.Message) {
 			r.takeReceipt(receipt)
 		}
 	case wire.Request:
-		if offers := r.offers[r.committeeOf(m.To)]; offers != nil {
-			for _, proof := range offers.TakeRequest(m) {
-				r.carry(proof, m.To)
-			}
+		if proof := r.offered[evidence.ReadItem(wire.NewReader(m.Body))]; proof != nil {
+			r.carry(proof.Along(m.Path, m.To, m.Origin), m.To)
 		}
 	case wire.Missing:
 		for term := range rules.Terms(rules.ReadMissing(m.Body).Terms) {

@@ -1,0 +1,49 @@
+package juror
+
+import (
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
+	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// TakeOffer returns a request for an offered proof, if that would be news and would get a place in its queue.
+// The offer may be false, so the proof is judged afresh when it comes.
+func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out []wire.Message) {
+	p, holders, body := pointOf(j.jury.Epoch, o.Entry), o.Holders, o.Item.Pack(nil)
+	news := j.isNews(p, o.Entry)
+	if !news && !j.outbid(now, p.key) || !j.hears(o.Item) {
+		return nil
+	}
+	if o.Choice {
+		holders = slices.Sorted(slices.Values(j.quietest(now, o)))
+		body = rules.AppendHolders(body, holders)
+	}
+	in, waiting := j.intakeFor(holders), j.candidates[p.key]
+	switch price := in.ration.Price(now.Mono, holders); {
+	case !news && !j.undercuts(now, p.key, holders):
+	case waiting != nil && waiting.price(now) <= price && (waiting.count >= p.count && !o.Choice || waiting.intake == in && o.Choice):
+	case o.Choice && !in.ration.Admits(now.Mono, price):
+	case j.demanded(now, p.key) || in.queue.WouldKeep(price, p.lot(), waitingBytes(len(holders)*evidence.Bytes)):
+		out = append(out, wire.Message{Kind: wire.Request, Period: m.Period, Body: body, Loud: m.Loud}.Along(m.Path, j.seat.Self, m.Origin))
+	}
+	return out
+}
+
+// quietest returns as many holders as a listing takes. For a recount it returns all that are quiet, with as many others as those can pay for.
+// Only a jury knows who is loud at the jury: liars who flood it alone look quiet to every member.
+func (j *Juror) quietest(now role.Moment, o rules.Offer) []roster.ID {
+	sizes := j.seat.Sizes()
+	least, _ := j.seat.Rules.Least(o.CountedIn) // If a later version has raised it, a first proof is as long as a recount.
+	if o.Count <= sizes.Threshold() && least == sizes.Need {
+		holders, _ := j.firsts.ration.Quietest(now.Mono, o.Holders)
+		return holders[:sizes.Need]
+	}
+	holders, quiet := j.recounts.ration.Quietest(now.Mono, o.Holders)
+	paidFor := max(least, quiet, min(max(quiet, sizes.Need)*params.ReportsPerPayer, sizes.Sample))
+	return holders[:min(paidFor, len(holders))]
+}
