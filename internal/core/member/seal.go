@@ -158,7 +158,7 @@ func (m *Member) signSynced(now role.Moment) {
 			return len(s.lacking) > 0 && s.life.Over(now)
 		}
 		signature := m.seat.Rules.Network.Sign(m.seat.Key, rules.ReceiptDomain, m.receiptBody(s.epoch, s.Root))
-		m.send(wire.Message{Kind: wire.Signature, Period: m.seat.Rules.Period(s.epoch), Body: append(s.Root[:], signature...)}.For(s.sealer))
+		m.send(wire.Message{Kind: wire.Signature, Period: m.seat.Rules.Period(s.epoch), Body: append(s.Root[:], signature...), Lazy: s.Patient}.For(s.sealer))
 		return true
 	})
 }
@@ -221,7 +221,7 @@ func (m *Member) sendReceipts(s *ownSeal) {
 	}
 	for i, in := range s.Extend(inclusions) {
 		receipt := rules.Receipt{Epoch: s.epoch, Committee: m.seat.Committee(), Inclusion: in, Signatures: s.signatures}
-		message := wire.Message{Kind: wire.Receipt, Period: m.seat.Rules.Period(s.epoch), Body: receipt.Pack()}
+		message := wire.Message{Kind: wire.Receipt, Period: m.seat.Rules.Period(s.epoch), Body: receipt.Pack(), Lazy: s.Patient}
 		m.send(message.Along(paths[i], m.seat.Self, in.Holder))
 	}
 }

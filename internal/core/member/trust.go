@@ -21,11 +21,15 @@ import (
 const distrusted = -1
 
 // lane tells apart those who send by one link. An honest carrier passes on a few of a liar's forgeries, and must not lose all trust by that.
-func (m *Member) lane(link flow.Sender, came wire.Message) flow.Sender {
-	if link.Seat = -1; came.Routed {
-		link.Seat = m.seat.Router.Lane(link.Link, came)
+// Until it has brought one, all that it carries is one lane.
+func (m *Member) lane(from flow.Sender, came wire.Message) flow.Sender {
+	const own, allCarried = -1, -2
+	if !came.Routed {
+		from.Seat = own
+	} else if m.credit[flow.Sender{Link: from.Link, Seat: allCarried}] != distrusted {
+		from.Seat = allCarried
 	}
-	return link
+	return from
 }
 
 // Trust returns which of a message's reports need not be verified, or nil if all must be.
@@ -42,12 +46,8 @@ func (m *Member) Trust(from flow.Sender, came wire.Message, reports []evidence.R
 	for i := range trusted {
 		trusted[i] = m.random.IntN(params.SpotOdds) != 0
 	}
-	if came.Kind == wire.Batch { // A batch spreads, so one of its reports is always picked: a new one, if it has any.
-		at := m.random.IntN(len(reports))
-		for left := len(reports); left > 0 && m.exact(came.Epoch, reports[at]) != nil; left-- {
-			at = (at + 1) % len(reports)
-		}
-		trusted[at] = false
+	if (came.Kind == wire.Batch || len(reports) >= params.AlwaysSpotted) && !slices.Contains(trusted, false) {
+		trusted[m.random.IntN(len(reports))] = false
 	}
 	return trusted
 }
@@ -55,6 +55,7 @@ func (m *Member) Trust(from flow.Sender, came wire.Message, reports []evidence.R
 // Distrust is for a message that had a false report.
 func (m *Member) Distrust(from flow.Sender, came wire.Message) {
 	m.credit[m.lane(from, came)] = distrusted
+	m.credit[m.lane(from, came)] = distrusted // The first may have split its link into lanes.
 }
 
 // calm says whether an epoch has no more than real mail makes, so that its reports may be taken on trust.

@@ -42,11 +42,11 @@ type arrival struct {
 	slot   *slot // which may have another report of the same holder
 	epoch  uint64
 	path   int
+	from   flow.Sender
 	// spare is for how long it is left to the members before this one.
 	spare role.Wait
 	// loudness is its holder's, and price its place in a backlog.
 	loudness, price float32
-	link            roster.ID
 	want            want
 	// pledge says that this is the twin, and that the holder has asked it for a receipt.
 	pledge bool
@@ -91,7 +91,7 @@ func (m *Member) enqueue(now role.Moment, a arrival) {
 		return
 	}
 	urgent := a.want == wantsReceiptSoon || now.Mono >= m.idleAt
-	if leftover := a.link == m.seat.Self; rank > 0 && !leftover {
+	if leftover := a.from.Link == m.seat.Self; rank > 0 && !leftover {
 		a.spare = m.spareWait(now, rank, urgent)
 	}
 	if urgent {
@@ -105,7 +105,7 @@ func (m *Member) enqueue(now role.Moment, a arrival) {
 func (m *Member) ask(a arrival) {
 	if !a.slot.is(asked) {
 		a.slot.marks |= asked
-		for _, dropped := range m.asks.Push(flow.Sender{Link: a.link}, a, waitingBytes) {
+		for _, dropped := range m.asks.Push(a.from, a, waitingBytes) {
 			dropped.slot.marks &^= asked
 		}
 	}
@@ -117,7 +117,7 @@ func (m *Member) enqueueLeftovers(now role.Moment, epoch uint64, x *index) {
 		if s := x.leftovers[0]; !s.is(inBatch | void) {
 			for _, r := range m.recall(epoch, s).reports {
 				m.loudness.Raise(now.Mono, r.Holder)
-				m.enqueue(now, arrival{report: r, slot: s, epoch: epoch, link: m.seat.Self, want: wantsKeeping})
+				m.enqueue(now, arrival{report: r, slot: s, epoch: epoch, from: flow.Sender{Link: m.seat.Self}, want: wantsKeeping})
 			}
 			room--
 		}
@@ -203,11 +203,18 @@ func cheapestFirst(arrivals []arrival) []arrival {
 
 // hurries says whether the member takes an extra turn now.
 func (m *Member) hurries(now role.Moment) bool {
-	wanted := false
+	wanted := m.asks.Len() > 0 && slices.ContainsFunc(m.own, func(s *ownSeal) bool { return s.Patient }) // A client may have begun to wait for it.
 	for a, due := m.urgent.Pop(now); due; a, due = m.urgent.Pop(now) {
 		wanted = wanted || a.needsBatch()
 	}
 	return wanted && m.haste.Take(now.Mono)
+}
+
+// AwaitsBatches says whether the next tick would gain by having all that mates have sent.
+func (m *Member) AwaitsBatches(now role.Moment) bool {
+	turn, _ := m.turnOf(now, m.seat.Router.Place.Seat)
+	return turn != m.turn || m.questions.rolling.Len()+m.questions.fetching.Len() > 0 ||
+		slices.ContainsFunc(m.unsigned, func(s *askedSeal) bool { return !s.Patient && len(s.lacking) > 0 })
 }
 
 // mates counts those that are heard, and of which something is true.
@@ -263,6 +270,7 @@ func (m *Member) withoutForgeries(epoch uint64, arrivals []arrival) []arrival {
 	left := m.verified(h)
 	return slices.DeleteFunc(arrivals, func(a arrival) bool {
 		if len(left) == 0 || !left[0].Equal(a.report) {
+			m.Distrust(a.from, wire.Message{Routed: true})
 			return true
 		}
 		left = left[1:]

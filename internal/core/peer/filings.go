@@ -1,0 +1,170 @@
+package peer
+
+import (
+	"bytes"
+	"slices"
+
+	"tallyfold.org/tallyfold/internal/core/flow"
+	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/reporter"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+	"tallyfold.org/tallyfold/internal/wire"
+)
+
+// A filing is a message with reports of one epoch for one committee: on a path, or from a mate in a share or a batch.
+type filing struct {
+	in incoming
+	rules.Filing
+	batch   *rules.Batch
+	fetched bool
+}
+
+// unchecked has the filings that wait for their signatures to be checked. A check of many costs little more than one of a few.
+type unchecked struct {
+	// Those that are trusted are checked apart, as one forgery has all in its check verified singly.
+	trusted, others []filing
+	work            params.Work
+	checks          flow.Bucket
+	// due says that one of them should wait no longer than this tick.
+	due, hasBatch bool
+}
+
+func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) {
+	f := filing{in: in, Filing: rules.Filing{Epoch: in.Epoch}}
+	inTime := p.keeps(in.Epoch) && (in.Kind == wire.Batch || p.now.Open(in.Epoch+1))
+	if f.Committee, honest = t.filedAt(in); !honest || !inTime {
+		return 0, honest
+	}
+	var err error
+	if f.Reports, err = evidence.Unpack(in.Body); err == nil && in.Kind == wire.Batch {
+		f.batch, err = rules.NewBatch(f.Reports)
+	}
+	if err != nil || len(f.Reports) > rules.MaxBatchReports {
+		return 0, false
+	}
+	work, affords := params.MessageWork*params.Work(len(f.Reports)), true
+	if f.batch != nil {
+		affords, f.fetched = t.member.Affords(p.now, in.from.Link, f.batch)
+	}
+	if !affords || t.rules.AwaitsSuccessor(f.Reports...) {
+		return work, true
+	}
+	if !f.fetched { // A mate does not vouch for another's batch.
+		f.Trusted = t.member.Trust(in.from, in.Message, f.Reports)
+	}
+	for i, r := range f.Reports {
+		if !f.Trusts(i) && !t.member.Knows(in.Epoch, r) {
+			work += verifying(r)
+		}
+	}
+	if f.Trusted == nil || slices.Contains(f.Trusted, false) {
+		p.awaitCheck(t, f, work)
+	} else if !p.endFiling(t, &f, t.rules.CheckForm(f.Filing)) {
+		return work, false
+	}
+	if in.Routed && in.To != p.self {
+		work = max(work, sending(in.Message))
+		if in.Kind == wire.Reports && in.Origin == in.from.Link { // It may go to twins too.
+			work *= 2
+		}
+	}
+	return work, true
+}
+
+// filedAt returns the committee that a message of reports is for, and whether an honest peer could have sent it that way.
+func (t *term) filedAt(in incoming) (committee int, honest bool) {
+	if in.Kind == wire.Share || in.Kind == wire.Batch {
+		return t.seat.Committee(), !in.Routed && t.seat.Router.IsMate(in.from.Link)
+	}
+	to, _ := t.rules.Layout.Place(in.To)
+	return to.Committee, in.Routed && t.endsItsPath(in.Message)
+}
+
+func (p *Peer) awaitCheck(t *term, f filing, work params.Work) {
+	if f.in.Routed { // Its body may be lent.
+		f.in.Body = bytes.Clone(f.in.Body)
+		f.Reports, _ = evidence.Unpack(f.in.Body)
+	}
+	u := &t.unchecked
+	if f.Trusted != nil {
+		u.trusted = append(u.trusted, f)
+	} else {
+		u.others = append(u.others, f)
+	}
+	switch u.due = u.due || f.fetched; {
+	case f.in.Kind != wire.Reports && f.in.Kind != wire.Retries:
+	case f.Trusted == nil: // With one hop, a lane that has brought a forgery has no honest way. With more it is shared.
+		u.due = u.due || t.seat.Sizes().Hops > 1
+	default: // A short message has others on other paths, which were not picked.
+		u.due = u.due || f.in.Kind == wire.Retries || len(f.Reports) >= params.AlwaysSpotted
+	}
+	if u.work, u.hasBatch = u.work+work, u.hasBatch || f.batch != nil; u.work >= signatures(params.VerifyTogether) {
+		p.checkFilings(t)
+	}
+}
+
+// tickFilings checks what waits, unless checks have lately been many and nothing needs this one.
+func (p *Peer) tickFilings(t *term) {
+	if u := &t.unchecked; len(u.trusted)+len(u.others) > 0 && (u.due || u.checks.Tokens(p.now.Mono) >= 1 || t.member.AwaitsBatches(p.now)) {
+		u.checks.Take(p.now.Mono)
+		p.checkFilings(t)
+	}
+}
+
+func (p *Peer) checkFilings(t *term) {
+	u := &t.unchecked
+	for _, waiting := range [][]filing{u.trusted, u.others} {
+		filings := make([]rules.Filing, len(waiting))
+		for i := range waiting {
+			filings[i] = waiting[i].Filing
+		}
+		for i, verdict := range t.rules.VerifyFilings(filings, t.member.Knows) {
+			if f := &waiting[i]; !p.endFiling(t, f, verdict) {
+				p.ban(f.in.offence())
+			}
+		}
+		clear(waiting)
+	}
+	*u = unchecked{trusted: u.trusted[:0], others: u.others[:0], checks: u.checks}
+}
+
+// endFiling stores a filing or carries it on. A forgery shows a liar to be somewhere on its way.
+func (p *Peer) endFiling(t *term, f *filing, verdict rules.CheckedFiling) (honest bool) {
+	in := &f.in
+	if !verdict.Valid() && !f.fetched {
+		t.member.Distrust(in.from, in.Message)
+	}
+	switch {
+	case f.batch != nil:
+		return p.banned(*in) || t.member.TakeBatch(p.now, in.from.Link, in.Epoch, f.batch, verdict)
+	case !verdict.Valid():
+		return false
+	case in.Kind == wire.Share:
+		t.member.TakeShare(p.now, verdict)
+	case in.To == p.self:
+		t.member.TakeReports(p.now, in.from.Link, in.Message, verdict)
+	default:
+		in.Lazy = in.Kind.Lazy()
+		p.send(t, in.Message)
+		p.send(t, reporter.TwinsCopies(t.seat, in.Message, f.Reports)...)
+	}
+	return true
+}
+
+func (p *Peer) takeSeal(t *term, in incoming) (work params.Work, honest bool) {
+	seal, err := rules.ReadSeal(in.Body)
+	if honest = err == nil && !in.Routed && t.seat.Router.IsMate(in.from.Link); honest {
+		t.member.TakeSeal(p.now, in.from.Link, in.Epoch, seal)
+	}
+	return 2 * params.SignatureWork, honest
+}
+
+func (p *Peer) takeSignature(t *term, in incoming) (work params.Work, honest bool) {
+	if honest = in.from.Link == p.self || t.seat.Router.IsMate(in.from.Link); honest {
+		for _, liar := range t.member.TakeSignature(in.from.Link, in.Body) {
+			p.ban(offence{kind: wire.Signature, link: liar})
+		}
+	}
+	return 2 * params.SignatureWork, honest
+}
