@@ -80,10 +80,11 @@ func (m *Member) share(now role.Moment) {
 
 	slices.SortStableFunc(due, func(a, b held) int { return cmp.Compare(a.epoch, b.epoch) })
 	loud := func(h held) bool { return m.loudness.StandsOut(now.Mono, m.price(now, h.holder)) }
-	for len(due) > 0 {
-		share, slots := wire.Message{Kind: wire.Share, Period: m.seat.Rules.Period(due[0].epoch), Loud: loud(due[0])}, []*slot{}
+	for need := m.seat.Sizes().Need; len(due) > 0; {
+		share, slots := wire.Message{Kind: wire.Share, Period: m.seat.Rules.Period(due[0].epoch), Loud: loud(due[0]), Lazy: true}, []*slot{}
 		for ; len(due) > 0 && due[0].epoch == share.Epoch && loud(due[0]) == share.Loud; due = due[1:] {
-			slots = append(slots, due[0].slot)
+			completes := m.known(due[0].item, share.Epoch, need+1) == need && !share.Loud // Then a listing waits for it.
+			slots, share.Lazy = append(slots, due[0].slot), share.Lazy && !completes
 		}
 		if share.Body = evidence.PackAll(m.verified(m.recall(share.Epoch, slots...))); len(share.Body) > 0 {
 			m.send(share.ForEach(m.seat.Router.Mates)...)
