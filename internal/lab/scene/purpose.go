@@ -49,6 +49,7 @@ const (
 	Answers    // give one
 	Heartbeats // keep a link alive
 	Rosters    // spread a roster version
+	Pages      // ask for the counting window's reports, or give them
 
 	Reports = FirstTries | Retries | Copies
 	Proofs  = FirstProofs | Recounts
@@ -85,6 +86,7 @@ var purposes = map[wire.Kind]Purpose{
 	wire.Answer:      Answers,
 	wire.Heartbeat:   Heartbeats,
 	wire.Roster:      Rosters,
+	wire.Window:      Pages,
 }
 
 // PurposeOf returns what a message is for: nothing, if its kind is no part of the protocol.
