@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 
 	"tallyfold.org/tallyfold/internal/core/params"
-	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -33,7 +32,7 @@ type journal struct {
 	// whole says that the peer has caught up on this disk, or has had it since before any report was kept.
 	whole   bool
 	wholeAt store.Mark // is synced before that is noted
-	notedIn uint64     // the note must be in every epoch's file
+	notedIn uint64     // the file of the last note
 	// unlogged has the shelves that must be logged again, and how many of each one's entries.
 	unlogged map[*shelf]int
 }
@@ -48,7 +47,7 @@ func (s *Store) Replay(m wire.Message) {
 	in := wire.NewReader(m.Body)
 	form, version := in.Byte(), in.Uint64()
 	if form == wholeForm || form == lostForm {
-		s.whole = form == wholeForm
+		s.whole, s.notedIn = form == wholeForm, m.Epoch
 	}
 	reports, _ := evidence.Unpack(in.Rest()) // The log has checked that these are the bytes that it was given.
 	for _, report := range reports {
@@ -65,17 +64,10 @@ func (s *Store) Replay(m wire.Message) {
 }
 
 // Replayed ends the replay. restored says that the log is known to lack something that it once had.
-func (s *Store) Replayed(now role.Moment, restored bool) {
-	for _, on := range s.changed {
-		for i, e := range on.entries {
-			if e.record.item == "" {
-				on.entries[i].record = nil
-			}
-		}
-	}
-	if restored && s.whole {
+func (s *Store) Replayed(restored bool) {
+	if s.compact(); restored && s.whole {
 		s.whole = false
-		s.write(lostForm, now.Epoch, 0, nil)
+		s.write(lostForm, s.notedIn, 0, nil)
 	}
 }
 
@@ -113,18 +105,19 @@ func (s *Store) SetReach(reach uint64) {
 }
 
 // tend makes the epoch's note, and logs a tick's worth of what must be logged again.
-func (s *Store) tend(now role.Moment) {
-	if s.whole && s.notedIn != now.Epoch && s.disk.Safe(s.wholeAt) && s.write(wholeForm, now.Epoch, 0, nil) {
-		s.notedIn = now.Epoch
+func (s *Store) tend() {
+	present := s.oldest + keptEpochs - 1 // whatever the clock says
+	if s.whole && s.notedIn < present && s.disk.Safe(s.wholeAt) && s.write(wholeForm, present, 0, nil) {
+		s.notedIn = present
 	}
 	if len(s.unlogged) == 0 {
 		return
 	}
 	for _, on := range s.changed {
-		for end := s.unlogged[on]; end > 0; end = s.unlogged[on] {
+		for end := min(s.unlogged[on], len(on.entries)); end > 0; end = s.unlogged[on] {
 			start, records := max(0, end-params.PageReports), []*record(nil)
 			for _, e := range on.entries[start:end] {
-				if e.record != nil {
+				if e.record.item != "" {
 					records = append(records, e.record)
 				}
 			}

@@ -88,10 +88,10 @@ func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) O
 		}
 	}
 	k.judgeCatchUp(now, heard)
-	if alone {
+	if alone && k.seat.Rules.Layout.Committees() > rules.Keepers {
 		k.shed(now)
 	}
-	k.store.tend(now)
+	k.store.tend()
 	if first := k.firstKept(); first >= k.sweptTo+k.store.span() {
 		k.sweptTo = first
 		maps.DeleteFunc(k.views, func(epoch uint64, _ *view) bool { return epoch < first })
@@ -235,8 +235,8 @@ func (k *Keeper) shed(now role.Moment) {
 		v := k.view(next.epoch)
 		var strays []*record
 		for ; next.at < len(v.keepers) && room > 0; next.at, room = next.at+1, room-1 {
-			if e := &v.entries[next.at]; e.record != nil && !v.isFor(next.at, k.seat.Committee()) {
-				strays, e.record = append(strays, e.record), nil
+			if r := v.entries[next.at].record; r.item != "" && !v.isFor(next.at, k.seat.Committee()) {
+				strays, v.keepers[next.at] = append(strays, r), nobody
 			}
 		}
 		if strays != nil {
@@ -248,5 +248,10 @@ func (k *Keeper) shed(now role.Moment) {
 		if next.at >= len(v.keepers) {
 			*next = place{epoch: next.epoch + 1}
 		}
+	}
+	if next.epoch > last {
+		k.store.compact()
+		k.store.run++
+		clear(k.views)
 	}
 }

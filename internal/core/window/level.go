@@ -6,6 +6,7 @@ package window
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -61,6 +62,8 @@ type view struct {
 	keepers [][rules.Keepers]uint16
 }
 
+var nobody = [rules.Keepers]uint16{math.MaxUint16, math.MaxUint16}
+
 // view returns an epoch's, which has no keepers if there is no such shelf.
 func (k *Keeper) view(epoch uint64) *view {
 	on, v := k.store.shelf(epoch), k.views[epoch]
@@ -72,10 +75,10 @@ func (k *Keeper) view(epoch uint64) *view {
 		k.views[epoch] = v
 	}
 	for _, e := range on.entries[len(v.keepers):] {
-		var keepers [rules.Keepers]uint16
-		if e.record != nil && k.seat.Rules.Layout.Committees() > 1 {
+		keepers := nobody
+		if e.record.item != "" {
 			assigned := k.seat.Rules.Assign(e.record.item)
-			keepers = [...]uint16{uint16(assigned.Home), uint16(assigned.Committee(1))}
+			keepers = [...]uint16{uint16(assigned.Home), uint16(assigned.Committee(min(1, assigned.Choices()-1)))}
 		}
 		v.keepers = append(v.keepers, keepers)
 	}
@@ -83,7 +86,7 @@ func (k *Keeper) view(epoch uint64) *view {
 }
 
 func (v *view) isFor(at, committee int) bool {
-	return slices.Contains(v.keepers[at][:], uint16(committee)) && v.entries[at].record != nil
+	return slices.Contains(v.keepers[at][:], uint16(committee))
 }
 
 // sum adds up the entries for a committee. Only the two partners know the salt, so liars cannot make reports that cancel.
@@ -174,7 +177,7 @@ func (k *Keeper) answer(p *partner, in *wire.Reader) ([]wire.Message, params.Wor
 		parts, since = appendNumbers(parts, on.epoch, 0, uint64(len(on.entries)), 0), on.change
 	}
 	body := append(appendNumbers([]byte{pageForm, word}, askedAt, k.store.run, since), parts...)
-	return []wire.Message{k.message(p, body)}, summing(entries)
+	return []wire.Message{k.message(p, body)}, summing(entries) + params.PathByteWork/4*params.Work(len(body)) // That prices the line.
 }
 
 // takePage believes a partner about nothing but its own shelves.

@@ -28,7 +28,7 @@ const segments = 24
 type Store struct {
 	genesis *genesis.Genesis
 	journal
-	// run tells this start from others, since each has the reports in another order.
+	// run names the order of the shelves' entries, which is another after each start or shedding.
 	run uint64
 	// reach is the window in epochs, and oldest the first epoch whose count can be asked for.
 	reach, oldest uint64
@@ -63,12 +63,12 @@ type shelf struct {
 }
 
 type entry struct {
-	term   uint64  // stands for it in sums
-	record *record // nil once it has been shed
+	term   uint64 // stands for it in sums
+	record *record
 }
 
 type record struct {
-	item     evidence.Item
+	item     evidence.Item // empty once it has been removed
 	epoch    uint64
 	holder   roster.ID
 	judgedBy uint32 // the roster version under which it isTrue, or is not; or 0
@@ -202,6 +202,13 @@ func (s *Store) remove(r *record) {
 	}
 	if g.items[key] = h; len(h.records) == 0 {
 		delete(g.items, key)
+	}
+}
+
+// compact takes the removed records off the shelves.
+func (s *Store) compact() {
+	for _, on := range s.changed {
+		on.entries = slices.DeleteFunc(on.entries, func(e entry) bool { return e.record.item == "" })
 	}
 }
 

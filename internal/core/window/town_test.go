@@ -85,7 +85,7 @@ func (w *town) start(h *house, restored bool) {
 		w.Fatal(err)
 	}
 	h.started = w.wall
-	s.Replayed(w.now(h), restored)
+	s.Replayed(restored)
 	w.seat(h, s)
 }
 

@@ -46,6 +46,9 @@ func TestReportsFollowTheirCommitteesThroughRosters(t *testing.T) {
 			w.needCount(rulestest.ItemOf(evidence.Claim, i), 1)
 		}
 		w.passEpochs(2)
+		if s := w.houses[68].store; len(s.shelf(1).entries) != s.Len() {
+			t.Fatalf("on day %d a shelf has %d entries for %d reports", day, len(s.shelf(1).entries), s.Len())
+		}
 		if w.restartAll(); w.kept()-w.houses[69].store.Len() > items*seats {
 			t.Fatalf("on day %d the peers keep %d reports, and %d are theirs", day, w.kept(), items*seats)
 		}
