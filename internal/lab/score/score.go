@@ -82,6 +82,7 @@ func Score(ctx context.Context, method Method, corpora []*Corpus) (*Sheet, error
 	}
 	t.recallWithin("ten minutes", 10*time.Minute)
 	t.recallWithin("a day", 24*time.Hour)
+	t.recallWithin("a week", 7*24*time.Hour)
 	t.recall()
 	t.twins()
 	t.falseMatches()
