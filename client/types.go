@@ -229,6 +229,7 @@ type Status struct {
 	RosterVersion  uint64            `json:"roster_version"`
 	RosterDigest   Hex               `json:"roster_digest,omitempty" doc:"The digest of that version."`
 	Threshold      int               `json:"threshold" doc:"How many holders a listing takes."`
+	WindowSeconds  float64           `json:"window_seconds" doc:"For how long copies of a message count together."`
 	PopularClaims  int               `json:"popular_claims" doc:"How many claims make a listing popular. With fewer it is reported."`
 	SourcesNeeded  int               `json:"sources_needed" doc:"From how many sources a listing's stamps must come."`
 	Schemes        []string          `json:"schemes"`

@@ -64,6 +64,7 @@ func newVote(dir *string) *cobra.Command {
   schemes NAME[,NAME]       the evidence to accept, the default first: claim, stamp
   trust NAME[,NAME]         whose word alone makes an item popular: any-claims, one-source, or none
   thresholds POPULAR[,RARE] as shares, such as 0.01,0.004; 0 is the default
+  window TIME               for how long copies count together, from one epoch to 7d
   size NAME=NUMBER          another size; this vote stands for every version, until it is withdrawn
 
 A CARD may stand for its KEY.`,
@@ -124,6 +125,11 @@ func parseMotion(folder *remote.Folder, kind change.Kind, subject string) (c cha
 		popular, rare, _ := strings.Cut(subject, ",")
 		if c.PopularPPM, err = parsePPM(popular); err == nil {
 			c.RarePPM, err = parsePPM(cmp.Or(rare, "0"))
+		}
+	case "window":
+		var length roster.WindowFlag
+		if c.Kind, c.Size, err = change.SetSize, "window", length.Set(subject); err == nil {
+			c.Number, err = windowSize(length, folder.Genesis.Epoch)
 		}
 	case change.SetSize:
 		name, number, _ := strings.Cut(subject, "=")

@@ -45,6 +45,7 @@ type initOptions struct {
 	trust       genesis.Trust
 	quorum      int
 	sizes       roster.Choices
+	window      windowOptions
 }
 
 func newInit() *cobra.Command {
@@ -69,6 +70,7 @@ The network accepts claims, and stamps too if any card is a source's.
 	flags := cmd.Flags()
 	flags.DurationVar(&o.epoch, "epoch", genesis.Defaults().Epoch, "the length of an epoch, at most 1h")
 	sizeFlags(cmd, &o.sizes)
+	windowFlags(cmd, &o.window, "the longest that fits")
 	flags.StringSliceVar(&o.schemes, "schemes", nil, "the evidence to accept; a call that names none means the first (default: claim, or with sources stamp,claim)")
 	// Among 1,000, any-claims makes an item popular from 4 holders and not 335, and one-source lets one gateway do for all. They are
 	// off because four liars, or that one key, can then have any mail refused. Name them in a trial, or where one operator runs it all.
@@ -118,7 +120,7 @@ func (o initOptions) foundLocal(out io.Writer) error {
 	config := func(i int) home.Config {
 		return home.Config{Listen: fmt.Sprintf("127.0.0.1:%d", o.port+portsApart*i), API: fmt.Sprintf("127.0.0.1:%d", o.port+portsApart*i+1)}
 	}
-	sizes, err := o.sizes.Sizes(o.local)
+	sizes, err := o.foundingSizes(o.local)
 	if err != nil {
 		return err
 	}
@@ -172,7 +174,7 @@ func (o initOptions) foundFromCards(out io.Writer, paths []string) error {
 	if g.Quorum = o.quorum; o.quorum == 0 {
 		g.Quorum = agree.Quorum(len(g.Authorities))
 	}
-	sizes, err := o.sizes.Sizes(len(members))
+	sizes, err := o.foundingSizes(len(members))
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"tallyfold.org/tallyfold/internal/mail/mailbox"
 	"tallyfold.org/tallyfold/internal/mail/replay"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 func newReplay() *cobra.Command {
@@ -24,17 +25,19 @@ func newReplay() *cobra.Command {
 
 A MAILBOX is an mbox file, a Maildir, or a folder of those or of single messages. It is only read,
 and neither a node nor the network is used. Each message stands for a copy that another relay got.
-As in a network with the default settings, four copies list a text if they come in two five-minute epochs
-in a row, and it is then marked for seven days. A network also sees the copies that you did not get.
+As in a small network with the default settings, four copies list a text if they come within a window of
+a week, and it is then marked for seven days. A network also sees the copies that you did not get.
 
 Senders become known as they would at a new relay. No signature is checked: a message counts as
 signed if your server's Authentication-Results says that DKIM passed for its author's domain.`,
 		Example: "  tallyfold replay ~/Maildir\n  tallyfold replay --marked /var/mail/postmaster",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	var rule replay.Rule
+	rule := replay.Rule{Window: roster.MaxWindow}
 	cmd.Flags().IntVar(&rule.Copies, "copies", replay.NetworkCopies, "list a text once this many messages have had its key")
-	cmd.Flags().DurationVar(&rule.Within, "within", 0, "count the copies that are this recent (default: the network's 5 to 10 minutes)")
+	cmd.Flags().Var((*roster.WindowFlag)(&rule.Window), "window", "count as a network with this window does, in whole epochs of five minutes")
+	cmd.Flags().DurationVar(&rule.Within, "within", 0, "count the copies that are exactly this recent, instead")
+	cmd.MarkFlagsMutuallyExclusive("window", "within")
 	top := cmd.Flags().Uint("top", 20, "how many campaigns to show")
 	marked := cmd.Flags().Bool("marked", false, "list every message that would have been marked, instead of the campaigns")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {

@@ -24,6 +24,7 @@ type draftOptions struct {
 	dir, out                 string
 	join, leave, move, rekey []string
 	sizes                    roster.Choices
+	window                   windowOptions
 	policy                   policyOptions
 	within                   time.Duration
 }
@@ -55,6 +56,7 @@ Draft first asks a node for versions that DIR lacks, but works when none is runn
 	flags.StringArrayVar(&o.rekey, "rekey", nil, "give a peer the key and address on a new card, as `ID=CARD`")
 	policyFlags(cmd, &o.policy)
 	sizeFlags(cmd, &o.sizes)
+	windowFlags(cmd, &o.window, "the latest version's")
 	withinFlag(cmd, &o.within)
 	return cmd
 }
@@ -87,6 +89,10 @@ func (o draftOptions) run(cmd *cobra.Command) error {
 		if !cmd.Flags().Changed("rare") {
 			o.sizes.Rare = d.Rare
 		}
+	}
+	o.sizes.Window = d.Window
+	if o.sizes, err = o.window.choose(o.sizes, g.Epoch); err != nil {
+		return err
 	}
 	if d.Sizes, err = o.sizes.Sizes(d.Len()); err != nil {
 		return err

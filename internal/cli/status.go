@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyfold.org/tallyfold/client"
+	"tallyfold.org/tallyfold/internal/network/roster"
 )
 
 func newStatus() *cobra.Command {
@@ -103,6 +104,7 @@ func showStatus(w io.Writer, s client.Status) {
 	fmt.Fprintf(w, "Neighbours:\t%d, with %d linked and %d answering\n", len(s.Neighbours), s.Links, s.Heard)
 	fmt.Fprintf(w, "Protocol:\t%s\n", describeProtocols(s))
 	fmt.Fprintf(w, "Popular:\t%d listed, from %d holders up\n", s.Listed, s.Threshold)
+	fmt.Fprintf(w, "Window:\tcopies count together for %s\n", roster.FormatWindow(time.Duration(s.WindowSeconds*float64(time.Second))))
 	if slices.Contains(s.Schemes, "claim") && s.PopularClaims > s.Threshold {
 		fmt.Fprintf(w, "Claims:\t%d make an item popular; with fewer it is only reported\n", s.PopularClaims)
 	}

@@ -16,6 +16,11 @@ func (c Change) IsMotion() bool {
 	return !slices.Contains([]Kind{Join, Return, Leave, Move, Rekey, Drop}, c.Kind)
 }
 
+// Stands says whether a vote for c outlasts the version that grants it. Most sizes must be voted for again, to be kept.
+func (c Change) Stands() bool {
+	return c.Kind == SetSize && c.Size != "window" && c.Size != "daily_mail"
+}
+
 // CheckMotion reports why a change that an operator votes for would make no difference to this version, or no valid one.
 func (b *Base) CheckMotion(c Change) error {
 	switch c.Kind {
@@ -23,7 +28,7 @@ func (b *Base) CheckMotion(c Change) error {
 		return b.Check(c)
 	case SetThresholds, SetSize:
 		_, err := b.sizing(b.Roster.Len()).with(c)
-		if err == nil && c.Kind == SetThresholds && b.has(c) { // A size must be voted for again, to be kept.
+		if err == nil && !c.Stands() && b.has(c) {
 			err = errNoDifference(c)
 		}
 		return err
@@ -82,6 +87,7 @@ func (b *Base) sizing(peers int) sizing {
 	if _, err := chosen.Sizes(peers); err == nil { // Thresholds that were chosen for another size must not stop the network.
 		s.Choices = chosen
 	}
+	s.Window = b.Roster.Sizes.Window
 	return s
 }
 

@@ -23,3 +23,19 @@ func TestThresholdsOutlastAVersionThatTheyDoNotSuit(t *testing.T) {
 		t.Errorf("with %d peers popular_ppm is %d, and later versions keep %v and %v", small.Len(), small.Sizes.PopularPPM, popular, rare)
 	}
 }
+
+func TestAWindowOutlastsItsVote(t *testing.T) {
+	w := authoritytest.New(t, 1, 50)
+	week, day := change.Change{Kind: change.SetSize, Size: "window", Number: 7 * 86400}, change.Change{Kind: change.SetSize, Size: "window", Number: 86400}
+	if w.CheckMotion(week) == nil || w.CheckMotion(day) != nil {
+		t.Errorf("a week gives %v, and a day %v; only the day fits", w.CheckMotion(week), w.CheckMotion(day))
+	}
+	for _, b := range []change.Ballot{{Changes: []change.Change{day}}, {Absent: []roster.ID{3}}} {
+		outcome, err := w.Count(change.Bundle([]change.Ballot{w.Sign(w.Authorities[0], b)}))
+		authoritytest.Check(t, err)
+		w.Base = change.NewBase(w.Genesis, w.Network, outcome.Draft)
+	}
+	if r := w.Base.Roster; r.Sizes.Window.Seconds != day.Number || len(r.Former) != 1 || w.CheckMotion(day) == nil {
+		t.Errorf("two versions on, the window is %+v, the former keys are %v, and the vote gives %v", r.Sizes.Window, r.Former, w.CheckMotion(day))
+	}
+}

@@ -21,8 +21,8 @@ import (
 // Rule says when a key is listed: when so many earlier messages had it, within so long.
 type Rule struct {
 	Copies int
-	// Within is zero for the network's rule: in one epoch of the default length, and the epoch before it.
-	Within time.Duration
+	// Within is zero for the network's rule: in one epoch of the default length, and the Window before it, which is at least an epoch.
+	Within, Window time.Duration
 }
 
 // NetworkCopies is how many relays it takes to list a key, by default, in a network of up to 1,000.
@@ -113,7 +113,7 @@ func (r Rule) joins(first, last time.Time) bool {
 	if r.Within > 0 {
 		return last.Sub(first) <= r.Within
 	}
-	return last.Truncate(epoch).Sub(first.Truncate(epoch)) <= epoch
+	return last.Truncate(epoch).Sub(first.Truncate(epoch)) < max(r.Window, epoch)+epoch
 }
 
 // Campaign is messages that have one key, in order of arrival.

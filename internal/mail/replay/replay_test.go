@@ -62,6 +62,15 @@ func TestTheDefaultRuleIsTheNetworks(t *testing.T) {
 	}
 }
 
+func TestAWindowIsRoundedUpToEpochs(t *testing.T) {
+	for window, want := range map[time.Duration]int{3 * day: 1, 3*day - time.Minute: 1, 3*day - 5*time.Minute: 0} {
+		copies := mailing("shop.example", "none", 0, 1, 2, 3, 4)
+		if Run(copies, Rule{Copies: NetworkCopies, Window: window}); Count(copies, Marked) != want {
+			t.Errorf("with a window of %v, %d are marked, want %d", window, Count(copies, Marked), want)
+		}
+	}
+}
+
 func TestACampaignIsTheMessagesOfOneKey(t *testing.T) {
 	messages := slices.Concat(mailing("a.example", "none", 0, 1), mailing("a.example", "pass", 2), mailing("b.example", "none", 3))
 	if got := Campaigns(append(messages, &Message{}), 1); len(got) != 1 || len(got[0]) != 3 {

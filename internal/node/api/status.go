@@ -52,6 +52,7 @@ func (s *server) describeAt(at answer.Moment) client.Status {
 	standing, now := s.node.Standing()
 	status.Network, status.Schemes = network[:], s.node.Policy().Schemes
 	status.PopularClaims = max(status.Threshold, rules.Bar(s.genesis, facts.InForce, facts.InForce), s.node.List().Bars().At(max(at.Epoch, facts.InForce.FromEpoch)))
+	status.WindowSeconds = float64(facts.InForce.WindowEpochs(s.genesis.Epoch)) * s.genesis.Epoch.Seconds()
 	status.SourcesNeeded = rules.SourcesNeeded(s.genesis, facts.InForce)
 	status.EpochSeconds, status.ListAgeSeconds = s.genesis.Epoch.Seconds(), standing.ListAge(now).Seconds()
 	if disk != nil {

@@ -124,7 +124,7 @@ func (f Facts) whyUnheard(required int) *client.Trouble {
 
 // Warnings returns what has not stopped the node, but may stop it or its network.
 func Warnings(f Facts) (warnings []client.Trouble) {
-	for _, w := range []*client.Trouble{f.absence(), f.overload(), f.comingProtocol(), f.leaving(), f.noClaims(), f.oldSeed(), f.fewAuthorities(), f.pastInDoubt()} {
+	for _, w := range []*client.Trouble{f.absence(), f.overload(), f.shortWindow(), f.comingProtocol(), f.leaving(), f.noClaims(), f.oldSeed(), f.fewAuthorities(), f.pastInDoubt()} {
 		if w != nil {
 			warnings = append(warnings, *w)
 		}
@@ -148,6 +148,20 @@ func (f Facts) absence() *client.Trouble {
 		return finding("absence", fix, "%d of %d neighbours are silent; when half of the peers are, the network stops", silent, all)
 	case 6*silent >= all+1:
 		return finding("absence", fix, "%d of %d neighbours are silent; if a third of the peers lie, they can now stop the network", silent, all)
+	}
+	return nil
+}
+
+// shortWindow warns when copies count together for less time than the authorities chose, or soon may.
+func (f Facts) shortWindow() *client.Trouble {
+	const fix = "the authorities should vote for a shorter one: tallyfold authority vote window TIME"
+	if err := f.InForce.Sizes.CheckWindow(f.InForce.Len()); err != nil {
+		return finding("roster", fix, "the network has outgrown its counting window, and has the longest that fits: %v", err)
+	}
+	for _, q := range f.Status.Queues {
+		if q.Name == "to_keep" && q.Bytes >= roster.WindowBytes/2 {
+			return finding("roster", fix, "the counting window holds %d MiB, twice the planned mail or more, so the busiest relays' copies may count for only an epoch", q.Bytes>>20)
+		}
 	}
 	return nil
 }

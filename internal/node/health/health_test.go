@@ -30,6 +30,8 @@ func TestFindings(t *testing.T) {
 		"drops this peer":             func(f *Facts) { f.Latest = dropping },
 		"needs every authority":       func(f *Facts) { f.Latest = fragile },
 		"the Pyzor port refuses":      func(f *Facts) { f.Latest, f.Pyzor = stampsOnly, true },
+		"twice the planned mail":      func(f *Facts) { f.Status.Queues = []client.Queue{{Name: "to_keep", Bytes: 400 << 20}} },
+		"outgrown its counting":       func(f *Facts) { f.InForce = n.Next(20, func(d *roster.Draft) { d.Window.Seconds = 600_000 }).Roster },
 		"8 days old":                  func(f *Facts) { f.Now = f.Now.Add(8 * 24 * time.Hour) },
 		"the disk has failed":         func(f *Facts) { stale(f, 29); f.Status.DiskError = "full" },
 		"run an older tallyfold":      func(f *Facts) { stale(f, 0); f.OldestProtocol, f.Status.Protocol = 3, 3 },
