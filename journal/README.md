@@ -23,6 +23,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [second-protocol](second-protocol.md) | why the first was replaced, and by what |
 | [popular-and-reported](popular-and-reported.md) | why claims are the default, with two statuses; and stamps need several sources |
 | [clearing](clearing.md) | one signed list for each signer, beside the core, to withdraw a wrong listing |
+| [counting-window](counting-window.md) | counting for up to a week, by one rule for keeping reports |
 | [proposers](proposers.md) | how a jury gets its work |
 | [thousand](thousand.md) | how many peers one machine carries, what stops it, and what liars cost |
 | [beat](beat.md) | one juror leads, and proposes once in 400 ms |
