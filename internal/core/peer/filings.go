@@ -132,6 +132,9 @@ func (p *Peer) checkFilings(t *term) {
 // endFiling stores a filing or carries it on. A forgery shows a liar to be somewhere on its way.
 func (p *Peer) endFiling(t *term, f *filing, verdict rules.CheckedFiling) (honest bool) {
 	in := &f.in
+	if verdict.Valid() && in.Routed && in.Origin == in.from.Link {
+		p.pacing.intake.TookOwn(in.Origin, len(f.Reports))
+	}
 	if !verdict.Valid() && !f.fetched {
 		t.member.Distrust(in.from, in.Message)
 	}
