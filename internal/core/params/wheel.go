@@ -2,8 +2,10 @@ package params
 
 // The wheel: see route/wheel.go. journal/wheel.md has what other values did.
 const (
-	// WheelTurn is how often each path has its slot. A longer one saves few more frames, and the slowest listings wait for most of it.
-	WheelTurn = Heartbeat / 2
+	// WheelTurn is how often each path has its slot. Its frames are then those that heartbeats need anyway.
+	WheelTurn = Heartbeat
+	// ShareGap is how long after its slot a member has what its path brings.
+	ShareGap = 3 * Tick
 	// WheelFrom is how many messages of reports a second a peer sends before they wait for slots. Fewer would share no frames.
 	WheelFrom = 30
 )
