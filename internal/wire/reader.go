@@ -39,6 +39,10 @@ func (r *Reader) End() error {
 
 // Uint64 reads a varint. Only the shortest form is taken, so a value has one encoding.
 func (r *Reader) Uint64() uint64 {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 {
+		r.rest = r.rest[1:]
+		return uint64(rest[0])
+	}
 	v, n := binary.Uvarint(r.rest)
 	padded := n > 1 && r.rest[n-1] == 0
 	if n <= 0 || padded {

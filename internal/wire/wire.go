@@ -9,7 +9,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -85,20 +84,17 @@ type Period struct{ Version, Epoch uint64 }
 
 // Message is one message, with where it is going.
 type Message struct {
-	Kind Kind
 	Period
 	Body []byte
 
-	// To is the peer that the message is for.
-	To roster.ID
-	// Routed says that it travels from Origin along a Path. Otherwise it
-	// crosses one link, and To is not on the wire.
-	Routed bool
-	Origin roster.ID
-	Path   int
-	// Detoured says that its way passes Via, a neighbour of the holder, in place of the holder's committee.
-	Via      roster.ID
-	Detoured bool
+	// To is the peer that the message is for. A routed one travels there from Origin, along a Path.
+	// One that is detoured passes Via, a neighbour of the holder, in place of the holder's committee.
+	Path            int
+	To, Origin, Via roster.ID
+
+	Kind Kind
+	// Unless it is Routed, it crosses one link, and To is not on the wire.
+	Routed, Detoured bool
 	// Loud is its sender's word that it is about holders who may be flooding. It decides only where the message waits.
 	Loud bool
 	// Lazy lets it wait for the link's next frame. It is not on the wire.
@@ -142,7 +138,7 @@ const (
 // maxHeaderBytes is a kind and six varints.
 const maxHeaderBytes = 1 + 6*binary.MaxVarintLen64
 
-func (m Message) appendHeader(b []byte) []byte {
+func (m *Message) kindByte() byte {
 	kind := byte(m.Kind)
 	if m.Routed {
 		kind |= routedBit
@@ -153,7 +149,18 @@ func (m Message) appendHeader(b []byte) []byte {
 	if m.Detoured {
 		kind |= detourBit
 	}
-	b = binary.AppendUvarint(append(b, kind), m.Version)
+	return kind
+}
+
+func (m *Message) setKind(kind byte) {
+	m.Kind, m.Routed, m.Loud = Kind(kind&^(routedBit|loudBit)), kind&routedBit != 0, kind&loudBit != 0
+	if m.Detoured = m.Routed && kind&detourBit != 0; m.Detoured {
+		m.Kind &^= detourBit
+	}
+}
+
+func (m *Message) appendHeader(b []byte) []byte {
+	b = binary.AppendUvarint(append(b, m.kindByte()), m.Version)
 	b = binary.AppendUvarint(b, m.Epoch)
 	if m.Routed {
 		b = AppendPeer(AppendPeer(AppendInt(b, m.Path), m.Origin), m.To)
@@ -179,33 +186,29 @@ func (m Message) AppendTo(frame []byte) []byte {
 }
 
 // Decode is the inverse of Encode. It does not refuse an unknown kind, which may be a later protocol's.
-func Decode(encoded []byte) (Message, error) {
+func Decode(encoded []byte) (m Message, err error) {
 	r := NewReader(encoded)
-	kind := r.Byte()
-	m := Message{Kind: Kind(kind &^ (routedBit | loudBit)), Routed: kind&routedBit != 0, Loud: kind&loudBit != 0}
+	m.readHeader(r)
+	err = m.readBody(r)
+	return m, err
+}
+
+func (m *Message) readHeader(r *Reader) {
+	*m = Message{}
+	m.setKind(r.Byte())
 	m.Version, m.Epoch = r.Uint64(), r.Uint64()
 	if m.Routed {
 		m.Path, m.Origin, m.To = r.Int(), r.Peer(), r.Peer()
 	}
-	if m.Routed && kind&detourBit != 0 {
-		m.Kind &^= detourBit
-		m = m.Through(r.Peer())
+	if m.Detoured {
+		m.Via = r.Peer()
 	}
-	m.Body = r.Rest()
-	if len(m.Body) > MaxBodyBytes {
-		return Message{}, fmt.Errorf("a body of %d bytes is over the limit of %d", len(m.Body), MaxBodyBytes)
-	}
-	return m, r.Err()
 }
 
-// Each calls do with the messages of a frame, up to the first that is malformed.
-func Each(frame []byte, do func(Message)) error {
-	for r := NewReader(frame); r.More(); {
-		m, err := Decode(r.Sized())
-		if err != nil {
-			return errors.Join(r.Err(), err)
-		}
-		do(m)
+func (m *Message) readBody(r *Reader) error {
+	if len(r.rest) > MaxBodyBytes {
+		return fmt.Errorf("a body of %d bytes is over the limit of %d", len(r.rest), MaxBodyBytes)
 	}
-	return nil
+	m.Body = r.Rest()
+	return r.Err()
 }

@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"math"
 	"reflect"
@@ -96,14 +97,62 @@ func TestAReaderStaysFailed(t *testing.T) {
 	}
 }
 
-// FuzzFrame checks that a frame has one encoding.
+func messagesOf(frame []byte) (messages []wire.Message, err error) {
+	err = wire.Each(frame, func(m wire.Message) { messages = append(messages, m) })
+	return messages, err
+}
+
+func TestAFrameLeavesOutWhatTheLastRoutedMessageHad(t *testing.T) {
+	first := plain.Along(3, 700, 800)
+	later := first
+	later.Epoch++
+	var frame wire.Frame
+	var want []wire.Message
+	for _, c := range []struct {
+		m           wire.Message
+		headerBytes int // 0 for all
+	}{
+		{first, 0}, {first, 1}, {plain, 0}, {first.Along(3, 700, 900), 3}, {first.Along(4, 5, 900), 3},
+		{first.Through(0), 8}, {first.Through(0), 1}, {first.Through(600), 3}, {first, 2}, {later, 0},
+	} {
+		before := len(frame.Bytes)
+		frame.Add(&c.m)
+		want = append(want, c.m)
+		if got := len(frame.Bytes) - before - 1 - len(c.m.Body); got != cmp.Or(c.headerBytes, len(c.m.Encode())-len(c.m.Body)) {
+			t.Errorf("the header of %+v takes %d bytes", c.m, got)
+		}
+	}
+	if got, err := messagesOf(frame.Bytes); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("it is read as %+v, %v", got, err)
+	}
+	for name, frame := range map[string][]byte{
+		"like no message":   append(plain.AppendTo(nil), 1, 0x60),
+		"not routed itself": append(first.AppendTo(nil), 2, 0x61, byte(wire.Vote)),
+		"cut short":         append(first.AppendTo(nil), 1, 0x68),
+	} {
+		if got, err := messagesOf(frame); err == nil || len(got) != 1 {
+			t.Errorf("one that is %s gives %+v, %v", name, got, err)
+		}
+	}
+}
+
+// FuzzFrame checks that a message has one whole encoding, and that a frame's messages outlast being written in either way.
 func FuzzFrame(f *testing.F) {
-	f.Add(plain.Along(3, 7, 128).AppendTo(plain.AppendTo(nil)))
+	f.Add(append(plain.Along(3, 7, 128).AppendTo(plain.AppendTo(nil)), 3, 0x71, 0xa2, 9))
 	f.Fuzz(func(t *testing.T, frame []byte) {
-		var again []byte
-		err := wire.Each(frame, func(m wire.Message) { again = m.AppendTo(again) })
-		if !bytes.HasPrefix(frame, again) || err == nil && len(again) != len(frame) {
-			t.Errorf("%x is written again as %x", frame, again)
+		if m, err := wire.Decode(frame); err == nil && !bytes.Equal(m.Encode(), frame) {
+			t.Errorf("%x is written again as %x", frame, m.Encode())
+		}
+		want, _ := messagesOf(frame)
+		var whole, brief wire.Frame
+		for _, m := range want {
+			whole.Bytes = m.AppendTo(whole.Bytes)
+			brief.Add(&m)
+		}
+		for _, again := range [][]byte{whole.Bytes, brief.Bytes} {
+			if got, err := messagesOf(again); err != nil || !reflect.DeepEqual(got, want) {
+				t.Errorf("%x is written again as %x: %v", frame, again, err)
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package peer_test
 
 import (
+	"encoding/binary"
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/core/peer"
@@ -23,11 +24,18 @@ func BenchmarkCarryingProbes(b *testing.B) {
 			frames[mate] = probe.Along(router.Place.Seat, mate, net.Layout.At(committee, router.Place.Seat)).AppendTo(frames[mate])
 		}
 	}
+	for _, id := range router.Neighbours {
+		n.LinkUp(c.now(n), id)
+	}
 	sent := 0
 	for tick := 0; b.Loop(); tick++ {
 		c.wall = c.wall.Add(peer.TickEvery)
-		for i := 0; tick%100 == 0 && i < len(router.Neighbours); i++ { // Nobody echoes, so windows would fill.
-			n.LinkUp(c.now(n), router.Neighbours[i])
+		if tick%20 == 0 {
+			body := append(binary.AppendUvarint([]byte{1}, uint64(c.now(n).Mono.Milliseconds())), 0, 0)
+			echo := wire.Message{Kind: wire.Heartbeat, Body: body}.AppendTo(nil)
+			for _, id := range router.Neighbours {
+				check(b, n.Receive(c.now(n), id, echo))
+			}
 		}
 		for mate, frame := range frames {
 			if err := n.Receive(c.now(n), mate, frame); err != nil {

@@ -60,27 +60,23 @@ func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) (refused er
 		p.advance(now)
 	}
 	short := p.links.Short(from)
-	for messages := wire.NewReader(frame); messages.More(); {
-		encoded := messages.Sized()
-		m, err := wire.Decode(encoded)
-		if err != nil {
-			return errors.Join(messages.Err(), err, refused)
-		}
-		isShort := len(encoded) < params.ShortBytes
+	m := wire.ReadFrame(frame)
+	for m.Next() {
+		isShort := m.Bytes < params.ShortBytes
 		if isShort && !m.Routed && !short.Own() {
 			return p.leaveUnread(from)
 		}
 		p.counts.receivedBytes[min(m.Kind, wire.Kinds)] += uint64(len(m.Body))
-		switch in := (incoming{m, flow.Sender{Link: from}, now.Mono}); {
+		switch in := (incoming{m.Message, flow.Sender{Link: from}, now.Mono}); {
 		case m.Kind == wire.Heartbeat && !m.Routed:
-			refused = cmp.Or(p.hear(from, m), refused)
+			refused = cmp.Or(p.hear(from, m.Message), refused)
 		case p.banned(in), !p.admits(&in), isShort && m.Routed && !short.Carried(in.from.Seat):
 		default:
-			in.Body = p.copyOf(&m)
+			in.Body = p.copyOf(&in.Message)
 			p.enqueue(in)
 		}
 	}
-	return refused
+	return errors.Join(m.Err, refused)
 }
 
 // leaveUnread gives up on a frame. It may have held an announcement, so the two compare anew.
@@ -92,18 +88,24 @@ func (p *Peer) leaveUnread(from roster.ID) error {
 	return errors.New("more short messages than a tick reads from one link")
 }
 
-// copyOf takes a body out of its frame. One that is only passed on is lent until the end of the tick, and needs no memory of its own.
+// copyOf takes a body out of its frame. One that no role keeps is lent until the end of the tick, and needs no memory of its own.
 func (p *Peer) copyOf(m *wire.Message) []byte {
 	at := len(p.passing)
-	if !m.Routed || m.To == p.self || !carriedAsItIs(m.Kind) && !isFiling(m.Kind) || len(m.Body) > cap(p.passing)-at {
+	if !p.lends(m) || len(m.Body) > cap(p.passing)-at {
 		return bytes.Clone(m.Body)
 	}
 	p.passing = append(p.passing, m.Body...)
 	return p.passing[at:len(p.passing):len(p.passing)]
 }
 
-func isFiling(kind wire.Kind) bool {
-	return kind == wire.Reports || kind == wire.Retries || kind == wire.Copies
+func (p *Peer) lends(m *wire.Message) bool {
+	switch m.Kind {
+	case wire.Probe, wire.Announce:
+		return true
+	case wire.Reports, wire.Retries, wire.Copies:
+		return m.Routed && m.To != p.self
+	}
+	return false
 }
 
 func carriedAsItIs(kind wire.Kind) bool {
@@ -117,7 +119,7 @@ func carriedAsItIs(kind wire.Kind) bool {
 func (p *Peer) openInbox() {
 	p.inbox, p.passing = flow.NewScheduler[incoming](), make([]byte, 0, 32<<10)
 	p.inbox.Waits = func(in *incoming) {
-		if in.Routed && in.To != p.self {
+		if p.lends(&in.Message) {
 			in.Body = bytes.Clone(in.Body)
 		}
 	}

@@ -22,12 +22,13 @@ type outbox struct {
 
 // rewrite passes a frame's messages through a filter, which may change one, and says whether to keep it. It appends them to kept.
 func (l *Liar) rewrite(kept, frame []byte, filter func(*wire.Message) bool) []byte {
+	out := wire.Frame{Bytes: kept}
 	_ = wire.Each(frame, func(m wire.Message) { // Cores make no malformed frames.
 		if l.filtered = m; filter(&l.filtered) {
-			kept = l.filtered.AppendTo(kept)
+			out.Add(&l.filtered)
 		}
 	})
-	return kept
+	return out.Bytes
 }
 
 // hear gives the cores what is left of a frame.

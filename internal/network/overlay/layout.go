@@ -25,6 +25,7 @@ type Layout struct {
 	order      []roster.ID // shuffled; position p is seat p/committees of committee p%committees
 	position   []int32     // by id; -1 if absent
 	committees int
+	paths      int
 	hops       int
 	radix      int
 	leastLinks int
@@ -43,6 +44,7 @@ func New(network [32]byte, r *roster.Roster) *Layout {
 	l.circle = sync.OnceValue(func() []roster.ID {
 		return shuffle(append([]byte("tallyfold/v1/ring\x00"), network[:]...), r.IDs())
 	})
+	l.paths = l.Size(0)
 	l.reach = sync.OnceValue(l.leastReach)
 	for p, id := range l.order {
 		l.position[id] = int32(p)
@@ -98,7 +100,7 @@ func (l *Layout) Committees() int { return l.committees }
 func (l *Layout) Hops() int { return l.hops }
 
 // Paths returns how many join any two committees: the size of the largest.
-func (l *Layout) Paths() int { return l.Size(0) }
+func (l *Layout) Paths() int { return l.paths }
 
 // Size returns a committee's number of members. Sizes differ by one at most.
 func (l *Layout) Size(committee int) int {
@@ -120,8 +122,8 @@ func (l *Layout) Members(committee int) []roster.ID {
 // At returns the member of a committee that serves a path: the one in that
 // seat, or a stand-in if the committee is a seat short.
 func (l *Layout) At(committee, path int) roster.ID {
-	if size := l.Size(committee); path >= size {
-		path = committee % size
+	if path*l.committees+committee >= len(l.order) {
+		path = committee % l.Size(committee)
 	}
 	return l.order[path*l.committees+committee]
 }

@@ -17,6 +17,9 @@ const leastRing = 3
 // Those that go up are corrected in the opposite order, so that the way back is the
 // same: a reply meets no liar that the message did not.
 func (l *Layout) Toward(from, to int) int {
+	if l.hops == 1 {
+		return to
+	}
 	next := to
 	for unit, i := 1, 0; i < l.hops; unit, i = unit*l.radix, i+1 {
 		switch have, want := from/unit%l.radix, to/unit%l.radix; {
