@@ -228,6 +228,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | A61 to A66 | [Liars disturbed the gathering of votes for heads](bugs/liars-disturbed-the-gathering-of-votes.md) |
 | A67 | [A report skipped one member of a small home](bugs/a-report-skipped-one-member-of-a-small-home.md) |
 | A111 | [Dawdlers multiplied updates on full machines](bugs/dawdlers-multiplied-updates.md) |
+| A120 | [Flooders who claimed an item first buried it](bugs/flooders-who-claimed-first-buried-an-item.md) |
 | D1, S13 | [`wait=saved` said `saved` of a report that no member had](bugs/saved-without-receipts.md) |
 | D2 | [Lying neighbours made a node stale with TLS KeyUpdate records](bugs/key-updates.md) |
 | D4 | [One failed write of a roster lost reports that were on disk, and saved](bugs/roster-write-loses-reports.md) |

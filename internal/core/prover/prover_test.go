@@ -143,3 +143,32 @@ func FuzzTakeRequest(f *testing.F) {
 		}
 	})
 }
+
+// Flooders claim a campaign before anyone else has it. Their proof is not heard, and its retry waits behind all their junk.
+func TestQuietHoldersTakeAnItemOutOfTheJunksQueue(t *testing.T) {
+	s := &stage{}
+	s.Begin(network.Layout.At(roletest.Home, 3), s, transcript.Verbs{})
+	item, number := roletest.Item(1), 1000
+	flood := func(d time.Duration) (offered bool) {
+		for end := s.Now.Mono + d; s.Now.Mono < end; s.Now.Time = s.Now.Add(time.Second) {
+			for made := 0; made < 200; number++ {
+				if junk := rulestest.Item(number); network.Assign(junk).Home == roletest.Home {
+					s.m.TakeShare(s.Now, roletest.Verified(network.Reports(junk, 4, s.Now.Epoch)))
+					made++
+				}
+			}
+			offered = slices.Contains(s.Tick(), "offer of item 1: 4 holders in epoch 5") || offered
+		}
+		return offered
+	}
+	flood(20 * time.Second)
+	reports := network.Reports(item, 8, s.Now.Epoch)
+	s.m.TakeShare(s.Now, roletest.Verified(reports[:4]))
+	if flood(10 * time.Second) {
+		t.Fatal("setting up: the flood holds no retry back")
+	}
+	s.m.TakeShare(s.Now, roletest.Verified(reports[4:]))
+	if !flood(5 * time.Second) {
+		t.Error("four quiet holders have had the item for 5 s, and the jury is not offered it")
+	}
+}
