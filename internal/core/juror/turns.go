@@ -77,13 +77,18 @@ func (j *Juror) gathering(of class) time.Duration {
 
 // due returns when this juror should propose a case.
 func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
-	since, wait := w.since, now.Stretch(j.gathering(w.class))
+	since, wait := w.since, j.gathering(w.class)
+	if now.Pressed && w.class == listing { // Fewer updates leave more time for the rest. Other classes have one ballot at a time anyway.
+		wait = min(max(wait, 2*now.RoundTrip), now.Stretch(wait))
+	}
 	switch {
 	case j.rank != j.lead && w.class != listing:
-		wait += now.Stretch(params.Grace + j.behind(j.rank, 3*now.RoundTrip))
-	case j.rank != j.lead: // Round trips have grown by themselves.
+		wait = now.Stretch(wait+params.Grace) + params.Ripening(j.seat.EpochLength()) + j.behind(j.rank, 3*now.RoundTrip)
+	case j.rank != j.lead:
 		wait += now.Stretch(params.Grace) + j.behind(j.rank, now.RoundTrip)
-	case !w.class.mayBeJunk(): // So after a lull it waits only a gap, for the other members' proofs.
+	case w.class.mayBeJunk():
+		wait = now.Stretch(wait)
+	default: // So after a lull it waits only a gap, for the other members' proofs.
 		since = min(since, j.beatAt[w.class])
 	}
 	return max(w.since+params.Gap, since+wait, w.heldUntil)
