@@ -14,17 +14,15 @@ import (
 )
 
 // offer returns one of a watch's proof. With every other try it has all the item's holders, if there is any choice among them.
-func (p *Prover) offer(w *watch) wire.Message {
-	o, holders := rules.Offer{Entry: w.sent}, w.named
+func (p *Prover) offer(w *watch, proof rules.Proof) wire.Message {
+	o := rules.Offer{Entry: p.seat.Rules.EntryOf(proof), Holders: proof.Holders()}
 	if w.tries%2 == 0 {
-		if all := p.tally.Provable(w.item, w.sent.CountedIn); len(all) > p.seat.Sizes().Need {
+		if all := p.tally.Provable(w.item, o.CountedIn); len(all) > p.seat.Sizes().Need {
 			slices.SortFunc(all, byTicket)
-			o.Choice, holders = true, all[:min(len(all), rules.MaxChoice)]
+			o.Choice, o.Holders = true, slices.Sorted(slices.Values(ids(all[:min(len(all), rules.MaxChoice)])))
 		}
 	}
-	o.Count, _ = p.count(w.named)
-	o.Holders = slices.Sorted(slices.Values(ids(holders)))
-	return p.seat.Rules.PackOffer(o, w.sentTo)
+	return p.seat.Rules.PackOffer(o, w.offered.Epoch)
 }
 
 // TakeRequest returns the proof that a juror requests, once for each offer, and how many holders it looked at.
@@ -36,23 +34,18 @@ func (p *Prover) TakeRequest(request wire.Message) (out []wire.Message, looked i
 		return nil, 0
 	}
 	w.unserved = slices.DeleteFunc(w.unserved, func(id roster.ID) bool { return id == request.Origin })
-	named := w.named
+	m, v := w.offered, p.seat.Rules
 	if in.More() {
+		p.tally.Weed(w.item, w.sent.CountedIn)
 		holders, sources := p.provable(w.item, w.sent.CountedIn)
-		if named, looked = among(holders, rules.ReadHolders(in, rules.MaxChoice), sources), len(holders); len(named) >= p.seat.Sizes().Need {
-			_, named = p.highest(named, sources)
+		_, named := p.highest(among(holders, rules.ReadHolders(in, rules.MaxChoice), sources), sources)
+		proof := rules.Proof{Item: w.item, CountedIn: w.sent.CountedIn, Reports: p.tally.Reports(w.item, named)}
+		if m, looked = v.Message(proof, m.Epoch), len(holders); len(proof.Reports) < p.seat.Sizes().Need {
+			return nil, looked
 		}
 	}
-	if m, whole := p.proof(w, named); whole {
-		m.Loud = request.Loud
-		out = append(out, m.Along(request.Path, request.To, request.Origin))
-	}
-	return out, looked
-}
-
-func (p *Prover) proof(w *watch, named []member.Holder) (m wire.Message, whole bool) {
-	proof := rules.Proof{Item: w.item, CountedIn: w.sent.CountedIn, Reports: p.tally.Reports(w.item, named)}
-	return p.seat.Rules.Message(proof, w.sentTo), len(proof.Reports) >= p.seat.Sizes().Need
+	m.Loud = request.Loud
+	return append(out, m.Along(request.Path, request.To, request.Origin)), looked
 }
 
 // among returns the holders that a juror chose. It cannot see their sources, so others replace as few of them as it takes to have enough.
