@@ -83,7 +83,7 @@ func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 	}
 	switch {
 	case j.rank != j.lead && w.class != listing:
-		wait = now.Stretch(wait+params.Grace) + params.Ripening(j.seat.EpochLength()) + j.behind(j.rank, 3*now.RoundTrip)
+		wait = now.Stretch(wait+params.Grace) + j.behind(j.rank, 3*now.RoundTrip)
 	case j.rank != j.lead:
 		wait += now.Stretch(params.Grace) + j.behind(j.rank, now.RoundTrip)
 	case w.class.mayBeJunk():
