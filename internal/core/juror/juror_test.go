@@ -118,14 +118,16 @@ func (s *stage) Tick() (lines []string) {
 
 func from(c *transcript.Command) roster.ID { return jury.Jurors[c.Int("from", 50)] }
 
-// proof ITEMS brings one for each, from rank from=N. The word "forged" makes one report of each false.
+// proof ITEMS brings one for each, from rank from=N. The word "forged" makes one report of each false, and "routed" has it come down a path.
 func (s *stage) proof(c *transcript.Command) {
 	for _, e := range s.Entries(c) {
 		p := network.Proof(e.Item, e.Count, e.CountedIn)
 		if c.Word("2") == "forged" {
 			p.Reports[1] = rulestest.Forged(p.Reports[1])
 		}
-		s.j.TakeProof(s.Now, from(c), network.Message(p, jury.Epoch), p)
+		m := network.Message(p, jury.Epoch)
+		m.Routed = c.Word("2") == "routed"
+		s.j.TakeProof(s.Now, from(c), m, p)
 	}
 }
 
@@ -360,5 +362,37 @@ func TestABusyJurorTellsFewMatesInATickAndManyOfEachProof(t *testing.T) {
 	}
 	if len(toldOfFirst) < params.Fanout {
 		t.Errorf("%d mates are told of a proof", len(toldOfFirst))
+	}
+}
+
+// 1,000 peers make 120 recounts a second. A lead that proposes fewer never catches up, and members send them all again.
+func TestAPressedLeadKeepsUpWithRecounts(t *testing.T) {
+	const perTick, ticks = 6, 400
+	s, _ := begin()
+	s.Now.Pressed = true
+	holders, listed := network.Roster.IDs(), 0
+	for tick := range ticks + int(4*time.Second/params.Tick) {
+		for i := tick * perTick; i < min(tick+1, ticks)*perTick; i++ {
+			p := rules.Proof{Item: rulestest.Item(i), CountedIn: jury.Epoch}
+			for _, holder := range holders[5*i%(len(holders)-5):][:5] {
+				p.Reports = append(p.Reports, network.Report(p.Item, holder, jury.Epoch))
+			}
+			s.List.Add(rules.Entry{Item: p.Item, Count: 4, CountedIn: jury.Epoch})
+			s.j.TakeProof(s.Now, 0, network.Message(p, jury.Epoch), p)
+		}
+		s.Now.Time = s.Now.Add(params.Tick)
+		out := s.j.Tick(s.Now, func(roster.ID) bool { return true })
+		for _, m := range out.Messages {
+			if m.Kind == wire.Proposal {
+				s.j.TakeVote(m.To, vote(m.To, rulestest.Must(rules.ReadProposal(m.Period, m.Body))))
+			}
+		}
+		for _, u := range out.Certified {
+			s.j.TakeUpdate(s.Now, u)
+			listed += len(u.Update().Entries)
+		}
+	}
+	if listed != perTick*ticks {
+		t.Errorf("4 s after the last of %d recounts, %d are certified", perTick*ticks, listed)
 	}
 }
