@@ -12,3 +12,7 @@ Their traffic goes through tunnels that use their own cores. Speeds vary between
    a machine is destroyed and its peers return with empty disks; disks are slow; a site is cut off; the roster changes?
 
 Plain `siege` filled those machines, and so a late item could not be put down to a fault. The second question was then asked of 700 peers, with the full mail.
+
+**Second cluster: the same, at `9703fb2c`.** The first run's recounts failed and multiplied, and no simulated network of 70 to 126 peers did that. Does the rewritten jury?
+
+**Third cluster: 48 machines, 2,500 peers, at `dea554e8`.** That is about the least size with two hops and two juries by default, and none such has ever worked. Does it, and what grows?
