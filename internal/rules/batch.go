@@ -6,9 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
-	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 
@@ -28,7 +28,7 @@ type Batch struct {
 	Root    [32]byte
 
 	digests [][32]byte
-	starts  []int // of each leaf's reports, and then their end
+	starts  []uint8 // of each leaf's reports, and then their end
 }
 
 // NewBatch works out the root of reports.
@@ -36,18 +36,18 @@ func NewBatch(reports []evidence.Report) (*Batch, error) {
 	if len(reports) == 0 || len(reports) > MaxBatchReports {
 		return nil, fmt.Errorf("a batch has from 1 to %d reports, not %d", MaxBatchReports, len(reports))
 	}
-	b := &Batch{Reports: reports, digests: make([][32]byte, len(reports))}
+	b := &Batch{Reports: reports, digests: make([][32]byte, len(reports)), starts: make([]uint8, 0, len(reports)+1)}
 	for i, r := range reports {
 		switch {
 		case i == 0 || r.Holder > reports[i-1].Holder:
-			b.starts = append(b.starts, i)
+			b.starts = append(b.starts, uint8(i))
 		case r.Holder < reports[i-1].Holder:
 			return nil, errors.New("a batch is out of order")
 		}
 		b.digests[i] = r.Digest()
 	}
-	b.starts = append(b.starts, len(reports))
-	b.Root = hashTree(b.leafHashes(), nil)
+	b.starts = append(b.starts, uint8(len(reports)))
+	b.Root = b.hash(nil)
 	return b, nil
 }
 
@@ -71,57 +71,49 @@ func (b *Batch) leaf(i int) (roster.ID, [][32]byte) {
 	return b.Reports[b.starts[i]].Holder, b.digests[b.starts[i]:b.starts[i+1]]
 }
 
-func (b *Batch) leafHashes() [][]byte {
-	hashes := make([][]byte, b.leaves())
-	for i := range hashes {
-		hashes[i] = hashLeaf(b.leaf(i))
+// Digest returns that of the i'th report.
+func (b *Batch) Digest(i int) [32]byte { return b.digests[i] }
+
+func (b *Batch) hash(paths [][][]byte) [32]byte {
+	var leaves [MaxBatchReports][32]byte
+	for i := range b.leaves() {
+		leaves[i] = hashLeaf(b.leaf(i))
 	}
-	return hashes
+	return hashTree(leaves[:b.leaves()], paths)
 }
 
-// hashTree works out the root over some leaves' hashes, and shows visit every node under it.
-func hashTree(leaves [][]byte, visit compact.VisitFn) [32]byte {
-	tree := (&compact.RangeFactory{Hash: hashChildren}).NewEmptyRange(0)
-	for _, leaf := range leaves {
-		mustBuild(tree.Append(leaf, visit))
-	}
-	root, err := tree.GetRootHash(nil)
-	mustBuild(err)
-	return [32]byte(root)
-}
-
-// treePaths returns each leaf's inclusion proof.
-func treePaths(leaves [][]byte) [][][]byte {
-	tree, paths := map[compact.NodeID][]byte{}, make([][][]byte, len(leaves))
-	hashTree(leaves, func(id compact.NodeID, hash []byte) { tree[id] = hash })
-	for i := range paths {
-		nodes, err := proof.Inclusion(uint64(i), uint64(len(leaves)))
-		mustBuild(err)
-		path := make([][]byte, len(nodes.IDs))
-		for j, id := range nodes.IDs {
-			path[j] = tree[id]
+// hashTree works out the root over some leaves' hashes, in their place: the library's tree allocates for every node.
+// Unless paths is nil, it gives each leaf its inclusion proof there.
+func hashTree(level [][32]byte, paths [][][]byte) [32]byte {
+	for height := 0; len(level) > 1; height++ {
+		kept := append([][32]byte(nil), level[:min(len(level), len(paths))]...)
+		for i := range paths {
+			if sibling := i>>height ^ 1; sibling < len(kept) {
+				paths[i] = append(slices.Grow(paths[i], bits.Len(uint(len(kept)))), kept[sibling][:])
+			}
 		}
-		paths[i], err = nodes.Rehash(path, hashChildren)
-		mustBuild(err)
+		for i := 0; i < len(level); i += 2 {
+			if level[i/2] = level[i]; i+1 < len(level) {
+				level[i/2] = hashChildren(level[i][:], level[i+1][:])
+			}
+		}
+		level = level[:(len(level)+1)/2]
 	}
-	return paths
+	return level[0]
 }
 
-// hashLeaf and hashChildren give rfc6962.DefaultHasher's hashes with a third of its allocations.
-func hashLeaf(holder roster.ID, digests [][32]byte) []byte {
+func hashLeaf(holder roster.ID, digests [][32]byte) [32]byte {
 	leaf := append(make([]byte, 0, 256), rfc6962.RFC6962LeafHashPrefix)
 	leaf = binary.BigEndian.AppendUint32(leaf, uint32(holder))
 	for _, d := range digests {
 		leaf = append(leaf, d[:]...)
 	}
-	sum := sha256.Sum256(leaf)
-	return sum[:]
+	return sha256.Sum256(leaf)
 }
 
-func hashChildren(left, right []byte) []byte {
+func hashChildren(left, right []byte) [32]byte {
 	node := append(make([]byte, 0, 1+2*sha256.Size), rfc6962.RFC6962NodeHashPrefix)
-	sum := sha256.Sum256(append(append(node, left...), right...))
-	return sum[:]
+	return sha256.Sum256(append(append(node, left...), right...))
 }
 
 // mustBuild is for errors that only a tree built wrongly could give.
@@ -147,7 +139,9 @@ func (in Inclusion) Pledges(i int) bool {
 // Inclusions returns one for each holder in the batch.
 func (b *Batch) Inclusions() []Inclusion {
 	inclusions := make([]Inclusion, b.leaves())
-	for i, path := range treePaths(b.leafHashes()) {
+	paths := make([][][]byte, b.leaves())
+	b.hash(paths)
+	for i, path := range paths {
 		holder, digests := b.leaf(i)
 		inclusions[i] = Inclusion{holder, slices.Clip(digests), i, b.leaves(), path}
 	}
@@ -161,7 +155,7 @@ func (in Inclusion) Root() ([32]byte, error) {
 		return [32]byte{}, fmt.Errorf("no seal has a leaf %d of %d", in.Index, in.Leaves)
 	}
 	leaf := hashLeaf(in.Holder, in.Digests)
-	root, err := proof.RootFromInclusionProof(rfc6962.DefaultHasher, uint64(in.Index), uint64(in.Leaves), leaf, in.Path)
+	root, err := proof.RootFromInclusionProof(rfc6962.DefaultHasher, uint64(in.Index), uint64(in.Leaves), leaf[:], in.Path)
 	if err != nil {
 		return [32]byte{}, err
 	}

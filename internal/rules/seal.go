@@ -52,8 +52,16 @@ func ReadSeal(body []byte) (Seal, error) {
 		return Seal{}, fmt.Errorf("a seal has from 1 to %d roots, which %d bytes are not", MaxSealBatches, len(body))
 	}
 	s := Seal{Body: body, Patient: patient}
-	s.Root = hashTree(s.Batches(), nil)
+	s.Root = s.hash(nil)
 	return s, nil
+}
+
+func (s Seal) hash(paths [][][]byte) [32]byte {
+	roots := make([][32]byte, 0, 4)
+	for root := range slices.Chunk(s.Body, sha256.Size) {
+		roots = append(roots, [32]byte(root))
+	}
+	return hashTree(roots, paths)
 }
 
 // Batches returns their roots.
@@ -64,7 +72,9 @@ func (s Seal) Batches() [][]byte { return slices.Collect(slices.Chunk(s.Body, sh
 // A tree of trees has no one number of leaves. But an index and a number of leaves say only on which side each hash of
 // a path goes. So it gives those of the full tree in which the path takes the same turns.
 func (s Seal) Extend(byBatch [][]Inclusion) (extended []Inclusion) {
-	for i, above := range treePaths(s.Batches()) {
+	paths := make([][][]byte, len(s.Body)/sha256.Size)
+	s.hash(paths)
+	for i, above := range paths {
 		for _, in := range byBatch[i] {
 			in.Index = turns(in.Index, in.Leaves, len(in.Path)) | turns(i, len(byBatch), len(above))<<len(in.Path)
 			in.Path = slices.Concat(in.Path, above)

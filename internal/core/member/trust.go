@@ -12,50 +12,85 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/core/store"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// distrusted is the credit of a lane that has brought a forgery. That lasts as long as the member, so each gets only a few past it.
-const distrusted = -1
-
-// lane tells apart those who send by one link. An honest carrier passes on a few of a liar's forgeries, and must not lose all trust by that.
-// Until it has brought one, all that it carries is one lane.
-func (m *Member) lane(from flow.Sender, came wire.Message) flow.Sender {
-	const own, allCarried = -1, -2
-	if !came.Routed {
-		from.Seat = own
-	} else if m.credit[flow.Sender{Link: from.Link, Seat: allCarried}] != distrusted {
-		from.Seat = allCarried
-	}
-	return from
+// trust is what a member thinks of one link. An honest carrier passes on a few of a liar's forgeries, and must not
+// lose all trust by that. So from the first, what it carries is told apart by lane: the seat where it began.
+type trust struct {
+	own, carried credit
+	lanes        [62]credit
 }
+
+// A credit is how many true reports a lane began with, or distrusted. That lasts as long as the member, so each gets only a few forgeries past it.
+type credit int8
+
+const distrusted credit = -1
+
+func (m *Member) trustIn(link roster.ID) *trust {
+	if m.trust[link] == nil {
+		m.trust[link] = &trust{}
+	}
+	return m.trust[link]
+}
+
+const ownLane = -1
+
+func (m *Member) lane(link roster.ID, came wire.Message) int {
+	if !came.Routed {
+		return ownLane
+	}
+	return m.seat.Router.Lane(link, came)
+}
+
+func (t *trust) of(lane int) *credit {
+	switch {
+	case lane == ownLane:
+		return &t.own
+	case t.carried != distrusted:
+		return &t.carried
+	}
+	return &t.lanes[lane%len(t.lanes)]
+}
+
+var allTrusted = slices.Repeat([]bool{true}, rules.MaxBatchReports)
 
 // Trust returns which of a message's reports need not be verified, or nil if all must be.
 func (m *Member) Trust(from flow.Sender, came wire.Message, reports []evidence.Report) (trusted []bool) {
-	lane, carried := m.lane(from, came), came.Routed && came.To != m.seat.Self
-	switch credit := m.credit[lane]; {
-	case credit == distrusted, came.Detoured, !carried && !m.calm(came.Epoch):
+	carried, n := came.Routed && came.To != m.seat.Self, len(reports)
+	switch c := m.trustIn(from.Link).of(m.lane(from.Link, came)); {
+	case *c == distrusted, came.Detoured, !carried && !m.calm(came.Epoch):
 		return nil
-	case credit < params.TrustAfter:
-		m.credit[lane] = int8(min(params.TrustAfter, int(credit)+len(reports)))
+	case *c < params.TrustAfter:
+		*c += credit(min(params.TrustAfter, n))
 		return nil
+	case m.untilSpot >= n && n < params.AlwaysSpotted && came.Kind != wire.Batch:
+		m.untilSpot -= n
+		return allTrusted[:n]
+	case m.untilSpot >= n:
+		m.untilSpot = m.random.IntN(n)
 	}
-	trusted = make([]bool, len(reports))
-	for i := range trusted {
-		trusted[i] = m.random.IntN(params.SpotOdds) != 0
+	for trusted = slices.Clone(allTrusted[:n]); m.untilSpot < n; m.untilSpot += 1 + int(params.SpotOdds*m.random.ExpFloat64()) {
+		trusted[m.untilSpot] = false
 	}
-	if (came.Kind == wire.Batch || len(reports) >= params.AlwaysSpotted) && !slices.Contains(trusted, false) {
-		trusted[m.random.IntN(len(reports))] = false
-	}
+	m.untilSpot -= n
 	return trusted
 }
 
 // Distrust is for a message that had a false report.
 func (m *Member) Distrust(from flow.Sender, came wire.Message) {
-	m.credit[m.lane(from, came)] = distrusted
-	m.credit[m.lane(from, came)] = distrusted // The first may have split its link into lanes.
+	m.distrust(from.Link, m.lane(from.Link, came))
+}
+
+func (m *Member) distrust(link roster.ID, lane int) {
+	t := m.trustIn(link)
+	if lane != ownLane {
+		t.carried = distrusted
+	}
+	*t.of(lane) = distrusted
 }
 
 // calm says whether an epoch has no more than real mail makes, so that its reports may be taken on trust.

@@ -270,7 +270,7 @@ func (m *Member) withoutForgeries(epoch uint64, arrivals []arrival) []arrival {
 	left := m.verified(h)
 	return slices.DeleteFunc(arrivals, func(a arrival) bool {
 		if len(left) == 0 || !left[0].Equal(a.report) {
-			m.Distrust(a.from, wire.Message{Routed: true})
+			m.distrust(a.from.Link, a.from.Seat)
 			return true
 		}
 		left = left[1:]

@@ -22,12 +22,13 @@ type filing struct {
 
 // unchecked has the filings that wait for their signatures to be checked. A check of many costs little more than one of a few.
 type unchecked struct {
-	// Those that are trusted are checked apart, as one forgery has all in its check verified singly.
-	trusted, others []filing
-	work            params.Work
-	checks          flow.Bucket
+	// One forgery has all in its check verified singly. So the trusted wait apart, and so do others' first tries.
+	waiting [3][]filing
+	work    params.Work
+	checks  flow.Bucket
 	// due says that one of them should wait no longer than this tick.
 	due, hasBatch bool
+	reports       [params.AlwaysSpotted]evidence.Report // lent to each filing that need not wait
 }
 
 func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) {
@@ -37,10 +38,12 @@ func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) 
 		return 0, honest
 	}
 	var err error
-	if f.Reports, err = evidence.Unpack(in.Body); err == nil && in.Kind == wire.Batch {
-		f.batch, err = rules.NewBatch(f.Reports)
+	if in.Kind != wire.Batch {
+		f.Reports, err = evidence.AppendUnpacked(t.unchecked.reports[:0], in.Body)
+	} else if f.batch, err = rules.ReadBatch(in.Body); err == nil {
+		f.Reports = f.batch.Reports
 	}
-	if err != nil || len(f.Reports) > rules.MaxBatchReports {
+	if err != nil || len(f.Reports) == 0 || len(f.Reports) > rules.MaxBatchReports {
 		return 0, false
 	}
 	work, affords := params.MessageWork*params.Work(len(f.Reports)), true
@@ -82,16 +85,17 @@ func (t *term) filedAt(in incoming) (committee int, honest bool) {
 }
 
 func (p *Peer) awaitCheck(t *term, f filing, work params.Work) {
-	if f.in.Routed { // Its body may be lent.
+	if f.batch == nil { // Its body and reports may be lent.
 		f.in.Body = bytes.Clone(f.in.Body)
 		f.Reports, _ = evidence.Unpack(f.in.Body)
 	}
-	u := &t.unchecked
-	if f.Trusted != nil {
-		u.trusted = append(u.trusted, f)
-	} else {
-		u.others = append(u.others, f)
+	u, apart := &t.unchecked, 0
+	if f.Trusted == nil && f.in.Kind == wire.Reports {
+		apart = 1
+	} else if f.Trusted == nil {
+		apart = 2
 	}
+	u.waiting[apart] = append(u.waiting[apart], f)
 	switch u.due = u.due || f.fetched; {
 	case f.in.Kind != wire.Reports && f.in.Kind != wire.Retries:
 	case f.Trusted == nil: // With one hop, a lane that has brought a forgery has no honest way. With more it is shared.
@@ -106,7 +110,7 @@ func (p *Peer) awaitCheck(t *term, f filing, work params.Work) {
 
 // tickFilings checks what waits, unless checks have lately been many and nothing needs this one.
 func (p *Peer) tickFilings(t *term) {
-	if u := &t.unchecked; len(u.trusted)+len(u.others) > 0 && (u.due || u.checks.Tokens(p.now.Mono) >= 1 || t.member.AwaitsBatches(p.now)) {
+	if u := &t.unchecked; u.work > 0 && (u.due || u.checks.Tokens(p.now.Mono) >= 1 || t.member.AwaitsBatches(p.now)) {
 		u.checks.Take(p.now.Mono)
 		p.checkFilings(t)
 	}
@@ -114,7 +118,7 @@ func (p *Peer) tickFilings(t *term) {
 
 func (p *Peer) checkFilings(t *term) {
 	u := &t.unchecked
-	for _, waiting := range [][]filing{u.trusted, u.others} {
+	for apart, waiting := range u.waiting {
 		filings := make([]rules.Filing, len(waiting))
 		for i := range waiting {
 			filings[i] = waiting[i].Filing
@@ -124,9 +128,9 @@ func (p *Peer) checkFilings(t *term) {
 				p.ban(f.in.offence())
 			}
 		}
-		clear(waiting)
+		u.waiting[apart] = slices.Delete(waiting, 0, len(waiting))
 	}
-	*u = unchecked{trusted: u.trusted[:0], others: u.others[:0], checks: u.checks}
+	u.work, u.due, u.hasBatch = 0, false, false
 }
 
 // endFiling stores a filing or carries it on. A forgery shows a liar to be somewhere on its way.
