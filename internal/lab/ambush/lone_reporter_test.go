@@ -42,6 +42,7 @@ func loneReporter(w *rulestest.Network, perSecond int, span time.Duration, flapp
 		for ; items < int(at.Seconds()*float64(perSecond)); items++ {
 			r.TakeOwn(w.ReportAt(rulestest.Item(items), holder, now.Wall))
 		}
+		r.CheckReceipts(now)
 		for _, m := range slices.Clone(r.Tick(now, func(m wire.Message) bool { return heard(seat.Router.Next(m, heard)) })) {
 			end, _ := w.Layout.Place(m.To)
 			if scene.Checks.Has(m) && !m.Detoured {
@@ -58,7 +59,7 @@ func loneReporter(w *rulestest.Network, perSecond int, span time.Duration, flapp
 					}
 					b := rulestest.Must(rules.NewBatch(batched))
 					receipt := w.Receipts(b, m.Epoch, end.Committee, w.Layout.Majority(end.Committee))[0]
-					r.TakeReceipt(rulestest.Must(w.VerifyReceipt(receipt)))
+					r.TakeReceipt(now, receipt, nil)
 				}
 			}
 		}
@@ -102,13 +103,14 @@ func unnamedByRounds(perSecond int) (unnamed, all int) {
 			r.TakeOwn(report)
 			lacked[rules.SumTerm(report)] = true
 		}
+		r.CheckReceipts(now)
 		for _, m := range slices.Clone(r.Tick(now, func(wire.Message) bool { return true })) {
 			end, _ := w.Layout.Place(m.To)
 			lies := slices.ContainsFunc(route.Way(nil, w.Layout, m), func(id roster.ID) bool { return id%3 == 1 })
 			switch _, isSums := rules.ReadSums(m.Body); {
 			case scene.FirstTries.Has(m) && m.Path == seat.Router.Place.Seat:
 				b := rulestest.Must(rules.NewBatch(reportsOnPath(m)))
-				r.TakeReceipt(rulestest.Must(w.VerifyReceipt(w.Receipts(b, m.Epoch, end.Committee, w.Layout.Majority(end.Committee))[0])))
+				r.TakeReceipt(now, w.Receipts(b, m.Epoch, end.Committee, w.Layout.Majority(end.Committee))[0], nil)
 			case !scene.Checks.Has(m) || !lies && now.Epoch == 1:
 			case isSums:
 				r.TakeMissing(gaps(m, rules.Missing{Ages: rules.AllAges}))
