@@ -79,13 +79,14 @@ func (m *Member) ledgerOf(epoch uint64) (l ledger, open bool) {
 	return nil, true
 }
 
-// TakeProbe returns the answer to a probe if anything is amiss, and its work.
+// TakeProbe returns the answer to a probe if anything is amiss, and its work. While mates are filling an empty disk,
+// every sum differs. To say so would have each holder send all its reports again, and the member batch them again.
 func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message, work params.Work) {
 	const added = 1024 // terms, in the time of one message
 	var missing rules.Missing
 	if theirs, ok := rules.ReadSums(probe.Body); ok {
 		for age, sum := range theirs.ByAge {
-			if l, open := m.ledgerOf(probe.Epoch - uint64(age)); open && theirs.Ages.Has(age) {
+			if l, open := m.ledgerOf(probe.Epoch - uint64(age)); open && theirs.Ages.Has(age) && !m.refilling {
 				own := l[accountOf(probe.Origin, 0)].places
 				if work += params.MessageWork * params.Work(len(own)/added); theirs.Salt.Sum(own...) != sum {
 					missing.Ages |= 1 << age

@@ -89,3 +89,20 @@ func (w *world) strand() (item evidence.Item, holder roster.ID, liars []roster.I
 	w.LiftAll()
 	return w.claimAt(home), holder, liars, carriers[0]
 }
+
+// A member comes back with an empty disk, and its mates' batches take two rounds to come.
+func TestHoldersDoNotRefillAMemberWhoseMatesAreDoingSo(t *testing.T) {
+	w := newTown(t, 64, 20*time.Second)
+	member, holders := w.Layout.At(0, 0), w.others(8, w.Layout.Members(0))
+	for _, holder := range holders {
+		w.save(w.claimAt(0), holder)
+	}
+	w.run(6 * time.Second)
+	w.Delay(8*time.Second, scene.Batches, scene.To(member))
+	w.Watch(scene.Checks, scene.Arriving, scene.To(member))
+	copies := w.Watch(scene.Copies, scene.Arriving, scene.To(member)).MayBeIdle()
+	w.wipe(member)
+	if w.awaitTallied(member, len(holders), 10*time.Second); copies.Count > 0 {
+		t.Errorf("it was sent %d copies", copies.Count)
+	}
+}
