@@ -69,3 +69,20 @@ func TestATwinRecountsOnlyWhatItsHomeHasNot(t *testing.T) {
 		})
 	}
 }
+
+// One member has a path to the jury, and none of the first ranks is at its end.
+func TestARecountThatOnlyLateRanksAreSentIsListed(t *testing.T) {
+	w := newTown(t, 60, 20*time.Second)
+	item := w.item(evidence.Stamp)
+	last := w.jury.Jurors[len(w.jury.Jurors)-1]
+	w.Drop(scene.Recounts|scene.ProofOffers, scene.If(func(_, _ roster.ID, m wire.Message) bool { return m.Routed && m.To != last }))
+	for slices.ContainsFunc(w.firstCommittees(item, 2), func(id roster.ID) bool { return id == last }) {
+		item = w.item(evidence.Stamp)
+	}
+	keepers := w.firstCommittees(item, 2) // They are jurors too, and have their own proofs.
+	w.deliver(item, w.Roster.IDs()[:8]...)
+	w.await("a listing", 2*time.Second, func() bool { return w.allCount(item, 4) })
+	w.Drop(scene.Announcements, scene.OfProofs, scene.From(keepers...))
+	w.Drop(scene.Proposals, scene.From(keepers...)).MayBeIdle()
+	w.await("the count", w.Genesis.Epoch+2*time.Second-w.elapsed, func() bool { return w.allCount(item, 8) })
+}
