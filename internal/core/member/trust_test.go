@@ -91,3 +91,25 @@ func TestTrustEndsWithAForgeryOrWithTightMemory(t *testing.T) {
 		t.Error("it trusts though memory is tight")
 	}
 }
+
+// The forgery escapes the spot checks, and is found as the member is about to batch it.
+func TestAForgeryEndsTrustInItsLaneAlone(t *testing.T) {
+	l := newLarder()
+	far := network.Layout.Members((roletest.Home + 1) % network.Layout.Committees())
+	carrier, liar, honest := flow.Sender{Link: far[0]}, far[1], far[2]
+	forged := rulestest.Forged(network.Report(l.fresh(1, 0)[0], liar, roletest.FirstEpoch))
+	came := wire.Message{Kind: wire.Reports, Period: network.Period(roletest.FirstEpoch)}
+	l.m.TakeReports(l.Now, carrier.Link, came.Along(0, liar, l.Seat.Self), unchecked(forged))
+	l.Now.Time = l.Now.Add(params.BatchEvery(rulestest.Epoch))
+	if slices.ContainsFunc(l.tickWith(0).Messages, func(m wire.Message) bool { return m.Kind == wire.Batch }) {
+		t.Error("it batched the forgery")
+	}
+	for _, origin := range far[1:3] {
+		trust := func() []bool {
+			return l.m.Trust(carrier, came.Along(0, origin, l.Seat.Self), make([]evidence.Report, params.TrustAfter))
+		}
+		if trust(); (trust() != nil) != (origin == honest) {
+			t.Errorf("peer %d lied, and peer %d is trusted: %v", liar, origin, origin != honest)
+		}
+	}
+}
