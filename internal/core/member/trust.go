@@ -62,7 +62,7 @@ var allTrusted = slices.Repeat([]bool{true}, rules.MaxBatchReports)
 func (m *Member) Trust(from flow.Sender, came wire.Message, reports []evidence.Report) (trusted []bool) {
 	carried, n := came.Routed && came.To != m.seat.Self, len(reports)
 	switch c := m.trustIn(from.Link).of(m.lane(from.Link, came)); {
-	case *c == distrusted, came.Detoured, !carried && !m.calm(came.Epoch):
+	case *c == distrusted, came.Detoured, !carried && !m.calm(came.Epoch), slices.ContainsFunc(reports, m.isStrangers):
 		return nil
 	case *c < params.TrustAfter:
 		*c += credit(min(params.TrustAfter, n))
@@ -79,6 +79,8 @@ func (m *Member) Trust(from flow.Sender, came wire.Message, reports []evidence.R
 	m.untilSpot -= n
 	return trusted
 }
+
+func (m *Member) isStrangers(r evidence.Report) bool { return r.Holder >= m.seat.Rules.Roster.NextID }
 
 // Distrust is for a message that had a false report.
 func (m *Member) Distrust(from flow.Sender, came wire.Message) {

@@ -63,8 +63,8 @@ func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) 
 	}
 	if f.Trusted == nil || slices.Contains(f.Trusted, false) {
 		p.awaitCheck(t, f, work)
-	} else if !p.endFiling(t, &f, t.rules.CheckForm(f.Filing)) {
-		return work, false
+	} else {
+		p.endFiling(t, &f, f.OnTrust())
 	}
 	if in.Routed && in.To != p.self {
 		work = max(work, sending(in.Message))
