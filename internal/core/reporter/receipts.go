@@ -14,17 +14,16 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// A stack is the receipts that wait to be checked together. That holds up no client and no retry, so a forgery in it gains no time.
+// A stack is the receipts that wait to be checked together. None does for a report that a client waits for, or that is late.
 type stack struct {
-	receipts   []rules.Receipt
-	blames     []func()
-	signatures int // and one more for each
-	// The oldest of their reports was sent at sentAt, and is to be sent again after wait.
-	sentAt time.Duration
-	wait   role.Wait
+	receipts []rules.Receipt
+	blames   []func()
+	// urgent says that a client has begun to wait for one.
 	urgent bool
 	// checks lets a peer with little mail check each receipt as it comes.
 	checks flow.Bucket
+	// A forgery in the stack puts off a retry, and has all checked twice. So after one, none is stacked until waryUntil.
+	waryUntil time.Duration
 }
 
 type unsyncedReceipt struct {
@@ -66,47 +65,57 @@ func (r *Reporter) TakeReceipt(now role.Moment, receipt rules.Receipt, blame fun
 	s := &r.stack
 	for a := range r.ends(receipt) {
 		if a.stacked { // Either this one is a repeat, or that one is false.
-			r.check(now)
+			r.checkStack(now)
 		}
 	}
 	if !r.awaits(now, receipt) {
 		return false
 	}
-	if len(s.receipts) == 0 {
-		s.sentAt = now.Mono
-	}
 	for a := range r.ends(receipt) {
-		if a.stacked, s.urgent = true, s.urgent || a.awaited || a.asked; a.sentAt <= s.sentAt {
-			s.sentAt, s.wait = a.sentAt, a.wait
+		if a.awaited || a.asked || now.Mono < s.waryUntil || len(receipt.Signatures) > r.seat.Rules.Layout.Paths() {
+			r.check(now, []rules.Receipt{receipt}, blame)
+			return true
 		}
 	}
-	s.receipts, s.blames, s.signatures = append(s.receipts, receipt), append(s.blames, blame), s.signatures+len(receipt.Signatures)+1
-	r.checkIfDue(now)
-	return true
-}
-
-func (r *Reporter) checkIfDue(now role.Moment) {
-	if s := &r.stack; len(s.receipts) > 0 && (s.urgent || s.signatures >= params.MaxStacked || s.checks.Take(now.Mono) || s.wait.Over(now)) {
-		r.check(now)
+	for a := range r.ends(receipt) {
+		a.stacked = true
 	}
+	s.receipts, s.blames = append(s.receipts, receipt), append(s.blames, blame)
+	if len(s.receipts)*r.seat.Rules.Layout.Majority(0) >= params.MaxStacked || s.checks.Take(now.Mono) {
+		r.checkStack(now)
+	}
+	return true
 }
 
 // CheckReceipts comes before each Tick. It returns when the last report was sent that has had a receipt since the call before.
 func (r *Reporter) CheckReceipts(now role.Moment) (sentAt time.Duration) {
-	r.checkIfDue(now)
+	if s := &r.stack; len(s.receipts) > 0 && (s.urgent || s.checks.Take(now.Mono)) {
+		r.checkStack(now)
+	}
 	sentAt, r.savedUpTo = r.savedUpTo, 0
 	return sentAt
 }
 
-// check empties the stack, and logs its true receipts.
-func (r *Reporter) check(now role.Moment) {
+func (r *Reporter) checkStack(now role.Moment) {
 	s := &r.stack
-	verified, err := r.seat.Rules.VerifyReceipts(s.receipts...)
-	for i := 0; err != nil && i < len(s.receipts); i++ {
-		if one, err := r.seat.Rules.VerifyReceipt(s.receipts[i]); err == nil {
-			verified = append(verified, one)
-		} else {
-			s.blames[i]()
+	r.check(now, s.receipts, s.blames...)
+	for _, unused := range s.receipts {
+		for a := range r.ends(unused) {
+			a.stacked = false
+		}
+	}
+	s.receipts, s.blames, s.urgent = nil, nil, false
+}
+
+// check logs the true ones of some receipts.
+func (r *Reporter) check(now role.Moment, receipts []rules.Receipt, blames ...func()) {
+	verified, err := r.seat.Rules.VerifyReceipts(receipts...)
+	if err != nil && len(receipts) == 1 {
+		blames[0]()
+		r.stack.waryUntil = now.Mono + params.Ban
+	} else if err != nil {
+		for i := range receipts {
+			r.check(now, receipts[i:i+1], blames[i])
 		}
 	}
 	for _, v := range verified {
@@ -117,7 +126,6 @@ func (r *Reporter) check(now role.Moment) {
 			}
 		}
 	}
-	*s = stack{checks: s.checks}
 }
 
 func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
