@@ -136,7 +136,7 @@ func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
 	for a, choice := range r.ends(receipt) {
 		a.end()
 		a.widen(0, max(rules.Keepers, choice+1)) // This is news after a restart.
-		if a.awaited || a.asked {
+		if a.awaited {
 			r.disk.Await()
 		}
 		a.signers, r.savedUpTo = signers, max(r.savedUpTo, a.sentAt)
