@@ -152,6 +152,28 @@ func TestEachThingIsFetchedOnce(t *testing.T) {
 	})
 }
 
+func TestAPartnerIsToldOnlyOfWhatItHasNotAnnounced(t *testing.T) {
+	forEachTopic(t, func(t *testing.T, topic gossip.Topic) {
+		m, shared, own := newMesh(topic, 3), thing(0), thing(3)
+		m.link(0, 1, true)
+		m.link(0, 2, true)
+		m.run(params.Lag)
+		n := m.nodes[0]
+		n.add(shared)
+		n.add(own)
+		n.Handle(m.now, 1, gossip.Names(wire.Announce, topic, shared.Period, []gossip.ID{nameOf(shared)}))
+		told := map[roster.ID][]gossip.ID{}
+		for _, out := range n.Tick(m.now+params.Heartbeat, roundTrip) {
+			if out.Kind == wire.Announce {
+				told[out.To] = append(told[out.To], gossip.IDs(out)...)
+			}
+		}
+		if !slices.Equal(told[1], []gossip.ID{nameOf(own)}) || len(told[2]) != 2 {
+			t.Errorf("it announces %x", told)
+		}
+	})
+}
+
 func TestNeverLevelWhileLackingWhatThePartnerHadAtFirst(t *testing.T) {
 	forEachTopic(t, func(t *testing.T, topic gossip.Topic) {
 		for _, withholds := range []bool{false, true} {
