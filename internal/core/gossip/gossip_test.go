@@ -217,6 +217,24 @@ func TestLiarsThatOfferAndDoNotServeCostOneTimeoutEach(t *testing.T) {
 	})
 }
 
+// Node 1 serves every other update, and always announces first.
+func TestALiarThatServesSomeUpdatesDelaysOnlyOne(t *testing.T) {
+	m := newMesh(gossip.Updates, 3)
+	for n := range 10 {
+		u := thing(3 * n)
+		m.nodes[1].withholds = n%2 == 0
+		for from := roster.ID(1); from <= roster.ID(2-n%2); from++ {
+			m.nodes[from].add(u)
+			m.send(from, []wire.Message{gossip.Names(wire.Announce, gossip.Updates, u.Period, []gossip.ID{nameOf(u)}).For(0)})
+			m.run(params.Tick)
+		}
+		if m.run(roundTrip); n > 0 && n%2 == 0 && !m.nodes[0].Has(u.Period, nameOf(u)) {
+			t.Errorf("update %d waits for the liar", n)
+		}
+		m.run(time.Second)
+	}
+}
+
 func TestWhatTheDiskDamagesIsFetchedAgain(t *testing.T) {
 	forEachTopic(t, func(t *testing.T, topic gossip.Topic) {
 		m, lost := newMesh(topic, 2), thing(1)
