@@ -38,6 +38,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [pace](pace.md) | holders send no faster than their neighbours can afford |
 | [strain](strain.md) | one measure and one law set the pace |
 | [wheel](wheel.md) | reports and shares wait for their seats' slots, and so share frames |
+| [certificates together](certificates-together.md) | pulses, heads and recounts share the next listing's check, sync and frames |
 | [signatures](signatures.md), [bls](bls.md) | which kind of signature is used where, and what each costs |
 | [probes](probes.md), [detours](detours.md) | a receipt that only liars signed; and when they are on every path too |
 | [seals](seals.md) | one member batches a report, and any can give its receipt |

@@ -76,6 +76,6 @@ These were not built. Their gains are arithmetic, in percent of a core.
 | | gain | why not |
 |---|--:|---|
 | A head is the pulse of each jury whose majority signed it | 0.1 | A juror that is stuck needs a third sort of vote, or it stops heads. This is the next to try |
-| Hold a pulse, a head or a recount, and check it with the next update | 0.02 idle, 0.1 loaded | Mates announce it meanwhile, so it is fetched again; and a late pulse calls the stand-by |
+| Hold a pulse, a head or a recount, and check it with the next update | 0.02 idle, 0.1 loaded | Mates announce it meanwhile, so it is fetched again; and a late pulse calls the stand-by. It was [built later](certificates-together.md) |
 | Check nothing that a later head covers | 0 | A witness must have checked what it votes for, and everyone is one. It is done [in catching up](bugs/a-long-list-took-over-ten-seconds-to-fetch.md) |
 | A head every 3 s | 0.04 | Juries pause 4.5 s after the last, which would leave time for only a few ranks |
