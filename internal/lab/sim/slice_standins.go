@@ -18,7 +18,7 @@ import (
 )
 
 // standIns is a model of all the peers that do not run. They keep up their links to those that do, carry
-// messages along paths, and spread updates. As holders and provers they are in slice_load.go, and as witnesses in slice_heads.go.
+// messages along paths, and spread updates. As holders they are in slice_holders.go, as provers in slice_load.go, and as witnesses in slice_heads.go.
 //
 // Those that lie drop all updates, and whatever concerns a buried item.
 type standIns struct {
