@@ -91,19 +91,17 @@ func (p *Peer) leaveUnread(from roster.ID) error {
 // copyOf takes a body out of its frame. One that no role keeps is lent until the end of the tick, and needs no memory of its own.
 func (p *Peer) copyOf(m *wire.Message) []byte {
 	at := len(p.passing)
-	if !p.lends(m) || len(m.Body) > cap(p.passing)-at {
+	if !isLent(m) || len(m.Body) > cap(p.passing)-at {
 		return bytes.Clone(m.Body)
 	}
 	p.passing = append(p.passing, m.Body...)
 	return p.passing[at:len(p.passing):len(p.passing)]
 }
 
-func (p *Peer) lends(m *wire.Message) bool {
+func isLent(m *wire.Message) bool {
 	switch m.Kind {
-	case wire.Probe, wire.Announce:
+	case wire.Reports, wire.Retries, wire.Copies, wire.Probe, wire.Announce:
 		return true
-	case wire.Reports, wire.Retries, wire.Copies:
-		return m.Routed && m.To != p.self
 	}
 	return false
 }
@@ -119,7 +117,7 @@ func carriedAsItIs(kind wire.Kind) bool {
 func (p *Peer) openInbox() {
 	p.inbox, p.passing = flow.NewScheduler[incoming](), make([]byte, 0, 32<<10)
 	p.inbox.Waits = func(in *incoming) {
-		if p.lends(&in.Message) {
+		if isLent(&in.Message) {
 			in.Body = bytes.Clone(in.Body)
 		}
 	}
