@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/client"
-	"tallyfold.org/tallyfold/internal/chime"
 	"tallyfold.org/tallyfold/internal/core/list"
 	"tallyfold.org/tallyfold/internal/node/answer"
 )
@@ -19,7 +18,7 @@ import (
 const maxWaitChanges = time.Minute
 
 // lookAgainEvery is for what nothing announces: a clearing, and a node that turns stale while its ticks hang.
-const lookAgainEvery = 400 * time.Millisecond
+const lookAgainEvery = 500 * time.Millisecond
 
 func (s *server) changes(r *http.Request) (any, error) {
 	query := r.URL.Query()
@@ -28,19 +27,16 @@ func (s *server) changes(r *http.Request) (any, error) {
 		return nil, err
 	}
 	cursor := query.Get("cursor")
-	timeout := time.NewTimer(wait)
-	defer timeout.Stop()
-	for {
+	for until := time.Now().Add(wait); ; {
 		changed := s.node.Changed() // Taken first, so that no change slips between.
-		if changes, news := s.changesSince(cursor); news {
+		changes, news := s.changesSince(cursor)
+		left := time.Until(until)
+		if news || left <= 0 {
 			return changes, nil
 		}
 		select {
 		case <-changed:
-		case <-chime.Next(lookAgainEvery):
-		case <-timeout.C:
-			changes, _ := s.changesSince(cursor)
-			return changes, nil
+		case <-time.After(min(left, lookAgainEvery)):
 		case <-r.Context().Done():
 			return nil, context.Cause(r.Context())
 		}

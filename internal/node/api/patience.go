@@ -41,10 +41,22 @@ func BaseContext(serving context.Context) context.Context {
 	return context.WithValue(serving, servingKey{}, serving)
 }
 
-// call runs a route's handler. One that may wait has a goroutine of its own, since neither a lock nor a system call can be
-// cancelled. If that is left behind it keeps its place among the calls, but not its connection.
+// A detached context has a request's values, and ends only with the server.
+type detached struct {
+	context.Context
+	values context.Context
+}
+
+func (d detached) Value(key any) any {
+	if value := d.Context.Value(key); value != nil { // The cause of its end is among these.
+		return value
+	}
+	return d.values.Value(key)
+}
+
+// call runs a route's handler.
 func (s *server) call(rt route, r *http.Request) (any, error) {
-	if rt.instant {
+	if rt.instant && rt.waits == 0 {
 		defer s.calls.instant.Add(-1)
 		if s.calls.instant.Add(1) > maxRequests {
 			return nil, peer.ErrOverloaded
@@ -57,11 +69,18 @@ func (s *server) call(rt route, r *http.Request) (any, error) {
 	}
 	// A request's own context ends when its client shuts the sending side, though it may still be reading.
 	if serving, ok := r.Context().Value(servingKey{}).(context.Context); ok && !s.calls.crowded() {
-		ctx, cancel := context.WithCancelCause(context.WithoutCancel(r.Context()))
-		defer cancel(nil)
-		defer context.AfterFunc(serving, func() { cancel(context.Cause(serving)) })()
-		r = r.WithContext(ctx)
+		r = r.WithContext(detached{serving, r.Context()})
 	}
+	if rt.instant {
+		defer s.calls.waiting.Add(-1)
+		return rt.handle(s, r)
+	}
+	return s.callAside(rt, r)
+}
+
+// callAside gives a handler a goroutine of its own, since neither a lock nor a system call can be cancelled.
+// If that is left behind it keeps its place among the calls, but not its connection.
+func (s *server) callAside(rt route, r *http.Request) (any, error) {
 	var body any
 	var err error
 	ended := make(chan string, 1) // with its panic, if it has one

@@ -24,13 +24,21 @@ func tooLarge(limit int64) error {
 	return refuse(http.StatusRequestEntityTooLarge, "the body is over %d bytes", limit)
 }
 
-func readJSON(r *http.Request, into any) error {
+func readBody(r *http.Request) ([]byte, error) {
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxJSONBytes+1))
 	if err != nil {
-		return malformed("reading the body: %v", err)
+		return nil, malformed("reading the body: %v", err)
 	}
 	if len(body) > maxJSONBytes {
-		return tooLarge(maxJSONBytes)
+		return nil, tooLarge(maxJSONBytes)
+	}
+	return body, nil
+}
+
+func readJSON(r *http.Request, into any) error {
+	body, err := readBody(r)
+	if err != nil {
+		return err
 	}
 	return decodeJSON(body, "the body", into)
 }

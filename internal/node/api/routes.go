@@ -114,7 +114,7 @@ func routes() []route {
 		},
 		answer: client.Matches{},
 	}, {
-		method: http.MethodGet, path: "/v1/changes", handle: (*server).changes, waits: maxWaitChanges,
+		method: http.MethodGet, path: "/v1/changes", handle: (*server).changes, instant: true, waits: maxWaitChanges,
 		id: "changes", summary: "Follow the popular list",
 		description: "Answers as soon as the list, the epoch or staleness has changed since the cursor, or else after wait. " +
 			"With no cursor, too old a one or another process's, the answer is a reset.",
