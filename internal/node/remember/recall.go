@@ -49,12 +49,15 @@ func (s *Store) latest(hash uint64, now time.Time) (at uint32, whole bool) {
 	if files == 0 || s.overdue.Load() > 0 {
 		return pending, files == 0 && !unlisted
 	}
+	if filed, err := s.find(hash, now, (*generation).readCached); err == nil {
+		return max(pending, filed), !unlisted
+	}
 	var settled atomic.Bool // by the search's end, or by giving up on it
 	var filed uint32
 	var err error
 	done := make(chan struct{})
 	go func() {
-		if filed, err = s.find(hash, now); settled.Swap(true) {
+		if filed, err = s.find(hash, now, (*generation).read); settled.Swap(true) {
 			s.overdue.Add(-1)
 		}
 		close(done)
@@ -73,7 +76,7 @@ func (s *Store) latest(hash uint64, now time.Time) (at uint32, whole bool) {
 }
 
 // find reads the files, and does so again if a flush has replaced one meanwhile.
-func (s *Store) find(hash uint64, now time.Time) (at uint32, err error) {
+func (s *Store) find(hash uint64, now time.Time, read blockReader) (at uint32, err error) {
 	for tries := 0; tries == 0 || tries < 3 && errors.Is(err, os.ErrClosed); tries++ {
 		s.mu.RLock()
 		generations, closed := s.generations, s.closed
@@ -85,7 +88,7 @@ func (s *Store) find(hash uint64, now time.Time) (at uint32, err error) {
 			if g.file == nil && !g.written.IsZero() && now.Sub(g.written) > MaxAge || g.file != nil && now.Sub(time.Unix(int64(g.newest), 0)) > MaxAge {
 				continue // Or one bad sector would leave every lookup in doubt for good.
 			}
-			noted, failure := g.find(hash)
+			noted, failure := g.find(hash, read)
 			at, err = max(at, noted), errors.Join(err, failure)
 		}
 	}

@@ -86,6 +86,13 @@ func (d osFS) SyncDir() error {
 
 type osFile struct{ *os.File }
 
+func (f osFile) ReadAt(into []byte, offset int64) (int, error) {
+	if disk.ReadCached(f.File, into, offset) {
+		return len(into), nil
+	}
+	return f.File.ReadAt(into, offset)
+}
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
