@@ -68,6 +68,16 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { keepSaving(ctx, func() error { return stock.Save(stockFile) }, n.log) })
 }
 
+// savePast first waits for a random time. An epoch expires everywhere at once, and so would nodes that share a disk all write their files.
+func (n *node) savePast(ctx context.Context) bool {
+	select {
+	case <-time.After(rand.N(n.home.Genesis.Epoch / 2)):
+		return n.local.Past.Save(ctx)
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // drawMembers is [remember.Network.Draw]. It draws from the roster in force, since newcomers answer nobody before their time.
 func (n *node) drawMembers() (members []remember.Ask, peers int) {
 	standing, now := n.driver.Standing()
