@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"runtime"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/node/access"
@@ -51,6 +52,7 @@ func serve(ctx context.Context, clients net.Listener, gate access.Gate, handler 
 }
 
 func withProfiles(api http.Handler) http.Handler {
+	runtime.MemProfileRate = 512 << 10
 	mux := http.NewServeMux()
 	mux.Handle("/", api)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)

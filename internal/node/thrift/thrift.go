@@ -29,6 +29,7 @@ const (
 
 // Start lasts for as long as the process.
 func Start() {
+	runtime.MemProfileRate = 0 // A node that serves profiles turns it on again.
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryBytes)
 	}
