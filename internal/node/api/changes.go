@@ -18,7 +18,7 @@ import (
 const maxWaitChanges = time.Minute
 
 // lookAgainEvery is for what nothing announces: a clearing, and a node that turns stale while its ticks hang.
-const lookAgainEvery = 500 * time.Millisecond
+const lookAgainEvery = 400 * time.Millisecond
 
 func (s *server) changes(r *http.Request) (any, error) {
 	query := r.URL.Query()
