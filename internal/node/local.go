@@ -71,7 +71,7 @@ func (n *node) startLocal(ctx context.Context, running *sync.WaitGroup) {
 // savePast first waits for a random time. An epoch expires everywhere at once, and so would nodes that share a disk all write their files.
 func (n *node) savePast(ctx context.Context) bool {
 	select {
-	case <-time.After(rand.N(n.home.Genesis.Epoch / 2)):
+	case <-time.After(rand.N(min(n.home.Genesis.Epoch/2, 10*time.Second))):
 		return n.local.Past.Save(ctx)
 	case <-ctx.Done():
 		return false
