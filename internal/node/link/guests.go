@@ -23,7 +23,7 @@ import (
 // they send, they can slow only each other.
 const (
 	// pieceBytes is how much a guest is charged for at a time.
-	pieceBytes = 4 << 10
+	pieceBytes       = 4 << 10
 	followerGreeting = "tlyF"
 	filesGreeting    = "tlyG"
 	contactsGreeting = "tlyC"
