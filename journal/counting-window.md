@@ -54,6 +54,8 @@ Without a window, the summaries of `siege`, `churn`, `partition` and `rosters` w
 - **A hook for each stored report** seemed simplest. But the two copies are in two files, and a crash between their syncs would leave a report that the member signs for and the window lacks. So the keeper reads the member's reports by a cursor, and reads them all again after a start.
 - **Half of all partners** seemed enough to catch up under a new version. Among 400 peers a committee is that half by itself, and may have no old keeper. A test showed it, and a third of the others must now answer too.
 - **256 bytes a report** was too few: a full store took 779 MiB and said 750.
+- **Remembering the version under which a report was verified** made two versions undo each other's work at every question. `TestNetworkOutlivesItsFounders` asks 20 a second, and failed twice on a busy machine with late recounts around its roster changes. A record now remembers the key, and the test passed.
+- **Sums that left the evidence out,** so that liars could not make mates differ, also hid a claim that its holder had signed anew under a new key. Liars can make mates differ anyway.
 - **Shed reports first left gaps on their shelves,** to keep cursors valid. With a version an hour the gaps would outweigh the reports. Shelves are now closed up, and partners compare again.
 
 ## Open

@@ -4,6 +4,7 @@ package rules
 
 import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
 
@@ -21,6 +22,12 @@ func (v *Version) outlivesKey(s Signing, countedIn uint64) bool {
 	}
 	_, former := v.Roster.FormerKeyIn(s.Holder, s.Dated)
 	return former
+}
+
+// SignerOf returns the key that must have signed a report, and whether the report is otherwise true.
+func (v *Version) SignerOf(r evidence.Report) (sig.PublicKey, bool) {
+	key, err := v.signer(r)
+	return key, err == nil
 }
 
 // Truths says of each report, whatever its date and committee, whether it is true.

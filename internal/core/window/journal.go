@@ -3,8 +3,6 @@ package window
 // The log has a file for each epoch, and drops the old ones. So a segment goes in the file of the last epoch in which it counts.
 
 import (
-	"encoding/binary"
-
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -17,8 +15,8 @@ import (
 const (
 	askForm = iota
 	pageForm
-	keptForm  // a version, and reports that were true under it
-	shedForm  // the same, for reports that have been handed over
+	keptForm  // reports
+	shedForm  // reports that have been handed over
 	wholeForm // the peer has lost nothing
 	lostForm  // it may have
 )
@@ -45,13 +43,13 @@ func New(g *genesis.Genesis, disk *store.Disk, reach uint64) *Store {
 // Replay takes a wire.Window from the log.
 func (s *Store) Replay(m wire.Message) {
 	in := wire.NewReader(m.Body)
-	form, version := in.Byte(), in.Uint64()
+	form := in.Byte()
 	if form == wholeForm || form == lostForm {
 		s.whole, s.notedIn = form == wholeForm, m.Epoch
 	}
 	reports, _ := evidence.Unpack(in.Rest()) // The log has checked that these are the bytes that it was given.
 	for _, report := range reports {
-		r := s.recordOf(report, version)
+		r := s.recordOf(report, 0)
 		if form == shedForm {
 			s.remove(r)
 		} else if !s.has(r) {
@@ -67,7 +65,7 @@ func (s *Store) Replay(m wire.Message) {
 func (s *Store) Replayed(restored bool) {
 	if s.compact(); restored && s.whole {
 		s.whole = false
-		s.write(lostForm, s.notedIn, 0, nil)
+		s.write(lostForm, s.notedIn, nil)
 	}
 }
 
@@ -78,8 +76,8 @@ func (s *Store) MarkWhole() {
 	}
 }
 
-func (s *Store) write(form byte, file, version uint64, records []*record) bool {
-	body := binary.AppendUvarint([]byte{form}, version)
+func (s *Store) write(form byte, file uint64, records []*record) bool {
+	body := []byte{form}
 	for _, r := range records {
 		body = r.report().Pack(body)
 	}
@@ -88,10 +86,10 @@ func (s *Store) write(form byte, file, version uint64, records []*record) bool {
 }
 
 // log writes some of a shelf's records. Its file never goes back, so a start reads them in this order.
-func (s *Store) log(form byte, on *shelf, version uint64, records []*record) bool {
+func (s *Store) log(form byte, on *shelf, records []*record) bool {
 	g, _ := s.find(on.epoch)
 	on.file = max(on.file, g.last+s.reach)
-	return len(records) == 0 || s.write(form, on.file, version, records)
+	return len(records) == 0 || s.write(form, on.file, records)
 }
 
 // SetReach changes the window. A longer one has every report logged again, in a later file.
@@ -107,7 +105,7 @@ func (s *Store) SetReach(reach uint64) {
 // tend makes the epoch's note, and logs a tick's worth of what must be logged again.
 func (s *Store) tend() {
 	present := s.oldest + keptEpochs - 1 // whatever the clock says
-	if s.whole && s.notedIn < present && s.disk.Safe(s.wholeAt) && s.write(wholeForm, present, 0, nil) {
+	if s.whole && s.notedIn < present && s.disk.Safe(s.wholeAt) && s.write(wholeForm, present, nil) {
 		s.notedIn = present
 	}
 	if len(s.unlogged) == 0 {
@@ -121,7 +119,7 @@ func (s *Store) tend() {
 					records = append(records, e.record)
 				}
 			}
-			if s.disk.Behind() || !s.log(keptForm, on, 0, records) {
+			if s.disk.Behind() || !s.log(keptForm, on, records) {
 				return
 			}
 			s.unlogged[on] = start

@@ -2,9 +2,9 @@ package window
 
 import (
 	"cmp"
+	"hash/maphash"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -73,8 +73,6 @@ func NewKeeper(seat role.Seat, s *Store, m Member, random *rand.Rand, now role.M
 	return k
 }
 
-func (k *Keeper) version() uint64 { return k.seat.Rules.Roster.Version }
-
 // firstKept returns the first epoch whose reports still count in one that is kept.
 func (k *Keeper) firstKept() uint64 { return rules.Before(k.store.oldest, k.seat.Rules.Reach()) }
 
@@ -137,19 +135,19 @@ func (k *Keeper) takeStored(now role.Moment) {
 // take keeps those of some reports that are new, true and within their holders' rooms. It returns them, and how many it verified.
 func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*record, verified int) {
 	s, peers := k.store, k.seat.Rules.Roster.Len()
+	var news []evidence.Report
 	var records []*record
 	for _, report := range reports {
-		switch r := s.recordOf(report, k.version()); {
+		switch r := s.recordOf(report, k.signerOf(report)); {
 		case r.epoch < k.firstKept() || r.epoch > now.Epoch+1 || s.has(r):
 		case s.hasRoom(r, peers):
-			records = append(records, r)
+			news, records = append(news, report), append(records, r)
 		default:
 			k.Refused++
 		}
 	}
-	k.judge(records)
-	for _, r := range records {
-		if r.isTrue && !s.has(r) && s.hasRoom(r, peers) {
+	for i, isTrue := range k.seat.Rules.Truths(news) {
+		if r := records[i]; isTrue && !s.has(r) && s.hasRoom(r, peers) {
 			s.add(r)
 			kept = append(kept, r)
 		}
@@ -159,7 +157,7 @@ func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*recor
 		for run < len(rest) && rest[run].epoch == on.epoch {
 			run++
 		}
-		if !s.log(keptForm, on, k.version(), rest[:run]) {
+		if !s.log(keptForm, on, rest[:run]) {
 			s.unlogged[on] = len(on.entries)
 		}
 		rest = rest[run:]
@@ -167,22 +165,12 @@ func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*recor
 	return kept, len(records)
 }
 
-// judge verifies records under this version.
-func (k *Keeper) judge(records []*record) {
-	if len(records) == 0 {
-		return
+// signerOf returns what record.signer must be for a report to be true under this version, or 0 if it cannot be.
+func (k *Keeper) signerOf(r evidence.Report) uint64 {
+	if key, ok := k.seat.Rules.SignerOf(r); ok {
+		return maphash.Bytes(secret, key[:])
 	}
-	for i, isTrue := range k.seat.Rules.Truths(reportsOf(records)) {
-		records[i].judgedBy, records[i].isTrue = uint32(k.version()), isTrue
-	}
-}
-
-func reportsOf(records []*record) []evidence.Report {
-	reports := make([]evidence.Report, len(records))
-	for i, r := range records {
-		reports[i] = r.report()
-	}
-	return reports
+	return 0
 }
 
 // noteGrowth is for an item with a new report of an epoch, which may have had no room here.
@@ -198,18 +186,21 @@ func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 }
 
 // Counting returns the true reports of an item that count in an epoch, in the order of holders, and the work of finding them.
-// There is one for each holder and source. What was true under another version is verified again: a key or a source may have gone.
+// There is one for each holder and source. What was true under another version need not be: a key or a source may have gone.
 func (k *Keeper) Counting(item evidence.Item, epoch uint64) (reports []evidence.Report, work params.Work) {
-	version := uint32(k.version())
-	for {
-		found := k.store.latest(item, rules.Before(epoch, k.seat.Rules.Reach()), epoch, version)
-		unjudged := slices.DeleteFunc(slices.Clone(found), func(r *record) bool { return r.judgedBy == version })
-		if work += params.MessageWork * params.Work(len(found)); len(unjudged) == 0 {
-			return reportsOf(found), work
+	isTrue := func(r *record) bool {
+		signer := k.signerOf(r.report())
+		if work += params.MessageWork; r.signer == 0 && signer != 0 {
+			if work += 3 * params.SignatureWork; k.seat.Rules.CheckEvidence(r.report()) == nil {
+				r.signer = signer
+			}
 		}
-		k.judge(unjudged)
-		work += params.SignatureWork * params.Work(len(unjudged))
+		return signer != 0 && r.signer == signer
 	}
+	for _, r := range k.store.latest(item, rules.Before(epoch, k.seat.Rules.Reach()), epoch, isTrue) {
+		reports = append(reports, r.report())
+	}
+	return reports, work
 }
 
 // A place is that of an entry in the store.
@@ -240,7 +231,7 @@ func (k *Keeper) shed(now role.Moment) {
 			}
 		}
 		if strays != nil {
-			k.store.log(shedForm, v.shelf, 0, strays) // If that fails, they only come back after a start.
+			k.store.log(shedForm, v.shelf, strays) // If that fails, they only come back after a start.
 		}
 		for _, r := range strays {
 			k.store.remove(r)

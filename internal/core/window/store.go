@@ -10,7 +10,6 @@ package window
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
@@ -70,9 +69,8 @@ type entry struct {
 type record struct {
 	item     evidence.Item // empty once it has been removed
 	epoch    uint64
+	signer   uint64 // a secret hash of the key that it was verified with, or 0 if it has not been since the start
 	holder   roster.ID
-	judgedBy uint32 // the roster version under which it isTrue, or is not; or 0
-	isTrue   bool
 	evidence [evidence.Bytes]byte
 }
 
@@ -80,8 +78,8 @@ var secret = maphash.MakeSeed()
 
 func keyOf(item evidence.Item) uint64 { return maphash.String(secret, string(item)) }
 
-func (s *Store) recordOf(r evidence.Report, trueUnder uint64) *record {
-	return &record{r.Item, s.genesis.EpochAt(r.Date()), r.Holder, uint32(trueUnder), true, [evidence.Bytes]byte(r.Evidence)}
+func (s *Store) recordOf(r evidence.Report, signer uint64) *record {
+	return &record{r.Item, s.genesis.EpochAt(r.Date()), signer, r.Holder, [evidence.Bytes]byte(r.Evidence)}
 }
 
 func (r *record) report() evidence.Report {
@@ -93,12 +91,6 @@ func (r *record) voice() uint64 { return uint64(r.holder)<<8 | uint64(r.evidence
 
 func (r *record) compare(other *record) int {
 	return cmp.Or(cmp.Compare(r.voice(), other.voice()), cmp.Compare(r.epoch, other.epoch))
-}
-
-// term leaves out the evidence, as a liar can give each member another.
-func (r *record) term() uint64 {
-	hash := sha256.Sum256(r.item.Pack(binary.BigEndian.AppendUint64(make([]byte, 0, 80), r.voice())))
-	return binary.BigEndian.Uint64(hash[:])
 }
 
 // span returns the epochs in a new segment.
@@ -141,7 +133,7 @@ func (s *Store) open(epoch uint64) (*segment, *shelf) {
 	return g, g.shelves[epoch]
 }
 
-// has says whether a record would add nothing: its place has the same evidence, or other evidence that is true under the same version.
+// has says whether a record would add nothing: its place has the same evidence, or other evidence under the same key.
 func (s *Store) has(r *record) bool {
 	g, _ := s.find(r.epoch)
 	if g == nil {
@@ -149,7 +141,7 @@ func (s *Store) has(r *record) bool {
 	}
 	records := g.items[keyOf(r.item)].records
 	for i, _ := slices.BinarySearchFunc(records, r, (*record).compare); i < len(records) && records[i].compare(r) == 0; i++ {
-		if had := records[i]; had.evidence == r.evidence || had.isTrue && had.judgedBy == r.judgedBy && r.judgedBy != 0 {
+		if had := records[i]; had.evidence == r.evidence || had.signer == r.signer && r.signer != 0 {
 			return true
 		}
 	}
@@ -170,7 +162,8 @@ func (s *Store) add(r *record) *shelf {
 	h := g.items[keyOf(r.item)]
 	at, _ := slices.BinarySearchFunc(h.records, r, (*record).compare)
 	g.items[keyOf(r.item)] = holding{slices.Insert(h.records, at, r), max(h.newest, r.epoch)}
-	on.entries = append(on.entries, entry{r.term(), r})
+	digest := r.report().Digest()
+	on.entries = append(on.entries, entry{binary.BigEndian.Uint64(digest[:]), r})
 	g.byHolder[r.holder]++
 	s.reports++
 
@@ -222,26 +215,24 @@ func (s *Store) survey(item evidence.Item) (records int, newest uint64) {
 	return records, newest
 }
 
-// latest returns, in the order of voices, each one's newest record of an item that is dated from first to last, and is not known to be false under a version.
+// latest returns, in the order of voices, each one's newest true record of an item that is dated from first to last.
 // It leaps over a voice's other records, so its cost does not grow with the window.
-func (s *Store) latest(item evidence.Item, first, last uint64, version uint32) (found []*record) {
+func (s *Store) latest(item evidence.Item, first, last uint64, isTrue func(*record) bool) (found []*record) {
 	key := keyOf(item)
-	for _, g := range s.segments {
+	for _, g := range slices.Backward(s.segments) {
 		for rest := g.items[key].records; len(rest) > 0; {
 			voice := rest[0].voice()
 			end := sort.Search(len(rest), func(i int) bool { return rest[i].voice() > voice })
-			for _, r := range slices.Backward(rest[:end]) {
-				if r.epoch <= last && r.item == item && (r.isTrue || r.judgedBy != version) {
-					found = append(found, r)
-					break
+			at, heard := slices.BinarySearchFunc(found, voice, func(r *record, voice uint64) int { return cmp.Compare(r.voice(), voice) })
+			for i := end - 1; !heard && i >= 0 && rest[i].epoch >= first; i-- {
+				if heard = rest[i].epoch <= last && rest[i].item == item && isTrue(rest[i]); heard {
+					found = slices.Insert(found, at, rest[i])
 				}
 			}
 			rest = rest[end:]
 		}
 	}
-	found = slices.DeleteFunc(found, func(r *record) bool { return r.epoch < first })
-	slices.SortFunc(found, func(a, b *record) int { return cmp.Or(cmp.Compare(a.voice(), b.voice()), b.compare(a)) })
-	return slices.CompactFunc(found, func(a, b *record) bool { return a.voice() == b.voice() })
+	return found
 }
 
 // Expire drops the segments that count in no epoch from the oldest on.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/rules/rulestest"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -126,6 +127,21 @@ func TestASchemeThatIsDroppedCountsNoMore(t *testing.T) {
 		d.Policy.Schemes = []string{"claim"}
 	})
 	w.needCount(item, 0)
+}
+
+// Version 2 spreads late, so a claim of its first epoch was kept under the key that it replaces.
+func TestAClaimThatIsMadeAnewTakesTheOldOnesPlace(t *testing.T) {
+	w, claim, key := newTown(t, 7, 50), rulestest.ItemOf(evidence.Claim, 1), sig.FromSeed([32]byte{1})
+	w.passEpochs(8)
+	w.file(w.net.Report(claim, 1, 9))
+	w.pass(time.Second)
+	w.change(func(d *roster.Draft) { _ = d.Rekey(1, key.Public(), sig.VoteKey{1}) })
+	w.needCount(claim, 0)
+	w.restartAll()
+	w.needCount(claim, 0)
+	w.file(evidence.Report{Item: claim, Holder: 1, Evidence: w.net.NewClaim(key, claim, 1, w.wall)})
+	w.passEpochs(3)
+	w.needCount(claim, 1)
 }
 
 func TestAnEpochCostsTheSameInAnyWindow(t *testing.T) {
