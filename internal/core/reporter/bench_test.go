@@ -23,13 +23,15 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// A second of a holder among 1,000, with epochs of 20 s. Each report has a receipt of its own, after 1 to 4 s.
+// A second of a holder, with epochs of 20 s. Each report has a receipt of its own, after 1 to 4 s.
+// The links that its probes cross are as many as the probes that the mean peer receives.
 func BenchmarkAHoldersSecond(b *testing.B) {
 	g := &genesis.Genesis{Start: rulestest.Start, Epoch: 20 * time.Second, Policy: genesis.Policy{Schemes: []string{"claim"}}}
-	founded := rulestest.Must(founding.NewWith(sig.NewEd25519(), rand.NewChaCha8([32]byte{}), g, roster.DefaultSizes(1000, 0, 0), 1000, nil))
-	w := &rulestest.Network{Version: rules.New(founded.Genesis, sig.NewNetworkWith(founded.Genesis.ID(), sig.NewEd25519()), founded.Roster), Founded: founded}
-	for _, perSecond := range []int{4, 14} {
-		b.Run(fmt.Sprint(perSecond), func(b *testing.B) {
+	for _, peers := range []int{1000, 10_000} {
+		founded := rulestest.Must(founding.NewWith(sig.NewEd25519(), rand.NewChaCha8([32]byte{}), g, roster.DefaultSizes(peers, 0, 0), peers, nil))
+		w := &rulestest.Network{Version: rules.New(founded.Genesis, sig.NewNetworkWith(founded.Genesis.ID(), sig.NewEd25519()), founded.Roster), Founded: founded}
+		b.Run(fmt.Sprint(peers), func(b *testing.B) {
+			perSecond, crossed := w.Roster.Sizes.PlannedMail, 0
 			random, disk := rand.New(rand.NewPCG(1, 1)), store.New(&rulestest.Log{})
 			r := reporter.New(role.Seat{Rules: w.Version, Router: route.NewRouter(w.Layout, 0)}, disk, list.New(), random)
 			var coming flow.Timers[rules.Receipt]
@@ -54,10 +56,16 @@ func BenchmarkAHoldersSecond(b *testing.B) {
 					r.TakeReceipt(now, coming.Pop(), b.FailNow)
 				}
 				r.CheckReceipts(now)
-				r.Tick(now, func(wire.Message) bool { return true })
+				sent := r.Tick(now, func(wire.Message) bool { return true })
 				spent += time.Since(began)
+				for _, m := range sent {
+					if m.Kind == wire.Probe {
+						crossed += len(route.Way(nil, w.Layout, m)) - 1
+					}
+				}
 			}
 			b.ReportMetric(float64(spent)/float64(b.N), "ns/op")
+			b.ReportMetric(float64(crossed)/float64(b.N), "probes/op")
 		})
 	}
 }
