@@ -14,6 +14,22 @@ The ways are those of before, so [the odds](../docs/security.md#a-stranded-holde
 | One function picks detours, for receipts and for rounds | The second |
 | A round is made in a few ticks | Its spreading over a quarter of an epoch |
 
+## What it gained
+
+By itself (`35b95ed7`), one simulated run each: 168 peers with committees of 21 and 20 links, under load.
+
+| | kB/s before | after | the busiest peer, before | after |
+|---|--:|--:|--:|--:|
+| `siege` | 196 | 188 | 264 | 256 |
+| `cunning`, whose liars say that every member is down | 239 | 240 | 299 | 402 |
+
+We take the last figure to be a large relay's: each of its rationed terms can now come back from four fallbacks.
+Among 1,000 real peers, with other changes, the bodies of probes and answers fell from 23.3 to 11.7 kB/s. Their headers add about 6, by arithmetic.
+A peer receives 1,570 probes a second among 1,000, and 3,010 among 10,000 (`BenchmarkAHoldersSecond`). With five-minute epochs, rounds are a fifteenth as many.
+
+**A member with an empty disk** was sent 4.3 MB of copies in 20 s, batched them again, and went stale. It now answers no sums while its mates are filling it, for half an epoch at most.
+Lying mates can use that to put its repair off by two rounds. It still answers terms.
+
 ## What we did not build
 
 | idea | why not |

@@ -18,8 +18,6 @@ import (
 type stack struct {
 	receipts []rules.Receipt
 	blames   []func()
-	// urgent says that a client has begun to wait for one.
-	urgent bool
 	// checks lets a peer with little mail check each receipt as it comes.
 	checks flow.Bucket
 	// A forgery in the stack puts off a retry, and has all checked twice. So after one, none is stacked until waryUntil.
@@ -89,7 +87,7 @@ func (r *Reporter) TakeReceipt(now role.Moment, receipt rules.Receipt, blame fun
 
 // CheckReceipts comes before each Tick. It returns when the last report was sent that has had a receipt since the call before.
 func (r *Reporter) CheckReceipts(now role.Moment) (sentAt time.Duration) {
-	if s := &r.stack; len(s.receipts) > 0 && (s.urgent || s.checks.Take(now.Mono)) {
+	if s := &r.stack; len(s.receipts) > 0 && s.checks.Take(now.Mono) {
 		r.checkStack(now)
 	}
 	sentAt, r.savedUpTo = r.savedUpTo, 0
@@ -104,7 +102,7 @@ func (r *Reporter) checkStack(now role.Moment) {
 			a.stacked = false
 		}
 	}
-	s.receipts, s.blames, s.urgent = nil, nil, false
+	s.receipts, s.blames = nil, nil
 }
 
 // check logs the true ones of some receipts.
