@@ -1,0 +1,7 @@
+//go:build !linux
+
+package disk
+
+func waitsItsTurn() bool { return false }
+
+func wakeFirst() {}
