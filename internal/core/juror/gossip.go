@@ -159,8 +159,8 @@ func (j *Juror) fetch(now role.Moment) {
 // grace is how long a notice waits. A listing waits for whatever the lead does.
 func (j *Juror) grace(now role.Moment, n notice) time.Duration {
 	switch {
-	case j.isRecount(named(n.name)):
-		return params.Ripening(j.seat.EpochLength())
+	case j.isRecount(named(n.name)): // It is lazy on its path.
+		return j.gathering(recount) / 2
 	case j.rank == j.lead:
 		return 0
 	}

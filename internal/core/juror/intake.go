@@ -44,12 +44,12 @@ type demand struct {
 // An exhibit is a proof. Only those of cases have been verified.
 type exhibit struct {
 	point
-	proof                   rules.Proof
-	holders                 []roster.ID
-	from                    Liar // if the proof turns out false
-	intake                  *intake
-	bytes                   int
-	routed, taken, summoned bool
+	proof           rules.Proof
+	holders         []roster.ID
+	from            Liar // if the proof turns out false
+	intake          *intake
+	bytes           int
+	taken, summoned bool
 
 	lastPrice   float64
 	pricedUntil time.Duration
@@ -102,7 +102,7 @@ func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof
 	}
 	wanted := j.isNews(p, entry) || j.demanded(now, p.key) && !j.supports(p) || j.undercuts(now, p.key, holders)
 	if wanted && j.hears(proof.Item) {
-		j.queue(now, &exhibit{point: p, proof: proof, holders: holders, from: Liar{from, m.Kind}, intake: j.intakeFor(holders), bytes: waitingBytes(len(m.Body)), routed: m.Routed})
+		j.queue(now, &exhibit{point: p, proof: proof, holders: holders, from: Liar{from, m.Kind}, intake: j.intakeFor(holders), bytes: waitingBytes(len(m.Body))})
 	}
 }
 

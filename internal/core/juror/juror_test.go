@@ -118,16 +118,14 @@ func (s *stage) Tick() (lines []string) {
 
 func from(c *transcript.Command) roster.ID { return jury.Jurors[c.Int("from", 50)] }
 
-// proof ITEMS brings one for each, from rank from=N. The word "forged" makes one report of each false, and "routed" has it come down a path.
+// proof ITEMS brings one for each, from rank from=N. The word "forged" makes one report of each false.
 func (s *stage) proof(c *transcript.Command) {
 	for _, e := range s.Entries(c) {
 		p := network.Proof(e.Item, e.Count, e.CountedIn)
 		if c.Word("2") == "forged" {
 			p.Reports[1] = rulestest.Forged(p.Reports[1])
 		}
-		m := network.Message(p, jury.Epoch)
-		m.Routed = c.Word("2") == "routed"
-		s.j.TakeProof(s.Now, from(c), m, p)
+		s.j.TakeProof(s.Now, from(c), network.Message(p, jury.Epoch), p)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 // The offer may be false, so the proof is judged afresh when it comes.
 func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out []wire.Message) {
 	p, holders, body := pointOf(j.jury.Epoch, o.Entry), o.Holders, o.Item.Pack(nil)
-	if c := j.cases[p.key]; c != nil && c.class&recount != 0 && now.Mono >= max(c.since, c.pressAt) { // Its member tries again, so perhaps no proposer has it.
+	if c := j.cases[p.key]; c != nil && c.class&recount != 0 && now.Mono >= max(c.since+params.Heartbeat, c.pressAt) { // Its member tries again, so perhaps no proposer has it.
 		c.pressAt = now.Mono + params.Stuck
 		j.announce(c)
 	}

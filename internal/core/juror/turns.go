@@ -22,8 +22,8 @@ type turns struct {
 	proposers lately[[32]byte, sighting]
 	// ballotTook is how long the lead's last listings took from their proposal, up to a limit: a lying lead can draw that out.
 	ballotTook time.Duration
-	// beatAt is when this juror last proposed each class.
-	beatAt [classes]time.Duration
+	// beatAt is when this juror last proposed plain listings.
+	beatAt time.Duration
 }
 
 type sighting struct {
@@ -88,8 +88,8 @@ func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 		wait += now.Stretch(params.Grace) + j.behind(j.rank, now.RoundTrip)
 	case w.class.mayBeJunk():
 		wait = now.Stretch(wait)
-	default: // So after a lull it waits only a gap, for the other members' proofs.
-		since = min(since, j.beatAt[w.class])
+	case w.class == listing: // So after a lull it waits only a gap, for the other members' proofs.
+		since = min(since, j.beatAt)
 	}
 	return max(w.since+params.Gap, since+wait, w.heldUntil)
 }
@@ -172,7 +172,7 @@ func (j *Juror) follow(rank int) {
 // Restart begins every wait again. After a stall all ranks are overdue, and would all propose the same entries.
 func (j *Juror) Restart(now role.Moment) {
 	j.order = slices.DeleteFunc(j.order, func(c *openCase) bool { return c.closed })
-	j.beatAt[listing], j.beatAt[recount] = now.Mono, now.Mono
+	j.beatAt = now.Mono
 	for _, c := range j.order {
 		c.waiting = waiting{class: c.class, since: now.Mono}
 	}
