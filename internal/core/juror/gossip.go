@@ -129,7 +129,7 @@ func (j *Juror) wants(now role.Moment, p point, loud bool) bool {
 // The proposer cannot serve the whole jury, so a few seats of each committee go well before the rest.
 func (j *Juror) askProposer(now role.Moment, proposer roster.ID, p point, loud bool) {
 	const firstSeats = 4
-	wait := 2 * now.RoundTrip
+	wait := 2 * trip(now)
 	if (p.lot()/2+uint64(j.seat.Router.Place.Seat))%uint64(1+len(j.circle)) >= firstSeats {
 		wait *= 2
 	}
@@ -164,5 +164,5 @@ func (j *Juror) grace(now role.Moment, n notice) time.Duration {
 	case j.rank == j.lead:
 		return 0
 	}
-	return now.RoundTrip
+	return trip(now)
 }

@@ -75,17 +75,20 @@ func (j *Juror) gathering(of class) time.Duration {
 	return params.Beat(j.seat.Sizes().Juries)
 }
 
+// trip is the unit of a juror's waits. On full lines the long messages of a ballot are late, though heartbeats are not.
+func trip(now role.Moment) time.Duration { return max(now.RoundTrip, now.Stretch(2*params.Tick)) }
+
 // due returns when this juror should propose a case.
 func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 	since, wait := w.since, j.gathering(w.class)
 	if now.Pressed && w.class == listing { // Fewer updates leave more time for the rest. Other classes have one ballot at a time anyway.
-		wait = min(max(wait, 2*now.RoundTrip), now.Stretch(wait))
+		wait = min(max(wait, 2*trip(now)), now.Stretch(wait))
 	}
 	switch {
 	case j.rank != j.lead && w.class != listing:
-		wait = now.Stretch(wait+params.Grace) + j.behind(j.rank, 3*now.RoundTrip)
+		wait = now.Stretch(wait+params.Grace) + j.behind(j.rank, 3*trip(now))
 	case j.rank != j.lead:
-		wait += now.Stretch(params.Grace) + j.behind(j.rank, now.RoundTrip)
+		wait += now.Stretch(params.Grace) + j.behind(j.rank, trip(now))
 	case w.class.mayBeJunk():
 		wait = now.Stretch(wait)
 	case w.class == listing: // So after a lull it waits only a gap, for the other members' proofs.
@@ -102,17 +105,18 @@ func (j *Juror) pulseDue(now role.Moment) time.Duration {
 
 // cover leaves the proposal of a juror whose turn is earlier the time for a ballot.
 func (j *Juror) cover(now role.Moment, h *hearing) {
-	behind := j.behind(j.rank, now.RoundTrip) - j.behind(h.rank, now.RoundTrip)
+	step, took := now.RoundTrip, time.Duration(0)
+	if h.rank == j.lead && !h.IsPulse() { // Only the lead is left more for being slow, or liars in turn would be.
+		step, took = trip(now), j.ballotTook
+	}
+	behind := j.behind(j.rank, step) - j.behind(h.rank, step)
 	if behind <= 0 {
 		return
 	}
-	if h.rank == j.lead && !h.IsPulse() {
-		behind += j.ballotTook
-	}
 	hold := func(w *waiting, roundTrips time.Duration) {
-		ends := now.Mono + roundTrips*now.RoundTrip
+		ends := now.Mono + roundTrips*step
 		if bit := uint64(1) << (h.rank % 64); w.coveredBy&bit == 0 {
-			w.coveredBy, w.heldUntil = w.coveredBy|bit, max(w.heldUntil, ends+behind)
+			w.coveredBy, w.heldUntil = w.coveredBy|bit, max(w.heldUntil, ends+behind+took)
 		}
 		if h.rank == j.lead && w.ledUntil == 0 {
 			w.ledUntil = ends
