@@ -47,7 +47,7 @@ One simulated run of each, with epochs of 10 s. CPU is by the simulator's price 
 | `siege` by claims, 16 peers, 4 epochs | 4.5, **13.4** | 686, **1,456** |
 
 The last is the worst. Each of the flood's claims is verified, where a member without a window checks one in 32. And mates differ in which they got, so each sends its shelf whole, once. Sums of parts of a shelf would not help against a flood.
-Without a window, the summaries of `siege`, `churn`, `partition` and `rosters` were the same bytes as before. The package and its hooks have about 1,070 lines, where 900 were the aim.
+Without a window, the summaries of `siege`, `churn`, `partition` and `rosters` were the same bytes as before. The package and its hooks have about 1,100 lines, where 900 were the aim.
 
 ## Wrong guesses
 
@@ -60,6 +60,6 @@ Without a window, the summaries of `siege`, `churn`, `partition` and `rosters` w
 
 ## Open
 
-- A holder that is cut off for over two epochs still loses its first sightings, though they would count for days.
+- A holder keeps its own unsaved reports too, so a long cut loses none. But with three committees or more only two partners ask for each, and both lie one time in nine.
 - An item that became popular while no jury worked for three epochs is listed only at its next copy.
 - Hand-over has been simulated among 400 keepers and 56 whole peers, and not with a full store.

@@ -20,7 +20,7 @@ func (p *Peer) seatKeeper(t *term) {
 	if t.rules.Reach() == rules.Hold-1 {
 		return
 	}
-	t.keeper = window.NewKeeper(t.seat, p.window, t.member, p.random, p.now)
+	t.keeper = window.NewKeeper(t.seat, p.window, t.member, t.reporter, p.random, p.now)
 	t.member.Window = t.keeper
 	if t.version() == 1 && p.cfg.FirstStart {
 		p.window.MarkWhole()

@@ -22,14 +22,23 @@ type Member interface {
 	StoredSince(epoch uint64, from int) (reports []evidence.Report, next int)
 }
 
+// Holder has the peer's own reports.
+type Holder interface {
+	Held(epoch uint64) int
+	// Unsaved returns the i'th of an epoch, unless it has a receipt.
+	Unsaved(epoch uint64, i int) (evidence.Report, bool)
+}
+
 // Keeper is the role under one roster version that has a window.
 type Keeper struct {
 	seat   role.Seat
 	store  *Store
 	member Member
+	holder Holder
 	random *rand.Rand
 
 	read     map[uint64]int // how far each of the member's epochs has been taken
+	readOwn  map[uint64]int // and of the holder's
 	lagging  bool           // there is more of them than the last tick took
 	partners []*partner     // mates first
 	views    map[uint64]*view
@@ -57,8 +66,8 @@ type Growth struct {
 }
 
 // NewKeeper returns one that has not caught up.
-func NewKeeper(seat role.Seat, s *Store, m Member, random *rand.Rand, now role.Moment) *Keeper {
-	k := &Keeper{seat: seat, store: s, member: m, random: random, read: map[uint64]int{}, views: map[uint64]*view{}, behindAt: now.Mono}
+func NewKeeper(seat role.Seat, s *Store, m Member, h Holder, random *rand.Rand, now role.Moment) *Keeper {
+	k := &Keeper{seat: seat, store: s, member: m, holder: h, random: random, read: map[uint64]int{}, readOwn: map[uint64]int{}, views: map[uint64]*view{}, behindAt: now.Mono}
 	s.run = cmp.Or(s.run, random.Uint64())
 	for _, mate := range seat.Router.Mates {
 		k.partners = append(k.partners, &partner{id: mate, committee: seat.Committee()})
@@ -79,6 +88,7 @@ func (k *Keeper) firstKept() uint64 { return rules.Before(k.store.oldest, k.seat
 // Tick does what is due. alone says that the peer serves no other version.
 func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) Output {
 	k.takeStored(now)
+	k.takeUnsaved(now)
 	for _, p := range k.partners {
 		if now.Mono >= p.askAt && now.Connected && !now.ClockIsWrong && !k.retired(now) && heard(p.id) {
 			ask, _ := k.ask(now, p)
@@ -132,6 +142,23 @@ func (k *Keeper) takeStored(now role.Moment) {
 	maps.DeleteFunc(k.read, func(epoch uint64, _ int) bool { return epoch < k.store.oldest })
 }
 
+// takeUnsaved keeps the peer's own reports that are no longer fresh, and have no receipt. Their committees take them, however long a cut lasts.
+func (k *Keeper) takeUnsaved(now role.Moment) {
+	var reports []evidence.Report
+	room, oldest := now.Budget(params.TickReports), k.store.oldest
+	for epoch := oldest; epoch <= min(oldest+keptEpochs, rules.Before(now.Epoch, rules.Hold)); epoch++ {
+		for ; k.readOwn[epoch] < k.holder.Held(epoch) && room > 0; k.readOwn[epoch]++ {
+			if r, unsaved := k.holder.Unsaved(epoch, k.readOwn[epoch]); unsaved {
+				reports, room = append(reports, r), room-1
+			}
+		}
+	}
+	if reports != nil {
+		k.take(now, reports)
+	}
+	maps.DeleteFunc(k.readOwn, func(epoch uint64, _ int) bool { return epoch < oldest })
+}
+
 // take keeps those of some reports that are new, true and within their holders' rooms. It returns them, and how many it verified.
 func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*record, verified int) {
 	s, peers := k.store, k.seat.Rules.Roster.Len()
@@ -174,7 +201,7 @@ func (k *Keeper) signerOf(r evidence.Report) uint64 {
 }
 
 // noteGrowth is for an item with a new report of an epoch, which may have had no room here.
-// Only an item with a fresh report is proved, or each would be proved again all through the window.
+// Only such an item is proved, and only while that epoch is open, or each would be proved again all through the window.
 func (k *Keeper) noteGrowth(now role.Moment, item evidence.Item, epoch uint64) {
 	records, newest := k.store.survey(item)
 	if k.Refused > 0 && records > 0 && newest < epoch {

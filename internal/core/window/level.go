@@ -202,7 +202,11 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 	}
 	kept, verified := k.take(now, reports)
 	for _, r := range kept {
-		k.noteGrowth(now, r.item, r.epoch)
+		came := r.epoch
+		if k.caughtUp { // Then it is new to the committee too.
+			came = max(came, now.Epoch-1)
+		}
+		k.noteGrowth(now, r.item, came)
 	}
 	work := params.MessageWork*params.Work(len(reports)) + params.SignatureWork*params.Work(verified)
 	if len(kept) < verified {

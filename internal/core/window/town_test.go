@@ -38,7 +38,7 @@ type house struct {
 	down    bool
 }
 
-// stored stands for a member.
+// stored stands for a member, and for a holder without mail.
 type stored map[uint64][]evidence.Report
 
 func (s stored) StoredEpochs() []uint64 { return slices.Sorted(maps.Keys(s)) }
@@ -47,6 +47,10 @@ func (s stored) StoredSince(epoch uint64, from int) ([]evidence.Report, int) {
 	next := min(len(s[epoch]), from+rules.MaxBatchReports)
 	return s[epoch][from:next], next
 }
+
+func (stored) Held(uint64) int { return 0 }
+
+func (stored) Unsaved(uint64, int) (evidence.Report, bool) { return evidence.Report{}, false }
 
 func lasting(epochs int) roster.Window {
 	return roster.Window{Seconds: epochs * int(rulestest.Epoch.Seconds())}
@@ -73,7 +77,7 @@ func (w *town) seat(h *house, s *Store) {
 	seat := role.Seat{Rules: w.net.Version, Router: route.NewRouter(w.net.Layout, h.id), Self: h.id}
 	h.fresh = stored{}
 	if h.down = seat.Router == nil; !h.down {
-		h.Keeper = NewKeeper(seat, s, h.fresh, w.random, w.now(h))
+		h.Keeper = NewKeeper(seat, s, h.fresh, h.fresh, w.random, w.now(h))
 	}
 }
 

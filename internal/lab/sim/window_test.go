@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/lab/history"
+	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
 )
 
@@ -49,4 +50,34 @@ func TestAWeekOfRostersRestartsAndWipes(t *testing.T) {
 	needCases(t, "audits of reports that were over six rosters old", old, 10)
 	needCases(t, "items that fell due", summary.Checked.Listed, 50)
 	needTallies(t, h)
+}
+
+// The checker owes this to no holder that is out of reach, so the test looks at the lists itself.
+// With up to six committees the holder is in one of every item's, and has its report as a member too.
+func TestMailThatCameEarlyInALongCutIsCounted(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{7, 130}[:size(1, 2)] {
+		hs := newHardship(t, "steady", workload.Options{Nodes: nodes, Window: time.Hour, Epochs: 10, Rate: 0.001})
+		items, others := map[string]bool{}, make([]int, nodes-1)
+		for i := range others {
+			others[i] = 1 + i
+		}
+		for i := range 16 {
+			item := fmt.Sprintf("%032x", i)
+			items[item] = true
+			hs.add(trace.Line{T: 2, Deliver: item, To: []int{0, 1, 2, 3}})
+		}
+		hs.add(trace.Line{T: 1, Fault: trace.Partition, Sides: [][]int{{0}, others}},
+			trace.Line{T: 70, Fault: trace.Restart, Peers: []int{0}}, trace.Line{T: 80, Fault: trace.Heal})
+		h, _ := hs.run(t)
+		listings := map[[2]int]bool{}
+		for _, l := range h.Lists {
+			for _, id := range l.Entries {
+				if e := h.Entries[id]; items[h.Items[e.Item].Fingerprint] && e.Count == 4 && l.Received < 100*time.Second {
+					listings[[2]int{l.Peer, int(e.Item)}] = true
+				}
+			}
+		}
+		needCases(t, "listings two epochs after the heal", len(listings), nodes*len(items))
+	}
 }
