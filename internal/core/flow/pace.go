@@ -27,7 +27,7 @@ type Signs struct {
 	// Most is the pace that most neighbours can afford, and Few that which a quarter can.
 	Most, Few Pace
 	// Strain is the longest that work has waited anywhere in the peer, over how long it may.
-	Strain float64
+	Strain, Tick float64
 	// Starved says that its own ticks are late. CutOff says that it is spared work, so low strain shows nothing.
 	Starved, CutOff bool
 	// These are reports a second. Carried is what it has taken from the mean holder, and Planned what the roster expects.
@@ -46,9 +46,9 @@ type Pacer struct {
 	// Lost is how far the clock of progress has fallen behind the monotonic one.
 	Lost time.Duration
 
-	gap     float64 // the word, as the seconds between a holder's reports
-	strain  float64 // in the last turn
-	carried float64 // the mean of the last few
+	gap           float64 // the word, as the seconds between a holder's reports
+	peak, Stretch float64
+	carried       float64 // the mean of the last few
 
 	tickedAt, pressedUntil, starvedUntil time.Duration
 }
@@ -84,30 +84,31 @@ func (p *Pacer) Set(s Signs) {
 	}
 	if s.CutOff && p.Pressed { // All that the cut holds up will come at once.
 		p.gap = max(p.gap, 1/s.Planned)
+		p.Word = max(p.Word, PaceOf(1/p.gap))
 	} else {
 		p.steer(s, least)
 	}
-	p.Word = PaceOf(1 / p.gap)
+	p.Stretch = min(params.MaxStretch, max(1, p.Stretch*0.93, s.Strain*xst, s.Tick*2*xst))
+	if !p.Pressed {
+		p.Stretch = 1
+	}
 }
 
-// steer lengthens the gap while the strain is over one or rising, and shortens it otherwise.
-// Each step is a part of the mean holder's gap, so a pace that holds hardly anyone back falls, and rises, quickly.
+var xa, xp, xdecay, xlo, xtarget, xst = float64(0.08), float64(2), float64(0.96), float64(0.8), float64(1), float64(1)
+
 func (p *Pacer) steer(s Signs, least float64) {
-	const perExcess, perRise, easy, mostStrain = 0.08, 0.5, 0.4, 3
-	strain, carried := min(s.Strain, mostStrain), max(p.carried, s.Carried)
-	push := perExcess * (strain - 1)
-	if p.Pressed {
-		push += perRise * (strain - p.strain)
-	}
-	gap := max(p.gap, math.Sqrt(p.gap/p.Pace.PerSecond())) // A word far above the pace has not been tried.
-	gap = max(gap+push/max(p.carried, least), gap/math.Sqrt2, 1.0/params.TopPace)
+	const easy = 0.4
+	p.peak = max(p.peak*xdecay, p.carried, s.Carried/2, least)
+	s.Strain /= xtarget
+	strain := min(s.Strain, 2)
+	gap := max(p.gap, math.Sqrt(p.gap/max(p.Pace.PerSecond(), p.peak))) // A word far above the pace has not been tried.
+	gap = max(gap+xa*(strain-1)/p.peak, gap/math.Sqrt2, 1.0/params.TopPace)
 	if p.Pressed && s.Strain > easy {
-		gap = max(gap, s.Strain/params.LoosePace/max(carried, least))
+		gap = max(gap, strain/params.LoosePace/p.peak)
 	}
-	// A backlog keeps up the strain while it drains. The pace must not go on falling for all that time.
-	draining := carried * min(0.8, 1.2/(s.Strain*s.Strain))
+	p.gap = min(gap, 1/max(least, xlo*p.peak))
 	if s.Loud > max(2*s.Planned, 1.5*p.Pace.PerSecond()) { // Liars need not keep the pace. To go far under their rate would give them the others' share.
 		least = s.Loud / 2
 	}
-	p.gap, p.strain = min(gap, 1/max(least, draining)), strain
+	p.Word = PaceOf(max(least, 1/p.gap/math.Pow(max(1, s.Strain), xp)))
 }
