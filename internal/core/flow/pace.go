@@ -27,7 +27,7 @@ type Signs struct {
 	// Most is the pace that most neighbours can afford, and Few that which a quarter can.
 	Most, Few Pace
 	// Strain is the longest that work has waited anywhere in the peer, over how long it may.
-	Strain, Tick float64
+	Strain float64
 	// Starved says that its own ticks are late. CutOff says that it is spared work, so low strain shows nothing.
 	Starved, CutOff bool
 	// These are reports a second. Carried is what it has taken from the mean holder, and Planned what the roster expects.
@@ -46,11 +46,13 @@ type Pacer struct {
 	// Lost is how far the clock of progress has fallen behind the monotonic one.
 	Lost time.Duration
 
-	gap           float64 // the word, as the seconds between a holder's reports
-	peak, Stretch float64
-	carried       float64 // the mean of the last few
+	gap float64 // the seconds between a holder's reports that it can afford, once its backlog has gone
+	// carried is the mean of the last few turns' Signs.Carried, and peak the most that this has lately been.
+	carried, peak float64
 
-	tickedAt, pressedUntil, starvedUntil time.Duration
+	starved float64 // by how much the least pace is divided
+
+	tickedAt, pressedUntil time.Duration
 }
 
 // Tick keeps the clock of progress.
@@ -63,52 +65,54 @@ func (p *Pacer) Tick(now time.Duration) {
 
 // Set ends a turn.
 func (p *Pacer) Set(s Signs) {
-	const turnsAveraged = 4
+	now := p.tickedAt
+	if p.starved = p.starved / 2; s.Starved {
+		p.starved = params.StarvedFactor
+	}
+	least := params.LeastPaceShare * s.Planned / max(1, p.starved)
+	const turnsAveraged, fading = 4, 0.96
 	p.carried += (s.Carried - p.carried) / turnsAveraged
-	// A peer that keeps up only because work is kept from it stays pressed.
-	spared := s.CutOff || s.Few.PerSecond() < params.LoosePace*p.carried
-	if s.Strain > 1 || s.Starved || p.Pressed && spared {
-		p.pressedUntil = p.tickedAt + params.PressedFor
+	p.peak = max(p.peak*fading, p.carried, s.Carried/2, least)
+
+	late, spared := s.Strain > 1 || s.Starved, s.CutOff || s.Few.PerSecond() < params.LoosePace*p.carried
+	if p.Pressed && (late || spared) {
+		p.pressedUntil = now + params.PressedFor
+	} else if late { // One hiccup should cost little.
+		p.pressedUntil = now + 3*params.PaceEvery
 	}
-	if s.Starved {
-		p.starvedUntil = p.tickedAt + params.PressedFor
-	}
-	least := params.LeastPaceShare * s.Planned
-	if p.tickedAt < p.starvedUntil {
-		least = params.StarvedPaceShare * s.Planned
-	}
-	if p.Pressed = p.tickedAt < p.pressedUntil; p.Pressed {
-		p.Pace = min(s.Most, PaceOf(least))
+	most := PaceOf(1.9 * p.Pace.PerSecond()) // A backlog must not go all at once.
+	if p.Pressed = now < p.pressedUntil; p.Pressed {
+		p.Pace = min(max(s.Most, most), PaceOf(least))
 	} else { // Liars can be most of one peer's neighbours, or the quarter that says most.
-		p.Pace = min(max(s.Few, p.Word), PaceOf(s.Planned))
+		p.Pace = min(max(s.Few, p.Word, most), PaceOf(s.Planned))
 	}
 	if s.CutOff && p.Pressed { // All that the cut holds up will come at once.
-		p.gap = max(p.gap, 1/s.Planned)
-		p.Word = max(p.Word, PaceOf(1/p.gap))
-	} else {
-		p.steer(s, least)
+		p.gap, p.Word = max(p.gap, 1/s.Planned), max(p.Word, PaceOf(s.Planned))
+		return
 	}
-	p.Stretch = min(params.MaxStretch, max(1, p.Stretch*0.93, s.Strain*xst, s.Tick*2*xst))
-	if !p.Pressed {
-		p.Stretch = 1
+	p.Word = PaceOf(max(least, p.afford(s)))
+	// When all holders surge together, their words wait behind their mail.
+	if s.Carried > max(2*s.Planned, s.Loud/2) && s.Strain > 1 && p.Pace.PerSecond() > params.LoosePace*s.Carried {
+		p.Pace = max(p.Pace, p.Word)
 	}
 }
 
-var xa, xp, xdecay, xlo, xtarget, xst = float64(0.08), float64(2), float64(0.96), float64(0.8), float64(1), float64(1)
-
-func (p *Pacer) steer(s Signs, least float64) {
-	const easy = 0.4
-	p.peak = max(p.peak*xdecay, p.carried, s.Carried/2, least)
-	s.Strain /= xtarget
+// afford returns the word: a rate that moves slowly towards a strain of one, and a brake on it that acts at once.
+// Each step is a part of the mean holder's gap, so a rate that holds hardly anyone back falls, and rises, quickly.
+func (p *Pacer) afford(s Signs) float64 {
+	const step, easy, nearPeak = 0.1, 0.4, 0.8
 	strain := min(s.Strain, 2)
-	gap := max(p.gap, math.Sqrt(p.gap/max(p.Pace.PerSecond(), p.peak))) // A word far above the pace has not been tried.
-	gap = max(gap+xa*(strain-1)/p.peak, gap/math.Sqrt2, 1.0/params.TopPace)
-	if p.Pressed && s.Strain > easy {
-		gap = max(gap, strain/params.LoosePace/p.peak)
+	gap := max(p.gap, math.Sqrt(p.gap/max(p.Pace.PerSecond(), p.peak))) // A rate far above the pace has not been tried.
+	gap = max(gap+step*(strain-1)/p.peak, gap/math.Sqrt2, 1.0/params.TopPace)
+	if p.Pressed && strain > easy {
+		gap = max(gap, strain/params.LoosePace/max(p.peak, s.Carried))
+	} else if !s.Starved && p.starved > 1.0/64 { // Starvation has just ended. Machines are chosen to carry the planned mail.
+		gap = min(gap, max(p.gap/math.Sqrt2, 1/s.Planned))
 	}
-	p.gap = min(gap, 1/max(least, xlo*p.peak))
-	if s.Loud > max(2*s.Planned, 1.5*p.Pace.PerSecond()) { // Liars need not keep the pace. To go far under their rate would give them the others' share.
-		least = s.Loud / 2
+	p.gap = min(gap, 1/(nearPeak*p.peak)) // It must not go on falling while a backlog drains.
+	rate := 1 / p.gap / max(1, s.Strain*s.Strain)
+	if s.Loud > max(2*s.Planned, 1.5*p.Pace.PerSecond(), 2*s.Carried) { // Liars need not keep the pace. To go far under their rate would give them the others' share.
+		return max(rate, s.Loud/2)
 	}
-	p.Word = PaceOf(max(least, 1/p.gap/math.Pow(max(1, s.Strain), xp)))
+	return rate
 }

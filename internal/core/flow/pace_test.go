@@ -67,7 +67,7 @@ func TestWordsSlowAPeerThatKeepsUpOnlySoFar(t *testing.T) {
 		"most neighbours":          {flow.Signs{Most: slowest}, params.TopPace},
 		"over three quarters":      {flow.Signs{Most: slowest, Few: slowest}, plannedMail},
 		"most, when it is behind":  {flow.Signs{Most: slowest, Strain: 2}, plannedMail * params.LeastPaceShare},
-		"most, when it is starved": {flow.Signs{Most: slowest, Starved: true}, plannedMail * params.StarvedPaceShare},
+		"most, when it is starved": {flow.Signs{Most: slowest, Starved: true}, plannedMail * params.LeastPaceShare / params.StarvedFactor},
 		"none, when it is behind":  {flow.Signs{Strain: 2}, params.TopPace},
 	} {
 		var p flow.Pacer
@@ -129,9 +129,29 @@ func TestThePaceStaysNearHalfOfWhatFloodersTake(t *testing.T) {
 func TestProgressIsSlowOnlyWhileAPeerIsPressed(t *testing.T) {
 	var p plant
 	p.turn(flow.Signs{Strain: 2})
+	p.turn(flow.Signs{Strain: 2})
 	p.run(60, 0, 1)
-	if want := params.PressedFor - params.PressedFor/params.MaxStretch; p.Lost != want {
+	const pressed = params.PaceEvery + params.PressedFor
+	if want := pressed - pressed/params.MaxStretch; p.Lost != want {
 		t.Errorf("it lost %v, and should %v", p.Lost, want)
+	}
+}
+
+func TestOneLateTurnPressesAPeerOnlyBriefly(t *testing.T) {
+	var p plant
+	p.turn(flow.Signs{Strain: 2, Starved: true})
+	if p.run(2, 0, 1); p.Pressed {
+		t.Error("it is still pressed")
+	}
+}
+
+func TestThePlannedMailGoesSoonAfterStarvationEnds(t *testing.T) {
+	var p plant
+	for range turnsIn(60) {
+		p.turn(flow.Signs{Strain: 5, Starved: true})
+	}
+	if p.run(6, plannedMail, 100); p.Pace > flow.PaceOf(plannedMail) {
+		t.Errorf("the pace is %.1f", p.Pace.PerSecond())
 	}
 }
 

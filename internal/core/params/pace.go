@@ -6,9 +6,9 @@ import "time"
 const (
 	// TopPace is the most reports that a holder sends in a second. It leaves room for a retry of each that it takes.
 	TopPace = 2 * MailPerSecond
-	// LeastPaceShare of the planned mail goes whatever the neighbours say, or StarvedPaceShare if the peer's own ticks are late.
-	LeastPaceShare   = 1.0 / 4
-	StarvedPaceShare = 1.0 / 64
+	// LeastPaceShare of the planned mail goes whatever the neighbours say, or StarvedFactor times less if the peer's own ticks are late.
+	LeastPaceShare = 1.0 / 4
+	StarvedFactor  = 16
 	// A pace of LoosePace times the mean holder's rate holds little mail back.
 	LoosePace = 3
 	// PaceEvery is how often a peer sets its pace. A link brings a word no oftener.
@@ -21,7 +21,7 @@ const (
 	LateTick = 3 * Tick
 	// These make a strain of one: a message's wait for its turn, a plain listing's at a juror,
 	// and the age of the last pulse or head. Each is well short of what would make a peer stale.
-	LateMessage = LongTick
+	LateMessage = Heartbeat / 2
 	LateListing = Stuck + Heartbeat/2
 	LateList    = Idle + Heartbeat
 	// NamesPerTry is how many names in a probe take as much of the pace as one report.

@@ -70,7 +70,6 @@ func (p *Peer) keepPace() {
 	signs := flow.Signs{
 		Most: c.all.Most, Few: c.all.Few, CutOff: !p.now.Connected,
 		Strain:  max(c.all.Strain, over(waited, params.LateMessage)),
-		Tick:    over(passed, time.Duration(c.ticks)*params.LateTick),
 		Starved: passed > time.Duration(c.ticks)*params.LateTick,
 		Carried: float64(own) / copies, Loud: float64(loud*max(sizes.Paths, t.rules.Layout.Paths())) / copies,
 		Planned: float64(sizes.PlannedMail) * t.rules.Rate(),
@@ -92,11 +91,11 @@ func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
 	p.pacing.mates = p.links.Load(p.now.Mono, t.seat.Router.Mates)
 	signs.Strain = max(signs.Strain, p.pacing.mates.Strain)
 	for _, j := range t.jurors {
-		if waited, listings := j.Backlog(p.now); signs.Starved || listings > rules.MaxEntries { // Lying proposers can make a few late.
+		switch waited, listings := j.Backlog(p.now); {
+		case signs.Starved:
+			signs.Strain = max(signs.Strain, over(waited, params.LateListing), 2*float64(listings)/rules.MaxEntries)
+		case listings > rules.MaxEntries: // Lying proposers can make a few late.
 			signs.Strain = max(signs.Strain, over(waited, params.LateListing))
-			if signs.Starved {
-				signs.Strain = max(signs.Strain, 2*float64(listings)/rules.MaxEntries)
-			}
 		}
 	}
 	// Jurors are too few to move a median. Among one peer's neighbours liars can be most of them, so their word needs a sign beside it.

@@ -1,31 +1,31 @@
 package peer
 
-// This file is for a peer whose budgets are cut to under half. That can shed any other work, but is stale unless it
-// takes every update. So those, and the gossip that names them, have budgets of their own which do not shrink.
+// This file spends a tick on waiting messages. A peer can shed any other work, but is stale unless it takes every update.
 
 import (
-	"time"
-
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-type slow struct {
-	// onlyUntil is when other work next has its turn, however many updates wait.
-	onlyUntil time.Duration
-}
-
-// serveList spends those budgets, and says whether the peer is still behind, so that the rest must wait:
-// each fetch takes two ticks, and those should be short. Liars can keep the queue full, so that is broken off for a tick after each params.Lag.
-func (p *Peer) serveList() (only bool) {
-	now := p.now.Mono
-	p.inbox.ServeOnly(wire.Update, now, params.LeastUpdateWork, p.handle)
-	p.inbox.ServeOnly(wire.Announce, now, params.LeastGossipWork, p.handle)
-	p.inbox.ServeOnly(wire.Proposal, now, params.PairingWork, p.handle) // All may be behind, and need heads.
-	behind := p.inbox.Waiting(wire.Update) > 0 || p.now.Connected && p.feed.Standing.Gaps
-	if behind && now < p.slow.onlyUntil {
-		return true
+// serve shares the tick's budget among the queues. But if that has been cut to under half, or the peer must catch up,
+// the list has budgets of its own first, and the rest waits until it is whole.
+func (p *Peer) serve() {
+	now, updates, slow := p.now.Mono, p.inbox.Waiting(wire.Update), p.slowdown > 2
+	catchingUp := updates > params.FetchWindow && (p.stale() || p.fallsBehind())
+	behind := false
+	if slow || catchingUp {
+		p.inbox.ServeOnly(wire.Update, now, max(params.LeastUpdateWork, p.slowing.Work()), p.handle)
+		p.inbox.ServeOnly(wire.Announce, now, params.LeastGossipWork, p.handle)
+		p.inbox.ServeOnly(wire.Proposal, now, params.PairingWork, p.handle) // All may be behind, and need heads.
+		behind = p.inbox.Waiting(wire.Update) > 0 || slow && p.now.Connected && p.feed.Standing.Gaps
 	}
-	p.slow.onlyUntil = now + params.Lag
-	return false
+	// If one more tick will take the rest, more must be on their way by then.
+	p.feed.Updates.Backlog = catchingUp && 2*p.inbox.Waiting(wire.Update) > updates
+	if behind && now < p.servedAt+params.Lag { // Liars can keep the queue full.
+		p.slowing.Spend(p.slowing.Work())
+		return
+	}
+	p.inbox.Hold(wire.Batch, p.disk.Behind())
+	p.slowing.Spend(p.inbox.Serve(now, p.slowing.Work(), p.handle))
+	p.servedAt = now
 }

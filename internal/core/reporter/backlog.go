@@ -17,11 +17,10 @@ import (
 // Beyond that some may never go, and an item counts only if several holders send it. So all holders then keep one order:
 // the newest epoch first, and in each the items by their lots. Whatever share of its mail a holder gets out, the others send that share too.
 func (r *Reporter) sendFirstTries() {
-	waiting, surplus := 0, 0
+	byLots := false
 	for b := range r.openBooks {
-		waiting, surplus = waiting+b.ready.Len(), surplus+b.surplus.Len()
+		byLots = byLots || b.surplus.Len() > 0 || b.heldBack > 0 && b.ready.Len() > 0 && r.now.Mono-b.ready.Front().came > r.seat.EpochLength()*3/4
 	}
-	byLots := surplus > 0 || float64(waiting) > r.now.Pace.PerSecond()*r.seat.EpochLength().Seconds()/4
 	for b := range r.openBooks {
 		for b.ready.Len() > 0 && (byLots || r.mayTry()) {
 			if a := b.ready.Pop(); byLots {

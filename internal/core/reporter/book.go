@@ -119,7 +119,7 @@ func (r *Reporter) add(report evidence.Report, epoch uint64, ref store.Ref) {
 	}
 	b.records = append(b.records, record{term: rules.TermOf(digest), report: ref, source: uint8(report.Source()), unsampled: !sampled})
 	if sampled {
-		b.pending[digest] = &attempt{book: b, record: index, lot: lotOf(report.Item, epoch), digest: digest, assigned: r.seat.Rules.Assign(report.Item)}
+		b.pending[digest] = &attempt{came: r.now.Mono, book: b, record: index, lot: lotOf(report.Item, epoch), digest: digest, assigned: r.seat.Rules.Assign(report.Item)}
 		b.ready.Push(b.pending[digest])
 	}
 }

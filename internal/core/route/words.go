@@ -38,9 +38,18 @@ func (ls *Links) Load(now time.Duration, neighbours []roster.ID) Load {
 	return Load{
 		Most: highest(heard, most, word), Few: highest(heard, len(heard)*3/4+1, word),
 		Full:      count(heard, func(l *link) bool { return now < l.window.fullUntil }) >= most,
-		Strain:    float64(highest(heard, most, func(l *link) time.Duration { return l.trips[1] + l.window.queued })) / float64(ls.slowEcho()),
+		Strain:    float64(highest(heard, most, func(l *link) time.Duration { return l.delay() })) / float64(ls.slowEcho()),
 		RoundTrip: highest(heard, most, (*link).roundTrip),
 	}
+}
+
+// delay returns how long a message now takes to be echoed. What the last heartbeat did not echo shows a queue before it has passed through it.
+func (l *link) delay() time.Duration {
+	trip := l.trips[1]
+	if w := &l.window; w.flying-w.unmarked > params.LeastWindow {
+		trip = max(trip, l.echoAt-time.Duration(w.flights.Front().reading)*time.Millisecond)
+	}
+	return trip + l.window.queued
 }
 
 // LatelyFull says whether a link has held messages up within params.PressedFor.
@@ -53,11 +62,11 @@ func (l *link) latelyFull(now time.Duration) bool {
 	return l.window.fullUntil > 0 && now < l.window.fullUntil+params.PressedFor
 }
 
-// spares says whether a message is kept from a neighbour whose line is full, and who can afford far less than this peer.
+// spares says whether a message is kept from a neighbour whose line is full, and who can afford far less than this peer, or has a limit where this has none.
 // A line serves its links equally, so one long message on each would leave too little for the one that brings an update.
 func (ls *Links) spares(l *link, m *wire.Message) bool {
 	const farLess = 4
-	if !l.latelyFull(ls.flushedAt) || farLess*l.word.PerSecond() > ls.Word.PerSecond() {
+	if !l.latelyFull(ls.flushedAt) || l.word == 0 || ls.Word > 0 && farLess*l.word.PerSecond() > ls.Word.PerSecond() {
 		return false
 	}
 	keepsCurrent := m.Kind == wire.Update || m.Kind == wire.Head || params.ClassOf(params.QueuedAs(*m)).Name == params.Gossip

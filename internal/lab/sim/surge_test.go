@@ -65,7 +65,7 @@ func TestAFullMachineStaysCurrent(t *testing.T) {
 	}
 }
 
-// playSurges guards against a collapse: journal/pace.md has how far the aim of four fifths is met.
+// playSurges asks for four fifths of the best rate at which all mail is saved too.
 // The second epoch pays for what the first let in before the pace fell.
 func playSurges(t *testing.T, capacity float64, surges ...surge) {
 	if testing.Short() {
@@ -78,13 +78,13 @@ func playSurges(t *testing.T, capacity float64, surges ...surge) {
 			t.Parallel()
 			o := s.play(t)
 			t.Logf("%+v", o)
-			needCases(t, "listings in the surge", o.listings[0]+o.listings[1], int(best*2/3*surgeEnds.Seconds()))
-			needCases(t, "listings in its second epoch", o.listings[1], int(best/4*surgeEpoch.Seconds()))
-			if o.staleShare > 0.05 {
+			needCases(t, "listings in the surge", o.listings[0]+o.listings[1], int(best*4/5*surgeEnds.Seconds()))
+			needCases(t, "listings in its second epoch", o.listings[1], int(best*3/5*surgeEpoch.Seconds()))
+			if o.staleShare > 0.01 {
 				t.Errorf("%.3f of the answers were stale", o.staleShare)
 			}
 			// Thin lines are still full then, with the mail that was held back.
-			if !s.thin && o.slowestAfter > 3*time.Second {
+			if !s.thin && o.slowestAfter > 3*time.Second || o.slowestAfter > 7*time.Second {
 				t.Errorf("an epoch after the relief, a listing took %v", o.slowestAfter)
 			}
 		})
