@@ -22,8 +22,6 @@ import (
 // All that guests cost is paid from one budget, so however many come and whatever
 // they send, they can slow only each other.
 const (
-	// pieceBytes is how much a guest is charged for at a time.
-	pieceBytes       = 4 << 10
 	followerGreeting = "tlyF"
 	filesGreeting    = "tlyG"
 	contactsGreeting = "tlyC"
@@ -168,8 +166,8 @@ func (gs *guests) dismiss(g *guest) {
 
 // chargeUnsent pays for an answer that was made and never written, or asking and leaving would be free.
 func (gs *guests) chargeUnsent(bytes int) {
-	for ; bytes > 0; bytes -= pieceBytes {
-		gs.budget.ReserveN(time.Now(), min(bytes, pieceBytes))
+	for ; bytes > 0; bytes -= sentRecordBytes {
+		gs.budget.ReserveN(time.Now(), min(bytes, sentRecordBytes))
 	}
 }
 
@@ -301,7 +299,7 @@ type paced struct {
 
 func (p paced) Read(into []byte) (int, error) {
 	p.SetReadDeadline(time.Now().Add(silenceTimeout))
-	n, err := p.Conn.Read(into[:min(len(into), pieceBytes)])
+	n, err := p.Conn.Read(into[:min(len(into), sentRecordBytes)])
 	if err == nil {
 		err = p.budget.WaitN(p.ctx, n+guestReadCost)
 	}
@@ -310,7 +308,7 @@ func (p paced) Read(into []byte) (int, error) {
 
 func (p paced) Write(data []byte) (written int, err error) {
 	for written < len(data) && err == nil {
-		piece, n := data[written:min(len(data), written+pieceBytes)], 0
+		piece, n := data[written:min(len(data), written+sentRecordBytes)], 0
 		if err = p.budget.WaitN(p.ctx, len(piece)); err == nil {
 			p.SetWriteDeadline(time.Now().Add(silenceTimeout))
 			n, err = p.Conn.Write(piece)

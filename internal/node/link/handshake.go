@@ -7,7 +7,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"math/big"
 	"net"
 	"syscall"
@@ -57,7 +56,7 @@ func (m *Mesh) tlsConfig() *tls.Config {
 			return err
 		},
 		GetConfigForClient: func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
-			hello.Conn.(*greeter).offered, err = m.checkHello(hello)
+			hello.Conn.(*socket).offered, err = m.checkHello(hello)
 			return nil, err
 		},
 	}
@@ -83,23 +82,24 @@ func (m *Mesh) identify(state tls.ConnectionState) (id roster.ID, key sig.Public
 func (m *Mesh) handshake(ctx context.Context, tcp net.Conn, said roster.ID, outgoing bool) *conn {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	defer tcp.Close()
-	c, over := &conn{outgoing: outgoing}, &greeter{Conn: tcp, limited: io.LimitReader(tcp, maxHandshakeBytes)}
-	state, err := c.shakeHands(ctx, over, m.tlsConfig())
+	c := newConn(tcp, m.tlsConfig(), outgoing)
+	err := c.tls.HandshakeContext(ctx)
 	if err == nil {
+		state := c.tls.ConnectionState()
 		c.protocol = m.versionOf(state.NegotiatedProtocol)
 		if c.peer, c.key, err = m.identify(state); err == nil && c.protocol < OldestProtocol {
-			over.offered, err = c.protocol, errProtocol
+			c.socket.offered, err = c.protocol, errProtocol
 		}
 	}
 	if errors.Is(err, errProtocol) {
-		m.noteRefused(said, over.offered)
+		m.noteRefused(said, c.socket.offered)
 	}
 	if err == nil {
-		err = c.socket.take(tcp)
+		err = c.socket.detach()
 	}
 	if err != nil {
 		m.drops.count(err, errHandshake)
+		c.close()
 		return nil
 	}
 	return c
