@@ -17,16 +17,13 @@ const leastRing = 3
 // Those that go up are corrected in the opposite order, so that the way back is the
 // same: a reply meets no liar that the message did not.
 func (l *Layout) Toward(from, to int) int {
-	if l.hops == 1 {
-		return to
-	}
-	next := to
-	for unit, i := 1, 0; i < l.hops; unit, i = unit*l.radix, i+1 {
-		switch have, want := from/unit%l.radix, to/unit%l.radix; {
-		case want < have:
-			return from + (want-have)*unit
-		case want > have:
-			next = from + (want-have)*unit
+	next, radix, unit := to, uint32(l.radix), 1
+	for a, b := uint32(from), uint32(to); a != b; a, b, unit = a/radix, b/radix, unit*l.radix {
+		switch rise := int(b%radix) - int(a%radix); {
+		case rise < 0:
+			return from + rise*unit
+		case rise > 0:
+			next = from + rise*unit
 		}
 	}
 	return next
