@@ -41,7 +41,7 @@ type flight struct {
 }
 
 // A new link starts narrow, since after a cut all of a peer's links have much to bring at once.
-// It widens to usualWindow with any traffic, and beyond that only while messages wait.
+// It widens to usualWindow with any traffic, faster until it has been full, and beyond that only while messages wait.
 const (
 	firstWindow = params.Window / 16
 	usualWindow = params.Window / 4
@@ -138,6 +138,8 @@ func (w *window) echoed(reading uint64, trip, slow time.Duration) (waited time.D
 	switch {
 	case waited > slow:
 		w.size = max(params.LeastWindow, w.size/2)
+	case w.size < usualWindow && w.fullUntil == 0 && waited < slow/3:
+		w.size = min(usualWindow, w.size+arrived)
 	case w.size < usualWindow || w.waiting.Len() > 0:
 		w.size = min(params.Window, w.size+arrived/4)
 	}
