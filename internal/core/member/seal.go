@@ -151,7 +151,7 @@ func (m *Member) signSynced(now role.Moment) {
 	m.unsigned = slices.DeleteFunc(m.unsigned, func(s *askedSeal) bool {
 		for len(s.lacking) > 0 && m.holds(s.epoch, [32]byte(s.lacking[0])) {
 			if s.lacking, s.mark = s.lacking[1:], m.disk.Appended(); len(s.lacking) == 0 && !s.Patient {
-				m.disk.Await()
+				m.disk.Want()
 			}
 		}
 		if len(s.lacking) > 0 || !m.disk.Safe(s.mark) {

@@ -9,6 +9,7 @@ import (
 	"hash/maphash"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/flow"
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -68,8 +69,9 @@ type Mark uint64
 type Disk struct {
 	log                        Log
 	appended, syncing, durable Mark
-	busy, awaited              bool
+	busy, awaited, wanted      bool
 	waitingBytes               int // appended since the last sync began
+	syncs                      flow.Bucket
 	nextSync                   time.Duration
 	err                        error
 	scratch                    [16 << 10]byte // holds a batch while it is appended
@@ -78,7 +80,9 @@ type Disk struct {
 }
 
 // New uses a log, of which Replay must be called first.
-func New(log Log) *Disk { return &Disk{log: log} }
+func New(log Log) *Disk {
+	return &Disk{log: log, syncs: flow.NewBucket(params.FewSyncs, params.FewSyncs)}
+}
 
 // Replay shows each message in the log, with where its body is.
 func (d *Disk) Replay(each func(wire.Message, Ref)) (err error) {
@@ -145,6 +149,9 @@ func (d *Disk) Await() Mark {
 	return d.appended
 }
 
+// Want is Await while syncs have lately been few. Otherwise one will soon come anyway.
+func (d *Disk) Want() { d.wanted = d.wanted || d.appended > d.syncing }
+
 // Durable returns the mark up to which records are safe, and the disk's failure if it has failed.
 func (d *Disk) Durable() (Mark, error) { return d.durable, d.err }
 
@@ -159,10 +166,12 @@ func (d *Disk) StartSync(now time.Duration) bool {
 	if d.busy || d.err != nil {
 		return false
 	}
-	if d.appended == d.durable || now < d.nextSync && !d.awaited && !d.Behind() {
+	hurried := d.awaited || d.Behind() || d.wanted && d.syncs.Tokens(now) > 0
+	if d.appended == d.durable || now < d.nextSync && !hurried {
 		return false
 	}
-	d.waitingBytes, d.awaited = 0, false
+	d.syncs.Spend(now, 1)
+	d.waitingBytes, d.awaited, d.wanted = 0, false, false
 	d.busy, d.syncing, d.nextSync = true, d.appended, now+params.SyncGap
 	return true
 }
