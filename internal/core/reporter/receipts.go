@@ -69,10 +69,7 @@ func (r *Reporter) TakeReceipt(now role.Moment, receipt rules.Receipt, blame fun
 	if !r.awaits(now, receipt) {
 		return false
 	}
-	for a, choice := range r.ends(receipt) {
-		if choice == atHome {
-			r.time(now.Progress() - a.triedAt)
-		}
+	for a := range r.ends(receipt) {
 		if a.awaited || a.asked || now.Mono < s.waryUntil || len(receipt.Signatures) > r.seat.Rules.Layout.Paths() {
 			r.check(now, []rules.Receipt{receipt}, blame)
 			return true
@@ -86,17 +83,6 @@ func (r *Reporter) TakeReceipt(now role.Moment, receipt rules.Receipt, blame fun
 		r.checkStack(now)
 	}
 	return true
-}
-
-// time follows by how much even the quickest fifth of receipts take longer than a turn, as when all disks are slow.
-// To ask for them would only make more seals. Liars can hold up fewer than that.
-func (r *Reporter) time(took time.Duration) {
-	const step = 2 * params.Tick
-	if turn := params.Turn(r.seat.EpochLength()); took > turn+r.slowness {
-		r.slowness = min(r.slowness+step, turn)
-	} else {
-		r.slowness = max(r.slowness-4*step, 0)
-	}
 }
 
 // CheckReceipts comes before each Tick. It returns when the last report was sent that has had a receipt since the call before.
