@@ -20,3 +20,6 @@ The reports of one check share their probes, which saves a quarter of those mess
 **Not built.** Checking a receipt only when somebody asks for it would cost nothing. But a forged one would then end the retries, and spare its signers their probes.
 
 **A wrong guess.** Among 2,500 real peers, receipts grew from 24 to 41 kB/s, and we took the first ask to be too early for two hops. In the simulator, with two hops and three sites, 11 of 44,546 reports asked. That network had slow machines and dropped messages, so the wait stays.
+
+**A wait that follows receipts' times** (`2ed375ae`) was removed again. One simulated run each, of 130 peers under `siege`: where a disk did 0.7 syncs a second, asks fell from 1,655 to 557 and CPU by 4%.
+At 0.35, where the network fails, it changed neither.
