@@ -47,7 +47,7 @@ One simulated run of each, with epochs of 10 s. CPU is by the simulator's price 
 | `siege` by claims, 16 peers, 4 epochs | 4.5, **13.4** | 686, **1,456** |
 
 The last is the worst. Each of the flood's claims is verified, where a member without a window checks one in 32. And mates differ in which they got, so each sends its shelf whole, once. Sums of parts of a shelf would not help against a flood.
-Without a window, the summaries of `siege`, `churn`, `partition` and `rosters` were the same bytes as before. The package and its hooks have about 1,100 lines, where 900 were the aim.
+Without a window, the summaries of `siege`, `churn`, `partition` and `rosters` were the same bytes as before. The package and its hooks have about 1,150 lines, where 900 were the aim.
 
 ## Wrong guesses
 
@@ -57,6 +57,7 @@ Without a window, the summaries of `siege`, `churn`, `partition` and `rosters` w
 - **Remembering the version under which a report was verified** made two versions undo each other's work at every question. `TestNetworkOutlivesItsFounders` asks 20 a second, and failed twice on a busy machine with late recounts around its roster changes. A record now remembers the key, and the test passed.
 - **Sums that left the evidence out,** so that liars could not make mates differ, also hid a claim that its holder had signed anew under a new key. Liars can make mates differ anyway.
 - **Shed reports first left gaps on their shelves,** to keep cursors valid. With a version an hour the gaps would outweigh the reports. Shelves are now closed up, and partners compare again.
+- An attack then found [five more](bugs/five-ways-through-the-window.md).
 
 ## Open
 

@@ -4,6 +4,7 @@ package rules
 
 import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
+	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
 )
@@ -13,6 +14,24 @@ func (v *Version) Reach() uint64 { return v.Roster.WindowEpochs(v.Genesis.Epoch)
 
 // Counts says whether a report that is dated in one epoch counts in another.
 func (v *Version) Counts(dated, epoch uint64) bool { return dated <= epoch && epoch-dated <= v.Reach() }
+
+// Fresh says whether a report that counts in an epoch is dated in that one, or the one before.
+func (v *Version) Fresh(r evidence.Report, epoch uint64) bool { return v.EpochOf(r)+Hold > epoch }
+
+// Payers is [Proof.Holders], with those of the fresh reports in the others' places too. Anyone can
+// replay an old report, so its holder must neither lend a proof its quietness, nor be made loud by one.
+func (v *Version) Payers(p Proof) []roster.ID {
+	payers := make([]roster.ID, 0, len(p.Reports))
+	for _, r := range p.Reports {
+		if v.Roster.Sizes.Window.Seconds == 0 || v.Fresh(r, p.CountedIn) {
+			payers = append(payers, r.Holder)
+		}
+	}
+	for i := 0; 0 < len(payers) && len(payers) < len(p.Reports); i++ {
+		payers = append(payers, payers[i])
+	}
+	return payers
+}
 
 // outlivesKey says whether a true claim is of no use to a proof of an epoch, since its key has left the roster.
 // Such a key may be anyone's, and can sign with any date. The bar allows for that only while it lingers.

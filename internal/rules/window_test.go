@@ -1,6 +1,7 @@
 package rules_test
 
 import (
+	"slices"
 	"testing"
 
 	"tallyfold.org/tallyfold/internal/network/roster"
@@ -46,6 +47,24 @@ func TestWhatCountsOverAWindow(t *testing.T) {
 		counts, proves := v.CheckCounted(70, proof.Reports) == nil, v.VerifyProofs(proof)[0].Valid()
 		if heard := v.Hears(v.SigningOf(proof.Reports[0]), 70); counts != tc.counts || proves != tc.proves || counts && heard != proves {
 			t.Errorf("%s: counts %v, proves %v, is heard %v", tc.name, counts, proves, heard)
+		}
+	}
+}
+
+func TestOnlyFreshHoldersPay(t *testing.T) {
+	v, item := rulestest.New(9, func(s *roster.Sizes) { s.Window.Seconds = 3600 }), rulestest.Item(1)
+	for dates, want := range map[[4]uint64][]roster.ID{
+		{9, 10, 9, 10}: {0, 1, 2, 3},
+		{1, 8, 8, 10}:  {3, 3, 3, 3},
+		{9, 1, 10, 1}:  {0, 2, 0, 2},
+		{1, 8, 8, 8}:   nil,
+	} {
+		proof := rules.Proof{Item: item, CountedIn: 10}
+		for holder, dated := range dates {
+			proof.Reports = append(proof.Reports, v.Report(item, roster.ID(holder), dated))
+		}
+		if got, err := v.Payers(proof), v.CheckProof(proof); !slices.Equal(got, want) || (err == nil) != (want != nil) {
+			t.Errorf("with the dates %v, %v pay, and the proof gives %v", dates, got, err)
 		}
 	}
 }

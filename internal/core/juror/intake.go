@@ -95,7 +95,7 @@ func (j *Juror) intakeFor(holders []roster.ID) *intake {
 // TakeProof takes a proof whose form has been checked, from a path or from another juror.
 func (j *Juror) TakeProof(now role.Moment, from roster.ID, m wire.Message, proof rules.Proof) {
 	entry := j.seat.Rules.EntryOf(proof)
-	p, holders := pointOf(j.jury.Epoch, entry), proof.Holders()
+	p, holders := pointOf(j.jury.Epoch, entry), j.seat.Rules.Payers(proof)
 	if !m.Routed {
 		j.quietFetcher.Got(from, p.name())
 		j.loudFetcher.Got(from, p.name())

@@ -35,7 +35,8 @@ func (m *Member) withWindow(fresh []Holder, item evidence.Item, countedIn uint64
 		for ; len(fresh) > 0 && fresh[0].ID <= r.Holder; fresh = fresh[1:] {
 			all = append(all, fresh[0])
 		}
-		if h := (Holder{ID: r.Holder, Ticket: r.Ticket(), Source: uint8(r.Source()), kept: (*[evidence.Bytes]byte)(r.Evidence)}); wanted(&slot{holder: h.ID, source: h.Source}, m.seat.Rules.EpochOf(r)) {
+		h := Holder{ID: r.Holder, Ticket: r.Ticket(), Source: uint8(r.Source()), Old: !m.seat.Rules.Fresh(r, countedIn), kept: (*[evidence.Bytes]byte)(r.Evidence)}
+		if wanted(&slot{holder: h.ID, source: h.Source}, m.seat.Rules.EpochOf(r)) {
 			all = appendHolder(all, h)
 		}
 	}

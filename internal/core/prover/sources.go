@@ -1,6 +1,8 @@
 package prover
 
 import (
+	"slices"
+
 	"tallyfold.org/tallyfold/internal/core/member"
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -18,7 +20,14 @@ func (p *Prover) provable(item evidence.Item, countedIn uint64) (holders []membe
 
 // leadWith moves to the front the first holders that can give stamps of so many sources, one each, and says whether there are that many.
 // The rest keep their order. So whatever a proof prefers, it has its sources however short it is cut.
+// The very first is one whose report is fresh, as a proof must have one.
 func leadWith(sources int, holders []member.Holder) bool {
+	fresh := slices.IndexFunc(holders, func(h member.Holder) bool { return !h.Old })
+	if fresh < 0 {
+		return false
+	}
+	promote(holders[:fresh+1])
+	holders[0].Others = slices.DeleteFunc(slices.Clone(holders[0].Others), func(h member.Holder) bool { return h.Old })
 	m := matching{holders: holders}
 	var leaders []int
 	for i := 0; i < len(holders) && len(leaders) < sources; i++ {
@@ -27,11 +36,16 @@ func leadWith(sources int, holders []member.Holder) bool {
 		}
 	}
 	for led, i := range leaders {
-		h := holders[i]
-		copy(holders[led+1:], holders[led:i])
-		holders[led] = h
+		promote(holders[led : i+1])
 	}
 	return len(leaders) == sources
+}
+
+// promote moves the last holder to the front.
+func promote(holders []member.Holder) {
+	last := holders[len(holders)-1]
+	copy(holders[1:], holders)
+	holders[0] = last
 }
 
 // A matching gives some holders a source each.

@@ -26,7 +26,7 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 		return !k.isLevel(p) && (heard(p.id) || !k.store.whole) && now.Mono < max(k.behindAt, p.answered)+params.Lag
 	})
 	mates, others := k.partners[:len(k.seat.Router.Mates)], k.partners[len(k.seat.Router.Mates):]
-	fetched := k.enough(mates) && count(others, k.vouches) >= len(others)/3 || count(k.partners, k.isLevel) == len(k.partners)
+	fetched := k.enough(now, mates) && count(others, k.vouches) >= len(others)/3 || count(k.partners, k.isLevel) == len(k.partners)
 	expired := waited > time.Duration(k.seat.Rules.Reach()+keptEpochs)*k.seat.EpochLength()
 	if k.caughtUp = fetched && (awaited == 0 || waited > k.seat.EpochLength()/2) || expired; k.caughtUp {
 		k.store.MarkWhole()
@@ -46,11 +46,11 @@ func (k *Keeper) isLevel(p *partner) bool { return p.levelAt > k.behindAt }
 func (k *Keeper) vouches(p *partner) bool { return k.isLevel(p) && p.word&isWhole != 0 }
 
 // enough says whether the keeper is level with all its mates, or with so many that have lost nothing that one is in every majority.
-// The keeper may be one of those. A newcomer that has yet to catch up is left out: it has nothing, and has signed for nothing.
-func (k *Keeper) enough(mates []*partner) bool {
+// The keeper may be one of those. Until the version begins, a newcomer that has yet to catch up is left out: it has nothing, and has signed for nothing.
+func (k *Keeper) enough(now role.Moment, mates []*partner) bool {
 	size, whole := 0, 0
 	weigh := func(id roster.ID, vouches bool) {
-		if previous := k.seat.Rules.Previous; vouches || previous == nil || id < previous.NextID {
+		if previous := k.seat.Rules.Previous; vouches || now.Epoch >= k.seat.Rules.Roster.FromEpoch || previous == nil || id < previous.NextID {
 			size++
 		}
 		if vouches {

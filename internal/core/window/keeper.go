@@ -35,7 +35,9 @@ type Keeper struct {
 	store  *Store
 	member Member
 	holder Holder
-	random *rand.Rand
+	// holders counts the members, and the former keys whose reports still count.
+	holders int
+	random  *rand.Rand
 
 	read     map[uint64]int // how far each of the member's epochs has been taken
 	readOwn  map[uint64]int // and of the holder's
@@ -69,6 +71,12 @@ type Growth struct {
 func NewKeeper(seat role.Seat, s *Store, m Member, h Holder, random *rand.Rand, now role.Moment) *Keeper {
 	k := &Keeper{seat: seat, store: s, member: m, holder: h, random: random, read: map[uint64]int{}, readOwn: map[uint64]int{}, views: map[uint64]*view{}, behindAt: now.Mono}
 	s.run = cmp.Or(s.run, random.Uint64())
+	k.holders = seat.Rules.Roster.Len()
+	for _, f := range seat.Rules.Roster.Former {
+		if f.Until == 0 || f.Until+seat.Rules.Reach() > seat.Rules.Roster.FromEpoch {
+			k.holders++
+		}
+	}
 	for _, mate := range seat.Router.Mates {
 		k.partners = append(k.partners, &partner{id: mate, committee: seat.Committee()})
 	}
@@ -161,7 +169,7 @@ func (k *Keeper) takeUnsaved(now role.Moment) {
 
 // take keeps those of some reports that are new, true and within their holders' rooms. It returns them, and how many it verified.
 func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*record, verified int) {
-	s, peers := k.store, k.seat.Rules.Roster.Len()
+	s, peers := k.store, k.holders
 	var news []evidence.Report
 	var records []*record
 	for _, report := range reports {
@@ -236,8 +244,8 @@ type place struct {
 	at    int
 }
 
-// shed lets go of what belongs to other committees under this version, once most partners have taken theirs, and all have had an epoch to.
-// It goes once through the epochs before the version.
+// shed lets go of what belongs to other committees under this version, and has been taken by the partner in one of them.
+// It goes once through the epochs before the version, when most partners have taken theirs, and all have had an epoch to.
 func (k *Keeper) shed(now role.Moment) {
 	next, last := &k.shedding, k.seat.Rules.Roster.FromEpoch-1
 	if next.epoch > last || !k.caughtUp || now.Mono < k.behindAt+k.seat.EpochLength() || k.store.disk.Behind() {
@@ -249,12 +257,16 @@ func (k *Keeper) shed(now role.Moment) {
 	if next.epoch < k.firstKept() {
 		*next = place{epoch: k.firstKept()}
 	}
+	taken := map[uint16]bool{} // by committee
+	for _, p := range k.partners {
+		taken[uint16(p.committee)] = p.satisfied
+	}
 	for room := now.Budget(params.TickReports); room > 0 && next.epoch <= last; room-- {
 		v := k.view(next.epoch)
 		var strays []*record
 		for ; next.at < len(v.keepers) && room > 0; next.at, room = next.at+1, room-1 {
-			if r := v.entries[next.at].record; r.item != "" && !v.isFor(next.at, k.seat.Committee()) {
-				strays, v.keepers[next.at] = append(strays, r), nobody
+			if heirs := v.keepers[next.at]; (taken[heirs[0]] || taken[heirs[1]]) && !v.isFor(next.at, k.seat.Committee()) {
+				strays, v.keepers[next.at] = append(strays, v.entries[next.at].record), nobody
 			}
 		}
 		if strays != nil {

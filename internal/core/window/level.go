@@ -64,6 +64,14 @@ type view struct {
 
 var nobody = [rules.Keepers]uint16{math.MaxUint16, math.MaxUint16}
 
+func (k *Keeper) keepersOf(item evidence.Item) [rules.Keepers]uint16 {
+	if item == "" {
+		return nobody
+	}
+	assigned := k.seat.Rules.Assign(item)
+	return [...]uint16{uint16(assigned.Home), uint16(assigned.Committee(min(1, assigned.Choices()-1)))}
+}
+
 // view returns an epoch's, which has no keepers if there is no such shelf.
 func (k *Keeper) view(epoch uint64) *view {
 	on, v := k.store.shelf(epoch), k.views[epoch]
@@ -75,12 +83,7 @@ func (k *Keeper) view(epoch uint64) *view {
 		k.views[epoch] = v
 	}
 	for _, e := range on.entries[len(v.keepers):] {
-		keepers := nobody
-		if e.record.item != "" {
-			assigned := k.seat.Rules.Assign(e.record.item)
-			keepers = [...]uint16{uint16(assigned.Home), uint16(assigned.Committee(min(1, assigned.Choices()-1)))}
-		}
-		v.keepers = append(v.keepers, keepers)
+		v.keepers = append(v.keepers, k.keepersOf(e.record.item))
 	}
 	return v
 }
@@ -200,13 +203,12 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 		reports = append(reports, some...)
 		k.advance(now, p, epoch, at, end)
 	}
-	kept, verified := k.take(now, reports)
+	kept, verified := k.take(now, slices.DeleteFunc(reports, func(r evidence.Report) bool {
+		keepers := k.keepersOf(r.Item)
+		return !slices.Contains(keepers[:], uint16(k.seat.Committee())) // It would only use up its holder's room.
+	}))
 	for _, r := range kept {
-		came := r.epoch
-		if k.caughtUp { // Then it is new to the committee too.
-			came = max(came, now.Epoch-1)
-		}
-		k.noteGrowth(now, r.item, came)
+		k.noteGrowth(now, r.item, r.epoch)
 	}
 	work := params.MessageWork*params.Work(len(reports)) + params.SignatureWork*params.Work(verified)
 	if len(kept) < verified {

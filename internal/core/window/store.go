@@ -44,7 +44,8 @@ type segment struct {
 	first, last uint64
 	shelves     map[uint64]*shelf
 	items       map[uint64]holding // by a secret hash
-	byHolder    map[roster.ID]int
+	reports     int
+	shares      map[roster.ID]int // how many of each holder's are inShare
 }
 
 // A holding is a segment's records of one item, in the order of record.compare.
@@ -72,6 +73,7 @@ type record struct {
 	signer   uint64 // a secret hash of the key that it was verified with, or 0 if it has not been since the start
 	holder   roster.ID
 	evidence [evidence.Bytes]byte
+	inShare  bool // it came while the common half was full
 }
 
 var secret = maphash.MakeSeed()
@@ -79,7 +81,7 @@ var secret = maphash.MakeSeed()
 func keyOf(item evidence.Item) uint64 { return maphash.String(secret, string(item)) }
 
 func (s *Store) recordOf(r evidence.Report, signer uint64) *record {
-	return &record{r.Item, s.genesis.EpochAt(r.Date()), signer, r.Holder, [evidence.Bytes]byte(r.Evidence)}
+	return &record{r.Item, s.genesis.EpochAt(r.Date()), signer, r.Holder, [evidence.Bytes]byte(r.Evidence), false}
 }
 
 func (r *record) report() evidence.Report {
@@ -118,7 +120,7 @@ func (s *Store) open(epoch uint64) (*segment, *shelf) {
 	g, i := s.find(epoch)
 	if g == nil {
 		first := epoch - epoch%s.span()
-		g = &segment{first, first + s.span() - 1, map[uint64]*shelf{}, map[uint64]holding{}, map[roster.ID]int{}}
+		g = &segment{first, first + s.span() - 1, map[uint64]*shelf{}, map[uint64]holding{}, 0, map[roster.ID]int{}}
 		if i > 0 {
 			g.first = max(g.first, s.segments[i-1].last+1)
 		}
@@ -148,12 +150,13 @@ func (s *Store) has(r *record) bool {
 	return false
 }
 
+const half = roster.WindowBytes / roster.ReportBytes / 2
+
 // hasRoom gives half of the memory to whoever comes first. Liars can fill that, so the other half is shared out among holders and segments.
 func (s *Store) hasRoom(r *record, peers int) bool {
-	const half = roster.WindowBytes / roster.ReportBytes / 2
 	g, _ := s.find(r.epoch)
 	live := int((s.reach+keptEpochs)/s.span()) + 2
-	return s.reports < half || g == nil || g.byHolder[r.holder] < half/peers/live
+	return s.reports < half || s.reports < 2*half && (g == nil || g.shares[r.holder] < half/peers/live)
 }
 
 // add takes a record that the store lacks, and returns its shelf.
@@ -164,8 +167,10 @@ func (s *Store) add(r *record) *shelf {
 	g.items[keyOf(r.item)] = holding{slices.Insert(h.records, at, r), max(h.newest, r.epoch)}
 	digest := r.report().Digest()
 	on.entries = append(on.entries, entry{binary.BigEndian.Uint64(digest[:]), r})
-	g.byHolder[r.holder]++
-	s.reports++
+	if r.inShare = s.reports >= half; r.inShare {
+		g.shares[r.holder]++
+	}
+	g.reports, s.reports = g.reports+1, s.reports+1
 
 	if on.change > 0 {
 		at := len(s.changed) - len(s.changedSince(on.change-1))
@@ -188,8 +193,9 @@ func (s *Store) remove(r *record) {
 	for i, _ := slices.BinarySearchFunc(h.records, r, (*record).compare); i < len(h.records) && h.records[i].compare(r) == 0; i++ {
 		if had := h.records[i]; had.evidence == r.evidence {
 			had.item, h.records = "", slices.Delete(h.records, i, i+1)
-			g.byHolder[r.holder]--
-			s.reports--
+			if g.reports, s.reports = g.reports-1, s.reports-1; had.inShare {
+				g.shares[r.holder]--
+			}
 			break
 		}
 	}
@@ -239,9 +245,7 @@ func (s *Store) latest(item evidence.Item, first, last uint64, isTrue func(*reco
 func (s *Store) Expire(oldest uint64) {
 	for s.oldest = oldest; len(s.segments) > 0 && s.segments[0].last+s.reach < oldest; s.segments = slices.Delete(s.segments, 0, 1) {
 		gone := s.segments[0]
-		for _, reports := range gone.byHolder {
-			s.reports -= reports
-		}
+		s.reports -= gone.reports
 		s.changed = slices.DeleteFunc(s.changed, func(on *shelf) bool { return on.epoch <= gone.last })
 	}
 }

@@ -65,7 +65,7 @@ func TestMailThatCameEarlyInALongCutIsCounted(t *testing.T) {
 		for i := range 16 {
 			item := fmt.Sprintf("%032x", i)
 			items[item] = true
-			hs.add(trace.Line{T: 2, Deliver: item, To: []int{0, 1, 2, 3}})
+			hs.add(trace.Line{T: 2, Deliver: item, To: []int{0, 1, 2}}, trace.Line{T: 90, Deliver: item, To: []int{3}})
 		}
 		hs.add(trace.Line{T: 1, Fault: trace.Partition, Sides: [][]int{{0}, others}},
 			trace.Line{T: 70, Fault: trace.Restart, Peers: []int{0}}, trace.Line{T: 80, Fault: trace.Heal})
