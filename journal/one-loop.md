@@ -35,13 +35,13 @@ Lying mates can use that to put its repair off by two rounds. It still answers t
 | idea | why not |
 |---|---|
 | Sums after a receipt, in place of terms | A holder nearly always has another report on its way to that committee, so they would differ. Sums up to a date mend that only if stamps come in order |
-| A vector for each carrier, which it transposes | It saves only the first hops' messages: two in five are on their last. A merged message mixes lanes, so a liar's probes could crowd out an honest holder's, and each mend for that was a second fair queue. Leaving repeated headers out of a frame gives nearly the same bytes, for every kind |
+| A vector for each carrier, which it transposes | It saves only the first hops' messages, some 0.06% of a core by arithmetic: two in five are on their last. A via could no longer skip the path to a member that is its neighbour. A merged message mixes lanes, so a liar's probes could crowd out an honest holder's, and each mend for that was a second fair queue. Leaving repeated headers out of a frame gives nearly the same bytes, for every kind |
 | Running sums | The salt must be new after the forgeries are in. A holder's terms at a member are a cache line or two with short epochs, and rounds are rare with long ones |
 | The member answers with the terms that it has | Three messages in place of five, but a short probe would buy a long answer, and a large relay's needs paging |
 | Retries in the same loop | A probe asks whether one member has a report. A retry needs a majority's signatures, soon |
 | No pledges, and no passing on | Those are for a holder that is gone for good |
 
-**It is hardly shorter.** The reporter went from 1,270 lines to 1,215, and the member's end grew by a table of terms.
+**It is hardly shorter.** The reporter went from 1,270 lines to 1,215, and the member's end grew by a table of terms. [Stacked receipts](stacked-receipts.md) then added 75.
 
 ## What failed
 

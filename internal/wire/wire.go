@@ -45,8 +45,8 @@ const (
 	Heartbeat // shows that a link works both ways
 	Roster    // a roster version, as its difference from the one before; empty, it asks for one
 
-	Probe   // names of items whose reports their holder has a receipt for
-	Missing // those of them that a member lacks
+	Probe   // asks a member whether it has some of a holder's reports
+	Missing // says that it does not, or is down
 	Offer   // the entry and holders of a long proof
 	Request // the item of an offered proof that a juror wants
 	Roll    // asks a mate to announce at once all that it has; or says that it has done so

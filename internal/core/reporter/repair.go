@@ -191,7 +191,7 @@ func (r *Reporter) TakeMissing(m wire.Message) []wire.Message {
 	for term := range rules.Terms(missing.Terms) {
 		switch index, held := b.find(term); {
 		case !held:
-		case missing.Ages == rules.Unreached:
+		case missing.Ages == rules.Unreached && !m.Detoured: // Or a liar could have reports slide on paths that it is not on.
 			r.slide(b, index, w)
 		default:
 			urgent = r.supply(b, index, w) || urgent
