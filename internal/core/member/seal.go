@@ -124,6 +124,12 @@ func (m *Member) seal(now role.Moment, epoch uint64, debts []debt, patient bool)
 	}
 }
 
+func (m *Member) owesPatiently(holder roster.ID) bool {
+	return slices.ContainsFunc(m.own, func(s *ownSeal) bool {
+		return s.Patient && slices.ContainsFunc(s.debts, func(d debt) bool { _, owed := d.paths[holder]; return owed })
+	})
+}
+
 // TakeSeal takes one that a member of the committee wants signed.
 func (m *Member) TakeSeal(now role.Moment, from roster.ID, epoch uint64, s rules.Seal) {
 	allowance := m.allowance(from, false)

@@ -87,7 +87,9 @@ func (m *Member) enqueue(now role.Moment, a arrival) {
 	}
 	a.report.Evidence = bytes.Clone(a.report.Evidence) // Or it would keep its whole message in memory.
 	if repeat {
-		m.ask(a)
+		if m.ask(a); a.want == wantsReceiptSoon && m.owesPatiently(a.report.Holder) { // A client may have begun to wait.
+			m.urgent.Add(role.Wait{}, a)
+		}
 		return
 	}
 	urgent := a.want == wantsReceiptSoon || now.Mono >= m.idleAt
@@ -203,9 +205,9 @@ func cheapestFirst(arrivals []arrival) []arrival {
 
 // hurries says whether the member takes an extra turn now.
 func (m *Member) hurries(now role.Moment) bool {
-	wanted := m.asks.Len() > 0 && slices.ContainsFunc(m.own, func(s *ownSeal) bool { return s.Patient }) // A client may have begun to wait for it.
+	wanted := false
 	for a, due := m.urgent.Pop(now); due; a, due = m.urgent.Pop(now) {
-		wanted = wanted || a.needsBatch()
+		wanted = wanted || a.needsBatch() || a.slot.is(asked) && !a.isSpare()
 	}
 	return wanted && m.haste.Take(now.Mono)
 }

@@ -96,13 +96,9 @@ func (p *Peer) awaitCheck(t *term, f filing, work params.Work) {
 		apart = 2
 	}
 	u.waiting[apart] = append(u.waiting[apart], f)
-	switch u.due = u.due || f.fetched; {
-	case f.in.Kind != wire.Reports && f.in.Kind != wire.Retries:
-	case f.Trusted == nil: // With one hop, a lane that has brought a forgery has no honest way. With more it is shared.
-		u.due = u.due || t.seat.Sizes().Hops > 1
-	default: // A short message has others on other paths, which were not picked.
-		u.due = u.due || f.in.Kind == wire.Retries || len(f.Reports) >= params.AlwaysSpotted
-	}
+	// A short message has others on other paths, which were not picked.
+	awaited := f.in.Kind == wire.Retries || f.in.Kind == wire.Reports && len(f.Reports) >= params.AlwaysSpotted
+	u.due = u.due || f.fetched || awaited && f.Trusted != nil
 	if u.work, u.hasBatch = u.work+work, u.hasBatch || f.batch != nil; u.work >= signatures(params.VerifyTogether) {
 		p.checkFilings(t)
 	}
