@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"tallyfold.org/tallyfold/internal/core/gossip"
 	"tallyfold.org/tallyfold/internal/core/params"
@@ -40,6 +41,7 @@ type ownSeal struct {
 	debts      []debt
 	signatures []rules.Signature
 	life       role.Wait
+	lateAt     time.Duration
 }
 
 type askedSeal struct {
@@ -60,10 +62,12 @@ func (m *Member) sealLife(now role.Moment) role.Wait { return m.seat.Wait(now, 2
 // A liar may have kept a batch from the mates. So these have a seal apart, and one that is not signed for in time is given up.
 func (m *Member) answer(now role.Moment) (unbatched []arrival) {
 	debts, maySeal := map[uint64][]debt{}, m.asks.Len() > 0 && m.isMajority(1+m.mates(m.heard))
+	// If its own seals are late, so are the others', and most of these receipts are on their way. Then about one of those asked answers.
+	late := slices.ContainsFunc(m.own, func(s *ownSeal) bool { return s.Patient && now.Mono > s.lateAt && !s.life.Over(now) })
 	for room := now.Budget(params.TickReports); room > 0 && m.asks.Len() > 0; {
 		a := m.asks.Pop()
 		m.asks.Charge(1)
-		if a.slot.marks &^= asked; !maySeal || !now.Open(a.epoch) || m.indexes[a.epoch] == nil {
+		if a.slot.marks &^= asked; !maySeal || !now.Open(a.epoch) || m.indexes[a.epoch] == nil || late && m.random.IntN(params.AskPaths) > 0 {
 			continue
 		}
 		b := m.batchFor(now, a)
@@ -116,7 +120,7 @@ func (m *Member) seal(now role.Moment, epoch uint64, debts []debt, patient bool)
 		for i, d := range some {
 			batches[i] = d.batch
 		}
-		s := &ownSeal{Seal: rules.NewSeal(batches...), epoch: epoch, debts: some, life: m.sealLife(now)}
+		s := &ownSeal{Seal: rules.NewSeal(batches...), epoch: epoch, debts: some, life: m.sealLife(now), lateAt: now.Mono + params.LateSeal}
 		s.Patient, m.own = patient, append(m.own, s)
 		m.batching.Spend(now.Mono, sealPrice(len(some)))
 		m.TakeSeal(now, m.seat.Self, epoch, s.Seal)
