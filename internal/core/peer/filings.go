@@ -22,13 +22,22 @@ type filing struct {
 
 // unchecked has the filings that wait for their signatures to be checked. A check of many costs little more than one of a few.
 type unchecked struct {
-	// One forgery has all in its check verified singly. So the trusted wait apart, and so do others' first tries.
-	waiting [3][]filing
+	// One forgery has all in its check verified singly. So those of lanes that are not trusted wait apart, and their first tries apart again.
+	main, firstTries, others pile
+	reports                  [params.AlwaysSpotted]evidence.Report // lent to each filing that need not wait
+}
+
+type pile struct {
+	filings []filing
 	work    params.Work
 	checks  flow.Bucket
 	// due says that one of them should wait no longer than this tick.
 	due, hasBatch bool
-	reports       [params.AlwaysSpotted]evidence.Report // lent to each filing that need not wait
+}
+
+func newUnchecked(hops int) unchecked {
+	empty := pile{checks: flow.NewBucket(float64(params.ChecksPerSecond*hops), params.CheckBurst)}
+	return unchecked{main: empty, firstTries: empty, others: empty}
 }
 
 func (p *Peer) takeFiling(t *term, in incoming) (work params.Work, honest bool) {
@@ -89,44 +98,42 @@ func (p *Peer) awaitCheck(t *term, f filing, work params.Work) {
 		f.in.Body = bytes.Clone(f.in.Body)
 		f.Reports, _ = evidence.Unpack(f.in.Body)
 	}
-	u, apart := &t.unchecked, 0
-	if f.Trusted == nil && f.in.Kind == wire.Reports {
-		apart = 1
-	} else if f.Trusted == nil {
-		apart = 2
+	u := &t.unchecked.others
+	if f.Trusted != nil || f.batch != nil {
+		u = &t.unchecked.main
+	} else if f.in.Kind == wire.Reports {
+		u = &t.unchecked.firstTries
 	}
-	u.waiting[apart] = append(u.waiting[apart], f)
+	u.filings = append(u.filings, f)
 	// A short message has others on other paths, which were not picked.
 	awaited := f.in.Kind == wire.Retries || f.in.Kind == wire.Reports && len(f.Reports) >= params.AlwaysSpotted
 	u.due = u.due || f.fetched || awaited && f.Trusted != nil
 	if u.work, u.hasBatch = u.work+work, u.hasBatch || f.batch != nil; u.work >= signatures(params.VerifyTogether) {
-		p.checkFilings(t)
+		p.checkFilings(t, u)
 	}
 }
 
-// tickFilings checks what waits, unless checks have lately been many and nothing needs this one.
+// tickFilings checks each pile, unless its checks have lately been many and nothing needs this one.
 func (p *Peer) tickFilings(t *term) {
-	if u := &t.unchecked; u.work > 0 && (u.due || u.checks.Tokens(p.now.Mono) >= 1 || t.member.AwaitsBatches(p.now)) {
-		u.checks.Take(p.now.Mono)
-		p.checkFilings(t)
+	for _, u := range [...]*pile{&t.unchecked.main, &t.unchecked.firstTries, &t.unchecked.others} {
+		if len(u.filings) > 0 && (u.checks.Tokens(p.now.Mono) >= 1 || u.due || u.hasBatch && t.member.AwaitsBatches(p.now)) {
+			u.checks.Spend(p.now.Mono, min(1, u.checks.Tokens(p.now.Mono)))
+			p.checkFilings(t, u)
+		}
 	}
 }
 
-func (p *Peer) checkFilings(t *term) {
-	u := &t.unchecked
-	for apart, waiting := range u.waiting {
-		filings := make([]rules.Filing, len(waiting))
-		for i := range waiting {
-			filings[i] = waiting[i].Filing
-		}
-		for i, verdict := range t.rules.VerifyFilings(filings, t.member.Knows) {
-			if f := &waiting[i]; !p.endFiling(t, f, verdict) {
-				p.ban(f.in.offence())
-			}
-		}
-		u.waiting[apart] = slices.Delete(waiting, 0, len(waiting))
+func (p *Peer) checkFilings(t *term, u *pile) {
+	filings := make([]rules.Filing, len(u.filings))
+	for i := range filings {
+		filings[i] = u.filings[i].Filing
 	}
-	u.work, u.due, u.hasBatch = 0, false, false
+	for i, verdict := range t.rules.VerifyFilings(filings, t.member.Knows) {
+		if f := &u.filings[i]; !p.endFiling(t, f, verdict) {
+			p.ban(f.in.offence())
+		}
+	}
+	*u = pile{filings: slices.Delete(u.filings, 0, len(filings)), checks: u.checks}
 }
 
 // endFiling stores a filing or carries it on. A forgery shows a liar to be somewhere on its way.
