@@ -29,6 +29,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [beat](beat.md) | one juror leads, and proposes once in 400 ms |
 | [panel](panel.md) | less gossip among jurors; a panel for recounts, since removed |
 | [narrow-jury](narrow-jury.md) | half of a jury does its work, while it has votes to spare |
+| [late-jury](late-jury.md) | why recounts failed first among 1,000 peers; retries that only offer |
 | [signature-count](signature-count.md) | who checks what, and what was saved |
 | [heads](heads.md) | a list is whole if witnesses have signed for it, whatever the neighbours say |
 | [past listings](past-listings.md) | heads vouch for a week of listings, so any one member can give them |
