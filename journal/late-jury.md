@@ -43,6 +43,10 @@ There the first commit took proofs from 35 to 29 kB/s, recounts from 68 to 54, a
 | A voter leaves its own copy a round trip before it fetches one, unless that is proposed | 1.8 of 11.8 | kept |
 | The lead leaves each recount a second to reach the voters (`e17cc44f`) | 0 | removed |
 
+**With epochs of five minutes the cluster still fell behind, and stayed so.** Voters dropped a recount once it was overdue. They could then serve it to no mate, and requested it again at each offer.
+Now they keep it, the lead may have four full ballots open, and later ranks leave a long one more time. In `TestAJuryWorksOffABacklogOfRecounts`, those three together took the backlog's end from 32 s to 4, and what a voter is sent from 3,792 recounts to 1,225.
+Slowing a seventh of the simulated peers did not show the fault.
+
 ## What did not make listings faster
 
 The median was 1.36 s in that setting, and the p99 moved between 2.0 and 2.7 s whatever we changed. A ballot takes 0.35 s, and the beat 0.2 on average.

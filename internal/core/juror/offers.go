@@ -16,7 +16,7 @@ import (
 func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out []wire.Message) {
 	p, holders, body := pointOf(j.jury.Epoch, o.Entry), o.Holders, o.Item.Pack(nil)
 	if c := j.cases[p.key]; c != nil && c.class&recount != 0 && now.Mono >= max(c.since+params.Heartbeat, c.pressAt) { // Its member tries again, so perhaps no proposer has it.
-		c.pressAt = now.Mono + params.Stuck
+		c.pressAt = now.Mono + 4*(now.Mono-c.since)
 		j.announce(c)
 	}
 	news := j.isNews(p, o.Entry)

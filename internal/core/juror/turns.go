@@ -48,6 +48,7 @@ type waiting struct {
 const (
 	emptyBallotTrips = 1
 	ballotTrips      = 4
+	recountsPerTrip  = 32
 )
 
 // place returns how many jurors have their turns before a rank.
@@ -114,7 +115,7 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 		return
 	}
 	hold := func(w *waiting, roundTrips time.Duration) {
-		ends := now.Mono + roundTrips*step
+		ends := now.Mono + min(roundTrips*step, max(params.BallotLife, ballotTrips*step))
 		if bit := uint64(1) << (h.rank % 64); w.coveredBy&bit == 0 {
 			w.coveredBy, w.heldUntil = w.coveredBy|bit, max(w.heldUntil, ends+behind+took)
 		}
@@ -125,10 +126,16 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 	if h.IsPulse() && j.idle.coveredBy == 0 { // Only once, or a few liars in turn could make every peer stale.
 		hold(&j.idle, emptyBallotTrips)
 	}
+	var recounts []*openCase
 	for _, p := range h.points {
-		if c := j.cases[p.key]; c != nil {
+		if c := j.cases[p.key]; c != nil && c.class == recount {
+			recounts = append(recounts, c)
+		} else if c != nil {
 			hold(&c.waiting, ballotTrips)
 		}
+	}
+	for _, c := range recounts { // They are long, and voters fetch them only now.
+		hold(&c.waiting, ballotTrips+time.Duration(len(recounts)/recountsPerTrip))
 	}
 }
 

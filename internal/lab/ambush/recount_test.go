@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
@@ -85,4 +86,39 @@ func TestARecountThatOnlyLateRanksAreSentIsListed(t *testing.T) {
 	w.Drop(scene.Announcements, scene.OfProofs, scene.From(keepers...))
 	w.Drop(scene.Proposals, scene.From(keepers...)).MayBeIdle()
 	w.await("the count", w.Genesis.Epoch+2*time.Second-w.elapsed, func() bool { return w.allCount(item, 8) })
+}
+
+// No recount gets a vote for most of a minute, and a third of the paths bring none.
+func TestAJuryWorksOffABacklogOfRecounts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes long under the race detector")
+	}
+	const campaigns, holders = 2000, 6
+	w := newTown(t, 48, 5*time.Minute)
+	recounts, voter := map[[8]byte]bool{}, w.jury.Jurors[params.Proposers]
+	w.Watch(scene.Proposals, scene.To(voter)).Do(func(_, _ roster.ID, m wire.Message) {
+		p := rulestest.Must(rules.ReadProposal(m.Period, m.Body))
+		digest := p.Digest()
+		recounts[[8]byte(digest[:])] = slices.ContainsFunc(p.Entries, func(e rules.Entry) bool { return e.Count > 4 })
+	})
+	stall := w.Drop(scene.Votes, scene.If(func(_, _ roster.ID, m wire.Message) bool { return recounts[[8]byte(m.Body)] }))
+	w.Drop(scene.Recounts|scene.ProofOffers, scene.If(func(_, _ roster.ID, m wire.Message) bool { return m.Routed && m.Origin%3 == 0 }))
+	sent := w.Watch(scene.Recounts, scene.Arriving, scene.To(voter))
+	var items []evidence.Item
+	for i := range campaigns {
+		items = append(items, w.item(evidence.Stamp))
+		if w.deliver(items[i], w.Roster.IDs()[i*holders%w.Roster.Len():][:holders]...); i%5 == 0 {
+			w.run(step)
+		}
+	}
+	w.run(30 * time.Second)
+	stall.Lift()
+	lifted := w.elapsed
+	w.await("every count", 45*time.Second, func() bool {
+		items = slices.DeleteFunc(items, func(item evidence.Item) bool { return w.count(item) == holders })
+		return len(items) == 0
+	})
+	if t.Logf("it took %v, and a voter was sent %d recounts", w.elapsed-lifted, sent.Count); sent.Count > campaigns*5/4 {
+		t.Errorf("there are only %d campaigns", campaigns)
+	}
 }
