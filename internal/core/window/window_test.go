@@ -249,3 +249,27 @@ func FuzzTake(f *testing.F) {
 		}
 	})
 }
+
+func TestAWeekOfPlannedMailIsFetchedAboutOnce(t *testing.T) {
+	const peers, week = 7, 2016
+	each := peers * roster.DefaultDailyMail / 288
+	if testing.Short() {
+		each = 8
+	}
+	w := newTown(t, peers, week)
+	w.wall = w.wall.Add(week * rulestest.Epoch)
+	for epoch := range week {
+		var reports []evidence.Report
+		for i := range each {
+			reports = append(reports, w.net.Report(rulestest.Item(epoch*each+i), roster.ID(i%peers), uint64(1+epoch)))
+		}
+		w.houses[0].take(w.now(w.houses[0]), reports)
+	}
+	w.passEpochs(2)
+	w.sent = 0
+	w.wipe(0)
+	w.pass(5 * time.Second)
+	if w.needCaughtUp(true, 0); w.kept() != peers*week*each || w.sent > 2*evidence.Bytes*week*each {
+		t.Errorf("the peers keep %d reports, want %d; the wiped one's took %d bytes", w.kept(), peers*week*each, w.sent)
+	}
+}
