@@ -153,6 +153,14 @@ func ReadSummary(packed []byte) (Summary, error) {
 }
 
 // Ref returns the summary's name.
-func (s Summary) Ref() Ref {
-	return Ref{s.TimeMS, sha256.Sum256(append([]byte("tallyfold/v6/summary\x00"), s.Pack()...))}
+func (s Summary) Ref() Ref { return RefOf(s.Pack()) }
+
+// RefOf is Ref for one that is packed. Malformed bytes get a name that no summary has.
+func RefOf(packed []byte) (r Ref) {
+	hash := sha256.New()
+	hash.Write([]byte("tallyfold/v6/summary\x00"))
+	hash.Write(packed)
+	hash.Sum(r.Digest[:0])
+	r.TimeMS = int64(wire.NewReader(packed).Uint64())
+	return r
 }

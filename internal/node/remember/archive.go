@@ -88,14 +88,12 @@ func (a *archive) add(s rules.Summary) (crowded bool) {
 	return a.unwrittenBytes >= maxUnwrittenBytes/8
 }
 
-// unpack returns the summaries of a file or a page, but for those that are malformed.
+// unpack returns the summaries of a file or a page, by their names. Any may be malformed.
 func unpack(in *wire.Reader) map[rules.Ref][]byte {
 	found := map[rules.Ref][]byte{}
 	for in.More() {
 		packed := in.Sized()
-		if s, err := rules.ReadSummary(packed); err == nil {
-			found[s.Ref()] = packed
-		}
+		found[rules.RefOf(packed)] = packed
 	}
 	return found
 }

@@ -7,6 +7,7 @@ package remember
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 
@@ -56,7 +57,7 @@ func (s *Store) Page(asked []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, ref := range newestFirst(v.packed) {
+		for _, ref := range newestFirst(wellFormed(v.packed)) {
 			if ref.Compare(q.From) <= 0 {
 				page = wire.AppendSized(page, v.packed[ref])
 			}
@@ -66,6 +67,14 @@ func (s *Store) Page(asked []byte) ([]byte, error) {
 		}
 	}
 	return page, nil
+}
+
+func wellFormed(summaries map[rules.Ref][]byte) map[rules.Ref][]byte {
+	maps.DeleteFunc(summaries, func(_ rules.Ref, packed []byte) bool {
+		_, err := rules.ReadSummary(packed)
+		return err != nil
+	})
+	return summaries
 }
 
 type page struct {
@@ -87,5 +96,5 @@ func readPage(b []byte) (page, error) {
 		return p, nil
 	}
 	in := wire.NewReader(b)
-	return page{bytes: len(b), noRoom: in.Byte() == 1, summaries: unpack(in), last: math.MaxUint64}, in.Err()
+	return page{bytes: len(b), noRoom: in.Byte() == 1, summaries: wellFormed(unpack(in)), last: math.MaxUint64}, in.Err()
 }
