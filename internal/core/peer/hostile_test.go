@@ -101,6 +101,18 @@ func FuzzReceive(f *testing.F) {
 	})
 }
 
+// A routed message that is like the last takes two bytes.
+func TestNoMoreRoutedMessagesAreReadThanAWindowHolds(t *testing.T) {
+	for messages, read := range map[int]bool{1 << 14: true, 1<<14 + 1: false} {
+		c := busy(t, seven)
+		frame := wire.Message{Kind: wire.Probe}.Along(0, 1, 0).AppendTo(nil)
+		frame = append(frame, bytes.Repeat([]byte{1, 0x60}, messages-1)...)
+		if err := c.nodes[0].Receive(c.now(c.nodes[0]), 1, frame); (err == nil) != read {
+			t.Errorf("%d messages: %v", messages, err)
+		}
+	}
+}
+
 // passesOn says whether a peer sends anyone the body of a message that it has been given.
 func passesOn(t *testing.T, c *cluster, from, to roster.ID, m wire.Message) (passed bool) {
 	c.watch = func(f flight) { passed = passed || f.from == to && bytes.Contains(f.Bytes, m.Body) }

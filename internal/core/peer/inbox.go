@@ -63,14 +63,14 @@ func (p *Peer) Receive(now clock.Time, from roster.ID, frame []byte) (refused er
 	m := wire.ReadFrame(frame)
 	for m.Next() {
 		isShort := m.Bytes < params.ShortBytes
-		if isShort && !m.Routed && !short.Own() {
+		if isShort && !short.Count(m.Routed) {
 			return p.leaveUnread(from)
 		}
 		p.counts.receivedBytes[min(m.Kind, wire.Kinds)] += uint64(len(m.Body))
 		switch in := (incoming{m.Message, flow.Sender{Link: from}, now.Mono}); {
 		case m.Kind == wire.Heartbeat && !m.Routed:
 			refused = cmp.Or(p.hear(from, m.Message), refused)
-		case p.banned(in), !p.admits(&in), isShort && m.Routed && !short.Carried(in.from.Seat):
+		case p.banned(in), !p.admits(&in), isShort && m.Routed && !short.Takes(in.from.Seat):
 		default:
 			in.Body = p.copyOf(&in.Message)
 			p.enqueue(in)

@@ -51,8 +51,10 @@ func newWindow() window {
 	return window{size: firstWindow, waiting: *flow.NewFair[parcel](params.WaitingBytes / 4)}
 }
 
+const headerBytes = 16
+
 // wireBytes is about what a message takes on the wire.
-func wireBytes(m *wire.Message) int { return 16 + len(m.Body) }
+func wireBytes(m *wire.Message) int { return headerBytes + len(m.Body) }
 
 // admit says whether a message may go now. Otherwise it waits. Gossip always goes:
 // it is short, and comparing relies on a link to lose none of it, and to keep its order.
