@@ -54,7 +54,7 @@ func (l *peerLog) Read(epoch uint64, offset int64, into []byte) error {
 			defer l.rereading.Store(false)
 			l.logger.Warn("the log cannot be read; waiting for the disk", "error", err)
 		} else if waited >= rereadFor {
-			l.unreadable.Store(&err)
+			l.unreadable.Store(new(err))
 			return err
 		}
 		time.Sleep(rereadEvery)

@@ -32,9 +32,10 @@ type segment struct {
 	// damage. It is random and never leaves this disk, so no payload can pose
 	// as a record; and it is kept in the file's name, out of damage's way.
 	marker  string
-	file    File   // nil until the first Sync
-	synced  int64  // bytes durable in file
-	pending []byte // the bytes after those
+	file    File          // nil until the first Sync
+	synced  int64         // bytes durable in file
+	pending []byte        // the bytes after those
+	summed  [24 + 32]byte // room for headerSum
 }
 
 func newSegment(network [32]byte, epoch uint64) *segment {
@@ -87,7 +88,7 @@ func (s *segment) parseHeader(at int64, header []byte) (length, sum uint32, ok b
 
 // headerSum covers the record's place too, which catches a misdirected write, and a file of another network.
 func (s *segment) headerSum(at int64, length, sum uint32) uint32 {
-	var b [24 + len(s.network)]byte
+	b := &s.summed
 	binary.BigEndian.PutUint64(b[0:], s.epoch)
 	binary.BigEndian.PutUint64(b[8:], uint64(at))
 	binary.BigEndian.PutUint32(b[16:], length)
