@@ -147,3 +147,21 @@ func TestAFailedSyncIsForGoodAndAFailedAppendIsNot(t *testing.T) {
 		t.Errorf("after a failed sync: appended %v, safe up to %d, %v", appended, mark, err)
 	}
 }
+
+func TestWhatIsOnlyWantedCausesNoSyncWhileThoseAreMany(t *testing.T) {
+	for gap, want := range map[time.Duration]bool{2 * time.Second / params.FewSyncs: true, time.Second / (params.FewSyncs + 1): false} {
+		d, now := store.New(&rulestest.Log{}), time.Duration(0)
+		for range 100 {
+			now += gap
+			d.Append(message(1, "awaited"))
+			if d.Await(); !d.StartSync(now) {
+				t.Fatal("what is awaited is not synced at once")
+			}
+			d.EndSync(nil)
+		}
+		d.Append(message(1, "wanted"))
+		if d.Want(); d.StartSync(now) != want || !want && !d.StartSync(now+params.SyncGap) {
+			t.Errorf("with syncs %v apart, it should be synced at once: %v, or else within the gap", gap, want)
+		}
+	}
+}

@@ -10,12 +10,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const pageBytes = 2 << 20
+const (
+	pageBytes = 2 << 20
+	// hugeBytes is about the heap of a node among 1,000.
+	hugeBytes = 12 * pageBytes
+)
 
 // useHugePages has the program and the start of the heap come in pages of 2 MiB. A node wakes with no address
 // translations left, and in a virtual machine those are dear. It is all advice, which a kernel may refuse.
 func useHugePages() {
-	heap := make([]byte, smallHeapBytes)
+	heap := make([]byte, hugeBytes)
 	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE)
 	used := uintptr(unsafe.Pointer(&heap[0]))
 	runtime.GC()

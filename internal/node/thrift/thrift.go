@@ -18,9 +18,7 @@ const (
 	// memoryBytes has the collector keep a node that liars have filled within a machine of 2 GiB.
 	memoryBytes = 1600 << 20
 	// leastGarbageBytes may gather between collections. A small heap would otherwise be collected several times a second.
-	// More may while the heap stays within smallHeapBytes.
 	leastGarbageBytes = 12 << 20
-	smallHeapBytes    = 40 << 20
 
 	// A node that uses over busyCores gets all of the machine's, until it has used under half of that for calmFor.
 	// Otherwise it has one thread, as more would spend their time looking for work.
@@ -59,7 +57,7 @@ func paceCollector(was int) {
 // garbagePercent allows garbage by what a collection costs, which is the bytes that have pointers. A roster or an index has none.
 func garbagePercent(liveBytes, scannedBytes uint64) int {
 	const least, most, step = 10, 300, 10
-	garbage := max(leastGarbageBytes, smallHeapBytes-min(smallHeapBytes, liveBytes), min(liveBytes, scannedBytes))
+	garbage := max(leastGarbageBytes, min(liveBytes, scannedBytes))
 	return int(min(max(least, 100*garbage/max(1, liveBytes)/step*step), most))
 }
 

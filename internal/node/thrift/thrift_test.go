@@ -12,9 +12,7 @@ func TestGarbageFollowsWhatACollectionCosts(t *testing.T) {
 		want                int
 	}{
 		{"before the first collection", 0, 0, 300},
-		{"a small node", 6, 3, 300},
-		{"a heap that can stay small", 16, 8, 150},
-		{"one that cannot", 40, 8, 30},
+		{"a small node", 6, 3, 200},
 		{"a large roster", 70, 2, 10},
 		{"many pointers", 200, 250, 100},
 		{"a full index", 1200, 20, 10},
