@@ -5,7 +5,6 @@ import (
 	"os"
 	"runtime"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,24 +18,13 @@ const (
 // useHugePages has the program and the start of the heap come in pages of 2 MiB. A node wakes with no address
 // translations left, and in a virtual machine those are dear. It is all advice, which a kernel may refuse.
 func useHugePages() {
-	heap := make([]byte, hugeBytes)
-	_ = unix.Madvise(heap, unix.MADV_HUGEPAGE)
-	used := uintptr(unsafe.Pointer(&heap[0]))
+	_ = unix.Madvise(make([]byte, hugeBytes), unix.MADV_HUGEPAGE)
 	runtime.GC()
 	maps, _ := os.ReadFile("/proc/self/maps")
-	for i, line := range strings.Split(string(maps), "\n") {
-		var from, to uintptr
-		_, _ = fmt.Sscanf(line, "%x-%x", &from, &to)
-		switch {
-		case i < 2 && strings.Contains(line, " r-"): // its code and its constants
-			collapse(from, to)
-		case from < used && used <= to:
-			collapse(from, used+pageBytes)
-		}
+	var from, to uintptr
+	if first, _, _ := strings.Cut(string(maps), "\n"); strings.Contains(first, " r-xp ") {
+		_, _ = fmt.Sscanf(first, "%x-%x", &from, &to)
 	}
-}
-
-func collapse(from, to uintptr) {
 	for at := (from + pageBytes - 1) &^ (pageBytes - 1); at+pageBytes <= to; at += pageBytes {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, pageBytes, unix.MADV_HUGEPAGE)
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, at, pageBytes, unix.MADV_COLLAPSE)
