@@ -45,6 +45,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [seals](seals.md) | one member batches a report, and any can give its receipt |
 | [delivery](delivery.md) | fewer shares, copies and syncs for each report; why rounds, probes and receipts stay |
 | [trust](trust.md) | a report is verified when it is used, and spot-checked before |
+| [a member's cost](members-cost.md) | signatures checked a few times a second; a flat index; why each member still has its own seals |
 | [slides](slides.md) | on each path, a report goes past keepers that are silent |
 | [one-loop](one-loop.md) | probes are answered only if something is wrong, and a carrier says who is down |
 | [stacked-receipts](stacked-receipts.md) | a holder checks its receipts together, and `saved` comes later |
