@@ -28,6 +28,7 @@ Counts are of one simulated run of `siege`, among 170 to 320 peers. *Logic* is t
   That cost all that was saved. Now a message that is picked waits, any with four reports is picked, and a forgery in a member's own batch ends its lane's trust.
 - **The rewrite dropped the count of holders' own reports,** so any strain sent the pace to its floor. No scene of the member's showed it; `TestABurstThatNodesTakeIsListedAndSaved` did.
 - **Counting every pass of a stray.** The first few of a backlog were passed on by all seats at once, and then came last at all of them: 7 of 3,500 never got home.
+- **Letting all that needs a check wait.** In a flood that is every honest report too. `TestLiarsCannotFillAMembersMemory` showed it, and that the prover's larger watches needed a higher `ExcessPrice`.
 - Growing a holder's terms faster, and no idle turns while mates are busy, gained nothing.
 
 ## What we did not build

@@ -82,6 +82,11 @@ func (m *Member) Trust(from flow.Sender, came wire.Message, reports []evidence.R
 
 func (m *Member) isStrangers(r evidence.Report) bool { return r.Holder >= m.seat.Rules.Roster.NextID }
 
+// Distrusts says whether a message's lane has brought a forgery.
+func (m *Member) Distrusts(from flow.Sender, came wire.Message) bool {
+	return *m.trustIn(from.Link).of(m.lane(from.Link, came)) == distrusted
+}
+
 // Distrust is for a message that had a false report.
 func (m *Member) Distrust(from flow.Sender, came wire.Message) {
 	m.distrust(from.Link, m.lane(from.Link, came))

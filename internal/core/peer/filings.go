@@ -105,9 +105,11 @@ func (p *Peer) awaitCheck(t *term, f filing, work params.Work) {
 		u = &t.unchecked.firstTries
 	}
 	u.filings = append(u.filings, f)
-	// A short message has others on other paths, which were not picked.
-	awaited := f.in.Kind == wire.Retries || f.in.Kind == wire.Reports && len(f.Reports) >= params.AlwaysSpotted
-	u.due = u.due || f.fetched || awaited && f.Trusted != nil
+	awaited := f.in.Kind == wire.Retries || f.in.Kind == wire.Reports && len(f.Reports) >= params.AlwaysSpotted // A short one was picked on few paths.
+	if f.Trusted == nil {
+		awaited = f.in.Kind != wire.Copies && !t.member.Distrusts(f.in.from, f.in.Message)
+	}
+	u.due = u.due || f.fetched || awaited
 	if u.work, u.hasBatch = u.work+work, u.hasBatch || f.batch != nil; u.work >= signatures(params.VerifyTogether) {
 		p.checkFilings(t, u)
 	}
