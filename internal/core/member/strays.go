@@ -1,7 +1,9 @@
 package member
 
 import (
+	"maps"
 	"math"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -56,13 +58,17 @@ func (m *Member) strayPrice(s stray) float64 {
 
 // passStrays passes on those that are due. It gives one up only once its epoch has surely closed: a clock may be put back.
 func (m *Member) passStrays(now role.Moment) {
-	ss := &m.strays
+	ss, passed := &m.strays, map[uint64][]*slot{}
 	for ss.resting.Len() > 0 && ss.resting.Front().due <= now.Mono {
 		m.queueStray(ss.resting.Pop())
 	}
 	ss.due.Serve(now.Budget(params.TickReports), m.strayPrice, func(s stray, _ float64) bool {
-		if now.Open(s.epoch) && !m.passStray(now, s) {
+		if ss.passing.Tokens(now.Progress()) <= 0 { // An overload makes strays of most reports.
 			return false
+		}
+		if now.Open(s.epoch) {
+			ss.passing.Spend(now.Progress(), float64(s.choice))
+			passed[s.epoch] = append(passed[s.epoch], s.slot)
 		}
 		if ss.due.State("").Waiting > rules.MaxBatchReports { // Otherwise all seats have just passed the same ones.
 			s.passes++
@@ -72,19 +78,16 @@ func (m *Member) passStrays(now role.Moment) {
 		}
 		return true
 	})
-}
-
-func (m *Member) passStray(now role.Moment, s stray) (afforded bool) {
-	if m.strays.passing.Tokens(now.Mono) <= 0 {
-		return false
+	if len(passed) == 0 {
+		return
 	}
-	m.strays.passing.Spend(now.Mono, float64(s.choice))
-	for _, r := range m.verified(m.recall(s.epoch, s.slot)) {
-		assigned, path := m.seat.Rules.Assign(r.Item), m.seat.Router.Place.Seat
-		copies := wire.Message{Kind: wire.Copies, Period: m.seat.Rules.Period(s.epoch), Body: r.Pack(nil), Lazy: true}
-		for earlier := range int(s.choice) {
-			m.send(copies.Along(path, m.seat.Self, m.seat.Rules.Layout.At(assigned.Committee(earlier), path)))
+	for _, epoch := range slices.Sorted(maps.Keys(passed)) {
+		for _, r := range m.verified(m.recall(epoch, passed[epoch]...)) {
+			assigned, path := m.seat.Rules.Assign(r.Item), m.seat.Router.Place.Seat
+			copies := wire.Message{Kind: wire.Copies, Period: m.seat.Rules.Period(epoch), Body: r.Pack(nil), Lazy: true}
+			for earlier := range int(m.choice(r.Item)) {
+				m.send(copies.Along(path, m.seat.Self, m.seat.Rules.Layout.At(assigned.Committee(earlier), path)))
+			}
 		}
 	}
-	return true
 }

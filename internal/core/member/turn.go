@@ -164,18 +164,25 @@ func (m *Member) turnOf(now role.Moment, seat int) (turn int64, untilNext time.D
 	return int64(at / every), every - at%every
 }
 
-// sortOut leaves waiting only what still needs a batch. If that is much, it puts the cheapest first, and drops the dearest.
+// sortOut leaves waiting only what still needs a batch. If much of that is due, it puts the cheapest first, and drops the dearest.
 func (m *Member) sortOut(now role.Moment) {
+	ripe := 0
 	m.waiting = slices.DeleteFunc(m.waiting, func(a arrival) bool {
-		if a.slot.queued != a.want || a.needsBatch() && now.Open(a.epoch) {
-			return a.slot.queued != a.want // Another has taken its place.
+		if a.slot.queued != a.want { // Another has taken its place.
+			return true
+		}
+		if a.needsBatch() && now.Open(a.epoch) {
+			if a.spare.Over(now) {
+				ripe++
+			}
+			return false
 		}
 		if a.slot.queued = wantsNothing; a.want >= wantsReceipt && !a.isSpare() { // The batch may be a liar's.
 			m.ask(a)
 		}
 		return true
 	})
-	if len(m.waiting) <= rules.MaxBatchReports {
+	if ripe <= rules.MaxBatchReports && len(m.waiting) <= maxWaiting {
 		return
 	}
 	for i := range m.waiting {
