@@ -21,6 +21,7 @@ Counts are of one simulated run of `siege`, among 170 to 320 peers. *Logic* is t
 | Nothing is checked of a trusted report, not even its date or committee | 12% of logic |
 | Only the pile that something waits for is checked | 13.2 calls of the verifier a second became 10.5 |
 | One ask in five is answered while the member's own seals are late | not measured. With slow syncs, receipts had tripled |
+| Strays are verified together, and passed on at a quarter of the rate while pressed | not measured. In a collapse, copies and reports took 28 kB/s at a pace of 1 |
 
 ## What failed
 
