@@ -1,0 +1,40 @@
+package ambush
+
+import (
+	"testing"
+	"time"
+
+	"tallyfold.org/tallyfold/internal/lab/scene"
+	"tallyfold.org/tallyfold/internal/rules"
+	"tallyfold.org/tallyfold/internal/rules/evidence"
+)
+
+// Only one relay has mail, so most links that bring any work are the liars'. They send shares, which are nobody's own reports.
+func TestLiarsWhoAreMostOfTheBusyLinksDoNotSetThePace(t *testing.T) {
+	t.Parallel()
+	a := newArena(t, 12, time.Minute)
+	relay, mail := a.honest[0], 0
+	flood := func() {
+		for _, liar := range a.liars {
+			claims := make([]evidence.Report, rules.MaxBatchReports)
+			for range 2 {
+				for i := range claims {
+					claims[i] = a.claim(a.item(evidence.Claim), liar)
+				}
+				a.say(liar, carrying(scene.Shares, a.Period(a.epoch()), claims...), a.honest...)
+			}
+			for range 40 {
+				a.say(liar, carrying(scene.Shares, a.Period(a.epoch()), claims...), a.honest...)
+			}
+		}
+		for range mail {
+			a.deliver(a.item(evidence.Stamp), relay)
+		}
+	}
+	a.during(10*time.Second, flood)
+	mail = 20
+	a.during(20*time.Second, flood)
+	if s := a.status(relay); s.HeldBack > 0 {
+		t.Errorf("a relay with 200 fingerprints a second has a pace of %.0f, and holds %d back", s.Pace, s.HeldBack)
+	}
+}
