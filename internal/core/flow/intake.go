@@ -21,14 +21,15 @@ func (in Intake) Served(link roster.ID, waited time.Duration) {
 	in[link] = traffic{t.served + 1, t.own, t.waited + waited}
 }
 
-// Wait returns the mean wait on the median link. The queues are fair, so what liars send makes only their own messages wait.
-func (in Intake) Wait() time.Duration {
-	means := make([]time.Duration, 1, 1+len(in))
+// Wait returns the mean wait on the median link, of at least so many: on a quiet network only liars' bring anything.
+// The queues are fair, so what liars send makes only their own messages wait.
+func (in Intake) Wait(links int) time.Duration {
+	means := make([]time.Duration, max(0, links-len(in)), max(links, len(in)))
 	for _, t := range in {
 		means = append(means, t.waited/time.Duration(max(1, t.served)))
 	}
 	slices.Sort(means)
-	return means[len(means)/2]
+	return means[(len(means)-1)/2]
 }
 
 // TookOwn notes reports that a neighbour has sent of its own.

@@ -52,7 +52,7 @@ type Pacer struct {
 
 	starved float64 // by how much the least pace is divided
 
-	tickedAt, pressedUntil time.Duration
+	tickedAt, pressedAt, pressedUntil time.Duration
 }
 
 // Tick keeps the clock of progress.
@@ -78,7 +78,7 @@ func (p *Pacer) Set(s Signs) {
 	if p.Pressed && (late || spared) {
 		p.pressedUntil = now + params.PressedFor
 	} else if late { // One hiccup should cost little.
-		p.pressedUntil = now + 3*params.PaceEvery
+		p.pressedAt, p.pressedUntil = now, now+3*params.PaceEvery
 	}
 	most := PaceOf(1.9 * p.Pace.PerSecond()) // A backlog must not go all at once.
 	if p.Pressed = now < p.pressedUntil; p.Pressed {
@@ -92,8 +92,8 @@ func (p *Pacer) Set(s Signs) {
 	}
 	p.Word = PaceOf(max(least, p.afford(s)))
 	// When all holders surge together, their words wait behind their mail.
-	if s.Carried > max(2*s.Planned, s.Loud/2) && s.Strain > 1 && p.Pace.PerSecond() > params.LoosePace*s.Carried {
-		p.Pace = max(p.Pace, p.Word)
+	if s.Carried > 2*s.Planned && s.Strain > 1 && now < p.pressedAt+params.Lag {
+		p.Pace = max(p.Pace, min(p.Word, PaceOf(s.Planned)))
 	}
 }
 

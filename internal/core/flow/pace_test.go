@@ -167,7 +167,7 @@ func TestAThirdOfTheLinksCannotBackAPeerUp(t *testing.T) {
 				in.Served(link, params.Lag)
 			}
 		}
-		got = append(got, in.Wait() > params.LateMessage)
+		got = append(got, in.Wait(3) > params.LateMessage)
 	}
 	if !slices.Equal(got, []bool{false, false, true, true}) {
 		t.Errorf("with 0 to 3 of 3 links flooding, it is backed up: %v", got)

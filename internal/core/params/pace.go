@@ -20,9 +20,10 @@ const (
 	// LateTick is the mean time between the ticks of a peer that is starved.
 	LateTick = 3 * Tick
 	// These make a strain of one: a message's wait for its turn, a plain listing's at a juror,
-	// and the age of the last pulse or head. Each is well short of what would make a peer stale.
+	// a sync's length, and the age of the last pulse or head. Each is well short of what would make a peer stale.
 	LateMessage = Heartbeat / 2
 	LateListing = Stuck + Heartbeat/2
+	LateSync    = Lag / 2
 	LateList    = Idle + Heartbeat
 	// NamesPerTry is how many names in a probe take as much of the pace as one report.
 	NamesPerTry = 32

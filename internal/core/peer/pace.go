@@ -3,6 +3,7 @@ package peer
 // This file gathers the signs by which flow.Pacer sets the pace.
 
 import (
+	"cmp"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -17,7 +18,8 @@ type pacing struct {
 	flow.Pacer
 	// The links to mates carry most, and so are the first to fill.
 	all, mates route.Load
-	backedUp   bool // in the last turn
+	distance   float64 // the least strain that those have had in the last minutes
+	backedUp   bool    // in the last turn
 
 	// These count from setAt.
 	intake flow.Intake
@@ -65,11 +67,10 @@ func (p *Peer) keepPace() {
 	// A holder that sends one report a second has sent so many copies, spread over its mates.
 	copies := float64(sizes.Paths*min(rules.Keepers, t.rules.Layout.Committees())) * passed.Seconds()
 	own, loud := c.intake.Own()
-	waited := c.intake.Wait()
-	c.all, c.backedUp = p.links.Load(p.now.Mono, p.neighbours()), waited > params.LateMessage
+	c.all = p.links.Load(p.now.Mono, p.neighbours())
 	signs := flow.Signs{
 		Most: c.all.Most, Few: c.all.Few, CutOff: !p.now.Connected,
-		Strain:  max(c.all.Strain, over(waited, params.LateMessage)),
+		Strain:  max(c.all.Strain, over(p.disk.Syncing(p.now.Mono), params.LateSync)),
 		Starved: passed > time.Duration(c.ticks)*params.LateTick,
 		Carried: float64(own) / copies, Loud: float64(loud*max(sizes.Paths, t.rules.Layout.Paths())) / copies,
 		Planned: float64(sizes.PlannedMail) * t.rules.Rate(),
@@ -88,8 +89,17 @@ func (p *Peer) keepPace() {
 func over(waited, limit time.Duration) float64 { return float64(waited) / float64(limit) }
 
 func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
-	p.pacing.mates = p.links.Load(p.now.Mono, t.seat.Router.Mates)
-	signs.Strain = max(signs.Strain, p.pacing.mates.Strain)
+	c, router, layout := &p.pacing, t.seat.Router, t.rules.Layout
+	links := len(router.Neighbours) + 1
+	if c.mates = p.links.Load(p.now.Mono, router.Mates); !layout.Meshed() { // Mail then takes only some links.
+		links = len(router.Mates) + len(layout.Adjacent(t.seat.Committee())) + 1
+	}
+	c.distance = min(cmp.Or(c.distance, 1)*1.002, cmp.Or(c.mates.Strain, 1))
+	if c.Pressed { // Lines that stay full would otherwise keep the longest queue that is borne.
+		signs.Strain = max(signs.Strain, 2*(c.mates.Strain-c.distance))
+	}
+	queued := over(c.intake.Wait(links), params.LateMessage)
+	signs.Strain, c.backedUp = max(signs.Strain, queued, c.mates.Strain), queued > 1
 	for _, j := range t.jurors {
 		switch waited, listings := j.Backlog(p.now); {
 		case signs.Starved:

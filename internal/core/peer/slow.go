@@ -17,7 +17,7 @@ func (p *Peer) serve() {
 		p.inbox.ServeOnly(wire.Update, now, max(params.LeastUpdateWork, p.slowing.Work()), p.handle)
 		p.inbox.ServeOnly(wire.Announce, now, params.LeastGossipWork, p.handle)
 		p.inbox.ServeOnly(wire.Proposal, now, params.PairingWork, p.handle) // All may be behind, and need heads.
-		behind = p.inbox.Waiting(wire.Update) > 0 || slow && p.now.Connected && p.feed.Standing.Gaps
+		behind = p.inbox.Waiting(wire.Update) > 0 || slow && p.now.Connected && (p.feed.Standing.Gaps || p.fallsBehind())
 	}
 	// If one more tick will take the rest, more must be on their way by then.
 	p.feed.Updates.Backlog = catchingUp && 2*p.inbox.Waiting(wire.Update) > updates

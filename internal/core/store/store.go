@@ -161,6 +161,14 @@ func (d *Disk) Safe(m Mark) bool { return m <= d.durable }
 // Behind says whether the next sync has as much to write as one should.
 func (d *Disk) Behind() bool { return d.err == nil && d.waitingBytes >= params.SyncBytes }
 
+// Syncing returns for how long a sync has been under way, or 0.
+func (d *Disk) Syncing(now time.Duration) time.Duration {
+	if !d.busy {
+		return 0
+	}
+	return now - d.nextSync + params.SyncGap
+}
+
 // StartSync says whether the driver should sync now. If so, EndSync must follow.
 func (d *Disk) StartSync(now time.Duration) bool {
 	if d.busy || d.err != nil {
