@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/lab/scene"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
 	"tallyfold.org/tallyfold/internal/rules/evidence"
@@ -37,5 +38,32 @@ func TestLiarsCannotSwampAJuryWithTheWindowsOldCampaigns(t *testing.T) {
 	})
 	if listed := a.status(a.honest[0]).Listed; staleFor > 0 || listed > 1 || !a.flagged(item, a.honest...) {
 		t.Errorf("%d items are listed, most peers were stale for %v, and 15 s after its delivery a campaign is %v", listed, staleFor, a.verdicts(item, a.honest...))
+	}
+}
+
+// As in TestLiarsCannotLendARealItemTheirLoudness, but four liars never flood, and claimed the item some epochs before. So they are
+// the quietest, and jurors choose them. A proof needs a fresh report too, whose holder pays for all, and the flooders' have the lowest tickets.
+func TestLiarsCannotHaveJurorsChooseOnlyOldReports(t *testing.T) {
+	t.Parallel()
+	const epoch = 30 * time.Second
+	a := newArena(t, 64, epoch, func(s *roster.Sizes) { s.PlannedListings, s.Window.Seconds = 4, 3600 })
+	item, sleepers := a.item(evidence.Claim), a.liars[1:5]
+	for _, id := range sleepers {
+		for choice := range rules.Keepers {
+			lying, honest := a.split(a.Assign(item).Committee(choice))
+			a.say(lying[0], carrying(scene.Shares, a.Period(a.epoch()), a.claim(item, id)), honest...)
+		}
+	}
+	a.run(5 * epoch)
+	if a.verdicts(item, a.honest...)["popular"] > 0 {
+		t.Fatal("setting up: the first listing has not lapsed")
+	}
+	a.liars = slices.Concat(a.liars[:1], a.liars[5:])
+	flood := a.flooding(a.Roster.Sizes.Need, 0)
+	a.within(epoch+5*time.Second, func() bool { flood(); return false })
+	a.shareClaims(item)
+	a.deliver(item, a.honest[20:28]...)
+	if !a.within(epoch*2/3, func() bool { flood(); return a.flagged(item, a.honest...) }) {
+		t.Errorf("20 s after 8 quiet honest peers had the item, the honest peers say %v", a.verdicts(item, a.honest...))
 	}
 }
