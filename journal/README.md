@@ -529,7 +529,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | T25, T42 | [After the threshold was raised, the old jury listed rare items](bugs/an-old-jury-listed-under-a-raised-threshold.md) |
 | T33, T41 | [The old committees proved with reports that their jury refused](bugs/the-old-committees-proved-with-reports-that-their-jury-refused.md) |
 | T50, T51 | [A member signed fewer than it had saved, and a question came too soon](bugs/a-member-signed-fewer-than-it-had-saved.md) |
-| W10 to W14 | [Five ways through the counting window](bugs/five-ways-through-the-window.md) |
+| W10 to W15 | [Five ways through the counting window](bugs/five-ways-through-the-window.md) |
 | W1 to W3 | [Copies could leave after `saved`; a late tick starved the rest; a repeat waited for its sync](bugs/copies-could-leave-after-saved.md) |
 | | [A clock that jumped made known senders strangers](bugs/clock-jump-forgot-senders.md) |
 | | [A forkable quorum, an unchecked address, and a key that the node could not read](bugs/three-slips-in-signing-and-keys.md) |

@@ -27,7 +27,7 @@ func leadWith(sources int, holders []member.Holder) bool {
 		return false
 	}
 	promote(holders[:fresh+1])
-	holders[0].Others = slices.DeleteFunc(slices.Clone(holders[0].Others), func(h member.Holder) bool { return h.Old })
+	holders[0].Others = slices.DeleteFunc(slices.Clone(holders[0].Others), isOld)
 	m := matching{holders: holders}
 	var leaders []int
 	for i := 0; i < len(holders) && len(leaders) < sources; i++ {
@@ -40,6 +40,8 @@ func leadWith(sources int, holders []member.Holder) bool {
 	}
 	return len(leaders) == sources
 }
+
+func isOld(h member.Holder) bool { return h.Old }
 
 // promote moves the last holder to the front.
 func promote(holders []member.Holder) {
