@@ -338,3 +338,27 @@ func TestNamesStayInOrderAsTheyAreAdded(t *testing.T) {
 		}
 	}
 }
+
+func TestOneDifferenceDoesNotHaveAWholeEpochAnnounced(t *testing.T) {
+	const things = 3 * 1300
+	for extra := range 3 { // It is in each epoch in turn.
+		m := newMesh(gossip.Updates, 2)
+		for n := range things {
+			m.nodes[0].add(thing(n))
+			m.nodes[1].add(thing(n))
+		}
+		m.nodes[1].add(thing(things + extra))
+		m.run(params.Lag)
+		m.link(0, 1, true)
+		bytes := 0
+		for range 20 {
+			m.run(params.Tick)
+			for _, f := range m.flying {
+				bytes += len(f.Body)
+			}
+		}
+		if t.Log(bytes, "bytes"); m.nodes[0].size() != things+1 || bytes > 8<<10 {
+			t.Errorf("it has %d things of %d, after %d bytes both ways", m.nodes[0].size(), things+1, bytes)
+		}
+	}
+}

@@ -38,8 +38,8 @@ const (
 	guestReadCost       = 128
 	guestFrameCost      = 1 << 10
 	guestHandshakeCost  = 16 << 10
-	// maxGuestFrameBytes is many times a follower's longest request.
-	maxGuestFrameBytes = 4 << 10
+	// maxGuestFrameBytes is several times a follower's longest request.
+	maxGuestFrameBytes = 16 << 10
 	// maxGuestsQueuedBytes bounds what waits to be sent to all guests. At that, the one with most is dropped.
 	maxGuestsQueuedBytes = 16 << 20
 
