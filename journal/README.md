@@ -49,6 +49,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [slides](slides.md) | on each path, a report goes past keepers that are silent |
 | [one-loop](one-loop.md) | probes are answered only if something is wrong, and a carrier says who is down |
 | [stacked-receipts](stacked-receipts.md) | a holder checks its receipts together, and `saved` comes later |
+| [late-heads](late-heads.md) | late heads make no more proposals; an epoch is compared in parts |
 | [turns](turns.md) | why members batched the same reports under load |
 | [slow-machines](slow-machines.md) | floods and overload on slow cores and thin lines: a window for every link, and ticks that stay short |
 | [junk-waits-apart](junk-waits-apart.md) | junk is told from mail by the median peer, and gets what is left of a line, a core and a disk |

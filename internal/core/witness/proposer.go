@@ -36,8 +36,11 @@ func (w *Witness) propose(now role.Moment, heard func(roster.ID) bool) {
 	for _, b := range w.ballots {
 		if !b.repeated && now.Mono >= b.opened+max(params.Idle/2, w.ballotTime(now)) { // Links may have come up since.
 			b.repeated, w.waryUntil = true, now.Mono+params.Ban
-			w.ask(now, b.proposed, heard)
+			w.ask(now, b, heard)
 		}
+	}
+	if !w.book.Stores() { // Its head would leave out what others have long had.
+		return
 	}
 	rank, _ := w.panels.Witnesses(now.Epoch).Rank(w.seat.Self)
 	for kind := rules.BareHead; kind <= rules.ClosingHead; kind++ {
@@ -58,17 +61,39 @@ func (w *Witness) ballotTime(now role.Moment) time.Duration {
 
 func (w *Witness) isDue(now role.Moment, rank, kind int) bool {
 	due := w.due(now, rank, kind)
-	if now.Mono < max(due+w.wait(now, rank), w.againAt[kind]) {
+	hasOne := now.Pressed && slices.ContainsFunc(w.ballots, func(b *ballot) bool { return b.Jury == kind })
+	if hasOne || now.Mono < max(due+w.wait(now, rank), w.againAt[kind]) {
 		return false
+	}
+	if owner, ownersKind, slotted := w.slot(now); slotted && kind != rules.ClosingHead && (now.Pressed || rank >= params.Proposers) {
+		return rank == owner && kind == ownersKind
 	}
 	// An earlier rank that has proposed is left a ballot's time. But only the first is, or liars in turn could make all doubt.
 	for _, h := range w.hearings {
 		if h.Jury == kind && h.rank < rank && h.came > due-params.Idle/2 {
 			behind := w.wait(now, rank) - w.wait(now, h.rank+1)
+			if now.Pressed { // That one is probably only slow, and so will each be that is between.
+				behind = max(behind, time.Duration(rank-h.rank-1)*now.Stretch(params.HeadStep))
+			}
 			return now.Mono >= h.came+min(w.ballotTime(now), now.Stretch(params.Idle/2))+behind
 		}
 	}
 	return true
+}
+
+// slot is for when all are stale although heads are being proposed. More proposals would then only add to the load, so ranks take
+// turns by the clock, one in each params.Idle. Liars can waste only their own turns, and the longer it lasts the more ranks have one.
+func (w *Witness) slot(now role.Moment) (rank, kind int, slotted bool) {
+	since := now.Mono - max(w.last(now, 0, rules.FirmHead), w.last(now, 0, rules.BareHead), w.restedAt)
+	if since < params.Fresh || len(w.hearings) == 0 {
+		return 0, 0, false
+	}
+	slot := int(now.Wall.Sub(w.seat.Rules.Genesis.Start) / params.Idle)
+	ranks := min(params.Proposers*int(since/params.Fresh), len(w.panels.Witnesses(now.Epoch).Jurors))
+	if kind = rules.FirmHead; (slot%ranks+slot/ranks)%3 == 0 {
+		kind = rules.BareHead
+	}
+	return slot % ranks, kind, true
 }
 
 // open proposes a head, unless it would need an anchor that the witness lacks.
@@ -89,7 +114,7 @@ func (w *Witness) open(now role.Moment, kind int, heard func(roster.ID) bool) bo
 	head.Past = w.book.Past(head)
 	b := &ballot{Proposal: head, box: w.newBox(head.Name()), opened: now.Mono}
 	b.proposed, w.ballots = Proposed(v.Network, w.seat.Key, head), append(w.ballots, b)
-	w.ask(now, b.proposed, heard)
+	w.ask(now, b, heard)
 	return true
 }
 
@@ -103,14 +128,17 @@ func (w *Witness) width(now role.Moment) int {
 		}
 	}
 	if now.Mono < w.waryUntil || silent*params.CutShare >= len(w.ends) {
+		if now.Pressed { // Then slowness is likelier than liars, and the repeat takes as many again.
+			return (w.seat.Sizes().Paths + 1) / 2
+		}
 		return w.seat.Sizes().Paths
 	}
 	return params.FewHeadPaths
 }
 
-// ask sends a proposed head to every witness, or on some paths to each committee.
-func (w *Witness) ask(now role.Moment, m wire.Message, heard func(roster.ID) bool) {
-	layout, witnesses := w.seat.Rules.Layout, w.panels.Witnesses(m.Epoch)
+// ask sends a proposed head to every witness, or on some paths to each committee. A pressed one leaves out those of which two thirds have voted.
+func (w *Witness) ask(now role.Moment, b *ballot, heard func(roster.ID) bool) {
+	layout, witnesses, m := w.seat.Rules.Layout, b.box.witnesses, b.proposed
 	if layout.Meshed() {
 		w.send(m.ForEach(witnesses.Jurors)...)
 		return
@@ -119,6 +147,9 @@ func (w *Witness) ask(now role.Moment, m wire.Message, heard func(roster.ID) boo
 	width := w.width(now)
 	w.ends = map[roster.ID]bool{}
 	for _, committee := range witnesses.Committees {
+		if i, found := b.box.find(committee); found && now.Pressed && 3*b.box.groups[i].best().Count() >= 2*layout.Size(committee) {
+			continue
+		}
 		paths := slices.DeleteFunc(w.random.Perm(layout.Size(committee)), shut)
 		for _, path := range paths[:min(len(paths), width)] {
 			w.ends[layout.At(committee, path)] = false

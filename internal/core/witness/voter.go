@@ -117,7 +117,7 @@ func (w *Witness) attend(now role.Moment, heard func(roster.ID) bool, checks *in
 	// One is kept for as long as it is timely, or anyone could repeat it and so spend its proposer's ration.
 	w.hearings = slices.DeleteFunc(w.hearings, func(h *hearing) bool { return !timely(now, h.Proposal) })
 	for _, h := range w.hearings {
-		if now.Mono > h.came+params.HeadLife {
+		if other := w.book.Prompt(h.Version, h.Jury); now.Mono > h.came+params.HeadLife || other != nil && other.Name() == h.name {
 			continue
 		}
 		if h.inTurn = h.inTurn || now.Mono >= w.turn(now, h.rank, h.Jury); !h.inTurn {
