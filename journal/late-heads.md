@@ -26,3 +26,6 @@ That is `TestHeadsThatAreLateAreNotProposedEverOftener`. Ninety-six real peers o
 The latest epoch's checksum nearly always differs, and had all its names announced: up to 21 kB of updates with five-minute epochs. Among 1,000 real peers with some slow machines, announcements were 40 to 55 kB/s.
 A Summary now has up to 64 checksums for that epoch, and 16 for each earlier one. With 1,300 names an epoch and one difference, both ways together take 4 to 5.6 kB, where by arithmetic they took 42.
 A peer that lacks hundreds of names is still sent all of that epoch's.
+
+In one simulated run each, of 60 peers with epochs of 200 s and four of them starved, all comparisons took 35 MB where they had taken 81. A third of what is left is the checksums themselves.
+That run did not show the overflowing queues of the slow real machines, so we do not know that those are mended.
