@@ -38,6 +38,7 @@ type surroundings struct {
 	mesh        mesh
 	syncLog     func() error
 	awaitsRead  func() bool          // the machine waits for a disk that gives errors
+	crowded     func() bool          // as in peer.Config
 	keepRoster  func(*roster.Roster) // for each new version
 	saveRosters func() error         // the part of that which a client must wait for
 	allowed     *allow.File
@@ -67,6 +68,7 @@ type driver struct {
 	mu        sync.Mutex
 	machine   peer.Machine
 	announced news
+	syncedAt  time.Duration
 	questions map[uint64]chan peer.Tally
 	counts    counts
 	load      loadRecord
@@ -200,7 +202,9 @@ func (d *driver) sync() {
 		}
 	}
 	d.machine.Synced(err)
-	d.publish(d.now())
+	now := d.now()
+	d.syncedAt = now.Mono
+	d.publish(now)
 	d.synced.wake()
 }
 

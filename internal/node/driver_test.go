@@ -210,6 +210,20 @@ func TestAClientsSyncDoesNotWaitForATick(t *testing.T) {
 	})
 }
 
+func TestOnACrowdedMachineOnlyACallThatFollowsASyncCausesOne(t *testing.T) {
+	withRig(t, func(t *testing.T, r *rig) {
+		r.tick(func() { r.driver.crowded = func() bool { return true } })
+		for i, waits := range []bool{true, false} {
+			r.driver.With(func(clock.Time, peer.Machine) { r.effects.Sync = true })
+			go func() { r.disk <- nil }()
+			began := time.Now()
+			if err := r.driver.AwaitDurable(t.Context(), peer.Mark(i+1)); err != nil || time.Since(began) > 0 != waits {
+				t.Errorf("call %d got %v after %v", i+1, err, time.Since(began))
+			}
+		}
+	})
+}
+
 func TestReadersDoNotWaitForTheMachine(t *testing.T) {
 	withRig(t, func(t *testing.T, r *rig) {
 		r.tick(func() { r.standing.Epoch = 3 })

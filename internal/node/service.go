@@ -34,7 +34,7 @@ func (d *driver) AwaitDurable(ctx context.Context, mark peer.Mark) error {
 	for {
 		d.mu.Lock()
 		durable, err := d.machine.Durable()
-		if durable < mark && d.machine.StartSync(d.now()) {
+		if now := d.now(); durable < mark && d.syncsAtOnce(now) && d.machine.StartSync(now) {
 			d.syncWanted <- struct{}{}
 		}
 		synced := d.synced.next()
@@ -51,6 +51,11 @@ func (d *driver) AwaitDurable(ctx context.Context, mark peer.Mark) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// syncsAtOnce says whether a client gets a sync of its own. On a crowded machine only one does that may be sending call after call.
+func (d *driver) syncsAtOnce(now clock.Time) bool {
+	return d.crowded == nil || !d.crowded() || now.Mono < d.syncedAt+peer.TickEvery
 }
 
 func (d *driver) Syncing() time.Duration {

@@ -59,3 +59,25 @@ func TestOnlyAPeerWithoutMailOrDoubtDozes(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdedPeerDozesAndSyncsItsMailWithinTheGap(t *testing.T) {
+	c := newCluster(seven)
+	check(t, c.until(c.nodes, c.fresh))
+	n, syncs := c.nodes[0], 0
+	n.crowded = true
+	const ticks = int(2 * params.SyncGap / params.Tick)
+	for item := range ticks {
+		c.wall = c.wall.Add(params.Tick)
+		check(t, c.observe(n, rulestest.Item(item)))
+		effects := n.Tick(c.now(n))
+		if c.perform(n, effects); !effects.Doze {
+			t.Fatal("it does not doze")
+		}
+		if effects.Sync {
+			syncs++
+		}
+	}
+	if syncs < 2 || syncs > 3 {
+		t.Errorf("it synced %d times in two gaps", syncs)
+	}
+}

@@ -12,6 +12,7 @@ func useHugePages() {}
 // A Ticker is Go's own.
 type Ticker struct {
 	*time.Ticker
+	crowding
 	every time.Duration
 }
 
@@ -24,7 +25,7 @@ func (t *Ticker) Wait(every time.Duration) {
 		t.every = every
 		t.Reset(every)
 	}
-	<-t.C
+	t.note(time.Since(<-t.C))
 }
 
 // Close stops it.
