@@ -24,6 +24,7 @@ type teller struct {
 	quietFetcher, loudFetcher *gossip.Fetcher
 	// notices has what mates have announced in the last round trip. Its own copy is usually on its way, so only a proposal has that fetched.
 	notices []notice
+	hedgeAt time.Duration
 }
 
 type notice struct {
@@ -61,13 +62,16 @@ func (j *Juror) tell() {
 	if j.linked && j.rank != j.lead {
 		j.name(j.untold[0], j.jury.Jurors[j.lead])
 	}
-	var mates []roster.ID
-	for range min(params.TellMates, len(j.circle)) {
-		mates, j.next = append(mates, j.circle[j.next]), (j.next+1)%len(j.circle)
-	}
-	j.name(slices.Concat(j.untold[:]...), mates...)
+	j.name(slices.Concat(j.untold[:]...), j.nextMates(params.TellMates)...)
 	copy(j.untold[1:], j.untold[:])
 	j.untold[0] = nil
+}
+
+func (t *teller) nextMates(n int) (mates []roster.ID) {
+	for range min(n, len(t.circle)) {
+		mates, t.next = append(mates, t.circle[t.next]), (t.next+1)%len(t.circle)
+	}
+	return mates
 }
 
 // name announces some proofs to some jurors.
@@ -129,9 +133,12 @@ func (j *Juror) wants(now role.Moment, p point, loud bool) bool {
 // The proposer cannot serve the whole jury, so a few seats of each committee go well before the rest.
 func (j *Juror) askProposer(now role.Moment, proposer roster.ID, p point, loud bool) {
 	const firstSeats = 4
-	wait := 2 * trip(now)
+	wait := now.RoundTrip
+	if j.isRecount(p) || loud {
+		wait = 2 * trip(now)
+	}
 	if (p.lot()/2+uint64(j.seat.Router.Place.Seat))%uint64(1+len(j.circle)) >= firstSeats {
-		wait *= 2
+		wait += 2 * trip(now)
 	}
 	j.fetcher(loud).Offered(proposer, gossip.Offer{Period: j.jury.Period, ID: p.name(), Since: now.Mono + wait})
 }
@@ -153,6 +160,33 @@ func (j *Juror) fetch(now role.Moment) {
 			m.Loud = loud
 			j.send(m)
 		}
+	}
+}
+
+// hedge asks two more mates in each round trip for the last proofs that a proposal lacks, whatever they have announced.
+// A ballot waits for nearly every voter's slowest fetch, and on full machines some mates take seconds.
+func (j *Juror) hedge(now role.Moment) {
+	if now.Mono < j.hedgeAt {
+		return
+	}
+	var names []gossip.ID
+	for _, h := range j.heard {
+		if h.loud || h.rank >= params.Proposers || now.Mono < h.expires-params.BallotLife+now.RoundTrip+params.Tick {
+			continue
+		}
+		had := len(names)
+		for _, p := range h.points[h.supported:] {
+			if len(names) <= params.FetchWindow && !j.supports(p) && j.candidates[p.key] == nil {
+				names = append(names, p.name())
+			}
+		}
+		if len(names) > params.FetchWindow {
+			names = names[:had]
+		}
+	}
+	if len(names) > 0 {
+		j.hedgeAt = now.Mono + now.RoundTrip
+		j.send(gossip.Names(wire.Fetch, gossip.Proofs, j.jury.Period, names).ForEach(j.nextMates(2))...)
 	}
 }
 

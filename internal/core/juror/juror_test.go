@@ -33,6 +33,8 @@ type stage struct {
 	reaches int              // it has links to the ranks under this
 	heard   []rules.Proposal // others'
 	own     rules.Proposal   // its latest
+	// showsMates has fetches from mates shown, which go on for as long as a proof is lacking.
+	showsMates bool
 	// toldUntil keeps a name that is told in several ticks running from being shown again.
 	toldUntil map[gossip.ID]time.Duration
 }
@@ -42,6 +44,7 @@ func begin() (*stage, transcript.Verbs) {
 	return s, s.Begin(jury.Jurors[0], s, transcript.Verbs{
 		"rank": s.seat, "proof": s.proof, "proposal": s.proposal, "votes": s.votes, "update": s.update,
 		"certified": s.certified, "copied": s.copied, "offer": s.offer, "announce": s.gossip(wire.Announce), "fetch": s.gossip(wire.Fetch),
+		"mates": func(*transcript.Command) { s.showsMates = true },
 		"links": func(c *transcript.Command) { s.reaches = c.Int("1", 0) },
 		"jury": func(c *transcript.Command) {
 			c.Printf("%d jurors; a majority is %d", len(jury.Jurors), jury.Majority())
@@ -96,7 +99,9 @@ func (s *stage) Tick() (lines []string) {
 				s.toldUntil[id] = s.Now.Mono + 2*params.Tick
 			}
 		case wire.Fetch:
-			sent.Add("fetch from rank", rank)
+			if !s.Seat.Router.IsMate(m.To) || s.showsMates {
+				sent.Add("fetch from rank", rank)
+			}
 		case wire.Proposal:
 			s.own = rulestest.Must(rules.ReadProposal(m.Period, m.Body))
 			sent.Add(fmt.Sprintf("proposal of %s; to ranks", describe(s.own.Entries)), rank)

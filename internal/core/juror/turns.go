@@ -6,7 +6,6 @@ package juror
 // Jurors need not agree on who leads. The others keep the order of their ranks, so a wrong guess costs one wait.
 
 import (
-	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -87,9 +86,9 @@ func (j *Juror) due(now role.Moment, w *waiting) time.Duration {
 	}
 	switch {
 	case j.rank != j.lead && w.class != listing:
-		wait = now.Stretch(wait+params.Grace) + j.behind(j.rank, 3*trip(now))
+		wait = now.Stretch(wait+params.Grace) + j.ballotTook + j.behind(j.rank, 3*trip(now))
 	case j.rank != j.lead:
-		wait += now.Stretch(params.Grace) + j.behind(j.rank, trip(now))
+		wait += now.Stretch(params.Grace) + j.ballotTook + j.behind(j.rank, trip(now))
 	case w.class.mayBeJunk():
 		wait = now.Stretch(wait)
 	case w.class == listing: // So after a lull it waits only a gap, for the other members' proofs.
@@ -157,15 +156,20 @@ func (j *Juror) early(now role.Moment, h *hearing) bool {
 	return now.Mono < from+j.behind(h.rank, now.RoundTrip)/2
 }
 
-// earnsLead says whether so many plain listings are a fair part of those that wait. Or a liar could take the lead with any one.
+// earnsLead says whether the plain listings that have just been closed are a fair part of those that wait, and mostly the oldest.
+// Or a liar could take the lead with any one, or with the half that other liars vote for, whenever the lead is slow.
 func (j *Juror) earnsLead(listed int) bool {
-	left := 0
+	left, oldest := 0, 0
 	for _, c := range j.order {
-		if !c.closed && c.class == listing {
+		switch {
+		case c.class != listing:
+		case !c.closed:
 			left++
+		case left+oldest < listed:
+			oldest++
 		}
 	}
-	return listed >= max(1, min(rules.MaxEntries/2, left/4))
+	return listed >= min(rules.MaxEntries/2, left/4) && 3*oldest > 2*listed
 }
 
 // follow gives a rank the lead. A new lead waits no longer for others' ballots.
@@ -182,7 +186,7 @@ func (j *Juror) follow(rank int) {
 
 // Restart begins every wait again. After a stall all ranks are overdue, and would all propose the same entries.
 func (j *Juror) Restart(now role.Moment) {
-	j.order = slices.DeleteFunc(j.order, func(c *openCase) bool { return c.closed })
+	j.sweep()
 	j.beatAt = now.Mono
 	for _, c := range j.order {
 		c.waiting = waiting{class: c.class, since: now.Mono}
