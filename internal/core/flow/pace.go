@@ -84,7 +84,7 @@ func (p *Pacer) Set(s Signs) {
 	if p.Pressed = now < p.pressedUntil; p.Pressed {
 		p.Pace = min(max(s.Most, most), PaceOf(least))
 	} else { // Liars can be most of one peer's neighbours, or the quarter that says most.
-		p.Pace = min(max(s.Few, p.Word, most), PaceOf(s.Planned))
+		p.Pace = min(max(s.Few, min(p.Word, p.Pace), most), PaceOf(s.Planned))
 	}
 	if s.CutOff && p.Pressed { // All that the cut holds up will come at once.
 		p.gap, p.Word = max(p.gap, 1/s.Planned), max(p.Word, PaceOf(s.Planned))

@@ -140,7 +140,13 @@ func TestProgressIsSlowOnlyWhileAPeerIsPressed(t *testing.T) {
 func TestOneLateTurnPressesAPeerOnlyBriefly(t *testing.T) {
 	var p plant
 	p.turn(flow.Signs{Strain: 2, Starved: true})
-	if p.run(2, 0, 1); p.Pressed {
+	for range turnsIn(2) {
+		p.heard = 0
+		if p.turn(flow.Signs{}); p.Pace != 0 {
+			t.Fatalf("its neighbours can afford any pace, and it goes at %.0f", p.Pace.PerSecond())
+		}
+	}
+	if p.Pressed {
 		t.Error("it is still pressed")
 	}
 }
