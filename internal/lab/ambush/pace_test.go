@@ -38,3 +38,21 @@ func TestLiarsWhoAreMostOfTheBusyLinksDoNotSetThePace(t *testing.T) {
 		t.Errorf("a relay with 200 fingerprints a second has a pace of %.0f, and holds %d back", s.Pace, s.HeldBack)
 	}
 }
+
+// One time in five, eight liars of 24 have half of a committee. They echo late, and say that they can afford little.
+func TestLiarsWhoAreMostOfARelaysMatesDoNotSetItsPace(t *testing.T) {
+	w := newTown(t, 24, time.Minute)
+	own := w.Layout.Members(0)
+	liars, relay := append(w.Layout.Members(1)[:2:2], own[:6]...), own[6]
+	w.wantAThirdAtMost(liars)
+	w.Delay(2*time.Second, scene.From(liars...))
+	w.run(20 * time.Second)
+	w.during(20*time.Second, func() {
+		for range 20 {
+			w.deliver(w.item(evidence.Stamp), relay)
+		}
+	})
+	if s := w.status(relay); s.HeldBack > 0 {
+		t.Errorf("a relay with 200 fingerprints a second has a pace of %.0f, and holds %d back", s.Pace, s.HeldBack)
+	}
+}
