@@ -4,6 +4,7 @@ package peer
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/flow"
@@ -107,6 +108,11 @@ func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
 		case listings > rules.MaxEntries: // Lying proposers can make a few late.
 			signs.Strain = max(signs.Strain, over(waited, params.LateListing))
 		}
+	}
+	// Liars who are most of a committee can strain all of it, so the other committees must bear its words out.
+	if signs.Most > 0 && layout.Committees() > 1 {
+		others := slices.DeleteFunc(slices.Clone(router.Neighbours), router.IsMate)
+		signs.Most = min(signs.Most, p.links.Load(p.now.Mono, others).Most)
 	}
 	// Jurors are too few to move a median. Among one peer's neighbours liars can be most of them, so their word needs a sign beside it.
 	if t.prover.KeptWaiting(p.now) {
