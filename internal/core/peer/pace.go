@@ -115,7 +115,7 @@ func (p *Peer) addRolesSigns(t *term, signs *flow.Signs) {
 		signs.Most = min(signs.Most, p.links.Load(p.now.Mono, others).Most)
 	}
 	// Jurors are too few to move a median. Among one peer's neighbours liars can be most of them, so their word needs a sign beside it.
-	if signs.Starved || t.prover.KeptWaiting(p.now) {
+	if t.prover.KeptWaiting(p.now) {
 		jurors := p.links.Load(p.now.Mono, t.neighbouringJurors(p.now.Epoch))
 		signs.Most, signs.Few = max(signs.Most, jurors.Most), max(signs.Few, jurors.Most)
 	}
