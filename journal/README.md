@@ -61,6 +61,8 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [stored-formats](stored-formats.md) | one file of marks in each folder; golden folders of a release; what opens of protocol 2's |
 | [runtime-tricks](runtime-tricks.md) | leaving the Go runtime alone (since undone), and taking mail whatever the state of the network |
 | [thrift](thrift.md) | what timer slack, a kernel timer, huge pages, syncs on demand and batches by key gain |
+| [the way from socket to socket](cold-path.md) | the roofline of frames, syncs and calls; lent frames and short headers; our own TLS records, and what else lost |
+| [a crowded machine's tick](crowded-machine.md) | a node that waits for a core ticks half as often, and shares its syncs |
 | [the daemon's share](daemons-share.md) | what links, syncs, waking and the API cost a node, what made that less, and what did not |
 
 | Checking it | |

@@ -30,3 +30,21 @@ Simulated with `--calm`, one run each: `siege` for two epochs, with committees o
 - **The holder's own path does not wait.** Its member batches the report, and the others' waits suppose that it had it first.
 - **A quiet peer has no wheel.** Its messages would each have a frame anyway.
 - **Announcements of updates stay urgent.** Where liars cut the tree, they are how an update arrives. We reckon that slots would save 0.1% of a core and cost 130 ms, and did not try it.
+
+## The full turn
+
+Among 1,000 peers a member has 46 links to other committees, and half a second's turn gave each two frames where heartbeats need one.
+The 0.35 s that a longer turn had cost was partly the shares', which waited for their receivers' slots. A member gets all that its path brings just after its own slot, so it can share then.
+
+Simulated likewise among 105 peers, for one epoch of 30 s, with seeds 5 and 6:
+
+| turn (ms) | a carrier sends | shares also leave | flag p50 (s) | p99 |
+|--:|---|---|--:|--:|
+| 500 | a tick after its slot | | 0.75, 0.67 | 1.24, 1.11 |
+| 1,000 | the same | | 0.75, 0.69 | 1.37, 1.23 |
+| **1,000** | **the same** | **three ticks after** | 0.77, 0.66 | 1.23, 1.18 |
+| 1,000 | at its slot | | 0.79, 0.69 | 1.36, 1.29 |
+| 1,000 | at its slot | two ticks after | 0.78, 0.71 | 1.33, 1.21 |
+| 1,000, and the holder's own path waits | at its slot | two ticks after | 0.81, 0.72 | 1.37, 1.29 |
+
+We had guessed that the tighter timing would be quicker. We suppose that more reports then just miss a frame. The turn is now a second (`e5a10cd0`), which outdates the first and third points above.
