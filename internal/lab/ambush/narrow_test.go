@@ -115,3 +115,15 @@ func TestTheStandByListsForANarrowJuryThatIsKnockedOut(t *testing.T) {
 	item, _ := w.timeListing()
 	w.await("the count", 2*params.Fresh, func() bool { return w.allCount(item, 8) })
 }
+
+// The lead stays, and sees the others' links close.
+func TestALeadThatLosesItsNarrowQuorumAsksTheRestAtOnce(t *testing.T) {
+	w, narrow, rest := narrowTown(t)
+	w.kill(narrow[w.jury.NarrowQuorum()-1:]...)
+	w.Watch(scene.Proposals, scene.To(rest[0])).Do(func(_, _ roster.ID, m wire.Message) {
+		if waited := w.wall().Sub(rulestest.Must(rules.ReadProposal(m.Period, m.Body)).Time); waited > params.Tick {
+			t.Errorf("the rest were asked after %v", waited)
+		}
+	})
+	w.timeListing()
+}
