@@ -47,6 +47,13 @@ There the first commit took proofs from 35 to 29 kB/s, recounts from 68 to 54, a
 Now they keep it, the lead may have four full ballots open, and later ranks leave a long one more time. In `TestAJuryWorksOffABacklogOfRecounts`, those three together took the backlog's end from 32 s to 4, and what a voter is sent from 3,792 recounts to 1,225.
 Slowing a seventh of the simulated peers did not show the fault.
 
+**On a full machine, ballots waited for proofs, and not for votes.** Among 170 real peers on five cores, a pulse often took under a second, and listings 2.6 s. After a second, most voters still lacked a few proofs.
+Now they ask two more mates in each round trip, and the proposer sooner. Liars, whose ballots were quicker, also took the lead, so that now takes the oldest listings.
+With those, in one run on a shared machine, ballots took 1.9 s, and 83 items were late where 274 had been. Later ranks then got as long again as the lead's last ballot took, which we did not measure.
+**The first ballots of a new jury still take 5 s there,** and the stand-by is sometimes called.
+
+**When a seventh of the honest peers died,** ballots took 2.05 s for three seconds, in the simulator. A lead that sees its voters' links close now asks the whole jury at once, and they take 0.85 s.
+
 ## What did not make listings faster
 
 The median was 1.36 s in that setting, and the p99 moved between 2.0 and 2.7 s whatever we changed. A ballot takes 0.35 s, and the beat 0.2 on average.
@@ -61,6 +68,7 @@ The median was 1.36 s in that setting, and the p99 moved between 2.0 and 2.7 s w
 ## Wrong guesses
 
 - **That round trips grow whenever a jury is late.** On thin lines they do not, and ten ranks proposed the same entries. Shares filled those lines too. `TestThinLinesRecoverFromASplit` failed from `e17cc44f` until a pressed juror took a round trip to be 400 ms at least.
+- **That voters let later ranks repeat the lead.** Having them wait longer changed nothing: 5.0 updates a second either way.
 - **That a juror is stuck too soon.** Giving it six more round trips changed nothing on a full machine: 0.48 of the answers were stale with it and without.
 
 ## Not built
@@ -72,6 +80,7 @@ The gains are arithmetic.
 | Jurors keep each item's holders, and are sent only new ones | Only a seventh of a recount's reports had been in an earlier recount, and waiting for a campaign to settle saves most of those |
 | Only some seats prove | Their jurors' mates would fetch the same bytes, a round trip later |
 | Batches of 2,048 signatures | One takes 8.3 µs there, 9.2 among 512 and 12.9 among 32. Recounts gather for 200 ms, which makes about 250 |
+| One ballot for listings, recounts and the pulse | Recounts' ballots take twice as long, and a stuck juror must refuse a pulse. Checked with a listing, the two cost about 0.04% of a core |
 | Carriers take proofs on trust | Among 400,000 peers, liars could then have a juror check a false proof from each of thousands of committees |
 
 **Claims are not mended here.** Under `siege --scheme claim` the liars' claims are true, and 16 times the honest mail. Among 24 peers a node took 13%, of which its juror had 2.3 and its prover 4.4.
