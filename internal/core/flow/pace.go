@@ -43,6 +43,8 @@ type Pacer struct {
 	Pace, Word Pace
 	// Pressed says that the peer has lately been strained or starved.
 	Pressed bool
+	// Tight says that it has little room now, and that its neighbours hold mail back too.
+	Tight bool
 	// Lost is how far the clock of progress has fallen behind the monotonic one.
 	Lost time.Duration
 
@@ -86,7 +88,7 @@ func (p *Pacer) Set(s Signs) {
 	} else { // Liars can be most of one peer's neighbours, or the quarter that says most.
 		p.Pace = min(max(s.Few, min(p.Word, p.Pace), most), PaceOf(s.Planned))
 	}
-	if s.CutOff && p.Pressed { // All that the cut holds up will come at once.
+	if p.Tight = p.Pressed && s.Strain > 0.7 && s.Most.PerSecond() < 2*params.LoosePace*p.peak; s.CutOff && p.Pressed { // All that the cut holds up will come at once.
 		p.gap, p.Word = max(p.gap, 1/s.Planned), max(p.Word, PaceOf(s.Planned))
 		return
 	}

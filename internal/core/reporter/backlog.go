@@ -31,7 +31,7 @@ func (r *Reporter) sendFirstTries() {
 		}
 	}
 	for _, b := range slices.Backward(r.books) {
-		for b.surplus.Len() > 0 && r.now.Open(b.epoch) && r.mayTry() {
+		for b.surplus.Len() > 0 && r.now.Open(b.epoch) && (!r.now.Tight || b.epoch >= r.now.Epoch) && r.mayTry() {
 			r.try(b.surplus.Pop())
 		}
 	}
