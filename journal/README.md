@@ -36,7 +36,6 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [fairness](fairness.md) | who goes first when liars make true junk; but for its discount for short proofs |
 | [payers](payers.md), [offers](offers.md) | why counts came late under junk; letting a juror choose what it is sent |
 | [one-queue](one-queue.md) | what a peer does when there is too much to do |
-| [pace](pace.md) | holders send no faster than their neighbours can afford |
 | [strain](strain.md) | one measure and one law set the pace |
 | [wheel](wheel.md) | reports and shares wait for their seats' slots, and so share frames |
 | [certificates together](certificates-together.md) | pulses, heads and recounts share the next listing's check, sync and frames |
@@ -116,6 +115,7 @@ Their measurements of a network are of the first protocol, or of the baseline.
 
 | entry | what stands | what does not |
 |---|---|---|
+| [pace](pace.md) | holders send no faster than their neighbours can afford | how a word is chosen: see [strain](strain.md) |
 | [listing](listing.md) | a jury, and not committees' majorities, larger committees or proofs for all | panels; the costs of certificates |
 | [evidence](evidence.md) | a report proves itself, and is dated by its evidence | spot checks and closing flows: every peer now verifies all that it carries |
 | [committees-and-overlay](committees-and-overlay.md) | the layout, the ring, and what it means to hear a neighbour | one path at a time: a report now takes twelve or more |

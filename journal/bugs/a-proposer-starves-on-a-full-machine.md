@@ -1,6 +1,6 @@
 # A proposer starves on a full machine (L111)
 
-**Fixed.** Nodes said `stale`, and items whose epochs closed meanwhile were never listed. `TestAFullMachineStaysCurrent`, in `internal/lab/sim`, guards it. We traced it in a larger run:
+**Fixed as far as less mail can.** Nodes said `stale`, and items whose epochs closed meanwhile were never listed. `TestAFullMachineStaysCurrent`, in `internal/lab/sim`, guards it. We traced it in a larger run:
 
     tallylab trace siege --nodes 440 --epochs 3 --epoch 15s --seed 77 | tallylab sim - --calm --per-machine 440 --cores 32 --speed 0.32
 
@@ -39,8 +39,8 @@ Neither was kept then. No more is listed in time, and the floor is what bounds h
 | one run for each of the simulator's seeds | stale answers, seeds 1, 2, 3 |
 |---|--:|
 | before | 0.48 |
-| the old pace, with the lower floor and one more case ("Try one more case in the pace's table") | 0.063 |
-| that, and a new jury's handshakes spread over 3 s ("Try spreading a new jury's handshakes") | 0.070, 0.20 |
+| the old pace, with the lower floor and one more case (`b2a4a605`) | 0.063 |
+| that, and a new jury's handshakes spread over 3 s (`cbc375fe`) | 0.070, 0.20 |
 | that, with both changes to the budgets | 0.041, 0.058, 0.11 |
 | [the pace by strain](../strain.md), with the handshakes spread | 0.041, 0.23 |
 | and cuts from the budget used | 0.034, 0.096 |
@@ -49,3 +49,4 @@ Neither was kept then. No more is listed in time, and the floor is what bounds h
 **Wrong guesses.** We blamed the proposers' handshakes for spikes that were the lab's own restarts, after its watch. Budgets that come back slowly gave 0.05 to 0.25.
 
 **What is left.** The test's machine spends nearly all of its time on ticks, heads, the liars' junk and taking mail in. It lists about one item a second as before, and the rest expires in holders' logs, of which they warn.
+Real processes pay more for those than the simulator charges. Where they fill a machine with hardly any mail, [nodes still go stale](../strain.md#surges).
