@@ -67,3 +67,28 @@ func TestLiarsCannotHaveJurorsChooseOnlyOldReports(t *testing.T) {
 		t.Errorf("20 s after 8 quiet honest peers had the item, the honest peers say %v", a.verdicts(item, a.honest...))
 	}
 }
+
+// Liars see every report as members, and add three claims of their own to each. Among 1,000 peers that is 56 times the planned listings, as it is here.
+func TestLiarsCannotListAllMailAtItsHoldersExpense(t *testing.T) {
+	t.Parallel()
+	const epoch = 30 * time.Second
+	listed := func(age uint64) int {
+		a := newArena(t, 34, epoch, func(s *roster.Sizes) { s.PlannedListings, s.Window.Seconds = 4, 3600 })
+		a.run(2 * epoch)
+		a.during(2*epoch, func() {
+			for _, relay := range a.honest {
+				proof := rules.Proof{Item: a.item(evidence.Claim), CountedIn: a.epoch()}
+				proof.Reports = []evidence.Report{a.ReportAt(proof.Item, relay, a.wall())}
+				for i := range 3 {
+					proof.Reports = append(proof.Reports, a.Report(proof.Item, a.liars[(a.items+i)%len(a.liars)], a.epoch()-age))
+				}
+				slices.SortFunc(proof.Reports, func(x, y evidence.Report) int { return int(x.Holder) - int(y.Holder) })
+				a.say(a.liars[a.items%len(a.liars)], a.Message(proof, a.epoch()), a.honest...)
+			}
+		})
+		return a.status(a.honest[0]).Listed
+	}
+	if fresh, backdated := listed(0), listed(2); backdated > 2*fresh {
+		t.Errorf("liars list %d items with fresh claims, and %d with backdated ones", fresh, backdated)
+	}
+}
