@@ -6,6 +6,7 @@ import (
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/role"
 	"tallyfold.org/tallyfold/internal/network/roster"
+	"tallyfold.org/tallyfold/internal/rules"
 )
 
 // CaughtUp says whether the keeper has its committee's saved reports, but for those that are still fresh.
@@ -13,14 +14,15 @@ func (k *Keeper) CaughtUp() bool { return k.caughtUp && !k.lagging }
 
 // judgeCatchUp finds that the keeper has caught up once it is level with enough of its mates, and a third of its other
 // partners, among whom are the last version's keepers. Or once all that it may have missed has expired.
+// It goes on finding that, round after round, so that after an absence it need not wait for what it had before.
 func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 	if !now.Connected || now.ClockIsWrong {
 		k.CatchUpAnew(now)
 	}
-	if k.caughtUp || now.Mono == k.behindAt {
+	waited, patience := now.Mono-k.roundAt, k.seat.EpochLength()/2
+	if waited == 0 || k.caughtUp && waited <= patience {
 		return
 	}
-	waited := now.Mono - k.behindAt
 	// Liars can be the first to answer, so it waits for all who are still serving it. But they can do that without end.
 	awaited := count(k.partners, func(p *partner) bool {
 		return !k.isLevel(p) && (heard(p.id) || !k.store.whole) && now.Mono < max(k.behindAt, p.answered)+params.Lag
@@ -28,20 +30,25 @@ func (k *Keeper) judgeCatchUp(now role.Moment, heard func(roster.ID) bool) {
 	mates, others := k.partners[:len(k.seat.Router.Mates)], k.partners[len(k.seat.Router.Mates):]
 	fetched := k.enough(now, mates) && count(others, k.vouches) >= len(others)/3 || count(k.partners, k.isLevel) == len(k.partners)
 	expired := waited > time.Duration(k.seat.Rules.Reach()+keptEpochs)*k.seat.EpochLength()
-	if k.caughtUp = fetched && (awaited == 0 || waited > k.seat.EpochLength()/2) || expired; k.caughtUp {
-		k.store.MarkWhole()
+	if fetched && (awaited == 0 || waited > patience) || expired {
+		k.caughtUp, k.levelIn, k.roundAt, k.roundIn = true, min(max(k.levelIn, k.roundIn), now.Epoch), now.Mono, now.Epoch
+		v := k.seat.Rules
+		k.store.markLevel(v.Roster.Version, k.levelIn)
+		if len(v.Later) == 0 && v.Layout.Committees() <= rules.Keepers { // It keeps every item, so the next version finds it level too.
+			k.store.markLevel(v.Roster.Version+1, k.levelIn)
+		}
 	}
 }
 
 // CatchUpAnew is for a keeper that has been cut off, or whose clock has made it ignore some epochs.
 func (k *Keeper) CatchUpAnew(now role.Moment) {
-	k.caughtUp, k.behindAt = false, now.Mono
+	k.caughtUp, k.behindAt, k.roundAt, k.roundIn = false, now.Mono, now.Mono, now.Epoch
 	for _, p := range k.partners {
 		p.since, p.answered, p.askAt = 0, p.askedAt, 0
 	}
 }
 
-func (k *Keeper) isLevel(p *partner) bool { return p.levelAt > k.behindAt }
+func (k *Keeper) isLevel(p *partner) bool { return p.levelAt > k.roundAt }
 
 func (k *Keeper) vouches(p *partner) bool { return k.isLevel(p) && p.word&isWhole != 0 }
 

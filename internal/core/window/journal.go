@@ -3,6 +3,9 @@ package window
 // The log has a file for each epoch, and drops the old ones. So a segment goes in the file of the last epoch in which it counts.
 
 import (
+	"maps"
+	"slices"
+
 	"tallyfold.org/tallyfold/internal/core/params"
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/genesis"
@@ -17,7 +20,7 @@ const (
 	pageForm
 	keptForm  // reports
 	shedForm  // reports that have been handed over
-	wholeForm // the peer has lost nothing
+	wholeForm // the peer has lost nothing; then levelIn
 	lostForm  // it may have
 )
 
@@ -31,13 +34,15 @@ type journal struct {
 	whole   bool
 	wholeAt store.Mark // is synced before that is noted
 	notedIn uint64     // the file of the last note
+	// levelIn has, by version, the last epoch in which its keeper was level with enough partners.
+	levelIn map[uint64]uint64
 	// unlogged has the shelves that must be logged again, and how many of each one's entries.
 	unlogged map[*shelf]int
 }
 
 // New returns an empty store, for a window of so many epochs.
 func New(g *genesis.Genesis, disk *store.Disk, reach uint64) *Store {
-	return &Store{genesis: g, journal: journal{disk: disk, unlogged: map[*shelf]int{}}, reach: reach}
+	return &Store{genesis: g, journal: journal{disk: disk, levelIn: map[uint64]uint64{}, unlogged: map[*shelf]int{}}, reach: reach}
 }
 
 // Replay takes a wire.Window from the log.
@@ -46,6 +51,10 @@ func (s *Store) Replay(m wire.Message) {
 	form := in.Byte()
 	if form == wholeForm || form == lostForm {
 		s.whole, s.notedIn = form == wholeForm, m.Epoch
+		for clear(s.levelIn); in.More(); {
+			version, epoch := in.Uint64(), in.Uint64()
+			s.levelIn[version] = epoch
+		}
 	}
 	reports, _ := evidence.Unpack(in.Rest()) // The log has checked that these are the bytes that it was given.
 	for _, report := range reports {
@@ -65,6 +74,7 @@ func (s *Store) Replay(m wire.Message) {
 func (s *Store) Replayed(restored bool) {
 	if s.compact(); restored && s.whole {
 		s.whole = false
+		clear(s.levelIn)
 		s.write(lostForm, s.notedIn, nil)
 	}
 }
@@ -76,8 +86,27 @@ func (s *Store) MarkWhole() {
 	}
 }
 
-func (s *Store) write(form byte, file uint64, records []*record) bool {
-	body := []byte{form}
+func (s *Store) markLevel(version, epoch uint64) {
+	if epoch > s.levelIn[version]+1 { // What it has just fetched is of earlier epochs than a start would wait for.
+		s.wholeAt = s.disk.Appended()
+	}
+	s.MarkWhole()
+	maps.DeleteFunc(s.levelIn, func(_, last uint64) bool { return last+keptEpochs < epoch })
+	s.levelIn[version] = epoch
+}
+
+// levels returns levelIn for a note, unless the log lacks something.
+func (s *Store) levels() (numbers []uint64) {
+	if len(s.unlogged) == 0 {
+		for _, version := range slices.Sorted(maps.Keys(s.levelIn)) {
+			numbers = append(numbers, version, s.levelIn[version])
+		}
+	}
+	return numbers
+}
+
+func (s *Store) write(form byte, file uint64, records []*record, numbers ...uint64) bool {
+	body := appendNumbers([]byte{form}, numbers...)
 	for _, r := range records {
 		body = r.report().Pack(body)
 	}
@@ -105,7 +134,7 @@ func (s *Store) SetReach(reach uint64) {
 // tend makes the epoch's note, and logs a tick's worth of what must be logged again.
 func (s *Store) tend() {
 	present := s.oldest + keptEpochs - 1 // whatever the clock says
-	if s.whole && s.notedIn < present && s.disk.Safe(s.wholeAt) && s.write(wholeForm, present, nil) {
+	if s.whole && s.notedIn < present && s.disk.Safe(s.wholeAt) && s.write(wholeForm, present, nil, s.levels()...) {
 		s.notedIn = present
 	}
 	if len(s.unlogged) == 0 {

@@ -48,7 +48,10 @@ type Keeper struct {
 
 	caughtUp bool
 	behindAt time.Duration // when it was last started, or cut off
-	shedding place
+	// It counts the partners that have been level since roundAt, in the epoch roundIn. levelIn is that of the last round in which enough were.
+	roundAt          time.Duration
+	roundIn, levelIn uint64
+	shedding         place
 	// Refused counts the reports for which there was no room.
 	Refused uint64
 	out     Output
@@ -69,7 +72,9 @@ type Growth struct {
 
 // NewKeeper returns one that has not caught up.
 func NewKeeper(seat role.Seat, s *Store, m Member, h Holder, random *rand.Rand, now role.Moment) *Keeper {
-	k := &Keeper{seat: seat, store: s, member: m, holder: h, random: random, read: map[uint64]int{}, readOwn: map[uint64]int{}, views: map[uint64]*view{}, behindAt: now.Mono}
+	k := &Keeper{seat: seat, store: s, member: m, holder: h, random: random, read: map[uint64]int{}, readOwn: map[uint64]int{}, views: map[uint64]*view{}}
+	k.CatchUpAnew(now)
+	k.levelIn = s.levelIn[seat.Rules.Roster.Version]
 	s.run = cmp.Or(s.run, random.Uint64())
 	k.holders = seat.Rules.Roster.Len()
 	for _, f := range seat.Rules.Roster.Former {

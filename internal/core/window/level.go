@@ -22,6 +22,9 @@ import (
 // An ask is about so many shelves at most, and no more once they have so many entries. A page names so many that have changed.
 const askShelves, askEntries, pageChanges = 64, 1 << 16, 1024
 
+// A shelf with more than sumEntries is summed for only some of its pages, or its cost would be the square of its length.
+const sumEntries = 16 * params.PageReports
+
 // The bits of a page's word.
 const (
 	isWhole = 1 << iota
@@ -37,7 +40,7 @@ type partner struct {
 	due        []uint64       // ascending: the epochs of which it has more
 	word       byte
 
-	// askedAt is when the last ask went. answered and levelAt are those times for the last that it answered, and the last that left nothing due.
+	// askedAt is when the last ask went. answered and levelAt are those times for the last that it answered, and the last that left nothing owed.
 	askAt, askedAt, answered, levelAt time.Duration
 	// satisfied says that it has at some time wanted nothing more of this peer.
 	satisfied bool
@@ -54,6 +57,13 @@ func (k *Keeper) partner(id roster.ID) *partner {
 func (p *partner) settled(now role.Moment) []uint64 {
 	end, _ := slices.BinarySearch(p.due, rules.Before(now.Epoch, rules.Hold-1))
 	return p.due[:end]
+}
+
+// owed returns those of them that may have saved reports which the keeper lacks. Liars can make the earlier ones differ for ever.
+func (k *Keeper) owed(now role.Moment, p *partner) []uint64 {
+	due := p.settled(now)
+	start, _ := slices.BinarySearch(due, rules.Before(k.levelIn, rules.Hold))
+	return due[start:]
 }
 
 // A view is a shelf, with the home and the twin of each entry under this version.
@@ -113,11 +123,17 @@ func (k *Keeper) ask(now role.Moment, p *partner) (wire.Message, params.Work) {
 	salt, body, entries := k.random.Uint64(), []byte{askForm}, 0
 	p.askedAt, p.askAt = max(now.Mono, p.askedAt+1), now.Mono+now.Stretch(params.Heartbeat*3/2)+2*now.RoundTrip
 	body = appendNumbers(body, uint64(p.askedAt), p.run, p.since, salt)
-	due := p.settled(now)
+	due := k.owed(now, p)
+	if len(due) == 0 {
+		due = p.settled(now)
+	}
 	for i, start := 0, k.random.IntN(max(1, len(due))); i < min(len(due), askShelves) && entries < askEntries; i++ {
 		epoch := due[(start+i)%len(due)]
-		v := k.view(epoch)
-		body, entries = appendNumbers(body, epoch, uint64(p.cursors[epoch]), v.sum(p.committee, salt)), entries+len(v.keepers)
+		v, sum := k.view(epoch), uint64(0)
+		if p.cursors[epoch] == 0 || k.random.IntN(1+len(v.keepers)) <= sumEntries {
+			sum, entries = v.sum(p.committee, salt), entries+len(v.keepers)
+		}
+		body = appendNumbers(body, epoch, uint64(p.cursors[epoch]), sum)
 	}
 	return k.message(p, body), summing(entries)
 }
@@ -158,11 +174,13 @@ func (k *Keeper) answer(p *partner, in *wire.Reader) ([]wire.Message, params.Wor
 	for asked := 0; in.More() && asked < askShelves && entries < askEntries && room > 0; asked++ {
 		epoch, at, sum := in.Uint64(), in.Int(), in.Uint64()
 		v := k.view(epoch)
-		if entries += len(v.keepers); sum == v.sum(p.committee, salt) {
-			at = len(v.keepers)
+		if sum != 0 {
+			if entries += len(v.keepers); sum == v.sum(p.committee, salt) {
+				at = len(v.keepers)
+			}
 		}
 		var reports []byte
-		for ; at < len(v.keepers) && room > 0; at++ {
+		for ; at < len(v.keepers) && room > 0; at, entries = at+1, entries+1 {
 			if v.isFor(at, p.committee) {
 				reports, room = v.entries[at].record.report().Pack(reports), room-1
 			}
@@ -214,9 +232,12 @@ func (k *Keeper) takePage(now role.Moment, p *partner, in *wire.Reader) ([]wire.
 	if len(kept) < verified {
 		work *= 4 // Each may have been checked alone.
 	}
+	if word&hasMore == 0 && len(k.owed(now, p)) == 0 {
+		p.levelAt = askedAt
+	}
 	if word&hasMore == 0 && len(p.settled(now)) == 0 {
 		untilSettled := k.seat.Rules.Genesis.StartOf(now.Epoch + 1).Sub(now.Wall)
-		if p.levelAt = askedAt; k.caughtUp {
+		if k.caughtUp {
 			p.askAt = now.Mono + min(params.CompareEvery, untilSettled)
 		}
 	} else if askedAt == p.askedAt {
