@@ -18,17 +18,20 @@ func (v *Version) Counts(dated, epoch uint64) bool { return dated <= epoch && ep
 // Fresh says whether a report that counts in an epoch is dated in that one, or the one before.
 func (v *Version) Fresh(r evidence.Report, epoch uint64) bool { return v.EpochOf(r)+Hold > epoch }
 
-// Payers is [Proof.Holders], with those of the fresh reports in the others' places too. Anyone can
-// replay an old report, so its holder must neither lend a proof its quietness, nor be made loud by one.
-func (v *Version) Payers(p Proof) []roster.ID {
-	payers := make([]roster.ID, 0, len(p.Reports))
-	for _, r := range p.Reports {
-		if v.Roster.Sizes.Window.Seconds == 0 || v.Fresh(r, p.CountedIn) {
-			payers = append(payers, r.Holder)
-		}
+// Payer returns the name under which a holder pays for a report. Anyone can replay an old report, and a liar can backdate one.
+// So those have a second name, above every id: they are not free, and yet make no fresh report dear.
+func (v *Version) Payer(holder roster.ID, old bool) roster.ID {
+	if old {
+		return v.Roster.NextID + holder
 	}
-	for i := 0; 0 < len(payers) && len(payers) < len(p.Reports); i++ {
-		payers = append(payers, payers[i])
+	return holder
+}
+
+// Payers is [Proof.Holders] by the names under which they pay.
+func (v *Version) Payers(p Proof) []roster.ID {
+	payers := make([]roster.ID, len(p.Reports))
+	for i, r := range p.Reports {
+		payers[i] = v.Payer(r.Holder, v.Roster.Sizes.Window.Seconds > 0 && !v.Fresh(r, p.CountedIn))
 	}
 	return payers
 }

@@ -51,19 +51,19 @@ func TestWhatCountsOverAWindow(t *testing.T) {
 	}
 }
 
-func TestOnlyFreshHoldersPay(t *testing.T) {
+func TestOldReportsPayUnderSecondNames(t *testing.T) {
 	v, item := rulestest.New(9, func(s *roster.Sizes) { s.Window.Seconds = 3600 }), rulestest.Item(1)
 	for dates, want := range map[[4]uint64][]roster.ID{
 		{9, 10, 9, 10}: {0, 1, 2, 3},
-		{1, 8, 8, 10}:  {3, 3, 3, 3},
-		{9, 1, 10, 1}:  {0, 2, 0, 2},
-		{1, 8, 8, 8}:   nil,
+		{1, 8, 8, 10}:  {9, 10, 11, 3},
+		{9, 1, 10, 1}:  {0, 10, 2, 12},
+		{1, 8, 8, 8}:   {9, 10, 11, 12},
 	} {
 		proof := rules.Proof{Item: item, CountedIn: 10}
 		for holder, dated := range dates {
 			proof.Reports = append(proof.Reports, v.Report(item, roster.ID(holder), dated))
 		}
-		if got, err := v.Payers(proof), v.CheckProof(proof); !slices.Equal(got, want) || (err == nil) != (want != nil) {
+		if got, err := v.Payers(proof), v.CheckProof(proof); !slices.Equal(got, want) || (err == nil) != (slices.Min(want) < 9) {
 			t.Errorf("with the dates %v, %v pay, and the proof gives %v", dates, got, err)
 		}
 	}

@@ -72,6 +72,7 @@ func newLobby(seat role.Seat) lobby {
 	planned := float64(seat.Sizes().PlannedListings) / float64(seat.Sizes().Juries)
 	for _, in := range []*intake{&l.firsts, &l.recounts} {
 		in.ration = flow.NewRation(planned, seat.Rules.Roster.Len(), seat.Sizes().Need, seat.EpochLength())
+		in.ration.NextID = seat.Rules.Roster.NextID
 		in.queue = flow.NewRanked[*exhibit](params.WaitingBytes)
 	}
 	for rank := range l.overdrafts {

@@ -45,9 +45,17 @@ func (j *Juror) quietest(now role.Moment, o rules.Offer) []roster.ID {
 	least, _ := j.seat.Rules.Least(o.CountedIn) // If a later version has raised it, a first proof is as long as a recount.
 	if o.Count <= sizes.Threshold() && least == sizes.Need {
 		holders, _ := j.firsts.ration.Quietest(now.Mono, o.Holders)
-		return holders[:sizes.Need]
+		return j.freshFirst(holders)[:sizes.Need]
 	}
 	holders, quiet := j.recounts.ration.Quietest(now.Mono, o.Holders)
 	paidFor := max(least, quiet, min(max(quiet, sizes.Need)*params.ReportsPerPayer, sizes.Sample))
-	return holders[:min(paidFor, len(holders))]
+	return j.freshFirst(holders)[:min(paidFor, len(holders))]
+}
+
+// freshFirst moves the first payer for a fresh report to the front, as a proof must have one.
+func (j *Juror) freshFirst(payers []roster.ID) []roster.ID {
+	if i := slices.IndexFunc(payers, func(id roster.ID) bool { return id < j.seat.Rules.Roster.NextID }); i > 0 {
+		return slices.Concat(payers[i:i+1], payers[:i], payers[i+1:])
+	}
+	return payers
 }

@@ -13,15 +13,16 @@ import (
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
-// offer returns one of a watch's proof. With every other try it has all the item's fresh holders, if there is any choice among them.
+// offer returns one of a watch's proof. With every other try it has all the item's holders, if there is any choice among them.
 func (p *Prover) offer(w *watch, proof rules.Proof) wire.Message {
-	o := rules.Offer{Entry: p.seat.Rules.EntryOf(proof), Holders: proof.Holders()}
+	o := rules.Offer{Entry: p.seat.Rules.EntryOf(proof), Holders: p.seat.Rules.Payers(proof)}
 	if w.tries%2 == 0 {
-		if all := slices.DeleteFunc(p.tally.Provable(w.item, o.CountedIn), isOld); len(all) > p.seat.Sizes().Need {
+		if all := p.tally.Provable(w.item, o.CountedIn); len(all) > p.seat.Sizes().Need {
 			slices.SortFunc(all, byTicket)
-			o.Choice, o.Holders = true, slices.Sorted(slices.Values(ids(all[:min(len(all), rules.MaxChoice)])))
+			o.Choice, o.Holders = true, p.payers(all[:min(len(all), rules.MaxChoice)])
 		}
 	}
+	slices.Sort(o.Holders)
 	return p.seat.Rules.PackOffer(o, w.offered.Epoch)
 }
 
@@ -38,8 +39,7 @@ func (p *Prover) TakeRequest(request wire.Message) (out []wire.Message, looked i
 	if in.More() {
 		p.tally.Weed(w.item, w.sent.CountedIn)
 		holders, sources := p.provable(w.item, w.sent.CountedIn)
-		recount := p.list.Covered(w.item, w.sent.CountedIn) > 0
-		_, named := p.highest(among(holders, rules.ReadHolders(in, rules.MaxChoice), sources, recount), sources)
+		_, named := p.highest(p.among(holders, rules.ReadHolders(in, rules.MaxChoice), sources), sources)
 		proof := rules.Proof{Item: w.item, CountedIn: w.sent.CountedIn, Reports: p.tally.Reports(w.item, named)}
 		if m, looked = v.Message(proof, m.Epoch), len(holders); len(proof.Reports) < p.seat.Sizes().Need {
 			return nil, looked
@@ -50,11 +50,10 @@ func (p *Prover) TakeRequest(request wire.Message) (out []wire.Message, looked i
 }
 
 // among returns the holders that a juror chose. It cannot see their sources, so others replace as few of them as it takes to have enough.
-// A recount has the old ones too, who pay nothing.
-func among(holders []member.Holder, chosen []roster.ID, sources int, recount bool) []member.Holder {
+func (p *Prover) among(holders []member.Holder, chosen []roster.ID, sources int) []member.Holder {
 	var in, out []member.Holder
 	for _, h := range holders {
-		if _, found := slices.BinarySearch(chosen, h.ID); found || recount && h.Old {
+		if _, found := slices.BinarySearch(chosen, p.payer(h)); found {
 			in = append(in, h)
 		} else {
 			out = append(out, h)

@@ -92,3 +92,32 @@ func TestLiarsCannotListAllMailAtItsHoldersExpense(t *testing.T) {
 		t.Errorf("liars list %d items with fresh claims, and %d with backdated ones", fresh, backdated)
 	}
 }
+
+// The mirror of that: the window holds any number of items that three honest relays had, and a liar adds a fresh claim to each.
+func TestLiarsCannotListOldMailAtItsHoldersExpense(t *testing.T) {
+	t.Parallel()
+	const epoch, planned = 30 * time.Second, 4
+	a := newArena(t, 34, epoch, func(s *roster.Sizes) { s.PlannedListings, s.Window.Seconds = planned, 3600 })
+	a.run(3 * epoch)
+	flood := func() {
+		for range a.honest {
+			proof := rules.Proof{Item: a.item(evidence.Claim), CountedIn: a.epoch()}
+			liar := a.liars[a.items%len(a.liars)]
+			proof.Reports = []evidence.Report{a.ReportAt(proof.Item, liar, a.wall())}
+			for i := range 3 {
+				proof.Reports = append(proof.Reports, a.Report(proof.Item, a.honest[(a.items+i)%len(a.honest)], 1))
+			}
+			slices.SortFunc(proof.Reports, func(x, y evidence.Report) int { return int(x.Holder) - int(y.Holder) })
+			a.say(liar, a.Message(proof, a.epoch()), a.honest...)
+		}
+	}
+	a.during(2*epoch, flood)
+	if listed := a.status(a.honest[0]).Listed; listed == 0 || listed > a.items/5 {
+		t.Errorf("liars list %d of %d items", listed, a.items)
+	}
+	item := a.item(evidence.Claim)
+	a.deliver(item, a.honest[:4]...)
+	if !a.within(5*time.Second, func() bool { flood(); return a.flagged(item, a.honest...) }) {
+		t.Errorf("5 s after its delivery a campaign is %v", a.verdicts(item, a.honest...))
+	}
+}
