@@ -533,6 +533,9 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | T33, T41 | [The old committees proved with reports that their jury refused](bugs/the-old-committees-proved-with-reports-that-their-jury-refused.md) |
 | T50, T51 | [A member signed fewer than it had saved, and a question came too soon](bugs/a-member-signed-fewer-than-it-had-saved.md) |
 | W10 to W15 | [Five ways through the counting window](bugs/five-ways-through-the-window.md) |
+| W16 | [A stuffed shelf made restarts slow](bugs/a-stuffed-shelf-made-restarts-slow.md) |
+| W17 | [Old reports cost their holders nothing](bugs/old-reports-cost-their-holders-nothing.md) |
+| W20 | [A late report lists nothing](bugs/a-late-report-lists-nothing.md) |
 | W1 to W3 | [Copies could leave after `saved`; a late tick starved the rest; a repeat waited for its sync](bugs/copies-could-leave-after-saved.md) |
 | | [A clock that jumped made known senders strangers](bugs/clock-jump-forgot-senders.md) |
 | | [A forkable quorum, an unchecked address, and a key that the node could not read](bugs/three-slips-in-signing-and-keys.md) |

@@ -8,10 +8,12 @@
 | W13 | Twelve expelled keys took a member of seven to 1,119 MiB | Shares were by members, and former keys can sign with old dates | Those are counted among the holders, and the total has its own bound |
 | W14 | Liars replayed the window's stamps, and had 59,513 lapsed campaigns listed again at twelve times the planned rate | Only honest provers waited for a fresh report. And the old reports' holders paid, who are honest and quiet | A valid proof has a fresh report, and the fresh holders pay for the others |
 
-**W15** came of that last fix. Jurors chose the quietest holders, who could all be liars with old claims, and a flooder's fresh one was added, and paid. A listing took 26.5 s, and not 6. A choice is now among fresh holders only. Its test is `TestLiarsCannotHaveJurorsChooseOnlyOldReports`.
+**W15** came of that last fix. Jurors chose the quietest holders, who could all be liars with old claims, and a flooder's fresh one was added, and paid. A listing took 26.5 s, and not 6. A choice was then among fresh holders only. Its test is `TestLiarsCannotHaveJurorsChooseOnlyOldReports`.
 
-**Cost.** A report that comes after a long cut now counts, but lists nothing until the next copy; for one commit it did. A slow campaign is as loud as its latest holders, however quiet the earlier ones were.
+[W17](old-reports-cost-their-holders-nothing.md) has since replaced both rules of paying.
 
-**Tests.** `attacks_test.go` in `internal/core/window`; `TestLiarsCannotSwampAJuryWithTheWindowsOldCampaigns` in `internal/lab/ambush`; `TestOnlyFreshHoldersPay` in `internal/rules`.
+**Cost.** A report that comes after a long cut counts, but [lists nothing until the next copy](a-late-report-lists-nothing.md).
+
+**Tests.** `attacks_test.go` in `internal/core/window`; `TestLiarsCannotSwampAJuryWithTheWindowsOldCampaigns` in `internal/lab/ambush`; `TestOldReportsPayUnderSecondNames` in `internal/rules`.
 
 **Found by** a developer who had not written the code, by reading it and then staging each.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -52,10 +53,22 @@ func TestAWeekOfRostersRestartsAndWipes(t *testing.T) {
 	needTallies(t, h)
 }
 
-// The checker owes this to no holder that is out of reach, so the test looks at the lists itself.
-// With up to six committees the holder is in one of every item's, and has its report as a member too.
 func TestMailThatCameEarlyInALongCutIsCounted(t *testing.T) {
 	t.Parallel()
+	if knownbug.Open(t, "W20", `only 0 listings two epochs after the heal`) {
+		return
+	}
+	deliverAcrossALongCut(t, trace.Line{T: 2, To: []int{0, 1, 2, 3}})
+}
+
+func TestMailThatCameEarlyInALongCutCountsWithALaterCopy(t *testing.T) {
+	t.Parallel()
+	deliverAcrossALongCut(t, trace.Line{T: 2, To: []int{0, 1, 2}}, trace.Line{T: 90, To: []int{3}})
+}
+
+// The checker owes this to no holder that is out of reach, so the test looks at the lists itself.
+// With up to six committees the holder is in one of every item's, and has its report as a member too.
+func deliverAcrossALongCut(t *testing.T, copies ...trace.Line) {
 	for _, nodes := range []int{7, 130}[:size(1, 2)] {
 		hs := newHardship(t, "steady", workload.Options{Nodes: nodes, Window: time.Hour, Epochs: 10, Rate: 0.001})
 		items, others := map[string]bool{}, make([]int, nodes-1)
@@ -65,7 +78,10 @@ func TestMailThatCameEarlyInALongCutIsCounted(t *testing.T) {
 		for i := range 16 {
 			item := fmt.Sprintf("%032x", i)
 			items[item] = true
-			hs.add(trace.Line{T: 2, Deliver: item, To: []int{0, 1, 2}}, trace.Line{T: 90, Deliver: item, To: []int{3}})
+			for _, line := range copies {
+				line.Deliver = item
+				hs.add(line)
+			}
 		}
 		hs.add(trace.Line{T: 1, Fault: trace.Partition, Sides: [][]int{{0}, others}},
 			trace.Line{T: 70, Fault: trace.Restart, Peers: []int{0}}, trace.Line{T: 80, Fault: trace.Heal})
