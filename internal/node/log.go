@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/node/disk"
 	"tallyfold.org/tallyfold/internal/node/mark"
 	"tallyfold.org/tallyfold/internal/node/wal"
 	"tallyfold.org/tallyfold/internal/wire"
@@ -104,7 +103,7 @@ func (l *peerLog) sweep(ctx context.Context, save func(context.Context) bool) {
 		select {
 		case <-l.raised:
 			if floor := l.floor.Load(); save(ctx) {
-				_ = disk.Promptly(func() error { return l.Log.Drop(floor) }) // A file that stays only takes room, and is dropped again after the next start.
+				_ = l.Log.Drop(floor) // A file that stays only takes room, and is dropped again after the next start.
 			}
 		case <-ctx.Done():
 			return
@@ -114,7 +113,7 @@ func (l *peerLog) sweep(ctx context.Context, save func(context.Context) bool) {
 
 // sync makes the log durable, and with it the rosters: the next start would skip a record whose version it lacks.
 func (n *node) sync() error {
-	if err := disk.Promptly(n.peerLog.Sync); err != nil {
+	if err := n.peerLog.Sync(); err != nil {
 		return err
 	}
 	if n.peerLog.version.Load() > n.keptVersion.Load() {

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package disk
-
-func waitsItsTurn() bool { return false }
-
-func wakeFirst() {}
