@@ -17,11 +17,10 @@ In the last, a forged receipt can put off a retry by 3 s. So the first one ends 
 **The price** is time to `saved`, for reports that nobody waits for. Simulated among 340 peers in three sites under `siege`, the median is now 3.8 s and p99 6.4 s. The probes still leave as the receipt is logged, so a saved report is no less safe.
 The reports of one check share their probes, which saves a quarter of those messages among 1,000.
 
-**Three signatures of each.** Checking all was still 0.15% of a core on real processes. A stack now has three of each receipt's checked, and the rest only if somebody asks about the report.
-The benchmark went from 1.9, 2.2 and 2.2 ms to 1.1, 1.2 and 1.2. Checking none would let any carrier end a holder's retries.
+**Not built.** Checking a receipt only when somebody asks for it would cost nothing. But a forged one would then end the retries, and spare its signers their probes.
 
-A receipt with one false signature of eleven passes 8 times in 11. The first that is caught ends this for the holder's run and roster version, so liars get about three past it, and can take the gain away.
-Those reports have gone on all their paths, and stay in the rounds. But they count as saved in the metrics, and are not asked for again until a client asks about them. After their epoch has closed, they stay `pending`.
+**Three signatures of each** (`845385f2`, since removed). The rest were checked only if somebody asked about the report. The benchmark went from 1.9, 2.2 and 2.2 ms to 1.1, 1.2 and 1.2.
+But a receipt with one false signature of eleven passed 8 times in 11, so liars got about three past each holder before it checked them all. Those reports counted as saved in the metrics, and stayed `pending` once their epoch had closed. That was too high a price for 3% of a peer's CPU.
 
 **A wrong guess.** Among 2,500 real peers, receipts grew from 24 to 41 kB/s, and we took the first ask to be too early for two hops. In the simulator, with two hops and three sites, 11 of 44,546 reports asked. That network had slow machines and dropped messages, so the wait stays.
 

@@ -33,7 +33,6 @@ type record struct {
 	next            int32 // the item's record of another source, or 0
 	source          uint8
 	unsampled       bool
-	verified        bool // its receipt has been, wholly
 	lost            bool // the disk has damaged it, so the item may be taken again
 }
 
@@ -111,24 +110,18 @@ func (r *Reporter) add(report evidence.Report, epoch uint64, ref store.Ref) {
 			epoch: epoch, byItem: map[uint64]int32{}, byTerm: map[uint64]int32{}, pending: map[[32]byte]*attempt{}, deposits: map[int]*deposit{},
 		})
 	}
-	b, sampled := r.book(epoch), r.seat.Rules.Sampled(report)
+	b, digest, sampled := r.book(epoch), report.Digest(), r.seat.Rules.Sampled(report)
 	index := int32(len(b.records))
 	if others := slices.Collect(b.of(report.Item)); len(others) > 0 {
 		b.records[others[len(others)-1]].next = index
 	} else {
 		b.byItem[store.Key(report.Item)] = index
 	}
-	b.records = append(b.records, record{term: rules.SumTerm(report), report: ref, source: uint8(report.Source()), unsampled: !sampled})
+	b.records = append(b.records, record{term: rules.TermOf(digest), report: ref, source: uint8(report.Source()), unsampled: !sampled})
 	if sampled {
-		r.begin(b, index, report)
+		b.pending[digest] = &attempt{came: r.now.Mono, book: b, record: index, lot: lotOf(report.Item, epoch), digest: digest, assigned: r.seat.Rules.Assign(report.Item)}
+		b.ready.Push(b.pending[digest])
 	}
-}
-
-func (r *Reporter) begin(b *book, index int32, report evidence.Report) *attempt {
-	a := &attempt{came: r.now.Mono, book: b, record: index, lot: lotOf(report.Item, b.epoch), digest: report.Digest(), assigned: r.seat.Rules.Assign(report.Item)}
-	b.pending[a.digest] = a
-	b.ready.Push(a)
-	return a
 }
 
 // widen adds a report to the deposits of its committees, up to so many of them.

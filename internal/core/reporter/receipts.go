@@ -11,7 +11,6 @@ import (
 	"tallyfold.org/tallyfold/internal/core/store"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/rules"
-	"tallyfold.org/tallyfold/internal/rules/evidence"
 	"tallyfold.org/tallyfold/internal/wire"
 )
 
@@ -22,7 +21,6 @@ type stack struct {
 	// checks lets a peer with little mail check each receipt as it comes.
 	checks flow.Bucket
 	// A forgery in the stack puts off a retry, and has all checked twice. So after one, none is stacked until waryUntil.
-	// Nor is any only spot-checked again, so liars get just a few past a holder.
 	waryUntil time.Duration
 }
 
@@ -98,13 +96,7 @@ func (r *Reporter) CheckReceipts(now role.Moment) (sentAt time.Duration) {
 
 func (r *Reporter) checkStack(now role.Moment) {
 	s := &r.stack
-	if len(s.receipts) > 1 && s.waryUntil == 0 && r.seat.Rules.SpotCheckReceipts(r.random, params.SpotSignatures, s.receipts...) {
-		for _, receipt := range s.receipts {
-			r.keep(now, receipt, false)
-		}
-	} else {
-		r.check(now, s.receipts, s.blames...)
-	}
+	r.check(now, s.receipts, s.blames...)
 	for _, unused := range s.receipts {
 		for a := range r.ends(unused) {
 			a.stacked = false
@@ -125,50 +117,22 @@ func (r *Reporter) check(now role.Moment, receipts []rules.Receipt, blames ...fu
 		}
 	}
 	for _, v := range verified {
-		r.keep(now, v.Receipt(), true)
-	}
-}
-
-func (r *Reporter) keep(now role.Moment, receipt rules.Receipt, verified bool) {
-	if r.awaits(now, receipt) {
-		delete(r.timeouts, receipt.Committee)
-		if ref, ok := r.disk.Append(wire.Message{Kind: wire.Receipt, Period: r.seat.Rules.Period(receipt.Epoch), Body: receipt.Pack()}); ok {
-			r.settle(receipt, ref, verified)
+		if receipt := v.Receipt(); r.awaits(now, receipt) {
+			delete(r.timeouts, receipt.Committee)
+			if ref, ok := r.disk.Append(wire.Message{Kind: wire.Receipt, Period: r.seat.Rules.Period(receipt.Epoch), Body: receipt.Pack()}); ok {
+				r.settle(receipt, ref)
+			}
 		}
 	}
 }
 
-// receiptOf returns a report's synced receipt, wholly verified, or nil. If the one that it had is forged, the report goes again.
-func (r *Reporter) receiptOf(b *book, report evidence.Report) (_ *rules.Receipt, forged bool) {
-	index, sent := b.find(rules.SumTerm(report))
-	record := &b.records[index]
-	if !sent || record.receipt.Len() == 0 {
-		return nil, false
-	}
-	body, intact := r.disk.Read(b.epoch, record.receipt)
-	if !intact {
-		return nil, false
-	}
-	receipt, _ := rules.ReadReceipt(b.epoch, body) // These are the bytes that settle was given.
-	if !record.verified {
-		if _, err := r.seat.Rules.VerifyReceipt(receipt); err != nil {
-			record.receipt, r.stack.waryUntil = store.Ref{}, r.now.Mono+params.Ban
-			r.begin(b, index, report).keepers = rules.Keepers
-			return nil, true
-		}
-	}
-	record.verified = true
-	return &receipt, false
-}
-
-func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref, verified bool) {
+func (r *Reporter) settle(receipt rules.Receipt, ref store.Ref) {
 	signers := make([]roster.ID, len(receipt.Signatures))
 	for i, signature := range receipt.Signatures {
 		signers[i] = signature.Member
 	}
 	for a, choice := range r.ends(receipt) {
 		a.end()
-		a.book.records[a.record].verified = verified
 		a.widen(0, max(rules.Keepers, choice+1)) // This is news after a restart.
 		if a.awaited {
 			r.disk.Await()
