@@ -2,6 +2,7 @@ package window
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -271,5 +272,38 @@ func TestAWeekOfPlannedMailIsFetchedAboutOnce(t *testing.T) {
 	w.pass(5 * time.Second)
 	if w.needCaughtUp(true, 0); w.kept() != peers*week*each || w.sent > 2*evidence.Bytes*week*each {
 		t.Errorf("the peers keep %d reports, want %d; the wiped one's took %d bytes", w.kept(), peers*week*each, w.sent)
+	}
+}
+
+// Among 70 a new version brings other items, so what a keeper had under the last excuses nothing.
+func TestAKeeperWaitsForJustWhatItMayHaveMissed(t *testing.T) {
+	const items = 100
+	for _, peers := range []int{7, 70} {
+		for name, comeBack := range map[string]func(*town, *house){
+			"a cut":     func(w *town, h *house) { h.CatchUpAnew(w.now(h)) },
+			"a restart": func(w *town, h *house) { w.start(h, false) },
+			"a version": func(w *town, _ *house) { w.change() },
+		} {
+			w := newTown(t, peers, 200)
+			h := w.houses[w.net.Layout.At(0, 1)]
+			for i := range items {
+				h.down = i >= items/2
+				w.file(w.net.Report(rulestest.Item(i), 1, w.epoch()))
+				w.pass(rulestest.Epoch / 5)
+			}
+			w.passEpochs(3)
+			comeBack(w, h)
+			for i := range items {
+				keepers := h.keepersOf(rulestest.Item(i))
+				kept, _ := h.Counting(rulestest.Item(i), w.epoch())
+				lacks := len(kept) == 0 && slices.Contains(keepers[:], uint16(h.seat.Committee()))
+				if dated := uint64(1 + i/5); lacks && len(h.owed(w.now(h), &partner{due: []uint64{dated}})) == 0 {
+					t.Errorf("after %s among %d, it would not wait for item %d", name, peers, i)
+				}
+			}
+			if waits := len(h.owed(w.now(h), &partner{due: []uint64{1}})) > 0; waits != (peers == 70 && name == "a version") {
+				t.Errorf("after %s among %d, it waits for the first shelf: %v", name, peers, waits)
+			}
+		}
 	}
 }
