@@ -103,6 +103,9 @@ func (c Change) String() string {
 		popular, rare := c.thresholds()
 		return fmt.Sprintf("set %s %g,%g", c.Kind, popular, rare)
 	case SetSize:
+		if c.Size == "window" && c.Number > 0 {
+			return "set window " + roster.FormatWindow(roster.Window{Seconds: c.Number}.Chosen())
+		}
 		return fmt.Sprintf("set %s %s=%d", c.Kind, c.Size, c.Number)
 	}
 	return fmt.Sprintf("%s %v", c.Kind, c.Key)
