@@ -22,6 +22,7 @@ Then `siege`, with two networks side by side on two cores each. One run of each 
 | 147, on four cores, in turn | 13, 52; 91 items late | 11, 28; 25 items late | |
 
 So it moves the edge by about a tenth. It does not save a machine that is well over that.
+With 63 peers on two cores, `churn` kept every promise. `hostile`, which takes three cores, broke promise 1 and was often stale, but lost and falsified nothing. On four it kept them all, at a p99 of 10.6 s.
 
 ## Options not taken
 
