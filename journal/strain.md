@@ -22,6 +22,7 @@ Each figure is one run, on cores that other work shared. Other changes to the pr
 | A backlog goes by lots once it is old, and not once it is long | One dip of the pace had put the mail of an epoch's end behind all of the next |
 | A pressed peer bears half as long a queue on its lines | Alone: the slowest listing after twenty times, 9.0 → 5.8 s |
 | Earlier epochs' mail waits for a strain under 0.7 | Alone, in four seeds: that listing 4.9 to 9.3 → 4.6 to 6.5 s. 4 to 7% less of that mail is ever listed |
+| All recounts wait while mail is held back and first proofs go again | 28 simulated peers on full cores, after a cut: late listings 80 → 33, and late counts 271 → 208. With more room it changes nothing. We could not make them collapse as 1,000 real ones did |
 
 ## Surges
 
