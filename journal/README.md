@@ -26,6 +26,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [counting-window](counting-window.md) | counting for up to a week, by one rule for keeping reports |
 | [proposers](proposers.md) | how a jury gets its work |
 | [thousand](thousand.md) | how many peers one machine carries, what stops it, and what liars cost |
+| [write-convoy](write-convoy.md) | why syncs take seconds on a full machine, and a thread for them that did not help |
 | [beat](beat.md) | one juror leads, and proposes once in 400 ms |
 | [panel](panel.md) | less gossip among jurors; a panel for recounts, since removed |
 | [narrow-jury](narrow-jury.md) | half of a jury does its work, while it has votes to spare |
