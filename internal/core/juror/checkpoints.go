@@ -86,6 +86,9 @@ func (j *Juror) mayJudge(now role.Moment) bool {
 	return briefed && j.book.CaughtUp() && !j.stuck
 }
 
+// swamped says that recounts must wait. A stuck juror signs no pulse, so that cannot last unnoticed.
+func (j *Juror) swamped(now role.Moment) bool { return j.stuck && now.Pressed }
+
 // findStuck keeps liars from having a jury look alive, by voting only for checkpoints and for their own items. They might
 // instead show a proof only to late ranks, to have those refuse checkpoints. So the first ranks are told of what waits.
 func (j *Juror) findStuck(now role.Moment) {

@@ -220,7 +220,7 @@ func (j *Juror) take(now role.Moment, s *selection, demanded []*exhibit, in *int
 			j.choose(s, x)
 		}
 	}
-	if in == &j.recounts && now.Mono < j.recountAt {
+	if in == &j.recounts && (now.Mono < j.recountAt || j.swamped(now)) {
 		return
 	}
 	priceOf := func(x *exhibit) float64 { return x.price(now) }

@@ -31,6 +31,7 @@ func (j *Juror) TakeOffer(now role.Moment, m wire.Message, o rules.Offer) (out [
 	switch price := in.ration.Price(now.Mono, holders); {
 	case !news && !j.undercuts(now, p.key, holders):
 	case waiting != nil && waiting.price(now) <= price && (waiting.count >= p.count && !o.Choice || waiting.intake == in && o.Choice):
+	case j.swamped(now) && j.records[p.key].listed > 0 && !j.demanded(now, p.key):
 	case o.Choice && !in.ration.Admits(now.Mono, price):
 	case j.demanded(now, p.key) || in.queue.WouldKeep(price, p.lot(), waitingBytes(len(holders)*evidence.Bytes)):
 		out = append(out, wire.Message{Kind: wire.Request, Period: m.Period, Body: body, Loud: m.Loud}.Along(m.Path, j.seat.Self, m.Origin))
