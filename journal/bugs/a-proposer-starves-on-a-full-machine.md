@@ -1,6 +1,6 @@
 # A proposer starves on a full machine (L111)
 
-**Fixed as far as less mail can.** Nodes said `stale`, and items whose epochs closed meanwhile were never listed. `TestAFullMachineStaysCurrent`, in `internal/lab/sim`, guards it. We traced it in a larger run:
+**Fixed as far as less mail can. The rest is open, as [L130](full-machines-list-little.md): 1,000 real peers on 32 cores still collapse.** Nodes said `stale`, and items whose epochs closed meanwhile were never listed. `TestAFullMachineStaysCurrent`, in `internal/lab/sim`, guards it. We traced it in a larger run:
 
     tallylab trace siege --nodes 440 --epochs 3 --epoch 15s --seed 77 | tallylab sim - --calm --per-machine 440 --cores 32 --speed 0.32
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/check"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -63,6 +64,41 @@ func TestAFullMachineStaysCurrent(t *testing.T) {
 	if _, summary := hs.recordCalm(t); summary.StaleShare > 0.05 {
 		t.Errorf("%.3f of the answers were stale", summary.StaleShare)
 	}
+}
+
+// The slow cores of the quarter's surge get five times the mail that they carry.
+func TestSlowCoresGoOnListingAtFiveTimesTheirCapacity(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half a minute")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "L130", `only \d+ listings in the surge`) {
+		return
+	}
+	const capacity = 40.0
+	o := surge{hops: 1, lie: trace.Throttle, rate: 5 * capacity, cpu: 0.25}.play(t)
+	best := capacity * honestPeers / (campaignHolders + otherMail)
+	needCases(t, "listings in the surge", o.listings[0]+o.listings[1], int(best*4/5*surgeEnds.Seconds()))
+}
+
+// Their mail fills the machines, and two sevenths of the peers are cut off for 15 s.
+func TestFullMachinesRecoverFromACut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute")
+	}
+	t.Parallel()
+	if knownbug.Open(t, "L130", `violations: \{Listed:[1-9]`) {
+		return
+	}
+	const nodes, cutOff = 84, 24
+	hs := newHardship(t, "siege", workload.Options{
+		Nodes: nodes, Epoch: 20 * time.Second, Epochs: 3,
+		Sizes: map[string]int{"committee_size": 12, "links": 24, "paths": 8, "jury_size": 36},
+	})
+	hs.header.PerMachine, hs.header.Limits = 12, trace.Limits{Cores: 1, Speed: 0.22}
+	all := rand.New(rand.NewPCG(1, 1)).Perm(nodes)
+	hs.add(trace.Line{T: 10, Fault: trace.Partition, Sides: [][]int{all[:cutOff], all[cutOff:]}}, trace.Line{T: 25, Fault: trace.Heal})
+	hs.recordCalm(t)
 }
 
 // playSurges asks for four fifths of the best rate at which all mail is saved too.

@@ -1,0 +1,24 @@
+# Full machines list little (L130)
+
+**Open.** This is what the fix of [L111](a-proposer-starves-on-a-full-machine.md) left. Items are listed late or never, and nodes say `stale`. None denies an item that is listed, and nothing saved is lost.
+`TestSlowCoresGoOnListingAtFiveTimesTheirCapacity` and `TestFullMachinesRecoverFromACut`, in `internal/lab/sim`, are **expected to fail**.
+
+**How it shows.**
+
+- `siege` with 1,000 real peers on 32 cores: 46 to 67% of the answers were stale, and every item was late.
+- 1,000 peers on 112 cores that were 55% busy had a site cut off for 15 s. They did not recover while mail flowed, and 2,415 items were never listed.
+- Simulated cores that get five times their capacity list about a quarter of their best.
+- 84 simulated peers on full machines list 11 items late, and 125 after a cut. With a third more speed they list none late.
+
+**Causes, as far as we traced them.** [The pace](../strain.md) governs only the sending of mail. These costs do not shrink with it:
+
+- Taking mail in, checking its stamps and logging it.
+- Updates. Each costs every peer a certificate and a sync, and a late jury still makes three or four a second.
+- Jurors. A late jury is widened and its stand-by is called, so over 300 work where 105 did.
+- Frames, heads and the liars' junk.
+
+During a cut, retries and fallbacks more than double what is carried. After the heal one pace holds all holders alike, so the largest relays' mail waits longest.
+
+**Tried.** Having all recounts wait for a full jury helped a little, and is kept. Having starved peers heed their jurors at once halved the listings. [strain.md](../strain.md) has both.
+
+**Left to try.** Check a held report's stamp only when it is sent. Lengthen the beat with the strain. Let a cut slow retries as a press does.
