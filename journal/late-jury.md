@@ -55,8 +55,9 @@ With those, in one run on a shared machine, ballots took 1.9 s, and 83 items wer
 **When a seventh of the honest peers died,** ballots took 2.05 s for three seconds, in the simulator. A lead that sees its voters' links close now asks the whole jury at once, and they take 0.85 s.
 
 **After a site had been cut off for 15 s,** the cluster did not recover while mail flowed. Both the whole jury and the stand-by were at work, mostly on recounts.
-So a juror that is stuck and pressed now leaves recounts, and pressed members send the stand-by none. What is sent again after a stall is only offered, and a backlog's ballot is left up to 3 s more.
-**These are reasoned, and not shown:** 252 simulated peers, with no stand-by, recovered in 8 s without them.
+So a juror that is stuck and pressed now leaves recounts, and pressed members send the stand-by none. What is sent again after a stall is only offered.
+**These are reasoned, and not shown:** 252 simulated peers, with no stand-by, recovered in 8 s with or without them.
+Leaving a backlog's ballot up to 3 s more (`ebc9e20c`) was removed. In its one run, updates took 40 kB/s and not 28, and peers were stale for some seconds.
 
 ## What did not make listings faster
 

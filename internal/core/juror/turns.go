@@ -47,7 +47,7 @@ type waiting struct {
 const (
 	emptyBallotTrips = 1
 	ballotTrips      = 4
-	entriesPerTrip   = 32
+	recountsPerTrip  = 32
 )
 
 // place returns how many jurors have their turns before a rank.
@@ -125,16 +125,16 @@ func (j *Juror) cover(now role.Moment, h *hearing) {
 	if h.IsPulse() && j.idle.coveredBy == 0 { // Only once, or a few liars in turn could make every peer stale.
 		hold(&j.idle, emptyBallotTrips)
 	}
-	var long []*openCase
+	var recounts []*openCase
 	for _, p := range h.points {
-		if c := j.cases[p.key]; c != nil && (c.class == recount || now.Pressed && c.coveredBy == 0) {
-			long = append(long, c)
+		if c := j.cases[p.key]; c != nil && c.class == recount {
+			recounts = append(recounts, c)
 		} else if c != nil {
 			hold(&c.waiting, ballotTrips)
 		}
 	}
-	for _, c := range long { // Voters fetch recounts only now, and much of a backlog. A listing allows for that once.
-		hold(&c.waiting, ballotTrips+min(time.Duration(len(long)/entriesPerTrip), params.Lag/step))
+	for _, c := range recounts { // They are long, and voters fetch them only now.
+		hold(&c.waiting, ballotTrips+time.Duration(len(recounts)/recountsPerTrip))
 	}
 }
 
