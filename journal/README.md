@@ -24,6 +24,7 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [popular-and-reported](popular-and-reported.md) | why claims are the default, with two statuses; and stamps need several sources |
 | [clearing](clearing.md) | one signed list for each signer, beside the core, to withdraw a wrong listing |
 | [counting-window](counting-window.md) | counting for up to a week, by one rule for keeping reports |
+| [seven-operators-again](seven-operators-again.md) | founding, a slow campaign and a clearing, from the guide |
 | [proposers](proposers.md) | how a jury gets its work |
 | [thousand](thousand.md) | how many peers one machine carries, what stops it, and what liars cost |
 | [write-convoy](write-convoy.md) | why syncs take seconds on a full machine, and a thread for them that did not help |

@@ -62,5 +62,5 @@ Without a window, the summaries of `siege`, `churn`, `partition` and `rosters` w
 ## Open
 
 - A holder keeps its own unsaved reports too, so a long cut loses none. But with three committees or more only two partners ask for each, and both lie one time in nine.
-- An item that became popular while no jury worked for three epochs is listed only at its next copy.
+- An item that became popular in a long cut or outage is [listed only at its next copy](bugs/a-late-report-lists-nothing.md).
 - Hand-over has been simulated among 400 keepers and 130 whole peers, and run among 34 real ones, with little mail. A planned week of mail has been levelled only among seven keepers.
