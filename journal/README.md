@@ -2,6 +2,7 @@
 
 One file for each decision: the problem, the options with their numbers, the choice, and what went wrong.
 An entry says what we knew then, and is not brought up to date. This page says which conclusions still stand.
+The testers and reviewers that entries name were models. Nobody outside the project has reviewed it.
 
 Tallyfold has had three designs:
 
@@ -47,7 +48,6 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [delivery](delivery.md) | fewer shares, copies and syncs for each report; why rounds, probes and receipts stay |
 | [trust](trust.md) | a report is verified when it is used, and spot-checked before |
 | [a member's cost](members-cost.md) | signatures checked a few times a second; a flat index; why each member still has its own seals |
-| [slides](slides.md) | on each path, a report goes past keepers that are silent |
 | [one-loop](one-loop.md) | probes are answered only if something is wrong, and a carrier says who is down |
 | [stacked-receipts](stacked-receipts.md) | a holder checks its receipts together, and `saved` comes later |
 | [late-heads](late-heads.md) | late heads make no more proposals; an epoch is compared in parts |
@@ -78,7 +78,6 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 | [long-soak-second](long-soak-second.md) | two soaks of 9,000 seeds: slow clocks, slow machines, wiped majorities, too few links, lost probes |
 | [many-runs](many-runs.md) | what 200, 1,000 and 5,000 real processes and a third soak found |
 | [three-sites](three-sites.md) | this protocol on many machines, with loss of power, of disks and of a site |
-| [failed-home](failed-home.md) | how earlier holders follow an item to its fallback, and up to what size |
 | [promise-check-of-protocol-6](promise-check-of-protocol-6.md), [promise-check-to-958722a](promise-check-to-958722a.md) | every run of the checks from outside, and what each found |
 | [what-checks-each-promise](what-checks-each-promise.md) | the promises beside their tests |
 | [outside-check](outside-check.md) | a second check, by someone who had read neither the node nor the checker |
@@ -87,15 +86,13 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 
 | Mail and operators | |
 |---|---|
-| [near-keys](near-keys.md), [scopes](scopes.md) | three keys that near copies share, scored on real mail; clones against many domains |
-| [repeated-words](repeated-words.md) | keys drawn from the words that a text repeats, so that added words change them less |
 | [accepted-mail](accepted-mail.md) | how a node hears that mail was finally accepted, and how a header survives a content filter |
 | [saved-files](saved-files.md) | reading files and mailboxes as people save them, and which libraries do it |
 | [one-key-that-marks](one-key-that-marks.md), [scopes](scopes.md) | one key of all the words, and traits that only hint; clones against many domains |
 | [spam-reports](spam-reports.md) | a second count, under keys of its own; how far links can be trusted |
 | [sparing](sparing.md), [reading-mime](reading-mime.md) | mail that no count may mark; what a library decodes, and what stays ours |
 | [known-senders](known-senders.md) | whom a relay never marks, and why senders' signatures are not evidence |
-| [remembering](remembering.md) | a week of listings in 256 MiB |
+| [remembering](remembering.md) | a week of listings, in a fixed room on the disk |
 | [relay](relay.md) | one judge for Postfix, Exim, Rspamd and SpamAssassin |
 | [ports](ports.md) | Pyzor, the DNS list and Rspamd, and racing the servers that they replace |
 | [pages](pages.md) | the status page, and the demo's live view |
@@ -113,13 +110,16 @@ Its beacon and keepers, tips and spotters, panels, calls and `dkim` evidence hav
 
 ## These stand in part
 
-Their measurements of a network are of the first protocol, or of the baseline.
+From `listing` on, their measurements of a network are of the first protocol, or of the baseline.
 
 | entry | what stands | what does not |
 |---|---|---|
 | [pace](pace.md) | holders send no faster than their neighbours can afford | how a word is chosen: see [strain](strain.md) |
+| [slides](slides.md) | on each path, a report goes past keepers that are down | that silence shows who is down: see [one-loop](one-loop.md) |
+| [failed-home](failed-home.md) | earlier holders must follow an item to its fallback | how they do: see [slides](slides.md) |
+| [protocol-version](protocol-version.md) | how programs with no version in common refuse each other | the version, which is now 6 |
 | [listing](listing.md) | a jury, and not committees' majorities, larger committees or proofs for all | panels; the costs of certificates |
-| [evidence](evidence.md) | a report proves itself, and is dated by its evidence | spot checks and closing flows: every peer now verifies all that it carries |
+| [evidence](evidence.md) | a report proves itself, and is dated by its evidence | its spot checks and closing flows: see [trust](trust.md) |
 | [committees-and-overlay](committees-and-overlay.md) | the layout, the ring, and what it means to hear a neighbour | one path at a time: a report now takes twelve or more |
 | [long-lanes](long-lanes.md) | three hops at 400,000 peers; several paths and one batch | all about calls and the beacon |
 | [receipts](receipts.md) | one root that a whole committee signs | probing by root, and checking only some signatures |

@@ -77,5 +77,5 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestASmuggledForgeryDoesNotPassForItsVictimsReport` | a forgery in a report's place is found by a probe, and by a round | Its setting up failed whenever one member's spot check caught the forgery, which any change to the random draws could cause. The report must now be sent again to a member that did store it | |
 | `rules.TestTermsThatCancelDoSoUnderNoSalt` | forgeries that add up to a true term do not pass for it | Sums have 16 bits, so any two agree under about one salt. `TestTermsThatCancelDoSoOnlyByChance` allows 150 such salts in 100 cases | |
 | `flow/pace_test.go`, `flow/slowdown_test.go` | the pace settles, comes back, and resists liars; ticks stay short | The same limits and times. A strain stands for the signs that were true or false, and turns are half as long. With a swamped jury, what is carried now follows the pace. A tick takes as long as the budget that it is given | |
-| `sim.TestMailThatCameEarlyInALongCutIsCounted` | a report from before a long cut counts | Restaged for [W14](bugs/five-ways-through-the-window.md), and **weaker**: the fourth copy now comes after the heal, since a proof must have a fresh report. The cut-off holder's report is still needed for every listing | |
+| `sim.TestMailThatCameEarlyInALongCutIsCounted` | a report from before a long cut counts | It fails since [W14](bugs/five-ways-through-the-window.md), and is kept as the known issue [W20](bugs/a-late-report-lists-nothing.md). `TestMailThatCameEarlyInALongCutCountsWithALaterCopy` passes, and is **weaker**: its fourth copy comes after the heal. The cut-off holder's report is still needed for every listing | |
 | `flow.TestProgressIsSlowOnlyWhileAPeerIsPressed`, `sim/surge_test.go` | progress is slow for 10 s; surges are outlived | It now takes two late turns to press a peer for so long, and another test has the single one. The surges are the same, and every limit is stricter | |
