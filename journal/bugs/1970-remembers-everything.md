@@ -12,4 +12,4 @@
 
 **Attacked.** The fix was undone, and the test failed for its reason. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

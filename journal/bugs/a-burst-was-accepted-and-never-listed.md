@@ -29,4 +29,4 @@ that looks just like real mail at three quarters of the honest ones, with the li
 While members are congested a count can stay a fifth below what they know.
 Liars can cost a fast machine 0.9 of a core, and not 0.5. A burst beyond the hardware is still accepted, and partly lost.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

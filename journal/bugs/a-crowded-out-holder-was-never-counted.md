@@ -23,4 +23,4 @@ Such an item is the same bytes as one that liars hold, alone or with one that ha
 **Attacked.** Three crowded-out holders of four came one by one, after the fourth. Every member took the same guest, two reports were saved at a fallback, and the item was never listed. So until memory is tight, an item now has room for `need` reports, or 8.
 With tight memory the same still happened, since guests were held to one for one, lest they fill the rest. But the rooms shrink with what is left, which bounds guests too. So where `need` is 8 at most, one holder with room is now enough.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -16,4 +16,4 @@ An authority refuses a start over 31 days away. Peers cannot check that, since o
 
 **Attacked.** The checks were read, and the one for skipped ids was taken out, which its test showed. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

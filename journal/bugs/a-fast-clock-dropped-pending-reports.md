@@ -12,4 +12,4 @@
 
 **Attacked.** Its test fails when a fast clock drops reports again. Reading the rounds and the calendar found no other way for a clock to drop one.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -13,4 +13,4 @@ with "listen: a follower accepts no links; leave this empty", and no flag got pa
 
 **Attacked.** A follower of the guide's rehearsal joined it from the same folder, on real processes. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

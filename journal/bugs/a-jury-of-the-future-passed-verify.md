@@ -15,4 +15,4 @@ so that it does not depend on the default sizes, and checks that the date alone 
 
 **Attacked.** The test fails without the check of the date, and the size of its juries does not bear on that check. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -19,4 +19,4 @@ the doubting rows of the API's `TestCalls`, and the scene `stalled_jury`, in whi
 
 **Cost.** A jury that is far behind now makes peers stale. The rest is [that of checkpoints](peers-behind-liars-denied-listed-items.md).
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

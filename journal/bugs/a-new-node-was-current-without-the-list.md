@@ -16,4 +16,4 @@ The followers' stand-in jury now makes checkpoints.
 
 **Cost.** A start takes up to 2 s longer, and up to 4 s while over an eighth of the neighbours are silent.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -23,4 +23,4 @@ Open: `TestAPeerDeniesNothingThatIsListedEarlyInACut`.
 **Cost.** A node that is starved of the processor for over a second is stale for some round trips more. In `churn` and `hostile` on 100 simulated peers,
 `stale_share` went from 0.0039 to 0.0042 and from 0.034 to 0.035, with the fixes of A17, P7 and L2 and the lab's new attacks.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

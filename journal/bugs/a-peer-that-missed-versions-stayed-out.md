@@ -14,4 +14,4 @@ It dials from the ports of its links, so a firewall, or a partition in the lab, 
 
 **Attacked.** A member that answered slowly held the peer up for five minutes: see [R23](a-slow-member-kept-a-peer-from-the-rosters.md). Strangers who take every member's places for guests still can.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -13,4 +13,4 @@ Beyond the twin that is every report, found again from the log after a restart. 
 
 **Attacked.** The twin restarted before the home was back, and forgot which reports had asked for a receipt, so they never met the home's. Now [its batches say which](a-twins-receipt-did-not-say-what-it-would-pass-home.md) (`TestARestartedTwinStillPassesHomeWhatItSaved`).
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -24,4 +24,4 @@ The same holds if the holder and every honest member that had the report lose th
 
 **Attacked.** With restarts, forged answers and large relays. That found [S14](a-restarted-member-kept-a-report-to-itself.md) and [S15](liars-used-up-a-relays-rounds.md). A forged answer could still take a member's place on a detour that skips its path, which is mended (`TestAForgedAnswerTakesThePlaceOfNoneOnADetour`).
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -15,4 +15,4 @@ since the saved reports of one who leaves must still count. So expelled members 
 
 **Attacked.** Each half of the rule was taken out, and its test failed. The first test passed on stale peers, and now demands `not_popular`.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -13,4 +13,4 @@ So the warning about a wrong clock on a current node is gone: it is now always a
 
 **Cost.** A node whose clock is over 4 s wrong flags no mail until that is put right.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -16,4 +16,4 @@ The scene `starved_flood` with seed 1 now has no node stale without an excuse, a
 
 **Cost.** Up to 4 MiB while catching up. A peer that is behind carries proofs and signs batches later.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

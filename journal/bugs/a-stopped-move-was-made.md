@@ -16,4 +16,4 @@ the address on the latest roster, which by then was the new one.
 
 **Attacked.** Each half of the fix was taken out, and its test failed. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

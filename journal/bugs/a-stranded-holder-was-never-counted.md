@@ -14,4 +14,4 @@
 
 **Attacked.** `TestAStrandedHolderFindsANewDetour` passed with a round's detours fixed for ever, and now loses the first of each. Seed 6360 still has its committee of liars, and is kept as `TestASeedWithAWholeCommitteeOfLiars`.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -23,4 +23,4 @@ A claim that was signed under a fast clock, with under half of the neighbours he
 
 **Attacked.** With clocks that are never compared, and crashes under a slow one, which led to signing again and to the newest update's time. A node also answered 404 for an undated claim that it had taken, and now calls it `pending`.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

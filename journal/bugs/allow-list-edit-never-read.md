@@ -15,4 +15,4 @@ And a node that started again by itself to change its role exited on a bad line;
 
 **Attacked.** By reading, with errors of `stat` and of the read, and an addition during a slow look. It held, and its test fails with the fix undone.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -15,4 +15,4 @@ So no file is ever replaced. The node makes an empty list when it starts, which 
 
 **Attacked.** As a user who may not write the file, with a writer that held it open: his line was lost. Mended as above.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

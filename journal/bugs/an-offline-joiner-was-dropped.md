@@ -17,4 +17,4 @@ before, one wrong clock fixed an authority's address until that date.
 
 **Attacked.** 31,000 greetings in 12 s from 20 addresses left a member current, at a third of a core and 23 MB, but few guests got an answer meanwhile.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -14,4 +14,4 @@ where damage to contents cannot reach it, and it covers the remembered listings 
 **Attacked.** Log files that came without the mark were still believed, and the test passed on a node that never started. Each record's checksum now covers the network's id, so those read as damage;
 the test moves the logs in without the mark, and waits for a right answer. A folder from another peer was [believed too](another-peers-data.md).
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

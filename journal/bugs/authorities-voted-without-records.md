@@ -17,4 +17,4 @@ We did not take the trial fix, which believed a version's own signers: it fails 
 
 **Attacked.** Without the fetching, the check of a digest or the wait for a record, a test fails. Next door, [a failed read of the votes](a-read-error-silenced-an-authority.md) was never tried again; that is mended.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -14,4 +14,4 @@ The recipe's own tests now link the package that did the harm.
 
 **Attacked.** The library was told the character set again, and the recipe's tests failed. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

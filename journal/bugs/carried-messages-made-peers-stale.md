@@ -16,4 +16,4 @@ Bans of single origins, which a liar on a path can make up, are now capped too.
 
 **Cost.** A lying neighbour's frame of short routed messages is now decoded to its end, and not only to its 1,024th.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

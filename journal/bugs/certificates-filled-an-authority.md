@@ -17,4 +17,4 @@ A failed probe is answered after a fixed time, so that it does not tell a closed
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

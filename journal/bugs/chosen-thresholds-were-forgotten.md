@@ -17,4 +17,4 @@ the regression tests' scenes rest.
 
 **Attacked.** The test fails when the choice is not written down. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

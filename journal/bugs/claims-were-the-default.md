@@ -22,4 +22,4 @@ arrange by mailing it to themselves through the gateways (N21). Only knowing who
 
 **Attacked.** The guide's rehearsal, and its trial without Postfix and systemd, were run as printed, with `follow` and `join`. Each gave what the guide says.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

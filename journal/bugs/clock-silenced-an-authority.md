@@ -16,4 +16,4 @@ If a whole quorum's clocks are ahead together, as a lone authority's is, they ca
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

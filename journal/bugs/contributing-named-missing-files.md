@@ -12,4 +12,4 @@
 
 **Attacked.** By reading: `FuzzRequest` excuses only a binary 200 to `GET /v1/roster`, and checks its refusals as before.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -12,4 +12,4 @@ Tests: `service.TestALiarCannotKeepADroppedPeerFromReturning`, `TestALiarCannotT
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

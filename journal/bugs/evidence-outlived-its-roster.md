@@ -19,4 +19,4 @@ Verifying may rebuild up to 1,031 versions.
 
 **Attacked.** The rebuilding was read for gaps and forged files, and taken out, which its test showed. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

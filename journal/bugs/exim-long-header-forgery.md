@@ -13,4 +13,4 @@ That is so for a long header, and for a body with a NUL, which Exim shows as a s
 
 **Attacked.** A signed message was altered in 18 ways (NUL, bare CR, odd names, fields of 63 to 117 KB) and sent through Exim and Postfix. None that stayed `known` had another subject or body.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

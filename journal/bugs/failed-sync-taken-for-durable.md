@@ -13,4 +13,4 @@ The next start replays the batch, and a member would sign for it. After a power 
 
 **Attacked.** Without the eviction both tests fail, and the model loses only what a crash would. It held. A read error at a start was [another bug](a-bad-sector-stopped-a-start.md).
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

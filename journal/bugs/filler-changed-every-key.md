@@ -17,4 +17,4 @@ A message took 0.23 ms, against 0.20, in one run each on a busy machine.
 
 **Attacked.** The restored case is the old one, word for word, and fails with the rule undone. Nothing was found beyond N69.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

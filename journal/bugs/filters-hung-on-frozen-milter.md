@@ -16,4 +16,4 @@ The program takes the whole request before it calls the milter, and ends after 6
 
 **Attacked.** 45 messages went through Exim, 15 at a time, and each got its answer. Nothing checked that the Perl program ends; a test now does. Next door, [a long envelope](exim-long-envelope.md) went uncounted.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

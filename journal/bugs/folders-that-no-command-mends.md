@@ -12,4 +12,4 @@
 
 **Attacked.** `install` with a link, and `join`, still failed on a damaged roster, since they opened the folder before they wrote to it. They now write what the authorities attest, and open it again: `TestALinkMendsADamagedRoster` (`authority/service`).
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

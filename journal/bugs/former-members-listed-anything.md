@@ -42,4 +42,4 @@ Tests: `TestATrueItemOfAnUnsettledDisputeIsListedAnew`, `TestAFollowerThatIsOutv
 **No fix is possible for the rest** (`TestAnUpdateOfManyJurorsThatALateVersionDropsStopsNobody`, expected to fail). There no report of the item is left. Of the 23 present members 7 signed the update and 11 took it.
 Seven liars, the former members and four peers with an old roster could show just the same of a forgery. So the item may be neither listed nor denied.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

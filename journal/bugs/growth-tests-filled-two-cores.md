@@ -12,4 +12,4 @@
 
 **Attacked.** Only by reading: one core gives `-parallel 1`, and never 0.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

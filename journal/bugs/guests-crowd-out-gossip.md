@@ -14,4 +14,4 @@ but requests that are already queued would then run up a debt that shuts honest 
 
 **Attacked.** By reading only. Answers that the window drops are still uncharged, but they send no bytes, and their work comes out of the guests' one share.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

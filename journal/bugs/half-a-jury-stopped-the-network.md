@@ -28,4 +28,4 @@ Open: `TestKnockingOutAJuryAndItsStandByDoesNotStopTheRest`.
 
 **Cost.** An eighth more jurors. Below 360 peers a jury may have 290, and a proposer links to them all. In `steady` on 400 simulated peers, `flag_s` p50 went from 1.24 to 1.30, and CPU and bytes did not rise.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -13,4 +13,4 @@ session for minutes. They now give the guide's settings.
 
 **Attacked.** Its test fails once the guide loses the two settings. A forged header with a bare CR in it was removed whole. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -15,4 +15,4 @@ Both agreements use this code, so the liar cannot hold back the choice of a firs
 
 **Attacked.** The test in `council` now hides locks in the agreement on the seed too, and the fix held. It also waits for the proposal before it shows one, since a leader's wait alone had passed it. But a liar could [keep the votes to remove it apart](a-liar-hurried-versions-past-an-authority.md) in another way, which is mended.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

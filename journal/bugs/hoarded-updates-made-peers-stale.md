@@ -13,4 +13,4 @@ and [a rank is paced](liars-had-empty-updates-certified.md) for those that it ha
 
 **Cost.** A peer logs the old updates that it is sent, as a checkpoint may yet name them.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -34,6 +34,6 @@ with a third lying, over half of all paths have a liar who can answer for the de
 in each round whether the item's other holders have come (`reporter/lookout.go`). Liars can add answers to that, but can take no honest one away.
 It costs five names of 16 bytes for each such report and round, and nothing while a keeper gives receipts. At 400,000 peers that is, by arithmetic, some 170 short messages a second, beside the rounds' 270.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.
 
 **Closed since.** [Slides](../slides.md) have replaced following and lookouts, and `TestAnItemIsListedThoughOnlyLiarsWhoSignAreLeftOfItsKeepers` passes.

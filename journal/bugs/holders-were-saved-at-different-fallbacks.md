@@ -13,4 +13,4 @@ So the earliest committee that saved any of an item's reports is a keeper for ev
 
 **Attacked.** It held. But its test passed without it, as other rules bring the reports together too. `TestAHolderKeepsItsReportAtTheFallbacksThatItPassed` takes those away.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -17,4 +17,4 @@ A false receipt was charged for every signature that it claimed, though none was
 
 **Attacked.** It held, and its test fails without the bound. The test of a flood now also checks that the holder took the receipt.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -14,4 +14,4 @@ Once the status could be read, it blamed the juries; it now names a sync that ha
 
 **Attacked.** Each half was undone, and its test failed. The test of `wait=saved` took any answer, even `saved`; it now wants the 429. A hung read does stop the ticks: the node is then stale, and says so.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

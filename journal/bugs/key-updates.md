@@ -17,4 +17,4 @@ and a guest that fetches the network's files has the same hour as a follower, wh
 
 **Attacked.** Without the screen one poll took 2 s, and both tests failed. By reading, a record with several KeyUpdates, an empty one and one in parts all end the link too. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

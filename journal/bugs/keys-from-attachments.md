@@ -15,4 +15,4 @@ ham that shares a key with unrelated ham fell from 0.43% to 0.34%. Spam that is 
 **Attacked.** The fix left no keys to a letter with a name that came after a logo, or to any message of several parts under one `Content-Disposition: attachment` line.
 And a named file inside a wrapper was still read. All three are mended, and are cases of `TestWhatIsAnAttachment`.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -41,4 +41,4 @@ After an overload, a report whose receipt a liar has kept is retried up to three
 Retries, probes and copies have a smaller share of a full machine or line. In a crowded committee, a report whose
 member lies waits a turn and a half, or more, for its receipt.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

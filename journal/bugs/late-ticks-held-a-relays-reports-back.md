@@ -15,4 +15,4 @@ A limit of 250 ms throughout had been tried, and fails `TestOverloadedMachinesGo
 
 **Attacked.** One lying mate made the relay that busy, with 2,000 true claims a second, and the same items went unlisted. The further fix mends that: prompt receipts tell it from an overload.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -23,4 +23,4 @@ Where answers are cut short, liars who hold the committee can raise the count to
 
 **Attacked.** No liar could choose a count. An item with 2,500 holders had [none at all](a-hot-item-had-no-tally.md).
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

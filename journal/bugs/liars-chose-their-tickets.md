@@ -21,4 +21,4 @@ every liar. They cannot do that for anyone else's mail.
 By arithmetic a juror among 400,000 peers could then verify about a third of the planned listings under `claim`.
 Stamps, and default networks of up to 1,024 peers, pay nothing.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -23,4 +23,4 @@ Authorities of different releases cut a list of over 2,000 differently, and then
 We tried that: with room for 20,100 the open test passes, but the version cannot travel. Its difference has 3.2 MB, or 7.7 MB if the liars choose long addresses, and the limit is 2 MiB. A third of 400,000 peers would need 50 MB, at every peer and in every version.
 To take the longest waiting first would not do either, since each authority has its own times of arrival. Liars who ask different authorities, and so are never granted anything, would head every ballot for good.
 
-**Found by** an outside review of `2365766`; D62 by reading the code.
+**Found by** a review of `2365766`; D62 by reading the code.

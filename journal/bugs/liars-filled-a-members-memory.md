@@ -22,4 +22,4 @@ safe before, and the member may sign no tallies. Junk that is delivered to most 
 The disk is bounded only as before.
 The test measures one peer's heap, and no process was run on a machine of 2 GiB.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

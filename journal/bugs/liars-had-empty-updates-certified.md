@@ -15,4 +15,4 @@ without the pace, since a busy jury's own checkpoints refuse half of them. So th
 
 **Cost.** An honest rank that proposes sunk entries again within 1.5 s of its last repeat waits for its next try.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -16,4 +16,4 @@ and without the juror's choice it fails with a count of 4.
 
 **Cost.** That of the two fixes.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -18,4 +18,4 @@ In five such runs the item was listed within 9.2 s. The last test keeps the slow
 **Cost.** One more short message to each juror with some retries. At first it went beside the offer of a long proof, and busy jurors requested both.
  An offer names at most 32,768 holders, those with the lowest tickets.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -12,4 +12,4 @@ since [checkpoints](peers-behind-liars-denied-listed-items.md) name it.
 
 **Cost.** A host can be replaced while others are failing, which leaves one fewer for a moment.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -16,4 +16,4 @@ A report under an earlier version now counts only if the one that counts the epo
 
 **Attacked.** It held. But long answers that are true [crowded out the counts](a-hot-item-had-no-tally.md).
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

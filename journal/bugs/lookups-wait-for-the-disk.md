@@ -13,4 +13,4 @@ An answer that lacks the files says `memory_unread`, so that it is not taken for
 
 **Attacked.** The waiting is gone, but the fix gave mail filters [a wrong answer](a-slow-disk-cleared-remembered-mail.md), now mended.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -13,4 +13,4 @@ All begin together, so that an authority that is cut off meanwhile still sees th
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -14,4 +14,4 @@ Copies no longer count against the room for reports that are at home. All 20 are
 
 **Cost.** That of the burst's fix. The junk is listed too, since it has as many holders as a listing takes.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -35,4 +35,4 @@ It now asks one more mate in each tick, and signs only if it has what a majority
 That also mends P18, in which a member with a clock 7 s slow refused an epoch's first batches and signed 0 (`TestAMemberWithAWrongClockSignsNoLowCount`). The scene `clocks` has since held for four seeds, so a wrong clock needs no rule of its own.
 Liars whose batches do not exist now count as silent (`TestBatchesThatDoNotExistStopNoCount`). The stricter catching up had caused [two bugs](members-were-not-ready-for-five-epochs.md).
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -17,4 +17,4 @@ A window for every congested peer made 1,954 items late in `TestABurstOfCampaign
 
 **Cost.** The backlog is beyond the hardware, and most of it was lost before too. But more of it now expires at its holders, unsaved, and peers are current meanwhile.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

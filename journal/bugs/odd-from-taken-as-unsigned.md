@@ -14,4 +14,4 @@ A domain is always aligned with itself.
 
 **Attacked.** By reading: an author counts only under a signature of its own domain, which covers the field, so a stranger gains nothing by a malformed one. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -14,4 +14,4 @@ Otherwise a member takes the mail as usual, and one that is still running as a f
 **Attacked.** The clock's half held. The same loss came of old rosters: a member whose copy was from before it joined did not find its key, and discarded mail with 200 while it was stale.
 A node with keys that runs as a follower now discards only while it is current, and otherwise answers 503: `TestANodeWithOldRostersDiscardsNoMail`.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -31,4 +31,4 @@ Even hearing every member would not do, as it may have reached only liars. A sna
 **Attacked.** With a liar, a cut and no peers in reach. Both forked, and are mended as above, but for snapshots. No test noticed if a service left out the recovery of its votes; `TestARestoredAuthorityIsBoundByWhatItMayHaveCommitted` does.
 The first of those tests once forked because another test's authority, with the same key, had taken the port of one that was down. Each now has a loopback address of its own.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -13,4 +13,4 @@ The liar could then carry all of that peer's links, and cut them at will.
 
 **Attacked.** The test passed when the first answer was believed, since the liar was not the nearest. Now it is, and the fix holds.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -22,4 +22,4 @@ It could not have been admitted then in any case.
 
 **Attacked.** It gave way when honest authorities were behind ([R25](authorities-that-were-behind-bore-out-a-forgery.md)), and for a follower with an old folder ([R24](an-old-follower-ignored-its-argument.md)). Both are mended.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -9,4 +9,4 @@ On a LAN address with an allow list, such a page could tell a 200 from a 404, an
 
 **Cost.** Two headers. There such a page can still set the node asking for a tally, without seeing the answer; a token stops that.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -25,7 +25,7 @@ They now vote there as the test said, and the first form is a second case, in wh
 
 That is `09fc76e` against `c1cfd73`, one run each. The wire format changed.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.
 
 ## Since then
 

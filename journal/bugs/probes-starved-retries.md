@@ -13,4 +13,4 @@ A reporter is no longer told how many neighbours are heard, so the lone reporter
 
 **Attacked.** With probes served first again, the busy relay's test fails. The lone reporter's flapping test does not, as nothing in a reporter now reacts to flapping; the test on whole peers is the one that guards against that.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

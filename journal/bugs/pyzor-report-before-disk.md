@@ -14,4 +14,4 @@ At most 1,024 wait; further ones get 429. A `check`, a DNS query and `wait=none`
 
 **Attacked.** A follower, and a newcomer that does not count yet, answered OK and discarded the report. They now answer 403: `TestAFollowerSaysThatItSavesNothing` in `internal/mail/inlet`.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -17,4 +17,4 @@ The first test's old cases also pass by the twin alone, so it has a third, with 
 
 **Attacked.** It held. The tests fail without detours, and with a ban for a false answer on one.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

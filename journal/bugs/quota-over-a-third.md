@@ -16,4 +16,4 @@ The test of growth sets that, since in it one authority at a time quadruples the
 
 **Attacked.** With turnover and an exodus, which [stopped all joining](a-network-could-not-grow-again.md). That is mended.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -13,4 +13,4 @@ New notes then begin a new file. Refusing to flush until it could be read, as a 
 
 **Attacked.** It held, and its tests fail without it. A file that could never be read would have left lookups in doubt for good; it now stops counting seven days after it was written.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -13,4 +13,4 @@ that the holder took, and that the verifier refused by a bound of its own.
 
 **Attacked.** It held: the holder and the verifier have no bound but the one that they share.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

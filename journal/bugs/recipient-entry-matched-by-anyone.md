@@ -18,4 +18,4 @@ It can instead score the header of a milter that runs ahead of it, which sees th
 
 **Attacked.** The scan port read only the first of several `Recipients` headers, which hid the others. No shipped recipe sends several. Mended: `TestTheScanPortReadsEveryRecipientsHeader`.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

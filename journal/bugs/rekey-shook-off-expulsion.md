@@ -13,4 +13,4 @@ A dropped peer can be expelled, by its id or its key, which ends its right to re
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

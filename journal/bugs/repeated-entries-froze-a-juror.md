@@ -13,4 +13,4 @@ whatever the proposals say. Refusing a repeated entry would not have been enough
 
 **Cost.** None.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

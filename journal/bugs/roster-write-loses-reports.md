@@ -14,4 +14,4 @@ Writing a chain now also syncs its folder when every file is there already, sinc
 
 **Attacked.** It held. No test failed without the retry, so `TestARosterThatCouldNotBeWrittenIsTriedAgain` is new, and the first test no longer takes a refusal after a fault that passed in time.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -29,4 +29,4 @@ Nobody else can draw for it. To take both seeds' draws in one proof would give e
 **Attacked.** Claims were copied back once, so three seconds of loss left an item unlisted (`TestDrawnClaimsAreCopiedBackAgain`). They now go again every half epoch, on one path to each keeper.
 Where claims are drawn, a tally of the first epoch has the holders of two samples. Each is a true holder, and a listing's count rests on one sample.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -15,4 +15,4 @@ evidence, and no later than its first epoch. The second bound matters too: a del
 
 **Attacked.** The first bound held. No test of the API failed without the second, so `TestASightingIsSavedOnlyByAReportThatCountsInAllItsEpochs` is new. [Another peer's log](another-peers-data.md) gave the same false `saved`.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

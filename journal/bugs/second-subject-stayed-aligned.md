@@ -15,4 +15,4 @@ Under a second From it was not aligned, but still matched a `signer` entry.
 
 **Attacked.** A second Subject behind a tab, a NUL, a bare CR or a mailbox's `From` line did not pass Postfix or Exim as the signer's. [One that was never signed](unsigned-subject.md) did.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -12,4 +12,4 @@
 
 **Attacked.** With the guide's plainest use of the Pyzor port, the only mark is SpamAssassin's stock `PYZOR_CHECK`, and seeding learnt from such mail. It now leaves that out too.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

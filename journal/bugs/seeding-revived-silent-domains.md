@@ -12,4 +12,4 @@
 
 **Attacked.** Each half of the rule was undone, and a test failed. By reading, no order of seeding and learning joins histories across a year. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -10,4 +10,4 @@ Tests: `service.TestOneAuthorityCannotPutACommandInTheOthersInvitations`, `TestO
 
 **Cost.** International names must be written in Punycode, and an IPv6 address cannot have a zone.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

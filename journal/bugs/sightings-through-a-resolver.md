@@ -13,4 +13,4 @@ A random zone would have done too, but every client that only looks up, and the 
 
 **Attacked.** By reading: an empty label and the placeholder `SECRET` count nothing. The test fails once `seen` counts by default. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -12,4 +12,4 @@
 
 **Attacked.** Both halves are needed for the test to pass, but so would checking no large message at all. `TestALargeMessageKeepsItsSignature` now rules that out.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

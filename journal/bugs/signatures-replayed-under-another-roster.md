@@ -17,4 +17,4 @@ The other trial, to sign only under the version that counts the epoch, was not t
 
 **Attacked.** It held. Both tests fail if the version is left out of what is signed.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -13,4 +13,4 @@ A larger machine still runs them meanwhile at `nice 19`, so other work that fill
 
 **Attacked.** With a `go` that fails for one kind of package, `make test` fails, on 2 cores and on 16. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -13,4 +13,4 @@ A first run gives the member five minutes, as for any transfer of rosters, and t
 
 **Attacked.** Without the limit its test fails. It held. SIGHUP while a node opens its folder had no test, and has `TestAHangupDoesNotEndANodeThatIsOpeningItsFolder`.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -18,4 +18,4 @@ and eight versions (`service.TestAFormerQuorumCannotSendAChainWithoutEnd`). And 
 
 **Attacked.** Read for a way round, and none was found. Its tests fail when the fix is taken out.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -24,4 +24,4 @@ No rule can spare it: it is one silent connection like each of theirs, and room 
 We tried leaving silent connections with the kernel (`TCP_DEFER_ACCEPT`). Its room is bounded too: once 4,096 were waiting it handed over each new one, so that only makes the flood five times as long. An address in `api_allow_from` does not wait in the lobby while there is a place.
 The test of the link port passed without its cap, since idle connections end within its patience; it now counts the node's descriptors.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -12,4 +12,4 @@
 
 **Attacked.** Each half was undone, and a test failed. A late answer takes the same checked source. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -18,4 +18,4 @@ A search of every kind of message for the same fault found three more:
 
 **Cost.** 16 more bytes of memory for each batch and update that is kept.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

@@ -13,4 +13,4 @@ umask 077 it ended with "permission denied", and mail passed unstamped.
 
 **Attacked.** The test fails when the folder is left to the umask. It held.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

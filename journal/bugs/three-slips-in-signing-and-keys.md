@@ -12,4 +12,4 @@ A key that root adds now goes to the owner of `keys/`. Test: `TestAKeyThatRootAd
 
 **Cost.** None.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.

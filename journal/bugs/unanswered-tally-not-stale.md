@@ -12,4 +12,4 @@
 
 **Attacked.** It held. Several tests of counts would have passed if no tally had a count; now they need one.
 
-**Found by** an outside review of `2365766`.
+**Found by** a review of `2365766`.
