@@ -2,7 +2,7 @@ package params
 
 import "time"
 
-// The pace: see flow.Pacer. journal/pace.md has what other values did.
+// The pace: see flow.Pacer. journal/strain.md and journal/pace.md have what other values did.
 const (
 	// TopPace is the most reports that a holder sends in a second. It leaves room for a retry of each that it takes.
 	TopPace = 2 * MailPerSecond

@@ -3,7 +3,7 @@ package thrift
 import "time"
 
 // A machine counts as crowded once a node wakes crowdedAt late on average, and until that is under half as much.
-// Its nodes then tick half as often, which takes a ninth off their work before their waits for a core can grow: see journal/cold-path.md.
+// Its nodes then tick half as often, which takes a ninth off their work before their waits for a core can grow: see journal/crowded-machine.md.
 const crowdedAt = 12 * time.Millisecond
 
 type crowding struct {
