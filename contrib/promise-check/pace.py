@@ -7,7 +7,7 @@ from clients import Clients, spawn
 from network import EPOCH_S, Network
 from plants import plant
 from rules import Cases, History, both, rule
-from scenes import saved_and_sought, scene, third, third_of_each
+from scenes import saved_and_sought, scene, third, third_of_each, without
 
 
 async def watch_status(net: Network, c: Clients) -> None:
@@ -67,3 +67,22 @@ async def throttled(net: Network, c: Clients, dice: Random) -> None:
         for n in dice.sample([n for n in net.honest if n != large], net.record.threshold - 1):
             spawn(c.mail(n, item))
         await sleep(1)
+
+
+@scene(18)
+async def crowded(net: Network, c: Clients, dice: Random) -> None:
+    """Two thirds wake late for most ticks, as on a crowded machine, while the rest are wiped and cut off. Half of the former then crash."""
+    others = third(net, dice)
+    late = without(net.all, others)
+    c.begin()
+    spawn(watch_status(net, c))
+    async with net.starved(late, 0.25):
+        await sleep(8)
+        async with net.killed(others):
+            net.lose_disks(others)
+        await sleep(12)
+        async with net.cut(others):
+            await sleep(8)
+        await sleep(12)
+    async with net.killed(late[::2]):
+        pass

@@ -82,7 +82,7 @@ func TestASwampedJuryTakesThePaceToItsFloor(t *testing.T) {
 	var p plant
 	p.run(40, 500, 50)
 	for range turnsIn(10) {
-		p.turn(flow.Signs{Strain: 9, Carried: p.Pace.PerSecond()})
+		p.turn(flow.Signs{Strain: 3, Carried: p.Pace.PerSecond()})
 	}
 	if p.Pace != flow.PaceOf(plannedMail*params.LeastPaceShare) {
 		t.Errorf("the pace is still %.0f", p.Pace.PerSecond())
