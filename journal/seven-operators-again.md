@@ -31,4 +31,7 @@ Left as they are: `clear` can show a count that lacks requests of the last momen
 
 ## Not tried
 
-Liars, followers, the package, Rspamd, and any gap of hours or days. The suites for mail, operations and the browser cover all but the last, and pass with the window as `init`'s default. A week has only been [simulated](counting-window.md).
+Liars, followers, the package, Rspamd, and any gap of hours or days. The suites for mail and operations cover all but the last. A week has only been [simulated](counting-window.md).
+
+The mail and browser suites passed once `init` chose a window, but that showed nothing: the lab makes their networks, with none.
+They were then run once with an hour, and all passed but six mail tests. They send copies until one is only `remembered`, and within a window each copy has the message listed again. The corpus through Postfix and the long outage were not run with one.
