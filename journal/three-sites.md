@@ -18,3 +18,5 @@ Plain `siege` filled those machines, and so a late item could not be put down to
 **Third cluster: 48 machines, 2,500 peers, at `dea554e8`.** That is about the least size with two hops and two juries by default, and none such has ever worked. Does it, and what grows?
 
 **Fourth cluster: 14 machines, 1,000 peers, at `dfb2b01d`.** With real epochs of five minutes, all that is kept for an epoch is 15 times as large. Do the promises hold, and what memory does it take?
+
+**Fifth cluster: 70 machines, 2,500 peers, at `a21b51e9`.** Several machines of the third were full. Do two hops keep every promise when none is?
