@@ -20,3 +20,6 @@ Plain `siege` filled those machines, and so a late item could not be put down to
 **Fourth cluster: 14 machines, 1,000 peers, at `dfb2b01d`.** With real epochs of five minutes, all that is kept for an epoch is 15 times as large. Do the promises hold, and what memory does it take?
 
 **Fifth cluster: 70 machines, 2,500 peers, at `a21b51e9`.** Several machines of the third were full. Do two hops keep every promise when none is?
+
+**Sixth cluster: two networks of 1,000 peers on 14 machines each, with packets of 1,500 bytes, at `9b335466`.** Much of the node has been rewritten since the first.
+Do the failures still lose nothing, now at full size and mail? And has the jury's fix mended five-minute epochs?
