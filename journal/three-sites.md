@@ -23,3 +23,5 @@ Plain `siege` filled those machines, and so a late item could not be put down to
 
 **Sixth cluster: two networks of 1,000 peers on 14 machines each, with packets of 1,500 bytes, at `9b335466`.** Much of the node has been rewritten since the first.
 Do the failures still lose nothing, now at full size and mail? And has the jury's fix mended five-minute epochs?
+
+**Added to it: 70 machines, at `4ec54acc`.** A slow peer now puts its list first sooner. Do 2,500 keep every promise? Only if so, 70 more: do 5,000?
