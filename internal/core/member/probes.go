@@ -79,7 +79,7 @@ func (m *Member) ledgerOf(epoch uint64) (l ledger, open bool) {
 	return nil, true
 }
 
-// TakeProbe returns the answer to a probe if anything is amiss, and its work. While mates are refilling the member,
+// TakeProbe returns the answer to a probe if anything is amiss, and its work. While mates are filling an empty disk,
 // every sum differs. To say so would have each holder send all its reports again, and the member batch them again.
 func (m *Member) TakeProbe(probe wire.Message) (out []wire.Message, work params.Work) {
 	const added = 1024 // terms, in the time of one message
