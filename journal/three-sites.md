@@ -25,3 +25,78 @@ Plain `siege` filled those machines, and so a late item could not be put down to
 Do the failures still lose nothing, now at full size and mail? And has the jury's fix mended five-minute epochs?
 
 **Added to it: 70 machines, at `4ec54acc`.** A slow peer now puts its list first sooner. Do 2,500 keep every promise? Only if so, 70 more: do 5,000?
+
+The sixth cluster's later runs had no question written first. They replayed the site cut after each fix, and played `peak` at 5,000 and `siege` at the last commit. All six took 610 core-hours.
+
+## Every run
+
+They are on 112 cores unless the row says otherwise, and faults are under `siege`. [The summaries](three-sites.jsonl) have the rest. No run broke `not_listed`, `saved`, `once` or `epoch`.
+The checker prints only the first violations of each key, and those that we read were all of lateness.
+
+| commit | peers | run | busy (%) | flag p50 | p99 | `listed` | `count` | `stale` | never listed |
+|---|--:|---|--:|--:|--:|--:|--:|--:|--:|
+| `e5818cad` | 1,000 | `siege` | 84 | 9.2 | 67.6 | 610 | 503 | 667 | 356 |
+| `e5818cad` | 1,000 | `peak` | 86 | 13.1 | 88.6 | 2,193 | 2,744 | 611 | 1,570 |
+| `e5818cad` | 700 | 1 machine loses power, later 4 | 67 | 4.0 | 27.0 | 0 | 447 | 2 | 0 |
+| `e5818cad` | 700 | half mail; a machine destroyed | 57 | 1.6 | 9.7 | 0 | 0 | 1 | 0 |
+| `e5818cad` | 700 | half mail; site cut, slow disk | 52 | 1.5 | 6.8 | 0 | 0 | 0 | 0 |
+| `e5818cad` | 700 | half mail; `rosters` | 63 | 1.6 | 5.8 | 0 | 0 | 0 | 0 |
+| `9703fb2c` | 1,000 | `siege` | 66 | 2.0 | 3.6 | 0 | 0 | 0 | 0 |
+| `dea554e8` | 2,500 | `siege`, 384 cores | 74 | 4.1 | 11.8 | 0 | 74 | 61 | 0 |
+| `a21b51e9` | 2,500 | `siege`, 560 cores | 62 | 1.9 | 2.9 | 0 | 0 | 1 | 0 |
+| `9b335466` | 1,000 | five-minute epochs | 60 | 1.5 | 16.2 | 0 | 0 | 600 | 0 |
+| `9b335466` | 1,000 | 1 machine loses power, later 2 | 69 | 7.0 | 27.2 | 980 | 73 | 110 | 7 |
+| `9b335466` | 1,000 | `peak` | 63 | 1.6 | 4.7 | 0 | 0 | 0 | 0 |
+| `daf3de28`† | 1,000 | 1 machine loses power, later 2 | 67 | 3.3 | 24.6 | 3 | 10 | 29 | 3 |
+| `daf3de28`† | 1,000 | site cut, slow disk | 78 | 18.5 | 133.5 | 13,213 | 418 | 667 | 2,415 |
+| `4ec54acc` | 2,500 | `siege`, 560 cores | 53 | 1.6 | 2.4 | 0 | 0 | 0 | 0 |
+| `4ec54acc` | 1,000 | site cut, slow disk | 79 | 16.1 | 131.7 | 9,325 | 2,072 | 665 | 2,256 |
+| `4ec54acc` | 5,000 | `siege`, 1,120 cores | 57 | 2.0 | 3.1 | 0 | 0 | 4 | 0 |
+| `f1c02c37`‡ | 1,000 | site cut, slow disk | 76 | 18.9 | 115.6 | 11,764 | 1,045 | 655 | 2,303 |
+| `f1c02c37`‡ | 5,000 | `peak`, 1,120 cores | 58 | 2.1 | 4.4 | 0 | 0 | 0 | 0 |
+| `f1c02c37`‡ | 1,000 | `rosters` | 81 | 71.0 | 139.9 | 15,802 | 0 | 767 | 13,074 |
+| `ebc9e20c` | 1,000 | site cut, slow disk | 78 | 14.5 | 131.6 | 9,319 | 1,979 | 667 | 1,155 |
+| `6d5c1160` | 700 | half mail; `rosters` | 53 | 1.4 | 5.5 | 0 | 0 | 1 | 0 |
+| `6d5c1160` | 1,000 | `siege`, one machine starved | 62 | 3.9 | 10.9 | 1,144 | 0 | 61 | 0 |
+| `6d5c1160` | 1,000 | `siege` | 58 | 1.6 | 2.4 | 0 | 0 | 0 | 0 |
+| `6d5c1160` | 1,000 | `siege` | 58 | 1.6 | 2.4 | 0 | 0 | 0 | 0 |
+| `6d5c1160` | 1,000 | a machine destroyed | 73 | 2.5 | 22.5 | 84 | 9 | 49 | 19 |
+
+† With the change to sums, below. ‡ With `7b2794ac` and `3314e666`.
+
+The fourth cluster's run is not in the table. We stopped it after 820 s, as its disks were nearly full. It had broken `listed` and `stale`.
+
+## What they showed
+
+**The median machine says little.** Other tenants took up to half of a machine's time, so with a median under 60% some were near 90%. Their peers fell to three or four ticks a second, and had gaps again and again.
+One machine of 14 has 7% of the honest peers, which is enough to break promise 1. We showed that by accident: two checkers were left running on one, at a low priority, in the run marked as starved. One ran on through the next two.
+
+**Recounts failed first.** In the first run jurors dropped 556,000, members sent them again, and a juror received 174 kB/s of them. The rewritten jury passed the same trace, but the whole node had also become a fifth cheaper.
+
+**Five-minute epochs had two faults of their own.** From 200 s on a juror received up to 330 kB/s of recounts, since voters dropped overdue ones and asked for them again (mended in `b5e2600d`).
+And announcements grew from 12 to 55 kB/s, since one differing checksum had a whole epoch announced (`0e061bd4`, which no such run has had).
+The second run kept its full pace for 580 s. It then made 600 peers stale for too long, we think because a trace squeezes every open ramp into its end.
+
+**Two hops cost nearly twice as much.** From 1,000 peers to 5,000, updates go from 5 to 10 a second, carriers verify proofs (0.46% of a core), and receipts go from 12 to 39 kB/s.
+We considered carrying proofs unchecked. At three hops liars would then have thousands of lanes on which to send each juror forgeries, so we left it.
+
+**A machine that restarts is full for 20 s or more.** Its 71 peers replay, link and catch up together. We traced six of the items that were never listed after a loss of power.
+Each time a restarted holder took its mail 9 to 20 s after it was back or was offered it, so that the new stamp was two epochs after the first holder's.
+
+**A site's return tips the network over, and it stays so while mail flows.** That is open, as L130. For 7 to 11 s after the heal the jury lists next to nothing. Then the machines stay 90% busy, the whole jury and the stand-by work, and the pace holds large relays back.
+Making recounts wait cut their bytes by three fifths, and saved no item. The run in which proofs are also only offered again lost half as many. The four cuts began 24 to 39 s into the trace, so those runs are not exact pairs.
+
+**So does a roster change,** from when the next version's links come up. Links then go silent and are dialled again, and nothing new was listed for 96 s. We did not trace it, and cannot rule out the tunnels.
+
+## What did not work
+
+- **Reproducing these in the simulator.** With `--sites`, 70 to 126 peers and up to two fifths of the honest ones slow, recounts did not multiply. A cut among 108 peers left 316 items late, but the jury recovered in seconds.
+- **Leaving sums unanswered after any start,** and not only on an empty disk: the commit "Leave sums unanswered while mates bring what any start has missed", since reverted.
+  With 8 of 100 peers down for 10 s, the mean peer received 141.6 kB/s, against 141.5 without.
+- **`junk` in the slice of 400,000.** It passed 12 GiB, and we ended it after 25 minutes.
+- **The checker** takes about eight minutes of eight cores for `peak` at 5,000, and about one for `siege`.
+
+## Starved, at two and three hops
+
+`TestStarvingALargeShapeMultipliesNothing` gives 88 peers a third of their CPU for the second epoch. At `9703fb2c`, with stamps and two hops, they received 69, 26, 64, 161 and 75 MB in five epochs.
+Claims and three hops had the same shape. So nothing multiplies. But next to nothing was listed meanwhile, and held mail left over an epoch after the relief.
