@@ -22,6 +22,14 @@ Nearly all that is left on these pages is a command, a condition of a promise, a
 
 Not taken: moving the checker's exact conditions, or the formats, to the journal. That would lower the count, but the journal is not kept up to date.
 
+## A page for each role
+
+The protocol's one page of 9,000 words later became an index and nine pages. Each role's begins with what it keeps, its invariant and its messages.
+They are not in a folder of their own, since the package and the test of links look only in `docs/`.
+
+That made nothing shorter, and the counting window had added to it. We then compared every pair of sentences in `docs/` by their rarer words.
+Of the 70 closest, nearly all were two different rules of one form, a promise beside its rule, or one line that a task's page needs. Removing the rest saved about 100 words.
+
 ## Seven operators, by the documents alone
 
 On loopback, with epochs of ten seconds. A campaign became `popular`, then `spam`, and a newsletter was cleared by three members and uncleared by one.
