@@ -1,6 +1,6 @@
 package rules
 
-// This file is what a counting window of more than one epoch changes. See docs/window.md.
+// This file is what a counting window of more than one epoch changes. See docs/protocol-window.md.
 
 import (
 	"tallyfold.org/tallyfold/internal/network/genesis"
