@@ -65,6 +65,31 @@ Other workloads, with epochs of 15 s. The last column is how long the host kept 
 
 The first run of `cunning` found A111: under `dawdle` each peer checked 25 updates a second, and not four. The simulator, with 130 peers and little mail, had kept every promise.
 
+## From 440 to 600
+
+One run each of `siege`, with no audit, and epochs of 15 s but for the last two rows. [The published runs](../docs/performance.md) are of `6c0eaa3c`.
+
+| commit | peers | flag p99 (s) | CPU of an honest peer | machine busy | |
+|---|--:|--:|--:|--:|---|
+| `e5818cad` | 480 | 6.4 | 6.4% | 89% | 3 stale; the host took 46 s |
+| `dea554e8` | 480 | 1.5 | 4.1% | 57% | no violation |
+| | 740 | 46 | 4.2% | 91% | [syncs starved](write-convoy.md) |
+| `a21b51e9` | 300 | 1.2 | 4.1% | 35% | no violation |
+| | 600 | 20 | 4.6% | 84% | 39 count, 10 stale; the host took 94 s |
+| | 680 | 7.5 | 4.2% | 82% | 3 stale |
+| and ticks of 100 ms, beats of 800 (as in `d2f37a48`) | 600 | 3.0 | 3.2% | 56% | no violation |
+| | 800 | 34 | 3.6% | 87% | 252 late |
+| | 1,000 | 49 | 3.3% | 96% | every item late |
+| `0682f511` without the disk's thread | 720 | 12 | 4.3% | 90% | 6 stale |
+| | 840 | 17 | 3.7% | 90% | none late; 82 stale |
+
+We hoped that longer ticks and beats would fit 1,000, at the price of time. They save about a fifth and double the time to flag, so only [a crowded machine](cold-path.md) gets the longer tick.
+
+**Our roofline was too kind.** Beyond half busy, every cost grows by up to two fifths, and signatures most: the cores behave like hyperthreads. Times grow from about 70% busy, and not 85%.
+So 1,000 need each process to cost about three fifths of what it does at `6c0eaa3c`.
+
+Among 1,000 the pace falls to nearly nothing, and the machine stays full. BLS then takes 0.9 to 1.0% of a core, twice its calm share, and over 300 jurors work where 105 would do.
+
 ## Where the time goes
 
 Hundredths of a per cent of a core, among 540 at `201b33e6`, by `contrib/bench/measure.py`. The machine was full.
@@ -87,7 +112,7 @@ No function has a tenth of an ordinary peer's time. The largest are the checks o
 | 4102 | 72, 2.3 | 1,385, and none | 0.38, 0 |
 | 4103 | 73, 1.8 | 1,453, and none | 0.37, 0 |
 
-The two were peers that stayed stale for too long. So 480 is the edge, and [we publish 440](../docs/performance.md). In those runs, of `7e3f8715` and `958722a`, the host took 1 to 18 s.
+The two were peers that stayed stale for too long. So 480 is the edge, and we published 440: p99 was 1.57, 1.68 and 1.64 s at `7e3f8715`, for 5.3 to 5.9% of a core, and 61, 37 and 18 s at `958722a`.
 
 ## The machine's settings
 
@@ -112,6 +137,7 @@ A liar already checked no signature and synced nothing. Its links alone take 0.7
 |---|---|
 | Look for buried items without unpacking reports; use one buffer for all frames; read orders without waking the runtime | Kept. Honest peers get exactly the same messages |
 | Ignore probes by name, which tells the holder that nothing is missing | Kept. What honest peers get differs by less than it does between seeds |
+| Keep the plan, the rules and the keys in arrays, and sift buried items by one bit | Kept. A simulated run gives the same summary. Not timed by itself |
 | Drop the twin's spare copies | Dropped. Liars then sent 39% fewer shares |
 | Announce nothing to other liars | Dropped. It gained nothing that we could measure |
 | All liars in one process | Not built. On a full machine it would get the share of a few nodes, and so attack less |
