@@ -49,12 +49,13 @@ A reading of the beat missed that dawdlers multiply updates (A111), which a run 
 | 18 | daf3de28 | eight scenes, most of repair | 710802 | 61-91% | held | P11, P16 |
 | 19 | 0682f511 | seven scenes | 710803 | 19-93% | **exit 1:** `slow_anyhow` (`count`, 8 of 416). See below | P11, P12 |
 | 20 | f1c02c37, e5818cad | `anyhow` at each | 710804 | 80-84% | held. A restarted node was current after 1.2 s and 1.3 s, at the median | P11 |
+| 21 | d4bb5c93 | **all 71 scenes**, on 28 cores | 710830 | 6-65% | **held,** in 4.2 million cases; each of the 51 rules caught its planted lie. Exit 2 | P8, P11, P12, P16 |
 
 **Run 19.** Five of the cases were the check's fault. It stopped asking about an item after seven epochs, though relays that had been down took it only then. It now goes on asking.
 The other three were one item, whose full count came 6 s after it fell due. Faults followed each other so closely that at no instant of the two epochs were 95% of the reachable nodes current with it.
 Restarted nodes took 4 s at the median there, with 40 on three cores. The scene is unchanged.
 
 Reading the new code and staging each suspicion found ten faults, none of which a scene had shown:
-[five ways through the window](bugs/five-ways-through-the-window.md), [two in who pays for old reports](bugs/old-reports-cost-their-holders-nothing.md), [slow restarts](bugs/a-stuffed-shelf-made-restarts-slow.md), and two ways for liars to set the pace (`ambush/pace_test.go`).
+[five ways through the window](bugs/five-ways-through-the-window.md), two in who pays for old reports (W15 and [W17](bugs/old-reports-cost-their-holders-nothing.md)), [slow restarts](bugs/a-stuffed-shelf-made-restarts-slow.md), and [two ways for liars to set the pace](strain.md).
 Both of those about paying came from the fix that the reader had proposed for the fifth. So a fix needs an attack of its own, whoever proposed it.
 Reading found nothing in the repair loop, the deferred checks, the certificates that are checked together, or the lent buffers.
