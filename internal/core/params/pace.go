@@ -15,6 +15,8 @@ const (
 	PaceEvery = Heartbeat / 2
 	// PressedFor is for how long a peer stays pressed after the last sign of it.
 	PressedFor = 10 * time.Second
+	// MaxTempo is how many times longer ticks, beats and turns can become. A listing then takes about five seconds.
+	MaxTempo = 4
 	// MaxStretch is how many times slower the clock of progress runs meanwhile.
 	MaxStretch = 4
 	// LateTick is the mean time between the ticks of a peer that is starved.
