@@ -177,7 +177,6 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | P22 | [A slow node stayed stale under a flood](bugs/a-slow-node-stayed-stale-under-a-flood.md) |
 | T26, T27, T30, T31, T32, T43, T44, T45, T46, T47 | [A roster change made the smaller side of a split the larger, and it denied listings](bugs/a-roster-change-made-the-smaller-side-the-larger.md) |
 | T29, T40 | [A drawn claim did not meet that of a holder with a new key](bugs/a-drawn-claim-meets-none-under-a-new-key.md) |
-| W20 | [A late report lists nothing](bugs/a-late-report-lists-nothing.md) |
 
 | | No full fix is possible |
 |---|---|
@@ -539,6 +538,7 @@ One file for each. Those that are not wholly fixed have a test that is expected 
 | W10 to W15 | [Five ways through the counting window](bugs/five-ways-through-the-window.md) |
 | W16 | [A stuffed shelf made restarts slow](bugs/a-stuffed-shelf-made-restarts-slow.md) |
 | W17 | [Old reports cost their holders nothing](bugs/old-reports-cost-their-holders-nothing.md) |
+| W20 | [A late report lists nothing](bugs/a-late-report-lists-nothing.md) |
 | W1 to W3 | [Copies could leave after `saved`; a late tick starved the rest; a repeat waited for its sync](bugs/copies-could-leave-after-saved.md) |
 | | [A clock that jumped made known senders strangers](bugs/clock-jump-forgot-senders.md) |
 | | [A forkable quorum, an unchecked address, and a key that the node could not read](bugs/three-slips-in-signing-and-keys.md) |

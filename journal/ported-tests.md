@@ -77,7 +77,7 @@ commit 958722a has a line here. The last column gives the finding of a second re
 | `ambush.TestASmuggledForgeryDoesNotPassForItsVictimsReport` | a forgery in a report's place is found by a probe, and by a round | Its setting up failed whenever one member's spot check caught the forgery, which any change to the random draws could cause. The report must now be sent again to a member that did store it | read: yes; the copy must now reach a member that is known to have the forgery |
 | `rules.TestTermsThatCancelDoSoUnderNoSalt` | forgeries that add up to a true term do not pass for it | Sums have 16 bits, so any two agree under about one salt. `TestTermsThatCancelDoSoOnlyByChance` allows 150 such salts in 100 cases | read: **weaker,** as the sums are. It still fails if the salt is ignored, and a miss costs one way of one round |
 | `flow/pace_test.go`, `flow/slowdown_test.go` | the pace settles, comes back, and resists liars; ticks stay short | The same limits and times. A strain stands for the signs that were true or false, and turns are half as long. With a swamped jury, what is carried now follows the pace. A tick takes as long as the budget that it is given | read: yes, but for the swamped jury, which is **weaker**. Any such jury took the pace to its floor in 10 s; now that takes a strain of 3, and 2 leaves it at 5 a second. The input had gone from 5 to 9 after a failure, and is now 3 |
-| `sim.TestMailThatCameEarlyInALongCutIsCounted` | a report from before a long cut counts | It fails since [W14](bugs/five-ways-through-the-window.md), and is kept as the known issue [W20](bugs/a-late-report-lists-nothing.md). `TestMailThatCameEarlyInALongCutCountsWithALaterCopy` passes, and is **weaker**: its fourth copy comes after the heal. The cut-off holder's report is still needed for every listing | read: the marked test is the one that failed; the other is weaker, as it says |
+| `sim.TestMailThatCameEarlyInALongCutIsCounted` | a report from before a long cut counts | It failed from [W14](bugs/five-ways-through-the-window.md) until [W20](bugs/a-late-report-lists-nothing.md) was mended, and now passes unchanged. `TestMailThatCameEarlyInALongCutCountsWithALaterCopy` passes, and is **weaker**: its fourth copy comes after the heal. The cut-off holder's report is still needed for every listing | read: the marked test is the one that failed; the other is weaker, as it says |
 | `flow.TestProgressIsSlowOnlyWhileAPeerIsPressed`, `sim/surge_test.go` | progress is slow for 10 s; surges are outlived | It now takes two late turns to press a peer for so long, and another test has the single one. The surges are the same, and every limit is stricter | read: yes; the surges are stricter |
 | `ambush.TestAFalseCertificateAmongTrueOnesListsNothingAndHidesNothing` | a false certificate at a slow peer | A new file of the same name replaced it by mistake. It is back, unchanged | read: yes |
 | `wire.FuzzFrame`, `route.TestWhenFramesLeave` | a frame has one encoding; lazy messages cause no frame | A header may now be short, so a frame has several. A whole message still has one, and both forms must read alike. Every frame now ends in a heartbeat | read: yes; nothing signs or hashes a frame |

@@ -56,8 +56,8 @@ func CountOf[R any](v *Version, reports []R, ticket func(R) evidence.Ticket) (co
 func (p Proof) Sources() (sources int) {
 	var seen [genesis.MaxSources + 1]bool
 	for _, r := range p.Reports {
-		if !seen[r.Source()] {
-			seen[r.Source()], sources = true, sources+1
+		if source := r.Original().Source(); !seen[source] {
+			seen[source], sources = true, sources+1
 		}
 	}
 	return sources

@@ -38,7 +38,7 @@ type Signing struct {
 
 // SigningOf returns a report's.
 func (v *Version) SigningOf(r evidence.Report) Signing {
-	return Signing{r.Item.Scheme(), r.Holder, r.Source(), v.EpochOf(r)}
+	return Signing{r.Item.Scheme(), r.Holder, r.Original().Source(), v.EpochOf(r)}
 }
 
 func (s Signing) keyAhead() int { return evidence.KeyAhead(s.Scheme, s.Source) }
@@ -146,6 +146,6 @@ func (v *Version) AwaitsSuccessor(reports ...evidence.Report) bool {
 		latest = v.Later[len(v.Later)-1]
 	}
 	return slices.ContainsFunc(reports, func(r evidence.Report) bool {
-		return r.Item.Scheme() == evidence.Claim && (r.Holder >= latest.NextID || evidence.KeyAhead(evidence.Claim, r.Source()) > len(v.Later))
+		return r.Item.Scheme() == evidence.Claim && (r.Holder >= latest.NextID || evidence.KeyAhead(evidence.Claim, r.Original().Source()) > len(v.Later))
 	})
 }

@@ -3,6 +3,8 @@ package rules
 // This file is what a counting window of more than one epoch changes. See docs/protocol-window.md.
 
 import (
+	"errors"
+
 	"tallyfold.org/tallyfold/internal/network/genesis"
 	"tallyfold.org/tallyfold/internal/network/roster"
 	"tallyfold.org/tallyfold/internal/network/sig"
@@ -17,6 +19,22 @@ func (v *Version) Counts(dated, epoch uint64) bool { return dated <= epoch && ep
 
 // Fresh says whether a report that counts in an epoch is dated in that one, or the one before.
 func (v *Version) Fresh(r evidence.Report, epoch uint64) bool { return v.EpochOf(r)+Hold > epoch }
+
+// Renews says whether a report of one epoch may be renewed in another: it is no longer fresh, and counts for as long as the renewal is.
+func (v *Version) Renews(dated, epoch uint64) bool {
+	return dated+Hold <= epoch && v.Counts(dated, epoch+Hold-1) && !v.DrawsTickets()
+}
+
+// renewer checks all of a renewal but its signature and its original's, and returns the key that must have made it.
+func (v *Version) renewer(r evidence.Report) (sig.PublicKey, error) {
+	original := r.Original()
+	key, enrolled := v.HolderKey(r.Holder, v.EpochOf(r))
+	if !enrolled || !v.Renews(v.EpochOf(original), v.EpochOf(r)) || r.Ticket() != evidence.Ticket(original.Source()) {
+		return key, errors.New("the renewal does not fit its report")
+	}
+	_, err := v.signer(original)
+	return key, err
+}
 
 // Payer returns the name under which a holder pays for a report. Anyone can replay an old report, and a liar can backdate one.
 // So those have a second name, above every id: they are not free, and yet make no fresh report dear.

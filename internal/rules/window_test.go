@@ -68,3 +68,40 @@ func TestOldReportsPayUnderSecondNames(t *testing.T) {
 		}
 	}
 }
+
+// The window is 60 epochs, and the proof's other reports are of epoch 20.
+func TestARenewalMakesAProofFreshAndCountsNothing(t *testing.T) {
+	v := rulestest.New(9, func(s *roster.Sizes) { s.Window.Seconds = 3600 })
+	for _, tc := range []struct {
+		name           string
+		dated, renewed uint64
+		signer         roster.ID
+		forged, proves bool
+	}{
+		{"a late report", 20, 70, 0, false, true},
+		{"renewed in the epoch before", 20, 69, 0, false, true},
+		{"a renewal that is old itself", 20, 68, 0, false, false},
+		{"one from the future", 20, 71, 0, false, false},
+		{"another's signature", 20, 70, 1, false, false},
+		{"a forged original", 20, 70, 0, true, false},
+		{"the last that lasts as long as its renewal", 11, 70, 0, false, true},
+		{"one that would outlast the window", 10, 70, 0, false, false},
+		{"one that is still fresh", 69, 70, 0, false, false},
+	} {
+		for _, scheme := range []evidence.Scheme{evidence.Stamp, evidence.Claim} {
+			item := rulestest.ItemOf(scheme, 1)
+			late := v.Report(item, 0, tc.dated)
+			if tc.forged {
+				late.Evidence[evidence.Bytes-1] ^= 1
+			}
+			renewed := late.Renew(v.Version.Network, v.Key(tc.signer), v.Genesis.StartOf(tc.renewed))
+			sent := rules.Proof{Item: item, CountedIn: 70, Reports: []evidence.Report{renewed, v.Report(item, 3, 20), v.Report(item, 4, 20), v.Report(item, 5, 20)}}
+			proof, err := v.ReadProof(v.Message(sent, 70))
+			if proves := err == nil && v.VerifyProofs(proof)[0].Valid(); proves != tc.proves {
+				t.Errorf("%s, of a %v: proves %v", tc.name, scheme, proves)
+			} else if proves && (!slices.Equal(v.Payers(proof), []roster.ID{0, 12, 13, 14}) || !proof.Reports[0].Original().Equal(late)) {
+				t.Errorf("%s: %v pay, or the original has changed", tc.name, v.Payers(proof))
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"errors"
 	"fmt"
 
 	"tallyfold.org/tallyfold/client"
@@ -27,7 +28,7 @@ func (v Verifier) status(version *rules.Version, e rules.Entry, c client.Certifi
 	return words, nil
 }
 
-// sourcesOf checks stamps as a juror does.
+// sourcesOf checks stamps as a juror does. They come from a tally, which shows no renewal, so none need be fresh.
 func sourcesOf(version *rules.Version, e rules.Entry, stamps []client.HolderReport) (int, error) {
 	if e.Item.Scheme() != evidence.Stamp {
 		return 0, fmt.Errorf("it has stamps, but lists a %v", e.Item.Scheme())
@@ -36,7 +37,7 @@ func sourcesOf(version *rules.Version, e rules.Entry, stamps []client.HolderRepo
 	for _, s := range stamps {
 		proof.Reports = append(proof.Reports, evidence.Report{Item: e.Item, Holder: roster.ID(s.Holder), Evidence: s.Evidence})
 	}
-	if err := version.CheckProof(proof); err != nil {
+	if err := version.CheckProof(proof); err != nil && !errors.Is(err, rules.ErrNotFresh) {
 		return 0, fmt.Errorf("its stamps: %w", err)
 	}
 	return proof.Sources(), nil

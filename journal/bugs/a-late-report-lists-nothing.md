@@ -1,4 +1,4 @@
-# A late report lists nothing (W20, open)
+# A late report lists nothing (W20)
 
 **How it shows.** Four relays get a message while one is cut off for eight epochs. After the heal its report reaches the committee, and tallies count it. But the item is listed only at its next copy, which is itself delivered unmarked.
 The same follows an outage in which no jury works until the last report is old.
@@ -16,6 +16,11 @@ The same follows an outage in which no jury works until the last report is old.
 | Have the holder sign again, with today's date | It would count beyond its window, and a holder cannot renew a stamp |
 | Have the proving member sign for it, and pay | Liars can feed honest members backdated claims, and so raise the median, as in [W17](old-reports-cost-their-holders-nothing.md) |
 
-None of these was built. **What should work** after a cut is a fresh signature by the late holder, which counts nothing, stands in for the fresh report, and pays in that holder's own name. That is a new kind of evidence in proofs, pages and the log.
+None of these was built.
 
-**Test.** `TestMailThatCameEarlyInALongCutIsCounted` in `internal/lab/sim`, expected to fail. `TestMailThatCameEarlyInALongCutCountsWithALaterCopy` has what holds.
+**Fix.** The holder [renews](../../docs/protocol-window.md#renewals) the report: it signs the old evidence with today's date. That makes a proof fresh, is paid for in the holder's own name, and counts only as the old evidence does.
+We had expected to change proofs, pages and the log. But as one more form of evidence, a renewal gets paths, receipts and retries as it is, and provers and jurors did not change.
+
+**Cost.** A liar that was among a lapsed campaign's holders can have it listed again, within the ration, as it already could with a claim. In a long cut a holder signs its backlog again every third epoch.
+
+**Tests.** `TestMailThatCameEarlyInALongCutIsCounted` in `internal/lab/sim`; `TestMailThatWasSavedEarlyInALongOutageIsListed` and `TestLiarsPayForTheOldCampaignsThatTheyRenew` in `internal/lab/ambush`; `TestARenewalMakesAProofFreshAndCountsNothing` in `internal/rules`.

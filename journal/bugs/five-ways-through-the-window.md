@@ -12,7 +12,7 @@
 
 [W17](old-reports-cost-their-holders-nothing.md) has since replaced both rules of paying.
 
-**Cost.** A report that comes after a long cut counts, but [lists nothing until the next copy](a-late-report-lists-nothing.md).
+**Cost.** A report that comes after a long cut counted, but [listed nothing](a-late-report-lists-nothing.md) until holders could renew it.
 
 **Tests.** `attacks_test.go` in `internal/core/window`; `TestLiarsCannotSwampAJuryWithTheWindowsOldCampaigns` in `internal/lab/ambush`; `TestOldReportsPayUnderSecondNames` in `internal/rules`.
 

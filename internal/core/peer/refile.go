@@ -39,6 +39,9 @@ func (p *Peer) refile(from, to *term) {
 // file gives a term's reporter a report that was made under another version, if it can count under this one.
 // It returns false if that must be tried again.
 func (p *Peer) file(t *term, report evidence.Report) bool {
+	if report.Renewed() {
+		return t.rules.CheckEvidence(report) != nil || t.reporter.TakeOwn(report)
+	}
 	epoch := t.rules.EpochOf(report)
 	if report.Item.Scheme() == evidence.Claim && t.reporter.Has(report.Item, epoch) || t.rules.CheckAccepted(report) != nil {
 		return true

@@ -42,9 +42,18 @@ func (p *Peer) tickKeeper(t *term) {
 		}
 		return
 	}
+	if p.working || t.keeper.ListedIn == 0 {
+		t.keeper.ListedIn = p.feed.Epoch
+	}
 	kept := t.keeper.Tick(p.now, p.heard, len(p.terms) == 1)
 	p.send(t, kept.Messages...)
 	for _, growth := range kept.Grown {
 		t.prover.TakeGrowth(p.now, member.Growth(growth))
+	}
+	for _, late := range kept.Late {
+		to := p.inForce()
+		if to.seated() && to.rules.Renews(to.rules.EpochOf(late.Original()), p.now.Epoch) && p.feed.List.Covered(late.Item, to.rules.EpochOf(late)) == 0 {
+			p.file(to, late.Renew(p.cfg.Network, to.seat.Key, p.now.Wall))
+		}
 	}
 }

@@ -89,9 +89,12 @@ func (b *book) of(item evidence.Item) iter.Seq[int32] {
 	}
 }
 
+// first leaves out a renewal, which is no sighting.
 func (b *book) first(item evidence.Item) (int32, bool) {
 	for index := range b.of(item) {
-		return index, true
+		if b.records[index].source != evidence.RenewalMark {
+			return index, true
+		}
 	}
 	return 0, false
 }

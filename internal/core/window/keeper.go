@@ -25,12 +25,15 @@ type Member interface {
 // Holder has the peer's own reports.
 type Holder interface {
 	Held(epoch uint64) int
-	// Unsaved returns the i'th of an epoch, unless it has a receipt.
-	Unsaved(epoch uint64, i int) (evidence.Report, bool)
+	Own(epoch uint64, i int) (evidence.Report, bool)
+	Saved(epoch uint64, i int) bool
 }
 
 // Keeper is the role under one roster version that has a window.
 type Keeper struct {
+	// ListedIn is the latest epoch in which a jury is known to have worked.
+	ListedIn uint64
+
 	seat   role.Seat
 	store  *Store
 	member Member
@@ -62,6 +65,8 @@ type Output struct {
 	Messages []wire.Message
 	// Grown has the items that have a fresh report, and may have enough holders for a proof.
 	Grown []Growth
+	// Late has those of the peer's own reports that may have had no chance of a listing while they were fresh.
+	Late []evidence.Report
 }
 
 // Growth is an item, and the epoch of its newest report.
@@ -101,7 +106,7 @@ func (k *Keeper) firstKept() uint64 { return rules.Before(k.store.oldest, k.seat
 // Tick does what is due. alone says that the peer serves no other version.
 func (k *Keeper) Tick(now role.Moment, heard func(roster.ID) bool, alone bool) Output {
 	k.takeStored(now)
-	k.takeUnsaved(now)
+	k.takeLate(now)
 	for _, p := range k.partners {
 		if now.Mono >= p.askAt && now.Connected && !now.ClockIsWrong && !k.retired(now) && heard(p.id) {
 			ask, _ := k.ask(now, p)
@@ -155,19 +160,26 @@ func (k *Keeper) takeStored(now role.Moment) {
 	maps.DeleteFunc(k.read, func(epoch uint64, _ int) bool { return epoch < k.store.oldest })
 }
 
-// takeUnsaved keeps the peer's own reports that are no longer fresh, and have no receipt. Their committees take them, however long a cut lasts.
-func (k *Keeper) takeUnsaved(now role.Moment) {
-	var reports []evidence.Report
-	room, oldest := now.Budget(params.TickReports), k.store.oldest
-	for epoch := oldest; epoch <= min(oldest+keptEpochs, rules.Before(now.Epoch, rules.Hold)); epoch++ {
-		for ; k.readOwn[epoch] < k.holder.Held(epoch) && room > 0; k.readOwn[epoch]++ {
-			if r, unsaved := k.holder.Unsaved(epoch, k.readOwn[epoch]); unsaved {
-				reports, room = append(reports, r), room-1
+// takeLate keeps the peer's own reports whose epochs have closed without a receipt, or with no jury at work.
+// Their committees take them, however long a cut lasts. Each is renewed as often as that happens, but no more are than a node takes mail.
+func (k *Keeper) takeLate(now role.Moment) {
+	var late []evidence.Report
+	room, oldest := now.Budget(params.TickReports)/8, k.store.oldest
+	for epoch := oldest; epoch <= oldest+keptEpochs && !now.Open(epoch); epoch++ {
+		for ; k.readOwn[epoch] < k.holder.Held(epoch) && len(late) < room; k.readOwn[epoch]++ {
+			if k.holder.Saved(epoch, k.readOwn[epoch]) && k.ListedIn >= epoch+rules.Hold {
+				continue
+			}
+			if r, intact := k.holder.Own(epoch, k.readOwn[epoch]); intact {
+				late = append(late, r)
 			}
 		}
 	}
-	if reports != nil {
-		k.take(now, reports)
+	if late != nil {
+		k.take(now, late)
+	}
+	if float64(k.holder.Held(now.Epoch)) < params.MailPerSecond*k.seat.EpochLength().Seconds() {
+		k.out.Late = late
 	}
 	maps.DeleteFunc(k.readOwn, func(epoch uint64, _ int) bool { return epoch < oldest })
 }
@@ -178,6 +190,7 @@ func (k *Keeper) take(now role.Moment, reports []evidence.Report) (kept []*recor
 	var news []evidence.Report
 	var records []*record
 	for _, report := range reports {
+		report = report.Original()
 		switch r := s.recordOf(report, k.signerOf(report)); {
 		case r.epoch < k.firstKept() || r.epoch > now.Epoch+1 || s.has(r):
 		case s.hasRoom(r, peers):

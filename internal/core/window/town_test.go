@@ -50,7 +50,8 @@ func (s stored) StoredSince(epoch uint64, from int) ([]evidence.Report, int) {
 
 func (stored) Held(uint64) int { return 0 }
 
-func (stored) Unsaved(uint64, int) (evidence.Report, bool) { return evidence.Report{}, false }
+func (stored) Saved(uint64, int) bool                  { return false }
+func (stored) Own(uint64, int) (evidence.Report, bool) { return evidence.Report{}, false }
 
 func lasting(epochs int) roster.Window {
 	return roster.Window{Seconds: epochs * int(rulestest.Epoch.Seconds())}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyfold.org/tallyfold/internal/knownbug"
 	"tallyfold.org/tallyfold/internal/lab/history"
 	"tallyfold.org/tallyfold/internal/lab/trace"
 	"tallyfold.org/tallyfold/internal/lab/workload"
@@ -55,9 +54,6 @@ func TestAWeekOfRostersRestartsAndWipes(t *testing.T) {
 
 func TestMailThatCameEarlyInALongCutIsCounted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "W20", `only 0 listings two epochs after the heal`) {
-		return
-	}
 	deliverAcrossALongCut(t, trace.Line{T: 2, To: []int{0, 1, 2, 3}})
 }
 

@@ -1,0 +1,46 @@
+package evidence
+
+// A renewal is a holder's fresh signature around evidence of its own that came too late to list anything.
+// It counts as that evidence does, and for no longer. See docs/protocol-window.md.
+
+import (
+	"time"
+
+	"tallyfold.org/tallyfold/internal/network/sig"
+)
+
+const (
+	// RenewalMark is a renewal's first byte. No source has that place, and no claim those marks.
+	RenewalMark = 255
+	// RenewalBytes is its length, with the original evidence that it ends with.
+	RenewalBytes = 2 * Bytes
+
+	renewalDomain sig.Domain = "renewal"
+)
+
+// Renewed says whether the evidence is a renewal.
+func (r Report) Renewed() bool {
+	return len(r.Evidence) == RenewalBytes && r.Evidence[0] == RenewalMark
+}
+
+// Original returns the report without any renewal.
+func (r Report) Original() Report {
+	if r.Renewed() {
+		r.Evidence = r.Evidence[Bytes:]
+	}
+	return r
+}
+
+// Renew returns the report under a renewal of some date. No count rests on
+// tickets where there is a window, so the original's first byte takes the ticket's place.
+func (r Report) Renew(net *sig.Network, key *sig.PrivateKey, at time.Time) Report {
+	original := r.Original()
+	terms := Terms{Source: RenewalMark, Date: at, Ticket: Ticket(original.Source())}.pack()
+	r.Evidence = append(append(terms, net.Sign(key, renewalDomain, renewalBody(terms, original))...), original.Evidence...)
+	return r
+}
+
+func renewalBody(terms []byte, original Report) []byte {
+	digest := original.Digest()
+	return append(terms[:signatureAt:signatureAt], digest[:]...)
+}
