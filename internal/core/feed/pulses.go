@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallyfold.org/tallyfold/internal/core/params"
+	"tallyfold.org/tallyfold/internal/core/role"
 )
 
 // pulses knows which juries are at work. A head shows that the list has what they have certified, but not that they still certify.
@@ -60,9 +61,9 @@ func (ps *pulses) stopped(now time.Duration, version uint64) (juries uint64) {
 }
 
 // Silent says whether a jury of the version in force needs the stand-by.
-func (f *Feed) Silent(now time.Duration, version uint64, jury int) bool {
+func (f *Feed) Silent(now role.Moment, version uint64, jury int) bool {
 	if bench := f.pulses.benches[version]; bench != nil {
-		return now > bench[jury].silentAt
+		return now.Mono > bench[jury].silentAt
 	}
-	return now > f.pulses.inherited().silentAt
+	return now.Mono > f.pulses.inherited().silentAt
 }

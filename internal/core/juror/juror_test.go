@@ -83,9 +83,8 @@ func describe(entries []rules.Entry) string {
 }
 
 func (s *stage) Tick() (lines []string) {
-	linked := s.j.Linked()
 	out := s.j.Tick(s.Now, func(id roster.ID) bool { return slices.Index(jury.Jurors, id) < s.reaches })
-	if s.j.Linked() != linked {
+	if out.Relink {
 		lines = append(lines, "links to the whole jury")
 	}
 	var sent roletest.Groups
